@@ -1,0 +1,41 @@
+// The configuration of one candidate parent.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+
+#include "core/packet.hpp"
+#include "estimation/link_estimator.hpp"
+
+namespace synctree {
+
+/// Limits that a third-party parent cannot send, and the operator therefore declares.
+struct ThirdPartyLimits {
+  /// Limit on the parent's time error while it announces class 6. A relay is unusable without
+  /// it; for a grandmaster the default is its announced clockAccuracy.
+  std::optional<double> max_error_ns;
+  /// A relay is unusable unless this is true, because the loop rule cannot cover it otherwise.
+  bool no_synctree_ancestor = false;
+  /// Frequency limits of the parent's steered clock.
+  OscillatorLimits clock{.max_offset_ppb = 1000, .max_drift_ppb_per_s = 0, .max_wander_ppb = 100};
+
+  friend bool operator==(const ThirdPartyLimits&, const ThirdPartyLimits&) = default;
+};
+
+struct ParentConfig {
+  std::string name;  ///< Used in status and logs.
+  Endpoint endpoint;
+  /// G.8275.2 localPriority; lower wins, and equal values rank in configuration order.
+  std::uint8_t local_priority = 128;
+  PathLimits path;
+  /// Known delayAsymmetry: half of (downstream delay - upstream delay).
+  double delay_asymmetry_ns = 0;
+  /// Offer the two-packet exchange. Only a synctree parent accepts it.
+  bool short_exchange = true;
+  ThirdPartyLimits third_party;
+
+  friend bool operator==(const ParentConfig&, const ParentConfig&) = default;
+};
+
+}  // namespace synctree

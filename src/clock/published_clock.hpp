@@ -1,0 +1,43 @@
+// Steers the published clock toward the node's knowledge of time, and decides its state.
+#pragma once
+
+#include <optional>
+
+#include "clock/clock_record.hpp"
+
+namespace synctree {
+
+struct ClockTarget {
+  /// Absent while the node has no knowledge of time.
+  std::optional<TimeMap> time;
+  /// Set while the chain is fresh and the source is checked. The clock is locked until this time,
+  /// provided that its bound is within the phase budget.
+  std::optional<OscillatorTime> lock_expiry;
+  ClockIdentity parent = 0;
+  OscillatorTime parent_expiry;  ///< Readers see no parent from this time on.
+  ClockIdentity grandmaster = 0;
+  TimeProperties time_properties;
+};
+
+class PublishedClock {
+ public:
+  /// `previous` is the record in force on a page of the same boot and oscillator.
+  PublishedClock(double phase_budget_ns, const std::optional<ClockRecord>& previous,
+                 ClockPublisher& publisher);
+
+  void set_phase_budget(double phase_budget_ns);
+
+  /// Publishes a record that activates shortly after `now`. Returns false, with no effect, if the
+  /// previous record is not active yet or the publisher refuses; the caller retries later.
+  bool update(OscillatorTime now, const ClockTarget& target);
+
+  /// Makes the next update start a new, free-running page epoch.
+  void reset();
+
+  /// Returns the newest committed record.
+  [[nodiscard]] const ClockRecord& get_record() const;
+  /// Returns the knowledge of time in that record; empty if it is free-running.
+  [[nodiscard]] std::optional<TimeMap> get_time_map() const;
+};
+
+}  // namespace synctree

@@ -1,0 +1,62 @@
+// Datagrams as the I/O-free components see them.
+#pragma once
+
+#include <array>
+#include <compare>
+#include <cstdint>
+#include <optional>
+#include <span>
+
+#include "core/time.hpp"
+
+namespace synctree {
+
+/// An IPv6 address, or an IPv4-mapped one (::ffff:a.b.c.d), in network byte order.
+using IpAddress = std::array<std::uint8_t, 16>;
+
+/// `prefix_length` counts bits of the 128-bit form, so an IPv4 /24 is 120.
+struct IpNetwork {
+  IpAddress address{};
+  std::uint8_t prefix_length = 128;
+
+  friend bool operator==(const IpNetwork&, const IpNetwork&) = default;
+};
+
+/// A PTP port on the network. Its general port is always `event_port` + 1.
+struct Endpoint {
+  IpAddress address{};
+  std::uint16_t event_port = 319;
+
+  friend auto operator<=>(const Endpoint&, const Endpoint&) = default;
+};
+
+enum class Channel : std::uint8_t { kEvent, kGeneral };
+
+/// Ties a transmit timestamp to its packet. Zero requests no timestamp.
+using TimestampToken = std::uint64_t;
+/// Set in the tokens of a node's client side, clear in those of its server.
+inline constexpr TimestampToken kClientTokenFlag = TimestampToken{1} << 63;
+
+struct IncomingPacket {
+  Endpoint source;
+  Channel channel = Channel::kEvent;
+  std::span<const std::uint8_t> payload;
+  std::optional<OscillatorTime> receive_time;  ///< Absent if the packet was not stamped.
+};
+
+struct OutgoingPacket {
+  Endpoint destination;
+  Channel channel = Channel::kEvent;
+  std::span<const std::uint8_t> payload;  ///< Valid only during `send_packet`.
+  TimestampToken token = 0;
+};
+
+class PacketSink {
+ public:
+  virtual ~PacketSink() = default;
+  /// Queues `packet` and never calls back into the sender. The packet may be lost, and its
+  /// timestamp may be lost, late or out of order.
+  virtual void send_packet(const OutgoingPacket& packet) = 0;
+};
+
+}  // namespace synctree

@@ -1,0 +1,47 @@
+// What a synctree server tells a synctree client in each reply.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+
+#include "core/clock_map.hpp"
+#include "core/data_sets.hpp"
+
+namespace synctree {
+
+/// The loop rule's label. The default is the lowest label.
+struct Label {
+  ReferenceTime origin_time;
+  std::uint16_t hop_count = 0xFFFF;
+
+  /// Labels order by later origin time, then by fewer hops.
+  [[nodiscard]] constexpr bool is_above(const Label& other) const {
+    return origin_time != other.origin_time ? origin_time > other.origin_time
+                                            : hop_count < other.hop_count;
+  }
+  friend bool operator==(const Label&, const Label&) = default;
+};
+
+/// Every `OscillatorTime` in this structure is on the server's raw oscillator.
+struct SourceStatus {
+  Label label;
+  GrandmasterData grandmaster;
+  /// The chain to a healthy grandmaster is fresh until this time.
+  OscillatorTime chain_expiry;
+  TimeMap time;
+  /// Set while the server's held clock contradicts `time` and nothing rules out either. Contains
+  /// (true time - `time.estimate`) at `time.anchor` if the held clock is the correct one.
+  std::optional<Interval> disputed_error_ns;
+  double max_offset_ppb = 0;          ///< Declared limit of the server's oscillator.
+  double max_timestamp_error_ns = 0;  ///< Limit on the error of one server timestamp.
+  /// Changes whenever the server's oscillator may have jumped.
+  std::uint32_t oscillator_epoch = 0;
+  /// Changes whenever the server finds that intervals it sent earlier may have been wrong.
+  std::uint8_t retraction_count = 0;
+  /// The server asks its clients to move to another parent.
+  bool draining = false;
+
+  friend bool operator==(const SourceStatus&, const SourceStatus&) = default;
+};
+
+}  // namespace synctree

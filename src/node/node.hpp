@@ -1,0 +1,65 @@
+// One grandmaster, relay or radio. It does no I/O, reads no clock and has no entropy source.
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "node/node_config.hpp"
+#include "node/node_status.hpp"
+
+namespace synctree {
+
+/// Receives a node's actions. No method may call back into the node.
+class NodeOutput : public PacketSink, public ClockPublisher {
+ public:
+  virtual void report_event(const NodeEvent& event) = 0;
+  /// Reports each new snapshot, for servers on other threads.
+  virtual void share_snapshot(const ServiceSnapshot& /*snapshot*/) {}
+};
+
+struct NodeStartup {
+  Instant now;
+  std::uint64_t random_seed = 0;  ///< Must differ between starts.
+  /// The record in force on a clock page of the same boot and oscillator.
+  std::optional<ClockRecord> previous_record;
+};
+
+/// A grandmaster's reference, as the GNSS side or the kernel reports it.
+struct ReferenceLease {
+  Duration duration{};    ///< The reference is healthy for this long; zero reports its loss.
+  Duration tai_offset{};  ///< TAI minus oscillator time.
+  TimeProperties time_properties;
+};
+
+class Node {
+ public:
+  Node(const NodeConfig& config, const NodeStartup& startup, NodeOutput& output);
+  ~Node();
+
+  /// `now` is read after the packet was received, and shortly before the call.
+  void handle_packet(Instant now, const IncomingPacket& packet);
+  void handle_timestamp(TimestampToken token, OscillatorTime transmit_time);
+  /// Sends requests, selects the source and updates the clock. Pass all queued timestamps and
+  /// packets first, then read `now`. A radio needs no wake-up other than this timeout.
+  void handle_timeout(Instant now);
+  /// Any other call may move the timeout.
+  [[nodiscard]] MonotonicTime get_next_timeout() const;
+
+  void set_reference_lease(Instant now, const ReferenceLease& lease);
+  /// `config` keeps the role, identity and oscillator. Unchanged parents keep their measurements.
+  void reconfigure(Instant now, const NodeConfig& config);
+  void set_draining(bool draining);
+  /// Discards the knowledge of time and starts a new, free-running page epoch.
+  void reset_clock(Instant now);
+  /// Cancels the grants that this node holds, before an orderly exit.
+  void cancel_grants();
+
+  [[nodiscard]] NodeStatus get_status(Instant now) const;
+  [[nodiscard]] std::vector<ClientStatus> list_clients(Instant now) const;
+
+ private:
+  class Implementation;
+  std::unique_ptr<Implementation> implementation_;
+};
+
+}  // namespace synctree

@@ -1,0 +1,33 @@
+// Everything that a node is told.
+#pragma once
+
+#include <cstddef>
+#include <vector>
+
+#include "client/parent_config.hpp"
+#include "unicast/server.hpp"
+#include "wire/message_port.hpp"
+
+namespace synctree {
+
+inline constexpr std::size_t kMaxParentCount = 16;
+
+struct NodeConfig {
+  Role role = Role::kRadio;
+  PortConfig port;
+  OscillatorLimits oscillator;
+  double max_timestamp_error_ns = 24;  ///< Limit on the error of one local timestamp.
+  double phase_budget_ns = 5000;
+  /// Exchanges per second with the active parent, from 1 to 128. All standbys together add at
+  /// most 25% for a radio and 100% for a relay.
+  double rate_hz = 16;
+  Duration grant_duration = 60s;
+  std::vector<ParentConfig> parents;  ///< Most preferred first.
+  ServerConfig server;
+
+  // Grandmaster only.
+  double max_reference_error_ns = 100;  ///< Limit on the time error while on its reference.
+  std::uint8_t priority2 = 128;
+};
+
+}  // namespace synctree

@@ -1,0 +1,65 @@
+// What a node reports to operators.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "clock/clock_record.hpp"
+#include "selection/source_condition.hpp"
+#include "unicast/server.hpp"
+
+namespace synctree {
+
+struct ParentStatus {
+  std::string name;
+  Endpoint endpoint;
+  PortIdentity identity;
+  bool active = false;
+  bool third_party = false;
+  SourceCondition condition = SourceCondition::kNoResponse;
+  GrandmasterData grandmaster;
+  double rate_hz = 0;
+  std::optional<double> offset_ns;      ///< The source's time minus the published time.
+  std::optional<double> bound_ns;       ///< Bound from this source alone.
+  std::optional<double> frequency_ppb;  ///< The source's rate against the local oscillator.
+  std::optional<double> round_trip_floor_ns;
+  std::uint64_t exchange_count = 0;
+  std::uint32_t oscillator_fault_count = 0;
+  std::uint32_t route_change_count = 0;
+};
+
+struct NodeStatus {
+  Role role = Role::kRadio;
+  ClockIdentity identity = 0;
+  ClockReading clock;
+  SourceCondition reason = SourceCondition::kNoResponse;  ///< `kUsable` exactly when locked.
+  GrandmasterData grandmaster;
+  bool serving = false;
+  bool draining = false;
+  bool disputed = false;  ///< Alarm: sources or the held clock contradict each other.
+  std::uint64_t active_exchange_count = 0;  ///< Exchanges completed with active parents.
+  std::uint64_t parent_change_count = 0;
+  PortCounters port;
+  ServerCounters server;
+  std::vector<ParentStatus> parents;
+};
+
+enum class NodeEventType : std::uint8_t {
+  kStateChanged,
+  kSourceChanged,  ///< The parent or the grandmaster changed, to none as well.
+  kDisputeStarted,
+  kDisputeEnded,
+};
+
+/// The members describe the node after the event.
+struct NodeEvent {
+  NodeEventType type = NodeEventType::kStateChanged;
+  ClockState state = ClockState::kFreeRunning;
+  SourceCondition reason = SourceCondition::kNoResponse;
+  std::string_view parent_name;  ///< Empty without a parent.
+  ClockIdentity grandmaster = 0;
+};
+
+}  // namespace synctree

@@ -1,0 +1,27 @@
+// Why a source can or cannot give a node its lock.
+#pragma once
+
+#include <cstdint>
+
+namespace synctree {
+
+/// Ordered from the farthest from usable to usable.
+enum class SourceCondition : std::uint8_t {
+  kNoResponse,
+  kDenied,
+  kUndeclaredThirdParty,
+  kReferenceLost,
+  kLoopRule,
+  kStaleChain,
+  kDisputed,
+  kCheckingFrequency,
+  kBoundOverBudget,
+  kUsable,
+};
+
+/// Returns a stable snake_case name, such as "no_response".
+[[nodiscard]] const char* to_string(SourceCondition condition);
+/// Returns a sentence fragment for operators.
+[[nodiscard]] const char* describe_condition(SourceCondition condition);
+
+}  // namespace synctree

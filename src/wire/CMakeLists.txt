@@ -1,0 +1,1 @@
+synctree_add_library(wire synctree_core)

@@ -1,0 +1,91 @@
+// Decoded IEEE 1588 messages and the TLVs that synctree understands.
+#pragma once
+
+#include <boost/container/static_vector.hpp>
+#include <cstdint>
+#include <optional>
+#include <span>
+
+#include "core/data_sets.hpp"
+#include "core/source_status.hpp"
+#include "core/time.hpp"
+
+namespace synctree {
+
+enum class MessageType : std::uint8_t {
+  kSync = 0x0,
+  kDelayReq = 0x1,
+  kFollowUp = 0x8,
+  kDelayResp = 0x9,
+  kAnnounce = 0xB,
+  kSignaling = 0xC,
+  kManagement = 0xD,
+};
+
+enum class NegotiationAction : std::uint16_t {
+  kRequest = 0x0004,
+  kGrant = 0x0005,
+  kCancel = 0x0006,
+  kAcknowledgeCancel = 0x0007,
+};
+
+/// One unicast negotiation TLV (IEEE 1588-2019 16.1).
+struct NegotiationTlv {
+  NegotiationAction action = NegotiationAction::kRequest;
+  MessageType message_type = MessageType::kAnnounce;
+  std::int8_t log_interval = 0;  ///< Request and grant only.
+  std::uint32_t duration_s = 0;  ///< Request and grant only; a grant of 0 is a denial.
+
+  friend bool operator==(const NegotiationTlv&, const NegotiationTlv&) = default;
+};
+
+/// Sent by a synctree client with its requests, and echoed by a synctree server in the one
+/// Signaling message that answers all of them.
+struct SessionTlv {
+  bool is_relay = false;
+  bool is_standby = false;
+  /// The short exchange: the server sends no periodic Sync, and answers each Delay_Req with one
+  /// Sync that has the request's sequenceId, a `ReplyTlv` and a `SourceStatus`.
+  bool short_exchange = false;
+
+  friend bool operator==(const SessionTlv&, const SessionTlv&) = default;
+};
+
+/// The server's raw timestamps in a short exchange.
+struct ReplyTlv {
+  RemoteTime request_receive_time;
+  /// Transmit time of the earlier reply `previous_sequence_id`, if the server has it.
+  std::optional<RemoteTime> previous_transmit_time;
+  std::uint16_t previous_sequence_id = 0;
+
+  friend bool operator==(const ReplyTlv&, const ReplyTlv&) = default;
+};
+
+/// One message. Members that `type` does not use are ignored. Spans refer to the caller's buffer.
+struct Message {
+  MessageType type = MessageType::kSync;
+  PortIdentity source_port;
+  std::uint16_t sequence_id = 0;
+  std::int8_t log_interval = 0x7F;
+  bool two_step = false;
+  std::int64_t correction_scaled_ns = 0;  ///< correctionField: ns times 2^16.
+
+  /// originTimestamp, preciseOriginTimestamp or receiveTimestamp.
+  ReferenceTime timestamp;
+  /// requestingPortIdentity of Delay_Resp; targetPortIdentity of Signaling and Management.
+  PortIdentity target_port = kWildcardPort;
+
+  GrandmasterData grandmaster;                    ///< Announce.
+  std::span<const std::uint8_t> path_trace;       ///< Announce: 8 bytes for each identity.
+  std::span<const std::uint8_t> propagated_tlvs;  ///< Announce: whole TLVs that relays repeat.
+
+  boost::container::static_vector<NegotiationTlv, 8> negotiations;  ///< Signaling.
+  std::optional<SessionTlv> session;                                ///< Signaling.
+
+  // Sent only to synctree clients.
+  std::optional<ReplyTlv> reply;            ///< Short-exchange Sync.
+  std::optional<RemoteTime> raw_timestamp;  ///< Follow_Up, Delay_Resp: `timestamp` as raw time.
+  std::optional<SourceStatus> status;       ///< Short-exchange Sync, Delay_Resp.
+};
+
+}  // namespace synctree
