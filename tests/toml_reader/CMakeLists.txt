@@ -1,0 +1,1 @@
+synctree_add_test(toml_reader synctree_toml_reader)
