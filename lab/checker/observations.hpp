@@ -1,0 +1,31 @@
+// What the simulator and the live runner tell the checker.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+
+#include "clock/clock_record.hpp"
+
+namespace synctree::lab {
+
+/// One read of a node's clock page through the public reader code.
+struct ClockSample {
+  Duration time{};                      ///< True time since the start of the scenario.
+  OscillatorTime oscillator_time;       ///< The node's oscillator at `time`, as the read used it.
+  std::optional<ClockReading> reading;  ///< Absent if the read failed or there is no page.
+  /// Must change with each power cycle, before the first read of the new page.
+  std::uint32_t power_cycle_count = 0;
+};
+
+enum class LifecycleEvent : std::uint8_t {
+  kStarted,  ///< The first boot and every restart.
+  kCrashed,
+  kPaused,
+  kResumed,
+  kReferenceLost,
+  kReferenceRestored,  ///< The grandmaster is told that its reference is back.
+  /// The relay sent its first packet since `kStarted` for which `is_service_packet` holds.
+  kFirstService,
+};
+
+}  // namespace synctree::lab

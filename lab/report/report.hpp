@@ -1,0 +1,36 @@
+// Writes report.json, report.html and the terminal summary.
+#pragma once
+
+#include <cstddef>
+#include <filesystem>
+#include <map>
+#include <optional>
+#include <string>
+
+#include "lab/checker/check_result.hpp"
+
+namespace synctree::lab {
+
+struct Scenario;
+
+/// What ran.
+struct RunDescription {
+  std::string mode;  ///< "run" or "simulate".
+  std::size_t process_count = 0;
+  std::optional<std::string> void_reason;  ///< Set if the lab itself was overloaded.
+  /// Written under `lab` in report.json. For `simulate` they must depend on the seed alone.
+  std::map<std::string, double> lab_metrics;
+};
+
+/// Writes report.json and report.html. Throws `std::system_error` if a file cannot be written.
+void write_reports(const Scenario& scenario, const RunDescription& run, const CheckResult& result,
+                   const std::filesystem::path& output_directory);
+
+/// Returns a few lines: the verdict, the first violations and the main metrics.
+[[nodiscard]] std::string format_summary(const Scenario& scenario, const RunDescription& run,
+                                         const CheckResult& result);
+
+/// Returns 3 if the run is void, otherwise 1 if a promise was violated, otherwise 0.
+[[nodiscard]] int get_exit_status(const RunDescription& run, const CheckResult& result);
+
+}  // namespace synctree::lab
