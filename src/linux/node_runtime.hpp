@@ -1,0 +1,47 @@
+// Joins one node to its sockets, oscillator and clock page.
+#pragma once
+
+#include <ctime>
+#include <functional>
+#include <memory>
+#include <vector>
+
+#include "linux/event_loop.hpp"
+#include "linux/runtime_config.hpp"
+#include "node/node.hpp"
+
+namespace synctree {
+
+/// Any number of runtimes may share a loop. Use each only on its loop's thread.
+class NodeRuntime {
+ public:
+  /// Must not call back into the runtime or the node.
+  using EventCallback = std::function<void(const NodeEvent&)>;
+  using NodeCall = std::function<void(Node&, Instant)>;
+
+  /// Starts the node, which runs while `loop` does. Throws an exception that names the cause if a
+  /// socket, the oscillator or the page cannot be opened, or if another process writes the page.
+  /// Worker threads inherit the caller's signal mask.
+  NodeRuntime(EventLoop& loop, const RuntimeConfig& runtime_config, const NodeConfig& node_config,
+              EventCallback event_callback = {});
+  /// Leaves the page in place and sends nothing; see `Node::cancel_grants`.
+  ~NodeRuntime();
+
+  /// Runs `call` with the node and the current time, then sends the node's packets and updates
+  /// its timer. Prefer the methods below where they exist: they include the worker threads.
+  void call_node(const NodeCall& call);
+
+  void reconfigure(const NodeConfig& node_config);
+  [[nodiscard]] NodeStatus get_status() const;
+  [[nodiscard]] std::vector<ClientStatus> list_clients() const;
+  [[nodiscard]] RuntimeCounters get_counters() const;
+
+  /// Returns the oscillator's identifier for clock_gettime.
+  [[nodiscard]] clockid_t get_clock_id() const;
+
+ private:
+  class Implementation;
+  std::unique_ptr<Implementation> implementation_;
+};
+
+}  // namespace synctree

@@ -1,0 +1,52 @@
+// How a node is attached to the operating system.
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+#include "core/packet.hpp"
+
+namespace synctree {
+
+enum class TimestampMode : std::uint8_t {
+  /// Kernel timestamps. The oscillator is CLOCK_MONOTONIC_RAW, or CLOCK_REALTIME on a grandmaster.
+  kSoftware,
+  /// NIC timestamps. The oscillator is the interface's PTP hardware clock (PHC).
+  kHardware,
+};
+
+inline constexpr std::uint32_t kMaxWorkerCount = 64;
+
+struct RuntimeConfig {
+  /// The default address, ::, accepts IPv4 and IPv6. A server with several addresses binds the one
+  /// that its clients use, because they accept replies only from that address.
+  Endpoint bind_endpoint;
+  /// The sockets are bound to this interface. Required with hardware timestamps.
+  std::string interface_name;
+  TimestampMode timestamp_mode = TimestampMode::kSoftware;
+  std::uint8_t event_dscp = 46;  ///< 0 to 63; 46 is expedited forwarding.
+  std::uint8_t general_dscp = 46;
+  std::string page_path;  ///< The clock page. Its directory must exist.
+
+  /// Threads that serve clients, the node's own included: 1 to `kMaxWorkerCount`. Clients are
+  /// assigned by address, and each thread admits an equal share of `max_clients`.
+  std::uint32_t worker_count = 1;
+  /// A server reads its sockets at least this often, which limits the latency of its replies.
+  /// Timestamps are taken at the port, so that latency does not affect accuracy.
+  Duration poll_interval = 4ms;
+  /// Transmit timestamps that the NIC can have pending, such as 1 for igb and i40e; 0 is unlimited.
+  /// A limit prevents lost timestamps on such a NIC and requires `worker_count` 1. It is off by
+  /// default because it lowers capacity. See journal/transmit-timestamps.md.
+  std::uint32_t transmit_timestamp_slot_count = 0;
+
+  friend bool operator==(const RuntimeConfig&, const RuntimeConfig&) = default;
+};
+
+struct RuntimeCounters {
+  std::uint64_t send_failure_count = 0;
+  std::uint64_t missing_receive_timestamp_count = 0;
+  std::uint64_t requested_transmit_timestamp_count = 0;
+  std::uint64_t matched_transmit_timestamp_count = 0;
+};
+
+}  // namespace synctree
