@@ -1,0 +1,2 @@
+synctree_add_library(lab_model synctree_core)
+target_include_directories(synctree_lab_model PUBLIC ${PROJECT_SOURCE_DIR})

@@ -1,0 +1,21 @@
+// Detects scenarios whose models exceed the limits that they declare to the nodes.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "lab/model/scenario.hpp"
+
+namespace synctree::lab {
+
+struct BrokenLimit {
+  std::string key;  ///< For example "link.fibre.declared.max_asymmetry_ns".
+  double declared_value = 0;
+  double worst_value = 0;  ///< The most extreme value that the scenario allows.
+  std::string cause;       ///< For example "class parameters" or "shift_delay at 200 s".
+};
+
+/// Returns at most one entry for each key. Silent oscillator faults are not listed.
+[[nodiscard]] std::vector<BrokenLimit> find_broken_limits(const Scenario& scenario);
+
+}  // namespace synctree::lab

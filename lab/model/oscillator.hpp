@@ -1,0 +1,97 @@
+// A node's clocks as deterministic functions of true time.
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "lab/model/scenario.hpp"
+
+namespace synctree::lab {
+
+/// The random walk turns back at this distance from its start.
+inline constexpr double kRandomWalkLimitPpb = 10;
+inline constexpr double kAmbientPeriodS = 600;
+
+/// A frequency term: `amplitude_ppb` * sin(`radians_per_s` * t + `phase_radians`).
+struct FrequencySine {
+  double amplitude_ppb = 0;
+  double radians_per_s = 1;
+  double phase_radians = 0;
+};
+
+/// One node's draws. Trivially copyable.
+struct OscillatorParameters {
+  std::uint64_t noise_seed = 0;
+  double offset_ppb = 0;
+  double ageing_ppb_per_s = 0;
+  double white_fm_ppb = 0;
+  double random_walk_ppb = 0;
+  FrequencySine wobble;
+  FrequencySine ambient;
+  double initial_phase_ns = 0;
+  double monotonic_offset_ns = 0;
+  double monotonic_skew_ppb = 0;  ///< Relative to the fault-free oscillator.
+  double timestamp_quantum_ns = 0;
+  double timestamp_noise_ns = 0;
+};
+
+/// The phase that an event adds during `span`: a polynomial in the time since `span.start`.
+struct PhaseTerm {
+  TimeSpan span;
+  double phase_ns = 0;
+  double frequency_ppb = 0;
+  double drift_ppb_per_s = 0;
+};
+
+struct OscillatorDescription {
+  OscillatorParameters parameters;
+  std::vector<PhaseTerm> event_terms;
+};
+
+[[nodiscard]] OscillatorDescription describe_oscillator(const Scenario& scenario, NodeIndex node);
+
+/// Returns the limit on the difference between a packet timestamp and the oscillator's time.
+[[nodiscard]] double compute_max_timestamp_error_ns(const Scenario& scenario);
+
+/// Results do not depend on the order of the calls. The object caches one second of noise, so each
+/// thread needs its own copy, and a call costs about 20 ns more for each second between its `time`
+/// and that of the previous call, forward or backward. No call allocates.
+class Oscillator {
+ public:
+  explicit Oscillator(OscillatorDescription description);
+
+  /// Returns oscillator time minus true time.
+  [[nodiscard]] double compute_phase_ns(ScenarioTime time);
+  [[nodiscard]] OscillatorTime read_time(ScenarioTime time);
+  /// The monotonic clock has its own offset and skew and the oscillator's noise. Events do not
+  /// affect it, so it never steps.
+  [[nodiscard]] Instant read_clocks(ScenarioTime time);
+  /// Returns `read_time(time)` with timestamp noise, rounded to the timestamp quantum.
+  [[nodiscard]] OscillatorTime stamp_packet(ScenarioTime time);
+  /// Returns a true duration in which the monotonic clock advances by at least `monotonic_duration`
+  /// from `time` on. The excess is a few ns plus the share that the oscillator's wander can take.
+  [[nodiscard]] Duration to_true_duration(ScenarioTime time, Duration monotonic_duration) const;
+
+ private:
+  /// The noise during one second. The sums are integers, so that seeking backward is exact.
+  struct NoiseCursor {
+    std::int64_t second = 0;
+    std::int64_t walk_position = 0;  ///< Steps from the start, before reflection.
+    std::int64_t walk_sum = 0;       ///< Twice the integral of the reflected position.
+    std::int64_t white_sum = 0;
+    double phase_ns = 0;
+    double frequency_ppb = 0;
+    double drift_ppb_per_s = 0;
+  };
+
+  void seek_noise(std::int64_t second);
+  [[nodiscard]] double compute_fault_free_phase_ns(ScenarioTime time);
+  [[nodiscard]] double compute_event_phase_ns(ScenarioTime time) const;
+
+  OscillatorParameters parameters_;
+  std::vector<PhaseTerm> event_terms_;
+  double sine_integral_at_start_ns_;
+  NoiseCursor noise_;
+};
+
+}  // namespace synctree::lab

@@ -1,0 +1,200 @@
+// A scenario with every `count`, name and pattern resolved. docs/scenarios.md defines the keys.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "core/clock_map.hpp"
+#include "core/data_sets.hpp"
+#include "lab/model/scenario_time.hpp"
+
+namespace synctree::lab {
+
+using NodeIndex = std::uint32_t;   ///< Into `Scenario::nodes`.
+using LinkIndex = std::uint32_t;   ///< Into `Scenario::links`.
+using ClassIndex = std::uint32_t;  ///< Into one of the scenario's class vectors.
+
+struct OscillatorClass {
+  std::string name;
+  double offset_ppb = 0;
+  double ageing_ppb_per_day = 0;
+  double temperature_ppb_per_c = 0;
+  double white_fm_ppb = 0;
+  double random_walk_ppb = 0;
+  double wobble_ppb = 0;
+  Interval wobble_period_s;
+  bool wobble_in_phase = false;
+  double ambient_swing_c = 0;
+  double phase_offset_ns = 0;
+  OscillatorLimits declared;
+  std::optional<double> declared_max_error_ns;
+};
+
+enum class JitterModel : std::uint8_t { kNone, kExponential, kGamma, kUniform, kPriority, kFifo };
+
+struct Jitter {
+  JitterModel model = JitterModel::kNone;
+  std::uint32_t switch_count = 0;  ///< Priority and FIFO.
+  double scale_ns = 0;             ///< The key `mean_ns`, `scale_ns` or `frame_ns`.
+  double load = 0;                 ///< Priority and FIFO.
+  double shape = 0;                ///< Gamma.
+  Interval range_ns;               ///< Uniform.
+};
+
+/// Probabilities for each packet, in either direction.
+struct PacketFaults {
+  double loss = 0;
+  double duplicate = 0;
+  double signaling_loss = 0;
+  double control_delay_probability = 0;
+  Interval control_delay_s;
+};
+
+struct LinkClass {
+  std::string name;
+  Interval floor_ns;
+  Interval asymmetry_ns;
+  Jitter jitter_down;
+  Jitter jitter_up;
+  PacketFaults faults;
+  std::optional<double> declared_max_asymmetry_ns;
+  std::optional<double> declared_min_round_trip_ns;
+};
+
+enum class PeriodModel : std::uint8_t { kExponential, kPareto };
+
+/// The distribution of a burst process's on or off periods.
+struct PeriodDistribution {
+  PeriodModel model = PeriodModel::kExponential;
+  double min_s = 0;
+  double max_s = 1e8;
+  double mean_s = 0;  ///< Exponential.
+  double shape = 0;   ///< Pareto.
+};
+
+struct BurstParameters {
+  Interval delay_ns;
+  bool always_on = true;
+  PeriodDistribution on_period;
+  PeriodDistribution off_period;
+};
+
+struct BurstClass {
+  std::string name;
+  BurstParameters parameters;
+};
+
+struct ParentLink {
+  NodeIndex node = 0;
+  LinkIndex link = 0;
+};
+
+struct ScenarioNode {
+  std::string name;
+  Role role = Role::kRadio;
+  ClassIndex oscillator_class = 0;
+  std::vector<ParentLink> parents;  ///< Most preferred first.
+  std::vector<LinkIndex> links;     ///< Every link that ends at this node, ordered by peer.
+  std::optional<ClassIndex> burst_down;
+  std::optional<ClassIndex> burst_up;
+  std::uint32_t max_clients = 4096;  ///< After `radio_scale`.
+  Interval start_s;                  ///< `NodeTimeline` has the drawn boot time.
+  bool lock_required = true;
+  std::vector<std::uint32_t> events;  ///< Ascending indices of the events that name this node.
+};
+
+struct ScenarioLink {
+  NodeIndex client = 0;
+  NodeIndex server = 0;
+  ClassIndex link_class = 0;
+  bool mutual = false;  ///< `server` also lists `client` as a parent.
+
+  [[nodiscard]] NodeIndex get_peer(NodeIndex node) const {
+    return node == client ? server : client;
+  }
+};
+
+enum class EventAction : std::uint8_t {
+  kCrash,
+  kPause,
+  kPartition,
+  kSetLink,
+  kSetBurst,
+  kShiftDelay,
+  kPhaseStep,
+  kFrequencyStep,
+  kFrequencyRamp,
+  kTemperatureRamp,
+  kReferenceLoss,
+};
+
+enum class DiskState : std::uint8_t { kKept, kStale, kCorrupt, kEmpty };
+enum class PartitionDirection : std::uint8_t { kBoth, kIn, kOut };
+enum class Timestamping : std::uint8_t { kHardware, kKernel };
+
+/// Each returns the value's spelling in a scenario file.
+[[nodiscard]] const char* to_string(EventAction action);
+[[nodiscard]] const char* to_string(DiskState disk);
+[[nodiscard]] const char* to_string(PartitionDirection direction);
+[[nodiscard]] const char* to_string(Timestamping timestamping);
+using synctree::to_string;
+
+[[nodiscard]] constexpr bool is_silent_fault(EventAction action) {
+  return action == EventAction::kPhaseStep || action == EventAction::kFrequencyStep ||
+         action == EventAction::kFrequencyRamp;
+}
+
+/// Members that `action` does not use keep their defaults.
+struct ScenarioEvent {
+  EventAction action = EventAction::kCrash;
+  TimeSpan span;                           ///< Ends at `kNever` without `duration_s`.
+  std::vector<std::string> node_patterns;  ///< As written, for reports.
+  std::vector<NodeIndex> nodes;            ///< Ascending.
+
+  DiskState disk = DiskState::kKept;
+  bool power_cycle = false;
+  std::optional<std::vector<NodeIndex>> peers;  ///< Ascending; absent means all.
+  PartitionDirection direction = PartitionDirection::kBoth;
+  ClassIndex link_class = 0;
+  std::optional<ClassIndex> burst_down;  ///< Absent leaves that direction unchanged.
+  std::optional<ClassIndex> burst_up;
+  double down_ns = 0;
+  double up_ns = 0;
+  Duration ramp{};
+  double step_ns = 0;
+  double step_ppb = 0;
+  double ppb_per_s = 0;
+  double c_per_min = 0;
+};
+
+/// Holds no draws, so `seed` may be changed after loading.
+struct Scenario {
+  std::string name;  ///< The file name without directory and extension.
+  Duration duration{};
+  Duration warmup{};
+  std::uint64_t seed = 1;
+  double radio_rate_hz = 16;
+  double relay_rate_hz = 32;
+  double radio_scale = 1;
+  Timestamping timestamping = Timestamping::kHardware;
+  double timestamp_quantum_ns = 8;
+  double timestamp_noise_ns = 4;
+  Interval initial_offset_ns{-5e8, 5e8};
+  bool short_exchange = true;  ///< False makes every node use the standard exchange.
+
+  std::vector<OscillatorClass> oscillator_classes;
+  std::vector<LinkClass> link_classes;
+  std::vector<BurstClass> burst_classes;
+  std::vector<ScenarioNode> nodes;  ///< In file order.
+  std::vector<ScenarioLink> links;
+  std::vector<ScenarioEvent> events;  ///< Ordered by start, then by file order.
+
+  [[nodiscard]] std::uint32_t count_nodes(Role role) const;
+  /// Returns the ascending indices of the nodes whose name matches one of the fnmatch `patterns`.
+  [[nodiscard]] std::vector<NodeIndex> match_nodes(const std::vector<std::string>& patterns) const;
+  [[nodiscard]] std::optional<LinkIndex> find_link(NodeIndex node, NodeIndex peer) const;
+};
+
+}  // namespace synctree::lab
