@@ -7,8 +7,12 @@
 
 namespace synctree {
 
+/// The time from an update to its activation. A writer that is delayed longer loses the update.
+inline constexpr Duration kActivationDelay = 15ms;
+
 struct ClockTarget {
-  /// Absent while the node has no knowledge of time.
+  /// Absent while the node has no knowledge of time. After the first lock, the clock then keeps
+  /// the last map that it was given.
   std::optional<TimeMap> time;
   /// Set while the chain is fresh and the source is checked. The clock is locked until this time,
   /// provided that its bound is within the phase budget.
@@ -22,8 +26,9 @@ struct ClockTarget {
 class PublishedClock {
  public:
   /// `previous` is the record in force on a page of the same boot and oscillator.
-  PublishedClock(double phase_budget_ns, const std::optional<ClockRecord>& previous,
-                 ClockPublisher& publisher);
+  /// `oscillator` limits the slew when the target's rate is wrong.
+  PublishedClock(double phase_budget_ns, const OscillatorLimits& oscillator,
+                 const std::optional<ClockRecord>& previous, ClockPublisher& publisher);
 
   void set_phase_budget(double phase_budget_ns);
 
@@ -35,9 +40,23 @@ class PublishedClock {
   void reset();
 
   /// Returns the newest committed record.
-  [[nodiscard]] const ClockRecord& get_record() const;
+  [[nodiscard]] const ClockRecord& get_record() const { return record_; }
   /// Returns the knowledge of time in that record; empty if it is free-running.
-  [[nodiscard]] std::optional<TimeMap> get_time_map() const;
+  [[nodiscard]] std::optional<TimeMap> get_time_map() const { return time_map_; }
+
+ private:
+  [[nodiscard]] ClockRecord build_record(OscillatorTime activation_time, const ClockTarget& target);
+  /// Returns whether a clock that is not locked may lock with `bound_ns`.
+  [[nodiscard]] bool passes_hysteresis(OscillatorTime time, double bound_ns) const;
+
+  double phase_budget_ns_;
+  OscillatorLimits oscillator_;
+  ClockPublisher* publisher_;
+  ClockRecord record_;
+  std::optional<TimeMap> time_map_;
+  /// Since this time, every target has had a lease and a bound within the budget.
+  std::optional<OscillatorTime> lockable_since_;
+  bool reset_requested_ = false;
 };
 
 }  // namespace synctree

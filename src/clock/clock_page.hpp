@@ -1,0 +1,47 @@
+// The layout of the shared-memory clock page, in native byte order.
+#pragma once
+
+#include <array>
+#include <atomic>
+#include <cstdint>
+#include <type_traits>
+
+#include "clock/record_ring.hpp"
+
+namespace synctree {
+
+inline constexpr std::array<char, 8> kClockPageMagic{'s', 'y', 'n', 'c', 't', 'r', 'e', 'e'};
+inline constexpr std::uint32_t kClockPageVersion = 1;
+/// Holds about half a second of a relay's updates, for readers that audit each one.
+inline constexpr std::size_t kClockPageSlotCount = 16;
+
+enum class OscillatorKind : std::uint32_t {
+  kMonotonicRaw = 1,
+  kMonotonic = 2,
+  kRealtime = 3,
+  kPhc = 4,
+};
+
+/// Names the clock that `OscillatorTime` is read from. The strings are null-terminated.
+struct OscillatorIdentity {
+  OscillatorKind kind = OscillatorKind::kMonotonicRaw;
+  std::array<char, 40> boot_id{};
+  std::array<char, 128> device_path{};  ///< Empty unless `kind` is `kPhc`.
+
+  friend bool operator==(const OscillatorIdentity&, const OscillatorIdentity&) = default;
+};
+
+/// `magic`, `version` and `oscillator` never change once the page is visible.
+struct ClockPage {
+  std::array<char, 8> magic = kClockPageMagic;
+  std::uint32_t version = kClockPageVersion;
+  OscillatorIdentity oscillator;
+  /// The oscillator minus CLOCK_MONOTONIC at the last update. It reveals an oscillator reset.
+  std::atomic<Duration> monotonic_offset{};
+  RecordRing<kClockPageSlotCount> records;
+};
+
+static_assert(std::is_trivially_copyable_v<ClockRecord> && std::is_standard_layout_v<ClockPage>);
+static_assert(sizeof(ClockPage) == 2640, "a layout change needs a new kClockPageVersion");
+
+}  // namespace synctree

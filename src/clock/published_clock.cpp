@@ -1,0 +1,140 @@
+#include "clock/published_clock.hpp"
+
+#include <algorithm>
+#include <cmath>
+
+#include "clock/slew_policy.hpp"
+
+namespace synctree {
+namespace {
+
+// A clock locks at once with a bound within this share of the budget. The share rises to 1 over
+// `kHysteresisDurationS` within the budget, so a steady bound near the budget still locks.
+constexpr double kImmediateLockShare = 0.85;
+constexpr double kHysteresisDurationS = 10;
+
+/// Returns the knowledge of time that `record` was slewing toward.
+std::optional<TimeMap> recover_time_map(const ClockRecord& record) {
+  if (!record.has_locked) return std::nullopt;
+  const Duration offset = round_to_duration(record.compute_slew_ns(record.slew_duration_s));
+  return TimeMap{.anchor = record.activation_time,
+                 .estimate = record.base_time + offset,
+                 .rate_ppb = record.rate_ppb,
+                 .error_ns = record.error_ns.shift(-to_nanoseconds(offset)),
+                 .slow_rate_ppb = record.slow_rate_ppb,
+                 .max_drift_ppb_per_s = record.max_drift_ppb_per_s,
+                 .max_wander_ppb = record.max_wander_ppb};
+}
+
+/// Starts `record` at exactly the time that `previous` has at its activation.
+void continue_time(const ClockRecord& previous, ClockRecord& record) {
+  const double correction_ns =
+      previous.compute_correction_ns(to_seconds(record.activation_time - previous.activation_time));
+  record.base_time = previous.compute_time(record.activation_time);
+  record.base_fraction_ns = correction_ns - to_nanoseconds(round_to_duration(correction_ns));
+}
+
+/// `target` is anchored at the activation of `record`.
+void set_uncertainty(const TimeMap& target, ClockRecord& record) {
+  record.error_ns = target.error_ns.shift(to_nanoseconds(target.estimate - record.base_time));
+  record.slow_rate_ppb = target.slow_rate_ppb;
+  record.max_drift_ppb_per_s = target.max_drift_ppb_per_s;
+  record.max_wander_ppb = target.max_wander_ppb;
+}
+
+/// Sets a slew of up to `speed_ppb` that ends when it has removed `offset_ns`.
+void set_slew(double offset_ns, double speed_ppb, Interval safe_rates_ppb, ClockRecord& record) {
+  const double slew_ppb =
+      safe_rates_ppb.shift(-record.rate_ppb).clamp(std::copysign(speed_ppb, offset_ns));
+  if (slew_ppb == 0) return;
+  record.slew_ppb = slew_ppb;
+  record.slew_duration_s = offset_ns / slew_ppb;
+}
+
+}  // namespace
+
+PublishedClock::PublishedClock(double phase_budget_ns, const OscillatorLimits& oscillator,
+                               const std::optional<ClockRecord>& previous,
+                               ClockPublisher& publisher)
+    : phase_budget_ns_(phase_budget_ns),
+      oscillator_(oscillator),
+      publisher_(&publisher),
+      record_(previous.value_or(ClockRecord{})),
+      time_map_(recover_time_map(record_)) {}
+
+void PublishedClock::set_phase_budget(double phase_budget_ns) {
+  phase_budget_ns_ = phase_budget_ns;
+}
+
+bool PublishedClock::update(OscillatorTime now, const ClockTarget& target) {
+  // An activation further ahead than the delay means that the oscillator stepped back. Waiting for
+  // it would freeze the page for the length of the step.
+  const OscillatorTime activation_time = now + kActivationDelay;
+  if (now < record_.activation_time && record_.activation_time <= activation_time) return false;
+
+  const ClockRecord record = build_record(activation_time, target);
+  if (!publisher_->publish_record(record)) return false;
+  record_ = record;
+  reset_requested_ = false;
+  if (record.has_locked && target.time) time_map_ = target.time;
+  return true;
+}
+
+void PublishedClock::reset() {
+  reset_requested_ = true;
+  time_map_.reset();
+  lockable_since_.reset();
+}
+
+ClockRecord PublishedClock::build_record(OscillatorTime activation_time,
+                                         const ClockTarget& target) {
+  ClockRecord record{.activation_time = activation_time,
+                     .phase_budget_ns = phase_budget_ns_,
+                     .parent_expiry = target.parent_expiry,
+                     .parent = target.parent,
+                     .grandmaster = target.grandmaster,
+                     .epoch = record_.epoch + (reset_requested_ ? 1 : 0),
+                     .time_properties = target.time_properties};
+  continue_time(record_, record);
+  const std::optional<TimeMap>& source = target.time ? target.time : time_map_;
+  if (reset_requested_ || !source) return record;
+
+  const TimeMap map = source->extrapolate(activation_time);
+  const OscillatorTime lock_expiry = target.lock_expiry.value_or(OscillatorTime::min());
+  const double target_bound_ns = map.error_ns.get_magnitude() + ClockRecord::kRoundingMarginNs;
+  const bool lockable = activation_time < lock_expiry && target_bound_ns <= phase_budget_ns_;
+  lockable_since_ =
+      lockable ? std::optional{std::min(lockable_since_.value_or(activation_time), activation_time)}
+               : std::nullopt;
+  if (!record_.has_locked) {
+    if (!passes_hysteresis(activation_time, target_bound_ns)) return record;
+    record.base_time = map.estimate;
+    record.base_fraction_ns = 0;
+  }
+  record.has_locked = true;
+  set_uncertainty(map, record);
+
+  const double offset_ns = to_nanoseconds(map.estimate - record.base_time);
+  const double bound_ns = record.compute_bound_ns(activation_time);
+  const bool keeps_lock = bound_ns <= phase_budget_ns_ &&
+                          record_.compute_reading(activation_time).state == ClockState::kLocked;
+  const bool fast = !keeps_lock && needs_fast_slew(offset_ns, phase_budget_ns_);
+  if (keeps_lock || (!fast && passes_hysteresis(activation_time, bound_ns))) {
+    record.lock_expiry = lock_expiry;
+  }
+
+  const Interval safe_rates_ppb = compute_safe_rates_ppb(map, oscillator_, offset_ns);
+  record.rate_ppb = safe_rates_ppb.clamp(map.rate_ppb);
+  const double speed_ppb =
+      fast ? safe_rates_ppb.get_width() : compute_tracking_slew_ppb(offset_ns, phase_budget_ns_);
+  set_slew(offset_ns, speed_ppb, safe_rates_ppb, record);
+  return record;
+}
+
+bool PublishedClock::passes_hysteresis(OscillatorTime time, double bound_ns) const {
+  if (!lockable_since_) return false;
+  const double progress = std::min(1.0, to_seconds(time - *lockable_since_) / kHysteresisDurationS);
+  return bound_ns <= phase_budget_ns_ * std::lerp(kImmediateLockShare, 1.0, progress);
+}
+
+}  // namespace synctree

@@ -1,0 +1,67 @@
+#include "clock/slew_policy.hpp"
+
+#include <algorithm>
+#include <cmath>
+
+namespace synctree {
+namespace {
+
+// 100 ppm, less a margin for the difference between oscillator seconds and true seconds.
+constexpr double kMaxErrorRatePpb = 99'950;
+
+// A silent fault upstream can make the target's rate interval wrong, so it is widened by a margin.
+// The maximum covers the whole declared range of an oscillator within 15 ppm. The margin shrinks
+// for long slews, so that it costs `kMarginCostS` for each factor of e in the offset.
+constexpr double kMaxRateMarginPpb = 30'000;
+constexpr double kMarginCostS = 2;
+
+// The constants below apply to this budget and scale with a larger one, whose estimate is noisier.
+constexpr double kNominalBudgetNs = 5000;
+// A small offset decays with `kFineTimeConstantS`, at no more than `kFineSlewPpb`: half of the
+// network's 16 ppb share of a radio's frequency error.
+constexpr double kFineTimeConstantS = 1;
+constexpr double kFineSlewPpb = 8;
+// A large offset decays with `kCoarseTimeConstantS`, within a radio's whole limit of 50 ppb.
+constexpr double kCoarseTimeConstantS = 16;
+constexpr double kCoarseSlewPpb = 38;
+constexpr double kFastSlewThresholdNs = 250;
+
+double compute_budget_scale(double phase_budget_ns) {
+  return std::max(1.0, phase_budget_ns / kNominalBudgetNs);
+}
+
+double compute_rate_margin_ppb(double offset_ns) {
+  const double slew_duration_s = std::max(std::abs(offset_ns) / kMaxErrorRatePpb, kMarginCostS);
+  return std::min(kMaxRateMarginPpb, kMaxErrorRatePpb * kMarginCostS / slew_duration_s);
+}
+
+Interval clamp_interval(Interval value, Interval limits) {
+  return {limits.clamp(value.low), limits.clamp(value.high)};
+}
+
+}  // namespace
+
+Interval compute_safe_rates_ppb(const TimeMap& target, const OscillatorLimits& oscillator,
+                                double offset_ns) {
+  const Interval declared_ppb = Interval{}.widen(oscillator.max_offset_ppb);
+  const Interval true_rate_ppb = clamp_interval(target.slow_rate_ppb, declared_ppb)
+                                     .widen(compute_rate_margin_ppb(offset_ns))
+                                     .intersect(declared_ppb)
+                                     .widen(oscillator.max_wander_ppb);
+  const double center_ppb = true_rate_ppb.get_midpoint();
+  return Interval{center_ppb, center_ppb}.widen(
+      std::max(0.0, kMaxErrorRatePpb - true_rate_ppb.get_width() / 2));
+}
+
+double compute_tracking_slew_ppb(double offset_ns, double phase_budget_ns) {
+  const double scale = compute_budget_scale(phase_budget_ns);
+  const double distance_ns = std::abs(offset_ns);
+  return std::max(std::min(distance_ns / kFineTimeConstantS, kFineSlewPpb * scale),
+                  std::min(distance_ns / kCoarseTimeConstantS, kCoarseSlewPpb * scale));
+}
+
+bool needs_fast_slew(double offset_ns, double phase_budget_ns) {
+  return std::abs(offset_ns) > kFastSlewThresholdNs * phase_budget_ns / kNominalBudgetNs;
+}
+
+}  // namespace synctree

@@ -1,0 +1,19 @@
+// How fast the published clock may approach its target. See journal/slew-policy.md.
+#pragma once
+
+#include "core/clock_map.hpp"
+
+namespace synctree {
+
+/// Returns the rates against the oscillator that change the time error by less than 100 ppm.
+/// `offset_ns` is the target minus the published time.
+[[nodiscard]] Interval compute_safe_rates_ppb(const TimeMap& target,
+                                              const OscillatorLimits& oscillator, double offset_ns);
+
+/// Returns the magnitude of the slew that removes `offset_ns` without disturbing a radio's carrier.
+[[nodiscard]] double compute_tracking_slew_ppb(double offset_ns, double phase_budget_ns);
+
+/// Returns whether a clock in holdover must remove `offset_ns` at the maximum rate before it locks.
+[[nodiscard]] bool needs_fast_slew(double offset_ns, double phase_budget_ns);
+
+}  // namespace synctree
