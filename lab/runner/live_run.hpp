@@ -1,0 +1,32 @@
+// Runs a scenario with real processes, sockets and time.
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "lab/model/scenario.hpp"
+#include "lab/report/report.hpp"
+
+namespace synctree::lab {
+
+struct LiveRunOptions {
+  /// Must exist. Receives nodes.log and, with `trace_patterns`, trace.csv.
+  std::filesystem::path output_directory;
+  std::vector<std::string> trace_patterns;
+  bool show_progress = true;  ///< On standard error.
+};
+
+struct LiveRunResult {
+  RunDescription description;
+  CheckResult check_result;
+};
+
+/// Call from the main thread, before any other thread exists. Throws `std::invalid_argument` if
+/// `scenario` exceeds a limit of live runs, and another `std::exception` if the machine refuses a
+/// resource or a node exits by itself. SIGINT, SIGTERM and SIGHUP take effect after every process
+/// and temporary file has been removed.
+[[nodiscard]] LiveRunResult run_live_scenario(const Scenario& scenario,
+                                              const LiveRunOptions& options);
+
+}  // namespace synctree::lab
