@@ -10,6 +10,11 @@ namespace synctree {
 /// Sets `identity.boot_id` to the running kernel's. On failure, returns false and sets errno.
 [[nodiscard]] bool read_boot_id(OscillatorIdentity& identity);
 
+/// Returns the clock of an open /dev/ptpN, encoded as in clock_gettime(2).
+[[nodiscard]] constexpr clockid_t make_dynamic_clock_id(int descriptor) {
+  return static_cast<clockid_t>(~static_cast<unsigned>(descriptor) << 3U | 3U);
+}
+
 /// Returns the reading of `clock`, or zero, with errno set, if the read fails.
 [[nodiscard]] inline Duration read_posix_clock(clockid_t clock) {
   timespec value{};
@@ -22,8 +27,8 @@ namespace synctree {
 inline constexpr Duration kOscillatorResetThreshold = 2s;
 
 /// Returns whether the oscillator has jumped against CLOCK_MONOTONIC since the last update of
-/// `page`. `now` is a recent oscillator reading, and `record` is the record in force.
-[[nodiscard]] bool detect_oscillator_reset(const ClockPage& page, const ClockRecord& record,
+/// `page`, at `update_time`. `now` is a recent oscillator reading.
+[[nodiscard]] bool detect_oscillator_reset(const ClockPage& page, OscillatorTime update_time,
                                            OscillatorTime now,
                                            OscillatorReader auto&& read_oscillator) {
   const Duration offset = page.monotonic_offset.load(std::memory_order_relaxed);
@@ -40,7 +45,7 @@ inline constexpr Duration kOscillatorResetThreshold = 2s;
   // The kernel steers CLOCK_MONOTONIC by up to 500 ppm; allow twice that.
   constexpr int kAgePerDivergence = 1000;
   const Duration tolerance =
-      kOscillatorResetThreshold + abs(latest - record.activation_time) / kAgePerDivergence;
+      kOscillatorResetThreshold + abs(latest - update_time) / kAgePerDivergence;
   return reading < earliest - tolerance || reading > latest + tolerance;
 }
 

@@ -74,16 +74,16 @@ PageWriter::PageWriter(const fs::path& path, OscillatorKind kind, std::string_vi
 }
 
 bool PageWriter::publish_record(const ClockRecord& record) {
-  // A commit proves that this reading preceded the activation, and followed the node's own reading.
-  const Duration monotonic_time = read_posix_clock(CLOCK_MONOTONIC_COARSE);
+  // Accurate to the activation delay if the commit succeeds, and it costs no oscillator read.
+  const Duration monotonic_offset =
+      record.activation_time.time_since_epoch() - read_posix_clock(CLOCK_MONOTONIC_COARSE);
+  const bool has_locked = get_record().has_locked;
+  // Readers need the offset from the commit of the first lock on.
+  if (!has_locked && record.has_locked) page_->monotonic_offset = monotonic_offset;
   needs_clock_reset_ =
-      record.has_locked && get_record().has_locked && is_oscillator_reset(record.activation_time);
+      has_locked && record.has_locked && is_oscillator_reset(record.activation_time);
   if (needs_clock_reset_ || !page_->records.publish_record(record, read_oscillator_)) return false;
-  // A free-running record leaves the offset to its predecessor, which is in force until activation.
-  if (record.has_locked) {
-    page_->monotonic_offset.store(record.activation_time.time_since_epoch() - monotonic_time,
-                                  std::memory_order_relaxed);
-  }
+  if (record.has_locked) page_->monotonic_offset.store(monotonic_offset, std::memory_order_relaxed);
   return true;
 }
 
@@ -119,7 +119,7 @@ void PageWriter::start_next_epoch() {
 }
 
 bool PageWriter::is_oscillator_reset(OscillatorTime now) const {
-  return detect_oscillator_reset(*page_, get_record(), now, read_oscillator_);
+  return detect_oscillator_reset(*page_, get_record().activation_time, now, read_oscillator_);
 }
 
 }  // namespace synctree

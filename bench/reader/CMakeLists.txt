@@ -1,0 +1,5 @@
+if(SYNCTREE_BUILD_TESTS)
+  find_package(benchmark REQUIRED)
+  add_executable(reader_benchmark reader_benchmark.cpp)
+  target_link_libraries(reader_benchmark PRIVATE synctree synctree_page benchmark::benchmark_main)
+endif()

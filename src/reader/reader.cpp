@@ -1,0 +1,168 @@
+// The C API of libsynctree. It links against the C library only.
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <cerrno>
+#include <cstdlib>
+#include <memory>
+
+#include "page/oscillator_check.hpp"
+#include "page/page_mapping.hpp"
+#include "synctree/synctree.h"
+
+struct synctree_reader {  // NOLINT(readability-identifier-naming): the C API names it.
+  synctree::PageMapping page;
+  clockid_t clock_id = CLOCK_MONOTONIC_RAW;
+  int device_descriptor = -1;
+  bool oscillator_can_jump = false;
+};
+
+namespace synctree {
+namespace {
+
+static_assert(static_cast<int>(ClockState::kFreeRunning) == SYNCTREE_FREE_RUNNING &&
+              static_cast<int>(ClockState::kLocked) == SYNCTREE_LOCKED &&
+              static_cast<int>(ClockState::kHoldover) == SYNCTREE_HOLDOVER);
+
+synctree_result open_page(const char* path, synctree_reader& reader) {
+  reader.page = map_clock_page(path);
+  if (!reader.page) {
+    if (errno == EBADMSG) return SYNCTREE_ERROR_INVALID_PAGE;
+    return errno == EPROTONOSUPPORT ? SYNCTREE_ERROR_UNSUPPORTED_VERSION : SYNCTREE_ERROR_SYSTEM;
+  }
+  OscillatorIdentity current;
+  if (!read_boot_id(current)) return SYNCTREE_ERROR_SYSTEM;
+  return current.boot_id == reader.page->oscillator.boot_id ? SYNCTREE_OK
+                                                            : SYNCTREE_ERROR_STALE_PAGE;
+}
+
+synctree_result open_oscillator(synctree_reader& reader) {
+  const OscillatorIdentity& identity = reader.page->oscillator;
+  switch (identity.kind) {
+    case OscillatorKind::kMonotonicRaw:
+      reader.clock_id = CLOCK_MONOTONIC_RAW;
+      return SYNCTREE_OK;
+    case OscillatorKind::kMonotonic:
+      reader.clock_id = CLOCK_MONOTONIC;
+      return SYNCTREE_OK;
+    case OscillatorKind::kRealtime:
+      reader.clock_id = CLOCK_REALTIME;
+      reader.oscillator_can_jump = true;
+      return SYNCTREE_OK;
+    case OscillatorKind::kPhc:
+      reader.device_descriptor = open(identity.device_path.data(), O_RDONLY | O_CLOEXEC);
+      reader.clock_id = make_dynamic_clock_id(reader.device_descriptor);
+      reader.oscillator_can_jump = true;
+      return reader.device_descriptor < 0 ? SYNCTREE_ERROR_OSCILLATOR_ACCESS : SYNCTREE_OK;
+  }
+  return SYNCTREE_ERROR_INVALID_PAGE;
+}
+
+synctree_result convert_status(ReadStatus status) {
+  switch (status) {
+    case ReadStatus::kOk:
+      return SYNCTREE_OK;
+    case ReadStatus::kOscillatorReset:
+      return SYNCTREE_ERROR_OSCILLATOR_RESET;
+    case ReadStatus::kRetired:
+      return SYNCTREE_ERROR_STALE_PAGE;
+    case ReadStatus::kUndecidedUpdate:
+      break;
+  }
+  return SYNCTREE_ERROR_UNAVAILABLE;
+}
+
+std::uint32_t convert_flags(const TimeProperties& properties) {
+  return (properties.current_utc_offset_valid ? SYNCTREE_FLAG_UTC_OFFSET_VALID : 0) |
+         (properties.leap61 ? SYNCTREE_FLAG_LEAP61 : 0) |
+         (properties.leap59 ? SYNCTREE_FLAG_LEAP59 : 0);
+}
+
+synctree_reading convert_sample(const ClockSample& sample) {
+  const ClockReading reading = sample.compute_reading();
+  const bool bounded = reading.bound_ns < static_cast<double>(SYNCTREE_UNBOUNDED);
+  return {
+      .time_ns = reading.time.time_since_epoch().count(),
+      .bound_ns = bounded ? static_cast<std::int64_t>(reading.bound_ns) + 1 : SYNCTREE_UNBOUNDED,
+      .oscillator_ns = sample.oscillator_time.time_since_epoch().count(),
+      .frequency_ppb = reading.frequency_ppb,
+      .grandmaster = reading.grandmaster,
+      .parent = reading.parent,
+      .epoch = sample.record.epoch,
+      .state = static_cast<synctree_state>(reading.state),
+      .utc_offset_s = sample.record.time_properties.current_utc_offset,
+      .flags = convert_flags(sample.record.time_properties)};
+}
+
+}  // namespace
+}  // namespace synctree
+
+synctree_result synctree_open(const char* page_path, synctree_reader** reader) {
+  if (reader == nullptr) return SYNCTREE_ERROR_INVALID_ARGUMENT;
+  *reader = static_cast<synctree_reader*>(std::malloc(sizeof(synctree_reader)));
+  if (*reader == nullptr) return SYNCTREE_ERROR_SYSTEM;
+  std::construct_at(*reader);
+  synctree_result result =
+      synctree::open_page(page_path != nullptr ? page_path : SYNCTREE_DEFAULT_PAGE_PATH, **reader);
+  if (result == SYNCTREE_OK) result = synctree::open_oscillator(**reader);
+  if (result != SYNCTREE_OK) {
+    const int error = errno;
+    synctree_close(*reader);
+    *reader = nullptr;
+    errno = error;
+  }
+  return result;
+}
+
+synctree_result synctree_read(const synctree_reader* reader, synctree_reading* reading) {
+  if (reader == nullptr || reading == nullptr) return SYNCTREE_ERROR_INVALID_ARGUMENT;
+  const auto read_oscillator = [reader] {
+    return synctree::OscillatorTime{synctree::read_posix_clock(reader->clock_id)};
+  };
+  synctree::ClockSample sample;
+  const synctree::ReadStatus status = reader->page->records.read_sample(read_oscillator, sample);
+  if (sample.oscillator_time == synctree::OscillatorTime{}) return SYNCTREE_ERROR_OSCILLATOR_ACCESS;
+  if (status != synctree::ReadStatus::kOk) return synctree::convert_status(status);
+  if (reader->oscillator_can_jump && sample.record.has_locked &&
+      detect_oscillator_reset(*reader->page, sample.record.activation_time, sample.oscillator_time,
+                              read_oscillator)) {
+    return SYNCTREE_ERROR_OSCILLATOR_RESET;
+  }
+  *reading = synctree::convert_sample(sample);
+  return SYNCTREE_OK;
+}
+
+void synctree_close(synctree_reader* reader) {
+  if (reader == nullptr) return;
+  if (reader->device_descriptor >= 0) close(reader->device_descriptor);
+  std::destroy_at(reader);
+  std::free(reader);
+}
+
+const char* synctree_describe_result(synctree_result result) {
+  switch (result) {
+    case SYNCTREE_OK:
+      return "success";
+    case SYNCTREE_ERROR_SYSTEM:
+      return "a system call failed";
+    case SYNCTREE_ERROR_INVALID_ARGUMENT:
+      return "a required argument is NULL";
+    case SYNCTREE_ERROR_INVALID_PAGE:
+      return "the file is not a clock page";
+    case SYNCTREE_ERROR_UNSUPPORTED_VERSION:
+      return "the clock page has a format version that this libsynctree does not support";
+    case SYNCTREE_ERROR_OSCILLATOR_ACCESS:
+      return "the clock device that the page names cannot be read";
+    case SYNCTREE_ERROR_STALE_PAGE:
+      return "the clock page is from an earlier boot or was replaced";
+    case SYNCTREE_ERROR_UNAVAILABLE:
+      return "the daemon stopped during an update of the clock page";
+    case SYNCTREE_ERROR_OSCILLATOR_RESET:
+      return "the oscillator was reset after the last update of the clock page";
+  }
+  return "unknown result";
+}
+
+const char* synctree_get_state_name(synctree_state state) {
+  return to_string(static_cast<synctree::ClockState>(state));
+}
