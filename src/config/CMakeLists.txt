@@ -1,0 +1,1 @@
+synctree_add_library(config synctree_node synctree_toml_reader)

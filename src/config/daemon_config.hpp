@@ -1,0 +1,45 @@
+// The configuration file of synctreed. docs/configuration.md describes the keys.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "linux/runtime_config.hpp"
+#include "node/node_config.hpp"
+#include "toml_reader/toml_reader.hpp"
+
+namespace synctree {
+
+inline constexpr const char* kDefaultConfigPath = "/etc/synctree/synctreed.toml";
+inline constexpr const char* kDefaultControlSocketPath = "/run/synctree/control.sock";
+
+/// What decides whether a grandmaster's reference is healthy.
+enum class ReferenceSource : std::uint8_t { kLease, kKernel, kSystemClock };
+
+struct ReferenceConfig {
+  ReferenceSource source = ReferenceSource::kLease;
+  std::int16_t utc_offset_s = 37;
+
+  friend bool operator==(const ReferenceConfig&, const ReferenceConfig&) = default;
+};
+
+struct DaemonConfig {
+  NodeConfig node;
+  RuntimeConfig runtime;
+  ReferenceConfig reference;
+  std::string control_socket_path;
+  std::string state_file_path;  ///< Empty for none.
+  std::optional<Endpoint> metrics_endpoint;
+};
+
+/// Throws `InputError` with the file, line and key.
+[[nodiscard]] DaemonConfig load_config(const std::string& path);
+/// `path` names the text in errors and is the base of relative paths.
+[[nodiscard]] DaemonConfig parse_config(std::string_view text, const std::string& path);
+
+/// Returns a key or table that differs and that a running daemon cannot change.
+[[nodiscard]] std::optional<std::string_view> find_restart_only_change(const DaemonConfig& current,
+                                                                       const DaemonConfig& next);
+
+}  // namespace synctree

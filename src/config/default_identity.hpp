@@ -1,0 +1,13 @@
+// The clock identity of a node whose configuration gives none.
+#pragma once
+
+#include "core/data_sets.hpp"
+#include "linux/runtime_config.hpp"
+
+namespace synctree {
+
+/// Returns a locally administered identity that is stable across restarts and differs between
+/// hosts and between daemons on one host.
+[[nodiscard]] ClockIdentity derive_identity(const RuntimeConfig& config);
+
+}  // namespace synctree

@@ -1,0 +1,76 @@
+#include "control/control_client.hpp"
+
+#include <sys/socket.h>
+
+#include <array>
+#include <nlohmann/json.hpp>
+
+#include "linux/file_descriptor.hpp"
+
+namespace synctree {
+namespace {
+
+FileDescriptor connect_socket(const std::string& path, Duration timeout) {
+  FileDescriptor connection(check_system_call(socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0),
+                                              "cannot create a Unix socket"));
+  const timeval socket_timeout{timeout / 1s, timeout % 1s / 1us};
+  for (const int option : {SO_SNDTIMEO, SO_RCVTIMEO}) {
+    check_system_call(
+        setsockopt(connection.get(), SOL_SOCKET, option, &socket_timeout, sizeof socket_timeout),
+        "cannot set the socket timeout");
+  }
+  const sockaddr_un address = make_unix_address(path);
+  check_system_call(
+      connect(connection.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address),
+      "cannot connect to synctreed at " + path);
+  return connection;
+}
+
+std::string receive_line(int descriptor, const std::string& path) {
+  std::string line;
+  std::array<char, 16384> buffer{};
+  while (!line.ends_with('\n')) {
+    const ssize_t size = recv(descriptor, buffer.data(), buffer.size(), 0);
+    if (size > 0) {
+      line.append(buffer.data(), size);
+    } else if (const int error_number = size == 0 ? ECONNRESET : errno; error_number != EINTR) {
+      throw std::system_error(error_number == EAGAIN ? ETIMEDOUT : error_number,
+                              std::generic_category(), "no reply from synctreed at " + path);
+    }
+  }
+  return line;
+}
+
+}  // namespace
+
+sockaddr_un make_unix_address(const std::string& path) {
+  sockaddr_un address{.sun_family = AF_UNIX};
+  if (path.size() >= sizeof address.sun_path) {
+    throw std::system_error(ENAMETOOLONG, std::generic_category(), path);
+  }
+  path.copy(address.sun_path, path.size());
+  return address;
+}
+
+ControlClient::ControlClient(std::string socket_path, Duration timeout)
+    : socket_path_(std::move(socket_path)), timeout_(timeout) {}
+
+Json ControlClient::send_request(const std::string& command, Json arguments) const {
+  arguments["version"] = kControlProtocolVersion;
+  arguments["command"] = command;
+  const std::string request = arguments.dump() + '\n';
+  const FileDescriptor connection = connect_socket(socket_path_, timeout_);
+  check_system_call(send(connection.get(), request.data(), request.size(), MSG_NOSIGNAL),
+                    "cannot send to synctreed at " + socket_path_);
+
+  Json reply = Json::parse(receive_line(connection.get(), socket_path_), nullptr, false);
+  if (reply.contains("result")) return std::move(reply["result"]);
+  throw ControlError(reply.contains("error") ? reply["error"].get<std::string>()
+                                             : "invalid reply from " + socket_path_);
+}
+
+Json ControlClient::send_request(const std::string& command) const {
+  return send_request(command, Json::object());
+}
+
+}  // namespace synctree
