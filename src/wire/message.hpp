@@ -12,6 +12,10 @@
 
 namespace synctree {
 
+inline constexpr std::uint8_t kDefaultDomain = 44;
+/// A Signaling message with more negotiation TLVs is malformed.
+inline constexpr std::size_t kMaxNegotiationCount = 8;
+
 enum class MessageType : std::uint8_t {
   kSync = 0x0,
   kDelayReq = 0x1,
@@ -33,7 +37,7 @@ enum class NegotiationAction : std::uint16_t {
 struct NegotiationTlv {
   NegotiationAction action = NegotiationAction::kRequest;
   MessageType message_type = MessageType::kAnnounce;
-  std::int8_t log_interval = 0;  ///< Request and grant only.
+  std::int8_t log_interval = 0;  ///< Request and grant only; decoding clamps it to [-30, 30].
   std::uint32_t duration_s = 0;  ///< Request and grant only; a grant of 0 is a denial.
 
   friend bool operator==(const NegotiationTlv&, const NegotiationTlv&) = default;
@@ -61,9 +65,23 @@ struct ReplyTlv {
   friend bool operator==(const ReplyTlv&, const ReplyTlv&) = default;
 };
 
+enum class ManagementAction : std::uint8_t { kGet, kSet, kResponse, kCommand, kAcknowledge };
+
+/// The body of a Management message and its one TLV (IEEE 1588-2019 15.4 and 15.5).
+struct ManagementBody {
+  std::uint8_t starting_boundary_hops = 0;
+  std::uint8_t boundary_hops = 0;
+  ManagementAction action = ManagementAction::kGet;
+  std::uint16_t management_id = 0;
+  std::uint16_t error_id = 0;  ///< Nonzero in a MANAGEMENT_ERROR_STATUS TLV, which has no `data`.
+  std::span<const std::uint8_t> data;
+};
+
 /// One message. Members that `type` does not use are ignored. Spans refer to the caller's buffer.
 struct Message {
   MessageType type = MessageType::kSync;
+  std::uint8_t minor_version = 0;
+  std::uint8_t domain = kDefaultDomain;
   PortIdentity source_port;
   std::uint16_t sequence_id = 0;
   std::int8_t log_interval = 0x7F;
@@ -79,8 +97,10 @@ struct Message {
   std::span<const std::uint8_t> path_trace;       ///< Announce: 8 bytes for each identity.
   std::span<const std::uint8_t> propagated_tlvs;  ///< Announce: whole TLVs that relays repeat.
 
-  boost::container::static_vector<NegotiationTlv, 8> negotiations;  ///< Signaling.
-  std::optional<SessionTlv> session;                                ///< Signaling.
+  boost::container::static_vector<NegotiationTlv, kMaxNegotiationCount>
+      negotiations;                          ///< Signaling.
+  std::optional<SessionTlv> session;         ///< Signaling.
+  std::optional<ManagementBody> management;  ///< Management.
 
   // Sent only to synctree clients.
   std::optional<ReplyTlv> reply;            ///< Short-exchange Sync.

@@ -10,7 +10,7 @@ namespace synctree {
 
 struct PortConfig {
   ClockIdentity identity = 0;
-  std::uint8_t domain = 44;
+  std::uint8_t domain = kDefaultDomain;
   std::uint8_t minor_version = 0;
 };
 
