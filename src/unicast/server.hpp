@@ -4,34 +4,31 @@
 #include <cstdint>
 #include <vector>
 
-#include "clock/clock_record.hpp"
 #include "core/packet.hpp"
+#include "unicast/grant_table.hpp"
+#include "unicast/negotiator.hpp"
+#include "unicast/server_config.hpp"
+#include "unicast/service_snapshot.hpp"
+#include "unicast/transmitter.hpp"
 #include "wire/message_port.hpp"
 
 namespace synctree {
 
-struct ServerConfig {
-  std::uint32_t max_clients = 4096;         ///< Active and standby together.
-  std::vector<IpNetwork> allowed_networks;  ///< Empty serves nobody.
-};
-
-/// All that a server needs from its node. A copy lets another thread run its own server.
-struct ServiceSnapshot {
-  /// While false, the server sends no timestamp, status or Announce, and denies every request.
-  /// It keeps the grants that it holds.
-  bool serving = false;
-  ClockRecord clock;  ///< Converts raw timestamps for the standard fields.
-  SourceStatus status;
-  std::vector<std::uint8_t> path_trace;  ///< Ends with this node's identity.
-  std::vector<std::uint8_t> propagated_tlvs;
-};
-
 struct ServerCounters {
   std::uint32_t active_client_count = 0;
   std::uint32_t standby_client_count = 0;
-  std::uint64_t grant_count = 0;
-  std::uint64_t denial_count = 0;
+  std::uint64_t grant_count = 0;   ///< Signaling messages with a granted request.
+  std::uint64_t denial_count = 0;  ///< Signaling messages with a denied request.
   std::uint64_t reply_count = 0;
+
+  ServerCounters& operator+=(const ServerCounters& other) {
+    active_client_count += other.active_client_count;
+    standby_client_count += other.standby_client_count;
+    grant_count += other.grant_count;
+    denial_count += other.denial_count;
+    reply_count += other.reply_count;
+    return *this;
+  }
 };
 
 struct ClientStatus {
@@ -45,9 +42,13 @@ struct ClientStatus {
 class Server {
  public:
   Server(const ServerConfig& config, MessagePort& port, std::uint64_t random_seed);
+  Server(const Server&) = delete;
+  Server& operator=(const Server&) = delete;
 
   void reconfigure(const ServerConfig& config);
   void set_snapshot(const ServiceSnapshot& snapshot);
+  /// Sends CANCEL to every grantee and removes it, before an orderly exit.
+  void cancel_grants();
 
   /// Handles a Delay_Req, or the request and cancel TLVs of a Signaling message.
   void handle_message(Instant now, const IncomingPacket& packet, const Message& message);
@@ -57,6 +58,16 @@ class Server {
 
   [[nodiscard]] ServerCounters get_counters() const;
   [[nodiscard]] std::vector<ClientStatus> list_clients(Instant now) const;
+
+ private:
+  void handle_delay_req(MonotonicTime now, const IncomingPacket& packet, const Message& request);
+  void send_due_messages(Instant now, Grantee& grantee);
+
+  ServiceSnapshot snapshot_;
+  GrantTable table_;
+  Transmitter transmitter_;
+  std::uint64_t reply_count_ = 0;
+  Negotiator negotiator_;
 };
 
 }  // namespace synctree

@@ -106,6 +106,14 @@ struct Message {
   std::optional<ReplyTlv> reply;            ///< Short-exchange Sync.
   std::optional<RemoteTime> raw_timestamp;  ///< Follow_Up, Delay_Resp: `timestamp` as raw time.
   std::optional<SourceStatus> status;       ///< Short-exchange Sync, Delay_Resp.
+
+  /// Returns whether `target_port` names `port`. Either half of it may be a wildcard.
+  [[nodiscard]] bool is_addressed_to(PortIdentity port) const {
+    return (target_port.clock_identity == port.clock_identity ||
+            target_port.clock_identity == kWildcardPort.clock_identity) &&
+           (target_port.port_number == port.port_number ||
+            target_port.port_number == kWildcardPort.port_number);
+  }
 };
 
 }  // namespace synctree

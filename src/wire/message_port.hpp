@@ -20,6 +20,15 @@ struct PortCounters {
   std::uint64_t malformed_count = 0;
   std::uint64_t wrong_domain_count = 0;
   std::uint64_t authentication_failure_count = 0;
+
+  PortCounters& operator+=(const PortCounters& other) {
+    received_count += other.received_count;
+    sent_count += other.sent_count;
+    malformed_count += other.malformed_count;
+    wrong_domain_count += other.wrong_domain_count;
+    authentication_failure_count += other.authentication_failure_count;
+    return *this;
+  }
 };
 
 class MessagePort {

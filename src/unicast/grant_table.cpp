@@ -1,0 +1,126 @@
+#include "unicast/grant_table.hpp"
+
+#include <algorithm>
+#include <bit>
+
+namespace synctree {
+namespace {
+
+constexpr std::size_t kInitialBucketCount = 16;
+
+/// Makes each bit of the result depend on every bit of `value`.
+std::uint64_t mix_bits(std::uint64_t value) {
+  constexpr std::uint64_t kGoldenRatio = 0x9E3779B97F4A7C15;
+  value = (value ^ value >> 32U) * kGoldenRatio;
+  return value ^ value >> 32U;
+}
+
+}  // namespace
+
+std::size_t GrantTable::EndpointHash::operator()(const Endpoint& endpoint) const {
+  const auto words = std::bit_cast<std::array<std::uint64_t, 2>>(endpoint.address);
+  return mix_bits(mix_bits(mix_bits(seed ^ words[0]) ^ words[1]) ^ endpoint.event_port);
+}
+
+GrantTable::GrantTable(std::uint64_t hash_seed)
+    : buckets_(kInitialBucketCount),
+      by_endpoint_({buckets_.data(), buckets_.size()}, EndpointHash{hash_seed}) {}
+
+Grantee* GrantTable::find_grantee(const Endpoint& endpoint) {
+  const auto slot = by_endpoint_.find(endpoint);
+  return slot == by_endpoint_.end() ? nullptr : &slot->grantee;
+}
+
+Grantee* GrantTable::find_slot(std::uint32_t slot_index) {
+  if (slot_index >= slots_.size()) return nullptr;
+  Slot& slot = slots_[slot_index];
+  return slot.in_use ? &slot.grantee : nullptr;
+}
+
+Grantee* GrantTable::find_due_grantee(MonotonicTime now) {
+  return next_deadline_ <= now ? &by_deadline_.begin()->grantee : nullptr;
+}
+
+Grantee* GrantTable::find_preemptible_grantee(AdmissionRank rank) {
+  if (get_size() == 0) return nullptr;
+  Slot& slot = get_lowest_slot();
+  return slot.rank < rank ? &slot.grantee : nullptr;
+}
+
+Grantee& GrantTable::get_lowest_grantee() { return get_lowest_slot().grantee; }
+
+Grantee& GrantTable::add_grantee(const Grantee& grantee, MonotonicTime now) {
+  Slot& slot = allocate_slot();
+  const std::uint32_t slot_index = slot.grantee.slot_index;
+  slot.grantee = grantee;
+  slot.grantee.slot_index = slot_index;
+  slot.in_use = true;
+  slot.rank = grantee.compute_rank(now);
+  slot.deadline = grantee.compute_deadline(now);
+  by_endpoint_.insert(slot);
+  by_deadline_.insert(slot);
+  get_rank_list(slot.rank).push_back(slot);
+  cache_next_deadline();
+  return slot.grantee;
+}
+
+void GrantTable::reindex_grantee(Grantee& grantee, MonotonicTime now) {
+  if (grantee.compute_removal_time() <= now) {
+    remove_grantee(grantee);
+    return;
+  }
+  Slot& slot = slots_[grantee.slot_index];
+  if (const AdmissionRank rank = grantee.compute_rank(now); rank != slot.rank) {
+    get_rank_list(slot.rank).erase(SlotList::s_iterator_to(slot));
+    slot.rank = rank;
+    get_rank_list(rank).push_back(slot);
+  }
+  by_deadline_.erase(by_deadline_.iterator_to(slot));
+  slot.deadline = grantee.compute_deadline(now);
+  by_deadline_.insert(by_deadline_.end(), slot);
+  cache_next_deadline();
+}
+
+void GrantTable::remove_grantee(Grantee& grantee) {
+  Slot& slot = slots_[grantee.slot_index];
+  by_endpoint_.erase(by_endpoint_.iterator_to(slot));
+  by_deadline_.erase(by_deadline_.iterator_to(slot));
+  get_rank_list(slot.rank).erase(SlotList::s_iterator_to(slot));
+  slot.in_use = false;
+  free_slots_.push_back(slot);
+  cache_next_deadline();
+}
+
+std::size_t GrantTable::get_count(AdmissionRank rank) const {
+  return by_rank_.at(static_cast<std::size_t>(rank)).size();
+}
+
+GrantTable::Slot& GrantTable::allocate_slot() {
+  if (!free_slots_.empty()) {
+    Slot& slot = free_slots_.front();
+    free_slots_.pop_front();
+    return slot;
+  }
+  if (slots_.size() == buckets_.size()) {
+    std::vector<EndpointIndex::bucket_type> buckets(2 * buckets_.size());
+    by_endpoint_.rehash({buckets.data(), buckets.size()});
+    buckets_.swap(buckets);
+  }
+  Slot& slot = slots_.emplace_back();
+  slot.grantee.slot_index = static_cast<std::uint32_t>(slots_.size() - 1);
+  return slot;
+}
+
+GrantTable::Slot& GrantTable::get_lowest_slot() {
+  return std::ranges::find_if_not(by_rank_, &SlotList::empty)->back();
+}
+
+GrantTable::SlotList& GrantTable::get_rank_list(AdmissionRank rank) {
+  return by_rank_.at(static_cast<std::size_t>(rank));
+}
+
+void GrantTable::cache_next_deadline() {
+  next_deadline_ = by_deadline_.empty() ? MonotonicTime::max() : by_deadline_.begin()->deadline;
+}
+
+}  // namespace synctree

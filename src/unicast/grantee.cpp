@@ -1,0 +1,67 @@
+#include "unicast/grantee.hpp"
+
+#include <algorithm>
+
+namespace synctree {
+namespace {
+
+// A synctree client sends Delay_Req to every parent, so silence means that it is gone or that its
+// address was forged. If it was only partitioned, it requests a new grant by itself.
+constexpr int kIdlePeriodCount = 4;
+constexpr Duration kMinIdleTimeout = 10s;
+constexpr Duration kMaxIdleTimeout = 64s;
+
+}  // namespace
+
+MonotonicTime Grantee::get_last_expiry() const {
+  return std::max({announce.expiry, sync.expiry, delay_resp.expiry});
+}
+
+void Grantee::set_session(const std::optional<SessionTlv>& new_session) {
+  if (session.has_value() != new_session.has_value()) {
+    for (Grant* grant : {&announce, &sync, &delay_resp}) grant->cancel();
+  }
+  session = new_session;
+}
+
+Grant* Grantee::find_grant(MessageType type) {
+  switch (type) {
+    case MessageType::kAnnounce:
+      return &announce;
+    case MessageType::kSync:
+      return &sync;
+    case MessageType::kDelayResp:
+      return &delay_resp;
+    default:
+      return nullptr;
+  }
+}
+
+AdmissionRank Grantee::compute_rank(MonotonicTime now) const {
+  const bool is_standby =
+      session ? session->is_standby : !sync.is_valid(now) && !delay_resp.is_valid(now);
+  if (session && session->is_relay) {
+    return is_standby ? AdmissionRank::kStandbyRelay : AdmissionRank::kActiveRelay;
+  }
+  return is_standby ? AdmissionRank::kStandbyRadio : AdmissionRank::kActiveRadio;
+}
+
+MonotonicTime Grantee::compute_removal_time() const {
+  const MonotonicTime expiry = get_last_expiry();
+  if (!session) return expiry;
+  const bool sent_one_message = receive_time == admission_time;
+  const Duration idle_timeout =
+      std::clamp(delay_resp.get_period() * kIdlePeriodCount, kMinIdleTimeout,
+                 sent_one_message ? kMinIdleTimeout : kMaxIdleTimeout);
+  return std::min(expiry, receive_time + idle_timeout);
+}
+
+MonotonicTime Grantee::compute_deadline(MonotonicTime now) const {
+  MonotonicTime deadline = compute_removal_time();
+  if (receives_announce(now)) deadline = std::min(deadline, next_announce_time);
+  if (receives_sync(now)) deadline = std::min({deadline, next_sync_time, sync.expiry});
+  if (delay_resp.is_valid(now)) deadline = std::min(deadline, delay_resp.expiry);
+  return deadline;
+}
+
+}  // namespace synctree

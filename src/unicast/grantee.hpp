@@ -1,0 +1,78 @@
+// What a server stores for one client.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+
+#include "core/packet.hpp"
+#include "unicast/rate_limiter.hpp"
+#include "wire/message.hpp"
+
+namespace synctree {
+
+/// A full server preempts a grantee only for a client of a higher rank.
+enum class AdmissionRank : std::uint8_t {
+  kStandbyRadio,
+  kActiveRadio,
+  kStandbyRelay,
+  kActiveRelay
+};
+inline constexpr std::size_t kAdmissionRankCount = 4;
+
+struct Grant {
+  MonotonicTime expiry = MonotonicTime::min();
+  std::uint16_t next_sequence_id = 0;
+  std::int8_t log_interval = 0;
+
+  [[nodiscard]] bool is_valid(MonotonicTime now) const { return now < expiry; }
+  [[nodiscard]] Duration get_period() const { return to_period(log_interval); }
+  void cancel() { expiry = MonotonicTime::min(); }
+};
+
+/// The members that each Delay_Req uses come first, to share cache lines with the hash key.
+struct Grantee {
+  Endpoint endpoint;
+  std::optional<SessionTlv> session;      ///< Absent for a standard client.
+  std::uint16_t request_sequence_id = 0;  ///< Of the newest Delay_Req.
+  PortIdentity identity;
+  MonotonicTime request_time = MonotonicTime::min();  ///< Of the newest Delay_Req.
+  MonotonicTime receive_time;                         ///< Of the last message of any type.
+  RateLimiter request_limiter;
+  Grant delay_resp;
+  /// The transmit time of the short-exchange reply `reply_sequence_id`, until it is reported.
+  std::optional<RemoteTime> reply_transmit_time;
+  std::uint16_t reply_sequence_id = 0;
+  std::uint16_t signaling_sequence_id = 0;
+  /// Part of each timestamp token. Changing it invalidates the timestamps that are in flight.
+  std::uint32_t generation = 0;
+  std::uint32_t slot_index = 0;
+
+  Grant announce;
+  Grant sync;
+  MonotonicTime next_announce_time;
+  MonotonicTime next_sync_time;
+  MonotonicTime admission_time;
+  MonotonicTime signaling_time = MonotonicTime::min();
+  RateLimiter signaling_limiter;
+
+  [[nodiscard]] bool uses_short_exchange() const { return session && session->short_exchange; }
+  [[nodiscard]] bool receives_sync(MonotonicTime now) const {
+    return sync.is_valid(now) && !uses_short_exchange();
+  }
+  [[nodiscard]] bool receives_announce(MonotonicTime now) const {
+    return announce.is_valid(now) && (!session || !session->short_exchange || session->is_relay);
+  }
+
+  [[nodiscard]] MonotonicTime get_last_expiry() const;
+  /// A change between a standard and a synctree client cancels the grants of the former kind.
+  void set_session(const std::optional<SessionTlv>& new_session);
+  /// Returns null if `type` cannot be granted.
+  [[nodiscard]] Grant* find_grant(MessageType type);
+  [[nodiscard]] AdmissionRank compute_rank(MonotonicTime now) const;
+  /// Returns when the server removes this grantee, unless it receives another message from it.
+  [[nodiscard]] MonotonicTime compute_removal_time() const;
+  /// Returns the time of the next transmission, expiry or removal.
+  [[nodiscard]] MonotonicTime compute_deadline(MonotonicTime now) const;
+};
+
+}  // namespace synctree

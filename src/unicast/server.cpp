@@ -1,0 +1,155 @@
+#include "unicast/server.hpp"
+
+#include <algorithm>
+
+namespace synctree {
+namespace {
+
+/// Deadlines are rounded up to this tick, so that a busy server sends in batches.
+using TransmitTick = std::chrono::milliseconds;
+/// Bounds one `handle_timeout`, so that requests and timestamps are read between batches.
+constexpr int kMaxBatchSize = 128;
+/// ptp4l draws each Delay_Req interval at random, and queues compress the intervals further.
+constexpr int kRequestRateTolerance = 2;
+constexpr int kRequestBurstCount = 64;
+/// A client matches replies for about 2 s, which is 256 requests at the highest rate.
+constexpr std::uint16_t kDuplicateWindowSize = 256;
+constexpr Duration kDuplicateTimeout = 2s;
+
+/// Returns whether `next_time` is due, and if so advances it past `now`. After a stall, the
+/// missed messages are skipped and the phase is kept.
+bool advance_schedule(MonotonicTime& next_time, MonotonicTime now, Duration period) {
+  if (next_time > now) return false;
+  next_time += period * ((now - next_time) / period + 1);
+  return true;
+}
+
+/// A synctree client raises its rate before the grant for it arrives.
+Duration get_min_request_period(const Grantee& grantee) {
+  return to_period(grantee.session ? kMinTimingLogInterval : grantee.delay_resp.log_interval) /
+         kRequestRateTolerance;
+}
+
+}  // namespace
+
+Server::Server(const ServerConfig& config, MessagePort& port, std::uint64_t random_seed)
+    : table_(random_seed),
+      transmitter_(port, snapshot_),
+      negotiator_(config, port, table_, snapshot_, random_seed) {}
+
+void Server::reconfigure(const ServerConfig& config) { negotiator_.reconfigure(config); }
+
+void Server::set_snapshot(const ServiceSnapshot& snapshot) {
+  if (snapshot.status.oscillator_epoch != snapshot_.status.oscillator_epoch) {
+    table_.visit_grantees([&](Grantee& grantee) {
+      grantee.reply_transmit_time.reset();
+      grantee.generation = negotiator_.allocate_generation();
+    });
+  }
+  snapshot_ = snapshot;
+}
+
+void Server::cancel_grants() { negotiator_.cancel_grants(); }
+
+void Server::handle_message(Instant now, const IncomingPacket& packet, const Message& message) {
+  if (message.type == MessageType::kDelayReq) {
+    handle_delay_req(now.monotonic, packet, message);
+  } else if (message.type == MessageType::kSignaling) {
+    negotiator_.handle_signaling(now.monotonic, packet.source, message);
+  }
+}
+
+void Server::handle_delay_req(MonotonicTime now, const IncomingPacket& packet,
+                              const Message& request) {
+  Grantee* grantee = table_.find_grantee(packet.source);
+  if (grantee == nullptr || grantee->identity != request.source_port) return;
+  grantee->receive_time = now;
+  if (!snapshot_.serving || !packet.receive_time || !grantee->delay_resp.is_valid(now) ||
+      !grantee->request_limiter.try_acquire(now, get_min_request_period(*grantee),
+                                            kRequestBurstCount)) {
+    return;
+  }
+  ++reply_count_;
+  if (!grantee->uses_short_exchange()) {
+    transmitter_.send_delay_resp(*grantee, request, *packet.receive_time);
+    return;
+  }
+  // Only the first reply with a sequenceId is stamped. The transmit time of a second one, paired
+  // with the client's receive time of the first, would give a delay below the true delay.
+  const auto lag = static_cast<std::uint16_t>(grantee->request_sequence_id - request.sequence_id);
+  const bool is_new =
+      lag > kDuplicateWindowSize || now >= grantee->request_time + kDuplicateTimeout;
+  if (is_new) {
+    grantee->request_sequence_id = request.sequence_id;
+    grantee->request_time = now;
+  }
+  transmitter_.send_short_reply(*grantee, request, *packet.receive_time, is_new);
+}
+
+void Server::handle_timestamp(TimestampToken token, OscillatorTime transmit_time) {
+  const SyncToken sync = SyncToken::unpack(token);
+  Grantee* grantee = table_.find_slot(sync.slot_index);
+  if (!snapshot_.serving || grantee == nullptr || grantee->generation != sync.generation) return;
+  if (!grantee->uses_short_exchange()) {
+    transmitter_.send_follow_up(*grantee, sync.sequence_id, transmit_time);
+  } else if (!grantee->reply_transmit_time ||
+             static_cast<std::int16_t>(sync.sequence_id - grantee->reply_sequence_id) > 0) {
+    grantee->reply_transmit_time = RemoteTime{transmit_time.time_since_epoch()};
+    grantee->reply_sequence_id = sync.sequence_id;
+  }
+}
+
+void Server::handle_timeout(Instant now) {
+  for (int batch_size = 0; batch_size < kMaxBatchSize; ++batch_size) {
+    Grantee* grantee = table_.find_due_grantee(now.monotonic);
+    if (grantee == nullptr) return;
+    send_due_messages(now, *grantee);
+    table_.reindex_grantee(*grantee, now.monotonic);
+  }
+}
+
+// The schedule also runs while the server is not serving, so no grant can outlive its timer.
+void Server::send_due_messages(Instant now, Grantee& grantee) {
+  if (grantee.receives_sync(now.monotonic) &&
+      advance_schedule(grantee.next_sync_time, now.monotonic, grantee.sync.get_period()) &&
+      snapshot_.serving) {
+    transmitter_.send_sync(grantee);
+  }
+  if (grantee.receives_announce(now.monotonic) &&
+      advance_schedule(grantee.next_announce_time, now.monotonic, grantee.announce.get_period()) &&
+      snapshot_.serving) {
+    transmitter_.send_announce(now.oscillator, grantee);
+  }
+}
+
+MonotonicTime Server::get_next_timeout() const {
+  const MonotonicTime deadline = table_.get_next_deadline();
+  if (deadline == MonotonicTime::max()) return deadline;
+  return std::chrono::ceil<TransmitTick>(deadline);
+}
+
+ServerCounters Server::get_counters() const {
+  const std::size_t active_count =
+      table_.get_count(AdmissionRank::kActiveRadio) + table_.get_count(AdmissionRank::kActiveRelay);
+  return {.active_client_count = static_cast<std::uint32_t>(active_count),
+          .standby_client_count = static_cast<std::uint32_t>(table_.get_size() - active_count),
+          .grant_count = negotiator_.get_grant_count(),
+          .denial_count = negotiator_.get_denial_count(),
+          .reply_count = reply_count_};
+}
+
+std::vector<ClientStatus> Server::list_clients(Instant now) const {
+  std::vector<ClientStatus> clients;
+  clients.reserve(table_.get_size());
+  table_.visit_grantees([&](const Grantee& grantee) {
+    const Grant& grant =
+        grantee.delay_resp.is_valid(now.monotonic) ? grantee.delay_resp : grantee.sync;
+    const double rate_hz = grant.is_valid(now.monotonic) ? std::ldexp(1.0, -grant.log_interval) : 0;
+    clients.push_back({grantee.endpoint, grantee.identity, grantee.session, rate_hz,
+                       std::max(grantee.get_last_expiry(), now.monotonic) - now.monotonic});
+  });
+  std::ranges::sort(clients, {}, &ClientStatus::endpoint);
+  return clients;
+}
+
+}  // namespace synctree

@@ -1,0 +1,23 @@
+// The state that a node passes to its servers.
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "clock/clock_record.hpp"
+#include "core/source_status.hpp"
+
+namespace synctree {
+
+/// All that a server needs from its node. A copy lets another thread run its own server.
+struct ServiceSnapshot {
+  /// While false, the server sends no timestamp, status or Announce, and denies every request.
+  /// It keeps the grants that it holds.
+  bool serving = false;
+  ClockRecord clock;  ///< Converts raw timestamps for the standard fields.
+  SourceStatus status;
+  std::vector<std::uint8_t> path_trace;  ///< Ends with this node's identity.
+  std::vector<std::uint8_t> propagated_tlvs;
+};
+
+}  // namespace synctree

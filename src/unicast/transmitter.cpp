@@ -1,0 +1,112 @@
+#include "unicast/transmitter.hpp"
+
+#include <algorithm>
+#include <utility>
+
+namespace synctree {
+namespace {
+
+constexpr unsigned kSlotShift = 16;
+constexpr unsigned kGenerationShift = kSlotShift + SyncToken::kSlotBitCount;
+/// Keeps every token nonzero.
+constexpr TimestampToken kTokenMarker = TimestampToken{1}
+                                        << (kGenerationShift + SyncToken::kGenerationBitCount);
+static_assert(kTokenMarker < kClientTokenFlag);
+
+constexpr std::int64_t kCorrectionScale = 65536;
+
+RemoteTime to_remote_time(OscillatorTime time) { return RemoteTime{time.time_since_epoch()}; }
+
+TimestampToken make_token(const Grantee& grantee, std::uint16_t sequence_id) {
+  return SyncToken{grantee.slot_index, grantee.generation, sequence_id}.pack();
+}
+
+/// Makes `grandmaster` lose to every traceable server, under the default and the alternate BMCA.
+void degrade_quality(GrandmasterData& grandmaster, ClockIdentity own_identity) {
+  grandmaster.identity = own_identity;
+  grandmaster.quality = {std::max(grandmaster.quality.clock_class, kClassRelayOutOfSpecification)};
+  grandmaster.steps_removed = 0;
+  grandmaster.time_properties.time_traceable = false;
+  grandmaster.time_properties.frequency_traceable = false;
+}
+
+}  // namespace
+
+TimestampToken SyncToken::pack() const {
+  return kTokenMarker | TimestampToken{generation} << kGenerationShift |
+         TimestampToken{slot_index} << kSlotShift | sequence_id;
+}
+
+SyncToken SyncToken::unpack(TimestampToken token) {
+  return {static_cast<std::uint32_t>(token >> kSlotShift) & kSlotMask,
+          static_cast<std::uint32_t>(token >> kGenerationShift) & kGenerationMask,
+          static_cast<std::uint16_t>(token)};
+}
+
+void Transmitter::send_announce(OscillatorTime now, Grantee& grantee) {
+  const SourceStatus& status = snapshot_.status;
+  Message message;
+  message.type = MessageType::kAnnounce;
+  message.sequence_id = grantee.announce.next_sequence_id++;
+  message.log_interval = grantee.announce.log_interval;
+  message.grandmaster = status.grandmaster;
+  message.path_trace = snapshot_.path_trace;
+  message.propagated_tlvs = snapshot_.propagated_tlvs;
+  // A standard client cannot read the status, so only Announce can make it leave.
+  const bool is_stale = status.grandmaster.quality.clock_class == kClassLockedGrandmaster &&
+                        now > status.chain_expiry;
+  if (!grantee.session && (status.draining || is_stale)) {
+    degrade_quality(message.grandmaster, port_.get_identity().clock_identity);
+  }
+  port_.send_message(grantee.endpoint, message);
+}
+
+void Transmitter::send_sync(Grantee& grantee) {
+  Message message;
+  message.type = MessageType::kSync;
+  message.two_step = true;
+  message.sequence_id = grantee.sync.next_sequence_id++;
+  port_.send_message(grantee.endpoint, message, make_token(grantee, message.sequence_id));
+}
+
+void Transmitter::send_follow_up(const Grantee& grantee, std::uint16_t sequence_id,
+                                 OscillatorTime transmit_time) {
+  Message message;
+  message.type = MessageType::kFollowUp;
+  message.sequence_id = sequence_id;
+  message.timestamp = snapshot_.clock.compute_time(transmit_time);
+  if (grantee.session) message.raw_timestamp = to_remote_time(transmit_time);
+  port_.send_message(grantee.endpoint, message);
+}
+
+void Transmitter::send_delay_resp(const Grantee& grantee, const Message& request,
+                                  OscillatorTime receive_time) {
+  Message message;
+  message.type = MessageType::kDelayResp;
+  message.sequence_id = request.sequence_id;
+  message.correction_scaled_ns = request.correction_scaled_ns;
+  message.target_port = request.source_port;
+  message.timestamp = snapshot_.clock.compute_time(receive_time);
+  if (grantee.session) {
+    message.raw_timestamp = to_remote_time(receive_time);
+    message.status = snapshot_.status;
+  }
+  port_.send_message(grantee.endpoint, message);
+}
+
+void Transmitter::send_short_reply(Grantee& grantee, const Message& request,
+                                   OscillatorTime receive_time, bool stamped) {
+  const Duration correction{request.correction_scaled_ns / kCorrectionScale};
+  Message message;
+  message.type = MessageType::kSync;
+  // twoStepFlag stays clear: no Follow_Up follows, so a transparent clock must correct the Sync.
+  message.sequence_id = request.sequence_id;
+  message.reply =
+      ReplyTlv{to_remote_time(receive_time - correction),
+               std::exchange(grantee.reply_transmit_time, std::nullopt), grantee.reply_sequence_id};
+  message.status = snapshot_.status;
+  port_.send_message(grantee.endpoint, message,
+                     stamped ? make_token(grantee, request.sequence_id) : 0);
+}
+
+}  // namespace synctree
