@@ -9,7 +9,8 @@
 namespace synctree {
 
 enum class TimestampMode : std::uint8_t {
-  /// Kernel timestamps. The oscillator is CLOCK_MONOTONIC_RAW, or CLOCK_REALTIME on a grandmaster.
+  /// Kernel timestamps. The oscillator is CLOCK_MONOTONIC_RAW. On a grandmaster it is
+  /// CLOCK_MONOTONIC, which is the system clock without its steps and leap seconds.
   kSoftware,
   /// NIC timestamps. The oscillator is the interface's PTP hardware clock (PHC).
   kHardware,
@@ -47,6 +48,14 @@ struct RuntimeCounters {
   std::uint64_t missing_receive_timestamp_count = 0;
   std::uint64_t requested_transmit_timestamp_count = 0;
   std::uint64_t matched_transmit_timestamp_count = 0;
+
+  RuntimeCounters& operator+=(const RuntimeCounters& other) {
+    send_failure_count += other.send_failure_count;
+    missing_receive_timestamp_count += other.missing_receive_timestamp_count;
+    requested_transmit_timestamp_count += other.requested_transmit_timestamp_count;
+    matched_transmit_timestamp_count += other.matched_transmit_timestamp_count;
+    return *this;
+  }
 };
 
 }  // namespace synctree

@@ -1,0 +1,189 @@
+#include "linux/node_runtime.hpp"
+
+#include <fmt/format.h>
+#include <sys/random.h>
+
+#include <stdexcept>
+
+#include "linux/server_worker.hpp"
+#include "linux/transport.hpp"
+#include "page/page_writer.hpp"
+
+namespace synctree {
+namespace {
+
+std::uint64_t draw_random_seed() {
+  std::uint64_t seed = 0;
+  check_system_call(::getrandom(&seed, sizeof(seed), 0), "getrandom");
+  return seed;
+}
+
+OscillatorKind get_oscillator_kind(clockid_t clock_id) {
+  if (clock_id == CLOCK_MONOTONIC_RAW) return OscillatorKind::kMonotonicRaw;
+  return clock_id == CLOCK_MONOTONIC ? OscillatorKind::kMonotonic : OscillatorKind::kPhc;
+}
+
+std::uint32_t validate_worker_count(const RuntimeConfig& config, Role role) {
+  const std::uint32_t count = config.worker_count;
+  if (count < 1 || count > kMaxWorkerCount) {
+    throw std::invalid_argument(
+        fmt::format("worker_count must be from 1 to {}, got {}", kMaxWorkerCount, count));
+  }
+  if (count > 1 && (role == Role::kRadio || config.transmit_timestamp_slot_count > 0)) {
+    throw std::invalid_argument(fmt::format(
+        "worker_count must be 1 on a radio or with transmit_timestamp_slot_count, got {}", count));
+  }
+  return count;
+}
+
+}  // namespace
+
+class NodeRuntime::Implementation final : public NodeOutput, public TransportHandler {
+ public:
+  Implementation(EventLoop& loop, const RuntimeConfig& runtime_config,
+                 const NodeConfig& node_config, EventCallback event_callback)
+      : worker_count_(validate_worker_count(runtime_config, node_config.role)),
+        event_callback_(std::move(event_callback)),
+        oscillator_(runtime_config, node_config.role),
+        page_writer_(runtime_config.page_path, get_oscillator_kind(oscillator_.get_clock_id()),
+                     oscillator_.get_device_path(), [this] { return oscillator_.read_time(); }),
+        transport_(runtime_config, node_config.role, 0, oscillator_, loop.get_packet_buffers(),
+                   *this),
+        snapshots_(worker_count_ > 1 ? std::make_unique<SnapshotChannel>() : nullptr),
+        node_(make_worker_config(node_config, 0),
+              {oscillator_.read_instant(), draw_random_seed(), page_writer_.get_record()}, *this),
+        timer_(loop, [this] { poll_sockets(); }) {
+    for (std::uint32_t index = 1; index < worker_count_; ++index) {
+      workers_.push_back(std::make_unique<ServerWorker>(runtime_config,
+                                                        make_worker_config(node_config, index),
+                                                        index, draw_random_seed(), *snapshots_));
+    }
+    update_steering(node_config);
+    for (const auto& worker : workers_) worker->start_thread();
+    complete_call();
+  }
+
+  void call_node(const NodeCall& call) {
+    try {
+      call(node_, oscillator_.read_instant());
+    } catch (...) {
+      complete_call();
+      throw;
+    }
+    complete_call();
+  }
+
+  void reconfigure(const NodeConfig& config) {
+    call_node(
+        [&](Node& node, Instant now) { node.reconfigure(now, make_worker_config(config, 0)); });
+    for (std::uint32_t index = 1; index < worker_count_; ++index) {
+      workers_[index - 1]->reconfigure(make_worker_config(config, index));
+    }
+    update_steering(config);
+  }
+
+  [[nodiscard]] NodeStatus get_status() const {
+    NodeStatus status = node_.get_status(oscillator_.read_instant());
+    for (const auto& worker : workers_) worker->accumulate_counters(status);
+    return status;
+  }
+
+  [[nodiscard]] std::vector<ClientStatus> list_clients() const {
+    auto clients = node_.list_clients(oscillator_.read_instant());
+    for (const auto& worker : workers_) {
+      std::ranges::copy(worker->list_clients(), std::back_inserter(clients));
+    }
+    return clients;
+  }
+
+  [[nodiscard]] RuntimeCounters get_counters() const {
+    RuntimeCounters counters = transport_.get_counters();
+    for (const auto& worker : workers_) worker->accumulate_counters(counters);
+    return counters;
+  }
+
+  [[nodiscard]] clockid_t get_clock_id() const { return oscillator_.get_clock_id(); }
+
+ private:
+  void send_packet(const OutgoingPacket& packet) override { transport_.send_packet(packet); }
+  bool publish_record(const ClockRecord& record) override {
+    return page_writer_.publish_record(record);
+  }
+  void report_event(const NodeEvent& event) override {
+    if (event_callback_) event_callback_(event);
+  }
+  void share_snapshot(const ServiceSnapshot& snapshot) override {
+    if (snapshots_) snapshots_->store_snapshot(snapshot);
+  }
+
+  void handle_packet(Instant now, const IncomingPacket& packet) override {
+    node_.handle_packet(now, packet);
+  }
+  void handle_timestamp(TimestampToken token, OscillatorTime transmit_time) override {
+    node_.handle_timestamp(token, transmit_time);
+  }
+  void handle_timeout(Instant now) override { node_.handle_timeout(now); }
+  [[nodiscard]] MonotonicTime get_next_timeout() const override { return node_.get_next_timeout(); }
+
+  void poll_sockets() {
+    transport_.poll_sockets();
+    for (const auto& worker : workers_) worker->check_thread();
+    complete_call();
+  }
+
+  void complete_call() {
+    if (page_writer_.needs_clock_reset()) node_.reset_clock(oscillator_.read_instant());
+    transport_.flush_packets();
+    timer_.set_deadline(transport_.get_next_poll_time());
+  }
+
+  /// The workers' values of `max_clients` add up to that of `config`.
+  [[nodiscard]] NodeConfig make_worker_config(NodeConfig config, std::uint32_t index) const {
+    const std::uint32_t total = config.server.max_clients;
+    config.server.max_clients = total / worker_count_ + (index < total % worker_count_ ? 1 : 0);
+    return config;
+  }
+
+  void update_steering(const NodeConfig& config) {
+    if (workers_.empty()) return;
+    std::vector<IpAddress> addresses;
+    addresses.reserve(config.parents.size());
+    for (const ParentConfig& parent : config.parents) addresses.push_back(parent.endpoint.address);
+    transport_.get_sockets().attach_steering_program(worker_count_, addresses);
+  }
+
+  std::uint32_t worker_count_;
+  EventCallback event_callback_;
+  Oscillator oscillator_;
+  PageWriter page_writer_;
+  Transport transport_;
+  std::unique_ptr<SnapshotChannel> snapshots_;
+  Node node_;
+  Timer timer_;
+  std::vector<std::unique_ptr<ServerWorker>> workers_;
+};
+
+NodeRuntime::NodeRuntime(EventLoop& loop, const RuntimeConfig& runtime_config,
+                         const NodeConfig& node_config, EventCallback event_callback)
+    : implementation_(std::make_unique<Implementation>(loop, runtime_config, node_config,
+                                                       std::move(event_callback))) {}
+
+NodeRuntime::~NodeRuntime() = default;
+
+void NodeRuntime::call_node(const NodeCall& call) { implementation_->call_node(call); }
+
+void NodeRuntime::reconfigure(const NodeConfig& node_config) {
+  implementation_->reconfigure(node_config);
+}
+
+NodeStatus NodeRuntime::get_status() const { return implementation_->get_status(); }
+
+std::vector<ClientStatus> NodeRuntime::list_clients() const {
+  return implementation_->list_clients();
+}
+
+RuntimeCounters NodeRuntime::get_counters() const { return implementation_->get_counters(); }
+
+clockid_t NodeRuntime::get_clock_id() const { return implementation_->get_clock_id(); }
+
+}  // namespace synctree

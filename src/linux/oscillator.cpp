@@ -1,0 +1,48 @@
+#include "linux/oscillator.hpp"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+
+#include "linux/event_loop.hpp"
+#include "linux/network_interface.hpp"
+#include "linux/posix_clock.hpp"
+
+namespace synctree {
+
+Oscillator::Oscillator(const RuntimeConfig& config, Role role) {
+  if (config.timestamp_mode == TimestampMode::kHardware) {
+    device_path_ = fmt::format("/dev/ptp{}", enable_hardware_timestamps(config.interface_name));
+    const std::string description = "cannot open " + device_path_;
+    phc_ = FileDescriptor(
+        check_system_call(::open(device_path_.c_str(), O_RDONLY | O_CLOEXEC), description));
+    clock_id_ = static_cast<clockid_t>(~static_cast<unsigned>(phc_.get()) << 3 | 3U);
+  } else {
+    clock_id_ = role == Role::kGrandmaster ? CLOCK_MONOTONIC : CLOCK_MONOTONIC_RAW;
+    converter_ = std::make_unique<RealtimeConverter>();
+    prepare_conversion();
+  }
+}
+
+OscillatorTime Oscillator::read_time() const { return OscillatorTime{read_clock(clock_id_)}; }
+
+Instant Oscillator::read_instant() const { return {read_time(), read_monotonic_time()}; }
+
+void Oscillator::prepare_conversion() {
+  if (clock_id_ == CLOCK_MONOTONIC_RAW) {
+    converter_->add_sample(read_cross_timestamp());
+  } else if (clock_id_ == CLOCK_MONOTONIC) {
+    const Duration now = read_clock(clock_id_);
+    converter_->add_sample({now + read_realtime_offset(), OscillatorTime{now}});
+  }
+}
+
+std::optional<OscillatorTime> Oscillator::convert_timestamp(Duration timestamp,
+                                                            PacketDirection direction) const {
+  if (!converter_) return OscillatorTime{timestamp};
+  const auto converted = converter_->convert_timestamp(timestamp);
+  if (!converted) return std::nullopt;
+  return direction == PacketDirection::kReceive ? converted->raw_time + converted->uncertainty
+                                                : converted->raw_time - converted->uncertainty;
+}
+
+}  // namespace synctree

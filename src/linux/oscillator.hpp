@@ -1,0 +1,44 @@
+// The local clock that stamps packets.
+#pragma once
+
+#include <ctime>
+#include <memory>
+#include <optional>
+
+#include "core/data_sets.hpp"
+#include "linux/file_descriptor.hpp"
+#include "linux/realtime_converter.hpp"
+#include "linux/runtime_config.hpp"
+
+namespace synctree {
+
+enum class PacketDirection : std::uint8_t { kReceive, kTransmit };
+
+/// Never adjusts the clock. Each thread has its own instance.
+class Oscillator {
+ public:
+  Oscillator(const RuntimeConfig& config, Role role);
+
+  [[nodiscard]] OscillatorTime read_time() const;
+  [[nodiscard]] Instant read_instant() const;
+
+  /// Call after a batch of timestamps is received and before it is converted.
+  void prepare_conversion();
+  /// Converts a kernel timestamp, or returns nothing if that cannot be done safely. Any
+  /// uncertainty makes a receive time later and a transmit time earlier. It thus acts as queueing
+  /// delay, which the bound tolerates.
+  [[nodiscard]] std::optional<OscillatorTime> convert_timestamp(Duration timestamp,
+                                                                PacketDirection direction) const;
+
+  [[nodiscard]] clockid_t get_clock_id() const { return clock_id_; }
+  /// Returns the path of the PHC, or an empty string with software timestamps.
+  [[nodiscard]] const std::string& get_device_path() const { return device_path_; }
+
+ private:
+  clockid_t clock_id_ = CLOCK_MONOTONIC_RAW;
+  std::string device_path_;
+  FileDescriptor phc_;
+  std::unique_ptr<RealtimeConverter> converter_;
+};
+
+}  // namespace synctree

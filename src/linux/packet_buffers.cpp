@@ -1,0 +1,89 @@
+#include "linux/packet_buffers.hpp"
+
+#include <linux/errqueue.h>
+
+#include "linux/posix_clock.hpp"
+
+namespace synctree {
+namespace {
+
+template <typename Value>
+const Value* find_control_message(msghdr& header, int level, int type) {
+  for (cmsghdr* control = CMSG_FIRSTHDR(&header); control != nullptr;
+       control = CMSG_NXTHDR(&header, control)) {
+    if (control->cmsg_level == level && control->cmsg_type == type &&
+        control->cmsg_len >= CMSG_LEN(sizeof(Value))) {
+      return reinterpret_cast<const Value*>(CMSG_DATA(control));
+    }
+  }
+  return nullptr;
+}
+
+}  // namespace
+
+ReceiveBatch::ReceiveBatch() {
+  for (std::size_t index = 0; index < kBatchCapacity; ++index) {
+    Entry& entry = entries_[index];
+    entry.vector = {payloads_[index].data(), kMaxDatagramSize};
+    headers_[index].msg_hdr = {.msg_name = &entry.source,
+                               .msg_iov = &entry.vector,
+                               .msg_iovlen = 1,
+                               .msg_control = entry.control.data()};
+  }
+}
+
+std::size_t ReceiveBatch::receive_messages(int descriptor, int flags) {
+  for (mmsghdr& header : std::span(headers_).first(size_)) {
+    header.msg_hdr.msg_namelen = sizeof(Entry::source);
+    header.msg_hdr.msg_controllen = sizeof(Entry::control);
+  }
+  const int result =
+      ::recvmmsg(descriptor, headers_.data(), kBatchCapacity, flags | MSG_DONTWAIT, nullptr);
+  size_ = static_cast<std::size_t>(std::max(result, 0));
+  return size_;
+}
+
+std::optional<Duration> ReceiveBatch::find_timestamp(std::size_t index, TimestampMode mode) {
+  const auto* timestamps =
+      find_control_message<scm_timestamping>(headers_[index].msg_hdr, SOL_SOCKET, SCM_TIMESTAMPING);
+  if (timestamps == nullptr) return std::nullopt;
+  const Duration timestamp = to_duration(timestamps->ts[mode == TimestampMode::kHardware ? 2 : 0]);
+  if (timestamp == 0ns) return std::nullopt;
+  return timestamp;
+}
+
+std::optional<std::uint32_t> ReceiveBatch::find_timestamp_id(std::size_t index) {
+  msghdr& header = headers_[index].msg_hdr;
+  const auto* error = find_control_message<sock_extended_err>(header, SOL_IP, IP_RECVERR);
+  if (error == nullptr) {
+    error = find_control_message<sock_extended_err>(header, SOL_IPV6, IPV6_RECVERR);
+  }
+  if (error == nullptr || error->ee_origin != SO_EE_ORIGIN_TIMESTAMPING) return std::nullopt;
+  return error->ee_data;
+}
+
+SendBatch::SendBatch() {
+  for (std::size_t index = 0; index < kBatchCapacity; ++index) {
+    Entry& entry = entries_[index];
+    headers_[index].msg_hdr = {
+        .msg_name = &entry.destination, .msg_iov = &entry.vector, .msg_iovlen = 1};
+  }
+}
+
+void SendBatch::append_message(const SocketAddress& destination,
+                               std::span<const std::uint8_t> payload, TimestampToken token,
+                               std::size_t padding_size) {
+  std::uint8_t* const start = &payloads_[payload_size_];
+  std::fill_n(std::ranges::copy(payload, start).out, padding_size, 0);
+  const std::size_t datagram_size = payload.size() + padding_size;
+  entries_[size_] = {token, {start, datagram_size}, destination};
+  headers_[size_].msg_hdr.msg_namelen = destination.get_size();
+  payload_size_ += datagram_size;
+  ++size_;
+}
+
+int SendBatch::send_messages(int descriptor, std::size_t first_index) {
+  return ::sendmmsg(descriptor, &headers_[first_index], size_ - first_index, MSG_DONTWAIT);
+}
+
+}  // namespace synctree

@@ -1,0 +1,94 @@
+// Fixed buffers for recvmmsg and sendmmsg.
+#pragma once
+
+#include <sys/socket.h>
+
+#include <array>
+#include <cstdint>
+#include <optional>
+#include <span>
+
+#include "linux/runtime_config.hpp"
+#include "linux/socket_address.hpp"
+
+namespace synctree {
+
+inline constexpr std::size_t kBatchCapacity = 64;
+/// Above the Ethernet MTU, and not a power of two, which would map all buffers to few cache sets.
+inline constexpr std::size_t kMaxDatagramSize = 1984;
+
+/// Payload memory is left uninitialized, so only the pages in use become resident.
+class ReceiveBatch {
+ public:
+  ReceiveBatch();
+  ReceiveBatch(const ReceiveBatch&) = delete;
+  ReceiveBatch& operator=(const ReceiveBatch&) = delete;
+
+  /// Replaces the contents without blocking, and returns the number of messages.
+  std::size_t receive_messages(int descriptor, int flags = 0);
+
+  [[nodiscard]] const SocketAddress& get_source(std::size_t index) const {
+    return entries_[index].source;
+  }
+  [[nodiscard]] std::span<const std::uint8_t> get_payload(std::size_t index) const {
+    return {payloads_[index].data(), headers_[index].msg_len};
+  }
+  /// Returns the time since the epoch of the PHC or of CLOCK_REALTIME, if the message has it.
+  [[nodiscard]] std::optional<Duration> find_timestamp(std::size_t index, TimestampMode mode);
+  /// Returns the SOF_TIMESTAMPING_OPT_ID value of a transmit timestamp from the error queue.
+  [[nodiscard]] std::optional<std::uint32_t> find_timestamp_id(std::size_t index);
+
+ private:
+  struct Entry {
+    alignas(cmsghdr) std::array<std::uint8_t, 128> control;
+    iovec vector;
+    SocketAddress source;
+  };
+
+  std::size_t size_ = kBatchCapacity;
+  std::array<mmsghdr, kBatchCapacity> headers_{};
+  std::array<Entry, kBatchCapacity> entries_{};
+  std::array<std::array<std::uint8_t, kMaxDatagramSize>, kBatchCapacity> payloads_;
+};
+
+class SendBatch {
+ public:
+  SendBatch();
+  SendBatch(const SendBatch&) = delete;
+  SendBatch& operator=(const SendBatch&) = delete;
+
+  /// Appends `payload` and `padding_size` zero bytes, together at most `kMaxDatagramSize`.
+  /// The batch must not be full.
+  void append_message(const SocketAddress& destination, std::span<const std::uint8_t> payload,
+                      TimestampToken token = 0, std::size_t padding_size = 0);
+  /// Sends from `first_index` on. Returns the result of sendmmsg.
+  int send_messages(int descriptor, std::size_t first_index);
+  void clear() { size_ = payload_size_ = 0; }
+
+  [[nodiscard]] std::size_t size() const { return size_; }
+  [[nodiscard]] bool is_full() const { return size_ == kBatchCapacity; }
+  [[nodiscard]] TimestampToken get_token(std::size_t index) const { return entries_[index].token; }
+  [[nodiscard]] msghdr& get_header(std::size_t index) { return headers_[index].msg_hdr; }
+
+ private:
+  struct Entry {
+    TimestampToken token;
+    iovec vector;
+    SocketAddress destination;
+  };
+
+  std::size_t size_ = 0;
+  std::size_t payload_size_ = 0;
+  std::array<mmsghdr, kBatchCapacity> headers_{};
+  std::array<Entry, kBatchCapacity> entries_{};
+  std::array<std::uint8_t, kBatchCapacity * kMaxDatagramSize> payloads_;
+};
+
+/// Shared by the transports of one loop. The send batches are empty between callbacks.
+struct PacketBuffers {
+  ReceiveBatch receive_batch;
+  SendBatch event_batch;
+  SendBatch general_batch;
+};
+
+}  // namespace synctree

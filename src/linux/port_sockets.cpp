@@ -1,0 +1,104 @@
+#include "linux/port_sockets.hpp"
+
+#include <fmt/format.h>
+#include <linux/net_tstamp.h>
+#include <netdb.h>
+#include <sys/socket.h>
+
+#include "linux/socket_address.hpp"
+#include "linux/steering_program.hpp"
+
+namespace synctree {
+namespace {
+
+// The kernel doubles these sizes and charges about 1 KiB a packet. Transmit timestamps share the
+// receive buffer, and packets that wait for address resolution occupy the send buffer.
+constexpr int kServerReceiveBufferSize = 8 << 20;
+constexpr int kServerSendBufferSize = 32 << 20;
+
+template <typename Value>
+void set_option(const FileDescriptor& socket, int level, int option, const Value& value,
+                std::string_view description) {
+  check_system_call(::setsockopt(socket.get(), level, option, &value, sizeof(value)), description);
+}
+
+/// Without CAP_NET_ADMIN, the kernel limits `size` to net.core.rmem_max or net.core.wmem_max.
+void set_buffer_size(const FileDescriptor& socket, int privileged_option, int option, int size) {
+  if (::setsockopt(socket.get(), SOL_SOCKET, privileged_option, &size, sizeof(size)) == 0) return;
+  set_option(socket, SOL_SOCKET, option, size, "cannot set the socket buffer size");
+}
+
+FileDescriptor create_socket(const RuntimeConfig& config, Role role, int dscp) {
+  const int family = get_address_family(config.bind_endpoint.address);
+  FileDescriptor socket(check_system_call(
+      ::socket(family, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0),
+      family == AF_INET ? "cannot create an IPv4 socket" : "cannot create an IPv6 socket"));
+  const int traffic_class = dscp << 2;
+  set_option(socket, SOL_IP, IP_TOS, traffic_class, "IP_TOS");
+  if (family == AF_INET6) {
+    set_option(socket, SOL_IPV6, IPV6_V6ONLY, 0, "IPV6_V6ONLY");
+    set_option(socket, SOL_IPV6, IPV6_TCLASS, traffic_class, "IPV6_TCLASS");
+  }
+  if (role != Role::kRadio) {
+    set_buffer_size(socket, SO_RCVBUFFORCE, SO_RCVBUF, kServerReceiveBufferSize);
+    set_buffer_size(socket, SO_SNDBUFFORCE, SO_SNDBUF, kServerSendBufferSize);
+  }
+  if (const std::string& name = config.interface_name; !name.empty()) {
+    const auto description = fmt::format("cannot bind to interface '{}'", name);
+    check_system_call(
+        ::setsockopt(socket.get(), SOL_SOCKET, SO_BINDTODEVICE, name.c_str(), name.size() + 1),
+        description);
+  }
+  return socket;
+}
+
+void bind_socket(const FileDescriptor& socket, const RuntimeConfig& config, std::uint16_t port,
+                 std::uint32_t worker_index) {
+  const IpAddress& ip_address = config.bind_endpoint.address;
+  const auto address = SocketAddress::create(get_address_family(ip_address), ip_address, port);
+  std::array<char, NI_MAXHOST> host{};
+  ::getnameinfo(&address.generic, address.get_size(), host.data(), host.size(), nullptr, 0,
+                NI_NUMERICHOST);
+  const auto description = fmt::format("cannot bind UDP port {} on {}", port, host.data());
+  // Worker 0 binds before it allows sharing, so a second daemon fails instead of joining the group.
+  if (worker_index > 0) set_option(socket, SOL_SOCKET, SO_REUSEPORT, 1, "SO_REUSEPORT");
+  check_system_call(::bind(socket.get(), &address.generic, address.get_size()), description);
+  if (config.worker_count > 1) set_option(socket, SOL_SOCKET, SO_REUSEPORT, 1, "SO_REUSEPORT");
+}
+
+int compute_timestamping_flags(TimestampMode mode) {
+  constexpr int kHardwareFlags =
+      SOF_TIMESTAMPING_TX_HARDWARE | SOF_TIMESTAMPING_RX_HARDWARE | SOF_TIMESTAMPING_RAW_HARDWARE;
+  constexpr int kSoftwareFlags =
+      SOF_TIMESTAMPING_TX_SOFTWARE | SOF_TIMESTAMPING_RX_SOFTWARE | SOF_TIMESTAMPING_SOFTWARE;
+  return (mode == TimestampMode::kHardware ? kHardwareFlags : kSoftwareFlags) |
+         SOF_TIMESTAMPING_OPT_ID | SOF_TIMESTAMPING_OPT_TSONLY;
+}
+
+}  // namespace
+
+PortSockets::PortSockets(const RuntimeConfig& config, Role role, std::uint32_t worker_index)
+    : event_socket_(create_socket(config, role, config.event_dscp)),
+      general_socket_(create_socket(config, role, config.general_dscp)),
+      timestamping_flags_(compute_timestamping_flags(config.timestamp_mode)) {
+  set_option(event_socket_, SOL_SOCKET, SO_TIMESTAMPING, timestamping_flags_, "SO_TIMESTAMPING");
+  bind_socket(event_socket_, config, config.bind_endpoint.event_port, worker_index);
+  bind_socket(general_socket_, config, config.bind_endpoint.event_port + 1, worker_index);
+}
+
+void PortSockets::restart_timestamp_counter() {
+  for (const int flags : {timestamping_flags_ & ~SOF_TIMESTAMPING_OPT_ID, timestamping_flags_}) {
+    set_option(event_socket_, SOL_SOCKET, SO_TIMESTAMPING, flags, "SO_TIMESTAMPING");
+  }
+}
+
+void PortSockets::attach_steering_program(std::uint32_t worker_count,
+                                          std::span<const IpAddress> parent_addresses) {
+  auto instructions = build_steering_program(worker_count, parent_addresses);
+  const sock_fprog program{static_cast<std::uint16_t>(instructions.size()), instructions.data()};
+  for (const FileDescriptor* socket : {&event_socket_, &general_socket_}) {
+    set_option(*socket, SOL_SOCKET, SO_ATTACH_REUSEPORT_CBPF, program, "SO_ATTACH_REUSEPORT_CBPF");
+  }
+}
+
+}  // namespace synctree

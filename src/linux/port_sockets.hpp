@@ -1,0 +1,36 @@
+// The two UDP sockets of a PTP port.
+#pragma once
+
+#include <span>
+
+#include "core/data_sets.hpp"
+#include "linux/file_descriptor.hpp"
+#include "linux/runtime_config.hpp"
+
+namespace synctree {
+
+class PortSockets {
+ public:
+  /// With `config.worker_count` above 1, the sockets join a SO_REUSEPORT group. Open the group in
+  /// the order of `worker_index`.
+  PortSockets(const RuntimeConfig& config, Role role, std::uint32_t worker_index = 0);
+
+  [[nodiscard]] int get_descriptor(Channel channel) const {
+    return (channel == Channel::kEvent ? event_socket_ : general_socket_).get();
+  }
+
+  /// Makes the kernel number transmit timestamps from zero again.
+  void restart_timestamp_counter();
+
+  /// Distributes the group's packets by source address, alike on both channels. Packets from
+  /// `parent_addresses` and management messages go to worker 0, which runs the node.
+  void attach_steering_program(std::uint32_t worker_count,
+                               std::span<const IpAddress> parent_addresses);
+
+ private:
+  FileDescriptor event_socket_;
+  FileDescriptor general_socket_;
+  int timestamping_flags_;
+};
+
+}  // namespace synctree

@@ -1,0 +1,95 @@
+#include "linux/server_worker.hpp"
+
+namespace synctree {
+
+void SnapshotChannel::store_snapshot(const ServiceSnapshot& snapshot) {
+  const std::scoped_lock lock(mutex_);
+  snapshot_ = snapshot;
+  ++version_;
+}
+
+void SnapshotChannel::update_server(Server& server, std::uint64_t& version) const {
+  if (version == version_) return;
+  const std::scoped_lock lock(mutex_);
+  server.set_snapshot(snapshot_);
+  version = version_;
+}
+
+ServerWorker::ServerWorker(const RuntimeConfig& runtime_config, const NodeConfig& node_config,
+                           std::uint32_t worker_index, std::uint64_t random_seed,
+                           const SnapshotChannel& snapshots)
+    : snapshots_(snapshots),
+      oscillator_(runtime_config, node_config.role),
+      transport_(runtime_config, node_config.role, worker_index, oscillator_, buffers_, *this),
+      port_(node_config.port, transport_),
+      server_(node_config.server, port_, random_seed) {}
+
+void ServerWorker::start_thread() {
+  std::packaged_task<void(std::stop_token)> task(
+      [this](const std::stop_token& stop_token) { run_thread(stop_token); });
+  result_ = task.get_future();
+  thread_ = std::jthread(std::move(task));
+}
+
+void ServerWorker::run_thread(const std::stop_token& stop_token) {
+  while (!stop_token.stop_requested()) {
+    auto lock = lock_state();
+    snapshots_.update_server(server_, snapshot_version_);
+    transport_.poll_sockets();
+    const MonotonicTime poll_time = transport_.get_next_poll_time();
+    lock.unlock();
+    std::this_thread::sleep_for(poll_time - read_monotonic_time());
+  }
+}
+
+std::unique_lock<std::mutex> ServerWorker::lock_state() const {
+  // A waiting thread holds `fairness_mutex_`, so a saturated worker cannot starve it.
+  const std::scoped_lock fairness_lock(fairness_mutex_);
+  return std::unique_lock(state_mutex_);
+}
+
+void ServerWorker::check_thread() {
+  if (result_.valid() && result_.wait_for(0s) == std::future_status::ready) result_.get();
+}
+
+void ServerWorker::reconfigure(const NodeConfig& node_config) {
+  const auto lock = lock_state();
+  port_.reconfigure(node_config.port);
+  server_.reconfigure(node_config.server);
+}
+
+void ServerWorker::accumulate_counters(NodeStatus& status) const {
+  const auto lock = lock_state();
+  status.port += port_.get_counters();
+  status.server += server_.get_counters();
+}
+
+void ServerWorker::accumulate_counters(RuntimeCounters& counters) const {
+  const auto lock = lock_state();
+  counters += transport_.get_counters();
+}
+
+std::vector<ClientStatus> ServerWorker::list_clients() const {
+  const auto lock = lock_state();
+  return server_.list_clients(oscillator_.read_instant());
+}
+
+void ServerWorker::handle_packet(Instant now, const IncomingPacket& packet) {
+  // The loop rule requires that the snapshot in a reply was current after its request was sent.
+  snapshots_.update_server(server_, snapshot_version_);
+  Message message;
+  if (!port_.receive_message(packet, message)) return;
+  if (message.type == MessageType::kDelayReq || message.type == MessageType::kSignaling) {
+    server_.handle_message(now, packet, message);
+  }
+}
+
+void ServerWorker::handle_timestamp(TimestampToken token, OscillatorTime transmit_time) {
+  server_.handle_timestamp(token, transmit_time);
+}
+
+void ServerWorker::handle_timeout(Instant now) { server_.handle_timeout(now); }
+
+MonotonicTime ServerWorker::get_next_timeout() const { return server_.get_next_timeout(); }
+
+}  // namespace synctree

@@ -1,0 +1,68 @@
+// A thread that serves a share of a node's clients.
+#pragma once
+
+#include <atomic>
+#include <future>
+#include <mutex>
+#include <thread>
+
+#include "linux/event_loop.hpp"
+#include "linux/transport.hpp"
+#include "node/node_config.hpp"
+#include "node/node_status.hpp"
+
+namespace synctree {
+
+/// Passes the node's newest snapshot to the workers.
+class SnapshotChannel {
+ public:
+  void store_snapshot(const ServiceSnapshot& snapshot);
+  /// Gives `server` the snapshot, unless `version` is current. Updates `version`.
+  void update_server(Server& server, std::uint64_t& version) const;
+
+ private:
+  mutable std::mutex mutex_;
+  ServiceSnapshot snapshot_;
+  std::atomic<std::uint64_t> version_ = 0;
+};
+
+/// Has its own sockets, message port and grant table. The node's thread calls the public methods.
+class ServerWorker final : private TransportHandler {
+ public:
+  ServerWorker(const RuntimeConfig& runtime_config, const NodeConfig& node_config,
+               std::uint32_t worker_index, std::uint64_t random_seed,
+               const SnapshotChannel& snapshots);
+
+  void start_thread();
+  void reconfigure(const NodeConfig& node_config);
+  /// Rethrows the exception that ended the thread, if any.
+  void check_thread();
+
+  void accumulate_counters(NodeStatus& status) const;
+  void accumulate_counters(RuntimeCounters& counters) const;
+  [[nodiscard]] std::vector<ClientStatus> list_clients() const;
+
+ private:
+  void run_thread(const std::stop_token& stop_token);
+  [[nodiscard]] std::unique_lock<std::mutex> lock_state() const;
+
+  void handle_packet(Instant now, const IncomingPacket& packet) override;
+  void handle_timestamp(TimestampToken token, OscillatorTime transmit_time) override;
+  void handle_timeout(Instant now) override;
+  [[nodiscard]] MonotonicTime get_next_timeout() const override;
+
+  const SnapshotChannel& snapshots_;
+  std::uint64_t snapshot_version_ = 0;
+  PacketBuffers buffers_;
+  Oscillator oscillator_;
+  Transport transport_;
+  MessagePort port_;
+  Server server_;
+
+  mutable std::mutex state_mutex_;
+  mutable std::mutex fairness_mutex_;
+  std::future<void> result_;
+  std::jthread thread_;
+};
+
+}  // namespace synctree

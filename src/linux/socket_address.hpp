@@ -1,0 +1,61 @@
+// Conversion between IP addresses and the kernel's socket addresses.
+#pragma once
+
+#include <netinet/in.h>
+
+#include <algorithm>
+#include <cstring>
+
+#include "core/packet.hpp"
+
+namespace synctree {
+
+inline constexpr std::array<std::uint8_t, 12> kIpv4MappedPrefix{0, 0, 0, 0, 0,    0,
+                                                                0, 0, 0, 0, 0xFF, 0xFF};
+
+/// Returns AF_INET for an IPv4-mapped `address`, else AF_INET6.
+[[nodiscard]] inline sa_family_t get_address_family(const IpAddress& address) {
+  return std::equal(kIpv4MappedPrefix.begin(), kIpv4MappedPrefix.end(), address.begin()) ? AF_INET
+                                                                                         : AF_INET6;
+}
+
+union SocketAddress {
+  sockaddr generic;
+  sockaddr_in ipv4;
+  sockaddr_in6 ipv6;
+
+  /// `address` must be IPv4-mapped if `family` is AF_INET.
+  [[nodiscard]] static SocketAddress create(sa_family_t family, const IpAddress& address,
+                                            std::uint16_t port) {
+    SocketAddress result{};
+    if (family == AF_INET) {
+      result.ipv4 = {.sin_family = AF_INET, .sin_port = htons(port)};
+      std::memcpy(&result.ipv4.sin_addr, &address[kIpv4MappedPrefix.size()], sizeof(in_addr));
+    } else {
+      result.ipv6 = {.sin6_family = AF_INET6, .sin6_port = htons(port)};
+      std::memcpy(&result.ipv6.sin6_addr, address.data(), address.size());
+    }
+    return result;
+  }
+
+  [[nodiscard]] socklen_t get_size() const {
+    return generic.sa_family == AF_INET ? sizeof(ipv4) : sizeof(ipv6);
+  }
+
+  [[nodiscard]] std::uint16_t get_port() const {
+    return ntohs(generic.sa_family == AF_INET ? ipv4.sin_port : ipv6.sin6_port);
+  }
+
+  [[nodiscard]] IpAddress get_ip_address() const {
+    IpAddress address{};
+    if (generic.sa_family == AF_INET) {
+      std::ranges::copy(kIpv4MappedPrefix, address.begin());
+      std::memcpy(&address[kIpv4MappedPrefix.size()], &ipv4.sin_addr, sizeof(in_addr));
+    } else {
+      std::memcpy(address.data(), &ipv6.sin6_addr, address.size());
+    }
+    return address;
+  }
+};
+
+}  // namespace synctree

@@ -1,0 +1,41 @@
+#include "linux/transmit_timestamp_table.hpp"
+
+namespace synctree {
+
+void TransmitTimestampTable::record_send(TimestampToken token, MonotonicTime now) {
+  const std::uint32_t id = next_id_++;
+  newest_index_ = id & (entries_.size() - 1);
+  Entry& entry = entries_[newest_index_];
+  if (entry.pending_count > 0 && entry.id != id) {
+    overflow_entries_[entry.id] = entry;
+    entry = {};
+  }
+  if (!overflow_entries_.empty()) {
+    if (const auto node = overflow_entries_.extract(id)) entry = node.mapped();
+    if (now >= next_purge_time_) {
+      std::erase_if(overflow_entries_, [&](const auto& item) { return item.second.expiry <= now; });
+      next_purge_time_ = now + kTimestampTimeout;
+    }
+  }
+  if (entry.pending_count > 0 && now < entry.expiry) {
+    // The expiry stays, or one lost timestamp would disable a frequently reused id forever.
+    ++entry.pending_count;
+    entry.token = 0;
+    return;
+  }
+  entry = {.id = id, .pending_count = 1, .token = token, .expiry = now + kTimestampTimeout};
+}
+
+TimestampToken TransmitTimestampTable::take_token(std::uint32_t id) {
+  Entry* entry = &entries_[id & (entries_.size() - 1)];
+  if (entry->id != id) {
+    const auto overflow_entry = overflow_entries_.find(id);
+    if (overflow_entry == overflow_entries_.end()) return 0;
+    entry = &overflow_entry->second;
+  }
+  if (entry->pending_count == 0) return 0;
+  --entry->pending_count;
+  return entry->token;
+}
+
+}  // namespace synctree

@@ -1,0 +1,47 @@
+// Matches the kernel's transmit timestamp identifiers to the tokens of sent packets.
+#pragma once
+
+#include <cstdint>
+#include <unordered_map>
+#include <vector>
+
+#include "core/packet.hpp"
+
+namespace synctree {
+
+/// Mirrors a socket's SOF_TIMESTAMPING_OPT_ID counter. After the counter restarts, one identifier
+/// can belong to two packets in flight; neither of them is matched.
+class TransmitTimestampTable {
+ public:
+  /// A packet waits at most 3 s for address resolution, so no timestamp arrives later than this.
+  static constexpr Duration kTimestampTimeout = 4s;
+
+  /// `capacity` must be a power of two.
+  explicit TransmitTimestampTable(std::size_t capacity) : entries_(capacity) {}
+
+  void record_send(TimestampToken token, MonotonicTime now);
+  void restart_counter() { next_id_ = 0; }
+
+  /// Returns the token of the packet with `id`, or zero if it is unknown or ambiguous.
+  [[nodiscard]] TimestampToken take_token(std::uint32_t id);
+
+  /// Returns true until the timestamp of the newest packet has been taken.
+  [[nodiscard]] bool is_newest_pending() const { return entries_[newest_index_].pending_count > 0; }
+
+ private:
+  struct Entry {
+    std::uint32_t id = 0;
+    std::uint32_t pending_count = 0;
+    TimestampToken token = 0;
+    MonotonicTime expiry;
+  };
+
+  std::vector<Entry> entries_;
+  std::uint32_t next_id_ = 0;
+  std::size_t newest_index_ = 0;
+  /// Entries whose index was reused while they were pending. Empty unless timestamps are lost.
+  std::unordered_map<std::uint32_t, Entry> overflow_entries_;
+  MonotonicTime next_purge_time_;
+};
+
+}  // namespace synctree

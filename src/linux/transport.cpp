@@ -1,0 +1,194 @@
+#include "linux/transport.hpp"
+
+#include "linux/event_loop.hpp"
+
+namespace synctree {
+namespace {
+
+// A poll reads this many event batches to one general batch, so exchanges take priority over a
+// flood of grant requests, and the timeout is delayed by a few milliseconds at most.
+constexpr int kMaxEventBatchCount = 8;
+// A server's timeout serves at most 128 clients, so Sync and Delay_Req get equal shares of a poll.
+constexpr int kMaxTimeoutCount = 4;
+constexpr std::size_t kServerTableCapacity = 512;
+constexpr std::size_t kRadioTableCapacity = 16;
+// A NIC delivers a transmit timestamp in tens of microseconds.
+constexpr Duration kPacedPollInterval = 10us;
+// IEEE 1588-2019 D.1: two bytes after the message let a transparent clock fix the UDP checksum.
+constexpr std::size_t kIpv6PaddingSize = 2;
+
+/// Returns true for the errors of the route look-up, which precedes the numbering of a packet.
+bool is_route_error(int error_number) {
+  return error_number == ENETUNREACH || error_number == EHOSTUNREACH || error_number == EACCES ||
+         error_number == EINVAL || error_number == EADDRNOTAVAIL;
+}
+
+}  // namespace
+
+Transport::Transport(const RuntimeConfig& config, Role role, std::uint32_t worker_index,
+                     Oscillator& oscillator, PacketBuffers& buffers, TransportHandler& handler)
+    : oscillator_(oscillator),
+      buffers_(buffers),
+      handler_(handler),
+      sockets_(config, role, worker_index),
+      family_(get_address_family(config.bind_endpoint.address)),
+      timestamp_mode_(config.timestamp_mode),
+      is_server_(role != Role::kRadio),
+      poll_interval_(config.poll_interval),
+      timestamp_table_(is_server_ ? kServerTableCapacity : kRadioTableCapacity) {
+  if (config.transmit_timestamp_slot_count > 0) {
+    pacer_ = std::make_unique<TransmitPacer>(config.transmit_timestamp_slot_count);
+  }
+}
+
+void Transport::poll_sockets() {
+  poll_time_ = read_monotonic_time();
+  receive_timestamps();
+  has_backlog_ = true;
+  for (int batch_count = 0; has_backlog_ && batch_count < kMaxEventBatchCount; ++batch_count) {
+    has_backlog_ = receive_packets(Channel::kEvent);
+    if (has_backlog_) complete_batch();
+  }
+  has_backlog_ |= receive_packets(Channel::kGeneral);
+  has_backlog_ |= run_timeouts();
+}
+
+bool Transport::run_timeouts() {
+  const auto is_due = [&] { return handler_.get_next_timeout() <= poll_time_; };
+  if (!is_due()) {
+    complete_batch();
+    return false;
+  }
+  for (int call_count = 0; call_count < kMaxTimeoutCount; ++call_count) {
+    handler_.handle_timeout(oscillator_.read_instant());
+    complete_batch();
+    if (!is_due()) return false;
+  }
+  return true;
+}
+
+MonotonicTime Transport::get_next_poll_time() const {
+  if (has_backlog_) return poll_time_;
+  if (pacer_ && pacer_->has_backlog()) return poll_time_ + kPacedPollInterval;
+  // A server's timeouts wait for its next poll, which keeps its sends in batches.
+  return is_server_ ? poll_time_ + poll_interval_ : handler_.get_next_timeout();
+}
+
+void Transport::complete_batch() {
+  flush_packets();
+  if (!is_server_) return;
+  // A Follow_Up leaves as soon as the timestamp of its Sync is available.
+  receive_timestamps();
+  flush_packets();
+}
+
+bool Transport::receive_packets(Channel channel) {
+  ReceiveBatch& batch = buffers_.receive_batch;
+  const std::size_t count = batch.receive_messages(sockets_.get_descriptor(channel));
+  if (count == 0) return false;
+  if (channel == Channel::kEvent) oscillator_.prepare_conversion();
+  const Instant now = oscillator_.read_instant();
+  for (std::size_t index = 0; index < count; ++index) {
+    const SocketAddress& source = batch.get_source(index);
+    IncomingPacket packet{
+        {source.get_ip_address(), source.get_port()}, channel, batch.get_payload(index)};
+    if (channel == Channel::kEvent) {
+      packet.receive_time = read_timestamp(index, PacketDirection::kReceive);
+      if (packet.receive_time) {
+        packet.receive_time = std::min(*packet.receive_time, now.oscillator);
+      } else {
+        ++counters_.missing_receive_timestamp_count;
+      }
+    } else {
+      --packet.source.event_port;
+    }
+    handler_.handle_packet(now, packet);
+  }
+  return count == kBatchCapacity;
+}
+
+void Transport::receive_timestamps() {
+  if (!timestamp_table_.is_newest_pending()) return;
+  ReceiveBatch& batch = buffers_.receive_batch;
+  for (std::size_t count = kBatchCapacity; count == kBatchCapacity;) {
+    count = batch.receive_messages(sockets_.get_descriptor(Channel::kEvent), MSG_ERRQUEUE);
+    if (count > 0) oscillator_.prepare_conversion();
+    for (std::size_t index = 0; index < count; ++index) {
+      const auto id = batch.find_timestamp_id(index);
+      const auto transmit_time = read_timestamp(index, PacketDirection::kTransmit);
+      const TimestampToken token = id ? timestamp_table_.take_token(*id) : 0;
+      if (pacer_) pacer_->release_slot(token);
+      if (token == 0 || !transmit_time) continue;
+      ++counters_.matched_transmit_timestamp_count;
+      handler_.handle_timestamp(token, *transmit_time);
+    }
+  }
+}
+
+std::optional<OscillatorTime> Transport::read_timestamp(std::size_t index,
+                                                        PacketDirection direction) {
+  const auto timestamp = buffers_.receive_batch.find_timestamp(index, timestamp_mode_);
+  return timestamp ? oscillator_.convert_timestamp(*timestamp, direction) : std::nullopt;
+}
+
+void Transport::send_packet(const OutgoingPacket& packet) {
+  if (packet.payload.size() + kIpv6PaddingSize > kMaxDatagramSize ||
+      (family_ == AF_INET && get_address_family(packet.destination.address) != AF_INET)) {
+    ++counters_.send_failure_count;
+  } else if (pacer_ && packet.channel == Channel::kEvent) {
+    if (!pacer_->enqueue_packet(packet)) ++counters_.send_failure_count;
+  } else {
+    if (get_batch(packet.channel).is_full()) flush_batch(packet.channel);
+    append_packet(get_batch(packet.channel), packet);
+  }
+}
+
+void Transport::append_packet(SendBatch& batch, const OutgoingPacket& packet) const {
+  const auto& [address, event_port] = packet.destination;
+  const bool is_event = packet.channel == Channel::kEvent;
+  const bool is_padded = is_event && get_address_family(address) == AF_INET6;
+  batch.append_message(SocketAddress::create(family_, address, event_port + (is_event ? 0 : 1)),
+                       packet.payload, packet.token, is_padded ? kIpv6PaddingSize : 0);
+}
+
+void Transport::flush_packets() {
+  while (pacer_ && !buffers_.event_batch.is_full()) {
+    const auto packet = pacer_->dequeue_packet(read_monotonic_time());
+    if (!packet) break;
+    append_packet(buffers_.event_batch, *packet);
+  }
+  flush_batch(Channel::kEvent);
+  flush_batch(Channel::kGeneral);
+}
+
+void Transport::flush_batch(Channel channel) {
+  SendBatch& batch = get_batch(channel);
+  const int descriptor = sockets_.get_descriptor(channel);
+  for (std::size_t index = 0; index < batch.size(); ++index) {
+    const auto sent_count =
+        static_cast<std::size_t>(std::max(batch.send_messages(descriptor, index), 0));
+    if (channel == Channel::kEvent) record_sends(index, sent_count);
+    index += sent_count;
+    if (index == batch.size()) break;
+    // The packet at `index` failed. It may have consumed an identifier unless it has no route.
+    // sendmmsg discards the error of a partial send, so MSG_PROXY, which the kernel names
+    // MSG_PROBE, repeats the route look-up without sending.
+    ++counters_.send_failure_count;
+    if (channel == Channel::kGeneral) continue;
+    if (::sendmsg(descriptor, &batch.get_header(index), MSG_PROXY) < 0 && is_route_error(errno))
+      continue;
+    sockets_.restart_timestamp_counter();
+    timestamp_table_.restart_counter();
+  }
+  batch.clear();
+}
+
+void Transport::record_sends(std::size_t first_index, std::size_t count) {
+  for (std::size_t index = first_index; index < first_index + count; ++index) {
+    const TimestampToken token = buffers_.event_batch.get_token(index);
+    timestamp_table_.record_send(token, poll_time_);
+    if (token != 0) ++counters_.requested_transmit_timestamp_count;
+  }
+}
+
+}  // namespace synctree

@@ -1,0 +1,75 @@
+// Batched, non-blocking packet and timestamp I/O for one PTP port.
+#pragma once
+
+#include <memory>
+
+#include "linux/oscillator.hpp"
+#include "linux/packet_buffers.hpp"
+#include "linux/port_sockets.hpp"
+#include "linux/transmit_pacer.hpp"
+#include "linux/transmit_timestamp_table.hpp"
+
+namespace synctree {
+
+/// What a transport drives: a node, or a worker's server.
+class TransportHandler {
+ public:
+  virtual ~TransportHandler() = default;
+  virtual void handle_packet(Instant now, const IncomingPacket& packet) = 0;
+  virtual void handle_timestamp(TimestampToken token, OscillatorTime transmit_time) = 0;
+  virtual void handle_timeout(Instant now) = 0;
+  [[nodiscard]] virtual MonotonicTime get_next_timeout() const = 0;
+};
+
+/// Timestamps are taken at the port, so no packet needs a wake-up of its own: the owner calls
+/// `poll_sockets` from a timer.
+class Transport final : public PacketSink {
+ public:
+  Transport(const RuntimeConfig& config, Role role, std::uint32_t worker_index,
+            Oscillator& oscillator, PacketBuffers& buffers, TransportHandler& handler);
+
+  /// Queues `packet` in the shared buffers. Unless the handler calls this, call `flush_packets`
+  /// before returning to the loop.
+  void send_packet(const OutgoingPacket& packet) override;
+  void flush_packets();
+
+  /// Passes queued timestamps and packets to the handler, then its timeout if that is due, and
+  /// sends its packets. The work of one call is bounded.
+  void poll_sockets();
+  [[nodiscard]] MonotonicTime get_next_poll_time() const;
+
+  [[nodiscard]] PortSockets& get_sockets() { return sockets_; }
+  [[nodiscard]] const RuntimeCounters& get_counters() const { return counters_; }
+
+ private:
+  /// Returns true if the batch was full, so that more packets may be queued.
+  bool receive_packets(Channel channel);
+  void receive_timestamps();
+  [[nodiscard]] std::optional<OscillatorTime> read_timestamp(std::size_t index,
+                                                             PacketDirection direction);
+  /// Returns true if the handler's timeout is still due.
+  bool run_timeouts();
+  void complete_batch();
+  void append_packet(SendBatch& batch, const OutgoingPacket& packet) const;
+  void flush_batch(Channel channel);
+  void record_sends(std::size_t first_index, std::size_t count);
+  [[nodiscard]] SendBatch& get_batch(Channel channel) {
+    return channel == Channel::kEvent ? buffers_.event_batch : buffers_.general_batch;
+  }
+
+  Oscillator& oscillator_;
+  PacketBuffers& buffers_;
+  TransportHandler& handler_;
+  PortSockets sockets_;
+  sa_family_t family_;
+  TimestampMode timestamp_mode_;
+  bool is_server_;
+  bool has_backlog_ = false;
+  Duration poll_interval_;
+  MonotonicTime poll_time_;
+  TransmitTimestampTable timestamp_table_;
+  std::unique_ptr<TransmitPacer> pacer_;
+  RuntimeCounters counters_;
+};
+
+}  // namespace synctree
