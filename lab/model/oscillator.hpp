@@ -11,6 +11,7 @@ namespace synctree::lab {
 /// The random walk turns back at this distance from its start.
 inline constexpr double kRandomWalkLimitPpb = 10;
 inline constexpr double kAmbientPeriodS = 600;
+inline constexpr double kWhiteFmClipSigmas = 3;
 
 /// A frequency term: `amplitude_ppb` * sin(`radians_per_s` * t + `phase_radians`).
 struct FrequencySine {

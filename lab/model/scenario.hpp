@@ -183,6 +183,11 @@ struct Scenario {
   double timestamp_noise_ns = 4;
   Interval initial_offset_ns{-5e8, 5e8};
   bool short_exchange = true;  ///< False makes every node use the standard exchange.
+  /// Transmit timestamps that a node's NIC holds until the node reads them; 0 is unlimited.
+  std::uint32_t transmit_timestamp_slots = 0;
+  double transmit_timestamp_loss = 0;
+  Interval transmit_timestamp_delay_ns;  ///< From egress until the timestamp can be read.
+  std::optional<std::uint32_t> max_radio_processes;  ///< `run` only.
 
   std::vector<OscillatorClass> oscillator_classes;
   std::vector<LinkClass> link_classes;

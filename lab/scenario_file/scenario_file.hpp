@@ -7,11 +7,12 @@
 #include <vector>
 
 #include "lab/model/scenario.hpp"
+#include "toml_reader/toml_reader.hpp"
 
 namespace synctree::lab {
 
 /// Each of `overrides` is KEY=VALUE and replaces a top-level key; the last one for a key wins.
-/// Throws the TOML reader's error, which names the file, line and key.
+/// Throws `InputError`, which names the file, line and key.
 [[nodiscard]] Scenario load_scenario(const std::filesystem::path& path,
                                      const std::vector<std::string>& overrides = {});
 

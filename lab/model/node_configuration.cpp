@@ -1,0 +1,51 @@
+#include "lab/model/node_configuration.hpp"
+
+#include "lab/model/oscillator.hpp"
+
+namespace synctree::lab {
+namespace {
+
+/// Returns the IPv4 /8 that contains the plan's addresses.
+IpNetwork make_lab_network(const AddressPlan& addresses) {
+  const AddressPlan network_plan{addresses.first_address & 0xFF000000};
+  return {network_plan.make_endpoint(0).address, 96 + 8};
+}
+
+ParentConfig make_parent_config(const Scenario& scenario, ParentLink parent,
+                                const AddressPlan& addresses) {
+  const LinkClass& link = scenario.link_classes[scenario.links[parent.link].link_class];
+  ParentConfig config;
+  config.name = scenario.nodes[parent.node].name;
+  config.endpoint = addresses.make_endpoint(parent.node);
+  config.path.max_asymmetry_ns = link.declared_max_asymmetry_ns;
+  config.path.min_round_trip_ns = link.declared_min_round_trip_ns;
+  config.short_exchange = scenario.short_exchange;
+  return config;
+}
+
+}  // namespace
+
+NodeConfig make_node_config(const Scenario& scenario, NodeIndex node,
+                            const AddressPlan& addresses) {
+  const ScenarioNode& entry = scenario.nodes[node];
+  const OscillatorClass& oscillator = scenario.oscillator_classes[entry.oscillator_class];
+  NodeConfig config;
+  config.role = entry.role;
+  config.port.identity = to_clock_identity(node);
+  config.oscillator = oscillator.declared;
+  config.max_timestamp_error_ns = compute_max_timestamp_error_ns(scenario);
+  config.rate_hz = entry.role == Role::kRadio ? scenario.radio_rate_hz : scenario.relay_rate_hz;
+  for (const ParentLink& parent : entry.parents) {
+    config.parents.push_back(make_parent_config(scenario, parent, addresses));
+  }
+  if (entry.role != Role::kRadio) {
+    config.server.max_clients = entry.max_clients;
+    config.server.allowed_networks = {make_lab_network(addresses)};
+  }
+  if (entry.role == Role::kGrandmaster && oscillator.declared_max_error_ns) {
+    config.max_reference_error_ns = *oscillator.declared_max_error_ns;
+  }
+  return config;
+}
+
+}  // namespace synctree::lab

@@ -1,0 +1,164 @@
+#include "lab/model/oscillator.hpp"
+
+#include <algorithm>
+#include <cmath>
+
+#include "lab/model/random_stream.hpp"
+
+namespace synctree::lab {
+namespace {
+
+constexpr double kTimestampTruncationSigmas = 4;
+/// White FM is drawn as an integer, in units of 1 / `kWhiteFmUnitsPerSigma` sigma.
+constexpr double kWhiteFmUnitsPerSigma = 1 << 20;
+
+// Added to the noise seed.
+enum NoiseStream : std::uint8_t { kWalkStream, kWhiteFmStream, kTimestampStream };
+
+RandomStream open_stream(const OscillatorParameters& parameters, NoiseStream stream,
+                         std::int64_t key) {
+  return RandomStream(derive_seed(parameters.noise_seed + stream, static_cast<std::uint64_t>(key)));
+}
+
+std::int64_t draw_walk_step(const OscillatorParameters& parameters, std::int64_t second) {
+  return open_stream(parameters, kWalkStream, second).draw_bernoulli(0.5) ? 1 : -1;
+}
+
+std::int64_t draw_white_fm_units(const OscillatorParameters& parameters, std::int64_t second) {
+  if (parameters.white_fm_ppb == 0) return 0;
+  const double sigmas = open_stream(parameters, kWhiteFmStream, second).draw_gaussian();
+  return std::llrint(std::clamp(sigmas, -kWhiteFmClipSigmas, kWhiteFmClipSigmas) *
+                     kWhiteFmUnitsPerSigma);
+}
+
+/// Folds the unbounded walk at `position` into the whole steps that fit within the walk's limit.
+std::int64_t reflect_walk(const OscillatorParameters& parameters, std::int64_t position) {
+  const double limit_steps = kRandomWalkLimitPpb / parameters.random_walk_ppb + 1e-9;
+  if (static_cast<double>(std::abs(position)) <= limit_steps) return position;
+  const auto limit = static_cast<std::int64_t>(limit_steps);
+  const std::int64_t cycle_position = std::abs(position + limit) % (4 * limit);
+  return limit - std::abs(cycle_position - 2 * limit);
+}
+
+double integrate_sine_ns(const FrequencySine& sine, double time_s) {
+  if (sine.amplitude_ppb == 0) return 0;
+  return -sine.amplitude_ppb / sine.radians_per_s *
+         std::cos(sine.radians_per_s * time_s + sine.phase_radians);
+}
+
+double integrate_sines_ns(const OscillatorParameters& parameters, double time_s) {
+  return integrate_sine_ns(parameters.wobble, time_s) +
+         integrate_sine_ns(parameters.ambient, time_s);
+}
+
+OscillatorTime add_phase(ScenarioTime time, double phase_ns) {
+  return OscillatorTime{to_reference_time(time).time_since_epoch() + round_to_duration(phase_ns)};
+}
+
+}  // namespace
+
+double compute_max_timestamp_error_ns(const Scenario& scenario) {
+  // The timestamp and the oscillator's time are each rounded to 1 ns as well.
+  return scenario.timestamp_quantum_ns / 2 +
+         kTimestampTruncationSigmas * scenario.timestamp_noise_ns + 1;
+}
+
+Oscillator::Oscillator(OscillatorDescription description)
+    : parameters_(description.parameters),
+      event_terms_(std::move(description.event_terms)),
+      sine_integral_at_start_ns_(integrate_sines_ns(parameters_, 0)) {
+  seek_noise(0);
+}
+
+void Oscillator::seek_noise(std::int64_t second) {
+  while (noise_.second != second) {
+    const std::int64_t direction = second > noise_.second ? 1 : -1;
+    const std::int64_t crossed_second = std::min(noise_.second, noise_.second + direction);
+    const std::int64_t previous_level = reflect_walk(parameters_, noise_.walk_position);
+    noise_.walk_position += direction * draw_walk_step(parameters_, crossed_second);
+    noise_.walk_sum +=
+        direction * (previous_level + reflect_walk(parameters_, noise_.walk_position));
+    noise_.white_sum += direction * draw_white_fm_units(parameters_, crossed_second);
+    noise_.second += direction;
+  }
+  const auto to_walk_ppb = [this](std::int64_t steps) {
+    return static_cast<double>(steps) * parameters_.random_walk_ppb;
+  };
+  const auto to_white_fm_ppb = [this](std::int64_t units) {
+    return static_cast<double>(units) * parameters_.white_fm_ppb / kWhiteFmUnitsPerSigma;
+  };
+  const std::int64_t level = reflect_walk(parameters_, noise_.walk_position);
+  const std::int64_t next_level =
+      reflect_walk(parameters_, noise_.walk_position + draw_walk_step(parameters_, second));
+  noise_.phase_ns = to_walk_ppb(noise_.walk_sum) / 2 + to_white_fm_ppb(noise_.white_sum);
+  noise_.frequency_ppb =
+      to_walk_ppb(level) + to_white_fm_ppb(draw_white_fm_units(parameters_, second));
+  noise_.drift_ppb_per_s = to_walk_ppb(next_level - level);
+}
+
+double Oscillator::compute_fault_free_phase_ns(ScenarioTime time) {
+  const auto second = std::chrono::floor<std::chrono::seconds>(time);
+  if (second.count() != noise_.second) seek_noise(second.count());
+  const double fraction_s = to_seconds(time - second);
+  const double noise_ns = noise_.phase_ns + fraction_s * (noise_.frequency_ppb +
+                                                          fraction_s * noise_.drift_ppb_per_s / 2);
+  const double time_s = to_seconds(time);
+  return time_s * (parameters_.offset_ppb + time_s * parameters_.ageing_ppb_per_s / 2) + noise_ns +
+         (integrate_sines_ns(parameters_, time_s) - sine_integral_at_start_ns_);
+}
+
+double Oscillator::compute_event_phase_ns(ScenarioTime time) const {
+  double phase_ns = parameters_.initial_phase_ns;
+  for (const PhaseTerm& term : event_terms_) {
+    if (!term.span.contains(time)) continue;
+    const double elapsed_s = to_seconds(time - term.span.start);
+    phase_ns +=
+        term.phase_ns + elapsed_s * (term.frequency_ppb + elapsed_s * term.drift_ppb_per_s / 2);
+  }
+  return phase_ns;
+}
+
+double Oscillator::compute_phase_ns(ScenarioTime time) {
+  return compute_fault_free_phase_ns(time) + compute_event_phase_ns(time);
+}
+
+OscillatorTime Oscillator::read_time(ScenarioTime time) {
+  return add_phase(time, compute_phase_ns(time));
+}
+
+Instant Oscillator::read_clocks(ScenarioTime time) {
+  const double fault_free_ns = compute_fault_free_phase_ns(time);
+  const double monotonic_phase_ns =
+      fault_free_ns + parameters_.monotonic_skew_ppb * to_seconds(time);
+  return {add_phase(time, fault_free_ns + compute_event_phase_ns(time)),
+          MonotonicTime{time + round_to_duration(parameters_.monotonic_offset_ns) +
+                        round_to_duration(monotonic_phase_ns)}};
+}
+
+OscillatorTime Oscillator::stamp_packet(ScenarioTime time) {
+  RandomStream random = open_stream(parameters_, kTimestampStream, time.count());
+  double sigmas = random.draw_gaussian();
+  while (std::abs(sigmas) > kTimestampTruncationSigmas) sigmas = random.draw_gaussian();
+  const OscillatorTime noisy_time =
+      add_phase(time, compute_phase_ns(time) + sigmas * parameters_.timestamp_noise_ns);
+  const Duration quantum = round_to_duration(parameters_.timestamp_quantum_ns);
+  if (quantum <= 1ns) return noisy_time;
+  const OscillatorTime upper_time = noisy_time + quantum / 2;
+  return upper_time - upper_time.time_since_epoch() % quantum;
+}
+
+Duration Oscillator::to_true_duration(ScenarioTime time, Duration monotonic_duration) const {
+  // Covers the rounding of both readings and of the result.
+  constexpr Duration kRoundingMargin = 2ns;
+  // Twice the duration exceeds the true duration for every permitted frequency offset.
+  const double latest_s = to_seconds(std::chrono::abs(time) + 2 * monotonic_duration);
+  const double wander_ppb = std::abs(parameters_.wobble.amplitude_ppb) +
+                            std::abs(parameters_.ambient.amplitude_ppb) +
+                            std::abs(parameters_.ageing_ppb_per_s) * latest_s +
+                            kWhiteFmClipSigmas * parameters_.white_fm_ppb + kRandomWalkLimitPpb;
+  const double lowest_ppb = parameters_.offset_ppb + parameters_.monotonic_skew_ppb - wander_ppb;
+  return round_to_duration(to_nanoseconds(monotonic_duration) / (1 + lowest_ppb * 1e-9)) +
+         kRoundingMargin;
+}
+
+}  // namespace synctree::lab

@@ -1,0 +1,97 @@
+// Draws a node's oscillator parameters and compiles its events into phase terms.
+#include <numbers>
+
+#include "lab/model/oscillator.hpp"
+#include "lab/model/random_stream.hpp"
+#include "lab/model/timeline.hpp"
+
+namespace synctree::lab {
+namespace {
+
+constexpr double kRadiansPerCycle = 2 * std::numbers::pi;
+/// Host uptime at scenario time 0.
+constexpr Interval kMonotonicOffsetNs{1e12, 1e14};
+/// The tolerance of an ordinary CPU crystal.
+constexpr double kMaxMonotonicSkewPpb = 20'000;
+
+/// Takes every draw whatever the class, so that changing one key leaves the other draws unchanged.
+OscillatorParameters draw_parameters(const Scenario& scenario, const ScenarioNode& node,
+                                     RandomStream& random, double temperature_ppb_per_c) {
+  const OscillatorClass& model = scenario.oscillator_classes[node.oscillator_class];
+  OscillatorParameters parameters;
+  parameters.noise_seed = random.draw_bits();
+  parameters.offset_ppb = random.draw_symmetric(model.offset_ppb);
+  parameters.ageing_ppb_per_s = random.draw_symmetric(model.ageing_ppb_per_day) / to_seconds(24h);
+  parameters.white_fm_ppb = model.white_fm_ppb;
+  parameters.random_walk_ppb = model.random_walk_ppb;
+  const double wobble_period_s = random.draw_uniform(model.wobble_period_s);
+  const double wobble_phase = random.draw_uniform({0, kRadiansPerCycle});
+  if (model.wobble_ppb != 0) {
+    parameters.wobble = {model.wobble_ppb, kRadiansPerCycle / wobble_period_s,
+                         model.wobble_in_phase ? 0 : wobble_phase};
+  }
+  parameters.ambient = {model.ambient_swing_c * temperature_ppb_per_c,
+                        kRadiansPerCycle / kAmbientPeriodS,
+                        random.draw_uniform({0, kRadiansPerCycle})};
+  const double initial_offset_ns = random.draw_uniform(scenario.initial_offset_ns);
+  parameters.initial_phase_ns =
+      node.role == Role::kGrandmaster ? model.phase_offset_ns : initial_offset_ns;
+  parameters.monotonic_offset_ns = random.draw_uniform(kMonotonicOffsetNs);
+  parameters.monotonic_skew_ppb = random.draw_symmetric(kMaxMonotonicSkewPpb);
+  parameters.timestamp_quantum_ns = scenario.timestamp_quantum_ns;
+  parameters.timestamp_noise_ns = scenario.timestamp_noise_ns;
+  return parameters;
+}
+
+void append_event_terms(const ScenarioEvent& event, double temperature_ppb_per_c,
+                        std::vector<PhaseTerm>& terms) {
+  const double duration_s = to_seconds(event.span.end - event.span.start);
+  const bool is_undone = event.span.end != kNever;
+  if (is_silent_fault(event.action)) {
+    terms.push_back({event.span, event.step_ns, event.step_ppb, event.ppb_per_s});
+  } else if (event.action == EventAction::kTemperatureRamp) {
+    const double drift_ppb_per_s = temperature_ppb_per_c * event.c_per_min / to_seconds(1min);
+    const double final_ppb = drift_ppb_per_s * duration_s;
+    terms.push_back({event.span, 0, 0, drift_ppb_per_s});
+    if (is_undone) terms.push_back({{event.span.end}, final_ppb * duration_s / 2, final_ppb});
+  } else if (event.action == EventAction::kReferenceLoss) {
+    terms.push_back({event.span, 0, event.step_ppb});
+    if (!is_undone) return;
+    terms.push_back({{event.span.end, compute_reference_return(event)},
+                     event.step_ppb * duration_s,
+                     -std::copysign(kReferenceRecoveryPpb, event.step_ppb)});
+  }
+}
+
+/// Makes the phase a new draw at each start that follows a power cycle.
+void append_power_on_terms(const Scenario& scenario, NodeIndex node, RandomStream& random,
+                           OscillatorDescription& description) {
+  bool is_powered_off = false;
+  for (const Transition& transition : list_transitions(scenario, node)) {
+    is_powered_off |= transition.type == TransitionType::kPowerCycle;
+    if (transition.type != TransitionType::kStart || !is_powered_off) continue;
+    is_powered_off = false;
+    const double previous_phase_ns = Oscillator(description).compute_phase_ns(transition.time);
+    description.event_terms.push_back(
+        {{transition.time}, random.draw_uniform(scenario.initial_offset_ns) - previous_phase_ns});
+  }
+}
+
+}  // namespace
+
+OscillatorDescription describe_oscillator(const Scenario& scenario, NodeIndex node) {
+  const ScenarioNode& entry = scenario.nodes[node];
+  RandomStream random(derive_seed(derive_seed(scenario.seed, "oscillator"), entry.name));
+  const double temperature_ppb_per_c = random.draw_symmetric(
+      scenario.oscillator_classes[entry.oscillator_class].temperature_ppb_per_c);
+  OscillatorDescription description{
+      draw_parameters(scenario, entry, random, temperature_ppb_per_c)};
+  for (const std::uint32_t event_index : entry.events) {
+    append_event_terms(scenario.events[event_index], temperature_ppb_per_c,
+                       description.event_terms);
+  }
+  if (entry.role != Role::kGrandmaster) append_power_on_terms(scenario, node, random, description);
+  return description;
+}
+
+}  // namespace synctree::lab

@@ -1,0 +1,55 @@
+#include "lab/model/scenario.hpp"
+
+#include <fnmatch.h>
+
+#include <algorithm>
+#include <array>
+
+namespace synctree::lab {
+
+const char* to_string(EventAction action) {
+  constexpr std::array kNames{
+      "crash",         "pause",      "partition",      "set_link",       "set_burst",
+      "shift_delay",   "phase_step", "frequency_step", "frequency_ramp", "temperature_ramp",
+      "reference_loss"};
+  return kNames.at(static_cast<std::size_t>(action));
+}
+
+const char* to_string(DiskState disk) {
+  constexpr std::array kNames{"kept", "stale", "corrupt", "empty"};
+  return kNames.at(static_cast<std::size_t>(disk));
+}
+
+const char* to_string(PartitionDirection direction) {
+  constexpr std::array kNames{"both", "in", "out"};
+  return kNames.at(static_cast<std::size_t>(direction));
+}
+
+const char* to_string(Timestamping timestamping) {
+  return timestamping == Timestamping::kHardware ? "hardware" : "kernel";
+}
+
+std::uint32_t Scenario::count_nodes(Role role) const {
+  return static_cast<std::uint32_t>(std::ranges::count(nodes, role, &ScenarioNode::role));
+}
+
+std::vector<NodeIndex> Scenario::match_nodes(const std::vector<std::string>& patterns) const {
+  std::vector<NodeIndex> matches;
+  for (NodeIndex node = 0; node < nodes.size(); ++node) {
+    const auto matches_name = [&](const std::string& pattern) {
+      return fnmatch(pattern.c_str(), nodes[node].name.c_str(), 0) == 0;
+    };
+    if (std::ranges::any_of(patterns, matches_name)) matches.push_back(node);
+  }
+  return matches;
+}
+
+std::optional<LinkIndex> Scenario::find_link(NodeIndex node, NodeIndex peer) const {
+  const auto get_peer = [&](LinkIndex link) { return links[link].get_peer(node); };
+  const auto& candidates = nodes[node].links;
+  const auto match = std::ranges::lower_bound(candidates, peer, {}, get_peer);
+  if (match == candidates.end() || get_peer(*match) != peer) return std::nullopt;
+  return *match;
+}
+
+}  // namespace synctree::lab

@@ -1,0 +1,149 @@
+#include "lab/model/timeline.hpp"
+
+#include <algorithm>
+#include <cmath>
+#include <tuple>
+
+#include "lab/model/random_stream.hpp"
+
+namespace synctree::lab {
+namespace {
+
+/// Returns the union of `spans` as ascending, disjoint spans.
+std::vector<TimeSpan> merge_spans(std::vector<TimeSpan> spans) {
+  std::ranges::sort(spans, {}, &TimeSpan::start);
+  std::vector<TimeSpan> merged;
+  for (const TimeSpan& span : spans) {
+    if (!merged.empty() && span.start <= merged.back().end) {
+      merged.back().end = std::max(merged.back().end, span.end);
+    } else {
+      merged.push_back(span);
+    }
+  }
+  return merged;
+}
+
+/// `outages` is ascending and disjoint. An empty outage still ends one run and starts the next.
+std::vector<TimeSpan> list_runs(ScenarioTime boot_time, const std::vector<TimeSpan>& outages) {
+  std::vector<TimeSpan> runs;
+  ScenarioTime start = boot_time;
+  for (const TimeSpan& outage : outages) {
+    if (outage.start > start) runs.push_back({start, outage.start});
+    start = std::max(start, outage.end);
+  }
+  if (start != kNever) runs.push_back({start, kNever});
+  return runs;
+}
+
+/// Returns the most destructive `disk` of the crashes of `node` that start within [from, to].
+DiskState find_disk_state(const Scenario& scenario, NodeIndex node, ScenarioTime from,
+                          ScenarioTime to) {
+  DiskState disk = DiskState::kKept;
+  for (const std::uint32_t event_index : scenario.nodes[node].events) {
+    const ScenarioEvent& event = scenario.events[event_index];
+    if (from <= event.span.start && event.span.start <= to) disk = std::max(disk, event.disk);
+  }
+  return disk;
+}
+
+void sort_transitions(std::vector<Transition>& transitions) {
+  std::ranges::sort(transitions, {}, [](const Transition& transition) {
+    return std::tuple(transition.time, transition.node, transition.type);
+  });
+}
+
+}  // namespace
+
+ScenarioTime compute_reference_return(const ScenarioEvent& event) {
+  if (event.span.end == kNever) return kNever;
+  const double phase_ns = std::abs(event.step_ppb) * to_seconds(event.span.end - event.span.start);
+  return std::min(kNever, event.span.end + from_seconds(phase_ns / kReferenceRecoveryPpb));
+}
+
+NodeTimeline build_node_timeline(const Scenario& scenario, NodeIndex node) {
+  const ScenarioNode& entry = scenario.nodes[node];
+  NodeTimeline timeline;
+  std::vector<TimeSpan> outages;
+  std::vector<TimeSpan> requested_pauses;
+  for (const std::uint32_t event_index : entry.events) {
+    const ScenarioEvent& event = scenario.events[event_index];
+    if (event.action == EventAction::kCrash) outages.push_back(event.span);
+    if (event.power_cycle) timeline.power_cycles.push_back(event.span.start);
+    if (event.span.start == event.span.end) continue;
+    if (event.action == EventAction::kPause) requested_pauses.push_back(event.span);
+    if (is_silent_fault(event.action)) timeline.silent_faults.push_back(event.span);
+    if (event.action == EventAction::kReferenceLoss) {
+      timeline.reference_losses.push_back({event.span.start, compute_reference_return(event)});
+    }
+  }
+
+  RandomStream random(derive_seed(derive_seed(scenario.seed, "boot"), entry.name));
+  timeline.runs = list_runs(from_seconds(random.draw_uniform(entry.start_s)), merge_spans(outages));
+  for (const TimeSpan& pause : requested_pauses) {
+    for (const TimeSpan& run : timeline.runs) {
+      if (!run.contains(pause.start)) continue;
+      timeline.pauses.push_back({pause.start, std::min(pause.end, run.end)});
+    }
+  }
+  for (auto* spans : {&timeline.pauses, &timeline.reference_losses, &timeline.silent_faults}) {
+    *spans = merge_spans(*spans);
+  }
+  return timeline;
+}
+
+std::vector<TimeSpan> list_partitions(const Scenario& scenario, NodeIndex sender,
+                                      NodeIndex receiver) {
+  std::vector<TimeSpan> spans;
+  const auto append_spans = [&](NodeIndex node, NodeIndex peer, PartitionDirection direction) {
+    for (const std::uint32_t event_index : scenario.nodes[node].events) {
+      const ScenarioEvent& event = scenario.events[event_index];
+      if (event.action != EventAction::kPartition || event.span.start == event.span.end) continue;
+      if (event.direction != PartitionDirection::kBoth && event.direction != direction) continue;
+      if (event.peers && !std::ranges::binary_search(*event.peers, peer)) continue;
+      spans.push_back(event.span);
+    }
+  };
+  append_spans(sender, receiver, PartitionDirection::kOut);
+  append_spans(receiver, sender, PartitionDirection::kIn);
+  return merge_spans(std::move(spans));
+}
+
+std::vector<Transition> list_transitions(const Scenario& scenario, NodeIndex node) {
+  const NodeTimeline timeline = build_node_timeline(scenario, node);
+  std::vector<Transition> transitions;
+  const auto append_transition = [&](ScenarioTime time, TransitionType type) {
+    if (time != kNever) transitions.push_back({time, node, type});
+  };
+  ScenarioTime crash_time = 0s;
+  for (const TimeSpan& run : timeline.runs) {
+    transitions.push_back({run.start, node, TransitionType::kStart,
+                           find_disk_state(scenario, node, crash_time, run.start)});
+    append_transition(run.end, TransitionType::kCrash);
+    crash_time = run.end;
+    for (const TimeSpan& pause : timeline.pauses) {
+      if (pause.end <= run.start || pause.start >= run.end) continue;
+      append_transition(std::max(pause.start, run.start), TransitionType::kPause);
+      if (pause.end < run.end) append_transition(pause.end, TransitionType::kResume);
+    }
+  }
+  for (const TimeSpan& loss : timeline.reference_losses) {
+    append_transition(loss.start, TransitionType::kReferenceLost);
+    append_transition(loss.end, TransitionType::kReferenceRestored);
+  }
+  for (const ScenarioTime time : timeline.power_cycles) {
+    append_transition(time, TransitionType::kPowerCycle);
+  }
+  sort_transitions(transitions);
+  return transitions;
+}
+
+std::vector<Transition> list_transitions(const Scenario& scenario) {
+  std::vector<Transition> transitions;
+  for (NodeIndex node = 0; node < scenario.nodes.size(); ++node) {
+    std::ranges::copy(list_transitions(scenario, node), std::back_inserter(transitions));
+  }
+  sort_transitions(transitions);
+  return transitions;
+}
+
+}  // namespace synctree::lab

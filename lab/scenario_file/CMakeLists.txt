@@ -1,0 +1,1 @@
+synctree_add_library(lab_scenario_file synctree_lab_model synctree_toml_reader)

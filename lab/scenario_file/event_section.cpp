@@ -1,0 +1,138 @@
+// Reads the `event` array and resolves its patterns.
+#include "lab/scenario_file/sections.hpp"
+
+namespace synctree::lab {
+namespace {
+
+constexpr std::size_t kMaxEventCount = 10'000;
+/// Limits the memory of the compiled events: the sum over all events of the nodes that each names.
+constexpr std::size_t kMaxEventTargetCount = 20'000'000;
+constexpr NumberRange kSignedFrequencyRange{-kMaxFrequencyPpb, kMaxFrequencyPpb};
+constexpr NumberRange kSignedDelayRange{-kMaxDelayNs, kMaxDelayNs};
+
+/// A pattern that matches nothing is an error, unless `radio_scale` may have removed its radios.
+std::vector<NodeIndex> resolve_patterns(const TomlValue& value, const Scenario& scenario) {
+  const std::vector<TomlValue> patterns = value.to_array();
+  if (patterns.empty()) value.throw_error("must contain at least one pattern");
+  std::vector<NodeIndex> nodes;
+  for (const TomlValue& pattern : patterns) {
+    const std::vector<NodeIndex> matches = scenario.match_nodes({pattern.to_string()});
+    if (matches.empty() && scenario.radio_scale >= 1) {
+      pattern.throw_error(fmt::format("matches no node: {:?}", pattern.to_string()));
+    }
+    std::vector<NodeIndex> merged;
+    std::ranges::set_union(nodes, matches, std::back_inserter(merged));
+    nodes = std::move(merged);
+  }
+  return nodes;
+}
+
+void read_crash(const TomlTable& table, ScenarioEvent& event) {
+  if (const auto disk = table.find_value("disk")) event.disk = read_enum(*disk, DiskState::kEmpty);
+  event.power_cycle = table.get_boolean("power_cycle", false);
+}
+
+void read_partition(const TomlTable& table, const Scenario& scenario, ScenarioEvent& event) {
+  if (const auto peers = table.find_value("peers"))
+    event.peers = resolve_patterns(*peers, scenario);
+  if (const auto direction = table.find_value("direction")) {
+    event.direction = read_enum(*direction, PartitionDirection::kOut);
+  }
+}
+
+void read_set_burst(const TomlTable& table, const Scenario& scenario, ScenarioEvent& event) {
+  event.burst_down = find_burst_class(table, "burst_down", scenario);
+  event.burst_up = find_burst_class(table, "burst_up", scenario);
+  if (!event.burst_down && !event.burst_up) {
+    table.throw_error("burst_down", "or burst_up is required for set_burst");
+  }
+}
+
+void read_reference_loss(const TomlTable& table, const Scenario& scenario, ScenarioEvent& event) {
+  event.step_ppb = table.get_number("step_ppb", 0, kSignedFrequencyRange);
+  for (const NodeIndex node : event.nodes) {
+    if (scenario.nodes[node].role == Role::kGrandmaster) continue;
+    table.throw_error("nodes",
+                      fmt::format("must match only grandmasters for reference_loss, got {:?}",
+                                  scenario.nodes[node].name));
+  }
+}
+
+void read_action_keys(const TomlTable& table, const Scenario& scenario, ScenarioEvent& event) {
+  switch (event.action) {
+    case EventAction::kCrash:
+      return read_crash(table, event);
+    case EventAction::kPause:
+      return;
+    case EventAction::kPartition:
+      return read_partition(table, scenario, event);
+    case EventAction::kSetLink:
+      event.link_class = read_class_index(table.get_value("link"), scenario.link_classes, "link");
+      return;
+    case EventAction::kSetBurst:
+      return read_set_burst(table, scenario, event);
+    case EventAction::kShiftDelay:
+      event.down_ns = table.get_number("down_ns", 0, kSignedDelayRange);
+      event.up_ns = table.get_number("up_ns", 0, kSignedDelayRange);
+      event.ramp = from_seconds(table.get_number("ramp_s", 0, kTimeRange));
+      return;
+    case EventAction::kPhaseStep:
+      event.step_ns = table.get_value("step_ns").to_number(kPhaseRange);
+      return;
+    case EventAction::kFrequencyStep:
+      event.step_ppb = table.get_value("step_ppb").to_number(kSignedFrequencyRange);
+      return;
+    case EventAction::kFrequencyRamp:
+      event.ppb_per_s = table.get_value("ppb_per_s").to_number({-1e5, 1e5});
+      return;
+    case EventAction::kTemperatureRamp:
+      event.c_per_min = table.get_value("c_per_min").to_number({-1000, 1000});
+      return;
+    case EventAction::kReferenceLoss:
+      return read_reference_loss(table, scenario, event);
+  }
+}
+
+ScenarioEvent read_event(const TomlTable& table, const Scenario& scenario) {
+  ScenarioEvent event;
+  event.action = read_enum(table.get_value("action"), EventAction::kReferenceLoss);
+  event.span.start = from_seconds(table.get_value("at_s").to_number(kTimeRange));
+  if (const auto duration_s = table.find_number("duration_s", kTimeRange)) {
+    event.span.end = event.span.start + from_seconds(*duration_s);
+  }
+  const TomlValue patterns = table.get_value("nodes");
+  event.nodes = resolve_patterns(patterns, scenario);
+  for (const TomlValue& pattern : patterns.to_array()) {
+    event.node_patterns.push_back(pattern.to_string());
+  }
+  read_action_keys(table, scenario, event);
+  return event;
+}
+
+}  // namespace
+
+void read_events(const TomlTable& root, Scenario& scenario) {
+  const std::vector<TomlValue> values = root.get_array("event");
+  if (values.size() > kMaxEventCount) {
+    root.throw_error("event",
+                     fmt::format("has {} entries; the limit is {}", values.size(), kMaxEventCount));
+  }
+  std::size_t target_count = 0;
+  for (const TomlValue& value : values) {
+    scenario.events.push_back(read_event(value.to_table(), scenario));
+    target_count += scenario.events.back().nodes.size();
+    if (target_count > kMaxEventTargetCount) {
+      value.throw_error(fmt::format("exceeds the limit of {} matched nodes over all events",
+                                    kMaxEventTargetCount));
+    }
+  }
+  std::ranges::stable_sort(scenario.events, {},
+                           [](const ScenarioEvent& event) { return event.span.start; });
+  for (std::uint32_t index = 0; index < scenario.events.size(); ++index) {
+    for (const NodeIndex node : scenario.events[index].nodes) {
+      scenario.nodes[node].events.push_back(index);
+    }
+  }
+}
+
+}  // namespace synctree::lab
