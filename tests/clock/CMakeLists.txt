@@ -1,0 +1,1 @@
+synctree_add_test(clock synctree_clock)

@@ -1,0 +1,149 @@
+#include <gtest/gtest.h>
+
+#include "tests/clock/clock_harness.hpp"
+
+namespace synctree {
+namespace {
+
+class PublishedClockTest : public testing::Test, public ClockHarness {};
+
+TEST_F(PublishedClockTest, StaysFreeRunningWithoutALeaseOrOverBudget) {
+  ClockTarget target = make_target();
+  target.lock_expiry.reset();
+  apply_target(target);
+  apply_target(make_target(kBudgetNs + 1));
+  EXPECT_EQ(read_clock().state, ClockState::kFreeRunning);
+  EXPECT_EQ(read_clock().time.time_since_epoch(), now.time_since_epoch());
+  EXPECT_FALSE(clock.get_time_map());
+}
+
+TEST_F(PublishedClockTest, FirstLockStepsToTheTarget) {
+  apply_target(make_target());
+  EXPECT_EQ(read_clock().state, ClockState::kLocked);
+  EXPECT_NEAR(compute_error_ns(), 0, 1);
+  EXPECT_NEAR(read_clock().bound_ns, 503, 2);
+  EXPECT_EQ(read_clock().frequency_ppb, true_rate_ppb);
+  EXPECT_EQ(read_clock().parent, 7);
+  EXPECT_EQ(read_clock().grandmaster, 9);
+}
+
+TEST_F(PublishedClockTest, RecordLosesParentAndLockWithoutUpdates) {
+  apply_target(make_target());
+  now = kStartTime + 1s;
+  EXPECT_EQ(read_clock().parent, 0);
+  EXPECT_EQ(read_clock().state, ClockState::kLocked);
+  now = kStartTime + 1500ms;
+  EXPECT_EQ(read_clock().state, ClockState::kHoldover);
+  now = kStartTime + 100s;
+  EXPECT_NEAR(read_clock().bound_ns, 500 + 21 * 100 + 0.35 * 100 * 100, 5);
+}
+
+TEST_F(PublishedClockTest, RecordLosesLockWhenItsBoundPassesTheBudget) {
+  ClockTarget target = make_target();
+  target.lock_expiry = now + 1h;
+  apply_target(target);
+  now += 100s;
+  EXPECT_EQ(read_clock().state, ClockState::kHoldover);
+}
+
+TEST_F(PublishedClockTest, SlewEndsWithoutAnotherUpdate) {
+  apply_target(make_target());
+  true_offset = 1ms;
+  apply_target(make_target());
+  EXPECT_GT(read_clock().frequency_ppb, 90'000);
+  now += 60s;
+  EXPECT_NEAR(compute_error_ns(), 0, 2);
+  EXPECT_EQ(read_clock().frequency_ppb, true_rate_ppb);
+}
+
+TEST_F(PublishedClockTest, UpdateFailsBeforeActivationAndWhenThePublisherRefuses) {
+  ASSERT_TRUE(clock.update(now, make_target()));
+  EXPECT_FALSE(clock.update(now + kActivationDelay - 1ns, make_target()));
+  accepts_records = false;
+  EXPECT_FALSE(clock.update(now + 1s, make_target()));
+  EXPECT_EQ(clock.get_record().activation_time, now + kActivationDelay);
+}
+
+TEST_F(PublishedClockTest, UpdatesContinueAfterTheOscillatorStepsBack) {
+  apply_target(make_target());
+  now -= 1s;
+  EXPECT_TRUE(clock.update(now, make_target()));
+}
+
+TEST_F(PublishedClockTest, LockedClockRemovesAMicrosecondWithin50Ppb) {
+  apply_target(make_target());
+  true_offset = 1us;
+  for (int second = 0; second < 50; ++second) {
+    const double previous_error_ns = compute_error_ns();
+    for (int index = 0; index < 16; ++index) apply_target(make_target());
+    ASSERT_EQ(read_clock().state, ClockState::kLocked);
+    ASSERT_NEAR(compute_error_ns(), previous_error_ns, previous_error_ns < -200 ? 50 : 16);
+  }
+  EXPECT_NEAR(compute_error_ns(), 0, 20);
+}
+
+TEST_F(PublishedClockTest, HoldoverUpdatesAddNoErrorOrBound) {
+  apply_target(make_target());
+  const ClockRecord first_record = clock.get_record();
+  for (int index = 0; index < 10'000; ++index) apply_target({.time = clock.get_time_map()});
+  EXPECT_NEAR(compute_error_ns(), 0, 2);
+  EXPECT_NEAR(read_clock().bound_ns, first_record.compute_bound_ns(now), 2);
+}
+
+TEST_F(PublishedClockTest, BoundThatOscillatesAroundTheBudgetDoesNotRelock) {
+  apply_target(make_target());
+  for (int cycle = 0; cycle < 10; ++cycle) {
+    apply_target(make_target(5100));
+    EXPECT_EQ(run_until_locked(3s, 4900), 3s);
+  }
+  EXPECT_EQ(run_until_locked(3s, 4000), kUpdatePeriod);
+}
+
+TEST_F(PublishedClockTest, SteadyBoundNearTheBudgetLocks) {
+  EXPECT_LE(run_until_locked(60s, 4990), 11s);
+}
+
+TEST_F(PublishedClockTest, RestartContinuesTheSlewInHoldover) {
+  apply_target(make_target());
+  true_offset = 100us;
+  apply_target(make_target());
+  restart_clock();
+  for (int index = 0; index < 16 * 30; ++index) apply_target({});
+  EXPECT_EQ(read_clock().state, ClockState::kHoldover);
+  EXPECT_NEAR(compute_error_ns(), 0, 3);
+}
+
+TEST_F(PublishedClockTest, ResetStartsAFreeRunningEpochThatMayStep) {
+  apply_target(make_target());
+  true_offset = -37s;
+  clock.reset();
+  apply_target(make_target());
+  EXPECT_EQ(read_clock().state, ClockState::kFreeRunning);
+  apply_target(make_target());
+  EXPECT_EQ(clock.get_record().epoch, 1);
+  EXPECT_EQ(read_clock().state, ClockState::kLocked);
+  EXPECT_NEAR(compute_error_ns(), 0, 1);
+}
+
+using RelockParameters = std::tuple<double, double, std::int64_t>;
+class RelockTest : public testing::TestWithParam<RelockParameters>, public ClockHarness {};
+
+TEST_P(RelockTest, TakesAtMost25SecondsMoreThanASlewOf100Ppm) {
+  const auto [max_offset_ppb, rate_share, offset_ns] = GetParam();
+  limits.max_offset_ppb = max_offset_ppb;
+  true_rate_ppb = max_offset_ppb * rate_share;
+  restart_clock();
+  apply_target(make_target());
+  true_offset = Duration{offset_ns};
+  const Duration timeout = abs(true_offset) * 10'000 + 25s;
+  EXPECT_LT(run_until_locked(timeout), timeout);
+  EXPECT_NEAR(compute_error_ns(), 0, 250);
+}
+
+INSTANTIATE_TEST_SUITE_P(Oscillators, RelockTest,
+                         testing::Combine(testing::Values(5000, 100'000),
+                                          testing::Values(-0.99, 0.99),
+                                          testing::Values(-20'000, 3'000'000, -100'000'000)));
+
+}  // namespace
+}  // namespace synctree

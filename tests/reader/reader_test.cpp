@@ -1,0 +1,174 @@
+#include <gmock/gmock.h>
+
+#include <fstream>
+#include <thread>
+
+#include "clock/published_clock.hpp"
+#include "tests/reader/page_fixture.hpp"
+
+namespace synctree {
+namespace {
+
+using testing::HasSubstr;
+using testing::ThrowsMessage;
+
+class ReaderTest : public PageFixture {
+ protected:
+  static constexpr Duration kTaiOffset = 37s;
+
+  [[nodiscard]] ClockRecord make_locked_record() const {
+    const OscillatorTime activation_time = read_oscillator() + kActivationDelay;
+    return {.activation_time = activation_time,
+            .base_time = ReferenceTime{activation_time.time_since_epoch() + kTaiOffset},
+            .error_ns = {-100, 300},
+            .lock_expiry = OscillatorTime::max(),
+            .phase_budget_ns = 5000,
+            .parent_expiry = OscillatorTime::max(),
+            .parent = 7,
+            .grandmaster = 9,
+            .time_properties = {.leap61 = true, .current_utc_offset_valid = true},
+            .has_locked = true};
+  }
+
+  void lock_page(PageWriter& writer) const {
+    for (int attempt = 0; !writer.publish_record(make_locked_record()); ++attempt) {
+      ASSERT_LT(attempt, 100);
+    }
+    std::this_thread::sleep_for(2 * kActivationDelay);
+  }
+
+  void create_locked_page() const {
+    PageWriter writer = open_writer();
+    lock_page(writer);
+  }
+};
+
+TEST_F(ReaderTest, NewPageIsFreeRunningAndUnbounded) {
+  const PageWriter writer = open_writer();
+  ASSERT_EQ(open_reader(), SYNCTREE_OK);
+  ASSERT_EQ(read_page(), SYNCTREE_OK);
+  EXPECT_STREQ(synctree_get_state_name(reading.state), "free-running");
+  EXPECT_EQ(reading.bound_ns, SYNCTREE_UNBOUNDED);
+}
+
+TEST_F(ReaderTest, ReadsEveryFieldAfterTheWriterExits) {
+  create_locked_page();
+  ASSERT_EQ(open_reader(), SYNCTREE_OK);
+  const OscillatorTime start_time = read_oscillator();
+  ASSERT_EQ(read_page(), SYNCTREE_OK);
+  EXPECT_GE(reading.oscillator_ns, start_time.time_since_epoch().count());
+  EXPECT_LE(reading.oscillator_ns, read_oscillator().time_since_epoch().count());
+  EXPECT_EQ(reading.time_ns - reading.oscillator_ns, kTaiOffset.count());
+  EXPECT_EQ(reading.bound_ns, 303);
+  EXPECT_EQ(reading.state, SYNCTREE_LOCKED);
+  EXPECT_EQ(reading.parent, 7);
+  EXPECT_EQ(reading.grandmaster, 9);
+  EXPECT_EQ(reading.utc_offset_s, 37);
+  EXPECT_EQ(reading.flags, SYNCTREE_FLAG_UTC_OFFSET_VALID | SYNCTREE_FLAG_LEAP61);
+}
+
+TEST_F(ReaderTest, NullArgumentsAreRejected) {
+  EXPECT_EQ(synctree_open(page_path.c_str(), nullptr), SYNCTREE_ERROR_INVALID_ARGUMENT);
+  EXPECT_EQ(synctree_read(nullptr, &reading), SYNCTREE_ERROR_INVALID_ARGUMENT);
+}
+
+TEST_F(ReaderTest, MissingPageSetsErrno) {
+  EXPECT_EQ(open_reader(), SYNCTREE_ERROR_SYSTEM);
+  EXPECT_EQ(errno, ENOENT);
+  EXPECT_EQ(reader, nullptr);
+}
+
+TEST_F(ReaderTest, TruncatedPageIsRejectedAndReplaced) {
+  create_locked_page();
+  for (const std::size_t size : {std::size_t{0}, std::size_t{10}, sizeof(ClockPage) - 1}) {
+    std::filesystem::resize_file(page_path, size);
+    EXPECT_EQ(open_reader(), SYNCTREE_ERROR_INVALID_PAGE) << size;
+    EXPECT_FALSE(open_writer().get_record().has_locked);
+  }
+}
+
+TEST_F(ReaderTest, OtherFormatVersionIsRejectedAndReplaced) {
+  create_locked_page();
+  ++map_writable_clock_page(page_path.c_str())->version;
+  EXPECT_EQ(open_reader(), SYNCTREE_ERROR_UNSUPPORTED_VERSION);
+  EXPECT_FALSE(open_writer().get_record().has_locked);
+}
+
+TEST_F(ReaderTest, PageOfAnotherBootIsRejectedAndReplaced) {
+  create_locked_page();
+  map_writable_clock_page(page_path.c_str())->oscillator.boot_id[0] = 'x';
+  EXPECT_EQ(open_reader(), SYNCTREE_ERROR_STALE_PAGE);
+  EXPECT_FALSE(open_writer().get_record().has_locked);
+}
+
+TEST_F(ReaderTest, MissingOrUnreadablePhcIsReported) {
+  oscillator_kind = OscillatorKind::kPhc;
+  const std::string device_path = page_path.parent_path() / "ptp0";
+  const PageWriter writer = open_writer(device_path);
+  EXPECT_EQ(open_reader(), SYNCTREE_ERROR_OSCILLATOR_ACCESS);
+  std::ofstream{device_path} << "not a clock";
+  ASSERT_EQ(open_reader(), SYNCTREE_OK);
+  EXPECT_EQ(read_page(), SYNCTREE_ERROR_OSCILLATOR_ACCESS);
+}
+
+TEST_F(ReaderTest, RestartedWriterContinuesThePage) {
+  create_locked_page();
+  ASSERT_EQ(open_reader(), SYNCTREE_OK);
+  EXPECT_TRUE(open_writer().get_record().has_locked);
+  EXPECT_EQ(read_page(), SYNCTREE_OK);
+}
+
+TEST_F(ReaderTest, WriterOnAnotherOscillatorRetiresThePage) {
+  create_locked_page();
+  ASSERT_EQ(open_reader(), SYNCTREE_OK);
+  oscillator_kind = OscillatorKind::kRealtime;
+  EXPECT_FALSE(open_writer().get_record().has_locked);
+  EXPECT_EQ(read_page(), SYNCTREE_ERROR_STALE_PAGE);
+  ASSERT_EQ(open_reader(), SYNCTREE_OK);
+  EXPECT_EQ(read_page(), SYNCTREE_OK);
+}
+
+TEST_F(ReaderTest, OscillatorResetFailsReadsUntilTheNextEpoch) {
+  oscillator_kind = OscillatorKind::kRealtime;
+  writer_clock_offset = -37s;
+  {
+    PageWriter writer = open_writer();
+    lock_page(writer);
+    writer_clock_offset = 0s;
+    EXPECT_FALSE(writer.publish_record(make_locked_record()));
+    EXPECT_TRUE(writer.needs_clock_reset());
+  }
+  ASSERT_EQ(open_reader(), SYNCTREE_OK);
+  EXPECT_EQ(read_page(), SYNCTREE_ERROR_OSCILLATOR_RESET);
+
+  const PageWriter restarted_writer = open_writer();
+  std::this_thread::sleep_for(2 * kActivationDelay);
+  ASSERT_EQ(read_page(), SYNCTREE_OK);
+  EXPECT_EQ(reading.state, SYNCTREE_FREE_RUNNING);
+  EXPECT_EQ(reading.epoch, 1);
+}
+
+TEST_F(ReaderTest, WriterPausedBeforeAnUpdateDetectsNoReset) {
+  PageWriter writer = open_writer();
+  lock_page(writer);
+  ClockRecord late_record = make_locked_record();
+  late_record.activation_time -= 10s;
+  EXPECT_FALSE(writer.publish_record(late_record));
+  EXPECT_FALSE(writer.needs_clock_reset());
+}
+
+TEST_F(ReaderTest, SecondWriterIsRefused) {
+  const PageWriter writer = open_writer();
+  EXPECT_THAT([this] { (void)open_writer(); },
+              ThrowsMessage<std::runtime_error>(HasSubstr("in use by another daemon")));
+}
+
+TEST_F(ReaderTest, WriterKeepsAFileThatIsNotAClockPage) {
+  std::ofstream{page_path} << "role = 'radio'";
+  EXPECT_THAT([this] { (void)open_writer(); },
+              ThrowsMessage<std::runtime_error>(HasSubstr("is not a clock page")));
+  EXPECT_EQ(std::filesystem::file_size(page_path), 14);
+}
+
+}  // namespace
+}  // namespace synctree
