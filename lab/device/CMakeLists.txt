@@ -1,0 +1,8 @@
+file(GLOB sources CONFIGURE_DEPENDS *.cpp *.hpp)
+add_library(synctree_lab_device MODULE ${sources})
+set_target_properties(synctree_lab_device PROPERTIES
+  OUTPUT_NAME synctree-lab-device VISIBILITY_INLINES_HIDDEN ON)
+# Fortified headers define inline versions of the functions that this library replaces.
+target_compile_options(synctree_lab_device PRIVATE -U_FORTIFY_SOURCE)
+target_link_libraries(synctree_lab_device PRIVATE synctree_lab_shared_state ${CMAKE_DL_LIBS})
+target_link_options(synctree_lab_device PRIVATE LINKER:--exclude-libs,ALL LINKER:--no-undefined)

@@ -1,0 +1,100 @@
+#include "lab/device/device.hpp"
+
+#include <charconv>
+#include <cstdio>
+#include <cstdlib>
+#include <stdexcept>
+
+#include "lab/device/host_calls.hpp"
+
+namespace synctree::lab {
+namespace {
+
+std::optional<NodeIndex> parse_node_index(std::string_view text) {
+  NodeIndex node = 0;
+  const auto [end, error] = std::from_chars(text.begin(), text.end(), node);
+  if (error != std::errc{} || end != text.end()) return std::nullopt;
+  return node;
+}
+
+/// The device is never destroyed, because exit handlers and other threads still call into it.
+Device* create_device() try {
+  const char* state_path = std::getenv(kStatePathVariable);
+  if (state_path == nullptr) {
+    throw std::runtime_error(std::string(kStatePathVariable) + " is not set");
+  }
+  const char* node_text = std::getenv(kPrimaryNodeVariable);
+  if (node_text == nullptr) return new Device(state_path, std::nullopt);
+  return new Device(state_path, parse_node_index(node_text).value_or(kMaxNodeCount));
+} catch (const std::exception& error) {
+  std::fprintf(stderr, "synctree-lab device: %s\n", error.what());
+  std::_Exit(EXIT_FAILURE);
+}
+
+/// Holds the program back until the scenario starts.
+[[gnu::constructor]] void initialize_device() { static_cast<void>(get_device()); }
+
+}  // namespace
+
+SimulatedNode::SimulatedNode(const SharedState& state, NodeDescription description)
+    : index(description.node),
+      port(state, index, std::move(description.incoming_paths),
+           description.oscillator.parameters.noise_seed),
+      clocks(std::move(description.oscillator), state.get_node_settings(index).steerable_clock,
+             state.get_clock_steering(index)) {}
+
+Device::Device(const char* state_path, std::optional<NodeIndex> primary_node)
+    : state_(state_path), primary_index_(primary_node) {
+  if (primary_node) {
+    primary_node_ = find_node(*primary_node);
+    if (primary_node_ == nullptr) {
+      throw std::runtime_error(std::string(kPrimaryNodeVariable) + " must be an integer below " +
+                               std::to_string(state_.get_node_count()));
+    }
+  }
+  state_.wait_for_start();
+}
+
+ScenarioTime Device::read_true_time() const {
+  timespec host_time{};
+  SYNCTREE_HOST(clock_gettime)(CLOCK_MONOTONIC, &host_time);
+  return state_.convert_host_time(to_duration(host_time));
+}
+
+SimulatedNode* Device::find_node(NodeIndex node) {
+  if (node >= state_.get_node_count()) return nullptr;
+  if (primary_index_ && state_.get_node_settings(node).primary_node !=
+                            state_.get_node_settings(*primary_index_).primary_node) {
+    return nullptr;
+  }
+  const std::scoped_lock lock(mutex_);
+  if (const auto position = nodes_.find(node); position != nodes_.end()) return &position->second;
+  return &nodes_.try_emplace(node, state_, state_.load_description(node)).first->second;
+}
+
+SimulatedNode* Device::find_named_node(std::string_view prefix, std::string_view name) {
+  if (!name.starts_with(prefix)) return nullptr;
+  const std::optional<NodeIndex> node = parse_node_index(name.substr(prefix.size()));
+  return node ? find_node(*node) : nullptr;
+}
+
+Duration Device::read_process_clock(ClockKind clock) const {
+  const ScenarioTime now = read_true_time();
+  if (primary_node_ != nullptr) return primary_node_->clocks.read_clock(clock, now);
+  if (clock == ClockKind::kMonotonic) return kMonotonicOrigin + now;
+  return to_reference_time(now).time_since_epoch() - kUtcOffset;
+}
+
+Duration Device::to_true_duration(Duration timeout) const {
+  if (timeout <= Duration::zero()) return {};
+  timeout = std::min(timeout, kNever);
+  if (primary_node_ == nullptr) return timeout;
+  return primary_node_->clocks.to_true_duration(read_true_time(), timeout);
+}
+
+Device& get_device() {
+  static Device* const device = create_device();
+  return *device;
+}
+
+}  // namespace synctree::lab

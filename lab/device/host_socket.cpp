@@ -1,0 +1,120 @@
+#include "lab/device/host_socket.hpp"
+
+#include <linux/net_tstamp.h>
+#include <sys/socket.h>
+
+#include <cstring>
+#include <memory>
+
+#include "lab/device/device.hpp"
+#include "lab/device/host_calls.hpp"
+
+namespace synctree::lab {
+namespace {
+
+constexpr std::size_t kTrailerSize = sizeof(ScenarioTime);
+
+/// Holds SCM_TIMESTAMPING and IP_RECVERR.
+struct alignas(cmsghdr) ControlBuffer {
+  std::array<std::uint8_t, 128> bytes;
+};
+
+bool is_hardware_mode() {
+  return get_device().get_state().get_run_settings().timestamping == Timestamping::kHardware;
+}
+
+std::optional<ScenarioTime> find_kernel_timestamp(msghdr& message) {
+  for (cmsghdr* control = CMSG_FIRSTHDR(&message); control != nullptr;
+       control = CMSG_NXTHDR(&message, control)) {
+    if (control->cmsg_level != SOL_SOCKET || control->cmsg_type != SCM_TIMESTAMPING) continue;
+    timespec timestamp{};
+    std::memcpy(&timestamp, CMSG_DATA(control), sizeof timestamp);
+    return get_device().get_state().convert_kernel_timestamp(to_duration(timestamp));
+  }
+  return std::nullopt;
+}
+
+msghdr make_header(Datagram& datagram, iovec& buffer) {
+  return {.msg_name = &datagram.address,
+          .msg_namelen = sizeof datagram.address,
+          .msg_iov = &buffer,
+          .msg_iovlen = 1};
+}
+
+void send_with_trailers(int descriptor, std::span<Datagram> datagrams) {
+  std::array<iovec, kMaxBatchSize> buffers;
+  std::array<mmsghdr, kMaxBatchSize> messages;
+  for (std::size_t index = 0; index < datagrams.size(); ++index) {
+    Datagram& datagram = datagrams[index];
+    buffers[index] = {datagram.bytes.data(), datagram.size + kTrailerSize};
+    messages[index] = {make_header(datagram, buffers[index])};
+    datagram.egress_time = get_device().read_true_time();
+    std::memcpy(&datagram.bytes[datagram.size], &datagram.egress_time, kTrailerSize);
+  }
+  SYNCTREE_HOST(sendmmsg)(descriptor, messages.data(), datagrams.size(), MSG_DONTWAIT);
+}
+
+/// The loopback driver queues the transmit timestamp before sendmsg returns.
+void send_with_kernel_timestamp(int descriptor, Datagram& datagram) {
+  iovec buffer{datagram.bytes.data(), datagram.size};
+  const msghdr message = make_header(datagram, buffer);
+  ControlBuffer control;
+  msghdr report{.msg_control = &control, .msg_controllen = sizeof control};
+  const bool stamped = SYNCTREE_HOST(sendmsg)(descriptor, &message, MSG_DONTWAIT) >= 0 &&
+                       SYNCTREE_HOST(recvmsg)(descriptor, &report, MSG_ERRQUEUE) >= 0;
+  datagram.egress_time = stamped ? find_kernel_timestamp(report).value_or(kNever) : kNever;
+}
+
+void remove_trailer(Datagram& datagram) {
+  if (datagram.size < kTrailerSize) return;
+  datagram.size -= kTrailerSize;
+  Duration::rep egress_ns = 0;
+  std::memcpy(&egress_ns, &datagram.bytes[datagram.size], kTrailerSize);
+  // The limits matter only for a datagram that a program without the device has sent.
+  datagram.egress_time = std::clamp(Duration{egress_ns}, Duration{}, datagram.host_receive_time);
+}
+
+}  // namespace
+
+std::span<Datagram, kMaxBatchSize> get_datagram_buffers() {
+  using Buffers = std::array<Datagram, kMaxBatchSize>;
+  thread_local Buffers buffers;
+  return buffers;
+}
+
+int enable_kernel_timestamps(int descriptor) {
+  int flags = SOF_TIMESTAMPING_SOFTWARE | SOF_TIMESTAMPING_RX_SOFTWARE;
+  if (!is_hardware_mode()) flags |= SOF_TIMESTAMPING_TX_SOFTWARE | SOF_TIMESTAMPING_OPT_TSONLY;
+  return SYNCTREE_HOST(setsockopt)(descriptor, SOL_SOCKET, SO_TIMESTAMPING, &flags, sizeof flags);
+}
+
+void send_datagrams(int descriptor, std::span<Datagram> datagrams) {
+  if (is_hardware_mode()) return send_with_trailers(descriptor, datagrams);
+  for (Datagram& datagram : datagrams) send_with_kernel_timestamp(descriptor, datagram);
+}
+
+std::span<Datagram> receive_datagrams(int descriptor, std::span<Datagram> datagrams) {
+  std::array<iovec, kMaxBatchSize> buffers;
+  std::array<ControlBuffer, kMaxBatchSize> controls;
+  std::array<mmsghdr, kMaxBatchSize> messages;
+  for (std::size_t index = 0; index < datagrams.size(); ++index) {
+    buffers[index] = {datagrams[index].bytes.data(), datagrams[index].bytes.size()};
+    messages[index] = {make_header(datagrams[index], buffers[index])};
+    messages[index].msg_hdr.msg_control = &controls[index];
+    messages[index].msg_hdr.msg_controllen = sizeof(ControlBuffer);
+  }
+  const int count =
+      SYNCTREE_HOST(recvmmsg)(descriptor, messages.data(), datagrams.size(), MSG_DONTWAIT, nullptr);
+  for (int index = 0; index < count; ++index) {
+    Datagram& datagram = datagrams[index];
+    datagram.size = messages[index].msg_len;
+    // The kernel starts to stamp packets a moment after the first socket asks for it.
+    const std::optional<ScenarioTime> timestamp = find_kernel_timestamp(messages[index].msg_hdr);
+    datagram.host_receive_time = timestamp ? *timestamp : get_device().read_true_time();
+    datagram.egress_time = datagram.host_receive_time;
+    if (is_hardware_mode()) remove_trailer(datagram);
+  }
+  return datagrams.first(std::max(count, 0));
+}
+
+}  // namespace synctree::lab

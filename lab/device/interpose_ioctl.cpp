@@ -1,0 +1,109 @@
+// Replaces the requests that describe a network interface and its PHC.
+#include <linux/ethtool.h>
+#include <linux/net_tstamp.h>
+#include <linux/ptp_clock.h>
+#include <linux/sockios.h>
+#include <net/if.h>
+#include <net/if_arp.h>
+#include <sys/ioctl.h>
+
+#include <cstdarg>
+#include <cstring>
+
+#include "lab/device/address_translation.hpp"
+#include "lab/device/descriptor_table.hpp"
+#include "lab/device/device.hpp"
+#include "lab/device/host_calls.hpp"
+
+namespace synctree::lab {
+namespace {
+
+constexpr int kMaxAdjustmentPpb = 1'000'000;
+
+int handle_phc_request(unsigned long request, void* argument) {
+  if (request != PTP_CLOCK_GETCAPS && request != PTP_CLOCK_GETCAPS2) {
+    return fail_with_errno(EOPNOTSUPP);
+  }
+  *static_cast<ptp_clock_caps*>(argument) = {.max_adj = kMaxAdjustmentPpb};
+  return 0;
+}
+
+int handle_ethtool_request(NodeIndex node, void* argument) {
+  std::uint32_t command = 0;
+  std::memcpy(&command, argument, sizeof command);
+  if (command != ETHTOOL_GET_TS_INFO) return fail_with_errno(EOPNOTSUPP);
+  *static_cast<ethtool_ts_info*>(argument) = {
+      .cmd = command,
+      .so_timestamping = SOF_TIMESTAMPING_TX_HARDWARE | SOF_TIMESTAMPING_RX_HARDWARE |
+                         SOF_TIMESTAMPING_RAW_HARDWARE | SOF_TIMESTAMPING_TX_SOFTWARE |
+                         SOF_TIMESTAMPING_RX_SOFTWARE | SOF_TIMESTAMPING_SOFTWARE,
+      .phc_index = static_cast<int>(node),
+      .tx_types = 1U << HWTSTAMP_TX_OFF | 1U << HWTSTAMP_TX_ON,
+      .rx_filters = 1U << HWTSTAMP_FILTER_NONE | 1U << HWTSTAMP_FILTER_ALL};
+  return 0;
+}
+
+int handle_interface_request(NodeIndex node, unsigned long request, ifreq& argument) {
+  switch (request) {
+    case SIOCETHTOOL:
+      return handle_ethtool_request(node, argument.ifr_data);
+    case SIOCGHWTSTAMP:
+    case SIOCSHWTSTAMP: {
+      // The interface always stamps every packet.
+      const hwtstamp_config config{.tx_type = HWTSTAMP_TX_ON, .rx_filter = HWTSTAMP_FILTER_ALL};
+      std::memcpy(argument.ifr_data, &config, sizeof config);
+      return 0;
+    }
+    case SIOCGIFINDEX:
+      argument.ifr_ifindex = to_interface_index(node);
+      return 0;
+    case SIOCGIFFLAGS:
+      argument.ifr_flags = IFF_UP | IFF_RUNNING;
+      return 0;
+    default: {
+      // The EUI-48 address from which IEEE 1588-2008 derives the node's clock identity.
+      argument.ifr_hwaddr = {ARPHRD_ETHER};
+      char* octet = argument.ifr_hwaddr.sa_data;
+      for (const int shift : {56, 48, 40, 16, 8, 0}) {
+        *octet++ = static_cast<char>(to_clock_identity(node) >> shift);
+      }
+      return 0;
+    }
+  }
+}
+
+bool is_interface_request(unsigned long request) {
+  return request == SIOCETHTOOL || request == SIOCGHWTSTAMP || request == SIOCSHWTSTAMP ||
+         request == SIOCGIFINDEX || request == SIOCGIFFLAGS || request == SIOCGIFHWADDR;
+}
+
+const SimulatedNode* find_interface(const char* name) {
+  return get_device().find_named_node(kInterfacePrefix, {name, ::strnlen(name, IFNAMSIZ)});
+}
+
+}  // namespace
+
+SYNCTREE_INTERPOSE int ioctl(int descriptor, unsigned long request, ...) noexcept {
+  va_list arguments;
+  va_start(arguments, request);
+  void* argument = va_arg(arguments, void*);
+  va_end(arguments);
+
+  if (phc_table.find_entry(descriptor) != nullptr) return handle_phc_request(request, argument);
+  // These return the host's receive time of the last packet.
+  if (request == SIOCGSTAMP || request == SIOCGSTAMPNS) return fail_with_errno(EOPNOTSUPP);
+  if (is_interface_request(request)) {
+    auto& interface = *static_cast<ifreq*>(argument);
+    if (const SimulatedNode* node = find_interface(interface.ifr_name)) {
+      return handle_interface_request(node->index, request, interface);
+    }
+  }
+  return SYNCTREE_HOST(ioctl)(descriptor, request, argument);
+}
+
+SYNCTREE_INTERPOSE unsigned if_nametoindex(const char* name) noexcept {
+  const SimulatedNode* node = find_interface(name);
+  return node != nullptr ? to_interface_index(node->index) : SYNCTREE_HOST(if_nametoindex)(name);
+}
+
+}  // namespace synctree::lab

@@ -1,0 +1,100 @@
+#include "lab/device/node_clocks.hpp"
+
+#include "lab/device/host_calls.hpp"
+
+namespace synctree::lab {
+namespace {
+
+/// Below the clock page's reset threshold, so that an observer can read the pages of all nodes.
+constexpr Interval kMonotonicErrorS{0.1, 0.5};
+constexpr Interval kSystemClockErrorS{100, 10'000};
+constexpr double kScaledPpmPerPpb = 65.536;
+
+}  // namespace
+
+NodeClocks::NodeClocks(OscillatorDescription description, SteerableClock steerable_clock,
+                       ClockSteering& steering)
+    : oscillator_(std::move(description)), steerable_clock_(steerable_clock), steering_(steering) {
+  const Duration model_origin = oscillator_.read_clocks({}).monotonic.time_since_epoch();
+  RandomStream random(static_cast<std::uint64_t>(model_origin.count()));
+  monotonic_offset_ =
+      kMonotonicOrigin + from_seconds(random.draw_uniform(kMonotonicErrorS)) - model_origin;
+  system_offset_ = kScenarioEpoch.time_since_epoch() +
+                   from_seconds(random.draw_uniform(kSystemClockErrorS)) - model_origin;
+}
+
+Duration NodeClocks::read_clock(ClockKind clock, ScenarioTime time) {
+  const std::scoped_lock lock(mutex_);
+  if (is_oscillator_clock(clock)) {
+    const OscillatorTime value = oscillator_.read_time(time);
+    return is_steerable(clock) ? steering_.compute_clock_value(time, value)
+                               : value.time_since_epoch();
+  }
+  return oscillator_.read_clocks(time).monotonic.time_since_epoch() +
+         (clock == ClockKind::kSystem ? system_offset_ : monotonic_offset_);
+}
+
+Duration NodeClocks::stamp_packet(ClockKind clock, ScenarioTime time) {
+  if (!is_oscillator_clock(clock)) return read_clock(clock, time);
+  const std::scoped_lock lock(mutex_);
+  const OscillatorTime value = oscillator_.stamp_packet(time);
+  return is_steerable(clock) ? steering_.compute_clock_value(time, value)
+                             : value.time_since_epoch();
+}
+
+Duration NodeClocks::to_true_duration(ScenarioTime time, Duration timeout) {
+  const std::scoped_lock lock(mutex_);
+  return oscillator_.to_true_duration(time, timeout);
+}
+
+int NodeClocks::adjust_clock(ClockKind clock, ScenarioTime time, timex& request) {
+  const bool is_query = request.modes == 0 || request.modes == ADJ_OFFSET_SS_READ;
+  if (!is_query && !is_steerable(clock)) return fail_with_errno(EPERM);
+  // The kernel's phase-locked loop is not modelled.
+  if (!is_query && (request.modes & ADJ_OFFSET) != 0 && request.offset != 0) {
+    return fail_with_errno(EOPNOTSUPP);
+  }
+
+  const timeval now = to_timeval(read_clock(clock, time));
+  const std::scoped_lock lock(mutex_);
+  double frequency_ppb =
+      is_steerable(clock) ? steering_.get_frequency_ppb() - compute_tick_ppb() : 0;
+  if ((request.modes & (ADJ_FREQUENCY | ADJ_TICK | ADJ_SETOFFSET)) != 0) {
+    Duration step{};
+    if ((request.modes & ADJ_SETOFFSET) != 0) {
+      const Duration unit = (request.modes & ADJ_NANO) != 0 ? 1ns : 1us;
+      step = std::chrono::seconds{request.time.tv_sec} + request.time.tv_usec * unit;
+    }
+    if ((request.modes & ADJ_FREQUENCY) != 0) frequency_ppb = request.freq / kScaledPpmPerPpb;
+    if ((request.modes & ADJ_TICK) != 0) tick_ = request.tick;
+    steering_.adjust_clock(time, oscillator_.read_time(time), step,
+                           frequency_ppb + compute_tick_ppb());
+  }
+  request = {.modes = request.modes,
+             .freq = std::lrint(frequency_ppb * kScaledPpmPerPpb),
+             .status = STA_UNSYNC,
+             .time = now,
+             .tick = tick_};
+  return clock == ClockKind::kSystem ? TIME_ERROR : TIME_OK;
+}
+
+int NodeClocks::set_clock(ClockKind clock, ScenarioTime time, Duration value) {
+  if (!is_steerable(clock)) return fail_with_errno(EPERM);
+  const Duration step = value - read_clock(clock, time);
+  const std::scoped_lock lock(mutex_);
+  steering_.adjust_clock(time, oscillator_.read_time(time), step, steering_.get_frequency_ppb());
+  return 0;
+}
+
+bool NodeClocks::is_oscillator_clock(ClockKind clock) const {
+  return clock == ClockKind::kHardware ||
+         (clock == ClockKind::kSystem && steerable_clock_ == SteerableClock::kSystemClock);
+}
+
+bool NodeClocks::is_steerable(ClockKind clock) const {
+  return steerable_clock_ != SteerableClock::kNone && is_oscillator_clock(clock);
+}
+
+double NodeClocks::compute_tick_ppb() const { return (tick_ - kNominalTick) * 1e9 / kNominalTick; }
+
+}  // namespace synctree::lab

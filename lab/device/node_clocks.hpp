@@ -1,0 +1,53 @@
+// Every clock that the program of one node can read, as a function of true time.
+#pragma once
+
+#include <sys/timex.h>
+
+#include <mutex>
+
+#include "lab/shared_state/shared_state.hpp"
+
+namespace synctree::lab {
+
+enum class ClockKind : std::uint8_t { kHardware, kSystem, kMonotonic };
+
+/// TAI minus UTC.
+inline constexpr Duration kUtcOffset = 37s;
+/// An ideal CLOCK_MONOTONIC at scenario time 0.
+inline constexpr Duration kMonotonicOrigin = 1000s;
+
+/// Thread-safe.
+class NodeClocks {
+ public:
+  NodeClocks(OscillatorDescription description, SteerableClock steerable_clock,
+             ClockSteering& steering);
+
+  [[nodiscard]] Duration read_clock(ClockKind clock, ScenarioTime time);
+  /// Returns the timestamp on `clock` of a packet that crosses the port at `time`.
+  [[nodiscard]] Duration stamp_packet(ClockKind clock, ScenarioTime time);
+  /// Returns the true duration of a `timeout` that starts at `time`.
+  [[nodiscard]] Duration to_true_duration(ScenarioTime time, Duration timeout);
+
+  /// Emulates clock_adjtime(2), errno included. Only the steerable clock accepts changes.
+  int adjust_clock(ClockKind clock, ScenarioTime time, timex& request);
+  /// Emulates clock_settime(2), errno included.
+  int set_clock(ClockKind clock, ScenarioTime time, Duration value);
+
+ private:
+  /// Microseconds per tick at USER_HZ = 100.
+  static constexpr std::int64_t kNominalTick = 10'000;
+
+  [[nodiscard]] bool is_oscillator_clock(ClockKind clock) const;
+  [[nodiscard]] bool is_steerable(ClockKind clock) const;
+  [[nodiscard]] double compute_tick_ppb() const;
+
+  std::mutex mutex_;
+  Oscillator oscillator_;
+  SteerableClock steerable_clock_;
+  ClockSteering& steering_;
+  Duration monotonic_offset_{};
+  Duration system_offset_{};
+  std::int64_t tick_ = kNominalTick;
+};
+
+}  // namespace synctree::lab

@@ -1,0 +1,69 @@
+#include "lab/device/node_port.hpp"
+
+#include <algorithm>
+
+#include "lab/checker/wire_observation.hpp"
+#include "lab/device/device.hpp"
+
+namespace synctree::lab {
+
+NodePort::NodePort(const SharedState& state, NodeIndex node,
+                   std::vector<PathDescription> incoming_paths, std::uint64_t seed)
+    : counters_(state.get_wire_counters(node)),
+      exchange_counts_(state.get_exchange_counts(node)),
+      timestamp_model_(state.get_run_settings().transmit_timestamps),
+      timestamp_random_(derive_seed(seed, "transmit timestamps")) {
+  paths_.reserve(incoming_paths.size());
+  for (PathDescription& path : incoming_paths) {
+    peers_.push_back(path.sender);
+    paths_.emplace_back(std::move(path));
+  }
+}
+
+std::optional<std::uint32_t> NodePort::find_link(NodeIndex peer) const {
+  const auto position = std::ranges::lower_bound(peers_, peer);
+  if (position == peers_.end() || *position != peer) return std::nullopt;
+  return static_cast<std::uint32_t>(position - peers_.begin());
+}
+
+Duration NodePort::get_floor(std::uint32_t link_index) const {
+  return round_to_duration(paths_[link_index].get_description().floor_ns);
+}
+
+Transit NodePort::draw_transit(std::uint32_t link_index, ScenarioTime egress_time,
+                               std::span<const std::uint8_t> payload) {
+  const std::scoped_lock lock(mutex_);
+  return paths_[link_index].draw_transit(egress_time, classify_packet(payload), ++packet_count_);
+}
+
+std::optional<ScenarioTime> NodePort::request_transmit_timestamp(ScenarioTime egress_time) {
+  const std::scoped_lock lock(mutex_);
+  const ScenarioTime ready_time =
+      egress_time + round_to_duration(timestamp_random_.draw_uniform(timestamp_model_.delay_ns));
+  if (timestamp_model_.slot_count != 0) {
+    std::erase_if(slot_release_times_, [&](ScenarioTime time) { return time <= egress_time; });
+    if (slot_release_times_.size() >= timestamp_model_.slot_count) return std::nullopt;
+    slot_release_times_.push_back(ready_time);
+  }
+  if (timestamp_random_.draw_bernoulli(timestamp_model_.loss)) return std::nullopt;
+  return ready_time;
+}
+
+void NodePort::record_sent_packet(std::span<const std::uint8_t> payload) {
+  ScenarioTime unset = kNever;
+  if (counters_.first_service_time.load() == unset && is_service_packet(payload)) {
+    counters_.first_service_time.compare_exchange_strong(unset, get_device().read_true_time());
+  }
+}
+
+void NodePort::record_received_packet(bool delayed_by_host) {
+  ++counters_.received_count;
+  if (delayed_by_host) ++counters_.host_delayed_count;
+}
+
+void NodePort::record_delivered_packet(std::uint32_t link_index,
+                                       std::span<const std::uint8_t> payload) {
+  if (completes_exchange(payload)) ++exchange_counts_[link_index];
+}
+
+}  // namespace synctree::lab

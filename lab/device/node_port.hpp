@@ -1,0 +1,44 @@
+// One node's network port: its incoming links and its transmit timestamp unit.
+#pragma once
+
+#include <mutex>
+#include <optional>
+#include <vector>
+
+#include "lab/shared_state/shared_state.hpp"
+
+namespace synctree::lab {
+
+/// Thread-safe. A link index is a position in the node's `ScenarioNode::links`.
+class NodePort {
+ public:
+  NodePort(const SharedState& state, NodeIndex node, std::vector<PathDescription> incoming_paths,
+           std::uint64_t seed);
+
+  [[nodiscard]] std::optional<std::uint32_t> find_link(NodeIndex peer) const;
+  /// Returns the link's incoming delay floor, without route changes.
+  [[nodiscard]] Duration get_floor(std::uint32_t link_index) const;
+  [[nodiscard]] Transit draw_transit(std::uint32_t link_index, ScenarioTime egress_time,
+                                     std::span<const std::uint8_t> payload);
+
+  /// Returns when the timestamp of a packet sent at `egress_time` becomes readable, or nothing if
+  /// every slot is busy or the timestamp is lost.
+  [[nodiscard]] std::optional<ScenarioTime> request_transmit_timestamp(ScenarioTime egress_time);
+
+  void record_sent_packet(std::span<const std::uint8_t> payload);
+  void record_received_packet(bool delayed_by_host);
+  void record_delivered_packet(std::uint32_t link_index, std::span<const std::uint8_t> payload);
+
+ private:
+  std::mutex mutex_;
+  std::vector<NodeIndex> peers_;  ///< Ascending.
+  std::vector<Path> paths_;
+  WireCounters& counters_;
+  std::span<std::atomic<std::uint32_t>> exchange_counts_;
+  const TransmitTimestampModel& timestamp_model_;
+  RandomStream timestamp_random_;
+  std::vector<ScenarioTime> slot_release_times_;
+  std::uint64_t packet_count_ = 0;
+};
+
+}  // namespace synctree::lab

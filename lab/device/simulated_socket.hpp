@@ -1,0 +1,88 @@
+// A UDP socket on a node's simulated network interface.
+#pragma once
+
+#include <sys/socket.h>
+
+#include <mutex>
+
+#include "lab/device/delay_queue.hpp"
+#include "lab/device/device.hpp"
+#include "lab/device/host_socket.hpp"
+#include "lab/device/message_writer.hpp"
+
+namespace synctree::lab {
+
+struct SocketReadiness {
+  std::int16_t events = 0;          ///< As in `pollfd::revents`.
+  ScenarioTime next_time = kNever;  ///< When a held packet or timestamp adds an event.
+};
+
+/// Thread-safe. No method blocks. Those that return `int` do so as the system call does.
+class SimulatedSocket {
+ public:
+  explicit SimulatedSocket(int descriptor) : descriptor_(descriptor) {}
+
+  /// Returns false if the option is not simulated, and the kernel should apply it.
+  [[nodiscard]] bool set_option(int level, int name, int value);
+
+  /// Binds the socket to the address of `node`. `port` is in network byte order.
+  int bind_to_node(SimulatedNode& node, in_port_t port);
+  [[nodiscard]] bool is_bound() const { return node_ != nullptr; }
+
+  // The remaining methods require a bound socket.
+  [[nodiscard]] sockaddr_in get_local_address() const { return local_address_; }
+  /// Without `address`, disconnects the socket.
+  void connect_to_peer(const std::optional<sockaddr_in>& address);
+
+  /// A packet to an address without a link is reported as sent, and lost.
+  int send_messages(std::span<mmsghdr> messages);
+  /// Honours MSG_ERRQUEUE, MSG_PEEK and MSG_TRUNC in `flags`.
+  int receive_messages(std::span<mmsghdr> messages, int flags);
+  [[nodiscard]] SocketReadiness poll_events(std::int16_t requested_events);
+  [[nodiscard]] ScenarioTime get_next_arrival_time();
+
+ private:
+  struct HeldPacket {
+    ScenarioTime ready_time;  ///< The arrival at the port.
+    sockaddr_in source;
+    std::uint32_t link_index;
+    bool is_duplicate;
+    std::vector<std::uint8_t> payload;
+  };
+
+  struct HeldTimestamp {
+    ScenarioTime ready_time;
+    ScenarioTime egress_time;
+    std::uint32_t packet_id;
+    std::vector<std::uint8_t> frame;  ///< Empty with SOF_TIMESTAMPING_OPT_TSONLY.
+  };
+
+  [[nodiscard]] std::optional<sockaddr_in> find_destination(const msghdr& message) const;
+  void send_batch(std::span<Datagram> datagrams);
+  void queue_transmit_timestamp(const Datagram& datagram);
+
+  void drain_host_socket();
+  void hold_datagram(const Datagram& datagram);
+  void deliver_packet(mmsghdr& message, int flags);
+  void deliver_timestamp(mmsghdr& message);
+  void write_timestamps(MessageWriter& writer, ScenarioTime time, unsigned software_flag,
+                        unsigned hardware_flag);
+  [[nodiscard]] bool has_timestamping(unsigned flags) const {
+    return (timestamping_flags_ & flags) == flags;
+  }
+
+  std::mutex mutex_;
+  int descriptor_;
+  unsigned timestamping_flags_ = 0;
+  SimulatedNode* node_ = nullptr;
+  DelayQueue<HeldPacket> packets_;
+  DelayQueue<HeldTimestamp> timestamps_;
+  std::uint32_t next_packet_id_ = 0;
+  int receive_timestamp_option_ = 0;  ///< SO_TIMESTAMP, SO_TIMESTAMPNS or 0.
+  bool reports_packet_info_ = false;
+  bool selects_error_queue_ = false;
+  std::optional<sockaddr_in> connected_peer_;
+  sockaddr_in local_address_{};
+};
+
+}  // namespace synctree::lab

@@ -1,0 +1,123 @@
+// The receive path and the error queue of `SimulatedSocket`.
+#include <ctime>
+// <linux/errqueue.h> needs timespec from <ctime>.
+#include <linux/errqueue.h>
+#include <linux/net_tstamp.h>
+
+#include "lab/device/address_translation.hpp"
+#include "lab/device/host_calls.hpp"
+#include "lab/device/simulated_socket.hpp"
+
+namespace synctree::lab {
+
+int SimulatedSocket::receive_messages(std::span<mmsghdr> messages, int flags) {
+  const std::scoped_lock lock(mutex_);
+  const bool reads_timestamps = (flags & MSG_ERRQUEUE) != 0;
+  if (!reads_timestamps) drain_host_socket();
+  const auto get_ready_time = [&] {
+    return reads_timestamps ? timestamps_.get_ready_time() : packets_.get_ready_time();
+  };
+  if (get_ready_time() == kNever) return fail_with_errno(EAGAIN);
+
+  const ScenarioTime now = get_device().read_true_time();
+  int count = 0;
+  for (; count < std::ssize(messages) && get_ready_time() <= now; ++count) {
+    if (reads_timestamps) {
+      deliver_timestamp(messages[count]);
+    } else {
+      deliver_packet(messages[count], flags);
+    }
+  }
+  return count > 0 ? count : fail_with_errno(EAGAIN);
+}
+
+void SimulatedSocket::drain_host_socket() {
+  // Most sockets hold at most two datagrams, and preparing a whole batch would cost more than they.
+  constexpr std::size_t kFirstBatchSize = 8;
+  const std::span<Datagram> buffers = get_datagram_buffers();
+  for (std::size_t batch_size = kFirstBatchSize; !packets_.is_full(); batch_size = kMaxBatchSize) {
+    const std::span<Datagram> datagrams = receive_datagrams(descriptor_, buffers.first(batch_size));
+    for (const Datagram& datagram : datagrams) hold_datagram(datagram);
+    if (datagrams.size() < batch_size) return;
+  }
+}
+
+void SimulatedSocket::hold_datagram(const Datagram& datagram) {
+  const sockaddr_in source = to_program_address(datagram.address);
+  const std::optional<std::uint32_t> link_index = node_->port.find_link(to_node_index(source));
+  if (!link_index) return;
+  if (connected_peer_ && (connected_peer_->sin_addr.s_addr != source.sin_addr.s_addr ||
+                          connected_peer_->sin_port != source.sin_port)) {
+    return;
+  }
+  const std::span<const std::uint8_t> payload = datagram.get_payload();
+  const Transit transit = node_->port.draw_transit(*link_index, datagram.egress_time, payload);
+  for (std::uint32_t copy_index = 0; copy_index < transit.copy_count; ++copy_index) {
+    const ScenarioTime modelled_time = datagram.egress_time + transit.delays[copy_index];
+    node_->port.record_received_packet(datagram.host_receive_time > modelled_time);
+    packets_.push_item({.ready_time = std::max(modelled_time, datagram.host_receive_time),
+                        .source = source,
+                        .link_index = *link_index,
+                        .is_duplicate = copy_index > 0,
+                        .payload = {payload.begin(), payload.end()}});
+  }
+}
+
+void SimulatedSocket::deliver_packet(mmsghdr& message, int flags) {
+  const HeldPacket& packet = packets_.get_next_item();
+  MessageWriter writer(message.msg_hdr);
+  writer.write_address(packet.source);
+  const std::size_t copied_size = writer.write_payload(packet.payload);
+  message.msg_len = (flags & MSG_TRUNC) != 0 ? packet.payload.size() : copied_size;
+
+  if (receive_timestamp_option_ != 0) {
+    const Duration timestamp = node_->clocks.stamp_packet(ClockKind::kSystem, packet.ready_time);
+    if (receive_timestamp_option_ == SO_TIMESTAMPNS) {
+      writer.append_control(SOL_SOCKET, SCM_TIMESTAMPNS, to_timespec(timestamp));
+    } else {
+      writer.append_control(SOL_SOCKET, SCM_TIMESTAMP, to_timeval(timestamp));
+    }
+  }
+  write_timestamps(writer, packet.ready_time, SOF_TIMESTAMPING_RX_SOFTWARE,
+                   SOF_TIMESTAMPING_RX_HARDWARE);
+  if (reports_packet_info_) {
+    const in_addr address = local_address_.sin_addr;
+    writer.append_control(IPPROTO_IP, IP_PKTINFO,
+                          in_pktinfo{to_interface_index(node_->index), address, address});
+  }
+
+  if ((flags & MSG_PEEK) != 0) return;
+  if (!packet.is_duplicate) node_->port.record_delivered_packet(packet.link_index, packet.payload);
+  packets_.pop_item();
+}
+
+void SimulatedSocket::deliver_timestamp(mmsghdr& message) {
+  const HeldTimestamp& timestamp = timestamps_.get_next_item();
+  MessageWriter writer(message.msg_hdr);
+  message.msg_hdr.msg_namelen = 0;
+  message.msg_hdr.msg_flags |= MSG_ERRQUEUE;
+  message.msg_len = writer.write_payload(timestamp.frame);
+  write_timestamps(writer, timestamp.egress_time, SOF_TIMESTAMPING_TX_SOFTWARE,
+                   SOF_TIMESTAMPING_TX_HARDWARE);
+  struct {
+    sock_extended_err error{.ee_errno = ENOMSG, .ee_origin = SO_EE_ORIGIN_TIMESTAMPING};
+    sockaddr_in offender{};
+  } report;
+  report.error.ee_data = timestamp.packet_id;
+  writer.append_control(SOL_IP, IP_RECVERR, report);
+  timestamps_.pop_item();
+}
+
+void SimulatedSocket::write_timestamps(MessageWriter& writer, ScenarioTime time,
+                                       unsigned software_flag, unsigned hardware_flag) {
+  const bool has_software = has_timestamping(software_flag | SOF_TIMESTAMPING_SOFTWARE);
+  const bool has_hardware = has_timestamping(hardware_flag | SOF_TIMESTAMPING_RAW_HARDWARE);
+  if (!has_software && !has_hardware) return;
+  scm_timestamping timestamps{};
+  NodeClocks& clocks = node_->clocks;
+  if (has_software) timestamps.ts[0] = to_timespec(clocks.stamp_packet(ClockKind::kSystem, time));
+  if (has_hardware) timestamps.ts[2] = to_timespec(clocks.stamp_packet(ClockKind::kHardware, time));
+  writer.append_control(SOL_SOCKET, SCM_TIMESTAMPING, timestamps);
+}
+
+}  // namespace synctree::lab

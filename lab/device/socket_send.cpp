@@ -1,0 +1,129 @@
+// The transmit path of `SimulatedSocket`.
+#include <linux/net_tstamp.h>
+#include <net/ethernet.h>
+#include <netinet/ip.h>
+#include <netinet/udp.h>
+
+#include <cstring>
+#include <utility>
+
+#include "lab/device/address_translation.hpp"
+#include "lab/device/host_calls.hpp"
+#include "lab/device/simulated_socket.hpp"
+
+namespace synctree::lab {
+namespace {
+
+/// The time that the kernel may take for each datagram of a batch. All egress times are read before
+/// the system call, so a batch ends before the time in the kernel could exceed a link's floor.
+constexpr Duration kKernelTimePerDatagram = 8us;
+
+/// Returns false if the payload of `message` exceeds `kMaxPayloadSize`.
+bool gather_payload(const msghdr& message, Datagram& datagram) {
+  datagram.size = 0;
+  for (const iovec& buffer : std::span(message.msg_iov, message.msg_iovlen)) {
+    if (buffer.iov_len > kMaxPayloadSize - datagram.size) return false;
+    std::copy_n(static_cast<const std::uint8_t*>(buffer.iov_base), buffer.iov_len,
+                &datagram.bytes[datagram.size]);
+    datagram.size += buffer.iov_len;
+  }
+  return true;
+}
+
+/// Returns the Ethernet frame that the error queue returns with a transmit timestamp.
+std::vector<std::uint8_t> build_frame(const sockaddr_in& source, const sockaddr_in& destination,
+                                      std::span<const std::uint8_t> payload) {
+  const ether_header ethernet{.ether_type = htons(ETHERTYPE_IP)};
+  iphdr ip_header{.tot_len = htons(sizeof(iphdr) + sizeof(udphdr) + payload.size()),
+                  .ttl = IPDEFTTL,
+                  .protocol = IPPROTO_UDP,
+                  .saddr = source.sin_addr.s_addr,
+                  .daddr = destination.sin_addr.s_addr};
+  ip_header.version = IPVERSION;
+  ip_header.ihl = sizeof(iphdr) / sizeof(std::uint32_t);
+  udphdr udp_header{};
+  udp_header.source = source.sin_port;
+  udp_header.dest = destination.sin_port;
+  udp_header.len = htons(sizeof(udphdr) + payload.size());
+
+  std::vector<std::uint8_t> frame(sizeof ethernet + ntohs(ip_header.tot_len));
+  void* position = ::mempcpy(frame.data(), &ethernet, sizeof ethernet);
+  position = ::mempcpy(position, &ip_header, sizeof ip_header);
+  position = ::mempcpy(position, &udp_header, sizeof udp_header);
+  std::ranges::copy(payload, static_cast<std::uint8_t*>(position));
+  return frame;
+}
+
+}  // namespace
+
+int SimulatedSocket::send_messages(std::span<mmsghdr> messages) {
+  const std::scoped_lock lock(mutex_);
+  const std::span<Datagram> buffers = get_datagram_buffers();
+  std::size_t batch_size = 0;
+  const auto flush_batch = [&] { send_batch(buffers.first(std::exchange(batch_size, 0))); };
+  int sent_count = 0;
+  int error_number = 0;
+  for (mmsghdr& message : messages) {
+    const std::optional<sockaddr_in> destination = find_destination(message.msg_hdr);
+    if (!destination) {
+      error_number = EDESTADDRREQ;
+      break;
+    }
+    const NodeIndex peer = to_node_index(*destination);
+    const std::optional<std::uint32_t> link_index = node_->port.find_link(peer);
+    const Duration floor = link_index ? node_->port.get_floor(*link_index) : Duration{};
+    if (batch_size == kMaxBatchSize ||
+        std::cmp_greater_equal(batch_size, floor / kKernelTimePerDatagram)) {
+      flush_batch();
+    }
+
+    Datagram& datagram = buffers[batch_size];
+    if (!gather_payload(message.msg_hdr, datagram)) {
+      error_number = EMSGSIZE;
+      break;
+    }
+    datagram.address = to_host_address(*destination);
+    message.msg_len = datagram.size;
+    ++sent_count;
+    if (link_index) {
+      ++batch_size;
+    } else {
+      datagram.egress_time = get_device().read_true_time();
+      queue_transmit_timestamp(datagram);
+    }
+  }
+  flush_batch();
+  return sent_count == 0 && error_number != 0 ? fail_with_errno(error_number) : sent_count;
+}
+
+std::optional<sockaddr_in> SimulatedSocket::find_destination(const msghdr& message) const {
+  if (message.msg_name == nullptr) return connected_peer_;
+  return read_ipv4_address(message.msg_name, message.msg_namelen);
+}
+
+void SimulatedSocket::send_batch(std::span<Datagram> datagrams) {
+  if (datagrams.empty()) return;
+  // Recorded first, because a crash may end the process at any instruction.
+  for (const Datagram& datagram : datagrams) node_->port.record_sent_packet(datagram.get_payload());
+  send_datagrams(descriptor_, datagrams);
+  for (const Datagram& datagram : datagrams) queue_transmit_timestamp(datagram);
+}
+
+void SimulatedSocket::queue_transmit_timestamp(const Datagram& datagram) {
+  if (!has_timestamping(SOF_TIMESTAMPING_TX_HARDWARE) &&
+      !has_timestamping(SOF_TIMESTAMPING_TX_SOFTWARE)) {
+    return;
+  }
+  const std::uint32_t packet_id = has_timestamping(SOF_TIMESTAMPING_OPT_ID) ? next_packet_id_++ : 0;
+  if (datagram.egress_time == kNever) return;
+  const auto ready_time = node_->port.request_transmit_timestamp(datagram.egress_time);
+  if (!ready_time || timestamps_.is_full()) return;
+  HeldTimestamp timestamp{*ready_time, datagram.egress_time, packet_id};
+  if (!has_timestamping(SOF_TIMESTAMPING_OPT_TSONLY)) {
+    timestamp.frame =
+        build_frame(local_address_, to_program_address(datagram.address), datagram.get_payload());
+  }
+  timestamps_.push_item(std::move(timestamp));
+}
+
+}  // namespace synctree::lab

@@ -1,0 +1,1 @@
+synctree_add_library(lab_shared_state synctree_lab_model)

@@ -1,0 +1,50 @@
+// The adjustments that a node program has made to its simulated clock.
+#pragma once
+
+#include <array>
+#include <atomic>
+#include <cstdint>
+
+#include "lab/model/scenario_time.hpp"
+
+namespace synctree::lab {
+
+/// Lives in shared memory, where zero bytes mean no adjustment. One thread at a time may write.
+/// Readers never block, and a writer may be stopped or killed at any instruction.
+class ClockSteering {
+ public:
+  /// From `time` on, the clock is `step` later and runs `frequency_ppb` faster than the oscillator.
+  void adjust_clock(ScenarioTime time, OscillatorTime oscillator_time, Duration step,
+                    double frequency_ppb);
+  /// Removes all adjustments from `time` on, as a power cycle does.
+  void reset_clock(ScenarioTime time);
+
+  /// Returns the clock's value at `time`, when the oscillator read `oscillator_time`. A `time`
+  /// before the last `kHistorySize` adjustments is extrapolated from the oldest of them.
+  [[nodiscard]] Duration compute_clock_value(ScenarioTime time,
+                                             OscillatorTime oscillator_time) const;
+  [[nodiscard]] double get_frequency_ppb() const { return find_segment(kNever).frequency_ppb; }
+
+ private:
+  struct Segment {
+    ScenarioTime start{};
+    OscillatorTime anchor;
+    Duration offset{};       ///< Clock minus oscillator at `anchor`.
+    double fraction_ns = 0;  ///< Adds to `offset`, so that rounding does not accumulate.
+    double frequency_ppb = 0;
+
+    [[nodiscard]] double compute_gain_ns(OscillatorTime oscillator_time) const {
+      return fraction_ns + frequency_ppb * to_seconds(oscillator_time - anchor);
+    }
+  };
+
+  static constexpr std::uint64_t kHistorySize = 16;
+
+  [[nodiscard]] Segment find_segment(ScenarioTime time) const;
+  void append_segment(const Segment& segment);
+
+  std::atomic<std::uint64_t> segment_count_{0};
+  std::array<Segment, kHistorySize + 1> segments_{};  ///< The extra element is being written.
+};
+
+}  // namespace synctree::lab

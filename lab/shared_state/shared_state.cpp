@@ -1,0 +1,162 @@
+#include "lab/shared_state/shared_state.hpp"
+
+#include <fcntl.h>
+#include <sys/file.h>
+#include <sys/mman.h>
+
+#include <algorithm>
+#include <boost/align/align_up.hpp>
+#include <stdexcept>
+#include <vector>
+
+namespace synctree::lab {
+namespace {
+
+constexpr std::uint64_t kFormatVersion = 0x53544C4142000001;  // "STLAB", version 1.
+constexpr std::size_t kCacheLineSize = 64;
+
+}  // namespace
+
+// The file holds a `Header`, a `NodeEntry` for each node, then the blocks that the entries locate.
+struct alignas(kCacheLineSize) SharedState::Header {
+  std::uint64_t format_version = kFormatVersion;
+  std::uint32_t node_count = 0;
+  RunSettings settings;
+  std::atomic<Duration> start_host_time;
+  std::atomic<Duration> realtime_offset;
+  std::atomic<std::uint32_t> attached_count;
+};
+
+struct alignas(kCacheLineSize) SharedState::NodeEntry {
+  NodeSettings settings;
+  std::uint32_t link_count = 0;
+  std::uint32_t description_size = 0;
+  std::size_t exchange_counts_offset = 0;
+  std::size_t steering_offset = 0;
+  std::size_t description_offset = 0;
+  WireCounters counters;
+};
+
+SharedState::SharedState(const std::filesystem::path& path, const Scenario& scenario,
+                         const AddressPlan& addresses, std::span<const NodeSettings> node_settings)
+    : file_(check_system_call(::open(path.c_str(), O_RDWR | O_CREAT | O_EXCL | O_CLOEXEC, 0600),
+                              "cannot create " + path.string())) {
+  check_system_call(::flock(file_.get(), LOCK_EX), "cannot lock " + path.string());
+  const auto node_count = static_cast<std::uint32_t>(scenario.nodes.size());
+  const std::size_t blocks_offset = sizeof(Header) + node_count * sizeof(NodeEntry);
+  std::vector<std::vector<std::uint8_t>> descriptions;
+  std::vector<std::size_t> block_offsets{blocks_offset};
+  for (NodeIndex node = 0; node < node_count; ++node) {
+    descriptions.push_back(serialize_node(describe_node(scenario, node)));
+    const std::size_t block_size = sizeof(ClockSteering) + descriptions.back().size() +
+                                   scenario.nodes[node].links.size() * sizeof(std::uint32_t);
+    block_offsets.push_back(block_offsets.back() +
+                            boost::alignment::align_up(block_size, kCacheLineSize));
+  }
+  // Allocating now turns a full file system into an error instead of a later SIGBUS.
+  check_system_call(::fallocate(file_.get(), 0, 0, static_cast<off_t>(block_offsets.back())),
+                    "cannot allocate " + path.string());
+  map_file(block_offsets.back());
+
+  new (&get_header())
+      Header{.node_count = node_count,
+             .settings = {addresses,
+                          scenario.timestamping,
+                          {scenario.transmit_timestamp_slots, scenario.transmit_timestamp_loss,
+                           scenario.transmit_timestamp_delay_ns}}};
+  for (NodeIndex node = 0; node < node_count; ++node) {
+    NodeEntry& entry = *new (&get_entry(node)) NodeEntry{.settings = node_settings[node]};
+    entry.link_count = static_cast<std::uint32_t>(scenario.nodes[node].links.size());
+    entry.description_size = static_cast<std::uint32_t>(descriptions[node].size());
+    entry.steering_offset = block_offsets[node];
+    entry.exchange_counts_offset = entry.steering_offset + sizeof(ClockSteering);
+    entry.description_offset =
+        entry.exchange_counts_offset + entry.link_count * sizeof(std::uint32_t);
+    std::ranges::copy(descriptions[node], &memory_[entry.description_offset]);
+  }
+}
+
+SharedState::SharedState(const std::filesystem::path& path)
+    : file_(check_system_call(::open(path.c_str(), O_RDWR | O_CLOEXEC),
+                              "cannot open " + path.string())) {
+  map_file(std::filesystem::file_size(path));
+  if (get_header().format_version != kFormatVersion) {
+    ::munmap(memory_.data(), memory_.size());
+    throw std::runtime_error(path.string() + " is not a lab state file of this version");
+  }
+}
+
+SharedState::~SharedState() { ::munmap(memory_.data(), memory_.size()); }
+
+void SharedState::start_scenario(Duration host_time) {
+  get_header().start_host_time = host_time;
+  check_system_call(::flock(file_.get(), LOCK_UN), "cannot unlock the lab state file");
+  file_ = {};
+}
+
+void SharedState::wait_for_start() {
+  ++get_header().attached_count;
+  check_system_call(TEMP_FAILURE_RETRY(::flock(file_.get(), LOCK_SH)),
+                    "cannot lock the lab state file");
+  check_system_call(::flock(file_.get(), LOCK_UN), "cannot unlock the lab state file");
+  file_ = {};
+}
+
+std::uint32_t SharedState::get_attached_count() const { return get_header().attached_count; }
+
+void SharedState::set_realtime_offset(Duration offset) {
+  // A store would invalidate a cache line that every process reads for each packet.
+  if (get_header().realtime_offset.load() != offset) get_header().realtime_offset = offset;
+}
+
+ScenarioTime SharedState::convert_host_time(Duration host_time) const {
+  return host_time - get_header().start_host_time.load();
+}
+
+ScenarioTime SharedState::convert_kernel_timestamp(Duration timestamp) const {
+  return convert_host_time(timestamp - get_header().realtime_offset.load());
+}
+
+std::uint32_t SharedState::get_node_count() const { return get_header().node_count; }
+
+const RunSettings& SharedState::get_run_settings() const { return get_header().settings; }
+
+const NodeSettings& SharedState::get_node_settings(NodeIndex node) const {
+  return get_entry(node).settings;
+}
+
+NodeDescription SharedState::load_description(NodeIndex node) const {
+  const NodeEntry& entry = get_entry(node);
+  return deserialize_node(memory_.subspan(entry.description_offset, entry.description_size))
+      .value();
+}
+
+WireCounters& SharedState::get_wire_counters(NodeIndex node) const {
+  return get_entry(node).counters;
+}
+
+std::span<std::atomic<std::uint32_t>> SharedState::get_exchange_counts(NodeIndex node) const {
+  const NodeEntry& entry = get_entry(node);
+  return {reinterpret_cast<std::atomic<std::uint32_t>*>(&memory_[entry.exchange_counts_offset]),
+          entry.link_count};
+}
+
+ClockSteering& SharedState::get_clock_steering(NodeIndex node) const {
+  return *reinterpret_cast<ClockSteering*>(&memory_[get_entry(node).steering_offset]);
+}
+
+void SharedState::map_file(std::size_t size) {
+  void* address = ::mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_SHARED, file_.get(), 0);
+  check_system_call(address == MAP_FAILED ? -1 : 0, "cannot map the lab state file");
+  memory_ = {static_cast<std::uint8_t*>(address), size};
+}
+
+SharedState::Header& SharedState::get_header() const {
+  return *reinterpret_cast<Header*>(memory_.data());
+}
+
+SharedState::NodeEntry& SharedState::get_entry(NodeIndex node) const {
+  return reinterpret_cast<NodeEntry*>(&memory_[sizeof(Header)])[node];
+}
+
+}  // namespace synctree::lab
