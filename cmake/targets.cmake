@@ -1,7 +1,8 @@
-# Adds the static library synctree_<name> from the .cpp files of the current directory.
-# The remaining arguments are its public dependencies.
+# Adds the static library synctree_<name> from the .cpp files of the current directory, except
+# main.cpp. The remaining arguments are its public dependencies.
 function(synctree_add_library name)
   file(GLOB sources CONFIGURE_DEPENDS *.cpp *.hpp)
+  list(FILTER sources EXCLUDE REGEX "/main[.]cpp$")
   add_library(synctree_${name} STATIC ${sources})
   set_target_properties(synctree_${name} PROPERTIES LINKER_LANGUAGE CXX)
   target_include_directories(synctree_${name}

@@ -2,18 +2,18 @@
 
 #include <fmt/format.h>
 #include <net/if.h>
-#include <sys/un.h>
 
 #include <filesystem>
 
 #include "config/default_identity.hpp"
+#include "control/unix_socket.hpp"
 #include "core/text_format.hpp"
+#include "synctree/synctree.h"
 
 namespace synctree {
 namespace {
 
 constexpr std::size_t kMaxFileSize = std::size_t{1} << 20;
-constexpr std::size_t kMaxSocketPathLength = sizeof(sockaddr_un::sun_path) - 1;
 constexpr NumberRange kNanosecondRange{0, 1e9};
 constexpr NumberRange kPpbRange{0, 1e6};
 constexpr NumberRange kDscpRange{0, 63};
@@ -183,7 +183,8 @@ void read_reference(const TomlTable& table, DaemonConfig& config) {
   if (reference.source == ReferenceSource::kKernel && !table.find_value("max_error_ns")) {
     table.throw_error("max_error_ns", R"(is required with source = "kernel")");
   }
-  reference.utc_offset_s = table.get_integer("utc_offset_s", reference.utc_offset_s, {0, 255});
+  reference.utc_offset_s =
+      table.get_integer("utc_offset_s", reference.utc_offset_s, {0, kMaxUtcOffsetS});
   NodeConfig& node = config.node;
   node.max_reference_error_ns =
       table.get_number("max_error_ns", node.max_reference_error_ns, kNanosecondRange);
@@ -200,10 +201,10 @@ void read_paths(const TomlTable& table, const std::filesystem::path& config_path
     }
     return used_paths.emplace_back(path);
   };
-  config.runtime.page_path = read_distinct_path("clock_page", "/run/synctree/clock");
+  config.runtime.page_path = read_distinct_path("clock_page", SYNCTREE_DEFAULT_PAGE_PATH);
   config.control_socket_path = read_distinct_path("control_socket", kDefaultControlSocketPath);
   config.state_file_path = read_distinct_path("state_file", "");
-  check_length(table, "control_socket", config.control_socket_path, kMaxSocketPathLength);
+  check_length(table, "control_socket", config.control_socket_path, UnixAddress::kMaxPathLength);
 }
 
 std::optional<Endpoint> read_metrics(const TomlTable& root) {

@@ -13,6 +13,7 @@ namespace synctree {
 
 inline constexpr const char* kDefaultConfigPath = "/etc/synctree/synctreed.toml";
 inline constexpr const char* kDefaultControlSocketPath = "/run/synctree/control.sock";
+inline constexpr int kMaxUtcOffsetS = 255;
 
 /// What decides whether a grandmaster's reference is healthy.
 enum class ReferenceSource : std::uint8_t { kLease, kKernel, kSystemClock };

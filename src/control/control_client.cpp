@@ -5,24 +5,22 @@
 #include <array>
 #include <nlohmann/json.hpp>
 
-#include "linux/file_descriptor.hpp"
+#include "control/unix_socket.hpp"
+#include "toml_reader/toml_reader.hpp"
 
 namespace synctree {
 namespace {
 
 FileDescriptor connect_socket(const std::string& path, Duration timeout) {
-  FileDescriptor connection(check_system_call(socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0),
-                                              "cannot create a Unix socket"));
+  FileDescriptor connection = create_unix_socket(SOCK_STREAM);
   const timeval socket_timeout{timeout / 1s, timeout % 1s / 1us};
   for (const int option : {SO_SNDTIMEO, SO_RCVTIMEO}) {
     check_system_call(
         setsockopt(connection.get(), SOL_SOCKET, option, &socket_timeout, sizeof socket_timeout),
         "cannot set the socket timeout");
   }
-  const sockaddr_un address = make_unix_address(path);
-  check_system_call(
-      connect(connection.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address),
-      "cannot connect to synctreed at " + path);
+  check_system_call(connect(connection.get(), UnixAddress(path).get(), UnixAddress::kSize),
+                    "cannot connect to synctreed at " + path);
   return connection;
 }
 
@@ -43,15 +41,6 @@ std::string receive_line(int descriptor, const std::string& path) {
 
 }  // namespace
 
-sockaddr_un make_unix_address(const std::string& path) {
-  sockaddr_un address{.sun_family = AF_UNIX};
-  if (path.size() >= sizeof address.sun_path) {
-    throw std::system_error(ENAMETOOLONG, std::generic_category(), path);
-  }
-  path.copy(address.sun_path, path.size());
-  return address;
-}
-
 ControlClient::ControlClient(std::string socket_path, Duration timeout)
     : socket_path_(std::move(socket_path)), timeout_(timeout) {}
 
@@ -65,6 +54,7 @@ Json ControlClient::send_request(const std::string& command, Json arguments) con
 
   Json reply = Json::parse(receive_line(connection.get(), socket_path_), nullptr, false);
   if (reply.contains("result")) return std::move(reply["result"]);
+  if (reply.contains("invalid_config")) throw InputError(reply["error"].get<std::string>());
   throw ControlError(reply.contains("error") ? reply["error"].get<std::string>()
                                              : "invalid reply from " + socket_path_);
 }

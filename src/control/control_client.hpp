@@ -2,8 +2,6 @@
 // {"version": 1, "command": NAME, ...}, and one reply, {"result": ...} or {"error": TEXT}.
 #pragma once
 
-#include <sys/un.h>
-
 #include <nlohmann/json_fwd.hpp>
 #include <stdexcept>
 #include <string>
@@ -22,16 +20,14 @@ class ControlError : public std::runtime_error {
   using std::runtime_error::runtime_error;
 };
 
-/// Throws std::system_error if `path` is too long.
-[[nodiscard]] sockaddr_un make_unix_address(const std::string& path);
-
 class ControlClient {
  public:
   /// `timeout` limits each blocking system call.
   ControlClient(std::string socket_path, Duration timeout);
 
   /// Blocks until the reply arrives and returns its result. `arguments` is an object or null.
-  /// Throws `ControlError`, or std::system_error if the daemon is absent or does not answer.
+  /// Throws `ControlError`, `InputError` if the daemon rejects its configuration file, or
+  /// std::system_error if the daemon is absent or does not answer.
   Json send_request(const std::string& command, Json arguments) const;
   Json send_request(const std::string& command) const;
 

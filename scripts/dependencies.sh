@@ -1,0 +1,48 @@
+#!/usr/bin/env bash
+# Functions for ./run that obtain the Debian packages in packaging/dependencies/.
+
+run_apt_get() {
+  local command=(env DEBIAN_FRONTEND=noninteractive apt-get -qq -o DPkg::Lock::Timeout=300 "$@")
+  if ((EUID == 0)); then
+    "${command[@]}"
+  elif command -v sudo >/dev/null; then
+    sudo "${command[@]}"
+  else
+    echo "run: sudo is not installed; run this as root: apt-get $*" >&2
+    return 1
+  fi
+}
+
+# Arguments: names of lists in packaging/dependencies/.
+install_dependencies() {
+  local list package missing_packages=()
+  for list in "$@"; do
+    while read -r package; do
+      if [[ $(dpkg-query -W -f '${db:Status-Status}' "$package" 2>/dev/null) != installed* ]]; then
+        missing_packages+=("$package")
+      fi
+    done <"packaging/dependencies/$list.txt"
+  done
+  ((${#missing_packages[@]})) || return 0
+  echo "Installing ${missing_packages[*]}" >&2
+  # One unreachable repository fails the update, but the others may still have the packages.
+  run_apt_get update || true
+  run_apt_get install -y --no-install-recommends "${missing_packages[@]}" >&2
+}
+
+# Unpacks the packages in unpacked.txt under the directory $1. Installing them would start their
+# services, and chrony would replace the host's time daemon.
+unpack_tools() {
+  local tools_directory=$1 package
+  mkdir -p "$tools_directory"
+  while read -r package; do
+    [[ -e $tools_directory/$package.unpacked ]] || (
+      cd "$tools_directory" || exit
+      download=(apt-get -qq download "$package")
+      "${download[@]}" || { run_apt_get update && "${download[@]}"; }
+      dpkg-deb --extract "$package"_*.deb .
+      rm "$package"_*.deb
+      touch "$package.unpacked"
+    )
+  done <packaging/dependencies/unpacked.txt
+}

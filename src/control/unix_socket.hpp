@@ -1,0 +1,37 @@
+// Unix domain sockets and their addresses.
+#pragma once
+
+#include <sys/socket.h>
+#include <sys/un.h>
+
+#include <string>
+
+#include "linux/file_descriptor.hpp"
+
+namespace synctree {
+
+class UnixAddress {
+ public:
+  static constexpr socklen_t kSize = sizeof(sockaddr_un);
+  static constexpr std::size_t kMaxPathLength = sizeof(sockaddr_un::sun_path) - 1;
+
+  /// Throws std::system_error if `path` is longer than `kMaxPathLength`.
+  explicit UnixAddress(const std::string& path) {
+    if (path.size() > kMaxPathLength) {
+      throw std::system_error(ENAMETOOLONG, std::generic_category(), path);
+    }
+    path.copy(address_.sun_path, path.size());
+  }
+
+  [[nodiscard]] const sockaddr* get() const { return reinterpret_cast<const sockaddr*>(&address_); }
+
+ private:
+  sockaddr_un address_{.sun_family = AF_UNIX};
+};
+
+[[nodiscard]] inline FileDescriptor create_unix_socket(int type) {
+  return FileDescriptor(
+      check_system_call(socket(AF_UNIX, type | SOCK_CLOEXEC, 0), "cannot create a Unix socket"));
+}
+
+}  // namespace synctree

@@ -1,0 +1,170 @@
+#include "daemon/daemon.hpp"
+
+#include <fmt/format.h>
+
+#include <csignal>
+#include <nlohmann/json.hpp>
+
+#include "control/reference_client.hpp"
+#include "core/text_format.hpp"
+#include "daemon/event_log.hpp"
+#include "daemon/status_json.hpp"
+
+namespace synctree {
+namespace {
+
+// Encoding this many clients takes well under a server's poll interval.
+constexpr std::size_t kClientsPerChunk = 128;
+
+ControlServer::ReplyGenerator make_reply(const Json& reply) {
+  return [text = serialize_json(reply) + '\n']() mutable { return std::exchange(text, {}); };
+}
+
+ControlServer::ReplyGenerator make_clients_reply(std::vector<ClientStatus> clients) {
+  if (clients.empty()) return make_reply({{"result", Json::array()}});
+  return [clients = std::move(clients), index = std::size_t{0}]() mutable {
+    std::string chunk;
+    const std::size_t end_index = std::min(index + kClientsPerChunk, clients.size());
+    for (; index < end_index; ++index) {
+      chunk += index == 0 ? R"({"result":[)" : ",";
+      chunk += serialize_json(encode_client(clients[index]));
+      if (index + 1 == clients.size()) chunk += "]}\n";
+    }
+    return chunk;
+  };
+}
+
+std::int64_t get_integer(const Json& request, const char* key, std::int64_t min, std::int64_t max) {
+  const Json& value = request.at(key);
+  if (!value.is_number_integer() || value < min || value > max) {
+    throw ControlError(fmt::format("{} must be an integer from {} to {}, got {}", key, min, max,
+                                   serialize_json(value)));
+  }
+  return value;
+}
+
+}  // namespace
+
+Daemon::Daemon(std::string config_path)
+    : config_path_(std::move(config_path)),
+      config_(load_config(config_path_)),
+      signal_watcher_(loop_, [this](int signal_number) { handle_signal(signal_number); }),
+      runtime_(loop_, config_.runtime, config_.node, log_node_event),
+      control_server_(loop_, config_.control_socket_path,
+                      [this](std::string_view line) { return handle_request(line); }) {
+  if (config_.metrics_endpoint) {
+    metrics_exporter_.emplace(*config_.metrics_endpoint, config_.control_socket_path);
+  }
+  log_event(LogLevel::kInfo, "started",
+            {{"version", SYNCTREE_VERSION},
+             {"role", to_string(config_.node.role)},
+             {"identity", format_identity(config_.node.port.identity)},
+             {"address", format_endpoint(config_.runtime.bind_endpoint)},
+             {"state", to_string(runtime_.get_status().clock.state)}});
+  if (config_.node.role == Role::kGrandmaster) reference_monitor_.emplace(loop_, runtime_, config_);
+}
+
+void Daemon::run() {
+  loop_.run();
+  runtime_.call_node([](Node& node, Instant /*now*/) { node.cancel_grants(); });
+  log_event(LogLevel::kInfo, "stopped", Json::object());
+}
+
+void Daemon::handle_signal(int signal_number) {
+  if (signal_number != SIGHUP) return loop_.stop();
+  try {
+    reload_config();
+  } catch (const InputError&) {
+    // The error is in the log, and the previous configuration stays in force.
+  }
+}
+
+ControlServer::ReplyGenerator Daemon::handle_request(std::string_view request_line) {
+  try {
+    const Json request = Json::parse(request_line);
+    if (request.at("version") != kControlProtocolVersion) {
+      throw ControlError(fmt::format("the control protocol version must be {}, got {}",
+                                     kControlProtocolVersion, serialize_json(request["version"])));
+    }
+    const std::string command = request.at("command");
+    if (command == "clients") return make_clients_reply(runtime_.list_clients());
+    return make_reply({{"result", execute_command(command, request)}});
+  } catch (const InputError& error) {
+    return make_reply({{"error", error.what()}, {"invalid_config", true}});
+  } catch (const std::exception& error) {
+    return make_reply({{"error", error.what()}});
+  }
+}
+
+Json Daemon::execute_command(const std::string& command, const Json& request) {
+  if (command == "status") return get_status();
+  if (command == "monotonic-time") return read_monotonic_time().time_since_epoch().count();
+  if (command == "reload") {
+    reload_config();
+  } else if (command == "reset-clock") {
+    reset_clock();
+  } else if (command == "drain" || command == "undrain") {
+    set_draining(command == "drain");
+  } else if (command == "renew-reference") {
+    renew_reference(request);
+  } else if (command == "revoke-reference") {
+    get_leased_reference().revoke_lease();
+  } else {
+    throw ControlError(fmt::format("unknown command {:?}", command));
+  }
+  return Json::object();
+}
+
+Json Daemon::get_status() const {
+  Json status = encode_status(runtime_.get_status(), runtime_.get_counters());
+  status["phase_budget_ns"] = config_.node.phase_budget_ns;
+  status["max_clients"] = config_.node.role == Role::kRadio ? 0 : config_.node.server.max_clients;
+  status["version"] = SYNCTREE_VERSION;
+  return status;
+}
+
+void Daemon::reload_config() {
+  try {
+    DaemonConfig next = load_config(config_path_);
+    if (const auto key = find_restart_only_change(config_, next)) {
+      throw InputError(fmt::format("{}: a change of {} requires a restart", config_path_, *key));
+    }
+    runtime_.reconfigure(next.node);
+    config_ = std::move(next);
+  } catch (const InputError& error) {
+    log_event(LogLevel::kWarning, "reload_failed", {{"error", error.what()}});
+    throw;
+  }
+  log_event(LogLevel::kInfo, "reloaded", {{"path", config_path_}});
+}
+
+void Daemon::reset_clock() {
+  log_event(LogLevel::kWarning, "clock_reset", Json::object());
+  runtime_.call_node([](Node& node, Instant now) { node.reset_clock(now); });
+}
+
+void Daemon::set_draining(bool draining) {
+  if (config_.node.role == Role::kRadio) throw ControlError("a radio has no clients to drain");
+  runtime_.call_node([=](Node& node, Instant /*now*/) { node.set_draining(draining); });
+  log_event(LogLevel::kInfo, draining ? "drain_started" : "drain_ended", Json::object());
+}
+
+void Daemon::renew_reference(const Json& request) {
+  ReferenceMonitor& reference = get_leased_reference();
+  const Duration max_expiry = read_monotonic_time().time_since_epoch() + kMaxLeaseDuration;
+  const Duration expiry{get_integer(request, "expiry_ns", 0, max_expiry.count())};
+  UtcReport report{.leap_s = static_cast<int>(get_integer(request, "leap_s", -1, 1))};
+  if (request.contains("utc_offset_s")) {
+    report.utc_offset_s = get_integer(request, "utc_offset_s", 0, kMaxUtcOffsetS);
+  }
+  reference.renew_lease(MonotonicTime{expiry}, report);
+}
+
+ReferenceMonitor& Daemon::get_leased_reference() {
+  if (!reference_monitor_ || config_.reference.source != ReferenceSource::kLease) {
+    throw ControlError(R"(only a grandmaster with reference.source = "lease" takes a lease)");
+  }
+  return *reference_monitor_;
+}
+
+}  // namespace synctree

@@ -1,0 +1,49 @@
+// One node with its operator interfaces.
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "config/daemon_config.hpp"
+#include "control/control_client.hpp"
+#include "daemon/control_server.hpp"
+#include "daemon/metrics_exporter.hpp"
+#include "daemon/reference_monitor.hpp"
+#include "daemon/signal_watcher.hpp"
+#include "linux/node_runtime.hpp"
+
+namespace synctree {
+
+class Daemon {
+ public:
+  /// Throws `InputError` for a bad configuration, and another exception if it cannot start.
+  explicit Daemon(std::string config_path);
+
+  /// Returns after SIGINT or SIGTERM.
+  void run();
+
+ private:
+  void handle_signal(int signal_number);
+  ControlServer::ReplyGenerator handle_request(std::string_view request_line);
+  /// Returns the command's result, or throws an exception whose message the client shows.
+  Json execute_command(const std::string& command, const Json& request);
+
+  [[nodiscard]] Json get_status() const;
+  void reload_config();
+  void reset_clock();
+  void set_draining(bool draining);
+  void renew_reference(const Json& request);
+  ReferenceMonitor& get_leased_reference();
+
+  std::string config_path_;
+  DaemonConfig config_;
+  EventLoop loop_;
+  SignalWatcher signal_watcher_;
+  NodeRuntime runtime_;
+  std::optional<ReferenceMonitor> reference_monitor_;
+  // Destroyed after the control server, so that a scrape in progress fails at once.
+  std::optional<MetricsExporter> metrics_exporter_;
+  ControlServer control_server_;
+};
+
+}  // namespace synctree

@@ -1,0 +1,17 @@
+// The daemon's log: one JSON object per line on standard error.
+#pragma once
+
+#include <string_view>
+
+#include "control/control_client.hpp"
+#include "node/node_status.hpp"
+
+namespace synctree {
+
+enum class LogLevel : std::uint8_t { kInfo, kWarning };
+
+/// Writes {"time", "level", "event": `event_name`} followed by the members of `fields`.
+void log_event(LogLevel level, std::string_view event_name, const Json& fields);
+void log_node_event(const NodeEvent& event);
+
+}  // namespace synctree

@@ -1,0 +1,45 @@
+// Tells a grandmaster's node whether its reference is healthy.
+#pragma once
+
+#include <sys/timex.h>
+
+#include <optional>
+
+#include "config/daemon_config.hpp"
+#include "daemon/system_timescale.hpp"
+#include "linux/node_runtime.hpp"
+
+namespace synctree {
+
+/// What a healthy reference says about UTC.
+struct UtcReport {
+  std::optional<std::int16_t> utc_offset_s;  ///< Absent if unknown.
+  int leap_s = 0;
+
+  friend bool operator==(const UtcReport&, const UtcReport&) = default;
+};
+
+/// Interprets the result `clock_state` and the output `status` of adjtimex(2). Empty unless the
+/// system clock is synchronized.
+[[nodiscard]] std::optional<UtcReport> interpret_kernel_status(int clock_state,
+                                                               const timex& status);
+
+class ReferenceMonitor {
+ public:
+  ReferenceMonitor(EventLoop& loop, NodeRuntime& runtime, const DaemonConfig& config);
+
+  void renew_lease(MonotonicTime expiry, const UtcReport& report);
+  void revoke_lease();
+
+ private:
+  void poll_reference();
+  void apply_lease(MonotonicTime expiry);
+
+  NodeRuntime& runtime_;
+  ReferenceConfig config_;
+  std::optional<SystemTimescale> system_timescale_;  ///< Absent for a PHC, which keeps TAI.
+  ReferenceLease lease_;
+  Timer poll_timer_;
+};
+
+}  // namespace synctree

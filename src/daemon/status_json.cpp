@@ -1,0 +1,116 @@
+#include "daemon/status_json.hpp"
+
+#include <algorithm>
+#include <cmath>
+#include <nlohmann/json.hpp>
+
+#include "core/text_format.hpp"
+
+namespace synctree {
+namespace {
+
+Json encode_number(std::optional<double> number) {
+  return number && std::isfinite(*number) ? Json(*number) : Json();
+}
+
+Json encode_identity(ClockIdentity identity) {
+  return identity != 0 ? Json(format_identity(identity)) : Json();
+}
+
+Json encode_reason(SourceCondition reason) {
+  return reason != SourceCondition::kUsable ? Json(to_string(reason)) : Json();
+}
+
+Json encode_source(const ParentStatus& parent) {
+  return {{"name", parent.name},
+          {"address", format_endpoint(parent.endpoint)},
+          {"identity", encode_identity(parent.identity.clock_identity)},
+          {"active", parent.active},
+          {"third_party", parent.third_party},
+          {"condition", to_string(parent.condition)},
+          {"grandmaster", encode_identity(parent.grandmaster.identity)},
+          {"clock_class", parent.grandmaster.quality.clock_class},
+          {"steps_removed", parent.grandmaster.steps_removed},
+          {"rate_hz", parent.rate_hz},
+          {"offset_ns", encode_number(parent.offset_ns)},
+          {"bound_ns", encode_number(parent.bound_ns)},
+          {"frequency_ppb", encode_number(parent.frequency_ppb)},
+          {"round_trip_floor_ns", encode_number(parent.round_trip_floor_ns)},
+          {"exchange_count", parent.exchange_count},
+          {"oscillator_fault_count", parent.oscillator_fault_count},
+          {"route_change_count", parent.route_change_count}};
+}
+
+Json encode_counters(const NodeStatus& status, const RuntimeCounters& runtime) {
+  return {{"exchange_count", status.active_exchange_count},
+          {"parent_change_count", status.parent_change_count},
+          {"received_count", status.port.received_count},
+          {"sent_count", status.port.sent_count},
+          {"malformed_count", status.port.malformed_count},
+          {"wrong_domain_count", status.port.wrong_domain_count},
+          {"authentication_failure_count", status.port.authentication_failure_count},
+          {"grant_count", status.server.grant_count},
+          {"denial_count", status.server.denial_count},
+          {"reply_count", status.server.reply_count},
+          {"send_failure_count", runtime.send_failure_count},
+          {"missing_receive_timestamp_count", runtime.missing_receive_timestamp_count},
+          {"requested_transmit_timestamp_count", runtime.requested_transmit_timestamp_count},
+          {"matched_transmit_timestamp_count", runtime.matched_transmit_timestamp_count}};
+}
+
+}  // namespace
+
+Json encode_status(const NodeStatus& status, const RuntimeCounters& counters) {
+  Json sources = Json::array();
+  for (const ParentStatus& parent : status.parents) sources.push_back(encode_source(parent));
+  const auto parent = std::find_if(status.parents.begin(), status.parents.end(),
+                                   [](const ParentStatus& source) { return source.active; });
+  const bool has_reason = status.reason != SourceCondition::kUsable;
+  const TimeProperties& properties = status.grandmaster.time_properties;
+  return {{"role", to_string(status.role)},
+          {"identity", encode_identity(status.identity)},
+          {"state", to_string(status.clock.state)},
+          {"reason", encode_reason(status.reason)},
+          {"reason_text", has_reason ? Json(describe_condition(status.reason)) : Json()},
+          {"time_ns", status.clock.time.time_since_epoch().count()},
+          {"bound_ns", encode_number(std::ceil(status.clock.bound_ns))},
+          {"frequency_ppb", status.clock.frequency_ppb},
+          {"parent", parent != status.parents.end() ? Json(parent->name) : Json()},
+          {"grandmaster", encode_identity(status.clock.grandmaster)},
+          {"clock_class", status.grandmaster.quality.clock_class},
+          {"steps_removed", status.grandmaster.steps_removed},
+          {"utc_offset_s", properties.current_utc_offset},
+          {"utc_offset_valid", properties.current_utc_offset_valid},
+          {"leap_s", int{properties.leap61} - int{properties.leap59}},
+          {"disputed", status.disputed},
+          {"serving", status.serving},
+          {"draining", status.draining},
+          {"active_client_count", status.server.active_client_count},
+          {"standby_client_count", status.server.standby_client_count},
+          {"counters", encode_counters(status, counters)},
+          {"sources", std::move(sources)}};
+}
+
+Json encode_client(const ClientStatus& client) {
+  return {{"address", format_endpoint(client.endpoint)},
+          {"identity", encode_identity(client.identity.clock_identity)},
+          {"type", !client.session            ? "standard"
+                   : client.session->is_relay ? "relay"
+                                              : "radio"},
+          {"standby", client.session && client.session->is_standby},
+          {"rate_hz", client.rate_hz},
+          {"remaining_s", to_seconds(client.remaining_duration)}};
+}
+
+Json encode_event(const NodeEvent& event) {
+  return {{"state", to_string(event.state)},
+          {"reason", encode_reason(event.reason)},
+          {"parent", event.parent_name.empty() ? Json() : Json(event.parent_name)},
+          {"grandmaster", encode_identity(event.grandmaster)}};
+}
+
+std::string serialize_json(const Json& value) {
+  return value.dump(-1, ' ', false, Json::error_handler_t::replace);
+}
+
+}  // namespace synctree

@@ -1,0 +1,27 @@
+"""Fixtures that the system tests share."""
+
+import tempfile
+from pathlib import Path
+
+import pytest
+
+from harness import BUILD_DIRECTORY, SOURCE_DIRECTORY, Network
+
+
+@pytest.fixture(scope="session")
+def build_directory():
+    return BUILD_DIRECTORY
+
+
+@pytest.fixture(scope="session")
+def source_directory():
+    return SOURCE_DIRECTORY
+
+
+@pytest.fixture
+def network():
+    # A socket path has at most 107 bytes, which `tmp_path` can exceed.
+    with tempfile.TemporaryDirectory(prefix="synctree-") as directory:
+        test_network = Network(Path(directory))
+        yield test_network
+        test_network.close()
