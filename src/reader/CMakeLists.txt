@@ -18,11 +18,11 @@ cmake_path(RELATIVE_PATH CMAKE_INSTALL_PREFIX
 configure_file(synctree.pc.in synctree.pc @ONLY)
 
 install(TARGETS synctree EXPORT synctree
-  LIBRARY COMPONENT library NAMELINK_COMPONENT development)
-install(DIRECTORY ${PROJECT_SOURCE_DIR}/include/synctree TYPE INCLUDE COMPONENT development)
+  LIBRARY COMPONENT reader NAMELINK_COMPONENT reader_dev)
+install(DIRECTORY ${PROJECT_SOURCE_DIR}/include/synctree TYPE INCLUDE COMPONENT reader_dev)
 install(EXPORT synctree NAMESPACE synctree:: FILE synctree-config.cmake
-  DESTINATION ${package_directory} COMPONENT development)
+  DESTINATION ${package_directory} COMPONENT reader_dev)
 install(FILES ${CMAKE_CURRENT_BINARY_DIR}/synctree-config-version.cmake
-  DESTINATION ${package_directory} COMPONENT development)
+  DESTINATION ${package_directory} COMPONENT reader_dev)
 install(FILES ${CMAKE_CURRENT_BINARY_DIR}/synctree.pc
-  DESTINATION ${CMAKE_INSTALL_LIBDIR}/pkgconfig COMPONENT development)
+  DESTINATION ${CMAKE_INSTALL_LIBDIR}/pkgconfig COMPONENT reader_dev)
