@@ -9,6 +9,10 @@
 
 namespace synctree {
 
+/// Lifetime of a grandmaster's proof of health, and of a child's edge to its parent. It is below
+/// the 2 s within which a node with a broken chain must leave the locked state.
+inline constexpr Duration kLeaseDuration = 1750ms;
+
 /// The loop rule's label. The default is the lowest label.
 struct Label {
   ReferenceTime origin_time;
@@ -27,7 +31,7 @@ struct SourceStatus {
   Label label;
   GrandmasterData grandmaster;
   /// The chain to a healthy grandmaster is fresh until this time.
-  OscillatorTime chain_expiry;
+  OscillatorTime chain_expiry = OscillatorTime::min();
   TimeMap time;
   /// Set while the server's held clock contradicts `time` and nothing rules out either. Contains
   /// (true time - `time.estimate`) at `time.anchor` if the held clock is the correct one.

@@ -1,1 +1,1 @@
-synctree_add_library(node synctree_unicast synctree_estimation)
+synctree_add_library(node synctree_unicast synctree_selection)

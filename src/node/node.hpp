@@ -6,6 +6,7 @@
 
 #include "node/node_config.hpp"
 #include "node/node_status.hpp"
+#include "node/reference_follower.hpp"
 
 namespace synctree {
 
@@ -22,13 +23,6 @@ struct NodeStartup {
   std::uint64_t random_seed = 0;  ///< Must differ between starts.
   /// The record in force on a clock page of the same boot and oscillator.
   std::optional<ClockRecord> previous_record;
-};
-
-/// A grandmaster's reference, as the GNSS side or the kernel reports it.
-struct ReferenceLease {
-  Duration duration{};    ///< The reference is healthy for this long; zero reports its loss.
-  Duration tai_offset{};  ///< TAI minus oscillator time.
-  TimeProperties time_properties;
 };
 
 class Node {
@@ -51,7 +45,7 @@ class Node {
   void set_draining(bool draining);
   /// Discards the knowledge of time and starts a new, free-running page epoch.
   void reset_clock(Instant now);
-  /// Cancels the grants that this node holds, before an orderly exit.
+  /// Cancels the grants that this node holds and gives, before an orderly exit.
   void cancel_grants();
 
   [[nodiscard]] NodeStatus get_status(Instant now) const;

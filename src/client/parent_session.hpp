@@ -1,0 +1,103 @@
+// All traffic with one candidate parent: its grants, its exchanges and their measurement.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+
+#include "client/announce_record.hpp"
+#include "client/exchange_matcher.hpp"
+#include "client/grant_client.hpp"
+#include "client/parent_config.hpp"
+#include "estimation/link_estimator.hpp"
+
+namespace synctree {
+
+/// The declared limits of this node's end of every link.
+struct LocalLimits {
+  OscillatorLimits oscillator;
+  double max_timestamp_error_ns = 0;
+};
+
+/// What the newest reply said, with its lifetimes on the local timer clock.
+struct ParentReply {
+  PortIdentity identity;
+  SourceStatus status;
+  MonotonicTime request_time;
+  MonotonicTime chain_expiry;
+  bool is_third_party = false;
+  bool is_undeclared = false;  ///< A third party without the limits that a bound needs.
+  bool is_descendant = false;  ///< A third party whose PATH_TRACE lists this node.
+
+  [[nodiscard]] MonotonicTime get_edge_expiry() const { return request_time + kLeaseDuration; }
+  [[nodiscard]] bool is_grandmaster() const { return status.grandmaster.steps_removed == 0; }
+  /// A grandmaster or third party off its reference is steered by unknown amounts, so its
+  /// timestamps obey no declared limit.
+  [[nodiscard]] bool has_lost_reference() const {
+    return (is_third_party || is_grandmaster()) &&
+           status.grandmaster.quality.clock_class != kClassLockedGrandmaster;
+  }
+};
+
+class ParentSession {
+ public:
+  /// `session_id` distinguishes this session's timestamp tokens.
+  ParentSession(ParentConfig config, const LocalLimits& local_limits, MessagePort& port,
+                std::uint32_t session_id, std::uint32_t random_seed);
+
+  /// Sends the grant request and the Delay_Req that are due. Called once per `tick_period`.
+  void poll(MonotonicTime now, Duration tick_period, const ServiceDemand& demand);
+  /// Makes the next poll send a Delay_Req.
+  void request_probe() { request_credit_ = 1; }
+  void cancel_grants() { grant_client_.cancel_grants(); }
+
+  /// Returns true if `message` was the newest reply to a request.
+  bool handle_message(MonotonicTime now, const Message& message,
+                      std::optional<OscillatorTime> receive_time);
+  /// Ignores the tokens of other sessions.
+  void handle_timestamp(TimestampToken token, OscillatorTime transmit_time);
+
+  [[nodiscard]] const ParentConfig& get_config() const { return config_; }
+  [[nodiscard]] const GrantClient& get_grant_client() const { return grant_client_; }
+  [[nodiscard]] const AnnounceRecord& get_announce() const { return announce_; }
+  [[nodiscard]] const std::optional<ParentReply>& get_reply() const { return reply_; }
+  /// The estimator exists from the first reply on.
+  [[nodiscard]] const std::optional<LinkEstimator>& get_estimator() const { return estimator_; }
+  [[nodiscard]] std::uint64_t get_exchange_count() const { return exchange_count_; }
+  [[nodiscard]] double get_rate_hz() const { return rate_hz_; }
+  /// Returns the number of requests sent since the last reply arrived.
+  [[nodiscard]] int get_unanswered_count() const { return unanswered_count_; }
+  /// Returns whether more requests are unanswered than the link's usual loss explains.
+  [[nodiscard]] bool is_silent() const;
+
+ private:
+  void send_request(MonotonicTime now);
+  void handle_sync(MonotonicTime now, const Message& message,
+                   std::optional<OscillatorTime> receive_time);
+  bool handle_reply(MonotonicTime now, const Message& message,
+                    std::optional<OscillatorTime> receive_time);
+  [[nodiscard]] ParentReply read_reply(MonotonicTime now, const Message& message,
+                                       MonotonicTime request_time) const;
+  void prepare_estimator(const ParentReply& reply);
+  void add_samples(const SampleList& samples);
+
+  MessagePort* port_;
+  TimestampToken token_prefix_;
+  double rate_hz_ = 0;
+  double request_credit_ = 1;
+  double loss_ratio_ = 0;
+  int unanswered_count_ = 0;
+  std::uint16_t sequence_id_;
+  std::uint64_t exchange_count_ = 0;
+  MonotonicTime starvation_time_ = MonotonicTime::min();
+  MonotonicTime sync_expiry_ = MonotonicTime::min();
+  GrantClient grant_client_;
+  std::optional<ParentReply> reply_;
+  ExchangeMatcher matcher_;
+  ParentConfig config_;
+  LocalLimits local_limits_;
+  LinkLimits link_limits_;
+  AnnounceRecord announce_;
+  std::optional<LinkEstimator> estimator_;
+};
+
+}  // namespace synctree

@@ -1,0 +1,288 @@
+#include "node/node.hpp"
+
+#include <algorithm>
+#include <boost/endian/conversion.hpp>
+#include <cmath>
+#include <tuple>
+#include <utility>
+
+#include "node/parent_follower.hpp"
+
+namespace synctree {
+namespace {
+
+/// Replies are read, and failures noticed, at least this often at any exchange rate.
+constexpr double kMinTickRateHz = 16;
+/// A grandmaster's tick renews the lease and the label of the whole tree.
+constexpr double kGrandmasterTickRateHz = 32;
+/// Routine updates of the clock page are this far apart. The page ages by itself between them.
+constexpr Duration kPublicationInterval = 110ms;
+/// The longest PATH_TRACE that a relay repeats, in identities.
+constexpr std::size_t kMaxPathLength = 64;
+
+Duration compute_tick_period(const NodeConfig& config) {
+  const double tick_rate_hz = config.role == Role::kGrandmaster
+                                  ? kGrandmasterTickRateHz
+                                  : config.rate_hz * std::ceil(kMinTickRateHz / config.rate_hz);
+  // Rounding up gives each tick its full credit for a request.
+  return round_to_duration(1e9 / tick_rate_hz) + 1ns;
+}
+
+/// Returns the parts of `state` whose change is published without delay.
+auto get_urgent_fields(const TimeState& state) {
+  return std::tuple{state.target.parent, state.status.grandmaster.identity, state.condition,
+                    state.status.retraction_count, state.is_disputed};
+}
+
+ClockQuality compute_holdover_quality(Role role, bool is_within_budget) {
+  if (role == Role::kGrandmaster) {
+    return {is_within_budget ? kClassGrandmasterHoldover : kClassGrandmasterOutOfSpecification};
+  }
+  return {is_within_budget ? kClassRelayHoldover : kClassRelayOutOfSpecification};
+}
+
+}  // namespace
+
+class Node::Implementation {
+ public:
+  Implementation(NodeConfig config, const NodeStartup& startup, NodeOutput& output)
+      : output_(output),
+        config_(std::move(config)),
+        port_(config_.port, output),
+        clock_(config_.phase_budget_ns, config_.oscillator, startup.previous_record, output),
+        tick_period_(compute_tick_period(config_)),
+        next_publication_time_(startup.now.monotonic) {
+    std::mt19937_64 random_engine{startup.random_seed};
+    oscillator_epoch_ = static_cast<std::uint32_t>(random_engine());
+    // A random phase spreads the requests of nodes that start together.
+    next_tick_time_ = startup.now.monotonic +
+                      Duration{static_cast<std::uint32_t>(random_engine())} % tick_period_;
+    if (config_.role != Role::kRadio) {
+      server_ = std::make_unique<Server>(config_.server, port_, random_engine());
+    }
+    if (config_.role != Role::kGrandmaster) {
+      parents_.emplace(startup.now.monotonic, config_, port_, clock_.get_time_map(),
+                       static_cast<std::uint32_t>(random_engine()));
+    }
+  }
+
+ private:
+  friend class Node;
+
+  void evaluate(Instant now) {
+    const TimeState previous =
+        std::exchange(state_, parents_ ? parents_->evaluate(now, clock_.get_record())
+                                       : reference_.evaluate(now, config_));
+    state_.target.grandmaster = state_.status.grandmaster.identity;
+    state_.target.time_properties = state_.status.grandmaster.time_properties;
+    // Service starts only when readers can see a lock that this process made.
+    has_locked_ |= has_published_ && now.oscillator >= clock_.get_record().activation_time &&
+                   read_clock(now).state == ClockState::kLocked;
+
+    if (get_urgent_fields(state_) != get_urgent_fields(previous)) {
+      next_publication_time_ = now.monotonic;
+    }
+    if (now.monotonic >= next_publication_time_ && clock_.update(now.oscillator, state_.target)) {
+      next_publication_time_ = now.monotonic + kPublicationInterval;
+      has_published_ = true;
+    }
+    const ClockReading reading = read_clock(now);
+    if (server_) update_snapshot(reading);
+    report_changes(previous, reading.state);
+  }
+
+  [[nodiscard]] ClockReading read_clock(Instant now) const {
+    return clock_.get_record().compute_reading(now.oscillator);
+  }
+
+  [[nodiscard]] bool is_serving() const { return server_ && has_locked_ && !state_.is_quiet; }
+
+  [[nodiscard]] SourceCondition get_reason(ClockState state) const {
+    if (state == ClockState::kLocked) return SourceCondition::kUsable;
+    if (state_.is_disputed) return SourceCondition::kDisputed;
+    return std::min(state_.condition, SourceCondition::kBoundOverBudget);
+  }
+
+  [[nodiscard]] GrandmasterData compute_announced_data(const ClockReading& reading) const {
+    GrandmasterData grandmaster = state_.status.grandmaster;
+    if (reading.state == ClockState::kLocked) return grandmaster;
+    grandmaster.quality =
+        reading.state == ClockState::kHoldover
+            ? compute_holdover_quality(config_.role, reading.bound_ns <= config_.phase_budget_ns)
+            : ClockQuality{};
+    grandmaster.time_properties.time_traceable = false;
+    grandmaster.time_properties.frequency_traceable = false;
+    return grandmaster;
+  }
+
+  void update_snapshot(const ClockReading& reading) {
+    snapshot_.serving = is_serving();
+    snapshot_.clock = clock_.get_record();
+    SourceStatus& status = snapshot_.status = state_.status;
+    status.grandmaster = compute_announced_data(reading);
+    status.max_offset_ppb = config_.oscillator.max_offset_ppb;
+    status.max_timestamp_error_ns = config_.max_timestamp_error_ns;
+    status.oscillator_epoch = oscillator_epoch_;
+    status.draining = is_draining_;
+
+    std::vector<std::uint8_t>& path = snapshot_.path_trace;
+    const AnnounceRecord* const announce = parents_ ? parents_->find_active_announce() : nullptr;
+    path.clear();
+    snapshot_.propagated_tlvs.clear();
+    if (announce != nullptr) {
+      path = announce->get_path_trace();
+      snapshot_.propagated_tlvs = announce->get_propagated_tlvs();
+    }
+    const std::size_t offset = std::min(path.size(), (kMaxPathLength - 1) * sizeof(ClockIdentity));
+    path.resize(offset + sizeof(ClockIdentity));
+    boost::endian::store_big_u64(&path[offset], config_.port.identity);
+
+    server_->set_snapshot(snapshot_);
+    output_.share_snapshot(snapshot_);
+  }
+
+  void report_changes(const TimeState& previous, ClockState state) {
+    const auto report = [&](NodeEventType type) {
+      output_.report_event(
+          {type, state, get_reason(state), state_.parent_name, state_.target.grandmaster});
+    };
+    if (state_.target.parent != previous.target.parent ||
+        state_.target.grandmaster != previous.target.grandmaster) {
+      report(NodeEventType::kSourceChanged);
+    }
+    if (state_.is_disputed != previous.is_disputed) {
+      report(state_.is_disputed ? NodeEventType::kDisputeStarted : NodeEventType::kDisputeEnded);
+    }
+    if (state != std::exchange(reported_state_, state)) report(NodeEventType::kStateChanged);
+  }
+
+  NodeOutput& output_;
+  NodeConfig config_;
+  MessagePort port_;
+  PublishedClock clock_;
+  Duration tick_period_;
+  MonotonicTime next_tick_time_;
+  MonotonicTime next_publication_time_;
+  /// When a relay received a reply that it has not passed on to its clients yet.
+  MonotonicTime reply_time_ = MonotonicTime::max();
+  std::uint32_t oscillator_epoch_ = 0;
+  ClockState reported_state_ = ClockState::kFreeRunning;
+  bool has_published_ = false;
+  bool has_locked_ = false;
+  bool is_draining_ = false;
+  std::unique_ptr<Server> server_;
+  TimeState state_;
+  std::optional<ParentFollower> parents_;
+  ReferenceFollower reference_;
+  ServiceSnapshot snapshot_;
+};
+
+Node::Node(const NodeConfig& config, const NodeStartup& startup, NodeOutput& output)
+    : implementation_(std::make_unique<Implementation>(config, startup, output)) {}
+
+Node::~Node() = default;
+
+void Node::handle_packet(Instant now, const IncomingPacket& packet) {
+  Implementation& node = *implementation_;
+  Message message;
+  if (!node.port_.receive_message(packet, message)) return;
+  const bool is_request = message.type == MessageType::kDelayReq;
+  if (node.server_ && (is_request || message.type == MessageType::kSignaling)) {
+    node.server_->handle_message(now, packet, message);
+  }
+  if (!is_request && node.parents_ &&
+      node.parents_->handle_message(now.monotonic, packet, message) && node.server_) {
+    node.reply_time_ = now.monotonic;
+  }
+}
+
+void Node::handle_timestamp(TimestampToken token, OscillatorTime transmit_time) {
+  Implementation& node = *implementation_;
+  if ((token & kClientTokenFlag) == 0) {
+    if (node.server_) node.server_->handle_timestamp(token, transmit_time);
+  } else if (node.parents_) {
+    node.parents_->handle_timestamp(token, transmit_time);
+  }
+}
+
+void Node::handle_timeout(Instant now) {
+  Implementation& node = *implementation_;
+  const bool is_tick = now.monotonic >= node.next_tick_time_;
+  if (is_tick || now.monotonic >= node.reply_time_) {
+    node.reply_time_ = MonotonicTime::max();
+    node.evaluate(now);
+  }
+  if (is_tick) {
+    // A late wake-up keeps the mean rate; the ticks that a pause missed are skipped.
+    node.next_tick_time_ =
+        std::max(node.next_tick_time_ + node.tick_period_, now.monotonic + node.tick_period_ / 4);
+    if (node.parents_) node.parents_->send_requests(now.monotonic, node.tick_period_);
+  }
+  if (node.server_) node.server_->handle_timeout(now);
+}
+
+MonotonicTime Node::get_next_timeout() const {
+  const Implementation& node = *implementation_;
+  return std::min({node.next_tick_time_, node.reply_time_,
+                   node.server_ ? node.server_->get_next_timeout() : MonotonicTime::max()});
+}
+
+void Node::set_reference_lease(Instant now, const ReferenceLease& lease) {
+  Implementation& node = *implementation_;
+  if (node.parents_) return;
+  if (node.reference_.set_lease(now.monotonic, lease)) ++node.oscillator_epoch_;
+  node.evaluate(now);
+}
+
+void Node::reconfigure(Instant now, const NodeConfig& config) {
+  Implementation& node = *implementation_;
+  node.config_ = config;
+  node.tick_period_ = compute_tick_period(config);
+  node.port_.reconfigure(config.port);
+  node.clock_.set_phase_budget(config.phase_budget_ns);
+  if (node.server_) node.server_->reconfigure(config.server);
+  if (node.parents_) node.parents_->apply_parent_list();
+  node.evaluate(now);
+}
+
+void Node::set_draining(bool draining) { implementation_->is_draining_ = draining; }
+
+void Node::reset_clock(Instant now) {
+  Implementation& node = *implementation_;
+  node.clock_.reset();
+  node.has_published_ = false;
+  node.has_locked_ = false;
+  node.next_publication_time_ = now.monotonic;
+  if (node.parents_) node.parents_->reset_time(now.monotonic);
+  node.evaluate(now);
+}
+
+void Node::cancel_grants() {
+  Implementation& node = *implementation_;
+  if (node.parents_) node.parents_->cancel_grants();
+  if (node.server_) node.server_->cancel_grants();
+}
+
+NodeStatus Node::get_status(Instant now) const {
+  const Implementation& node = *implementation_;
+  const ClockReading reading = node.read_clock(now);
+  NodeStatus status{.role = node.config_.role,
+                    .identity = node.config_.port.identity,
+                    .clock = reading,
+                    .reason = node.get_reason(reading.state),
+                    .grandmaster = node.compute_announced_data(reading),
+                    .serving = node.is_serving(),
+                    .draining = node.is_draining_,
+                    .disputed = node.state_.is_disputed,
+                    .port = node.port_.get_counters()};
+  if (node.server_) status.server = node.server_->get_counters();
+  if (node.parents_) node.parents_->describe_parents(now, status);
+  return status;
+}
+
+std::vector<ClientStatus> Node::list_clients(Instant now) const {
+  const auto& server = implementation_->server_;
+  return server ? server->list_clients(now) : std::vector<ClientStatus>{};
+}
+
+}  // namespace synctree

@@ -1,0 +1,214 @@
+#include "node/parent_follower.hpp"
+
+#include <algorithm>
+#include <utility>
+
+#include "selection/map_arithmetic.hpp"
+
+namespace synctree {
+namespace {
+
+// Shares of the active rate for all standbys together. With the probes, they stay within 25% for
+// a radio and 100% for a relay.
+constexpr double kRadioStandbyShare = 0.1875;
+constexpr double kRelayStandbyShare = 0.9;
+constexpr int kProbedStandbyCount = 2;
+constexpr double kExchangesBetweenProbes = 56;
+
+OscillatorTime to_oscillator_time(Instant now, MonotonicTime time) {
+  return now.oscillator + (time - now.monotonic);
+}
+
+ParentStatus describe_parent(Instant now, const Source& source, const ClockReading& clock) {
+  const ParentSession& session = source.get_session();
+  ParentStatus status{.name = session.get_config().name,
+                      .endpoint = session.get_config().endpoint,
+                      .condition = source.get_condition(),
+                      .rate_hz = session.get_rate_hz(),
+                      .exchange_count = session.get_exchange_count()};
+  if (const auto& reply = session.get_reply()) {
+    status.identity = reply->identity;
+    status.third_party = reply->is_third_party;
+    status.grandmaster = reply->status.grandmaster;
+  }
+  if (const auto& estimator = session.get_estimator()) {
+    status.round_trip_floor_ns = estimator->get_round_trip_floor_ns();
+    status.oscillator_fault_count = estimator->get_oscillator_fault_count();
+    status.route_change_count = estimator->get_route_change_count();
+  }
+  if (source.is_available()) {
+    const TimeMap time = source.get_time().extrapolate(now.oscillator);
+    status.offset_ns = to_nanoseconds(time.estimate - clock.time);
+    status.bound_ns = time.error_ns.get_magnitude();
+    status.frequency_ppb = time.rate_ppb;
+  }
+  return status;
+}
+
+}  // namespace
+
+ParentFollower::ParentFollower(MonotonicTime now, const NodeConfig& config, MessagePort& port,
+                               const std::optional<TimeMap>& restored_time,
+                               std::uint32_t random_seed)
+    : config_(config),
+      port_(port),
+      selector_(now, config.role == Role::kRelay),
+      random_engine_(random_seed),
+      arbiter_(config.oscillator, restored_time) {
+  apply_parent_list();
+}
+
+void ParentFollower::apply_parent_list() {
+  std::vector<ParentConfig> parents = config_.parents;
+  std::ranges::stable_sort(parents, {}, &ParentConfig::local_priority);
+  SourceList previous = std::exchange(sources_, {});
+  for (ParentConfig& parent : parents) {
+    const auto unchanged = std::ranges::find_if(
+        previous, [&](const auto& source) { return source->get_session().get_config() == parent; });
+    if (unchanged != previous.end()) {
+      sources_.push_back(std::move(*unchanged));
+      previous.erase(unchanged);
+    } else {
+      const LocalLimits limits{config_.oscillator, config_.max_timestamp_error_ns};
+      sources_.push_back(
+          std::make_unique<Source>(ParentSession{std::move(parent), limits, port_, ++session_count_,
+                                                 static_cast<std::uint32_t>(random_engine_())}));
+    }
+  }
+  for (const auto& removed : previous) {
+    removed->get_session().cancel_grants();
+    selector_.remove_source(*removed);
+  }
+}
+
+bool ParentFollower::handle_message(MonotonicTime now, const IncomingPacket& packet,
+                                    const Message& message) {
+  for (const auto& source : sources_) {
+    ParentSession& session = source->get_session();
+    if (session.get_config().endpoint != packet.source) continue;
+    const bool is_active_reply = session.handle_message(now, message, packet.receive_time) &&
+                                 source.get() == selector_.get_active();
+    if (is_active_reply) ++active_exchange_count_;
+    return is_active_reply;
+  }
+  return false;
+}
+
+void ParentFollower::handle_timestamp(TimestampToken token, OscillatorTime transmit_time) {
+  for (const auto& source : sources_) source->get_session().handle_timestamp(token, transmit_time);
+}
+
+void ParentFollower::send_requests(MonotonicTime now, Duration tick_period) {
+  const Source* const primary = selector_.get_primary();
+  if (primary == nullptr) return;
+  const bool has_working_parent = primary->get_condition() > SourceCondition::kDisputed;
+  if (primary->get_session().get_unanswered_count() >= 2) probe_standbys(now);
+
+  const bool is_relay = config_.role == Role::kRelay;
+  const double standby_rate_hz = config_.rate_hz *
+                                 (is_relay ? kRelayStandbyShare : kRadioStandbyShare) /
+                                 static_cast<double>(std::max<std::size_t>(sources_.size() - 1, 1));
+  for (const auto& source : sources_) {
+    ParentSession& session = source->get_session();
+    const bool is_primary = source.get() == primary;
+    // A full server admits an active client in place of a standby. So a node without a working
+    // parent asks as an active client wherever it has no grant.
+    const bool is_standby =
+        !is_primary && (has_working_parent || session.get_grant_client().is_granted(now));
+    session.poll(now, tick_period,
+                 {.rate_hz = is_primary ? config_.rate_hz : standby_rate_hz,
+                  .grant_duration = config_.grant_duration,
+                  .session = {is_relay, is_standby, session.get_config().short_exchange}});
+  }
+}
+
+void ParentFollower::probe_standbys(MonotonicTime now) {
+  if (now < next_probe_time_) return;
+  next_probe_time_ = now + round_to_duration(1e9 * kExchangesBetweenProbes / config_.rate_hz);
+  int probe_count = 0;
+  for (const auto& source : sources_) {
+    if (source.get() != selector_.get_primary() && source->is_available() &&
+        probe_count++ < kProbedStandbyCount) {
+      source->get_session().request_probe();
+    }
+  }
+}
+
+TimeState ParentFollower::evaluate(Instant now, const ClockRecord& record) {
+  const double budget_ns = config_.phase_budget_ns;
+  arbiter_.assess_sources(now, sources_, selector_.get_active(), budget_ns);
+  selector_.select_parent(now.monotonic, sources_, budget_ns);
+  const TimeVerdict verdict =
+      arbiter_.decide_time(now, sources_, selector_.get_active(), budget_ns);
+
+  TimeState state;
+  state.target.time = verdict.time;
+  if (const Source* active = selector_.get_active()) {
+    describe_route(now, *active, state);
+  } else if (const Source* primary = selector_.get_primary()) {
+    state.condition = primary->is_available() && config_.role == Role::kRelay
+                          ? SourceCondition::kLoopRule
+                          : std::min(primary->get_condition(), SourceCondition::kCheckingFrequency);
+  }
+  if (verdict.time) {
+    if (record.parent == state.target.parent && now.oscillator >= record.activation_time) {
+      selector_.advance_label(
+          now.monotonic, verdict.time->estimate + round_to_duration(verdict.time->error_ns.high));
+    }
+    state.status.time = verdict.disputed_time.value_or(*verdict.time);
+    if (verdict.disputed_time) {
+      state.status.disputed_error_ns = align_map(*verdict.disputed_time, *verdict.time).error_ns;
+    }
+  }
+  state.status.label = selector_.get_label();
+  state.status.grandmaster = grandmaster_;
+  state.status.retraction_count = arbiter_.get_retraction_count();
+  state.is_disputed = verdict.disputed_time || verdict.has_grandmaster_conflict;
+  state.is_quiet = selector_.is_quiet(now.monotonic);
+  return state;
+}
+
+void ParentFollower::describe_route(Instant now, const Source& active, TimeState& state) {
+  const ParentReply& reply = active.get_reply();
+  const ClockIdentity parent = reply.identity.clock_identity;
+  if (last_parent_ != 0 && last_parent_ != parent) ++parent_change_count_;
+  if (state.target.time) last_parent_ = parent;
+  grandmaster_ = reply.status.grandmaster;
+  grandmaster_.steps_removed = std::max(grandmaster_.steps_removed,
+                                        static_cast<std::uint16_t>(grandmaster_.steps_removed + 1));
+
+  lease_.renew(now.monotonic + kActivationDelay, reply);
+  const OscillatorTime lease_expiry = to_oscillator_time(now, lease_.get_expiry(now.monotonic));
+  state.condition =
+      lease_expiry > now.oscillator ? active.get_condition() : SourceCondition::kStaleChain;
+  if (state.condition > SourceCondition::kStaleChain) state.status.chain_expiry = lease_expiry;
+  if (state.condition == SourceCondition::kUsable) state.target.lock_expiry = lease_expiry;
+  state.target.parent = parent;
+  state.target.parent_expiry = to_oscillator_time(now, reply.get_edge_expiry());
+  state.parent_name = active.get_session().get_config().name;
+}
+
+void ParentFollower::reset_time(MonotonicTime now) {
+  arbiter_.reset(sources_);
+  selector_.reset_label(now);
+}
+
+void ParentFollower::cancel_grants() {
+  for (const auto& source : sources_) source->get_session().cancel_grants();
+}
+
+const AnnounceRecord* ParentFollower::find_active_announce() const {
+  const Source* const active = selector_.get_active();
+  return active != nullptr ? &active->get_session().get_announce() : nullptr;
+}
+
+void ParentFollower::describe_parents(Instant now, NodeStatus& status) const {
+  status.active_exchange_count = active_exchange_count_;
+  status.parent_change_count = parent_change_count_;
+  for (const auto& source : sources_) {
+    status.parents.push_back(describe_parent(now, *source, status.clock));
+    status.parents.back().active = source.get() == selector_.get_active();
+  }
+}
+
+}  // namespace synctree

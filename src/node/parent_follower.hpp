@@ -1,0 +1,58 @@
+// The time source of a relay or radio: its candidate parents, joined with their selection.
+#pragma once
+
+#include <cstdint>
+#include <random>
+#include <vector>
+
+#include "node/node_config.hpp"
+#include "node/node_status.hpp"
+#include "node/time_state.hpp"
+#include "selection/chain_lease.hpp"
+#include "selection/parent_selector.hpp"
+#include "selection/time_arbiter.hpp"
+
+namespace synctree {
+
+class ParentFollower {
+ public:
+  /// `config` must outlive the follower; call `apply_parent_list` after changing it.
+  ParentFollower(MonotonicTime now, const NodeConfig& config, MessagePort& port,
+                 const std::optional<TimeMap>& restored_time, std::uint32_t random_seed);
+
+  void apply_parent_list();
+  /// Returns true if `message` is a new reply of the active parent.
+  bool handle_message(MonotonicTime now, const IncomingPacket& packet, const Message& message);
+  void handle_timestamp(TimestampToken token, OscillatorTime transmit_time);
+  /// Sends the requests that are due. Called once per `tick_period`.
+  void send_requests(MonotonicTime now, Duration tick_period);
+  /// `record` is the newest committed record of the clock page.
+  [[nodiscard]] TimeState evaluate(Instant now, const ClockRecord& record);
+  void reset_time(MonotonicTime now);
+  void cancel_grants();
+
+  /// Returns the active parent's Announce, or null.
+  [[nodiscard]] const AnnounceRecord* find_active_announce() const;
+  /// Sets the members of `status` that describe the parents; `status.clock` must be set.
+  void describe_parents(Instant now, NodeStatus& status) const;
+
+ private:
+  void probe_standbys(MonotonicTime now);
+  void describe_route(Instant now, const Source& active, TimeState& state);
+
+  const NodeConfig& config_;
+  MessagePort& port_;
+  SourceList sources_;
+  ParentSelector selector_;
+  ChainLease lease_;
+  GrandmasterData grandmaster_;
+  MonotonicTime next_probe_time_ = MonotonicTime::min();
+  ClockIdentity last_parent_ = 0;
+  std::uint64_t parent_change_count_ = 0;
+  std::uint64_t active_exchange_count_ = 0;
+  std::uint32_t session_count_ = 0;
+  std::minstd_rand random_engine_;
+  TimeArbiter arbiter_;
+};
+
+}  // namespace synctree

@@ -1,0 +1,54 @@
+#include "node/reference_follower.hpp"
+
+#include "core/clock_accuracy.hpp"
+#include "core/disciplined_clock.hpp"
+
+namespace synctree {
+namespace {
+
+/// ITU-T G.8275.2 offsetScaledLogVariance of a clock locked to a primary reference.
+constexpr std::uint16_t kLockedVariance = 0x4E5D;
+
+}  // namespace
+
+bool ReferenceFollower::set_lease(MonotonicTime now, const ReferenceLease& lease) {
+  const bool was_healthy = now < expiry_;
+  expiry_ = now + lease.duration;
+  if (lease.duration <= Duration{}) return false;
+  const bool is_continuous = was_healthy && lease.tai_offset == lease_.tai_offset;
+  if (!is_continuous) healthy_start_ = now;
+  lease_ = lease;
+  return !is_continuous;
+}
+
+TimeState ReferenceFollower::evaluate(Instant now, const NodeConfig& config) {
+  TimeState state;
+  GrandmasterData& grandmaster = state.status.grandmaster;
+  grandmaster.identity = config.port.identity;
+  grandmaster.priority2 = config.priority2;
+  grandmaster.time_properties = lease_.time_properties;
+
+  if (now.monotonic < expiry_) {
+    const DisciplinedClock clock{config.oscillator, config.max_reference_error_ns,
+                                 lease_.tai_offset};
+    last_healthy_time_ = clock.compute_map(now.oscillator, now.monotonic - healthy_start_);
+    grandmaster.quality = {kClassLockedGrandmaster,
+                           encode_clock_accuracy(config.max_reference_error_ns), kLockedVariance};
+    state.condition = SourceCondition::kUsable;
+    state.status.chain_expiry = now.oscillator + kLeaseDuration;
+    state.target.lock_expiry = state.status.chain_expiry;
+  } else {
+    state.condition = SourceCondition::kReferenceLost;
+    // Without discipline, only the data sheet limits the rate.
+    const double max_offset_ppb = config.oscillator.max_offset_ppb;
+    if (last_healthy_time_) last_healthy_time_->slow_rate_ppb = {-max_offset_ppb, max_offset_ppb};
+  }
+  if (last_healthy_time_) {
+    state.status.time = *last_healthy_time_;
+    state.status.label = {last_healthy_time_->estimate, 0};
+  }
+  state.target.time = last_healthy_time_;
+  return state;
+}
+
+}  // namespace synctree

@@ -1,0 +1,31 @@
+// A grandmaster's time source: an oscillator that something else disciplines.
+#pragma once
+
+#include <optional>
+
+#include "node/node_config.hpp"
+#include "node/time_state.hpp"
+
+namespace synctree {
+
+/// A grandmaster's reference, as the GNSS side or the kernel reports it.
+struct ReferenceLease {
+  Duration duration{};    ///< The reference is healthy for this long; zero reports its loss.
+  Duration tai_offset{};  ///< TAI minus oscillator time.
+  TimeProperties time_properties;
+};
+
+class ReferenceFollower {
+ public:
+  /// Returns true if the oscillator may have been steered or stepped since the previous lease.
+  bool set_lease(MonotonicTime now, const ReferenceLease& lease);
+  [[nodiscard]] TimeState evaluate(Instant now, const NodeConfig& config);
+
+ private:
+  ReferenceLease lease_;
+  MonotonicTime healthy_start_;
+  MonotonicTime expiry_ = MonotonicTime::min();
+  std::optional<TimeMap> last_healthy_time_;
+};
+
+}  // namespace synctree

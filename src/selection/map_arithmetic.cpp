@@ -1,0 +1,68 @@
+#include "selection/map_arithmetic.hpp"
+
+namespace synctree {
+namespace {
+
+constexpr double kPpb = 1e-9;
+
+/// Returns (1 + first)(1 + second) - 1, which increases with both arguments.
+double multiply_rates(double first_ppb, double second_ppb) {
+  return first_ppb + second_ppb + first_ppb * second_ppb * kPpb;
+}
+
+bool do_intervals_overlap(const TimeMap& base, const TimeMap& aligned) {
+  return base.error_ns.overlaps(aligned.error_ns) &&
+         base.slow_rate_ppb.overlaps(aligned.slow_rate_ppb);
+}
+
+}  // namespace
+
+TimeMap compose_maps(const LinkMap& link, const TimeMap& parent,
+                     const OscillatorLimits& local_limits) {
+  const TimeMap upstream = parent.extrapolate(OscillatorTime{link.estimate.time_since_epoch()});
+  // The link's error is in the parent's oscillator units, which differ slightly from TAI's.
+  const double scale_error_ns = link.error_ns.get_magnitude() * kPpb *
+                                (upstream.slow_rate_ppb.get_magnitude() + upstream.max_wander_ppb);
+  return {.anchor = link.anchor,
+          .estimate = upstream.estimate,
+          .rate_ppb = multiply_rates(link.rate_ppb, upstream.rate_ppb),
+          .error_ns = (link.error_ns + upstream.error_ns).widen(scale_error_ns),
+          .slow_rate_ppb = {multiply_rates(link.slow_rate_ppb.low, upstream.slow_rate_ppb.low),
+                            multiply_rates(link.slow_rate_ppb.high, upstream.slow_rate_ppb.high)},
+          .max_drift_ppb_per_s = local_limits.max_drift_ppb_per_s,
+          .max_wander_ppb = local_limits.max_wander_ppb};
+}
+
+TimeMap align_map(const TimeMap& base, const TimeMap& other) {
+  TimeMap aligned = other.extrapolate(base.anchor);
+  aligned.error_ns = aligned.error_ns.shift(to_nanoseconds(aligned.estimate - base.estimate));
+  aligned.estimate = base.estimate;
+  return aligned;
+}
+
+bool are_consistent(const TimeMap& first, const TimeMap& second) {
+  return do_intervals_overlap(first, align_map(first, second));
+}
+
+TimeMap compute_hull(const TimeMap& base, const TimeMap& other) {
+  const TimeMap aligned = align_map(base, other);
+  TimeMap result = base;
+  result.error_ns = base.error_ns.compute_hull(aligned.error_ns);
+  result.slow_rate_ppb = base.slow_rate_ppb.compute_hull(aligned.slow_rate_ppb);
+  return result;
+}
+
+TimeMap intersect_maps(const TimeMap& base, const TimeMap& other) {
+  const TimeMap aligned = align_map(base, other);
+  if (!do_intervals_overlap(base, aligned)) return compute_hull(base, other);
+  const Interval error_ns = base.error_ns.intersect(aligned.error_ns);
+  const Duration correction = round_to_duration(error_ns.clamp(0));
+  TimeMap result = base;
+  result.estimate += correction;
+  result.error_ns = error_ns.shift(-to_nanoseconds(correction));
+  result.slow_rate_ppb = base.slow_rate_ppb.intersect(aligned.slow_rate_ppb);
+  result.rate_ppb = result.slow_rate_ppb.clamp(base.rate_ppb);
+  return result;
+}
+
+}  // namespace synctree

@@ -1,0 +1,25 @@
+// Composition, comparison and combination of time maps.
+#pragma once
+
+#include "core/clock_map.hpp"
+
+namespace synctree {
+
+/// Returns the map from the local oscillator to TAI through a parent, anchored like `link`.
+/// It ages by `local_limits` alone.
+[[nodiscard]] TimeMap compose_maps(const LinkMap& link, const TimeMap& parent,
+                                   const OscillatorLimits& local_limits);
+
+/// Returns `other` with the anchor and the estimate of `base`, so that their intervals compare.
+[[nodiscard]] TimeMap align_map(const TimeMap& base, const TimeMap& other);
+
+/// Returns whether both maps can be true: their phase and their rate intervals overlap.
+[[nodiscard]] bool are_consistent(const TimeMap& first, const TimeMap& second);
+
+/// Returns `base` with intervals that also cover `other`.
+[[nodiscard]] TimeMap compute_hull(const TimeMap& base, const TimeMap& other);
+
+/// Returns `base` restricted to what `other` allows, or their hull if they are inconsistent.
+[[nodiscard]] TimeMap intersect_maps(const TimeMap& base, const TimeMap& other);
+
+}  // namespace synctree

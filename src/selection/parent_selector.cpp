@@ -1,0 +1,149 @@
+#include "selection/parent_selector.hpp"
+
+#include <algorithm>
+#include <tuple>
+#include <utility>
+
+namespace synctree {
+namespace {
+
+/// A source whose link broke the oscillator limits ranks last for this long.
+constexpr Duration kFaultPenaltyDuration = 10min;
+/// With less lease than this left, a change of parent would not complete before the lock ends.
+constexpr Duration kLeaseReserve = 400ms;
+/// A held label delays other relays' failover to this one, so holds are short and spaced.
+constexpr Duration kLabelHoldDuration = 1s;
+constexpr Duration kLabelHoldSpacing = 4s;
+/// A label may lead the local time by the disagreement of two healthy grandmasters.
+constexpr Duration kLabelLeadTolerance = 10ms;
+
+/// Returns a value that is greater for a source that justifies an immediate change of parent.
+auto compute_service_level(MonotonicTime now, const Source& source) {
+  const bool is_responding = source.is_available() && !source.get_session().is_silent();
+  const bool has_lease = is_responding && source.get_reply().chain_expiry > now + kLeaseReserve;
+  const bool is_staying = has_lease && !source.get_reply().status.draining;
+  return std::tuple{source.get_condition(), is_responding, has_lease, is_staying};
+}
+
+/// Returns a value that is smaller for a preferred source: G.8275.2's alternate BMCA, after
+/// penalties for a marginal bound and a recent fault. The list order stands for localPriority.
+auto compute_rank(MonotonicTime now, const Source& source, double phase_budget_ns) {
+  const GrandmasterData& grandmaster = source.get_reply().status.grandmaster;
+  return std::tuple{source.get_bound_ns() > kSafeBudgetRatio * phase_budget_ns,
+                    source.get_fault_history().has_fault_since(now - kFaultPenaltyDuration),
+                    grandmaster.quality, grandmaster.priority2};
+}
+
+/// One selection among the sources, relative to the incumbent.
+struct Comparison {
+  MonotonicTime now;
+  double phase_budget_ns = 0;
+
+  /// Returns the source that `is_eligible` accepts and that should replace `incumbent`, if any.
+  template <typename Predicate>
+  Source* find_best(const SourceList& sources, Source* incumbent, Predicate is_eligible) const {
+    Source* best = nullptr;
+    bool precedes_incumbent = true;
+    for (const auto& source : sources) {
+      if (source.get() == incumbent) {
+        precedes_incumbent = false;
+      } else if ((incumbent == nullptr || can_replace(*source, *incumbent, precedes_incumbent)) &&
+                 is_eligible(*source) && (best == nullptr || is_better(*source, *best))) {
+        best = source.get();
+      }
+    }
+    return best != nullptr ? best : incumbent;
+  }
+
+  [[nodiscard]] bool is_better(const Source& first, const Source& second) const {
+    const auto order = compute_service_level(now, first) <=> compute_service_level(now, second);
+    if (std::is_neq(order)) return std::is_gt(order);
+    return first.is_available() && second.is_available() &&
+           compute_rank(now, first, phase_budget_ns) < compute_rank(now, second, phase_budget_ns);
+  }
+
+  [[nodiscard]] bool can_replace(const Source& candidate, const Source& incumbent,
+                                 bool precedes_incumbent) const {
+    const auto order =
+        compute_service_level(now, candidate) <=> compute_service_level(now, incumbent);
+    if (std::is_neq(order)) return std::is_gt(order);
+    if (!candidate.is_available() || !incumbent.is_available()) return false;
+    if (candidate.get_condition() != SourceCondition::kUsable) {
+      return candidate.get_condition() > SourceCondition::kDisputed &&
+             2 * candidate.get_bound_ns() < incumbent.get_bound_ns();
+    }
+    const auto rank_order = compute_rank(now, candidate, phase_budget_ns) <=>
+                            compute_rank(now, incumbent, phase_budget_ns);
+    return (std::is_lt(rank_order) || (std::is_eq(rank_order) && precedes_incumbent)) &&
+           candidate.get_usable_duration(now) >= kHoldDown &&
+           candidate.get_bound_ns() <=
+               std::max(phase_budget_ns / 2, kSafeBudgetRatio * incumbent.get_bound_ns());
+  }
+};
+
+}  // namespace
+
+void ParentSelector::select_parent(MonotonicTime now, const SourceList& sources,
+                                   double phase_budget_ns) {
+  const Comparison comparison{now, phase_budget_ns};
+  const auto is_permitted_now = [&](const Source& source) { return is_permitted(now, source); };
+  if (active_ != nullptr && !is_permitted_now(*active_)) active_ = nullptr;
+
+  Source* const preferred = comparison.find_best(sources, active_ != nullptr ? active_ : primary_,
+                                                 [](const Source&) { return true; });
+  if (preferred != nullptr && preferred != active_) {
+    Source* const previous =
+        std::exchange(active_, is_permitted_now(*preferred)
+                                   ? preferred
+                                   : comparison.find_best(sources, active_, is_permitted_now));
+    if (active_ != previous) {
+      label_hold_end_ = std::min(label_hold_end_, now);
+    } else if (active_ != nullptr) {
+      hold_label_for(now, *preferred);
+    }
+  }
+  primary_ = active_ != nullptr ? active_ : preferred;
+}
+
+bool ParentSelector::is_permitted(MonotonicTime now, const Source& source) const {
+  if (!source.is_available() || is_quiet(now)) return false;
+  const ParentReply& reply = source.get_reply();
+  // A grandmaster has no parent, so an edge to it closes no cycle.
+  return now < reply.get_edge_expiry() &&
+         (!is_relay_ || reply.is_grandmaster() || loop_guard_.permits(reply.status.label));
+}
+
+void ParentSelector::hold_label_for(MonotonicTime now, Source& candidate) {
+  if (!candidate.is_available() || now < label_hold_end_ + kLabelHoldSpacing) return;
+  // A deeper candidate may be a descendant, whose label never passes this node's label.
+  if (active_->get_condition() == SourceCondition::kUsable &&
+      !active_->get_reply().status.draining &&
+      candidate.get_reply().status.label.hop_count > get_label().hop_count &&
+      candidate.get_bound_ns() > active_->get_bound_ns()) {
+    return;
+  }
+  label_hold_end_ = now + kLabelHoldDuration;
+  candidate.get_session().request_probe();
+}
+
+void ParentSelector::advance_label(MonotonicTime now, ReferenceTime latest_time) {
+  if (get_label().origin_time > latest_time + kLeaseDuration) {
+    // The label came from a wrong grandmaster, and no healthy source would pass it.
+    reset_label(now);
+  } else if (active_ != nullptr && now >= label_hold_end_) {
+    const Label& offered = active_->get_reply().status.label;
+    if (offered.origin_time <= latest_time + kLabelLeadTolerance) loop_guard_.advance(offered);
+  }
+}
+
+void ParentSelector::reset_label(MonotonicTime now) {
+  loop_guard_.reset(now);
+  active_ = nullptr;
+}
+
+void ParentSelector::remove_source(const Source& source) {
+  if (active_ == &source) active_ = nullptr;
+  if (primary_ == &source) primary_ = nullptr;
+}
+
+}  // namespace synctree

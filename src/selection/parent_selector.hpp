@@ -1,0 +1,46 @@
+// Chooses the active parent: the alternate BMCA, the loop rule, hold-down and hysteresis.
+#pragma once
+
+#include <optional>
+
+#include "selection/loop_guard.hpp"
+#include "selection/source.hpp"
+
+namespace synctree {
+
+class ParentSelector {
+ public:
+  /// A node that serves nobody cannot be in a cycle, so only a relay applies the loop rule.
+  ParentSelector(MonotonicTime now, bool is_relay) : loop_guard_(now), is_relay_(is_relay) {}
+
+  /// Chooses among assessed `sources`.
+  void select_parent(MonotonicTime now, const SourceList& sources, double phase_budget_ns);
+  /// Must be called before `source` is destroyed.
+  void remove_source(const Source& source);
+
+  /// Raises the label. Call it only while the clock page names no parent but the active one.
+  /// `latest_time` is an upper limit on the present time.
+  void advance_label(MonotonicTime now, ReferenceTime latest_time);
+  void reset_label(MonotonicTime now);
+
+  /// Returns the source that this node follows, or null.
+  [[nodiscard]] Source* get_active() const { return active_; }
+  /// Returns the source to measure at the full rate: the active one, or the most promising one.
+  [[nodiscard]] Source* get_primary() const { return primary_; }
+  [[nodiscard]] const Label& get_label() const { return loop_guard_.get_label(); }
+  [[nodiscard]] bool is_quiet(MonotonicTime now) const {
+    return is_relay_ && loop_guard_.is_quiet(now);
+  }
+
+ private:
+  [[nodiscard]] bool is_permitted(MonotonicTime now, const Source& source) const;
+  void hold_label_for(MonotonicTime now, Source& candidate);
+
+  LoopGuard loop_guard_;
+  bool is_relay_;
+  Source* active_ = nullptr;
+  Source* primary_ = nullptr;
+  MonotonicTime label_hold_end_ = MonotonicTime::min();
+};
+
+}  // namespace synctree

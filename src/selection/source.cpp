@@ -1,0 +1,128 @@
+#include "selection/source.hpp"
+
+#include <cmath>
+#include <utility>
+
+#include "selection/map_arithmetic.hpp"
+
+namespace synctree {
+namespace {
+
+// The frequency check passes when the rate's uncertainty needs this long to fill the phase
+// budget. A first lock must outlast a burst; a node that holds the time knows its rate already.
+constexpr Duration kFirstLockHorizon = 25s;
+constexpr Duration kRelockHorizon = 5s;
+/// Two ends of a faulty oscillator's links detect the fault within about one burst of each other.
+constexpr Duration kDetectionSkew = 20s;
+
+}  // namespace
+
+bool Source::measure(Instant now, const OscillatorLimits& local_limits,
+                     const HeldClock& held_clock) {
+  if (session_.get_exchange_count() == exchange_count_) return false;
+  exchange_count_ = session_.get_exchange_count();
+  const bool is_retracted = detect_retraction(now.monotonic, held_clock);
+
+  const std::optional<LinkMap> link = session_.get_estimator().value().compute_map(now.oscillator);
+  has_offer_ = link.has_value() && !get_reply().has_lost_reference();
+  if (link && has_offer_) {
+    offer_ = {.time = compose_maps(*link, get_reply().status.time, local_limits),
+              .link_rate_error_ppb = link->slow_rate_ppb.get_width() / 2,
+              .link_drift_ppb_per_s = link->max_drift_ppb_per_s,
+              .link_wander_ppb = link->max_wander_ppb};
+    fault_history_.check_offer(now.monotonic, offer_.time);
+  }
+  return is_retracted;
+}
+
+bool Source::detect_retraction(MonotonicTime now, const HeldClock& held_clock) {
+  const SourceStatus& status = get_reply().status;
+  const std::uint32_t fault_count = session_.get_estimator().value().get_oscillator_fault_count();
+  const bool has_link_fault = fault_count > std::exchange(oscillator_fault_count_, fault_count);
+  if (has_link_fault) fault_history_.record_fault(now, get_reply().is_grandmaster(), held_clock);
+
+  const bool is_new_epoch =
+      status.oscillator_epoch != std::exchange(oscillator_epoch_, status.oscillator_epoch);
+  if (is_new_epoch) {
+    fault_history_.clear_contradiction();
+    is_established_ = false;
+  }
+  const bool has_parent_retracted =
+      status.retraction_count != std::exchange(retraction_count_, status.retraction_count) &&
+      !is_new_epoch;
+  if (has_parent_retracted) retraction_time_ = now;
+  return has_link_fault || has_parent_retracted;
+}
+
+void Source::assess(MonotonicTime now, const HeldClock& held_clock, double phase_budget_ns) {
+  if (condition_ != SourceCondition::kUsable) usable_start_ = now;
+  if (const auto failure = find_service_failure(now)) {
+    condition_ = *failure;
+    return;
+  }
+  const std::optional<TimeMap>& held_map = held_clock.get_map();
+  // A parent cannot tell a fault of its only grandmaster from a fault of its own oscillator. If
+  // this link broke at the same time, the oscillator is at fault and the parent's chain is right.
+  const bool is_parent_in_doubt =
+      get_reply().status.disputed_error_ns &&
+      !fault_history_.has_fault_since(retraction_time_ - kDetectionSkew);
+  is_disputed_ = is_parent_in_doubt || fault_history_.is_suspect(now) ||
+                 (has_offer_ && held_map && !are_consistent(offer_.time, *held_map));
+  condition_ = assess_offer(held_map, phase_budget_ns);
+  is_established_ |= get_usable_duration(now) >= kHoldDown;
+}
+
+std::optional<SourceCondition> Source::find_service_failure(MonotonicTime now) const {
+  const std::optional<ParentReply>& reply = session_.get_reply();
+  const GrantClient& grant_client = session_.get_grant_client();
+  // A slow standby's edge may expire between two exchanges without any failure.
+  const bool is_between_exchanges =
+      session_.get_unanswered_count() < 2 && grant_client.is_granted(now);
+  if (!reply || (now >= reply->get_edge_expiry() && !is_between_exchanges)) {
+    return grant_client.is_denied() ? SourceCondition::kDenied : SourceCondition::kNoResponse;
+  }
+  if (reply->has_lost_reference()) return SourceCondition::kReferenceLost;
+  if (reply->is_undeclared) return SourceCondition::kUndeclaredThirdParty;
+  if (reply->is_descendant) return SourceCondition::kLoopRule;
+  return std::nullopt;
+}
+
+SourceCondition Source::assess_offer(const std::optional<TimeMap>& held_map,
+                                     double phase_budget_ns) const {
+  if (get_reply().chain_expiry <= get_reply().request_time) return SourceCondition::kStaleChain;
+  if (is_disputed_) return SourceCondition::kDisputed;
+  // A checked frequency stays checked while congestion widens the interval; the bound decides.
+  if (!has_offer_ ||
+      (condition_ != SourceCondition::kUsable &&
+       !is_frequency_checked(phase_budget_ns, held_map ? kRelockHorizon : kFirstLockHorizon))) {
+    return SourceCondition::kCheckingFrequency;
+  }
+  // A node that holds the time carries its interval to a parent whose floor it has not learned.
+  const bool is_within_budget =
+      get_bound_ns() <= phase_budget_ns ||
+      (held_map && intersect_maps(offer_.time, *held_map).error_ns.get_width() / 2 <=
+                       kSafeBudgetRatio * phase_budget_ns);
+  return is_within_budget ? SourceCondition::kUsable : SourceCondition::kBoundOverBudget;
+}
+
+bool Source::is_frequency_checked(double phase_budget_ns, Duration horizon) const {
+  // No measurement narrows the rate below what the declared wander and drift allow.
+  const double irreducible_ppb =
+      2 * offer_.link_wander_ppb + 2 * std::sqrt(offer_.link_drift_ppb_per_s * phase_budget_ns);
+  return offer_.link_rate_error_ppb <= phase_budget_ns / to_seconds(horizon) + irreducible_ppb;
+}
+
+bool Source::is_witness(MonotonicTime now) const {
+  return has_offer_ && condition_ >= SourceCondition::kDisputed && !session_.is_silent() &&
+         !get_reply().status.disputed_error_ns && !fault_history_.is_settling(now);
+}
+
+TimeMap Source::compute_covering_time() const {
+  TimeMap result = offer_.time;
+  if (const auto& disputed_error_ns = get_reply().status.disputed_error_ns) {
+    result.error_ns = result.error_ns.compute_hull(result.error_ns + *disputed_error_ns);
+  }
+  return result;
+}
+
+}  // namespace synctree

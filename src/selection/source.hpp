@@ -1,0 +1,94 @@
+// One candidate parent as a source of time: what it offers, and whether the offer is usable.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "client/parent_session.hpp"
+#include "selection/fault_history.hpp"
+#include "selection/held_clock.hpp"
+#include "selection/source_condition.hpp"
+
+namespace synctree {
+
+/// A bound above this share of the phase budget is likely to pass the budget in the next burst.
+inline constexpr double kSafeBudgetRatio = 0.8;
+/// A working parent is replaced only by one that has been usable for this long.
+inline constexpr Duration kHoldDown = 20s;
+
+/// The time that a parent's status and the link's measurement give together.
+struct Offer {
+  TimeMap time;
+  double link_rate_error_ppb = 0;  ///< Half the width of the link's rate interval.
+  double link_drift_ppb_per_s = 0;
+  double link_wander_ppb = 0;
+};
+
+class Source {
+ public:
+  explicit Source(ParentSession session) : session_(std::move(session)) {}
+
+  /// Recomputes the offer after new exchanges. Returns true if earlier offers may have been wrong.
+  bool measure(Instant now, const OscillatorLimits& local_limits, const HeldClock& held_clock);
+  /// Decides the condition.
+  void assess(MonotonicTime now, const HeldClock& held_clock, double phase_budget_ns);
+
+  [[nodiscard]] ParentSession& get_session() { return session_; }
+  [[nodiscard]] const ParentSession& get_session() const { return session_; }
+  [[nodiscard]] FaultHistory& get_fault_history() { return fault_history_; }
+  [[nodiscard]] const FaultHistory& get_fault_history() const { return fault_history_; }
+  [[nodiscard]] SourceCondition get_condition() const { return condition_; }
+  [[nodiscard]] bool has_offer() const { return has_offer_; }
+
+  /// Returns whether the source can be followed, if only in holdover.
+  [[nodiscard]] bool is_available() const {
+    return has_offer_ && condition_ >= SourceCondition::kStaleChain;
+  }
+  /// Returns whether the offer rests on a fresh chain that nobody upstream disputes.
+  [[nodiscard]] bool is_witness(MonotonicTime now) const;
+  /// Returns whether the offer may be wrong, so that it must not set the held clock.
+  [[nodiscard]] bool is_disputed() const { return is_disputed_; }
+  [[nodiscard]] Duration get_usable_duration(MonotonicTime now) const {
+    return condition_ == SourceCondition::kUsable ? now - usable_start_ : Duration{};
+  }
+  /// Returns whether the source has outlasted the hold-down since its oscillator epoch began.
+  [[nodiscard]] bool is_established() const { return is_established_; }
+
+  // The remaining methods require `has_offer()`.
+  [[nodiscard]] const ParentReply& get_reply() const { return session_.get_reply().value(); }
+  [[nodiscard]] const TimeMap& get_time() const { return offer_.time; }
+  [[nodiscard]] double get_bound_ns() const { return offer_.time.error_ns.get_magnitude(); }
+  [[nodiscard]] ClockIdentity get_grandmaster() const {
+    return get_reply().status.grandmaster.identity;
+  }
+  /// Returns the offered time, widened to cover the other side of the parent's dispute.
+  [[nodiscard]] TimeMap compute_covering_time() const;
+
+ private:
+  [[nodiscard]] bool detect_retraction(MonotonicTime now, const HeldClock& held_clock);
+  [[nodiscard]] std::optional<SourceCondition> find_service_failure(MonotonicTime now) const;
+  [[nodiscard]] SourceCondition assess_offer(const std::optional<TimeMap>& held_map,
+                                             double phase_budget_ns) const;
+  [[nodiscard]] bool is_frequency_checked(double phase_budget_ns, Duration horizon) const;
+
+  SourceCondition condition_ = SourceCondition::kNoResponse;
+  bool has_offer_ = false;
+  bool is_disputed_ = false;
+  bool is_established_ = false;
+  std::uint8_t retraction_count_ = 0;
+  std::uint32_t oscillator_fault_count_ = 0;
+  std::uint32_t oscillator_epoch_ = 0;
+  std::uint64_t exchange_count_ = 0;
+  MonotonicTime usable_start_;
+  MonotonicTime retraction_time_ = MonotonicTime::max();
+  Offer offer_;
+  FaultHistory fault_history_;
+  ParentSession session_;
+};
+
+/// In order of preference.
+using SourceList = std::vector<std::unique_ptr<Source>>;
+
+}  // namespace synctree

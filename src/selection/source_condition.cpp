@@ -1,0 +1,39 @@
+#include "selection/source_condition.hpp"
+
+#include <array>
+#include <cstddef>
+
+namespace synctree {
+namespace {
+
+struct ConditionText {
+  const char* name;
+  const char* description;
+};
+
+constexpr std::array<ConditionText, static_cast<std::size_t>(SourceCondition::kUsable) + 1> kTexts{{
+    {"no_response", "no parent answers"},
+    {"denied",
+     "the parent denies the grant: it is full, not locked, or does not serve this address"},
+    {"undeclared_third_party",
+     "the third-party parent needs max_error_ns and, if it is a relay, no_synctree_ancestor"},
+    {"reference_lost", "the grandmaster is not on its reference"},
+    {"loop_rule", "the parent may take its time from this node"},
+    {"stale_chain", "the parent has no fresh chain to a healthy grandmaster"},
+    {"disputed", "the source contradicts the held clock or the declared oscillator limits"},
+    {"checking_frequency", "the source's frequency is not measured precisely enough yet"},
+    {"bound_over_budget", "the error bound is not safely within the phase budget"},
+    {"usable", "the source is usable"},
+}};
+
+}  // namespace
+
+const char* to_string(SourceCondition condition) {
+  return kTexts.at(static_cast<std::size_t>(condition)).name;
+}
+
+const char* describe_condition(SourceCondition condition) {
+  return kTexts.at(static_cast<std::size_t>(condition)).description;
+}
+
+}  // namespace synctree

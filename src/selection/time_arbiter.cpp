@@ -1,0 +1,195 @@
+#include "selection/time_arbiter.hpp"
+
+#include <algorithm>
+#include <utility>
+
+#include "selection/map_arithmetic.hpp"
+
+namespace synctree {
+namespace {
+
+// How long sources must oppose the held clock before they replace it. One relay needs time to
+// find a fault of its own oscillator, which a burst upstream can hide.
+constexpr Duration kIndependentOppositionDuration = 2s;
+constexpr Duration kRelayOppositionDuration = 12s;
+/// Link faults within this window are taken to have one cause.
+constexpr Duration kCommonFaultWindow = 30s;
+/// A first lock waits this long at most for a safer bound or for a second grandmaster.
+constexpr Duration kFirstLockTimeout = 15s;
+/// A new parent's offer replaces the carried interval once it is at most this much wider.
+constexpr double kCarryEndRatio = 1.25;
+
+bool is_opposing(MonotonicTime now, const Source& source) {
+  return source.is_disputed() && source.is_witness(now);
+}
+
+/// Evidence counts once for each grandmaster, and once for each oscillator that saw this one jump.
+bool are_independent(MonotonicTime now, const Source& first, const Source& second) {
+  const MonotonicTime window_start = now - kCommonFaultWindow;
+  return first.get_grandmaster() != second.get_grandmaster() ||
+         (first.get_fault_history().has_fault_since(window_start) &&
+          second.get_fault_history().has_fault_since(window_start));
+}
+
+bool has_independent_support(MonotonicTime now, const Source& source, const SourceList& sources) {
+  return std::ranges::any_of(sources, [&](const auto& other) {
+    return other.get() != &source && is_opposing(now, *other) &&
+           are_independent(now, source, *other) &&
+           are_consistent(source.get_time(), other->get_time());
+  });
+}
+
+/// A wrong first lock cannot be slewed away, so every reachable grandmaster is measured first.
+bool is_ready_for_first_lock(MonotonicTime now, const SourceList& sources, const Source& active,
+                             double phase_budget_ns) {
+  if (active.get_condition() != SourceCondition::kUsable) return false;
+  if (active.get_usable_duration(now) >= kFirstLockTimeout) return true;
+  return active.get_bound_ns() <= kSafeBudgetRatio * phase_budget_ns &&
+         std::ranges::none_of(sources, [](const auto& source) {
+           return source->get_condition() >= SourceCondition::kDisputed &&
+                  source->get_condition() != SourceCondition::kUsable &&
+                  source->get_reply().is_grandmaster();
+         });
+}
+
+}  // namespace
+
+TimeArbiter::TimeArbiter(const OscillatorLimits& limits,
+                         const std::optional<TimeMap>& restored_time)
+    : limits_(limits),
+      is_oscillator_suspect_(restored_time.has_value()),
+      is_corroborated_(restored_time.has_value()),
+      held_clock_(limits, restored_time) {}
+
+void TimeArbiter::assess_sources(Instant now, const SourceList& sources, const Source* active,
+                                 double phase_budget_ns) {
+  bool must_fall_back = false;
+  for (const auto& source : sources) {
+    if (!source->measure(now, limits_, held_clock_)) continue;
+    is_oscillator_suspect_ |= source->get_fault_history().is_settling(now.monotonic);
+    must_fall_back |=
+        source.get() == active || source->get_reply().identity.clock_identity == followed_parent_;
+  }
+  if (must_fall_back) {
+    held_clock_.fall_back(now.oscillator);
+    ++retraction_count_;
+  }
+  for (const auto& source : sources) source->assess(now.monotonic, held_clock_, phase_budget_ns);
+  if (const Source* overruling = find_overruling_source(now.monotonic, sources)) {
+    replace_held_clock(sources, overruling->get_time());
+  }
+}
+
+const Source* TimeArbiter::find_overruling_source(MonotonicTime now, const SourceList& sources) {
+  const bool is_confirmed = std::ranges::any_of(sources, [](const auto& source) {
+    return source->get_condition() == SourceCondition::kUsable;
+  });
+  const Source* strongest = nullptr;
+  Duration required_duration = Duration::max();
+  for (const auto& source : sources) {
+    if (!is_opposing(now, *source)) continue;
+    Duration duration = kDistrustDuration;
+    if (has_independent_support(now, *source, sources)) {
+      duration = kIndependentOppositionDuration;
+    } else if (is_confirmed) {
+      continue;
+    } else if (is_oscillator_suspect_ && !source->get_reply().is_grandmaster()) {
+      duration = kRelayOppositionDuration;
+    }
+    if (duration < required_duration) {
+      required_duration = duration;
+      strongest = source.get();
+    }
+  }
+  if (strongest == nullptr || !held_clock_.get_map()) {
+    opposition_start_.reset();
+    return nullptr;
+  }
+  if (!opposition_start_) opposition_start_ = now;
+  return now - *opposition_start_ >= required_duration ? strongest : nullptr;
+}
+
+void TimeArbiter::replace_held_clock(const SourceList& sources,
+                                     const std::optional<TimeMap>& time) {
+  held_clock_.reset(time);
+  for (const auto& source : sources) source->get_fault_history().clear_suspicion();
+  opposition_start_.reset();
+  is_corroborated_ = false;
+  ++retraction_count_;
+}
+
+TimeVerdict TimeArbiter::decide_time(Instant now, const SourceList& sources, const Source* active,
+                                     double phase_budget_ns) {
+  const std::optional<TimeMap>& held_map = held_clock_.get_map();
+  TimeVerdict verdict;
+  if (active == nullptr || active->is_disputed()) {
+    is_carrying_ = true;
+    if (!held_map) return verdict;
+    verdict.time = held_map->extrapolate(now.oscillator);
+    if (active != nullptr) {
+      verdict.time = compute_hull(*verdict.time, active->compute_covering_time());
+      verdict.disputed_time = active->get_time();
+    }
+    return verdict;
+  }
+
+  TimeMap time = combine_with_held_clock(active->get_time().extrapolate(now.oscillator), *active);
+  verdict.has_grandmaster_conflict =
+      cover_other_grandmasters(now.monotonic, sources, *active, time);
+  if (held_map || (time.error_ns.get_magnitude() <= phase_budget_ns &&
+                   is_ready_for_first_lock(now.monotonic, sources, *active, phase_budget_ns))) {
+    held_clock_.update(time);
+    verdict.time = time;
+    if (!is_carrying_) is_oscillator_suspect_ = false;
+  }
+  return verdict;
+}
+
+TimeMap TimeArbiter::combine_with_held_clock(const TimeMap& offer, const Source& active) {
+  const ClockIdentity parent = active.get_reply().identity.clock_identity;
+  if (std::exchange(followed_parent_, parent) != parent) is_carrying_ = true;
+  const std::optional<TimeMap>& held_map = held_clock_.get_map();
+  // An established parent's offer is taken whole. It widens when a fault is suspected upstream or
+  // on the link, and an intersection with the held clock would undo that.
+  if (!held_map || !is_carrying_) return offer;
+
+  const TimeMap held = held_map->extrapolate(offer.anchor);
+  if (offer.error_ns.get_width() > kCarryEndRatio * held.error_ns.get_width()) {
+    return intersect_maps(held, offer);
+  }
+  if (active.get_condition() == SourceCondition::kCheckingFrequency ||
+      offer.slow_rate_ppb.get_width() > 2 * held.slow_rate_ppb.get_width()) {
+    TimeMap time = intersect_maps(offer, held);
+    time.rate_ppb = time.slow_rate_ppb.clamp(held.rate_ppb);
+    return time;
+  }
+  is_carrying_ = false;
+  return offer;
+}
+
+bool TimeArbiter::cover_other_grandmasters(MonotonicTime now, const SourceList& sources,
+                                           const Source& active, TimeMap& time) {
+  bool has_conflict = false;
+  for (const auto& source : sources) {
+    if (!source->has_offer() || source->get_grandmaster() == active.get_grandmaster() ||
+        !source->is_witness(now)) {
+      continue;
+    }
+    if (are_consistent(active.get_time(), source->get_time())) {
+      is_corroborated_ |= source->is_established();
+      continue;
+    }
+    // The local oscillator rules out a source whose link broke while the active link did not,
+    // and one that was already wrong when it appeared. It cannot judge a slow divergence.
+    const bool is_ruled_out =
+        source->get_fault_history().has_fault_since(
+            std::max(active.get_fault_history().get_fault_time(), now - kDistrustDuration)) ||
+        (is_corroborated_ && !source->is_established());
+    if (is_ruled_out) continue;
+    time = compute_hull(time, source->get_time());
+    has_conflict = true;
+  }
+  return has_conflict;
+}
+
+}  // namespace synctree

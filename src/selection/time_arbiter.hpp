@@ -1,0 +1,57 @@
+// Decides what time it is from the active source, the other sources and the held clock.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "selection/held_clock.hpp"
+#include "selection/source.hpp"
+
+namespace synctree {
+
+struct TimeVerdict {
+  /// Covers every time that the evidence allows. Empty before the first lock.
+  std::optional<TimeMap> time;
+  /// The active source's time, while it is disputed and the held clock steers instead.
+  std::optional<TimeMap> disputed_time;
+  /// Two grandmasters disagree and the local oscillator rules out neither.
+  bool has_grandmaster_conflict = false;
+};
+
+class TimeArbiter {
+ public:
+  TimeArbiter(const OscillatorLimits& limits, const std::optional<TimeMap>& restored_time);
+
+  /// Updates the offer and the condition of each source. `active` may be null.
+  void assess_sources(Instant now, const SourceList& sources, const Source* active,
+                      double phase_budget_ns);
+  /// Sets the held clock from `active`, if the evidence allows it.
+  [[nodiscard]] TimeVerdict decide_time(Instant now, const SourceList& sources,
+                                        const Source* active, double phase_budget_ns);
+  /// Discards the knowledge of time.
+  void reset(const SourceList& sources) { replace_held_clock(sources, std::nullopt); }
+
+  [[nodiscard]] std::uint8_t get_retraction_count() const { return retraction_count_; }
+
+ private:
+  [[nodiscard]] const Source* find_overruling_source(MonotonicTime now, const SourceList& sources);
+  void replace_held_clock(const SourceList& sources, const std::optional<TimeMap>& time);
+  [[nodiscard]] TimeMap combine_with_held_clock(const TimeMap& offer, const Source& active);
+  [[nodiscard]] bool cover_other_grandmasters(MonotonicTime now, const SourceList& sources,
+                                              const Source& active, TimeMap& time);
+
+  OscillatorLimits limits_;
+  ClockIdentity followed_parent_ = 0;
+  /// The held interval still narrows the offers of a new parent.
+  bool is_carrying_ = false;
+  /// The local oscillator may have jumped since a source last set the held clock.
+  bool is_oscillator_suspect_;
+  /// Two grandmasters have agreed with the held clock, so it is independent of either.
+  bool is_corroborated_;
+  std::uint8_t retraction_count_ = 0;
+  std::optional<MonotonicTime> opposition_start_;
+  HeldClock held_clock_;
+};
+
+}  // namespace synctree
