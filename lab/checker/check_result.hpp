@@ -1,10 +1,130 @@
-// The checker's verdict and metrics.
+// The checker's verdict and metrics. docs/lab.md defines the metrics.
 #pragma once
+
+#include <algorithm>
+#include <array>
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "lab/checker/promise.hpp"
 
 namespace synctree::lab {
 
+struct PromiseResult {
+  std::uint64_t violation_count = 0;
+  std::uint64_t excused_count = 0;
+  std::vector<Failure> first_violations;  ///< The earliest few, in time order.
+};
+
+/// The most extreme value of a metric, and where it occurred.
+struct Extremum {
+  double value = 0;
+  NodeIndex node = 0;
+  ScenarioTime time{};
+};
+
+inline void update_maximum(std::optional<Extremum>& maximum,
+                           const std::optional<Extremum>& candidate) {
+  if (candidate && (!maximum || candidate->value > maximum->value)) maximum = candidate;
+}
+
+inline void update_minimum(std::optional<Extremum>& minimum,
+                           const std::optional<Extremum>& candidate) {
+  if (candidate && (!minimum || candidate->value < minimum->value)) minimum = candidate;
+}
+
+/// The radios' samples during one part of the run. Integers keep the sums independent of order.
+struct TimeBucket {
+  std::uint64_t sample_count = 0;
+  std::uint64_t locked_count = 0;
+  std::uint64_t bounded_count = 0;  ///< Locked or in holdover; the other members cover these.
+  std::uint64_t abs_error_sum_ns = 0;
+  std::uint64_t bound_sum_ns = 0;
+  std::uint64_t max_abs_error_ns = 0;
+  std::uint64_t max_bound_ns = 0;
+};
+
+/// The nodes of one role at one distance from the nearest grandmaster.
+struct DepthSummary {
+  std::uint32_t depth = 0;
+  Role role = Role::kRadio;
+  std::size_t node_count = 0;
+  double median_error_ns = 0;  ///< The median of the nodes' worst errors.
+  double max_abs_error_ns = 0;
+};
+
+struct TreeNode {
+  NodeIndex node = 0;
+  NodeIndex parent = kNoNode;
+  std::optional<ClockState> state;  ///< Absent while crashed, paused or unreadable.
+  std::uint32_t radio_count = 0;    ///< Radios that publish this node as their parent.
+};
+
+/// The grandmasters and relays at one time.
+struct TreeSnapshot {
+  ScenarioTime time{};
+  std::vector<TreeNode> servers;
+  std::uint32_t locked_radio_count = 0;
+};
+
+/// The radios' recoveries from one event and its undo.
+struct RelockSummary {
+  std::size_t relock_count = 0;
+  double median_s = 0;
+  double max_s = 0;
+};
+
+struct EventResult {
+  RelockSummary relocks;
+  std::vector<TreeSnapshot> trees;  ///< Before and after; empty past the limit on snapshots.
+};
+
+struct StabilityPoint {
+  double interval_s = 0;
+  double mtie_ns = 0;
+  double tdev_ns = 0;
+};
+
+/// A metric is absent if no sample contributes to it.
+struct Metrics {
+  std::optional<Extremum> max_abs_error_ns;
+  std::optional<Extremum> max_frequency_error_ppb;
+  std::optional<Extremum> max_relock_s;
+  std::optional<Extremum> max_parent_changes;
+  std::optional<Extremum> all_locked_s;
+  std::optional<Extremum> min_rate_share;
+  std::optional<Extremum> max_radio_rate_share;
+  std::optional<Extremum> max_relay_rate_share;
+  std::optional<double> locked_ratio;
+  std::optional<double> usable_ratio;
+  std::optional<double> exchange_ratio;
+  std::optional<double> rms_error_ns;
+  std::optional<double> bound_p50_ns;
+  std::optional<double> bound_p99_ns;
+};
+
 struct CheckResult {
-  [[nodiscard]] bool has_violations() const;
+  ScenarioTime end_time{};
+  std::array<PromiseResult, kPromiseCount> promises;
+  Metrics metrics;
+  std::uint64_t sample_count = 0;
+  std::uint64_t update_count = 0;
+
+  Duration bucket_duration{};
+  std::vector<TimeBucket> buckets;
+  std::vector<DepthSummary> depths;
+  std::vector<EventResult> events;  ///< One for each event of the scenario.
+  TreeSnapshot final_tree;
+  std::vector<StabilityPoint> stability;
+
+  [[nodiscard]] const PromiseResult& get_promise(Promise promise) const {
+    return promises.at(to_index(promise));
+  }
+  [[nodiscard]] bool has_violations() const {
+    return std::ranges::any_of(
+        promises, [](const PromiseResult& promise) { return promise.violation_count > 0; });
+  }
 };
 
 }  // namespace synctree::lab

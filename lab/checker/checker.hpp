@@ -12,11 +12,7 @@
 
 namespace synctree::lab {
 
-struct Scenario;
-
 struct CheckerOptions {
-  ReferenceTime start_time;                 ///< TAI at scenario time 0.
-  std::vector<ClockIdentity> identities;    ///< By node index.
   std::vector<std::string> trace_patterns;  ///< fnmatch patterns of the nodes to trace.
   std::filesystem::path trace_path;         ///< Written by `finish` if there are patterns.
 };
@@ -25,11 +21,13 @@ struct CheckProgress {
   std::uint32_t locked_relay_count = 0;
   std::uint32_t locked_radio_count = 0;
   std::int64_t max_abs_error_ns = 0;  ///< Of any radio since the warm-up.
+  /// Failed checks of single reads. `finish` decides which of them are excused.
+  std::uint64_t failure_count = 0;
 };
 
-/// `node` is an index into the scenario's expanded node list. The `observe_` methods may run
-/// concurrently for different nodes; calls for one node must not overlap. Nodes need not advance
-/// in step. The result depends only on each node's own sequence of calls.
+/// The `observe_` methods may run concurrently for different nodes; calls for one node must not
+/// overlap. Nodes need not advance in step. The result depends only on each node's own sequence of
+/// calls.
 ///
 /// Partitions and silent oscillator faults are taken from the scenario, at their scheduled times.
 class Checker {
@@ -39,27 +37,27 @@ class Checker {
   ~Checker();
 
   /// Call at 16 Hz or more for every node, crashed and paused ones too, in time order.
-  void observe_sample(std::uint32_t node, const ClockSample& sample);
+  void observe_sample(NodeIndex node, const ClockSample& sample);
 
   /// Reports each committed record, in order, and before the first sample whose read uses it.
   /// The checker evaluates both sides of the update when a sample passes its activation time.
   /// `follows_previous` is false if the caller missed the record before this one.
-  void observe_record(std::uint32_t node, const ClockRecord& record, bool follows_previous = true);
+  void observe_record(NodeIndex node, const ClockRecord& record, bool follows_previous = true);
 
   /// Reports that `count` packets for which `completes_exchange` holds have reached `node` from
   /// the node `server` since the last call, not counting the link's duplicates. Call before the
   /// first sample whose read may depend on them.
-  void observe_exchanges(std::uint32_t node, std::uint32_t server, std::uint32_t count = 1);
+  void observe_exchanges(NodeIndex node, NodeIndex server, std::uint32_t count = 1);
 
   /// Thread-safe for any node, in any order of `time`.
-  void record_lifecycle_event(std::uint32_t node, Duration time, LifecycleEvent event);
+  void record_lifecycle_event(NodeIndex node, ScenarioTime time, LifecycleEvent event);
 
   /// Thread-safe.
   [[nodiscard]] CheckProgress get_progress() const;
 
   /// Judges the promises that span several nodes, up to `end_time`, and writes the trace.
   /// Call once, after all other calls have returned.
-  [[nodiscard]] CheckResult finish(Duration end_time);
+  [[nodiscard]] CheckResult finish(ScenarioTime end_time);
 
  private:
   class Implementation;

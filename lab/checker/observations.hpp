@@ -5,12 +5,13 @@
 #include <optional>
 
 #include "clock/clock_record.hpp"
+#include "lab/model/scenario.hpp"
 
 namespace synctree::lab {
 
 /// One read of a node's clock page through the public reader code.
 struct ClockSample {
-  Duration time{};                      ///< True time since the start of the scenario.
+  ScenarioTime time{};
   OscillatorTime oscillator_time;       ///< The node's oscillator at `time`, as the read used it.
   std::optional<ClockReading> reading;  ///< Absent if the read failed or there is no page.
   /// Must change with each power cycle, before the first read of the new page.
@@ -26,6 +27,12 @@ enum class LifecycleEvent : std::uint8_t {
   kReferenceRestored,  ///< The grandmaster is told that its reference is back.
   /// The relay sent its first packet since `kStarted` for which `is_service_packet` holds.
   kFirstService,
+};
+
+struct LifecycleRecord {
+  NodeIndex node = 0;
+  ScenarioTime time{};
+  LifecycleEvent event = LifecycleEvent::kStarted;
 };
 
 }  // namespace synctree::lab

@@ -1,0 +1,193 @@
+#include "lab/checker/checker.hpp"
+
+#include <tbb/enumerable_thread_specific.h>
+
+#include <atomic>
+#include <mutex>
+
+#include "lab/checker/history_checks.hpp"
+#include "lab/checker/sample_statistics.hpp"
+#include "lab/checker/summaries.hpp"
+#include "lab/checker/trace_writer.hpp"
+
+namespace synctree::lab {
+namespace {
+
+constexpr std::size_t kMaxListedViolations = 5;
+/// MTIE and TDEV need a node's whole series, so they cover only this many, evenly spaced, radios.
+constexpr std::uint32_t kMaxStabilityRadios = 32;
+
+void add_failure(const Failure& failure, CheckResult& result) {
+  PromiseResult& promise = result.promises.at(to_index(failure.promise));
+  if (failure.excused) {
+    promise.excused_count += failure.count;
+    return;
+  }
+  promise.violation_count += failure.count;
+  std::vector<Failure>& listed = promise.first_violations;
+  listed.insert(std::ranges::upper_bound(listed, failure.time, {}, &Failure::time), failure);
+  if (listed.size() > kMaxListedViolations) listed.pop_back();
+}
+
+}  // namespace
+
+class Checker::Implementation {
+ public:
+  Implementation(const Scenario& scenario, const CheckerOptions& options)
+      : scenario_(scenario), statistics_([&scenario] { return SampleStatistics(scenario); }) {
+    const std::uint32_t stride =
+        (scenario.count_nodes(Role::kRadio) + kMaxStabilityRadios - 1) / kMaxStabilityRadios;
+    std::uint32_t radio_count = 0;
+    monitors_.reserve(scenario.nodes.size());
+    for (NodeIndex node = 0; node < scenario.nodes.size(); ++node) {
+      NodeMonitor& monitor = monitors_.emplace_back(scenario, node);
+      if (monitor.is_radio && ++radio_count % stride == 0) monitor.errors.enable_series();
+    }
+    if (options.trace_patterns.empty()) return;
+    trace_writer_ = std::make_unique<TraceWriter>(scenario, options.trace_path);
+    for (const NodeIndex node : scenario.match_nodes(options.trace_patterns)) {
+      monitors_[node].is_traced = true;
+    }
+  }
+
+  [[nodiscard]] NodeMonitor& get_monitor(NodeIndex node) { return monitors_[node]; }
+
+  void observe_sample(NodeIndex node, const ClockSample& sample) {
+    NodeMonitor& monitor = monitors_[node];
+    FailureLog& failure_log = monitor.clock.get_failure_log();
+    const std::uint64_t previous_failure_count = failure_log.get_failure_count();
+    const bool was_locked = monitor.clock.get_status_log().get_current().is_locked();
+    const Duration elapsed = sample.time - monitor.clock.get_last_sample_time();
+
+    monitor.clock.observe_sample(sample);
+    const PublishedStatus& status = monitor.clock.get_status_log().get_current();
+    const std::uint32_t exchange_count =
+        monitor.exchanges.observe_sample(sample.time, status, failure_log);
+    if (sample.time >= scenario_.warmup) {
+      monitor.active_exchange_count += exchange_count;
+      monitor.errors.observe_sample(sample, elapsed);
+    }
+    if (monitor.is_radio) statistics_.local().observe_sample(sample);
+    if (monitor.is_traced && sample.reading) {
+      trace_writer_->add_row(
+          {sample.time, sample.reading->time, sample.reading->bound_ns, node, status});
+    }
+    update_progress(node, was_locked, failure_log.get_failure_count() - previous_failure_count);
+  }
+
+  void record_lifecycle_event(const LifecycleRecord& record) {
+    const std::scoped_lock lock(lifecycle_mutex_);
+    lifecycle_.push_back(record);
+  }
+
+  [[nodiscard]] CheckProgress get_progress() const {
+    return {locked_relay_count_, locked_radio_count_, max_abs_error_ns_, failure_count_};
+  }
+
+  CheckResult finish(ScenarioTime end_time) {
+    CheckResult result{.end_time = end_time};
+    // After a node's last sample its status is unknown, so the history ends at the earliest one.
+    ScenarioTime history_end = end_time;
+    std::vector<const StatusLog*> status_logs;
+    for (const NodeMonitor& monitor : monitors_) {
+      status_logs.push_back(&monitor.clock.get_status_log());
+      result.sample_count += monitor.clock.get_sample_count();
+      result.update_count += monitor.clock.get_update_count();
+      if (monitor.clock.get_sample_count() > 0) {
+        history_end = std::min(history_end, monitor.clock.get_last_sample_time());
+      }
+    }
+    const NetworkHistory history(scenario_, status_logs, std::move(lifecycle_), history_end);
+    const std::vector<Extremum> recoveries = judge_nodes(history, result);
+    result.metrics = compute_metrics(history, monitors_, recoveries);
+    result.depths = summarize_depths(scenario_, monitors_);
+    result.events = summarize_events(history, recoveries);
+    result.final_tree = capture_tree(history, history_end);
+    result.stability = summarize_stability(monitors_);
+    merge_statistics(result);
+    if (trace_writer_) trace_writer_->write_file();
+    return result;
+  }
+
+ private:
+  /// Writes to the shared counters only when a value changes, which is rare.
+  void update_progress(NodeIndex node, bool was_locked, std::uint64_t new_failure_count) {
+    const NodeMonitor& monitor = monitors_[node];
+    if (new_failure_count > 0) failure_count_ += new_failure_count;
+    const bool locked = monitor.clock.get_status_log().get_current().is_locked();
+    if (locked != was_locked && scenario_.nodes[node].role != Role::kGrandmaster) {
+      auto& locked_count = monitor.is_radio ? locked_radio_count_ : locked_relay_count_;
+      locked ? ++locked_count : --locked_count;
+    }
+    const std::optional<Extremum>& max_error_ns = monitor.errors.get_totals().max_abs_error_ns;
+    if (!monitor.is_radio || !max_error_ns) return;
+    const auto error_ns = static_cast<std::int64_t>(max_error_ns->value);
+    std::int64_t known_ns = max_abs_error_ns_;
+    while (error_ns > known_ns && !max_abs_error_ns_.compare_exchange_weak(known_ns, error_ns)) {
+    }
+  }
+
+  /// Adds every node's failures to `result`, and returns the radios' re-lock times.
+  std::vector<Extremum> judge_nodes(const NetworkHistory& history, CheckResult& result) {
+    std::vector<Extremum> recoveries;
+    for (NodeIndex node = 0; node < monitors_.size(); ++node) {
+      const HistoryChecks checks(history, node);
+      const FailureLog& failure_log = monitors_[node].clock.get_failure_log();
+      for (const Failure& failure : checks.list_failures(failure_log.get_failures())) {
+        add_failure(failure, result);
+      }
+      if (!monitors_[node].is_radio) continue;
+      for (const Span& recovery : checks.list_recoveries()) {
+        recoveries.push_back({to_seconds(get_length(recovery)), node, recovery.lower()});
+      }
+    }
+    return recoveries;
+  }
+
+  void merge_statistics(CheckResult& result) const {
+    SampleStatistics total(scenario_);
+    for (const SampleStatistics& statistics : statistics_) total.merge(statistics);
+    result.metrics.bound_p50_ns = total.compute_bound_quantile_ns(0.5);
+    result.metrics.bound_p99_ns = total.compute_bound_quantile_ns(0.99);
+    result.bucket_duration = total.get_bucket_duration();
+    result.buckets = total.get_buckets();
+  }
+
+  const Scenario& scenario_;
+  std::vector<NodeMonitor> monitors_;
+  tbb::enumerable_thread_specific<SampleStatistics> statistics_;
+  std::unique_ptr<TraceWriter> trace_writer_;
+  std::mutex lifecycle_mutex_;
+  std::vector<LifecycleRecord> lifecycle_;
+  std::atomic<std::uint32_t> locked_relay_count_ = 0;
+  std::atomic<std::uint32_t> locked_radio_count_ = 0;
+  std::atomic<std::int64_t> max_abs_error_ns_ = 0;
+  std::atomic<std::uint64_t> failure_count_ = 0;
+};
+
+Checker::Checker(const Scenario& scenario, const CheckerOptions& options)
+    : implementation_(std::make_unique<Implementation>(scenario, options)) {}
+
+Checker::~Checker() = default;
+
+void Checker::observe_sample(NodeIndex node, const ClockSample& sample) {
+  implementation_->observe_sample(node, sample);
+}
+
+void Checker::observe_record(NodeIndex node, const ClockRecord& record, bool follows_previous) {
+  implementation_->get_monitor(node).clock.observe_record(record, follows_previous);
+}
+
+void Checker::observe_exchanges(NodeIndex node, NodeIndex server, std::uint32_t count) {
+  implementation_->get_monitor(node).exchanges.observe_exchanges(server, count);
+}
+
+void Checker::record_lifecycle_event(NodeIndex node, ScenarioTime time, LifecycleEvent event) {
+  implementation_->record_lifecycle_event({node, time, event});
+}
+
+CheckProgress Checker::get_progress() const { return implementation_->get_progress(); }
+
+CheckResult Checker::finish(ScenarioTime end_time) { return implementation_->finish(end_time); }
+
+}  // namespace synctree::lab

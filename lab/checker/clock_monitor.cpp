@@ -1,0 +1,186 @@
+#include "lab/checker/clock_monitor.hpp"
+
+#include <algorithm>
+#include <cmath>
+
+#include "lab/model/addressing.hpp"
+#include "lab/model/timeline.hpp"
+
+namespace synctree::lab {
+namespace {
+
+std::vector<ScenarioTime> list_discontinuities(const Scenario& scenario, NodeIndex node) {
+  std::vector<ScenarioTime> times;
+  for (const std::uint32_t event_index : scenario.nodes[node].events) {
+    const ScenarioEvent& event = scenario.events[event_index];
+    const bool is_reference_loss = event.action == EventAction::kReferenceLoss;
+    if (is_silent_fault(event.action) || is_reference_loss || event.power_cycle) {
+      times.insert(times.end(), {event.span.start, event.span.end});
+    }
+    if (is_reference_loss) times.push_back(compute_reference_return(event));
+  }
+  std::ranges::sort(times);
+  return times;
+}
+
+}  // namespace
+
+ClockMonitor::ClockMonitor(const Scenario& scenario, NodeIndex node)
+    : scenario_(&scenario),
+      discontinuities_(list_discontinuities(scenario, node)),
+      failure_log_(scenario, node) {}
+
+std::optional<ScenarioTime> ClockMonitor::SampleInterval::to_true_time(OscillatorTime time) const {
+  const Duration since_start = time - start.oscillator_time;
+  const Duration until_end = end.oscillator_time - time;
+  if (discontinuity) {
+    if (since_start >= 0ns && start.time + since_start < *discontinuity) {
+      return start.time + since_start;
+    }
+    if (until_end >= 0ns && end.time - until_end >= start.time) return end.time - until_end;
+    return std::nullopt;
+  }
+  if (since_start < 0ns || until_end < 0ns) return std::nullopt;
+  if (until_end == 0ns) return end.time;
+  const double fraction = to_nanoseconds(since_start) / to_nanoseconds(since_start + until_end);
+  return start.time + round_to_duration(fraction * to_nanoseconds(end.time - start.time));
+}
+
+void ClockMonitor::observe_sample(const ClockSample& sample) {
+  const SampleInterval interval{
+      previous_, {sample.time, sample.oscillator_time}, find_discontinuity(sample)};
+  apply_updates(interval);
+  if (sample.power_cycle_count != power_cycle_count_) {
+    power_cycle_count_ = sample.power_cycle_count;
+    has_locked_ = false;
+    record_.reset();
+  }
+  const PublishedStatus status = sample.reading ? to_status(*sample.reading) : PublishedStatus{};
+  if (status != status_log_.get_current()) {
+    if (record_ && sample.reading) log_expiries(*record_, interval, sample.oscillator_time);
+    log_status(sample.time, status);
+  }
+  if (sample.reading) check_reading(sample.time, *sample.reading);
+  previous_ = interval.end;
+  ++sample_count_;
+}
+
+std::optional<ScenarioTime> ClockMonitor::find_discontinuity(const ClockSample& sample) const {
+  if (sample_count_ == 0) return previous_.time;
+  const auto next = std::ranges::upper_bound(discontinuities_, previous_.time);
+  if (next != discontinuities_.end() && *next <= sample.time) return *next;
+  if (sample.power_cycle_count != power_cycle_count_) return sample.time;
+  return std::nullopt;
+}
+
+PublishedStatus ClockMonitor::to_status(const ClockReading& reading) const {
+  return {reading.state, find_node(*scenario_, reading.parent).value_or(kNoNode),
+          find_node(*scenario_, reading.grandmaster).value_or(kNoNode)};
+}
+
+void ClockMonitor::apply_updates(const SampleInterval& interval) {
+  // After a backward oscillator step, an active record may follow one that never activates.
+  auto end = pending_updates_.end();
+  while (end != pending_updates_.begin() &&
+         std::prev(end)->record.activation_time > interval.end.oscillator_time) {
+    --end;
+  }
+  for (auto update = pending_updates_.begin(); update != end; ++update) {
+    apply_update(interval, *update);
+    record_ = update->record;
+  }
+  pending_updates_.erase(pending_updates_.begin(), end);
+}
+
+void ClockMonitor::apply_update(const SampleInterval& interval, const PendingUpdate& update) {
+  const OscillatorTime activation_time = update.record.activation_time;
+  const std::optional<ScenarioTime> time = interval.to_true_time(activation_time);
+  if (!time) return;
+  const ClockReading after = update.record.compute_reading(activation_time);
+  if (interval.discontinuity) {
+    log_status(*time, to_status(after));
+    return;
+  }
+  if (record_ && update.follows_previous) {
+    const ClockReading before = record_->compute_reading(activation_time);
+    if (to_status(before) != status_log_.get_current()) {
+      log_expiries(*record_, interval, activation_time);
+    }
+    check_reading(*time, before);
+  }
+  log_status(*time, to_status(after));
+  check_reading(*time, after);
+  ++update_count_;
+}
+
+void ClockMonitor::log_expiries(const ClockRecord& record, const SampleInterval& interval,
+                                OscillatorTime end) {
+  if (interval.discontinuity) return;
+  const auto is_unchanged = [&](OscillatorTime time) {
+    return to_status(record.compute_reading(time)) == status_log_.get_current();
+  };
+  OscillatorTime low = std::max(interval.start.oscillator_time, record.activation_time);
+  while (low < end && is_unchanged(low) && !is_unchanged(end)) {
+    OscillatorTime high = end;
+    while (high - low > 1ns) {
+      const OscillatorTime middle = low + (high - low) / 2;
+      (is_unchanged(middle) ? low : high) = middle;
+    }
+    status_log_.append(interval.to_true_time(high).value_or(interval.end.time),
+                       to_status(record.compute_reading(high)));
+    low = high;
+  }
+}
+
+void ClockMonitor::log_status(ScenarioTime time, const PublishedStatus& status) {
+  if (status != status_log_.get_current()) status_log_.append(time, status);
+}
+
+void ClockMonitor::check_reading(ScenarioTime time, const ClockReading& reading) {
+  if (reading.state == ClockState::kFreeRunning) {
+    if (has_locked_) failure_log_.record_failure(Promise::kSlew, time, "free-running after a lock");
+    return;
+  }
+  const bool locked = reading.state == ClockState::kLocked;
+  const double error_ns = compute_error_ns(reading, time);
+  const double abs_error_ns = std::abs(error_ns);
+  status_log_.record_error(abs_error_ns);
+  if (abs_error_ns > reading.bound_ns || !std::isfinite(reading.bound_ns)) {
+    failure_log_.record_failure(Promise::kBound, time, "error {:.0f} ns, bound {:.1f} ns, {}",
+                                error_ns, reading.bound_ns, to_string(reading.state));
+  }
+  if (locked && abs_error_ns > kAccuracyLimitNs) {
+    failure_log_.record_failure(Promise::kAccuracy, time, "locked with error {:.0f} ns", error_ns);
+  }
+  if (latest_published_time_ && reading.time < *latest_published_time_) {
+    failure_log_.record_failure(Promise::kMonotonic, time, "time is {} ns before an earlier read",
+                                (*latest_published_time_ - reading.time).count());
+  } else if (latest_published_time_ || locked) {
+    latest_published_time_ = reading.time;
+  }
+  if (has_locked_) {
+    check_slew(time, error_ns);
+  } else if (locked) {
+    has_locked_ = true;
+    slew_envelope_ns_ = {error_ns, error_ns};
+    slew_time_ = time;
+  }
+}
+
+void ClockMonitor::check_slew(ScenarioTime time, double error_ns) {
+  const Interval allowed_ns =
+      slew_envelope_ns_.widen(kMaxSlewRatio * std::abs(to_nanoseconds(time - slew_time_)));
+  const double excess_ns = std::max(error_ns - allowed_ns.high, allowed_ns.low - error_ns);
+  slew_time_ = time;
+  if (excess_ns > kSlewToleranceNs) {
+    failure_log_.record_failure(Promise::kSlew, time,
+                                "error changed to {:.0f} ns, {:.0f} ns more than 100 ppm allows",
+                                error_ns, excess_ns);
+    slew_envelope_ns_ = {error_ns, error_ns};
+    return;
+  }
+  // The ends may cross by up to the tolerance, which is thus granted once and not at every read.
+  slew_envelope_ns_ = {std::max(allowed_ns.low, error_ns), std::min(allowed_ns.high, error_ns)};
+}
+
+}  // namespace synctree::lab

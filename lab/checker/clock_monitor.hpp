@@ -1,0 +1,82 @@
+// Checks one node's clock: monotonic, slew, bound and accuracy. Logs its status changes.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "lab/checker/failure_log.hpp"
+#include "lab/checker/observations.hpp"
+#include "lab/checker/status_log.hpp"
+
+namespace synctree::lab {
+
+[[nodiscard]] inline double compute_error_ns(const ClockReading& reading, ScenarioTime time) {
+  return to_nanoseconds(reading.time - to_reference_time(time));
+}
+
+class ClockMonitor {
+ public:
+  ClockMonitor(const Scenario& scenario, NodeIndex node);
+
+  void observe_record(const ClockRecord& record, bool follows_previous) {
+    pending_updates_.push_back({record, follows_previous});
+  }
+  void observe_sample(const ClockSample& sample);
+
+  [[nodiscard]] const StatusLog& get_status_log() const { return status_log_; }
+  [[nodiscard]] FailureLog& get_failure_log() { return failure_log_; }
+  [[nodiscard]] std::uint64_t get_sample_count() const { return sample_count_; }
+  [[nodiscard]] std::uint64_t get_update_count() const { return update_count_; }
+  [[nodiscard]] ScenarioTime get_last_sample_time() const { return previous_.time; }
+
+ private:
+  struct PendingUpdate {
+    ClockRecord record;
+    bool follows_previous = true;
+  };
+
+  /// One instant on both timescales.
+  struct TimePair {
+    ScenarioTime time{};
+    OscillatorTime oscillator_time;
+  };
+
+  /// The time between two samples.
+  struct SampleInterval {
+    TimePair start;
+    TimePair end;
+    /// The time of a step in the oscillator's phase or frequency, if the interval has one.
+    std::optional<ScenarioTime> discontinuity;
+
+    /// Exact to 1 ns without a discontinuity. Empty if the oscillator never read `time`.
+    [[nodiscard]] std::optional<ScenarioTime> to_true_time(OscillatorTime time) const;
+  };
+
+  [[nodiscard]] std::optional<ScenarioTime> find_discontinuity(const ClockSample& sample) const;
+  [[nodiscard]] PublishedStatus to_status(const ClockReading& reading) const;
+  void apply_updates(const SampleInterval& interval);
+  void apply_update(const SampleInterval& interval, const PendingUpdate& update);
+  /// Logs the status changes that `record` makes by itself up to `end`, each at its exact time.
+  void log_expiries(const ClockRecord& record, const SampleInterval& interval, OscillatorTime end);
+  void log_status(ScenarioTime time, const PublishedStatus& status);
+  void check_reading(ScenarioTime time, const ClockReading& reading);
+  void check_slew(ScenarioTime time, double error_ns);
+
+  const Scenario* scenario_;
+  TimePair previous_;
+  std::uint32_t power_cycle_count_ = 0;
+  bool has_locked_ = false;  ///< Since the last power cycle.
+  std::optional<ReferenceTime> latest_published_time_;
+  /// The errors at `slew_time_` that are within the slew limit of every earlier error.
+  Interval slew_envelope_ns_;
+  ScenarioTime slew_time_{};
+  std::uint64_t sample_count_ = 0;
+  std::uint64_t update_count_ = 0;
+  std::optional<ClockRecord> record_;
+  std::vector<PendingUpdate> pending_updates_;
+  std::vector<ScenarioTime> discontinuities_;
+  StatusLog status_log_;
+  FailureLog failure_log_;
+};
+
+}  // namespace synctree::lab

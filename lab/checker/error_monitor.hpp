@@ -1,0 +1,54 @@
+// Accumulates one node's time error metrics from the samples after the warm-up.
+#pragma once
+
+#include <array>
+#include <optional>
+#include <vector>
+
+#include "lab/checker/check_result.hpp"
+#include "lab/checker/observations.hpp"
+
+namespace synctree::lab {
+
+/// Samples have random phase. Metrics over fixed intervals use the error interpolated at this rate.
+inline constexpr std::size_t kGridRateHz = 16;
+inline constexpr Duration kGridPeriod = Duration{1s} / std::int64_t{kGridRateHz};
+
+struct ErrorTotals {
+  Duration observed_time{};
+  Duration locked_time{};
+  Duration usable_time{};
+  std::uint64_t bounded_sample_count = 0;
+  double squared_error_sum = 0;
+  std::optional<Extremum> max_abs_error_ns;
+  std::optional<Extremum> max_frequency_error_ppb;
+};
+
+class ErrorMonitor {
+ public:
+  explicit ErrorMonitor(NodeIndex node) : node_(node) {}
+
+  /// Keeps the first uninterrupted series of errors on the grid, for MTIE and TDEV.
+  void enable_series() { records_series_ = true; }
+
+  /// `elapsed` is the time since the node's previous sample.
+  void observe_sample(const ClockSample& sample, Duration elapsed);
+
+  [[nodiscard]] const ErrorTotals& get_totals() const { return totals_; }
+  [[nodiscard]] const std::vector<double>& get_series() const { return series_ns_; }
+
+ private:
+  void observe_grid_point(ScenarioTime time, double error_ns, bool locked);
+
+  NodeIndex node_;
+  ClockState previous_state_ = ClockState::kFreeRunning;
+  bool records_series_ = false;
+  ScenarioTime previous_time_{};
+  double previous_error_ns_ = 0;
+  ErrorTotals totals_;
+  std::size_t locked_point_count_ = 0;  ///< Consecutive grid points while locked.
+  std::array<float, kGridRateHz> last_second_ns_{};
+  std::vector<double> series_ns_;
+};
+
+}  // namespace synctree::lab

@@ -1,0 +1,91 @@
+#include "lab/checker/exchange_monitor.hpp"
+
+#include <algorithm>
+#include <numeric>
+
+#include "lab/checker/network_history.hpp"
+
+namespace synctree::lab {
+namespace {
+
+template <typename Value, std::size_t Size>
+void push_front(std::array<Value, Size>& values, Value value) {
+  std::shift_right(values.begin(), values.end(), 1);
+  values.front() = value;
+}
+
+/// Returns true if an event stops `node` or `parent`, or cuts their link, during `span`.
+bool is_interrupted(const Scenario& scenario, NodeIndex node, NodeIndex parent, Span span) {
+  for (const NodeIndex link_end : {node, parent}) {
+    for (const std::uint32_t event_index : scenario.nodes[link_end].events) {
+      const ScenarioEvent& event = scenario.events[event_index];
+      const bool stops = event.action == EventAction::kCrash || event.action == EventAction::kPause;
+      if (stops && intersects(span, Span(event.span.start, event.span.end))) return true;
+    }
+  }
+  const std::optional<LinkIndex> link = scenario.find_link(node, parent);
+  return !link || intersects(list_link_outages(scenario, *link), span);
+}
+
+}  // namespace
+
+ExchangeMonitor::ExchangeMonitor(const Scenario& scenario, NodeIndex node)
+    : scenario_(&scenario), node_(node) {
+  for (const ParentLink& parent : scenario.nodes[node].parents) {
+    candidates_.push_back({.node = parent.node});
+  }
+}
+
+std::uint32_t ExchangeMonitor::observe_sample(ScenarioTime time, const PublishedStatus& status,
+                                              FailureLog& failure_log) {
+  std::uint32_t active_count = 0;
+  bool parent_confirmed = status.parent == kNoNode;
+  for (Candidate& candidate : candidates_) {
+    const std::uint32_t count = std::exchange(candidate.new_exchange_count, 0);
+    if (count > 0) candidate.last_exchange_time = time;
+    total_counts_.front() += count;
+    if (candidate.node == status.parent) {
+      active_count = count;
+      parent_confirmed = time - candidate.last_exchange_time <= kTraceabilityWindow;
+    }
+  }
+  if (!parent_confirmed) {
+    failure_log.record_failure(
+        Promise::kTraceability, time,
+        "publishes parent {} without an exchange on the wire in the last 2 s",
+        get_node_name(*scenario_, status.parent));
+  }
+  if (status.parent != parent_ || !status.is_locked()) locked_on_parent_since_ = time;
+  parent_ = status.parent;
+  active_counts_.front() += active_count;
+  if (time >= second_end_) close_second(time);
+  return active_count;
+}
+
+void ExchangeMonitor::close_second(ScenarioTime time) {
+  push_front(close_times_, time);
+  const bool is_radio = scenario_->nodes[node_].role == Role::kRadio;
+  const double rate_hz = is_radio ? scenario_->radio_rate_hz : scenario_->relay_rate_hz;
+  const auto compute_share = [&](const auto& counts) {
+    const double expected_count = rate_hz * to_seconds(time - close_times_[counts.size()]);
+    return Extremum{std::reduce(counts.begin(), counts.end()) / expected_count, node_, time};
+  };
+  if (close_times_.back() > scenario_->warmup) {
+    update_maximum(max_share_, compute_share(total_counts_));
+  }
+  // The first second with a parent is left out: the grant is still being raised to the full rate.
+  const Span window(close_times_[active_counts_.size()], time);
+  if (parent_ != kNoNode &&
+      window.lower() >= std::max(scenario_->warmup, locked_on_parent_since_ + 1s)) {
+    const Extremum share = compute_share(active_counts_);
+    if ((!min_share_ || share.value < min_share_->value) &&
+        !is_interrupted(*scenario_, node_, parent_, window)) {
+      min_share_ = share;
+    }
+  }
+  push_front(active_counts_, 0U);
+  push_front(total_counts_, 0U);
+  second_end_ = std::chrono::floor<std::chrono::seconds>(time) + 1s;
+}
+
+}  // namespace synctree::lab

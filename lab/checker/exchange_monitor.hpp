@@ -1,0 +1,60 @@
+// Compares one node's published parent with the wire, and measures its exchange rates.
+#pragma once
+
+#include <array>
+#include <boost/container/small_vector.hpp>
+#include <optional>
+
+#include "lab/checker/check_result.hpp"
+#include "lab/checker/failure_log.hpp"
+#include "lab/checker/status_log.hpp"
+
+namespace synctree::lab {
+
+class ExchangeMonitor {
+ public:
+  ExchangeMonitor(const Scenario& scenario, NodeIndex node);
+
+  void observe_exchanges(NodeIndex server, std::uint32_t count) {
+    for (Candidate& candidate : candidates_) {
+      if (candidate.node == server) candidate.new_exchange_count += count;
+    }
+  }
+
+  /// Returns the number of exchanges with the active parent since the previous sample.
+  std::uint32_t observe_sample(ScenarioTime time, const PublishedStatus& status,
+                               FailureLog& failure_log);
+
+  /// The lowest rate with an unchanged, reachable parent in any 5 s, over the configured rate.
+  [[nodiscard]] const std::optional<Extremum>& get_min_rate_share() const { return min_share_; }
+  /// The highest rate with all candidates together in any 10 s, over the configured rate.
+  [[nodiscard]] const std::optional<Extremum>& get_max_rate_share() const { return max_share_; }
+
+ private:
+  static constexpr std::chrono::seconds kMinRateWindow{5};
+  static constexpr std::chrono::seconds kMaxRateWindow{10};
+
+  struct Candidate {
+    NodeIndex node = 0;
+    std::uint32_t new_exchange_count = 0;
+    ScenarioTime last_exchange_time = -kNever;
+  };
+
+  void close_second(ScenarioTime time);
+
+  const Scenario* scenario_;
+  NodeIndex node_;
+  NodeIndex parent_ = kNoNode;
+  ScenarioTime locked_on_parent_since_{};
+  ScenarioTime second_end_ = 1s;
+  boost::container::small_vector<Candidate, 3> candidates_;
+  /// Exchanges in each of the last seconds, newest first.
+  std::array<std::uint32_t, kMinRateWindow.count()> active_counts_{};
+  std::array<std::uint32_t, kMaxRateWindow.count()> total_counts_{};
+  /// The time of the sample that closed each of the last seconds, newest first.
+  std::array<ScenarioTime, kMaxRateWindow.count() + 1> close_times_{};
+  std::optional<Extremum> min_share_;
+  std::optional<Extremum> max_share_;
+};
+
+}  // namespace synctree::lab

@@ -1,0 +1,60 @@
+#include "lab/checker/excuses.hpp"
+
+#include <algorithm>
+
+namespace synctree::lab {
+namespace {
+
+bool is_descendant(const NetworkHistory& history, NodeIndex node, const ScenarioEvent& fault) {
+  bool found = false;
+  const auto is_faulted = [&](NodeIndex ancestor) {
+    return std::ranges::binary_search(fault.nodes, ancestor);
+  };
+  history.visit_chains(node, {fault.span.start, fault.span.end + kExcuseDuration},
+                       [&](std::span<const NodeIndex> chain, Span /*span*/) {
+                         found = found || std::ranges::any_of(chain.subspan(1), is_faulted);
+                       });
+  return found;
+}
+
+}  // namespace
+
+bool has_excuse_boundary(const Scenario& scenario, ScenarioTime earlier, ScenarioTime later) {
+  for (const ScenarioEvent& event : scenario.events) {
+    if (!is_silent_fault(event.action)) continue;
+    for (const ScenarioTime time : {event.span.start, event.span.start + kExcuseDuration,
+                                    event.span.end, event.span.end + kExcuseDuration}) {
+      if (earlier < time && time <= later) return true;
+    }
+  }
+  return false;
+}
+
+Excuses::Excuses(const NetworkHistory& history, NodeIndex node) {
+  for (const ScenarioEvent& event : history.get_scenario().events) {
+    if (!is_silent_fault(event.action)) continue;
+    const Span whole_fault(event.span.start, event.span.end + kExcuseDuration);
+    if (std::ranges::binary_search(event.nodes, node)) own_faults_ += whole_fault;
+    if (!is_descendant(history, node, event)) continue;
+    if (event.action == EventAction::kFrequencyRamp) ancestor_faults_ += whole_fault;
+    for (const ScenarioTime time : {event.span.start, event.span.end}) {
+      ancestor_faults_ += Span(time, time + kExcuseDuration);
+    }
+  }
+}
+
+SpanSet Excuses::get_excused_spans(Promise promise) const {
+  switch (promise) {
+    case Promise::kLoop:
+    case Promise::kEarlyService:
+      return {};
+    case Promise::kBound:
+    case Promise::kTraceability:
+    case Promise::kRelock:
+      return own_faults_ + ancestor_faults_;
+    default:
+      return own_faults_;
+  }
+}
+
+}  // namespace synctree::lab

@@ -1,0 +1,182 @@
+#include "lab/checker/history_checks.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <map>
+
+#include "lab/checker/event_lookup.hpp"
+
+namespace synctree::lab {
+namespace {
+
+/// Covers the uncertainty of an update's true time next to an oscillator fault.
+constexpr Duration kServiceTolerance = 10us;
+
+std::string format_chain(const Scenario& scenario, std::span<const NodeIndex> chain) {
+  std::vector<std::string_view> names;
+  for (const NodeIndex node : chain) names.push_back(get_node_name(scenario, node));
+  return fmt::format("{}", fmt::join(names, " -> "));
+}
+
+}  // namespace
+
+HistoryChecks::HistoryChecks(const NetworkHistory& history, NodeIndex node)
+    : network_(history),
+      scenario_(history.get_scenario()),
+      node_(node),
+      history_(history.get_node(node)),
+      excuses_(history, node) {
+  if (scenario_.nodes[node].lock_required) lock_expected_ = history_.active & history_.working_path;
+  trace_chains();
+}
+
+void HistoryChecks::trace_chains() {
+  struct RootSpans {
+    SpanSet uncut;
+    SpanSet recent;
+  };
+  std::map<NodeIndex, RootSpans> roots;
+  const TimeSpan whole_run{0s, network_.get_end_time()};
+  network_.visit_chains(node_, whole_run, [&](std::span<const NodeIndex> chain, Span span) {
+    // Only the member with the lowest index reports a cycle.
+    if (chain.size() > 1 && chain.back() == node_ && std::ranges::min(chain) == node_) {
+      loops_.push_back({Promise::kLoop, node_, span.lower(),
+                        fmt::format("cycle {} for {:.6f} s", format_chain(scenario_, chain),
+                                    to_seconds(get_length(span)))});
+    }
+    const SpanSet healthy = network_.compute_healthy_spans(chain, span);
+    if (healthy.empty()) return;
+    RootSpans& root = roots[chain.back()];
+    root.uncut += healthy - network_.list_chain_outages(chain);
+    for (const Span& part : healthy) {
+      root.recent += Span(part.lower(), part.upper() + kTraceabilityWindow);
+    }
+  });
+  history_.status_log->visit_segments(whole_run, [&](const StatusSegment& segment, TimeSpan span) {
+    if (!segment.status.is_locked()) return;
+    const RootSpans& root = roots[segment.status.grandmaster];
+    const Span lock(span.start, span.end);
+    healthy_locks_ += root.uncut & lock;
+    untraceable_ += SpanSet(lock) - (root.recent & lock);
+  });
+}
+
+std::vector<Failure> HistoryChecks::list_failures(std::vector<Failure> read_failures) const {
+  std::vector<Failure> failures = std::move(read_failures);
+  for (Failure& failure : failures) {
+    failure.excused = contains(excuses_.get_excused_spans(failure.promise), failure.time);
+  }
+  failures.insert(failures.end(), loops_.begin(), loops_.end());
+  check_traceability(failures);
+  check_availability(failures);
+  check_relock(failures);
+  check_early_service(failures);
+  return failures;
+}
+
+void HistoryChecks::check_traceability(std::vector<Failure>& failures) const {
+  const SpanSet excused = excuses_.get_excused_spans(Promise::kTraceability);
+  for (const Span& span : SpanSet(untraceable_ & excused)) {
+    failures.push_back(
+        {.promise = Promise::kTraceability, .node = node_, .time = span.lower(), .excused = true});
+  }
+  for (const Span& span : untraceable_ - excused) {
+    const ScenarioTime time = span.lower();
+    const NodeIndex grandmaster = history_.status_log->find_status(time).grandmaster;
+    network_.visit_chains(node_, {time, time + 1ns}, [&](auto chain, Span /*span*/) {
+      failures.push_back(
+          {Promise::kTraceability, node_, time,
+           fmt::format(
+               "locked for {:.3f} s without a healthy chain to grandmaster \"{}\"; chain {}",
+               to_seconds(get_length(span)), get_node_name(scenario_, grandmaster),
+               format_chain(scenario_, chain))});
+    });
+  }
+}
+
+void HistoryChecks::check_availability(std::vector<Failure>& failures) const {
+  const Duration timeout = std::max(scenario_.warmup, kMinAvailabilityTimeout);
+  for (const ProcessRun& run : history_.runs) {
+    const SpanSet waits =
+        lock_expected_ & Span(run.span.start, run.first_lock.value_or(run.span.end));
+    for (const Span& wait : waits) check_timeout(Promise::kAvailability, wait, timeout, failures);
+  }
+}
+
+void HistoryChecks::check_relock(std::vector<Failure>& failures) const {
+  // A power cycle discards the clock. The next lock is a first lock, under `availability`.
+  SpanSet outages;
+  for (const Span& lock : history_.locked) {
+    outages += Span(lock.upper(), find_next_power_cycle(scenario_, node_, lock.lower()));
+  }
+  const SpanSet waits = (outages - select_stable_locks(history_.locked)) & lock_expected_;
+  for (const Span& wait : waits) {
+    double error_ns = 0;
+    history_.status_log->visit_segments({wait.lower(), wait.upper()},
+                                        [&](const StatusSegment& segment, TimeSpan /*overlap*/) {
+                                          error_ns = std::max(error_ns, segment.max_abs_error_ns);
+                                        });
+    const double slew_time_ns = std::min(error_ns / kMaxSlewRatio, to_nanoseconds(kNever));
+    check_timeout(Promise::kRelock, wait, kRelockTimeout + round_to_duration(slew_time_ns),
+                  failures);
+  }
+}
+
+void HistoryChecks::check_timeout(Promise promise, Span wait, Duration timeout,
+                                  std::vector<Failure>& failures) const {
+  if (get_length(wait) <= timeout) return;
+  const SpanSet unexcused = SpanSet(wait) - excuses_.get_excused_spans(promise);
+  const auto expired = std::find_if(unexcused.begin(), unexcused.end(),
+                                    [&](const Span& span) { return get_length(span) > timeout; });
+  const bool excused = expired == unexcused.end();
+  failures.push_back({.promise = promise,
+                      .node = node_,
+                      .time = (excused ? wait : *expired).lower() + timeout,
+                      .detail = fmt::format(
+                          "no {} lock on a working path from {:.3f} s to {:.3f} s, limit {:.1f} s",
+                          promise == Promise::kRelock ? "stable" : "first",
+                          to_seconds(wait.lower()), to_seconds(wait.upper()), to_seconds(timeout)),
+                      .excused = excused});
+}
+
+void HistoryChecks::check_early_service(std::vector<Failure>& failures) const {
+  if (scenario_.nodes[node_].role != Role::kRelay) return;
+  for (const ProcessRun& run : history_.runs) {
+    if (!run.first_service) continue;
+    if (*run.first_service + kServiceTolerance >= run.first_lock.value_or(kNever)) continue;
+    failures.push_back({Promise::kEarlyService, node_, *run.first_service,
+                        fmt::format("served without a lock since its start at {:.3f} s",
+                                    to_seconds(run.span.start))});
+  }
+}
+
+SpanSet HistoryChecks::select_stable_locks(const SpanSet& locks) const {
+  SpanSet stable;
+  for (const Span& lock : locks) {
+    const std::optional<EventEdge> edge = find_latest_event_edge(scenario_, lock.upper());
+    if (get_length(lock) >= kStableLockDuration || lock.upper() >= network_.get_end_time() ||
+        (edge && edge->time > lock.lower())) {
+      stable += lock;
+    }
+  }
+  return stable;
+}
+
+std::vector<Span> HistoryChecks::list_recoveries() const {
+  if (scenario_.events.empty() || history_.locked.empty()) return {};
+  const ScenarioTime start = std::max(
+      {scenario_.warmup, scenario_.events.front().span.start, history_.locked.begin()->lower()});
+  const SpanSet expected = lock_expected_ & Span(start, network_.get_end_time());
+  SpanSet outages;
+  for (const Span& outage : expected - select_stable_locks(healthy_locks_)) {
+    // A fault that leaves the chain intact takes a moment to end the lock. Count from the fault.
+    const std::optional<EventEdge> edge = find_latest_event_edge(scenario_, outage.lower());
+    const bool follows_event = edge && outage.lower() - edge->time <= kTraceabilityWindow;
+    outages += Span(follows_event ? edge->time : outage.lower(), outage.upper());
+  }
+  outages &= expected;
+  return {outages.begin(), outages.end()};
+}
+
+}  // namespace synctree::lab

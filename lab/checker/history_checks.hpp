@@ -1,0 +1,47 @@
+// The promises that depend on several nodes: loop, traceability, availability, relock and
+// early_service.
+#pragma once
+
+#include <vector>
+
+#include "lab/checker/excuses.hpp"
+#include "lab/checker/network_history.hpp"
+
+namespace synctree::lab {
+
+/// Judges one node.
+class HistoryChecks {
+ public:
+  HistoryChecks(const NetworkHistory& history, NodeIndex node);
+
+  /// Returns `read_failures` and the failures in the history, each marked as excused or not.
+  [[nodiscard]] std::vector<Failure> list_failures(std::vector<Failure> read_failures) const;
+
+  /// Returns each span from a fault, or from the return of a working path, to a stable lock on a
+  /// healthy chain. A span also ends when the path is lost again or the run ends.
+  [[nodiscard]] std::vector<Span> list_recoveries() const;
+
+ private:
+  void trace_chains();
+  void check_traceability(std::vector<Failure>& failures) const;
+  void check_availability(std::vector<Failure>& failures) const;
+  void check_relock(std::vector<Failure>& failures) const;
+  void check_early_service(std::vector<Failure>& failures) const;
+  /// Fails if `wait` is longer than `timeout`. An excuse restarts the timeout at its end.
+  void check_timeout(Promise promise, Span wait, Duration timeout,
+                     std::vector<Failure>& failures) const;
+  /// Returns the `locks` that last 10 s, until the next event or until the end of the run.
+  [[nodiscard]] SpanSet select_stable_locks(const SpanSet& locks) const;
+
+  const NetworkHistory& network_;
+  const Scenario& scenario_;
+  NodeIndex node_;
+  const NodeHistory& history_;
+  Excuses excuses_;
+  SpanSet lock_expected_;  ///< Active with a working path, and `lock_required`.
+  SpanSet untraceable_;    ///< Locked without a recent chain to the published grandmaster.
+  SpanSet healthy_locks_;  ///< Locked on an uncut chain to the published, healthy grandmaster.
+  std::vector<Failure> loops_;
+};
+
+}  // namespace synctree::lab

@@ -1,0 +1,200 @@
+#include "lab/checker/network_history.hpp"
+
+#include <algorithm>
+
+#include "lab/model/path.hpp"
+#include "lab/model/timeline.hpp"
+
+namespace synctree::lab {
+namespace {
+
+SpanSet list_total_losses(const PathDescription& path) {
+  SpanSet losses;
+  if (path.impairments.faults.loss >= 1) losses += Span(-kNever, kNever);
+  for (const ImpairmentOverride& change : path.overrides) {
+    const Span span(change.span.start, change.span.end);
+    losses -= span;
+    if (change.impairments.faults.loss >= 1) losses += span;
+  }
+  return losses;
+}
+
+std::optional<ScenarioTime> find_first_lock(const SpanSet& locked, TimeSpan run) {
+  const auto [first, last] = locked.equal_range(Span(run.start, run.end));
+  for (auto lock = first; lock != last; ++lock) {
+    if (lock->lower() >= run.start) return lock->lower();
+    // The previous process's lock may outlast a quick restart, but not by this long.
+    if (lock->upper() > run.start + kTraceabilityWindow) return run.start;
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+SpanSet list_link_outages(const Scenario& scenario, LinkIndex link) {
+  const bool has_total_loss =
+      std::ranges::any_of(scenario.link_classes,
+                          [](const LinkClass& link_class) { return link_class.faults.loss >= 1; });
+  const ScenarioLink& ends = scenario.links[link];
+  SpanSet outages;
+  for (const NodeIndex sender : {ends.client, ends.server}) {
+    outages += to_span_set(list_partitions(scenario, sender, ends.get_peer(sender)));
+    if (has_total_loss) outages += list_total_losses(describe_path(scenario, link, sender));
+  }
+  return outages;
+}
+
+NetworkHistory::NetworkHistory(const Scenario& scenario,
+                               const std::vector<const StatusLog*>& status_logs,
+                               std::vector<LifecycleRecord> lifecycle, ScenarioTime end_time)
+    : scenario_(scenario), end_time_(end_time), nodes_(scenario.nodes.size()) {
+  for (NodeIndex node = 0; node < nodes_.size(); ++node) {
+    nodes_[node].status_log = status_logs[node];
+    if (scenario.nodes[node].role == Role::kGrandmaster) {
+      nodes_[node].working_path += Span(-kNever, end_time);
+    }
+  }
+  std::ranges::stable_sort(lifecycle, {}, &LifecycleRecord::time);
+  for (const LifecycleRecord& record : lifecycle) {
+    if (record.time < end_time) apply_lifecycle_record(record);
+  }
+  for (NodeHistory& history : nodes_) compute_locks(history);
+  link_outages_.reserve(scenario.links.size());
+  for (LinkIndex link = 0; link < scenario.links.size(); ++link) {
+    link_outages_.push_back(list_link_outages(scenario, link));
+  }
+  compute_working_paths();
+}
+
+void NetworkHistory::apply_lifecycle_record(const LifecycleRecord& record) {
+  NodeHistory& history = nodes_[record.node];
+  const Span remainder(record.time, end_time_);
+  const bool running = !history.runs.empty() && history.runs.back().span.contains(record.time);
+  switch (record.event) {
+    case LifecycleEvent::kStarted:
+      if (running) history.runs.back().span.end = record.time;
+      history.runs.push_back({.span = {record.time, end_time_}});
+      history.active += remainder;
+      break;
+    case LifecycleEvent::kCrashed:
+      if (running) history.runs.back().span.end = record.time;
+      [[fallthrough]];
+    case LifecycleEvent::kPaused:
+      history.active -= remainder;
+      break;
+    case LifecycleEvent::kResumed:
+      if (running) history.active += remainder;
+      break;
+    case LifecycleEvent::kReferenceLost:
+      history.working_path -= remainder;
+      break;
+    case LifecycleEvent::kReferenceRestored:
+      history.working_path += remainder;
+      break;
+    case LifecycleEvent::kFirstService:
+      if (!history.runs.empty() && !history.runs.back().first_service) {
+        history.runs.back().first_service = record.time;
+      }
+      break;
+  }
+}
+
+void NetworkHistory::compute_locks(NodeHistory& history) const {
+  history.status_log->visit_segments({-kNever, end_time_},
+                                     [&](const StatusSegment& segment, TimeSpan span) {
+                                       if (segment.status.is_locked())
+                                         history.locked += Span(span.start, span.end);
+                                     });
+  for (ProcessRun& run : history.runs) {
+    if (run.span.start < run.span.end) run.first_lock = find_first_lock(history.locked, run.span);
+  }
+}
+
+void NetworkHistory::compute_working_paths() {
+  // The times at which each node passes its own working path on to its clients.
+  std::vector<SpanSet> forwarding(nodes_.size());
+  std::vector<NodeIndex> relays;
+  for (NodeIndex node = 0; node < nodes_.size(); ++node) {
+    NodeHistory& history = nodes_[node];
+    if (scenario_.nodes[node].role == Role::kGrandmaster) {
+      history.working_path &= history.active;
+      history.working_path -= to_span_set(build_node_timeline(scenario_, node).silent_faults);
+      forwarding[node] = history.working_path;
+    } else if (scenario_.nodes[node].role == Role::kRelay) {
+      relays.push_back(node);
+      for (const ProcessRun& run : history.runs) {
+        if (run.first_lock)
+          forwarding[node] += history.active & Span(*run.first_lock, run.span.end);
+      }
+    }
+  }
+  for (bool changed = true; changed;) {
+    changed = false;
+    for (const NodeIndex relay : relays) changed |= extend_working_path(relay, forwarding);
+  }
+  for (NodeIndex node = 0; node < nodes_.size(); ++node) {
+    if (scenario_.nodes[node].role == Role::kRadio) extend_working_path(node, forwarding);
+  }
+}
+
+bool NetworkHistory::extend_working_path(NodeIndex node, const std::vector<SpanSet>& forwarding) {
+  SpanSet working_path;
+  for (const ParentLink& parent : scenario_.nodes[node].parents) {
+    working_path +=
+        (nodes_[parent.node].working_path & forwarding[parent.node]) - link_outages_[parent.link];
+  }
+  working_path.swap(nodes_[node].working_path);
+  return working_path != nodes_[node].working_path;
+}
+
+void NetworkHistory::visit_chains(NodeIndex node, TimeSpan span, const ChainVisitor& visit) const {
+  struct Step {
+    NodeIndex node;
+    TimeSpan span;
+    std::size_t depth;
+  };
+  std::vector<Step> stack{{node, span, 0}};
+  std::vector<NodeIndex> chain;
+  while (!stack.empty()) {
+    const Step step = stack.back();
+    stack.pop_back();
+    chain.resize(step.depth);
+    const bool closes_cycle = std::ranges::find(chain, step.node) != chain.end();
+    if (step.node != kNoNode) chain.push_back(step.node);
+    if (closes_cycle || step.node == kNoNode) {
+      visit(chain, Span(step.span.start, step.span.end));
+      continue;
+    }
+    nodes_[step.node].status_log->visit_segments(
+        step.span, [&](const StatusSegment& segment, TimeSpan overlap) {
+          const bool same_parent = !stack.empty() && stack.back().depth == chain.size() &&
+                                   stack.back().node == segment.status.parent;
+          if (same_parent) {
+            stack.back().span.end = overlap.end;
+          } else {
+            stack.push_back({segment.status.parent, overlap, chain.size()});
+          }
+        });
+  }
+}
+
+SpanSet NetworkHistory::compute_healthy_spans(std::span<const NodeIndex> chain, Span span) const {
+  if (scenario_.nodes[chain.back()].role != Role::kGrandmaster) return {};
+  SpanSet healthy = nodes_[chain.back()].working_path & span;
+  for (const NodeIndex node : chain) {
+    if (!contains(nodes_[node].active, span)) healthy &= nodes_[node].active;
+  }
+  return healthy;
+}
+
+SpanSet NetworkHistory::list_chain_outages(std::span<const NodeIndex> chain) const {
+  SpanSet outages;
+  for (std::size_t index = 0; index + 1 < chain.size(); ++index) {
+    for (const ParentLink& parent : scenario_.nodes[chain[index]].parents) {
+      if (parent.node == chain[index + 1]) outages += link_outages_[parent.link];
+    }
+  }
+  return outages;
+}
+
+}  // namespace synctree::lab

@@ -1,0 +1,69 @@
+// What every node and link did during a finished run, as sets of true time.
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "lab/checker/observations.hpp"
+#include "lab/checker/span_set.hpp"
+#include "lab/checker/status_log.hpp"
+
+namespace synctree::lab {
+
+/// One process of a node, from its start to its crash.
+struct ProcessRun {
+  TimeSpan span;
+  std::optional<ScenarioTime> first_lock;
+  std::optional<ScenarioTime> first_service;
+};
+
+struct NodeHistory {
+  const StatusLog* status_log = nullptr;
+  std::vector<ProcessRun> runs;
+  SpanSet active;  ///< Running and unpaused.
+  SpanSet locked;
+  SpanSet working_path;  ///< For a grandmaster: healthy.
+};
+
+/// Returns the times at which `link` delivers no packet in at least one direction.
+[[nodiscard]] SpanSet list_link_outages(const Scenario& scenario, LinkIndex link);
+
+class NetworkHistory {
+ public:
+  /// Receives a chain of published parents, child first, and a span throughout which it existed.
+  /// The last node has no parent, or closes a cycle and thus occurs twice.
+  using ChainVisitor = std::function<void(std::span<const NodeIndex> chain, Span span)>;
+
+  /// `status_logs` has one entry for each node. The logs must outlive the history.
+  NetworkHistory(const Scenario& scenario, const std::vector<const StatusLog*>& status_logs,
+                 std::vector<LifecycleRecord> lifecycle, ScenarioTime end_time);
+
+  [[nodiscard]] const Scenario& get_scenario() const { return scenario_; }
+  [[nodiscard]] ScenarioTime get_end_time() const { return end_time_; }
+  [[nodiscard]] const NodeHistory& get_node(NodeIndex node) const { return nodes_[node]; }
+
+  /// Visits each chain that starts at `node` during `span`.
+  void visit_chains(NodeIndex node, TimeSpan span, const ChainVisitor& visit) const;
+
+  /// Returns the part of `span` in which `chain` leads through active nodes to a healthy
+  /// grandmaster.
+  [[nodiscard]] SpanSet compute_healthy_spans(std::span<const NodeIndex> chain, Span span) const;
+  /// Returns the times at which a link of `chain` is cut.
+  [[nodiscard]] SpanSet list_chain_outages(std::span<const NodeIndex> chain) const;
+
+ private:
+  void apply_lifecycle_record(const LifecycleRecord& record);
+  void compute_locks(NodeHistory& history) const;
+  void compute_working_paths();
+  /// Returns true if the working path of `node` grew.
+  bool extend_working_path(NodeIndex node, const std::vector<SpanSet>& forwarding);
+
+  const Scenario& scenario_;
+  ScenarioTime end_time_;
+  std::vector<NodeHistory> nodes_;
+  std::vector<SpanSet> link_outages_;
+};
+
+}  // namespace synctree::lab

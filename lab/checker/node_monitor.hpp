@@ -1,0 +1,26 @@
+// All that the checker keeps for one node during a run.
+#pragma once
+
+#include "lab/checker/clock_monitor.hpp"
+#include "lab/checker/error_monitor.hpp"
+#include "lab/checker/exchange_monitor.hpp"
+
+namespace synctree::lab {
+
+/// Aligned to a cache line, because neighbouring nodes may belong to different threads.
+struct alignas(64) NodeMonitor {
+  NodeMonitor(const Scenario& scenario, NodeIndex node)
+      : is_radio(scenario.nodes[node].role == Role::kRadio),
+        clock(scenario, node),
+        exchanges(scenario, node),
+        errors(node) {}
+
+  bool is_radio;
+  bool is_traced = false;
+  std::uint64_t active_exchange_count = 0;  ///< After the warm-up.
+  ClockMonitor clock;
+  ExchangeMonitor exchanges;
+  ErrorMonitor errors;
+};
+
+}  // namespace synctree::lab

@@ -1,0 +1,23 @@
+// Sets of true time. `+`, `-` and `&` are union, difference and intersection.
+#pragma once
+
+#include <boost/icl/interval_set.hpp>
+#include <boost/icl/right_open_interval.hpp>
+#include <vector>
+
+#include "lab/model/scenario_time.hpp"
+
+namespace synctree::lab {
+
+using Span = boost::icl::right_open_interval<ScenarioTime>;
+using SpanSet = boost::icl::interval_set<ScenarioTime, std::less, Span>;
+
+[[nodiscard]] inline Duration get_length(const Span& span) { return span.upper() - span.lower(); }
+
+[[nodiscard]] inline SpanSet to_span_set(const std::vector<TimeSpan>& spans) {
+  SpanSet result;
+  for (const TimeSpan& span : spans) result += Span(span.start, span.end);
+  return result;
+}
+
+}  // namespace synctree::lab

@@ -1,0 +1,14 @@
+// MTIE and TDEV, as ITU-T G.810 defines them.
+#pragma once
+
+#include <vector>
+
+#include "lab/checker/check_result.hpp"
+
+namespace synctree::lab {
+
+/// Returns one point for each interval of 1, 2, 4, ... periods, up to a third of the series.
+[[nodiscard]] std::vector<StabilityPoint> compute_stability(const std::vector<double>& errors_ns,
+                                                            Duration period);
+
+}  // namespace synctree::lab

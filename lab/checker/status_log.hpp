@@ -1,0 +1,72 @@
+// One node's published state, parent and grandmaster over time.
+#pragma once
+
+#include <algorithm>
+#include <optional>
+#include <vector>
+
+#include "lab/checker/promise.hpp"
+
+namespace synctree::lab {
+
+struct PublishedStatus {
+  std::optional<ClockState> state;  ///< Absent while reads fail.
+  NodeIndex parent = kNoNode;
+  NodeIndex grandmaster = kNoNode;
+
+  [[nodiscard]] bool is_locked() const { return state == ClockState::kLocked; }
+  friend bool operator==(const PublishedStatus&, const PublishedStatus&) = default;
+};
+
+/// Lasts until the start of the next segment.
+struct StatusSegment {
+  ScenarioTime start{};
+  PublishedStatus status;
+  double max_abs_error_ns = 0;  ///< Zero unless locked or in holdover.
+};
+
+/// Holds one segment for each change, so its size does not depend on the number of samples.
+class StatusLog {
+ public:
+  [[nodiscard]] const PublishedStatus& get_current() const { return current_.status; }
+
+  void append(ScenarioTime time, const PublishedStatus& status) {
+    if (time > current_.start) earlier_.push_back(current_);
+    current_ = {.start = std::max(time, current_.start), .status = status};
+  }
+
+  void record_error(double abs_error_ns) {
+    current_.max_abs_error_ns = std::max(current_.max_abs_error_ns, abs_error_ns);
+  }
+
+  [[nodiscard]] const PublishedStatus& find_status(ScenarioTime time) const {
+    return get_segment(find_index(time)).status;
+  }
+
+  /// Calls `visit(segment, overlap)` for each segment that overlaps `span`, in time order.
+  template <typename Visitor>
+  void visit_segments(TimeSpan span, Visitor visit) const {
+    for (std::size_t index = find_index(span.start); span.start < span.end; ++index) {
+      const ScenarioTime end =
+          index < earlier_.size() ? std::min(span.end, get_segment(index + 1).start) : span.end;
+      visit(get_segment(index), TimeSpan{span.start, end});
+      span.start = end;
+    }
+  }
+
+ private:
+  [[nodiscard]] const StatusSegment& get_segment(std::size_t index) const {
+    return index < earlier_.size() ? earlier_[index] : current_;
+  }
+
+  [[nodiscard]] std::size_t find_index(ScenarioTime time) const {
+    if (time >= current_.start) return earlier_.size();
+    const auto next = std::ranges::upper_bound(earlier_, time, {}, &StatusSegment::start);
+    return static_cast<std::size_t>(next - earlier_.begin()) - 1;
+  }
+
+  StatusSegment current_{.start = -kNever};
+  std::vector<StatusSegment> earlier_;
+};
+
+}  // namespace synctree::lab

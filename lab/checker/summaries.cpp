@@ -1,0 +1,212 @@
+#include "lab/checker/summaries.hpp"
+
+#include <algorithm>
+#include <cmath>
+#include <map>
+
+#include "lab/checker/event_lookup.hpp"
+#include "lab/checker/stability.hpp"
+
+namespace synctree::lab {
+namespace {
+
+/// Keeps report.html small for a scenario with hundreds of events.
+constexpr std::size_t kMaxEventsWithTrees = 40;
+
+/// `values` must not be empty.
+std::pair<double, double> compute_median_and_maximum(std::vector<double>& values) {
+  std::ranges::sort(values);
+  return {values[values.size() / 2], values.back()};
+}
+
+/// Counts the moves to a different parent after the warm-up. Regaining the same one is no change.
+Extremum count_parent_changes(const NetworkHistory& history, NodeIndex node) {
+  Extremum changes{.node = node};
+  NodeIndex previous_parent = kNoNode;
+  history.get_node(node).status_log->visit_segments(
+      {0s, history.get_end_time()}, [&](const StatusSegment& segment, TimeSpan span) {
+        const NodeIndex parent = segment.status.parent;
+        if (parent == kNoNode || parent == previous_parent) return;
+        if (previous_parent != kNoNode && span.start >= history.get_scenario().warmup) {
+          changes = {changes.value + 1, node, span.start};
+        }
+        previous_parent = parent;
+      });
+  return changes;
+}
+
+std::optional<Extremum> find_last_first_lock(const NetworkHistory& history) {
+  std::optional<Extremum> last;
+  const Scenario& scenario = history.get_scenario();
+  for (NodeIndex node = 0; node < scenario.nodes.size(); ++node) {
+    if (scenario.nodes[node].role != Role::kRadio) continue;
+    const SpanSet& locked = history.get_node(node).locked;
+    if (locked.empty()) return std::nullopt;
+    const ScenarioTime time = locked.begin()->lower();
+    update_maximum(last, Extremum{to_seconds(time), node, time});
+  }
+  return last;
+}
+
+void compute_means(const Scenario& scenario, const std::vector<NodeMonitor>& monitors,
+                   Metrics& metrics) {
+  double observed_s = 0;
+  double locked_s = 0;
+  double usable_s = 0;
+  double squared_error_sum = 0;
+  std::uint64_t sample_count = 0;
+  std::uint64_t exchange_count = 0;
+  for (const NodeMonitor& monitor : monitors) {
+    if (!monitor.is_radio) continue;
+    const ErrorTotals& totals = monitor.errors.get_totals();
+    observed_s += to_seconds(totals.observed_time);
+    locked_s += to_seconds(totals.locked_time);
+    usable_s += to_seconds(totals.usable_time);
+    squared_error_sum += totals.squared_error_sum;
+    sample_count += totals.bounded_sample_count;
+    exchange_count += monitor.active_exchange_count;
+  }
+  if (observed_s > 0) {
+    metrics.locked_ratio = locked_s / observed_s;
+    metrics.usable_ratio = usable_s / observed_s;
+    metrics.exchange_ratio =
+        static_cast<double>(exchange_count) / (scenario.radio_rate_hz * observed_s);
+  }
+  if (sample_count > 0) {
+    metrics.rms_error_ns = std::sqrt(squared_error_sum / static_cast<double>(sample_count));
+  }
+}
+
+/// Returns each node's least number of links to a grandmaster; the node count if it has no route.
+std::vector<std::uint32_t> compute_depths(const Scenario& scenario) {
+  const auto node_count = static_cast<std::uint32_t>(scenario.nodes.size());
+  std::vector<std::uint32_t> depths(node_count, node_count);
+  for (bool changed = true; changed;) {
+    changed = false;
+    for (NodeIndex node = 0; node < node_count; ++node) {
+      std::uint32_t depth = scenario.nodes[node].role == Role::kGrandmaster ? 0 : depths[node];
+      for (const ParentLink& parent : scenario.nodes[node].parents) {
+        depth = std::min(depth, depths[parent.node] + 1);
+      }
+      changed |= std::exchange(depths[node], depth) != depth;
+    }
+  }
+  return depths;
+}
+
+/// Returns the end of the re-lock timeout of `event`, or the next start or undo if that is earlier.
+ScenarioTime find_settled_time(const NetworkHistory& history, const ScenarioEvent& event) {
+  ScenarioTime settled = std::min(event.span.start + kRelockTimeout, history.get_end_time());
+  for (const ScenarioEvent& other : history.get_scenario().events) {
+    for (const ScenarioTime time : {other.span.start, other.span.end}) {
+      if (time > event.span.start) settled = std::min(settled, time);
+    }
+  }
+  return settled;
+}
+
+}  // namespace
+
+Metrics compute_metrics(const NetworkHistory& history, const std::vector<NodeMonitor>& monitors,
+                        const std::vector<Extremum>& recoveries) {
+  const Scenario& scenario = history.get_scenario();
+  Metrics metrics;
+  for (NodeIndex node = 0; node < monitors.size(); ++node) {
+    const NodeMonitor& monitor = monitors[node];
+    if (scenario.nodes[node].role == Role::kRelay) {
+      update_maximum(metrics.max_relay_rate_share, monitor.exchanges.get_max_rate_share());
+    }
+    if (!monitor.is_radio) continue;
+    const ErrorTotals& totals = monitor.errors.get_totals();
+    update_maximum(metrics.max_abs_error_ns, totals.max_abs_error_ns);
+    update_maximum(metrics.max_frequency_error_ppb, totals.max_frequency_error_ppb);
+    update_maximum(metrics.max_parent_changes, count_parent_changes(history, node));
+    update_maximum(metrics.max_radio_rate_share, monitor.exchanges.get_max_rate_share());
+    update_minimum(metrics.min_rate_share, monitor.exchanges.get_min_rate_share());
+  }
+  compute_means(scenario, monitors, metrics);
+  metrics.all_locked_s = find_last_first_lock(history);
+  if (find_latest_event_edge(scenario, history.get_end_time())) {
+    metrics.max_relock_s = Extremum{.node = kNoNode};
+    for (const Extremum& recovery : recoveries) update_maximum(metrics.max_relock_s, recovery);
+  }
+  return metrics;
+}
+
+std::vector<DepthSummary> summarize_depths(const Scenario& scenario,
+                                           const std::vector<NodeMonitor>& monitors) {
+  const std::vector<std::uint32_t> depths = compute_depths(scenario);
+  std::map<std::pair<std::uint32_t, Role>, std::vector<double>> groups;
+  for (NodeIndex node = 0; node < monitors.size(); ++node) {
+    if (const auto& error_ns = monitors[node].errors.get_totals().max_abs_error_ns) {
+      groups[{depths[node], scenario.nodes[node].role}].push_back(error_ns->value);
+    }
+  }
+  std::vector<DepthSummary> summaries;
+  for (auto& [key, errors_ns] : groups) {
+    const auto [median_ns, maximum_ns] = compute_median_and_maximum(errors_ns);
+    summaries.push_back({key.first, key.second, errors_ns.size(), median_ns, maximum_ns});
+  }
+  return summaries;
+}
+
+std::vector<StabilityPoint> summarize_stability(const std::vector<NodeMonitor>& monitors) {
+  std::vector<StabilityPoint> worst;
+  for (const NodeMonitor& monitor : monitors) {
+    if (monitor.errors.get_series().empty()) continue;
+    const auto points = compute_stability(monitor.errors.get_series(), kGridPeriod);
+    worst.resize(std::max(worst.size(), points.size()));
+    for (std::size_t index = 0; index < points.size(); ++index) {
+      worst[index] = {points[index].interval_s,
+                      std::max(worst[index].mtie_ns, points[index].mtie_ns),
+                      std::max(worst[index].tdev_ns, points[index].tdev_ns)};
+    }
+  }
+  return worst;
+}
+
+std::vector<EventResult> summarize_events(const NetworkHistory& history,
+                                          const std::vector<Extremum>& recoveries) {
+  const Scenario& scenario = history.get_scenario();
+  std::vector<std::vector<double>> relocks_s(scenario.events.size());
+  for (const Extremum& recovery : recoveries) {
+    if (const auto edge = find_latest_event_edge(scenario, recovery.time)) {
+      relocks_s[edge->event_index].push_back(recovery.value);
+    }
+  }
+  std::vector<EventResult> results(scenario.events.size());
+  for (std::size_t index = 0; index < results.size(); ++index) {
+    if (!relocks_s[index].empty()) {
+      const auto [median_s, maximum_s] = compute_median_and_maximum(relocks_s[index]);
+      results[index].relocks = {relocks_s[index].size(), median_s, maximum_s};
+    }
+    const ScenarioEvent& event = scenario.events[index];
+    if (index < kMaxEventsWithTrees && event.span.start < history.get_end_time()) {
+      results[index].trees = {capture_tree(history, event.span.start),
+                              capture_tree(history, find_settled_time(history, event))};
+    }
+  }
+  return results;
+}
+
+TreeSnapshot capture_tree(const NetworkHistory& history, ScenarioTime time) {
+  const Scenario& scenario = history.get_scenario();
+  TreeSnapshot tree{.time = time};
+  std::vector<std::uint32_t> radio_counts(scenario.nodes.size());
+  for (NodeIndex node = 0; node < scenario.nodes.size(); ++node) {
+    const NodeHistory& node_history = history.get_node(node);
+    const PublishedStatus& status = node_history.status_log->find_status(time - 1ns);
+    if (scenario.nodes[node].role == Role::kRadio) {
+      if (status.parent != kNoNode) ++radio_counts[status.parent];
+      if (status.is_locked()) ++tree.locked_radio_count;
+    } else if (contains(node_history.active, time - 1ns)) {
+      tree.servers.push_back({node, status.parent, status.state});
+    } else {
+      tree.servers.push_back({node});
+    }
+  }
+  for (TreeNode& server : tree.servers) server.radio_count = radio_counts[server.node];
+  return tree;
+}
+
+}  // namespace synctree::lab
