@@ -11,8 +11,6 @@
 
 namespace synctree::lab {
 
-struct Scenario;
-
 /// What ran.
 struct RunDescription {
   std::string mode;  ///< "run" or "simulate".
@@ -26,9 +24,18 @@ struct RunDescription {
 void write_reports(const Scenario& scenario, const RunDescription& run, const CheckResult& result,
                    const std::filesystem::path& output_directory);
 
+/// Throws `std::system_error` if the file cannot be written.
+void write_text_file(const std::filesystem::path& path, std::string_view text);
+
+/// Returns one line with the promise, node, time and values.
+[[nodiscard]] std::string format_failure(const Scenario& scenario, const Failure& failure);
+
 /// Returns a few lines: the verdict, the first violations and the main metrics.
 [[nodiscard]] std::string format_summary(const Scenario& scenario, const RunDescription& run,
                                          const CheckResult& result);
+
+/// Returns "void", "fail" or "pass".
+[[nodiscard]] const char* get_verdict(const RunDescription& run, const CheckResult& result);
 
 /// Returns 3 if the run is void, otherwise 1 if a promise was violated, otherwise 0.
 [[nodiscard]] int get_exit_status(const RunDescription& run, const CheckResult& result);

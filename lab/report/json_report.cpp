@@ -1,0 +1,188 @@
+#include "lab/report/json_report.hpp"
+
+#include <cmath>
+
+#include "lab/model/declared_limits.hpp"
+
+namespace synctree::lab {
+namespace {
+
+constexpr int kReportVersion = 1;
+
+/// Whole numbers are written without a fraction.
+Json to_number(std::optional<double> value) {
+  if (!value) return nullptr;
+  const bool is_integer = std::abs(*value) < 0x1p53 && std::trunc(*value) == *value;
+  return is_integer ? Json(static_cast<std::int64_t>(*value)) : Json(*value);
+}
+
+Json to_json_seconds(ScenarioTime time) {
+  return time >= kNever ? Json() : to_number(to_nanoseconds(time) / 1e9);
+}
+
+Json to_json_index(NodeIndex node) { return node == kNoNode ? Json() : Json(node); }
+
+void add_verdict(const Scenario& scenario, const CheckResult& result, Json& report) {
+  Json first_violations = Json::array();
+  for (std::size_t index = 0; index < kPromiseCount; ++index) {
+    const PromiseResult& promise = result.promises.at(index);
+    report["violations"][kPromiseNames.at(index)] = promise.violation_count;
+    report["excused"][kPromiseNames.at(index)] = promise.excused_count;
+    for (const Failure& failure : promise.first_violations) {
+      first_violations.push_back({{"promise", kPromiseNames.at(index)},
+                                  {"node", scenario.nodes[failure.node].name},
+                                  {"time_s", to_json_seconds(failure.time)},
+                                  {"count", failure.count},
+                                  {"detail", failure.detail}});
+    }
+  }
+  report["first_violations"] = std::move(first_violations);
+  report["broken_limits"] = Json::array();
+  for (const BrokenLimit& limit : find_broken_limits(scenario)) {
+    report["broken_limits"].push_back({{"key", limit.key},
+                                       {"declared", to_number(limit.declared_value)},
+                                       {"worst", to_number(limit.worst_value)},
+                                       {"cause", limit.cause}});
+  }
+}
+
+void add_metrics(const Scenario& scenario, const Metrics& metrics, Json& report) {
+  Json worst = Json::object();
+  const auto add_extremum = [&](const char* key, const std::optional<Extremum>& extremum) {
+    report[key] = extremum ? to_number(extremum->value) : Json();
+    if (!extremum || extremum->node == kNoNode) return;
+    worst[key] = {{"node", scenario.nodes[extremum->node].name},
+                  {"time_s", to_json_seconds(extremum->time)}};
+  };
+  add_extremum("max_abs_error_ns", metrics.max_abs_error_ns);
+  report["rms_error_ns"] = to_number(metrics.rms_error_ns);
+  report["locked_ratio"] = to_number(metrics.locked_ratio);
+  report["usable_ratio"] = to_number(metrics.usable_ratio);
+  report["bound_p50_ns"] = to_number(metrics.bound_p50_ns);
+  report["bound_p99_ns"] = to_number(metrics.bound_p99_ns);
+  add_extremum("max_frequency_error_ppb", metrics.max_frequency_error_ppb);
+  add_extremum("max_relock_s", metrics.max_relock_s);
+  add_extremum("all_locked_s", metrics.all_locked_s);
+  report["exchange_ratio"] = to_number(metrics.exchange_ratio);
+  add_extremum("max_parent_changes", metrics.max_parent_changes);
+  add_extremum("min_rate_share", metrics.min_rate_share);
+  add_extremum("max_radio_rate_share", metrics.max_radio_rate_share);
+  add_extremum("max_relay_rate_share", metrics.max_relay_rate_share);
+  report["worst"] = std::move(worst);
+}
+
+Json list_events(const Scenario& scenario, const CheckResult& result) {
+  Json events = Json::array();
+  for (std::size_t index = 0; index < result.events.size(); ++index) {
+    const ScenarioEvent& event = scenario.events[index];
+    const RelockSummary& relocks = result.events[index].relocks;
+    if (event.span.start >= result.end_time) break;
+    events.push_back({{"action", to_string(event.action)},
+                      {"nodes", event.node_patterns},
+                      {"at_s", to_json_seconds(event.span.start)},
+                      {"undo_s", to_json_seconds(event.span.end)},
+                      {"relock_count", relocks.relock_count},
+                      {"median_relock_s", to_number(relocks.median_s)},
+                      {"max_relock_s", to_number(relocks.max_s)}});
+  }
+  return events;
+}
+
+Json list_depths(const CheckResult& result) {
+  Json depths = Json::array();
+  for (const DepthSummary& summary : result.depths) {
+    depths.push_back({{"depth", summary.depth},
+                      {"role", to_string(summary.role)},
+                      {"node_count", summary.node_count},
+                      {"median_error_ns", to_number(summary.median_error_ns)},
+                      {"max_abs_error_ns", to_number(summary.max_abs_error_ns)}});
+  }
+  return depths;
+}
+
+Json list_stability(const CheckResult& result) {
+  Json points = Json::array();
+  for (const StabilityPoint& point : result.stability) {
+    points.push_back(
+        {{"interval_s", point.interval_s}, {"mtie_ns", point.mtie_ns}, {"tdev_ns", point.tdev_ns}});
+  }
+  return points;
+}
+
+Json list_buckets(const CheckResult& result) {
+  Json buckets = Json::array();
+  ScenarioTime midpoint = -result.bucket_duration / 2;
+  for (const TimeBucket& bucket : result.buckets) {
+    midpoint += result.bucket_duration;
+    if (bucket.sample_count == 0) continue;
+    Json& entry = buckets.emplace_back();
+    entry["time_s"] = to_json_seconds(midpoint);
+    entry["locked_ratio"] =
+        static_cast<double>(bucket.locked_count) / static_cast<double>(bucket.sample_count);
+    if (bucket.bounded_count == 0) continue;
+    entry["max_error_ns"] = bucket.max_abs_error_ns;
+    entry["mean_error_ns"] = bucket.abs_error_sum_ns / bucket.bounded_count;
+    entry["max_bound_ns"] = bucket.max_bound_ns;
+    entry["mean_bound_ns"] = bucket.bound_sum_ns / bucket.bounded_count;
+  }
+  return buckets;
+}
+
+/// Each server is [node, parent, state, radio count], which is a third of the size of an object.
+Json describe_tree(const TreeSnapshot& tree) {
+  Json servers = Json::array();
+  for (const TreeNode& server : tree.servers) {
+    servers.push_back({server.node, to_json_index(server.parent),
+                       server.state ? to_string(*server.state) : "stopped", server.radio_count});
+  }
+  return {{"time_s", to_json_seconds(tree.time)},
+          {"locked_radio_count", tree.locked_radio_count},
+          {"servers", std::move(servers)}};
+}
+
+}  // namespace
+
+Json build_report(const Scenario& scenario, const RunDescription& run, const CheckResult& result) {
+  Json report{{"report_version", kReportVersion},
+              {"scenario", scenario.name},
+              {"mode", run.mode},
+              {"timestamping", to_string(scenario.timestamping)},
+              {"seed", scenario.seed},
+              {"duration_s", to_json_seconds(result.end_time)},
+              {"warmup_s", to_json_seconds(scenario.warmup)},
+              {"grandmaster_count", scenario.count_nodes(Role::kGrandmaster)},
+              {"relay_count", scenario.count_nodes(Role::kRelay)},
+              {"radio_count", scenario.count_nodes(Role::kRadio)},
+              {"process_count", run.process_count},
+              {"sample_count", result.sample_count},
+              {"update_count", result.update_count},
+              {"verdict", get_verdict(run, result)},
+              {"void_reason", run.void_reason ? Json(*run.void_reason) : Json()}};
+  add_verdict(scenario, result, report);
+  add_metrics(scenario, result.metrics, report);
+  report["lab"] = run.lab_metrics;
+  report["events"] = list_events(scenario, result);
+  report["depths"] = list_depths(result);
+  report["stability"] = list_stability(result);
+  return report;
+}
+
+Json build_chart_data(const Scenario& scenario, const CheckResult& result) {
+  // `nlohmann::json` has logarithmic insertion; `Json` has linear insertion.
+  nlohmann::json server_names = nlohmann::json::object();
+  for (const TreeNode& server : result.final_tree.servers) {
+    server_names[std::to_string(server.node)] = scenario.nodes[server.node].name;
+  }
+  Json event_trees = Json::array();
+  for (const EventResult& event : result.events) {
+    if (event.trees.empty()) break;
+    Json& trees = event_trees.emplace_back();
+    for (const TreeSnapshot& tree : event.trees) trees.push_back(describe_tree(tree));
+  }
+  return {{"buckets", list_buckets(result)},
+          {"server_names", server_names},
+          {"event_trees", std::move(event_trees)},
+          {"final_tree", describe_tree(result.final_tree)}};
+}
+
+}  // namespace synctree::lab

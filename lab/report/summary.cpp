@@ -1,0 +1,83 @@
+#include <fmt/format.h>
+
+#include <boost/algorithm/string/case_conv.hpp>
+
+#include "lab/model/declared_limits.hpp"
+#include "lab/report/report.hpp"
+
+namespace synctree::lab {
+namespace {
+
+constexpr std::size_t kMaxPrintedViolations = 3;
+
+std::string format_value(std::optional<double> value, int precision) {
+  return value ? fmt::format("{:.{}f}", *value, precision) : "none";
+}
+
+std::string format_extremum(const Scenario& scenario, const std::optional<Extremum>& extremum,
+                            int precision) {
+  if (!extremum) return "none";
+  if (extremum->value == 0) return "0";
+  return fmt::format("{:.{}f} ({} at {:.1f} s)", extremum->value, precision,
+                     get_node_name(scenario, extremum->node), to_seconds(extremum->time));
+}
+
+std::string format_metrics(const Scenario& scenario, const Metrics& metrics) {
+  const std::initializer_list<std::pair<const char*, std::string>> rows{
+      {"max_abs_error_ns", format_extremum(scenario, metrics.max_abs_error_ns, 0)},
+      {"bound_p50_ns", format_value(metrics.bound_p50_ns, 0)},
+      {"bound_p99_ns", format_value(metrics.bound_p99_ns, 0)},
+      {"locked_ratio", format_value(metrics.locked_ratio, 6)},
+      {"usable_ratio", format_value(metrics.usable_ratio, 6)},
+      {"exchange_ratio", format_value(metrics.exchange_ratio, 4)},
+      {"max_frequency_error_ppb", format_extremum(scenario, metrics.max_frequency_error_ppb, 1)},
+      {"all_locked_s", format_extremum(scenario, metrics.all_locked_s, 1)},
+      {"max_relock_s", format_extremum(scenario, metrics.max_relock_s, 2)},
+      {"max_parent_changes", format_extremum(scenario, metrics.max_parent_changes, 0)}};
+  std::string text;
+  for (const auto& [key, value] : rows) text += fmt::format("  {:<24} {}\n", key, value);
+  return text;
+}
+
+std::string format_promises(const Scenario& scenario, const CheckResult& result) {
+  std::string text;
+  for (std::size_t index = 0; index < kPromiseCount; ++index) {
+    const PromiseResult& promise = result.promises.at(index);
+    if (promise.violation_count == 0 && promise.excused_count == 0) continue;
+    text += fmt::format("{}: {} violations, {} excused\n", kPromiseNames.at(index),
+                        promise.violation_count, promise.excused_count);
+    const std::size_t count = std::min(kMaxPrintedViolations, promise.first_violations.size());
+    for (const Failure& failure : std::span(promise.first_violations).first(count)) {
+      text += fmt::format("  {}\n", format_failure(scenario, failure));
+    }
+  }
+  return text;
+}
+
+}  // namespace
+
+std::string format_failure(const Scenario& scenario, const Failure& failure) {
+  return fmt::format("{} at {:.3f} s, {}: {}", kPromiseNames.at(to_index(failure.promise)),
+                     to_seconds(failure.time), get_node_name(scenario, failure.node),
+                     failure.detail);
+}
+
+std::string format_summary(const Scenario& scenario, const RunDescription& run,
+                           const CheckResult& result) {
+  std::string text =
+      fmt::format("{} {}: {} relays, {} radios, {:.0f} s, seed {}\n", run.mode, scenario.name,
+                  scenario.count_nodes(Role::kRelay), scenario.count_nodes(Role::kRadio),
+                  to_seconds(result.end_time), scenario.seed);
+  text += format_metrics(scenario, result.metrics);
+  text += format_promises(scenario, result);
+  for (const BrokenLimit& limit : find_broken_limits(scenario)) {
+    text += fmt::format("broken limit: {} = {:g}, but the scenario reaches {:g} ({})\n", limit.key,
+                        limit.declared_value, limit.worst_value, limit.cause);
+  }
+  const std::string reason = run.void_reason.value_or(
+      result.has_violations() ? "a promise was violated" : "every promise held");
+  return text + fmt::format("{}: {}\n", boost::to_upper_copy<std::string>(get_verdict(run, result)),
+                            reason);
+}
+
+}  // namespace synctree::lab
