@@ -5,21 +5,6 @@
 #include "linux/posix_clock.hpp"
 
 namespace synctree {
-namespace {
-
-template <typename Value>
-const Value* find_control_message(msghdr& header, int level, int type) {
-  for (cmsghdr* control = CMSG_FIRSTHDR(&header); control != nullptr;
-       control = CMSG_NXTHDR(&header, control)) {
-    if (control->cmsg_level == level && control->cmsg_type == type &&
-        control->cmsg_len >= CMSG_LEN(sizeof(Value))) {
-      return reinterpret_cast<const Value*>(CMSG_DATA(control));
-    }
-  }
-  return nullptr;
-}
-
-}  // namespace
 
 ReceiveBatch::ReceiveBatch() {
   for (std::size_t index = 0; index < kBatchCapacity; ++index) {
@@ -45,7 +30,7 @@ std::size_t ReceiveBatch::receive_messages(int descriptor, int flags) {
 
 std::optional<Duration> ReceiveBatch::find_timestamp(std::size_t index, TimestampMode mode) {
   const auto* timestamps =
-      find_control_message<scm_timestamping>(headers_[index].msg_hdr, SOL_SOCKET, SCM_TIMESTAMPING);
+      find_control_message<scm_timestamping>(index, SOL_SOCKET, SCM_TIMESTAMPING);
   if (timestamps == nullptr) return std::nullopt;
   const Duration timestamp = to_duration(timestamps->ts[mode == TimestampMode::kHardware ? 2 : 0]);
   if (timestamp == 0ns) return std::nullopt;
@@ -53,10 +38,9 @@ std::optional<Duration> ReceiveBatch::find_timestamp(std::size_t index, Timestam
 }
 
 std::optional<std::uint32_t> ReceiveBatch::find_timestamp_id(std::size_t index) {
-  msghdr& header = headers_[index].msg_hdr;
-  const auto* error = find_control_message<sock_extended_err>(header, SOL_IP, IP_RECVERR);
+  const auto* error = find_control_message<sock_extended_err>(index, SOL_IP, IP_RECVERR);
   if (error == nullptr) {
-    error = find_control_message<sock_extended_err>(header, SOL_IPV6, IPV6_RECVERR);
+    error = find_control_message<sock_extended_err>(index, SOL_IPV6, IPV6_RECVERR);
   }
   if (error == nullptr || error->ee_origin != SO_EE_ORIGIN_TIMESTAMPING) return std::nullopt;
   return error->ee_data;

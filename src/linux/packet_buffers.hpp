@@ -27,16 +27,32 @@ class ReceiveBatch {
   /// Replaces the contents without blocking, and returns the number of messages.
   std::size_t receive_messages(int descriptor, int flags = 0);
 
-  [[nodiscard]] const SocketAddress& get_source(std::size_t index) const {
-    return entries_[index].source;
-  }
-  [[nodiscard]] std::span<const std::uint8_t> get_payload(std::size_t index) const {
-    return {payloads_[index].data(), headers_[index].msg_len};
+  /// Returns the packet without its timestamp.
+  [[nodiscard]] IncomingPacket get_packet(std::size_t index, Channel channel) const {
+    const SocketAddress& source = entries_[index].source;
+    const auto event_port =
+        static_cast<std::uint16_t>(source.get_port() - (channel == Channel::kEvent ? 0 : 1));
+    return {{source.get_ip_address(), event_port},
+            channel,
+            {payloads_[index].data(), headers_[index].msg_len}};
   }
   /// Returns the time since the epoch of the PHC or of CLOCK_REALTIME, if the message has it.
   [[nodiscard]] std::optional<Duration> find_timestamp(std::size_t index, TimestampMode mode);
   /// Returns the SOF_TIMESTAMPING_OPT_ID value of a transmit timestamp from the error queue.
   [[nodiscard]] std::optional<std::uint32_t> find_timestamp_id(std::size_t index);
+
+  template <typename Value>
+  [[nodiscard]] const Value* find_control_message(std::size_t index, int level, int type) {
+    msghdr& header = headers_[index].msg_hdr;
+    for (cmsghdr* control = CMSG_FIRSTHDR(&header); control != nullptr;
+         control = CMSG_NXTHDR(&header, control)) {
+      if (control->cmsg_level == level && control->cmsg_type == type &&
+          control->cmsg_len >= CMSG_LEN(sizeof(Value))) {
+        return reinterpret_cast<const Value*>(CMSG_DATA(control));
+      }
+    }
+    return nullptr;
+  }
 
  private:
   struct Entry {

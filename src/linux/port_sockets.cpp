@@ -2,10 +2,11 @@
 
 #include <fmt/format.h>
 #include <linux/net_tstamp.h>
-#include <netdb.h>
 #include <sys/socket.h>
 
+#include "core/text_format.hpp"
 #include "linux/socket_address.hpp"
+#include "linux/socket_option.hpp"
 #include "linux/steering_program.hpp"
 
 namespace synctree {
@@ -16,16 +17,10 @@ namespace {
 constexpr int kServerReceiveBufferSize = 8 << 20;
 constexpr int kServerSendBufferSize = 32 << 20;
 
-template <typename Value>
-void set_option(const FileDescriptor& socket, int level, int option, const Value& value,
-                std::string_view description) {
-  check_system_call(::setsockopt(socket.get(), level, option, &value, sizeof(value)), description);
-}
-
 /// Without CAP_NET_ADMIN, the kernel limits `size` to net.core.rmem_max or net.core.wmem_max.
 void set_buffer_size(const FileDescriptor& socket, int privileged_option, int option, int size) {
   if (::setsockopt(socket.get(), SOL_SOCKET, privileged_option, &size, sizeof(size)) == 0) return;
-  set_option(socket, SOL_SOCKET, option, size, "cannot set the socket buffer size");
+  set_socket_option(socket.get(), SOL_SOCKET, option, size, "cannot set the socket buffer size");
 }
 
 FileDescriptor create_socket(const RuntimeConfig& config, Role role, int dscp) {
@@ -34,10 +29,10 @@ FileDescriptor create_socket(const RuntimeConfig& config, Role role, int dscp) {
       ::socket(family, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0),
       family == AF_INET ? "cannot create an IPv4 socket" : "cannot create an IPv6 socket"));
   const int traffic_class = dscp << 2;
-  set_option(socket, SOL_IP, IP_TOS, traffic_class, "IP_TOS");
+  set_socket_option(socket.get(), SOL_IP, IP_TOS, traffic_class, "IP_TOS");
   if (family == AF_INET6) {
-    set_option(socket, SOL_IPV6, IPV6_V6ONLY, 0, "IPV6_V6ONLY");
-    set_option(socket, SOL_IPV6, IPV6_TCLASS, traffic_class, "IPV6_TCLASS");
+    set_socket_option(socket.get(), SOL_IPV6, IPV6_V6ONLY, 0, "IPV6_V6ONLY");
+    set_socket_option(socket.get(), SOL_IPV6, IPV6_TCLASS, traffic_class, "IPV6_TCLASS");
   }
   if (role != Role::kRadio) {
     set_buffer_size(socket, SO_RCVBUFFORCE, SO_RCVBUF, kServerReceiveBufferSize);
@@ -56,14 +51,14 @@ void bind_socket(const FileDescriptor& socket, const RuntimeConfig& config, std:
                  std::uint32_t worker_index) {
   const IpAddress& ip_address = config.bind_endpoint.address;
   const auto address = SocketAddress::create(get_address_family(ip_address), ip_address, port);
-  std::array<char, NI_MAXHOST> host{};
-  ::getnameinfo(&address.generic, address.get_size(), host.data(), host.size(), nullptr, 0,
-                NI_NUMERICHOST);
-  const auto description = fmt::format("cannot bind UDP port {} on {}", port, host.data());
+  const auto description =
+      fmt::format("cannot bind UDP port {} on {}", port, format_address(ip_address));
   // Worker 0 binds before it allows sharing, so a second daemon fails instead of joining the group.
-  if (worker_index > 0) set_option(socket, SOL_SOCKET, SO_REUSEPORT, 1, "SO_REUSEPORT");
+  if (worker_index > 0)
+    set_socket_option(socket.get(), SOL_SOCKET, SO_REUSEPORT, 1, "SO_REUSEPORT");
   check_system_call(::bind(socket.get(), &address.generic, address.get_size()), description);
-  if (config.worker_count > 1) set_option(socket, SOL_SOCKET, SO_REUSEPORT, 1, "SO_REUSEPORT");
+  if (config.worker_count > 1)
+    set_socket_option(socket.get(), SOL_SOCKET, SO_REUSEPORT, 1, "SO_REUSEPORT");
 }
 
 int compute_timestamping_flags(TimestampMode mode) {
@@ -81,14 +76,15 @@ PortSockets::PortSockets(const RuntimeConfig& config, Role role, std::uint32_t w
     : event_socket_(create_socket(config, role, config.event_dscp)),
       general_socket_(create_socket(config, role, config.general_dscp)),
       timestamping_flags_(compute_timestamping_flags(config.timestamp_mode)) {
-  set_option(event_socket_, SOL_SOCKET, SO_TIMESTAMPING, timestamping_flags_, "SO_TIMESTAMPING");
+  set_socket_option(event_socket_.get(), SOL_SOCKET, SO_TIMESTAMPING, timestamping_flags_,
+                    "SO_TIMESTAMPING");
   bind_socket(event_socket_, config, config.bind_endpoint.event_port, worker_index);
   bind_socket(general_socket_, config, config.bind_endpoint.event_port + 1, worker_index);
 }
 
 void PortSockets::restart_timestamp_counter() {
   for (const int flags : {timestamping_flags_ & ~SOF_TIMESTAMPING_OPT_ID, timestamping_flags_}) {
-    set_option(event_socket_, SOL_SOCKET, SO_TIMESTAMPING, flags, "SO_TIMESTAMPING");
+    set_socket_option(event_socket_.get(), SOL_SOCKET, SO_TIMESTAMPING, flags, "SO_TIMESTAMPING");
   }
 }
 
@@ -97,7 +93,8 @@ void PortSockets::attach_steering_program(std::uint32_t worker_count,
   auto instructions = build_steering_program(worker_count, parent_addresses);
   const sock_fprog program{static_cast<std::uint16_t>(instructions.size()), instructions.data()};
   for (const FileDescriptor* socket : {&event_socket_, &general_socket_}) {
-    set_option(*socket, SOL_SOCKET, SO_ATTACH_REUSEPORT_CBPF, program, "SO_ATTACH_REUSEPORT_CBPF");
+    set_socket_option(socket->get(), SOL_SOCKET, SO_ATTACH_REUSEPORT_CBPF, program,
+                      "SO_ATTACH_REUSEPORT_CBPF");
   }
 }
 

@@ -13,6 +13,8 @@ namespace synctree {
 inline constexpr std::array<std::uint8_t, 12> kIpv4MappedPrefix{0, 0, 0, 0, 0,    0,
                                                                 0, 0, 0, 0, 0xFF, 0xFF};
 
+inline constexpr IpAddress kIpv4AnyAddress{0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0xFF, 0xFF};
+
 /// Returns AF_INET for an IPv4-mapped `address`, else AF_INET6.
 [[nodiscard]] inline sa_family_t get_address_family(const IpAddress& address) {
   return std::equal(kIpv4MappedPrefix.begin(), kIpv4MappedPrefix.end(), address.begin()) ? AF_INET

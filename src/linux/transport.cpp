@@ -89,9 +89,7 @@ bool Transport::receive_packets(Channel channel) {
   if (channel == Channel::kEvent) oscillator_.prepare_conversion();
   const Instant now = oscillator_.read_instant();
   for (std::size_t index = 0; index < count; ++index) {
-    const SocketAddress& source = batch.get_source(index);
-    IncomingPacket packet{
-        {source.get_ip_address(), source.get_port()}, channel, batch.get_payload(index)};
+    IncomingPacket packet = batch.get_packet(index, channel);
     if (channel == Channel::kEvent) {
       packet.receive_time = read_timestamp(index, PacketDirection::kReceive);
       if (packet.receive_time) {
@@ -99,8 +97,6 @@ bool Transport::receive_packets(Channel channel) {
       } else {
         ++counters_.missing_receive_timestamp_count;
       }
-    } else {
-      --packet.source.event_port;
     }
     handler_.handle_packet(now, packet);
   }

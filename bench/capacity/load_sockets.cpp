@@ -1,0 +1,73 @@
+#include "load_sockets.hpp"
+
+#include <linux/filter.h>
+#include <linux/net_tstamp.h>
+
+#include "linux/socket_option.hpp"
+
+namespace synctree::bench {
+
+LoadSockets::LoadSockets(const LoadConfig& config, std::uint32_t thread_index)
+    : first_address_(config.first_address),
+      sockets_({.bind_endpoint = {kIpv4AnyAddress, config.server.event_port},
+                .worker_count = config.thread_count},
+               Role::kRelay, thread_index) {
+  constexpr auto kDestinationOffset = static_cast<std::uint32_t>(SKF_NET_OFF + 16);
+  std::array<sock_filter, 4> instructions{{BPF_STMT(BPF_LD | BPF_W | BPF_ABS, kDestinationOffset),
+                                           BPF_STMT(BPF_ALU | BPF_SUB | BPF_K, first_address_),
+                                           BPF_STMT(BPF_ALU | BPF_MOD | BPF_K, config.thread_count),
+                                           BPF_STMT(BPF_RET | BPF_A, 0)}};
+  const sock_fprog program{instructions.size(), instructions.data()};
+  const int receive_flags = SOF_TIMESTAMPING_RX_SOFTWARE | SOF_TIMESTAMPING_SOFTWARE;
+  for (const Channel channel : {Channel::kEvent, Channel::kGeneral}) {
+    const int socket = sockets_.get_descriptor(channel);
+    set_socket_option(socket, SOL_SOCKET, SO_TIMESTAMPING, receive_flags, "SO_TIMESTAMPING");
+    set_socket_option(socket, SOL_IP, IP_PKTINFO, 1, "IP_PKTINFO");
+    if (config.thread_count > 1 && thread_index == config.thread_count - 1) {
+      set_socket_option(socket, SOL_SOCKET, SO_ATTACH_REUSEPORT_CBPF, program,
+                        "SO_ATTACH_REUSEPORT_CBPF");
+    }
+  }
+}
+
+void LoadSockets::send_packet(const OutgoingPacket& packet) {
+  const auto channel_index = static_cast<std::uint16_t>(packet.channel);
+  auto& [batch, controls] = send_queues_.at(channel_index);
+  if (batch.is_full()) flush_packets(packet.channel);
+  msghdr& header = batch.get_header(batch.size());
+  header.msg_control = &controls.at(batch.size());
+  header.msg_controllen = sizeof(SourceControl);
+  cmsghdr* control = CMSG_FIRSTHDR(&header);
+  *control = {
+      .cmsg_len = CMSG_LEN(sizeof(in_pktinfo)), .cmsg_level = SOL_IP, .cmsg_type = IP_PKTINFO};
+  const in_pktinfo source{.ipi_spec_dst = {htonl(first_address_ + client_index_)}};
+  std::memcpy(CMSG_DATA(control), &source, sizeof(source));
+  const auto& [address, event_port] = packet.destination;
+  batch.append_message(SocketAddress::create(AF_INET, address, event_port + channel_index),
+                       packet.payload);
+}
+
+void LoadSockets::flush_packets(Channel channel) {
+  SendBatch& batch = send_queues_.at(static_cast<std::size_t>(channel)).batch;
+  for (std::size_t index = 0; index < batch.size();) {
+    index +=
+        check_system_call(batch.send_messages(sockets_.get_descriptor(channel), index), "sendmmsg");
+  }
+  batch.clear();
+}
+
+void LoadSockets::receive_packets(Channel channel, const PacketCallback& callback) {
+  for (std::size_t count = kBatchCapacity; count == kBatchCapacity;) {
+    count = receive_batch_.receive_messages(sockets_.get_descriptor(channel));
+    for (std::size_t index = 0; index < count; ++index) {
+      const auto* destination =
+          receive_batch_.find_control_message<in_pktinfo>(index, SOL_IP, IP_PKTINFO);
+      const auto receive_time = receive_batch_.find_timestamp(index, TimestampMode::kSoftware);
+      if (destination == nullptr || !receive_time) continue;
+      callback(ntohl(destination->ipi_addr.s_addr) - first_address_,
+               receive_batch_.get_packet(index, channel), *receive_time);
+    }
+  }
+}
+
+}  // namespace synctree::bench

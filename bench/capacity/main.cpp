@@ -1,0 +1,79 @@
+// synctree-load: offers unicast PTP load to a server on this machine, and prints one JSON result.
+#include <CLI/CLI.hpp>
+#include <boost/endian/conversion.hpp>
+#include <iostream>
+#include <nlohmann/json.hpp>
+
+#include "core/text_format.hpp"
+#include "linux/socket_address.hpp"
+#include "load_worker.hpp"
+
+namespace synctree::bench {
+namespace {
+
+/// Reorders `values`. Returns null if there are none.
+nlohmann::json compute_quantile(std::vector<float>& values, double probability) {
+  if (values.empty()) return nullptr;
+  const auto position = values.begin() + std::lround(probability * (values.size() - 1));
+  std::ranges::nth_element(values, position);
+  return *position;
+}
+
+nlohmann::json summarize_result(const LoadConfig& config, LoadResult result) {
+  const double round_count = config.get_measured_round_count();
+  const bool has_grants = result.granted_count > 0;
+  return {{"granted_count", result.granted_count},
+          {"denial_count", result.denial_count},
+          {"invalid_reply_count", result.invalid_reply_count},
+          {"flood_request_count", result.flood_request_count},
+          {"exchange_ratio",
+           has_grants ? result.exchange_count / round_count / result.granted_count : 0},
+          {"min_client_ratio", has_grants ? result.min_client_exchange_count / round_count : 0},
+          {"max_schedule_lag_s", result.max_schedule_lag_s},
+          {"sync_delay_p1_us", compute_quantile(result.sync_delays_us, 0.01)},
+          {"sync_delay_p50_us", compute_quantile(result.sync_delays_us, 0.5)},
+          {"sync_delay_p99_us", compute_quantile(result.sync_delays_us, 0.99)},
+          {"latency_p50_ms", compute_quantile(result.latencies_ms, 0.5)},
+          {"latency_p99_ms", compute_quantile(result.latencies_ms, 0.99)},
+          {"latency_p999_ms", compute_quantile(result.latencies_ms, 0.999)}};
+}
+
+int run_command(int argc, char** argv) {
+  LoadConfig config;
+  std::string server_address;
+  std::string first_address;
+  CLI::App app(
+      "Offers unicast PTP load, 16 exchanges per second and client, and checks every reply.");
+  app.add_option("--server", server_address, "Server address")->required()->check(CLI::ValidIPV4);
+  app.add_option("--first-address", first_address, "First client address, in a local route")
+      ->required()
+      ->check(CLI::ValidIPV4);
+  app.add_option("--clients", config.client_count, "Client count")
+      ->required()
+      ->check(CLI::Range(1, 500'000));
+  app.add_option("--standby-clients", config.standby_count,
+                 "Clients that are standby during the warm-up");
+  app.add_option("--flood-rate-hz", config.flood_rate_hz, "Further grant requests per second");
+  app.add_flag("--short-exchange", config.short_exchange, "Act as synctree clients of a relay");
+  app.add_option("--threads", config.thread_count, "Thread count")->check(CLI::Range(1, 256));
+  app.add_option("--warmup-s", config.warmup_s, "Unmeasured seconds")->check(CLI::Range(2, 60));
+  app.add_option("--duration-s", config.duration_s, "Measured seconds")->check(CLI::Range(1, 3600));
+  app.add_option("--seed", config.seed, "Seed of the clients' phases");
+  CLI11_PARSE(app, argc, argv);
+
+  config.server.address = parse_address(server_address).value();
+  config.first_address =
+      boost::endian::load_big_u32(&parse_address(first_address).value()[kIpv4MappedPrefix.size()]);
+  std::cout << summarize_result(config, generate_load(config)) << '\n';
+  return 0;
+}
+
+}  // namespace
+}  // namespace synctree::bench
+
+int main(int argc, char** argv) try {
+  return synctree::bench::run_command(argc, argv);
+} catch (const std::exception& error) {
+  std::cerr << "synctree-load: " << error.what() << '\n';
+  return 1;
+}

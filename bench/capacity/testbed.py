@@ -1,0 +1,227 @@
+"""Two network namespaces joined by veth, and the servers and the load that run in them."""
+
+import ctypes
+import json
+import os
+import socket
+import subprocess
+import sys
+import tempfile
+import time
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+BUILD_DIRECTORY = Path(
+    os.environ.get("SYNCTREE_BUILD_DIRECTORY", Path(__file__).parents[2] / "build")
+)
+BIN_DIRECTORY = BUILD_DIRECTORY.resolve() / "bin"
+GENERATOR_ADDRESS = "10.0.0.1"
+SERVER_ADDRESS = "10.0.0.2"
+CLIENT_NETWORK = "10.128.0.0/9"
+FIRST_CLIENT_ADDRESS = "10.128.0.1"
+NAMESPACE_VARIABLE = "SYNCTREE_CAPACITY_NAMESPACE"
+PIDFD_GETFD_SYSCALL = 438
+PTP4L_BUFFER_SIZE = 8 << 20
+
+PTP4L_CONFIG = """[global]
+domainNumber 44
+time_stamping software
+free_running 1
+masterOnly 1
+BMCA noop
+clockClass 6
+unicast_listen 1
+hybrid_e2e 1
+inhibit_multicast_service 1
+tx_timestamp_timeout 100
+fault_reset_interval ASAP
+use_syslog 0
+"""
+
+Process = subprocess.Popen[bytes]
+Result = dict[str, Any]
+
+
+def enter_namespace() -> None:
+    """Restart this program in new user and network namespaces.
+
+    No process in them has CAP_SYS_TIME over the host's clock, or a route to another host.
+    """
+    if NAMESPACE_VARIABLE not in os.environ:
+        os.environ[NAMESPACE_VARIABLE] = "1"
+        command = ["unshare", "--map-root-user", "--net", sys.executable, *sys.argv]
+        os.execvp(command[0], command)
+
+
+@contextmanager
+def start_process(command: Sequence[object], **options: Any) -> Iterator[Process]:
+    with subprocess.Popen([str(word) for word in command], **options) as process:
+        try:
+            yield process
+        finally:
+            process.kill()
+
+
+def pin_command(cpus: Sequence[int], *command: object) -> list[str]:
+    return ["taskset", "--cpu-list", ",".join(map(str, cpus)), *map(str, command)]
+
+
+def read_cpu_time_s(process: Process) -> float:
+    paths = Path(f"/proc/{process.pid}/task").glob("*/schedstat")
+    return sum(int(path.read_text().split()[0]) for path in paths) * 1e-9
+
+
+def read_private_memory_bytes(process: Process) -> int:
+    """Return the anonymous memory: heap, stacks and modified pages of libraries."""
+    words = Path(f"/proc/{process.pid}/smaps_rollup").read_text().split()
+    return int(words[words.index("Anonymous:") + 1]) * 1024
+
+
+def enlarge_socket_buffers(process: Process) -> None:
+    """ptp4l has no option for SO_RCVBUF, and net.core.rmem_default is host-wide."""
+    libc = ctypes.CDLL(None, use_errno=True)
+    with open(os.pidfd_open(process.pid), "rb") as pidfd:
+        for path in Path(f"/proc/{process.pid}/fd").iterdir():
+            if not os.readlink(path).startswith("socket:"):
+                continue
+            descriptor = libc.syscall(PIDFD_GETFD_SYSCALL, pidfd.fileno(), int(path.name), 0)
+            if descriptor < 0:
+                raise OSError(ctypes.get_errno(), f"pidfd_getfd failed for {path}")
+            with socket.socket(fileno=descriptor) as duplicate:
+                for option in (socket.SO_RCVBUF, socket.SO_SNDBUF):
+                    duplicate.setsockopt(socket.SOL_SOCKET, option, PTP4L_BUFFER_SIZE)
+
+
+@dataclass
+class Testbed:
+    """The generator and the grandmaster run in this process's namespace."""
+
+    directory: Path
+    server_namespace: list[str]
+    server_cpus: list[int]
+    generator_cpus: list[int]
+
+    def write_config(self, role: str, address: str, port: int, tables: str) -> Path:
+        path = self.directory / f"{role}.toml"
+        path.write_text(
+            f'role = "{role}"\nphase_budget_ns = 50000\n'
+            f'[network]\naddress = "{address}"\nport = {port}\n{tables}\n'
+            f'[paths]\nclock_page = "{role}.page"\ncontrol_socket = "{role}.sock"\n'
+        )
+        return path
+
+    def run_control_command(self, role: str, *arguments: str) -> bytes:
+        socket_path = self.directory / f"{role}.sock"
+        return subprocess.check_output(
+            [BIN_DIRECTORY / "synctreectl", "--socket", socket_path, *arguments]
+        )
+
+    @contextmanager
+    def start_grandmaster(self) -> Iterator[Process]:
+        tables = (
+            '[reference]\nsource = "system_clock"\n' '[server]\nallowed_networks = ["10.0.0.0/8"]'
+        )
+        config = self.write_config("grandmaster", GENERATOR_ADDRESS, 1319, tables)
+        command = pin_command(self.generator_cpus, BIN_DIRECTORY / "synctreed", "--config", config)
+        with start_process(command, stderr=subprocess.DEVNULL) as process:
+            self.run_control_command("grandmaster", "wait-locked")
+            yield process
+
+    def make_relay_command(
+        self, program: Sequence[object], max_clients: int, slot_count: int = 0
+    ) -> list[str]:
+        tables = (
+            f"transmit_timestamp_slot_count = {slot_count}\n"
+            f'[[parent]]\naddress = "{GENERATOR_ADDRESS}"\nport = 1319\n'
+            f'[server]\nallowed_networks = ["10.0.0.0/8"]\n'
+            f"max_clients = {max_clients}\nworker_count = {len(self.server_cpus)}"
+        )
+        config = self.write_config("relay", SERVER_ADDRESS, 319, tables)
+        return self.server_namespace + pin_command(self.server_cpus, *program, "--config", config)
+
+    @contextmanager
+    def start_relay(self, max_clients: int = 1_000_000, slot_count: int = 0) -> Iterator[Process]:
+        command = self.make_relay_command([BIN_DIRECTORY / "synctreed"], max_clients, slot_count)
+        with (self.directory / "relay.log").open("w") as log:
+            with start_process(command, stderr=log) as process:
+                self.run_control_command("relay", "wait-locked")
+                yield process
+
+    def has_relay_lost_lock(self) -> bool:
+        lines = (self.directory / "relay.log").read_text().splitlines()
+        states = [json.loads(line).get("state") for line in lines]
+        return "holdover" in states[states.index("locked") :]
+
+    @contextmanager
+    def start_radio(self) -> Iterator[Process]:
+        tables = (
+            f'[[parent]]\naddress = "{SERVER_ADDRESS}"\n'
+            f'[[parent]]\naddress = "{GENERATOR_ADDRESS}"\nport = 1319'
+        )
+        config = self.write_config("radio", GENERATOR_ADDRESS, 2319, tables)
+        command = [BIN_DIRECTORY / "synctreed", "--config", config]
+        with start_process(command, stderr=subprocess.DEVNULL) as process:
+            self.run_control_command("radio", "wait-locked")
+            yield process
+
+    @contextmanager
+    def start_ptp4l(self) -> Iterator[Process]:
+        config = self.directory / "ptp4l.cfg"
+        config.write_text(f"{PTP4L_CONFIG}uds_address {self.directory}/ptp4l.sock\n")
+        command = pin_command(self.server_cpus, "ptp4l", "-f", config, "-i", "server", "-m")
+        with start_process(self.server_namespace + command, stdout=subprocess.PIPE) as process:
+            if not any(b"to MASTER" in line for line in process.stdout or ()):
+                raise RuntimeError("ptp4l exited before its port became a server")
+            enlarge_socket_buffers(process)
+            yield process
+
+    def run_load(self, server: Process, client_count: int, *options: object) -> Result:
+        """Return the result of synctree-load, with the server's mean CPU use."""
+        command = pin_command(
+            self.generator_cpus,
+            BIN_DIRECTORY / "synctree-load",
+            f"--server={SERVER_ADDRESS}",
+            f"--first-address={FIRST_CLIENT_ADDRESS}",
+            f"--clients={client_count}",
+            f"--threads={min(len(self.generator_cpus), 3 * len(self.server_cpus))}",
+            f"--seed={time.time_ns()}",
+            *options,
+        )
+        start_cpu_s, start_s = read_cpu_time_s(server), time.monotonic()
+        result: Result = json.loads(subprocess.check_output(command))
+        cores = (read_cpu_time_s(server) - start_cpu_s) / (time.monotonic() - start_s)
+        return {"client_count": client_count, **result, "server_cores": cores}
+
+
+@contextmanager
+def create_testbed(server_core_count: int) -> Iterator[Testbed]:
+    """Call `enter_namespace` first."""
+    cpus = sorted(os.sched_getaffinity(0), reverse=True)
+    if not 0 < server_core_count < len(cpus):
+        sys.exit(f"--cores must be from 1 to {len(cpus) - 1}, got {server_core_count}")
+    holder_command = ["unshare", "--net", "sh", "-c", "echo; exec cat"]
+    with (
+        tempfile.TemporaryDirectory() as directory,
+        start_process(holder_command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as holder,
+    ):
+        assert holder.stdout is not None
+        holder.stdout.readline()
+        server_namespace = ["nsenter", f"--target={holder.pid}", "--net"]
+        generator_setup = f"""link set lo up
+            link add generator type veth peer name server netns {holder.pid}
+            address add {GENERATOR_ADDRESS}/24 dev generator
+            link set generator up
+            route add local {CLIENT_NETWORK} dev lo"""
+        server_setup = f"""address add {SERVER_ADDRESS}/24 dev server
+            link set server up
+            route add {CLIENT_NETWORK} via {GENERATOR_ADDRESS}"""
+        for prefix, setup in (([], generator_setup), (server_namespace, server_setup)):
+            subprocess.run([*prefix, "ip", "-batch", "-"], input=setup, text=True, check=True)
+        testbed = Testbed(
+            Path(directory), server_namespace, cpus[:server_core_count], cpus[server_core_count:]
+        )
+        with testbed.start_grandmaster():
+            yield testbed

@@ -1,0 +1,229 @@
+#include "linux/transport.hpp"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+#include <netinet/udp.h>
+
+#include <deque>
+#include <map>
+#include <set>
+
+#include "linux/socket_option.hpp"
+#include "loopback.hpp"
+
+namespace synctree {
+namespace {
+
+constexpr IpAddress kIpv6Loopback{0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 1};
+
+/// A transport that records what it receives.
+class RecordingPort final : private TransportHandler {
+ public:
+  struct Packet {
+    Endpoint source;
+    Channel channel;
+    std::vector<std::uint8_t> payload;
+    OscillatorTime receive_time;
+  };
+
+  explicit RecordingPort(const RuntimeConfig& config, std::uint32_t worker_index = 0)
+      : endpoint(config.bind_endpoint),
+        oscillator(config, Role::kRelay),
+        transport(config, Role::kRelay, worker_index, oscillator, loop.get_packet_buffers(),
+                  *this) {}
+
+  /// The payload is the low byte of `token`.
+  void send_packet(const Endpoint& destination, TimestampToken token,
+                   Channel channel = Channel::kEvent) {
+    transport.send_packet(
+        {destination, channel, std::array{static_cast<std::uint8_t>(token)}, token});
+  }
+
+  bool poll_until(const std::function<bool()>& predicate) {
+    return wait_until(
+        loop,
+        [&] {
+          transport.poll_sockets();
+          return predicate();
+        },
+        10s);
+  }
+
+  Endpoint endpoint;
+  EventLoop loop;
+  Oscillator oscillator;
+  Transport transport;
+  std::vector<Packet> packets;
+  std::map<TimestampToken, OscillatorTime> transmit_times;
+
+ private:
+  void handle_packet(Instant /*now*/, const IncomingPacket& packet) override {
+    packets.push_back({packet.source,
+                       packet.channel,
+                       {packet.payload.begin(), packet.payload.end()},
+                       packet.receive_time.value_or(OscillatorTime{})});
+  }
+  void handle_timestamp(TimestampToken token, OscillatorTime time) override {
+    transmit_times[token] = time;
+  }
+  void handle_timeout(Instant /*now*/) override {}
+  [[nodiscard]] MonotonicTime get_next_timeout() const override { return MonotonicTime::max(); }
+};
+
+class TransportTest : public testing::Test {
+ protected:
+  /// The kernel enables receive timestamps asynchronously.
+  void SetUp() override {
+    RecordingPort probe({make_loopback_endpoint(3)});
+    ASSERT_TRUE(probe.poll_until([&] {
+      probe.send_packet(probe.endpoint, 1);
+      return !probe.packets.empty() && probe.packets.back().receive_time != OscillatorTime{};
+    }));
+  }
+
+  /// Expects the tokens 1 to `count`. Loopback delivers a packet before it sends the next, so each
+  /// transmit time is between two receive times.
+  static void expect_matched_timestamps(RecordingPort& source, RecordingPort& destination,
+                                        std::size_t count) {
+    ASSERT_TRUE(source.poll_until([&] { return source.transmit_times.size() == count; }));
+    ASSERT_TRUE(destination.poll_until([&] { return destination.packets.size() == count; }));
+    OscillatorTime previous_time;
+    for (const auto& packet : destination.packets) {
+      const OscillatorTime transmit_time = source.transmit_times.at(packet.payload[0]);
+      EXPECT_LE(transmit_time, packet.receive_time);
+      EXPECT_GT(transmit_time, std::exchange(previous_time, transmit_time));
+    }
+  }
+
+  RecordingPort sender{{make_loopback_endpoint(1)}};
+  RecordingPort receiver{{make_loopback_endpoint(2)}};
+};
+
+TEST_F(TransportTest, StampsEveryEventPacketOfSeveralBatches) {
+  for (TimestampToken token = 1; token <= 200; ++token)
+    sender.send_packet(receiver.endpoint, token);
+  expect_matched_timestamps(sender, receiver, 200);
+  EXPECT_EQ(sender.transport.get_counters().matched_transmit_timestamp_count, 200);
+}
+
+TEST_F(TransportTest, ReportsEventPortAsSourceOfGeneralPacket) {
+  sender.send_packet(receiver.endpoint, 0, Channel::kGeneral);
+  sender.transport.flush_packets();
+  ASSERT_TRUE(receiver.poll_until([&] { return !receiver.packets.empty(); }));
+  EXPECT_EQ(receiver.packets[0].channel, Channel::kGeneral);
+  EXPECT_EQ(receiver.packets[0].source, sender.endpoint);
+}
+
+TEST_F(TransportTest, MatchesTimestampsAfterRouteErrors) {
+  Endpoint broadcast = receiver.endpoint;  // 127.255.255.255 fails without SO_BROADCAST.
+  std::fill_n(&broadcast.address[13], 3, 255);
+  for (TimestampToken token = 1; token <= 50; ++token) {
+    sender.send_packet(broadcast, 1000 + token);
+    sender.send_packet(receiver.endpoint, token);
+  }
+  expect_matched_timestamps(sender, receiver, 50);
+  EXPECT_EQ(sender.transport.get_counters().send_failure_count, 50);
+}
+
+TEST_F(TransportTest, MatchesTimestampsAfterFailureThatConsumesAnId) {
+  // UDP segmentation without checksums fails after the kernel has numbered the packet.
+  const int socket = sender.transport.get_sockets().get_descriptor(Channel::kEvent);
+  set_socket_option(socket, SOL_SOCKET, SO_NO_CHECK, 1, "SO_NO_CHECK");
+  set_socket_option(socket, SOL_UDP, UDP_SEGMENT, 1, "UDP_SEGMENT");
+  sender.transport.send_packet(
+      {receiver.endpoint, Channel::kEvent, std::array<std::uint8_t, 4>{}, 1000});
+  sender.transport.flush_packets();
+  ASSERT_EQ(sender.transport.get_counters().send_failure_count, 1);
+  set_socket_option(socket, SOL_UDP, UDP_SEGMENT, 0, "UDP_SEGMENT");
+  for (TimestampToken token = 1; token <= 5; ++token) sender.send_packet(receiver.endpoint, token);
+  expect_matched_timestamps(sender, receiver, 5);
+}
+
+TEST_F(TransportTest, CountsIpv6DestinationOfIpv4SocketAsFailure) {
+  sender.send_packet({kIpv6Loopback, receiver.endpoint.event_port}, 1);
+  EXPECT_EQ(sender.transport.get_counters().send_failure_count, 1);
+}
+
+TEST_F(TransportTest, StampsAndPadsIpv6EventPackets) {
+  RecordingPort port({.bind_endpoint = {kIpv6Loopback, sender.endpoint.event_port}});
+  port.send_packet(port.endpoint, 1);
+  expect_matched_timestamps(port, port, 1);
+  EXPECT_EQ(port.packets.at(0).source, port.endpoint);
+  EXPECT_THAT(port.packets.at(0).payload, testing::ElementsAre(1, 0, 0));
+}
+
+TEST_F(TransportTest, WildcardSocketExchangesIpv4Packets) {
+  Endpoint endpoint = sender.endpoint;
+  endpoint.event_port += 2;
+  RecordingPort wildcard({{IpAddress{}, endpoint.event_port}, "lo"});
+  wildcard.send_packet(receiver.endpoint, 1);
+  expect_matched_timestamps(wildcard, receiver, 1);
+  sender.send_packet(endpoint, 1);
+  expect_matched_timestamps(sender, wildcard, 1);
+  EXPECT_EQ(wildcard.packets.at(0).source, sender.endpoint);
+}
+
+TEST_F(TransportTest, MarksEachChannelWithItsDscp) {
+  RecordingPort port(
+      {.bind_endpoint = make_loopback_endpoint(4), .event_dscp = 46, .general_dscp = 10});
+  for (const auto& [channel, dscp] : {std::pair{Channel::kEvent, 46}, {Channel::kGeneral, 10}}) {
+    const int socket = receiver.transport.get_sockets().get_descriptor(channel);
+    set_socket_option(socket, SOL_IP, IP_RECVTOS, 1, "IP_RECVTOS");
+    port.send_packet(receiver.endpoint, 0, channel);
+    port.transport.flush_packets();
+    ReceiveBatch& batch = receiver.loop.get_packet_buffers().receive_batch;
+    ASSERT_TRUE(wait_until(receiver.loop, [&] { return batch.receive_messages(socket) > 0; }));
+    EXPECT_THAT(batch.find_control_message<std::uint8_t>(0, SOL_IP, IP_TOS),
+                testing::Pointee(dscp << 2));
+  }
+}
+
+TEST_F(TransportTest, SendsOneEventPacketForEachTimestampSlot) {
+  RecordingPort port(
+      {.bind_endpoint = make_loopback_endpoint(4), .transmit_timestamp_slot_count = 1});
+  for (TimestampToken token = 1; token <= 20; ++token) port.send_packet(receiver.endpoint, token);
+  port.transport.flush_packets();
+  EXPECT_LT(port.transport.get_counters().requested_transmit_timestamp_count, 20);
+  expect_matched_timestamps(port, receiver, 20);
+}
+
+TEST_F(TransportTest, SteersBothChannelsOfAnAddressToOneWorkerAndParentsToTheFirst) {
+  const RuntimeConfig config{.bind_endpoint = make_loopback_endpoint(4), .worker_count = 3};
+  std::deque<RecordingPort> workers;
+  for (std::uint32_t index = 0; index < 3; ++index) workers.emplace_back(config, index);
+  std::vector<IpAddress> parents;
+  for (std::uint8_t host = 10; host < 16; ++host)
+    parents.push_back(make_loopback_endpoint(host).address);
+  workers[0].transport.get_sockets().attach_steering_program(3, parents);
+  for (std::uint8_t host = 10; host < 70; ++host) {
+    RecordingPort client({make_loopback_endpoint(host)});
+    client.send_packet(config.bind_endpoint, 0, Channel::kEvent);
+    client.send_packet(config.bind_endpoint, 0, Channel::kGeneral);
+    client.transport.flush_packets();
+  }
+  ASSERT_TRUE(sender.poll_until([&] {
+    for (RecordingPort& worker : workers) worker.transport.poll_sockets();
+    return workers[0].packets.size() + workers[1].packets.size() + workers[2].packets.size() == 120;
+  }));
+  std::map<IpAddress, std::set<std::size_t>> worker_indices;
+  for (std::size_t index = 0; index < workers.size(); ++index) {
+    EXPECT_GE(workers[index].packets.size(), 30);
+    for (const auto& packet : workers[index].packets)
+      worker_indices[packet.source.address].insert(index);
+  }
+  for (const auto& [address, indices] : worker_indices) EXPECT_EQ(indices.size(), 1);
+  for (const IpAddress& parent : parents)
+    EXPECT_THAT(worker_indices[parent], testing::ElementsAre(0));
+}
+
+TEST_F(TransportTest, SecondWorkerGroupCannotBindTheSamePort) {
+  const RuntimeConfig config{.bind_endpoint = make_loopback_endpoint(4), .worker_count = 2};
+  const RecordingPort first(config, 0);
+  const RecordingPort second(config, 1);
+  EXPECT_THAT(
+      [&] { return PortSockets(config, Role::kRelay); },
+      testing::ThrowsMessage<std::system_error>(testing::HasSubstr("cannot bind UDP port")));
+}
+
+}  // namespace
+}  // namespace synctree
