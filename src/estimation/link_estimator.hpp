@@ -5,30 +5,15 @@
 #include <optional>
 
 #include "core/clock_map.hpp"
+#include "estimation/link_limits.hpp"
+#include "estimation/phase_tracker.hpp"
 
 namespace synctree {
-
-/// What the operator declares about the path to one parent.
-struct PathLimits {
-  std::optional<double> max_asymmetry_ns;  ///< Limit on half the difference of the delay floors.
-  std::optional<double> min_round_trip_ns;
-
-  friend bool operator==(const PathLimits&, const PathLimits&) = default;
-};
-
-struct LinkLimits {
-  PathLimits path;
-  OscillatorLimits local_oscillator;
-  OscillatorLimits remote_oscillator;
-  double max_sample_error_ns = 0;  ///< Sum of both ends' limits on the error of one timestamp.
-
-  friend bool operator==(const LinkLimits&, const LinkLimits&) = default;
-};
 
 /// Samples may arrive at any rate, and up to about 2 s out of order. None is passed twice.
 class LinkEstimator {
  public:
-  explicit LinkEstimator(const LinkLimits& limits);
+  explicit LinkEstimator(const LinkLimits& limits) : tracker_(limits) {}
 
   /// Adds a packet from the parent.
   void add_downstream_sample(RemoteTime transmit_time, OscillatorTime receive_time);
@@ -39,18 +24,40 @@ class LinkEstimator {
   /// each direction has a sample. The interval is half the round trip until a floor is learned.
   [[nodiscard]] std::optional<LinkMap> compute_map(OscillatorTime time) const;
 
+  /// Returns true while the map's interval is widened to cover an oscillator fault that the
+  /// samples suggest but cannot confirm yet. Do not narrow it with earlier maps then.
+  [[nodiscard]] bool is_fault_suspected() const { return tracker_.is_fault_suspected(); }
+
   /// Counts the times that samples contradicted the oscillator limits: a phase step, frequency
   /// step or ramp at either end. Recent maps may then have been wrong, and the estimator
   /// reacquires from later samples alone. A route change is not counted here.
-  [[nodiscard]] std::uint32_t get_oscillator_fault_count() const;
+  [[nodiscard]] std::uint32_t get_oscillator_fault_count() const {
+    return tracker_.get_oscillator_fault_count();
+  }
   /// Counts moves of the delay floor. The map stays continuous and correct across them.
-  [[nodiscard]] std::uint32_t get_route_change_count() const;
+  [[nodiscard]] std::uint32_t get_route_change_count() const {
+    return tracker_.get_route_change_count();
+  }
 
   /// Discards phase and frequency, because an oscillator may have jumped. Keeps the path's floor.
   void reset_phase();
 
   /// Returns the learned round-trip floor.
-  [[nodiscard]] std::optional<double> get_round_trip_floor_ns() const;
+  [[nodiscard]] std::optional<double> get_round_trip_floor_ns() const {
+    return tracker_.get_round_trip_floor_ns();
+  }
+
+ private:
+  /// The timestamps of the first sample. The tracker works on differences from them.
+  struct Origin {
+    OscillatorTime local;
+    RemoteTime remote;
+  };
+
+  void add_sample(estimation::Direction direction, OscillatorTime local, RemoteTime remote);
+
+  std::optional<Origin> origin_;
+  estimation::PhaseTracker tracker_;
 };
 
 }  // namespace synctree

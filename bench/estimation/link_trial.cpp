@@ -1,0 +1,147 @@
+#include "bench/estimation/link_trial.hpp"
+
+#include <fmt/format.h>
+
+#include "lab/model/oscillator.hpp"
+#include "lab/model/path.hpp"
+
+namespace synctree::bench {
+namespace {
+
+constexpr double kLockBoundNs = 3000;
+constexpr double kPhaseBudgetNs = 5000;
+constexpr Duration kExcusedDuration = 10s;
+constexpr Duration kUpstreamOffset = 3ms;
+constexpr Duration kReadOffset = 7ms;
+
+struct Observation {
+  std::optional<LinkMap> map;
+  std::uint32_t oscillator_fault_count = 0;
+  std::uint32_t route_change_count = 0;
+};
+
+bool is_excused(const lab::Scenario& scenario, lab::ScenarioTime time) {
+  return std::ranges::any_of(scenario.events, [&](const lab::ScenarioEvent& event) {
+    if (!is_silent_fault(event.action)) return false;
+    const auto [start, end] = event.span;
+    const bool is_ramp = event.action == lab::EventAction::kFrequencyRamp;
+    return lab::TimeSpan{start, is_ramp ? end : start + kExcusedDuration}.contains(time) ||
+           lab::TimeSpan{end, end + kExcusedDuration}.contains(time);
+  });
+}
+
+void judge_observations(const lab::Scenario& scenario, const LinkTrace& trace,
+                        std::span<const Observation> observations, TrialResult& result) {
+  std::vector<double> bounds_ns;
+  double squared_sum = 0;
+  lab::ScenarioTime locked_time = scenario.warmup;
+  for (std::size_t index = 0; index < observations.size(); ++index) {
+    const std::optional<LinkMap>& map = observations[index].map;
+    const lab::ScenarioTime time = trace.exchanges[index].true_time;
+    if (observations[index].oscillator_fault_count > 0 && result.detection_s == 0 &&
+        !scenario.events.empty()) {
+      result.detection_s = to_seconds(time - scenario.events.front().span.start);
+    }
+    if (!map || is_excused(scenario, time)) continue;
+    const double error_ns = to_nanoseconds(trace.exchanges[index].true_remote - map->estimate);
+    const double bound_ns = map->error_ns.get_magnitude();
+    result.max_excess_ns = std::max(
+        {result.max_excess_ns, error_ns - map->error_ns.high, map->error_ns.low - error_ns});
+    if (bound_ns <= kLockBoundNs) {
+      result.lock_s = std::min(result.lock_s, to_seconds(time - trace.exchanges[0].true_time));
+    }
+    if (time < scenario.warmup) continue;
+    if (bound_ns <= kPhaseBudgetNs) locked_time = time;
+    result.longest_unlock_s = std::max(result.longest_unlock_s, to_seconds(time - locked_time));
+    result.max_error_ns = std::max(result.max_error_ns, std::abs(error_ns - trace.asymmetry_ns));
+    squared_sum += std::pow(error_ns - trace.asymmetry_ns, 2);
+    bounds_ns.push_back(bound_ns);
+    result.final_bound_ns = bound_ns;
+  }
+  result.rms_error_ns = std::sqrt(squared_sum / static_cast<double>(bounds_ns.size()));
+  result.bound_p50_ns = compute_quantile(bounds_ns, 0.5);
+  result.bound_p99_ns = compute_quantile(bounds_ns, 0.99);
+}
+
+void print_observations(const LinkTrace& trace, std::span<const Observation> observations) {
+  fmt::print("time_s error_ns low_ns high_ns rate_width_ppb faults routes\n");
+  for (std::size_t index = 0; index < observations.size(); ++index) {
+    const auto& [map, fault_count, route_count] = observations[index];
+    const Exchange& exchange = trace.exchanges[index];
+    if (!map) continue;
+    fmt::print("{:.3f} {} {:.0f} {:.0f} {:.1f} {} {}\n", to_seconds(exchange.true_time),
+               (exchange.true_remote - map->estimate).count(), map->error_ns.low,
+               map->error_ns.high, map->slow_rate_ppb.get_width(), fault_count, route_count);
+  }
+}
+
+}  // namespace
+
+LinkTrace generate_trace(const lab::Scenario& scenario, lab::LinkIndex link,
+                         lab::ScenarioTime start) {
+  const lab::ScenarioLink& ends = scenario.links[link];
+  const lab::LinkClass& link_class = scenario.link_classes[ends.link_class];
+  const auto get_limits = [&](lab::NodeIndex node) {
+    return scenario.oscillator_classes[scenario.nodes[node].oscillator_class].declared;
+  };
+  const auto to_remote = [](OscillatorTime time) { return RemoteTime{time.time_since_epoch()}; };
+  lab::Oscillator client(describe_oscillator(scenario, ends.client));
+  lab::Oscillator server(describe_oscillator(scenario, ends.server));
+  lab::Path downstream(describe_path(scenario, link, ends.server));
+  lab::Path upstream(describe_path(scenario, link, ends.client));
+  const double downstream_ns = downstream.get_description().floor_ns;
+  const double upstream_ns = upstream.get_description().floor_ns;
+  LinkTrace trace{{{link_class.declared_max_asymmetry_ns, link_class.declared_min_round_trip_ns},
+                   get_limits(ends.client),
+                   get_limits(ends.server),
+                   2 * compute_max_timestamp_error_ns(scenario)},
+                  (downstream_ns - upstream_ns) / 2,
+                  downstream_ns + upstream_ns};
+  const bool is_radio = scenario.nodes[ends.client].role == Role::kRadio;
+  const Duration period =
+      lab::from_seconds(1 / (is_radio ? scenario.radio_rate_hz : scenario.relay_rate_hz));
+  for (lab::ScenarioTime time = start; time < scenario.duration; time += period) {
+    const lab::ScenarioTime request_time = time + kUpstreamOffset;
+    const lab::Transit sync = downstream.draw_transit(time, lab::PacketClass::kTiming);
+    const lab::Transit request = upstream.draw_transit(request_time, lab::PacketClass::kTiming);
+    if (sync.copy_count == 0 || request.copy_count == 0) continue;
+    const lab::ScenarioTime read_time = time + kReadOffset;
+    trace.exchanges.push_back(
+        {to_remote(server.stamp_packet(time)), client.stamp_packet(time + sync.delays[0]),
+         client.stamp_packet(request_time),
+         to_remote(server.stamp_packet(request_time + request.delays[0])), read_time,
+         client.read_time(read_time), to_remote(server.read_time(read_time))});
+  }
+  return trace;
+}
+
+TrialResult run_trial(lab::Scenario scenario, std::uint64_t seed, bool print_trace) {
+  scenario.seed = seed;
+  const double boot_s = lab::RandomStream(seed).draw_uniform({0, 40});
+  const LinkTrace trace = generate_trace(scenario, 0, lab::from_seconds(boot_s));
+  LinkEstimator estimator(trace.limits);
+  std::vector<Observation> observations(trace.exchanges.size());
+  const auto start = std::chrono::steady_clock::now();
+  std::ranges::transform(trace.exchanges, observations.begin(), [&](const Exchange& exchange) {
+    return Observation{apply_exchange(estimator, exchange), estimator.get_oscillator_fault_count(),
+                       estimator.get_route_change_count()};
+  });
+  TrialResult result{.seed = seed,
+                     .lock_s = to_seconds(scenario.duration),
+                     .cpu_ns = to_nanoseconds(std::chrono::steady_clock::now() - start) /
+                               static_cast<double>(observations.size()),
+                     .oscillator_fault_count = estimator.get_oscillator_fault_count(),
+                     .route_change_count = estimator.get_route_change_count()};
+  judge_observations(scenario, trace, observations, result);
+  if (print_trace) print_observations(trace, observations);
+  return result;
+}
+
+double compute_quantile(std::vector<double> values, double fraction) {
+  if (values.empty()) return 0;
+  const auto index = std::lround(fraction * static_cast<double>(values.size() - 1));
+  std::ranges::nth_element(values, values.begin() + index);
+  return values[index];
+}
+
+}  // namespace synctree::bench

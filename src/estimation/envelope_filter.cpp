@@ -1,0 +1,158 @@
+#include "estimation/envelope_filter.hpp"
+
+#include <cmath>
+#include <numeric>
+
+namespace synctree::estimation {
+namespace {
+
+// Standard deviations of the process noise, as fractions of the declared limits.
+constexpr double kWhiteFraction = 0.12;
+constexpr double kRandomWalkFraction = 0.14;
+constexpr double kDriftFraction = 0.25;
+/// The correlation time of the drift, which temperature cycles of a few minutes cause.
+constexpr double kDriftTimeS = 100;
+/// A fitted envelope's standard deviation as a fraction of its margin.
+constexpr double kFitSigmaFraction = 0.05;
+/// A sample further below the envelope shows that the covariance is too small.
+constexpr double kSurpriseSigmas = 4;
+/// Over a longer period, the process noise is not negligible in a prediction's variance.
+constexpr double kShortPredictionS = 2;
+constexpr double kMinSpanS = 0.01;
+
+constexpr double square(double value) { return value * value; }
+
+/// Returns the integral of the drift's decay over `elapsed_s`, by a Pade approximation.
+double compute_drift_duration(double elapsed_s) {
+  return elapsed_s / (1 + std::abs(elapsed_s) / (2 * kDriftTimeS));
+}
+
+template <typename Vector>
+double compute_dot(const Vector& left, const Vector& right) {
+  return std::inner_product(left.begin(), left.end(), right.begin(), 0.0);
+}
+
+}  // namespace
+
+EnvelopeFilter::EnvelopeFilter(const OscillatorLimits& limits, const EnvelopeFit& fit)
+    : time_s_(fit.trend.time_s),
+      max_drift_ppb_per_s_(limits.max_drift_ppb_per_s),
+      max_wander_ppb_(limits.max_wander_ppb) {
+  const auto compute_rate_sigma = [&](Direction direction) {
+    const Envelope& envelope = fit.envelopes[direction];
+    return 2 * kFitSigmaFraction * envelope.margin_ns / std::max(envelope.span_s, kMinSpanS);
+  };
+  state_[kRate] = fit.trend.rate_ppb;
+  covariance_[kDrift][kDrift] = square(kDriftFraction * max_drift_ppb_per_s_);
+  covariance_[kRate][kRate] =
+      square(std::min(compute_rate_sigma(kDownstream), compute_rate_sigma(kUpstream))) +
+      covariance_[kDrift][kDrift] * square((time_s_ - fit.start_s) / 2);
+  move_envelopes(fit);
+}
+
+void EnvelopeFilter::move_envelopes(const EnvelopeFit& fit) {
+  advance_to(fit.trend.time_s);
+  state_[kCenter] = fit.get_center_ns() + fit.trend.compute_phase_change(time_s_);
+  state_[kHalfRoundTrip] = fit.get_round_trip_ns() / 2;
+  for (const StateIndex moved : {kCenter, kHalfRoundTrip}) {
+    for (Vector& row : covariance_) row[moved] = 0;
+    covariance_[moved] = {};
+  }
+  const double upstream = square(kFitSigmaFraction * fit.envelopes[kUpstream].margin_ns);
+  const double downstream = square(kFitSigmaFraction * fit.envelopes[kDownstream].margin_ns);
+  covariance_[kHalfRoundTrip][kHalfRoundTrip] = (upstream + downstream) / 4;
+  covariance_[kCenter][kCenter] =
+      (upstream + downstream) / 4 + covariance_[kRate][kRate] * square((time_s_ - fit.start_s) / 2);
+  covariance_[kCenter][kHalfRoundTrip] = (upstream - downstream) / 4;
+  covariance_[kHalfRoundTrip][kCenter] = (upstream - downstream) / 4;
+}
+
+void EnvelopeFilter::apply_sample(Direction direction, Sample sample, DelayModel& model) {
+  advance_to(sample.time_s);
+  const Vector observation = compute_observation(direction, sample.time_s);
+  const double residual_ns = sample.delay_ns - compute_dot(observation, state_);
+  Vector gain = multiply_covariance(observation);
+  const double missing_variance = square(residual_ns / kSurpriseSigmas) -
+                                  compute_dot(observation, gain) - model.get_noise_variance();
+  if (residual_ns < 0 && missing_variance > 0) {
+    covariance_[kCenter][kCenter] += missing_variance / 2;
+    covariance_[kHalfRoundTrip][kHalfRoundTrip] += missing_variance / 2;
+    gain = multiply_covariance(observation);
+  }
+  const Score score =
+      model.observe_residual(residual_ns, std::max(compute_dot(observation, gain), 0.0));
+  for (std::size_t row = 0; row < kStateCount; ++row) {
+    state_[row] += gain[row] * score.gradient;
+    for (std::size_t column = 0; column < kStateCount; ++column) {
+      covariance_[row][column] -= gain[row] * gain[column] * score.curvature;
+    }
+  }
+}
+
+Trend EnvelopeFilter::compute_trend(double time_s) const {
+  return {time_s, state_[kRate] + state_[kDrift] * compute_drift_duration(time_s - time_s_),
+          state_[kDrift]};
+}
+
+double EnvelopeFilter::compute_center(double time_s) const {
+  const double elapsed_s = time_s - time_s_;
+  return state_[kCenter] +
+         (state_[kRate] + state_[kDrift] * compute_drift_duration(elapsed_s) / 2) * elapsed_s;
+}
+
+double EnvelopeFilter::compute_envelope_variance(Direction direction, double time_s) const {
+  EnvelopeFilter predicted = *this;
+  if (time_s - time_s_ > kShortPredictionS) predicted.advance_to(time_s);
+  const Vector observation = predicted.compute_observation(direction, time_s);
+  return std::max(compute_dot(observation, predicted.multiply_covariance(observation)), 0.0);
+}
+
+void EnvelopeFilter::advance_to(double time_s) {
+  const double step_s = time_s - time_s_;
+  if (step_s <= 0) return;
+  time_s_ = time_s;
+  const double drift_s = compute_drift_duration(step_s);
+  const double decay = std::max(1 - drift_s / kDriftTimeS, 0.0);
+  const auto apply_transition = [&](double& center, double& rate, double& drift) {
+    center += (rate + drift * drift_s / 2) * step_s;
+    rate += drift * drift_s;
+    drift *= decay;
+  };
+  apply_transition(state_[kCenter], state_[kRate], state_[kDrift]);
+  for (Vector& row : covariance_) apply_transition(row[kCenter], row[kRate], row[kDrift]);
+  for (std::size_t column = 0; column < kStateCount; ++column) {
+    apply_transition(covariance_[kCenter][column], covariance_[kRate][column],
+                     covariance_[kDrift][column]);
+  }
+
+  const double white = square(kWhiteFraction * max_wander_ppb_) * step_s;
+  const double walk = square(kRandomWalkFraction * max_drift_ppb_per_s_) * step_s;
+  const double drift = square(kDriftFraction * max_drift_ppb_per_s_) * (1 - decay * decay);
+  const auto add_noise = [&](StateIndex row, StateIndex column, double variance) {
+    covariance_[column][row] = covariance_[row][column] += variance;
+  };
+  const double step_squared = square(step_s);
+  add_noise(kCenter, kCenter, white + (walk / 3 + drift * step_squared / 20) * step_squared);
+  add_noise(kCenter, kRate, (walk / 2 + drift * step_squared / 8) * step_s);
+  add_noise(kCenter, kDrift, drift * step_squared / 6);
+  add_noise(kRate, kRate, walk + drift * step_squared / 3);
+  add_noise(kRate, kDrift, drift * step_s / 2);
+  add_noise(kDrift, kDrift, drift);
+}
+
+EnvelopeFilter::Vector EnvelopeFilter::compute_observation(Direction direction,
+                                                           double time_s) const {
+  const double sign = get_sign(direction);
+  const double elapsed_s = time_s - time_s_;
+  return {sign, sign * elapsed_s, sign * elapsed_s * elapsed_s / 2, 1};
+}
+
+EnvelopeFilter::Vector EnvelopeFilter::multiply_covariance(const Vector& vector) const {
+  Vector product{};
+  for (std::size_t row = 0; row < kStateCount; ++row) {
+    product[row] = compute_dot(covariance_[row], vector);
+  }
+  return product;
+}
+
+}  // namespace synctree::estimation

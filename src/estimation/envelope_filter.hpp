@@ -1,0 +1,48 @@
+// The statistical estimate: a Gaussian state, updated by moment matching with a one-sided
+// likelihood (assumed-density filtering).
+#pragma once
+
+#include "core/clock_map.hpp"
+#include "estimation/delay_model.hpp"
+#include "estimation/envelope_fit.hpp"
+
+namespace synctree::estimation {
+
+/// Tracks both lower envelopes: half round trip + sign * center. The center is the phase less the
+/// path's asymmetry.
+class EnvelopeFilter {
+ public:
+  EnvelopeFilter() = default;
+  EnvelopeFilter(const OscillatorLimits& limits, const EnvelopeFit& fit);
+
+  /// Moves the envelopes to those of `fit`, and keeps the rate and the drift.
+  void move_envelopes(const EnvelopeFit& fit);
+
+  /// Updates the state, and `model`, with `sample`.
+  void apply_sample(Direction direction, Sample sample, DelayModel& model);
+
+  [[nodiscard]] Trend compute_trend(double time_s) const;
+  [[nodiscard]] double compute_center(double time_s) const;
+  [[nodiscard]] double get_half_round_trip_ns() const { return state_[kHalfRoundTrip]; }
+
+  [[nodiscard]] double compute_envelope(Direction direction, double time_s) const {
+    return state_[kHalfRoundTrip] + get_sign(direction) * compute_center(time_s);
+  }
+  [[nodiscard]] double compute_envelope_variance(Direction direction, double time_s) const;
+
+ private:
+  enum StateIndex : std::uint8_t { kCenter, kRate, kDrift, kHalfRoundTrip, kStateCount };
+  using Vector = std::array<double, kStateCount>;
+
+  void advance_to(double time_s);
+  [[nodiscard]] Vector compute_observation(Direction direction, double time_s) const;
+  [[nodiscard]] Vector multiply_covariance(const Vector& vector) const;
+
+  double time_s_ = 0;
+  Vector state_{};
+  std::array<Vector, kStateCount> covariance_{};
+  double max_drift_ppb_per_s_ = 0;
+  double max_wander_ppb_ = 0;
+};
+
+}  // namespace synctree::estimation

@@ -1,0 +1,68 @@
+// What is known about the one-way delay floors of a link, across route changes.
+#pragma once
+
+#include "estimation/link_limits.hpp"
+#include "estimation/round_trip_floor.hpp"
+
+namespace synctree::estimation {
+
+/// A value's estimate, and an interval that contains it.
+struct BoundedValue {
+  double estimate_ns = 0;
+  Interval range_ns;
+};
+
+class PathModel {
+ public:
+  PathModel(const LinkLimits& limits, double noise_ns);
+
+  /// Returns the lower limit on (apparent delay - sign * phase) of any sample.
+  [[nodiscard]] double get_min_delay_ns(Direction direction) const {
+    return min_delay_ns_[direction];
+  }
+  /// Returns how far below the lowest round trip its floor may be; infinite before any window.
+  [[nodiscard]] double get_margin_ns() const { return margin_ns_; }
+  [[nodiscard]] const RoundTripFloor& get_floor() const { return floor_; }
+
+  /// Returns the estimate of half of (downstream floor - upstream floor).
+  [[nodiscard]] double compute_asymmetry(double half_round_trip_ns) const {
+    if (!calibration_) return 0;
+    return get_sign(calibration_->direction) *
+           (half_round_trip_ns - calibration_->floor.estimate_ns);
+  }
+
+  void preview_window(const EnvelopeFit& fit);
+  void add_window(const EnvelopeFit& fit);
+
+  /// Moves to the route that `fit` measured. `phase` is the held phase at the time of `fit`.
+  void change_route(const EnvelopeFit& fit, const BoundedValue& phase);
+  /// Discards everything learned.
+  void reset();
+
+ private:
+  /// One direction's floor on a route that may break `max_asymmetry_ns`. The other direction has
+  /// the rest of the round trip.
+  struct Calibration {
+    Direction direction = kDownstream;
+    BoundedValue floor;
+  };
+
+  [[nodiscard]] BoundedValue compute_symmetric_floor(Interval round_trip_ns) const;
+  [[nodiscard]] BoundedValue compute_floor(Direction direction, Interval round_trip_ns) const;
+  [[nodiscard]] std::optional<Calibration> calibrate_route(const EnvelopeFit& fit,
+                                                           const BoundedValue& phase,
+                                                           Interval old_round_trip_ns) const;
+  [[nodiscard]] bool matches_symmetric_route(const EnvelopeFit& fit) const;
+  void update_min_delays();
+
+  PerDirection<double> min_delay_ns_{};
+  double margin_ns_ = 0;
+  std::optional<Calibration> calibration_;
+  PathLimits declared_;
+  double noise_ns_;
+  RoundTripFloor floor_;
+  /// The floor of the last route that kept `max_asymmetry_ns`, for when the path returns to it.
+  std::optional<RoundTripFloor> symmetric_floor_;
+};
+
+}  // namespace synctree::estimation

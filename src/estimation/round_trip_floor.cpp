@@ -1,0 +1,52 @@
+#include "estimation/round_trip_floor.hpp"
+
+namespace synctree::estimation {
+namespace {
+
+/// Timestamp noise alone produces a margin of up to this multiple of its limit.
+constexpr double kResolvedMarginFactor = 2;
+
+}  // namespace
+
+void RoundTripFloor::preview_window(const EnvelopeFit& fit) {
+  RoundTripFloor extended = *this;
+  extended.add_window(fit);
+  range_ns_ = extended.range_ns_;
+  highest_limit_ns_ = extended.highest_limit_ns_;
+  resolved_limit_ns_ = extended.resolved_limit_ns_;
+}
+
+void RoundTripFloor::add_window(const EnvelopeFit& fit) {
+  // Only the difference between the two directions' unseen parts moves the phase, so the larger
+  // margin covers both.
+  double margin_ns = 0;
+  for (const Direction direction : kDirections) {
+    const double opposite_ns = fit.envelopes[get_opposite(direction)].delay_ns;
+    for (const double delay_ns : fit.envelopes[direction].lowest.get_delays()) {
+      round_trips_[direction].add_delay(delay_ns + opposite_ns);
+    }
+    margin_ns =
+        std::max(margin_ns, round_trips_[direction].compute_margin(TailShape::kQuartic, noise_ns_));
+  }
+  if (fit.get_margin_ns() <= kResolvedMarginFactor * noise_ns_) {
+    resolved_limit_ns_ = std::max(resolved_limit_ns_, fit.get_round_trip_ns());
+  }
+  // The lowest round trip of all windows includes the extremes of the timestamp noise, for which
+  // each sample's constraint is already relaxed.
+  const double lowest_ns = round_trips_[kDownstream].get_delays().front();
+  const double limit_ns =
+      std::max(lowest_ns - margin_ns, std::min(resolved_limit_ns_, lowest_ns + noise_ns_));
+  range_ns_ = {limit_ns, std::max(limit_ns, lowest_ns)};
+  highest_limit_ns_ = std::max(highest_limit_ns_, limit_ns);
+}
+
+bool RoundTripFloor::is_above(const EnvelopeFit& fit) const {
+  return fit.get_round_trip_ns() < highest_limit_ns_ - 2 * noise_ns_;
+}
+
+bool RoundTripFloor::is_below(const EnvelopeFit& fit) const {
+  return range_ns_ &&
+         fit.get_round_trip_ns() - fit.get_margin_ns() > range_ns_->high + 2 * noise_ns_;
+}
+
+}  // namespace synctree::estimation

@@ -1,0 +1,40 @@
+// Learns the round-trip floor of one route from consecutive windows.
+#pragma once
+
+#include <limits>
+
+#include "core/interval.hpp"
+#include "estimation/envelope_fit.hpp"
+
+namespace synctree::estimation {
+
+class RoundTripFloor {
+ public:
+  /// `noise_ns` is the limit on the error of one sample.
+  explicit RoundTripFloor(double noise_ns) : noise_ns_(noise_ns) {}
+
+  /// Updates the range with a window that is still open, and so will be passed again.
+  void preview_window(const EnvelopeFit& fit);
+  /// Adds a window that shares no sample with any window added before.
+  void add_window(const EnvelopeFit& fit);
+
+  /// Returns the range of the floor: from the lowest round trip less its margin, up to that round
+  /// trip. Empty before the first window.
+  [[nodiscard]] const std::optional<Interval>& get_range_ns() const { return range_ns_; }
+
+  /// Returns true if `fit` has a round trip below what any margin so far allowed for.
+  [[nodiscard]] bool is_above(const EnvelopeFit& fit) const;
+  /// Returns true if the floor under `fit` is higher than this one, even with its margin.
+  [[nodiscard]] bool is_below(const EnvelopeFit& fit) const;
+
+ private:
+  double noise_ns_;
+  std::optional<Interval> range_ns_;
+  double highest_limit_ns_ = -std::numeric_limits<double>::infinity();
+  /// The highest lower limit from a window whose envelopes are as sharp as the timestamps.
+  double resolved_limit_ns_ = -std::numeric_limits<double>::infinity();
+  /// Round trips of one direction's samples with the opposite envelope of their window.
+  PerDirection<LowestDelays> round_trips_;
+};
+
+}  // namespace synctree::estimation

@@ -1,0 +1,52 @@
+// The coordinates that all parts of the estimator share.
+//
+// Time is local oscillator time in seconds since the link's origin. Phase is (remote time - local
+// time) in ns, less its value at the origin.
+#pragma once
+
+#include <array>
+#include <cstdint>
+
+namespace synctree::estimation {
+
+/// Unscoped because it indexes `PerDirection`.
+enum Direction : std::uint8_t { kDownstream, kUpstream };
+
+inline constexpr std::array kDirections{kDownstream, kUpstream};
+
+template <typename Value>
+using PerDirection = std::array<Value, kDirections.size()>;
+
+/// Returns the coefficient of the phase in an apparent delay.
+[[nodiscard]] constexpr double get_sign(Direction direction) {
+  return direction == kUpstream ? 1 : -1;
+}
+
+[[nodiscard]] constexpr Direction get_opposite(Direction direction) {
+  return direction == kUpstream ? kDownstream : kUpstream;
+}
+
+struct Sample {
+  double time_s = 0;
+  /// Apparent delay, receive minus transmit timestamp: floor + queueing + sign * phase.
+  double delay_ns = 0;
+};
+
+/// The change of phase around `time_s`.
+struct Trend {
+  double time_s = 0;
+  double rate_ppb = 0;
+  double drift_ppb_per_s = 0;
+
+  [[nodiscard]] constexpr double compute_phase_change(double other_time_s) const {
+    const double elapsed_s = other_time_s - time_s;
+    return (rate_ppb + drift_ppb_per_s * elapsed_s / 2) * elapsed_s;
+  }
+
+  /// Returns the apparent delay that `sample` would have had at `time_s`.
+  [[nodiscard]] constexpr double detrend_delay(Direction direction, Sample sample) const {
+    return sample.delay_ns - get_sign(direction) * compute_phase_change(sample.time_s);
+  }
+};
+
+}  // namespace synctree::estimation
