@@ -6,6 +6,7 @@
 #include <filesystem>
 
 #include "config/default_identity.hpp"
+#include "config/sa_file.hpp"
 #include "control/unix_socket.hpp"
 #include "core/text_format.hpp"
 #include "synctree/synctree.h"
@@ -215,6 +216,26 @@ std::optional<Endpoint> read_metrics(const TomlTable& root) {
                   table.get_value("port").to_integer<std::uint16_t>({.min = 1})};
 }
 
+std::optional<AuthenticationConfig> read_authentication(const TomlTable& root,
+                                                        const std::filesystem::path& config_path) {
+  if (!root.find_value("authentication")) return std::nullopt;
+  const TomlTable table = root.get_table("authentication");
+  const std::string path = read_path(table, "sa_file", "", config_path.parent_path());
+  if (path.empty()) table.throw_error("sa_file", "is required");
+  const auto spp = table.get_value("spp").to_integer<std::uint8_t>();
+  const auto key_id = table.get_value("active_key_id").to_integer<std::uint32_t>();
+  const auto associations = parse_sa_file(read_input_file(path, kMaxFileSize), path);
+  const auto association = std::ranges::find(associations, spp, &SecurityAssociation::spp);
+  if (association == associations.end()) {
+    table.throw_error("spp", fmt::format("must name an association in {}, got {}", path, spp));
+  }
+  if (std::ranges::count(association->keys, key_id, &SecurityKey::key_id) == 0) {
+    table.throw_error("active_key_id",
+                      fmt::format("must name a key of spp {} in {}, got {}", spp, path, key_id));
+  }
+  return AuthenticationConfig{*association, key_id};
+}
+
 /// Returns `applies`. Throws if it is false and `key` is present.
 bool check_role(const TomlTable& root, std::string_view key, Role role, bool applies) {
   if (!applies && root.find_value(key)) {
@@ -238,6 +259,7 @@ DaemonConfig parse_config(std::string_view text, const std::string& path) {
   config.node.oscillator = read_oscillator(root.get_table("oscillator"), {});
   const auto identity = root.find_value("clock_identity");
   config.node.port.identity = identity ? to_identity(*identity) : derive_identity(config.runtime);
+  config.node.port.authentication = read_authentication(root, path);
 
   const Role role = config.node.role;
   if (check_role(root, "parent", role, role != Role::kGrandmaster)) {

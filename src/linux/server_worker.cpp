@@ -21,7 +21,7 @@ ServerWorker::ServerWorker(const RuntimeConfig& runtime_config, const NodeConfig
     : snapshots_(snapshots),
       oscillator_(runtime_config, node_config.role),
       transport_(runtime_config, node_config.role, worker_index, oscillator_, buffers_, *this),
-      port_(node_config.port, transport_),
+      port_(node_config.port, transport_, random_seed),
       server_(node_config.server, port_, random_seed) {}
 
 void ServerWorker::start_thread() {

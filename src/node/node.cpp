@@ -48,7 +48,7 @@ class Node::Implementation {
   Implementation(NodeConfig config, const NodeStartup& startup, NodeOutput& output)
       : output_(output),
         config_(std::move(config)),
-        port_(config_.port, output),
+        port_(config_.port, output, startup.random_seed),
         clock_(config_.phase_budget_ns, config_.oscillator, startup.previous_record, output),
         tick_period_(compute_tick_period(config_)),
         next_publication_time_(startup.now.monotonic) {

@@ -1,26 +1,13 @@
 #include "unicast/grant_table.hpp"
 
 #include <algorithm>
-#include <bit>
 
 namespace synctree {
 namespace {
 
 constexpr std::size_t kInitialBucketCount = 16;
 
-/// Makes each bit of the result depend on every bit of `value`.
-std::uint64_t mix_bits(std::uint64_t value) {
-  constexpr std::uint64_t kGoldenRatio = 0x9E3779B97F4A7C15;
-  value = (value ^ value >> 32U) * kGoldenRatio;
-  return value ^ value >> 32U;
-}
-
 }  // namespace
-
-std::size_t GrantTable::EndpointHash::operator()(const Endpoint& endpoint) const {
-  const auto words = std::bit_cast<std::array<std::uint64_t, 2>>(endpoint.address);
-  return mix_bits(mix_bits(mix_bits(seed ^ words[0]) ^ words[1]) ^ endpoint.event_port);
-}
 
 GrantTable::GrantTable(std::uint64_t hash_seed)
     : buckets_(kInitialBucketCount),

@@ -9,6 +9,7 @@
 #include <cstdint>
 #include <vector>
 
+#include "core/endpoint_hash.hpp"
 #include "unicast/grantee.hpp"
 
 namespace synctree {
@@ -76,12 +77,6 @@ class GrantTable {
     const MonotonicTime& operator()(const Slot& slot) const { return slot.deadline; }
   };
   // NOLINTEND(readability-identifier-naming)
-
-  /// Seeded, so that senders cannot choose addresses that collide.
-  struct EndpointHash {
-    std::uint64_t seed = 0;
-    std::size_t operator()(const Endpoint& endpoint) const;
-  };
 
   using EndpointIndex = boost::intrusive::unordered_set<
       Slot, boost::intrusive::member_hook<Slot, EndpointHook, &Slot::endpoint_hook>,

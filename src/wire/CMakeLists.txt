@@ -1,1 +1,2 @@
-synctree_add_library(wire synctree_core)
+find_package(OpenSSL 3 REQUIRED GLOBAL)
+synctree_add_library(wire synctree_core OpenSSL::Crypto)

@@ -119,6 +119,10 @@ void read_extension(ByteReader& value, Message& message) {
     case Extension::kStatus:
       read_status(value, message.status.emplace());
       break;
+    case Extension::kFreshness:
+      message.freshness = FreshnessTlv{value.read<std::uint64_t>(), value.read<std::uint64_t>(),
+                                       value.read<std::uint64_t>(), value.read<std::uint64_t>()};
+      break;
   }
 }
 
@@ -175,6 +179,8 @@ void read_tlv(ByteReader& reader, Message& message) {
   ByteReader value(bytes);
   if (type == layout::kExtensionTlv) {
     read_extension(value, message);
+  } else if (type == layout::kAuthenticationTlv && reader.get_remaining_size() == 0) {
+    message.authentication = bytes;
   } else if (message.type == MessageType::kSignaling && action >= NegotiationAction::kRequest &&
              action <= NegotiationAction::kAcknowledgeCancel) {
     read_negotiation(value, action, message);

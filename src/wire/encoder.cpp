@@ -179,6 +179,14 @@ void write_status(ByteWriter& writer, const SourceStatus& status) {
   write_interval(data, status.disputed_error_ns.value_or(Interval{}));
 }
 
+void write_freshness(ByteWriter& writer, const FreshnessTlv& freshness) {
+  ByteWriter data = append_extension(writer, Extension::kFreshness, layout::kFreshnessSize);
+  data.write(freshness.nonce);
+  data.write(freshness.counter);
+  data.write(freshness.echoed_nonce);
+  data.write(freshness.echoed_counter);
+}
+
 void write_body(ByteWriter& writer, const Message& message) {
   switch (message.type) {
     case MessageType::kSync:
@@ -218,6 +226,7 @@ void write_body(ByteWriter& writer, const Message& message) {
   if (message.reply) write_reply(writer, *message.reply);
   if (message.raw_timestamp) write_raw_timestamp(writer, *message.raw_timestamp);
   if (message.status) write_status(writer, *message.status);
+  if (message.freshness) write_freshness(writer, *message.freshness);
   layout::set_message_length(writer.get_written_bytes());
   return writer.get_written_bytes();
 }

@@ -29,6 +29,7 @@ inline constexpr std::uint16_t kFirstPropagatedTlv = 0x4000;
 inline constexpr std::uint16_t kLastPropagatedTlv = 0x7FFF;
 /// ORGANIZATION_EXTENSION_DO_NOT_PROPAGATE.
 inline constexpr std::uint16_t kExtensionTlv = 0x8000;
+inline constexpr std::uint16_t kAuthenticationTlv = 0x8009;
 
 /// A locally administered value, which the IEEE assigns to nobody. synctree has no OUI.
 inline constexpr std::uint32_t kOrganizationId = 0x025354;
@@ -38,12 +39,19 @@ inline constexpr std::uint32_t kExtensionPrefix = kOrganizationId << 8U | kExten
 inline constexpr std::size_t kExtensionHeaderSize = 6;
 
 /// The last two octets of organizationSubType.
-enum class Extension : std::uint16_t { kSession = 1, kReply = 2, kRawTimestamp = 3, kStatus = 4 };
+enum class Extension : std::uint16_t {
+  kSession = 1,
+  kReply = 2,
+  kRawTimestamp = 3,
+  kStatus = 4,
+  kFreshness = 5,
+};
 
 inline constexpr std::size_t kSessionSize = 2;
 inline constexpr std::size_t kReplySize = 20;
 inline constexpr std::size_t kRawTimestampSize = 8;
 inline constexpr std::size_t kStatusSize = 148;
+inline constexpr std::size_t kFreshnessSize = 32;
 
 /// Returns an octet that has the first argument in bit 0, the second in bit 1, and so on.
 template <typename... Flags>

@@ -65,6 +65,16 @@ struct ReplyTlv {
   friend bool operator==(const ReplyTlv&, const ReplyTlv&) = default;
 };
 
+/// Replay protection, in every message that a synctree node signs. See `ReplayGuard`.
+struct FreshnessTlv {
+  std::uint64_t nonce = 0;
+  std::uint64_t counter = 0;
+  std::uint64_t echoed_nonce = 0;
+  std::uint64_t echoed_counter = 0;
+
+  friend bool operator==(const FreshnessTlv&, const FreshnessTlv&) = default;
+};
+
 enum class ManagementAction : std::uint8_t { kGet, kSet, kResponse, kCommand, kAcknowledge };
 
 /// The body of a Management message and its one TLV (IEEE 1588-2019 15.4 and 15.5).
@@ -106,6 +116,11 @@ struct Message {
   std::optional<ReplyTlv> reply;            ///< Short-exchange Sync.
   std::optional<RemoteTime> raw_timestamp;  ///< Follow_Up, Delay_Resp: `timestamp` as raw time.
   std::optional<SourceStatus> status;       ///< Short-exchange Sync, Delay_Resp.
+
+  // Used by `MessagePort` alone.
+  std::optional<FreshnessTlv> freshness;
+  /// Decoding only: the value of the last TLV, if that is an AUTHENTICATION TLV.
+  std::span<const std::uint8_t> authentication;
 
   /// Returns whether `target_port` names `port`. Either half of it may be a wildcard.
   [[nodiscard]] bool is_addressed_to(PortIdentity port) const {

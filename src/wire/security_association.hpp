@@ -1,0 +1,40 @@
+// Keys for the AUTHENTICATION TLV (IEEE 1588-2019 16.14).
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+namespace synctree {
+
+enum class MacAlgorithm : std::uint8_t {
+  kHmacSha256Truncated,  ///< The first 128 bits of HMAC-SHA-256.
+  kHmacSha256,
+  kCmacAes128,
+  kCmacAes256,
+};
+
+struct SecurityKey {
+  std::uint32_t key_id = 0;
+  MacAlgorithm algorithm = MacAlgorithm::kHmacSha256Truncated;
+  std::vector<std::uint8_t> secret;
+
+  friend bool operator==(const SecurityKey&, const SecurityKey&) = default;
+};
+
+struct SecurityAssociation {
+  std::uint8_t spp = 0;  ///< The security parameters pointer, which names the association.
+  /// Leaves correctionField unprotected, so that transparent clocks without keys can update it.
+  bool allow_mutable = false;
+  std::vector<SecurityKey> keys;  ///< A message signed with any of them is accepted.
+
+  friend bool operator==(const SecurityAssociation&, const SecurityAssociation&) = default;
+};
+
+struct AuthenticationConfig {
+  SecurityAssociation association;
+  std::uint32_t active_key_id = 0;  ///< The key of `association` that signs sent messages.
+
+  friend bool operator==(const AuthenticationConfig&, const AuthenticationConfig&) = default;
+};
+
+}  // namespace synctree
