@@ -6,3 +6,5 @@ set_target_properties(synctree_lab_device PROPERTIES
 target_compile_options(synctree_lab_device PRIVATE -U_FORTIFY_SOURCE)
 target_link_libraries(synctree_lab_device PRIVATE synctree_lab_shared_state ${CMAKE_DL_LIBS})
 target_link_options(synctree_lab_device PRIVATE LINKER:--exclude-libs,ALL LINKER:--no-undefined)
+set_target_properties(synctree_lab_device
+  PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/lib/synctree)

@@ -24,7 +24,7 @@ struct LiveRunResult {
 
 /// Call from the main thread, before any other thread exists. Throws `std::invalid_argument` if
 /// `scenario` exceeds a limit of live runs, and another `std::exception` if the machine refuses a
-/// resource or a node exits by itself. SIGINT, SIGTERM and SIGHUP take effect after every process
+/// resource or a node exits by itself. SIGINT and SIGTERM take effect after every process
 /// and temporary file has been removed.
 [[nodiscard]] LiveRunResult run_live_scenario(const Scenario& scenario,
                                               const LiveRunOptions& options);

@@ -1,0 +1,66 @@
+// Runs many radios in one event loop, on the daemon's node and socket code. Each line of standard
+// input is the path of a synctreed configuration, and starts that radio.
+#include <fmt/format.h>
+#include <sys/resource.h>
+
+#include <array>
+#include <list>
+
+#include "config/daemon_config.hpp"
+#include "linux/file_descriptor.hpp"
+#include "linux/node_runtime.hpp"
+
+namespace synctree::lab {
+namespace {
+
+/// 250 radios at 16 Hz then share each wake-up 16 ways.
+constexpr Duration kMinWakeInterval = 4ms;
+
+class RadioHost {
+ public:
+  /// Returns at the end of standard input.
+  void run_radios() {
+    loop_.watch_descriptor(STDIN_FILENO, [this] { read_config_paths(); });
+    loop_.run();
+  }
+
+ private:
+  void read_config_paths() {
+    std::array<char, 1024> buffer{};
+    const ssize_t size = check_system_call(::read(STDIN_FILENO, buffer.data(), buffer.size()),
+                                           "cannot read standard input");
+    if (size == 0) loop_.stop();
+    for (const char character : std::span(buffer).first(size)) {
+      if (character != '\n') {
+        partial_line_ += character;
+        continue;
+      }
+      const DaemonConfig config = load_config(std::exchange(partial_line_, {}));
+      radios_.emplace_back(loop_, config.runtime, config.node);
+    }
+  }
+
+  EventLoop loop_{kMinWakeInterval};
+  std::list<NodeRuntime> radios_;
+  std::string partial_line_;
+};
+
+/// Each radio holds four descriptors, and the usual soft limit is 1,024.
+void raise_descriptor_limit() {
+  rlimit limit{};
+  check_system_call(::getrlimit(RLIMIT_NOFILE, &limit), "getrlimit");
+  limit.rlim_cur = limit.rlim_max;
+  check_system_call(::setrlimit(RLIMIT_NOFILE, &limit), "setrlimit");
+}
+
+}  // namespace
+}  // namespace synctree::lab
+
+int main() try {
+  synctree::lab::raise_descriptor_limit();
+  synctree::lab::RadioHost().run_radios();
+  return EXIT_SUCCESS;
+} catch (const std::exception& error) {
+  fmt::print(stderr, "synctree-radio-host: {}\n", error.what());
+  return EXIT_FAILURE;
+}

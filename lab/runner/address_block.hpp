@@ -1,0 +1,23 @@
+// Reserves loopback addresses, so that concurrent runs never share one.
+#pragma once
+
+#include "lab/model/addressing.hpp"
+#include "linux/file_descriptor.hpp"
+
+namespace synctree::lab {
+
+/// One of the networks 127.16.0.0/16 to 127.254.0.0/16. The reservation is a bound socket, so the
+/// kernel releases it when the run ends in any way.
+class AddressBlock {
+ public:
+  /// Throws `std::system_error` if no block is free.
+  AddressBlock();
+
+  [[nodiscard]] const AddressPlan& get_plan() const { return plan_; }
+
+ private:
+  FileDescriptor socket_;
+  AddressPlan plan_;
+};
+
+}  // namespace synctree::lab

@@ -1,0 +1,65 @@
+#include "lab/runner/daemon_config_writer.hpp"
+
+#include <toml++/toml.h>
+
+#include <sstream>
+
+#include "core/text_format.hpp"
+#include "lab/model/node_configuration.hpp"
+#include "lab/runner/run_directory.hpp"
+#include "lab/shared_state/shared_state.hpp"
+
+namespace synctree::lab {
+namespace {
+
+toml::array build_parent_tables(const std::vector<ParentConfig>& parents) {
+  toml::array tables;
+  for (const ParentConfig& parent : parents) {
+    toml::table table{{"name", parent.name},
+                      {"address", format_address(parent.endpoint.address)},
+                      {"short_exchange", parent.short_exchange}};
+    if (const auto limit = parent.path.max_asymmetry_ns) table.insert("max_asymmetry_ns", *limit);
+    if (const auto limit = parent.path.min_round_trip_ns) table.insert("min_round_trip_ns", *limit);
+    tables.push_back(std::move(table));
+  }
+  return tables;
+}
+
+}  // namespace
+
+std::string format_daemon_config(const Scenario& scenario, NodeIndex node,
+                                 const AddressPlan& addresses) {
+  const NodeConfig config = make_node_config(scenario, node, addresses);
+  toml::table document{
+      {"role", to_string(config.role)},
+      {"clock_identity", format_identity(config.port.identity)},
+      {"phase_budget_ns", config.phase_budget_ns},
+      {"rate_hz", config.rate_hz},
+      {"network",
+       toml::table{{"address", format_address(addresses.make_endpoint(node).address)},
+                   {"interface", kInterfacePrefix + std::to_string(node)},
+                   {"timestamping", "hardware"},
+                   {"max_timestamp_error_ns", config.max_timestamp_error_ns},
+                   {"transmit_timestamp_slot_count", scenario.transmit_timestamp_slots}}},
+      {"oscillator", toml::table{{"max_offset_ppb", config.oscillator.max_offset_ppb},
+                                 {"max_drift_ppb_per_s", config.oscillator.max_drift_ppb_per_s},
+                                 {"max_wander_ppb", config.oscillator.max_wander_ppb}}},
+      {"paths", toml::table{{"clock_page", kClockPageName},
+                            {"control_socket", kControlSocketName},
+                            {"state_file", kStateFileName}}}};
+  if (config.role == Role::kGrandmaster) {
+    document.insert("reference", toml::table{{"source", "lease"},
+                                             {"max_error_ns", config.max_reference_error_ns}});
+  } else {
+    document.insert("parent", build_parent_tables(config.parents));
+  }
+  if (config.role != Role::kRadio) {
+    document.insert("server", toml::table{{"allowed_networks", toml::array{"127.0.0.0/8"}},
+                                          {"max_clients", config.server.max_clients}});
+  }
+  std::ostringstream text;
+  text << document << '\n';
+  return text.str();
+}
+
+}  // namespace synctree::lab

@@ -1,0 +1,15 @@
+// Generates the synctreed configuration of a node.
+#pragma once
+
+#include <string>
+
+#include "lab/model/addressing.hpp"
+
+namespace synctree::lab {
+
+/// Returns `make_node_config` as TOML, with the node's simulated interface. Paths are relative to
+/// the node's directory.
+[[nodiscard]] std::string format_daemon_config(const Scenario& scenario, NodeIndex node,
+                                               const AddressPlan& addresses);
+
+}  // namespace synctree::lab

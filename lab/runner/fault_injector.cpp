@@ -1,0 +1,113 @@
+#include "lab/runner/fault_injector.hpp"
+
+#include <csignal>
+
+#include "lab/runner/true_time.hpp"
+
+namespace synctree::lab {
+namespace {
+
+/// At one time, all nodes crash before any is waited for or restarted.
+std::vector<Transition> list_transitions_by_type(const Scenario& scenario) {
+  std::vector<Transition> transitions = list_transitions(scenario);
+  std::erase_if(transitions,
+                [&](const Transition& item) { return item.time >= scenario.duration; });
+  std::ranges::stable_sort(transitions, {}, [](const Transition& item) {
+    return std::pair{item.time, item.type};
+  });
+  return transitions;
+}
+
+}  // namespace
+
+FaultInjector::FaultInjector(const RunContext& context, ProcessTable& processes,
+                             PageSampler& sampler)
+    : context_(context),
+      processes_(processes),
+      sampler_(sampler),
+      transitions_(list_transitions_by_type(context.scenario)),
+      disks_(context.directory, transitions_) {
+  for (NodeIndex node = 0; node < context.scenario.nodes.size(); ++node) {
+    if (context.scenario.nodes[node].role != Role::kGrandmaster) continue;
+    reference_feeders_.try_emplace(node,
+                                   context.directory.get_node_directory(node) / kControlSocketName);
+  }
+}
+
+void FaultInjector::spawn_initial_nodes() {
+  // A process that is stopped before it reaches the device would delay the start forever.
+  while (get_next_transition_time() <= ScenarioTime{} &&
+         transitions_[next_index_].type != TransitionType::kPause) {
+    apply_transition(transitions_[next_index_++], {});
+  }
+}
+
+void FaultInjector::apply_due_transitions() {
+  for (ScenarioTime now = read_true_time(context_.state); get_next_transition_time() <= now;
+       now = read_true_time(context_.state)) {
+    max_lag_ = std::max(max_lag_, now - get_next_transition_time());
+    apply_transition(transitions_[next_index_++], now);
+  }
+  disks_.save_snapshots();
+}
+
+ScenarioTime FaultInjector::get_next_transition_time() const {
+  return next_index_ < transitions_.size() ? transitions_[next_index_].time : kNever;
+}
+
+void FaultInjector::report_first_services() {
+  for (NodeIndex node = 0; node < context_.scenario.nodes.size(); ++node) {
+    report_first_service(node);
+  }
+}
+
+void FaultInjector::apply_transition(const Transition& transition, ScenarioTime now) {
+  const NodeIndex node = transition.node;
+  const auto record_event = [&](LifecycleEvent event) {
+    context_.checker.record_lifecycle_event(node, now, event);
+  };
+  switch (transition.type) {
+    case TransitionType::kCrash:
+      processes_.signal_node(node, SIGKILL);
+      return record_event(LifecycleEvent::kCrashed);
+    case TransitionType::kPowerCycle:
+      processes_.reap_node(node);
+      context_.state.get_clock_steering(node).reset_clock(now);
+      return sampler_.get_observer(node).remove_page();
+    case TransitionType::kReferenceLost:
+      reference_feeders_.at(node).set_reference(false);
+      return record_event(LifecycleEvent::kReferenceLost);
+    case TransitionType::kReferenceRestored:
+      reference_feeders_.at(node).set_reference(true);
+      return record_event(LifecycleEvent::kReferenceRestored);
+    case TransitionType::kStart:
+      start_node(transition);
+      return record_event(LifecycleEvent::kStarted);
+    case TransitionType::kResume:
+      processes_.signal_node(node, SIGCONT);
+      return record_event(LifecycleEvent::kResumed);
+    case TransitionType::kPause:
+      processes_.signal_node(node, SIGSTOP);
+      return record_event(LifecycleEvent::kPaused);
+  }
+}
+
+void FaultInjector::start_node(const Transition& transition) {
+  const NodeIndex node = transition.node;
+  processes_.reap_node(node);
+  report_first_service(node);
+  disks_.prepare_disk(node, transition.disk);
+  processes_.start_node(node);
+  if (reference_feeders_.contains(node)) reference_feeders_.at(node).resend_state();
+}
+
+void FaultInjector::report_first_service(NodeIndex node) {
+  if (context_.scenario.nodes[node].role != Role::kRelay) return;
+  const ScenarioTime time =
+      context_.state.get_wire_counters(node).first_service_time.exchange(kNever);
+  if (time < context_.scenario.duration) {
+    context_.checker.record_lifecycle_event(node, time, LifecycleEvent::kFirstService);
+  }
+}
+
+}  // namespace synctree::lab

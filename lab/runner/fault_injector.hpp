@@ -1,0 +1,45 @@
+// Applies boots, crashes, pauses, power cycles and reference losses at their times. The device's
+// models contain every other event.
+#pragma once
+
+#include <map>
+
+#include "lab/runner/node_disks.hpp"
+#include "lab/runner/page_sampler.hpp"
+#include "lab/runner/process_table.hpp"
+#include "lab/runner/reference_feeder.hpp"
+
+namespace synctree::lab {
+
+class FaultInjector {
+ public:
+  FaultInjector(const RunContext& context, ProcessTable& processes, PageSampler& sampler);
+
+  /// Spawns the nodes that boot at time 0. The device blocks them until the scenario starts.
+  void spawn_initial_nodes();
+  /// Applies the transitions that are due, and tells the checker their actual times.
+  void apply_due_transitions();
+  /// Returns `kNever` after the last transition.
+  [[nodiscard]] ScenarioTime get_next_transition_time() const;
+  /// Returns the longest delay of a transition behind its schedule.
+  [[nodiscard]] Duration get_max_lag() const { return max_lag_; }
+
+  /// Tells the checker when each relay first served. Call it at the end of the run.
+  void report_first_services();
+
+ private:
+  void apply_transition(const Transition& transition, ScenarioTime now);
+  void start_node(const Transition& transition);
+  void report_first_service(NodeIndex node);
+
+  const RunContext& context_;
+  ProcessTable& processes_;
+  PageSampler& sampler_;
+  std::vector<Transition> transitions_;
+  std::size_t next_index_ = 0;
+  NodeDisks disks_;
+  std::map<NodeIndex, ReferenceFeeder> reference_feeders_;
+  Duration max_lag_{};
+};
+
+}  // namespace synctree::lab

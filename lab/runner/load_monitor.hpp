@@ -1,0 +1,52 @@
+// Detects node processes that the machine cannot run in real time.
+#pragma once
+
+#include "lab/runner/process_table.hpp"
+#include "lab/runner/run_context.hpp"
+
+namespace synctree::lab {
+
+/// The scheduler's counters for one process, or their increase over an interval.
+struct SchedulerUsage {
+  Duration run_time{};
+  Duration wait_time{};  ///< Runnable, but waiting for a core.
+  std::int64_t timeslice_count = 0;
+};
+
+/// Returns whether `usage` during `interval` shows an overloaded lab. A daemon that keeps its own
+/// core busy is the product's fault, and does not count.
+[[nodiscard]] bool is_overloaded(const SchedulerUsage& usage, Duration interval,
+                                 bool is_radio_host);
+
+struct LoadStatistics {
+  Duration server_cpu_time{};  ///< Of grandmasters and relays.
+  Duration radio_cpu_time{};
+  std::optional<std::string> overload;  ///< Describes the first one.
+};
+
+class LoadMonitor {
+ public:
+  LoadMonitor(const RunContext& context, const ProcessTable& processes);
+
+  /// Reads the processes that are due, so that each is read every few seconds.
+  void poll_processes(ScenarioTime now);
+  [[nodiscard]] LoadStatistics finish_monitoring();
+
+ private:
+  struct Reading {
+    ScenarioTime time{};
+    pid_t pid = 0;
+    SchedulerUsage usage;
+  };
+
+  void read_process(std::size_t index);
+
+  const Scenario& scenario_;
+  const SharedState& state_;
+  std::span<const ProcessTable::Entry> entries_;
+  std::vector<Reading> readings_;
+  std::size_t read_count_ = 0;
+  LoadStatistics statistics_;
+};
+
+}  // namespace synctree::lab

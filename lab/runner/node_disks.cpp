@@ -1,0 +1,36 @@
+#include "lab/runner/node_disks.hpp"
+
+#include "lab/report/report.hpp"
+
+namespace synctree::lab {
+namespace {
+
+constexpr const char* kSnapshotName = "stale-state";
+
+}  // namespace
+
+NodeDisks::NodeDisks(const RunDirectory& directory, std::span<const Transition> transitions)
+    : directory_(directory) {
+  for (const Transition& transition : transitions) {
+    if (transition.disk == DiskState::kStale) nodes_without_snapshot_.insert(transition.node);
+  }
+}
+
+void NodeDisks::save_snapshots() {
+  std::erase_if(nodes_without_snapshot_, [this](NodeIndex node) {
+    const std::filesystem::path path = directory_.get_node_directory(node);
+    return exists(path / kStateFileName) && copy_file(path / kStateFileName, path / kSnapshotName);
+  });
+}
+
+void NodeDisks::prepare_disk(NodeIndex node, DiskState disk) const {
+  if (disk == DiskState::kKept) return;
+  const std::filesystem::path path = directory_.get_node_directory(node);
+  remove(path / kStateFileName);
+  if (disk == DiskState::kCorrupt) write_text_file(path / kStateFileName, "{\"version\": \xFF\xFE");
+  if (disk == DiskState::kStale && exists(path / kSnapshotName)) {
+    copy_file(path / kSnapshotName, path / kStateFileName);
+  }
+}
+
+}  // namespace synctree::lab

@@ -1,0 +1,67 @@
+#include "lab/runner/node_programs.hpp"
+
+#include <fmt/format.h>
+
+#include "lab/report/report.hpp"
+#include "lab/runner/daemon_config_writer.hpp"
+
+namespace synctree::lab {
+namespace {
+
+// Relative to the build directory or the installation prefix.
+constexpr const char* kDaemonPath = "bin/synctreed";
+constexpr const char* kRadioHostPath = "lib/synctree/synctree-radio-host";
+constexpr const char* kDevicePath = "lib/synctree/libsynctree-lab-device.so";
+
+std::filesystem::path find_installation_prefix() {
+  return std::filesystem::read_symlink("/proc/self/exe").parent_path().parent_path();
+}
+
+std::vector<std::string> build_environment(const RunDirectory& directory,
+                                           const std::filesystem::path& device, NodeIndex node) {
+  return {"LD_PRELOAD=" + device.string(),
+          fmt::format("{}={}", kStatePathVariable, directory.get_shared_state_path().string()),
+          fmt::format("{}={}", kPrimaryNodeVariable, node),
+          // A sanitized build otherwise refuses a library that is loaded before its runtime.
+          "ASAN_OPTIONS=verify_asan_link_order=0"};
+}
+
+}  // namespace
+
+std::vector<NodeProgram> prepare_node_programs(const Scenario& scenario,
+                                               std::vector<PlannedProcess> processes,
+                                               const AddressPlan& addresses,
+                                               const RunDirectory& directory) {
+  const std::filesystem::path prefix = find_installation_prefix();
+  // LD_PRELOAD cannot quote a space or colon in the real path.
+  const std::filesystem::path device = directory.get_path() / ".device.so";
+  std::filesystem::create_symlink(std::filesystem::canonical(prefix / kDevicePath), device);
+
+  std::vector<NodeProgram> programs;
+  for (PlannedProcess& process : processes) {
+    std::filesystem::path config_path;
+    for (const NodeIndex node : process.nodes) {
+      config_path = directory.get_node_directory(node) / kConfigFileName;
+      std::filesystem::create_directory(config_path.parent_path());
+      write_text_file(config_path, format_daemon_config(scenario, node, addresses));
+    }
+    Command command{{prefix / kDaemonPath, "--config", config_path},
+                    build_environment(directory, device, process.nodes.front())};
+    if (process.is_radio_host) command.arguments = {prefix / kRadioHostPath};
+    programs.push_back({std::move(process), std::move(command)});
+  }
+  return programs;
+}
+
+std::vector<NodeSettings> list_node_settings(const Scenario& scenario,
+                                             std::span<const NodeProgram> programs) {
+  std::vector<NodeSettings> settings(scenario.nodes.size());
+  for (const NodeProgram& program : programs) {
+    for (const NodeIndex node : program.process.nodes) {
+      settings[node] = {program.process.nodes.front(), program.steerable_clock};
+    }
+  }
+  return settings;
+}
+
+}  // namespace synctree::lab

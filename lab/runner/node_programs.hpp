@@ -1,0 +1,28 @@
+// The program, files and environment of each process.
+#pragma once
+
+#include "lab/runner/child_process.hpp"
+#include "lab/runner/process_plan.hpp"
+#include "lab/runner/run_directory.hpp"
+#include "lab/shared_state/shared_state.hpp"
+
+namespace synctree::lab {
+
+struct NodeProgram {
+  PlannedProcess process;
+  Command command;
+  SteerableClock steerable_clock = SteerableClock::kNone;
+};
+
+/// Writes the directory and configuration of every node. Throws `std::system_error` if a file
+/// cannot be written or the device library is missing.
+[[nodiscard]] std::vector<NodeProgram> prepare_node_programs(const Scenario& scenario,
+                                                             std::vector<PlannedProcess> processes,
+                                                             const AddressPlan& addresses,
+                                                             const RunDirectory& directory);
+
+/// Returns the settings of the device, by node index.
+[[nodiscard]] std::vector<NodeSettings> list_node_settings(const Scenario& scenario,
+                                                           std::span<const NodeProgram> programs);
+
+}  // namespace synctree::lab

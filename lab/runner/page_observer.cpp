@@ -1,0 +1,86 @@
+#include "lab/runner/page_observer.hpp"
+
+#include "lab/runner/true_time.hpp"
+
+namespace synctree::lab {
+
+PageObserver::PageObserver(const RunContext& context, NodeIndex node)
+    : context_(context),
+      node_(node),
+      oscillator_(describe_oscillator(context.scenario, node)),
+      page_path_(context.directory.get_node_directory(node) / kClockPageName) {
+  const ScenarioNode& entry = context.scenario.nodes[node];
+  for (const ParentLink& parent : entry.parents) {
+    const auto link_index = std::ranges::find(entry.links, parent.link) - entry.links.begin();
+    parents_.push_back({&context.state.get_exchange_counts(node)[link_index], parent.node, 0});
+  }
+}
+
+ScenarioTime PageObserver::sample_page(SamplingStatistics& statistics) {
+  ClockSample sample{.power_cycle_count = power_cycle_count_};
+  update_mapping(sample.power_cycle_count);
+  const auto read_oscillator = [&] {
+    sample.time = read_true_time(context_.state);
+    return sample.oscillator_time = oscillator_.read_time(sample.time);
+  };
+  synctree::ClockSample page_sample;
+  ReadStatus status = ReadStatus::kRetired;
+  if (page_) {
+    status = page_->records.read_sample(read_oscillator, page_sample);
+  } else {
+    read_oscillator();
+  }
+  // After a power cycle, the oscillator no longer matches the mapped page.
+  if (power_cycle_count_ != sample.power_cycle_count) return sample.time;
+
+  report_exchanges();
+  if (status == ReadStatus::kOk) {
+    report_records(page_sample, statistics);
+    sample.reading = page_sample.compute_reading();
+  } else if (status == ReadStatus::kRetired) {
+    page_.reset();
+  }
+  context_.checker.observe_sample(node_, sample);
+  ++statistics.sample_count;
+  return sample.time;
+}
+
+void PageObserver::remove_page() {
+  std::filesystem::remove(page_path_);
+  ++power_cycle_count_;
+}
+
+void PageObserver::update_mapping(std::uint32_t power_cycle_count) {
+  if (page_ && power_cycle_count == mapped_power_cycle_count_) return;
+  page_.reset();
+  page_ = map_clock_page(page_path_.c_str());
+  if (!page_ && errno != ENOENT) check_system_call(-1, "cannot map " + page_path_);
+  mapped_power_cycle_count_ = power_cycle_count;
+  reported_generation_ = 0;
+}
+
+void PageObserver::report_exchanges() {
+  for (ParentCounter& counter : parents_) {
+    const std::uint32_t count = *counter.exchange_count;
+    if (count == counter.reported_count) continue;
+    context_.checker.observe_exchanges(node_, counter.parent, count - counter.reported_count);
+    counter.reported_count = count;
+  }
+}
+
+void PageObserver::report_records(const synctree::ClockSample& sample,
+                                  SamplingStatistics& statistics) {
+  for (auto generation = reported_generation_ + 1; generation <= sample.generation; ++generation) {
+    const std::optional<ClockRecord> record =
+        generation == sample.generation ? sample.record : page_->records.read_record(generation);
+    ++statistics.record_count;
+    if (!record) {
+      ++statistics.missed_record_count;
+      continue;
+    }
+    context_.checker.observe_record(node_, *record, generation == reported_generation_ + 1);
+    reported_generation_ = generation;
+  }
+}
+
+}  // namespace synctree::lab

@@ -1,0 +1,51 @@
+// Reports one node's clock page and wire counters to the checker.
+#pragma once
+
+#include <atomic>
+#include <boost/container/small_vector.hpp>
+
+#include "lab/runner/run_context.hpp"
+#include "page/page_mapping.hpp"
+
+namespace synctree::lab {
+
+struct SamplingStatistics {
+  std::uint64_t sample_count = 0;
+  std::uint64_t record_count = 0;
+  std::uint64_t missed_record_count = 0;  ///< Overwritten in the page before they were read.
+  Duration max_lag{};                     ///< Of a sample behind its schedule.
+};
+
+class PageObserver {
+ public:
+  PageObserver(const RunContext& context, NodeIndex node);
+
+  /// Reads the page through the reader code of libsynctree, on the node's simulated oscillator.
+  /// Returns the time of the read.
+  ScenarioTime sample_page(SamplingStatistics& statistics);
+  /// Removes the page of the crashed node, as a power cycle does. Callable from any thread.
+  void remove_page();
+
+ private:
+  struct ParentCounter {
+    const std::atomic<std::uint32_t>* exchange_count;
+    NodeIndex parent;
+    std::uint32_t reported_count;
+  };
+
+  void update_mapping(std::uint32_t power_cycle_count);
+  void report_exchanges();
+  void report_records(const synctree::ClockSample& sample, SamplingStatistics& statistics);
+
+  const RunContext& context_;
+  NodeIndex node_;
+  std::atomic<std::uint32_t> power_cycle_count_{0};
+  std::uint32_t mapped_power_cycle_count_ = 0;
+  PageMapping page_;
+  std::uint64_t reported_generation_ = 0;
+  boost::container::small_vector<ParentCounter, 3> parents_;
+  Oscillator oscillator_;
+  std::string page_path_;
+};
+
+}  // namespace synctree::lab

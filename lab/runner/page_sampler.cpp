@@ -1,0 +1,67 @@
+#include "lab/runner/page_sampler.hpp"
+
+#include <thread>
+
+#include "lab/runner/true_time.hpp"
+
+namespace synctree::lab {
+namespace {
+
+/// Keeps a thread's share of a core as low as a radio host's, so the scheduler treats them alike.
+constexpr NodeIndex kNodesPerThread = 4000;
+/// Each pass over the nodes takes a random time, so that samples cannot alias with clock updates.
+constexpr Interval kPassDurationS{0.8 / kMinSampleRateHz, 0.96 / kMinSampleRateHz};
+constexpr Duration kMinSleep = 2ms;
+
+}  // namespace
+
+PageSampler::PageSampler(const RunContext& context) : context_(context) {
+  for (NodeIndex node = 0; node < context.scenario.nodes.size(); ++node) {
+    observers_.emplace_back(context, node);
+  }
+}
+
+void PageSampler::start_sampling() {
+  const auto node_count = static_cast<NodeIndex>(observers_.size());
+  for (NodeIndex first_node = 0; first_node < node_count; first_node += kNodesPerThread) {
+    threads_.push_back(std::async(std::launch::async, &PageSampler::sample_nodes, this, first_node,
+                                  std::min(kNodesPerThread, node_count - first_node)));
+  }
+}
+
+SamplingStatistics PageSampler::finish_sampling() {
+  SamplingStatistics total;
+  for (std::future<SamplingStatistics>& thread : threads_) {
+    const SamplingStatistics statistics = thread.get();
+    total.sample_count += statistics.sample_count;
+    total.record_count += statistics.record_count;
+    total.missed_record_count += statistics.missed_record_count;
+    total.max_lag = std::max(total.max_lag, statistics.max_lag);
+  }
+  return total;
+}
+
+SamplingStatistics PageSampler::sample_nodes(NodeIndex first_node, NodeIndex node_count) {
+  const ScenarioTime end_time = context_.scenario.duration;
+  SamplingStatistics statistics;
+  RandomStream random(derive_seed(derive_seed(context_.scenario.seed, "sampler"), first_node));
+  ScenarioTime now = read_true_time(context_.state);
+  // A late pass is not skipped, so the mean rate stays above `kMinSampleRateHz`.
+  for (ScenarioTime pass_start{}; !stop_requested_;) {
+    const Duration pass_duration = from_seconds(random.draw_uniform(kPassDurationS));
+    for (NodeIndex index = 0; index < node_count; ++index) {
+      const ScenarioTime due_time = pass_start + pass_duration * index / node_count;
+      if (now < due_time) {
+        std::this_thread::sleep_for(std::max(due_time - now, kMinSleep));
+        now = read_true_time(context_.state);
+      }
+      statistics.max_lag = std::max(statistics.max_lag, std::min(now, end_time) - due_time);
+      if (now >= end_time) return statistics;
+      now = observers_[first_node + index].sample_page(statistics);
+    }
+    pass_start += pass_duration;
+  }
+  return statistics;
+}
+
+}  // namespace synctree::lab

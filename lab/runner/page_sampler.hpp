@@ -1,0 +1,36 @@
+// Threads that sample every node's clock page at 16 Hz or more, at random phase.
+#pragma once
+
+#include <deque>
+#include <future>
+
+#include "lab/runner/page_observer.hpp"
+
+namespace synctree::lab {
+
+inline constexpr double kMinSampleRateHz = 16;
+
+class PageSampler {
+ public:
+  explicit PageSampler(const RunContext& context);
+  PageSampler(const PageSampler&) = delete;
+  PageSampler& operator=(const PageSampler&) = delete;
+  ~PageSampler() { stop_requested_ = true; }
+
+  /// Sampling ends by itself at the end of the scenario.
+  void start_sampling();
+  /// Waits for the end of the scenario, and rethrows the error of a failed thread.
+  [[nodiscard]] SamplingStatistics finish_sampling();
+
+  [[nodiscard]] PageObserver& get_observer(NodeIndex node) { return observers_[node]; }
+
+ private:
+  [[nodiscard]] SamplingStatistics sample_nodes(NodeIndex first_node, NodeIndex node_count);
+
+  const RunContext& context_;
+  std::deque<PageObserver> observers_;
+  std::atomic<bool> stop_requested_{false};
+  std::vector<std::future<SamplingStatistics>> threads_;  ///< Last, so that it is joined first.
+};
+
+}  // namespace synctree::lab

@@ -1,0 +1,62 @@
+#include "lab/runner/process_plan.hpp"
+
+#include <map>
+
+#include "lab/model/timeline.hpp"
+
+namespace synctree::lab {
+namespace {
+
+/// Keeps a host far below one core at any `radio_rate_hz`.
+constexpr double kMaxHostExchangesPerSecond = kMaxRadiosPerHost * 16;
+
+/// A node's transitions after its boot.
+using FaultSchedule = std::vector<std::pair<ScenarioTime, TransitionType>>;
+
+FaultSchedule build_fault_schedule(const Scenario& scenario, NodeIndex node) {
+  FaultSchedule schedule;
+  bool has_booted = false;
+  for (const Transition& transition : list_transitions(scenario, node)) {
+    if (transition.time >= scenario.duration) break;
+    const bool is_boot = transition.type == TransitionType::kStart && !has_booted;
+    has_booted |= is_boot;
+    if (!is_boot) schedule.emplace_back(transition.time, transition.type);
+  }
+  return schedule;
+}
+
+}  // namespace
+
+std::vector<PlannedProcess> plan_processes(const Scenario& scenario, std::uint32_t core_count) {
+  std::vector<PlannedProcess> processes;
+  std::map<FaultSchedule, std::vector<NodeIndex>> radio_groups;
+  for (NodeIndex node = 0; node < scenario.nodes.size(); ++node) {
+    if (scenario.nodes[node].role == Role::kRadio) {
+      radio_groups[build_fault_schedule(scenario, node)].push_back(node);
+    } else {
+      processes.push_back({{node}});
+    }
+  }
+
+  const std::size_t limit =
+      scenario.max_radio_processes.value_or(core_count * kRadioProcessesPerCore);
+  const std::size_t radio_count = scenario.count_nodes(Role::kRadio);
+  const std::size_t faulted_count = radio_count - radio_groups[{}].size();
+  const auto host_size = static_cast<std::size_t>(std::clamp<double>(
+      kMaxHostExchangesPerSecond / scenario.radio_rate_hz, 1, kMaxRadiosPerHost));
+  for (const auto& [schedule, radios] : radio_groups) {
+    const bool shares_hosts = (schedule.empty() ? radio_count : faulted_count) > limit;
+    for (std::size_t index = 0; index < radios.size(); ++index) {
+      if (!shares_hosts || index % host_size == 0) processes.push_back({{}, shares_hosts});
+      processes.back().nodes.push_back(radios[index]);
+    }
+  }
+  return processes;
+}
+
+std::string describe_process(const Scenario& scenario, const PlannedProcess& process) {
+  const std::string& name = scenario.nodes[process.nodes.front()].name;
+  return process.is_radio_host ? "the radio host of " + name : name;
+}
+
+}  // namespace synctree::lab

@@ -1,0 +1,57 @@
+#include "lab/runner/reference_feeder.hpp"
+
+#include "control/reference_client.hpp"
+
+namespace synctree::lab {
+namespace {
+
+constexpr Duration kRequestTimeout = 500ms;
+constexpr Duration kRenewalInterval = 500ms;
+constexpr Duration kRetryInterval = 10ms;
+/// Outlasts any stall of the lab that does not void the run. A loss is reported by revocation.
+constexpr LeaseRequest kLease{.duration = 5s, .utc_offset_s = 37};
+
+}  // namespace
+
+ReferenceFeeder::ReferenceFeeder(std::string control_socket_path)
+    : client_(std::move(control_socket_path), kRequestTimeout),
+      thread_([this](const std::stop_token& stop_token) { feed_daemon(stop_token); }) {}
+
+void ReferenceFeeder::set_reference(bool has_reference) {
+  {
+    const std::scoped_lock lock(mutex_);
+    has_reference_ = has_reference;
+  }
+  resend_state();
+}
+
+void ReferenceFeeder::resend_state() {
+  const std::scoped_lock lock(mutex_);
+  is_send_due_ = true;
+  condition_.notify_one();
+}
+
+void ReferenceFeeder::feed_daemon(const std::stop_token& stop_token) {
+  std::unique_lock lock(mutex_);
+  while (!stop_token.stop_requested()) {
+    const bool has_reference = has_reference_;
+    is_send_due_ = false;
+    lock.unlock();
+    const Duration interval = send_state(has_reference) ? kRenewalInterval : kRetryInterval;
+    lock.lock();
+    condition_.wait_for(lock, stop_token, interval, [this] { return is_send_due_; });
+  }
+}
+
+bool ReferenceFeeder::send_state(bool has_reference) const try {
+  if (has_reference) {
+    renew_reference_lease(client_, kLease);
+  } else {
+    revoke_reference_lease(client_);
+  }
+  return true;
+} catch (const std::runtime_error&) {
+  return false;
+}
+
+}  // namespace synctree::lab

@@ -1,0 +1,34 @@
+// Plays the GNSS side of a grandmaster: renews or revokes its reference lease.
+#pragma once
+
+#include <condition_variable>
+#include <mutex>
+#include <thread>
+
+#include "control/control_client.hpp"
+
+namespace synctree::lab {
+
+/// Has its own thread, because a request to a paused daemon blocks.
+class ReferenceFeeder {
+ public:
+  explicit ReferenceFeeder(std::string control_socket_path);
+
+  void set_reference(bool has_reference);
+  /// Repeats the current state at once, for a daemon that has just started or resumed.
+  void resend_state();
+
+ private:
+  void feed_daemon(const std::stop_token& stop_token);
+  /// Returns false if the daemon is down or paused.
+  [[nodiscard]] bool send_state(bool has_reference) const;
+
+  ControlClient client_;
+  std::mutex mutex_;
+  std::condition_variable_any condition_;
+  bool has_reference_ = true;
+  bool is_send_due_ = false;
+  std::jthread thread_;
+};
+
+}  // namespace synctree::lab

@@ -1,0 +1,17 @@
+// What the parts of the runner share.
+#pragma once
+
+#include "lab/checker/checker.hpp"
+#include "lab/runner/run_directory.hpp"
+#include "lab/shared_state/shared_state.hpp"
+
+namespace synctree::lab {
+
+struct RunContext {
+  const Scenario& scenario;
+  const RunDirectory& directory;
+  SharedState& state;
+  Checker& checker;
+};
+
+}  // namespace synctree::lab
