@@ -1,0 +1,124 @@
+// Locking, failover and the loop rule on whole nodes.
+#include <gtest/gtest.h>
+
+#include "tests/node/test_network.hpp"
+
+namespace synctree::test {
+namespace {
+
+/// Two grandmasters, two relays that list each other, and a radio below both relays.
+class FailoverTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    network.run_for(60s);
+    ASSERT_TRUE(radio.is_locked());
+    ASSERT_EQ(radio.read_page().parent, first_relay.config.port.identity);
+  }
+
+  bool keeps_radio_locked(Duration duration) {
+    return !network.run_until([&] { return !radio.is_locked(); }, duration);
+  }
+
+  TestNetwork network;
+  TestNetwork::Host& first_grandmaster = network.add_host(Role::kGrandmaster);
+  TestNetwork::Host& second_grandmaster = network.add_host(Role::kGrandmaster);
+  TestNetwork::Host& first_relay = network.add_host(Role::kRelay, {0, 1, 3});
+  TestNetwork::Host& second_relay = network.add_host(Role::kRelay, {0, 1, 2});
+  TestNetwork::Host& radio = network.add_host(Role::kRadio, {2, 3});
+};
+
+TEST_F(FailoverTest, GrandmasterCrashMovesOnlyItsChildren) {
+  const auto change_count = radio.get_status().parent_change_count;
+  first_grandmaster.node.reset();
+  EXPECT_TRUE(keeps_radio_locked(10s));
+  EXPECT_EQ(radio.read_page().grandmaster, second_grandmaster.config.port.identity);
+  EXPECT_EQ(radio.get_status().parent_change_count, change_count);
+}
+
+TEST_F(FailoverTest, RadioReturnsToPreferredRelayOnlyAfterHoldDown) {
+  first_relay.start_node();
+  EXPECT_TRUE(keeps_radio_locked(15s));
+  EXPECT_TRUE(first_relay.is_locked());
+  EXPECT_EQ(radio.read_page().parent, second_relay.config.port.identity);
+  EXPECT_TRUE(keeps_radio_locked(30s));
+  EXPECT_EQ(radio.read_page().parent, first_relay.config.port.identity);
+}
+
+TEST_F(FailoverTest, RestartedRelayServesNothingWithoutASource) {
+  first_grandmaster.node.reset();
+  second_grandmaster.node.reset();
+  first_relay.start_node();
+  EXPECT_FALSE(network.run_until([&] { return first_relay.get_status().serving; }, 20s));
+  EXPECT_EQ(first_relay.read_page().state, ClockState::kHoldover);
+}
+
+TEST_F(FailoverTest, IslandHoldsOverWithoutALoopAndLocksAgain) {
+  first_grandmaster.node.reset();
+  second_grandmaster.has_reference = false;
+  network.run_for(2s);
+  EXPECT_FALSE(network.run_until(
+      [&] {
+        return radio.is_locked() || std::abs(radio.get_error_ns()) > radio.read_page().bound_ns ||
+               (first_relay.read_page().parent == second_relay.config.port.identity &&
+                second_relay.read_page().parent == first_relay.config.port.identity);
+      },
+      60s));
+  EXPECT_EQ(radio.get_status().reason, SourceCondition::kStaleChain);
+  second_grandmaster.has_reference = true;
+  EXPECT_TRUE(network.run_until([&] { return radio.is_locked(); }, 10s));
+}
+
+TEST_F(FailoverTest, RelayMovesBelowItsSiblingWhenCutOffFromGrandmasters) {
+  network.packet_filter = [](const InFlightPacket& packet) {
+    return packet.source != make_endpoint(2) || packet.destination > make_endpoint(1);
+  };
+  network.run_for(5s);
+  EXPECT_TRUE(first_relay.is_locked());
+  EXPECT_EQ(first_relay.read_page().parent, second_relay.config.port.identity);
+}
+
+TEST_F(FailoverTest, DrainMovesClientsWithoutLossOfLock) {
+  first_relay.node->set_draining(true);
+  EXPECT_TRUE(keeps_radio_locked(3s));
+  EXPECT_EQ(radio.read_page().parent, second_relay.config.port.identity);
+}
+
+TEST_F(FailoverTest, RemovingTheActiveParentKeepsTheLock) {
+  radio.config.parents.erase(radio.config.parents.begin());
+  radio.node->reconfigure(radio.read_clocks(), radio.config);
+  EXPECT_TRUE(keeps_radio_locked(3s));
+  EXPECT_EQ(first_relay.get_status().server.active_client_count, 0);
+}
+
+TEST_F(FailoverTest, ResetClockRunsFreeAndLocksAgain) {
+  first_relay.node->reset_clock(first_relay.read_clocks());
+  network.run_for(1s);
+  EXPECT_EQ(first_relay.read_page().state, ClockState::kFreeRunning);
+  EXPECT_FALSE(first_relay.get_status().serving);
+  EXPECT_TRUE(network.run_until([&] { return first_relay.get_status().serving; }, 30s));
+}
+
+TEST_F(FailoverTest, ExchangeRatesMatchTheConfiguration) {
+  const NodeStatus before = radio.get_status();
+  network.run_for(10s);
+  const NodeStatus after = radio.get_status();
+  const auto count_exchanges = [&](std::size_t index) {
+    return static_cast<double>(after.parents[index].exchange_count -
+                               before.parents[index].exchange_count);
+  };
+  EXPECT_NEAR(count_exchanges(0), 160, 1);
+  EXPECT_GE(count_exchanges(1), 20);
+  EXPECT_LE(count_exchanges(1), 40);
+}
+
+TEST_F(FailoverTest, StandardExchangeLocksToo) {
+  for (ParentConfig& parent : radio.config.parents) parent.short_exchange = false;
+  radio.record.reset();
+  radio.start_node();
+  ASSERT_TRUE(network.run_until([&] { return radio.is_locked(); }, 30s));
+  EXPECT_TRUE(keeps_radio_locked(90s));
+  EXPECT_LT(std::abs(radio.get_error_ns()), 200);
+}
+
+}  // namespace
+}  // namespace synctree::test

@@ -1,0 +1,75 @@
+// Sources that are alive but wrong.
+#include <gtest/gtest.h>
+
+#include "tests/node/test_network.hpp"
+
+namespace synctree::test {
+namespace {
+
+/// A chain in which each node has one source.
+class WrongSourceTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    network.run_for(120s);
+    ASSERT_TRUE(radio.is_locked());
+  }
+
+  bool keeps_radio_within_bound(Duration duration) {
+    return !network.run_until(
+        [&] { return std::abs(radio.get_error_ns()) > radio.read_page().bound_ns; }, duration);
+  }
+
+  TestNetwork network;
+  TestNetwork::Host& grandmaster = network.add_host(Role::kGrandmaster);
+  TestNetwork::Host& upper_relay = network.add_host(Role::kRelay, {0});
+  TestNetwork::Host& lower_relay = network.add_host(Role::kRelay, {1});
+  TestNetwork::Host& radio = network.add_host(Role::kRadio, {2});
+};
+
+TEST_F(WrongSourceTest, SteppedGrandmasterStaysRefusedAfterTheBoundHasGrownPastTheStep) {
+  grandmaster.phase += 3us;
+  EXPECT_TRUE(keeps_radio_within_bound(300s));
+  EXPECT_EQ(radio.get_status().reason, SourceCondition::kDisputed);
+  grandmaster.phase -= 3us;
+  EXPECT_TRUE(keeps_radio_within_bound(30s));
+  EXPECT_TRUE(radio.is_locked());
+}
+
+TEST_F(WrongSourceTest, ChildOverrulesARelayThatBlamesItsOnlyGrandmaster) {
+  upper_relay.phase += 50us;
+  EXPECT_TRUE(keeps_radio_within_bound(30s));
+  EXPECT_TRUE(upper_relay.get_status().disputed);
+  EXPECT_LE(std::abs(upper_relay.get_error_ns()), upper_relay.read_page().bound_ns);
+  EXPECT_TRUE(radio.is_locked());
+}
+
+TEST_F(WrongSourceTest, RelayRecoversFromAStepOfItsOwnOscillator) {
+  lower_relay.phase -= 200us;
+  EXPECT_TRUE(keeps_radio_within_bound(30s));
+  EXPECT_TRUE(radio.is_locked());
+  EXPECT_TRUE(lower_relay.is_locked());
+  EXPECT_LT(std::abs(lower_relay.get_error_ns()), 1000);
+}
+
+TEST_F(WrongSourceTest, DistrustOfTheOnlyGrandmasterExpires) {
+  upper_relay.phase += 50us;
+  network.run_for(1min);
+  EXPECT_TRUE(network.run_until([&] { return upper_relay.is_locked(); }, 1h));
+  EXPECT_LT(std::abs(upper_relay.get_error_ns()), 1000);
+}
+
+TEST(FirstLockTest, WaitsWhileTwoGrandmastersDisagree) {
+  TestNetwork network;
+  TestNetwork::Host& wrong_grandmaster = network.add_host(Role::kGrandmaster);
+  wrong_grandmaster.phase = 37s;
+  network.add_host(Role::kGrandmaster);
+  const TestNetwork::Host& relay = network.add_host(Role::kRelay, {0, 1});
+  EXPECT_FALSE(network.run_until([&] { return relay.is_locked(); }, 60s));
+  EXPECT_TRUE(relay.get_status().disputed);
+  wrong_grandmaster.node.reset();
+  ASSERT_TRUE(network.run_until([&] { return relay.is_locked(); }, 30s));
+  EXPECT_LT(std::abs(relay.get_error_ns()), 1000);
+}
+
+}  // namespace
+}  // namespace synctree::test
