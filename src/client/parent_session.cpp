@@ -53,6 +53,11 @@ void ParentSession::send_request(MonotonicTime now) {
                       token_prefix_ | sequence_id_);
 }
 
+void ParentSession::reset_phase() {
+  matcher_ = {};
+  if (estimator_) estimator_->reset_phase();
+}
+
 bool ParentSession::is_silent() const {
   return unanswered_count_ >= kMinSilentRequestCount &&
          std::pow(loss_ratio_, unanswered_count_) < kFalseSilenceProbability;

@@ -48,6 +48,8 @@ class ParentSession {
   void poll(MonotonicTime now, Duration tick_period, const ServiceDemand& demand);
   /// Makes the next poll send a Delay_Req.
   void request_probe() { request_credit_ = 1; }
+  /// Discards phase and frequency, because the local oscillator may have jumped.
+  void reset_phase();
   void cancel_grants() { grant_client_.cancel_grants(); }
 
   /// Returns true if `message` was the newest reply to a request.

@@ -257,6 +257,14 @@ void Node::reset_clock(Instant now) {
   node.evaluate(now);
 }
 
+void Node::handle_oscillator_jump(Instant now, double max_jump_ns) {
+  Implementation& node = *implementation_;
+  ++node.oscillator_epoch_;
+  node.next_publication_time_ = now.monotonic;
+  if (node.parents_) node.parents_->handle_oscillator_jump(max_jump_ns);
+  node.evaluate(now);
+}
+
 void Node::cancel_grants() {
   Implementation& node = *implementation_;
   if (node.parents_) node.parents_->cancel_grants();

@@ -45,6 +45,8 @@ class Node {
   void set_draining(bool draining);
   /// Discards the knowledge of time and starts a new, free-running page epoch.
   void reset_clock(Instant now);
+  /// Reports that the oscillator may have jumped by up to `max_jump_ns` in either direction.
+  void handle_oscillator_jump(Instant now, double max_jump_ns);
   /// Cancels the grants that this node holds and gives, before an orderly exit.
   void cancel_grants();
 

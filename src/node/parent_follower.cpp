@@ -189,8 +189,14 @@ void ParentFollower::describe_route(Instant now, const Source& active, TimeState
 }
 
 void ParentFollower::reset_time(MonotonicTime now) {
+  for (const auto& source : sources_) source->reset_phase();
   arbiter_.reset(sources_);
   selector_.reset_label(now);
+}
+
+void ParentFollower::handle_oscillator_jump(double max_jump_ns) {
+  for (const auto& source : sources_) source->reset_phase();
+  arbiter_.widen_held_clock(sources_, max_jump_ns);
 }
 
 void ParentFollower::cancel_grants() {

@@ -29,6 +29,7 @@ class ParentFollower {
   /// `record` is the newest committed record of the clock page.
   [[nodiscard]] TimeState evaluate(Instant now, const ClockRecord& record);
   void reset_time(MonotonicTime now);
+  void handle_oscillator_jump(double max_jump_ns);
   void cancel_grants();
 
   /// Returns the active parent's Announce, or null.

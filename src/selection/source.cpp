@@ -37,7 +37,10 @@ bool Source::measure(Instant now, const OscillatorLimits& local_limits,
 
 bool Source::detect_retraction(MonotonicTime now, const HeldClock& held_clock) {
   const SourceStatus& status = get_reply().status;
-  const std::uint32_t fault_count = session_.get_estimator().value().get_oscillator_fault_count();
+  const LinkEstimator& estimator = session_.get_estimator().value();
+  const bool was_fault_suspected =
+      std::exchange(is_fault_suspected_, estimator.is_fault_suspected());
+  const std::uint32_t fault_count = estimator.get_oscillator_fault_count();
   const bool has_link_fault = fault_count > std::exchange(oscillator_fault_count_, fault_count);
   if (has_link_fault) fault_history_.record_fault(now, get_reply().is_grandmaster(), held_clock);
 
@@ -51,7 +54,7 @@ bool Source::detect_retraction(MonotonicTime now, const HeldClock& held_clock) {
       status.retraction_count != std::exchange(retraction_count_, status.retraction_count) &&
       !is_new_epoch;
   if (has_parent_retracted) retraction_time_ = now;
-  return has_link_fault || has_parent_retracted;
+  return has_link_fault || has_parent_retracted || (is_fault_suspected_ && !was_fault_suspected);
 }
 
 void Source::assess(MonotonicTime now, const HeldClock& held_clock, double phase_budget_ns) {

@@ -32,6 +32,11 @@ class Source {
 
   /// Recomputes the offer after new exchanges. Returns true if earlier offers may have been wrong.
   bool measure(Instant now, const OscillatorLimits& local_limits, const HeldClock& held_clock);
+  /// Discards the measurement, because the local oscillator may have jumped.
+  void reset_phase() {
+    session_.reset_phase();
+    has_offer_ = false;
+  }
   /// Decides the condition.
   void assess(MonotonicTime now, const HeldClock& held_clock, double phase_budget_ns);
 
@@ -50,6 +55,8 @@ class Source {
   [[nodiscard]] bool is_witness(MonotonicTime now) const;
   /// Returns whether the offer may be wrong, so that it must not set the held clock.
   [[nodiscard]] bool is_disputed() const { return is_disputed_; }
+  /// Returns whether the offer is widened to cover an unconfirmed fault of the link.
+  [[nodiscard]] bool is_fault_suspected() const { return is_fault_suspected_; }
   [[nodiscard]] Duration get_usable_duration(MonotonicTime now) const {
     return condition_ == SourceCondition::kUsable ? now - usable_start_ : Duration{};
   }
@@ -77,6 +84,7 @@ class Source {
   bool has_offer_ = false;
   bool is_disputed_ = false;
   bool is_established_ = false;
+  bool is_fault_suspected_ = false;
   std::uint8_t retraction_count_ = 0;
   std::uint32_t oscillator_fault_count_ = 0;
   std::uint32_t oscillator_epoch_ = 0;

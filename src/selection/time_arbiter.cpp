@@ -118,6 +118,12 @@ void TimeArbiter::replace_held_clock(const SourceList& sources,
   ++retraction_count_;
 }
 
+void TimeArbiter::widen_held_clock(const SourceList& sources, double margin_ns) {
+  std::optional<TimeMap> time = held_clock_.get_map();
+  if (time) time->error_ns = time->error_ns.widen(margin_ns);
+  replace_held_clock(sources, time);
+}
+
 TimeVerdict TimeArbiter::decide_time(Instant now, const SourceList& sources, const Source* active,
                                      double phase_budget_ns) {
   const std::optional<TimeMap>& held_map = held_clock_.get_map();
@@ -151,7 +157,7 @@ TimeMap TimeArbiter::combine_with_held_clock(const TimeMap& offer, const Source&
   const std::optional<TimeMap>& held_map = held_clock_.get_map();
   // An established parent's offer is taken whole. It widens when a fault is suspected upstream or
   // on the link, and an intersection with the held clock would undo that.
-  if (!held_map || !is_carrying_) return offer;
+  if (!held_map || !is_carrying_ || active.is_fault_suspected()) return offer;
 
   const TimeMap held = held_map->extrapolate(offer.anchor);
   if (offer.error_ns.get_width() > kCarryEndRatio * held.error_ns.get_width()) {

@@ -31,6 +31,7 @@ class TimeArbiter {
                                         const Source* active, double phase_budget_ns);
   /// Discards the knowledge of time.
   void reset(const SourceList& sources) { replace_held_clock(sources, std::nullopt); }
+  void widen_held_clock(const SourceList& sources, double margin_ns);
 
   [[nodiscard]] std::uint8_t get_retraction_count() const { return retraction_count_; }
 
