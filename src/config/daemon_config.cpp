@@ -204,7 +204,10 @@ void read_paths(const TomlTable& table, const std::filesystem::path& config_path
   };
   config.runtime.page_path = read_distinct_path("clock_page", SYNCTREE_DEFAULT_PAGE_PATH);
   config.control_socket_path = read_distinct_path("control_socket", kDefaultControlSocketPath);
+  config.management_socket_path = read_distinct_path("management_socket", "");
   config.state_file_path = read_distinct_path("state_file", "");
+  check_length(table, "management_socket", config.management_socket_path,
+               UnixAddress::kMaxPathLength);
   check_length(table, "control_socket", config.control_socket_path, UnixAddress::kMaxPathLength);
 }
 
@@ -288,6 +291,7 @@ std::optional<std::string_view> find_restart_only_change(const DaemonConfig& cur
       {"server.poll_interval_ms", current.runtime.poll_interval == next.runtime.poll_interval},
       {"paths.clock_page", current.runtime.page_path == next.runtime.page_path},
       {"paths.control_socket", current.control_socket_path == next.control_socket_path},
+      {"paths.management_socket", current.management_socket_path == next.management_socket_path},
       {"paths.state_file", current.state_file_path == next.state_file_path},
       {"[network]", current.runtime == next.runtime &&
                         current.node.max_timestamp_error_ns == next.node.max_timestamp_error_ns},

@@ -30,7 +30,8 @@ struct DaemonConfig {
   RuntimeConfig runtime;
   ReferenceConfig reference;
   std::string control_socket_path;
-  std::string state_file_path;  ///< Empty for none.
+  std::string management_socket_path;  ///< Empty for none.
+  std::string state_file_path;         ///< Empty for none.
   std::optional<Endpoint> metrics_endpoint;
 };
 

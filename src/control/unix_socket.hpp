@@ -2,8 +2,10 @@
 #pragma once
 
 #include <sys/socket.h>
+#include <sys/stat.h>
 #include <sys/un.h>
 
+#include <filesystem>
 #include <string>
 
 #include "linux/file_descriptor.hpp"
@@ -32,6 +34,23 @@ class UnixAddress {
 [[nodiscard]] inline FileDescriptor create_unix_socket(int type) {
   return FileDescriptor(
       check_system_call(socket(AF_UNIX, type | SOCK_CLOEXEC, 0), "cannot create a Unix socket"));
+}
+
+/// Returns a non-blocking socket at `path`, open to the user and group. Replaces the socket file of
+/// a process that has exited. Throws std::system_error with `description` on failure.
+[[nodiscard]] inline FileDescriptor bind_unix_socket(int type, const std::string& path,
+                                                     std::string_view description) {
+  constexpr mode_t kSocketMode = 0660;
+  const UnixAddress address(path);
+  const FileDescriptor probe = create_unix_socket(type | SOCK_NONBLOCK);
+  if (connect(probe.get(), address.get(), UnixAddress::kSize) < 0 && errno == ECONNREFUSED &&
+      std::filesystem::is_socket(path)) {
+    unlink(path.c_str());
+  }
+  FileDescriptor bound = create_unix_socket(type | SOCK_NONBLOCK);
+  check_system_call(bind(bound.get(), address.get(), UnixAddress::kSize), description);
+  check_system_call(chmod(path.c_str(), kSocketMode), description);
+  return bound;
 }
 
 }  // namespace synctree

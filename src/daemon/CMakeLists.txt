@@ -3,8 +3,8 @@ find_package(spdlog REQUIRED)
 find_package(PkgConfig REQUIRED)
 pkg_check_modules(prometheus REQUIRED IMPORTED_TARGET prometheus-cpp-pull)
 
-synctree_add_library(daemon synctree_config synctree_control synctree_linux spdlog::spdlog
-  PkgConfig::prometheus)
+synctree_add_library(daemon synctree_config synctree_control synctree_linux synctree_management
+  spdlog::spdlog PkgConfig::prometheus)
 target_compile_definitions(synctree_daemon PUBLIC SYNCTREE_VERSION="${PROJECT_VERSION}")
 
 if(NOT EXISTS ${PROJECT_SOURCE_DIR}/src/node/node.cpp)

@@ -1,30 +1,18 @@
 #include "daemon/control_server.hpp"
 
 #include <sys/socket.h>
-#include <sys/stat.h>
 
 #include <array>
-#include <filesystem>
 
 #include "control/unix_socket.hpp"
 
 namespace synctree {
 namespace {
 
-constexpr mode_t kSocketMode = 0660;
-
 FileDescriptor create_listener(const std::string& path) {
-  const UnixAddress address(path);
-  const FileDescriptor probe = create_unix_socket(SOCK_STREAM | SOCK_NONBLOCK);
-  if (connect(probe.get(), address.get(), UnixAddress::kSize) < 0 && errno == ECONNREFUSED &&
-      std::filesystem::is_socket(path)) {
-    unlink(path.c_str());
-  }
-  FileDescriptor listener = create_unix_socket(SOCK_STREAM | SOCK_NONBLOCK);
   const std::string description = "cannot create the control socket " + path;
-  check_system_call(bind(listener.get(), address.get(), UnixAddress::kSize), description);
+  FileDescriptor listener = bind_unix_socket(SOCK_STREAM, path, description);
   // Nobody can connect before listen(), so the umask's mode is never exposed.
-  check_system_call(chmod(path.c_str(), kSocketMode), description);
   check_system_call(listen(listener.get(), SOMAXCONN), description);
   return listener;
 }

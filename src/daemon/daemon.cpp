@@ -52,6 +52,9 @@ Daemon::Daemon(std::string config_path)
       runtime_(loop_, config_.runtime, config_.node, log_node_event),
       control_server_(loop_, config_.control_socket_path,
                       [this](std::string_view line) { return handle_request(line); }) {
+  if (!config_.management_socket_path.empty()) {
+    management_socket_.emplace(loop_, config_.management_socket_path, runtime_, config_.node);
+  }
   if (config_.metrics_endpoint) {
     metrics_exporter_.emplace(*config_.metrics_endpoint, config_.control_socket_path);
   }

@@ -7,6 +7,7 @@
 #include "config/daemon_config.hpp"
 #include "control/control_client.hpp"
 #include "daemon/control_server.hpp"
+#include "daemon/management_socket.hpp"
 #include "daemon/metrics_exporter.hpp"
 #include "daemon/reference_monitor.hpp"
 #include "daemon/signal_watcher.hpp"
@@ -41,6 +42,7 @@ class Daemon {
   SignalWatcher signal_watcher_;
   NodeRuntime runtime_;
   std::optional<ReferenceMonitor> reference_monitor_;
+  std::optional<ManagementSocket> management_socket_;
   // Destroyed after the control server, so that a scrape in progress fails at once.
   std::optional<MetricsExporter> metrics_exporter_;
   ControlServer control_server_;

@@ -1,0 +1,70 @@
+#include "management/responder.hpp"
+
+#include <gtest/gtest.h>
+
+#include "tests/wire/sample_messages.hpp"
+#include "wire/byte_stream.hpp"
+
+namespace synctree::samples {
+namespace {
+
+class Responder : public testing::Test {
+ protected:
+  /// The result refers to `response_bytes`.
+  std::optional<ManagementBody> send_request(ManagementAction action, std::uint16_t management_id) {
+    request.management = {.action = action, .management_id = management_id};
+    response_bytes = answer_management_request(encode_bytes(request), config, status);
+    Message response;
+    if (!decode_message(response_bytes, response)) return std::nullopt;
+    EXPECT_EQ(response.sequence_id, request.sequence_id);
+    EXPECT_EQ(response.target_port, request.source_port);
+    return response.management;
+  }
+
+  NodeConfig config{.port = {.identity = kServerPort.clock_identity}};
+  NodeStatus status;
+  Message request{.type = MessageType::kManagement, .source_port = kClientPort, .sequence_id = 9};
+  Bytes response_bytes;
+};
+
+TEST_F(Responder, DataSetsHaveTheirStandardSizes) {
+  const std::map<std::uint16_t, std::size_t> sizes{{0x0000, 0},  {0x2000, 20}, {0x2001, 18},
+                                                   {0x2002, 32}, {0x2003, 4},  {0x2004, 26},
+                                                   {0x2005, 2},  {0xC000, 50}};
+  for (const auto& [management_id, size] : sizes) {
+    const ManagementBody response = send_request(ManagementAction::kGet, management_id).value();
+    EXPECT_EQ(response.error_id, 0) << management_id;
+    EXPECT_EQ(response.data.size(), size) << management_id;
+  }
+}
+
+TEST_F(Responder, OffsetIsPositiveWhenTheNodeIsAhead) {
+  status.grandmaster.steps_removed = 3;
+  status.parents = {{.offset_ns = 999},
+                    {.active = true, .offset_ns = -12.5, .round_trip_floor_ns = 8000}};
+  ByteReader data(send_request(ManagementAction::kGet, 0x2001).value().data);
+  EXPECT_EQ(data.read<std::uint16_t>(), 3);
+  EXPECT_EQ(data.read<std::int64_t>(), 12.5 * 65536);
+  EXPECT_EQ(data.read<std::int64_t>(), 4000 * 65536);
+}
+
+TEST_F(Responder, RefusesChangesAndUnknownIdentifiers) {
+  EXPECT_EQ(send_request(ManagementAction::kSet, 0x2006).value().error_id, 5);
+  EXPECT_EQ(send_request(ManagementAction::kGet, 0xC001).value().error_id, 6);
+  const ManagementBody response = send_request(ManagementAction::kCommand, 0x0005).value();
+  EXPECT_EQ(response.action, ManagementAction::kAcknowledge);
+  EXPECT_EQ(response.error_id, 6);
+}
+
+TEST_F(Responder, IgnoresResponsesAndOtherDomainsAndTargets) {
+  EXPECT_FALSE(send_request(ManagementAction::kResponse, 0x2000));
+  request.target_port = kClientPort;
+  EXPECT_FALSE(send_request(ManagementAction::kGet, 0x2000));
+  request.target_port = {kServerPort.clock_identity, 0};
+  EXPECT_TRUE(send_request(ManagementAction::kGet, 0x2000));
+  request.domain = 0;
+  EXPECT_FALSE(send_request(ManagementAction::kGet, 0x2000));
+}
+
+}  // namespace
+}  // namespace synctree::samples
