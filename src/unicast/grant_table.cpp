@@ -21,7 +21,7 @@ Grantee* GrantTable::find_grantee(const Endpoint& endpoint) {
 Grantee* GrantTable::find_slot(std::uint32_t slot_index) {
   if (slot_index >= slots_.size()) return nullptr;
   Slot& slot = slots_[slot_index];
-  return slot.in_use ? &slot.grantee : nullptr;
+  return slot.grantee.in_table ? &slot.grantee : nullptr;
 }
 
 Grantee* GrantTable::find_due_grantee(MonotonicTime now) {
@@ -31,7 +31,7 @@ Grantee* GrantTable::find_due_grantee(MonotonicTime now) {
 Grantee* GrantTable::find_preemptible_grantee(AdmissionRank rank) {
   if (get_size() == 0) return nullptr;
   Slot& slot = get_lowest_slot();
-  return slot.rank < rank ? &slot.grantee : nullptr;
+  return slot.grantee.rank < rank ? &slot.grantee : nullptr;
 }
 
 Grantee& GrantTable::get_lowest_grantee() { return get_lowest_slot().grantee; }
@@ -41,12 +41,12 @@ Grantee& GrantTable::add_grantee(const Grantee& grantee, MonotonicTime now) {
   const std::uint32_t slot_index = slot.grantee.slot_index;
   slot.grantee = grantee;
   slot.grantee.slot_index = slot_index;
-  slot.in_use = true;
-  slot.rank = grantee.compute_rank(now);
+  slot.grantee.in_table = true;
+  slot.grantee.rank = grantee.compute_rank(now);
   slot.deadline = grantee.compute_deadline(now);
   by_endpoint_.insert(slot);
   by_deadline_.insert(slot);
-  get_rank_list(slot.rank).push_back(slot);
+  get_rank_list(slot.grantee.rank).push_back(slot);
   cache_next_deadline();
   return slot.grantee;
 }
@@ -57,9 +57,9 @@ void GrantTable::reindex_grantee(Grantee& grantee, MonotonicTime now) {
     return;
   }
   Slot& slot = slots_[grantee.slot_index];
-  if (const AdmissionRank rank = grantee.compute_rank(now); rank != slot.rank) {
-    get_rank_list(slot.rank).erase(SlotList::s_iterator_to(slot));
-    slot.rank = rank;
+  if (const AdmissionRank rank = grantee.compute_rank(now); rank != slot.grantee.rank) {
+    get_rank_list(slot.grantee.rank).erase(SlotList::s_iterator_to(slot));
+    slot.grantee.rank = rank;
     get_rank_list(rank).push_back(slot);
   }
   by_deadline_.erase(by_deadline_.iterator_to(slot));
@@ -72,8 +72,8 @@ void GrantTable::remove_grantee(Grantee& grantee) {
   Slot& slot = slots_[grantee.slot_index];
   by_endpoint_.erase(by_endpoint_.iterator_to(slot));
   by_deadline_.erase(by_deadline_.iterator_to(slot));
-  get_rank_list(slot.rank).erase(SlotList::s_iterator_to(slot));
-  slot.in_use = false;
+  get_rank_list(slot.grantee.rank).erase(SlotList::s_iterator_to(slot));
+  slot.grantee.in_table = false;
   free_slots_.push_back(slot);
   cache_next_deadline();
 }

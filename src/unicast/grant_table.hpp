@@ -59,8 +59,6 @@ class GrantTable {
 
   struct Slot {
     EndpointHook endpoint_hook;
-    AdmissionRank rank = AdmissionRank::kStandbyRadio;
-    bool in_use = false;
     Grantee grantee;
     MonotonicTime deadline;
     DeadlineHook deadline_hook;

@@ -45,7 +45,11 @@ struct Grantee {
   std::uint16_t signaling_sequence_id = 0;
   /// Part of each timestamp token. Changing it invalidates the timestamps that are in flight.
   std::uint32_t generation = 0;
+
+  // Maintained by `GrantTable`.
   std::uint32_t slot_index = 0;
+  AdmissionRank rank = AdmissionRank::kStandbyRadio;
+  bool in_table = false;
 
   Grant announce;
   Grant sync;

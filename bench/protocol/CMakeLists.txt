@@ -1,0 +1,6 @@
+if(SYNCTREE_BUILD_TESTS)
+  find_package(benchmark REQUIRED)
+  add_executable(protocol_benchmark protocol_benchmark.cpp)
+  target_include_directories(protocol_benchmark PRIVATE ${PROJECT_SOURCE_DIR})
+  target_link_libraries(protocol_benchmark PRIVATE synctree_unicast benchmark::benchmark_main)
+endif()

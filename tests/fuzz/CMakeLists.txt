@@ -1,0 +1,22 @@
+add_executable(write_sample_packets write_sample_packets.cpp)
+set(fuzz_targets write_sample_packets)
+
+# run.sh sets SYNCTREE_FUZZ. Other builds only compile the harnesses, since libFuzzer needs Clang.
+file(GLOB harnesses CONFIGURE_DEPENDS *_fuzzer.cpp)
+foreach(harness IN LISTS harnesses)
+  cmake_path(GET harness STEM name)
+  if(SYNCTREE_FUZZ)
+    add_executable(${name} ${harness})
+    target_link_options(${name} PRIVATE -fsanitize=fuzzer)
+  else()
+    add_library(${name} OBJECT ${harness})
+  endif()
+  list(APPEND fuzz_targets ${name})
+endforeach()
+
+foreach(name IN LISTS fuzz_targets)
+  set_target_properties(${name} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test-bin)
+  target_include_directories(${name} PRIVATE ${PROJECT_SOURCE_DIR})
+  target_link_libraries(${name} PRIVATE synctree_management)
+endforeach()
+target_link_libraries(sa_file_fuzzer PRIVATE synctree_config)

@@ -1,0 +1,32 @@
+#!/bin/bash
+# Usage: tests/fuzz/run.sh SECONDS [NAME...]
+# Builds each NAME_fuzzer.cpp (default: all) with libFuzzer, ASan and UBSan, and runs it for SECONDS.
+# The corpora, logs and failing inputs are in build/fuzz/.
+set -euo pipefail
+
+duration_s=${1:?usage: tests/fuzz/run.sh SECONDS [NAME...]}
+names=("${@:2}")
+cd "$(dirname "$0")/../.."
+if ((${#names[@]} == 0)); then
+  mapfile -t names < <(basename --suffix=_fuzzer.cpp tests/fuzz/*_fuzzer.cpp)
+fi
+
+build_directory=build/fuzz
+cmake -S . -B "$build_directory" -G Ninja --log-level=WARNING \
+  -DCMAKE_C_COMPILER=clang -DCMAKE_CXX_COMPILER=clang++ -DSYNCTREE_FUZZ=ON -DSYNCTREE_SANITIZE=ON \
+  -DCMAKE_CXX_FLAGS="-O1 -g1 -D_GLIBCXX_ASSERTIONS -fsanitize=fuzzer-no-link"
+cmake --build "$build_directory" --target write_sample_packets "${names[@]/%/_fuzzer}"
+mkdir -p "$build_directory/corpus/packet"
+cp -r tests/fuzz/seeds/. "$build_directory/corpus"
+"$build_directory/test-bin/write_sample_packets" "$build_directory/corpus/packet"
+
+cd "$build_directory"
+for name in "${names[@]}"; do
+  mkdir -p "corpus/$name"
+  if ! "test-bin/${name}_fuzzer" -seed=1 -max_total_time="$duration_s" -max_len=2048 -timeout=20 \
+    -artifact_prefix="$name-" "corpus/$name" 2>"$name.log"; then
+    tail -n 60 "$name.log"
+    exit 1
+  fi
+  echo "$name: $(tail -n 1 "$name.log")"
+done

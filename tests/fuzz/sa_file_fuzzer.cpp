@@ -1,0 +1,16 @@
+// Fuzzes the sa_file parser. OpenSSL must accept every key that the parser accepts.
+#include "config/sa_file.hpp"
+#include "toml_reader/toml_reader.hpp"
+#include "wire/message_signer.hpp"
+
+extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
+  try {
+    const std::string_view text(reinterpret_cast<const char*>(data), size);
+    for (const auto& association : synctree::parse_sa_file(text, "sa.cfg")) {
+      const synctree::MessageSigner signer({association, association.keys.at(0).key_id});
+    }
+  } catch (const synctree::InputError&) {
+    // The expected result for a malformed file. Any other exception is a failure.
+  }
+  return 0;
+}

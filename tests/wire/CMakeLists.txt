@@ -1,0 +1,1 @@
+synctree_add_test(wire synctree_wire synctree_config)

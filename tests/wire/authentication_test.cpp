@@ -1,0 +1,222 @@
+#include <gtest/gtest.h>
+#include <openssl/evp.h>
+#include <rapidcheck/gtest.h>
+
+#include <set>
+
+#include "tests/wire/sample_messages.hpp"
+#include "wire/layout.hpp"
+#include "wire/message_signer.hpp"
+
+namespace synctree::samples {
+namespace {
+
+class Host {
+ public:
+  explicit Host(std::uint32_t index, std::uint32_t key_id = 1)
+      : config{.identity = index, .authentication = make_authentication(key_id)},
+        endpoint(make_endpoint(index)) {
+    restart_port();
+  }
+
+  void restart_port() { port.emplace(config, sink_, config.identity << 32U | ++start_count_); }
+
+  Bytes make_packet() {
+    port->send_message(peer, {.type = MessageType::kDelayReq});
+    return take_output();
+  }
+
+  bool receive_packet(const Bytes& payload) {
+    Message message;
+    return port->receive_message({peer, Channel::kEvent, payload}, message);
+  }
+
+  Bytes take_output() { return std::exchange(sink_.payload, {}); }
+
+  PortConfig config;
+  Endpoint endpoint;
+  Endpoint peer;
+  std::optional<MessagePort> port;
+
+ private:
+  LastPacketSink sink_;
+  std::uint32_t start_count_ = 0;
+};
+
+/// Delivers one message and any challenge to it. Returns whether the message was accepted.
+bool deliver_message(Host& sender, Host& receiver) {
+  sender.peer = receiver.endpoint;
+  receiver.peer = sender.endpoint;
+  const bool accepted = receiver.receive_packet(sender.make_packet());
+  if (const Bytes challenge = receiver.take_output(); !challenge.empty()) {
+    EXPECT_FALSE(sender.receive_packet(challenge));
+    EXPECT_TRUE(sender.take_output().empty());
+  }
+  return accepted;
+}
+
+/// Returns whether both directions work after at most one message of each is lost to a challenge.
+bool connect_hosts(Host& first, Host& second) {
+  deliver_message(first, second);
+  deliver_message(second, first);
+  return deliver_message(first, second) && deliver_message(second, first);
+}
+
+/// Signs `message` without a freshness TLV, as ptp4l does.
+Bytes sign_as_third_party(const Message& message) {
+  MessageBuffer buffer;
+  ByteWriter writer(buffer);
+  writer.write_bytes(encode_bytes(message));
+  MessageSigner(make_authentication()).sign_message(writer);
+  return {writer.get_written_bytes().begin(), writer.get_written_bytes().end()};
+}
+
+class Authentication : public testing::TestWithParam<std::uint32_t> {
+ protected:
+  void SetUp() override {
+    ASSERT_FALSE(deliver_message(client, server));
+    ASSERT_TRUE(deliver_message(client, server));
+    ASSERT_TRUE(deliver_message(server, client));
+  }
+
+  Host client{1, GetParam()};
+  Host server{2, GetParam()};
+};
+
+INSTANTIATE_TEST_SUITE_P(KeyId, Authentication, testing::Values(1, 2, 3, 4));
+
+TEST_P(Authentication, RejectsEveryFlippedBit) {
+  Bytes packet = client.make_packet();
+  for (std::size_t bit_index = 0; bit_index < 8 * packet.size(); ++bit_index) {
+    packet[bit_index / 8] ^= 1U << bit_index % 8;
+    EXPECT_FALSE(server.receive_packet(packet)) << bit_index;
+    packet[bit_index / 8] ^= 1U << bit_index % 8;
+  }
+  EXPECT_TRUE(server.take_output().empty());
+  EXPECT_TRUE(server.receive_packet(packet));
+}
+
+TEST_P(Authentication, RejectsUnsignedMessagesAndAppendedTlvs) {
+  EXPECT_FALSE(server.receive_packet(encode_bytes({})));
+  Bytes packet = client.make_packet();
+  packet.insert(packet.end(), {0x80, 0x08, 0, 0});
+  layout::set_message_length(packet);
+  EXPECT_FALSE(server.receive_packet(packet));
+  EXPECT_EQ(server.port->get_counters().authentication_failure_count, 2);
+}
+
+TEST_P(Authentication, AllowMutableExemptsOnlyTheCorrectionField) {
+  server.config.authentication->association.allow_mutable = true;
+  server.port->reconfigure(server.config);
+  for (std::size_t offset = 7; offset <= 16; ++offset) {
+    Bytes packet = client.make_packet();
+    ++packet[offset];
+    const bool is_plausible_correction = offset > 8 && offset < 16;
+    EXPECT_EQ(server.receive_packet(packet), is_plausible_correction) << offset;
+  }
+}
+
+TEST_P(Authentication, AcceptsReorderedMessagesOnceEach) {
+  const Bytes first = client.make_packet();
+  const Bytes second = client.make_packet();
+  EXPECT_TRUE(server.receive_packet(second));
+  EXPECT_TRUE(server.receive_packet(first));
+  EXPECT_FALSE(server.receive_packet(second));
+  EXPECT_FALSE(server.receive_packet(first));
+  EXPECT_EQ(server.port->get_counters().replay_count, 2);
+}
+
+TEST_P(Authentication, SurvivesALossBurst) {
+  const Bytes delayed = client.make_packet();
+  for (int index = 0; index < 1000; ++index) client.make_packet();
+  EXPECT_TRUE(deliver_message(client, server));
+  EXPECT_FALSE(server.receive_packet(delayed));
+}
+
+TEST_P(Authentication, RejectsRedirectedAndReflectedMessages) {
+  Host other_client(3);
+  ASSERT_TRUE(connect_hosts(other_client, server));
+  const Bytes for_other_client = server.make_packet();
+  EXPECT_FALSE(client.receive_packet(for_other_client));
+  EXPECT_FALSE(server.receive_packet(for_other_client));
+  EXPECT_FALSE(server.receive_packet(client.make_packet()));  // From the other client's address.
+  EXPECT_TRUE(other_client.receive_packet(for_other_client));
+}
+
+TEST_P(Authentication, RotatesKeysWithoutLosingAMessage) {
+  const auto apply_step = [&](const auto& edit) {
+    for (Host* host : {&server, &client}) {
+      edit(*host->config.authentication);
+      host->port->reconfigure(host->config);
+      EXPECT_TRUE(deliver_message(client, server));
+      EXPECT_TRUE(deliver_message(server, client));
+    }
+  };
+  const SecurityKey new_key{9, MacAlgorithm::kCmacAes128, Bytes(16, 9)};
+  apply_step([&](auto& config) { config.association.keys.push_back(new_key); });
+  const Bytes signed_with_old_key = client.make_packet();
+  apply_step([&](auto& config) { config.active_key_id = new_key.key_id; });
+  apply_step([&](auto& config) { config.association.keys = {new_key}; });
+  EXPECT_FALSE(server.receive_packet(signed_with_old_key));
+}
+
+TEST_P(Authentication, RejectsThirdPartyMessagesFromASynctreeAddress) {
+  EXPECT_FALSE(client.receive_packet(sign_as_third_party({.timestamp = kTimestamp})));
+}
+
+TEST(ReplayProtection, HoldsAfterAnIdlePeerIsEvicted) {
+  Host server(1);
+  Host idle_client(2);
+  Host busy_client(3);
+  ASSERT_TRUE(connect_hosts(idle_client, server));
+  const Bytes recorded = idle_client.make_packet();
+  ASSERT_TRUE(server.receive_packet(recorded));
+  ASSERT_TRUE(connect_hosts(busy_client, server));
+  for (int index = 0; index < 2000; ++index) ASSERT_TRUE(deliver_message(busy_client, server));
+  server.peer = idle_client.endpoint;
+  EXPECT_FALSE(server.receive_packet(recorded));
+  EXPECT_FALSE(server.take_output().empty()) << "an evicted peer is challenged";
+  EXPECT_TRUE(connect_hosts(idle_client, server));
+  EXPECT_FALSE(server.receive_packet(recorded));
+}
+
+TEST(ReplayProtection, RequiresIncreasingTimestampsFromThirdParties) {
+  Host client(1);
+  const auto is_accepted = [&](std::uint16_t sequence_id, Duration offset) {
+    return client.receive_packet(sign_as_third_party({.type = MessageType::kFollowUp,
+                                                      .sequence_id = sequence_id,
+                                                      .timestamp = kTimestamp + offset}));
+  };
+  EXPECT_TRUE(is_accepted(10, 0s));
+  EXPECT_FALSE(is_accepted(10, 0s));
+  EXPECT_TRUE(is_accepted(5000, 300s)) << "after a loss burst";
+  EXPECT_TRUE(is_accepted(0, 310s)) << "after a restart";
+  EXPECT_FALSE(is_accepted(1, -1s));
+}
+
+RC_GTEST_PROP(ReplayProtection, AcceptsNoPacketTwiceAcrossRestartsAndRecovers, ()) {
+  std::array<Host, 2> hosts{Host(1), Host(2)};
+  hosts[0].peer = hosts[1].endpoint;
+  hosts[1].peer = hosts[0].endpoint;
+  const auto draw_index = [](std::size_t count) {
+    return *rc::gen::resize(100, rc::gen::inRange<std::size_t>(0, count));
+  };
+  std::array<std::vector<Bytes>, 2> recorded;
+  std::set<Bytes> accepted;
+  for (int step = 0; step < 400; ++step) {
+    const std::size_t side = draw_index(2);
+    Host& receiver = hosts[1 - side];
+    std::vector<Bytes>& packets = recorded[side];
+    if (draw_index(25) == 0) hosts[side].restart_port();
+    if (packets.empty() || draw_index(2) == 0) packets.push_back(hosts[side].make_packet());
+    const Bytes packet = draw_index(3) == 0 ? packets[draw_index(packets.size())] : packets.back();
+    if (receiver.receive_packet(packet)) RC_ASSERT(accepted.insert(packet).second);
+    if (Bytes challenge = receiver.take_output(); !challenge.empty()) {
+      recorded[1 - side].push_back(std::move(challenge));
+    }
+  }
+  RC_ASSERT(connect_hosts(hosts[0], hosts[1]));
+}
+
+}  // namespace
+}  // namespace synctree::samples

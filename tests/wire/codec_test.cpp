@@ -1,0 +1,209 @@
+#include <gmock/gmock.h>
+#include <rapidcheck/gtest.h>
+
+#include <boost/algorithm/hex.hpp>
+#include <limits>
+
+#include "tests/wire/sample_messages.hpp"
+#include "wire/layout.hpp"
+
+namespace synctree::samples {
+namespace {
+
+using testing::ElementsAreArray;
+
+Bytes parse_hex(std::string text) {
+  std::erase(text, ' ');
+  Bytes bytes;
+  boost::algorithm::unhex(text, std::back_inserter(bytes));
+  return bytes;
+}
+
+Bytes encode_sample(const std::string& name, const std::string& appended_hex = "") {
+  Bytes bytes = encode_bytes(make_messages().at(name));
+  std::ranges::copy(parse_hex(appended_hex), std::back_inserter(bytes));
+  layout::set_message_length(bytes);
+  return bytes;
+}
+
+bool is_decodable(const Bytes& bytes) {
+  Message message;
+  return decode_message(bytes, message);
+}
+
+std::int64_t draw_integer(std::int64_t min, std::int64_t limit) {
+  return *rc::gen::resize(100, rc::gen::inRange(min, limit));
+}
+
+TEST(Codec, EncodesTheStandardLayout) {
+  EXPECT_EQ(encode_sample("sync"),
+            parse_hex("00 02 002C 2C 00 0600 0000000000000000 00000000"
+                      "001122FFFE334455 0001 1234 00 7F 00000000000000000000"));
+  EXPECT_EQ(encode_sample("announce"),
+            parse_hex("0B 02 0060 2C 00 043C 0000000000000000 00000000 001122FFFE334455 0001 1234"
+                      "05 00 00000000000000000000 0025 00 80 06 21 4E5D 4D 0102030405060708 0001 20"
+                      "0008 0010 0102030405060708 001122FFFE334455 4000 0008 020001 000001 0707"));
+  EXPECT_EQ(encode_sample("grant"),
+            parse_hex("0C 02 005C 2C 00 0400 0000000000000000 00000000 001122FFFE334455 0001 1234"
+                      "05 7F FFFFFFFFFFFFFFFF FFFF 0005 0008 B0 00 0000003C 00 01"
+                      "0005 0008 00 FC 0000003C 00 01 0005 0008 90 FC 0000003C 00 01"
+                      "8000 0008 025354 010001 05 00"));
+}
+
+TEST(Codec, RoundTripsEverySample) {
+  for (const auto& [name, message] : make_messages()) {
+    const Bytes bytes = encode_bytes(message);
+    Message decoded;
+    ASSERT_TRUE(decode_message(bytes, decoded)) << name;
+    EXPECT_EQ(encode_bytes(decoded), bytes) << name;
+    EXPECT_EQ(decoded.negotiations, message.negotiations) << name;
+    EXPECT_EQ(decoded.session, message.session) << name;
+    EXPECT_EQ(decoded.grandmaster, message.grandmaster) << name;
+    EXPECT_EQ(decoded.target_port, message.target_port) << name;
+  }
+}
+
+RC_GTEST_PROP(Codec, PreservesTimesAndIntervalsExactly, (bool draining, bool has_optional_fields)) {
+  const auto draw_time = [] {
+    return Duration{draw_integer(kMinWireTime.count(), kMaxWireTime.count())};
+  };
+  const auto draw_interval = [] {
+    const double low = static_cast<double>(draw_integer(-1'000'000'000, 1'000'000'000)) / 777;
+    return Interval{low, low + static_cast<double>(draw_integer(0, 1'000'000'000)) / 333};
+  };
+  SourceStatus status = make_status();
+  status.draining = draining;
+  status.time.anchor = OscillatorTime{draw_time()};
+  status.time.error_ns = draw_interval();
+  status.time.slow_rate_ppb = draw_interval();
+  ReplyTlv reply{RemoteTime{draw_time()}, {}, *rc::gen::arbitrary<std::uint16_t>()};
+  if (has_optional_fields) {
+    status.disputed_error_ns = draw_interval();
+    reply.previous_transmit_time = RemoteTime{draw_time()};
+  }
+  const Message message{
+      .correction_scaled_ns = draw_integer(-(1LL << 50), 1LL << 50),
+      .timestamp = ReferenceTime{Duration{draw_integer(0, (kMaxWireTime - 1s).count())}},
+      .reply = reply,
+      .raw_timestamp = RemoteTime{draw_time()},
+      .status = status};
+  Message decoded;
+  RC_ASSERT(decode_message(encode_bytes(message), decoded));
+  RC_ASSERT(decoded.correction_scaled_ns == message.correction_scaled_ns);
+  RC_ASSERT(decoded.timestamp == message.timestamp);
+  RC_ASSERT(decoded.reply == message.reply);
+  RC_ASSERT(decoded.raw_timestamp == message.raw_timestamp);
+  RC_ASSERT(decoded.status == message.status);
+}
+
+TEST(Codec, RejectsNonFiniteAndAbsurdNumbers) {
+  using Limits = std::numeric_limits<double>;
+  Message message{.status = make_status()};
+  SourceStatus& status = *message.status;
+  status.disputed_error_ns = Interval{-1, 1};
+  TimeMap& time = status.time;
+  ASSERT_TRUE(is_decodable(encode_bytes(message)));
+  for (double* field :
+       {&time.rate_ppb, &time.error_ns.low, &time.error_ns.high, &time.slow_rate_ppb.low,
+        &time.slow_rate_ppb.high, &time.max_drift_ppb_per_s, &time.max_wander_ppb,
+        &status.max_offset_ppb, &status.max_timestamp_error_ns, &status.disputed_error_ns->low,
+        &status.disputed_error_ns->high}) {
+    for (const double value : {Limits::quiet_NaN(), Limits::infinity(), 1e18, -1e18}) {
+      const double original = std::exchange(*field, value);
+      EXPECT_FALSE(is_decodable(encode_bytes(message))) << original << " became " << value;
+      *field = original;
+    }
+  }
+}
+
+TEST(Codec, RejectsInvertedIntervalsAndNegativeLimits) {
+  SourceStatus inverted = make_status();
+  inverted.time.error_ns = {1, -1};
+  EXPECT_FALSE(is_decodable(encode_bytes({.status = inverted})));
+  SourceStatus negative = make_status();
+  negative.time.max_wander_ppb = -1;
+  EXPECT_FALSE(is_decodable(encode_bytes({.status = negative})));
+}
+
+TEST(Codec, RejectsTimesThatCouldOverflow) {
+  EXPECT_FALSE(is_decodable(encode_bytes({.timestamp = ReferenceTime{kMaxWireTime}})));
+  EXPECT_FALSE(is_decodable(encode_bytes({.timestamp = ReferenceTime::max()})));
+  EXPECT_FALSE(is_decodable(encode_bytes({.raw_timestamp = RemoteTime{kMaxWireTime + 1ns}})));
+  EXPECT_FALSE(is_decodable(encode_bytes({.raw_timestamp = RemoteTime{kMinWireTime - 1ns}})));
+  EXPECT_FALSE(is_decodable(encode_bytes({.correction_scaled_ns = INT64_MAX})));
+  Bytes bytes = encode_sample("sync");
+  std::ranges::copy(parse_hex("3B9ACA00"), bytes.end() - 4);  // 10^9 nanoseconds.
+  EXPECT_FALSE(is_decodable(bytes));
+}
+
+TEST(Codec, RejectsOtherVersionsProfilesAndTypes) {
+  for (const auto& [offset, value] : {std::pair{1, 0x01}, {1, 0x03}, {0, 0x10}, {0, 0x02}}) {
+    Bytes bytes = encode_sample("sync");
+    bytes[offset] = value;
+    EXPECT_FALSE(is_decodable(bytes)) << offset << ": " << value;
+  }
+}
+
+TEST(Codec, IgnoresPaddingMinorVersionAndControlField) {
+  Bytes bytes = encode_sample("follow_up");
+  bytes[1] = 0x12;
+  bytes[32] = 0;
+  bytes.resize(bytes.size() + 2);
+  Message message;
+  ASSERT_TRUE(decode_message(bytes, message));
+  EXPECT_EQ(message.type, MessageType::kFollowUp);
+  EXPECT_EQ(message.timestamp, kTimestamp);
+}
+
+TEST(Codec, IgnoresUnknownTlvsOrganizationsAndExtensionVersions) {
+  for (const char* tlv : {"2004 0000", "0003 0006 0080C2 000001", "8000 0008 0080C2 010001 0700",
+                          "8000 0008 025354 020001 0700", "8000 0006 025354 0100FF"}) {
+    Message message;
+    EXPECT_TRUE(decode_message(encode_sample("cancel", tlv), message)) << tlv;
+    EXPECT_FALSE(message.session) << tlv;
+  }
+}
+
+TEST(Codec, RejectsMalformedTlvs) {
+  for (const char* tlv : {"20", "2004 00", "2004 0001 00", "2004 0004 0000", "0004 0002 B000",
+                          "8000 0006 025354 010001"}) {
+    EXPECT_FALSE(is_decodable(encode_sample("cancel", tlv))) << tlv;
+  }
+  EXPECT_FALSE(is_decodable(encode_sample("announce", "0008 0008 0000000000000001")));
+}
+
+TEST(Codec, LimitsTheNegotiationCount) {
+  std::string tlvs;
+  for (auto count = kGrantedTypes.size(); count < kMaxNegotiationCount; ++count)
+    tlvs += "0006 0002 0000";
+  EXPECT_TRUE(is_decodable(encode_sample("cancel", tlvs)));
+  EXPECT_FALSE(is_decodable(encode_sample("cancel", tlvs + "0006 0002 0000")));
+}
+
+TEST(Codec, GathersOnlyPropagatedTlvs) {
+  const Bytes bytes = encode_sample("announce", "8008 0002 0000 7FFF 0002 ABCD 3FFF 0000");
+  Message message;
+  ASSERT_TRUE(decode_message(bytes, message));
+  EXPECT_THAT(message.path_trace, ElementsAreArray(kPathTrace));
+  EXPECT_THAT(message.propagated_tlvs,
+              ElementsAreArray(parse_hex("4000 0008 020001 000001 0707 7FFF 0002 ABCD")));
+}
+
+TEST(MessagePort, CountsEachDroppedPacketByCause) {
+  LastPacketSink sink;
+  MessagePort port({.identity = 1}, sink);
+  const auto is_received = [&](const Bytes& bytes, Channel channel) {
+    Message message;
+    return port.receive_message({{}, channel, bytes}, message);
+  };
+  EXPECT_TRUE(is_received(encode_sample("sync"), Channel::kEvent));
+  EXPECT_FALSE(is_received(encode_sample("sync"), Channel::kGeneral));
+  EXPECT_FALSE(is_received({}, Channel::kEvent));
+  EXPECT_FALSE(is_received(encode_bytes({.domain = 0}), Channel::kEvent));
+  EXPECT_EQ(port.get_counters().received_count, 4);
+  EXPECT_EQ(port.get_counters().malformed_count, 2);
+  EXPECT_EQ(port.get_counters().wrong_domain_count, 1);
+}
+
+}  // namespace
+}  // namespace synctree::samples
