@@ -3,8 +3,6 @@
 #include <linux/filter.h>
 #include <linux/net_tstamp.h>
 
-#include "linux/socket_option.hpp"
-
 namespace synctree::bench {
 
 LoadSockets::LoadSockets(const LoadConfig& config, std::uint32_t thread_index)
@@ -31,19 +29,12 @@ LoadSockets::LoadSockets(const LoadConfig& config, std::uint32_t thread_index)
 }
 
 void LoadSockets::send_packet(const OutgoingPacket& packet) {
-  const auto channel_index = static_cast<std::uint16_t>(packet.channel);
-  auto& [batch, controls] = send_queues_.at(channel_index);
+  auto& [batch, controls] = send_queues_.at(static_cast<std::size_t>(packet.channel));
   if (batch.is_full()) flush_packets(packet.channel);
-  msghdr& header = batch.get_header(batch.size());
-  header.msg_control = &controls.at(batch.size());
-  header.msg_controllen = sizeof(SourceControl);
-  cmsghdr* control = CMSG_FIRSTHDR(&header);
-  *control = {
-      .cmsg_len = CMSG_LEN(sizeof(in_pktinfo)), .cmsg_level = SOL_IP, .cmsg_type = IP_PKTINFO};
-  const in_pktinfo source{.ipi_spec_dst = {htonl(first_address_ + client_index_)}};
-  std::memcpy(CMSG_DATA(control), &source, sizeof(source));
-  const auto& [address, event_port] = packet.destination;
-  batch.append_message(SocketAddress::create(AF_INET, address, event_port + channel_index),
+  auto& control = controls.at(batch.size());
+  control = {SOL_IP, IP_PKTINFO, {.ipi_spec_dst = {htonl(first_address_ + client_index_)}}};
+  control.attach_to(batch.get_header(batch.size()));
+  batch.append_message(SocketAddress::create(AF_INET, packet.destination, packet.channel),
                        packet.payload);
 }
 

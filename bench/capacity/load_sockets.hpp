@@ -5,6 +5,7 @@
 
 #include "linux/packet_buffers.hpp"
 #include "linux/port_sockets.hpp"
+#include "linux/socket_option.hpp"
 #include "load_config.hpp"
 
 namespace synctree::bench {
@@ -25,12 +26,9 @@ class LoadSockets final : public PacketSink {
   void receive_packets(Channel channel, const PacketCallback& callback);
 
  private:
-  struct SourceControl {
-    alignas(cmsghdr) std::array<std::uint8_t, CMSG_SPACE(sizeof(in_pktinfo))> bytes;
-  };
   struct SendQueue {
     SendBatch batch;
-    std::array<SourceControl, kBatchCapacity> controls{};
+    std::array<ControlMessage<in_pktinfo>, kBatchCapacity> controls{};
   };
 
   std::uint32_t first_address_;

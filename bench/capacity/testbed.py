@@ -150,6 +150,15 @@ class Testbed:
                 self.run_control_command("relay", "wait-locked")
                 yield process
 
+    @contextmanager
+    def start_alternative_relay(self, packet_path: str) -> Iterator[Process]:
+        program = [BIN_DIRECTORY / "synctree-packet-io", packet_path]
+        command = self.make_relay_command(program, 1_000_000)
+        with start_process(command, stdout=subprocess.PIPE) as process:
+            if b"locked\n" not in (process.stdout or ()):
+                raise RuntimeError(f"the {packet_path} relay exited before it locked")
+            yield process
+
     def has_relay_lost_lock(self) -> bool:
         lines = (self.directory / "relay.log").read_text().splitlines()
         states = [json.loads(line).get("state") for line in lines]
@@ -213,10 +222,10 @@ def create_testbed(server_core_count: int) -> Iterator[Testbed]:
         generator_setup = f"""link set lo up
             link add generator type veth peer name server netns {holder.pid}
             address add {GENERATOR_ADDRESS}/24 dev generator
-            link set generator up
+            link set generator address 02:00:00:00:00:01 up
             route add local {CLIENT_NETWORK} dev lo"""
         server_setup = f"""address add {SERVER_ADDRESS}/24 dev server
-            link set server up
+            link set server address 02:00:00:00:00:02 up
             route add {CLIENT_NETWORK} via {GENERATOR_ADDRESS}"""
         for prefix, setup in (([], generator_setup), (server_namespace, server_setup)):
             subprocess.run([*prefix, "ip", "-batch", "-"], input=setup, text=True, check=True)

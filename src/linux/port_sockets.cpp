@@ -47,12 +47,13 @@ FileDescriptor create_socket(const RuntimeConfig& config, Role role, int dscp) {
   return socket;
 }
 
-void bind_socket(const FileDescriptor& socket, const RuntimeConfig& config, std::uint16_t port,
+void bind_socket(const FileDescriptor& socket, const RuntimeConfig& config, Channel channel,
                  std::uint32_t worker_index) {
   const IpAddress& ip_address = config.bind_endpoint.address;
-  const auto address = SocketAddress::create(get_address_family(ip_address), ip_address, port);
+  const auto address =
+      SocketAddress::create(get_address_family(ip_address), config.bind_endpoint, channel);
   const auto description =
-      fmt::format("cannot bind UDP port {} on {}", port, format_address(ip_address));
+      fmt::format("cannot bind UDP port {} on {}", address.get_port(), format_address(ip_address));
   // Worker 0 binds before it allows sharing, so a second daemon fails instead of joining the group.
   if (worker_index > 0)
     set_socket_option(socket.get(), SOL_SOCKET, SO_REUSEPORT, 1, "SO_REUSEPORT");
@@ -78,8 +79,8 @@ PortSockets::PortSockets(const RuntimeConfig& config, Role role, std::uint32_t w
       timestamping_flags_(compute_timestamping_flags(config.timestamp_mode)) {
   set_socket_option(event_socket_.get(), SOL_SOCKET, SO_TIMESTAMPING, timestamping_flags_,
                     "SO_TIMESTAMPING");
-  bind_socket(event_socket_, config, config.bind_endpoint.event_port, worker_index);
-  bind_socket(general_socket_, config, config.bind_endpoint.event_port + 1, worker_index);
+  bind_socket(event_socket_, config, Channel::kEvent, worker_index);
+  bind_socket(general_socket_, config, Channel::kGeneral, worker_index);
 }
 
 void PortSockets::restart_timestamp_counter() {

@@ -23,7 +23,7 @@ class PortSockets {
   void restart_timestamp_counter();
 
   /// Distributes the group's packets by source address, alike on both channels. Packets from
-  /// `parent_addresses` and management messages go to worker 0, which runs the node.
+  /// `parent_addresses` go to worker 0, which runs the node.
   void attach_steering_program(std::uint32_t worker_count,
                                std::span<const IpAddress> parent_addresses);
 

@@ -26,9 +26,11 @@ union SocketAddress {
   sockaddr_in ipv4;
   sockaddr_in6 ipv6;
 
-  /// `address` must be IPv4-mapped if `family` is AF_INET.
-  [[nodiscard]] static SocketAddress create(sa_family_t family, const IpAddress& address,
-                                            std::uint16_t port) {
+  /// The address must be IPv4-mapped if `family` is AF_INET.
+  [[nodiscard]] static SocketAddress create(sa_family_t family, const Endpoint& endpoint,
+                                            Channel channel) {
+    const IpAddress& address = endpoint.address;
+    const std::uint16_t port = endpoint.event_port + (channel == Channel::kEvent ? 0 : 1);
     SocketAddress result{};
     if (family == AF_INET) {
       result.ipv4 = {.sin_family = AF_INET, .sin_port = htons(port)};

@@ -1,7 +1,10 @@
-// setsockopt with error checking.
+// Socket options and ancillary messages.
 #pragma once
 
 #include <sys/socket.h>
+
+#include <array>
+#include <cstring>
 
 #include "linux/file_descriptor.hpp"
 
@@ -13,5 +16,25 @@ void set_socket_option(int socket, int level, int option, const Value& value,
                        std::string_view description) {
   check_system_call(::setsockopt(socket, level, option, &value, sizeof(value)), description);
 }
+
+/// One ancillary message for sendmsg.
+template <typename Value>
+class ControlMessage {
+ public:
+  ControlMessage() = default;
+  ControlMessage(int level, int type, const Value& value) {
+    const cmsghdr header{CMSG_LEN(sizeof(Value)), level, type};
+    std::memcpy(bytes_.data(), &header, sizeof(header));
+    std::memcpy(&bytes_[CMSG_LEN(0)], &value, sizeof(value));
+  }
+
+  void attach_to(msghdr& header) {
+    header.msg_control = bytes_.data();
+    header.msg_controllen = bytes_.size();
+  }
+
+ private:
+  alignas(cmsghdr) std::array<unsigned char, CMSG_SPACE(sizeof(Value))> bytes_{};
+};
 
 }  // namespace synctree

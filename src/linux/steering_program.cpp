@@ -3,7 +3,6 @@
 #include <boost/endian/conversion.hpp>
 
 #include "linux/socket_address.hpp"
-#include "wire/message.hpp"
 
 namespace synctree {
 namespace {
@@ -63,13 +62,7 @@ Program build_steering_program(std::uint32_t worker_count,
                                std::span<const IpAddress> parent_addresses) {
   const Program ipv4 = build_family_program({AF_INET, 12, 1}, worker_count, parent_addresses);
   const Program ipv6 = build_family_program({AF_INET6, 8, 4}, worker_count, parent_addresses);
-  constexpr auto kManagementType = static_cast<std::uint32_t>(MessageType::kManagement);
   Program program{
-      // Offset 0 is the UDP payload, whose low nibble is the messageType.
-      BPF_STMT(BPF_LD | BPF_B | BPF_ABS, 0),
-      BPF_STMT(BPF_ALU | BPF_AND | BPF_K, 0x0F),
-      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, kManagementType, 0, 1),
-      kSelectNode,
       // The high nibble of the IP header is its version.
       BPF_STMT(BPF_LD | BPF_B | BPF_ABS, kIpHeaderOffset),
       BPF_STMT(BPF_ALU | BPF_RSH | BPF_K, 4),

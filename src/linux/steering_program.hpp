@@ -10,7 +10,7 @@
 
 namespace synctree {
 
-/// The program returns 0 for management messages and for `parent_addresses`, and otherwise a hash
+/// The program returns 0 for `parent_addresses`, and otherwise a hash
 /// of the source address below `worker_count`.
 [[nodiscard]] std::vector<sock_filter> build_steering_program(
     std::uint32_t worker_count, std::span<const IpAddress> parent_addresses);

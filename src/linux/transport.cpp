@@ -140,10 +140,9 @@ void Transport::send_packet(const OutgoingPacket& packet) {
 }
 
 void Transport::append_packet(SendBatch& batch, const OutgoingPacket& packet) const {
-  const auto& [address, event_port] = packet.destination;
-  const bool is_event = packet.channel == Channel::kEvent;
-  const bool is_padded = is_event && get_address_family(address) == AF_INET6;
-  batch.append_message(SocketAddress::create(family_, address, event_port + (is_event ? 0 : 1)),
+  const bool is_padded = packet.channel == Channel::kEvent &&
+                         get_address_family(packet.destination.address) == AF_INET6;
+  batch.append_message(SocketAddress::create(family_, packet.destination, packet.channel),
                        packet.payload, packet.token, is_padded ? kIpv6PaddingSize : 0);
 }
 

@@ -1,0 +1,1 @@
+add_subdirectory(packet_io)
