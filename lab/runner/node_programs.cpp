@@ -19,11 +19,16 @@ std::filesystem::path find_installation_prefix() {
 
 std::vector<std::string> build_environment(const RunDirectory& directory,
                                            const std::filesystem::path& device, NodeIndex node) {
-  return {"LD_PRELOAD=" + device.string(),
-          fmt::format("{}={}", kStatePathVariable, directory.get_shared_state_path().string()),
-          fmt::format("{}={}", kPrimaryNodeVariable, node),
-          // A sanitized build otherwise refuses a library that is loaded before its runtime.
-          "ASAN_OPTIONS=verify_asan_link_order=0"};
+  std::vector<std::string> environment{
+      "LD_PRELOAD=" + device.string(),
+      fmt::format("{}={}", kStatePathVariable, directory.get_shared_state_path().string()),
+      fmt::format("{}={}", kPrimaryNodeVariable, node),
+      // A sanitized build otherwise refuses a library that is loaded before its runtime.
+      "ASAN_OPTIONS=verify_asan_link_order=0"};
+  if (const char* library_path = std::getenv("LD_LIBRARY_PATH")) {
+    environment.push_back(fmt::format("LD_LIBRARY_PATH={}", library_path));
+  }
+  return environment;
 }
 
 }  // namespace
