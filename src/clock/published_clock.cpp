@@ -89,6 +89,7 @@ void PublishedClock::reset() {
 ClockRecord PublishedClock::build_record(OscillatorTime activation_time,
                                          const ClockTarget& target) {
   ClockRecord record{.activation_time = activation_time,
+                     .rate_ppb = free_running_rate_ppb_,
                      .phase_budget_ns = phase_budget_ns_,
                      .parent_expiry = target.parent_expiry,
                      .parent = target.parent,

@@ -31,6 +31,7 @@ class PublishedClock {
                  const std::optional<ClockRecord>& previous, ClockPublisher& publisher);
 
   void set_phase_budget(double phase_budget_ns);
+  void set_free_running_rate(double rate_ppb) { free_running_rate_ppb_ = rate_ppb; }
 
   /// Publishes a record that activates shortly after `now`. Returns false, with no effect, if the
   /// previous record is not active yet or the publisher refuses; the caller retries later.
@@ -50,6 +51,7 @@ class PublishedClock {
   [[nodiscard]] bool passes_hysteresis(OscillatorTime time, double bound_ns) const;
 
   double phase_budget_ns_;
+  double free_running_rate_ppb_ = 0;
   OscillatorLimits oscillator_;
   ClockPublisher* publisher_;
   ClockRecord record_;

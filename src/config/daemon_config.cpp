@@ -211,6 +211,12 @@ void read_paths(const TomlTable& table, const std::filesystem::path& config_path
   check_length(table, "control_socket", config.control_socket_path, UnixAddress::kMaxPathLength);
 }
 
+void read_output(const TomlTable& table, const std::filesystem::path& config_path,
+                 DaemonConfig& config) {
+  config.chrony_socket_path = read_path(table, "chrony_socket", "", config_path.parent_path());
+  check_length(table, "chrony_socket", config.chrony_socket_path, UnixAddress::kMaxPathLength);
+}
+
 std::optional<Endpoint> read_metrics(const TomlTable& root) {
   if (!root.find_value("metrics")) return std::nullopt;
   const TomlTable table = root.get_table("metrics");
@@ -275,6 +281,7 @@ DaemonConfig parse_config(std::string_view text, const std::string& path) {
     read_reference(root.get_table("reference"), config);
   }
   read_paths(root.get_table("paths"), path, config);
+  read_output(root.get_table("output"), path, config);
   config.metrics_endpoint = read_metrics(root);
   document.reject_unknown_keys();
   return config;
@@ -293,6 +300,7 @@ std::optional<std::string_view> find_restart_only_change(const DaemonConfig& cur
       {"paths.control_socket", current.control_socket_path == next.control_socket_path},
       {"paths.management_socket", current.management_socket_path == next.management_socket_path},
       {"paths.state_file", current.state_file_path == next.state_file_path},
+      {"output.chrony_socket", current.chrony_socket_path == next.chrony_socket_path},
       {"[network]", current.runtime == next.runtime &&
                         current.node.max_timestamp_error_ns == next.node.max_timestamp_error_ns},
       {"clock_identity", current.node.port.identity == next.node.port.identity},

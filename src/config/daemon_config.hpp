@@ -32,6 +32,7 @@ struct DaemonConfig {
   std::string control_socket_path;
   std::string management_socket_path;  ///< Empty for none.
   std::string state_file_path;         ///< Empty for none.
+  std::string chrony_socket_path;      ///< Empty for none.
   std::optional<Endpoint> metrics_endpoint;
 };
 

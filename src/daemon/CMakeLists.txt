@@ -7,8 +7,5 @@ synctree_add_library(daemon synctree_config synctree_control synctree_linux sync
   spdlog::spdlog PkgConfig::prometheus)
 target_compile_definitions(synctree_daemon PUBLIC SYNCTREE_VERSION="${PROJECT_VERSION}")
 
-if(NOT EXISTS ${PROJECT_SOURCE_DIR}/src/node/node.cpp)
-  return()
-endif()
 add_executable(synctreed main.cpp)
 target_link_libraries(synctreed PRIVATE synctree_daemon CLI11::CLI11)

@@ -49,11 +49,18 @@ Daemon::Daemon(std::string config_path)
     : config_path_(std::move(config_path)),
       config_(load_config(config_path_)),
       signal_watcher_(loop_, [this](int signal_number) { handle_signal(signal_number); }),
-      runtime_(loop_, config_.runtime, config_.node, log_node_event),
+      runtime_(loop_, config_.runtime, config_.node, log_node_event,
+               load_frequency_hint_ppb(config_)),
       control_server_(loop_, config_.control_socket_path,
                       [this](std::string_view line) { return handle_request(line); }) {
   if (!config_.management_socket_path.empty()) {
     management_socket_.emplace(loop_, config_.management_socket_path, runtime_, config_.node);
+  }
+  if (!config_.state_file_path.empty()) {
+    state_saver_.emplace(loop_, runtime_, config_.state_file_path);
+  }
+  if (!config_.chrony_socket_path.empty()) {
+    chrony_output_.emplace(loop_, runtime_, config_.chrony_socket_path);
   }
   if (config_.metrics_endpoint) {
     metrics_exporter_.emplace(*config_.metrics_endpoint, config_.control_socket_path);

@@ -6,11 +6,13 @@
 
 #include "config/daemon_config.hpp"
 #include "control/control_client.hpp"
+#include "daemon/chrony_output.hpp"
 #include "daemon/control_server.hpp"
 #include "daemon/management_socket.hpp"
 #include "daemon/metrics_exporter.hpp"
 #include "daemon/reference_monitor.hpp"
 #include "daemon/signal_watcher.hpp"
+#include "daemon/state_saver.hpp"
 #include "linux/node_runtime.hpp"
 
 namespace synctree {
@@ -43,6 +45,8 @@ class Daemon {
   NodeRuntime runtime_;
   std::optional<ReferenceMonitor> reference_monitor_;
   std::optional<ManagementSocket> management_socket_;
+  std::optional<StateSaver> state_saver_;
+  std::optional<ChronyOutput> chrony_output_;
   // Destroyed after the control server, so that a scrape in progress fails at once.
   std::optional<MetricsExporter> metrics_exporter_;
   ControlServer control_server_;

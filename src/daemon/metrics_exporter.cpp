@@ -50,6 +50,7 @@ constexpr auto kNodeMetrics = std::to_array<MetricDefinition>({
     {"wrong_domain_packets_total", "/counters/wrong_domain_count", "Packets of other domains."},
     {"authentication_failures_total", "/counters/authentication_failure_count",
      "Packets that failed authentication."},
+    {"replayed_packets_total", "/counters/replay_count", "Replayed packets dropped."},
     {"grants_total", "/counters/grant_count", "Unicast requests granted."},
     {"denials_total", "/counters/denial_count", "Unicast requests denied."},
     {"replies_total", "/counters/reply_count", "Delay requests answered."},

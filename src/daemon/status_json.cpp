@@ -49,6 +49,7 @@ Json encode_counters(const NodeStatus& status, const RuntimeCounters& runtime) {
           {"malformed_count", status.port.malformed_count},
           {"wrong_domain_count", status.port.wrong_domain_count},
           {"authentication_failure_count", status.port.authentication_failure_count},
+          {"replay_count", status.port.replay_count},
           {"grant_count", status.server.grant_count},
           {"denial_count", status.server.denial_count},
           {"reply_count", status.server.reply_count},

@@ -41,7 +41,8 @@ std::uint32_t validate_worker_count(const RuntimeConfig& config, Role role) {
 class NodeRuntime::Implementation final : public NodeOutput, public TransportHandler {
  public:
   Implementation(EventLoop& loop, const RuntimeConfig& runtime_config,
-                 const NodeConfig& node_config, EventCallback event_callback)
+                 const NodeConfig& node_config, EventCallback event_callback,
+                 double frequency_hint_ppb)
       : worker_count_(validate_worker_count(runtime_config, node_config.role)),
         event_callback_(std::move(event_callback)),
         oscillator_(runtime_config, node_config.role),
@@ -51,7 +52,9 @@ class NodeRuntime::Implementation final : public NodeOutput, public TransportHan
                    *this),
         snapshots_(worker_count_ > 1 ? std::make_unique<SnapshotChannel>() : nullptr),
         node_(make_worker_config(node_config, 0),
-              {oscillator_.read_instant(), draw_random_seed(), page_writer_.get_record()}, *this),
+              {oscillator_.read_instant(), draw_random_seed(), page_writer_.get_record(),
+               frequency_hint_ppb},
+              *this),
         timer_(loop, [this] { poll_sockets(); }) {
     for (std::uint32_t index = 1; index < worker_count_; ++index) {
       workers_.push_back(std::make_unique<ServerWorker>(runtime_config,
@@ -103,6 +106,10 @@ class NodeRuntime::Implementation final : public NodeOutput, public TransportHan
   }
 
   [[nodiscard]] clockid_t get_clock_id() const { return oscillator_.get_clock_id(); }
+
+  [[nodiscard]] ClockSample read_clock_sample() const {
+    return {.oscillator_time = oscillator_.read_time(), .record = page_writer_.get_record()};
+  }
 
  private:
   void send_packet(const OutgoingPacket& packet) override { transport_.send_packet(packet); }
@@ -164,9 +171,10 @@ class NodeRuntime::Implementation final : public NodeOutput, public TransportHan
 };
 
 NodeRuntime::NodeRuntime(EventLoop& loop, const RuntimeConfig& runtime_config,
-                         const NodeConfig& node_config, EventCallback event_callback)
-    : implementation_(std::make_unique<Implementation>(loop, runtime_config, node_config,
-                                                       std::move(event_callback))) {}
+                         const NodeConfig& node_config, EventCallback event_callback,
+                         double frequency_hint_ppb)
+    : implementation_(std::make_unique<Implementation>(
+          loop, runtime_config, node_config, std::move(event_callback), frequency_hint_ppb)) {}
 
 NodeRuntime::~NodeRuntime() = default;
 
@@ -181,6 +189,8 @@ NodeStatus NodeRuntime::get_status() const { return implementation_->get_status(
 std::vector<ClientStatus> NodeRuntime::list_clients() const {
   return implementation_->list_clients();
 }
+
+ClockSample NodeRuntime::read_clock_sample() const { return implementation_->read_clock_sample(); }
 
 RuntimeCounters NodeRuntime::get_counters() const { return implementation_->get_counters(); }
 

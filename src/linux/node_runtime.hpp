@@ -6,6 +6,7 @@
 #include <memory>
 #include <vector>
 
+#include "clock/record_ring.hpp"
 #include "linux/event_loop.hpp"
 #include "linux/runtime_config.hpp"
 #include "node/node.hpp"
@@ -23,7 +24,7 @@ class NodeRuntime {
   /// socket, the oscillator or the page cannot be opened, or if another process writes the page.
   /// Worker threads inherit the caller's signal mask.
   NodeRuntime(EventLoop& loop, const RuntimeConfig& runtime_config, const NodeConfig& node_config,
-              EventCallback event_callback = {});
+              EventCallback event_callback = {}, double frequency_hint_ppb = 0);
   /// Leaves the page in place and sends nothing; see `Node::cancel_grants`.
   ~NodeRuntime();
 
@@ -35,6 +36,8 @@ class NodeRuntime {
   [[nodiscard]] NodeStatus get_status() const;
   [[nodiscard]] std::vector<ClientStatus> list_clients() const;
   [[nodiscard]] RuntimeCounters get_counters() const;
+  /// Returns the newest record of the page and the current oscillator time.
+  [[nodiscard]] ClockSample read_clock_sample() const;
 
   /// Returns the oscillator's identifier for clock_gettime.
   [[nodiscard]] clockid_t get_clock_id() const;

@@ -52,6 +52,7 @@ class Node::Implementation {
         clock_(config_.phase_budget_ns, config_.oscillator, startup.previous_record, output),
         tick_period_(compute_tick_period(config_)),
         next_publication_time_(startup.now.monotonic) {
+    clock_.set_free_running_rate(startup.frequency_hint_ppb);
     std::mt19937_64 random_engine{startup.random_seed};
     oscillator_epoch_ = static_cast<std::uint32_t>(random_engine());
     // A random phase spreads the requests of nodes that start together.

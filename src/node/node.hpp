@@ -23,6 +23,7 @@ struct NodeStartup {
   std::uint64_t random_seed = 0;  ///< Must differ between starts.
   /// The record in force on a clock page of the same boot and oscillator.
   std::optional<ClockRecord> previous_record;
+  double frequency_hint_ppb = 0;  ///< The clock's rate while it is free-running.
 };
 
 class Node {

@@ -25,3 +25,15 @@ def network():
         test_network = Network(Path(directory))
         yield test_network
         test_network.close()
+
+
+@pytest.fixture
+def grandmaster(network):
+    """A grandmaster on the system clock, not yet started."""
+    return network.add_daemon("grandmaster", "grandmaster")
+
+
+@pytest.fixture
+def radio(network, grandmaster):
+    """A client of `grandmaster`, not yet started."""
+    return network.add_daemon("radio", "radio", [grandmaster])

@@ -141,6 +141,15 @@ class Daemon:
         wait_until(has_expected_members, f"{self.name} reports {expected}")
         return status
 
+    def wait_for_usable_sources(self) -> None:
+        wait_until(
+            lambda: all(source["condition"] == "usable" for source in self.query_json("sources")),
+            f"every source of {self.name} is usable",
+        )
+
+    def read_state_changes(self) -> list[str]:
+        return [event["state"] for event in self.read_events("state_changed")]
+
     def read_events(self, event_name: str) -> list[dict[str, Any]]:
         events = map(json.loads, self.log_path.read_text().splitlines())
         return [event for event in events if event["event"] == event_name]

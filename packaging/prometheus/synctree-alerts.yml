@@ -1,0 +1,57 @@
+# Add this file to rule_files in prometheus.yml, and name the scrape job "synctree".
+groups:
+  - name: synctree
+    rules:
+      - alert: SynctreeDown
+        expr: up{job="synctree"} == 0 or synctree_up == 0
+        for: 30s
+        labels: { severity: critical }
+        annotations: { summary: "synctreed does not answer" }
+      - alert: SynctreeNotLocked
+        expr: synctree_state != 1
+        for: 3m
+        labels: { severity: warning }
+        annotations: { summary: "The clock is not locked; synctreectl status gives the reason" }
+      - alert: SynctreeBoundOverBudget
+        expr: synctree_bound_seconds > synctree_phase_budget_seconds
+        labels: { severity: critical }
+        annotations: { summary: "The time error may exceed the phase budget" }
+      - alert: SynctreeReferenceLost
+        expr: max by (job, instance) (synctree_info{role="grandmaster", reason="reference_lost"})
+        labels: { severity: critical }
+        annotations: { summary: "A grandmaster has lost its reference" }
+      - alert: SynctreeDisputed
+        expr: synctree_disputed == 1
+        labels: { severity: critical }
+        annotations: { summary: "Sources or the local oscillator contradict each other" }
+      - alert: SynctreeUtcOffsetUnknown
+        expr: >-
+          synctree_utc_offset_valid == 0 and synctree_state == 1 and synctree_steps_removed == 0
+        labels: { severity: warning }
+        annotations: { summary: "A grandmaster serves TAI but does not know UTC" }
+      - alert: SynctreeSourceUnusable
+        expr: max without (condition) (synctree_source_info{condition!~"usable|loop_rule"})
+        for: 15m
+        labels: { severity: warning }
+        annotations: { summary: "A configured parent is not ready for failover" }
+      - alert: SynctreeParentFlapping
+        expr: increase(synctree_parent_changes_total[10m]) > 4
+        labels: { severity: warning }
+        annotations: { summary: "The active parent changes repeatedly" }
+      - alert: SynctreeNearlyFull
+        expr: synctree_active_clients + synctree_standby_clients > 0.9 * synctree_max_clients
+        for: 5m
+        labels: { severity: warning }
+        annotations: { summary: "The server is above 90% of max_clients" }
+      - alert: SynctreeAuthenticationFailing
+        expr: rate(synctree_authentication_failures_total[2m]) > 0
+        for: 5m
+        labels: { severity: warning }
+        annotations: { summary: "Packets fail authentication; check the keys" }
+      - alert: SynctreeTimestampsLost
+        expr: >-
+          rate(synctree_matched_transmit_timestamps_total[2m])
+          < 0.95 * rate(synctree_requested_transmit_timestamps_total[2m])
+        for: 5m
+        labels: { severity: warning }
+        annotations: { summary: "Transmit timestamps are lost; see transmit_timestamp_slot_count" }

@@ -1,0 +1,26 @@
+// The state file. It is only a hint: no bound or lock depends on it.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <string_view>
+
+namespace synctree {
+
+struct SavedState {
+  double frequency_ppb = 0;  ///< Rate of the locked clock against the oscillator.
+
+  friend bool operator==(const SavedState&, const SavedState&) = default;
+};
+
+[[nodiscard]] std::string format_state_file(const SavedState& state);
+/// Throws `InputError` unless `text` is of this version, with a frequency within `max_offset_ppb`.
+[[nodiscard]] SavedState parse_state_file(std::string_view text, double max_offset_ppb);
+
+/// Empty if the file does not exist. Throws `InputError` if it is unusable.
+[[nodiscard]] std::optional<SavedState> load_state_file(const std::string& path,
+                                                        double max_offset_ppb);
+/// Replaces the file atomically. Throws std::system_error on failure.
+void save_state_file(const std::string& path, const SavedState& state);
+
+}  // namespace synctree

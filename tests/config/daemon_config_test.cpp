@@ -1,0 +1,102 @@
+#include "config/daemon_config.hpp"
+
+#include <gmock/gmock.h>
+
+#include "core/text_format.hpp"
+
+namespace synctree {
+namespace {
+
+const std::string kRadio = "role = 'radio'\nparent = [{address = '192.0.2.1'}]\n";
+const std::string kRelay = "role = 'relay'\nparent = [{address = '192.0.2.1'}]\n";
+const std::string kGrandmaster = "role = 'grandmaster'\nserver.allowed_networks = []\n";
+
+DaemonConfig parse_text(const std::string& text) { return parse_config(text, "etc/a.toml"); }
+
+TEST(DaemonConfig, DefaultsOpenNoListenerAndDeclareNoPathLimit) {
+  const DaemonConfig config = parse_text(kRadio);
+  EXPECT_FALSE(config.metrics_endpoint);
+  EXPECT_TRUE(config.node.server.allowed_networks.empty());
+  EXPECT_EQ(config.node.parents.at(0).path, PathLimits{});
+  EXPECT_EQ(config.node.parents.at(0).name, "192.0.2.1:319");
+  EXPECT_EQ(format_endpoint(*parse_text(kRadio + "metrics.port = 9319").metrics_endpoint),
+            "127.0.0.1:9319");
+}
+
+TEST(DaemonConfig, ReadsARelay) {
+  const DaemonConfig config = parse_text(R"(
+    role = "relay"
+    clock_identity = "00:11:22:ff:fe:33:44:55"
+    network = { interface = "eth0", timestamping = "hardware", port = 10319, event_dscp = 48 }
+    oscillator.max_wander_ppb = 0.5
+    server.allowed_networks = ["198.51.100.0/24", "2001:db8::/32", "192.0.2.9"]
+    paths = { clock_page = "page", control_socket = "/tmp/control" }
+    [[parent]]
+    address = "2001:db8::1"
+    max_asymmetry_ns = 40
+    delay_asymmetry_ns = -7
+    third_party = { max_error_ns = 300, max_wander_ppb = 9 })");
+  EXPECT_EQ(format_identity(config.node.port.identity), "001122.fffe.334455");
+  EXPECT_EQ(config.node.rate_hz, 32);
+  EXPECT_EQ(config.node.oscillator.max_wander_ppb, 0.5);
+  EXPECT_EQ(config.runtime.timestamp_mode, TimestampMode::kHardware);
+  EXPECT_EQ(config.runtime.event_dscp, 48);
+  EXPECT_EQ(config.runtime.page_path, "etc/page");
+  EXPECT_EQ(config.control_socket_path, "/tmp/control");
+  EXPECT_THAT(config.node.server.allowed_networks,
+              testing::ElementsAre(IpNetwork{*parse_address("198.51.100.0"), 120},
+                                   IpNetwork{*parse_address("2001:db8::"), 32},
+                                   IpNetwork{*parse_address("::ffff:192.0.2.9"), 128}));
+  const ParentConfig& parent = config.node.parents.at(0);
+  EXPECT_EQ(parent.name, "[2001:db8::1]:319");
+  EXPECT_EQ(parent.path.max_asymmetry_ns, 40);
+  EXPECT_EQ(parent.delay_asymmetry_ns, -7);
+  EXPECT_EQ(parent.third_party.max_error_ns, 300);
+  EXPECT_EQ(parent.third_party.clock.max_wander_ppb, 9);
+}
+
+TEST(DaemonConfig, DefaultIdentityIsStableAndDependsOnThePort) {
+  const ClockIdentity identity = parse_text(kRadio).node.port.identity;
+  EXPECT_EQ(parse_text(kRadio + "rate_hz = 8").node.port.identity, identity);
+  EXPECT_NE(parse_text(kRadio + "network.port = 321").node.port.identity, identity);
+}
+
+TEST(DaemonConfig, ErrorsNameTheLineAndKey) {
+  const std::vector<std::pair<std::string, std::string>> cases{
+      {"", "1: role is required"},
+      {"role = 'radio'", "1: parent must have 1 to 16"},
+      {"role = 'radio'\n[[parent]]\naddress = 'abcd'", "3: parent[0].address must be a numeric"},
+      {"role = 'radio'\nparent = [{address = '::1'},\n{address = '0::1'}]",
+       "3: parent[1].address duplicates parent[0]"},
+      {kRadio + "rate = 1", "3: unknown key rate"},
+      {kRadio + "rate_hz = 0", "3: rate_hz must be >= 1, got 0"},
+      {kRadio + "clock_identity = '12'", "3: clock_identity must be 16 hexadecimal digits"},
+      {kRadio + "network.port = 65535", "3: network.port must be <= 65534"},
+      {kRadio + "network.timestamping = 'hardware'", "3: network.interface is required"},
+      {kRadio + "server.max_clients = 1", "3: server is not allowed"},
+      {kRadio + "paths.state_file = 'a.toml'", "3: paths.state_file must be a file of its own"},
+      {kRadio + "paths.control_socket = '" + std::string(200, 'x') + "'",
+       "3: paths.control_socket must be at most 107 bytes"},
+      {kRelay, "1: server.allowed_networks is required"},
+      {kRelay + "server.allowed_networks = ['10.0.0.0/33']", "3: server.allowed_networks[0] must"},
+      {kGrandmaster, "1: reference.source is required"},
+      {kGrandmaster + "reference.source = 'kernel'", "3: reference.max_error_ns is required"},
+  };
+  for (const auto& test_case : cases) {
+    EXPECT_THAT(
+        [&] { parse_text(test_case.first); },
+        testing::ThrowsMessage<InputError>(testing::StartsWith("etc/a.toml:" + test_case.second)));
+  }
+}
+
+TEST(DaemonConfig, NamesTheChangeThatNeedsARestart) {
+  const auto find_change = [](const std::string& line) {
+    return find_restart_only_change(parse_text(kRadio), parse_text(kRadio + line));
+  };
+  EXPECT_EQ(find_change("phase_budget_ns = 1500"), std::nullopt);
+  EXPECT_EQ(find_change("network.port = 321"), "[network]");
+  EXPECT_EQ(find_change("oscillator.max_wander_ppb = 1"), "[oscillator]");
+}
+
+}  // namespace
+}  // namespace synctree

@@ -1,0 +1,59 @@
+#include <gtest/gtest.h>
+
+#include "daemon/reference_monitor.hpp"
+
+namespace synctree {
+namespace {
+
+constexpr Duration kMidnight = 20'000 * 24h;
+constexpr Duration kRealtimeOffset = kMidnight - 100s;
+
+/// Renews every `period` across a leap at monotonic time 100 s, which is reported `lag` later.
+void check_continuity(int leap_s, Duration lag, Duration period) {
+  SystemTimescale timescale(37);
+  for (Duration monotonic = 0s; monotonic < 200s; monotonic += period) {
+    const Duration offset = kRealtimeOffset - (monotonic >= 100s ? leap_s * 1s : 0s);
+    timescale.add_sample({monotonic + offset, offset}, 37 + (monotonic >= 100s + lag ? leap_s : 0));
+    ASSERT_EQ(timescale.get_tai_offset(), kRealtimeOffset + 37s) << to_seconds(monotonic);
+  }
+  EXPECT_EQ(timescale.get_utc_offset_s(), 37 + leap_s);
+}
+
+TEST(SystemTimescale, TaiIsContinuousAcrossALeapWhenTheReportIsEarlyOrLate) {
+  for (const int leap_s : {-1, 1}) {
+    for (const Duration lag : {-2s, 0s, 5s}) {
+      check_continuity(leap_s, lag, 125ms);
+      check_continuity(leap_s, lag, 40s);
+    }
+  }
+}
+
+TEST(SystemTimescale, CountsALeapWithoutAReportedOffset) {
+  SystemTimescale timescale(37);
+  timescale.add_sample({kMidnight - 30s, kRealtimeOffset}, std::nullopt);
+  timescale.add_sample({kMidnight + 30s, kRealtimeOffset - 1s}, std::nullopt);
+  EXPECT_EQ(timescale.get_utc_offset_s(), 38);
+}
+
+TEST(SystemTimescale, AStepAtNoonIsNotALeap) {
+  SystemTimescale timescale(37);
+  timescale.add_sample({kMidnight + 12h, kRealtimeOffset}, std::nullopt);
+  timescale.add_sample({kMidnight + 12h, kRealtimeOffset - 1s}, std::nullopt);
+  EXPECT_EQ(timescale.get_utc_offset_s(), 37);
+}
+
+TEST(KernelStatus, IsHealthyOnlyWhileSynchronizedAndUpdated) {
+  EXPECT_EQ(interpret_kernel_status(TIME_OK, {.maxerror = 500}), UtcReport{});
+  EXPECT_EQ(interpret_kernel_status(TIME_ERROR, {.maxerror = 500}), std::nullopt);
+  EXPECT_EQ(interpret_kernel_status(TIME_OK, {.maxerror = 100'000}), std::nullopt);
+  EXPECT_EQ(interpret_kernel_status(-1, {}), std::nullopt);
+}
+
+TEST(KernelStatus, ReportsTheUtcOffsetAndAPendingLeap) {
+  EXPECT_EQ(interpret_kernel_status(TIME_INS, {.tai = 37}), (UtcReport{37, 1}));
+  EXPECT_EQ(interpret_kernel_status(TIME_DEL, {.tai = 37}), (UtcReport{37, -1}));
+  EXPECT_EQ(interpret_kernel_status(TIME_WAIT, {.tai = 1}), UtcReport{});
+}
+
+}  // namespace
+}  // namespace synctree
