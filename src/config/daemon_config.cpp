@@ -197,7 +197,8 @@ void read_paths(const TomlTable& table, const std::filesystem::path& config_path
   std::vector<std::string> used_paths{config_path.lexically_normal()};
   const auto read_distinct_path = [&](std::string_view key, std::string_view default_path) {
     const std::string path = read_path(table, key, default_path, config_path.parent_path());
-    if (std::find(used_paths.begin(), used_paths.end(), path) != used_paths.end()) {
+    if (!path.empty() &&
+        std::find(used_paths.begin(), used_paths.end(), path) != used_paths.end()) {
       table.throw_error(key, fmt::format("must be a file of its own, got {:?}", path));
     }
     return used_paths.emplace_back(path);
