@@ -81,7 +81,7 @@ void append_power_on_terms(const Scenario& scenario, NodeIndex node, RandomStrea
 
 OscillatorDescription describe_oscillator(const Scenario& scenario, NodeIndex node) {
   const ScenarioNode& entry = scenario.nodes[node];
-  RandomStream random(derive_seed(derive_seed(scenario.seed, "oscillator"), entry.name));
+  RandomStream random(scenario.derive_node_seed(node, "oscillator"));
   const double temperature_ppb_per_c = random.draw_symmetric(
       scenario.oscillator_classes[entry.oscillator_class].temperature_ppb_per_c);
   OscillatorDescription description{

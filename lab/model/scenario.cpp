@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <array>
 
+#include "lab/model/random_stream.hpp"
+
 namespace synctree::lab {
 
 const char* to_string(EventAction action) {
@@ -50,6 +52,10 @@ std::optional<LinkIndex> Scenario::find_link(NodeIndex node, NodeIndex peer) con
   const auto match = std::ranges::lower_bound(candidates, peer, {}, get_peer);
   if (match == candidates.end() || get_peer(*match) != peer) return std::nullopt;
   return *match;
+}
+
+std::uint64_t Scenario::derive_node_seed(NodeIndex node, std::string_view stream_name) const {
+  return derive_seed(derive_seed(seed, stream_name), nodes[node].name);
 }
 
 }  // namespace synctree::lab

@@ -77,7 +77,7 @@ NodeTimeline build_node_timeline(const Scenario& scenario, NodeIndex node) {
     }
   }
 
-  RandomStream random(derive_seed(derive_seed(scenario.seed, "boot"), entry.name));
+  RandomStream random(scenario.derive_node_seed(node, "boot"));
   timeline.runs = list_runs(from_seconds(random.draw_uniform(entry.start_s)), merge_spans(outages));
   for (const TimeSpan& pause : requested_pauses) {
     for (const TimeSpan& run : timeline.runs) {

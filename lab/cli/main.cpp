@@ -1,0 +1,98 @@
+// synctree-lab: runs scenarios and checks the promises against true time.
+
+#include <CLI/CLI.hpp>
+#include <iostream>
+
+#include "lab/cli/scenario_commands.hpp"
+#include "toml_reader/toml_reader.hpp"
+
+namespace synctree::lab {
+namespace {
+
+constexpr int kExitBadInput = 2;
+constexpr int kExitVoid = 3;
+
+void add_scenario_options(CLI::App& command, ScenarioArguments& arguments) {
+  command.add_option("SCENARIO", arguments.scenario_path, "Scenario file")
+      ->type_name("")
+      ->required();
+  command.add_option("--output", arguments.output_directory, "Directory for the reports")
+      ->type_name("DIR")
+      ->required();
+  command.add_option("--seed", arguments.seed, "Replace the scenario's seed")->type_name("N");
+  command.add_option("--duration-s", arguments.duration_s, "Replace the scenario's duration_s")
+      ->type_name("N");
+  command.add_option("--set", arguments.overrides, "Replace a top-level scenario key; repeatable")
+      ->type_name("KEY=VALUE")
+      ->allow_extra_args(false);
+  command
+      .add_option("--trace", arguments.trace_patterns,
+                  "Write each read of the matching nodes to trace.csv; repeatable")
+      ->type_name("GLOB")
+      ->allow_extra_args(false);
+  command.add_flag("--quiet", arguments.quiet, "Print no progress");
+}
+
+void add_simulate_options(CLI::App& command, SimulateArguments& arguments) {
+  command
+      .add_option("--threads", arguments.thread_count, "Most threads to use (default: all cores)")
+      ->type_name("N")
+      ->check(CLI::Range(1, 4096).description(""));
+  command
+      .add_option("--log", arguments.log_patterns,
+                  "Write the events and status of the matching nodes to nodes.log; repeatable")
+      ->type_name("GLOB")
+      ->allow_extra_args(false);
+  command
+      .add_option("--log-interval-s", arguments.log_interval_s,
+                  "Interval between status lines; 0 logs events only (default: 1)")
+      ->type_name("N")
+      ->check(CLI::Range(0.0, 1e6).description(""));
+}
+
+int execute_command(int argument_count, char** argument_values) {
+  CLI::App app("Runs a synctree network through a scenario and checks its promises.",
+               "synctree-lab");
+  app.set_version_flag("--version", "synctree-lab " SYNCTREE_VERSION);
+  app.footer(
+      "Exit status: 0 every promise held, 1 a promise was violated, 2 bad input,\n"
+      "3 void (the lab itself was overloaded or failed).");
+  app.require_subcommand(1);
+  int exit_status = 0;
+
+  ScenarioArguments scenario_arguments;
+  SimulateArguments simulate_arguments;
+  CLI::App& simulate = *app.add_subcommand("simulate", "Run a scenario in virtual time");
+  add_scenario_options(simulate, scenario_arguments);
+  add_simulate_options(simulate, simulate_arguments);
+  simulate.callback(
+      [&] { exit_status = execute_simulate(scenario_arguments, simulate_arguments); });
+
+  try {
+    app.parse(argument_count, argument_values);
+  } catch (const CLI::ParseError& error) {
+    return app.exit(error) == 0 ? 0 : kExitBadInput;
+  }
+  return exit_status;
+}
+
+int report_error(const std::exception& error, int exit_status) {
+  std::cerr << "synctree-lab: " << error.what() << '\n';
+  return exit_status;
+}
+
+}  // namespace
+}  // namespace synctree::lab
+
+int main(int argc, char** argv) {
+  namespace lab = synctree::lab;
+  try {
+    return lab::execute_command(argc, argv);
+  } catch (const synctree::InputError& error) {
+    return lab::report_error(error, lab::kExitBadInput);
+  } catch (const std::invalid_argument& error) {
+    return lab::report_error(error, lab::kExitBadInput);
+  } catch (const std::exception& error) {
+    return lab::report_error(error, lab::kExitVoid);
+  }
+}

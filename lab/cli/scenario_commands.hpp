@@ -1,0 +1,32 @@
+// The `run` and `simulate` commands.
+#pragma once
+
+#include <filesystem>
+#include <optional>
+#include <string>
+#include <vector>
+
+namespace synctree::lab {
+
+struct ScenarioArguments {
+  std::filesystem::path scenario_path;
+  std::filesystem::path output_directory;
+  // The scenario reader validates these two, like the keys that they replace.
+  std::optional<std::string> seed;
+  std::optional<std::string> duration_s;
+  std::vector<std::string> overrides;
+  std::vector<std::string> trace_patterns;
+  bool quiet = false;
+};
+
+struct SimulateArguments {
+  unsigned thread_count = 0;
+  std::vector<std::string> log_patterns;
+  double log_interval_s = 1;
+};
+
+// Each returns the exit status, and throws `InputError` for bad input.
+[[nodiscard]] int execute_simulate(const ScenarioArguments& arguments,
+                                   const SimulateArguments& simulate_arguments);
+
+}  // namespace synctree::lab

@@ -1,0 +1,167 @@
+#include "lab/simulator/host.hpp"
+
+#include <algorithm>
+
+#include "lab/checker/wire_observation.hpp"
+#include "lab/model/node_configuration.hpp"
+
+namespace synctree::lab {
+namespace {
+
+/// The delay from a timeout until the process runs: timer slack and scheduling.
+constexpr Interval kWakeLatencyNs{10e3, 100e3};
+/// A host runs at least this often, so that its samples are taken and its queue stays bounded.
+constexpr Duration kMaxIdleTime = 250ms;
+constexpr Duration kLeaseRenewalInterval = 1s;
+constexpr Duration kLeaseDuration = 3s;
+constexpr TimeProperties kGnssTimeProperties{.current_utc_offset_valid = true,
+                                             .time_traceable = true,
+                                             .frequency_traceable = true,
+                                             .time_source = 0x20};
+
+}  // namespace
+
+Host::Host(const SimulationContext& context, NodeIndex node, DatagramPool& pool)
+    : context_(context),
+      node_(node),
+      role_(context.scenario.nodes[node].role),
+      is_logged_(context.log.is_enabled(node)),
+      random_(context.scenario.derive_node_seed(node, "host")),
+      transitions_(list_transitions(context.scenario, node)),
+      oscillator_(describe_oscillator(context.scenario, node)),
+      port_(context, node, oscillator_, pool),
+      page_(context, node) {
+  std::ranges::reverse(transitions_);
+  if (!transitions_.empty()) transition_time_ = transitions_.back().time;
+}
+
+ScenarioTime Host::enqueue_datagram(DatagramPointer datagram) {
+  const ScenarioTime due_time = role_ == Role::kRadio ? kNever : datagram->arrival_time;
+  port_.enqueue_datagram(std::move(datagram));
+  return due_time;
+}
+
+ScenarioTime Host::run_window(TimeSpan window) {
+  if (find_next_input_time() <= window.start) wake_time_ = window.start;
+  while (std::min(wake_time_, transition_time_) < window.end) {
+    advance_time(std::min(wake_time_, transition_time_));
+    apply_transitions();
+    if (is_runnable()) {
+      run_process();
+    } else if (is_paused_) {
+      port_.drop_overflow(time_);
+    } else {
+      port_.discard_input(time_);
+    }
+    schedule_wake_up();
+  }
+  return std::min({wake_time_, transition_time_, find_next_input_time()});
+}
+
+void Host::finish_run(ScenarioTime end_time) {
+  page_.take_samples(end_time, oscillator_);
+  process_.reset();
+}
+
+ScenarioTime Host::find_next_input_time() const {
+  return role_ != Role::kRadio && is_runnable() ? port_.find_next_input_time() : kNever;
+}
+
+void Host::advance_time(ScenarioTime time) {
+  page_.take_samples(time, oscillator_);
+  time_ = time;
+  now_ = oscillator_.read_clocks(time);
+}
+
+void Host::apply_transitions() {
+  while (transition_time_ <= time_) {
+    apply_transition(transitions_.back().type);
+    transitions_.pop_back();
+    transition_time_ = transitions_.empty() ? kNever : transitions_.back().time;
+  }
+}
+
+void Host::apply_transition(TransitionType type) {
+  lease_renewal_time_ = time_;
+  switch (type) {
+    case TransitionType::kStart:
+      record_lifecycle_event(LifecycleEvent::kStarted, "started");
+      return start_process();
+    case TransitionType::kCrash:
+      process_.reset();
+      is_paused_ = false;
+      return record_lifecycle_event(LifecycleEvent::kCrashed, "crashed");
+    case TransitionType::kPowerCycle:
+      return page_.remove_page();
+    case TransitionType::kPause:
+      is_paused_ = true;
+      return record_lifecycle_event(LifecycleEvent::kPaused, "paused");
+    case TransitionType::kResume:
+      is_paused_ = false;
+      return record_lifecycle_event(LifecycleEvent::kResumed, "resumed");
+    case TransitionType::kReferenceLost:
+      has_reference_ = false;
+      return record_lifecycle_event(LifecycleEvent::kReferenceLost, "reference_lost");
+    case TransitionType::kReferenceRestored:
+      has_reference_ = true;
+      return record_lifecycle_event(LifecycleEvent::kReferenceRestored, "reference_restored");
+  }
+}
+
+void Host::record_lifecycle_event(LifecycleEvent event, const char* description) {
+  context_.checker.record_lifecycle_event(node_, time_, event);
+  if (is_logged_) context_.log.add_line(time_, node_, description);
+}
+
+void Host::start_process() {
+  port_.discard_input(time_);
+  has_served_ = false;
+  const NodeConfig config = make_node_config(context_.scenario, node_, kSimulatedAddresses);
+  const NodeStartup startup{
+      .now = now_, .random_seed = random_.draw_bits(), .previous_record = page_.open_page()};
+  process_ = context_.process_factory ? context_.process_factory(node_, config, startup, *this)
+                                      : std::make_unique<NodeProcess>(config, startup, *this);
+}
+
+void Host::run_process() {
+  if (role_ == Role::kGrandmaster && time_ >= lease_renewal_time_) renew_reference_lease();
+  port_.deliver_input(time_, now_, *process_);
+  if (now_.monotonic >= process_->get_next_timeout()) process_->handle_timeout(now_);
+
+  if (!is_logged_ || time_ < status_log_time_) return;
+  const Duration interval = context_.log.get_status_interval();
+  if (interval == 0s) return;
+  context_.log.add_status(time_, node_, process_->get_node().get_status(now_));
+  status_log_time_ = time_ - time_ % interval + interval;
+}
+
+void Host::renew_reference_lease() {
+  process_->set_reference_lease(now_, {.duration = has_reference_ ? kLeaseDuration : 0s,
+                                       .time_properties = kGnssTimeProperties});
+  lease_renewal_time_ = time_ + kLeaseRenewalInterval;
+}
+
+void Host::schedule_wake_up() {
+  MonotonicTime timeout = now_.monotonic + kMaxIdleTime;
+  if (is_runnable()) timeout = std::clamp(process_->get_next_timeout(), now_.monotonic, timeout);
+  wake_time_ = time_ + oscillator_.to_true_duration(time_, timeout - now_.monotonic) +
+               round_to_duration(random_.draw_uniform(kWakeLatencyNs));
+}
+
+void Host::send_packet(const OutgoingPacket& packet) {
+  if (role_ == Role::kRelay && !has_served_ && is_service_packet(packet.payload)) {
+    has_served_ = true;
+    record_lifecycle_event(LifecycleEvent::kFirstService, "first_service");
+  }
+  port_.send_packet(time_, packet);
+}
+
+bool Host::publish_record(const ClockRecord& record) {
+  return page_.publish_record(record, now_.oscillator);
+}
+
+void Host::report_event(const NodeEvent& event) {
+  if (is_logged_) context_.log.add_event(time_, node_, event);
+}
+
+}  // namespace synctree::lab

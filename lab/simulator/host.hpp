@@ -1,0 +1,65 @@
+// One simulated machine: its oscillator, network port, clock page and node process.
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "lab/model/timeline.hpp"
+#include "lab/simulator/network_port.hpp"
+#include "lab/simulator/simulated_page.hpp"
+
+namespace synctree::lab {
+
+/// As in the daemon, a radio runs only at its timeouts. A server also runs at the start of the
+/// first window after input is ready. Packets are stamped at their exact arrival either way.
+class Host final : public NodeOutput {
+ public:
+  Host(const SimulationContext& context, NodeIndex node, DatagramPool& pool);
+  Host(const Host&) = delete;
+  Host& operator=(const Host&) = delete;
+
+  /// Returns the time by which `datagram` requires a call of `run_window`, or `kNever`.
+  [[nodiscard]] ScenarioTime enqueue_datagram(DatagramPointer datagram);
+  /// Does all that is due within `window`. Returns a time before which nothing more is due.
+  [[nodiscard]] ScenarioTime run_window(TimeSpan window);
+  /// Takes the remaining samples and ends the process.
+  void finish_run(ScenarioTime end_time);
+
+  void send_packet(const OutgoingPacket& packet) override;
+  [[nodiscard]] bool publish_record(const ClockRecord& record) override;
+  void report_event(const NodeEvent& event) override;
+
+ private:
+  [[nodiscard]] bool is_runnable() const { return process_ != nullptr && !is_paused_; }
+  [[nodiscard]] ScenarioTime find_next_input_time() const;
+  void advance_time(ScenarioTime time);
+  void apply_transitions();
+  void apply_transition(TransitionType type);
+  void record_lifecycle_event(LifecycleEvent event, const char* description);
+  void start_process();
+  void run_process();
+  void renew_reference_lease();
+  void schedule_wake_up();
+
+  const SimulationContext& context_;
+  NodeIndex node_;
+  Role role_;
+  bool is_logged_;
+  bool is_paused_ = false;
+  bool has_reference_ = true;
+  bool has_served_ = false;
+  ScenarioTime time_{};
+  Instant now_;  ///< The clocks at `time_`.
+  ScenarioTime wake_time_{};
+  ScenarioTime transition_time_ = kNever;
+  ScenarioTime lease_renewal_time_{};
+  ScenarioTime status_log_time_{};
+  RandomStream random_;
+  std::vector<Transition> transitions_;  ///< The next one is last.
+  Oscillator oscillator_;
+  NetworkPort port_;
+  SimulatedPage page_;
+  std::unique_ptr<NodeProcess> process_;
+};
+
+}  // namespace synctree::lab

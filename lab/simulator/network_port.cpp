@@ -1,0 +1,132 @@
+#include "lab/simulator/network_port.hpp"
+
+#include <algorithm>
+#include <tuple>
+
+#include "lab/checker/wire_observation.hpp"
+
+namespace synctree::lab {
+namespace {
+
+// Small packets that fit in Linux's default receive buffer, and in one of 8 MiB.
+constexpr std::uint32_t kRadioSocketCapacity = 256;
+constexpr std::uint32_t kServerSocketCapacity = 10'000;
+/// The time that one PTP frame occupies a 10 Gbit/s port.
+constexpr Duration kSerializationTime = 200ns;
+/// The measured delay from a kernel transmit timestamp to the receive timestamp on loopback.
+constexpr Interval kKernelPathDelayNs{240, 540};
+
+}  // namespace
+
+NetworkPort::NetworkPort(const SimulationContext& context, NodeIndex node, Oscillator& oscillator,
+                         DatagramPool& pool)
+    : context_(context),
+      oscillator_(oscillator),
+      pool_(pool),
+      node_(node),
+      socket_capacity_(context.scenario.nodes[node].role == Role::kRadio ? kRadioSocketCapacity
+                                                                         : kServerSocketCapacity),
+      random_(context.scenario.derive_node_seed(node, "port")) {
+  const Scenario& scenario = context.scenario;
+  routes_.reserve(scenario.nodes[node].links.size());
+  for (const LinkIndex link : scenario.nodes[node].links) {
+    peers_.push_back(scenario.links[link].get_peer(node));
+    routes_.push_back(
+        {context.locations[peers_.back()], Path(describe_path(scenario, link, node))});
+  }
+}
+
+void NetworkPort::send_packet(ScenarioTime time, const OutgoingPacket& packet) {
+  const ScenarioTime egress_time = std::max(time, last_egress_time_) + kSerializationTime;
+  last_egress_time_ = egress_time;
+  if (packet.token != 0) queue_timestamp(egress_time, packet.token);
+
+  const NodeIndex receiver = kSimulatedAddresses.to_node_index(packet.destination.address);
+  const auto peer = std::lower_bound(peers_.begin(), peers_.end(), receiver);
+  if (peer == peers_.end() || *peer != receiver) return;
+  Route& route = routes_[peers_.index_of(peer)];
+  Transit transit = route.path.draw_transit(egress_time, classify_packet(packet.payload));
+  if (transit.copy_count == 2 && transit.delays[1] < transit.delays[0]) {
+    std::swap(transit.delays[0], transit.delays[1]);
+  }
+  for (std::uint32_t copy_index = 0; copy_index < transit.copy_count; ++copy_index) {
+    DatagramPointer datagram = pool_.allocate_datagram();
+    datagram->arrival_time = egress_time + transit.delays[copy_index];
+    if (context_.scenario.timestamping == Timestamping::kKernel) {
+      datagram->arrival_time += round_to_duration(random_.draw_uniform(kKernelPathDelayNs));
+    }
+    datagram->sequence_number = sent_count_++;
+    datagram->sender = node_;
+    datagram->destination = route.destination;
+    datagram->channel = packet.channel;
+    datagram->is_duplicate = copy_index > 0;
+    datagram->payload.assign(packet.payload.data(), packet.payload.data() + packet.payload.size());
+    context_.network.send_datagram(std::move(datagram));
+  }
+}
+
+void NetworkPort::queue_timestamp(ScenarioTime egress_time, TimestampToken token) {
+  const Scenario& scenario = context_.scenario;
+  if (random_.draw_bernoulli(scenario.transmit_timestamp_loss)) return;
+  const Duration delay =
+      round_to_duration(random_.draw_uniform(scenario.transmit_timestamp_delay_ns));
+  timestamps_.push_back({egress_time + delay, token, oscillator_.stamp_packet(egress_time)});
+}
+
+void NetworkPort::deliver_input(ScenarioTime time, Instant now, NodeProcess& process) {
+  // `process` may append to `timestamps_`, so iterators would not stay valid.
+  std::size_t pending_count = 0;
+  for (std::size_t index = 0; index < timestamps_.size(); ++index) {
+    const PendingTimestamp timestamp = timestamps_[index];
+    if (timestamp.ready_time > time) {
+      timestamps_[pending_count++] = timestamp;
+    } else {
+      process.handle_timestamp(timestamp.token, timestamp.transmit_time);
+    }
+  }
+  timestamps_.resize(pending_count);
+
+  const std::size_t arrived_count = drop_arrived(time, socket_capacity_);
+  for (DatagramPointer& datagram : std::span(datagrams_.data(), arrived_count)) {
+    IncomingPacket packet{kSimulatedAddresses.make_endpoint(datagram->sender),
+                          datagram->channel,
+                          {datagram->payload.data(), datagram->payload.size()}};
+    if (packet.channel == Channel::kEvent) {
+      packet.receive_time = oscillator_.stamp_packet(datagram->arrival_time);
+    }
+    if (!datagram->is_duplicate && completes_exchange(packet.payload)) {
+      context_.checker.observe_exchanges(node_, datagram->sender);
+    }
+    process.handle_packet(now, packet);
+    pool_.release_datagram(std::move(datagram));
+  }
+  datagrams_.erase(datagrams_.begin(), datagrams_.nth(arrived_count));
+}
+
+void NetworkPort::discard_input(ScenarioTime time) {
+  timestamps_.clear();
+  drop_arrived(time, 0);
+}
+
+std::size_t NetworkPort::drop_arrived(ScenarioTime time, std::size_t capacity) {
+  // The key is a total order, so the order in which threads sent the datagrams has no effect.
+  const std::span datagrams(datagrams_.data(), datagrams_.size());
+  std::ranges::sort(datagrams, {}, [](const DatagramPointer& datagram) {
+    return std::tuple(datagram->arrival_time.count(), datagram->sender, datagram->sequence_number);
+  });
+  const auto arrived_count = static_cast<std::size_t>(std::ranges::count_if(
+      datagrams,
+      [time](const DatagramPointer& datagram) { return datagram->arrival_time <= time; }));
+  if (arrived_count <= capacity) return arrived_count;
+  datagrams_.erase(datagrams_.nth(capacity), datagrams_.nth(arrived_count));
+  return capacity;
+}
+
+ScenarioTime NetworkPort::find_next_input_time() const {
+  ScenarioTime time = kNever;
+  for (const PendingTimestamp& timestamp : timestamps_) time = std::min(time, timestamp.ready_time);
+  for (const DatagramPointer& datagram : datagrams_) time = std::min(time, datagram->arrival_time);
+  return time;
+}
+
+}  // namespace synctree::lab

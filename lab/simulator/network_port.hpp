@@ -1,0 +1,63 @@
+// A simulated host's NIC and sockets.
+#pragma once
+
+#include <boost/container/small_vector.hpp>
+#include <vector>
+
+#include "lab/model/oscillator.hpp"
+#include "lab/model/path.hpp"
+#include "lab/simulator/simulation_context.hpp"
+
+namespace synctree::lab {
+
+class NetworkPort {
+ public:
+  NetworkPort(const SimulationContext& context, NodeIndex node, Oscillator& oscillator,
+              DatagramPool& pool);
+
+  /// Drops `packet` if the scenario has no link to its destination.
+  void send_packet(ScenarioTime time, const OutgoingPacket& packet);
+  /// `datagram` may still be in flight.
+  void enqueue_datagram(DatagramPointer datagram) { datagrams_.push_back(std::move(datagram)); }
+
+  /// Passes `process` the transmit timestamps, then the packets, that are ready at `time`.
+  void deliver_input(ScenarioTime time, Instant now, NodeProcess& process);
+  /// Drops the packets that found the socket buffer full by `time`.
+  void drop_overflow(ScenarioTime time) { drop_arrived(time, socket_capacity_); }
+  /// Drops all transmit timestamps, and the packets that have arrived by `time`.
+  void discard_input(ScenarioTime time);
+  /// Returns the earliest time at which input is ready, or `kNever`.
+  [[nodiscard]] ScenarioTime find_next_input_time() const;
+
+ private:
+  struct Route {
+    HostLocation destination;
+    Path path;
+  };
+
+  struct PendingTimestamp {
+    ScenarioTime ready_time;
+    TimestampToken token;
+    OscillatorTime transmit_time;
+  };
+
+  void queue_timestamp(ScenarioTime egress_time, TimestampToken token);
+  /// Sorts the datagrams by arrival and keeps the first `capacity` of those that have arrived by
+  /// `time`. Returns the number kept.
+  std::size_t drop_arrived(ScenarioTime time, std::size_t capacity);
+
+  const SimulationContext& context_;
+  Oscillator& oscillator_;
+  DatagramPool& pool_;
+  NodeIndex node_;
+  std::uint32_t socket_capacity_;
+  RandomStream random_;
+  std::uint64_t sent_count_ = 0;
+  ScenarioTime last_egress_time_{};
+  boost::container::small_vector<DatagramPointer, 4> datagrams_;
+  boost::container::small_vector<PendingTimestamp, 3> timestamps_;
+  boost::container::small_vector<NodeIndex, 4> peers_;  ///< Ascending.
+  std::vector<Route> routes_;                           ///< In the order of `peers_`.
+};
+
+}  // namespace synctree::lab

@@ -1,0 +1,38 @@
+// A simulated host's clock page, and the checker's reads of it.
+#pragma once
+
+#include <optional>
+
+#include "clock/record_ring.hpp"
+#include "lab/model/oscillator.hpp"
+#include "lab/model/random_stream.hpp"
+#include "lab/simulator/simulation_context.hpp"
+
+namespace synctree::lab {
+
+/// The page changes only while its host runs, so reads are deferred until then. The caller takes
+/// the samples up to the time of each change before making it.
+class SimulatedPage {
+ public:
+  SimulatedPage(const SimulationContext& context, NodeIndex node);
+
+  /// Creates the page if it is absent. Returns its newest record, if it has one.
+  [[nodiscard]] std::optional<ClockRecord> open_page();
+  void remove_page();
+  [[nodiscard]] bool publish_record(const ClockRecord& record, OscillatorTime now);
+  /// Passes the checker every read that is due before `end_time`.
+  void take_samples(ScenarioTime end_time, Oscillator& oscillator);
+
+ private:
+  void schedule_sample();
+
+  Checker& checker_;
+  NodeIndex node_;
+  std::uint32_t power_cycle_count_ = 0;
+  RandomStream random_;
+  ScenarioTime period_end_{};
+  ScenarioTime sample_time_{};
+  std::optional<RecordRing<3>> records_;
+};
+
+}  // namespace synctree::lab

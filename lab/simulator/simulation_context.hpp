@@ -1,0 +1,25 @@
+// What all hosts of one simulation share.
+#pragma once
+
+#include <vector>
+
+#include "lab/checker/checker.hpp"
+#include "lab/model/addressing.hpp"
+#include "lab/simulator/network.hpp"
+#include "lab/simulator/node_log.hpp"
+#include "lab/simulator/node_process.hpp"
+
+namespace synctree::lab {
+
+inline constexpr AddressPlan kSimulatedAddresses;
+
+struct SimulationContext {
+  const Scenario& scenario;
+  const std::vector<HostLocation>& locations;  ///< By node index.
+  const ProcessFactory& process_factory;
+  Network& network;
+  Checker& checker;
+  NodeLog& log;
+};
+
+}  // namespace synctree::lab

@@ -1,0 +1,1 @@
+synctree_add_test(lab_model synctree_lab_scenario_file)

@@ -1,0 +1,3 @@
+synctree_add_test(lab_scenario_file synctree_lab_scenario_file)
+target_compile_definitions(lab_scenario_file_test
+  PRIVATE SYNCTREE_SCENARIO_DIRECTORY="${PROJECT_SOURCE_DIR}/scenarios")
