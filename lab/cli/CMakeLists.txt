@@ -5,6 +5,7 @@ target_compile_definitions(synctree-lab PRIVATE SYNCTREE_VERSION="${PROJECT_VERS
 target_link_libraries(synctree-lab PRIVATE
   CLI11::CLI11
   synctree_lab_report
+  synctree_lab_runner
   synctree_lab_scenario_file
   synctree_lab_simulator)
 install(TARGETS synctree-lab COMPONENT lab)

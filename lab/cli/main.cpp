@@ -61,6 +61,10 @@ int execute_command(int argument_count, char** argument_values) {
   int exit_status = 0;
 
   ScenarioArguments scenario_arguments;
+  CLI::App& run = *app.add_subcommand("run", "Run a scenario with real processes and sockets");
+  add_scenario_options(run, scenario_arguments);
+  run.callback([&] { exit_status = execute_run(scenario_arguments); });
+
   SimulateArguments simulate_arguments;
   CLI::App& simulate = *app.add_subcommand("simulate", "Run a scenario in virtual time");
   add_scenario_options(simulate, scenario_arguments);

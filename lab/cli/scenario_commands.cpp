@@ -6,6 +6,7 @@
 #include <chrono>
 
 #include "lab/report/report.hpp"
+#include "lab/runner/live_run.hpp"
 #include "lab/scenario_file/scenario_file.hpp"
 #include "lab/simulator/simulator.hpp"
 
@@ -78,6 +79,17 @@ int report_result(const Scenario& scenario, const RunDescription& run, const Che
 }
 
 }  // namespace
+
+int execute_run(const ScenarioArguments& arguments) {
+  const Scenario scenario = load_requested_scenario(arguments);
+  create_output_directory(arguments.output_directory);
+  const LiveRunResult result =
+      run_live_scenario(scenario, {.output_directory = arguments.output_directory,
+                                   .trace_patterns = arguments.trace_patterns,
+                                   .show_progress = !arguments.quiet});
+  return report_result(scenario, result.description, result.check_result,
+                       arguments.output_directory);
+}
 
 int execute_simulate(const ScenarioArguments& arguments,
                      const SimulateArguments& simulate_arguments) {

@@ -26,6 +26,7 @@ struct SimulateArguments {
 };
 
 // Each returns the exit status, and throws `InputError` for bad input.
+[[nodiscard]] int execute_run(const ScenarioArguments& arguments);
 [[nodiscard]] int execute_simulate(const ScenarioArguments& arguments,
                                    const SimulateArguments& simulate_arguments);
 
