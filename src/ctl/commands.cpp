@@ -6,6 +6,7 @@
 #include <nlohmann/json.hpp>
 #include <thread>
 
+#include "clock/published_clock.hpp"
 #include "ctl/text_output.hpp"
 
 namespace synctree {
@@ -67,6 +68,8 @@ void wait_until_locked(const CommandOptions& options) {
       return error.what();
     }
   });
+  // Readers of the clock page see the lock once its record has activated.
+  std::this_thread::sleep_for(kActivationDelay);
   print_confirmation(options, "Locked.");
 }
 

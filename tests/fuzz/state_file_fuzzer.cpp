@@ -1,0 +1,20 @@
+// The parser either rejects its input, or returns a frequency in range that survives a round trip.
+#include <cmath>
+#include <cstdint>
+#include <cstdlib>
+
+#include "daemon/state_file.hpp"
+#include "toml_reader/toml_reader.hpp"
+
+extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
+  constexpr double kMaxOffsetPpb = 100'000;
+  synctree::SavedState state;
+  try {
+    state = synctree::parse_state_file({reinterpret_cast<const char*>(data), size}, kMaxOffsetPpb);
+  } catch (const synctree::InputError&) {
+    return 0;
+  }
+  if (!(std::abs(state.frequency_ppb) <= kMaxOffsetPpb)) std::abort();
+  if (synctree::parse_state_file(format_state_file(state), kMaxOffsetPpb) != state) std::abort();
+  return 0;
+}

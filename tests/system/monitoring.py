@@ -1,0 +1,60 @@
+"""Observes a daemon from the network: its metrics and its Announce messages."""
+
+import http.client
+import socket
+import struct
+from dataclasses import dataclass
+
+from harness import EVENT_PORT, Daemon, allocate_address
+
+METRICS_PORT = 19319
+
+
+def fetch_http(address: str, port: int, path: str) -> str:
+    connection = http.client.HTTPConnection(address, port, timeout=30)
+    try:
+        connection.request("GET", path)
+        response = connection.getresponse()
+        if response.status != 200:
+            raise ConnectionError(f"GET {path} returned status {response.status}")
+        return response.read().decode()
+    finally:
+        connection.close()
+
+
+def enable_metrics(daemon: Daemon) -> None:
+    daemon.config["metrics"] = {"address": daemon.address, "port": METRICS_PORT}
+
+
+def fetch_metrics(daemon: Daemon) -> dict[str, float]:
+    lines = fetch_http(daemon.address, METRICS_PORT, "/metrics").splitlines()
+    samples = (line.rsplit(" ", 1) for line in lines if not line.startswith("#"))
+    return {series: float(value) for series, value in samples}
+
+
+@dataclass
+class Announce:
+    clock_class: int
+    utc_offset_s: int
+    utc_offset_valid: bool
+    leap61: bool
+
+
+def request_announce(server: Daemon) -> Announce | None:
+    """Negotiates as a new standard client. Returns None if the server denies the grant."""
+    announce_type, signaling_type, unicast_flag, domain = 0xB, 0xC, 0x04, 44
+    address = allocate_address()
+    identity = socket.inet_aton(address) * 2
+    header = struct.pack("!BBHBxBx12x", signaling_type, 2, 54, domain, unicast_flag)
+    header += struct.pack("!8sHHBB", identity, 1, 0, 5, 0x7F)
+    request_tlv = struct.pack("!HHBbI", 0x0004, 6, announce_type << 4, -3, 60)
+    with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as client:
+        client.settimeout(10)
+        client.bind((address, EVENT_PORT + 1))
+        client.sendto(header + b"\xff" * 10 + request_tlv, (server.address, EVENT_PORT + 1))
+        while (message := client.recv(1500))[0] & 0xF != announce_type:
+            (granted_duration_s,) = struct.unpack_from("!I", message, 50)
+            if granted_duration_s == 0:
+                return None
+    flags, utc_offset_s, clock_class = struct.unpack_from("!7xB36xh2xB", message)
+    return Announce(clock_class, utc_offset_s, bool(flags & 0x04), bool(flags & 0x01))

@@ -1,0 +1,38 @@
+"""Reads a clock page through libsynctree, as an application does."""
+
+import ctypes
+from pathlib import Path
+
+from harness import BUILD_DIRECTORY
+
+STATE_NAMES = ("free-running", "locked", "holdover")
+
+
+class Reading(ctypes.Structure):
+    _fields_ = [
+        ("time_ns", ctypes.c_int64),
+        ("bound_ns", ctypes.c_int64),
+        ("oscillator_ns", ctypes.c_int64),
+        ("frequency_ppb", ctypes.c_double),
+        ("grandmaster", ctypes.c_uint64),
+        ("parent", ctypes.c_uint64),
+        ("epoch", ctypes.c_uint32),
+        ("state_value", ctypes.c_int),
+        ("utc_offset_s", ctypes.c_int32),
+        ("flags", ctypes.c_uint32),
+    ]
+
+    @property
+    def state(self) -> str:
+        return STATE_NAMES[self.state_value]
+
+
+def read_page(page_path: Path) -> Reading | None:
+    """Returns None if the page opens but the read fails."""
+    library = ctypes.CDLL(str(BUILD_DIRECTORY / "lib/libsynctree.so"))
+    reader = ctypes.c_void_p()
+    assert library.synctree_open(bytes(page_path), ctypes.byref(reader)) == 0
+    reading = Reading()
+    result = library.synctree_read(reader, ctypes.byref(reading))
+    library.synctree_close(reader)
+    return reading if result == 0 else None

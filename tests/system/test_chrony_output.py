@@ -1,0 +1,37 @@
+"""An unmodified chronyd takes synctree as its reference clock."""
+
+import getpass
+import os
+
+from harness import PHASE_BUDGET_NS, run_command, wait_until
+
+
+def test_chronyd_selects_synctree_only_while_it_is_locked(network, grandmaster, radio):
+    sample_socket = network.directory / "samples.sock"
+    command_socket = network.directory / "chronyd.sock"
+    radio.config["output"] = {"chrony_socket": sample_socket}
+    grandmaster.start()
+    radio.start()
+    wait_until(lambda: radio.read_events("chrony_output_failed"), "the absent socket is logged")
+
+    # With -x, and without CAP_SYS_TIME, chronyd cannot adjust this host's clock.
+    network.start_process(
+        *(["setpriv", "--bounding-set=-sys_time"] if os.geteuid() == 0 else []),
+        *["chronyd", "-d", "-x", "-U", "-u", getpass.getuser()],
+        f"refclock SOCK {sample_socket} refid PTP poll 0",
+        f"bindcmdaddress {command_socket}",
+        f"pidfile {network.directory}/chronyd.pid",
+        "cmdport 0",
+    )
+    wait_until(command_socket.exists, "chronyd starts")
+
+    def query_source():
+        row = run_command("chronyc", "-h", command_socket, "-c", "sources").stdout.split(",")
+        return {"is_selected": row[1] == "*", "reach": int(row[5], 8), "offset_s": float(row[8])}
+
+    wait_until(lambda: query_source()["is_selected"], "chronyd selects the reference clock")
+    assert abs(query_source()["offset_s"]) < PHASE_BUDGET_NS * 1e-9
+    assert len(radio.read_events("chrony_output_resumed")) == 1
+
+    grandmaster.stop()
+    wait_until(lambda: query_source()["reach"] & 0b111 == 0, "three polls have no sample")

@@ -1,0 +1,111 @@
+"""The metrics and alert rules, with an unmodified Prometheus."""
+
+import json
+import re
+import urllib.parse
+
+from harness import SOURCE_DIRECTORY, allocate_address, run_command, wait_until
+from monitoring import METRICS_PORT, enable_metrics, fetch_http
+
+RULES_PATH = SOURCE_DIRECTORY / "packaging/prometheus/synctree-alerts.yml"
+PROMETHEUS_PORT = 19090
+
+
+def start_prometheus(network, daemons):
+    """Returns a function that evaluates a query and returns the labels of each series."""
+    address = allocate_address()
+    targets = [f"{daemon.address}:{METRICS_PORT}" for daemon in daemons]
+    config = {
+        "global": {"scrape_interval": "1s", "evaluation_interval": "1s"},
+        "rule_files": [str(RULES_PATH)],
+        "scrape_configs": [{"job_name": "synctree", "static_configs": [{"targets": targets}]}],
+    }
+    (network.directory / "prometheus.yml").write_text(json.dumps(config))
+    network.start_process(
+        "prometheus",
+        "--config.file=prometheus.yml",
+        "--storage.tsdb.path=data",
+        f"--web.listen-address={address}:{PROMETHEUS_PORT}",
+        cwd=network.directory,
+    )
+
+    def query_series(expression):
+        path = "/api/v1/query?" + urllib.parse.urlencode({"query": expression})
+        try:
+            reply = json.loads(fetch_http(address, PROMETHEUS_PORT, path))
+        except ConnectionError:
+            return None
+        return [series["metric"] for series in reply["data"]["result"]]
+
+    return query_series
+
+
+def test_alert_fires_and_resolves_on_a_running_tree(network, grandmaster, radio):
+    parent_name = radio.config["parent"][0]["name"] = 'Zürich "A" \\ {x}\n'
+    grandmaster.config["reference"] = {"source": "lease"}
+    for daemon in (grandmaster, radio):
+        enable_metrics(daemon)
+        daemon.start()
+    query_series = start_prometheus(network, [grandmaster, radio])
+
+    alerts = wait_until(lambda: query_series('ALERTS{alertstate="firing"}'), "an alert fires")
+    assert [alert["alertname"] for alert in alerts] == ["SynctreeReferenceLost"]
+    grandmaster.run_ctl("reference", "renew", "--duration-s", 3600, "--utc-offset-s", 37)
+    wait_until(lambda: len(query_series("synctree_state == 1")) == 2, "both are locked")
+    wait_until(lambda: query_series("ALERTS") == [], "every alert resolves")
+    assert query_series("synctree_source_active == 1")[0]["name"] == parent_name
+
+    for metric_name in set(re.findall(r"synctree_\w+", RULES_PATH.read_text())):
+        assert query_series(metric_name), f"the rules use {metric_name}, which is not exported"
+    text = fetch_http(radio.address, METRICS_PORT, "/metrics")
+    run_command("promtool", "check", "metrics", input=text)
+
+
+def test_each_rule_fires_on_its_condition_alone(tmp_path):
+    healthy = {
+        "synctree_up": "1+0x20",
+        "synctree_state": "1+0x20",
+        "synctree_bound_seconds": "1+0x20",
+        "synctree_phase_budget_seconds": "2+0x20",
+        "synctree_disputed": "0+0x20",
+        "synctree_utc_offset_valid": "1+0x20",
+        "synctree_steps_removed": "0+0x20",
+        'synctree_source_info{condition="usable"}': "1+0x20",
+        "synctree_parent_changes_total": "0+0x18 1",
+        "synctree_active_clients": "50+0x20",
+        "synctree_standby_clients": "40+0x20",
+        "synctree_max_clients": "100+0x20",
+        "synctree_authentication_failures_total": "7+0x20",
+        "synctree_requested_transmit_timestamps_total": "0+100x20",
+        "synctree_matched_transmit_timestamps_total": "0+99x20",
+    }
+    faults = {
+        "Down": {"synctree_up": "0+0x20"},
+        "NotLocked": {"synctree_state": "2+0x20"},
+        "BoundOverBudget": {"synctree_bound_seconds": "3+0x20"},
+        "ReferenceLost": {'synctree_info{role="grandmaster",reason="reference_lost"}': "1+0x20"},
+        "Disputed": {"synctree_disputed": "1+0x20"},
+        "UtcOffsetUnknown": {"synctree_utc_offset_valid": "0+0x20"},
+        "SourceUnusable": {'synctree_source_info{name="b",condition="denied"}': "1+0x20"},
+        "ParentFlapping": {"synctree_parent_changes_total": "0+1x20"},
+        "NearlyFull": {"synctree_standby_clients": "41+0x20"},
+        "AuthenticationFailing": {"synctree_authentication_failures_total": "0+1x20"},
+        "TimestampsLost": {"synctree_matched_transmit_timestamps_total": "0+90x20"},
+    }
+    assert list(faults) == re.findall(r"alert: Synctree(\w+)", RULES_PATH.read_text())
+
+    def make_case(series, alert_names):
+        samples = [
+            {"labels": f'{{alertname="Synctree{name}"}}', "value": 1} for name in alert_names
+        ]
+        query = 'count by (alertname) (ALERTS{alertstate="firing"})'
+        return {
+            "interval": "1m",
+            "input_series": [{"series": name, "values": values} for name, values in series.items()],
+            "promql_expr_test": [{"expr": query, "eval_time": "20m", "exp_samples": samples}],
+        }
+
+    cases = [make_case(healthy | fault, [name]) for name, fault in faults.items()]
+    suite = {"rule_files": [str(RULES_PATH)], "tests": [make_case(healthy, []), *cases]}
+    (tmp_path / "suite.yml").write_text(json.dumps(suite))
+    run_command("promtool", "test", "rules", tmp_path / "suite.yml")

@@ -1,0 +1,139 @@
+"""Every synctreectl command, against running daemons."""
+
+import contextlib
+import json
+import signal
+import socket
+
+import pytest
+
+from harness import EVENT_PORT, SOURCE_DIRECTORY, SYNCTREECTL, run_command, wait_until
+
+
+def test_status_gives_the_reason_until_locked(grandmaster, radio):
+    radio.start()
+    assert "free-running: no parent answers" in radio.run_ctl("status").stdout
+    result = radio.run_ctl("wait-locked", "--timeout-s", 0.2, expected_status=1)
+    assert "no parent answers" in result.stderr
+
+    identity = grandmaster.start().get_status()["identity"]
+    radio.run_ctl("wait-locked")
+    status = radio.get_status()
+    assert (status["state"], status["reason"], status["grandmaster"]) == ("locked", None, identity)
+    source_row = radio.run_ctl("sources").stdout.splitlines()[1].split()
+    assert source_row[:4] == ["grandmaster", f"{grandmaster.address}:{EVENT_PORT}", "yes", "usable"]
+    client_row = grandmaster.run_ctl("clients").stdout.splitlines()[1].split()
+    assert client_row[:4] == [f"{radio.address}:{EVENT_PORT}", status["identity"], "radio", "no"]
+
+
+def test_wait_locked_waits_for_the_daemon_to_start(network, grandmaster):
+    grandmaster.write_config()
+    assert "cannot connect" in grandmaster.run_ctl("status", expected_status=1).stderr
+    waiter = network.start_process(SYNCTREECTL, "--config", grandmaster.config_path, "wait-locked")
+    grandmaster.start()
+    assert waiter.wait() == 0
+
+
+@pytest.mark.parametrize("role", ["grandmaster", "relay", "radio"])
+def test_check_config_accepts_the_samples(role):
+    path = SOURCE_DIRECTORY / f"packaging/samples/{role}.toml"
+    assert f"valid {role} configuration" in run_command(SYNCTREECTL, "check-config", path).stdout
+
+
+def test_reload_adds_a_parent_without_losing_lock(network, grandmaster, radio):
+    alternate = network.add_daemon("alternate", "grandmaster").start()
+    grandmaster.start()
+    radio.start().wait_for_status(state="locked")
+    radio.config["parent"].append(alternate.make_parent_table())
+    radio.write_config()
+    radio.run_ctl("reload")
+    radio.wait_for_usable_sources()
+    del radio.config["parent"][0]
+    radio.write_config()
+    radio.send_signal(signal.SIGHUP)
+    radio.wait_for_status(state="locked", parent="alternate")
+    assert radio.read_state_changes() == ["locked"]
+
+
+@pytest.mark.parametrize(
+    "change, expected_error",
+    [({"rate_hz": 0}, "rate_hz must be >= 1"), ({"domain": 45}, "domain requires a restart")],
+)
+def test_failed_reload_changes_nothing(radio, change, expected_error):
+    budget_ns = radio.start().get_status()["phase_budget_ns"]
+    radio.config.update(change, phase_budget_ns=7)
+    radio.write_config()
+    assert expected_error in radio.run_ctl("reload", expected_status=2).stderr
+    radio.send_signal(signal.SIGHUP)
+    wait_until(lambda: len(radio.read_events("reload_failed")) == 2, "both failures are logged")
+    assert radio.get_status()["phase_budget_ns"] == budget_ns
+
+
+def test_reset_clock_is_free_running_until_the_next_lock(grandmaster, radio):
+    grandmaster.start()
+    radio.start().wait_for_status(state="locked")
+    grandmaster.stop()
+    radio.run_ctl("reset-clock")
+    radio.wait_for_status(state="free-running", bound_ns=None)
+    grandmaster.start()
+    radio.wait_for_status(state="locked")
+
+
+def test_rolling_restart_with_drain_keeps_every_radio_locked(network, grandmaster):
+    grandmaster.start()
+    relays = [network.add_daemon(name, "relay", [grandmaster]).start() for name in ("a", "b")]
+    radios = [
+        network.add_daemon(f"radio-{index}", "radio", relays[:: (-1) ** index]).start()
+        for index in range(6)
+    ]
+    for relay in relays:
+        for radio in radios:
+            radio.wait_for_usable_sources()
+            radio.wait_for_status(state="locked")
+        relay.run_ctl("drain")
+        assert all(radio.get_status()["parent"] != relay.name for radio in radios)
+        relay.stop()
+        relay.start().run_ctl("wait-locked")
+    assert [radio.read_state_changes() for radio in radios] == [["locked"]] * len(radios)
+
+
+def test_drain_keeps_serving_a_client_without_an_alternate(grandmaster, radio):
+    grandmaster.start()
+    radio.start().wait_for_status(state="locked")
+    result = grandmaster.run_ctl("drain", "--timeout-s", 4, expected_status=1)
+    assert "1 active client" in result.stderr
+    assert grandmaster.get_status()["draining"]
+    grandmaster.run_ctl("undrain")
+    assert not grandmaster.get_status()["draining"]
+    assert radio.read_state_changes() == ["locked"]
+
+
+def test_commands_for_other_roles_are_rejected(radio):
+    radio.start()
+    assert "no clients to drain" in radio.run_ctl("drain", expected_status=1).stderr
+    assert "only a grandmaster" in radio.run_ctl("reference", "renew", expected_status=1).stderr
+
+
+def test_stalled_and_invalid_control_clients_block_nobody(radio):
+    radio.start()
+    with contextlib.ExitStack() as stack:
+
+        def send_bytes(request):
+            connection = stack.enter_context(socket.socket(socket.AF_UNIX))
+            connection.connect(str(radio.socket_path))
+            connection.sendall(request)
+            return connection
+
+        for request in [b"", b'{"version":', b"x" * 5000, b'{"version":1,"command":"status"}\n']:
+            for _ in range(40):
+                send_bytes(request)
+        for request in [b"\xff\n", b"[]\n", b'{"version":2}\n', b'{"version":1,"command":"x"}\n']:
+            assert "error" in json.loads(send_bytes(request).recv(4096))
+        assert radio.get_status()["role"] == "radio"
+
+
+def test_command_that_timed_out_has_no_later_effect(grandmaster):
+    grandmaster.start().send_signal(signal.SIGSTOP)
+    assert "timed out" in grandmaster.run_ctl("drain", expected_status=1).stderr
+    grandmaster.send_signal(signal.SIGCONT)
+    assert not grandmaster.wait_for_status(state="locked")["draining"]
