@@ -42,12 +42,32 @@ function renderHeader(report) {
 function renderMetrics(report) {
   const getWorstNode = (key) => report.worst[key]?.node ?? "";
   const metrics = [
-    ["Worst time error", formatNanoseconds(report.max_abs_error_ns), getWorstNode("max_abs_error_ns")],
-    ["Bound, p99", formatNanoseconds(report.bound_p99_ns), `median ${formatNanoseconds(report.bound_p50_ns)}`],
-    ["Locked", formatPercent(report.locked_ratio), `last first lock ${formatSeconds(report.all_locked_s)}`],
-    ["Within TDD budget", formatPercent(report.usable_ratio), `exchanges ${formatPercent(report.exchange_ratio)}`],
+    [
+      "Worst time error",
+      formatNanoseconds(report.max_abs_error_ns),
+      getWorstNode("max_abs_error_ns"),
+    ],
+    [
+      "Bound, p99",
+      formatNanoseconds(report.bound_p99_ns),
+      `median ${formatNanoseconds(report.bound_p50_ns)}`,
+    ],
+    [
+      "Locked",
+      formatPercent(report.locked_ratio),
+      `last first lock ${formatSeconds(report.all_locked_s)}`,
+    ],
+    [
+      "Within TDD budget",
+      formatPercent(report.usable_ratio),
+      `exchanges ${formatPercent(report.exchange_ratio)}`,
+    ],
     ["Slowest re-lock", formatSeconds(report.max_relock_s), getWorstNode("max_relock_s")],
-    ["Worst frequency error", formatQuantity(report.max_frequency_error_ppb, "ppb"), getWorstNode("max_frequency_error_ppb")],
+    [
+      "Worst frequency error",
+      formatQuantity(report.max_frequency_error_ppb, "ppb"),
+      getWorstNode("max_frequency_error_ppb"),
+    ],
   ];
   const cards = metrics.map(([label, value, note]) =>
     createElement(
@@ -68,12 +88,21 @@ function renderPromises(report) {
       { class: `promise ${count > 0 ? "fail" : "pass"}`, title: PROMISE_DESCRIPTIONS[name] },
       createElement("strong", {}, name),
       createElement("span", {}, count > 0 ? `${formatCount(count)} violated` : "held"),
-      createElement("small", {}, report.excused[name] > 0 ? `${formatCount(report.excused[name])} excused` : ""),
+      createElement(
+        "small",
+        {},
+        report.excused[name] > 0 ? `${formatCount(report.excused[name])} excused` : "",
+      ),
     ),
   );
   setContent("promises", ...cards);
   if (report.first_violations.length === 0) return;
-  const rows = report.first_violations.map(({ promise, time_s, node, detail }) => [promise, `${time_s.toFixed(3)} s`, node, detail]);
+  const rows = report.first_violations.map(({ promise, time_s, node, detail }) => [
+    promise,
+    `${time_s.toFixed(3)} s`,
+    node,
+    detail,
+  ]);
   setContent("violations", createTable(["First violations", "Time", "Node", "Detail"], rows));
 }
 
@@ -101,7 +130,12 @@ function renderErrorChart(report) {
   });
   const values = series.flatMap(({ points }) => points.flatMap(([, value]) => value ?? []));
   if (values.length === 0) return renderPlaceholder("error-chart", "No radio locked.");
-  const yAxis = createLogAxis("error", [...values, TDD_BUDGET_NS, ACCURACY_LIMIT_NS], 10, formatNanoseconds);
+  const yAxis = createLogAxis(
+    "error",
+    [...values, TDD_BUDGET_NS, ACCURACY_LIMIT_NS],
+    10,
+    formatNanoseconds,
+  );
   const chart = createTimeChart(report, "error-chart", 290, yAxis);
   chart.drawLimit(ACCURACY_LIMIT_NS, "lock limit");
   chart.drawLimit(TDD_BUDGET_NS, "TDD budget");
@@ -138,7 +172,8 @@ function renderDepthChart({ depths }) {
 }
 
 function renderStabilityChart({ stability }) {
-  if (stability.length === 0) return renderPlaceholder("stability-chart", "No samples after the warm-up.");
+  if (stability.length === 0)
+    return renderPlaceholder("stability-chart", "No samples after the warm-up.");
   const intervals = stability.map((point) => point.interval_s);
   const values = stability.flatMap((point) => [point.mtie_ns, point.tdev_ns]);
   const xAxis = createLogAxis("interval", intervals, 0, formatSeconds);
@@ -158,7 +193,12 @@ function renderEvents({ events, max_relock_s: maxRelockSeconds }) {
   if (events.length === 0) return renderPlaceholder("events", "The run has no faults.");
   const createRelockBar = (seconds) => {
     const style = `width: ${(MAX_BAR_WIDTH * seconds) / maxRelockSeconds}px`;
-    return createElement("span", {}, createElement("i", { class: "bar", style }), formatSeconds(seconds));
+    return createElement(
+      "span",
+      {},
+      createElement("i", { class: "bar", style }),
+      formatSeconds(seconds),
+    );
   };
   const rows = events.map((event, index) => [
     index + 1,
