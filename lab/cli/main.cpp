@@ -4,6 +4,7 @@
 #include <iostream>
 
 #include "lab/cli/scenario_commands.hpp"
+#include "lab/sweep/sweep.hpp"
 #include "toml_reader/toml_reader.hpp"
 
 namespace synctree::lab {
@@ -33,11 +34,29 @@ void add_scenario_options(CLI::App& command, ScenarioArguments& arguments) {
   command.add_flag("--quiet", arguments.quiet, "Print no progress");
 }
 
-void add_simulate_options(CLI::App& command, SimulateArguments& arguments) {
-  command
-      .add_option("--threads", arguments.thread_count, "Most threads to use (default: all cores)")
+void add_threads_option(CLI::App& command, unsigned& thread_count) {
+  command.add_option("--threads", thread_count, "Most threads to use (default: all cores)")
       ->type_name("N")
       ->check(CLI::Range(1, 4096).description(""));
+}
+
+void add_sweep_options(CLI::App& command, SweepOptions& options) {
+  command.add_option("--count", options.count, "Number of schedules (default: 100)")
+      ->type_name("N")
+      ->check(CLI::Range(1, 100'000'000).description(""));
+  command.add_option("--seed", options.seed, "Seed of the schedules (default: 1)")
+      ->type_name("N")
+      ->check(
+          CLI::Range(std::int64_t{0}, std::numeric_limits<std::int64_t>::max()).description(""));
+  command
+      .add_option("--output", options.output_directory,
+                  "Directory for the failed scenarios (default: sweep-failures)")
+      ->type_name("DIR");
+  add_threads_option(command, options.thread_count);
+}
+
+void add_simulate_options(CLI::App& command, SimulateArguments& arguments) {
+  add_threads_option(command, arguments.thread_count);
   command
       .add_option("--log", arguments.log_patterns,
                   "Write the events and status of the matching nodes to nodes.log; repeatable")
@@ -71,6 +90,12 @@ int execute_command(int argument_count, char** argument_values) {
   add_simulate_options(simulate, simulate_arguments);
   simulate.callback(
       [&] { exit_status = execute_simulate(scenario_arguments, simulate_arguments); });
+
+  SweepOptions sweep_options{
+      .print_line = [](const std::string& line) { std::cout << line << std::endl; }};
+  CLI::App& sweep = *app.add_subcommand("sweep", "Simulate random networks with random faults");
+  add_sweep_options(sweep, sweep_options);
+  sweep.callback([&] { exit_status = run_sweep(sweep_options) == 0 ? 0 : 1; });
 
   try {
     app.parse(argument_count, argument_values);
