@@ -19,6 +19,33 @@ std::string format_chain(const Scenario& scenario, std::span<const NodeIndex> ch
   return fmt::format("{}", fmt::join(names, " -> "));
 }
 
+/// Returns the times at which `node` was in a healthy chain to `grandmaster` during `span`.
+SpanSet list_traced_spans(const NetworkHistory& network, NodeIndex node, NodeIndex grandmaster,
+                          TimeSpan span) {
+  SpanSet traced;
+  network.visit_chains(node, span, [&](std::span<const NodeIndex> chain, Span part) {
+    if (chain.back() == grandmaster) traced += network.compute_healthy_spans(chain, part);
+  });
+  return traced;
+}
+
+/// A node may join a chain that has just broken, before any packet can tell it so. The chain still
+/// "ended at `grandmaster` within the last 2 s". Returns the part of `span` that this covers.
+SpanSet list_inherited_spans(const NetworkHistory& network, NodeIndex node, NodeIndex grandmaster,
+                             Span span) {
+  SpanSet inherited;
+  const auto visit_chain = [&](std::span<const NodeIndex> chain, Span joined) {
+    const TimeSpan before_joining{joined.lower() - kTraceabilityWindow, joined.lower()};
+    for (const NodeIndex ancestor : chain.subspan(1)) {
+      for (const Span& traced : list_traced_spans(network, ancestor, grandmaster, before_joining)) {
+        inherited += Span(joined.lower(), traced.upper() + kTraceabilityWindow);
+      }
+    }
+  };
+  network.visit_chains(node, {span.lower() - kTraceabilityWindow, span.upper()}, visit_chain);
+  return inherited & span;
+}
+
 }  // namespace
 
 HistoryChecks::HistoryChecks(const NetworkHistory& history, NodeIndex node)
@@ -58,7 +85,10 @@ void HistoryChecks::trace_chains() {
     const RootSpans& root = roots[segment.status.grandmaster];
     const Span lock(span.start, span.end);
     healthy_locks_ += root.uncut & lock;
-    untraceable_ += SpanSet(lock) - (root.recent & lock);
+    for (const Span& untraced : SpanSet(lock) - (root.recent & lock)) {
+      untraceable_ += SpanSet(untraced) -
+                      list_inherited_spans(network_, node_, segment.status.grandmaster, untraced);
+    }
   });
 }
 

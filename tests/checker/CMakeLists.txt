@@ -1,0 +1,1 @@
+synctree_add_test(checker synctree_lab_sweep)

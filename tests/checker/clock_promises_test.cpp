@@ -1,0 +1,150 @@
+// monotonic, slew, bound and accuracy, at samples and at clock updates.
+#include <gtest/gtest.h>
+
+#include "tests/checker/scripted_network.hpp"
+
+namespace synctree::lab {
+namespace {
+
+Counts check_radio_from(ScenarioTime start, const Script& script) {
+  return count_violations(run_script(make_test_scenario(), [&](ScriptedRead& read) {
+    if (read.matches(kRadio, start)) script(read);
+  }));
+}
+
+Counts check_holdover_error(const std::function<Duration(Duration)>& compute_error) {
+  return check_radio_from(100s, [&](ScriptedRead& read) {
+    if (read.time < 190s) return;
+    read.state = ClockState::kHoldover;
+    read.bound_ns = 1e12;
+    read.error = compute_error(read.time - 190s);
+  });
+}
+
+TEST(Bound, AllowsEqualityAndCountsEachExcess) {
+  EXPECT_EQ(check_radio_from(199s, [](auto& read) { read.error = -1000ns; }), Counts{});
+  EXPECT_EQ(check_radio_from(199s, [](auto& read) { read.error = -1001ns; }),
+            (Counts{{"bound", 21}}));
+}
+
+TEST(Bound, MustBeFiniteUnlessFreeRunning) {
+  for (const double bound_ns : {INFINITY, NAN}) {
+    EXPECT_EQ(check_radio_from(200s, [&](auto& read) { read.bound_ns = bound_ns; }),
+              (Counts{{"bound", 1}}));
+  }
+}
+
+TEST(Accuracy, AppliesAboveFiveMicrosecondsWhileLocked) {
+  const auto check_error = [](Duration error, ClockState state) {
+    return check_radio_from(200s, [&](ScriptedRead& read) {
+      read.error = error;
+      read.bound_ns = 6000;
+      read.state = state;
+    });
+  };
+  EXPECT_EQ(check_error(5000ns, ClockState::kLocked), Counts{});
+  EXPECT_EQ(check_error(5001ns, ClockState::kHoldover), Counts{});
+  EXPECT_EQ(check_error(5001ns, ClockState::kLocked), (Counts{{"accuracy", 1}}));
+}
+
+TEST(Slew, AllowsOneHundredPpmPlusEightNanoseconds) {
+  EXPECT_EQ(check_holdover_error([](Duration elapsed) { return elapsed / 10'000; }), Counts{});
+  EXPECT_EQ(check_holdover_error([](Duration) { return 5008ns; }), Counts{});
+  EXPECT_EQ(check_holdover_error([](Duration) { return -5009ns; }), (Counts{{"slew", 1}}));
+}
+
+TEST(Slew, GrantsTheToleranceOncePerIntervalAndNotPerSample) {
+  const Counts counts =
+      check_holdover_error([](Duration elapsed) { return elapsed / kScriptPeriod * 5001ns; });
+  EXPECT_EQ(counts, (Counts{{"slew", 200 / 9}}));
+}
+
+TEST(Slew, ForbidsFreeRunningUntilAPowerCycle) {
+  for (const std::uint32_t power_cycle_count : {0, 1}) {
+    const Counts counts = check_radio_from(200s, [&](ScriptedRead& read) {
+      read.state = ClockState::kFreeRunning;
+      read.power_cycle_count = power_cycle_count;
+    });
+    EXPECT_EQ(counts, power_cycle_count == 0 ? (Counts{{"slew", 1}}) : Counts{});
+  }
+}
+
+TEST(Monotonic, ComparesWithTheLatestTimeEverRead) {
+  EXPECT_EQ(check_holdover_error([](Duration) { return -160ms; }),
+            (Counts{{"monotonic", 3}, {"slew", 1}}));
+}
+
+TEST(Monotonic, HoldsAcrossAPowerCycle) {
+  const Counts counts = check_radio_from(200s, [](ScriptedRead& read) {
+    read.state = ClockState::kHoldover;
+    read.error = -1s;
+    read.bound_ns = 2e9;
+    read.power_cycle_count = 1;
+  });
+  EXPECT_EQ(counts, (Counts{{"monotonic", 1}}));
+}
+
+/// Publishes records between two samples, where no read sees them.
+class ClockUpdateTest : public testing::Test {
+ protected:
+  static ClockRecord make_record(ScenarioTime time, NodeIndex parent, NodeIndex grandmaster) {
+    return {.activation_time = OscillatorTime{time},
+            .base_time = to_reference_time(time),
+            .error_ns = {-1000, 1000},
+            .lock_expiry = OscillatorTime{kNever},
+            .phase_budget_ns = 5000,
+            .parent_expiry = OscillatorTime{kNever},
+            .parent = to_clock_identity(parent),
+            .grandmaster = to_clock_identity(grandmaster),
+            .has_locked = true};
+  }
+
+  /// Makes `relay` follow the other relay from `start` until the edge expires at `expiry`.
+  void publish_brief_edge(NodeIndex relay, ScenarioTime start, ScenarioTime expiry) {
+    const NodeIndex grandmaster = relay % 2;
+    ClockRecord record = make_record(start, relay == kRelayA ? kRelayB : kRelayA, grandmaster);
+    record.parent_expiry = OscillatorTime{expiry};
+    checker.observe_record(relay, record);
+    checker.observe_record(relay, make_record(100s + 40ms, grandmaster, grandmaster));
+  }
+
+  Counts finish_run() {
+    return count_violations(run_script(
+        scenario, [](auto&) {}, checker));
+  }
+
+  Scenario scenario = make_test_scenario();
+  Checker checker{scenario, {}};
+};
+
+TEST_F(ClockUpdateTest, FindsAStepThatIsUndoneBeforeTheNextSample) {
+  ClockRecord stepped = make_record(100s + 10ms, kRelayA, kGrandmasterA);
+  stepped.base_time += 20ns;
+  checker.observe_record(kRadio, make_record(1s, kRelayA, kGrandmasterA));
+  checker.observe_record(kRadio, stepped);
+  checker.observe_record(kRadio, make_record(100s + 20ms, kRelayA, kGrandmasterA));
+  EXPECT_EQ(finish_run(), (Counts{{"monotonic", 1}, {"slew", 2}}));
+}
+
+TEST_F(ClockUpdateTest, DoesNotExtrapolateARecordOverAMissedOne) {
+  ClockRecord drifting = make_record(1s, kRelayA, kGrandmasterA);
+  drifting.rate_ppb = 100;
+  checker.observe_record(kRadio, drifting);
+  checker.observe_record(kRadio, make_record(100s + 20ms, kRelayA, kGrandmasterA), false);
+  EXPECT_EQ(finish_run(), Counts{});
+}
+
+TEST_F(ClockUpdateTest, FindsALoopOfOneNanosecond) {
+  publish_brief_edge(kRelayA, 100s + 10ms, 100s + 20ms + 1ns);
+  publish_brief_edge(kRelayB, 100s + 20ms, 100s + 30ms);
+  EXPECT_EQ(finish_run(), (Counts{{"loop", 1}}));
+}
+
+TEST_F(ClockUpdateTest, AcceptsAnEdgeThatReversesAsTheOldOneExpires) {
+  publish_brief_edge(kRelayA, 100s + 10ms, 100s + 20ms);
+  publish_brief_edge(kRelayB, 100s + 20ms, 100s + 30ms);
+  EXPECT_EQ(finish_run(), Counts{});
+}
+
+}  // namespace
+}  // namespace synctree::lab

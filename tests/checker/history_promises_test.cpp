@@ -1,0 +1,202 @@
+// traceability, availability, relock, early_service and the excuses.
+#include <gmock/gmock.h>
+
+#include "tests/checker/scripted_network.hpp"
+
+namespace synctree::lab {
+namespace {
+
+std::string format_event(std::string_view action, std::string_view pattern, double duration_s,
+                         std::string_view keys = "") {
+  return fmt::format(R"({{ at_s = 50, action = "{}", nodes = ["{}"], duration_s = {}{} }})", action,
+                     pattern, duration_s, keys);
+}
+
+Counts check_script(
+    std::string_view events, const Script& script = [](auto&) {}) {
+  return count_violations(run_script(make_test_scenario(events), script));
+}
+
+Script set_radio_state(ClockState state, ScenarioTime start, ScenarioTime end) {
+  return [=](ScriptedRead& read) {
+    if (read.matches(kRadio, start, end)) read.state = state;
+  };
+}
+
+Script set_radio_holdover(ScenarioTime end) {
+  return set_radio_state(ClockState::kHoldover, 50s, end);
+}
+
+TEST(Traceability, AllowsTwoSecondsAfterTheGrandmasterFails) {
+  for (const char* action : {"crash", "pause", "reference_loss"}) {
+    EXPECT_EQ(check_script(format_event(action, "gm-a", 2)), Counts{}) << action;
+    EXPECT_EQ(check_script(format_event(action, "gm-a", 2.001)), (Counts{{"traceability", 2}}))
+        << action;
+  }
+}
+
+TEST(Traceability, CountsTheTwoSecondsOfAJoinedChainFromItsBreak) {
+  const auto check_lock_until = [](ScenarioTime end) {
+    return check_script(format_event("crash", "gm-b", 10), [&](ScriptedRead& read) {
+      if (read.matches(kRelayB, 51s, 60s)) read.state = ClockState::kHoldover;
+      if (!read.matches(kRadio, 50500ms, end)) return;
+      read.parent = kRelayB;
+      read.grandmaster = kGrandmasterB;
+    });
+  };
+  EXPECT_EQ(check_lock_until(52s), Counts{});
+  EXPECT_EQ(check_lock_until(52050ms), (Counts{{"traceability", 1}}));
+}
+
+TEST(Traceability, EndsAtAStoppedRelay) {
+  EXPECT_EQ(check_script(format_event("pause", "relay-a", 3)), (Counts{{"traceability", 1}}));
+}
+
+TEST(Traceability, NamesTheChainThatMissesThePublishedGrandmaster) {
+  const CheckResult result = run_script(make_test_scenario(), [](ScriptedRead& read) {
+    if (read.matches(kRadio, 50s)) read.parent = kRelayB;
+  });
+  ASSERT_EQ(count_violations(result), (Counts{{"traceability", 1}}));
+  const Failure& failure = result.get_promise(Promise::kTraceability).first_violations.at(0);
+  EXPECT_EQ(failure.time, 52s);
+  EXPECT_THAT(failure.detail, testing::HasSubstr("radio -> relay-b -> gm-b"));
+}
+
+TEST(Traceability, RequiresThePublishedParentOnTheWire) {
+  const Counts counts = check_script("", [](ScriptedRead& read) {
+    if (read.matches(kRadio, 50s, 53s)) read.exchange_count = 0;
+  });
+  EXPECT_EQ(counts, (Counts{{"traceability", 20}}));
+}
+
+TEST(Availability, AllowsTheWarmupOrNinetySeconds) {
+  const Script late_lock = set_radio_state(ClockState::kFreeRunning, 0s, 91s);
+  EXPECT_EQ(check_script("", set_radio_state(ClockState::kFreeRunning, 0s, 90s)), Counts{});
+  EXPECT_EQ(check_script("", late_lock), (Counts{{"availability", 1}}));
+  EXPECT_FALSE(run_script(make_test_scenario("", {"warmup_s=91"}), late_lock).has_violations());
+}
+
+TEST(Availability, CountsAPathOnlyThroughRelaysThatHaveLocked) {
+  const Counts counts = check_script("", [](ScriptedRead& read) {
+    const bool is_relay = read.node == kRelayA || read.node == kRelayB;
+    if ((is_relay && read.time < 80s) || read.matches(kRadio, 0s, 170s))
+      read.state = ClockState::kFreeRunning;
+  });
+  EXPECT_EQ(counts, Counts{});
+}
+
+TEST(Relock, AllowsThirtySeconds) {
+  EXPECT_EQ(check_script("", set_radio_holdover(80s)), Counts{});
+  EXPECT_EQ(check_script("", set_radio_holdover(80s + 50ms)), (Counts{{"relock", 1}}));
+}
+
+TEST(Relock, SkipsANodeWithoutLockRequired) {
+  Scenario scenario = make_test_scenario();
+  scenario.nodes[kRadio].lock_required = false;
+  EXPECT_FALSE(run_script(scenario, set_radio_holdover(kNever)).has_violations());
+  EXPECT_FALSE(
+      run_script(scenario, set_radio_state(ClockState::kFreeRunning, 0s, kNever)).has_violations());
+}
+
+TEST(Relock, CountsFromTheReturnOfAWorkingPath) {
+  for (const std::string& event :
+       {format_event("partition", "radio", 60, R"(, direction = "in")"),
+        format_event("pause", "relay-?", 60), format_event("crash", "radio", 60),
+        format_event("set_link", "radio", 60, R"(, link = "dead")")}) {
+    EXPECT_EQ(check_script(event, set_radio_holdover(140s)), Counts{}) << event;
+    EXPECT_EQ(check_script(event, set_radio_holdover(141s)), (Counts{{"relock", 1}})) << event;
+  }
+}
+
+TEST(Relock, CountsAPathThroughAnUnusedCandidate) {
+  EXPECT_EQ(check_script(format_event("crash", "relay-a", 150), set_radio_holdover(kNever)),
+            (Counts{{"relock", 1}}));
+}
+
+TEST(Relock, AddsTheTimeToSlewTheErrorAway) {
+  const auto check_peak_error = [](Duration peak) {
+    return check_script("", [&](ScriptedRead& read) {
+      if (!read.matches(kRadio, 50s, 90s)) return;
+      read.state = ClockState::kHoldover;
+      read.error = peak - peak * (std::chrono::abs(read.time - 70s) / 1ms) / 20'000;
+      read.bound_ns = 1e7;
+    });
+  };
+  EXPECT_EQ(check_peak_error(1001us), Counts{});
+  EXPECT_EQ(check_peak_error(999us), (Counts{{"relock", 1}}));
+}
+
+TEST(Relock, IgnoresAShortLockUnlessAnEventEndsIt) {
+  const Script short_lock = [](ScriptedRead& read) {
+    if (read.matches(kRadio, 25s, 45s) || read.matches(kRadio, 51s, 70s))
+      read.state = ClockState::kHoldover;
+  };
+  EXPECT_EQ(check_script("", short_lock), (Counts{{"relock", 1}}));
+  EXPECT_EQ(check_script(format_event("pause", "relay-a", 1), short_lock), Counts{});
+}
+
+Counts check_service_after_restart(ScenarioTime service_time) {
+  const Scenario scenario = make_test_scenario(format_event("crash", "relay-b", 0.2));
+  Checker checker(scenario, {});
+  checker.record_lifecycle_event(kRelayB, service_time, LifecycleEvent::kFirstService);
+  const Script script = [](ScriptedRead& read) {
+    if (read.matches(kRelayB, 50s, 51s)) read.state = ClockState::kLocked;
+    if (read.matches(kRelayB, 51s, 55s)) read.state = ClockState::kHoldover;
+  };
+  return count_violations(run_script(scenario, script, checker));
+}
+
+TEST(EarlyService, RequiresALockOfTheRestartedProcess) {
+  EXPECT_EQ(check_service_after_restart(55s), Counts{});
+  EXPECT_EQ(check_service_after_restart(55s - 1ms), (Counts{{"early_service", 1}}));
+  EXPECT_EQ(check_service_after_restart(50s + 500ms), (Counts{{"early_service", 1}}));
+}
+
+/// `node` exceeds its bound from 40 s to 120 s, around a fault from 50 s to 90 s. Returns the
+/// number of those seconds that are excused.
+std::uint64_t count_excused_seconds(const std::string& fault, NodeIndex node) {
+  const CheckResult result = run_script(make_test_scenario(fault), [&](ScriptedRead& read) {
+    if (read.matches(node, 40s, 120s)) read.error = 2us;
+  });
+  const PromiseResult& bound = result.get_promise(Promise::kBound);
+  EXPECT_EQ(bound.excused_count + bound.violation_count, 80s / kScriptPeriod);
+  return bound.excused_count / (1s / kScriptPeriod);
+}
+
+TEST(Excuses, CoverTheFaultedNodeAndItsDescendantsForTheirOwnWindows) {
+  const std::string step = format_event("phase_step", "relay-a", 40, ", step_ns = 1e5");
+  const std::string ramp = format_event("frequency_ramp", "relay-a", 40, ", ppb_per_s = 9");
+  EXPECT_EQ(count_excused_seconds(step, kRelayA), 50);
+  EXPECT_EQ(count_excused_seconds(step, kRadio), 20);
+  EXPECT_EQ(count_excused_seconds(ramp, kRadio), 50);
+  EXPECT_EQ(count_excused_seconds(step, kRelayB), 0);
+  EXPECT_EQ(count_excused_seconds(format_event("pause", "relay-a", 40), kRelayA), 0);
+}
+
+TEST(Excuses, NeverCoverADescendantsAccuracyOrALoop) {
+  const std::string step = format_event("phase_step", "relay-?", 40, ", step_ns = 1e5");
+  const CheckResult result = run_script(make_test_scenario(step), [](ScriptedRead& read) {
+    if (read.matches(kRadio, 51s, 52s)) read.error = 5001ns;
+    if (read.matches(kRelayA, 51s, 52s)) read.parent = kRelayB;
+    if (read.matches(kRelayB, 51s, 52s)) read.parent = kRelayA;
+  });
+  EXPECT_EQ(count_violations(result), (Counts{{"accuracy", 20}, {"loop", 1}}));
+  EXPECT_EQ(count_excused(result), (Counts{{"bound", 20}}));
+}
+
+TEST(Excuses, GiveDescendantsTenSecondsToLeaveAFaultyGrandmaster) {
+  EXPECT_EQ(check_script(format_event("phase_step", "gm-a", 10, ", step_ns = 1e5")), Counts{});
+  EXPECT_EQ(check_script(format_event("phase_step", "gm-a", 11, ", step_ns = 1e5")),
+            (Counts{{"traceability", 2}}));
+}
+
+TEST(Excuses, RestartTheRelockTimeout) {
+  const Scenario scenario =
+      make_test_scenario(format_event("phase_step", "radio", 40, ", step_ns = 1e5"));
+  EXPECT_EQ(count_excused(run_script(scenario, set_radio_holdover(130s))), (Counts{{"relock", 1}}));
+  EXPECT_EQ(count_violations(run_script(scenario, set_radio_holdover(131s))),
+            (Counts{{"relock", 1}}));
+}
+
+}  // namespace
+}  // namespace synctree::lab
