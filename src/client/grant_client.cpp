@@ -89,7 +89,9 @@ void GrantClient::handle_grant(MonotonicTime now, const Message& message, const 
     if (!is_third_party && message.sequence_id != sequence_id_ && now < grant.expiry) return;
     grant = Grant{tlv.message_type};
     is_denied_ = true;
-    if (is_third_party && tlv.message_type == MessageType::kSync) {
+    // A server that is full or not ready denies Announce too, whatever the rate.
+    const bool has_announce_grant = now < grants_.front().expiry;
+    if (is_third_party && tlv.message_type == MessageType::kSync && has_announce_grant) {
       // The rate may be the cause. Halve it down to 1 Hz, then start again from the full rate.
       const bool is_slowest = compute_log_interval(MessageType::kDelayResp) == 0;
       rate_reduction_count_ = is_slowest ? 0 : rate_reduction_count_ + 1;
