@@ -150,6 +150,7 @@ void read_management(ByteReader& reader, ManagementBody& management) {
   const bool is_error = type == layout::kManagementErrorTlv;
   if (is_error) management.error_id = read_in_range<std::uint16_t>(value, 1, 0xFFFF);
   management.management_id = value.read<std::uint16_t>();
+  if (is_error) value.read_bytes(4);
   reader.require(value.is_valid() && value.get_remaining_size() % 2 == 0 &&
                  (is_error || type == layout::kManagementTlv));
   if (!is_error) management.data = value.read_bytes(value.get_remaining_size());
