@@ -1,16 +1,12 @@
 add_executable(write_sample_packets write_sample_packets.cpp)
 set(fuzz_targets write_sample_packets)
 
-# run.sh sets SYNCTREE_FUZZ. Other builds only compile the harnesses, since libFuzzer needs Clang.
+# libFuzzer needs Clang, so only run.sh builds the harnesses.
 file(GLOB harnesses CONFIGURE_DEPENDS *_fuzzer.cpp)
 foreach(harness IN LISTS harnesses)
   cmake_path(GET harness STEM name)
-  if(SYNCTREE_FUZZ)
-    add_executable(${name} ${harness})
-    target_link_options(${name} PRIVATE -fsanitize=fuzzer)
-  else()
-    add_library(${name} OBJECT ${harness})
-  endif()
+  add_executable(${name} EXCLUDE_FROM_ALL ${harness})
+  target_link_options(${name} PRIVATE -fsanitize=fuzzer)
   list(APPEND fuzz_targets ${name})
 endforeach()
 

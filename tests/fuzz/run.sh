@@ -13,7 +13,7 @@ fi
 
 build_directory=build/fuzz
 cmake -S . -B "$build_directory" -G Ninja --log-level=WARNING \
-  -DCMAKE_C_COMPILER=clang -DCMAKE_CXX_COMPILER=clang++ -DSYNCTREE_FUZZ=ON -DSYNCTREE_SANITIZE=ON \
+  -DCMAKE_C_COMPILER=clang -DCMAKE_CXX_COMPILER=clang++ -DSYNCTREE_SANITIZE=ON \
   -DCMAKE_CXX_FLAGS="-O1 -g1 -D_GLIBCXX_ASSERTIONS -fsanitize=fuzzer-no-link"
 cmake --build "$build_directory" --target write_sample_packets "${names[@]/%/_fuzzer}"
 mkdir -p "$build_directory/corpus/packet"

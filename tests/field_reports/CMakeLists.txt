@@ -1,0 +1,1 @@
+synctree_add_test(field_reports synctree_node)

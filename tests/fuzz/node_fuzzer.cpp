@@ -1,0 +1,103 @@
+// Fuzzes Node::handle_packet by editing the traffic of a grandmaster, a relay and a radio. Random
+// packets would almost never match an outstanding request, and so would not reach the estimator.
+#include <fuzzer/FuzzedDataProvider.h>
+
+#include <cstdlib>
+
+#include "tests/node/test_network.hpp"
+#include "tests/wire/sample_messages.hpp"
+
+namespace synctree::test {
+namespace {
+
+constexpr int kMaxEditCount = 12;
+constexpr Duration kMaxRunDuration = 8s;
+/// Nodes lock on their first samples, before they have learned a delay floor.
+constexpr double kPhaseBudgetNs = 1e6;
+
+/// Adds `addends` to the bytes at `offset` in a run of packets.
+struct PacketEdit {
+  explicit PacketEdit(FuzzedDataProvider& input)
+      : source(make_endpoint(input.ConsumeIntegralInRange(0, 2))),
+        type(input.PickValueInArray({MessageType::kSync, MessageType::kDelayReq,
+                                     MessageType::kFollowUp, MessageType::kDelayResp,
+                                     MessageType::kAnnounce, MessageType::kSignaling})),
+        offset(input.ConsumeIntegral<std::uint8_t>()),
+        first_index(input.ConsumeIntegralInRange(0, type >= MessageType::kAnnounce ? 7 : 127)),
+        packet_count(1 << input.ConsumeIntegralInRange(0, 8)),
+        addends(input.ConsumeBytes<std::uint8_t>(input.ConsumeIntegralInRange(1, 8))) {}
+
+  void edit_packet(InFlightPacket& packet) {
+    if (packet.source != source || MessageType{packet.payload[0]} != type) return;
+    const int index = match_count++;
+    if (index < first_index || index >= first_index + packet_count) return;
+    for (std::size_t position = 0; position < addends.size(); ++position) {
+      packet.payload[(offset + position) % packet.payload.size()] += addends[position];
+    }
+  }
+
+  Endpoint source;
+  MessageType type;
+  std::size_t offset;
+  int first_index;
+  int packet_count;
+  samples::Bytes addends;
+  int match_count = 0;
+};
+
+/// Makes the receiver of `packet` answer as a third-party server does.
+void remove_session(InFlightPacket& packet) {
+  Message message;
+  if (!decode_message(packet.payload, message)) std::abort();
+  message.session.reset();
+  packet.payload = samples::encode_bytes(message);
+}
+
+/// Aborts if a clock that has locked steps or slews by more than 100 ppm in a 1 ms step.
+void check_clock(const TestNetwork::Host& host, ClockReading& previous) {
+  const ClockReading reading = host.read_page();
+  if (!(reading.bound_ns >= 0) || (previous.state != ClockState::kFreeRunning &&
+                                   std::chrono::abs(reading.time - previous.time - 1ms) > 108ns)) {
+    std::abort();
+  }
+  previous = reading;
+}
+
+void fuzz_nodes(FuzzedDataProvider& input) {
+  TestNetwork network;
+  const std::array hosts{&network.add_host(Role::kGrandmaster),
+                         &network.add_host(Role::kRelay, {0}),
+                         &network.add_host(Role::kRadio, {1, 0})};
+  for (auto* host : hosts) {
+    host->config.phase_budget_ns = kPhaseBudgetNs;
+    for (ParentConfig& parent : host->config.parents) parent.short_exchange = !input.ConsumeBool();
+    host->start_node();
+  }
+  const bool has_third_party = input.ConsumeBool();
+  const Duration duration = kMaxRunDuration / input.ConsumeIntegralInRange(1, 4);
+  std::vector<PacketEdit> edits;
+  while (input.remaining_bytes() > 0 && edits.size() < kMaxEditCount) edits.emplace_back(input);
+
+  network.packet_filter = [&](InFlightPacket& packet) {
+    if (has_third_party && packet.destination == make_endpoint(0)) remove_session(packet);
+    for (PacketEdit& edit : edits) edit.edit_packet(packet);
+    return true;
+  };
+  std::array<ClockReading, hosts.size()> readings;
+  network.run_until(
+      [&] {
+        for (const auto* host : hosts) check_clock(*host, readings.at(host->index));
+        return false;
+      },
+      duration);
+  for (const auto* host : hosts) std::ignore = host->get_status();
+}
+
+}  // namespace
+}  // namespace synctree::test
+
+extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
+  FuzzedDataProvider input(data, size);
+  synctree::test::fuzz_nodes(input);
+  return 0;
+}

@@ -1,0 +1,89 @@
+"""Running daemons authenticate each other, rotate keys and recover from restarts."""
+
+import signal
+
+import pytest
+
+from harness import SYNCTREECTL, run_command, wait_until
+
+KEYS = {
+    1: "SHA256-128 HEX:" + "11" * 32,
+    2: "AES256 HEX:" + "22" * 32,
+}
+
+
+def configure_keys(daemon, key_ids, active_key_id, keys=KEYS):
+    lines = ["[security_association]", "spp 3", *(f"{key_id} {keys[key_id]}" for key_id in key_ids)]
+    (daemon.directory / "sa.cfg").write_text("\n".join(lines))
+    daemon.config["authentication"] = dict(sa_file="sa.cfg", spp=3, active_key_id=active_key_id)
+    daemon.write_config()
+    return daemon
+
+
+def get_counter(daemon, name):
+    return daemon.get_status()["counters"][name]
+
+
+def wait_for_exchanges(daemon):
+    expected_count = get_counter(daemon, "exchange_count") + 8
+    wait_until(lambda: get_counter(daemon, "exchange_count") >= expected_count, "8 more exchanges")
+
+
+@pytest.fixture
+def tree(network):
+    grandmaster = network.add_daemon("grandmaster", "grandmaster")
+    relay = network.add_daemon("relay", "relay", [grandmaster])
+    relay.config["server"]["worker_count"] = 2
+    radio = network.add_daemon("radio", "radio", [relay])
+    for daemon in network.daemons:
+        configure_keys(daemon, [1], 1).start()
+    radio.wait_for_status(state="locked")
+    return grandmaster, relay, radio
+
+
+def test_key_rotation_keeps_the_lock(tree):
+    radio = tree[-1]
+    for key_ids, active_key_id in [([1, 2], 1), ([1, 2], 2), ([2], 2)]:
+        for daemon in tree:
+            configure_keys(daemon, key_ids, active_key_id).run_ctl("reload")
+            wait_for_exchanges(radio)
+    for daemon in tree:
+        assert [event["state"] for event in daemon.read_events("state_changed")] == ["locked"]
+        assert get_counter(daemon, "authentication_failure_count") == 0
+
+
+def test_lock_returns_after_a_relay_crash(tree):
+    _, relay, radio = tree
+    relay.stop(signal.SIGKILL)
+    radio.wait_for_status(state="holdover")
+    relay.start()
+    radio.wait_for_status(state="locked")
+
+
+@pytest.mark.parametrize("keys", [None, {1: "SHA256-128 HEX:" + "33" * 32}], ids=["none", "wrong"])
+def test_client_without_the_key_gets_no_packet(network, keys):
+    grandmaster = configure_keys(network.add_daemon("grandmaster", "grandmaster"), [1], 1).start()
+    radio = network.add_daemon("radio", "radio", [grandmaster])
+    if keys:
+        configure_keys(radio, [1], 1, keys)
+    radio.start()
+    wait_until(lambda: get_counter(grandmaster, "authentication_failure_count") >= 4, "4 requests")
+    assert get_counter(grandmaster, "sent_count") == 0
+    assert radio.get_status()["state"] == "free-running"
+
+
+@pytest.mark.parametrize(
+    "change, expected_error",
+    [
+        ({"spp": 4}, "authentication.spp must name an association"),
+        ({"active_key_id": 2}, "authentication.active_key_id must name a key of spp 3"),
+        ({"sa_file": "missing.cfg"}, "missing.cfg"),
+        ({"sa_file": "synctreed.toml"}, "synctreed.toml:1: expected [security_association]"),
+    ],
+)
+def test_bad_configuration_names_its_cause(network, change, expected_error):
+    daemon = configure_keys(network.add_daemon("grandmaster", "grandmaster"), [1], 1)
+    daemon.config["authentication"].update(change)
+    daemon.write_config()
+    result = run_command(SYNCTREECTL, "check-config", daemon.config_path, expected_status=2)
+    assert expected_error in result.stderr
