@@ -178,6 +178,7 @@ void ParentFollower::describe_route(Instant now, const Source& active, TimeState
                                         static_cast<std::uint16_t>(grandmaster_.steps_removed + 1));
 
   lease_.renew(now.monotonic + kActivationDelay, reply);
+  grandmaster_.identity = lease_.get_grandmaster();
   const OscillatorTime lease_expiry = to_oscillator_time(now, lease_.get_expiry(now.monotonic));
   state.condition =
       lease_expiry > now.oscillator ? active.get_condition() : SourceCondition::kStaleChain;

@@ -12,31 +12,28 @@ class ChainLease {
   /// Extends the lease from the active parent's `reply`. The clock page names that parent from
   /// `publication_time` on.
   void renew(MonotonicTime publication_time, const ParentReply& reply) {
-    const Route route{reply.identity.clock_identity, reply.status.grandmaster.identity};
-    if (route != route_ || publication_time > edge_expiry_) {
-      route_ = route;
-      route_start_ = publication_time;
+    if (reply.identity != parent_ || publication_time > edge_expiry_) {
+      parent_ = reply.identity;
+      edge_start_ = publication_time;
     }
     edge_expiry_ = reply.get_edge_expiry();
     // Every node accepts only a lease that left the grandmaster after its own edge was made. So
     // the whole chain existed at the lease's origin, however the parents changed before or since.
-    if (reply.chain_expiry - kLeaseDuration >= route_start_) {
-      expiry_ = std::max(expiry_, reply.chain_expiry);
-    }
+    const bool is_extension =
+        reply.chain_expiry - kLeaseDuration >= edge_start_ && reply.chain_expiry > expiry_;
+    if (is_extension || expiry_ < publication_time)
+      grandmaster_ = reply.status.grandmaster.identity;
+    if (is_extension) expiry_ = reply.chain_expiry;
   }
 
   [[nodiscard]] MonotonicTime get_expiry(MonotonicTime now) const { return std::max(expiry_, now); }
+  /// Returns the issuer of the lease or, once it has expired, the parent's grandmaster.
+  [[nodiscard]] ClockIdentity get_grandmaster() const { return grandmaster_; }
 
  private:
-  struct Route {
-    ClockIdentity parent = 0;
-    ClockIdentity grandmaster = 0;
-
-    friend bool operator==(const Route&, const Route&) = default;
-  };
-
-  Route route_;
-  MonotonicTime route_start_;
+  PortIdentity parent_;
+  ClockIdentity grandmaster_ = 0;
+  MonotonicTime edge_start_;
   MonotonicTime edge_expiry_ = MonotonicTime::min();
   MonotonicTime expiry_ = MonotonicTime::min();
 };
