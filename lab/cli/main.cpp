@@ -82,7 +82,10 @@ int execute_command(int argument_count, char** argument_values) {
   ScenarioArguments scenario_arguments;
   CLI::App& run = *app.add_subcommand("run", "Run a scenario with real processes and sockets");
   add_scenario_options(run, scenario_arguments);
-  run.callback([&] { exit_status = execute_run(scenario_arguments); });
+  std::optional<std::string> peer_file_path;
+  run.add_option("--peers", peer_file_path, "File that assigns ptp4l or chronyd to nodes")
+      ->type_name("FILE");
+  run.callback([&] { exit_status = execute_run(scenario_arguments, peer_file_path); });
 
   SimulateArguments simulate_arguments;
   CLI::App& simulate = *app.add_subcommand("simulate", "Run a scenario in virtual time");

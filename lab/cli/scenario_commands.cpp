@@ -80,13 +80,17 @@ int report_result(const Scenario& scenario, const RunDescription& run, const Che
 
 }  // namespace
 
-int execute_run(const ScenarioArguments& arguments) {
-  const Scenario scenario = load_requested_scenario(arguments);
+int execute_run(const ScenarioArguments& arguments,
+                const std::optional<std::string>& peer_file_path) {
+  Scenario scenario = load_requested_scenario(arguments);
+  const PeerPlan peers = peer_file_path ? load_peer_plan(*peer_file_path, scenario) : PeerPlan{};
+  for (const auto& [node, peer] : peers) scenario.nodes[node].lock_required = false;
   create_output_directory(arguments.output_directory);
   const LiveRunResult result =
       run_live_scenario(scenario, {.output_directory = arguments.output_directory,
                                    .trace_patterns = arguments.trace_patterns,
-                                   .show_progress = !arguments.quiet});
+                                   .show_progress = !arguments.quiet,
+                                   .peers = peers});
   return report_result(scenario, result.description, result.check_result,
                        arguments.output_directory);
 }

@@ -26,7 +26,8 @@ struct SimulateArguments {
 };
 
 // Each returns the exit status, and throws `InputError` for bad input.
-[[nodiscard]] int execute_run(const ScenarioArguments& arguments);
+[[nodiscard]] int execute_run(const ScenarioArguments& arguments,
+                              const std::optional<std::string>& peer_file_path);
 [[nodiscard]] int execute_simulate(const ScenarioArguments& arguments,
                                    const SimulateArguments& simulate_arguments);
 

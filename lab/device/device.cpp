@@ -36,6 +36,10 @@ Device* create_device() try {
 
 }  // namespace
 
+std::optional<NodeIndex> parse_node_name(std::string_view prefix, std::string_view name) {
+  return name.starts_with(prefix) ? parse_node_index(name.substr(prefix.size())) : std::nullopt;
+}
+
 SimulatedNode::SimulatedNode(const SharedState& state, NodeDescription description)
     : index(description.node),
       port(state, index, std::move(description.incoming_paths),
@@ -73,8 +77,7 @@ SimulatedNode* Device::find_node(NodeIndex node) {
 }
 
 SimulatedNode* Device::find_named_node(std::string_view prefix, std::string_view name) {
-  if (!name.starts_with(prefix)) return nullptr;
-  const std::optional<NodeIndex> node = parse_node_index(name.substr(prefix.size()));
+  const std::optional<NodeIndex> node = parse_node_name(prefix, name);
   return node ? find_node(*node) : nullptr;
 }
 

@@ -10,6 +10,10 @@
 
 namespace synctree::lab {
 
+/// Returns N for a `name` that consists of `prefix` and N.
+[[nodiscard]] std::optional<NodeIndex> parse_node_name(std::string_view prefix,
+                                                       std::string_view name);
+
 struct SimulatedNode {
   SimulatedNode(const SharedState& state, NodeDescription description);
 

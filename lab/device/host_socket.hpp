@@ -22,6 +22,7 @@ struct Datagram {
   /// `host_receive_time`, and the sender has `kNever` if the kernel gave no timestamp.
   ScenarioTime egress_time;
   ScenarioTime host_receive_time;
+  unsigned timestamping_flags;  ///< The sender's SO_TIMESTAMPING flags for this datagram.
   /// The payload, then in `hardware` mode a trailer with `egress_time`.
   std::array<std::uint8_t, kMaxPayloadSize + sizeof(ScenarioTime)> bytes;
 

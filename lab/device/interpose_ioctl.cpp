@@ -78,7 +78,9 @@ bool is_interface_request(unsigned long request) {
 }
 
 const SimulatedNode* find_interface(const char* name) {
-  return get_device().find_named_node(kInterfacePrefix, {name, ::strnlen(name, IFNAMSIZ)});
+  const std::string_view text{name, ::strnlen(name, IFNAMSIZ)};
+  if (parse_node_name(kLinkInterfacePrefix, text)) return get_device().get_primary_node();
+  return get_device().find_named_node(kInterfacePrefix, text);
 }
 
 }  // namespace

@@ -33,6 +33,19 @@ bool is_timestamp_option(int level, int name) {
   return level == SOL_SOCKET && std::ranges::count(kNames, name) != 0;
 }
 
+/// Emulates SO_BINDTODEVICE. Of the host sockets that share a port, the kernel prefers the one that
+/// is connected to a packet's source.
+int bind_to_interface(int descriptor, std::string_view interface_name) {
+  const std::optional<NodeIndex> peer = parse_node_name(kLinkInterfacePrefix, interface_name);
+  if (!peer) return 0;
+  const SharedState& state = get_device().get_state();
+  if (*peer >= state.get_node_count()) return fail_with_errno(ENODEV);
+  const sockaddr_in address{
+      AF_INET, 0, {htonl(state.get_run_settings().addresses.first_address + *peer)}};
+  return SYNCTREE_HOST(connect)(descriptor, reinterpret_cast<const sockaddr*>(&address),
+                                sizeof address);
+}
+
 ScenarioTime compute_receive_deadline(int descriptor) {
   timeval timeout{};
   socklen_t size = sizeof timeout;
@@ -72,6 +85,10 @@ SYNCTREE_INTERPOSE int setsockopt(int descriptor, int level, int name, const voi
   int integer_value = 0;
   if (size >= sizeof integer_value) std::memcpy(&integer_value, value, sizeof integer_value);
   SimulatedSocket* socket = socket_table.find_entry(descriptor);
+  if (socket != nullptr && level == SOL_SOCKET && name == SO_BINDTODEVICE) {
+    const auto* interface_name = static_cast<const char*>(value);
+    return bind_to_interface(descriptor, {interface_name, ::strnlen(interface_name, size)});
+  }
   if (socket != nullptr && socket->set_option(level, name, integer_value)) return 0;
   // On any other socket, kernel timestamps would reveal the host's clock.
   if (is_timestamp_option(level, name)) return fail_with_errno(ENOPROTOOPT);

@@ -8,6 +8,8 @@ namespace {
 /// Below the clock page's reset threshold, so that an observer can read the pages of all nodes.
 constexpr Interval kMonotonicErrorS{0.1, 0.5};
 constexpr Interval kSystemClockErrorS{100, 10'000};
+/// The kernel's `maxerror` after a step. chronyd uses it to detect support for ADJ_SETOFFSET.
+constexpr std::int64_t kUnsynchronizedErrorUs = 16'000'000;
 constexpr double kScaledPpmPerPpb = 65.536;
 
 }  // namespace
@@ -70,11 +72,13 @@ int NodeClocks::adjust_clock(ClockKind clock, ScenarioTime time, timex& request)
     steering_.adjust_clock(time, oscillator_.read_time(time), step,
                            frequency_ppb + compute_tick_ppb());
   }
-  request = {.modes = request.modes,
-             .freq = std::lrint(frequency_ppb * kScaledPpmPerPpb),
-             .status = STA_UNSYNC,
-             .time = now,
-             .tick = tick_};
+  request = {
+      .modes = request.modes,
+      .freq = std::lrint(frequency_ppb * kScaledPpmPerPpb),
+      .maxerror = (request.modes & ADJ_MAXERROR) != 0 ? request.maxerror : kUnsynchronizedErrorUs,
+      .status = STA_UNSYNC,
+      .time = now,
+      .tick = tick_};
   return clock == ClockKind::kSystem ? TIME_ERROR : TIME_OK;
 }
 

@@ -31,7 +31,7 @@ bool SimulatedSocket::set_option(int level, int name, int value) {
       selects_error_queue_ = value != 0;
       return true;
     default:
-      return name == SO_BINDTODEVICE;
+      return false;
   }
 }
 

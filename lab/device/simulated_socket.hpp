@@ -54,6 +54,7 @@ class SimulatedSocket {
     ScenarioTime ready_time;
     ScenarioTime egress_time;
     std::uint32_t packet_id;
+    unsigned timestamping_flags;
     std::vector<std::uint8_t> frame;  ///< Empty with SOF_TIMESTAMPING_OPT_TSONLY.
   };
 
@@ -65,8 +66,8 @@ class SimulatedSocket {
   void hold_datagram(const Datagram& datagram);
   void deliver_packet(mmsghdr& message, int flags);
   void deliver_timestamp(mmsghdr& message);
-  void write_timestamps(MessageWriter& writer, ScenarioTime time, unsigned software_flag,
-                        unsigned hardware_flag);
+  void write_timestamps(MessageWriter& writer, ScenarioTime time, bool software_generated,
+                        bool hardware_generated);
   [[nodiscard]] bool has_timestamping(unsigned flags) const {
     return (timestamping_flags_ & flags) == flags;
   }

@@ -78,8 +78,8 @@ void SimulatedSocket::deliver_packet(mmsghdr& message, int flags) {
       writer.append_control(SOL_SOCKET, SCM_TIMESTAMP, to_timeval(timestamp));
     }
   }
-  write_timestamps(writer, packet.ready_time, SOF_TIMESTAMPING_RX_SOFTWARE,
-                   SOF_TIMESTAMPING_RX_HARDWARE);
+  write_timestamps(writer, packet.ready_time, has_timestamping(SOF_TIMESTAMPING_RX_SOFTWARE),
+                   has_timestamping(SOF_TIMESTAMPING_RX_HARDWARE));
   if (reports_packet_info_) {
     const in_addr address = local_address_.sin_addr;
     writer.append_control(IPPROTO_IP, IP_PKTINFO,
@@ -97,8 +97,9 @@ void SimulatedSocket::deliver_timestamp(mmsghdr& message) {
   message.msg_hdr.msg_namelen = 0;
   message.msg_hdr.msg_flags |= MSG_ERRQUEUE;
   message.msg_len = writer.write_payload(timestamp.frame);
-  write_timestamps(writer, timestamp.egress_time, SOF_TIMESTAMPING_TX_SOFTWARE,
-                   SOF_TIMESTAMPING_TX_HARDWARE);
+  write_timestamps(writer, timestamp.egress_time,
+                   (timestamp.timestamping_flags & SOF_TIMESTAMPING_TX_SOFTWARE) != 0,
+                   (timestamp.timestamping_flags & SOF_TIMESTAMPING_TX_HARDWARE) != 0);
   struct {
     sock_extended_err error{.ee_errno = ENOMSG, .ee_origin = SO_EE_ORIGIN_TIMESTAMPING};
     sockaddr_in offender{};
@@ -109,9 +110,9 @@ void SimulatedSocket::deliver_timestamp(mmsghdr& message) {
 }
 
 void SimulatedSocket::write_timestamps(MessageWriter& writer, ScenarioTime time,
-                                       unsigned software_flag, unsigned hardware_flag) {
-  const bool has_software = has_timestamping(software_flag | SOF_TIMESTAMPING_SOFTWARE);
-  const bool has_hardware = has_timestamping(hardware_flag | SOF_TIMESTAMPING_RAW_HARDWARE);
+                                       bool software_generated, bool hardware_generated) {
+  const bool has_software = software_generated && has_timestamping(SOF_TIMESTAMPING_SOFTWARE);
+  const bool has_hardware = hardware_generated && has_timestamping(SOF_TIMESTAMPING_RAW_HARDWARE);
   if (!has_software && !has_hardware) return;
   scm_timestamping timestamps{};
   NodeClocks& clocks = node_->clocks;

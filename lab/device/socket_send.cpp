@@ -30,6 +30,18 @@ bool gather_payload(const msghdr& message, Datagram& datagram) {
   return true;
 }
 
+/// Returns the flags of a SO_TIMESTAMPING control message, which replace those of the socket.
+std::optional<unsigned> find_timestamping_flags(msghdr& message) {
+  for (cmsghdr* control = CMSG_FIRSTHDR(&message); control != nullptr;
+       control = CMSG_NXTHDR(&message, control)) {
+    if (control->cmsg_level != SOL_SOCKET || control->cmsg_type != SO_TIMESTAMPING) continue;
+    unsigned flags = 0;
+    std::memcpy(&flags, CMSG_DATA(control), sizeof flags);
+    return flags;
+  }
+  return std::nullopt;
+}
+
 /// Returns the Ethernet frame that the error queue returns with a transmit timestamp.
 std::vector<std::uint8_t> build_frame(const sockaddr_in& source, const sockaddr_in& destination,
                                       std::span<const std::uint8_t> payload) {
@@ -83,6 +95,8 @@ int SimulatedSocket::send_messages(std::span<mmsghdr> messages) {
       break;
     }
     datagram.address = to_host_address(*destination);
+    datagram.timestamping_flags =
+        find_timestamping_flags(message.msg_hdr).value_or(timestamping_flags_);
     message.msg_len = datagram.size;
     ++sent_count;
     if (link_index) {
@@ -110,15 +124,14 @@ void SimulatedSocket::send_batch(std::span<Datagram> datagrams) {
 }
 
 void SimulatedSocket::queue_transmit_timestamp(const Datagram& datagram) {
-  if (!has_timestamping(SOF_TIMESTAMPING_TX_HARDWARE) &&
-      !has_timestamping(SOF_TIMESTAMPING_TX_SOFTWARE)) {
-    return;
-  }
+  constexpr unsigned kTransmitFlags = SOF_TIMESTAMPING_TX_HARDWARE | SOF_TIMESTAMPING_TX_SOFTWARE;
+  if ((datagram.timestamping_flags & kTransmitFlags) == 0) return;
   const std::uint32_t packet_id = has_timestamping(SOF_TIMESTAMPING_OPT_ID) ? next_packet_id_++ : 0;
   if (datagram.egress_time == kNever) return;
   const auto ready_time = node_->port.request_transmit_timestamp(datagram.egress_time);
   if (!ready_time || timestamps_.is_full()) return;
-  HeldTimestamp timestamp{*ready_time, datagram.egress_time, packet_id};
+  HeldTimestamp timestamp{*ready_time, datagram.egress_time, packet_id,
+                          datagram.timestamping_flags};
   if (!has_timestamping(SOF_TIMESTAMPING_OPT_TSONLY)) {
     timestamp.frame =
         build_frame(local_address_, to_program_address(datagram.address), datagram.get_payload());

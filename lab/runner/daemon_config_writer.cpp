@@ -25,10 +25,23 @@ toml::array build_parent_tables(const std::vector<ParentConfig>& parents) {
   return tables;
 }
 
+/// A peer relay's error limit is the declared `max_error_ns` of its oscillator class.
+void declare_third_party_relays(const Scenario& scenario, NodeIndex node, const PeerPlan& peers,
+                                toml::array& tables) {
+  for (std::size_t index = 0; index < tables.size(); ++index) {
+    const NodeIndex parent = scenario.nodes[node].parents[index].node;
+    const ScenarioNode& entry = scenario.nodes[parent];
+    const auto limit = scenario.oscillator_classes[entry.oscillator_class].declared_max_error_ns;
+    if (!peers.contains(parent) || entry.role != Role::kRelay || !limit) continue;
+    tables[index].as_table()->insert(
+        "third_party", toml::table{{"max_error_ns", *limit}, {"no_synctree_ancestor", true}});
+  }
+}
+
 }  // namespace
 
 std::string format_daemon_config(const Scenario& scenario, NodeIndex node,
-                                 const AddressPlan& addresses) {
+                                 const AddressPlan& addresses, const PeerPlan& peers) {
   const NodeConfig config = make_node_config(scenario, node, addresses);
   toml::table document{
       {"role", to_string(config.role)},
@@ -51,7 +64,9 @@ std::string format_daemon_config(const Scenario& scenario, NodeIndex node,
     document.insert("reference", toml::table{{"source", "lease"},
                                              {"max_error_ns", config.max_reference_error_ns}});
   } else {
-    document.insert("parent", build_parent_tables(config.parents));
+    toml::array parents = build_parent_tables(config.parents);
+    declare_third_party_relays(scenario, node, peers, parents);
+    document.insert("parent", std::move(parents));
   }
   if (config.role != Role::kRadio) {
     document.insert("server", toml::table{{"allowed_networks", toml::array{"127.0.0.0/8"}},

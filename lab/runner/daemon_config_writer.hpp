@@ -4,12 +4,14 @@
 #include <string>
 
 #include "lab/model/addressing.hpp"
+#include "lab/runner/peer_plan.hpp"
 
 namespace synctree::lab {
 
 /// Returns `make_node_config` as TOML, with the node's simulated interface. Paths are relative to
 /// the node's directory.
 [[nodiscard]] std::string format_daemon_config(const Scenario& scenario, NodeIndex node,
-                                               const AddressPlan& addresses);
+                                               const AddressPlan& addresses,
+                                               const PeerPlan& peers = {});
 
 }  // namespace synctree::lab

@@ -99,8 +99,9 @@ RunDescription run_processes(const Scenario& scenario, const LiveRunOptions& opt
   SignalGuard signals;
   const AddressBlock addresses;
   const RunDirectory directory(scenario);
-  std::vector<NodeProgram> programs = prepare_node_programs(
-      scenario, plan_processes(scenario, count_usable_cores()), addresses.get_plan(), directory);
+  std::vector<NodeProgram> programs =
+      prepare_node_programs(scenario, plan_processes(scenario, count_usable_cores()),
+                            addresses.get_plan(), directory, options.peers);
   const std::size_t process_count = programs.size();
   SharedState state(directory.get_shared_state_path(), scenario, addresses.get_plan(),
                     list_node_settings(scenario, programs));
@@ -110,7 +111,7 @@ RunDescription run_processes(const Scenario& scenario, const LiveRunOptions& opt
   }
   ProcessTable processes(scenario, directory, std::move(programs),
                          options.output_directory / "nodes.log");
-  const RunContext context{scenario, directory, state, checker};
+  const RunContext context{scenario, directory, state, checker, options.peers};
   Supervisor supervisor(context, processes, signals);
   supervisor.spawn_initial_nodes();
   return describe_live_run(scenario, process_count, supervisor.run_scenario(options.show_progress));

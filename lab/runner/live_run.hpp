@@ -7,6 +7,7 @@
 
 #include "lab/model/scenario.hpp"
 #include "lab/report/report.hpp"
+#include "lab/runner/peer_plan.hpp"
 
 namespace synctree::lab {
 
@@ -15,6 +16,7 @@ struct LiveRunOptions {
   std::filesystem::path output_directory;
   std::vector<std::string> trace_patterns;
   bool show_progress = true;  ///< On standard error.
+  PeerPlan peers;             ///< Their nodes must not have `lock_required`.
 };
 
 struct LiveRunResult {

@@ -4,6 +4,7 @@
 
 #include "lab/report/report.hpp"
 #include "lab/runner/daemon_config_writer.hpp"
+#include "lab/runner/peer_programs.hpp"
 
 namespace synctree::lab {
 namespace {
@@ -36,7 +37,8 @@ std::vector<std::string> build_environment(const RunDirectory& directory,
 std::vector<NodeProgram> prepare_node_programs(const Scenario& scenario,
                                                std::vector<PlannedProcess> processes,
                                                const AddressPlan& addresses,
-                                               const RunDirectory& directory) {
+                                               const RunDirectory& directory,
+                                               const PeerPlan& peers) {
   const std::filesystem::path prefix = find_installation_prefix();
   // LD_PRELOAD cannot quote a space or colon in the real path.
   const std::filesystem::path device = directory.get_path() / ".device.so";
@@ -48,12 +50,15 @@ std::vector<NodeProgram> prepare_node_programs(const Scenario& scenario,
     for (const NodeIndex node : process.nodes) {
       config_path = directory.get_node_directory(node) / kConfigFileName;
       std::filesystem::create_directory(config_path.parent_path());
-      write_text_file(config_path, format_daemon_config(scenario, node, addresses));
+      write_text_file(config_path, format_daemon_config(scenario, node, addresses, peers));
     }
     Command command{{prefix / kDaemonPath, "--config", config_path},
                     build_environment(directory, device, process.nodes.front())};
     if (process.is_radio_host) command.arguments = {prefix / kRadioHostPath};
     programs.push_back({std::move(process), std::move(command)});
+    if (const auto peer = peers.find(programs.back().process.nodes.front()); peer != peers.end()) {
+      configure_peer_program(scenario, peer->second, addresses, directory, programs.back());
+    }
   }
   return programs;
 }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "lab/runner/child_process.hpp"
+#include "lab/runner/peer_plan.hpp"
 #include "lab/runner/process_plan.hpp"
 #include "lab/runner/run_directory.hpp"
 #include "lab/shared_state/shared_state.hpp"
@@ -19,7 +20,8 @@ struct NodeProgram {
 [[nodiscard]] std::vector<NodeProgram> prepare_node_programs(const Scenario& scenario,
                                                              std::vector<PlannedProcess> processes,
                                                              const AddressPlan& addresses,
-                                                             const RunDirectory& directory);
+                                                             const RunDirectory& directory,
+                                                             const PeerPlan& peers);
 
 /// Returns the settings of the device, by node index.
 [[nodiscard]] std::vector<NodeSettings> list_node_settings(const Scenario& scenario,

@@ -17,6 +17,7 @@ PageObserver::PageObserver(const RunContext& context, NodeIndex node)
 }
 
 ScenarioTime PageObserver::sample_page(SamplingStatistics& statistics) {
+  if (context_.peers.contains(node_)) return sample_peer_clock(statistics);
   ClockSample sample{.power_cycle_count = power_cycle_count_};
   update_mapping(sample.power_cycle_count);
   const auto read_oscillator = [&] {
@@ -45,6 +46,24 @@ ScenarioTime PageObserver::sample_page(SamplingStatistics& statistics) {
   return sample.time;
 }
 
+ScenarioTime PageObserver::sample_peer_clock(SamplingStatistics& statistics) {
+  constexpr Duration kParentTimeout = 1s;
+  const ScenarioTime time = read_true_time(context_.state);
+  const OscillatorTime oscillator_time = oscillator_.read_time(time);
+  const ClockSteering& steering = context_.state.get_clock_steering(node_);
+  const ReferenceTime clock_time{steering.compute_clock_value(time, oscillator_time)};
+  if (const std::optional<NodeIndex> parent = report_exchanges()) {
+    peer_parent_ = to_clock_identity(*parent);
+    peer_parent_expiry_ = time + kParentTimeout;
+  }
+  const ClockReading reading{.time = clock_time,
+                             .bound_ns = std::numeric_limits<double>::infinity(),
+                             .parent = time < peer_parent_expiry_ ? peer_parent_ : 0};
+  context_.checker.observe_sample(node_, {time, oscillator_time, reading, power_cycle_count_});
+  ++statistics.sample_count;
+  return time;
+}
+
 void PageObserver::remove_page() {
   std::filesystem::remove(page_path_);
   ++power_cycle_count_;
@@ -59,13 +78,16 @@ void PageObserver::update_mapping(std::uint32_t power_cycle_count) {
   reported_generation_ = 0;
 }
 
-void PageObserver::report_exchanges() {
+std::optional<NodeIndex> PageObserver::report_exchanges() {
+  std::optional<NodeIndex> active_parent;
   for (ParentCounter& counter : parents_) {
     const std::uint32_t count = *counter.exchange_count;
     if (count == counter.reported_count) continue;
     context_.checker.observe_exchanges(node_, counter.parent, count - counter.reported_count);
     counter.reported_count = count;
+    active_parent = counter.parent;
   }
+  return active_parent;
 }
 
 void PageObserver::report_records(const synctree::ClockSample& sample,

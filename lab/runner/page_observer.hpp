@@ -33,8 +33,11 @@ class PageObserver {
     std::uint32_t reported_count;
   };
 
+  /// Reports the clock that ptp4l or chronyd steers as free-running, because it promises nothing.
+  ScenarioTime sample_peer_clock(SamplingStatistics& statistics);
   void update_mapping(std::uint32_t power_cycle_count);
-  void report_exchanges();
+  /// Returns a parent that completed an exchange since the last call.
+  std::optional<NodeIndex> report_exchanges();
   void report_records(const synctree::ClockSample& sample, SamplingStatistics& statistics);
 
   const RunContext& context_;
@@ -46,6 +49,8 @@ class PageObserver {
   boost::container::small_vector<ParentCounter, 3> parents_;
   Oscillator oscillator_;
   std::string page_path_;
+  ClockIdentity peer_parent_ = 0;  ///< The parent that answered a peer last.
+  ScenarioTime peer_parent_expiry_{};
 };
 
 }  // namespace synctree::lab

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "lab/checker/checker.hpp"
+#include "lab/runner/peer_plan.hpp"
 #include "lab/runner/run_directory.hpp"
 #include "lab/shared_state/shared_state.hpp"
 
@@ -12,6 +13,7 @@ struct RunContext {
   const RunDirectory& directory;
   SharedState& state;
   Checker& checker;
+  const PeerPlan& peers;
 };
 
 }  // namespace synctree::lab

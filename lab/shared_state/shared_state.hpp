@@ -20,6 +20,8 @@ inline constexpr const char* kStatePathVariable = "SYNCTREE_LAB_STATE";
 inline constexpr const char* kPrimaryNodeVariable = "SYNCTREE_LAB_NODE";
 /// Node N has the network interface labN, whose PHC is /dev/ptpN.
 inline constexpr const char* kInterfacePrefix = "lab";
+/// The interface linkN shares that PHC and address, and receives the packets from node N instead.
+inline constexpr const char* kLinkInterfacePrefix = "link";
 
 /// The clock that the oscillator drives and that the node's program may adjust.
 enum class SteerableClock : std::uint8_t {
