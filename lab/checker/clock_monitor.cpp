@@ -54,6 +54,8 @@ void ClockMonitor::observe_sample(const ClockSample& sample) {
     power_cycle_count_ = sample.power_cycle_count;
     has_locked_ = false;
     record_.reset();
+    // The page is gone, so the records that it still held never activate.
+    if (!sample.reading) pending_updates_.clear();
   }
   const PublishedStatus status = sample.reading ? to_status(*sample.reading) : PublishedStatus{};
   if (status != status_log_.get_current()) {

@@ -134,6 +134,16 @@ TEST_F(ClockUpdateTest, DoesNotExtrapolateARecordOverAMissedOne) {
   EXPECT_EQ(finish_run(), Counts{});
 }
 
+TEST_F(ClockUpdateTest, DiscardsARecordThatAPowerCycleRemovesBeforeItsActivation) {
+  checker.observe_record(kRadio, make_record(190s + 10ms, kRelayA, kGrandmasterA));
+  const Script power_cycle = [](ScriptedRead& read) {
+    if (!read.matches(kRadio, 190s)) return;
+    read.power_cycle_count = 1;
+    read.state = read.time < 195s ? std::nullopt : std::optional(ClockState::kFreeRunning);
+  };
+  EXPECT_EQ(count_violations(run_script(scenario, power_cycle, checker)), Counts{});
+}
+
 TEST_F(ClockUpdateTest, FindsALoopOfOneNanosecond) {
   publish_brief_edge(kRelayA, 100s + 10ms, 100s + 20ms + 1ns);
   publish_brief_edge(kRelayB, 100s + 20ms, 100s + 30ms);

@@ -39,6 +39,10 @@ TEST(Traceability, CountsTheTwoSecondsOfAJoinedChainFromItsBreak) {
   const auto check_lock_until = [](ScenarioTime end) {
     return check_script(format_event("crash", "gm-b", 10), [&](ScriptedRead& read) {
       if (read.matches(kRelayB, 51s, 60s)) read.state = ClockState::kHoldover;
+      if (read.matches(kRadio, 45s, 50500ms)) {
+        read.state = ClockState::kHoldover;
+        read.parent = kNoNode;
+      }
       if (!read.matches(kRadio, 50500ms, end)) return;
       read.parent = kRelayB;
       read.grandmaster = kGrandmasterB;
