@@ -5,21 +5,33 @@
 namespace synctree::estimation {
 namespace {
 
-/// An envelope is rarely further above its floor than this fraction of its margin.
-constexpr double kToleranceFraction = 0.25;
-/// A frequency ramp bends the envelopes, which lowers the fitted round trip slightly. A phase
-/// shift of this multiple of the round trip's change is therefore still an oscillator fault.
+/// A phase shift of this multiple of the round trip's change is still an oscillator fault.
 constexpr double kDominanceRatio = 20;
+/// The rate has changed if a fit with a free rate is this many times sharper than one without.
+constexpr double kRateChangeMarginRatio = 4;
 /// With a margin under this multiple of the sample error, more samples add no resolution.
 constexpr double kResolvedMarginFactor = 4;
 /// After this long, a change is minor unless a burst still hides one direction.
 constexpr double kDecisionTimeoutS = 12;
 constexpr double kBurstTimeoutS = 40;
-/// A direction is in a burst if its margin exceeds the other's by this ratio.
-constexpr double kBurstMarginRatio = 10;
+/// A window is in a burst if its margin exceeds the route's usual margin by this ratio.
+constexpr double kBurstMarginRatio = 4;
 /// `find_possible_phase_shift` uses this period, so that it follows a fault that is undone.
-constexpr double kRecentPeriodS = 6;
+constexpr double kRecentPeriodS = 4;
 constexpr int kMaxWindowCount = 8;
+
+/// Returns false if one envelope may rest on samples from before the other's change.
+bool are_envelopes_concurrent(const ChangeEvidence& evidence, const EnvelopeFit& fit) {
+  return std::ranges::all_of(kDirections, [&](Direction direction) {
+    const Envelope& envelope = fit.envelopes[direction];
+    const double start_s = fit.envelopes[get_opposite(direction)].support_s.get_midpoint();
+    return std::ranges::any_of(evidence.history[direction].get_samples_since(start_s),
+                               [&](Sample sample) {
+                                 return fit.trend.detrend_delay(direction, sample) <=
+                                        envelope.lowest.get_delays()[LowestDelays::kMinCount - 1];
+                               });
+  });
+}
 
 /// Returns the sharpest fit among the windows that end now and halve in length. A later window
 /// leaves out a ramp, or samples from before the change.
@@ -32,69 +44,75 @@ std::optional<EnvelopeFit> find_sharpest_fit(const ChangeEvidence& evidence,
     const Window window = get_window(evidence.history, start_s);
     if (!has_enough_samples(window)) break;
     const EnvelopeFit fit = fit_window(window);
-    if (!best || fit.get_margin_ns() < best->get_margin_ns()) best = fit;
     start_s = (fit.start_s + evidence.now_s) / 2;
+    if (!evidence.is_change_certain && !are_envelopes_concurrent(evidence, fit)) continue;
+    if (!best || fit.get_margin_ns() < best->get_margin_ns()) best = fit;
   }
   return best;
 }
 
 bool is_decision_due(const ChangeEvidence& evidence, const EnvelopeFit& fit) {
   if (fit.get_margin_ns() <= kResolvedMarginFactor * evidence.noise_ns) return true;
-  const double sharper_ns =
-      std::min(fit.envelopes[kDownstream].margin_ns, fit.envelopes[kUpstream].margin_ns);
-  const bool is_in_burst = fit.get_margin_ns() > kBurstMarginRatio * sharper_ns;
+  const bool is_in_burst =
+      fit.get_margin_ns() > kBurstMarginRatio * evidence.floor.get_window_margin_ns();
   return evidence.now_s - evidence.onset_s > (is_in_burst ? kBurstTimeoutS : kDecisionTimeoutS);
 }
 
 /// Returns the range of (floor now - held envelope) in `direction`.
 Interval measure_displacement(const ChangeEvidence& evidence, Direction direction, double start_s) {
   const Window window = get_window(evidence.history, start_s);
-  Envelope envelope = fit_envelope(
+  const double held_ns = evidence.held_filter.compute_envelope(direction, evidence.now_s);
+  const Envelope level = fit_envelope(
       window, direction, evidence.held_filter.compute_trend(evidence.now_s), evidence.noise_ns);
-  const double held_rate_margin_ns = envelope.margin_ns;
-  envelope.margin_ns = envelope.lowest.compute_margin(TailShape::kLinear, evidence.noise_ns);
-  if (window[direction].size() >= LowestDelays::kMinCount) {
-    PerDirection<double> weights{};
-    weights[direction] = 1;
-    const Envelope sloped = fit_envelope(
-        window, direction, {evidence.now_s, fit_rate(window, weights)}, evidence.noise_ns);
-    if (sloped.margin_ns < held_rate_margin_ns / 2) envelope = sloped;
+  if (std::isinf(level.margin_ns)) return {-level.margin_ns, level.delay_ns - held_ns};
+
+  PerDirection<double> weights{};
+  weights[direction] = 1;
+  const Envelope sloped = fit_envelope(
+      window, direction, {evidence.now_s, fit_rate(window, weights)}, evidence.noise_ns);
+  const double sloped_ns = sloped.delay_ns - held_ns;
+  if (sloped.margin_ns < std::min(level.margin_ns / 2, std::abs(sloped_ns))) {
+    return Interval{sloped_ns, sloped_ns}.widen(sloped.get_tolerance_ns());
   }
-  const double displacement_ns =
-      envelope.delay_ns - evidence.held_filter.compute_envelope(direction, evidence.now_s);
-  if (std::isinf(envelope.margin_ns)) return {-envelope.margin_ns, displacement_ns};
-  return Interval{displacement_ns - envelope.margin_ns, displacement_ns}.widen(evidence.noise_ns);
+  const double margin_ns = level.lowest.compute_margin(TailShape::kLinear, evidence.noise_ns);
+  return Interval{-margin_ns, 0}.shift(level.delay_ns - held_ns).widen(evidence.noise_ns);
 }
 
 }  // namespace
 
 std::optional<Change> classify_change(const ChangeEvidence& evidence) {
   const std::optional<Interval>& floor_ns = evidence.floor.get_range_ns();
-  const auto fit = find_sharpest_fit(evidence, [&](const Window& window) {
-    return fit_envelopes(window, {evidence.now_s, fit_rate(window, {1, 1})}, evidence.noise_ns);
+  const Trend held_trend = evidence.held_filter.compute_trend(evidence.now_s);
+  const auto free_fit = find_sharpest_fit(evidence, [&](const Window& window) {
+    return fit_widest_envelopes(window, evidence.now_s, evidence.noise_ns);
   });
-  if (!fit || !floor_ns) return {};
-  const double floor_shift_ns = std::abs(fit->get_round_trip_ns() - floor_ns->high);
-  const double phase_shift_ns =
-      std::abs(fit->get_center_ns() - evidence.held_filter.compute_center(evidence.now_s));
+  const auto held_fit = find_sharpest_fit(evidence, [&](const Window& window) {
+    return fit_envelopes(window, held_trend, evidence.noise_ns);
+  });
+  if (!free_fit || !held_fit || !floor_ns) return {};
+  const bool has_floor_moved =
+      evidence.floor.is_above(*free_fit) || evidence.floor.is_below(*free_fit);
+  const bool has_rate_changed =
+      held_fit->get_margin_ns() > kRateChangeMarginRatio * free_fit->get_margin_ns();
+  const double floor_shift_ns = std::abs(free_fit->get_round_trip_ns() - floor_ns->high);
   const double tolerance_ns =
-      kToleranceFraction * (fit->get_margin_ns() + floor_ns->get_width()) + evidence.noise_ns;
-  const bool has_floor_moved = evidence.floor.is_above(*fit) || evidence.floor.is_below(*fit);
-  if (phase_shift_ns > (has_floor_moved ? kDominanceRatio : 1) * (floor_shift_ns + tolerance_ns)) {
-    return Change{ChangeKind::kOscillator, *fit};
+      free_fit->get_tolerance_ns() + floor_ns->get_width() / 4 + evidence.noise_ns;
+
+  // An oscillator fault lowers one envelope and raises the other.
+  const auto [lowered_ns, raised_ns] =
+      std::minmax({evidence.held_filter.compute_displacement(*free_fit, kDownstream),
+                   evidence.held_filter.compute_displacement(*free_fit, kUpstream)});
+  const double required_ratio = has_floor_moved && !has_rate_changed ? kDominanceRatio : 1;
+  if (std::min(-lowered_ns, raised_ns) > required_ratio * (floor_shift_ns + tolerance_ns)) {
+    return Change{ChangeKind::kOscillator, *free_fit};
   }
-  const bool is_due = is_decision_due(evidence, *fit);
   if (has_floor_moved) {
-    const Trend trend = evidence.held_filter.compute_trend(evidence.now_s);
-    const auto held_fit = find_sharpest_fit(evidence, [&](const Window& window) {
-      return fit_envelopes(window, trend, evidence.noise_ns);
-    });
-    if (held_fit && (is_due || held_fit->get_margin_ns() < floor_shift_ns / 2)) {
-      return Change{ChangeKind::kRoute, *held_fit};
-    }
+    if (held_fit->get_margin_ns() >= floor_shift_ns && !is_decision_due(evidence, *held_fit))
+      return {};
+    return Change{ChangeKind::kRoute, *held_fit};
   }
-  if (!is_due) return {};
-  return Change{ChangeKind::kMinor, *fit};
+  if (!is_decision_due(evidence, *free_fit)) return {};
+  return Change{ChangeKind::kMinor, *free_fit};
 }
 
 bool has_raised_floor(const ChangeEvidence& evidence, Direction direction) {
@@ -109,10 +127,12 @@ std::optional<Interval> find_possible_phase_shift(const ChangeEvidence& evidence
   const double first_ns = std::max(upstream_ns.low, -downstream_ns.high);
   const double second_ns = std::min(upstream_ns.high, -downstream_ns.low);
   Interval shift_ns{std::min(first_ns, second_ns), std::max(first_ns, second_ns)};
-  if (shift_ns.contains(0) || first_ns - second_ns > shift_ns.get_magnitude() * 3 / 4) return {};
+  if (shift_ns.contains(0) && !evidence.is_change_certain) return {};
+  if (first_ns - second_ns > shift_ns.get_magnitude() * 3 / 4) return {};
   // A direction without samples leaves one end open.
-  if (std::isinf(shift_ns.high)) shift_ns.high = 2 * shift_ns.low;
-  if (std::isinf(shift_ns.low)) shift_ns.low = 2 * shift_ns.high;
+  if (std::isinf(shift_ns.high) && std::isinf(shift_ns.low)) return {};
+  if (std::isinf(shift_ns.high)) shift_ns.high = std::max(2 * shift_ns.low, 0.0);
+  if (std::isinf(shift_ns.low)) shift_ns.low = std::min(2 * shift_ns.high, 0.0);
   return shift_ns;
 }
 

@@ -13,7 +13,8 @@ struct ChangeEvidence {
   const RoundTripFloor& floor;
   double onset_s;
   double now_s;
-  double noise_ns;  ///< The limit on the error of one sample.
+  double noise_ns;         ///< The limit on the error of one sample.
+  bool is_change_certain;  ///< Something had changed by `onset_s`.
 };
 
 enum class ChangeKind : std::uint8_t {

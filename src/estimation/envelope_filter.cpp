@@ -14,8 +14,6 @@ constexpr double kDriftFraction = 0.25;
 constexpr double kDriftTimeS = 100;
 /// A fitted envelope's standard deviation as a fraction of its margin.
 constexpr double kFitSigmaFraction = 0.05;
-/// A sample further below the envelope shows that the covariance is too small.
-constexpr double kSurpriseSigmas = 4;
 /// Over a longer period, the process noise is not negligible in a prediction's variance.
 constexpr double kShortPredictionS = 2;
 constexpr double kMinSpanS = 0.01;
@@ -40,7 +38,8 @@ EnvelopeFilter::EnvelopeFilter(const OscillatorLimits& limits, const EnvelopeFit
       max_wander_ppb_(limits.max_wander_ppb) {
   const auto compute_rate_sigma = [&](Direction direction) {
     const Envelope& envelope = fit.envelopes[direction];
-    return 2 * kFitSigmaFraction * envelope.margin_ns / std::max(envelope.span_s, kMinSpanS);
+    return 2 * kFitSigmaFraction * envelope.margin_ns /
+           std::max(envelope.support_s.get_width(), kMinSpanS);
   };
   state_[kRate] = fit.trend.rate_ppb;
   covariance_[kDrift][kDrift] = square(kDriftFraction * max_drift_ppb_per_s_);
@@ -71,16 +70,18 @@ void EnvelopeFilter::apply_sample(Direction direction, Sample sample, DelayModel
   advance_to(sample.time_s);
   const Vector observation = compute_observation(direction, sample.time_s);
   const double residual_ns = sample.delay_ns - compute_dot(observation, state_);
-  Vector gain = multiply_covariance(observation);
-  const double missing_variance = square(residual_ns / kSurpriseSigmas) -
-                                  compute_dot(observation, gain) - model.get_noise_variance();
-  if (residual_ns < 0 && missing_variance > 0) {
-    covariance_[kCenter][kCenter] += missing_variance / 2;
-    covariance_[kHalfRoundTrip][kHalfRoundTrip] += missing_variance / 2;
-    gain = multiply_covariance(observation);
-  }
-  const Score score =
-      model.observe_residual(residual_ns, std::max(compute_dot(observation, gain), 0.0));
+  const Vector gain = multiply_covariance(observation);
+  apply_score(gain,
+              model.observe_residual(residual_ns, std::max(compute_dot(observation, gain), 0.0)));
+}
+
+void EnvelopeFilter::measure_center(double center_ns, double variance) {
+  const Vector gain = covariance_[kCenter];
+  const double total_variance = gain[kCenter] + variance;
+  apply_score(gain, {(center_ns - state_[kCenter]) / total_variance, 1 / total_variance});
+}
+
+void EnvelopeFilter::apply_score(const Vector& gain, Score score) {
   for (std::size_t row = 0; row < kStateCount; ++row) {
     state_[row] += gain[row] * score.gradient;
     for (std::size_t column = 0; column < kStateCount; ++column) {
@@ -105,6 +106,13 @@ double EnvelopeFilter::compute_envelope_variance(Direction direction, double tim
   if (time_s - time_s_ > kShortPredictionS) predicted.advance_to(time_s);
   const Vector observation = predicted.compute_observation(direction, time_s);
   return std::max(compute_dot(observation, predicted.multiply_covariance(observation)), 0.0);
+}
+
+double EnvelopeFilter::compute_displacement(const EnvelopeFit& fit, Direction direction) const {
+  const Envelope& envelope = fit.envelopes[direction];
+  const double time_s = envelope.support_s.get_midpoint();
+  return envelope.delay_ns + get_sign(direction) * fit.trend.compute_phase_change(time_s) -
+         compute_envelope(direction, time_s);
 }
 
 void EnvelopeFilter::advance_to(double time_s) {

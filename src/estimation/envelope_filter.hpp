@@ -18,6 +18,9 @@ class EnvelopeFilter {
   /// Moves the envelopes to those of `fit`, and keeps the rate and the drift.
   void move_envelopes(const EnvelopeFit& fit);
 
+  /// Applies a Gaussian measurement of the center at the time of the last update.
+  void measure_center(double center_ns, double variance);
+
   /// Updates the state, and `model`, with `sample`.
   void apply_sample(Direction direction, Sample sample, DelayModel& model);
 
@@ -30,11 +33,15 @@ class EnvelopeFilter {
   }
   [[nodiscard]] double compute_envelope_variance(Direction direction, double time_s) const;
 
+  /// Returns the envelope of `fit` minus this filter's, at the time of the samples that support it.
+  [[nodiscard]] double compute_displacement(const EnvelopeFit& fit, Direction direction) const;
+
  private:
   enum StateIndex : std::uint8_t { kCenter, kRate, kDrift, kHalfRoundTrip, kStateCount };
   using Vector = std::array<double, kStateCount>;
 
   void advance_to(double time_s);
+  void apply_score(const Vector& gain, Score score);
   [[nodiscard]] Vector compute_observation(Direction direction, double time_s) const;
   [[nodiscard]] Vector multiply_covariance(const Vector& vector) const;
 

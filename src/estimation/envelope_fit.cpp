@@ -3,8 +3,6 @@
 #include <cmath>
 #include <limits>
 
-#include "core/interval.hpp"
-
 namespace synctree::estimation {
 namespace {
 
@@ -87,7 +85,7 @@ Envelope fit_envelope(const Window& window, Direction direction, const Trend& tr
     if (trend.detrend_delay(direction, sample) > threshold_ns) continue;
     period_s = period_s.compute_hull({sample.time_s, sample.time_s});
   }
-  envelope.span_s = period_s.get_width();
+  envelope.support_s = period_s;
   return envelope;
 }
 
@@ -98,13 +96,26 @@ EnvelopeFit fit_envelopes(const Window& window, const Trend& trend, double noise
            fit_envelope(window, kUpstream, trend, noise_ns)}};
 }
 
-EnvelopeFit fit_envelopes_and_rate(const Window& window, double time_s, double noise_ns) {
-  EnvelopeFit fit = fit_envelopes(window, {time_s, fit_rate(window, {1, 1})}, noise_ns);
+EnvelopeFit fit_widest_envelopes(const Window& window, double time_s, double noise_ns) {
+  return fit_envelopes(window, {time_s, fit_rate(window, {1, 1})}, noise_ns);
+}
+
+EnvelopeFit refine_rate(const Window& window, EnvelopeFit fit, Interval rate_range_ppb,
+                        double noise_ns) {
+  const double time_s = fit.trend.time_s;
+  const auto fit_with_weights = [&](PerDirection<double> weights) {
+    return fit_envelopes(window, {time_s, rate_range_ppb.clamp(fit_rate(window, weights))},
+                         noise_ns);
+  };
+  if (!rate_range_ppb.contains(fit.trend.rate_ppb)) fit = fit_with_weights({1, 1});
   const double downstream_ns = fit.envelopes[kDownstream].margin_ns;
   const double upstream_ns = fit.envelopes[kUpstream].margin_ns;
   if (fit.get_margin_ns() < kReweightingRatio * std::min(downstream_ns, upstream_ns)) return fit;
-  return fit_envelopes(window, {time_s, fit_rate(window, {1 / downstream_ns, 1 / upstream_ns})},
-                       noise_ns);
+  const EnvelopeFit weighted = fit_with_weights({1 / downstream_ns, 1 / upstream_ns});
+  const bool is_sharper =
+      weighted.envelopes[kDownstream].margin_ns * weighted.envelopes[kUpstream].margin_ns <
+      downstream_ns * upstream_ns;
+  return is_sharper ? weighted : fit;
 }
 
 }  // namespace synctree::estimation

@@ -3,6 +3,7 @@
 
 #include <optional>
 
+#include "core/interval.hpp"
 #include "estimation/lowest_delays.hpp"
 #include "estimation/sample_history.hpp"
 
@@ -13,7 +14,10 @@ struct Envelope {
   LowestDelays lowest;
   double delay_ns = 0;   ///< The lowest detrended delay; infinite without samples.
   double margin_ns = 0;  ///< The floor is at most this far below `delay_ns`.
-  double span_s = 0;     ///< The period that the lowest few samples cover.
+  Interval support_s;    ///< The period that the lowest few samples cover.
+
+  /// Returns a distance from the floor that `delay_ns` rarely exceeds.
+  [[nodiscard]] double get_tolerance_ns() const { return margin_ns / 4; }
 };
 
 struct EnvelopeFit {
@@ -30,6 +34,10 @@ struct EnvelopeFit {
   }
   [[nodiscard]] double get_margin_ns() const {
     return std::max(envelopes[kUpstream].margin_ns, envelopes[kDownstream].margin_ns);
+  }
+  [[nodiscard]] double get_tolerance_ns() const {
+    return std::max(envelopes[kUpstream].get_tolerance_ns(),
+                    envelopes[kDownstream].get_tolerance_ns());
   }
 };
 
@@ -48,8 +56,14 @@ struct EnvelopeFit {
 /// Fits both envelopes with a known `trend`. `window` must have enough samples.
 [[nodiscard]] EnvelopeFit fit_envelopes(const Window& window, const Trend& trend, double noise_ns);
 
-/// Fits both envelopes at `time_s`, and their common rate. `window` must have enough samples.
-[[nodiscard]] EnvelopeFit fit_envelopes_and_rate(const Window& window, double time_s,
-                                                 double noise_ns);
+/// Fits both envelopes with the rate that gives the longest round trip. Unless the phase is
+/// curved, that round trip is never below the floor. `window` must have enough samples.
+[[nodiscard]] EnvelopeFit fit_widest_envelopes(const Window& window, double time_s,
+                                               double noise_ns);
+
+/// Returns `fit` with the most likely rate in `rate_range_ppb`, which favours the sharper
+/// direction.
+[[nodiscard]] EnvelopeFit refine_rate(const Window& window, EnvelopeFit fit,
+                                      Interval rate_range_ppb, double noise_ns);
 
 }  // namespace synctree::estimation

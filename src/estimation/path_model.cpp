@@ -8,7 +8,7 @@ namespace {
 /// If the held phase cannot tell a symmetric change of the round trip from a one-way change, the
 /// interval covers both up to this width. Beyond it `max_asymmetry_ns` is trusted, because a link
 /// that keeps its declaration must be able to lock.
-constexpr double kMaxUndecidedWidthNs = 4000;
+constexpr double kMaxUndecidedWidthNs = 3000;
 
 /// Returns the floor of `direction` that the held `phase` implies.
 BoundedValue measure_floor(const EnvelopeFit& fit, Direction direction, const BoundedValue& phase) {
@@ -16,8 +16,9 @@ BoundedValue measure_floor(const EnvelopeFit& fit, Direction direction, const Bo
   const Interval range_ns = phase.range_ns;
   const Interval correction_ns =
       direction == kDownstream ? range_ns : Interval{-range_ns.high, -range_ns.low};
-  return {envelope.delay_ns - get_sign(direction) * phase.estimate_ns,
-          correction_ns + Interval{envelope.delay_ns - envelope.margin_ns, envelope.delay_ns}};
+  return {
+      envelope.delay_ns - get_sign(direction) * phase.estimate_ns,
+      correction_ns + Interval{envelope.delay_ns - envelope.get_tolerance_ns(), envelope.delay_ns}};
 }
 
 BoundedValue subtract_floor(Interval round_trip_ns, const BoundedValue& floor) {
@@ -44,6 +45,11 @@ void PathModel::preview_window(const EnvelopeFit& fit) {
 
 void PathModel::add_window(const EnvelopeFit& fit) {
   floor_.add_window(fit);
+  if (calibration_ && calibration_->may_be_symmetric && matches_first_route(fit) && first_floor_ &&
+      fit.get_margin_ns() < 2 * first_floor_->get_window_margin_ns()) {
+    calibration_.reset();
+    floor_ = *first_floor_;
+  }
   update_min_delays();
 }
 
@@ -51,20 +57,23 @@ void PathModel::change_route(const EnvelopeFit& fit, const BoundedValue& phase) 
   const std::optional<Interval> old_round_trip_ns = floor_.get_range_ns();
   const std::optional<Calibration> calibration =
       old_round_trip_ns ? calibrate_route(fit, phase, *old_round_trip_ns) : std::nullopt;
-  RoundTripFloor next_floor(noise_ns_);
-  if (!calibration && symmetric_floor_ && matches_symmetric_route(fit)) {
-    next_floor = *symmetric_floor_;
-  }
-  if (!calibration_) symmetric_floor_ = floor_;
+  is_floor_verified_ |= old_round_trip_ns && is_declared_route(*old_round_trip_ns);
+  if (!first_floor_) first_floor_ = floor_;
   calibration_ = calibration;
-  floor_ = next_floor;
-  preview_window(fit);
+  if (!calibration && matches_first_route(fit)) {
+    floor_ = *first_floor_;
+  } else {
+    floor_ = RoundTripFloor(noise_ns_);
+    floor_.assume_window(fit);
+  }
+  update_min_delays();
 }
 
 void PathModel::reset() {
   floor_ = RoundTripFloor(noise_ns_);
   calibration_.reset();
-  symmetric_floor_.reset();
+  is_floor_verified_ = false;
+  first_floor_.reset();
   update_min_delays();
 }
 
@@ -75,12 +84,16 @@ BoundedValue PathModel::compute_symmetric_floor(Interval round_trip_ns) const {
 
 BoundedValue PathModel::compute_floor(Direction direction, Interval round_trip_ns) const {
   if (!calibration_) return compute_symmetric_floor(round_trip_ns);
-  if (calibration_->direction == direction) return calibration_->floor;
-  return subtract_floor(round_trip_ns, calibration_->floor);
+  BoundedValue floor = calibration_->floor;
+  if (calibration_->direction != direction) floor = subtract_floor(round_trip_ns, floor);
+  if (calibration_->may_be_symmetric) {
+    floor.range_ns = floor.range_ns.compute_hull(compute_symmetric_floor(round_trip_ns).range_ns);
+  }
+  return floor;
 }
 
-bool PathModel::matches_symmetric_route(const EnvelopeFit& fit) const {
-  return symmetric_floor_ && !symmetric_floor_->is_above(fit) && !symmetric_floor_->is_below(fit);
+bool PathModel::matches_first_route(const EnvelopeFit& fit) const {
+  return first_floor_ && !first_floor_->is_above(fit) && !first_floor_->is_below(fit);
 }
 
 // Compares three hypotheses with the held phase: the new route is symmetric, only the downstream
@@ -94,7 +107,7 @@ std::optional<PathModel::Calibration> PathModel::calibrate_route(const EnvelopeF
   };
   const Direction stable =
       compute_shift(kUpstream) < compute_shift(kDownstream) ? kUpstream : kDownstream;
-  const Interval round_trip_ns{fit.get_round_trip_ns() - fit.get_margin_ns(),
+  const Interval round_trip_ns{fit.get_round_trip_ns() - fit.get_tolerance_ns(),
                                fit.get_round_trip_ns()};
   const BoundedValue measured = measure_floor(fit, stable, phase);
   const auto is_possible = [&](const BoundedValue& floor) {
@@ -104,40 +117,43 @@ std::optional<PathModel::Calibration> PathModel::calibrate_route(const EnvelopeF
   const BoundedValue symmetric = compute_symmetric_floor(round_trip_ns);
   const bool is_symmetric_nearest =
       std::abs(symmetric.estimate_ns - measured.estimate_ns) <= compute_shift(stable);
-  if (is_possible(symmetric) && (is_symmetric_nearest || matches_symmetric_route(fit))) return {};
+  if (is_possible(symmetric) && (is_symmetric_nearest || matches_first_route(fit))) return {};
 
   BoundedValue floor = compute_floor(stable, old_round_trip_ns);
   if (!is_possible(floor)) floor = measured;
   const BoundedValue moved =
       subtract_floor(round_trip_ns, compute_floor(get_opposite(stable), old_round_trip_ns));
-  for (const BoundedValue& other : {symmetric, moved}) {
-    if (!is_possible(other)) continue;
-    floor.range_ns = floor.range_ns.compute_hull(other.range_ns.intersect(measured.range_ns));
-  }
-  if (declared_.max_asymmetry_ns && is_possible(symmetric) &&
-      floor.range_ns.get_width() > symmetric.range_ns.get_width() + kMaxUndecidedWidthNs) {
-    return {};
-  }
-  return Calibration{stable, floor};
+  if (is_possible(moved)) floor.range_ns = floor.range_ns.compute_hull(moved.range_ns);
+  floor.range_ns = floor.range_ns.intersect(measured.range_ns);
+  const double undecided_ns =
+      floor.range_ns.compute_hull(symmetric.range_ns).get_width() - symmetric.range_ns.get_width();
+  if (is_possible(symmetric) && undecided_ns > kMaxUndecidedWidthNs) return {};
+  return Calibration{stable, floor, is_possible(symmetric)};
+}
+
+bool PathModel::is_declared_route(Interval round_trip_ns) const {
+  return declared_.min_round_trip_ns &&
+         round_trip_ns.high < *declared_.min_round_trip_ns + kMaxUndecidedWidthNs;
+}
+
+double PathModel::compute_floor_limit(Direction direction) const {
+  if (!declared_.max_asymmetry_ns) return 0;
+  const double declared_ns =
+      declared_.min_round_trip_ns.value_or(0) / 2 - *declared_.max_asymmetry_ns;
+  const std::optional<Interval>& round_trip_ns = floor_.get_range_ns();
+  if (!round_trip_ns) return declared_ns;
+  const Interval learned_ns = compute_floor(direction, *round_trip_ns).range_ns;
+  const bool is_declaration_broken = learned_ns.high + noise_ns_ < declared_ns;
+  if (!declared_.min_round_trip_ns || is_declaration_broken) return learned_ns.low;
+  if (!is_floor_verified_ || is_declared_route(*round_trip_ns)) return declared_ns;
+  return std::max(declared_ns, learned_ns.low);
 }
 
 void PathModel::update_min_delays() {
   const std::optional<Interval>& round_trip_ns = floor_.get_range_ns();
   margin_ns_ = round_trip_ns ? round_trip_ns->get_width() : std::numeric_limits<double>::infinity();
   for (const Direction direction : kDirections) {
-    double floor_ns = 0;
-    if (declared_.max_asymmetry_ns && round_trip_ns) {
-      floor_ns = compute_floor(direction, *round_trip_ns).range_ns.low;
-    }
-    if (declared_.max_asymmetry_ns && declared_.min_round_trip_ns) {
-      // The learned floor can only lower the declared one, on a route that breaks a declaration.
-      const double declared_ns = *declared_.min_round_trip_ns / 2 - *declared_.max_asymmetry_ns;
-      const bool is_broken =
-          round_trip_ns &&
-          compute_floor(direction, *round_trip_ns).range_ns.high + noise_ns_ < declared_ns;
-      floor_ns = is_broken ? floor_ns : declared_ns;
-    }
-    min_delay_ns_[direction] = std::max(floor_ns, 0.0) - noise_ns_;
+    min_delay_ns_[direction] = std::max(compute_floor_limit(direction), 0.0) - noise_ns_;
   }
 }
 

@@ -24,6 +24,7 @@ class PathModel {
   [[nodiscard]] double get_margin_ns() const { return margin_ns_; }
   [[nodiscard]] const RoundTripFloor& get_floor() const { return floor_; }
 
+  [[nodiscard]] bool is_symmetric() const { return !calibration_; }
   /// Returns the estimate of half of (downstream floor - upstream floor).
   [[nodiscard]] double compute_asymmetry(double half_round_trip_ns) const {
     if (!calibration_) return 0;
@@ -45,6 +46,7 @@ class PathModel {
   struct Calibration {
     Direction direction = kDownstream;
     BoundedValue floor;
+    bool may_be_symmetric = false;  ///< The held phase did not rule out a symmetric route.
   };
 
   [[nodiscard]] BoundedValue compute_symmetric_floor(Interval round_trip_ns) const;
@@ -52,17 +54,22 @@ class PathModel {
   [[nodiscard]] std::optional<Calibration> calibrate_route(const EnvelopeFit& fit,
                                                            const BoundedValue& phase,
                                                            Interval old_round_trip_ns) const;
-  [[nodiscard]] bool matches_symmetric_route(const EnvelopeFit& fit) const;
+  [[nodiscard]] bool matches_first_route(const EnvelopeFit& fit) const;
+  [[nodiscard]] bool is_declared_route(Interval round_trip_ns) const;
+  [[nodiscard]] double compute_floor_limit(Direction direction) const;
   void update_min_delays();
 
   PerDirection<double> min_delay_ns_{};
   double margin_ns_ = 0;
   std::optional<Calibration> calibration_;
+  /// Set after a change from a route whose floor matched `min_round_trip_ns`. The held phase then
+  /// verified the new floor.
+  bool is_floor_verified_ = false;
   PathLimits declared_;
   double noise_ns_;
   RoundTripFloor floor_;
-  /// The floor of the last route that kept `max_asymmetry_ns`, for when the path returns to it.
-  std::optional<RoundTripFloor> symmetric_floor_;
+  /// The floor of the first route, for when the path returns to it.
+  std::optional<RoundTripFloor> first_floor_;
 };
 
 }  // namespace synctree::estimation

@@ -14,16 +14,23 @@ constexpr double kMaxReorderingS = 2.5;
 /// The filter and the polygon take the lowest of this many samples; the rest add little.
 constexpr double kGroupSize = 4;
 /// History slots grow with the history's age, so that a young history keeps every sample.
-constexpr double kSlotFraction = 1.0 / 40;
+constexpr double kSlotFraction = 1.0 / 20;
 constexpr double kMaxSlotS = 0.33;
 /// The length of a floor window, which the history must be able to hold.
 constexpr double kWindowS = 24;
+constexpr std::size_t kWindowSampleCount = 70;
 
 /// A sample within this many standard deviations of the envelope confirms it.
 constexpr double kConfirmationSigmas = 3;
 /// A sample further below the envelope, after the floor's margin, is an outlier.
 constexpr double kOutlierSigmas = 6;
-constexpr std::uint8_t kProbationCount = 6;
+constexpr double kClampSigmas = 4;
+constexpr std::uint8_t kProbationCount = 10;
+
+/// A fit restarts the filter if one envelope's tolerance is under this many of the filter's
+/// standard deviations, unless the other envelope would lose more than `kMaxRestartLoss` times.
+constexpr double kRestartSigmas = 2.5;
+constexpr double kMaxRestartLoss = 16;
 
 constexpr double kReviewPeriodS = 0.2;
 constexpr std::uint32_t kReviewSampleCount = 6;
@@ -100,7 +107,7 @@ std::optional<double> PhaseTracker::get_round_trip_floor_ns() const {
 
 void PhaseTracker::acquire_sample(Direction direction, Sample sample) {
   if (!directions_[kDownstream].has_sample && !directions_[kUpstream].has_sample) {
-    now_s_ = history_start_s_ = sample.time_s;
+    now_s_ = history_start_s_ = window_start_s_ = sample.time_s;
     start_polygon(direction, sample);
   }
   DirectionState& state = directions_[direction];
@@ -115,11 +122,10 @@ void PhaseTracker::acquire_sample(Direction direction, Sample sample) {
 }
 
 void PhaseTracker::finish_acquisition() {
-  const EnvelopeFit fit =
-      fit_envelopes_and_rate(get_window(history_, history_start_s_), now_s_, noise_ns_);
-  window_start_s_ = history_start_s_;
+  const Window window = get_window(history_, history_start_s_);
+  const EnvelopeFit fit = fit_widest_envelopes(window, now_s_, noise_ns_);
+  start_filter(refine_rate(window, fit, compute_rate_range(), noise_ns_));
   rebuild_polygon(fit);
-  start_filter(fit);
   start_tracking();
 }
 
@@ -140,6 +146,9 @@ void PhaseTracker::track_sample(Direction direction, Sample sample) {
     if (state.probation_count > 0) --state.probation_count;
   }
   record_sample(direction, sample);
+  // A sample that is almost an outlier must not drag the polygon or the filter.
+  sample.delay_ns -=
+      std::min(residual_ns + kClampSigmas * state.sigma_ns + path_.get_margin_ns() / 2, 0.0);
   if (state.group_size++ == 0 || residual_ns < state.group_residual_ns) {
     state.group_lowest = sample;
     state.group_residual_ns = residual_ns;
@@ -161,7 +170,8 @@ void PhaseTracker::apply_group(Direction direction) {
   DirectionState& state = directions_[direction];
   state.group_size = 0;
   if (!polygon_.apply_sample(direction, state.group_lowest, path_.get_min_delay_ns(direction))) {
-    return start_diagnosis(now_s_);
+    was_polygon_contradicted_ = state.probation_count > 0;
+    return handle_outlier(direction, state.group_lowest);
   }
   filter_.apply_sample(direction, state.group_lowest, delay_models_[direction]);
   update_sigma(direction);
@@ -182,6 +192,7 @@ void PhaseTracker::review_tracking() {
   review_s_ = now_s_;
   unreviewed_count_ = 0;
   if (now_s_ - checkpoint_s_ >= kCheckpointPeriodS) {
+    if (get_common_confirmation_s() > checkpoint_s_) confirmed_filter_ = older_checkpoint_.filter;
     checkpoint_s_ = now_s_;
     older_checkpoint_ = newer_checkpoint_;
     newer_checkpoint_ = {filter_, polygon_.compute_box(now_s_)};
@@ -190,8 +201,7 @@ void PhaseTracker::review_tracking() {
   const bool is_resolved =
       path_.get_margin_ns() < noise_ns_ && now_s_ - history_start_s_ > kWindowS;
   const double age_s = std::min(floor_age_s_, now_s_ - history_start_s_);
-  if (now_s_ - window_start_s_ >= kWindowS ||
-      (!is_resolved && now_s_ - floor_fit_s_ >= kRefitFraction * age_s)) {
+  if (is_window_complete() || (!is_resolved && now_s_ - floor_fit_s_ >= kRefitFraction * age_s)) {
     learn_floor();
   }
 }
@@ -200,35 +210,65 @@ void PhaseTracker::learn_floor() {
   const Window window = get_window(history_, window_start_s_);
   if (!has_enough_samples(window)) return;
   floor_fit_s_ = now_s_;
-  EnvelopeFit fit = fit_envelopes_and_rate(window, now_s_, noise_ns_);
-  if (path_.get_floor().is_above(fit)) {
-    // Drift within the window also lowers the round trip of a linear fit.
-    EnvelopeFit widest = fit_envelopes(window, {now_s_, fit_rate(window, {1, 1})}, noise_ns_);
-    const double length_s = now_s_ - fit.start_s;
-    widest.envelopes[kUpstream].delay_ns +=
-        (limits_.max_drift_ppb_per_s * length_s / 8 + limits_.max_wander_ppb / 2) * length_s;
-    if (path_.get_floor().is_above(widest)) return start_diagnosis(now_s_);
-  }
-  const bool is_sharper = std::ranges::any_of(kDirections, [&](Direction direction) {
-    return fit.envelopes[direction].margin_ns < start_margins_ns_[direction] / 2;
-  });
-  if (is_sharper && now_s_ - history_start_s_ < 2 * kWindowS) {
-    start_filter(fit);
+  EnvelopeFit fit = fit_widest_envelopes(window, now_s_, noise_ns_);
+  if (has_floor_fallen(fit)) return start_diagnosis(now_s_);
+  if (const EnvelopeFit refined = refine_rate(window, fit, compute_rate_range(), noise_ns_);
+      is_better_than_filter(refined)) {
+    start_filter(refined);
     start_tracking();
   } else if (now_s_ - history_start_s_ > kWindowS) {
     const EnvelopeFit curved = fit_envelopes(window, filter_.compute_trend(now_s_), noise_ns_);
     if (curved.get_round_trip_ns() > fit.get_round_trip_ns()) fit = curved;
   }
+  const bool is_complete = is_window_complete();
+
+  if (is_complete) window_start_s_ = std::nextafter(now_s_, now_s_ + 1);
+  if (path_.get_floor().is_above(fit)) return;
   const double previous_margin_ns = path_.get_margin_ns();
-  if (now_s_ - window_start_s_ >= kWindowS) {
-    if (!path_.get_floor().is_above(fit)) path_.add_window(fit);
-    window_start_s_ = std::nextafter(now_s_, now_s_ + 1);
-  } else if (!path_.get_floor().is_above(fit)) {
+  if (is_complete) {
+    path_.add_window(fit);
+  } else {
     path_.preview_window(fit);
   }
   if (path_.get_margin_ns() < previous_margin_ns - noise_ns_ && !replay_history(fit.start_s)) {
     start_diagnosis(now_s_);
   }
+}
+
+bool PhaseTracker::is_window_complete() const {
+  const Window window = get_window(history_, window_start_s_);
+  return std::max(window[kDownstream].size(), window[kUpstream].size()) >= kWindowSampleCount;
+}
+
+// Drift within the window also lowers the round trip of a linear fit.
+bool PhaseTracker::has_floor_fallen(EnvelopeFit fit) const {
+  fit.envelopes[kUpstream].delay_ns += compute_max_curvature(fit);
+  return path_.get_floor().is_above(fit);
+}
+
+double PhaseTracker::compute_max_curvature(const EnvelopeFit& fit) const {
+  const double length_s = now_s_ - fit.start_s;
+  return (limits_.max_drift_ppb_per_s * length_s / 8 + limits_.max_wander_ppb / 2) * length_s;
+}
+
+// A filter that started inside a burst converges slowly, and may settle below an envelope.
+bool PhaseTracker::is_better_than_filter(const EnvelopeFit& fit) const {
+  const std::optional<Interval>& floor_ns = path_.get_floor().get_range_ns();
+  if (!floor_ns || !floor_ns->widen(2 * noise_ns_).contains(fit.get_round_trip_ns())) return false;
+  const bool is_doubtful = now_s_ - history_start_s_ < kWindowS ||
+                           2 * filter_.get_half_round_trip_ns() < floor_ns->low - noise_ns_;
+  const double slack_ns = noise_ns_ / 2 + compute_max_curvature(fit);
+  bool is_better = false;
+  for (const Direction direction : kDirections) {
+    const double tolerance_ns = fit.envelopes[direction].get_tolerance_ns();
+    double error_ns = kRestartSigmas * directions_[direction].sigma_ns;
+    const double displacement_ns = std::abs(filter_.compute_displacement(fit, direction));
+    if (is_doubtful && displacement_ns > tolerance_ns)
+      error_ns = std::max(error_ns, displacement_ns);
+    if (tolerance_ns > kMaxRestartLoss * error_ns) return false;
+    is_better |= error_ns > tolerance_ns + slack_ns;
+  }
+  return is_better;
 }
 
 void PhaseTracker::check_unconfirmed_envelopes() {
@@ -238,9 +278,19 @@ void PhaseTracker::check_unconfirmed_envelopes() {
                                                                                       : kDownstream;
   const double earlier_s = directions_[stalest].confirmation_s;
   const double later_s = directions_[get_opposite(stalest)].confirmation_s;
-  possible_shift_ns_.reset();
-  if (now_s_ - later_s >= kSuspicionDelayS) {
-    possible_shift_ns_ = find_possible_phase_shift(collect_evidence(later_s + kMaxSlotS));
+  if (now_s_ - later_s < kSuspicionDelayS) {
+    possible_shift_ns_.reset();
+  } else {
+    ChangeEvidence recent = collect_evidence(later_s + kMaxSlotS);
+    recent.is_change_certain = is_fault_suspected();
+    possible_shift_ns_ = find_possible_phase_shift(recent);
+    // Load and the filter's own error cause small displacements, which the interval covers.
+    const Interval error_ns =
+        polygon_.compute_box(now_s_).phase_ns.shift(-compute_filter_phase(now_s_));
+    if (possible_shift_ns_ && !recent.is_change_certain &&
+        error_ns.contains(possible_shift_ns_->low) && error_ns.contains(possible_shift_ns_->high)) {
+      possible_shift_ns_.reset();
+    }
   }
   const ChangeEvidence evidence = collect_evidence(earlier_s + kMaxSlotS);
   if (now_s_ - earlier_s < kRaisedFloorDelayS || !has_raised_floor(evidence, stalest)) return;
@@ -271,7 +321,7 @@ void PhaseTracker::diagnose_sample(Direction direction, Sample sample) {
   review_s_ = now_s_;
   const ChangeEvidence evidence = collect_evidence(history_start_s_);
   if (const std::optional<Change> change = classify_change(evidence)) return apply_change(*change);
-  if (possible_shift_ns_ || elapsed_s >= kSuspicionDelayS / 2) {
+  if (std::abs(now_s_ - get_common_confirmation_s()) >= kSuspicionDelayS) {
     possible_shift_ns_ = find_possible_phase_shift(evidence);
   }
 }
@@ -283,19 +333,34 @@ void PhaseTracker::apply_change(const Change& change) {
   if (change.kind == ChangeKind::kRoute) {
     ++route_change_count_;
     change_route(fit);
-  } else {
-    // A wide polygon can absorb a step. The step is a fault if the limits do not allow it.
-    const double reach_ns = polygon_.compute_box(now_s_).phase_ns.get_width() -
-                            older_checkpoint_.box.phase_ns.get_width();
-    const bool is_step = change.kind == ChangeKind::kOscillator &&
-                         std::abs(fit.get_center_ns() - filter_.compute_center(now_s_)) > reach_ns;
-    if (is_step || !replay_history(fit.start_s)) {
-      ++oscillator_fault_count_;
-      rebuild_polygon(fit);
-    }
+    window_start_s_ = now_s_;
+  } else if (is_oscillator_fault(change)) {
+    ++oscillator_fault_count_;
+    rebuild_polygon(fit);
+    start_filter(fit);
+  } else if (change.kind == ChangeKind::kOscillator ||
+             fit.get_tolerance_ns() < polygon_.compute_box(now_s_).phase_ns.get_width()) {
     start_filter(fit);
   }
   start_tracking();
+}
+
+bool PhaseTracker::is_oscillator_fault(const Change& change) {
+  if (change.kind == ChangeKind::kMinor && path_.get_floor().is_above(change.fit)) return false;
+  if (was_polygon_contradicted_ && floor_age_s_ >= kMinRouteAgeS) return true;
+  if (change.kind == ChangeKind::kOscillator && floor_age_s_ >= kMinRouteAgeS) {
+    // A wide polygon can absorb a shift. The shift is a fault if the limits do not allow it.
+    const double reach_ns = polygon_.compute_box(now_s_).phase_ns.get_width() -
+                            older_checkpoint_.box.phase_ns.get_width();
+    const double shift_ns =
+        std::min(std::abs(filter_.compute_displacement(change.fit, kDownstream)),
+                 std::abs(filter_.compute_displacement(change.fit, kUpstream)));
+    const double staleness_s = std::abs(older_checkpoint_.box.time_s - get_common_confirmation_s());
+    const double held_error_ns = path_.get_floor().get_window_margin_ns() + 2 * noise_ns_ +
+                                 staleness_s * older_checkpoint_.box.rate_ppb.get_width();
+    if (shift_ns > reach_ns + held_error_ns) return true;
+  }
+  return !replay_history(change.fit.start_s);
 }
 
 void PhaseTracker::change_route(const EnvelopeFit& fit) {
@@ -303,11 +368,16 @@ void PhaseTracker::change_route(const EnvelopeFit& fit) {
       floor_age_s_ >= kMinRouteAgeS || route_change_count_ > 1 || path_.get_floor().is_below(fit);
   floor_age_s_ = now_s_ - fit.start_s;
   if (was_established) {
+    discard_unconfirmed_updates();
+    const double phase_ns = compute_filter_phase(now_s_);
     const Interval range_ns = polygon_.compute_box(now_s_).phase_ns;
-    path_.change_route(fit, {range_ns.clamp(compute_filter_phase(now_s_)), range_ns});
+    path_.change_route(
+        fit, {phase_ns, range_ns.compute_hull(Interval{phase_ns, phase_ns}.widen(noise_ns_))});
+    const double variance = filter_.compute_envelope_variance(kUpstream, now_s_);
     filter_.move_envelopes(fit);
+    if (path_.is_symmetric()) filter_.measure_center(phase_ns, variance + noise_ns_ * noise_ns_);
+    start_delay_models(fit);
     if (replay_history(fit.start_s)) return;
-    ++oscillator_fault_count_;
   }
   path_.reset();
   rebuild_polygon(fit);
@@ -316,6 +386,10 @@ void PhaseTracker::change_route(const EnvelopeFit& fit) {
 
 void PhaseTracker::start_filter(const EnvelopeFit& fit) {
   filter_ = EnvelopeFilter(limits_, fit);
+  start_delay_models(fit);
+}
+
+void PhaseTracker::start_delay_models(const EnvelopeFit& fit) {
   const Window window = get_window(history_, fit.start_s);
   for (const Direction direction : kDirections) {
     const Envelope& envelope = fit.envelopes[direction];
@@ -325,13 +399,14 @@ void PhaseTracker::start_filter(const EnvelopeFit& fit) {
     }
     delay_models_[direction].initialize({residuals_ns.data(), residuals_ns.size()},
                                         std::max(noise_ns_ / 6, envelope.margin_ns / 200));
-    start_margins_ns_[direction] = envelope.margin_ns;
   }
 }
 
 void PhaseTracker::start_tracking() {
   state_ = State::kTracking;
+  was_polygon_contradicted_ = false;
   review_s_ = checkpoint_s_ = floor_fit_s_ = displacement_check_s_ = now_s_;
+  confirmed_filter_ = filter_;
   older_checkpoint_ = newer_checkpoint_ = {filter_, polygon_.compute_box(now_s_)};
   for (const Direction direction : kDirections) {
     directions_[direction] = {.has_sample = true, .confirmation_s = now_s_};
@@ -351,12 +426,12 @@ void PhaseTracker::start_polygon(Direction direction, Sample sample) {
 }
 
 void PhaseTracker::rebuild_polygon(const EnvelopeFit& fit) {
-  if (path_.get_floor().is_above(fit)) {
+  if (has_floor_fallen(fit)) {
     ++route_change_count_;
     floor_age_s_ = 0;
     path_.reset();
   }
-  path_.preview_window(fit);
+  if (!get_round_trip_floor_ns()) path_.preview_window(fit);
   start_polygon(kUpstream, {fit.start_s, fit.get_center_ns()});
   replay_history(fit.start_s);
 }
@@ -376,8 +451,22 @@ bool PhaseTracker::replay_history(double start_s) {
   return is_consistent;
 }
 
+Interval PhaseTracker::compute_rate_range() const {
+  return polygon_.compute_box(window_start_s_).rate_ppb.widen(limits_.max_wander_ppb);
+}
+
+// The filter can follow one direction of a slow delay ramp, while the other is unconfirmed.
+void PhaseTracker::discard_unconfirmed_updates() {
+  const double variance = confirmed_filter_.compute_envelope_variance(kUpstream, now_s_);
+  if (std::abs(filter_.compute_center(now_s_) - confirmed_filter_.compute_center(now_s_)) >
+      kConfirmationSigmas * std::sqrt(variance)) {
+    filter_ = confirmed_filter_;
+  }
+}
+
 ChangeEvidence PhaseTracker::collect_evidence(double onset_s) const {
-  return {history_, filter_, path_.get_floor(), onset_s, now_s_, noise_ns_};
+  return {history_, filter_,   path_.get_floor(),           onset_s,
+          now_s_,   noise_ns_, state_ == State::kDiagnosing};
 }
 
 double PhaseTracker::compute_filter_phase(double time_s) const {

@@ -61,21 +61,34 @@ class PhaseTracker {
 
   void review_tracking();
   void learn_floor();
+  [[nodiscard]] bool is_window_complete() const;
+  [[nodiscard]] bool has_floor_fallen(EnvelopeFit fit) const;
+  /// Returns how far the limits let the phase depart from a line over the window of `fit`.
+  [[nodiscard]] double compute_max_curvature(const EnvelopeFit& fit) const;
+  [[nodiscard]] bool is_better_than_filter(const EnvelopeFit& fit) const;
   void check_unconfirmed_envelopes();
   void start_diagnosis(double onset_s);
   void apply_change(const Change& change);
+  bool is_oscillator_fault(const Change& change);
   void change_route(const EnvelopeFit& fit);
   void finish_acquisition();
 
   void start_filter(const EnvelopeFit& fit);
+  void start_delay_models(const EnvelopeFit& fit);
   void start_tracking();
   void start_polygon(Direction direction, Sample sample);
   void rebuild_polygon(const EnvelopeFit& fit);
   bool replay_history(double start_s);
+  void discard_unconfirmed_updates();
+  [[nodiscard]] double get_common_confirmation_s() const {
+    return std::min(directions_[kDownstream].confirmation_s, directions_[kUpstream].confirmation_s);
+  }
+  [[nodiscard]] Interval compute_rate_range() const;
   [[nodiscard]] ChangeEvidence collect_evidence(double onset_s) const;
   [[nodiscard]] double compute_filter_phase(double time_s) const;
 
   State state_ = State::kAcquiring;
+  bool was_polygon_contradicted_ = false;
   std::uint32_t oscillator_fault_count_ = 0;
   std::uint32_t route_change_count_ = 0;
   std::uint32_t unreviewed_count_ = 0;
@@ -95,7 +108,7 @@ class PhaseTracker {
   PhasePolygon polygon_;
   PathModel path_;
   PerDirection<DelayModel> delay_models_;
-  PerDirection<double> start_margins_ns_{};  ///< Margins of the fit that started the filter.
+  EnvelopeFilter confirmed_filter_;  ///< The last checkpoint that both directions confirmed.
   Checkpoint older_checkpoint_;
   Checkpoint newer_checkpoint_;
   LinkHistory history_;

@@ -8,35 +8,45 @@ constexpr double kResolvedMarginFactor = 2;
 
 }  // namespace
 
+void RoundTripFloor::assume_window(const EnvelopeFit& fit) {
+  preview_window(fit);
+  assumed_range_ns_ = range_ns_;
+}
+
 void RoundTripFloor::preview_window(const EnvelopeFit& fit) {
   RoundTripFloor extended = *this;
   extended.add_window(fit);
   range_ns_ = extended.range_ns_;
+  if (round_trips_.get_delays().empty() && !assumed_range_ns_)
+    window_margin_ns_ = fit.get_margin_ns();
   highest_limit_ns_ = extended.highest_limit_ns_;
   resolved_limit_ns_ = extended.resolved_limit_ns_;
 }
 
 void RoundTripFloor::add_window(const EnvelopeFit& fit) {
-  // Only the difference between the two directions' unseen parts moves the phase, so the larger
-  // margin covers both.
-  double margin_ns = 0;
-  for (const Direction direction : kDirections) {
-    const double opposite_ns = fit.envelopes[get_opposite(direction)].delay_ns;
-    for (const double delay_ns : fit.envelopes[direction].lowest.get_delays()) {
-      round_trips_[direction].add_delay(delay_ns + opposite_ns);
-    }
-    margin_ns =
-        std::max(margin_ns, round_trips_[direction].compute_margin(TailShape::kQuartic, noise_ns_));
+  // Only the difference between the two directions' unseen parts moves the phase, so the less
+  // sharp direction sets the margin. The sharper one must stay out of the pool: its round trips
+  // all share one error, and would look like a sharp floor.
+  const Direction coarser =
+      fit.envelopes[kUpstream].margin_ns > fit.envelopes[kDownstream].margin_ns ? kUpstream
+                                                                                : kDownstream;
+  for (const double delay_ns : fit.envelopes[coarser].lowest.get_delays()) {
+    round_trips_.add_delay(delay_ns + fit.envelopes[get_opposite(coarser)].delay_ns);
   }
-  if (fit.get_margin_ns() <= kResolvedMarginFactor * noise_ns_) {
+  const double margin_ns = round_trips_.compute_margin(TailShape::kQuartic, noise_ns_);
+  window_margin_ns_ = fit.get_margin_ns();
+  if (window_margin_ns_ <= kResolvedMarginFactor * noise_ns_) {
     resolved_limit_ns_ = std::max(resolved_limit_ns_, fit.get_round_trip_ns());
   }
   // The lowest round trip of all windows includes the extremes of the timestamp noise, for which
   // each sample's constraint is already relaxed.
-  const double lowest_ns = round_trips_[kDownstream].get_delays().front();
+  const double lowest_ns = round_trips_.get_delays().front();
   const double limit_ns =
       std::max(lowest_ns - margin_ns, std::min(resolved_limit_ns_, lowest_ns + noise_ns_));
   range_ns_ = {limit_ns, std::max(limit_ns, lowest_ns)};
+  if (assumed_range_ns_ && range_ns_->contains(assumed_range_ns_->low)) {
+    range_ns_ = {assumed_range_ns_->low, std::min(assumed_range_ns_->high, range_ns_->high)};
+  }
   highest_limit_ns_ = std::max(highest_limit_ns_, limit_ns);
 }
 

@@ -13,6 +13,9 @@ class RoundTripFloor {
   /// `noise_ns` is the limit on the error of one sample.
   explicit RoundTripFloor(double noise_ns) : noise_ns_(noise_ns) {}
 
+  /// Uses the range from `fit` until later windows give a better one. For the first window of a
+  /// route, which may hold samples of the previous route.
+  void assume_window(const EnvelopeFit& fit);
   /// Updates the range with a window that is still open, and so will be passed again.
   void preview_window(const EnvelopeFit& fit);
   /// Adds a window that shares no sample with any window added before.
@@ -22,6 +25,9 @@ class RoundTripFloor {
   /// trip. Empty before the first window.
   [[nodiscard]] const std::optional<Interval>& get_range_ns() const { return range_ns_; }
 
+  /// Returns the margin of the latest window alone.
+  [[nodiscard]] double get_window_margin_ns() const { return window_margin_ns_; }
+
   /// Returns true if `fit` has a round trip below what any margin so far allowed for.
   [[nodiscard]] bool is_above(const EnvelopeFit& fit) const;
   /// Returns true if the floor under `fit` is higher than this one, even with its margin.
@@ -29,12 +35,14 @@ class RoundTripFloor {
 
  private:
   double noise_ns_;
+  double window_margin_ns_ = 0;
   std::optional<Interval> range_ns_;
+  std::optional<Interval> assumed_range_ns_;
   double highest_limit_ns_ = -std::numeric_limits<double>::infinity();
   /// The highest lower limit from a window whose envelopes are as sharp as the timestamps.
   double resolved_limit_ns_ = -std::numeric_limits<double>::infinity();
   /// Round trips of one direction's samples with the opposite envelope of their window.
-  PerDirection<LowestDelays> round_trips_;
+  LowestDelays round_trips_;
 };
 
 }  // namespace synctree::estimation
