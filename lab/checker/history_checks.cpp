@@ -59,8 +59,11 @@ HistoryChecks::HistoryChecks(const NetworkHistory& history, NodeIndex node)
 }
 
 void HistoryChecks::trace_chains() {
-  std::map<NodeIndex, SpanSet> healthy_by_root;
-  SpanSet cut;
+  struct RootSpans {
+    SpanSet uncut;
+    SpanSet recent;
+  };
+  std::map<NodeIndex, RootSpans> roots;
   const TimeSpan whole_run{0s, network_.get_end_time()};
   network_.visit_chains(node_, whole_run, [&](std::span<const NodeIndex> chain, Span span) {
     // Only the member with the lowest index reports a cycle.
@@ -71,19 +74,18 @@ void HistoryChecks::trace_chains() {
     }
     const SpanSet healthy = network_.compute_healthy_spans(chain, span);
     if (healthy.empty()) return;
-    healthy_by_root[chain.back()] += healthy;
-    cut += network_.list_chain_outages(chain) & span;
-  });
-  SpanSet recently_traced;
-  history_.status_log->visit_segments(whole_run, [&](const StatusSegment& segment, TimeSpan span) {
-    const Span published(span.start, span.end);
-    const SpanSet traced = healthy_by_root[segment.status.grandmaster] & published;
-    for (const Span& part : traced) {
-      recently_traced += Span(part.lower(), part.upper() + kTraceabilityWindow);
+    RootSpans& root = roots[chain.back()];
+    root.uncut += healthy - network_.list_chain_outages(chain);
+    for (const Span& part : healthy) {
+      root.recent += Span(part.lower(), part.upper() + kTraceabilityWindow);
     }
+  });
+  history_.status_log->visit_segments(whole_run, [&](const StatusSegment& segment, TimeSpan span) {
     if (!segment.status.is_locked()) return;
-    healthy_locks_ += traced - (cut & published);
-    for (const Span& untraced : SpanSet(published) - (recently_traced & published)) {
+    const RootSpans& root = roots[segment.status.grandmaster];
+    const Span lock(span.start, span.end);
+    healthy_locks_ += root.uncut & lock;
+    for (const Span& untraced : SpanSet(lock) - (root.recent & lock)) {
       untraceable_ += SpanSet(untraced) -
                       list_inherited_spans(network_, node_, segment.status.grandmaster, untraced);
     }
