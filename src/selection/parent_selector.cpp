@@ -9,6 +9,9 @@ namespace {
 
 /// A source whose link broke the oscillator limits ranks last for this long.
 constexpr Duration kFaultPenaltyDuration = 10min;
+/// A preferred source may have a wider bound than the active one: twice as wide once it has been
+/// usable for this long. A standby's low rate needs that time to learn the link.
+constexpr Duration kBoundToleranceTime = 2min;
 /// With less lease than this left, a change of parent would not complete before the lock ends.
 constexpr Duration kLeaseReserve = 400ms;
 /// A held label delays other relays' failover to this one, so holds are short and spaced.
@@ -74,10 +77,12 @@ struct Comparison {
     }
     const auto rank_order = compute_rank(now, candidate, phase_budget_ns) <=>
                             compute_rank(now, incumbent, phase_budget_ns);
+    const Duration usable_duration = candidate.get_usable_duration(now);
+    const double max_bound_ratio =
+        1 + to_seconds(usable_duration) / to_seconds(kBoundToleranceTime);
     return (std::is_lt(rank_order) || (std::is_eq(rank_order) && precedes_incumbent)) &&
-           candidate.get_usable_duration(now) >= kHoldDown &&
-           candidate.get_bound_ns() <=
-               std::max(phase_budget_ns / 2, kSafeBudgetRatio * incumbent.get_bound_ns());
+           usable_duration >= kHoldDown &&
+           candidate.get_bound_ns() <= max_bound_ratio * incumbent.get_bound_ns();
   }
 };
 

@@ -133,9 +133,10 @@ TimeVerdict TimeArbiter::decide_time(Instant now, const SourceList& sources, con
     if (!held_map) return verdict;
     verdict.time = held_map->extrapolate(now.oscillator);
     if (active != nullptr) {
-      verdict.time = compute_hull(*verdict.time, active->compute_covering_time());
+      unresolved_time_ = active->compute_covering_time();
       verdict.disputed_time = active->get_time();
     }
+    if (unresolved_time_) verdict.time = compute_hull(*verdict.time, *unresolved_time_);
     return verdict;
   }
 
@@ -145,6 +146,7 @@ TimeVerdict TimeArbiter::decide_time(Instant now, const SourceList& sources, con
   if (held_map || (time.error_ns.get_magnitude() <= phase_budget_ns &&
                    is_ready_for_first_lock(now.monotonic, sources, *active, phase_budget_ns))) {
     held_clock_.update(time);
+    unresolved_time_.reset();
     verdict.time = time;
     if (!is_carrying_) is_oscillator_suspect_ = false;
   }

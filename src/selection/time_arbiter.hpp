@@ -52,6 +52,8 @@ class TimeArbiter {
   bool is_corroborated_;
   std::uint8_t retraction_count_ = 0;
   std::optional<MonotonicTime> opposition_start_;
+  /// The last disputed offer. Losing its source does not show that the held clock is right.
+  std::optional<TimeMap> unresolved_time_;
   HeldClock held_clock_;
 };
 
