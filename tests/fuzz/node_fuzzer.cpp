@@ -1,5 +1,6 @@
 // Fuzzes Node::handle_packet by editing the traffic of a grandmaster, a relay and a radio. Random
 // packets would almost never match an outstanding request, and so would not reach the estimator.
+#include <fmt/core.h>
 #include <fuzzer/FuzzedDataProvider.h>
 
 #include <cstdlib>
@@ -53,15 +54,31 @@ void remove_session(InFlightPacket& packet) {
   packet.payload = samples::encode_bytes(message);
 }
 
-/// Aborts if a clock that has locked steps or slews by more than 100 ppm in a 1 ms step.
-void check_clock(const TestNetwork::Host& host, ClockReading& previous) {
-  const ClockReading reading = host.read_page();
-  if (!(reading.bound_ns >= 0) || (previous.state != ClockState::kFreeRunning &&
-                                   std::chrono::abs(reading.time - previous.time - 1ms) > 108ns)) {
-    std::abort();
+/// Aborts if a clock that has locked steps, or slews too fast, between two 1 ms network steps.
+class ClockMonitor {
+ public:
+  void check_clock(const TestNetwork::Host& host) {
+    const OscillatorTime now = host.read_clocks().oscillator;
+    if (now >= newest_record_.activation_time) active_record_ = newest_record_;
+    newest_record_ = host.record.value_or(ClockRecord{});
+    const ClockReading reading = active_record_.compute_reading(now);
+    const Duration slew = reading.time - previous_.time - 1ms;
+    const bool had_locked = previous_.state != ClockState::kFreeRunning;
+    if (!(reading.bound_ns >= 0) || (had_locked && std::chrono::abs(slew) > kMaxSlewPerStep)) {
+      fmt::print(stderr, "host {}: slew {} ns, bound {} ns\n", host.index, slew.count(),
+                 reading.bound_ns);
+      std::abort();
+    }
+    previous_ = reading;
   }
-  previous = reading;
-}
+
+ private:
+  static constexpr Duration kMaxSlewPerStep = 108ns;  // The promise: 100 ppm and 8 ns.
+
+  ClockRecord newest_record_;
+  ClockRecord active_record_;
+  ClockReading previous_;
+};
 
 void fuzz_nodes(FuzzedDataProvider& input) {
   TestNetwork network;
@@ -83,10 +100,10 @@ void fuzz_nodes(FuzzedDataProvider& input) {
     for (PacketEdit& edit : edits) edit.edit_packet(packet);
     return true;
   };
-  std::array<ClockReading, hosts.size()> readings;
+  std::array<ClockMonitor, hosts.size()> monitors;
   network.run_until(
       [&] {
-        for (const auto* host : hosts) check_clock(*host, readings.at(host->index));
+        for (const auto* host : hosts) monitors.at(host->index).check_clock(*host);
         return false;
       },
       duration);

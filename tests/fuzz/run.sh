@@ -24,7 +24,7 @@ cd "$build_directory"
 for name in "${names[@]}"; do
   mkdir -p "corpus/$name"
   if ! "test-bin/${name}_fuzzer" -seed=1 -max_total_time="$duration_s" -max_len=2048 -timeout=20 \
-    -artifact_prefix="$name-" "corpus/$name" 2>"$name.log"; then
+    -len_control=0 -artifact_prefix="$name-" "corpus/$name" 2>"$name.log"; then
     tail -n 60 "$name.log"
     exit 1
   fi

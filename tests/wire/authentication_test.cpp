@@ -1,5 +1,4 @@
 #include <gtest/gtest.h>
-#include <openssl/evp.h>
 #include <rapidcheck/gtest.h>
 
 #include <set>
@@ -162,6 +161,22 @@ TEST_P(Authentication, RotatesKeysWithoutLosingAMessage) {
 
 TEST_P(Authentication, RejectsThirdPartyMessagesFromASynctreeAddress) {
   EXPECT_FALSE(client.receive_packet(sign_as_third_party({.timestamp = kTimestamp})));
+}
+
+TEST(Interoperation, VerifiesMessagesThatPtp4lSigned) {
+  // Follow_Up messages captured from linuxptp 4.4, one for each key of `make_authentication`.
+  const std::array packets{
+      "081200462c0004000000000000000000000000006a6b19fffef9b51d0001000000fc00006b404fed037324a0"
+      "80090016070000000001fe1ee29a36c71580c6c50cd3088e1ef1",
+      "081200562c0004000000000000000000000000005e59c1fffe9ae9560001000000fc00006b404fec285f9497"
+      "80090026070000000002c685d934889a5fca2cb83d4c734728cf2350b5289643e68734214d7519a73560",
+      "081200462c000400000000000000000000000000a65135fffed00b640001000000fc00006b404fed0585b1d9"
+      "8009001607000000000340464d70a102cd4091e996f0cd7e5fe6",
+      "081200462c000400000000000000000000000000ba0273fffe220cef0001000000fc00006b404fec2dc1e08d"
+      "8009001607000000000435b9eef0f00fa836d77a4fda75fc2161",
+  };
+  for (const char* packet : packets)
+    EXPECT_TRUE(Host(1).receive_packet(parse_hex(packet))) << packet;
 }
 
 TEST(ReplayProtection, HoldsAfterAnIdlePeerIsEvicted) {

@@ -1,7 +1,6 @@
 #include <gmock/gmock.h>
 #include <rapidcheck/gtest.h>
 
-#include <boost/algorithm/hex.hpp>
 #include <limits>
 
 #include "tests/wire/sample_messages.hpp"
@@ -11,13 +10,6 @@ namespace synctree::samples {
 namespace {
 
 using testing::ElementsAreArray;
-
-Bytes parse_hex(std::string text) {
-  std::erase(text, ' ');
-  Bytes bytes;
-  boost::algorithm::unhex(text, std::back_inserter(bytes));
-  return bytes;
-}
 
 Bytes encode_sample(const std::string& name, const std::string& appended_hex = "") {
   Bytes bytes = encode_bytes(make_messages().at(name));

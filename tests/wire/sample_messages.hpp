@@ -1,6 +1,7 @@
 // One example of each message that synctree sends, for tests, fuzzing seeds and benchmarks.
 #pragma once
 
+#include <boost/algorithm/hex.hpp>
 #include <map>
 #include <string>
 #include <vector>
@@ -26,6 +27,13 @@ inline constexpr std::array kGrantedTypes{MessageType::kAnnounce, MessageType::k
 inline Endpoint make_endpoint(std::uint32_t index) {
   return {{0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0xFF, 0xFF, 10, static_cast<std::uint8_t>(index >> 16U),
            static_cast<std::uint8_t>(index >> 8U), static_cast<std::uint8_t>(index)}};
+}
+
+inline Bytes parse_hex(std::string text) {
+  std::erase(text, ' ');
+  Bytes bytes;
+  boost::algorithm::unhex(text, std::back_inserter(bytes));
+  return bytes;
 }
 
 inline Bytes encode_bytes(const Message& message) {
