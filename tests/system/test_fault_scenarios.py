@@ -1,0 +1,83 @@
+"""Simulates each fault family, each regression scenario and a short sweep."""
+
+import csv
+import json
+
+import pytest
+
+from harness import SOURCE_DIRECTORY, SYNCTREE_LAB, run_command
+
+SCENARIO_DIRECTORY = SOURCE_DIRECTORY / "scenarios"
+FAULT_SCENARIOS = sorted(
+    str(path.relative_to(SCENARIO_DIRECTORY))
+    for directory in ("faults", "regressions")
+    for path in (SCENARIO_DIRECTORY / directory).glob("*.toml")
+)
+
+
+def simulate_scenario(name, output_directory, *options, expected_status=0):
+    command = [SYNCTREE_LAB, "simulate", SCENARIO_DIRECTORY / name, "--output", output_directory]
+    run_command(*command, "--threads", 1, *options, expected_status=expected_status)
+    return json.loads((output_directory / "report.json").read_text())
+
+
+@pytest.mark.parametrize("name", FAULT_SCENARIOS)
+def test_fault_scenario_keeps_every_promise(name, tmp_path):
+    report = simulate_scenario(name, tmp_path)
+    assert report["broken_limits"] == []
+    assert not any(report["violations"].values())
+
+
+def test_storm_relocks_without_starving_grantees(tmp_path):
+    # A hundredth of the radios and of each relay's capacity, so that the same relays fill.
+    text = (SCENARIO_DIRECTORY / "storm.toml").read_text()
+    text = text.replace("max_clients = 2200", "max_clients = 22")
+    text = text.replace('"carrier.toml"', json.dumps(str(SCENARIO_DIRECTORY / "carrier.toml")))
+    (tmp_path / "storm.toml").write_text(text)
+    report = simulate_scenario(tmp_path / "storm.toml", tmp_path, "--set", "radio_scale=0.01")
+    assert report["events"][0]["relock_count"] >= 300
+    assert report["max_relock_s"] <= 30
+    assert report["min_rate_share"] >= 0.95
+
+
+def test_undeclared_asymmetry_fails_and_names_the_limit(tmp_path):
+    report = simulate_scenario("controls/undeclared-asymmetry.toml", tmp_path, expected_status=1)
+    assert {key for key, count in report["violations"].items() if count} == {"bound", "accuracy"}
+    assert report["broken_limits"][0]["key"] == "link.asymmetric.declared.max_asymmetry_ns"
+
+
+def test_one_way_route_change_does_not_move_the_time(tmp_path):
+    report = simulate_scenario("controls/one-way-route-change.toml", tmp_path)
+    assert {limit["cause"] for limit in report["broken_limits"]} == {"shift_delay at 160 s"}
+    assert report["max_abs_error_ns"] <= 1100
+
+
+def test_metrics_agree_with_the_trace(tmp_path):
+    report = simulate_scenario("faults/island.toml", tmp_path, "--trace", "radio-*")
+    with open(tmp_path / "trace.csv", newline="") as file:
+        rows = list(csv.DictReader(file))
+    times_ns = [int(row["true_time_ns"]) for row in rows]
+    assert times_ns == sorted(times_ns)
+    warmup_end_ns = (times_ns[0] // 10**9 + report["warmup_s"]) * 10**9
+    rows = [row for row in rows if int(row["true_time_ns"]) >= warmup_end_ns]
+    radio_seconds = report["radio_count"] * (report["duration_s"] - report["warmup_s"])
+    assert len(rows) >= 16 * radio_seconds
+    errors_ns = [abs(int(row["time_ns"]) - int(row["true_time_ns"])) for row in rows]
+    assert report["max_abs_error_ns"] == max(errors_ns)
+    locked_ratio = sum(row["state"] == "locked" for row in rows) / len(rows)
+    assert report["locked_ratio"] == pytest.approx(locked_ratio, abs=0.001)
+    bounds_ns = sorted(int(row["bound_ns"]) for row in rows)
+    assert report["bound_p50_ns"] == pytest.approx(bounds_ns[len(rows) // 2], rel=0.005)
+
+
+def test_short_sweep_finds_no_violation(tmp_path):
+    command = [SYNCTREE_LAB, "sweep", "--count", 60, "--seed", 1, "--threads", 2]
+    result = run_command(*command, cwd=tmp_path, timeout_s=900)
+    assert result.stdout == "PASS: 0 of 60 schedules with seed 1 violated a promise\n"
+    assert list(tmp_path.iterdir()) == []
+
+
+@pytest.mark.parametrize("option", ["--count=0", "--count=-1", "--count=ten", "--seed=-1"])
+def test_sweep_rejects_a_bad_option(option):
+    result = run_command(SYNCTREE_LAB, "sweep", option, expected_status=2)
+    assert option.split("=")[0] in result.stderr
