@@ -2,4 +2,4 @@ find_package(CLI11 REQUIRED)
 find_package(nlohmann_json REQUIRED)
 add_executable(synctree-load load_client.cpp load_sockets.cpp load_worker.cpp main.cpp)
 target_link_libraries(synctree-load
-  PRIVATE synctree_linux CLI11::CLI11 nlohmann_json::nlohmann_json)
+  PRIVATE synctree_config synctree_linux CLI11::CLI11 nlohmann_json::nlohmann_json)

@@ -62,15 +62,18 @@ void LoadClient::start_round(int round, Duration now) {
 
 void LoadClient::handle_packet(const IncomingPacket& packet, Duration receive_time) {
   Message message;
-  if (packet.source != context_.config.server || !port_.receive_message(packet, message) ||
-      !handle_message(message, receive_time)) {
+  if (!port_.receive_message(packet, message)) return;
+  if (packet.source != context_.config.server || !handle_message(message, receive_time)) {
     ++context_.result.invalid_reply_count;
   }
 }
 
 void LoadClient::add_to_result() const {
-  if (!is_measured_) return;
   LoadResult& result = context_.result;
+  const PortCounters& counters = port_.get_counters();
+  result.invalid_reply_count += counters.malformed_count + counters.wrong_domain_count +
+                                counters.authentication_failure_count + counters.replay_count;
+  if (!is_measured_) return;
   const std::uint64_t exchange_count = std::min(reply_count_, sync_count_);
   ++result.granted_count;
   result.exchange_count += exchange_count;

@@ -4,9 +4,11 @@
 #include <iostream>
 #include <nlohmann/json.hpp>
 
+#include "config/sa_file.hpp"
 #include "core/text_format.hpp"
 #include "linux/socket_address.hpp"
 #include "load_worker.hpp"
+#include "toml_reader/toml_reader.hpp"
 
 namespace synctree::bench {
 namespace {
@@ -38,6 +40,13 @@ nlohmann::json summarize_result(const LoadConfig& config, LoadResult result) {
           {"latency_p999_ms", compute_quantile(result.latencies_ms, 0.999)}};
 }
 
+AuthenticationConfig load_authentication(const std::string& path) {
+  constexpr std::size_t kMaxFileSize = 1 << 20;
+  const SecurityAssociation association =
+      parse_sa_file(read_input_file(path, kMaxFileSize), path).at(0);
+  return {association, association.keys.at(0).key_id};
+}
+
 int run_command(int argc, char** argv) {
   LoadConfig config;
   std::string server_address;
@@ -59,6 +68,10 @@ int run_command(int argc, char** argv) {
   app.add_option("--warmup-s", config.warmup_s, "Unmeasured seconds")->check(CLI::Range(2, 60));
   app.add_option("--duration-s", config.duration_s, "Measured seconds")->check(CLI::Range(1, 3600));
   app.add_option("--seed", config.seed, "Seed of the clients' phases");
+  app.add_option_function<std::string>(
+      "--sa-file",
+      [&](const std::string& path) { config.port.authentication = load_authentication(path); },
+      "Sign messages with the first key of this file");
   CLI11_PARSE(app, argc, argv);
 
   config.server.address = parse_address(server_address).value();

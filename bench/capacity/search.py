@@ -6,6 +6,7 @@ from contextlib import AbstractContextManager
 
 from testbed import Process, Result, Testbed
 
+MAX_LATENCY_MS = 10.0
 SEARCH_RESOLUTION = 0.03
 # A generator that falls more than one exchange period behind has not offered the load.
 MAX_SCHEDULE_LAG_S = 1 / 16
@@ -13,13 +14,13 @@ MAX_SCHEDULE_LAG_S = 1 / 16
 ServerFactory = Callable[[], AbstractContextManager[Process]]
 
 
-def meets_criterion(result: Result) -> bool:
+def meets_criterion(result: Result, max_latency_ms: float = MAX_LATENCY_MS) -> bool:
     return bool(
         result["granted_count"] == result["client_count"]
         and result["invalid_reply_count"] == 0
         and result["exchange_ratio"] >= 0.999
         and result["min_client_ratio"] >= 0.95
-        and result["latency_p99_ms"] < 10
+        and result["latency_p99_ms"] < max_latency_ms
         and result["max_schedule_lag_s"] <= MAX_SCHEDULE_LAG_S
     )
 
@@ -49,13 +50,14 @@ def measure_capacity(
     start_server: ServerFactory,
     initial_count: int,
     *load_options: object,
+    max_latency_ms: float = MAX_LATENCY_MS,
 ) -> int:
     """Each trial has a new server process and new client phases."""
 
     def passes(client_count: int) -> bool:
         with start_server() as server:
             result = testbed.run_load(server, client_count, *load_options)
-        passed = meets_criterion(result)
+        passed = meets_criterion(result, max_latency_ms)
         print_result(f"{label} {'pass' if passed else 'fail'}", result)
         return passed
 

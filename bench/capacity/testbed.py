@@ -3,13 +3,14 @@
 import ctypes
 import json
 import os
+import secrets
 import socket
 import subprocess
 import sys
 import tempfile
 import time
 from collections.abc import Iterator, Sequence
-from contextlib import contextmanager
+from contextlib import AbstractContextManager, contextmanager
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
@@ -22,6 +23,14 @@ GENERATOR_ADDRESS = "10.0.0.1"
 SERVER_ADDRESS = "10.0.0.2"
 CLIENT_NETWORK = "10.128.0.0/9"
 FIRST_CLIENT_ADDRESS = "10.128.0.1"
+ENDPOINTS = {
+    "grandmaster": (GENERATOR_ADDRESS, 1319),
+    "relay": (SERVER_ADDRESS, 319),
+    "radio": (GENERATOR_ADDRESS, 2319),
+}
+SERVER_TABLE = '[server]\nallowed_networks = ["10.0.0.0/8"]\n'
+WARMUP_S = 3
+MAX_CLIENTS = 1_000_000
 NAMESPACE_VARIABLE = "SYNCTREE_CAPACITY_NAMESPACE"
 PIDFD_GETFD_SYSCALL = 438
 PTP4L_BUFFER_SIZE = 8 << 20
@@ -65,6 +74,24 @@ def start_process(command: Sequence[object], **options: Any) -> Iterator[Process
             process.kill()
 
 
+@contextmanager
+def start_daemon(command_prefix: list[str], config: Path) -> Iterator[Process]:
+    """Start synctreed with a new clock page, and wait until it is locked."""
+    config.with_suffix(".page").unlink(missing_ok=True)
+    log_path = config.with_suffix(".log")
+    command = [*command_prefix, BIN_DIRECTORY / "synctreed", f"--config={config}"]
+    with log_path.open("w") as log, start_process(command, stderr=log) as process:
+        wait_command = [str(BIN_DIRECTORY / "synctreectl"), f"--config={config}", "wait-locked"]
+        if subprocess.call(wait_command, stdout=subprocess.DEVNULL) != 0:
+            sys.exit(f"the {config.stem} did not lock:\n{log_path.read_text()}")
+        yield process
+
+
+def format_parent(role: str) -> str:
+    address, port = ENDPOINTS[role]
+    return f'[[parent]]\naddress = "{address}"\nport = {port}\n'
+
+
 def pin_command(cpus: Sequence[int], *command: object) -> list[str]:
     return ["taskset", "--cpu-list", ",".join(map(str, cpus)), *map(str, command)]
 
@@ -72,6 +99,13 @@ def pin_command(cpus: Sequence[int], *command: object) -> list[str]:
 def read_cpu_time_s(process: Process) -> float:
     paths = Path(f"/proc/{process.pid}/task").glob("*/schedstat")
     return sum(int(path.read_text().split()[0]) for path in paths) * 1e-9
+
+
+def measure_cpu_use(process: Process, duration_s: float) -> float:
+    """Return the mean number of cores that `process` uses in the next `duration_s`."""
+    start_cpu_s, start_s = read_cpu_time_s(process), time.monotonic()
+    time.sleep(duration_s)
+    return (read_cpu_time_s(process) - start_cpu_s) / (time.monotonic() - start_s)
 
 
 def read_private_memory_bytes(process: Process) -> int:
@@ -103,57 +137,56 @@ class Testbed:
     server_namespace: list[str]
     server_cpus: list[int]
     generator_cpus: list[int]
+    sa_file: Path | None
 
-    def write_config(self, role: str, address: str, port: int, tables: str) -> Path:
+    def write_config(self, role: str, tables: str) -> Path:
+        address, port = ENDPOINTS[role]
+        if self.sa_file:
+            tables += f'[authentication]\nsa_file = "{self.sa_file}"\nspp = 1\nactive_key_id = 1\n'
         path = self.directory / f"{role}.toml"
         path.write_text(
             f'role = "{role}"\nphase_budget_ns = 50000\n'
-            f'[network]\naddress = "{address}"\nport = {port}\n{tables}\n'
             f'[paths]\nclock_page = "{role}.page"\ncontrol_socket = "{role}.sock"\n'
+            f'[network]\naddress = "{address}"\nport = {port}\n{tables}'
         )
         return path
 
-    def run_control_command(self, role: str, *arguments: str) -> bytes:
-        socket_path = self.directory / f"{role}.sock"
-        return subprocess.check_output(
-            [BIN_DIRECTORY / "synctreectl", "--socket", socket_path, *arguments]
-        )
-
-    @contextmanager
-    def start_grandmaster(self) -> Iterator[Process]:
-        tables = (
-            '[reference]\nsource = "system_clock"\n' '[server]\nallowed_networks = ["10.0.0.0/8"]'
-        )
-        config = self.write_config("grandmaster", GENERATOR_ADDRESS, 1319, tables)
-        command = pin_command(self.generator_cpus, BIN_DIRECTORY / "synctreed", "--config", config)
-        with start_process(command, stderr=subprocess.DEVNULL) as process:
-            self.run_control_command("grandmaster", "wait-locked")
-            yield process
-
-    def make_relay_command(
-        self, program: Sequence[object], max_clients: int, slot_count: int = 0
-    ) -> list[str]:
-        tables = (
+    def write_relay_config(self, max_clients: int, slot_count: int) -> Path:
+        return self.write_config(
+            "relay",
             f"transmit_timestamp_slot_count = {slot_count}\n"
-            f'[[parent]]\naddress = "{GENERATOR_ADDRESS}"\nport = 1319\n'
-            f'[server]\nallowed_networks = ["10.0.0.0/8"]\n'
-            f"max_clients = {max_clients}\nworker_count = {len(self.server_cpus)}"
+            f"{format_parent('grandmaster')}{SERVER_TABLE}"
+            f"max_clients = {max_clients}\nworker_count = {len(self.server_cpus)}\n",
         )
-        config = self.write_config("relay", SERVER_ADDRESS, 319, tables)
-        return self.server_namespace + pin_command(self.server_cpus, *program, "--config", config)
 
-    @contextmanager
-    def start_relay(self, max_clients: int = 1_000_000, slot_count: int = 0) -> Iterator[Process]:
-        command = self.make_relay_command([BIN_DIRECTORY / "synctreed"], max_clients, slot_count)
-        with (self.directory / "relay.log").open("w") as log:
-            with start_process(command, stderr=log) as process:
-                self.run_control_command("relay", "wait-locked")
-                yield process
+    def get_server_prefix(self) -> list[str]:
+        return self.server_namespace + pin_command(self.server_cpus)
+
+    def start_grandmaster(self) -> AbstractContextManager[Process]:
+        tables = f'[reference]\nsource = "system_clock"\n{SERVER_TABLE}'
+        return start_daemon(
+            pin_command(self.generator_cpus), self.write_config("grandmaster", tables)
+        )
+
+    def start_relay(
+        self, max_clients: int = MAX_CLIENTS, slot_count: int = 0
+    ) -> AbstractContextManager[Process]:
+        return start_daemon(
+            self.get_server_prefix(), self.write_relay_config(max_clients, slot_count)
+        )
+
+    def start_radio(self) -> AbstractContextManager[Process]:
+        tables = format_parent("relay") + format_parent("grandmaster")
+        return start_daemon(pin_command(self.generator_cpus), self.write_config("radio", tables))
 
     @contextmanager
     def start_alternative_relay(self, packet_path: str) -> Iterator[Process]:
-        program = [BIN_DIRECTORY / "synctree-packet-io", packet_path]
-        command = self.make_relay_command(program, 1_000_000)
+        command = [
+            *self.get_server_prefix(),
+            BIN_DIRECTORY / "synctree-packet-io",
+            packet_path,
+            f"--config={self.write_relay_config(MAX_CLIENTS, 0)}",
+        ]
         with start_process(command, stdout=subprocess.PIPE) as process:
             if b"locked\n" not in (process.stdout or ()):
                 raise RuntimeError(f"the {packet_path} relay exited before it locked")
@@ -161,20 +194,7 @@ class Testbed:
 
     def has_relay_lost_lock(self) -> bool:
         lines = (self.directory / "relay.log").read_text().splitlines()
-        states = [json.loads(line).get("state") for line in lines]
-        return "holdover" in states[states.index("locked") :]
-
-    @contextmanager
-    def start_radio(self) -> Iterator[Process]:
-        tables = (
-            f'[[parent]]\naddress = "{SERVER_ADDRESS}"\n'
-            f'[[parent]]\naddress = "{GENERATOR_ADDRESS}"\nport = 1319'
-        )
-        config = self.write_config("radio", GENERATOR_ADDRESS, 2319, tables)
-        command = [BIN_DIRECTORY / "synctreed", "--config", config]
-        with start_process(command, stderr=subprocess.DEVNULL) as process:
-            self.run_control_command("radio", "wait-locked")
-            yield process
+        return any(json.loads(line).get("state") == "holdover" for line in lines)
 
     @contextmanager
     def start_ptp4l(self) -> Iterator[Process]:
@@ -196,17 +216,26 @@ class Testbed:
             f"--first-address={FIRST_CLIENT_ADDRESS}",
             f"--clients={client_count}",
             f"--threads={min(len(self.generator_cpus), 3 * len(self.server_cpus))}",
+            f"--warmup-s={WARMUP_S}",
             f"--seed={time.time_ns()}",
+            *([f"--sa-file={self.sa_file}"] if self.sa_file else []),
             *options,
         )
-        start_cpu_s, start_s = read_cpu_time_s(server), time.monotonic()
-        result: Result = json.loads(subprocess.check_output(command))
-        cores = (read_cpu_time_s(server) - start_cpu_s) / (time.monotonic() - start_s)
-        return {"client_count": client_count, **result, "server_cores": cores}
+        with start_process(command, stdout=subprocess.PIPE) as generator:
+            time.sleep(WARMUP_S + 0.5)
+            cores = measure_cpu_use(server, 2)
+            result: Result = json.loads(generator.communicate()[0])
+        exchange_rate_hz = 16 * result["granted_count"] * result["exchange_ratio"]
+        return {
+            "client_count": client_count,
+            **result,
+            "server_cores": cores,
+            "exchange_cpu_us": 1e6 * cores / max(1, exchange_rate_hz),
+        }
 
 
 @contextmanager
-def create_testbed(server_core_count: int) -> Iterator[Testbed]:
+def create_testbed(server_core_count: int, key_algorithm: str | None = None) -> Iterator[Testbed]:
     """Call `enter_namespace` first."""
     cpus = sorted(os.sched_getaffinity(0), reverse=True)
     if not 0 < server_core_count < len(cpus):
@@ -229,8 +258,18 @@ def create_testbed(server_core_count: int) -> Iterator[Testbed]:
             route add {CLIENT_NETWORK} via {GENERATOR_ADDRESS}"""
         for prefix, setup in (([], generator_setup), (server_namespace, server_setup)):
             subprocess.run([*prefix, "ip", "-batch", "-"], input=setup, text=True, check=True)
+        sa_file = None
+        if key_algorithm:
+            sa_file = Path(directory) / "keys"
+            sa_file.touch(0o600)
+            key_line = f"1 {key_algorithm} HEX:{secrets.token_hex(16)}"
+            sa_file.write_text(f"[security_association]\nspp 1\n{key_line}\n")
         testbed = Testbed(
-            Path(directory), server_namespace, cpus[:server_core_count], cpus[server_core_count:]
+            Path(directory),
+            server_namespace,
+            cpus[:server_core_count],
+            cpus[server_core_count:],
+            sa_file,
         )
         with testbed.start_grandmaster():
             yield testbed

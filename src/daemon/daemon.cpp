@@ -76,7 +76,7 @@ Daemon::Daemon(std::string config_path)
 
 void Daemon::run() {
   loop_.run();
-  runtime_.call_node([](Node& node, Instant /*now*/) { node.cancel_grants(); });
+  runtime_.cancel_grants();
   log_event(LogLevel::kInfo, "stopped", Json::object());
 }
 

@@ -85,6 +85,11 @@ class NodeRuntime::Implementation final : public NodeOutput, public TransportHan
     update_steering(config);
   }
 
+  void cancel_grants() {
+    call_node([](Node& node, Instant /*now*/) { node.cancel_grants(); });
+    for (const auto& worker : workers_) worker->cancel_grants();
+  }
+
   [[nodiscard]] NodeStatus get_status() const {
     NodeStatus status = node_.get_status(oscillator_.read_instant());
     for (const auto& worker : workers_) worker->accumulate_counters(status);
@@ -183,6 +188,8 @@ void NodeRuntime::call_node(const NodeCall& call) { implementation_->call_node(c
 void NodeRuntime::reconfigure(const NodeConfig& node_config) {
   implementation_->reconfigure(node_config);
 }
+
+void NodeRuntime::cancel_grants() { implementation_->cancel_grants(); }
 
 NodeStatus NodeRuntime::get_status() const { return implementation_->get_status(); }
 

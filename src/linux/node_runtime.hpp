@@ -25,7 +25,7 @@ class NodeRuntime {
   /// Worker threads inherit the caller's signal mask.
   NodeRuntime(EventLoop& loop, const RuntimeConfig& runtime_config, const NodeConfig& node_config,
               EventCallback event_callback = {}, double frequency_hint_ppb = 0);
-  /// Leaves the page in place and sends nothing; see `Node::cancel_grants`.
+  /// Leaves the page in place and sends nothing; see `cancel_grants`.
   ~NodeRuntime();
 
   /// Runs `call` with the node and the current time, then sends the node's packets and updates
@@ -33,6 +33,7 @@ class NodeRuntime {
   void call_node(const NodeCall& call);
 
   void reconfigure(const NodeConfig& node_config);
+  void cancel_grants();
   [[nodiscard]] NodeStatus get_status() const;
   [[nodiscard]] std::vector<ClientStatus> list_clients() const;
   [[nodiscard]] RuntimeCounters get_counters() const;

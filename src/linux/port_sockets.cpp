@@ -79,6 +79,9 @@ PortSockets::PortSockets(const RuntimeConfig& config, Role role, std::uint32_t w
       timestamping_flags_(compute_timestamping_flags(config.timestamp_mode)) {
   set_socket_option(event_socket_.get(), SOL_SOCKET, SO_TIMESTAMPING, timestamping_flags_,
                     "SO_TIMESTAMPING");
+  // Event messages are small. With the DF bit, the kernel skips its shared IP ID counters.
+  set_socket_option(event_socket_.get(), SOL_IP, IP_MTU_DISCOVER, IP_PMTUDISC_PROBE,
+                    "IP_MTU_DISCOVER");
   bind_socket(event_socket_, config, Channel::kEvent, worker_index);
   bind_socket(general_socket_, config, Channel::kGeneral, worker_index);
 }

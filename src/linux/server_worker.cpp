@@ -58,6 +58,12 @@ void ServerWorker::reconfigure(const NodeConfig& node_config) {
   server_.reconfigure(node_config.server);
 }
 
+void ServerWorker::cancel_grants() {
+  const auto lock = lock_state();
+  server_.cancel_grants();
+  transport_.flush_packets();
+}
+
 void ServerWorker::accumulate_counters(NodeStatus& status) const {
   const auto lock = lock_state();
   status.port += port_.get_counters();

@@ -35,6 +35,7 @@ class ServerWorker final : private TransportHandler {
 
   void start_thread();
   void reconfigure(const NodeConfig& node_config);
+  void cancel_grants();
   /// Rethrows the exception that ended the thread, if any.
   void check_thread();
 

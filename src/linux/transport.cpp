@@ -12,6 +12,9 @@ constexpr int kMaxEventBatchCount = 8;
 constexpr int kMaxTimeoutCount = 4;
 constexpr std::size_t kServerTableCapacity = 512;
 constexpr std::size_t kRadioTableCapacity = 16;
+// Longer than the longest Announce interval of G.8275.2.
+constexpr Duration kGeneralIdleTimeout = 1500ms;
+constexpr Duration kIdleGeneralPollInterval = 500ms;
 // A NIC delivers a transmit timestamp in tens of microseconds.
 constexpr Duration kPacedPollInterval = 10us;
 // IEEE 1588-2019 D.1: two bytes after the message let a transparent clock fix the UDP checksum.
@@ -44,13 +47,25 @@ Transport::Transport(const RuntimeConfig& config, Role role, std::uint32_t worke
 void Transport::poll_sockets() {
   poll_time_ = read_monotonic_time();
   receive_timestamps();
-  has_backlog_ = true;
-  for (int batch_count = 0; has_backlog_ && batch_count < kMaxEventBatchCount; ++batch_count) {
-    has_backlog_ = receive_packets(Channel::kEvent);
-    if (has_backlog_) complete_batch();
+  std::size_t event_count = receive_packets(Channel::kEvent);
+  for (int count = 1; event_count == kBatchCapacity && count < kMaxEventBatchCount; ++count) {
+    complete_batch();
+    event_count = receive_packets(Channel::kEvent);
   }
-  has_backlog_ |= receive_packets(Channel::kGeneral);
+  has_backlog_ = event_count == kBatchCapacity;
+  if (is_general_poll_due(event_count > 0)) {
+    general_poll_time_ = poll_time_;
+    has_backlog_ |= receive_packets(Channel::kGeneral) == kBatchCapacity;
+  }
   has_backlog_ |= run_timeouts();
+}
+
+bool Transport::is_general_poll_due(bool has_event_packets) const {
+  // In the short exchange, a radio expects general packets only after a request of its own, or as
+  // the CANCEL that explains a missing reply.
+  return is_server_ || !has_event_packets ||
+         poll_time_ < general_packet_time_ + kGeneralIdleTimeout ||
+         poll_time_ >= general_poll_time_ + kIdleGeneralPollInterval;
 }
 
 bool Transport::run_timeouts() {
@@ -82,11 +97,15 @@ void Transport::complete_batch() {
   flush_packets();
 }
 
-bool Transport::receive_packets(Channel channel) {
+std::size_t Transport::receive_packets(Channel channel) {
   ReceiveBatch& batch = buffers_.receive_batch;
   const std::size_t count = batch.receive_messages(sockets_.get_descriptor(channel));
-  if (count == 0) return false;
-  if (channel == Channel::kEvent) oscillator_.prepare_conversion();
+  if (count == 0) return 0;
+  if (channel == Channel::kEvent) {
+    oscillator_.prepare_conversion();
+  } else {
+    general_packet_time_ = poll_time_;
+  }
   const Instant now = oscillator_.read_instant();
   for (std::size_t index = 0; index < count; ++index) {
     IncomingPacket packet = batch.get_packet(index, channel);
@@ -100,7 +119,7 @@ bool Transport::receive_packets(Channel channel) {
     }
     handler_.handle_packet(now, packet);
   }
-  return count == kBatchCapacity;
+  return count;
 }
 
 void Transport::receive_timestamps() {
@@ -128,6 +147,7 @@ std::optional<OscillatorTime> Transport::read_timestamp(std::size_t index,
 }
 
 void Transport::send_packet(const OutgoingPacket& packet) {
+  if (packet.channel == Channel::kGeneral) general_packet_time_ = poll_time_;
   if (packet.payload.size() + kIpv6PaddingSize > kMaxDatagramSize ||
       (family_ == AF_INET && get_address_family(packet.destination.address) != AF_INET)) {
     ++counters_.send_failure_count;

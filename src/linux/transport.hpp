@@ -42,8 +42,9 @@ class Transport final : public PacketSink {
   [[nodiscard]] const RuntimeCounters& get_counters() const { return counters_; }
 
  private:
-  /// Returns true if the batch was full, so that more packets may be queued.
-  bool receive_packets(Channel channel);
+  /// Reads one batch and returns its size.
+  std::size_t receive_packets(Channel channel);
+  [[nodiscard]] bool is_general_poll_due(bool has_event_packets) const;
   void receive_timestamps();
   [[nodiscard]] std::optional<OscillatorTime> read_timestamp(std::size_t index,
                                                              PacketDirection direction);
@@ -67,6 +68,8 @@ class Transport final : public PacketSink {
   bool has_backlog_ = false;
   Duration poll_interval_;
   MonotonicTime poll_time_;
+  MonotonicTime general_poll_time_;
+  MonotonicTime general_packet_time_;  ///< Of the last general packet, sent or received.
   TransmitTimestampTable timestamp_table_;
   std::unique_ptr<TransmitPacer> pacer_;
   RuntimeCounters counters_;

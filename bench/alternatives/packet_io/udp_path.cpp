@@ -1,5 +1,8 @@
 #include "udp_path.hpp"
 
+#include <linux/errqueue.h>
+#include <linux/if_packet.h>
+
 #include "linux/event_loop.hpp"
 
 namespace synctree::bench {
@@ -52,7 +55,10 @@ void UdpPath::receive_timestamps(Node& node) {
              batch.receive_messages(get_send_socket(Channel::kEvent), MSG_ERRQUEUE)) {
     oscillator.prepare_conversion();
     for (std::size_t index = 0; index < count; ++index) {
-      const auto token = timestamp_table_.take_token(batch.find_timestamp_id(index).value());
+      const auto* frame_report =
+          batch.find_control_message<sock_extended_err>(index, SOL_PACKET, PACKET_TX_TIMESTAMP);
+      const auto token = timestamp_table_.take_token(
+          frame_report != nullptr ? frame_report->ee_data : batch.find_timestamp_id(index).value());
       const auto time = oscillator.convert_timestamp(
           batch.find_timestamp(index, TimestampMode::kSoftware).value(),
           PacketDirection::kTransmit);
