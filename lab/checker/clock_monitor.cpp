@@ -27,6 +27,7 @@ std::vector<ScenarioTime> list_discontinuities(const Scenario& scenario, NodeInd
 
 ClockMonitor::ClockMonitor(const Scenario& scenario, NodeIndex node)
     : scenario_(&scenario),
+      has_steered_phc_(scenario.steer_phc && scenario.nodes[node].role != Role::kGrandmaster),
       discontinuities_(list_discontinuities(scenario, node)),
       failure_log_(scenario, node) {}
 
@@ -99,7 +100,8 @@ void ClockMonitor::apply_update(const SampleInterval& interval, const PendingUpd
   const std::optional<ScenarioTime> time = interval.to_true_time(activation_time);
   if (!time) return;
   const ClockReading after = update.record.compute_reading(activation_time);
-  if (interval.discontinuity) {
+  // The time of a steered PHC is known only from samples.
+  if (interval.discontinuity || has_steered_phc_) {
     log_status(*time, to_status(after));
     return;
   }

@@ -63,6 +63,7 @@ class ClockMonitor {
   void check_slew(ScenarioTime time, double error_ns);
 
   const Scenario* scenario_;
+  bool has_steered_phc_;
   TimePair previous_;
   std::uint32_t power_cycle_count_ = 0;
   bool has_locked_ = false;  ///< Since the last power cycle.

@@ -98,6 +98,8 @@ int execute_run(const ScenarioArguments& arguments,
 int execute_simulate(const ScenarioArguments& arguments,
                      const SimulateArguments& simulate_arguments) {
   const Scenario scenario = load_requested_scenario(arguments);
+  if (scenario.steer_phc)
+    throw InputError("steer_phc = true requires `run`; `simulate` has no PHC");
   require_matches(scenario, "--log", simulate_arguments.log_patterns);
   create_output_directory(arguments.output_directory);
 

@@ -179,6 +179,7 @@ struct Scenario {
   double relay_rate_hz = 32;
   double radio_scale = 1;
   Timestamping timestamping = Timestamping::kHardware;
+  bool steer_phc = false;  ///< Relays and radios steer their PHCs, and a live run checks those.
   double timestamp_quantum_ns = 8;
   double timestamp_noise_ns = 4;
   Interval initial_offset_ns{-5e8, 5e8};

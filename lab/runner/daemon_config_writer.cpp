@@ -67,6 +67,9 @@ std::string format_daemon_config(const Scenario& scenario, NodeIndex node,
     toml::array parents = build_parent_tables(config.parents);
     declare_third_party_relays(scenario, node, peers, parents);
     document.insert("parent", std::move(parents));
+    // The simulated PHC applies an adjustment exactly.
+    document.insert("output",
+                    toml::table{{"steer_phc", scenario.steer_phc}, {"phc_resolution_ppb", 0}});
   }
   if (config.role != Role::kRadio) {
     document.insert("server", toml::table{{"allowed_networks", toml::array{"127.0.0.0/8"}},

@@ -55,7 +55,10 @@ std::vector<NodeProgram> prepare_node_programs(const Scenario& scenario,
     Command command{{prefix / kDaemonPath, "--config", config_path},
                     build_environment(directory, device, process.nodes.front())};
     if (process.is_radio_host) command.arguments = {prefix / kRadioHostPath};
-    programs.push_back({std::move(process), std::move(command)});
+    const bool is_steered =
+        scenario.steer_phc && scenario.nodes[process.nodes.front()].role != Role::kGrandmaster;
+    programs.push_back({std::move(process), std::move(command),
+                        is_steered ? SteerableClock::kHardwareClock : SteerableClock::kNone});
     if (const auto peer = peers.find(programs.back().process.nodes.front()); peer != peers.end()) {
       configure_peer_program(scenario, peer->second, addresses, directory, programs.back());
     }

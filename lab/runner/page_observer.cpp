@@ -26,7 +26,16 @@ ScenarioTime PageObserver::sample_page(SamplingStatistics& statistics) {
   };
   synctree::ClockSample page_sample;
   ReadStatus status = ReadStatus::kRetired;
-  if (page_) {
+  const bool is_steered = page_ && page_->oscillator.kind == OscillatorKind::kSteeredPhc;
+  PhcSample phc;
+  if (is_steered) {
+    const auto read_phc = [&] {
+      const OscillatorTime time = read_oscillator();
+      return PhcTime{
+          context_.state.get_clock_steering(node_).compute_clock_value(sample.time, time)};
+    };
+    status = page_->read_steered_sample(read_phc, page_sample, phc);
+  } else if (page_) {
     status = page_->records.read_sample(read_oscillator, page_sample);
   } else {
     read_oscillator();
@@ -35,7 +44,11 @@ ScenarioTime PageObserver::sample_page(SamplingStatistics& statistics) {
   if (power_cycle_count_ != sample.power_cycle_count) return sample.time;
 
   report_exchanges();
-  if (status == ReadStatus::kOk) {
+  if (status == ReadStatus::kOk && is_steered) {
+    // The checker judges the physical clock, with the state and bound that a reader gets.
+    sample.reading = phc.compute_reading(page_sample.record);
+    sample.reading->time = ReferenceTime{phc.time.time_since_epoch()};
+  } else if (status == ReadStatus::kOk) {
     report_records(page_sample, statistics);
     sample.reading = page_sample.compute_reading();
   } else if (status == ReadStatus::kRetired) {

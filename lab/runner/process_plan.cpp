@@ -45,7 +45,8 @@ std::vector<PlannedProcess> plan_processes(const Scenario& scenario, std::uint32
   const auto host_size = static_cast<std::size_t>(std::clamp<double>(
       kMaxHostExchangesPerSecond / scenario.radio_rate_hz, 1, kMaxRadiosPerHost));
   for (const auto& [schedule, radios] : radio_groups) {
-    const bool shares_hosts = (schedule.empty() ? radio_count : faulted_count) > limit;
+    const bool shares_hosts =
+        !scenario.steer_phc && (schedule.empty() ? radio_count : faulted_count) > limit;
     for (std::size_t index = 0; index < radios.size(); ++index) {
       if (!shares_hosts || index % host_size == 0) processes.push_back({{}, shares_hosts});
       processes.back().nodes.push_back(radios[index]);

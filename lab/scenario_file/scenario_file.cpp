@@ -56,6 +56,7 @@ void read_device_settings(const TomlTable& root, Scenario& scenario) {
   if (const auto timestamping = root.find_value("timestamping")) {
     scenario.timestamping = read_enum(*timestamping, Timestamping::kKernel);
   }
+  scenario.steer_phc = root.get_boolean("steer_phc", false);
   scenario.timestamp_quantum_ns =
       root.get_number("timestamp_quantum_ns", scenario.timestamp_quantum_ns, {0, 1e6});
   if (scenario.timestamp_quantum_ns != std::floor(scenario.timestamp_quantum_ns)) {

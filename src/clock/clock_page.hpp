@@ -6,6 +6,7 @@
 #include <cstdint>
 #include <type_traits>
 
+#include "clock/adjustment_log.hpp"
 #include "clock/record_ring.hpp"
 
 namespace synctree {
@@ -20,13 +21,14 @@ enum class OscillatorKind : std::uint32_t {
   kMonotonic = 2,
   kRealtime = 3,
   kPhc = 4,
+  kSteeredPhc = 5,  ///< Oscillator time is rebuilt from the PHC and `ClockPage::adjustments`.
 };
 
 /// Names the clock that `OscillatorTime` is read from. The strings are null-terminated.
 struct OscillatorIdentity {
   OscillatorKind kind = OscillatorKind::kMonotonicRaw;
   std::array<char, 40> boot_id{};
-  std::array<char, 128> device_path{};  ///< Empty unless `kind` is `kPhc`.
+  std::array<char, 128> device_path{};  ///< Empty unless the clock is a PHC.
 
   friend bool operator==(const OscillatorIdentity&, const OscillatorIdentity&) = default;
 };
@@ -39,9 +41,22 @@ struct ClockPage {
   /// The oscillator minus CLOCK_MONOTONIC at the last update. It reveals an oscillator reset.
   std::atomic<Duration> monotonic_offset{};
   RecordRing<kClockPageSlotCount> records;
+  AdjustmentLog adjustments;
+
+  /// `RecordRing::read_sample` for `kSteeredPhc`. `phc` is the reading that `sample` is based on.
+  [[nodiscard]] ReadStatus read_steered_sample(auto&& read_phc, ClockSample& sample,
+                                               PhcSample& phc) const {
+    bool is_available = false;
+    const auto read_oscillator = [&] {
+      is_available = adjustments.read_sample(read_phc, phc);
+      return phc.compute_raw_time();
+    };
+    const ReadStatus status = records.read_sample(read_oscillator, sample);
+    return is_available || status == ReadStatus::kRetired ? status : ReadStatus::kUndecidedUpdate;
+  }
 };
 
 static_assert(std::is_trivially_copyable_v<ClockRecord> && std::is_standard_layout_v<ClockPage>);
-static_assert(sizeof(ClockPage) == 2640, "a layout change needs a new kClockPageVersion");
+static_assert(sizeof(ClockPage) == 3096, "a layout change needs a new kClockPageVersion");
 
 }  // namespace synctree

@@ -216,6 +216,14 @@ void read_output(const TomlTable& table, const std::filesystem::path& config_pat
                  DaemonConfig& config) {
   config.chrony_socket_path = read_path(table, "chrony_socket", "", config_path.parent_path());
   check_length(table, "chrony_socket", config.chrony_socket_path, UnixAddress::kMaxPathLength);
+  RuntimeConfig& runtime = config.runtime;
+  runtime.steer_phc = table.get_boolean("steer_phc", false);
+  if (runtime.steer_phc && (runtime.timestamp_mode != TimestampMode::kHardware ||
+                            config.node.role == Role::kGrandmaster)) {
+    table.throw_error("steer_phc", "requires a relay or radio with hardware timestamps");
+  }
+  runtime.phc_resolution_ppb =
+      table.get_number("phc_resolution_ppb", runtime.phc_resolution_ppb, {0, 1000});
 }
 
 std::optional<Endpoint> read_metrics(const TomlTable& root) {
@@ -302,6 +310,9 @@ std::optional<std::string_view> find_restart_only_change(const DaemonConfig& cur
       {"paths.management_socket", current.management_socket_path == next.management_socket_path},
       {"paths.state_file", current.state_file_path == next.state_file_path},
       {"output.chrony_socket", current.chrony_socket_path == next.chrony_socket_path},
+      {"output.steer_phc", current.runtime.steer_phc == next.runtime.steer_phc},
+      {"output.phc_resolution_ppb",
+       current.runtime.phc_resolution_ppb == next.runtime.phc_resolution_ppb},
       {"[network]", current.runtime == next.runtime &&
                         current.node.max_timestamp_error_ns == next.node.max_timestamp_error_ns},
       {"clock_identity", current.node.port.identity == next.node.port.identity},

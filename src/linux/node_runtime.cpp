@@ -5,6 +5,7 @@
 
 #include <stdexcept>
 
+#include "linux/phc_output.hpp"
 #include "linux/server_worker.hpp"
 #include "linux/transport.hpp"
 #include "page/page_writer.hpp"
@@ -18,7 +19,8 @@ std::uint64_t draw_random_seed() {
   return seed;
 }
 
-OscillatorKind get_oscillator_kind(clockid_t clock_id) {
+OscillatorKind get_oscillator_kind(const RuntimeConfig& config, clockid_t clock_id) {
+  if (config.steer_phc) return OscillatorKind::kSteeredPhc;
   if (clock_id == CLOCK_MONOTONIC_RAW) return OscillatorKind::kMonotonicRaw;
   return clock_id == CLOCK_MONOTONIC ? OscillatorKind::kMonotonic : OscillatorKind::kPhc;
 }
@@ -44,10 +46,13 @@ class NodeRuntime::Implementation final : public NodeOutput, public TransportHan
                  const NodeConfig& node_config, EventCallback event_callback,
                  double frequency_hint_ppb)
       : worker_count_(validate_worker_count(runtime_config, node_config.role)),
+        runtime_config_(runtime_config),
         event_callback_(std::move(event_callback)),
         oscillator_(runtime_config, node_config.role),
-        page_writer_(runtime_config.page_path, get_oscillator_kind(oscillator_.get_clock_id()),
-                     oscillator_.get_device_path(), [this] { return oscillator_.read_time(); }),
+        page_writer_(runtime_config.page_path,
+                     get_oscillator_kind(runtime_config, oscillator_.get_clock_id()),
+                     oscillator_.get_device_path(),
+                     [this] { return oscillator_.read_device_time(); }),
         transport_(runtime_config, node_config.role, 0, oscillator_, loop.get_packet_buffers(),
                    *this),
         snapshots_(worker_count_ > 1 ? std::make_unique<SnapshotChannel>() : nullptr),
@@ -62,6 +67,7 @@ class NodeRuntime::Implementation final : public NodeOutput, public TransportHan
                                                         index, draw_random_seed(), *snapshots_));
     }
     update_steering(node_config);
+    if (runtime_config.steer_phc) start_phc_output(loop, make_worker_config(node_config, 0));
     for (const auto& worker : workers_) worker->start_thread();
     complete_call();
   }
@@ -119,7 +125,7 @@ class NodeRuntime::Implementation final : public NodeOutput, public TransportHan
  private:
   void send_packet(const OutgoingPacket& packet) override { transport_.send_packet(packet); }
   bool publish_record(const ClockRecord& record) override {
-    return page_writer_.publish_record(record);
+    return phc_output_ ? phc_output_->publish_record(record) : page_writer_.publish_record(record);
   }
   void report_event(const NodeEvent& event) override {
     if (event_callback_) event_callback_(event);
@@ -137,6 +143,22 @@ class NodeRuntime::Implementation final : public NodeOutput, public TransportHan
   void handle_timeout(Instant now) override { node_.handle_timeout(now); }
   [[nodiscard]] MonotonicTime get_next_timeout() const override { return node_.get_next_timeout(); }
 
+  void start_phc_output(EventLoop& loop, const NodeConfig& config) {
+    const auto report_result = [this](const SteeringResult& result) {
+      if (result.max_jump_ns > 0) {
+        node_.handle_oscillator_jump(oscillator_.read_instant(), result.max_jump_ns);
+      }
+      if (result.needs_clock_reset) node_.reset_clock(oscillator_.read_instant());
+    };
+    phc_output_ = std::make_unique<PhcOutput>(loop, oscillator_.get_clock_id(), page_writer_,
+                                              config.oscillator, report_result);
+    const AdjustmentLog& log = page_writer_.get_adjustment_log();
+    oscillator_.set_adjustment_log(log);
+    for (const auto& worker : workers_) worker->set_adjustment_log(log);
+    report_result(
+        {.max_jump_ns = log.get_newest_segment().get_jump_error_ns(page_writer_.get_record())});
+  }
+
   void poll_sockets() {
     transport_.poll_sockets();
     for (const auto& worker : workers_) worker->check_thread();
@@ -153,7 +175,8 @@ class NodeRuntime::Implementation final : public NodeOutput, public TransportHan
   [[nodiscard]] NodeConfig make_worker_config(NodeConfig config, std::uint32_t index) const {
     const std::uint32_t total = config.server.max_clients;
     config.server.max_clients = total / worker_count_ + (index < total % worker_count_ ? 1 : 0);
-    return config;
+    if (!runtime_config_.steer_phc) return config;
+    return add_steering_errors(config, runtime_config_.phc_resolution_ppb);
   }
 
   void update_steering(const NodeConfig& config) {
@@ -165,6 +188,7 @@ class NodeRuntime::Implementation final : public NodeOutput, public TransportHan
   }
 
   std::uint32_t worker_count_;
+  RuntimeConfig runtime_config_;
   EventCallback event_callback_;
   Oscillator oscillator_;
   PageWriter page_writer_;
@@ -172,6 +196,7 @@ class NodeRuntime::Implementation final : public NodeOutput, public TransportHan
   std::unique_ptr<SnapshotChannel> snapshots_;
   Node node_;
   Timer timer_;
+  std::unique_ptr<PhcOutput> phc_output_;
   std::vector<std::unique_ptr<ServerWorker>> workers_;
 };
 

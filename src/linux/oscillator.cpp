@@ -13,8 +13,9 @@ Oscillator::Oscillator(const RuntimeConfig& config, Role role) {
   if (config.timestamp_mode == TimestampMode::kHardware) {
     device_path_ = fmt::format("/dev/ptp{}", enable_hardware_timestamps(config.interface_name));
     const std::string description = "cannot open " + device_path_;
+    const int access_mode = config.steer_phc ? O_RDWR : O_RDONLY;
     phc_ = FileDescriptor(
-        check_system_call(::open(device_path_.c_str(), O_RDONLY | O_CLOEXEC), description));
+        check_system_call(::open(device_path_.c_str(), access_mode | O_CLOEXEC), description));
     clock_id_ = static_cast<clockid_t>(~static_cast<unsigned>(phc_.get()) << 3 | 3U);
   } else {
     clock_id_ = role == Role::kGrandmaster ? CLOCK_MONOTONIC : CLOCK_MONOTONIC_RAW;
@@ -23,7 +24,14 @@ Oscillator::Oscillator(const RuntimeConfig& config, Role role) {
   }
 }
 
-OscillatorTime Oscillator::read_time() const { return OscillatorTime{read_clock(clock_id_)}; }
+OscillatorTime Oscillator::read_device_time() const {
+  return OscillatorTime{read_clock(clock_id_)};
+}
+
+OscillatorTime Oscillator::read_time() const {
+  if (adjustment_log_ == nullptr) return read_device_time();
+  return adjustment_log_->get_newest_segment().compute_raw_time(PhcTime{read_clock(clock_id_)});
+}
 
 Instant Oscillator::read_instant() const { return {read_time(), read_monotonic_time()}; }
 
@@ -38,6 +46,7 @@ void Oscillator::prepare_conversion() {
 
 std::optional<OscillatorTime> Oscillator::convert_timestamp(Duration timestamp,
                                                             PacketDirection direction) const {
+  if (adjustment_log_ != nullptr) return adjustment_log_->convert_timestamp(PhcTime{timestamp});
   if (!converter_) return OscillatorTime{timestamp};
   const auto converted = converter_->convert_timestamp(timestamp);
   if (!converted) return std::nullopt;

@@ -5,6 +5,7 @@
 #include <memory>
 #include <optional>
 
+#include "clock/adjustment_log.hpp"
 #include "core/data_sets.hpp"
 #include "linux/file_descriptor.hpp"
 #include "linux/realtime_converter.hpp"
@@ -19,6 +20,11 @@ class Oscillator {
  public:
   Oscillator(const RuntimeConfig& config, Role role);
 
+  /// Makes all times raw times of a PHC that is steered as `log` records.
+  void set_adjustment_log(const AdjustmentLog& log) { adjustment_log_ = &log; }
+
+  /// Reads the clock without removing its adjustments.
+  [[nodiscard]] OscillatorTime read_device_time() const;
   [[nodiscard]] OscillatorTime read_time() const;
   [[nodiscard]] Instant read_instant() const;
 
@@ -38,6 +44,7 @@ class Oscillator {
   clockid_t clock_id_ = CLOCK_MONOTONIC_RAW;
   std::string device_path_;
   FileDescriptor phc_;
+  const AdjustmentLog* adjustment_log_ = nullptr;
   std::unique_ptr<RealtimeConverter> converter_;
 };
 

@@ -39,6 +39,11 @@ struct RuntimeConfig {
   /// A limit prevents lost timestamps on such a NIC and requires `worker_count` 1. It is off by
   /// default because it lowers capacity. See journal/transmit-timestamps.md.
   std::uint32_t transmit_timestamp_slot_count = 0;
+  /// Steers the PHC to the published clock, which a radio's 1PPS and carrier need. It is off by
+  /// default because it needs sole write access to the PHC and widens the bound. Turn it on where
+  /// hardware takes its time from the PHC. See journal/phc-steering.md.
+  bool steer_phc = false;
+  double phc_resolution_ppb = 1;  ///< Limit on the driver's rounding of a frequency adjustment.
 
   friend bool operator==(const RuntimeConfig&, const RuntimeConfig&) = default;
 };

@@ -33,6 +33,8 @@ class ServerWorker final : private TransportHandler {
                std::uint32_t worker_index, std::uint64_t random_seed,
                const SnapshotChannel& snapshots);
 
+  /// Call before `start_thread`.
+  void set_adjustment_log(const AdjustmentLog& log) { oscillator_.set_adjustment_log(log); }
   void start_thread();
   void reconfigure(const NodeConfig& node_config);
   void cancel_grants();

@@ -49,8 +49,12 @@ bool is_replaceable(const fs::path& path) {
 }  // namespace
 
 PageWriter::PageWriter(const fs::path& path, OscillatorKind kind, std::string_view device_path,
-                       std::function<OscillatorTime()> read_oscillator)
-    : read_oscillator_(std::move(read_oscillator)), lock_file_(nullptr, std::fclose) {
+                       std::function<OscillatorTime()> read_clock)
+    : read_oscillator_([this, read_clock = std::move(read_clock)] {
+        const PhcTime time{read_clock().time_since_epoch()};
+        return page_->adjustments.get_newest_segment().compute_raw_time(time);
+      }),
+      lock_file_(nullptr, std::fclose) {
   const fs::path lock_path = path.string() + ".lock";
   lock_file_.reset(std::fopen(lock_path.c_str(), "ae"));
   if (!lock_file_) throw_page_error("create", path);

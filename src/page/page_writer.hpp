@@ -14,10 +14,11 @@ namespace synctree {
 class PageWriter final : public ClockPublisher {
  public:
   /// Continues the page at `path` if it is of this boot and oscillator, or else replaces it
-  /// atomically. Holds an exclusive lock on `path`.lock. `device_path` is empty unless `kind` is
-  /// `kPhc`. Throws `std::runtime_error` on failure. The file outlives the writer.
+  /// atomically. Holds an exclusive lock on `path`.lock. `device_path` is empty unless the clock
+  /// is a PHC. `read_clock` reads the clock itself, with any adjustments. Throws
+  /// `std::runtime_error` on failure. The file outlives the writer.
   PageWriter(const std::filesystem::path& path, OscillatorKind kind, std::string_view device_path,
-             std::function<OscillatorTime()> read_oscillator);
+             std::function<OscillatorTime()> read_clock);
 
   [[nodiscard]] bool publish_record(const ClockRecord& record) override;
 
@@ -27,6 +28,8 @@ class PageWriter final : public ClockPublisher {
   /// Returns whether the last `publish_record` failed because the oscillator was reset. Reads and
   /// updates fail until a free-running record is published, so the caller must reset the clock.
   [[nodiscard]] bool needs_clock_reset() const { return needs_clock_reset_; }
+
+  [[nodiscard]] AdjustmentLog& get_adjustment_log() { return page_->adjustments; }
 
  private:
   void create_page(const std::filesystem::path& path, const OscillatorIdentity& identity);

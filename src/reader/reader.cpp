@@ -50,6 +50,7 @@ synctree_result open_oscillator(synctree_reader& reader) {
       reader.oscillator_can_jump = true;
       return SYNCTREE_OK;
     case OscillatorKind::kPhc:
+    case OscillatorKind::kSteeredPhc:
       reader.device_descriptor = open(identity.device_path.data(), O_RDONLY | O_CLOEXEC);
       reader.clock_id = make_dynamic_clock_id(reader.device_descriptor);
       reader.oscillator_can_jump = true;
@@ -78,8 +79,8 @@ std::uint32_t convert_flags(const TimeProperties& properties) {
          (properties.leap59 ? SYNCTREE_FLAG_LEAP59 : 0);
 }
 
-synctree_reading convert_sample(const ClockSample& sample) {
-  const ClockReading reading = sample.compute_reading();
+[[gnu::always_inline]] inline synctree_reading convert_sample(const ClockSample& sample,
+                                                              const ClockReading& reading) {
   const bool bounded = reading.bound_ns < static_cast<double>(SYNCTREE_UNBOUNDED);
   return {
       .time_ns = reading.time.time_since_epoch().count(),
@@ -92,6 +93,24 @@ synctree_reading convert_sample(const ClockSample& sample) {
       .state = static_cast<synctree_state>(reading.state),
       .utc_offset_s = sample.record.time_properties.current_utc_offset,
       .flags = convert_flags(sample.record.time_properties)};
+}
+
+[[gnu::noinline]] synctree_result read_steered_clock(const synctree_reader& reader,
+                                                     synctree_reading& reading) {
+  const auto read_phc = [&] { return PhcTime{read_posix_clock(reader.clock_id)}; };
+  ClockSample sample;
+  PhcSample phc;
+  const ReadStatus status = reader.page->read_steered_sample(read_phc, sample, phc);
+  if (phc.time == PhcTime{}) return SYNCTREE_ERROR_OSCILLATOR_ACCESS;
+  if (status != ReadStatus::kOk) return convert_status(status);
+  if (sample.record.has_locked &&
+      detect_oscillator_reset(*reader.page, sample.record.activation_time, sample.oscillator_time,
+                              [&] { return phc.segment.compute_raw_time(read_phc()); })) {
+    return SYNCTREE_ERROR_OSCILLATOR_RESET;
+  }
+  reading = convert_sample(sample, phc.compute_reading(sample.record));
+  reading.oscillator_ns = phc.time.time_since_epoch().count();
+  return SYNCTREE_OK;
 }
 
 }  // namespace
@@ -116,6 +135,9 @@ synctree_result synctree_open(const char* page_path, synctree_reader** reader) {
 
 synctree_result synctree_read(const synctree_reader* reader, synctree_reading* reading) {
   if (reader == nullptr || reading == nullptr) return SYNCTREE_ERROR_INVALID_ARGUMENT;
+  if (reader->page->oscillator.kind == synctree::OscillatorKind::kSteeredPhc) {
+    return synctree::read_steered_clock(*reader, *reading);
+  }
   const auto read_oscillator = [reader] {
     return synctree::OscillatorTime{synctree::read_posix_clock(reader->clock_id)};
   };
@@ -128,7 +150,7 @@ synctree_result synctree_read(const synctree_reader* reader, synctree_reading* r
                               read_oscillator)) {
     return SYNCTREE_ERROR_OSCILLATOR_RESET;
   }
-  *reading = synctree::convert_sample(sample);
+  *reading = synctree::convert_sample(sample, sample.compute_reading());
   return SYNCTREE_OK;
 }
 

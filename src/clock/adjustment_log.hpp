@@ -1,0 +1,109 @@
+// The adjustments made to a steered PHC, from which raw oscillator time is rebuilt. It is part of
+// the clock page, so readers and a restarted daemon rebuild the same time.
+#pragma once
+
+#include <array>
+#include <atomic>
+#include <optional>
+
+#include "clock/clock_record.hpp"
+
+namespace synctree {
+
+struct PhcTimescale;
+/// A reading or timestamp of the PHC, which includes its adjustments.
+using PhcTime = std::chrono::time_point<PhcTimescale, Duration>;
+
+/// The PHC between two adjustments. The default is an unsteered clock.
+struct PhcSegment {
+  PhcTime start;
+  OscillatorTime raw_start;
+  double raw_fraction_ns = 0;  ///< Rounding remainder of `raw_start`.
+  double adjustment_ppb = 0;   ///< Rate of the PHC against the raw oscillator.
+  /// Error of the rebuilt time that records activated up to `last_unaware_activation` lack.
+  double jump_error_ns = 0;
+  OscillatorTime last_unaware_activation;
+  /// Set after a step or jump, while timestamps taken before it may still be queued.
+  bool rejects_timestamps = false;
+
+  [[nodiscard]] double compute_correction_ns(PhcTime time) const {
+    return raw_fraction_ns -
+           adjustment_ppb / (1 + adjustment_ppb * 1e-9) * to_seconds(time - start);
+  }
+  [[nodiscard]] OscillatorTime compute_raw_time(PhcTime time) const {
+    return raw_start + (time - start) + round_to_duration(compute_correction_ns(time));
+  }
+  [[nodiscard]] double get_jump_error_ns(const ClockRecord& record) const {
+    return record.activation_time <= last_unaware_activation ? jump_error_ns : 0;
+  }
+};
+
+struct PhcSample {
+  PhcTime time;
+  PhcSegment segment;
+
+  [[nodiscard]] OscillatorTime compute_raw_time() const { return segment.compute_raw_time(time); }
+
+  /// Returns the reading of `record`, with a bound and state that hold for the PHC as well.
+  [[nodiscard]] ClockReading compute_reading(const ClockRecord& record) const {
+    ClockReading reading = record.compute_reading(compute_raw_time());
+    const Duration deviation = abs(reading.time.time_since_epoch() - time.time_since_epoch());
+    reading.bound_ns += to_nanoseconds(deviation) + segment.get_jump_error_ns(record);
+    if (reading.state == ClockState::kLocked && reading.bound_ns > record.phase_budget_ns) {
+      reading.state = ClockState::kHoldover;
+    }
+    return reading;
+  }
+};
+
+/// A sequence lock with one writer. Its readers give up instead of waiting for a stopped writer.
+class AdjustmentLog {
+ public:
+  /// Call before the PHC is adjusted. It also takes over an adjustment of a dead writer.
+  void begin_adjustment() { sequence_.fetch_or(1); }
+  void commit_adjustment(const PhcSegment& segment) {
+    const std::uint64_t next = sequence_.load(std::memory_order_relaxed) + 1;
+    segments_[next / 2 % kSlotCount] = segment;
+    sequence_.store(next, std::memory_order_release);
+  }
+
+  [[nodiscard]] PhcSegment get_newest_segment() const {
+    return segments_[sequence_.load(std::memory_order_acquire) / 2 % kSlotCount];
+  }
+
+  /// Returns false if the writer stopped inside an adjustment. `read_phc` returns a `PhcTime`.
+  [[nodiscard]] bool read_sample(auto&& read_phc, PhcSample& sample) const {
+    for (int attempt = 0; attempt < kMaxReadAttempts; ++attempt) {
+      const std::uint64_t sequence = sequence_.load(std::memory_order_acquire);
+      sample = {read_phc(), segments_[sequence / 2 % kSlotCount]};
+      if (is_stable(sequence)) return true;
+    }
+    return false;
+  }
+
+  /// Empty if `timestamp` is older than the log or the last jump, or during an adjustment.
+  [[nodiscard]] std::optional<OscillatorTime> convert_timestamp(PhcTime timestamp) const {
+    const std::uint64_t sequence = sequence_.load(std::memory_order_acquire);
+    for (std::uint64_t age = 0; age < std::min(kSlotCount, sequence / 2); ++age) {
+      const PhcSegment segment = segments_[(sequence / 2 - age) % kSlotCount];
+      if (segment.rejects_timestamps || !is_stable(sequence)) break;
+      if (timestamp >= segment.start) return segment.compute_raw_time(timestamp);
+    }
+    return std::nullopt;
+  }
+
+ private:
+  static constexpr std::uint64_t kSlotCount = 8;
+  /// An adjustment is two clock reads and one system call, so this many reads outlast it.
+  static constexpr int kMaxReadAttempts = 64;
+
+  [[nodiscard]] bool is_stable(std::uint64_t sequence) const {
+    std::atomic_thread_fence(std::memory_order_acquire);
+    return sequence % 2 == 0 && sequence_.load(std::memory_order_relaxed) == sequence;
+  }
+
+  std::atomic<std::uint64_t> sequence_{0};  ///< Twice the segment count; odd during an adjustment.
+  std::array<PhcSegment, kSlotCount> segments_{};
+};
+
+}  // namespace synctree

@@ -1,0 +1,138 @@
+#include "clock/phc_steering.hpp"
+
+#include <algorithm>
+#include <cmath>
+#include <utility>
+
+#include "clock/slew_policy.hpp"
+
+namespace synctree {
+namespace {
+
+constexpr double kUpdateIntervalS = to_seconds(PhcSteering::kUpdateInterval);
+// Slewing this far takes about 3 s, which is less than measuring again after a step.
+constexpr double kStepThresholdNs = 200'000;
+// The node reads its sockets at least once in this many updates.
+constexpr int kSettlingUpdateCount = 4;
+// At the first lock, the PHC must stay aligned for this long even if the next update is late.
+constexpr double kAlignmentHorizonS = 0.25;
+// Removes a small deviation without disturbing a radio's carrier.
+constexpr double kMaxFineCorrectionPpb = 4;
+
+double compute_raw_fraction_ns(const PhcSample& sample) {
+  return std::remainder(sample.segment.compute_correction_ns(sample.time), 1.0);
+}
+
+/// Returns the time of `target` minus the PHC. Rounding it would add 16 ppb of frequency noise.
+double compute_deviation_ns(const ClockRecord& target, const PhcSample& sample) {
+  const Duration elapsed = sample.compute_raw_time() - target.activation_time;
+  const Duration whole =
+      (target.base_time + elapsed).time_since_epoch() - sample.time.time_since_epoch();
+  return to_nanoseconds(whole) + target.compute_correction_ns(to_seconds(elapsed)) +
+         compute_raw_fraction_ns(sample);
+}
+
+}  // namespace
+
+PhcSteering::PhcSteering(PhcDevice& device, AdjustmentLog& log, const OscillatorLimits& oscillator,
+                         const ClockRecord& published)
+    : device_(device), log_(log), oscillator_(oscillator) {
+  log_.begin_adjustment();
+  const PhcTime now = device_.read_time();
+  const PhcTime earliest = published.has_locked ? log_.get_newest_segment().start : now;
+  log_.commit_adjustment(build_segment(published, device_.read_adjustment_ppb(), earliest, now));
+}
+
+bool PhcSteering::accept_record(const ClockRecord& published, const ClockRecord& candidate) {
+  if (published.has_locked || !candidate.has_locked) return true;
+  first_lock_ = candidate;
+  const PhcSample sample = read_sample();
+  const double rate_error_ppb = sample.segment.adjustment_ppb - candidate.rate_ppb;
+  const double max_deviation_ns = std::abs(compute_deviation_ns(candidate, sample)) +
+                                  std::abs(rate_error_ppb) * kAlignmentHorizonS;
+  return settling_update_count_ == 0 &&
+         !needs_fast_slew(max_deviation_ns, candidate.phase_budget_ns);
+}
+
+SteeringResult PhcSteering::update(const ClockRecord& published) {
+  error_allowance_ns_ =
+      std::min(kErrorBurstNs, error_allowance_ns_ + kErrorRatePpb * kUpdateIntervalS);
+  if (published.has_locked) first_lock_.reset();
+  const ClockRecord& target = first_lock_ ? *first_lock_ : published;
+
+  SteeringResult result;
+  double adjustment_ppb = target.rate_ppb;
+  Duration step{};
+  if (settling_update_count_ > 0) {
+    result.needs_clock_reset = --settling_update_count_ == 0;
+  } else if (target.has_locked) {
+    const PhcSample sample = read_sample();
+    const double deviation_ns = compute_deviation_ns(target, sample);
+    if (first_lock_ && std::abs(deviation_ns) > kStepThresholdNs + target.error_ns.get_width()) {
+      step = round_to_duration(deviation_ns);
+      settling_update_count_ = kSettlingUpdateCount;
+    } else {
+      adjustment_ppb = compute_adjustment_ppb(target, sample);
+    }
+  }
+  result.max_jump_ns = apply_adjustment(published, adjustment_ppb, step);
+  return result;
+}
+
+void PhcSteering::hold_frequency(const ClockRecord& published) {
+  apply_adjustment(published, published.rate_ppb, {});
+}
+
+PhcSample PhcSteering::read_sample() const {
+  return {device_.read_time(), log_.get_newest_segment()};
+}
+
+double PhcSteering::compute_adjustment_ppb(const ClockRecord& target, const PhcSample& sample) {
+  const double elapsed_s = to_seconds(sample.compute_raw_time() - target.activation_time);
+  const auto compute_slew_ahead_ns = [&](double duration_s) {
+    return target.compute_slew_ns(elapsed_s + duration_s) - target.compute_slew_ns(elapsed_s);
+  };
+  const double deviation_ns = compute_deviation_ns(target, sample);
+  double correction_ppb = deviation_ns / kUpdateIntervalS;
+  // A coarse correction gets one more update, to remove what a late timer left of it.
+  const bool is_coarse = first_lock_ || needs_fast_slew(deviation_ns, target.phase_budget_ns);
+  if (!std::exchange(was_coarse_, is_coarse) && !is_coarse) {
+    correction_ppb = std::clamp(correction_ppb, -kMaxFineCorrectionPpb, kMaxFineCorrectionPpb);
+  }
+  const double slew_ppb = compute_slew_ahead_ns(kUpdateIntervalS) / kUpdateIntervalS;
+  const double remaining_ns = deviation_ns + compute_slew_ahead_ns(target.slew_duration_s);
+  return compute_safe_rates_ppb({.slow_rate_ppb = target.slow_rate_ppb}, oscillator_, remaining_ns)
+      .clamp(target.rate_ppb + slew_ppb + correction_ppb);
+}
+
+double PhcSteering::apply_adjustment(const ClockRecord& published, double adjustment_ppb,
+                                     Duration step) {
+  adjustment_ppb -= std::remainder(adjustment_ppb, PhcDevice::kFrequencyUnitPpb);
+  const double previous_error_ns = log_.get_newest_segment().get_jump_error_ns(published);
+  log_.begin_adjustment();
+  const PhcTime earliest = device_.read_time();
+  device_.set_adjustment(adjustment_ppb);
+  PhcSegment segment = build_segment(published, adjustment_ppb, earliest, device_.read_time());
+  if (step != Duration{}) device_.step_time(step);
+  segment.start += step;
+  log_.commit_adjustment(segment);
+  return segment.jump_error_ns - previous_error_ns;
+}
+
+PhcSegment PhcSteering::build_segment(const ClockRecord& published, double adjustment_ppb,
+                                      PhcTime earliest, PhcTime latest) {
+  const PhcSample midpoint{earliest + (latest - earliest) / 2, log_.get_newest_segment()};
+  const double error_ns = std::abs((adjustment_ppb - midpoint.segment.adjustment_ppb) *
+                                   to_seconds(latest - midpoint.time));
+  const bool is_jump = error_ns > error_allowance_ns_;
+  if (!is_jump) error_allowance_ns_ -= error_ns;
+  return {.start = midpoint.time,
+          .raw_start = midpoint.compute_raw_time(),
+          .raw_fraction_ns = compute_raw_fraction_ns(midpoint),
+          .adjustment_ppb = adjustment_ppb,
+          .jump_error_ns = midpoint.segment.get_jump_error_ns(published) + (is_jump ? error_ns : 0),
+          .last_unaware_activation = published.activation_time,
+          .rejects_timestamps = is_jump || settling_update_count_ > 0};
+}
+
+}  // namespace synctree

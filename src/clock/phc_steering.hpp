@@ -1,0 +1,70 @@
+// The physical output stage: steers the PHC to the published clock. See journal/phc-steering.md.
+#pragma once
+
+#include <optional>
+
+#include "clock/adjustment_log.hpp"
+
+namespace synctree {
+
+class PhcDevice {
+ public:
+  /// The kernel's unit of frequency is 2^-16 ppm.
+  static constexpr double kFrequencyUnitPpb = 1000.0 / 65536;
+
+  virtual ~PhcDevice() = default;
+  [[nodiscard]] virtual PhcTime read_time() = 0;
+  [[nodiscard]] virtual double read_adjustment_ppb() = 0;
+  /// `adjustment_ppb` is a multiple of `kFrequencyUnitPpb`.
+  virtual void set_adjustment(double adjustment_ppb) = 0;
+  virtual void step_time(Duration step) = 0;
+};
+
+/// What the node must be told after an update.
+struct SteeringResult {
+  bool needs_clock_reset = false;  ///< The PHC was stepped, so the node must measure again.
+  double max_jump_ns = 0;          ///< If positive, raw time may have jumped by up to this much.
+};
+
+class PhcSteering {
+ public:
+  static constexpr Duration kUpdateInterval = to_period(-4);
+  // An adjustment takes effect at an unknown instant between two clock reads. Over any T seconds,
+  // the resulting errors add up to at most kErrorBurstNs + kErrorRatePpb * T, or else a jump is
+  // reported. The node's timestamp error and wander limits must include these two.
+  static constexpr double kErrorBurstNs = 4;
+  static constexpr double kErrorRatePpb = 0.125;
+
+  /// `published` is always the newest record of the page that holds `log`. Afterwards, the log's
+  /// newest segment has the jump error of any adjustment that a previous process did not log.
+  PhcSteering(PhcDevice& device, AdjustmentLog& log, const OscillatorLimits& oscillator,
+              const ClockRecord& published);
+
+  /// Returns whether `candidate` may be published. The first lock has to wait until the PHC has
+  /// reached it, because the PHC may not step afterwards.
+  [[nodiscard]] bool accept_record(const ClockRecord& published, const ClockRecord& candidate);
+
+  /// Call every `kUpdateInterval`.
+  SteeringResult update(const ClockRecord& published);
+  /// Ends any slew, which the PHC would otherwise continue after the process exits.
+  void hold_frequency(const ClockRecord& published);
+
+ private:
+  [[nodiscard]] PhcSample read_sample() const;
+  [[nodiscard]] double compute_adjustment_ppb(const ClockRecord& target, const PhcSample& sample);
+  /// Returns the error that exceeds the allowance, or 0.
+  double apply_adjustment(const ClockRecord& published, double adjustment_ppb, Duration step);
+  /// Returns the segment of an adjustment that took effect between `earliest` and `latest`.
+  [[nodiscard]] PhcSegment build_segment(const ClockRecord& published, double adjustment_ppb,
+                                         PhcTime earliest, PhcTime latest);
+
+  PhcDevice& device_;
+  AdjustmentLog& log_;
+  OscillatorLimits oscillator_;
+  std::optional<ClockRecord> first_lock_;  ///< The newest record offered as the first lock.
+  double error_allowance_ns_ = kErrorBurstNs;
+  bool was_coarse_ = false;
+  int settling_update_count_ = 0;  ///< Updates left until timestamps are used again.
+};
+
+}  // namespace synctree

@@ -1,0 +1,191 @@
+#include "clock/phc_steering.hpp"
+
+#include <gtest/gtest.h>
+
+#include <functional>
+#include <stdexcept>
+
+namespace synctree {
+namespace {
+
+constexpr Duration kTaiAtStart = 20'000 * 24h;
+constexpr double kTrueRatePpb = 3000;
+constexpr OscillatorLimits kLimits{5000, 0, 1};
+
+/// A PHC whose oscillator has a constant frequency error. Each call takes a microsecond.
+class PhcSteeringTest : public testing::Test, public PhcDevice {
+ protected:
+  PhcTime read_time() override {
+    advance_time(1us);
+    return PhcTime{raw_time + total_step + round_to_duration(gain_ns)};
+  }
+  double read_adjustment_ppb() override { return adjustment_ppb; }
+  void set_adjustment(double new_adjustment_ppb) override {
+    if (before_adjustment) std::exchange(before_adjustment, {})();
+    adjustment_ppb = new_adjustment_ppb;
+    if (after_adjustment) std::exchange(after_adjustment, {})();
+  }
+  void step_time(Duration step) override {
+    total_step += step;
+    ++step_count;
+  }
+
+  void advance_time(Duration duration) {
+    raw_time += duration;
+    gain_ns += adjustment_ppb * to_seconds(duration);
+  }
+
+  [[nodiscard]] Duration get_true_time() const {
+    return kTaiAtStart + raw_time + round_to_duration(kTrueRatePpb * to_seconds(raw_time));
+  }
+
+  [[nodiscard]] ClockRecord make_exact_record() const {
+    return {.activation_time = OscillatorTime{raw_time},
+            .base_time = ReferenceTime{get_true_time()},
+            .rate_ppb = kTrueRatePpb,
+            .error_ns = Interval{}.widen(PhcSteering::kErrorBurstNs),
+            .slow_rate_ppb = {kTrueRatePpb, kTrueRatePpb},
+            .lock_expiry = OscillatorTime::max(),
+            .phase_budget_ns = 5000,
+            .has_locked = true};
+  }
+
+  SteeringResult run_updates(int update_count) {
+    SteeringResult total;
+    for (int index = 0; index < update_count; ++index) {
+      advance_time(PhcSteering::kUpdateInterval);
+      const SteeringResult result = steering->update(published);
+      total.needs_clock_reset |= result.needs_clock_reset;
+      total.max_jump_ns += result.max_jump_ns;
+    }
+    return total;
+  }
+
+  void reach_first_lock() {
+    ASSERT_FALSE(steering->accept_record(published, make_exact_record()));
+    ASSERT_TRUE(run_updates(8).needs_clock_reset);
+    ASSERT_TRUE(steering->accept_record(published, make_exact_record()));
+    published = make_exact_record();
+  }
+
+  void start_fast_slew() {
+    published = make_exact_record();
+    published.slew_ppb = 50'000;
+    published.slew_duration_s = 1;
+  }
+
+  std::optional<PhcSample> read_sample() {
+    PhcSample sample;
+    if (!log.read_sample([this] { return read_time(); }, sample)) return std::nullopt;
+    return sample;
+  }
+
+  Duration measure_deviation() {
+    const PhcSample sample = read_sample().value();
+    return abs(sample.compute_reading(published).time.time_since_epoch() -
+               sample.time.time_since_epoch());
+  }
+
+  void check_bound_covers_both_clocks() {
+    const PhcSample sample = read_sample().value();
+    const ClockReading reading = sample.compute_reading(published);
+    for (const Duration time : {reading.time.time_since_epoch(), sample.time.time_since_epoch()}) {
+      EXPECT_LE(to_nanoseconds(abs(time - get_true_time())), reading.bound_ns);
+    }
+  }
+
+  double measure_raw_error_ns() {
+    const OscillatorTime rebuilt_time = read_sample().value().compute_raw_time();
+    return to_nanoseconds(abs(rebuilt_time - OscillatorTime{raw_time}));
+  }
+
+  Duration raw_time = 100s;
+  Duration total_step{};
+  double gain_ns = 0;
+  double adjustment_ppb = 0;
+  int step_count = 0;
+  std::function<void()> before_adjustment;
+  std::function<void()> after_adjustment;
+  AdjustmentLog log;
+  ClockRecord published;
+  std::optional<PhcSteering> steering{std::in_place, *this, log, kLimits, published};
+};
+
+TEST_F(PhcSteeringTest, TracksForAnHourWithoutAccumulatingErrorOrFrequencyNoise) {
+  reach_first_lock();
+  run_updates(16);
+  for (int index = 0; index < 3600; ++index) {
+    ASSERT_EQ(run_updates(16).max_jump_ns, 0);
+    ASSERT_NEAR(adjustment_ppb, kTrueRatePpb, 0.1);
+  }
+  EXPECT_LE(measure_deviation(), 1ns);
+  EXPECT_LE(measure_raw_error_ns(), 1);
+}
+
+TEST_F(PhcSteeringTest, ReturnsWithoutAStepAfterAPauseInASlew) {
+  reach_first_lock();
+  start_fast_slew();
+  run_updates(2);
+  advance_time(20s);
+  EXPECT_GT(measure_deviation(), 900us);
+  EXPECT_EQ(read_sample()->compute_reading(published).state, ClockState::kHoldover);
+  for (int index = 0; index < 16 * 12; ++index) {
+    check_bound_covers_both_clocks();
+    run_updates(1);
+    ASSERT_NEAR(adjustment_ppb, kTrueRatePpb, 100'000);
+  }
+  EXPECT_LE(measure_deviation(), 1ns);
+  EXPECT_EQ(step_count, 1);
+}
+
+TEST_F(PhcSteeringTest, PauseInsideAnAdjustmentIsReportedAsAJump) {
+  reach_first_lock();
+  start_fast_slew();
+  PhcTime queued_timestamp;
+  before_adjustment = [&] {
+    advance_time(10s);
+    queued_timestamp = read_time();
+    EXPECT_FALSE(read_sample());
+  };
+  const double max_jump_ns = run_updates(1).max_jump_ns;
+  EXPECT_GT(measure_raw_error_ns(), 200'000);
+  EXPECT_LE(measure_raw_error_ns(), max_jump_ns + 1);
+  EXPECT_FALSE(log.convert_timestamp(queued_timestamp));
+  run_updates(16 * 10);
+  check_bound_covers_both_clocks();
+}
+
+TEST_F(PhcSteeringTest, RestartCoversAnAdjustmentThatWasNeverLogged) {
+  reach_first_lock();
+  start_fast_slew();
+  after_adjustment = [] { throw std::runtime_error("killed"); };
+  EXPECT_THROW(run_updates(1), std::runtime_error);
+  advance_time(10s);
+  EXPECT_FALSE(read_sample());
+  steering.emplace(*this, log, kLimits, published);
+  EXPECT_GT(measure_raw_error_ns(), 200'000);
+  run_updates(16 * 10);
+  check_bound_covers_both_clocks();
+}
+
+TEST_F(PhcSteeringTest, RestartBetweenAdjustmentsAddsNoError) {
+  reach_first_lock();
+  advance_time(100s);
+  steering.emplace(*this, log, kLimits, published);
+  EXPECT_EQ(log.get_newest_segment().get_jump_error_ns(published), 0);
+  EXPECT_LE(measure_raw_error_ns(), 1);
+}
+
+TEST_F(PhcSteeringTest, TimestampIsConvertedWithTheAdjustmentOfItsOwnTime) {
+  reach_first_lock();
+  const PhcTime timestamp = read_time();
+  const OscillatorTime expected{raw_time};
+  start_fast_slew();
+  run_updates(4);
+  EXPECT_LE(abs(log.convert_timestamp(timestamp).value() - expected), 1ns);
+  run_updates(8);
+  EXPECT_FALSE(log.convert_timestamp(timestamp));
+}
+
+}  // namespace
+}  // namespace synctree
