@@ -177,6 +177,7 @@ void ParentFollower::describe_route(Instant now, const Source& active, TimeState
   grandmaster_.steps_removed = std::max(grandmaster_.steps_removed,
                                         static_cast<std::uint16_t>(grandmaster_.steps_removed + 1));
 
+  lease_.set_disputed(active.is_disputed());
   lease_.renew(now.monotonic + kActivationDelay, reply);
   grandmaster_.identity = lease_.get_grandmaster();
   const OscillatorTime lease_expiry = to_oscillator_time(now, lease_.get_expiry(now.monotonic));

@@ -26,6 +26,12 @@ class ChainLease {
     if (is_extension) expiry_ = reply.chain_expiry;
   }
 
+  /// A lease obtained during a dispute proves nothing, so the end of the dispute revokes it.
+  void set_disputed(bool is_disputed) {
+    if (is_disputed_ && !is_disputed) *this = {};
+    is_disputed_ = is_disputed;
+  }
+
   [[nodiscard]] MonotonicTime get_expiry(MonotonicTime now) const { return std::max(expiry_, now); }
   /// Returns the issuer of the lease or, once it has expired, the parent's grandmaster.
   [[nodiscard]] ClockIdentity get_grandmaster() const { return grandmaster_; }
@@ -33,6 +39,7 @@ class ChainLease {
  private:
   PortIdentity parent_;
   ClockIdentity grandmaster_ = 0;
+  bool is_disputed_ = false;
   MonotonicTime edge_start_;
   MonotonicTime edge_expiry_ = MonotonicTime::min();
   MonotonicTime expiry_ = MonotonicTime::min();

@@ -10,6 +10,8 @@ namespace synctree {
 
 /// The longest time for which a node refuses a source on the word of its own clock alone.
 inline constexpr Duration kDistrustDuration = 1h;
+/// Link faults within this window are taken to have one cause.
+inline constexpr Duration kCommonFaultWindow = 30s;
 
 /// A link fault shows that one of two oscillators jumped. If the parent is a relay, the
 /// reacquired link gives the right time either way. If it is a grandmaster, it may now be wrong,

@@ -69,7 +69,10 @@ void Source::assess(MonotonicTime now, const HeldClock& held_clock, double phase
   const bool is_parent_in_doubt =
       get_reply().status.disputed_error_ns &&
       !fault_history_.has_fault_since(retraction_time_ - kDetectionSkew);
-  is_disputed_ = is_parent_in_doubt || fault_history_.is_suspect(now) ||
+  // After a fault, an offer that agrees only because it is wide does not confirm the held clock.
+  const bool is_reacquiring =
+      fault_history_.has_fault_since(now - kCommonFaultWindow) && get_bound_ns() > phase_budget_ns;
+  is_disputed_ = is_parent_in_doubt || is_reacquiring || fault_history_.is_suspect(now) ||
                  (has_offer_ && held_map && !are_consistent(offer_.time, *held_map));
   condition_ = assess_offer(held_map, phase_budget_ns);
   is_established_ |= get_usable_duration(now) >= kHoldDown;

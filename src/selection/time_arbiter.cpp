@@ -12,8 +12,6 @@ namespace {
 // find a fault of its own oscillator, which a burst upstream can hide.
 constexpr Duration kIndependentOppositionDuration = 2s;
 constexpr Duration kRelayOppositionDuration = 12s;
-/// Link faults within this window are taken to have one cause.
-constexpr Duration kCommonFaultWindow = 30s;
 /// A first lock waits this long at most for a safer bound or for a second grandmaster.
 constexpr Duration kFirstLockTimeout = 15s;
 /// A new parent's offer replaces the carried interval once it is at most this much wider.
@@ -37,6 +35,27 @@ bool has_independent_support(MonotonicTime now, const Source& source, const Sour
            are_independent(now, source, *other) &&
            are_consistent(source.get_time(), other->get_time());
   });
+}
+
+TimeMap cover_opposing_sources(MonotonicTime now, const SourceList& sources, TimeMap time) {
+  for (const auto& source : sources) {
+    if (is_opposing(now, *source)) time = compute_hull(time, source->get_time());
+  }
+  return time;
+}
+
+/// Ends the suspicion of a grandmaster whose time the node has long been taking through a relay.
+void clear_confirmed_grandmaster(MonotonicTime now, const SourceList& sources,
+                                 const Source& active) {
+  for (const auto& source : sources) {
+    FaultHistory& history = source->get_fault_history();
+    if (is_opposing(now, *source) && source->get_grandmaster() == active.get_grandmaster() &&
+        !history.has_fault_since(now - kCommonFaultWindow) &&
+        active.get_usable_duration(now) >= kHoldDown &&
+        are_consistent(active.get_time(), source->get_time())) {
+      history.clear_suspicion();
+    }
+  }
 }
 
 /// A wrong first lock cannot be slewed away, so every reachable grandmaster is measured first.
@@ -148,7 +167,12 @@ TimeVerdict TimeArbiter::decide_time(Instant now, const SourceList& sources, con
     held_clock_.update(time);
     unresolved_time_.reset();
     verdict.time = time;
-    if (!is_carrying_) is_oscillator_suspect_ = false;
+    if (active->get_condition() != SourceCondition::kUsable) {
+      verdict.time = cover_opposing_sources(now.monotonic, sources, time);
+    } else if (!is_carrying_) {
+      is_oscillator_suspect_ = false;
+      clear_confirmed_grandmaster(now.monotonic, sources, *active);
+    }
   }
   return verdict;
 }
