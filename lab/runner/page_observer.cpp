@@ -44,13 +44,14 @@ ScenarioTime PageObserver::sample_page(SamplingStatistics& statistics) {
   if (power_cycle_count_ != sample.power_cycle_count) return sample.time;
 
   report_exchanges();
-  if (status == ReadStatus::kOk && is_steered) {
-    // The checker judges the physical clock, with the state and bound that a reader gets.
-    sample.reading = phc.compute_reading(page_sample.record);
-    sample.reading->time = ReferenceTime{phc.time.time_since_epoch()};
-  } else if (status == ReadStatus::kOk) {
+  if (status == ReadStatus::kOk) {
     report_records(page_sample, statistics);
     sample.reading = page_sample.compute_reading();
+    if (is_steered) {
+      // The checker judges the physical clock, with the state and bound that a reader gets.
+      sample.reading = phc.compute_reading(page_sample.record);
+      sample.reading->time = ReferenceTime{phc.time.time_since_epoch()};
+    }
   } else if (status == ReadStatus::kRetired) {
     page_.reset();
   }
