@@ -20,11 +20,14 @@ constexpr Interval kDetectionWindowS{-30, 12};
 /// The time that a subtree may need to lock after a cold start.
 constexpr double kAcquisitionS = 120;
 /// The least phase jump that exceeds a holdover bound, and that shows within 10 s of a 2 ms burst.
-constexpr double kMinJumpNs = 30'000;
+constexpr double kMinJumpNs = 10'000;
 constexpr double kMinJumpInBurstNs = 300'000;
 /// A relay slews this away in 10 s, so that its descendants can meet the re-lock timeout.
 constexpr double kMaxRelayJumpNs = 1e6;
 constexpr double kMaxJumpNs = 1e9;
+/// The smallest of these adds 1 us within the 10 s excuse.
+constexpr Interval kRampRangePpbPerS{20, 200};
+constexpr Interval kFrequencyStepRangePpb{300, 20'000};
 
 struct RandomEvent {
   EventAction action = EventAction::kCrash;
@@ -188,22 +191,35 @@ class EventGenerator {
     if (!may_shorten) limit_congestion();
   }
 
-  /// Draws the phase jump at the fault or its undo, and derives the fault's size from it.
+  /// A burst on a link of `target` hides a small fault for longer than the excuse lasts.
+  [[nodiscard]] bool has_burst(const TopologyEntry& target) const {
+    const auto is_bursty = [](const TopologyEntry& server) {
+      return !server.burst_down.empty() || !server.burst_up.empty();
+    };
+    return is_bursty(target) || std::ranges::any_of(target.parents, [&](std::size_t parent) {
+             return is_bursty(topology_.entries[parent]);
+           });
+  }
+
   void draw_silent_fault() {
     event_.interrupts_measurement = false;
-    const Role role = draw_target({Role::kGrandmaster, Role::kRelay, Role::kRadio}).role;
-    const Interval jump_ns{topology_.has_bursts ? kMinJumpInBurstNs : kMinJumpNs,
-                           role == Role::kRelay ? kMaxRelayJumpNs : kMaxJumpNs};
+    const TopologyEntry& target = draw_target({Role::kGrandmaster, Role::kRelay, Role::kRadio});
+    const Interval jump_ns{has_burst(target) ? kMinJumpInBurstNs : kMinJumpNs,
+                           target.role == Role::kRelay
+                               ? kMaxRelayJumpNs
+                               : random_.draw_element({kMaxRelayJumpNs, kMaxJumpNs})};
     if (event_.action == EventAction::kPhaseStep) {
       return add_number("step_ns", random_.draw_signed(jump_ns));
     }
     const bool is_ramp = event_.action == EventAction::kFrequencyRamp;
-    Interval sizes = is_ramp ? Interval{20, 200} : Interval{500, 20'000};
+    Interval sizes = is_ramp ? kRampRangePpbPerS : kFrequencyStepRangePpb;
     if (event_.duration_s) {
+      // The undo removes the accumulated phase, and that jump must be detectable too.
       const double duration_s = random_.draw_uniform({20, kMaxDurationS});
       const double phase_ns_per_unit = is_ramp ? duration_s * duration_s / 2 : duration_s;
       event_.duration_s = duration_s;
-      sizes = {jump_ns.low / phase_ns_per_unit, kMaxRelayJumpNs / phase_ns_per_unit};
+      sizes = {std::max(sizes.low, jump_ns.low / phase_ns_per_unit),
+               kMaxRelayJumpNs / phase_ns_per_unit};
     }
     add_number(is_ramp ? "ppb_per_s" : "step_ppb", random_.draw_signed(sizes));
   }

@@ -82,10 +82,10 @@ std::string generate_scenario(std::uint64_t seed, std::uint64_t index) {
   const std::string settings =
       fmt::format("duration_s = {}\nwarmup_s = {}\nseed = {}\n", kSweepDurationS, kSweepWarmupS,
                   random.draw_integer(1, 1'000'000'000));
-  const char* variant =
-      random.draw_element({"", "", "", "", "relay_rate_hz = 16\n", "short_exchange = false\n",
-                           "initial_offset_ns = [-4e10, 4e10]\n",
-                           "timestamp_quantum_ns = 16\ntimestamp_noise_ns = 8\n"});
+  const char* variant = random.draw_element(
+      {"", "", "", "", "", "relay_rate_hz = 16\n", "radio_rate_hz = 32\nrelay_rate_hz = 64\n",
+       "short_exchange = false\n", "initial_offset_ns = [-4e10, 4e10]\n",
+       "timestamp_quantum_ns = 16\ntimestamp_noise_ns = 8\n"});
   const std::string classes = draw_classes(random);
   const Topology base_topology = draw_topology(random);
   // Route changes and overlapping temperature ramps may break a declared limit. Those are redrawn.
