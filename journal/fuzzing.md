@@ -1,0 +1,20 @@
+# Fuzzing
+
+## Problem
+
+Any host can send a packet to the decoder, which runs before the signature check. Decoded values
+then reach integer time arithmetic in the estimator and the clock.
+
+## Harnesses
+
+Random packets reach little of a node, because a reply must match an outstanding request. The `node`
+harness instead runs a grandmaster, a relay and a radio for up to 8 s of virtual time, and its input
+is a list of edits to their packets. It runs about 30 inputs a second, against 100,000 for `packet`,
+but covers about 3,500 edges, against 640 (`run`, libFuzzer 14 with ASan and UBSan, one core).
+
+## Findings
+
+| Harness | Finding |
+|---|---|
+| `packet`, within 10 s | A MANAGEMENT_ERROR_STATUS TLV without its reserved field decoded. The round trip found it, because the encoding was longer than the input. No memory error. Fixed |
+| `node`, after 5,100 inputs | A step of 1,474 ns. The fault was in the harness, which read a new clock record before its activation time. It now uses the record in force, with the same limit |
