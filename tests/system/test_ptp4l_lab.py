@@ -1,0 +1,146 @@
+"""Trees that mix synctreed with unmodified ptp4l, in the live lab and against true time."""
+
+import csv
+import json
+from collections import defaultdict, namedtuple
+
+import pytest
+
+from harness import SOURCE_DIRECTORY, SYNCTREE_LAB, format_toml, run_command
+
+Read = namedtuple("Read", "time_s error_ns state parent grandmaster")
+
+MAX_ERROR_NS = 1000
+JITTER = {"model": "exponential", "mean_ns": 20}
+RELAY_LIMITS = {"max_offset_ppb": 1100, "max_drift_ppb_per_s": 0.1, "max_wander_ppb": 1}
+CLASSES = {
+    "oscillator": {
+        "reference": {"declared": RELAY_LIMITS | {"max_offset_ppb": 10, "max_error_ns": 40}},
+        "ocxo": {"offset_ppb": 1000, "declared": RELAY_LIMITS | {"max_error_ns": MAX_ERROR_NS}},
+    },
+    # ptp4l does not filter outliers, so the floor must exceed any delay that a loaded host adds.
+    "link": {
+        "fibre": {
+            "floor_ns": [20e6, 20e6],
+            "jitter_down": JITTER,
+            "jitter_up": JITTER,
+            "declared": {"max_asymmetry_ns": 30},
+        }
+    },
+}
+
+
+def make_node(name, role, *parents, **keys):
+    if role == "grandmaster":
+        return {"name": name, "role": role, "oscillator": "reference"}
+    link = {"link": "fibre", "parents": list(parents)}
+    return {"name": name, "role": role, "oscillator": "ocxo"} | link | keys
+
+
+def run_lab(directory, nodes, peer, expected_status=0, **keys):
+    scenario_path, peer_path = directory / "scenario.toml", directory / "peers.toml"
+    scenario_path.write_text(format_toml({"warmup_s": 0, "node": nodes} | CLASSES | keys))
+    peer_path.write_text(format_toml({"peer": [peer]}))
+    options = ["--peers", peer_path, "--output", directory, "--trace", "*"]
+    return run_command(
+        SYNCTREE_LAB, "run", scenario_path, *options, expected_status=expected_status
+    )
+
+
+def run_mixed_tree(directory, nodes, **keys):
+    """Runs ptp4l on the nodes named ptp4l-*, checks every promise, and returns reads by node."""
+    run_lab(directory, nodes, {"program": "ptp4l", "nodes": ["ptp4l-*"]}, **keys)
+    with (directory / "trace.csv").open(newline="") as trace:
+        rows = list(csv.DictReader(trace))
+    reads = defaultdict(list)
+    for row in rows:
+        true_time_ns = int(row["true_time_ns"])
+        time_s = (true_time_ns - int(rows[0]["true_time_ns"])) / 1e9
+        error_ns = int(row["time_ns"]) - true_time_ns
+        reads[row["node"]].append(
+            Read(time_s, error_ns, row["state"], row["parent"], row["grandmaster"])
+        )
+    return reads
+
+
+def assert_follows(reads, parent, start_s, end_s=float("inf"), grandmaster=None):
+    """With `grandmaster`, also asserts that the synctree node is locked to it."""
+    selected = [read for read in reads if start_s <= read.time_s < end_s]
+    assert {read.parent for read in selected} == {parent}
+    assert max(abs(read.error_ns) for read in selected) < MAX_ERROR_NS
+    if grandmaster:
+        assert {(read.state, read.grandmaster) for read in selected} == {("locked", grandmaster)}
+
+
+def test_ptp4l_locks_fails_over_and_renews_its_grants(tmp_path):
+    nodes = [
+        make_node("gm-a", "grandmaster"),
+        make_node("gm-b", "grandmaster"),
+        make_node("relay-a", "relay", "gm-a"),
+        make_node("relay-b", "relay", "gm-b"),
+        make_node("ptp4l-direct", "radio", "gm-a", "gm-b"),
+        make_node("ptp4l-relayed", "radio", "relay-a", "relay-b"),
+        make_node("ptp4l-steady", "radio", "gm-b", count=8, start_s=[0, 2]),
+    ]
+    crash = {"at_s": 40, "action": "crash", "nodes": ["gm-a"]}
+    reads = run_mixed_tree(tmp_path, nodes, duration_s=72, event=[crash])
+
+    assert_follows(reads["ptp4l-direct"], "gm-a", 35, 40)
+    assert_follows(reads["ptp4l-direct"], "gm-b", 60)
+    # relay-a keeps answering, so only its holdover clockClass makes this client move.
+    assert_follows(reads["ptp4l-relayed"], "relay-a", 35, 40)
+    assert_follows(reads["ptp4l-relayed"], "relay-b", 60)
+    for index in range(8):
+        assert_follows(reads[f"ptp4l-steady-{index}"], "gm-b", 35)
+
+
+def test_synctreed_works_below_a_ptp4l_grandmaster_and_around_a_ptp4l_relay(tmp_path):
+    nodes = [
+        make_node("ptp4l-gm", "grandmaster"),
+        make_node("upper", "relay", "ptp4l-gm"),
+        make_node("ptp4l-relay", "relay", "upper"),
+        # ptp4l repeats class 6 before its servo has converged to the declared max_error_ns.
+        make_node("radio", "radio", "ptp4l-relay", start_s=[40, 40]),
+    ]
+    reads = run_mixed_tree(tmp_path, nodes, duration_s=68)
+
+    assert_follows(reads["upper"], "ptp4l-gm", 25, grandmaster="ptp4l-gm")
+    assert_follows(reads["ptp4l-relay"], "upper", 40)
+    assert_follows(reads["radio"], "ptp4l-relay", 60, grandmaster="ptp4l-gm")
+
+
+@pytest.mark.parametrize("rate_hz", [2, 128])
+def test_both_directions_work_at_other_message_rates(tmp_path, rate_hz):
+    nodes = [
+        make_node("gm", "grandmaster"),
+        make_node("ptp4l-radio", "radio", "gm"),
+        make_node("ptp4l-gm", "grandmaster"),
+        make_node("radio", "radio", "ptp4l-gm"),
+    ]
+    reads = run_mixed_tree(tmp_path, nodes, duration_s=45, radio_rate_hz=rate_hz)
+
+    assert_follows(reads["ptp4l-radio"], "gm", 40)
+    assert_follows(reads["radio"], "ptp4l-gm", 40, grandmaster="ptp4l-gm")
+
+
+@pytest.mark.parametrize(
+    "peer, message",
+    [
+        ({"program": "ntpd", "nodes": ["gm"]}, "peer[0].program"),
+        ({"program": "ptp4l", "nodes": ["absent"]}, "matches no node"),
+        ({"program": "ptp4l", "nodes": ["gm"], "server_options": ""}, "server_options"),
+    ],
+)
+def test_invalid_peer_file_is_rejected(tmp_path, peer, message):
+    nodes = [make_node("gm", "grandmaster")]
+    error = run_lab(tmp_path, nodes, peer, expected_status=2, duration_s=1).stderr
+    assert "peers.toml:1" in error and message in error
+
+
+def test_accuracy_benchmark_reports_every_program(tmp_path):
+    options = ["--duration-s=6", "--seeds=1", "--output", tmp_path]
+    output = run_command(SOURCE_DIRECTORY / "bench/accuracy/run", *options).stdout
+    result = json.loads(output.splitlines()[-1])
+    assert list(result) == ["synctree_ns", "chrony_ns", "ptp4l_ns"]
+    assert all(0 < error_ns < 10_000_000 for error_ns in result.values())
+    assert "Selected source" in (tmp_path / "chrony-1/nodes.log").read_text()
