@@ -24,6 +24,22 @@ void Grantee::set_session(const std::optional<SessionTlv>& new_session) {
   session = new_session;
 }
 
+void Grantee::pause_announce(MonotonicTime now) {
+  // Longer than ptp4l's announce receipt timeout of 3 to 4 periods.
+  constexpr int kPausePeriodCount = 6;
+  next_announce_time = now + announce.get_period() * kPausePeriodCount;
+  ungranted_period_count = 0;
+}
+
+void Grantee::end_announce_period(MonotonicTime now) {
+  // ptp4l retries a lost grant request every second.
+  constexpr Duration kGrantRequestTimeout = 4s;
+  ungranted_period_count = has_ungranted_request ? ungranted_period_count + 1 : 0;
+  has_ungranted_request = false;
+  if (announce.get_period() * (ungranted_period_count - 1) >= kGrantRequestTimeout)
+    pause_announce(now);
+}
+
 Grant* Grantee::find_grant(MessageType type) {
   switch (type) {
     case MessageType::kAnnounce:

@@ -51,6 +51,9 @@ struct Grantee {
   AdmissionRank rank = AdmissionRank::kStandbyRadio;
   bool in_table = false;
 
+  bool has_ungranted_request = false;       ///< Since the last Announce.
+  std::uint8_t ungranted_period_count = 0;  ///< Consecutive Announce periods with such a Delay_Req.
+
   Grant announce;
   Grant sync;
   MonotonicTime next_announce_time;
@@ -70,6 +73,11 @@ struct Grantee {
   [[nodiscard]] MonotonicTime get_last_expiry() const;
   /// A change between a standard and a synctree client cancels the grants of the former kind.
   void set_session(const std::optional<SessionTlv>& new_session);
+  /// Stops Announce until a ptp4l client has timed out and restarted its selection.
+  void pause_announce(MonotonicTime now);
+  /// Call after each Announce. ptp4l 3.1 requests no grants from a parent that it selects while
+  /// UNCALIBRATED, and sends it Delay_Req forever. A pause of Announce ends that state.
+  void end_announce_period(MonotonicTime now);
   /// Returns null if `type` cannot be granted.
   [[nodiscard]] Grant* find_grant(MessageType type);
   [[nodiscard]] AdmissionRank compute_rank(MonotonicTime now) const;

@@ -19,8 +19,6 @@ constexpr int kSignalingBurstCount = 32;
 /// so that a restarted client rarely starts inside it and soon leaves it.
 constexpr std::uint16_t kReorderWindowSize = 16;
 constexpr Duration kReorderTimeout = 10s;
-/// Longer than ptp4l's announce receipt timeout of 3 to 4 periods.
-constexpr int kAnnouncePausePeriodCount = 6;
 
 bool contains_address(const IpNetwork& network, const IpAddress& address) {
   for (std::size_t index = 0; index < address.size(); ++index) {
@@ -165,9 +163,7 @@ std::chrono::seconds Negotiator::handle_request(MonotonicTime now, const Negotia
   if (grant == nullptr) return 0s;
   if (!snapshot_.serving || !is_supported_rate(request) || request.duration_s == 0) {
     // After a denial, ptp4l requests Sync again only if it first loses this server's Announce.
-    if (!grantee.session && grant != &grantee.announce) {
-      grantee.next_announce_time = now + grantee.announce.get_period() * kAnnouncePausePeriodCount;
-    }
+    if (!grantee.session && grant != &grantee.announce) grantee.pause_announce(now);
     return 0s;
   }
   if (!grant->is_valid(now) || grant->log_interval != request.log_interval) {

@@ -64,6 +64,8 @@ void Server::handle_delay_req(MonotonicTime now, const IncomingPacket& packet,
   Grantee* grantee = table_.find_grantee(packet.source);
   if (grantee == nullptr || grantee->identity != request.source_port) return;
   grantee->receive_time = now;
+  if (!grantee->session && !grantee->delay_resp.is_valid(now))
+    grantee->has_ungranted_request = true;
   if (!snapshot_.serving || !packet.receive_time || !grantee->delay_resp.is_valid(now) ||
       !grantee->request_limiter.try_acquire(now, get_min_request_period(*grantee),
                                             kRequestBurstCount)) {
@@ -119,6 +121,7 @@ void Server::send_due_messages(Instant now, Grantee& grantee) {
       advance_schedule(grantee.next_announce_time, now.monotonic, grantee.announce.get_period()) &&
       snapshot_.serving) {
     transmitter_.send_announce(now.oscillator, grantee);
+    grantee.end_announce_period(now.monotonic);
   }
 }
 

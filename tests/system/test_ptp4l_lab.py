@@ -78,20 +78,21 @@ def test_ptp4l_locks_fails_over_and_renews_its_grants(tmp_path):
         make_node("gm-b", "grandmaster"),
         make_node("relay-a", "relay", "gm-a"),
         make_node("relay-b", "relay", "gm-b"),
-        make_node("ptp4l-direct", "radio", "gm-a", "gm-b"),
+        # Some of these hear gm-b first, and change their parent while still UNCALIBRATED.
+        make_node("ptp4l-direct", "radio", "gm-a", "gm-b", count=12, start_s=[0, 2]),
         make_node("ptp4l-relayed", "radio", "relay-a", "relay-b"),
-        make_node("ptp4l-steady", "radio", "gm-b", count=8, start_s=[0, 2]),
+        make_node("ptp4l-steady", "radio", "gm-b"),
     ]
     crash = {"at_s": 40, "action": "crash", "nodes": ["gm-a"]}
     reads = run_mixed_tree(tmp_path, nodes, duration_s=72, event=[crash])
 
-    assert_follows(reads["ptp4l-direct"], "gm-a", 35, 40)
-    assert_follows(reads["ptp4l-direct"], "gm-b", 60)
+    for index in range(12):
+        assert_follows(reads[f"ptp4l-direct-{index}"], "gm-a", 35, 40)
+        assert_follows(reads[f"ptp4l-direct-{index}"], "gm-b", 60)
     # relay-a keeps answering, so only its holdover clockClass makes this client move.
     assert_follows(reads["ptp4l-relayed"], "relay-a", 35, 40)
     assert_follows(reads["ptp4l-relayed"], "relay-b", 60)
-    for index in range(8):
-        assert_follows(reads[f"ptp4l-steady-{index}"], "gm-b", 35)
+    assert_follows(reads["ptp4l-steady"], "gm-b", 35)
 
 
 def test_synctreed_works_below_a_ptp4l_grandmaster_and_around_a_ptp4l_relay(tmp_path):

@@ -110,6 +110,27 @@ TEST_F(Negotiation, DeniedSyncInterruptsAnnounceSoThatPtp4lRequestsAgain) {
   EXPECT_GT(count_sent(MessageType::kAnnounce), 0);
 }
 
+TEST_F(Negotiation, PersistentUngrantedDelayReqInterruptsAnnounce) {
+  Message request = make_signaling(NegotiationAction::kRequest, kStandardClient, -4, 60);
+  request.negotiations.resize(1);
+  ASSERT_EQ(request.negotiations[0].message_type, MessageType::kAnnounce);
+  deliver_message(1, request);
+  deliver_message(2, request);
+  send_delay_req(2, 0);
+  for (std::uint16_t sequence_id = 0; sequence_id < 24; ++sequence_id) {
+    send_delay_req(1, sequence_id);
+    run_for(250ms);
+  }
+  ++request.sequence_id;
+  deliver_message(1, request);
+  sent.clear();
+  run_for(4s);
+  EXPECT_EQ(count_sent(MessageType::kAnnounce, 1), 0);
+  EXPECT_EQ(count_sent(MessageType::kAnnounce, 2), 4);
+  run_for(3s);
+  EXPECT_GT(count_sent(MessageType::kAnnounce, 1), 0);
+}
+
 TEST_F(Admission, PreemptsOnlyForAHigherRank) {
   set_max_clients(1);
   for (std::size_t holder = 0; holder < kSessionsByRank.size(); ++holder) {
