@@ -7,6 +7,7 @@
 #include "core/text_format.hpp"
 #include "lab/model/node_configuration.hpp"
 #include "lab/report/report.hpp"
+#include "toml_reader/toml_reader.hpp"
 
 namespace synctree::lab {
 namespace {
@@ -39,6 +40,14 @@ makestep 0.001 3
 /// Both programs support only rates that are powers of two.
 std::int64_t compute_log_interval(const NodeConfig& config) {
   return -std::llround(std::log2(config.rate_hz));
+}
+
+/// ptp4l 4.x would replace the read-only socket of the host's ptp4l, and 3.1 rejects the option
+/// that moves it.
+bool has_read_only_socket(const Peer& peer) {
+  constexpr std::size_t kMaxExecutableSize = std::size_t{64} << 20U;
+  return read_input_file(peer.executable, kMaxExecutableSize).find("uds_ro_address") !=
+         std::string::npos;
 }
 
 const char* get_ptp4l_role_settings(Role role) {
@@ -108,6 +117,9 @@ void configure_peer_program(const Scenario& scenario, const Peer& peer,
     write_text_file(config_path,
                     format_ptp4l_config(config, peer, node, scenario.nodes[node], node_directory));
     program.command.arguments = {peer.executable, "-f", config_path, "-m", "-q"};
+    if (has_read_only_socket(peer)) {
+      program.command.arguments.push_back("--uds_ro_address=" + node_directory + "/ptp4l-ro.sock");
+    }
     program.steerable_clock = SteerableClock::kHardwareClock;
   } else {
     write_text_file(config_path, format_chronyd_config(config, peer, node_directory));

@@ -57,6 +57,9 @@ def hosts(request, network):
 def start_ptp4l(network, host, settings):
     """Returns the path of its log."""
     config_path, log_path = network.directory / "ptp4l.conf", network.directory / "ptp4l.log"
+    # From 4.0 on, ptp4l has a second socket, and its default path belongs to the host's ptp4l.
+    if not run_command("ptp4l", "-v").stdout.startswith("3."):
+        settings = f"uds_ro_address {network.directory}/ptp4l-ro.sock\n{settings}"
     config_path.write_text(
         f"{PTP4L_PROFILE}network_transport {host.transport}\n"
         f"uds_address {network.directory}/ptp4l.sock\n{settings}"
