@@ -86,6 +86,9 @@ int main(int argument_count, char** arguments) {
   synctree::add_query_commands(app, options);
   synctree::add_control_commands(app, options);
   synctree::add_reference_commands(app, options, lease_request);
-  app.require_subcommand(1);
+  // With a minimum of 1, CLI11 would report an unknown command as a missing one.
+  app.require_subcommand(0, 1)->callback([&] {
+    if (app.get_subcommands().empty()) throw CLI::RequiredError("A command");
+  });
   return synctree::run_command_line(app, argument_count, arguments);
 }
