@@ -9,7 +9,7 @@ AddressBlock::AddressBlock()
     : socket_(check_system_call(::socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0),
                                 "cannot create a UDP socket")) {
   constexpr std::uint32_t kFirstNetwork = 0x7F100000;
-  constexpr std::uint32_t kLastNetwork = 0x7FFE0000;
+  constexpr std::uint32_t kLastNetwork = 0x7F7F0000;
   constexpr std::uint32_t kNetworkSize = 0x10000;
   constexpr std::uint16_t kReservationPort = 25'999;
   for (std::uint32_t network = kFirstNetwork; network <= kLastNetwork; network += kNetworkSize) {
@@ -19,7 +19,7 @@ AddressBlock::AddressBlock()
       return;
     }
   }
-  check_system_call(-1, "cannot reserve a loopback network from 127.16.0.0 to 127.254.0.0");
+  check_system_call(-1, "cannot reserve a loopback network from 127.16.0.0 to 127.127.0.0");
 }
 
 }  // namespace synctree::lab

@@ -6,7 +6,7 @@
 
 namespace synctree::lab {
 
-/// One of the networks 127.16.0.0/16 to 127.254.0.0/16. The reservation is a bound socket, so the
+/// One of the networks 127.16.0.0/16 to 127.127.0.0/16. The reservation is a bound socket, so the
 /// kernel releases it when the run ends in any way.
 class AddressBlock {
  public:

@@ -12,6 +12,8 @@ constexpr NodeIndex kNodesPerThread = 4000;
 /// Each pass over the nodes takes a random time, so that samples cannot alias with clock updates.
 constexpr Interval kPassDurationS{0.8 / kMinSampleRateHz, 0.96 / kMinSampleRateHz};
 constexpr Duration kMinSleep = 2ms;
+/// Lag does not count while all nodes boot at once, which saturates the machine before any locks.
+constexpr Duration kBootDuration = 3s;
 
 }  // namespace
 
@@ -55,7 +57,8 @@ SamplingStatistics PageSampler::sample_nodes(NodeIndex first_node, NodeIndex nod
         std::this_thread::sleep_for(std::max(due_time - now, kMinSleep));
         now = read_true_time(context_.state);
       }
-      statistics.max_lag = std::max(statistics.max_lag, std::min(now, end_time) - due_time);
+      statistics.max_lag =
+          std::max(statistics.max_lag, std::min(now, end_time) - std::max(due_time, kBootDuration));
       if (now >= end_time) return statistics;
       now = observers_[first_node + index].sample_page(statistics);
     }
