@@ -1,0 +1,54 @@
+# Steering the PHC
+
+## Problem
+
+A radio's 1PPS and carrier come from the PHC, so it must follow the published clock. But estimation,
+the bound and the clock page are all functions of the *raw* oscillator, and a NIC has one counter.
+After the first adjustment, raw time exists only as arithmetic. Three things make that hard:
+
+- An adjustment takes effect at an unknown instant inside `clock_adjtime`.
+- The daemon can be paused or killed between the system call and its bookkeeping.
+- A page's slew ends by itself, but a PHC keeps its last frequency.
+
+## Design
+
+| Question | Choice | Rejected, by analysis |
+|---|---|---|
+| Where the adjustments are logged | In the clock page, under a sequence lock that is odd during the system call. Readers, worker threads and a restarted daemon all rebuild the same raw time | In the daemon only: readers would have to trust the PHC, which is wrong exactly when the daemon has stopped. Linux's virtual PHCs do not drive the output pins |
+| The unknown instant | Clock reads bracket the call. The log uses the midpoint; the error is at most the frequency change times half the bracket, or 0.5 ns for 100 ppm and 10 us | Ignoring it: a 10 s pause in the bracket with a 50 ppm change is 250 us |
+| How that error joins the bound | A token bucket of 4 ns plus 0.125 ppb, added to the node's timestamp and wander limits. An overdraft is reported as an oscillator jump, and readers add it to older records | A running sum in the bound: it never shrinks, although new samples remove old errors |
+| A kill inside the bracket | Reads fail. The next process asks the kernel for the frequency in force and treats the whole gap as the bracket | Logging the intended value first: it still does not tell whether the call happened |
+| The initial step | The first lock is withheld from the page. The PHC is stepped to it, the node measures again with its delay floors kept, and the lock is published once the PHC is within 250 ns | Stepping after the lock: a driver that steps by read-modify-write can be wrong by microseconds, so the node would lock and leave lock at once |
+| A stopped daemon | The reader adds the PHC's exact deviation from the published time to the bound | A second bound for the PHC: an application that gates its transmitter on the first would be wrong |
+| The controller | 16 Hz feed-forward from the record, plus at most 4 ppb for a deviation under 250 ns | A PI servo: the deviation is computed, not measured, so there is no noise to filter |
+
+The deviation is computed unrounded. One nanosecond removed in 62.5 ms is 16 ppb, the network's whole
+share of a radio's frequency error.
+
+## Measurements
+
+`run` of `scenarios/demo.toml` (three hops), seeds 1, 2 and 3, on a shared 32-core VM. With
+`steer_phc`, the checker compares the simulated PHC itself with true time. No run had a violation.
+
+| | Published clock | Steered PHC |
+|---|---|---|
+| Worst error (ns) | 137, 92, 133 | 141, 95, 132 |
+| Median bound (ns) | 413, 390, 417 | 437, 423, 440 |
+| Worst frequency error (ppb) | 10.5, 10.0, 10.0 | 10.0, 10.3, 10.0 |
+| All radios locked (s) | 14.5, 18.0, 13.6 | 29.0, 34.2, 30.1 |
+
+Steering costs about 25 ns of bound and 5 s a hop on a cold start, for the second measurement. That
+is why it is off by default; relays rarely need it. Stepping at the first coarse estimate would
+overlap the two measurements, and was not tried. The simulated PHC has exact frequency resolution,
+so the default `phc_resolution_ppb` of 1 is not in these figures.
+
+`scenarios/steered-phc.toml` adds pauses, crashes, a power cycle and a 200 us oscillator step. Seeds
+11, 12 and 13 had no violation.
+
+## What failed
+
+The lab first ignored the page's records for steered nodes, because their times are not the PHC's.
+Two of three seeds then reported `early_service`: the checker learned of a relay's lock only at its
+next sample, after the first reply. The records now give the times of state changes, and samples
+alone give the PHC's error. So a step of the PHC under 6 us that is within the bound is not visible
+to the `slew` check; the unit tests count the steps instead.
