@@ -1,6 +1,7 @@
 #include "client/exchange_matcher.hpp"
 
 #include <algorithm>
+#include <bit>
 
 namespace synctree {
 namespace {
@@ -37,6 +38,11 @@ void ExchangeMatcher::PendingSample::add_remote_time(RemoteTime time, Direction 
   has_remote_time = true;
   remote_time += time.time_since_epoch();
   if (has_local_time) samples.push_back({direction, local_time, remote_time});
+}
+
+void ExchangeMatcher::reserve_requests(std::size_t request_count) {
+  // A power of two keeps the indices consecutive when sequenceId wraps.
+  if (request_count > requests_.size()) requests_.assign(std::bit_ceil(request_count), {});
 }
 
 void ExchangeMatcher::add_request(MonotonicTime now, std::uint16_t sequence_id) {

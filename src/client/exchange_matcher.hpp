@@ -5,6 +5,7 @@
 #include <boost/container/static_vector.hpp>
 #include <cstdint>
 #include <optional>
+#include <vector>
 
 #include "wire/message.hpp"
 
@@ -24,6 +25,8 @@ using SampleList = boost::container::static_vector<Sample, 2>;
 /// Timestamps may be lost, repeated or reordered. Each packet yields at most one sample.
 class ExchangeMatcher {
  public:
+  /// Keeps at least `request_count` recent requests from now on.
+  void reserve_requests(std::size_t request_count);
   void add_request(MonotonicTime now, std::uint16_t sequence_id);
   /// Returns when the request was sent, if it is recent and has no reply yet.
   [[nodiscard]] std::optional<MonotonicTime> find_unanswered_request(
@@ -65,7 +68,7 @@ class ExchangeMatcher {
 
   [[nodiscard]] Request* find_request(std::uint16_t sequence_id);
 
-  std::array<Request, 8> requests_;
+  std::vector<Request> requests_{8};
   std::array<Sync, 4> syncs_;
 };
 

@@ -13,6 +13,7 @@ constexpr double kFalseSilenceProbability = 1e-6;
 constexpr double kLossFilterGain = 1.0 / 64;
 /// Above this loss ratio the server may hold a slower grant than the client does.
 constexpr double kStarvedLossRatio = 0.5;
+constexpr Duration kMaxRoundTrip = 250ms;
 constexpr Duration kStarvationTimeout = 1s;
 /// Three missed messages at the slowest rate of the profile.
 constexpr Duration kSyncTimeout = 3500ms;
@@ -47,6 +48,7 @@ void ParentSession::poll(MonotonicTime now, Duration tick_period, const ServiceD
 void ParentSession::send_request(MonotonicTime now) {
   ++sequence_id_;
   unanswered_count_ = std::min(unanswered_count_ + 1, 1 << kSequenceBitCount);
+  matcher_.reserve_requests(static_cast<std::size_t>(rate_hz_ * to_seconds(kMaxRoundTrip)));
   matcher_.add_request(now, sequence_id_);
   port_->send_message(config_.endpoint,
                       {.type = MessageType::kDelayReq, .sequence_id = sequence_id_},

@@ -6,6 +6,8 @@ namespace synctree {
 namespace {
 
 constexpr Duration kSettlingDuration = 3s;
+/// A ramp breaks the link again and again. The source stays suspect between those faults.
+constexpr Duration kRepeatedFaultProbation = 12s;
 /// Long enough for a small frequency step to show as phase, and inside the 30 s re-lock limit.
 constexpr Duration kGrandmasterProbation = 20s;
 /// Faults closer than this may be one ramp, so they share the checkpoint from before the first.
@@ -16,16 +18,16 @@ constexpr Duration kRelatedFaultWindow = 5min;
 void FaultHistory::record_fault(MonotonicTime now, bool is_grandmaster,
                                 const HeldClock& held_clock) {
   const bool was_suspect = is_suspect(now);
-  const std::optional<TimeMap>& held_map = held_clock.get_map();
-  probation_end_ = now + kSettlingDuration;
+  probation_end_ = now + (has_fault_since(now - kCommonFaultWindow) ? kRepeatedFaultProbation
+                                                                    : kSettlingDuration);
   if (was_suspect && evidence_) {
     // This fault may be the end of the previous one.
-    evidence_->latest_map.reset();
-  } else if (is_grandmaster && held_map) {
+    evidence_->held_clock.reset();
+  } else if (is_grandmaster && held_clock.get_map()) {
     if (!evidence_ || !has_fault_since(now - kRelatedFaultWindow)) {
       evidence_ = std::make_unique<Evidence>(Evidence{held_clock.get_oldest_checkpoint()});
     }
-    evidence_->latest_map = held_map;
+    evidence_->held_clock = held_clock;
     probation_end_ = now + kGrandmasterProbation;
   }
   is_contradicted_ = false;
@@ -43,8 +45,13 @@ void FaultHistory::check_offer(MonotonicTime now, const TimeMap& offer) {
   if (!has_fault_since(now - kDistrustDuration)) {
     clear_suspicion();
   } else if (!are_consistent(offer, evidence_->checkpoint) ||
-             (evidence_->latest_map && !are_consistent(offer, *evidence_->latest_map))) {
+             (evidence_->held_clock && !evidence_->held_clock->is_history_consistent(offer))) {
     is_contradicted_ = true;
+    evidence_->contradicted_offer = offer;
+  } else if (evidence_->contradicted_offer &&
+             !are_consistent(offer, *evidence_->contradicted_offer)) {
+    // The source has moved back; the intervals have not merely grown.
+    is_contradicted_ = false;
   }
 }
 

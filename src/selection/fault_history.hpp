@@ -35,8 +35,10 @@ class FaultHistory {
 
  private:
   struct Evidence {
-    TimeMap checkpoint;                 ///< From before a ramp could have begun.
-    std::optional<TimeMap> latest_map;  ///< Narrower, but wrong if the fault began gradually.
+    TimeMap checkpoint;  ///< From before a ramp could have begun.
+    /// Narrower than `checkpoint`, but wrong if the fault began gradually.
+    std::optional<HeldClock> held_clock;
+    std::optional<TimeMap> contradicted_offer;
   };
 
   MonotonicTime fault_time_ = MonotonicTime::min();

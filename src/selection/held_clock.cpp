@@ -42,6 +42,11 @@ void HeldClock::update(const TimeMap& map) {
   }
 }
 
+bool HeldClock::is_history_consistent(const TimeMap& offer) const {
+  const auto is_consistent = [&](const TimeMap& map) { return are_consistent(offer, map); };
+  return !map_ || (is_consistent(*map_) && std::ranges::all_of(checkpoints_, is_consistent));
+}
+
 void HeldClock::fall_back(OscillatorTime now) {
   if (map_) map_ = compute_hull(map_->extrapolate(now), get_oldest_checkpoint());
 }

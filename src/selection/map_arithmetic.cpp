@@ -15,6 +15,14 @@ bool do_intervals_overlap(const TimeMap& base, const TimeMap& aligned) {
          base.slow_rate_ppb.overlaps(aligned.slow_rate_ppb);
 }
 
+/// Returns the weight of the estimate in `own` against the one in `other`. Both widths include the
+/// same upstream limits, which understates their ratio, so the exponent is 4 rather than 2.
+double compute_weight(Interval own, Interval other) {
+  constexpr double kMinWidth = 1e-3;
+  const double ratio = (own.get_width() + kMinWidth) / (other.get_width() + kMinWidth);
+  return 1 / (1 + ratio * ratio * ratio * ratio);
+}
+
 }  // namespace
 
 TimeMap compose_maps(const LinkMap& link, const TimeMap& parent,
@@ -52,16 +60,19 @@ TimeMap compute_hull(const TimeMap& base, const TimeMap& other) {
   return result;
 }
 
-TimeMap intersect_maps(const TimeMap& base, const TimeMap& other) {
+TimeMap merge_maps(const TimeMap& base, const TimeMap& other) {
   const TimeMap aligned = align_map(base, other);
   if (!do_intervals_overlap(base, aligned)) return compute_hull(base, other);
   const Interval error_ns = base.error_ns.intersect(aligned.error_ns);
-  const Duration correction = round_to_duration(error_ns.clamp(0));
+  const double offset_ns = to_nanoseconds(other.compute_estimate(base.anchor) - base.estimate);
+  const Duration correction = round_to_duration(
+      error_ns.clamp(offset_ns * compute_weight(aligned.error_ns, base.error_ns)));
   TimeMap result = base;
   result.estimate += correction;
   result.error_ns = error_ns.shift(-to_nanoseconds(correction));
   result.slow_rate_ppb = base.slow_rate_ppb.intersect(aligned.slow_rate_ppb);
-  result.rate_ppb = result.slow_rate_ppb.clamp(base.rate_ppb);
+  result.rate_ppb = result.slow_rate_ppb.clamp(std::lerp(
+      base.rate_ppb, other.rate_ppb, compute_weight(aligned.slow_rate_ppb, base.slow_rate_ppb)));
   return result;
 }
 

@@ -19,7 +19,8 @@ namespace synctree {
 /// Returns `base` with intervals that also cover `other`.
 [[nodiscard]] TimeMap compute_hull(const TimeMap& base, const TimeMap& other);
 
-/// Returns `base` restricted to what `other` allows, or their hull if they are inconsistent.
-[[nodiscard]] TimeMap intersect_maps(const TimeMap& base, const TimeMap& other);
+/// Returns the intersection of both maps, with estimates weighted toward the narrower one, or their
+/// hull if they are inconsistent.
+[[nodiscard]] TimeMap merge_maps(const TimeMap& base, const TimeMap& other);
 
 }  // namespace synctree

@@ -106,7 +106,7 @@ SourceCondition Source::assess_offer(const std::optional<TimeMap>& held_map,
   // A node that holds the time carries its interval to a parent whose floor it has not learned.
   const bool is_within_budget =
       get_bound_ns() <= phase_budget_ns ||
-      (held_map && intersect_maps(offer_.time, *held_map).error_ns.get_width() / 2 <=
+      (held_map && merge_maps(offer_.time, *held_map).error_ns.get_width() / 2 <=
                        kSafeBudgetRatio * phase_budget_ns);
   return is_within_budget ? SourceCondition::kUsable : SourceCondition::kBoundOverBudget;
 }

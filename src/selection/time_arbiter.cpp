@@ -14,8 +14,7 @@ constexpr Duration kIndependentOppositionDuration = 2s;
 constexpr Duration kRelayOppositionDuration = 12s;
 /// A first lock waits this long at most for a safer bound or for a second grandmaster.
 constexpr Duration kFirstLockTimeout = 15s;
-/// A new parent's offer replaces the carried interval once it is at most this much wider.
-constexpr double kCarryEndRatio = 1.25;
+constexpr double kSuddenWideningRatio = 2;
 
 bool is_opposing(MonotonicTime now, const Source& source) {
   return source.is_disputed() && source.is_witness(now);
@@ -159,43 +158,44 @@ TimeVerdict TimeArbiter::decide_time(Instant now, const SourceList& sources, con
     return verdict;
   }
 
-  TimeMap time = combine_with_held_clock(active->get_time().extrapolate(now.oscillator), *active);
+  const TimeMap offer = active->get_time().extrapolate(now.oscillator);
+  TimeMap time =
+      held_map ? follow_source(*active, offer, held_map->extrapolate(now.oscillator)) : offer;
   verdict.has_grandmaster_conflict =
       cover_other_grandmasters(now.monotonic, sources, *active, time);
-  if (held_map || (time.error_ns.get_magnitude() <= phase_budget_ns &&
-                   is_ready_for_first_lock(now.monotonic, sources, *active, phase_budget_ns))) {
-    held_clock_.update(time);
-    unresolved_time_.reset();
-    verdict.time = time;
-    if (active->get_condition() != SourceCondition::kUsable) {
-      verdict.time = cover_opposing_sources(now.monotonic, sources, time);
-    } else if (!is_carrying_) {
-      is_oscillator_suspect_ = false;
-      clear_confirmed_grandmaster(now.monotonic, sources, *active);
-    }
+  if (!held_map && (time.error_ns.get_magnitude() > phase_budget_ns ||
+                    !is_ready_for_first_lock(now.monotonic, sources, *active, phase_budget_ns))) {
+    return verdict;
   }
+  // In a conflict the held clock covers both grandmasters, so that it is no witness for either.
+  if (!held_map || verdict.has_grandmaster_conflict) held_clock_.update(time);
+  if (active->get_condition() != SourceCondition::kUsable) {
+    time = cover_opposing_sources(now.monotonic, sources, time);
+  } else if (!is_carrying_) {
+    is_oscillator_suspect_ = false;
+    clear_confirmed_grandmaster(now.monotonic, sources, *active);
+  }
+  verdict.time = time;
   return verdict;
 }
 
-TimeMap TimeArbiter::combine_with_held_clock(const TimeMap& offer, const Source& active) {
+TimeMap TimeArbiter::follow_source(const Source& active, const TimeMap& offer,
+                                   const TimeMap& held) {
   const ClockIdentity parent = active.get_reply().identity.clock_identity;
   if (std::exchange(followed_parent_, parent) != parent) is_carrying_ = true;
-  const std::optional<TimeMap>& held_map = held_clock_.get_map();
-  // An established parent's offer is taken whole. It widens when a fault is suspected upstream or
-  // on the link, and an intersection with the held clock would undo that.
-  if (!held_map || !is_carrying_ || active.is_fault_suspected()) return offer;
+  const double width_ratio = offer.error_ns.get_width() / held.error_ns.get_width();
+  const double rate_width_ratio = offer.slow_rate_ppb.get_width() / held.slow_rate_ppb.get_width();
+  is_carrying_ &= width_ratio > 1 || rate_width_ratio > kSuddenWideningRatio;
+  unresolved_time_.reset();
+  if (is_carrying_ && !active.is_fault_suspected()) return merge_maps(offer, held);
 
-  const TimeMap held = held_map->extrapolate(offer.anchor);
-  if (offer.error_ns.get_width() > kCarryEndRatio * held.error_ns.get_width()) {
-    return intersect_maps(held, offer);
+  // An established parent's offer is published whole, because it widens when a fault is suspected
+  // upstream or on the link. A held clock widened with it would then agree with the faulty side.
+  if (active.is_fault_suspected() || width_ratio > kSuddenWideningRatio) {
+    unresolved_time_ = offer;
+  } else {
+    held_clock_.update(offer);
   }
-  if (active.get_condition() == SourceCondition::kCheckingFrequency ||
-      offer.slow_rate_ppb.get_width() > 2 * held.slow_rate_ppb.get_width()) {
-    TimeMap time = intersect_maps(offer, held);
-    time.rate_ppb = time.slow_rate_ppb.clamp(held.rate_ppb);
-    return time;
-  }
-  is_carrying_ = false;
   return offer;
 }
 

@@ -38,7 +38,9 @@ class TimeArbiter {
  private:
   [[nodiscard]] const Source* find_overruling_source(MonotonicTime now, const SourceList& sources);
   void replace_held_clock(const SourceList& sources, const std::optional<TimeMap>& time);
-  [[nodiscard]] TimeMap combine_with_held_clock(const TimeMap& offer, const Source& active);
+  /// Updates the held clock from an undisputed `offer`, and returns the time to publish.
+  [[nodiscard]] TimeMap follow_source(const Source& active, const TimeMap& offer,
+                                      const TimeMap& held);
   [[nodiscard]] bool cover_other_grandmasters(MonotonicTime now, const SourceList& sources,
                                               const Source& active, TimeMap& time);
 

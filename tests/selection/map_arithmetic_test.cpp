@@ -43,14 +43,14 @@ TEST(MapArithmeticTest, CompositionContainsTheTruth) {
   }));
 }
 
-TEST(MapArithmeticTest, IntersectionMovesTheEstimateIntoTheResult) {
-  const TimeMap result = intersect_maps(make_map(0ns, {-100, 100}), make_map(150ns, {-100, 100}));
-  EXPECT_EQ(result.estimate, ReferenceTime{50ns});
-  EXPECT_EQ(result.error_ns, (Interval{0, 50}));
+TEST(MapArithmeticTest, MergeIntersectsAndAveragesEquallyWideMaps) {
+  const TimeMap result = merge_maps(make_map(0ns, {-100, 100}), make_map(150ns, {-100, 100}));
+  EXPECT_EQ(result.estimate, ReferenceTime{75ns});
+  EXPECT_EQ(result.error_ns, (Interval{-25, 25}));
 }
 
-TEST(MapArithmeticTest, IntersectionOfInconsistentMapsCoversBoth) {
-  const TimeMap result = intersect_maps(make_map(0ns, {-10, 10}), make_map(150ns, {-10, 10}));
+TEST(MapArithmeticTest, MergeOfInconsistentMapsCoversBoth) {
+  const TimeMap result = merge_maps(make_map(0ns, {-10, 10}), make_map(150ns, {-10, 10}));
   EXPECT_EQ(result.error_ns, (Interval{-10, 160}));
 }
 
