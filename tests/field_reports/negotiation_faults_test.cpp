@@ -131,9 +131,10 @@ TEST_P(NegotiationFaults, ColdStartSurvivesReorderedAndDuplicatedControlMessages
   auto& client = network.add_host(Role::kRadio, {0});
   network.message_filter = [&](InFlightPacket& packet, const Message& message) {
     if (message.type == MessageType::kSignaling || message.type == MessageType::kAnnounce) {
-      packet.payload = samples::encode_bytes(message);
-      packet.delay = draw_duration(2s);
-      network.inject_packet(packet);
+      InFlightPacket duplicate = packet;
+      duplicate.payload = samples::encode_bytes(message);
+      duplicate.delay = draw_duration(2s);
+      network.inject_packet(duplicate);
       packet.delay = draw_duration(2s);
     }
     return true;
