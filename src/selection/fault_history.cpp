@@ -55,6 +55,10 @@ void FaultHistory::check_offer(MonotonicTime now, const TimeMap& offer) {
   }
 }
 
+TimeMap FaultHistory::cover_checkpoint(const TimeMap& time) const {
+  return evidence_ ? compute_hull(time, evidence_->checkpoint) : time;
+}
+
 bool FaultHistory::is_settling(MonotonicTime now) const {
   return has_fault_since(now - kSettlingDuration);
 }

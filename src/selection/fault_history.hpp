@@ -25,6 +25,8 @@ class FaultHistory {
   void clear_suspicion();
   void check_offer(MonotonicTime now, const TimeMap& offer);
 
+  /// Returns `time`, widened to cover the clock from before the fault if there is one.
+  [[nodiscard]] TimeMap cover_checkpoint(const TimeMap& time) const;
   /// Returns whether the fault is too recent for the link's other end to have reacted.
   [[nodiscard]] bool is_settling(MonotonicTime now) const;
   [[nodiscard]] bool is_suspect(MonotonicTime now) const {

@@ -128,7 +128,7 @@ TimeMap Source::compute_covering_time() const {
   if (const auto& disputed_error_ns = get_reply().status.disputed_error_ns) {
     result.error_ns = result.error_ns.compute_hull(result.error_ns + *disputed_error_ns);
   }
-  return result;
+  return fault_history_.cover_checkpoint(result);
 }
 
 }  // namespace synctree

@@ -70,7 +70,7 @@ class Source {
   [[nodiscard]] ClockIdentity get_grandmaster() const {
     return get_reply().status.grandmaster.identity;
   }
-  /// Returns the offered time, widened to cover the other side of the parent's dispute.
+  /// Returns the offered time, widened to cover the other side of a dispute about it.
   [[nodiscard]] TimeMap compute_covering_time() const;
 
  private:

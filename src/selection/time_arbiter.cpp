@@ -36,6 +36,14 @@ bool has_independent_support(MonotonicTime now, const Source& source, const Sour
   });
 }
 
+/// Each grandmaster is represented by the narrowest offer of its time.
+bool has_narrower_witness(MonotonicTime now, const Source& source, const SourceList& sources) {
+  return std::ranges::any_of(sources, [&](const auto& other) {
+    return other->is_witness(now) && other->get_grandmaster() == source.get_grandmaster() &&
+           other->get_bound_ns() < source.get_bound_ns();
+  });
+}
+
 TimeMap cover_opposing_sources(MonotonicTime now, const SourceList& sources, TimeMap time) {
   for (const auto& source : sources) {
     if (is_opposing(now, *source)) time = compute_hull(time, source->get_time());
@@ -189,13 +197,13 @@ TimeMap TimeArbiter::follow_source(const Source& active, const TimeMap& offer,
   unresolved_time_.reset();
   if (is_carrying_ && !active.is_fault_suspected()) return merge_maps(offer, held);
 
-  // An established parent's offer is published whole, because it widens when a fault is suspected
+  // An established parent's offer is covered whole, because it widens when a fault is suspected
   // upstream or on the link. A held clock widened with it would then agree with the faulty side.
   if (active.is_fault_suspected() || width_ratio > kSuddenWideningRatio) {
     unresolved_time_ = offer;
-  } else {
-    held_clock_.update(offer);
+    return compute_hull(held, offer);
   }
+  held_clock_.update(offer);
   return offer;
 }
 
@@ -217,7 +225,7 @@ bool TimeArbiter::cover_other_grandmasters(MonotonicTime now, const SourceList& 
         source->get_fault_history().has_fault_since(
             std::max(active.get_fault_history().get_fault_time(), now - kDistrustDuration)) ||
         (is_corroborated_ && !source->is_established());
-    if (is_ruled_out) continue;
+    if (is_ruled_out || has_narrower_witness(now, *source, sources)) continue;
     time = compute_hull(time, source->get_time());
     has_conflict = true;
   }
