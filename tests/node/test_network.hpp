@@ -39,6 +39,7 @@ class TestNetwork {
 
     void send_packet(const OutgoingPacket& packet) override { network.transmit(*this, packet); }
     bool publish_record(const ClockRecord& new_record) override {
+      previous_record = record.value_or(ClockRecord{});
       record = new_record;
       return true;
     }
@@ -51,7 +52,9 @@ class TestNetwork {
     [[nodiscard]] Instant read_clocks() const { return read_clocks(network.elapsed_); }
     [[nodiscard]] NodeStatus get_status() const { return node->get_status(read_clocks()); }
     [[nodiscard]] ClockReading read_page() const {
-      return record.value_or(ClockRecord{}).compute_reading(read_clocks().oscillator);
+      const OscillatorTime now = read_clocks().oscillator;
+      return (record && now >= record->activation_time ? *record : previous_record)
+          .compute_reading(now);
     }
     [[nodiscard]] double get_error_ns() const {
       return to_nanoseconds(read_page().time - ReferenceTime{kEpoch + network.elapsed_});
@@ -59,6 +62,7 @@ class TestNetwork {
     [[nodiscard]] bool is_locked() const { return read_page().state == ClockState::kLocked; }
     /// Starts the node, or restarts it on its clock page. `node.reset()` is a crash.
     void start_node() {
+      if (!record) previous_record = {};
       node = std::make_unique<Node>(
           config, NodeStartup{read_clocks(), network.random_engine_(), record}, *this);
     }
@@ -71,6 +75,7 @@ class TestNetwork {
     bool has_reference = false;
     std::unique_ptr<Node> node;
     std::optional<ClockRecord> record;
+    ClockRecord previous_record;  ///< In force until `record` activates.
     std::vector<NodeEvent> events;
   };
 

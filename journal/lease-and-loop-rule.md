@@ -1,0 +1,62 @@
+# Lease and loop rule
+
+## Problem
+
+A locked node must trace to one healthy grandmaster, the one it publishes, within 2 s, and the edges
+that steer clocks must never form a cycle. The probes had settled the label rule with expiring edges
+([design-probes.md](design-probes.md)). The starting design used the label's origin time as the
+lease too.
+
+## Decisions
+
+**The lease is separate from the label.** Reasoned, not measured:
+
+- An origin time is only as right as the grandmaster. One that steps by +1 s would lengthen every
+  lease by 1 s. A remaining duration, counted from the child's own request on its timer clock, does
+  not depend on anyone's time.
+- Moving to a deeper parent needs the label to stand still. With one value for both, each such move
+  spends the lease of the whole subtree. With two, the lease keeps flowing from the old parent.
+
+**1.75 s, not 1.5 s.** The limit is 2 s, and the expiry is absolute on the page, so no margin for
+scheduling is needed. The extra 0.25 s pays for the next rule.
+
+**Only a lease younger than the edge counts.** A node can move to a parent that died 50 ms ago and
+whose last reply still has 1.7 s of lease. Its chain was then last whole up to 1.75 s before the
+move, so it would stay locked 3.4 s after it. If every node counts only leases issued after it made
+its edge, the whole chain existed at the lease's origin. The cost is one more trip down the chain in
+a failover.
+
+**Radios have no label.** They serve nobody. This removes the wait for a 1.5 Hz standby's label to
+pass a 16 Hz active parent's.
+
+**A relay raises its label only after its page names the new parent.** A page update activates
+15 ms later, or never if the writer is paused. Until then readers see the old edge.
+
+## Wrong guesses
+
+| First version | Result (`simulate`, `radio_scale=0.03`) | Fix |
+|---|---|---|
+| Publish the grandmaster that the parent names | carrier-chaos: 1,568 traceability violations when both grandmasters died together and nodes named the second; carrier-failover: 2 | The identity travels with the lease. 0 violations. It also removed a restart of the lease at each level, and chaos `max_relock_s` went from 10.2 to 4.1 (the checker changed in the same interval, so this is not the fix alone) |
+| A lease survives the end of a dispute | Sweep seed 1, schedule 71: locked for 63 ms on a lease from the stepped grandmaster | The end of a dispute revokes the lease |
+| 8 outstanding requests | No lock at 128 Hz over a 70 ms round trip | The ring covers 250 ms |
+
+## Measured behaviour
+
+`simulate`, seed 1, carrier link classes, a 60 s grandmaster crash and then a 5 s relay crash. No
+violation in any row.
+
+| Network | `max_relock_s` | `locked_ratio` |
+|---|---|---|
+| Ring of 8 between two grandmasters, 32 Hz | 2.1 | 0.9986 |
+| Ring of 16 | 3.5 | 0.9933 |
+| Ring of 40 | 13.8 | 0.9502 |
+| Ring of 40, 16 Hz | 22.5 | 0.9072 |
+| Two-wide ladder, 6 deep, 20% loss each way | 0.9 | 1 |
+| The same, 40% loss | 21.6 | 0.9770 |
+| The same, no extra loss, 50 ms round trips | 0.6 | 1 |
+| Ladder 4 deep, all nodes at 8 Hz | 1.0 | 1 |
+| At 4 Hz | 2.7 | 0.9957 |
+
+A ring reverses one hop at a time, because each relay needs a label and then a lease through its new
+parent. With all nodes at 1 Hz, and on some seeds at 2 Hz, the lease runs out on its way down and
+re-lock fails. That follows from the 2 s limit and is documented.

@@ -1,0 +1,47 @@
+# Sources that are alive but wrong
+
+## Problem
+
+A phase step, frequency step or ramp can hit a grandmaster, a relay or the node itself, also when
+there is no second source. A link shows only that one of its two oscillators moved.
+
+## The observation that shaped the design
+
+With raw-oscillator composition, a relay's fault cancels out: once its links above and below are
+reacquired, the composed time is right again, however wrong its oscillator is. Only a grandmaster's
+fault gives a lastingly wrong offer, and it breaks only the links of its direct children. So long
+distrust is needed only there (`FaultHistory`). Everyone else needs a short wait and a rule for
+replacing the held clock (`TimeArbiter`).
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Refuse a source while it is outside the held interval | Rejected by calculation. An OCXO's interval reaches 1.3 µs in 150 s, then accepts a 1 µs step. The refusal is latched until the source moves again, or for 1 hour |
+| Let children vote on their parent's oscillator | Rejected: a node would take time from unconfigured peers. Instead a relay in dispute sends both hypotheses, and a child whose own link broke at that moment follows the grandmaster's |
+| Always intersect the offer with the held interval | Rejected: it undoes every widening that an upstream node makes on suspicion. It is done only after a change of parent |
+| Treat any link fault with a grandmaster as its guilt | Rejected: one false alarm would hold the whole tree over for an hour |
+| Follow a grandmaster in holdover | Rejected: it is slewed back by unknown amounts, and the first relays' own holdover is as good |
+
+## Failures found, in order
+
+All `simulate`. The sweep uses seed 1. The grid is 160 scenarios: a 3-relay chain and a two-wide
+ladder; the fault at each level; steps of 0.7 µs to 37 s, frequency steps of 20 ppb to 150 ppm,
+ramps of 0.3 to 50 ppb/s, each undone after 160 s. The first sweep failed 14 of 600 schedules.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| Error 555 µs, bound 4 µs, when the only parent died during a dispute | The bound covered the offer only while the source was there | The last disputed offer stays covered until a source confirms a time |
+| Error 30 µs, bound 29 µs, after a ramp's end | A 50 µs wide offer "agreed" with the held clock and outranked a precise one that opposed it | After a fault a wide offer confirms nothing; without a usable source, every opposing one is covered |
+| Radios locked 8 µs off, 5 s after their relay stepped | The estimator widened its interval over both explanations, the held clock took that interval, and the wrong side then agreed with it | Widened offers are published but do not set the held clock |
+| Error grew 22 ns/s to 544 ns after a change of parent | The carried interval was intersected again at each step, so it stayed narrower than the offer for ever and kept a stale estimate | The carried map is the fixed one from before the change; estimates are blended by width |
+| Error 509 µs in holdover on a saturated link; a 2.7 µs excursion in carrier-chaos | The estimate of a widened offer steered the clock | The held estimate steers while an offer is widened |
+| 32 s of holdover beside a good grandmaster | One faulty relay spoke for the second grandmaster, though that grandmaster was measured directly | Each grandmaster counts once, by its narrowest offer |
+| Radios locked 5.1 µs off under a relay ramping at 50 ppb/s | The relay was trusted again 3 s after each fault | 12 s of probation after a repeated fault |
+
+## What cannot be decided
+
+- A relay that boots while two grandmasters disagree has no evidence for either. It does not lock.
+- A 20 ppb step of a grandmaster needs 11 to 22 s to leave the declared limits of a fibre link. For
+  that time its descendants are locked to it.
+- A relay whose only parent is a grandmaster cannot tell its own step from the grandmaster's.
