@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "lab/checker/excuses.hpp"
 #include "lab/model/addressing.hpp"
 #include "lab/model/timeline.hpp"
 
@@ -29,6 +30,7 @@ ClockMonitor::ClockMonitor(const Scenario& scenario, NodeIndex node)
     : scenario_(&scenario),
       has_steered_phc_(scenario.steer_phc && scenario.nodes[node].role != Role::kGrandmaster),
       discontinuities_(list_discontinuities(scenario, node)),
+      own_faults_(list_own_fault_spans(scenario, node)),
       failure_log_(scenario, node) {}
 
 std::optional<ScenarioTime> ClockMonitor::SampleInterval::to_true_time(OscillatorTime time) const {
@@ -159,6 +161,8 @@ void ClockMonitor::check_reading(ScenarioTime time, const ClockReading& reading)
   if (latest_published_time_ && reading.time < *latest_published_time_) {
     failure_log_.record_failure(Promise::kMonotonic, time, "time is {} ns before an earlier read",
                                 (*latest_published_time_ - reading.time).count());
+    // The reads before an excused step were excused too, so later ones are not compared with them.
+    if (contains(own_faults_, time)) latest_published_time_ = reading.time;
   } else if (latest_published_time_ || locked) {
     latest_published_time_ = reading.time;
   }

@@ -6,6 +6,7 @@
 
 #include "lab/checker/failure_log.hpp"
 #include "lab/checker/observations.hpp"
+#include "lab/checker/span_set.hpp"
 #include "lab/checker/status_log.hpp"
 
 namespace synctree::lab {
@@ -76,6 +77,7 @@ class ClockMonitor {
   std::optional<ClockRecord> record_;
   std::vector<PendingUpdate> pending_updates_;
   std::vector<ScenarioTime> discontinuities_;
+  SpanSet own_faults_;
   StatusLog status_log_;
   FailureLog failure_log_;
 };

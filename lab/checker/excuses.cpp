@@ -5,6 +5,10 @@
 namespace synctree::lab {
 namespace {
 
+Span extend_fault_span(const ScenarioEvent& fault) {
+  return {fault.span.start, fault.span.end + kExcuseDuration};
+}
+
 bool is_descendant(const NetworkHistory& history, NodeIndex node, const ScenarioEvent& fault) {
   bool found = false;
   const auto is_faulted = [&](NodeIndex ancestor) {
@@ -30,13 +34,21 @@ bool has_excuse_boundary(const Scenario& scenario, ScenarioTime earlier, Scenari
   return false;
 }
 
-Excuses::Excuses(const NetworkHistory& history, NodeIndex node) {
+SpanSet list_own_fault_spans(const Scenario& scenario, NodeIndex node) {
+  SpanSet spans;
+  for (const std::uint32_t event_index : scenario.nodes[node].events) {
+    const ScenarioEvent& event = scenario.events[event_index];
+    if (is_silent_fault(event.action)) spans += extend_fault_span(event);
+  }
+  return spans;
+}
+
+Excuses::Excuses(const NetworkHistory& history, NodeIndex node)
+    : own_faults_(list_own_fault_spans(history.get_scenario(), node)) {
   for (const ScenarioEvent& event : history.get_scenario().events) {
     if (!is_silent_fault(event.action)) continue;
-    const Span whole_fault(event.span.start, event.span.end + kExcuseDuration);
-    if (std::ranges::binary_search(event.nodes, node)) own_faults_ += whole_fault;
     if (!is_descendant(history, node, event)) continue;
-    if (event.action == EventAction::kFrequencyRamp) ancestor_faults_ += whole_fault;
+    if (event.action == EventAction::kFrequencyRamp) ancestor_faults_ += extend_fault_span(event);
     for (const ScenarioTime time : {event.span.start, event.span.end}) {
       ancestor_faults_ += Span(time, time + kExcuseDuration);
     }

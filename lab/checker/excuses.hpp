@@ -9,6 +9,9 @@ namespace synctree::lab {
 [[nodiscard]] bool has_excuse_boundary(const Scenario& scenario, ScenarioTime earlier,
                                        ScenarioTime later);
 
+/// Returns the silent faults of `node` itself, each with the 10 s after it.
+[[nodiscard]] SpanSet list_own_fault_spans(const Scenario& scenario, NodeIndex node);
+
 /// The excuses of one node. It is a descendant of a faulted node if its chain of published parents
 /// includes that node at any time from the fault to 10 s after its undo.
 class Excuses {

@@ -194,6 +194,17 @@ TEST(Excuses, GiveDescendantsTenSecondsToLeaveAFaultyGrandmaster) {
             (Counts{{"traceability", 2}}));
 }
 
+TEST(Excuses, CoverABackwardStepLongerThanTheExcuseButNoLaterStep) {
+  const auto check_step_back_at = [](ScenarioTime time) {
+    return check_script(format_event("phase_step", "radio", 40, ", step_ns = 37e9"),
+                        [&](ScriptedRead& read) {
+                          if (read.matches(kRadio, 50s, time)) read.error = 37s;
+                        });
+  };
+  EXPECT_EQ(check_step_back_at(99s), Counts{});
+  EXPECT_TRUE(check_step_back_at(100s).contains("monotonic"));
+}
+
 TEST(Excuses, RestartTheRelockTimeout) {
   const Scenario scenario =
       make_test_scenario(format_event("phase_step", "radio", 40, ", step_ns = 1e5"));
