@@ -200,7 +200,7 @@ class Testbed:
     def start_ptp4l(self) -> Iterator[Process]:
         config = self.directory / "ptp4l.cfg"
         config.write_text(f"{PTP4L_CONFIG}uds_address {self.directory}/ptp4l.sock\n")
-        command = pin_command(self.server_cpus, "ptp4l", "-f", config, "-i", "server", "-m")
+        command = pin_command(self.server_cpus, "ptp4l", "-f", config, "-i", "server", "-mq")
         with start_process(self.server_namespace + command, stdout=subprocess.PIPE) as process:
             if not any(b"to MASTER" in line for line in process.stdout or ()):
                 raise RuntimeError("ptp4l exited before its port became a server")
@@ -218,9 +218,10 @@ class Testbed:
             f"--threads={min(len(self.generator_cpus), 3 * len(self.server_cpus))}",
             f"--warmup-s={WARMUP_S}",
             f"--seed={time.time_ns()}",
-            *([f"--sa-file={self.sa_file}"] if self.sa_file else []),
             *options,
         )
+        if self.sa_file:
+            command.append(f"--sa-file={self.sa_file}")
         with start_process(command, stdout=subprocess.PIPE) as generator:
             time.sleep(WARMUP_S + 0.5)
             cores = measure_cpu_use(server, 2)

@@ -54,6 +54,7 @@ constexpr auto kNodeMetrics = std::to_array<MetricDefinition>({
     {"grants_total", "/counters/grant_count", "Unicast requests granted."},
     {"denials_total", "/counters/denial_count", "Unicast requests denied."},
     {"replies_total", "/counters/reply_count", "Delay requests answered."},
+    {"shed_requests_total", "/counters/shed_request_count", "Requests dropped in overload."},
     {"send_failures_total", "/counters/send_failure_count", "Packets that the kernel rejected."},
     {"missing_receive_timestamps_total", "/counters/missing_receive_timestamp_count",
      "Event packets received without a timestamp."},

@@ -50,12 +50,14 @@ struct RuntimeConfig {
 
 struct RuntimeCounters {
   std::uint64_t send_failure_count = 0;
+  std::uint64_t shed_request_count = 0;  ///< Delay_Req messages dropped in overload.
   std::uint64_t missing_receive_timestamp_count = 0;
   std::uint64_t requested_transmit_timestamp_count = 0;
   std::uint64_t matched_transmit_timestamp_count = 0;
 
   RuntimeCounters& operator+=(const RuntimeCounters& other) {
     send_failure_count += other.send_failure_count;
+    shed_request_count += other.shed_request_count;
     missing_receive_timestamp_count += other.missing_receive_timestamp_count;
     requested_transmit_timestamp_count += other.requested_transmit_timestamp_count;
     matched_transmit_timestamp_count += other.matched_transmit_timestamp_count;

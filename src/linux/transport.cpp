@@ -1,13 +1,16 @@
 #include "linux/transport.hpp"
 
 #include "linux/event_loop.hpp"
+#include "wire/message.hpp"
 
 namespace synctree {
 namespace {
 
-// A poll reads this many event batches to one general batch, so exchanges take priority over a
+// A poll reads this many event packets to one general batch, so exchanges take priority over a
 // flood of grant requests, and the timeout is delayed by a few milliseconds at most.
-constexpr int kMaxEventBatchCount = 8;
+constexpr std::size_t kMaxEventPacketCount = 512;
+// Answering a request takes about as long as dropping this many.
+constexpr std::size_t kHandledPacketCost = 8;
 // A server's timeout serves at most 128 clients, so Sync and Delay_Req get equal shares of a poll.
 constexpr int kMaxTimeoutCount = 4;
 constexpr std::size_t kServerTableCapacity = 512;
@@ -19,6 +22,15 @@ constexpr Duration kIdleGeneralPollInterval = 500ms;
 constexpr Duration kPacedPollInterval = 10us;
 // IEEE 1588-2019 D.1: two bytes after the message let a transparent clock fix the UDP checksum.
 constexpr std::size_t kIpv6PaddingSize = 2;
+
+/// Dropping a request costs a fraction of answering it. In overload, that keeps the receive buffer
+/// from filling, which would lose the transmit timestamps and the parents' replies too.
+bool is_stale_request(const IncomingPacket& packet, OscillatorTime now) {
+  constexpr Duration kMaxRequestAge = 25ms;
+  return packet.receive_time && now - *packet.receive_time > kMaxRequestAge &&
+         !packet.payload.empty() &&
+         static_cast<MessageType>(packet.payload[0] & 0x0FU) == MessageType::kDelayReq;
+}
 
 /// Returns true for the errors of the route look-up, which precedes the numbering of a packet.
 bool is_route_error(int error_number) {
@@ -47,17 +59,27 @@ Transport::Transport(const RuntimeConfig& config, Role role, std::uint32_t worke
 void Transport::poll_sockets() {
   poll_time_ = read_monotonic_time();
   receive_timestamps();
-  std::size_t event_count = receive_packets(Channel::kEvent);
-  for (int count = 1; event_count == kBatchCapacity && count < kMaxEventBatchCount; ++count) {
-    complete_batch();
-    event_count = receive_packets(Channel::kEvent);
-  }
-  has_backlog_ = event_count == kBatchCapacity;
-  if (is_general_poll_due(event_count > 0)) {
+  const bool has_event_packets = receive_event_packets();
+  has_backlog_ = has_event_backlog_;
+  if (is_general_poll_due(has_event_packets)) {
     general_poll_time_ = poll_time_;
     has_backlog_ |= receive_packets(Channel::kGeneral) == kBatchCapacity;
   }
   has_backlog_ |= run_timeouts();
+}
+
+bool Transport::receive_event_packets() {
+  std::size_t cost = 0;
+  std::size_t count = 0;
+  do {
+    if (count > 0) complete_batch();
+    const std::uint64_t previous_shed_count = counters_.shed_request_count;
+    count = receive_packets(Channel::kEvent);
+    const std::size_t shed_count = counters_.shed_request_count - previous_shed_count;
+    cost += shed_count + (count - shed_count) * kHandledPacketCost;
+  } while (count == kBatchCapacity && cost < kMaxEventPacketCount * kHandledPacketCost);
+  has_event_backlog_ = count == kBatchCapacity;
+  return cost > 0;
 }
 
 bool Transport::is_general_poll_due(bool has_event_packets) const {
@@ -117,7 +139,11 @@ std::size_t Transport::receive_packets(Channel channel) {
         ++counters_.missing_receive_timestamp_count;
       }
     }
-    handler_.handle_packet(now, packet);
+    if (has_event_backlog_ && is_stale_request(packet, now.oscillator)) {
+      ++counters_.shed_request_count;
+    } else {
+      handler_.handle_packet(now, packet);
+    }
   }
   return count;
 }

@@ -42,6 +42,8 @@ class Transport final : public PacketSink {
   [[nodiscard]] const RuntimeCounters& get_counters() const { return counters_; }
 
  private:
+  /// Returns true if there were any.
+  bool receive_event_packets();
   /// Reads one batch and returns its size.
   std::size_t receive_packets(Channel channel);
   [[nodiscard]] bool is_general_poll_due(bool has_event_packets) const;
@@ -65,7 +67,8 @@ class Transport final : public PacketSink {
   sa_family_t family_;
   TimestampMode timestamp_mode_;
   bool is_server_;
-  bool has_backlog_ = false;
+  bool has_backlog_ = false;  ///< The last poll left packets or a timeout unhandled.
+  bool has_event_backlog_ = false;
   Duration poll_interval_;
   MonotonicTime poll_time_;
   MonotonicTime general_poll_time_;

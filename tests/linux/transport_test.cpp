@@ -10,6 +10,7 @@
 
 #include "linux/socket_option.hpp"
 #include "loopback.hpp"
+#include "wire/message.hpp"
 
 namespace synctree {
 namespace {
@@ -53,6 +54,7 @@ class RecordingPort final : private TransportHandler {
   EventLoop loop;
   Oscillator oscillator;
   Transport transport;
+  std::function<void()> packet_callback = [] {};
   std::vector<Packet> packets;
   std::map<TimestampToken, OscillatorTime> transmit_times;
 
@@ -62,6 +64,7 @@ class RecordingPort final : private TransportHandler {
                        packet.channel,
                        {packet.payload.begin(), packet.payload.end()},
                        packet.receive_time.value_or(OscillatorTime{})});
+    packet_callback();
   }
   void handle_timestamp(TimestampToken token, OscillatorTime time) override {
     transmit_times[token] = time;
@@ -137,6 +140,30 @@ TEST_F(TransportTest, MatchesTimestampsAfterFailureThatConsumesAnId) {
   set_socket_option(socket, SOL_UDP, UDP_SEGMENT, 0, "UDP_SEGMENT");
   for (TimestampToken token = 1; token <= 5; ++token) sender.send_packet(receiver.endpoint, token);
   expect_matched_timestamps(sender, receiver, 5);
+}
+
+TEST_F(TransportTest, ShedsOnlyStaleRequestsWhileItHasBacklog) {
+  constexpr auto kDelayReq = static_cast<TimestampToken>(MessageType::kDelayReq);
+  constexpr auto kSync = static_cast<TimestampToken>(MessageType::kSync);
+  const auto send_requests = [&](int count) {
+    for (int index = 0; index < count; ++index) sender.send_packet(receiver.endpoint, kDelayReq);
+    sender.transport.flush_packets();
+  };
+  // Each handled request causes another, so the first poll ends with a backlog.
+  receiver.packet_callback = [&] { send_requests(1); };
+  send_requests(100);
+  sender.loop.run_for(30ms);
+  receiver.transport.poll_sockets();
+  EXPECT_EQ(receiver.transport.get_counters().shed_request_count, 0);
+
+  receiver.packet_callback = [] {};
+  receiver.packets.clear();
+  sender.send_packet(receiver.endpoint, kSync);
+  sender.transport.flush_packets();
+  sender.loop.run_for(30ms);
+  receiver.transport.poll_sockets();
+  EXPECT_EQ(receiver.transport.get_counters().shed_request_count, 100);
+  EXPECT_EQ(receiver.packets.size(), 1);
 }
 
 TEST_F(TransportTest, CountsIpv6DestinationOfIpv4SocketAsFailure) {

@@ -1,0 +1,19 @@
+"""Runs the capacity benchmark's overload cases at a size that any machine sustains."""
+
+import json
+import subprocess
+
+
+def test_full_relay_denies_excess_clients_and_serves_its_grantees(source_directory):
+    command = [source_directory / "bench/capacity/run", "overload"]
+    options = ["--clients=50", "--duration-s=2", "--flood-rate-hz=2000"]
+    results = json.loads(subprocess.check_output(command + options, timeout=300))
+
+    for name, result in results.items():
+        assert result["granted_count"] == 50, name
+        assert result["invalid_reply_count"] == 0, name
+        assert result["min_client_ratio"] > 0.5, name
+        assert not result["lost_lock"], name
+    assert results["twice_capacity"]["denial_count"] >= 50
+    assert results["grant_flood"]["flood_request_count"] >= 2000
+    assert results["neighbour_failure"]["denial_count"] == 0
