@@ -90,6 +90,10 @@ int enable_kernel_timestamps(int descriptor) {
 
 void send_datagrams(int descriptor, std::span<Datagram> datagrams) {
   if (is_hardware_mode()) return send_with_trailers(descriptor, datagrams);
+  // With cold caches, the kernel takes microseconds between its two timestamps. An empty datagram,
+  // which the receiver discards, warms them. See journal/live-kernel-timestamps.md.
+  Datagram warmup{.address = datagrams.front().address};
+  send_with_kernel_timestamp(descriptor, warmup);
   for (Datagram& datagram : datagrams) send_with_kernel_timestamp(descriptor, datagram);
 }
 

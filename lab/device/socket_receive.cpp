@@ -43,6 +43,7 @@ void SimulatedSocket::drain_host_socket() {
 }
 
 void SimulatedSocket::hold_datagram(const Datagram& datagram) {
+  if (datagram.size == 0) return;
   const sockaddr_in source = to_program_address(datagram.address);
   const std::optional<std::uint32_t> link_index = node_->port.find_link(to_node_index(source));
   if (!link_index) return;
