@@ -181,6 +181,16 @@ SYNCTREE_INTERPOSE ssize_t recv(int descriptor, void* data, std::size_t size, in
   return lab::recvfrom(descriptor, data, size, flags, nullptr, nullptr);
 }
 
+SYNCTREE_INTERPOSE ssize_t read(int descriptor, void* data, std::size_t size) {
+  if (find_bound_socket(descriptor) != nullptr) return lab::recv(descriptor, data, size, 0);
+  return SYNCTREE_HOST(read)(descriptor, data, size);
+}
+
+SYNCTREE_INTERPOSE ssize_t write(int descriptor, const void* data, std::size_t size) {
+  if (find_bound_socket(descriptor) != nullptr) return lab::send(descriptor, data, size, 0);
+  return SYNCTREE_HOST(write)(descriptor, data, size);
+}
+
 // Programs built with _FORTIFY_SOURCE call the `_chk` variants.
 SYNCTREE_INTERPOSE ssize_t __recvfrom_chk(int descriptor, void* data, std::size_t size,
                                           std::size_t buffer_size, int flags, sockaddr* address,

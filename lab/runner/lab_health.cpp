@@ -5,17 +5,16 @@
 namespace synctree::lab {
 namespace {
 
-/// A longer stall of the machine approaches the nodes' 1.5 s lease, and is a fault that the
+/// A longer stall of the machine approaches the nodes' freshness lease, and is a fault that the
 /// scenario does not contain.
 constexpr Duration kMaxSamplingLag = 1s;
-constexpr double kMaxMissedRecordShare = 0.001;
 
 std::optional<std::string> find_void_reason(const LabHealth& health) {
   const SamplingStatistics& sampling = health.sampling;
   if (sampling.max_lag > kMaxSamplingLag) {
     return fmt::format("the checker's sampling fell {:.1f} s behind", to_seconds(sampling.max_lag));
   }
-  if (sampling.missed_record_count > kMaxMissedRecordShare * sampling.record_count) {
+  if (sampling.missed_record_count > 0) {
     return fmt::format("the checker missed {} of {} clock updates", sampling.missed_record_count,
                        sampling.record_count);
   }

@@ -18,10 +18,11 @@ std::filesystem::path find_installation_prefix() {
   return std::filesystem::read_symlink("/proc/self/exe").parent_path().parent_path();
 }
 
-std::vector<std::string> build_environment(const RunDirectory& directory,
-                                           const std::filesystem::path& device, NodeIndex node) {
+}  // namespace
+
+std::vector<std::string> build_environment(const RunDirectory& directory, NodeIndex node) {
   std::vector<std::string> environment{
-      "LD_PRELOAD=" + device.string(),
+      "LD_PRELOAD=" + directory.get_device_path().string(),
       fmt::format("{}={}", kStatePathVariable, directory.get_shared_state_path().string()),
       fmt::format("{}={}", kPrimaryNodeVariable, node),
       // A sanitized build otherwise refuses a library that is loaded before its runtime.
@@ -32,17 +33,14 @@ std::vector<std::string> build_environment(const RunDirectory& directory,
   return environment;
 }
 
-}  // namespace
-
 std::vector<NodeProgram> prepare_node_programs(const Scenario& scenario,
                                                std::vector<PlannedProcess> processes,
                                                const AddressPlan& addresses,
                                                const RunDirectory& directory,
                                                const PeerPlan& peers) {
   const std::filesystem::path prefix = find_installation_prefix();
-  // LD_PRELOAD cannot quote a space or colon in the real path.
-  const std::filesystem::path device = directory.get_path() / ".device.so";
-  std::filesystem::create_symlink(std::filesystem::canonical(prefix / kDevicePath), device);
+  std::filesystem::create_symlink(std::filesystem::canonical(prefix / kDevicePath),
+                                  directory.get_device_path());
 
   std::vector<NodeProgram> programs;
   for (PlannedProcess& process : processes) {
@@ -53,7 +51,7 @@ std::vector<NodeProgram> prepare_node_programs(const Scenario& scenario,
       write_text_file(config_path, format_daemon_config(scenario, node, addresses, peers));
     }
     Command command{{prefix / kDaemonPath, "--config", config_path},
-                    build_environment(directory, device, process.nodes.front())};
+                    build_environment(directory, process.nodes.front())};
     if (process.is_radio_host) command.arguments = {prefix / kRadioHostPath};
     const bool is_steered =
         scenario.steer_phc && scenario.nodes[process.nodes.front()].role != Role::kGrandmaster;

@@ -15,6 +15,10 @@ struct NodeProgram {
   SteerableClock steerable_clock = SteerableClock::kNone;
 };
 
+/// Returns the environment that preloads the device for the process whose first node is `node`.
+[[nodiscard]] std::vector<std::string> build_environment(const RunDirectory& directory,
+                                                         NodeIndex node);
+
 /// Writes the directory and configuration of every node. Throws `std::system_error` if a file
 /// cannot be written or the device library is missing.
 [[nodiscard]] std::vector<NodeProgram> prepare_node_programs(const Scenario& scenario,

@@ -29,6 +29,8 @@ class RunDirectory {
 
   [[nodiscard]] const std::filesystem::path& get_path() const { return path_; }
   [[nodiscard]] std::filesystem::path get_shared_state_path() const { return path_ / ".lab-state"; }
+  /// A link to the device library, because LD_PRELOAD cannot quote a space or colon in its path.
+  [[nodiscard]] std::filesystem::path get_device_path() const { return path_ / ".device.so"; }
   [[nodiscard]] std::filesystem::path get_node_directory(NodeIndex node) const {
     return path_ / scenario_.nodes[node].name;
   }

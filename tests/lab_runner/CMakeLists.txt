@@ -1,0 +1,1 @@
+synctree_add_test(lab_runner synctree_lab_runner synctree_lab_scenario_file synctree_config)

@@ -1,0 +1,59 @@
+#include "lab/runner/process_plan.hpp"
+
+#include <gmock/gmock.h>
+
+#include "tests/lab_model/test_scenario.hpp"
+
+namespace synctree::lab {
+namespace {
+
+using testing::ElementsAre;
+
+constexpr std::size_t kServerCount = 3;
+
+struct PlanSummary {
+  std::size_t daemon_count = 0;
+  std::vector<std::size_t> host_sizes;
+};
+
+PlanSummary summarize_plan(const TestScenario& scenario, std::uint32_t core_count) {
+  PlanSummary summary;
+  for (const PlannedProcess& process : plan_processes(scenario.parse_text(), core_count)) {
+    if (process.is_radio_host) {
+      summary.host_sizes.push_back(process.nodes.size());
+    } else {
+      EXPECT_EQ(process.nodes.size(), 1);
+      ++summary.daemon_count;
+    }
+  }
+  return summary;
+}
+
+TEST(ProcessPlan, RadiosShareHostsOnlyPastTheLimitOfTheMachine) {
+  const TestScenario scenario{.settings = "radio_scale = 600"};
+  EXPECT_EQ(summarize_plan(scenario, 32).daemon_count, kServerCount + 600);
+  const PlanSummary small_machine = summarize_plan(scenario, 2);
+  EXPECT_EQ(small_machine.daemon_count, kServerCount);
+  EXPECT_THAT(small_machine.host_sizes, ElementsAre(250, 250, 100));
+}
+
+TEST(ProcessPlan, HostsShrinkAtHigherRates) {
+  const TestScenario scenario{.settings = "radio_scale = 300\nradio_rate_hz = 32"};
+  EXPECT_THAT(summarize_plan(scenario, 2).host_sizes, ElementsAre(125, 125, 50));
+}
+
+TEST(ProcessPlan, FaultedRadiosNeverShareAHostWithOthers) {
+  TestScenario scenario{.settings = "radio_scale = 300",
+                        .events =
+                            "{ at_s = 5, action = 'crash', nodes = ['radio-?'] },"
+                            "{ at_s = 9, action = 'pause', nodes = ['radio-1[12]'] }"};
+  const PlanSummary own_processes = summarize_plan(scenario, 2);
+  EXPECT_EQ(own_processes.daemon_count, kServerCount + 12);
+  EXPECT_THAT(own_processes.host_sizes, ElementsAre(250, 38));
+
+  scenario.settings += "\nmax_radio_processes = 11";
+  EXPECT_THAT(summarize_plan(scenario, 2).host_sizes, ElementsAre(250, 38, 10, 2));
+}
+
+}  // namespace
+}  // namespace synctree::lab

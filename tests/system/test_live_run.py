@@ -1,0 +1,208 @@
+"""`synctree-lab run`: real processes and faults, the verdicts, and cleanup."""
+
+import csv
+import json
+import os
+import re
+import signal
+import subprocess
+import sys
+import time
+from pathlib import Path
+
+import pytest
+
+from harness import SYNCTREE_LAB, SYNCTREECTL, format_toml, run_command, wait_until
+
+SCENARIO_EPOCH_S = 1_800_000_000
+
+
+def make_node(name, role, parents, **keys):
+    return dict(name=name, role=role, oscillator="local", link="quiet", parents=parents, **keys)
+
+
+def make_event(at_s, action, node, **keys):
+    return dict(at_s=at_s, action=action, nodes=[node], **keys)
+
+
+def write_scenario(directory, asymmetry_ns=0, **keys):
+    """The links are quiet, so every node locks within seconds."""
+    jitter = {"model": "exponential", "mean_ns": 300}
+    link = {
+        "floor_ns": [400_000, 600_000],
+        "asymmetry_ns": [asymmetry_ns, asymmetry_ns],
+        "jitter_down": jitter,
+        "jitter_up": jitter,
+        "declared": {"max_asymmetry_ns": 30},
+    }
+    limits = {"max_offset_ppb": 1100, "max_drift_ppb_per_s": 0.1, "max_wander_ppb": 1}
+    scenario = {
+        "duration_s": 600,
+        "node": [
+            {"name": "gm-a", "role": "grandmaster", "oscillator": "reference"},
+            {"name": "gm-b", "role": "grandmaster", "oscillator": "reference"},
+            make_node("relay", "relay", ["gm-a", "gm-b"], count=2),
+            make_node("radio", "radio", ["relay-0", "relay-1"], count=8, start_s=[0, 1]),
+        ],
+        "oscillator": {
+            "reference": {"declared": {**limits, "max_offset_ppb": 10, "max_error_ns": 40}},
+            "local": {"offset_ppb": 1000, "declared": limits},
+        },
+        "link": {"quiet": link},
+        **keys,
+    }
+    path = directory / "scenario.toml"
+    path.write_text(format_toml(scenario))
+    return path
+
+
+class LiveRun:
+    def __init__(self, network, output_directory, *arguments, **scenario_keys):
+        output_directory.mkdir(exist_ok=True)
+        scenario = write_scenario(output_directory, **scenario_keys)
+        self.output_directory = output_directory
+        self.process = network.start_process(
+            *(SYNCTREE_LAB, "run", scenario, "--output", output_directory, *arguments),
+            stderr=subprocess.PIPE,
+            start_new_session=True,
+        )
+        self.run_directory = Path(self.process.stderr.readline().split()[-1])
+        assert "0 s of" in self.process.stderr.readline()
+
+    def list_pids(self):
+        """Returns the lab, the cleanup process and every node process that is still alive."""
+        pattern = f"{self.run_directory}|{self.output_directory}".encode()
+        pids = []
+        for directory in Path("/proc").glob("[0-9]*"):
+            try:
+                text = (directory / "cmdline").read_bytes() + (directory / "environ").read_bytes()
+            except OSError:
+                continue
+            if re.search(pattern, text):
+                pids.append(int(directory.name))
+        return pids
+
+    def wait_for_lock(self, node):
+        run_command(SYNCTREECTL, "--socket", self.run_directory / node / "control", "wait-locked")
+
+    def wait_for_exit(self, expected_status):
+        """Checks the cleanup, and returns the rest of standard error."""
+        errors = self.process.communicate(timeout=120)[1]
+        assert self.process.returncode == expected_status, errors
+        assert not self.run_directory.exists()
+        wait_until(lambda: not self.list_pids(), "every process of the run exits")
+        return errors
+
+    def read_report(self):
+        return json.loads((self.output_directory / "report.json").read_text())
+
+
+def list_changes(trace, node, column):
+    """Returns the successive distinct, non-empty values from the node's first lock on."""
+    rows = [row for row in trace if row["node"] == node]
+    first_lock = [row["state"] for row in rows].index("locked")
+    values = [row[column] for row in rows[first_lock:] if row[column]]
+    return [value for value, previous in zip(values, [None, *values]) if value != previous]
+
+
+def test_faults_take_effect_and_every_promise_holds(network, tmp_path):
+    events = [
+        make_event(20, "crash", "radio-0", duration_s=4, disk="corrupt"),
+        make_event(20, "crash", "radio-1", duration_s=1, disk="empty", power_cycle=True),
+        make_event(20, "pause", "radio-2", duration_s=4),
+        make_event(20, "partition", "radio-3", duration_s=4),
+        make_event(30, "reference_loss", "gm-a", step_ppb=5),
+        make_event(35, "crash", "relay-0"),
+    ]
+    keys = dict(duration_s=45, warmup_s=18, event=events, max_radio_processes=3)
+    run = LiveRun(network, tmp_path, "--trace", "radio-*", **keys)
+    assert "20 s: pause radio-2" in run.wait_for_exit(0)
+
+    report = run.read_report()
+    assert (report["mode"], report["process_count"]) == ("run", 4 + 3 + 1)
+    assert report["lab"]["sample_rate_hz"] >= 16
+    assert report["max_abs_error_ns"] <= 1100
+    with (tmp_path / "trace.csv").open() as file:
+        trace = list(csv.DictReader(file))
+    for node in ("radio-0", "radio-2", "radio-3"):
+        assert list_changes(trace, node, "state")[:3] == ["locked", "holdover", "locked"], node
+    assert list_changes(trace, "radio-1", "state")[:3] == ["locked", "free-running", "locked"]
+    assert list_changes(trace, "radio-7", "grandmaster")[-1] == "gm-b"
+    assert list_changes(trace, "radio-7", "parent")[-1] == "relay-1"
+
+
+def test_concurrent_runs_are_independent(network, tmp_path):
+    variants = {
+        "kernel": {"timestamping": "kernel"},
+        "one-slot": {
+            "transmit_timestamp_slots": 1,
+            "transmit_timestamp_loss": 0.05,
+            "transmit_timestamp_delay_ns": [10_000, 200_000],
+        },
+        "standard-exchange": {"short_exchange": False},
+        "undeclared-asymmetry": {"asymmetry_ns": 3000},
+    }
+    runs = {
+        name: LiveRun(network, tmp_path / name, duration_s=25, warmup_s=20, **keys)
+        for name, keys in variants.items()
+    }
+    for name, run in runs.items():
+        is_control = name == "undeclared-asymmetry"
+        run.wait_for_exit(1 if is_control else 0)
+        report = run.read_report()
+        assert report["all_locked_s"] is not None, name
+        assert (report["violations"]["bound"] > 0) == is_control, name
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGINT, signal.SIGTERM, signal.SIGKILL])
+def test_signal_leaves_no_process_or_file(network, tmp_path, signal_number):
+    events = [make_event(0, "pause", "relay-0")]
+    run = LiveRun(network, tmp_path, event=events, max_radio_processes=0)
+    wait_until(lambda: len(run.list_pids()) == 2 + 4 + 1, "every process starts")
+    os.killpg(run.process.pid, signal_number)
+    run.wait_for_exit(-signal_number)
+
+
+def test_stalled_lab_is_void(network, tmp_path):
+    run = LiveRun(network, tmp_path, duration_s=6)
+    run.process.send_signal(signal.SIGSTOP)
+    time.sleep(5)
+    run.process.send_signal(signal.SIGCONT)
+    run.wait_for_exit(3)
+    assert "sampling fell" in run.read_report()["void_reason"]
+
+
+def test_unscheduled_exit_of_a_node_is_reported(network, tmp_path):
+    run = LiveRun(network, tmp_path)
+    for pid in run.list_pids():
+        if b"/relay-1/" in Path(f"/proc/{pid}/cmdline").read_bytes():
+            os.kill(pid, signal.SIGKILL)
+            break
+    assert "relay-1 was ended by signal 9" in run.wait_for_exit(3)
+
+
+def test_observer_compares_a_page_with_true_time(network, tmp_path):
+    run = LiveRun(network, tmp_path)
+    run.wait_for_lock("relay-0")
+    script = (
+        "import sys, time, pathlib, page_reader\n"
+        "before = time.clock_gettime_ns(time.CLOCK_TAI)\n"
+        "reading = page_reader.read_page(pathlib.Path(sys.argv[1]))\n"
+        "print(before, reading.time_ns, reading.bound_ns, time.clock_gettime_ns(time.CLOCK_TAI))"
+    )
+    environment = {
+        "LD_PRELOAD": str(run.run_directory / ".device.so"),
+        "SYNCTREE_LAB_STATE": str(run.run_directory / ".lab-state"),
+        "PYTHONPATH": str(Path(__file__).parent),
+    }
+    page_path = run.run_directory / "relay-0/clock"
+    output = run_command(sys.executable, "-c", script, page_path, env=environment).stdout
+    before_ns, time_ns, bound_ns, after_ns = map(int, output.split())
+    assert before_ns - bound_ns <= time_ns <= after_ns + bound_ns
+    assert 0 < time_ns / 1e9 - SCENARIO_EPOCH_S < 600
+
+
+def test_too_many_nodes_is_bad_input(tmp_path):
+    scenario = write_scenario(tmp_path, radio_scale=8000)
+    result = run_command(SYNCTREE_LAB, "run", scenario, "--output", tmp_path, expected_status=2)
+    assert "at most 60000 nodes" in result.stderr
