@@ -93,7 +93,12 @@ class Node::Implementation {
   }
 
   [[nodiscard]] ClockReading read_clock(Instant now) const {
-    return clock_.get_record().compute_reading(now.oscillator);
+    ClockReading reading = clock_.get_record().compute_reading(now.oscillator);
+    // The unexpired lock of a previous process or epoch is not this node's own.
+    if (!has_published_ && reading.state == ClockState::kLocked) {
+      reading.state = ClockState::kHoldover;
+    }
+    return reading;
   }
 
   [[nodiscard]] bool is_serving() const { return server_ && has_locked_ && !state_.is_quiet; }

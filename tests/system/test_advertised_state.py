@@ -28,6 +28,10 @@ def read_checked_page(daemon):
     return reading
 
 
+def remove_repeats(values):
+    return [value for value, _ in itertools.groupby(values)]
+
+
 def get_announced_class(server):
     announce = request_announce(server)
     return announce and announce.clock_class
@@ -160,9 +164,15 @@ def test_each_source_change_logs_one_event_including_the_loss_of_all(network):
     radio.wait_for_status(state="locked")
     alternate.start()
     radio.wait_for_usable_sources()
+    identities = [daemon.get_status()["identity"] for daemon in (primary, alternate)]
     primary.stop(signal.SIGKILL)
-    radio.wait_for_status(state="locked", parent="b")
+    radio.wait_for_status(state="locked", parent="b", grandmaster=identities[1])
     alternate.stop(signal.SIGKILL)
     radio.wait_for_status(state="holdover", parent=None, reason="no_response")
-    assert [event["parent"] for event in radio.read_events("source_changed")] == ["a", "b", None]
+    sources = [
+        (event["parent"], event["grandmaster"]) for event in radio.read_events("source_changed")
+    ]
+    assert remove_repeats(sources) == sources
+    assert remove_repeats(parent for parent, _ in sources) == ["a", "b", None]
+    assert remove_repeats(identity for _, identity in sources) == identities
     assert radio.read_state_changes() == ["locked", "holdover"]
