@@ -3,6 +3,11 @@ option(SYNCTREE_BUILD_MAN_PAGES "Build the man pages from docs/, which needs low
 
 set(data_directory ${CMAKE_INSTALL_DATADIR}/synctree)
 
+# Everything that is installed, without the tests and benchmarks.
+add_custom_target(product)
+add_dependencies(product
+  synctreed synctreectl synctree read_clock synctree-lab synctree_lab_device synctree-radio-host)
+
 install(TARGETS synctreed synctreectl COMPONENT daemon)
 install(FILES synctreed.service DESTINATION lib/systemd/system COMPONENT daemon)
 install(FILES 60-synctree.rules DESTINATION lib/udev/rules.d COMPONENT daemon)
@@ -10,7 +15,7 @@ install(DIRECTORY prometheus samples DESTINATION ${data_directory} COMPONENT dae
 install(DIRECTORY ../docs/ TYPE DOC COMPONENT daemon)
 install(FILES ../CHANGELOG.md TYPE DOC COMPONENT daemon)
 
-install(FILES ../examples/read_clock.c DESTINATION ${data_directory}/examples COMPONENT development)
+install(FILES ../examples/read_clock.c DESTINATION ${data_directory}/examples COMPONENT reader_dev)
 
 install(TARGETS synctree-lab COMPONENT lab)
 install(TARGETS synctree_lab_device synctree-radio-host DESTINATION lib/synctree COMPONENT lab)
@@ -22,7 +27,8 @@ function(add_man_page page topic component)
   add_custom_command(OUTPUT ${page}.gz
     COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/man/build_page.sh ${page} ${manual_page}
     DEPENDS man/build_page.sh man/${page}.md ${manual_page} VERBATIM)
-  add_custom_target(man_${page} ALL DEPENDS ${page}.gz)
+  add_custom_target(man_${page} DEPENDS ${page}.gz)
+  add_dependencies(product man_${page})
   string(REGEX MATCH "[0-9]$" section ${page})
   install(FILES ${CMAKE_CURRENT_BINARY_DIR}/${page}.gz
     DESTINATION ${CMAKE_INSTALL_MANDIR}/man${section} COMPONENT ${component})
@@ -32,7 +38,7 @@ if(SYNCTREE_BUILD_MAN_PAGES)
   add_man_page(synctreed.8 deployment daemon)
   add_man_page(synctreed.toml.5 configuration daemon)
   add_man_page(synctreectl.1 operations daemon)
-  add_man_page(libsynctree.3 reader-api development)
+  add_man_page(libsynctree.3 reader-api reader_dev)
   add_man_page(synctree-lab.1 lab lab)
 endif()
 
@@ -54,14 +60,14 @@ set(CPACK_DEBIAN_DAEMON_PACKAGE_DEPENDS "adduser, libsynctree0 (= ${PROJECT_VERS
 set(CPACK_DEBIAN_DAEMON_DESCRIPTION "synctreed, the G.8275.2 daemon, and synctreectl.")
 file(GLOB CPACK_DEBIAN_DAEMON_PACKAGE_CONTROL_EXTRA debian/*)
 
-set(CPACK_DEBIAN_LIBRARY_PACKAGE_NAME libsynctree0)
-set(CPACK_DEBIAN_LIBRARY_PACKAGE_SECTION libs)
-set(CPACK_DEBIAN_LIBRARY_DESCRIPTION "The C library that reads the time, its bound and its state.")
+set(CPACK_DEBIAN_READER_PACKAGE_NAME libsynctree0)
+set(CPACK_DEBIAN_READER_PACKAGE_SECTION libs)
+set(CPACK_DEBIAN_READER_DESCRIPTION "The C library that reads the time, its bound and its state.")
 
-set(CPACK_DEBIAN_DEVELOPMENT_PACKAGE_NAME libsynctree-dev)
-set(CPACK_DEBIAN_DEVELOPMENT_PACKAGE_SECTION libdevel)
-set(CPACK_DEBIAN_DEVELOPMENT_PACKAGE_DEPENDS "libsynctree0 (= ${PROJECT_VERSION})")
-set(CPACK_DEBIAN_DEVELOPMENT_DESCRIPTION "The header, pkg-config and CMake files of libsynctree.")
+set(CPACK_DEBIAN_READER_DEV_PACKAGE_NAME libsynctree-dev)
+set(CPACK_DEBIAN_READER_DEV_PACKAGE_SECTION libdevel)
+set(CPACK_DEBIAN_READER_DEV_PACKAGE_DEPENDS "libsynctree0 (= ${PROJECT_VERSION})")
+set(CPACK_DEBIAN_READER_DEV_DESCRIPTION "The header, pkg-config and CMake files of libsynctree.")
 
 set(CPACK_DEBIAN_LAB_PACKAGE_NAME synctree-lab)
 set(CPACK_DEBIAN_LAB_PACKAGE_DEPENDS "synctree (= ${PROJECT_VERSION})")
