@@ -1,0 +1,1 @@
+"""An independent check of the promises. It shares no code with the lab."""

@@ -1,0 +1,146 @@
+"""Shows that the independent checker detects the violation of each promise, and only that."""
+
+import numpy as np
+import pytest
+
+from audit.clock_checks import SAMPLE, check_clock
+from audit.model import FREE_RUNNING, HOLDOVER, LOCKED, NO_NODE, SECOND_NS, UNBOUNDED
+from audit.model import Fault, History, Node, Service
+from audit.network_checks import check_network
+from audit.records import ARRIVAL
+from audit.true_time import UTC_OFFSET_NS, TrueTime
+
+GRANDMASTER, RELAY, SIBLING, RADIO = range(4)
+START_NS = 1_800_000_000 * SECOND_NS
+RATE_HZ = 16
+DURATION_S = 100
+
+
+def convert_seconds(time_s):
+    return START_NS + round(time_s * SECOND_NS)
+
+
+class Recording:
+    """The reads of a correct network, which a test then edits."""
+
+    def __init__(self):
+        self.history = History(
+            [
+                Node("gm", "grandmaster"),
+                Node("relay", "relay", [GRANDMASTER, SIBLING]),
+                Node("sibling", "relay", [GRANDMASTER, RELAY]),
+                Node("radio", "radio", [RELAY]),
+            ]
+        )
+        self.samples = np.zeros((4, DURATION_S * RATE_HZ), SAMPLE)
+        for name in ("true_ns", "smooth_ns", "time_ns"):
+            self.samples[name] = START_NS + np.arange(DURATION_S * RATE_HZ) * SECOND_NS // RATE_HZ
+        self.samples["bound_ns"] = 1000
+        self.samples["state"] = LOCKED
+        self.samples["parent"] = [[NO_NODE], [GRANDMASTER], [GRANDMASTER], [RELAY]]
+
+    def edit_reads(self, node, start_s, end_s=DURATION_S, error_ns=0, **members):
+        samples = self.samples[node, round(start_s * RATE_HZ) : round(end_s * RATE_HZ)]
+        samples["time_ns"] += error_ns
+        for name, value in members.items():
+            samples[name] = value
+
+    def add_fault(self, start_s, end_s, kind, nodes, peers=()):
+        times_ns = convert_seconds(start_s), convert_seconds(end_s)
+        self.history.faults.append(Fault(*times_ns, kind, nodes, peers))
+
+    def find_violations(self):
+        for node, samples in enumerate(self.samples):
+            check_clock(self.history, node, samples, phase_budget_ns=5000)
+        check_network(self.history)
+        return {violation.promise for violation in self.history.violations}
+
+
+@pytest.fixture
+def recording():
+    return Recording()
+
+
+@pytest.mark.parametrize(
+    "start_s, end_s, members, expected",
+    [
+        (10, 20, dict(error_ns=1000), set()),
+        (10, 20, dict(error_ns=-1001), {"bound"}),
+        (10, 20, dict(state=HOLDOVER, bound_ns=UNBOUNDED), {"bound"}),
+        (10, 20, dict(error_ns=5001, bound_ns=5001), {"accuracy"}),
+        (10, 20, dict(state=HOLDOVER, error_ns=6258, bound_ns=9000), set()),
+        (10, 20, dict(state=HOLDOVER, error_ns=6259, bound_ns=9000), {"slew"}),
+        (10, 20, dict(state=FREE_RUNNING), {"slew"}),
+        (
+            10,
+            20,
+            dict(state=HOLDOVER, error_ns=-(10**8), bound_ns=10**8),
+            {"monotonic", "slew"},
+        ),
+        (10, 13, dict(grandmaster=SIBLING), {"traceability"}),
+        (10, 13, dict(parent=SIBLING), {"traceability"}),
+        (10, 39, dict(state=HOLDOVER), set()),
+        (10, 41, dict(state=HOLDOVER), {"relock"}),
+        (0, 89, dict(state=FREE_RUNNING), set()),
+        (0, 91, dict(state=FREE_RUNNING), {"availability"}),
+    ],
+)
+def test_edited_radio_reads(recording, start_s, end_s, members, expected):
+    recording.edit_reads(RADIO, start_s, end_s, **members)
+    assert recording.find_violations() == expected
+
+
+@pytest.mark.parametrize("duration_s, expected", [(1.9, set()), (2.1, {"traceability"})])
+@pytest.mark.parametrize(
+    "fault",
+    [("unhealthy", [GRANDMASTER]), ("pause", [RELAY]), ("cut", [RELAY], [RADIO])],
+)
+def test_lock_that_outlasts_its_chain(recording, fault, duration_s, expected):
+    recording.add_fault(10, 10 + duration_s, *fault)
+    assert recording.find_violations() == expected
+
+
+def test_loop_in_holdover(recording):
+    recording.edit_reads(RELAY, 10, 10.25, state=HOLDOVER, parent=SIBLING)
+    recording.edit_reads(SIBLING, 10, 10.25, state=HOLDOVER, parent=RELAY)
+    assert recording.find_violations() == {"loop"}
+
+
+def test_short_lock_does_not_restart_the_relock_timeout(recording):
+    recording.edit_reads(RADIO, 10, 30, state=HOLDOVER)
+    recording.edit_reads(RADIO, 35, 45, state=HOLDOVER)
+    assert recording.find_violations() == {"relock"}
+
+
+def test_relock_time_counts_from_the_return_of_the_path(recording):
+    recording.add_fault(10, 60, "cut", [RADIO], [RELAY])
+    recording.edit_reads(RADIO, 11, 67, state=HOLDOVER)
+    assert recording.find_violations() == set()
+    assert recording.history.metrics["max_radio_relock_s"] == 7
+
+
+@pytest.mark.parametrize("service_s, expected", [(18, {"early_service"}), (21, set())])
+def test_service_after_a_restart(recording, service_s, expected):
+    recording.add_fault(10, 15, "down", [SIBLING])
+    recording.edit_reads(SIBLING, 11, 20, state=HOLDOVER)
+    recording.history.services.append(Service(convert_seconds(service_s), SIBLING))
+    assert recording.find_violations() == expected
+
+
+def test_true_time_interval_holds_under_asymmetric_delays():
+    def compute_true_time(raw_ns):
+        return START_NS + raw_ns + raw_ns // 20_000
+
+    generator = np.random.default_rng(1)
+    arrivals = np.zeros(1000, ARRIVAL)
+    arrivals["is_reply"] = 1
+    arrivals["request_ns"] = raw_ns = np.arange(1000) * SECOND_NS // RATE_HZ
+    remote_ns = raw_ns + generator.integers(200_000, 2_000_000, 1000)
+    arrivals["system_ns"] = compute_true_time(remote_ns) - UTC_OFFSET_NS
+    arrivals["received"]["before_ns"] = remote_ns + 10_000
+
+    true_time = TrueTime(arrivals)
+    residual_ns, radius_ns = true_time.compute_residuals(raw_ns)
+    error_ns = true_time.convert_times(raw_ns) + residual_ns - compute_true_time(raw_ns)
+    assert (abs(error_ns) <= radius_ns).all()
+    assert radius_ns.max() < 150_000
