@@ -63,6 +63,10 @@ function formatNanoseconds(nanoseconds) {
   return formatQuantity(nanoseconds, "ns");
 }
 
+function formatFrequency(ppb) {
+  return ppb >= 1e3 ? formatQuantity(ppb / 1e3, "ppm") : formatQuantity(ppb, "ppb");
+}
+
 /** Rounds down, so that only a ratio of 1 reads as 100%. */
 function formatPercent(ratio) {
   return ratio === null ? "none" : `${Math.floor(ratio * 1e5) / 1e3}%`;

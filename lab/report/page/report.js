@@ -65,7 +65,7 @@ function renderMetrics(report) {
     ["Slowest re-lock", formatSeconds(report.max_relock_s), getWorstNode("max_relock_s")],
     [
       "Worst frequency error",
-      formatQuantity(report.max_frequency_error_ppb, "ppb"),
+      formatFrequency(report.max_frequency_error_ppb),
       getWorstNode("max_frequency_error_ppb"),
     ],
   ];
