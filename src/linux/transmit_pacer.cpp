@@ -3,7 +3,8 @@
 namespace synctree {
 
 bool TransmitPacer::enqueue_packet(const OutgoingPacket& packet) {
-  if (write_count_ - read_count_ == kQueueCapacity) return false;
+  const bool is_reply = (packet.token & kClientTokenFlag) == 0;
+  if (write_count_ - read_count_ >= (is_reply ? kMaxReplyBacklog : kQueueCapacity)) return false;
   QueuedPacket& queued = queue_[write_count_++ % kQueueCapacity];
   queued.destination = packet.destination;
   queued.token = packet.token;

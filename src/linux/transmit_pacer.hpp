@@ -13,8 +13,10 @@ class TransmitPacer {
  public:
   /// A slot whose timestamp is lost is reused after this time.
   static constexpr Duration kSlotTimeout = 2ms;
-  /// Packets beyond this backlog are dropped, which limits the latency in overload.
-  static constexpr std::size_t kQueueCapacity = 256;
+  /// Packets to clients beyond this backlog are dropped, which limits the latency in overload.
+  static constexpr std::size_t kMaxReplyBacklog = 256;
+  /// The rest is for requests to parents, so that an overloaded relay stays locked.
+  static constexpr std::size_t kQueueCapacity = kMaxReplyBacklog + 64;
 
   explicit TransmitPacer(std::size_t slot_count) : slot_count_(slot_count) {}
 

@@ -22,12 +22,13 @@ TEST(TransmitPacer, ReleasesNextPacketAfterTimestampOrTimeout) {
   EXPECT_FALSE(pacer.has_backlog());
 }
 
-TEST(TransmitPacer, RejectsPacketWhenQueueIsFull) {
+TEST(TransmitPacer, AcceptsOnlyRequestsToParentsBeyondReplyBacklog) {
   TransmitPacer pacer(1);
-  for (std::size_t count = 0; count < TransmitPacer::kQueueCapacity; ++count) {
+  for (std::size_t count = 0; count < TransmitPacer::kMaxReplyBacklog; ++count) {
     ASSERT_TRUE(pacer.enqueue_packet({}));
   }
   EXPECT_FALSE(pacer.enqueue_packet({}));
+  EXPECT_TRUE(pacer.enqueue_packet({.token = kClientTokenFlag}));
 }
 
 }  // namespace

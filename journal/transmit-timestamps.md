@@ -1,0 +1,62 @@
+# Transmit timestamps
+
+A lost transmit timestamp costs one sample. One that is matched to the wrong packet can give a delay
+below the true delay, which breaks the bound.
+
+## Matching
+
+| Option | Result |
+|---|---|
+| Wait for each timestamp after its send | One lost timestamp stalls every client. ptp4l at 2,000 clients completed no exchange (`run`) |
+| `SCM_TS_OPT_ID`, an identifier chosen for each send | Exact, but needs Linux 6.13; Debian 12 has 6.1 |
+| Match the looped-back payload | Not available to an unprivileged process when `tstamp_allow_data` is 0 |
+| Mirror the socket's `OPT_ID` counter | Chosen |
+
+The mirror is exact until a send fails, which may or may not have consumed an identifier. The daemon
+then restarts the counter. Packets in flight keep their old identifiers, for up to 3 s while they
+wait for ARP, so an identifier that two pending packets share is matched to neither.
+
+That alone is not enough. One unroutable parent would restart the counter several times a second,
+and each lost timestamp would then disable one of the few identifiers in use. A route error precedes
+the numbering, so it needs no restart. `sendmmsg` discards the error of a partial send, so a
+`MSG_PROBE` send repeats the look-up.
+
+Two cases remain open. A route could vanish in the microseconds between a failure of another kind
+and the probe. And an ambiguous identifier is released 4 s after its first use, not its last, so a
+second restart and a packet delayed across that moment could still meet.
+
+## One slot
+
+igb and i40e hold one pending timestamp. With `transmit_timestamp_slot_count`, event packets queue
+until the slot is free. It is off by default because it removes batching: over veth, where the
+timestamp is immediate, capacity falls from 5,000 to 3,000 clients, and from about 1,800 to 1,218
+standard clients (`run`, `./run bench capacity relay --timestamp-slots 1`).
+
+In the lab (`run`, one relay and one grandmaster with one slot each, on a host with more runnable
+threads than cores):
+
+| Timestamp latency | Radios | `exchange_ratio` |
+|---|---|---|
+| 25 µs | 100, 400, 600 | 0.999, 0.956, 0.921 |
+| 100 µs | 250, 350 | 0.999, 0.954 |
+| 1 ms | 45 | 0.999 |
+
+Every radio stayed locked and no promise was violated. The first row is far below the limit that the
+latency sets. The daemon sleeps between two packets, so we attribute that to scheduling delay; it
+was not repeated on an idle host.
+
+## Software timestamps
+
+The kernel stamps packets on `CLOCK_REALTIME`, which the host may steer, and estimation needs an
+unsteered clock. Subtracting the current offset to `CLOCK_MONOTONIC_RAW` is wrong by the frequency
+correction times the timestamp's age: 1.9 µs at 30 ppm for a radio that reads it 62 ms later. A
+worst-case margin is useless, because the kernel allows slews of 10%.
+
+So the daemon interpolates between cross-timestamps. The deviation of each from the previous trend
+bounds the error that a step, a slew or a frequency change can cause. That margin is added to
+receive times and subtracted from transmit times, where it acts as queueing delay. Property tests
+cover steps up to 100 s and slews up to 10%. Two adjustments that cancel between two
+cross-timestamps are not seen.
+
+A grandmaster first used `CLOCK_REALTIME` as its oscillator. A leap second would have stepped it, so
+it uses `CLOCK_MONOTONIC`, which has the same rate and no steps.
