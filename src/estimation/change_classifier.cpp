@@ -109,6 +109,8 @@ std::optional<Change> classify_change(const ChangeEvidence& evidence) {
   if (has_floor_moved) {
     if (held_fit->get_margin_ns() >= floor_shift_ns && !is_decision_due(evidence, *held_fit))
       return {};
+    if (has_rate_changed && std::min(-lowered_ns, raised_ns) > floor_shift_ns)
+      return Change{ChangeKind::kOscillator, *free_fit};
     return Change{ChangeKind::kRoute, *held_fit};
   }
   if (!is_decision_due(evidence, *free_fit)) return {};

@@ -7,21 +7,23 @@
 namespace synctree::estimation {
 namespace {
 
-/// Component 0 is an idle path. The others' means are 15 ns to 2.7 ms.
-constexpr auto kMeansNs = [] {
-  std::array<double, DelayModel::kComponentCount> means_ns{0, 15};
-  for (std::size_t index = 2; index < means_ns.size(); ++index) {
-    means_ns[index] = 3 * means_ns[index - 1];
+/// 15 ns to 2.7 ms.
+constexpr auto kScalesNs = [] {
+  std::array<double, DelayModel::kScaleCount> scales_ns{15};
+  for (std::size_t index = 1; index < scales_ns.size(); ++index) {
+    scales_ns[index] = 3 * scales_ns[index - 1];
   }
-  return means_ns;
+  return scales_ns;
 }();
 
+/// The initial weight of each shape above 1, relative to the exponential of the same scale.
+constexpr double kInitialShapeRatio = 0.1;
 /// The initial histogram counts as this many observations.
 constexpr double kInitialCount = 12;
 /// The weights follow a change of load over about this many observations.
-constexpr double kMemoryCount = 1000;
+constexpr double kMemoryCount = 70;
 /// Keeps an unused component able to return.
-constexpr double kMinWeight = 1e-4;
+constexpr double kMinWeight = 5e-4;
 constexpr double kNoiseGain = 2;
 constexpr double kMinNoiseVariance = 1;
 /// Beyond this many standard deviations, the normal distribution function is 0 or 1.
@@ -42,22 +44,35 @@ Density evaluate_gaussian(double residual_ns, double variance) {
   return {value, -slope * value, (slope * slope - 1 / variance) * value};
 }
 
-/// Evaluates the convolution of `gaussian`, of deviation `sigma_ns`, with an exponential.
-Density evaluate_component(double residual_ns, double sigma_ns, double mean_ns,
-                           const Density& gaussian) {
-  if (mean_ns == 0) return gaussian;
-  const double decay = 1 / mean_ns;
+/// Indexed by Erlang shape.
+using ErlangDensities = std::array<Density, DelayModel::kShapes.back() + 1>;
+
+/// Evaluates the convolutions of `gaussian`, of deviation `sigma_ns`, with Erlang distributions.
+/// Returns false if they are all negligible.
+bool evaluate_scale(double residual_ns, double sigma_ns, double scale_ns, const Density& gaussian,
+                    ErlangDensities& densities) {
+  const double decay = 1 / scale_ns;
   const double ratio = sigma_ns * decay;
   if (ratio > kTailSigmas) {
-    return evaluate_gaussian(residual_ns - mean_ns, sigma_ns * sigma_ns + mean_ns * mean_ns);
+    for (const std::size_t shape : DelayModel::kShapes) {
+      densities[shape] = evaluate_gaussian(residual_ns - shape * scale_ns,
+                                           sigma_ns * sigma_ns + shape * scale_ns * scale_ns);
+    }
+    return true;
   }
   const double exponent = residual_ns * decay - ratio * ratio / 2;
-  if (exponent > kTailSigmas * kTailSigmas) return {};
+  if (exponent > kTailSigmas * kTailSigmas) return false;
   const double distance = residual_ns / sigma_ns - ratio;
   double value = decay * std::exp(-exponent);
   if (distance < kTailSigmas) value *= std::erfc(-distance / std::numbers::sqrt2) / 2;
-  const double first = (gaussian.value - value) * decay;
-  return {value, first, (gaussian.first - first) * decay};
+  densities[0] = gaussian;
+  for (std::size_t shape = 1; shape < densities.size(); ++shape) {
+    const Density& lower = densities[shape - 1];
+    const double first = (lower.value - value) * decay;
+    densities[shape] = {value, first, (lower.first - first) * decay};
+    value = ratio * (distance * value + ratio * lower.value) * (1.0 / shape);
+  }
+  return true;
 }
 
 }  // namespace
@@ -68,11 +83,17 @@ void DelayModel::initialize(std::span<const double> residuals_ns, double noise_s
   const float share = 1 / static_cast<float>(residuals_ns.size() + 1);
   weights_.fill(share / kComponentCount);
   for (const double residual_ns : residuals_ns) {
-    std::size_t index = 0;
-    if (residual_ns > 4 * noise_sigma_ns) {
-      while (index + 1 < kComponentCount && kMeansNs[index] < residual_ns / 2) ++index;
+    if (residual_ns <= 4 * noise_sigma_ns) {
+      weights_[0] += share;
+      continue;
     }
-    weights_[index] += share;
+    const auto scale =
+        std::ranges::lower_bound(kScalesNs.begin(), kScalesNs.end() - 1, residual_ns / 2) -
+        kScalesNs.begin();
+    for (std::size_t shape = 0; shape < kShapes.size(); ++shape) {
+      weights_[1 + scale * kShapes.size() + shape] +=
+          share * static_cast<float>(shape == 0 ? 1 : kInitialShapeRatio);
+    }
   }
 }
 
@@ -83,13 +104,20 @@ Score DelayModel::observe_residual(double residual_ns, double envelope_variance)
   const Density gaussian = evaluate_gaussian(residual_ns, variance);
   Density total;
   std::array<double, kComponentCount> shares{};
-  for (std::size_t index = 0; index < kComponentCount; ++index) {
-    const Density density = evaluate_component(residual_ns, sigma_ns, kMeansNs[index], gaussian);
+  const auto add_component = [&](std::size_t index, const Density& density) {
     const double weight = std::max<double>(weights_[index], kMinWeight);
     shares[index] = weight * density.value;
     total.value += shares[index];
     total.first += weight * density.first;
     total.second += weight * density.second;
+  };
+  add_component(0, gaussian);
+  ErlangDensities densities;
+  for (std::size_t scale = 0; scale < kScaleCount; ++scale) {
+    if (!evaluate_scale(residual_ns, sigma_ns, kScalesNs[scale], gaussian, densities)) continue;
+    for (std::size_t shape = 0; shape < kShapes.size(); ++shape) {
+      add_component(1 + scale * kShapes.size() + shape, densities[kShapes[shape]]);
+    }
   }
   if (total.value <= 0) return {};  // Beyond the widest component.
 

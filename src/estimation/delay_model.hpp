@@ -12,11 +12,14 @@ struct Score {
   double curvature = 0;
 };
 
-/// Gaussian noise plus queueing. Queueing is a mixture of zero and of exponentials whose means
-/// rise geometrically; online expectation-maximisation learns the weights and the noise.
+/// Gaussian noise plus queueing. Queueing is a mixture of zero and of Erlang distributions whose
+/// scales rise geometrically; online expectation-maximisation learns the weights and the noise.
 class DelayModel {
  public:
-  static constexpr std::size_t kComponentCount = 13;
+  static constexpr std::size_t kScaleCount = 12;
+  static constexpr std::array<std::size_t, 3> kShapes{1, 2, 4};
+  /// Component 0 is an idle path; the others follow by scale, then by shape.
+  static constexpr std::size_t kComponentCount = 1 + kScaleCount * kShapes.size();
 
   /// Starts from the histogram of `residuals_ns`.
   void initialize(std::span<const double> residuals_ns, double noise_sigma_ns);

@@ -8,14 +8,20 @@ namespace {
 
 // Standard deviations of the process noise, as fractions of the declared limits.
 constexpr double kWhiteFraction = 0.12;
-constexpr double kRandomWalkFraction = 0.14;
+constexpr double kRandomWalkFraction = 0.4;
 constexpr double kDriftFraction = 0.25;
 /// The correlation time of the drift, which temperature cycles of a few minutes cause.
-constexpr double kDriftTimeS = 100;
+constexpr double kDriftTimeS = 60;
 /// A fitted envelope's standard deviation as a fraction of its margin.
 constexpr double kFitSigmaFraction = 0.05;
 /// Over a longer period, the process noise is not negligible in a prediction's variance.
 constexpr double kShortPredictionS = 2;
+constexpr double kInflation = 0.4;
+constexpr double kAdaptationGain = 0.15;
+constexpr double kMaxCorrelation = 3;
+constexpr double kCorrelationBandwidth = 1;
+constexpr double kMinNoiseScale = 0.01;
+constexpr double kMaxNoiseScale = 6;
 constexpr double kMinSpanS = 0.01;
 
 constexpr double square(double value) { return value * value; }
@@ -66,19 +72,60 @@ void EnvelopeFilter::move_envelopes(const EnvelopeFit& fit) {
   covariance_[kHalfRoundTrip][kCenter] = (upstream - downstream) / 4;
 }
 
+void EnvelopeFilter::move_envelope(const EnvelopeFit& fit, Direction direction) {
+  const Direction kept = get_opposite(direction);
+  EnvelopeFit merged = fit;
+  merged.start_s = fit.trend.time_s;
+  merged.envelopes[kept].delay_ns = compute_envelope(kept, fit.trend.time_s);
+  merged.envelopes[kept].margin_ns =
+      std::sqrt(compute_envelope_variance(kept, fit.trend.time_s)) / kFitSigmaFraction;
+  move_envelopes(merged);
+}
+
 void EnvelopeFilter::apply_sample(Direction direction, Sample sample, DelayModel& model) {
   advance_to(sample.time_s);
   const Vector observation = compute_observation(direction, sample.time_s);
   const double residual_ns = sample.delay_ns - compute_dot(observation, state_);
   const Vector gain = multiply_covariance(observation);
-  apply_score(gain,
-              model.observe_residual(residual_ns, std::max(compute_dot(observation, gain), 0.0)));
+  const Score score =
+      model.observe_residual(residual_ns, std::max(compute_dot(observation, gain), 0.0));
+  adapt_noise(gain[kRate] * score.gradient);
+  apply_score(gain, score);
+}
+
+// The corrections of an optimal filter are uncorrelated. They share a sign if the process noise is
+// too low, and alternate if it is too high.
+void EnvelopeFilter::adapt_noise(double correction_ppb) {
+  if (covariance_[kRate][kRate] <= 0) return;
+  const double correlation = correction_ppb * recent_correction_ppb_ / covariance_[kRate][kRate];
+  noise_scale_ = std::clamp(
+      noise_scale_ *
+          std::exp(kAdaptationGain * std::clamp(correlation, -kMaxCorrelation, kMaxCorrelation)),
+      kMinNoiseScale, kMaxNoiseScale);
+  recent_correction_ppb_ += correction_ppb;
 }
 
 void EnvelopeFilter::measure_center(double center_ns, double variance) {
   const Vector gain = covariance_[kCenter];
   const double total_variance = gain[kCenter] + variance;
   apply_score(gain, {(center_ns - state_[kCenter]) / total_variance, 1 / total_variance});
+}
+
+void EnvelopeFilter::measure_round_trip(double round_trip_ns, PerDirection<double> sigmas_ns) {
+  // The filter's own variance is optimistic, because it takes the delay model to be exact.
+  const double error_ns = round_trip_ns / 2 - state_[kHalfRoundTrip];
+  const double upstream = square(sigmas_ns[kUpstream] / 2);
+  const double downstream = square(sigmas_ns[kDownstream] / 2);
+  const double variance = upstream + downstream;
+  const double added_variance = kInflation * square(error_ns);
+  const double balance = (upstream - downstream) / variance;
+  covariance_[kHalfRoundTrip][kHalfRoundTrip] += added_variance;
+  covariance_[kCenter][kCenter] += added_variance;
+  covariance_[kCenter][kHalfRoundTrip] = covariance_[kHalfRoundTrip][kCenter] +=
+      balance * added_variance;
+  const Vector gain = covariance_[kHalfRoundTrip];
+  const double total_variance = gain[kHalfRoundTrip] + variance;
+  apply_score(gain, {error_ns / total_variance, 1 / total_variance});
 }
 
 void EnvelopeFilter::apply_score(const Vector& gain, Score score) {
@@ -119,6 +166,10 @@ void EnvelopeFilter::advance_to(double time_s) {
   const double step_s = time_s - time_s_;
   if (step_s <= 0) return;
   time_s_ = time_s;
+  const double bandwidth_hz = std::sqrt(std::max(covariance_[kRate][kRate], 0.0) /
+                                        std::max(covariance_[kCenter][kCenter], 1.0));
+  recent_correction_ppb_ /= 1 + kCorrelationBandwidth * bandwidth_hz * step_s;
+  const double max_drift = noise_scale_ * max_drift_ppb_per_s_;
   const double drift_s = compute_drift_duration(step_s);
   const double decay = std::max(1 - drift_s / kDriftTimeS, 0.0);
   const auto apply_transition = [&](double& center, double& rate, double& drift) {
@@ -133,9 +184,9 @@ void EnvelopeFilter::advance_to(double time_s) {
                      covariance_[kDrift][column]);
   }
 
-  const double white = square(kWhiteFraction * max_wander_ppb_) * step_s;
-  const double walk = square(kRandomWalkFraction * max_drift_ppb_per_s_) * step_s;
-  const double drift = square(kDriftFraction * max_drift_ppb_per_s_) * (1 - decay * decay);
+  const double white = square(kWhiteFraction * noise_scale_ * max_wander_ppb_) * step_s;
+  const double walk = square(kRandomWalkFraction * max_drift) * step_s;
+  const double drift = square(kDriftFraction * max_drift) * (1 - decay * decay);
   const auto add_noise = [&](StateIndex row, StateIndex column, double variance) {
     covariance_[column][row] = covariance_[row][column] += variance;
   };

@@ -18,14 +18,21 @@ class EnvelopeFilter {
   /// Moves the envelopes to those of `fit`, and keeps the rate and the drift.
   void move_envelopes(const EnvelopeFit& fit);
 
+  /// Moves one envelope to that of `fit`, and keeps the other.
+  void move_envelope(const EnvelopeFit& fit, Direction direction);
+
   /// Applies a Gaussian measurement of the center at the time of the last update.
   void measure_center(double center_ns, double variance);
+
+  /// Pulls the round trip toward `round_trip_ns`, whose error is about `sigmas_ns`.
+  void measure_round_trip(double round_trip_ns, PerDirection<double> sigmas_ns);
 
   /// Updates the state, and `model`, with `sample`.
   void apply_sample(Direction direction, Sample sample, DelayModel& model);
 
   [[nodiscard]] Trend compute_trend(double time_s) const;
   [[nodiscard]] double compute_center(double time_s) const;
+  [[nodiscard]] double get_noise_scale() const { return noise_scale_; }
   [[nodiscard]] double get_half_round_trip_ns() const { return state_[kHalfRoundTrip]; }
 
   [[nodiscard]] double compute_envelope(Direction direction, double time_s) const {
@@ -41,6 +48,7 @@ class EnvelopeFilter {
   using Vector = std::array<double, kStateCount>;
 
   void advance_to(double time_s);
+  void adapt_noise(double correction_ppb);
   void apply_score(const Vector& gain, Score score);
   [[nodiscard]] Vector compute_observation(Direction direction, double time_s) const;
   [[nodiscard]] Vector multiply_covariance(const Vector& vector) const;
@@ -50,6 +58,8 @@ class EnvelopeFilter {
   std::array<Vector, kStateCount> covariance_{};
   double max_drift_ppb_per_s_ = 0;
   double max_wander_ppb_ = 0;
+  double noise_scale_ = 1;  ///< The learned factor on the process noise's standard deviations.
+  double recent_correction_ppb_ = 0;  ///< The decaying sum of the rate's corrections.
 };
 
 }  // namespace synctree::estimation

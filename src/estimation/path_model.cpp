@@ -117,7 +117,10 @@ std::optional<PathModel::Calibration> PathModel::calibrate_route(const EnvelopeF
   const BoundedValue symmetric = compute_symmetric_floor(round_trip_ns);
   const bool is_symmetric_nearest =
       std::abs(symmetric.estimate_ns - measured.estimate_ns) <= compute_shift(stable);
-  if (is_possible(symmetric) && (is_symmetric_nearest || matches_first_route(fit))) return {};
+  if (is_possible(symmetric) && is_symmetric_nearest) return {};
+  if (matches_first_route(fit) &&
+      (is_possible(symmetric) || !is_possible(compute_floor(stable, old_round_trip_ns))))
+    return {};
 
   BoundedValue floor = compute_floor(stable, old_round_trip_ns);
   if (!is_possible(floor)) floor = measured;

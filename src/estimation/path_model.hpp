@@ -24,6 +24,7 @@ class PathModel {
   [[nodiscard]] double get_margin_ns() const { return margin_ns_; }
   [[nodiscard]] const RoundTripFloor& get_floor() const { return floor_; }
 
+  [[nodiscard]] bool matches_first_route(const EnvelopeFit& fit) const;
   [[nodiscard]] bool is_symmetric() const { return !calibration_; }
   /// Returns the estimate of half of (downstream floor - upstream floor).
   [[nodiscard]] double compute_asymmetry(double half_round_trip_ns) const {
@@ -54,7 +55,7 @@ class PathModel {
   [[nodiscard]] std::optional<Calibration> calibrate_route(const EnvelopeFit& fit,
                                                            const BoundedValue& phase,
                                                            Interval old_round_trip_ns) const;
-  [[nodiscard]] bool matches_first_route(const EnvelopeFit& fit) const;
+
   [[nodiscard]] bool is_declared_route(Interval round_trip_ns) const;
   [[nodiscard]] double compute_floor_limit(Direction direction) const;
   void update_min_delays();

@@ -30,8 +30,10 @@ constexpr std::uint8_t kProbationCount = 10;
 /// A fit restarts the filter if one envelope's tolerance is under this many of the filter's
 /// standard deviations, unless the other envelope would lose more than `kMaxRestartLoss` times.
 constexpr double kRestartSigmas = 2.5;
-constexpr double kMaxRestartLoss = 16;
+constexpr double kMaxRestartLoss = 4;
 
+constexpr double kFloorSigmaFraction = 0.03;
+constexpr double kFloorBias = 1;
 constexpr double kReviewPeriodS = 0.2;
 constexpr std::uint32_t kReviewSampleCount = 6;
 constexpr double kCheckpointPeriodS = 2;
@@ -124,6 +126,11 @@ void PhaseTracker::acquire_sample(Direction direction, Sample sample) {
 void PhaseTracker::finish_acquisition() {
   const Window window = get_window(history_, history_start_s_);
   const EnvelopeFit fit = fit_widest_envelopes(window, now_s_, noise_ns_);
+  if (has_floor_fallen(fit)) {
+    ++route_change_count_;
+    floor_age_s_ = 0;
+    path_.reset();
+  }
   start_filter(refine_rate(window, fit, compute_rate_range(), noise_ns_));
   rebuild_polygon(fit);
   start_tracking();
@@ -212,11 +219,13 @@ void PhaseTracker::learn_floor() {
   floor_fit_s_ = now_s_;
   EnvelopeFit fit = fit_widest_envelopes(window, now_s_, noise_ns_);
   if (has_floor_fallen(fit)) return start_diagnosis(now_s_);
-  if (const EnvelopeFit refined = refine_rate(window, fit, compute_rate_range(), noise_ns_);
-      is_better_than_filter(refined)) {
-    start_filter(refined);
-    start_tracking();
-  } else if (now_s_ - history_start_s_ > kWindowS) {
+  if (path_.get_floor().is_below(fit) && get_common_confirmation_s() > (fit.start_s + now_s_) / 2 &&
+      2 * filter_.get_half_round_trip_ns() > fit.get_round_trip_ns() - fit.get_tolerance_ns()) {
+    // The route changed while the filter was stopped.
+    return apply_change({ChangeKind::kRoute, fit});
+  }
+  correct_filter(window, refine_rate(window, fit, compute_rate_range(), noise_ns_));
+  if (now_s_ - history_start_s_ > kWindowS) {
     const EnvelopeFit curved = fit_envelopes(window, filter_.compute_trend(now_s_), noise_ns_);
     if (curved.get_round_trip_ns() > fit.get_round_trip_ns()) fit = curved;
   }
@@ -227,12 +236,31 @@ void PhaseTracker::learn_floor() {
   const double previous_margin_ns = path_.get_margin_ns();
   if (is_complete) {
     path_.add_window(fit);
+    tie_filter_to_floor(fit);
   } else {
     path_.preview_window(fit);
   }
   if (path_.get_margin_ns() < previous_margin_ns - noise_ns_ && !replay_history(fit.start_s)) {
     start_diagnosis(now_s_);
   }
+}
+
+// A learned delay model can explain any gap between the envelopes and the samples.
+void PhaseTracker::tie_filter_to_floor(const EnvelopeFit& fit) {
+  const std::optional<double> floor_ns = get_round_trip_floor_ns();
+  if (!floor_ns) return;
+  const double sigma_ns = kFloorSigmaFraction * path_.get_margin_ns();
+  const double round_trip_ns = 2 * filter_.get_half_round_trip_ns();
+  // Timestamp noise puts the lowest round trip below the floor.
+  const Interval likely_ns{
+      *floor_ns - kFloorBias * sigma_ns,
+      *floor_ns + noise_ns_ +
+          std::min(filter_.get_noise_scale(), 1.0) * compute_max_curvature(fit) / 2};
+  if (likely_ns.contains(round_trip_ns)) return;
+  const double scale = (sigma_ns + kMinNoiseNs) / fit.get_margin_ns();
+  filter_.measure_round_trip(
+      likely_ns.clamp(round_trip_ns),
+      {scale * fit.envelopes[kDownstream].margin_ns, scale * fit.envelopes[kUpstream].margin_ns});
 }
 
 bool PhaseTracker::is_window_complete() const {
@@ -252,23 +280,37 @@ double PhaseTracker::compute_max_curvature(const EnvelopeFit& fit) const {
 }
 
 // A filter that started inside a burst converges slowly, and may settle below an envelope.
-bool PhaseTracker::is_better_than_filter(const EnvelopeFit& fit) const {
+void PhaseTracker::correct_filter(const Window& window, const EnvelopeFit& fit) {
   const std::optional<Interval>& floor_ns = path_.get_floor().get_range_ns();
-  if (!floor_ns || !floor_ns->widen(2 * noise_ns_).contains(fit.get_round_trip_ns())) return false;
-  const bool is_doubtful = now_s_ - history_start_s_ < kWindowS ||
-                           2 * filter_.get_half_round_trip_ns() < floor_ns->low - noise_ns_;
+  const double round_trip_ns = 2 * filter_.get_half_round_trip_ns();
+  if (!floor_ns || !Interval{floor_ns->low, std::max(floor_ns->high, round_trip_ns)}
+                        .widen(2 * noise_ns_)
+                        .contains(fit.get_round_trip_ns()))
+    return;
+  const bool is_doubtful =
+      now_s_ - history_start_s_ < kWindowS || round_trip_ns < floor_ns->low - noise_ns_;
   const double slack_ns = noise_ns_ / 2 + compute_max_curvature(fit);
   bool is_better = false;
+  std::optional<Direction> worse;
   for (const Direction direction : kDirections) {
     const double tolerance_ns = fit.envelopes[direction].get_tolerance_ns();
-    double error_ns = kRestartSigmas * directions_[direction].sigma_ns;
     const double displacement_ns = std::abs(filter_.compute_displacement(fit, direction));
+    double error_ns = kRestartSigmas * directions_[direction].sigma_ns;
     if (is_doubtful && displacement_ns > tolerance_ns)
       error_ns = std::max(error_ns, displacement_ns);
-    if (tolerance_ns > kMaxRestartLoss * error_ns) return false;
+    if (tolerance_ns > kMaxRestartLoss * error_ns) worse = direction;
     is_better |= error_ns > tolerance_ns + slack_ns;
   }
-  return is_better;
+  if (!is_better) return;
+  if (worse) {
+    const Direction better = get_opposite(*worse);
+    const EnvelopeFit level = fit_envelopes(window, filter_.compute_trend(now_s_), noise_ns_);
+    filter_.move_envelope(level, better);
+    start_delay_model(level, better);
+  } else {
+    start_filter(fit);
+  }
+  start_tracking();
 }
 
 void PhaseTracker::check_unconfirmed_envelopes() {
@@ -376,30 +418,31 @@ void PhaseTracker::change_route(const EnvelopeFit& fit) {
     const double variance = filter_.compute_envelope_variance(kUpstream, now_s_);
     filter_.move_envelopes(fit);
     if (path_.is_symmetric()) filter_.measure_center(phase_ns, variance + noise_ns_ * noise_ns_);
-    start_delay_models(fit);
+    for (const Direction direction : kDirections) start_delay_model(fit, direction);
     if (replay_history(fit.start_s)) return;
   }
-  path_.reset();
+  if (was_established && path_.is_symmetric() && path_.matches_first_route(fit)) {
+    ++oscillator_fault_count_;  // A fault was taken for a route change, or hidden by one.
+  } else {
+    path_.reset();
+  }
   rebuild_polygon(fit);
   start_filter(fit);
 }
 
 void PhaseTracker::start_filter(const EnvelopeFit& fit) {
   filter_ = EnvelopeFilter(limits_, fit);
-  start_delay_models(fit);
+  for (const Direction direction : kDirections) start_delay_model(fit, direction);
 }
 
-void PhaseTracker::start_delay_models(const EnvelopeFit& fit) {
-  const Window window = get_window(history_, fit.start_s);
-  for (const Direction direction : kDirections) {
-    const Envelope& envelope = fit.envelopes[direction];
-    boost::container::static_vector<double, SampleHistory::kCapacity> residuals_ns;
-    for (const Sample sample : window[direction]) {
-      residuals_ns.push_back(fit.trend.detrend_delay(direction, sample) - envelope.delay_ns);
-    }
-    delay_models_[direction].initialize({residuals_ns.data(), residuals_ns.size()},
-                                        std::max(noise_ns_ / 6, envelope.margin_ns / 200));
+void PhaseTracker::start_delay_model(const EnvelopeFit& fit, Direction direction) {
+  boost::container::static_vector<double, SampleHistory::kCapacity> residuals_ns;
+  for (const Sample sample : history_[direction].get_samples_since(fit.start_s)) {
+    residuals_ns.push_back(fit.trend.detrend_delay(direction, sample) -
+                           fit.envelopes[direction].delay_ns);
   }
+  delay_models_[direction].initialize({residuals_ns.data(), residuals_ns.size()},
+                                      noise_ns_ / kOutlierSigmas);
 }
 
 void PhaseTracker::start_tracking() {
@@ -426,11 +469,6 @@ void PhaseTracker::start_polygon(Direction direction, Sample sample) {
 }
 
 void PhaseTracker::rebuild_polygon(const EnvelopeFit& fit) {
-  if (has_floor_fallen(fit)) {
-    ++route_change_count_;
-    floor_age_s_ = 0;
-    path_.reset();
-  }
   if (!get_round_trip_floor_ns()) path_.preview_window(fit);
   start_polygon(kUpstream, {fit.start_s, fit.get_center_ns()});
   replay_history(fit.start_s);

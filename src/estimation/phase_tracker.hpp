@@ -65,7 +65,8 @@ class PhaseTracker {
   [[nodiscard]] bool has_floor_fallen(EnvelopeFit fit) const;
   /// Returns how far the limits let the phase depart from a line over the window of `fit`.
   [[nodiscard]] double compute_max_curvature(const EnvelopeFit& fit) const;
-  [[nodiscard]] bool is_better_than_filter(const EnvelopeFit& fit) const;
+  void correct_filter(const Window& window, const EnvelopeFit& fit);
+  void tie_filter_to_floor(const EnvelopeFit& fit);
   void check_unconfirmed_envelopes();
   void start_diagnosis(double onset_s);
   void apply_change(const Change& change);
@@ -74,7 +75,7 @@ class PhaseTracker {
   void finish_acquisition();
 
   void start_filter(const EnvelopeFit& fit);
-  void start_delay_models(const EnvelopeFit& fit);
+  void start_delay_model(const EnvelopeFit& fit, Direction direction);
   void start_tracking();
   void start_polygon(Direction direction, Sample sample);
   void rebuild_polygon(const EnvelopeFit& fit);
