@@ -43,9 +43,19 @@ std::optional<EnvelopeFit> find_sharpest_fit(const ChangeEvidence& evidence,
   for (int index = 0; index < kMaxWindowCount; ++index) {
     const Window window = get_window(evidence.history, start_s);
     if (!has_enough_samples(window)) break;
-    const EnvelopeFit fit = fit_window(window);
+    EnvelopeFit fit = fit_window(window);
     start_s = (fit.start_s + evidence.now_s) / 2;
-    if (!evidence.is_change_certain && !are_envelopes_concurrent(evidence, fit)) continue;
+    if (!evidence.is_change_certain) {
+      // The earliest of the lowest samples may be a queued packet of the previous route.
+      const double earliest_s = std::max(fit.envelopes[kDownstream].support_s.low,
+                                         fit.envelopes[kUpstream].support_s.low);
+      const Window later = get_window(evidence.history, std::nextafter(earliest_s, evidence.now_s));
+      if (!has_enough_samples(later)) continue;
+      fit = fit_window(later);
+    }
+    if ((evidence.floor.is_above(fit) || evidence.floor.is_below(fit)) &&
+        !are_envelopes_concurrent(evidence, fit))
+      continue;
     if (!best || fit.get_margin_ns() < best->get_margin_ns()) best = fit;
   }
   return best;
@@ -89,11 +99,11 @@ std::optional<Change> classify_change(const ChangeEvidence& evidence) {
   const auto held_fit = find_sharpest_fit(evidence, [&](const Window& window) {
     return fit_envelopes(window, held_trend, evidence.noise_ns);
   });
-  if (!free_fit || !held_fit || !floor_ns) return {};
+  if (!free_fit || !floor_ns) return {};
   const bool has_floor_moved =
       evidence.floor.is_above(*free_fit) || evidence.floor.is_below(*free_fit);
   const bool has_rate_changed =
-      held_fit->get_margin_ns() > kRateChangeMarginRatio * free_fit->get_margin_ns();
+      !held_fit || held_fit->get_margin_ns() > kRateChangeMarginRatio * free_fit->get_margin_ns();
   const double floor_shift_ns = std::abs(free_fit->get_round_trip_ns() - floor_ns->high);
   const double tolerance_ns =
       free_fit->get_tolerance_ns() + floor_ns->get_width() / 4 + evidence.noise_ns;
@@ -102,18 +112,21 @@ std::optional<Change> classify_change(const ChangeEvidence& evidence) {
   const auto [lowered_ns, raised_ns] =
       std::minmax({evidence.held_filter.compute_displacement(*free_fit, kDownstream),
                    evidence.held_filter.compute_displacement(*free_fit, kUpstream)});
-  const double required_ratio = has_floor_moved && !has_rate_changed ? kDominanceRatio : 1;
-  if (std::min(-lowered_ns, raised_ns) > required_ratio * (floor_shift_ns + tolerance_ns)) {
+  const double phase_shift_ns = std::min(-lowered_ns, raised_ns);
+  const bool may_be_curved = has_rate_changed || evidence.is_oscillator_faulty;
+  const double required_ratio = has_floor_moved && !may_be_curved ? kDominanceRatio : 1;
+  if (phase_shift_ns > required_ratio * (floor_shift_ns + tolerance_ns)) {
     return Change{ChangeKind::kOscillator, *free_fit};
   }
-  if (has_floor_moved) {
+  if (has_floor_moved && held_fit) {
     if (held_fit->get_margin_ns() >= floor_shift_ns && !is_decision_due(evidence, *held_fit))
       return {};
-    if (has_rate_changed && std::min(-lowered_ns, raised_ns) > floor_shift_ns)
+    if ((may_be_curved && phase_shift_ns > floor_shift_ns) ||
+        (evidence.is_oscillator_faulty && held_fit->get_margin_ns() >= floor_shift_ns))
       return Change{ChangeKind::kOscillator, *free_fit};
     return Change{ChangeKind::kRoute, *held_fit};
   }
-  if (!is_decision_due(evidence, *free_fit)) return {};
+  if (has_floor_moved || !is_decision_due(evidence, *free_fit)) return {};
   return Change{ChangeKind::kMinor, *free_fit};
 }
 

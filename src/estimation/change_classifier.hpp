@@ -13,8 +13,9 @@ struct ChangeEvidence {
   const RoundTripFloor& floor;
   double onset_s;
   double now_s;
-  double noise_ns;         ///< The limit on the error of one sample.
-  bool is_change_certain;  ///< Something had changed by `onset_s`.
+  double noise_ns;            ///< The limit on the error of one sample.
+  bool is_change_certain;     ///< Something had changed by `onset_s`.
+  bool is_oscillator_faulty;  ///< An oscillator broke its limits shortly before.
 };
 
 enum class ChangeKind : std::uint8_t {

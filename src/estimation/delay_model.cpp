@@ -24,6 +24,7 @@ constexpr double kInitialCount = 12;
 constexpr double kMemoryCount = 70;
 /// Keeps an unused component able to return.
 constexpr double kMinWeight = 5e-4;
+
 constexpr double kNoiseGain = 2;
 constexpr double kMinNoiseVariance = 1;
 /// Beyond this many standard deviations, the normal distribution function is 0 or 1.
@@ -128,8 +129,9 @@ Score DelayModel::observe_residual(double residual_ns, double envelope_variance)
   }
   // By the heat equation, d(density)/d(variance) is half of the density's second derivative.
   const double noise_step = std::clamp(noise_variance_ * total.second / total.value, -1.0, 8.0);
-  noise_variance_ =
-      std::max(noise_variance_ * (1 + kNoiseGain * gain * noise_step), kMinNoiseVariance);
+  noise_variance_ = std::max(
+      std::min(noise_variance_ * (1 + kNoiseGain * gain * noise_step), max_noise_variance_),
+      kMinNoiseVariance);
 
   const double gradient = -total.first / total.value;
   const double curvature = gradient * gradient - total.second / total.value;

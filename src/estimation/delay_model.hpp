@@ -28,12 +28,16 @@ class DelayModel {
   /// `envelope_variance`, and returns its score.
   Score observe_residual(double residual_ns, double envelope_variance);
 
+  /// Limits the learned noise, which would otherwise explain away any error of the envelope.
+  void set_max_noise(double sigma_ns) { max_noise_variance_ = sigma_ns * sigma_ns; }
+
   [[nodiscard]] double get_noise_variance() const { return noise_variance_; }
 
  private:
   std::array<float, kComponentCount> weights_{};
   float observation_count_ = 0;
   double noise_variance_ = 0;
+  double max_noise_variance_ = 0;
 };
 
 }  // namespace synctree::estimation

@@ -105,6 +105,18 @@ void EnvelopeFilter::adapt_noise(double correction_ppb) {
   recent_correction_ppb_ += correction_ppb;
 }
 
+void EnvelopeFilter::constrain_rate(Interval range_ppb) {
+  const double variance = square(range_ppb.get_width()) / 12;
+  const double error_ppb = range_ppb.get_midpoint() - state_[kRate];
+  if (!range_ppb.contains(state_[kRate])) {
+    covariance_[kRate][kRate] += square(error_ppb);
+  } else if (covariance_[kRate][kRate] <= 2 * variance) {
+    return;
+  }
+  const Vector gain = covariance_[kRate];
+  apply_score(gain, {error_ppb / (gain[kRate] + variance), 1 / (gain[kRate] + variance)});
+}
+
 void EnvelopeFilter::measure_center(double center_ns, double variance) {
   const Vector gain = covariance_[kCenter];
   const double total_variance = gain[kCenter] + variance;

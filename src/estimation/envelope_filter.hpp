@@ -21,6 +21,9 @@ class EnvelopeFilter {
   /// Moves one envelope to that of `fit`, and keeps the other.
   void move_envelope(const EnvelopeFit& fit, Direction direction);
 
+  /// Applies the knowledge that the rate is in `range_ppb`.
+  void constrain_rate(Interval range_ppb);
+
   /// Applies a Gaussian measurement of the center at the time of the last update.
   void measure_center(double center_ns, double variance);
 

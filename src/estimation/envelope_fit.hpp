@@ -3,7 +3,7 @@
 
 #include <optional>
 
-#include "core/interval.hpp"
+#include "core/clock_map.hpp"
 #include "estimation/lowest_delays.hpp"
 #include "estimation/sample_history.hpp"
 
@@ -27,6 +27,11 @@ struct EnvelopeFit {
 
   [[nodiscard]] double get_round_trip_ns() const {
     return envelopes[kUpstream].delay_ns + envelopes[kDownstream].delay_ns;
+  }
+  /// Returns how far `limits` let the phase depart from a line within the window.
+  [[nodiscard]] double compute_max_curvature(const OscillatorLimits& limits) const {
+    const double length_s = trend.time_s - start_s;
+    return (limits.max_drift_ppb_per_s * length_s / 8 + limits.max_wander_ppb / 2) * length_s;
   }
   /// Returns the phase if both floors are equal.
   [[nodiscard]] double get_center_ns() const {

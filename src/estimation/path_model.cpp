@@ -10,6 +10,8 @@ namespace {
 /// that keeps its declaration must be able to lock.
 constexpr double kMaxUndecidedWidthNs = 3000;
 
+constexpr double kStepMarginRatio = 2;
+
 /// Returns the floor of `direction` that the held `phase` implies.
 BoundedValue measure_floor(const EnvelopeFit& fit, Direction direction, const BoundedValue& phase) {
   const Envelope& envelope = fit.envelopes[direction];
@@ -29,7 +31,9 @@ BoundedValue subtract_floor(Interval round_trip_ns, const BoundedValue& floor) {
 }  // namespace
 
 PathModel::PathModel(const LinkLimits& limits, double noise_ns)
-    : declared_(limits.path), noise_ns_(noise_ns), floor_(noise_ns) {
+    : declared_(limits.path),
+      noise_ns_(noise_ns),
+      floor_(compute_relative_limits(limits), noise_ns) {
   // The declarations are in true time; apparent delays are in the remote oscillator's time.
   const OscillatorLimits& remote = limits.remote_oscillator;
   const double scale_error = (remote.max_offset_ppb + remote.max_wander_ppb) * 1e-9;
@@ -46,7 +50,7 @@ void PathModel::preview_window(const EnvelopeFit& fit) {
 void PathModel::add_window(const EnvelopeFit& fit) {
   floor_.add_window(fit);
   if (calibration_ && calibration_->may_be_symmetric && matches_first_route(fit) && first_floor_ &&
-      fit.get_margin_ns() < 2 * first_floor_->get_window_margin_ns()) {
+      first_floor_->is_usually_sharp(fit)) {
     calibration_.reset();
     floor_ = *first_floor_;
   }
@@ -63,14 +67,14 @@ void PathModel::change_route(const EnvelopeFit& fit, const BoundedValue& phase) 
   if (!calibration && matches_first_route(fit)) {
     floor_ = *first_floor_;
   } else {
-    floor_ = RoundTripFloor(noise_ns_);
+    floor_.clear();
     floor_.assume_window(fit);
   }
   update_min_delays();
 }
 
 void PathModel::reset() {
-  floor_ = RoundTripFloor(noise_ns_);
+  floor_.clear();
   calibration_.reset();
   is_floor_verified_ = false;
   first_floor_.reset();
@@ -85,7 +89,8 @@ BoundedValue PathModel::compute_symmetric_floor(Interval round_trip_ns) const {
 BoundedValue PathModel::compute_floor(Direction direction, Interval round_trip_ns) const {
   if (!calibration_) return compute_symmetric_floor(round_trip_ns);
   BoundedValue floor = calibration_->floor;
-  if (calibration_->direction != direction) floor = subtract_floor(round_trip_ns, floor);
+  if (calibration_->direction != direction)
+    floor = subtract_floor({round_trip_ns.get_midpoint(), round_trip_ns.high}, floor);
   if (calibration_->may_be_symmetric) {
     floor.range_ns = floor.range_ns.compute_hull(compute_symmetric_floor(round_trip_ns).range_ns);
   }
@@ -117,9 +122,18 @@ std::optional<PathModel::Calibration> PathModel::calibrate_route(const EnvelopeF
   const BoundedValue symmetric = compute_symmetric_floor(round_trip_ns);
   const bool is_symmetric_nearest =
       std::abs(symmetric.estimate_ns - measured.estimate_ns) <= compute_shift(stable);
-  if (is_possible(symmetric) && is_symmetric_nearest) return {};
+  // A delay ramp may have dragged the held phase, which then cannot rule the declaration out.
+  const bool is_gradual =
+      std::abs(fit.get_round_trip_ns() - old_round_trip_ns.high) < 2 * kMaxUndecidedWidthNs &&
+      kStepMarginRatio * fit.get_margin_ns() >
+          std::abs(fit.get_round_trip_ns() - old_round_trip_ns.high) &&
+      !first_floor_.value_or(floor_).is_usually_sharp(fit);
+  const bool may_be_symmetric = is_gradual || is_possible(symmetric);
+  const bool continues_symmetric_ramp =
+      is_gradual && !calibration_ && is_off_first_route(old_round_trip_ns);
+  if ((may_be_symmetric && is_symmetric_nearest) || continues_symmetric_ramp) return {};
   if (matches_first_route(fit) &&
-      (is_possible(symmetric) || !is_possible(compute_floor(stable, old_round_trip_ns))))
+      (may_be_symmetric || !is_possible(compute_floor(stable, old_round_trip_ns))))
     return {};
 
   BoundedValue floor = compute_floor(stable, old_round_trip_ns);
@@ -130,8 +144,22 @@ std::optional<PathModel::Calibration> PathModel::calibrate_route(const EnvelopeF
   floor.range_ns = floor.range_ns.intersect(measured.range_ns);
   const double undecided_ns =
       floor.range_ns.compute_hull(symmetric.range_ns).get_width() - symmetric.range_ns.get_width();
-  if (is_possible(symmetric) && undecided_ns > kMaxUndecidedWidthNs) return {};
-  return Calibration{stable, floor, is_possible(symmetric)};
+  if (!may_be_symmetric || undecided_ns <= kMaxUndecidedWidthNs)
+    return Calibration{stable, floor, may_be_symmetric};
+  if (!calibration_ || calibration_->direction != stable) return {};
+  // The same direction stayed in place twice.
+  const double estimate_ns = floor.estimate_ns;
+  return Calibration{stable,
+                     {estimate_ns, Interval{estimate_ns, estimate_ns}.widen(
+                                       declared_.max_asymmetry_ns.value_or(0) +
+                                       fit.envelopes[stable].get_tolerance_ns() + noise_ns_)}};
+}
+
+bool PathModel::is_off_first_route(Interval round_trip_ns) const {
+  return first_floor_ && !first_floor_->get_range_ns()
+                              .value_or(round_trip_ns)
+                              .widen(2 * noise_ns_)
+                              .contains(round_trip_ns.high);
 }
 
 bool PathModel::is_declared_route(Interval round_trip_ns) const {
@@ -158,6 +186,9 @@ void PathModel::update_min_delays() {
   for (const Direction direction : kDirections) {
     min_delay_ns_[direction] = std::max(compute_floor_limit(direction), 0.0) - noise_ns_;
   }
+  least_width_ns_ = round_trip_ns
+                        ? round_trip_ns->low - min_delay_ns_[kDownstream] - min_delay_ns_[kUpstream]
+                        : 0;
 }
 
 }  // namespace synctree::estimation

@@ -22,6 +22,8 @@ class PathModel {
   }
   /// Returns how far below the lowest round trip its floor may be; infinite before any window.
   [[nodiscard]] double get_margin_ns() const { return margin_ns_; }
+  /// Returns the width to which samples at both floors narrow the phase.
+  [[nodiscard]] double get_least_width_ns() const { return least_width_ns_; }
   [[nodiscard]] const RoundTripFloor& get_floor() const { return floor_; }
 
   [[nodiscard]] bool matches_first_route(const EnvelopeFit& fit) const;
@@ -56,12 +58,14 @@ class PathModel {
                                                            const BoundedValue& phase,
                                                            Interval old_round_trip_ns) const;
 
+  [[nodiscard]] bool is_off_first_route(Interval round_trip_ns) const;
   [[nodiscard]] bool is_declared_route(Interval round_trip_ns) const;
   [[nodiscard]] double compute_floor_limit(Direction direction) const;
   void update_min_delays();
 
   PerDirection<double> min_delay_ns_{};
   double margin_ns_ = 0;
+  double least_width_ns_ = 0;
   std::optional<Calibration> calibration_;
   /// Set after a change from a route whose floor matched `min_round_trip_ns`. The held phase then
   /// verified the new floor.

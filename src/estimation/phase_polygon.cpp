@@ -11,7 +11,22 @@ constexpr double kInfinity = std::numeric_limits<double>::infinity();
 /// A shallower cut is skipped: it gains nothing, and rounding would set its edges' directions.
 constexpr double kMinCutNs = 0.25;
 
+/// Returns how far drift and wander can move the phase from its slow rate's line.
+double compute_growth(const OscillatorLimits& limits, double elapsed_s) {
+  const double distance_s = std::abs(elapsed_s);
+  return (limits.max_wander_ppb + limits.max_drift_ppb_per_s * distance_s / 2) * distance_s;
+}
+
 }  // namespace
+
+PhaseBox PhaseBox::extrapolate(double other_time_s, const OscillatorLimits& limits) const {
+  const double elapsed_s = other_time_s - time_s;
+  const auto [least_ns, most_ns] =
+      std::minmax({rate_ppb.low * elapsed_s, rate_ppb.high * elapsed_s});
+  return {other_time_s,
+          (phase_ns + Interval{least_ns, most_ns}).widen(compute_growth(limits, elapsed_s)),
+          rate_ppb.widen(limits.max_drift_ppb_per_s * std::abs(elapsed_s))};
+}
 
 PhasePolygon::PhasePolygon(const OscillatorLimits& limits, const PhaseBox& box)
     : limits_(limits), box_(box) {
@@ -21,7 +36,7 @@ PhasePolygon::PhasePolygon(const OscillatorLimits& limits, const PhaseBox& box)
 bool PhasePolygon::apply_sample(Direction direction, Sample sample, double min_delay_ns) {
   const double elapsed_s = sample.time_s - box_.time_s;
   const double limit_ns = sample.delay_ns - min_delay_ns;
-  const double growth_ns = compute_growth(elapsed_s);
+  const double growth_ns = compute_growth(limits_, elapsed_s);
   // The polygon grows toward a later sample; an earlier sample's constraint is relaxed instead.
   HalfPlane half_plane{get_sign(direction), elapsed_s,
                        elapsed_s > 0 ? limit_ns - growth_ns : limit_ns + growth_ns};
@@ -34,20 +49,6 @@ bool PhasePolygon::apply_sample(Direction direction, Sample sample, double min_d
   if (outline.size() < 3) return false;
   store_outline(outline, std::max(sample.time_s, box_.time_s));
   return true;
-}
-
-PhaseBox PhasePolygon::compute_box(double time_s) const {
-  const double elapsed_s = time_s - box_.time_s;
-  const double first_ns = box_.rate_ppb.low * elapsed_s;
-  const double second_ns = box_.rate_ppb.high * elapsed_s;
-  const Interval gain_ns{std::min(first_ns, second_ns), std::max(first_ns, second_ns)};
-  return {time_s, (box_.phase_ns + gain_ns).widen(compute_growth(elapsed_s)),
-          box_.rate_ppb.widen(limits_.max_drift_ppb_per_s * std::abs(elapsed_s))};
-}
-
-double PhasePolygon::compute_growth(double elapsed_s) const {
-  const double distance_s = std::abs(elapsed_s);
-  return (limits_.max_wander_ppb + limits_.max_drift_ppb_per_s * distance_s / 2) * distance_s;
 }
 
 PhasePolygon::Outline PhasePolygon::advance_outline(double elapsed_s) const {

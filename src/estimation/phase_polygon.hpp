@@ -13,6 +13,9 @@ struct PhaseBox {
   double time_s = 0;
   Interval phase_ns;
   Interval rate_ppb;
+
+  /// Returns the box at `other_time_s`, earlier or later, grown by `limits`.
+  [[nodiscard]] PhaseBox extrapolate(double other_time_s, const OscillatorLimits& limits) const;
 };
 
 /// A convex polygon. Every operation keeps a superset of the exact set.
@@ -25,7 +28,9 @@ class PhasePolygon {
   bool apply_sample(Direction direction, Sample sample, double min_delay_ns);
 
   /// Returns the bounding box at `time_s`, earlier or later than the last sample.
-  [[nodiscard]] PhaseBox compute_box(double time_s) const;
+  [[nodiscard]] PhaseBox compute_box(double time_s) const {
+    return box_.extrapolate(time_s, limits_);
+  }
 
  private:
   struct Point {
@@ -51,7 +56,6 @@ class PhasePolygon {
   static Outline clip_outline(const Outline& outline, const HalfPlane& half_plane);
   static bool remove_cheapest_edge(Outline& outline);
 
-  [[nodiscard]] double compute_growth(double elapsed_s) const;
   [[nodiscard]] Outline advance_outline(double elapsed_s) const;
   void store_outline(Outline& outline, double time_s);
   void assign_box_vertices();

@@ -1,6 +1,7 @@
 #include "estimation/phase_tracker.hpp"
 
 #include <cmath>
+#include <utility>
 
 namespace synctree::estimation {
 namespace {
@@ -34,6 +35,8 @@ constexpr double kMaxRestartLoss = 4;
 
 constexpr double kFloorSigmaFraction = 0.03;
 constexpr double kFloorBias = 1;
+constexpr double kMaxNoiseFraction = 0.06;
+constexpr double kFaultMemoryS = 60;
 constexpr double kReviewPeriodS = 0.2;
 constexpr std::uint32_t kReviewSampleCount = 6;
 constexpr double kCheckpointPeriodS = 2;
@@ -79,7 +82,7 @@ void PhaseTracker::reset_phase() {
 
 std::optional<PhaseEstimate> PhaseTracker::compute_phase(double time_s) const {
   if (!directions_[kDownstream].has_sample || !directions_[kUpstream].has_sample) return {};
-  PhaseBox box = polygon_.compute_box(time_s);
+  PhaseBox box = compute_trusted_box(time_s);
   if (state_ == State::kAcquiring) {
     return PhaseEstimate{box.phase_ns.get_midpoint(), box.rate_ppb.clamp(0), box};
   }
@@ -90,7 +93,10 @@ std::optional<PhaseEstimate> PhaseTracker::compute_phase(double time_s) const {
     return get_sign(direction) * (filter_.compute_envelope(direction, time_s) -
                                   path_.get_min_delay_ns(direction) - noise_ns_ / 4);
   };
-  box.phase_ns = box.phase_ns.compute_hull({compute_limit(kDownstream), compute_limit(kUpstream)});
+  const Interval narrowest_ns{compute_limit(kDownstream), compute_limit(kUpstream)};
+  const double least_width_ns = path_.get_least_width_ns();
+  box.phase_ns = box.phase_ns.widen(std::max(least_width_ns - box.phase_ns.get_width(), 0.0))
+                     .compute_hull(narrowest_ns);
   PhaseEstimate estimate{box.phase_ns.clamp(phase_ns),
                          box.rate_ppb.clamp(filter_.compute_trend(time_s).rate_ppb), box};
   if (possible_shift_ns_) {
@@ -153,9 +159,10 @@ void PhaseTracker::track_sample(Direction direction, Sample sample) {
     if (state.probation_count > 0) --state.probation_count;
   }
   record_sample(direction, sample);
-  // A sample that is almost an outlier must not drag the polygon or the filter.
-  sample.delay_ns -=
-      std::min(residual_ns + kClampSigmas * state.sigma_ns + path_.get_margin_ns() / 2, 0.0);
+  // A single sample that is almost an outlier must not drag the polygon or the filter.
+  const double excess_ns = -residual_ns - kClampSigmas * state.sigma_ns - path_.get_margin_ns() / 2;
+  if (excess_ns > 0 && std::abs(now_s_ - std::exchange(state.clamp_s, now_s_)) > kSuspicionDelayS)
+    sample.delay_ns += excess_ns;
   if (state.group_size++ == 0 || residual_ns < state.group_residual_ns) {
     state.group_lowest = sample;
     state.group_residual_ns = residual_ns;
@@ -180,6 +187,7 @@ void PhaseTracker::apply_group(Direction direction) {
     was_polygon_contradicted_ = state.probation_count > 0;
     return handle_outlier(direction, state.group_lowest);
   }
+  delay_models_[direction].set_max_noise(noise_ns_ / 3 + kMaxNoiseFraction * path_.get_margin_ns());
   filter_.apply_sample(direction, state.group_lowest, delay_models_[direction]);
   update_sigma(direction);
 }
@@ -199,6 +207,7 @@ void PhaseTracker::review_tracking() {
   review_s_ = now_s_;
   unreviewed_count_ = 0;
   if (now_s_ - checkpoint_s_ >= kCheckpointPeriodS) {
+    tie_filter_to_polygon();
     if (get_common_confirmation_s() > checkpoint_s_) confirmed_filter_ = older_checkpoint_.filter;
     checkpoint_s_ = now_s_;
     older_checkpoint_ = newer_checkpoint_;
@@ -241,8 +250,37 @@ void PhaseTracker::learn_floor() {
     path_.preview_window(fit);
   }
   if (path_.get_margin_ns() < previous_margin_ns - noise_ns_ && !replay_history(fit.start_s)) {
+    was_polygon_contradicted_ = true;
     start_diagnosis(now_s_);
   }
+}
+
+// Moment matching can settle on a wrong rate while samples near the floor are rare.
+void PhaseTracker::tie_filter_to_polygon() {
+  if (path_.get_margin_ns() < kOutlierSigmas * noise_ns_ &&
+      now_s_ - get_common_confirmation_s() < kWindowS)
+    return;
+  const PhaseBox box = polygon_.compute_box(now_s_);
+  // A polygon that a fault has squeezed must not pull the filter away from the samples.
+  const double slack_ppb =
+      limits_.max_wander_ppb + std::sqrt(limits_.max_drift_ppb_per_s * box.phase_ns.get_width());
+  filter_.constrain_rate(box.rate_ppb.widen(slack_ppb));
+  if (!box.phase_ns.widen(box.phase_ns.get_width() / 4 + 2 * noise_ns_)
+           .contains(compute_filter_phase(now_s_))) {
+    center_filter_in_polygon();
+  }
+}
+
+void PhaseTracker::center_filter_in_polygon() {
+  const Interval phase_ns = polygon_.compute_box(now_s_).phase_ns;
+  const double half_round_trip_ns = get_round_trip_floor_ns().value_or(0) / 2;
+  const double center_ns = phase_ns.get_midpoint() - path_.compute_asymmetry(half_round_trip_ns);
+  EnvelopeFit fit{filter_.compute_trend(now_s_), now_s_};
+  for (const Direction direction : kDirections) {
+    fit.envelopes[direction].delay_ns = half_round_trip_ns + get_sign(direction) * center_ns;
+    fit.envelopes[direction].margin_ns = kOutlierSigmas * phase_ns.get_width();
+  }
+  filter_.move_envelopes(fit);
 }
 
 // A learned delay model can explain any gap between the envelopes and the samples.
@@ -255,7 +293,7 @@ void PhaseTracker::tie_filter_to_floor(const EnvelopeFit& fit) {
   const Interval likely_ns{
       *floor_ns - kFloorBias * sigma_ns,
       *floor_ns + noise_ns_ +
-          std::min(filter_.get_noise_scale(), 1.0) * compute_max_curvature(fit) / 2};
+          std::min(filter_.get_noise_scale(), 1.0) * fit.compute_max_curvature(limits_) / 2};
   if (likely_ns.contains(round_trip_ns)) return;
   const double scale = (sigma_ns + kMinNoiseNs) / fit.get_margin_ns();
   filter_.measure_round_trip(
@@ -270,13 +308,8 @@ bool PhaseTracker::is_window_complete() const {
 
 // Drift within the window also lowers the round trip of a linear fit.
 bool PhaseTracker::has_floor_fallen(EnvelopeFit fit) const {
-  fit.envelopes[kUpstream].delay_ns += compute_max_curvature(fit);
+  fit.envelopes[kUpstream].delay_ns += fit.compute_max_curvature(limits_);
   return path_.get_floor().is_above(fit);
-}
-
-double PhaseTracker::compute_max_curvature(const EnvelopeFit& fit) const {
-  const double length_s = now_s_ - fit.start_s;
-  return (limits_.max_drift_ppb_per_s * length_s / 8 + limits_.max_wander_ppb / 2) * length_s;
 }
 
 // A filter that started inside a burst converges slowly, and may settle below an envelope.
@@ -289,7 +322,7 @@ void PhaseTracker::correct_filter(const Window& window, const EnvelopeFit& fit) 
     return;
   const bool is_doubtful =
       now_s_ - history_start_s_ < kWindowS || round_trip_ns < floor_ns->low - noise_ns_;
-  const double slack_ns = noise_ns_ / 2 + compute_max_curvature(fit);
+  const double slack_ns = noise_ns_ / 2 + fit.compute_max_curvature(limits_);
   bool is_better = false;
   std::optional<Direction> worse;
   for (const Direction direction : kDirections) {
@@ -343,11 +376,9 @@ void PhaseTracker::check_unconfirmed_envelopes() {
 }
 
 void PhaseTracker::start_diagnosis(double onset_s) {
-  if (state_ == State::kTracking) {
-    filter_ = older_checkpoint_.filter;
-    polygon_ = PhasePolygon(limits_, older_checkpoint_.box);
-  }
+  if (state_ == State::kTracking) filter_ = older_checkpoint_.filter;
   state_ = State::kDiagnosing;
+  did_outliers_start_diagnosis_ = !was_polygon_contradicted_;
   now_s_ = history_start_s_ = review_s_ = onset_s;
   for (SampleHistory& history : history_) history.clear();
 }
@@ -356,6 +387,9 @@ void PhaseTracker::diagnose_sample(Direction direction, Sample sample) {
   if (sample.time_s < history_start_s_ - kMaxReorderingS) start_diagnosis(sample.time_s);
   if (sample.time_s < history_start_s_) return;
   record_sample(direction, sample);
+  was_polygon_contradicted_ =
+      was_polygon_contradicted_ ||
+      !polygon_.apply_sample(direction, sample, path_.get_min_delay_ns(direction));
   const double elapsed_s = now_s_ - history_start_s_;
   const double period_s =
       std::clamp(kRefitFraction * elapsed_s, kReviewPeriodS, kDisplacementCheckPeriodS);
@@ -372,37 +406,44 @@ void PhaseTracker::apply_change(const Change& change) {
   const EnvelopeFit& fit = change.fit;
   history_start_s_ = window_start_s_ = fit.start_s;
   possible_shift_ns_.reset();
+  if (change.kind == ChangeKind::kMinor && was_polygon_contradicted_ &&
+      did_outliers_start_diagnosis_) {
+    // The outliers may have ended, as when a standing queue drains and fills again.
+    polygon_ = PhasePolygon(limits_, older_checkpoint_.box);
+    was_polygon_contradicted_ = !replay_history(fit.start_s);
+  }
   if (change.kind == ChangeKind::kRoute) {
     ++route_change_count_;
     change_route(fit);
     window_start_s_ = now_s_;
-  } else if (is_oscillator_fault(change)) {
+  } else if (was_polygon_contradicted_ ||
+             (change.kind == ChangeKind::kOscillator && is_beyond_limits(fit))) {
     ++oscillator_fault_count_;
+    fault_s_ = now_s_;
     rebuild_polygon(fit);
     start_filter(fit);
-  } else if (change.kind == ChangeKind::kOscillator ||
-             fit.get_tolerance_ns() < polygon_.compute_box(now_s_).phase_ns.get_width()) {
-    start_filter(fit);
+  } else {
+    if (change.kind == ChangeKind::kOscillator ||
+        fit.get_tolerance_ns() < polygon_.compute_box(now_s_).phase_ns.get_width()) {
+      start_filter(fit);
+    } else {
+      center_filter_in_polygon();
+    }
+    tie_filter_to_polygon();
   }
   start_tracking();
 }
 
-bool PhaseTracker::is_oscillator_fault(const Change& change) {
-  if (change.kind == ChangeKind::kMinor && path_.get_floor().is_above(change.fit)) return false;
-  if (was_polygon_contradicted_ && floor_age_s_ >= kMinRouteAgeS) return true;
-  if (change.kind == ChangeKind::kOscillator && floor_age_s_ >= kMinRouteAgeS) {
-    // A wide polygon can absorb a shift. The shift is a fault if the limits do not allow it.
-    const double reach_ns = polygon_.compute_box(now_s_).phase_ns.get_width() -
-                            older_checkpoint_.box.phase_ns.get_width();
-    const double shift_ns =
-        std::min(std::abs(filter_.compute_displacement(change.fit, kDownstream)),
-                 std::abs(filter_.compute_displacement(change.fit, kUpstream)));
-    const double staleness_s = std::abs(older_checkpoint_.box.time_s - get_common_confirmation_s());
-    const double held_error_ns = path_.get_floor().get_window_margin_ns() + 2 * noise_ns_ +
-                                 staleness_s * older_checkpoint_.box.rate_ppb.get_width();
-    if (shift_ns > reach_ns + held_error_ns) return true;
-  }
-  return !replay_history(change.fit.start_s);
+// A wide polygon can absorb a shift, so the shift is also measured from a settled filter.
+bool PhaseTracker::is_beyond_limits(const EnvelopeFit& fit) const {
+  const PhaseBox& held = older_checkpoint_.box;
+  if (held.time_s - filter_start_s_ < kWindowS && oscillator_fault_count_ == 0) return false;
+  const double elapsed_s = std::abs(now_s_ - std::min(held.time_s, get_common_confirmation_s()));
+  const double reach_ns =
+      (compute_trusted_box(now_s_).rate_ppb.get_width() + limits_.max_wander_ppb) * elapsed_s;
+  const double shift_ns = std::min(std::abs(filter_.compute_displacement(fit, kDownstream)),
+                                   std::abs(filter_.compute_displacement(fit, kUpstream)));
+  return shift_ns > reach_ns + path_.get_floor().get_window_margin_ns() + 2 * noise_ns_;
 }
 
 void PhaseTracker::change_route(const EnvelopeFit& fit) {
@@ -411,6 +452,7 @@ void PhaseTracker::change_route(const EnvelopeFit& fit) {
   floor_age_s_ = now_s_ - fit.start_s;
   if (was_established) {
     discard_unconfirmed_updates();
+    polygon_ = PhasePolygon(limits_, compute_trusted_box(now_s_));
     const double phase_ns = compute_filter_phase(now_s_);
     const Interval range_ns = polygon_.compute_box(now_s_).phase_ns;
     path_.change_route(
@@ -448,7 +490,7 @@ void PhaseTracker::start_delay_model(const EnvelopeFit& fit, Direction direction
 void PhaseTracker::start_tracking() {
   state_ = State::kTracking;
   was_polygon_contradicted_ = false;
-  review_s_ = checkpoint_s_ = floor_fit_s_ = displacement_check_s_ = now_s_;
+  filter_start_s_ = review_s_ = checkpoint_s_ = floor_fit_s_ = displacement_check_s_ = now_s_;
   confirmed_filter_ = filter_;
   older_checkpoint_ = newer_checkpoint_ = {filter_, polygon_.compute_box(now_s_)};
   for (const Direction direction : kDirections) {
@@ -489,6 +531,11 @@ bool PhaseTracker::replay_history(double start_s) {
   return is_consistent;
 }
 
+PhaseBox PhaseTracker::compute_trusted_box(double time_s) const {
+  return state_ == State::kDiagnosing ? older_checkpoint_.box.extrapolate(time_s, limits_)
+                                      : polygon_.compute_box(time_s);
+}
+
 Interval PhaseTracker::compute_rate_range() const {
   return polygon_.compute_box(window_start_s_).rate_ppb.widen(limits_.max_wander_ppb);
 }
@@ -503,8 +550,14 @@ void PhaseTracker::discard_unconfirmed_updates() {
 }
 
 ChangeEvidence PhaseTracker::collect_evidence(double onset_s) const {
-  return {history_, filter_,   path_.get_floor(),           onset_s,
-          now_s_,   noise_ns_, state_ == State::kDiagnosing};
+  return {history_,
+          filter_,
+          path_.get_floor(),
+          onset_s,
+          now_s_,
+          noise_ns_,
+          state_ == State::kDiagnosing,
+          oscillator_fault_count_ > 0 && std::abs(onset_s - fault_s_) < kFaultMemoryS};
 }
 
 double PhaseTracker::compute_filter_phase(double time_s) const {

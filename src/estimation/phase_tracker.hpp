@@ -42,6 +42,7 @@ class PhaseTracker {
     std::uint8_t probation_count = 0;
     Sample group_lowest;
     double group_residual_ns = 0;
+    double clamp_s = 0;         ///< The time of the last sample that was almost an outlier.
     double sigma_ns = 0;        ///< Standard deviation of the residual of a sample at the floor.
     double confirmation_s = 0;  ///< The time of the last sample near the envelope.
   };
@@ -63,14 +64,15 @@ class PhaseTracker {
   void learn_floor();
   [[nodiscard]] bool is_window_complete() const;
   [[nodiscard]] bool has_floor_fallen(EnvelopeFit fit) const;
-  /// Returns how far the limits let the phase depart from a line over the window of `fit`.
-  [[nodiscard]] double compute_max_curvature(const EnvelopeFit& fit) const;
   void correct_filter(const Window& window, const EnvelopeFit& fit);
   void tie_filter_to_floor(const EnvelopeFit& fit);
+  void tie_filter_to_polygon();
+  void center_filter_in_polygon();
   void check_unconfirmed_envelopes();
   void start_diagnosis(double onset_s);
   void apply_change(const Change& change);
-  bool is_oscillator_fault(const Change& change);
+
+  [[nodiscard]] bool is_beyond_limits(const EnvelopeFit& fit) const;
   void change_route(const EnvelopeFit& fit);
   void finish_acquisition();
 
@@ -84,12 +86,14 @@ class PhaseTracker {
   [[nodiscard]] double get_common_confirmation_s() const {
     return std::min(directions_[kDownstream].confirmation_s, directions_[kUpstream].confirmation_s);
   }
+  [[nodiscard]] PhaseBox compute_trusted_box(double time_s) const;
   [[nodiscard]] Interval compute_rate_range() const;
   [[nodiscard]] ChangeEvidence collect_evidence(double onset_s) const;
   [[nodiscard]] double compute_filter_phase(double time_s) const;
 
   State state_ = State::kAcquiring;
   bool was_polygon_contradicted_ = false;
+  bool did_outliers_start_diagnosis_ = false;
   std::uint32_t oscillator_fault_count_ = 0;
   std::uint32_t route_change_count_ = 0;
   std::uint32_t unreviewed_count_ = 0;
@@ -99,6 +103,8 @@ class PhaseTracker {
   double history_start_s_ = 0;  ///< Earlier samples may precede a change.
   double review_s_ = 0;         ///< The time of the last periodic review.
   double checkpoint_s_ = 0;
+  double fault_s_ = 0;  ///< The time of the last oscillator fault.
+  double filter_start_s_ = 0;
   double window_start_s_ = 0;  ///< The start of the floor's open window.
   double floor_fit_s_ = 0;     ///< The time of the last fit of that window.
   double floor_age_s_ = 0;     ///< For how long the current route has been observed.

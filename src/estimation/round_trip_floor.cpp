@@ -35,17 +35,23 @@ void RoundTripFloor::add_window(const EnvelopeFit& fit) {
   }
   const double margin_ns = round_trips_.compute_margin(TailShape::kQuartic, noise_ns_);
   window_margin_ns_ = fit.get_margin_ns();
+  least_window_margin_ns_ = std::min(least_window_margin_ns_, window_margin_ns_);
   if (window_margin_ns_ <= kResolvedMarginFactor * noise_ns_) {
     resolved_limit_ns_ = std::max(resolved_limit_ns_, fit.get_round_trip_ns());
   }
   // The lowest round trip of all windows includes the extremes of the timestamp noise, for which
   // each sample's constraint is already relaxed.
   const double lowest_ns = round_trips_.get_delays().front();
+  upper_limit_ns_ =
+      std::min(upper_limit_ns_, fit.get_round_trip_ns() + fit.compute_max_curvature(limits_));
   const double limit_ns =
-      std::max(lowest_ns - margin_ns, std::min(resolved_limit_ns_, lowest_ns + noise_ns_));
+      std::max(lowest_ns - margin_ns, std::min(resolved_limit_ns_, upper_limit_ns_ + noise_ns_));
   range_ns_ = {limit_ns, std::max(limit_ns, lowest_ns)};
-  if (assumed_range_ns_ && range_ns_->contains(assumed_range_ns_->low)) {
-    range_ns_ = {assumed_range_ns_->low, std::min(assumed_range_ns_->high, range_ns_->high)};
+  curvature_ns_ = std::max(upper_limit_ns_ - range_ns_->high, 0.0);
+  if (assumed_range_ns_) {
+    const Interval assumed_ns =
+        assumed_range_ns_->shift(std::min(range_ns_->high - assumed_range_ns_->high, 0.0));
+    if (assumed_ns.low > limit_ns) range_ns_ = assumed_ns;
   }
   highest_limit_ns_ = std::max(highest_limit_ns_, limit_ns);
 }
@@ -55,8 +61,8 @@ bool RoundTripFloor::is_above(const EnvelopeFit& fit) const {
 }
 
 bool RoundTripFloor::is_below(const EnvelopeFit& fit) const {
-  return range_ns_ &&
-         fit.get_round_trip_ns() - fit.get_margin_ns() > range_ns_->high + 2 * noise_ns_;
+  return range_ns_ && fit.get_round_trip_ns() - fit.get_margin_ns() >
+                          range_ns_->high + curvature_ns_ + 2 * noise_ns_;
 }
 
 }  // namespace synctree::estimation

@@ -11,7 +11,10 @@ namespace synctree::estimation {
 class RoundTripFloor {
  public:
   /// `noise_ns` is the limit on the error of one sample.
-  explicit RoundTripFloor(double noise_ns) : noise_ns_(noise_ns) {}
+  RoundTripFloor(const OscillatorLimits& limits, double noise_ns)
+      : limits_(limits), noise_ns_(noise_ns) {}
+
+  void clear() { *this = RoundTripFloor(limits_, noise_ns_); }
 
   /// Uses the range from `fit` until later windows give a better one. For the first window of a
   /// route, which may hold samples of the previous route.
@@ -28,14 +31,24 @@ class RoundTripFloor {
   /// Returns the margin of the latest window alone.
   [[nodiscard]] double get_window_margin_ns() const { return window_margin_ns_; }
 
+  /// Returns true if `fit` is about as sharp as this route's best window, so it holds no ramp.
+  [[nodiscard]] bool is_usually_sharp(const EnvelopeFit& fit) const {
+    return fit.get_margin_ns() < 4 * least_window_margin_ns_;
+  }
+
   /// Returns true if `fit` has a round trip below what any margin so far allowed for.
   [[nodiscard]] bool is_above(const EnvelopeFit& fit) const;
   /// Returns true if the floor under `fit` is higher than this one, even with its margin.
   [[nodiscard]] bool is_below(const EnvelopeFit& fit) const;
 
  private:
+  OscillatorLimits limits_;
   double noise_ns_;
+  /// The lowest round trip, raised by the most that curved phase can have lowered it.
+  double upper_limit_ns_ = std::numeric_limits<double>::infinity();
   double window_margin_ns_ = 0;
+  double least_window_margin_ns_ = std::numeric_limits<double>::infinity();
+  double curvature_ns_ = 0;  ///< How far `upper_limit_ns_` is above the range.
   std::optional<Interval> range_ns_;
   std::optional<Interval> assumed_range_ns_;
   double highest_limit_ns_ = -std::numeric_limits<double>::infinity();
