@@ -57,8 +57,9 @@ void ClockMonitor::observe_sample(const ClockSample& sample) {
     power_cycle_count_ = sample.power_cycle_count;
     has_locked_ = false;
     record_.reset();
-    // The page is gone, so the records that it still held never activate.
-    if (!sample.reading) pending_updates_.clear();
+    // The old page's records never activate. Those of the new page are still free-running.
+    std::erase_if(pending_updates_,
+                  [](const PendingUpdate& update) { return update.record.has_locked; });
   }
   const PublishedStatus status = sample.reading ? to_status(*sample.reading) : PublishedStatus{};
   if (status != status_log_.get_current()) {

@@ -59,11 +59,7 @@ HistoryChecks::HistoryChecks(const NetworkHistory& history, NodeIndex node)
 }
 
 void HistoryChecks::trace_chains() {
-  struct RootSpans {
-    SpanSet uncut;
-    SpanSet recent;
-  };
-  std::map<NodeIndex, RootSpans> roots;
+  std::map<NodeIndex, SpanSet> recently_traced;  // By grandmaster.
   const TimeSpan whole_run{0s, network_.get_end_time()};
   network_.visit_chains(node_, whole_run, [&](std::span<const NodeIndex> chain, Span span) {
     // Only the member with the lowest index reports a cycle.
@@ -74,18 +70,17 @@ void HistoryChecks::trace_chains() {
     }
     const SpanSet healthy = network_.compute_healthy_spans(chain, span);
     if (healthy.empty()) return;
-    RootSpans& root = roots[chain.back()];
-    root.uncut += healthy - network_.list_chain_outages(chain);
+    healthy_locks_ += healthy - network_.list_chain_outages(chain);
     for (const Span& part : healthy) {
-      root.recent += Span(part.lower(), part.upper() + kTraceabilityWindow);
+      recently_traced[chain.back()] += Span(part.lower(), part.upper() + kTraceabilityWindow);
     }
   });
+  healthy_locks_ &= history_.locked;
   history_.status_log->visit_segments(whole_run, [&](const StatusSegment& segment, TimeSpan span) {
     if (!segment.status.is_locked()) return;
-    const RootSpans& root = roots[segment.status.grandmaster];
+    const SpanSet& traced = recently_traced[segment.status.grandmaster];
     const Span lock(span.start, span.end);
-    healthy_locks_ += root.uncut & lock;
-    for (const Span& untraced : SpanSet(lock) - (root.recent & lock)) {
+    for (const Span& untraced : SpanSet(lock) - (traced & lock)) {
       untraceable_ += SpanSet(untraced) -
                       list_inherited_spans(network_, node_, segment.status.grandmaster, untraced);
     }

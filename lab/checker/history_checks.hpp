@@ -40,7 +40,7 @@ class HistoryChecks {
   Excuses excuses_;
   SpanSet lock_expected_;  ///< Active with a working path, and `lock_required`.
   SpanSet untraceable_;    ///< Locked without a recent chain to the published grandmaster.
-  SpanSet healthy_locks_;  ///< Locked on an uncut chain to the published, healthy grandmaster.
+  SpanSet healthy_locks_;  ///< Locked on an uncut chain to a healthy grandmaster.
   std::vector<Failure> loops_;
 };
 

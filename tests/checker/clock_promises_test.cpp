@@ -139,7 +139,7 @@ TEST_F(ClockUpdateTest, DiscardsARecordThatAPowerCycleRemovesBeforeItsActivation
   const Script power_cycle = [](ScriptedRead& read) {
     if (!read.matches(kRadio, 190s)) return;
     read.power_cycle_count = 1;
-    read.state = read.time < 195s ? std::nullopt : std::optional(ClockState::kFreeRunning);
+    read.state = ClockState::kFreeRunning;
   };
   EXPECT_EQ(count_violations(run_script(scenario, power_cycle, checker)), Counts{});
 }

@@ -67,7 +67,7 @@ TEST(Metrics, MeasureRelockFromTheFaultEvenIfTheRadioStaysLocked) {
           if (read.matches(kRadio, 50s + 1ns, 51500ms)) read.exchange_count = 0;
           if (!read.matches(kRadio, 51500ms)) return;
           read.parent = kRelayB;
-          read.grandmaster = kGrandmasterB;
+          if (read.time >= 51800ms) read.grandmaster = kGrandmasterB;
         },
         fmt::format(R"({{ at_s = 50, action = "{}", nodes = ["relay-a"] }})", action));
     EXPECT_NEAR(report["max_relock_s"], 1.5, 1e-9) << action;
