@@ -66,6 +66,7 @@ class SimulatedSocket {
   void hold_datagram(const Datagram& datagram);
   void deliver_packet(mmsghdr& message, int flags);
   void deliver_timestamp(mmsghdr& message);
+  void write_packet_info(MessageWriter& writer) const;
   void write_timestamps(MessageWriter& writer, ScenarioTime time, bool software_generated,
                         bool hardware_generated);
   [[nodiscard]] bool has_timestamping(unsigned flags) const {

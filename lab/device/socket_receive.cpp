@@ -81,11 +81,7 @@ void SimulatedSocket::deliver_packet(mmsghdr& message, int flags) {
   }
   write_timestamps(writer, packet.ready_time, has_timestamping(SOF_TIMESTAMPING_RX_SOFTWARE),
                    has_timestamping(SOF_TIMESTAMPING_RX_HARDWARE));
-  if (reports_packet_info_) {
-    const in_addr address = local_address_.sin_addr;
-    writer.append_control(IPPROTO_IP, IP_PKTINFO,
-                          in_pktinfo{to_interface_index(node_->index), address, address});
-  }
+  write_packet_info(writer);
 
   if ((flags & MSG_PEEK) != 0) return;
   if (!packet.is_duplicate) node_->port.record_delivered_packet(packet.link_index, packet.payload);
@@ -106,8 +102,16 @@ void SimulatedSocket::deliver_timestamp(mmsghdr& message) {
     sockaddr_in offender{};
   } report;
   report.error.ee_data = timestamp.packet_id;
+  if (has_timestamping(SOF_TIMESTAMPING_OPT_CMSG)) write_packet_info(writer);
   writer.append_control(SOL_IP, IP_RECVERR, report);
   timestamps_.pop_item();
+}
+
+void SimulatedSocket::write_packet_info(MessageWriter& writer) const {
+  if (!reports_packet_info_) return;
+  const in_addr address = local_address_.sin_addr;
+  writer.append_control(IPPROTO_IP, IP_PKTINFO,
+                        in_pktinfo{to_interface_index(node_->index), address, address});
 }
 
 void SimulatedSocket::write_timestamps(MessageWriter& writer, ScenarioTime time,

@@ -138,6 +138,22 @@ def test_invalid_peer_file_is_rejected(tmp_path, peer, message):
     assert "peers.toml:1" in error and message in error
 
 
+def test_peer_in_a_shared_radio_host_is_rejected(tmp_path):
+    nodes = [make_node("gm", "grandmaster"), make_node("radio", "radio", "gm", count=2)]
+    peer = {"program": "ptp4l", "nodes": ["radio-1"]}
+    result = run_lab(tmp_path, nodes, peer, expected_status=2, duration_s=1, max_radio_processes=1)
+    assert "peer radio-1 needs its own process" in result.stderr
+
+
+def test_chronyd_gets_port_timestamps_in_both_directions(tmp_path):
+    nodes = [make_node("gm", "grandmaster"), make_node("radio", "radio", "gm")]
+    peer = {"program": "chronyd", "nodes": ["*"], "server_options": "xleave"}
+    peer["settings"] = f"logdir {tmp_path}\nlog rawmeasurements"
+    run_lab(tmp_path, nodes, peer, duration_s=6)
+    # Interleaved mode, kernel transmit timestamp, kernel receive timestamp.
+    assert "4I K K" in (tmp_path / "measurements.log").read_text()
+
+
 def test_accuracy_benchmark_reports_every_program(tmp_path):
     options = ["--duration-s=6", "--seeds=1", "--output", tmp_path]
     output = run_command(SOURCE_DIRECTORY / "bench/accuracy/run", *options).stdout
