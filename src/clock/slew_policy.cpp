@@ -15,20 +15,13 @@ constexpr double kMaxErrorRatePpb = 99'950;
 constexpr double kMaxRateMarginPpb = 30'000;
 constexpr double kMarginCostS = 2;
 
-// The constants below apply to this budget and scale with a larger one, whose estimate is noisier.
+// The slew limit and the threshold below scale with the budget, as the estimate's noise does.
 constexpr double kNominalBudgetNs = 5000;
-// A small offset decays with `kFineTimeConstantS`, at no more than `kFineSlewPpb`: half of the
-// network's 16 ppb share of a radio's frequency error.
-constexpr double kFineTimeConstantS = 1;
-constexpr double kFineSlewPpb = 8;
-// A large offset decays with `kCoarseTimeConstantS`, within a radio's whole limit of 50 ppb.
-constexpr double kCoarseTimeConstantS = 16;
-constexpr double kCoarseSlewPpb = 38;
+// A locked clock's offset decays with this time constant, at a rate that leaves 12 ppb of a radio's
+// 50 ppb limit for the error of the estimated frequency.
+constexpr double kTrackingTimeConstantS = 16;
+constexpr double kMaxTrackingSlewPpb = 38;
 constexpr double kFastSlewThresholdNs = 250;
-
-double compute_budget_scale(double phase_budget_ns) {
-  return std::max(1.0, phase_budget_ns / kNominalBudgetNs);
-}
 
 double compute_rate_margin_ppb(double offset_ns) {
   const double slew_duration_s = std::max(std::abs(offset_ns) / kMaxErrorRatePpb, kMarginCostS);
@@ -54,10 +47,8 @@ Interval compute_safe_rates_ppb(const TimeMap& target, const OscillatorLimits& o
 }
 
 double compute_tracking_slew_ppb(double offset_ns, double phase_budget_ns) {
-  const double scale = compute_budget_scale(phase_budget_ns);
-  const double distance_ns = std::abs(offset_ns);
-  return std::max(std::min(distance_ns / kFineTimeConstantS, kFineSlewPpb * scale),
-                  std::min(distance_ns / kCoarseTimeConstantS, kCoarseSlewPpb * scale));
+  const double scale = std::max(1.0, phase_budget_ns / kNominalBudgetNs);
+  return std::min(std::abs(offset_ns) / kTrackingTimeConstantS, kMaxTrackingSlewPpb * scale);
 }
 
 bool needs_fast_slew(double offset_ns, double phase_budget_ns) {

@@ -73,7 +73,7 @@ TEST_F(PublishedClockTest, UpdatesContinueAfterTheOscillatorStepsBack) {
 TEST_F(PublishedClockTest, LockedClockRemovesAMicrosecondWithin50Ppb) {
   apply_target(make_target());
   true_offset = 1us;
-  for (int second = 0; second < 50; ++second) {
+  for (int second = 0; second < 70; ++second) {
     const double previous_error_ns = compute_error_ns();
     for (int index = 0; index < 16; ++index) apply_target(make_target());
     ASSERT_EQ(read_clock().state, ClockState::kLocked);
