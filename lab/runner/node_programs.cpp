@@ -46,6 +46,10 @@ std::vector<NodeProgram> prepare_node_programs(const Scenario& scenario,
   for (PlannedProcess& process : processes) {
     std::filesystem::path config_path;
     for (const NodeIndex node : process.nodes) {
+      if (process.is_radio_host && peers.contains(node)) {
+        throw std::invalid_argument(fmt::format(
+            "peer {} needs its own process; raise max_radio_processes", scenario.nodes[node].name));
+      }
       config_path = directory.get_node_directory(node) / kConfigFileName;
       std::filesystem::create_directory(config_path.parent_path());
       write_text_file(config_path, format_daemon_config(scenario, node, addresses, peers));
