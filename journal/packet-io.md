@@ -5,7 +5,8 @@ whether failover is clean. All figures are `run`, on a 32-vCPU AMD EPYC (family 
 with Linux 7.3, over veth with software timestamps, at 16 exchanges per second and client.
 
 The one-core measurements ran six or seven at a time on disjoint sets of four vCPUs. The same
-configuration varies by 10 to 20% between runs, so smaller differences below mean nothing.
+configuration varies by 10 to 20% between runs, so smaller differences below mean nothing. The first
+trials of each search had the first version of the overload rule, described at the end.
 
 ## The design
 
@@ -108,8 +109,8 @@ grantee kept its full rate, and no reply was invalid.
 
 With `--clients 5000` the core is 94% busy before any fault. Promotion still passed (p99 5.0 ms,
 p99.9 5.5 ms), but denying 5,000 more clients cost the grantees 4% of their exchanges, and the
-worst of them 15%. A flood of 50,000 requests a second cost 0.9%. Hence the manual's advice to admit
-70% of the measured capacity.
+worst of them 15%. A flood of 50,000 requests a second cost 0.9%, and the worst 5.2%. Hence the
+manual's advice to admit 70% of the measured capacity.
 
 A relay that admits more than it can serve behaved badly at first. The receive buffer filled,
 latency rose to 90 to 240 ms, and the buffer dropped transmit timestamps, so replies that had been

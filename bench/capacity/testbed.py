@@ -257,8 +257,9 @@ def create_testbed(server_core_count: int, key_algorithm: str | None = None) -> 
         server_setup = f"""address add {SERVER_ADDRESS}/24 dev server
             link set server address 02:00:00:00:00:02 up
             route add {CLIENT_NETWORK} via {GENERATOR_ADDRESS}"""
-        for prefix, setup in (([], generator_setup), (server_namespace, server_setup)):
-            subprocess.run([*prefix, "ip", "-batch", "-"], input=setup, text=True, check=True)
+        ip_command = ["ip", "-batch", "-"]
+        subprocess.run(ip_command, input=generator_setup, text=True, check=True)
+        subprocess.run(server_namespace + ip_command, input=server_setup, text=True, check=True)
         sa_file = None
         if key_algorithm:
             sa_file = Path(directory) / "keys"
