@@ -1,0 +1,44 @@
+# Slewing the published clock
+
+## While locked
+
+The estimate jumps whenever a near-floor packet arrives. Following it at once turns each jump into
+frequency error, and a radio allows 50 ppb. Following it slowly might cost time error.
+
+Worst of seeds 1 to 10 (`simulate`, one estimator version for all rows). "Demo" is `demo.toml` with
+192 radios, no events, 240 s and a 90 s warm-up. Each cell is time error in ns / frequency error in ppb.
+
+| Slew for an offset x | chain-9 | Demo |
+|---|---|---|
+| x per 0.1 s, practically unlimited | 763 / 334.9 | 154 / 189.4 |
+| x per 1 s, at most 8 ppb | 741 / 33.3 | 153 / 11.1 |
+| **x per 16 s, at most 38 ppb** | **737 / 33.8** | **148 / 12.5** |
+| The larger of that and: x per 1 s, at most 38 ppb | 765 / 58.4 | 153 / 40.3 |
+| The larger of that and: x per 1 s, at most 12 ppb | 755 / 36.9 | 153 / 15.0 |
+| The larger of that and: x per 1 s, at most 8 ppb (first version) | 742 / 33.1 | 153 / 13.1 |
+| The larger of that and: x per 1 s, at most 4 ppb | 726 / 33.9 | 153 / 13.1 |
+| The larger of that and: x per 4 s, at most 8 ppb | 739 / 33.1 | 152 / 12.6 |
+
+The wrong guess was that small offsets need a fast stage to keep the time error down. They do not:
+most jumps are noise, and the estimated rate is applied at once, so a slow phase correction does not
+lag behind the oscillator. The fast stage was removed. The 8 ppb limit alone is as good on these
+networks, but needs 250 s to remove 2 µs after a poor first lock, where the chosen rule is within
+250 ns after 51 s (calculated). The 33 ppb on chain-9 hardly depends on the slew, so it comes from
+the estimated frequency.
+
+## Returning from holdover
+
+The limit of 100 ppm applies to the change of the time *error*, and so to the published rate minus
+the true rate, which the node does not know. A fixed slew fails in both directions (calculated):
+
+| Option | Failure |
+|---|---|
+| 90 ppm on top of the estimated rate | A silent frequency step of over 10 ppm upstream breaks the limit. An error of 30 ms also takes 33 s longer than at 100 ppm, which is more than a re-lock may take |
+| Total rate within 100 ppm minus the oscillator's declared offset | Safe for any target. But a 5 ppm TCXO may get only 90 ppm, and a 100 ppm crystal gets nothing |
+| **The estimated rate interval plus a margin, cut to the declared range** | Chosen |
+
+The margin is 30 ppm for short slews, so for a TCXO with an error under 2 ms the result equals the
+second option and holds for any target. For longer slews the margin shrinks so that it costs 2 s for
+each factor of e in the error, and the limit then relies on the rate interval, as the bound does.
+`RelockTest` removes up to 100 ms within 25 s of the time that 100 ppm needs, at both ends of the
+declared range.
