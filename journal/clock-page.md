@@ -11,7 +11,7 @@ deadline check. Pending-then-commit gave none, but 34 of the stops made reads un
 | Question | Options | Choice |
 |---|---|---|
 | How to mark an update as pending | An odd sequence number around the whole write; or a separate word that holds the activation time | The separate word. The record is copied before the mark is set, so only one clock read lies between mark and commit. An aborted update also needs no counter of its own |
-| How many records | 3 is the minimum: previous, newest, and the one being written | 16 on the page (2,640 bytes), so that a checker that polls at 16 Hz sees both sides of every update. The slot count is a template parameter, so the simulator keeps fewer |
+| How many records | 3 is the minimum: previous, newest, and the one being written | 16 on the page, so that a checker that polls at 16 Hz sees both sides of every update. The slot count is a template parameter, so the simulator keeps fewer |
 | Sub-nanosecond phase | Round the base time at each update; or carry the remainder | Carry it. Rounding can lose 0.5 ns an update, which is 16 ppb at 32 Hz (calculated). For the same reason, holdover extrapolates the last target and never the last record |
 | Detecting an oscillator reset | Only a reading before the record in force; or a comparison with CLOCK_MONOTONIC | Both. The first misses forward jumps. The second uses the coarse clock, and brackets a precise reading only on a mismatch, because a caller paused between the two reads looks like a jump |
 
@@ -26,7 +26,11 @@ deadline check. Pending-then-commit gave none, but 34 of the stops made reads un
 
 A single earlier pass gave differences of 20.8 and 14.8 ns. The compiler keeps the record in
 registers, so what remains is the dependent chain after the clock read: one conversion, about eight
-floating-point operations and one conversion back. No further optimization was tried.
+floating-point operations and one conversion back.
+
+After the steered-PHC branch was added, one pass on a loaded machine showed 23 and 26 ns, which looked
+like lost inlining. It was noise. Three alternating passes gave 12.9, 18.4 and 13.8 ns as it stands,
+and 14.4, 14.9 and 13.6 ns with `[[gnu::flatten]]` (CLOCK_MONOTONIC_RAW), so the attribute was dropped.
 
 ## Verification
 

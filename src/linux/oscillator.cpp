@@ -6,6 +6,7 @@
 #include "linux/event_loop.hpp"
 #include "linux/network_interface.hpp"
 #include "linux/posix_clock.hpp"
+#include "page/oscillator_check.hpp"
 
 namespace synctree {
 
@@ -16,7 +17,7 @@ Oscillator::Oscillator(const RuntimeConfig& config, Role role) {
     const int access_mode = config.steer_phc ? O_RDWR : O_RDONLY;
     phc_ = FileDescriptor(
         check_system_call(::open(device_path_.c_str(), access_mode | O_CLOEXEC), description));
-    clock_id_ = static_cast<clockid_t>(~static_cast<unsigned>(phc_.get()) << 3 | 3U);
+    clock_id_ = make_dynamic_clock_id(phc_.get());
   } else {
     clock_id_ = role == Role::kGrandmaster ? CLOCK_MONOTONIC : CLOCK_MONOTONIC_RAW;
     converter_ = std::make_unique<RealtimeConverter>();
