@@ -41,7 +41,8 @@ void declare_third_party_relays(const Scenario& scenario, NodeIndex node, const 
 }  // namespace
 
 std::string format_daemon_config(const Scenario& scenario, NodeIndex node,
-                                 const AddressPlan& addresses, const PeerPlan& peers) {
+                                 const AddressPlan& addresses, const PeerPlan& peers,
+                                 Duration poll_interval) {
   const NodeConfig config = make_node_config(scenario, node, addresses);
   toml::table document{
       {"role", to_string(config.role)},
@@ -73,6 +74,7 @@ std::string format_daemon_config(const Scenario& scenario, NodeIndex node,
   }
   if (config.role != Role::kRadio) {
     document.insert("server", toml::table{{"allowed_networks", toml::array{"127.0.0.0/8"}},
+                                          {"poll_interval_ms", poll_interval / 1ms},
                                           {"max_clients", config.server.max_clients}});
   }
   std::ostringstream text;

@@ -11,7 +11,7 @@ namespace synctree::lab {
 /// Returns `make_node_config` as TOML, with the node's simulated interface. Paths are relative to
 /// the node's directory.
 [[nodiscard]] std::string format_daemon_config(const Scenario& scenario, NodeIndex node,
-                                               const AddressPlan& addresses,
-                                               const PeerPlan& peers = {});
+                                               const AddressPlan& addresses, const PeerPlan& peers,
+                                               Duration poll_interval);
 
 }  // namespace synctree::lab

@@ -1,7 +1,6 @@
 #include "lab/runner/live_run.hpp"
 
 #include <fmt/format.h>
-#include <sched.h>
 
 #include "lab/runner/address_block.hpp"
 #include "lab/runner/fault_injector.hpp"
@@ -17,12 +16,6 @@ namespace {
 constexpr std::size_t kMaxLiveNodeCount = 60'000;
 constexpr Duration kSupervisionInterval = 100ms;
 constexpr Duration kStartupTimeout = 120s;
-
-std::uint32_t count_usable_cores() {
-  cpu_set_t cores;
-  check_system_call(::sched_getaffinity(0, sizeof cores, &cores), "sched_getaffinity");
-  return CPU_COUNT(&cores);
-}
 
 /// The phases of one run, on the main thread.
 class Supervisor {

@@ -42,6 +42,7 @@ std::vector<NodeProgram> prepare_node_programs(const Scenario& scenario,
   std::filesystem::create_symlink(std::filesystem::canonical(prefix / kDevicePath),
                                   directory.get_device_path());
 
+  const Duration poll_interval = plan_poll_interval(scenario, count_usable_cores());
   std::vector<NodeProgram> programs;
   for (PlannedProcess& process : processes) {
     std::filesystem::path config_path;
@@ -52,7 +53,8 @@ std::vector<NodeProgram> prepare_node_programs(const Scenario& scenario,
       }
       config_path = directory.get_node_directory(node) / kConfigFileName;
       std::filesystem::create_directory(config_path.parent_path());
-      write_text_file(config_path, format_daemon_config(scenario, node, addresses, peers));
+      write_text_file(config_path,
+                      format_daemon_config(scenario, node, addresses, peers, poll_interval));
     }
     Command command{{prefix / kDaemonPath, "--config", config_path},
                     build_environment(directory, process.nodes.front())};

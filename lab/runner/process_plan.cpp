@@ -1,14 +1,21 @@
 #include "lab/runner/process_plan.hpp"
 
+#include <sched.h>
+
 #include <map>
 
 #include "lab/model/timeline.hpp"
+#include "linux/file_descriptor.hpp"
+#include "linux/runtime_config.hpp"
 
 namespace synctree::lab {
 namespace {
 
 /// Keeps a host far below one core at any `radio_rate_hz`.
 constexpr double kMaxHostExchangesPerSecond = kMaxRadiosPerHost * 16;
+
+/// At about 40 us each, these take 3% of a core.
+constexpr double kServerPollsPerCoreSecond = 800;
 
 /// A node's transitions after its boot.
 using FaultSchedule = std::vector<std::pair<ScenarioTime, TransitionType>>;
@@ -26,6 +33,12 @@ FaultSchedule build_fault_schedule(const Scenario& scenario, NodeIndex node) {
 }
 
 }  // namespace
+
+std::uint32_t count_usable_cores() {
+  cpu_set_t cores;
+  check_system_call(::sched_getaffinity(0, sizeof cores, &cores), "sched_getaffinity");
+  return CPU_COUNT(&cores);
+}
 
 std::vector<PlannedProcess> plan_processes(const Scenario& scenario, std::uint32_t core_count) {
   std::vector<PlannedProcess> processes;
@@ -53,6 +66,16 @@ std::vector<PlannedProcess> plan_processes(const Scenario& scenario, std::uint32
     }
   }
   return processes;
+}
+
+Duration plan_poll_interval(const Scenario& scenario, std::uint32_t core_count) {
+  const double server_count = scenario.nodes.size() - scenario.count_nodes(Role::kRadio);
+  // A radio must get its reply well before its next request, and a relay must keep its own rate.
+  const double max_interval_s =
+      std::min(0.25 / scenario.radio_rate_hz, 0.5 / scenario.relay_rate_hz);
+  const double interval_s = server_count / (core_count * kServerPollsPerCoreSecond);
+  return std::max(from_seconds(std::min(interval_s, max_interval_s)),
+                  RuntimeConfig{}.poll_interval);
 }
 
 std::string describe_process(const Scenario& scenario, const PlannedProcess& process) {

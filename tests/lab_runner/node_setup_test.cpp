@@ -26,7 +26,8 @@ TEST(DaemonConfig, TellsTheDaemonWhatTheSimulatorTellsItsNode) {
   for (NodeIndex node = 0; node < scenario.nodes.size(); ++node) {
     const NodeConfig expected = make_node_config(scenario, node, {});
     const NodeConfig actual =
-        parse_config(format_daemon_config(scenario, node, {}, {}), "/node/synctreed.toml").node;
+        parse_config(format_daemon_config(scenario, node, {}, {}, 4ms), "/node/synctreed.toml")
+            .node;
     EXPECT_EQ(actual.role, expected.role);
     EXPECT_EQ(actual.port.identity, expected.port.identity);
     EXPECT_EQ(actual.oscillator, expected.oscillator);

@@ -42,6 +42,16 @@ TEST(ProcessPlan, HostsShrinkAtHigherRates) {
   EXPECT_THAT(summarize_plan(scenario, 2).host_sizes, ElementsAre(125, 125, 50));
 }
 
+TEST(ProcessPlan, PollIntervalGrowsWithServersPerCoreWithinTheExchangePeriods) {
+  Scenario scenario = TestScenario{}.parse_text();
+  EXPECT_EQ(plan_poll_interval(scenario, 2), 4ms);
+  scenario.nodes.resize(401, {.role = Role::kRelay});
+  EXPECT_EQ(plan_poll_interval(scenario, 50), 10ms);
+  EXPECT_EQ(plan_poll_interval(scenario, 2), 15'625us);
+  scenario.radio_rate_hz = 128;
+  EXPECT_EQ(plan_poll_interval(scenario, 2), 4ms);
+}
+
 TEST(ProcessPlan, FaultedRadiosNeverShareAHostWithOthers) {
   TestScenario scenario{.settings = "radio_scale = 300",
                         .events =
