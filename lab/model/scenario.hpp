@@ -184,7 +184,7 @@ struct Scenario {
   double timestamp_noise_ns = 4;
   Interval initial_offset_ns{-5e8, 5e8};
   bool short_exchange = true;  ///< False makes every node use the standard exchange.
-  /// Transmit timestamps that a node's NIC holds until the node reads them; 0 is unlimited.
+  /// Transmit timestamps that a node's NIC can have pending at once; 0 is unlimited.
   std::uint32_t transmit_timestamp_slots = 0;
   double transmit_timestamp_loss = 0;
   Interval transmit_timestamp_delay_ns;  ///< From egress until the timestamp can be read.

@@ -103,7 +103,7 @@ RunDescription run_processes(const Scenario& scenario, const LiveRunOptions& opt
                scenario.nodes.size(), process_count, directory.get_path().string());
   }
   ProcessTable processes(scenario, directory, std::move(programs),
-                         options.output_directory / "nodes.log");
+                         options.output_directory / "logs");
   const RunContext context{scenario, directory, state, checker, options.peers};
   Supervisor supervisor(context, processes, signals);
   supervisor.spawn_initial_nodes();

@@ -12,7 +12,7 @@
 namespace synctree::lab {
 
 struct LiveRunOptions {
-  /// Must exist. Receives nodes.log and, with `trace_patterns`, trace.csv.
+  /// Must exist. Receives logs/ and, with `trace_patterns`, trace.csv.
   std::filesystem::path output_directory;
   std::vector<std::string> trace_patterns;
   bool show_progress = true;  ///< On standard error.

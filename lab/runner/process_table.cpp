@@ -16,16 +16,17 @@ FileDescriptor open_file(const std::filesystem::path& path, int flags) {
 }  // namespace
 
 ProcessTable::ProcessTable(const Scenario& scenario, const RunDirectory& directory,
-                           std::vector<NodeProgram> programs, std::filesystem::path log_path)
+                           std::vector<NodeProgram> programs, std::filesystem::path log_directory)
     : scenario_(scenario),
       directory_(directory),
-      log_path_(std::move(log_path)),
-      log_file_(open_file(log_path_, O_WRONLY | O_CREAT | O_TRUNC | O_APPEND)),
+      log_directory_(std::move(log_directory)),
       null_file_(open_file("/dev/null", O_RDONLY)),
       entry_indices_(scenario.nodes.size()) {
+  std::filesystem::create_directory(log_directory_);
   for (NodeProgram& program : programs) {
     for (const NodeIndex node : program.process.nodes) entry_indices_[node] = entries_.size();
     entries_.push_back({std::move(program)});
+    open_file(get_log_path(entries_.back()), O_WRONLY | O_CREAT | O_TRUNC);
   }
 }
 
@@ -43,8 +44,9 @@ void ProcessTable::start_node(NodeIndex node) {
   if (!entry.child) {
     if (is_radio_host) entry.host_input = create_pipe(O_CLOEXEC);
     const FileDescriptor& input = is_radio_host ? entry.host_input.read_end : null_file_;
+    const FileDescriptor log_file = open_file(get_log_path(entry), O_WRONLY | O_CREAT | O_APPEND);
     entry.child =
-        std::make_unique<ChildProcess>(entry.program.command, input.get(), log_file_.get());
+        std::make_unique<ChildProcess>(entry.program.command, input.get(), log_file.get());
     ++spawn_count_;
   }
   if (is_radio_host) {
@@ -74,9 +76,13 @@ void ProcessTable::check_processes() const {
     if (const std::string exit = entry.child->describe_exit(); !exit.empty()) {
       throw std::runtime_error(fmt::format("{} {}; its output is in {}",
                                            describe_process(scenario_, entry.program.process), exit,
-                                           log_path_.string()));
+                                           get_log_path(entry).string()));
     }
   }
+}
+
+std::filesystem::path ProcessTable::get_log_path(const Entry& entry) const {
+  return log_directory_ / (scenario_.nodes[entry.program.process.nodes.front()].name + ".log");
 }
 
 }  // namespace synctree::lab

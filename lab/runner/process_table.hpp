@@ -18,9 +18,9 @@ class ProcessTable {
     Pipe host_input;  ///< The read end stays open here, so a write never raises SIGPIPE.
   };
 
-  /// The processes append their output to a new file at `log_path`.
+  /// The output of each process goes to a file in `log_directory`, named after its first node.
   ProcessTable(const Scenario& scenario, const RunDirectory& directory,
-               std::vector<NodeProgram> programs, std::filesystem::path log_path);
+               std::vector<NodeProgram> programs, std::filesystem::path log_directory);
   ProcessTable(const ProcessTable&) = delete;
   ProcessTable& operator=(const ProcessTable&) = delete;
   /// Kills every process and waits for it.
@@ -37,10 +37,11 @@ class ProcessTable {
   [[nodiscard]] std::uint32_t get_spawn_count() const { return spawn_count_; }
 
  private:
+  [[nodiscard]] std::filesystem::path get_log_path(const Entry& entry) const;
+
   const Scenario& scenario_;
   const RunDirectory& directory_;
-  std::filesystem::path log_path_;
-  FileDescriptor log_file_;
+  std::filesystem::path log_directory_;
   FileDescriptor null_file_;
   std::vector<Entry> entries_;
   std::vector<std::size_t> entry_indices_;  ///< By node index.

@@ -160,4 +160,4 @@ def test_accuracy_benchmark_reports_every_program(tmp_path):
     result = json.loads(output.splitlines()[-1])
     assert list(result) == ["synctree_ns", "chrony_ns", "ptp4l_ns"]
     assert all(0 < error_ns < 10_000_000 for error_ns in result.values())
-    assert "Selected source" in (tmp_path / "chrony-1/nodes.log").read_text()
+    assert "Selected source" in (tmp_path / "chrony-1/logs/relay-1.log").read_text()
