@@ -35,7 +35,11 @@ def write_scenario(directory, asymmetry_ns=0, **keys):
         "jitter_up": jitter,
         "declared": {"max_asymmetry_ns": 30},
     }
-    limits = {"max_offset_ppb": 1100, "max_drift_ppb_per_s": 0.1, "max_wander_ppb": 1}
+    limits: dict[str, float] = {
+        "max_offset_ppb": 1100,
+        "max_drift_ppb_per_s": 0.1,
+        "max_wander_ppb": 1,
+    }
     scenario = {
         "duration_s": 600,
         "node": [
@@ -45,7 +49,7 @@ def write_scenario(directory, asymmetry_ns=0, **keys):
             make_node("radio", "radio", ["relay-0", "relay-1"], count=8, start_s=[0, 1]),
         ],
         "oscillator": {
-            "reference": {"declared": {**limits, "max_offset_ppb": 10, "max_error_ns": 40}},
+            "reference": {"declared": limits | {"max_offset_ppb": 10, "max_error_ns": 40}},
             "local": {"offset_ppb": 1000, "declared": limits},
         },
         "link": {"quiet": link},
@@ -132,7 +136,7 @@ def test_faults_take_effect_and_every_promise_holds(network, tmp_path):
 
 
 def test_concurrent_runs_are_independent(network, tmp_path):
-    variants = {
+    variants: dict[str, dict] = {
         "kernel": {"timestamping": "kernel"},
         "one-slot": {
             "transmit_timestamp_slots": 1,

@@ -29,11 +29,13 @@ CHROMIUM_ARGUMENTS = [
 @pytest.fixture(scope="module")
 def browser():
     options = webdriver.ChromeOptions()
-    options.binary_location = shutil.which("chromium")
+    options.binary_location = shutil.which("chromium") or "chromium"
     # Chromium does not start as root with its sandbox enabled.
     for argument in CHROMIUM_ARGUMENTS + (["--no-sandbox"] if os.geteuid() == 0 else []):
         options.add_argument(argument)
-    with webdriver.Chrome(service=Service(shutil.which("chromedriver")), options=options) as driver:
+    with webdriver.Chrome(
+        service=Service(shutil.which("chromedriver") or "chromedriver"), options=options
+    ) as driver:
         yield driver
 
 
@@ -76,7 +78,7 @@ def test_page_shows_the_verdict_and_every_chart(browser, open_report):
 
 
 def test_trees_show_the_selected_fault(browser, open_report):
-    events = [
+    events: list[dict] = [
         {"at_s": 160, "action": "crash", "nodes": ["gm-a"], "duration_s": 40},
         {"at_s": 250, "action": "crash", "nodes": ["hub-1"]},
     ]
