@@ -114,6 +114,20 @@ jitter_down = { model = "gamma", shape = 8, scale_ns = 500 }
 jitter_up = { model = "fifo", switches = 1, frame_ns = 1200, load = 0.1 }
 declared = { max_asymmetry_ns = 100 }
 
+[link.mixed]
+floor_ns = [100000, 100000]
+asymmetry_ns = [-10, 10]
+jitter_down = { model = "gamma", shape = 1.5, scale_ns = 8000 }
+jitter_up = { model = "exponential", mean_ns = 20000 }
+declared = { max_asymmetry_ns = 10 }
+
+[link.mixed-steep]
+floor_ns = [100000, 100000]
+asymmetry_ns = [-10, 10]
+jitter_down = { model = "gamma", shape = 3, scale_ns = 8000 }
+jitter_up = { model = "exponential", mean_ns = 20000 }
+declared = { max_asymmetry_ns = 10 }
+
 [link.uniform]
 floor_ns = [100000, 100000]
 asymmetry_ns = [-100, 100]
@@ -211,6 +225,8 @@ constexpr auto kCases = std::to_array<LinkCase>({
     {.name = "steady/gamma2", .link = "gamma2"},
     {.name = "steady/gamma4", .link = "gamma4"},
     {.name = "steady/gamma8", .link = "gamma8"},
+    {.name = "steady/mixed", .link = "mixed", .duration_s = 2400},
+    {.name = "steady/mixed-steep", .link = "mixed-steep", .duration_s = 2400},
     {.name = "steady/uniform", .link = "uniform"},
     {.name = "steady/priority8", .link = "priority8"},
     {.name = "steady/priority5", .link = "priority5"},

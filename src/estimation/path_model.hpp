@@ -35,6 +35,9 @@ class PathModel {
            (half_round_trip_ns - calibration_->floor.estimate_ns);
   }
 
+  void learn_tail_shape(const PerDirection<TailHistogram>& tails) {
+    floor_.learn_tail_shape(tails);
+  }
   void preview_window(const EnvelopeFit& fit);
   void add_window(const EnvelopeFit& fit);
 

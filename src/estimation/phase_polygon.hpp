@@ -37,7 +37,7 @@ class PhasePolygon {
     double phase_ns;
     double rate_ppb;
   };
-  static constexpr std::size_t kMaxVertexCount = 10;
+  static constexpr std::size_t kMaxVertexCount = 16;
   /// Counterclockwise. Rounding can at worst double the count in each of an update's three steps.
   using Outline = boost::container::static_vector<Point, 8 * kMaxVertexCount>;
 

@@ -188,6 +188,7 @@ void PhaseTracker::apply_group(Direction direction) {
     return handle_outlier(direction, state.group_lowest);
   }
   delay_models_[direction].set_max_noise(noise_ns_ / 3 + kMaxNoiseFraction * path_.get_margin_ns());
+  tails_[direction].add_residual(state.group_residual_ns);
   filter_.apply_sample(direction, state.group_lowest, delay_models_[direction]);
   update_sigma(direction);
 }
@@ -242,6 +243,7 @@ void PhaseTracker::learn_floor() {
 
   if (is_complete) window_start_s_ = std::nextafter(now_s_, now_s_ + 1);
   if (path_.get_floor().is_above(fit)) return;
+  path_.learn_tail_shape(tails_);
   const double previous_margin_ns = path_.get_margin_ns();
   if (is_complete) {
     path_.add_window(fit);
@@ -483,6 +485,7 @@ void PhaseTracker::start_delay_model(const EnvelopeFit& fit, Direction direction
     residuals_ns.push_back(fit.trend.detrend_delay(direction, sample) -
                            fit.envelopes[direction].delay_ns);
   }
+  tails_[direction] = {};
   delay_models_[direction].initialize({residuals_ns.data(), residuals_ns.size()},
                                       noise_ns_ / kOutlierSigmas);
 }

@@ -4,6 +4,7 @@
 #include "estimation/change_classifier.hpp"
 #include "estimation/path_model.hpp"
 #include "estimation/phase_polygon.hpp"
+#include "estimation/tail_histogram.hpp"
 
 namespace synctree::estimation {
 
@@ -115,6 +116,7 @@ class PhaseTracker {
   PhasePolygon polygon_;
   PathModel path_;
   PerDirection<DelayModel> delay_models_;
+  PerDirection<TailHistogram> tails_;
   EnvelopeFilter confirmed_filter_;  ///< The last checkpoint that both directions confirmed.
   Checkpoint older_checkpoint_;
   Checkpoint newer_checkpoint_;

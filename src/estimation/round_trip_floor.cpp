@@ -8,6 +8,13 @@ constexpr double kResolvedMarginFactor = 2;
 
 }  // namespace
 
+void RoundTripFloor::learn_tail_shape(const PerDirection<TailHistogram>& tails) {
+  // With a steep tail, half of the margin already reaches into the bulk of the distribution.
+  const double distance_ns = round_trips_.compute_margin(TailShape::kQuartic, noise_ns_) / 2;
+  shape_ = std::max(tails[kDownstream].compute_shape(distance_ns),
+                    tails[kUpstream].compute_shape(distance_ns));
+}
+
 void RoundTripFloor::assume_window(const EnvelopeFit& fit) {
   preview_window(fit);
   assumed_range_ns_ = range_ns_;
@@ -33,7 +40,7 @@ void RoundTripFloor::add_window(const EnvelopeFit& fit) {
   for (const double delay_ns : fit.envelopes[coarser].lowest.get_delays()) {
     round_trips_.add_delay(delay_ns + fit.envelopes[get_opposite(coarser)].delay_ns);
   }
-  const double margin_ns = round_trips_.compute_margin(TailShape::kQuartic, noise_ns_);
+  const double margin_ns = round_trips_.compute_margin(shape_, noise_ns_);
   window_margin_ns_ = fit.get_margin_ns();
   least_window_margin_ns_ = std::min(least_window_margin_ns_, window_margin_ns_);
   if (window_margin_ns_ <= kResolvedMarginFactor * noise_ns_) {

@@ -5,6 +5,7 @@
 
 #include "core/interval.hpp"
 #include "estimation/envelope_fit.hpp"
+#include "estimation/tail_histogram.hpp"
 
 namespace synctree::estimation {
 
@@ -15,6 +16,9 @@ class RoundTripFloor {
       : limits_(limits), noise_ns_(noise_ns) {}
 
   void clear() { *this = RoundTripFloor(limits_, noise_ns_); }
+
+  /// Chooses the shape that the margin assumes from the next window on.
+  void learn_tail_shape(const PerDirection<TailHistogram>& tails);
 
   /// Uses the range from `fit` until later windows give a better one. For the first window of a
   /// route, which may hold samples of the previous route.
@@ -46,6 +50,7 @@ class RoundTripFloor {
   double noise_ns_;
   /// The lowest round trip, raised by the most that curved phase can have lowered it.
   double upper_limit_ns_ = std::numeric_limits<double>::infinity();
+  TailShape shape_ = TailShape::kQuartic;
   double window_margin_ns_ = 0;
   double least_window_margin_ns_ = std::numeric_limits<double>::infinity();
   double curvature_ns_ = 0;  ///< How far `upper_limit_ns_` is above the range.

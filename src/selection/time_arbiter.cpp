@@ -12,7 +12,10 @@ namespace {
 // find a fault of its own oscillator, which a burst upstream can hide.
 constexpr Duration kIndependentOppositionDuration = 2s;
 constexpr Duration kRelayOppositionDuration = 12s;
-/// A first lock waits this long at most for a safer bound or for a second grandmaster.
+/// The next burst would end a lock whose bound is near the budget. So the bound must have stayed
+/// within the budget for a time that rises from 0, at half of the budget, to this.
+constexpr Duration kMarginalLockDelay = 50s;
+/// A first lock waits this long at most for a second grandmaster.
 constexpr Duration kFirstLockTimeout = 15s;
 constexpr double kSuddenWideningRatio = 2;
 
@@ -69,8 +72,10 @@ void clear_confirmed_grandmaster(MonotonicTime now, const SourceList& sources,
 bool is_ready_for_first_lock(MonotonicTime now, const SourceList& sources, const Source& active,
                              double phase_budget_ns) {
   if (active.get_condition() != SourceCondition::kUsable) return false;
+  const double marginality = 2 * active.get_bound_ns() / phase_budget_ns - 1;
+  if (active.get_usable_duration(now) < marginality * kMarginalLockDelay) return false;
   if (active.get_usable_duration(now) >= kFirstLockTimeout) return true;
-  return active.get_bound_ns() <= kSafeBudgetRatio * phase_budget_ns &&
+  return
          std::ranges::none_of(sources, [](const auto& source) {
            return source->get_condition() >= SourceCondition::kDisputed &&
                   source->get_condition() != SourceCondition::kUsable &&
