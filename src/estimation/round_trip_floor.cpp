@@ -37,7 +37,11 @@ void RoundTripFloor::add_window(const EnvelopeFit& fit) {
   const Direction coarser =
       fit.envelopes[kUpstream].margin_ns > fit.envelopes[kDownstream].margin_ns ? kUpstream
                                                                                 : kDownstream;
-  for (const double delay_ns : fit.envelopes[coarser].lowest.get_delays()) {
+  std::span<const double> delays_ns = fit.envelopes[coarser].lowest.get_delays();
+  // A fitted rate can make the lowest two equal, and the margin discounts only one such pair.
+  if (!round_trips_.get_delays().empty() && delays_ns[1] - delays_ns[0] < 1)
+    delays_ns = delays_ns.subspan(1);
+  for (const double delay_ns : delays_ns) {
     round_trips_.add_delay(delay_ns + fit.envelopes[get_opposite(coarser)].delay_ns);
   }
   const double margin_ns = round_trips_.compute_margin(shape_, noise_ns_);
