@@ -100,6 +100,13 @@ def test_lock_that_outlasts_its_chain(recording, fault, duration_s, expected):
     assert recording.find_violations() == expected
 
 
+@pytest.mark.parametrize("adoption_s, expected", [(10.0625, set()), (10.25, {"traceability"})])
+def test_lock_on_a_chain_that_has_just_broken(recording, adoption_s, expected):
+    recording.add_fault(10.01, 11.5, "unhealthy", [GRANDMASTER])
+    recording.edit_reads(RADIO, 5, adoption_s, state=HOLDOVER, parent=NO_NODE)
+    assert recording.find_violations() == expected
+
+
 def test_loop_in_holdover(recording):
     recording.edit_reads(RELAY, 10, 10.25, state=HOLDOVER, parent=SIBLING)
     recording.edit_reads(SIBLING, 10, 10.25, state=HOLDOVER, parent=RELAY)

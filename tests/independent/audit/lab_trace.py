@@ -2,6 +2,7 @@
 
 import csv
 import fnmatch
+import math
 import tomllib
 from array import array
 from collections import defaultdict
@@ -12,7 +13,7 @@ import numpy as np
 
 from .clock_checks import SAMPLE, check_clock
 from .model import FREE_RUNNING, HOLDOVER, LOCKED, NEVER, NO_NODE, SECOND_NS, UNBOUNDED
-from .model import Fault, History, Node, Violation
+from .model import CRASH_KINDS, Fault, History, Node, Violation
 from .network_checks import check_network
 
 SCENARIO_START_NS = 1_800_000_000 * SECOND_NS
@@ -35,7 +36,9 @@ def load_scenario(path: Path) -> Table:
 def expand_nodes(scenario: Table) -> list[Node]:
     tables = {}
     for table in scenario["node"]:
-        suffixes = [f"-{index}" for index in range(table["count"])] if "count" in table else [""]
+        scale = scenario.get("radio_scale", 1) if table["role"] == "radio" else 1
+        count = math.ceil(table.get("count", 1) * scale)
+        suffixes = [f"-{index}" for index in range(count)] if "count" in table else [""]
         tables.update({table["name"] + suffix: table for suffix in suffixes})
     indices = {name: index for index, name in enumerate(tables)}
     return [
@@ -62,6 +65,21 @@ def convert_event(event: Table, nodes: list[Node]) -> Fault:
     kind = "power_off" if event.get("power_cycle") else FAULT_KINDS[event["action"]]
     peers = match_nodes(event.get("peers", ["*"])) if kind == "cut" else []
     return Fault(start_ns, end_ns, kind, match_nodes(event["nodes"]), peers)
+
+
+def limit_pauses_to_processes(faults: list[Fault]) -> list[Fault]:
+    """SIGSTOP affects only the process that runs at that time, not a restarted one."""
+    result = [fault for fault in faults if fault.kind != "pause"]
+    crashes = [fault for fault in faults if fault.kind in CRASH_KINDS]
+    for pause in (fault for fault in faults if fault.kind == "pause"):
+        for node in pause.nodes:
+            crash_times_ns = (
+                max(crash.start_ns, pause.start_ns)
+                for crash in crashes
+                if node in crash.nodes and crash.end_ns > pause.start_ns
+            )
+            result.append(pause._replace(end_ns=min([pause.end_ns, *crash_times_ns]), nodes=[node]))
+    return result
 
 
 def load_samples(trace_path: Path, nodes: list[Node]) -> dict[int, np.ndarray]:
@@ -136,7 +154,9 @@ def check_trace(scenario_path: Path, trace_path: Path) -> History:
     events = [event for event in scenario.get("event", []) if event["action"] in FAULT_KINDS]
     faults = [convert_event(event, nodes) for event in events]
     timeout_s = max(90, scenario.get("warmup_s", 0))
-    history = History(nodes, faults=list(faults), availability_timeout_s=timeout_s)
+    history = History(
+        nodes, faults=limit_pauses_to_processes(faults), availability_timeout_s=timeout_s
+    )
     for index, node_samples in samples.items():
         history.faults.append(Fault(0, int(node_samples["true_ns"][0]), "power_off", [index]))
         for segment in split_at_power_cycles(node_samples, index, faults):

@@ -13,6 +13,7 @@ MAX_GAP_NS = SECOND_NS
 # Two reads of a node at 16 Hz and random phase are at most this far apart.
 SAMPLING_DELAY_NS = SECOND_NS // 8
 NEVER = 2**62
+CRASH_KINDS = ("down", "power_off")
 
 PROMISES = (
     "monotonic",

@@ -5,7 +5,7 @@ from collections import defaultdict, deque
 import numpy as np
 
 from .model import LOCKED, MAX_GAP_NS, MAX_SLEW, NEVER, NO_NODE, SAMPLING_DELAY_NS, SECOND_NS
-from .model import History, Service, Violation
+from .model import CRASH_KINDS, History, Service, Violation
 from .network_state import TRACEABILITY_TIMEOUT_NS, NetworkState
 
 STEP_NS = SECOND_NS // 32
@@ -19,6 +19,7 @@ class Replay:
         self.network = NetworkState(history.nodes)
         size = self.network.size
         self.traceable_ns = np.zeros(size, int)
+        self.states_before_events: deque[tuple[int, NetworkState]] = deque()
         self.suspect_since_ns = np.full(size, NEVER)
         self.waiting_since_ns = np.full(size, NEVER)
         self.locked_since_ns = np.full(size, NEVER)
@@ -41,12 +42,22 @@ class Replay:
         network.record_locks(now_ns)
         self.report_failures("loop", network.find_cycles(now_ns), now_ns)
         is_traceable = network.find_traceable_nodes()
+        self.record_late_reads(now_ns)
         self.traceable_ns[is_traceable] = now_ns
         unobserved_ns = now_ns - network.observed_until_ns
         is_locked = network.state == LOCKED
         is_stale = now_ns - self.traceable_ns > TRACEABILITY_TIMEOUT_NS - SAMPLING_DELAY_NS
         self.check_traceability(is_locked & is_stale & (unobserved_ns <= 0), now_ns)
         self.check_lock_timeouts(is_locked & is_traceable & (unobserved_ns < MAX_GAP_NS), now_ns)
+
+    def record_late_reads(self, now_ns: int) -> None:
+        """A parent that is first read just after an event may have been taken before it."""
+        states = self.states_before_events
+        while states and now_ns - states[0][0] > SAMPLING_DELAY_NS:
+            states.popleft()
+        for event_ns, state in states:
+            is_older = self.traceable_ns < event_ns
+            self.traceable_ns[state.find_traceable_nodes() & is_older] = event_ns
 
     def check_traceability(self, is_suspect: np.ndarray, now_ns: int) -> None:
         """Allows for an ancestor's new parent being read later than the lock that it led to."""
@@ -104,6 +115,7 @@ class Replay:
                 self.network.apply_span(spans.popleft())
             if pending_events and pending_events[0][0] <= now_ns:
                 self.complete_locks(has_lasted=True)
+                self.states_before_events.append((pending_events[0][0], self.network.copy_faults()))
             while pending_events and pending_events[0][0] <= now_ns:
                 _, increment, fault = pending_events.popleft()
                 self.network.apply_fault(fault, increment)
@@ -133,7 +145,7 @@ def check_early_service(history: History) -> None:
         if span.state == LOCKED:
             locks[span.node].append(span)
     for fault in history.faults:
-        if fault.kind not in ("down", "power_off"):
+        if fault.kind not in CRASH_KINDS:
             continue
         # Until then, a lock or a reply may be the previous process's.
         inherited_until_ns = fault.start_ns + TRACEABILITY_TIMEOUT_NS

@@ -1,8 +1,10 @@
 """The state of every node and link at one instant of a replayed history."""
 
+import copy
+
 import numpy as np
 
-from .model import LOCKED, NO_NODE, READ_FAILED, SECOND_NS, Fault, Node, Span
+from .model import CRASH_KINDS, LOCKED, NO_NODE, READ_FAILED, SECOND_NS, Fault, Node, Span
 
 TRACEABILITY_TIMEOUT_NS = 2 * SECOND_NS
 
@@ -35,6 +37,13 @@ class NetworkState:
         self.observed_until_ns = np.zeros(self.size, int)
         self.cached_working_paths: np.ndarray | None = None
 
+    def copy_faults(self) -> "NetworkState":
+        """Returns a state that keeps the present faults and shares later spans."""
+        state = copy.copy(self)
+        state.cut_count, state.stop_count = self.cut_count.copy(), self.stop_count.copy()
+        state.unhealthy_count = self.unhealthy_count.copy()
+        return state
+
     def apply_span(self, span: Span) -> None:
         self.state[span.node] = span.state
         self.parent[span.node] = span.parent
@@ -54,7 +63,7 @@ class NetworkState:
             self.unhealthy_count[nodes] += increment
         else:
             self.stop_count[nodes] += increment
-        if fault.kind in ("down", "power_off") and increment > 0:
+        if fault.kind in CRASH_KINDS and increment > 0:
             self.has_locked_since_start[nodes] = False
             self.has_locked_since_power_on[nodes] &= fault.kind == "down"
             self.inherited_until_ns[nodes] = fault.start_ns + TRACEABILITY_TIMEOUT_NS
