@@ -1,0 +1,64 @@
+# One checker for live and simulated runs
+
+## Problem
+
+The checker samples 30,000 to 300,000 nodes at 16 Hz from many threads. Four promises concern one
+read. The other five concern several nodes at one instant, but nodes are sampled at random phase: a
+relay that drops its edge 10 ms before its neighbour takes the reverse edge looks like a loop in any
+snapshot of last samples.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| A barrier each sample period, then a walk of the parent graph | Rejected without building. It needs a tolerance for skew, which hides every loop shorter than a period, and it couples the threads |
+| Store every sample and judge afterwards | Rejected by arithmetic: 200 million samples for `carrier`, 1.4 billion for `day` |
+| Judge reads per node, log only status changes, judge the logs at the end | Chosen |
+
+A clock record is a function of oscillator time, so the checker evaluates the old and the new record
+at each activation and bisects a record for the nanosecond at which its lock or edge expires. True
+time between two samples is interpolated, except across a scheduled oscillator discontinuity. A test
+finds a loop of 1 ns and accepts an edge that reverses at the instant the old one expires. Working
+paths, excuses and timeouts are then unions and differences of interval sets (Boost.ICL).
+
+The price: loop, traceability and timeout violations appear only at the end, not in live progress.
+
+## Cost
+
+`checker-benchmark`: one sample, one exchange and half a clock update, on one core of a shared and
+loaded 32-core VM, nodes visited round-robin.
+
+| Nodes | ns per sample |
+|---|---|
+| 1,000 | 67 |
+| 30,000 | 77 |
+| 300,000 | 157 |
+
+`report.html` of the full `carrier-chaos` (`simulate`) is 336 kB, with 22 tree snapshots.
+
+## The checker can fail
+
+Each promise has a test in which a real node with one inserted defect trips it in `simulate`, and
+the same scenario passes without the defect. A backward step of 4 ns trips `monotonic`, and a forward
+step of 20 ns trips `slew`; samples alone would see neither. A servo that averages both directions
+stays within 200 ns on a quiet link and reaches 276 µs under 0-2 ms one-way bursts, where the real
+node stays within 200 ns.
+
+## Wrong guesses
+
+The sweep found these errors in the checker itself.
+
+- **Traceability from a node's own history only.** 31 of the first 200 schedules failed. Part of
+  them were nodes that moved to a parent whose chain had broken milliseconds earlier, which no packet
+  can reveal. The 2 s now run from the joined chain's last healthy instant. About 5% of the schedules
+  still failed for a few milliseconds, because a child published a new grandmaster before its
+  parent's page showed it. Allowing any grandmaster for 2 s was tried and reverted: nodes now publish
+  the issuer of their lease, and meet the strict reading.
+- **Records of a removed page.** A record that was committed but not active at a power cycle was
+  applied to the next boot: 6 false `slew` violations in 1,200 schedules. The first fix missed a
+  restart within one sample period (1 in 3,000).
+- **Monotonic after an excused step.** The undo of a +37 s phase step left 27 s of violations
+  against reads that were themselves excused. An excused backward step now restarts the comparison.
+- **Re-lock required the published grandmaster.** A planned move between two healthy grandmasters
+  then counts as an outage until the new name arrives. `carrier-chaos` charged 29,447 re-locks to a
+  partition of ten relays. The metric now asks only for a lock on a healthy chain.
