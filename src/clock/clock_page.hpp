@@ -57,6 +57,6 @@ struct ClockPage {
 };
 
 static_assert(std::is_trivially_copyable_v<ClockRecord> && std::is_standard_layout_v<ClockPage>);
-static_assert(sizeof(ClockPage) == 3096, "a layout change needs a new kClockPageVersion");
+static_assert(sizeof(ClockPage) == 3992, "a layout change needs a new kClockPageVersion");
 
 }  // namespace synctree

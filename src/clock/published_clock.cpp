@@ -80,6 +80,15 @@ bool PublishedClock::update(OscillatorTime now, const ClockTarget& target) {
   return true;
 }
 
+std::optional<RestoredTime> PublishedClock::restore_time() const {
+  const std::optional<TimeMap> time = recover_time_map(record_);
+  if (!time) return std::nullopt;
+  RestoredTime restored{*time};
+  if (record_.dispute.grandmaster != 0)
+    restored.dispute = Dispute::from_record(record_.dispute, *time);
+  return restored;
+}
+
 void PublishedClock::reset() {
   reset_requested_ = true;
   time_map_.reset();
@@ -129,6 +138,7 @@ ClockRecord PublishedClock::build_record(OscillatorTime activation_time,
   const double speed_ppb =
       fast ? safe_rates_ppb.get_width() : compute_tracking_slew_ppb(offset_ns, phase_budget_ns_);
   set_slew(offset_ns, speed_ppb, safe_rates_ppb, record);
+  if (target.dispute) record.dispute = target.dispute->to_record(recover_time_map(record).value());
   return record;
 }
 

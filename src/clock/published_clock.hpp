@@ -21,6 +21,7 @@ struct ClockTarget {
   OscillatorTime parent_expiry;  ///< Readers see no parent from this time on.
   ClockIdentity grandmaster = 0;
   TimeProperties time_properties;
+  std::optional<Dispute> dispute;
 };
 
 class PublishedClock {
@@ -42,8 +43,8 @@ class PublishedClock {
 
   /// Returns the newest committed record.
   [[nodiscard]] const ClockRecord& get_record() const { return record_; }
-  /// Returns the knowledge of time in that record; empty if it is free-running.
-  [[nodiscard]] std::optional<TimeMap> get_time_map() const { return time_map_; }
+  /// Returns what that record alone says about time; empty if it is free-running.
+  [[nodiscard]] std::optional<RestoredTime> restore_time() const;
 
  private:
   [[nodiscard]] ClockRecord build_record(OscillatorTime activation_time, const ClockTarget& target);

@@ -62,7 +62,7 @@ class Node::Implementation {
       server_ = std::make_unique<Server>(config_.server, port_, random_engine());
     }
     if (config_.role != Role::kGrandmaster) {
-      parents_.emplace(startup.now.monotonic, config_, port_, clock_.get_time_map(),
+      parents_.emplace(startup.now.monotonic, config_, port_, clock_.restore_time(),
                        static_cast<std::uint32_t>(random_engine()));
     }
   }

@@ -48,7 +48,7 @@ ParentStatus describe_parent(Instant now, const Source& source, const ClockReadi
 }  // namespace
 
 ParentFollower::ParentFollower(MonotonicTime now, const NodeConfig& config, MessagePort& port,
-                               const std::optional<TimeMap>& restored_time,
+                               const std::optional<RestoredTime>& restored_time,
                                std::uint32_t random_seed)
     : config_(config),
       port_(port),
@@ -143,6 +143,7 @@ TimeState ParentFollower::evaluate(Instant now, const ClockRecord& record) {
 
   TimeState state;
   state.target.time = verdict.time;
+  state.target.dispute = verdict.dispute;
   if (const Source* active = selector_.get_active()) {
     describe_route(now, *active, state);
   } else if (const Source* primary = selector_.get_primary()) {

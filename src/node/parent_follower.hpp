@@ -18,7 +18,7 @@ class ParentFollower {
  public:
   /// `config` must outlive the follower; call `apply_parent_list` after changing it.
   ParentFollower(MonotonicTime now, const NodeConfig& config, MessagePort& port,
-                 const std::optional<TimeMap>& restored_time, std::uint32_t random_seed);
+                 const std::optional<RestoredTime>& restored_time, std::uint32_t random_seed);
 
   void apply_parent_list();
   /// Returns true if `message` is a new reply of the active parent.

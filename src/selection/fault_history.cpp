@@ -34,6 +34,13 @@ void FaultHistory::record_fault(MonotonicTime now, bool is_grandmaster,
   fault_time_ = now;
 }
 
+void FaultHistory::restore_dispute(MonotonicTime now, const Dispute& dispute) {
+  evidence_ = std::make_unique<Evidence>(
+      Evidence{.checkpoint = dispute.held_time, .contradicted_offer = dispute.refused_time});
+  is_contradicted_ = true;
+  fault_time_ = now;
+}
+
 void FaultHistory::clear_suspicion() {
   is_contradicted_ = false;
   probation_end_ = fault_time_ + kSettlingDuration;

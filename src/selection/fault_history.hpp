@@ -4,6 +4,7 @@
 #include <memory>
 #include <optional>
 
+#include "core/restored_time.hpp"
 #include "selection/held_clock.hpp"
 
 namespace synctree {
@@ -19,6 +20,7 @@ inline constexpr Duration kCommonFaultWindow = 30s;
 class FaultHistory {
  public:
   void record_fault(MonotonicTime now, bool is_grandmaster, const HeldClock& held_clock);
+  void restore_dispute(MonotonicTime now, const Dispute& dispute);
   /// A restarted or recovered grandmaster is judged again.
   void clear_contradiction() { is_contradicted_ = false; }
   /// Called when the local oscillator proves to be the one that jumped.
@@ -29,6 +31,7 @@ class FaultHistory {
   [[nodiscard]] TimeMap cover_checkpoint(const TimeMap& time) const;
   /// Returns whether the fault is too recent for the link's other end to have reacted.
   [[nodiscard]] bool is_settling(MonotonicTime now) const;
+  [[nodiscard]] bool is_contradicted() const { return is_contradicted_; }
   [[nodiscard]] bool is_suspect(MonotonicTime now) const {
     return is_contradicted_ || now < probation_end_;
   }

@@ -23,10 +23,8 @@ Duration compute_checkpoint_period(const OscillatorLimits& limits) {
 
 }  // namespace
 
-HeldClock::HeldClock(const OscillatorLimits& limits, const std::optional<TimeMap>& restored)
-    : checkpoint_period_(compute_checkpoint_period(limits)) {
-  reset(restored);
-}
+HeldClock::HeldClock(const OscillatorLimits& limits)
+    : checkpoint_period_(compute_checkpoint_period(limits)) {}
 
 void HeldClock::reset(const std::optional<TimeMap>& map) {
   map_ = map;

@@ -12,8 +12,7 @@ namespace synctree {
 /// The newest accepted time map, and checkpoints from before any fault that is still undetected.
 class HeldClock {
  public:
-  /// `restored` is the map of the clock page that a restarted daemon continues.
-  HeldClock(const OscillatorLimits& limits, const std::optional<TimeMap>& restored);
+  explicit HeldClock(const OscillatorLimits& limits);
 
   void update(const TimeMap& map);
   /// Replaces the map and every checkpoint.

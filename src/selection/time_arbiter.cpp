@@ -75,28 +75,39 @@ bool is_ready_for_first_lock(MonotonicTime now, const SourceList& sources, const
   const double marginality = 2 * active.get_bound_ns() / phase_budget_ns - 1;
   if (active.get_usable_duration(now) < marginality * kMarginalLockDelay) return false;
   if (active.get_usable_duration(now) >= kFirstLockTimeout) return true;
-  return
-         std::ranges::none_of(sources, [](const auto& source) {
-           return source->get_condition() >= SourceCondition::kDisputed &&
-                  source->get_condition() != SourceCondition::kUsable &&
-                  source->get_reply().is_grandmaster();
-         });
+  return std::ranges::none_of(sources, [](const auto& source) {
+    return source->get_condition() >= SourceCondition::kDisputed &&
+           source->get_condition() != SourceCondition::kUsable &&
+           source->get_reply().is_grandmaster();
+  });
 }
 
 }  // namespace
 
 TimeArbiter::TimeArbiter(const OscillatorLimits& limits,
-                         const std::optional<TimeMap>& restored_time)
+                         const std::optional<RestoredTime>& restored_time)
     : limits_(limits),
       is_oscillator_suspect_(restored_time.has_value()),
       is_corroborated_(restored_time.has_value()),
-      held_clock_(limits, restored_time) {}
+      held_clock_(limits) {
+  if (!restored_time) return;
+  dispute_ = restored_time->dispute;
+  is_dispute_restored_ = dispute_.has_value();
+  held_clock_.reset(dispute_ ? dispute_->held_time : restored_time->time);
+  unresolved_time_ = restored_time->time;
+}
 
 void TimeArbiter::assess_sources(Instant now, const SourceList& sources, const Source* active,
                                  double phase_budget_ns) {
   bool must_fall_back = false;
   for (const auto& source : sources) {
-    if (!source->measure(now, limits_, held_clock_)) continue;
+    const bool is_retracted = source->measure(now, limits_, held_clock_);
+    if (is_dispute_restored_ && dispute_ && source->has_offer() &&
+        source->get_reply().identity.clock_identity == dispute_->grandmaster) {
+      source->get_fault_history().restore_dispute(now.monotonic, *dispute_);
+      is_dispute_restored_ = false;
+    }
+    if (!is_retracted) continue;
     is_oscillator_suspect_ |= source->get_fault_history().is_settling(now.monotonic);
     must_fall_back |=
         source.get() == active || source->get_reply().identity.clock_identity == followed_parent_;
@@ -166,7 +177,11 @@ TimeVerdict TimeArbiter::decide_time(Instant now, const SourceList& sources, con
     if (active != nullptr) {
       unresolved_time_ = active->compute_covering_time();
       verdict.disputed_time = active->get_time();
+      if (active->get_fault_history().is_contradicted()) {
+        dispute_ = {*held_map, active->get_time(), active->get_grandmaster()};
+      }
     }
+    verdict.dispute = dispute_;
     if (unresolved_time_) verdict.time = compute_hull(*verdict.time, *unresolved_time_);
     return verdict;
   }
@@ -200,6 +215,7 @@ TimeMap TimeArbiter::follow_source(const Source& active, const TimeMap& offer,
   const double rate_width_ratio = offer.slow_rate_ppb.get_width() / held.slow_rate_ppb.get_width();
   is_carrying_ &= width_ratio > 1 || rate_width_ratio > kSuddenWideningRatio;
   unresolved_time_.reset();
+  dispute_.reset();
   if (is_carrying_ && !active.is_fault_suspected()) return merge_maps(offer, held);
 
   // An established parent's offer is covered whole, because it widens when a fault is suspected
@@ -214,14 +230,15 @@ TimeMap TimeArbiter::follow_source(const Source& active, const TimeMap& offer,
 
 bool TimeArbiter::cover_other_grandmasters(MonotonicTime now, const SourceList& sources,
                                            const Source& active, TimeMap& time) {
-  bool has_conflict = false;
+  std::optional<TimeMap> covering_time;
+  bool has_majority = false;
   for (const auto& source : sources) {
     if (!source->has_offer() || source->get_grandmaster() == active.get_grandmaster() ||
         !source->is_witness(now)) {
       continue;
     }
     if (are_consistent(active.get_time(), source->get_time())) {
-      is_corroborated_ |= source->is_established();
+      has_majority |= source->get_usable_duration(now) >= kHoldDown;
       continue;
     }
     // The local oscillator rules out a source whose link broke while the active link did not,
@@ -231,10 +248,12 @@ bool TimeArbiter::cover_other_grandmasters(MonotonicTime now, const SourceList& 
             std::max(active.get_fault_history().get_fault_time(), now - kDistrustDuration)) ||
         (is_corroborated_ && !source->is_established());
     if (is_ruled_out || has_narrower_witness(now, *source, sources)) continue;
-    time = compute_hull(time, source->get_time());
-    has_conflict = true;
+    covering_time = compute_hull(covering_time.value_or(time), source->get_time());
   }
-  return has_conflict;
+  is_corroborated_ |= has_majority;
+  if (!covering_time || has_majority) return false;
+  time = *covering_time;
+  return true;
 }
 
 }  // namespace synctree

@@ -5,6 +5,7 @@
 #include <optional>
 #include <vector>
 
+#include "core/restored_time.hpp"
 #include "selection/held_clock.hpp"
 #include "selection/source.hpp"
 
@@ -15,13 +16,15 @@ struct TimeVerdict {
   std::optional<TimeMap> time;
   /// The active source's time, while it is disputed and the held clock steers instead.
   std::optional<TimeMap> disputed_time;
+  /// Set from a grandmaster's contradiction until a source confirms a time.
+  std::optional<Dispute> dispute;
   /// Two grandmasters disagree and the local oscillator rules out neither.
   bool has_grandmaster_conflict = false;
 };
 
 class TimeArbiter {
  public:
-  TimeArbiter(const OscillatorLimits& limits, const std::optional<TimeMap>& restored_time);
+  TimeArbiter(const OscillatorLimits& limits, const std::optional<RestoredTime>& restored_time);
 
   /// Updates the offer and the condition of each source. `active` may be null.
   void assess_sources(Instant now, const SourceList& sources, const Source* active,
@@ -56,6 +59,9 @@ class TimeArbiter {
   std::optional<MonotonicTime> opposition_start_;
   /// The last disputed offer. Losing its source does not show that the held clock is right.
   std::optional<TimeMap> unresolved_time_;
+  std::optional<Dispute> dispute_;
+  /// `dispute_` comes from the clock page, and its grandmaster has not answered yet.
+  bool is_dispute_restored_ = false;
   HeldClock held_clock_;
 };
 

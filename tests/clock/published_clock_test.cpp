@@ -14,7 +14,7 @@ TEST_F(PublishedClockTest, StaysFreeRunningWithoutALeaseOrOverBudget) {
   apply_target(make_target(kBudgetNs + 1));
   EXPECT_EQ(read_clock().state, ClockState::kFreeRunning);
   EXPECT_EQ(read_clock().time.time_since_epoch(), now.time_since_epoch());
-  EXPECT_FALSE(clock.get_time_map());
+  EXPECT_FALSE(clock.restore_time());
 }
 
 TEST_F(PublishedClockTest, FirstLockStepsToTheTarget) {
@@ -85,7 +85,7 @@ TEST_F(PublishedClockTest, LockedClockRemovesAMicrosecondWithin50Ppb) {
 TEST_F(PublishedClockTest, HoldoverUpdatesAddNoErrorOrBound) {
   apply_target(make_target());
   const ClockRecord first_record = clock.get_record();
-  for (int index = 0; index < 10'000; ++index) apply_target({.time = clock.get_time_map()});
+  for (int index = 0; index < 10'000; ++index) apply_target({});
   EXPECT_NEAR(compute_error_ns(), 0, 2);
   EXPECT_NEAR(read_clock().bound_ns, first_record.compute_bound_ns(now), 2);
 }

@@ -35,6 +35,15 @@ TEST_F(WrongSourceTest, SteppedGrandmasterStaysRefusedAfterTheBoundHasGrownPastT
   EXPECT_TRUE(radio.is_locked());
 }
 
+TEST_F(WrongSourceTest, RestartedRelayContinuesItsDispute) {
+  grandmaster.phase += 1us;
+  network.run_for(30s);
+  upper_relay.start_node();
+  EXPECT_FALSE(network.run_until([&] { return upper_relay.is_locked(); }, 120s));
+  grandmaster.phase -= 1us;
+  EXPECT_TRUE(network.run_until([&] { return radio.is_locked(); }, 30s));
+}
+
 TEST_F(WrongSourceTest, ChildOverrulesARelayThatBlamesItsOnlyGrandmaster) {
   upper_relay.phase += 50us;
   EXPECT_TRUE(keeps_radio_within_bound(30s));

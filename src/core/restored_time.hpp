@@ -1,0 +1,50 @@
+// What a restarted node recovers from its clock page.
+#pragma once
+
+#include <optional>
+
+#include "core/clock_map.hpp"
+#include "core/data_sets.hpp"
+
+namespace synctree {
+
+/// The two sides of a dispute, relative to a time map that covers both.
+struct DisputeRecord {
+  Interval held_error_ns;
+  Interval held_rate_ppb;
+  double refused_offset_ns = 0;
+  double refused_rate_ppb = 0;
+  ClockIdentity grandmaster = 0;
+};
+
+/// The held clock, and the offer of the grandmaster that contradicts it.
+struct Dispute {
+  TimeMap held_time;
+  TimeMap refused_time;
+  ClockIdentity grandmaster = 0;
+
+  [[nodiscard]] DisputeRecord to_record(const TimeMap& covering) const {
+    const TimeMap held = held_time.extrapolate(covering.anchor);
+    return {held.error_ns.shift(to_nanoseconds(held.estimate - covering.estimate)),
+            held.slow_rate_ppb,
+            to_nanoseconds(refused_time.compute_estimate(covering.anchor) - covering.estimate),
+            refused_time.rate_ppb, grandmaster};
+  }
+
+  [[nodiscard]] static Dispute from_record(const DisputeRecord& record, const TimeMap& covering) {
+    Dispute dispute{covering, covering, record.grandmaster};
+    dispute.held_time.error_ns = record.held_error_ns;
+    dispute.held_time.slow_rate_ppb = record.held_rate_ppb;
+    dispute.refused_time.error_ns = Interval{}.shift(record.refused_offset_ns);
+    dispute.refused_time.slow_rate_ppb = Interval{}.shift(record.refused_rate_ppb);
+    return dispute;
+  }
+};
+
+/// The knowledge of time on the clock page that a restarted daemon continues.
+struct RestoredTime {
+  TimeMap time;
+  std::optional<Dispute> dispute;
+};
+
+}  // namespace synctree
