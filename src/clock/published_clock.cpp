@@ -84,7 +84,7 @@ std::optional<RestoredTime> PublishedClock::restore_time() const {
   const std::optional<TimeMap> time = recover_time_map(record_);
   if (!time) return std::nullopt;
   RestoredTime restored{*time};
-  if (record_.dispute.grandmaster != 0)
+  if (record_.dispute.held_error_ns != Interval{})
     restored.dispute = Dispute::from_record(record_.dispute, *time);
   return restored;
 }

@@ -21,7 +21,7 @@ struct DisputeRecord {
 struct Dispute {
   TimeMap held_time;
   TimeMap refused_time;
-  ClockIdentity grandmaster = 0;
+  ClockIdentity grandmaster = 0;  ///< Zero if no directly measured grandmaster is refused.
 
   [[nodiscard]] DisputeRecord to_record(const TimeMap& covering) const {
     const TimeMap held = held_time.extrapolate(covering.anchor);

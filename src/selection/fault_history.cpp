@@ -10,8 +10,6 @@ constexpr Duration kSettlingDuration = 3s;
 constexpr Duration kRepeatedFaultProbation = 12s;
 /// Long enough for a small frequency step to show as phase, and inside the 30 s re-lock limit.
 constexpr Duration kGrandmasterProbation = 20s;
-/// Faults closer than this may be one ramp, so they share the checkpoint from before the first.
-constexpr Duration kRelatedFaultWindow = 5min;
 
 }  // namespace
 

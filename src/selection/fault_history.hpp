@@ -13,6 +13,8 @@ namespace synctree {
 inline constexpr Duration kDistrustDuration = 1h;
 /// Link faults within this window are taken to have one cause.
 inline constexpr Duration kCommonFaultWindow = 30s;
+/// Faults closer than this may be one ramp, so they share the checkpoint from before the first.
+inline constexpr Duration kRelatedFaultWindow = 5min;
 
 /// A link fault shows that one of two oscillators jumped. If the parent is a relay, the
 /// reacquired link gives the right time either way. If it is a grandmaster, it may now be wrong,
@@ -21,8 +23,6 @@ class FaultHistory {
  public:
   void record_fault(MonotonicTime now, bool is_grandmaster, const HeldClock& held_clock);
   void restore_dispute(MonotonicTime now, const Dispute& dispute);
-  /// A restarted or recovered grandmaster is judged again.
-  void clear_contradiction() { is_contradicted_ = false; }
   /// Called when the local oscillator proves to be the one that jumped.
   void clear_suspicion();
   void check_offer(MonotonicTime now, const TimeMap& offer);

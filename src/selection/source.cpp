@@ -47,7 +47,8 @@ bool Source::detect_retraction(MonotonicTime now, const HeldClock& held_clock) {
   const bool is_new_epoch =
       status.oscillator_epoch != std::exchange(oscillator_epoch_, status.oscillator_epoch);
   if (is_new_epoch) {
-    fault_history_.clear_contradiction();
+    // A restart may have repaired a contradicted grandmaster, so it is judged again.
+    if (fault_history_.is_contradicted()) fault_history_.record_fault(now, true, held_clock);
     is_established_ = false;
   }
   const bool has_parent_retracted =

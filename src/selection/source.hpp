@@ -55,6 +55,9 @@ class Source {
   [[nodiscard]] bool is_witness(MonotonicTime now) const;
   /// Returns whether the offer may be wrong, so that it must not set the held clock.
   [[nodiscard]] bool is_disputed() const { return is_disputed_; }
+  [[nodiscard]] bool is_opposing(MonotonicTime now) const {
+    return is_disputed_ && is_witness(now);
+  }
   /// Returns whether the offer is widened to cover an unconfirmed fault of the link.
   [[nodiscard]] bool is_fault_suspected() const { return is_fault_suspected_; }
   [[nodiscard]] Duration get_usable_duration(MonotonicTime now) const {

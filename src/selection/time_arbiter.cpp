@@ -8,36 +8,12 @@
 namespace synctree {
 namespace {
 
-// How long sources must oppose the held clock before they replace it. One relay needs time to
-// find a fault of its own oscillator, which a burst upstream can hide.
-constexpr Duration kIndependentOppositionDuration = 2s;
-constexpr Duration kRelayOppositionDuration = 12s;
 /// The next burst would end a lock whose bound is near the budget. So the bound must have stayed
 /// within the budget for a time that rises from 0, at half of the budget, to this.
 constexpr Duration kMarginalLockDelay = 50s;
 /// A first lock waits this long at most for a second grandmaster.
 constexpr Duration kFirstLockTimeout = 15s;
 constexpr double kSuddenWideningRatio = 2;
-
-bool is_opposing(MonotonicTime now, const Source& source) {
-  return source.is_disputed() && source.is_witness(now);
-}
-
-/// Evidence counts once for each grandmaster, and once for each oscillator that saw this one jump.
-bool are_independent(MonotonicTime now, const Source& first, const Source& second) {
-  const MonotonicTime window_start = now - kCommonFaultWindow;
-  return first.get_grandmaster() != second.get_grandmaster() ||
-         (first.get_fault_history().has_fault_since(window_start) &&
-          second.get_fault_history().has_fault_since(window_start));
-}
-
-bool has_independent_support(MonotonicTime now, const Source& source, const SourceList& sources) {
-  return std::ranges::any_of(sources, [&](const auto& other) {
-    return other.get() != &source && is_opposing(now, *other) &&
-           are_independent(now, source, *other) &&
-           are_consistent(source.get_time(), other->get_time());
-  });
-}
 
 /// Each grandmaster is represented by the narrowest offer of its time.
 bool has_narrower_witness(MonotonicTime now, const Source& source, const SourceList& sources) {
@@ -49,7 +25,7 @@ bool has_narrower_witness(MonotonicTime now, const Source& source, const SourceL
 
 TimeMap cover_opposing_sources(MonotonicTime now, const SourceList& sources, TimeMap time) {
   for (const auto& source : sources) {
-    if (is_opposing(now, *source)) time = compute_hull(time, source->get_time());
+    if (source->is_opposing(now)) time = compute_hull(time, source->get_time());
   }
   return time;
 }
@@ -59,7 +35,7 @@ void clear_confirmed_grandmaster(MonotonicTime now, const SourceList& sources,
                                  const Source& active) {
   for (const auto& source : sources) {
     FaultHistory& history = source->get_fault_history();
-    if (is_opposing(now, *source) && source->get_grandmaster() == active.get_grandmaster() &&
+    if (source->is_opposing(now) && source->get_grandmaster() == active.get_grandmaster() &&
         !history.has_fault_since(now - kCommonFaultWindow) &&
         active.get_usable_duration(now) >= kHoldDown &&
         are_consistent(active.get_time(), source->get_time())) {
@@ -86,11 +62,9 @@ bool is_ready_for_first_lock(MonotonicTime now, const SourceList& sources, const
 
 TimeArbiter::TimeArbiter(const OscillatorLimits& limits,
                          const std::optional<RestoredTime>& restored_time)
-    : limits_(limits),
-      is_oscillator_suspect_(restored_time.has_value()),
-      is_corroborated_(restored_time.has_value()),
-      held_clock_(limits) {
+    : limits_(limits), is_corroborated_(restored_time.has_value()), held_clock_(limits) {
   if (!restored_time) return;
+  opposition_.set_oscillator_suspect(true);
   dispute_ = restored_time->dispute;
   is_dispute_restored_ = dispute_.has_value();
   held_clock_.reset(dispute_ ? dispute_->held_time : restored_time->time);
@@ -108,7 +82,9 @@ void TimeArbiter::assess_sources(Instant now, const SourceList& sources, const S
       is_dispute_restored_ = false;
     }
     if (!is_retracted) continue;
-    is_oscillator_suspect_ |= source->get_fault_history().is_settling(now.monotonic);
+    if (source->get_fault_history().is_settling(now.monotonic)) {
+      opposition_.set_oscillator_suspect(true);
+    }
     must_fall_back |=
         source.get() == active || source->get_reply().identity.clock_identity == followed_parent_;
   }
@@ -117,45 +93,16 @@ void TimeArbiter::assess_sources(Instant now, const SourceList& sources, const S
     ++retraction_count_;
   }
   for (const auto& source : sources) source->assess(now.monotonic, held_clock_, phase_budget_ns);
-  if (const Source* overruling = find_overruling_source(now.monotonic, sources)) {
+  if (const Source* overruling = opposition_.find_overruling_source(now.monotonic, sources,
+                                                                    held_clock_, phase_budget_ns)) {
     replace_held_clock(sources, overruling->get_time());
   }
-}
-
-const Source* TimeArbiter::find_overruling_source(MonotonicTime now, const SourceList& sources) {
-  const bool is_confirmed = std::ranges::any_of(sources, [](const auto& source) {
-    return source->get_condition() == SourceCondition::kUsable;
-  });
-  const Source* strongest = nullptr;
-  Duration required_duration = Duration::max();
-  for (const auto& source : sources) {
-    if (!is_opposing(now, *source)) continue;
-    Duration duration = kDistrustDuration;
-    if (has_independent_support(now, *source, sources)) {
-      duration = kIndependentOppositionDuration;
-    } else if (is_confirmed) {
-      continue;
-    } else if (is_oscillator_suspect_ && !source->get_reply().is_grandmaster()) {
-      duration = kRelayOppositionDuration;
-    }
-    if (duration < required_duration) {
-      required_duration = duration;
-      strongest = source.get();
-    }
-  }
-  if (strongest == nullptr || !held_clock_.get_map()) {
-    opposition_start_.reset();
-    return nullptr;
-  }
-  if (!opposition_start_) opposition_start_ = now;
-  return now - *opposition_start_ >= required_duration ? strongest : nullptr;
 }
 
 void TimeArbiter::replace_held_clock(const SourceList& sources,
                                      const std::optional<TimeMap>& time) {
   held_clock_.reset(time);
   for (const auto& source : sources) source->get_fault_history().clear_suspicion();
-  opposition_start_.reset();
   is_corroborated_ = false;
   ++retraction_count_;
 }
@@ -175,13 +122,14 @@ TimeVerdict TimeArbiter::decide_time(Instant now, const SourceList& sources, con
     if (!held_map) return verdict;
     verdict.time = held_map->extrapolate(now.oscillator);
     if (active != nullptr) {
-      unresolved_time_ = active->compute_covering_time();
+      unresolved_time_ =
+          cover_opposing_sources(now.monotonic, sources, active->compute_covering_time());
       verdict.disputed_time = active->get_time();
       if (active->get_fault_history().is_contradicted()) {
         dispute_ = {*held_map, active->get_time(), active->get_grandmaster()};
       }
     }
-    verdict.dispute = dispute_;
+    verdict.dispute = dispute_.value_or(Dispute{*held_map, *held_map});
     if (unresolved_time_) verdict.time = compute_hull(*verdict.time, *unresolved_time_);
     return verdict;
   }
@@ -200,10 +148,11 @@ TimeVerdict TimeArbiter::decide_time(Instant now, const SourceList& sources, con
   if (active->get_condition() != SourceCondition::kUsable) {
     time = cover_opposing_sources(now.monotonic, sources, time);
   } else if (!is_carrying_) {
-    is_oscillator_suspect_ = false;
+    opposition_.set_oscillator_suspect(false);
     clear_confirmed_grandmaster(now.monotonic, sources, *active);
   }
   verdict.time = time;
+  if (unresolved_time_) verdict.dispute = Dispute{*held_map, *held_map};
   return verdict;
 }
 

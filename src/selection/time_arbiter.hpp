@@ -7,6 +7,7 @@
 
 #include "core/restored_time.hpp"
 #include "selection/held_clock.hpp"
+#include "selection/opposition_tracker.hpp"
 #include "selection/source.hpp"
 
 namespace synctree {
@@ -16,7 +17,7 @@ struct TimeVerdict {
   std::optional<TimeMap> time;
   /// The active source's time, while it is disputed and the held clock steers instead.
   std::optional<TimeMap> disputed_time;
-  /// Set from a grandmaster's contradiction until a source confirms a time.
+  /// Set while `time` may be wider than the held clock.
   std::optional<Dispute> dispute;
   /// Two grandmasters disagree and the local oscillator rules out neither.
   bool has_grandmaster_conflict = false;
@@ -39,7 +40,6 @@ class TimeArbiter {
   [[nodiscard]] std::uint8_t get_retraction_count() const { return retraction_count_; }
 
  private:
-  [[nodiscard]] const Source* find_overruling_source(MonotonicTime now, const SourceList& sources);
   void replace_held_clock(const SourceList& sources, const std::optional<TimeMap>& time);
   /// Updates the held clock from an undisputed `offer`, and returns the time to publish.
   [[nodiscard]] TimeMap follow_source(const Source& active, const TimeMap& offer,
@@ -51,12 +51,10 @@ class TimeArbiter {
   ClockIdentity followed_parent_ = 0;
   /// The held interval still narrows the offers of a new parent.
   bool is_carrying_ = false;
-  /// The local oscillator may have jumped since a source last set the held clock.
-  bool is_oscillator_suspect_;
   /// Two grandmasters have agreed with the held clock, so it is independent of either.
   bool is_corroborated_;
   std::uint8_t retraction_count_ = 0;
-  std::optional<MonotonicTime> opposition_start_;
+  OppositionTracker opposition_;
   /// The last disputed offer. Losing its source does not show that the held clock is right.
   std::optional<TimeMap> unresolved_time_;
   std::optional<Dispute> dispute_;

@@ -1,0 +1,80 @@
+#include "selection/opposition_tracker.hpp"
+
+#include <algorithm>
+
+#include "selection/map_arithmetic.hpp"
+
+namespace synctree {
+namespace {
+
+// How long sources must oppose the held clock before they replace it. One relay needs time to
+// find a fault of its own oscillator, which a burst upstream can hide.
+constexpr Duration kIndependentOppositionDuration = 2s;
+constexpr Duration kSingleOppositionDuration = 12s;
+
+/// Evidence counts once for each grandmaster, and once for each oscillator that saw this one jump.
+bool are_independent(MonotonicTime now, const Source& first, const Source& second) {
+  const MonotonicTime window_start = now - kCommonFaultWindow;
+  return first.get_grandmaster() != second.get_grandmaster() ||
+         (first.get_fault_history().has_fault_since(window_start) &&
+          second.get_fault_history().has_fault_since(window_start));
+}
+
+bool has_independent_support(MonotonicTime now, const Source& source, const SourceList& sources) {
+  return std::ranges::any_of(sources, [&](const auto& other) {
+    return other.get() != &source && other->is_opposing(now) &&
+           are_independent(now, source, *other) &&
+           are_consistent(source.get_time(), other->get_time());
+  });
+}
+
+}  // namespace
+
+const Source* OppositionTracker::find_overruling_source(MonotonicTime now,
+                                                        const SourceList& sources,
+                                                        const HeldClock& held_clock,
+                                                        double phase_budget_ns) {
+  const Source* strongest = nullptr;
+  Duration required_duration = Duration::max();
+  for (const auto& source : sources) {
+    if (!source->is_opposing(now)) continue;
+    const auto duration = compute_required_duration(now, *source, sources, phase_budget_ns);
+    if (duration && *duration < required_duration) {
+      required_duration = *duration;
+      strongest = source.get();
+    }
+  }
+  if (strongest == nullptr || !held_clock.get_map()) {
+    opposition_start_.reset();
+    return nullptr;
+  }
+  if (!opposition_start_) opposition_start_ = now;
+  if (now - *opposition_start_ < required_duration) return nullptr;
+
+  opposition_start_.reset();
+  if (now >= replaced_time_expiry_) {
+    replaced_time_ = held_clock.get_oldest_checkpoint();
+    replaced_time_expiry_ = now + kRelatedFaultWindow;
+  }
+  return strongest;
+}
+
+std::optional<Duration> OppositionTracker::compute_required_duration(MonotonicTime now,
+                                                                     const Source& source,
+                                                                     const SourceList& sources,
+                                                                     double phase_budget_ns) const {
+  const bool is_precise = source.get_bound_ns() <= phase_budget_ns && !source.is_fault_suspected();
+  if (is_precise && has_independent_support(now, source, sources))
+    return kIndependentOppositionDuration;
+  const bool is_held_clock_confirmed = std::ranges::any_of(sources, [](const auto& other) {
+    return other->get_condition() == SourceCondition::kUsable;
+  });
+  if (is_held_clock_confirmed) return std::nullopt;
+  const bool has_second_witness =
+      !source.get_reply().is_grandmaster() ||
+      (now < replaced_time_expiry_ && are_consistent(source.get_time(), replaced_time_));
+  return is_precise && is_oscillator_suspect_ && has_second_witness ? kSingleOppositionDuration
+                                                                    : kDistrustDuration;
+}
+
+}  // namespace synctree
