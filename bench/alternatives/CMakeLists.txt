@@ -1,1 +1,2 @@
 add_subdirectory(packet_io)
+add_subdirectory(estimation)

@@ -376,6 +376,12 @@ constexpr auto kCases = std::to_array<LinkCase>({
 
 std::span<const LinkCase> get_link_cases() { return kCases; }
 
+LinkCase find_link_case(std::string_view name) {
+  const auto* const found = std::ranges::find(kCases, name, &LinkCase::name);
+  if (found == kCases.end()) throw std::out_of_range(fmt::format("no link case is named {}", name));
+  return *found;
+}
+
 lab::Scenario make_scenario(const LinkCase& link_case) {
   std::string text =
       fmt::format(R"(

@@ -25,6 +25,9 @@ struct LinkCase {
 
 [[nodiscard]] std::span<const LinkCase> get_link_cases();
 
+/// Throws `std::out_of_range` for an unknown `name`.
+[[nodiscard]] LinkCase find_link_case(std::string_view name);
+
 /// Returns a scenario whose only link is that of `link_case`.
 [[nodiscard]] lab::Scenario make_scenario(const LinkCase& link_case);
 

@@ -54,8 +54,9 @@ std::optional<EnvelopeFit> find_sharpest_fit(const ChangeEvidence& evidence,
       fit = fit_window(later);
     }
     if ((evidence.floor.is_above(fit) || evidence.floor.is_below(fit)) &&
-        !are_envelopes_concurrent(evidence, fit))
+        !are_envelopes_concurrent(evidence, fit)) {
       continue;
+    }
     if (!best || fit.get_margin_ns() < best->get_margin_ns()) best = fit;
   }
   return best;
@@ -119,11 +120,13 @@ std::optional<Change> classify_change(const ChangeEvidence& evidence) {
     return Change{ChangeKind::kOscillator, *free_fit};
   }
   if (has_floor_moved && held_fit) {
-    if (held_fit->get_margin_ns() >= floor_shift_ns && !is_decision_due(evidence, *held_fit))
+    if (held_fit->get_margin_ns() >= floor_shift_ns && !is_decision_due(evidence, *held_fit)) {
       return {};
+    }
     if ((may_be_curved && phase_shift_ns > floor_shift_ns) ||
-        (evidence.is_oscillator_faulty && held_fit->get_margin_ns() >= floor_shift_ns))
+        (evidence.is_oscillator_faulty && held_fit->get_margin_ns() >= floor_shift_ns)) {
       return Change{ChangeKind::kOscillator, *free_fit};
+    }
     return Change{ChangeKind::kRoute, *held_fit};
   }
   if (has_floor_moved || !is_decision_due(evidence, *free_fit)) return {};

@@ -7,8 +7,6 @@ namespace synctree::estimation {
 namespace {
 
 constexpr double kInfinity = std::numeric_limits<double>::infinity();
-/// A faulty oscillator may exceed its declared offset, so the search covers 1%.
-constexpr double kMaxRatePpb = 1e7;
 constexpr int kMaxIterationCount = 24;
 constexpr double kConvergenceNs = 0.05;
 /// Beyond this ratio of margins, the sharper direction alone should set the rate.
@@ -56,8 +54,8 @@ bool has_enough_samples(const Window& window) {
 double fit_rate(const Window& window, PerDirection<double> weights) {
   const auto samples = window[weights[kUpstream] > weights[kDownstream] ? kUpstream : kDownstream];
   const double midpoint_s = (samples.front().time_s + samples.back().time_s) / 2;
-  Tangent rising = compute_tangent(window, weights, midpoint_s, -kMaxRatePpb);
-  Tangent falling = compute_tangent(window, weights, midpoint_s, kMaxRatePpb);
+  Tangent rising = compute_tangent(window, weights, midpoint_s, -kMaxFaultyRatePpb);
+  Tangent falling = compute_tangent(window, weights, midpoint_s, kMaxFaultyRatePpb);
   double rate_ppb = 0;
   if (rising.slope_s <= 0 || falling.slope_s >= 0) return rate_ppb;
   for (int iteration = 0; iteration < kMaxIterationCount; ++iteration) {

@@ -9,6 +9,9 @@
 
 namespace synctree::estimation {
 
+/// A faulty oscillator may exceed its declared offset, so rates up to 1% are considered.
+inline constexpr double kMaxFaultyRatePpb = 1e7;
+
 /// The lower envelope of one direction, at the time of the trend that it was fitted with.
 struct Envelope {
   LowestDelays lowest;

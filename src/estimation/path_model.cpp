@@ -10,6 +10,7 @@ namespace {
 /// that keeps its declaration must be able to lock.
 constexpr double kMaxUndecidedWidthNs = 3000;
 
+/// A shift of under this multiple of the margin may be part of a ramp.
 constexpr double kStepMarginRatio = 2;
 
 /// Returns the floor of `direction` that the held `phase` implies.
@@ -40,6 +41,12 @@ PathModel::PathModel(const LinkLimits& limits, double noise_ns)
   if (declared_.max_asymmetry_ns) *declared_.max_asymmetry_ns *= 1 + scale_error;
   if (declared_.min_round_trip_ns) *declared_.min_round_trip_ns *= 1 - scale_error;
   update_min_delays();
+}
+
+std::optional<double> PathModel::get_round_trip_ns() const {
+  const std::optional<Interval>& range_ns = floor_.get_range_ns();
+  if (!range_ns) return {};
+  return range_ns->high;
 }
 
 void PathModel::preview_window(const EnvelopeFit& fit) {
@@ -89,8 +96,10 @@ BoundedValue PathModel::compute_symmetric_floor(Interval round_trip_ns) const {
 BoundedValue PathModel::compute_floor(Direction direction, Interval round_trip_ns) const {
   if (!calibration_) return compute_symmetric_floor(round_trip_ns);
   BoundedValue floor = calibration_->floor;
-  if (calibration_->direction != direction)
+  if (calibration_->direction != direction) {
+    // As on a symmetric route, a direction takes half of the round trip's margin.
     floor = subtract_floor({round_trip_ns.get_midpoint(), round_trip_ns.high}, floor);
+  }
   if (calibration_->may_be_symmetric) {
     floor.range_ns = floor.range_ns.compute_hull(compute_symmetric_floor(round_trip_ns).range_ns);
   }
@@ -123,18 +132,15 @@ std::optional<PathModel::Calibration> PathModel::calibrate_route(const EnvelopeF
   const bool is_symmetric_nearest =
       std::abs(symmetric.estimate_ns - measured.estimate_ns) <= compute_shift(stable);
   // A delay ramp may have dragged the held phase, which then cannot rule the declaration out.
-  const bool is_gradual =
-      std::abs(fit.get_round_trip_ns() - old_round_trip_ns.high) < 2 * kMaxUndecidedWidthNs &&
-      kStepMarginRatio * fit.get_margin_ns() >
-          std::abs(fit.get_round_trip_ns() - old_round_trip_ns.high) &&
-      !first_floor_.value_or(floor_).is_usually_sharp(fit);
+  const bool is_gradual = may_be_ramp(fit, old_round_trip_ns);
   const bool may_be_symmetric = is_gradual || is_possible(symmetric);
   const bool continues_symmetric_ramp =
       is_gradual && !calibration_ && is_off_first_route(old_round_trip_ns);
   if ((may_be_symmetric && is_symmetric_nearest) || continues_symmetric_ramp) return {};
   if (matches_first_route(fit) &&
-      (may_be_symmetric || !is_possible(compute_floor(stable, old_round_trip_ns))))
+      (may_be_symmetric || !is_possible(compute_floor(stable, old_round_trip_ns)))) {
     return {};
+  }
 
   BoundedValue floor = compute_floor(stable, old_round_trip_ns);
   if (!is_possible(floor)) floor = measured;
@@ -144,8 +150,9 @@ std::optional<PathModel::Calibration> PathModel::calibrate_route(const EnvelopeF
   floor.range_ns = floor.range_ns.intersect(measured.range_ns);
   const double undecided_ns =
       floor.range_ns.compute_hull(symmetric.range_ns).get_width() - symmetric.range_ns.get_width();
-  if (!may_be_symmetric || undecided_ns <= kMaxUndecidedWidthNs)
+  if (!may_be_symmetric || undecided_ns <= kMaxUndecidedWidthNs) {
     return Calibration{stable, floor, may_be_symmetric};
+  }
   if (!calibration_ || calibration_->direction != stable) return {};
   // The same direction stayed in place twice.
   const double estimate_ns = floor.estimate_ns;
@@ -153,6 +160,12 @@ std::optional<PathModel::Calibration> PathModel::calibrate_route(const EnvelopeF
                      {estimate_ns, Interval{estimate_ns, estimate_ns}.widen(
                                        declared_.max_asymmetry_ns.value_or(0) +
                                        fit.envelopes[stable].get_tolerance_ns() + noise_ns_)}};
+}
+
+bool PathModel::may_be_ramp(const EnvelopeFit& fit, Interval old_round_trip_ns) const {
+  const double shift_ns = std::abs(fit.get_round_trip_ns() - old_round_trip_ns.high);
+  return shift_ns < std::min(2 * kMaxUndecidedWidthNs, kStepMarginRatio * fit.get_margin_ns()) &&
+         !first_floor_.value_or(floor_).is_usually_sharp(fit);
 }
 
 bool PathModel::is_off_first_route(Interval round_trip_ns) const {

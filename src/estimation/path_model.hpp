@@ -17,9 +17,9 @@ class PathModel {
   PathModel(const LinkLimits& limits, double noise_ns);
 
   /// Returns the lower limit on (apparent delay - sign * phase) of any sample.
-  [[nodiscard]] double get_min_delay_ns(Direction direction) const {
-    return min_delay_ns_[direction];
-  }
+  [[nodiscard]] const PerDirection<double>& get_min_delays_ns() const { return min_delay_ns_; }
+  /// Returns the lowest round trip of the current route.
+  [[nodiscard]] std::optional<double> get_round_trip_ns() const;
   /// Returns how far below the lowest round trip its floor may be; infinite before any window.
   [[nodiscard]] double get_margin_ns() const { return margin_ns_; }
   /// Returns the width to which samples at both floors narrow the phase.
@@ -27,6 +27,7 @@ class PathModel {
   [[nodiscard]] const RoundTripFloor& get_floor() const { return floor_; }
 
   [[nodiscard]] bool matches_first_route(const EnvelopeFit& fit) const;
+  [[nodiscard]] bool has_changed_route() const { return first_floor_.has_value(); }
   [[nodiscard]] bool is_symmetric() const { return !calibration_; }
   /// Returns the estimate of half of (downstream floor - upstream floor).
   [[nodiscard]] double compute_asymmetry(double half_round_trip_ns) const {
@@ -61,6 +62,7 @@ class PathModel {
                                                            const BoundedValue& phase,
                                                            Interval old_round_trip_ns) const;
 
+  [[nodiscard]] bool may_be_ramp(const EnvelopeFit& fit, Interval old_round_trip_ns) const;
   [[nodiscard]] bool is_off_first_route(Interval round_trip_ns) const;
   [[nodiscard]] bool is_declared_route(Interval round_trip_ns) const;
   [[nodiscard]] double compute_floor_limit(Direction direction) const;

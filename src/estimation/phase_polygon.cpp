@@ -51,6 +51,19 @@ bool PhasePolygon::apply_sample(Direction direction, Sample sample, double min_d
   return true;
 }
 
+bool PhasePolygon::apply_window(Window window, const PerDirection<double>& min_delays_ns) {
+  bool is_consistent = true;
+  while (!window[kDownstream].empty() || !window[kUpstream].empty()) {
+    const bool is_upstream_next =
+        window[kDownstream].empty() ||
+        (!window[kUpstream].empty() && window[kUpstream][0].time_s < window[kDownstream][0].time_s);
+    const Direction direction = is_upstream_next ? kUpstream : kDownstream;
+    is_consistent &= apply_sample(direction, window[direction][0], min_delays_ns[direction]);
+    window[direction] = window[direction].subspan(1);
+  }
+  return is_consistent;
+}
+
 PhasePolygon::Outline PhasePolygon::advance_outline(double elapsed_s) const {
   Outline outline(vertices_.begin(), vertices_.end());
   if (elapsed_s <= 0) return outline;

@@ -4,7 +4,7 @@
 #include <boost/container/static_vector.hpp>
 
 #include "core/clock_map.hpp"
-#include "estimation/sample.hpp"
+#include "estimation/sample_history.hpp"
 
 namespace synctree::estimation {
 
@@ -26,6 +26,9 @@ class PhasePolygon {
   /// Applies the constraint that the true delay of `sample` is at least `min_delay_ns`.
   /// Returns false, and leaves the constraint out, if no point satisfies it.
   bool apply_sample(Direction direction, Sample sample, double min_delay_ns);
+
+  /// Applies all samples of `window` in time order. Returns false if any was left out.
+  bool apply_window(Window window, const PerDirection<double>& min_delays_ns);
 
   /// Returns the bounding box at `time_s`, earlier or later than the last sample.
   [[nodiscard]] PhaseBox compute_box(double time_s) const {

@@ -2,9 +2,8 @@
 #pragma once
 
 #include "estimation/change_classifier.hpp"
-#include "estimation/path_model.hpp"
-#include "estimation/phase_polygon.hpp"
-#include "estimation/tail_histogram.hpp"
+#include "estimation/envelope_tracker.hpp"
+#include "estimation/sample_gate.hpp"
 
 namespace synctree::estimation {
 
@@ -17,8 +16,8 @@ struct PhaseEstimate {
 /// The tracker is in one of three states.
 /// - Acquiring: too few samples for a fit. Only the polygon exists.
 /// - Tracking: samples update the polygon, the filter and the floor.
-/// - Diagnosing: samples contradicted them. They are held at a checkpoint, and samples go only to
-///   the history, until `classify_change` decides.
+/// - Diagnosing: samples contradicted them. Results come from a checkpoint, and samples go only to
+///   the history and the polygon, until `classify_change` decides.
 class PhaseTracker {
  public:
   explicit PhaseTracker(const LinkLimits& limits);
@@ -27,7 +26,9 @@ class PhaseTracker {
   void reset_phase();
 
   [[nodiscard]] std::optional<PhaseEstimate> compute_phase(double time_s) const;
-  [[nodiscard]] std::optional<double> get_round_trip_floor_ns() const;
+  [[nodiscard]] std::optional<double> get_round_trip_floor_ns() const {
+    return path_.get_round_trip_ns();
+  }
   [[nodiscard]] const OscillatorLimits& get_limits() const { return limits_; }
   [[nodiscard]] bool is_fault_suspected() const { return possible_shift_ns_.has_value(); }
   [[nodiscard]] std::uint32_t get_oscillator_fault_count() const { return oscillator_fault_count_; }
@@ -35,88 +36,81 @@ class PhaseTracker {
 
  private:
   enum class State : std::uint8_t { kAcquiring, kTracking, kDiagnosing };
-
-  struct DirectionState {
-    bool has_sample = false;
-    std::uint8_t group_size = 0;
-    /// Samples near the envelope that must still arrive before an outlier counts as isolated.
-    std::uint8_t probation_count = 0;
-    Sample group_lowest;
-    double group_residual_ns = 0;
-    double clamp_s = 0;         ///< The time of the last sample that was almost an outlier.
-    double sigma_ns = 0;        ///< Standard deviation of the residual of a sample at the floor.
-    double confirmation_s = 0;  ///< The time of the last sample near the envelope.
-  };
+  enum class Trigger : std::uint8_t { kLowSamples, kEmptyPolygon };
 
   struct Checkpoint {
     EnvelopeFilter filter;
     PhaseBox box;
   };
 
+  static constexpr double kMaxReorderingS = 2.5;
+  static constexpr double kMaxSlotS = 0.33;  ///< Of the history.
+  /// The length of a floor window, and the time in which the filter settles.
+  static constexpr double kWindowS = 24;
+  static constexpr double kReviewPeriodS = 0.2;
+  /// A fit is repeated when the age of what it measures has grown by this fraction.
+  static constexpr double kRefitFraction = 0.08;
+
+  // phase_tracker.cpp
   void acquire_sample(Direction direction, Sample sample);
-  void track_sample(Direction direction, Sample sample);
-  void diagnose_sample(Direction direction, Sample sample);
-  void record_sample(Direction direction, Sample sample);
-  void apply_group(Direction direction);
-  void handle_outlier(Direction direction, Sample sample);
-  void update_sigma(Direction direction);
-
-  void review_tracking();
-  void learn_floor();
-  [[nodiscard]] bool is_window_complete() const;
-  [[nodiscard]] bool has_floor_fallen(EnvelopeFit fit) const;
-  void correct_filter(const Window& window, const EnvelopeFit& fit);
-  void tie_filter_to_floor(const EnvelopeFit& fit);
-  void tie_filter_to_polygon();
-  void center_filter_in_polygon();
-  void check_unconfirmed_envelopes();
-  void start_diagnosis(double onset_s);
-  void apply_change(const Change& change);
-
-  [[nodiscard]] bool is_beyond_limits(const EnvelopeFit& fit) const;
-  void change_route(const EnvelopeFit& fit);
   void finish_acquisition();
-
-  void start_filter(const EnvelopeFit& fit);
-  void start_delay_model(const EnvelopeFit& fit, Direction direction);
   void start_tracking();
-  void start_polygon(Direction direction, Sample sample);
+  void track_sample(Direction direction, Sample sample);
+  void record_sample(Direction direction, Sample sample);
+  void review_tracking();
+  void save_checkpoint();
+  void review_window();
+  void learn_floor(const EnvelopeFit& fit);
+  void restart_polygon(double time_s, double phase_ns);
   void rebuild_polygon(const EnvelopeFit& fit);
+  /// Returns false if the samples since `start_s` contradict the polygon.
   bool replay_history(double start_s);
-  void discard_unconfirmed_updates();
-  [[nodiscard]] double get_common_confirmation_s() const {
-    return std::min(directions_[kDownstream].confirmation_s, directions_[kUpstream].confirmation_s);
-  }
+  [[nodiscard]] bool is_window_complete() const;
+  [[nodiscard]] bool is_young() const { return now_s_ - history_start_s_ < kWindowS; }
+  [[nodiscard]] EnvelopeFit refine_fit(const EnvelopeFit& fit) const;
   [[nodiscard]] PhaseBox compute_trusted_box(double time_s) const;
-  [[nodiscard]] Interval compute_rate_range() const;
+  [[nodiscard]] double get_common_confirmation_s() const {
+    return std::min(gates_[kDownstream].get_confirmation_s(),
+                    gates_[kUpstream].get_confirmation_s());
+  }
+
+  // change_recovery.cpp
+  void check_unconfirmed_envelopes();
+  void check_hidden_fault(double confirmation_s);
+  void start_diagnosis(double onset_s, Trigger trigger);
+  void diagnose_sample(Direction direction, Sample sample);
+  void apply_change(const Change& change);
+  void keep_route(const Change& change);
+  void change_route(const EnvelopeFit& fit);
+  /// Returns false if the new route's samples contradict the held phase.
+  bool carry_phase_to_route(const EnvelopeFit& fit);
+  void count_oscillator_fault();
+  [[nodiscard]] bool is_beyond_limits(const EnvelopeFit& fit) const;
   [[nodiscard]] ChangeEvidence collect_evidence(double onset_s) const;
-  [[nodiscard]] double compute_filter_phase(double time_s) const;
 
   State state_ = State::kAcquiring;
+  Trigger trigger_ = Trigger::kLowSamples;
   bool was_polygon_contradicted_ = false;
-  bool did_outliers_start_diagnosis_ = false;
   std::uint32_t oscillator_fault_count_ = 0;
   std::uint32_t route_change_count_ = 0;
   std::uint32_t unreviewed_count_ = 0;
   OscillatorLimits limits_;
-  double noise_ns_;
+  double noise_ns_;             ///< The limit on the error of one sample.
   double now_s_ = 0;            ///< The time of the latest sample.
   double history_start_s_ = 0;  ///< Earlier samples may precede a change.
-  double review_s_ = 0;         ///< The time of the last periodic review.
+  double tracking_start_s_ = 0;
+  double review_s_ = 0;
   double checkpoint_s_ = 0;
-  double fault_s_ = 0;  ///< The time of the last oscillator fault.
-  double filter_start_s_ = 0;
-  double window_start_s_ = 0;  ///< The start of the floor's open window.
-  double floor_fit_s_ = 0;     ///< The time of the last fit of that window.
-  double floor_age_s_ = 0;     ///< For how long the current route has been observed.
   double displacement_check_s_ = 0;
+  double fault_s_ = 0;         ///< The time of the last oscillator fault.
+  double window_start_s_ = 0;  ///< The start of the floor's open window.
+  double window_fit_s_ = 0;    ///< The time of the last fit of that window.
+  double floor_age_s_ = 0;     ///< For how long the current route has been observed.
   std::optional<Interval> possible_shift_ns_;
-  PerDirection<DirectionState> directions_;
-  EnvelopeFilter filter_;
+  PerDirection<SampleGate> gates_;
+  EnvelopeTracker envelopes_;
   PhasePolygon polygon_;
   PathModel path_;
-  PerDirection<DelayModel> delay_models_;
-  PerDirection<TailHistogram> tails_;
   EnvelopeFilter confirmed_filter_;  ///< The last checkpoint that both directions confirmed.
   Checkpoint older_checkpoint_;
   Checkpoint newer_checkpoint_;

@@ -24,8 +24,9 @@ void RoundTripFloor::preview_window(const EnvelopeFit& fit) {
   RoundTripFloor extended = *this;
   extended.add_window(fit);
   range_ns_ = extended.range_ns_;
-  if (round_trips_.get_delays().empty() && !assumed_range_ns_)
+  if (round_trips_.get_delays().empty() && !assumed_range_ns_) {
     window_margin_ns_ = fit.get_margin_ns();
+  }
   highest_limit_ns_ = extended.highest_limit_ns_;
   resolved_limit_ns_ = extended.resolved_limit_ns_;
 }
@@ -39,8 +40,9 @@ void RoundTripFloor::add_window(const EnvelopeFit& fit) {
                                                                                 : kDownstream;
   std::span<const double> delays_ns = fit.envelopes[coarser].lowest.get_delays();
   // A fitted rate can make the lowest two equal, and the margin discounts only one such pair.
-  if (!round_trips_.get_delays().empty() && delays_ns[1] - delays_ns[0] < 1)
+  if (!round_trips_.get_delays().empty() && delays_ns[1] - delays_ns[0] < 1) {
     delays_ns = delays_ns.subspan(1);
+  }
   for (const double delay_ns : delays_ns) {
     round_trips_.add_delay(delay_ns + fit.envelopes[get_opposite(coarser)].delay_ns);
   }
@@ -69,6 +71,11 @@ void RoundTripFloor::add_window(const EnvelopeFit& fit) {
 
 bool RoundTripFloor::is_above(const EnvelopeFit& fit) const {
   return fit.get_round_trip_ns() < highest_limit_ns_ - 2 * noise_ns_;
+}
+
+bool RoundTripFloor::has_fallen(const EnvelopeFit& fit) const {
+  return fit.get_round_trip_ns() + fit.compute_max_curvature(limits_) <
+         highest_limit_ns_ - 2 * noise_ns_;
 }
 
 bool RoundTripFloor::is_below(const EnvelopeFit& fit) const {

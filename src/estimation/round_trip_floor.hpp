@@ -42,6 +42,8 @@ class RoundTripFloor {
 
   /// Returns true if `fit` has a round trip below what any margin so far allowed for.
   [[nodiscard]] bool is_above(const EnvelopeFit& fit) const;
+  /// Like `is_above`, but also allows for curved phase within the window of `fit`.
+  [[nodiscard]] bool has_fallen(const EnvelopeFit& fit) const;
   /// Returns true if the floor under `fit` is higher than this one, even with its margin.
   [[nodiscard]] bool is_below(const EnvelopeFit& fit) const;
 
@@ -59,7 +61,7 @@ class RoundTripFloor {
   double highest_limit_ns_ = -std::numeric_limits<double>::infinity();
   /// The highest lower limit from a window whose envelopes are as sharp as the timestamps.
   double resolved_limit_ns_ = -std::numeric_limits<double>::infinity();
-  /// Round trips of one direction's samples with the opposite envelope of their window.
+  /// Round trips of the coarser direction's samples with the opposite envelope of their window.
   LowestDelays round_trips_;
 };
 

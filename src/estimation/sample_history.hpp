@@ -37,6 +37,11 @@ class SampleHistory {
     return {std::ranges::lower_bound(all, start_s, {}, &Sample::time_s), all.end()};
   }
 
+  [[nodiscard]] bool has_samples_since(double start_s, std::size_t count) const {
+    return samples_.size() >= count && samples_[samples_.size() - count].time_s >= start_s;
+  }
+
+  [[nodiscard]] bool empty() const { return samples_.empty(); }
   void clear() { samples_.clear(); }
 
  private:

@@ -1,0 +1,134 @@
+// Alternatives to LinkEstimator. journal/estimator-alternatives.md has their results.
+#pragma once
+
+#include <limits>
+
+#include "bench/estimation/link_trial.hpp"
+
+namespace synctree::bench {
+
+inline constexpr double kInfinity = std::numeric_limits<double>::infinity();
+
+/// The apparent delays of one exchange, relative to the true phase at the first exchange.
+struct DelayPair {
+  estimation::Sample downstream;
+  estimation::Sample upstream;
+};
+
+struct PhaseResult {
+  double phase_ns = 0;
+  double bound_ns = kInfinity;
+};
+
+/// A phase and a rate. The servos start at the true values, which spares them acquisition.
+struct LinearClock {
+  double time_s = 0;
+  double phase_ns = 0;
+  double rate_ppb = 0;
+
+  [[nodiscard]] double compute_phase(double other_time_s) const {
+    return phase_ns + rate_ppb * (other_time_s - time_s);
+  }
+  void advance_to(double other_time_s) {
+    *this = {other_time_s, compute_phase(other_time_s), rate_ppb};
+  }
+};
+
+/// Takes the lowest delay of each direction in a window, and steers a PI loop with their
+/// difference.
+class MinimumFilterServo {
+ public:
+  MinimumFilterServo(double rate_ppb, double window_s, double gain)
+      : window_s_(window_s), gain_(gain), clock_{.rate_ppb = rate_ppb} {}
+
+  PhaseResult update_phase(const DelayPair& pair, double time_s) {
+    downstream_ns_ = std::min(
+        downstream_ns_, pair.downstream.delay_ns + clock_.compute_phase(pair.downstream.time_s));
+    upstream_ns_ =
+        std::min(upstream_ns_, pair.upstream.delay_ns - clock_.compute_phase(pair.upstream.time_s));
+    if (time_s - clock_.time_s >= window_s_) {
+      const double offset_ns = (upstream_ns_ - downstream_ns_) / 2;
+      clock_.advance_to(time_s);
+      clock_.phase_ns += gain_ * offset_ns;
+      clock_.rate_ppb += gain_ * gain_ / 2 * offset_ns / window_s_;
+      downstream_ns_ = upstream_ns_ = kInfinity;
+    }
+    return {clock_.compute_phase(time_s)};
+  }
+
+ private:
+  double window_s_;
+  double gain_;
+  LinearClock clock_;
+  double downstream_ns_ = kInfinity;
+  double upstream_ns_ = kInfinity;
+};
+
+/// A Kalman filter on two-way offsets. The excess round trip gates and weights each exchange.
+class GatedKalmanFilter {
+ public:
+  GatedKalmanFilter(double rate_ppb, double gate_ns, double random_walk_ppb)
+      : gate_ns_(gate_ns),
+        walk_variance_(random_walk_ppb * random_walk_ppb),
+        clock_{.rate_ppb = rate_ppb} {}
+
+  PhaseResult update_phase(const DelayPair& pair, double time_s) {
+    const double step_s = time_s - clock_.time_s;
+    clock_.advance_to(time_s);
+    phase_variance_ += (2 * covariance_ + rate_variance_ * step_s) * step_s;
+    covariance_ += rate_variance_ * step_s;
+    rate_variance_ += walk_variance_ * step_s;
+
+    const double downstream_ns =
+        pair.downstream.delay_ns + clock_.compute_phase(pair.downstream.time_s);
+    const double upstream_ns = pair.upstream.delay_ns - clock_.compute_phase(pair.upstream.time_s);
+    floor_ns_ = std::min(floor_ns_, downstream_ns + upstream_ns);
+    const double excess_ns = downstream_ns + upstream_ns - floor_ns_;
+    if (excess_ns <= gate_ns_ && time_s > kFloorLearningS) {
+      const double variance = phase_variance_ + kNoiseVariance + excess_ns * excess_ns / 12;
+      const double offset_ns = (upstream_ns - downstream_ns) / 2;
+      clock_.phase_ns += phase_variance_ / variance * offset_ns;
+      clock_.rate_ppb += covariance_ / variance * offset_ns;
+      rate_variance_ -= covariance_ * covariance_ / variance;
+      covariance_ *= 1 - phase_variance_ / variance;
+      phase_variance_ *= 1 - phase_variance_ / variance;
+    }
+    return {clock_.phase_ns};
+  }
+
+ private:
+  static constexpr double kNoiseVariance = 400;
+  static constexpr double kFloorLearningS = 30;
+
+  double gate_ns_;
+  double walk_variance_;
+  LinearClock clock_;
+  double floor_ns_ = kInfinity;
+  double phase_variance_ = 1e4;
+  double covariance_ = 0;
+  double rate_variance_ = 10;
+};
+
+/// The midpoint of the polygon. It is told the true round trip, so its bound is the narrowest that
+/// the declared limits allow.
+class PolygonMidpoint {
+ public:
+  explicit PolygonMidpoint(const LinkTrace& trace)
+      : min_delay_ns_(trace.round_trip_ns / 2 -
+                      trace.limits.path.max_asymmetry_ns.value_or(trace.round_trip_ns / 2) -
+                      trace.limits.max_sample_error_ns),
+        polygon_(compute_relative_limits(trace.limits), {0, {-1e9, 1e9}, {-1e6, 1e6}}) {}
+
+  PhaseResult update_phase(const DelayPair& pair, double time_s) {
+    polygon_.apply_sample(estimation::kDownstream, pair.downstream, min_delay_ns_);
+    polygon_.apply_sample(estimation::kUpstream, pair.upstream, min_delay_ns_);
+    const Interval phase_ns = polygon_.compute_box(time_s).phase_ns;
+    return {phase_ns.get_midpoint(), phase_ns.get_width() / 2};
+  }
+
+ private:
+  double min_delay_ns_;
+  estimation::PhasePolygon polygon_;
+};
+
+}  // namespace synctree::bench

@@ -1,0 +1,200 @@
+// Inputs that the lab's models do not produce: bad timestamps, reordering, gaps and resets.
+#include "estimation/link_estimator.hpp"
+
+#include <gtest/gtest.h>
+
+#include "lab/model/random_stream.hpp"
+
+namespace synctree {
+namespace {
+
+constexpr double kRatePpb = 1500;
+constexpr double kFloorNs = 100'000;
+constexpr Duration kPeriod = 62'500us;
+constexpr OscillatorLimits kOscillator{1000, 0.1, 0.5};
+
+LinkEstimator make_estimator(const PathLimits& path) {
+  return LinkEstimator({path, kOscillator, kOscillator, 40});
+}
+
+class LinkEstimatorTest : public testing::Test {
+ protected:
+  [[nodiscard]] RemoteTime read_remote(OscillatorTime time) const {
+    return RemoteTime{time.time_since_epoch()} + remote_offset +
+           round_to_duration(kRatePpb * to_seconds(time.time_since_epoch()));
+  }
+
+  Duration draw_delay() {
+    const double queueing_ns = random.draw_bernoulli(0.6) ? random.draw_uniform({0, 12'000}) : 0;
+    return round_to_duration(kFloorNs + queueing_ns + 6 * random.draw_gaussian());
+  }
+
+  void send_downstream(OscillatorTime time) {
+    estimator.add_downstream_sample(read_remote(time), time + draw_delay() + downstream_queue);
+  }
+  void send_upstream(OscillatorTime time) {
+    estimator.add_upstream_sample(time, read_remote(time + draw_delay()));
+  }
+
+  [[nodiscard]] LinkMap compute_map() const {
+    return estimator.compute_map(now).value_or(LinkMap{});
+  }
+  [[nodiscard]] double compute_error_ns() const {
+    return to_nanoseconds(read_remote(now) - compute_map().estimate);
+  }
+  [[nodiscard]] double compute_bound_ns() const { return compute_map().error_ns.get_magnitude(); }
+
+  /// Returns the number of maps that excluded the true phase or rate.
+  int run_exchanges(Duration duration, Duration upstream_lateness = 0s) {
+    int wrong_count = 0;
+    for (const OscillatorTime end = now + duration; now < end; now += kPeriod) {
+      send_downstream(now);
+      send_upstream(now - (random.draw_bernoulli(0.5) ? upstream_lateness : 0s));
+      const LinkMap map = compute_map();
+      wrong_count +=
+          !map.error_ns.contains(compute_error_ns()) || !map.slow_rate_ppb.contains(kRatePpb);
+    }
+    return wrong_count;
+  }
+
+  void expect_locked() const {
+    EXPECT_LT(std::abs(compute_error_ns()), 20);
+    EXPECT_LT(compute_bound_ns(), 200);
+  }
+
+  lab::RandomStream random{1};
+  OscillatorTime now{1000s};
+  Duration remote_offset = 1'800'000'000s;
+  Duration downstream_queue{};
+  LinkEstimator estimator = make_estimator({.max_asymmetry_ns = 50});
+};
+
+TEST_F(LinkEstimatorTest, NeedsASampleInEachDirection) {
+  EXPECT_FALSE(estimator.compute_map(now));
+  send_downstream(now);
+  EXPECT_FALSE(estimator.compute_map(now));
+  send_upstream(now);
+  EXPECT_NEAR(compute_bound_ns(), kFloorNs + 6000, 6100);
+}
+
+TEST_F(LinkEstimatorTest, LocksAfterOneDirectionWasMissingForLong) {
+  for (int count = 0; count < 1000; ++count) send_downstream(now += kPeriod);
+  EXPECT_EQ(run_exchanges(30s), 0);
+  expect_locked();
+}
+
+TEST_F(LinkEstimatorTest, BoundIsHalfTheRoundTripWithNothingDeclared) {
+  estimator = make_estimator({});
+  EXPECT_EQ(run_exchanges(60s), 0);
+  EXPECT_LT(std::abs(compute_error_ns()), 20);
+  EXPECT_NEAR(compute_bound_ns(), kFloorNs, 4000);
+  EXPECT_NEAR(estimator.get_round_trip_floor_ns().value_or(0), 2 * kFloorNs, 60);
+}
+
+TEST_F(LinkEstimatorTest, DeclaredRoundTripCoversAStandingQueueAtStartUp) {
+  estimator = make_estimator({.max_asymmetry_ns = 50, .min_round_trip_ns = 2 * kFloorNs});
+  downstream_queue = 300us;
+  EXPECT_EQ(run_exchanges(100s), 0);
+  EXPECT_GT(compute_bound_ns(), 100'000);
+  downstream_queue = 0s;
+  EXPECT_EQ(run_exchanges(30s), 0);
+  expect_locked();
+  EXPECT_EQ(estimator.get_oscillator_fault_count(), 0);
+}
+
+TEST_F(LinkEstimatorTest, BriefQueueAtStartUpIsNoOscillatorFault) {
+  downstream_queue = 300us;
+  run_exchanges(8s);
+  downstream_queue = 0s;
+  run_exchanges(30s);
+  expect_locked();
+  EXPECT_EQ(estimator.get_oscillator_fault_count(), 0);
+}
+
+TEST_F(LinkEstimatorTest, IsolatedBadTimestampCostsOnlyItsSample) {
+  run_exchanges(60s);
+  for (const Duration error : std::initializer_list<Duration>{60ns, 300ns, 20us, 50ms, 1s, 1h}) {
+    for (const Duration signed_error : {error, -error}) {
+      SCOPED_TRACE(testing::Message() << "error " << signed_error.count() << " ns");
+      estimator.add_downstream_sample(read_remote(now), now + 100us + signed_error);
+      EXPECT_EQ(run_exchanges(5s), 0);
+      estimator.add_upstream_sample(now, read_remote(now + 100us) + signed_error);
+      EXPECT_EQ(run_exchanges(5s), 0);
+      expect_locked();
+    }
+  }
+  EXPECT_EQ(estimator.get_oscillator_fault_count() + estimator.get_route_change_count(), 0);
+}
+
+TEST_F(LinkEstimatorTest, RecoversFromABadTimestampDuringAcquisition) {
+  for (const Duration lead_time : std::initializer_list<Duration>{0s, 200ms, 600ms, 2s}) {
+    for (const Duration error : std::initializer_list<Duration>{3us, 50us, 1s}) {
+      SCOPED_TRACE(testing::Message()
+                   << error.count() << " ns after " << lead_time.count() << " ns");
+      estimator = make_estimator({.max_asymmetry_ns = 50});
+      run_exchanges(lead_time);
+      estimator.add_downstream_sample(read_remote(now) + error, now + 100us);
+      run_exchanges(60s);
+      EXPECT_EQ(run_exchanges(30s), 0);
+      expect_locked();
+    }
+  }
+}
+
+TEST_F(LinkEstimatorTest, AcceptsSamplesOutOfOrder) {
+  EXPECT_EQ(run_exchanges(120s, 1990ms), 0);
+  expect_locked();
+}
+
+TEST_F(LinkEstimatorTest, IntervalGrowsOverAGapAndRecovers) {
+  run_exchanges(60s);
+  now += 10min;
+  EXPECT_GT(compute_bound_ns(), kOscillator.max_drift_ppb_per_s * 600 * 600);
+  EXPECT_EQ(run_exchanges(5s), 0);
+  expect_locked();
+  EXPECT_EQ(estimator.get_oscillator_fault_count() + estimator.get_route_change_count(), 0);
+}
+
+TEST_F(LinkEstimatorTest, ResetKeepsTheFloor) {
+  run_exchanges(60s);
+  remote_offset += 5min;
+  estimator.reset_phase();
+  EXPECT_FALSE(estimator.compute_map(now));
+  EXPECT_EQ(run_exchanges(1500ms), 0);
+  EXPECT_LT(compute_bound_ns(), 500);
+  EXPECT_EQ(estimator.get_oscillator_fault_count(), 0);
+}
+
+TEST_F(LinkEstimatorTest, StepDoesNotDragTheEstimateBeforeItIsCounted) {
+  run_exchanges(60s);
+  remote_offset += 2us;
+  for (int count = 0; count < 100 && estimator.get_oscillator_fault_count() == 0; ++count) {
+    EXPECT_NEAR(compute_error_ns(), 2000, 20);
+    run_exchanges(kPeriod);
+  }
+  EXPECT_EQ(estimator.get_oscillator_fault_count(), 1);
+}
+
+TEST_F(LinkEstimatorTest, IntervalCoversAStepThatABurstHides) {
+  run_exchanges(60s);
+  remote_offset += 20us;
+  for (int count = 0; count < 8 * 16; ++count) {
+    downstream_queue = round_to_duration(random.draw_uniform({25e3, 2e6}));
+    run_exchanges(kPeriod);
+  }
+  EXPECT_TRUE(estimator.is_fault_suspected());
+  EXPECT_NEAR(compute_error_ns(), 20'000, 50);
+  EXPECT_TRUE(compute_map().error_ns.contains(compute_error_ns()));
+  EXPECT_TRUE(compute_map().error_ns.contains(0));
+}
+
+TEST_F(LinkEstimatorTest, KeepsPrecisionAfterAStepOfDecades) {
+  run_exchanges(60s);
+  remote_offset = 0s;
+  run_exchanges(10s);
+  EXPECT_EQ(run_exchanges(30s), 0);
+  expect_locked();
+}
+
+}  // namespace
+}  // namespace synctree
