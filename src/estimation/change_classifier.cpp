@@ -19,17 +19,22 @@ constexpr double kBurstMarginRatio = 4;
 /// `find_possible_phase_shift` uses this period, so that it follows a fault that is undone.
 constexpr double kRecentPeriodS = 4;
 constexpr int kMaxWindowCount = 8;
+/// An envelope is still in place if a later sample is within this fraction of the floor's shift.
+constexpr double kConcurrencySlackFraction = 0.125;
+/// A fit is not used while a rejected one is this many times sharper.
+constexpr double kMaxSharpnessLoss = 8;
 
 /// Returns false if one envelope may rest on samples from before the other's change.
 bool are_envelopes_concurrent(const ChangeEvidence& evidence, const EnvelopeFit& fit) {
+  const double slack_ns = kConcurrencySlackFraction * std::abs(evidence.floor.compute_shift(fit));
   return std::ranges::all_of(kDirections, [&](Direction direction) {
-    const Envelope& envelope = fit.envelopes[direction];
+    const auto delays_ns = fit.envelopes[direction].lowest.get_delays();
+    const double limit_ns =
+        std::max(delays_ns[LowestDelays::kMinCount - 1], delays_ns[0] + slack_ns);
     const double start_s = fit.envelopes[get_opposite(direction)].support_s.get_midpoint();
-    return std::ranges::any_of(evidence.history[direction].get_samples_since(start_s),
-                               [&](Sample sample) {
-                                 return fit.trend.detrend_delay(direction, sample) <=
-                                        envelope.lowest.get_delays()[LowestDelays::kMinCount - 1];
-                               });
+    return std::ranges::any_of(
+        evidence.history[direction].get_samples_since(start_s),
+        [&](Sample sample) { return fit.trend.detrend_delay(direction, sample) <= limit_ns; });
   });
 }
 
@@ -39,6 +44,7 @@ template <typename FitFunction>
 std::optional<EnvelopeFit> find_sharpest_fit(const ChangeEvidence& evidence,
                                              const FitFunction& fit_window) {
   std::optional<EnvelopeFit> best;
+  double least_margin_ns = std::numeric_limits<double>::infinity();
   double start_s = evidence.onset_s;
   for (int index = 0; index < kMaxWindowCount; ++index) {
     const Window window = get_window(evidence.history, start_s);
@@ -53,12 +59,11 @@ std::optional<EnvelopeFit> find_sharpest_fit(const ChangeEvidence& evidence,
       if (!has_enough_samples(later)) continue;
       fit = fit_window(later);
     }
-    if ((evidence.floor.is_above(fit) || evidence.floor.is_below(fit)) &&
-        !are_envelopes_concurrent(evidence, fit)) {
-      continue;
-    }
+    least_margin_ns = std::min(least_margin_ns, fit.get_margin_ns());
+    if (evidence.floor.has_moved(fit) && !are_envelopes_concurrent(evidence, fit)) continue;
     if (!best || fit.get_margin_ns() < best->get_margin_ns()) best = fit;
   }
+  if (best && best->get_margin_ns() > kMaxSharpnessLoss * least_margin_ns) return {};
   return best;
 }
 
@@ -101,11 +106,10 @@ std::optional<Change> classify_change(const ChangeEvidence& evidence) {
     return fit_envelopes(window, held_trend, evidence.noise_ns);
   });
   if (!free_fit || !floor_ns) return {};
-  const bool has_floor_moved =
-      evidence.floor.is_above(*free_fit) || evidence.floor.is_below(*free_fit);
+  const bool has_floor_moved = evidence.floor.has_moved(*free_fit);
   const bool has_rate_changed =
       !held_fit || held_fit->get_margin_ns() > kRateChangeMarginRatio * free_fit->get_margin_ns();
-  const double floor_shift_ns = std::abs(free_fit->get_round_trip_ns() - floor_ns->high);
+  const double floor_shift_ns = std::abs(evidence.floor.compute_shift(*free_fit));
   const double tolerance_ns =
       free_fit->get_tolerance_ns() + floor_ns->get_width() / 4 + evidence.noise_ns;
 

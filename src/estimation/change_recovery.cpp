@@ -114,7 +114,8 @@ void PhaseTracker::keep_route(const Change& change) {
 
 void PhaseTracker::change_route(const EnvelopeFit& fit) {
   const bool was_established =
-      floor_age_s_ >= kMinRouteAgeS || path_.has_changed_route() || path_.get_floor().is_below(fit);
+      !path_.is_superseded_by(fit) && (floor_age_s_ >= kMinRouteAgeS || path_.has_changed_route() ||
+                                       path_.get_floor().is_below(fit));
   ++route_change_count_;
   floor_age_s_ = now_s_ - fit.start_s;
   window_start_s_ = now_s_;

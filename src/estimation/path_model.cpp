@@ -107,7 +107,7 @@ BoundedValue PathModel::compute_floor(Direction direction, Interval round_trip_n
 }
 
 bool PathModel::matches_first_route(const EnvelopeFit& fit) const {
-  return first_floor_ && !first_floor_->is_above(fit) && !first_floor_->is_below(fit);
+  return first_floor_ && !first_floor_->has_moved(fit);
 }
 
 // Compares three hypotheses with the held phase: the new route is symmetric, only the downstream

@@ -28,6 +28,12 @@ class PathModel {
 
   [[nodiscard]] bool matches_first_route(const EnvelopeFit& fit) const;
   [[nodiscard]] bool has_changed_route() const { return first_floor_.has_value(); }
+  /// Returns true if the first floor was learned during a ramp of delay or frequency, or from a
+  /// bad timestamp: `fit` is above it and much sharper.
+  [[nodiscard]] bool is_superseded_by(const EnvelopeFit& fit) const {
+    return !first_floor_ && floor_.is_below(fit) &&
+           margin_ns_ > std::max(2 * fit.get_margin_ns(), floor_.compute_shift(fit) / 2);
+  }
   [[nodiscard]] bool is_symmetric() const { return !calibration_; }
   /// Returns the estimate of half of (downstream floor - upstream floor).
   [[nodiscard]] double compute_asymmetry(double half_round_trip_ns) const {

@@ -183,6 +183,7 @@ void PhaseTracker::review_window() {
   const EnvelopeFilter& filter = envelopes_.get_filter();
   const EnvelopeFit fit = fit_widest_envelopes(window, now_s_, noise_ns_);
   if (path_.get_floor().has_fallen(fit)) return start_diagnosis(now_s_, Trigger::kLowSamples);
+  if (path_.is_superseded_by(fit)) return apply_change({ChangeKind::kRoute, fit});
   if (path_.get_floor().is_below(fit) && get_common_confirmation_s() > (fit.start_s + now_s_) / 2 &&
       2 * filter.get_half_round_trip_ns() > fit.get_round_trip_ns() - fit.get_tolerance_ns()) {
     // The filter has followed a longer route across a gap or a restart.

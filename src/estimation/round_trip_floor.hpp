@@ -47,6 +47,14 @@ class RoundTripFloor {
   /// Returns true if the floor under `fit` is higher than this one, even with its margin.
   [[nodiscard]] bool is_below(const EnvelopeFit& fit) const;
 
+  [[nodiscard]] bool has_moved(const EnvelopeFit& fit) const {
+    return is_above(fit) || is_below(fit);
+  }
+  /// Returns the round trip of `fit` minus the lowest one so far.
+  [[nodiscard]] double compute_shift(const EnvelopeFit& fit) const {
+    return range_ns_ ? fit.get_round_trip_ns() - range_ns_->high : 0;
+  }
+
  private:
   OscillatorLimits limits_;
   double noise_ns_;
