@@ -29,7 +29,7 @@ ENDPOINTS = {
     "radio": (GENERATOR_ADDRESS, 2319),
 }
 SERVER_TABLE = '[server]\nallowed_networks = ["10.0.0.0/8"]\n'
-WARMUP_S = 3
+WARMUP_S = 5
 MAX_CLIENTS = 1_000_000
 NAMESPACE_VARIABLE = "SYNCTREE_CAPACITY_NAMESPACE"
 PIDFD_GETFD_SYSCALL = 438
@@ -151,12 +151,13 @@ class Testbed:
         )
         return path
 
-    def write_relay_config(self, max_clients: int, slot_count: int) -> Path:
+    def write_relay_config(self, slot_count: int = 0, **server_settings: int) -> Path:
+        settings = {"max_clients": MAX_CLIENTS, "worker_count": len(self.server_cpus)}
+        lines = "".join(f"{key} = {value}\n" for key, value in (settings | server_settings).items())
         return self.write_config(
             "relay",
             f"transmit_timestamp_slot_count = {slot_count}\n"
-            f"{format_parent('grandmaster')}{SERVER_TABLE}"
-            f"max_clients = {max_clients}\nworker_count = {len(self.server_cpus)}\n",
+            f"{format_parent('grandmaster')}{SERVER_TABLE}{lines}",
         )
 
     def get_server_prefix(self) -> list[str]:
@@ -169,10 +170,10 @@ class Testbed:
         )
 
     def start_relay(
-        self, max_clients: int = MAX_CLIENTS, slot_count: int = 0
+        self, slot_count: int = 0, **server_settings: int
     ) -> AbstractContextManager[Process]:
         return start_daemon(
-            self.get_server_prefix(), self.write_relay_config(max_clients, slot_count)
+            self.get_server_prefix(), self.write_relay_config(slot_count, **server_settings)
         )
 
     def start_radio(self) -> AbstractContextManager[Process]:
@@ -185,7 +186,7 @@ class Testbed:
             *self.get_server_prefix(),
             BIN_DIRECTORY / "synctree-packet-io",
             packet_path,
-            f"--config={self.write_relay_config(MAX_CLIENTS, 0)}",
+            f"--config={self.write_relay_config()}",
         ]
         with start_process(command, stdout=subprocess.PIPE) as process:
             if b"locked\n" not in (process.stdout or ()):

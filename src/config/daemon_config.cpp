@@ -166,6 +166,7 @@ void read_server(const TomlTable& table, DaemonConfig& config) {
   if (runtime.worker_count > 1 && runtime.transmit_timestamp_slot_count > 0) {
     table.throw_error("worker_count", "must be 1 if network.transmit_timestamp_slot_count is set");
   }
+  runtime.max_cpu_percent = table.get_integer("max_cpu_percent", runtime.max_cpu_percent, {1, 100});
   if (const auto interval_ms = table.find_number("poll_interval_ms", {0.1, 50})) {
     runtime.poll_interval = round_to_duration(*interval_ms * 1e6);
   }
@@ -304,6 +305,7 @@ std::optional<std::string_view> find_restart_only_change(const DaemonConfig& cur
       {"minor_version", current.node.port.minor_version == next.node.port.minor_version},
       {"[oscillator]", current.node.oscillator == next.node.oscillator},
       {"server.worker_count", current.runtime.worker_count == next.runtime.worker_count},
+      {"server.max_cpu_percent", current.runtime.max_cpu_percent == next.runtime.max_cpu_percent},
       {"server.poll_interval_ms", current.runtime.poll_interval == next.runtime.poll_interval},
       {"paths.clock_page", current.runtime.page_path == next.runtime.page_path},
       {"paths.control_socket", current.control_socket_path == next.control_socket_path},

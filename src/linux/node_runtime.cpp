@@ -141,6 +141,7 @@ class NodeRuntime::Implementation final : public NodeOutput, public TransportHan
     node_.handle_timestamp(token, transmit_time);
   }
   void handle_timeout(Instant now) override { node_.handle_timeout(now); }
+  void handle_load(const ServerLoad& load) override { node_.set_server_load(load); }
   [[nodiscard]] MonotonicTime get_next_timeout() const override { return node_.get_next_timeout(); }
 
   void start_phc_output(EventLoop& loop, const NodeConfig& config) {

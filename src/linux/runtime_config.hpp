@@ -32,6 +32,9 @@ struct RuntimeConfig {
   /// Threads that serve clients, the node's own included: 1 to `kMaxWorkerCount`. Clients are
   /// assigned by address, and each thread admits an equal share of `max_clients`.
   std::uint32_t worker_count = 1;
+  /// A serving thread denies grants that would raise its CPU time above this share of one core. The
+  /// rest absorbs grant requests and variation in the cost of a packet. See journal/admission.md.
+  std::uint32_t max_cpu_percent = 85;
   /// A server reads its sockets at least this often, which limits the latency of its replies.
   /// Timestamps are taken at the port, so that latency does not affect accuracy.
   Duration poll_interval = 4ms;

@@ -52,6 +52,7 @@ class ServerWorker final : private TransportHandler {
   void handle_packet(Instant now, const IncomingPacket& packet) override;
   void handle_timestamp(TimestampToken token, OscillatorTime transmit_time) override;
   void handle_timeout(Instant now) override;
+  void handle_load(const ServerLoad& load) override { server_.set_load(load); }
   [[nodiscard]] MonotonicTime get_next_timeout() const override;
 
   const SnapshotChannel& snapshots_;

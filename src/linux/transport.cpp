@@ -1,6 +1,7 @@
 #include "linux/transport.hpp"
 
 #include "linux/event_loop.hpp"
+#include "linux/posix_clock.hpp"
 #include "wire/message.hpp"
 
 namespace synctree {
@@ -50,7 +51,8 @@ Transport::Transport(const RuntimeConfig& config, Role role, std::uint32_t worke
       timestamp_mode_(config.timestamp_mode),
       is_server_(role != Role::kRadio),
       poll_interval_(config.poll_interval),
-      timestamp_table_(is_server_ ? kServerTableCapacity : kRadioTableCapacity) {
+      timestamp_table_(is_server_ ? kServerTableCapacity : kRadioTableCapacity),
+      load_meter_(config.max_cpu_percent / 100.0) {
   if (config.transmit_timestamp_slot_count > 0) {
     pacer_ = std::make_unique<TransmitPacer>(config.transmit_timestamp_slot_count);
   }
@@ -58,6 +60,9 @@ Transport::Transport(const RuntimeConfig& config, Role role, std::uint32_t worke
 
 void Transport::poll_sockets() {
   poll_time_ = read_monotonic_time();
+  if (is_server_ && load_meter_.is_sample_due(poll_time_)) {
+    handler_.handle_load(load_meter_.sample_load(poll_time_, read_clock(CLOCK_THREAD_CPUTIME_ID)));
+  }
   receive_timestamps();
   const bool has_event_packets = receive_event_packets();
   has_backlog_ = has_event_backlog_;
@@ -65,7 +70,9 @@ void Transport::poll_sockets() {
     general_poll_time_ = poll_time_;
     has_backlog_ |= receive_packets(Channel::kGeneral) == kBatchCapacity;
   }
-  has_backlog_ |= run_timeouts();
+  const bool has_timeout_backlog = run_timeouts();
+  has_backlog_ |= has_timeout_backlog;
+  load_meter_.record_poll(has_event_backlog_ || has_timeout_backlog);
 }
 
 bool Transport::receive_event_packets() {
@@ -123,6 +130,7 @@ std::size_t Transport::receive_packets(Channel channel) {
   ReceiveBatch& batch = buffers_.receive_batch;
   const std::size_t count = batch.receive_messages(sockets_.get_descriptor(channel));
   if (count == 0) return 0;
+  load_meter_.record_work(count * kReceiveWork);
   if (channel == Channel::kEvent) {
     oscillator_.prepare_conversion();
   } else {
@@ -153,6 +161,7 @@ void Transport::receive_timestamps() {
   ReceiveBatch& batch = buffers_.receive_batch;
   for (std::size_t count = kBatchCapacity; count == kBatchCapacity;) {
     count = batch.receive_messages(sockets_.get_descriptor(Channel::kEvent), MSG_ERRQUEUE);
+    load_meter_.record_work(count * kTimestampWork);
     if (count > 0) oscillator_.prepare_conversion();
     for (std::size_t index = 0; index < count; ++index) {
       const auto id = batch.find_timestamp_id(index);
@@ -221,6 +230,7 @@ void Transport::flush_batch(Channel channel) {
     sockets_.restart_timestamp_counter();
     timestamp_table_.restart_counter();
   }
+  load_meter_.record_work(batch.size() * kSendWork);
   batch.clear();
 }
 

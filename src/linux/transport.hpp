@@ -3,6 +3,7 @@
 
 #include <memory>
 
+#include "linux/load_meter.hpp"
 #include "linux/oscillator.hpp"
 #include "linux/packet_buffers.hpp"
 #include "linux/port_sockets.hpp"
@@ -18,6 +19,8 @@ class TransportHandler {
   virtual void handle_packet(Instant now, const IncomingPacket& packet) = 0;
   virtual void handle_timestamp(TimestampToken token, OscillatorTime transmit_time) = 0;
   virtual void handle_timeout(Instant now) = 0;
+  /// Called on a server before its first packet, and then every `LoadMeter::kSampleInterval`.
+  virtual void handle_load(const ServerLoad& /*load*/) {}
   [[nodiscard]] virtual MonotonicTime get_next_timeout() const = 0;
 };
 
@@ -75,6 +78,7 @@ class Transport final : public PacketSink {
   MonotonicTime general_packet_time_;  ///< Of the last general packet, sent or received.
   TransmitTimestampTable timestamp_table_;
   std::unique_ptr<TransmitPacer> pacer_;
+  LoadMeter load_meter_;
   RuntimeCounters counters_;
 };
 

@@ -253,6 +253,10 @@ void Node::reconfigure(Instant now, const NodeConfig& config) {
 
 void Node::set_draining(bool draining) { implementation_->is_draining_ = draining; }
 
+void Node::set_server_load(const ServerLoad& load) {
+  if (implementation_->server_) implementation_->server_->set_load(load);
+}
+
 void Node::reset_clock(Instant now) {
   Implementation& node = *implementation_;
   node.clock_.reset();

@@ -44,6 +44,8 @@ class Node {
   /// `config` keeps the role, identity and oscillator. Unchanged parents keep their measurements.
   void reconfigure(Instant now, const NodeConfig& config);
   void set_draining(bool draining);
+  /// See `Server::set_load`. A radio ignores it.
+  void set_server_load(const ServerLoad& load);
   /// Discards the knowledge of time and starts a new, free-running page epoch.
   void reset_clock(Instant now);
   /// Reports that the oscillator may have jumped by up to `max_jump_ns` in either direction.

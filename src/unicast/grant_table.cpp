@@ -1,6 +1,7 @@
 #include "unicast/grant_table.hpp"
 
 #include <algorithm>
+#include <numeric>
 
 namespace synctree {
 namespace {
@@ -43,6 +44,8 @@ Grantee& GrantTable::add_grantee(const Grantee& grantee, MonotonicTime now) {
   slot.grantee.slot_index = slot_index;
   slot.grantee.in_table = true;
   slot.grantee.rank = grantee.compute_rank(now);
+  slot.grantee.work_rate = grantee.compute_work_rate(now);
+  get_rank_work_rate(slot.grantee.rank) += slot.grantee.work_rate;
   slot.deadline = grantee.compute_deadline(now);
   by_endpoint_.insert(slot);
   by_deadline_.insert(slot);
@@ -57,11 +60,14 @@ void GrantTable::reindex_grantee(Grantee& grantee, MonotonicTime now) {
     return;
   }
   Slot& slot = slots_[grantee.slot_index];
+  get_rank_work_rate(grantee.rank) -= grantee.work_rate;
   if (const AdmissionRank rank = grantee.compute_rank(now); rank != slot.grantee.rank) {
     get_rank_list(slot.grantee.rank).erase(SlotList::s_iterator_to(slot));
     slot.grantee.rank = rank;
     get_rank_list(rank).push_back(slot);
   }
+  grantee.work_rate = grantee.compute_work_rate(now);
+  get_rank_work_rate(grantee.rank) += grantee.work_rate;
   by_deadline_.erase(by_deadline_.iterator_to(slot));
   slot.deadline = grantee.compute_deadline(now);
   by_deadline_.insert(by_deadline_.end(), slot);
@@ -73,6 +79,7 @@ void GrantTable::remove_grantee(Grantee& grantee) {
   by_endpoint_.erase(by_endpoint_.iterator_to(slot));
   by_deadline_.erase(by_deadline_.iterator_to(slot));
   get_rank_list(slot.grantee.rank).erase(SlotList::s_iterator_to(slot));
+  get_rank_work_rate(grantee.rank) -= grantee.work_rate;
   slot.grantee.in_table = false;
   free_slots_.push_back(slot);
   cache_next_deadline();
@@ -80,6 +87,15 @@ void GrantTable::remove_grantee(Grantee& grantee) {
 
 std::size_t GrantTable::get_count(AdmissionRank rank) const {
   return by_rank_.at(static_cast<std::size_t>(rank)).size();
+}
+
+std::uint64_t GrantTable::get_work_rate() const {
+  return std::reduce(work_rate_by_rank_.begin(), work_rate_by_rank_.end());
+}
+
+std::uint64_t GrantTable::get_preemptible_work_rate(AdmissionRank rank) const {
+  return std::reduce(work_rate_by_rank_.begin(),
+                     work_rate_by_rank_.begin() + static_cast<int>(rank));
 }
 
 GrantTable::Slot& GrantTable::allocate_slot() {
@@ -104,6 +120,10 @@ GrantTable::Slot& GrantTable::get_lowest_slot() {
 
 GrantTable::SlotList& GrantTable::get_rank_list(AdmissionRank rank) {
   return by_rank_.at(static_cast<std::size_t>(rank));
+}
+
+std::uint64_t& GrantTable::get_rank_work_rate(AdmissionRank rank) {
+  return work_rate_by_rank_.at(static_cast<std::size_t>(rank));
 }
 
 void GrantTable::cache_next_deadline() {

@@ -32,7 +32,7 @@ class GrantTable {
 
   /// Copies `grantee` into a slot. Its endpoint must not be in the table.
   Grantee& add_grantee(const Grantee& grantee, MonotonicTime now);
-  /// Recomputes the rank and deadline of `grantee`, or removes it if that is due.
+  /// Recomputes the rank, work rate and deadline of `grantee`, or removes it if that is due.
   void reindex_grantee(Grantee& grantee, MonotonicTime now);
   void remove_grantee(Grantee& grantee);
 
@@ -48,6 +48,10 @@ class GrantTable {
   [[nodiscard]] MonotonicTime get_next_deadline() const { return next_deadline_; }
   [[nodiscard]] std::size_t get_size() const { return by_endpoint_.size(); }
   [[nodiscard]] std::size_t get_count(AdmissionRank rank) const;
+  /// Returns the sum of `Grantee::work_rate`.
+  [[nodiscard]] std::uint64_t get_work_rate() const;
+  /// Returns the part of that sum that a client of `rank` may preempt.
+  [[nodiscard]] std::uint64_t get_preemptible_work_rate(AdmissionRank rank) const;
 
  private:
   // The indexes never outlive the slots, so the hooks need not check for that.
@@ -90,6 +94,7 @@ class GrantTable {
   Slot& allocate_slot();
   Slot& get_lowest_slot();
   SlotList& get_rank_list(AdmissionRank rank);
+  std::uint64_t& get_rank_work_rate(AdmissionRank rank);
   void cache_next_deadline();
 
   boost::container::deque<Slot, void, BlockOptions> slots_;
@@ -99,6 +104,7 @@ class GrantTable {
   /// Read after every packet, so it is kept here instead of in a distant slot.
   MonotonicTime next_deadline_ = MonotonicTime::max();
   std::array<SlotList, kAdmissionRankCount> by_rank_;
+  std::array<std::uint64_t, kAdmissionRankCount> work_rate_by_rank_{};
   SlotList free_slots_;
 };
 

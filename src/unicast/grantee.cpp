@@ -1,6 +1,9 @@
 #include "unicast/grantee.hpp"
 
 #include <algorithm>
+#include <cmath>
+
+#include "unicast/server_load.hpp"
 
 namespace synctree {
 namespace {
@@ -10,6 +13,8 @@ namespace {
 constexpr int kIdlePeriodCount = 4;
 constexpr Duration kMinIdleTimeout = 10s;
 constexpr Duration kMaxIdleTimeout = 64s;
+// A standby does not state its active rate, so the default rate of a radio is reserved for it.
+constexpr double kPromotedRateHz = 16;
 
 }  // namespace
 
@@ -22,6 +27,16 @@ void Grantee::set_session(const std::optional<SessionTlv>& new_session) {
     for (Grant* grant : {&announce, &sync, &delay_resp}) grant->cancel();
   }
   session = new_session;
+}
+
+void Grantee::restore_grants(const Grantee& previous) {
+  session = previous.session;
+  announce = previous.announce;
+  sync = previous.sync;
+  delay_resp = previous.delay_resp;
+  next_announce_time = previous.next_announce_time;
+  next_sync_time = previous.next_sync_time;
+  request_limiter = previous.request_limiter;
 }
 
 void Grantee::pause_announce(MonotonicTime now) {
@@ -53,13 +68,26 @@ Grant* Grantee::find_grant(MessageType type) {
   }
 }
 
+bool Grantee::is_standby(MonotonicTime now) const {
+  return session ? session->is_standby : !sync.is_valid(now) && !delay_resp.is_valid(now);
+}
+
 AdmissionRank Grantee::compute_rank(MonotonicTime now) const {
-  const bool is_standby =
-      session ? session->is_standby : !sync.is_valid(now) && !delay_resp.is_valid(now);
   if (session && session->is_relay) {
-    return is_standby ? AdmissionRank::kStandbyRelay : AdmissionRank::kActiveRelay;
+    return is_standby(now) ? AdmissionRank::kStandbyRelay : AdmissionRank::kActiveRelay;
   }
-  return is_standby ? AdmissionRank::kStandbyRadio : AdmissionRank::kActiveRadio;
+  return is_standby(now) ? AdmissionRank::kStandbyRadio : AdmissionRank::kActiveRadio;
+}
+
+std::uint32_t Grantee::compute_work_rate(MonotonicTime now) const {
+  const double min_rate_hz = is_standby(now) ? kPromotedRateHz : 0;
+  const double request_rate_hz = std::max(delay_resp.get_rate_hz(now), min_rate_hz);
+  const double sync_rate_hz = std::max(sync.get_rate_hz(now), min_rate_hz);
+  double rate = request_rate_hz * (kReceiveWork + kSendWork);
+  rate += uses_short_exchange() ? request_rate_hz * kTimestampWork
+                                : sync_rate_hz * (2 * kSendWork + kTimestampWork);
+  if (receives_announce(now)) rate += announce.get_rate_hz(now) * kSendWork;
+  return static_cast<std::uint32_t>(std::ceil(rate));
 }
 
 MonotonicTime Grantee::compute_removal_time() const {

@@ -26,6 +26,9 @@ struct Grant {
 
   [[nodiscard]] bool is_valid(MonotonicTime now) const { return now < expiry; }
   [[nodiscard]] Duration get_period() const { return to_period(log_interval); }
+  [[nodiscard]] double get_rate_hz(MonotonicTime now) const {
+    return is_valid(now) ? 1 / to_seconds(get_period()) : 0;
+  }
   void cancel() { expiry = MonotonicTime::min(); }
 };
 
@@ -48,6 +51,7 @@ struct Grantee {
 
   // Maintained by `GrantTable`.
   std::uint32_t slot_index = 0;
+  std::uint32_t work_rate = 0;
   AdmissionRank rank = AdmissionRank::kStandbyRadio;
   bool in_table = false;
 
@@ -73,6 +77,8 @@ struct Grantee {
   [[nodiscard]] MonotonicTime get_last_expiry() const;
   /// A change between a standard and a synctree client cancels the grants of the former kind.
   void set_session(const std::optional<SessionTlv>& new_session);
+  /// Reverts the session, the grants and their schedules to those of `previous`.
+  void restore_grants(const Grantee& previous);
   /// Stops Announce until a ptp4l client has timed out and restarted its selection.
   void pause_announce(MonotonicTime now);
   /// Call after each Announce. ptp4l 3.1 requests no grants from a parent that it selects while
@@ -80,7 +86,10 @@ struct Grantee {
   void end_announce_period(MonotonicTime now);
   /// Returns null if `type` cannot be granted.
   [[nodiscard]] Grant* find_grant(MessageType type);
+  [[nodiscard]] bool is_standby(MonotonicTime now) const;
   [[nodiscard]] AdmissionRank compute_rank(MonotonicTime now) const;
+  /// Returns the work units per second to reserve. A standby is counted as if it were promoted.
+  [[nodiscard]] std::uint32_t compute_work_rate(MonotonicTime now) const;
   /// Returns when the server removes this grantee, unless it receives another message from it.
   [[nodiscard]] MonotonicTime compute_removal_time() const;
   /// Returns the time of the next transmission, expiry or removal.

@@ -8,10 +8,13 @@
 namespace synctree {
 namespace {
 
-/// A denial costs more to send than a request to receive. 5,000 per second is about 2% of a core;
+/// A denial costs more to send than a request to receive. 5,000 per second is about 4% of a core;
 /// a client that gets no answer retries as it does after a denial.
 constexpr Duration kDenialPeriod = 200us;
 constexpr int kDenialBurstCount = 1000;
+/// Above this load, a tenth as many denials are sent, which leaves the headroom to the grantees.
+constexpr double kBusyCpuShare = 0.75;
+constexpr int kBusyDenialDivisor = 10;
 /// ptp4l sends up to three Signaling messages in each query interval.
 constexpr Duration kSignalingPeriod = 50ms;
 constexpr int kSignalingBurstCount = 32;
@@ -73,6 +76,13 @@ void Negotiator::reconfigure(const ServerConfig& config) {
   while (table_.get_size() > config_.max_clients) cancel_grantee(table_.get_lowest_grantee());
 }
 
+void Negotiator::set_load(const ServerLoad& load) {
+  load_ = load;
+  while (load.is_overloaded && table_.get_work_rate() > load.max_work_rate) {
+    cancel_grantee(table_.get_lowest_grantee());
+  }
+}
+
 void Negotiator::handle_signaling(MonotonicTime now, const Endpoint& source,
                                   const Message& message) {
   if (!message.is_addressed_to(port_.get_identity()) ||
@@ -102,8 +112,7 @@ void Negotiator::handle_signaling(MonotonicTime now, const Endpoint& source,
   if (grantee == nullptr) {
     handle_new_client(now, source, message, response);
   } else {
-    negotiate(now, message, *grantee, response);
-    table_.reindex_grantee(*grantee, now);
+    handle_grantee(now, message, *grantee, response);
   }
   send_response(now, source, response, grantee != nullptr);
 }
@@ -126,8 +135,10 @@ void Negotiator::handle_new_client(MonotonicTime now, const Endpoint& source,
                                    const Message& message, Message& response) {
   Grantee candidate{.endpoint = source, .identity = message.source_port, .admission_time = now};
   negotiate(now, message, candidate, response);
+  const AdmissionRank rank = candidate.compute_rank(now);
   if (candidate.compute_removal_time() > now && !snapshot_.status.draining &&
-      reserve_slot(candidate.compute_rank(now))) {
+      reserve_work(rank, table_.get_work_rate(), candidate.compute_work_rate(now)) &&
+      reserve_slot(rank)) {
     candidate.generation = allocate_generation();
     // A Follow_Up must not match a Sync that was sent under an earlier grant.
     candidate.sync.next_sequence_id = static_cast<std::uint16_t>(random_());
@@ -135,6 +146,27 @@ void Negotiator::handle_new_client(MonotonicTime now, const Endpoint& source,
     return;
   }
   for (NegotiationTlv& answer : response.negotiations) answer.duration_s = 0;
+}
+
+void Negotiator::handle_grantee(MonotonicTime now, const Message& message, Grantee& grantee,
+                                Message& response) {
+  const Grantee previous = grantee;
+  const std::uint64_t previous_total = table_.get_work_rate();
+  negotiate(now, message, grantee, response);
+  // With its new rank in the table, the grantee cannot preempt itself.
+  table_.reindex_grantee(grantee, now);
+  if (!grantee.in_table || grantee.work_rate <= previous.work_rate ||
+      reserve_work(grantee.rank, previous_total, grantee.work_rate - previous.work_rate)) {
+    return;
+  }
+  grantee.restore_grants(previous);
+  for (NegotiationTlv& answer : response.negotiations) {
+    answer.duration_s = 0;
+    Grant* grant = grantee.find_grant(answer.message_type);
+    if (grant != nullptr && answer.action == NegotiationAction::kAcknowledgeCancel) grant->cancel();
+  }
+  if (!grantee.session && grantee.is_standby(now)) grantee.pause_announce(now);
+  table_.reindex_grantee(grantee, now);
 }
 
 void Negotiator::negotiate(MonotonicTime now, const Message& message, Grantee& grantee,
@@ -186,6 +218,18 @@ bool Negotiator::reserve_slot(AdmissionRank rank) {
   return preempted != nullptr;
 }
 
+bool Negotiator::reserve_work(AdmissionRank rank, std::uint64_t previous_total,
+                              std::uint32_t increase) {
+  // A dip of the estimate below the granted total preempts no more than `increase` requires.
+  const std::uint64_t free_rate = std::max(load_.max_work_rate, previous_total) - previous_total;
+  if (increase <= free_rate) return true;
+  const std::uint64_t deficit = increase - free_rate;
+  if (deficit > table_.get_preemptible_work_rate(rank)) return false;
+  const std::uint64_t target_rate = table_.get_work_rate() - deficit;
+  while (table_.get_work_rate() > target_rate) cancel_grantee(table_.get_lowest_grantee());
+  return true;
+}
+
 void Negotiator::cancel_grantee(Grantee& grantee) {
   Message message;
   message.type = MessageType::kSignaling;
@@ -209,8 +253,9 @@ void Negotiator::send_response(MonotonicTime now, const Endpoint& destination,
   }
   if (has_grant) ++grant_count_;
   if (has_denial) ++denial_count_;
+  const int divisor = load_.cpu_share > kBusyCpuShare ? kBusyDenialDivisor : 1;
   if (is_grantee || has_grant ||
-      denial_limiter_.try_acquire(now, kDenialPeriod, kDenialBurstCount)) {
+      denial_limiter_.try_acquire(now, kDenialPeriod * divisor, kDenialBurstCount / divisor)) {
     port_.send_message(destination, response);
   }
 }

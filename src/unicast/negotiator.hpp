@@ -6,6 +6,7 @@
 
 #include "unicast/grant_table.hpp"
 #include "unicast/server_config.hpp"
+#include "unicast/server_load.hpp"
 #include "unicast/service_snapshot.hpp"
 #include "wire/message_port.hpp"
 
@@ -27,6 +28,9 @@ class Negotiator {
 
   /// Cancels the grantees that `config` excludes.
   void reconfigure(const ServerConfig& config);
+  /// In overload, cancels the lowest grantees until the rest fit `load.max_work_rate`.
+  void set_load(const ServerLoad& load);
+  [[nodiscard]] const ServerLoad& get_load() const { return load_; }
   void handle_signaling(MonotonicTime now, const Endpoint& source, const Message& message);
   void cancel_grants();
   /// Returns a value for `Grantee::generation` that no recent token has.
@@ -39,6 +43,8 @@ class Negotiator {
   [[nodiscard]] bool is_allowed(const IpAddress& address) const;
   void handle_new_client(MonotonicTime now, const Endpoint& source, const Message& message,
                          Message& response);
+  void handle_grantee(MonotonicTime now, const Message& message, Grantee& grantee,
+                      Message& response);
   /// Applies the TLVs of `message` to `grantee`, and appends their answers to `response`.
   void negotiate(MonotonicTime now, const Message& message, Grantee& grantee, Message& response);
   /// Returns the granted duration, or zero for a denial.
@@ -46,12 +52,16 @@ class Negotiator {
                                       Grantee& grantee);
   /// Returns whether a slot is free for a client of `rank`, after any preemption.
   bool reserve_slot(AdmissionRank rank);
+  /// Returns whether a client of `rank` may raise the granted work rate from `previous_total` by
+  /// `increase`, after any preemption.
+  bool reserve_work(AdmissionRank rank, std::uint64_t previous_total, std::uint32_t increase);
   void cancel_grantee(Grantee& grantee);
   void send_response(MonotonicTime now, const Endpoint& destination, const Message& response,
                      bool is_grantee);
   Duration draw_phase(Duration period);
 
   ServerConfig config_;
+  ServerLoad load_;
   MessagePort& port_;
   GrantTable& table_;
   const ServiceSnapshot& snapshot_;

@@ -147,8 +147,8 @@ std::vector<ClientStatus> Server::list_clients(Instant now) const {
   table_.visit_grantees([&](const Grantee& grantee) {
     const Grant& grant =
         grantee.delay_resp.is_valid(now.monotonic) ? grantee.delay_resp : grantee.sync;
-    const double rate_hz = grant.is_valid(now.monotonic) ? std::ldexp(1.0, -grant.log_interval) : 0;
-    clients.push_back({grantee.endpoint, grantee.identity, grantee.session, rate_hz,
+    clients.push_back({grantee.endpoint, grantee.identity, grantee.session,
+                       grant.get_rate_hz(now.monotonic),
                        std::max(grantee.get_last_expiry(), now.monotonic) - now.monotonic});
   });
   std::ranges::sort(clients, {}, &ClientStatus::endpoint);

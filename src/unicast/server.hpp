@@ -47,6 +47,8 @@ class Server {
 
   void reconfigure(const ServerConfig& config);
   void set_snapshot(const ServiceSnapshot& snapshot);
+  /// Limits admission by the thread's measured load. In overload, sends CANCEL to the excess.
+  void set_load(const ServerLoad& load) { negotiator_.set_load(load); }
   /// Sends CANCEL to every grantee and removes it, before an orderly exit.
   void cancel_grants();
 

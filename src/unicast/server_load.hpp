@@ -1,0 +1,22 @@
+// The cost model of admission, and the measured load of a server's thread.
+#pragma once
+
+#include <cstdint>
+#include <limits>
+
+namespace synctree {
+
+/// Relative CPU costs of the socket operations, in work units. See journal/admission.md.
+inline constexpr std::uint32_t kReceiveWork = 1;
+inline constexpr std::uint32_t kSendWork = 6;
+inline constexpr std::uint32_t kTimestampWork = 1;
+
+/// With the default values, only `max_clients` limits admission.
+struct ServerLoad {
+  /// Work units per second that all grants together may require.
+  std::uint64_t max_work_rate = std::numeric_limits<std::uint64_t>::max();
+  double cpu_share = 0;        ///< The thread's recent share of one core.
+  bool is_overloaded = false;  ///< The thread persistently fails to serve its grants.
+};
+
+}  // namespace synctree

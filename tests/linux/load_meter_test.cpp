@@ -1,0 +1,66 @@
+#include "linux/load_meter.hpp"
+
+#include <gtest/gtest.h>
+
+namespace synctree {
+namespace {
+
+class LoadMeterTest : public testing::Test {
+ protected:
+  void run_intervals(int count, double work_rate, double cpu_share, bool has_backlog = false,
+                     Duration interval = LoadMeter::kSampleInterval) {
+    for (int index = 0; index < count; ++index) {
+      meter.record_work(static_cast<std::uint64_t>(work_rate * to_seconds(interval)));
+      meter.record_poll(has_backlog);
+      now += interval;
+      cpu_time += round_to_duration(cpu_share * to_nanoseconds(interval));
+      ASSERT_TRUE(meter.is_sample_due(now));
+      load = meter.sample_load(now, cpu_time);
+    }
+  }
+
+  [[nodiscard]] double get_max_work_rate() const { return static_cast<double>(load.max_work_rate); }
+
+  MonotonicTime now{1000s};
+  Duration cpu_time = 5s;
+  LoadMeter meter{0.8};
+  ServerLoad load = meter.sample_load(now, cpu_time);
+};
+
+TEST_F(LoadMeterTest, AdmissionConvergesToTheCpuLimitFromBelow) {
+  double cpu_share = 0;
+  for (int index = 0; index < 16; ++index) {
+    cpu_share = 0.02 + get_max_work_rate() * 1e-6;
+    EXPECT_LE(cpu_share, 0.8);
+    run_intervals(1, get_max_work_rate(), cpu_share);
+  }
+  EXPECT_GT(cpu_share, 0.78);
+}
+
+TEST_F(LoadMeterTest, FollowsARiseOfTheCost) {
+  run_intervals(40, 400'000, 0.4);
+  run_intervals(40, 400'000, 1);
+  EXPECT_NEAR(get_max_work_rate(), 320'000, 5000);
+}
+
+TEST_F(LoadMeterTest, ThreadWithATenthOfABusyCoreKeepsItsCapacity) {
+  run_intervals(40, 30'000, 0.1, true);
+  EXPECT_NEAR(get_max_work_rate(), 240'000, 5000);
+}
+
+TEST_F(LoadMeterTest, OtherWorkOnTheThreadLeavesAMinimumCapacity) {
+  run_intervals(40, 0, 1);
+  EXPECT_EQ(load.max_work_rate, 16'384);
+}
+
+TEST_F(LoadMeterTest, OnlyAPersistentBacklogIsOverload) {
+  run_intervals(1, 0, 0, true, 60s);
+  EXPECT_FALSE(load.is_overloaded);
+  run_intervals(3, 400'000, 1, true);
+  EXPECT_TRUE(load.is_overloaded);
+  run_intervals(1, 400'000, 1);
+  EXPECT_FALSE(load.is_overloaded);
+}
+
+}  // namespace
+}  // namespace synctree

@@ -1,0 +1,93 @@
+#include "server_harness.hpp"
+
+namespace synctree::samples {
+namespace {
+
+constexpr std::uint64_t kShortExchangeWork = kReceiveWork + kSendWork + kTimestampWork;
+
+class LoadAdmissionTest : public ServerTest {
+ protected:
+  /// `radio_count` is in short exchange clients at 16 exchanges per second.
+  void set_capacity(std::uint64_t radio_count, bool is_overloaded = false) {
+    server.set_load(
+        {.max_work_rate = radio_count * 16 * kShortExchangeWork, .is_overloaded = is_overloaded});
+  }
+
+  /// Returns how many of `count` new clients are granted.
+  int offer_clients(int count, std::optional<SessionTlv> session, std::int8_t log_interval = -4) {
+    int granted_count = 0;
+    for (int index = 0; index < count; ++index) {
+      if (request_grants(next_client++, session, log_interval) > 0) ++granted_count;
+    }
+    return granted_count;
+  }
+
+  std::uint32_t next_client = 1;
+};
+
+TEST_F(LoadAdmissionTest, AdmitsByTheCostOfTheExchangeAndItsRate) {
+  set_capacity(80);
+  EXPECT_EQ(offer_clients(100, kActiveRadio), 80);
+  server.cancel_grants();
+  EXPECT_EQ(offer_clients(100, kActiveRadio, -7), 10);
+  server.cancel_grants();
+  EXPECT_EQ(offer_clients(100, kStandardClient), 31);
+  run_for(61s);
+  EXPECT_EQ(offer_clients(100, kActiveRadio), 80);
+}
+
+TEST_F(LoadAdmissionTest, RenewsAndPromotesAfterTheCapacityFalls) {
+  set_capacity(10);
+  ASSERT_EQ(offer_clients(20, kStandbyRadio, -2), 10);
+  set_capacity(5);
+  EXPECT_GT(request_grants(1, kStandbyRadio, -2), 0);
+  for (std::uint32_t client = 1; client <= 10; ++client)
+    EXPECT_GT(request_grants(client, kActiveRadio), 0);
+  EXPECT_EQ(server.get_counters().active_client_count, 10);
+}
+
+TEST_F(LoadAdmissionTest, DeniedRateIncreaseKeepsThePreviousGrant) {
+  set_capacity(10);
+  ASSERT_EQ(offer_clients(2, kStandardClient), 2);
+  EXPECT_EQ(request_grants(1, kStandardClient, -7), 0);
+  EXPECT_GT(request_grants(2, kStandardClient, -5), 0);
+  run_for(2s);
+  EXPECT_EQ(count_sent(MessageType::kSync, 1), 32);
+  EXPECT_EQ(count_sent(MessageType::kSync, 2), 64);
+}
+
+TEST_F(LoadAdmissionTest, PreemptsOnlyTheLowerRankedWorkThatARequestNeeds) {
+  set_capacity(10);
+  offer_clients(4, kActiveRadio);
+  offer_clients(6, kStandbyRadio);
+  EXPECT_EQ(offer_clients(1, kActiveRadio, -7), 0);
+  EXPECT_EQ(server.get_counters().standby_client_count, 6);
+  set_capacity(8);
+  EXPECT_EQ(offer_clients(1, kActiveRadio, -5), 1);
+  EXPECT_EQ(server.get_counters().standby_client_count, 4);
+  EXPECT_GT(request_grants(8, kActiveRadio, -5), 0);  // The newest standby.
+  EXPECT_EQ(server.get_counters().standby_client_count, 2);
+  EXPECT_NE(send_delay_req(8, 1), nullptr);
+  EXPECT_EQ(offer_clients(1, kStandbyRelay, -6), 1);
+  EXPECT_EQ(server.get_counters().active_client_count, 4);
+}
+
+TEST_F(LoadAdmissionTest, OverloadCancelsTheNewestExcessGrants) {
+  offer_clients(10, kActiveRadio);
+  set_capacity(10, true);
+  EXPECT_EQ(get_client_count(), 10);
+  set_capacity(7, true);
+  EXPECT_EQ(sent.back().message.negotiations.at(0).action, NegotiationAction::kCancel);
+  EXPECT_NE(send_delay_req(7, 1), nullptr);
+  EXPECT_EQ(send_delay_req(8, 1), nullptr);
+}
+
+TEST_F(LoadAdmissionTest, BusyServerSendsFewerDenials) {
+  server.set_load({.max_work_rate = 0, .cpu_share = 0.9});
+  offer_clients(1000, kActiveRadio);
+  EXPECT_EQ(server.get_counters().denial_count, 1000);
+  EXPECT_EQ(sent.size(), 100);
+}
+
+}  // namespace
+}  // namespace synctree::samples
