@@ -29,6 +29,9 @@ on one machine. The rejected options were rejected by analysis, not built.
 An exchange is one wake-up and four system calls, and 61% of the samples are in the kernel. The
 wake-up with cold caches is the cost; no function of ours is above 3%.
 
+With a standby parent as well, `./run bench footprint` gave 852 KiB and 0.266%, 0.238% and 0.235% at
+a load average of about 55. The goal of 0.1% is missed. An idle host was not measured.
+
 ## What failed
 
 - The check that no two configured paths are equal also compared absent paths, so the daemon refused
@@ -42,3 +45,11 @@ wake-up with cold caches is the cost; no function of ours is above 3%.
 29 variants of a configuration and 25 of a scenario (line endings, byte order mark, quoting, letter
 case and so on) gave no crash and no silent misread of a scenario. The rejected ones are invalid TOML or
 have a wrong type or value, and each message names the line.
+
+`tests/fuzz/run.sh 3600 state_file` ran 46,968,340 inputs under ASan and UBSan, with no failure.
+
+## Installation
+
+In a minimal Debian 12 chroot, a user with sudo ran `./run package`. The packages installed with apt,
+ran the demo and purged cleanly. systemd and udev were not running, so the unit has only been checked
+with `systemd-analyze`, and the udev rule has never been applied.
