@@ -13,6 +13,8 @@ namespace synctree::lab {
 namespace {
 
 // The G.8275.2 profile, in option names that both 3.1 and 4.x accept.
+// The sanity check is off because it takes a stall of the host for a clock jump and resets the
+// servo.
 constexpr const char* kPtp4lGlobalSection = R"([global]
 dataset_comparison G.8275.x
 domainNumber 44
@@ -23,6 +25,7 @@ logAnnounceInterval 0
 logSyncInterval {log_interval}
 logMinDelayReqInterval {log_interval}
 tx_timestamp_timeout 100
+sanity_freq_limit 0
 uds_address {directory}/ptp4l.sock
 message_tag {name}
 {role_settings}
