@@ -53,7 +53,8 @@ The sweep found these errors in the checker itself.
   can reveal. The 2 s now run from the joined chain's last healthy instant. About 5% of the schedules
   still failed for a few milliseconds, because a child published a new grandmaster before its
   parent's page showed it. Allowing any grandmaster for 2 s was tried and reverted: nodes now publish
-  the issuer of their lease, and meet the strict reading.
+  the issuer of their lease, and meet the strict reading. A node that was paused when its chain broke
+  needed the same allowance (1 in 3,000).
 - **Records of a removed page.** A record that was committed but not active at a power cycle was
   applied to the next boot: 6 false `slew` violations in 1,200 schedules. The first fix missed a
   restart within one sample period (1 in 3,000).

@@ -29,17 +29,20 @@ SpanSet list_traced_spans(const NetworkHistory& network, NodeIndex node, NodeInd
   return traced;
 }
 
-/// A node may join a chain that has just broken, before any packet can tell it so. The chain still
-/// "ended at `grandmaster` within the last 2 s". Returns the part of `span` that this covers.
+/// A node may join, or resume on, a chain that has just broken, before any packet can say so. The
+/// chain still "ended at `grandmaster` within the last 2 s". Returns the part of `span` that this
+/// covers.
 SpanSet list_inherited_spans(const NetworkHistory& network, NodeIndex node, NodeIndex grandmaster,
                              Span span) {
   SpanSet inherited;
   const auto visit_chain = [&](std::span<const NodeIndex> chain, Span joined) {
-    const TimeSpan before_joining{joined.lower() - kTraceabilityWindow, joined.lower()};
+    const TimeSpan window{joined.lower() - kTraceabilityWindow, joined.upper()};
     for (const NodeIndex ancestor : chain.subspan(1)) {
-      for (const Span& traced : list_traced_spans(network, ancestor, grandmaster, before_joining)) {
-        inherited += Span(joined.lower(), traced.upper() + kTraceabilityWindow);
+      for (const Span& traced : list_traced_spans(network, ancestor, grandmaster, window)) {
+        inherited +=
+            Span(std::max(joined.lower(), traced.lower()), traced.upper() + kTraceabilityWindow);
       }
+      if (!contains(network.get_node(ancestor).active, joined)) break;
     }
   };
   network.visit_chains(node, {span.lower() - kTraceabilityWindow, span.upper()}, visit_chain);

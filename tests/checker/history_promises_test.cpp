@@ -52,6 +52,13 @@ TEST(Traceability, CountsTheTwoSecondsOfAJoinedChainFromItsBreak) {
   EXPECT_EQ(check_lock_until(52050ms), (Counts{{"traceability", 1}}));
 }
 
+TEST(Traceability, CountsFromABreakDuringTheNodesOwnPause) {
+  const std::string events =
+      format_event("pause", "relay-a", 1.9) +
+      R"(, { at_s = 49, action = "pause", nodes = ["radio"], duration_s = 1.2 })";
+  EXPECT_EQ(check_script(events), Counts{});
+}
+
 TEST(Traceability, EndsAtAStoppedRelay) {
   EXPECT_EQ(check_script(format_event("pause", "relay-a", 3)), (Counts{{"traceability", 1}}));
 }
