@@ -33,9 +33,9 @@ void LoadSockets::send_packet(const OutgoingPacket& packet) {
   if (batch.is_full()) flush_packets(packet.channel);
   auto& control = controls.at(batch.size());
   control = {SOL_IP, IP_PKTINFO, {.ipi_spec_dst = {htonl(first_address_ + client_index_)}}};
-  control.attach_to(batch.get_header(batch.size()));
   batch.append_message(SocketAddress::create(AF_INET, packet.destination, packet.channel),
                        packet.payload);
+  control.attach_to(batch.get_header(batch.size() - 1));
 }
 
 void LoadSockets::flush_packets(Channel channel) {

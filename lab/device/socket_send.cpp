@@ -30,14 +30,14 @@ bool gather_payload(const msghdr& message, Datagram& datagram) {
   return true;
 }
 
-/// Returns the flags of a SO_TIMESTAMPING control message, which replace those of the socket.
-std::optional<unsigned> find_timestamping_flags(msghdr& message) {
+template <typename Value>
+std::optional<Value> find_control_value(msghdr& message, int level, int type) {
   for (cmsghdr* control = CMSG_FIRSTHDR(&message); control != nullptr;
        control = CMSG_NXTHDR(&message, control)) {
-    if (control->cmsg_level != SOL_SOCKET || control->cmsg_type != SO_TIMESTAMPING) continue;
-    unsigned flags = 0;
-    std::memcpy(&flags, CMSG_DATA(control), sizeof flags);
-    return flags;
+    if (control->cmsg_level != level || control->cmsg_type != type) continue;
+    Value value{};
+    std::memcpy(&value, CMSG_DATA(control), sizeof value);
+    return value;
   }
   return std::nullopt;
 }
@@ -81,6 +81,10 @@ int SimulatedSocket::send_messages(std::span<mmsghdr> messages) {
       error_number = EDESTADDRREQ;
       break;
     }
+    if (find_control_value<std::uint16_t>(message.msg_hdr, SOL_UDP, UDP_SEGMENT)) {
+      error_number = EIO;  // As on a device that cannot segment.
+      break;
+    }
     const NodeIndex peer = to_node_index(*destination);
     const std::optional<std::uint32_t> link_index = node_->port.find_link(peer);
     const Duration floor = link_index ? node_->port.get_floor(*link_index) : Duration{};
@@ -96,7 +100,8 @@ int SimulatedSocket::send_messages(std::span<mmsghdr> messages) {
     }
     datagram.address = to_host_address(*destination);
     datagram.timestamping_flags =
-        find_timestamping_flags(message.msg_hdr).value_or(timestamping_flags_);
+        find_control_value<unsigned>(message.msg_hdr, SOL_SOCKET, SO_TIMESTAMPING)
+            .value_or(timestamping_flags_);
     message.msg_len = datagram.size;
     ++sent_count;
     if (link_index) {

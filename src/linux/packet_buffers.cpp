@@ -1,6 +1,7 @@
 #include "linux/packet_buffers.hpp"
 
 #include <linux/errqueue.h>
+#include <netinet/udp.h>
 
 #include "linux/posix_clock.hpp"
 
@@ -46,24 +47,54 @@ std::optional<std::uint32_t> ReceiveBatch::find_timestamp_id(std::size_t index) 
   return error->ee_data;
 }
 
-SendBatch::SendBatch() {
-  for (std::size_t index = 0; index < kBatchCapacity; ++index) {
-    Entry& entry = entries_[index];
-    headers_[index].msg_hdr = {
-        .msg_name = &entry.destination, .msg_iov = &entry.vector, .msg_iovlen = 1};
-  }
-}
+// User-provided, so that value initialization leaves `payloads_` untouched.
+SendBatch::SendBatch() = default;
 
 void SendBatch::append_message(const SocketAddress& destination,
                                std::span<const std::uint8_t> payload, TimestampToken token,
                                std::size_t padding_size) {
+  Entry& entry = entries_[size_];
+  entry = {token, {copy_payload(payload, padding_size)}, destination};
+  headers_[size_++].msg_hdr = {.msg_name = &entry.destination,
+                               .msg_namelen = destination.get_size(),
+                               .msg_iov = entry.segments.data(),
+                               .msg_iovlen = 1};
+}
+
+bool SendBatch::append_segment(const SocketAddress& destination,
+                               std::span<const std::uint8_t> payload) {
+  for (std::size_t index = segment_search_index_; index < size_; ++index) {
+    Entry& entry = entries_[index];
+    const std::size_t first_size = entry.segments[0].iov_len;
+    if (first_size < payload.size() || first_size + payload.size() > kMaxDatagramSize ||
+        std::memcmp(&entry.destination, &destination, destination.get_size()) != 0) {
+      continue;
+    }
+    entry.segments[1] = copy_payload(payload, 0);
+    entry.segment_size = {SOL_UDP, UDP_SEGMENT, static_cast<std::uint16_t>(first_size)};
+    entry.segment_size.attach_to(get_header(index));
+    get_header(index).msg_iovlen = entry.segments.size();
+    segment_search_index_ = index + 1;
+    return true;
+  }
+  return false;
+}
+
+iovec SendBatch::copy_payload(std::span<const std::uint8_t> payload, std::size_t padding_size) {
   std::uint8_t* const start = &payloads_[payload_size_];
   std::fill_n(std::ranges::copy(payload, start).out, padding_size, 0);
-  const std::size_t datagram_size = payload.size() + padding_size;
-  entries_[size_] = {token, {start, datagram_size}, destination};
-  headers_[size_].msg_hdr.msg_namelen = destination.get_size();
-  payload_size_ += datagram_size;
-  ++size_;
+  payload_size_ += payload.size() + padding_size;
+  return {start, payload.size() + padding_size};
+}
+
+bool SendBatch::send_unsegmented(int descriptor, std::size_t index) const {
+  const SocketAddress& destination = entries_[index].destination;
+  const msghdr& header = headers_[index].msg_hdr;
+  return std::ranges::all_of(
+      std::span(header.msg_iov, header.msg_iovlen), [&](const iovec& segment) {
+        return ::sendto(descriptor, segment.iov_base, segment.iov_len, MSG_DONTWAIT,
+                        &destination.generic, destination.get_size()) >= 0;
+      });
 }
 
 int SendBatch::send_messages(int descriptor, std::size_t first_index) {

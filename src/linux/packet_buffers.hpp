@@ -10,6 +10,7 @@
 
 #include "linux/runtime_config.hpp"
 #include "linux/socket_address.hpp"
+#include "linux/socket_option.hpp"
 
 namespace synctree {
 
@@ -77,9 +78,15 @@ class SendBatch {
   /// The batch must not be full.
   void append_message(const SocketAddress& destination, std::span<const std::uint8_t> payload,
                       TimestampToken token = 0, std::size_t padding_size = 0);
+  /// Joins `payload` to a queued message for `destination` that is at least as long. The kernel
+  /// sends them as two datagrams (UDP_SEGMENT). Returns false if there is no such message.
+  [[nodiscard]] bool append_segment(const SocketAddress& destination,
+                                    std::span<const std::uint8_t> payload);
+  /// Sends each datagram of message `index` with its own call. Returns false if one fails.
+  [[nodiscard]] bool send_unsegmented(int descriptor, std::size_t index) const;
   /// Sends from `first_index` on. Returns the result of sendmmsg.
   int send_messages(int descriptor, std::size_t first_index);
-  void clear() { size_ = payload_size_ = 0; }
+  void clear() { size_ = payload_size_ = segment_search_index_ = 0; }
 
   [[nodiscard]] std::size_t size() const { return size_; }
   [[nodiscard]] bool is_full() const { return size_ == kBatchCapacity; }
@@ -89,12 +96,17 @@ class SendBatch {
  private:
   struct Entry {
     TimestampToken token;
-    iovec vector;
+    std::array<iovec, 2> segments;
     SocketAddress destination;
+    ControlMessage<std::uint16_t> segment_size;
   };
+
+  iovec copy_payload(std::span<const std::uint8_t> payload, std::size_t padding_size);
 
   std::size_t size_ = 0;
   std::size_t payload_size_ = 0;
+  /// Segments arrive in the order of their messages, so a search starts after the last match.
+  std::size_t segment_search_index_ = 0;
   std::array<mmsghdr, kBatchCapacity> headers_{};
   std::array<Entry, kBatchCapacity> entries_{};
   std::array<std::uint8_t, kBatchCapacity * kMaxDatagramSize> payloads_;

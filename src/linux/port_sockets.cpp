@@ -79,9 +79,10 @@ PortSockets::PortSockets(const RuntimeConfig& config, Role role, std::uint32_t w
       timestamping_flags_(compute_timestamping_flags(config.timestamp_mode)) {
   set_socket_option(event_socket_.get(), SOL_SOCKET, SO_TIMESTAMPING, timestamping_flags_,
                     "SO_TIMESTAMPING");
-  // Event messages are small. With the DF bit, the kernel skips its shared IP ID counters.
+  // For packets that it may not fragment, the kernel skips its shared IP ID counters.
   set_socket_option(event_socket_.get(), SOL_IP, IP_MTU_DISCOVER, IP_PMTUDISC_PROBE,
                     "IP_MTU_DISCOVER");
+  set_general_fragmentation(false);
   bind_socket(event_socket_, config, Channel::kEvent, worker_index);
   bind_socket(general_socket_, config, Channel::kGeneral, worker_index);
 }
@@ -90,6 +91,11 @@ void PortSockets::restart_timestamp_counter() {
   for (const int flags : {timestamping_flags_ & ~SOF_TIMESTAMPING_OPT_ID, timestamping_flags_}) {
     set_socket_option(event_socket_.get(), SOL_SOCKET, SO_TIMESTAMPING, flags, "SO_TIMESTAMPING");
   }
+}
+
+void PortSockets::set_general_fragmentation(bool is_allowed) {
+  set_socket_option(general_socket_.get(), SOL_IP, IP_MTU_DISCOVER,
+                    is_allowed ? IP_PMTUDISC_WANT : IP_PMTUDISC_DO, "IP_MTU_DISCOVER");
 }
 
 void PortSockets::attach_steering_program(std::uint32_t worker_count,

@@ -22,6 +22,9 @@ class PortSockets {
   /// Makes the kernel number transmit timestamps from zero again.
   void restart_timestamp_counter();
 
+  /// While this is off, as it is initially, a general IPv4 packet above the path MTU fails.
+  void set_general_fragmentation(bool is_allowed);
+
   /// Distributes the group's packets by source address, alike on both channels. Packets from
   /// `parent_addresses` go to worker 0, which runs the node.
   void attach_steering_program(std::uint32_t worker_count,

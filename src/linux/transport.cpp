@@ -23,14 +23,18 @@ constexpr Duration kIdleGeneralPollInterval = 500ms;
 constexpr Duration kPacedPollInterval = 10us;
 // IEEE 1588-2019 D.1: two bytes after the message let a transparent clock fix the UDP checksum.
 constexpr std::size_t kIpv6PaddingSize = 2;
+constexpr Duration kSegmentationRetryInterval = 1s;
+
+bool has_type(std::span<const std::uint8_t> payload, MessageType type) {
+  return !payload.empty() && static_cast<MessageType>(payload[0] & 0x0FU) == type;
+}
 
 /// Dropping a request costs a fraction of answering it. In overload, that keeps the receive buffer
 /// from filling, which would lose the transmit timestamps and the parents' replies too.
 bool is_stale_request(const IncomingPacket& packet, OscillatorTime now) {
   constexpr Duration kMaxRequestAge = 25ms;
   return packet.receive_time && now - *packet.receive_time > kMaxRequestAge &&
-         !packet.payload.empty() &&
-         static_cast<MessageType>(packet.payload[0] & 0x0FU) == MessageType::kDelayReq;
+         has_type(packet.payload, MessageType::kDelayReq);
 }
 
 /// Returns true for the errors of the route look-up, which precedes the numbering of a packet.
@@ -119,10 +123,11 @@ MonotonicTime Transport::get_next_poll_time() const {
 }
 
 void Transport::complete_batch() {
-  flush_packets();
-  if (!is_server_) return;
-  // A Follow_Up leaves as soon as the timestamp of its Sync is available.
-  receive_timestamps();
+  if (is_server_) {
+    // General packets wait for the available timestamps, so that each Follow_Up can join them.
+    flush_event_packets();
+    receive_timestamps();
+  }
   flush_packets();
 }
 
@@ -188,10 +193,17 @@ void Transport::send_packet(const OutgoingPacket& packet) {
     ++counters_.send_failure_count;
   } else if (pacer_ && packet.channel == Channel::kEvent) {
     if (!pacer_->enqueue_packet(packet)) ++counters_.send_failure_count;
-  } else {
+  } else if (!append_segment(packet)) {
     if (get_batch(packet.channel).is_full()) flush_batch(packet.channel);
     append_packet(get_batch(packet.channel), packet);
   }
+}
+
+bool Transport::append_segment(const OutgoingPacket& packet) {
+  return packet.channel == Channel::kGeneral && has_type(packet.payload, MessageType::kFollowUp) &&
+         poll_time_ >= segmentation_retry_time_ &&
+         buffers_.general_batch.append_segment(
+             SocketAddress::create(family_, packet.destination, packet.channel), packet.payload);
 }
 
 void Transport::append_packet(SendBatch& batch, const OutgoingPacket& packet) const {
@@ -202,13 +214,17 @@ void Transport::append_packet(SendBatch& batch, const OutgoingPacket& packet) co
 }
 
 void Transport::flush_packets() {
+  flush_event_packets();
+  flush_batch(Channel::kGeneral);
+}
+
+void Transport::flush_event_packets() {
   while (pacer_ && !buffers_.event_batch.is_full()) {
     const auto packet = pacer_->dequeue_packet(read_monotonic_time());
     if (!packet) break;
     append_packet(buffers_.event_batch, *packet);
   }
   flush_batch(Channel::kEvent);
-  flush_batch(Channel::kGeneral);
 }
 
 void Transport::flush_batch(Channel channel) {
@@ -219,19 +235,35 @@ void Transport::flush_batch(Channel channel) {
         static_cast<std::size_t>(std::max(batch.send_messages(descriptor, index), 0));
     if (channel == Channel::kEvent) record_sends(index, sent_count);
     index += sent_count;
-    if (index == batch.size()) break;
-    // The packet at `index` failed. It may have consumed an identifier unless it has no route.
-    // sendmmsg discards the error of a partial send, so MSG_PROXY, which the kernel names
-    // MSG_PROBE, repeats the route look-up without sending.
-    ++counters_.send_failure_count;
-    if (channel == Channel::kGeneral) continue;
-    if (::sendmsg(descriptor, &batch.get_header(index), MSG_PROXY) < 0 && is_route_error(errno))
-      continue;
-    sockets_.restart_timestamp_counter();
-    timestamp_table_.restart_counter();
+    if (index < batch.size()) handle_send_failure(channel, index);
   }
   load_meter_.record_work(batch.size() * kSendWork);
   batch.clear();
+}
+
+void Transport::handle_send_failure(Channel channel, std::size_t index) {
+  SendBatch& batch = get_batch(channel);
+  const msghdr& header = batch.get_header(index);
+  const int descriptor = sockets_.get_descriptor(channel);
+  if (channel == Channel::kEvent) {
+    ++counters_.send_failure_count;
+    // The packet may have consumed a timestamp identifier unless it has no route. sendmmsg
+    // discards the error of a partial send, so MSG_PROXY, which the kernel names MSG_PROBE, repeats
+    // the route look-up without sending.
+    if (::sendmsg(descriptor, &header, MSG_PROXY) < 0 && is_route_error(errno)) return;
+    sockets_.restart_timestamp_counter();
+    timestamp_table_.restart_counter();
+    return;
+  }
+  // A long Announce may need fragmentation. Segmentation fails with IPsec, and before Linux 6.11 on
+  // a device without checksum offload.
+  sockets_.set_general_fragmentation(true);
+  if (!batch.send_unsegmented(descriptor, index)) {
+    ++counters_.send_failure_count;
+  } else if (header.msg_iovlen > 1) {
+    segmentation_retry_time_ = poll_time_ + kSegmentationRetryInterval;
+  }
+  sockets_.set_general_fragmentation(false);
 }
 
 void Transport::record_sends(std::size_t first_index, std::size_t count) {

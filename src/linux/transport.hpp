@@ -56,8 +56,12 @@ class Transport final : public PacketSink {
   /// Returns true if the handler's timeout is still due.
   bool run_timeouts();
   void complete_batch();
+  /// Returns true if `packet` is a Follow_Up that was joined to a queued message for its client.
+  [[nodiscard]] bool append_segment(const OutgoingPacket& packet);
   void append_packet(SendBatch& batch, const OutgoingPacket& packet) const;
+  void flush_event_packets();
   void flush_batch(Channel channel);
+  void handle_send_failure(Channel channel, std::size_t index);
   void record_sends(std::size_t first_index, std::size_t count);
   [[nodiscard]] SendBatch& get_batch(Channel channel) {
     return channel == Channel::kEvent ? buffers_.event_batch : buffers_.general_batch;
@@ -72,6 +76,7 @@ class Transport final : public PacketSink {
   bool is_server_;
   bool has_backlog_ = false;  ///< The last poll left packets or a timeout unhandled.
   bool has_event_backlog_ = false;
+  MonotonicTime segmentation_retry_time_;
   Duration poll_interval_;
   MonotonicTime poll_time_;
   MonotonicTime general_poll_time_;

@@ -55,6 +55,28 @@ void Grantee::end_announce_period(MonotonicTime now) {
     pause_announce(now);
 }
 
+bool Grantee::align_sync(MonotonicTime now) {
+  // IEEE 1588 keeps 90% of the intervals within 30% of the period. Here, a Sync is at most 8/32 of
+  // a period early, and a request moves the schedule by 1/32.
+  constexpr int kStepsPerPeriod = 32;
+  constexpr int kMaxLeadStepCount = 8;
+  constexpr int kTargetLeadStepCount = kMaxLeadStepCount / 2;
+  if (!receives_sync(now) || sync.log_interval != delay_resp.log_interval) return false;
+  const Duration period = sync.get_period();
+  const Duration step = period / kStepsPerPeriod;
+  std::int64_t error_count = (next_sync_time - now - step * kTargetLeadStepCount) / step;
+  if (error_count > kStepsPerPeriod / 2) error_count -= kStepsPerPeriod;
+  // The limit keeps the mean rate exact for a client that sends its request after each Sync.
+  const auto shift_count = static_cast<std::int8_t>(
+      std::clamp<std::int64_t>(sync_shift_count - std::clamp<std::int64_t>(error_count, -1, 1),
+                               -kStepsPerPeriod, kStepsPerPeriod));
+  next_sync_time += step * (shift_count - sync_shift_count);
+  sync_shift_count = shift_count;
+  if (next_sync_time - now > step * kMaxLeadStepCount || next_sync_time <= now) return false;
+  next_sync_time += period;
+  return true;
+}
+
 Grant* Grantee::find_grant(MessageType type) {
   switch (type) {
     case MessageType::kAnnounce:

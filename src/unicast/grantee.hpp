@@ -55,7 +55,8 @@ struct Grantee {
   AdmissionRank rank = AdmissionRank::kStandbyRadio;
   bool in_table = false;
 
-  bool has_ungranted_request = false;       ///< Since the last Announce.
+  std::int8_t sync_shift_count = 0;    ///< Net steps by which `align_sync` has moved the schedule.
+  bool has_ungranted_request = false;  ///< Since the last Announce.
   std::uint8_t ungranted_period_count = 0;  ///< Consecutive Announce periods with such a Delay_Req.
 
   Grant announce;
@@ -84,6 +85,9 @@ struct Grantee {
   /// Call after each Announce. ptp4l 3.1 requests no grants from a parent that it selects while
   /// UNCALIBRATED, and sends it Delay_Req forever. A pause of Announce ends that state.
   void end_announce_period(MonotonicTime now);
+  /// Call on a Delay_Req. Moves the Sync schedule one step towards the phase of the requests.
+  /// Returns true, and advances the schedule, if the next Sync is to be sent now.
+  [[nodiscard]] bool align_sync(MonotonicTime now);
   /// Returns null if `type` cannot be granted.
   [[nodiscard]] Grant* find_grant(MessageType type);
   [[nodiscard]] bool is_standby(MonotonicTime now) const;

@@ -15,6 +15,9 @@ constexpr int kRequestBurstCount = 64;
 /// A client matches replies for about 2 s, which is 256 requests at the highest rate.
 constexpr std::uint16_t kDuplicateWindowSize = 256;
 constexpr Duration kDuplicateTimeout = 2s;
+/// Above a third of its capacity, a server sends Sync when the client's Delay_Req arrives. The
+/// Follow_Up and the Delay_Resp then share one pass through the kernel. See journal/packet-io.md.
+constexpr std::uint64_t kAlignmentLoadDivisor = 3;
 
 /// Returns whether `next_time` is due, and if so advances it past `now`. After a stall, the
 /// missed messages are skipped and the phase is kept.
@@ -74,6 +77,10 @@ void Server::handle_delay_req(MonotonicTime now, const IncomingPacket& packet,
   ++reply_count_;
   if (!grantee->uses_short_exchange()) {
     transmitter_.send_delay_resp(*grantee, request, *packet.receive_time);
+    if (table_.get_work_rate() > negotiator_.get_load().max_work_rate / kAlignmentLoadDivisor) {
+      if (grantee->align_sync(now)) transmitter_.send_sync(*grantee);
+      table_.reindex_grantee(*grantee, now);
+    }
     return;
   }
   // Only the first reply with a sequenceId is stamped. The transmit time of a second one, paired

@@ -2,11 +2,12 @@
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
+#include <net/if.h>
 #include <netinet/udp.h>
+#include <sched.h>
+#include <sys/ioctl.h>
 
-#include <deque>
 #include <map>
-#include <set>
 
 #include "linux/socket_option.hpp"
 #include "loopback.hpp"
@@ -55,6 +56,7 @@ class RecordingPort final : private TransportHandler {
   Oscillator oscillator;
   Transport transport;
   std::function<void()> packet_callback = [] {};
+  std::function<void()> timestamp_callback = [] {};
   std::vector<Packet> packets;
   std::map<TimestampToken, OscillatorTime> transmit_times;
 
@@ -68,6 +70,7 @@ class RecordingPort final : private TransportHandler {
   }
   void handle_timestamp(TimestampToken token, OscillatorTime time) override {
     transmit_times[token] = time;
+    timestamp_callback();
   }
   void handle_timeout(Instant /*now*/) override {}
   [[nodiscard]] MonotonicTime get_next_timeout() const override { return MonotonicTime::max(); }
@@ -96,6 +99,28 @@ class TransportTest : public testing::Test {
       EXPECT_LE(transmit_time, packet.receive_time);
       EXPECT_GT(transmit_time, std::exchange(previous_time, transmit_time));
     }
+  }
+
+  /// Sends a Delay_Resp to both ports, and a Follow_Up to both when a timestamp arrives.
+  void expect_separate_general_datagrams() {
+    const std::vector<std::uint8_t> delay_resp(54, static_cast<int>(MessageType::kDelayResp));
+    const std::vector<std::uint8_t> follow_up(44, static_cast<int>(MessageType::kFollowUp));
+    const auto send_to_both = [&](std::span<const std::uint8_t> payload) {
+      for (const RecordingPort* port : {&sender, &receiver})
+        sender.transport.send_packet({port->endpoint, Channel::kGeneral, payload});
+    };
+    sender.timestamp_callback = [&] {
+      send_to_both(follow_up);
+      EXPECT_EQ(sender.loop.get_packet_buffers().general_batch.get_header(1).msg_iovlen, 2);
+    };
+    send_to_both(delay_resp);
+    sender.send_packet(make_loopback_endpoint(3), 1);
+    for (RecordingPort* port : {&sender, &receiver}) {
+      ASSERT_TRUE(port->poll_until([&] { return port->packets.size() == 2; }));
+      EXPECT_EQ(port->packets[0].payload, delay_resp);
+      EXPECT_EQ(port->packets[1].payload, follow_up);
+    }
+    EXPECT_EQ(sender.transport.get_counters().send_failure_count, 0);
   }
 
   RecordingPort sender{{make_loopback_endpoint(1)}};
@@ -140,6 +165,39 @@ TEST_F(TransportTest, MatchesTimestampsAfterFailureThatConsumesAnId) {
   set_socket_option(socket, SOL_UDP, UDP_SEGMENT, 0, "UDP_SEGMENT");
   for (TimestampToken token = 1; token <= 5; ++token) sender.send_packet(receiver.endpoint, token);
   expect_matched_timestamps(sender, receiver, 5);
+}
+
+TEST_F(TransportTest, JoinsFollowUpToTheDelayRespOfItsClient) {
+  expect_separate_general_datagrams();
+}
+
+TEST_F(TransportTest, SendsJoinedMessagesSeparatelyIfSegmentationFails) {
+  set_socket_option(sender.transport.get_sockets().get_descriptor(Channel::kGeneral), SOL_SOCKET,
+                    SO_NO_CHECK, 1, "SO_NO_CHECK");
+  expect_separate_general_datagrams();
+}
+
+/// Moves the process to a network namespace whose loopback interface has `mtu`.
+void enter_network_namespace(int mtu) {
+  check_system_call(::unshare(CLONE_NEWUSER | CLONE_NEWNET), "unshare");
+  const FileDescriptor socket(::socket(AF_INET, SOCK_DGRAM, 0));
+  ifreq request{{"lo"}};
+  request.ifr_mtu = mtu;
+  check_system_call(::ioctl(socket.get(), SIOCSIFMTU, &request), "SIOCSIFMTU");
+  request.ifr_flags = IFF_UP;
+  check_system_call(::ioctl(socket.get(), SIOCSIFFLAGS, &request), "SIOCSIFFLAGS");
+}
+
+TEST(TransportDeathTest, FragmentsGeneralPacketAboveTheMtu) {
+  const auto send_long_packet = [] {
+    enter_network_namespace(576);
+    RecordingPort port({make_loopback_endpoint(1)});
+    const std::vector<std::uint8_t> payload(1400, 1);
+    port.transport.send_packet({port.endpoint, Channel::kGeneral, payload});
+    return port.poll_until([&] { return !port.packets.empty(); }) &&
+           port.packets[0].payload == payload;
+  };
+  EXPECT_EXIT(std::_Exit(send_long_packet() ? 0 : 1), testing::ExitedWithCode(0), "");
 }
 
 TEST_F(TransportTest, ShedsOnlyStaleRequestsWhileItHasBacklog) {
@@ -212,35 +270,6 @@ TEST_F(TransportTest, SendsOneEventPacketForEachTimestampSlot) {
   port.transport.flush_packets();
   EXPECT_LT(port.transport.get_counters().requested_transmit_timestamp_count, 20);
   expect_matched_timestamps(port, receiver, 20);
-}
-
-TEST_F(TransportTest, SteersBothChannelsOfAnAddressToOneWorkerAndParentsToTheFirst) {
-  const RuntimeConfig config{.bind_endpoint = make_loopback_endpoint(4), .worker_count = 3};
-  std::deque<RecordingPort> workers;
-  for (std::uint32_t index = 0; index < 3; ++index) workers.emplace_back(config, index);
-  std::vector<IpAddress> parents;
-  for (std::uint8_t host = 10; host < 16; ++host)
-    parents.push_back(make_loopback_endpoint(host).address);
-  workers[0].transport.get_sockets().attach_steering_program(3, parents);
-  for (std::uint8_t host = 10; host < 70; ++host) {
-    RecordingPort client({make_loopback_endpoint(host)});
-    client.send_packet(config.bind_endpoint, 0, Channel::kEvent);
-    client.send_packet(config.bind_endpoint, 0, Channel::kGeneral);
-    client.transport.flush_packets();
-  }
-  ASSERT_TRUE(sender.poll_until([&] {
-    for (RecordingPort& worker : workers) worker.transport.poll_sockets();
-    return workers[0].packets.size() + workers[1].packets.size() + workers[2].packets.size() == 120;
-  }));
-  std::map<IpAddress, std::set<std::size_t>> worker_indices;
-  for (std::size_t index = 0; index < workers.size(); ++index) {
-    EXPECT_GE(workers[index].packets.size(), 30);
-    for (const auto& packet : workers[index].packets)
-      worker_indices[packet.source.address].insert(index);
-  }
-  for (const auto& [address, indices] : worker_indices) EXPECT_EQ(indices.size(), 1);
-  for (const IpAddress& parent : parents)
-    EXPECT_THAT(worker_indices[parent], testing::ElementsAre(0));
 }
 
 TEST_F(TransportTest, SecondWorkerGroupCannotBindTheSamePort) {

@@ -31,10 +31,7 @@ class UnbatchedPath final : public UdpPath {
 
 class OneStepPath final : public UdpPath {
  public:
-  explicit OneStepPath(const RuntimeConfig& config) : UdpPath(config) {
-    // An SO_TIMESTAMPING control message of zero turns the packet's transmit timestamp off.
-    control_.attach_to(sync_batch_.get_header(0));
-  }
+  using UdpPath::UdpPath;
 
   void send_packet(const OutgoingPacket& packet) override {
     if (is_standard_message(packet, MessageType::kSync, kSyncSize)) {
@@ -45,6 +42,8 @@ class OneStepPath final : public UdpPath {
       sync[0] = static_cast<std::uint8_t>(MessageType::kSync);
       sync_batch_.append_message(
           SocketAddress::create(AF_INET, packet.destination, Channel::kEvent), sync);
+      // An SO_TIMESTAMPING control message of zero turns the packet's transmit timestamp off.
+      control_.attach_to(sync_batch_.get_header(0));
       // Batching would age the time in the packet by up to the duration of the batch.
       check_system_call(sync_batch_.send_messages(get_send_socket(Channel::kEvent), 0), "sendmmsg");
       sync_batch_.clear();
@@ -87,12 +86,6 @@ class SegmentationPath final : public UdpPath {
   }
 
  private:
-  void send_batch(Channel channel, SendBatch& batch) override {
-    UdpPath::send_batch(channel, batch);
-    for (std::size_t index = 0; index < batch.size(); ++index)
-      batch.get_header(index).msg_controllen = 0;
-  }
-
   ControlMessage<std::uint16_t> control_{SOL_UDP, UDP_SEGMENT, kDelayRespSize};
   std::unordered_map<IpAddress, std::optional<std::array<std::uint8_t, kSyncSize>>,
                      boost::hash<IpAddress>>
