@@ -45,9 +45,10 @@ Program build_family_program(const SourceField& field, std::uint32_t worker_coun
   program.push_back(BPF_STMT(BPF_LDX | BPF_IMM, 0));
   for (std::uint32_t index = 0; index < field.word_count; ++index) {
     program.insert(program.end(), {field.load_word(index), BPF_STMT(BPF_ALU | BPF_ADD | BPF_X, 0),
-                                   BPF_STMT(BPF_ALU | BPF_MUL | BPF_K, kHashMultiplier),
                                    BPF_STMT(BPF_MISC | BPF_TAX, 0)});
   }
+  // Only the sum is multiplied: the multiplier's powers distribute consecutive values unevenly.
+  program.push_back(BPF_STMT(BPF_ALU | BPF_MUL | BPF_K, kHashMultiplier));
   // The index is the upper 16 bits of the hash, scaled to [0, worker_count).
   program.insert(
       program.end(),
