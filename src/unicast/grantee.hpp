@@ -33,34 +33,32 @@ struct Grant {
 };
 
 /// The members that each Delay_Req uses come first, to share cache lines with the hash key.
+/// `no_unique_address` lets the members that follow use a member's tail padding.
 struct Grantee {
   Endpoint endpoint;
   std::optional<SessionTlv> session;      ///< Absent for a standard client.
   std::uint16_t request_sequence_id = 0;  ///< Of the newest Delay_Req.
-  PortIdentity identity;
+  [[no_unique_address]] PortIdentity identity;
+  std::uint16_t reply_sequence_id = 0;
+  /// Part of each timestamp token. Changing it invalidates the timestamps that are in flight.
+  std::uint32_t generation = 0;
   MonotonicTime request_time = MonotonicTime::min();  ///< Of the newest Delay_Req.
   MonotonicTime receive_time;                         ///< Of the last message of any type.
   RateLimiter request_limiter;
-  Grant delay_resp;
   /// The transmit time of the short-exchange reply `reply_sequence_id`, until it is reported.
   std::optional<RemoteTime> reply_transmit_time;
-  std::uint16_t reply_sequence_id = 0;
-  std::uint16_t signaling_sequence_id = 0;
-  /// Part of each timestamp token. Changing it invalidates the timestamps that are in flight.
-  std::uint32_t generation = 0;
+  [[no_unique_address]] Grant delay_resp;
+  AdmissionRank rank = AdmissionRank::kStandbyRadio;  ///< Maintained by `GrantTable`.
+  std::uint32_t work_rate = 0;                        ///< Maintained by `GrantTable`.
 
-  // Maintained by `GrantTable`.
-  std::uint32_t slot_index = 0;
-  std::uint32_t work_rate = 0;
-  AdmissionRank rank = AdmissionRank::kStandbyRadio;
-  bool in_table = false;
-
-  std::int8_t sync_shift_count = 0;    ///< Net steps by which `align_sync` has moved the schedule.
-  bool has_ungranted_request = false;  ///< Since the last Announce.
+  [[no_unique_address]] Grant announce;
+  bool in_table = false;                    ///< Maintained by `GrantTable`.
+  bool has_ungranted_request = false;       ///< Since the last Announce.
   std::uint8_t ungranted_period_count = 0;  ///< Consecutive Announce periods with such a Delay_Req.
-
-  Grant announce;
-  Grant sync;
+  std::uint16_t signaling_sequence_id = 0;
+  [[no_unique_address]] Grant sync;
+  std::int8_t sync_shift_count = 0;  ///< Net steps by which `align_sync` has moved the schedule.
+  std::uint32_t slot_index = 0;      ///< Maintained by `GrantTable`.
   MonotonicTime next_announce_time;
   MonotonicTime next_sync_time;
   MonotonicTime admission_time;
