@@ -129,11 +129,12 @@ ClockRecord PublishedClock::build_record(OscillatorTime activation_time,
   const bool keeps_lock = bound_ns <= phase_budget_ns_ &&
                           record_.compute_reading(activation_time).state == ClockState::kLocked;
   const bool fast = !keeps_lock && needs_fast_slew(offset_ns, phase_budget_ns_);
-  if (keeps_lock || (!fast && passes_hysteresis(activation_time, bound_ns))) {
+  const Interval safe_rates_ppb = compute_safe_rates_ppb(map, oscillator_, offset_ns);
+  const bool defers_lock = fast && is_short_slew(offset_ns, safe_rates_ppb);
+  if (keeps_lock || (!defers_lock && passes_hysteresis(activation_time, bound_ns))) {
     record.lock_expiry = lock_expiry;
   }
 
-  const Interval safe_rates_ppb = compute_safe_rates_ppb(map, oscillator_, offset_ns);
   record.rate_ppb = safe_rates_ppb.clamp(map.rate_ppb);
   const double speed_ppb =
       fast ? safe_rates_ppb.get_width() : compute_tracking_slew_ppb(offset_ns, phase_budget_ns_);

@@ -22,6 +22,9 @@ constexpr double kNominalBudgetNs = 5000;
 constexpr double kTrackingTimeConstantS = 16;
 constexpr double kMaxTrackingSlewPpb = 38;
 constexpr double kFastSlewThresholdNs = 250;
+// A wide rate interval can leave no safe slew at all, so a clock within its budget does not wait
+// for a longer one. See journal/independent-check.md.
+constexpr double kShortSlewDurationS = 1;
 
 double compute_rate_margin_ppb(double offset_ns) {
   const double slew_duration_s = std::max(std::abs(offset_ns) / kMaxErrorRatePpb, kMarginCostS);
@@ -53,6 +56,10 @@ double compute_tracking_slew_ppb(double offset_ns, double phase_budget_ns) {
 
 bool needs_fast_slew(double offset_ns, double phase_budget_ns) {
   return std::abs(offset_ns) > kFastSlewThresholdNs * phase_budget_ns / kNominalBudgetNs;
+}
+
+bool is_short_slew(double offset_ns, Interval safe_rates_ppb) {
+  return std::abs(offset_ns) <= kShortSlewDurationS * safe_rates_ppb.get_width() / 2;
 }
 
 }  // namespace synctree

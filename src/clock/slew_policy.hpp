@@ -13,7 +13,10 @@ namespace synctree {
 /// Returns the magnitude of the slew that removes `offset_ns` without disturbing a radio's carrier.
 [[nodiscard]] double compute_tracking_slew_ppb(double offset_ns, double phase_budget_ns);
 
-/// Returns whether a clock in holdover must remove `offset_ns` at the maximum rate before it locks.
+/// Returns whether a clock in holdover removes `offset_ns` at the maximum rate.
 [[nodiscard]] bool needs_fast_slew(double offset_ns, double phase_budget_ns);
+
+/// Returns whether `safe_rates_ppb` remove `offset_ns` soon enough for a lock to wait for it.
+[[nodiscard]] bool is_short_slew(double offset_ns, Interval safe_rates_ppb);
 
 }  // namespace synctree

@@ -56,6 +56,26 @@ TEST_F(PublishedClockTest, SlewEndsWithoutAnotherUpdate) {
   EXPECT_EQ(read_clock().frequency_ppb, true_rate_ppb);
 }
 
+TEST_F(PublishedClockTest, LocksWithinTheBudgetWhenAnUncertainRateLeavesNoSafeSlew) {
+  // An uncompensated crystal below eight hops of software timestamps.
+  constexpr double kWideBudgetNs = 20e6;
+  constexpr double kWideBoundNs = 4e6;
+  limits = OscillatorLimits{};
+  clock = PublishedClock{kWideBudgetNs, limits, std::nullopt, *this};
+  apply_target(make_target(kWideBoundNs));
+  now += 2s;
+  ASSERT_EQ(read_clock().state, ClockState::kHoldover);
+
+  true_offset = 2ms;
+  ClockTarget target = make_target(kWideBoundNs);
+  TimeMap time = target.time.value_or(TimeMap{});
+  time.slow_rate_ppb = {-90'000, 90'000};
+  target.time = time;
+  apply_target(target);
+  EXPECT_EQ(read_clock().state, ClockState::kLocked);
+  EXPECT_GE(read_clock().bound_ns, kWideBoundNs + to_nanoseconds(true_offset));
+}
+
 TEST_F(PublishedClockTest, UpdateFailsBeforeActivationAndWhenThePublisherRefuses) {
   ASSERT_TRUE(clock.update(now, make_target()));
   EXPECT_FALSE(clock.update(now + kActivationDelay - 1ns, make_target()));
