@@ -19,6 +19,10 @@ constexpr double kBurstMarginRatio = 4;
 /// `find_possible_phase_shift` uses this period, so that it follows a fault that is undone.
 constexpr double kRecentPeriodS = 4;
 constexpr int kMaxWindowCount = 8;
+/// A burst may hide up to two thirds of a lowered envelope's shift.
+constexpr double kUnseenShiftFraction = 0.5;
+/// A window that may hold queued packets of the previous route must be this much sharper.
+constexpr double kUncertainOnsetMarginRatio = 4;
 /// An envelope is still in place if a later sample is within this fraction of the floor's shift.
 constexpr double kConcurrencySlackFraction = 0.125;
 /// A fit is not used while a rejected one is this many times sharper.
@@ -74,6 +78,27 @@ bool is_decision_due(const ChangeEvidence& evidence, const EnvelopeFit& fit) {
   return evidence.now_s - evidence.onset_s > (is_in_burst ? kBurstTimeoutS : kDecisionTimeoutS);
 }
 
+bool is_route_resolved(const ChangeEvidence& evidence, const EnvelopeFit& fit, double shift_ns) {
+  const double margin_ratio = evidence.is_change_certain ? 1 : kUncertainOnsetMarginRatio;
+  return margin_ratio * fit.get_margin_ns() < shift_ns || is_decision_due(evidence, fit);
+}
+
+/// How far both envelopes have moved in opposite directions, as an oscillator fault moves them.
+struct PhaseShift {
+  double size_ns = 0;
+  double tolerance_ns = 0;
+};
+
+PhaseShift measure_phase_shift(const ChangeEvidence& evidence, const EnvelopeFit& fit,
+                               Interval floor_ns) {
+  const double downstream_ns = evidence.held_filter.compute_displacement(fit, kDownstream);
+  const double upstream_ns = evidence.held_filter.compute_displacement(fit, kUpstream);
+  // Queueing can imitate only the raised envelope.
+  const Envelope& raised = fit.envelopes[upstream_ns > downstream_ns ? kUpstream : kDownstream];
+  return {std::min(-std::min(downstream_ns, upstream_ns), std::max(downstream_ns, upstream_ns)),
+          raised.get_tolerance_ns() + floor_ns.get_width() / 4 + evidence.noise_ns};
+}
+
 /// Returns the range of (floor now - held envelope) in `direction`.
 Interval measure_displacement(const ChangeEvidence& evidence, Direction direction, double start_s) {
   const Window window = get_window(evidence.history, start_s);
@@ -109,32 +134,24 @@ std::optional<Change> classify_change(const ChangeEvidence& evidence) {
   const bool has_floor_moved = evidence.floor.has_moved(*free_fit);
   const bool has_rate_changed =
       !held_fit || held_fit->get_margin_ns() > kRateChangeMarginRatio * free_fit->get_margin_ns();
-  const double floor_shift_ns = std::abs(evidence.floor.compute_shift(*free_fit));
-  const double tolerance_ns =
-      free_fit->get_tolerance_ns() + floor_ns->get_width() / 4 + evidence.noise_ns;
-
-  // An oscillator fault lowers one envelope and raises the other.
-  const auto [lowered_ns, raised_ns] =
-      std::minmax({evidence.held_filter.compute_displacement(*free_fit, kDownstream),
-                   evidence.held_filter.compute_displacement(*free_fit, kUpstream)});
-  const double phase_shift_ns = std::min(-lowered_ns, raised_ns);
+  // A frequency ramp curves the phase, which also shortens the round trip of a linear fit.
   const bool may_be_curved = has_rate_changed || evidence.is_oscillator_faulty;
-  const double required_ratio = has_floor_moved && !may_be_curved ? kDominanceRatio : 1;
-  if (phase_shift_ns > required_ratio * (floor_shift_ns + tolerance_ns)) {
-    return Change{ChangeKind::kOscillator, *free_fit};
+  const double floor_shift_ns = std::abs(evidence.floor.compute_shift(*free_fit));
+  const auto [phase_shift_ns, tolerance_ns] = measure_phase_shift(evidence, *free_fit, *floor_ns);
+  const Change fault{ChangeKind::kOscillator, *free_fit};
+
+  if (!has_floor_moved) {
+    if (phase_shift_ns > kUnseenShiftFraction * floor_shift_ns + tolerance_ns) return fault;
+    if (!is_decision_due(evidence, *free_fit)) return {};
+    return Change{ChangeKind::kMinor, *free_fit};
   }
-  if (has_floor_moved && held_fit) {
-    if (held_fit->get_margin_ns() >= floor_shift_ns && !is_decision_due(evidence, *held_fit)) {
-      return {};
-    }
-    if ((may_be_curved && phase_shift_ns > floor_shift_ns) ||
-        (evidence.is_oscillator_faulty && held_fit->get_margin_ns() >= floor_shift_ns)) {
-      return Change{ChangeKind::kOscillator, *free_fit};
-    }
-    return Change{ChangeKind::kRoute, *held_fit};
+  if (phase_shift_ns > (may_be_curved ? 1 : kDominanceRatio) * (floor_shift_ns + tolerance_ns)) {
+    return fault;
   }
-  if (has_floor_moved || !is_decision_due(evidence, *free_fit)) return {};
-  return Change{ChangeKind::kMinor, *free_fit};
+  if (!held_fit || !is_route_resolved(evidence, *held_fit, floor_shift_ns)) return {};
+  if (may_be_curved && phase_shift_ns > floor_shift_ns) return fault;
+  if (evidence.is_oscillator_faulty && held_fit->get_margin_ns() >= floor_shift_ns) return fault;
+  return Change{ChangeKind::kRoute, *held_fit};
 }
 
 bool has_raised_floor(const ChangeEvidence& evidence, Direction direction) {

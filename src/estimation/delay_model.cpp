@@ -25,6 +25,7 @@ constexpr double kMemoryCount = 70;
 /// Keeps an unused component able to return.
 constexpr double kMinWeight = 5e-4;
 
+/// Few observations are near the floor, so the noise learns faster than the weights.
 constexpr double kNoiseGain = 2;
 constexpr double kMinNoiseVariance = 1;
 /// Beyond this many standard deviations, the normal distribution function is 0 or 1.

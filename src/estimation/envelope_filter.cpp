@@ -16,10 +16,13 @@ constexpr double kDriftTimeS = 60;
 constexpr double kFitSigmaFraction = 0.05;
 /// Over a longer period, the process noise is not negligible in a prediction's variance.
 constexpr double kShortPredictionS = 2;
+/// The share of a squared disagreement with the floor that is added to the variance.
 constexpr double kInflation = 0.4;
+/// The change of the noise scale's logarithm for a unit correlation of the corrections.
 constexpr double kAdaptationGain = 0.15;
 constexpr double kMaxCorrelation = 3;
-constexpr double kCorrelationBandwidth = 1;
+
+/// Covers limits that are 100 times too loose, and an oscillator that runs at its limits.
 constexpr double kMinNoiseScale = 0.01;
 constexpr double kMaxNoiseScale = 6;
 constexpr double kMinSpanS = 0.01;
@@ -180,7 +183,7 @@ void EnvelopeFilter::advance_to(double time_s) {
   time_s_ = time_s;
   const double bandwidth_hz = std::sqrt(std::max(covariance_[kRate][kRate], 0.0) /
                                         std::max(covariance_[kCenter][kCenter], 1.0));
-  recent_correction_ppb_ /= 1 + kCorrelationBandwidth * bandwidth_hz * step_s;
+  recent_correction_ppb_ /= 1 + bandwidth_hz * step_s;
   const double max_drift = noise_scale_ * max_drift_ppb_per_s_;
   const double drift_s = compute_drift_duration(step_s);
   const double decay = std::max(1 - drift_s / kDriftTimeS, 0.0);

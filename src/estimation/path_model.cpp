@@ -51,11 +51,13 @@ std::optional<double> PathModel::get_round_trip_ns() const {
 
 void PathModel::preview_window(const EnvelopeFit& fit) {
   floor_.preview_window(fit);
+  confirm_floor(fit);
   update_min_delays();
 }
 
 void PathModel::add_window(const EnvelopeFit& fit) {
   floor_.add_window(fit);
+  confirm_floor(fit);
   if (calibration_ && calibration_->may_be_symmetric && matches_first_route(fit) && first_floor_ &&
       first_floor_->is_usually_sharp(fit)) {
     calibration_.reset();
@@ -71,6 +73,7 @@ void PathModel::change_route(const EnvelopeFit& fit, const BoundedValue& phase) 
   is_floor_verified_ |= old_round_trip_ns && is_declared_route(*old_round_trip_ns);
   if (!first_floor_) first_floor_ = floor_;
   calibration_ = calibration;
+  doubt_ns_ = 0;
   if (!calibration && matches_first_route(fit)) {
     floor_ = *first_floor_;
   } else {
@@ -80,7 +83,18 @@ void PathModel::change_route(const EnvelopeFit& fit, const BoundedValue& phase) 
   update_min_delays();
 }
 
+void PathModel::doubt_floor() {
+  doubt_ns_ = std::max(get_round_trip_ns().value_or(0), 0.0);
+  update_min_delays();
+}
+
+void PathModel::confirm_floor(const EnvelopeFit& fit) {
+  const double unseen_ns = fit.get_margin_ns() / 2 - floor_.compute_shift(fit);
+  doubt_ns_ = floor_.is_usually_sharp(fit) ? 0 : std::clamp(unseen_ns, 0.0, doubt_ns_);
+}
+
 void PathModel::reset() {
+  doubt_ns_ = 0;
   floor_.clear();
   calibration_.reset();
   is_floor_verified_ = false;
@@ -186,7 +200,8 @@ double PathModel::compute_floor_limit(Direction direction) const {
       declared_.min_round_trip_ns.value_or(0) / 2 - *declared_.max_asymmetry_ns;
   const std::optional<Interval>& round_trip_ns = floor_.get_range_ns();
   if (!round_trip_ns) return declared_ns;
-  const Interval learned_ns = compute_floor(direction, *round_trip_ns).range_ns;
+  const Interval learned_ns =
+      compute_floor(direction, *round_trip_ns).range_ns + Interval{-doubt_ns_ / 2, 0};
   const bool is_declaration_broken = learned_ns.high + noise_ns_ < declared_ns;
   if (!declared_.min_round_trip_ns || is_declaration_broken) return learned_ns.low;
   if (!is_floor_verified_ || is_declared_route(*round_trip_ns)) return declared_ns;
@@ -195,13 +210,14 @@ double PathModel::compute_floor_limit(Direction direction) const {
 
 void PathModel::update_min_delays() {
   const std::optional<Interval>& round_trip_ns = floor_.get_range_ns();
-  margin_ns_ = round_trip_ns ? round_trip_ns->get_width() : std::numeric_limits<double>::infinity();
+  margin_ns_ = round_trip_ns ? round_trip_ns->get_width() + doubt_ns_
+                             : std::numeric_limits<double>::infinity();
   for (const Direction direction : kDirections) {
     min_delay_ns_[direction] = std::max(compute_floor_limit(direction), 0.0) - noise_ns_;
   }
-  least_width_ns_ = round_trip_ns
-                        ? round_trip_ns->low - min_delay_ns_[kDownstream] - min_delay_ns_[kUpstream]
-                        : 0;
+  least_width_ns_ = round_trip_ns ? round_trip_ns->low - doubt_ns_ - min_delay_ns_[kDownstream] -
+                                        min_delay_ns_[kUpstream]
+                                  : 0;
 }
 
 }  // namespace synctree::estimation

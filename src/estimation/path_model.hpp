@@ -50,6 +50,10 @@ class PathModel {
 
   /// Moves to the route that `fit` measured. `phase` is the held phase at the time of `fit`.
   void change_route(const EnvelopeFit& fit, const BoundedValue& phase);
+  /// Stops relying on the learned floor until windows confirm it. Without a held phase, a burst in
+  /// one direction would hide a shorter route.
+  void doubt_floor();
+
   /// Discards everything learned.
   void reset();
 
@@ -72,10 +76,12 @@ class PathModel {
   [[nodiscard]] bool is_off_first_route(Interval round_trip_ns) const;
   [[nodiscard]] bool is_declared_route(Interval round_trip_ns) const;
   [[nodiscard]] double compute_floor_limit(Direction direction) const;
+  void confirm_floor(const EnvelopeFit& fit);
   void update_min_delays();
 
   PerDirection<double> min_delay_ns_{};
   double margin_ns_ = 0;
+  double doubt_ns_ = 0;  ///< How far the round trip may have fallen since `doubt_floor`.
   double least_width_ns_ = 0;
   std::optional<Calibration> calibration_;
   /// Set after a change from a route whose floor matched `min_round_trip_ns`. The held phase then

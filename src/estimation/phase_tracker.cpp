@@ -102,6 +102,7 @@ void PhaseTracker::finish_acquisition() {
     floor_age_s_ = 0;
     path_.reset();
   }
+  path_.doubt_floor();
   envelopes_.restart_from(refine_fit(fit), history_);
   rebuild_polygon(fit);
   start_tracking();

@@ -26,7 +26,7 @@ class LinkEstimatorTest : public testing::Test {
 
   Duration draw_delay() {
     const double queueing_ns = random.draw_bernoulli(0.6) ? random.draw_uniform({0, 12'000}) : 0;
-    return round_to_duration(kFloorNs + queueing_ns + 6 * random.draw_gaussian());
+    return round_to_duration(floor_ns + queueing_ns + 6 * random.draw_gaussian());
   }
 
   void send_downstream(OscillatorTime time) {
@@ -65,6 +65,7 @@ class LinkEstimatorTest : public testing::Test {
   lab::RandomStream random{1};
   OscillatorTime now{1000s};
   Duration remote_offset = 1'800'000'000s;
+  double floor_ns = kFloorNs;
   Duration downstream_queue{};
   LinkEstimator estimator = make_estimator({.max_asymmetry_ns = 50});
 };
@@ -160,9 +161,23 @@ TEST_F(LinkEstimatorTest, ResetKeepsTheFloor) {
   remote_offset += 5min;
   estimator.reset_phase();
   EXPECT_FALSE(estimator.compute_map(now));
-  EXPECT_EQ(run_exchanges(1500ms), 0);
-  EXPECT_LT(compute_bound_ns(), 500);
+  EXPECT_NEAR(estimator.get_round_trip_floor_ns().value_or(0), 2 * kFloorNs, 60);
+  EXPECT_EQ(run_exchanges(3s), 0);
+  EXPECT_LT(compute_bound_ns(), 300);
   EXPECT_EQ(estimator.get_oscillator_fault_count(), 0);
+}
+
+TEST_F(LinkEstimatorTest, ResetDoesNotTrustAFloorThatABurstHides) {
+  run_exchanges(60s);
+  estimator.reset_phase();
+  floor_ns -= 5000;
+  for (int count = 0; count < 5 * 16; ++count) {
+    downstream_queue = round_to_duration(random.draw_uniform({10e3, 2e6}));
+    ASSERT_EQ(run_exchanges(kPeriod), 0);
+  }
+  downstream_queue = 0s;
+  EXPECT_EQ(run_exchanges(30s), 0);
+  expect_locked();
 }
 
 TEST_F(LinkEstimatorTest, StepDoesNotDragTheEstimateBeforeItIsCounted) {
