@@ -82,7 +82,7 @@ def add_generate_options(parser: argparse.ArgumentParser) -> None:
         "--relay-count": 400,
         "--depth": 8,
         "--radio-count": 3000,
-        "--phase-budget-ns": 5_000_000,
+        "--phase-budget-ns": 20_000_000,
         "--first-fault-s": 90,
         "--last-fault-s": 360,
         "--fault-interval-s": 15,

@@ -14,7 +14,7 @@ import numpy as np
 from .clock_checks import SAMPLE, check_clock
 from .model import FREE_RUNNING, HOLDOVER, LOCKED, NEVER, NO_NODE, SECOND_NS, UNBOUNDED
 from .model import CRASH_KINDS, Fault, History, Node, Violation
-from .network_checks import check_network
+from .network_checks import RELOCK_TIMEOUT_NS, check_network
 
 SCENARIO_START_NS = 1_800_000_000 * SECOND_NS
 PHASE_BUDGET_NS = 5000
@@ -127,7 +127,9 @@ def remove_excused(history: History, fault: Fault, is_ramp: bool) -> None:
     descendants = find_descendants(history, fault)
 
     def is_excused(violation: Violation) -> bool:
-        if not fault.start_ns <= violation.time_ns <= fault.end_ns + EXCUSE_NS:
+        # An excused timeout restarts at the end of the excuse.
+        timeout_ns = RELOCK_TIMEOUT_NS if violation.promise == "relock" else 0
+        if not fault.start_ns <= violation.time_ns <= fault.end_ns + EXCUSE_NS + timeout_ns:
             return False
         if violation.node in fault.nodes:
             return violation.promise not in ("loop", "early_service")

@@ -1,0 +1,83 @@
+# Independent check
+
+## Problem
+
+The lab's checker was written beside the product, and the lab's links are models. A wrong
+assumption that both share would pass every test. `tests/independent/` was written from the promises
+and the manual, without reading the lab's checker, and runs the shipped daemon on separate machines.
+
+## Promises
+
+| Promise | Observed by |
+|---|---|
+| Time never steps back, across restarts too; slew is at most 100 ppm | Every page at 16 Hz or more, between two raw clock readings |
+| The bound holds, also on a dead or paused daemon's page | Causality between readers, and an interval on true time for every read |
+| Locked implies a bound and an error within the budget | The same reads. 5 µs can be judged only in the lab's traces |
+| No loop; a lock traces to its healthy grandmaster within 2 s | The published parents of all nodes on one timeline |
+| First lock in 90 s, re-lock in 30 s | The same timeline, with working paths from the fault log and the readers' messages |
+| A restarted relay serves nothing before it locks | A PTP client in the reader that requests Sync five times a second; changes of parent |
+| The state file is only a hint | Restarts with kept, empty and corrupt files, and power cuts |
+| The daemon survives its peers' faults | Its exit status |
+
+Not observed: the frequency check itself (only its result), admission ranks, drain, reload,
+authentication and the steered PHC. Each has its own tests.
+
+## Design
+
+| Question | Choice | Why not the other |
+|---|---|---|
+| Causality alone, or also an interval on true time? | Both | In one run, causality compared 1.8 million pairs and the interval covered 20.6 million reads. The interval needs an assumption (2 ppm) and causality needs none |
+| Collect all records, or reduce them on each host? | Reduce | 1.2 GB of readings became 3 MB with the logs, and the merged check takes 7 s |
+| Take host faults from the injector's log, or from the records? | Records | It then works with any injector, and sees outages that nobody planned |
+
+## The checker can fail
+
+`test_independent_checker.py` edits the reads of a correct network, on both sides of each limit:
+6,258 and 6,259 ns in 1/16 s, a lock 1.9 and 2.1 s past its chain, 29 and 31 s of holdover.
+`test_independent_check.py` falsifies the records of real daemons, and checks the control scenario
+with undeclared asymmetry.
+
+It also raised three false alarms, each corrected in the checker:
+
+| Alarm | Cause |
+|---|---|
+| `traceability` in 4 of 40 random schedules | It let a pause outlive the process that was paused |
+| `traceability`, once in a one-machine `run` | A relay took a parent 6 ms before both grandmasters died, between two steps of the replay |
+| `relock` 10 s after a silent fault's undo | It did not restart an excused timeout, as the manual says |
+
+## Lab traces
+
+| Input | Result |
+|---|---|
+| `simulate`, 18 fault scenarios and chain-9, seed 4711 | Two `relock` violations, which the lab's checker reported too: a radio still in holdover 60 s after its own frequency ramp ended, and 40 s without a lasting lock at depth 8 of chain-9. Neither remains at c6c701a |
+| `simulate`, 40 random schedules of 4 to 30 crashes, pauses and partitions on metro, seed 815 | No violation |
+| `simulate`, carrier-failover and carrier-chaos with `radio_scale` 0.002, seed 815, 12.7 million reads | No violation |
+| `run`, demo | No violation |
+
+Where re-lock is slowest, the two checkers agree: 9.28 and 9.29 s for one-way cuts, 9.81 and 9.75 s
+for route changes.
+
+## Separate machines
+
+`run` on 24 virtual machines of 4 cores, joined by user-space tunnels with a median round trip of
+1.8 to 2.8 ms. Their processors differ in speed and are shared. Both grandmasters were on one
+machine, with 400 relays 8 deep and 3,000 radio processes on the others, all with the default
+oscillator limits. Each hop adds about 0.55 ms of bound, so a trial with a budget of 5 ms locked no
+radio below the deepest relays. The budget was set to 20 ms. A radio took 0.17% of a core; with the
+tunnels and the hypervisor, 148 daemons took 2.6 cores.
+
+In 320 s: 611 kills, 382 pauses, a partition of 6 machines, two one-way partitions, a pause of 3
+machines, and power cuts of 3 machines and of the grandmasters' machine.
+
+### First run, at a508a75: re-lock failed
+
+No wrong answer in 20.6 million reads: the worst proven error was 4.2 ms, and at most 0.50 of its
+bound. But 687 nodes, all 6 or more hops deep, missed the 30 s re-lock, and 803 ended in holdover.
+
+The daemons reported `bound_over_budget`, so the first guess was a slower network. That was wrong:
+the round trips were steady, and a relay in holdover for 58 s had a bound of 4.5 ms.
+
+A clock in holdover removed any offset above 5% of its budget before it locked. It may slew only at
+100 ppm less the uncertainty of its rate. Eight links with a millisecond of uncertainty each leave
+almost nothing: the median error at depth 8 grew at 5 ppm throughout. The lab had not shown this,
+because its rate intervals are far narrower. A lock now waits only for a slew of up to 1 s.
