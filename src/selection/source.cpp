@@ -14,6 +14,8 @@ constexpr Duration kFirstLockHorizon = 25s;
 constexpr Duration kRelockHorizon = 5s;
 /// Two ends of a faulty oscillator's links detect the fault within about one burst of each other.
 constexpr Duration kDetectionSkew = 20s;
+/// A parent whose oscillator is ramping retracts its intervals more often than this.
+constexpr Duration kStableDisputeDuration = 10s;
 
 }  // namespace
 
@@ -58,24 +60,25 @@ bool Source::detect_retraction(MonotonicTime now, const HeldClock& held_clock) {
   return has_link_fault || has_parent_retracted || (is_fault_suspected_ && !was_fault_suspected);
 }
 
-void Source::assess(MonotonicTime now, const HeldClock& held_clock, double phase_budget_ns) {
+void Source::assess(MonotonicTime now, const std::optional<TimeMap>& held_map,
+                    const std::optional<TimeMap>& carried_map, double phase_budget_ns) {
   if (condition_ != SourceCondition::kUsable) usable_start_ = now;
   if (const auto failure = find_service_failure(now)) {
     condition_ = *failure;
     return;
   }
-  const std::optional<TimeMap>& held_map = held_clock.get_map();
   // A parent cannot tell a fault of its only grandmaster from a fault of its own oscillator. If
   // this link broke at the same time, the oscillator is at fault and the parent's chain is right.
   const bool is_parent_in_doubt =
       get_reply().status.disputed_error_ns &&
-      !fault_history_.has_fault_since(retraction_time_ - kDetectionSkew);
+      !(fault_history_.has_fault_since(retraction_time_ - kDetectionSkew) &&
+        now - retraction_time_ >= kStableDisputeDuration);
   // After a fault, an offer that agrees only because it is wide does not confirm the held clock.
   const bool is_reacquiring =
       fault_history_.has_fault_since(now - kCommonFaultWindow) && get_bound_ns() > phase_budget_ns;
   is_disputed_ = is_parent_in_doubt || is_reacquiring || fault_history_.is_suspect(now) ||
                  (has_offer_ && held_map && !are_consistent(offer_.time, *held_map));
-  condition_ = assess_offer(held_map, phase_budget_ns);
+  condition_ = assess_offer(carried_map, phase_budget_ns);
   is_established_ |= get_usable_duration(now) >= kHoldDown;
 }
 
@@ -94,21 +97,23 @@ std::optional<SourceCondition> Source::find_service_failure(MonotonicTime now) c
   return std::nullopt;
 }
 
-SourceCondition Source::assess_offer(const std::optional<TimeMap>& held_map,
+SourceCondition Source::assess_offer(const std::optional<TimeMap>& carried_map,
                                      double phase_budget_ns) const {
   if (get_reply().chain_expiry <= get_reply().request_time) return SourceCondition::kStaleChain;
   if (is_disputed_) return SourceCondition::kDisputed;
   // A checked frequency stays checked while congestion widens the interval; the bound decides.
   if (!has_offer_ ||
       (condition_ != SourceCondition::kUsable &&
-       !is_frequency_checked(phase_budget_ns, held_map ? kRelockHorizon : kFirstLockHorizon))) {
+       !is_frequency_checked(phase_budget_ns, carried_map ? kRelockHorizon : kFirstLockHorizon))) {
     return SourceCondition::kCheckingFrequency;
   }
   // A node that holds the time carries its interval to a parent whose floor it has not learned.
   const bool is_within_budget =
       get_bound_ns() <= phase_budget_ns ||
-      (held_map && merge_maps(offer_.time, *held_map).error_ns.get_width() / 2 <=
-                       kSafeBudgetRatio * phase_budget_ns);
+      (carried_map && !is_fault_suspected_ &&
+       get_reply().status.time.error_ns.get_magnitude() <= phase_budget_ns &&
+       merge_maps(offer_.time, *carried_map).error_ns.get_width() / 2 <=
+           kSafeBudgetRatio * phase_budget_ns);
   return is_within_budget ? SourceCondition::kUsable : SourceCondition::kBoundOverBudget;
 }
 

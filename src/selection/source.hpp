@@ -37,8 +37,9 @@ class Source {
     session_.reset_phase();
     has_offer_ = false;
   }
-  /// Decides the condition.
-  void assess(MonotonicTime now, const HeldClock& held_clock, double phase_budget_ns);
+  /// Decides the condition. `carried_map` is `held_map`, widened by any unresolved dispute.
+  void assess(MonotonicTime now, const std::optional<TimeMap>& held_map,
+              const std::optional<TimeMap>& carried_map, double phase_budget_ns);
 
   [[nodiscard]] ParentSession& get_session() { return session_; }
   [[nodiscard]] const ParentSession& get_session() const { return session_; }
@@ -79,7 +80,7 @@ class Source {
  private:
   [[nodiscard]] bool detect_retraction(MonotonicTime now, const HeldClock& held_clock);
   [[nodiscard]] std::optional<SourceCondition> find_service_failure(MonotonicTime now) const;
-  [[nodiscard]] SourceCondition assess_offer(const std::optional<TimeMap>& held_map,
+  [[nodiscard]] SourceCondition assess_offer(const std::optional<TimeMap>& carried_map,
                                              double phase_budget_ns) const;
   [[nodiscard]] bool is_frequency_checked(double phase_budget_ns, Duration horizon) const;
 

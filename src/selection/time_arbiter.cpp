@@ -92,7 +92,12 @@ void TimeArbiter::assess_sources(Instant now, const SourceList& sources, const S
     held_clock_.fall_back(now.oscillator);
     ++retraction_count_;
   }
-  for (const auto& source : sources) source->assess(now.monotonic, held_clock_, phase_budget_ns);
+  std::optional<TimeMap> carried_map = held_clock_.get_map();
+  if (carried_map && unresolved_time_)
+    carried_map = cover_unresolved_time(carried_map->extrapolate(now.oscillator));
+  for (const auto& source : sources) {
+    source->assess(now.monotonic, held_clock_.get_map(), carried_map, phase_budget_ns);
+  }
   if (const Source* overruling = opposition_.find_overruling_source(now.monotonic, sources,
                                                                     held_clock_, phase_budget_ns)) {
     replace_held_clock(sources, overruling->get_time());
@@ -120,7 +125,6 @@ TimeVerdict TimeArbiter::decide_time(Instant now, const SourceList& sources, con
   if (active == nullptr || active->is_disputed()) {
     is_carrying_ = true;
     if (!held_map) return verdict;
-    verdict.time = held_map->extrapolate(now.oscillator);
     if (active != nullptr) {
       unresolved_time_ =
           cover_opposing_sources(now.monotonic, sources, active->compute_covering_time());
@@ -130,7 +134,7 @@ TimeVerdict TimeArbiter::decide_time(Instant now, const SourceList& sources, con
       }
     }
     verdict.dispute = dispute_.value_or(Dispute{*held_map, *held_map});
-    if (unresolved_time_) verdict.time = compute_hull(*verdict.time, *unresolved_time_);
+    verdict.time = cover_unresolved_time(held_map->extrapolate(now.oscillator));
     return verdict;
   }
 
@@ -152,7 +156,7 @@ TimeVerdict TimeArbiter::decide_time(Instant now, const SourceList& sources, con
     clear_confirmed_grandmaster(now.monotonic, sources, *active);
   }
   verdict.time = time;
-  if (unresolved_time_) verdict.dispute = Dispute{*held_map, *held_map};
+  if (unresolved_time_) verdict.dispute = dispute_.value_or(Dispute{*held_map, *held_map});
   return verdict;
 }
 
@@ -160,21 +164,31 @@ TimeMap TimeArbiter::follow_source(const Source& active, const TimeMap& offer,
                                    const TimeMap& held) {
   const ClockIdentity parent = active.get_reply().identity.clock_identity;
   if (std::exchange(followed_parent_, parent) != parent) is_carrying_ = true;
-  const double width_ratio = offer.error_ns.get_width() / held.error_ns.get_width();
-  const double rate_width_ratio = offer.slow_rate_ppb.get_width() / held.slow_rate_ppb.get_width();
-  is_carrying_ &= width_ratio > 1 || rate_width_ratio > kSuddenWideningRatio;
-  unresolved_time_.reset();
-  dispute_.reset();
-  if (is_carrying_ && !active.is_fault_suspected()) return merge_maps(offer, held);
+  if (is_carrying_ && !active.is_fault_suspected()) {
+    const TimeMap carried = cover_unresolved_time(held);
+    if (offer.error_ns.get_width() > carried.error_ns.get_width() ||
+        offer.slow_rate_ppb.get_width() >
+            kSuddenWideningRatio * carried.slow_rate_ppb.get_width()) {
+      return merge_maps(offer, carried);
+    }
+    is_carrying_ = false;
+  }
 
   // An established parent's offer is covered whole, because it widens when a fault is suspected
   // upstream or on the link. A held clock widened with it would then agree with the faulty side.
-  if (active.is_fault_suspected() || width_ratio > kSuddenWideningRatio) {
+  if (active.is_fault_suspected() ||
+      offer.error_ns.get_width() > kSuddenWideningRatio * held.error_ns.get_width()) {
     unresolved_time_ = offer;
     return compute_hull(held, offer);
   }
   held_clock_.update(offer);
+  unresolved_time_.reset();
+  dispute_.reset();
   return offer;
+}
+
+TimeMap TimeArbiter::cover_unresolved_time(const TimeMap& held) const {
+  return unresolved_time_ ? compute_hull(held, *unresolved_time_) : held;
 }
 
 bool TimeArbiter::cover_other_grandmasters(MonotonicTime now, const SourceList& sources,

@@ -44,6 +44,7 @@ class TimeArbiter {
   /// Updates the held clock from an undisputed `offer`, and returns the time to publish.
   [[nodiscard]] TimeMap follow_source(const Source& active, const TimeMap& offer,
                                       const TimeMap& held);
+  [[nodiscard]] TimeMap cover_unresolved_time(const TimeMap& held) const;
   [[nodiscard]] bool cover_other_grandmasters(MonotonicTime now, const SourceList& sources,
                                               const Source& active, TimeMap& time);
 
@@ -55,7 +56,7 @@ class TimeArbiter {
   bool is_corroborated_;
   std::uint8_t retraction_count_ = 0;
   OppositionTracker opposition_;
-  /// The last disputed offer. Losing its source does not show that the held clock is right.
+  /// The last disputed or widened offer. Losing its source does not prove the held clock right.
   std::optional<TimeMap> unresolved_time_;
   std::optional<Dispute> dispute_;
   /// `dispute_` comes from the clock page, and its grandmaster has not answered yet.
