@@ -80,7 +80,11 @@ class Node::Implementation {
     has_locked_ |= has_published_ && now.oscillator >= clock_.get_record().activation_time &&
                    read_clock(now).state == ClockState::kLocked;
 
-    if (get_urgent_fields(state_) != get_urgent_fields(previous)) {
+    // At the end of a long chain, little of each lease is left.
+    const OscillatorTime lock_expiry = clock_.get_record().lock_expiry;
+    const bool is_lock_expiring =
+        lock_expiry > now.oscillator && lock_expiry < now.oscillator + 2 * kPublicationInterval;
+    if (is_lock_expiring || get_urgent_fields(state_) != get_urgent_fields(previous)) {
       next_publication_time_ = now.monotonic;
     }
     if (now.monotonic >= next_publication_time_ && clock_.update(now.oscillator, state_.target)) {
