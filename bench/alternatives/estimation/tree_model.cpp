@@ -37,11 +37,11 @@ void steer_remote_clock(LinkTrace& trace, const Series& parent) {
     error_ns += std::clamp(parent.errors_ns[to_index(exchange.true_time)] - error_ns, -max_slew_ns,
                            max_slew_ns);
     const RemoteTime raw = exchange.true_remote;
-    for (RemoteTime* time :
-         {&exchange.downstream_transmit, &exchange.upstream_receive, &exchange.true_remote}) {
+    for (RemoteTime* time : {&exchange.downstream_transmit, &exchange.upstream_receive}) {
       *time = RemoteTime{exchange.true_time} +
               round_to_duration(error_ns + scale * to_nanoseconds(*time - raw));
     }
+    exchange.true_remote = RemoteTime{exchange.true_time};
   }
 }
 
