@@ -35,7 +35,7 @@ bool are_envelopes_concurrent(const ChangeEvidence& evidence, const EnvelopeFit&
     const auto delays_ns = fit.envelopes[direction].lowest.get_delays();
     const double limit_ns =
         std::max(delays_ns[LowestDelays::kMinCount - 1], delays_ns[0] + slack_ns);
-    const double start_s = fit.envelopes[get_opposite(direction)].support_s.get_midpoint();
+    const double start_s = fit.envelopes[get_opposite(direction)].median_support_s;
     return std::ranges::any_of(
         evidence.history[direction].get_samples_since(start_s),
         [&](Sample sample) { return fit.trend.detrend_delay(direction, sample) <= limit_ns; });

@@ -86,6 +86,16 @@ TEST(LinkCatalogue, PhaseStepIsCountedQuicklyWithoutBursts) {
   });
 }
 
+// In each trial, a queued packet of the old route lies just below the new floor.
+TEST(LinkCatalogue, PacketOfTheOldRouteDoesNotSetTheNewFloor) {
+  for (const auto& [name, seed] :
+       {std::pair{"route/unequal", 62}, {"route/unequal", 153}, {"route/shared-both", 10054}}) {
+    const TrialResult result = run_trial(make_scenario(find_link_case(name)), seed);
+    EXPECT_LE(result.max_excess_ns, 0) << name << ", seed " << seed;
+    EXPECT_EQ(result.oscillator_fault_count, 0) << name << ", seed " << seed;
+  }
+}
+
 TEST(LinkCatalogue, EstimateIsFarBelowTheJitter) {
   for (const auto& [name, limit] : {std::pair{"steady/access", 20},
                                     {"steady/chain-relay", 200},
