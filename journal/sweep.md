@@ -1,0 +1,62 @@
+# Random fault sweeps
+
+All figures are `simulate`, on 32-core AMD EPYC virtual machines.
+
+## Problem
+
+Fixed scenarios cover the faults that their author thought of. With a correct checker, 18 of the 19
+files in `scenarios/faults/` passed on the first working node, while more than 1% of random schedules
+failed. A random schedule can also be impossible for any node, and a sweep with such failures teaches
+its users to ignore it.
+
+## What counts as fair
+
+| Option | Outcome |
+|---|---|
+| Draw anything, and excuse failures afterwards | Rejected: it moves judgement from the checker to the reader |
+| Separate the events in time | Rejected: most failures without a silent fault needed overlapping events |
+| Overlap freely, and exclude only what physics rules out | Chosen; docs/lab.md lists the five exclusions |
+
+Half of the events start within 5 s of the previous event's start or undo. Small networks keep a
+schedule at 0.55 to 0.7 core-seconds: 10,000 took 7 min 15 s on 16 threads. The generator was changed
+once, after seed 1, to make it harder (phase jumps from 10 µs, not 30 µs; frequency steps from
+300 ppb, not 500). It was never narrowed.
+
+## Results
+
+Each row uses a new seed, on a later version of the node.
+
+| Seed | Schedules | Failed | Causes |
+|---|---|---|---|
+| 1 | 1,200 | 17 | A longer route never accepted after a gap; a frequency ramp learned as a delay floor; a radio's own fault ended its dispute early |
+| 2 | 1,500 | 10 | Frequency ramps in 9 |
+| 3 | 3,000 | 24 | Ramps again; a restarted relay forgot its dispute and locked to a faulty grandmaster; one checker error |
+| 4 | 3,000 | 4 | Disputes after a node's own ramp or restart; a route ramp at a restart |
+| 5 | 3,000 | 4 | A suspected grandmaster stayed usable during a burst; a restarted parent ended a dispute; one checker error |
+| 6 | 10,000 | 7 | Two `bound`, four `relock`, one `availability` |
+
+Fixed failures are in `scenarios/regressions/`. `sweep-1-464` failed again after a later change, so
+the files are worth their size. No schedule produced a loop or early service.
+
+Five failures of seed 6 were still open when this entry was written. Each is a missed timeout, not a
+wrong time:
+
+| Index | Symptom |
+|---|---|
+| 565, 1726 | A node that restarts below a relay with a permanent silent fault stays in dispute |
+| 1919, 8000 | A 10 s route ramp and its undo: re-lock after 31.5 s and 32.7 s |
+| 2780 | A restart during two route changes: re-lock after 37.9 s |
+
+## Large scenarios
+
+| Scenario | Size | Result |
+|---|---|---|
+| `storm`, first working node | 30,125 radios | 42 `relock` violations |
+| `storm`, two later versions | 30,125 radios | No violation. Re-lock median 0.57 s, worst 15.6 s and 21.4 s. `min_rate_share` 0.951 |
+| `carrier-rolling-restart` | 400 relays, 768 radios | No violation. Worst error 269 ns, worst re-lock 4.0 s |
+| `day` | 20 radios, 24 h | No violation. Worst error 181 ns |
+| `day` | 1,000 radios, stopped after 5.4 h, so without a verdict | Worst error 200 ns. Memory constant at 50 MiB; 31 times real time on 5 cores |
+
+`min_rate_share` includes the link's own packet loss, and one exchange is 1.25% of a 5 s window. The
+full `carrier-chaos` had a window of 0.941 before its first fault, so 0.951 does not by itself show
+that a relay starved a client.
