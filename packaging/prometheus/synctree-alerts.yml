@@ -39,10 +39,12 @@ groups:
         labels: { severity: warning }
         annotations: { summary: "The active parent changes repeatedly" }
       - alert: SynctreeNearlyFull
-        expr: synctree_active_clients + synctree_standby_clients > 0.9 * synctree_max_clients
+        expr: >-
+          synctree_active_clients + synctree_standby_clients > 0.9 * synctree_max_clients
+          or synctree_granted_capacity_ratio > 0.9
         for: 5m
         labels: { severity: warning }
-        annotations: { summary: "The server is above 90% of max_clients" }
+        annotations: { summary: "The server is above 90% of max_clients or max_cpu_percent" }
       - alert: SynctreeAuthenticationFailing
         expr: rate(synctree_authentication_failures_total[2m]) > 0
         for: 5m

@@ -42,6 +42,8 @@ constexpr auto kNodeMetrics = std::to_array<MetricDefinition>({
     {"active_clients", "/active_client_count", "Clients that follow this node."},
     {"standby_clients", "/standby_client_count", "Clients that hold this node as a standby."},
     {"max_clients", "/max_clients", "Limit on active and standby clients together."},
+    {"granted_capacity_ratio", "/granted_capacity_ratio",
+     "Granted share of the CPU limit on the busiest worker."},
     {"exchanges_total", "/counters/exchange_count", "Exchanges with active parents."},
     {"parent_changes_total", "/counters/parent_change_count", "Changes of the active parent."},
     {"received_packets_total", "/counters/received_count", "Packets received."},

@@ -89,6 +89,7 @@ Json encode_status(const NodeStatus& status, const RuntimeCounters& counters) {
           {"draining", status.draining},
           {"active_client_count", status.server.active_client_count},
           {"standby_client_count", status.server.standby_client_count},
+          {"granted_capacity_ratio", status.server.granted_capacity_ratio},
           {"counters", encode_counters(status, counters)},
           {"sources", std::move(sources)}};
 }

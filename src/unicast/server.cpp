@@ -145,7 +145,9 @@ ServerCounters Server::get_counters() const {
           .standby_client_count = static_cast<std::uint32_t>(table_.get_size() - active_count),
           .grant_count = negotiator_.get_grant_count(),
           .denial_count = negotiator_.get_denial_count(),
-          .reply_count = reply_count_};
+          .reply_count = reply_count_,
+          .granted_capacity_ratio = static_cast<double>(table_.get_work_rate()) /
+                                    static_cast<double>(negotiator_.get_load().max_work_rate)};
 }
 
 std::vector<ClientStatus> Server::list_clients(Instant now) const {

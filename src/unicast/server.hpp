@@ -1,6 +1,7 @@
 // The serving side of a node: admission, grants, the transmit schedule and replies.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <vector>
 
@@ -20,6 +21,8 @@ struct ServerCounters {
   std::uint64_t grant_count = 0;   ///< Signaling messages with a granted request.
   std::uint64_t denial_count = 0;  ///< Signaling messages with a denied request.
   std::uint64_t reply_count = 0;
+  /// The granted share of `ServerLoad::max_work_rate`. A sum of counters keeps the maximum.
+  double granted_capacity_ratio = 0;
 
   ServerCounters& operator+=(const ServerCounters& other) {
     active_client_count += other.active_client_count;
@@ -27,6 +30,7 @@ struct ServerCounters {
     grant_count += other.grant_count;
     denial_count += other.denial_count;
     reply_count += other.reply_count;
+    granted_capacity_ratio = std::max(granted_capacity_ratio, other.granted_capacity_ratio);
     return *this;
   }
 };

@@ -102,6 +102,23 @@ TEST_F(NodeRuntimeTest, RadiosOnOneLoopLockThroughWorkerThreads) {
   EXPECT_THAT(relay.list_clients(), testing::IsEmpty());
 }
 
+TEST_F(NodeRuntimeTest, EachWorkerDeniesGrantsAboveItsCpuLimit) {
+  RuntimeConfig config = make_runtime_config(kRelayHost, 2);
+  config.max_cpu_percent = 0;  // Leaves the minimum capacity: 16 radios at 128 Hz.
+  const NodeRuntime relay(loop, config, make_node_config(Role::kRelay, kRelayHost));
+  for (std::uint8_t host = kFirstRadioHost; radios.size() < 40; ++host) {
+    NodeConfig radio_config = make_node_config(Role::kRadio, host, kRelayHost);
+    radio_config.rate_hz = 65;  // Needs a grant for 128 Hz.
+    radios.emplace_back(loop, make_runtime_config(host), radio_config);
+  }
+  ASSERT_TRUE(wait_until(loop, [&] { return relay.list_clients().size() >= 32; }));
+  const std::uint64_t denial_count = relay.get_status().server.denial_count;
+  ASSERT_TRUE(wait_until(
+      loop, [&] { return relay.get_status().server.denial_count >= denial_count + 16; }));
+  EXPECT_EQ(relay.list_clients().size(), 32);
+  EXPECT_EQ(relay.get_status().server.granted_capacity_ratio, 1);
+}
+
 TEST_F(NodeRuntimeTest, RestartedRadioContinuesItsPageInHoldover) {
   start_radios(1, kGrandmasterHost);
   ASSERT_TRUE(wait_until_radios_lock());

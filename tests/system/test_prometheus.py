@@ -106,6 +106,7 @@ def test_each_rule_fires_on_its_condition_alone(tmp_path):
         }
 
     cases = [make_case(healthy | fault, [name]) for name, fault in faults.items()]
+    cases.append(make_case(healthy | {"synctree_granted_capacity_ratio": "1+0x20"}, ["NearlyFull"]))
     suite = {"rule_files": [str(RULES_PATH)], "tests": [make_case(healthy, []), *cases]}
     (tmp_path / "suite.yml").write_text(json.dumps(suite))
     run_command("promtool", "test", "rules", tmp_path / "suite.yml")
