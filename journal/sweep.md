@@ -4,7 +4,7 @@ All figures are `simulate`, on 32-core AMD EPYC virtual machines.
 
 ## Problem
 
-Fixed scenarios cover the faults that their author thought of. With a correct checker, 18 of the 19
+Fixed scenarios cover the faults that their author thought of. With a correct checker, 17 of the 18
 files in `scenarios/faults/` passed on the first working node, while more than 1% of random schedules
 failed. A random schedule can also be impossible for any node, and a sweep with such failures teaches
 its users to ignore it.
