@@ -182,6 +182,10 @@ void Checker::observe_exchanges(NodeIndex node, NodeIndex server, std::uint32_t 
   implementation_->get_monitor(node).exchanges.observe_exchanges(server, count);
 }
 
+void Checker::describe_working_set(NodeIndex node, WorkingSet& working_set) const {
+  working_set.add_object(implementation_->get_monitor(node));
+}
+
 void Checker::record_lifecycle_event(NodeIndex node, ScenarioTime time, LifecycleEvent event) {
   implementation_->record_lifecycle_event({node, time, event});
 }

@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "core/prefetch.hpp"
 #include "lab/checker/check_result.hpp"
 #include "lab/checker/observations.hpp"
 
@@ -48,6 +49,9 @@ class Checker {
   /// the node `server` since the last call, not counting the link's duplicates. Call before the
   /// first sample whose read may depend on them.
   void observe_exchanges(NodeIndex node, NodeIndex server, std::uint32_t count = 1);
+
+  /// Adds the memory that the `observe_` methods read for `node`.
+  void describe_working_set(NodeIndex node, WorkingSet& working_set) const;
 
   /// Thread-safe for any node, in any order of `time`.
   void record_lifecycle_event(NodeIndex node, ScenarioTime time, LifecycleEvent event);

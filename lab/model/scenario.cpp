@@ -46,12 +46,20 @@ std::vector<NodeIndex> Scenario::match_nodes(const std::vector<std::string>& pat
   return matches;
 }
 
-std::optional<LinkIndex> Scenario::find_link(NodeIndex node, NodeIndex peer) const {
+std::uint32_t Scenario::count_peers_below(NodeIndex node, NodeIndex peer) const {
   const auto get_peer = [&](LinkIndex link) { return links[link].get_peer(node); };
   const auto& candidates = nodes[node].links;
-  const auto match = std::ranges::lower_bound(candidates, peer, {}, get_peer);
-  if (match == candidates.end() || get_peer(*match) != peer) return std::nullopt;
-  return *match;
+  return static_cast<std::uint32_t>(std::ranges::lower_bound(candidates, peer, {}, get_peer) -
+                                    candidates.begin());
+}
+
+std::optional<LinkIndex> Scenario::find_link(NodeIndex node, NodeIndex peer) const {
+  const auto& candidates = nodes[node].links;
+  const std::uint32_t index = count_peers_below(node, peer);
+  if (index == candidates.size() || links[candidates[index]].get_peer(node) != peer) {
+    return std::nullopt;
+  }
+  return candidates[index];
 }
 
 std::uint64_t Scenario::derive_node_seed(NodeIndex node, std::string_view stream_name) const {

@@ -200,6 +200,8 @@ struct Scenario {
   [[nodiscard]] std::uint32_t count_nodes(Role role) const;
   /// Returns the ascending indices of the nodes whose name matches one of the fnmatch `patterns`.
   [[nodiscard]] std::vector<NodeIndex> match_nodes(const std::vector<std::string>& patterns) const;
+  /// For a linked `peer`, the result is the index of that link in `nodes[node].links`.
+  [[nodiscard]] std::uint32_t count_peers_below(NodeIndex node, NodeIndex peer) const;
   [[nodiscard]] std::optional<LinkIndex> find_link(NodeIndex node, NodeIndex peer) const;
   /// Depends on the node's name and not on its index, so adding nodes changes no other draw.
   [[nodiscard]] std::uint64_t derive_node_seed(NodeIndex node, std::string_view stream_name) const;

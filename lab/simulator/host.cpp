@@ -41,8 +41,22 @@ ScenarioTime Host::enqueue_datagram(DatagramPointer datagram) {
   return due_time;
 }
 
+void Host::prefetch_working_set() const {
+  port_.prefetch_datagrams();
+  working_set_.prefetch_ranges();
+}
+
+void Host::update_working_set() {
+  working_set_.clear();
+  // A server runs in most windows, so it stays in the cache.
+  if (role_ != Role::kRadio || !is_runnable()) return;
+  context_.checker.describe_working_set(node_, working_set_);
+  working_set_.add_object(*process_);
+  process_->get_node().describe_working_set(working_set_);
+}
+
 ScenarioTime Host::run_window(TimeSpan window) {
-  if (find_next_input_time() <= window.start) wake_time_ = window.start;
+  if (find_next_arrival_time() <= window.start) wake_time_ = window.start;
   while (std::min(wake_time_, transition_time_) < window.end) {
     advance_time(std::min(wake_time_, transition_time_));
     apply_transitions();
@@ -55,7 +69,8 @@ ScenarioTime Host::run_window(TimeSpan window) {
     }
     schedule_wake_up();
   }
-  return std::min({wake_time_, transition_time_, find_next_input_time()});
+  update_working_set();
+  return std::min({wake_time_, transition_time_, find_next_arrival_time()});
 }
 
 void Host::finish_run(ScenarioTime end_time) {
@@ -63,8 +78,8 @@ void Host::finish_run(ScenarioTime end_time) {
   process_.reset();
 }
 
-ScenarioTime Host::find_next_input_time() const {
-  return role_ != Role::kRadio && is_runnable() ? port_.find_next_input_time() : kNever;
+ScenarioTime Host::find_next_arrival_time() const {
+  return role_ != Role::kRadio && is_runnable() ? port_.find_next_arrival_time() : kNever;
 }
 
 void Host::advance_time(ScenarioTime time) {
@@ -144,8 +159,11 @@ void Host::renew_reference_lease() {
 void Host::schedule_wake_up() {
   MonotonicTime timeout = now_.monotonic + kMaxIdleTime;
   if (is_runnable()) timeout = std::clamp(process_->get_next_timeout(), now_.monotonic, timeout);
-  wake_time_ = time_ + oscillator_.to_true_duration(time_, timeout - now_.monotonic) +
-               round_to_duration(random_.draw_uniform(kWakeLatencyNs));
+  wake_time_ = time_ + oscillator_.to_true_duration(time_, timeout - now_.monotonic);
+  if (role_ != Role::kRadio && is_runnable()) {
+    wake_time_ = std::clamp(port_.find_next_timestamp_time(), time_, wake_time_);
+  }
+  wake_time_ += round_to_duration(random_.draw_uniform(kWakeLatencyNs));
 }
 
 void Host::send_packet(const OutgoingPacket& packet) {

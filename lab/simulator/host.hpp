@@ -18,8 +18,11 @@ class Host final : public NodeOutput {
   Host(const Host&) = delete;
   Host& operator=(const Host&) = delete;
 
+  void prefetch_queue() const { port_.prefetch_queue(); }
   /// Returns the time by which `datagram` requires a call of `run_window`, or `kNever`.
   [[nodiscard]] ScenarioTime enqueue_datagram(DatagramPointer datagram);
+  /// Starts loading what `run_window` reads outside this object.
+  void prefetch_working_set() const;
   /// Does all that is due within `window`. Returns a time before which nothing more is due.
   [[nodiscard]] ScenarioTime run_window(TimeSpan window);
   /// Takes the remaining samples and ends the process.
@@ -31,7 +34,7 @@ class Host final : public NodeOutput {
 
  private:
   [[nodiscard]] bool is_runnable() const { return process_ != nullptr && !is_paused_; }
-  [[nodiscard]] ScenarioTime find_next_input_time() const;
+  [[nodiscard]] ScenarioTime find_next_arrival_time() const;
   void advance_time(ScenarioTime time);
   void apply_transitions();
   void apply_transition(TransitionType type);
@@ -40,6 +43,7 @@ class Host final : public NodeOutput {
   void run_process();
   void renew_reference_lease();
   void schedule_wake_up();
+  void update_working_set();
 
   const SimulationContext& context_;
   NodeIndex node_;
@@ -60,6 +64,7 @@ class Host final : public NodeOutput {
   NetworkPort port_;
   SimulatedPage page_;
   std::unique_ptr<NodeProcess> process_;
+  WorkingSet working_set_;
 };
 
 }  // namespace synctree::lab

@@ -10,11 +10,10 @@
 #include <vector>
 
 #include "core/packet.hpp"
+#include "core/prefetch.hpp"
 #include "lab/model/scenario.hpp"
 
 namespace synctree::lab {
-
-inline constexpr std::size_t kCacheLineSize = 64;
 
 /// A shard is a group of hosts that one thread advances at a time.
 struct HostLocation {
@@ -28,6 +27,7 @@ struct Datagram {
   std::uint64_t sequence_number = 0;  ///< Counts the datagrams of `sender`.
   NodeIndex sender = 0;
   HostLocation destination;
+  std::uint32_t reply_route_index = 0;  ///< Spares the destination a search of its routes.
   Channel channel = Channel::kEvent;
   bool is_duplicate = false;
   /// The inline capacity holds every message of a timestamp exchange.

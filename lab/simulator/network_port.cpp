@@ -30,9 +30,9 @@ NetworkPort::NetworkPort(const SimulationContext& context, NodeIndex node, Oscil
   const Scenario& scenario = context.scenario;
   routes_.reserve(scenario.nodes[node].links.size());
   for (const LinkIndex link : scenario.nodes[node].links) {
-    peers_.push_back(scenario.links[link].get_peer(node));
-    routes_.push_back(
-        {context.locations[peers_.back()], Path(describe_path(scenario, link, node))});
+    const NodeIndex peer = peers_.emplace_back(scenario.links[link].get_peer(node));
+    routes_.push_back({context.locations[peer], scenario.count_peers_below(peer, node),
+                       Path(describe_path(scenario, link, node))});
   }
 }
 
@@ -41,11 +41,9 @@ void NetworkPort::send_packet(ScenarioTime time, const OutgoingPacket& packet) {
   last_egress_time_ = egress_time;
   if (packet.token != 0) queue_timestamp(egress_time, packet.token);
 
-  const NodeIndex receiver = kSimulatedAddresses.to_node_index(packet.destination.address);
-  const auto peer = std::lower_bound(peers_.begin(), peers_.end(), receiver);
-  if (peer == peers_.end() || *peer != receiver) return;
-  Route& route = routes_[peers_.index_of(peer)];
-  Transit transit = route.path.draw_transit(egress_time, classify_packet(packet.payload));
+  Route* const route = find_route(kSimulatedAddresses.to_node_index(packet.destination.address));
+  if (route == nullptr) return;
+  Transit transit = route->path.draw_transit(egress_time, classify_packet(packet.payload));
   if (transit.copy_count == 2 && transit.delays[1] < transit.delays[0]) {
     std::swap(transit.delays[0], transit.delays[1]);
   }
@@ -57,12 +55,21 @@ void NetworkPort::send_packet(ScenarioTime time, const OutgoingPacket& packet) {
     }
     datagram->sequence_number = sent_count_++;
     datagram->sender = node_;
-    datagram->destination = route.destination;
+    datagram->destination = route->destination;
+    datagram->reply_route_index = route->reverse_route_index;
     datagram->channel = packet.channel;
     datagram->is_duplicate = copy_index > 0;
     datagram->payload.assign(packet.payload.data(), packet.payload.data() + packet.payload.size());
     context_.network.send_datagram(std::move(datagram));
   }
+}
+
+NetworkPort::Route* NetworkPort::find_route(NodeIndex receiver) {
+  if (reply_route_ != nullptr && reply_route_->path.get_description().receiver == receiver) {
+    return reply_route_;
+  }
+  const auto peer = std::lower_bound(peers_.begin(), peers_.end(), receiver);
+  return peer == peers_.end() || *peer != receiver ? nullptr : &routes_[peers_.index_of(peer)];
 }
 
 void NetworkPort::queue_timestamp(ScenarioTime egress_time, TimestampToken token) {
@@ -73,7 +80,7 @@ void NetworkPort::queue_timestamp(ScenarioTime egress_time, TimestampToken token
   timestamps_.push_back({egress_time + delay, token, oscillator_.stamp_packet(egress_time)});
 }
 
-void NetworkPort::deliver_input(ScenarioTime time, Instant now, NodeProcess& process) {
+void NetworkPort::deliver_timestamps(ScenarioTime time, NodeProcess& process) {
   // `process` may append to `timestamps_`, so iterators would not stay valid.
   std::size_t pending_count = 0;
   for (std::size_t index = 0; index < timestamps_.size(); ++index) {
@@ -85,19 +92,32 @@ void NetworkPort::deliver_input(ScenarioTime time, Instant now, NodeProcess& pro
     }
   }
   timestamps_.resize(pending_count);
+}
 
+void NetworkPort::deliver_datagram(Instant now, const Datagram& datagram, NodeProcess& process) {
+  reply_route_ = &routes_[datagram.reply_route_index];
+  for (const BurstWindow& burst : reply_route_->path.get_description().bursts)
+    prefetch_object(burst);
+  IncomingPacket packet{kSimulatedAddresses.make_endpoint(datagram.sender),
+                        datagram.channel,
+                        {datagram.payload.data(), datagram.payload.size()}};
+  if (packet.channel == Channel::kEvent) {
+    packet.receive_time = oscillator_.stamp_packet(datagram.arrival_time);
+  }
+  if (!datagram.is_duplicate && completes_exchange(packet.payload)) {
+    context_.checker.observe_exchanges(node_, datagram.sender);
+  }
+  process.handle_packet(now, packet);
+}
+
+void NetworkPort::deliver_input(ScenarioTime time, Instant now, NodeProcess& process) {
   const std::size_t arrived_count = drop_arrived(time, socket_capacity_);
-  for (DatagramPointer& datagram : std::span(datagrams_.data(), arrived_count)) {
-    IncomingPacket packet{kSimulatedAddresses.make_endpoint(datagram->sender),
-                          datagram->channel,
-                          {datagram->payload.data(), datagram->payload.size()}};
-    if (packet.channel == Channel::kEvent) {
-      packet.receive_time = oscillator_.stamp_packet(datagram->arrival_time);
-    }
-    if (!datagram->is_duplicate && completes_exchange(packet.payload)) {
-      context_.checker.observe_exchanges(node_, datagram->sender);
-    }
-    process.handle_packet(now, packet);
+  const std::span arrived(datagrams_.data(), arrived_count);
+  for (const DatagramPointer& datagram : arrived)
+    prefetch_object(routes_[datagram->reply_route_index]);
+  deliver_timestamps(time, process);
+  for (DatagramPointer& datagram : arrived) {
+    deliver_datagram(now, *datagram, process);
     pool_.release_datagram(std::move(datagram));
   }
   datagrams_.erase(datagrams_.begin(), datagrams_.nth(arrived_count));
@@ -122,9 +142,14 @@ std::size_t NetworkPort::drop_arrived(ScenarioTime time, std::size_t capacity) {
   return capacity;
 }
 
-ScenarioTime NetworkPort::find_next_input_time() const {
+ScenarioTime NetworkPort::find_next_timestamp_time() const {
   ScenarioTime time = kNever;
   for (const PendingTimestamp& timestamp : timestamps_) time = std::min(time, timestamp.ready_time);
+  return time;
+}
+
+ScenarioTime NetworkPort::find_next_arrival_time() const {
+  ScenarioTime time = kNever;
   for (const DatagramPointer& datagram : datagrams_) time = std::min(time, datagram->arrival_time);
   return time;
 }

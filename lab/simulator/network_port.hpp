@@ -26,12 +26,20 @@ class NetworkPort {
   void drop_overflow(ScenarioTime time) { drop_arrived(time, socket_capacity_); }
   /// Drops all transmit timestamps, and the packets that have arrived by `time`.
   void discard_input(ScenarioTime time);
-  /// Returns the earliest time at which input is ready, or `kNever`.
-  [[nodiscard]] ScenarioTime find_next_input_time() const;
+
+  // Each returns `kNever` if its queue is empty.
+  [[nodiscard]] ScenarioTime find_next_arrival_time() const;
+  [[nodiscard]] ScenarioTime find_next_timestamp_time() const;
+
+  void prefetch_queue() const { prefetch_object(datagrams_); }
+  void prefetch_datagrams() const {
+    for (const DatagramPointer& datagram : datagrams_) prefetch_object(*datagram);
+  }
 
  private:
   struct Route {
     HostLocation destination;
+    std::uint32_t reverse_route_index;  ///< Into the `routes_` of the destination.
     Path path;
   };
 
@@ -41,6 +49,9 @@ class NetworkPort {
     OscillatorTime transmit_time;
   };
 
+  [[nodiscard]] Route* find_route(NodeIndex receiver);
+  void deliver_timestamps(ScenarioTime time, NodeProcess& process);
+  void deliver_datagram(Instant now, const Datagram& datagram, NodeProcess& process);
   void queue_timestamp(ScenarioTime egress_time, TimestampToken token);
   /// Sorts the datagrams by arrival and keeps the first `capacity` of those that have arrived by
   /// `time`. Returns the number kept.
@@ -51,6 +62,7 @@ class NetworkPort {
   DatagramPool& pool_;
   NodeIndex node_;
   std::uint32_t socket_capacity_;
+  Route* reply_route_ = nullptr;  ///< To the sender of the last datagram delivered.
   RandomStream random_;
   std::uint64_t sent_count_ = 0;
   ScenarioTime last_egress_time_{};

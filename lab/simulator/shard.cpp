@@ -62,14 +62,30 @@ Shard::Shard(const SimulationContext& context, std::size_t index,
   for (const NodeIndex node : nodes) hosts_.push_back(std::make_unique<Host>(context, node, pool_));
 }
 
-void Shard::run_window(TimeSpan window) {
+void Shard::distribute_datagrams() {
   network_.collect_datagrams(index_, [this](DatagramPointer datagram) {
+    hosts_[datagram->destination.host_index]->prefetch_queue();
+    collected_datagrams_.push_back(std::move(datagram));
+  });
+  for (DatagramPointer& datagram : collected_datagrams_) {
     const std::uint32_t host_index = datagram->destination.host_index;
     const ScenarioTime due_time = hosts_[host_index]->enqueue_datagram(std::move(datagram));
     due_times_[host_index] = std::min(due_times_[host_index], due_time);
-  });
-  for (std::size_t index = 0; index < hosts_.size(); ++index) {
-    if (due_times_[index] < window.end) due_times_[index] = hosts_[index]->run_window(window);
+  }
+  collected_datagrams_.clear();
+}
+
+void Shard::run_window(TimeSpan window) {
+  distribute_datagrams();
+  due_indices_.clear();
+  for (std::uint32_t index = 0; index < hosts_.size(); ++index) {
+    if (due_times_[index] < window.end) due_indices_.push_back(index);
+  }
+  // A radio's state has left the cache since its last tick, so it is loaded two hosts ahead.
+  for (std::span remaining(due_indices_); !remaining.empty(); remaining = remaining.subspan(1)) {
+    if (remaining.size() > 2) prefetch_object(*hosts_[remaining[2]]);
+    if (remaining.size() > 1) hosts_[remaining[1]]->prefetch_working_set();
+    due_times_[remaining[0]] = hosts_[remaining[0]]->run_window(window);
   }
 }
 

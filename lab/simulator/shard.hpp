@@ -24,12 +24,16 @@ class alignas(kCacheLineSize) Shard {
   void finish_run(ScenarioTime end_time);
 
  private:
+  void distribute_datagrams();
+
   Network& network_;
   std::size_t index_;
   DatagramPool pool_;
   std::vector<std::unique_ptr<Host>> hosts_;
   /// By host. About one host in 16 is due in a window, so a scan costs less than a heap.
   std::vector<ScenarioTime> due_times_;
+  std::vector<std::uint32_t> due_indices_;
+  std::vector<DatagramPointer> collected_datagrams_;
 };
 
 }  // namespace synctree::lab

@@ -60,6 +60,16 @@ void ParentSession::reset_phase() {
   if (estimator_) estimator_->reset_phase();
 }
 
+void ParentSession::describe_working_set(WorkingSet& working_set) const {
+  if (unanswered_count_ == 0 || !estimator_) {
+    working_set.add_range(this, &matcher_);
+    working_set.add_object(config_);
+  } else {
+    working_set.add_range(this, &estimator_);
+    estimator_->describe_working_set(working_set);
+  }
+}
+
 bool ParentSession::is_silent() const {
   return unanswered_count_ >= kMinSilentRequestCount &&
          std::pow(loss_ratio_, unanswered_count_) < kFalseSilenceProbability;

@@ -51,6 +51,7 @@ class ParentSession {
   /// Discards phase and frequency, because the local oscillator may have jumped.
   void reset_phase();
   void cancel_grants() { grant_client_.cancel_grants(); }
+  void describe_working_set(WorkingSet& working_set) const;
 
   /// Returns true if `message` was the newest reply to a request.
   bool handle_message(MonotonicTime now, const Message& message,

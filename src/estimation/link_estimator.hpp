@@ -47,6 +47,11 @@ class LinkEstimator {
     return tracker_.get_round_trip_floor_ns();
   }
 
+  void describe_working_set(WorkingSet& working_set) const {
+    working_set.add_range(this, &tracker_.get_history());
+    for (const auto& history : tracker_.get_history()) history.describe_working_set(working_set);
+  }
+
  private:
   /// The timestamps of the first sample. The tracker works on differences from them.
   struct Origin {

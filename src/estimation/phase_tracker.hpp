@@ -29,6 +29,7 @@ class PhaseTracker {
   [[nodiscard]] std::optional<double> get_round_trip_floor_ns() const {
     return path_.get_round_trip_ns();
   }
+  [[nodiscard]] const LinkHistory& get_history() const { return history_; }
   [[nodiscard]] const OscillatorLimits& get_limits() const { return limits_; }
   [[nodiscard]] bool is_fault_suspected() const { return possible_shift_ns_.has_value(); }
   [[nodiscard]] std::uint32_t get_oscillator_fault_count() const { return oscillator_fault_count_; }

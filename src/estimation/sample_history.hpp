@@ -5,6 +5,7 @@
 #include <boost/container/static_vector.hpp>
 #include <span>
 
+#include "core/prefetch.hpp"
 #include "estimation/sample.hpp"
 
 namespace synctree::estimation {
@@ -43,6 +44,12 @@ class SampleHistory {
 
   [[nodiscard]] bool empty() const { return samples_.empty(); }
   void clear() { samples_.clear(); }
+
+  void describe_working_set(WorkingSet& working_set) const {
+    working_set.add_range(this, samples_.data() + 1);
+    if (!samples_.empty()) working_set.add_object(samples_.back());
+    working_set.add_range(samples_.data() + kCapacity, this + 1);
+  }
 
  private:
   /// Evicting in batches keeps the entries contiguous at an amortised constant cost.

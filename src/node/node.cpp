@@ -237,6 +237,12 @@ MonotonicTime Node::get_next_timeout() const {
                    node.server_ ? node.server_->get_next_timeout() : MonotonicTime::max()});
 }
 
+void Node::describe_working_set(WorkingSet& working_set) const {
+  const Implementation& node = *implementation_;
+  working_set.add_range(&node, &node.reference_);
+  if (node.parents_) node.parents_->describe_working_set(working_set);
+}
+
 void Node::set_reference_lease(Instant now, const ReferenceLease& lease) {
   Implementation& node = *implementation_;
   if (node.parents_) return;

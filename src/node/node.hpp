@@ -4,6 +4,7 @@
 #include <memory>
 #include <optional>
 
+#include "core/prefetch.hpp"
 #include "node/node_config.hpp"
 #include "node/node_status.hpp"
 #include "node/reference_follower.hpp"
@@ -39,6 +40,8 @@ class Node {
   void handle_timeout(Instant now);
   /// Any other call may move the timeout.
   [[nodiscard]] MonotonicTime get_next_timeout() const;
+  /// Adds the memory that the next tick reads, for a thread that runs thousands of nodes.
+  void describe_working_set(WorkingSet& working_set) const;
 
   void set_reference_lease(Instant now, const ReferenceLease& lease);
   /// `config` keeps the role, identity and oscillator. Unchanged parents keep their measurements.

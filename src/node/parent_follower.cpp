@@ -206,6 +206,14 @@ void ParentFollower::cancel_grants() {
   for (const auto& source : sources_) source->get_session().cancel_grants();
 }
 
+void ParentFollower::describe_working_set(WorkingSet& working_set) const {
+  working_set.add_range(sources_.data(), sources_.data() + sources_.size());
+  for (const auto& source : sources_) {
+    working_set.add_range(source.get(), &source->get_session());
+    source->get_session().describe_working_set(working_set);
+  }
+}
+
 const AnnounceRecord* ParentFollower::find_active_announce() const {
   const Source* const active = selector_.get_active();
   return active != nullptr ? &active->get_session().get_announce() : nullptr;

@@ -31,6 +31,7 @@ class ParentFollower {
   void reset_time(MonotonicTime now);
   void handle_oscillator_jump(double max_jump_ns);
   void cancel_grants();
+  void describe_working_set(WorkingSet& working_set) const;
 
   /// Returns the active parent's Announce, or null.
   [[nodiscard]] const AnnounceRecord* find_active_announce() const;
