@@ -39,9 +39,23 @@ ramps of 0.3 to 50 ppb/s, each undone after 160 s. The first sweep failed 14 of 
 | 32 s of holdover beside a good grandmaster | One faulty relay spoke for the second grandmaster, though that grandmaster was measured directly | Each grandmaster counts once, by its narrowest offer |
 | Radios locked 5.1 µs off under a relay ramping at 50 ppb/s | The relay was trusted again 3 s after each fault | 12 s of probation after a repeated fault |
 
+Sweeps with seeds 3 to 12 then found these. After the last fix, seed 13 passed 2,500 of 2,500.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| A relay restarted during a dispute locked 315 µs off | The page held only the interval that covers both sides | The page also holds the held side and the refused offer (56 bytes) |
+| Bound 104 µs, error 244 µs during a ramp | Two 0.75 Hz standbys with wide, lagging offers overruled a precise parent | Only an offer within the budget replaces the held clock |
+| Disputed for good after a local ramp ended, with one grandmaster left | The held clock had been replaced during the ramp | For 5 minutes the replaced clock is a second witness. Trusting any lone grandmaster after a local fault was rejected: a later grandmaster fault would be adopted |
+| Locked for 0.2 s to a faulty grandmaster that had restarted | A new epoch cleared the refusal, and the first offer was wide | A restart begins a new probation |
+| Bound 6 µs, error 1.6 ms; nodes locked 14 s below a suspected grandmaster | After a change of parent, the carried interval narrowed away an unresolved dispute or a parent's widening | The carried interval includes the dispute, and is used only past an unlearned link |
+| Radios locked 6.5 µs off; the previous fix exposed it | They overruled a ramping parent's dispute between two of its faults | The parent must not have retracted for 10 s |
+| A restarted child stayed in its parent's dispute | It had lost the memory of its own link fault | The parent sends its held side by itself, and a child whose held clock excludes that side overrules it |
+
 ## What cannot be decided
 
 - A relay that boots while two grandmasters disagree has no evidence for either. It does not lock.
 - A 20 ppb step of a grandmaster needs 11 to 22 s to leave the declared limits of a fibre link. For
   that time its descendants are locked to it.
+- Below a relay whose frequency ramps without end and has no alternate, no node can prove 5 µs. One that
+  restarts there never locks, which the checker counts against `availability`.
 - A relay whose only parent is a grandmaster cannot tell its own step from the grandmaster's.

@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "selection/map_arithmetic.hpp"
-
 namespace synctree {
 namespace {
 
@@ -157,9 +155,7 @@ TimeState ParentFollower::evaluate(Instant now, const ClockRecord& record) {
           now.monotonic, verdict.time->estimate + round_to_duration(verdict.time->error_ns.high));
     }
     state.status.time = verdict.disputed_time.value_or(*verdict.time);
-    if (verdict.disputed_time) {
-      state.status.disputed_error_ns = align_map(*verdict.disputed_time, *verdict.time).error_ns;
-    }
+    state.status.disputed_error_ns = verdict.disputed_error_ns;
   }
   state.status.label = selector_.get_label();
   state.status.grandmaster = grandmaster_;

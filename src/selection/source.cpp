@@ -56,7 +56,7 @@ bool Source::detect_retraction(MonotonicTime now, const HeldClock& held_clock) {
   const bool has_parent_retracted =
       status.retraction_count != std::exchange(retraction_count_, status.retraction_count) &&
       !is_new_epoch;
-  if (has_parent_retracted) retraction_time_ = now;
+  if (has_parent_retracted || is_new_epoch) retraction_time_ = now;
   return has_link_fault || has_parent_retracted || (is_fault_suspected_ && !was_fault_suspected);
 }
 
@@ -67,19 +67,25 @@ void Source::assess(MonotonicTime now, const std::optional<TimeMap>& held_map,
     condition_ = *failure;
     return;
   }
-  // A parent cannot tell a fault of its only grandmaster from a fault of its own oscillator. If
-  // this link broke at the same time, the oscillator is at fault and the parent's chain is right.
-  const bool is_parent_in_doubt =
-      get_reply().status.disputed_error_ns &&
-      !(fault_history_.has_fault_since(retraction_time_ - kDetectionSkew) &&
-        now - retraction_time_ >= kStableDisputeDuration);
   // After a fault, an offer that agrees only because it is wide does not confirm the held clock.
   const bool is_reacquiring =
       fault_history_.has_fault_since(now - kCommonFaultWindow) && get_bound_ns() > phase_budget_ns;
-  is_disputed_ = is_parent_in_doubt || is_reacquiring || fault_history_.is_suspect(now) ||
+  is_disputed_ = is_parent_in_doubt(now, held_map) || is_reacquiring ||
+                 fault_history_.is_suspect(now) ||
                  (has_offer_ && held_map && !are_consistent(offer_.time, *held_map));
   condition_ = assess_offer(carried_map, phase_budget_ns);
   is_established_ |= get_usable_duration(now) >= kHoldDown;
+}
+
+bool Source::is_parent_in_doubt(MonotonicTime now, const std::optional<TimeMap>& held_map) const {
+  const std::optional<Interval>& disputed_error_ns = get_reply().status.disputed_error_ns;
+  if (!disputed_error_ns) return false;
+  if (!has_offer_ || !held_map || now < retraction_time_ + kStableDisputeDuration) return true;
+  // A parent cannot tell a fault of its only grandmaster from a fault of its own oscillator. It is
+  // the oscillator if this link broke at the same time, or if the two held clocks disagree.
+  const Interval parent_held_error_ns = offer_.time.error_ns + *disputed_error_ns;
+  return !fault_history_.has_fault_since(retraction_time_ - kDetectionSkew) &&
+         align_map(offer_.time, *held_map).error_ns.overlaps(parent_held_error_ns);
 }
 
 std::optional<SourceCondition> Source::find_service_failure(MonotonicTime now) const {
@@ -129,12 +135,14 @@ bool Source::is_witness(MonotonicTime now) const {
          !get_reply().status.disputed_error_ns && !fault_history_.is_settling(now);
 }
 
-TimeMap Source::compute_covering_time() const {
-  TimeMap result = offer_.time;
+TimeMap Source::cover_objections(const TimeMap& held) const {
+  TimeMap result = fault_history_.cover_checkpoint(held);
   if (const auto& disputed_error_ns = get_reply().status.disputed_error_ns) {
-    result.error_ns = result.error_ns.compute_hull(result.error_ns + *disputed_error_ns);
+    TimeMap parent_held = offer_.time;
+    parent_held.error_ns = parent_held.error_ns + *disputed_error_ns;
+    result = compute_hull(result, parent_held);
   }
-  return fault_history_.cover_checkpoint(result);
+  return result;
 }
 
 }  // namespace synctree

@@ -74,11 +74,13 @@ class Source {
   [[nodiscard]] ClockIdentity get_grandmaster() const {
     return get_reply().status.grandmaster.identity;
   }
-  /// Returns the offered time, widened to cover the other side of a dispute about it.
-  [[nodiscard]] TimeMap compute_covering_time() const;
+  /// Returns `held`, widened to cover the other clocks that contradict this source's offer.
+  [[nodiscard]] TimeMap cover_objections(const TimeMap& held) const;
 
  private:
   [[nodiscard]] bool detect_retraction(MonotonicTime now, const HeldClock& held_clock);
+  [[nodiscard]] bool is_parent_in_doubt(MonotonicTime now,
+                                        const std::optional<TimeMap>& held_map) const;
   [[nodiscard]] std::optional<SourceCondition> find_service_failure(MonotonicTime now) const;
   [[nodiscard]] SourceCondition assess_offer(const std::optional<TimeMap>& carried_map,
                                              double phase_budget_ns) const;
@@ -94,7 +96,7 @@ class Source {
   std::uint32_t oscillator_epoch_ = 0;
   std::uint64_t exchange_count_ = 0;
   MonotonicTime usable_start_;
-  MonotonicTime retraction_time_ = MonotonicTime::max();
+  MonotonicTime retraction_time_;
   Offer offer_;
   FaultHistory fault_history_;
   ParentSession session_;

@@ -126,9 +126,11 @@ TimeVerdict TimeArbiter::decide_time(Instant now, const SourceList& sources, con
     is_carrying_ = true;
     if (!held_map) return verdict;
     if (active != nullptr) {
-      unresolved_time_ =
-          cover_opposing_sources(now.monotonic, sources, active->compute_covering_time());
+      const TimeMap objections = active->cover_objections(held_map->extrapolate(now.oscillator));
+      unresolved_time_ = cover_opposing_sources(now.monotonic, sources,
+                                                compute_hull(objections, active->get_time()));
       verdict.disputed_time = active->get_time();
+      verdict.disputed_error_ns = align_map(active->get_time(), objections).error_ns;
       if (active->get_fault_history().is_contradicted()) {
         dispute_ = {*held_map, active->get_time(), active->get_grandmaster()};
       }

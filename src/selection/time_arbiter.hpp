@@ -17,6 +17,7 @@ struct TimeVerdict {
   std::optional<TimeMap> time;
   /// The active source's time, while it is disputed and the held clock steers instead.
   std::optional<TimeMap> disputed_time;
+  std::optional<Interval> disputed_error_ns;  ///< As in `SourceStatus`, for `disputed_time`.
   /// Set while `time` may be wider than the held clock.
   std::optional<Dispute> dispute;
   /// Two grandmasters disagree and the local oscillator rules out neither.
