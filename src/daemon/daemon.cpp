@@ -9,6 +9,8 @@
 #include "core/text_format.hpp"
 #include "daemon/event_log.hpp"
 #include "daemon/status_json.hpp"
+#include "daemon/steered_status.hpp"
+#include "linux/posix_clock.hpp"
 
 namespace synctree {
 namespace {
@@ -53,6 +55,10 @@ Daemon::Daemon(std::string config_path)
                load_frequency_hint_ppb(config_)),
       control_server_(loop_, config_.control_socket_path,
                       [this](std::string_view line) { return handle_request(line); }) {
+  if (config_.runtime.steer_phc) {
+    steered_page_ = map_clock_page(config_.runtime.page_path.c_str());
+    if (!steered_page_) throw fmt::system_error(errno, "cannot map the clock page for reading");
+  }
   if (!config_.management_socket_path.empty()) {
     management_socket_.emplace(loop_, config_.management_socket_path, runtime_, config_.node);
   }
@@ -126,7 +132,12 @@ Json Daemon::execute_command(const std::string& command, const Json& request) {
 }
 
 Json Daemon::get_status() const {
-  Json status = encode_status(runtime_.get_status(), runtime_.get_counters());
+  NodeStatus node_status = runtime_.get_status();
+  if (steered_page_) {
+    const auto read_phc = [this] { return PhcTime{read_clock(runtime_.get_clock_id())}; };
+    include_phc_deviation(*steered_page_, read_phc, node_status);
+  }
+  Json status = encode_status(node_status, runtime_.get_counters());
   status["phase_budget_ns"] = config_.node.phase_budget_ns;
   status["max_clients"] = config_.node.role == Role::kRadio ? 0 : config_.node.server.max_clients;
   status["version"] = SYNCTREE_VERSION;

@@ -14,6 +14,7 @@
 #include "daemon/signal_watcher.hpp"
 #include "daemon/state_saver.hpp"
 #include "linux/node_runtime.hpp"
+#include "page/page_mapping.hpp"
 
 namespace synctree {
 
@@ -43,6 +44,7 @@ class Daemon {
   EventLoop loop_;
   SignalWatcher signal_watcher_;
   NodeRuntime runtime_;
+  PageMapping steered_page_;  ///< Null unless the PHC is steered.
   std::optional<ReferenceMonitor> reference_monitor_;
   std::optional<ManagementSocket> management_socket_;
   std::optional<StateSaver> state_saver_;
