@@ -9,6 +9,7 @@
 #include "config/sa_file.hpp"
 #include "control/unix_socket.hpp"
 #include "core/text_format.hpp"
+#include "linux/socket_address.hpp"
 #include "synctree/synctree.h"
 
 namespace synctree {
@@ -96,7 +97,17 @@ ParentConfig read_parent(const TomlTable& table) {
   return parent;
 }
 
-std::vector<ParentConfig> read_parents(const TomlTable& root) {
+void check_reachable(const TomlTable& table, const Endpoint& parent, const Endpoint& local) {
+  if (parent == local) table.throw_error("address", "and port are this node's own");
+  const bool is_dual_stack = local.address == IpAddress{};
+  if (!is_dual_stack && get_address_family(parent.address) != get_address_family(local.address)) {
+    table.throw_error("address",
+                      fmt::format("must have the IP version of network.address {}, got {}",
+                                  format_address(local.address), format_address(parent.address)));
+  }
+}
+
+std::vector<ParentConfig> read_parents(const TomlTable& root, const Endpoint& bind_endpoint) {
   const auto values = root.get_array("parent");
   if (values.empty() || values.size() > kMaxParentCount) {
     root.throw_error("parent", fmt::format("must have 1 to {} [[parent]] tables, got {}",
@@ -106,6 +117,7 @@ std::vector<ParentConfig> read_parents(const TomlTable& root) {
   for (const TomlValue& value : values) {
     const TomlTable table = value.to_table();
     ParentConfig parent = read_parent(table);
+    check_reachable(table, parent.endpoint, bind_endpoint);
     for (std::size_t index = 0; index < parents.size(); ++index) {
       const std::string predicate = fmt::format("duplicates parent[{}]", index);
       if (parents[index].endpoint == parent.endpoint) table.throw_error("address", predicate);
@@ -282,7 +294,7 @@ DaemonConfig parse_config(std::string_view text, const std::string& path) {
 
   const Role role = config.node.role;
   if (check_role(root, "parent", role, role != Role::kGrandmaster)) {
-    config.node.parents = read_parents(root);
+    config.node.parents = read_parents(root, config.runtime.bind_endpoint);
   }
   if (check_role(root, "server", role, role != Role::kRadio)) {
     read_server(root.get_table("server"), config);

@@ -68,6 +68,8 @@ TEST(DaemonConfig, ErrorsNameTheLineAndKey) {
       {"role = 'radio'\n[[parent]]\naddress = 'abcd'", "3: parent[0].address must be a numeric"},
       {"role = 'radio'\nparent = [{address = '::1'},\n{address = '0::1'}]",
        "3: parent[1].address duplicates parent[0]"},
+      {kRadio + "network.address = '::1'", "2: parent[0].address must have the IP version"},
+      {kRadio + "network.address = '192.0.2.1'", "2: parent[0].address and port are this node's"},
       {kRadio + "rate = 1", "3: unknown key rate"},
       {kRadio + "rate_hz = 0", "3: rate_hz must be >= 1, got 0"},
       {kRadio + "clock_identity = '12'", "3: clock_identity must be 16 hexadecimal digits"},
