@@ -3,6 +3,7 @@
 #include <CLI/CLI.hpp>
 #include <iostream>
 
+#include "config/command_line.hpp"
 #include "lab/cli/scenario_commands.hpp"
 #include "lab/sweep/sweep.hpp"
 #include "toml_reader/toml_reader.hpp"
@@ -66,7 +67,7 @@ void add_simulate_options(CLI::App& command, SimulateArguments& arguments) {
       .add_option("--log-interval-s", arguments.log_interval_s,
                   "Interval between status lines; 0 logs events only (default: 1)")
       ->type_name("N")
-      ->check(CLI::Range(0.0, 1e6).description(""));
+      ->check(make_range_validator(0.0, 1e6).description(""));
 }
 
 int execute_command(int argument_count, char** argument_values) {
@@ -76,7 +77,7 @@ int execute_command(int argument_count, char** argument_values) {
   app.footer(
       "Exit status: 0 every promise held, 1 a promise was violated, 2 bad input,\n"
       "3 void (the lab itself was overloaded or failed).");
-  app.require_subcommand(1);
+  require_command(app);
   int exit_status = 0;
 
   ScenarioArguments scenario_arguments;

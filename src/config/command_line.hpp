@@ -1,13 +1,30 @@
-// The exit statuses and error output that synctreed and synctreectl share.
+// The argument checks, exit statuses and error output that the programs share.
 #pragma once
 
 #include <CLI/CLI.hpp>
+#include <cmath>
 #include <cstdlib>
 #include <iostream>
 
 #include "toml_reader/toml_reader.hpp"
 
 namespace synctree {
+
+/// Accepts a number from `min` to `max`. `CLI::Range` alone also accepts NaN.
+inline CLI::Validator make_range_validator(double min, double max) {
+  const auto reject_nan = [](const std::string& text) -> std::string {
+    return std::isnan(std::strtod(text.c_str(), nullptr)) ? "Value " + text + " is not a number"
+                                                          : "";
+  };
+  return CLI::Range(min, max) & CLI::Validator(reject_nan, "");
+}
+
+/// With `require_subcommand(1)`, CLI11 would report an unknown command as a missing one.
+inline void require_command(CLI::App& app) {
+  app.require_subcommand(0, 1)->callback([&app] {
+    if (app.get_subcommands().empty()) throw CLI::RequiredError("A command");
+  });
+}
 
 /// Parses the arguments, runs the callbacks of `app` and returns the exit status: 0 on success,
 /// 2 for bad arguments or a bad configuration, and 1 for any other failure.

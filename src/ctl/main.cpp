@@ -12,7 +12,7 @@ constexpr double kMaxTimeoutS = 86400;
 
 void add_timeout_option(CLI::App& command, CommandOptions& options) {
   command.add_option("--timeout-s", options.timeout_s, "Fail after this many seconds")
-      ->check(CLI::Range(0.0, kMaxTimeoutS))
+      ->check(make_range_validator(0.0, kMaxTimeoutS))
       ->capture_default_str();
 }
 
@@ -56,7 +56,7 @@ void add_reference_commands(CLI::App& app, CommandOptions& options, LeaseRequest
           "--duration-s",
           [&](double duration_s) { request.duration = round_to_duration(duration_s * 1e9); },
           "Duration of the lease")
-      ->check(CLI::Range(0.1, to_seconds(kMaxLeaseDuration)))
+      ->check(make_range_validator(0.1, to_seconds(kMaxLeaseDuration)))
       ->default_str(fmt::to_string(to_seconds(request.duration)));
   renew
       ->add_option("--utc-offset-s", request.utc_offset_s,
@@ -86,9 +86,6 @@ int main(int argument_count, char** arguments) {
   synctree::add_query_commands(app, options);
   synctree::add_control_commands(app, options);
   synctree::add_reference_commands(app, options, lease_request);
-  // With a minimum of 1, CLI11 would report an unknown command as a missing one.
-  app.require_subcommand(0, 1)->callback([&] {
-    if (app.get_subcommands().empty()) throw CLI::RequiredError("A command");
-  });
+  synctree::require_command(app);
   return synctree::run_command_line(app, argument_count, arguments);
 }

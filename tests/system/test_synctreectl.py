@@ -137,3 +137,8 @@ def test_command_that_timed_out_has_no_later_effect(grandmaster):
     assert "timed out" in grandmaster.run_ctl("drain", expected_status=1).stderr
     grandmaster.send_signal(signal.SIGCONT)
     assert not grandmaster.wait_for_status(state="locked")["draining"]
+
+
+@pytest.mark.parametrize("command", ["wait-locked --timeout-s", "reference renew --duration-s"])
+def test_nan_is_a_bad_argument(radio, command):
+    assert "is not a number" in radio.run_ctl(*command.split(), "nan", expected_status=2).stderr
