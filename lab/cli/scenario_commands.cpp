@@ -59,14 +59,22 @@ Scenario load_requested_scenario(const ScenarioArguments& arguments) {
   return scenario;
 }
 
-/// Fails before the run, so that a long run does not lose its result.
-void create_output_directory(const std::filesystem::path& directory) {
+/// Fails before the run, so that a long run does not lose its result. Removes the results of an
+/// earlier run, which would pass for those of this one if it fails or has other options.
+void prepare_output_directory(const std::filesystem::path& directory) {
   std::error_code error;
   std::filesystem::create_directories(directory, error);
   if (!error && access(directory.c_str(), W_OK) != 0) error.assign(errno, std::generic_category());
   if (error) {
     throw InputError(fmt::format("--output {:?} is not a writable directory: {}",
                                  directory.string(), error.message()));
+  }
+  for (const char* name : {"report.json", "report.html", "trace.csv", "nodes.log"}) {
+    const std::filesystem::path path = directory / name;
+    if (unlink(path.c_str()) != 0 && errno != ENOENT) {
+      throw InputError(fmt::format("cannot replace {:?}: {}", path.string(),
+                                   std::generic_category().message(errno)));
+    }
   }
 }
 
@@ -85,7 +93,8 @@ int execute_run(const ScenarioArguments& arguments,
   Scenario scenario = load_requested_scenario(arguments);
   const PeerPlan peers = peer_file_path ? load_peer_plan(*peer_file_path, scenario) : PeerPlan{};
   for (const auto& [node, peer] : peers) scenario.nodes[node].lock_required = false;
-  create_output_directory(arguments.output_directory);
+  check_live_limits(scenario);
+  prepare_output_directory(arguments.output_directory);
   const LiveRunResult result =
       run_live_scenario(scenario, {.output_directory = arguments.output_directory,
                                    .trace_patterns = arguments.trace_patterns,
@@ -101,7 +110,7 @@ int execute_simulate(const ScenarioArguments& arguments,
   if (scenario.steer_phc)
     throw InputError("steer_phc = true requires `run`; `simulate` has no PHC");
   require_matches(scenario, "--log", simulate_arguments.log_patterns);
-  create_output_directory(arguments.output_directory);
+  prepare_output_directory(arguments.output_directory);
 
   SimulationOptions options{
       .thread_count = simulate_arguments.thread_count,

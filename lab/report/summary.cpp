@@ -69,6 +69,10 @@ std::string format_summary(const Scenario& scenario, const RunDescription& run,
                   scenario.count_nodes(Role::kRelay), scenario.count_nodes(Role::kRadio),
                   to_seconds(result.end_time), scenario.seed);
   text += format_metrics(scenario, result.metrics);
+  if (result.end_time <= scenario.warmup) {
+    text += fmt::format("no metric samples: the run ends within warmup_s = {:g}\n",
+                        to_seconds(scenario.warmup));
+  }
   text += format_promises(scenario, result);
   for (const BrokenLimit& limit : find_broken_limits(scenario)) {
     text += fmt::format("broken limit: {} = {:g}, but the scenario reaches {:g} ({})\n", limit.key,

@@ -112,12 +112,15 @@ RunDescription run_processes(const Scenario& scenario, const LiveRunOptions& opt
 
 }  // namespace
 
-LiveRunResult run_live_scenario(const Scenario& scenario, const LiveRunOptions& options) {
+void check_live_limits(const Scenario& scenario) {
   if (scenario.nodes.size() > kMaxLiveNodeCount) {
     throw std::invalid_argument(
         fmt::format("a live run has at most {} nodes, but {} has {}; lower radio_scale or simulate",
                     kMaxLiveNodeCount, scenario.name, scenario.nodes.size()));
   }
+}
+
+LiveRunResult run_live_scenario(const Scenario& scenario, const LiveRunOptions& options) {
   Checker checker(scenario, {options.trace_patterns, options.output_directory / "trace.csv"});
   RunDescription description = run_processes(scenario, options, checker);
   return {std::move(description), checker.finish(scenario.duration)};

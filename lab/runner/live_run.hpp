@@ -24,10 +24,12 @@ struct LiveRunResult {
   CheckResult check_result;
 };
 
-/// Call from the main thread, before any other thread exists. Throws `std::invalid_argument` if
-/// `scenario` exceeds a limit of live runs, and another `std::exception` if the machine refuses a
-/// resource or a node exits by itself. SIGINT and SIGTERM take effect after every process
-/// and temporary file has been removed.
+/// Throws `std::invalid_argument` if `scenario` exceeds a limit of live runs.
+void check_live_limits(const Scenario& scenario);
+
+/// Call from the main thread, before any other thread exists, with a `scenario` that passes
+/// `check_live_limits`. Throws if the machine refuses a resource or a node exits by itself. SIGINT
+/// and SIGTERM take effect after every process and temporary file has been removed.
 [[nodiscard]] LiveRunResult run_live_scenario(const Scenario& scenario,
                                               const LiveRunOptions& options);
 
