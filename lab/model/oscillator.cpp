@@ -55,6 +55,17 @@ OscillatorTime add_phase(ScenarioTime time, double phase_ns) {
   return OscillatorTime{to_reference_time(time).time_since_epoch() + round_to_duration(phase_ns)};
 }
 
+/// Computes in picoseconds, because a quantum need not be whole nanoseconds: 6.4 ns at 10 Gb/s.
+OscillatorTime round_to_quantum(OscillatorTime time, double quantum_ns) {
+  using Picoseconds = std::chrono::duration<std::int64_t, std::pico>;
+  if (quantum_ns <= 1) return time;
+  const Picoseconds quantum{std::llrint(quantum_ns * 1e3)};
+  // Removes whole quanta first, so that the time fits in 64 bits.
+  const Duration reduced_time{time.time_since_epoch().count() % quantum.count()};
+  const Picoseconds excess = (reduced_time + quantum / 2) % quantum - quantum / 2;
+  return time - std::chrono::round<Duration>(excess);
+}
+
 }  // namespace
 
 double compute_max_timestamp_error_ns(const Scenario& scenario) {
@@ -141,10 +152,7 @@ OscillatorTime Oscillator::stamp_packet(ScenarioTime time) {
   while (std::abs(sigmas) > kTimestampTruncationSigmas) sigmas = random.draw_gaussian();
   const OscillatorTime noisy_time =
       add_phase(time, compute_phase_ns(time) + sigmas * parameters_.timestamp_noise_ns);
-  const Duration quantum = round_to_duration(parameters_.timestamp_quantum_ns);
-  if (quantum <= 1ns) return noisy_time;
-  const OscillatorTime upper_time = noisy_time + quantum / 2;
-  return upper_time - upper_time.time_since_epoch() % quantum;
+  return round_to_quantum(noisy_time, parameters_.timestamp_quantum_ns);
 }
 
 Duration Oscillator::to_true_duration(ScenarioTime time, Duration monotonic_duration) const {

@@ -36,7 +36,8 @@ TomlDocument resolve_extends(TomlDocument document, std::filesystem::path path) 
 
 /// Parses KEY=VALUE. VALUE is TOML, except that a word needs no quotes.
 TomlDocument parse_override(std::string_view assignment) {
-  constexpr std::string_view kWordCharacters = "abcdefghijklmnopqrstuvwxyz_";
+  constexpr std::string_view kWordCharacters =
+      "ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz_";
   const std::size_t separator = assignment.find('=');
   const std::string_view key = assignment.substr(0, separator);
   if (separator == std::string_view::npos || key.empty() ||
@@ -59,10 +60,6 @@ void read_device_settings(const TomlTable& root, Scenario& scenario) {
   scenario.steer_phc = root.get_boolean("steer_phc", false);
   scenario.timestamp_quantum_ns =
       root.get_number("timestamp_quantum_ns", scenario.timestamp_quantum_ns, {0, 1e6});
-  if (scenario.timestamp_quantum_ns != std::floor(scenario.timestamp_quantum_ns)) {
-    root.throw_error("timestamp_quantum_ns",
-                     fmt::format("must be an integer, got {}", scenario.timestamp_quantum_ns));
-  }
   scenario.timestamp_noise_ns =
       root.get_number("timestamp_noise_ns", scenario.timestamp_noise_ns, {0, 1e6});
   scenario.transmit_timestamp_slots =

@@ -129,6 +129,21 @@ TEST(Oscillator, TimestampsAreQuantizedAndWithinTheStatedLimit) {
   EXPECT_LT(std::max(-error.min, error.max), compute_max_timestamp_error_ns(scenario.parse_text()));
 }
 
+TEST(Oscillator, FractionalQuantumStaysWithinTheStatedLimit) {
+  const TestScenario scenario{.settings = "timestamp_quantum_ns = 6.4\ntimestamp_noise_ns = 0",
+                              .oscillator = kNoisyOscillator};
+  Oscillator oscillator = make_oscillator(scenario);
+  const SampleStatistics error = measure_samples(100'000, [&](int index) {
+    const ScenarioTime time = index * 1'000'003ns;
+    const OscillatorTime timestamp = oscillator.stamp_packet(time);
+    // Five quanta are 32 ns.
+    EXPECT_NEAR(std::remainder(to_nanoseconds(timestamp.time_since_epoch() % 32ns), 6.4), 0, 1);
+    return to_nanoseconds(timestamp - oscillator.read_time(time));
+  });
+  EXPECT_NEAR(error.mean, 3.0 / 32, 0.05);  // One time in 32 is a tie, which rounds up by 3 ns.
+  EXPECT_LT(std::max(-error.min, error.max), compute_max_timestamp_error_ns(scenario.parse_text()));
+}
+
 TEST(Oscillator, SilentFaultsVanishWithTheirPhase) {
   Oscillator oscillator = make_oscillator({.events = R"(
     { at_s = 10, action = "phase_step", nodes = ["gm"], step_ns = 700, duration_s = 5 },
