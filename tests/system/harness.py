@@ -171,6 +171,13 @@ class Network:
         self.processes.append(subprocess.Popen(list(map(str, arguments)), text=True, **options))
         return self.processes[-1]
 
+    def create_namespace(self, *unshare_command: str) -> tuple[int, list[str]]:
+        """Returns the process ID that holds the namespace, and a command prefix that enters it."""
+        pid = self.start_process(*unshare_command, "--net", "sleep", "infinity").pid
+        wait_until(lambda: Path(f"/proc/{pid}/comm").read_text() == "sleep\n", "unshare finishes")
+        assert os.readlink(f"/proc/{pid}/ns/user") != os.readlink("/proc/self/ns/user")
+        return pid, ["nsenter", f"--target={pid}", "--user", "--net", "--preserve-credentials"]
+
     def close(self) -> None:
         """Kills every process, and prints the logs and statuses for a failure report."""
         for process in self.processes:

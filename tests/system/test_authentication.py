@@ -5,19 +5,7 @@ import signal
 import pytest
 
 from harness import SYNCTREECTL, run_command, wait_until
-
-KEYS = {
-    1: "SHA256-128 HEX:" + "11" * 32,
-    2: "AES256 HEX:" + "22" * 32,
-}
-
-
-def configure_keys(daemon, key_ids, active_key_id, keys=KEYS):
-    lines = ["[security_association]", "spp 3", *(f"{key_id} {keys[key_id]}" for key_id in key_ids)]
-    (daemon.directory / "sa.cfg").write_text("\n".join(lines))
-    daemon.config["authentication"] = dict(sa_file="sa.cfg", spp=3, active_key_id=active_key_id)
-    daemon.write_config()
-    return daemon
+from keys import configure_keys
 
 
 def get_counter(daemon, name):

@@ -3,11 +3,9 @@
 Both run in a user namespace, where no process can adjust the host's clock.
 """
 
-import os
 import re
 import time
 from collections import namedtuple
-from pathlib import Path
 
 import pytest
 
@@ -31,18 +29,10 @@ free_running 1
 """
 
 
-def create_namespace(network, *command):
-    """Returns the process ID that holds the namespace, and a command prefix that enters it."""
-    pid = network.start_process(*command, "--net", "sleep", "infinity").pid
-    wait_until(lambda: Path(f"/proc/{pid}/comm").read_text() == "sleep\n", "unshare finishes")
-    assert os.readlink(f"/proc/{pid}/ns/user") != os.readlink("/proc/self/ns/user")
-    return pid, ["nsenter", f"--target={pid}", "--user", "--net", "--preserve-credentials"]
-
-
 @pytest.fixture(params=["UDPv4", "UDPv6"])
 def hosts(request, network):
-    _, server_prefix = create_namespace(network, "unshare", "--map-root-user")
-    client_pid, client_prefix = create_namespace(network, *server_prefix, "unshare")
+    _, server_prefix = network.create_namespace("unshare", "--map-root-user")
+    client_pid, client_prefix = network.create_namespace(*server_prefix, "unshare")
     veth_arguments = "link add name server0 type veth peer name client0 netns".split()
     run_command(*server_prefix, "ip", *veth_arguments, client_pid)
     subnet, flags = ("192.0.2.", []) if request.param == "UDPv4" else ("2001:db8::", ["nodad"])

@@ -1,8 +1,11 @@
 """Wireshark's dissector, an independent decoder, reads every message that synctree sends."""
 
+from subprocess import PIPE
+
 import pytest
 
-from harness import BUILD_DIRECTORY, run_command
+from harness import BUILD_DIRECTORY, SYNCTREED, run_command, wait_until
+from keys import configure_keys
 
 NEGOTIATED_TYPES = {"sig.tlv.messageType": "0x0b,0x00,0x09"}
 EXPECTED_FIELDS = {
@@ -53,3 +56,44 @@ def test_every_message_decodes_without_a_warning(tmp_path, prefix):
         decoded = dict(zip(fields, values, strict=True))
         assert warning == "", name
         assert {field: decoded[field] for field in expected} == expected, name
+
+
+def read_column(decoded_path, index):
+    """Returns the distinct values of one field in the complete lines that tshark has written."""
+    lines = decoded_path.read_text().split("\n")[:-1]
+    return {value for line in lines for value in line.split("\t")[index].split(",")}
+
+
+@pytest.mark.parametrize("signed", [False, True], ids=["unsigned", "signed"])
+def test_live_capture_decodes_without_a_warning(network, signed):
+    _, prefix = network.create_namespace("unshare", "--map-root-user")
+    run_command(*prefix, "ip", "link", "set", "lo", "up")
+    capture_command = ["dumpcap", "-q", "-i", "lo", "-f", "udp", "-w", "-"]
+    capture = network.start_process(*prefix, *capture_command, stdout=PIPE, stderr=PIPE)
+    assert any(line.startswith("File:") for line in capture.stderr), "dumpcap did not start"
+    fields = ["-e_ws.expert", "-eptp.v2.messagetype", "-eptp.v2.sig.tlv.tlvType"]
+    decoded_path = network.directory / "decoded.tsv"
+    with decoded_path.open("w") as decoded:
+        decode_command = ["tshark", "-n", "-l", "-r", "-", "-Tfields", *fields]
+        network.start_process(*decode_command, stdin=capture.stdout, stdout=decoded)
+
+    grandmaster = network.add_daemon("grandmaster", "grandmaster")
+    relay = network.add_daemon("relay", "relay", [grandmaster])
+    radio = network.add_daemon("radio", "radio", [relay])
+    radio.config["parent"][0]["short_exchange"] = False
+    for daemon in network.daemons:
+        for table in (daemon.config["network"], *daemon.config.get("parent", [])):
+            del table["port"]  # tshark recognizes PTP by the default ports.
+        if signed:
+            configure_keys(daemon, [1], 1)
+        daemon.start([*prefix, SYNCTREED])
+    radio.wait_for_status(state="locked")
+    radio.stop()
+
+    request_grant_cancel_acknowledge = {"4", "5", "6", "7"}
+    wait_until(
+        lambda: request_grant_cancel_acknowledge <= read_column(decoded_path, 2),
+        "tshark decodes every negotiation TLV",
+    )
+    assert read_column(decoded_path, 1) == {"0x00", "0x01", "0x08", "0x09", "0x0b", "0x0c"}
+    assert read_column(decoded_path, 0) == {""}
