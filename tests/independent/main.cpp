@@ -1,5 +1,13 @@
 // Records the clock pages of one host, and the messages of its probes, until it is killed.
+
+// GCC 12 warns about CLI11's own conversion of an option to a map.
+#pragma GCC diagnostic push
+#ifndef __clang__
+#pragma GCC diagnostic ignored "-Wmaybe-uninitialized"
+#endif
 #include <CLI/CLI.hpp>
+#pragma GCC diagnostic pop
+
 #include <boost/asio/io_context.hpp>
 #include <iostream>
 #include <random>
