@@ -41,7 +41,8 @@ void LoadClient::start_round(int round, Duration now) {
   round_ = round;
   const bool has_grant = round < grant_expiry_round_;
   if (round == context_.config.get_first_measured_round()) {
-    is_measured_ = has_grant;
+    // A standard client cannot check timestamps before its first Announce.
+    is_measured_ = has_grant && (context_.config.short_exchange || timescale_offset_);
     if (std::exchange(is_standby_, false)) next_grant_request_round_ = round;
   }
   const auto sequence_id = static_cast<std::uint16_t>(round);

@@ -14,8 +14,8 @@ constexpr double kPriorCpuShare = 0.03;
 constexpr double kPriorWorkRate = 320'000 * kPriorCpuShare;
 // 128 short exchange clients. Other work on the thread never makes it deny all service.
 constexpr double kMinWorkRate = 16'384;
-// One second. A stall of any length is one interval, so a pause does not count as overload.
-constexpr int kOverloadIntervalCount = 4;
+// A stall of any length affects two intervals at most, so a pause does not count as overload.
+constexpr int kOverloadIntervalCount = 3;
 
 }  // namespace
 
@@ -27,7 +27,8 @@ ServerLoad LoadMeter::sample_load(MonotonicTime now, Duration cpu_time) {
     cpu_share_ = std::lerp(cpu_share_, interval_cpu_share, kSmoothingFactor);
     work_rate_ =
         std::lerp(work_rate_, static_cast<double>(interval_.work) / elapsed_s, kSmoothingFactor);
-    backlog_interval_count_ = interval_.has_cleared_backlog ? 0 : backlog_interval_count_ + 1;
+    const bool has_served_all = interval_.has_cleared_backlog && !interval_.has_shed_request;
+    backlog_interval_count_ = has_served_all ? 0 : backlog_interval_count_ + 1;
   }
   interval_ = {now, cpu_time};
   return {.max_work_rate = compute_max_work_rate(),

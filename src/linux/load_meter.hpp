@@ -21,6 +21,7 @@ class LoadMeter {
   void record_work(std::uint64_t work) { interval_.work += work; }
   /// `has_backlog` is true if the poll left event packets or transmissions unhandled.
   void record_poll(bool has_backlog) { interval_.has_cleared_backlog |= !has_backlog; }
+  void record_shed_request() { interval_.has_shed_request = true; }
 
   [[nodiscard]] bool is_sample_due(MonotonicTime now) const {
     return !interval_.start_time || now >= *interval_.start_time + kSampleInterval;
@@ -34,6 +35,7 @@ class LoadMeter {
     Duration start_cpu_time{};
     std::uint64_t work = 0;
     bool has_cleared_backlog = false;
+    bool has_shed_request = false;
   };
 
   [[nodiscard]] std::uint64_t compute_max_work_rate() const;

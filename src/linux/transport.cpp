@@ -154,6 +154,7 @@ std::size_t Transport::receive_packets(Channel channel) {
     }
     if (has_event_backlog_ && is_stale_request(packet, now.oscillator)) {
       ++counters_.shed_request_count;
+      load_meter_.record_shed_request();
     } else {
       handler_.handle_packet(now, packet);
     }
@@ -193,7 +194,10 @@ void Transport::send_packet(const OutgoingPacket& packet) {
     ++counters_.send_failure_count;
   } else if (pacer_ && packet.channel == Channel::kEvent) {
     if (!pacer_->enqueue_packet(packet)) ++counters_.send_failure_count;
-  } else if (!append_segment(packet)) {
+  } else if (append_segment(packet)) {
+    // Grants count each datagram, so the saving appears as a lower cost of a work unit.
+    load_meter_.record_work(kSendWork);
+  } else {
     if (get_batch(packet.channel).is_full()) flush_batch(packet.channel);
     append_packet(get_batch(packet.channel), packet);
   }

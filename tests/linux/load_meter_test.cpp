@@ -62,5 +62,14 @@ TEST_F(LoadMeterTest, OnlyAPersistentBacklogIsOverload) {
   EXPECT_FALSE(load.is_overloaded);
 }
 
+TEST_F(LoadMeterTest, RepeatedSheddingIsOverload) {
+  for (int index = 0; index < 3; ++index) {
+    EXPECT_FALSE(load.is_overloaded);
+    meter.record_shed_request();
+    run_intervals(1, 400'000, 0.95);
+  }
+  EXPECT_TRUE(load.is_overloaded);
+}
+
 }  // namespace
 }  // namespace synctree
