@@ -5,13 +5,36 @@ stated. The machine was a 32-core EPYC VM that other jobs kept at a load of 50 o
 delayed about 0.4% of the packets. The reference is an earlier measurement of the same network in
 clknetsim, 3 seeds: tuned chrony 4.9 worst 1,690 ns (RMS 500), tuned ptp4l 4.4 worst 1,433 µs.
 
+## Result
+
+`./run bench accuracy` at commit 1c79002, 3,600 s, seeds 1 to 10 unless stated.
+
+| Program | Worst error | Range of the seeds' RMS |
+|---|---|---|
+| synctree | 417 ns | 68 to 133 ns |
+| chrony 4.3 | 1,843 ns | 409 to 689 ns |
+| chrony 4.9, seeds 1 to 3 | 1,412 ns | 504 to 574 ns |
+| ptp4l 3.1.1, 2,100 s, sanity check off | 1,670 µs | 805 to 947 µs |
+| ptp4l 4.4, seeds 1 to 3, an earlier commit | 1,482 µs | 790 to 893 µs |
+
+Both peers agree with the reference. synctree violated `relock` on seeds 1, 4 and 7, during the
+warm-up; [slew-policy.md](slew-policy.md) follows that up.
+
+With `kernel` timestamps (seeds 1 to 3), chrony's worst was 1,612 ns. synctree's was 434 and 403 ns
+on two seeds; on the third its radio first locked at 1,283 s, after the warm-up, and scored 2.9 ms.
+Its median bound rose from 2.9 to 4.3 µs, so it was locked only 77 to 85% of the time and violated
+`relock` on every seed.
+
 ## What the lab needed
 
 - **Transmit timestamps for chronyd.** The first runs looked healthy, but their errors kept one sign
   for minutes. The measurement log showed daemon transmit timestamps: chronyd silently discards an
   error-queue message without `IP_PKTINFO`, which the device did not send. Fixing that alone lowered
-  the RMS of seeds 1 to 3 (300 to 900 s) from 1,237, 2,018 and 5,297 ns to 1,132, 1,367 and 713 ns.
+  the worst error from 4,773 to 1,843 ns, and the RMS from about 2,400 to about 520 ns.
   A test now reads that log.
+- **No clock sanity check for ptp4l.** On the loaded host, 3.1.1 reported clock jumps and reset its
+  servo, which with these gains holds one frequency for 533 s. Two sets of 10 seeds reached 21 and
+  144 ms. With `sanity_freq_limit 0` the worst is 1.7 ms.
 - **Two ports for a ptp4l relay.** A ptp4l port either follows or serves, and a lab node has one
   address. Both ports bind it; the upstream port's host socket is connected to the parent, so the
   kernel separates the traffic. That avoids network namespaces and root.
@@ -32,6 +55,19 @@ A first screening, seeds 1 to 3, 300 to 900 s. That window still includes some s
 
 The quantile filter was expected to win. Instead a relay rejected its first samples and polled only
 once a second meanwhile, so each hop took minutes to start.
+
+The lead of `maxclockerror 1` was only faster settling. Seeds 1 to 5, 800 to 2,400 s:
+
+| Change | Worst error (ns) | Mean RMS (ns) |
+|---|---|---|
+| **None (kept)** | 1,650 | 492 |
+| `maxclockerror 0.6` | 1,877 | 554 |
+| `maxclockerror 1` | 1,736 | 585 |
+| `maxclockerror 2` | 2,836 | 721 |
+| `maxclockerror 1` and `maxdelaydevratio 1` | 1,845 | 502 |
+
+Another job overloaded the machine for four minutes near the end of these runs, and of the synctree,
+chrony and ptp4l 3.1.1 runs under Result. The lab voided none of them.
 
 ## A ptp4l client that never asked for Sync
 

@@ -42,3 +42,18 @@ second option and holds for any target. For longer slews the margin shrinks so t
 each factor of e in the error, and the limit then relies on the rate interval, as the bound does.
 `RelockTest` removes up to 100 ms within 25 s of the time that 100 ppm needs, at both ends of the
 declared range.
+
+## Lock hysteresis
+
+On chain-9, a deep node can lose its lock during the first 15 minutes and need more than 30 s for a
+stable one, which violates `relock`. At commit 1c79002 that happened on 3 of 10 seeds in `run` and
+7 of 40 in `simulate`. Later changes, mainly to the estimator, made it rare, and hysteresis does not
+remove the rest (`simulate`, seeds 1 to 400, 1,300 s):
+
+| Bound that allows a lock | Seeds that violate `relock` | Median first lock of the radio |
+|---|---|---|
+| **85% of the budget, rising to 100% over 10 s (kept)** | 77, 178, 391 | 736 s |
+| Re-lock rising over 3 s | 77, 178, 391 | 736 s |
+| First lock from 70%, rising over 40 s | 77, 391 | 752 s |
+
+This is open. A narrower bound on deep chains is the likely remedy.
