@@ -60,6 +60,7 @@ The sweep found these errors in the checker itself.
   restart within one sample period (1 in 3,000).
 - **Monotonic after an excused step.** The undo of a +37 s phase step left 27 s of violations
   against reads that were themselves excused. An excused backward step now restarts the comparison.
+  The first fix also forgot the reads from before the fault, which was too loose.
 - **Re-lock required the published grandmaster.** A planned move between two healthy grandmasters
   then counts as an outage until the new name arrives. `carrier-chaos` charged 29,447 re-locks to a
   partition of ten relays. The metric now asks only for a lock on a healthy chain.

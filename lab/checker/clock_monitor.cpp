@@ -159,14 +159,7 @@ void ClockMonitor::check_reading(ScenarioTime time, const ClockReading& reading)
   if (locked && abs_error_ns > kAccuracyLimitNs) {
     failure_log_.record_failure(Promise::kAccuracy, time, "locked with error {:.0f} ns", error_ns);
   }
-  if (latest_published_time_ && reading.time < *latest_published_time_) {
-    failure_log_.record_failure(Promise::kMonotonic, time, "time is {} ns before an earlier read",
-                                (*latest_published_time_ - reading.time).count());
-    // The reads before an excused step were excused too, so later ones are not compared with them.
-    if (contains(own_faults_, time)) latest_published_time_ = reading.time;
-  } else if (latest_published_time_ || locked) {
-    latest_published_time_ = reading.time;
-  }
+  if (latest_published_time_ || locked) check_monotonic(time, reading.time);
   if (has_locked_) {
     check_slew(time, error_ns);
   } else if (locked) {
@@ -174,6 +167,19 @@ void ClockMonitor::check_reading(ScenarioTime time, const ClockReading& reading)
     slew_envelope_ns_ = {error_ns, error_ns};
     slew_time_ = time;
   }
+}
+
+void ClockMonitor::check_monotonic(ScenarioTime time, ReferenceTime published_time) {
+  const bool is_excused = !own_faults_.empty() && contains(own_faults_, time);
+  if (!latest_published_time_ || published_time >= *latest_published_time_) {
+    latest_published_time_ = published_time;
+    if (!is_excused) latest_unexcused_time_ = published_time;
+    return;
+  }
+  failure_log_.record_failure(Promise::kMonotonic, time, "time is {} ns before an earlier read",
+                              (*latest_published_time_ - published_time).count());
+  // An excused step discards only the reads that were excused themselves.
+  if (is_excused) latest_published_time_ = std::max(published_time, latest_unexcused_time_);
 }
 
 void ClockMonitor::check_slew(ScenarioTime time, double error_ns) {

@@ -61,6 +61,7 @@ class ClockMonitor {
   void log_expiries(const ClockRecord& record, const SampleInterval& interval, OscillatorTime end);
   void log_status(ScenarioTime time, const PublishedStatus& status);
   void check_reading(ScenarioTime time, const ClockReading& reading);
+  void check_monotonic(ScenarioTime time, ReferenceTime published_time);
   void check_slew(ScenarioTime time, double error_ns);
 
   const Scenario* scenario_;
@@ -69,6 +70,7 @@ class ClockMonitor {
   std::uint32_t power_cycle_count_ = 0;
   bool has_locked_ = false;  ///< Since the last power cycle.
   std::optional<ReferenceTime> latest_published_time_;
+  ReferenceTime latest_unexcused_time_ = ReferenceTime::min();
   /// The errors at `slew_time_` that are within the slew limit of every earlier error.
   Interval slew_envelope_ns_;
   ScenarioTime slew_time_{};

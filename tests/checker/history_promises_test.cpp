@@ -212,6 +212,17 @@ TEST(Excuses, CoverABackwardStepLongerThanTheExcuseButNoLaterStep) {
   EXPECT_TRUE(check_step_back_at(100s).contains("monotonic"));
 }
 
+TEST(Excuses, KeepTheReadsFromBeforeTheFault) {
+  const auto check_error = [](Duration error) {
+    return check_script(format_event("phase_step", "radio", 5, ", step_ns = -37e9"),
+                        [&](ScriptedRead& read) {
+                          if (read.matches(kRadio, 50s)) read.error = error;
+                        });
+  };
+  EXPECT_FALSE(check_error(-15s).contains("monotonic"));
+  EXPECT_TRUE(check_error(-16s).contains("monotonic"));
+}
+
 TEST(Excuses, RestartTheRelockTimeout) {
   const Scenario scenario =
       make_test_scenario(format_event("phase_step", "radio", 40, ", step_ns = 1e5"));
