@@ -64,3 +64,12 @@ The sweep found these errors in the checker itself.
 - **Re-lock required the published grandmaster.** A planned move between two healthy grandmasters
   then counts as an outage until the new name arrives. `carrier-chaos` charged 29,447 re-locks to a
   partition of ten relays. The metric now asks only for a lock on a healthy chain.
+
+## What two stricter readings would fail
+
+Both `simulate`, on `sweep --count 500 --seed 77` and on the 81 fault and regression scenarios.
+
+| Reading | Sweep | Scenarios | Why it is not used |
+|---|---|---|---|
+| `traceability` without the allowance for a joined chain | 0 | 1 | No packet can yet have told the node of the break |
+| `relock` fails as soon as an excuse ends, instead of restarting its timeout | 12 | 36 | It gives 10 s from the undo of a fault, where every other event gives 30 s. In all 12 schedules, the first reported timeout expired within the excuse |

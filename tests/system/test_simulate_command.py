@@ -84,3 +84,8 @@ def test_output_path_that_is_a_file_is_refused_and_kept(tmp_path):
     result = run_simulate(CHAIN_PATH, tmp_path / "file", expected_status=2)
     assert "is not a writable directory" in result.stderr
     assert (tmp_path / "file").read_text() == "content"
+
+
+def test_run_within_the_warmup_says_why_it_has_no_metrics(tmp_path):
+    assert "within warmup_s = 1200" in run_simulate(CHAIN_PATH, tmp_path, "--duration-s", 5).stdout
+    assert json.loads((tmp_path / "report.json").read_text())["max_abs_error_ns"] is None
