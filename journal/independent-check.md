@@ -62,8 +62,8 @@ for route changes.
 `run` on 24 virtual machines of 4 cores, joined by user-space tunnels with a median round trip of
 1.8 to 2.8 ms. Their processors differ in speed and are shared. Both grandmasters were on one
 machine, with 400 relays 8 deep and 3,000 radio processes on the others, all with the default
-oscillator limits. Each hop adds about 0.55 ms of bound, so a trial with a budget of 5 ms locked no
-radio below the deepest relays. The budget was set to 20 ms. A radio took 0.17% of a core; with the
+oscillator limits. Each hop adds about 0.55 ms of bound, so a trial with a budget of 5 ms locked none
+of the deepest radios sampled. The budget was set to 20 ms. A radio took 0.17% of a core; with the
 tunnels and the hypervisor, 148 daemons took 2.6 cores.
 
 In 320 s: 611 kills, 382 pauses, a partition of 6 machines, two one-way partitions, a pause of 3
@@ -72,7 +72,7 @@ machines, and power cuts of 3 machines and of the grandmasters' machine.
 ### First run, at a508a75: re-lock failed
 
 No wrong answer in 20.6 million reads: the worst proven error was 4.2 ms, and at most 0.50 of its
-bound. But 687 nodes, all 6 or more hops deep, missed the 30 s re-lock, and 803 ended in holdover.
+bound. But 687 nodes missed the 30 s re-lock, and 803 ended in holdover.
 
 The daemons reported `bound_over_budget`, so the first guess was a slower network. That was wrong:
 the round trips were steady, and a relay in holdover for 58 s had a bound of 4.5 ms.
@@ -81,3 +81,35 @@ A clock in holdover removed any offset above 5% of its budget before it locked. 
 100 ppm less the uncertainty of its rate. Eight links with a millisecond of uncertainty each leave
 almost nothing: the median error at depth 8 grew at 5 ppm throughout. The lab had not shown this,
 because its rate intervals are far narrower. A lock now waits only for a slew of up to 1 s.
+
+### After the fix, at 4bf9a88
+
+The second run repeated the first with the same seed, limits and faults. The third had the same
+schedule on four times as many machines for each host fault. Its budget was doubled beforehand,
+because each tunnel carried more traffic. Each was run once.
+
+| `run` | First | Second | Third |
+|---|---|---|---|
+| Machines, cores each | 24, 4 | 24, 4 | 100, 7 |
+| Radio processes | 3,000 | 3,000 | 30,000 |
+| Phase budget | 20 ms | 20 ms | 40 ms |
+| Kills, pauses of processes | 611, 382 | 611, 382 | 3,152, 3,082 |
+| Reads, causality pairs (millions) | 20.6, 1.8 | 20.6, 1.8 | 184.0, 29.2 |
+| Nodes with a violation | 687 | 0 | 0 |
+| Slowest completed re-lock of a radio | 68.0 s | 17.0 s | 19.3 s |
+| Radio time on a working path without a traceable lock | 16.2% | 3.5% | 4.2% |
+| Worst proven error | 4.2 ms | 7.1 ms | 14.1 ms |
+| Worst proven error over its bound | 0.50 | 0.57 | 0.70 |
+
+### Open: deep nodes on such links are hardly steered
+
+The fix restores the lock but not the slew. In the second and third runs, the worst radio's error
+grew linearly for all 320 s, at 22 and 40 ppm, which match the largest frequency offsets between
+machines. The median error at the end of the second run was below the resolution down to depth 4,
+1.3 ms at depth 6 and 2.8 ms at depth 9. The bound covers this. But at that rate, a run of about 11
+minutes would take that radio over its budget and into holdover, unless its rate interval narrowed
+first. No run was that long.
+
+A node's rate interval is the sum of its links' intervals. Its own time intervals at two instants
+would give a narrower one: by calculation, about 33 ppm either side after 300 s at depth 9. This has
+not been built.
