@@ -1,0 +1,100 @@
+# The baseline, and the comparison with it
+
+The baseline is `dc78cd65af105b0158402f59d6d901a394e90e9d`. Its figures from `simulate`, seed 1,
+at full size, with no violation:
+
+| Scenario | Worst error, ns | Bound p50 / p99, ns | Worst frequency error, ppb | All locked, s | Slowest re-lock, s |
+|---|---|---|---|---|---|
+| carrier | 685 | 738 / 1,163 | 38.4 | 46.1 | none |
+| carrier-failover | 685 | 738 / 1,163 | 38.4 | 46.1 | 0.54 |
+| chain-9 | 430 | 2,883 / 4,147 | 22.4 | 633.9 | none |
+
+## Method
+
+Both commits were built with `./run build` on an otherwise idle 32-vCPU AMD EPYC VM with 128 GiB,
+and run alternately, baseline first, three times, with no warm-up. Each repeat has a new seed, the
+same for both commits. A cell lists the three repeats in order; no run was discarded. Main advanced
+during the measurements, so each section names its commit. Each commit is judged by its own checker,
+and the checker changed between them. In particular, `5843984` changed where a re-lock ends, so a
+difference in re-lock time is not necessarily the product's.
+
+## carrier, `simulate`, 30,000 radios
+
+Main is `4bf9a88`. Seeds 7101, 7102 and 7103.
+
+```sh
+/usr/bin/time -v build/bin/synctree-lab simulate scenarios/carrier.toml --seed 7101 --output out
+```
+
+| | Baseline | Main |
+|---|---|---|
+| Violations | 0, 0, 0 | 0, 0, 0 |
+| Wall time for 420 s, s | 172.6, 106.9, 107.1 | 114.5, 105.2, 108.5 |
+| Speed over real time | 2.4, 3.9, 3.9 | 3.7, 4.0, 3.9 |
+| Peak memory, MiB | 876, 879, 880 | 952, 959, 951 |
+| Worst error, ns | 398, 231, 389 | 284, 236, 223 |
+| RMS error, ns | 62.6, 66.2, 61.8 | 63.4, 66.3, 60.4 |
+| Bound p99, ns | 1183, 1171, 1169 | 1152, 1140, 1140 |
+| Worst frequency error, ppb | 40.7, 23.6, 31.4 | 12.5, 13.6, 13.0 |
+| All locked, s | 50.3, 47.7, 51.9 | 51.1, 46.7, 49.8 |
+
+In the baseline's first run the vCPUs waited 399 s for the host, against at most 4 s in the others.
+That run shows what a contended host costs, not a difference between the commits.
+
+## Faults, `simulate`, `radio_scale=0.2`
+
+Main is `63ebf2a`. Seeds 7201, 7202 and 7203.
+
+```sh
+for name in carrier-failover carrier-chaos; do
+  /usr/bin/time -v build/bin/synctree-lab simulate "scenarios/$name.toml" --set radio_scale=0.2 \
+    --seed 7201 --output "out/$name"
+done
+```
+
+| carrier-failover | Baseline | Main |
+|---|---|---|
+| Violations | 0, 0, 0 | 0, 0, 0 |
+| Worst error, ns | 220, 247, 260 | 224, 256, 242 |
+| Bound p99, ns | 1160, 1182, 1166 | 1134, 1157, 1135 |
+| Worst frequency error, ppb | 14.6, 20.6, 34.2 | 14.0, 16.1, 11.1 |
+| Slowest re-lock, s | 0.54, 0.53, 0.53 | 0.32, 0.32, 0.32 |
+| All locked, s | 40.6, 50.6, 45.3 | 45.8, 59.1, 42.3 |
+| Wall time, s | 25.9, 20.7, 18.7 | 22.3, 18.4, 17.6 |
+| Peak memory, MiB | 215, 216, 215 | 236, 236, 237 |
+
+| carrier-chaos | Baseline | Main |
+|---|---|---|
+| Violations | 0, 0, 0 | 0, 0, 0 |
+| Worst error, ns | 678, 592, 329 | 285, 247, 250 |
+| Bound p99, ns | 2028, 1989, 2020 | 2001, 2049, 2051 |
+| Worst frequency error, ppb | 40.1, 40.4, 35.3 | 16.9, 25.8, 21.4 |
+| Slowest re-lock, s | 5.9, 10.6, 4.0 | 5.2, 10.6, 4.7 |
+| `usable_ratio` | 0.917, 0.922, 0.918 | 0.918, 0.914, 0.912 |
+| Most parent changes of one node | 11, 10, 10 | 11, 12, 12 |
+| Wall time, s | 28.3, 22.7, 22.2 | 37.3, 22.9, 22.8 |
+
+The host was contended in the first repeat (23 s and 29 s of vCPU wait).
+
+## chain-9, `simulate`
+
+Main is `63ebf2a`. A run takes 1.2 s, so each repeat has 32 seeds, from 720100, 720200 and 720300.
+
+```sh
+seq 720100 720131 | xargs -P32 -I@ build/bin/synctree-lab simulate scenarios/chain-9.toml \
+  --seed @ --quiet --output out/@
+```
+
+| | Baseline | Main |
+|---|---|---|
+| Seeds with a violation, all of them `relock` | 2, 2, 3 | 1, 0, 0 |
+| Worst error, median seed, ns | 472, 477, 451 | 294, 278, 281 |
+| Worst error, worst seed, ns | 690, 855, 790 | 458, 446, 438 |
+| Bound p99, median seed, ns | 4159, 4183, 4065 | 3695, 3657, 3631 |
+| Worst frequency error, worst seed, ppb | 32.7, 34.9, 43.3 | 30.1, 37.1, 35.6 |
+| All locked, median seed, s | 675, 688, 666 | 742, 760, 736 |
+| All locked, worst seed, s | 843, 816, 819 | 891, 860, 840 |
+
+Main fails seed 720124. The baseline fails 720111, 720112, 720216, 720227, 720301, 720312 and
+720327. Seeds 7101 to 7103 had shown one failure of the baseline (7103) and none of `4bf9a88`:
+three seeds were too few.
