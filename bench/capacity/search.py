@@ -30,14 +30,14 @@ def print_result(label: str, result: Result) -> None:
     print(f"{label}:", *fields, file=sys.stderr)
 
 
-def find_largest_passing(passes: Callable[[int], bool], initial_count: int) -> int:
+def find_largest_passing(run_trial: Callable[[int], bool], initial_count: int) -> int:
     """Double the count until it fails, then bisect. Return 0 if none passes."""
     low, high = 0, initial_count
-    while passes(high):
+    while run_trial(high):
         low, high = high, 2 * high
     while high - low > max(10, low * SEARCH_RESOLUTION):
         middle = (low + high) // 2
-        if passes(middle):
+        if run_trial(middle):
             low = middle
         else:
             high = middle
@@ -54,11 +54,11 @@ def measure_capacity(
 ) -> int:
     """Each trial has a new server process and new client phases."""
 
-    def passes(client_count: int) -> bool:
+    def run_trial(client_count: int) -> bool:
         with start_server() as server:
             result = testbed.run_load(server, client_count, *load_options)
         passed = meets_criterion(result, max_latency_ms)
         print_result(f"{label} {'pass' if passed else 'fail'}", result)
         return passed
 
-    return find_largest_passing(passes, initial_count)
+    return find_largest_passing(run_trial, initial_count)

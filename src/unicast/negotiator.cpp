@@ -13,7 +13,7 @@ namespace {
 constexpr Duration kDenialPeriod = 200us;
 constexpr int kDenialBurstCount = 1000;
 /// Above this load, a tenth as many denials are sent, which leaves the headroom to the grantees.
-constexpr double kBusyCpuShare = 0.75;
+constexpr double kBusyCpuShare = 0.6;
 constexpr int kBusyDenialDivisor = 10;
 /// ptp4l sends up to three Signaling messages in each query interval.
 constexpr Duration kSignalingPeriod = 50ms;
