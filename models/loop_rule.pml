@@ -7,7 +7,7 @@
  *
  * Each WITHOUT_ macro removes one rule, and the verifier must then find a cycle.
  */
-#define NODE_COUNT 4
+#define CLOCK_COUNT 4
 #define EDGE_LIFETIME 2
 
 /* A label is origin_time * HOP_LIMIT - hop_count, so integer order is label order. */
@@ -15,10 +15,10 @@
 #define LOWEST_LABEL 0
 #define can_offer(node) (label[node] != LOWEST_LABEL && label[node] % HOP_LIMIT != 1)
 
-byte label[NODE_COUNT];
-byte parent[NODE_COUNT];       /* 0 for a grandmaster or for no parent. */
-byte edge_timer[NODE_COUNT];   /* Ticks until the edge to the parent expires. */
-byte answer_timer[NODE_COUNT]; /* Ticks until the node has answered nobody for EDGE_LIFETIME. */
+byte label[CLOCK_COUNT];
+byte parent[CLOCK_COUNT];       /* 0 for a grandmaster or for no parent. */
+byte edge_timer[CLOCK_COUNT];   /* Ticks until the edge to the parent expires. */
+byte answer_timer[CLOCK_COUNT]; /* Ticks until the node has answered nobody for EDGE_LIFETIME. */
 
 /* The delayed response; delayed_client is 0 if there is none. */
 byte delayed_client, delayed_server, delayed_label, delayed_timer;

@@ -207,8 +207,10 @@ bool TimeArbiter::cover_other_grandmasters(MonotonicTime now, const SourceList& 
       continue;
     }
     // The local oscillator rules out a source whose link broke while the active link did not,
-    // and one that was already wrong when it appeared. It cannot judge a slow divergence.
+    // or is suspected to have, and one that was already wrong when it appeared. It cannot judge a
+    // slow divergence.
     const bool is_ruled_out =
+        (source->is_fault_suspected() && !active.is_fault_suspected()) ||
         source->get_fault_history().has_fault_since(
             std::max(active.get_fault_history().get_fault_time(), now - kDistrustDuration)) ||
         (is_corroborated_ && !source->is_established());
