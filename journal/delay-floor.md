@@ -35,3 +35,10 @@ which the truth left the link's interval:
 
 The nominal 10⁻⁶ is for one evaluation of one direction. These links are at or beyond the assumed
 exponent, and are evaluated hundreds of times.
+
+## A longer wait before a marginal first lock
+
+chain-9 still violates `relock` during its warm-up on about 1 seed in 150: a young chain's bound is
+near the budget, and a run of long bursts keeps it above for more than 30 s. Raising the longest
+first-lock wait from 50 to 75 s gave 2 failures against 3 on seeds 1001 to 1500 (`simulate`,
+1,300 s), and moved the slowest first lock from 931 to 1,022 s. The wait stays at 50 s.
