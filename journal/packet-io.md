@@ -122,6 +122,59 @@ The first version of that rule answered **no** standard client at 3,500. A poll 
 and then sent 512 Syncs, during which more than 512 requests arrived, so all of them were always
 stale. A dropped request now counts an eighth against the poll's limit, and 58% complete.
 
+The relay now also [admits by measured load](admission.md).
+
+## A cheaper standard exchange
+
+The sections above describe the first version. In the standard exchange, 83% of its time was
+`sendmmsg`. Of all time, the generator's IP input took 30%, building packets 14%, the host's BPF
+program about 11%, route look-up 5%, the error queue 4% and the grant table 3%. veth computes no
+checksum. Only fewer passes through the stack could gain much.
+
+Alternating runs failed as a method: one binary measured from 18 to 41 µs on the busy machine. So
+three servers with 500 clients each ran **at the same time on one core**, which gives them the same
+noise. Each figure is µs per exchange in one of three 5 s windows.
+
+| Change, by itself | Without | With | Saving |
+|---|---|---|---|
+| No IP ID selection on the general socket | 28.1, 32.7, 34.6 | 28.0, 31.8, 33.5 | 0 to 3% |
+| Sync aligned to Delay_Req, and one `UDP_SEGMENT` send | 28.1, 32.7, 34.6 | 23.3, 27.1, 28.5 | 17% |
+| Both (shipped) | 26.0, 31.6, 34.2 | 21.2, 25.9, 27.9 | 18% |
+| No early demux or source validation in the generator's namespace | 29.4, 31.4, 27.6 | 28.5, 30.9, 27.0 | 2% |
+| The AF_PACKET prototype, against the shipped path | 29.4, 31.4, 27.6 | 25.4, 27.3, 24.2 | 13% |
+
+ptp4l took 35.4, 39.3 and 43.9 beside the third row.
+
+- **Alignment** removes the objection to segmentation: the Sync moves, so no Follow_Up waits. The
+  generator's requests are periodic. ptp4l clients send at random times, so fewer of their Syncs can
+  be aligned, and a late hardware timestamp also prevents joining. Neither case was measured. The
+  first version gained nothing, because the Delay_Resp batch was flushed before the timestamps were
+  read. The absence of `skb_segment` from the profile showed it.
+- **AF_PACKET** now saves too little for its privileges.
+- **The generator's settings** change only the benchmark, and were left alone.
+- **Receive packet steering** on both veth ends charges each side its own IP input. It saved nothing
+  in five alternating runs (median 31.5 against 25.4 µs), and ptp4l completed no exchange with it.
+
+`bench/capacity/run`, three runs at once on disjoint cores, with `max_cpu_percent = 100`:
+
+| Server | Clients on one core | Over ptp4l | Over ptp4l without the latency limit |
+|---|---|---|---|
+| synctreed, short exchange | 4,375, 5,375, 4,875 | 8.8 to 10.9 | 2.3 to 2.7 |
+| synctreed, standard exchange | 2,687, 2,875, 3,000 | 5.4 to 6.0 | 1.41 to 1.52 |
+| ptp4l | 500, 492, 500 | | |
+| ptp4l without the latency limit | 1,906, 1,968, 1,968 | | |
+
+The short exchange was measured first, while the machine was busiest. Its path did not change.
+
+Using the tail padding in a grantee cut the memory of each further client from 258 to 237 bytes.
+With the packet buffers that load makes resident, it is 270 bytes at 4,000 clients, and 289 at
+36,000 on eight workers. A radio still uses 0.23 to 0.29% of a core. System calls are 62% of that,
+so they alone exceed 0.1%.
+
+The first test of IPv6 steering found a defect. The hash multiplied after each address word, and the
+square of its constant gave one of three workers none of 60 consecutive addresses. It now multiplies
+the sum of the words once.
+
 ## The generator's own fault
 
 ptp4l never granted exactly one client. That client's identity was equal to the one that ptp4l
