@@ -98,3 +98,54 @@ seq 720100 720131 | xargs -P32 -I@ build/bin/synctree-lab simulate scenarios/cha
 Main fails seed 720124. The baseline fails 720111, 720112, 720216, 720227, 720301, 720312 and
 720327. Seeds 7101 to 7103 had shown one failure of the baseline (7103) and none of `4bf9a88`:
 three seeds were too few.
+
+## Relay cost, reader and radio footprint
+
+Main is `4bd182a`. These are real processes. The relay has one core, over veth. Save this script as
+`bench/capacity/trial.py`:
+
+```python
+import testbed
+
+testbed.WARMUP_S = 5
+testbed.enter_namespace()
+no_cpu_limit = {"max_cpu_percent": 100}  # {} on the baseline, which lacks the setting
+short = ["--short-exchange"]
+cases = ((4000, short, no_cpu_limit), (2000, [], no_cpu_limit), (10000, short, {}))
+with testbed.create_testbed(1) as network:
+    for client_count, options, settings in cases:
+        with network.start_relay(**settings) as relay:
+            idle_bytes = testbed.read_private_memory_bytes(relay)
+            result = network.run_load(relay, client_count, "--duration-s=6", *options)
+            print(result, testbed.read_private_memory_bytes(relay) - idle_bytes)
+```
+
+```sh
+cmake -B build -DSYNCTREE_BUILD_TESTS=ON
+cmake --build build --target synctree-load reader_benchmark
+export SYNCTREE_BUILD_DIRECTORY="$PWD/build"
+taskset -c 0-3 bench/footprint/run &
+taskset -c 16-31 python3 bench/capacity/trial.py
+taskset -c 20 "$(find build -type f -name reader_benchmark)"
+wait
+```
+
+| Case | Figure | Baseline | Main |
+|---|---|---|---|
+| 4,000 synctree clients | CPU time per exchange, µs | 8.95, 8.05, 9.60 | 8.42, 8.22, 10.54 |
+| | Latency p99, ms | 4.1, 4.0, 4.2 | 4.2, 4.0, 4.2 |
+| | Memory per client, bytes | 288, 288, 288 | 271, 272, 271 |
+| 2,000 standard clients | CPU time per exchange, µs | 21.8, 19.3, 21.8 | 18.7, 17.1, 20.8 |
+| | Latency p99, ms | 3.8, 3.7, 4.1 | 4.6, 4.5, 4.7 |
+| 10,000 synctree clients (overload) | Granted | 10000, 10000, 10000 | 5499, 6574, 5721 |
+| | Complete exchanges of the grantees | 0.68, 0.68, 0.55 | 1.0000, 0.9997, 1.0000 |
+| | Latency p99, ms | 78, 76, 84 | 17, 18, 17 |
+| | Share of the core | 1.00, 1.00, 1.00 | 0.86, 0.84, 0.77 |
+| `synctree_read` | CLOCK_MONOTONIC_RAW, ns | 43.2, 43.1, 50.2 | 43.1, 43.1, 43.5 |
+| | CLOCK_REALTIME, ns | 44.5, 43.2, 66.2 | 44.0, 45.3, 44.1 |
+| Radio daemon | Core, median of three 20 s samples, % | 0.17, 0.17, 0.20 | 0.19, 0.16, 0.20 |
+| | Private memory, KiB | 884, 848, 864 | 872, 860, 876 |
+
+Both commits meet the capacity criterion in the first two cases. In the overload case main's
+latency is still above the criterion's 10 ms. `ce93264` later lowered the default `max_cpu_percent`
+to 75.
