@@ -67,7 +67,8 @@ def read_column(decoded_path, index):
 @pytest.mark.parametrize("signed", [False, True], ids=["unsigned", "signed"])
 def test_live_capture_decodes_without_a_warning(network, signed):
     _, prefix = network.create_namespace("unshare", "--map-root-user")
-    run_command(*prefix, "ip", "link", "set", "lo", "up")
+    # Without this limit, loopback passes a segmented send to the capture as one datagram.
+    run_command(*prefix, "ip", "link", "set", "lo", "up", "gso_max_segs", "1")
     capture_command = ["dumpcap", "-q", "-i", "lo", "-f", "udp", "-w", "-"]
     capture = network.start_process(*prefix, *capture_command, stdout=PIPE, stderr=PIPE)
     assert any(line.startswith("File:") for line in capture.stderr), "dumpcap did not start"
