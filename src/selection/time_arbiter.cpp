@@ -14,6 +14,7 @@ constexpr Duration kMarginalLockDelay = 50s;
 /// A first lock waits this long at most for a second grandmaster.
 constexpr Duration kFirstLockTimeout = 15s;
 constexpr double kSuddenWideningRatio = 2;
+constexpr Duration kMaxSuspicionDuration = 15s;
 
 /// Each grandmaster is represented by the narrowest offer of its time.
 bool has_narrower_witness(MonotonicTime now, const Source& source, const SourceList& sources) {
@@ -178,12 +179,17 @@ TimeMap TimeArbiter::follow_source(const Source& active, const TimeMap& offer,
 
   // An established parent's offer is covered whole, because it widens when a fault is suspected
   // upstream or on the link. A held clock widened with it would then agree with the faulty side.
-  if (active.is_fault_suspected() ||
+  // A lasting suspicion of a small fault must not leave the node on an ever wider held clock.
+  const bool is_held_clock_outdated =
+      offer.anchor - last_unsuspected_time_ > kMaxSuspicionDuration &&
+      offer.error_ns.get_width() < held.error_ns.get_width();
+  if ((active.is_fault_suspected() && !is_held_clock_outdated) ||
       offer.error_ns.get_width() > kSuddenWideningRatio * held.error_ns.get_width()) {
     unresolved_time_ = offer;
     return compute_hull(held, offer);
   }
   held_clock_.update(offer);
+  if (!active.is_fault_suspected()) last_unsuspected_time_ = offer.anchor;
   unresolved_time_.reset();
   dispute_.reset();
   return offer;

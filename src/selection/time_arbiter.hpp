@@ -51,6 +51,7 @@ class TimeArbiter {
 
   OscillatorLimits limits_;
   ClockIdentity followed_parent_ = 0;
+  OscillatorTime last_unsuspected_time_;
   /// The held interval still narrows the offers of a new parent.
   bool is_carrying_ = false;
   /// Two grandmasters have agreed with the held clock, so it is independent of either.
