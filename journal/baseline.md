@@ -149,3 +149,28 @@ wait
 Both commits meet the capacity criterion in the first two cases. In the overload case main's
 latency is still above the criterion's 10 ms. `ce93264` later lowered the default `max_cpu_percent`
 to 75.
+
+## carrier, `run`, `radio_scale=0.1`
+
+Main is `930f0a5`. Each of the 3,570 nodes is a process. Each column is a single run. The last one
+has the scenario's own duration and warm-up, and seed 7302.
+
+```sh
+build/bin/synctree-lab run scenarios/carrier.toml --set radio_scale=0.1 --duration-s 150 \
+  --set warmup_s=100 --seed 7301 --output out
+```
+
+| | Baseline, 150 s | Main, 150 s | Main, 420 s |
+|---|---|---|---|
+| Violations | 0 | 0 | 0 |
+| Worst error, ns | 232 | 202 | 250 |
+| Bound p99, ns | 1290 | 1273 | 1146 |
+| Worst frequency error, ppb | 18.3 | 20.4 | 8.9 |
+| `locked_ratio` | 1 | 1 | 1 |
+| `exchange_ratio` | 0.9989 | 0.9989 | 0.9990 |
+| All locked, s | 47.1 | 50.4 | 51.1 |
+| Cores used by the servers | 5.3 | 2.5 | 2.6 |
+| Cores used by the radios | 3.8 | 3.8 | 3.7 |
+
+The servers' saving is probably the lab's [longer poll interval](live-capacity.md), and not a
+cheaper daemon.
