@@ -11,6 +11,8 @@ at full size, with no violation:
 
 ## Method
 
+Unless a section says otherwise:
+
 Both commits were built with `./run build` on an otherwise idle 32-vCPU AMD EPYC VM with 128 GiB,
 and run alternately, baseline first, three times, with no warm-up. Each repeat has a new seed, the
 same for both commits. A cell lists the three repeats in order; no run was discarded. Main advanced
@@ -174,3 +176,43 @@ build/bin/synctree-lab run scenarios/carrier.toml --set radio_scale=0.1 --durati
 
 The servers' saving is probably the lab's [longer poll interval](live-capacity.md), and not a
 cheaper daemon.
+
+## Ten times the radios, `simulate`, main only
+
+Main is `5e8b8a3`. Each row is a single run, with no violation.
+
+```sh
+/usr/bin/time -v build/bin/synctree-lab simulate scenarios/carrier.toml --set radio_scale=10 \
+  --duration-s 80 --set warmup_s=70 --seed 7401 --output out
+```
+
+| Radios | Duration, s | Seed | Wall time, s | CPU time, s | Peak memory, MiB | Worst error, ns | All locked, s |
+|---|---|---|---|---|---|---|---|
+| 30,000 | 80 | 7401 | 24.0 | 528 | 965 | 182 | 49.1 |
+| 300,000 | 80 | 7401 | 143.4 | 3,569 | 9,346 | 194 | 52.2 |
+| 30,000 | 420 | 7402 | 93.2 | 2,475 | 974 | 225 | 45.2 |
+
+Ten times the radios took 6.0 times the time and 9.7 times the memory. The first run had 38 s of
+vCPU wait, which lowers that ratio: against the last row's speed it is 8.1. The short runs have only
+10 s after the warm-up, so their worst error understates that of a full run.
+
+## Where main is worse, equal and better
+
+Worse:
+
+- The simulator's peak memory is 8% to 11% higher.
+- The first lock of chain-9 takes 10% longer, about 70 s. In the carrier scenarios the last node
+  locked later on four of seven seeds, by up to 8.5 s.
+- On two of three carrier-chaos seeds, `usable_ratio` is 0.006 to 0.008 lower, the bound's p99 is
+  up to 3% wider, and a node changes its parent 12 times instead of 10.
+- Standard clients' p99 latency is 0.6 to 0.8 ms higher.
+
+Equal within the spread: the CPU time of a synctree client's exchange, the reader, the radio's
+footprint, carrier's RMS error, carrier-failover's worst error and carrier-chaos's slowest re-lock.
+Simulation speed was also equal, at 3.9 times real time. The 4.5 times of `5e8b8a3` is one run with
+no baseline run beside it. Both exceed the required 3 times and miss the goal of 10.
+
+Better: the median worst error is 39% lower in carrier and chain-9, and 58% lower in carrier-chaos.
+Carrier's median worst frequency error is 59% lower. A standard exchange costs 5% to 15% less CPU
+time. An overloaded relay denies clients instead of losing a third or more of its exchanges.
+Chain-9 violates `relock` on 1 seed of 96 instead of 7, which is still a broken promise.
