@@ -34,11 +34,15 @@ Each row uses a new seed, on a later version of the node.
 | 4 | 3,000 | 4 | Disputes after a node's own ramp or restart; a route ramp at a restart |
 | 5 | 3,000 | 4 | A suspected grandmaster stayed usable during a burst; a restarted parent ended a dispute; one checker error |
 | 6 | 10,000 | 7 | Two `bound`, four `relock`, one `availability` |
+| 11 | 2,000 | 5 | Two `bound` (a restart in a dispute; a kept floor), three `relock` |
+| 12 | 2,000 | 2 | `relock` after route changes |
+| 13 | 2,500 | 0 | |
+| 21 | 10,000 | 5 | All `relock`. 929, a lasting suspicion, is fixed. Open: 728, 2020 and 2585 after route changes, and 5110 on a slow standby |
 
 Fixed failures are in `scenarios/regressions/`. `sweep-1-464` failed again after a later change, so
 the files are worth their size. No schedule produced a loop or early service.
 
-Five failures of seed 6 were still open when this entry was written. Each is a missed timeout, not a
+Five failures of seed 6 remained; 565 has since been fixed. Each is a missed timeout, not a
 wrong time:
 
 | Index | Symptom |
