@@ -176,6 +176,7 @@ void ParentFollower::describe_route(Instant now, const Source& active, TimeState
 
   lease_.set_disputed(active.is_disputed());
   lease_.renew(now.monotonic + kActivationDelay, reply);
+  lease_.set_source_usable(active.get_condition() == SourceCondition::kUsable);
   grandmaster_.identity = lease_.get_grandmaster();
   const OscillatorTime lease_expiry = to_oscillator_time(now, lease_.get_expiry(now.monotonic));
   state.condition =

@@ -21,5 +21,12 @@ TEST(ChainLeaseTest, CountsOnlyLeasesThatAreYoungerThanTheEdge) {
   EXPECT_EQ(renew_lease(lease, 2, 2200ms, 2100ms), 2100ms + kLeaseDuration);
 }
 
+TEST(ChainLeaseTest, IgnoresALeaseIssuedDuringAPause) {
+  ChainLease lease;
+  renew_lease(lease, 1, 1000ms, 900ms);
+  renew_lease(lease, 1, 1200ms, 1100ms);
+  EXPECT_EQ(renew_lease(lease, 1, 2500ms, 1800ms), 1100ms + kLeaseDuration);
+}
+
 }  // namespace
 }  // namespace synctree
