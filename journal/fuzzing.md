@@ -18,3 +18,8 @@ but covers about 3,500 edges, against 640 (`run`, libFuzzer 14 with ASan and UBS
 |---|---|
 | `packet`, within 10 s | A MANAGEMENT_ERROR_STATUS TLV without its reserved field decoded. The round trip found it, because the encoding was longer than the input. No memory error. Fixed |
 | `node`, after 5,100 inputs | A step of 1,474 ns. The fault was in the harness, which read a new clock record before its activation time. It now uses the record in force, with the same limit |
+
+## Long runs
+
+`tests/fuzz/run.sh 3600 packet` ran 471,995,228 inputs and `tests/fuzz/run.sh 3600 state_file`
+46,968,340, without a failure. `sa_file` and `node` were stopped early, after 6.8 million and 14,000.

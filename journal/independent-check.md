@@ -113,3 +113,15 @@ first. No run was that long.
 A node's rate interval is the sum of its links' intervals. Its own time intervals at two instants
 would give a narrower one: by calculation, about 33 ppm either side after 300 s at depth 9. This has
 not been built.
+
+## Repeats on later code
+
+The 24-machine run was repeated twice with the same seed, limits and faults (`run`).
+
+| Commit | Violations | Slowest radio re-lock |
+|---|---|---|
+| 5cfe9d6 | 2 `traceability`, at 150.06 and 248.03 s | 17.75 s |
+| 3a1881b | 10 `traceability`; those listed are at 150.03 and 248.25 s | 16.25 s |
+
+The guess was a lease issued during a relay's pause, which a sweep had just found. 3a1881b fixes
+that, and the violations remained. Whether the node or this checker is wrong is open.

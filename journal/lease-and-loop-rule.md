@@ -38,6 +38,8 @@ pass a 16 Hz active parent's.
 |---|---|---|
 | Publish the grandmaster that the parent names | carrier-chaos: 1,568 traceability violations when both grandmasters died together and nodes named the second; carrier-failover: 2 | The identity travels with the lease. 0 violations. It also removed a restart of the lease at each level, and chaos `max_relock_s` went from 10.2 to 4.1 (the checker changed in the same interval, so this is not the fix alone) |
 | A lease survives the end of a dispute | Sweep seed 1, schedule 71: locked for 63 ms on a lease from the stepped grandmaster | The end of a dispute revokes the lease |
+| A pause keeps the edge | Sweep seed 22, schedule 821: a resumed relay passed on a lease issued during its own pause; radios were locked 0.3 s too long | A gap of 200 ms between renewals starts a new edge |
+| Any lease is carried to a new parent | Schedule 872: locked for 0.19 s on the lease of a faulty, unchecked grandmaster | Only a usable source's lease is carried |
 | 8 outstanding requests | No lock at 128 Hz over a 70 ms round trip | The ring covers 250 ms |
 
 ## Measured behaviour

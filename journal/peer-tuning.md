@@ -76,3 +76,8 @@ UNCALIBRATED, a better one. It never requested Sync from the second, and stayed 
 server's grandmaster failed. Its only trace at the server is Delay_Req without a grant. After 4 s of
 that, the server now pauses Announce until the client times out. In a cold start of 12 clients, 5
 took this path, timed out at about 14 s, and then locked.
+
+## synctree again
+
+At 3a39a23, with the longer first-lock wait, seeds 1 to 10 gave worst errors of 189, 262, 232, 260,
+314, 242, 305, 218, 376 and 306 ns, and no violation (`run`, 3,600 s). The peers were not rerun.

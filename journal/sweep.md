@@ -38,6 +38,7 @@ Each row uses a new seed, on a later version of the node.
 | 12 | 2,000 | 2 | `relock` after route changes |
 | 13 | 2,500 | 0 | |
 | 21 | 10,000 | 5 | All `relock`. 929, a lasting suspicion, is fixed. Open: 728, 2020 and 2585 after route changes, and 5110 on a slow standby |
+| 22 | 10,000 | 9, then 7 | Two `traceability` failures of the lease, fixed. The other seven are open, in `scenarios/known-failures/`; three exceed the bound |
 
 Fixed failures are in `scenarios/regressions/`. `sweep-1-464` failed again after a later change, so
 the files are worth their size. No schedule produced a loop or early service.
