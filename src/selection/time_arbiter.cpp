@@ -3,26 +3,14 @@
 #include <algorithm>
 #include <utility>
 
+#include "selection/first_lock.hpp"
 #include "selection/map_arithmetic.hpp"
 
 namespace synctree {
 namespace {
 
-/// The next burst would end a lock whose bound is near the budget. So the bound must have stayed
-/// within the budget for a time that rises from 0, at half of the budget, to this.
-constexpr Duration kMarginalLockDelay = 50s;
-/// A first lock waits this long at most for a second grandmaster.
-constexpr Duration kFirstLockTimeout = 15s;
 constexpr double kSuddenWideningRatio = 2;
 constexpr Duration kMaxSuspicionDuration = 15s;
-
-/// Each grandmaster is represented by the narrowest offer of its time.
-bool has_narrower_witness(MonotonicTime now, const Source& source, const SourceList& sources) {
-  return std::ranges::any_of(sources, [&](const auto& other) {
-    return other->is_witness(now) && other->get_grandmaster() == source.get_grandmaster() &&
-           other->get_bound_ns() < source.get_bound_ns();
-  });
-}
 
 TimeMap cover_opposing_sources(MonotonicTime now, const SourceList& sources, TimeMap time) {
   for (const auto& source : sources) {
@@ -45,25 +33,11 @@ void clear_confirmed_grandmaster(MonotonicTime now, const SourceList& sources,
   }
 }
 
-/// A wrong first lock cannot be slewed away, so every reachable grandmaster is measured first.
-bool is_ready_for_first_lock(MonotonicTime now, const SourceList& sources, const Source& active,
-                             double phase_budget_ns) {
-  if (active.get_condition() != SourceCondition::kUsable) return false;
-  const double marginality = 2 * active.get_bound_ns() / phase_budget_ns - 1;
-  if (active.get_usable_duration(now) < marginality * kMarginalLockDelay) return false;
-  if (active.get_usable_duration(now) >= kFirstLockTimeout) return true;
-  return std::ranges::none_of(sources, [](const auto& source) {
-    return source->get_condition() >= SourceCondition::kDisputed &&
-           source->get_condition() != SourceCondition::kUsable &&
-           source->get_reply().is_grandmaster();
-  });
-}
-
 }  // namespace
 
 TimeArbiter::TimeArbiter(const OscillatorLimits& limits,
                          const std::optional<RestoredTime>& restored_time)
-    : limits_(limits), is_corroborated_(restored_time.has_value()), held_clock_(limits) {
+    : limits_(limits), grandmasters_(restored_time.has_value()), held_clock_(limits) {
   if (!restored_time) return;
   opposition_.set_oscillator_suspect(true);
   dispute_ = restored_time->dispute;
@@ -109,7 +83,7 @@ void TimeArbiter::replace_held_clock(const SourceList& sources,
                                      const std::optional<TimeMap>& time) {
   held_clock_.reset(time);
   for (const auto& source : sources) source->get_fault_history().clear_suspicion();
-  is_corroborated_ = false;
+  grandmasters_ = GrandmasterComparison{};
   ++retraction_count_;
 }
 
@@ -144,8 +118,10 @@ TimeVerdict TimeArbiter::decide_time(Instant now, const SourceList& sources, con
   const TimeMap offer = active->get_time().extrapolate(now.oscillator);
   TimeMap time =
       held_map ? follow_source(*active, offer, held_map->extrapolate(now.oscillator)) : offer;
-  verdict.has_grandmaster_conflict =
-      cover_other_grandmasters(now.monotonic, sources, *active, time);
+  if (const auto conflict = grandmasters_.cover_conflict(now.monotonic, sources, *active, time)) {
+    verdict.has_grandmaster_conflict = true;
+    time = *conflict;
+  }
   if (!held_map && (time.error_ns.get_magnitude() > phase_budget_ns ||
                     !is_ready_for_first_lock(now.monotonic, sources, *active, phase_budget_ns))) {
     return verdict;
@@ -197,36 +173,6 @@ TimeMap TimeArbiter::follow_source(const Source& active, const TimeMap& offer,
 
 TimeMap TimeArbiter::cover_unresolved_time(const TimeMap& held) const {
   return unresolved_time_ ? compute_hull(held, *unresolved_time_) : held;
-}
-
-bool TimeArbiter::cover_other_grandmasters(MonotonicTime now, const SourceList& sources,
-                                           const Source& active, TimeMap& time) {
-  std::optional<TimeMap> covering_time;
-  bool has_majority = false;
-  for (const auto& source : sources) {
-    if (!source->has_offer() || source->get_grandmaster() == active.get_grandmaster() ||
-        !source->is_witness(now)) {
-      continue;
-    }
-    if (are_consistent(active.get_time(), source->get_time())) {
-      has_majority |= source->get_usable_duration(now) >= kHoldDown;
-      continue;
-    }
-    // The local oscillator rules out a source whose link broke while the active link did not,
-    // or is suspected to have, and one that was already wrong when it appeared. It cannot judge a
-    // slow divergence.
-    const bool is_ruled_out =
-        (source->is_fault_suspected() && !active.is_fault_suspected()) ||
-        source->get_fault_history().has_fault_since(
-            std::max(active.get_fault_history().get_fault_time(), now - kDistrustDuration)) ||
-        (is_corroborated_ && !source->is_established());
-    if (is_ruled_out || has_narrower_witness(now, *source, sources)) continue;
-    covering_time = compute_hull(covering_time.value_or(time), source->get_time());
-  }
-  is_corroborated_ |= has_majority;
-  if (!covering_time || has_majority) return false;
-  time = *covering_time;
-  return true;
 }
 
 }  // namespace synctree

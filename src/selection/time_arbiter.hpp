@@ -3,9 +3,9 @@
 
 #include <cstdint>
 #include <optional>
-#include <vector>
 
 #include "core/restored_time.hpp"
+#include "selection/grandmaster_comparison.hpp"
 #include "selection/held_clock.hpp"
 #include "selection/opposition_tracker.hpp"
 #include "selection/source.hpp"
@@ -46,17 +46,14 @@ class TimeArbiter {
   [[nodiscard]] TimeMap follow_source(const Source& active, const TimeMap& offer,
                                       const TimeMap& held);
   [[nodiscard]] TimeMap cover_unresolved_time(const TimeMap& held) const;
-  [[nodiscard]] bool cover_other_grandmasters(MonotonicTime now, const SourceList& sources,
-                                              const Source& active, TimeMap& time);
 
   OscillatorLimits limits_;
   ClockIdentity followed_parent_ = 0;
   OscillatorTime last_unsuspected_time_;
   /// The held interval still narrows the offers of a new parent.
   bool is_carrying_ = false;
-  /// Two grandmasters have agreed with the held clock, so it is independent of either.
-  bool is_corroborated_;
   std::uint8_t retraction_count_ = 0;
+  GrandmasterComparison grandmasters_;
   OppositionTracker opposition_;
   /// The last disputed or widened offer. Losing its source does not prove the held clock right.
   std::optional<TimeMap> unresolved_time_;

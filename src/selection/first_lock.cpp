@@ -1,0 +1,30 @@
+#include "selection/first_lock.hpp"
+
+#include <algorithm>
+
+namespace synctree {
+namespace {
+
+/// The next burst would end a lock whose bound is near the budget. So the bound must have stayed
+/// within the budget for a time that rises from 0, at half of the budget, to this.
+constexpr Duration kMarginalLockDelay = 50s;
+/// A first lock waits this long at most for a second grandmaster.
+constexpr Duration kFirstLockTimeout = 15s;
+
+}  // namespace
+
+bool is_ready_for_first_lock(MonotonicTime now, const SourceList& sources, const Source& active,
+                             double phase_budget_ns) {
+  if (active.get_condition() != SourceCondition::kUsable) return false;
+  const double marginality = 2 * active.get_bound_ns() / phase_budget_ns - 1;
+  if (active.get_usable_duration(now) < marginality * kMarginalLockDelay) return false;
+  if (active.get_usable_duration(now) >= kFirstLockTimeout) return true;
+  // A wrong first lock cannot be slewed away, so every reachable grandmaster is measured first.
+  return std::ranges::none_of(sources, [](const auto& source) {
+    return source->get_condition() >= SourceCondition::kDisputed &&
+           source->get_condition() != SourceCondition::kUsable &&
+           source->get_reply().is_grandmaster();
+  });
+}
+
+}  // namespace synctree

@@ -1,0 +1,53 @@
+#include "selection/grandmaster_comparison.hpp"
+
+#include <algorithm>
+
+#include "selection/map_arithmetic.hpp"
+
+namespace synctree {
+namespace {
+
+/// Each grandmaster is represented by the narrowest offer of its time.
+bool has_narrower_witness(MonotonicTime now, const Source& source, const SourceList& sources) {
+  return std::ranges::any_of(sources, [&](const auto& other) {
+    return other->is_witness(now) && other->get_grandmaster() == source.get_grandmaster() &&
+           other->get_bound_ns() < source.get_bound_ns();
+  });
+}
+
+/// The local oscillator rules out a source whose link broke, or is suspected to have, while the
+/// active link did not. It cannot judge a slow divergence.
+bool is_ruled_out_by_link(MonotonicTime now, const Source& source, const Source& active) {
+  return (source.is_fault_suspected() && !active.is_fault_suspected()) ||
+         source.get_fault_history().has_fault_since(
+             std::max(active.get_fault_history().get_fault_time(), now - kDistrustDuration));
+}
+
+}  // namespace
+
+std::optional<TimeMap> GrandmasterComparison::cover_conflict(MonotonicTime now,
+                                                             const SourceList& sources,
+                                                             const Source& active,
+                                                             const TimeMap& time) {
+  std::optional<TimeMap> covering_time;
+  bool has_majority = false;
+  for (const auto& source : sources) {
+    if (!source->has_offer() || source->get_grandmaster() == active.get_grandmaster() ||
+        !source->is_witness(now)) {
+      continue;
+    }
+    if (are_consistent(active.get_time(), source->get_time())) {
+      has_majority |= source->get_usable_duration(now) >= kHoldDown;
+      continue;
+    }
+    const bool has_never_agreed = is_corroborated_ && !source->is_established();
+    if (!has_never_agreed && !is_ruled_out_by_link(now, *source, active) &&
+        !has_narrower_witness(now, *source, sources)) {
+      covering_time = compute_hull(covering_time.value_or(time), source->get_time());
+    }
+  }
+  is_corroborated_ |= has_majority;
+  return has_majority ? std::nullopt : covering_time;
+}
+
+}  // namespace synctree
