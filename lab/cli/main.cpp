@@ -5,7 +5,6 @@
 
 #include "config/command_line.hpp"
 #include "lab/cli/scenario_commands.hpp"
-#include "lab/sweep/sweep.hpp"
 #include "toml_reader/toml_reader.hpp"
 
 namespace synctree::lab {
@@ -45,10 +44,16 @@ void add_sweep_options(CLI::App& command, SweepOptions& options) {
   command.add_option("--count", options.count, "Number of schedules (default: 100)")
       ->type_name("N")
       ->check(CLI::Range(1, 100'000'000).description(""));
+  const CLI::Validator non_negative =
+      CLI::Range(std::int64_t{0}, std::numeric_limits<std::int64_t>::max()).description("");
   command.add_option("--seed", options.seed, "Seed of the schedules (default: 1)")
       ->type_name("N")
-      ->check(
-          CLI::Range(std::int64_t{0}, std::numeric_limits<std::int64_t>::max()).description(""));
+      ->check(non_negative);
+  command
+      .add_option("--first-index", options.first_index, "Index of the first schedule (default: 0)")
+      ->type_name("N")
+      ->check(non_negative);
+  command.add_flag("--save-all", options.save_all, "Also save the scenarios that pass");
   command
       .add_option("--output", options.output_directory,
                   "Directory for the failed scenarios (default: sweep-failures)")
@@ -95,11 +100,10 @@ int execute_command(int argument_count, char** argument_values) {
   simulate.callback(
       [&] { exit_status = execute_simulate(scenario_arguments, simulate_arguments); });
 
-  SweepOptions sweep_options{
-      .print_line = [](const std::string& line) { std::cout << line << std::endl; }};
+  SweepOptions sweep_options;
   CLI::App& sweep = *app.add_subcommand("sweep", "Simulate random networks with random faults");
   add_sweep_options(sweep, sweep_options);
-  sweep.callback([&] { exit_status = run_sweep(sweep_options) == 0 ? 0 : 1; });
+  sweep.callback([&] { exit_status = execute_sweep(sweep_options); });
 
   try {
     app.parse(argument_count, argument_values);

@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include <chrono>
+#include <iostream>
 
 #include "lab/report/report.hpp"
 #include "lab/runner/live_run.hpp"
@@ -59,16 +60,25 @@ Scenario load_requested_scenario(const ScenarioArguments& arguments) {
   return scenario;
 }
 
-/// Fails before the run, so that a long run does not lose its result. Removes the results of an
-/// earlier run, which would pass for those of this one if it fails or has other options.
-void prepare_output_directory(const std::filesystem::path& directory) {
+/// Fails before the run, so that a long run does not lose its result.
+void create_writable_directory(const std::filesystem::path& directory) {
   std::error_code error;
   std::filesystem::create_directories(directory, error);
-  if (!error && access(directory.c_str(), W_OK) != 0) error.assign(errno, std::generic_category());
+  // access(2) approves directories in which root cannot create an entry, such as /proc.
+  std::string probe_path = directory / ".synctree-XXXXXX";
+  if (!error && (mkdtemp(probe_path.data()) == nullptr || rmdir(probe_path.c_str()) != 0)) {
+    error.assign(errno, std::generic_category());
+  }
   if (error) {
     throw InputError(fmt::format("--output {:?} is not a writable directory: {}",
                                  directory.string(), error.message()));
   }
+}
+
+/// Removes the results of an earlier run, which would pass for those of this one if it fails or has
+/// other options.
+void prepare_output_directory(const std::filesystem::path& directory) {
+  create_writable_directory(directory);
   for (const char* name : {"report.json", "report.html", "trace.csv", "nodes.log"}) {
     const std::filesystem::path path = directory / name;
     if (unlink(path.c_str()) != 0 && errno != ENOENT) {
@@ -124,6 +134,12 @@ int execute_simulate(const ScenarioArguments& arguments,
   printer.clear_line();
   return report_result(scenario, {.mode = "simulate", .process_count = 1}, result,
                        arguments.output_directory);
+}
+
+int execute_sweep(SweepOptions options) {
+  create_writable_directory(options.output_directory);
+  options.print_line = [](const std::string& line) { std::cout << line << std::endl; };
+  return run_sweep(options) == 0 ? 0 : 1;
 }
 
 }  // namespace synctree::lab

@@ -1,10 +1,12 @@
-// The `run` and `simulate` commands.
+// The `run`, `simulate` and `sweep` commands.
 #pragma once
 
 #include <filesystem>
 #include <optional>
 #include <string>
 #include <vector>
+
+#include "lab/sweep/sweep.hpp"
 
 namespace synctree::lab {
 
@@ -30,5 +32,6 @@ struct SimulateArguments {
                               const std::optional<std::string>& peer_file_path);
 [[nodiscard]] int execute_simulate(const ScenarioArguments& arguments,
                                    const SimulateArguments& simulate_arguments);
+[[nodiscard]] int execute_sweep(SweepOptions options);
 
 }  // namespace synctree::lab

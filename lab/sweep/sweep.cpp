@@ -30,7 +30,8 @@ class Sweep {
     const CheckResult result =
         simulate_scenario(scenario, {.process_factory = options_.process_factory});
     const std::scoped_lock lock(mutex_);
-    if (result.has_violations()) save_failure(index, text, scenario, result);
+    if (result.has_violations()) ++failure_count_;
+    if (result.has_violations() || options_.save_all) save_scenario(index, text, scenario, result);
     if (++finished_count_ % kProgressInterval == 0 && finished_count_ < options_.count) {
       options_.print_line(fmt::format("{} of {} schedules, {} failed", finished_count_,
                                       options_.count, failure_count_));
@@ -50,9 +51,8 @@ class Sweep {
   [[nodiscard]] std::uint64_t get_failure_count() const { return failure_count_; }
 
  private:
-  void save_failure(std::uint64_t index, const std::string& text, const Scenario& scenario,
-                    const CheckResult& result) {
-    ++failure_count_;
+  void save_scenario(std::uint64_t index, const std::string& text, const Scenario& scenario,
+                     const CheckResult& result) {
     const std::filesystem::path path =
         options_.output_directory / fmt::format("sweep-{}-{}.toml", options_.seed, index);
     std::string comments;
@@ -64,7 +64,6 @@ class Sweep {
       comments += fmt::format("# {}\n", description);
       options_.print_line(fmt::format("{}: {}", path.string(), description));
     }
-    std::filesystem::create_directories(options_.output_directory);
     write_text_file(path, comments + text);
   }
 
@@ -104,8 +103,8 @@ std::uint64_t run_sweep(const SweepOptions& options) {
                                                   : static_cast<int>(options.thread_count));
   arena.execute([&] {
     tbb::parallel_for(
-        std::uint64_t{0}, options.count, [&](std::uint64_t index) { sweep.run_schedule(index); },
-        tbb::simple_partitioner());
+        options.first_index, options.first_index + options.count,
+        [&](std::uint64_t index) { sweep.run_schedule(index); }, tbb::simple_partitioner());
   });
   sweep.print_totals();
   return sweep.get_failure_count();

@@ -17,8 +17,10 @@ namespace synctree::lab {
 struct SweepOptions {
   std::uint64_t count = 100;
   std::uint64_t seed = 1;
-  unsigned thread_count = 0;                                  ///< 0 means all cores.
-  std::filesystem::path output_directory = "sweep-failures";  ///< Created at the first failure.
+  std::uint64_t first_index = 0;
+  bool save_all = false;      ///< Also saves the scenarios that keep every promise.
+  unsigned thread_count = 0;  ///< 0 means all cores.
+  std::filesystem::path output_directory = "sweep-failures";  ///< Must exist.
   ProcessFactory process_factory;                             ///< Optional.
   /// Receives a line for each failure, for progress and for the totals, one call at a time.
   std::function<void(const std::string&)> print_line;

@@ -52,6 +52,7 @@ TEST(Sweep, SavesEachFailureAsAScenarioThatReproducesIt) {
       .output_directory = fmt::format("{}sweep-{}", testing::TempDir(), getpid()),
       .process_factory = break_node(0, wrong_grandmaster),
       .print_line = [&](const std::string& line) { lines.push_back(line); }};
+  std::filesystem::create_directories(options.output_directory);
   EXPECT_EQ(run_sweep(options), 2);
   EXPECT_THAT(lines.back(), testing::StartsWith("FAIL: 2 of 2 schedules"));
 
