@@ -63,6 +63,7 @@ bool Source::detect_retraction(MonotonicTime now, const HeldClock& held_clock) {
 void Source::assess(MonotonicTime now, const std::optional<TimeMap>& held_map,
                     const std::optional<TimeMap>& carried_map, double phase_budget_ns) {
   if (condition_ != SourceCondition::kUsable) usable_start_ = now;
+  is_grandmaster_contradicted_ = false;
   if (const auto failure = find_service_failure(now)) {
     condition_ = *failure;
     return;
@@ -70,11 +71,21 @@ void Source::assess(MonotonicTime now, const std::optional<TimeMap>& held_map,
   // After a fault, an offer that agrees only because it is wide does not confirm the held clock.
   const bool is_reacquiring =
       fault_history_.has_fault_since(now - kCommonFaultWindow) && get_bound_ns() > phase_budget_ns;
-  is_disputed_ = is_parent_in_doubt(now, held_map) || is_reacquiring ||
-                 fault_history_.is_suspect(now) ||
-                 (has_offer_ && held_map && !are_consistent(offer_.time, *held_map));
+  const bool is_in_doubt = is_parent_in_doubt(now, held_map);
+  const bool is_contradicted = has_offer_ && held_map && !are_consistent(offer_.time, *held_map);
+  is_grandmaster_contradicted_ = is_in_doubt && is_contradicted;
+  is_disputed_ = is_in_doubt || is_contradicted || is_reacquiring || fault_history_.is_suspect(now);
   condition_ = assess_offer(carried_map, phase_budget_ns);
   is_established_ |= get_usable_duration(now) >= kHoldDown;
+}
+
+void Source::share_dispute(const Source& other) {
+  if (is_available() && other.is_grandmaster_contradicted_ &&
+      other.get_grandmaster() == get_grandmaster() && other.get_bound_ns() < get_bound_ns() &&
+      align_map(offer_.time, other.get_time()).error_ns.overlaps(offer_.time.error_ns)) {
+    is_disputed_ = true;
+    condition_ = std::min(condition_, SourceCondition::kDisputed);
+  }
 }
 
 bool Source::is_parent_in_doubt(MonotonicTime now, const std::optional<TimeMap>& held_map) const {

@@ -40,6 +40,9 @@ class Source {
   /// Decides the condition. `carried_map` is `held_map`, widened by any unresolved dispute.
   void assess(MonotonicTime now, const std::optional<TimeMap>& held_map,
               const std::optional<TimeMap>& carried_map, double phase_budget_ns);
+  /// Disputes this source if the assessed `other` shows that their common grandmaster has moved,
+  /// and this offer is too wide to show otherwise.
+  void share_dispute(const Source& other);
 
   [[nodiscard]] ParentSession& get_session() { return session_; }
   [[nodiscard]] const ParentSession& get_session() const { return session_; }
@@ -89,6 +92,8 @@ class Source {
   SourceCondition condition_ = SourceCondition::kNoResponse;
   bool has_offer_ = false;
   bool is_disputed_ = false;
+  /// The parent's held clock and this node's both contradict the grandmaster.
+  bool is_grandmaster_contradicted_ = false;
   bool is_established_ = false;
   bool is_fault_suspected_ = false;
   std::uint8_t retraction_count_ = 0;
