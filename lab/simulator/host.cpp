@@ -90,17 +90,18 @@ void Host::advance_time(ScenarioTime time) {
 
 void Host::apply_transitions() {
   while (transition_time_ <= time_) {
-    apply_transition(transitions_.back().type);
+    apply_transition(transitions_.back());
     transitions_.pop_back();
     transition_time_ = transitions_.empty() ? kNever : transitions_.back().time;
   }
 }
 
-void Host::apply_transition(TransitionType type) {
+void Host::apply_transition(const Transition& transition) {
   lease_renewal_time_ = time_;
-  switch (type) {
+  switch (transition.type) {
     case TransitionType::kStart:
       record_lifecycle_event(LifecycleEvent::kStarted, "started");
+      disk_.apply_disk_state(transition.disk);
       return start_process();
     case TransitionType::kCrash:
       process_.reset();
@@ -131,9 +132,12 @@ void Host::record_lifecycle_event(LifecycleEvent event, const char* description)
 void Host::start_process() {
   port_.discard_input(time_);
   has_served_ = false;
+  hint_poll_time_ = time_ + kHintPollInterval;
   const NodeConfig config = make_node_config(context_.scenario, node_, kSimulatedAddresses);
-  const NodeStartup startup{
-      .now = now_, .random_seed = random_.draw_bits(), .previous_record = page_.open_page()};
+  const NodeStartup startup{.now = now_,
+                            .random_seed = random_.draw_bits(),
+                            .previous_record = page_.open_page(),
+                            .frequency_hint_ppb = disk_.load_hint_ppb(config.oscillator)};
   process_ = context_.process_factory ? context_.process_factory(node_, config, startup, *this)
                                       : std::make_unique<NodeProcess>(config, startup, *this);
 }
@@ -142,6 +146,7 @@ void Host::run_process() {
   if (role_ == Role::kGrandmaster && time_ >= lease_renewal_time_) renew_reference_lease();
   port_.deliver_input(time_, now_, *process_);
   if (now_.monotonic >= process_->get_next_timeout()) process_->handle_timeout(now_);
+  if (time_ >= hint_poll_time_) update_state_file();
 
   if (!is_logged_ || time_ < status_log_time_) return;
   const Duration interval = context_.log.get_status_interval();
@@ -154,6 +159,13 @@ void Host::renew_reference_lease() {
   process_->set_reference_lease(now_, {.duration = has_reference_ ? kLeaseDuration : 0s,
                                        .time_properties = kGnssTimeProperties});
   lease_renewal_time_ = time_ + kLeaseRenewalInterval;
+}
+
+void Host::update_state_file() {
+  const auto sample = page_.read_sample(now_.oscillator);
+  const HintUpdate update = sample ? compute_hint_update(*sample) : HintUpdate{};
+  if (update.frequency_ppb) disk_.save_hint(*update.frequency_ppb);
+  hint_poll_time_ = time_ + update.next_poll_delay;
 }
 
 void Host::schedule_wake_up() {

@@ -6,6 +6,7 @@
 
 #include "lab/model/timeline.hpp"
 #include "lab/simulator/network_port.hpp"
+#include "lab/simulator/simulated_disk.hpp"
 #include "lab/simulator/simulated_page.hpp"
 
 namespace synctree::lab {
@@ -37,11 +38,12 @@ class Host final : public NodeOutput {
   [[nodiscard]] ScenarioTime find_next_arrival_time() const;
   void advance_time(ScenarioTime time);
   void apply_transitions();
-  void apply_transition(TransitionType type);
+  void apply_transition(const Transition& transition);
   void record_lifecycle_event(LifecycleEvent event, const char* description);
   void start_process();
   void run_process();
   void renew_reference_lease();
+  void update_state_file();
   void schedule_wake_up();
   void update_working_set();
 
@@ -57,12 +59,14 @@ class Host final : public NodeOutput {
   ScenarioTime wake_time_{};
   ScenarioTime transition_time_ = kNever;
   ScenarioTime lease_renewal_time_{};
+  ScenarioTime hint_poll_time_{};
   ScenarioTime status_log_time_{};
   RandomStream random_;
   std::vector<Transition> transitions_;  ///< The next one is last.
   Oscillator oscillator_;
   NetworkPort port_;
   SimulatedPage page_;
+  SimulatedDisk disk_;
   std::unique_ptr<NodeProcess> process_;
   WorkingSet working_set_;
 };

@@ -32,14 +32,19 @@ bool SimulatedPage::publish_record(const ClockRecord& record, OscillatorTime now
   return true;
 }
 
+std::optional<synctree::ClockSample> SimulatedPage::read_sample(OscillatorTime now) const {
+  synctree::ClockSample sample;
+  if (!records_ || records_->read_sample([now] { return now; }, sample) != ReadStatus::kOk) {
+    return std::nullopt;
+  }
+  return sample;
+}
+
 void SimulatedPage::take_samples(ScenarioTime end_time, Oscillator& oscillator) {
   for (; sample_time_ < end_time; schedule_sample()) {
     const OscillatorTime now = oscillator.read_time(sample_time_);
-    synctree::ClockSample sample;
     std::optional<ClockReading> reading;
-    if (records_ && records_->read_sample([now] { return now; }, sample) == ReadStatus::kOk) {
-      reading = sample.compute_reading();
-    }
+    if (const auto sample = read_sample(now)) reading = sample->compute_reading();
     checker_.observe_sample(node_, {sample_time_, now, reading, power_cycle_count_});
   }
 }

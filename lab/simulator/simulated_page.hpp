@@ -20,6 +20,8 @@ class SimulatedPage {
   [[nodiscard]] std::optional<ClockRecord> open_page();
   void remove_page();
   [[nodiscard]] bool publish_record(const ClockRecord& record, OscillatorTime now);
+  /// Empty if the read fails.
+  [[nodiscard]] std::optional<synctree::ClockSample> read_sample(OscillatorTime now) const;
   /// Passes the checker every read that is due before `end_time`.
   void take_samples(ScenarioTime end_time, Oscillator& oscillator);
 

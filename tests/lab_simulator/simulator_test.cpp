@@ -120,6 +120,29 @@ TEST(Simulator, CrashKeepsThePageUnlessThePowerIsCycled) {
   EXPECT_GT(processes[1].event_packets.at(0).receive_time, 41s);
 }
 
+TEST(Simulator, DiskStateSelectsTheFrequencyHintOfTheRestart) {
+  const auto processes = record_simulation(
+      {.events = R"(
+    { at_s = 30, action = "crash", nodes = ["first"], duration_s = 1 },
+    { at_s = 50, action = "crash", nodes = ["first"], duration_s = 1, power_cycle = true },
+    { at_s = 52, action = "crash", nodes = ["first"], duration_s = 1, disk = "corrupt" },
+    { at_s = 54, action = "crash", nodes = ["first"], duration_s = 1, disk = "stale" },
+    { at_s = 56, action = "crash", nodes = ["first"], duration_s = 1, disk = "empty" })",
+       .oscillator = "offset_ppb = 1000\ndeclared = { max_offset_ppb = 2000, max_drift_ppb_per_s = "
+                     "1, max_wander_ppb = 1 }"})[kFirstRelayNode];
+  ASSERT_EQ(processes.size(), 6);
+  const auto get_hint_ppb = [&](int index) { return processes[index].startup.frequency_hint_ppb; };
+  const double expected_ppb =
+      to_nanoseconds(31s - to_scenario_time(processes[1].startup.now.oscillator)) / 31;
+  EXPECT_EQ(get_hint_ppb(0), 0);
+  EXPECT_NEAR(get_hint_ppb(1), expected_ppb, 5);
+  EXPECT_NEAR(get_hint_ppb(2), expected_ppb, 5);
+  EXPECT_NE(get_hint_ppb(2), get_hint_ppb(1));
+  EXPECT_EQ(get_hint_ppb(3), 0);
+  EXPECT_EQ(get_hint_ppb(4), get_hint_ppb(1));
+  EXPECT_EQ(get_hint_ppb(5), 0);
+}
+
 TEST(Simulator, PausedProcessResumesWithTheOldestPacketsThatFitItsSocketBuffer) {
   const ProcessInput radio =
       record_simulation(
