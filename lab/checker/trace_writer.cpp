@@ -7,6 +7,8 @@
 #include <queue>
 #include <system_error>
 
+#include "output/file_writer.hpp"
+
 namespace synctree::lab {
 namespace {
 
@@ -82,18 +84,17 @@ void TraceWriter::write_file() {
     read_block(run);
     queue.push(&run);
   }
-  std::ofstream file(path_);
-  file << "true_time_ns,node,time_ns,bound_ns,state,parent,grandmaster\n";
-  while (file && !queue.empty()) {
-    SortedRun& run = *queue.top();
-    queue.pop();
-    file << format_row(scenario_, run.block.back());
-    run.block.pop_back();
-    if (run.block.empty() && run.unread_row_count > 0) read_block(run);
-    if (!run.block.empty()) queue.push(&run);
-  }
-  file.close();
-  if (!file) throw fmt::system_error(errno, "cannot write {}", path_.string());
+  stream_to_file(path_, [&](std::ostream& file) {
+    file << "true_time_ns,node,time_ns,bound_ns,state,parent,grandmaster\n";
+    while (file && !queue.empty()) {
+      SortedRun& run = *queue.top();
+      queue.pop();
+      file << format_row(scenario_, run.block.back());
+      run.block.pop_back();
+      if (run.block.empty() && run.unread_row_count > 0) read_block(run);
+      if (!run.block.empty()) queue.push(&run);
+    }
+  });
 }
 
 }  // namespace synctree::lab

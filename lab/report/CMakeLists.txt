@@ -1,5 +1,4 @@
-find_package(nlohmann_json REQUIRED)
-synctree_add_library(lab_report synctree_lab_checker nlohmann_json::nlohmann_json)
+synctree_add_library(lab_report synctree_lab_checker synctree_output)
 
 # Embeds the page's sources, so that report.html is one self-contained file.
 set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS page/report.html page/report.css)

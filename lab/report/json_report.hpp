@@ -4,10 +4,9 @@
 #include <nlohmann/json.hpp>
 
 #include "lab/report/report.hpp"
+#include "output/json.hpp"
 
 namespace synctree::lab {
-
-using Json = nlohmann::ordered_json;
 
 /// Returns the content of report.json.
 [[nodiscard]] Json build_report(const Scenario& scenario, const RunDescription& run,

@@ -3,37 +3,22 @@
 #include <fmt/format.h>
 
 #include <boost/algorithm/string/replace.hpp>
-#include <fstream>
 
 #include "lab/report/json_report.hpp"
+#include "output/file_writer.hpp"
 #include "page_template.hpp"
 
 namespace synctree::lab {
-namespace {
-
-/// A scenario's file name need not be valid UTF-8.
-std::string serialize_json(const Json& value, int indent) {
-  return value.dump(indent, ' ', false, Json::error_handler_t::replace);
-}
-
-}  // namespace
-
-void write_text_file(const std::filesystem::path& path, std::string_view text) {
-  std::ofstream file(path);
-  file << text;
-  file.close();
-  if (!file) throw fmt::system_error(errno, "cannot write {}", path.string());
-}
 
 void write_reports(const Scenario& scenario, const RunDescription& run, const CheckResult& result,
                    const std::filesystem::path& output_directory) {
   Json report = build_report(scenario, run, result);
-  write_text_file(output_directory / "report.json", serialize_json(report, 2) + "\n");
+  write_file(output_directory / "report.json", serialize_json(report, 2) + "\n");
   report["charts"] = build_chart_data(scenario, result);
   // Without "<", no text from the scenario can end the script element that holds the data.
-  const std::string data = boost::replace_all_copy(serialize_json(report, -1), "<", "\\u003c");
-  write_text_file(output_directory / "report.html",
-                  boost::replace_first_copy(std::string(kPageTemplate), "REPORT_DATA", data));
+  const std::string data = boost::replace_all_copy(serialize_json(report), "<", "\\u003c");
+  write_file(output_directory / "report.html",
+             boost::replace_first_copy(std::string(kPageTemplate), "REPORT_DATA", data));
 }
 
 const char* get_verdict(const RunDescription& run, const CheckResult& result) {

@@ -24,9 +24,6 @@ struct RunDescription {
 void write_reports(const Scenario& scenario, const RunDescription& run, const CheckResult& result,
                    const std::filesystem::path& output_directory);
 
-/// Throws `std::system_error` if the file cannot be written.
-void write_text_file(const std::filesystem::path& path, std::string_view text);
-
 /// Returns one line with the promise, node, time and values.
 [[nodiscard]] std::string format_failure(const Scenario& scenario, const Failure& failure);
 

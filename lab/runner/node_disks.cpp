@@ -1,6 +1,6 @@
 #include "lab/runner/node_disks.hpp"
 
-#include "lab/report/report.hpp"
+#include "output/file_writer.hpp"
 
 namespace synctree::lab {
 namespace {
@@ -27,7 +27,7 @@ void NodeDisks::prepare_disk(NodeIndex node, DiskState disk) const {
   if (disk == DiskState::kKept) return;
   const std::filesystem::path path = directory_.get_node_directory(node);
   remove(path / kStateFileName);
-  if (disk == DiskState::kCorrupt) write_text_file(path / kStateFileName, "{\"version\": \xFF\xFE");
+  if (disk == DiskState::kCorrupt) write_file(path / kStateFileName, "{\"version\": \xFF\xFE");
   if (disk == DiskState::kStale && exists(path / kSnapshotName)) {
     copy_file(path / kSnapshotName, path / kStateFileName);
   }

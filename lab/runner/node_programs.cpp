@@ -2,9 +2,9 @@
 
 #include <fmt/format.h>
 
-#include "lab/report/report.hpp"
 #include "lab/runner/daemon_config_writer.hpp"
 #include "lab/runner/peer_programs.hpp"
+#include "output/file_writer.hpp"
 
 namespace synctree::lab {
 namespace {
@@ -53,8 +53,8 @@ std::vector<NodeProgram> prepare_node_programs(const Scenario& scenario,
       }
       config_path = directory.get_node_directory(node) / kConfigFileName;
       std::filesystem::create_directory(config_path.parent_path());
-      write_text_file(config_path,
-                      format_daemon_config(scenario, node, addresses, peers, poll_interval));
+      write_file(config_path,
+                 format_daemon_config(scenario, node, addresses, peers, poll_interval));
     }
     Command command{{prefix / kDaemonPath, "--config", config_path},
                     build_environment(directory, process.nodes.front())};

@@ -6,7 +6,7 @@
 
 #include "core/text_format.hpp"
 #include "lab/model/node_configuration.hpp"
-#include "lab/report/report.hpp"
+#include "output/file_writer.hpp"
 #include "toml_reader/toml_reader.hpp"
 
 namespace synctree::lab {
@@ -117,15 +117,15 @@ void configure_peer_program(const Scenario& scenario, const Peer& peer,
   const std::string node_directory = directory.get_node_directory(node);
   const std::string config_path = node_directory + "/peer.conf";
   if (peer.program == PeerProgram::kPtp4l) {
-    write_text_file(config_path,
-                    format_ptp4l_config(config, peer, node, scenario.nodes[node], node_directory));
+    write_file(config_path,
+               format_ptp4l_config(config, peer, node, scenario.nodes[node], node_directory));
     program.command.arguments = {peer.executable, "-f", config_path, "-m", "-q"};
     if (has_read_only_socket(peer)) {
       program.command.arguments.push_back("--uds_ro_address=" + node_directory + "/ptp4l-ro.sock");
     }
     program.steerable_clock = SteerableClock::kHardwareClock;
   } else {
-    write_text_file(config_path, format_chronyd_config(config, peer, node_directory));
+    write_file(config_path, format_chronyd_config(config, peer, node_directory));
     // With "-U -u root", chronyd keeps the user that started it.
     program.command.arguments = {peer.executable, "-f", config_path, "-4", "-d", "-U", "-u",
                                  "root"};

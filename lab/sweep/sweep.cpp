@@ -13,6 +13,7 @@
 #include "lab/simulator/simulator.hpp"
 #include "lab/sweep/random_classes.hpp"
 #include "lab/sweep/random_events.hpp"
+#include "output/file_writer.hpp"
 
 namespace synctree::lab {
 namespace {
@@ -64,7 +65,7 @@ class Sweep {
       comments += fmt::format("# {}\n", description);
       options_.print_line(fmt::format("{}: {}", path.string(), description));
     }
-    write_text_file(path, comments + text);
+    write_file(path, comments + text);
   }
 
   const SweepOptions& options_;

@@ -2,15 +2,13 @@
 // {"version": 1, "command": NAME, ...}, and one reply, {"result": ...} or {"error": TEXT}.
 #pragma once
 
-#include <nlohmann/json_fwd.hpp>
 #include <stdexcept>
 #include <string>
 
 #include "core/time.hpp"
+#include "output/json.hpp"
 
 namespace synctree {
-
-using Json = nlohmann::ordered_json;
 
 inline constexpr int kControlProtocolVersion = 1;
 

@@ -4,9 +4,9 @@
 
 #include <cmath>
 #include <filesystem>
-#include <fstream>
 #include <nlohmann/json.hpp>
 
+#include "output/file_writer.hpp"
 #include "toml_reader/toml_reader.hpp"
 
 namespace synctree {
@@ -43,12 +43,7 @@ std::optional<SavedState> load_state_file(const std::string& path, double max_of
 void save_state_file(const std::string& path, const SavedState& state) {
   // No fsync: it can stall the event loop, and a file emptied by a power loss is harmless.
   const std::string temporary_path = path + ".new";
-  std::ofstream file(temporary_path);
-  file << format_state_file(state);
-  file.close();
-  if (!file) {
-    throw std::system_error(errno, std::generic_category(), "cannot write " + temporary_path);
-  }
+  write_file(temporary_path, format_state_file(state));
   std::filesystem::rename(temporary_path, path);
 }
 

@@ -112,8 +112,4 @@ Json encode_event(const NodeEvent& event) {
           {"grandmaster", encode_identity(event.grandmaster)}};
 }
 
-std::string serialize_json(const Json& value) {
-  return value.dump(-1, ' ', false, Json::error_handler_t::replace);
-}
-
 }  // namespace synctree

@@ -3,17 +3,14 @@
 
 #include <string>
 
-#include "control/control_client.hpp"
 #include "linux/runtime_config.hpp"
 #include "node/node_status.hpp"
+#include "output/json.hpp"
 
 namespace synctree {
 
 [[nodiscard]] Json encode_status(const NodeStatus& status, const RuntimeCounters& counters);
 [[nodiscard]] Json encode_client(const ClientStatus& client);
 [[nodiscard]] Json encode_event(const NodeEvent& event);
-
-/// Returns one line without its newline. Bytes that are not UTF-8, as in a path, become U+FFFD.
-[[nodiscard]] std::string serialize_json(const Json& value);
 
 }  // namespace synctree

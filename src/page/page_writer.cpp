@@ -9,6 +9,7 @@
 #include <system_error>
 
 #include "clock/published_clock.hpp"
+#include "output/file_writer.hpp"
 #include "page/oscillator_check.hpp"
 
 namespace synctree {
@@ -102,10 +103,7 @@ void PageWriter::create_page(const fs::path& path, const OscillatorIdentity& ide
   }
   const ClockPage page{.oscillator = identity};
   const fs::path temporary_path = path.string() + ".new";
-  std::ofstream file{temporary_path, std::ios::binary};
-  file.write(reinterpret_cast<const char*>(&page), sizeof page);
-  file.close();
-  if (!file) throw_page_error("write", temporary_path);
+  write_file(temporary_path, {reinterpret_cast<const char*>(&page), sizeof page});
   fs::permissions(temporary_path, fs::perms::owner_read | fs::perms::owner_write |
                                       fs::perms::group_read | fs::perms::others_read);
   if (page_) page_->records.retire();

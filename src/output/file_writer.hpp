@@ -1,0 +1,17 @@
+// Writes whole files. Each function throws std::system_error, naming the path, on failure.
+#pragma once
+
+#include <filesystem>
+#include <functional>
+#include <ostream>
+#include <string_view>
+
+namespace synctree {
+
+void write_file(const std::filesystem::path& path, std::string_view contents);
+
+/// For contents that do not fit in memory.
+void stream_to_file(const std::filesystem::path& path,
+                    const std::function<void(std::ostream&)>& write_contents);
+
+}  // namespace synctree
