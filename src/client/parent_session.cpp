@@ -42,7 +42,15 @@ void ParentSession::poll(MonotonicTime now, Duration tick_period, const ServiceD
   if (request_credit_ >= 1) {
     request_credit_ = std::min(request_credit_ - 1, std::nextafter(1.0, 0.0));
     send_request(now);
+    // A third party may police its granted rate, and a standby's rate is no promise.
+    if (reply_ && !reply_->is_third_party && !demand.session.is_standby) {
+      replacements_.add_request(now, round_to_duration(1e9 / rate_hz_));
+    }
   }
+}
+
+void ParentSession::send_replacement(MonotonicTime now) {
+  if (replacements_.take_due_replacement(now)) send_request(now);
 }
 
 void ParentSession::send_request(MonotonicTime now) {
@@ -125,7 +133,11 @@ bool ParentSession::handle_reply(MonotonicTime now, const Message& message,
   if (!message.status && !announce_.is_current(now)) return false;
 
   const bool is_newest = !reply_ || *request_time >= reply_->request_time;
+  if (reply_) {
+    replacements_.add_reply(static_cast<std::int16_t>(message.sequence_id - reply_sequence_id_));
+  }
   if (is_newest) {
+    reply_sequence_id_ = message.sequence_id;
     const ParentReply reply = read_reply(now, message, *request_time);
     prepare_estimator(reply);
     reply_ = reply;

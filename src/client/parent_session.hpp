@@ -8,6 +8,7 @@
 #include "client/exchange_matcher.hpp"
 #include "client/grant_client.hpp"
 #include "client/parent_config.hpp"
+#include "client/replacement_schedule.hpp"
 #include "estimation/link_estimator.hpp"
 
 namespace synctree {
@@ -46,6 +47,8 @@ class ParentSession {
 
   /// Sends the grant request and the Delay_Req that are due. Called once per `tick_period`.
   void poll(MonotonicTime now, Duration tick_period, const ServiceDemand& demand);
+  /// Sends the Delay_Req that replaces a lost exchange, if it is due.
+  void send_replacement(MonotonicTime now);
   /// Makes the next poll send a Delay_Req.
   void request_probe() { request_credit_ = 1; }
   /// Discards phase and frequency, because the local oscillator may have jumped.
@@ -67,6 +70,7 @@ class ParentSession {
   [[nodiscard]] const std::optional<LinkEstimator>& get_estimator() const { return estimator_; }
   [[nodiscard]] std::uint64_t get_exchange_count() const { return exchange_count_; }
   [[nodiscard]] double get_rate_hz() const { return rate_hz_; }
+  [[nodiscard]] MonotonicTime get_replacement_time() const { return replacements_.get_due_time(); }
   /// Returns the number of requests sent since the last reply arrived.
   [[nodiscard]] int get_unanswered_count() const { return unanswered_count_; }
   /// Returns whether more requests are unanswered than the link's usual loss explains.
@@ -90,9 +94,11 @@ class ParentSession {
   double loss_ratio_ = 0;
   int unanswered_count_ = 0;
   std::uint16_t sequence_id_;
+  std::uint16_t reply_sequence_id_ = 0;  ///< Of `reply_`.
   std::uint64_t exchange_count_ = 0;
   MonotonicTime starvation_time_ = MonotonicTime::min();
   MonotonicTime sync_expiry_ = MonotonicTime::min();
+  ReplacementSchedule replacements_;
   GrantClient grant_client_;
   std::optional<ParentReply> reply_;
   ExchangeMatcher matcher_;

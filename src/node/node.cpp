@@ -228,12 +228,16 @@ void Node::handle_timeout(Instant now) {
         std::max(node.next_tick_time_ + node.tick_period_, now.monotonic + node.tick_period_ / 4);
     if (node.parents_) node.parents_->send_requests(now.monotonic, node.tick_period_);
   }
+  if (node.parents_ && now.monotonic >= node.parents_->get_replacement_time()) {
+    node.parents_->send_replacements(now.monotonic);
+  }
   if (node.server_) node.server_->handle_timeout(now);
 }
 
 MonotonicTime Node::get_next_timeout() const {
   const Implementation& node = *implementation_;
   return std::min({node.next_tick_time_, node.reply_time_,
+                   node.parents_ ? node.parents_->get_replacement_time() : MonotonicTime::max(),
                    node.server_ ? node.server_->get_next_timeout() : MonotonicTime::max()});
 }
 

@@ -117,6 +117,15 @@ void ParentFollower::send_requests(MonotonicTime now, Duration tick_period) {
                  {.rate_hz = is_primary ? config_.rate_hz : standby_rate_hz,
                   .grant_duration = config_.grant_duration,
                   .session = {is_relay, is_standby, session.get_config().short_exchange}});
+    replacement_time_ = std::min(replacement_time_, session.get_replacement_time());
+  }
+}
+
+void ParentFollower::send_replacements(MonotonicTime now) {
+  replacement_time_ = MonotonicTime::max();
+  for (const auto& source : sources_) {
+    source->get_session().send_replacement(now);
+    replacement_time_ = std::min(replacement_time_, source->get_session().get_replacement_time());
   }
 }
 

@@ -26,6 +26,8 @@ class ParentFollower {
   void handle_timestamp(TimestampToken token, OscillatorTime transmit_time);
   /// Sends the requests that are due. Called once per `tick_period`.
   void send_requests(MonotonicTime now, Duration tick_period);
+  /// Sends the requests that replace lost exchanges. Call it at `get_replacement_time()`.
+  void send_replacements(MonotonicTime now);
   /// `record` is the newest committed record of the clock page.
   [[nodiscard]] TimeState evaluate(Instant now, const ClockRecord& record);
   void reset_time(MonotonicTime now);
@@ -33,6 +35,7 @@ class ParentFollower {
   void cancel_grants();
   void describe_working_set(WorkingSet& working_set) const;
 
+  [[nodiscard]] MonotonicTime get_replacement_time() const { return replacement_time_; }
   /// Returns the active parent's Announce, or null.
   [[nodiscard]] const AnnounceRecord* find_active_announce() const;
   /// Sets the members of `status` that describe the parents; `status.clock` must be set.
@@ -49,6 +52,7 @@ class ParentFollower {
   ChainLease lease_;
   GrandmasterData grandmaster_;
   MonotonicTime next_probe_time_ = MonotonicTime::min();
+  MonotonicTime replacement_time_ = MonotonicTime::max();  ///< The earliest of all sessions.
   ClockIdentity last_parent_ = 0;
   std::uint64_t parent_change_count_ = 0;
   std::uint64_t active_exchange_count_ = 0;

@@ -5,7 +5,7 @@
 #include <optional>
 
 #include "core/packet.hpp"
-#include "unicast/rate_limiter.hpp"
+#include "core/rate_limiter.hpp"
 #include "wire/message.hpp"
 
 namespace synctree {

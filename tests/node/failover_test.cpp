@@ -111,6 +111,34 @@ TEST_F(FailoverTest, ExchangeRatesMatchTheConfiguration) {
   EXPECT_LE(count_exchanges(1), 40);
 }
 
+/// Drops every `drop_interval`-th request of the radio to its active parent for 20 s.
+class LossyLinkTest : public FailoverTest {
+ protected:
+  void run_with_loss(int drop_interval) {
+    const std::uint64_t initial_count = radio.get_status().active_exchange_count;
+    network.packet_filter = [this, drop_interval](const InFlightPacket& packet) {
+      return packet.source != make_endpoint(radio.index) || packet.channel != Channel::kEvent ||
+             packet.destination != make_endpoint(first_relay.index) ||
+             ++request_count % drop_interval != 0;
+    };
+    network.run_for(20s);
+    exchange_count = static_cast<int>(radio.get_status().active_exchange_count - initial_count);
+  }
+
+  int request_count = 0;
+  int exchange_count = 0;
+};
+
+TEST_F(LossyLinkTest, LostExchangesAreReplaced) {
+  run_with_loss(20);
+  EXPECT_NEAR(exchange_count, 320, 1);
+}
+
+TEST_F(LossyLinkTest, ReplacementsAddAtMostOneRequestInSixteen) {
+  run_with_loss(4);
+  EXPECT_NEAR(request_count, 340, 4);
+}
+
 TEST_F(FailoverTest, StandardExchangeLocksToo) {
   for (ParentConfig& parent : radio.config.parents) parent.short_exchange = false;
   radio.record.reset();
