@@ -1,11 +1,12 @@
 find_package(CLI11 REQUIRED)
 find_package(TBB REQUIRED)
 
-add_library(synctree_link_trial STATIC link_cases.cpp link_trial.cpp)
+add_library(synctree_link_trial STATIC link_cases.cpp link_trial.cpp random_routes.cpp)
 target_link_libraries(synctree_link_trial
-  PUBLIC synctree_estimation synctree_lab_scenario_file fmt::fmt TBB::tbb)
+  PUBLIC synctree_estimation synctree_lab_sweep fmt::fmt TBB::tbb)
 
-add_executable(estimation_benchmark estimation_benchmark.cpp)
-target_link_libraries(estimation_benchmark PRIVATE synctree_link_trial CLI11::CLI11)
-set_target_properties(estimation_benchmark
-  PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bench-bin)
+foreach(name estimation_benchmark route_benchmark)
+  add_executable(${name} ${name}.cpp)
+  target_link_libraries(${name} PRIVATE synctree_link_trial CLI11::CLI11)
+  set_target_properties(${name} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bench-bin)
+endforeach()

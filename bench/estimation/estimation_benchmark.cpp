@@ -36,7 +36,7 @@ std::ptrdiff_t print_summary(std::string_view name, const std::vector<TrialResul
       compute_mean(&TrialResult::rms_error_ns), format_both(&TrialResult::max_error_ns),
       compute_mean(&TrialResult::bound_p50_ns), compute_mean(&TrialResult::bound_p99_ns),
       compute_mean(&TrialResult::lock_s), find_worst(&TrialResult::lock_s).lock_s,
-      format_both(&TrialResult::longest_unlock_s),
+      format_both(&TrialResult::longest_relock_s),
       format_both(&TrialResult::oscillator_fault_count),
       format_both(&TrialResult::route_change_count), compute_mean(&TrialResult::detection_s),
       compute_mean(&TrialResult::cpu_ns));
@@ -61,7 +61,7 @@ int run_benchmark(int argument_count, char** arguments) {
   const std::regex selection(pattern);
   fmt::print("sizeof(LinkEstimator) = {}\n", sizeof(LinkEstimator));
   fmt::print(
-      "{:24} fail   excess_ns rms_ns     max_error_ns p50_ns p99_ns   lock_s       unlock_s"
+      "{:24} fail   excess_ns rms_ns     max_error_ns p50_ns p99_ns   lock_s       relock_s"
       "     faults     routes detect cpu_ns\n",
       "case");
   std::ptrdiff_t failure_count = 0;

@@ -9,7 +9,9 @@ namespace synctree::bench {
 namespace {
 
 constexpr double kLockBoundNs = 3000;
-constexpr double kPhaseBudgetNs = 5000;
+/// Leaves 1 us of the phase budget to the hops above.
+constexpr double kLinkBudgetNs = 4000;
+constexpr Duration kStableLockDuration = 10s;
 constexpr Duration kExcusedDuration = 10s;
 constexpr Duration kUpstreamOffset = 3ms;
 constexpr Duration kReadOffset = 7ms;
@@ -30,11 +32,55 @@ bool is_excused(const lab::Scenario& scenario, lab::ScenarioTime time) {
   });
 }
 
+bool is_interruption(const lab::ScenarioEvent& event) {
+  return event.action == lab::EventAction::kCrash || event.action == lab::EventAction::kPartition;
+}
+
+/// As in the checker, a lock counts once it has lasted `kStableLockDuration` or up to an event,
+/// and the wait starts again after an interruption.
+double find_longest_relock_s(const lab::Scenario& scenario, const LinkTrace& trace,
+                             std::span<const Observation> observations) {
+  Duration longest{};
+  lab::ScenarioTime stable_time = scenario.warmup;
+  lab::ScenarioTime unlocked_time{};
+  for (std::size_t index = 0; index < observations.size(); ++index) {
+    const std::optional<LinkMap>& map = observations[index].map;
+    const lab::ScenarioTime time = trace.exchanges[index].true_time;
+    const lab::TimeSpan lock{unlocked_time, time};
+    bool is_stable = time - unlocked_time >= kStableLockDuration;
+    for (const lab::ScenarioEvent& event : scenario.events) {
+      is_stable |= lock.contains(event.span.start) || lock.contains(event.span.end);
+      if (is_interruption(event) && event.span.end <= time) {
+        stable_time = std::max(stable_time, event.span.end);
+      }
+    }
+    if (!map || map->error_ns.get_magnitude() > kLinkBudgetNs) {
+      unlocked_time = time;
+      longest = std::max(longest, time - stable_time);
+    } else if (is_stable) {
+      stable_time = time;
+    }
+  }
+  return to_seconds(longest);
+}
+
+/// Does what a node does when it or its parent has restarted during `gap`.
+void apply_restarts(const lab::Scenario& scenario, const LinkLimits& limits, lab::TimeSpan gap,
+                    LinkEstimator& estimator) {
+  const auto has_restarted = [&](lab::NodeIndex node) {
+    return std::ranges::any_of(scenario.nodes[node].events, [&](std::uint32_t index) {
+      const lab::ScenarioEvent& event = scenario.events[index];
+      return event.action == lab::EventAction::kCrash && gap.contains(event.span.end);
+    });
+  };
+  if (has_restarted(scenario.links[0].server)) estimator.reset_phase();
+  if (has_restarted(scenario.links[0].client)) estimator = LinkEstimator(limits);
+}
+
 void judge_observations(const lab::Scenario& scenario, const LinkTrace& trace,
                         std::span<const Observation> observations, TrialResult& result) {
   std::vector<double> bounds_ns;
   double squared_sum = 0;
-  lab::ScenarioTime locked_time = scenario.warmup;
   for (std::size_t index = 0; index < observations.size(); ++index) {
     const std::optional<LinkMap>& map = observations[index].map;
     const lab::ScenarioTime time = trace.exchanges[index].true_time;
@@ -47,17 +93,18 @@ void judge_observations(const lab::Scenario& scenario, const LinkTrace& trace,
     const double bound_ns = map->error_ns.get_magnitude();
     result.max_excess_ns = std::max(
         {result.max_excess_ns, error_ns - map->error_ns.high, map->error_ns.low - error_ns});
+    result.max_bound_excess_ns =
+        std::max(result.max_bound_excess_ns, std::abs(error_ns) - bound_ns);
     if (bound_ns <= kLockBoundNs) {
       result.lock_s = std::min(result.lock_s, to_seconds(time - trace.exchanges[0].true_time));
     }
     if (time < scenario.warmup) continue;
-    if (bound_ns <= kPhaseBudgetNs) locked_time = time;
-    result.longest_unlock_s = std::max(result.longest_unlock_s, to_seconds(time - locked_time));
     result.max_error_ns = std::max(result.max_error_ns, std::abs(error_ns - trace.asymmetry_ns));
     squared_sum += std::pow(error_ns - trace.asymmetry_ns, 2);
     bounds_ns.push_back(bound_ns);
     result.final_bound_ns = bound_ns;
   }
+  result.longest_relock_s = find_longest_relock_s(scenario, trace, observations);
   result.rms_error_ns = std::sqrt(squared_sum / static_cast<double>(bounds_ns.size()));
   result.bound_p50_ns = compute_quantile(bounds_ns, 0.5);
   result.bound_p99_ns = compute_quantile(bounds_ns, 0.99);
@@ -104,7 +151,10 @@ LinkTrace generate_trace(const lab::Scenario& scenario, lab::LinkIndex link,
     const lab::ScenarioTime request_time = time + kUpstreamOffset;
     const lab::Transit sync = downstream.draw_transit(time, lab::PacketClass::kTiming);
     const lab::Transit request = upstream.draw_transit(request_time, lab::PacketClass::kTiming);
-    if (sync.copy_count == 0 || request.copy_count == 0) continue;
+    const bool is_interrupted = std::ranges::any_of(scenario.events, [&](const auto& event) {
+      return is_interruption(event) && event.span.contains(time);
+    });
+    if (is_interrupted || sync.copy_count == 0 || request.copy_count == 0) continue;
     const lab::ScenarioTime read_time = time + kReadOffset;
     trace.exchanges.push_back(
         {to_remote(server.stamp_packet(time)), client.stamp_packet(time + sync.delays[0]),
@@ -122,7 +172,10 @@ TrialResult run_trial(lab::Scenario scenario, std::uint64_t seed, bool print_tra
   LinkEstimator estimator(trace.limits);
   std::vector<Observation> observations(trace.exchanges.size());
   const auto start = std::chrono::steady_clock::now();
+  lab::TimeSpan gap{};
   std::ranges::transform(trace.exchanges, observations.begin(), [&](const Exchange& exchange) {
+    gap = {gap.end, exchange.true_time};
+    apply_restarts(scenario, trace.limits, gap, estimator);
     return Observation{apply_exchange(estimator, exchange), estimator.get_oscillator_fault_count(),
                        estimator.get_route_change_count()};
   });

@@ -42,6 +42,8 @@ struct TrialResult {
   std::uint64_t seed = 0;
   /// The furthest that the truth was outside the interval; negative if it stayed inside.
   double max_excess_ns = -1e18;
+  /// The same for the symmetric bound, which is what a node at the end of the link publishes.
+  double max_bound_excess_ns = -1e18;
   double lock_s = 0;  ///< Time from the first exchange to a bound of 3 us.
   double cpu_ns = 0;  ///< Per exchange.
   std::uint32_t oscillator_fault_count = 0;
@@ -54,7 +56,7 @@ struct TrialResult {
   double bound_p50_ns = 0;
   double bound_p99_ns = 0;
   double final_bound_ns = 0;
-  double longest_unlock_s = 0;  ///< The longest time with a bound over 5 us.
+  double longest_relock_s = 0;  ///< The longest wait for a bound that stays under 4 us.
 };
 
 /// Runs `LinkEstimator` on the first link of `scenario`, from a random boot time. The times that
