@@ -24,11 +24,16 @@ class ChainLease {
     edge_expiry_ = std::min(reply.get_edge_expiry(), publication_time + kMaxRenewalGap);
     // Every node accepts only a lease that left the grandmaster after its own edge was made. So
     // the whole chain existed at the lease's origin, however the parents changed before or since.
-    const bool is_extension =
-        reply.chain_expiry - kLeaseDuration >= edge_start_ && reply.chain_expiry > expiry_;
-    if (is_extension || expiry_ < publication_time)
-      grandmaster_ = reply.status.grandmaster.identity;
-    if (is_extension) expiry_ = reply.chain_expiry;
+    const MonotonicTime origin = reply.chain_expiry - kLeaseDuration;
+    const ClockIdentity grandmaster = reply.status.grandmaster.identity;
+    if (grandmaster != grandmaster_ && (origin >= edge_start_ || expiry_ < publication_time)) {
+      grandmaster_ = grandmaster;
+      grandmaster_start_ = publication_time;
+    }
+    // The page must also have named the chain's grandmaster at the origin. A new identity thus
+    // travels down the chain on the old lease, one trip ahead of its own first lease.
+    if (origin >= std::max(edge_start_, grandmaster_start_))
+      expiry_ = std::max(expiry_, reply.chain_expiry);
   }
 
   /// Records whether the parent of the last renewal is usable.
@@ -41,7 +46,7 @@ class ChainLease {
   }
 
   [[nodiscard]] MonotonicTime get_expiry(MonotonicTime now) const { return std::max(expiry_, now); }
-  /// Returns the issuer of the lease or, once it has expired, the parent's grandmaster.
+  /// Returns the last proven end of the chain or, without a lease, the parent's grandmaster.
   [[nodiscard]] ClockIdentity get_grandmaster() const { return grandmaster_; }
 
  private:
@@ -49,6 +54,7 @@ class ChainLease {
   ClockIdentity grandmaster_ = 0;
   bool is_disputed_ = false;
   bool is_source_usable_ = true;
+  MonotonicTime grandmaster_start_;
   MonotonicTime edge_start_;
   MonotonicTime edge_expiry_ = MonotonicTime::min();
   MonotonicTime expiry_ = MonotonicTime::min();

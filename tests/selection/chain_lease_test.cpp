@@ -6,8 +6,10 @@ namespace synctree {
 namespace {
 
 /// Renews `lease` at `now` from a reply whose lease left the grandmaster at `origin`.
-Duration renew_lease(ChainLease& lease, ClockIdentity parent, Duration now, Duration origin) {
+Duration renew_lease(ChainLease& lease, ClockIdentity parent, Duration now, Duration origin,
+                     ClockIdentity grandmaster = 8) {
   lease.renew(MonotonicTime{now}, {.identity = {parent},
+                                   .status = {.grandmaster = {.identity = grandmaster}},
                                    .request_time = MonotonicTime{now},
                                    .chain_expiry = MonotonicTime{origin + kLeaseDuration}});
   return lease.get_expiry(MonotonicTime{now}).time_since_epoch();
@@ -26,6 +28,17 @@ TEST(ChainLeaseTest, IgnoresALeaseIssuedDuringAPause) {
   renew_lease(lease, 1, 1000ms, 900ms);
   renew_lease(lease, 1, 1200ms, 1100ms);
   EXPECT_EQ(renew_lease(lease, 1, 2500ms, 1800ms), 1100ms + kLeaseDuration);
+}
+
+TEST(ChainLeaseTest, CountsOnlyLeasesIssuedWhileThePageNamedTheirGrandmaster) {
+  ChainLease lease;
+  renew_lease(lease, 1, 1000ms, 900ms);
+  renew_lease(lease, 1, 1200ms, 1100ms);
+  renew_lease(lease, 2, 1300ms, 1200ms, 9);
+  EXPECT_EQ(lease.get_grandmaster(), 8);
+  EXPECT_EQ(renew_lease(lease, 2, 1450ms, 1350ms, 9), 1100ms + kLeaseDuration);
+  EXPECT_EQ(lease.get_grandmaster(), 9);
+  EXPECT_EQ(renew_lease(lease, 2, 1600ms, 1500ms, 9), 1500ms + kLeaseDuration);
 }
 
 }  // namespace

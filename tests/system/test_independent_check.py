@@ -95,6 +95,7 @@ def check_scenario(mode, name, directory, expected_status=0):
     "mode, name",
     [
         ("run", "demo.toml"),
+        ("simulate", "faults/failover-then-loss.toml"),
         ("simulate", "faults/restarts.toml"),
         ("simulate", "faults/ring.toml"),
         ("simulate", "faults/wrong-relay.toml"),
