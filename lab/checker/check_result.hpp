@@ -92,6 +92,7 @@ struct Metrics {
   std::optional<Extremum> max_frequency_error_ppb;
   std::optional<Extremum> max_relock_s;
   std::optional<Extremum> max_parent_changes;
+  std::optional<Extremum> max_radio_parent_changes;
   std::optional<Extremum> all_locked_s;
   std::optional<Extremum> min_rate_share;
   std::optional<Extremum> max_radio_rate_share;

@@ -144,18 +144,19 @@ void ClockMonitor::log_status(ScenarioTime time, const PublishedStatus& status) 
 }
 
 void ClockMonitor::check_reading(ScenarioTime time, const ClockReading& reading) {
-  if (reading.state == ClockState::kFreeRunning) {
+  const bool is_free_running = reading.state == ClockState::kFreeRunning;
+  const double error_ns = compute_error_ns(reading, time);
+  const double abs_error_ns = std::abs(error_ns);
+  if (std::isfinite(reading.bound_ns) ? abs_error_ns > reading.bound_ns : !is_free_running) {
+    failure_log_.record_failure(Promise::kBound, time, "error {:.0f} ns, bound {:.1f} ns, {}",
+                                error_ns, reading.bound_ns, to_string(reading.state));
+  }
+  if (is_free_running) {
     if (has_locked_) failure_log_.record_failure(Promise::kSlew, time, "free-running after a lock");
     return;
   }
   const bool locked = reading.state == ClockState::kLocked;
-  const double error_ns = compute_error_ns(reading, time);
-  const double abs_error_ns = std::abs(error_ns);
   status_log_.record_error(abs_error_ns);
-  if (abs_error_ns > reading.bound_ns || !std::isfinite(reading.bound_ns)) {
-    failure_log_.record_failure(Promise::kBound, time, "error {:.0f} ns, bound {:.1f} ns, {}",
-                                error_ns, reading.bound_ns, to_string(reading.state));
-  }
   if (locked && abs_error_ns > kAccuracyLimitNs) {
     failure_log_.record_failure(Promise::kAccuracy, time, "locked with error {:.0f} ns", error_ns);
   }

@@ -154,18 +154,18 @@ void HistoryChecks::check_relock(std::vector<Failure>& failures) const {
 void HistoryChecks::check_timeout(Promise promise, Span wait, Duration timeout,
                                   std::vector<Failure>& failures) const {
   if (get_length(wait) <= timeout) return;
-  const SpanSet unexcused = SpanSet(wait) - excuses_.get_excused_spans(promise);
-  const auto expired = std::find_if(unexcused.begin(), unexcused.end(),
-                                    [&](const Span& span) { return get_length(span) > timeout; });
-  const bool excused = expired == unexcused.end();
+  ScenarioTime deadline = wait.lower() + timeout;
+  for (const Span& excuse : SpanSet(excuses_.get_excused_spans(promise) & wait)) {
+    if (contains(excuse, deadline)) deadline = excuse.upper() + timeout;
+  }
   failures.push_back({.promise = promise,
                       .node = node_,
-                      .time = (excused ? wait : *expired).lower() + timeout,
+                      .time = deadline,
                       .detail = fmt::format(
                           "no {} lock on a working path from {:.3f} s to {:.3f} s, limit {:.1f} s",
                           promise == Promise::kRelock ? "stable" : "first",
                           to_seconds(wait.lower()), to_seconds(wait.upper()), to_seconds(timeout)),
-                      .excused = excused});
+                      .excused = deadline >= wait.upper()});
 }
 
 void HistoryChecks::check_early_service(std::vector<Failure>& failures) const {

@@ -113,6 +113,8 @@ Metrics compute_metrics(const NetworkHistory& history, const std::vector<NodeMon
   Metrics metrics;
   for (NodeIndex node = 0; node < monitors.size(); ++node) {
     const NodeMonitor& monitor = monitors[node];
+    const Extremum parent_changes = count_parent_changes(history, node);
+    update_maximum(metrics.max_parent_changes, parent_changes);
     if (scenario.nodes[node].role == Role::kRelay) {
       update_maximum(metrics.max_relay_rate_share, monitor.exchanges.get_max_rate_share());
     }
@@ -120,7 +122,7 @@ Metrics compute_metrics(const NetworkHistory& history, const std::vector<NodeMon
     const ErrorTotals& totals = monitor.errors.get_totals();
     update_maximum(metrics.max_abs_error_ns, totals.max_abs_error_ns);
     update_maximum(metrics.max_frequency_error_ppb, totals.max_frequency_error_ppb);
-    update_maximum(metrics.max_parent_changes, count_parent_changes(history, node));
+    update_maximum(metrics.max_radio_parent_changes, parent_changes);
     update_maximum(metrics.max_radio_rate_share, monitor.exchanges.get_max_rate_share());
     update_minimum(metrics.min_rate_share, monitor.exchanges.get_min_rate_share());
   }

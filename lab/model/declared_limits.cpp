@@ -144,6 +144,16 @@ void check_grandmaster_error(const Scenario& scenario, NodeIndex node, LimitLog&
                     *model.declared_max_error_ns, worst_error_ns);
 }
 
+void check_reference_loss(const Scenario& scenario, const ScenarioEvent& event, LimitLog& log) {
+  const std::string cause = fmt::format("reference_loss at {:g} s", to_seconds(event.span.start));
+  for (const NodeIndex node : event.nodes) {
+    const OscillatorClass& model =
+        scenario.oscillator_classes[scenario.nodes[node].oscillator_class];
+    log.check_maximum({"oscillator", model.name, cause}, "max_offset_ppb",
+                      model.declared.max_offset_ppb, std::abs(event.step_ppb));
+  }
+}
+
 void check_floors(const LinkClass& model, double down_shift_ns, double up_shift_ns,
                   std::string_view cause, LimitLog& log) {
   const LimitLog::Scope scope{"link", model.name, cause};
@@ -186,6 +196,9 @@ std::vector<BrokenLimit> find_broken_limits(const Scenario& scenario) {
     check_frequency(scenario, entry, find_temperature_extremes(scenario, entry),
                     to_string(EventAction::kTemperatureRamp), log);
     if (entry.role == Role::kGrandmaster) check_grandmaster_error(scenario, node, log);
+  }
+  for (const ScenarioEvent& event : scenario.events) {
+    if (event.action == EventAction::kReferenceLoss) check_reference_loss(scenario, event, log);
   }
   const bool has_route_changes =
       std::ranges::count(scenario.events, EventAction::kShiftDelay, &ScenarioEvent::action) > 0;

@@ -65,6 +65,7 @@ void add_metrics(const Scenario& scenario, const Metrics& metrics, Json& report)
   add_extremum("all_locked_s", metrics.all_locked_s);
   report["exchange_ratio"] = to_number(metrics.exchange_ratio);
   add_extremum("max_parent_changes", metrics.max_parent_changes);
+  add_extremum("max_radio_parent_changes", metrics.max_radio_parent_changes);
   add_extremum("min_rate_share", metrics.min_rate_share);
   add_extremum("max_radio_rate_share", metrics.max_radio_rate_share);
   add_extremum("max_relay_rate_share", metrics.max_relay_rate_share);

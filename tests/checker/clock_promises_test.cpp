@@ -34,6 +34,19 @@ TEST(Bound, MustBeFiniteUnlessFreeRunning) {
   }
 }
 
+TEST(Bound, HoldsWhileFreeRunningIfItIsFinite) {
+  const auto check_bound = [](double bound_ns) {
+    return count_violations(run_script(make_test_scenario(), [&](ScriptedRead& read) {
+      if (read.matches(kRadio, 0s, 2s)) read.state = ClockState::kFreeRunning;
+      if (!read.matches(kRadio, 1s, 2s)) return;
+      read.error = 1ms;
+      read.bound_ns = bound_ns;
+    }));
+  };
+  EXPECT_EQ(check_bound(INFINITY), Counts{});
+  EXPECT_EQ(check_bound(1000), (Counts{{"bound", 20}}));
+}
+
 TEST(Accuracy, AppliesAboveFiveMicrosecondsWhileLocked) {
   const auto check_error = [](Duration error, ClockState state) {
     return check_radio_from(200s, [&](ScriptedRead& read) {

@@ -231,5 +231,13 @@ TEST(Excuses, RestartTheRelockTimeout) {
             (Counts{{"relock", 1}}));
 }
 
+TEST(Excuses, DoNotPostponeARelockDeadlineThatFallsAfterThem) {
+  for (const char* node : {"radio", "relay-a"}) {
+    const std::string step = format_event("phase_step", node, 5, ", step_ns = 1e5");
+    EXPECT_EQ(check_script(step, set_radio_holdover(80s)), Counts{}) << node;
+    EXPECT_EQ(check_script(step, set_radio_holdover(81s)), (Counts{{"relock", 1}})) << node;
+  }
+}
+
 }  // namespace
 }  // namespace synctree::lab

@@ -77,6 +77,14 @@ TEST(Metrics, MeasureRelockFromTheFaultEvenIfTheRadioStaysLocked) {
   }
 }
 
+TEST(Metrics, CountTheParentChangesOfRelaysToo) {
+  Json report = measure_script([](ScriptedRead& read) {
+    if (read.matches(kRelayB, 50s, 60s)) read.parent = kRelayA;
+  });
+  EXPECT_EQ(report["max_parent_changes"], 2);
+  EXPECT_EQ(report["max_radio_parent_changes"], 0);
+}
+
 TEST(Metrics, DoNotDependOnThreadsOrNodeOrder) {
   const Scenario scenario = make_test_scenario();
   const Script script = [](ScriptedRead& read) {

@@ -52,6 +52,15 @@ TEST(DeclaredLimits, NamesATemperatureRampAsTheCause) {
       match_only_limit("oscillator.local.declared.max_drift_ppb_per_s", 2, "temperature_ramp"));
 }
 
+TEST(DeclaredLimits, NamesAReferenceLossAsTheCause) {
+  EXPECT_THAT(
+      find_limits(
+          {.events = R"({ at_s = 5, action = "reference_loss", nodes = ["gm"], step_ppb = -50 })",
+           .reference = "declared.max_offset_ppb = 10"}),
+      match_only_limit("oscillator.reference.declared.max_offset_ppb", 50,
+                       "reference_loss at 5 s"));
+}
+
 TEST(DeclaredLimits, ChecksLinkClassesAndRouteChanges) {
   const std::string link = "floor_ns = [5000, 9000]\nasymmetry_ns = [-25, 25]\n";
   EXPECT_THAT(find_limits({.link = link + "declared.max_asymmetry_ns = 20"}),
