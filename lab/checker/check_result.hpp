@@ -77,6 +77,8 @@ struct RelockSummary {
 
 struct EventResult {
   RelockSummary relocks;
+  std::size_t unfinished_relock_count =
+      0;                            ///< Those of `relocks` that the end of the run truncated.
   std::vector<TreeSnapshot> trees;  ///< Before and after; empty past the limit on snapshots.
 };
 

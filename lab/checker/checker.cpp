@@ -98,7 +98,7 @@ class Checker::Implementation {
       }
     }
     const NetworkHistory history(scenario_, status_logs, std::move(lifecycle_), history_end);
-    const std::vector<Extremum> recoveries = judge_nodes(history, result);
+    const std::vector<Recovery> recoveries = judge_nodes(history, result);
     result.metrics = compute_metrics(history, monitors_, recoveries);
     result.depths = summarize_depths(scenario_, monitors_);
     result.events = summarize_events(history, recoveries);
@@ -128,8 +128,8 @@ class Checker::Implementation {
   }
 
   /// Adds every node's failures to `result`, and returns the radios' re-lock times.
-  std::vector<Extremum> judge_nodes(const NetworkHistory& history, CheckResult& result) {
-    std::vector<Extremum> recoveries;
+  std::vector<Recovery> judge_nodes(const NetworkHistory& history, CheckResult& result) {
+    std::vector<Recovery> recoveries;
     for (NodeIndex node = 0; node < monitors_.size(); ++node) {
       const HistoryChecks checks(history, node);
       const FailureLog& failure_log = monitors_[node].clock.get_failure_log();
@@ -138,7 +138,7 @@ class Checker::Implementation {
       }
       if (!monitors_[node].is_radio) continue;
       for (const Span& recovery : checks.list_recoveries()) {
-        recoveries.push_back({to_seconds(get_length(recovery)), node, recovery.lower()});
+        recoveries.push_back({node, recovery});
       }
     }
     return recoveries;

@@ -108,7 +108,7 @@ ScenarioTime find_settled_time(const NetworkHistory& history, const ScenarioEven
 }  // namespace
 
 Metrics compute_metrics(const NetworkHistory& history, const std::vector<NodeMonitor>& monitors,
-                        const std::vector<Extremum>& recoveries) {
+                        const std::vector<Recovery>& recoveries) {
   const Scenario& scenario = history.get_scenario();
   Metrics metrics;
   for (NodeIndex node = 0; node < monitors.size(); ++node) {
@@ -130,7 +130,10 @@ Metrics compute_metrics(const NetworkHistory& history, const std::vector<NodeMon
   metrics.all_locked_s = find_last_first_lock(history);
   if (find_latest_event_edge(scenario, history.get_end_time())) {
     metrics.max_relock_s = Extremum{.node = kNoNode};
-    for (const Extremum& recovery : recoveries) update_maximum(metrics.max_relock_s, recovery);
+    for (const auto& [radio, span] : recoveries) {
+      update_maximum(metrics.max_relock_s,
+                     Extremum{to_seconds(get_length(span)), radio, span.lower()});
+    }
   }
   return metrics;
 }
@@ -168,15 +171,18 @@ std::vector<StabilityPoint> summarize_stability(const std::vector<NodeMonitor>& 
 }
 
 std::vector<EventResult> summarize_events(const NetworkHistory& history,
-                                          const std::vector<Extremum>& recoveries) {
+                                          const std::vector<Recovery>& recoveries) {
   const Scenario& scenario = history.get_scenario();
   std::vector<std::vector<double>> relocks_s(scenario.events.size());
-  for (const Extremum& recovery : recoveries) {
-    if (const auto edge = find_latest_event_edge(scenario, recovery.time)) {
-      relocks_s[edge->event_index].push_back(recovery.value);
+  std::vector<EventResult> results(scenario.events.size());
+  for (const Recovery& recovery : recoveries) {
+    const auto edge = find_latest_event_edge(scenario, recovery.span.lower());
+    if (!edge) continue;
+    relocks_s[edge->event_index].push_back(to_seconds(get_length(recovery.span)));
+    if (recovery.span.upper() == history.get_end_time()) {
+      ++results[edge->event_index].unfinished_relock_count;
     }
   }
-  std::vector<EventResult> results(scenario.events.size());
   for (std::size_t index = 0; index < results.size(); ++index) {
     if (!relocks_s[index].empty()) {
       const auto [median_s, maximum_s] = compute_median_and_maximum(relocks_s[index]);

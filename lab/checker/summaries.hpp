@@ -8,11 +8,16 @@
 
 namespace synctree::lab {
 
-/// Leaves the bound quantiles empty. `recoveries` holds each radio's re-lock times in seconds, with
-/// the start of each.
+/// One span of `HistoryChecks::list_recoveries`.
+struct Recovery {
+  NodeIndex radio = 0;
+  Span span;
+};
+
+/// Leaves the bound quantiles empty.
 [[nodiscard]] Metrics compute_metrics(const NetworkHistory& history,
                                       const std::vector<NodeMonitor>& monitors,
-                                      const std::vector<Extremum>& recoveries);
+                                      const std::vector<Recovery>& recoveries);
 
 [[nodiscard]] std::vector<DepthSummary> summarize_depths(const Scenario& scenario,
                                                          const std::vector<NodeMonitor>& monitors);
@@ -22,7 +27,7 @@ namespace synctree::lab {
     const std::vector<NodeMonitor>& monitors);
 
 [[nodiscard]] std::vector<EventResult> summarize_events(const NetworkHistory& history,
-                                                        const std::vector<Extremum>& recoveries);
+                                                        const std::vector<Recovery>& recoveries);
 
 /// Returns the tree just before `time`.
 [[nodiscard]] TreeSnapshot capture_tree(const NetworkHistory& history, ScenarioTime time);

@@ -72,6 +72,28 @@ void add_metrics(const Scenario& scenario, const Metrics& metrics, Json& report)
   report["worst"] = std::move(worst);
 }
 
+/// Returns the keys that are specific to the action of `event`, except `peers` and zeros.
+Json describe_parameters(const Scenario& scenario, const ScenarioEvent& event) {
+  Json parameters = Json::object();
+  if (event.action == EventAction::kCrash) parameters["disk"] = to_string(event.disk);
+  if (event.power_cycle) parameters["power_cycle"] = true;
+  if (event.action == EventAction::kPartition) parameters["direction"] = to_string(event.direction);
+  if (event.action == EventAction::kSetLink) {
+    parameters["link"] = scenario.link_classes[event.link_class].name;
+  }
+  if (event.burst_down) parameters["burst_down"] = scenario.burst_classes[*event.burst_down].name;
+  if (event.burst_up) parameters["burst_up"] = scenario.burst_classes[*event.burst_up].name;
+  const std::initializer_list<std::pair<const char*, double>> numbers{
+      {"down_ns", event.down_ns},         {"up_ns", event.up_ns},
+      {"ramp_s", to_seconds(event.ramp)}, {"step_ns", event.step_ns},
+      {"step_ppb", event.step_ppb},       {"ppb_per_s", event.ppb_per_s},
+      {"c_per_min", event.c_per_min}};
+  for (const auto& [key, value] : numbers) {
+    if (value != 0) parameters[key] = to_number(value);
+  }
+  return parameters;
+}
+
 Json list_events(const Scenario& scenario, const CheckResult& result) {
   Json events = Json::array();
   for (std::size_t index = 0; index < result.events.size(); ++index) {
@@ -80,9 +102,11 @@ Json list_events(const Scenario& scenario, const CheckResult& result) {
     if (event.span.start >= result.end_time) break;
     events.push_back({{"action", to_string(event.action)},
                       {"nodes", event.node_patterns},
+                      {"parameters", describe_parameters(scenario, event)},
                       {"at_s", to_json_seconds(event.span.start)},
                       {"undo_s", to_json_seconds(event.span.end)},
                       {"relock_count", relocks.relock_count},
+                      {"unfinished_relock_count", result.events[index].unfinished_relock_count},
                       {"median_relock_s", to_number(relocks.median_s)},
                       {"max_relock_s", to_number(relocks.max_s)}});
   }

@@ -97,7 +97,18 @@ def test_page_lists_violations_and_broken_limits(browser, open_report):
     assert get_texts(browser, "#verdict") == ["FAIL"]
     assert get_texts(browser, ".promise.fail strong") == ["bound", "accuracy"]
     assert report["first_violations"][0]["detail"] in get_texts(browser, "#violations td")
+    markers = find_elements(browser, "#error-chart .violation-marker")
+    assert len(markers) == len(report["first_violations"])
     assert "link.asymmetric.declared.max_asymmetry_ns" in get_texts(browser, "#warnings")[0]
+
+
+def test_page_marks_a_relock_that_the_end_of_the_run_truncates(browser, open_report):
+    crash = {"at_s": 160, "action": "crash", "nodes": ["radio-*"], "duration_s": 1}
+    report = open_report("metro.toml", duration_s=161.5, event=[{**crash, "power_cycle": True}])
+    assert report["events"][0]["unfinished_relock_count"] == report["radio_count"]
+    assert f"{report['radio_count']} unfinished at the end" in get_texts(browser, ".metric small")
+    assert "disk = kept, power_cycle = true" in get_texts(browser, "#events td")
+    assert get_texts(browser, "#events td")[-1].startswith("≥ 0.4")
 
 
 def test_page_renders_a_run_in_which_no_radio_locks(browser, open_report):

@@ -32,6 +32,7 @@ class Chart {
     this.top = CHART_MARGIN.top;
     this.bottom = height - CHART_MARGIN.bottom;
     this.series = [];
+    this.markers = [];
     const description = `${yAxis.label} by ${xAxis.label}`;
     this.svg = createSvgElement("svg", { width, height, role: "img", "aria-label": description });
     this.drawAxes();
@@ -88,6 +89,7 @@ class Chart {
 
   /** Marks each event, and numbers those whose labels do not overlap. */
   drawEvents(events) {
+    if (events.length > 0) this.markers.push({ label: "fault", color: "event" });
     let previousLabelX = -Infinity;
     events.forEach((event, index) => {
       const x = this.toX(event.at_s);
@@ -97,6 +99,15 @@ class Chart {
       this.svg.append(createSvgText(x, this.top - 5, "middle", index + 1, "event-number"));
       previousLabelX = x;
     });
+  }
+
+  drawViolations(violations) {
+    for (const { promise, node, time_s: seconds, detail } of violations) {
+      const tooltip = createSvgElement("title", {}, `${promise} violation, ${node}: ${detail}`);
+      const d = `M${this.toX(seconds)},${this.top + 10}l-5,-10h10z`;
+      this.svg.append(createSvgElement("path", { d, class: "violation-marker" }, tooltip));
+    }
+    if (violations.length > 0) this.markers.push({ label: "first violations", color: "fail" });
   }
 
   /** `points` are [x, y] pairs. An undefined y interrupts the line. */
@@ -136,6 +147,7 @@ class Chart {
       readout.textContent = this.describePosition(pixelX);
     });
     this.svg.addEventListener("pointerleave", () => readout.replaceChildren());
-    this.container.replaceChildren(createLegend(this.series), this.svg, readout);
+    const legend = createLegend([...this.series, ...this.markers]);
+    this.container.replaceChildren(legend, this.svg, readout);
   }
 }

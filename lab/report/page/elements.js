@@ -46,6 +46,11 @@ function formatCount(count) {
   return count.toLocaleString("en-US");
 }
 
+/** `noun` is singular. */
+function formatNounCount(count, noun) {
+  return `${formatCount(count)} ${noun}${count === 1 ? "" : "s"}`;
+}
+
 function formatQuantity(value, unit) {
   if (value === null) return "none";
   const digits = value < 100 ? { maximumSignificantDigits: 3 } : { maximumFractionDigits: 1 };

@@ -13,7 +13,7 @@ const PROMISE_DESCRIPTIONS = {
 };
 const ACCURACY_LIMIT_NS = 5000;
 const TDD_BUDGET_NS = 1500;
-const MAX_BAR_WIDTH = 160;
+const MAX_BAR_WIDTH = 100;
 const MIN_TREE_WIDTH = 480;
 
 function renderHeader(report) {
@@ -23,9 +23,9 @@ function renderHeader(report) {
   setContent("scenario-name", report.scenario);
   const facts = [
     `synctree-lab ${report.mode}`,
-    `${report.grandmaster_count} grandmasters`,
-    `${formatCount(report.relay_count)} relays`,
-    `${formatCount(report.radio_count)} radios`,
+    formatNounCount(report.grandmaster_count, "grandmaster"),
+    formatNounCount(report.relay_count, "relay"),
+    formatNounCount(report.radio_count, "radio"),
     `${formatSeconds(report.duration_s)}, metrics from ${formatSeconds(report.warmup_s)}`,
     `${report.timestamping} timestamps`,
     `seed ${report.seed}`,
@@ -39,8 +39,16 @@ function renderHeader(report) {
   setContent("warnings", ...warnings.map((warning) => createElement("li", {}, warning)));
 }
 
+function formatRelockTime(seconds, unfinishedCount) {
+  return `${unfinishedCount > 0 ? "≥ " : ""}${formatSeconds(seconds)}`;
+}
+
 function renderMetrics(report) {
   const getWorstNode = (key) => report.worst[key]?.node ?? "";
+  const unfinishedCount = report.events.reduce(
+    (sum, event) => sum + event.unfinished_relock_count,
+    0,
+  );
   const metrics = [
     [
       "Worst time error",
@@ -62,7 +70,13 @@ function renderMetrics(report) {
       formatPercent(report.usable_ratio),
       `exchanges ${formatPercent(report.exchange_ratio)}`,
     ],
-    ["Slowest re-lock", formatSeconds(report.max_relock_s), getWorstNode("max_relock_s")],
+    [
+      "Slowest re-lock",
+      formatRelockTime(report.max_relock_s, unfinishedCount),
+      unfinishedCount > 0
+        ? `${formatCount(unfinishedCount)} unfinished at the end`
+        : getWorstNode("max_relock_s"),
+    ],
     [
       "Worst frequency error",
       formatFrequency(report.max_frequency_error_ppb),
@@ -87,7 +101,7 @@ function renderPromises(report) {
       "div",
       { class: `promise ${count > 0 ? "fail" : "pass"}`, title: PROMISE_DESCRIPTIONS[name] },
       createElement("strong", {}, name),
-      createElement("span", {}, count > 0 ? `${formatCount(count)} violated` : "held"),
+      createElement("span", {}, count > 0 ? formatNounCount(count, "violation") : "held"),
       createElement(
         "small",
         {},
@@ -115,6 +129,7 @@ function createTimeChart(report, containerId, height, yAxis) {
   const chart = new Chart(containerId, height, xAxis, yAxis);
   chart.drawWarmup(report.warmup_s);
   chart.drawEvents(report.events);
+  chart.drawViolations(report.first_violations);
   return chart;
 }
 
@@ -191,13 +206,13 @@ function renderStabilityChart({ stability }) {
 
 function renderEvents({ events, max_relock_s: maxRelockSeconds }) {
   if (events.length === 0) return renderPlaceholder("events", "The run has no faults.");
-  const createRelockBar = (seconds) => {
+  const createRelockBar = ({ max_relock_s: seconds, unfinished_relock_count: unfinishedCount }) => {
     const style = `width: ${(MAX_BAR_WIDTH * seconds) / maxRelockSeconds}px`;
     return createElement(
       "span",
       {},
       createElement("i", { class: "bar", style }),
-      formatSeconds(seconds),
+      formatRelockTime(seconds, unfinishedCount),
     );
   };
   const rows = events.map((event, index) => [
@@ -206,12 +221,15 @@ function renderEvents({ events, max_relock_s: maxRelockSeconds }) {
     event.undo_s === null ? "" : formatSeconds(event.undo_s),
     event.action,
     event.nodes.join(", "),
+    Object.entries(event.parameters)
+      .map(([key, value]) => `${key} = ${value}`)
+      .join(", "),
     formatCount(event.relock_count),
     event.relock_count > 0 ? formatSeconds(event.median_relock_s) : "",
-    event.relock_count > 0 ? createRelockBar(event.max_relock_s) : "",
+    event.relock_count > 0 ? createRelockBar(event) : "",
   ]);
-  const headings = ["#", "Start", "Undo", "Action", "Nodes", "Radio re-locks", "Median", "Slowest"];
-  setContent("events", createTable(headings, rows));
+  const headings = ["#", "Start", "Undo", "Action", "Nodes", "Parameters"];
+  setContent("events", createTable([...headings, "Radio re-locks", "Median", "Slowest"], rows));
 }
 
 function renderTreeControls(report) {
