@@ -13,12 +13,15 @@ Read = namedtuple("Read", "time_s error_ns state parent grandmaster")
 MAX_ERROR_NS = 1000
 JITTER = {"model": "exponential", "mean_ns": 20}
 RELAY_LIMITS = {"max_offset_ppb": 1100, "max_drift_ppb_per_s": 0.1, "max_wander_ppb": 1}
+# A preempted sender delays one Sync by milliseconds, and ptp4l does not filter outliers.
+# With its frequency limited to twice the oscillator's offset, that moves its clock by under 200 ns.
+PTP4L_PEER = {"program": "ptp4l", "nodes": ["ptp4l-*"], "settings": "max_frequency 2000"}
 CLASSES = {
     "oscillator": {
         "reference": {"declared": RELAY_LIMITS | {"max_offset_ppb": 10, "max_error_ns": 40}},
         "ocxo": {"offset_ppb": 1000, "declared": RELAY_LIMITS | {"max_error_ns": MAX_ERROR_NS}},
     },
-    # ptp4l does not filter outliers, so the floor must exceed any delay that a loaded host adds.
+    # A preemption that is shorter than the floor adds no delay.
     "link": {
         "fibre": {
             "floor_ns": [20e6, 20e6],
@@ -49,7 +52,7 @@ def run_lab(directory, nodes, peer, expected_status=0, **keys):
 
 def run_mixed_tree(directory, nodes, **keys):
     """Runs ptp4l on the nodes named ptp4l-*, checks every promise, and returns reads by node."""
-    run_lab(directory, nodes, {"program": "ptp4l", "nodes": ["ptp4l-*"]}, **keys)
+    run_lab(directory, nodes, PTP4L_PEER, **keys)
     with (directory / "trace.csv").open(newline="") as trace:
         rows = list(csv.DictReader(trace))
     reads = defaultdict(list)
