@@ -8,6 +8,7 @@
 #include "control/reference_client.hpp"
 #include "core/text_format.hpp"
 #include "daemon/event_log.hpp"
+#include "daemon/service_manager.hpp"
 #include "daemon/status_json.hpp"
 #include "daemon/steered_status.hpp"
 #include "linux/posix_clock.hpp"
@@ -81,6 +82,7 @@ Daemon::Daemon(std::string config_path)
 }
 
 void Daemon::run() {
+  notify_service_manager();
   loop_.run();
   runtime_.cancel_grants();
   log_event(LogLevel::kInfo, "stopped", Json::object());
