@@ -97,7 +97,20 @@ ParentConfig read_parent(const TomlTable& table) {
   return parent;
 }
 
+bool is_unicast(const IpAddress& address) {
+  constexpr std::uint8_t kIpv4MulticastPrefix = 0xE;
+  constexpr std::uint8_t kIpv6MulticastOctet = 0xFF;
+  return get_address_family(address) == AF_INET
+             ? address != kIpv4AnyAddress &&
+                   address[kIpv4MappedPrefix.size()] >> 4 != kIpv4MulticastPrefix
+             : address != IpAddress{} && address[0] != kIpv6MulticastOctet;
+}
+
 void check_reachable(const TomlTable& table, const Endpoint& parent, const Endpoint& local) {
+  if (!is_unicast(parent.address)) {
+    table.throw_error("address",
+                      "must be a unicast address, got " + format_address(parent.address));
+  }
   if (parent == local) table.throw_error("address", "and port are this node's own");
   const bool is_dual_stack = local.address == IpAddress{};
   if (!is_dual_stack && get_address_family(parent.address) != get_address_family(local.address)) {
@@ -307,6 +320,12 @@ DaemonConfig parse_config(std::string_view text, const std::string& path) {
   config.metrics_endpoint = read_metrics(root);
   document.reject_unknown_keys();
   return config;
+}
+
+std::string load_control_socket_path(const std::string& config_path) {
+  const auto document = TomlDocument::load_file(config_path, kMaxFileSize);
+  return read_path(document.get_root().get_table("paths"), "control_socket",
+                   kDefaultControlSocketPath, std::filesystem::path(config_path).parent_path());
 }
 
 std::optional<std::string_view> find_restart_only_change(const DaemonConfig& current,

@@ -16,9 +16,9 @@ constexpr Duration kReplyTimeout = 5s;
 constexpr Duration kPollInterval = 100ms;
 
 ControlClient create_client(const CommandOptions& options) {
-  return {options.config_path.empty() ? options.socket_path
-                                      : load_config(options.config_path).control_socket_path,
-          kReplyTimeout};
+  return {
+      options.config_path ? load_control_socket_path(*options.config_path) : options.socket_path,
+      kReplyTimeout};
 }
 
 void print_result(const CommandOptions& options, const Json& result,
@@ -88,7 +88,7 @@ void drain_clients(const CommandOptions& options) {
 }
 
 void check_config(const CommandOptions& options) {
-  const std::string path = options.config_path.empty() ? kDefaultConfigPath : options.config_path;
+  const std::string path = options.config_path.value_or(kDefaultConfigPath);
   const Role role = load_config(path).node.role;
   print_confirmation(options, fmt::format("{}: valid {} configuration", path, to_string(role)));
 }

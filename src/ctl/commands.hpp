@@ -1,6 +1,7 @@
 // The commands of synctreectl. Each throws an exception with the text to show if it fails.
 #pragma once
 
+#include <optional>
 #include <string>
 
 #include "config/daemon_config.hpp"
@@ -10,7 +11,7 @@ namespace synctree {
 
 struct CommandOptions {
   std::string socket_path = kDefaultControlSocketPath;
-  std::string config_path;  ///< If set, its control socket replaces `socket_path`.
+  std::optional<std::string> config_path;  ///< If set, its control socket replaces `socket_path`.
   bool json = false;
   double timeout_s = 60;  ///< For the commands that wait.
 };

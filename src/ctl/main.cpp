@@ -48,7 +48,7 @@ void add_control_commands(CLI::App& app, CommandOptions& options) {
 
 void add_reference_commands(CLI::App& app, CommandOptions& options, LeaseRequest& request) {
   auto* reference = app.add_subcommand("reference", "Report a grandmaster's reference health");
-  reference->require_subcommand(1);
+  require_command(*reference);
   auto* renew = reference->add_subcommand("renew", "Declare the reference healthy for a duration");
   renew->callback([&] { renew_reference(options, request); });
   renew

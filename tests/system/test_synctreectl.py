@@ -69,6 +69,12 @@ def test_failed_reload_changes_nothing(radio, change, expected_error):
     assert radio.get_status()["phase_budget_ns"] == budget_ns
 
 
+def test_config_option_finds_the_daemon_without_its_key_file(radio):
+    radio.start().config["authentication"] = {"sa_file": "absent", "spp": 0, "active_key_id": 1}
+    radio.write_config()
+    assert "radio" in run_command(SYNCTREECTL, "--config", radio.config_path, "status").stdout
+
+
 def test_reset_clock_is_free_running_until_the_next_lock(grandmaster, radio):
     grandmaster.start()
     radio.start().wait_for_status(state="locked")
@@ -139,6 +145,14 @@ def test_command_that_timed_out_has_no_later_effect(grandmaster):
     assert not grandmaster.wait_for_status(state="locked")["draining"]
 
 
-@pytest.mark.parametrize("command", ["wait-locked --timeout-s", "reference renew --duration-s"])
-def test_nan_is_a_bad_argument(radio, command):
-    assert "is not a number" in radio.run_ctl(*command.split(), "nan", expected_status=2).stderr
+@pytest.mark.parametrize(
+    "arguments, expected_error",
+    [
+        (["wait-locked", "--timeout-s", "nan"], "is not a number"),
+        (["reference", "renew", "--duration-s", "nan"], "is not a number"),
+        (["reference", "extend"], "not expected: extend"),
+        (["check-config", ""], ": cannot read the file"),
+    ],
+)
+def test_bad_argument_is_named(radio, arguments, expected_error):
+    assert expected_error in radio.run_ctl(*arguments, expected_status=2).stderr
