@@ -6,6 +6,7 @@ import struct
 from dataclasses import dataclass
 
 from harness import EVENT_PORT, Daemon, allocate_address
+from ptp_messages import ANNOUNCE, encode_grant_request, get_message_type
 
 METRICS_PORT = 19319
 
@@ -42,17 +43,12 @@ class Announce:
 
 def request_announce(server: Daemon) -> Announce | None:
     """Negotiates as a new standard client. Returns None if the server denies the grant."""
-    announce_type, signaling_type, unicast_flag, domain = 0xB, 0xC, 0x04, 44
     address = allocate_address()
-    identity = socket.inet_aton(address) * 2
-    header = struct.pack("!BBHBxBx12x", signaling_type, 2, 54, domain, unicast_flag)
-    header += struct.pack("!8sHHBB", identity, 1, 0, 5, 0x7F)
-    request_tlv = struct.pack("!HHBbI", 0x0004, 6, announce_type << 4, -3, 60)
     with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as client:
         client.settimeout(10)
         client.bind((address, EVENT_PORT + 1))
-        client.sendto(header + b"\xff" * 10 + request_tlv, (server.address, EVENT_PORT + 1))
-        while (message := client.recv(1500))[0] & 0xF != announce_type:
+        client.sendto(encode_grant_request(address, ANNOUNCE, 60), (server.address, EVENT_PORT + 1))
+        while get_message_type(message := client.recv(1500)) != ANNOUNCE:
             (granted_duration_s,) = struct.unpack_from("!I", message, 50)
             if granted_duration_s == 0:
                 return None

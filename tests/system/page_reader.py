@@ -1,10 +1,12 @@
 """Reads a clock page through libsynctree, as an application does."""
 
 import ctypes
+import time
 from pathlib import Path
 
-from harness import BUILD_DIRECTORY
+from harness import BUILD_DIRECTORY, Daemon
 
+UTC_OFFSET_S = 37
 STATE_NAMES = ("free-running", "locked", "holdover")
 
 
@@ -36,3 +38,14 @@ def read_page(page_path: Path) -> Reading | None:
     result = library.synctree_read(reader, ctypes.byref(reading))
     library.synctree_close(reader)
     return reading if result == 0 else None
+
+
+def read_checked_page(daemon: Daemon) -> Reading | None:
+    """Reads the page and checks its bound. The system clock is true time."""
+    earliest_ns = time.time_ns()
+    reading = read_page(daemon.page_path)
+    latest_ns = time.time_ns()
+    if reading is not None:
+        utc_ns = reading.time_ns - UTC_OFFSET_S * 10**9
+        assert earliest_ns - reading.bound_ns <= utc_ns <= latest_ns + reading.bound_ns
+    return reading

@@ -8,24 +8,11 @@ import pytest
 
 from harness import PHASE_BUDGET_NS, wait_until
 from monitoring import Announce, enable_metrics, fetch_metrics, request_announce
-from page_reader import STATE_NAMES, read_page
-
-UTC_OFFSET_S = 37
+from page_reader import STATE_NAMES, UTC_OFFSET_S, read_checked_page, read_page
 
 
 def renew_reference(grandmaster, *options, duration_s=3600):
     grandmaster.run_ctl("reference", "renew", "--duration-s", duration_s, *options)
-
-
-def read_checked_page(daemon):
-    """Reads the page and checks its bound. The system clock is true time."""
-    earliest_ns = time.time_ns()
-    reading = read_page(daemon.page_path)
-    latest_ns = time.time_ns()
-    if reading is not None:
-        utc_ns = reading.time_ns - UTC_OFFSET_S * 10**9
-        assert earliest_ns - reading.bound_ns <= utc_ns <= latest_ns + reading.bound_ns
-    return reading
 
 
 def remove_repeats(values):

@@ -72,7 +72,12 @@ def test_live_capture_decodes_without_a_warning(network, signed):
     capture_command = ["dumpcap", "-q", "-i", "lo", "-f", "udp", "-w", "-"]
     capture = network.start_process(*prefix, *capture_command, stdout=PIPE, stderr=PIPE)
     assert any(line.startswith("File:") for line in capture.stderr), "dumpcap did not start"
-    fields = ["-e_ws.expert", "-eptp.v2.messagetype", "-eptp.v2.sig.tlv.tlvType"]
+    fields = [
+        "-e_ws.expert",
+        "-eptp.v2.messagetype",
+        "-eptp.v2.sig.tlv.tlvType",
+        "-eip.dsfield.dscp",
+    ]
     decoded_path = network.directory / "decoded.tsv"
     with decoded_path.open("w") as decoded:
         decode_command = ["tshark", "-n", "-l", "-r", "-", "-Tfields", *fields]
@@ -85,6 +90,7 @@ def test_live_capture_decodes_without_a_warning(network, signed):
     for daemon in network.daemons:
         for table in (daemon.config["network"], *daemon.config.get("parent", [])):
             del table["port"]  # tshark recognizes PTP by the default ports.
+        daemon.config["network"] |= {"event_dscp": 56, "general_dscp": 10}
         if signed:
             configure_keys(daemon, [1], 1)
         daemon.start([*prefix, SYNCTREED])
@@ -98,3 +104,4 @@ def test_live_capture_decodes_without_a_warning(network, signed):
     )
     assert read_column(decoded_path, 1) == {"0x00", "0x01", "0x08", "0x09", "0x0b", "0x0c"}
     assert read_column(decoded_path, 0) == {""}
+    assert read_column(decoded_path, 3) == {"56", "10"}
