@@ -17,6 +17,13 @@ OscillatorTime to_oscillator_time(Instant now, MonotonicTime time) {
   return now.oscillator + (time - now.monotonic);
 }
 
+SourceTrust get_source_trust(const Source& active, const TimeState& state) {
+  if (active.is_disputed()) return SourceTrust::kDisputed;
+  return active.get_condition() == SourceCondition::kUsable && !state.is_disputed
+             ? SourceTrust::kAccepted
+             : SourceTrust::kUnchecked;
+}
+
 ParentStatus describe_parent(Instant now, const Source& source, const ClockReading& clock) {
   const ParentSession& session = source.get_session();
   ParentStatus status{.name = session.get_config().name,
@@ -151,6 +158,7 @@ TimeState ParentFollower::evaluate(Instant now, const ClockRecord& record) {
   TimeState state;
   state.target.time = verdict.time;
   state.target.dispute = verdict.dispute;
+  state.is_disputed = verdict.disputed_time || verdict.has_grandmaster_conflict;
   if (const Source* active = selector_.get_active()) {
     describe_route(now, *active, state);
   } else if (const Source* primary = selector_.get_primary()) {
@@ -169,7 +177,6 @@ TimeState ParentFollower::evaluate(Instant now, const ClockRecord& record) {
   state.status.label = selector_.get_label();
   state.status.grandmaster = grandmaster_;
   state.status.retraction_count = arbiter_.get_retraction_count();
-  state.is_disputed = verdict.disputed_time || verdict.has_grandmaster_conflict;
   state.is_quiet = selector_.is_quiet(now.monotonic);
   return state;
 }
@@ -183,9 +190,7 @@ void ParentFollower::describe_route(Instant now, const Source& active, TimeState
   grandmaster_.steps_removed = std::max(grandmaster_.steps_removed,
                                         static_cast<std::uint16_t>(grandmaster_.steps_removed + 1));
 
-  lease_.set_disputed(active.is_disputed());
-  lease_.renew(now.monotonic + kActivationDelay, reply);
-  lease_.set_source_usable(active.get_condition() == SourceCondition::kUsable);
+  lease_.renew(now.monotonic + kActivationDelay, reply, get_source_trust(active, state));
   grandmaster_.identity = lease_.get_grandmaster();
   const OscillatorTime lease_expiry = to_oscillator_time(now, lease_.get_expiry(now.monotonic));
   state.condition =

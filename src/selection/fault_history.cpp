@@ -50,7 +50,7 @@ void FaultHistory::check_offer(MonotonicTime now, const TimeMap& offer) {
   if (!has_fault_since(now - kDistrustDuration)) {
     clear_suspicion();
   } else if (!are_consistent(offer, evidence_->checkpoint) ||
-             (evidence_->held_clock && !evidence_->held_clock->is_history_consistent(offer))) {
+             (evidence_->held_clock && evidence_->held_clock->is_distinct_from(offer))) {
     is_contradicted_ = true;
     evidence_->contradicted_offer = offer;
   } else if (evidence_->contradicted_offer &&

@@ -32,10 +32,7 @@ std::optional<TimeMap> GrandmasterComparison::cover_conflict(MonotonicTime now,
   std::optional<TimeMap> covering_time;
   bool has_majority = false;
   for (const auto& source : sources) {
-    if (!source->has_offer() || source->get_grandmaster() == active.get_grandmaster() ||
-        !source->is_witness(now)) {
-      continue;
-    }
+    if (!source->is_independent_witness(now, active)) continue;
     if (are_consistent(active.get_time(), source->get_time())) {
       has_majority |= source->get_usable_duration(now) >= kHoldDown;
       continue;

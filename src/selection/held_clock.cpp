@@ -40,9 +40,9 @@ void HeldClock::update(const TimeMap& map) {
   }
 }
 
-bool HeldClock::is_history_consistent(const TimeMap& offer) const {
-  const auto is_consistent = [&](const TimeMap& map) { return are_consistent(offer, map); };
-  return !map_ || (is_consistent(*map_) && std::ranges::all_of(checkpoints_, is_consistent));
+bool HeldClock::is_distinct_from(const TimeMap& offer) const {
+  const auto is_distinct = [&](const TimeMap& map) { return are_distinct(offer, map); };
+  return map_ && (is_distinct(*map_) || std::ranges::any_of(checkpoints_, is_distinct));
 }
 
 void HeldClock::fall_back(OscillatorTime now) {

@@ -20,8 +20,8 @@ class HeldClock {
   /// Widens the map to cover the oldest checkpoint, because recent maps may have been wrong.
   void fall_back(OscillatorTime now);
 
-  /// Returns whether the map and every checkpoint are consistent with `offer`.
-  [[nodiscard]] bool is_history_consistent(const TimeMap& offer) const;
+  /// Returns whether the map or any checkpoint is distinct from `offer`.
+  [[nodiscard]] bool is_distinct_from(const TimeMap& offer) const;
   [[nodiscard]] const std::optional<TimeMap>& get_map() const { return map_; }
   /// Meaningful only while there is a map.
   [[nodiscard]] const TimeMap& get_oldest_checkpoint() const {

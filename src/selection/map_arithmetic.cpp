@@ -52,6 +52,13 @@ bool are_consistent(const TimeMap& first, const TimeMap& second) {
   return do_intervals_overlap(first, align_map(first, second));
 }
 
+bool are_distinct(const TimeMap& first, const TimeMap& second) {
+  const TimeMap aligned = align_map(first, second);
+  const double offset_ns = to_nanoseconds(second.compute_estimate(first.anchor) - first.estimate);
+  return !do_intervals_overlap(first, aligned) ||
+         (!aligned.error_ns.contains(0) && !first.error_ns.contains(offset_ns));
+}
+
 TimeMap compute_hull(const TimeMap& base, const TimeMap& other) {
   const TimeMap aligned = align_map(base, other);
   TimeMap result = base;

@@ -16,6 +16,10 @@ namespace synctree {
 /// Returns whether both maps can be true: their phase and their rate intervals overlap.
 [[nodiscard]] bool are_consistent(const TimeMap& first, const TimeMap& second);
 
+/// Returns whether the maps are inconsistent, or each phase interval excludes the other estimate.
+/// The constant errors of one link cancel, so this shows a move between two of its maps.
+[[nodiscard]] bool are_distinct(const TimeMap& first, const TimeMap& second);
+
 /// Returns `base` with intervals that also cover `other`.
 [[nodiscard]] TimeMap compute_hull(const TimeMap& base, const TimeMap& other);
 

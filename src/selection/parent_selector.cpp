@@ -21,11 +21,14 @@ constexpr Duration kLabelHoldSpacing = 4s;
 constexpr Duration kLabelLeadTolerance = 10ms;
 
 /// Returns a value that is greater for a source that justifies an immediate change of parent.
-auto compute_service_level(MonotonicTime now, const Source& source) {
+auto compute_service_level(MonotonicTime now, const Source& source, double phase_budget_ns) {
   const bool is_responding = source.is_available() && !source.get_session().is_silent();
   const bool has_lease = is_responding && source.get_reply().chain_expiry > now + kLeaseReserve;
   const bool is_staying = has_lease && !source.get_reply().status.draining;
-  return std::tuple{source.get_condition(), is_responding, has_lease, is_staying};
+  // A carried interval only grows.
+  const bool has_own_bound = source.get_condition() == SourceCondition::kUsable &&
+                             source.get_bound_ns() <= phase_budget_ns;
+  return std::tuple{source.get_condition(), is_responding, has_lease, is_staying, has_own_bound};
 }
 
 /// Returns a value that is smaller for a preferred source: G.8275.2's alternate BMCA, after
@@ -59,7 +62,8 @@ struct Comparison {
   }
 
   [[nodiscard]] bool is_better(const Source& first, const Source& second) const {
-    const auto order = compute_service_level(now, first) <=> compute_service_level(now, second);
+    const auto order = compute_service_level(now, first, phase_budget_ns) <=>
+                       compute_service_level(now, second, phase_budget_ns);
     if (std::is_neq(order)) return std::is_gt(order);
     return first.is_available() && second.is_available() &&
            compute_rank(now, first, phase_budget_ns) < compute_rank(now, second, phase_budget_ns);
@@ -67,8 +71,8 @@ struct Comparison {
 
   [[nodiscard]] bool can_replace(const Source& candidate, const Source& incumbent,
                                  bool precedes_incumbent) const {
-    const auto order =
-        compute_service_level(now, candidate) <=> compute_service_level(now, incumbent);
+    const auto order = compute_service_level(now, candidate, phase_budget_ns) <=>
+                       compute_service_level(now, incumbent, phase_budget_ns);
     if (std::is_neq(order)) return std::is_gt(order);
     if (!candidate.is_available() || !incumbent.is_available()) return false;
     if (candidate.get_condition() != SourceCondition::kUsable) {

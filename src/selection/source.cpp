@@ -79,19 +79,15 @@ void Source::assess(MonotonicTime now, const std::optional<TimeMap>& held_map,
   is_established_ |= get_usable_duration(now) >= kHoldDown;
 }
 
-void Source::share_dispute(const Source& other) {
-  if (is_available() && other.is_grandmaster_contradicted_ &&
-      other.get_grandmaster() == get_grandmaster() && other.get_bound_ns() < get_bound_ns() &&
-      align_map(offer_.time, other.get_time()).error_ns.overlaps(offer_.time.error_ns)) {
-    is_disputed_ = true;
-    condition_ = std::min(condition_, SourceCondition::kDisputed);
-  }
+void Source::mark_disputed() {
+  is_disputed_ = true;
+  condition_ = std::min(condition_, SourceCondition::kDisputed);
 }
 
 bool Source::is_parent_in_doubt(MonotonicTime now, const std::optional<TimeMap>& held_map) const {
   const std::optional<Interval>& disputed_error_ns = get_reply().status.disputed_error_ns;
   if (!disputed_error_ns) return false;
-  if (!has_offer_ || !held_map || now < retraction_time_ + kStableDisputeDuration) return true;
+  if (!has_offer_ || !held_map || !is_stable(now)) return true;
   // A parent cannot tell a fault of its only grandmaster from a fault of its own oscillator. It is
   // the oscillator if this link broke at the same time, or if the two held clocks disagree.
   const Interval parent_held_error_ns = offer_.time.error_ns + *disputed_error_ns;
@@ -124,14 +120,20 @@ SourceCondition Source::assess_offer(const std::optional<TimeMap>& carried_map,
        !is_frequency_checked(phase_budget_ns, carried_map ? kRelockHorizon : kFirstLockHorizon))) {
     return SourceCondition::kCheckingFrequency;
   }
-  // A node that holds the time carries its interval to a parent whose floor it has not learned.
-  const bool is_within_budget =
-      get_bound_ns() <= phase_budget_ns ||
-      (carried_map && !is_fault_suspected_ &&
-       get_reply().status.time.error_ns.get_magnitude() <= phase_budget_ns &&
-       merge_maps(offer_.time, *carried_map).error_ns.get_width() / 2 <=
-           kSafeBudgetRatio * phase_budget_ns);
-  return is_within_budget ? SourceCondition::kUsable : SourceCondition::kBoundOverBudget;
+  return get_bound_ns() <= phase_budget_ns ||
+                 (carried_map && can_carry_interval(*carried_map, phase_budget_ns))
+             ? SourceCondition::kUsable
+             : SourceCondition::kBoundOverBudget;
+}
+
+bool Source::can_carry_interval(const TimeMap& carried_map, double phase_budget_ns) const {
+  // The interval stands in only for an unlearned link, never for a suspicion or a parent's bound.
+  if (is_fault_suspected_ || get_reply().status.time.error_ns.get_magnitude() > phase_budget_ns) {
+    return false;
+  }
+  const double budget_ratio = condition_ == SourceCondition::kUsable ? 1 : kSafeBudgetRatio;
+  return merge_maps(offer_.time, carried_map).error_ns.get_width() / 2 <=
+         budget_ratio * phase_budget_ns;
 }
 
 bool Source::is_frequency_checked(double phase_budget_ns, Duration horizon) const {
@@ -139,6 +141,10 @@ bool Source::is_frequency_checked(double phase_budget_ns, Duration horizon) cons
   const double irreducible_ppb =
       2 * offer_.link_wander_ppb + 2 * std::sqrt(offer_.link_drift_ppb_per_s * phase_budget_ns);
   return offer_.link_rate_error_ppb <= phase_budget_ns / to_seconds(horizon) + irreducible_ppb;
+}
+
+bool Source::is_stable(MonotonicTime now) const {
+  return now >= retraction_time_ + kStableDisputeDuration;
 }
 
 bool Source::is_witness(MonotonicTime now) const {

@@ -40,9 +40,8 @@ class Source {
   /// Decides the condition. `carried_map` is `held_map`, widened by any unresolved dispute.
   void assess(MonotonicTime now, const std::optional<TimeMap>& held_map,
               const std::optional<TimeMap>& carried_map, double phase_budget_ns);
-  /// Disputes this source if the assessed `other` shows that their common grandmaster has moved,
-  /// and this offer is too wide to show otherwise.
-  void share_dispute(const Source& other);
+  /// Disputes the offer until the next assessment.
+  void mark_disputed();
 
   [[nodiscard]] ParentSession& get_session() { return session_; }
   [[nodiscard]] const ParentSession& get_session() const { return session_; }
@@ -57,6 +56,14 @@ class Source {
   }
   /// Returns whether the offer rests on a fresh chain that nobody upstream disputes.
   [[nodiscard]] bool is_witness(MonotonicTime now) const;
+  /// Returns whether this is a witness for a grandmaster other than that of `other`'s offer.
+  [[nodiscard]] bool is_independent_witness(MonotonicTime now, const Source& other) const {
+    return has_offer_ && get_grandmaster() != other.get_grandmaster() && is_witness(now);
+  }
+  /// Returns whether the parent's held clock and this node's both contradict the offer.
+  [[nodiscard]] bool is_grandmaster_contradicted() const { return is_grandmaster_contradicted_; }
+  /// Returns whether the parent has stopped retracting its offers.
+  [[nodiscard]] bool is_stable(MonotonicTime now) const;
   /// Returns whether the offer may be wrong, so that it must not set the held clock.
   [[nodiscard]] bool is_disputed() const { return is_disputed_; }
   [[nodiscard]] bool is_opposing(MonotonicTime now) const {
@@ -87,12 +94,12 @@ class Source {
   [[nodiscard]] std::optional<SourceCondition> find_service_failure(MonotonicTime now) const;
   [[nodiscard]] SourceCondition assess_offer(const std::optional<TimeMap>& carried_map,
                                              double phase_budget_ns) const;
+  [[nodiscard]] bool can_carry_interval(const TimeMap& carried_map, double phase_budget_ns) const;
   [[nodiscard]] bool is_frequency_checked(double phase_budget_ns, Duration horizon) const;
 
   SourceCondition condition_ = SourceCondition::kNoResponse;
   bool has_offer_ = false;
   bool is_disputed_ = false;
-  /// The parent's held clock and this node's both contradict the grandmaster.
   bool is_grandmaster_contradicted_ = false;
   bool is_established_ = false;
   bool is_fault_suspected_ = false;

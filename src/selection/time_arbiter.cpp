@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "selection/cross_check.hpp"
 #include "selection/first_lock.hpp"
 #include "selection/map_arithmetic.hpp"
 
@@ -73,9 +74,7 @@ void TimeArbiter::assess_sources(Instant now, const SourceList& sources, const S
   for (const auto& source : sources) {
     source->assess(now.monotonic, held_clock_.get_map(), carried_map, phase_budget_ns);
   }
-  for (const auto& source : sources) {
-    for (const auto& other : sources) source->share_dispute(*other);
-  }
+  cross_check_sources(now.monotonic, sources);
   if (const Source* overruling = opposition_.find_overruling_source(now.monotonic, sources,
                                                                     held_clock_, phase_budget_ns)) {
     replace_held_clock(sources, overruling->get_time());

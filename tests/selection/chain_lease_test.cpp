@@ -7,11 +7,13 @@ namespace {
 
 /// Renews `lease` at `now` from a reply whose lease left the grandmaster at `origin`.
 Duration renew_lease(ChainLease& lease, ClockIdentity parent, Duration now, Duration origin,
-                     ClockIdentity grandmaster = 8) {
-  lease.renew(MonotonicTime{now}, {.identity = {parent},
-                                   .status = {.grandmaster = {.identity = grandmaster}},
-                                   .request_time = MonotonicTime{now},
-                                   .chain_expiry = MonotonicTime{origin + kLeaseDuration}});
+                     ClockIdentity grandmaster = 8, SourceTrust trust = SourceTrust::kAccepted) {
+  lease.renew(MonotonicTime{now},
+              {.identity = {parent},
+               .status = {.grandmaster = {.identity = grandmaster}},
+               .request_time = MonotonicTime{now},
+               .chain_expiry = MonotonicTime{origin + kLeaseDuration}},
+              trust);
   return lease.get_expiry(MonotonicTime{now}).time_since_epoch();
 }
 
@@ -39,6 +41,22 @@ TEST(ChainLeaseTest, CountsOnlyLeasesIssuedWhileThePageNamedTheirGrandmaster) {
   EXPECT_EQ(renew_lease(lease, 2, 1450ms, 1350ms, 9), 1100ms + kLeaseDuration);
   EXPECT_EQ(lease.get_grandmaster(), 9);
   EXPECT_EQ(renew_lease(lease, 2, 1600ms, 1500ms, 9), 1500ms + kLeaseDuration);
+}
+
+TEST(ChainLeaseTest, DoesNotCarryTheLeaseOfAnUncheckedSourceToAnotherParent) {
+  ChainLease lease;
+  renew_lease(lease, 1, 1000ms, 900ms);
+  EXPECT_EQ(renew_lease(lease, 1, 1200ms, 1100ms, 8, SourceTrust::kUnchecked),
+            1100ms + kLeaseDuration);
+  EXPECT_EQ(renew_lease(lease, 2, 1300ms, 1200ms), 1300ms);
+}
+
+TEST(ChainLeaseTest, RevokesTheLeaseAtTheEndOfADispute) {
+  ChainLease lease;
+  renew_lease(lease, 1, 1000ms, 900ms);
+  EXPECT_EQ(renew_lease(lease, 1, 1200ms, 1100ms, 8, SourceTrust::kDisputed),
+            1100ms + kLeaseDuration);
+  EXPECT_EQ(renew_lease(lease, 1, 1300ms, 1200ms), 1300ms);
 }
 
 }  // namespace

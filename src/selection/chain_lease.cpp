@@ -1,0 +1,41 @@
+#include "selection/chain_lease.hpp"
+
+#include <utility>
+
+namespace synctree {
+namespace {
+
+/// A paused node is a break in the chain, so a longer gap between renewals starts a new edge.
+constexpr Duration kMaxRenewalGap = 200ms;
+
+}  // namespace
+
+void ChainLease::renew(MonotonicTime publication_time, const ParentReply& reply,
+                       SourceTrust trust) {
+  update_edge(publication_time, reply, trust);
+  const MonotonicTime origin = reply.chain_expiry - kLeaseDuration;
+  // A new identity travels down the chain on the old lease, one trip ahead of its own first lease.
+  const ClockIdentity grandmaster = reply.status.grandmaster.identity;
+  if (grandmaster != grandmaster_ && (origin >= edge_start_ || expiry_ < publication_time)) {
+    grandmaster_ = grandmaster;
+    grandmaster_start_ = publication_time;
+  }
+  if (origin >= std::max(edge_start_, grandmaster_start_)) {
+    expiry_ = std::max(expiry_, reply.chain_expiry);
+  }
+}
+
+void ChainLease::update_edge(MonotonicTime publication_time, const ParentReply& reply,
+                             SourceTrust trust) {
+  const SourceTrust previous_trust = std::exchange(trust_, trust);
+  const bool has_dispute_ended =
+      previous_trust == SourceTrust::kDisputed && trust != previous_trust;
+  const bool is_new_source =
+      std::exchange(parent_, reply.identity) != reply.identity || has_dispute_ended;
+  // A lease proves its grandmaster healthy only if the time that came with it was accepted.
+  if (is_new_source && previous_trust != SourceTrust::kAccepted) expiry_ = MonotonicTime::min();
+  if (is_new_source || publication_time > edge_expiry_) edge_start_ = publication_time;
+  edge_expiry_ = std::min(reply.get_edge_expiry(), publication_time + kMaxRenewalGap);
+}
+
+}  // namespace synctree
