@@ -157,7 +157,7 @@ void ClockMonitor::check_reading(ScenarioTime time, const ClockReading& reading)
   }
   const bool locked = reading.state == ClockState::kLocked;
   status_log_.record_error(abs_error_ns);
-  if (locked && abs_error_ns > kAccuracyLimitNs) {
+  if (locked && abs_error_ns > scenario_->phase_budget_ns) {
     failure_log_.record_failure(Promise::kAccuracy, time, "locked with error {:.0f} ns", error_ns);
   }
   if (latest_published_time_ || locked) check_monotonic(time, reading.time);

@@ -34,7 +34,6 @@ inline constexpr std::size_t kPromiseCount = kPromiseNames.size();
 
 inline constexpr double kMaxSlewRatio = 100e-6;
 inline constexpr double kSlewToleranceNs = 8;
-inline constexpr double kAccuracyLimitNs = 5000;
 inline constexpr double kUsableBoundNs = 1500;
 inline constexpr Duration kTraceabilityWindow = 2s;
 inline constexpr Duration kMinAvailabilityTimeout = 90s;

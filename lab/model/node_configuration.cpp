@@ -35,6 +35,7 @@ NodeConfig make_node_config(const Scenario& scenario, NodeIndex node,
   config.oscillator = oscillator.declared;
   config.max_timestamp_error_ns = compute_max_timestamp_error_ns(scenario);
   config.rate_hz = entry.role == Role::kRadio ? scenario.radio_rate_hz : scenario.relay_rate_hz;
+  config.phase_budget_ns = scenario.phase_budget_ns;
   for (const ParentLink& parent : entry.parents) {
     config.parents.push_back(make_parent_config(scenario, parent, addresses));
   }

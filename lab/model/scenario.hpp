@@ -178,6 +178,7 @@ struct Scenario {
   double radio_rate_hz = 16;
   double relay_rate_hz = 32;
   double radio_scale = 1;
+  double phase_budget_ns = 5000;  ///< Of every node, and the limit of the `accuracy` promise.
   Timestamping timestamping = Timestamping::kHardware;
   bool steer_phc = false;  ///< Relays and radios steer their PHCs, and a live run checks those.
   double timestamp_quantum_ns = 8;

@@ -78,6 +78,7 @@ void read_settings(const TomlTable& root, Scenario& scenario) {
   scenario.radio_rate_hz = root.get_number("radio_rate_hz", scenario.radio_rate_hz, kRateRange);
   scenario.relay_rate_hz = root.get_number("relay_rate_hz", scenario.relay_rate_hz, kRateRange);
   scenario.radio_scale = root.get_number("radio_scale", scenario.radio_scale, {0, 1e6});
+  scenario.phase_budget_ns = root.get_number("phase_budget_ns", scenario.phase_budget_ns, {1, 1e9});
   scenario.initial_offset_ns =
       get_interval(root, "initial_offset_ns", scenario.initial_offset_ns, kPhaseRange);
   scenario.short_exchange = root.get_boolean("short_exchange", scenario.short_exchange);

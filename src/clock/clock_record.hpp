@@ -81,6 +81,18 @@ struct ClockRecord {
            (growth_ppb * age_s + (error_ns.get_width() / 2 + kRoundingMarginNs));
   }
 
+  /// Returns the knowledge of time that the record slews toward. It needs `has_locked`.
+  [[nodiscard]] TimeMap to_time_map() const {
+    const Duration offset = round_to_duration(compute_slew_ns(slew_duration_s));
+    return {.anchor = activation_time,
+            .estimate = base_time + offset,
+            .rate_ppb = rate_ppb,
+            .error_ns = error_ns.shift(-to_nanoseconds(offset)),
+            .slow_rate_ppb = slow_rate_ppb,
+            .max_drift_ppb_per_s = max_drift_ppb_per_s,
+            .max_wander_ppb = max_wander_ppb};
+  }
+
   [[nodiscard]] ClockReading compute_reading(OscillatorTime time) const {
     const double bound_ns = compute_bound_ns(time);
     const bool slewing = to_seconds(time - activation_time) < slew_duration_s;

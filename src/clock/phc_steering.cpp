@@ -57,7 +57,11 @@ bool PhcSteering::accept_record(const ClockRecord& published, const ClockRecord&
 SteeringResult PhcSteering::update(const ClockRecord& published) {
   error_allowance_ns_ =
       std::min(kErrorBurstNs, error_allowance_ns_ + kErrorRatePpb * kUpdateIntervalS);
-  if (published.has_locked) first_lock_.reset();
+  if (published.has_locked) {
+    first_lock_.reset();
+  } else {
+    rate_history_ = {};
+  }
   const ClockRecord& target = first_lock_ ? *first_lock_ : published;
 
   SteeringResult result;
@@ -101,7 +105,8 @@ double PhcSteering::compute_adjustment_ppb(const ClockRecord& target, const PhcS
   }
   const double slew_ppb = compute_slew_ahead_ns(kUpdateIntervalS) / kUpdateIntervalS;
   const double remaining_ns = deviation_ns + compute_slew_ahead_ns(target.slew_duration_s);
-  return compute_safe_rates_ppb({.slow_rate_ppb = target.slow_rate_ppb}, oscillator_, remaining_ns)
+  const TimeMap time = target.to_time_map().extrapolate(sample.compute_raw_time());
+  return compute_safe_rates_ppb(rate_history_.add_target(time), oscillator_, remaining_ns)
       .clamp(target.rate_ppb + slew_ppb + correction_ppb);
 }
 

@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "clock/adjustment_log.hpp"
+#include "clock/rate_history.hpp"
 
 namespace synctree {
 
@@ -61,6 +62,7 @@ class PhcSteering {
   PhcDevice& device_;
   AdjustmentLog& log_;
   OscillatorLimits oscillator_;
+  RateHistory rate_history_;
   std::optional<ClockRecord> first_lock_;  ///< The newest record offered as the first lock.
   double error_allowance_ns_ = kErrorBurstNs;
   bool was_coarse_ = false;

@@ -13,17 +13,8 @@ namespace {
 constexpr double kImmediateLockShare = 0.85;
 constexpr double kHysteresisDurationS = 10;
 
-/// Returns the knowledge of time that `record` was slewing toward.
 std::optional<TimeMap> recover_time_map(const ClockRecord& record) {
-  if (!record.has_locked) return std::nullopt;
-  const Duration offset = round_to_duration(record.compute_slew_ns(record.slew_duration_s));
-  return TimeMap{.anchor = record.activation_time,
-                 .estimate = record.base_time + offset,
-                 .rate_ppb = record.rate_ppb,
-                 .error_ns = record.error_ns.shift(-to_nanoseconds(offset)),
-                 .slow_rate_ppb = record.slow_rate_ppb,
-                 .max_drift_ppb_per_s = record.max_drift_ppb_per_s,
-                 .max_wander_ppb = record.max_wander_ppb};
+  return record.has_locked ? std::optional{record.to_time_map()} : std::nullopt;
 }
 
 /// Starts `record` at exactly the time that `previous` has at its activation.
@@ -92,6 +83,7 @@ std::optional<RestoredTime> PublishedClock::restore_time() const {
 void PublishedClock::reset() {
   reset_requested_ = true;
   time_map_.reset();
+  rate_history_ = {};
   lockable_since_.reset();
 }
 
@@ -129,7 +121,8 @@ ClockRecord PublishedClock::build_record(OscillatorTime activation_time,
   const bool keeps_lock = bound_ns <= phase_budget_ns_ &&
                           record_.compute_reading(activation_time).state == ClockState::kLocked;
   const bool fast = !keeps_lock && needs_fast_slew(offset_ns, phase_budget_ns_);
-  const Interval safe_rates_ppb = compute_safe_rates_ppb(map, oscillator_, offset_ns);
+  const Interval safe_rates_ppb =
+      compute_safe_rates_ppb(rate_history_.add_target(map), oscillator_, offset_ns);
   const bool defers_lock = fast && is_short_slew(offset_ns, safe_rates_ppb);
   if (keeps_lock || (!defers_lock && passes_hysteresis(activation_time, bound_ns))) {
     record.lock_expiry = lock_expiry;
@@ -139,7 +132,7 @@ ClockRecord PublishedClock::build_record(OscillatorTime activation_time,
   const double speed_ppb =
       fast ? safe_rates_ppb.get_width() : compute_tracking_slew_ppb(offset_ns, phase_budget_ns_);
   set_slew(offset_ns, speed_ppb, safe_rates_ppb, record);
-  if (target.dispute) record.dispute = target.dispute->to_record(recover_time_map(record).value());
+  if (target.dispute) record.dispute = target.dispute->to_record(record.to_time_map());
   return record;
 }
 

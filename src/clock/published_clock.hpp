@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "clock/clock_record.hpp"
+#include "clock/rate_history.hpp"
 
 namespace synctree {
 
@@ -60,6 +61,7 @@ class PublishedClock {
   /// Since this time, every target has had a lease and a bound within the budget.
   std::optional<OscillatorTime> lockable_since_;
   bool reset_requested_ = false;
+  RateHistory rate_history_;
 };
 
 }  // namespace synctree

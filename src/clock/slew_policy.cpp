@@ -37,10 +37,10 @@ Interval clamp_interval(Interval value, Interval limits) {
 
 }  // namespace
 
-Interval compute_safe_rates_ppb(const TimeMap& target, const OscillatorLimits& oscillator,
+Interval compute_safe_rates_ppb(Interval slow_rate_ppb, const OscillatorLimits& oscillator,
                                 double offset_ns) {
   const Interval declared_ppb = Interval{}.widen(oscillator.max_offset_ppb);
-  const Interval true_rate_ppb = clamp_interval(target.slow_rate_ppb, declared_ppb)
+  const Interval true_rate_ppb = clamp_interval(slow_rate_ppb, declared_ppb)
                                      .widen(compute_rate_margin_ppb(offset_ns))
                                      .intersect(declared_ppb)
                                      .widen(oscillator.max_wander_ppb);

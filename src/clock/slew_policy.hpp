@@ -6,8 +6,8 @@
 namespace synctree {
 
 /// Returns the rates against the oscillator that change the time error by less than 100 ppm.
-/// `offset_ns` is the target minus the published time.
-[[nodiscard]] Interval compute_safe_rates_ppb(const TimeMap& target,
+/// `slow_rate_ppb` contains the true slow rate. `offset_ns` is the target minus the published time.
+[[nodiscard]] Interval compute_safe_rates_ppb(Interval slow_rate_ppb,
                                               const OscillatorLimits& oscillator, double offset_ns);
 
 /// Returns the magnitude of the slew that removes `offset_ns` without disturbing a radio's carrier.

@@ -52,6 +52,12 @@ def test_one_way_route_change_does_not_move_the_time(tmp_path):
     assert report["max_abs_error_ns"] <= 1100
 
 
+def test_default_oscillator_limits_leave_a_slew_below_millisecond_links(tmp_path):
+    report = simulate_scenario("software-timestamps.toml", tmp_path)
+    assert report["max_abs_error_ns"] <= 1_000_000
+    assert report["locked_ratio"] >= 0.9, "the chain is broken for 5 s of each minute"
+
+
 def test_metrics_agree_with_the_trace(tmp_path):
     report = simulate_scenario("faults/island.toml", tmp_path, "--trace", "radio-*")
     with open(tmp_path / "trace.csv", newline="") as file:

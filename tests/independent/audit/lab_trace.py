@@ -17,7 +17,7 @@ from .model import CRASH_KINDS, Fault, History, Node, Violation
 from .network_checks import RELOCK_TIMEOUT_NS, check_network
 
 SCENARIO_START_NS = 1_800_000_000 * SECOND_NS
-PHASE_BUDGET_NS = 5000
+DEFAULT_PHASE_BUDGET_NS = 5000
 EXCUSE_NS = 10 * SECOND_NS
 STATES = {"free-running": FREE_RUNNING, "locked": LOCKED, "holdover": HOLDOVER}
 SILENT_ACTIONS = ("phase_step", "frequency_step", "frequency_ramp")
@@ -159,10 +159,11 @@ def check_trace(scenario_path: Path, trace_path: Path) -> History:
     history = History(
         nodes, faults=limit_pauses_to_processes(faults), availability_timeout_s=timeout_s
     )
+    phase_budget_ns = scenario.get("phase_budget_ns", DEFAULT_PHASE_BUDGET_NS)
     for index, node_samples in samples.items():
         history.faults.append(Fault(0, int(node_samples["true_ns"][0]), "power_off", [index]))
         for segment in split_at_power_cycles(node_samples, index, faults):
-            check_clock(history, index, segment, PHASE_BUDGET_NS)
+            check_clock(history, index, segment, phase_budget_ns)
     check_network(history)
     for event, fault in zip(events, faults):
         if event["action"] in SILENT_ACTIONS:
