@@ -84,7 +84,7 @@ class Checker::Implementation {
     return {locked_relay_count_, locked_radio_count_, max_abs_error_ns_, failure_count_};
   }
 
-  CheckResult finish(ScenarioTime end_time) {
+  CheckResult finish_checks(ScenarioTime end_time) {
     CheckResult result{.end_time = end_time};
     // After a node's last sample its status is unknown, so the history ends at the earliest one.
     ScenarioTime history_end = end_time;
@@ -98,7 +98,7 @@ class Checker::Implementation {
       }
     }
     const NetworkHistory history(scenario_, status_logs, std::move(lifecycle_), history_end);
-    const std::vector<Recovery> recoveries = judge_nodes(history, result);
+    const std::vector<Recovery> recoveries = check_nodes(history, result);
     result.metrics = compute_metrics(history, monitors_, recoveries);
     result.depths = summarize_depths(scenario_, monitors_);
     result.events = summarize_events(history, recoveries);
@@ -128,7 +128,7 @@ class Checker::Implementation {
   }
 
   /// Adds every node's failures to `result`, and returns the radios' re-lock times.
-  std::vector<Recovery> judge_nodes(const NetworkHistory& history, CheckResult& result) {
+  std::vector<Recovery> check_nodes(const NetworkHistory& history, CheckResult& result) {
     std::vector<Recovery> recoveries;
     for (NodeIndex node = 0; node < monitors_.size(); ++node) {
       const HistoryChecks checks(history, node);
@@ -192,6 +192,8 @@ void Checker::record_lifecycle_event(NodeIndex node, ScenarioTime time, Lifecycl
 
 CheckProgress Checker::get_progress() const { return implementation_->get_progress(); }
 
-CheckResult Checker::finish(ScenarioTime end_time) { return implementation_->finish(end_time); }
+CheckResult Checker::finish_checks(ScenarioTime end_time) {
+  return implementation_->finish_checks(end_time);
+}
 
 }  // namespace synctree::lab

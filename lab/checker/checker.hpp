@@ -15,14 +15,14 @@ namespace synctree::lab {
 
 struct CheckerOptions {
   std::vector<std::string> trace_patterns;  ///< fnmatch patterns of the nodes to trace.
-  std::filesystem::path trace_path;         ///< Written by `finish` if there are patterns.
+  std::filesystem::path trace_path;         ///< Written by `finish_checks` if there are patterns.
 };
 
 struct CheckProgress {
   std::uint32_t locked_relay_count = 0;
   std::uint32_t locked_radio_count = 0;
   std::int64_t max_abs_error_ns = 0;  ///< Of any radio since the warm-up.
-  /// Failed checks of single reads. `finish` decides which of them are excused.
+  /// Failed checks of single reads. `finish_checks` decides which of them are excused.
   std::uint64_t failure_count = 0;
 };
 
@@ -61,7 +61,7 @@ class Checker {
 
   /// Judges the promises that span several nodes, up to `end_time`, and writes the trace.
   /// Call once, after all other calls have returned.
-  [[nodiscard]] CheckResult finish(ScenarioTime end_time);
+  [[nodiscard]] CheckResult finish_checks(ScenarioTime end_time);
 
  private:
   class Implementation;

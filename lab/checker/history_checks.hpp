@@ -9,7 +9,7 @@
 
 namespace synctree::lab {
 
-/// Judges one node.
+/// Checks one node.
 class HistoryChecks {
  public:
   HistoryChecks(const NetworkHistory& history, NodeIndex node);

@@ -29,8 +29,8 @@ FaultInjector::FaultInjector(const RunContext& context, ProcessTable& processes,
       disks_(context.directory, transitions_) {
   for (NodeIndex node = 0; node < context.scenario.nodes.size(); ++node) {
     if (context.scenario.nodes[node].role != Role::kGrandmaster) continue;
-    reference_feeders_.try_emplace(node,
-                                   context.directory.get_node_directory(node) / kControlSocketName);
+    lease_renewers_.try_emplace(node,
+                                context.directory.get_node_directory(node) / kControlSocketName);
   }
 }
 
@@ -75,10 +75,10 @@ void FaultInjector::apply_transition(const Transition& transition, ScenarioTime 
       context_.state.get_clock_steering(node).reset_clock(now);
       return sampler_.get_observer(node).remove_page();
     case TransitionType::kReferenceLost:
-      reference_feeders_.at(node).set_reference(false);
+      lease_renewers_.at(node).set_reference(false);
       return record_event(LifecycleEvent::kReferenceLost);
     case TransitionType::kReferenceRestored:
-      reference_feeders_.at(node).set_reference(true);
+      lease_renewers_.at(node).set_reference(true);
       return record_event(LifecycleEvent::kReferenceRestored);
     case TransitionType::kStart:
       start_node(transition);
@@ -98,7 +98,7 @@ void FaultInjector::start_node(const Transition& transition) {
   report_first_service(node);
   disks_.prepare_disk(node, transition.disk);
   processes_.start_node(node);
-  if (reference_feeders_.contains(node)) reference_feeders_.at(node).resend_state();
+  if (lease_renewers_.contains(node)) lease_renewers_.at(node).resend_state();
 }
 
 void FaultInjector::report_first_service(NodeIndex node) {

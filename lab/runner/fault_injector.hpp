@@ -4,10 +4,10 @@
 
 #include <map>
 
+#include "lab/runner/lease_renewer.hpp"
 #include "lab/runner/node_disks.hpp"
 #include "lab/runner/page_sampler.hpp"
 #include "lab/runner/process_table.hpp"
-#include "lab/runner/reference_feeder.hpp"
 
 namespace synctree::lab {
 
@@ -38,7 +38,7 @@ class FaultInjector {
   std::vector<Transition> transitions_;
   std::size_t next_index_ = 0;
   NodeDisks disks_;
-  std::map<NodeIndex, ReferenceFeeder> reference_feeders_;
+  std::map<NodeIndex, LeaseRenewer> lease_renewers_;
   Duration max_lag_{};
 };
 

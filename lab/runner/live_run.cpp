@@ -123,7 +123,7 @@ void check_live_limits(const Scenario& scenario) {
 LiveRunResult run_live_scenario(const Scenario& scenario, const LiveRunOptions& options) {
   Checker checker(scenario, {options.trace_patterns, options.output_directory / "trace.csv"});
   RunDescription description = run_processes(scenario, options, checker);
-  return {std::move(description), checker.finish(scenario.duration)};
+  return {std::move(description), checker.finish_checks(scenario.duration)};
 }
 
 }  // namespace synctree::lab

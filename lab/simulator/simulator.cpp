@@ -97,7 +97,7 @@ CheckResult simulate_scenario(const Scenario& scenario, const SimulationOptions&
     shards[index].reset();
   });
   log.flush_lines();
-  return checker.finish(scenario.duration);
+  return checker.finish_checks(scenario.duration);
 }
 
 }  // namespace synctree::lab

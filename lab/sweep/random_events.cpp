@@ -283,7 +283,7 @@ std::string draw_events(RandomChoices& random, Topology& topology) {
   while (events.size() < event_count) {
     RandomEvent event = generator.draw_event(events.empty() ? nullptr : &events.back());
     if (!keeps_faults_detectable(topology, events, event)) continue;
-    if (event.prevents_lock) topology.waive_lock(event.targets);
+    if (event.prevents_lock) topology.make_lock_optional(event.targets);
     events.push_back(std::move(event));
   }
   std::ranges::stable_sort(events, {}, &RandomEvent::start_s);

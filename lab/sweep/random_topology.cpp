@@ -122,7 +122,7 @@ void add_impairments(RandomChoices& random, Topology& topology) {
     if (topology.has_poor_links && entry.role != Role::kGrandmaster &&
         random.draw_bernoulli(0.15)) {
       entry.link = random.draw_element({"congested", "congested", "undeclared"});
-      topology.waive_lock(EntrySet().set(index));
+      topology.make_lock_optional(EntrySet().set(index));
     }
   }
 }
@@ -160,10 +160,10 @@ EntrySet Topology::collect_descendants(EntrySet roots) const {
   return roots;
 }
 
-void Topology::waive_lock(EntrySet roots) {
-  const EntrySet waived = collect_descendants(roots);
+void Topology::make_lock_optional(EntrySet roots) {
+  const EntrySet descendants = collect_descendants(roots);
   for (std::size_t index = grandmaster_count; index < entries.size(); ++index) {
-    if (waived[index]) entries[index].lock_required = false;
+    if (descendants[index]) entries[index].lock_required = false;
   }
 }
 

@@ -41,7 +41,7 @@ struct Topology {
   /// Returns `roots` and every entry that can take time through one of them.
   [[nodiscard]] EntrySet collect_descendants(EntrySet roots) const;
   /// Clears `lock_required` of `roots` and their descendants.
-  void waive_lock(EntrySet roots);
+  void make_lock_optional(EntrySet roots);
   [[nodiscard]] std::string format_nodes() const;
 };
 

@@ -99,7 +99,7 @@ TEST(Metrics, DoNotDependOnThreadsOrNodeOrder) {
       threads.emplace_back([&, node] { feed_node(scenario, node, script, checker); });
     }
   }
-  const CheckResult parallel = checker.finish(scenario.duration);
+  const CheckResult parallel = checker.finish_checks(scenario.duration);
   const CheckResult serial = run_script(scenario, script);
   EXPECT_TRUE(serial.has_violations());
   EXPECT_EQ(build_report(scenario, {}, parallel), build_report(scenario, {}, serial));

@@ -135,7 +135,7 @@ inline CheckResult run_script(const Scenario& scenario, const Script& script, Ch
   for (NodeIndex node = 0; node < scenario.nodes.size(); ++node) {
     feed_node(scenario, node, script, checker);
   }
-  return checker.finish(scenario.duration);
+  return checker.finish_checks(scenario.duration);
 }
 
 inline CheckResult run_script(const Scenario& scenario, const Script& script) {

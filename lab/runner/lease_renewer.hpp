@@ -10,16 +10,16 @@
 namespace synctree::lab {
 
 /// Has its own thread, because a request to a paused daemon blocks.
-class ReferenceFeeder {
+class LeaseRenewer {
  public:
-  explicit ReferenceFeeder(std::string control_socket_path);
+  explicit LeaseRenewer(std::string control_socket_path);
 
   void set_reference(bool has_reference);
   /// Repeats the current state at once, for a daemon that has just started or resumed.
   void resend_state();
 
  private:
-  void feed_daemon(const std::stop_token& stop_token);
+  void renew_lease(const std::stop_token& stop_token);
   /// Returns false if the daemon is down or paused.
   [[nodiscard]] bool send_state(bool has_reference) const;
 

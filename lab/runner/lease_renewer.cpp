@@ -1,4 +1,4 @@
-#include "lab/runner/reference_feeder.hpp"
+#include "lab/runner/lease_renewer.hpp"
 
 #include "control/reference_client.hpp"
 
@@ -13,11 +13,11 @@ constexpr LeaseRequest kLease{.duration = 5s, .utc_offset_s = 37};
 
 }  // namespace
 
-ReferenceFeeder::ReferenceFeeder(std::string control_socket_path)
+LeaseRenewer::LeaseRenewer(std::string control_socket_path)
     : client_(std::move(control_socket_path), kRequestTimeout),
-      thread_([this](const std::stop_token& stop_token) { feed_daemon(stop_token); }) {}
+      thread_([this](const std::stop_token& stop_token) { renew_lease(stop_token); }) {}
 
-void ReferenceFeeder::set_reference(bool has_reference) {
+void LeaseRenewer::set_reference(bool has_reference) {
   {
     const std::scoped_lock lock(mutex_);
     has_reference_ = has_reference;
@@ -25,13 +25,13 @@ void ReferenceFeeder::set_reference(bool has_reference) {
   resend_state();
 }
 
-void ReferenceFeeder::resend_state() {
+void LeaseRenewer::resend_state() {
   const std::scoped_lock lock(mutex_);
   is_send_due_ = true;
   condition_.notify_one();
 }
 
-void ReferenceFeeder::feed_daemon(const std::stop_token& stop_token) {
+void LeaseRenewer::renew_lease(const std::stop_token& stop_token) {
   std::unique_lock lock(mutex_);
   while (!stop_token.stop_requested()) {
     const bool has_reference = has_reference_;
@@ -43,7 +43,7 @@ void ReferenceFeeder::feed_daemon(const std::stop_token& stop_token) {
   }
 }
 
-bool ReferenceFeeder::send_state(bool has_reference) const try {
+bool LeaseRenewer::send_state(bool has_reference) const try {
   if (has_reference) {
     renew_reference_lease(client_, kLease);
   } else {
