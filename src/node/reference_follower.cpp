@@ -39,15 +39,14 @@ TimeState ReferenceFollower::evaluate(Instant now, const NodeConfig& config) {
     state.target.lock_expiry = state.status.chain_expiry;
   } else {
     state.condition = SourceCondition::kReferenceLost;
-    // Without discipline, only the data sheet limits the rate.
-    const double max_offset_ppb = config.oscillator.max_offset_ppb;
-    if (last_healthy_time_) last_healthy_time_->slow_rate_ppb = {-max_offset_ppb, max_offset_ppb};
   }
   if (last_healthy_time_) {
     state.status.time = *last_healthy_time_;
     state.status.label = {last_healthy_time_->estimate, 0};
+    // The page outlives the lease, and without discipline only the data sheet limits the rate.
+    state.target.time = last_healthy_time_;
+    state.target.time->slow_rate_ppb = Interval{}.widen(config.oscillator.max_offset_ppb);
   }
-  state.target.time = last_healthy_time_;
   return state;
 }
 

@@ -7,16 +7,30 @@
 namespace synctree {
 namespace {
 
-/// Returns whether `other` shows that the grandmaster of `source` has moved. While `other` still
-/// retracts offers, a relay may be the cause, so it implicates only an offer too wide to refute it.
-bool is_implicated_by(MonotonicTime now, const Source& source, const Source& other) {
-  if (!other.is_grandmaster_contradicted() || other.get_grandmaster() != source.get_grandmaster()) {
-    return false;
-  }
+/// A link that missed a grandmaster's fault misses its end too, so the dispute outlasts the fault.
+constexpr Duration kSharedDisputeDuration = 10s;
+
+/// Returns whether the offer of `source` is too wide to refute that of `other`.
+bool is_too_wide_to_refute(const Source& source, const Source& other) {
   const TimeMap& offer = source.get_time();
-  return other.is_stable(now) ||
-         (other.get_bound_ns() < source.get_bound_ns() &&
-          align_map(offer, other.get_time()).error_ns.overlaps(offer.error_ns));
+  return other.get_bound_ns() < source.get_bound_ns() &&
+         align_map(offer, other.get_time()).error_ns.overlaps(offer.error_ns);
+}
+
+/// Disputes `source` if `other` shows that their common grandmaster has moved.
+void share_dispute(MonotonicTime now, const Source& other, Source& source) {
+  const bool has_noticed =
+      source.get_reply().status.disputed_error_ns || source.get_fault_history().is_contradicted();
+  if (has_noticed || !other.is_grandmaster_contradicted() ||
+      other.get_grandmaster() != source.get_grandmaster()) {
+    return;
+  }
+  // While `other` still retracts its offers, the cause may be a relay.
+  if (other.is_stable(now)) {
+    source.mark_disputed(now + kSharedDisputeDuration);
+  } else if (is_too_wide_to_refute(source, other)) {
+    source.mark_disputed(now);
+  }
 }
 
 bool has_second_grandmaster(MonotonicTime now, const Source& source, const SourceList& sources) {
@@ -44,9 +58,8 @@ bool is_outvoted(MonotonicTime now, const Source& source, const SourceList& sour
 void cross_check_sources(MonotonicTime now, const SourceList& sources) {
   for (const auto& source : sources) {
     if (!source->is_available()) continue;
-    const bool is_implicated = std::ranges::any_of(
-        sources, [&](const auto& other) { return is_implicated_by(now, *source, *other); });
-    if (is_implicated || is_outvoted(now, *source, sources)) source->mark_disputed();
+    for (const auto& other : sources) share_dispute(now, *other, *source);
+    if (is_outvoted(now, *source, sources)) source->mark_disputed(now);
   }
 }
 

@@ -1,5 +1,8 @@
 #include "selection/fault_history.hpp"
 
+#include <algorithm>
+#include <cmath>
+
 #include "selection/map_arithmetic.hpp"
 
 namespace synctree {
@@ -13,55 +16,87 @@ constexpr Duration kGrandmasterProbation = 20s;
 
 }  // namespace
 
-void FaultHistory::record_fault(MonotonicTime now, bool is_grandmaster,
-                                const HeldClock& held_clock) {
+void FaultHistory::record_fault(MonotonicTime now, const LinkMap& link,
+                                const HeldClock* held_clock) {
   const bool was_suspect = is_suspect(now);
-  probation_end_ = now + (has_fault_since(now - kCommonFaultWindow) ? kRepeatedFaultProbation
-                                                                    : kSettlingDuration);
-  if (was_suspect && evidence_) {
-    // This fault may be the end of the previous one.
-    evidence_->held_clock.reset();
-  } else if (is_grandmaster && held_clock.get_map()) {
-    if (!evidence_ || !has_fault_since(now - kRelatedFaultWindow)) {
-      evidence_ = std::make_unique<Evidence>(Evidence{held_clock.get_oldest_checkpoint()});
-    }
-    evidence_->held_clock = held_clock;
-    probation_end_ = now + kGrandmasterProbation;
+  if (incident_) {
+    incident_->is_reverted = false;
+    incident_->previous_displacement_ns = incident_->displacement_ns;
+  } else {
+    incident_ = std::make_unique<Incident>(Incident{.original_link = link});
   }
-  is_contradicted_ = false;
+  Duration probation =
+      has_fault_since(now - kCommonFaultWindow) ? kRepeatedFaultProbation : kSettlingDuration;
+  if (held_clock != nullptr && held_clock->get_map() &&
+      (!incident_->original_clock || !was_suspect)) {
+    incident_->original_clock = *held_clock;
+    probation = kGrandmasterProbation;
+  }
   fault_time_ = now;
+  probation_end_ = now + probation;
 }
 
-void FaultHistory::restore_dispute(MonotonicTime now, const Dispute& dispute) {
-  evidence_ = std::make_unique<Evidence>(
-      Evidence{.checkpoint = dispute.held_time, .contradicted_offer = dispute.refused_time});
-  is_contradicted_ = true;
+void FaultHistory::restore_dispute(MonotonicTime now, const Dispute& dispute,
+                                   const OscillatorLimits& limits) {
+  incident_ = std::make_unique<Incident>(Incident{.refused_offer = dispute.refused_time});
+  incident_->original_clock.emplace(limits).reset(dispute.held_time);
   fault_time_ = now;
 }
 
 void FaultHistory::clear_suspicion() {
-  is_contradicted_ = false;
   probation_end_ = fault_time_ + kSettlingDuration;
-  evidence_.reset();
+  if (!incident_) return;
+  incident_->original_clock.reset();
+  incident_->refused_offer.reset();
 }
 
-void FaultHistory::check_offer(MonotonicTime now, const TimeMap& offer) {
-  if (!evidence_) return;
-  if (!has_fault_since(now - kDistrustDuration)) {
-    clear_suspicion();
-  } else if (!are_consistent(offer, evidence_->checkpoint) ||
-             (evidence_->held_clock && evidence_->held_clock->is_distinct_from(offer))) {
-    is_contradicted_ = true;
-    evidence_->contradicted_offer = offer;
-  } else if (evidence_->contradicted_offer &&
-             !are_consistent(offer, *evidence_->contradicted_offer)) {
-    // The source has moved back; the intervals have not merely grown.
-    is_contradicted_ = false;
+void FaultHistory::check_offer(MonotonicTime now, const LinkMap& link, const TimeMap& offer) {
+  if (!incident_) return;
+  if (!has_fault_since(now - (is_contradicted() ? kDistrustDuration : kCommonFaultWindow))) {
+    incident_.reset();
+    return;
+  }
+  if (incident_->original_link) measure_displacement(now, *incident_->original_link, link);
+  if (incident_->original_clock) check_grandmaster(*incident_->original_clock, offer);
+}
+
+void FaultHistory::measure_displacement(MonotonicTime now, const LinkMap& original_link,
+                                        const LinkMap& link) {
+  const Interval offset_ns = link.error_ns.shift(
+      to_nanoseconds(link.estimate - original_link.compute_estimate(link.anchor)));
+  if (std::abs(offset_ns.clamp(0)) > std::abs(incident_->displacement_ns)) {
+    incident_->displacement_ns = offset_ns.clamp(0);
+  }
+  // A lasting fault never reduces the displacement, so a fault that halves it is the end.
+  const double threshold_ns = incident_->previous_displacement_ns / 2;
+  incident_->is_reverted |=
+      now < probation_end_ && ((threshold_ns > 0 && offset_ns.high < threshold_ns) ||
+                               (threshold_ns < 0 && offset_ns.low > threshold_ns));
+}
+
+void FaultHistory::check_grandmaster(HeldClock& original_clock, const TimeMap& offer) {
+  // The latest maps before a fault's detection may be wrong, so they cannot refuse its end.
+  if (const auto origin = original_clock.find_ramp_origin(offer)) {
+    original_clock.reset(origin);
+    incident_->is_reverted = true;
+  } else if (incident_->is_reverted) {
+    original_clock.reset(original_clock.get_fallback_checkpoint());
+  }
+  std::optional<TimeMap>& refused = incident_->refused_offer;
+  if (original_clock.is_distinct_from(offer)) {
+    refused = offer;
+  } else if (refused && are_distinct(offer, *refused)) {
+    refused.reset();
+  } else if (refused &&
+             offer.error_ns.get_width() < refused->extrapolate(offer.anchor).error_ns.get_width()) {
+    refused = offer;
   }
 }
 
 TimeMap FaultHistory::cover_checkpoint(const TimeMap& time) const {
-  return evidence_ ? compute_hull(time, evidence_->checkpoint) : time;
+  return incident_ && incident_->original_clock
+             ? compute_hull(time, incident_->original_clock->get_fallback_checkpoint())
+             : time;
 }
 
 bool FaultHistory::is_settling(MonotonicTime now) const {

@@ -13,44 +13,52 @@ namespace synctree {
 inline constexpr Duration kDistrustDuration = 1h;
 /// Link faults within this window are taken to have one cause.
 inline constexpr Duration kCommonFaultWindow = 30s;
-/// Faults closer than this may be one ramp, so they share the checkpoint from before the first.
-inline constexpr Duration kRelatedFaultWindow = 5min;
 
 /// A link fault shows that one of two oscillators jumped. If the parent is a relay, the
 /// reacquired link gives the right time either way. If it is a grandmaster, it may now be wrong,
 /// so its offers are compared with the clock from before the fault.
 class FaultHistory {
  public:
-  void record_fault(MonotonicTime now, bool is_grandmaster, const HeldClock& held_clock);
-  void restore_dispute(MonotonicTime now, const Dispute& dispute);
+  /// `link` is the last map before the fault. `held_clock` is null if the parent is a relay.
+  void record_fault(MonotonicTime now, const LinkMap& link, const HeldClock* held_clock);
+  void restore_dispute(MonotonicTime now, const Dispute& dispute, const OscillatorLimits& limits);
   /// Called when the local oscillator proves to be the one that jumped.
   void clear_suspicion();
-  void check_offer(MonotonicTime now, const TimeMap& offer);
+  /// `offer` is the composition of `link` and the parent's time.
+  void check_offer(MonotonicTime now, const LinkMap& link, const TimeMap& offer);
 
   /// Returns `time`, widened to cover the clock from before the fault if there is one.
   [[nodiscard]] TimeMap cover_checkpoint(const TimeMap& time) const;
   /// Returns whether the fault is too recent for the link's other end to have reacted.
   [[nodiscard]] bool is_settling(MonotonicTime now) const;
-  [[nodiscard]] bool is_contradicted() const { return is_contradicted_; }
+  [[nodiscard]] bool is_contradicted() const { return incident_ && incident_->refused_offer; }
+  /// Returns whether the latest fault has undone the earlier ones.
+  [[nodiscard]] bool is_reverted() const { return incident_ && incident_->is_reverted; }
   [[nodiscard]] bool is_suspect(MonotonicTime now) const {
-    return is_contradicted_ || now < probation_end_;
+    return is_contradicted() || (is_reverted() ? is_settling(now) : now < probation_end_);
   }
   [[nodiscard]] bool has_fault_since(MonotonicTime time) const { return fault_time_ > time; }
   [[nodiscard]] MonotonicTime get_fault_time() const { return fault_time_; }
 
  private:
-  struct Evidence {
-    TimeMap checkpoint;  ///< From before a ramp could have begun.
-    /// Narrower than `checkpoint`, but wrong if the fault began gradually.
-    std::optional<HeldClock> held_clock;
-    std::optional<TimeMap> contradicted_offer;
+  /// A series of faults with one cause.
+  struct Incident {
+    std::optional<LinkMap> original_link;
+    /// The largest proven offset from `original_link`, up to now and up to the latest fault.
+    double displacement_ns = 0;
+    double previous_displacement_ns = 0;
+    bool is_reverted = false;
+    std::optional<HeldClock> original_clock;  ///< Only if the parent is a grandmaster.
+    /// Kept until the source moves, because an ageing interval grows to overlap any wrong offer.
+    std::optional<TimeMap> refused_offer;
   };
+
+  void measure_displacement(MonotonicTime now, const LinkMap& original_link, const LinkMap& link);
+  void check_grandmaster(HeldClock& original_clock, const TimeMap& offer);
 
   MonotonicTime fault_time_ = MonotonicTime::min();
   MonotonicTime probation_end_ = MonotonicTime::min();
-  /// Latched, because an ageing interval grows to overlap any wrong source.
-  bool is_contradicted_ = false;
-  std::unique_ptr<Evidence> evidence_;
+  std::unique_ptr<Incident> incident_;
 };
 
 }  // namespace synctree

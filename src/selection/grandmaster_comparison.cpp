@@ -33,7 +33,7 @@ std::optional<TimeMap> GrandmasterComparison::cover_conflict(MonotonicTime now,
   bool has_majority = false;
   for (const auto& source : sources) {
     if (!source->is_independent_witness(now, active)) continue;
-    if (are_consistent(active.get_time(), source->get_time())) {
+    if (!source->contradicts_time(active.get_time())) {
       has_majority |= source->get_usable_duration(now) >= kHoldDown;
       continue;
     }

@@ -13,6 +13,20 @@ namespace {
 constexpr double kCheckpointDriftNs = 40;
 constexpr double kMinCheckpointPeriodS = 2;
 constexpr double kMaxCheckpointPeriodS = 40;
+constexpr std::ptrdiff_t kFallbackDepth = 4;
+constexpr std::size_t kCheckpointCount = 20;
+/// A jump back to a checkpoint leaves less than this share of the distance from it.
+constexpr double kReturnRatio = 0.4;
+
+/// Returns whether the jump from `before` to `after` removed most of the distance from
+/// `checkpoint`, in rate and in phase.
+bool has_returned_to(const TimeMap& checkpoint, const TimeMap& before, const TimeMap& after) {
+  const ReferenceTime expected = checkpoint.compute_estimate(before.anchor);
+  return std::abs(after.rate_ppb - checkpoint.rate_ppb) <
+             kReturnRatio * std::abs(before.rate_ppb - checkpoint.rate_ppb) &&
+         std::chrono::abs(after.compute_estimate(before.anchor) - expected) <
+             kReturnRatio * std::chrono::abs(before.estimate - expected);
+}
 
 Duration compute_checkpoint_period(const OscillatorLimits& limits) {
   const double period_s =
@@ -24,29 +38,47 @@ Duration compute_checkpoint_period(const OscillatorLimits& limits) {
 }  // namespace
 
 HeldClock::HeldClock(const OscillatorLimits& limits)
-    : checkpoint_period_(compute_checkpoint_period(limits)) {}
+    : checkpoint_period_(compute_checkpoint_period(limits)), checkpoints_(kCheckpointCount) {}
 
 void HeldClock::reset(const std::optional<TimeMap>& map) {
-  map_ = map;
-  if (map) checkpoints_.fill(*map);
+  map_.reset();
+  checkpoints_.clear();
+  if (map) accept_map(*map);
 }
 
-void HeldClock::update(const TimeMap& map) {
-  if (!map_) checkpoints_.fill(map);
-  map_ = map;
-  if (std::chrono::abs(map.anchor - checkpoints_[newest_index_].anchor) >= checkpoint_period_) {
-    newest_index_ = (newest_index_ + 1) % checkpoints_.size();
-    checkpoints_[newest_index_] = map;
+void HeldClock::accept_map(const TimeMap& map) {
+  if (!map_ || std::chrono::abs(map.anchor - checkpoint_time_) >= checkpoint_period_) {
+    checkpoints_.push_back(map);
+    checkpoint_time_ = map.anchor;
   }
+  map_ = accepted_map_ = map;
+}
+
+void HeldClock::cover_checkpoint(OscillatorTime now, const TimeMap& checkpoint) {
+  if (map_) map_ = compute_hull(map_->extrapolate(now), checkpoint);
 }
 
 bool HeldClock::is_distinct_from(const TimeMap& offer) const {
   const auto is_distinct = [&](const TimeMap& map) { return are_distinct(offer, map); };
-  return map_ && (is_distinct(*map_) || std::ranges::any_of(checkpoints_, is_distinct));
+  return is_distinct(accepted_map_) ||
+         std::any_of(find_fallback(), checkpoints_.end(), is_distinct);
 }
 
-void HeldClock::fall_back(OscillatorTime now) {
-  if (map_) map_ = compute_hull(map_->extrapolate(now), get_oldest_checkpoint());
+std::optional<TimeMap> HeldClock::find_ramp_origin(const TimeMap& offer) const {
+  // A new phase step keeps the rate, and a new frequency step keeps the phase at its start.
+  const double drift_ppb =
+      offer.max_drift_ppb_per_s * std::abs(to_seconds(offer.anchor - accepted_map_.anchor));
+  if (offer.slow_rate_ppb.widen(drift_ppb).contains(accepted_map_.rate_ppb)) return std::nullopt;
+  const auto origin =
+      std::find_if(checkpoints_.rbegin(), checkpoints_.rend(), [&](const TimeMap& checkpoint) {
+        return has_returned_to(checkpoint, accepted_map_, offer) &&
+               !are_distinct(offer, checkpoint);
+      });
+  return origin != checkpoints_.rend() ? std::optional{*origin} : std::nullopt;
+}
+
+HeldClock::Checkpoints::const_iterator HeldClock::find_fallback() const {
+  return checkpoints_.end() - std::min(std::ssize(checkpoints_), kFallbackDepth);
 }
 
 }  // namespace synctree

@@ -1,8 +1,7 @@
 // What a node knows about time without any further packet.
 #pragma once
 
-#include <array>
-#include <cstddef>
+#include <boost/circular_buffer.hpp>
 #include <optional>
 
 #include "core/clock_map.hpp"
@@ -14,25 +13,33 @@ class HeldClock {
  public:
   explicit HeldClock(const OscillatorLimits& limits);
 
-  void update(const TimeMap& map);
+  void accept_map(const TimeMap& map);
   /// Replaces the map and every checkpoint.
   void reset(const std::optional<TimeMap>& map);
-  /// Widens the map to cover the oldest checkpoint, because recent maps may have been wrong.
-  void fall_back(OscillatorTime now);
+  /// Widens the map to cover `checkpoint`, because later maps may have been wrong.
+  void cover_checkpoint(OscillatorTime now, const TimeMap& checkpoint);
 
-  /// Returns whether the map or any checkpoint is distinct from `offer`.
-  [[nodiscard]] bool is_distinct_from(const TimeMap& offer) const;
   [[nodiscard]] const std::optional<TimeMap>& get_map() const { return map_; }
-  /// Meaningful only while there is a map.
-  [[nodiscard]] const TimeMap& get_oldest_checkpoint() const {
-    return checkpoints_[(newest_index_ + 1) % checkpoints_.size()];
-  }
+
+  // The remaining methods require a map.
+  /// Returns a checkpoint from before the start of any fault that a link detects now.
+  [[nodiscard]] const TimeMap& get_fallback_checkpoint() const { return *find_fallback(); }
+  /// Returns whether `offer` is distinct from the fallback checkpoint or from any later map.
+  [[nodiscard]] bool is_distinct_from(const TimeMap& offer) const;
+  /// A ramp within the declared drift is invisible until it ends, when phase and rate both jump
+  /// back. Returns the checkpoint to which `offer` has jumped back in that way, if any.
+  [[nodiscard]] std::optional<TimeMap> find_ramp_origin(const TimeMap& offer) const;
 
  private:
+  using Checkpoints = boost::circular_buffer<TimeMap>;
+
+  [[nodiscard]] Checkpoints::const_iterator find_fallback() const;
+
   std::optional<TimeMap> map_;
+  TimeMap accepted_map_;  ///< `map_` before any widening.
   Duration checkpoint_period_;
-  std::size_t newest_index_ = 0;
-  std::array<TimeMap, 4> checkpoints_;
+  OscillatorTime checkpoint_time_;
+  Checkpoints checkpoints_;  ///< Oldest first.
 };
 
 }  // namespace synctree

@@ -11,6 +11,8 @@ namespace {
 // find a fault of its own oscillator, which a burst upstream can hide.
 constexpr Duration kIndependentOppositionDuration = 2s;
 constexpr Duration kSingleOppositionDuration = 12s;
+/// A replaced clock stays a witness for this long, in case the fault that replaced it ends.
+constexpr Duration kReplacedClockLifetime = 5min;
 
 /// Evidence counts once for each grandmaster, and once for each oscillator that saw this one jump.
 bool are_independent(MonotonicTime now, const Source& first, const Source& second) {
@@ -32,19 +34,18 @@ bool has_independent_support(MonotonicTime now, const Source& source, const Sour
 
 const Source* OppositionTracker::find_overruling_source(MonotonicTime now,
                                                         const SourceList& sources,
-                                                        const HeldClock& held_clock,
-                                                        double phase_budget_ns) {
+                                                        const HeldClock& held_clock) {
   const Source* strongest = nullptr;
   Duration required_duration = Duration::max();
   for (const auto& source : sources) {
-    if (!source->is_opposing(now)) continue;
-    const auto duration = compute_required_duration(now, *source, sources, phase_budget_ns);
+    if (!held_clock.get_map() || !source->is_opposing(now)) continue;
+    const auto duration = compute_required_duration(now, *source, sources, held_clock);
     if (duration && *duration < required_duration) {
       required_duration = *duration;
       strongest = source.get();
     }
   }
-  if (strongest == nullptr || !held_clock.get_map()) {
+  if (strongest == nullptr) {
     opposition_start_.reset();
     return nullptr;
   }
@@ -53,28 +54,31 @@ const Source* OppositionTracker::find_overruling_source(MonotonicTime now,
 
   opposition_start_.reset();
   if (now >= replaced_time_expiry_) {
-    replaced_time_ = held_clock.get_oldest_checkpoint();
-    replaced_time_expiry_ = now + kRelatedFaultWindow;
+    replaced_time_ = held_clock.get_fallback_checkpoint();
+    replaced_time_expiry_ = now + kReplacedClockLifetime;
   }
   return strongest;
 }
 
-std::optional<Duration> OppositionTracker::compute_required_duration(MonotonicTime now,
-                                                                     const Source& source,
-                                                                     const SourceList& sources,
-                                                                     double phase_budget_ns) const {
-  const bool is_precise = source.get_bound_ns() <= phase_budget_ns && !source.is_fault_suspected();
+std::optional<Duration> OppositionTracker::compute_required_duration(
+    MonotonicTime now, const Source& source, const SourceList& sources,
+    const HeldClock& held_clock) const {
+  const bool is_precise = source.is_precise() && !source.is_fault_suspected();
   if (is_precise && has_independent_support(now, source, sources))
     return kIndependentOppositionDuration;
   const bool is_held_clock_confirmed = std::ranges::any_of(sources, [](const auto& other) {
     return other->get_condition() == SourceCondition::kUsable;
   });
   if (is_held_clock_confirmed) return std::nullopt;
-  const bool has_second_witness =
-      !source.get_reply().is_grandmaster() ||
-      (now < replaced_time_expiry_ && are_consistent(source.get_time(), replaced_time_));
-  return is_precise && is_oscillator_suspect_ && has_second_witness ? kSingleOppositionDuration
-                                                                    : kDistrustDuration;
+  if (!is_precise) return kDistrustDuration;
+  // The end of a fault brings back a time that this node held before.
+  if (held_clock.find_ramp_origin(source.get_time()) ||
+      (is_oscillator_suspect_ && now < replaced_time_expiry_ &&
+       are_consistent(source.get_time(), replaced_time_))) {
+    return kIndependentOppositionDuration;
+  }
+  return is_oscillator_suspect_ && !source.get_reply().is_grandmaster() ? kSingleOppositionDuration
+                                                                        : kDistrustDuration;
 }
 
 }  // namespace synctree

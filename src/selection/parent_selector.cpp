@@ -4,6 +4,8 @@
 #include <tuple>
 #include <utility>
 
+#include "selection/map_arithmetic.hpp"
+
 namespace synctree {
 namespace {
 
@@ -21,13 +23,13 @@ constexpr Duration kLabelHoldSpacing = 4s;
 constexpr Duration kLabelLeadTolerance = 10ms;
 
 /// Returns a value that is greater for a source that justifies an immediate change of parent.
-auto compute_service_level(MonotonicTime now, const Source& source, double phase_budget_ns) {
+auto compute_service_level(MonotonicTime now, const Source& source) {
   const bool is_responding = source.is_available() && !source.get_session().is_silent();
   const bool has_lease = is_responding && source.get_reply().chain_expiry > now + kLeaseReserve;
   const bool is_staying = has_lease && !source.get_reply().status.draining;
   // A carried interval only grows.
-  const bool has_own_bound = source.get_condition() == SourceCondition::kUsable &&
-                             source.get_bound_ns() <= phase_budget_ns;
+  const bool has_own_bound =
+      source.get_condition() == SourceCondition::kUsable && source.is_precise();
   return std::tuple{source.get_condition(), is_responding, has_lease, is_staying, has_own_bound};
 }
 
@@ -62,8 +64,7 @@ struct Comparison {
   }
 
   [[nodiscard]] bool is_better(const Source& first, const Source& second) const {
-    const auto order = compute_service_level(now, first, phase_budget_ns) <=>
-                       compute_service_level(now, second, phase_budget_ns);
+    const auto order = compute_service_level(now, first) <=> compute_service_level(now, second);
     if (std::is_neq(order)) return std::is_gt(order);
     return first.is_available() && second.is_available() &&
            compute_rank(now, first, phase_budget_ns) < compute_rank(now, second, phase_budget_ns);
@@ -71,8 +72,8 @@ struct Comparison {
 
   [[nodiscard]] bool can_replace(const Source& candidate, const Source& incumbent,
                                  bool precedes_incumbent) const {
-    const auto order = compute_service_level(now, candidate, phase_budget_ns) <=>
-                       compute_service_level(now, incumbent, phase_budget_ns);
+    const auto order =
+        compute_service_level(now, candidate) <=> compute_service_level(now, incumbent);
     if (std::is_neq(order)) return std::is_gt(order);
     if (!candidate.is_available() || !incumbent.is_available()) return false;
     if (candidate.get_condition() != SourceCondition::kUsable) {
@@ -86,7 +87,8 @@ struct Comparison {
         1 + to_seconds(usable_duration) / to_seconds(kBoundToleranceTime);
     return (std::is_lt(rank_order) || (std::is_eq(rank_order) && precedes_incumbent)) &&
            usable_duration >= kHoldDown &&
-           candidate.get_bound_ns() <= max_bound_ratio * incumbent.get_bound_ns();
+           candidate.get_bound_ns() <= max_bound_ratio * incumbent.get_bound_ns() &&
+           are_consistent(candidate.get_time(), incumbent.get_time());
   }
 };
 

@@ -28,11 +28,9 @@ bool Source::measure(Instant now, const OscillatorLimits& local_limits,
   const std::optional<LinkMap> link = session_.get_estimator().value().compute_map(now.oscillator);
   has_offer_ = link.has_value() && !get_reply().has_lost_reference();
   if (link && has_offer_) {
-    offer_ = {.time = compose_maps(*link, get_reply().status.time, local_limits),
-              .link_rate_error_ppb = link->slow_rate_ppb.get_width() / 2,
-              .link_drift_ppb_per_s = link->max_drift_ppb_per_s,
-              .link_wander_ppb = link->max_wander_ppb};
-    fault_history_.check_offer(now.monotonic, offer_.time);
+    link_ = *link;
+    offer_ = compose_maps(link_, get_reply().status.time, local_limits);
+    fault_history_.check_offer(now.monotonic, link_, offer_);
   }
   return is_retracted;
 }
@@ -44,13 +42,14 @@ bool Source::detect_retraction(MonotonicTime now, const HeldClock& held_clock) {
       std::exchange(is_fault_suspected_, estimator.is_fault_suspected());
   const std::uint32_t fault_count = estimator.get_oscillator_fault_count();
   const bool has_link_fault = fault_count > std::exchange(oscillator_fault_count_, fault_count);
-  if (has_link_fault) fault_history_.record_fault(now, get_reply().is_grandmaster(), held_clock);
+  if (has_link_fault)
+    fault_history_.record_fault(now, link_, get_reply().is_grandmaster() ? &held_clock : nullptr);
 
   const bool is_new_epoch =
       status.oscillator_epoch != std::exchange(oscillator_epoch_, status.oscillator_epoch);
   if (is_new_epoch) {
     // A restart may have repaired a contradicted grandmaster, so it is judged again.
-    if (fault_history_.is_contradicted()) fault_history_.record_fault(now, true, held_clock);
+    if (fault_history_.is_contradicted()) fault_history_.record_fault(now, link_, &held_clock);
     is_established_ = false;
   }
   const bool has_parent_retracted =
@@ -64,22 +63,25 @@ void Source::assess(MonotonicTime now, const std::optional<TimeMap>& held_map,
                     const std::optional<TimeMap>& carried_map, double phase_budget_ns) {
   if (condition_ != SourceCondition::kUsable) usable_start_ = now;
   is_grandmaster_contradicted_ = false;
+  is_precise_ = has_offer_ && get_bound_ns() <= phase_budget_ns;
   if (const auto failure = find_service_failure(now)) {
     condition_ = *failure;
     return;
   }
   // After a fault, an offer that agrees only because it is wide does not confirm the held clock.
   const bool is_reacquiring =
-      fault_history_.has_fault_since(now - kCommonFaultWindow) && get_bound_ns() > phase_budget_ns;
+      fault_history_.has_fault_since(now - kCommonFaultWindow) && !is_precise_;
   const bool is_in_doubt = is_parent_in_doubt(now, held_map);
-  const bool is_contradicted = has_offer_ && held_map && !are_consistent(offer_.time, *held_map);
+  const bool is_contradicted = has_offer_ && held_map && !are_consistent(offer_, *held_map);
   is_grandmaster_contradicted_ = is_in_doubt && is_contradicted;
-  is_disputed_ = is_in_doubt || is_contradicted || is_reacquiring || fault_history_.is_suspect(now);
+  is_disputed_ = is_in_doubt || is_contradicted || is_reacquiring ||
+                 fault_history_.is_suspect(now) || now < dispute_end_;
   condition_ = assess_offer(carried_map, phase_budget_ns);
   is_established_ |= get_usable_duration(now) >= kHoldDown;
 }
 
-void Source::mark_disputed() {
+void Source::mark_disputed(MonotonicTime end_time) {
+  dispute_end_ = std::max(dispute_end_, end_time);
   is_disputed_ = true;
   condition_ = std::min(condition_, SourceCondition::kDisputed);
 }
@@ -90,9 +92,9 @@ bool Source::is_parent_in_doubt(MonotonicTime now, const std::optional<TimeMap>&
   if (!has_offer_ || !held_map || !is_stable(now)) return true;
   // A parent cannot tell a fault of its only grandmaster from a fault of its own oscillator. It is
   // the oscillator if this link broke at the same time, or if the two held clocks disagree.
-  const Interval parent_held_error_ns = offer_.time.error_ns + *disputed_error_ns;
+  const Interval parent_held_error_ns = offer_.error_ns + *disputed_error_ns;
   return !fault_history_.has_fault_since(retraction_time_ - kDetectionSkew) &&
-         align_map(offer_.time, *held_map).error_ns.overlaps(parent_held_error_ns);
+         align_map(offer_, *held_map).error_ns.overlaps(parent_held_error_ns);
 }
 
 std::optional<SourceCondition> Source::find_service_failure(MonotonicTime now) const {
@@ -120,8 +122,7 @@ SourceCondition Source::assess_offer(const std::optional<TimeMap>& carried_map,
        !is_frequency_checked(phase_budget_ns, carried_map ? kRelockHorizon : kFirstLockHorizon))) {
     return SourceCondition::kCheckingFrequency;
   }
-  return get_bound_ns() <= phase_budget_ns ||
-                 (carried_map && can_carry_interval(*carried_map, phase_budget_ns))
+  return is_precise_ || (carried_map && can_carry_interval(*carried_map, phase_budget_ns))
              ? SourceCondition::kUsable
              : SourceCondition::kBoundOverBudget;
 }
@@ -132,15 +133,15 @@ bool Source::can_carry_interval(const TimeMap& carried_map, double phase_budget_
     return false;
   }
   const double budget_ratio = condition_ == SourceCondition::kUsable ? 1 : kSafeBudgetRatio;
-  return merge_maps(offer_.time, carried_map).error_ns.get_width() / 2 <=
-         budget_ratio * phase_budget_ns;
+  return merge_maps(offer_, carried_map).error_ns.get_width() / 2 <= budget_ratio * phase_budget_ns;
 }
 
 bool Source::is_frequency_checked(double phase_budget_ns, Duration horizon) const {
   // No measurement narrows the rate below what the declared wander and drift allow.
   const double irreducible_ppb =
-      2 * offer_.link_wander_ppb + 2 * std::sqrt(offer_.link_drift_ppb_per_s * phase_budget_ns);
-  return offer_.link_rate_error_ppb <= phase_budget_ns / to_seconds(horizon) + irreducible_ppb;
+      2 * link_.max_wander_ppb + 2 * std::sqrt(link_.max_drift_ppb_per_s * phase_budget_ns);
+  return link_.slow_rate_ppb.get_width() / 2 <=
+         phase_budget_ns / to_seconds(horizon) + irreducible_ppb;
 }
 
 bool Source::is_stable(MonotonicTime now) const {
@@ -152,10 +153,19 @@ bool Source::is_witness(MonotonicTime now) const {
          !get_reply().status.disputed_error_ns && !fault_history_.is_settling(now);
 }
 
+bool Source::contradicts_time(const TimeMap& time) const {
+  TimeMap offer = offer_;
+  if (!is_precise_) {
+    const LinkEstimator& estimator = session_.get_estimator().value();
+    offer.error_ns = offer.error_ns.widen(estimator.get_round_trip_floor_ns().value_or(0) / 2);
+  }
+  return !are_consistent(time, offer);
+}
+
 TimeMap Source::cover_objections(const TimeMap& held) const {
   TimeMap result = fault_history_.cover_checkpoint(held);
   if (const auto& disputed_error_ns = get_reply().status.disputed_error_ns) {
-    TimeMap parent_held = offer_.time;
+    TimeMap parent_held = offer_;
     parent_held.error_ns = parent_held.error_ns + *disputed_error_ns;
     result = compute_hull(result, parent_held);
   }

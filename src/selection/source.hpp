@@ -18,14 +18,6 @@ inline constexpr double kSafeBudgetRatio = 0.8;
 /// A working parent is replaced only by one that has been usable for this long.
 inline constexpr Duration kHoldDown = 20s;
 
-/// The time that a parent's status and the link's measurement give together.
-struct Offer {
-  TimeMap time;
-  double link_rate_error_ppb = 0;  ///< Half the width of the link's rate interval.
-  double link_drift_ppb_per_s = 0;
-  double link_wander_ppb = 0;
-};
-
 class Source {
  public:
   explicit Source(ParentSession session) : session_(std::move(session)) {}
@@ -40,8 +32,8 @@ class Source {
   /// Decides the condition. `carried_map` is `held_map`, widened by any unresolved dispute.
   void assess(MonotonicTime now, const std::optional<TimeMap>& held_map,
               const std::optional<TimeMap>& carried_map, double phase_budget_ns);
-  /// Disputes the offer until the next assessment.
-  void mark_disputed();
+  /// Disputes the offer until the first assessment at or after `end_time`.
+  void mark_disputed(MonotonicTime end_time);
 
   [[nodiscard]] ParentSession& get_session() { return session_; }
   [[nodiscard]] const ParentSession& get_session() const { return session_; }
@@ -62,6 +54,8 @@ class Source {
   }
   /// Returns whether the parent's held clock and this node's both contradict the offer.
   [[nodiscard]] bool is_grandmaster_contradicted() const { return is_grandmaster_contradicted_; }
+  /// Returns whether the offer's own bound is within the phase budget.
+  [[nodiscard]] bool is_precise() const { return is_precise_; }
   /// Returns whether the parent has stopped retracting its offers.
   [[nodiscard]] bool is_stable(MonotonicTime now) const;
   /// Returns whether the offer may be wrong, so that it must not set the held clock.
@@ -79,11 +73,14 @@ class Source {
 
   // The remaining methods require `has_offer()`.
   [[nodiscard]] const ParentReply& get_reply() const { return session_.get_reply().value(); }
-  [[nodiscard]] const TimeMap& get_time() const { return offer_.time; }
-  [[nodiscard]] double get_bound_ns() const { return offer_.time.error_ns.get_magnitude(); }
+  [[nodiscard]] const TimeMap& get_time() const { return offer_; }
+  [[nodiscard]] double get_bound_ns() const { return offer_.error_ns.get_magnitude(); }
   [[nodiscard]] ClockIdentity get_grandmaster() const {
     return get_reply().status.grandmaster.identity;
   }
+  /// Returns whether the offer rules out `time`. A wide offer may rest on a standing queue, so it
+  /// rules out only a time beyond its round trip.
+  [[nodiscard]] bool contradicts_time(const TimeMap& time) const;
   /// Returns `held`, widened to cover the other clocks that contradict this source's offer.
   [[nodiscard]] TimeMap cover_objections(const TimeMap& held) const;
 
@@ -99,6 +96,7 @@ class Source {
 
   SourceCondition condition_ = SourceCondition::kNoResponse;
   bool has_offer_ = false;
+  bool is_precise_ = false;
   bool is_disputed_ = false;
   bool is_grandmaster_contradicted_ = false;
   bool is_established_ = false;
@@ -109,7 +107,9 @@ class Source {
   std::uint64_t exchange_count_ = 0;
   MonotonicTime usable_start_;
   MonotonicTime retraction_time_;
-  Offer offer_;
+  MonotonicTime dispute_end_ = MonotonicTime::min();
+  LinkMap link_;
+  TimeMap offer_;  ///< The composition of `link_` and the parent's time.
   FaultHistory fault_history_;
   ParentSession session_;
 };

@@ -54,7 +54,7 @@ void TimeArbiter::assess_sources(Instant now, const SourceList& sources, const S
     const bool is_retracted = source->measure(now, limits_, held_clock_);
     if (is_dispute_restored_ && dispute_ && source->has_offer() &&
         source->get_reply().identity.clock_identity == dispute_->grandmaster) {
-      source->get_fault_history().restore_dispute(now.monotonic, *dispute_);
+      source->get_fault_history().restore_dispute(now.monotonic, *dispute_, limits_);
       is_dispute_restored_ = false;
     }
     if (!is_retracted) continue;
@@ -65,7 +65,8 @@ void TimeArbiter::assess_sources(Instant now, const SourceList& sources, const S
         source.get() == active || source->get_reply().identity.clock_identity == followed_parent_;
   }
   if (must_fall_back) {
-    held_clock_.fall_back(now.oscillator);
+    if (held_clock_.get_map())
+      held_clock_.cover_checkpoint(now.oscillator, held_clock_.get_fallback_checkpoint());
     ++retraction_count_;
   }
   std::optional<TimeMap> carried_map = held_clock_.get_map();
@@ -75,8 +76,8 @@ void TimeArbiter::assess_sources(Instant now, const SourceList& sources, const S
     source->assess(now.monotonic, held_clock_.get_map(), carried_map, phase_budget_ns);
   }
   cross_check_sources(now.monotonic, sources);
-  if (const Source* overruling = opposition_.find_overruling_source(now.monotonic, sources,
-                                                                    held_clock_, phase_budget_ns)) {
+  if (const Source* overruling =
+          opposition_.find_overruling_source(now.monotonic, sources, held_clock_)) {
     replace_held_clock(sources, overruling->get_time());
   }
 }
@@ -129,7 +130,7 @@ TimeVerdict TimeArbiter::decide_time(Instant now, const SourceList& sources, con
     return verdict;
   }
   // In a conflict the held clock covers both grandmasters, so that it is no witness for either.
-  if (!held_map || verdict.has_grandmaster_conflict) held_clock_.update(time);
+  if (!held_map || verdict.has_grandmaster_conflict) held_clock_.accept_map(time);
   if (active->get_condition() != SourceCondition::kUsable) {
     time = cover_opposing_sources(now.monotonic, sources, time);
   } else if (!is_carrying_) {
@@ -166,7 +167,7 @@ TimeMap TimeArbiter::follow_source(const Source& active, const TimeMap& offer,
     unresolved_time_ = offer;
     return compute_hull(held, offer);
   }
-  held_clock_.update(offer);
+  held_clock_.accept_map(offer);
   if (!active.is_fault_suspected()) last_unsuspected_time_ = offer.anchor;
   unresolved_time_.reset();
   dispute_.reset();
