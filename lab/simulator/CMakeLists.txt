@@ -1,4 +1,4 @@
 find_package(TBB REQUIRED)
 
 synctree_add_library(lab_simulator synctree_lab_checker synctree_lab_model synctree_node)
-target_link_libraries(synctree_lab_simulator PRIVATE TBB::tbb)
+target_link_libraries(synctree_lab_simulator PUBLIC TBB::tbb)

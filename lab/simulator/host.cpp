@@ -21,7 +21,7 @@ constexpr TimeProperties kGnssTimeProperties{.current_utc_offset_valid = true,
 
 }  // namespace
 
-Host::Host(const SimulationContext& context, NodeIndex node, DatagramPool& pool)
+Host::Host(const SimulationContext& context, NodeIndex node, Outbox& outbox)
     : context_(context),
       node_(node),
       role_(context.scenario.nodes[node].role),
@@ -29,20 +29,19 @@ Host::Host(const SimulationContext& context, NodeIndex node, DatagramPool& pool)
       random_(context.scenario.derive_node_seed(node, "host")),
       transitions_(list_transitions(context.scenario, node)),
       oscillator_(describe_oscillator(context.scenario, node)),
-      port_(context, node, oscillator_, pool),
+      port_(context, node, oscillator_, outbox),
       page_(context, node) {
   std::ranges::reverse(transitions_);
   if (!transitions_.empty()) transition_time_ = transitions_.back().time;
 }
 
-ScenarioTime Host::enqueue_datagram(DatagramPointer datagram) {
-  const ScenarioTime due_time = role_ == Role::kRadio ? kNever : datagram->arrival_time;
-  port_.enqueue_datagram(std::move(datagram));
-  return due_time;
+void Host::prefetch_members() const {
+  prefetch_object(*this);
+  port_.prefetch_datagrams();
 }
 
 void Host::prefetch_working_set() const {
-  port_.prefetch_datagrams();
+  port_.prefetch_peers();
   working_set_.prefetch_ranges();
 }
 
@@ -69,7 +68,6 @@ ScenarioTime Host::run_window(TimeSpan window) {
     }
     schedule_wake_up();
   }
-  update_working_set();
   return std::min({wake_time_, transition_time_, find_next_arrival_time()});
 }
 

@@ -15,19 +15,24 @@ namespace synctree::lab {
 /// first window after input is ready. Packets are stamped at their exact arrival either way.
 class Host final : public NodeOutput {
  public:
-  Host(const SimulationContext& context, NodeIndex node, DatagramPool& pool);
+  Host(const SimulationContext& context, NodeIndex node, Outbox& outbox);
   Host(const Host&) = delete;
   Host& operator=(const Host&) = delete;
 
-  void prefetch_queue() const { port_.prefetch_queue(); }
-  /// Returns the time by which `datagram` requires a call of `run_window`, or `kNever`.
-  [[nodiscard]] ScenarioTime enqueue_datagram(DatagramPointer datagram);
-  /// Starts loading what `run_window` reads outside this object.
-  void prefetch_working_set() const;
+  void enqueue_datagram(DatagramPointer datagram) { port_.enqueue_datagram(std::move(datagram)); }
   /// Does all that is due within `window`. Returns a time before which nothing more is due.
   [[nodiscard]] ScenarioTime run_window(TimeSpan window);
   /// Takes the remaining samples and ends the process.
   void finish_run(ScenarioTime end_time);
+
+  // Each of these three reads only memory that the previous one has loaded.
+  /// Starts loading what `enqueue_datagram` uses.
+  void prefetch_queue() const { port_.prefetch_queue(); }
+  /// Starts loading this object and its datagrams.
+  void prefetch_members() const;
+  /// Starts loading the rest of what `run_window` uses, as of the last `update_working_set`.
+  void prefetch_working_set() const;
+  void update_working_set();
 
   void send_packet(const OutgoingPacket& packet) override;
   [[nodiscard]] bool publish_record(const ClockRecord& record) override;
@@ -45,7 +50,6 @@ class Host final : public NodeOutput {
   void renew_reference_lease();
   void update_state_file();
   void schedule_wake_up();
-  void update_working_set();
 
   const SimulationContext& context_;
   NodeIndex node_;

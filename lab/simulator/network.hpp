@@ -1,12 +1,10 @@
-// Moves datagrams between shards. A datagram sent in one window is collected in the next.
+// Moves datagrams between hosts, which may run on different threads.
 #pragma once
 
-#include <array>
 #include <atomic>
 #include <boost/container/small_vector.hpp>
 #include <cstdint>
 #include <memory>
-#include <utility>
 #include <vector>
 
 #include "core/packet.hpp"
@@ -15,19 +13,16 @@
 
 namespace synctree::lab {
 
-/// A shard is a group of hosts that one thread advances at a time.
-struct HostLocation {
-  std::uint32_t shard = 0;
-  std::uint32_t host_index = 0;  ///< Within the shard.
-};
-
-struct Datagram {
+struct alignas(kCacheLineSize) Datagram {
   Datagram* next = nullptr;  ///< Links the datagrams of a mailbox.
   ScenarioTime arrival_time{};
+  /// The receiver can read it from this time on: its arrival, or the end of the window in which it
+  /// was sent if that is later. So it has no effect whether the receiver collects it early.
+  ScenarioTime ready_time{};
   std::uint64_t sequence_number = 0;  ///< Counts the datagrams of `sender`.
   NodeIndex sender = 0;
-  HostLocation destination;
-  std::uint32_t reply_route_index = 0;  ///< Spares the destination a search of its routes.
+  NodeIndex receiver = 0;
+  std::uint32_t reply_route_index = 0;  ///< Spares the receiver a search of its routes.
   Channel channel = Channel::kEvent;
   bool is_duplicate = false;
   /// The inline capacity holds every message of a timestamp exchange.
@@ -35,68 +30,35 @@ struct Datagram {
 };
 
 using DatagramPointer = std::unique_ptr<Datagram>;
+/// The datagrams that a group of hosts has sent in the current window.
+using Outbox = std::vector<DatagramPointer>;
 
-/// Reuses the most recently freed datagram, which is still in the cache. One thread at a time.
-class DatagramPool {
- public:
-  [[nodiscard]] DatagramPointer allocate_datagram() {
-    if (free_datagrams_.empty()) return std::make_unique<Datagram>();
-    DatagramPointer datagram = std::move(free_datagrams_.back());
-    free_datagrams_.pop_back();
-    return datagram;
-  }
+/// Reuses the datagram that this thread released last, which is still in its cache.
+[[nodiscard]] DatagramPointer allocate_datagram();
+void release_datagram(DatagramPointer datagram);
 
-  void release_datagram(DatagramPointer datagram) {
-    if (free_datagrams_.size() < kMaxFreeCount) free_datagrams_.push_back(std::move(datagram));
-  }
-
- private:
-  /// Limits the memory of a shard that receives more datagrams than it sends.
-  static constexpr std::size_t kMaxFreeCount = 512;
-
-  std::vector<DatagramPointer> free_datagrams_;
-};
-
+/// One lock-free mailbox for each node. All methods are thread-safe.
 class Network {
  public:
-  explicit Network(std::size_t shard_count)
-      : filling_mailboxes_(shard_count), draining_mailboxes_(shard_count) {}
+  explicit Network(std::size_t node_count) : mailboxes_(node_count) {}
   Network(const Network&) = delete;
   Network& operator=(const Network&) = delete;
-  ~Network() {
-    for (auto* mailboxes : {&filling_mailboxes_, &draining_mailboxes_}) {
-      for (Mailbox& mailbox : *mailboxes) drain_mailbox(mailbox, [](DatagramPointer /*unused*/) {});
-    }
-  }
+  ~Network();
 
-  /// Thread-safe.
-  void send_datagram(DatagramPointer datagram) {
-    Datagram* const entry = datagram.release();
-    // The barrier between windows orders these writes before the receiver's reads.
-    entry->next = filling_mailboxes_[entry->destination.shard].head.exchange(
-        entry, std::memory_order_relaxed);
-  }
+  /// Empties `outbox`, which was filled in the window that ends at `window_end`.
+  void send_datagrams(Outbox& outbox, ScenarioTime window_end);
 
-  /// Passes the datagrams of the previous window for `shard` to `consume`, in no defined order.
-  void collect_datagrams(std::size_t shard, auto&& consume) {
-    drain_mailbox(draining_mailboxes_[shard], consume);
+  void prefetch_mailbox(NodeIndex node) const { prefetch_object(mailboxes_[node]); }
+  [[nodiscard]] bool has_datagrams(NodeIndex node) const {
+    return mailboxes_[node].load(std::memory_order_relaxed) != nullptr;
   }
-
-  /// Call between windows, after every shard has collected its datagrams.
-  void swap_mailboxes() { filling_mailboxes_.swap(draining_mailboxes_); }
+  /// Returns the head of a list in no defined order, or null. The caller owns every entry.
+  [[nodiscard]] Datagram* collect_datagrams(NodeIndex node) {
+    return mailboxes_[node].exchange(nullptr, std::memory_order_acquire);
+  }
 
  private:
-  struct alignas(kCacheLineSize) Mailbox {
-    std::atomic<Datagram*> head{nullptr};
-  };
-
-  static void drain_mailbox(Mailbox& mailbox, auto&& consume) {
-    Datagram* entry = mailbox.head.exchange(nullptr, std::memory_order_relaxed);
-    while (entry != nullptr) consume(DatagramPointer(std::exchange(entry, entry->next)));
-  }
-
-  std::vector<Mailbox> filling_mailboxes_;
-  std::vector<Mailbox> draining_mailboxes_;
+  std::vector<std::atomic<Datagram*>> mailboxes_;
 };
 
 }  // namespace synctree::lab

@@ -15,14 +15,16 @@ constexpr std::uint32_t kServerSocketCapacity = 10'000;
 constexpr Duration kSerializationTime = 200ns;
 /// The measured delay from a kernel transmit timestamp to the receive timestamp on loopback.
 constexpr Interval kKernelPathDelayNs{240, 540};
+/// The number of datagrams by which each stage of prefetching runs ahead of the next.
+constexpr std::size_t kPrefetchDistance = 3;
 
 }  // namespace
 
 NetworkPort::NetworkPort(const SimulationContext& context, NodeIndex node, Oscillator& oscillator,
-                         DatagramPool& pool)
+                         Outbox& outbox)
     : context_(context),
       oscillator_(oscillator),
-      pool_(pool),
+      outbox_(outbox),
       node_(node),
       socket_capacity_(context.scenario.nodes[node].role == Role::kRadio ? kRadioSocketCapacity
                                                                          : kServerSocketCapacity),
@@ -31,9 +33,29 @@ NetworkPort::NetworkPort(const SimulationContext& context, NodeIndex node, Oscil
   routes_.reserve(scenario.nodes[node].links.size());
   for (const LinkIndex link : scenario.nodes[node].links) {
     const NodeIndex peer = peers_.emplace_back(scenario.links[link].get_peer(node));
-    routes_.push_back({context.locations[peer], scenario.count_peers_below(peer, node),
-                       Path(describe_path(scenario, link, node))});
+    routes_.push_back(
+        {scenario.count_peers_below(peer, node), Path(describe_path(scenario, link, node))});
   }
+}
+
+void NetworkPort::prefetch_datagrams() const {
+  for (std::size_t index = 0; index < 2 * kPrefetchDistance; ++index) prefetch_datagram(index);
+}
+
+void NetworkPort::prefetch_peers() const {
+  for (std::size_t index = 0; index < kPrefetchDistance; ++index) prefetch_peer(index);
+}
+
+void NetworkPort::prefetch_datagram(std::size_t index) const {
+  if (index >= datagrams_.size()) return;
+  prefetch_object(*datagrams_[index]);
+  prefetch_object(routes_[datagrams_[index]->reply_route_index]);
+}
+
+void NetworkPort::prefetch_peer(std::size_t index) const {
+  if (index >= datagrams_.size()) return;
+  const Route& route = routes_[datagrams_[index]->reply_route_index];
+  for (const BurstWindow& burst : route.path.get_description().bursts) prefetch_object(burst);
 }
 
 void NetworkPort::send_packet(ScenarioTime time, const OutgoingPacket& packet) {
@@ -48,19 +70,19 @@ void NetworkPort::send_packet(ScenarioTime time, const OutgoingPacket& packet) {
     std::swap(transit.delays[0], transit.delays[1]);
   }
   for (std::uint32_t copy_index = 0; copy_index < transit.copy_count; ++copy_index) {
-    DatagramPointer datagram = pool_.allocate_datagram();
+    DatagramPointer datagram = allocate_datagram();
     datagram->arrival_time = egress_time + transit.delays[copy_index];
     if (context_.scenario.timestamping == Timestamping::kKernel) {
       datagram->arrival_time += round_to_duration(random_.draw_uniform(kKernelPathDelayNs));
     }
     datagram->sequence_number = sent_count_++;
     datagram->sender = node_;
-    datagram->destination = route->destination;
+    datagram->receiver = route->path.get_description().receiver;
     datagram->reply_route_index = route->reverse_route_index;
     datagram->channel = packet.channel;
     datagram->is_duplicate = copy_index > 0;
     datagram->payload.assign(packet.payload.data(), packet.payload.data() + packet.payload.size());
-    context_.network.send_datagram(std::move(datagram));
+    outbox_.push_back(std::move(datagram));
   }
 }
 
@@ -96,8 +118,6 @@ void NetworkPort::deliver_timestamps(ScenarioTime time, NodeProcess& process) {
 
 void NetworkPort::deliver_datagram(Instant now, const Datagram& datagram, NodeProcess& process) {
   reply_route_ = &routes_[datagram.reply_route_index];
-  for (const BurstWindow& burst : reply_route_->path.get_description().bursts)
-    prefetch_object(burst);
   IncomingPacket packet{kSimulatedAddresses.make_endpoint(datagram.sender),
                         datagram.channel,
                         {datagram.payload.data(), datagram.payload.size()}};
@@ -112,13 +132,12 @@ void NetworkPort::deliver_datagram(Instant now, const Datagram& datagram, NodePr
 
 void NetworkPort::deliver_input(ScenarioTime time, Instant now, NodeProcess& process) {
   const std::size_t arrived_count = drop_arrived(time, socket_capacity_);
-  const std::span arrived(datagrams_.data(), arrived_count);
-  for (const DatagramPointer& datagram : arrived)
-    prefetch_object(routes_[datagram->reply_route_index]);
   deliver_timestamps(time, process);
-  for (DatagramPointer& datagram : arrived) {
-    deliver_datagram(now, *datagram, process);
-    pool_.release_datagram(std::move(datagram));
+  for (std::size_t index = 0; index < arrived_count; ++index) {
+    prefetch_datagram(index + 2 * kPrefetchDistance);
+    prefetch_peer(index + kPrefetchDistance);
+    deliver_datagram(now, *datagrams_[index], process);
+    release_datagram(std::move(datagrams_[index]));
   }
   datagrams_.erase(datagrams_.begin(), datagrams_.nth(arrived_count));
 }
@@ -129,14 +148,14 @@ void NetworkPort::discard_input(ScenarioTime time) {
 }
 
 std::size_t NetworkPort::drop_arrived(ScenarioTime time, std::size_t capacity) {
-  // The key is a total order, so the order in which threads sent the datagrams has no effect.
   const std::span datagrams(datagrams_.data(), datagrams_.size());
-  std::ranges::sort(datagrams, {}, [](const DatagramPointer& datagram) {
+  const auto in_flight = std::ranges::partition(
+      datagrams, [time](const DatagramPointer& datagram) { return datagram->ready_time <= time; });
+  const std::size_t arrived_count = datagrams.size() - in_flight.size();
+  // The key is a total order, so the order in which threads sent the datagrams has no effect.
+  std::ranges::sort(datagrams.first(arrived_count), {}, [](const DatagramPointer& datagram) {
     return std::tuple(datagram->arrival_time.count(), datagram->sender, datagram->sequence_number);
   });
-  const auto arrived_count = static_cast<std::size_t>(std::ranges::count_if(
-      datagrams,
-      [time](const DatagramPointer& datagram) { return datagram->arrival_time <= time; }));
   if (arrived_count <= capacity) return arrived_count;
   datagrams_.erase(datagrams_.nth(capacity), datagrams_.nth(arrived_count));
   return capacity;
@@ -150,7 +169,7 @@ ScenarioTime NetworkPort::find_next_timestamp_time() const {
 
 ScenarioTime NetworkPort::find_next_arrival_time() const {
   ScenarioTime time = kNever;
-  for (const DatagramPointer& datagram : datagrams_) time = std::min(time, datagram->arrival_time);
+  for (const DatagramPointer& datagram : datagrams_) time = std::min(time, datagram->ready_time);
   return time;
 }
 

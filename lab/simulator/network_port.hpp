@@ -13,7 +13,7 @@ namespace synctree::lab {
 class NetworkPort {
  public:
   NetworkPort(const SimulationContext& context, NodeIndex node, Oscillator& oscillator,
-              DatagramPool& pool);
+              Outbox& outbox);
 
   /// Drops `packet` if the scenario has no link to its destination.
   void send_packet(ScenarioTime time, const OutgoingPacket& packet);
@@ -24,22 +24,25 @@ class NetworkPort {
   void deliver_input(ScenarioTime time, Instant now, NodeProcess& process);
   /// Drops the packets that found the socket buffer full by `time`.
   void drop_overflow(ScenarioTime time) { drop_arrived(time, socket_capacity_); }
-  /// Drops all transmit timestamps, and the packets that have arrived by `time`.
+  /// Drops all transmit timestamps, and the packets that are ready at `time`.
   void discard_input(ScenarioTime time);
 
   // Each returns `kNever` if its queue is empty.
   [[nodiscard]] ScenarioTime find_next_arrival_time() const;
   [[nodiscard]] ScenarioTime find_next_timestamp_time() const;
 
-  void prefetch_queue() const { prefetch_object(datagrams_); }
-  void prefetch_datagrams() const {
-    for (const DatagramPointer& datagram : datagrams_) prefetch_object(*datagram);
+  void prefetch_queue() const {
+    prefetch_object(routes_);
+    prefetch_object(datagrams_);
   }
+  /// Starts loading the first queued datagrams and their reply routes.
+  void prefetch_datagrams() const;
+  /// Starts loading what those routes point to.
+  void prefetch_peers() const;
 
  private:
   struct Route {
-    HostLocation destination;
-    std::uint32_t reverse_route_index;  ///< Into the `routes_` of the destination.
+    std::uint32_t reverse_route_index;  ///< Into the `routes_` of the receiver.
     Path path;
   };
 
@@ -49,27 +52,30 @@ class NetworkPort {
     OscillatorTime transmit_time;
   };
 
+  // Both ignore an `index` beyond `datagrams_`.
+  void prefetch_datagram(std::size_t index) const;
+  void prefetch_peer(std::size_t index) const;
   [[nodiscard]] Route* find_route(NodeIndex receiver);
   void deliver_timestamps(ScenarioTime time, NodeProcess& process);
   void deliver_datagram(Instant now, const Datagram& datagram, NodeProcess& process);
   void queue_timestamp(ScenarioTime egress_time, TimestampToken token);
-  /// Sorts the datagrams by arrival and keeps the first `capacity` of those that have arrived by
+  /// Sorts the datagrams by arrival and keeps the first `capacity` of those that are ready at
   /// `time`. Returns the number kept.
   std::size_t drop_arrived(ScenarioTime time, std::size_t capacity);
 
   const SimulationContext& context_;
   Oscillator& oscillator_;
-  DatagramPool& pool_;
+  Outbox& outbox_;
   NodeIndex node_;
   std::uint32_t socket_capacity_;
   Route* reply_route_ = nullptr;  ///< To the sender of the last datagram delivered.
   RandomStream random_;
   std::uint64_t sent_count_ = 0;
   ScenarioTime last_egress_time_{};
+  std::vector<Route> routes_;  ///< In the order of `peers_`.
   boost::container::small_vector<DatagramPointer, 4> datagrams_;
   boost::container::small_vector<PendingTimestamp, 3> timestamps_;
   boost::container::small_vector<NodeIndex, 4> peers_;  ///< Ascending.
-  std::vector<Route> routes_;                           ///< In the order of `peers_`.
 };
 
 }  // namespace synctree::lab

@@ -1,8 +1,6 @@
 // What all hosts of one simulation share.
 #pragma once
 
-#include <vector>
-
 #include "lab/checker/checker.hpp"
 #include "lab/model/addressing.hpp"
 #include "lab/simulator/network.hpp"
@@ -15,7 +13,6 @@ inline constexpr AddressPlan kSimulatedAddresses;
 
 struct SimulationContext {
   const Scenario& scenario;
-  const std::vector<HostLocation>& locations;  ///< By node index.
   const ProcessFactory& process_factory;
   Network& network;
   Checker& checker;

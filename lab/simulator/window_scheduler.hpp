@@ -1,0 +1,34 @@
+// Runs shards through consecutive windows on several threads, without a barrier between windows.
+#pragma once
+
+#include <oneapi/tbb/task_arena.h>
+
+#include <cstdint>
+#include <functional>
+#include <vector>
+
+#include "lab/simulator/partition.hpp"
+
+namespace synctree::lab {
+
+/// A shard starts a window once it, and every shard that can send to it, has finished the previous
+/// one. Radios have no links to radios, so a radio shard waits only for the server shards.
+class WindowScheduler {
+ public:
+  using Task = std::function<void(std::size_t shard_index, std::size_t window_index)>;
+
+  WindowScheduler(int thread_count, const std::vector<ShardPlan>& shards);
+
+  /// Calls `visit` once for each shard index, in parallel.
+  void visit_shards(const std::function<void(std::size_t)>& visit);
+  /// Calls `task` for each shard and each window index below `window_count`. Rethrows an exception
+  /// of `task`.
+  void run_windows(std::size_t window_count, const Task& task);
+
+ private:
+  std::vector<ShardKind> kinds_;
+  int thread_count_;
+  tbb::task_arena arena_;
+};
+
+}  // namespace synctree::lab
