@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <map>
 
 #include "lab/checker/event_lookup.hpp"
 
@@ -27,6 +26,12 @@ SpanSet list_traced_spans(const NetworkHistory& network, NodeIndex node, NodeInd
     if (chain.back() == grandmaster) traced += network.compute_healthy_spans(chain, part);
   });
   return traced;
+}
+
+SpanSet extend_by_traceability_window(const SpanSet& spans) {
+  SpanSet extended;
+  for (const Span& span : spans) extended += Span(span.lower(), span.upper() + kTraceabilityWindow);
+  return extended;
 }
 
 /// A node may join, or resume on, a chain that has just broken, before any packet can say so. The
@@ -62,7 +67,7 @@ HistoryChecks::HistoryChecks(const NetworkHistory& history, NodeIndex node)
 }
 
 void HistoryChecks::trace_chains() {
-  std::map<NodeIndex, SpanSet> recently_traced;  // By grandmaster.
+  SpansByGrandmaster traced;
   const TimeSpan whole_run{0s, network_.get_end_time()};
   network_.visit_chains(node_, whole_run, [&](std::span<const NodeIndex> chain, Span span) {
     // Only the member with the lowest index reports a cycle.
@@ -74,20 +79,34 @@ void HistoryChecks::trace_chains() {
     const SpanSet healthy = network_.compute_healthy_spans(chain, span);
     if (healthy.empty()) return;
     healthy_locks_ += healthy - network_.list_chain_outages(chain);
-    for (const Span& part : healthy) {
-      recently_traced[chain.back()] += Span(part.lower(), part.upper() + kTraceabilityWindow);
-    }
+    traced[chain.back()] += healthy;
   });
   healthy_locks_ &= history_.locked;
-  history_.status_log->visit_segments(whole_run, [&](const StatusSegment& segment, TimeSpan span) {
+  untraceable_ = list_untraceable_spans(std::move(traced));
+}
+
+SpanSet HistoryChecks::list_untraceable_spans(SpansByGrandmaster traced) const {
+  SpanSet untraceable;
+  SpanSet consistent;  // Traced to the grandmaster that the node published at the same instant.
+  const auto visit_segment = [&](const StatusSegment& segment, TimeSpan overlap) {
+    const NodeIndex grandmaster = segment.status.grandmaster;
+    const Span span(overlap.start, overlap.end);
+    const SpanSet recent =
+        traced[grandmaster] & Span(span.lower() - kTraceabilityWindow, span.upper());
+    consistent += recent & span;
     if (!segment.status.is_locked()) return;
-    const SpanSet& traced = recently_traced[segment.status.grandmaster];
-    const Span lock(span.start, span.end);
-    for (const Span& untraced : SpanSet(lock) - (traced & lock)) {
-      untraceable_ += SpanSet(untraced) -
-                      list_inherited_spans(network_, node_, segment.status.grandmaster, untraced);
+    for (const Span& untraced : SpanSet(span) - extend_by_traceability_window(recent)) {
+      untraceable +=
+          SpanSet(untraced) - list_inherited_spans(network_, node_, grandmaster, untraced);
     }
-  });
+  };
+  history_.status_log->visit_segments({0s, network_.get_end_time()}, visit_segment);
+  // A new lock may be on a chain that has just broken. The check above limits its first 2 s.
+  SpanSet allowed = extend_by_traceability_window(consistent);
+  for (const Span& lock : history_.locked) {
+    allowed += Span(lock.lower(), lock.lower() + kTraceabilityWindow);
+  }
+  return untraceable + (history_.locked - allowed);
 }
 
 std::vector<Failure> HistoryChecks::list_failures(std::vector<Failure> read_failures) const {

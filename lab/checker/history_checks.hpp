@@ -2,6 +2,7 @@
 // early_service.
 #pragma once
 
+#include <map>
 #include <vector>
 
 #include "lab/checker/excuses.hpp"
@@ -22,7 +23,11 @@ class HistoryChecks {
   [[nodiscard]] std::vector<Span> list_recoveries() const;
 
  private:
+  using SpansByGrandmaster = std::map<NodeIndex, SpanSet>;
+
   void trace_chains();
+  /// `traced` holds the times at which the node's chain ended at each healthy grandmaster.
+  [[nodiscard]] SpanSet list_untraceable_spans(SpansByGrandmaster traced) const;
   void check_traceability(std::vector<Failure>& failures) const;
   void check_availability(std::vector<Failure>& failures) const;
   void check_relock(std::vector<Failure>& failures) const;

@@ -73,6 +73,21 @@ TEST(Traceability, NamesTheChainThatMissesThePublishedGrandmaster) {
   EXPECT_THAT(failure.detail, testing::HasSubstr("radio -> relay-b -> gm-b"));
 }
 
+TEST(Traceability, RequiresChainAndPublishedGrandmasterToAgreeAtOneInstant) {
+  // The radio moves to gm-b at 49 s, but publishes it only after its crash at 50 s.
+  const auto check_lock_until = [](ScenarioTime end) {
+    return check_script(format_event("crash", "gm-b", 10), [&](ScriptedRead& read) {
+      if (read.matches(kRadio, 49s)) read.parent = kRelayB;
+      if (read.matches(kRadio, 50500ms)) read.grandmaster = kGrandmasterB;
+      if (read.matches(kRelayB, 51s, 60s) || read.matches(kRadio, end, 60s)) {
+        read.state = ClockState::kHoldover;
+      }
+    });
+  };
+  EXPECT_EQ(check_lock_until(51s), Counts{});
+  EXPECT_EQ(check_lock_until(51050ms), (Counts{{"traceability", 1}}));
+}
+
 TEST(Traceability, RequiresThePublishedParentOnTheWire) {
   const Counts counts = check_script("", [](ScriptedRead& read) {
     if (read.matches(kRadio, 50s, 53s)) read.exchange_count = 0;
