@@ -192,6 +192,12 @@ void read_server(const TomlTable& table, DaemonConfig& config) {
     table.throw_error("worker_count", "must be 1 if network.transmit_timestamp_slot_count is set");
   }
   runtime.max_cpu_percent = table.get_integer("max_cpu_percent", runtime.max_cpu_percent, {1, 100});
+  runtime.raw_frames = table.get_boolean("raw_frames", false);
+  const IpAddress& address = runtime.bind_endpoint.address;
+  const bool is_wildcard = address == IpAddress{} || address == parse_address("0.0.0.0");
+  if (runtime.raw_frames && (runtime.interface_name.empty() || is_wildcard)) {
+    table.throw_error("raw_frames", "requires network.interface and a specific network.address");
+  }
   if (const auto interval_ms = table.find_number("poll_interval_ms", {0.1, 50})) {
     runtime.poll_interval = round_to_duration(*interval_ms * 1e6);
   }
@@ -337,6 +343,7 @@ std::optional<std::string_view> find_restart_only_change(const DaemonConfig& cur
       {"[oscillator]", current.node.oscillator == next.node.oscillator},
       {"server.worker_count", current.runtime.worker_count == next.runtime.worker_count},
       {"server.max_cpu_percent", current.runtime.max_cpu_percent == next.runtime.max_cpu_percent},
+      {"server.raw_frames", current.runtime.raw_frames == next.runtime.raw_frames},
       {"server.poll_interval_ms", current.runtime.poll_interval == next.runtime.poll_interval},
       {"paths.clock_page", current.runtime.page_path == next.runtime.page_path},
       {"paths.control_socket", current.control_socket_path == next.control_socket_path},

@@ -1,6 +1,7 @@
 #include "linux/packet_buffers.hpp"
 
 #include <linux/errqueue.h>
+#include <linux/if_packet.h>
 #include <netinet/udp.h>
 
 #include "linux/posix_clock.hpp"
@@ -39,12 +40,13 @@ std::optional<Duration> ReceiveBatch::find_timestamp(std::size_t index, Timestam
 }
 
 std::optional<std::uint32_t> ReceiveBatch::find_timestamp_id(std::size_t index) {
-  const auto* error = find_control_message<sock_extended_err>(index, SOL_IP, IP_RECVERR);
-  if (error == nullptr) {
-    error = find_control_message<sock_extended_err>(index, SOL_IPV6, IPV6_RECVERR);
+  for (const auto& [level, type] : {std::pair{SOL_IP, IP_RECVERR},
+                                    {SOL_IPV6, IPV6_RECVERR},
+                                    {SOL_PACKET, PACKET_TX_TIMESTAMP}}) {
+    const auto* error = find_control_message<sock_extended_err>(index, level, type);
+    if (error != nullptr && error->ee_origin == SO_EE_ORIGIN_TIMESTAMPING) return error->ee_data;
   }
-  if (error == nullptr || error->ee_origin != SO_EE_ORIGIN_TIMESTAMPING) return std::nullopt;
-  return error->ee_data;
+  return std::nullopt;
 }
 
 // User-provided, so that value initialization leaves `payloads_` untouched.
@@ -54,7 +56,8 @@ void SendBatch::append_message(const SocketAddress& destination,
                                std::span<const std::uint8_t> payload, TimestampToken token,
                                std::size_t padding_size) {
   Entry& entry = entries_[size_];
-  entry = {token, {copy_payload(payload, padding_size)}, destination};
+  tokens_[size_] = token;
+  entry = {{copy_payload(payload, padding_size)}, destination};
   headers_[size_++].msg_hdr = {.msg_name = &entry.destination,
                                .msg_namelen = destination.get_size(),
                                .msg_iov = entry.segments.data(),
@@ -88,13 +91,20 @@ iovec SendBatch::copy_payload(std::span<const std::uint8_t> payload, std::size_t
 }
 
 bool SendBatch::send_unsegmented(int descriptor, std::size_t index) const {
-  const SocketAddress& destination = entries_[index].destination;
-  const msghdr& header = headers_[index].msg_hdr;
-  return std::ranges::all_of(
-      std::span(header.msg_iov, header.msg_iovlen), [&](const iovec& segment) {
-        return ::sendto(descriptor, segment.iov_base, segment.iov_len, MSG_DONTWAIT,
-                        &destination.generic, destination.get_size()) >= 0;
-      });
+  const SocketAddress& destination = get_destination(index);
+  return std::ranges::all_of(get_segments(index), [&](const iovec& segment) {
+    return ::sendto(descriptor, segment.iov_base, segment.iov_len, MSG_DONTWAIT,
+                    &destination.generic, destination.get_size()) >= 0;
+  });
+}
+
+void SendBatch::erase_messages(MessageSet messages) {
+  const std::size_t previous_size = std::exchange(size_, 0);
+  for (std::size_t index = 0; index < previous_size; ++index) {
+    if (messages[index]) continue;
+    headers_[size_] = headers_[index];
+    tokens_[size_++] = tokens_[index];
+  }
 }
 
 int SendBatch::send_messages(int descriptor, std::size_t first_index) {

@@ -4,6 +4,7 @@
 #include <sys/socket.h>
 
 #include <array>
+#include <bitset>
 #include <cstdint>
 #include <optional>
 #include <span>
@@ -14,9 +15,14 @@
 
 namespace synctree {
 
-inline constexpr std::size_t kBatchCapacity = 64;
+inline constexpr std::size_t kBatchCapacity = 32;
 /// Above the Ethernet MTU, and not a power of two, which would map all buffers to few cache sets.
 inline constexpr std::size_t kMaxDatagramSize = 1984;
+/// A Delay_Resp and a Follow_Up.
+inline constexpr std::size_t kMaxSegmentCount = 2;
+
+/// Indexes of messages in a batch.
+using MessageSet = std::bitset<kBatchCapacity>;
 
 /// Payload memory is left uninitialized, so only the pages in use become resident.
 class ReceiveBatch {
@@ -33,9 +39,10 @@ class ReceiveBatch {
     const SocketAddress& source = entries_[index].source;
     const auto event_port =
         static_cast<std::uint16_t>(source.get_port() - (channel == Channel::kEvent ? 0 : 1));
-    return {{source.get_ip_address(), event_port},
-            channel,
-            {payloads_[index].data(), headers_[index].msg_len}};
+    return {{source.get_ip_address(), event_port}, channel, get_payload(index)};
+  }
+  [[nodiscard]] std::span<const std::uint8_t> get_payload(std::size_t index) const {
+    return {payloads_[index].data(), headers_[index].msg_len};
   }
   /// Returns the time since the epoch of the PHC or of CLOCK_REALTIME, if the message has it.
   [[nodiscard]] std::optional<Duration> find_timestamp(std::size_t index, TimestampMode mode);
@@ -86,17 +93,24 @@ class SendBatch {
   [[nodiscard]] bool send_unsegmented(int descriptor, std::size_t index) const;
   /// Sends from `first_index` on. Returns the result of sendmmsg.
   int send_messages(int descriptor, std::size_t first_index);
+  /// Renumbers the remaining messages. Nothing may be appended until `clear`.
+  void erase_messages(MessageSet messages);
   void clear() { size_ = payload_size_ = segment_search_index_ = 0; }
 
   [[nodiscard]] std::size_t size() const { return size_; }
   [[nodiscard]] bool is_full() const { return size_ == kBatchCapacity; }
-  [[nodiscard]] TimestampToken get_token(std::size_t index) const { return entries_[index].token; }
+  [[nodiscard]] TimestampToken get_token(std::size_t index) const { return tokens_[index]; }
+  [[nodiscard]] const SocketAddress& get_destination(std::size_t index) const {
+    return *static_cast<const SocketAddress*>(headers_[index].msg_hdr.msg_name);
+  }
+  [[nodiscard]] std::span<const iovec> get_segments(std::size_t index) const {
+    return {headers_[index].msg_hdr.msg_iov, headers_[index].msg_hdr.msg_iovlen};
+  }
   [[nodiscard]] msghdr& get_header(std::size_t index) { return headers_[index].msg_hdr; }
 
  private:
   struct Entry {
-    TimestampToken token;
-    std::array<iovec, 2> segments;
+    std::array<iovec, kMaxSegmentCount> segments;
     SocketAddress destination;
     ControlMessage<std::uint16_t> segment_size;
   };
@@ -109,6 +123,7 @@ class SendBatch {
   std::size_t segment_search_index_ = 0;
   std::array<mmsghdr, kBatchCapacity> headers_{};
   std::array<Entry, kBatchCapacity> entries_{};
+  std::array<TimestampToken, kBatchCapacity> tokens_{};
   std::array<std::uint8_t, kBatchCapacity * kMaxDatagramSize> payloads_;
 };
 

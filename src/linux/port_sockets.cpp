@@ -1,7 +1,6 @@
 #include "linux/port_sockets.hpp"
 
 #include <fmt/format.h>
-#include <linux/net_tstamp.h>
 #include <sys/socket.h>
 
 #include "core/text_format.hpp"
@@ -11,17 +10,6 @@
 
 namespace synctree {
 namespace {
-
-// The kernel doubles these sizes and charges about 1 KiB a packet. Transmit timestamps share the
-// receive buffer, and packets that wait for address resolution occupy the send buffer.
-constexpr int kServerReceiveBufferSize = 8 << 20;
-constexpr int kServerSendBufferSize = 32 << 20;
-
-/// Without CAP_NET_ADMIN, the kernel limits `size` to net.core.rmem_max or net.core.wmem_max.
-void set_buffer_size(const FileDescriptor& socket, int privileged_option, int option, int size) {
-  if (::setsockopt(socket.get(), SOL_SOCKET, privileged_option, &size, sizeof(size)) == 0) return;
-  set_socket_option(socket.get(), SOL_SOCKET, option, size, "cannot set the socket buffer size");
-}
 
 FileDescriptor create_socket(const RuntimeConfig& config, Role role, int dscp) {
   const int family = get_address_family(config.bind_endpoint.address);
@@ -34,10 +22,7 @@ FileDescriptor create_socket(const RuntimeConfig& config, Role role, int dscp) {
     set_socket_option(socket.get(), SOL_IPV6, IPV6_V6ONLY, 0, "IPV6_V6ONLY");
     set_socket_option(socket.get(), SOL_IPV6, IPV6_TCLASS, traffic_class, "IPV6_TCLASS");
   }
-  if (role != Role::kRadio) {
-    set_buffer_size(socket, SO_RCVBUFFORCE, SO_RCVBUF, kServerReceiveBufferSize);
-    set_buffer_size(socket, SO_SNDBUFFORCE, SO_SNDBUF, kServerSendBufferSize);
-  }
+  if (role != Role::kRadio) set_server_buffer_sizes(socket.get());
   if (const std::string& name = config.interface_name; !name.empty()) {
     const auto description = fmt::format("cannot bind to interface '{}'", name);
     check_system_call(
@@ -62,23 +47,13 @@ void bind_socket(const FileDescriptor& socket, const RuntimeConfig& config, Chan
     set_socket_option(socket.get(), SOL_SOCKET, SO_REUSEPORT, 1, "SO_REUSEPORT");
 }
 
-int compute_timestamping_flags(TimestampMode mode) {
-  constexpr int kHardwareFlags =
-      SOF_TIMESTAMPING_TX_HARDWARE | SOF_TIMESTAMPING_RX_HARDWARE | SOF_TIMESTAMPING_RAW_HARDWARE;
-  constexpr int kSoftwareFlags =
-      SOF_TIMESTAMPING_TX_SOFTWARE | SOF_TIMESTAMPING_RX_SOFTWARE | SOF_TIMESTAMPING_SOFTWARE;
-  return (mode == TimestampMode::kHardware ? kHardwareFlags : kSoftwareFlags) |
-         SOF_TIMESTAMPING_OPT_ID | SOF_TIMESTAMPING_OPT_TSONLY;
-}
-
 }  // namespace
 
 PortSockets::PortSockets(const RuntimeConfig& config, Role role, std::uint32_t worker_index)
     : event_socket_(create_socket(config, role, config.event_dscp)),
       general_socket_(create_socket(config, role, config.general_dscp)),
-      timestamping_flags_(compute_timestamping_flags(config.timestamp_mode)) {
-  set_socket_option(event_socket_.get(), SOL_SOCKET, SO_TIMESTAMPING, timestamping_flags_,
-                    "SO_TIMESTAMPING");
+      timestamping_flags_(compute_timestamping_flags(config.timestamp_mode, config.raw_frames)) {
+  set_timestamping_flags(event_socket_.get(), timestamping_flags_);
   // For packets that it may not fragment, the kernel skips its shared IP ID counters.
   set_socket_option(event_socket_.get(), SOL_IP, IP_MTU_DISCOVER, IP_PMTUDISC_PROBE,
                     "IP_MTU_DISCOVER");
@@ -88,9 +63,7 @@ PortSockets::PortSockets(const RuntimeConfig& config, Role role, std::uint32_t w
 }
 
 void PortSockets::restart_timestamp_counter() {
-  for (const int flags : {timestamping_flags_ & ~SOF_TIMESTAMPING_OPT_ID, timestamping_flags_}) {
-    set_socket_option(event_socket_.get(), SOL_SOCKET, SO_TIMESTAMPING, flags, "SO_TIMESTAMPING");
-  }
+  synctree::restart_timestamp_counter(event_socket_.get(), timestamping_flags_);
 }
 
 void PortSockets::set_general_fragmentation(bool is_allowed) {

@@ -35,6 +35,11 @@ struct RuntimeConfig {
   /// A serving thread denies grants that would raise its CPU time above this share of one core. The
   /// rest absorbs grant requests and variation in the cost of a packet. See journal/admission.md.
   std::uint32_t max_cpu_percent = 75;
+  /// Sends to clients through AF_PACKET, which serves about 1.2 times as many on a core. It is off
+  /// by default because it needs CAP_NET_RAW and most packets then skip the output firewall. Turn
+  /// it on where a server is short of cores. It requires `interface_name` and a specific address in
+  /// `bind_endpoint`. See journal/raw-frames.md.
+  bool raw_frames = false;
   /// A server reads its sockets at least this often, which limits the latency of its replies.
   /// Timestamps are taken at the port, so that latency does not affect accuracy.
   Duration poll_interval = 4ms;
@@ -54,6 +59,7 @@ struct RuntimeConfig {
 struct RuntimeCounters {
   std::uint64_t send_failure_count = 0;
   std::uint64_t shed_request_count = 0;  ///< Delay_Req messages dropped in overload.
+  std::uint64_t raw_frame_count = 0;     ///< Sends through AF_PACKET.
   std::uint64_t missing_receive_timestamp_count = 0;
   std::uint64_t requested_transmit_timestamp_count = 0;
   std::uint64_t matched_transmit_timestamp_count = 0;
@@ -61,6 +67,7 @@ struct RuntimeCounters {
   RuntimeCounters& operator+=(const RuntimeCounters& other) {
     send_failure_count += other.send_failure_count;
     shed_request_count += other.shed_request_count;
+    raw_frame_count += other.raw_frame_count;
     missing_receive_timestamp_count += other.missing_receive_timestamp_count;
     requested_transmit_timestamp_count += other.requested_transmit_timestamp_count;
     matched_transmit_timestamp_count += other.matched_transmit_timestamp_count;

@@ -49,6 +49,7 @@ class ServerWorker final : private TransportHandler {
   void run_thread(const std::stop_token& stop_token);
   [[nodiscard]] std::unique_lock<std::mutex> lock_state() const;
 
+  void prefetch_source(const Endpoint& source) const override { server_.prefetch_client(source); }
   void handle_packet(Instant now, const IncomingPacket& packet) override;
   void handle_timestamp(TimestampToken token, OscillatorTime transmit_time) override;
   void handle_timeout(Instant now) override;

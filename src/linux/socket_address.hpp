@@ -21,6 +21,10 @@ inline constexpr IpAddress kIpv4AnyAddress{0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0xFF, 0
                                                                                          : AF_INET6;
 }
 
+[[nodiscard]] inline std::uint16_t get_port(const Endpoint& endpoint, Channel channel) {
+  return endpoint.event_port + (channel == Channel::kEvent ? 0 : 1);
+}
+
 union SocketAddress {
   sockaddr generic;
   sockaddr_in ipv4;
@@ -30,7 +34,7 @@ union SocketAddress {
   [[nodiscard]] static SocketAddress create(sa_family_t family, const Endpoint& endpoint,
                                             Channel channel) {
     const IpAddress& address = endpoint.address;
-    const std::uint16_t port = endpoint.event_port + (channel == Channel::kEvent ? 0 : 1);
+    const std::uint16_t port = synctree::get_port(endpoint, channel);
     SocketAddress result{};
     if (family == AF_INET) {
       result.ipv4 = {.sin_family = AF_INET, .sin_port = htons(port)};

@@ -7,6 +7,7 @@
 #include <cstring>
 
 #include "linux/file_descriptor.hpp"
+#include "linux/runtime_config.hpp"
 
 namespace synctree {
 
@@ -16,6 +17,15 @@ void set_socket_option(int socket, int level, int option, const Value& value,
                        std::string_view description) {
   check_system_call(::setsockopt(socket, level, option, &value, sizeof(value)), description);
 }
+
+/// Without CAP_NET_ADMIN, the kernel limits the sizes to net.core.rmem_max and net.core.wmem_max.
+void set_server_buffer_sizes(int socket);
+
+/// Returns SO_TIMESTAMPING flags. With `returns_frame`, a transmit timestamp comes with its packet.
+[[nodiscard]] int compute_timestamping_flags(TimestampMode mode, bool returns_frame);
+void set_timestamping_flags(int socket, int flags);
+/// Makes the kernel number transmit timestamps from zero again. `flags` are those of `socket`.
+void restart_timestamp_counter(int socket, int flags);
 
 /// One ancillary message for sendmsg.
 template <typename Value>

@@ -15,6 +15,8 @@ class TransmitTimestampTable {
  public:
   /// A packet waits at most 3 s for address resolution, so no timestamp arrives later than this.
   static constexpr Duration kTimestampTimeout = 4s;
+  static constexpr std::size_t kServerCapacity = 512;
+  static constexpr std::size_t kRadioCapacity = 16;
 
   /// `capacity` must be a power of two.
   explicit TransmitTimestampTable(std::size_t capacity) : entries_(capacity) {}

@@ -14,8 +14,6 @@ constexpr std::size_t kMaxEventPacketCount = 512;
 constexpr std::size_t kHandledPacketCost = 8;
 // A server's timeout serves at most 128 clients, so Sync and Delay_Req get equal shares of a poll.
 constexpr int kMaxTimeoutCount = 4;
-constexpr std::size_t kServerTableCapacity = 512;
-constexpr std::size_t kRadioTableCapacity = 16;
 // Longer than the longest Announce interval of G.8275.2.
 constexpr Duration kGeneralIdleTimeout = 1500ms;
 constexpr Duration kIdleGeneralPollInterval = 500ms;
@@ -55,11 +53,13 @@ Transport::Transport(const RuntimeConfig& config, Role role, std::uint32_t worke
       timestamp_mode_(config.timestamp_mode),
       is_server_(role != Role::kRadio),
       poll_interval_(config.poll_interval),
-      timestamp_table_(is_server_ ? kServerTableCapacity : kRadioTableCapacity),
+      timestamp_table_(is_server_ ? TransmitTimestampTable::kServerCapacity
+                                  : TransmitTimestampTable::kRadioCapacity),
       load_meter_(config.max_cpu_percent / 100.0) {
   if (config.transmit_timestamp_slot_count > 0) {
     pacer_ = std::make_unique<TransmitPacer>(config.transmit_timestamp_slot_count);
   }
+  if (config.raw_frames) frame_sender_ = std::make_unique<FrameSender>(config);
 }
 
 void Transport::poll_sockets() {
@@ -136,6 +136,9 @@ std::size_t Transport::receive_packets(Channel channel) {
   const std::size_t count = batch.receive_messages(sockets_.get_descriptor(channel));
   if (count == 0) return 0;
   load_meter_.record_work(count * kReceiveWork);
+  for (std::size_t index = 0; index < count; ++index) {
+    handler_.prefetch_source(batch.get_packet(index, channel).source);
+  }
   if (channel == Channel::kEvent) {
     oscillator_.prepare_conversion();
   } else {
@@ -163,19 +166,28 @@ std::size_t Transport::receive_packets(Channel channel) {
 }
 
 void Transport::receive_timestamps() {
-  if (!timestamp_table_.is_newest_pending()) return;
+  receive_timestamps(sockets_.get_descriptor(Channel::kEvent), timestamp_table_);
+  if (!frame_sender_) return;
+  receive_timestamps(frame_sender_->get_event_descriptor(), frame_sender_->get_timestamp_table());
+}
+
+void Transport::receive_timestamps(int descriptor, TransmitTimestampTable& table) {
+  if (!table.is_newest_pending()) return;
   ReceiveBatch& batch = buffers_.receive_batch;
   for (std::size_t count = kBatchCapacity; count == kBatchCapacity;) {
-    count = batch.receive_messages(sockets_.get_descriptor(Channel::kEvent), MSG_ERRQUEUE);
+    count = batch.receive_messages(descriptor, MSG_ERRQUEUE);
     load_meter_.record_work(count * kTimestampWork);
     if (count > 0) oscillator_.prepare_conversion();
     for (std::size_t index = 0; index < count; ++index) {
       const auto id = batch.find_timestamp_id(index);
       const auto transmit_time = read_timestamp(index, PacketDirection::kTransmit);
-      const TimestampToken token = id ? timestamp_table_.take_token(*id) : 0;
+      const TimestampToken token = id ? table.take_token(*id) : 0;
       if (pacer_) pacer_->release_slot(token);
       if (token == 0 || !transmit_time) continue;
       ++counters_.matched_transmit_timestamp_count;
+      if (frame_sender_ && (token & kClientTokenFlag) == 0) {
+        frame_sender_->learn_next_hop(batch.get_payload(index), poll_time_);
+      }
       handler_.handle_timestamp(token, *transmit_time);
     }
   }
@@ -233,6 +245,8 @@ void Transport::flush_event_packets() {
 
 void Transport::flush_batch(Channel channel) {
   SendBatch& batch = get_batch(channel);
+  load_meter_.record_work(batch.size() * kSendWork);
+  if (frame_sender_) send_raw_frames(channel);
   const int descriptor = sockets_.get_descriptor(channel);
   for (std::size_t index = 0; index < batch.size(); ++index) {
     const auto sent_count =
@@ -241,8 +255,19 @@ void Transport::flush_batch(Channel channel) {
     index += sent_count;
     if (index < batch.size()) handle_send_failure(channel, index);
   }
-  load_meter_.record_work(batch.size() * kSendWork);
   batch.clear();
+}
+
+void Transport::send_raw_frames(Channel channel) {
+  SendBatch& batch = get_batch(channel);
+  const MessageSet sent_messages = frame_sender_->send_messages(batch, channel, poll_time_);
+  counters_.raw_frame_count += sent_messages.count();
+  for (std::size_t index = 0; index < batch.size(); ++index) {
+    if (sent_messages[index] && batch.get_token(index) != 0) {
+      ++counters_.requested_transmit_timestamp_count;
+    }
+  }
+  batch.erase_messages(sent_messages);
 }
 
 void Transport::handle_send_failure(Channel channel, std::size_t index) {

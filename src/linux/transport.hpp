@@ -3,6 +3,7 @@
 
 #include <memory>
 
+#include "linux/frame_sender.hpp"
 #include "linux/load_meter.hpp"
 #include "linux/oscillator.hpp"
 #include "linux/packet_buffers.hpp"
@@ -16,6 +17,8 @@ namespace synctree {
 class TransportHandler {
  public:
   virtual ~TransportHandler() = default;
+  /// Called for every packet of a batch before the first of them is handled.
+  virtual void prefetch_source(const Endpoint& /*source*/) const {}
   virtual void handle_packet(Instant now, const IncomingPacket& packet) = 0;
   virtual void handle_timestamp(TimestampToken token, OscillatorTime transmit_time) = 0;
   virtual void handle_timeout(Instant now) = 0;
@@ -51,6 +54,7 @@ class Transport final : public PacketSink {
   std::size_t receive_packets(Channel channel);
   [[nodiscard]] bool is_general_poll_due(bool has_event_packets) const;
   void receive_timestamps();
+  void receive_timestamps(int descriptor, TransmitTimestampTable& table);
   [[nodiscard]] std::optional<OscillatorTime> read_timestamp(std::size_t index,
                                                              PacketDirection direction);
   /// Returns true if the handler's timeout is still due.
@@ -61,6 +65,7 @@ class Transport final : public PacketSink {
   void append_packet(SendBatch& batch, const OutgoingPacket& packet) const;
   void flush_event_packets();
   void flush_batch(Channel channel);
+  void send_raw_frames(Channel channel);
   void handle_send_failure(Channel channel, std::size_t index);
   void record_sends(std::size_t first_index, std::size_t count);
   [[nodiscard]] SendBatch& get_batch(Channel channel) {
@@ -83,6 +88,7 @@ class Transport final : public PacketSink {
   MonotonicTime general_packet_time_;  ///< Of the last general packet, sent or received.
   TransmitTimestampTable timestamp_table_;
   std::unique_ptr<TransmitPacer> pacer_;
+  std::unique_ptr<FrameSender> frame_sender_;
   LoadMeter load_meter_;
   RuntimeCounters counters_;
 };

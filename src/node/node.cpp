@@ -206,6 +206,10 @@ void Node::handle_packet(Instant now, const IncomingPacket& packet) {
   }
 }
 
+void Node::prefetch_client(const Endpoint& source) const {
+  if (implementation_->server_) implementation_->server_->prefetch_client(source);
+}
+
 void Node::handle_timestamp(TimestampToken token, OscillatorTime transmit_time) {
   Implementation& node = *implementation_;
   if ((token & kClientTokenFlag) == 0) {

@@ -34,6 +34,8 @@ class Node {
 
   /// `now` is read after the packet was received, and shortly before the call.
   void handle_packet(Instant now, const IncomingPacket& packet);
+  /// Optional. Starts to load the state that `handle_packet` needs for the client at `source`.
+  void prefetch_client(const Endpoint& source) const;
   void handle_timestamp(TimestampToken token, OscillatorTime transmit_time);
   /// Sends requests, selects the source and updates the clock. Pass all queued timestamps and
   /// packets first, then read `now`. A radio needs no wake-up other than this timeout.

@@ -21,6 +21,8 @@ class GrantTable {
   explicit GrantTable(std::uint64_t hash_seed);
 
   [[nodiscard]] Grantee* find_grantee(const Endpoint& endpoint);
+  /// Starts to load what `find_grantee` will read, so that the cache misses of a batch overlap.
+  void prefetch_grantee(const Endpoint& endpoint) const;
   /// Returns null if the slot is unused.
   [[nodiscard]] Grantee* find_slot(std::uint32_t slot_index);
   /// Returns the grantee with the earliest deadline, if that is not after `now`.

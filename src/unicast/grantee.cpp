@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <utility>
 
 #include "unicast/server_load.hpp"
 
@@ -17,6 +18,11 @@ constexpr Duration kMaxIdleTimeout = 64s;
 constexpr double kPromotedRateHz = 16;
 
 }  // namespace
+
+std::optional<RemoteTime> Grantee::take_transmit_time() {
+  if (reply_transmit_time == kNoTransmitTime) return std::nullopt;
+  return std::exchange(reply_transmit_time, kNoTransmitTime);
+}
 
 MonotonicTime Grantee::get_last_expiry() const {
   return std::max({announce.expiry, sync.expiry, delay_resp.expiry});

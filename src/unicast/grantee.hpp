@@ -35,6 +35,8 @@ struct Grant {
 /// The members that each Delay_Req uses come first, to share cache lines with the hash key.
 /// `no_unique_address` lets the members that follow use a member's tail padding.
 struct Grantee {
+  static constexpr RemoteTime kNoTransmitTime = RemoteTime::min();
+
   Endpoint endpoint;
   std::optional<SessionTlv> session;      ///< Absent for a standard client.
   std::uint16_t request_sequence_id = 0;  ///< Of the newest Delay_Req.
@@ -46,7 +48,8 @@ struct Grantee {
   MonotonicTime receive_time;                         ///< Of the last message of any type.
   RateLimiter request_limiter;
   /// The transmit time of the short-exchange reply `reply_sequence_id`, until it is reported.
-  std::optional<RemoteTime> reply_transmit_time;
+  /// Otherwise `kNoTransmitTime`, which is 8 bytes smaller than std::optional.
+  RemoteTime reply_transmit_time = kNoTransmitTime;
   [[no_unique_address]] Grant delay_resp;
   AdmissionRank rank = AdmissionRank::kStandbyRadio;  ///< Maintained by `GrantTable`.
   std::uint32_t work_rate = 0;                        ///< Maintained by `GrantTable`.
@@ -73,6 +76,8 @@ struct Grantee {
     return announce.is_valid(now) && (!session || !session->short_exchange || session->is_relay);
   }
 
+  /// Returns `reply_transmit_time`, if there is one, and clears it.
+  [[nodiscard]] std::optional<RemoteTime> take_transmit_time();
   [[nodiscard]] MonotonicTime get_last_expiry() const;
   /// A change between a standard and a synctree client cancels the grants of the former kind.
   void set_session(const std::optional<SessionTlv>& new_session);

@@ -45,7 +45,7 @@ void Server::reconfigure(const ServerConfig& config) { negotiator_.reconfigure(c
 void Server::set_snapshot(const ServiceSnapshot& snapshot) {
   if (snapshot.status.oscillator_epoch != snapshot_.status.oscillator_epoch) {
     table_.visit_grantees([&](Grantee& grantee) {
-      grantee.reply_transmit_time.reset();
+      grantee.reply_transmit_time = Grantee::kNoTransmitTime;
       grantee.generation = negotiator_.allocate_generation();
     });
   }
@@ -101,7 +101,7 @@ void Server::handle_timestamp(TimestampToken token, OscillatorTime transmit_time
   if (!snapshot_.serving || grantee == nullptr || grantee->generation != sync.generation) return;
   if (!grantee->uses_short_exchange()) {
     transmitter_.send_follow_up(*grantee, sync.sequence_id, transmit_time);
-  } else if (!grantee->reply_transmit_time ||
+  } else if (grantee->reply_transmit_time == Grantee::kNoTransmitTime ||
              static_cast<std::int16_t>(sync.sequence_id - grantee->reply_sequence_id) > 0) {
     grantee->reply_transmit_time = RemoteTime{transmit_time.time_since_epoch()};
     grantee->reply_sequence_id = sync.sequence_id;

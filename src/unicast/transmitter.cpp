@@ -1,7 +1,6 @@
 #include "unicast/transmitter.hpp"
 
 #include <algorithm>
-#include <utility>
 
 namespace synctree {
 namespace {
@@ -101,9 +100,8 @@ void Transmitter::send_short_reply(Grantee& grantee, const Message& request,
   message.type = MessageType::kSync;
   // twoStepFlag stays clear: no Follow_Up follows, so a transparent clock must correct the Sync.
   message.sequence_id = request.sequence_id;
-  message.reply =
-      ReplyTlv{to_remote_time(receive_time - correction),
-               std::exchange(grantee.reply_transmit_time, std::nullopt), grantee.reply_sequence_id};
+  message.reply = ReplyTlv{to_remote_time(receive_time - correction), grantee.take_transmit_time(),
+                           grantee.reply_sequence_id};
   message.status = snapshot_.status;
   port_.send_message(grantee.endpoint, message,
                      stamped ? make_token(grantee, request.sequence_id) : 0);

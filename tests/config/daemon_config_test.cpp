@@ -86,6 +86,8 @@ TEST(DaemonConfig, ErrorsNameTheLineAndKey) {
       {kRadio + "paths.control_socket = '" + std::string(200, 'x') + "'",
        "3: paths.control_socket must be at most 107 bytes"},
       {kRelay, "1: server.allowed_networks is required"},
+      {kRelay + "server = {allowed_networks = [], raw_frames = true}",
+       "3: server.raw_frames requires network.interface"},
       {kRelay + "server.allowed_networks = ['10.0.0.0/33']", "3: server.allowed_networks[0] must"},
       {kGrandmaster, "1: reference.source is required"},
       {kGrandmaster + "reference.source = 'kernel'", "3: reference.max_error_ns is required"},

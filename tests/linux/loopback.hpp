@@ -1,13 +1,19 @@
 // Loopback addresses and waiting, for tests with real sockets.
 #pragma once
 
+#include <net/if.h>
+#include <sched.h>
+#include <sys/ioctl.h>
 #include <unistd.h>
 
 #include "core/packet.hpp"
 #include "linux/event_loop.hpp"
+#include "linux/file_descriptor.hpp"
 #include "linux/socket_address.hpp"
 
 namespace synctree {
+
+constexpr IpAddress kIpv6Loopback{0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 1};
 
 /// The port depends on the process ID, so that tests can run in parallel. It is below the
 /// ephemeral range.
@@ -19,6 +25,17 @@ inline Endpoint make_loopback_endpoint(std::uint8_t host_index) {
   endpoint.address[14] = static_cast<std::uint8_t>(process_id / 2000);
   endpoint.address[15] = host_index;
   return endpoint;
+}
+
+/// Moves the process to a network namespace whose loopback interface has `mtu`.
+inline void enter_network_namespace(int mtu) {
+  check_system_call(::unshare(CLONE_NEWUSER | CLONE_NEWNET), "unshare");
+  const FileDescriptor socket(::socket(AF_INET, SOCK_DGRAM, 0));
+  ifreq request{{"lo"}};
+  request.ifr_mtu = mtu;
+  check_system_call(::ioctl(socket.get(), SIOCSIFMTU, &request), "SIOCSIFMTU");
+  request.ifr_flags = IFF_UP;
+  check_system_call(::ioctl(socket.get(), SIOCSIFFLAGS, &request), "SIOCSIFFLAGS");
 }
 
 /// Runs `loop` until `predicate` holds. Returns false after `timeout`.

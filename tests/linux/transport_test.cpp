@@ -2,126 +2,18 @@
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
-#include <net/if.h>
 #include <netinet/udp.h>
-#include <sched.h>
-#include <sys/ioctl.h>
-
-#include <map>
 
 #include "linux/socket_option.hpp"
-#include "loopback.hpp"
+#include "recording_port.hpp"
 #include "wire/message.hpp"
 
 namespace synctree {
 namespace {
 
-constexpr IpAddress kIpv6Loopback{0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 1};
-
-/// A transport that records what it receives.
-class RecordingPort final : private TransportHandler {
- public:
-  struct Packet {
-    Endpoint source;
-    Channel channel;
-    std::vector<std::uint8_t> payload;
-    OscillatorTime receive_time;
-  };
-
-  explicit RecordingPort(const RuntimeConfig& config, std::uint32_t worker_index = 0)
-      : endpoint(config.bind_endpoint),
-        oscillator(config, Role::kRelay),
-        transport(config, Role::kRelay, worker_index, oscillator, loop.get_packet_buffers(),
-                  *this) {}
-
-  /// The payload is the low byte of `token`.
-  void send_packet(const Endpoint& destination, TimestampToken token,
-                   Channel channel = Channel::kEvent) {
-    transport.send_packet(
-        {destination, channel, std::array{static_cast<std::uint8_t>(token)}, token});
-  }
-
-  bool poll_until(const std::function<bool()>& predicate) {
-    return wait_until(
-        loop,
-        [&] {
-          transport.poll_sockets();
-          return predicate();
-        },
-        10s);
-  }
-
-  Endpoint endpoint;
-  EventLoop loop;
-  Oscillator oscillator;
-  Transport transport;
-  std::function<void()> packet_callback = [] {};
-  std::function<void()> timestamp_callback = [] {};
-  std::vector<Packet> packets;
-  std::map<TimestampToken, OscillatorTime> transmit_times;
-
- private:
-  void handle_packet(Instant /*now*/, const IncomingPacket& packet) override {
-    packets.push_back({packet.source,
-                       packet.channel,
-                       {packet.payload.begin(), packet.payload.end()},
-                       packet.receive_time.value_or(OscillatorTime{})});
-    packet_callback();
-  }
-  void handle_timestamp(TimestampToken token, OscillatorTime time) override {
-    transmit_times[token] = time;
-    timestamp_callback();
-  }
-  void handle_timeout(Instant /*now*/) override {}
-  [[nodiscard]] MonotonicTime get_next_timeout() const override { return MonotonicTime::max(); }
-};
-
 class TransportTest : public testing::Test {
  protected:
-  /// The kernel enables receive timestamps asynchronously.
-  void SetUp() override {
-    RecordingPort probe({make_loopback_endpoint(3)});
-    ASSERT_TRUE(probe.poll_until([&] {
-      probe.send_packet(probe.endpoint, 1);
-      return !probe.packets.empty() && probe.packets.back().receive_time != OscillatorTime{};
-    }));
-  }
-
-  /// Expects the tokens 1 to `count`. Loopback delivers a packet before it sends the next, so each
-  /// transmit time is between two receive times.
-  static void expect_matched_timestamps(RecordingPort& source, RecordingPort& destination,
-                                        std::size_t count) {
-    ASSERT_TRUE(source.poll_until([&] { return source.transmit_times.size() == count; }));
-    ASSERT_TRUE(destination.poll_until([&] { return destination.packets.size() == count; }));
-    OscillatorTime previous_time;
-    for (const auto& packet : destination.packets) {
-      const OscillatorTime transmit_time = source.transmit_times.at(packet.payload[0]);
-      EXPECT_LE(transmit_time, packet.receive_time);
-      EXPECT_GT(transmit_time, std::exchange(previous_time, transmit_time));
-    }
-  }
-
-  /// Sends a Delay_Resp to both ports, and a Follow_Up to both when a timestamp arrives.
-  void expect_separate_general_datagrams() {
-    const std::vector<std::uint8_t> delay_resp(54, static_cast<int>(MessageType::kDelayResp));
-    const std::vector<std::uint8_t> follow_up(44, static_cast<int>(MessageType::kFollowUp));
-    const auto send_to_both = [&](std::span<const std::uint8_t> payload) {
-      for (const RecordingPort* port : {&sender, &receiver})
-        sender.transport.send_packet({port->endpoint, Channel::kGeneral, payload});
-    };
-    sender.timestamp_callback = [&] {
-      send_to_both(follow_up);
-      EXPECT_EQ(sender.loop.get_packet_buffers().general_batch.get_header(1).msg_iovlen, 2);
-    };
-    send_to_both(delay_resp);
-    sender.send_packet(make_loopback_endpoint(3), 1);
-    for (RecordingPort* port : {&sender, &receiver}) {
-      ASSERT_TRUE(port->poll_until([&] { return port->packets.size() == 2; }));
-      EXPECT_EQ(port->packets[0].payload, delay_resp);
-      EXPECT_EQ(port->packets[1].payload, follow_up);
-    }
-    EXPECT_EQ(sender.transport.get_counters().send_failure_count, 0);
-  }
+  void SetUp() override { wait_for_receive_timestamps(); }
 
   RecordingPort sender{{make_loopback_endpoint(1)}};
   RecordingPort receiver{{make_loopback_endpoint(2)}};
@@ -168,24 +60,13 @@ TEST_F(TransportTest, MatchesTimestampsAfterFailureThatConsumesAnId) {
 }
 
 TEST_F(TransportTest, JoinsFollowUpToTheDelayRespOfItsClient) {
-  expect_separate_general_datagrams();
+  expect_separate_general_datagrams(sender, receiver);
 }
 
 TEST_F(TransportTest, SendsJoinedMessagesSeparatelyIfSegmentationFails) {
   set_socket_option(sender.transport.get_sockets().get_descriptor(Channel::kGeneral), SOL_SOCKET,
                     SO_NO_CHECK, 1, "SO_NO_CHECK");
-  expect_separate_general_datagrams();
-}
-
-/// Moves the process to a network namespace whose loopback interface has `mtu`.
-void enter_network_namespace(int mtu) {
-  check_system_call(::unshare(CLONE_NEWUSER | CLONE_NEWNET), "unshare");
-  const FileDescriptor socket(::socket(AF_INET, SOCK_DGRAM, 0));
-  ifreq request{{"lo"}};
-  request.ifr_mtu = mtu;
-  check_system_call(::ioctl(socket.get(), SIOCSIFMTU, &request), "SIOCSIFMTU");
-  request.ifr_flags = IFF_UP;
-  check_system_call(::ioctl(socket.get(), SIOCSIFFLAGS, &request), "SIOCSIFFLAGS");
+  expect_separate_general_datagrams(sender, receiver);
 }
 
 TEST(TransportDeathTest, FragmentsGeneralPacketAboveTheMtu) {

@@ -1,0 +1,193 @@
+#include "linux/frame_sender.hpp"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
+
+#include <fstream>
+
+#include "recording_port.hpp"
+
+namespace synctree {
+namespace {
+
+constexpr int kEthernetMtu = 1500;
+
+RuntimeConfig make_raw_config(const Endpoint& endpoint) {
+  return {.bind_endpoint = endpoint, .interface_name = "lo", .raw_frames = true};
+}
+
+/// Prints the failed expectations of `test`, and exits with their number.
+[[noreturn]] void run_and_exit(const std::function<void()>& test) {
+  testing::TestPartResultArray failures;
+  const testing::ScopedFakeTestPartResultReporter reporter(&failures);
+  test();
+  for (int index = 0; index < failures.size(); ++index)
+    std::cerr << failures.GetTestPartResult(index);
+  std::_Exit(std::min(failures.size(), 100));
+}
+
+/// Runs `test` in a child process that has CAP_NET_RAW over its own loopback interface.
+void expect_success_in_namespace(int mtu, const std::function<void()>& test) {
+  const auto run_test = [&] {
+    enter_network_namespace(mtu);
+    // A raw frame has no cached route, so the kernel validates its loopback addresses.
+    for (const std::string name : {"route_localnet", "accept_local"}) {
+      ASSERT_TRUE(std::ofstream("/proc/sys/net/ipv4/conf/lo/" + name) << 1 << std::flush) << name;
+    }
+    test();
+  };
+  EXPECT_EXIT(run_and_exit(run_test), testing::ExitedWithCode(0), "");
+}
+
+/// Sends `count` event packets, checks their timestamps, and returns how many were raw frames.
+std::uint64_t send_event_packets(RecordingPort& sender, RecordingPort& receiver,
+                                 std::size_t count) {
+  const std::uint64_t previous_count = sender.transport.get_counters().raw_frame_count;
+  for (TimestampToken token = 1; token <= count; ++token)
+    sender.send_packet(receiver.endpoint, token);
+  expect_matched_timestamps(sender, receiver, count);
+  for (const auto& packet : receiver.packets) EXPECT_EQ(packet.source, sender.endpoint);
+  sender.transmit_times.clear();
+  receiver.packets.clear();
+  return sender.transport.get_counters().raw_frame_count - previous_count;
+}
+
+/// Repeats the batch, because a stall of the test can expire the next hop.
+void wait_for_raw_batch(RecordingPort& sender, RecordingPort& receiver) {
+  EXPECT_TRUE(
+      wait_until(sender.loop, [&] { return send_event_packets(sender, receiver, 100) == 100; }));
+}
+
+TEST(FrameSenderDeathTest, SendsStampedFramesAfterOneUdpPacket) {
+  for (const Endpoint& endpoint : {make_loopback_endpoint(1), Endpoint{kIpv6Loopback, 2000}}) {
+    expect_success_in_namespace(kEthernetMtu, [&] {
+      RecordingPort sender(make_raw_config(endpoint));
+      RecordingPort receiver({.bind_endpoint = {endpoint.address, 1500}});
+      wait_for_receive_timestamps();
+      EXPECT_EQ(send_event_packets(sender, receiver, 1), 0);
+      wait_for_raw_batch(sender, receiver);
+      const RuntimeCounters& counters = sender.transport.get_counters();
+      EXPECT_EQ(counters.matched_transmit_timestamp_count,
+                counters.requested_transmit_timestamp_count);
+    });
+  }
+}
+
+TEST(FrameSenderDeathTest, MatchesTimestampsOfBatchThatUsesBothSockets) {
+  expect_success_in_namespace(kEthernetMtu, [] {
+    RecordingPort sender(make_raw_config(make_loopback_endpoint(1)));
+    RecordingPort known_client({make_loopback_endpoint(2)});
+    RecordingPort new_client({make_loopback_endpoint(4)});
+    wait_for_receive_timestamps();
+    wait_for_raw_batch(sender, known_client);
+    for (TimestampToken token = 1; token <= 20; ++token) {
+      sender.send_packet((token % 2 == 0 ? known_client : new_client).endpoint, token);
+    }
+    ASSERT_TRUE(sender.poll_until([&] { return sender.transmit_times.size() == 20; }));
+    for (RecordingPort* client : {&known_client, &new_client}) {
+      ASSERT_TRUE(client->poll_until([&] { return client->packets.size() == 10; }));
+      expect_ordered_timestamps(sender, *client);
+    }
+  });
+}
+
+TEST(FrameSenderDeathTest, DeliversJoinedMessagesAsSeparateDatagrams) {
+  expect_success_in_namespace(kEthernetMtu, [] {
+    RecordingPort sender(make_raw_config(make_loopback_endpoint(1)));
+    RecordingPort receiver({make_loopback_endpoint(2)});
+    wait_for_receive_timestamps();
+    wait_for_raw_batch(sender, receiver);
+    expect_separate_general_datagrams(sender, receiver);
+  });
+}
+
+TEST(FrameSenderDeathTest, UsesUdpAfterFailedFrameAndThenResumes) {
+  expect_success_in_namespace(300, [] {
+    RecordingPort sender(make_raw_config(make_loopback_endpoint(1)));
+    RecordingPort receiver({make_loopback_endpoint(2)});
+    wait_for_receive_timestamps();
+    wait_for_raw_batch(sender, receiver);
+    const std::vector<std::uint8_t> long_payload(400, 1);
+    for (const Channel channel : {Channel::kEvent, Channel::kGeneral}) {
+      sender.transport.send_packet({receiver.endpoint, channel, long_payload});
+    }
+    sender.transport.flush_packets();
+    ASSERT_TRUE(receiver.poll_until([&] { return !receiver.packets.empty(); }));
+    EXPECT_EQ(receiver.packets.at(0).payload, long_payload);
+    EXPECT_EQ(sender.transport.get_counters().send_failure_count, 1);
+    receiver.packets.clear();
+    wait_for_raw_batch(sender, receiver);
+  });
+}
+
+TEST(FrameSenderDeathTest, SendsToParentsByUdp) {
+  expect_success_in_namespace(kEthernetMtu, [] {
+    RecordingPort sender(make_raw_config(make_loopback_endpoint(1)));
+    for (TimestampToken token = 1; token <= 3; ++token) {
+      sender.send_packet(make_loopback_endpoint(2), token | kClientTokenFlag);
+      ASSERT_TRUE(sender.poll_until([&] { return sender.transmit_times.size() == token; }));
+    }
+    EXPECT_EQ(sender.transport.get_counters().raw_frame_count, 0);
+  });
+}
+
+TEST(FrameSenderDeathTest, NamesTheMissingCapability) {
+  const auto create_unprivileged_sender = [] {
+    check_system_call(::unshare(CLONE_NEWUSER), "unshare");
+    EXPECT_THAT([] { return FrameSender(make_raw_config(make_loopback_endpoint(1))); },
+                testing::ThrowsMessage<std::system_error>(testing::HasSubstr("CAP_NET_RAW")));
+  };
+  EXPECT_EXIT(run_and_exit(create_unprivileged_sender), testing::ExitedWithCode(0), "");
+}
+
+/// Returns the frame in which the kernel sends `payload` from `endpoint` to itself.
+std::vector<std::uint8_t> capture_kernel_frame(const Endpoint& endpoint,
+                                               std::span<const std::uint8_t> payload) {
+  const PortSockets sockets(make_raw_config(endpoint), Role::kRadio);
+  const int socket = sockets.get_descriptor(Channel::kEvent);
+  const sa_family_t family = get_address_family(endpoint.address);
+  constexpr int kAutoFlowLabelOption = 70;  // The C library does not define IPV6_AUTOFLOWLABEL.
+  if (family == AF_INET6)
+    set_socket_option(socket, SOL_IPV6, kAutoFlowLabelOption, 0, "IPV6_AUTOFLOWLABEL");
+  EventLoop loop;
+  PacketBuffers& buffers = loop.get_packet_buffers();
+  buffers.event_batch.append_message(SocketAddress::create(family, endpoint, Channel::kEvent),
+                                     payload);
+  EXPECT_EQ(buffers.event_batch.send_messages(socket, 0), 1);
+  EXPECT_TRUE(wait_until(
+      loop, [&] { return buffers.receive_batch.receive_messages(socket, MSG_ERRQUEUE) > 0; }));
+  const auto frame = buffers.receive_batch.get_payload(0);
+  return {frame.begin(), frame.end()};
+}
+
+TEST(FrameHeaderTest, WritesTheBytesThatTheKernelWrites) {
+  const std::vector<std::uint8_t> payload(44, 0xA5);
+  const Endpoint ipv4_endpoint = make_loopback_endpoint(1);
+  const std::uint16_t port = ipv4_endpoint.event_port;
+  for (const IpAddress& address : {ipv4_endpoint.address, kIpv6Loopback}) {
+    const auto kernel_frame = capture_kernel_frame({address, port}, payload);
+    const FrameHeader header{{}, {}, RuntimeConfig{}.event_dscp, address, address, port, port};
+    std::vector<std::uint8_t> frame(kernel_frame.size());
+    ByteWriter writer(frame);
+    write_frame_header(writer, header, payload.size());
+    const auto header_bytes = writer.get_written_bytes();
+    writer.write_bytes(payload);
+    EXPECT_EQ(frame, kernel_frame);
+    EXPECT_EQ(parse_frame_header(kernel_frame), header);
+    EXPECT_FALSE(parse_frame_header(header_bytes.first(header_bytes.size() - 5)));
+  }
+}
+
+TEST(FrameHeaderTest, RejectsFramesThatAreNotPlainUdp) {
+  const auto udp_frame =
+      capture_kernel_frame(make_loopback_endpoint(1), std::array<std::uint8_t, 44>{});
+  // A VLAN tag, IP options, and IPsec.
+  for (const auto& [offset, value] : {std::pair{12, 0x81}, {14, 0x46}, {23, IPPROTO_ESP}}) {
+    auto frame = udp_frame;
+    frame.at(offset) = value;
+    EXPECT_FALSE(parse_frame_header(frame)) << "offset " << offset;
+  }
+}
+
+}  // namespace
+}  // namespace synctree

@@ -1,0 +1,69 @@
+#include "linux/next_hop_cache.hpp"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+namespace synctree {
+namespace {
+
+using testing::Pointee;
+
+constexpr MacAddress kFirstRouter{2, 0, 0, 0, 0, 1};
+constexpr MacAddress kSecondRouter{2, 0, 0, 0, 0, 2};
+constexpr MonotonicTime kStartTime{100s};
+constexpr unsigned kClientCount = 1000;
+
+IpAddress make_address(unsigned index) {
+  IpAddress address{};
+  boost::endian::store_big_u32(address.data(), index);
+  return address;
+}
+
+class NextHopCacheTest : public testing::Test {
+ protected:
+  NextHopCacheTest() {
+    for (unsigned index = 0; index < kClientCount; ++index) {
+      cache.store_next_hop(make_address(index), kFirstRouter, kStartTime);
+    }
+  }
+
+  [[nodiscard]] unsigned count_valid_entries(MonotonicTime now) const {
+    unsigned count = 0;
+    for (unsigned index = 0; index < kClientCount; ++index) {
+      if (cache.find_next_hop(make_address(index), now) != nullptr) ++count;
+    }
+    return count;
+  }
+
+  NextHopCache cache{1};
+};
+
+TEST_F(NextHopCacheTest, FindsOnlyStoredAddresses) {
+  EXPECT_THAT(cache.find_next_hop(make_address(7), kStartTime), Pointee(kFirstRouter));
+  EXPECT_EQ(cache.find_next_hop(make_address(kClientCount), kStartTime), nullptr);
+}
+
+TEST_F(NextHopCacheTest, SpreadsTheExpiriesOfEntriesStoredTogether) {
+  EXPECT_EQ(count_valid_entries(kStartTime + 999ms), kClientCount);
+  EXPECT_NEAR(count_valid_entries(kStartTime + 1500ms), 500, 100);
+  EXPECT_EQ(count_valid_entries(kStartTime + 2s), 0);
+}
+
+TEST_F(NextHopCacheTest, OneReroutedClientRemovesAllEntriesWithItsPreviousNextHop) {
+  const IpAddress other_client = make_address(kClientCount);
+  cache.store_next_hop(other_client, kSecondRouter, kStartTime);
+  cache.store_next_hop(make_address(7), kSecondRouter, kStartTime);
+  EXPECT_EQ(count_valid_entries(kStartTime), 1);
+  EXPECT_THAT(cache.find_next_hop(make_address(7), kStartTime), Pointee(kSecondRouter));
+  EXPECT_THAT(cache.find_next_hop(other_client, kStartTime), Pointee(kSecondRouter));
+}
+
+TEST_F(NextHopCacheTest, DoesNotGrowWithClientsThatHaveLeft) {
+  for (unsigned index = 0; index < 100 * kClientCount; ++index) {
+    cache.store_next_hop(make_address(index), kFirstRouter, kStartTime + index * 10ms);
+  }
+  EXPECT_LT(cache.get_capacity(), kClientCount);
+}
+
+}  // namespace
+}  // namespace synctree
