@@ -22,6 +22,8 @@ struct LoadConfig {
   /// Grant requests per second from further addresses, after the warm-up.
   std::uint32_t flood_rate_hz = 0;
   bool short_exchange = false;
+  /// Each request gets a new phase, so its interval is from 0 to 2 periods, like that of ptp4l.
+  bool random_intervals = false;
   std::uint32_t thread_count = 1;
   int warmup_s = 3;
   int duration_s = 5;

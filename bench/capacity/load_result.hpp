@@ -17,6 +17,7 @@ struct LoadResult {
   std::vector<float> latencies_ms;
   std::vector<float> sync_delays_us;  ///< Receive time minus the server's transmit timestamp.
   double max_schedule_lag_s = 0;      ///< How far the generator itself fell behind.
+  double cpu_time_s = 0;              ///< Of the whole generator.
 
   void merge_result(const LoadResult& other) {
     granted_count += other.granted_count;

@@ -32,13 +32,12 @@ class LoadWorker {
         sockets_(config, thread_index),
         flood_port_(make_port_config(config, config.client_count), sockets_),
         random_(config.seed * config.thread_count + thread_index) {
-    std::uniform_int_distribution<std::int64_t> phase_ns(0, kRoundDuration.count() - 1);
     for (auto index = thread_index; index < config.client_count; index += config.thread_count) {
       clients_.emplace_back(context_, make_port_config(config, index), sockets_,
                             index < config.standby_count);
-      schedule_.emplace_back(phase_ns(random_), index);
+      schedule_.emplace_back(0, index);
     }
-    std::ranges::sort(schedule_);
+    draw_phases();
     const std::size_t sample_count = clients_.size() * config.get_measured_round_count();
     context_.result.latencies_ms.reserve(sample_count);
     context_.result.sync_delays_us.reserve(sample_count + clients_.size());
@@ -65,6 +64,12 @@ class LoadWorker {
   }
 
  private:
+  void draw_phases() {
+    std::uniform_int_distribution<std::int64_t> phase_ns(0, kRoundDuration.count() - 1);
+    for (auto& [phase, client_index] : schedule_) phase = Duration{phase_ns(random_)};
+    std::ranges::sort(schedule_);
+  }
+
   /// Starts at most one batch. Returns true if more may be due.
   bool start_due_exchanges(Duration now) {
     for (std::size_t count = 0; count < kBatchCapacity; ++count) {
@@ -76,7 +81,9 @@ class LoadWorker {
       sockets_.select_client(client_index);
       get_client(client_index).start_round(round_, now);
       schedule_index_ = (schedule_index_ + 1) % schedule_.size();
-      if (schedule_index_ == 0) ++round_;
+      if (schedule_index_ != 0) continue;
+      ++round_;
+      if (context_.config.random_intervals) draw_phases();
     }
     return true;
   }
@@ -130,6 +137,7 @@ LoadResult generate_load(const LoadConfig& config) {
   }
   LoadResult total;
   for (auto& result : results) total.merge_result(result.get());
+  total.cpu_time_s = to_seconds(read_clock(CLOCK_PROCESS_CPUTIME_ID));
   return total;
 }
 

@@ -4,6 +4,7 @@
 #include <iostream>
 #include <nlohmann/json.hpp>
 
+#include "bench/common/quantile.hpp"
 #include "config/sa_file.hpp"
 #include "core/text_format.hpp"
 #include "linux/socket_address.hpp"
@@ -13,15 +14,7 @@
 namespace synctree::bench {
 namespace {
 
-/// Reorders `values`. Returns null if there are none.
-nlohmann::json compute_quantile(std::vector<float>& values, double probability) {
-  if (values.empty()) return nullptr;
-  const auto position = values.begin() + std::lround(probability * (values.size() - 1));
-  std::ranges::nth_element(values, position);
-  return *position;
-}
-
-nlohmann::json summarize_result(const LoadConfig& config, LoadResult result) {
+nlohmann::json summarize_result(const LoadConfig& config, const LoadResult& result) {
   const double round_count = config.get_measured_round_count();
   const bool has_grants = result.granted_count > 0;
   return {{"granted_count", result.granted_count},
@@ -31,6 +24,7 @@ nlohmann::json summarize_result(const LoadConfig& config, LoadResult result) {
           {"exchange_ratio",
            has_grants ? result.exchange_count / round_count / result.granted_count : 0},
           {"min_client_ratio", has_grants ? result.min_client_exchange_count / round_count : 0},
+          {"generator_cores", result.cpu_time_s / (config.warmup_s + config.duration_s)},
           {"max_schedule_lag_s", result.max_schedule_lag_s},
           {"sync_delay_p1_us", compute_quantile(result.sync_delays_us, 0.01)},
           {"sync_delay_p50_us", compute_quantile(result.sync_delays_us, 0.5)},
@@ -64,6 +58,7 @@ int run_command(int argc, char** argv) {
                  "Clients that are standby during the warm-up");
   app.add_option("--flood-rate-hz", config.flood_rate_hz, "Further grant requests per second");
   app.add_flag("--short-exchange", config.short_exchange, "Act as synctree clients of a relay");
+  app.add_flag("--random-intervals", config.random_intervals, "Draw a new phase for each request");
   app.add_option("--threads", config.thread_count, "Thread count")->check(CLI::Range(1, 256));
   app.add_option("--warmup-s", config.warmup_s, "Unmeasured seconds")->check(CLI::Range(2, 60));
   app.add_option("--duration-s", config.duration_s, "Measured seconds")->check(CLI::Range(1, 3600));

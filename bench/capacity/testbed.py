@@ -1,19 +1,19 @@
 """Two network namespaces joined by veth, and the servers and the load that run in them."""
 
-import ctypes
 import json
 import os
 import secrets
-import socket
 import subprocess
 import sys
 import tempfile
 import time
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator
 from contextlib import AbstractContextManager, contextmanager
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
+
+from processes import Process, measure_cpu_use, pin_command, set_socket_buffer_sizes, start_process
 
 BUILD_DIRECTORY = Path(
     os.environ.get("SYNCTREE_BUILD_DIRECTORY", Path(__file__).parents[2] / "build")
@@ -32,7 +32,6 @@ SERVER_TABLE = '[server]\nallowed_networks = ["10.0.0.0/8"]\n'
 WARMUP_S = 5
 MAX_CLIENTS = 1_000_000
 NAMESPACE_VARIABLE = "SYNCTREE_CAPACITY_NAMESPACE"
-PIDFD_GETFD_SYSCALL = 438
 PTP4L_BUFFER_SIZE = 8 << 20
 
 PTP4L_CONFIG = """[global]
@@ -50,7 +49,6 @@ fault_reset_interval ASAP
 use_syslog 0
 """
 
-Process = subprocess.Popen[bytes]
 Result = dict[str, Any]
 
 
@@ -63,15 +61,6 @@ def enter_namespace() -> None:
         os.environ[NAMESPACE_VARIABLE] = "1"
         command = ["unshare", "--map-root-user", "--net", sys.executable, *sys.argv]
         os.execvp(command[0], command)
-
-
-@contextmanager
-def start_process(command: Sequence[object], **options: Any) -> Iterator[Process]:
-    with subprocess.Popen([str(word) for word in command], **options) as process:
-        try:
-            yield process
-        finally:
-            process.kill()
 
 
 @contextmanager
@@ -92,47 +81,23 @@ def format_parent(role: str) -> str:
     return f'[[parent]]\naddress = "{address}"\nport = {port}\n'
 
 
-def pin_command(cpus: Sequence[int], *command: object) -> list[str]:
-    return ["taskset", "--cpu-list", ",".join(map(str, cpus)), *map(str, command)]
+@dataclass(frozen=True)
+class Settings:
+    """What all trials of one benchmark run share."""
 
-
-def read_cpu_time_s(process: Process) -> float:
-    paths = Path(f"/proc/{process.pid}/task").glob("*/schedstat")
-    return sum(int(path.read_text().split()[0]) for path in paths) * 1e-9
-
-
-def measure_cpu_use(process: Process, duration_s: float) -> float:
-    """Return the mean number of cores that `process` uses in the next `duration_s`."""
-    start_cpu_s, start_s = read_cpu_time_s(process), time.monotonic()
-    time.sleep(duration_s)
-    return (read_cpu_time_s(process) - start_cpu_s) / (time.monotonic() - start_s)
-
-
-def read_private_memory_bytes(process: Process) -> int:
-    """Return the anonymous memory: heap, stacks and modified pages of libraries."""
-    words = Path(f"/proc/{process.pid}/smaps_rollup").read_text().split()
-    return int(words[words.index("Anonymous:") + 1]) * 1024
-
-
-def enlarge_socket_buffers(process: Process) -> None:
-    """ptp4l has no option for SO_RCVBUF, and net.core.rmem_default is host-wide."""
-    libc = ctypes.CDLL(None, use_errno=True)
-    with open(os.pidfd_open(process.pid), "rb") as pidfd:
-        for path in Path(f"/proc/{process.pid}/fd").iterdir():
-            if not os.readlink(path).startswith("socket:"):
-                continue
-            descriptor = libc.syscall(PIDFD_GETFD_SYSCALL, pidfd.fileno(), int(path.name), 0)
-            if descriptor < 0:
-                raise OSError(ctypes.get_errno(), f"pidfd_getfd failed for {path}")
-            with socket.socket(fileno=descriptor) as duplicate:
-                for option in (socket.SO_RCVBUF, socket.SO_SNDBUF):
-                    duplicate.setsockopt(socket.SOL_SOCKET, option, PTP4L_BUFFER_SIZE)
+    core_count: int = 1
+    duration_s: int = 6
+    timestamp_slot_count: int = 0
+    key_algorithm: str | None = None
+    raw_frames: bool = False
+    random_intervals: bool = False
 
 
 @dataclass
 class Testbed:
     """The generator and the grandmaster run in this process's namespace."""
 
+    settings: Settings
     directory: Path
     server_namespace: list[str]
     server_cpus: list[int]
@@ -151,13 +116,18 @@ class Testbed:
         )
         return path
 
-    def write_relay_config(self, slot_count: int = 0, **server_settings: int) -> Path:
-        settings = {"max_clients": MAX_CLIENTS, "worker_count": len(self.server_cpus)}
-        lines = "".join(f"{key} = {value}\n" for key, value in (settings | server_settings).items())
+    def write_relay_config(self, **server_settings: int) -> Path:
+        table = {
+            "max_clients": MAX_CLIENTS,
+            "worker_count": self.settings.core_count,
+            "raw_frames": self.settings.raw_frames,
+            **server_settings,
+        }
+        lines = "".join(f"{key} = {json.dumps(value)}\n" for key, value in table.items())
         return self.write_config(
             "relay",
-            f"transmit_timestamp_slot_count = {slot_count}\n"
-            f"{format_parent('grandmaster')}{SERVER_TABLE}{lines}",
+            f"transmit_timestamp_slot_count = {self.settings.timestamp_slot_count}\n"
+            f'interface = "server"\n{format_parent("grandmaster")}{SERVER_TABLE}{lines}',
         )
 
     def get_server_prefix(self) -> list[str]:
@@ -169,16 +139,8 @@ class Testbed:
             pin_command(self.generator_cpus), self.write_config("grandmaster", tables)
         )
 
-    def start_relay(
-        self, slot_count: int = 0, **server_settings: int
-    ) -> AbstractContextManager[Process]:
-        return start_daemon(
-            self.get_server_prefix(), self.write_relay_config(slot_count, **server_settings)
-        )
-
-    def start_radio(self) -> AbstractContextManager[Process]:
-        tables = format_parent("relay") + format_parent("grandmaster")
-        return start_daemon(pin_command(self.generator_cpus), self.write_config("radio", tables))
+    def start_relay(self, **server_settings: int) -> AbstractContextManager[Process]:
+        return start_daemon(self.get_server_prefix(), self.write_relay_config(**server_settings))
 
     @contextmanager
     def start_alternative_relay(self, packet_path: str) -> Iterator[Process]:
@@ -205,7 +167,8 @@ class Testbed:
         with start_process(self.server_namespace + command, stdout=subprocess.PIPE) as process:
             if not any(b"to MASTER" in line for line in process.stdout or ()):
                 raise RuntimeError("ptp4l exited before its port became a server")
-            enlarge_socket_buffers(process)
+            # ptp4l has no option for this, and net.core.rmem_default is host-wide.
+            set_socket_buffer_sizes(process, PTP4L_BUFFER_SIZE)
             yield process
 
     def run_load(self, server: Process, client_count: int, *options: object) -> Result:
@@ -218,14 +181,16 @@ class Testbed:
             f"--clients={client_count}",
             f"--threads={min(len(self.generator_cpus), 3 * len(self.server_cpus))}",
             f"--warmup-s={WARMUP_S}",
+            f"--duration-s={self.settings.duration_s}",
+            f"--random-intervals={self.settings.random_intervals}",
             f"--seed={time.time_ns()}",
             *options,
         )
         if self.sa_file:
             command.append(f"--sa-file={self.sa_file}")
         with start_process(command, stdout=subprocess.PIPE) as generator:
-            time.sleep(WARMUP_S + 0.5)
-            cores = measure_cpu_use(server, 2)
+            time.sleep(WARMUP_S)
+            cores = measure_cpu_use(server, self.settings.duration_s)
             result: Result = json.loads(generator.communicate()[0])
         exchange_rate_hz = 16 * result["granted_count"] * result["exchange_ratio"]
         return {
@@ -237,11 +202,11 @@ class Testbed:
 
 
 @contextmanager
-def create_testbed(server_core_count: int, key_algorithm: str | None = None) -> Iterator[Testbed]:
+def create_testbed(settings: Settings) -> Iterator[Testbed]:
     """Call `enter_namespace` first."""
     cpus = sorted(os.sched_getaffinity(0), reverse=True)
-    if not 0 < server_core_count < len(cpus):
-        sys.exit(f"--cores must be from 1 to {len(cpus) - 1}, got {server_core_count}")
+    if not 0 < settings.core_count < len(cpus):
+        sys.exit(f"--cores must be from 1 to {len(cpus) - 1}, got {settings.core_count}")
     holder_command = ["unshare", "--net", "sh", "-c", "echo; exec cat"]
     with (
         tempfile.TemporaryDirectory() as directory,
@@ -262,16 +227,17 @@ def create_testbed(server_core_count: int, key_algorithm: str | None = None) -> 
         subprocess.run(ip_command, input=generator_setup, text=True, check=True)
         subprocess.run(server_namespace + ip_command, input=server_setup, text=True, check=True)
         sa_file = None
-        if key_algorithm:
+        if settings.key_algorithm:
             sa_file = Path(directory) / "keys"
             sa_file.touch(0o600)
-            key_line = f"1 {key_algorithm} HEX:{secrets.token_hex(16)}"
+            key_line = f"1 {settings.key_algorithm} HEX:{secrets.token_hex(16)}"
             sa_file.write_text(f"[security_association]\nspp 1\n{key_line}\n")
         testbed = Testbed(
+            settings,
             Path(directory),
             server_namespace,
-            cpus[:server_core_count],
-            cpus[server_core_count:],
+            cpus[: settings.core_count],
+            cpus[settings.core_count :],
             sa_file,
         )
         with testbed.start_grandmaster():

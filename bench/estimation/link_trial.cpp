@@ -190,11 +190,4 @@ TrialResult run_trial(lab::Scenario scenario, std::uint64_t seed, bool print_tra
   return result;
 }
 
-double compute_quantile(std::vector<double> values, double fraction) {
-  if (values.empty()) return 0;
-  const auto index = std::lround(fraction * static_cast<double>(values.size() - 1));
-  std::ranges::nth_element(values, values.begin() + index);
-  return values[index];
-}
-
 }  // namespace synctree::bench

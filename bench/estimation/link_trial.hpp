@@ -3,6 +3,7 @@
 
 #include <vector>
 
+#include "bench/common/quantile.hpp"
 #include "estimation/link_estimator.hpp"
 #include "lab/model/scenario.hpp"
 
@@ -63,8 +64,5 @@ struct TrialResult {
 /// the lab excuses after a silent oscillator fault are not judged.
 [[nodiscard]] TrialResult run_trial(lab::Scenario scenario, std::uint64_t seed,
                                     bool print_trace = false);
-
-/// Returns the value at `fraction` of the sorted `values`, or 0 if there are none.
-[[nodiscard]] double compute_quantile(std::vector<double> values, double fraction);
 
 }  // namespace synctree::bench

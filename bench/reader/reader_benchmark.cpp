@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 #include <unistd.h>
 
+#include <thread>
+
 #include "clock/published_clock.hpp"
 #include "page/oscillator_check.hpp"
 #include "page/page_writer.hpp"
@@ -23,6 +25,8 @@ synctree_reader* open_locked_page(OscillatorKind kind, clockid_t clock_id) {
       .lock_expiry = OscillatorTime::max()};
   while (!clock.update(read_oscillator(), target)) {
   }
+  // Until the activation, a read takes the shorter path of a free-running clock.
+  std::this_thread::sleep_for(clock.get_record().activation_time - read_oscillator());
   synctree_reader* reader = nullptr;
   synctree_open((directory / "clock").c_str(), &reader);
   std::filesystem::remove_all(directory);
@@ -32,6 +36,15 @@ synctree_reader* open_locked_page(OscillatorKind kind, clockid_t clock_id) {
 void measure_clock_read(benchmark::State& state, clockid_t clock_id) {
   for ([[maybe_unused]] auto iteration : state) {
     benchmark::DoNotOptimize(read_posix_clock(clock_id));
+  }
+}
+
+/// The least that any rate-corrected clock does: two conversions, a multiplication and an addition.
+void measure_linear_map(benchmark::State& state, clockid_t clock_id) {
+  const Duration anchor = read_posix_clock(clock_id);
+  for ([[maybe_unused]] auto iteration : state) {
+    const Duration elapsed = read_posix_clock(clock_id) - anchor;
+    benchmark::DoNotOptimize(elapsed + round_to_duration(0.25 + 1e-6 * to_nanoseconds(elapsed)));
   }
 }
 
@@ -48,6 +61,7 @@ void measure_page_read(benchmark::State& state, OscillatorKind kind, clockid_t c
 }
 
 BENCHMARK_CAPTURE(measure_clock_read, monotonic_raw, CLOCK_MONOTONIC_RAW);
+BENCHMARK_CAPTURE(measure_linear_map, monotonic_raw, CLOCK_MONOTONIC_RAW);
 BENCHMARK_CAPTURE(measure_page_read, monotonic_raw, OscillatorKind::kMonotonicRaw,
                   CLOCK_MONOTONIC_RAW);
 // CLOCK_REALTIME takes the same path as a PHC, which includes the oscillator reset check.

@@ -3,9 +3,12 @@
 import json
 import subprocess
 
+import pytest
 
-def test_full_relay_denies_excess_clients_and_serves_its_grantees(source_directory):
-    command = [source_directory / "bench/capacity/run", "overload"]
+
+@pytest.mark.parametrize("path_options", [[], ["--raw-frames"]], ids=["udp", "raw_frames"])
+def test_full_relay_denies_excess_clients_and_serves_its_grantees(source_directory, path_options):
+    command = [source_directory / "bench/capacity/run", "overload", *path_options]
     options = ["--clients=50", "--duration-s=2", "--flood-rate-hz=2000"]
     results = json.loads(subprocess.check_output(command + options, timeout=300))
 

@@ -1,74 +1,115 @@
-#include <xdp/xsk.h>
+#include <linux/if_xdp.h>
+#include <net/if.h>
 
-#include <stdexcept>
+#include <atomic>
 
-#include "frame_builder.hpp"
+#include "frames.hpp"
+#include "linux/posix_clock.hpp"
 #include "udp_path.hpp"
 
 namespace synctree::bench {
 namespace {
 
-constexpr std::uint32_t kFrameCount = 256;
-constexpr std::uint32_t kFrameSize = XSK_UMEM__DEFAULT_FRAME_SIZE;
+constexpr std::uint32_t kChunkCount = kBatchCapacity;
+constexpr std::size_t kChunkSize = 4096;
+
+// Transmit metadata needs Linux 6.11. Debian 12's headers and libxdp do not have it.
+constexpr std::uint32_t kUmemMetadataFlag = 4;          // XDP_UMEM_TX_METADATA_LEN
+constexpr std::uint32_t kDescriptorMetadataOption = 2;  // XDP_TX_METADATA
+constexpr std::uint64_t kTimestampRequestFlag = 1;      // XDP_TXMD_FLAGS_TIMESTAMP
+
+/// xdp_umem_reg
+struct UmemRegistration {
+  void* address;
+  std::uint64_t size;
+  std::uint32_t chunk_size;
+  std::uint32_t headroom;
+  std::uint32_t flags;
+  std::uint32_t metadata_size;
+};
+
+/// xsk_tx_metadata, followed by its frame.
+struct alignas(kChunkSize) Chunk {
+  std::uint64_t flags;
+  std::int64_t completion_tai_ns;
+  std::uint64_t launch_time_ns;
+  std::array<std::uint8_t, kMaxDatagramSize> frame;
+};
 
 class AfXdpPath final : public UdpPath {
  public:
   explicit AfXdpPath(const RuntimeConfig& config) : UdpPath(config), source_(config.bind_endpoint) {
-    check_system_call(xsk_umem__create(&umem_, frames_.data(), sizeof(frames_), &fill_ring_,
-                                       &completion_ring_, nullptr),
-                      "xsk_umem__create");
-    const xsk_socket_config socket_config{.tx_size = kFrameCount,
-                                          .libxdp_flags = XSK_LIBXDP_FLAGS__INHIBIT_PROG_LOAD,
-                                          .bind_flags = XDP_COPY};
-    check_system_call(xsk_socket__create(&socket_, kInterfaceName, 0, umem_, nullptr,
-                                         &transmit_ring_, &socket_config),
-                      "xsk_socket__create");
-  }
-  ~AfXdpPath() override {
-    xsk_socket__delete(socket_);
-    xsk_umem__delete(umem_);
+    const int socket = socket_.get();
+    const UmemRegistration registration{chunks_.data(),    sizeof(chunks_),       kChunkSize, 0,
+                                        kUmemMetadataFlag, offsetof(Chunk, frame)};
+    set_socket_option(socket, SOL_XDP, XDP_UMEM_REG, registration, "XDP_UMEM_REG");
+    for (const int ring : {XDP_UMEM_FILL_RING, XDP_UMEM_COMPLETION_RING, XDP_TX_RING}) {
+      set_socket_option(socket, SOL_XDP, ring, kChunkCount, "cannot create an AF_XDP ring");
+    }
+    socklen_t size = sizeof(offsets_);
+    check_system_call(::getsockopt(socket, SOL_XDP, XDP_MMAP_OFFSETS, &offsets_, &size),
+                      "XDP_MMAP_OFFSETS");
+    transmit_ring_ =
+        map_ring(socket, offsets_.tx.desc + kChunkCount * sizeof(xdp_desc), XDP_PGOFF_TX_RING);
+    completion_ring_ = map_ring(socket, offsets_.cr.desc, XDP_UMEM_PGOFF_COMPLETION_RING);
+    const sockaddr_xdp address{AF_XDP, XDP_COPY, if_nametoindex(config.interface_name.c_str())};
+    check_system_call(::bind(socket, reinterpret_cast<const sockaddr*>(&address), sizeof(address)),
+                      "bind");
   }
 
   void send_packet(const OutgoingPacket& packet) override {
-    std::uint32_t index = 0;
-    if (xsk_ring_prod__reserve(&transmit_ring_, 1, &index) != 1)
-      throw std::runtime_error("the AF_XDP transmit ring is full");
-    const std::uint32_t frame_index = index % kFrameCount;
-    const auto frame = build_frame(source_, packet, frames_[frame_index]);
-    *xsk_ring_prod__tx_desc(&transmit_ring_, index) = {frame_index * kFrameSize,
-                                                       static_cast<std::uint32_t>(frame.size())};
-    xsk_ring_prod__submit(&transmit_ring_, 1);
-    if (packet.token != 0) transmit_times_.emplace_back(packet.token, oscillator.read_time());
-    if (++pending_count_ == kBatchCapacity) flush_packets(packet.channel);
+    const std::uint32_t index = queued_count_++ % kChunkCount;
+    tokens_[index] = packet.token;
+    chunks_[index].flags = packet.token != 0 ? kTimestampRequestFlag : 0;
+    const auto frame = build_frame(source_, packet, chunks_[index].frame);
+    reinterpret_cast<xdp_desc*>(transmit_ring_ + offsets_.tx.desc)[index] = {
+        index * kChunkSize + offsetof(Chunk, frame), static_cast<std::uint32_t>(frame.size()),
+        kDescriptorMetadataOption};
+    if (queued_count_ - completed_count_ == kChunkCount) flush_packets(packet.channel);
   }
 
   void flush_packets(Channel /*channel*/) override {
-    while (pending_count_ > 0) {
-      const auto result = ::send(xsk_socket__fd(socket_), nullptr, 0, MSG_DONTWAIT);
+    get_counter(transmit_ring_[offsets_.tx.producer]) = queued_count_;
+    while (get_counter(completion_ring_[offsets_.cr.producer]) != queued_count_) {
+      const auto result = ::send(socket_.get(), nullptr, 0, MSG_DONTWAIT);
       if (errno != EAGAIN) check_system_call(result, "AF_XDP send");
-      std::uint32_t index = 0;
-      const std::uint32_t count = xsk_ring_cons__peek(&completion_ring_, pending_count_, &index);
-      xsk_ring_cons__release(&completion_ring_, count);
-      pending_count_ -= count;
     }
+    for (; completed_count_ != queued_count_; ++completed_count_) {
+      const std::uint32_t index = completed_count_ % kChunkCount;
+      if (tokens_[index] == 0) continue;
+      tai_times_.emplace_back(tokens_[index], chunks_[index].completion_tai_ns);
+    }
+    get_counter(completion_ring_[offsets_.cr.consumer]) = completed_count_;
   }
 
   void receive_timestamps(Node& node) override {
+    oscillator.prepare_conversion();
     // A Follow_Up has no token, so the node does not extend the vector.
-    for (const auto& [token, time] : transmit_times_) node.handle_timestamp(token, time);
-    transmit_times_.clear();
+    for (const auto& [token, tai_time] : tai_times_) {
+      const auto time =
+          oscillator.convert_timestamp(tai_time - tai_offset_, PacketDirection::kTransmit);
+      if (time) node.handle_timestamp(token, *time);
+    }
+    tai_times_.clear();
   }
 
  private:
-  alignas(kFrameSize) std::array<std::array<std::uint8_t, kFrameSize>, kFrameCount> frames_{};
+  static std::atomic_ref<std::uint32_t> get_counter(std::uint8_t& first_byte) {
+    return std::atomic_ref(reinterpret_cast<std::uint32_t&>(first_byte));
+  }
+
+  std::array<Chunk, kChunkCount> chunks_{};
+  std::array<TimestampToken, kChunkCount> tokens_{};
   Endpoint source_;
-  xsk_umem* umem_ = nullptr;
-  xsk_socket* socket_ = nullptr;
-  xsk_ring_prod fill_ring_{};
-  xsk_ring_cons completion_ring_{};
-  xsk_ring_prod transmit_ring_{};
-  std::uint32_t pending_count_ = 0;
-  std::vector<std::pair<TimestampToken, OscillatorTime>> transmit_times_;
+  FileDescriptor socket_{check_system_call(::socket(AF_XDP, SOCK_RAW, 0), "AF_XDP socket")};
+  xdp_mmap_offsets offsets_{};
+  std::uint8_t* transmit_ring_ = nullptr;
+  std::uint8_t* completion_ring_ = nullptr;
+  std::uint32_t queued_count_ = 0;
+  std::uint32_t completed_count_ = 0;
+  Duration tai_offset_ =
+      std::chrono::round<std::chrono::seconds>(read_clock(CLOCK_TAI) - read_clock(CLOCK_REALTIME));
+  std::vector<std::pair<TimestampToken, Duration>> tai_times_;
 };
 
 }  // namespace

@@ -53,6 +53,7 @@ int run_command(int argc, char** argv) {
       {"segmentation", create_segmentation_path},
       {"io_uring", create_io_uring_path},
       {"af_packet", create_af_packet_path},
+      {"af_packet_ring", create_receive_ring_path},
       {"af_xdp", create_af_xdp_path}};
   std::string path_name;
   std::string config_path;

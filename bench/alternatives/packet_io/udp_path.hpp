@@ -52,7 +52,9 @@ PathPointer create_segmentation_path(const RuntimeConfig& config);
 PathPointer create_io_uring_path(const RuntimeConfig& config);
 /// Sends whole frames, with kernel timestamps. It bypasses routing and the firewall.
 PathPointer create_af_packet_path(const RuntimeConfig& config);
-/// Sends whole frames through an AF_XDP ring. It has no kernel timestamps, so it reads the clock.
+/// The same, and receives requests from a PACKET_RX_RING without a system call.
+PathPointer create_receive_ring_path(const RuntimeConfig& config);
+/// Sends whole frames through an AF_XDP ring in copy mode, which stamps their completion.
 PathPointer create_af_xdp_path(const RuntimeConfig& config);
 
 }  // namespace synctree::bench
