@@ -56,40 +56,43 @@ void FaultHistory::check_offer(MonotonicTime now, const LinkMap& link, const Tim
     incident_.reset();
     return;
   }
-  if (incident_->original_link) measure_displacement(now, *incident_->original_link, link);
-  if (incident_->original_clock) check_grandmaster(*incident_->original_clock, offer);
+  Incident& incident = *incident_;
+  const bool has_moved_back = incident.track_displacement(link) && now < probation_end_;
+  if (has_moved_back && !incident.is_reverted) incident.revert_faults();
+  incident.compare_offer(offer);
 }
 
-void FaultHistory::measure_displacement(MonotonicTime now, const LinkMap& original_link,
-                                        const LinkMap& link) {
+bool FaultHistory::Incident::track_displacement(const LinkMap& link) {
+  if (!original_link) return false;
   const Interval offset_ns = link.error_ns.shift(
-      to_nanoseconds(link.estimate - original_link.compute_estimate(link.anchor)));
-  if (std::abs(offset_ns.clamp(0)) > std::abs(incident_->displacement_ns)) {
-    incident_->displacement_ns = offset_ns.clamp(0);
-  }
+      to_nanoseconds(link.estimate - original_link->compute_estimate(link.anchor)));
+  if (std::abs(offset_ns.clamp(0)) > std::abs(displacement_ns))
+    displacement_ns = offset_ns.clamp(0);
   // A lasting fault never reduces the displacement, so a fault that halves it is the end.
-  const double threshold_ns = incident_->previous_displacement_ns / 2;
-  incident_->is_reverted |=
-      now < probation_end_ && ((threshold_ns > 0 && offset_ns.high < threshold_ns) ||
-                               (threshold_ns < 0 && offset_ns.low > threshold_ns));
+  const double threshold_ns = previous_displacement_ns / 2;
+  return (threshold_ns > 0 && offset_ns.high < threshold_ns) ||
+         (threshold_ns < 0 && offset_ns.low > threshold_ns);
 }
 
-void FaultHistory::check_grandmaster(HeldClock& original_clock, const TimeMap& offer) {
-  // The latest maps before a fault's detection may be wrong, so they cannot refuse its end.
-  if (const auto origin = original_clock.find_ramp_origin(offer)) {
-    original_clock.reset(origin);
-    incident_->is_reverted = true;
-  } else if (incident_->is_reverted) {
-    original_clock.reset(original_clock.get_fallback_checkpoint());
+void FaultHistory::Incident::revert_faults() {
+  is_reverted = true;
+  refused_offer.reset();
+  // The last maps before a fault's detection may be wrong, so they cannot refuse its end.
+  if (original_clock) original_clock->reset(original_clock->get_fallback_checkpoint());
+}
+
+void FaultHistory::Incident::compare_offer(const TimeMap& offer) {
+  if (!original_clock) return;
+  if (const auto origin = original_clock->find_ramp_origin(offer)) {
+    original_clock->reset(origin);
+    revert_faults();
   }
-  std::optional<TimeMap>& refused = incident_->refused_offer;
-  if (original_clock.is_distinct_from(offer)) {
-    refused = offer;
-  } else if (refused && are_distinct(offer, *refused)) {
-    refused.reset();
-  } else if (refused &&
-             offer.error_ns.get_width() < refused->extrapolate(offer.anchor).error_ns.get_width()) {
-    refused = offer;
+  if (original_clock->is_distinct_from(offer)) {
+    refused_offer = offer;
+  } else if (refused_offer && are_distinct(offer, *refused_offer)) {
+    refused_offer.reset();
+  } else if (refused_offer) {
+    refused_offer = merge_maps(offer, *refused_offer);
   }
 }
 

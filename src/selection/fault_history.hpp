@@ -51,10 +51,13 @@ class FaultHistory {
     std::optional<HeldClock> original_clock;  ///< Only if the parent is a grandmaster.
     /// Kept until the source moves, because an ageing interval grows to overlap any wrong offer.
     std::optional<TimeMap> refused_offer;
-  };
 
-  void measure_displacement(MonotonicTime now, const LinkMap& original_link, const LinkMap& link);
-  void check_grandmaster(HeldClock& original_clock, const TimeMap& offer);
+    /// Returns whether the latest fault has moved `link` back toward `original_link`.
+    bool track_displacement(const LinkMap& link);
+    void revert_faults();
+    /// Refuses a grandmaster's `offer`, or ends its refusal.
+    void compare_offer(const TimeMap& offer);
+  };
 
   MonotonicTime fault_time_ = MonotonicTime::min();
   MonotonicTime probation_end_ = MonotonicTime::min();
