@@ -33,17 +33,12 @@ bool is_timestamp_option(int level, int name) {
   return level == SOL_SOCKET && std::ranges::count(kNames, name) != 0;
 }
 
-/// Emulates SO_BINDTODEVICE. Of the host sockets that share a port, the kernel prefers the one that
-/// is connected to a packet's source.
-int bind_to_interface(int descriptor, std::string_view interface_name) {
+/// Emulates SO_BINDTODEVICE.
+int bind_to_interface(SimulatedSocket& socket, std::string_view interface_name) {
   const std::optional<NodeIndex> peer = parse_node_name(kLinkInterfacePrefix, interface_name);
   if (!peer) return 0;
-  const SharedState& state = get_device().get_state();
-  if (*peer >= state.get_node_count()) return fail_with_errno(ENODEV);
-  const sockaddr_in address{
-      AF_INET, 0, {htonl(state.get_run_settings().addresses.first_address + *peer)}};
-  return SYNCTREE_HOST(connect)(descriptor, reinterpret_cast<const sockaddr*>(&address),
-                                sizeof address);
+  if (*peer >= get_device().get_state().get_node_count()) return fail_with_errno(ENODEV);
+  return socket.bind_to_link(*peer);
 }
 
 ScenarioTime compute_receive_deadline(int descriptor) {
@@ -87,7 +82,7 @@ SYNCTREE_INTERPOSE int setsockopt(int descriptor, int level, int name, const voi
   SimulatedSocket* socket = socket_table.find_entry(descriptor);
   if (socket != nullptr && level == SOL_SOCKET && name == SO_BINDTODEVICE) {
     const auto* interface_name = static_cast<const char*>(value);
-    return bind_to_interface(descriptor, {interface_name, ::strnlen(interface_name, size)});
+    return bind_to_interface(*socket, {interface_name, ::strnlen(interface_name, size)});
   }
   if (socket != nullptr && socket->set_option(level, name, integer_value)) return 0;
   // On any other socket, kernel timestamps would reveal the host's clock.

@@ -47,7 +47,17 @@ int SimulatedSocket::bind_to_node(SimulatedNode& node, in_port_t port) {
   }
   local_address_ = to_program_address(address);
   node_ = &node;
-  return 0;
+  return link_peer_ ? bind_to_link(*link_peer_) : 0;
+}
+
+int SimulatedSocket::bind_to_link(NodeIndex peer) {
+  link_peer_ = peer;
+  if (!is_bound()) return 0;  // connect() would bind the host socket to an ephemeral port.
+  // Of the host sockets that share a port, the kernel prefers the one connected to the source.
+  const AddressPlan& plan = get_device().get_state().get_run_settings().addresses;
+  const sockaddr_in address{AF_INET, 0, {htonl(plan.first_address + peer)}};
+  return SYNCTREE_HOST(connect)(descriptor_, reinterpret_cast<const sockaddr*>(&address),
+                                sizeof address);
 }
 
 void SimulatedSocket::connect_to_peer(const std::optional<sockaddr_in>& address) {

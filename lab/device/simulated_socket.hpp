@@ -27,6 +27,8 @@ class SimulatedSocket {
 
   /// Binds the socket to the address of `node`. `port` is in network byte order.
   int bind_to_node(SimulatedNode& node, in_port_t port);
+  /// Restricts the socket to packets from `peer`. Valid before and after `bind_to_node`.
+  int bind_to_link(NodeIndex peer);
   [[nodiscard]] bool is_bound() const { return node_ != nullptr; }
 
   // The remaining methods require a bound socket.
@@ -83,6 +85,7 @@ class SimulatedSocket {
   int receive_timestamp_option_ = 0;  ///< SO_TIMESTAMP, SO_TIMESTAMPNS or 0.
   bool reports_packet_info_ = false;
   bool selects_error_queue_ = false;
+  std::optional<NodeIndex> link_peer_;
   std::optional<sockaddr_in> connected_peer_;
   sockaddr_in local_address_{};
 };
