@@ -19,16 +19,16 @@ constexpr Duration kGrandmasterProbation = 20s;
 void FaultHistory::record_fault(MonotonicTime now, const LinkMap& link,
                                 const HeldClock* held_clock) {
   const bool was_suspect = is_suspect(now);
-  if (incident_) {
+  Duration probation = kRepeatedFaultProbation;
+  if (incident_ && (was_suspect || !incident_->is_reverted)) {
     incident_->is_reverted = false;
     incident_->previous_displacement_ns = incident_->displacement_ns;
   } else {
     incident_ = std::make_unique<Incident>(Incident{.original_link = link});
+    probation = kSettlingDuration;
   }
-  Duration probation =
-      has_fault_since(now - kCommonFaultWindow) ? kRepeatedFaultProbation : kSettlingDuration;
   if (held_clock != nullptr && held_clock->get_map() &&
-      (!incident_->original_clock || !was_suspect)) {
+      !(was_suspect && incident_->original_clock)) {
     incident_->original_clock = *held_clock;
     probation = kGrandmasterProbation;
   }

@@ -11,12 +11,25 @@ namespace {
 /// A fault hides inside the declared drift for a time that scales with 1 / sqrt(drift), so the
 /// checkpoint period is the time in which the drift adds this much phase.
 constexpr double kCheckpointDriftNs = 40;
-constexpr double kMinCheckpointPeriodS = 2;
-constexpr double kMaxCheckpointPeriodS = 40;
+constexpr Duration kMinCheckpointPeriod = 2s;
+constexpr Duration kMaxCheckpointPeriod = 40s;
 constexpr std::ptrdiff_t kFallbackDepth = 4;
 constexpr std::size_t kCheckpointCount = 20;
 /// A jump back to a checkpoint leaves less than this share of the distance from it.
 constexpr double kReturnRatio = 0.4;
+
+/// A rate interval within this ratio of the earlier one has converged.
+constexpr double kConvergedWidthRatio = 3;
+
+/// Returns whether the rate of `after` lies outside the limits that `before` allows. A converged
+/// estimate is far better than its interval, so it counts by itself.
+bool has_rate_jumped(const TimeMap& before, const TimeMap& after) {
+  const Interval allowed_ppb = before.extrapolate(after.anchor).slow_rate_ppb;
+  const double width_ppb = after.slow_rate_ppb.get_width();
+  return width_ppb < kConvergedWidthRatio * before.slow_rate_ppb.get_width()
+             ? !allowed_ppb.widen(width_ppb / 8).contains(after.rate_ppb)
+             : !allowed_ppb.overlaps(after.slow_rate_ppb);
+}
 
 /// Returns whether the jump from `before` to `after` removed most of the distance from
 /// `checkpoint`, in rate and in phase.
@@ -31,8 +44,7 @@ bool has_returned_to(const TimeMap& checkpoint, const TimeMap& before, const Tim
 Duration compute_checkpoint_period(const OscillatorLimits& limits) {
   const double period_s =
       std::sqrt(2 * kCheckpointDriftNs / std::max(limits.max_drift_ppb_per_s, 1e-9));
-  return round_to_duration(1e9 *
-                           std::clamp(period_s, kMinCheckpointPeriodS, kMaxCheckpointPeriodS));
+  return std::clamp(round_to_duration(1e9 * period_s), kMinCheckpointPeriod, kMaxCheckpointPeriod);
 }
 
 }  // namespace
@@ -47,7 +59,11 @@ void HeldClock::reset(const std::optional<TimeMap>& map) {
 }
 
 void HeldClock::accept_map(const TimeMap& map) {
-  if (!map_ || std::chrono::abs(map.anchor - checkpoint_time_) >= checkpoint_period_) {
+  if (!map_) start_time_ = map.anchor;
+  // The first maps are wide, so a short history has a shorter period.
+  const Duration period = std::clamp((map.anchor - start_time_) / kFallbackDepth,
+                                     kMinCheckpointPeriod, checkpoint_period_);
+  if (!map_ || std::chrono::abs(map.anchor - checkpoint_time_) >= period) {
     checkpoints_.push_back(map);
     checkpoint_time_ = map.anchor;
   }
@@ -66,9 +82,7 @@ bool HeldClock::is_distinct_from(const TimeMap& offer) const {
 
 std::optional<TimeMap> HeldClock::find_ramp_origin(const TimeMap& offer) const {
   // A new phase step keeps the rate, and a new frequency step keeps the phase at its start.
-  const double drift_ppb =
-      offer.max_drift_ppb_per_s * std::abs(to_seconds(offer.anchor - accepted_map_.anchor));
-  if (offer.slow_rate_ppb.widen(drift_ppb).contains(accepted_map_.rate_ppb)) return std::nullopt;
+  if (!has_rate_jumped(accepted_map_, offer)) return std::nullopt;
   const auto origin =
       std::find_if(checkpoints_.rbegin(), checkpoints_.rend(), [&](const TimeMap& checkpoint) {
         return has_returned_to(checkpoint, accepted_map_, offer) &&

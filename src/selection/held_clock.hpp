@@ -38,6 +38,7 @@ class HeldClock {
   std::optional<TimeMap> map_;
   TimeMap accepted_map_;  ///< `map_` before any widening.
   Duration checkpoint_period_;
+  OscillatorTime start_time_;
   OscillatorTime checkpoint_time_;
   Checkpoints checkpoints_;  ///< Oldest first.
 };

@@ -23,6 +23,7 @@ bool Source::measure(Instant now, const OscillatorLimits& local_limits,
                      const HeldClock& held_clock) {
   if (session_.get_exchange_count() == exchange_count_) return false;
   exchange_count_ = session_.get_exchange_count();
+  chain_expiry_ = std::max(chain_expiry_, get_reply().chain_expiry);
   const bool is_retracted = detect_retraction(now.monotonic, held_clock);
 
   const std::optional<LinkMap> link = session_.get_estimator().value().compute_map(now.oscillator);
@@ -114,7 +115,7 @@ std::optional<SourceCondition> Source::find_service_failure(MonotonicTime now) c
 
 SourceCondition Source::assess_offer(const std::optional<TimeMap>& carried_map,
                                      double phase_budget_ns) const {
-  if (get_reply().chain_expiry <= get_reply().request_time) return SourceCondition::kStaleChain;
+  if (chain_expiry_ <= get_reply().request_time) return SourceCondition::kStaleChain;
   if (is_disputed_) return SourceCondition::kDisputed;
   // A checked frequency stays checked while congestion widens the interval; the bound decides.
   if (!has_offer_ ||

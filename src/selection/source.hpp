@@ -107,6 +107,7 @@ class Source {
   std::uint64_t exchange_count_ = 0;
   MonotonicTime usable_start_;
   MonotonicTime retraction_time_;
+  MonotonicTime chain_expiry_ = MonotonicTime::min();  ///< The latest of any reply.
   MonotonicTime dispute_end_ = MonotonicTime::min();
   LinkMap link_;
   TimeMap offer_;  ///< The composition of `link_` and the parent's time.
