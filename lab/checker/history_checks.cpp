@@ -54,6 +54,15 @@ SpanSet list_inherited_spans(const NetworkHistory& network, NodeIndex node, Node
   return inherited & span;
 }
 
+/// Returns the time at which the total length of `spans` exceeds `timeout`, or `kNever`.
+ScenarioTime find_deadline(const SpanSet& spans, Duration timeout) {
+  for (const Span& span : spans) {
+    if (get_length(span) > timeout) return span.lower() + timeout;
+    timeout -= get_length(span);
+  }
+  return kNever;
+}
+
 }  // namespace
 
 HistoryChecks::HistoryChecks(const NetworkHistory& history, NodeIndex node)
@@ -173,9 +182,14 @@ void HistoryChecks::check_relock(std::vector<Failure>& failures) const {
 void HistoryChecks::check_timeout(Promise promise, Span wait, Duration timeout,
                                   std::vector<Failure>& failures) const {
   if (get_length(wait) <= timeout) return;
-  ScenarioTime deadline = wait.lower() + timeout;
-  for (const Span& excuse : SpanSet(excuses_.get_excused_spans(promise) & wait)) {
-    if (contains(excuse, deadline)) deadline = excuse.upper() + timeout;
+  const SpanSet excuses = excuses_.get_excused_spans(promise);
+  SpanSet counted(wait);
+  for (const Span& excuse : excuses)
+    counted -= Span(excuse.lower(), excuse.upper() - kExcuseDuration);
+  ScenarioTime deadline = find_deadline(counted, timeout);
+  for (const Span& excuse : excuses) {
+    if (!contains(excuse, deadline)) continue;
+    deadline = find_deadline(counted & Span(excuse.upper(), kNever), timeout);
   }
   failures.push_back({.promise = promise,
                       .node = node_,
@@ -184,7 +198,7 @@ void HistoryChecks::check_timeout(Promise promise, Span wait, Duration timeout,
                           "no {} lock on a working path from {:.3f} s to {:.3f} s, limit {:.1f} s",
                           promise == Promise::kRelock ? "stable" : "first",
                           to_seconds(wait.lower()), to_seconds(wait.upper()), to_seconds(timeout)),
-                      .excused = deadline >= wait.upper()});
+                      .excused = deadline == kNever});
 }
 
 void HistoryChecks::check_early_service(std::vector<Failure>& failures) const {

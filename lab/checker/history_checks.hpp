@@ -32,8 +32,8 @@ class HistoryChecks {
   void check_availability(std::vector<Failure>& failures) const;
   void check_relock(std::vector<Failure>& failures) const;
   void check_early_service(std::vector<Failure>& failures) const;
-  /// Fails if `wait` is longer than `timeout`. Only a deadline within an excuse is excused, and
-  /// the timeout then starts again at the end of that excuse.
+  /// Fails if `wait` is longer than `timeout`. An excuse suspends the timeout until the last
+  /// fault or undo within it. A timeout that expires within an excuse starts again at its end.
   void check_timeout(Promise promise, Span wait, Duration timeout,
                      std::vector<Failure>& failures) const;
   /// Returns the `locks` that last 10 s, until the next event or until the end of the run.

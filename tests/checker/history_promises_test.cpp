@@ -238,20 +238,31 @@ TEST(Excuses, KeepTheReadsFromBeforeTheFault) {
   EXPECT_TRUE(check_error(-16s).contains("monotonic"));
 }
 
-TEST(Excuses, RestartTheRelockTimeout) {
-  const Scenario scenario =
-      make_test_scenario(format_event("phase_step", "radio", 40, ", step_ns = 1e5"));
-  EXPECT_EQ(count_excused(run_script(scenario, set_radio_holdover(130s))), (Counts{{"relock", 1}}));
-  EXPECT_EQ(count_violations(run_script(scenario, set_radio_holdover(131s))),
-            (Counts{{"relock", 1}}));
+TEST(Excuses, SuspendTheRelockTimeoutOnlyUntilTheUndo) {
+  for (const char* node : {"radio", "relay-a"}) {
+    for (const Duration duration : {5s, 40s}) {
+      const Scenario scenario = make_test_scenario(
+          format_event("frequency_ramp", node, to_seconds(duration), ", ppb_per_s = 9"));
+      const CheckResult result = run_script(scenario, set_radio_holdover(80s + duration));
+      EXPECT_EQ(count_violations(result), Counts{}) << node;
+      EXPECT_EQ(count_excused(result), (Counts{{"relock", 1}})) << node;
+      EXPECT_EQ(count_violations(run_script(scenario, set_radio_holdover(81s + duration))),
+                (Counts{{"relock", 1}}))
+          << node;
+    }
+  }
 }
 
-TEST(Excuses, DoNotPostponeARelockDeadlineThatFallsAfterThem) {
-  for (const char* node : {"radio", "relay-a"}) {
-    const std::string step = format_event("phase_step", node, 5, ", step_ns = 1e5");
-    EXPECT_EQ(check_script(step, set_radio_holdover(80s)), Counts{}) << node;
-    EXPECT_EQ(check_script(step, set_radio_holdover(81s)), (Counts{{"relock", 1}})) << node;
-  }
+TEST(Excuses, DoNotSuspendTheRelockTimeoutBelowAStep) {
+  const std::string step = format_event("phase_step", "relay-a", 60, ", step_ns = 1e5");
+  EXPECT_EQ(check_script(step, set_radio_holdover(80s)), Counts{});
+  EXPECT_EQ(check_script(step, set_radio_holdover(81s)), (Counts{{"relock", 1}}));
+}
+
+TEST(Excuses, RestartARelockTimeoutThatExpiresWithinThem) {
+  const std::string step = format_event("phase_step", "relay-a", 25, ", step_ns = 1e5");
+  EXPECT_EQ(check_script(step, set_radio_holdover(115s)), Counts{});
+  EXPECT_EQ(check_script(step, set_radio_holdover(116s)), (Counts{{"relock", 1}}));
 }
 
 }  // namespace
