@@ -63,6 +63,14 @@ std::string draw_events(lab::RandomChoices& random, bool is_asymmetry_declared) 
   return text + "]\n";
 }
 
+/// After a restart, only a node's held clock can tell a route that is longer than declared from a
+/// standing queue.
+bool needs_held_clock(const lab::Scenario& scenario) {
+  return scenario.link_classes[scenario.links[0].link_class].declared_min_round_trip_ns &&
+         std::ranges::count(scenario.events, lab::EventAction::kCrash,
+                            &lab::ScenarioEvent::action) > 0;
+}
+
 }  // namespace
 
 std::string generate_route_scenario(std::uint64_t seed) {
@@ -92,7 +100,8 @@ node = [
   while (true) {
     std::string text =
         fmt::format("{}{}{}", header, draw_events(random, link != "direct"), classes);
-    if (find_broken_limits(lab::parse_scenario(text)).empty()) return text;
+    const lab::Scenario scenario = lab::parse_scenario(text);
+    if (find_broken_limits(scenario).empty() && !needs_held_clock(scenario)) return text;
   }
 }
 

@@ -9,12 +9,16 @@ namespace {
 constexpr double kDisplacementCheckPeriodS = 1;
 /// Without confirmation for this long, the interval covers a possible oscillator fault.
 constexpr double kSuspicionDelayS = 3;
-/// Without confirmation for this long, a sharp higher floor is a new route.
+/// Without confirmation for this long, a sharp higher floor in one direction is a new route.
 constexpr double kRaisedFloorDelayS = 8;
-/// A first floor that falls at a lower age was a queue at start-up, not an earlier route.
-constexpr double kMinRouteAgeS = 16;
+/// No node has locked on a first floor with a wider margin. If it falls, it was a queue.
+constexpr double kMaxEstablishedMarginNs = 20'000;
 /// For this long after a fault, the oscillator may still be ramping.
 constexpr double kFaultMemoryS = 60;
+/// A ramp is measured once the held interval has grown by this much.
+constexpr double kRampHoldoverNs = 1500;
+/// A diagnosis starts again after a longer gap, in which the route may have changed again.
+constexpr double kMaxDiagnosisGapS = 6;
 constexpr double kAgreementSigmas = 3;
 
 }  // namespace
@@ -26,36 +30,88 @@ void PhaseTracker::check_unconfirmed_envelopes() {
   const double earlier_s = get_common_confirmation_s();
   const Direction stalest =
       gates_[kDownstream].get_confirmation_s() == earlier_s ? kDownstream : kUpstream;
-  check_hidden_fault(gates_[get_opposite(stalest)].get_confirmation_s());
-
-  const ChangeEvidence evidence = collect_evidence(earlier_s + kMaxSlotS);
-  if (now_s_ - earlier_s < kRaisedFloorDelayS || !has_raised_floor(evidence, stalest)) return;
-  const std::optional<Change> change = classify_change(evidence);
-  if (change && change->kind == ChangeKind::kRoute && path_.get_floor().is_below(change->fit)) {
-    apply_change(*change);
+  const double later_s = gates_[get_opposite(stalest)].get_confirmation_s();
+  if (now_s_ - later_s < kSuspicionDelayS) {
+    possible_shift_ns_.reset();
+  } else {
+    const ChangeEvidence evidence = collect_evidence(later_s + kMaxSlotS);
+    if (have_floors_moved_together(evidence)) {
+      return start_diagnosis(evidence.onset_s, Trigger::kRaisedFloors);
+    }
+    check_hidden_fault(evidence);
+  }
+  if (now_s_ - earlier_s < kRaisedFloorDelayS) return;
+  const double onset_s = earlier_s + kMaxSlotS;
+  if (measure_displacement(collect_evidence(onset_s), stalest, (onset_s + now_s_) / 2).low > 0) {
+    check_longer_route(onset_s);
   }
 }
 
+// A floor that rises within its margin still gets confirmations.
+bool PhaseTracker::check_recent_windows() {
+  const double length_s = std::min(now_s_ - history_start_s_, kWindowS);
+  return std::ranges::any_of(std::array{1.0, 0.5, 0.25}, [&](double fraction) {
+    const double start_s = now_s_ - fraction * length_s;
+    const Window window = get_window(history_, start_s);
+    return has_enough_samples(window) && (now_s_ - start_s > kRaisedFloorDelayS || is_young()) &&
+           path_.get_floor().is_below(fit_widest_envelopes(window, now_s_, noise_ns_)) &&
+           check_longer_route(start_s);
+  });
+}
+
+bool PhaseTracker::check_longer_route(double onset_s) {
+  ChangeEvidence evidence = collect_evidence(onset_s);
+  evidence.held_filter = select_held_filter(evidence.held_filter);
+  if (have_floors_moved_together(evidence)) {
+    start_diagnosis(onset_s, Trigger::kRaisedFloors);
+    return true;
+  }
+  // While only one floor rises, the filter keeps tracking the other.
+  const std::optional<Change> change = classify_change(collect_evidence(onset_s));
+  if (!change || change->kind != ChangeKind::kRoute || !path_.get_floor().is_below(change->fit)) {
+    return false;
+  }
+  envelopes_.restore_filter(evidence.held_filter);
+  apply_change(*change);
+  return true;
+}
+
 // A burst can hide the envelope that a fault lowers.
-void PhaseTracker::check_hidden_fault(double confirmation_s) {
-  if (now_s_ - confirmation_s < kSuspicionDelayS) return possible_shift_ns_.reset();
-  ChangeEvidence evidence = collect_evidence(confirmation_s + kMaxSlotS);
-  evidence.is_change_certain = is_fault_suspected();
+void PhaseTracker::check_hidden_fault(const ChangeEvidence& evidence) {
+  const bool was_suspected = is_fault_suspected();
   possible_shift_ns_ = find_possible_phase_shift(evidence);
-  if (!possible_shift_ns_ || evidence.is_change_certain) return;
+  if (!possible_shift_ns_ || was_suspected) return;
   // Load and the filter's own error cause small displacements, which the interval covers.
   const Interval error_ns =
       polygon_.compute_box(now_s_).phase_ns.shift(-envelopes_.compute_phase(now_s_, path_));
-  if (error_ns.compute_hull(*possible_shift_ns_) == error_ns) possible_shift_ns_.reset();
+  if (possible_shift_ns_->contains(0) || error_ns.compute_hull(*possible_shift_ns_) == error_ns) {
+    possible_shift_ns_.reset();
+  }
 }
 
 void PhaseTracker::start_diagnosis(double onset_s, Trigger trigger) {
-  envelopes_.restore_filter(older_checkpoint_.filter);
+  envelopes_.restore_filter(select_held_filter(older_filter_));
   state_ = State::kDiagnosing;
   trigger_ = trigger;
   was_polygon_contradicted_ = trigger == Trigger::kEmptyPolygon;
-  now_s_ = history_start_s_ = review_s_ = onset_s;
+  is_route_changing_ = trigger == Trigger::kRaisedFloors;
+  history_start_s_ = onset_s;
+  if (is_route_changing_) {
+    // A longer delay only weakens a constraint, so the polygon and the history stay valid.
+    confirmed_checkpoint_.box = polygon_.compute_box(onset_s);
+    return;
+  }
+  now_s_ = review_s_ = onset_s;
   for (SampleHistory& history : history_) history.clear();
+}
+
+// The filter can follow one direction of a moving floor while the other is unconfirmed.
+EnvelopeFilter PhaseTracker::select_held_filter(const EnvelopeFilter& recent) const {
+  const EnvelopeFilter& confirmed = confirmed_checkpoint_.filter;
+  const double distance_ns =
+      std::abs(recent.compute_center(now_s_) - confirmed.compute_center(now_s_));
+  const double sigma_ns = std::sqrt(confirmed.compute_envelope_variance(kUpstream, now_s_));
+  return is_checkpoint_settled() && distance_ns > kAgreementSigmas * sigma_ns ? confirmed : recent;
 }
 
 void PhaseTracker::diagnose_sample(Direction direction, Sample sample) {
@@ -63,6 +119,7 @@ void PhaseTracker::diagnose_sample(Direction direction, Sample sample) {
   if (sample.time_s < now_s_ - kMaxReorderingS) {
     start_diagnosis(sample.time_s, Trigger::kEmptyPolygon);
   }
+  if (sample.time_s > now_s_ + kMaxDiagnosisGapS) history_start_s_ = sample.time_s;
   if (sample.time_s < history_start_s_) return;
   record_sample(direction, sample);
   was_polygon_contradicted_ =
@@ -73,17 +130,44 @@ void PhaseTracker::diagnose_sample(Direction direction, Sample sample) {
   if (now_s_ - review_s_ < period_s) return;
   review_s_ = now_s_;
   const ChangeEvidence evidence = collect_evidence(history_start_s_);
+  is_route_changing_ = is_route_changing_ || have_floors_moved_together(evidence);
   if (const std::optional<Change> change = classify_change(evidence)) return apply_change(*change);
-  if (std::abs(now_s_ - get_common_confirmation_s()) >= kSuspicionDelayS) {
+  if (is_route_changing_ && !evidence.is_oscillator_faulty) {
+    possible_shift_ns_.reset();
+    if (evidence.holdover_ns > kRampHoldoverNs) follow_ramp();
+  } else if (std::abs(now_s_ - get_common_confirmation_s()) >= kSuspicionDelayS) {
     possible_shift_ns_ = find_possible_phase_shift(evidence);
   }
+}
+
+// Equal slopes cancel in the difference of the two envelopes, so it still measures the phase.
+void PhaseTracker::follow_ramp() {
+  const std::optional<Ramp> ramp =
+      find_sharpest_ramp(collect_evidence(std::max(history_start_s_, now_s_ - kWindowS / 2)));
+  if (!ramp || !ramp->is_symmetric) return;
+  const EnvelopeFit& fit = ramp->fit;
+  const double time_s = fit.trend.time_s;
+  const Interval phase_ns = path_.compute_asymmetry_range()
+                                .shift(fit.get_center_ns())
+                                .widen(fit.get_margin_ns() / 2 + noise_ns_);
+  // Only measurements that are far apart narrow the rate.
+  PhasePolygon polygon(limits_, confirmed_checkpoint_.box);
+  const double gain_ns = polygon.compute_box(time_s).phase_ns.get_width() - phase_ns.get_width();
+  if (gain_ns < fit.get_margin_ns() + kRampHoldoverNs / 2 ||
+      !polygon.apply_sample(kUpstream, {time_s, phase_ns.high}, 0) ||
+      !polygon.apply_sample(kDownstream, {time_s, -phase_ns.low}, 0)) {
+    return;
+  }
+  history_start_s_ = time_s;
+  confirmed_checkpoint_ = {EnvelopeFilter(limits_, fit), polygon.compute_box(time_s)};
+  envelopes_.restore_filter(confirmed_checkpoint_.filter);
 }
 
 void PhaseTracker::apply_change(const Change& change) {
   history_start_s_ = window_start_s_ = change.fit.start_s;
   possible_shift_ns_.reset();
   if (change.kind == ChangeKind::kRoute) {
-    change_route(change.fit);
+    change_route(change);
   } else {
     keep_route(change);
   }
@@ -93,9 +177,16 @@ void PhaseTracker::apply_change(const Change& change) {
 void PhaseTracker::keep_route(const Change& change) {
   const EnvelopeFit& fit = change.fit;
   const bool has_phase_shifted = change.kind == ChangeKind::kOscillator;
-  if (!has_phase_shifted && was_polygon_contradicted_ && trigger_ == Trigger::kLowSamples) {
-    // The low samples may have ended, as when a standing queue drains and fills again.
-    polygon_ = PhasePolygon(limits_, older_checkpoint_.box);
+  // A fall of the floor may be hidden in the margin of `fit`.
+  if (path_.get_floor().has_moved(fit) ||
+      (trigger_ == Trigger::kLowSamples && !has_recent_fault(fit.start_s) &&
+       (!has_phase_shifted || !is_checkpoint_settled()))) {
+    path_.doubt_floor(fit);
+  }
+  if ((trigger_ != Trigger::kEmptyPolygon || is_route_changing_) &&
+      !has_recent_fault(fit.start_s)) {
+    // The low samples may have ended, as when a shorter route is undone.
+    polygon_ = PhasePolygon(limits_, confirmed_checkpoint_.box);
     was_polygon_contradicted_ = !replay_history(fit.start_s);
   }
   if (was_polygon_contradicted_ || (has_phase_shifted && is_beyond_limits(fit))) {
@@ -103,7 +194,8 @@ void PhaseTracker::keep_route(const Change& change) {
     rebuild_polygon(fit);
     return envelopes_.restart_from(fit, history_);
   }
-  // The limits hold, so only the filter was wrong.
+  // The limits hold, so at most the filter was wrong.
+  if (!has_phase_shifted && matches_filter(fit)) return;
   const PhaseBox box = polygon_.compute_box(now_s_);
   if (has_phase_shifted || fit.get_tolerance_ns() < box.phase_ns.get_width()) {
     return envelopes_.restart_from(fit, history_);
@@ -112,14 +204,25 @@ void PhaseTracker::keep_route(const Change& change) {
   envelopes_.correct_with_box(box, path_);
 }
 
-void PhaseTracker::change_route(const EnvelopeFit& fit) {
+bool PhaseTracker::matches_filter(const EnvelopeFit& fit) const {
+  return is_checkpoint_settled() && std::ranges::all_of(kDirections, [&](Direction direction) {
+           return Interval{0, fit.envelopes[direction].margin_ns}
+               .widen(kAgreementSigmas * envelopes_.compute_sigma(direction, now_s_))
+               .contains(envelopes_.get_filter().compute_displacement(fit, direction));
+         });
+}
+
+void PhaseTracker::change_route(const Change& change) {
+  const EnvelopeFit& fit = change.fit;
+  const bool was_usable =
+      is_checkpoint_settled() &&
+      (path_.has_changed_route() || path_.get_margin_ns() < kMaxEstablishedMarginNs);
   const bool was_established =
-      !path_.is_superseded_by(fit) && (floor_age_s_ >= kMinRouteAgeS || path_.has_changed_route() ||
-                                       path_.get_floor().is_below(fit));
+      !path_.is_superseded_by(fit) && (was_usable || path_.get_floor().is_below(fit));
   ++route_change_count_;
   floor_age_s_ = now_s_ - fit.start_s;
   window_start_s_ = now_s_;
-  if (was_established && carry_phase_to_route(fit)) return;
+  if (was_established && transfer_phase_to_route(change)) return;
   if (was_established && path_.is_symmetric() && path_.matches_first_route(fit)) {
     count_oscillator_fault();  // A fault was taken for a route change, or hidden by one.
   } else {
@@ -130,21 +233,22 @@ void PhaseTracker::change_route(const EnvelopeFit& fit) {
   envelopes_.restart_from(fit, history_);
 }
 
-bool PhaseTracker::carry_phase_to_route(const EnvelopeFit& fit) {
-  // The filter can follow one direction of a slow delay ramp while the other is unconfirmed.
-  const double difference_ns =
-      envelopes_.get_filter().compute_center(now_s_) - confirmed_filter_.compute_center(now_s_);
-  if (std::abs(difference_ns) >
-      kAgreementSigmas *
-          std::sqrt(confirmed_filter_.compute_envelope_variance(kUpstream, now_s_))) {
-    envelopes_.restore_filter(confirmed_filter_);
-  }
+bool PhaseTracker::transfer_phase_to_route(const Change& change) {
+  const EnvelopeFit& fit = change.fit;
   const PhaseBox box = compute_trusted_box(now_s_);
-  const double phase_ns = envelopes_.compute_phase(now_s_, path_);
+  // Only a settled estimate, or the interval, is evidence against a symmetric route.
+  const bool is_settled = is_checkpoint_settled();
+  const double phase_ns = !is_settled && box.phase_ns.contains(fit.get_center_ns())
+                              ? fit.get_center_ns()
+                              : envelopes_.compute_phase(now_s_, path_);
   path_.change_route(
       fit, {phase_ns, box.phase_ns.compute_hull(Interval{phase_ns, phase_ns}.widen(noise_ns_))});
-  envelopes_.change_route(fit, history_,
-                          path_.is_symmetric() ? std::optional(phase_ns) : std::nullopt);
+  if (change.rate == FitRate::kHeld) {
+    envelopes_.change_route(
+        fit, history_, path_.is_symmetric() && is_settled ? std::optional(phase_ns) : std::nullopt);
+  } else {
+    envelopes_.restart_from(fit, history_);
+  }
   polygon_ = PhasePolygon(limits_, box);
   return replay_history(fit.start_s);
 }
@@ -154,9 +258,13 @@ void PhaseTracker::count_oscillator_fault() {
   fault_s_ = now_s_;
 }
 
+bool PhaseTracker::has_recent_fault(double time_s) const {
+  return oscillator_fault_count_ > 0 && std::abs(time_s - fault_s_) < kFaultMemoryS;
+}
+
 // A wide polygon can absorb a shift, so the shift is also measured from a settled filter.
 bool PhaseTracker::is_beyond_limits(const EnvelopeFit& fit) const {
-  const double held_s = older_checkpoint_.box.time_s;
+  const double held_s = std::max(checkpoint_s_ - kCheckpointPeriodS, tracking_start_s_);
   if (held_s - tracking_start_s_ < kWindowS && oscillator_fault_count_ == 0) return false;
   const double elapsed_s = std::abs(now_s_ - std::min(held_s, get_common_confirmation_s()));
   const double reach_ns =
@@ -168,15 +276,16 @@ bool PhaseTracker::is_beyond_limits(const EnvelopeFit& fit) const {
 }
 
 ChangeEvidence PhaseTracker::collect_evidence(double onset_s) const {
+  const PhaseBox box = compute_trusted_box(now_s_);
   return {.history = history_,
           .held_filter = envelopes_.get_filter(),
           .floor = path_.get_floor(),
           .onset_s = onset_s,
           .now_s = now_s_,
           .noise_ns = noise_ns_,
-          .is_change_certain = state_ == State::kDiagnosing,
-          .is_oscillator_faulty =
-              oscillator_fault_count_ > 0 && std::abs(onset_s - fault_s_) < kFaultMemoryS};
+          .holdover_ns = std::max(box.phase_ns.get_width() - path_.get_least_width_ns(), 0.0),
+          .held_rate_ppb = box.rate_ppb,
+          .is_oscillator_faulty = has_recent_fault(onset_s)};
 }
 
 }  // namespace synctree::estimation

@@ -41,6 +41,9 @@ class LinkEstimator {
 
   /// Discards phase and frequency, because an oscillator may have jumped. Keeps the path's floor.
   void reset_phase();
+  /// Reports that an independent clock agrees with the estimate. A round trip above
+  /// `min_round_trip_ns` is then a longer route, not a standing queue, and the interval narrows.
+  void verify_floor() { tracker_.verify_floor(); }
 
   /// Returns the learned round-trip floor.
   [[nodiscard]] std::optional<double> get_round_trip_floor_ns() const {

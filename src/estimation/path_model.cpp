@@ -1,6 +1,7 @@
 #include "estimation/path_model.hpp"
 
 #include <cmath>
+#include <utility>
 
 namespace synctree::estimation {
 namespace {
@@ -9,9 +10,6 @@ namespace {
 /// interval covers both up to this width. Beyond it `max_asymmetry_ns` is trusted, because a link
 /// that keeps its declaration must be able to lock.
 constexpr double kMaxUndecidedWidthNs = 3000;
-
-/// A shift of under this multiple of the margin may be part of a ramp.
-constexpr double kStepMarginRatio = 2;
 
 /// Returns the floor of `direction` that the held `phase` implies.
 BoundedValue measure_floor(const EnvelopeFit& fit, Direction direction, const BoundedValue& phase) {
@@ -58,6 +56,7 @@ void PathModel::preview_window(const EnvelopeFit& fit) {
 void PathModel::add_window(const EnvelopeFit& fit) {
   floor_.add_window(fit);
   confirm_floor(fit);
+  if (floor_.is_usually_sharp(fit)) doubt_ns_ = 0;
   if (calibration_ && calibration_->may_be_symmetric && matches_first_route(fit) && first_floor_ &&
       first_floor_->is_usually_sharp(fit)) {
     calibration_.reset();
@@ -83,14 +82,19 @@ void PathModel::change_route(const EnvelopeFit& fit, const BoundedValue& phase) 
   update_min_delays();
 }
 
-void PathModel::doubt_floor() {
+void PathModel::set_floor_verified(bool is_verified) {
+  if (std::exchange(is_floor_verified_, is_verified) != is_verified) update_min_delays();
+}
+
+void PathModel::doubt_floor(const EnvelopeFit& fit) {
   doubt_ns_ = std::max(get_round_trip_ns().value_or(0), 0.0);
+  confirm_floor(fit);
   update_min_delays();
 }
 
 void PathModel::confirm_floor(const EnvelopeFit& fit) {
-  const double unseen_ns = fit.get_margin_ns() / 2 - floor_.compute_shift(fit);
-  doubt_ns_ = floor_.is_usually_sharp(fit) ? 0 : std::clamp(unseen_ns, 0.0, doubt_ns_);
+  const double unseen_ns = fit.get_tolerance_ns() - floor_.compute_shift(fit);
+  doubt_ns_ = std::clamp(unseen_ns, 0.0, doubt_ns_);
 }
 
 void PathModel::reset() {
@@ -115,9 +119,19 @@ BoundedValue PathModel::compute_floor(Direction direction, Interval round_trip_n
     floor = subtract_floor({round_trip_ns.get_midpoint(), round_trip_ns.high}, floor);
   }
   if (calibration_->may_be_symmetric) {
-    floor.range_ns = floor.range_ns.compute_hull(compute_symmetric_floor(round_trip_ns).range_ns);
+    const Interval symmetric_ns = compute_symmetric_floor(round_trip_ns).range_ns;
+    floor.range_ns = symmetric_ns.contains(floor.estimate_ns)
+                         ? symmetric_ns
+                         : floor.range_ns.compute_hull(symmetric_ns);
   }
   return floor;
+}
+
+Interval PathModel::compute_asymmetry_range() const {
+  if (!declared_.max_asymmetry_ns) return Interval{}.widen(std::numeric_limits<double>::infinity());
+  const double round_trip_ns = get_round_trip_ns().value_or(0);
+  return compute_floor(kDownstream, {round_trip_ns, round_trip_ns})
+      .range_ns.shift(-round_trip_ns / 2);
 }
 
 bool PathModel::matches_first_route(const EnvelopeFit& fit) const {
@@ -145,12 +159,8 @@ std::optional<PathModel::Calibration> PathModel::calibrate_route(const EnvelopeF
   const BoundedValue symmetric = compute_symmetric_floor(round_trip_ns);
   const bool is_symmetric_nearest =
       std::abs(symmetric.estimate_ns - measured.estimate_ns) <= compute_shift(stable);
-  // A delay ramp may have dragged the held phase, which then cannot rule the declaration out.
-  const bool is_gradual = may_be_ramp(fit, old_round_trip_ns);
-  const bool may_be_symmetric = is_gradual || is_possible(symmetric);
-  const bool continues_symmetric_ramp =
-      is_gradual && !calibration_ && is_off_first_route(old_round_trip_ns);
-  if ((may_be_symmetric && is_symmetric_nearest) || continues_symmetric_ramp) return {};
+  const bool may_be_symmetric = is_possible(symmetric);
+  if (may_be_symmetric && is_symmetric_nearest) return {};
   if (matches_first_route(fit) &&
       (may_be_symmetric || !is_possible(compute_floor(stable, old_round_trip_ns)))) {
     return {};
@@ -174,19 +184,6 @@ std::optional<PathModel::Calibration> PathModel::calibrate_route(const EnvelopeF
                      {estimate_ns, Interval{estimate_ns, estimate_ns}.widen(
                                        declared_.max_asymmetry_ns.value_or(0) +
                                        fit.envelopes[stable].get_tolerance_ns() + noise_ns_)}};
-}
-
-bool PathModel::may_be_ramp(const EnvelopeFit& fit, Interval old_round_trip_ns) const {
-  const double shift_ns = std::abs(fit.get_round_trip_ns() - old_round_trip_ns.high);
-  return shift_ns < std::min(2 * kMaxUndecidedWidthNs, kStepMarginRatio * fit.get_margin_ns()) &&
-         !first_floor_.value_or(floor_).is_usually_sharp(fit);
-}
-
-bool PathModel::is_off_first_route(Interval round_trip_ns) const {
-  return first_floor_ && !first_floor_->get_range_ns()
-                              .value_or(round_trip_ns)
-                              .widen(2 * noise_ns_)
-                              .contains(round_trip_ns.high);
 }
 
 bool PathModel::is_declared_route(Interval round_trip_ns) const {

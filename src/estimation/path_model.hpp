@@ -42,6 +42,9 @@ class PathModel {
            (half_round_trip_ns - calibration_->floor.estimate_ns);
   }
 
+  /// Returns an interval that contains half of (downstream floor - upstream floor).
+  [[nodiscard]] Interval compute_asymmetry_range() const;
+
   void learn_tail_shape(const PerDirection<TailHistogram>& tails) {
     floor_.learn_tail_shape(tails);
   }
@@ -50,9 +53,11 @@ class PathModel {
 
   /// Moves to the route that `fit` measured. `phase` is the held phase at the time of `fit`.
   void change_route(const EnvelopeFit& fit, const BoundedValue& phase);
+  /// A verified floor is relied on even where it is far above `min_round_trip_ns`.
+  void set_floor_verified(bool is_verified);
   /// Stops relying on the learned floor until windows confirm it. Without a held phase, a burst in
   /// one direction would hide a shorter route.
-  void doubt_floor();
+  void doubt_floor(const EnvelopeFit& fit);
 
   /// Discards everything learned.
   void reset();
@@ -72,8 +77,6 @@ class PathModel {
                                                            const BoundedValue& phase,
                                                            Interval old_round_trip_ns) const;
 
-  [[nodiscard]] bool may_be_ramp(const EnvelopeFit& fit, Interval old_round_trip_ns) const;
-  [[nodiscard]] bool is_off_first_route(Interval round_trip_ns) const;
   [[nodiscard]] bool is_declared_route(Interval round_trip_ns) const;
   [[nodiscard]] double compute_floor_limit(Direction direction) const;
   void confirm_floor(const EnvelopeFit& fit);

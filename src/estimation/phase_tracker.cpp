@@ -21,7 +21,10 @@ constexpr std::size_t kWindowSampleCount = SampleHistory::kCapacity - 10;
 constexpr std::uint32_t kReviewSampleCount = 6;
 /// Of a gap between samples, no more than this counts as observation of the route.
 constexpr double kMaxReviewGapS = 3;
-constexpr double kCheckpointPeriodS = 2;
+/// A checkpoint counts as confirmed after this long, by when a moving floor has shown itself.
+constexpr double kMaxUnconfirmedS = 18;
+/// A floor that falls by more than this causes outliers.
+constexpr double kMaxDragNs = 1000;
 /// With a margin under this multiple of the sample error, samples at the floor are frequent.
 constexpr double kSharpMarginFactor = 6;
 
@@ -62,13 +65,26 @@ std::optional<PhaseEstimate> PhaseTracker::compute_phase(double time_s) const {
   // A change too small to empty the polygon can still cut the truth off it. So the interval is
   // never narrower than samples at both floors make it, and it includes the filter's envelopes.
   const EnvelopeFilter& filter = envelopes_.get_filter();
-  const auto compute_limit = [&](Direction direction) {
-    return get_sign(direction) * (filter.compute_envelope(direction, time_s) -
-                                  path_.get_min_delays_ns()[direction] - noise_ns_ / 4);
+  const auto compute_range = [&](const EnvelopeFilter& source) {
+    const auto compute_limit = [&](Direction direction) {
+      return get_sign(direction) * (source.compute_envelope(direction, time_s) -
+                                    path_.get_min_delays_ns()[direction] - noise_ns_ / 4);
+    };
+    return Interval{compute_limit(kDownstream), compute_limit(kUpstream)};
   };
   box.phase_ns =
       box.phase_ns.widen(std::max(path_.get_least_width_ns() - box.phase_ns.get_width(), 0.0))
-          .compute_hull({compute_limit(kDownstream), compute_limit(kUpstream)});
+          .compute_hull(compute_range(filter));
+  if (is_checkpoint_settled()) {
+    // A floor that falls while a burst hides the other direction drags polygon and filter alike.
+    const double age_s =
+        std::max(time_s - confirmed_checkpoint_.box.time_s - 4 * kCheckpointPeriodS, 0.0);
+    const double growth_ns =
+        (limits_.max_wander_ppb + limits_.max_drift_ppb_per_s * age_s / 2) * age_s;
+    box.phase_ns =
+        box.phase_ns.compute_hull(compute_range(confirmed_checkpoint_.filter).widen(growth_ns))
+            .intersect(box.phase_ns.widen(kMaxDragNs));
+  }
   PhaseEstimate estimate{box.phase_ns.clamp(envelopes_.compute_phase(time_s, path_)),
                          box.rate_ppb.clamp(filter.compute_trend(time_s).rate_ppb), box};
   if (possible_shift_ns_) {
@@ -102,7 +118,8 @@ void PhaseTracker::finish_acquisition() {
     floor_age_s_ = 0;
     path_.reset();
   }
-  path_.doubt_floor();
+  path_.set_floor_verified(false);
+  path_.doubt_floor(fit);
   envelopes_.restart_from(refine_fit(fit), history_);
   rebuild_polygon(fit);
   start_tracking();
@@ -111,8 +128,9 @@ void PhaseTracker::finish_acquisition() {
 void PhaseTracker::start_tracking() {
   state_ = State::kTracking;
   tracking_start_s_ = review_s_ = checkpoint_s_ = window_fit_s_ = displacement_check_s_ = now_s_;
-  confirmed_filter_ = envelopes_.get_filter();
-  older_checkpoint_ = newer_checkpoint_ = {confirmed_filter_, polygon_.compute_box(now_s_)};
+  older_filter_ = newer_filter_ = envelopes_.get_filter();
+  confirmed_checkpoint_ =
+      pending_checkpoint_ = {envelopes_.get_filter(), polygon_.compute_box(now_s_)};
   gates_.fill(SampleGate(now_s_));
 }
 
@@ -159,6 +177,7 @@ void PhaseTracker::review_tracking() {
   unreviewed_count_ = 0;
   if (now_s_ - checkpoint_s_ >= kCheckpointPeriodS) save_checkpoint();
   check_unconfirmed_envelopes();
+  if (state_ != State::kTracking) return;
   const bool is_resolved = path_.get_margin_ns() < noise_ns_ && !is_young();
   const double age_s = std::min(floor_age_s_, now_s_ - history_start_s_);
   if (is_window_complete() || (!is_resolved && now_s_ - window_fit_s_ >= kRefitFraction * age_s)) {
@@ -172,9 +191,12 @@ void PhaseTracker::save_checkpoint() {
       now_s_ - get_common_confirmation_s() >= kWindowS) {
     envelopes_.correct_with_box(box, path_);
   }
-  if (get_common_confirmation_s() > checkpoint_s_) confirmed_filter_ = older_checkpoint_.filter;
+  if (std::max(get_common_confirmation_s(), now_s_ - kMaxUnconfirmedS) >
+      pending_checkpoint_.box.time_s + kCheckpointPeriodS) {
+    confirmed_checkpoint_ = std::exchange(pending_checkpoint_, {envelopes_.get_filter(), box});
+  }
   checkpoint_s_ = now_s_;
-  older_checkpoint_ = std::exchange(newer_checkpoint_, {envelopes_.get_filter(), box});
+  older_filter_ = std::exchange(newer_filter_, envelopes_.get_filter());
 }
 
 void PhaseTracker::review_window() {
@@ -184,12 +206,7 @@ void PhaseTracker::review_window() {
   const EnvelopeFilter& filter = envelopes_.get_filter();
   const EnvelopeFit fit = fit_widest_envelopes(window, now_s_, noise_ns_);
   if (path_.get_floor().has_fallen(fit)) return start_diagnosis(now_s_, Trigger::kLowSamples);
-  if (path_.is_superseded_by(fit)) return apply_change({ChangeKind::kRoute, fit});
-  if (path_.get_floor().is_below(fit) && get_common_confirmation_s() > (fit.start_s + now_s_) / 2 &&
-      2 * filter.get_half_round_trip_ns() > fit.get_round_trip_ns() - fit.get_tolerance_ns()) {
-    // The filter has followed a longer route across a gap or a restart.
-    return apply_change({ChangeKind::kRoute, fit});
-  }
+  if (check_recent_windows()) return;
   envelopes_.correct_with_fit(refine_fit(fit), history_, path_, is_young());
   if (is_young()) return learn_floor(fit);
   const EnvelopeFit curved = fit_envelopes(window, filter.compute_trend(now_s_), noise_ns_);
@@ -214,6 +231,7 @@ void PhaseTracker::learn_floor(const EnvelopeFit& fit) {
 }
 
 void PhaseTracker::restart_polygon(double time_s, double phase_ns) {
+  phase_start_s_ = now_s_;
   const double max_rate_ppb = std::max(
       limits_.max_offset_ppb, oscillator_fault_count_ > 0 ? kMaxFaultyRatePpb : kMinOffsetPpb);
   polygon_ = PhasePolygon(
@@ -244,7 +262,7 @@ EnvelopeFit PhaseTracker::refine_fit(const EnvelopeFit& fit) const {
 }
 
 PhaseBox PhaseTracker::compute_trusted_box(double time_s) const {
-  return state_ == State::kDiagnosing ? older_checkpoint_.box.extrapolate(time_s, limits_)
+  return state_ == State::kDiagnosing ? confirmed_checkpoint_.box.extrapolate(time_s, limits_)
                                       : polygon_.compute_box(time_s);
 }
 

@@ -24,6 +24,7 @@ class PhaseTracker {
 
   void add_sample(Direction direction, Sample sample);
   void reset_phase();
+  void verify_floor() { path_.set_floor_verified(true); }
 
   [[nodiscard]] std::optional<PhaseEstimate> compute_phase(double time_s) const;
   [[nodiscard]] std::optional<double> get_round_trip_floor_ns() const {
@@ -37,7 +38,7 @@ class PhaseTracker {
 
  private:
   enum class State : std::uint8_t { kAcquiring, kTracking, kDiagnosing };
-  enum class Trigger : std::uint8_t { kLowSamples, kEmptyPolygon };
+  enum class Trigger : std::uint8_t { kLowSamples, kEmptyPolygon, kRaisedFloors };
 
   struct Checkpoint {
     EnvelopeFilter filter;
@@ -48,6 +49,7 @@ class PhaseTracker {
   static constexpr double kMaxSlotS = 0.33;  ///< Of the history.
   /// The length of a floor window, and the time in which the filter settles.
   static constexpr double kWindowS = 24;
+  static constexpr double kCheckpointPeriodS = 2;
   static constexpr double kReviewPeriodS = 0.2;
   /// A fit is repeated when the age of what it measures has grown by this fraction.
   static constexpr double kRefitFraction = 0.08;
@@ -68,6 +70,9 @@ class PhaseTracker {
   bool replay_history(double start_s);
   [[nodiscard]] bool is_window_complete() const;
   [[nodiscard]] bool is_young() const { return now_s_ - history_start_s_ < kWindowS; }
+  [[nodiscard]] bool is_checkpoint_settled() const {
+    return confirmed_checkpoint_.box.time_s - phase_start_s_ >= kWindowS / 2;
+  }
   [[nodiscard]] EnvelopeFit refine_fit(const EnvelopeFit& fit) const;
   [[nodiscard]] PhaseBox compute_trusted_box(double time_s) const;
   [[nodiscard]] double get_common_confirmation_s() const {
@@ -77,21 +82,29 @@ class PhaseTracker {
 
   // change_recovery.cpp
   void check_unconfirmed_envelopes();
-  void check_hidden_fault(double confirmation_s);
+  /// These two return true if they adopted a route or started a diagnosis.
+  bool check_recent_windows();
+  bool check_longer_route(double onset_s);
+  void check_hidden_fault(const ChangeEvidence& evidence);
   void start_diagnosis(double onset_s, Trigger trigger);
+  [[nodiscard]] EnvelopeFilter select_held_filter(const EnvelopeFilter& recent) const;
   void diagnose_sample(Direction direction, Sample sample);
+  void follow_ramp();
   void apply_change(const Change& change);
   void keep_route(const Change& change);
-  void change_route(const EnvelopeFit& fit);
+  [[nodiscard]] bool matches_filter(const EnvelopeFit& fit) const;
+  void change_route(const Change& change);
   /// Returns false if the new route's samples contradict the held phase.
-  bool carry_phase_to_route(const EnvelopeFit& fit);
+  bool transfer_phase_to_route(const Change& change);
   void count_oscillator_fault();
+  [[nodiscard]] bool has_recent_fault(double time_s) const;
   [[nodiscard]] bool is_beyond_limits(const EnvelopeFit& fit) const;
   [[nodiscard]] ChangeEvidence collect_evidence(double onset_s) const;
 
   State state_ = State::kAcquiring;
   Trigger trigger_ = Trigger::kLowSamples;
   bool was_polygon_contradicted_ = false;
+  bool is_route_changing_ = false;  ///< Both floors have moved the same way in this diagnosis.
   std::uint32_t oscillator_fault_count_ = 0;
   std::uint32_t route_change_count_ = 0;
   std::uint32_t unreviewed_count_ = 0;
@@ -99,6 +112,7 @@ class PhaseTracker {
   double noise_ns_;             ///< The limit on the error of one sample.
   double now_s_ = 0;            ///< The time of the latest sample.
   double history_start_s_ = 0;  ///< Earlier samples may precede a change.
+  double phase_start_s_ = 0;    ///< When the phase was last measured from scratch.
   double tracking_start_s_ = 0;
   double review_s_ = 0;
   double checkpoint_s_ = 0;
@@ -112,9 +126,10 @@ class PhaseTracker {
   EnvelopeTracker envelopes_;
   PhasePolygon polygon_;
   PathModel path_;
-  EnvelopeFilter confirmed_filter_;  ///< The last checkpoint that both directions confirmed.
-  Checkpoint older_checkpoint_;
-  Checkpoint newer_checkpoint_;
+  Checkpoint confirmed_checkpoint_;  ///< The last checkpoint that both directions confirmed.
+  Checkpoint pending_checkpoint_;
+  EnvelopeFilter older_filter_;  ///< From one to two checkpoint periods ago.
+  EnvelopeFilter newer_filter_;
   LinkHistory history_;
 };
 

@@ -17,6 +17,14 @@ constexpr Duration kDetectionSkew = 20s;
 /// A parent whose oscillator is ramping retracts its intervals more often than this.
 constexpr Duration kStableDisputeDuration = 10s;
 
+/// A one-way standing queue puts the truth at one end of the offer, far from its estimate.
+bool rules_out_standing_queue(const TimeMap& held, const TimeMap& offer) {
+  const double limit_ns = std::min(-offer.error_ns.low, offer.error_ns.high) * 3 / 4;
+  if (held.error_ns.get_width() > 2 * limit_ns) return false;
+  const Interval held_error_ns = align_map(offer, held).error_ns;
+  return held_error_ns.contains(0) && held_error_ns.get_magnitude() < limit_ns;
+}
+
 }  // namespace
 
 bool Source::measure(Instant now, const OscillatorLimits& local_limits,
@@ -77,6 +85,9 @@ void Source::assess(MonotonicTime now, const std::optional<TimeMap>& held_map,
   is_grandmaster_contradicted_ = is_in_doubt && is_contradicted;
   is_disputed_ = is_in_doubt || is_contradicted || is_reacquiring ||
                  fault_history_.is_suspect(now) || now < dispute_end_;
+  if (has_offer_ && held_map && !is_disputed_ && rules_out_standing_queue(*held_map, offer_)) {
+    session_.verify_floor();
+  }
   condition_ = assess_offer(carried_map, phase_budget_ns);
   is_established_ |= get_usable_duration(now) >= kHoldDown;
 }
