@@ -27,10 +27,13 @@ Reading PageSet::read_page(std::int32_t node_index) {
           .after_ns = after_ns,
           .time_ns = value.time_ns,
           .bound_ns = value.bound_ns,
+          .oscillator_ns = value.oscillator_ns,
           .parent = value.parent,
           .grandmaster = value.grandmaster,
           .node_index = node_index,
-          .state = result == SYNCTREE_OK ? static_cast<std::int32_t>(value.state) : kReadFailed};
+          .state = result == SYNCTREE_OK ? static_cast<std::int32_t>(value.state) : kReadFailed,
+          .epoch = value.epoch,
+          .utc_offset_s = value.utc_offset_s};
 }
 
 Reading PageSet::read_next_page() {

@@ -16,10 +16,13 @@ struct Reading {
   std::int64_t after_ns = 0;
   std::int64_t time_ns = 0;
   std::int64_t bound_ns = 0;
+  std::int64_t oscillator_ns = 0;
   std::uint64_t parent = 0;
   std::uint64_t grandmaster = 0;
   std::int32_t node_index = 0;
   std::int32_t state = kReadFailed;
+  std::uint32_t epoch = 0;
+  std::int32_t utc_offset_s = 0;
 };
 
 /// The datagram that readers exchange.

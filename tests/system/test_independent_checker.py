@@ -4,13 +4,15 @@ import numpy as np
 import pytest
 
 from audit.clock_checks import SAMPLE, check_clock
+from audit.interface_checks import check_log, find_invalid_readings
+from audit.lab_trace import limit_pauses_to_processes, remove_excused
 from audit.model import FREE_RUNNING, HOLDOVER, LOCKED, NO_NODE, SECOND_NS, UNBOUNDED
-from audit.model import Fault, History, Node, Service
+from audit.model import Excuse, Fault, History, Node, Service
 from audit.network_checks import check_network
-from audit.records import ARRIVAL
+from audit.records import ARRIVAL, READING
 from audit.true_time import UTC_OFFSET_NS, TrueTime
 
-GRANDMASTER, RELAY, SIBLING, RADIO = range(4)
+GRANDMASTER, RELAY, SIBLING, RADIO, BACKUP = range(5)
 START_NS = 1_800_000_000 * SECOND_NS
 RATE_HZ = 16
 DURATION_S = 100
@@ -27,17 +29,19 @@ class Recording:
         self.history = History(
             [
                 Node("gm", "grandmaster"),
-                Node("relay", "relay", [GRANDMASTER, SIBLING]),
+                Node("relay", "relay", [GRANDMASTER, SIBLING, BACKUP]),
                 Node("sibling", "relay", [GRANDMASTER, RELAY]),
                 Node("radio", "radio", [RELAY]),
+                Node("backup", "grandmaster"),
             ]
         )
-        self.samples = np.zeros((4, DURATION_S * RATE_HZ), SAMPLE)
+        self.samples = np.zeros((5, DURATION_S * RATE_HZ), SAMPLE)
         for name in ("true_ns", "smooth_ns", "time_ns"):
             self.samples[name] = START_NS + np.arange(DURATION_S * RATE_HZ) * SECOND_NS // RATE_HZ
         self.samples["bound_ns"] = 1000
         self.samples["state"] = LOCKED
-        self.samples["parent"] = [[NO_NODE], [GRANDMASTER], [GRANDMASTER], [RELAY]]
+        self.samples["parent"] = [[NO_NODE], [GRANDMASTER], [GRANDMASTER], [RELAY], [NO_NODE]]
+        self.samples["grandmaster"][BACKUP] = BACKUP
 
     def edit_reads(self, node, start_s, end_s=DURATION_S, error_ns=0, **members):
         samples = self.samples[node, round(start_s * RATE_HZ) : round(end_s * RATE_HZ)]
@@ -53,6 +57,7 @@ class Recording:
         for node, samples in enumerate(self.samples):
             check_clock(self.history, node, samples, phase_budget_ns=5000)
         check_network(self.history)
+        remove_excused(self.history)
         return {violation.promise for violation in self.history.violations}
 
 
@@ -77,7 +82,7 @@ def recording():
             dict(state=HOLDOVER, error_ns=-(10**8), bound_ns=10**8),
             {"monotonic", "slew"},
         ),
-        (10, 13, dict(grandmaster=SIBLING), {"traceability"}),
+        (10, 10.5, dict(grandmaster=SIBLING), {"traceability"}),
         (10, 13, dict(parent=SIBLING), {"traceability"}),
         (10, 39, dict(state=HOLDOVER), set()),
         (10, 41, dict(state=HOLDOVER), {"relock"}),
@@ -107,6 +112,15 @@ def test_lock_on_a_chain_that_has_just_broken(recording, adoption_s, expected):
     assert recording.find_violations() == expected
 
 
+@pytest.mark.parametrize("holdover_s, expected", [(11.9, set()), (12.25, {"traceability"})])
+def test_grandmaster_published_only_after_its_chain_broke(recording, holdover_s, expected):
+    recording.edit_reads(RELAY, 10, parent=BACKUP, grandmaster=BACKUP)
+    recording.add_fault(10.4, DURATION_S, "cut", [RELAY], [RADIO])
+    recording.edit_reads(RADIO, 10.625, grandmaster=BACKUP)
+    recording.edit_reads(RADIO, holdover_s, state=HOLDOVER)
+    assert recording.find_violations() == expected
+
+
 def test_loop_in_holdover(recording):
     recording.edit_reads(RELAY, 10, 10.25, state=HOLDOVER, parent=SIBLING)
     recording.edit_reads(SIBLING, 10, 10.25, state=HOLDOVER, parent=RELAY)
@@ -124,6 +138,48 @@ def test_relock_time_counts_from_the_return_of_the_path(recording):
     recording.edit_reads(RADIO, 11, 67, state=HOLDOVER)
     assert recording.find_violations() == set()
     assert recording.history.metrics["max_radio_relock_s"] == 7
+
+
+@pytest.mark.parametrize(
+    "excuse_end_s, lock_s, expected", [(39, 41, {"relock"}), (41, 70, set()), (41, 72, {"relock"})]
+)
+def test_timeout_restarts_only_if_it_expires_in_an_excuse(
+    recording, excuse_end_s, lock_s, expected
+):
+    times_ns = convert_seconds(10), convert_seconds(excuse_end_s)
+    recording.history.excuses.append(Excuse(*times_ns, [RADIO], ["relock"]))
+    recording.edit_reads(RADIO, 10, lock_s, state=HOLDOVER)
+    assert recording.find_violations() == expected
+
+
+def test_pause_ends_with_the_paused_process():
+    crash = Fault(15, 17, "down", [RELAY])
+    faults = limit_pauses_to_processes([crash, Fault(10, 30, "pause", [RELAY, SIBLING])])
+    assert faults == [crash, Fault(10, 15, "pause", [RELAY]), Fault(10, 30, "pause", [SIBLING])]
+
+
+@pytest.mark.parametrize(
+    "member, value",
+    [
+        ("oscillator_ns", -1),
+        ("oscillator_ns", 1),
+        ("epoch", 1),
+        ("utc_offset_s", 0),
+        ("state", FREE_RUNNING),
+    ],
+)
+def test_invalid_member_of_a_reading(member, value):
+    readings = np.zeros(2, READING)
+    readings["state"], readings["utc_offset_s"] = LOCKED, 37
+    readings[member][1] = value
+    assert find_invalid_readings(readings, "radio").tolist() == [False, True]
+
+
+def test_log_lines_that_are_not_events(recording, tmp_path):
+    (tmp_path / "log").write_text('{"event":"dispute_started"}\nterminate called\n[]\n{}\n')
+    check_log(recording.history, RADIO, tmp_path / "log", START_NS)
+    assert [violation.promise for violation in recording.history.violations] == ["log"] * 3
+    assert recording.history.metrics["dispute_count"] == 1
 
 
 @pytest.mark.parametrize("service_s, expected", [(18, {"early_service"}), (21, set())])

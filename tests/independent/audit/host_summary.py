@@ -6,8 +6,9 @@ from pathlib import Path
 
 import numpy as np
 
-from .clock_checks import SAMPLE, check_clock
+from .clock_checks import SAMPLE, add_violations, check_clock
 from .deployment import FIRST_IDENTITY, Deployment
+from .interface_checks import check_log, find_invalid_readings
 from .model import FREE_RUNNING, LOCKED, MAX_GAP_NS, NEVER, NO_NODE, SAMPLING_DELAY_NS, SECOND_NS
 from .model import Fault, History, Service, Span, Violation
 from .records import ARRIVAL, READING, load_records
@@ -89,7 +90,12 @@ class HostSummary:
 
         readings = load_records(directory / "readings.bin", READING)
         for offset, node in enumerate(self.indices):
-            samples = convert_readings(readings[offset :: len(self.indices)].copy(), true_time)
+            node_readings = readings[offset :: len(self.indices)].copy()
+            samples = convert_readings(node_readings, true_time)
+            is_invalid = find_invalid_readings(node_readings, history.nodes[node].role)
+            add_violations(history, "reading", node, samples[is_invalid])
+            log_path = directory / f"{history.nodes[node].name}.log"
+            check_log(history, node, log_path, int(samples["true_ns"][0]))
             check_clock(history, node, samples, self.deployment.phase_budget_ns)
         round_times_ns = true_time.convert_times(readings["before_ns"][:: len(self.indices)])
         pauses = find_gaps(round_times_ns, SAMPLING_DELAY_NS)

@@ -13,8 +13,8 @@ import numpy as np
 
 from .clock_checks import SAMPLE, check_clock
 from .model import FREE_RUNNING, HOLDOVER, LOCKED, NEVER, NO_NODE, SECOND_NS, UNBOUNDED
-from .model import CRASH_KINDS, Fault, History, Node, Violation
-from .network_checks import RELOCK_TIMEOUT_NS, check_network
+from .model import CRASH_KINDS, PROMISES, Excuse, Fault, History, Node
+from .network_checks import check_network
 
 SCENARIO_START_NS = 1_800_000_000 * SECOND_NS
 DEFAULT_PHASE_BUDGET_NS = 5000
@@ -122,24 +122,23 @@ def find_descendants(history: History, fault: Fault) -> set[int]:
     return descendants
 
 
-def remove_excused(history: History, fault: Fault, is_ramp: bool) -> None:
-    """Removes the violations that the silent oscillator fault `fault` excuses."""
+def list_excuses(history: History, fault: Fault, is_ramp: bool) -> list[Excuse]:
+    """Returns the excuses of the silent oscillator fault `fault`."""
+    whole = fault.start_ns, fault.end_ns + EXCUSE_NS
+    edges = [(time_ns, time_ns + EXCUSE_NS) for time_ns in (fault.start_ns, fault.end_ns)]
     descendants = find_descendants(history, fault)
+    return [Excuse(*whole, fault.nodes, set(PROMISES) - {"loop", "early_service"})] + [
+        Excuse(*times_ns, descendants, ("bound", "traceability", "relock"))
+        for times_ns in ([whole] if is_ramp or edges[1][0] <= edges[0][1] else edges)
+    ]
 
-    def is_excused(violation: Violation) -> bool:
-        # An excused timeout restarts at the end of the excuse.
-        timeout_ns = RELOCK_TIMEOUT_NS if violation.promise == "relock" else 0
-        if not fault.start_ns <= violation.time_ns <= fault.end_ns + EXCUSE_NS + timeout_ns:
-            return False
-        if violation.node in fault.nodes:
-            return violation.promise not in ("loop", "early_service")
-        return (
-            violation.node in descendants
-            and violation.promise in ("bound", "traceability", "relock")
-            and (is_ramp or not fault.start_ns + EXCUSE_NS < violation.time_ns < fault.end_ns)
-        )
 
-    remaining = [violation for violation in history.violations if not is_excused(violation)]
+def remove_excused(history: History) -> None:
+    remaining = [
+        violation
+        for violation in history.violations
+        if history.find_excuse_end(violation.time_ns, violation.promise, violation.node) is None
+    ]
     history.add_metrics(excused_count=len(history.violations) - len(remaining))
     history.violations = remaining
 
@@ -164,8 +163,9 @@ def check_trace(scenario_path: Path, trace_path: Path) -> History:
         history.faults.append(Fault(0, int(node_samples["true_ns"][0]), "power_off", [index]))
         for segment in split_at_power_cycles(node_samples, index, faults):
             check_clock(history, index, segment, phase_budget_ns)
-    check_network(history)
     for event, fault in zip(events, faults):
         if event["action"] in SILENT_ACTIONS:
-            remove_excused(history, fault, is_ramp=event["action"] == "frequency_ramp")
+            history.excuses += list_excuses(history, fault, event["action"] == "frequency_ramp")
+    check_network(history)
+    remove_excused(history)
     return history

@@ -1,7 +1,7 @@
 """What the checks take and return. Times are true TAI in nanoseconds; nodes are list indices."""
 
 from dataclasses import dataclass, field
-from typing import NamedTuple, Sequence
+from typing import Collection, NamedTuple, Sequence
 
 SECOND_NS = 1_000_000_000
 READ_FAILED, FREE_RUNNING, LOCKED, HOLDOVER = -1, 0, 1, 2
@@ -26,6 +26,8 @@ PROMISES = (
     "availability",
     "relock",
     "early_service",
+    "reading",
+    "log",
     "unexpected_exit",
 )
 
@@ -61,6 +63,15 @@ class Fault(NamedTuple):
     peers: Sequence[int] = ()
 
 
+class Excuse(NamedTuple):
+    """Failures of `promises` by `nodes` from `start_ns` to `end_ns` are no violations."""
+
+    start_ns: int
+    end_ns: int
+    nodes: Collection[int]
+    promises: Collection[str]
+
+
 class Service(NamedTuple):
     """Evidence that the relay `node` served a client at or before `time_ns`."""
 
@@ -80,10 +91,20 @@ class History:
     nodes: list[Node]
     spans: list[Span] = field(default_factory=list)
     faults: list[Fault] = field(default_factory=list)
+    excuses: list[Excuse] = field(default_factory=list)
     services: list[Service] = field(default_factory=list)
     violations: list[Violation] = field(default_factory=list)
     metrics: dict[str, float] = field(default_factory=dict)
     availability_timeout_s: float = 90
+
+    def find_excuse_end(self, time_ns: int, promise: str, node: int) -> int | None:
+        """Returns the end of the longest excuse that covers this failure."""
+        ends_ns = (
+            end_ns
+            for start_ns, end_ns, nodes, promises in self.excuses
+            if start_ns <= time_ns <= end_ns and node in nodes and promise in promises
+        )
+        return max(ends_ns, default=None)
 
     def add_metrics(self, **metrics: float) -> None:
         """Keeps the extreme of a metric named max_* or min_*, and the sum of any other."""

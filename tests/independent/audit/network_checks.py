@@ -18,10 +18,17 @@ class Replay:
         self.history = history
         self.network = NetworkState(history.nodes)
         size = self.network.size
+        # When each node's chain last ended at the grandmaster that the node published then.
         self.traceable_ns = np.zeros(size, int)
+        # For each grandmaster, when each node's chain last ended there.
+        self.chain_end_ns = {
+            grandmaster: np.zeros(size, int)
+            for grandmaster in np.flatnonzero(self.network.is_grandmaster)
+        }
         self.states_before_events: deque[tuple[int, NetworkState]] = deque()
         self.suspect_since_ns = np.full(size, NEVER)
         self.waiting_since_ns = np.full(size, NEVER)
+        self.excuse_end_ns = np.zeros(size, int)
         self.locked_since_ns = np.full(size, NEVER)
         self.slew_allowance_ns = np.zeros(size)
         self.is_first_lock = np.ones(size, bool)
@@ -41,14 +48,21 @@ class Replay:
         network = self.network
         network.record_locks(now_ns)
         self.report_failures("loop", network.find_cycles(now_ns), now_ns)
-        is_traceable = network.find_traceable_nodes()
         self.record_late_reads(now_ns)
-        self.traceable_ns[is_traceable] = now_ns
+        is_traceable = self.record_chains(network, now_ns)
         unobserved_ns = now_ns - network.observed_until_ns
         is_locked = network.state == LOCKED
-        is_stale = now_ns - self.traceable_ns > TRACEABILITY_TIMEOUT_NS - SAMPLING_DELAY_NS
-        self.check_traceability(is_locked & is_stale & (unobserved_ns <= 0), now_ns)
+        self.check_traceability(is_locked & (unobserved_ns <= 0), now_ns)
         self.check_lock_timeouts(is_locked & is_traceable & (unobserved_ns < MAX_GAP_NS), now_ns)
+
+    def record_chains(self, state: NetworkState, time_ns: int) -> np.ndarray:
+        """Marks the nodes whose chain ends at the grandmaster that they publish."""
+        grandmasters = state.find_chain_grandmasters()
+        for grandmaster, times_ns in self.chain_end_ns.items():
+            np.maximum(times_ns, time_ns, out=times_ns, where=grandmasters == grandmaster)
+        is_traceable = (grandmasters != NO_NODE) & (grandmasters == state.grandmaster)
+        np.maximum(self.traceable_ns, time_ns, out=self.traceable_ns, where=is_traceable)
+        return is_traceable
 
     def record_late_reads(self, now_ns: int) -> None:
         """A parent that is first read just after an event may have been taken before it."""
@@ -56,11 +70,16 @@ class Replay:
         while states and now_ns - states[0][0] > SAMPLING_DELAY_NS:
             states.popleft()
         for event_ns, state in states:
-            is_older = self.traceable_ns < event_ns
-            self.traceable_ns[state.find_traceable_nodes() & is_older] = event_ns
+            self.record_chains(state, event_ns)
 
-    def check_traceability(self, is_suspect: np.ndarray, now_ns: int) -> None:
-        """Allows for an ancestor's new parent being read later than the lock that it led to."""
+    def check_traceability(self, is_locked: np.ndarray, now_ns: int) -> None:
+        """Needs a recent chain to the grandmaster published then, and to the one published now."""
+        oldest_ns = now_ns - TRACEABILITY_TIMEOUT_NS + SAMPLING_DELAY_NS
+        has_chain = np.zeros_like(is_locked)
+        for grandmaster, times_ns in self.chain_end_ns.items():
+            has_chain |= (self.network.grandmaster == grandmaster) & (times_ns >= oldest_ns)
+        is_suspect = is_locked & ~(has_chain & (self.traceable_ns >= oldest_ns))
+        # An ancestor's new parent may be read later than the lock that it led to.
         since_ns = np.where(is_suspect, np.minimum(self.suspect_since_ns, now_ns), NEVER)
         self.suspect_since_ns = since_ns
         self.report_failures("traceability", now_ns - since_ns >= SAMPLING_DELAY_NS, now_ns)
@@ -77,16 +96,26 @@ class Replay:
         self.slew_allowance_ns[is_new] = 0
         self.slew_allowance_ns = np.maximum(self.slew_allowance_ns, network.error_ns / MAX_SLEW)
 
-        waited_ns = np.where(is_waiting, now_ns - self.waiting_since_ns, 0)
-        is_late = waited_ns > self.history.availability_timeout_s * SECOND_NS
-        self.report_failures("availability", self.is_first_lock & is_late, now_ns)
-        is_late = waited_ns > RELOCK_TIMEOUT_NS + self.slew_allowance_ns
-        self.report_failures("relock", ~self.is_first_lock & is_late, now_ns)
+        timeout_ns = self.history.availability_timeout_s * SECOND_NS
+        self.check_timeout("availability", is_waiting & self.is_first_lock, timeout_ns, now_ns)
+        timeouts_ns = RELOCK_TIMEOUT_NS + self.slew_allowance_ns
+        self.check_timeout("relock", is_waiting & ~self.is_first_lock, timeouts_ns, now_ns)
         self.complete_locks(self.is_first_lock | (now_ns - self.locked_since_ns >= LASTING_LOCK_NS))
         self.history.add_metrics(
             radio_path_s=int((must_lock & network.is_radio).sum()) * STEP_NS / SECOND_NS,
             radio_waiting_s=int((is_waiting & network.is_radio).sum()) * STEP_NS / SECOND_NS,
         )
+
+    def check_timeout(
+        self, promise: str, is_waiting: np.ndarray, timeout_ns: np.ndarray | float, now_ns: int
+    ) -> None:
+        """A timeout that expires within an excuse starts again at the end of that excuse."""
+        waited_ns = now_ns - np.maximum(self.waiting_since_ns, self.excuse_end_ns)
+        is_late = is_waiting & (waited_ns > timeout_ns)
+        self.report_failures(promise, is_late, now_ns)
+        for node in np.flatnonzero(is_late & (waited_ns <= timeout_ns + STEP_NS)).tolist():
+            if end_ns := self.history.find_excuse_end(now_ns, promise, node):
+                self.excuse_end_ns[node] = end_ns
 
     def complete_locks(self, has_lasted: np.ndarray | bool) -> None:
         """Stops the timeouts of the locked nodes in `has_lasted`."""

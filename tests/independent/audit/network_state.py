@@ -106,8 +106,8 @@ class NetworkState:
         ends = self.find_chain_ends(has_edge)
         return np.bincount(ends[has_edge[ends]], minlength=self.size) > 0
 
-    def find_traceable_nodes(self) -> np.ndarray:
-        """Marks the nodes whose uncut chain ends at the healthy grandmaster that they publish."""
+    def find_chain_grandmasters(self) -> np.ndarray:
+        """Returns the healthy grandmaster at the end of each node's uncut chain, or NO_NODE."""
         has_link = ((self.candidates == self.parent) & (self.cut_count == 0)).any(axis=0)
         ends = self.find_chain_ends((self.parent != NO_NODE) & has_link & (self.stop_count == 0))
-        return self.find_healthy_grandmasters()[ends] & (ends == self.grandmaster)
+        return np.where(self.find_healthy_grandmasters()[ends], ends, NO_NODE)

@@ -5,8 +5,9 @@ from pathlib import Path
 import numpy as np
 
 READING = np.dtype(
-    [(name, "i8") for name in "before_ns after_ns time_ns bound_ns parent grandmaster".split()]
-    + [("node", "i4"), ("state", "i4")]
+    [(f"{name}_ns", "i8") for name in ("before", "after", "time", "bound", "oscillator")]
+    + [("parent", "i8"), ("grandmaster", "i8")]
+    + [(name, "i4") for name in ("node", "state", "epoch", "utc_offset_s")]
 )
 ARRIVAL = np.dtype(
     [
