@@ -152,6 +152,21 @@ def test_timeout_restarts_only_if_it_expires_in_an_excuse(
     assert recording.find_violations() == expected
 
 
+@pytest.mark.parametrize("end_s, expected", [(19.9, set()), (20.1, {"slew"})])
+def test_step_is_excused_only_within_the_excuse(recording, end_s, expected):
+    times_ns = convert_seconds(10), convert_seconds(20)
+    recording.history.excuses.append(Excuse(*times_ns, [RADIO], ["slew"]))
+    recording.edit_reads(RADIO, 10, end_s, state=HOLDOVER, error_ns=10**7, bound_ns=10**7)
+    assert recording.find_violations() == expected
+
+
+@pytest.mark.parametrize("second_pause_s, expected", [(11.51, {"traceability"}), (11.52, set())])
+def test_chain_that_exists_between_two_steps_of_the_replay(recording, second_pause_s, expected):
+    recording.add_fault(10, 11.51, "pause", [GRANDMASTER])
+    recording.add_fault(second_pause_s, 13, "pause", [GRANDMASTER])
+    assert recording.find_violations() == expected
+
+
 def test_pause_ends_with_the_paused_process():
     crash = Fault(15, 17, "down", [RELAY])
     faults = limit_pauses_to_processes([crash, Fault(10, 30, "pause", [RELAY, SIBLING])])

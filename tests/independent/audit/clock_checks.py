@@ -26,7 +26,7 @@ def compute_proven_error(samples: np.ndarray) -> np.ndarray:
 def find_excess_slew(samples: np.ndarray) -> np.ndarray:
     """Marks each sample whose error changed too fast since any earlier sample."""
     error_ns = samples["time_ns"] - samples["smooth_ns"]
-    allowance_ns = MAX_SLEW * (samples["smooth_ns"] - samples["smooth_ns"][0])
+    allowance_ns = MAX_SLEW * (samples["smooth_ns"] - samples["smooth_ns"][:1])
     is_excess = np.zeros(len(samples), bool)
     for sign in (1, -1):
         excess_ns = sign * error_ns - allowance_ns
@@ -71,9 +71,12 @@ def check_clock(history: History, node: int, samples: np.ndarray, phase_budget_n
     time_ns, bound_ns = samples["time_ns"], samples["bound_ns"]
     error_ns = compute_proven_error(samples)
     is_locked = samples["state"] == LOCKED
+    # A read after an excuse is not compared with the reads before that excuse's end.
+    ends_ns = [end_ns for _, end_ns in history.list_excused_times("slew", node)]
+    segments = np.split(samples, np.searchsorted(samples["true_ns"], sorted(ends_ns)))
     failures = {
         "monotonic": time_ns < np.maximum.accumulate(time_ns),
-        "slew": find_excess_slew(samples),
+        "slew": np.concatenate([find_excess_slew(segment) for segment in segments]),
         "bound": (error_ns > bound_ns) | (bound_ns == UNBOUNDED),
         "accuracy": is_locked & (np.maximum(error_ns, bound_ns) > phase_budget_ns),
     }

@@ -122,15 +122,19 @@ def find_descendants(history: History, fault: Fault) -> set[int]:
     return descendants
 
 
-def list_excuses(history: History, fault: Fault, is_ramp: bool) -> list[Excuse]:
-    """Returns the excuses of the silent oscillator fault `fault`."""
-    whole = fault.start_ns, fault.end_ns + EXCUSE_NS
-    edges = [(time_ns, time_ns + EXCUSE_NS) for time_ns in (fault.start_ns, fault.end_ns)]
+def get_own_excuse(fault: Fault) -> Excuse:
+    promises = set(PROMISES) - {"loop", "early_service"}
+    return Excuse(fault.start_ns, fault.end_ns + EXCUSE_NS, fault.nodes, promises)
+
+
+def list_descendant_excuses(history: History, fault: Fault, action: str) -> list[Excuse]:
+    if action == "frequency_ramp" or fault.end_ns <= fault.start_ns + EXCUSE_NS:
+        times_ns = [(fault.start_ns, fault.end_ns)]
+    else:
+        times_ns = [(fault.start_ns, fault.start_ns), (fault.end_ns, fault.end_ns)]
     descendants = find_descendants(history, fault)
-    return [Excuse(*whole, fault.nodes, set(PROMISES) - {"loop", "early_service"})] + [
-        Excuse(*times_ns, descendants, ("bound", "traceability", "relock"))
-        for times_ns in ([whole] if is_ramp or edges[1][0] <= edges[0][1] else edges)
-    ]
+    promises = "bound", "traceability", "relock"
+    return [Excuse(start, end + EXCUSE_NS, descendants, promises) for start, end in times_ns]
 
 
 def remove_excused(history: History) -> None:
@@ -154,18 +158,25 @@ def check_trace(scenario_path: Path, trace_path: Path) -> History:
             nodes[index] = node._replace(lock_required=False)
     events = [event for event in scenario.get("event", []) if event["action"] in FAULT_KINDS]
     faults = [convert_event(event, nodes) for event in events]
+    boots = [
+        Fault(0, int(rows["true_ns"][0]), "power_off", [node]) for node, rows in samples.items()
+    ]
     timeout_s = max(90, scenario.get("warmup_s", 0))
     history = History(
-        nodes, faults=limit_pauses_to_processes(faults), availability_timeout_s=timeout_s
+        nodes, faults=limit_pauses_to_processes(faults + boots), availability_timeout_s=timeout_s
     )
+    silent_faults = [
+        (fault, event["action"])
+        for fault, event in zip(faults, events)
+        if event["action"] in SILENT_ACTIONS
+    ]
+    history.excuses = [get_own_excuse(fault) for fault, _ in silent_faults]
     phase_budget_ns = scenario.get("phase_budget_ns", DEFAULT_PHASE_BUDGET_NS)
     for index, node_samples in samples.items():
-        history.faults.append(Fault(0, int(node_samples["true_ns"][0]), "power_off", [index]))
         for segment in split_at_power_cycles(node_samples, index, faults):
             check_clock(history, index, segment, phase_budget_ns)
-    for event, fault in zip(events, faults):
-        if event["action"] in SILENT_ACTIONS:
-            history.excuses += list_excuses(history, fault, event["action"] == "frequency_ramp")
+    for fault, action in silent_faults:
+        history.excuses += list_descendant_excuses(history, fault, action)
     check_network(history)
     remove_excused(history)
     return history

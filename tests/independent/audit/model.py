@@ -97,14 +97,17 @@ class History:
     metrics: dict[str, float] = field(default_factory=dict)
     availability_timeout_s: float = 90
 
+    def list_excused_times(self, promise: str, node: int) -> list[tuple[int, int]]:
+        return [
+            (start_ns, end_ns)
+            for start_ns, end_ns, nodes, promises in self.excuses
+            if node in nodes and promise in promises
+        ]
+
     def find_excuse_end(self, time_ns: int, promise: str, node: int) -> int | None:
         """Returns the end of the longest excuse that covers this failure."""
-        ends_ns = (
-            end_ns
-            for start_ns, end_ns, nodes, promises in self.excuses
-            if start_ns <= time_ns <= end_ns and node in nodes and promise in promises
-        )
-        return max(ends_ns, default=None)
+        times_ns = self.list_excused_times(promise, node)
+        return max((end for start, end in times_ns if start <= time_ns <= end), default=None)
 
     def add_metrics(self, **metrics: float) -> None:
         """Keeps the extreme of a metric named max_* or min_*, and the sum of any other."""

@@ -5,7 +5,7 @@ from collections import defaultdict, deque
 import numpy as np
 
 from .model import LOCKED, MAX_GAP_NS, MAX_SLEW, NEVER, NO_NODE, SAMPLING_DELAY_NS, SECOND_NS
-from .model import CRASH_KINDS, History, Service, Violation
+from .model import CRASH_KINDS, Fault, History, Service, Violation
 from .network_state import TRACEABILITY_TIMEOUT_NS, NetworkState
 
 STEP_NS = SECOND_NS // 32
@@ -134,20 +134,27 @@ class Replay:
         )
         self.waiting_since_ns[is_complete] = NEVER
 
+    def apply_due_events(self, events: deque[tuple[int, int, Fault]], now_ns: int) -> None:
+        """Keeps the state before each run of new faults, even if it lasted less than a step."""
+        previous_increment = 0
+        while events and events[0][0] <= now_ns:
+            event_ns, increment, fault = events.popleft()
+            if previous_increment == 0:
+                self.complete_locks(has_lasted=True)
+            if increment > 0 >= previous_increment:
+                self.states_before_events.append((event_ns, self.network.copy_faults()))
+            self.network.apply_fault(fault, increment)
+            previous_increment = increment
+
     def replay_history(self) -> None:
         spans = deque(sorted(self.history.spans))
         events = [(fault.start_ns, 1, fault) for fault in self.history.faults]
         events += [(fault.end_ns, -1, fault) for fault in self.history.faults]
-        pending_events = deque(sorted(events, key=lambda event: event[0]))
+        pending_events = deque(sorted(events, key=lambda event: (event[0], -event[1])))
         for now_ns in range(spans[0].first_ns, max(span.last_ns for span in spans), STEP_NS):
             while spans and spans[0].first_ns <= now_ns:
                 self.network.apply_span(spans.popleft())
-            if pending_events and pending_events[0][0] <= now_ns:
-                self.complete_locks(has_lasted=True)
-                self.states_before_events.append((pending_events[0][0], self.network.copy_faults()))
-            while pending_events and pending_events[0][0] <= now_ns:
-                _, increment, fault = pending_events.popleft()
-                self.network.apply_fault(fault, increment)
+            self.apply_due_events(pending_events, now_ns)
             self.check_instant(now_ns)
         self.complete_locks(has_lasted=True)
         is_unlocked = self.network.is_lock_required & (self.network.state != LOCKED)
