@@ -17,10 +17,13 @@ and the manual, without reading the lab's checker, and runs the shipped daemon o
 | First lock in 90 s, re-lock in 30 s | The same timeline, with working paths from the fault log and the readers' messages |
 | A restarted relay serves nothing before it locks | A PTP client in the reader that requests Sync five times a second; changes of parent |
 | The state file is only a hint | Restarts with kept, empty and corrupt files, and power cuts |
+| A reading's members describe one instant within the call; the epoch survives restarts; free-running is unbounded; the UTC offset reaches every node | Every read |
+| The log is one JSON object a line | Every daemon's log. Dispute alarms are counted too |
 | The daemon survives its peers' faults | Its exit status |
 
 Not observed: the frequency check itself (only its result), admission ranks, drain, reload,
-authentication and the steered PHC. Each has its own tests.
+authentication, request limits, third-party peers, metrics, the gentle slew while locked and the
+steered PHC. Each has its own tests.
 
 ## Design
 
@@ -37,13 +40,16 @@ authentication and the steered PHC. Each has its own tests.
 `test_independent_check.py` falsifies the records of real daemons, and checks the control scenario
 with undeclared asymmetry.
 
-It also raised three false alarms, each corrected in the checker:
+It also raised false alarms, each corrected in the checker:
 
 | Alarm | Cause |
 |---|---|
 | `traceability` in 4 of 40 random schedules | It let a pause outlive the process that was paused |
 | `traceability`, once in a one-machine `run` | A relay took a parent 6 ms before both grandmasters died, between two steps of the replay |
-| `relock` 10 s after a silent fault's undo | It did not restart an excused timeout, as the manual says |
+| `relock` 10 s after a silent fault's undo | It did not restart an excused timeout, as the manual says. The first correction excused every timeout up to 40 s after an undo; a second review rejected that, and now only one that expires in an excuse restarts |
+| `slew` in 4 of 227 sweep schedules | It compared reads after an excuse with reads before the excused step |
+| `traceability` in 2 of them | A grandmaster was healthy for 12 or 21 ms between two faults, less than a step of the replay |
+| `traceability` in 1 of them | It paused a node that had not started |
 
 ## Lab traces
 
@@ -101,7 +107,7 @@ because each tunnel carried more traffic. Each was run once.
 | Worst proven error | 4.2 ms | 7.1 ms | 14.1 ms |
 | Worst proven error over its bound | 0.50 | 0.57 | 0.70 |
 
-### Open: deep nodes on such links are hardly steered
+### Deep nodes on such links were hardly steered
 
 The fix restores the lock but not the slew. In the second and third runs, the worst radio's error
 grew linearly for all 320 s, at 22 and 40 ppm, which match the largest frequency offsets between
@@ -110,9 +116,7 @@ machines. The median error at the end of the second run was below the resolution
 minutes would take that radio over its budget and into holdover, unless its rate interval narrowed
 first. No run was that long.
 
-A node's rate interval is the sum of its links' intervals. Its own time intervals at two instants
-would give a narrower one: by calculation, about 33 ppm either side after 300 s at depth 9. This has
-not been built.
+[slew-policy.md](slew-policy.md#a-rate-interval-from-the-nodes-own-history) has the cause and the fix.
 
 ## Repeats on later code
 
@@ -124,4 +128,33 @@ The 24-machine run was repeated twice with the same seed, limits and faults (`ru
 | 3a1881b | 10 `traceability`; those listed are at 150.03 and 248.25 s | 16.25 s |
 
 The guess was a lease issued during a relay's pause, which a sweep had just found. 3a1881b fixes
-that, and the violations remained. Whether the node or this checker is wrong is open.
+that, and the violations remained.
+
+### The cause: a lease older than the published grandmaster
+
+The node was wrong. The published parents of one radio at depth 9 and of its ancestors show it:
+
+| Time, s | Event |
+|---|---|
+| 148.03 | It moves from a chain to gm-1 to a chain to gm-0, and keeps publishing gm-1 on its old lease |
+| 148.38 | Both grandmasters are killed |
+| 148.50 | The first lease of gm-0 that is younger than the new edge arrives. It publishes gm-0 |
+| 150.08 | Its last locked read, on the last lease of gm-0 |
+
+Its chain had ended at gm-0 within 2 s, which was all that the lab's checker asked. But it had last
+ended at the grandmaster that the radio *then* published 2.05 s earlier. The 248 s cases that were
+traced are the same, with a relay killed or an ancestor changing grandmaster twice. The two
+instants recurred because the schedule breaks many chains there while nodes are still changing
+parent after the previous fault.
+
+The promise can be read either way, so the node now meets both readings and both checkers test
+both. A new identity travels down on the old lease, and a node extends its lease only from one
+issued after it published that identity. `simulate`, seed 1:
+
+| Scenario | Before | After |
+|---|---|---|
+| `faults/failover-then-loss.toml`, violations | 3 | 0 |
+| The same, `max_relock_s` | 0.41 | 0.60 |
+| `faults/ring.toml`, `max_relock_s` | 2.06 | 2.23 |
+| carrier-failover at `radio_scale` 0.01, `max_relock_s` and `locked_ratio` | 0.32, 1 | 0.32, 1 |
+| carrier-chaos, the same | 3.24, 0.7660 | 3.24, 0.7655 |

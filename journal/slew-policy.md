@@ -43,6 +43,34 @@ each factor of e in the error, and the limit then relies on the rate interval, a
 `RelockTest` removes up to 100 ms within 25 s of the time that 100 ppm needs, at both ends of the
 declared range.
 
+## A rate interval from the node's own history
+
+On separate machines, with round trips of 2 ms and the default limit of 100 ppm, the deepest radios
+drifted at up to 40 ppm for a whole run. A target's rate interval is the sum of its links' intervals.
+Once it covers the declared range, the only safe rate is the oscillator's own.
+
+The first guess was that depth alone does this. It does not: nine such links with two faults in an
+hour kept the error under 3 ms. Restarts do, because each discards the rate measured on both links of a
+relay, and some link of a long chain is always new. `scenarios/software-timestamps.toml` restarts
+two relays a minute (`simulate`, seeds 1 to 4, from 600 to 1,200 s):
+
+| Rate interval for the slew limit | Worst error | `locked_ratio` |
+|---|---|---|
+| The target's | 65 to 67 ms | 0 to 0.07 |
+| **Also cut by two of the node's own time intervals** | 0.16 to 0.29 ms | 0.91 to 0.92; the rest is the restarts |
+
+Two intervals of radius B, T seconds apart, confine the mean rate to 2B/T either side. The slow rate
+at the end differs from that mean by at most the wander plus half of the drift over T. So the limit
+of 100 ppm rests on the same assumptions as the bound, and keeps its margin on top. A target that
+contradicts the history discards it. `RateHistoryTest` checks containment at the declared limits.
+
+The narrower interval is used only for the slew. In the bound or in replies to clients, it would
+carry an undetected fault for many minutes.
+
+What remains is the start. Until 2B/T and the margin fall below 100 ppm, after about 30 s for each
+millisecond of B, a crystal at the end of its range drifts by up to 1.8 B (calculated). Measured from
+20 s on, the worst error was 6.0 to 7.2 ms with B near 5 ms.
+
 ## Lock hysteresis
 
 On chain-9, a deep node can lose its lock during the first 15 minutes and need more than 30 s for a
