@@ -43,6 +43,15 @@ Interval find_contact_period(const Window& window, const EnvelopeFit& fit, Direc
   return {times_s[1], times_s[times_s.size() - 2]};
 }
 
+/// Returns true if both envelopes were touched in one period, and at least one of them recently.
+bool is_current_route(const Window& window, const EnvelopeFit& fit) {
+  const Interval downstream_s = find_contact_period(window, fit, kDownstream);
+  const Interval upstream_s = find_contact_period(window, fit, kUpstream);
+  return downstream_s.overlaps(upstream_s) &&
+         std::max(downstream_s.high, upstream_s.high) >
+             std::lerp(fit.start_s, fit.trend.time_s, kWindowRatio);
+}
+
 /// Fits only the envelope of `direction`, with its own slope.
 EnvelopeFit fit_own_slope(const ChangeEvidence& evidence, const Window& window,
                           Direction direction) {
@@ -104,9 +113,7 @@ std::optional<EnvelopeFit> find_sharpest_fit(const ChangeEvidence& evidence, Fit
                                 : fit_widest_envelopes(window, evidence.now_s, evidence.noise_ns);
     least_margin_ns = std::min(least_margin_ns, fit.get_margin_ns());
     if (best && fit.get_margin_ns() >= best->get_margin_ns()) continue;
-    const bool is_concurrent = find_contact_period(window, fit, kDownstream)
-                                   .overlaps(find_contact_period(window, fit, kUpstream));
-    if (is_concurrent || !evidence.floor.has_moved(fit)) best = fit;
+    if (!evidence.floor.has_moved(fit) || is_current_route(window, fit)) best = fit;
   }
   if (best && best->get_margin_ns() > kMaxSharpnessLoss * least_margin_ns) return {};
   return best;

@@ -56,7 +56,9 @@ void PathModel::preview_window(const EnvelopeFit& fit) {
 void PathModel::add_window(const EnvelopeFit& fit) {
   floor_.add_window(fit);
   confirm_floor(fit);
-  if (floor_.is_usually_sharp(fit)) doubt_ns_ = 0;
+  if (floor_.is_usually_sharp(fit) &&
+      floor_.compute_shift(fit) < floor_.get_range_ns().value().get_width() / 2 + 2 * noise_ns_)
+    doubt_ns_ = 0;
   if (calibration_ && calibration_->may_be_symmetric && matches_first_route(fit) && first_floor_ &&
       first_floor_->is_usually_sharp(fit)) {
     calibration_.reset();

@@ -70,7 +70,13 @@ std::optional<PhaseEstimate> PhaseTracker::compute_phase(double time_s) const {
       return get_sign(direction) * (source.compute_envelope(direction, time_s) -
                                     path_.get_min_delays_ns()[direction] - noise_ns_ / 4);
     };
-    return Interval{compute_limit(kDownstream), compute_limit(kUpstream)};
+    // A wide margin must not discard what the polygon knows from the previous route.
+    const double phase_ns =
+        source.compute_center(time_s) + path_.compute_asymmetry(source.get_half_round_trip_ns());
+    const Interval reach_ns =
+        Interval{phase_ns, phase_ns}.widen(std::max(path_.get_least_width_ns(), 0.0) + kMaxDragNs);
+    return Interval{reach_ns.clamp(compute_limit(kDownstream)),
+                    reach_ns.clamp(compute_limit(kUpstream))};
   };
   box.phase_ns =
       box.phase_ns.widen(std::max(path_.get_least_width_ns() - box.phase_ns.get_width(), 0.0))
