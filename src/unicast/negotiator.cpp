@@ -136,7 +136,8 @@ void Negotiator::handle_new_client(MonotonicTime now, const Endpoint& source,
   Grantee candidate{.endpoint = source, .identity = message.source_port, .admission_time = now};
   negotiate(now, message, candidate, response);
   const AdmissionRank rank = candidate.compute_rank(now);
-  if (candidate.compute_removal_time() > now && !snapshot_.status.draining &&
+  const bool is_admissible = candidate.compute_removal_time() > now && !snapshot_.status.draining;
+  if (is_admissible &&
       reserve_work(rank, table_.get_work_rate(), candidate.compute_work_rate(now)) &&
       reserve_slot(rank)) {
     candidate.generation = allocate_generation();
@@ -145,6 +146,7 @@ void Negotiator::handle_new_client(MonotonicTime now, const Endpoint& source,
     table_.add_grantee(candidate, now);
     return;
   }
+  if (is_admissible && rank == AdmissionRank::kActiveRadio) shedder_.add_denial(now);
   for (NegotiationTlv& answer : response.negotiations) answer.duration_s = 0;
 }
 

@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <random>
 
+#include "unicast/client_shedder.hpp"
 #include "unicast/grant_table.hpp"
 #include "unicast/server_config.hpp"
 #include "unicast/server_load.hpp"
@@ -36,6 +37,7 @@ class Negotiator {
   /// Returns a value for `Grantee::generation` that no recent token has.
   std::uint32_t allocate_generation();
 
+  [[nodiscard]] const ClientShedder& get_shedder() const { return shedder_; }
   [[nodiscard]] std::uint64_t get_grant_count() const { return grant_count_; }
   [[nodiscard]] std::uint64_t get_denial_count() const { return denial_count_; }
 
@@ -67,6 +69,7 @@ class Negotiator {
   const ServiceSnapshot& snapshot_;
   std::minstd_rand random_;
   RateLimiter denial_limiter_;
+  ClientShedder shedder_;
   std::uint32_t generation_ = 0;
   std::uint16_t cancel_sequence_id_ = 0;
   std::uint64_t grant_count_ = 0;

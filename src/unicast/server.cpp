@@ -75,8 +75,9 @@ void Server::handle_delay_req(MonotonicTime now, const IncomingPacket& packet,
     return;
   }
   ++reply_count_;
+  const bool should_move = negotiator_.get_shedder().should_move(now, *grantee);
   if (!grantee->uses_short_exchange()) {
-    transmitter_.send_delay_resp(*grantee, request, *packet.receive_time);
+    transmitter_.send_delay_resp(*grantee, request, *packet.receive_time, should_move);
     if (table_.get_work_rate() > negotiator_.get_load().max_work_rate / kAlignmentLoadDivisor) {
       if (grantee->align_sync(now)) transmitter_.send_sync(*grantee);
       table_.reindex_grantee(*grantee, now);
@@ -92,7 +93,7 @@ void Server::handle_delay_req(MonotonicTime now, const IncomingPacket& packet,
     grantee->request_sequence_id = request.sequence_id;
     grantee->request_time = now;
   }
-  transmitter_.send_short_reply(*grantee, request, *packet.receive_time, is_new);
+  transmitter_.send_short_reply(*grantee, request, *packet.receive_time, should_move, is_new);
 }
 
 void Server::handle_timestamp(TimestampToken token, OscillatorTime transmit_time) {

@@ -79,7 +79,7 @@ void Transmitter::send_follow_up(const Grantee& grantee, std::uint16_t sequence_
 }
 
 void Transmitter::send_delay_resp(const Grantee& grantee, const Message& request,
-                                  OscillatorTime receive_time) {
+                                  OscillatorTime receive_time, bool should_move) {
   Message message;
   message.type = MessageType::kDelayResp;
   message.sequence_id = request.sequence_id;
@@ -89,12 +89,13 @@ void Transmitter::send_delay_resp(const Grantee& grantee, const Message& request
   if (grantee.session) {
     message.raw_timestamp = to_remote_time(receive_time);
     message.status = snapshot_.status;
+    message.status->draining |= should_move;
   }
   port_.send_message(grantee.endpoint, message);
 }
 
 void Transmitter::send_short_reply(Grantee& grantee, const Message& request,
-                                   OscillatorTime receive_time, bool stamped) {
+                                   OscillatorTime receive_time, bool should_move, bool stamped) {
   const Duration correction{request.correction_scaled_ns / kCorrectionScale};
   Message message;
   message.type = MessageType::kSync;
@@ -103,6 +104,7 @@ void Transmitter::send_short_reply(Grantee& grantee, const Message& request,
   message.reply = ReplyTlv{to_remote_time(receive_time - correction), grantee.take_transmit_time(),
                            grantee.reply_sequence_id};
   message.status = snapshot_.status;
+  message.status->draining |= should_move;
   port_.send_message(grantee.endpoint, message,
                      stamped ? make_token(grantee, request.sequence_id) : 0);
 }

@@ -34,10 +34,12 @@ class Transmitter {
   void send_sync(Grantee& grantee);
   void send_follow_up(const Grantee& grantee, std::uint16_t sequence_id,
                       OscillatorTime transmit_time);
-  void send_delay_resp(const Grantee& grantee, const Message& request, OscillatorTime receive_time);
+  /// `should_move` sets the draining flag in this reply alone.
+  void send_delay_resp(const Grantee& grantee, const Message& request, OscillatorTime receive_time,
+                       bool should_move);
   /// Answers `request` in the short exchange, and requests a transmit timestamp if `stamped`.
   void send_short_reply(Grantee& grantee, const Message& request, OscillatorTime receive_time,
-                        bool stamped);
+                        bool should_move, bool stamped);
 
  private:
   MessagePort& port_;
