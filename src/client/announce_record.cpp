@@ -19,7 +19,7 @@ Duration get_tai_offset(const GrandmasterData& grandmaster) {
 
 }  // namespace
 
-void AnnounceRecord::update(MonotonicTime now, const Message& announce) {
+void AnnounceRecord::store_announce(MonotonicTime now, const Message& announce) {
   // A clock may step when it changes class or timescale.
   if (epoch_ == 0 || announce.grandmaster.quality.clock_class != grandmaster_.quality.clock_class ||
       get_tai_offset(announce.grandmaster) != get_tai_offset(grandmaster_)) {

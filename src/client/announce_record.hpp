@@ -12,7 +12,7 @@ namespace synctree {
 
 class AnnounceRecord {
  public:
-  void update(MonotonicTime now, const Message& announce);
+  void store_announce(MonotonicTime now, const Message& announce);
 
   [[nodiscard]] bool is_current(MonotonicTime now) const { return now < expiry_; }
   [[nodiscard]] bool has_in_path(ClockIdentity identity) const;

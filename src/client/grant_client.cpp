@@ -21,7 +21,7 @@ GrantClient::GrantClient(const Endpoint& server, MessagePort& port, std::uint32_
       random_engine_(random_seed),
       sequence_id_(static_cast<std::uint16_t>(random_engine_())) {}
 
-void GrantClient::poll(MonotonicTime now, const ServiceDemand& demand, bool is_starved) {
+void GrantClient::maintain_grants(MonotonicTime now, const ServiceDemand& demand, bool is_starved) {
   if (demand != demand_) {
     demand_ = demand;
     retry_count_ = 0;
@@ -98,6 +98,7 @@ void GrantClient::handle_grant(MonotonicTime now, const Message& message, const 
     }
     return;
   }
+  if (!is_granted(now)) admission_time_ = now;
   const Duration duration = std::chrono::seconds{tlv.duration_s};
   grant.expiry = now + duration;
   grant.renewal_time = now + draw_fraction(duration, 0.5, 0.75);

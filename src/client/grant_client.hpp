@@ -19,18 +19,22 @@ struct ServiceDemand {
 };
 
 /// Keeps Announce, Sync and Delay_Resp grants that match the demand. It has no transitions to
-/// miss: each poll compares the grants held with the grants needed.
+/// miss: each call compares the grants held with the grants needed.
 class GrantClient {
  public:
   GrantClient(const Endpoint& server, MessagePort& port, std::uint32_t random_seed);
 
   /// Sends a request if one is due. `is_starved` reports that granted packets do not arrive.
-  void poll(MonotonicTime now, const ServiceDemand& demand, bool is_starved);
+  void maintain_grants(MonotonicTime now, const ServiceDemand& demand, bool is_starved);
   void handle_signaling(MonotonicTime now, const Message& message);
   void cancel_grants();
 
   /// Returns whether the server has granted Delay_Resp.
   [[nodiscard]] bool is_granted(MonotonicTime now) const { return now < grants_.back().expiry; }
+  /// Returns for how long Delay_Resp has been granted without interruption.
+  [[nodiscard]] Duration get_grant_age(MonotonicTime now) const {
+    return is_granted(now) ? now - admission_time_ : Duration{};
+  }
   [[nodiscard]] bool is_denied() const { return is_denied_; }
   /// Returns `rate_hz`, limited to the rate that a third-party server has granted.
   [[nodiscard]] double limit_rate(double rate_hz) const;
@@ -55,6 +59,7 @@ class GrantClient {
       {{MessageType::kAnnounce}, {MessageType::kSync}, {MessageType::kDelayResp}}};
   ServiceDemand demand_;
   MonotonicTime next_request_time_ = MonotonicTime::min();
+  MonotonicTime admission_time_;
   int retry_count_ = 0;
   int rate_reduction_count_ = 0;  ///< Halvings of the rate after a third party's denials.
   std::optional<double> granted_rate_hz_;

@@ -29,9 +29,10 @@ ParentSession::ParentSession(ParentConfig config, const LocalLimits& local_limit
       config_(std::move(config)),
       local_limits_(local_limits) {}
 
-void ParentSession::poll(MonotonicTime now, Duration tick_period, const ServiceDemand& demand) {
+void ParentSession::send_requests(MonotonicTime now, Duration tick_period,
+                                  const ServiceDemand& demand) {
   const bool is_starved = now >= starvation_time_ && unanswered_count_ >= kMinSilentRequestCount;
-  grant_client_.poll(now, demand, is_starved || loss_ratio_ > kStarvedLossRatio);
+  grant_client_.maintain_grants(now, demand, is_starved || loss_ratio_ > kStarvedLossRatio);
   if (!grant_client_.is_granted(now)) {
     rate_hz_ = 0;
     request_credit_ = 1;
@@ -101,7 +102,7 @@ bool ParentSession::handle_message(MonotonicTime now, const Message& message,
       handle_sync(now, message, receive_time);
       return false;
     case MessageType::kAnnounce:
-      announce_.update(now, message);
+      announce_.store_announce(now, message);
       return false;
     case MessageType::kSignaling:
       if (message.is_addressed_to(port_->get_identity())) {

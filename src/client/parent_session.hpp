@@ -46,10 +46,10 @@ class ParentSession {
                 std::uint32_t session_id, std::uint32_t random_seed);
 
   /// Sends the grant request and the Delay_Req that are due. Called once per `tick_period`.
-  void poll(MonotonicTime now, Duration tick_period, const ServiceDemand& demand);
+  void send_requests(MonotonicTime now, Duration tick_period, const ServiceDemand& demand);
   /// Sends the Delay_Req that replaces a lost exchange, if it is due.
   void send_replacement(MonotonicTime now);
-  /// Makes the next poll send a Delay_Req.
+  /// Makes the next `send_requests` send a Delay_Req.
   void request_probe() { request_credit_ = 1; }
   /// Discards phase and frequency, because the local oscillator may have jumped.
   void reset_phase();

@@ -35,6 +35,7 @@ class EnvelopeFilter {
 
   [[nodiscard]] Trend compute_trend(double time_s) const;
   [[nodiscard]] double compute_center(double time_s) const;
+  [[nodiscard]] double get_rate_variance() const { return covariance_[kRate][kRate]; }
   [[nodiscard]] double get_noise_scale() const { return noise_scale_; }
   [[nodiscard]] double get_half_round_trip_ns() const { return state_[kHalfRoundTrip]; }
 

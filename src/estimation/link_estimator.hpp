@@ -24,6 +24,12 @@ class LinkEstimator {
   /// each direction has a sample. The interval is half the round trip until a floor is learned.
   [[nodiscard]] std::optional<LinkMap> compute_map(OscillatorTime time) const;
 
+  /// Returns the variance of the estimated rate, in ppb squared. One uncongested direction makes
+  /// it small, whereas the rate's interval needs both. Empty while there is no such estimate.
+  [[nodiscard]] std::optional<double> get_rate_variance() const {
+    return tracker_.get_rate_variance();
+  }
+
   /// Returns true while the map's interval is widened to cover an oscillator fault that the
   /// samples suggest but cannot confirm yet. Do not narrow it with earlier maps then.
   [[nodiscard]] bool is_fault_suspected() const { return tracker_.is_fault_suspected(); }

@@ -32,6 +32,10 @@ class PhaseTracker {
   }
   [[nodiscard]] const LinkHistory& get_history() const { return history_; }
   [[nodiscard]] const OscillatorLimits& get_limits() const { return limits_; }
+  [[nodiscard]] std::optional<double> get_rate_variance() const {
+    if (state_ != State::kTracking) return {};
+    return envelopes_.get_filter().get_rate_variance();
+  }
   [[nodiscard]] bool is_fault_suspected() const { return possible_shift_ns_.has_value(); }
   [[nodiscard]] std::uint32_t get_oscillator_fault_count() const { return oscillator_fault_count_; }
   [[nodiscard]] std::uint32_t get_route_change_count() const { return route_change_count_; }

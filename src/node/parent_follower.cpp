@@ -10,6 +10,8 @@ namespace {
 // a radio and 100% for a relay.
 constexpr double kRadioStandbyShare = 0.1875;
 constexpr double kRelayStandbyShare = 0.9;
+/// Time for two exchanges at a standby's rate, which show whether a known link is still usable.
+constexpr Duration kTrialDuration = 1s;
 constexpr int kProbedStandbyCount = 2;
 constexpr double kExchangesBetweenProbes = 56;
 
@@ -106,7 +108,8 @@ void ParentFollower::handle_timestamp(TimestampToken token, OscillatorTime trans
 void ParentFollower::send_requests(MonotonicTime now, Duration tick_period) {
   const Source* const primary = selector_.get_primary();
   if (primary == nullptr) return;
-  const bool has_working_parent = primary->get_condition() > SourceCondition::kDisputed;
+  const bool has_working_parent =
+      primary->get_condition() == SourceCondition::kUsable && primary->is_precise();
   if (primary->get_session().get_unanswered_count() >= 2) probe_standbys(now);
 
   const bool is_relay = config_.role == Role::kRelay;
@@ -117,13 +120,14 @@ void ParentFollower::send_requests(MonotonicTime now, Duration tick_period) {
     ParentSession& session = source->get_session();
     const bool is_primary = source.get() == primary;
     // A full server admits an active client in place of a standby. So a node without a working
-    // parent asks as an active client wherever it has no grant.
+    // parent asks as an active client wherever it has no grant, and stays one for a trial.
     const bool is_standby =
-        !is_primary && (has_working_parent || session.get_grant_client().is_granted(now));
-    session.poll(now, tick_period,
-                 {.rate_hz = is_primary ? config_.rate_hz : standby_rate_hz,
-                  .grant_duration = config_.grant_duration,
-                  .session = {is_relay, is_standby, session.get_config().short_exchange}});
+        !is_primary &&
+        (has_working_parent || session.get_grant_client().get_grant_age(now) > kTrialDuration);
+    session.send_requests(now, tick_period,
+                          {.rate_hz = is_primary ? config_.rate_hz : standby_rate_hz,
+                           .grant_duration = config_.grant_duration,
+                           .session = {is_relay, is_standby, session.get_config().short_exchange}});
     replacement_time_ = std::min(replacement_time_, session.get_replacement_time());
   }
 }

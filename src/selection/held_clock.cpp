@@ -59,6 +59,10 @@ void HeldClock::reset(const std::optional<TimeMap>& map) {
 }
 
 void HeldClock::accept_map(const TimeMap& map) {
+  // The last map before a holdover is the best one to fall back to after it.
+  if (map_ && map.anchor - accepted_map_.anchor >= kFallbackDepth * checkpoint_period_) {
+    checkpoints_.back() = accepted_map_;
+  }
   if (!map_) start_time_ = map.anchor;
   // The first maps are wide, so a short history has a shorter period.
   const Duration period = std::clamp((map.anchor - start_time_) / kFallbackDepth,
@@ -72,6 +76,16 @@ void HeldClock::accept_map(const TimeMap& map) {
 
 void HeldClock::cover_checkpoint(OscillatorTime now, const TimeMap& checkpoint) {
   if (map_) map_ = compute_hull(map_->extrapolate(now), checkpoint);
+}
+
+void HeldClock::retract_recent_maps(OscillatorTime now) {
+  // After a holdover, the fallback checkpoint is far older than a hidden fault can be.
+  const auto is_old = [&](const TimeMap& map) {
+    return now - map.anchor >= kFallbackDepth * checkpoint_period_;
+  };
+  if (!map_ || is_old(accepted_map_)) return;
+  const auto first_recent = std::find_if_not(find_fallback() + 1, checkpoints_.cend(), is_old);
+  cover_checkpoint(now, *(first_recent - 1));
 }
 
 bool HeldClock::is_distinct_from(const TimeMap& offer) const {

@@ -18,6 +18,8 @@ class HeldClock {
   void reset(const std::optional<TimeMap>& map);
   /// Widens the map to cover `checkpoint`, because later maps may have been wrong.
   void cover_checkpoint(OscillatorTime now, const TimeMap& checkpoint);
+  /// Widens the map to cover one that is older than any fault that a link begins to suspect `now`.
+  void retract_recent_maps(OscillatorTime now);
 
   [[nodiscard]] const std::optional<TimeMap>& get_map() const { return map_; }
 

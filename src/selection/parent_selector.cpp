@@ -9,6 +9,8 @@
 namespace synctree {
 namespace {
 
+/// A bound above this share of the phase budget is likely to pass the budget in the next burst.
+constexpr double kSafeBudgetRatio = 0.8;
 /// A source whose link broke the oscillator limits ranks last for this long.
 constexpr Duration kFaultPenaltyDuration = 10min;
 /// A preferred source may have a wider bound than the active one: twice as wide once it has been

@@ -12,6 +12,8 @@ namespace {
 // budget. A first lock must outlast a burst; a node that holds the time knows its rate already.
 constexpr Duration kFirstLockHorizon = 25s;
 constexpr Duration kRelockHorizon = 5s;
+/// The uncertainty of an estimated rate, in standard deviations.
+constexpr double kRateSigmaCount = 4;
 /// Two ends of a faulty oscillator's links detect the fault within about one burst of each other.
 constexpr Duration kDetectionSkew = 20s;
 /// A parent whose oscillator is ramping retracts its intervals more often than this.
@@ -129,9 +131,8 @@ SourceCondition Source::assess_offer(const std::optional<TimeMap>& carried_map,
   if (chain_expiry_ <= get_reply().request_time) return SourceCondition::kStaleChain;
   if (is_disputed_) return SourceCondition::kDisputed;
   // A checked frequency stays checked while congestion widens the interval; the bound decides.
-  if (!has_offer_ ||
-      (condition_ != SourceCondition::kUsable &&
-       !is_frequency_checked(phase_budget_ns, carried_map ? kRelockHorizon : kFirstLockHorizon))) {
+  if (!has_offer_ || (condition_ != SourceCondition::kUsable &&
+                      !is_frequency_checked(carried_map, phase_budget_ns))) {
     return SourceCondition::kCheckingFrequency;
   }
   return is_precise_ || (carried_map && can_carry_interval(*carried_map, phase_budget_ns))
@@ -144,16 +145,22 @@ bool Source::can_carry_interval(const TimeMap& carried_map, double phase_budget_
   if (is_fault_suspected_ || get_reply().status.time.error_ns.get_magnitude() > phase_budget_ns) {
     return false;
   }
-  const double budget_ratio = condition_ == SourceCondition::kUsable ? 1 : kSafeBudgetRatio;
-  return merge_maps(offer_, carried_map).error_ns.get_width() / 2 <= budget_ratio * phase_budget_ns;
+  return merge_maps(offer_, carried_map).error_ns.get_width() / 2 <= phase_budget_ns;
 }
 
-bool Source::is_frequency_checked(double phase_budget_ns, Duration horizon) const {
+bool Source::is_frequency_checked(const std::optional<TimeMap>& carried_map,
+                                  double phase_budget_ns) const {
+  const Duration horizon = carried_map ? kRelockHorizon : kFirstLockHorizon;
   // No measurement narrows the rate below what the declared wander and drift allow.
   const double irreducible_ppb =
       2 * link_.max_wander_ppb + 2 * std::sqrt(link_.max_drift_ppb_per_s * phase_budget_ns);
-  return link_.slow_rate_ppb.get_width() / 2 <=
-         phase_budget_ns / to_seconds(horizon) + irreducible_ppb;
+  const double tolerance_ppb = phase_budget_ns / to_seconds(horizon) + irreducible_ppb;
+  if (link_.slow_rate_ppb.get_width() / 2 <= tolerance_ppb) return true;
+  // During a one-way burst the interval stays wide, but the other direction shows the rate.
+  const std::optional<double> variance = session_.get_estimator().value().get_rate_variance();
+  if (!carried_map || !variance) return false;
+  const double difference_ppb = carried_map->slow_rate_ppb.shift(-offer_.rate_ppb).get_magnitude();
+  return difference_ppb + kRateSigmaCount * std::sqrt(*variance) <= tolerance_ppb;
 }
 
 bool Source::is_stable(MonotonicTime now) const {

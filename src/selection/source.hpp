@@ -13,8 +13,6 @@
 
 namespace synctree {
 
-/// A bound above this share of the phase budget is likely to pass the budget in the next burst.
-inline constexpr double kSafeBudgetRatio = 0.8;
 /// A working parent is replaced only by one that has been usable for this long.
 inline constexpr Duration kHoldDown = 20s;
 
@@ -92,7 +90,8 @@ class Source {
   [[nodiscard]] SourceCondition assess_offer(const std::optional<TimeMap>& carried_map,
                                              double phase_budget_ns) const;
   [[nodiscard]] bool can_carry_interval(const TimeMap& carried_map, double phase_budget_ns) const;
-  [[nodiscard]] bool is_frequency_checked(double phase_budget_ns, Duration horizon) const;
+  [[nodiscard]] bool is_frequency_checked(const std::optional<TimeMap>& carried_map,
+                                          double phase_budget_ns) const;
 
   SourceCondition condition_ = SourceCondition::kNoResponse;
   bool has_offer_ = false;

@@ -65,8 +65,7 @@ void TimeArbiter::assess_sources(Instant now, const SourceList& sources, const S
         source.get() == active || source->get_reply().identity.clock_identity == followed_parent_;
   }
   if (must_fall_back) {
-    if (held_clock_.get_map())
-      held_clock_.cover_checkpoint(now.oscillator, held_clock_.get_fallback_checkpoint());
+    held_clock_.retract_recent_maps(now.oscillator);
     ++retraction_count_;
   }
   std::optional<TimeMap> carried_map = held_clock_.get_map();
@@ -118,9 +117,11 @@ TimeVerdict TimeArbiter::decide_time(Instant now, const SourceList& sources, con
     return verdict;
   }
 
-  const TimeMap offer = active->get_time().extrapolate(now.oscillator);
-  TimeMap time =
-      held_map ? follow_source(*active, offer, held_map->extrapolate(now.oscillator)) : offer;
+  TimeMap time = active->get_time().extrapolate(now.oscillator);
+  if (held_map) {
+    time = follow_source(*active, holdover_estimate_.refine_offer(time, *held_map),
+                         held_map->extrapolate(now.oscillator));
+  }
   if (const auto conflict = grandmasters_.cover_conflict(now.monotonic, sources, *active, time)) {
     verdict.has_grandmaster_conflict = true;
     time = *conflict;

@@ -7,6 +7,7 @@
 #include "core/restored_time.hpp"
 #include "selection/grandmaster_comparison.hpp"
 #include "selection/held_clock.hpp"
+#include "selection/holdover_estimate.hpp"
 #include "selection/opposition_tracker.hpp"
 #include "selection/source.hpp"
 
@@ -60,6 +61,7 @@ class TimeArbiter {
   std::optional<Dispute> dispute_;
   /// `dispute_` comes from the clock page, and its grandmaster has not answered yet.
   bool is_dispute_restored_ = false;
+  HoldoverEstimate holdover_estimate_;
   HeldClock held_clock_;
 };
 

@@ -32,12 +32,15 @@ def test_storm_relocks_without_starving_grantees(tmp_path):
     # A hundredth of the radios and of each relay's capacity, so that the same relays fill.
     text = (SCENARIO_DIRECTORY / "storm.toml").read_text()
     text = text.replace("max_clients = 2200", "max_clients = 22")
+    text = text.replace('burst_up = "cross" }', 'burst_up = "cross", max_clients = 41 }')
     text = text.replace('"carrier.toml"', json.dumps(str(SCENARIO_DIRECTORY / "carrier.toml")))
     (tmp_path / "storm.toml").write_text(text)
     report = simulate_scenario(tmp_path / "storm.toml", tmp_path, "--set", "radio_scale=0.01")
     assert report["events"][0]["relock_count"] >= 300
     assert report["max_relock_s"] <= 30
     assert report["min_rate_share"] >= 0.95
+    assert report["max_radio_rate_share"] <= 1.25
+    assert report["max_abs_error_ns"] <= 1100
 
 
 def test_undeclared_asymmetry_fails_and_names_the_limit(tmp_path):
