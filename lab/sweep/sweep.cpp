@@ -75,6 +75,32 @@ class Sweep {
   std::map<Promise, std::uint64_t> failure_counts_;
 };
 
+/// Returns true if a node needs a first lock on a route that stays longer than its declared
+/// `min_round_trip_ns`. Its packets equal those of a one-way standing queue, where a lock is wrong.
+bool has_unverifiable_route(const Scenario& scenario) {
+  // A smaller shift fits into the phase budget at any depth.
+  constexpr double kMinShiftNs = 2000;
+  // Up to the first lock, from time 0 or from a power cycle.
+  constexpr Duration kColdStartDuration = 60s;
+  return std::ranges::any_of(scenario.nodes, [&](const ScenarioNode& node) {
+    ScenarioTime power_on_time = 0s;
+    ScenarioTime shift_time = kNever;
+    for (const std::uint32_t index : node.events) {
+      const ScenarioEvent& event = scenario.events[index];
+      if (event.span.end == kNever) {
+        if (event.down_ns > kMinShiftNs) shift_time = std::min(shift_time, event.span.start);
+      } else if (event.power_cycle) {
+        power_on_time = std::max(power_on_time, event.span.end);
+      }
+    }
+    return shift_time < power_on_time + kColdStartDuration &&
+           std::ranges::any_of(node.parents, [&](const auto& parent) {
+             return scenario.link_classes[scenario.links[parent.link].link_class]
+                 .declared_min_round_trip_ns.has_value();
+           });
+  });
+}
+
 }  // namespace
 
 std::string generate_scenario(std::uint64_t seed, std::uint64_t index) {
@@ -94,7 +120,8 @@ std::string generate_scenario(std::uint64_t seed, std::uint64_t index) {
     const std::string events = draw_events(random, topology);
     std::string text =
         fmt::format("{}{}\n{}\n{}{}", settings, variant, topology.format_nodes(), events, classes);
-    if (find_broken_limits(parse_scenario(text)).empty()) return text;
+    const Scenario scenario = parse_scenario(text);
+    if (find_broken_limits(scenario).empty() && !has_unverifiable_route(scenario)) return text;
   }
 }
 
