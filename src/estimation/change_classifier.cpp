@@ -86,7 +86,8 @@ std::optional<Change> classify_unmoved_floor(const ChangeEvidence& evidence, con
     }
     is_minor = is_decision_due(evidence, fit) ||
                (floor_shift_ns < std::max(floor_ns.get_width(), kAcceptableMarginNs) / 2 &&
-                fit.get_margin_ns() < evidence.holdover_ns);
+                fit.get_margin_ns() < evidence.holdover_ns &&
+                (!evidence.is_oscillator_faulty || shift.size_ns <= 0));
   }
   if (!is_minor || is_ramp_in_progress(evidence, fit)) return {};
   return Change{ChangeKind::kMinor, fit};

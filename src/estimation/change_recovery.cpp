@@ -177,14 +177,19 @@ void PhaseTracker::apply_change(const Change& change) {
 void PhaseTracker::keep_route(const Change& change) {
   const EnvelopeFit& fit = change.fit;
   const bool has_phase_shifted = change.kind == ChangeKind::kOscillator;
-  // A fall of the floor may be hidden in the margin of `fit`.
-  if (path_.get_floor().has_moved(fit) ||
-      (trigger_ == Trigger::kLowSamples && !has_recent_fault(fit.start_s) &&
-       (!has_phase_shifted || !is_checkpoint_settled()))) {
+  // Unless a settled phase has shifted, low samples may come from a floor that fell.
+  const bool may_be_route =
+      !has_recent_fault(fit.start_s) &&
+      (is_route_changing_ ||
+       (trigger_ == Trigger::kLowSamples && !(has_phase_shifted && is_checkpoint_settled())));
+  const double excess_ns =
+      2 * envelopes_.get_filter().get_half_round_trip_ns() - path_.get_round_trip_ns().value_or(0);
+  const bool were_samples_below_floor =
+      trigger_ == Trigger::kLowSamples &&
+      (has_phase_shifted || excess_ns < path_.get_margin_ns() / 4 + noise_ns_);
+  if (path_.get_floor().has_moved(fit) || (may_be_route && were_samples_below_floor))
     path_.doubt_floor(fit);
-  }
-  if ((trigger_ != Trigger::kEmptyPolygon || is_route_changing_) &&
-      !has_recent_fault(fit.start_s)) {
+  if (may_be_route && (is_route_changing_ || !is_checkpoint_settled() || matches_filter(fit))) {
     // The low samples may have ended, as when a shorter route is undone.
     polygon_ = PhasePolygon(limits_, confirmed_checkpoint_.box);
     was_polygon_contradicted_ = !replay_history(fit.start_s);
@@ -207,7 +212,7 @@ void PhaseTracker::keep_route(const Change& change) {
 bool PhaseTracker::matches_filter(const EnvelopeFit& fit) const {
   return is_checkpoint_settled() && std::ranges::all_of(kDirections, [&](Direction direction) {
            return Interval{0, fit.envelopes[direction].margin_ns}
-               .widen(kAgreementSigmas * envelopes_.compute_sigma(direction, now_s_))
+               .widen(envelopes_.compute_sigma(direction, now_s_) + noise_ns_)
                .contains(envelopes_.get_filter().compute_displacement(fit, direction));
          });
 }

@@ -73,8 +73,9 @@ std::optional<PhaseEstimate> PhaseTracker::compute_phase(double time_s) const {
     // A wide margin must not discard what the polygon knows from the previous route.
     const double phase_ns =
         source.compute_center(time_s) + path_.compute_asymmetry(source.get_half_round_trip_ns());
-    const Interval reach_ns =
-        Interval{phase_ns, phase_ns}.widen(std::max(path_.get_least_width_ns(), 0.0) + kMaxDragNs);
+    const Interval reach_ns = Interval{phase_ns, phase_ns}.widen(
+        std::max(path_.get_least_width_ns(), confirmed_checkpoint_.box.phase_ns.get_width()) +
+        kMaxDragNs);
     return Interval{reach_ns.clamp(compute_limit(kDownstream)),
                     reach_ns.clamp(compute_limit(kUpstream))};
   };
@@ -154,8 +155,9 @@ void PhaseTracker::track_sample(Direction direction, Sample sample) {
     limits.sigma_ns = envelopes_.compute_sigma(direction, sample.time_s);
   }
   if (limits.is_outlier(residual_ns)) {
-    if (gate.add_outlier()) start_diagnosis(sample.time_s, Trigger::kLowSamples);
-    return;
+    if (!gate.add_outlier()) return;
+    start_diagnosis(sample.time_s, Trigger::kLowSamples);
+    return record_sample(direction, sample);
   }
   record_sample(direction, sample);
   if (const std::optional<Sample> lowest = gate.add_sample(sample, residual_ns, limits)) {
