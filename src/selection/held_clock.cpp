@@ -19,16 +19,19 @@ constexpr std::size_t kCheckpointCount = 20;
 constexpr double kReturnRatio = 0.4;
 
 /// A rate interval within this ratio of the earlier one has converged.
-constexpr double kConvergedWidthRatio = 3;
+constexpr double kConvergedWidthRatio = 4;
+/// A converged rate estimate is within this share of its interval's width from the true rate.
+constexpr double kRateErrorShare = 0.2;
 
-/// Returns whether the rate of `after` lies outside the limits that `before` allows. A converged
-/// estimate is far better than its interval, so it counts by itself.
+/// Returns whether the rates differ by more than the drift and the error of `after` explain.
 bool has_rate_jumped(const TimeMap& before, const TimeMap& after) {
-  const Interval allowed_ppb = before.extrapolate(after.anchor).slow_rate_ppb;
   const double width_ppb = after.slow_rate_ppb.get_width();
-  return width_ppb < kConvergedWidthRatio * before.slow_rate_ppb.get_width()
-             ? !allowed_ppb.widen(width_ppb / 8).contains(after.rate_ppb)
-             : !allowed_ppb.overlaps(after.slow_rate_ppb);
+  const bool has_converged = width_ppb < kConvergedWidthRatio * before.slow_rate_ppb.get_width();
+  const Interval rate_ppb =
+      has_converged ? Interval{}.shift(after.rate_ppb).widen(kRateErrorShare * width_ppb)
+                    : after.slow_rate_ppb;
+  const double elapsed_s = std::abs(to_seconds(after.anchor - before.anchor));
+  return !rate_ppb.widen(after.max_drift_ppb_per_s * elapsed_s).contains(before.rate_ppb);
 }
 
 /// Returns whether the jump from `before` to `after` removed most of the distance from

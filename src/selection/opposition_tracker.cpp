@@ -22,12 +22,23 @@ bool are_independent(MonotonicTime now, const Source& first, const Source& secon
           second.get_fault_history().has_fault_since(window_start));
 }
 
-bool has_independent_support(MonotonicTime now, const Source& source, const SourceList& sources) {
+/// A wide offer that agrees with both `source` and `held_map` supports neither.
+bool has_independent_support(MonotonicTime now, const Source& source, const SourceList& sources,
+                             const TimeMap& held_map) {
   return std::ranges::any_of(sources, [&](const auto& other) {
     return other.get() != &source && other->is_opposing(now) &&
            are_independent(now, source, *other) &&
-           are_consistent(source.get_time(), other->get_time());
+           are_consistent(source.get_time(), other->get_time()) &&
+           (other->is_precise() || !are_consistent(other->get_time(), held_map));
   });
+}
+
+/// Returns whether `offer` fits `replaced_map`, and is much closer to it than `held_map` is.
+bool restores_time(const TimeMap& offer, const TimeMap& replaced_map, const TimeMap& held_map) {
+  const ReferenceTime replaced_time = replaced_map.compute_estimate(offer.anchor);
+  return are_consistent(offer, replaced_map) &&
+         2 * std::chrono::abs(offer.estimate - replaced_time) <
+             std::chrono::abs(held_map.compute_estimate(offer.anchor) - replaced_time);
 }
 
 }  // namespace
@@ -63,9 +74,11 @@ const Source* OppositionTracker::find_overruling_source(MonotonicTime now,
 std::optional<Duration> OppositionTracker::compute_required_duration(
     MonotonicTime now, const Source& source, const SourceList& sources,
     const HeldClock& held_clock) const {
+  const TimeMap& held_map = held_clock.get_map().value();
   const bool is_precise = source.is_precise() && !source.is_fault_suspected();
-  if (is_precise && has_independent_support(now, source, sources))
+  if (is_precise && has_independent_support(now, source, sources, held_map)) {
     return kIndependentOppositionDuration;
+  }
   const bool is_held_clock_confirmed = std::ranges::any_of(sources, [](const auto& other) {
     return other->get_condition() == SourceCondition::kUsable;
   });
@@ -74,7 +87,7 @@ std::optional<Duration> OppositionTracker::compute_required_duration(
   // The end of a fault brings back a time that this node held before.
   if (held_clock.find_ramp_origin(source.get_time()) ||
       (is_oscillator_suspect_ && now < replaced_time_expiry_ &&
-       are_consistent(source.get_time(), replaced_time_))) {
+       restores_time(source.get_time(), replaced_time_, held_map))) {
     return kIndependentOppositionDuration;
   }
   return is_oscillator_suspect_ && !source.get_reply().is_grandmaster() ? kSingleOppositionDuration

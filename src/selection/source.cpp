@@ -75,6 +75,8 @@ void Source::assess(MonotonicTime now, const std::optional<TimeMap>& held_map,
   if (condition_ != SourceCondition::kUsable) usable_start_ = now;
   is_grandmaster_contradicted_ = false;
   is_precise_ = has_offer_ && get_bound_ns() <= phase_budget_ns;
+  permits_carrying_ = has_offer_ && !is_fault_suspected_ &&
+                      get_reply().status.time.error_ns.get_magnitude() <= phase_budget_ns;
   if (const auto failure = find_service_failure(now)) {
     condition_ = *failure;
     return;
@@ -141,11 +143,8 @@ SourceCondition Source::assess_offer(const std::optional<TimeMap>& carried_map,
 }
 
 bool Source::can_carry_interval(const TimeMap& carried_map, double phase_budget_ns) const {
-  // The interval stands in only for an unlearned link, never for a suspicion or a parent's bound.
-  if (is_fault_suspected_ || get_reply().status.time.error_ns.get_magnitude() > phase_budget_ns) {
-    return false;
-  }
-  return merge_maps(offer_, carried_map).error_ns.get_width() / 2 <= phase_budget_ns;
+  return permits_carrying_ &&
+         merge_maps(offer_, carried_map).error_ns.get_width() / 2 <= phase_budget_ns;
 }
 
 bool Source::is_frequency_checked(const std::optional<TimeMap>& carried_map,

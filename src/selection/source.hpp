@@ -54,6 +54,9 @@ class Source {
   [[nodiscard]] bool is_grandmaster_contradicted() const { return is_grandmaster_contradicted_; }
   /// Returns whether the offer's own bound is within the phase budget.
   [[nodiscard]] bool is_precise() const { return is_precise_; }
+  /// Returns whether the held interval may narrow the offer. It stands in only for an unlearned
+  /// link, never for a suspicion or a parent's bound.
+  [[nodiscard]] bool permits_carrying() const { return permits_carrying_; }
   /// Returns whether the parent has stopped retracting its offers.
   [[nodiscard]] bool is_stable(MonotonicTime now) const;
   /// Returns whether the offer may be wrong, so that it must not set the held clock.
@@ -96,6 +99,7 @@ class Source {
   SourceCondition condition_ = SourceCondition::kNoResponse;
   bool has_offer_ = false;
   bool is_precise_ = false;
+  bool permits_carrying_ = false;
   bool is_disputed_ = false;
   bool is_grandmaster_contradicted_ = false;
   bool is_established_ = false;

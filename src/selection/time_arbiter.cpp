@@ -20,6 +20,12 @@ TimeMap cover_opposing_sources(MonotonicTime now, const SourceList& sources, Tim
   return time;
 }
 
+/// Returns whether `offer` is still wider than `carried`.
+bool is_link_unlearned(const TimeMap& offer, const TimeMap& carried) {
+  return offer.error_ns.get_width() > carried.error_ns.get_width() ||
+         offer.slow_rate_ppb.get_width() > kSuddenWideningRatio * carried.slow_rate_ppb.get_width();
+}
+
 /// Ends the suspicion of a grandmaster whose time the node has long been taking through a relay.
 void clear_confirmed_grandmaster(MonotonicTime now, const SourceList& sources,
                                  const Source& active) {
@@ -147,24 +153,14 @@ TimeMap TimeArbiter::follow_source(const Source& active, const TimeMap& offer,
                                    const TimeMap& held) {
   const ClockIdentity parent = active.get_reply().identity.clock_identity;
   if (std::exchange(followed_parent_, parent) != parent) is_carrying_ = true;
-  if (is_carrying_ && !active.is_fault_suspected()) {
+  if (is_carrying_ && active.permits_carrying()) {
     const TimeMap carried = cover_unresolved_time(held);
-    if (offer.error_ns.get_width() > carried.error_ns.get_width() ||
-        offer.slow_rate_ppb.get_width() >
-            kSuddenWideningRatio * carried.slow_rate_ppb.get_width()) {
-      return merge_maps(offer, carried);
-    }
-    is_carrying_ = false;
+    is_carrying_ = is_link_unlearned(offer, carried);
+    if (is_carrying_) return merge_maps(offer, carried);
   }
-
-  // An established parent's offer is covered whole, because it widens when a fault is suspected
-  // upstream or on the link. A held clock widened with it would then agree with the faulty side.
-  // A lasting suspicion of a small fault must not leave the node on an ever wider held clock.
-  const bool is_held_clock_outdated =
-      offer.anchor - last_unsuspected_time_ > kMaxSuspicionDuration &&
-      offer.error_ns.get_width() < held.error_ns.get_width();
-  if ((active.is_fault_suspected() && !is_held_clock_outdated) ||
-      offer.error_ns.get_width() > kSuddenWideningRatio * held.error_ns.get_width()) {
+  // An offer widens when a fault is suspected upstream or on the link, so it is covered whole. A
+  // held clock widened with it would then agree with the faulty side.
+  if (is_offer_widened(active, offer, held)) {
     unresolved_time_ = offer;
     return compute_hull(held, offer);
   }
@@ -173,6 +169,16 @@ TimeMap TimeArbiter::follow_source(const Source& active, const TimeMap& offer,
   unresolved_time_.reset();
   dispute_.reset();
   return offer;
+}
+
+bool TimeArbiter::is_offer_widened(const Source& active, const TimeMap& offer,
+                                   const TimeMap& held) const {
+  const double offer_width_ns = offer.error_ns.get_width();
+  const double held_width_ns = held.error_ns.get_width();
+  if (!active.is_fault_suspected()) return offer_width_ns > kSuddenWideningRatio * held_width_ns;
+  // A lasting suspicion of a small fault must not leave the node on an ever wider held clock.
+  return offer_width_ns >= held_width_ns ||
+         offer.anchor - last_unsuspected_time_ <= kMaxSuspicionDuration;
 }
 
 TimeMap TimeArbiter::cover_unresolved_time(const TimeMap& held) const {
