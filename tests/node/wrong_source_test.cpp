@@ -19,6 +19,17 @@ class WrongSourceTest : public testing::Test {
         [&] { return std::abs(radio.get_error_ns()) > radio.read_page().bound_ns; }, duration);
   }
 
+  /// Ramps the grandmaster's frequency for `duration`, calling `check` every 10 ms.
+  void ramp_grandmaster(double ppb_per_s, Duration duration,
+                        const std::function<void(double)>& check) {
+    for (Duration elapsed{}; elapsed < duration; elapsed += 10ms) {
+      const double elapsed_s = to_seconds(elapsed);
+      grandmaster.phase = round_to_duration(ppb_per_s * elapsed_s * elapsed_s / 2);
+      network.run_for(10ms);
+      check(elapsed_s);
+    }
+  }
+
   TestNetwork network;
   TestNetwork::Host& grandmaster = network.add_host(Role::kGrandmaster);
   TestNetwork::Host& upper_relay = network.add_host(Role::kRelay, {0});
@@ -33,6 +44,35 @@ TEST_F(WrongSourceTest, SteppedGrandmasterStaysRefusedAfterTheBoundHasGrownPastT
   grandmaster.phase -= 3us;
   EXPECT_TRUE(keeps_radio_within_bound(30s));
   EXPECT_TRUE(radio.is_locked());
+}
+
+TEST_F(WrongSourceTest, RampingGrandmasterStaysRefusedUntilTheRampEnds) {
+  double last_locked_s = 0;
+  ramp_grandmaster(5, 90s, [&](double elapsed_s) {
+    if (radio.is_locked()) last_locked_s = elapsed_s;
+  });
+  EXPECT_LT(last_locked_s, 30);
+  grandmaster.phase = {};
+  EXPECT_TRUE(network.run_until([&] { return radio.is_locked(); }, 10s));
+}
+
+TEST_F(WrongSourceTest, EndOfAnUndetectedRampIsNotTakenForANewFault) {
+  ramp_grandmaster(0.4, 100s, [&](double) { ASSERT_TRUE(radio.is_locked()); });
+  grandmaster.phase = {};
+  network.run_for(30s);
+  EXPECT_TRUE(radio.is_locked());
+  EXPECT_LE(std::abs(radio.get_error_ns()), radio.read_page().bound_ns);
+}
+
+TEST_F(WrongSourceTest, StepSoonAfterARevertedStepIsRefused) {
+  grandmaster.phase = -8us;
+  network.run_for(30s);
+  grandmaster.phase = {};
+  network.run_for(15s);
+  ASSERT_TRUE(radio.is_locked());
+  grandmaster.phase = 2us;
+  network.run_for(5s);
+  EXPECT_FALSE(network.run_until([&] { return radio.is_locked(); }, 60s));
 }
 
 TEST_F(WrongSourceTest, RestartedRelayContinuesItsDispute) {
@@ -77,6 +117,16 @@ TEST(FirstLockTest, WaitsWhileTwoGrandmastersDisagree) {
   EXPECT_TRUE(relay.get_status().disputed);
   wrong_grandmaster.node.reset();
   ASSERT_TRUE(network.run_until([&] { return relay.is_locked(); }, 30s));
+  EXPECT_LT(std::abs(relay.get_error_ns()), 1000);
+}
+
+TEST(FirstLockTest, TwoGrandmastersOutvoteThePreferredOne) {
+  TestNetwork network;
+  network.add_host(Role::kGrandmaster).phase = 37s;
+  network.add_host(Role::kGrandmaster);
+  network.add_host(Role::kGrandmaster);
+  const TestNetwork::Host& relay = network.add_host(Role::kRelay, {0, 1, 2});
+  ASSERT_TRUE(network.run_until([&] { return relay.is_locked(); }, 60s));
   EXPECT_LT(std::abs(relay.get_error_ns()), 1000);
 }
 

@@ -62,5 +62,14 @@ TEST(MapArithmeticTest, DisjointRatesAreInconsistent) {
   EXPECT_FALSE(are_consistent(first, second));
 }
 
+TEST(MapArithmeticTest, OverlappingMapsAreDistinctIfEachExcludesTheOtherEstimate) {
+  const TimeMap first{.error_ns = {-100, 100}};
+  TimeMap second{.estimate = ReferenceTime{150ns}, .error_ns = {-100, 100}};
+  EXPECT_TRUE(are_consistent(first, second));
+  EXPECT_TRUE(are_distinct(first, second));
+  second.error_ns = {-200, 200};
+  EXPECT_FALSE(are_distinct(first, second));
+}
+
 }  // namespace
 }  // namespace synctree
