@@ -58,6 +58,8 @@ class AfXdpPath final : public UdpPath {
   }
 
   void send_packet(const OutgoingPacket& packet) override {
+    // A completion follows the delivery, so the relay could not lock with such timestamps.
+    if ((packet.token & kClientTokenFlag) != 0) return UdpPath::send_packet(packet);
     const std::uint32_t index = queued_count_++ % kChunkCount;
     tokens_[index] = packet.token;
     chunks_[index].flags = packet.token != 0 ? kTimestampRequestFlag : 0;
@@ -68,7 +70,8 @@ class AfXdpPath final : public UdpPath {
     if (queued_count_ - completed_count_ == kChunkCount) flush_packets(packet.channel);
   }
 
-  void flush_packets(Channel /*channel*/) override {
+  void flush_packets(Channel channel) override {
+    UdpPath::flush_packets(channel);
     get_counter(transmit_ring_[offsets_.tx.producer]) = queued_count_;
     while (get_counter(completion_ring_[offsets_.cr.producer]) != queued_count_) {
       const auto result = ::send(socket_.get(), nullptr, 0, MSG_DONTWAIT);
@@ -83,6 +86,7 @@ class AfXdpPath final : public UdpPath {
   }
 
   void receive_timestamps(Node& node) override {
+    UdpPath::receive_timestamps(node);
     oscillator.prepare_conversion();
     // A Follow_Up has no token, so the node does not extend the vector.
     for (const auto& [token, tai_time] : tai_times_) {
