@@ -164,6 +164,7 @@ TimeState ParentFollower::evaluate(Instant now, const ClockRecord& record) {
   state.target.dispute = verdict.dispute;
   state.is_disputed = verdict.disputed_time || verdict.has_grandmaster_conflict;
   if (const Source* active = selector_.get_active()) {
+    lease_.check_publication(record.parent, record.grandmaster);
     describe_route(now, *active, state);
   } else if (const Source* primary = selector_.get_primary()) {
     state.condition = primary->is_available() && config_.role == Role::kRelay

@@ -25,6 +25,12 @@ void ChainLease::renew(MonotonicTime publication_time, const ParentReply& reply,
   }
 }
 
+void ChainLease::check_publication(ClockIdentity parent, ClockIdentity grandmaster) {
+  if (parent != parent_.clock_identity || grandmaster != grandmaster_) {
+    edge_expiry_ = MonotonicTime::min();
+  }
+}
+
 void ChainLease::update_edge(MonotonicTime publication_time, const ParentReply& reply,
                              SourceTrust trust) {
   const SourceTrust previous_trust = std::exchange(trust_, trust);

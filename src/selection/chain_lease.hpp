@@ -18,6 +18,9 @@ class ChainLease {
   /// Extends the lease from the active parent's `reply`. The clock page names that parent from
   /// `publication_time` on.
   void renew(MonotonicTime publication_time, const ParentReply& reply, SourceTrust trust);
+  /// Takes what the newest committed record names. If the page lags the last renewal, the edge
+  /// starts again.
+  void check_publication(ClockIdentity parent, ClockIdentity grandmaster);
 
   [[nodiscard]] MonotonicTime get_expiry(MonotonicTime now) const { return std::max(expiry_, now); }
   /// Returns the last proven end of the chain or, without a lease, the parent's grandmaster.

@@ -156,7 +156,9 @@ TimeMap TimeArbiter::follow_source(const Source& active, const TimeMap& offer,
   if (is_carrying_ && active.permits_carrying()) {
     const TimeMap carried = cover_unresolved_time(held);
     is_carrying_ = is_link_unlearned(offer, carried);
-    if (is_carrying_) return merge_maps(offer, carried);
+    // The edge of a wrong source's offer may cross the carried interval while it converges.
+    const bool is_unchecked = active.get_condition() == SourceCondition::kCheckingFrequency;
+    if (is_carrying_) return is_unchecked ? carried : merge_maps(offer, carried);
   }
   // An offer widens when a fault is suspected upstream or on the link, so it is covered whole. A
   // held clock widened with it would then agree with the faulty side.

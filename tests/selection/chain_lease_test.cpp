@@ -51,6 +51,15 @@ TEST(ChainLeaseTest, DoesNotCarryTheLeaseOfAnUncheckedSourceToAnotherParent) {
   EXPECT_EQ(renew_lease(lease, 2, 1300ms, 1200ms), 1300ms);
 }
 
+TEST(ChainLeaseTest, IgnoresALeaseIssuedBeforeADelayedPublication) {
+  ChainLease lease;
+  renew_lease(lease, 1, 1000ms, 900ms);
+  lease.check_publication(0, 0);
+  EXPECT_EQ(renew_lease(lease, 1, 1100ms, 1050ms), 1100ms);
+  lease.check_publication(1, 8);
+  EXPECT_EQ(renew_lease(lease, 1, 1200ms, 1150ms), 1150ms + kLeaseDuration);
+}
+
 TEST(ChainLeaseTest, RevokesTheLeaseAtTheEndOfADispute) {
   ChainLease lease;
   renew_lease(lease, 1, 1000ms, 900ms);
