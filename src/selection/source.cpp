@@ -18,6 +18,9 @@ constexpr double kRateSigmaCount = 4;
 constexpr Duration kDetectionSkew = 20s;
 /// A parent whose oscillator is ramping retracts its intervals more often than this.
 constexpr Duration kStableDisputeDuration = 10s;
+/// A burst can delay the proof of a fault, so a grandmaster is disputed on a suspicion of this age.
+/// An older one is taken for a change of the path.
+constexpr Interval kSuspicionDisputeWindowS{2, 20};
 
 /// A one-way standing queue puts the truth at one end of the offer, far from its estimate.
 bool rules_out_standing_queue(const TimeMap& held, const TimeMap& offer) {
@@ -67,7 +70,9 @@ bool Source::detect_retraction(MonotonicTime now, const HeldClock& held_clock) {
       status.retraction_count != std::exchange(retraction_count_, status.retraction_count) &&
       !is_new_epoch;
   if (has_parent_retracted || is_new_epoch) retraction_time_ = now;
-  return has_link_fault || has_parent_retracted || (is_fault_suspected_ && !was_fault_suspected);
+  const bool is_new_suspicion = is_fault_suspected_ && !was_fault_suspected;
+  if (is_new_suspicion) suspicion_start_ = now;
+  return has_link_fault || has_parent_retracted || is_new_suspicion;
 }
 
 void Source::assess(MonotonicTime now, const std::optional<TimeMap>& held_map,
@@ -88,7 +93,8 @@ void Source::assess(MonotonicTime now, const std::optional<TimeMap>& held_map,
   const bool is_contradicted = has_offer_ && held_map && !are_consistent(offer_, *held_map);
   is_grandmaster_contradicted_ = is_in_doubt && is_contradicted;
   is_disputed_ = is_in_doubt || is_contradicted || is_reacquiring ||
-                 fault_history_.is_suspect(now) || now < dispute_end_;
+                 fault_history_.is_suspect(now) || now < dispute_end_ ||
+                 is_grandmaster_suspected(now);
   if (has_offer_ && held_map && !is_disputed_ && rules_out_standing_queue(*held_map, offer_)) {
     session_.verify_floor();
   }
@@ -100,6 +106,11 @@ void Source::mark_disputed(MonotonicTime end_time) {
   dispute_end_ = std::max(dispute_end_, end_time);
   is_disputed_ = true;
   condition_ = std::min(condition_, SourceCondition::kDisputed);
+}
+
+bool Source::is_grandmaster_suspected(MonotonicTime now) const {
+  return is_fault_suspected_ && get_reply().is_grandmaster() &&
+         kSuspicionDisputeWindowS.contains(to_seconds(now - suspicion_start_));
 }
 
 bool Source::is_parent_in_doubt(MonotonicTime now, const std::optional<TimeMap>& held_map) const {

@@ -87,6 +87,7 @@ class Source {
 
  private:
   [[nodiscard]] bool detect_retraction(MonotonicTime now, const HeldClock& held_clock);
+  [[nodiscard]] bool is_grandmaster_suspected(MonotonicTime now) const;
   [[nodiscard]] bool is_parent_in_doubt(MonotonicTime now,
                                         const std::optional<TimeMap>& held_map) const;
   [[nodiscard]] std::optional<SourceCondition> find_service_failure(MonotonicTime now) const;
@@ -110,6 +111,7 @@ class Source {
   std::uint64_t exchange_count_ = 0;
   MonotonicTime usable_start_;
   MonotonicTime retraction_time_;
+  MonotonicTime suspicion_start_;
   MonotonicTime chain_expiry_ = MonotonicTime::min();  ///< The latest of any reply.
   MonotonicTime dispute_end_ = MonotonicTime::min();
   LinkMap link_;
