@@ -108,8 +108,11 @@ void ParentFollower::handle_timestamp(TimestampToken token, OscillatorTime trans
 void ParentFollower::send_requests(MonotonicTime now, Duration tick_period) {
   const Source* const primary = selector_.get_primary();
   if (primary == nullptr) return;
+  // Before the first lock no link is learned, so no other candidate would lock the node sooner.
   const bool has_working_parent =
-      primary->get_condition() == SourceCondition::kUsable && primary->is_precise();
+      last_parent_ == 0
+          ? primary->get_condition() > SourceCondition::kDisputed
+          : primary->get_condition() == SourceCondition::kUsable && primary->is_precise();
   if (primary->get_session().get_unanswered_count() >= 2) probe_standbys(now);
 
   const bool is_relay = config_.role == Role::kRelay;

@@ -12,10 +12,7 @@ class FailoverTest : public testing::Test {
   void SetUp() override {
     network.run_for(60s);
     ASSERT_TRUE(radio.is_locked());
-    // The second relay may have locked first.
-    ASSERT_TRUE(network.run_until(
-        [&] { return radio.read_page().parent == first_relay.config.port.identity; }, 120s));
-    network.run_for(30s);
+    ASSERT_EQ(radio.read_page().parent, first_relay.config.port.identity);
   }
 
   bool keeps_radio_locked(Duration duration) {
