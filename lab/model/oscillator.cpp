@@ -46,9 +46,18 @@ double integrate_sine_ns(const FrequencySine& sine, double time_s) {
          std::cos(sine.radians_per_s * time_s + sine.phase_radians);
 }
 
-double integrate_sines_ns(const OscillatorParameters& parameters, double time_s) {
-  return integrate_sine_ns(parameters.wobble, time_s) +
-         integrate_sine_ns(parameters.ambient, time_s);
+/// Returns the Taylor coefficients of `integrate_sine_ns` at `time_s`, from the constant upward.
+template <std::size_t kCount>
+std::array<double, kCount> expand_sine_integral(const FrequencySine& sine, double time_s) {
+  std::array<double, kCount> coefficients{};
+  if (sine.amplitude_ppb == 0) return coefficients;
+  coefficients[0] = integrate_sine_ns(sine, time_s);
+  coefficients[1] = sine.amplitude_ppb * std::sin(sine.radians_per_s * time_s + sine.phase_radians);
+  for (std::size_t order = 2; order < kCount; ++order) {
+    coefficients[order] = -coefficients[order - 2] * sine.radians_per_s * sine.radians_per_s /
+                          static_cast<double>(order * (order - 1));
+  }
+  return coefficients;
 }
 
 OscillatorTime add_phase(ScenarioTime time, double phase_ns) {
@@ -59,6 +68,11 @@ OscillatorTime add_phase(ScenarioTime time, double phase_ns) {
 OscillatorTime round_to_quantum(OscillatorTime time, double quantum_ns) {
   using Picoseconds = std::chrono::duration<std::int64_t, std::pico>;
   if (quantum_ns <= 1) return time;
+  if (const auto whole_ns = static_cast<std::int64_t>(quantum_ns);
+      static_cast<double>(whole_ns) == quantum_ns && (whole_ns & (whole_ns - 1)) == 0) {
+    // A power of two needs no division.
+    return OscillatorTime{Duration{(time.time_since_epoch().count() + whole_ns / 2) & -whole_ns}};
+  }
   const Picoseconds quantum{std::llrint(quantum_ns * 1e3)};
   // Removes whole quanta first, so that the time fits in 64 bits.
   const Duration reduced_time{time.time_since_epoch().count() % quantum.count()};
@@ -77,7 +91,8 @@ double compute_max_timestamp_error_ns(const Scenario& scenario) {
 Oscillator::Oscillator(OscillatorDescription description)
     : parameters_(description.parameters),
       event_terms_(std::move(description.event_terms)),
-      sine_integral_at_start_ns_(integrate_sines_ns(parameters_, 0)) {
+      sine_integral_at_start_ns_(integrate_sine_ns(parameters_.wobble, 0) +
+                                 integrate_sine_ns(parameters_.ambient, 0)) {
   seek_noise(0);
 }
 
@@ -105,6 +120,8 @@ void Oscillator::seek_noise(std::int64_t second) {
   noise_.frequency_ppb =
       to_walk_ppb(level) + to_white_fm_ppb(draw_white_fm_units(parameters_, second));
   noise_.drift_ppb_per_s = to_walk_ppb(next_level - level);
+  noise_.ambient_ns =
+      expand_sine_integral<kAmbientTermCount>(parameters_.ambient, static_cast<double>(second));
 }
 
 double Oscillator::compute_fault_free_phase_ns(ScenarioTime time) {
@@ -114,8 +131,13 @@ double Oscillator::compute_fault_free_phase_ns(ScenarioTime time) {
   const double noise_ns = noise_.phase_ns + fraction_s * (noise_.frequency_ppb +
                                                           fraction_s * noise_.drift_ppb_per_s / 2);
   const double time_s = to_seconds(time);
+  double sines_ns = 0;
+  for (std::size_t order = kAmbientTermCount; order-- > 0;) {
+    sines_ns = sines_ns * fraction_s + noise_.ambient_ns[order];
+  }
+  sines_ns += integrate_sine_ns(parameters_.wobble, time_s);
   return time_s * (parameters_.offset_ppb + time_s * parameters_.ageing_ppb_per_s / 2) + noise_ns +
-         (integrate_sines_ns(parameters_, time_s) - sine_integral_at_start_ns_);
+         (sines_ns - sine_integral_at_start_ns_);
 }
 
 double Oscillator::compute_event_phase_ns(ScenarioTime time) const {

@@ -1,6 +1,7 @@
 // A node's clocks as deterministic functions of true time.
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <vector>
 
@@ -74,6 +75,10 @@ class Oscillator {
   [[nodiscard]] Duration to_true_duration(ScenarioTime time, Duration monotonic_duration) const;
 
  private:
+  /// Over one second of `kAmbientPeriodS`, the remainder is under 1e-12 ns for each ppb of
+  /// amplitude.
+  static constexpr std::size_t kAmbientTermCount = 6;
+
   /// The noise during one second. The sums are integers, so that seeking backward is exact.
   struct NoiseCursor {
     std::int64_t second = 0;
@@ -83,6 +88,8 @@ class Oscillator {
     double phase_ns = 0;
     double frequency_ppb = 0;
     double drift_ppb_per_s = 0;
+    /// The phase from the ambient temperature, as a polynomial in the fraction of the second.
+    std::array<double, kAmbientTermCount> ambient_ns{};
   };
 
   void seek_noise(std::int64_t second);
