@@ -183,7 +183,9 @@ void Checker::observe_exchanges(NodeIndex node, NodeIndex server, std::uint32_t 
 }
 
 void Checker::describe_working_set(NodeIndex node, WorkingSet& working_set) const {
-  working_set.add_object(implementation_->get_monitor(node));
+  const NodeMonitor& monitor = implementation_->get_monitor(node);
+  working_set.add_object(monitor);
+  monitor.clock.describe_working_set(working_set);
 }
 
 void Checker::record_lifecycle_event(NodeIndex node, ScenarioTime time, LifecycleEvent event) {

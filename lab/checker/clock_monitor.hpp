@@ -4,6 +4,7 @@
 #include <optional>
 #include <vector>
 
+#include "core/prefetch.hpp"
 #include "lab/checker/failure_log.hpp"
 #include "lab/checker/observations.hpp"
 #include "lab/checker/span_set.hpp"
@@ -23,6 +24,11 @@ class ClockMonitor {
     pending_updates_.push_back({record, follows_previous});
   }
   void observe_sample(const ClockSample& sample);
+  /// Adds the memory outside this object that those two use.
+  void describe_working_set(WorkingSet& working_set) const {
+    const PendingUpdate* const update = pending_updates_.data();
+    if (pending_updates_.capacity() > 0) working_set.add_range(update, update + 1);
+  }
 
   [[nodiscard]] const StatusLog& get_status_log() const { return status_log_; }
   [[nodiscard]] FailureLog& get_failure_log() { return failure_log_; }

@@ -12,6 +12,8 @@ namespace {
 constexpr Interval kWakeLatencyNs{10e3, 100e3};
 /// A host runs at least this often, so that its samples are taken and its queue stays bounded.
 constexpr Duration kMaxIdleTime = 250ms;
+/// A server usually runs again within this time.
+constexpr Duration kServerPrefetchHorizon = 8ms;
 constexpr Duration kLeaseRenewalInterval = 1s;
 constexpr Duration kLeaseDuration = 3s;
 constexpr TimeProperties kGnssTimeProperties{.current_utc_offset_valid = true,
@@ -21,43 +23,36 @@ constexpr TimeProperties kGnssTimeProperties{.current_utc_offset_valid = true,
 
 }  // namespace
 
-Host::Host(const SimulationContext& context, NodeIndex node, Outbox& outbox)
+Host::Host(const SimulationContext& context, NodeIndex node, Outbox& outbox, Prefetcher& prefetcher)
     : context_(context),
+      prefetcher_(prefetcher),
       node_(node),
       role_(context.scenario.nodes[node].role),
       is_logged_(context.log.is_enabled(node)),
       random_(context.scenario.derive_node_seed(node, "host")),
       transitions_(list_transitions(context.scenario, node)),
       oscillator_(describe_oscillator(context.scenario, node)),
-      port_(context, node, oscillator_, outbox),
+      port_(context, node, oscillator_, outbox, prefetcher),
       page_(context, node) {
   std::ranges::reverse(transitions_);
   if (!transitions_.empty()) transition_time_ = transitions_.back().time;
 }
 
-void Host::prefetch_members() const {
-  prefetch_object(*this);
-  port_.prefetch_datagrams();
-}
-
-void Host::prefetch_working_set() const {
-  port_.prefetch_peers();
-  working_set_.prefetch_ranges();
-}
-
 void Host::update_working_set() {
   working_set_.clear();
-  // A server runs in most windows, so it stays in the cache.
-  if (role_ != Role::kRadio || !is_runnable()) return;
-  context_.checker.describe_working_set(node_, working_set_);
+  if (!is_runnable()) return;
+  const Duration horizon = role_ == Role::kRadio ? kMaxIdleTime : kServerPrefetchHorizon;
+  if (page_.get_sample_time() < time_ + horizon)
+    context_.checker.describe_working_set(node_, working_set_);
   working_set_.add_object(*process_);
-  process_->get_node().describe_working_set(working_set_);
+  process_->get_node().describe_working_set(now_.monotonic, horizon, working_set_);
 }
 
 ScenarioTime Host::run_window(TimeSpan window) {
   if (find_next_arrival_time() <= window.start) wake_time_ = window.start;
   while (std::min(wake_time_, transition_time_) < window.end) {
     advance_time(std::min(wake_time_, transition_time_));
+    prefetcher_.load_portion();
     apply_transitions();
     if (is_runnable()) {
       run_process();
@@ -66,6 +61,7 @@ ScenarioTime Host::run_window(TimeSpan window) {
     } else {
       port_.discard_input(time_);
     }
+    prefetcher_.load_portion();
     schedule_wake_up();
   }
   return std::min({wake_time_, transition_time_, find_next_arrival_time()});
@@ -143,6 +139,7 @@ void Host::start_process() {
 void Host::run_process() {
   if (role_ == Role::kGrandmaster && time_ >= lease_renewal_time_) renew_reference_lease();
   port_.deliver_input(time_, now_, *process_);
+  prefetcher_.load_portion();
   if (now_.monotonic >= process_->get_next_timeout()) process_->handle_timeout(now_);
   if (time_ >= hint_poll_time_) update_state_file();
 
@@ -181,10 +178,12 @@ void Host::send_packet(const OutgoingPacket& packet) {
     has_served_ = true;
     record_lifecycle_event(LifecycleEvent::kFirstService, "first_service");
   }
+  prefetcher_.load_portion();
   port_.send_packet(time_, packet);
 }
 
 bool Host::publish_record(const ClockRecord& record) {
+  prefetcher_.load_portion();
   return page_.publish_record(record, now_.oscillator);
 }
 

@@ -15,23 +15,18 @@ namespace synctree::lab {
 /// first window after input is ready. Packets are stamped at their exact arrival either way.
 class Host final : public NodeOutput {
  public:
-  Host(const SimulationContext& context, NodeIndex node, Outbox& outbox);
+  Host(const SimulationContext& context, NodeIndex node, Outbox& outbox, Prefetcher& prefetcher);
   Host(const Host&) = delete;
   Host& operator=(const Host&) = delete;
 
-  void enqueue_datagram(DatagramPointer datagram) { port_.enqueue_datagram(std::move(datagram)); }
+  [[nodiscard]] NetworkPort& get_port() { return port_; }
   /// Does all that is due within `window`. Returns a time before which nothing more is due.
   [[nodiscard]] ScenarioTime run_window(TimeSpan window);
   /// Takes the remaining samples and ends the process.
   void finish_run(ScenarioTime end_time);
 
-  // Each of these three reads only memory that the previous one has loaded.
-  /// Starts loading what `enqueue_datagram` uses.
-  void prefetch_queue() const { port_.prefetch_queue(); }
-  /// Starts loading this object and its datagrams.
-  void prefetch_members() const;
-  /// Starts loading the rest of what `run_window` uses, as of the last `update_working_set`.
-  void prefetch_working_set() const;
+  [[nodiscard]] const WorkingSet& get_working_set() const { return working_set_; }
+  /// Lists the memory of the node and of its checker that the next `run_window` will read.
   void update_working_set();
 
   void send_packet(const OutgoingPacket& packet) override;
@@ -52,6 +47,7 @@ class Host final : public NodeOutput {
   void schedule_wake_up();
 
   const SimulationContext& context_;
+  Prefetcher& prefetcher_;
   NodeIndex node_;
   Role role_;
   bool is_logged_;

@@ -17,14 +17,17 @@ constexpr Duration kSerializationTime = 200ns;
 constexpr Interval kKernelPathDelayNs{240, 540};
 /// The number of datagrams by which each stage of prefetching runs ahead of the next.
 constexpr std::size_t kPrefetchDistance = 3;
+/// Prefetching a client reads its hash bucket. Those cache misses overlap only within a batch.
+constexpr std::size_t kClientPrefetchCount = 16;
 
 }  // namespace
 
 NetworkPort::NetworkPort(const SimulationContext& context, NodeIndex node, Oscillator& oscillator,
-                         Outbox& outbox)
+                         Outbox& outbox, Prefetcher& prefetcher)
     : context_(context),
       oscillator_(oscillator),
       outbox_(outbox),
+      prefetcher_(prefetcher),
       node_(node),
       socket_capacity_(context.scenario.nodes[node].role == Role::kRadio ? kRadioSocketCapacity
                                                                          : kServerSocketCapacity),
@@ -58,11 +61,19 @@ void NetworkPort::prefetch_peer(std::size_t index) const {
   for (const BurstWindow& burst : route.path.get_description().bursts) prefetch_object(burst);
 }
 
+void NetworkPort::prefetch_clients(std::size_t first_index, const Node& node) const {
+  const std::size_t end_index = std::min(first_index + kClientPrefetchCount, datagrams_.size());
+  for (std::size_t index = first_index; index < end_index; ++index) {
+    node.prefetch_client(kSimulatedAddresses.make_endpoint(datagrams_[index]->sender));
+  }
+}
+
 void NetworkPort::send_packet(ScenarioTime time, const OutgoingPacket& packet) {
   const ScenarioTime egress_time = std::max(time, last_egress_time_) + kSerializationTime;
   last_egress_time_ = egress_time;
   if (packet.token != 0) queue_timestamp(egress_time, packet.token);
 
+  prefetcher_.load_portion();
   Route* const route = find_route(kSimulatedAddresses.to_node_index(packet.destination.address));
   if (route == nullptr) return;
   Transit transit = route->path.draw_transit(egress_time, classify_packet(packet.payload));
@@ -127,6 +138,7 @@ void NetworkPort::deliver_datagram(Instant now, const Datagram& datagram, NodePr
   if (!datagram.is_duplicate && completes_exchange(packet.payload)) {
     context_.checker.observe_exchanges(node_, datagram.sender);
   }
+  prefetcher_.load_portion();
   process.handle_packet(now, packet);
 }
 
@@ -134,6 +146,7 @@ void NetworkPort::deliver_input(ScenarioTime time, Instant now, NodeProcess& pro
   const std::size_t arrived_count = drop_arrived(time, socket_capacity_);
   deliver_timestamps(time, process);
   for (std::size_t index = 0; index < arrived_count; ++index) {
+    if (index % kClientPrefetchCount == 0) prefetch_clients(index, process.get_node());
     prefetch_datagram(index + 2 * kPrefetchDistance);
     prefetch_peer(index + kPrefetchDistance);
     deliver_datagram(now, *datagrams_[index], process);

@@ -6,6 +6,7 @@
 
 #include "lab/model/oscillator.hpp"
 #include "lab/model/path.hpp"
+#include "lab/simulator/prefetcher.hpp"
 #include "lab/simulator/simulation_context.hpp"
 
 namespace synctree::lab {
@@ -13,7 +14,7 @@ namespace synctree::lab {
 class NetworkPort {
  public:
   NetworkPort(const SimulationContext& context, NodeIndex node, Oscillator& oscillator,
-              Outbox& outbox);
+              Outbox& outbox, Prefetcher& prefetcher);
 
   /// Drops `packet` if the scenario has no link to its destination.
   void send_packet(ScenarioTime time, const OutgoingPacket& packet);
@@ -31,6 +32,7 @@ class NetworkPort {
   [[nodiscard]] ScenarioTime find_next_arrival_time() const;
   [[nodiscard]] ScenarioTime find_next_timestamp_time() const;
 
+  // Each of these three reads only memory that the previous one has loaded.
   void prefetch_queue() const {
     prefetch_object(routes_);
     prefetch_object(datagrams_);
@@ -55,6 +57,7 @@ class NetworkPort {
   // Both ignore an `index` beyond `datagrams_`.
   void prefetch_datagram(std::size_t index) const;
   void prefetch_peer(std::size_t index) const;
+  void prefetch_clients(std::size_t first_index, const Node& node) const;
   [[nodiscard]] Route* find_route(NodeIndex receiver);
   void deliver_timestamps(ScenarioTime time, NodeProcess& process);
   void deliver_datagram(Instant now, const Datagram& datagram, NodeProcess& process);
@@ -66,6 +69,7 @@ class NetworkPort {
   const SimulationContext& context_;
   Oscillator& oscillator_;
   Outbox& outbox_;
+  Prefetcher& prefetcher_;
   NodeIndex node_;
   std::uint32_t socket_capacity_;
   Route* reply_route_ = nullptr;  ///< To the sender of the last datagram delivered.

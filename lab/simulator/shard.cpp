@@ -15,7 +15,7 @@ Shard::Shard(const SimulationContext& context, const ShardPlan& plan)
       due_times_(plan.nodes.size()) {
   members_.reserve(plan.nodes.size());
   for (const NodeIndex node : plan.nodes) {
-    members_.push_back({node, std::make_unique<Host>(context, node, outbox_)});
+    members_.push_back({node, std::make_unique<Host>(context, node, outbox_, prefetcher_)});
   }
 }
 
@@ -38,7 +38,7 @@ void Shard::run_window(TimeSpan window) {
 void Shard::collect_datagrams(std::span<const std::uint32_t> member_indices) {
   for (const std::uint32_t index : member_indices) {
     network_.prefetch_mailbox(members_[index].node);
-    members_[index].host->prefetch_queue();
+    members_[index].host->get_port().prefetch_queue();
   }
   // Traverses all lists breadth first, so that their cache misses overlap.
   ScratchVector<std::pair<Host*, Datagram*>> entries;
@@ -53,27 +53,42 @@ void Shard::collect_datagrams(std::span<const std::uint32_t> member_indices) {
   for (std::size_t visited_count = 0; visited_count < entries.size();) {
     const auto [host, datagram] = entries[visited_count++];
     append_entry(host, datagram->next);
-    host->enqueue_datagram(DatagramPointer(datagram));
+    host->get_port().enqueue_datagram(DatagramPointer(datagram));
   }
 }
 
+// A host's state has left the cache since it last ran. Its object is loaded two hosts ahead, and
+// the memory that the object points to one host ahead.
+void Shard::prefetch_hosts(std::span<const std::uint32_t> member_indices) {
+  if (member_indices.empty()) return;
+  Prefetcher::Range second_bytes;
+  if (member_indices.size() > 1) {
+    Host& second = *members_[member_indices[1]].host;
+    second.get_port().prefetch_datagrams();
+    second_bytes = std::as_bytes(std::span(&second, 1));
+  }
+  Host& first = *members_[member_indices[0]].host;
+  first.get_port().prefetch_peers();
+  prefetcher_.set_ranges(second_bytes, first.get_working_set().get_ranges());
+}
+
 void Shard::run_hosts(std::span<const std::uint32_t> member_indices, TimeSpan window) {
-  // A host's state has left the cache since it last ran. Its object is loaded two hosts ahead, and
-  // the memory that the object points to one host ahead.
-  const auto prefetch_hosts = [&](std::size_t position) {
-    if (!uses_prefetch_) return;
-    if (position + 1 < member_indices.size())
-      members_[member_indices[position + 1]].host->prefetch_members();
-    if (position < member_indices.size())
-      members_[member_indices[position]].host->prefetch_working_set();
-  };
-  if (uses_prefetch_) members_[member_indices.front()].host->prefetch_members();
-  prefetch_hosts(0);
+  if (!uses_prefetch_) {
+    for (const std::uint32_t index : member_indices) {
+      due_times_[index] = members_[index].host->run_window(window);
+    }
+    return;
+  }
+  Host& first = *members_[member_indices[0]].host;
+  prefetch_object(first);
+  first.get_port().prefetch_datagrams();
+  prefetch_hosts(member_indices);
   for (std::size_t position = 0; position < member_indices.size(); ++position) {
-    prefetch_hosts(position + 1);
+    prefetcher_.load_remainder();
+    prefetch_hosts(member_indices.subspan(position + 1));
     Host& host = *members_[member_indices[position]].host;
     due_times_[member_indices[position]] = host.run_window(window);
-    if (uses_prefetch_) host.update_working_set();
+    host.update_working_set();
   }
 }
 

@@ -27,12 +27,15 @@ class alignas(kCacheLineSize) Shard {
   using ScratchVector = boost::container::small_vector<Value, 512>;
 
   void collect_datagrams(std::span<const std::uint32_t> member_indices);
+  /// Call before running the host that precedes `member_indices`.
+  void prefetch_hosts(std::span<const std::uint32_t> member_indices);
   void run_hosts(std::span<const std::uint32_t> member_indices, TimeSpan window);
 
   Network& network_;
   ShardKind kind_;
   bool uses_prefetch_;
   Outbox outbox_;
+  Prefetcher prefetcher_;
   std::vector<Member> members_;
   /// By member. About one radio in 16 is due in a window, so a scan costs less than a heap.
   std::vector<ScenarioTime> due_times_;

@@ -24,6 +24,7 @@ class SimulatedPage {
   [[nodiscard]] std::optional<synctree::ClockSample> read_sample(OscillatorTime now) const;
   /// Passes the checker every read that is due before `end_time`.
   void take_samples(ScenarioTime end_time, Oscillator& oscillator);
+  [[nodiscard]] ScenarioTime get_sample_time() const { return sample_time_; }
 
  private:
   void schedule_sample();

@@ -46,17 +46,17 @@ void ExchangeMatcher::reserve_requests(std::size_t request_count) {
 }
 
 void ExchangeMatcher::add_request(MonotonicTime now, std::uint16_t sequence_id) {
-  requests_[sequence_id % requests_.size()] = {.send_time = now, .sequence_id = sequence_id};
+  requests_[to_index(sequence_id)] = {.send_time = now, .sequence_id = sequence_id};
 }
 
 ExchangeMatcher::Request* ExchangeMatcher::find_request(std::uint16_t sequence_id) {
-  Request& request = requests_[sequence_id % requests_.size()];
+  Request& request = requests_[to_index(sequence_id)];
   return request.sequence_id == sequence_id ? &request : nullptr;
 }
 
 std::optional<MonotonicTime> ExchangeMatcher::find_unanswered_request(
     std::uint16_t sequence_id) const {
-  const Request& request = requests_[sequence_id % requests_.size()];
+  const Request& request = requests_[to_index(sequence_id)];
   if (request.sequence_id != sequence_id || request.upstream.has_remote_time) return std::nullopt;
   return request.send_time;
 }
@@ -113,6 +113,14 @@ SampleList ExchangeMatcher::add_sync(MonotonicTime now, const Message& message,
     }
   }
   return samples;
+}
+
+void ExchangeMatcher::describe_working_set(std::uint16_t sequence_id,
+                                           WorkingSet& working_set) const {
+  working_set.add_object(requests_);
+  for (const int offset : {-1, 0, 1}) {
+    working_set.add_object(requests_[to_index(static_cast<std::uint16_t>(sequence_id + offset))]);
+  }
 }
 
 void ExchangeMatcher::discard_remote_times() {

@@ -7,6 +7,7 @@
 #include <optional>
 #include <vector>
 
+#include "core/prefetch.hpp"
 #include "wire/message.hpp"
 
 namespace synctree {
@@ -43,6 +44,9 @@ class ExchangeMatcher {
   /// Discards the parent's unpaired timestamps, because its oscillator may have jumped.
   void discard_remote_times();
 
+  /// Adds the request `sequence_id` and its two neighbours.
+  void describe_working_set(std::uint16_t sequence_id, WorkingSet& working_set) const;
+
  private:
   struct PendingSample {
     OscillatorTime local_time;
@@ -66,6 +70,10 @@ class ExchangeMatcher {
     std::uint16_t sequence_id = 0;
   };
 
+  /// The size of `requests_` is a power of two.
+  [[nodiscard]] std::size_t to_index(std::uint16_t sequence_id) const {
+    return sequence_id & (requests_.size() - 1);
+  }
   [[nodiscard]] Request* find_request(std::uint16_t sequence_id);
 
   std::vector<Request> requests_{8};

@@ -4,6 +4,7 @@
 #include <array>
 #include <compare>
 #include <cstdint>
+#include <cstring>
 #include <optional>
 #include <span>
 
@@ -28,6 +29,11 @@ struct Endpoint {
   std::uint16_t event_port = 319;
 
   friend auto operator<=>(const Endpoint&, const Endpoint&) = default;
+  /// GCC expands this inline, but calls the library for the default comparison.
+  friend bool operator==(const Endpoint& left, const Endpoint& right) {
+    return std::memcmp(left.address.data(), right.address.data(), sizeof(IpAddress)) == 0 &&
+           left.event_port == right.event_port;
+  }
 };
 
 enum class Channel : std::uint8_t { kEvent, kGeneral };

@@ -28,18 +28,20 @@ inline void prefetch_object(const auto& object) {
 class WorkingSet {
  public:
   void add_range(const void* begin, const void* end) {
-    if (begin == end || ranges_.size() == kMaxRangeCount) return;
-    ranges_.emplace_back(static_cast<const std::byte*>(begin), static_cast<const std::byte*>(end));
+    const auto* first = static_cast<const std::byte*>(begin);
+    const auto* last = static_cast<const std::byte*>(end);
+    if (first != last && ranges_.size() < kMaxRangeCount) ranges_.emplace_back(first, last);
   }
   void add_object(const auto& object) { add_range(&object, &object + 1); }
   void clear() { ranges_.clear(); }
 
-  void prefetch_ranges() const {
-    for (const auto range : ranges_) prefetch_bytes(range);
+  /// No range is empty.
+  [[nodiscard]] std::span<const std::span<const std::byte>> get_ranges() const {
+    return {ranges_.data(), ranges_.size()};
   }
 
  private:
-  static constexpr std::size_t kMaxRangeCount = 24;
+  static constexpr std::size_t kMaxRangeCount = 40;
 
   boost::container::static_vector<std::span<const std::byte>, kMaxRangeCount> ranges_;
 };

@@ -57,8 +57,8 @@ class LinkEstimator {
   }
 
   void describe_working_set(WorkingSet& working_set) const {
-    working_set.add_range(this, &tracker_.get_history());
-    for (const auto& history : tracker_.get_history()) history.describe_working_set(working_set);
+    working_set.add_object(origin_);
+    tracker_.describe_working_set(working_set);
   }
 
  private:

@@ -30,7 +30,10 @@ class PhaseTracker {
   [[nodiscard]] std::optional<double> get_round_trip_floor_ns() const {
     return path_.get_round_trip_ns();
   }
-  [[nodiscard]] const LinkHistory& get_history() const { return history_; }
+  void describe_working_set(WorkingSet& working_set) const {
+    working_set.add_range(this, &path_.get_floor().get_range_ns() + 1);
+    for (const SampleHistory& history : history_) history.describe_working_set(working_set);
+  }
   [[nodiscard]] const OscillatorLimits& get_limits() const { return limits_; }
   [[nodiscard]] std::optional<double> get_rate_variance() const {
     if (state_ != State::kTracking) return {};

@@ -245,9 +245,19 @@ MonotonicTime Node::get_next_timeout() const {
                    node.server_ ? node.server_->get_next_timeout() : MonotonicTime::max()});
 }
 
-void Node::describe_working_set(WorkingSet& working_set) const {
+void Node::describe_working_set(MonotonicTime now, Duration horizon,
+                                WorkingSet& working_set) const {
   const Implementation& node = *implementation_;
+  if (node.server_) working_set.add_object(*node.server_);
+  // A relay also evaluates its parents when the replies to its last tick arrive.
+  const Duration delay = node.next_tick_time_ - now;
+  if (delay > horizon && node.tick_period_ - delay > horizon) {
+    working_set.add_object(node.port_);
+    working_set.add_range(&node.tick_period_, &node.state_);
+    return;
+  }
   working_set.add_range(&node, &node.reference_);
+  if (node.server_) working_set.add_object(node.snapshot_);
   if (node.parents_) node.parents_->describe_working_set(working_set);
 }
 

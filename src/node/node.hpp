@@ -42,8 +42,9 @@ class Node {
   void handle_timeout(Instant now);
   /// Any other call may move the timeout.
   [[nodiscard]] MonotonicTime get_next_timeout() const;
-  /// Adds the memory that the next tick reads, for a thread that runs thousands of nodes.
-  void describe_working_set(WorkingSet& working_set) const;
+
+  /// Adds the memory that calls read, but a tick's only if one is due within `horizon` of `now`.
+  void describe_working_set(MonotonicTime now, Duration horizon, WorkingSet& working_set) const;
 
   void set_reference_lease(Instant now, const ReferenceLease& lease);
   /// `config` keeps the role, identity and oscillator. Unchanged parents keep their measurements.

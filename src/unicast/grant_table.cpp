@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <numeric>
 
+#include "core/prefetch.hpp"
+
 namespace synctree {
 namespace {
 
@@ -20,13 +22,9 @@ Grantee* GrantTable::find_grantee(const Endpoint& endpoint) {
 }
 
 void GrantTable::prefetch_grantee(const Endpoint& endpoint) const {
-  constexpr std::size_t kCacheLineSize = 64;
   const std::size_t bucket_index = by_endpoint_.bucket(endpoint);
   const auto slot = by_endpoint_.begin(bucket_index);
-  if (slot == by_endpoint_.end(bucket_index)) return;
-  for (std::size_t offset = 0; offset < sizeof(Slot); offset += kCacheLineSize) {
-    __builtin_prefetch(reinterpret_cast<const char*>(&*slot) + offset);
-  }
+  if (slot != by_endpoint_.end(bucket_index)) prefetch_object(*slot);
 }
 
 Grantee* GrantTable::find_slot(std::uint32_t slot_index) {
