@@ -1,10 +1,20 @@
-"""The Debian packages, built from a clone and unpacked outside the checkout."""
+"""The Debian packages, built from a clone, then unpacked here and installed on a virtual machine.
+
+To test an upgrade from a release, set SYNCTREE_PREVIOUS_PACKAGES to the directory of its packages.
+"""
 
 import json
 import os
+import platform
 import shutil
 
+import pytest
+
 from harness import SOURCE_DIRECTORY, run_command
+from virtual_machine import boot_machine, create_machine, list_dependencies
+
+# One worker runs these tests, so that the packages are built once.
+pytestmark = pytest.mark.xdist_group("packages")
 
 
 def clone_working_tree(directory):
@@ -18,7 +28,40 @@ def clone_working_tree(directory):
     return clone
 
 
-def check_systemd_unit(root):
+@pytest.fixture(scope="module")
+def package_directory(tmp_path_factory):
+    directory = tmp_path_factory.mktemp("build")
+    clone = clone_working_tree(directory)
+    environment = os.environ | {"CCACHE_BASEDIR": str(clone)}
+    run_command("nice", "-n", 19, clone / "run", "package", env=environment, timeout_s=3600)
+    shutil.move(clone / "build/packages", directory)
+    shutil.rmtree(clone)
+    return directory / "packages"
+
+
+@pytest.fixture(scope="module")
+def root(tmp_path_factory, package_directory):
+    directory = tmp_path_factory.mktemp("root")
+    for path in package_directory.iterdir():
+        run_command("dpkg-deb", "--extract", path, directory)
+    return directory
+
+
+@pytest.fixture(scope="module")
+def reader_example(root):
+    (package_file,) = root.rglob("synctree.pc")
+    flags = run_command("pkg-config", "--cflags", "--libs", package_file).stdout.split()
+    flags += [f"-Wl,-rpath={package_file.parents[1]}", "-o", root / "read_clock"]
+    run_command("cc", root / "usr/share/synctree/examples/read_clock.c", *flags)
+    return root / "read_clock"
+
+
+def test_every_package_is_built(package_directory):
+    package_names = {path.name.split("_")[0] for path in package_directory.iterdir()}
+    assert package_names == {"synctree", "synctree-lab", "libsynctree0", "libsynctree-dev"}
+
+
+def test_systemd_unit_is_valid_and_hardened(root):
     unit_path = root / "synctreed.service"
     unit_text = (root / "usr/lib/systemd/system/synctreed.service").read_text()
     unit_path.write_text(unit_text.replace("=/usr/bin/", f"={root}/usr/bin/"))
@@ -26,31 +69,31 @@ def check_systemd_unit(root):
     run_command("systemd-analyze", "security", "--offline=yes", "--threshold=25", unit_path)
 
 
-def check_reader_example(root):
-    (package_file,) = root.rglob("synctree.pc")
-    flags = run_command("pkg-config", "--cflags", "--libs", package_file).stdout.split()
-    source_path = root / "usr/share/synctree/examples/read_clock.c"
-    run_command("cc", source_path, *flags, f"-Wl,-rpath={package_file.parents[1]}", cwd=root)
-    assert "not a clock page" in run_command(root / "a.out", source_path, expected_status=1).stderr
+def test_reader_example_builds_with_pkg_config(reader_example):
+    assert "not a clock page" in run_command(reader_example, __file__, expected_status=1).stderr
 
 
-def test_packages_from_a_clone_run_the_demo(tmp_path):
-    clone, root = clone_working_tree(tmp_path), tmp_path / "root"
-    environment = os.environ | {"CCACHE_BASEDIR": str(clone)}
-    run_command("nice", "-n", 19, clone / "run", "package", env=environment, timeout_s=3600)
-    package_paths = sorted((clone / "build/packages").iterdir())
-    package_names = {path.name.split("_")[0] for path in package_paths}
-    assert package_names == {"synctree", "synctree-lab", "libsynctree0", "libsynctree-dev"}
-    for path in package_paths:
-        run_command("dpkg-deb", "--extract", path, root)
-    shutil.rmtree(clone)
-
-    check_systemd_unit(root)
-    check_reader_example(root)
+def test_man_pages_render(root):
     for name in ("synctreed", "synctreectl", "synctreed.toml", "synctree-lab", "libsynctree"):
         assert f"{name} - " in run_command("man", "-M", root / "usr/share/man", name).stdout
 
+
+def test_unpacked_lab_runs_the_demo(root, tmp_path):
     lab, scenario = root / "usr/bin/synctree-lab", root / "usr/share/synctree/scenarios/demo.toml"
     run_command(lab, "run", scenario, "--output", "demo", cwd=tmp_path, timeout_s=600)
     report = json.loads((tmp_path / "demo/report.json").read_text())
     assert report["mode"] == "run" and report["locked_ratio"] > 0.9
+
+
+@pytest.mark.skipif(platform.machine() != "x86_64", reason="the virtual machine is x86-64")
+def test_service_from_installation_to_purge(package_directory, reader_example, tmp_path):
+    files, machine = tmp_path / "files", tmp_path / "machine"
+    shutil.copytree(os.getenv("SYNCTREE_PREVIOUS_PACKAGES", package_directory), files / "previous")
+    shutil.copytree(package_directory, files / "current")
+    shutil.copy(reader_example, files)
+    shutil.copy(SOURCE_DIRECTORY / "tests/system/operate_service.sh", files)
+    packages = list_dependencies(files.glob("*/*.deb")) | {"chrony", "curl", "openssl"}
+    create_machine(machine, packages, files)
+    for phase in ("install", "upgrade"):
+        console_output = boot_machine(machine, f"/bin/bash /mnt/operate_service.sh {phase}")
+        assert f"PASSED {phase}" in console_output, console_output

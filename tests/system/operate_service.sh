@@ -1,0 +1,193 @@
+#!/bin/bash
+# Usage: operate_service.sh install|upgrade
+# Follows the manual on the virtual machine of test_packages.py, one argument for each boot.
+# It changes the whole system. /mnt/previous and /mnt/current hold the packages.
+set -Eeuo pipefail
+grep -q "systemd.run=.*operate_service.sh" /proc/cmdline
+trap 'echo "FAILED at line $LINENO: $BASH_COMMAND"; journalctl -n 60 --no-pager' ERR
+export DEBIAN_FRONTEND=noninteractive SYSTEMD_PAGER=
+config=/etc/synctree/synctreed.toml
+
+# Arguments: the expected text, then the command that must print it.
+expect_output() {
+  local output
+  output=$("${@:2}" 2>&1) || true
+  echo "$output"
+  [[ $output == *"$1"* ]]
+}
+
+expect_failure() {
+  ! "$@"
+}
+
+get_daemon_pid() {
+  systemctl show -P MainPID synctreed
+}
+
+wait_until_locked() {
+  synctreectl wait-locked --timeout-s 120
+}
+
+# Software timestamps under emulation need a far larger budget than the default.
+print_common_config() {
+  cat <<'END'
+phase_budget_ns = 100000000
+authentication = { sa_file = "sa.cfg", spp = 0, active_key_id = 1 }
+END
+}
+
+start_grandmaster() {
+  ip netns add upstream
+  ip link set eth1 netns upstream
+  ip -n upstream address add 192.0.2.1/24 dev eth1
+  ip -n upstream link set eth1 up
+  ip address add 192.0.2.2/24 dev eth0
+  ip link set eth0 up
+  cat <(print_common_config) - >/etc/synctree/grandmaster.toml <<'END'
+role = "grandmaster"
+network.interface = "eth1"
+reference.source = "system_clock"
+server.allowed_networks = ["192.0.2.2"]
+paths = { clock_page = "/run/grandmaster.clock", control_socket = "/run/grandmaster.sock" }
+END
+  systemd-run ip netns exec upstream synctreed --config /etc/synctree/grandmaster.toml
+}
+
+check_bad_configuration_fails_the_start() {
+  mv "$config" "$config.valid"
+  expect_failure systemctl restart synctreed
+  install -Dm644 /dev/stdin "$config" <<<'role = "router"'
+  expect_failure systemctl start synctreed
+  expect_output "ActiveState=failed" systemctl show --property=ActiveState synctreed
+  journalctl --sync
+  expect_output "$config:1: role must be" journalctl --unit synctreed
+  mv "$config.valid" "$config"
+  systemctl start synctreed
+}
+
+# The emulated interface stamps no packet, so this stops short of a lock.
+check_sample_opens_the_phc() {
+  expect_output "synctree 664" stat --format '%G %a' /dev/ptp0
+  install -Dm644 /usr/share/synctree/samples/radio.toml "$config"
+  printf '[output]\nsteer_phc = true\n' >>"$config"
+  synctreectl check-config
+  systemctl start synctreed
+  expect_output "free-running" synctreectl status
+  expect_output "free-running" runuser -u nobody /mnt/read_clock
+  systemctl stop synctreed
+}
+
+check_relay_locks() {
+  install -m640 -g synctree /dev/stdin /etc/synctree/sa.cfg <<END
+[security_association]
+spp 0
+seqid_window 0
+1 SHA256-128 HEX:$(openssl rand -hex 32)
+END
+  cat <(print_common_config) - >"$config" <<'END'
+role = "relay"
+network.interface = "eth0"
+parent = [{ address = "192.0.2.1" }]
+server = { allowed_networks = ["192.0.2.0/24"], max_clients = 100, worker_count = 2 }
+paths.state_file = "/var/lib/synctree/state.json"
+output.chrony_socket = "/run/chrony.synctree.sock"
+metrics.port = 9319
+END
+  start_grandmaster
+  systemctl enable --now synctreed
+  wait_until_locked
+  expect_output "synctree" stat --format %U "/proc/$(get_daemon_pid)"
+  expect_output "locked" runuser -u nobody /mnt/read_clock
+  expect_output "synctree_up 1" curl --silent 127.0.0.1:9319/metrics >/dev/null
+}
+
+check_control_access_and_reload() {
+  expect_output "Permission denied" runuser -u nobody synctreectl status
+  runuser -u nobody -g synctree synctreectl status
+  sed -i 's/max_clients = 100/max_clients = -1/' "$config"
+  expect_failure systemctl reload synctreed
+  sed -i 's/max_clients = -1/max_clients = 200/' "$config"
+  systemctl reload synctreed
+  expect_output "limit 200" synctreectl status
+}
+
+check_chronyd_selects_synctree() {
+  # The grandmaster reads this machine's system clock, so -x keeps chronyd from steering it.
+  echo 'DAEMON_OPTS="-F 1 -x"' >/etc/default/chrony
+  echo 'refclock SOCK /run/chrony.synctree.sock refid PTP poll 0' >/etc/chrony/chrony.conf
+  install -Dm644 /dev/stdin /etc/systemd/system/chrony.service.d/override.conf <<'END'
+[Service]
+ExecStartPost=+/bin/chown synctree /run/chrony.synctree.sock
+END
+  systemctl daemon-reload
+  systemctl restart chrony
+  chronyc waitsync 120 0 0 1
+  expect_output "(PTP)" chronyc tracking
+}
+
+# Arguments: a command that makes the service start again.
+check_restart_continues_the_clock() {
+  local start_count
+  journalctl --sync
+  start_count=$(list_starts | wc -l)
+  "$@"
+  for _ in {1..60}; do
+    (($(list_starts | wc -l) == start_count)) || break
+    sleep 1
+  done
+  expect_output '"state":"holdover"' sed -n "$((start_count + 1))p" <(list_starts)
+  wait_until_locked
+}
+
+list_starts() {
+  journalctl --boot --unit synctreed --output cat | grep '"event":"started"'
+}
+
+check_service_starts_at_boot() {
+  expect_output "synctree 664" stat --format '%G %a' /dev/ptp0
+  test -s /var/lib/synctree/state.json
+  start_grandmaster
+  wait_until_locked
+  expect_failure journalctl --unit synctreed --grep state_file_ignored
+}
+
+check_upgrade_keeps_the_daemon_running() {
+  local pid command
+  pid=$(get_daemon_pid)
+  apt-get install -qq --reinstall /mnt/current/*.deb
+  [[ $(get_daemon_pid) == "$pid" ]]
+  expect_output "locked" runuser -u nobody /mnt/read_clock
+  for command in status sources clients drain; do synctreectl "$command"; done
+}
+
+check_purge_keeps_only_the_configuration() {
+  local pid
+  pid=$(get_daemon_pid)
+  apt-get purge -qq '?name(synctree)'
+  [[ ! -e /proc/$pid ]]
+  expect_output "not-found" systemctl show -P LoadState synctreed
+  [[ ! -e /run/synctree && ! -e /var/lib/synctree && -s $config ]]
+  [[ ! -L /etc/systemd/system/multi-user.target.wants/synctreed.service ]]
+}
+
+run_install_boot() {
+  apt-get install -qq /mnt/previous/*.deb
+  expect_output "inactive" systemctl is-active synctreed
+  check_sample_opens_the_phc
+  check_relay_locks
+  check_control_access_and_reload
+  check_chronyd_selects_synctree
+  check_restart_continues_the_clock systemctl kill --signal=KILL synctreed
+}
+
+run_upgrade_boot() {
+  check_service_starts_at_boot
+  check_upgrade_keeps_the_daemon_running
+  check_restart_continues_the_clock systemctl restart synctreed
+  check_bad_configuration_fails_the_start
+  check_purge_keeps_only_the_configuration
+}
+
+udevadm settle
+"run_$1_boot"
+echo "PASSED $1"
