@@ -4,7 +4,7 @@ import ctypes
 import time
 from pathlib import Path
 
-from harness import BUILD_DIRECTORY, Daemon
+from harness import BUILD_DIRECTORY, Daemon, wait_until
 
 UTC_OFFSET_S = 37
 STATE_NAMES = ("free-running", "locked", "holdover")
@@ -40,7 +40,7 @@ def read_page(page_path: Path) -> Reading | None:
     return reading if result == 0 else None
 
 
-def read_checked_page(daemon: Daemon) -> Reading | None:
+def try_read_checked_page(daemon: Daemon) -> Reading | None:
     """Reads the page and checks its bound. The system clock is true time."""
     earliest_ns = time.time_ns()
     reading = read_page(daemon.page_path)
@@ -48,4 +48,11 @@ def read_checked_page(daemon: Daemon) -> Reading | None:
     if reading is not None:
         utc_ns = reading.time_ns - UTC_OFFSET_S * 10**9
         assert earliest_ns - reading.bound_ns <= utc_ns <= latest_ns + reading.bound_ns
+    return reading
+
+
+def read_checked_page(daemon: Daemon) -> Reading:
+    """Retries, because a read fails while the daemon is preempted inside an update."""
+    reading = wait_until(lambda: try_read_checked_page(daemon), "the page is available")
+    assert reading is not None
     return reading

@@ -8,7 +8,13 @@ import pytest
 
 from harness import PHASE_BUDGET_NS, wait_until
 from monitoring import Announce, enable_metrics, fetch_metrics, request_announce
-from page_reader import STATE_NAMES, UTC_OFFSET_S, read_checked_page, read_page
+from page_reader import (
+    STATE_NAMES,
+    UTC_OFFSET_S,
+    read_checked_page,
+    read_page,
+    try_read_checked_page,
+)
 
 
 def renew_reference(grandmaster, *options, duration_s=3600):
@@ -108,12 +114,12 @@ def test_page_stays_true_without_its_writer(grandmaster, radio, signal_number):
     radio.send_signal(signal_number)
     readings = []
     for _ in range(300):
-        readings.append(read_checked_page(radio))
+        readings.append(try_read_checked_page(radio))
         time.sleep(0.01)
     times_ns = [reading.time_ns for reading in readings if reading is not None]
     assert times_ns == sorted(times_ns)
     # A writer that stopped inside an update makes reads fail, which is also truthful.
-    if readings[-1] is not None:
+    if readings[0] is not None and readings[-1] is not None:
         assert readings[-1].state == "holdover"
         assert readings[-1].bound_ns > readings[0].bound_ns
 

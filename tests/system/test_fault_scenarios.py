@@ -17,7 +17,7 @@ FAULT_SCENARIOS = sorted(
 
 def simulate_scenario(name, output_directory, *options, expected_status=0):
     command = [SYNCTREE_LAB, "simulate", SCENARIO_DIRECTORY / name, "--output", output_directory]
-    run_command(*command, "--threads", 1, *options, expected_status=expected_status)
+    run_command(*command, "--threads", 1, *options, expected_status=expected_status, timeout_s=1200)
     return json.loads((output_directory / "report.json").read_text())
 
 
@@ -41,6 +41,12 @@ def test_storm_relocks_without_starving_grantees(tmp_path):
     assert report["min_rate_share"] >= 0.95
     assert report["max_radio_rate_share"] <= 1.25
     assert report["max_abs_error_ns"] <= 1100
+
+
+def test_rolling_restart_of_every_relay_keeps_every_promise(tmp_path):
+    report = simulate_scenario("carrier-rolling-restart.toml", tmp_path, "--set=radio_scale=0.001")
+    assert report["relay_count"] == 400
+    assert not any(report["violations"].values())
 
 
 def test_undeclared_asymmetry_fails_and_names_the_limit(tmp_path):

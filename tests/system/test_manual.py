@@ -1,0 +1,40 @@
+"""The complete examples in the manual work as printed."""
+
+import os
+import re
+
+from harness import SOURCE_DIRECTORY, SYNCTREE_LAB, SYNCTREECTL, run_command
+
+
+def find_example(page_name, language, marker=""):
+    """Returns the first code block in `language` that contains `marker`."""
+    page = (SOURCE_DIRECTORY / "docs" / page_name).read_text()
+    blocks = re.findall(rf"^```{language}\n(.*?)^```", page, re.MULTILINE | re.DOTALL)
+    return next(block for block in blocks if marker in block)
+
+
+def test_loopback_example_locks(network):
+    _, prefix = network.create_namespace("unshare", "--map-root-user")
+    script = "ip link set lo up\ntrap 'kill $(jobs -p)' EXIT\n"
+    script += find_example("deployment.md", "sh", "gm.toml")
+    environment = {"PATH": f"{SYNCTREECTL.parent}:{os.getenv('PATH')}", "TMPDIR": network.directory}
+    assert (
+        "Locked."
+        in run_command(
+            *prefix, "bash", "-ec", script, env=environment, cwd=network.directory
+        ).stdout
+    )
+
+
+def test_configuration_example_is_valid(tmp_path):
+    path = tmp_path / "synctreed.toml"
+    path.write_text(find_example("configuration.md", "toml"))
+    assert "valid relay configuration" in run_command(SYNCTREECTL, "check-config", path).stdout
+
+
+def test_scenario_example_keeps_every_promise(tmp_path):
+    path = tmp_path / "scenario.toml"
+    path.write_text(find_example("scenarios.md", "toml"))
+    run_command(
+        SYNCTREE_LAB, "simulate", path, "--output", tmp_path, "--threads", 1, expected_status=0
+    )
