@@ -25,7 +25,7 @@ get_daemon_pid() {
 }
 
 wait_until_locked() {
-  synctreectl wait-locked --timeout-s 120
+  synctreectl wait-locked --timeout-s 120 "$@"
 }
 
 # Software timestamps under emulation need a far larger budget than the default.
@@ -36,21 +36,28 @@ authentication = { sa_file = "sa.cfg", spp = 0, active_key_id = 1 }
 END
 }
 
+# Arguments: the role. Standard input has the keys of that role.
+start_remote_node() {
+  cat <(print_common_config) - >"/etc/synctree/$1.toml"
+  cat >>"/etc/synctree/$1.toml" <<END
+role = "$1"
+paths = { clock_page = "/run/$1.clock", control_socket = "/run/$1.sock" }
+END
+  systemd-run ip netns exec remote synctreed --config "/etc/synctree/$1.toml"
+}
+
 start_grandmaster() {
-  ip netns add upstream
-  ip link set eth1 netns upstream
-  ip -n upstream address add 192.0.2.1/24 dev eth1
-  ip -n upstream link set eth1 up
+  ip netns add remote
+  ip link set eth1 netns remote
+  ip -n remote address add 192.0.2.1/24 dev eth1
+  ip -n remote link set eth1 up
   ip address add 192.0.2.2/24 dev eth0
   ip link set eth0 up
-  cat <(print_common_config) - >/etc/synctree/grandmaster.toml <<'END'
-role = "grandmaster"
+  start_remote_node grandmaster <<'END'
 network.interface = "eth1"
 reference.source = "system_clock"
 server.allowed_networks = ["192.0.2.2"]
-paths = { clock_page = "/run/grandmaster.clock", control_socket = "/run/grandmaster.sock" }
 END
-  systemd-run ip netns exec upstream synctreed --config /etc/synctree/grandmaster.toml
 }
 
 check_bad_configuration_fails_the_start() {
@@ -62,7 +69,6 @@ check_bad_configuration_fails_the_start() {
   journalctl --sync
   expect_output "$config:1: role must be" journalctl --unit synctreed
   mv "$config.valid" "$config"
-  systemctl start synctreed
 }
 
 # The emulated interface stamps no packet, so this stops short of a lock.
@@ -160,6 +166,24 @@ check_upgrade_keeps_the_daemon_running() {
   for command in status sources clients drain; do synctreectl "$command"; done
 }
 
+check_radio_locks_through_raw_frames() {
+  install -Dm644 /dev/stdin /etc/systemd/system/synctreed.service.d/override.conf <<'END'
+[Service]
+AmbientCapabilities=CAP_NET_RAW
+CapabilityBoundingSet=CAP_NET_RAW
+RestrictAddressFamilies=AF_PACKET
+END
+  sed -i 's/worker_count/raw_frames = true, &/; 1i network.address = "192.0.2.2"' "$config"
+  systemctl daemon-reload
+  systemctl restart synctreed
+  start_remote_node radio <<'END'
+network.port = 10319
+parent = [{ address = "192.0.2.2" }]
+END
+  wait_until_locked --config /etc/synctree/radio.toml
+  synctreectl status --json | grep '"raw_frame_count": [1-9]'
+}
+
 check_purge_keeps_only_the_configuration() {
   local pid
   pid=$(get_daemon_pid)
@@ -185,6 +209,7 @@ run_upgrade_boot() {
   check_upgrade_keeps_the_daemon_running
   check_restart_continues_the_clock systemctl restart synctreed
   check_bad_configuration_fails_the_start
+  check_radio_locks_through_raw_frames
   check_purge_keeps_only_the_configuration
 }
 
