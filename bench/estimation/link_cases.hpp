@@ -8,7 +8,7 @@
 
 namespace synctree::bench {
 
-/// Each text is a fragment of a scenario file, or the name of a class in link_cases.cpp.
+/// Each text is a fragment of a scenario file, or the name of a class in link_classes.hpp.
 struct LinkCase {
   std::string_view name;
   std::string_view link;

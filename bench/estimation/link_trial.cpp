@@ -77,7 +77,7 @@ void apply_restarts(const lab::Scenario& scenario, const LinkLimits& limits, lab
   if (has_restarted(scenario.links[0].client)) estimator = LinkEstimator(limits);
 }
 
-void judge_observations(const lab::Scenario& scenario, const LinkTrace& trace,
+void check_observations(const lab::Scenario& scenario, const LinkTrace& trace,
                         std::span<const Observation> observations, TrialResult& result) {
   std::vector<double> bounds_ns;
   double squared_sum = 0;
@@ -185,7 +185,7 @@ TrialResult run_trial(lab::Scenario scenario, std::uint64_t seed, bool print_tra
                                static_cast<double>(observations.size()),
                      .oscillator_fault_count = estimator.get_oscillator_fault_count(),
                      .route_change_count = estimator.get_route_change_count()};
-  judge_observations(scenario, trace, observations, result);
+  check_observations(scenario, trace, observations, result);
   if (print_trace) print_observations(trace, observations);
   return result;
 }

@@ -33,16 +33,18 @@ bool is_decision_due(const ChangeEvidence& evidence, const EnvelopeFit& fit) {
 }
 
 /// The held interval is valid on any route, so a new floor replaces it only once it is as good.
+bool is_as_good_as_holdover(const ChangeEvidence& evidence, const EnvelopeFit& fit) {
+  return fit.get_margin_ns() <= std::max(kAcceptableMarginNs, evidence.holdover_ns);
+}
+
 bool is_route_resolved(const ChangeEvidence& evidence, const EnvelopeFit& fit, double shift_ns) {
-  if (fit.get_margin_ns() > std::max(kAcceptableMarginNs, evidence.holdover_ns)) {
+  if (!is_as_good_as_holdover(evidence, fit))
     return evidence.now_s - evidence.onset_s > kBurstTimeoutS;
-  }
   return fit.get_margin_ns() < shift_ns || is_decision_due(evidence, fit);
 }
 
-/// Returns true if the floors are still moving, and the held interval can wait for them to stop.
+/// Returns true if moving floors explain the samples much better than `fit` does.
 bool is_ramp_in_progress(const ChangeEvidence& evidence, const EnvelopeFit& fit) {
-  if (evidence.holdover_ns > kMaxRampHoldoverNs) return false;
   const std::optional<Ramp> ramp = find_sharpest_ramp(evidence);
   return ramp && kSlopeMarginRatio * ramp->fit.get_margin_ns() < fit.get_margin_ns();
 }
@@ -77,7 +79,7 @@ std::optional<Change> classify_unmoved_floor(const ChangeEvidence& evidence, con
                                              Interval floor_ns) {
   bool is_minor = false;
   if (have_floors_moved_together(evidence)) {
-    is_minor = is_route_resolved(evidence, fit, 0);
+    is_minor = is_as_good_as_holdover(evidence, fit) && is_decision_due(evidence, fit);
   } else {
     const double floor_shift_ns = std::abs(evidence.floor.compute_shift(fit));
     const PhaseShift shift = measure_phase_shift(evidence, fit, floor_ns);
@@ -111,7 +113,7 @@ std::optional<Change> classify_moved_floor(const ChangeEvidence& evidence, const
       (may_be_curved ? 1 : kDominanceRatio) * (floor_shift_ns + shift.tolerance_ns)) {
     return fault;
   }
-  if (is_ramp_in_progress(evidence, fit)) return {};
+  if (evidence.holdover_ns < kMaxRampHoldoverNs && is_ramp_in_progress(evidence, fit)) return {};
   // The held rate is only an estimate, and a poor one soon after acquisition.
   if (has_rate_changed && !evidence.is_oscillator_faulty &&
       evidence.held_rate_ppb.contains(fit.trend.rate_ppb) &&

@@ -101,7 +101,7 @@ void PhaseTracker::start_diagnosis(double onset_s, Trigger trigger) {
     confirmed_checkpoint_.box = polygon_.compute_box(onset_s);
     return;
   }
-  now_s_ = review_s_ = onset_s;
+  now_s_ = check_s_ = onset_s;
   for (SampleHistory& history : history_) history.clear();
 }
 
@@ -125,10 +125,10 @@ void PhaseTracker::diagnose_sample(Direction direction, Sample sample) {
   was_polygon_contradicted_ =
       was_polygon_contradicted_ ||
       !polygon_.apply_sample(direction, sample, path_.get_min_delays_ns()[direction]);
-  const double period_s = std::clamp(kRefitFraction * (now_s_ - history_start_s_), kReviewPeriodS,
+  const double period_s = std::clamp(kRefitFraction * (now_s_ - history_start_s_), kCheckPeriodS,
                                      kDisplacementCheckPeriodS);
-  if (now_s_ - review_s_ < period_s) return;
-  review_s_ = now_s_;
+  if (now_s_ - check_s_ < period_s) return;
+  check_s_ = now_s_;
   const ChangeEvidence evidence = collect_evidence(history_start_s_);
   is_route_changing_ = is_route_changing_ || have_floors_moved_together(evidence);
   if (const std::optional<Change> change = classify_change(evidence)) return apply_change(*change);
@@ -188,7 +188,7 @@ void PhaseTracker::keep_route(const Change& change) {
       trigger_ == Trigger::kLowSamples &&
       (has_phase_shifted || excess_ns < path_.get_margin_ns() / 4 + noise_ns_);
   if (path_.get_floor().has_moved(fit) || (may_be_route && were_samples_below_floor))
-    path_.doubt_floor(fit);
+    path_.invalidate_floor(fit);
   if (may_be_route && (is_route_changing_ || !is_checkpoint_settled() || matches_filter(fit))) {
     // The low samples may have ended, as when a shorter route is undone.
     polygon_ = PhasePolygon(limits_, confirmed_checkpoint_.box);
@@ -270,14 +270,23 @@ bool PhaseTracker::has_recent_fault(double time_s) const {
 // A wide polygon can absorb a shift, so the shift is also measured from a settled filter.
 bool PhaseTracker::is_beyond_limits(const EnvelopeFit& fit) const {
   const double held_s = std::max(checkpoint_s_ - kCheckpointPeriodS, tracking_start_s_);
-  if (held_s - tracking_start_s_ < kWindowS && oscillator_fault_count_ == 0) return false;
+  const bool is_filter_settled = held_s - tracking_start_s_ >= kWindowS;
+  if (!is_filter_settled && oscillator_fault_count_ == 0) return false;
   const double elapsed_s = std::abs(now_s_ - std::min(held_s, get_common_confirmation_s()));
-  const double reach_ns =
-      (compute_trusted_box(now_s_).rate_ppb.get_width() + limits_.max_wander_ppb) * elapsed_s;
   const EnvelopeFilter& filter = envelopes_.get_filter();
+  const double sigma_ns = std::sqrt(filter.compute_envelope_variance(kUpstream, now_s_));
+  const double growth_ns =
+      (2 * limits_.max_wander_ppb + limits_.max_drift_ppb_per_s * elapsed_s) * elapsed_s;
+  const double margin_ns = path_.get_floor().get_window_margin_ns();
+  const double reach_ns =
+      is_filter_settled
+          ? kAgreementSigmas * sigma_ns + growth_ns + margin_ns / 4
+          : (compute_trusted_box(now_s_).rate_ppb.get_width() + limits_.max_wander_ppb) *
+                    elapsed_s +
+                margin_ns;
   const double shift_ns = std::min(std::abs(filter.compute_displacement(fit, kDownstream)),
                                    std::abs(filter.compute_displacement(fit, kUpstream)));
-  return shift_ns > reach_ns + path_.get_floor().get_window_margin_ns() + 2 * noise_ns_;
+  return shift_ns > reach_ns + noise_ns_;
 }
 
 ChangeEvidence PhaseTracker::collect_evidence(double onset_s) const {

@@ -79,11 +79,9 @@ Envelope fit_envelope(const Window& window, Direction direction, const Trend& tr
   envelope.margin_ns = envelope.lowest.compute_margin(TailShape::kQuartic, noise_ns);
   const double threshold_ns = delays[std::min(delays.size(), LowestDelays::kMinCount) - 1];
   Interval period_s{kInfinity, -kInfinity};
-  std::size_t support_count = 0;
   for (const Sample sample : window[direction]) {
     if (trend.detrend_delay(direction, sample) > threshold_ns) continue;
     period_s = period_s.compute_hull({sample.time_s, sample.time_s});
-    if (support_count++ <= LowestDelays::kMinCount / 2) envelope.median_support_s = sample.time_s;
   }
   envelope.support_s = period_s;
   return envelope;

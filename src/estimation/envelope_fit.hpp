@@ -15,10 +15,9 @@ inline constexpr double kMaxFaultyRatePpb = 1e7;
 /// The lower envelope of one direction, at the time of the trend that it was fitted with.
 struct Envelope {
   LowestDelays lowest;
-  double delay_ns = 0;          ///< The lowest detrended delay; infinite without samples.
-  double margin_ns = 0;         ///< The floor is at most this far below `delay_ns`.
-  Interval support_s;           ///< The period that the lowest few samples cover.
-  double median_support_s = 0;  ///< The median time of those samples.
+  double delay_ns = 0;   ///< The lowest detrended delay; infinite without samples.
+  double margin_ns = 0;  ///< The floor is at most this far below `delay_ns`.
+  Interval support_s;    ///< The period that the lowest few samples cover.
 
   /// Returns a distance from the floor that `delay_ns` rarely exceeds.
   [[nodiscard]] double get_tolerance_ns() const { return margin_ns / 4; }

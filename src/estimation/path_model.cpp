@@ -58,7 +58,7 @@ void PathModel::add_window(const EnvelopeFit& fit) {
   confirm_floor(fit);
   if (floor_.is_usually_sharp(fit) &&
       floor_.compute_shift(fit) < floor_.get_range_ns().value().get_width() / 2 + 2 * noise_ns_)
-    doubt_ns_ = 0;
+    unconfirmed_fall_ns_ = 0;
   if (calibration_ && calibration_->may_be_symmetric && matches_first_route(fit) && first_floor_ &&
       first_floor_->is_usually_sharp(fit)) {
     calibration_.reset();
@@ -74,7 +74,7 @@ void PathModel::change_route(const EnvelopeFit& fit, const BoundedValue& phase) 
   is_floor_verified_ |= old_round_trip_ns && is_declared_route(*old_round_trip_ns);
   if (!first_floor_) first_floor_ = floor_;
   calibration_ = calibration;
-  doubt_ns_ = 0;
+  unconfirmed_fall_ns_ = 0;
   if (!calibration && matches_first_route(fit)) {
     floor_ = *first_floor_;
   } else {
@@ -88,19 +88,19 @@ void PathModel::set_floor_verified(bool is_verified) {
   if (std::exchange(is_floor_verified_, is_verified) != is_verified) update_min_delays();
 }
 
-void PathModel::doubt_floor(const EnvelopeFit& fit) {
-  doubt_ns_ = std::max(get_round_trip_ns().value_or(0), 0.0);
+void PathModel::invalidate_floor(const EnvelopeFit& fit) {
+  unconfirmed_fall_ns_ = std::max(get_round_trip_ns().value_or(0), 0.0);
   confirm_floor(fit);
   update_min_delays();
 }
 
 void PathModel::confirm_floor(const EnvelopeFit& fit) {
   const double unseen_ns = fit.get_tolerance_ns() - floor_.compute_shift(fit);
-  doubt_ns_ = std::clamp(unseen_ns, 0.0, doubt_ns_);
+  unconfirmed_fall_ns_ = std::clamp(unseen_ns, 0.0, unconfirmed_fall_ns_);
 }
 
 void PathModel::reset() {
-  doubt_ns_ = 0;
+  unconfirmed_fall_ns_ = 0;
   floor_.clear();
   calibration_.reset();
   is_floor_verified_ = false;
@@ -159,8 +159,8 @@ std::optional<PathModel::Calibration> PathModel::calibrate_route(const EnvelopeF
   };
 
   const BoundedValue symmetric = compute_symmetric_floor(round_trip_ns);
-  const bool is_symmetric_nearest =
-      std::abs(symmetric.estimate_ns - measured.estimate_ns) <= compute_shift(stable);
+  const bool is_symmetric_nearest = std::abs(symmetric.estimate_ns - measured.estimate_ns) <=
+                                    std::min(compute_shift(stable), measured.range_ns.get_width());
   const bool may_be_symmetric = is_possible(symmetric);
   if (may_be_symmetric && is_symmetric_nearest) return {};
   if (matches_first_route(fit) &&
@@ -169,7 +169,8 @@ std::optional<PathModel::Calibration> PathModel::calibrate_route(const EnvelopeF
   }
 
   BoundedValue floor = compute_floor(stable, old_round_trip_ns);
-  if (!is_possible(floor)) floor = measured;
+  if (!is_possible(floor) || compute_shift(stable) > measured.range_ns.get_width())
+    floor = measured;
   const BoundedValue moved =
       subtract_floor(round_trip_ns, compute_floor(get_opposite(stable), old_round_trip_ns));
   if (is_possible(moved)) floor.range_ns = floor.range_ns.compute_hull(moved.range_ns);
@@ -200,7 +201,7 @@ double PathModel::compute_floor_limit(Direction direction) const {
   const std::optional<Interval>& round_trip_ns = floor_.get_range_ns();
   if (!round_trip_ns) return declared_ns;
   const Interval learned_ns =
-      compute_floor(direction, *round_trip_ns).range_ns + Interval{-doubt_ns_ / 2, 0};
+      compute_floor(direction, *round_trip_ns).range_ns + Interval{-unconfirmed_fall_ns_ / 2, 0};
   const bool is_declaration_broken = learned_ns.high + noise_ns_ < declared_ns;
   if (!declared_.min_round_trip_ns || is_declaration_broken) return learned_ns.low;
   if (!is_floor_verified_ || is_declared_route(*round_trip_ns)) return declared_ns;
@@ -209,13 +210,13 @@ double PathModel::compute_floor_limit(Direction direction) const {
 
 void PathModel::update_min_delays() {
   const std::optional<Interval>& round_trip_ns = floor_.get_range_ns();
-  margin_ns_ = round_trip_ns ? round_trip_ns->get_width() + doubt_ns_
+  margin_ns_ = round_trip_ns ? round_trip_ns->get_width() + unconfirmed_fall_ns_
                              : std::numeric_limits<double>::infinity();
   for (const Direction direction : kDirections) {
     min_delay_ns_[direction] = std::max(compute_floor_limit(direction), 0.0) - noise_ns_;
   }
-  least_width_ns_ = round_trip_ns ? round_trip_ns->low - doubt_ns_ - min_delay_ns_[kDownstream] -
-                                        min_delay_ns_[kUpstream]
+  least_width_ns_ = round_trip_ns ? round_trip_ns->low - unconfirmed_fall_ns_ -
+                                        min_delay_ns_[kDownstream] - min_delay_ns_[kUpstream]
                                   : 0;
 }
 

@@ -57,7 +57,7 @@ class PathModel {
   void set_floor_verified(bool is_verified);
   /// Stops relying on the learned floor until windows confirm it. Without a held phase, a burst in
   /// one direction would hide a shorter route.
-  void doubt_floor(const EnvelopeFit& fit);
+  void invalidate_floor(const EnvelopeFit& fit);
 
   /// Discards everything learned.
   void reset();
@@ -84,7 +84,8 @@ class PathModel {
 
   PerDirection<double> min_delay_ns_{};
   double margin_ns_ = 0;
-  double doubt_ns_ = 0;  ///< How far the round trip may have fallen since `doubt_floor`.
+  double unconfirmed_fall_ns_ =
+      0;  ///< How far the round trip may have fallen since `invalidate_floor`.
   double least_width_ns_ = 0;
   std::optional<Calibration> calibration_;
   /// Set after a change from a route whose floor matched `min_round_trip_ns`. The held phase then

@@ -18,13 +18,15 @@ constexpr double kMinOffsetPpb = 1e-3;
 constexpr double kSlotFraction = 1.0 / 20;
 /// A window is complete just before the history would evict its first samples.
 constexpr std::size_t kWindowSampleCount = SampleHistory::kCapacity - 10;
-constexpr std::uint32_t kReviewSampleCount = 6;
+constexpr std::uint32_t kCheckSampleCount = 6;
 /// Of a gap between samples, no more than this counts as observation of the route.
-constexpr double kMaxReviewGapS = 3;
+constexpr double kMaxCheckGapS = 3;
 /// A checkpoint counts as confirmed after this long, by when a moving floor has shown itself.
 constexpr double kMaxUnconfirmedS = 18;
-/// A floor that falls by more than this causes outliers.
-constexpr double kMaxDragNs = 1000;
+/// A floor that falls by more than this causes outliers, while the filter is up to date.
+constexpr double kMaxUndetectedFallNs = 1000;
+/// The confirmed checkpoint is older only while a direction is unconfirmed.
+constexpr double kUsualCheckpointAgeS = 8;
 /// With a margin under this multiple of the sample error, samples at the floor are frequent.
 constexpr double kSharpMarginFactor = 6;
 
@@ -62,44 +64,51 @@ std::optional<PhaseEstimate> PhaseTracker::compute_phase(double time_s) const {
     if (std::ranges::any_of(history_, &SampleHistory::empty)) return {};
     return PhaseEstimate{box.phase_ns.get_midpoint(), box.rate_ppb.clamp(0), box};
   }
-  // A change too small to empty the polygon can still cut the truth off it. So the interval is
-  // never narrower than samples at both floors make it, and it includes the filter's envelopes.
-  const EnvelopeFilter& filter = envelopes_.get_filter();
-  const auto compute_range = [&](const EnvelopeFilter& source) {
-    const auto compute_limit = [&](Direction direction) {
-      return get_sign(direction) * (source.compute_envelope(direction, time_s) -
-                                    path_.get_min_delays_ns()[direction] - noise_ns_ / 4);
-    };
-    // A wide margin must not discard what the polygon knows from the previous route.
-    const double phase_ns =
-        source.compute_center(time_s) + path_.compute_asymmetry(source.get_half_round_trip_ns());
-    const Interval reach_ns = Interval{phase_ns, phase_ns}.widen(
-        std::max(path_.get_least_width_ns(), confirmed_checkpoint_.box.phase_ns.get_width()) +
-        kMaxDragNs);
-    return Interval{reach_ns.clamp(compute_limit(kDownstream)),
-                    reach_ns.clamp(compute_limit(kUpstream))};
-  };
-  box.phase_ns =
-      box.phase_ns.widen(std::max(path_.get_least_width_ns() - box.phase_ns.get_width(), 0.0))
-          .compute_hull(compute_range(filter));
-  if (is_checkpoint_settled()) {
-    // A floor that falls while a burst hides the other direction drags polygon and filter alike.
-    const double age_s =
-        std::max(time_s - confirmed_checkpoint_.box.time_s - 4 * kCheckpointPeriodS, 0.0);
-    const double growth_ns =
-        (limits_.max_wander_ppb + limits_.max_drift_ppb_per_s * age_s / 2) * age_s;
-    box.phase_ns =
-        box.phase_ns.compute_hull(compute_range(confirmed_checkpoint_.filter).widen(growth_ns))
-            .intersect(box.phase_ns.widen(kMaxDragNs));
-  }
+  box.phase_ns = cover_undetected_changes(box);
+  const double rate_ppb = envelopes_.get_filter().compute_trend(time_s).rate_ppb;
   PhaseEstimate estimate{box.phase_ns.clamp(envelopes_.compute_phase(time_s, path_)),
-                         box.rate_ppb.clamp(filter.compute_trend(time_s).rate_ppb), box};
+                         box.rate_ppb.clamp(rate_ppb), box};
   if (possible_shift_ns_) {
     // A frequency fault keeps growing until the next check, hence the factor.
     const Interval shift_ns{2 * possible_shift_ns_->low, 2 * possible_shift_ns_->high};
     estimate.box.phase_ns = box.phase_ns + shift_ns.compute_hull({0, 0});
   }
   return estimate;
+}
+
+// A change too small to empty the polygon can still cut the truth off it. So the interval is never
+// narrower than samples at both floors make it, and it includes the filter's envelopes.
+Interval PhaseTracker::cover_undetected_changes(const PhaseBox& box) const {
+  // What the polygon holds from a previous route may be narrower than this route allows.
+  const double held_width_ns =
+      confirmed_checkpoint_.box.phase_ns.get_width() + kMaxUndetectedFallNs;
+  const double least_width_ns = std::min(path_.get_least_width_ns(), held_width_ns);
+  const auto compute_range = [&](const EnvelopeFilter& filter) {
+    const double phase_ns = filter.compute_center(box.time_s) +
+                            path_.compute_asymmetry(filter.get_half_round_trip_ns());
+    const auto compute_limit = [&](Direction direction) {
+      const double excess_ns = filter.compute_envelope(direction, box.time_s) -
+                               path_.get_min_delays_ns()[direction] - noise_ns_ / 4;
+      return std::clamp(get_sign(direction) * excess_ns, phase_ns - held_width_ns,
+                        phase_ns + held_width_ns);
+    };
+    return Interval{compute_limit(kDownstream), compute_limit(kUpstream)};
+  };
+  const Interval phase_ns =
+      box.phase_ns.widen(std::max(least_width_ns - box.phase_ns.get_width(), 0.0))
+          .compute_hull(compute_range(envelopes_.get_filter()));
+  if (!is_checkpoint_settled()) return phase_ns;
+  // A floor that falls while a burst hides the other direction moves polygon and filter alike.
+  const auto compute_growth_since = [&](double start_s) {
+    return PhaseBox{start_s}.extrapolate(std::max(box.time_s, start_s), limits_).phase_ns.high;
+  };
+  const double prediction_error_ns =
+      compute_growth_since(confirmed_checkpoint_.box.time_s + kUsualCheckpointAgeS);
+  const double max_fall_ns =
+      kMaxUndetectedFallNs + 2 * compute_growth_since(get_common_confirmation_s());
+  return phase_ns
+      .compute_hull(compute_range(confirmed_checkpoint_.filter).widen(prediction_error_ns))
+      .intersect(phase_ns.widen(max_fall_ns));
 }
 
 void PhaseTracker::acquire_sample(Direction direction, Sample sample) {
@@ -126,7 +135,7 @@ void PhaseTracker::finish_acquisition() {
     path_.reset();
   }
   path_.set_floor_verified(false);
-  path_.doubt_floor(fit);
+  path_.invalidate_floor(fit);
   envelopes_.restart_from(refine_fit(fit), history_);
   rebuild_polygon(fit);
   start_tracking();
@@ -134,7 +143,7 @@ void PhaseTracker::finish_acquisition() {
 
 void PhaseTracker::start_tracking() {
   state_ = State::kTracking;
-  tracking_start_s_ = review_s_ = checkpoint_s_ = window_fit_s_ = displacement_check_s_ = now_s_;
+  tracking_start_s_ = check_s_ = checkpoint_s_ = window_fit_s_ = displacement_check_s_ = now_s_;
   older_filter_ = newer_filter_ = envelopes_.get_filter();
   confirmed_checkpoint_ =
       pending_checkpoint_ = {envelopes_.get_filter(), polygon_.compute_box(now_s_)};
@@ -167,8 +176,8 @@ void PhaseTracker::track_sample(Direction direction, Sample sample) {
       return start_diagnosis(now_s_, Trigger::kEmptyPolygon);
     }
   }
-  if (++unreviewed_count_ >= kReviewSampleCount && now_s_ - review_s_ >= kReviewPeriodS) {
-    review_tracking();
+  if (++unchecked_count_ >= kCheckSampleCount && now_s_ - check_s_ >= kCheckPeriodS) {
+    run_periodic_checks();
   }
 }
 
@@ -179,17 +188,17 @@ void PhaseTracker::record_sample(Direction direction, Sample sample) {
   history_[direction].add_sample(sample, slot_s, get_sign(direction) * rate_ppb);
 }
 
-void PhaseTracker::review_tracking() {
-  floor_age_s_ += std::min(now_s_ - review_s_, kMaxReviewGapS);
-  review_s_ = now_s_;
-  unreviewed_count_ = 0;
+void PhaseTracker::run_periodic_checks() {
+  floor_age_s_ += std::min(now_s_ - check_s_, kMaxCheckGapS);
+  check_s_ = now_s_;
+  unchecked_count_ = 0;
   if (now_s_ - checkpoint_s_ >= kCheckpointPeriodS) save_checkpoint();
   check_unconfirmed_envelopes();
   if (state_ != State::kTracking) return;
   const bool is_resolved = path_.get_margin_ns() < noise_ns_ && !is_young();
   const double age_s = std::min(floor_age_s_, now_s_ - history_start_s_);
   if (is_window_complete() || (!is_resolved && now_s_ - window_fit_s_ >= kRefitFraction * age_s)) {
-    review_window();
+    refit_window();
   }
 }
 
@@ -207,7 +216,7 @@ void PhaseTracker::save_checkpoint() {
   older_filter_ = std::exchange(newer_filter_, envelopes_.get_filter());
 }
 
-void PhaseTracker::review_window() {
+void PhaseTracker::refit_window() {
   const Window window = get_window(history_, window_start_s_);
   if (!has_enough_samples(window)) return;
   window_fit_s_ = now_s_;

@@ -57,7 +57,7 @@ class PhaseTracker {
   /// The length of a floor window, and the time in which the filter settles.
   static constexpr double kWindowS = 24;
   static constexpr double kCheckpointPeriodS = 2;
-  static constexpr double kReviewPeriodS = 0.2;
+  static constexpr double kCheckPeriodS = 0.2;
   /// A fit is repeated when the age of what it measures has grown by this fraction.
   static constexpr double kRefitFraction = 0.08;
 
@@ -67,9 +67,9 @@ class PhaseTracker {
   void start_tracking();
   void track_sample(Direction direction, Sample sample);
   void record_sample(Direction direction, Sample sample);
-  void review_tracking();
+  void run_periodic_checks();
   void save_checkpoint();
-  void review_window();
+  void refit_window();
   void learn_floor(const EnvelopeFit& fit);
   void restart_polygon(double time_s, double phase_ns);
   void rebuild_polygon(const EnvelopeFit& fit);
@@ -81,6 +81,7 @@ class PhaseTracker {
     return confirmed_checkpoint_.box.time_s - phase_start_s_ >= kWindowS / 2;
   }
   [[nodiscard]] EnvelopeFit refine_fit(const EnvelopeFit& fit) const;
+  [[nodiscard]] Interval cover_undetected_changes(const PhaseBox& box) const;
   [[nodiscard]] PhaseBox compute_trusted_box(double time_s) const;
   [[nodiscard]] double get_common_confirmation_s() const {
     return std::min(gates_[kDownstream].get_confirmation_s(),
@@ -114,14 +115,14 @@ class PhaseTracker {
   bool is_route_changing_ = false;  ///< Both floors have moved the same way in this diagnosis.
   std::uint32_t oscillator_fault_count_ = 0;
   std::uint32_t route_change_count_ = 0;
-  std::uint32_t unreviewed_count_ = 0;
+  std::uint32_t unchecked_count_ = 0;
   OscillatorLimits limits_;
   double noise_ns_;             ///< The limit on the error of one sample.
   double now_s_ = 0;            ///< The time of the latest sample.
   double history_start_s_ = 0;  ///< Earlier samples may precede a change.
   double phase_start_s_ = 0;    ///< When the phase was last measured from scratch.
   double tracking_start_s_ = 0;
-  double review_s_ = 0;
+  double check_s_ = 0;
   double checkpoint_s_ = 0;
   double displacement_check_s_ = 0;
   double fault_s_ = 0;         ///< The time of the last oscillator fault.

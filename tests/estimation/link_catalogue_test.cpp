@@ -3,6 +3,8 @@
 
 #include "bench/estimation/link_cases.hpp"
 #include "bench/estimation/link_trial.hpp"
+#include "bench/estimation/random_routes.hpp"
+#include "lab/scenario_file/scenario_file.hpp"
 
 namespace synctree::bench {
 namespace {
@@ -60,9 +62,18 @@ TEST_P(RouteChange, KeepsTheTimeAndRecoversTheBound) {
 INSTANTIATE_TEST_SUITE_P(Catalogue, RouteChange,
                          testing::Values("route/standing-queue", "route/one-way-longer",
                                          "route/one-way-shorter", "route/one-way-small",
-                                         "route/one-way-ramp", "route/both-longer",
+                                         "route/one-way-ramp", "route/both-ramp",
+                                         "route/both-small", "route/both-longer",
                                          "route/both-shorter", "route/unequal", "route/declared"),
                          format_name);
+
+TEST(RandomRoutes, ContainTruthAndCountNoFault) {
+  for (std::uint64_t seed = 1; seed <= 1500; ++seed) {
+    const TrialResult result = run_trial(lab::parse_scenario(generate_route_scenario(seed)), seed);
+    EXPECT_LE(result.max_excess_ns, 0) << "seed " << seed;
+    EXPECT_EQ(result.oscillator_fault_count, 0) << "seed " << seed;
+  }
+}
 
 using OscillatorFault = testing::TestWithParam<std::string>;
 

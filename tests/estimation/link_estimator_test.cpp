@@ -57,6 +57,17 @@ class LinkEstimatorTest : public testing::Test {
     return wrong_count;
   }
 
+  /// Like `run_exchanges`, with a downstream queue drawn from `queue_ns` for each packet.
+  int run_downstream_burst(Duration duration, Interval queue_ns) {
+    int wrong_count = 0;
+    for (const OscillatorTime end = now + duration; now < end;) {
+      downstream_queue = round_to_duration(random.draw_uniform(queue_ns));
+      wrong_count += run_exchanges(kPeriod);
+    }
+    downstream_queue = 0s;
+    return wrong_count;
+  }
+
   void expect_locked() const {
     EXPECT_LT(std::abs(compute_error_ns()), 20);
     EXPECT_LT(compute_bound_ns(), 200);
@@ -108,6 +119,65 @@ TEST_F(LinkEstimatorTest, BriefQueueAtStartUpIsNoOscillatorFault) {
   run_exchanges(8s);
   downstream_queue = 0s;
   run_exchanges(30s);
+  expect_locked();
+  EXPECT_EQ(estimator.get_oscillator_fault_count(), 0);
+}
+
+TEST_F(LinkEstimatorTest, LongQueueAtStartUpLeavesNoAsymmetry) {
+  run_downstream_burst(25s, {5e5, 2e6});
+  run_exchanges(10s);
+  EXPECT_EQ(run_exchanges(30s), 0);
+  expect_locked();
+}
+
+TEST_F(LinkEstimatorTest, VerifiedFloorReplacesTheDeclaredRoundTrip) {
+  estimator = make_estimator({.max_asymmetry_ns = 50, .min_round_trip_ns = kFloorNs});
+  run_exchanges(60s);
+  EXPECT_GT(compute_bound_ns(), kFloorNs / 2);
+  estimator.verify_floor();
+  EXPECT_EQ(run_exchanges(5s), 0);
+  expect_locked();
+}
+
+TEST_F(LinkEstimatorTest, IntervalCoversAFloorThatFallsDuringABurst) {
+  run_exchanges(60s);
+  now += 20s;
+  floor_ns -= 80;
+  EXPECT_EQ(run_downstream_burst(10s, {10e3, 2e6}), 0);
+  EXPECT_EQ(run_exchanges(40s), 0);
+  expect_locked();
+}
+
+TEST_F(LinkEstimatorTest, StaysNarrowThroughALongSymmetricRamp) {
+  for (const double slope_ns_per_s : {30.0, -30.0, 2000.0, -2000.0}) {
+    SCOPED_TRACE(testing::Message() << slope_ns_per_s << " ns/s");
+    run_exchanges(60s);
+    for (const OscillatorTime end = now + 300s; now < end;) {
+      floor_ns += slope_ns_per_s * to_seconds(kPeriod);
+      ASSERT_EQ(run_exchanges(kPeriod), 0);
+      ASSERT_TRUE(estimator.is_fault_suspected() || compute_bound_ns() < 2000);
+    }
+    EXPECT_LT(std::abs(compute_error_ns()), 100);
+  }
+  EXPECT_EQ(estimator.get_oscillator_fault_count(), 0);
+}
+
+TEST_F(LinkEstimatorTest, BriefRouteDoesNotOutliveTheNextOne) {
+  run_exchanges(60s);
+  floor_ns -= 20'000;
+  EXPECT_EQ(run_exchanges(700ms), 0);
+  floor_ns += 3000;
+  EXPECT_EQ(run_exchanges(20s), 0);
+  expect_locked();
+}
+
+TEST_F(LinkEstimatorTest, RouteChangeBeforeAGapIsNoOscillatorFault) {
+  run_exchanges(60s);
+  floor_ns -= 20'000;
+  run_exchanges(200ms);
+  now += 50s;
+  EXPECT_EQ(run_downstream_burst(3s, {0, 2e5}), 0);
+  EXPECT_EQ(run_exchanges(20s), 0);
   expect_locked();
   EXPECT_EQ(estimator.get_oscillator_fault_count(), 0);
 }
@@ -171,11 +241,7 @@ TEST_F(LinkEstimatorTest, ResetDoesNotTrustAFloorThatABurstHides) {
   run_exchanges(60s);
   estimator.reset_phase();
   floor_ns -= 5000;
-  for (int count = 0; count < 5 * 16; ++count) {
-    downstream_queue = round_to_duration(random.draw_uniform({10e3, 2e6}));
-    ASSERT_EQ(run_exchanges(kPeriod), 0);
-  }
-  downstream_queue = 0s;
+  EXPECT_EQ(run_downstream_burst(5s, {10e3, 2e6}), 0);
   EXPECT_EQ(run_exchanges(30s), 0);
   expect_locked();
 }
@@ -193,10 +259,7 @@ TEST_F(LinkEstimatorTest, StepDoesNotDragTheEstimateBeforeItIsCounted) {
 TEST_F(LinkEstimatorTest, IntervalCoversAStepThatABurstHides) {
   run_exchanges(60s);
   remote_offset += 20us;
-  for (int count = 0; count < 8 * 16; ++count) {
-    downstream_queue = round_to_duration(random.draw_uniform({25e3, 2e6}));
-    run_exchanges(kPeriod);
-  }
+  run_downstream_burst(8s, {25e3, 2e6});
   EXPECT_TRUE(estimator.is_fault_suspected());
   EXPECT_NEAR(compute_error_ns(), 20'000, 50);
   EXPECT_TRUE(compute_map().error_ns.contains(compute_error_ns()));
