@@ -36,8 +36,6 @@ void EnvelopeTracker::change_route(const EnvelopeFit& fit, const LinkHistory& hi
 }
 
 void EnvelopeTracker::apply_sample(Direction direction, Sample sample, const PathModel& path) {
-  tails_[direction].add_residual(sample.delay_ns -
-                                 filter_.compute_envelope(direction, sample.time_s));
   delay_models_[direction].set_max_noise(kMaxNoiseFraction * noise_ns_ +
                                          kMarginNoiseFraction * path.get_margin_ns());
   filter_.apply_sample(direction, sample, delay_models_[direction]);

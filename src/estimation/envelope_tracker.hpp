@@ -23,6 +23,10 @@ class EnvelopeTracker {
   void change_route(const EnvelopeFit& fit, const LinkHistory& history,
                     std::optional<double> center_ns);
   void restore_filter(const EnvelopeFilter& filter) { filter_ = filter; }
+  /// Counts the residual of every sample; `apply_sample` gets only the lowest of each group.
+  void count_residual(Direction direction, double residual_ns) {
+    tails_[direction].add_residual(residual_ns);
+  }
   void apply_sample(Direction direction, Sample sample, const PathModel& path);
 
   /// Takes over the envelopes of `fit` that are much better known than the filter's. A filter

@@ -169,6 +169,7 @@ void PhaseTracker::track_sample(Direction direction, Sample sample) {
     return record_sample(direction, sample);
   }
   record_sample(direction, sample);
+  envelopes_.count_residual(direction, residual_ns);
   if (const std::optional<Sample> lowest = gate.add_sample(sample, residual_ns, limits)) {
     if (polygon_.apply_sample(direction, *lowest, path_.get_min_delays_ns()[direction])) {
       envelopes_.apply_sample(direction, *lowest, path_);

@@ -37,7 +37,7 @@ class TailHistogram {
   static constexpr std::size_t kBinCount = 20;
   static constexpr std::uint32_t kFirstBinNs = 32;
   static constexpr double kMaxResidualNs = (kFirstBinNs << (kBinCount - 1)) - 1;
-  static constexpr std::uint16_t kMaxCount = 4000;
+  static constexpr std::uint16_t kMaxCount = 16000;
   /// Twice the distance holds 2 times the count if the density is flat, and 4 times for exponent 2.
   static constexpr double kMaxGrowth = 2.3;
   /// Less growth means that the envelope was above the floor, which fills the first bin.
