@@ -38,6 +38,8 @@ struct SourceStatus {
   std::optional<Interval> disputed_error_ns;
   double max_offset_ppb = 0;          ///< Declared limit of the server's oscillator.
   double max_timestamp_error_ns = 0;  ///< Limit on the error of one server timestamp.
+  /// The largest floor margin of any link in the chain. Each end of `time.error_ns` includes it.
+  std::uint32_t floor_margin_ns = 0;
   /// Changes whenever the server's oscillator may have jumped.
   std::uint32_t oscillator_epoch = 0;
   /// Changes whenever the server finds that intervals it sent earlier may have been wrong.

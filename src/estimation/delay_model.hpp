@@ -22,7 +22,7 @@ class DelayModel {
   static constexpr std::size_t kComponentCount = 1 + kScaleCount * kShapes.size();
 
   /// Starts from the histogram of `residuals_ns`.
-  void initialize(std::span<const double> residuals_ns, double noise_sigma_ns);
+  void initialize_weights(std::span<const double> residuals_ns, double noise_sigma_ns);
 
   /// Learns from `residual_ns`, which is relative to an envelope with error variance
   /// `envelope_variance`, and returns its score.

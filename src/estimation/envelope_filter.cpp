@@ -177,13 +177,16 @@ double EnvelopeFilter::compute_displacement(const EnvelopeFit& fit, Direction di
          compute_envelope(direction, time_s);
 }
 
+double EnvelopeFilter::compute_bandwidth() const {
+  return std::sqrt(std::max(covariance_[kRate][kRate], 0.0) /
+                   std::max(covariance_[kCenter][kCenter], 1.0));
+}
+
 void EnvelopeFilter::advance_to(double time_s) {
   const double step_s = time_s - time_s_;
   if (step_s <= 0) return;
   time_s_ = time_s;
-  const double bandwidth_hz = std::sqrt(std::max(covariance_[kRate][kRate], 0.0) /
-                                        std::max(covariance_[kCenter][kCenter], 1.0));
-  recent_correction_ppb_ /= 1 + bandwidth_hz * step_s;
+  recent_correction_ppb_ /= 1 + compute_bandwidth() * step_s;
   const double max_drift = noise_scale_ * max_drift_ppb_per_s_;
   const double drift_s = compute_drift_duration(step_s);
   const double decay = std::max(1 - drift_s / kDriftTimeS, 0.0);

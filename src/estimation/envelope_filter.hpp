@@ -36,6 +36,8 @@ class EnvelopeFilter {
   [[nodiscard]] Trend compute_trend(double time_s) const;
   [[nodiscard]] double compute_center(double time_s) const;
   [[nodiscard]] double get_rate_variance() const { return covariance_[kRate][kRate]; }
+  /// Returns the approximate natural frequency, in radians per second.
+  [[nodiscard]] double compute_bandwidth() const;
   [[nodiscard]] double get_noise_scale() const { return noise_scale_; }
   [[nodiscard]] double get_half_round_trip_ns() const { return state_[kHalfRoundTrip]; }
 

@@ -125,8 +125,8 @@ void EnvelopeTracker::restart_delay_model(Direction direction, const EnvelopeFit
     residuals_ns.push_back(fit.trend.detrend_delay(direction, sample) -
                            fit.envelopes[direction].delay_ns);
   }
-  delay_models_[direction].initialize({residuals_ns.data(), residuals_ns.size()},
-                                      kInitialNoiseFraction * noise_ns_);
+  delay_models_[direction].initialize_weights({residuals_ns.data(), residuals_ns.size()},
+                                              kInitialNoiseFraction * noise_ns_);
   tails_[direction] = {};
   sigmas_ns_[direction] = compute_sigma(direction, fit.trend.time_s);
 }

@@ -56,6 +56,16 @@ class LinkEstimator {
     return tracker_.get_round_trip_floor_ns();
   }
 
+  /// Returns how much of each end of the map's interval covers a floor that has not been seen.
+  [[nodiscard]] double compute_floor_margin_ns() const {
+    return tracker_.compute_floor_margin_ns();
+  }
+
+  /// Returns how fast the estimate follows the parent, in radians per second.
+  [[nodiscard]] double compute_bandwidth() const {
+    return tracker_.get_filter().compute_bandwidth();
+  }
+
   void describe_working_set(WorkingSet& working_set) const {
     working_set.add_object(origin_);
     tracker_.describe_working_set(working_set);

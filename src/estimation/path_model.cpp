@@ -47,6 +47,13 @@ std::optional<double> PathModel::get_round_trip_ns() const {
   return range_ns->high;
 }
 
+double PathModel::compute_one_way_margin_ns() const {
+  if (!declared_.max_asymmetry_ns || declared_.min_round_trip_ns || calibration_) return 0;
+  const Interval round_trip_ns = floor_.get_range_ns().value_or(Interval{});
+  // A minimum delay that is clamped at zero does not include the whole margin.
+  return min_delay_ns_[kDownstream] > 0 ? round_trip_ns.get_width() / 2 : 0;
+}
+
 void PathModel::preview_window(const EnvelopeFit& fit) {
   floor_.preview_window(fit);
   confirm_floor(fit);

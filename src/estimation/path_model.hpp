@@ -22,6 +22,8 @@ class PathModel {
   [[nodiscard]] std::optional<double> get_round_trip_ns() const;
   /// Returns how far below the lowest round trip its floor may be; infinite before any window.
   [[nodiscard]] double get_margin_ns() const { return margin_ns_; }
+  /// Returns the part of each minimum delay's allowance that covers only the unseen floor.
+  [[nodiscard]] double compute_one_way_margin_ns() const;
   /// Returns the width to which samples at both floors narrow the phase.
   [[nodiscard]] double get_least_width_ns() const { return least_width_ns_; }
   [[nodiscard]] const RoundTripFloor& get_floor() const { return floor_; }

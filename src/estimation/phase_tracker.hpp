@@ -34,6 +34,8 @@ class PhaseTracker {
     working_set.add_range(this, &path_.get_floor().get_range_ns() + 1);
     for (const SampleHistory& history : history_) history.describe_working_set(working_set);
   }
+  [[nodiscard]] double compute_floor_margin_ns() const { return path_.compute_one_way_margin_ns(); }
+  [[nodiscard]] const EnvelopeFilter& get_filter() const { return envelopes_.get_filter(); }
   [[nodiscard]] const OscillatorLimits& get_limits() const { return limits_; }
   [[nodiscard]] std::optional<double> get_rate_variance() const {
     if (state_ != State::kTracking) return {};

@@ -4,6 +4,9 @@ namespace synctree {
 namespace {
 
 constexpr double kPpb = 1e-9;
+/// With the steepest assumed tail, a link's unseen queueing is 0.2 of its margin on average, and
+/// each further link raises the sum's 1e-6 quantile by at most this. See journal/chain-bound.md.
+constexpr double kSharedMarginFraction = 0.34;
 
 /// Returns (1 + first)(1 + second) - 1, which increases with both arguments.
 double multiply_rates(double first_ppb, double second_ppb) {
@@ -39,6 +42,11 @@ TimeMap compose_maps(const LinkMap& link, const TimeMap& parent,
                             multiply_rates(link.slow_rate_ppb.high, upstream.slow_rate_ppb.high)},
           .max_drift_ppb_per_s = local_limits.max_drift_ppb_per_s,
           .max_wander_ppb = local_limits.max_wander_ppb};
+}
+
+Interval share_floor_margins(Interval error_ns, double link_margin_ns, double chain_margin_ns) {
+  const double excess_ns = (1 - kSharedMarginFraction) * std::min(link_margin_ns, chain_margin_ns);
+  return {std::min(error_ns.low + excess_ns, 0.0), std::max(error_ns.high - excess_ns, 0.0)};
 }
 
 TimeMap align_map(const TimeMap& base, const TimeMap& other) {

@@ -10,6 +10,12 @@ namespace synctree {
 [[nodiscard]] TimeMap compose_maps(const LinkMap& link, const TimeMap& parent,
                                    const OscillatorLimits& local_limits);
 
+/// Narrows `error_ns`, the sum of a link's and a parent's intervals. Each floor margin covers an
+/// event of probability 1e-6, so at that probability only a chain's largest margin counts in full.
+/// `chain_margin_ns` is the largest margin above the link.
+[[nodiscard]] Interval share_floor_margins(Interval error_ns, double link_margin_ns,
+                                           double chain_margin_ns);
+
 /// Returns `other` with the anchor and the estimate of `base`, so that their intervals compare.
 [[nodiscard]] TimeMap align_map(const TimeMap& base, const TimeMap& other);
 

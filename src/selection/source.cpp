@@ -33,7 +33,7 @@ bool rules_out_standing_queue(const TimeMap& held, const TimeMap& offer) {
 }  // namespace
 
 bool Source::measure(Instant now, const OscillatorLimits& local_limits,
-                     const HeldClock& held_clock) {
+                     const HeldClock& held_clock, double phase_budget_ns) {
   if (session_.get_exchange_count() == exchange_count_) return false;
   exchange_count_ = session_.get_exchange_count();
   chain_expiry_ = std::max(chain_expiry_, get_reply().chain_expiry);
@@ -43,10 +43,26 @@ bool Source::measure(Instant now, const OscillatorLimits& local_limits,
   has_offer_ = link.has_value() && !get_reply().has_lost_reference();
   if (link && has_offer_) {
     link_ = *link;
-    offer_ = compose_maps(link_, get_reply().status.time, local_limits);
+    compose_offer(local_limits);
+    if (held_clock.get_map() && condition_ > SourceCondition::kDisputed && !is_fault_suspected_) {
+      offer_ = centering_.center_offer(now.monotonic, offer_, phase_budget_ns);
+    }
     fault_history_.check_offer(now.monotonic, link_, offer_);
   }
   return is_retracted;
+}
+
+void Source::compose_offer(const OscillatorLimits& local_limits) {
+  const LinkEstimator& estimator = session_.get_estimator().value();
+  const ParentReply& reply = get_reply();
+  // A synctree relay's wobble is in its map, which is composed and passes no filter.
+  const bool is_filtered = reply.is_grandmaster() || reply.is_third_party;
+  offer_ = compose_maps(is_filtered ? damper_.damp_map(link_, estimator.compute_bandwidth()) : link_,
+                        reply.status.time, local_limits);
+  const double link_margin_ns = estimator.compute_floor_margin_ns();
+  const double chain_margin_ns = reply.status.floor_margin_ns;
+  offer_.error_ns = share_floor_margins(offer_.error_ns, link_margin_ns, chain_margin_ns);
+  floor_margin_ns_ = std::max(link_margin_ns, chain_margin_ns);
 }
 
 bool Source::detect_retraction(MonotonicTime now, const HeldClock& held_clock) {
@@ -189,6 +205,13 @@ bool Source::contradicts_time(const TimeMap& time) const {
     offer.error_ns = offer.error_ns.widen(estimator.get_round_trip_floor_ns().value_or(0) / 2);
   }
   return !are_consistent(time, offer);
+}
+
+std::uint32_t Source::find_floor_margin_ns(const TimeMap& time) const {
+  const Interval offered_ns = align_map(time, offer_).error_ns;
+  const Interval rounded_ns = time.error_ns.widen(1);
+  if (!rounded_ns.contains(offered_ns.low) || !rounded_ns.contains(offered_ns.high)) return 0;
+  return static_cast<std::uint32_t>(std::min<double>(floor_margin_ns_, UINT32_MAX));
 }
 
 TimeMap Source::cover_objections(const TimeMap& held) const {

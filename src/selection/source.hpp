@@ -7,8 +7,10 @@
 #include <vector>
 
 #include "client/parent_session.hpp"
+#include "estimation/wobble_damper.hpp"
 #include "selection/fault_history.hpp"
 #include "selection/held_clock.hpp"
+#include "selection/offer_centering.hpp"
 #include "selection/source_condition.hpp"
 
 namespace synctree {
@@ -21,7 +23,7 @@ class Source {
   explicit Source(ParentSession session) : session_(std::move(session)) {}
 
   /// Recomputes the offer after new exchanges. Returns true if earlier offers may have been wrong.
-  bool measure(Instant now, const OscillatorLimits& local_limits, const HeldClock& held_clock);
+  bool measure(Instant now, const OscillatorLimits& local_limits, const HeldClock& held_clock, double phase_budget_ns);
   /// Discards the measurement, because the local oscillator may have jumped.
   void reset_phase() {
     session_.reset_phase();
@@ -82,10 +84,13 @@ class Source {
   /// Returns whether the offer rules out `time`. A wide offer may rest on a standing queue, so it
   /// rules out only a time beyond its round trip.
   [[nodiscard]] bool contradicts_time(const TimeMap& time) const;
+  /// Returns the chain's largest floor margin if `time` includes the whole offer, and otherwise 0.
+  [[nodiscard]] std::uint32_t find_floor_margin_ns(const TimeMap& time) const;
   /// Returns `held`, widened to cover the other clocks that contradict this source's offer.
   [[nodiscard]] TimeMap cover_objections(const TimeMap& held) const;
 
  private:
+  void compose_offer(const OscillatorLimits& local_limits);
   [[nodiscard]] bool detect_retraction(MonotonicTime now, const HeldClock& held_clock);
   [[nodiscard]] bool is_grandmaster_suspected(MonotonicTime now) const;
   [[nodiscard]] bool is_parent_in_doubt(MonotonicTime now,
@@ -116,6 +121,9 @@ class Source {
   MonotonicTime dispute_end_ = MonotonicTime::min();
   LinkMap link_;
   TimeMap offer_;  ///< The composition of `link_` and the parent's time.
+  double floor_margin_ns_ = 0;  ///< The largest of any link in the offer's chain.
+  WobbleDamper damper_;
+  OfferCentering centering_;
   FaultHistory fault_history_;
   ParentSession session_;
 };

@@ -57,7 +57,7 @@ void TimeArbiter::assess_sources(Instant now, const SourceList& sources, const S
                                  double phase_budget_ns) {
   bool must_fall_back = false;
   for (const auto& source : sources) {
-    const bool is_retracted = source->measure(now, limits_, held_clock_);
+    const bool is_retracted = source->measure(now, limits_, held_clock_, phase_budget_ns);
     if (is_dispute_restored_ && dispute_ && source->has_offer() &&
         source->get_reply().identity.clock_identity == dispute_->grandmaster) {
       source->get_fault_history().restore_dispute(now.monotonic, *dispute_, limits_);

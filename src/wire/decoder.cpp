@@ -99,6 +99,10 @@ void read_status(ByteReader& data, SourceStatus& status) {
   status.max_timestamp_error_ns = read_in_range(data, 0.0, kMaxTimestampErrorNs);
   const Interval disputed_error_ns = read_interval(data, kMaxErrorNs);
   if (disputed) status.disputed_error_ns = disputed_error_ns;
+  // Version 0.1 ends the item here.
+  if (data.get_remaining_size() >= sizeof(status.floor_margin_ns)) {
+    status.floor_margin_ns = data.read<std::uint32_t>();
+  }
 }
 
 /// Ignores other organizations, unknown subtypes and bytes that a later version appends.

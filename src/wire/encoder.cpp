@@ -177,6 +177,7 @@ void write_status(ByteWriter& writer, const SourceStatus& status) {
   data.write(status.max_offset_ppb);
   data.write(status.max_timestamp_error_ns);
   write_interval(data, status.disputed_error_ns.value_or(Interval{}));
+  data.write(status.floor_margin_ns);
 }
 
 void write_freshness(ByteWriter& writer, const FreshnessTlv& freshness) {

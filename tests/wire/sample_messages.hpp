@@ -82,6 +82,7 @@ inline SourceStatus make_status() {
       .time = {OscillatorTime{1000s}, kTimestamp, 12.5, {-300.1, 280.7}, {11.3, 14.9}, 0.1, 0.5},
       .max_offset_ppb = 1100,
       .max_timestamp_error_ns = 24,
+      .floor_margin_ns = 480,
       .oscillator_epoch = 0xDEADBEEF,
       .retraction_count = 3};
 }
