@@ -18,6 +18,12 @@ constexpr double kFitSigmaFraction = 0.05;
 constexpr double kShortPredictionS = 2;
 /// The share of a squared disagreement with the floor that is added to the variance.
 constexpr double kInflation = 0.4;
+/// The largest share of the variance that one sample removes. A sample below the envelope cuts off
+/// most of the Gaussian, and matching the remainder would make a wrong state the most confident.
+constexpr double kMaxVarianceReduction = 0.6;
+/// While the rate's variance is this far above what the limits sustain, corrections reflect the
+/// initial error and say nothing about the process noise.
+constexpr double kSettledVarianceRatio = 4;
 /// The change of the noise scale's logarithm for a unit correlation of the corrections.
 constexpr double kAdaptationGain = 0.15;
 constexpr double kMaxCorrelation = 3;
@@ -90,9 +96,16 @@ void EnvelopeFilter::apply_sample(Direction direction, Sample sample, DelayModel
   const Vector observation = compute_observation(direction, sample.time_s);
   const double residual_ns = sample.delay_ns - compute_dot(observation, state_);
   const Vector gain = multiply_covariance(observation);
-  const Score score =
-      model.observe_residual(residual_ns, std::max(compute_dot(observation, gain), 0.0));
-  adapt_noise(gain[kRate] * score.gradient);
+  const double variance = std::max(compute_dot(observation, gain), 0.0);
+  Score score = model.observe_residual(residual_ns, variance);
+  if (score.curvature * variance > kMaxVarianceReduction) {
+    score.curvature = kMaxVarianceReduction / variance;
+  }
+  const double steady_rate_variance =
+      max_drift_ppb_per_s_ * std::sqrt(variance) + square(max_wander_ppb_);
+  if (covariance_[kRate][kRate] < kSettledVarianceRatio * steady_rate_variance) {
+    adapt_noise(gain[kRate] * score.gradient);
+  }
   apply_score(gain, score);
 }
 
