@@ -27,6 +27,7 @@ void RoundTripFloor::preview_window(const EnvelopeFit& fit) {
   if (round_trips_.get_delays().empty() && !assumed_range_ns_) {
     window_margin_ns_ = fit.get_margin_ns();
   }
+  flat_margin_ns_ = extended.flat_margin_ns_;
   highest_limit_ns_ = extended.highest_limit_ns_;
   resolved_limit_ns_ = extended.resolved_limit_ns_;
 }
@@ -46,7 +47,7 @@ void RoundTripFloor::add_window(const EnvelopeFit& fit) {
   for (const double delay_ns : delays_ns) {
     round_trips_.add_delay(delay_ns + fit.envelopes[get_opposite(coarser)].delay_ns);
   }
-  const double margin_ns = round_trips_.compute_margin(shape_, noise_ns_);
+  const double margin_ns = update_margin();
   window_margin_ns_ = fit.get_margin_ns();
   least_window_margin_ns_ = std::min(least_window_margin_ns_, window_margin_ns_);
   if (window_margin_ns_ <= kResolvedMarginFactor * noise_ns_) {
@@ -67,6 +68,15 @@ void RoundTripFloor::add_window(const EnvelopeFit& fit) {
     if (assumed_ns.low > limit_ns) range_ns_ = assumed_ns;
   }
   highest_limit_ns_ = std::max(highest_limit_ns_, limit_ns);
+}
+
+// More samples never increase the unseen queueing. So a margin from a time when the tail was flat
+// stays valid when a closer look shows that the density rises.
+double RoundTripFloor::update_margin() {
+  const double quadratic_ns = round_trips_.compute_margin(TailShape::kQuadratic, noise_ns_);
+  if (shape_ == TailShape::kQuadratic) flat_margin_ns_ = quadratic_ns;
+  return std::clamp(flat_margin_ns_, quadratic_ns,
+                    round_trips_.compute_margin(TailShape::kQuartic, noise_ns_));
 }
 
 bool RoundTripFloor::is_above(const EnvelopeFit& fit) const {

@@ -56,11 +56,16 @@ class RoundTripFloor {
   }
 
  private:
+  /// Returns how far below the lowest of `round_trips_` the floor may be.
+  double update_margin();
+
   OscillatorLimits limits_;
   double noise_ns_;
   /// The lowest round trip, raised by the most that curved phase can have lowered it.
   double upper_limit_ns_ = std::numeric_limits<double>::infinity();
   TailShape shape_ = TailShape::kQuartic;
+  /// The margin when `shape_` was last quadratic.
+  double flat_margin_ns_ = std::numeric_limits<double>::infinity();
   double window_margin_ns_ = 0;
   double least_window_margin_ns_ = std::numeric_limits<double>::infinity();
   double curvature_ns_ = 0;  ///< How far `upper_limit_ns_` is above the range.
