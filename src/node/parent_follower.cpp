@@ -182,7 +182,8 @@ TimeState ParentFollower::evaluate(Instant now, const ClockRecord& record) {
     state.status.time = verdict.disputed_time.value_or(*verdict.time);
     state.status.disputed_error_ns = verdict.disputed_error_ns;
     if (config_.role == Role::kRelay && selector_.get_active() != nullptr) {
-      state.status.floor_margin_ns = selector_.get_active()->find_floor_margin_ns(state.status.time);
+      state.status.floor_margin_ns =
+          selector_.get_active()->find_floor_margin_ns(state.status.time);
     }
   }
   state.status.label = selector_.get_label();

@@ -1,18 +1,17 @@
 #include "selection/offer_centering.hpp"
 
 #include <algorithm>
-#define P(n,d) (getenv(n)?atof(getenv(n)):d)
 
 namespace synctree {
 namespace {
 
 /// A lock must begin within 30 s and last 10 s. One that began earlier than this and ends too
 /// soon still leaves time for another.
-const Duration kCenteringDelay = round_to_duration(1e9*P("CD",19));
+constexpr Duration kCenteringDelay = 19s;
 /// The 10 s of a stable lock, and the published clock's hysteresis before it.
-const Duration kStableDuration = round_to_duration(1e9*P("CS",15));
+constexpr Duration kStableDuration = 15s;
 /// The centered bound as a share of the budget. The rest covers 10 s of growth.
-const double kCenteredBudgetRatio = P("CR",0.8);
+constexpr double kCenteredBudgetRatio = 0.8;
 
 }  // namespace
 

@@ -32,8 +32,8 @@ bool rules_out_standing_queue(const TimeMap& held, const TimeMap& offer) {
 
 }  // namespace
 
-bool Source::measure(Instant now, const OscillatorLimits& local_limits,
-                     const HeldClock& held_clock, double phase_budget_ns) {
+bool Source::measure(Instant now, const OscillatorLimits& local_limits, const HeldClock& held_clock,
+                     double phase_budget_ns) {
   if (session_.get_exchange_count() == exchange_count_) return false;
   exchange_count_ = session_.get_exchange_count();
   chain_expiry_ = std::max(chain_expiry_, get_reply().chain_expiry);
@@ -57,8 +57,9 @@ void Source::compose_offer(const OscillatorLimits& local_limits) {
   const ParentReply& reply = get_reply();
   // A synctree relay's wobble is in its map, which is composed and passes no filter.
   const bool is_filtered = reply.is_grandmaster() || reply.is_third_party;
-  offer_ = compose_maps(is_filtered ? damper_.damp_map(link_, estimator.compute_bandwidth()) : link_,
-                        reply.status.time, local_limits);
+  offer_ =
+      compose_maps(is_filtered ? damper_.damp_map(link_, estimator.compute_bandwidth()) : link_,
+                   reply.status.time, local_limits);
   const double link_margin_ns = estimator.compute_floor_margin_ns();
   const double chain_margin_ns = reply.status.floor_margin_ns;
   offer_.error_ns = share_floor_margins(offer_.error_ns, link_margin_ns, chain_margin_ns);

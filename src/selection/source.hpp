@@ -23,7 +23,8 @@ class Source {
   explicit Source(ParentSession session) : session_(std::move(session)) {}
 
   /// Recomputes the offer after new exchanges. Returns true if earlier offers may have been wrong.
-  bool measure(Instant now, const OscillatorLimits& local_limits, const HeldClock& held_clock, double phase_budget_ns);
+  bool measure(Instant now, const OscillatorLimits& local_limits, const HeldClock& held_clock,
+               double phase_budget_ns);
   /// Discards the measurement, because the local oscillator may have jumped.
   void reset_phase() {
     session_.reset_phase();
@@ -120,7 +121,7 @@ class Source {
   MonotonicTime chain_expiry_ = MonotonicTime::min();  ///< The latest of any reply.
   MonotonicTime dispute_end_ = MonotonicTime::min();
   LinkMap link_;
-  TimeMap offer_;  ///< The composition of `link_` and the parent's time.
+  TimeMap offer_;               ///< The composition of `link_` and the parent's time.
   double floor_margin_ns_ = 0;  ///< The largest of any link in the offer's chain.
   WobbleDamper damper_;
   OfferCentering centering_;

@@ -3,6 +3,9 @@
 #include <gtest/gtest.h>
 #include <rapidcheck.h>
 
+#include <algorithm>
+#include <array>
+
 namespace synctree {
 namespace {
 
@@ -41,6 +44,20 @@ TEST(MapArithmeticTest, CompositionContainsTheTruth) {
         true_time_ns - to_nanoseconds(composed.estimate - parent.estimate)));
     RC_ASSERT(composed.slow_rate_ppb.widen(1e-5).contains(true_rate_ppb));
   }));
+}
+
+TEST(MapArithmeticTest, SharedMarginsKeepTheLargestInAnyOrder) {
+  std::array margins_ns{100.0, 200.0, 1000.0};
+  do {
+    Interval error_ns{-50, 70};
+    double largest_ns = 0;
+    for (const double margin_ns : margins_ns) {
+      error_ns = share_floor_margins(error_ns.widen(margin_ns), margin_ns, largest_ns);
+      largest_ns = std::max(largest_ns, margin_ns);
+    }
+    EXPECT_NEAR(error_ns.low, -50 - 1102, 1e-6);
+    EXPECT_NEAR(error_ns.high, 70 + 1102, 1e-6);
+  } while (std::ranges::next_permutation(margins_ns).found);
 }
 
 TEST(MapArithmeticTest, MergeIntersectsAndAveragesEquallyWideMaps) {

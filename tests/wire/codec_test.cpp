@@ -55,6 +55,20 @@ TEST(Codec, RoundTripsEverySample) {
   }
 }
 
+TEST(Codec, ReadsAStatusThatEndsBeforeTheFloorMargin) {
+  Bytes bytes = encode_sample("short_reply");
+  constexpr std::size_t kOrganizationHeaderSize = 6;
+  constexpr std::size_t kMarginSize = sizeof(SourceStatus::floor_margin_ns);
+  bytes.at(bytes.size() - layout::kStatusSize - kOrganizationHeaderSize - 1) -= kMarginSize;
+  bytes.resize(bytes.size() - kMarginSize);
+  layout::set_message_length(bytes);
+  SourceStatus expected = make_status();
+  expected.floor_margin_ns = 0;
+  Message decoded;
+  ASSERT_TRUE(decode_message(bytes, decoded));
+  EXPECT_EQ(decoded.status, expected);
+}
+
 RC_GTEST_PROP(Codec, PreservesTimesAndIntervalsExactly, (bool draining, bool has_optional_fields)) {
   const auto draw_time = [] {
     return Duration{draw_integer(kMinWireTime.count(), kMaxWireTime.count())};
