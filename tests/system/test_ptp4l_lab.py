@@ -162,5 +162,7 @@ def test_accuracy_benchmark_reports_every_program(tmp_path):
     output = run_command(SOURCE_DIRECTORY / "bench/accuracy/run", *options).stdout
     result = json.loads(output.splitlines()[-1])
     assert list(result) == ["synctree_ns", "chrony_ns", "ptp4l_ns"]
+    assert result.pop("synctree_ns") is None, "a clock that never locked has no error figure"
+    assert "never locked" in output
     assert all(0 < error_ns < 10_000_000 for error_ns in result.values())
     assert "Selected source" in (tmp_path / "chrony-1/logs/relay-1.log").read_text()
