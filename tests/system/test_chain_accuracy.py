@@ -50,11 +50,11 @@ def test_shared_margins_cover_the_same_unseen_queueing_on_every_hop(seed, tmp_pa
     # The steepest assumed tail against an idle direction, with all asymmetries at their limit.
     text = CHAIN_SCENARIO.read_text()
     for key, value in {
-        "jitter_down": '{ model = "gamma", shape = 4, scale_ns = 500 }',
+        "jitter_down": '{ model = "gamma", shape = 4, scale_ns = 250 }',
         "jitter_up": '{ model = "exponential", mean_ns = 1 }',
         "asymmetry_ns": "[10, 10]",
     }.items():
         text = re.sub(f"^{key} = .*", f"{key} = {value}", text, flags=re.MULTILINE)
     (tmp_path / "chain.toml").write_text(text)
     report = simulate_chain(tmp_path / "chain.toml", tmp_path, "--seed", seed, "--duration-s", 1500)
-    assert report["max_abs_error_ns"] > 500, "the links' errors must add up"
+    assert report["max_abs_error_ns"] > 250, "the links' errors must add up"
