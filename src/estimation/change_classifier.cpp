@@ -20,6 +20,8 @@ constexpr double kBurstMarginRatio = 4;
 constexpr double kRecentPeriodS = 4;
 /// A route is adopted with up to this margin even if the held interval is narrower.
 constexpr double kAcceptableMarginNs = 1500;
+/// Waiting for a sharper fit does not pay once the held interval is this many margins wide.
+constexpr double kMaxHoldoverRatio = 4;
 /// A decision waits for the end of a ramp until the held interval has grown by this much.
 constexpr double kMaxRampHoldoverNs = 6000;
 /// A burst may hide up to two thirds of a lowered envelope's shift.
@@ -27,6 +29,8 @@ constexpr double kUnseenShiftFraction = 0.5;
 
 bool is_decision_due(const ChangeEvidence& evidence, const EnvelopeFit& fit) {
   if (fit.get_margin_ns() <= kResolvedMarginFactor * evidence.noise_ns) return true;
+  if (kMaxHoldoverRatio * std::max(fit.get_margin_ns(), kAcceptableMarginNs) < evidence.holdover_ns)
+    return true;
   const bool is_in_burst =
       fit.get_margin_ns() > kBurstMarginRatio * evidence.floor.get_window_margin_ns();
   return evidence.now_s - evidence.onset_s > (is_in_burst ? kBurstTimeoutS : kDecisionTimeoutS);
@@ -115,8 +119,8 @@ std::optional<Change> classify_moved_floor(const ChangeEvidence& evidence, const
   }
   if (evidence.holdover_ns < kMaxRampHoldoverNs && is_ramp_in_progress(evidence, fit)) return {};
   // The held rate is only an estimate, and a poor one soon after acquisition.
-  if (has_rate_changed && !evidence.is_oscillator_faulty &&
-      evidence.held_rate_ppb.contains(fit.trend.rate_ppb) &&
+  if (has_rate_changed && (held_fit || evidence.holdover_ns > kMaxRampHoldoverNs) &&
+      !evidence.is_oscillator_faulty && evidence.held_rate_ppb.contains(fit.trend.rate_ppb) &&
       is_route_resolved(evidence, fit, floor_shift_ns)) {
     return Change{ChangeKind::kRoute, fit};
   }

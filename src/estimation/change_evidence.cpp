@@ -13,6 +13,8 @@ constexpr std::size_t kMaxWindowCount = 14;
 constexpr double kMaxSharpnessLoss = 8;
 /// The difference of the two floors' slopes over their sum is 0 if symmetric and 1 if one-way.
 constexpr double kMaxRampImbalance = 0.33;
+/// The error of the held rate can make a slower one-way ramp look symmetric.
+constexpr double kMinRampSlopePpb = 15;
 /// A displacement within this many of the held filter's deviations has no sign.
 constexpr double kDisplacementSigmas = 3;
 
@@ -82,6 +84,7 @@ std::optional<Ramp> fit_ramp(const ChangeEvidence& evidence, const Window& windo
   const double rate_change_ppb = rate_ppb - evidence.held_filter.compute_trend(time_s).rate_ppb;
   const double slope_ppb = upstream.trend.rate_ppb - rate_ppb;
   return Ramp{fit, evidence.held_rate_ppb.contains(rate_ppb) &&
+                       std::abs(slope_ppb) > kMinRampSlopePpb &&
                        std::abs(rate_change_ppb) < kMaxRampImbalance * std::abs(slope_ppb)};
 }
 

@@ -19,6 +19,8 @@ constexpr double kFaultMemoryS = 60;
 constexpr double kRampHoldoverNs = 1500;
 /// A diagnosis starts again after a longer gap, in which the route may have changed again.
 constexpr double kMaxDiagnosisGapS = 6;
+/// With a smaller margin, samples at the floor are frequent enough to keep the filter right.
+constexpr double kSharpMarginNs = 1500;
 constexpr double kAgreementSigmas = 3;
 
 }  // namespace
@@ -53,7 +55,9 @@ bool PhaseTracker::check_recent_windows() {
   return std::ranges::any_of(std::array{1.0, 0.5, 0.25}, [&](double fraction) {
     const double start_s = now_s_ - fraction * length_s;
     const Window window = get_window(history_, start_s);
-    return has_enough_samples(window) && (now_s_ - start_s > kRaisedFloorDelayS || is_young()) &&
+    return has_enough_samples(window) &&
+           (now_s_ - start_s > kRaisedFloorDelayS ||
+            (is_young() && path_.get_margin_ns() > kSharpMarginNs)) &&
            path_.get_floor().is_below(fit_widest_envelopes(window, now_s_, noise_ns_)) &&
            check_longer_route(start_s);
   });
@@ -168,6 +172,11 @@ void PhaseTracker::apply_change(const Change& change) {
   possible_shift_ns_.reset();
   if (change.kind == ChangeKind::kRoute) {
     change_route(change);
+  } else if (change.kind == ChangeKind::kOscillator &&
+             path_.has_queue_changed_direction(change.fit, compute_trusted_box(now_s_).phase_ns)) {
+    const Window window = get_window(history_, change.fit.start_s);
+    const Trend trend = envelopes_.get_filter().compute_trend(now_s_);
+    change_route({ChangeKind::kRoute, fit_envelopes(window, trend, noise_ns_), FitRate::kHeld});
   } else {
     keep_route(change);
   }
@@ -279,7 +288,7 @@ bool PhaseTracker::is_beyond_limits(const EnvelopeFit& fit) const {
       (2 * limits_.max_wander_ppb + limits_.max_drift_ppb_per_s * elapsed_s) * elapsed_s;
   const double margin_ns = path_.get_floor().get_window_margin_ns();
   const double reach_ns =
-      is_filter_settled
+      is_filter_settled && margin_ns < kSharpMarginNs
           ? kAgreementSigmas * sigma_ns + growth_ns + margin_ns / 4
           : (compute_trusted_box(now_s_).rate_ppb.get_width() + limits_.max_wander_ppb) *
                     elapsed_s +

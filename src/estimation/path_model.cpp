@@ -147,6 +147,15 @@ bool PathModel::matches_first_route(const EnvelopeFit& fit) const {
   return first_floor_ && !first_floor_->has_moved(fit);
 }
 
+bool PathModel::has_queue_changed_direction(const EnvelopeFit& fit, Interval phase_ns) const {
+  if (!calibration_ || !first_floor_) return false;
+  const Direction longer =
+      compute_asymmetry(get_round_trip_ns().value_or(0) / 2) > 0 ? kDownstream : kUpstream;
+  const Interval first_ns =
+      compute_symmetric_floor(first_floor_->get_range_ns().value_or(Interval{})).range_ns;
+  return measure_floor(fit, longer, {0, phase_ns}).range_ns.overlaps(first_ns);
+}
+
 // Compares three hypotheses with the held phase: the new route is symmetric, only the downstream
 // floor moved, or only the upstream floor moved. Returns nothing for the first.
 std::optional<PathModel::Calibration> PathModel::calibrate_route(const EnvelopeFit& fit,

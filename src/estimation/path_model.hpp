@@ -29,6 +29,9 @@ class PathModel {
   [[nodiscard]] const RoundTripFloor& get_floor() const { return floor_; }
 
   [[nodiscard]] bool matches_first_route(const EnvelopeFit& fit) const;
+  /// Returns true if the longer direction of a one-way route is back at the first route's floor, at
+  /// the held `phase_ns`. With a new queue in the other direction, that imitates a phase step.
+  [[nodiscard]] bool has_queue_changed_direction(const EnvelopeFit& fit, Interval phase_ns) const;
   [[nodiscard]] bool has_changed_route() const { return first_floor_.has_value(); }
   /// Returns true if the first floor was learned during a ramp of delay or frequency, or from a
   /// bad timestamp: `fit` is above it and much sharper.

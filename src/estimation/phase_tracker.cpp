@@ -65,6 +65,14 @@ std::optional<PhaseEstimate> PhaseTracker::compute_phase(double time_s) const {
     return PhaseEstimate{box.phase_ns.get_midpoint(), box.rate_ppb.clamp(0), box};
   }
   box.phase_ns = cover_undetected_changes(box);
+  if (is_checkpoint_settled()) {
+    // A floor that falls slowly also cuts the true rate off the polygon.
+    const auto& [filter, confirmed_box] = confirmed_checkpoint_;
+    const double drift_ppb = limits_.max_drift_ppb_per_s *
+                             std::clamp(time_s - confirmed_box.time_s, 0.0, kUsualCheckpointAgeS);
+    box.rate_ppb = box.rate_ppb.compute_hull(
+        Interval{-drift_ppb, drift_ppb}.shift(filter.compute_trend(time_s).rate_ppb));
+  }
   const double rate_ppb = envelopes_.get_filter().compute_trend(time_s).rate_ppb;
   PhaseEstimate estimate{box.phase_ns.clamp(envelopes_.compute_phase(time_s, path_)),
                          box.rate_ppb.clamp(rate_ppb), box};

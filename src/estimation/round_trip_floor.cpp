@@ -90,7 +90,7 @@ bool RoundTripFloor::has_fallen(const EnvelopeFit& fit) const {
 
 bool RoundTripFloor::is_below(const EnvelopeFit& fit) const {
   return range_ns_ && fit.get_round_trip_ns() - fit.get_margin_ns() > range_ns_->low &&
-         compute_shift(fit) > fit.get_margin_ns() / 2 + curvature_ns_ + 2 * noise_ns_;
+         compute_shift(fit) > fit.get_margin_ns() * 3 / 4 + curvature_ns_ + 2 * noise_ns_;
 }
 
 }  // namespace synctree::estimation
