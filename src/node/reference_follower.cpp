@@ -1,5 +1,7 @@
 #include "node/reference_follower.hpp"
 
+#include <algorithm>
+
 #include "core/clock_accuracy.hpp"
 #include "core/disciplined_clock.hpp"
 
@@ -8,6 +10,9 @@ namespace {
 
 /// ITU-T G.8275.2 offsetScaledLogVariance of a clock locked to a primary reference.
 constexpr std::uint16_t kLockedVariance = 0x4E5D;
+/// A stopped daemon cannot report the loss of its reference, so its page allows a frequency step of
+/// this size. A larger allowance would widen the bound between two updates of a healthy page.
+constexpr double kMaxUnreportedOffsetPpb = 200;
 
 }  // namespace
 
@@ -43,9 +48,12 @@ TimeState ReferenceFollower::evaluate(Instant now, const NodeConfig& config) {
   if (last_healthy_time_) {
     state.status.time = *last_healthy_time_;
     state.status.label = {last_healthy_time_->estimate, 0};
-    // The page outlives the lease, and without discipline only the data sheet limits the rate.
-    state.target.time = last_healthy_time_;
-    state.target.time->slow_rate_ppb = Interval{}.widen(config.oscillator.max_offset_ppb);
+    // Without discipline only the data sheet limits the rate.
+    const double max_rate_ppb = now.monotonic < expiry_ ? std::min(config.oscillator.max_offset_ppb,
+                                                                   kMaxUnreportedOffsetPpb)
+                                                        : config.oscillator.max_offset_ppb;
+    Interval& rate_ppb = state.target.time.emplace(*last_healthy_time_).slow_rate_ppb;
+    rate_ppb = rate_ppb.compute_hull({-max_rate_ppb, max_rate_ppb});
   }
   return state;
 }
