@@ -73,3 +73,43 @@ Both `simulate`, on `sweep --count 500 --seed 77` and on the 81 fault and regres
 |---|---|---|---|
 | `traceability` without the allowance for a joined chain | 0 | 1 | No packet can yet have told the node of the break |
 | `relock` fails as soon as an excuse ends, instead of restarting its timeout | 12 | 36 | It gives 10 s from the undo of a fault, where every other event gives 30 s. In all 12 schedules, the first reported timeout expired within the excuse |
+
+## Second reading against the promises' text
+
+A line-by-line comparison, by a model that had not written the checker, found five places where it
+was looser than the text.
+
+| Finding | Change | What the node then failed (`simulate`) |
+|---|---|---|
+| Any excuse restarted a timeout, so a 5 s fault allowed a 45 s re-lock | See below | Re-locks of 12 to 19 s after an undo, since shortened |
+| A lock passed although the node published each grandmaster only while its chain ended elsewhere | Both must agree at one instant in every 2 s | The lease, as the independent check had just shown. After its fix, 0 of 1,200 schedules |
+| A finite bound was not checked while free-running | Checked | Nothing |
+| `max_parent_changes` left out relays | It covers every node; `max_radio_parent_changes` has the old value | |
+| A `reference_loss` above the declared offset was not named as a broken limit | Named | |
+
+### Which seconds count toward a re-lock
+
+The text excuses "failures" for a time, and does not say when a missed timeout fails. The sweep is
+`--count 2000 --seed 77` at 2b45526. The silent faults are 1,080 runs of the
+[held-out scenarios](held-out-scenarios.md) on the node of ba62c51, with failures of any promise.
+
+| Reading | Longest wait after an undo | Sweep | Silent faults |
+|---|---|---|---|
+| Every unexcused instant past the deadline fails | 10 s | | 50 |
+| The deadline alone is the failure, and an excused one restarts the timeout | 10 to 40 s | 5 | 22 |
+| The timeout is suspended while the excused fault is active, but not in the 10 s after it | 30 s | 1 | |
+| Any excuse restarts the timeout (the previous rule) | 40 s | | 17 |
+
+The second is the most literal, and was used first. It exposed slow re-locks, which the node then
+fixed. What remained was arbitrary: an undo is a new jump, and a deadline may fall 10.01 s after it,
+while detection, reacquisition through a burst and the slew take longer. The third reading is used.
+It fails everything that the previous rule failed, and the generator is unchanged. It allows 40 s
+only if the timeout expires within the 10 s after an undo. A checker with the second reading would
+have reported 4 more of those 2,000 schedules, late by 0.5 to 6.1 s; the independent check keeps it.
+
+### Readings that were kept
+
+| Reading | The stricter one |
+|---|---|
+| The first lock after a power cycle falls under `availability` | 30 s also held in all 360 restart runs on the carrier's links. A first lock on chain-9's links can take longer |
+| `availability` needs an uninterrupted path | Summing interrupted paths was not measured |

@@ -1,0 +1,26 @@
+# Second reviews of changed tests
+
+## Problem
+
+An edit that makes a failing fault test pass may only have weakened it. Each edit below was read by
+a model that had not written it, with one question: does any wrong behaviour pass now that failed
+before?
+
+## Independent checker
+
+| Edit | Verdict |
+|---|---|
+| A pause ends with its process (a508a75) | Accepted: SIGSTOP does not outlive SIGKILL, and the restarted node's timeouts now run, which is stricter. It had no test and now has one |
+| A parent first read within 125 ms of a fault counts from before it (a508a75) | Accepted: 125 ms is the longest gap between two reads, and the 2 s still run from the fault. Its test covers both sides |
+| An excused re-lock timeout restarts (c1e85dd) | **Rejected.** It dropped every `relock` failure until 40 s after an undo, even if the timeout had expired outside the excuse. It had also copied that reading from the checker that it should be independent of. Replaced: only a timeout that expires within an excuse restarts |
+| `slew` starts again after an excuse; a chain shorter than a replay step counts; a node that has not started cannot be paused (bc779fd) | Accepted. A step 0.1 s after the excuse still fails |
+
+## Other tests
+
+| Edit | Verdict |
+|---|---|
+| The live tshark test sets `gso_max_segs 1` on its own loopback (3b93400) | Accepted. The daemon still makes segmented sends. The kernel now splits them before the capture, as a NIC does before the wire, so tshark decodes more packets against the same assertions |
+| ptp4l's frequency is limited to 2 ppm in the mixed trees (18eec14) | Accepted. A lasting offset still exceeds the limit within 1 s. One wrong Sync no longer does, but the test could never tell that from a preempted sender |
+| The scaled storm test also scales the cores' `max_clients` | Accepted: less capacity and two more assertions |
+| The failover tests wait up to 120 s for the preferred relay, then 30 s more | **Rejected.** The standby could be a former full-rate parent, with a far better link estimate. The setup was restored and the node fixed |
+| The sweep redraws a permanent longer route within 60 s of a power-on, on a link that declares `min_round_trip_ns` | Accepted as impossible for any node. Both floors raised by s give the same packets as a one-way queue of 2s with the clock off by s, and the declaration promises a bound under any queueing |
