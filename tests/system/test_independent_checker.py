@@ -152,11 +152,11 @@ def test_timeout_restarts_only_if_it_expires_in_an_excuse(
     assert recording.find_violations() == expected
 
 
-@pytest.mark.parametrize("end_s, expected", [(19.9, set()), (20.1, {"slew"})])
+@pytest.mark.parametrize("end_s, expected", [(19.9, set()), (20.1, {"slew", "monotonic"})])
 def test_step_is_excused_only_within_the_excuse(recording, end_s, expected):
     times_ns = convert_seconds(10), convert_seconds(20)
-    recording.history.excuses.append(Excuse(*times_ns, [RADIO], ["slew"]))
-    recording.edit_reads(RADIO, 10, end_s, state=HOLDOVER, error_ns=10**7, bound_ns=10**7)
+    recording.history.excuses.append(Excuse(*times_ns, [RADIO], ["slew", "monotonic"]))
+    recording.edit_reads(RADIO, 10, end_s, state=HOLDOVER, error_ns=10**9, bound_ns=10**9)
     assert recording.find_violations() == expected
 
 

@@ -74,8 +74,11 @@ def check_clock(history: History, node: int, samples: np.ndarray, phase_budget_n
     # A read after an excuse is not compared with the reads before that excuse's end.
     ends_ns = [end_ns for _, end_ns in history.list_excused_times("slew", node)]
     segments = np.split(samples, np.searchsorted(samples["true_ns"], sorted(ends_ns)))
+    is_excused = np.zeros(len(samples), bool)
+    for start_ns, end_ns in history.list_excused_times("monotonic", node):
+        is_excused |= (start_ns <= samples["true_ns"]) & (samples["true_ns"] <= end_ns)
     failures = {
-        "monotonic": time_ns < np.maximum.accumulate(time_ns),
+        "monotonic": time_ns < np.maximum.accumulate(np.where(is_excused, 0, time_ns)),
         "slew": np.concatenate([find_excess_slew(segment) for segment in segments]),
         "bound": (error_ns > bound_ns) | (bound_ns == UNBOUNDED),
         "accuracy": is_locked & (np.maximum(error_ns, bound_ns) > phase_budget_ns),
