@@ -130,6 +130,8 @@ class Node::Implementation {
     snapshot_.clock = clock_.get_record();
     SourceStatus& status = snapshot_.status = state_.status;
     status.grandmaster = compute_announced_data(reading);
+    // A client must not publish a new grandmaster before this node does.
+    status.grandmaster.identity = snapshot_.clock.grandmaster;
     status.max_offset_ppb = config_.oscillator.max_offset_ppb;
     status.max_timestamp_error_ns = config_.max_timestamp_error_ns;
     status.oscillator_epoch = oscillator_epoch_;

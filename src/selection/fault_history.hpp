@@ -56,7 +56,7 @@ class FaultHistory {
     bool track_displacement(const LinkMap& link);
     void revert_faults();
     /// Refuses a grandmaster's `offer`, or ends its refusal.
-    void compare_offer(const TimeMap& offer);
+    void compare_offer(const TimeMap& offer, bool has_converged);
   };
 
   MonotonicTime fault_time_ = MonotonicTime::min();

@@ -177,7 +177,9 @@ bool Source::can_carry_interval(const TimeMap& carried_map, double phase_budget_
 
 bool Source::is_frequency_checked(const std::optional<TimeMap>& carried_map,
                                   double phase_budget_ns) const {
-  const Duration horizon = carried_map ? kRelockHorizon : kFirstLockHorizon;
+  // No other node checks a grandmaster for this one, so a wide offer of it gets the full check.
+  const bool is_relock = carried_map && (is_precise_ || !get_reply().is_grandmaster());
+  const Duration horizon = is_relock ? kRelockHorizon : kFirstLockHorizon;
   // No measurement narrows the rate below what the declared wander and drift allow.
   const double irreducible_ppb =
       2 * link_.max_wander_ppb + 2 * std::sqrt(link_.max_drift_ppb_per_s * phase_budget_ns);
@@ -185,7 +187,7 @@ bool Source::is_frequency_checked(const std::optional<TimeMap>& carried_map,
   if (link_.slow_rate_ppb.get_width() / 2 <= tolerance_ppb) return true;
   // During a one-way burst the interval stays wide, but the other direction shows the rate.
   const std::optional<double> variance = session_.get_estimator().value().get_rate_variance();
-  if (!carried_map || !variance) return false;
+  if (!carried_map || !is_relock || !variance) return false;
   const double difference_ppb = carried_map->slow_rate_ppb.shift(-offer_.rate_ppb).get_magnitude();
   return difference_ppb + kRateSigmaCount * std::sqrt(*variance) <= tolerance_ppb;
 }
