@@ -50,6 +50,8 @@ It also raised false alarms, each corrected in the checker:
 | `slew` in 4 of 227 sweep schedules | It compared reads after an excuse with reads before the excused step |
 | `traceability` in 2 of them | A grandmaster was healthy for 12 or 21 ms between two faults, less than a step of the replay |
 | `traceability` in 1 of them | It paused a node that had not started |
+| `monotonic` after the undo of a node's own step of 37 s | It compared later reads with the excused ones |
+| A re-lock time of 26 s for a radio that never left `locked` | Its ancestors changed grandmaster four times, 6 to 8 s apart, and the 0.3 s for which each new identity travelled counted as a lost lock. That interval is now judged by `traceability` alone |
 
 ## Lab traces
 
@@ -59,6 +61,7 @@ It also raised false alarms, each corrected in the checker:
 | `simulate`, 40 random schedules of 4 to 30 crashes, pauses and partitions on metro, seed 815 | No violation |
 | `simulate`, carrier-failover and carrier-chaos with `radio_scale` 0.002, seed 815, 12.7 million reads | No violation |
 | `run`, demo | No violation |
+| `simulate`, schedules 0 to 599 of sweep seed 902, after the corrections | No violation in either checker. One trace was refused: a grandmaster that never started has no row |
 
 Where re-lock is slowest, the two checkers agree: 9.28 and 9.29 s for one-way cuts, 9.81 and 9.75 s
 for route changes.

@@ -133,6 +133,16 @@ def test_short_lock_does_not_restart_the_relock_timeout(recording):
     assert recording.find_violations() == {"relock"}
 
 
+@pytest.mark.parametrize("state, expected", [(LOCKED, set()), (HOLDOVER, {"relock"})])
+def test_changes_of_grandmaster_end_a_lock_only_through_holdover(recording, state, expected):
+    for index, grandmaster in enumerate([BACKUP, GRANDMASTER] * 3):
+        change_s = 10 + 8 * index
+        recording.edit_reads(RELAY, change_s, parent=grandmaster, grandmaster=grandmaster)
+        recording.edit_reads(RADIO, change_s, change_s + 0.25, state=state)
+        recording.edit_reads(RADIO, change_s + 0.25, grandmaster=grandmaster)
+    assert recording.find_violations() == expected
+
+
 def test_relock_time_counts_from_the_return_of_the_path(recording):
     recording.add_fault(10, 60, "cut", [RADIO], [RELAY])
     recording.edit_reads(RADIO, 11, 67, state=HOLDOVER)

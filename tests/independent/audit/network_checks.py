@@ -49,20 +49,20 @@ class Replay:
         network.record_locks(now_ns)
         self.report_failures("loop", network.find_cycles(now_ns), now_ns)
         self.record_late_reads(now_ns)
-        is_traceable = self.record_chains(network, now_ns)
+        has_chain = self.record_chains(network, now_ns)
         unobserved_ns = now_ns - network.observed_until_ns
         is_locked = network.state == LOCKED
         self.check_traceability(is_locked & (unobserved_ns <= 0), now_ns)
-        self.check_lock_timeouts(is_locked & is_traceable & (unobserved_ns < MAX_GAP_NS), now_ns)
+        self.check_lock_timeouts(is_locked & has_chain & (unobserved_ns < MAX_GAP_NS), now_ns)
 
     def record_chains(self, state: NetworkState, time_ns: int) -> np.ndarray:
-        """Marks the nodes whose chain ends at the grandmaster that they publish."""
+        """Marks the nodes whose chain ends at a healthy grandmaster."""
         grandmasters = state.find_chain_grandmasters()
         for grandmaster, times_ns in self.chain_end_ns.items():
             np.maximum(times_ns, time_ns, out=times_ns, where=grandmasters == grandmaster)
         is_traceable = (grandmasters != NO_NODE) & (grandmasters == state.grandmaster)
         np.maximum(self.traceable_ns, time_ns, out=self.traceable_ns, where=is_traceable)
-        return is_traceable
+        return grandmasters != NO_NODE
 
     def record_late_reads(self, now_ns: int) -> None:
         """A parent that is first read just after an event may have been taken before it."""
