@@ -59,7 +59,9 @@ void FaultHistory::check_offer(MonotonicTime now, const LinkMap& link, const Tim
   Incident& incident = *incident_;
   const bool has_moved_back = incident.track_displacement(link) && now < probation_end_;
   if (has_moved_back && !incident.is_reverted) incident.revert_faults();
-  incident.compare_offer(offer, !has_fault_since(now - kCommonFaultWindow));
+  // The first offers of a reacquired link may be wrong, so they leave no lasting refusal.
+  if (incident.is_reverted && now < probation_end_) incident.refused_offer.reset();
+  incident.compare_offer(offer);
 }
 
 bool FaultHistory::Incident::track_displacement(const LinkMap& link) {
@@ -81,7 +83,7 @@ void FaultHistory::Incident::revert_faults() {
   if (original_clock) original_clock->reset(original_clock->get_fallback_checkpoint());
 }
 
-void FaultHistory::Incident::compare_offer(const TimeMap& offer, bool has_converged) {
+void FaultHistory::Incident::compare_offer(const TimeMap& offer) {
   if (!original_clock) return;
   if (const auto origin = original_clock->find_ramp_origin(offer)) {
     original_clock->reset(origin);
@@ -91,8 +93,7 @@ void FaultHistory::Incident::compare_offer(const TimeMap& offer, bool has_conver
     refused_offer = offer;
   } else if (refused_offer && are_distinct(offer, *refused_offer)) {
     refused_offer.reset();
-  } else if (refused_offer && has_converged) {
-    // While the link converges, the refusal would follow the offer to the right time.
+  } else if (refused_offer) {
     refused_offer = merge_maps(offer, *refused_offer);
   }
 }

@@ -13,6 +13,8 @@ namespace synctree {
 inline constexpr Duration kDistrustDuration = 1h;
 /// Link faults within this window are taken to have one cause.
 inline constexpr Duration kCommonFaultWindow = 30s;
+/// The time that a relay needs to find a fault of its own oscillator, which a burst can hide.
+inline constexpr Duration kUpstreamDetectionDuration = 12s;
 
 /// A link fault shows that one of two oscillators jumped. If the parent is a relay, the
 /// reacquired link gives the right time either way. If it is a grandmaster, it may now be wrong,
@@ -56,7 +58,7 @@ class FaultHistory {
     bool track_displacement(const LinkMap& link);
     void revert_faults();
     /// Refuses a grandmaster's `offer`, or ends its refusal.
-    void compare_offer(const TimeMap& offer, bool has_converged);
+    void compare_offer(const TimeMap& offer);
   };
 
   MonotonicTime fault_time_ = MonotonicTime::min();

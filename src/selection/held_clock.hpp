@@ -24,6 +24,7 @@ class HeldClock {
   [[nodiscard]] const std::optional<TimeMap>& get_map() const { return map_; }
 
   // The remaining methods require a map.
+  [[nodiscard]] const TimeMap& get_accepted_map() const { return accepted_map_; }
   /// Returns a checkpoint from before the start of any fault that a link detects now.
   [[nodiscard]] const TimeMap& get_fallback_checkpoint() const { return *find_fallback(); }
   /// Returns whether `offer` is distinct from the fallback checkpoint or from any later map.

@@ -7,10 +7,8 @@
 namespace synctree {
 namespace {
 
-// How long sources must oppose the held clock before they replace it. One relay needs time to
-// find a fault of its own oscillator, which a burst upstream can hide.
+/// How long sources with independent evidence must oppose the held clock before they replace it.
 constexpr Duration kIndependentOppositionDuration = 2s;
-constexpr Duration kSingleOppositionDuration = 12s;
 /// A replaced clock stays a witness for this long, in case the fault that replaced it ends.
 constexpr Duration kReplacedClockLifetime = 5min;
 
@@ -90,7 +88,7 @@ std::optional<Duration> OppositionTracker::compute_required_duration(
        restores_time(source.get_time(), replaced_time_, held_map))) {
     return kIndependentOppositionDuration;
   }
-  return is_oscillator_suspect_ && !source.get_reply().is_grandmaster() ? kSingleOppositionDuration
+  return is_oscillator_suspect_ && !source.get_reply().is_grandmaster() ? kUpstreamDetectionDuration
                                                                         : kDistrustDuration;
 }
 

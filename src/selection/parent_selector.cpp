@@ -88,7 +88,7 @@ struct Comparison {
     const double max_bound_ratio =
         1 + to_seconds(usable_duration) / to_seconds(kBoundToleranceTime);
     return (std::is_lt(rank_order) || (std::is_eq(rank_order) && precedes_incumbent)) &&
-           usable_duration >= kHoldDown &&
+           usable_duration >= kHoldDown && !candidate.was_silent_since(now - kHoldDown) &&
            candidate.get_bound_ns() <= max_bound_ratio * incumbent.get_bound_ns() &&
            are_consistent(candidate.get_time(), incumbent.get_time());
   }

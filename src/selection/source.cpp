@@ -12,6 +12,8 @@ namespace {
 // budget. A first lock must outlast a burst; a node that holds the time knows its rate already.
 constexpr Duration kFirstLockHorizon = 25s;
 constexpr Duration kRelockHorizon = 5s;
+/// Outside a burst, a new link needs about this long to show a wrong phase.
+constexpr Duration kMinGrandmasterCheckDuration = 2s;
 /// The uncertainty of an estimated rate, in standard deviations.
 constexpr double kRateSigmaCount = 4;
 /// Two ends of a faulty oscillator's links detect the fault within about one burst of each other.
@@ -20,7 +22,7 @@ constexpr Duration kDetectionSkew = 20s;
 constexpr Duration kStableDisputeDuration = 10s;
 /// A burst can delay the proof of a fault, so a grandmaster is disputed on a suspicion of this age.
 /// An older one is taken for a change of the path.
-constexpr Interval kSuspicionDisputeWindowS{2, 20};
+constexpr Interval kSuspicionDisputeWindowS{0.5, 20};
 
 /// A one-way standing queue puts the truth at one end of the offer, far from its estimate.
 bool rules_out_standing_queue(const TimeMap& held, const TimeMap& offer) {
@@ -92,9 +94,10 @@ bool Source::detect_retraction(MonotonicTime now, const HeldClock& held_clock) {
   return has_link_fault || has_parent_retracted || is_new_suspicion;
 }
 
-void Source::assess(MonotonicTime now, const std::optional<TimeMap>& held_map,
+void Source::assess(MonotonicTime now, const HeldClock& held_clock,
                     const std::optional<TimeMap>& carried_map, double phase_budget_ns) {
   if (condition_ != SourceCondition::kUsable) usable_start_ = now;
+  if (session_.is_silent()) silence_time_ = now;
   is_grandmaster_contradicted_ = false;
   is_precise_ = has_offer_ && get_bound_ns() <= phase_budget_ns;
   permits_carrying_ = has_offer_ && !is_fault_suspected_ &&
@@ -103,13 +106,11 @@ void Source::assess(MonotonicTime now, const std::optional<TimeMap>& held_map,
     condition_ = *failure;
     return;
   }
-  // After a fault, an offer that agrees only because it is wide does not confirm the held clock.
-  const bool is_reacquiring =
-      fault_history_.has_fault_since(now - kCommonFaultWindow) && !is_precise_;
+  const std::optional<TimeMap>& held_map = held_clock.get_map();
   const bool is_in_doubt = is_parent_in_doubt(now, held_map);
   const bool is_contradicted = has_offer_ && held_map && !are_consistent(offer_, *held_map);
   is_grandmaster_contradicted_ = is_in_doubt && is_contradicted;
-  is_disputed_ = is_in_doubt || is_contradicted || is_reacquiring ||
+  is_disputed_ = is_in_doubt || is_contradicted || is_reacquiring(now, held_clock) ||
                  fault_history_.is_suspect(now) || now < dispute_end_ ||
                  is_grandmaster_suspected(now);
   if (has_offer_ && held_map && !is_disputed_ && rules_out_standing_queue(*held_map, offer_)) {
@@ -123,6 +124,16 @@ void Source::mark_disputed(MonotonicTime end_time) {
   dispute_end_ = std::max(dispute_end_, end_time);
   is_disputed_ = true;
   condition_ = std::min(condition_, SourceCondition::kDisputed);
+}
+
+bool Source::is_reacquiring(MonotonicTime now, const HeldClock& held_clock) const {
+  if (!fault_history_.has_fault_since(now - kCommonFaultWindow)) return false;
+  // An offer that agrees only because it is wide does not confirm the held clock.
+  if (!is_precise_) return true;
+  // A relay's offer is displaced until its own upstream link has shown the fault too.
+  return !get_reply().is_grandmaster() &&
+         fault_history_.has_fault_since(now - kUpstreamDetectionDuration) && held_clock.get_map() &&
+         !align_map(offer_, held_clock.get_accepted_map()).error_ns.contains(0);
 }
 
 bool Source::is_grandmaster_suspected(MonotonicTime now) const {
@@ -177,9 +188,12 @@ bool Source::can_carry_interval(const TimeMap& carried_map, double phase_budget_
 
 bool Source::is_frequency_checked(const std::optional<TimeMap>& carried_map,
                                   double phase_budget_ns) const {
-  // No other node checks a grandmaster for this one, so a wide offer of it gets the full check.
-  const bool is_relock = carried_map && (is_precise_ || !get_reply().is_grandmaster());
-  const Duration horizon = is_relock ? kRelockHorizon : kFirstLockHorizon;
+  // No other node checks a grandmaster for this one.
+  if (!is_precise_ && get_reply().is_grandmaster() &&
+      get_reply().request_time < retraction_time_ + kMinGrandmasterCheckDuration) {
+    return false;
+  }
+  const Duration horizon = carried_map ? kRelockHorizon : kFirstLockHorizon;
   // No measurement narrows the rate below what the declared wander and drift allow.
   const double irreducible_ppb =
       2 * link_.max_wander_ppb + 2 * std::sqrt(link_.max_drift_ppb_per_s * phase_budget_ns);
@@ -187,9 +201,11 @@ bool Source::is_frequency_checked(const std::optional<TimeMap>& carried_map,
   if (link_.slow_rate_ppb.get_width() / 2 <= tolerance_ppb) return true;
   // During a one-way burst the interval stays wide, but the other direction shows the rate.
   const std::optional<double> variance = session_.get_estimator().value().get_rate_variance();
-  if (!carried_map || !is_relock || !variance) return false;
-  const double difference_ppb = carried_map->slow_rate_ppb.shift(-offer_.rate_ppb).get_magnitude();
-  return difference_ppb + kRateSigmaCount * std::sqrt(*variance) <= tolerance_ppb;
+  if (!carried_map || !variance) return false;
+  const double error_ppb = kRateSigmaCount * std::sqrt(*variance);
+  const Interval difference_ppb =
+      carried_map->slow_rate_ppb.shift(-offer_.rate_ppb).widen(error_ppb);
+  return difference_ppb.contains(0) && difference_ppb.get_magnitude() <= tolerance_ppb;
 }
 
 bool Source::is_stable(MonotonicTime now) const {

@@ -31,7 +31,7 @@ class Source {
     has_offer_ = false;
   }
   /// Decides the condition. `carried_map` is `held_map`, widened by any unresolved dispute.
-  void assess(MonotonicTime now, const std::optional<TimeMap>& held_map,
+  void assess(MonotonicTime now, const HeldClock& held_clock,
               const std::optional<TimeMap>& carried_map, double phase_budget_ns);
   /// Disputes the offer until the first assessment at or after `end_time`.
   void mark_disputed(MonotonicTime end_time);
@@ -72,6 +72,7 @@ class Source {
   [[nodiscard]] Duration get_usable_duration(MonotonicTime now) const {
     return condition_ == SourceCondition::kUsable ? now - usable_start_ : Duration{};
   }
+  [[nodiscard]] bool was_silent_since(MonotonicTime time) const { return silence_time_ > time; }
   /// Returns whether the source has outlasted the hold-down since its oscillator epoch began.
   [[nodiscard]] bool is_established() const { return is_established_; }
 
@@ -93,6 +94,7 @@ class Source {
  private:
   void compose_offer(const OscillatorLimits& local_limits);
   [[nodiscard]] bool detect_retraction(MonotonicTime now, const HeldClock& held_clock);
+  [[nodiscard]] bool is_reacquiring(MonotonicTime now, const HeldClock& held_clock) const;
   [[nodiscard]] bool is_grandmaster_suspected(MonotonicTime now) const;
   [[nodiscard]] bool is_parent_in_doubt(MonotonicTime now,
                                         const std::optional<TimeMap>& held_map) const;
@@ -116,6 +118,7 @@ class Source {
   std::uint32_t oscillator_epoch_ = 0;
   std::uint64_t exchange_count_ = 0;
   MonotonicTime usable_start_;
+  MonotonicTime silence_time_ = MonotonicTime::min();
   MonotonicTime retraction_time_;
   MonotonicTime suspicion_start_;
   MonotonicTime chain_expiry_ = MonotonicTime::min();  ///< The latest of any reply.

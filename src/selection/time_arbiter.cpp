@@ -78,7 +78,7 @@ void TimeArbiter::assess_sources(Instant now, const SourceList& sources, const S
   if (carried_map && unresolved_time_)
     carried_map = cover_unresolved_time(carried_map->extrapolate(now.oscillator));
   for (const auto& source : sources) {
-    source->assess(now.monotonic, held_clock_.get_map(), carried_map, phase_budget_ns);
+    source->assess(now.monotonic, held_clock_, carried_map, phase_budget_ns);
   }
   cross_check_sources(now.monotonic, sources);
   if (const Source* overruling =

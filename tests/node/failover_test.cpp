@@ -35,6 +35,19 @@ TEST_F(FailoverTest, GrandmasterCrashMovesOnlyItsChildren) {
   EXPECT_EQ(radio.get_status().parent_change_count, change_count);
 }
 
+TEST_F(FailoverTest, ShortSilencesOfThePreferredRelayCauseOneChangeOfParent) {
+  const auto change_count = radio.get_status().parent_change_count;
+  bool is_silent = false;
+  network.packet_filter = [&](InFlightPacket& packet) {
+    return !is_silent || packet.source != make_endpoint(first_relay.index);
+  };
+  for (int index = 0; index < 10; ++index) {
+    is_silent = index % 2 == 0;
+    EXPECT_TRUE(keeps_radio_locked(700ms));
+  }
+  EXPECT_EQ(radio.get_status().parent_change_count, change_count + 1);
+}
+
 TEST_F(FailoverTest, RadioReturnsToPreferredRelayOnlyAfterHoldDown) {
   first_relay.start_node();
   EXPECT_TRUE(keeps_radio_locked(15s));
