@@ -66,10 +66,11 @@ void SendBatch::append_message(const SocketAddress& destination,
 
 bool SendBatch::append_segment(const SocketAddress& destination,
                                std::span<const std::uint8_t> payload) {
-  for (std::size_t index = segment_search_index_; index < size_; ++index) {
+  for (std::size_t offset = 0; offset < size_; ++offset) {
+    const std::size_t index = (segment_search_index_ + offset) % size_;
     Entry& entry = entries_[index];
     const std::size_t first_size = entry.segments[0].iov_len;
-    if (first_size < payload.size() || first_size + payload.size() > kMaxDatagramSize ||
+    if (get_segments(index).size() == kMaxSegmentCount || first_size < payload.size() || first_size + payload.size() > kMaxDatagramSize ||
         std::memcmp(&entry.destination, &destination, destination.get_size()) != 0) {
       continue;
     }

@@ -119,7 +119,7 @@ class SendBatch {
 
   std::size_t size_ = 0;
   std::size_t payload_size_ = 0;
-  /// Segments arrive in the order of their messages, so a search starts after the last match.
+  /// Most segments arrive in the order of their messages, so a search starts after the last match.
   std::size_t segment_search_index_ = 0;
   std::array<mmsghdr, kBatchCapacity> headers_{};
   std::array<Entry, kBatchCapacity> entries_{};
