@@ -154,6 +154,11 @@ class Testbed:
             if b"locked\n" not in (process.stdout or ()):
                 raise RuntimeError(f"the {packet_path} relay exited before it locked")
             yield process
+        # io_uring closes its sockets some time after the process has exited.
+        while subprocess.check_output(
+            [*self.server_namespace, "ss", "--no-header", "--udp", "--all"]
+        ):
+            time.sleep(0.1)
 
     def has_relay_lost_lock(self) -> bool:
         lines = (self.directory / "relay.log").read_text().splitlines()

@@ -70,7 +70,8 @@ bool SendBatch::append_segment(const SocketAddress& destination,
     const std::size_t index = (segment_search_index_ + offset) % size_;
     Entry& entry = entries_[index];
     const std::size_t first_size = entry.segments[0].iov_len;
-    if (get_segments(index).size() == kMaxSegmentCount || first_size < payload.size() || first_size + payload.size() > kMaxDatagramSize ||
+    if (get_segments(index).size() == kMaxSegmentCount || first_size < payload.size() ||
+        first_size + payload.size() > kMaxDatagramSize ||
         std::memcmp(&entry.destination, &destination, destination.get_size()) != 0) {
       continue;
     }

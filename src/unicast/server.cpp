@@ -18,6 +18,8 @@ constexpr Duration kDuplicateTimeout = 2s;
 /// Above a third of its capacity, a server sends Sync when the client's Delay_Req arrives. The
 /// Follow_Up and the Delay_Resp then share one pass through the kernel. See journal/packet-io.md.
 constexpr std::uint64_t kAlignmentLoadDivisor = 3;
+/// Limits the delay of periodic messages behind a backlog of requests.
+constexpr Duration kMaxScheduleLag = 30ms;
 
 /// Returns whether `next_time` is due, and if so advances it past `now`. After a stall, the
 /// missed messages are skipped and the phase is kept.
@@ -52,18 +54,24 @@ void Server::set_snapshot(const ServiceSnapshot& snapshot) {
   snapshot_ = snapshot;
 }
 
+void Server::set_load(const ServerLoad& load) {
+  schedule_lag_ = {};
+  negotiator_.set_load(load);
+}
+
 void Server::cancel_grants() { negotiator_.cancel_grants(); }
 
 void Server::handle_message(Instant now, const IncomingPacket& packet, const Message& message) {
   if (message.type == MessageType::kDelayReq) {
-    handle_delay_req(now.monotonic, packet, message);
+    handle_delay_req(now, packet, message);
   } else if (message.type == MessageType::kSignaling) {
     negotiator_.handle_signaling(now.monotonic, packet.source, message);
   }
 }
 
-void Server::handle_delay_req(MonotonicTime now, const IncomingPacket& packet,
+void Server::handle_delay_req(Instant instant, const IncomingPacket& packet,
                               const Message& request) {
+  const MonotonicTime now = instant.monotonic;
   Grantee* grantee = table_.find_grantee(packet.source);
   if (grantee == nullptr || grantee->identity != request.source_port) return;
   grantee->receive_time = now;
@@ -78,10 +86,7 @@ void Server::handle_delay_req(MonotonicTime now, const IncomingPacket& packet,
   const bool should_move = negotiator_.get_shedder().should_move(now, *grantee);
   if (!grantee->uses_short_exchange()) {
     transmitter_.send_delay_resp(*grantee, request, *packet.receive_time, should_move);
-    if (table_.get_work_rate() > negotiator_.get_load().max_work_rate / kAlignmentLoadDivisor) {
-      if (grantee->align_sync(now)) transmitter_.send_sync(*grantee);
-      table_.reindex_grantee(*grantee, now);
-    }
+    send_aligned_sync(now, *grantee, instant.oscillator - *packet.receive_time);
     return;
   }
   // Only the first reply with a sequenceId is stamped. The transmit time of a second one, paired
@@ -94,6 +99,14 @@ void Server::handle_delay_req(MonotonicTime now, const IncomingPacket& packet,
     grantee->request_time = now;
   }
   transmitter_.send_short_reply(*grantee, request, *packet.receive_time, should_move, is_new);
+}
+
+void Server::send_aligned_sync(MonotonicTime now, Grantee& grantee, Duration request_age) {
+  if (table_.get_work_rate() <= negotiator_.get_load().max_work_rate / kAlignmentLoadDivisor)
+    return;
+  schedule_lag_ = std::clamp(request_age, 0ns, kMaxScheduleLag);
+  if (grantee.align_sync(now - schedule_lag_)) transmitter_.send_sync(grantee);
+  table_.reindex_grantee(grantee, now);
 }
 
 void Server::handle_timestamp(TimestampToken token, OscillatorTime transmit_time) {
@@ -110,6 +123,7 @@ void Server::handle_timestamp(TimestampToken token, OscillatorTime transmit_time
 }
 
 void Server::handle_timeout(Instant now) {
+  now.monotonic -= schedule_lag_;
   for (int batch_size = 0; batch_size < kMaxBatchSize; ++batch_size) {
     Grantee* grantee = table_.find_due_grantee(now.monotonic);
     if (grantee == nullptr) return;
@@ -136,7 +150,7 @@ void Server::send_due_messages(Instant now, Grantee& grantee) {
 MonotonicTime Server::get_next_timeout() const {
   const MonotonicTime deadline = table_.get_next_deadline();
   if (deadline == MonotonicTime::max()) return deadline;
-  return std::chrono::ceil<TransmitTick>(deadline);
+  return std::chrono::ceil<TransmitTick>(deadline + schedule_lag_);
 }
 
 ServerCounters Server::get_counters() const {

@@ -52,7 +52,7 @@ class Server {
   void reconfigure(const ServerConfig& config);
   void set_snapshot(const ServiceSnapshot& snapshot);
   /// Limits admission by the thread's measured load. In overload, sends CANCEL to the excess.
-  void set_load(const ServerLoad& load) { negotiator_.set_load(load); }
+  void set_load(const ServerLoad& load);
   /// Sends CANCEL to every grantee and removes it, before an orderly exit.
   void cancel_grants();
 
@@ -67,13 +67,17 @@ class Server {
   [[nodiscard]] std::vector<ClientStatus> list_clients(Instant now) const;
 
  private:
-  void handle_delay_req(MonotonicTime now, const IncomingPacket& packet, const Message& request);
+  void handle_delay_req(Instant instant, const IncomingPacket& packet, const Message& request);
+  void send_aligned_sync(MonotonicTime now, Grantee& grantee, Duration request_age);
   void send_due_messages(Instant now, Grantee& grantee);
 
   ServiceSnapshot snapshot_;
   GrantTable table_;
   Transmitter transmitter_;
   std::uint64_t reply_count_ = 0;
+  /// The schedule runs behind by the time that the last request was queued. Otherwise a backlog
+  /// would send each Sync before its request is read, and so raise the cost of an exchange.
+  Duration schedule_lag_{};
   Negotiator negotiator_;
 };
 

@@ -53,7 +53,8 @@ class ServerHarness : public PacketSink {
   void deliver_message(std::uint32_t client, Message message) {
     if (message.source_port.clock_identity == 0) message.source_port = {client + 1000, 1};
     server.handle_message(
-        get_instant(), {make_endpoint(client), get_channel(message.type), {}, OscillatorTime{now}},
+        get_instant(),
+        {make_endpoint(client), get_channel(message.type), {}, OscillatorTime{now - queueing_time}},
         message);
   }
 
@@ -108,6 +109,7 @@ class ServerHarness : public PacketSink {
   }
 
   Duration now = 1000s;
+  Duration queueing_time{};  ///< From the receive timestamp of a message to its delivery.
   std::deque<SentMessage> sent;
   std::vector<TimestampToken> pending_tokens;
   std::uint16_t signaling_sequence_id = 0;

@@ -48,6 +48,16 @@ TEST_P(PeriodicRequestTest, SyncJoinsTheRequestsWithinOneSecond) {
 
 INSTANTIATE_TEST_SUITE_P(Phases, PeriodicRequestTest, testing::Range(0, 8));
 
+TEST_F(SyncAlignmentTest, SyncStaysJoinedWhileABacklogGrows) {
+  for (int index = 0; index < kPeriodCount; ++index) {
+    EXPECT_TRUE(send_request() || index < 16) << index;
+    const Duration growth = index >= 32 && queueing_time < 25ms ? 5ms : 0ms;
+    queueing_time += growth;
+    run_for(kPeriod + growth);
+  }
+  expect_standard_sync_intervals(1);
+}
+
 TEST_F(SyncAlignmentTest, RandomRequestsKeepTheSyncRate) {
   std::minstd_rand random(1);
   while (now < start_time + kPeriod * kPeriodCount) {
