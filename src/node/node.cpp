@@ -70,10 +70,10 @@ class Node::Implementation {
  private:
   friend class Node;
 
-  void evaluate(Instant now) {
+  void update_state(Instant now) {
     const TimeState previous =
-        std::exchange(state_, parents_ ? parents_->evaluate(now, clock_.get_record())
-                                       : reference_.evaluate(now, config_));
+        std::exchange(state_, parents_ ? parents_->decide_state(now, clock_.get_record())
+                                       : reference_.decide_state(now, config_));
     state_.target.grandmaster = state_.status.grandmaster.identity;
     state_.target.time_properties = state_.status.grandmaster.time_properties;
     // Service starts only when readers can see a lock that this process made.
@@ -226,7 +226,7 @@ void Node::handle_timeout(Instant now) {
   const bool is_tick = now.monotonic >= node.next_tick_time_;
   if (is_tick || now.monotonic >= node.reply_time_) {
     node.reply_time_ = MonotonicTime::max();
-    node.evaluate(now);
+    node.update_state(now);
   }
   if (is_tick) {
     // A late wake-up keeps the mean rate; the ticks that a pause missed are skipped.
@@ -267,7 +267,7 @@ void Node::set_reference_lease(Instant now, const ReferenceLease& lease) {
   Implementation& node = *implementation_;
   if (node.parents_) return;
   if (node.reference_.set_lease(now.monotonic, lease)) ++node.oscillator_epoch_;
-  node.evaluate(now);
+  node.update_state(now);
 }
 
 void Node::reconfigure(Instant now, const NodeConfig& config) {
@@ -278,7 +278,7 @@ void Node::reconfigure(Instant now, const NodeConfig& config) {
   node.clock_.set_phase_budget(config.phase_budget_ns);
   if (node.server_) node.server_->reconfigure(config.server);
   if (node.parents_) node.parents_->apply_parent_list();
-  node.evaluate(now);
+  node.update_state(now);
 }
 
 void Node::set_draining(bool draining) { implementation_->is_draining_ = draining; }
@@ -294,7 +294,7 @@ void Node::reset_clock(Instant now) {
   node.has_locked_ = false;
   node.next_publication_time_ = now.monotonic;
   if (node.parents_) node.parents_->reset_time(now.monotonic);
-  node.evaluate(now);
+  node.update_state(now);
 }
 
 void Node::handle_oscillator_jump(Instant now, double max_jump_ns) {
@@ -302,7 +302,7 @@ void Node::handle_oscillator_jump(Instant now, double max_jump_ns) {
   ++node.oscillator_epoch_;
   node.next_publication_time_ = now.monotonic;
   if (node.parents_) node.parents_->handle_oscillator_jump(max_jump_ns);
-  node.evaluate(now);
+  node.update_state(now);
 }
 
 void Node::cancel_grants() {

@@ -6,15 +6,6 @@
 namespace synctree {
 namespace {
 
-// Shares of the active rate for all standbys together. With the probes, they stay within 25% for
-// a radio and 100% for a relay.
-constexpr double kRadioStandbyShare = 0.1875;
-constexpr double kRelayStandbyShare = 0.9;
-/// Time for two exchanges at a standby's rate, which show whether a known link is still usable.
-constexpr Duration kTrialDuration = 1s;
-constexpr int kProbedStandbyCount = 2;
-constexpr double kExchangesBetweenProbes = 56;
-
 OscillatorTime to_oscillator_time(Instant now, MonotonicTime time) {
   return now.oscillator + (time - now.monotonic);
 }
@@ -113,49 +104,10 @@ void ParentFollower::send_requests(MonotonicTime now, Duration tick_period) {
       last_parent_ == 0
           ? primary->get_condition() > SourceCondition::kDisputed
           : primary->get_condition() == SourceCondition::kUsable && primary->is_precise();
-  if (primary->get_session().get_unanswered_count() >= 2) probe_standbys(now);
-
-  const bool is_relay = config_.role == Role::kRelay;
-  const double standby_rate_hz = config_.rate_hz *
-                                 (is_relay ? kRelayStandbyShare : kRadioStandbyShare) /
-                                 static_cast<double>(std::max<std::size_t>(sources_.size() - 1, 1));
-  for (const auto& source : sources_) {
-    ParentSession& session = source->get_session();
-    const bool is_primary = source.get() == primary;
-    // A full server admits an active client in place of a standby. So a node without a working
-    // parent asks as an active client wherever it has no grant, and stays one for a trial.
-    const bool is_standby =
-        !is_primary &&
-        (has_working_parent || session.get_grant_client().get_grant_age(now) > kTrialDuration);
-    session.send_requests(now, tick_period,
-                          {.rate_hz = is_primary ? config_.rate_hz : standby_rate_hz,
-                           .grant_duration = config_.grant_duration,
-                           .session = {is_relay, is_standby, session.get_config().short_exchange}});
-    replacement_time_ = std::min(replacement_time_, session.get_replacement_time());
-  }
+  scheduler_.send_requests(now, tick_period, *primary, has_working_parent);
 }
 
-void ParentFollower::send_replacements(MonotonicTime now) {
-  replacement_time_ = MonotonicTime::max();
-  for (const auto& source : sources_) {
-    source->get_session().send_replacement(now);
-    replacement_time_ = std::min(replacement_time_, source->get_session().get_replacement_time());
-  }
-}
-
-void ParentFollower::probe_standbys(MonotonicTime now) {
-  if (now < next_probe_time_) return;
-  next_probe_time_ = now + round_to_duration(1e9 * kExchangesBetweenProbes / config_.rate_hz);
-  int probe_count = 0;
-  for (const auto& source : sources_) {
-    if (source.get() != selector_.get_primary() && source->is_available() &&
-        probe_count++ < kProbedStandbyCount) {
-      source->get_session().request_probe();
-    }
-  }
-}
-
-TimeState ParentFollower::evaluate(Instant now, const ClockRecord& record) {
+TimeState ParentFollower::decide_state(Instant now, const ClockRecord& record) {
   const double budget_ns = config_.phase_budget_ns;
   arbiter_.assess_sources(now, sources_, selector_.get_active(), budget_ns);
   selector_.select_parent(now.monotonic, sources_, budget_ns);

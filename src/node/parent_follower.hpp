@@ -7,6 +7,7 @@
 
 #include "node/node_config.hpp"
 #include "node/node_status.hpp"
+#include "node/request_scheduler.hpp"
 #include "node/time_state.hpp"
 #include "selection/chain_lease.hpp"
 #include "selection/parent_selector.hpp"
@@ -27,32 +28,32 @@ class ParentFollower {
   /// Sends the requests that are due. Called once per `tick_period`.
   void send_requests(MonotonicTime now, Duration tick_period);
   /// Sends the requests that replace lost exchanges. Call it at `get_replacement_time()`.
-  void send_replacements(MonotonicTime now);
+  void send_replacements(MonotonicTime now) { scheduler_.send_replacements(now); }
   /// `record` is the newest committed record of the clock page.
-  [[nodiscard]] TimeState evaluate(Instant now, const ClockRecord& record);
+  [[nodiscard]] TimeState decide_state(Instant now, const ClockRecord& record);
   void reset_time(MonotonicTime now);
   void handle_oscillator_jump(double max_jump_ns);
   void cancel_grants();
   void describe_working_set(WorkingSet& working_set) const;
 
-  [[nodiscard]] MonotonicTime get_replacement_time() const { return replacement_time_; }
+  [[nodiscard]] MonotonicTime get_replacement_time() const {
+    return scheduler_.get_replacement_time();
+  }
   /// Returns the active parent's Announce, or null.
   [[nodiscard]] const AnnounceRecord* find_active_announce() const;
   /// Sets the members of `status` that describe the parents; `status.clock` must be set.
   void describe_parents(Instant now, NodeStatus& status) const;
 
  private:
-  void probe_standbys(MonotonicTime now);
   void describe_route(Instant now, const Source& active, TimeState& state);
 
   const NodeConfig& config_;
   MessagePort& port_;
   SourceList sources_;
+  RequestScheduler scheduler_{config_, sources_};
   ParentSelector selector_;
   ChainLease lease_;
   GrandmasterData grandmaster_;
-  MonotonicTime next_probe_time_ = MonotonicTime::min();
-  MonotonicTime replacement_time_ = MonotonicTime::max();  ///< The earliest of all sessions.
   ClockIdentity last_parent_ = 0;
   std::uint64_t parent_change_count_ = 0;
   std::uint64_t active_exchange_count_ = 0;

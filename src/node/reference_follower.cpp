@@ -26,7 +26,7 @@ bool ReferenceFollower::set_lease(MonotonicTime now, const ReferenceLease& lease
   return !is_continuous;
 }
 
-TimeState ReferenceFollower::evaluate(Instant now, const NodeConfig& config) {
+TimeState ReferenceFollower::decide_state(Instant now, const NodeConfig& config) {
   TimeState state;
   GrandmasterData& grandmaster = state.status.grandmaster;
   grandmaster.identity = config.port.identity;

@@ -19,7 +19,7 @@ class ReferenceFollower {
  public:
   /// Returns true if the oscillator may have been steered or stepped since the previous lease.
   bool set_lease(MonotonicTime now, const ReferenceLease& lease);
-  [[nodiscard]] TimeState evaluate(Instant now, const NodeConfig& config);
+  [[nodiscard]] TimeState decide_state(Instant now, const NodeConfig& config);
 
  private:
   ReferenceLease lease_;

@@ -20,11 +20,11 @@ class LoopGuard {
   /// A quiet relay neither follows a parent nor answers a client.
   [[nodiscard]] bool is_quiet(MonotonicTime now) const { return now < quiet_end_; }
 
-  [[nodiscard]] bool permits(const Label& offered) const { return offered.is_above(label_); }
+  [[nodiscard]] bool permits_label(const Label& offered) const { return offered.is_above(label_); }
 
   /// Takes the label below `offered`, which must come from the only parent with an edge.
-  void advance(const Label& offered) {
-    if (permits(offered) && offered.hop_count < Label{}.hop_count) {
+  void advance_label(const Label& offered) {
+    if (permits_label(offered) && offered.hop_count < Label{}.hop_count) {
       label_ = {offered.origin_time, static_cast<std::uint16_t>(offered.hop_count + 1)};
     }
   }

@@ -13,7 +13,7 @@ double multiply_rates(double first_ppb, double second_ppb) {
   return first_ppb + second_ppb + first_ppb * second_ppb * kPpb;
 }
 
-bool do_intervals_overlap(const TimeMap& base, const TimeMap& aligned) {
+bool have_overlapping_intervals(const TimeMap& base, const TimeMap& aligned) {
   return base.error_ns.overlaps(aligned.error_ns) &&
          base.slow_rate_ppb.overlaps(aligned.slow_rate_ppb);
 }
@@ -57,13 +57,13 @@ TimeMap align_map(const TimeMap& base, const TimeMap& other) {
 }
 
 bool are_consistent(const TimeMap& first, const TimeMap& second) {
-  return do_intervals_overlap(first, align_map(first, second));
+  return have_overlapping_intervals(first, align_map(first, second));
 }
 
 bool are_distinct(const TimeMap& first, const TimeMap& second) {
   const TimeMap aligned = align_map(first, second);
   const double offset_ns = to_nanoseconds(second.compute_estimate(first.anchor) - first.estimate);
-  return !do_intervals_overlap(first, aligned) ||
+  return !have_overlapping_intervals(first, aligned) ||
          (!aligned.error_ns.contains(0) && !first.error_ns.contains(offset_ns));
 }
 
@@ -77,7 +77,7 @@ TimeMap compute_hull(const TimeMap& base, const TimeMap& other) {
 
 TimeMap merge_maps(const TimeMap& base, const TimeMap& other) {
   const TimeMap aligned = align_map(base, other);
-  if (!do_intervals_overlap(base, aligned)) return compute_hull(base, other);
+  if (!have_overlapping_intervals(base, aligned)) return compute_hull(base, other);
   const Interval error_ns = base.error_ns.intersect(aligned.error_ns);
   const double offset_ns = to_nanoseconds(other.compute_estimate(base.anchor) - base.estimate);
   const Duration correction = round_to_duration(

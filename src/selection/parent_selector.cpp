@@ -123,7 +123,7 @@ bool ParentSelector::is_permitted(MonotonicTime now, const Source& source) const
   const ParentReply& reply = source.get_reply();
   // A grandmaster has no parent, so an edge to it closes no cycle.
   return now < reply.get_edge_expiry() &&
-         (!is_relay_ || reply.is_grandmaster() || loop_guard_.permits(reply.status.label));
+         (!is_relay_ || reply.is_grandmaster() || loop_guard_.permits_label(reply.status.label));
 }
 
 void ParentSelector::hold_label_for(MonotonicTime now, Source& candidate) {
@@ -145,7 +145,8 @@ void ParentSelector::advance_label(MonotonicTime now, ReferenceTime latest_time)
     reset_label(now);
   } else if (active_ != nullptr && now >= label_hold_end_) {
     const Label& offered = active_->get_reply().status.label;
-    if (offered.origin_time <= latest_time + kLabelLeadTolerance) loop_guard_.advance(offered);
+    if (offered.origin_time <= latest_time + kLabelLeadTolerance)
+      loop_guard_.advance_label(offered);
   }
 }
 

@@ -16,14 +16,6 @@ constexpr Duration kRelockHorizon = 5s;
 constexpr Duration kMinGrandmasterCheckDuration = 2s;
 /// The uncertainty of an estimated rate, in standard deviations.
 constexpr double kRateSigmaCount = 4;
-/// Two ends of a faulty oscillator's links detect the fault within about one burst of each other.
-constexpr Duration kDetectionSkew = 20s;
-/// A parent whose oscillator is ramping retracts its intervals more often than this.
-constexpr Duration kStableDisputeDuration = 10s;
-/// A burst can delay the proof of a fault, so a grandmaster is disputed on a suspicion of this age.
-/// An older one is taken for a change of the path.
-constexpr Interval kSuspicionDisputeWindowS{0.5, 20};
-
 /// A one-way standing queue puts the truth at one end of the offer, far from its estimate.
 bool rules_out_standing_queue(const TimeMap& held, const TimeMap& offer) {
   const double limit_ns = std::min(-offer.error_ns.low, offer.error_ns.high) * 3 / 4;
@@ -34,8 +26,8 @@ bool rules_out_standing_queue(const TimeMap& held, const TimeMap& offer) {
 
 }  // namespace
 
-bool Source::measure(Instant now, const OscillatorLimits& local_limits, const HeldClock& held_clock,
-                     double phase_budget_ns) {
+bool Source::update_offer(Instant now, const OscillatorLimits& local_limits,
+                          const HeldClock& held_clock, double phase_budget_ns) {
   if (session_.get_exchange_count() == exchange_count_) return false;
   exchange_count_ = session_.get_exchange_count();
   chain_expiry_ = std::max(chain_expiry_, get_reply().chain_expiry);
@@ -68,34 +60,8 @@ void Source::compose_offer(const OscillatorLimits& local_limits) {
   floor_margin_ns_ = std::max(link_margin_ns, chain_margin_ns);
 }
 
-bool Source::detect_retraction(MonotonicTime now, const HeldClock& held_clock) {
-  const SourceStatus& status = get_reply().status;
-  const LinkEstimator& estimator = session_.get_estimator().value();
-  const bool was_fault_suspected =
-      std::exchange(is_fault_suspected_, estimator.is_fault_suspected());
-  const std::uint32_t fault_count = estimator.get_oscillator_fault_count();
-  const bool has_link_fault = fault_count > std::exchange(oscillator_fault_count_, fault_count);
-  if (has_link_fault)
-    fault_history_.record_fault(now, link_, get_reply().is_grandmaster() ? &held_clock : nullptr);
-
-  const bool is_new_epoch =
-      status.oscillator_epoch != std::exchange(oscillator_epoch_, status.oscillator_epoch);
-  if (is_new_epoch) {
-    // A restart may have repaired a contradicted grandmaster, so it is judged again.
-    if (fault_history_.is_contradicted()) fault_history_.record_fault(now, link_, &held_clock);
-    is_established_ = false;
-  }
-  const bool has_parent_retracted =
-      status.retraction_count != std::exchange(retraction_count_, status.retraction_count) &&
-      !is_new_epoch;
-  if (has_parent_retracted || is_new_epoch) retraction_time_ = now;
-  const bool is_new_suspicion = is_fault_suspected_ && !was_fault_suspected;
-  if (is_new_suspicion) suspicion_start_ = now;
-  return has_link_fault || has_parent_retracted || is_new_suspicion;
-}
-
-void Source::assess(MonotonicTime now, const HeldClock& held_clock,
-                    const std::optional<TimeMap>& carried_map, double phase_budget_ns) {
+void Source::update_condition(MonotonicTime now, const HeldClock& held_clock,
+                              const std::optional<TimeMap>& carried_map, double phase_budget_ns) {
   if (condition_ != SourceCondition::kUsable) usable_start_ = now;
   if (session_.is_silent()) silence_time_ = now;
   is_grandmaster_contradicted_ = false;
@@ -106,50 +72,13 @@ void Source::assess(MonotonicTime now, const HeldClock& held_clock,
     condition_ = *failure;
     return;
   }
+  decide_dispute(now, held_clock);
   const std::optional<TimeMap>& held_map = held_clock.get_map();
-  const bool is_in_doubt = is_parent_in_doubt(now, held_map);
-  const bool is_contradicted = has_offer_ && held_map && !are_consistent(offer_, *held_map);
-  is_grandmaster_contradicted_ = is_in_doubt && is_contradicted;
-  is_disputed_ = is_in_doubt || is_contradicted || is_reacquiring(now, held_clock) ||
-                 fault_history_.is_suspect(now) || now < dispute_end_ ||
-                 is_grandmaster_suspected(now);
   if (has_offer_ && held_map && !is_disputed_ && rules_out_standing_queue(*held_map, offer_)) {
     session_.verify_floor();
   }
   condition_ = assess_offer(carried_map, phase_budget_ns);
   is_established_ |= get_usable_duration(now) >= kHoldDown;
-}
-
-void Source::mark_disputed(MonotonicTime end_time) {
-  dispute_end_ = std::max(dispute_end_, end_time);
-  is_disputed_ = true;
-  condition_ = std::min(condition_, SourceCondition::kDisputed);
-}
-
-bool Source::is_reacquiring(MonotonicTime now, const HeldClock& held_clock) const {
-  if (!fault_history_.has_fault_since(now - kCommonFaultWindow)) return false;
-  // An offer that agrees only because it is wide does not confirm the held clock.
-  if (!is_precise_) return true;
-  // A relay's offer is displaced until its own upstream link has shown the fault too.
-  return !get_reply().is_grandmaster() &&
-         fault_history_.has_fault_since(now - kUpstreamDetectionDuration) && held_clock.get_map() &&
-         !align_map(offer_, held_clock.get_accepted_map()).error_ns.contains(0);
-}
-
-bool Source::is_grandmaster_suspected(MonotonicTime now) const {
-  return is_fault_suspected_ && get_reply().is_grandmaster() &&
-         kSuspicionDisputeWindowS.contains(to_seconds(now - suspicion_start_));
-}
-
-bool Source::is_parent_in_doubt(MonotonicTime now, const std::optional<TimeMap>& held_map) const {
-  const std::optional<Interval>& disputed_error_ns = get_reply().status.disputed_error_ns;
-  if (!disputed_error_ns) return false;
-  if (!has_offer_ || !held_map || !is_stable(now)) return true;
-  // A parent cannot tell a fault of its only grandmaster from a fault of its own oscillator. It is
-  // the oscillator if this link broke at the same time, or if the two held clocks disagree.
-  const Interval parent_held_error_ns = offer_.error_ns + *disputed_error_ns;
-  return !fault_history_.has_fault_since(retraction_time_ - kDetectionSkew) &&
-         align_map(offer_, *held_map).error_ns.overlaps(parent_held_error_ns);
 }
 
 std::optional<SourceCondition> Source::find_service_failure(MonotonicTime now) const {
@@ -208,39 +137,11 @@ bool Source::is_frequency_checked(const std::optional<TimeMap>& carried_map,
   return difference_ppb.contains(0) && difference_ppb.get_magnitude() <= tolerance_ppb;
 }
 
-bool Source::is_stable(MonotonicTime now) const {
-  return now >= retraction_time_ + kStableDisputeDuration;
-}
-
-bool Source::is_witness(MonotonicTime now) const {
-  return has_offer_ && condition_ >= SourceCondition::kDisputed && !session_.is_silent() &&
-         !get_reply().status.disputed_error_ns && !fault_history_.is_settling(now);
-}
-
-bool Source::contradicts_time(const TimeMap& time) const {
-  TimeMap offer = offer_;
-  if (!is_precise_) {
-    const LinkEstimator& estimator = session_.get_estimator().value();
-    offer.error_ns = offer.error_ns.widen(estimator.get_round_trip_floor_ns().value_or(0) / 2);
-  }
-  return !are_consistent(time, offer);
-}
-
 std::uint32_t Source::find_floor_margin_ns(const TimeMap& time) const {
   const Interval offered_ns = align_map(time, offer_).error_ns;
   const Interval rounded_ns = time.error_ns.widen(1);
   if (!rounded_ns.contains(offered_ns.low) || !rounded_ns.contains(offered_ns.high)) return 0;
   return static_cast<std::uint32_t>(std::min<double>(floor_margin_ns_, UINT32_MAX));
-}
-
-TimeMap Source::cover_objections(const TimeMap& held) const {
-  TimeMap result = fault_history_.cover_checkpoint(held);
-  if (const auto& disputed_error_ns = get_reply().status.disputed_error_ns) {
-    TimeMap parent_held = offer_;
-    parent_held.error_ns = parent_held.error_ns + *disputed_error_ns;
-    result = compute_hull(result, parent_held);
-  }
-  return result;
 }
 
 }  // namespace synctree

@@ -23,16 +23,16 @@ class Source {
   explicit Source(ParentSession session) : session_(std::move(session)) {}
 
   /// Recomputes the offer after new exchanges. Returns true if earlier offers may have been wrong.
-  bool measure(Instant now, const OscillatorLimits& local_limits, const HeldClock& held_clock,
-               double phase_budget_ns);
+  bool update_offer(Instant now, const OscillatorLimits& local_limits, const HeldClock& held_clock,
+                    double phase_budget_ns);
   /// Discards the measurement, because the local oscillator may have jumped.
   void reset_phase() {
     session_.reset_phase();
     has_offer_ = false;
   }
-  /// Decides the condition. `carried_map` is `held_map`, widened by any unresolved dispute.
-  void assess(MonotonicTime now, const HeldClock& held_clock,
-              const std::optional<TimeMap>& carried_map, double phase_budget_ns);
+  /// Decides the condition. `carried_map` is the held map, widened by any unresolved dispute.
+  void update_condition(MonotonicTime now, const HeldClock& held_clock,
+                        const std::optional<TimeMap>& carried_map, double phase_budget_ns);
   /// Disputes the offer until the first assessment at or after `end_time`.
   void mark_disputed(MonotonicTime end_time);
 
@@ -94,6 +94,7 @@ class Source {
  private:
   void compose_offer(const OscillatorLimits& local_limits);
   [[nodiscard]] bool detect_retraction(MonotonicTime now, const HeldClock& held_clock);
+  void decide_dispute(MonotonicTime now, const HeldClock& held_clock);
   [[nodiscard]] bool is_reacquiring(MonotonicTime now, const HeldClock& held_clock) const;
   [[nodiscard]] bool is_grandmaster_suspected(MonotonicTime now) const;
   [[nodiscard]] bool is_parent_in_doubt(MonotonicTime now,

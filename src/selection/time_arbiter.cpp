@@ -57,7 +57,7 @@ void TimeArbiter::assess_sources(Instant now, const SourceList& sources, const S
                                  double phase_budget_ns) {
   bool must_fall_back = false;
   for (const auto& source : sources) {
-    const bool is_retracted = source->measure(now, limits_, held_clock_, phase_budget_ns);
+    const bool is_retracted = source->update_offer(now, limits_, held_clock_, phase_budget_ns);
     if (is_dispute_restored_ && dispute_ && source->has_offer() &&
         source->get_reply().identity.clock_identity == dispute_->grandmaster) {
       source->get_fault_history().restore_dispute(now.monotonic, *dispute_, limits_);
@@ -78,7 +78,7 @@ void TimeArbiter::assess_sources(Instant now, const SourceList& sources, const S
   if (carried_map && unresolved_time_)
     carried_map = cover_unresolved_time(carried_map->extrapolate(now.oscillator));
   for (const auto& source : sources) {
-    source->assess(now.monotonic, held_clock_, carried_map, phase_budget_ns);
+    source->update_condition(now.monotonic, held_clock_, carried_map, phase_budget_ns);
   }
   cross_check_sources(now.monotonic, sources);
   if (const Source* overruling =

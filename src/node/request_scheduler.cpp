@@ -1,0 +1,62 @@
+#include "node/request_scheduler.hpp"
+
+#include <algorithm>
+
+namespace synctree {
+namespace {
+
+// Shares of the active rate for all standbys together. With the probes, they stay within 25% for
+// a radio and 100% for a relay.
+constexpr double kRadioStandbyShare = 0.1875;
+constexpr double kRelayStandbyShare = 0.9;
+/// Time for two exchanges at a standby's rate, which show whether a known link is still usable.
+constexpr Duration kTrialDuration = 1s;
+constexpr int kProbedStandbyCount = 2;
+constexpr double kExchangesBetweenProbes = 56;
+
+}  // namespace
+
+void RequestScheduler::send_requests(MonotonicTime now, Duration tick_period, const Source& primary,
+                                     bool has_working_parent) {
+  if (primary.get_session().get_unanswered_count() >= 2) probe_standbys(now, primary);
+
+  const bool is_relay = config_.role == Role::kRelay;
+  const double standby_rate_hz = config_.rate_hz *
+                                 (is_relay ? kRelayStandbyShare : kRadioStandbyShare) /
+                                 static_cast<double>(std::max<std::size_t>(sources_.size() - 1, 1));
+  for (const auto& source : sources_) {
+    ParentSession& session = source->get_session();
+    const bool is_primary = source.get() == &primary;
+    // A full server admits an active client in place of a standby. So a node without a working
+    // parent asks as an active client wherever it has no grant, and stays one for a trial.
+    const bool is_standby =
+        !is_primary &&
+        (has_working_parent || session.get_grant_client().get_grant_age(now) > kTrialDuration);
+    session.send_requests(now, tick_period,
+                          {.rate_hz = is_primary ? config_.rate_hz : standby_rate_hz,
+                           .grant_duration = config_.grant_duration,
+                           .session = {is_relay, is_standby, session.get_config().short_exchange}});
+    replacement_time_ = std::min(replacement_time_, session.get_replacement_time());
+  }
+}
+
+void RequestScheduler::send_replacements(MonotonicTime now) {
+  replacement_time_ = MonotonicTime::max();
+  for (const auto& source : sources_) {
+    source->get_session().send_replacement(now);
+    replacement_time_ = std::min(replacement_time_, source->get_session().get_replacement_time());
+  }
+}
+
+void RequestScheduler::probe_standbys(MonotonicTime now, const Source& primary) {
+  if (now < next_probe_time_) return;
+  next_probe_time_ = now + round_to_duration(1e9 * kExchangesBetweenProbes / config_.rate_hz);
+  int probe_count = 0;
+  for (const auto& source : sources_) {
+    if (source.get() != &primary && source->is_available() && probe_count++ < kProbedStandbyCount) {
+      source->get_session().request_probe();
+    }
+  }
+}
+
+}  // namespace synctree
