@@ -53,12 +53,25 @@ bool is_outvoted(MonotonicTime now, const Source& source, const SourceList& sour
          });
 }
 
+/// Returns whether the narrower `witness` sides with `held_map` against the estimate of `source`.
+bool refutes_estimate(const Source& witness, const Source& source, const TimeMap& held_map) {
+  const TimeMap& time = witness.get_time();
+  return witness.get_condition() == SourceCondition::kUsable &&
+         witness.get_bound_ns() < source.get_bound_ns() &&
+         !contains_estimate(time, source.get_time()) &&
+         contains_estimate(time, held_map.extrapolate(time.anchor));
+}
+
 }  // namespace
 
-void cross_check_sources(MonotonicTime now, const SourceList& sources) {
+void cross_check_sources(MonotonicTime now, const SourceList& sources,
+                         const std::optional<TimeMap>& held_map) {
   for (const auto& source : sources) {
     if (!source->is_available()) continue;
-    for (const auto& other : sources) share_dispute(now, *other, *source);
+    for (const auto& other : sources) {
+      share_dispute(now, *other, *source);
+      if (held_map && refutes_estimate(*other, *source, *held_map)) source->mark_refuted(now);
+    }
     if (is_outvoted(now, *source, sources)) source->mark_disputed(now);
   }
 }

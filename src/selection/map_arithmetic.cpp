@@ -60,6 +60,10 @@ bool are_consistent(const TimeMap& first, const TimeMap& second) {
   return have_overlapping_intervals(first, align_map(first, second));
 }
 
+bool contains_estimate(const TimeMap& map, const TimeMap& other) {
+  return align_map(other, map).error_ns.contains(0);
+}
+
 bool are_distinct(const TimeMap& first, const TimeMap& second) {
   const TimeMap aligned = align_map(first, second);
   const double offset_ns = to_nanoseconds(second.compute_estimate(first.anchor) - first.estimate);

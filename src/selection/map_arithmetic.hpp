@@ -22,6 +22,9 @@ namespace synctree {
 /// Returns whether both maps can be true: their phase and their rate intervals overlap.
 [[nodiscard]] bool are_consistent(const TimeMap& first, const TimeMap& second);
 
+/// Returns whether the phase interval of `map` contains the estimate of `other` at its anchor.
+[[nodiscard]] bool contains_estimate(const TimeMap& map, const TimeMap& other);
+
 /// Returns whether the maps are inconsistent, or each phase interval excludes the other estimate.
 /// The constant errors of one link cancel, so this shows a move between two of its maps.
 [[nodiscard]] bool are_distinct(const TimeMap& first, const TimeMap& second);

@@ -32,7 +32,8 @@ auto compute_service_level(MonotonicTime now, const Source& source) {
   // A carried interval only grows.
   const bool has_own_bound =
       source.get_condition() == SourceCondition::kUsable && source.is_precise();
-  return std::tuple{source.get_condition(), is_responding, has_lease, is_staying, has_own_bound};
+  return std::tuple{source.get_condition(), is_responding,       has_lease, is_staying,
+                    has_own_bound,          !source.is_refuted()};
 }
 
 /// Returns a value that is smaller for a preferred source: G.8275.2's alternate BMCA, after
@@ -88,7 +89,7 @@ struct Comparison {
     const double max_bound_ratio =
         1 + to_seconds(usable_duration) / to_seconds(kBoundToleranceTime);
     return (std::is_lt(rank_order) || (std::is_eq(rank_order) && precedes_incumbent)) &&
-           usable_duration >= kHoldDown && !candidate.was_silent_since(now - kHoldDown) &&
+           usable_duration >= kHoldDown && !candidate.was_demoted_since(now - kHoldDown) &&
            candidate.get_bound_ns() <= max_bound_ratio * incumbent.get_bound_ns() &&
            are_consistent(candidate.get_time(), incumbent.get_time());
   }

@@ -63,8 +63,8 @@ void Source::compose_offer(const OscillatorLimits& local_limits) {
 void Source::update_condition(MonotonicTime now, const HeldClock& held_clock,
                               const std::optional<TimeMap>& carried_map, double phase_budget_ns) {
   if (condition_ != SourceCondition::kUsable) usable_start_ = now;
-  if (session_.is_silent()) silence_time_ = now;
-  is_grandmaster_contradicted_ = false;
+  if (session_.is_silent()) demotion_time_ = now;
+  is_grandmaster_contradicted_ = is_refuted_ = false;
   is_precise_ = has_offer_ && get_bound_ns() <= phase_budget_ns;
   permits_carrying_ = has_offer_ && !is_fault_suspected_ &&
                       get_reply().status.time.error_ns.get_magnitude() <= phase_budget_ns;

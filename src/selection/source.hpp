@@ -35,6 +35,11 @@ class Source {
                         const std::optional<TimeMap>& carried_map, double phase_budget_ns);
   /// Disputes the offer until the first assessment at or after `end_time`.
   void mark_disputed(MonotonicTime end_time);
+  /// Ranks the source below other usable ones until the next assessment.
+  void mark_refuted(MonotonicTime now) {
+    is_refuted_ = true;
+    demotion_time_ = now;
+  }
 
   [[nodiscard]] ParentSession& get_session() { return session_; }
   [[nodiscard]] const ParentSession& get_session() const { return session_; }
@@ -72,7 +77,9 @@ class Source {
   [[nodiscard]] Duration get_usable_duration(MonotonicTime now) const {
     return condition_ == SourceCondition::kUsable ? now - usable_start_ : Duration{};
   }
-  [[nodiscard]] bool was_silent_since(MonotonicTime time) const { return silence_time_ > time; }
+  [[nodiscard]] bool is_refuted() const { return is_refuted_; }
+  /// Returns whether the source has been silent or refuted after `time`.
+  [[nodiscard]] bool was_demoted_since(MonotonicTime time) const { return demotion_time_ > time; }
   /// Returns whether the source has outlasted the hold-down since its oscillator epoch began.
   [[nodiscard]] bool is_established() const { return is_established_; }
 
@@ -111,6 +118,7 @@ class Source {
   bool is_precise_ = false;
   bool permits_carrying_ = false;
   bool is_disputed_ = false;
+  bool is_refuted_ = false;
   bool is_grandmaster_contradicted_ = false;
   bool is_established_ = false;
   bool is_fault_suspected_ = false;
@@ -119,7 +127,7 @@ class Source {
   std::uint32_t oscillator_epoch_ = 0;
   std::uint64_t exchange_count_ = 0;
   MonotonicTime usable_start_;
-  MonotonicTime silence_time_ = MonotonicTime::min();
+  MonotonicTime demotion_time_ = MonotonicTime::min();
   MonotonicTime retraction_time_;
   MonotonicTime suspicion_start_;
   MonotonicTime chain_expiry_ = MonotonicTime::min();  ///< The latest of any reply.

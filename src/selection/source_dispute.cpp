@@ -67,7 +67,7 @@ bool Source::is_reacquiring(MonotonicTime now, const HeldClock& held_clock) cons
   // A relay's offer is displaced until its own upstream link has shown the fault too.
   return !get_reply().is_grandmaster() &&
          fault_history_.has_fault_since(now - kUpstreamDetectionDuration) && held_clock.get_map() &&
-         !align_map(offer_, held_clock.get_accepted_map()).error_ns.contains(0);
+         !contains_estimate(held_clock.get_accepted_map(), offer_);
 }
 
 bool Source::is_grandmaster_suspected(MonotonicTime now) const {
