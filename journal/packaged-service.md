@@ -35,3 +35,10 @@ absent interface, and `RestartPreventExitStatus` does not apply to it.
 
 - The first image did not boot, because its initramfs lacked the virtio disk driver.
 - The test script first waited for `multi-user.target`, which was waiting for the script.
+
+## Upgrade from 0.1.0
+
+`SYNCTREE_PREVIOUS_PACKAGES=DIR ./run test system` installs older packages first. With those of
+0.1.0, the new `synctreectl` and `libsynctree` read the old daemon, and the new daemon continued its
+page in holdover. Separately, chains of four daemons of alternating versions locked, and again after
+each swapped its version: signed and unsigned, with both exchanges (`run`, loopback).

@@ -145,9 +145,13 @@ std::size_t get_first_tlv_offset(const Message& message) {
 
 /// Returns whether a TLV of `type` is still well-formed when shortened to `value_size` bytes.
 bool allows_shorter_value(std::uint16_t type, std::size_t value_size) {
+  // The status item of version 0.1, which is longer than every other item.
+  constexpr std::size_t kMinStatusValueSize = layout::kExtensionHeaderSize + 148;
   if (type == layout::kPathTraceTlv) return value_size % sizeof(ClockIdentity) == 0;
-  return value_size % 2 == 0 && (type == layout::kFirstPropagatedTlv ||
-                                 (type == layout::kManagementTlv && value_size >= 2));
+  return value_size % 2 == 0 &&
+         (type == layout::kFirstPropagatedTlv ||
+          (type == layout::kExtensionTlv && value_size >= kMinStatusValueSize) ||
+          (type == layout::kManagementTlv && value_size >= 2));
 }
 
 TEST(TruncationFaults, EveryTlvIsCheckedAtEveryConsistentLength) {

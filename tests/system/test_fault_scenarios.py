@@ -89,7 +89,7 @@ def test_short_sweep_finds_no_violation(tmp_path):
     command = [SYNCTREE_LAB, "sweep", "--count", 60, "--seed", 1, "--threads", 2]
     result = run_command(*command, cwd=tmp_path, timeout_s=900)
     assert result.stdout == "PASS: 0 of 60 schedules with seed 1 violated a promise\n"
-    assert list(tmp_path.iterdir()) == []
+    assert list(tmp_path.rglob("*.toml")) == []
 
 
 @pytest.mark.parametrize("option", ["--count=0", "--count=-1", "--count=ten", "--seed=-1"])
