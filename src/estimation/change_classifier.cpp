@@ -22,6 +22,8 @@ constexpr double kRecentPeriodS = 4;
 constexpr double kAcceptableMarginNs = 1500;
 /// Waiting for a sharper fit does not pay once the held interval is this many margins wide.
 constexpr double kMaxHoldoverRatio = 4;
+/// Within minutes, pooling narrows the margin of one window by at most this ratio.
+constexpr double kMaxPoolingGain = 20;
 /// A decision waits for the end of a ramp until the held interval has grown by this much.
 constexpr double kMaxRampHoldoverNs = 6000;
 /// A burst may hide up to two thirds of a lowered envelope's shift.
@@ -42,8 +44,11 @@ bool is_as_good_as_holdover(const ChangeEvidence& evidence, const EnvelopeFit& f
 }
 
 bool is_route_resolved(const ChangeEvidence& evidence, const EnvelopeFit& fit, double shift_ns) {
-  if (!is_as_good_as_holdover(evidence, fit))
-    return evidence.now_s - evidence.onset_s > kBurstTimeoutS;
+  if (!is_as_good_as_holdover(evidence, fit)) {
+    // Pooled windows may still reach a margin that no single window does.
+    return evidence.now_s - evidence.onset_s > kBurstTimeoutS &&
+           fit.get_margin_ns() < kMaxPoolingGain * evidence.holdover_ns;
+  }
   return fit.get_margin_ns() < shift_ns || is_decision_due(evidence, fit);
 }
 
@@ -126,7 +131,9 @@ std::optional<Change> classify_moved_floor(const ChangeEvidence& evidence, const
   }
   if (!held_fit || !is_route_resolved(evidence, *held_fit, floor_shift_ns)) return {};
   if (may_be_curved && shift.size_ns > floor_shift_ns) return fault;
-  if (evidence.is_oscillator_faulty && held_fit->get_margin_ns() >= floor_shift_ns) return fault;
+  if (evidence.is_oscillator_faulty &&
+      held_fit->get_margin_ns() >= std::max(floor_shift_ns, kAcceptableMarginNs))
+    return fault;
   return Change{ChangeKind::kRoute, *held_fit, FitRate::kHeld};
 }
 

@@ -102,7 +102,11 @@ void PhaseTracker::start_diagnosis(double onset_s, Trigger trigger) {
   history_start_s_ = onset_s;
   if (is_route_changing_) {
     // A longer delay only weakens a constraint, so the polygon and the history stay valid.
-    confirmed_checkpoint_.box = polygon_.compute_box(onset_s);
+    const PhaseBox box = polygon_.compute_box(onset_s);
+    if (box.extrapolate(now_s_, limits_).phase_ns.get_width() <
+        compute_trusted_box(now_s_).phase_ns.get_width()) {
+      confirmed_checkpoint_.box = box;
+    }
     return;
   }
   now_s_ = check_s_ = onset_s;
@@ -119,8 +123,12 @@ EnvelopeFilter PhaseTracker::select_held_filter(const EnvelopeFilter& recent) co
 }
 
 void PhaseTracker::diagnose_sample(Direction direction, Sample sample) {
-  // Only a step of the local oscillator takes time back this far.
-  if (sample.time_s < now_s_ - kMaxReorderingS) {
+  // A step of the local oscillator takes time back and moves the delay alike. A late sample does
+  // not.
+  const double residual_ns =
+      sample.delay_ns - envelopes_.get_filter().compute_envelope(direction, sample.time_s);
+  if (sample.time_s < now_s_ - kMaxReorderingS &&
+      std::abs(residual_ns) > kMaxReorderingS * 1e9 / 2) {
     start_diagnosis(sample.time_s, Trigger::kEmptyPolygon);
   }
   if (sample.time_s > now_s_ + kMaxDiagnosisGapS) history_start_s_ = sample.time_s;
@@ -257,6 +265,7 @@ bool PhaseTracker::transfer_phase_to_route(const Change& change) {
                               : envelopes_.compute_phase(now_s_, path_);
   path_.change_route(
       fit, {phase_ns, box.phase_ns.compute_hull(Interval{phase_ns, phase_ns}.widen(noise_ns_))});
+  if (!is_settled) path_.set_floor_verified(false);
   if (change.rate == FitRate::kHeld) {
     envelopes_.change_route(
         fit, history_, path_.is_symmetric() && is_settled ? std::optional(phase_ns) : std::nullopt);

@@ -34,9 +34,10 @@ class PathModel {
   [[nodiscard]] bool has_queue_changed_direction(const EnvelopeFit& fit, Interval phase_ns) const;
   [[nodiscard]] bool has_changed_route() const { return first_floor_.has_value(); }
   /// Returns true if the first floor was learned during a ramp of delay or frequency, or from a
-  /// bad timestamp: `fit` is above it and much sharper.
+  /// bad timestamp: `fit` is above it and much sharper. No constraint rests on it if the round
+  /// trip is declared.
   [[nodiscard]] bool is_superseded_by(const EnvelopeFit& fit) const {
-    return !first_floor_ && floor_.is_below(fit) &&
+    return !first_floor_ && !declared_.min_round_trip_ns && floor_.is_below(fit) &&
            margin_ns_ > std::max(2 * fit.get_margin_ns(), floor_.compute_shift(fit) / 2);
   }
   [[nodiscard]] bool is_symmetric() const { return !calibration_; }

@@ -21,6 +21,8 @@ constexpr std::size_t kWindowSampleCount = SampleHistory::kCapacity - 10;
 constexpr std::uint32_t kCheckSampleCount = 6;
 /// Of a gap between samples, no more than this counts as observation of the route.
 constexpr double kMaxCheckGapS = 3;
+/// Over a fallen floor, fewer samples can all land near the envelope by chance.
+constexpr int kMinConfirmationCount = 5;
 /// A checkpoint counts as confirmed after this long, by when a moving floor has shown itself.
 constexpr double kMaxUnconfirmedS = 18;
 /// A floor that falls by more than this causes outliers, while the filter is up to date.
@@ -112,8 +114,9 @@ Interval PhaseTracker::cover_undetected_changes(const PhaseBox& box) const {
   };
   const double prediction_error_ns =
       compute_growth_since(confirmed_checkpoint_.box.time_s + kUsualCheckpointAgeS);
-  const double max_fall_ns =
-      kMaxUndetectedFallNs + 2 * compute_growth_since(get_common_confirmation_s());
+  const double max_fall_ns = kMaxUndetectedFallNs +
+                             (path_.has_changed_route() ? path_.get_margin_ns() : 0) +
+                             2 * compute_growth_since(get_common_confirmation_s());
   return phase_ns
       .compute_hull(compute_range(confirmed_checkpoint_.filter).widen(prediction_error_ns))
       .intersect(phase_ns.widen(max_fall_ns));
@@ -217,8 +220,13 @@ void PhaseTracker::save_checkpoint() {
       now_s_ - get_common_confirmation_s() >= kWindowS) {
     envelopes_.correct_with_box(box, path_);
   }
-  if (std::max(get_common_confirmation_s(), now_s_ - kMaxUnconfirmedS) >
-      pending_checkpoint_.box.time_s + kCheckpointPeriodS) {
+  const double due_s = pending_checkpoint_.box.time_s + kCheckpointPeriodS;
+  const bool is_confirmed = std::ranges::all_of(gates_, [&](const SampleGate& gate) {
+    return gate.get_confirmation_s() > due_s &&
+           gate.get_confirmation_count() >= kMinConfirmationCount;
+  });
+  if (is_confirmed || now_s_ > due_s + kMaxUnconfirmedS) {
+    for (SampleGate& gate : gates_) gate.reset_confirmation_count();
     confirmed_checkpoint_ = std::exchange(pending_checkpoint_, {envelopes_.get_filter(), box});
   }
   checkpoint_s_ = now_s_;

@@ -5,6 +5,8 @@ namespace {
 
 /// Timestamp noise alone produces a margin of up to this multiple of its limit.
 constexpr double kResolvedMarginFactor = 2;
+/// On a steady link, one window is at best twice as sharp as all windows together.
+constexpr double kSharperWindowRatio = 2.3;
 
 }  // namespace
 
@@ -89,8 +91,12 @@ bool RoundTripFloor::has_fallen(const EnvelopeFit& fit) const {
 }
 
 bool RoundTripFloor::is_below(const EnvelopeFit& fit) const {
-  return range_ns_ && fit.get_round_trip_ns() - fit.get_margin_ns() > range_ns_->low &&
-         compute_shift(fit) > fit.get_margin_ns() * 3 / 4 + curvature_ns_ + 2 * noise_ns_;
+  const double margin_ns = fit.get_margin_ns();
+  if (!range_ns_ || fit.get_round_trip_ns() - margin_ns <= range_ns_->low) return false;
+  // A brief shorter route, or curved phase across a gap, inflates the pooled margin for good.
+  const bool is_much_sharper = kSharperWindowRatio * margin_ns < range_ns_->get_width();
+  return compute_shift(fit) - 2 * noise_ns_ >
+         (is_much_sharper ? fit.get_tolerance_ns() : margin_ns * 3 / 4 + curvature_ns_);
 }
 
 }  // namespace synctree::estimation

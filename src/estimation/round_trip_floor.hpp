@@ -44,7 +44,7 @@ class RoundTripFloor {
   [[nodiscard]] bool is_above(const EnvelopeFit& fit) const;
   /// Like `is_above`, but also allows for curved phase within the window of `fit`.
   [[nodiscard]] bool has_fallen(const EnvelopeFit& fit) const;
-  /// Returns true if the floor under `fit` is higher than this one, even with its margin.
+  /// Returns true if the floor under `fit` is probably higher, and its lower limit is higher.
   [[nodiscard]] bool is_below(const EnvelopeFit& fit) const;
 
   [[nodiscard]] bool has_moved(const EnvelopeFit& fit) const {

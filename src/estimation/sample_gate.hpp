@@ -34,10 +34,12 @@ class SampleGate {
                                    const ResidualLimits& limits) {
     if (limits.is_confirmation(residual_ns)) {
       confirmation_s_ = std::max(confirmation_s_, sample.time_s);
+      ++confirmation_count_;
       if (probation_count_ > 0) --probation_count_;
     }
     // A single sample that is almost an outlier must not drag the polygon or the filter.
     const double excess_ns = limits.get_least_likely_ns() - residual_ns;
+    if (excess_ns > 0) confirmation_count_ = 0;
     if (excess_ns > 0 &&
         std::abs(sample.time_s - std::exchange(unlikely_s_, sample.time_s)) > kIsolationS) {
       sample.delay_ns += excess_ns;
@@ -52,10 +54,16 @@ class SampleGate {
   }
 
   /// Records an outlier. Returns true if it follows another too closely to be a bad timestamp.
-  bool add_outlier() { return std::exchange(probation_count_, kProbationCount) > 0; }
+  bool add_outlier() {
+    confirmation_count_ = 0;
+    return std::exchange(probation_count_, kProbationCount) > 0;
+  }
 
   /// Returns the time of the last sample near the envelope.
   [[nodiscard]] double get_confirmation_s() const { return confirmation_s_; }
+  /// Returns the number of such samples since the last low sample or reset.
+  [[nodiscard]] int get_confirmation_count() const { return confirmation_count_; }
+  void reset_confirmation_count() { confirmation_count_ = 0; }
 
  private:
   /// The other samples of a group add no accuracy; see journal/phase-filter.md.
@@ -66,6 +74,7 @@ class SampleGate {
 
   int group_size_ = 0;
   int probation_count_ = 0;
+  int confirmation_count_ = 0;
   Sample lowest_;
   double lowest_residual_ns_ = 0;
   double unlikely_s_ = 0;  ///< The time of the last sample that was almost an outlier.

@@ -182,6 +182,16 @@ TEST_F(LinkEstimatorTest, RouteChangeBeforeAGapIsNoOscillatorFault) {
   EXPECT_EQ(estimator.get_oscillator_fault_count(), 0);
 }
 
+TEST_F(LinkEstimatorTest, LateSampleDuringADiagnosisIsNoOscillatorFault) {
+  run_exchanges(60s);
+  floor_ns -= 20'000;
+  run_exchanges(200ms);
+  floor_ns += 20'000;
+  send_downstream(now - 4s);
+  EXPECT_EQ(run_exchanges(30s), 0);
+  EXPECT_EQ(estimator.get_oscillator_fault_count(), 0);
+}
+
 TEST_F(LinkEstimatorTest, IsolatedBadTimestampCostsOnlyItsSample) {
   run_exchanges(60s);
   for (const Duration error : std::initializer_list<Duration>{60ns, 300ns, 20us, 50ms, 1s, 1h}) {
