@@ -18,7 +18,7 @@ bool has_narrower_witness(MonotonicTime now, const Source& source, const SourceL
 /// The local oscillator rules out a source whose link broke, or is suspected to have, while the
 /// active link did not. It cannot judge a slow divergence.
 bool is_ruled_out_by_link(MonotonicTime now, const Source& source, const Source& active) {
-  return (source.is_fault_suspected() && !active.is_fault_suspected()) ||
+  return (source.has_open_suspicion() && !active.is_fault_suspected()) ||
          source.get_fault_history().has_fault_since(
              std::max(active.get_fault_history().get_fault_time(), now - kDistrustDuration));
 }

@@ -66,6 +66,7 @@ void Source::update_condition(MonotonicTime now, const HeldClock& held_clock,
   if (session_.is_silent()) demotion_time_ = now;
   is_grandmaster_contradicted_ = is_refuted_ = false;
   is_precise_ = has_offer_ && get_bound_ns() <= phase_budget_ns;
+  has_open_suspicion_ = is_fault_suspected_ || (has_open_suspicion_ && !is_precise_);
   permits_carrying_ = has_offer_ && !is_fault_suspected_ &&
                       get_reply().status.time.error_ns.get_magnitude() <= phase_budget_ns;
   if (const auto failure = find_service_failure(now)) {

@@ -74,6 +74,8 @@ class Source {
   }
   /// Returns whether the offer is widened to cover an unconfirmed fault of the link.
   [[nodiscard]] bool is_fault_suspected() const { return is_fault_suspected_; }
+  /// Returns whether the link has given no precise offer since it was last suspected.
+  [[nodiscard]] bool has_open_suspicion() const { return has_open_suspicion_; }
   [[nodiscard]] Duration get_usable_duration(MonotonicTime now) const {
     return condition_ == SourceCondition::kUsable ? now - usable_start_ : Duration{};
   }
@@ -122,6 +124,7 @@ class Source {
   bool is_grandmaster_contradicted_ = false;
   bool is_established_ = false;
   bool is_fault_suspected_ = false;
+  bool has_open_suspicion_ = false;
   std::uint8_t retraction_count_ = 0;
   std::uint32_t oscillator_fault_count_ = 0;
   std::uint32_t oscillator_epoch_ = 0;
