@@ -40,6 +40,10 @@ pass a 16 Hz active parent's.
 | A lease survives the end of a dispute | Sweep seed 1, schedule 71: locked for 63 ms on a lease from the stepped grandmaster | The end of a dispute revokes the lease |
 | A pause keeps the edge | Sweep seed 22, schedule 821: a resumed relay passed on a lease issued during its own pause; radios were locked 0.3 s too long | A gap of 200 ms between renewals starts a new edge |
 | Any lease is carried to a new parent | Schedule 872: locked for 0.19 s on the lease of a faulty, unchecked grandmaster | Only a usable source's lease is carried |
+| An edge starts 15 ms after the choice of parent | A second change within 15 ms delays the page. Subtrees were locked to the new grandmaster 8 ms early | The edge starts again while the committed record names another parent or grandmaster |
+| Clients hear of a new grandmaster at once | `sweep-141-8064`: a child published it 4 ms before its parent | Replies name the grandmaster of the committed record |
+| A usable source is a trusted one | With one of three grandmasters wrong at boot, 16 of 77 runs published its name for 30 ms | A lease from a time of conflict is not carried. The three revocation rules became one, on `SourceTrust` |
+| A silence does not restart the hold-down | 38 changes of parent in 100 s at 70% loss | It does: 22 |
 | 8 outstanding requests | No lock at 128 Hz over a 70 ms round trip | The ring covers 250 ms |
 
 ## Measured behaviour

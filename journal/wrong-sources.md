@@ -51,6 +51,49 @@ Sweeps with seeds 3 to 12 then found these. After the last fix, seed 13 passed 2
 | Radios locked 6.5 µs off; the previous fix exposed it | They overruled a ramping parent's dispute between two of its faults | The parent must not have retracted for 10 s |
 | A restarted child stayed in its parent's dispute | It had lost the memory of its own link fault | The parent sends its held side by itself, and a child whose held clock excludes that side overrules it |
 
+## Small faults, and the end of a fault
+
+The sweep draws no ramp below 20 ppb/s, no step below 10 µs or 300 ppb, and no silent fault before
+150 s. An independent set of scenario families did, and found wrong answers at ordinary sizes. All
+figures are `simulate`. Of 1,240 runs of those families for each of three seed ranges, the count of
+failures is the measure below, unless a row gives its own.
+
+The common cause: the code knew when a link broke, but not what a second break meant. It treated
+each one as the possible end of the fault, and checked the offer against the oldest checkpoint only.
+
+| Symptom | Cause | Fix | Gain by itself |
+|---|---|---|---|
+| The tree locked 7 µs off to its only grandmaster, ramping at 2 to 5 ppb/s | A second fault ended the refusal, and the oldest checkpoint was from the first lock, 250 ppb wide | An incident tracks the link's displacement. Only a fault that halves it is the end | `accuracy` in 12 of 120 lone-grandmaster ramps, then 0 |
+| Re-lock 12 to 19 s after an undo | The undo counted as a repeated fault | A reverting fault has 3 s of probation | 3 to 7 s plus the slew |
+| Holdover for an hour after a ramp of 0.2 to 2 ppb/s | The node followed the ramp, saw only its end, and refused that | The end of a ramp moves rate and phase back to an older checkpoint; a new step moves only one of them | 16 saved failures to 0. No false acceptance in 1,200 runs of lasting 1 to 3 µs and 300 to 500 ppb steps, with 9 direct children each |
+| Bounds of 25 to 50 µs on any suspicion in the first 2 minutes | The fallback checkpoint was the first lock | The checkpoint period grows with the history's age | Not measured alone |
+| Locked for 10 to 19 s below a grandmaster that stepped by 1 to 2 µs or 300 ppb | A burst or jitter delayed the proof, though the link was suspected within 4 s | A suspected grandmaster is disputed for up to 20 s | 39 saved failures to 14 with a 2 s delay. No false dispute in 192 h of chain-9, with 2 s or the chosen 0.5 s |
+| A 300 ns step was adopted after the probation | Both intervals include the same constant errors | Two maps of one link differ if each excludes the other's estimate | Refused on fibre, still adopted on wider links |
+| Radios left a disputing relay for a wide link to the same grandmaster | Each source was judged alone | A dispute is shared among the sources of one grandmaster | `sweep-22-1328` |
+| Radios returned to a preferred grandmaster just after its step, on a link too poor to show it | The offer was wide, so it overlapped everything | A narrower source that sides with the held clock demotes it | `sweep-102-2337` on 200 seeds: 155 failures to 3 |
+| A subtree stayed locked below a relay whose parent was 95 µs wide | The relay carried its interval past the parent's widening | One rule, `permits_carrying`, for the condition and the time | `sweep-5-1735` |
+| Locked 86 µs off | An 86 µs wide offer counted as the second witness | A witness must be precise, or contradict the held clock | `sweep-121-1186` |
+| No first lock with a wrong preferred grandmaster and two right ones | The majority counted only for the active source | An outvoted source is disputed | 5 of 77 wrong boots to 0 |
+| Holdover for good beside a standby in a standing queue | Its wide offer rested on a wrong floor | A wide offer objects only beyond its round trip | 6 saved failures to 0 |
+| Errors of 1.0 and 4.2 µs after a relay's undo | The shorter probation accepted the relay's offer before its own upstream link had broken | For 12 s the estimate must lie in the last accepted interval | 56 and 77 ns |
+
+Wrong guesses:
+
+- Guaranteed rate intervals cannot show the end of a slow ramp. The jump is 8 to 13 ppb, and the
+  interval is still 33 ppb wide after 14 s, while the estimate is within 1 ppb. The test uses the
+  converged estimate.
+- The rate estimate lags a ramp badly: 922 ppb against a true 900. The displacement is therefore
+  compared with its sign, not as a magnitude.
+- Keeping one incident for 30 s after its revert took a new 20 µs step for another revert.
+- Letting the refusal follow the offer only after convergence broke a restored dispute. The first
+  offers after a revert leave no lasting refusal instead.
+- Leaving any suspected link at once: 73 failures against 71. Not kept.
+- A grandmaster's page first grew at the whole declared frequency offset, to cover a loss of
+  reference while its daemon is dead. With the default 100 ppm it left `locked` between two updates.
+  The allowance is now at most 200 ppb.
+- Ending the distrust of a lone grandmaster after 20 s if the gap is small was rejected: it trades
+  time for a wrong answer.
+
 ## What cannot be decided
 
 - A relay that boots while two grandmasters disagree has no evidence for either. It does not lock.
@@ -58,4 +101,7 @@ Sweeps with seeds 3 to 12 then found these. After the last fix, seed 13 passed 2
   that time its descendants are locked to it.
 - Below a relay whose frequency ramps without end and has no alternate, no node can prove 5 µs. One that
   restarts there never locks, which the checker counts against `availability`.
+- The end of an undetected ramp looks like a new step if the rate moved by less than the link can
+  measure: about 8 ppb on fibre between OCXOs, and 30 ppb for a TCXO on an access link. With one
+  grandmaster the node then holds over until the distrust expires.
 - A relay whose only parent is a grandmaster cannot tell its own step from the grandmaster's.
