@@ -37,8 +37,13 @@ bool Source::update_offer(Instant now, const OscillatorLimits& local_limits,
   has_offer_ = link.has_value() && !get_reply().has_lost_reference();
   if (link && has_offer_) {
     link_ = *link;
-    compose_offer(local_limits);
-    if (held_clock.get_map() && condition_ > SourceCondition::kDisputed && !is_fault_suspected_) {
+    const bool is_trusted = condition_ > SourceCondition::kDisputed && !is_fault_suspected_;
+    if (std::exchange(history_grandmaster_, get_grandmaster()) != get_grandmaster() ||
+        is_retracted || !is_trusted) {
+      offer_history_.clear();
+    }
+    compose_offer(local_limits, phase_budget_ns);
+    if (held_clock.get_map() && is_trusted) {
       offer_ = centering_.center_offer(now.monotonic, offer_, phase_budget_ns);
     }
     fault_history_.check_offer(now.monotonic, link_, offer_);
@@ -46,7 +51,7 @@ bool Source::update_offer(Instant now, const OscillatorLimits& local_limits,
   return is_retracted;
 }
 
-void Source::compose_offer(const OscillatorLimits& local_limits) {
+void Source::compose_offer(const OscillatorLimits& local_limits, double phase_budget_ns) {
   const LinkEstimator& estimator = session_.get_estimator().value();
   const ParentReply& reply = get_reply();
   // A synctree relay's wobble is in its map, which is composed and passes no filter.
@@ -57,7 +62,12 @@ void Source::compose_offer(const OscillatorLimits& local_limits) {
   const double link_margin_ns = estimator.compute_floor_margin_ns();
   const double chain_margin_ns = reply.status.floor_margin_ns;
   offer_.error_ns = share_floor_margins(offer_.error_ns, link_margin_ns, chain_margin_ns);
-  floor_margin_ns_ = std::max(link_margin_ns, chain_margin_ns);
+  const Interval error_ns =
+      std::exchange(offer_.error_ns, offer_history_.narrow_error(offer_, phase_budget_ns));
+  // An end that earlier offers set includes only their margin.
+  const double margin_ns = std::max(link_margin_ns, chain_margin_ns);
+  floor_margin_ns_ =
+      offer_.error_ns == error_ns ? margin_ns : std::min(margin_ns, floor_margin_ns_);
 }
 
 void Source::update_condition(MonotonicTime now, const HeldClock& held_clock,

@@ -11,6 +11,7 @@
 #include "selection/fault_history.hpp"
 #include "selection/held_clock.hpp"
 #include "selection/offer_centering.hpp"
+#include "selection/offer_history.hpp"
 #include "selection/source_condition.hpp"
 
 namespace synctree {
@@ -28,6 +29,7 @@ class Source {
   /// Discards the measurement, because the local oscillator may have jumped.
   void reset_phase() {
     session_.reset_phase();
+    offer_history_.clear();
     has_offer_ = false;
   }
   /// Decides the condition. `carried_map` is the held map, widened by any unresolved dispute.
@@ -101,7 +103,7 @@ class Source {
   [[nodiscard]] TimeMap cover_objections(const TimeMap& held) const;
 
  private:
-  void compose_offer(const OscillatorLimits& local_limits);
+  void compose_offer(const OscillatorLimits& local_limits, double phase_budget_ns);
   [[nodiscard]] bool detect_retraction(MonotonicTime now, const HeldClock& held_clock);
   void decide_dispute(MonotonicTime now, const HeldClock& held_clock);
   [[nodiscard]] bool is_reacquiring(MonotonicTime now, const HeldClock& held_clock) const;
@@ -128,6 +130,7 @@ class Source {
   std::uint8_t retraction_count_ = 0;
   std::uint32_t oscillator_fault_count_ = 0;
   std::uint32_t oscillator_epoch_ = 0;
+  ClockIdentity history_grandmaster_ = 0;  ///< Of the offers in `offer_history_`.
   std::uint64_t exchange_count_ = 0;
   MonotonicTime usable_start_;
   MonotonicTime demotion_time_ = MonotonicTime::min();
@@ -142,6 +145,7 @@ class Source {
   OfferCentering centering_;
   FaultHistory fault_history_;
   ParentSession session_;
+  OfferHistory offer_history_;
 };
 
 /// In order of preference.
