@@ -1,2 +1,3 @@
 add_subdirectory(packet_io)
 add_subdirectory(estimation)
+add_subdirectory(offer_centering)

@@ -43,9 +43,6 @@ bool Source::update_offer(Instant now, const OscillatorLimits& local_limits,
       offer_history_.clear();
     }
     compose_offer(local_limits, phase_budget_ns);
-    if (held_clock.get_map() && is_trusted) {
-      offer_ = centering_.center_offer(now.monotonic, offer_, phase_budget_ns);
-    }
     fault_history_.check_offer(now.monotonic, link_, offer_);
   }
   return is_retracted;

@@ -10,7 +10,6 @@
 #include "estimation/wobble_damper.hpp"
 #include "selection/fault_history.hpp"
 #include "selection/held_clock.hpp"
-#include "selection/offer_centering.hpp"
 #include "selection/offer_history.hpp"
 #include "selection/source_condition.hpp"
 
@@ -142,7 +141,6 @@ class Source {
   TimeMap offer_;               ///< The composition of `link_` and the parent's time.
   double floor_margin_ns_ = 0;  ///< The largest of any link in the offer's chain.
   WobbleDamper damper_;
-  OfferCentering centering_;
   FaultHistory fault_history_;
   ParentSession session_;
   OfferHistory offer_history_;

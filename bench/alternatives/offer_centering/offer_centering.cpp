@@ -1,4 +1,4 @@
-#include "selection/offer_centering.hpp"
+#include "bench/alternatives/offer_centering/offer_centering.hpp"
 
 #include <algorithm>
 
