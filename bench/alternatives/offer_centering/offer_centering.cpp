@@ -1,4 +1,4 @@
-#include "bench/alternatives/offer_centering/offer_centering.hpp"
+#include "offer_centering.hpp"
 
 #include <algorithm>
 
