@@ -148,9 +148,13 @@ void EnvelopeFilter::measure_round_trip(double round_trip_ns, PerDirection<doubl
   const double added_variance = kInflation * square(error_ns);
   const double balance = (upstream - downstream) / variance;
   covariance_[kHalfRoundTrip][kHalfRoundTrip] += added_variance;
-  covariance_[kCenter][kCenter] += added_variance;
+  // If both directions are equally coarse, the error says little about the center, which may be
+  // known from a sharper route. Its variance then at most doubles.
+  const double center_variance = std::min(
+      added_variance, covariance_[kCenter][kCenter] + square(square(balance)) * added_variance);
+  covariance_[kCenter][kCenter] += center_variance;
   covariance_[kCenter][kHalfRoundTrip] = covariance_[kHalfRoundTrip][kCenter] +=
-      balance * added_variance;
+      balance * std::sqrt(added_variance * center_variance);
   const Vector gain = covariance_[kHalfRoundTrip];
   const double total_variance = gain[kHalfRoundTrip] + variance;
   apply_score(gain, {error_ns / total_variance, 1 / total_variance});
