@@ -7,6 +7,8 @@ namespace {
 constexpr double kResolvedMarginFactor = 2;
 /// On a steady link, one window is at best twice as sharp as all windows together.
 constexpr double kSharperWindowRatio = 2.3;
+/// A smaller pooled margin costs no lock, and is not worth learning the floor again.
+constexpr double kMinInflatedMarginNs = 3000;
 
 }  // namespace
 
@@ -94,9 +96,12 @@ bool RoundTripFloor::is_below(const EnvelopeFit& fit) const {
   const double margin_ns = fit.get_margin_ns();
   if (!range_ns_ || fit.get_round_trip_ns() - margin_ns <= range_ns_->low) return false;
   // A brief shorter route, or curved phase across a gap, inflates the pooled margin for good.
-  const bool is_much_sharper = kSharperWindowRatio * margin_ns < range_ns_->get_width();
-  return compute_shift(fit) - 2 * noise_ns_ >
-         (is_much_sharper ? fit.get_tolerance_ns() : margin_ns * 3 / 4 + curvature_ns_);
+  const double shift_ns = compute_shift(fit) - 2 * noise_ns_;
+  if (std::max(kSharperWindowRatio * margin_ns, kMinInflatedMarginNs) < range_ns_->get_width()) {
+    return shift_ns >
+           fit.get_tolerance_ns() + std::min(curvature_ns_, 2 * fit.compute_max_curvature(limits_));
+  }
+  return shift_ns > margin_ns * 3 / 4 + curvature_ns_;
 }
 
 }  // namespace synctree::estimation
