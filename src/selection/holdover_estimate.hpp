@@ -22,14 +22,17 @@ class HoldoverEstimate {
     }
     if (!likely_map_) return offer;
     const TimeMap likely = likely_map_->extrapolate(offer.anchor);
-    if (offer.error_ns.get_width() <= likely.error_ns.get_width()) likely_map_.reset();
-    return likely_map_ ? align_map(merge_maps(offer, likely), offer) : offer;
+    const double width_ratio = offer.error_ns.get_width() / likely.error_ns.get_width();
+    if (width_ratio <= kFinalWidthRatio) likely_map_.reset();
+    return width_ratio > 1 ? align_map(merge_maps(offer, likely), offer) : offer;
   }
 
  private:
   static constexpr Duration kMinHoldoverDuration = 2s;
   /// Measured after 70 s of holdover; see journal/storm.md.
   static constexpr double kLikelyGrowthShare = 0.1;
+  /// A young link's offer can widen again, so only one this much narrower ends the weighting.
+  static constexpr double kFinalWidthRatio = 0.5;
 
   OscillatorTime offer_time_ = OscillatorTime::min();
   std::optional<TimeMap> likely_map_;  ///< Its interval is no guarantee, and is never published.

@@ -20,9 +20,10 @@ TimeMap cover_opposing_sources(MonotonicTime now, const SourceList& sources, Tim
   return time;
 }
 
-/// Returns whether `offer` is still wider than `carried`.
+/// Returns whether `offer` is still wider than `carried`. A one-way burst widens one side only.
 bool is_link_unlearned(const TimeMap& offer, const TimeMap& carried) {
   return offer.error_ns.get_width() > carried.error_ns.get_width() ||
+         offer.error_ns.get_magnitude() > carried.error_ns.get_magnitude() ||
          offer.slow_rate_ppb.get_width() > kSuddenWideningRatio * carried.slow_rate_ppb.get_width();
 }
 

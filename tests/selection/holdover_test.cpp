@@ -25,7 +25,7 @@ TEST(HoldoverEstimateTest, RoughOfferKeepsItsIntervalButNotItsEstimate) {
 TEST(HoldoverEstimateTest, NarrowOfferEndsTheWeighting) {
   HoldoverEstimate estimate;
   for (const TimeMap& offer :
-       {make_growing_map(70s, 300ns, 500), make_growing_map(71s, 2us, 3000)}) {
+       {make_growing_map(70s, 300ns, 350), make_growing_map(71s, 2us, 3000)}) {
     EXPECT_EQ(estimate.refine_offer(offer, make_growing_map(0s, 0ns, 400)), offer);
   }
 }
