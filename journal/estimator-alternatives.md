@@ -88,3 +88,4 @@ children at -13 dB or less.
 
 We tried damping links to a grandmaster with 5 ppb of fixed white noise. The peak fell to +0.37 dB,
 still a miss, and the relay's rejection of its own wobble fell from 27 to 10 dB at 300 s. We reverted it.
+[wobble-gain.md](wobble-gain.md) has the later solution.

@@ -25,7 +25,8 @@ timestamps of the real packet still come from the kernel. Each pair below was ru
 | | `locked_ratio` | 0 | 0.859 |
 | | Violations | 1 `availability`, 3 `relock` | 6 `relock` |
 
-**chain-9 still fails in this mode.** No bound was exceeded, but nine loopback floors put the
+**chain-9 still failed in this mode**, until the changes in [chain-bound.md](chain-bound.md).
+No bound was exceeded, but nine loopback floors put the
 radio's bound next to the 5 µs budget, so long bursts end its lock for more than 30 s. With a later
 estimator, three seeds that were stopped at 1,450 s had worst errors of 277 to 356 ns and still lost
 lock. The scenario declares nothing about loopback, so leaving the locked state is the correct

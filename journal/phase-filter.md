@@ -51,3 +51,54 @@ on tuning seeds 1 to 100. Each row was measured against the version just before 
 
 The last two rows are the weak spot. When 1% of packets or fewer reach the floor, the filter can stay
 microseconds off for minutes. The bound covers it, so the cost is time out of lock.
+
+## Overconfidence
+
+On 1 chain-9 link in 250, a young filter was 0.4 to 3 µs off while its standard deviation was under
+100 ns. The delay model explained the gap as a gamma-shaped queue, and a false diagnosis then widened
+the bound for 10 to 30 s. The weak spot above has the same cause. A sample far below the envelope
+leaves only the Gaussian's tail, whose variance is tiny, so the filter became more confident the more
+wrong it was.
+
+Absolute error in ns of 1,200 chain-9 relay links, 99th / 99.9th percentile, each option by itself:
+
+| Option | Age about 60 to 120 s | 120 to 240 s | 240 to 580 s |
+|---|---|---|---|
+| Before | 968 / 2,434 | 234 / 609 | 112 / 173 |
+| Initial deviation 4 times larger | 502 / 2,004 | 134 / 408 | 98 / 148 |
+| No noise adaptation until the rate has settled | 800 / 2,402 | 163 / 565 | 87 / 129 |
+| Delay model memory of 300 groups | 815 / 2,154 | 222 / 734 | 101 / 153 |
+| Inflate the covariance beyond 2 deviations | 179 / 315 | 91 / 139 | 86 / 126 |
+| No variance reduction beyond 1.5 deviations | 148 / 252 | 91 / 139 | 96 / 141 |
+| One sample removes at most 80% of the variance | 178 / 491 | 93 / 214 | 101 / 152 |
+| At most 60% | 129 / 220 | 86 / 127 | 90 / 134 |
+| **At most 60%, and no early adaptation** | **129 / 226** | **84 / 124** | **79 / 114** |
+
+False diagnoses fell from 16 to 0 in 4,000 links. A limit of 30% doubles a crystal's error.
+`estimation_benchmark`, seeds 1 to 100, RMS / worst in ns:
+
+| Link | Before | After |
+|---|---|---|
+| 5 priority switches | 210 / 15,635 | 17 / 250 |
+| 5 FIFO switches | 36 / 8,748 | 9 / 49 |
+| 8 FIFO switches | 1,720 / 17,593 | 1,126 / 3,581 |
+| congested | 66 / 2,145 | 38 / 301 |
+| uniform | 33 / 374 | 19 / 137 |
+| chain-9 radio | 48 / 417 | 48 / 419 |
+| crystal | 5.9 / 98 | 5.8 / 92 |
+| access at 1 Hz | 6.7 / 163 | 7.0 / 291 |
+
+**Standing queues.** A correction of the round trip also inflated the phase's variance. In a two-way
+standing queue of 0.5 to 2 ms, that discarded a phase known from the earlier route, and a radio four
+hops down was 10,021 ns off. The variance now at most doubles, unless one direction is much coarser:
+897 ns. Without that exception it was 583 ns, but gamma against an idle direction lost 16%.
+
+## No further gain on chain-9
+
+With a settled filter, we varied the delay model's memory (70 to 2,000) and least weight, the random
+walk's share, the drift time (30 to 150 s), the adaptation gain and the floor corrections. None gained
+more than 3% of RMS on either chain-9 link.
+
+The lag behind one relay's wobble enters its two links with opposite signs, so we expected slower
+filters between relays to help the radio. They did not: the mean worst error of 60 seeds rose from
+303 ns to 307, 321 and 349 ns as the process noise was biased down.

@@ -84,4 +84,4 @@ remove the rest (`simulate`, seeds 1 to 400, 1,300 s):
 | Re-lock rising over 3 s | 77, 178, 391 | 736 s |
 | First lock from 70%, rising over 40 s | 77, 391 | 752 s |
 
-This is open. A narrower bound on deep chains is the likely remedy.
+A narrower bound on deep chains was the remedy; see [chain-bound.md](chain-bound.md).
