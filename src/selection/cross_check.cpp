@@ -8,7 +8,9 @@ namespace synctree {
 namespace {
 
 /// A link that missed a grandmaster's fault misses its end too, so the dispute outlasts the fault.
-constexpr Duration kSharedDisputeDuration = 10s;
+constexpr Duration kSharedDisputeDuration = 20s;
+/// Bridges the moments in which a lagging link narrows.
+constexpr Duration kUnconfirmedDisputeDuration = 2s;
 
 /// Returns whether the offer of `source` is too wide to refute that of `other`.
 bool is_too_wide_to_refute(const Source& source, const Source& other) {
@@ -25,11 +27,11 @@ void share_dispute(MonotonicTime now, const Source& other, Source& source) {
       other.get_grandmaster() != source.get_grandmaster()) {
     return;
   }
-  // While `other` still retracts its offers, the cause may be a relay.
-  if (other.is_stable(now)) {
+  // While `other` still retracts its offers, the cause may be a relay, unless both links see it.
+  if (other.is_stable(now) || source.has_open_suspicion()) {
     source.mark_disputed(now + kSharedDisputeDuration);
   } else if (is_too_wide_to_refute(source, other)) {
-    source.mark_disputed(now);
+    source.mark_disputed(now + kUnconfirmedDisputeDuration);
   }
 }
 
@@ -53,13 +55,18 @@ bool is_outvoted(MonotonicTime now, const Source& source, const SourceList& sour
          });
 }
 
-/// Returns whether the narrower `witness` sides with `held_map` against the estimate of `source`.
-bool refutes_estimate(const Source& witness, const Source& source, const TimeMap& held_map) {
+/// Returns whether `witness` excludes the estimate of `source`, and a held clock sides with it.
+bool refutes_estimate(const Source& witness, const Source& source,
+                      const std::optional<TimeMap>& held_map) {
+  if (witness.get_condition() != SourceCondition::kUsable) return false;
   const TimeMap& time = witness.get_time();
-  return witness.get_condition() == SourceCondition::kUsable &&
-         witness.get_bound_ns() < source.get_bound_ns() &&
+  if (!held_map) {
+    // Before the first lock, only a relay has a held clock.
+    return !witness.get_reply().is_grandmaster() && !are_consistent(time, source.get_time());
+  }
+  return witness.get_bound_ns() < source.get_bound_ns() &&
          !contains_estimate(time, source.get_time()) &&
-         contains_estimate(time, held_map.extrapolate(time.anchor));
+         contains_estimate(time, held_map->extrapolate(time.anchor));
 }
 
 }  // namespace
@@ -70,7 +77,7 @@ void cross_check_sources(MonotonicTime now, const SourceList& sources,
     if (!source->is_available()) continue;
     for (const auto& other : sources) {
       share_dispute(now, *other, *source);
-      if (held_map && refutes_estimate(*other, *source, *held_map)) source->mark_refuted(now);
+      if (refutes_estimate(*other, *source, held_map)) source->mark_refuted(now);
     }
     if (is_outvoted(now, *source, sources)) source->mark_disputed(now);
   }

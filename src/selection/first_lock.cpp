@@ -20,9 +20,12 @@ bool is_ready_for_first_lock(MonotonicTime now, const SourceList& sources, const
   if (active.get_usable_duration(now) < marginality * kMarginalLockDelay) return false;
   if (active.get_usable_duration(now) >= kFirstLockTimeout) return true;
   // A wrong first lock cannot be slewed away, so every reachable grandmaster is measured first.
-  return std::ranges::none_of(sources, [](const auto& source) {
+  // If two disagree, a relay may yet side with one.
+  return std::ranges::none_of(sources, [&](const auto& source) {
+    if (source->get_condition() == SourceCondition::kUsable) {
+      return source->contradicts_time(active.get_time());
+    }
     return source->get_condition() >= SourceCondition::kDisputed &&
-           source->get_condition() != SourceCondition::kUsable &&
            source->get_reply().is_grandmaster();
   });
 }

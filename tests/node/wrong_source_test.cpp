@@ -120,6 +120,19 @@ TEST(FirstLockTest, WaitsWhileTwoGrandmastersDisagree) {
   EXPECT_LT(std::abs(relay.get_error_ns()), 1000);
 }
 
+TEST(FirstLockTest, LockedRelayDecidesASmallDisagreementOfTwoGrandmasters) {
+  TestNetwork network;
+  TestNetwork::Host& wrong_grandmaster = network.add_host(Role::kGrandmaster);
+  network.add_host(Role::kGrandmaster);
+  network.add_host(Role::kRelay, {0, 1});
+  network.run_for(60s);
+  wrong_grandmaster.phase = 3us;
+  network.run_for(30s);
+  const TestNetwork::Host& relay = network.add_host(Role::kRelay, {0, 1, 2});
+  ASSERT_TRUE(network.run_until([&] { return relay.is_locked(); }, 30s));
+  EXPECT_FALSE(network.run_until([&] { return std::abs(relay.get_error_ns()) > 1000; }, 60s));
+}
+
 TEST(FirstLockTest, TwoGrandmastersOutvoteThePreferredOne) {
   TestNetwork network;
   network.add_host(Role::kGrandmaster).phase = 37s;
