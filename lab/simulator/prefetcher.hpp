@@ -11,10 +11,8 @@ namespace synctree::lab {
 
 class Prefetcher {
  public:
-  using Range = std::span<const std::byte>;
-
   /// Replaces what is pending. `later_ranges` must not change until `load_remainder`.
-  void set_ranges(Range first_range, std::span<const Range> later_ranges) {
+  void set_ranges(LineRange first_range, std::span<const LineRange> later_ranges) {
     range_ = first_range;
     later_ranges_ = later_ranges;
   }
@@ -27,23 +25,23 @@ class Prefetcher {
   static constexpr std::size_t kPortionSize = 28 * kCacheLineSize;
 
   void load_bytes(std::size_t byte_count) {
-    Range range = range_;
+    LineRange range = range_;
     while (byte_count > 0) {
-      if (range.empty()) {
+      if (range.begin == range.end) {
         if (later_ranges_.empty()) break;
         range = later_ranges_.front();
         later_ranges_ = later_ranges_.subspan(1);
       }
-      const std::size_t size = std::min(range.size(), byte_count);
-      prefetch_bytes(range.first(size));
-      range = range.subspan(size);
+      const std::size_t size = std::min(range.end - range.begin, byte_count);
+      prefetch_lines({range.begin, range.begin + size});
+      range.begin += size;
       byte_count -= size;
     }
     range_ = range;
   }
 
-  Range range_;
-  std::span<const Range> later_ranges_;
+  LineRange range_;
+  std::span<const LineRange> later_ranges_;
 };
 
 }  // namespace synctree::lab

@@ -61,15 +61,15 @@ void Shard::collect_datagrams(std::span<const std::uint32_t> member_indices) {
 // the memory that the object points to one host ahead.
 void Shard::prefetch_hosts(std::span<const std::uint32_t> member_indices) {
   if (member_indices.empty()) return;
-  Prefetcher::Range second_bytes;
+  LineRange second_range;
   if (member_indices.size() > 1) {
     Host& second = *members_[member_indices[1]].host;
     second.get_port().prefetch_datagrams();
-    second_bytes = std::as_bytes(std::span(&second, 1));
+    second_range = LineRange::from_addresses(&second, &second + 1);
   }
   Host& first = *members_[member_indices[0]].host;
   first.get_port().prefetch_peers();
-  prefetcher_.set_ranges(second_bytes, first.get_working_set().get_ranges());
+  prefetcher_.set_ranges(second_range, first.get_working_set().get_ranges());
 }
 
 void Shard::run_hosts(std::span<const std::uint32_t> member_indices, TimeSpan window) {

@@ -32,6 +32,7 @@ class PhaseTracker {
   }
   void describe_working_set(WorkingSet& working_set) const {
     working_set.add_range(this, &path_.get_floor().get_range_ns() + 1);
+    working_set.add_object(confirmed_checkpoint_);
     for (const SampleHistory& history : history_) history.describe_working_set(working_set);
   }
   [[nodiscard]] double compute_floor_margin_ns() const { return path_.compute_one_way_margin_ns(); }
