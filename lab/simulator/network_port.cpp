@@ -162,9 +162,11 @@ void NetworkPort::discard_input(ScenarioTime time) {
 
 std::size_t NetworkPort::drop_arrived(ScenarioTime time, std::size_t capacity) {
   const std::span datagrams(datagrams_.data(), datagrams_.size());
-  const auto in_flight = std::ranges::partition(
-      datagrams, [time](const DatagramPointer& datagram) { return datagram->ready_time <= time; });
-  const std::size_t arrived_count = datagrams.size() - in_flight.size();
+  const auto is_ready = [time](const DatagramPointer& datagram) {
+    return datagram->ready_time <= time;
+  };
+  const std::size_t arrived_count =
+      std::partition(datagrams.begin(), datagrams.end(), is_ready) - datagrams.begin();
   // The key is a total order, so the order in which threads sent the datagrams has no effect.
   std::ranges::sort(datagrams.first(arrived_count), {}, [](const DatagramPointer& datagram) {
     return std::tuple(datagram->arrival_time.count(), datagram->sender, datagram->sequence_number);
