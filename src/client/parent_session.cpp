@@ -71,13 +71,15 @@ void ParentSession::reset_phase() {
 
 void ParentSession::describe_working_set(WorkingSet& working_set) const {
   working_set.add_range(this, &matcher_);
-  if (unanswered_count_ == 0 || !estimator_) {
+  if (!estimator_) return working_set.add_object(config_);
+  if (unanswered_count_ == 0) {
     working_set.add_range(&config_, &config_.third_party);
-    return;
+    estimator_->describe_idle_working_set(working_set);
+  } else {
+    matcher_.describe_working_set(sequence_id_, working_set);
+    working_set.add_range(&config_, &announce_);
+    estimator_->describe_working_set(working_set);
   }
-  matcher_.describe_working_set(sequence_id_, working_set);
-  working_set.add_range(&config_, &announce_);
-  estimator_->describe_working_set(working_set);
   working_set.add_range(&*estimator_ + 1, &estimator_ + 1);  // The flag of the optional.
 }
 
