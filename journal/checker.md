@@ -113,3 +113,10 @@ have reported 4 more of those 2,000 schedules, late by 0.5 to 6.1 s; the indepen
 |---|---|
 | The first lock after a power cycle falls under `availability` | 30 s also held in all 360 restart runs on the carrier's links. A first lock on chain-9's links can take longer |
 | `availability` needs an uninterrupted path | Summing interrupted paths was not measured |
+
+### Wrong figures in the report
+
+- `max_frequency_error_ppb` compared the first second of a lock with the last one before a power
+  cycle, and reported 120 to 230 ppb for a constant error. It was first blamed on the node.
+- `report.html` showed a radio that never locked again as a completed re-lock of 139.9 s. Such a
+  time now reads as a lower limit, with the number of unfinished re-locks.

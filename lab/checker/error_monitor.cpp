@@ -21,6 +21,7 @@ void ErrorMonitor::observe_sample(const ClockSample& sample, Duration elapsed) {
   const ClockReading& reading = *sample.reading;
   if (reading.state == ClockState::kFreeRunning) {
     previous_state_ = reading.state;
+    locked_point_count_ = 0;
     if (!series_ns_.empty()) records_series_ = false;
     return;
   }

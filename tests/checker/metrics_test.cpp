@@ -77,6 +77,16 @@ TEST(Metrics, MeasureRelockFromTheFaultEvenIfTheRadioStaysLocked) {
   }
 }
 
+TEST(Metrics, MeasureNoFrequencyErrorAcrossAPowerCycle) {
+  Json report = measure_script([](ScriptedRead& read) {
+    if (!read.matches(kRadio, 50s)) return;
+    read.power_cycle_count = 1;
+    read.error = 200ns;
+    if (read.time < 60s) read.state = ClockState::kFreeRunning;
+  });
+  EXPECT_EQ(report["max_frequency_error_ppb"], 0);
+}
+
 TEST(Metrics, CountTheParentChangesOfRelaysToo) {
   Json report = measure_script([](ScriptedRead& read) {
     if (read.matches(kRelayB, 50s, 60s)) read.parent = kRelayA;
