@@ -17,10 +17,10 @@ constexpr double kMaxEstablishedMarginNs = 20'000;
 constexpr double kFaultMemoryS = 60;
 /// A ramp is measured once the held interval has grown by this much.
 constexpr double kRampHoldoverNs = 1500;
-/// A diagnosis starts again after a longer gap, in which the route may have changed again.
-constexpr double kMaxDiagnosisGapS = 6;
 /// With a smaller margin, samples at the floor are frequent enough to keep the filter right.
 constexpr double kSharpMarginNs = 1500;
+/// An old checkpoint is narrowed to the last reported interval, widened by this much.
+constexpr double kOnsetSlackNs = 500;
 constexpr double kAgreementSigmas = 3;
 
 }  // namespace
@@ -97,6 +97,7 @@ void PhaseTracker::start_diagnosis(double onset_s, Trigger trigger) {
   envelopes_.restore_filter(select_held_filter(older_filter_));
   state_ = State::kDiagnosing;
   trigger_ = trigger;
+  lowered_direction_.reset();
   was_polygon_contradicted_ = trigger == Trigger::kEmptyPolygon;
   is_route_changing_ = trigger == Trigger::kRaisedFloors;
   history_start_s_ = onset_s;
@@ -108,6 +109,10 @@ void PhaseTracker::start_diagnosis(double onset_s, Trigger trigger) {
       confirmed_checkpoint_.box = box;
     }
     return;
+  }
+  if (is_checkpoint_settled() && now_s_ - confirmed_checkpoint_.box.time_s > kWindowS / 2) {
+    narrow_checkpoint(now_s_,
+                      cover_undetected_changes(polygon_.compute_box(now_s_)).widen(kOnsetSlackNs));
   }
   now_s_ = check_s_ = onset_s;
   for (SampleHistory& history : history_) history.clear();
@@ -131,7 +136,7 @@ void PhaseTracker::diagnose_sample(Direction direction, Sample sample) {
       std::abs(residual_ns) > kMaxReorderingS * 1e9 / 2) {
     start_diagnosis(sample.time_s, Trigger::kEmptyPolygon);
   }
-  if (sample.time_s > now_s_ + kMaxDiagnosisGapS) history_start_s_ = sample.time_s;
+  if (sample.time_s > now_s_ + kMaxGapS) history_start_s_ = sample.time_s;
   if (sample.time_s < history_start_s_) return;
   record_sample(direction, sample);
   was_polygon_contradicted_ =
@@ -149,6 +154,10 @@ void PhaseTracker::diagnose_sample(Direction direction, Sample sample) {
     if (evidence.holdover_ns > kRampHoldoverNs) follow_ramp();
   } else if (std::abs(now_s_ - get_common_confirmation_s()) >= kSuspicionDelayS) {
     possible_shift_ns_ = find_possible_phase_shift(evidence);
+    if (possible_shift_ns_ && possible_shift_ns_->contains(0) && lowered_direction_) {
+      // The low samples are then the only evidence of a shift, and they give its sign.
+      (lowered_direction_ == kUpstream ? possible_shift_ns_->high : possible_shift_ns_->low) = 0;
+    }
   }
 }
 
@@ -163,16 +172,22 @@ void PhaseTracker::follow_ramp() {
                                 .shift(fit.get_center_ns())
                                 .widen(fit.get_margin_ns() / 2 + noise_ns_);
   // Only measurements that are far apart narrow the rate.
-  PhasePolygon polygon(limits_, confirmed_checkpoint_.box);
-  const double gain_ns = polygon.compute_box(time_s).phase_ns.get_width() - phase_ns.get_width();
-  if (gain_ns < fit.get_margin_ns() + kRampHoldoverNs / 2 ||
-      !polygon.apply_sample(kUpstream, {time_s, phase_ns.high}, 0) ||
-      !polygon.apply_sample(kDownstream, {time_s, -phase_ns.low}, 0)) {
+  const double gain_ns = compute_trusted_box(time_s).phase_ns.get_width() - phase_ns.get_width();
+  if (gain_ns < fit.get_margin_ns() + kRampHoldoverNs / 2 || !narrow_checkpoint(time_s, phase_ns))
     return;
-  }
   history_start_s_ = time_s;
-  confirmed_checkpoint_ = {EnvelopeFilter(limits_, fit), polygon.compute_box(time_s)};
+  confirmed_checkpoint_.filter = EnvelopeFilter(limits_, fit);
   envelopes_.restore_filter(confirmed_checkpoint_.filter);
+}
+
+bool PhaseTracker::narrow_checkpoint(double time_s, Interval phase_ns) {
+  PhasePolygon polygon(limits_, confirmed_checkpoint_.box);
+  if (!polygon.apply_sample(kUpstream, {time_s, phase_ns.high}, 0) ||
+      !polygon.apply_sample(kDownstream, {time_s, -phase_ns.low}, 0)) {
+    return false;
+  }
+  confirmed_checkpoint_.box = polygon.compute_box(time_s);
+  return true;
 }
 
 void PhaseTracker::apply_change(const Change& change) {

@@ -21,8 +21,6 @@ constexpr std::size_t kWindowSampleCount = SampleHistory::kCapacity - 10;
 constexpr std::uint32_t kCheckSampleCount = 6;
 /// Of a gap between samples, no more than this counts as observation of the route.
 constexpr double kMaxCheckGapS = 3;
-/// Over a fallen floor, fewer samples can all land near the envelope by chance.
-constexpr int kMinConfirmationCount = 5;
 /// A checkpoint counts as confirmed after this long, by when a moving floor has shown itself.
 constexpr double kMaxUnconfirmedS = 18;
 /// A floor that falls by more than this causes outliers, while the filter is up to date.
@@ -86,12 +84,21 @@ std::optional<PhaseEstimate> PhaseTracker::compute_phase(double time_s) const {
   return estimate;
 }
 
+// What the polygon holds from a previous route may be narrower than this route allows.
+double PhaseTracker::compute_held_width_ns() const {
+  return confirmed_checkpoint_.box.phase_ns.get_width() + kMaxUndetectedFallNs;
+}
+
+double PhaseTracker::compute_floor_margin_ns() const {
+  return path_.get_least_width_ns() <= compute_held_width_ns() ? path_.compute_one_way_margin_ns()
+                                                               : 0;
+}
+
 // A change too small to empty the polygon can still cut the truth off it. So the interval is never
 // narrower than samples at both floors make it, and it includes the filter's envelopes.
 Interval PhaseTracker::cover_undetected_changes(const PhaseBox& box) const {
-  // What the polygon holds from a previous route may be narrower than this route allows.
-  const double held_width_ns =
-      confirmed_checkpoint_.box.phase_ns.get_width() + kMaxUndetectedFallNs;
+  const double held_width_ns = compute_held_width_ns();
+  const double reach_ns = (held_width_ns + kMaxUndetectedFallNs) / 2;
   const double least_width_ns = std::min(path_.get_least_width_ns(), held_width_ns);
   const auto compute_range = [&](const EnvelopeFilter& filter) {
     const double phase_ns = filter.compute_center(box.time_s) +
@@ -99,8 +106,7 @@ Interval PhaseTracker::cover_undetected_changes(const PhaseBox& box) const {
     const auto compute_limit = [&](Direction direction) {
       const double excess_ns = filter.compute_envelope(direction, box.time_s) -
                                path_.get_min_delays_ns()[direction] - noise_ns_ / 4;
-      return std::clamp(get_sign(direction) * excess_ns, phase_ns - held_width_ns,
-                        phase_ns + held_width_ns);
+      return std::clamp(get_sign(direction) * excess_ns, phase_ns - reach_ns, phase_ns + reach_ns);
     };
     return Interval{compute_limit(kDownstream), compute_limit(kUpstream)};
   };
@@ -114,9 +120,10 @@ Interval PhaseTracker::cover_undetected_changes(const PhaseBox& box) const {
   };
   const double prediction_error_ns =
       compute_growth_since(confirmed_checkpoint_.box.time_s + kUsualCheckpointAgeS);
-  const double max_fall_ns = kMaxUndetectedFallNs +
-                             (path_.has_changed_route() ? path_.get_margin_ns() : 0) +
-                             2 * compute_growth_since(get_common_confirmation_s());
+  const double max_fall_ns =
+      kMaxUndetectedFallNs + (path_.has_changed_route() ? path_.get_margin_ns() : 0) +
+      2 * compute_growth_since(
+              std::min(get_common_confirmation_s(), unconfirmed_gap_s_.value_or(box.time_s)));
   return phase_ns
       .compute_hull(compute_range(confirmed_checkpoint_.filter).widen(prediction_error_ns))
       .intersect(phase_ns.widen(max_fall_ns));
@@ -168,6 +175,7 @@ void PhaseTracker::track_sample(Direction direction, Sample sample) {
       sample.delay_ns - envelopes_.get_filter().compute_envelope(direction, sample.time_s);
   if (residual_ns > kMaxQueueingNs) return;
 
+  if (sample.time_s - now_s_ > kMaxGapS || unconfirmed_gap_s_) track_gap(sample.time_s);
   SampleGate& gate = gates_[direction];
   ResidualLimits limits{envelopes_.get_sigma_ns(direction), noise_ns_, path_.get_margin_ns() / 2};
   // The cached deviation is too small after a gap.
@@ -177,6 +185,7 @@ void PhaseTracker::track_sample(Direction direction, Sample sample) {
   if (limits.is_outlier(residual_ns)) {
     if (!gate.add_outlier()) return;
     start_diagnosis(sample.time_s, Trigger::kLowSamples);
+    lowered_direction_ = direction;
     return record_sample(direction, sample);
   }
   record_sample(direction, sample);
@@ -190,6 +199,16 @@ void PhaseTracker::track_sample(Direction direction, Sample sample) {
   }
   if (++unchecked_count_ >= kCheckSampleCount && now_s_ - check_s_ >= kCheckPeriodS) {
     run_periodic_checks();
+  }
+}
+
+// After a gap the filter is uncertain enough to take a fallen floor for a shift of the phase.
+void PhaseTracker::track_gap(double time_s) {
+  if (time_s - now_s_ > kMaxGapS) {
+    unconfirmed_gap_s_ = unconfirmed_gap_s_.value_or(now_s_);
+    for (SampleGate& gate : gates_) gate.reset_confirmation_count();
+  } else if (std::ranges::all_of(gates_, &SampleGate::is_confirmed)) {
+    unconfirmed_gap_s_.reset();
   }
 }
 
@@ -222,8 +241,7 @@ void PhaseTracker::save_checkpoint() {
   }
   const double due_s = pending_checkpoint_.box.time_s + kCheckpointPeriodS;
   const bool is_confirmed = std::ranges::all_of(gates_, [&](const SampleGate& gate) {
-    return gate.get_confirmation_s() > due_s &&
-           gate.get_confirmation_count() >= kMinConfirmationCount;
+    return gate.get_confirmation_s() > due_s && gate.is_confirmed();
   });
   if (is_confirmed || now_s_ > due_s + kMaxUnconfirmedS) {
     for (SampleGate& gate : gates_) gate.reset_confirmation_count();

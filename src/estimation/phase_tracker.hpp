@@ -38,7 +38,7 @@ class PhaseTracker {
     working_set.add_object(confirmed_checkpoint_);
     for (const SampleHistory& history : history_) history.describe_working_set(working_set);
   }
-  [[nodiscard]] double compute_floor_margin_ns() const { return path_.compute_one_way_margin_ns(); }
+  [[nodiscard]] double compute_floor_margin_ns() const;
   [[nodiscard]] const EnvelopeFilter& get_filter() const { return envelopes_.get_filter(); }
   [[nodiscard]] const OscillatorLimits& get_limits() const { return limits_; }
   [[nodiscard]] std::optional<double> get_rate_variance() const {
@@ -59,6 +59,7 @@ class PhaseTracker {
   };
 
   static constexpr double kMaxReorderingS = 2.5;
+  static constexpr double kMaxGapS = 6;      ///< The route may have changed during a longer gap.
   static constexpr double kMaxSlotS = 0.33;  ///< Of the history.
   /// The length of a floor window, and the time in which the filter settles.
   static constexpr double kWindowS = 24;
@@ -72,6 +73,7 @@ class PhaseTracker {
   void finish_acquisition();
   void start_tracking();
   void track_sample(Direction direction, Sample sample);
+  void track_gap(double time_s);
   void record_sample(Direction direction, Sample sample);
   void run_periodic_checks();
   void save_checkpoint();
@@ -87,6 +89,7 @@ class PhaseTracker {
     return confirmed_checkpoint_.box.time_s - phase_start_s_ >= kWindowS / 2;
   }
   [[nodiscard]] EnvelopeFit refine_fit(const EnvelopeFit& fit) const;
+  [[nodiscard]] double compute_held_width_ns() const;
   [[nodiscard]] Interval cover_undetected_changes(const PhaseBox& box) const;
   [[nodiscard]] PhaseBox compute_trusted_box(double time_s) const;
   [[nodiscard]] double get_common_confirmation_s() const {
@@ -104,6 +107,8 @@ class PhaseTracker {
   [[nodiscard]] EnvelopeFilter select_held_filter(const EnvelopeFilter& recent) const;
   void diagnose_sample(Direction direction, Sample sample);
   void follow_ramp();
+  /// Moves the confirmed interval to `time_s`. Returns false if `phase_ns` contradicts it.
+  bool narrow_checkpoint(double time_s, Interval phase_ns);
   void apply_change(const Change& change);
   void keep_route(const Change& change);
   [[nodiscard]] bool matches_filter(const EnvelopeFit& fit) const;
@@ -117,6 +122,7 @@ class PhaseTracker {
 
   State state_ = State::kAcquiring;
   Trigger trigger_ = Trigger::kLowSamples;
+  std::optional<Direction> lowered_direction_;  ///< Of the outliers that started this diagnosis.
   bool was_polygon_contradicted_ = false;
   bool is_route_changing_ = false;  ///< Both floors have moved the same way in this diagnosis.
   std::uint32_t oscillator_fault_count_ = 0;
@@ -135,6 +141,8 @@ class PhaseTracker {
   double window_start_s_ = 0;  ///< The start of the floor's open window.
   double window_fit_s_ = 0;    ///< The time of the last fit of that window.
   double floor_age_s_ = 0;     ///< For how long the current route has been observed.
+  std::optional<double>
+      unconfirmed_gap_s_;  ///< The start of a gap, until both floors are confirmed.
   std::optional<Interval> possible_shift_ns_;
   PerDirection<SampleGate> gates_;
   EnvelopeTracker envelopes_;

@@ -61,8 +61,8 @@ class SampleGate {
 
   /// Returns the time of the last sample near the envelope.
   [[nodiscard]] double get_confirmation_s() const { return confirmation_s_; }
-  /// Returns the number of such samples since the last low sample or reset.
-  [[nodiscard]] int get_confirmation_count() const { return confirmation_count_; }
+  /// Returns true if enough such samples have followed the last low sample or reset.
+  [[nodiscard]] bool is_confirmed() const { return confirmation_count_ >= kMinConfirmationCount; }
   void reset_confirmation_count() { confirmation_count_ = 0; }
 
  private:
@@ -70,6 +70,8 @@ class SampleGate {
   static constexpr int kGroupSize = 4;
   /// An outlier was isolated once this many confirmations have followed it.
   static constexpr int kProbationCount = 10;
+  /// Over a fallen floor, fewer samples can all land near the envelope by chance.
+  static constexpr int kMinConfirmationCount = 5;
   static constexpr double kIsolationS = 3;
 
   int group_size_ = 0;

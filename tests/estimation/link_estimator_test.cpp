@@ -192,6 +192,15 @@ TEST_F(LinkEstimatorTest, LateSampleDuringADiagnosisIsNoOscillatorFault) {
   EXPECT_EQ(estimator.get_oscillator_fault_count(), 0);
 }
 
+TEST_F(LinkEstimatorTest, IntervalCoversAFloorThatFellDuringAGap) {
+  for (int count = 0; count < 20; ++count) {
+    run_exchanges(60s);
+    now += 200s;
+    floor_ns -= 2000;
+    ASSERT_EQ(run_downstream_burst(5s, {0, 20e3}), 0) << "gap " << count;
+  }
+}
+
 TEST_F(LinkEstimatorTest, IsolatedBadTimestampCostsOnlyItsSample) {
   run_exchanges(60s);
   for (const Duration error : std::initializer_list<Duration>{60ns, 300ns, 20us, 50ms, 1s, 1h}) {
