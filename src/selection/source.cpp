@@ -24,6 +24,11 @@ bool rules_out_standing_queue(const TimeMap& held, const TimeMap& offer) {
   return held_error_ns.contains(0) && held_error_ns.get_magnitude() < limit_ns;
 }
 
+/// No measurement narrows the rate below what the declared wander and drift allow.
+double compute_irreducible_rate_error(const LinkMap& link, double phase_budget_ns) {
+  return 2 * link.max_wander_ppb + 2 * std::sqrt(link.max_drift_ppb_per_s * phase_budget_ns);
+}
+
 }  // namespace
 
 bool Source::update_offer(Instant now, const OscillatorLimits& local_limits,
@@ -131,10 +136,8 @@ bool Source::is_frequency_checked(const std::optional<TimeMap>& carried_map,
     return false;
   }
   const Duration horizon = carried_map ? kRelockHorizon : kFirstLockHorizon;
-  // No measurement narrows the rate below what the declared wander and drift allow.
-  const double irreducible_ppb =
-      2 * link_.max_wander_ppb + 2 * std::sqrt(link_.max_drift_ppb_per_s * phase_budget_ns);
-  const double tolerance_ppb = phase_budget_ns / to_seconds(horizon) + irreducible_ppb;
+  const double tolerance_ppb = phase_budget_ns / to_seconds(horizon) +
+                               compute_irreducible_rate_error(link_, phase_budget_ns);
   if (link_.slow_rate_ppb.get_width() / 2 <= tolerance_ppb) return true;
   // During a one-way burst the interval stays wide, but the other direction shows the rate.
   const std::optional<double> variance = session_.get_estimator().value().get_rate_variance();
@@ -143,6 +146,12 @@ bool Source::is_frequency_checked(const std::optional<TimeMap>& carried_map,
   const Interval difference_ppb =
       carried_map->slow_rate_ppb.shift(-offer_.rate_ppb).widen(error_ppb);
   return difference_ppb.contains(0) && difference_ppb.get_magnitude() <= tolerance_ppb;
+}
+
+bool Source::can_outlast_burst(double phase_budget_ns) const {
+  const double reducible_ppb =
+      link_.slow_rate_ppb.get_width() / 2 - compute_irreducible_rate_error(link_, phase_budget_ns);
+  return get_bound_ns() + reducible_ppb * to_seconds(kFirstLockHorizon) <= phase_budget_ns;
 }
 
 std::uint32_t Source::find_floor_margin_ns(const TimeMap& time) const {

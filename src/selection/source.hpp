@@ -96,6 +96,8 @@ class Source {
   /// Returns whether the offer rules out `time`. A wide offer may rest on a standing queue, so it
   /// rules out only a time beyond its round trip.
   [[nodiscard]] bool contradicts_time(const TimeMap& time) const;
+  /// Returns false while a longer measurement would let the bound survive a longer burst.
+  [[nodiscard]] bool can_outlast_burst(double phase_budget_ns) const;
   /// Returns the chain's largest floor margin if `time` includes the whole offer, and otherwise 0.
   [[nodiscard]] std::uint32_t find_floor_margin_ns(const TimeMap& time) const;
   /// Returns `held`, widened to cover the other clocks that contradict this source's offer.

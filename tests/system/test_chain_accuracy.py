@@ -31,7 +31,9 @@ def test_no_hop_amplifies_a_wobble(link, period_s):
     assert all(-3 < gain_db <= 0.1 for gain_db in gains_db)
 
 
-@pytest.mark.parametrize("seed", [77, 178, 391, 787, 825, 1134, 1322, 1465, 2784, 720124])
+@pytest.mark.parametrize(
+    "seed", [77, 178, 391, 787, 825, 1134, 1322, 1465, 2784, 100737, 101670, 720124]
+)
 def test_young_chain_keeps_its_lock(seed, tmp_path):
     report = simulate_chain(CHAIN_SCENARIO, tmp_path, "--seed", seed, "--duration-s", 1300)
     assert report["all_locked_s"] < report["warmup_s"]
