@@ -32,6 +32,21 @@ After the steered-PHC branch was added, one pass on a loaded machine showed 23 a
 like lost inlining. It was noise. Three alternating passes gave 12.9, 18.4 and 13.8 ns as it stands,
 and 14.4, 14.9 and 13.6 ns with `[[gnu::flatten]]` (CLOCK_MONOTONIC_RAW), so the attribute was dropped.
 
+The benchmark now also times the least that a rate-corrected clock can do: two conversions, one
+multiplication and one addition cost 5 ns above the clock read. Three attempts on the rest, each the
+median of 60 interleaved repetitions, in three alternating passes on a fully loaded machine:
+
+| Variant (cumulative) | ns above the clock read |
+|---|---|
+| As it stands | 17.9, 20.1, 16.9 |
+| The bound's terms regrouped for a shorter dependency chain | 18.7, 18.3, 18.0 |
+| A first attempt without the retry loop or the record's copy | 18.2, 18.0, 17.7 |
+| Fused multiply-add | 17.9, 16.3, 16.4 |
+
+None gains more than the noise, so none ships. These short repetitions first showed 12 ns, which
+was wrong: they ended before the record's activation and timed a free-running clock. The benchmark
+now waits for it.
+
 ## Verification
 
 The Spin model of the page has 3,632,960 states and no violation. It finds one without the pending

@@ -95,6 +95,8 @@ run. Its spread is timestamp error.
   no UDP checksum; a product would have to mirror the route and neighbour tables, and a stale copy
   fails exactly when the network does. A second worker thread gains more with none of that.
 
+The comparison was later completed, and AF_PACKET now ships as an option: [raw frames](raw-frames.md).
+
 ## Overload
 
 `./run bench capacity overload --clients 4000`. The relay stayed locked in every case, every

@@ -1,10 +1,12 @@
 """The capacity criterion, and the search for the most clients that meet it."""
 
 import sys
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from contextlib import AbstractContextManager
+from dataclasses import dataclass
 
-from testbed import Process, Result, Testbed
+from processes import Process
+from testbed import Result, Testbed
 
 MAX_LATENCY_MS = 10.0
 SEARCH_RESOLUTION = 0.03
@@ -14,7 +16,7 @@ MAX_SCHEDULE_LAG_S = 1 / 16
 ServerFactory = Callable[[], AbstractContextManager[Process]]
 
 
-def meets_criterion(result: Result, max_latency_ms: float = MAX_LATENCY_MS) -> bool:
+def meets_criterion(result: Result, max_latency_ms: float) -> bool:
     return bool(
         result["granted_count"] == result["client_count"]
         and result["invalid_reply_count"] == 0
@@ -30,35 +32,41 @@ def print_result(label: str, result: Result) -> None:
     print(f"{label}:", *fields, file=sys.stderr)
 
 
-def find_largest_passing(run_trial: Callable[[int], bool], initial_count: int) -> int:
-    """Double the count until it fails, then bisect. Return 0 if none passes."""
-    low, high = 0, initial_count
-    while run_trial(high):
-        low, high = high, 2 * high
-    while high - low > max(10, low * SEARCH_RESOLUTION):
-        middle = (low + high) // 2
-        if run_trial(middle):
-            low = middle
+@dataclass
+class CapacitySearch:
+    """Doubles the client count until it fails, then bisects."""
+
+    name: str
+    start_server: ServerFactory
+    next_count: int
+    load_options: Sequence[str] = ()
+    max_latency_ms: float = MAX_LATENCY_MS
+    passed_count: int = 0
+    failed_count: int | None = None
+
+    def is_complete(self) -> bool:
+        tolerance = max(10, self.passed_count * SEARCH_RESOLUTION)
+        return self.failed_count is not None and self.failed_count - self.passed_count <= tolerance
+
+    def run_trial(self, testbed: Testbed) -> None:
+        """Each trial has a new server process and new client phases."""
+        with self.start_server() as server:
+            result = testbed.run_load(server, self.next_count, *self.load_options)
+        passed = meets_criterion(result, self.max_latency_ms)
+        print_result(f"{self.name} {'pass' if passed else 'fail'}", result)
+        if passed:
+            self.passed_count = self.next_count
         else:
-            high = middle
-    return low
+            self.failed_count = self.next_count
+        if self.failed_count is None:
+            self.next_count *= 2
+        else:
+            self.next_count = (self.passed_count + self.failed_count) // 2
 
 
-def measure_capacity(
-    testbed: Testbed,
-    label: str,
-    start_server: ServerFactory,
-    initial_count: int,
-    *load_options: object,
-    max_latency_ms: float = MAX_LATENCY_MS,
-) -> int:
-    """Each trial has a new server process and new client phases."""
-
-    def run_trial(client_count: int) -> bool:
-        with start_server() as server:
-            result = testbed.run_load(server, client_count, *load_options)
-        passed = meets_criterion(result, max_latency_ms)
-        print_result(f"{label} {'pass' if passed else 'fail'}", result)
-        return passed
-
-    return find_largest_passing(run_trial, initial_count)
+def run_searches(testbed: Testbed, searches: Sequence[CapacitySearch]) -> Result:
+    """Interleave the trials, so that a drift of the machine's speed affects all servers alike."""
+    while incomplete_searches := [search for search in searches if not search.is_complete()]:
+        for search in incomplete_searches:
+            search.run_trial(testbed)
+    return {search.name: search.passed_count for search in searches}
