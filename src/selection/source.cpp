@@ -42,6 +42,7 @@ bool Source::update_offer(Instant now, const OscillatorLimits& local_limits,
   has_offer_ = link.has_value() && !get_reply().has_lost_reference();
   if (link && has_offer_) {
     link_ = *link;
+    first_offer_time_ = std::min(first_offer_time_, now.monotonic);
     const bool is_trusted = condition_ > SourceCondition::kDisputed && !is_fault_suspected_;
     if (std::exchange(history_grandmaster_, get_grandmaster()) != get_grandmaster() ||
         is_retracted || !is_trusted) {

@@ -96,6 +96,7 @@ class Source {
   /// Returns whether the offer rules out `time`. A wide offer may rest on a standing queue, so it
   /// rules out only a time beyond its round trip.
   [[nodiscard]] bool contradicts_time(const TimeMap& time) const;
+  [[nodiscard]] MonotonicTime get_first_offer_time() const { return first_offer_time_; }
   /// Returns false while a longer measurement would let the bound survive a longer burst.
   [[nodiscard]] bool can_outlast_burst(double phase_budget_ns) const;
   /// Returns the chain's largest floor margin if `time` includes the whole offer, and otherwise 0.
@@ -133,6 +134,7 @@ class Source {
   std::uint32_t oscillator_epoch_ = 0;
   ClockIdentity history_grandmaster_ = 0;  ///< Of the offers in `offer_history_`.
   std::uint64_t exchange_count_ = 0;
+  MonotonicTime first_offer_time_ = MonotonicTime::max();
   MonotonicTime usable_start_;
   MonotonicTime demotion_time_ = MonotonicTime::min();
   MonotonicTime retraction_time_;
