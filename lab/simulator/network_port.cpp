@@ -17,8 +17,8 @@ constexpr Duration kSerializationTime = 200ns;
 constexpr Interval kKernelPathDelayNs{240, 540};
 /// The number of datagrams by which each stage of prefetching runs ahead of the next.
 constexpr std::size_t kPrefetchDistance = 3;
-/// In datagrams. A client's hash bucket moves when the server's table grows.
-constexpr std::uint64_t kClientRefreshPeriod = 32;
+/// Prefetching a client reads its hash bucket. Those cache misses overlap only within a batch.
+constexpr std::size_t kClientPrefetchCount = 16;
 
 }  // namespace
 
@@ -59,7 +59,13 @@ void NetworkPort::prefetch_peer(std::size_t index) const {
   if (index >= datagrams_.size()) return;
   const Route& route = routes_[datagrams_[index]->reply_route_index];
   for (const BurstWindow& burst : route.path.get_description().bursts) prefetch_object(burst);
-  for (const LineRange range : route.client_working_set) prefetch_lines(range);
+}
+
+void NetworkPort::prefetch_clients(std::size_t first_index, const Node& node) const {
+  const std::size_t end_index = std::min(first_index + kClientPrefetchCount, datagrams_.size());
+  for (std::size_t index = first_index; index < end_index; ++index) {
+    node.prefetch_client(kSimulatedAddresses.make_endpoint(datagrams_[index]->sender));
+  }
 }
 
 void NetworkPort::send_packet(ScenarioTime time, const OutgoingPacket& packet) {
@@ -134,17 +140,13 @@ void NetworkPort::deliver_datagram(Instant now, const Datagram& datagram, NodePr
   }
   prefetcher_.load_portion();
   process.handle_packet(now, packet);
-  if (datagram.sequence_number % kClientRefreshPeriod == 0 ||
-      classify_packet(packet.payload) == PacketClass::kSignaling) {
-    reply_route_->client_working_set =
-        process.get_node().describe_client_working_set(packet.source);
-  }
 }
 
 void NetworkPort::deliver_input(ScenarioTime time, Instant now, NodeProcess& process) {
   const std::size_t arrived_count = drop_arrived(time, socket_capacity_);
   deliver_timestamps(time, process);
   for (std::size_t index = 0; index < arrived_count; ++index) {
+    if (index % kClientPrefetchCount == 0) prefetch_clients(index, process.get_node());
     prefetch_datagram(index + 2 * kPrefetchDistance);
     prefetch_peer(index + kPrefetchDistance);
     deliver_datagram(now, *datagrams_[index], process);

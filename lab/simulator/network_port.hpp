@@ -46,7 +46,6 @@ class NetworkPort {
   struct Route {
     std::uint32_t reverse_route_index;  ///< Into the `routes_` of the receiver.
     Path path;
-    ClientWorkingSet client_working_set{};
   };
 
   struct PendingTimestamp {
@@ -58,6 +57,7 @@ class NetworkPort {
   // Both ignore an `index` beyond `datagrams_`.
   void prefetch_datagram(std::size_t index) const;
   void prefetch_peer(std::size_t index) const;
+  void prefetch_clients(std::size_t first_index, const Node& node) const;
   [[nodiscard]] Route* find_route(NodeIndex receiver);
   void deliver_timestamps(ScenarioTime time, NodeProcess& process);
   void deliver_datagram(Instant now, const Datagram& datagram, NodeProcess& process);

@@ -71,15 +71,13 @@ void ParentSession::reset_phase() {
 
 void ParentSession::describe_working_set(WorkingSet& working_set) const {
   working_set.add_range(this, &matcher_);
-  if (!estimator_) return working_set.add_object(config_);
-  if (unanswered_count_ == 0) {
+  if (unanswered_count_ == 0 || !estimator_) {
     working_set.add_range(&config_, &config_.third_party);
-    estimator_->describe_idle_working_set(working_set);
-  } else {
-    matcher_.describe_working_set(sequence_id_, working_set);
-    working_set.add_range(&config_, &announce_);
-    estimator_->describe_working_set(working_set);
+    return;
   }
+  matcher_.describe_working_set(sequence_id_, working_set);
+  working_set.add_range(&config_, &announce_);
+  estimator_->describe_working_set(working_set);
   working_set.add_range(&*estimator_ + 1, &estimator_ + 1);  // The flag of the optional.
 }
 

@@ -2,7 +2,6 @@
 #pragma once
 
 #include <algorithm>
-#include <array>
 #include <boost/container/static_vector.hpp>
 #include <cstddef>
 #include <cstdint>
@@ -36,9 +35,6 @@ struct LineRange {
     return {reinterpret_cast<std::uintptr_t>(begin) & ~kOffsetMask,
             (reinterpret_cast<std::uintptr_t>(end) + kOffsetMask) & ~kOffsetMask};
   }
-  [[nodiscard]] static LineRange from_object(const auto& object) {
-    return from_addresses(&object, &object + 1);
-  }
 };
 
 inline void prefetch_lines(LineRange range) {
@@ -48,9 +44,6 @@ inline void prefetch_lines(LineRange range) {
   }
   asm volatile("");
 }
-
-/// The memory that a server reads for one client's request. Ranges may be empty.
-using ClientWorkingSet = std::array<LineRange, 3>;
 
 /// The memory that a node's next tick reads. It is listed while the node is still in the cache, so
 /// that loading it later follows no pointers. An entry that has been freed since is harmless.

@@ -66,10 +66,6 @@ class LinkEstimator {
     return tracker_.get_filter().compute_bandwidth();
   }
 
-  /// Adds only what a tick without a new sample reads.
-  void describe_idle_working_set(WorkingSet& working_set) const {
-    tracker_.describe_idle_working_set(working_set);
-  }
   void describe_working_set(WorkingSet& working_set) const {
     working_set.add_object(origin_);
     tracker_.describe_working_set(working_set);

@@ -30,9 +30,6 @@ class PhaseTracker {
   [[nodiscard]] std::optional<double> get_round_trip_floor_ns() const {
     return path_.get_round_trip_ns();
   }
-  void describe_idle_working_set(WorkingSet& working_set) const {
-    working_set.add_range(&path_, &path_.get_floor());
-  }
   void describe_working_set(WorkingSet& working_set) const {
     working_set.add_range(this, &path_.get_floor().get_range_ns() + 1);
     working_set.add_object(confirmed_checkpoint_);

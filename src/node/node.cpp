@@ -263,11 +263,6 @@ void Node::describe_working_set(MonotonicTime now, Duration horizon,
   if (node.parents_) node.parents_->describe_working_set(working_set);
 }
 
-ClientWorkingSet Node::describe_client_working_set(const Endpoint& client) const {
-  const auto& server = implementation_->server_;
-  return server ? server->describe_client_working_set(client) : ClientWorkingSet{};
-}
-
 void Node::set_reference_lease(Instant now, const ReferenceLease& lease) {
   Implementation& node = *implementation_;
   if (node.parents_) return;

@@ -45,7 +45,6 @@ class Node {
 
   /// Adds the memory that calls read, but a tick's only if one is due within `horizon` of `now`.
   void describe_working_set(MonotonicTime now, Duration horizon, WorkingSet& working_set) const;
-  [[nodiscard]] ClientWorkingSet describe_client_working_set(const Endpoint& client) const;
 
   void set_reference_lease(Instant now, const ReferenceLease& lease);
   /// `config` keeps the role, identity and oscillator. Unchanged parents keep their measurements.

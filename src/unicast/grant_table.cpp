@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <numeric>
 
+#include "core/prefetch.hpp"
+
 namespace synctree {
 namespace {
 
@@ -23,16 +25,6 @@ void GrantTable::prefetch_grantee(const Endpoint& endpoint) const {
   const std::size_t bucket_index = by_endpoint_.bucket(endpoint);
   const auto slot = by_endpoint_.begin(bucket_index);
   if (slot != by_endpoint_.end(bucket_index)) prefetch_object(*slot);
-}
-
-ClientWorkingSet GrantTable::describe_client_working_set(const Endpoint& endpoint) const {
-  const auto slot = by_endpoint_.find(endpoint);
-  if (slot == by_endpoint_.end()) return {};
-  const std::size_t bucket_index = by_endpoint_.bucket(endpoint);
-  const Slot& first = *by_endpoint_.begin(bucket_index);
-  return {LineRange::from_object(buckets_[bucket_index]),
-          LineRange::from_addresses(&first, &first.grantee.endpoint + 1),
-          LineRange::from_object(slot->grantee)};
 }
 
 Grantee* GrantTable::find_slot(std::uint32_t slot_index) {

@@ -10,7 +10,6 @@
 #include <vector>
 
 #include "core/endpoint_hash.hpp"
-#include "core/prefetch.hpp"
 #include "unicast/grantee.hpp"
 
 namespace synctree {
@@ -24,8 +23,6 @@ class GrantTable {
   [[nodiscard]] Grantee* find_grantee(const Endpoint& endpoint);
   /// Starts to load what `find_grantee` will read, so that the cache misses of a batch overlap.
   void prefetch_grantee(const Endpoint& endpoint) const;
-  /// For a caller that prefetches without reading the table. Empty if `endpoint` is absent.
-  [[nodiscard]] ClientWorkingSet describe_client_working_set(const Endpoint& endpoint) const;
   /// Returns null if the slot is unused.
   [[nodiscard]] Grantee* find_slot(std::uint32_t slot_index);
   /// Returns the grantee with the earliest deadline, if that is not after `now`.

@@ -57,9 +57,6 @@ class Server {
   void cancel_grants();
 
   void prefetch_client(const Endpoint& source) const { table_.prefetch_grantee(source); }
-  [[nodiscard]] ClientWorkingSet describe_client_working_set(const Endpoint& client) const {
-    return table_.describe_client_working_set(client);
-  }
   /// Handles a Delay_Req, or the request and cancel TLVs of a Signaling message.
   void handle_message(Instant now, const IncomingPacket& packet, const Message& message);
   void handle_timestamp(TimestampToken token, OscillatorTime transmit_time);
