@@ -17,7 +17,6 @@ if(SYNCTREE_SANITIZE)
   add_compile_options(-fsanitize=address,undefined -fno-sanitize-recover=all)
   add_link_options(-fsanitize=address,undefined)
 endif()
-add_link_options(-fno-lto)  # See cmake/simulator_lto.cmake.
 
 include(GNUInstallDirs)
 include(cmake/targets.cmake)
@@ -36,5 +35,4 @@ foreach(list_file IN LISTS component_lists test_lists)
   cmake_path(GET list_file PARENT_PATH component_directory)
   add_subdirectory(${component_directory})
 endforeach()
-include(cmake/simulator_lto.cmake)
 add_subdirectory(packaging)
