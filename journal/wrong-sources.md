@@ -76,6 +76,14 @@ each one as the possible end of the fault, and checked the offer against the old
 | No first lock with a wrong preferred grandmaster and two right ones | The majority counted only for the active source | An outvoted source is disputed | 5 of 77 wrong boots to 0 |
 | Holdover for good beside a standby in a standing queue | Its wide offer rested on a wrong floor | A wide offer objects only beyond its round trip | 6 saved failures to 0 |
 | Errors of 1.0 and 4.2 µs after a relay's undo | The shorter probation accepted the relay's offer before its own upstream link had broken | For 12 s the estimate must lie in the last accepted interval | 56 and 77 ns |
+| A shared dispute ended before a poor link had seen the fault's end | It lasted 10 s | 20 s, and 2 s while unconfirmed | `sweep-22-1328` on 100 seeds: 10 failures to 1 |
+| A ramping standby put two healthy parents in dispute | The shared dispute took its wild offers for the grandmaster's | Only a narrower offer over an unbroken link implicates another | `sweep-143-4122` on 48 seeds: 26 failures to 0 |
+| Locked 51 µs off after the radio's own step | A young link took the step for a route change, and the held interval was carried to it | After two links break, every wide offer is disputed | `sweep-171-570` on 48 seeds: 37 failures; 11 if only the carrying stops; 0 |
+| A power-cycled relay locked to a grandmaster 3 µs off | The covering bound was within the budget | The first lock waits 15 s for a relay that sides with one | 2 saved failures to 0 |
+
+Running one failed schedule on 50 to 200 seeds was the most useful measurement. A schedule that
+fails once in 30,000 often fails on most of its own seeds, so a fix shows as a rate, and a pass by
+luck after an unrelated change does not.
 
 Wrong guesses:
 

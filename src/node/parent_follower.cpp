@@ -100,10 +100,9 @@ void ParentFollower::send_requests(MonotonicTime now, Duration tick_period) {
   const Source* const primary = selector_.get_primary();
   if (primary == nullptr) return;
   // Before the first lock no link is learned, so no other candidate would lock the node sooner.
-  const bool has_working_parent =
-      last_parent_ == 0
-          ? primary->get_condition() > SourceCondition::kDisputed
-          : primary->get_condition() == SourceCondition::kUsable && primary->is_precise();
+  const bool has_working_parent = last_parent_ == 0
+                                      ? primary->get_condition() > SourceCondition::kDisputed
+                                      : primary->confirms_held_clock();
   scheduler_.send_requests(now, tick_period, *primary, has_working_parent);
 }
 

@@ -15,8 +15,7 @@ constexpr Duration kUnconfirmedDisputeDuration = 2s;
 /// Returns whether the offer of `source` is too wide to refute that of `other`.
 bool is_too_wide_to_refute(const Source& source, const Source& other) {
   const TimeMap& offer = source.get_time();
-  return other.get_bound_ns() < source.get_bound_ns() &&
-         align_map(offer, other.get_time()).error_ns.overlaps(offer.error_ns);
+  return align_map(offer, other.get_time()).error_ns.overlaps(offer.error_ns);
 }
 
 /// Disputes `source` if `other` shows that their common grandmaster has moved.
@@ -24,7 +23,8 @@ void share_dispute(MonotonicTime now, const Source& other, Source& source) {
   const bool has_noticed =
       source.get_reply().status.disputed_error_ns || source.get_fault_history().is_contradicted();
   if (has_noticed || !other.is_grandmaster_contradicted() ||
-      other.get_grandmaster() != source.get_grandmaster()) {
+      other.get_grandmaster() != source.get_grandmaster() ||
+      other.get_bound_ns() >= source.get_bound_ns()) {
     return;
   }
   // While `other` still retracts its offers, the cause may be a relay, unless both links see it.
@@ -69,17 +69,28 @@ bool refutes_estimate(const Source& witness, const Source& source,
          contains_estimate(time, held_map->extrapolate(time.anchor));
 }
 
+/// Returns whether two links broke together, which points to the local oscillator.
+bool has_common_fault(MonotonicTime now, const SourceList& sources) {
+  return std::ranges::count_if(sources, [&](const auto& source) {
+           return source->get_fault_history().has_fault_since(now - kCommonFaultWindow);
+         }) >= 2;
+}
+
 }  // namespace
 
 void cross_check_sources(MonotonicTime now, const SourceList& sources,
                          const std::optional<TimeMap>& held_map) {
+  const bool is_oscillator_suspect = has_common_fault(now, sources);
   for (const auto& source : sources) {
     if (!source->is_available()) continue;
     for (const auto& other : sources) {
       share_dispute(now, *other, *source);
       if (refutes_estimate(*other, *source, held_map)) source->mark_refuted(now);
     }
-    if (is_outvoted(now, *source, sources)) source->mark_disputed(now);
+    // A wide link may have taken the jump for a change of route.
+    if ((is_oscillator_suspect && !source->is_precise()) || is_outvoted(now, *source, sources)) {
+      source->mark_disputed(now);
+    }
   }
 }
 

@@ -5,7 +5,7 @@
 
 namespace synctree {
 
-/// Disputes each of the assessed `sources` whose grandmaster the others show to be wrong, and
+/// Disputes each of the assessed `sources` that the others show to be wrong, and
 /// demotes each whose estimate they refute.
 void cross_check_sources(MonotonicTime now, const SourceList& sources,
                          const std::optional<TimeMap>& held_map);

@@ -14,6 +14,14 @@ constexpr Duration kRepeatedFaultProbation = 12s;
 /// Long enough for a small frequency step to show as phase, and inside the 30 s re-lock limit.
 constexpr Duration kGrandmasterProbation = 20s;
 
+/// Returns whether `offer` is about as narrow as `map` was, and has nearly the same estimate.
+bool matches_map(const TimeMap& offer, const TimeMap& map) {
+  const double offset_ns = to_nanoseconds(offer.estimate - map.compute_estimate(offer.anchor));
+  const double width_ns = map.error_ns.get_width();
+  return offer.error_ns.get_width() < 2 * width_ns &&
+         std::abs(offset_ns) < std::min(width_ns, offer.error_ns.get_width()) / 4;
+}
+
 }  // namespace
 
 void FaultHistory::record_fault(MonotonicTime now, const LinkMap& link,
@@ -61,7 +69,8 @@ void FaultHistory::check_offer(MonotonicTime now, const LinkMap& link, const Tim
   if (has_moved_back && !incident.is_reverted) incident.revert_faults();
   // The first offers of a reacquired link may be wrong, so they leave no lasting refusal.
   if (incident.is_reverted && now < probation_end_) incident.refused_offer.reset();
-  incident.compare_offer(offer);
+  incident.compare_offer(offer,
+                         incident.original_link && has_fault_since(now - kCommonFaultWindow));
 }
 
 bool FaultHistory::Incident::track_displacement(const LinkMap& link) {
@@ -83,7 +92,7 @@ void FaultHistory::Incident::revert_faults() {
   if (original_clock) original_clock->reset(original_clock->get_fallback_checkpoint());
 }
 
-void FaultHistory::Incident::compare_offer(const TimeMap& offer) {
+void FaultHistory::Incident::compare_offer(const TimeMap& offer, bool is_recent) {
   if (!original_clock) return;
   if (const auto origin = original_clock->find_ramp_origin(offer)) {
     original_clock->reset(origin);
@@ -91,7 +100,9 @@ void FaultHistory::Incident::compare_offer(const TimeMap& offer) {
   }
   if (original_clock->is_distinct_from(offer)) {
     refused_offer = offer;
-  } else if (refused_offer && are_distinct(offer, *refused_offer)) {
+  } else if (refused_offer &&
+             (are_distinct(offer, *refused_offer) ||
+              (is_recent && matches_map(offer, original_clock->get_accepted_map())))) {
     refused_offer.reset();
   } else if (refused_offer) {
     refused_offer = merge_maps(offer, *refused_offer);

@@ -57,8 +57,9 @@ class FaultHistory {
     /// Returns whether the latest fault has moved `link` back toward `original_link`.
     bool track_displacement(const LinkMap& link);
     void revert_faults();
-    /// Refuses a grandmaster's `offer`, or ends its refusal.
-    void compare_offer(const TimeMap& offer);
+    /// Refuses a grandmaster's `offer`, or ends its refusal. Unless the fault `is_recent`, the
+    /// original clock may have drifted onto a wrong offer.
+    void compare_offer(const TimeMap& offer, bool is_recent);
   };
 
   MonotonicTime fault_time_ = MonotonicTime::min();

@@ -77,9 +77,8 @@ std::optional<Duration> OppositionTracker::compute_required_duration(
   if (is_precise && has_independent_support(now, source, sources, held_map)) {
     return kIndependentOppositionDuration;
   }
-  const bool is_held_clock_confirmed = std::ranges::any_of(sources, [](const auto& other) {
-    return other->get_condition() == SourceCondition::kUsable;
-  });
+  const bool is_held_clock_confirmed =
+      std::ranges::any_of(sources, [](const auto& other) { return other->confirms_held_clock(); });
   if (is_held_clock_confirmed) return std::nullopt;
   if (!is_precise) return kDistrustDuration;
   // The end of a fault brings back a time that this node held before.

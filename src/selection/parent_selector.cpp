@@ -30,8 +30,7 @@ auto compute_service_level(MonotonicTime now, const Source& source) {
   const bool has_lease = is_responding && source.get_reply().chain_expiry > now + kLeaseReserve;
   const bool is_staying = has_lease && !source.get_reply().status.draining;
   // A carried interval only grows.
-  const bool has_own_bound =
-      source.get_condition() == SourceCondition::kUsable && source.is_precise();
+  const bool has_own_bound = source.confirms_held_clock();
   return std::tuple{source.get_condition(), is_responding,       has_lease, is_staying,
                     has_own_bound,          !source.is_refuted()};
 }

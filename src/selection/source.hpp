@@ -59,10 +59,15 @@ class Source {
   [[nodiscard]] bool is_independent_witness(MonotonicTime now, const Source& other) const {
     return has_offer_ && get_grandmaster() != other.get_grandmaster() && is_witness(now);
   }
-  /// Returns whether the parent's held clock and this node's both contradict the offer.
+  /// Returns whether the parent's held clock and this node's both contradict the offer, over an
+  /// unbroken link.
   [[nodiscard]] bool is_grandmaster_contradicted() const { return is_grandmaster_contradicted_; }
   /// Returns whether the offer's own bound is within the phase budget.
   [[nodiscard]] bool is_precise() const { return is_precise_; }
+  /// Returns whether the source is usable without a carried interval.
+  [[nodiscard]] bool confirms_held_clock() const {
+    return condition_ == SourceCondition::kUsable && is_precise_;
+  }
   /// Returns whether the held interval may narrow the offer. It stands in only for an unlearned
   /// link, never for a suspicion or a parent's bound.
   [[nodiscard]] bool permits_carrying() const { return permits_carrying_; }

@@ -48,7 +48,8 @@ void Source::decide_dispute(MonotonicTime now, const HeldClock& held_clock) {
   const std::optional<TimeMap>& held_map = held_clock.get_map();
   const bool is_in_doubt = is_parent_in_doubt(now, held_map);
   const bool is_contradicted = has_offer_ && held_map && !are_consistent(offer_, *held_map);
-  is_grandmaster_contradicted_ = is_in_doubt && is_contradicted;
+  is_grandmaster_contradicted_ =
+      is_in_doubt && is_contradicted && !fault_history_.has_fault_since(now - kCommonFaultWindow);
   is_disputed_ = is_in_doubt || is_contradicted || is_reacquiring(now, held_clock) ||
                  fault_history_.is_suspect(now) || now < dispute_end_ ||
                  is_grandmaster_suspected(now);

@@ -126,7 +126,8 @@ TimeVerdict TimeArbiter::decide_time(Instant now, const SourceList& sources, con
 
   TimeMap time = active->get_time().extrapolate(now.oscillator);
   if (held_map) {
-    time = follow_source(*active, holdover_estimate_.refine_offer(time, *held_map),
+    time = follow_source(*active,
+                         holdover_estimate_.refine_offer(time, held_clock_.get_accepted_map()),
                          held_map->extrapolate(now.oscillator));
   }
   if (const auto conflict = grandmasters_.cover_conflict(now.monotonic, sources, *active, time)) {
@@ -139,7 +140,7 @@ TimeVerdict TimeArbiter::decide_time(Instant now, const SourceList& sources, con
   }
   // In a conflict the held clock covers both grandmasters, so that it is no witness for either.
   if (!held_map || verdict.has_grandmaster_conflict) held_clock_.accept_map(time);
-  if (active->get_condition() != SourceCondition::kUsable) {
+  if (!active->confirms_held_clock()) {
     time = cover_opposing_sources(now.monotonic, sources, time);
   } else if (!is_carrying_) {
     opposition_.set_oscillator_suspect(false);
