@@ -179,8 +179,11 @@ std::optional<PathModel::Calibration> PathModel::calibrate_route(const EnvelopeF
                                     std::min(compute_shift(stable), measured.range_ns.get_width());
   const bool may_be_symmetric = is_possible(symmetric);
   if (may_be_symmetric && is_symmetric_nearest) return {};
-  if (matches_first_route(fit) &&
-      (may_be_symmetric || !is_possible(compute_floor(stable, old_round_trip_ns)))) {
+  // On the first route, an asymmetry that its round trip does not explain is an oscillator fault.
+  if (first_floor_ && matches_first_route(fit) &&
+      (may_be_symmetric || !is_possible(compute_floor(stable, old_round_trip_ns)) ||
+       std::abs(first_floor_->compute_shift(fit)) <
+           std::abs(symmetric.estimate_ns - measured.estimate_ns))) {
     return {};
   }
 

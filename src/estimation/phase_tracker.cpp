@@ -90,8 +90,9 @@ double PhaseTracker::compute_held_width_ns() const {
 }
 
 double PhaseTracker::compute_floor_margin_ns() const {
-  return path_.get_least_width_ns() <= compute_held_width_ns() ? path_.compute_one_way_margin_ns()
-                                                               : 0;
+  const bool is_margin_included =
+      path_.get_least_width_ns() + path_.get_margin_ns() <= compute_held_width_ns();
+  return is_margin_included && state_ != State::kAcquiring ? path_.compute_one_way_margin_ns() : 0;
 }
 
 // A change too small to empty the polygon can still cut the truth off it. So the interval is never

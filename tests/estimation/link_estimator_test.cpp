@@ -201,6 +201,16 @@ TEST_F(LinkEstimatorTest, IntervalCoversAFloorThatFellDuringAGap) {
   }
 }
 
+TEST_F(LinkEstimatorTest, IntervalContainsTheReportedFloorMargin) {
+  run_exchanges(60s);
+  for (const OscillatorTime end = now + 200s; now < end;) {
+    floor_ns = 2 * kFloorNs + random.draw_uniform({0, 30e3});
+    run_exchanges(kPeriod);
+    ASSERT_LE(2 * estimator.compute_floor_margin_ns(), compute_map().error_ns.get_width());
+  }
+  EXPECT_GT(estimator.get_route_change_count(), 0);
+}
+
 TEST_F(LinkEstimatorTest, IsolatedBadTimestampCostsOnlyItsSample) {
   run_exchanges(60s);
   for (const Duration error : std::initializer_list<Duration>{60ns, 300ns, 20us, 50ms, 1s, 1h}) {
