@@ -161,3 +161,22 @@ issued after it published that identity. `simulate`, seed 1:
 | `faults/ring.toml`, `max_relock_s` | 2.06 | 2.23 |
 | carrier-failover at `radio_scale` 0.01, `max_relock_s` and `locked_ratio` | 0.32, 1 | 0.32, 1 |
 | carrier-chaos, the same | 3.24, 0.7660 | 3.24, 0.7655 |
+
+## Runs with both fixes
+
+`run` on 24 machines of 4 cores, with 3,000 radios and a budget of 20 ms, each run once. The long run
+used `--duration-s 1020 --first-fault-s 40 --last-fault-s 960 --fault-interval-s 13 --seed 77`, and
+19 host faults that included a 60 s partition of 11 machines. Re-lock times no longer count a change
+of grandmaster as a lost lock; by the earlier rule, the first two rows had 16.5 and 26.0 s.
+
+| Commit | Seconds | Kills, pauses | Reads, millions | Violations | Slowest radio re-lock | Worst proven error | Worst error over bound |
+|---|---|---|---|---|---|---|---|
+| 286ac95 with the slew fix | 320 | 611, 382 | 20.7 | 0 | 5.9 s | 4.4 ms | 0.50 |
+| 14aa62e | 1,020 | 2,815, 1,719 | 65.5 | 0 | 15.6 s | 6.4 ms | 0.58 |
+| 114bb3b | 320 | 611, 382 | 20.7 | 0 | 4.3 s | 7.1 ms | 0.58 |
+
+In the third, one machine ran 5.8 s behind the others, so its nodes ended in holdover after their
+parents had stopped.
+
+Open: the long run logged two false disputes, one at a relay and its radio and one at a radio. Each
+lasted 3 s and broke no promise. Their cause is unknown.
