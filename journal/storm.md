@@ -53,7 +53,8 @@ A copy with 2% of the radios and of every `max_clients` shows the same tail. Eac
 7. A suspected fault widened the held clock to its fourth-newest checkpoint. After the partition that
    one was two minutes old and gave a bound of 7 µs for the whole suspicion.
 8. Under a one-way burst an offer was narrower than the carried interval, but its bound was 4,600 ns
-   against 4,100.
+   against 4,100. With it, 6 lasts until an offer is half as wide as the likely error; that was
+   aimed at one error of 1,591 ns, and changed nothing on these seeds.
 
 Changes 2 and 4 to 7 did not hurt the sweep: 9 failures in 3,200 schedules with them, 12 without.
 
@@ -66,6 +67,29 @@ Changes 2 and 4 to 7 did not hurt the sweep: 9 failures in 3,200 schedules with 
 | Check the frequency with a one-direction fit instead of the filter | 4.2 s, 3 seeds | 4.2 s, 3 seeds |
 
 Each was aimed at a slow radio in a log, and the tail did not change.
+
+## Results on new seeds
+
+No run had a violation.
+
+| Scenario | Seeds | Slowest re-lock, s | Worst error | Rate share |
+|---|---|---|---|---|
+| storm, full size, after change 7 | 201-204 | 8.9, 11.7, 12.9, 14.2 | 767 ns | 0.972 |
+| storm, full size | 401-403, 407-412 | 3.1, 3.7, 4.2, 4.5, 5.5, 7.1, 8.5, 9.9, 13.8 | 654 ns | 0.964 |
+| storm, 10%, without link loss | 409-412 | 2.8 to 4.5 | 533 ns | 0.988 |
+| carrier-chaos, full size | 403, 404 | 8.9, 2.5 | 321 ns | 0.965 |
+| carrier-failover, full size | 401 | 0.3 | 226 ns | 0.968 |
+| storm, `run`, 6,025 radios on 8 cores | 301, 304, 305 | 7.6, 2.2, 2.6 | 1,067 ns | 0.968 |
+| storm, `run`, 9,040 radios on 8 cores | 301, 303 | 8.1, 9.6 | 453 ns | 0.976 |
+| storm, `run`, 12,050 radios on 8 cores | 302, twice | 7.9, 8.3 | 588 ns | 0.799, 0.727 |
+
+- Without link loss the share is what the servers answered: 79 of 80, which is the window's resolution.
+- With 12,050 radios the machine was saturated, often only 1 to 3% idle, and one of the two worst windows
+  came before the storm. Seed 301 ran before change 8.
+- In carrier-failover, no radio changed parent when either grandmaster died.
+- With 2% of the radios and 32 seeds each, carrier-chaos went from 10.3 to 5.8 s, and
+  carrier-rolling-restart takes at most 3.8 s. The slowest case of carrier-chaos is a restarted radio,
+  whose links are all new.
 
 ## What remains
 
