@@ -50,11 +50,90 @@ more than the working set alone. Huge pages gain about 10% but glibc takes the s
 environment, so they are left to the user. Series 3 and 4 also held the checker's pending update
 inline, which was not kept.
 
-## Not solved
+## The roofline
 
-- **Oversubscription.** The guess was that work stealing makes the barrier cheap on a busy machine.
-  It does not: at a load average of 70 to 90, 32 threads got 3.7 cores and ran the first 76 s of the
-  full `carrier.toml` at 0.6 times real time. Probably each window waits for a preempted thread that
-  holds a shard. On a busy machine, several runs with `--threads 1` use the cores better.
-- **Not measured here:** wall time on 32 idle cores, and the time of `radio_scale=10`. Its memory was
-  7.98 GB in a run stopped within the first 12 s, against 0.83 GB after 12 s at the usual size.
+`simulate` on a 32-vCPU EPYC VM with 512 KiB of L2 a core, called the 32-vCPU machine below.
+
+| Limit | Measurement | Times real time (calculated) |
+|---|---|---|
+| Instructions | Callgrind counts 17,200 for each exchange, in node, models and checker. No function has over 6% | |
+| Processor | 40 radios stay in the cache: 2.9 µs an exchange alone, 4.1 µs with 32 such runs at once | 13 |
+| Memory | 32 threads update 56 GB/s. By the object sizes, an exchange touches about 12 KB | 8, if every line is written back |
+
+The first guess was 32 independent cores. They behave like 16 with two threads each: one sweep
+process takes 5.2 s, and 32 at once take 8.6 CPU seconds each.
+
+## The barrier
+
+With one `parallel_for` for each window, 60 s of `carrier.toml` took 17.5 s on 32 threads and 20.0 s
+on 16. The threads slept for 30% of the time, and spent 28% of the rest in TBB and the kernel.
+
+A radio has links only to servers. So a radio shard depends only on the server shards of the previous
+window, and a server shard on all shards. With the tasks of a window ordered as half the radios, the
+servers, then the other half, a third of a window's work lies between any task and the last one that
+it depends on. `WindowScheduler` hands out tasks in that order, and waiting fell to 2% of the profile.
+A datagram carries the end of its window, so collecting it early has no effect.
+
+Running one radio for several ticks while it is in the cache was rejected without a trial. Its next
+tick needs the reply to this one, and its standbys couple every relay to others within one window.
+
+## Each change
+
+`simulate` of `carrier.toml`, `radio_scale=0.5`, 60 s, 8 threads on 8-vCPU EPYC VMs. Wall seconds of
+three alternating rounds, sorted. The same binary varied by up to 25% between rounds, so compare only
+within a series. A row with + adds its change to the last kept row above it. Every kept change left
+the output bytes of nine scenarios unchanged, traces included.
+
+| Series | Variant | Seconds | Kept |
+|---|---|---|---|
+| 5 | Barrier | 18.6, 20.8, 22.0 | |
+| 5 | + No barrier, one mailbox for each node | 14.2, 14.5, 14.7 | yes |
+| 5 | + Huge pages from glibc | 13.9, 14.1, 14.3 | no |
+| 5 | + jemalloc with huge pages | 13.8, 14.3, 14.6 | no |
+| 5 | + Link-time optimization | 13.7, 13.8, 14.2 | no |
+| 6 | Start | 12.9, 13.0, 13.5 | |
+| 6 | + Prefetch of grantees and request rings, inline `Endpoint` comparison | 12.4, 12.7, 13.6 | yes; see series 9 |
+| 6 | + A working set for servers | 12.0, 12.0, 12.8 | yes |
+| 6 | + No prefetch of the estimator's checkpoints; prefetch of the checker's pending record | 11.7, 12.0, 12.9 | yes |
+| 6 | + Prefetches spread over the previous host's tick | 11.1, 11.2, 12.0 | yes |
+| 7 | Start | 10.4, 11.9, 11.9 | |
+| 7 | + Ambient sine as a polynomial, timestamp quantum without division | 10.0, 11.6, 12.0 | yes |
+| 7 | + `Prefetcher`, portions of 10 lines | 10.1, 11.7, 12.2 | no |
+| 7 | + `Prefetcher`, 16 lines | 9.5, 11.8, 12.2 | no |
+| 7 | + `Prefetcher`, 28 lines | 9.7, 11.1, 11.2 | yes |
+| 8 | Start, with a node that executes 9% more instructions | 11.4, 12.2, 13.2 | |
+| 8 | + Ranges merged into whole cache lines | 11.5, 12.0, 13.0 | yes |
+| 8 | + `prefetcht1` | 11.4, 12.2, 13.0 | no |
+| 8 | + `prefetchnta` | 11.5, 12.1, 12.9 | no |
+| 9 | Start: the grantee's prefetch reads its hash bucket. 32-vCPU machine, full size, 80 s | 12.4, 13.2, 14.6 | |
+| 9 | + Each route caches those addresses; prefetch of a standby's path model | 12.9, 13.2, 15.0 | no |
+
+- **A wrong guess.** The bucket read had 6% of the profile, yet removing it gained nothing. A quarter
+  of the time goes to stalled prefetch instructions, so the limit is probably memory throughput. The
+  next gain needs a smaller radio state, not more prefetching.
+- **Link-time optimization** saves 8% of a sweep's CPU time. To keep other link times short, it was
+  applied to the lab alone through fat objects. Their archives then failed to link into one test, with
+  multiple definitions. `-DCMAKE_INTERPROCEDURAL_OPTIMIZATION=ON` builds the lab correctly.
+- **Shards for each thread**, 32-vCPU machine, 60 s: 2 take 9.8 to 10.3 s, 4 (kept) 9.0 to 9.7 s, and
+  8 take 9.2 to 9.7 s.
+- **Sweeps** are no faster. Their networks fit in the cache and each runs on one thread.
+
+## Waiting on a busy machine
+
+As above, 20 s. Wall seconds, as the range of two or three rounds; the barrier had one round, with an
+older node.
+
+| A thread without a ready task | Idle | 2 busy processes | 8 busy processes | 3 simulations |
+|---|---|---|---|---|
+| TBB's barrier | 3.5 | 3.8 | 17.5 | 8.2 |
+| 30,000 pauses, then sleeps | 2.4-2.7 | 4.8-5.1 | 8.3-9.4 | 12.8-13.6 |
+| 3,000 pauses, then sleeps | 2.5-2.7 | 3.8-4.3 | 6.4-7.5 | 8.9-10.5 |
+| **500 pauses, then sleeps (kept)** | 2.4-2.7 | 3.9-4.0 | 5.6-7.1 | 7.9-9.1 |
+| 300 yields, then sleeps | 2.3-2.5 | 3.1 | 17.6-20.2 | 7.0-7.6 |
+
+## The state file
+
+`simulate` had no state file, so a crash's `disk` key had no effect there. The file holds one
+frequency, which sets only the rate of a free-running clock. `clock/frequency_hint.hpp` now has the
+rules for saving and accepting it, for the daemon and for `SimulatedDisk`. With it, 6,000 schedules of
+sweep seed 22 had three failures, all known before.

@@ -13,9 +13,9 @@
 namespace synctree::lab {
 namespace {
 
-/// A waiting thread spins for about a millisecond, which outlasts any running shard. After that the
-/// shard's thread has probably been preempted, and needs a core.
-constexpr unsigned kSpinCount = 30'000;
+/// About 10 µs. A longer spin gains nothing on idle cores, and on busy ones it takes the core that
+/// a preempted task needs.
+constexpr unsigned kSpinCount = 500;
 constexpr Duration kSleepDuration = 50us;
 
 struct alignas(kCacheLineSize) Counter : std::atomic<std::size_t> {};
