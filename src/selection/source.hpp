@@ -34,7 +34,8 @@ class Source {
   /// Decides the condition. `carried_map` is the held map, widened by any unresolved dispute.
   void update_condition(MonotonicTime now, const HeldClock& held_clock,
                         const std::optional<TimeMap>& carried_map, double phase_budget_ns);
-  /// Disputes the offer until the first assessment at or after `end_time`.
+  /// Disputes the offer until the first assessment at or after `end_time`, or until it
+  /// traces to another grandmaster.
   void mark_disputed(MonotonicTime end_time);
   /// Ranks the source below other usable ones until the next assessment.
   void mark_refuted(MonotonicTime now) {
@@ -145,6 +146,7 @@ class Source {
   MonotonicTime retraction_time_;
   MonotonicTime suspicion_start_;
   MonotonicTime chain_expiry_ = MonotonicTime::min();  ///< The latest of any reply.
+  ClockIdentity disputed_grandmaster_ = 0;
   MonotonicTime dispute_end_ = MonotonicTime::min();
   LinkMap link_;
   TimeMap offer_;               ///< The composition of `link_` and the parent's time.

@@ -46,6 +46,7 @@ bool Source::detect_retraction(MonotonicTime now, const HeldClock& held_clock) {
 
 void Source::decide_dispute(MonotonicTime now, const HeldClock& held_clock) {
   const std::optional<TimeMap>& held_map = held_clock.get_map();
+  if (get_grandmaster() != disputed_grandmaster_) dispute_end_ = MonotonicTime::min();
   const bool is_in_doubt = is_parent_in_doubt(now, held_map);
   const bool is_contradicted = has_offer_ && held_map && !are_consistent(offer_, *held_map);
   is_grandmaster_contradicted_ =
@@ -56,6 +57,7 @@ void Source::decide_dispute(MonotonicTime now, const HeldClock& held_clock) {
 }
 
 void Source::mark_disputed(MonotonicTime end_time) {
+  disputed_grandmaster_ = get_grandmaster();
   dispute_end_ = std::max(dispute_end_, end_time);
   is_disputed_ = true;
   condition_ = std::min(condition_, SourceCondition::kDisputed);
