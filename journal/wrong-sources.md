@@ -80,6 +80,8 @@ each one as the possible end of the fault, and checked the offer against the old
 | A ramping standby put two healthy parents in dispute | The shared dispute took its wild offers for the grandmaster's | Only a narrower offer over an unbroken link implicates another | `sweep-143-4122` on 48 seeds: 26 failures to 0 |
 | Locked 51 µs off after the radio's own step | A young link took the step for a route change, and the held interval was carried to it | After two links break, every wide offer is disputed | `sweep-171-570` on 48 seeds: 37 failures; 11 if only the carrying stops; 0 |
 | A power-cycled relay locked to a grandmaster 3 µs off | The covering bound was within the budget | The first lock waits 15 s for a relay that sides with one | 2 saved failures to 0 |
+| Re-lock took 20 s for each level after a second grandmaster returned | The longer shared dispute outlived the source's change of grandmaster | It ends with that change | `sweep-199-1883` on 64 seeds: 27 failures to 0 |
+| Holdover for good after an undo, one minute after a restart | A stale flag replaced the live incident with a restored one | The flag needs a refused grandmaster, and ends with the dispute | `sweep-192-12704` on 64 seeds: 14 failures to 0 |
 
 Running one failed schedule on 50 to 200 seeds was the most useful measurement. A schedule that
 fails once in 30,000 often fails on most of its own seeds, so a fix shows as a rate, and a pass by

@@ -49,7 +49,7 @@ TimeArbiter::TimeArbiter(const OscillatorLimits& limits,
   if (!restored_time) return;
   opposition_.set_oscillator_suspect(true);
   dispute_ = restored_time->dispute;
-  is_dispute_restored_ = dispute_.has_value();
+  is_dispute_restored_ = dispute_ && dispute_->grandmaster != 0;
   held_clock_.reset(dispute_ ? dispute_->held_time : restored_time->time);
   unresolved_time_ = restored_time->time;
 }
@@ -172,6 +172,7 @@ TimeMap TimeArbiter::follow_source(const Source& active, const TimeMap& offer,
   if (!active.is_fault_suspected()) last_unsuspected_time_ = offer.anchor;
   unresolved_time_.reset();
   dispute_.reset();
+  is_dispute_restored_ = false;
   return offer;
 }
 
@@ -179,7 +180,12 @@ bool TimeArbiter::is_offer_widened(const Source& active, const TimeMap& offer,
                                    const TimeMap& held) const {
   const double offer_width_ns = offer.error_ns.get_width();
   const double held_width_ns = held.error_ns.get_width();
-  if (!active.is_fault_suspected()) return offer_width_ns > kSuddenWideningRatio * held_width_ns;
+  if (!active.is_fault_suspected()) {
+    const bool has_rate_left =
+        offer.slow_rate_ppb.get_width() > kSuddenWideningRatio * held.slow_rate_ppb.get_width() &&
+        !held.slow_rate_ppb.contains(offer.rate_ppb);
+    return has_rate_left || offer_width_ns > kSuddenWideningRatio * held_width_ns;
+  }
   // A lasting suspicion of a small fault must not leave the node on an ever wider held clock.
   return offer_width_ns >= held_width_ns ||
          offer.anchor - last_unsuspected_time_ <= kMaxSuspicionDuration;
