@@ -21,5 +21,11 @@ but covers about 3,500 edges, against 640 (`run`, libFuzzer 14 with ASan and UBS
 
 ## Long runs
 
-`tests/fuzz/run.sh 3600 packet` ran 471,995,228 inputs and `tests/fuzz/run.sh 3600 state_file`
-46,968,340, without a failure. `sa_file` and `node` were stopped early, after 6.8 million and 14,000.
+`tests/fuzz/run.sh 3600 NAME` on version 0.1.0 found no failure:
+
+| Harness | Inputs in one hour |
+|---|---|
+| `packet` | 471,995,228 |
+| `state_file` | 46,968,340 |
+| `sa_file` | 26,039,678 |
+| `node` | 186,126 |
