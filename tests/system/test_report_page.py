@@ -104,7 +104,7 @@ def test_page_lists_violations_and_broken_limits(browser, open_report):
 
 def test_page_marks_a_relock_that_the_end_of_the_run_truncates(browser, open_report):
     crash = {"at_s": 160, "action": "crash", "nodes": ["radio-*"], "duration_s": 1}
-    report = open_report("metro.toml", duration_s=161.5, event=[{**crash, "power_cycle": True}])
+    report = open_report("metro.toml", duration_s=161.5, event=[crash | {"power_cycle": True}])
     assert report["events"][0]["unfinished_relock_count"] == report["radio_count"]
     assert f"{report['radio_count']} unfinished at the end" in get_texts(browser, ".metric small")
     assert "disk = kept, power_cycle = true" in get_texts(browser, "#events td")
