@@ -11,8 +11,6 @@ constexpr double kDisplacementCheckPeriodS = 1;
 constexpr double kSuspicionDelayS = 3;
 /// Without confirmation for this long, a sharp higher floor in one direction is a new route.
 constexpr double kRaisedFloorDelayS = 8;
-/// No node has locked on a first floor with a wider margin. If it falls, it was a queue.
-constexpr double kMaxEstablishedMarginNs = 20'000;
 /// For this long after a fault, the oscillator may still be ramping.
 constexpr double kFaultMemoryS = 60;
 /// A ramp is measured once the held interval has grown by this much.
@@ -148,7 +146,7 @@ void PhaseTracker::diagnose_sample(Direction direction, Sample sample) {
   check_s_ = now_s_;
   const ChangeEvidence evidence = collect_evidence(history_start_s_);
   is_route_changing_ = is_route_changing_ || have_floors_moved_together(evidence);
-  if (const std::optional<Change> change = classify_change(evidence)) return apply_change(*change);
+  if (const std::optional<Change> change = diagnose_change(evidence)) return apply_change(*change);
   if (is_route_changing_ && !evidence.is_oscillator_faulty) {
     possible_shift_ns_.reset();
     if (evidence.holdover_ns > kRampHoldoverNs) follow_ramp();
@@ -159,6 +157,17 @@ void PhaseTracker::diagnose_sample(Direction direction, Sample sample) {
       (lowered_direction_ == kUpstream ? possible_shift_ns_->high : possible_shift_ns_->low) = 0;
     }
   }
+}
+
+std::optional<Change> PhaseTracker::diagnose_change(const ChangeEvidence& evidence) const {
+  std::optional<Change> change = classify_change(evidence);
+  if (!change || change->kind != ChangeKind::kOscillator ||
+      !path_.has_queue_changed_direction(change->fit, compute_trusted_box(now_s_).phase_ns)) {
+    return change;
+  }
+  const std::optional<EnvelopeFit> fit = find_sharpest_fit(evidence, FitRate::kHeld);
+  if (!fit || fit->get_margin_ns() > std::max(kSharpMarginNs, evidence.holdover_ns)) return {};
+  return Change{ChangeKind::kRoute, *fit, FitRate::kHeld};
 }
 
 // Equal slopes cancel in the difference of the two envelopes, so it still measures the phase.
@@ -195,11 +204,6 @@ void PhaseTracker::apply_change(const Change& change) {
   possible_shift_ns_.reset();
   if (change.kind == ChangeKind::kRoute) {
     change_route(change);
-  } else if (change.kind == ChangeKind::kOscillator &&
-             path_.has_queue_changed_direction(change.fit, compute_trusted_box(now_s_).phase_ns)) {
-    const Window window = get_window(history_, change.fit.start_s);
-    const Trend trend = envelopes_.get_filter().compute_trend(now_s_);
-    change_route({ChangeKind::kRoute, fit_envelopes(window, trend, noise_ns_), FitRate::kHeld});
   } else {
     keep_route(change);
   }
@@ -251,9 +255,7 @@ bool PhaseTracker::matches_filter(const EnvelopeFit& fit) const {
 
 void PhaseTracker::change_route(const Change& change) {
   const EnvelopeFit& fit = change.fit;
-  const bool was_usable =
-      is_checkpoint_settled() &&
-      (path_.has_changed_route() || path_.get_margin_ns() < kMaxEstablishedMarginNs);
+  const bool was_usable = is_checkpoint_settled() && !path_.may_be_start_up_queue();
   const bool was_established =
       !path_.is_superseded_by(fit) && (was_usable || path_.get_floor().is_below(fit));
   ++route_change_count_;

@@ -11,6 +11,9 @@ namespace {
 /// that keeps its declaration must be able to lock.
 constexpr double kMaxUndecidedWidthNs = 3000;
 
+/// Twice the margin that fills the default phase budget.
+constexpr double kMaxUsableMarginNs = 20'000;
+
 /// Returns the floor of `direction` that the held `phase` implies.
 BoundedValue measure_floor(const EnvelopeFit& fit, Direction direction, const BoundedValue& phase) {
   const Envelope& envelope = fit.envelopes[direction];
@@ -141,6 +144,12 @@ Interval PathModel::compute_asymmetry_range() const {
   const double round_trip_ns = get_round_trip_ns().value_or(0);
   return compute_floor(kDownstream, {round_trip_ns, round_trip_ns})
       .range_ns.shift(-round_trip_ns / 2);
+}
+
+bool PathModel::may_be_start_up_queue() const {
+  const bool is_above_declaration = declared_.min_round_trip_ns && !is_floor_verified_ &&
+                                    !is_declared_route(floor_.get_range_ns().value_or(Interval{}));
+  return !first_floor_ && (margin_ns_ >= kMaxUsableMarginNs || is_above_declaration);
 }
 
 bool PathModel::matches_first_route(const EnvelopeFit& fit) const {

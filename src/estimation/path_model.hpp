@@ -32,6 +32,8 @@ class PathModel {
   /// Returns true if the longer direction of a one-way route is back at the first route's floor, at
   /// the held `phase_ns`. With a new queue in the other direction, that imitates a phase step.
   [[nodiscard]] bool has_queue_changed_direction(const EnvelopeFit& fit, Interval phase_ns) const;
+  /// Returns true for a first floor on which no node can have locked.
+  [[nodiscard]] bool may_be_start_up_queue() const;
   [[nodiscard]] bool has_changed_route() const { return first_floor_.has_value(); }
   /// Returns true if the first floor was learned during a ramp of delay or frequency, or from a
   /// bad timestamp: `fit` is above it and much sharper. No constraint rests on it if the round

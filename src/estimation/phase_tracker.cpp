@@ -119,12 +119,13 @@ Interval PhaseTracker::cover_undetected_changes(const PhaseBox& box) const {
   const auto compute_growth_since = [&](double start_s) {
     return PhaseBox{start_s}.extrapolate(std::max(box.time_s, start_s), limits_).phase_ns.high;
   };
-  const double prediction_error_ns =
-      compute_growth_since(confirmed_checkpoint_.box.time_s + kUsualCheckpointAgeS);
-  const double max_fall_ns =
-      kMaxUndetectedFallNs + (path_.has_changed_route() ? path_.get_margin_ns() : 0) +
-      2 * compute_growth_since(
-              std::min(get_common_confirmation_s(), unconfirmed_gap_s_.value_or(box.time_s)));
+  const double confirmation_s =
+      std::min(get_common_confirmation_s(), unconfirmed_gap_s_.value_or(box.time_s));
+  const double prediction_error_ns = compute_growth_since(
+      std::max(confirmed_checkpoint_.box.time_s + kUsualCheckpointAgeS, confirmation_s));
+  const double max_fall_ns = kMaxUndetectedFallNs +
+                             (path_.has_changed_route() ? path_.get_margin_ns() : 0) +
+                             2 * compute_growth_since(confirmation_s);
   return phase_ns
       .compute_hull(compute_range(confirmed_checkpoint_.filter).widen(prediction_error_ns))
       .intersect(phase_ns.widen(max_fall_ns));

@@ -103,6 +103,7 @@ class PhaseTracker {
   void start_diagnosis(double onset_s, Trigger trigger);
   [[nodiscard]] EnvelopeFilter select_held_filter(const EnvelopeFilter& recent) const;
   void diagnose_sample(Direction direction, Sample sample);
+  [[nodiscard]] std::optional<Change> diagnose_change(const ChangeEvidence& evidence) const;
   void follow_ramp();
   /// Moves the confirmed interval to `time_s`. Returns false if `phase_ns` contradicts it.
   bool narrow_checkpoint(double time_s, Interval phase_ns);

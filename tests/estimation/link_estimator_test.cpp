@@ -111,6 +111,8 @@ TEST_F(LinkEstimatorTest, DeclaredRoundTripCoversAStandingQueueAtStartUp) {
   downstream_queue = 0s;
   EXPECT_EQ(run_exchanges(30s), 0);
   expect_locked();
+  downstream_queue = 300us;
+  EXPECT_EQ(run_exchanges(30s), 0);
   EXPECT_EQ(estimator.get_oscillator_fault_count(), 0);
 }
 
