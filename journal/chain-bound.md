@@ -22,7 +22,7 @@ for the warm-up column differ between rows. The other columns are medians over 2
 | Offer history | 2 of 1,800 | 2,023 / 3,000 | 2 of 600 | 1 |
 | [Five confirmations for a checkpoint](link-changes.md), a cost of soundness | 5 of 5,000 | 2,209 / 3,058 (10 runs) | | |
 | A first lock needs a rate that fits the rest of the budget | 4 of 5,000 | | 3 of 600 | 1 |
-| A slow link is measured for 75 s | 1 of 5,001 | | | |
+| A slow link is measured for 75 s | 1 of 5,001 | 2,207 / 3,115 | 7 of 1,200 | 1 |
 
 - **Tail shape.** The histogram held the lowest of each group of four, which saturates early. A flat
   density is now recognised after 60 s instead of 200 s. By itself this made `kernel` worse, because
@@ -36,7 +36,20 @@ for the warm-up column differ between rows. The other columns are medians over 2
   (no cut below 1 µs or by more than 25%) cost about 110 ns of the median.
 - **First lock.** The remaining failures locked at a link age of 35 to 50 s with a rate interval of
   150 ppb. The median first lock of the radio went from 731 s to 517 s with the narrower bound, and
-  back to 655 s with both rules.
+  back to 655 s with both rules. The rate rule also delayed one carrier seed to 64 s, so a bound
+  under 30% of the budget is exempt from both: 43 s.
+
+## Result
+
+| chain-9 | Before | After |
+|---|---|---|
+| Full runs that violate `relock` | 3 of 400 | 1 of 4,500 new seeds: a burst of 50 s just after a first lock |
+| Full runs with `locked_ratio` under 0.9999 | 24 of 400 | 78 of 4,500 |
+| Worst error, mean over seeds | 292 ns | 297 ns |
+| `run` with `kernel`: `locked_ratio` | 0.92 and 0.78 (1,800 s) | 1 on seeds 1 to 3 (2,400 s) |
+| The same: bound p99, worst error | 5,715 and 470 ns | 4,043 and 382 ns |
+
+The live runs predate the last three rows of the table above.
 
 ## What failed
 
@@ -52,6 +65,7 @@ for the warm-up column differ between rows. The other columns are medians over 2
 |---|---|
 | 31 steady and load cases of `estimation_benchmark`, 3,000 new seeds each | 4 exceeded, by 1 to 107 ns, on the two links at or beyond the assumed exponent, as [before](delay-floor.md#soundness) |
 | Sweep of 10,200 schedules (seeds 500 to 502) | `bound` in 2 before; in none after the shared margins, and in none after the offer history |
+| Sweep of 10,200 more (seeds 510 to 512), with the first-lock rules | No violation |
 | 253 chains with gamma queues of shape 2 to 6 on every hop and all asymmetries at their limit | No `bound` violation |
 | 738 chain-9 runs with one route change, crash or pause | No `bound` violation |
 | 509 chain-9 runs with one silent phase or frequency step | `bound` in 9 before and 15 after |

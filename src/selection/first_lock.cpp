@@ -5,14 +5,15 @@
 namespace synctree {
 namespace {
 
+/// A bound within this share of the budget needs no further measurement.
+constexpr double kImmediateBudgetRatio = 0.3;
 /// The next burst would end a lock whose bound is near the budget. So the bound must have stayed
 /// within the budget for a time that rises from 0, at half of the budget, to this. The full
 /// delay also applies while the rate is too uncertain for the rest of the budget.
 constexpr Duration kMarginalLockDelay = 50s;
 /// A link that gave no lock within a re-lock's 30 s rarely reaches its floor, and its bound and its
-/// rate still improve with age. Above this share of the budget, it is measured for most of the 90 s
-/// that a first lock may take. See journal/chain-bound.md.
-constexpr double kSlowLinkBudgetRatio = 0.3;
+/// rate still improve with age. So it is measured for most of the 90 s that a first lock may take.
+/// See journal/chain-bound.md.
 constexpr Duration kSlowLinkAge = 30s;
 constexpr Duration kMatureLinkAge = 75s;
 /// A first lock waits this long at most for a second grandmaster.
@@ -20,9 +21,9 @@ constexpr Duration kFirstLockTimeout = 15s;
 
 bool is_lock_sustainable(MonotonicTime now, const Source& source, double phase_budget_ns) {
   const double budget_ratio = source.get_bound_ns() / phase_budget_ns;
+  if (budget_ratio <= kImmediateBudgetRatio) return true;
   const Duration age = now - source.get_first_offer_time();
-  if (budget_ratio > kSlowLinkBudgetRatio && age > kSlowLinkAge && age < kMatureLinkAge)
-    return false;
+  if (age > kSlowLinkAge && age < kMatureLinkAge) return false;
   const double marginality = source.can_outlast_burst(phase_budget_ns) ? 2 * budget_ratio - 1 : 1;
   return source.get_usable_duration(now) >= marginality * kMarginalLockDelay;
 }
