@@ -82,6 +82,8 @@ each one as the possible end of the fault, and checked the offer against the old
 | A power-cycled relay locked to a grandmaster 3 µs off | The covering bound was within the budget | The first lock waits 15 s for a relay that sides with one | 2 saved failures to 0 |
 | Re-lock took 20 s for each level after a second grandmaster returned | The longer shared dispute outlived the source's change of grandmaster | It ends with that change | `sweep-199-1883` on 64 seeds: 27 failures to 0 |
 | Holdover for good after an undo, one minute after a restart | A stale flag replaced the live incident with a restored one | The flag needs a refused grandmaster, and ends with the dispute | `sweep-192-12704` on 64 seeds: 14 failures to 0 |
+| Locked for 3 s on a new, wide link to a grandmaster that ran 413 ppb off | The re-lock check allows 1,000 ppb | A grandmaster's estimated rate must be within 50 ppb of the held interval | `sweep-257-7645` on 48 seeds: 12 failures to 0 |
+| A stepped standby grandmaster kept a radio in conflict | Its slow link reacquired without counting a fault, which closed the suspicion | A suspicion stays open while the offer is disputed | `sweep-209-1325` on 48 seeds: 32 failures to 0 |
 
 Running one failed schedule on 50 to 200 seeds was the most useful measurement. A schedule that
 fails once in 30,000 often fails on most of its own seeds, so a fix shows as a rate, and a pass by

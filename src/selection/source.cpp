@@ -12,6 +12,7 @@ namespace {
 // budget. A first lock must outlast a burst; a node that holds the time knows its rate already.
 constexpr Duration kFirstLockHorizon = 25s;
 constexpr Duration kRelockHorizon = 5s;
+constexpr Duration kGrandmasterHorizon = 100s;
 /// Outside a burst, a new link needs about this long to show a wrong phase.
 constexpr Duration kMinGrandmasterCheckDuration = 2s;
 /// The uncertainty of an estimated rate, in standard deviations.
@@ -79,7 +80,6 @@ void Source::update_condition(MonotonicTime now, const HeldClock& held_clock,
   if (session_.is_silent()) demotion_time_ = now;
   is_grandmaster_contradicted_ = is_refuted_ = false;
   is_precise_ = has_offer_ && get_bound_ns() <= phase_budget_ns;
-  has_open_suspicion_ = is_fault_suspected_ || (has_open_suspicion_ && !is_precise_);
   permits_carrying_ = has_offer_ && !is_fault_suspected_ &&
                       get_reply().status.time.error_ns.get_magnitude() <= phase_budget_ns;
   if (const auto failure = find_service_failure(now)) {
@@ -87,6 +87,8 @@ void Source::update_condition(MonotonicTime now, const HeldClock& held_clock,
     return;
   }
   decide_dispute(now, held_clock);
+  has_open_suspicion_ =
+      is_fault_suspected_ || (has_open_suspicion_ && (!is_precise_ || is_disputed_));
   const std::optional<TimeMap>& held_map = held_clock.get_map();
   if (has_offer_ && held_map && !is_disputed_ && rules_out_standing_queue(*held_map, offer_)) {
     session_.verify_floor();
@@ -131,9 +133,12 @@ bool Source::can_carry_interval(const TimeMap& carried_map, double phase_budget_
 
 bool Source::is_frequency_checked(const std::optional<TimeMap>& carried_map,
                                   double phase_budget_ns) const {
-  // No other node checks a grandmaster for this one.
+  // No other node checks a grandmaster for this one, so its rate must match more closely.
   if (!is_precise_ && get_reply().is_grandmaster() &&
-      get_reply().request_time < retraction_time_ + kMinGrandmasterCheckDuration) {
+      (get_reply().request_time < retraction_time_ + kMinGrandmasterCheckDuration ||
+       (carried_map &&
+        !carried_map->slow_rate_ppb.widen(phase_budget_ns / to_seconds(kGrandmasterHorizon))
+             .contains(offer_.rate_ppb)))) {
     return false;
   }
   const Duration horizon = carried_map ? kRelockHorizon : kFirstLockHorizon;

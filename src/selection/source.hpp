@@ -81,7 +81,7 @@ class Source {
   }
   /// Returns whether the offer is widened to cover an unconfirmed fault of the link.
   [[nodiscard]] bool is_fault_suspected() const { return is_fault_suspected_; }
-  /// Returns whether the link has given no precise offer since it was last suspected.
+  /// Returns whether the link has given no precise, undisputed offer since it was suspected.
   [[nodiscard]] bool has_open_suspicion() const { return has_open_suspicion_; }
   [[nodiscard]] Duration get_usable_duration(MonotonicTime now) const {
     return condition_ == SourceCondition::kUsable ? now - usable_start_ : Duration{};
