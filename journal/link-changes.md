@@ -25,11 +25,11 @@ trials, far more often than the sweep. With `--count 100000 --seed 1000001`, see
 
 | Trials | Version 0.1 | Now |
 |---|---|---|
-| Truth outside the interval | 107, by up to 108 µs | 4, by up to 3.0 µs |
-| Bound over 4 µs at some time | 33,001 | 20,212 |
-| No stable bound under 4 µs for 10 s | 6,001 | 1,315 |
-| The same for 30 s | 467 | 38 |
-| A false oscillator fault | 180 | 26 |
+| Truth outside the interval | 107, by up to 108 µs | 5, by up to 3.0 µs |
+| Bound over 4 µs at some time | 33,001 | 20,160 |
+| No stable bound under 4 µs for 10 s | 6,001 | 1,299 |
+| The same for 30 s | 467 | 36 |
+| A false oscillator fault | 180 | 27 |
 
 The failures traced on other seeds mostly have a restart within seconds of the change. Steps, on
 seeds 1 to 10,000; a row with several changes was measured only as a whole:
@@ -77,6 +77,10 @@ that is off by s. `min_round_trip_ns` promises a bound under any queue, so a lin
 at least s. A restarted node's held clock now settles the question. A node without one cannot lock,
 so the sweep redraws schedules that need a first lock on such a route (one in 20,000 failed that way).
 
+The first version kept a floor verified after its phase was discarded, and compared the held clock with
+the offer's width, which is also large on a young link. Constant bursts then gave errors of up to 1 ms.
+A verification now ends with the phase, and the held clock must rule out the excess of the round trip.
+
 ## What failed
 
 - **Taking the phase shift from a free-rate fit at the present time.** A fit through a burst
@@ -109,7 +113,8 @@ so the sweep redraws schedules that need a first lock on such a route (one in 20
 
 ## Open
 
-- Bursts of a constant delay in both directions are a route change every few seconds. After a restart
-  of the floor inside one, a link can settle on a wrong asymmetry, even with a declared round trip.
+- Bursts of a constant delay in both directions are a route change every few seconds, and a queue that
+  moves between the directions can be counted as a fault. With a declared round trip that costs the
+  lock for up to 90 s; without one it can exceed the bound.
 - A cheap crystal on a link with 4 µs of jitter needs up to 40 s to lock after a ramp and its undo:
   holdover and one window's margin both exceed the budget.

@@ -53,7 +53,7 @@ class ParentSession {
   void request_probe() { request_credit_ = 1; }
   /// Discards phase and frequency, because the local oscillator may have jumped.
   void reset_phase();
-  void verify_floor() { estimator_.value().verify_floor(); }
+  void verify_floor(double max_error_ns) { estimator_.value().verify_floor(max_error_ns); }
   void cancel_grants() { grant_client_.cancel_grants(); }
   void describe_working_set(WorkingSet& working_set) const;
 

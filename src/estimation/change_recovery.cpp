@@ -282,7 +282,9 @@ bool PhaseTracker::transfer_phase_to_route(const Change& change) {
                               : envelopes_.compute_phase(now_s_, path_);
   path_.change_route(
       fit, {phase_ns, box.phase_ns.compute_hull(Interval{phase_ns, phase_ns}.widen(noise_ns_))});
-  if (!is_settled) path_.set_floor_verified(false);
+  if (!is_settled || (path_.is_symmetric() && !box.phase_ns.contains(fit.get_center_ns()))) {
+    path_.revoke_verification();
+  }
   if (change.rate == FitRate::kHeld) {
     envelopes_.change_route(
         fit, history_, path_.is_symmetric() && is_settled ? std::optional(phase_ns) : std::nullopt);

@@ -47,9 +47,10 @@ class LinkEstimator {
 
   /// Discards phase and frequency, because an oscillator may have jumped. Keeps the path's floor.
   void reset_phase();
-  /// Reports that an independent clock agrees with the estimate. A round trip above
-  /// `min_round_trip_ns` is then a longer route, not a standing queue, and the interval narrows.
-  void verify_floor() { tracker_.verify_floor(); }
+  /// Reports that an independent clock limits the estimate's error to `max_error_ns`. If a standing
+  /// queue would cause more, a round trip above `min_round_trip_ns` is a longer route, and the
+  /// interval narrows.
+  void verify_floor(double max_error_ns) { tracker_.verify_floor(max_error_ns); }
 
   /// Returns the learned round-trip floor.
   [[nodiscard]] std::optional<double> get_round_trip_floor_ns() const {

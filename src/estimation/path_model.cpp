@@ -94,8 +94,16 @@ void PathModel::change_route(const EnvelopeFit& fit, const BoundedValue& phase) 
   update_min_delays();
 }
 
-void PathModel::set_floor_verified(bool is_verified) {
-  if (std::exchange(is_floor_verified_, is_verified) != is_verified) update_min_delays();
+void PathModel::verify_floor(double max_error_ns) {
+  const std::optional<Interval>& round_trip_ns = floor_.get_range_ns();
+  if (is_floor_verified_ || !round_trip_ns || !declared_.min_round_trip_ns) return;
+  const double queue_error_ns = (round_trip_ns->low - *declared_.min_round_trip_ns) / 2;
+  is_floor_verified_ = max_error_ns < queue_error_ns * 3 / 4;
+  if (is_floor_verified_) update_min_delays();
+}
+
+void PathModel::revoke_verification() {
+  if (std::exchange(is_floor_verified_, false)) update_min_delays();
 }
 
 void PathModel::invalidate_floor(const EnvelopeFit& fit) {

@@ -62,7 +62,9 @@ class PathModel {
   /// Moves to the route that `fit` measured. `phase` is the held phase at the time of `fit`.
   void change_route(const EnvelopeFit& fit, const BoundedValue& phase);
   /// A verified floor is relied on even where it is far above `min_round_trip_ns`.
-  void set_floor_verified(bool is_verified);
+  /// `max_error_ns` limits the error of the phase that this route gives.
+  void verify_floor(double max_error_ns);
+  void revoke_verification();
   /// Stops relying on the learned floor until windows confirm it. Without a held phase, a burst in
   /// one direction would hide a shorter route.
   void invalidate_floor(const EnvelopeFit& fit);

@@ -114,7 +114,11 @@ Interval PhaseTracker::cover_undetected_changes(const PhaseBox& box) const {
   const Interval phase_ns =
       box.phase_ns.widen(std::max(least_width_ns - box.phase_ns.get_width(), 0.0))
           .compute_hull(compute_range(envelopes_.get_filter()));
-  if (!is_checkpoint_settled()) return phase_ns;
+  if (!is_checkpoint_settled()) {
+    if (!unconfirmed_gap_s_) return phase_ns;
+    return phase_ns.compute_hull(
+        confirmed_checkpoint_.box.extrapolate(box.time_s, limits_).phase_ns);
+  }
   // A floor that falls while a burst hides the other direction moves polygon and filter alike.
   const auto compute_growth_since = [&](double start_s) {
     return PhaseBox{start_s}.extrapolate(std::max(box.time_s, start_s), limits_).phase_ns.high;
@@ -154,7 +158,6 @@ void PhaseTracker::finish_acquisition() {
     floor_age_s_ = 0;
     path_.reset();
   }
-  path_.set_floor_verified(false);
   path_.invalidate_floor(fit);
   envelopes_.restart_from(refine_fit(fit), history_);
   rebuild_polygon(fit);
@@ -294,6 +297,7 @@ void PhaseTracker::restart_polygon(double time_s, double phase_ns) {
 }
 
 void PhaseTracker::rebuild_polygon(const EnvelopeFit& fit) {
+  path_.revoke_verification();  // The phase that verified it is discarded.
   if (!path_.get_round_trip_ns()) path_.preview_window(fit);
   restart_polygon(fit.start_s, fit.get_center_ns());
   replay_history(fit.start_s);

@@ -24,7 +24,9 @@ class PhaseTracker {
 
   void add_sample(Direction direction, Sample sample);
   void reset_phase();
-  void verify_floor() { path_.set_floor_verified(true); }
+  void verify_floor(double max_error_ns) {
+    if (state_ == State::kTracking) path_.verify_floor(max_error_ns);
+  }
 
   [[nodiscard]] std::optional<PhaseEstimate> compute_phase(double time_s) const;
   [[nodiscard]] std::optional<double> get_round_trip_floor_ns() const {

@@ -17,14 +17,6 @@ constexpr Duration kGrandmasterHorizon = 100s;
 constexpr Duration kMinGrandmasterCheckDuration = 2s;
 /// The uncertainty of an estimated rate, in standard deviations.
 constexpr double kRateSigmaCount = 4;
-/// A one-way standing queue puts the truth at one end of the offer, far from its estimate.
-bool rules_out_standing_queue(const TimeMap& held, const TimeMap& offer) {
-  const double limit_ns = std::min(-offer.error_ns.low, offer.error_ns.high) * 3 / 4;
-  if (held.error_ns.get_width() > 2 * limit_ns) return false;
-  const Interval held_error_ns = align_map(offer, held).error_ns;
-  return held_error_ns.contains(0) && held_error_ns.get_magnitude() < limit_ns;
-}
-
 /// No measurement narrows the rate below what the declared wander and drift allow.
 double compute_irreducible_rate_error(const LinkMap& link, double phase_budget_ns) {
   return 2 * link.max_wander_ppb + 2 * std::sqrt(link.max_drift_ppb_per_s * phase_budget_ns);
@@ -90,8 +82,9 @@ void Source::update_condition(MonotonicTime now, const HeldClock& held_clock,
   has_open_suspicion_ =
       is_fault_suspected_ || (has_open_suspicion_ && (!is_precise_ || is_disputed_));
   const std::optional<TimeMap>& held_map = held_clock.get_map();
-  if (has_offer_ && held_map && !is_disputed_ && rules_out_standing_queue(*held_map, offer_)) {
-    session_.verify_floor();
+  if (has_offer_ && held_map && !is_disputed_ && session_.get_config().path.min_round_trip_ns) {
+    const Interval held_error_ns = align_map(offer_, *held_map).error_ns;
+    if (held_error_ns.contains(0)) session_.verify_floor(held_error_ns.get_magnitude());
   }
   condition_ = assess_offer(carried_map, phase_budget_ns);
   is_established_ |= get_usable_duration(now) >= kHoldDown;

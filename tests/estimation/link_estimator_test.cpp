@@ -136,9 +136,22 @@ TEST_F(LinkEstimatorTest, VerifiedFloorReplacesTheDeclaredRoundTrip) {
   estimator = make_estimator({.max_asymmetry_ns = 50, .min_round_trip_ns = kFloorNs});
   run_exchanges(60s);
   EXPECT_GT(compute_bound_ns(), kFloorNs / 2);
-  estimator.verify_floor();
+  estimator.verify_floor(kFloorNs / 2);
+  run_exchanges(5s);
+  EXPECT_GT(compute_bound_ns(), kFloorNs / 2);
+  estimator.verify_floor(1000);
   EXPECT_EQ(run_exchanges(5s), 0);
   expect_locked();
+}
+
+TEST_F(LinkEstimatorTest, DeclaredRoundTripCoversAQueueThatImitatesAStep) {
+  estimator = make_estimator({.max_asymmetry_ns = 50, .min_round_trip_ns = 2 * kFloorNs});
+  run_exchanges(60s);
+  floor_ns += 25'000;
+  EXPECT_EQ(run_exchanges(60s), 0);
+  floor_ns -= 25'000;
+  downstream_queue = 50us;
+  EXPECT_EQ(run_exchanges(60s), 0);
 }
 
 TEST_F(LinkEstimatorTest, IntervalCoversAFloorThatFallsDuringABurst) {
