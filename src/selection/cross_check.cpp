@@ -12,13 +12,7 @@ constexpr Duration kSharedDisputeDuration = 20s;
 /// Bridges the moments in which a lagging link narrows.
 constexpr Duration kUnconfirmedDisputeDuration = 2s;
 
-/// Returns whether the offer of `source` is too wide to refute that of `other`.
-bool is_too_wide_to_refute(const Source& source, const Source& other) {
-  const TimeMap& offer = source.get_time();
-  return align_map(offer, other.get_time()).error_ns.overlaps(offer.error_ns);
-}
-
-/// Disputes `source` if `other` shows that their common grandmaster has moved.
+/// Disputes `source` if the narrower `other` shows that their common grandmaster has moved.
 void share_dispute(MonotonicTime now, const Source& other, Source& source) {
   const bool has_noticed =
       source.get_reply().status.disputed_error_ns || source.get_fault_history().is_contradicted();
@@ -28,11 +22,8 @@ void share_dispute(MonotonicTime now, const Source& other, Source& source) {
     return;
   }
   // While `other` still retracts its offers, the cause may be a relay, unless both links see it.
-  if (other.is_stable(now) || source.has_open_suspicion()) {
-    source.mark_disputed(now + kSharedDisputeDuration);
-  } else if (is_too_wide_to_refute(source, other)) {
-    source.mark_disputed(now + kUnconfirmedDisputeDuration);
-  }
+  const bool is_confirmed = other.is_stable(now) || source.has_open_suspicion();
+  source.mark_disputed(now + (is_confirmed ? kSharedDisputeDuration : kUnconfirmedDisputeDuration));
 }
 
 bool has_second_grandmaster(MonotonicTime now, const Source& source, const SourceList& sources) {

@@ -31,6 +31,16 @@ bool has_independent_support(MonotonicTime now, const Source& source, const Sour
   });
 }
 
+/// Returns whether a link that contradicts `source` has shown a jump that `source` has not.
+bool has_missed_fault(MonotonicTime now, const Source& source, const SourceList& sources) {
+  const MonotonicTime time =
+      std::max(source.get_fault_history().get_fault_time(), now - kCommonFaultWindow);
+  return std::ranges::any_of(sources, [&](const auto& other) {
+    return other->is_precise() && other->get_fault_history().has_fault_since(time) &&
+           !are_consistent(source.get_time(), other->get_time());
+  });
+}
+
 /// Returns whether `offer` fits `replaced_map`, and is much closer to it than `held_map` is.
 bool restores_time(const TimeMap& offer, const TimeMap& replaced_map, const TimeMap& held_map) {
   const ReferenceTime replaced_time = replaced_map.compute_estimate(offer.anchor);
@@ -73,6 +83,7 @@ std::optional<Duration> OppositionTracker::compute_required_duration(
     MonotonicTime now, const Source& source, const SourceList& sources,
     const HeldClock& held_clock) const {
   const TimeMap& held_map = held_clock.get_map().value();
+  if (has_missed_fault(now, source, sources)) return std::nullopt;
   const bool is_precise = source.is_precise() && !source.is_fault_suspected();
   if (is_precise && has_independent_support(now, source, sources, held_map)) {
     return kIndependentOppositionDuration;

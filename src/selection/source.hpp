@@ -115,7 +115,7 @@ class Source {
   [[nodiscard]] bool detect_retraction(MonotonicTime now, const HeldClock& held_clock);
   void decide_dispute(MonotonicTime now, const HeldClock& held_clock);
   [[nodiscard]] bool is_reacquiring(MonotonicTime now, const HeldClock& held_clock) const;
-  [[nodiscard]] bool is_grandmaster_suspected(MonotonicTime now) const;
+  [[nodiscard]] bool is_grandmaster_suspected(MonotonicTime now, const HeldClock& held_clock) const;
   [[nodiscard]] bool is_parent_in_doubt(MonotonicTime now,
                                         const std::optional<TimeMap>& held_map) const;
   [[nodiscard]] std::optional<SourceCondition> find_service_failure(MonotonicTime now) const;

@@ -53,7 +53,7 @@ void Source::decide_dispute(MonotonicTime now, const HeldClock& held_clock) {
       is_in_doubt && is_contradicted && !fault_history_.has_fault_since(now - kCommonFaultWindow);
   is_disputed_ = is_in_doubt || is_contradicted || is_reacquiring(now, held_clock) ||
                  fault_history_.is_suspect(now) || now < dispute_end_ ||
-                 is_grandmaster_suspected(now);
+                 is_grandmaster_suspected(now, held_clock);
 }
 
 void Source::mark_disputed(MonotonicTime end_time) {
@@ -73,8 +73,10 @@ bool Source::is_reacquiring(MonotonicTime now, const HeldClock& held_clock) cons
          !contains_estimate(held_clock.get_accepted_map(), offer_);
 }
 
-bool Source::is_grandmaster_suspected(MonotonicTime now) const {
-  return is_fault_suspected_ && get_reply().is_grandmaster() &&
+bool Source::is_grandmaster_suspected(MonotonicTime now, const HeldClock& held_clock) const {
+  const bool has_moved = has_open_suspicion_ && has_offer_ && held_clock.get_map() &&
+                         !contains_estimate(held_clock.get_accepted_map(), offer_);
+  return (is_fault_suspected_ || has_moved) && get_reply().is_grandmaster() &&
          kSuspicionDisputeWindowS.contains(to_seconds(now - suspicion_start_));
 }
 

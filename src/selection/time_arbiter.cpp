@@ -169,7 +169,7 @@ TimeMap TimeArbiter::follow_source(const Source& active, const TimeMap& offer,
     return compute_hull(held, offer);
   }
   held_clock_.accept_map(offer);
-  if (!active.is_fault_suspected()) last_unsuspected_time_ = offer.anchor;
+  if (!active.has_open_suspicion()) last_unsuspected_time_ = offer.anchor;
   unresolved_time_.reset();
   dispute_.reset();
   is_dispute_restored_ = false;
@@ -180,15 +180,13 @@ bool TimeArbiter::is_offer_widened(const Source& active, const TimeMap& offer,
                                    const TimeMap& held) const {
   const double offer_width_ns = offer.error_ns.get_width();
   const double held_width_ns = held.error_ns.get_width();
-  if (!active.is_fault_suspected()) {
-    const bool has_rate_left =
-        offer.slow_rate_ppb.get_width() > kSuddenWideningRatio * held.slow_rate_ppb.get_width() &&
-        !held.slow_rate_ppb.contains(offer.rate_ppb);
-    return has_rate_left || offer_width_ns > kSuddenWideningRatio * held_width_ns;
-  }
+  const bool has_rate_widened =
+      offer.slow_rate_ppb.get_width() > kSuddenWideningRatio * held.slow_rate_ppb.get_width();
+  if (has_rate_widened && !held.slow_rate_ppb.contains(offer.rate_ppb)) return true;
   // A lasting suspicion of a small fault must not leave the node on an ever wider held clock.
-  return offer_width_ns >= held_width_ns ||
-         offer.anchor - last_unsuspected_time_ <= kMaxSuspicionDuration;
+  const bool is_recent = offer.anchor - last_unsuspected_time_ <= kMaxSuspicionDuration;
+  if (active.has_open_suspicion()) return is_recent || offer_width_ns >= held_width_ns;
+  return (is_recent && has_rate_widened) || offer_width_ns > kSuddenWideningRatio * held_width_ns;
 }
 
 TimeMap TimeArbiter::cover_unresolved_time(const TimeMap& held) const {
