@@ -131,6 +131,20 @@ older node.
 | **500 pauses, then sleeps (kept)** | 2.4-2.7 | 3.9-4.0 | 5.6-7.1 | 7.9-9.1 |
 | 300 yields, then sleeps | 2.3-2.5 | 3.1 | 17.6-20.2 | 7.0-7.6 |
 
+## Result
+
+`simulate` of `carrier.toml` on the 32-vCPU machine. The first 80 s, alternating, took 37.7, 20.6 and
+18.2 s with version 0.1.0, and 21.1, 13.6 and 13.5 s with these changes and the longest spin. In the
+first pair the VM waited for its host's processors. The goal of 10 times real time is missed.
+
+| All 420 s, one run each | Wall | CPU | Wait for the host | Peak memory | Worst error | Violations |
+|---|---|---|---|---|---|---|
+| 30,000 radios | 90.6 s | 2,427 s | 195 vCPU-s | 1.07 GiB | 223 ns | 0 |
+| 300,000 radios | 631.3 s | 19,890 s | 49 vCPU-s | 10.37 GiB | 230 ns | 0 |
+
+The first run lost 7% of its vCPU time to the host, and one preempted task stops all threads. So the
+time ratio of 7.0 is too favourable; the first 60 s on a quiet host gave 8.6.
+
 ## The state file
 
 `simulate` had no state file, so a crash's `disk` key had no effect there. The file holds one
