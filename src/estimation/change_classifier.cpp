@@ -98,6 +98,7 @@ std::optional<Change> classify_unmoved_floor(const ChangeEvidence& evidence, con
     is_minor = is_decision_due(evidence, fit) ||
                (floor_shift_ns < std::max(floor_ns.get_width(), kAcceptableMarginNs) / 2 &&
                 fit.get_margin_ns() < evidence.holdover_ns &&
+                evidence.held_rate_ppb.contains(fit.trend.rate_ppb) &&
                 (!evidence.is_oscillator_faulty || shift.size_ns <= 0));
   }
   if (!is_minor || is_ramp_in_progress(evidence, fit)) return {};

@@ -282,9 +282,8 @@ bool PhaseTracker::transfer_phase_to_route(const Change& change) {
                               : envelopes_.compute_phase(now_s_, path_);
   path_.change_route(
       fit, {phase_ns, box.phase_ns.compute_hull(Interval{phase_ns, phase_ns}.widen(noise_ns_))});
-  if (!is_settled || (path_.is_symmetric() && !box.phase_ns.contains(fit.get_center_ns()))) {
-    path_.revoke_verification();
-  }
+  if (!is_settled || path_.is_symmetric()) path_.revoke_verification();
+  if (is_settled) path_.verify_floor(box.phase_ns.shift(-fit.get_center_ns()).get_magnitude());
   if (change.rate == FitRate::kHeld) {
     envelopes_.change_route(
         fit, history_, path_.is_symmetric() && is_settled ? std::optional(phase_ns) : std::nullopt);

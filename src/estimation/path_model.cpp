@@ -98,7 +98,7 @@ void PathModel::verify_floor(double max_error_ns) {
   const std::optional<Interval>& round_trip_ns = floor_.get_range_ns();
   if (is_floor_verified_ || !round_trip_ns || !declared_.min_round_trip_ns) return;
   const double queue_error_ns = (round_trip_ns->low - *declared_.min_round_trip_ns) / 2;
-  is_floor_verified_ = max_error_ns < queue_error_ns * 3 / 4;
+  is_floor_verified_ = max_error_ns < queue_error_ns;
   if (is_floor_verified_) update_min_delays();
 }
 
