@@ -60,6 +60,14 @@ bool refutes_estimate(const Source& witness, const Source& source,
          contains_estimate(time, held_map->extrapolate(time.anchor));
 }
 
+/// Returns whether another grandmaster's usable `witness` contains both estimates of `source`.
+bool confirms_offer(const Source& witness, const Source& source) {
+  return witness.confirms_held_clock() && witness.get_grandmaster() != source.get_grandmaster() &&
+         source.is_precise() &&
+         witness.get_time().slow_rate_ppb.contains(source.get_time().rate_ppb) &&
+         contains_estimate(witness.get_time(), source.get_time());
+}
+
 /// Returns whether two links broke together, which points to the local oscillator.
 bool has_common_fault(MonotonicTime now, const SourceList& sources) {
   return std::ranges::count_if(sources, [&](const auto& source) {
@@ -76,6 +84,9 @@ void cross_check_sources(MonotonicTime now, const SourceList& sources,
     if (!source->is_available()) continue;
     for (const auto& other : sources) {
       share_dispute(now, *other, *source);
+      if (source->is_disputed() && confirms_offer(*other, *source)) {
+        source->get_fault_history().shorten_probation();
+      }
       if (refutes_estimate(*other, *source, held_map)) source->mark_refuted(now);
     }
     // A wide link may have taken the jump for a change of route.

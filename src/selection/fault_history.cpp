@@ -51,8 +51,10 @@ void FaultHistory::restore_dispute(MonotonicTime now, const Dispute& dispute,
   fault_time_ = now;
 }
 
+void FaultHistory::shorten_probation() { probation_end_ = fault_time_ + kSettlingDuration; }
+
 void FaultHistory::clear_suspicion() {
-  probation_end_ = fault_time_ + kSettlingDuration;
+  shorten_probation();
   if (!incident_) return;
   incident_->original_clock.reset();
   incident_->refused_offer.reset();
@@ -65,10 +67,11 @@ void FaultHistory::check_offer(MonotonicTime now, const LinkMap& link, const Tim
     return;
   }
   Incident& incident = *incident_;
-  const bool has_moved_back = incident.track_displacement(link) && now < probation_end_;
+  const bool is_converging = has_fault_since(now - kRepeatedFaultProbation);
+  const bool has_moved_back = incident.track_displacement(link) && is_converging;
   if (has_moved_back && !incident.is_reverted) incident.revert_faults();
   // The first offers of a reacquired link may be wrong, so they leave no lasting refusal.
-  if (incident.is_reverted && now < probation_end_) incident.refused_offer.reset();
+  if (incident.is_reverted && is_converging) incident.refused_offer.reset();
   incident.compare_offer(offer,
                          incident.original_link && has_fault_since(now - kCommonFaultWindow));
 }
