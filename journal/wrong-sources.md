@@ -106,7 +106,7 @@ Wrong guesses:
 - Leaving any suspected link at once: 73 failures against 71. Not kept.
 - A grandmaster's page first grew at the whole declared frequency offset, to cover a loss of
   reference while its daemon is dead. With the default 100 ppm it left `locked` between two updates.
-  The allowance is now at most 200 ppb.
+  An allowance of 200 ppb missed declared steps of 1 ppm; it is now up to 2 ppm at the default budget.
 - Ending the distrust of a lone grandmaster after 20 s if the gap is small was rejected: it trades
   time for a wrong answer.
 

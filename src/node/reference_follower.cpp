@@ -10,9 +10,9 @@ namespace {
 
 /// ITU-T G.8275.2 offsetScaledLogVariance of a clock locked to a primary reference.
 constexpr std::uint16_t kLockedVariance = 0x4E5D;
-/// A stopped daemon cannot report the loss of its reference, so its page allows a frequency step of
-/// this size. A larger allowance would widen the bound between two updates of a healthy page.
-constexpr double kMaxUnreportedOffsetPpb = 200;
+/// A loss of the reference is published late, or never if the daemon has stopped. So a healthy page
+/// allows a frequency step, up to one that fills the phase budget in this time.
+constexpr Duration kUnreportedLossHorizon = 2500ms;
 
 }  // namespace
 
@@ -49,9 +49,11 @@ TimeState ReferenceFollower::decide_state(Instant now, const NodeConfig& config)
     state.status.time = *last_healthy_time_;
     state.status.label = {last_healthy_time_->estimate, 0};
     // Without discipline only the data sheet limits the rate.
-    const double max_rate_ppb = now.monotonic < expiry_ ? std::min(config.oscillator.max_offset_ppb,
-                                                                   kMaxUnreportedOffsetPpb)
-                                                        : config.oscillator.max_offset_ppb;
+    const double max_rate_ppb =
+        now.monotonic < expiry_
+            ? std::min(config.oscillator.max_offset_ppb,
+                       config.phase_budget_ns / to_seconds(kUnreportedLossHorizon))
+            : config.oscillator.max_offset_ppb;
     Interval& rate_ppb = state.target.time.emplace(*last_healthy_time_).slow_rate_ppb;
     rate_ppb = rate_ppb.compute_hull({-max_rate_ppb, max_rate_ppb});
   }

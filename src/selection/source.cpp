@@ -17,6 +17,7 @@ constexpr Duration kGrandmasterHorizon = 100s;
 constexpr Duration kMinGrandmasterCheckDuration = 2s;
 /// The uncertainty of an estimated rate, in standard deviations.
 constexpr double kRateSigmaCount = 4;
+
 /// No measurement narrows the rate below what the declared wander and drift allow.
 double compute_irreducible_rate_error(const LinkMap& link, double phase_budget_ns) {
   return 2 * link.max_wander_ppb + 2 * std::sqrt(link.max_drift_ppb_per_s * phase_budget_ns);
