@@ -29,3 +29,6 @@ but covers about 3,500 edges, against 640 (`run`, libFuzzer 14 with ASan and UBS
 | `state_file` | 46,968,340 |
 | `sa_file` | 26,039,678 |
 | `node` | 186,126 |
+
+During the work on 0.2.0, `node` ran 56,838 more inputs from that corpus in 20 minutes, without a
+failure.
