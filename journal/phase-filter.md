@@ -102,3 +102,7 @@ more than 3% of RMS on either chain-9 link.
 The lag behind one relay's wobble enters its two links with opposite signs, so we expected slower
 filters between relays to help the radio. They did not: the mean worst error of 60 seeds rose from
 303 ns to 307, 321 and 349 ns as the process noise was biased down.
+
+The worst errors come from the radio's own link. On 12 seeds with high peaks, it gave 172 to 581 ns of
+peaks of 318 to 568 ns, at times spread over the whole run. Nine more settings, on 500 such links, moved
+its mean worst error of 188 ns by at most 2%.
