@@ -44,6 +44,7 @@ pass a 16 Hz active parent's.
 | Clients hear of a new grandmaster at once | `sweep-141-8064`: a child published it 4 ms before its parent | Replies name the grandmaster of the committed record |
 | A usable source is a trusted one | With one of three grandmasters wrong at boot, 16 of 77 runs published its name for 30 ms | A lease from a time of conflict is not carried. The three revocation rules became one, on `SourceTrust` |
 | A silence does not restart the hold-down | 38 changes of parent in 100 s at 70% loss | It does: 22 |
+| A reply without a lease has an origin | `sweep-1602-7660`: a locked subtree took the name of a dead grandmaster from it | Only a reply with a lease proves a grandmaster |
 | 8 outstanding requests | No lock at 128 Hz over a 70 ms round trip | The ring covers 250 ms |
 
 ## Measured behaviour

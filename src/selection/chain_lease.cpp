@@ -16,7 +16,8 @@ void ChainLease::renew(MonotonicTime publication_time, const ParentReply& reply,
   const MonotonicTime origin = reply.chain_expiry - kLeaseDuration;
   // A new identity travels down the chain on the old lease, one trip ahead of its own first lease.
   const ClockIdentity grandmaster = reply.status.grandmaster.identity;
-  if (grandmaster != grandmaster_ && (origin >= edge_start_ || expiry_ < publication_time)) {
+  const bool is_proven = reply.chain_expiry > reply.request_time && origin >= edge_start_;
+  if (grandmaster != grandmaster_ && (is_proven || expiry_ < publication_time)) {
     grandmaster_ = grandmaster;
     grandmaster_start_ = publication_time;
   }

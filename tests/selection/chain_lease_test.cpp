@@ -60,6 +60,13 @@ TEST(ChainLeaseTest, IgnoresALeaseIssuedBeforeADelayedPublication) {
   EXPECT_EQ(renew_lease(lease, 1, 1200ms, 1150ms), 1150ms + kLeaseDuration);
 }
 
+TEST(ChainLeaseTest, ReplyWithoutALeaseProvesNoGrandmaster) {
+  ChainLease lease;
+  for (Duration now = 1s; now <= 3s; now += 100ms) renew_lease(lease, 1, now, now - 50ms);
+  renew_lease(lease, 1, 3100ms, 3100ms - kLeaseDuration, 9);
+  EXPECT_EQ(lease.get_grandmaster(), 8);
+}
+
 TEST(ChainLeaseTest, RevokesTheLeaseAtTheEndOfADispute) {
   ChainLease lease;
   renew_lease(lease, 1, 1000ms, 900ms);
