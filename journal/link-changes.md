@@ -26,9 +26,9 @@ trials, far more often than the sweep. With `--count 100000 --seed 1000001`, see
 | Trials | Version 0.1 | Now |
 |---|---|---|
 | Truth outside the interval | 107, by up to 108 µs | 5, by up to 3.0 µs |
-| Bound over 4 µs at some time | 33,001 | 20,160 |
-| No stable bound under 4 µs for 10 s | 6,001 | 1,299 |
-| The same for 30 s | 467 | 36 |
+| Bound over 4 µs at some time | 33,001 | 20,167 |
+| No stable bound under 4 µs for 10 s | 6,001 | 1,305 |
+| The same for 30 s | 467 | 37 |
 | A false oscillator fault | 180 | 27 |
 
 The failures traced on other seeds mostly have a restart within seconds of the change. Steps, on
@@ -43,12 +43,14 @@ seeds 1 to 10,000; a row with several changes was measured only as a whole:
 | Keep tracking while only one floor rises | 1 | 7 | 4 |
 
 Sweeps with 70% of the events turned into route changes (a local patch) failed 38 of 10,000 schedules
-before. They now fail 2 of 20,000 on new seeds, both `relock`. One is a slow link whose route changed
-22 s after a power cycle.
+before. They now fail 3 of about 7,500 on new seeds, all `relock`. The unpatched sweep fails 3 of
+40,000 (seeds 293 to 297): one each of `accuracy`, `traceability` and `relock`. Each of those three
+holds both a silent fault and a route change.
 
 ## The catalogue
 
-`estimation_benchmark --count 1000 --seed 10001`. Each event is undone later.
+`estimation_benchmark --count 1000 --seed 10001`. Each event is undone later. These figures predate
+the last changes to floor verification and early decisions.
 
 | Event | Truth outside, version 0.1 | Now | Other results now |
 |---|---|---|---|
@@ -116,5 +118,7 @@ A verification now ends with the phase, and the held clock must rule out the exc
 - Bursts of a constant delay in both directions are a route change every few seconds, and a queue that
   moves between the directions can be counted as a fault. With a declared round trip that costs the
   lock for up to 90 s; without one it can exceed the bound.
+- A link under 16 s old has no confirmed checkpoint that is narrow enough to use. A floor that falls
+  then can exceed the bound for a few seconds, as in `scenarios/known-failures/sweep-1573-6378.toml`.
 - A cheap crystal on a link with 4 µs of jitter needs up to 40 s to lock after a ramp and its undo:
   holdover and one window's margin both exceed the budget.
