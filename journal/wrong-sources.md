@@ -88,6 +88,7 @@ each one as the possible end of the fault, and checked the offer against the old
 | Locked 5 to 9 µs off below a ramping grandmaster, on a poor link | The link reacquired with a wide rate and counted no fault | A suspected grandmaster whose estimate has moved stays disputed, and a widened rate does not set the held clock | `sweep-265-360` on 32 seeds: 20 failures to 5. The rest need the link to count the fault |
 | Slow standbys that had missed the radio's undo overruled the reacquired links | They were two grandmasters | A link that broke later has the newer evidence | `sweep-202-10474` passes, but 4 of its 32 other seeds fail (2 before): the radio moves to a 0.6 Hz standby that has not seen the jump |
 | 2 s of holdover, 32 s after a radio's excess drift had ended | One grandmaster was suspected while the other was in probation | Another grandmaster's agreement in phase and rate ends a probation | `test_oscillator_limits.py` |
+| A restarted node locked 8 to 12 µs off to a grandmaster that it had refused | The page held a refusal only of the active source, and a parent in holdover cleared it | Any refusal is stored, and only a usable, precise source clears it | `sweep-1672-8526`, `sweep-296-5676` |
 
 Running one failed schedule on 50 to 200 seeds was the most useful measurement. A schedule that
 fails once in 30,000 often fails on most of its own seeds, so a fix shows as a rate, and a pass by

@@ -20,6 +20,14 @@ TimeMap cover_opposing_sources(MonotonicTime now, const SourceList& sources, Tim
   return time;
 }
 
+/// Returns a directly measured grandmaster that the held clock refuses, or null.
+const Source* find_refused_source(const SourceList& sources) {
+  const auto refused = std::ranges::find_if(sources, [](const auto& source) {
+    return source->is_available() && source->get_fault_history().is_contradicted();
+  });
+  return refused != sources.end() ? refused->get() : nullptr;
+}
+
 /// Returns whether `offer` is still wider than `carried`. A one-way burst widens one side only.
 bool is_link_unlearned(const TimeMap& offer, const TimeMap& carried) {
   return offer.error_ns.get_width() > carried.error_ns.get_width() ||
@@ -115,8 +123,8 @@ TimeVerdict TimeArbiter::decide_time(Instant now, const SourceList& sources, con
                                                 compute_hull(objections, active->get_time()));
       verdict.disputed_time = active->get_time();
       verdict.disputed_error_ns = align_map(active->get_time(), objections).error_ns;
-      if (active->get_fault_history().is_contradicted()) {
-        dispute_ = {*held_map, active->get_time(), active->get_grandmaster()};
+      if (const Source* refused = find_refused_source(sources)) {
+        dispute_ = {*held_map, refused->get_time(), refused->get_grandmaster()};
       }
     }
     verdict.dispute = dispute_.value_or(Dispute{*held_map, *held_map});
@@ -171,8 +179,10 @@ TimeMap TimeArbiter::follow_source(const Source& active, const TimeMap& offer,
   held_clock_.accept_map(offer);
   if (!active.has_open_suspicion()) last_unsuspected_time_ = offer.anchor;
   unresolved_time_.reset();
-  dispute_.reset();
-  is_dispute_restored_ = false;
+  if (active.confirms_held_clock()) {
+    dispute_.reset();
+    is_dispute_restored_ = false;
+  }
   return offer;
 }
 
