@@ -99,3 +99,12 @@ above 4%; work that takes a busy relay 10 µs takes over 100 µs after a sleep o
 follows the load of the host: version 0.1.0 measured 0.16 to 0.20% on a quiet one, and 0.37% here.
 Only fewer wake-ups would help. They would send the requests in pairs, which sample the same queue,
 so we did not build that.
+
+## Open
+
+- With one timestamp slot, synctree clients measured 1,968 and 2,562, against 3,000 in one run of
+  version 0.1.0; standard clients rose from 1,218 to 1,718 and 2,000. That mode sleeps between
+  packets, so it depends on the host's wake-up latency. The versions were not run alternately.
+- When a neighbour failed with more clients on offer than the relay admits, some admitted clients
+  completed no exchange in three of six trials, once at normal latency. [Admission](admission.md) saw
+  the same and suspected preemption of standbys. It is still not traced.
