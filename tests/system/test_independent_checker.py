@@ -4,6 +4,8 @@ import numpy as np
 import pytest
 
 from audit.clock_checks import SAMPLE, check_clock
+from audit.deployment import Deployment
+from audit.host_summary import HostSummary, find_cuts
 from audit.interface_checks import check_log, find_invalid_readings
 from audit.lab_trace import limit_pauses_to_processes, remove_excused
 from audit.model import FREE_RUNNING, HOLDOVER, LOCKED, NO_NODE, SECOND_NS, UNBOUNDED
@@ -212,6 +214,25 @@ def test_service_after_a_restart(recording, service_s, expected):
     recording.add_fault(10, 15, "down", [SIBLING])
     recording.edit_reads(SIBLING, 11, 20, state=HOLDOVER)
     recording.history.services.append(Service(convert_seconds(service_s), SIBLING))
+    assert recording.find_violations() == expected
+
+
+@pytest.mark.parametrize("is_lost, expected", [(False, set()), (True, {"traceability"})])
+def test_cut_is_inferred_from_lost_requests_not_from_late_replies(recording, is_lost, expected):
+    round_ends_ns = np.arange(20 * RATE_HZ) * SECOND_NS // RATE_HZ
+    arrivals = np.zeros((2, len(round_ends_ns)), ARRIVAL)
+    arrivals["is_reply"], arrivals["host_index"] = 1, [[0], [1]]
+    arrivals["request_ns"], arrivals["received"]["before_ns"] = round_ends_ns + 1, round_ends_ns + 3
+    arrivals["system_ns"] = START_NS - UTC_OFFSET_NS + round_ends_ns + 2
+    replies = arrivals[1, 3::4]
+    is_late = (replies["request_ns"] > 10 * SECOND_NS) & (replies["request_ns"] < 12.5 * SECOND_NS)
+    replies["received"]["before_ns"][is_late] = 13 * SECOND_NS
+    arrivals = np.concatenate([arrivals[0], replies[~(is_late & is_lost)]])
+
+    summary = HostSummary(Deployment(["reference", "peer"], 0, 5000, DURATION_S, [], []), 0)
+    summary.add_requests(arrivals, round_ends_ns, TrueTime(arrivals))
+    for cut in find_cuts(summary.requests[1]):
+        recording.history.faults.append(Fault(*cut, "cut", [RADIO], [RELAY]))
     assert recording.find_violations() == expected
 
 

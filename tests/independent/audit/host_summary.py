@@ -1,8 +1,10 @@
 """Checks every record of one host, and reduces them to the history that the network checks need."""
 
 import gzip
+import itertools
 import json
 from pathlib import Path
+from typing import NamedTuple
 
 import numpy as np
 
@@ -14,8 +16,10 @@ from .model import Fault, History, Service, Span, Violation
 from .records import ARRIVAL, READING, load_records
 from .true_time import TrueTime
 
-# The longest interval between two requests to one peer.
-PROBE_INTERVAL_NS = SECOND_NS // 4
+# Mirrors kRoundsPerRequest in peer_probe.cpp.
+ROUNDS_PER_REQUEST = 4
+# A shorter run of lost requests may be random loss.
+MIN_CUT_NS = SECOND_NS // 2
 
 
 def convert_readings(readings: np.ndarray, true_time: TrueTime) -> np.ndarray:
@@ -55,13 +59,25 @@ def find_gaps(times_ns: np.ndarray, interval_ns: int) -> list[tuple[int, int]]:
     ]
 
 
+class Request(NamedTuple):
+    time_ns: int
+    is_answered: bool
+
+
+def find_cuts(requests: list[Request]) -> list[tuple[int, int]]:
+    """Returns the runs of lost requests. A late reply, or a request never sent, proves no cut."""
+    groups = itertools.groupby(requests, lambda request: request.is_answered)
+    runs = ([request.time_ns for request in run] for is_answered, run in groups if not is_answered)
+    return [(run[0], run[-1]) for run in runs if run[-1] - run[0] > MIN_CUT_NS]
+
+
 class HostSummary:
     def __init__(self, deployment: Deployment, host_index: int) -> None:
         self.deployment = deployment
         self.indices = deployment.list_host_nodes(host_index)
         self.history = History(deployment.nodes)
         self.power_off_ns = 0
-        self.reply_times_ns: list[list[int]] = [[0] for _ in deployment.addresses]
+        self.requests: list[list[Request]] = [[] for _ in deployment.addresses]
 
     def add_process_faults(self, events_path: Path, true_time: TrueTime, end_ns: int) -> None:
         open_faults = {index: (self.power_off_ns, "power_off") for index in self.indices}
@@ -79,14 +95,23 @@ class HostSummary:
         for node, (start_ns, kind) in open_faults.items():
             self.history.faults.append(Fault(start_ns, self.power_off_ns, kind, [node]))
 
+    def add_requests(
+        self, arrivals: np.ndarray, round_ends_ns: np.ndarray, true_time: TrueTime
+    ) -> None:
+        """The reader sends its requests after each round of reads, at raw times `round_ends_ns`."""
+        times_ns = true_time.convert_times(round_ends_ns)
+        for peer_index, requests in enumerate(self.requests):
+            period = ROUNDS_PER_REQUEST if peer_index > 0 else 1
+            sent = np.arange(-peer_index % period, len(round_ends_ns), period)
+            is_reply = (arrivals["host_index"] == peer_index) & (arrivals["is_reply"] == 1)
+            answered = np.searchsorted(round_ends_ns, arrivals["request_ns"][is_reply]) - 1
+            requests += map(Request, times_ns[sent].tolist(), np.isin(sent, answered).tolist())
+
     def add_boot(self, directory: Path) -> None:
         history = self.history
         arrivals = load_records(directory / "arrivals.bin", ARRIVAL)
         true_time = TrueTime(arrivals)
         check_causality(history, arrivals, true_time)
-        for peer_index, times_ns in enumerate(self.reply_times_ns):
-            is_reply = (arrivals["host_index"] == peer_index) & (arrivals["is_reply"] == 1)
-            times_ns += true_time.convert_times(arrivals["received"]["after_ns"][is_reply]).tolist()
 
         readings = load_records(directory / "readings.bin", READING)
         for offset, node in enumerate(self.indices):
@@ -97,6 +122,8 @@ class HostSummary:
             log_path = directory / f"{history.nodes[node].name}.log"
             check_log(history, node, log_path, int(samples["true_ns"][0]))
             check_clock(history, node, samples, self.deployment.phase_budget_ns)
+        round_ends_ns = readings["after_ns"][len(self.indices) - 1 :: len(self.indices)]
+        self.add_requests(arrivals, round_ends_ns, true_time)
         round_times_ns = true_time.convert_times(readings["before_ns"][:: len(self.indices)])
         pauses = find_gaps(round_times_ns, SAMPLING_DELAY_NS)
         history.faults += [Fault(*gap, "pause", self.indices) for gap in pauses]
@@ -127,10 +154,7 @@ def summarize_host(
     for directory in boot_directories:
         summary.add_boot(directory)
     summary.history.faults.append(Fault(summary.power_off_ns, NEVER, "pause", summary.indices))
-    outages = [
-        find_gaps(np.array([*times_ns, NEVER]), PROBE_INTERVAL_NS)
-        for times_ns in summary.reply_times_ns
-    ]
+    outages = [find_cuts(requests) for requests in summary.requests]
     members = {**vars(summary.history), "nodes": None, "host_index": host_index, "outages": outages}
     output_path.write_bytes(gzip.compress(json.dumps(members).encode()))
 
