@@ -174,9 +174,36 @@ of grandmaster as a lost lock; by the earlier rule, the first two rows had 16.5 
 | 286ac95 with the slew fix | 320 | 611, 382 | 20.7 | 0 | 5.9 s | 4.4 ms | 0.50 |
 | 14aa62e | 1,020 | 2,815, 1,719 | 65.5 | 0 | 15.6 s | 6.4 ms | 0.58 |
 | 114bb3b | 320 | 611, 382 | 20.7 | 0 | 4.3 s | 7.1 ms | 0.58 |
+| 23ad6cd, seed 78 | 320 | 611, 382 | 20.7 | 0 | 4.0 s | 7.0 ms | 0.57 |
+| 26d6194 | 320 | 611, 382 | 20.6 | 22 `traceability`; 0 with the corrected checker | 4.3 s | 5.5 ms | 0.57 |
 
 In the third, one machine ran 5.8 s behind the others, so its nodes ended in holdover after their
 parents had stopped.
 
 Open: the long run logged two false disputes, one at a relay and its radio and one at a radio. Each
 lasted 3 s and broke no promise. Their cause is unknown.
+
+### A stalled machine is not a cut link
+
+All 22 reports at 26d6194 were radios of one machine, which stalled unplanned from 94 to 113 s. Its
+reader made as few as 3 rounds a second, and replies took up to 1.8 s. The checker took every 1 s gap
+between replies for a cut, 160 in all, although the daemons were still exchanging packets: one radio
+went from holdover to locked inside such a cut.
+
+A cut is now a run of requests that were sent and never answered. On the same records, that finds no
+such cut in the stall and no violation. It finds all three partitions on the same host pairs as
+before, up to 0.2 s longer. A test shows that a 2.5 s loss is reported and a 2.5 s delay is not.
+
+## Final runs
+
+`run` at 7193b96, once each, with the schedule of the first runs (320 s, seed 2).
+
+| | 24 machines of 4 cores | 100 machines of 7 cores |
+|---|---|---|
+| Radio processes, phase budget | 3,000, 20 ms | 30,000, 40 ms |
+| Kills, pauses of processes | 611, 382 | 3,152, 3,082 |
+| Reads, causality pairs (millions) | 20.6, 1.8 | 183.9, 29.1 |
+| Violations, disputes | 0, 0 | 0, 0 |
+| Slowest re-lock of a radio, of a relay | 4.6 s, 3.0 s | 4.8 s, 3.3 s |
+| Worst proven error | 5.5 ms | 8.5 ms |
+| Worst proven error over its bound | 0.55 | 0.57 |
