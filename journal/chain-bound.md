@@ -51,6 +51,10 @@ for the warm-up column differ between rows. The other columns are medians over 2
 
 The live runs predate the last three rows of the table above.
 
+With all changes, `./run bench accuracy` (`run`, seeds 1 to 10) had no violation and a `locked_ratio`
+of 1. The worst error was 446 ns, against 376 ns before and 1,650 ns for chrony 4.3. With `kernel`,
+seeds 1 to 3 gave 367, 547 and 371 ns, always locked.
+
 ## What failed
 
 | Option | Result |
