@@ -14,6 +14,7 @@ before?
 | A parent first read within 125 ms of a fault counts from before it (a508a75) | Accepted: 125 ms is the longest gap between two reads, and the 2 s still run from the fault. Its test covers both sides |
 | An excused re-lock timeout restarts (c1e85dd) | **Rejected.** It dropped every `relock` failure until 40 s after an undo, even if the timeout had expired outside the excuse. It had also copied that reading from the checker that it should be independent of. Replaced: only a timeout that expires within an excuse restarts |
 | `slew` starts again after an excuse; a chain shorter than a replay step counts; a node that has not started cannot be paused (bc779fd) | Accepted. A step 0.1 s after the excuse still fails |
+| A cut is a run of lost probe requests, not a gap between replies (87d648e) | Accepted. It turned 22 `traceability` reports on one stalled machine into none. A partition loses every request, so it is still found, to within one probe period at each end. A late reply shows that the link worked. The test covers both cases |
 
 ## Other tests
 

@@ -20,7 +20,7 @@ its users to ignore it.
 Half of the events start within 5 s of the previous event's start or undo. Small networks keep a
 schedule at 0.55 to 0.7 core-seconds: 10,000 took 7 min 15 s on 16 threads. The generator was changed
 once, after seed 1, to make it harder (phase jumps from 10 µs, not 30 µs; frequency steps from
-300 ppb, not 500). It was never narrowed.
+300 ppb, not 500). It was narrowed once, later.
 
 ## Results
 
@@ -51,6 +51,37 @@ wrong time:
 | 565, 1726 | A node that restarts below a relay with a permanent silent fault stays in dispute |
 | 1919, 8000 | A 10 s route ramp and its undo: re-lock after 31.5 s and 32.7 s |
 | 2780 | A restart during two route changes: re-lock after 37.9 s |
+
+### After the rework of route changes and disputes
+
+The checker is [stricter](checker.md) in these rows, and the generator has one more
+[exclusion](second-reviews.md). Runs were stopped when the code changed, so the counts are approximate,
+except the last. The seven failures of seed 22 are fixed.
+
+| Seeds | Schedules | Failed | Code |
+|---|---|---|---|
+| 100 to 102 | 14,000 | 15 | ba62c51, with its own checker |
+| 140 to 142 | 15,500 | 6 | bf6c2ef |
+| 170 to 172 | 24,500 | 4 | afb3183 |
+| 200 to 202 | 17,000 | 5 | 3052c9c |
+| Nine from 1300 | 34,500 | 1 | ceacfc8 |
+| 2001 to 2010 | 100,000 | 8, in five seeds | 7193b96 |
+
+One lucky row suggested a rate of 1 in 30,000; the rate is near 1 in 12,000. What remains has no
+common cause. Open leads, all in `scenarios/known-failures/`:
+
+| Schedule | Lead |
+|---|---|
+| 2001-5806 | A lagging standby probably cleared the suspicion of the radio's own oscillator. Keep the suspicion while any link has a recent fault. Not tried |
+| 1670-5499, 1673-4383, 1672-9719 | A poor or slow link takes a jump of 12 to 37 µs for a route change |
+| 2001-1698, 2003-9371, 1573-6378 | A floor falls by 3 to 5 µs |
+| 1402-11376 | A relay runs beyond its declared frequency offset for good, and still announces that limit |
+| 2007-915, 293-3045 | A node restarts while its grandmaster is faulty |
+| 1302-12639, 2007-9726 | A restart below an endless ramp, where no node can prove 5 µs |
+
+chain-9 with seed 956 has no violation, but a worst error of 1,021 ns and a 99th-percentile bound of
+10.7 µs. It counts no fault, route change or dispute; the cause was not traced. The next worst of
+1,000 seeds is 672 ns.
 
 ## Large scenarios
 
