@@ -54,3 +54,14 @@ carrier-failover is 0.32 s.
 | 32 | 15.6 ms | 0.9988, with 24 to 25 cores in use |
 | 24 | 4 ms | 0.957, void |
 | 22 | 16 ms | 0.974, void |
+
+## A void run with 3,570 processes
+
+`run` of carrier with `radio_scale=0.1` at 7193b96 was void. From about 200 s on the machine was
+overloaded: the host delayed 21% of the packets, and the checker fell 6.7 s behind and missed 5,363
+updates. It reported `bound`, `accuracy`, `traceability` and `relock` violations, with errors up to
+1.4 ms. The nodes averaged 11 of 32 cores, so contention on the host is likely, but it was not
+measured. Whether the errors were real, or came from the late sampling, is not known.
+
+A 62 s run just afterwards passed, on about 8 cores. The full length was not repeated. The full-size
+runs of that commit passed on 24 cores; ba62c51 needed 20, but the two were not alternated.
