@@ -27,3 +27,11 @@ before?
 | The sweep redraws a permanent longer route within 60 s of a power-on, on a link that declares `min_round_trip_ns` | Accepted as impossible for any node. Both floors raised by s give the same packets as a one-way queue of 2s with the clock off by s, and the declaration promises a bound under any queueing |
 | A change of grandmaster is no lost lock for the independent checker (7a2ec76) | Accepted: `relock` concerns the state, and `traceability` still checks the name |
 | `queue-changes-direction` starts its queues at 40 s, not at 0 (68b2a62) | Accepted with two changes. It removes a start inside a constant queue, which no node can detect; docs/error-bound.md now lists that wrong answer. The node of ba62c51 also passed the edited file, so its seed is now 3, the first of 14 in 30 that this node fails |
+
+## An eased test without a review
+
+ea63d29 halved the queueing scale of `test_shared_margins_cover_the_same_unseen_queueing_on_every_hop`,
+from 500 to 250 ns, and its least expected error likewise, so that the new test would pass. With the
+original values, 7193b96 violates `relock` on all three seeds, and `bound` on none (`simulate`). The bound
+stays near the budget: its median is 4,935 ns on the one seed whose radio locks. The original workload
+is `scenarios/known-failures/chain-9-steep-queues.toml`.
