@@ -77,6 +77,7 @@ void LoadClient::add_to_result() const {
   if (!is_measured_) return;
   const std::uint64_t exchange_count = std::min(reply_count_, sync_count_);
   ++result.granted_count;
+  if (is_cancelled_) ++result.cancelled_count;
   result.exchange_count += exchange_count;
   result.min_client_exchange_count = std::min(result.min_client_exchange_count, exchange_count);
 }
@@ -105,6 +106,7 @@ bool LoadClient::handle_message(const Message& message, Duration receive_time) {
 bool LoadClient::handle_signaling(const Message& message) {
   for (const NegotiationTlv& answer : message.negotiations) {
     if (answer.message_type != MessageType::kDelayResp) continue;
+    is_cancelled_ |= is_measured_ && answer.action == NegotiationAction::kCancel;
     const int round_count = static_cast<int>(answer.duration_s) * kRoundsPerSecond;
     grant_expiry_round_ = round_ + round_count;
     if (round_count == 0) {

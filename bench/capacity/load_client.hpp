@@ -61,6 +61,7 @@ class LoadClient {
   MessagePort port_;
   bool is_standby_;
   bool is_measured_ = false;
+  bool is_cancelled_ = false;
   int round_ = 0;
   int next_grant_request_round_;
   int grant_expiry_round_ = 0;

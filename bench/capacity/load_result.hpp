@@ -12,6 +12,7 @@ struct LoadResult {
   std::uint64_t exchange_count = 0;  ///< Complete exchanges of those clients.
   std::uint64_t min_client_exchange_count = UINT64_MAX;
   std::uint64_t denial_count = 0;
+  std::uint64_t cancelled_count = 0;  ///< Of `granted_count`, after the warm-up.
   std::uint64_t invalid_reply_count = 0;
   std::uint64_t flood_request_count = 0;
   std::vector<float> latencies_ms;
@@ -25,6 +26,7 @@ struct LoadResult {
     min_client_exchange_count =
         std::min(min_client_exchange_count, other.min_client_exchange_count);
     denial_count += other.denial_count;
+    cancelled_count += other.cancelled_count;
     invalid_reply_count += other.invalid_reply_count;
     flood_request_count += other.flood_request_count;
     latencies_ms.insert(latencies_ms.end(), other.latencies_ms.begin(), other.latencies_ms.end());

@@ -19,6 +19,7 @@ nlohmann::json summarize_result(const LoadConfig& config, const LoadResult& resu
   const bool has_grants = result.granted_count > 0;
   return {{"granted_count", result.granted_count},
           {"denial_count", result.denial_count},
+          {"cancelled_count", result.cancelled_count},
           {"invalid_reply_count", result.invalid_reply_count},
           {"flood_request_count", result.flood_request_count},
           {"exchange_ratio",

@@ -8,10 +8,6 @@ namespace {
 
 constexpr Duration kFollowUpTimeout = 500ms;
 
-Duration get_correction(const Message& message) {
-  return Duration{message.correction_scaled_ns >> 16};
-}
-
 RemoteTime get_remote_time(const Message& message) {
   return message.raw_timestamp.value_or(RemoteTime{message.timestamp.time_since_epoch()});
 }
@@ -20,7 +16,7 @@ RemoteTime get_remote_time(const Message& message) {
 
 RemoteTime get_request_receive_time(const Message& reply) {
   return reply.reply ? reply.reply->request_receive_time
-                     : get_remote_time(reply) - get_correction(reply);
+                     : get_remote_time(reply) - reply.get_correction();
 }
 
 void ExchangeMatcher::PendingSample::add_local_time(OscillatorTime time, Duration correction,
@@ -78,8 +74,8 @@ SampleList ExchangeMatcher::add_reply(const Message& reply,
   if (!reply.reply) return samples;
 
   if (receive_time) {
-    request->downstream.add_local_time(*receive_time, get_correction(reply), Direction::kDownstream,
-                                       samples);
+    request->downstream.add_local_time(*receive_time, reply.get_correction(),
+                                       Direction::kDownstream, samples);
   }
   Request* previous = find_request(reply.reply->previous_sequence_id);
   if (reply.reply->previous_transmit_time && previous != nullptr && previous != request &&
@@ -104,10 +100,11 @@ SampleList ExchangeMatcher::add_sync(MonotonicTime now, const Message& message,
   SampleList samples;
   PendingSample& pending = sync->downstream;
   if (message.type == MessageType::kFollowUp) {
-    pending.add_remote_time(get_remote_time(message) + get_correction(message),
+    pending.add_remote_time(get_remote_time(message) + message.get_correction(),
                             Direction::kDownstream, samples);
   } else if (receive_time) {
-    pending.add_local_time(*receive_time, get_correction(message), Direction::kDownstream, samples);
+    pending.add_local_time(*receive_time, message.get_correction(), Direction::kDownstream,
+                           samples);
     if (!message.two_step) {
       pending.add_remote_time(get_remote_time(message), Direction::kDownstream, samples);
     }

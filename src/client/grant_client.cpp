@@ -11,7 +11,6 @@ constexpr Duration kInitialBackoff = 125ms;
 constexpr Duration kMaxActiveBackoff = 1s;
 constexpr Duration kMaxStandbyBackoff = 4s;
 constexpr int kMaxRetryExponent = 5;
-constexpr int kFastestLogInterval = -7;
 
 }  // namespace
 
@@ -60,7 +59,7 @@ std::int8_t GrantClient::compute_log_interval(MessageType message_type) const {
   const double exact = -std::log2(demand_.rate_hz);
   const double rounded = message_type == MessageType::kSync ? std::ceil(exact) : std::floor(exact);
   return static_cast<std::int8_t>(
-      std::clamp(static_cast<int>(rounded) + rate_reduction_count_, kFastestLogInterval, 0));
+      std::clamp(static_cast<int>(rounded) + rate_reduction_count_, kMinTimingLogInterval, 0));
 }
 
 void GrantClient::handle_signaling(MonotonicTime now, const Message& message) {

@@ -8,13 +8,6 @@ namespace synctree {
 namespace {
 
 constexpr int kSequenceBitCount = 16;
-constexpr int kMinSilentRequestCount = 4;
-constexpr double kFalseSilenceProbability = 1e-6;
-constexpr double kLossFilterGain = 1.0 / 64;
-/// Above this loss ratio the server may hold a slower grant than the client does.
-constexpr double kStarvedLossRatio = 0.5;
-constexpr Duration kMaxRoundTrip = 250ms;
-constexpr Duration kStarvationTimeout = 1s;
 /// Three missed messages at the slowest rate of the profile.
 constexpr Duration kSyncTimeout = 3500ms;
 
@@ -31,8 +24,7 @@ ParentSession::ParentSession(ParentConfig config, const LocalLimits& local_limit
 
 void ParentSession::send_requests(MonotonicTime now, Duration tick_period,
                                   const ServiceDemand& demand) {
-  const bool is_starved = now >= starvation_time_ && unanswered_count_ >= kMinSilentRequestCount;
-  grant_client_.maintain_grants(now, demand, is_starved || loss_ratio_ > kStarvedLossRatio);
+  grant_client_.maintain_grants(now, demand, losses_.is_starved(now));
   if (!grant_client_.is_granted(now)) {
     rate_hz_ = 0;
     request_credit_ = 1;
@@ -56,7 +48,7 @@ void ParentSession::send_replacement(MonotonicTime now) {
 
 void ParentSession::send_request(MonotonicTime now) {
   ++sequence_id_;
-  unanswered_count_ = std::min(unanswered_count_ + 1, 1 << kSequenceBitCount);
+  losses_.add_request();
   matcher_.reserve_requests(static_cast<std::size_t>(rate_hz_ * to_seconds(kMaxRoundTrip)));
   matcher_.add_request(now, sequence_id_);
   port_->send_message(config_.endpoint,
@@ -71,7 +63,7 @@ void ParentSession::reset_phase() {
 
 void ParentSession::describe_working_set(WorkingSet& working_set) const {
   working_set.add_range(this, &matcher_);
-  if (unanswered_count_ == 0 || !estimator_) {
+  if (get_unanswered_count() == 0 || !estimator_) {
     working_set.add_range(&config_, &config_.third_party);
     return;
   }
@@ -79,11 +71,6 @@ void ParentSession::describe_working_set(WorkingSet& working_set) const {
   working_set.add_range(&config_, &announce_);
   estimator_->describe_working_set(working_set);
   working_set.add_range(&*estimator_ + 1, &estimator_ + 1);  // The flag of the optional.
-}
-
-bool ParentSession::is_silent() const {
-  return unanswered_count_ >= kMinSilentRequestCount &&
-         std::pow(loss_ratio_, unanswered_count_) < kFalseSilenceProbability;
 }
 
 void ParentSession::handle_timestamp(TimestampToken token, OscillatorTime transmit_time) {
@@ -149,12 +136,7 @@ bool ParentSession::handle_reply(MonotonicTime now, const Message& message,
     return false;
   }
   add_samples(matcher_.add_reply(message, receive_time));
-
-  // For independent losses, the share of replies that follow a loss equals the loss ratio.
-  loss_ratio_ += kLossFilterGain * ((unanswered_count_ > 1 ? 1 : 0) - loss_ratio_);
-  if (loss_ratio_ < kFalseSilenceProbability) loss_ratio_ = 0;  // Avoids subnormal arithmetic.
-  unanswered_count_ = 0;
-  starvation_time_ = now + kStarvationTimeout;
+  losses_.add_reply(now);
   ++exchange_count_;
   return is_newest;
 }

@@ -7,6 +7,7 @@
 #include "client/announce_record.hpp"
 #include "client/exchange_matcher.hpp"
 #include "client/grant_client.hpp"
+#include "client/loss_monitor.hpp"
 #include "client/parent_config.hpp"
 #include "client/replacement_schedule.hpp"
 #include "estimation/link_estimator.hpp"
@@ -72,10 +73,8 @@ class ParentSession {
   [[nodiscard]] std::uint64_t get_exchange_count() const { return exchange_count_; }
   [[nodiscard]] double get_rate_hz() const { return rate_hz_; }
   [[nodiscard]] MonotonicTime get_replacement_time() const { return replacements_.get_due_time(); }
-  /// Returns the number of requests sent since the last reply arrived.
-  [[nodiscard]] int get_unanswered_count() const { return unanswered_count_; }
-  /// Returns whether more requests are unanswered than the link's usual loss explains.
-  [[nodiscard]] bool is_silent() const;
+  [[nodiscard]] int get_unanswered_count() const { return losses_.get_unanswered_count(); }
+  [[nodiscard]] bool is_silent() const { return losses_.is_silent(); }
 
  private:
   void send_request(MonotonicTime now);
@@ -92,12 +91,10 @@ class ParentSession {
   TimestampToken token_prefix_;
   double rate_hz_ = 0;
   double request_credit_ = 1;
-  double loss_ratio_ = 0;
-  int unanswered_count_ = 0;
+  LossMonitor losses_;
   std::uint16_t sequence_id_;
   std::uint16_t reply_sequence_id_ = 0;  ///< Of `reply_`.
   std::uint64_t exchange_count_ = 0;
-  MonotonicTime starvation_time_ = MonotonicTime::min();
   MonotonicTime sync_expiry_ = MonotonicTime::min();
   ReplacementSchedule replacements_;
   GrantClient grant_client_;

@@ -37,13 +37,9 @@ Grantee* GrantTable::find_due_grantee(MonotonicTime now) {
   return next_deadline_ <= now ? &by_deadline_.begin()->grantee : nullptr;
 }
 
-Grantee* GrantTable::find_preemptible_grantee(AdmissionRank rank) {
-  if (get_size() == 0) return nullptr;
-  Slot& slot = get_lowest_slot();
-  return slot.grantee.rank < rank ? &slot.grantee : nullptr;
+Grantee& GrantTable::get_lowest_grantee() {
+  return std::ranges::find_if_not(by_rank_, &SlotList::empty)->back().grantee;
 }
-
-Grantee& GrantTable::get_lowest_grantee() { return get_lowest_slot().grantee; }
 
 Grantee& GrantTable::add_grantee(const Grantee& grantee, MonotonicTime now) {
   Slot& slot = allocate_slot();
@@ -120,10 +116,6 @@ GrantTable::Slot& GrantTable::allocate_slot() {
   Slot& slot = slots_.emplace_back();
   slot.grantee.slot_index = static_cast<std::uint32_t>(slots_.size() - 1);
   return slot;
-}
-
-GrantTable::Slot& GrantTable::get_lowest_slot() {
-  return std::ranges::find_if_not(by_rank_, &SlotList::empty)->back();
 }
 
 GrantTable::SlotList& GrantTable::get_rank_list(AdmissionRank rank) {

@@ -27,8 +27,6 @@ class GrantTable {
   [[nodiscard]] Grantee* find_slot(std::uint32_t slot_index);
   /// Returns the grantee with the earliest deadline, if that is not after `now`.
   [[nodiscard]] Grantee* find_due_grantee(MonotonicTime now);
-  /// Returns the newest grantee of the lowest rank, if that is below `rank`.
-  [[nodiscard]] Grantee* find_preemptible_grantee(AdmissionRank rank);
   /// Returns the newest grantee of the lowest rank. The table must not be empty.
   [[nodiscard]] Grantee& get_lowest_grantee();
 
@@ -94,7 +92,6 @@ class GrantTable {
   using BlockOptions = boost::container::deque_options_t<boost::container::block_size<64>>;
 
   Slot& allocate_slot();
-  Slot& get_lowest_slot();
   SlotList& get_rank_list(AdmissionRank rank);
   std::uint64_t& get_rank_work_rate(AdmissionRank rank);
   void cache_next_deadline();

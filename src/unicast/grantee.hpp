@@ -88,6 +88,10 @@ struct Grantee {
   /// Call after each Announce. ptp4l 3.1 requests no grants from a parent that it selects while
   /// UNCALIBRATED, and sends it Delay_Req forever. A pause of Announce ends that state.
   void end_announce_period(MonotonicTime now);
+  /// Returns whether the Delay_Resp grant and its rate limit allow another reply.
+  [[nodiscard]] bool try_acquire_reply(MonotonicTime now);
+  /// Records the newest Delay_Req. Returns false for a repeated or reordered `sequence_id`.
+  [[nodiscard]] bool advance_request_sequence(MonotonicTime now, std::uint16_t sequence_id);
   /// Call on a Delay_Req. Moves the Sync schedule one step towards the phase of the requests.
   /// Returns true, and advances the schedule, if the next Sync is to be sent now.
   [[nodiscard]] bool align_sync(MonotonicTime now);

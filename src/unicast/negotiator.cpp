@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <utility>
 
-#include "unicast/transmitter.hpp"
+#include "unicast/sync_token.hpp"
 
 namespace synctree {
 namespace {
@@ -22,14 +22,6 @@ constexpr int kSignalingBurstCount = 32;
 /// so that a restarted client rarely starts inside it and soon leaves it.
 constexpr std::uint16_t kReorderWindowSize = 16;
 constexpr Duration kReorderTimeout = 10s;
-
-bool contains_address(const IpNetwork& network, const IpAddress& address) {
-  for (std::size_t index = 0; index < address.size(); ++index) {
-    const int bit_count = std::clamp(network.prefix_length - 8 * static_cast<int>(index), 0, 8);
-    if ((network.address[index] ^ address[index]) >> (8 - bit_count) != 0) return false;
-  }
-  return true;
-}
 
 bool is_for_server(const NegotiationTlv& negotiation) {
   return negotiation.action == NegotiationAction::kRequest ||
@@ -58,30 +50,13 @@ std::chrono::seconds compute_max_duration(MonotonicTime now, const Grantee& gran
 
 }  // namespace
 
-Negotiator::Negotiator(ServerConfig config, MessagePort& port, GrantTable& table,
+Negotiator::Negotiator(AdmissionControl& admission, MessagePort& port, GrantTable& table,
                        const ServiceSnapshot& snapshot, std::uint64_t random_seed)
-    : config_(std::move(config)),
+    : admission_(admission),
       port_(port),
       table_(table),
       snapshot_(snapshot),
       random_(random_seed) {}
-
-void Negotiator::reconfigure(const ServerConfig& config) {
-  config_ = config;
-  std::vector<Grantee*> excluded;
-  table_.visit_grantees([&](Grantee& grantee) {
-    if (!is_allowed(grantee.endpoint.address)) excluded.push_back(&grantee);
-  });
-  for (Grantee* grantee : excluded) cancel_grantee(*grantee);
-  while (table_.get_size() > config_.max_clients) cancel_grantee(table_.get_lowest_grantee());
-}
-
-void Negotiator::set_load(const ServerLoad& load) {
-  load_ = load;
-  while (load.is_overloaded && table_.get_work_rate() > load.max_work_rate) {
-    cancel_grantee(table_.get_lowest_grantee());
-  }
-}
 
 void Negotiator::handle_signaling(MonotonicTime now, const Endpoint& source,
                                   const Message& message) {
@@ -89,7 +64,7 @@ void Negotiator::handle_signaling(MonotonicTime now, const Endpoint& source,
       std::ranges::none_of(message.negotiations, is_for_server)) {
     return;
   }
-  if (!is_allowed(source.address)) {
+  if (!admission_.is_allowed(source.address)) {
     ++denial_count_;
     return;
   }
@@ -117,36 +92,22 @@ void Negotiator::handle_signaling(MonotonicTime now, const Endpoint& source,
   send_response(now, source, response, grantee != nullptr);
 }
 
-void Negotiator::cancel_grants() {
-  while (table_.get_size() > 0) cancel_grantee(table_.get_lowest_grantee());
-}
-
 std::uint32_t Negotiator::allocate_generation() {
   return ++generation_ & SyncToken::kGenerationMask;
-}
-
-bool Negotiator::is_allowed(const IpAddress& address) const {
-  return std::ranges::any_of(config_.allowed_networks, [&](const IpNetwork& network) {
-    return contains_address(network, address);
-  });
 }
 
 void Negotiator::handle_new_client(MonotonicTime now, const Endpoint& source,
                                    const Message& message, Message& response) {
   Grantee candidate{.endpoint = source, .identity = message.source_port, .admission_time = now};
   negotiate(now, message, candidate, response);
-  const AdmissionRank rank = candidate.compute_rank(now);
-  const bool is_admissible = candidate.compute_removal_time() > now && !snapshot_.status.draining;
-  if (is_admissible &&
-      reserve_work(rank, table_.get_work_rate(), candidate.compute_work_rate(now)) &&
-      reserve_slot(rank)) {
+  if (candidate.compute_removal_time() > now && !snapshot_.status.draining &&
+      admission_.admit_client(now, candidate.compute_rank(now), candidate.compute_work_rate(now))) {
     candidate.generation = allocate_generation();
     // A Follow_Up must not match a Sync that was sent under an earlier grant.
     candidate.sync.next_sequence_id = static_cast<std::uint16_t>(random_());
     table_.add_grantee(candidate, now);
     return;
   }
-  if (is_admissible && rank == AdmissionRank::kActiveRadio) shedder_.add_denial(now);
   for (NegotiationTlv& answer : response.negotiations) answer.duration_s = 0;
 }
 
@@ -158,7 +119,8 @@ void Negotiator::handle_grantee(MonotonicTime now, const Message& message, Grant
   // With its new rank in the table, the grantee cannot preempt itself.
   table_.reindex_grantee(grantee, now);
   if (!grantee.in_table || grantee.work_rate <= previous.work_rate ||
-      reserve_work(grantee.rank, previous_total, grantee.work_rate - previous.work_rate)) {
+      admission_.reserve_work(grantee.rank, previous_total,
+                              grantee.work_rate - previous.work_rate)) {
     return;
   }
   grantee.restore_grants(previous);
@@ -213,38 +175,6 @@ std::chrono::seconds Negotiator::handle_request(MonotonicTime now, const Negotia
   return duration;
 }
 
-bool Negotiator::reserve_slot(AdmissionRank rank) {
-  if (table_.get_size() < std::min(config_.max_clients, SyncToken::kSlotMask)) return true;
-  Grantee* preempted = table_.find_preemptible_grantee(rank);
-  if (preempted != nullptr) cancel_grantee(*preempted);
-  return preempted != nullptr;
-}
-
-bool Negotiator::reserve_work(AdmissionRank rank, std::uint64_t previous_total,
-                              std::uint32_t increase) {
-  // A dip of the estimate below the granted total preempts no more than `increase` requires.
-  const std::uint64_t free_rate = std::max(load_.max_work_rate, previous_total) - previous_total;
-  if (increase <= free_rate) return true;
-  const std::uint64_t deficit = increase - free_rate;
-  if (deficit > table_.get_preemptible_work_rate(rank)) return false;
-  const std::uint64_t target_rate = table_.get_work_rate() - deficit;
-  while (table_.get_work_rate() > target_rate) cancel_grantee(table_.get_lowest_grantee());
-  return true;
-}
-
-void Negotiator::cancel_grantee(Grantee& grantee) {
-  Message message;
-  message.type = MessageType::kSignaling;
-  message.sequence_id = cancel_sequence_id_++;
-  message.target_port = grantee.identity;
-  message.session = grantee.session;
-  for (const auto type : {MessageType::kAnnounce, MessageType::kSync, MessageType::kDelayResp}) {
-    message.negotiations.push_back({NegotiationAction::kCancel, type});
-  }
-  port_.send_message(grantee.endpoint, message);
-  table_.remove_grantee(grantee);
-}
-
 void Negotiator::send_response(MonotonicTime now, const Endpoint& destination,
                                const Message& response, bool is_grantee) {
   bool has_grant = false;
@@ -255,7 +185,7 @@ void Negotiator::send_response(MonotonicTime now, const Endpoint& destination,
   }
   if (has_grant) ++grant_count_;
   if (has_denial) ++denial_count_;
-  const int divisor = load_.cpu_share > kBusyCpuShare ? kBusyDenialDivisor : 1;
+  const int divisor = admission_.get_load().cpu_share > kBusyCpuShare ? kBusyDenialDivisor : 1;
   if (is_grantee || has_grant ||
       denial_limiter_.try_acquire(now, kDenialPeriod * divisor, kDenialBurstCount / divisor)) {
     port_.send_message(destination, response);

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "unicast/sync_token.hpp"
+
 namespace synctree {
 namespace {
 
@@ -9,12 +11,6 @@ namespace {
 using TransmitTick = std::chrono::milliseconds;
 /// Bounds one `handle_timeout`, so that requests and timestamps are read between batches.
 constexpr int kMaxBatchSize = 128;
-/// ptp4l draws each Delay_Req interval at random, and queues compress the intervals further.
-constexpr int kRequestRateTolerance = 2;
-constexpr int kRequestBurstCount = 64;
-/// A client matches replies for about 2 s, which is 256 requests at the highest rate.
-constexpr std::uint16_t kDuplicateWindowSize = 256;
-constexpr Duration kDuplicateTimeout = 2s;
 /// Above a third of its capacity, a server sends Sync when the client's Delay_Req arrives. The
 /// Follow_Up and the Delay_Resp then share one pass through the kernel. See journal/packet-io.md.
 constexpr std::uint64_t kAlignmentLoadDivisor = 3;
@@ -29,20 +25,15 @@ bool advance_schedule(MonotonicTime& next_time, MonotonicTime now, Duration peri
   return true;
 }
 
-/// A synctree client raises its rate before the grant for it arrives.
-Duration get_min_request_period(const Grantee& grantee) {
-  return to_period(grantee.session ? kMinTimingLogInterval : grantee.delay_resp.log_interval) /
-         kRequestRateTolerance;
-}
-
 }  // namespace
 
 Server::Server(const ServerConfig& config, MessagePort& port, std::uint64_t random_seed)
     : table_(random_seed),
       transmitter_(port, snapshot_),
-      negotiator_(config, port, table_, snapshot_, random_seed) {}
+      admission_(config, port, table_),
+      negotiator_(admission_, port, table_, snapshot_, random_seed) {}
 
-void Server::reconfigure(const ServerConfig& config) { negotiator_.reconfigure(config); }
+void Server::reconfigure(const ServerConfig& config) { admission_.reconfigure(config); }
 
 void Server::set_snapshot(const ServiceSnapshot& snapshot) {
   if (snapshot.status.oscillator_epoch != snapshot_.status.oscillator_epoch) {
@@ -56,10 +47,10 @@ void Server::set_snapshot(const ServiceSnapshot& snapshot) {
 
 void Server::set_load(const ServerLoad& load) {
   schedule_lag_ = {};
-  negotiator_.set_load(load);
+  admission_.set_load(load);
 }
 
-void Server::cancel_grants() { negotiator_.cancel_grants(); }
+void Server::cancel_grants() { admission_.cancel_grants(); }
 
 void Server::handle_message(Instant now, const IncomingPacket& packet, const Message& message) {
   if (message.type == MessageType::kDelayReq) {
@@ -75,35 +66,25 @@ void Server::handle_delay_req(Instant instant, const IncomingPacket& packet,
   Grantee* grantee = table_.find_grantee(packet.source);
   if (grantee == nullptr || grantee->identity != request.source_port) return;
   grantee->receive_time = now;
-  if (!grantee->session && !grantee->delay_resp.is_valid(now))
-    grantee->has_ungranted_request = true;
-  if (!snapshot_.serving || !packet.receive_time || !grantee->delay_resp.is_valid(now) ||
-      !grantee->request_limiter.try_acquire(now, get_min_request_period(*grantee),
-                                            kRequestBurstCount)) {
-    return;
-  }
+  grantee->has_ungranted_request |= !grantee->session && !grantee->delay_resp.is_valid(now);
+  if (!snapshot_.serving || !packet.receive_time) return;
+  const Duration request_age = instant.oscillator - *packet.receive_time;
+  if (request_age > kMaxRoundTrip || !grantee->try_acquire_reply(now)) return;
   ++reply_count_;
-  const bool should_move = negotiator_.get_shedder().should_move(now, *grantee);
-  if (!grantee->uses_short_exchange()) {
-    transmitter_.send_delay_resp(*grantee, request, *packet.receive_time, should_move);
-    send_aligned_sync(now, *grantee, instant.oscillator - *packet.receive_time);
-    return;
+  const bool should_drain = admission_.should_drain(now, *grantee);
+  if (grantee->uses_short_exchange()) {
+    // Only the first reply with a sequenceId is stamped. The transmit time of a second one, paired
+    // with the client's receive time of the first, would give a delay below the true delay.
+    transmitter_.send_short_reply(*grantee, request, *packet.receive_time, should_drain,
+                                  grantee->advance_request_sequence(now, request.sequence_id));
+  } else {
+    transmitter_.send_delay_resp(*grantee, request, *packet.receive_time, should_drain);
+    send_aligned_sync(now, *grantee, request_age);
   }
-  // Only the first reply with a sequenceId is stamped. The transmit time of a second one, paired
-  // with the client's receive time of the first, would give a delay below the true delay.
-  const auto lag = static_cast<std::uint16_t>(grantee->request_sequence_id - request.sequence_id);
-  const bool is_new =
-      lag > kDuplicateWindowSize || now >= grantee->request_time + kDuplicateTimeout;
-  if (is_new) {
-    grantee->request_sequence_id = request.sequence_id;
-    grantee->request_time = now;
-  }
-  transmitter_.send_short_reply(*grantee, request, *packet.receive_time, should_move, is_new);
 }
 
 void Server::send_aligned_sync(MonotonicTime now, Grantee& grantee, Duration request_age) {
-  if (table_.get_work_rate() <= negotiator_.get_load().max_work_rate / kAlignmentLoadDivisor)
-    return;
+  if (table_.get_work_rate() <= admission_.get_load().max_work_rate / kAlignmentLoadDivisor) return;
   schedule_lag_ = std::clamp(request_age, 0ns, kMaxScheduleLag);
   if (grantee.align_sync(now - schedule_lag_)) transmitter_.send_sync(grantee);
   table_.reindex_grantee(grantee, now);
@@ -162,7 +143,7 @@ ServerCounters Server::get_counters() const {
           .denial_count = negotiator_.get_denial_count(),
           .reply_count = reply_count_,
           .granted_capacity_ratio = static_cast<double>(table_.get_work_rate()) /
-                                    static_cast<double>(negotiator_.get_load().max_work_rate)};
+                                    static_cast<double>(admission_.get_load().max_work_rate)};
 }
 
 std::vector<ClientStatus> Server::list_clients(Instant now) const {

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "core/packet.hpp"
+#include "unicast/admission_control.hpp"
 #include "unicast/grant_table.hpp"
 #include "unicast/negotiator.hpp"
 #include "unicast/server_config.hpp"
@@ -78,6 +79,7 @@ class Server {
   /// The schedule runs behind by the time that the last request was queued. Otherwise a backlog
   /// would send each Sync before its request is read, and so raise the cost of an exchange.
   Duration schedule_lag_{};
+  AdmissionControl admission_;
   Negotiator negotiator_;
 };
 

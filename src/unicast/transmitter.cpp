@@ -2,17 +2,10 @@
 
 #include <algorithm>
 
+#include "unicast/sync_token.hpp"
+
 namespace synctree {
 namespace {
-
-constexpr unsigned kSlotShift = 16;
-constexpr unsigned kGenerationShift = kSlotShift + SyncToken::kSlotBitCount;
-/// Keeps every token nonzero.
-constexpr TimestampToken kTokenMarker = TimestampToken{1}
-                                        << (kGenerationShift + SyncToken::kGenerationBitCount);
-static_assert(kTokenMarker < kClientTokenFlag);
-
-constexpr std::int64_t kCorrectionScale = 65536;
 
 RemoteTime to_remote_time(OscillatorTime time) { return RemoteTime{time.time_since_epoch()}; }
 
@@ -30,17 +23,6 @@ void degrade_quality(GrandmasterData& grandmaster, ClockIdentity own_identity) {
 }
 
 }  // namespace
-
-TimestampToken SyncToken::pack() const {
-  return kTokenMarker | TimestampToken{generation} << kGenerationShift |
-         TimestampToken{slot_index} << kSlotShift | sequence_id;
-}
-
-SyncToken SyncToken::unpack(TimestampToken token) {
-  return {static_cast<std::uint32_t>(token >> kSlotShift) & kSlotMask,
-          static_cast<std::uint32_t>(token >> kGenerationShift) & kGenerationMask,
-          static_cast<std::uint16_t>(token)};
-}
 
 void Transmitter::send_announce(OscillatorTime now, Grantee& grantee) {
   const SourceStatus& status = snapshot_.status;
@@ -79,7 +61,7 @@ void Transmitter::send_follow_up(const Grantee& grantee, std::uint16_t sequence_
 }
 
 void Transmitter::send_delay_resp(const Grantee& grantee, const Message& request,
-                                  OscillatorTime receive_time, bool should_move) {
+                                  OscillatorTime receive_time, bool should_drain) {
   Message message;
   message.type = MessageType::kDelayResp;
   message.sequence_id = request.sequence_id;
@@ -89,24 +71,24 @@ void Transmitter::send_delay_resp(const Grantee& grantee, const Message& request
   if (grantee.session) {
     message.raw_timestamp = to_remote_time(receive_time);
     message.status = snapshot_.status;
-    message.status->draining |= should_move;
+    message.status->draining |= should_drain;
   }
   port_.send_message(grantee.endpoint, message);
 }
 
 void Transmitter::send_short_reply(Grantee& grantee, const Message& request,
-                                   OscillatorTime receive_time, bool should_move, bool stamped) {
-  const Duration correction{request.correction_scaled_ns / kCorrectionScale};
+                                   OscillatorTime receive_time, bool should_drain,
+                                   bool is_stamped) {
   Message message;
   message.type = MessageType::kSync;
   // twoStepFlag stays clear: no Follow_Up follows, so a transparent clock must correct the Sync.
   message.sequence_id = request.sequence_id;
-  message.reply = ReplyTlv{to_remote_time(receive_time - correction), grantee.take_transmit_time(),
-                           grantee.reply_sequence_id};
+  message.reply = ReplyTlv{to_remote_time(receive_time - request.get_correction()),
+                           grantee.take_transmit_time(), grantee.reply_sequence_id};
   message.status = snapshot_.status;
-  message.status->draining |= should_move;
+  message.status->draining |= should_drain;
   port_.send_message(grantee.endpoint, message,
-                     stamped ? make_token(grantee, request.sequence_id) : 0);
+                     is_stamped ? make_token(grantee, request.sequence_id) : 0);
 }
 
 }  // namespace synctree

@@ -9,21 +9,6 @@
 
 namespace synctree {
 
-/// The contents of the timestamp token of a Sync.
-struct SyncToken {
-  static constexpr unsigned kSlotBitCount = 24;
-  static constexpr unsigned kGenerationBitCount = 22;
-  static constexpr std::uint32_t kSlotMask = (1U << kSlotBitCount) - 1;
-  static constexpr std::uint32_t kGenerationMask = (1U << kGenerationBitCount) - 1;
-
-  std::uint32_t slot_index = 0;
-  std::uint32_t generation = 0;
-  std::uint16_t sequence_id = 0;
-
-  [[nodiscard]] TimestampToken pack() const;
-  [[nodiscard]] static SyncToken unpack(TimestampToken token);
-};
-
 class Transmitter {
  public:
   /// Both arguments must outlive the transmitter.
@@ -34,12 +19,12 @@ class Transmitter {
   void send_sync(Grantee& grantee);
   void send_follow_up(const Grantee& grantee, std::uint16_t sequence_id,
                       OscillatorTime transmit_time);
-  /// `should_move` sets the draining flag in this reply alone.
+  /// `should_drain` sets the draining flag in this reply alone.
   void send_delay_resp(const Grantee& grantee, const Message& request, OscillatorTime receive_time,
-                       bool should_move);
-  /// Answers `request` in the short exchange, and requests a transmit timestamp if `stamped`.
+                       bool should_drain);
+  /// Answers `request` in the short exchange, and requests a transmit timestamp if `is_stamped`.
   void send_short_reply(Grantee& grantee, const Message& request, OscillatorTime receive_time,
-                        bool should_move, bool stamped);
+                        bool should_drain, bool is_stamped);
 
  private:
   MessagePort& port_;

@@ -13,6 +13,11 @@
 namespace synctree {
 
 inline constexpr std::uint8_t kDefaultDomain = 44;
+/// G.8275.2 allows 128 Sync or Delay_Resp and 8 Announce messages per second.
+inline constexpr int kMinTimingLogInterval = -7;
+inline constexpr int kMinAnnounceLogInterval = -3;
+/// A client matches replies for at least this long, and a server answers no older request.
+inline constexpr Duration kMaxRoundTrip = 250ms;
 /// A Signaling message with more negotiation TLVs is malformed.
 inline constexpr std::size_t kMaxNegotiationCount = 8;
 
@@ -121,6 +126,8 @@ struct Message {
   std::optional<FreshnessTlv> freshness;
   /// Decoding only: the value of the last TLV, if that is an AUTHENTICATION TLV.
   std::span<const std::uint8_t> authentication;
+
+  [[nodiscard]] Duration get_correction() const { return Duration{correction_scaled_ns >> 16}; }
 
   /// Returns whether `target_port` names `port`. Either half of it may be a wildcard.
   [[nodiscard]] bool is_addressed_to(PortIdentity port) const {

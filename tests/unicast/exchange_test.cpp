@@ -36,6 +36,18 @@ TEST_F(StandardExchange, SkipsTheMessagesMissedInAStall) {
   EXPECT_EQ(count_sent(MessageType::kSync), 17);
 }
 
+TEST_F(ServerTest, DropsRequestsThatWereQueuedDuringAPause) {
+  request_grants(1, kStandardClient);
+  request_grants(2, kActiveRadio);
+  now += 5s;
+  for (const std::uint32_t client : {1, 2}) {
+    std::uint16_t sequence_id = 0;
+    for (queueing_time = 5s; queueing_time >= 0s; queueing_time -= 50ms) {
+      EXPECT_EQ(send_delay_req(client, ++sequence_id) != nullptr, queueing_time <= 250ms);
+    }
+  }
+}
+
 TEST_F(StandardExchange, AddsTlvsOnlyForSynctreeClientsAndNeverToSync) {
   request_grants(1, kStandardClient);
   request_grants(2, SessionTlv{});

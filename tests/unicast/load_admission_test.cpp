@@ -60,6 +60,8 @@ TEST_F(LoadAdmissionTest, PreemptsOnlyTheLowerRankedWorkThatARequestNeeds) {
   set_capacity(10);
   offer_clients(4, kActiveRadio);
   offer_clients(6, kStandbyRadio);
+  EXPECT_EQ(offer_clients(1, kActiveRadio), 0);
+  run_for(250ms);
   EXPECT_EQ(offer_clients(1, kActiveRadio, -7), 0);
   EXPECT_EQ(server.get_counters().standby_client_count, 6);
   set_capacity(8);

@@ -137,12 +137,34 @@ TEST_F(Admission, PreemptsOnlyForAHigherRank) {
     for (std::size_t requester = 0; requester < kSessionsByRank.size(); ++requester) {
       server.cancel_grants();
       request_grants(1, kSessionsByRank[holder]);
+      if (kSessionsByRank[requester] == kActiveRadio) {  // It preempts only at a retry.
+        request_grants(2, kActiveRadio);
+        run_for(250ms);
+      }
       sent.clear();
       EXPECT_EQ(request_grants(2, kSessionsByRank[requester]) > 0, requester > holder);
       EXPECT_EQ(sent[0].message.negotiations[0].action == NegotiationAction::kCancel,
                 requester > holder);
       EXPECT_EQ(send_delay_req(1, 1) == nullptr, requester > holder);
     }
+  }
+}
+
+TEST_F(Admission, StandbysArePromotedBeforeNewRadiosPreemptThem) {
+  set_max_clients(2);
+  for (int failure_index = 0; failure_index < 2; ++failure_index) {
+    request_grants(1, kStandbyRadio);
+    request_grants(2, kStandbyRadio);
+    EXPECT_EQ(request_grants(3, kActiveRadio), 0);
+    run_for(200ms);
+    EXPECT_EQ(request_grants(4, kActiveRadio), 0);
+    EXPECT_GT(request_grants(2, kActiveRadio), 0);
+    run_for(50ms);
+    EXPECT_GT(request_grants(3, kActiveRadio), 0);
+    EXPECT_EQ(request_grants(4, kActiveRadio), 0);
+    EXPECT_EQ(send_delay_req(1, 1), nullptr);
+    EXPECT_NE(send_delay_req(2, 1), nullptr);
+    run_for(60s);
   }
 }
 
