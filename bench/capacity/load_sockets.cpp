@@ -1,6 +1,5 @@
 #include "load_sockets.hpp"
 
-#include <linux/filter.h>
 #include <linux/net_tstamp.h>
 
 namespace synctree::bench {
@@ -10,21 +9,18 @@ LoadSockets::LoadSockets(const LoadConfig& config, std::uint32_t thread_index)
       sockets_({.bind_endpoint = {kIpv4AnyAddress, config.server.event_port},
                 .worker_count = config.thread_count},
                Role::kRelay, thread_index) {
-  constexpr auto kDestinationOffset = static_cast<std::uint32_t>(SKF_NET_OFF + 16);
-  std::array<sock_filter, 4> instructions{{BPF_STMT(BPF_LD | BPF_W | BPF_ABS, kDestinationOffset),
-                                           BPF_STMT(BPF_ALU | BPF_SUB | BPF_K, first_address_),
-                                           BPF_STMT(BPF_ALU | BPF_MOD | BPF_K, config.thread_count),
-                                           BPF_STMT(BPF_RET | BPF_A, 0)}};
-  const sock_fprog program{instructions.size(), instructions.data()};
   const int receive_flags = SOF_TIMESTAMPING_RX_SOFTWARE | SOF_TIMESTAMPING_SOFTWARE;
   for (const Channel channel : {Channel::kEvent, Channel::kGeneral}) {
     const int socket = sockets_.get_descriptor(channel);
     set_socket_option(socket, SOL_SOCKET, SO_TIMESTAMPING, receive_flags, "SO_TIMESTAMPING");
     set_socket_option(socket, SOL_IP, IP_PKTINFO, 1, "IP_PKTINFO");
-    if (config.thread_count > 1 && thread_index == config.thread_count - 1) {
-      set_socket_option(socket, SOL_SOCKET, SO_ATTACH_REUSEPORT_CBPF, program,
-                        "SO_ATTACH_REUSEPORT_CBPF");
-    }
+  }
+  if (config.thread_count > 1 && thread_index == config.thread_count - 1) {
+    constexpr auto kDestinationOffset = static_cast<std::uint32_t>(SKF_NET_OFF + 16);
+    sockets_.attach_steering_program({BPF_STMT(BPF_LD | BPF_W | BPF_ABS, kDestinationOffset),
+                                      BPF_STMT(BPF_ALU | BPF_SUB | BPF_K, first_address_),
+                                      BPF_STMT(BPF_ALU | BPF_MOD | BPF_K, config.thread_count),
+                                      BPF_STMT(BPF_RET | BPF_A, 0)});
   }
 }
 

@@ -4,11 +4,8 @@
 
 #include "linux/file_descriptor.hpp"
 #include "linux/packet_buffers.hpp"
-#include "linux/posix_clock.hpp"
 
 namespace synctree {
-
-MonotonicTime read_monotonic_time() { return MonotonicTime{read_clock(CLOCK_MONOTONIC)}; }
 
 EventLoop::EventLoop(Duration min_wake_interval)
     : min_wake_interval_(min_wake_interval),

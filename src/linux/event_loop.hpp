@@ -9,15 +9,12 @@
 #include <memory>
 #include <vector>
 
-#include "core/time.hpp"
+#include "linux/posix_clock.hpp"
 
 namespace synctree {
 
 class Timer;
 struct PacketBuffers;
-
-/// Reads CLOCK_MONOTONIC.
-[[nodiscard]] MonotonicTime read_monotonic_time();
 
 /// Not thread-safe. An exception from a callback propagates out of `run`.
 class EventLoop {

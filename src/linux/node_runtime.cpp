@@ -7,6 +7,7 @@
 
 #include "linux/phc_output.hpp"
 #include "linux/server_worker.hpp"
+#include "linux/steering_program.hpp"
 #include "linux/transport.hpp"
 #include "page/page_writer.hpp"
 
@@ -66,7 +67,7 @@ class NodeRuntime::Implementation final : public NodeOutput, public TransportHan
                                                         make_worker_config(node_config, index),
                                                         index, draw_random_seed(), *snapshots_));
     }
-    update_steering(node_config);
+    update_steering_program(node_config);
     if (runtime_config.steer_phc) start_phc_output(loop, make_worker_config(node_config, 0));
     for (const auto& worker : workers_) worker->start_thread();
     complete_call();
@@ -88,7 +89,7 @@ class NodeRuntime::Implementation final : public NodeOutput, public TransportHan
     for (std::uint32_t index = 1; index < worker_count_; ++index) {
       workers_[index - 1]->reconfigure(make_worker_config(config, index));
     }
-    update_steering(config);
+    update_steering_program(config);
   }
 
   void cancel_grants() {
@@ -181,12 +182,13 @@ class NodeRuntime::Implementation final : public NodeOutput, public TransportHan
     return add_steering_errors(config, runtime_config_.phc_resolution_ppb);
   }
 
-  void update_steering(const NodeConfig& config) {
+  void update_steering_program(const NodeConfig& config) {
     if (workers_.empty()) return;
     std::vector<IpAddress> addresses;
     addresses.reserve(config.parents.size());
     for (const ParentConfig& parent : config.parents) addresses.push_back(parent.endpoint.address);
-    transport_.get_sockets().attach_steering_program(worker_count_, addresses);
+    transport_.get_sockets().attach_steering_program(
+        build_steering_program(worker_count_, addresses));
   }
 
   std::uint32_t worker_count_;

@@ -3,7 +3,6 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 
-#include "linux/event_loop.hpp"
 #include "linux/network_interface.hpp"
 #include "linux/posix_clock.hpp"
 #include "page/oscillator_check.hpp"

@@ -8,6 +8,7 @@
 #include <cstdint>
 #include <optional>
 #include <span>
+#include <vector>
 
 #include "linux/runtime_config.hpp"
 #include "linux/socket_address.hpp"
@@ -127,11 +128,17 @@ class SendBatch {
   std::array<std::uint8_t, kBatchCapacity * kMaxDatagramSize> payloads_;
 };
 
+struct TransmitTimestamp {
+  TimestampToken token = 0;
+  Duration timestamp{};  ///< Since the epoch of the PHC or of CLOCK_REALTIME.
+};
+
 /// Shared by the transports of one loop. The send batches are empty between callbacks.
 struct PacketBuffers {
   ReceiveBatch receive_batch;
   SendBatch event_batch;
   SendBatch general_batch;
+  std::vector<TransmitTimestamp> transmit_timestamps;
 };
 
 }  // namespace synctree

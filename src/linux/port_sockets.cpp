@@ -6,7 +6,6 @@
 #include "core/text_format.hpp"
 #include "linux/socket_address.hpp"
 #include "linux/socket_option.hpp"
-#include "linux/steering_program.hpp"
 
 namespace synctree {
 namespace {
@@ -71,9 +70,7 @@ void PortSockets::set_general_fragmentation(bool is_allowed) {
                     is_allowed ? IP_PMTUDISC_WANT : IP_PMTUDISC_DO, "IP_MTU_DISCOVER");
 }
 
-void PortSockets::attach_steering_program(std::uint32_t worker_count,
-                                          std::span<const IpAddress> parent_addresses) {
-  auto instructions = build_steering_program(worker_count, parent_addresses);
+void PortSockets::attach_steering_program(std::vector<sock_filter> instructions) {
   const sock_fprog program{static_cast<std::uint16_t>(instructions.size()), instructions.data()};
   for (const FileDescriptor* socket : {&event_socket_, &general_socket_}) {
     set_socket_option(socket->get(), SOL_SOCKET, SO_ATTACH_REUSEPORT_CBPF, program,

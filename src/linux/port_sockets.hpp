@@ -1,7 +1,9 @@
 // The two UDP sockets of a PTP port.
 #pragma once
 
-#include <span>
+#include <linux/filter.h>
+
+#include <vector>
 
 #include "core/data_sets.hpp"
 #include "linux/file_descriptor.hpp"
@@ -25,10 +27,8 @@ class PortSockets {
   /// While this is off, as it is initially, a general IPv4 packet above the path MTU fails.
   void set_general_fragmentation(bool is_allowed);
 
-  /// Distributes the group's packets by source address, alike on both channels. Packets from
-  /// `parent_addresses` go to worker 0, which runs the node.
-  void attach_steering_program(std::uint32_t worker_count,
-                               std::span<const IpAddress> parent_addresses);
+  /// Distributes the packets of both channels by a classic BPF program that returns a worker index.
+  void attach_steering_program(std::vector<sock_filter> instructions);
 
  private:
   FileDescriptor event_socket_;

@@ -28,6 +28,10 @@ namespace synctree {
   return to_duration(time);
 }
 
+[[nodiscard]] inline MonotonicTime read_monotonic_time() {
+  return MonotonicTime{read_clock(CLOCK_MONOTONIC)};
+}
+
 /// Returns CLOCK_REALTIME minus CLOCK_MONOTONIC exactly. Only a step or a leap second changes it.
 [[nodiscard]] inline Duration read_realtime_offset() {
   // The coarse clocks hold their values between timer ticks.

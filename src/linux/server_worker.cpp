@@ -1,5 +1,7 @@
 #include "linux/server_worker.hpp"
 
+#include "linux/posix_clock.hpp"
+
 namespace synctree {
 
 void SnapshotChannel::store_snapshot(const ServiceSnapshot& snapshot) {
@@ -84,10 +86,7 @@ void ServerWorker::handle_packet(Instant now, const IncomingPacket& packet) {
   // The loop rule requires that the snapshot in a reply was current after its request was sent.
   snapshots_.update_server(server_, snapshot_version_);
   Message message;
-  if (!port_.receive_message(packet, message)) return;
-  if (message.type == MessageType::kDelayReq || message.type == MessageType::kSignaling) {
-    server_.handle_message(now, packet, message);
-  }
+  if (port_.receive_message(packet, message)) server_.handle_message(now, packet, message);
 }
 
 void ServerWorker::handle_timestamp(TimestampToken token, OscillatorTime transmit_time) {

@@ -6,7 +6,6 @@
 #include <mutex>
 #include <thread>
 
-#include "linux/event_loop.hpp"
 #include "linux/transport.hpp"
 #include "node/node_config.hpp"
 #include "node/node_status.hpp"

@@ -14,7 +14,7 @@ bool TransmitPacer::enqueue_packet(const OutgoingPacket& packet) {
 
 std::optional<OutgoingPacket> TransmitPacer::dequeue_packet(MonotonicTime now) {
   std::erase_if(occupied_slots_, [&](const Slot& slot) { return slot.expiry <= now; });
-  if (!has_backlog() || occupied_slots_.size() == slot_count_) return std::nullopt;
+  if (!can_dequeue()) return std::nullopt;
   const QueuedPacket& queued = queue_[read_count_++ % kQueueCapacity];
   occupied_slots_.push_back({queued.token, now + kSlotTimeout});
   return OutgoingPacket{queued.destination, Channel::kEvent, queued.payload, queued.token};

@@ -28,6 +28,9 @@ class TransmitPacer {
   void release_slot(TimestampToken token);
 
   [[nodiscard]] bool has_backlog() const { return read_count_ != write_count_; }
+  [[nodiscard]] bool can_dequeue() const {
+    return has_backlog() && occupied_slots_.size() < slot_count_;
+  }
 
  private:
   struct QueuedPacket {

@@ -1,8 +1,7 @@
 #include "linux/transport.hpp"
 
-#include "linux/event_loop.hpp"
 #include "linux/posix_clock.hpp"
-#include "wire/message.hpp"
+#include "wire/codec.hpp"
 
 namespace synctree {
 namespace {
@@ -19,26 +18,12 @@ constexpr Duration kGeneralIdleTimeout = 1500ms;
 constexpr Duration kIdleGeneralPollInterval = 500ms;
 // A NIC delivers a transmit timestamp in tens of microseconds.
 constexpr Duration kPacedPollInterval = 10us;
-// IEEE 1588-2019 D.1: two bytes after the message let a transparent clock fix the UDP checksum.
-constexpr std::size_t kIpv6PaddingSize = 2;
-constexpr Duration kSegmentationRetryInterval = 1s;
-
-bool has_type(std::span<const std::uint8_t> payload, MessageType type) {
-  return !payload.empty() && static_cast<MessageType>(payload[0] & 0x0FU) == type;
-}
-
 /// Dropping a request costs a fraction of answering it. In overload, that keeps the receive buffer
 /// from filling, which would lose the transmit timestamps and the parents' replies too.
 bool is_stale_request(const IncomingPacket& packet, OscillatorTime now) {
   constexpr Duration kMaxRequestAge = 25ms;
   return packet.receive_time && now - *packet.receive_time > kMaxRequestAge &&
-         has_type(packet.payload, MessageType::kDelayReq);
-}
-
-/// Returns true for the errors of the route look-up, which precedes the numbering of a packet.
-bool is_route_error(int error_number) {
-  return error_number == ENETUNREACH || error_number == EHOSTUNREACH || error_number == EACCES ||
-         error_number == EINVAL || error_number == EADDRNOTAVAIL;
+         has_message_type(packet.payload, MessageType::kDelayReq);
 }
 
 }  // namespace
@@ -49,18 +34,11 @@ Transport::Transport(const RuntimeConfig& config, Role role, std::uint32_t worke
       buffers_(buffers),
       handler_(handler),
       sockets_(config, role, worker_index),
-      family_(get_address_family(config.bind_endpoint.address)),
       timestamp_mode_(config.timestamp_mode),
       is_server_(role != Role::kRadio),
       poll_interval_(config.poll_interval),
-      timestamp_table_(is_server_ ? TransmitTimestampTable::kServerCapacity
-                                  : TransmitTimestampTable::kRadioCapacity),
-      load_meter_(config.max_cpu_percent / 100.0) {
-  if (config.transmit_timestamp_slot_count > 0) {
-    pacer_ = std::make_unique<TransmitPacer>(config.transmit_timestamp_slot_count);
-  }
-  if (config.raw_frames) frame_sender_ = std::make_unique<FrameSender>(config);
-}
+      sender_(config, role, sockets_, buffers, counters_),
+      load_meter_(config.max_cpu_percent / 100.0) {}
 
 void Transport::poll_sockets() {
   poll_time_ = read_monotonic_time();
@@ -117,7 +95,7 @@ bool Transport::run_timeouts() {
 
 MonotonicTime Transport::get_next_poll_time() const {
   if (has_backlog_) return poll_time_;
-  if (pacer_ && pacer_->has_backlog()) return poll_time_ + kPacedPollInterval;
+  if (sender_.has_paced_backlog()) return poll_time_ + kPacedPollInterval;
   // A server's timeouts wait for its next poll, which keeps its sends in batches.
   return is_server_ ? poll_time_ + poll_interval_ : handler_.get_next_timeout();
 }
@@ -125,8 +103,10 @@ MonotonicTime Transport::get_next_poll_time() const {
 void Transport::complete_batch() {
   if (is_server_) {
     // General packets wait for the available timestamps, so that each Follow_Up can join them.
-    flush_event_packets();
-    receive_timestamps();
+    do {
+      sender_.flush_packets(Channel::kEvent, poll_time_);
+      receive_timestamps();
+    } while (sender_.can_send_paced_packet());
   }
   flush_packets();
 }
@@ -147,14 +127,7 @@ std::size_t Transport::receive_packets(Channel channel) {
   const Instant now = oscillator_.read_instant();
   for (std::size_t index = 0; index < count; ++index) {
     IncomingPacket packet = batch.get_packet(index, channel);
-    if (channel == Channel::kEvent) {
-      packet.receive_time = read_timestamp(index, PacketDirection::kReceive);
-      if (packet.receive_time) {
-        packet.receive_time = std::min(*packet.receive_time, now.oscillator);
-      } else {
-        ++counters_.missing_receive_timestamp_count;
-      }
-    }
+    if (channel == Channel::kEvent) packet.receive_time = read_receive_time(index, now.oscillator);
     if (has_event_backlog_ && is_stale_request(packet, now.oscillator)) {
       ++counters_.shed_request_count;
       load_meter_.record_shed_request();
@@ -165,142 +138,37 @@ std::size_t Transport::receive_packets(Channel channel) {
   return count;
 }
 
-void Transport::receive_timestamps() {
-  receive_timestamps(sockets_.get_descriptor(Channel::kEvent), timestamp_table_);
-  if (!frame_sender_) return;
-  receive_timestamps(frame_sender_->get_event_descriptor(), frame_sender_->get_timestamp_table());
+std::optional<OscillatorTime> Transport::read_receive_time(std::size_t index, OscillatorTime now) {
+  const auto timestamp = buffers_.receive_batch.find_timestamp(index, timestamp_mode_);
+  const auto time = timestamp ? oscillator_.convert_timestamp(*timestamp, PacketDirection::kReceive)
+                              : std::nullopt;
+  if (time) return std::min(*time, now);
+  ++counters_.missing_receive_timestamp_count;
+  return std::nullopt;
 }
 
-void Transport::receive_timestamps(int descriptor, TransmitTimestampTable& table) {
-  if (!table.is_newest_pending()) return;
-  ReceiveBatch& batch = buffers_.receive_batch;
-  for (std::size_t count = kBatchCapacity; count == kBatchCapacity;) {
-    count = batch.receive_messages(descriptor, MSG_ERRQUEUE);
-    load_meter_.record_work(count * kTimestampWork);
-    if (count > 0) oscillator_.prepare_conversion();
-    for (std::size_t index = 0; index < count; ++index) {
-      const auto id = batch.find_timestamp_id(index);
-      const auto transmit_time = read_timestamp(index, PacketDirection::kTransmit);
-      const TimestampToken token = id ? table.take_token(*id) : 0;
-      if (pacer_) pacer_->release_slot(token);
-      if (token == 0 || !transmit_time) continue;
+void Transport::receive_timestamps() {
+  const auto timestamps = sender_.receive_timestamps(poll_time_);
+  if (timestamps.empty()) return;
+  load_meter_.record_work(timestamps.size() * kTimestampWork);
+  oscillator_.prepare_conversion();
+  for (const auto& [token, timestamp] : timestamps) {
+    if (const auto time = oscillator_.convert_timestamp(timestamp, PacketDirection::kTransmit)) {
       ++counters_.matched_transmit_timestamp_count;
-      if (frame_sender_ && (token & kClientTokenFlag) == 0) {
-        frame_sender_->learn_next_hop(batch.get_payload(index), poll_time_);
-      }
-      handler_.handle_timestamp(token, *transmit_time);
+      handler_.handle_timestamp(token, *time);
     }
   }
-}
-
-std::optional<OscillatorTime> Transport::read_timestamp(std::size_t index,
-                                                        PacketDirection direction) {
-  const auto timestamp = buffers_.receive_batch.find_timestamp(index, timestamp_mode_);
-  return timestamp ? oscillator_.convert_timestamp(*timestamp, direction) : std::nullopt;
 }
 
 void Transport::send_packet(const OutgoingPacket& packet) {
   if (packet.channel == Channel::kGeneral) general_packet_time_ = poll_time_;
-  if (packet.payload.size() + kIpv6PaddingSize > kMaxDatagramSize ||
-      (family_ == AF_INET && get_address_family(packet.destination.address) != AF_INET)) {
-    ++counters_.send_failure_count;
-  } else if (pacer_ && packet.channel == Channel::kEvent) {
-    if (!pacer_->enqueue_packet(packet)) ++counters_.send_failure_count;
-  } else if (append_segment(packet)) {
-    // Grants count each datagram, so the saving appears as a lower cost of a work unit.
-    load_meter_.record_work(kSendWork);
-  } else {
-    if (get_batch(packet.channel).is_full()) flush_batch(packet.channel);
-    append_packet(get_batch(packet.channel), packet);
-  }
-}
-
-bool Transport::append_segment(const OutgoingPacket& packet) {
-  return packet.channel == Channel::kGeneral && has_type(packet.payload, MessageType::kFollowUp) &&
-         poll_time_ >= segmentation_retry_time_ &&
-         buffers_.general_batch.append_segment(
-             SocketAddress::create(family_, packet.destination, packet.channel), packet.payload);
-}
-
-void Transport::append_packet(SendBatch& batch, const OutgoingPacket& packet) const {
-  const bool is_padded = packet.channel == Channel::kEvent &&
-                         get_address_family(packet.destination.address) == AF_INET6;
-  batch.append_message(SocketAddress::create(family_, packet.destination, packet.channel),
-                       packet.payload, packet.token, is_padded ? kIpv6PaddingSize : 0);
+  // Grants count each datagram, so a joined send appears as a lower cost of a work unit.
+  if (sender_.enqueue_packet(packet, poll_time_)) load_meter_.record_work(kSendWork);
 }
 
 void Transport::flush_packets() {
-  flush_event_packets();
-  flush_batch(Channel::kGeneral);
-}
-
-void Transport::flush_event_packets() {
-  while (pacer_ && !buffers_.event_batch.is_full()) {
-    const auto packet = pacer_->dequeue_packet(read_monotonic_time());
-    if (!packet) break;
-    append_packet(buffers_.event_batch, *packet);
-  }
-  flush_batch(Channel::kEvent);
-}
-
-void Transport::flush_batch(Channel channel) {
-  SendBatch& batch = get_batch(channel);
-  load_meter_.record_work(batch.size() * kSendWork);
-  if (frame_sender_) send_raw_frames(channel);
-  const int descriptor = sockets_.get_descriptor(channel);
-  for (std::size_t index = 0; index < batch.size(); ++index) {
-    const auto sent_count =
-        static_cast<std::size_t>(std::max(batch.send_messages(descriptor, index), 0));
-    if (channel == Channel::kEvent) record_sends(index, sent_count);
-    index += sent_count;
-    if (index < batch.size()) handle_send_failure(channel, index);
-  }
-  batch.clear();
-}
-
-void Transport::send_raw_frames(Channel channel) {
-  SendBatch& batch = get_batch(channel);
-  const MessageSet sent_messages = frame_sender_->send_messages(batch, channel, poll_time_);
-  counters_.raw_frame_count += sent_messages.count();
-  for (std::size_t index = 0; index < batch.size(); ++index) {
-    if (sent_messages[index] && batch.get_token(index) != 0) {
-      ++counters_.requested_transmit_timestamp_count;
-    }
-  }
-  batch.erase_messages(sent_messages);
-}
-
-void Transport::handle_send_failure(Channel channel, std::size_t index) {
-  SendBatch& batch = get_batch(channel);
-  const msghdr& header = batch.get_header(index);
-  const int descriptor = sockets_.get_descriptor(channel);
-  if (channel == Channel::kEvent) {
-    ++counters_.send_failure_count;
-    // The packet may have consumed a timestamp identifier unless it has no route. sendmmsg
-    // discards the error of a partial send, so MSG_PROXY, which the kernel names MSG_PROBE, repeats
-    // the route look-up without sending.
-    if (::sendmsg(descriptor, &header, MSG_PROXY) < 0 && is_route_error(errno)) return;
-    sockets_.restart_timestamp_counter();
-    timestamp_table_.restart_counter();
-    return;
-  }
-  // A long Announce may need fragmentation. Segmentation fails with IPsec, and before Linux 6.11 on
-  // a device without checksum offload.
-  sockets_.set_general_fragmentation(true);
-  if (!batch.send_unsegmented(descriptor, index)) {
-    ++counters_.send_failure_count;
-  } else if (header.msg_iovlen > 1) {
-    segmentation_retry_time_ = poll_time_ + kSegmentationRetryInterval;
-  }
-  sockets_.set_general_fragmentation(false);
-}
-
-void Transport::record_sends(std::size_t first_index, std::size_t count) {
-  for (std::size_t index = first_index; index < first_index + count; ++index) {
-    const TimestampToken token = buffers_.event_batch.get_token(index);
-    timestamp_table_.record_send(token, poll_time_);
-    if (token != 0) ++counters_.requested_transmit_timestamp_count;
-  }
+  sender_.flush_packets(Channel::kEvent, poll_time_);
+  sender_.flush_packets(Channel::kGeneral, poll_time_);
 }
 
 }  // namespace synctree

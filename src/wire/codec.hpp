@@ -25,6 +25,12 @@ inline constexpr Duration kMaxWireTime{4'000'000'000'000'000'000};
   return type <= MessageType::kDelayReq ? Channel::kEvent : Channel::kGeneral;
 }
 
+/// Reads only the messageType of `payload`, which may be malformed.
+[[nodiscard]] constexpr bool has_message_type(std::span<const std::uint8_t> payload,
+                                              MessageType type) {
+  return !payload.empty() && static_cast<MessageType>(payload[0] & 0x0FU) == type;
+}
+
 /// Encodes `message` and returns the used prefix of `buffer`. Omits each PATH_TRACE, propagated
 /// or management TLV that does not fit. Throws std::length_error if the rest does not fit, which
 /// cannot happen with a `MessageBuffer`.

@@ -1,3 +1,5 @@
+#include "linux/steering_program.hpp"
+
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
@@ -38,7 +40,7 @@ void expect_steering(const Endpoint& server, IpAddress base_address, std::size_t
     workers.emplace_back(RuntimeConfig{.bind_endpoint = server, .worker_count = kWorkerCount},
                          Role::kRelay, index);
   }
-  workers[0].attach_steering_program(kWorkerCount, parents);
+  workers[0].attach_steering_program(build_steering_program(kWorkerCount, parents));
 
   EventLoop loop;
   ReceiveBatch& batch = loop.get_packet_buffers().receive_batch;

@@ -150,6 +150,8 @@ TEST_F(TransportTest, SendsOneEventPacketForEachTimestampSlot) {
   for (TimestampToken token = 1; token <= 20; ++token) port.send_packet(receiver.endpoint, token);
   port.transport.flush_packets();
   EXPECT_LT(port.transport.get_counters().requested_transmit_timestamp_count, 20);
+  port.transport.poll_sockets();  // Loopback stamps during the send, so one poll sends them all.
+  EXPECT_EQ(port.transport.get_counters().requested_transmit_timestamp_count, 20);
   expect_matched_timestamps(port, receiver, 20);
 }
 

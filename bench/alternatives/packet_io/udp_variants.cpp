@@ -15,8 +15,7 @@ constexpr std::size_t kSyncSize = 44;
 constexpr std::size_t kDelayRespSize = 54;
 
 bool is_standard_message(const OutgoingPacket& packet, MessageType type, std::size_t size) {
-  return packet.payload.size() == size &&
-         static_cast<MessageType>(packet.payload[0] & 0x0F) == type;
+  return packet.payload.size() == size && has_message_type(packet.payload, type);
 }
 
 class UnbatchedPath final : public UdpPath {

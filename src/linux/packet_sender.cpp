@@ -1,0 +1,167 @@
+#include "linux/packet_sender.hpp"
+
+#include "linux/posix_clock.hpp"
+#include "wire/codec.hpp"
+
+namespace synctree {
+namespace {
+
+// IEEE 1588-2019 D.1: two bytes after the message let a transparent clock fix the UDP checksum.
+constexpr std::size_t kIpv6PaddingSize = 2;
+constexpr Duration kSegmentationRetryInterval = 1s;
+
+/// Returns true for the errors of the route look-up, which precedes the numbering of a packet.
+bool is_route_error(int error_number) {
+  return error_number == ENETUNREACH || error_number == EHOSTUNREACH || error_number == EACCES ||
+         error_number == EINVAL || error_number == EADDRNOTAVAIL;
+}
+
+}  // namespace
+
+PacketSender::PacketSender(const RuntimeConfig& config, Role role, PortSockets& sockets,
+                           PacketBuffers& buffers, RuntimeCounters& counters)
+    : sockets_(sockets),
+      buffers_(buffers),
+      counters_(counters),
+      family_(get_address_family(config.bind_endpoint.address)),
+      timestamp_mode_(config.timestamp_mode),
+      timestamp_table_(role == Role::kRadio ? TransmitTimestampTable::kRadioCapacity
+                                            : TransmitTimestampTable::kServerCapacity) {
+  if (config.transmit_timestamp_slot_count > 0) {
+    pacer_ = std::make_unique<TransmitPacer>(config.transmit_timestamp_slot_count);
+  }
+  if (config.raw_frames) frame_sender_ = std::make_unique<FrameSender>(config);
+}
+
+bool PacketSender::enqueue_packet(const OutgoingPacket& packet, MonotonicTime now) {
+  const bool is_paced = pacer_ && packet.channel == Channel::kEvent;
+  if (packet.payload.size() + kIpv6PaddingSize > kMaxDatagramSize ||
+      (family_ == AF_INET && get_address_family(packet.destination.address) != AF_INET) ||
+      (is_paced && !pacer_->enqueue_packet(packet))) {
+    ++counters_.send_failure_count;
+    return false;
+  }
+  if (is_paced || append_segment(packet, now)) return true;
+  if (get_batch(packet.channel).is_full()) flush_packets(packet.channel, now);
+  append_packet(packet);
+  return true;
+}
+
+bool PacketSender::append_segment(const OutgoingPacket& packet, MonotonicTime now) {
+  return packet.channel == Channel::kGeneral &&
+         has_message_type(packet.payload, MessageType::kFollowUp) &&
+         now >= segmentation_retry_time_ &&
+         buffers_.general_batch.append_segment(
+             SocketAddress::create(family_, packet.destination, packet.channel), packet.payload);
+}
+
+void PacketSender::append_packet(const OutgoingPacket& packet) {
+  const bool is_padded = packet.channel == Channel::kEvent &&
+                         get_address_family(packet.destination.address) == AF_INET6;
+  SendBatch& batch = get_batch(packet.channel);
+  batch.append_message(SocketAddress::create(family_, packet.destination, packet.channel),
+                       packet.payload, packet.token, is_padded ? kIpv6PaddingSize : 0);
+}
+
+void PacketSender::flush_packets(Channel channel, MonotonicTime now) {
+  const bool is_event = channel == Channel::kEvent;
+  SendBatch& batch = get_batch(channel);
+  while (is_event && pacer_ && !batch.is_full()) {
+    // `now` is the start of the poll, which may be longer ago than the slot timeout.
+    const auto packet = pacer_->dequeue_packet(read_monotonic_time());
+    if (!packet) break;
+    append_packet(*packet);
+  }
+  if (frame_sender_) send_raw_frames(channel, now);
+  const int descriptor = sockets_.get_descriptor(channel);
+  for (std::size_t index = 0; index < batch.size(); ++index) {
+    const auto sent_count =
+        static_cast<std::size_t>(std::max(batch.send_messages(descriptor, index), 0));
+    if (is_event) record_sends(index, sent_count, now);
+    index += sent_count;
+    if (index == batch.size()) break;
+    if (is_event) {
+      handle_event_failure(index);
+    } else {
+      handle_general_failure(index, now);
+    }
+  }
+  batch.clear();
+}
+
+void PacketSender::send_raw_frames(Channel channel, MonotonicTime now) {
+  SendBatch& batch = get_batch(channel);
+  const MessageSet sent_messages = frame_sender_->send_messages(batch, channel, now);
+  counters_.raw_frame_count += sent_messages.count();
+  for (std::size_t index = 0; index < batch.size(); ++index) {
+    if (sent_messages[index] && batch.get_token(index) != 0) {
+      ++counters_.requested_transmit_timestamp_count;
+    }
+  }
+  batch.erase_messages(sent_messages);
+}
+
+void PacketSender::record_sends(std::size_t first_index, std::size_t count, MonotonicTime now) {
+  for (std::size_t index = first_index; index < first_index + count; ++index) {
+    const TimestampToken token = buffers_.event_batch.get_token(index);
+    timestamp_table_.record_send(token, now);
+    if (token != 0) ++counters_.requested_transmit_timestamp_count;
+  }
+}
+
+void PacketSender::handle_event_failure(std::size_t index) {
+  ++counters_.send_failure_count;
+  // The packet may have consumed a timestamp identifier unless it has no route. sendmmsg discards
+  // the error of a partial send, so MSG_PROXY, which the kernel names MSG_PROBE, repeats the route
+  // look-up without sending.
+  const msghdr& header = buffers_.event_batch.get_header(index);
+  const int descriptor = sockets_.get_descriptor(Channel::kEvent);
+  if (::sendmsg(descriptor, &header, MSG_PROXY) < 0 && is_route_error(errno)) return;
+  sockets_.restart_timestamp_counter();
+  timestamp_table_.restart_counter();
+}
+
+void PacketSender::handle_general_failure(std::size_t index, MonotonicTime now) {
+  const SendBatch& batch = buffers_.general_batch;
+  // A long Announce may need fragmentation. Segmentation fails with IPsec, and before Linux 6.11 on
+  // a device without checksum offload.
+  sockets_.set_general_fragmentation(true);
+  if (!batch.send_unsegmented(sockets_.get_descriptor(Channel::kGeneral), index)) {
+    ++counters_.send_failure_count;
+  } else if (batch.get_segments(index).size() > 1) {
+    segmentation_retry_time_ = now + kSegmentationRetryInterval;
+  }
+  sockets_.set_general_fragmentation(false);
+}
+
+std::span<const TransmitTimestamp> PacketSender::receive_timestamps(MonotonicTime now) {
+  buffers_.transmit_timestamps.clear();
+  read_error_queue(sockets_.get_descriptor(Channel::kEvent), timestamp_table_, now);
+  if (frame_sender_) {
+    read_error_queue(frame_sender_->get_event_descriptor(), frame_sender_->get_timestamp_table(),
+                     now);
+  }
+  return buffers_.transmit_timestamps;
+}
+
+void PacketSender::read_error_queue(int descriptor, TransmitTimestampTable& table,
+                                    MonotonicTime now) {
+  if (!table.is_newest_pending()) return;
+  ReceiveBatch& batch = buffers_.receive_batch;
+  for (std::size_t count = kBatchCapacity; count == kBatchCapacity;) {
+    count = batch.receive_messages(descriptor, MSG_ERRQUEUE);
+    for (std::size_t index = 0; index < count; ++index) {
+      const auto id = batch.find_timestamp_id(index);
+      const auto timestamp = batch.find_timestamp(index, timestamp_mode_);
+      const TimestampToken token = id ? table.take_token(*id) : 0;
+      if (pacer_) pacer_->release_slot(token);
+      if (token == 0 || !timestamp) continue;
+      if (frame_sender_ && (token & kClientTokenFlag) == 0) {
+        frame_sender_->learn_next_hop(batch.get_payload(index), now);
+      }
+      buffers_.transmit_timestamps.push_back({token, *timestamp});
+    }
+  }
+}
+
+}  // namespace synctree
