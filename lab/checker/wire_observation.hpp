@@ -11,6 +11,7 @@ namespace ptp_layout {
 
 // IEEE 1588-2019 clauses 13.3, 13.12 and 16.1.4.2.
 inline constexpr unsigned kSync = 0x0;
+inline constexpr unsigned kDelayReq = 0x1;
 inline constexpr unsigned kFollowUp = 0x8;
 inline constexpr unsigned kDelayResp = 0x9;
 inline constexpr unsigned kAnnounce = 0xB;
@@ -50,6 +51,11 @@ inline constexpr std::size_t kGrantTlvSize = 12;
   if (type == ptp_layout::kSignaling) return ptp_layout::contains_grant(payload);
   return type == ptp_layout::kSync || type == ptp_layout::kFollowUp ||
          type == ptp_layout::kDelayResp || type == ptp_layout::kAnnounce;
+}
+
+[[nodiscard]] inline bool is_delay_request(std::span<const std::uint8_t> payload) {
+  return payload.size() >= ptp_layout::kFirstTlvOffset &&
+         ptp_layout::read_message_type(payload) == ptp_layout::kDelayReq;
 }
 
 /// Returns true if `payload` answers a Delay_Req: a Delay_Resp, or the Sync of a short exchange,

@@ -49,6 +49,7 @@ SimulatedNode::SimulatedNode(const SharedState& state, NodeDescription descripti
 
 Device::Device(const char* state_path, std::optional<NodeIndex> primary_node)
     : state_(state_path), primary_index_(primary_node) {
+  state_.wait_for_start();
   if (primary_node) {
     primary_node_ = find_node(*primary_node);
     if (primary_node_ == nullptr) {
@@ -56,7 +57,6 @@ Device::Device(const char* state_path, std::optional<NodeIndex> primary_node)
                                std::to_string(state_.get_node_count()));
     }
   }
-  state_.wait_for_start();
 }
 
 ScenarioTime Device::read_true_time() const {
@@ -73,7 +73,15 @@ SimulatedNode* Device::find_node(NodeIndex node) {
   }
   const std::scoped_lock lock(mutex_);
   if (const auto position = nodes_.find(node); position != nodes_.end()) return &position->second;
-  return &nodes_.try_emplace(node, state_, state_.load_description(node)).first->second;
+  NodeDescription description = state_.load_description(node);
+  if (primary_index_) {
+    // A process that the runner kills late must not stamp packets with the phase of the next boot.
+    const ScenarioTime now = read_true_time();
+    std::erase_if(description.oscillator.event_terms, [now](const PhaseTerm& term) {
+      return term.is_power_on && term.span.start > now;
+    });
+  }
+  return &nodes_.try_emplace(node, state_, std::move(description)).first->second;
 }
 
 SimulatedNode* Device::find_named_node(std::string_view prefix, std::string_view name) {

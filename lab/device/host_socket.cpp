@@ -4,7 +4,6 @@
 #include <sys/socket.h>
 
 #include <cstring>
-#include <memory>
 
 #include "lab/device/device.hpp"
 #include "lab/device/host_calls.hpp"
@@ -65,20 +64,19 @@ void send_with_kernel_timestamp(int descriptor, Datagram& datagram) {
   datagram.egress_time = stamped ? find_kernel_timestamp(report).value_or(kNever) : kNever;
 }
 
-void remove_trailer(Datagram& datagram) {
+void remove_trailer(Datagram& datagram, ScenarioTime now) {
   if (datagram.size < kTrailerSize) return;
   datagram.size -= kTrailerSize;
   Duration::rep egress_ns = 0;
   std::memcpy(&egress_ns, &datagram.bytes[datagram.size], kTrailerSize);
   // The limits matter only for a datagram that a program without the device has sent.
-  datagram.egress_time = std::clamp(Duration{egress_ns}, Duration{}, datagram.host_receive_time);
+  datagram.egress_time = std::clamp(Duration{egress_ns}, Duration{}, now);
 }
 
 }  // namespace
 
 std::span<Datagram, kMaxBatchSize> get_datagram_buffers() {
-  using Buffers = std::array<Datagram, kMaxBatchSize>;
-  thread_local Buffers buffers;
+  thread_local std::array<Datagram, kMaxBatchSize> buffers;
   return buffers;
 }
 
@@ -109,16 +107,19 @@ std::span<Datagram> receive_datagrams(int descriptor, std::span<Datagram> datagr
   }
   const int count =
       SYNCTREE_HOST(recvmmsg)(descriptor, messages.data(), datagrams.size(), MSG_DONTWAIT, nullptr);
+  if (count <= 0) return {};
+  const ScenarioTime now = get_device().read_true_time();
   for (int index = 0; index < count; ++index) {
     Datagram& datagram = datagrams[index];
     datagram.size = messages[index].msg_len;
-    // The kernel starts to stamp packets a moment after the first socket asks for it.
-    const std::optional<ScenarioTime> timestamp = find_kernel_timestamp(messages[index].msg_hdr);
-    datagram.host_receive_time = timestamp ? *timestamp : get_device().read_true_time();
+    // The kernel starts to stamp packets a moment after the first socket asks for it. Around a step
+    // of the host's CLOCK_REALTIME, a timestamp is early or late by that step.
+    datagram.host_receive_time =
+        std::min(find_kernel_timestamp(messages[index].msg_hdr).value_or(now), now);
     datagram.egress_time = datagram.host_receive_time;
-    if (is_hardware_mode()) remove_trailer(datagram);
+    if (is_hardware_mode()) remove_trailer(datagram, now);
   }
-  return datagrams.first(std::max(count, 0));
+  return datagrams.first(count);
 }
 
 }  // namespace synctree::lab

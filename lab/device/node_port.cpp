@@ -50,19 +50,22 @@ std::optional<ScenarioTime> NodePort::request_transmit_timestamp(ScenarioTime eg
 }
 
 void NodePort::record_sent_packet(std::span<const std::uint8_t> payload) {
+  if (completes_exchange(payload)) ++counters_.reply_count;
   ScenarioTime unset = kNever;
   if (counters_.first_service_time.load() == unset && is_service_packet(payload)) {
     counters_.first_service_time.compare_exchange_strong(unset, get_device().read_true_time());
   }
 }
 
-void NodePort::record_received_packet(bool delayed_by_host) {
+void NodePort::record_received_packet(Duration host_delay) {
   ++counters_.received_count;
-  if (delayed_by_host) ++counters_.host_delayed_count;
+  if (host_delay > 0ns) ++counters_.host_delayed_count;
+  if (host_delay > kMaxHostDelay) ++counters_.long_delayed_count;
 }
 
 void NodePort::record_delivered_packet(std::uint32_t link_index,
                                        std::span<const std::uint8_t> payload) {
+  if (is_delay_request(payload)) ++counters_.request_count;
   if (completes_exchange(payload)) ++exchange_counts_[link_index];
 }
 

@@ -26,7 +26,8 @@ class NodePort {
   [[nodiscard]] std::optional<ScenarioTime> request_transmit_timestamp(ScenarioTime egress_time);
 
   void record_sent_packet(std::span<const std::uint8_t> payload);
-  void record_received_packet(bool delayed_by_host);
+  /// `host_delay` is the receive time in the host's kernel minus the modelled arrival time.
+  void record_received_packet(Duration host_delay);
   void record_delivered_packet(std::uint32_t link_index, std::span<const std::uint8_t> payload);
 
  private:

@@ -55,7 +55,7 @@ void SimulatedSocket::hold_datagram(const Datagram& datagram) {
   const Transit transit = node_->port.draw_transit(*link_index, datagram.egress_time, payload);
   for (std::uint32_t copy_index = 0; copy_index < transit.copy_count; ++copy_index) {
     const ScenarioTime modelled_time = datagram.egress_time + transit.delays[copy_index];
-    node_->port.record_received_packet(datagram.host_receive_time > modelled_time);
+    node_->port.record_received_packet(datagram.host_receive_time - modelled_time);
     packets_.push_item({.ready_time = std::max(modelled_time, datagram.host_receive_time),
                         .source = source,
                         .link_index = *link_index,

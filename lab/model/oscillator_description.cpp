@@ -73,7 +73,9 @@ void append_power_on_terms(const Scenario& scenario, NodeIndex node, RandomStrea
     is_powered_off = false;
     const double previous_phase_ns = Oscillator(description).compute_phase_ns(transition.time);
     description.event_terms.push_back(
-        {{transition.time}, random.draw_uniform(scenario.initial_offset_ns) - previous_phase_ns});
+        {.span = {transition.time},
+         .phase_ns = random.draw_uniform(scenario.initial_offset_ns) - previous_phase_ns,
+         .is_power_on = true});
   }
 }
 

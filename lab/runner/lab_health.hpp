@@ -12,6 +12,7 @@ struct LabHealth {
   LoadStatistics load;
   Duration max_transition_lag{};
   Duration runner_cpu_time{};
+  bool has_realtime_stepped = false;
   std::uint64_t received_packet_count = 0;
   std::uint64_t host_delayed_packet_count = 0;
 };

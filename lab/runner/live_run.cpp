@@ -47,13 +47,14 @@ class Supervisor {
     LoadMonitor load_monitor(context_, processes_);
     ProgressDisplay progress(scenario);
     const Duration start_cpu_time = read_clock(CLOCK_PROCESS_CPUTIME_ID);
-    state.set_realtime_offset(measure_realtime_offset());
+    const Duration start_realtime_offset = read_realtime_offset();
+    state.set_realtime_offset(start_realtime_offset);
     state.start_scenario(read_clock(CLOCK_MONOTONIC));
     sampler_.start_sampling();
 
     for (ScenarioTime now{}; now < scenario.duration; now = read_true_time(state)) {
       injector_.apply_due_transitions();
-      state.set_realtime_offset(measure_realtime_offset());
+      state.set_realtime_offset(read_realtime_offset());
       load_monitor.poll_processes(now);
       if (show_progress) progress.show_progress(now, context_.checker.get_progress());
       const ScenarioTime wake_time = std::min(
@@ -64,7 +65,8 @@ class Supervisor {
     LabHealth health{.sampling = sampler_.finish_sampling(),
                      .load = load_monitor.finish_monitoring(),
                      .max_transition_lag = injector_.get_max_lag(),
-                     .runner_cpu_time = read_clock(CLOCK_PROCESS_CPUTIME_ID) - start_cpu_time};
+                     .runner_cpu_time = read_clock(CLOCK_PROCESS_CPUTIME_ID) - start_cpu_time,
+                     .has_realtime_stepped = read_realtime_offset() != start_realtime_offset};
     processes_.check_processes();
     injector_.report_first_services();
     for (NodeIndex node = 0; node < scenario.nodes.size(); ++node) {

@@ -1,4 +1,4 @@
-// Detects node processes that the machine cannot run in real time.
+// Detects node processes and packets that the machine cannot handle in real time.
 #pragma once
 
 #include "lab/runner/process_table.hpp"
@@ -13,10 +13,25 @@ struct SchedulerUsage {
   std::int64_t timeslice_count = 0;
 };
 
+/// The `WireCounters` of the nodes of one process, or their increase over an interval.
+struct PacketCounts {
+  std::uint64_t received_count = 0;
+  std::uint64_t long_delayed_count = 0;
+  std::uint64_t request_count = 0;
+  std::uint64_t reply_count = 0;
+};
+
 /// Returns whether `usage` during `interval` shows an overloaded lab. A daemon that keeps its own
 /// core busy is the product's fault, and does not count.
 [[nodiscard]] bool is_overloaded(const SchedulerUsage& usage, Duration interval,
                                  bool is_radio_host);
+
+/// Returns whether a busy server left requests unanswered while it often waited for a core.
+[[nodiscard]] bool has_starved_service(const SchedulerUsage& usage, const PacketCounts& packets,
+                                       Duration interval);
+
+/// Returns whether the host delayed so many `packets` that it moved the delay floors of the links.
+[[nodiscard]] bool has_standing_host_delay(const PacketCounts& packets);
 
 struct LoadStatistics {
   Duration server_cpu_time{};  ///< Of grandmasters and relays.
@@ -37,6 +52,8 @@ class LoadMonitor {
     ScenarioTime time{};
     pid_t pid = 0;
     SchedulerUsage usage;
+    PacketCounts packets;
+    bool has_starved_service = false;  ///< In the interval that this reading ends.
   };
 
   void read_process(std::size_t index);

@@ -1,5 +1,6 @@
 #include "lab/runner/page_observer.hpp"
 
+#include "lab/model/timeline.hpp"
 #include "lab/runner/true_time.hpp"
 
 namespace synctree::lab {
@@ -8,6 +9,7 @@ PageObserver::PageObserver(const RunContext& context, NodeIndex node)
     : context_(context),
       node_(node),
       oscillator_(describe_oscillator(context.scenario, node)),
+      power_cycle_times_(build_node_timeline(context.scenario, node).power_cycles),
       page_path_(context.directory.get_node_directory(node) / kClockPageName) {
   const ScenarioNode& entry = context.scenario.nodes[node];
   for (const ParentLink& parent : entry.parents) {
@@ -42,9 +44,12 @@ ScenarioTime PageObserver::sample_page(SamplingStatistics& statistics) {
   }
   // After a power cycle, the oscillator no longer matches the mapped page.
   if (power_cycle_count_ != sample.power_cycle_count) return sample.time;
+  // The oscillator follows the schedule, even if the runner is late in removing the page.
+  const bool is_removal_due = sample.power_cycle_count < power_cycle_times_.size() &&
+                              sample.time >= power_cycle_times_[sample.power_cycle_count];
 
   report_exchanges();
-  if (status == ReadStatus::kOk) {
+  if (status == ReadStatus::kOk && !is_removal_due) {
     report_records(page_sample, statistics);
     sample.reading = page_sample.compute_reading();
     if (is_steered) {

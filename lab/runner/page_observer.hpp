@@ -13,6 +13,7 @@ struct SamplingStatistics {
   std::uint64_t sample_count = 0;
   std::uint64_t record_count = 0;
   std::uint64_t missed_record_count = 0;  ///< Overwritten in the page before they were read.
+  std::uint64_t late_sample_count = 0;    ///< Behind their schedule by over a sample period.
   Duration max_lag{};                     ///< Of a sample behind its schedule.
 };
 
@@ -48,6 +49,7 @@ class PageObserver {
   std::uint64_t reported_generation_ = 0;
   boost::container::small_vector<ParentCounter, 3> parents_;
   Oscillator oscillator_;
+  std::vector<ScenarioTime> power_cycle_times_;  ///< As scheduled.
   std::string page_path_;
   ClockIdentity peer_parent_ = 0;  ///< The parent that answered a peer last.
   ScenarioTime peer_parent_expiry_{};

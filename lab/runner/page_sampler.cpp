@@ -38,6 +38,7 @@ SamplingStatistics PageSampler::finish_sampling() {
     total.sample_count += statistics.sample_count;
     total.record_count += statistics.record_count;
     total.missed_record_count += statistics.missed_record_count;
+    total.late_sample_count += statistics.late_sample_count;
     total.max_lag = std::max(total.max_lag, statistics.max_lag);
   }
   return total;
@@ -57,8 +58,9 @@ SamplingStatistics PageSampler::sample_nodes(NodeIndex first_node, NodeIndex nod
         std::this_thread::sleep_for(std::max(due_time - now, kMinSleep));
         now = read_true_time(context_.state);
       }
-      statistics.max_lag =
-          std::max(statistics.max_lag, std::min(now, end_time) - std::max(due_time, kBootDuration));
+      const Duration lag = std::min(now, end_time) - std::max(due_time, kBootDuration);
+      statistics.max_lag = std::max(statistics.max_lag, lag);
+      if (to_seconds(lag) * kMinSampleRateHz > 1) ++statistics.late_sample_count;
       if (now >= end_time) return statistics;
       now = observers_[first_node + index].sample_page(statistics);
     }

@@ -10,13 +10,4 @@ namespace synctree::lab {
   return state.convert_host_time(read_clock(CLOCK_MONOTONIC));
 }
 
-/// Returns exactly CLOCK_REALTIME minus CLOCK_MONOTONIC: the coarse clocks change only at a tick.
-[[nodiscard]] inline Duration measure_realtime_offset() {
-  while (true) {
-    const Duration monotonic = read_clock(CLOCK_MONOTONIC_COARSE);
-    const Duration realtime = read_clock(CLOCK_REALTIME_COARSE);
-    if (read_clock(CLOCK_MONOTONIC_COARSE) == monotonic) return realtime - monotonic;
-  }
-}
-
 }  // namespace synctree::lab

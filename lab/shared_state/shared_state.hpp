@@ -47,6 +47,9 @@ struct RunSettings {
   TransmitTimestampModel transmit_timestamps;
 };
 
+/// Far above the time that a packet normally takes through the host's kernel.
+inline constexpr Duration kMaxHostDelay = 50us;
+
 /// What the device of one node has seen on the wire, over all of the node's restarts.
 struct WireCounters {
   /// When the node first sent a service packet. The runner resets it to `kNever` at each start.
@@ -54,6 +57,9 @@ struct WireCounters {
   std::atomic<std::uint64_t> received_count{0};
   /// Packets that reached the socket later than the link model's arrival time.
   std::atomic<std::uint64_t> host_delayed_count{0};
+  std::atomic<std::uint64_t> long_delayed_count{0};  ///< Those later by over `kMaxHostDelay`.
+  std::atomic<std::uint64_t> request_count{0};       ///< Delay_Req that the node has read.
+  std::atomic<std::uint64_t> reply_count{0};         ///< Answers to them that it has sent.
 };
 
 class SharedState {

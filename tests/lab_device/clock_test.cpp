@@ -161,5 +161,18 @@ TEST(Timers, DeadlinesFollowTheSkewedClocks) {
   EXPECT_EQ(std::condition_variable().wait_for(lock, 20ms), std::cv_status::timeout);
 }
 
+TEST(TrueTime, ProcessThatOutlivesItsPowerCycleKeepsItsPhase) {
+  TestScenario scenario = make_skewed_scenario();
+  scenario.oscillator = "";
+  scenario.events =
+      "{ at_s = 3, action = 'crash', nodes = ['first'], power_cycle = true, duration_s = 0 }";
+  if (!enter_device_process(scenario)) return;
+  const clockid_t clock_id = open_hardware_clock(kFirstRelayNode);
+  const Duration origin = read_clock(clock_id);
+  const Interval offset_ns = measure_offset_ns(clock_id, origin);
+  std::this_thread::sleep_for(3s);
+  EXPECT_TRUE(measure_offset_ns(clock_id, origin).overlaps(offset_ns));
+}
+
 }  // namespace
 }  // namespace synctree::lab

@@ -14,8 +14,8 @@
 namespace synctree::lab {
 namespace {
 
-const SharedState& get_shared_state() {
-  static const SharedState state(std::getenv(kStatePathVariable));
+SharedState& get_shared_state() {
+  static SharedState state(std::getenv(kStatePathVariable));
   return state;
 }
 
@@ -40,7 +40,7 @@ bool enter_device_process(const TestScenario& test_scenario, SteerableClock stee
   const std::vector<NodeSettings> settings{
       {kGrandmasterNode}, {kFirstRelayNode, steerable_clock}, {kFirstRelayNode}, {kRadioNode}};
   SharedState state(directory.get_shared_state_path(), scenario, addresses.get_plan(), settings);
-  state.set_realtime_offset(measure_realtime_offset());
+  state.set_realtime_offset(read_realtime_offset());
   state.start_scenario(read_clock(CLOCK_MONOTONIC));
 
   std::filesystem::create_symlink(DEVICE_LIBRARY_PATH, directory.get_device_path());
@@ -59,6 +59,14 @@ ScenarioTime read_scenario_time() {
   timespec host_time{};
   ::syscall(SYS_clock_gettime, CLOCK_MONOTONIC, &host_time);
   return get_shared_state().convert_host_time(to_duration(host_time));
+}
+
+void shift_kernel_timestamps(Duration shift) {
+  timespec realtime{};
+  timespec monotonic{};
+  ::syscall(SYS_clock_gettime, CLOCK_REALTIME, &realtime);
+  ::syscall(SYS_clock_gettime, CLOCK_MONOTONIC, &monotonic);
+  get_shared_state().set_realtime_offset(to_duration(realtime) - to_duration(monotonic) - shift);
 }
 
 clockid_t open_hardware_clock(NodeIndex node) {

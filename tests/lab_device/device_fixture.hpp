@@ -20,6 +20,8 @@ namespace synctree::lab {
 
 /// Reads true time as the runner does, from the lab's state file.
 [[nodiscard]] ScenarioTime read_scenario_time();
+/// Makes kernel timestamps read `shift` late, as they do around a step of CLOCK_REALTIME.
+void shift_kernel_timestamps(Duration shift);
 /// Opens the PHC of `node` for the rest of the process's life.
 [[nodiscard]] clockid_t open_hardware_clock(NodeIndex node);
 

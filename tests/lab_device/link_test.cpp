@@ -81,6 +81,14 @@ TEST(Link, SlowHostAddsDelay) {
   EXPECT_GT(measure_min_delay(), 1ns);
 }
 
+TEST(Link, HostClockStepNeitherShortensADelayNorHoldsAPacket) {
+  if (!enter_device_process(make_ideal_scenario())) return;
+  for (const Duration shift : {-1h, 1h}) {
+    shift_kernel_timestamps(shift);
+    EXPECT_EQ(measure_min_delay(), kFloor);
+  }
+}
+
 TEST(Link, SocketIsReadableOnlyFromTheArrivalTime) {
   if (!enter_device_process(make_ideal_scenario())) return;
   const EventSocket sender(kFirstRelayNode);

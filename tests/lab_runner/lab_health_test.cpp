@@ -10,8 +10,11 @@ namespace {
 using testing::HasSubstr;
 using testing::Optional;
 
-std::optional<std::string> find_void_reason(const LabHealth& health) {
-  return describe_live_run(TestScenario{}.parse_text(), 4, health).void_reason;
+std::optional<std::string> find_void_reason(const LabHealth& health,
+                                            const std::string& settings = "") {
+  Scenario scenario = TestScenario{.settings = settings}.parse_text();
+  scenario.duration = 100s;
+  return describe_live_run(scenario, 4, health).void_reason;
 }
 
 TEST(LabHealth, BusyDaemonIsNotAnOverloadButBusyRadioHostIs) {
@@ -24,6 +27,32 @@ TEST(LabHealth, OnlyLongOrContinuousWaitsAreAnOverload) {
   EXPECT_FALSE(is_overloaded({100ms, 3s, 500}, 5s, false));
   EXPECT_TRUE(is_overloaded({100ms, 3s, 20}, 5s, false));
   EXPECT_TRUE(is_overloaded({1s, 4s, 500}, 5s, false));
+}
+
+TEST(LabHealth, UnansweredRequestsAreAnOverloadOnlyOnABusyServerThatWaits) {
+  const PacketCounts shed{.request_count = 100'000, .reply_count = 73'000};
+  EXPECT_TRUE(has_starved_service({2s, 2s, 2000}, shed, 5s));
+  EXPECT_FALSE(has_starved_service({4900ms, 100ms, 2000}, shed, 5s));
+  EXPECT_FALSE(has_starved_service({100ms, 2s, 2000}, shed, 5s));
+  EXPECT_FALSE(has_starved_service({2s, 2s, 2000}, {.request_count = 100, .reply_count = 99}, 5s));
+}
+
+TEST(LabHealth, HostDelayIsAnOverloadOnlyIfItAffectsMostPackets) {
+  EXPECT_TRUE(has_standing_host_delay({.received_count = 95, .long_delayed_count = 70}));
+  EXPECT_FALSE(has_standing_host_delay({.received_count = 9500, .long_delayed_count = 700}));
+  EXPECT_FALSE(has_standing_host_delay({.received_count = 3, .long_delayed_count = 3}));
+}
+
+TEST(LabHealth, ManyShortStallsVoidARun) {
+  EXPECT_FALSE(find_void_reason({.sampling = {.sample_count = 100, .late_sample_count = 2}}));
+  EXPECT_THAT(find_void_reason({.sampling = {.sample_count = 100, .late_sample_count = 4}}),
+              Optional(HasSubstr("stalled for 4.0 s")));
+}
+
+TEST(LabHealth, HostClockStepVoidsOnlyKernelTimestamps) {
+  const LabHealth health{.has_realtime_stepped = true};
+  EXPECT_FALSE(find_void_reason(health));
+  EXPECT_TRUE(find_void_reason(health, "timestamping = 'kernel'"));
 }
 
 TEST(LabHealth, RunIsVoidOnlyPastALimit) {

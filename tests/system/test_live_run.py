@@ -176,6 +176,17 @@ def test_stalled_lab_is_void(network, tmp_path):
     assert "sampling fell" in run.read_report()["void_reason"]
 
 
+def test_late_power_cycle_is_no_violation(network, tmp_path):
+    """The oscillators get their new phase on schedule, before the lab has killed the daemons."""
+    events = [
+        make_event(20, "crash", "radio-??", duration_s=0),  # These restarts delay the next event.
+        make_event(20.001, "crash", "r*-?", duration_s=0, power_cycle=True),
+    ]
+    run = LiveRun(network, tmp_path, duration_s=25, event=events, radio_scale=5)
+    run.wait_for_exit(0)
+    assert run.read_report()["all_locked_s"] < 20
+
+
 def test_unscheduled_exit_of_a_node_is_reported(network, tmp_path):
     run = LiveRun(network, tmp_path)
     for pid in run.list_pids():
