@@ -164,7 +164,7 @@ ParentReply ParentSession::read_reply(MonotonicTime now, const Message& message,
 
 void ParentSession::prepare_estimator(const ParentReply& reply) {
   const SourceStatus& status = reply.status;
-  const LinkLimits limits{
+  LinkLimits limits{
       .path = config_.path,
       .local_oscillator = local_limits_.oscillator,
       .remote_oscillator = {status.max_offset_ppb, status.time.max_drift_ppb_per_s,
@@ -172,6 +172,7 @@ void ParentSession::prepare_estimator(const ParentReply& reply) {
       .max_sample_error_ns = local_limits_.max_timestamp_error_ns + status.max_timestamp_error_ns};
   if (!estimator_ || !reply_ || limits != link_limits_ || reply.identity != reply_->identity) {
     link_limits_ = limits;
+    limits.remote_oscillator = cover_measured_rate(limits.remote_oscillator, status.time);
     estimator_.emplace(limits);
     matcher_.discard_remote_times();
   } else if (status.oscillator_epoch != reply_->status.oscillator_epoch) {

@@ -21,11 +21,9 @@ Interval compute_rate_ppb(const TimeMap& earlier, const TimeMap& later) {
 std::optional<TimeMap> narrow_map(TimeMap target, const TimeMap& previous,
                                   const TimeMap& checkpoint) {
   if (target.anchor <= previous.anchor) return std::nullopt;
-  const TimeMap predicted = previous.extrapolate(target.anchor);
-  const Interval error_ns =
-      predicted.error_ns.shift(to_nanoseconds(predicted.estimate - target.estimate));
-  if (!target.error_ns.overlaps(error_ns)) return std::nullopt;
-  target.error_ns = target.error_ns.intersect(error_ns);
+  const TimeMap predicted = align_map(target, previous);
+  if (!target.error_ns.overlaps(predicted.error_ns)) return std::nullopt;
+  target.error_ns = target.error_ns.intersect(predicted.error_ns);
   for (const Interval rate_ppb : {predicted.slow_rate_ppb, compute_rate_ppb(checkpoint, target)}) {
     if (!target.slow_rate_ppb.overlaps(rate_ppb)) return std::nullopt;
     target.slow_rate_ppb = target.slow_rate_ppb.intersect(rate_ppb);

@@ -62,4 +62,21 @@ using TimeMap = ClockMap<ReferenceTime>;
 /// Oscillator time to a parent's timestamps. Its limits are the sum of both oscillators' limits.
 using LinkMap = ClockMap<RemoteTime>;
 
+/// Returns `other` with the anchor and the estimate of `base`, so that their intervals compare.
+[[nodiscard]] inline TimeMap align_map(const TimeMap& base, const TimeMap& other) {
+  TimeMap aligned = other.extrapolate(base.anchor);
+  aligned.error_ns = aligned.error_ns.shift(to_nanoseconds(aligned.estimate - base.estimate));
+  aligned.estimate = base.estimate;
+  return aligned;
+}
+
+/// Returns `limits`, widened if `measured` shows that the oscillator has left its offset limit.
+[[nodiscard]] inline OscillatorLimits cover_measured_rate(OscillatorLimits limits,
+                                                          const TimeMap& measured) {
+  if (std::abs(measured.rate_ppb) > limits.max_offset_ppb) {
+    limits.max_offset_ppb += measured.slow_rate_ppb.get_magnitude();
+  }
+  return limits;
+}
+
 }  // namespace synctree

@@ -24,9 +24,8 @@ struct Dispute {
   ClockIdentity grandmaster = 0;  ///< Zero if no directly measured grandmaster is refused.
 
   [[nodiscard]] DisputeRecord to_record(const TimeMap& covering) const {
-    const TimeMap held = held_time.extrapolate(covering.anchor);
-    return {held.error_ns.shift(to_nanoseconds(held.estimate - covering.estimate)),
-            held.slow_rate_ppb,
+    const TimeMap held = align_map(covering, held_time);
+    return {held.error_ns, held.slow_rate_ppb,
             to_nanoseconds(refused_time.compute_estimate(covering.anchor) - covering.estimate),
             refused_time.rate_ppb, grandmaster};
   }

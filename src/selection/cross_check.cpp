@@ -26,24 +26,23 @@ void share_dispute(MonotonicTime now, const Source& other, Source& source) {
   source.mark_disputed(now + (is_confirmed ? kSharedDisputeDuration : kUnconfirmedDisputeDuration));
 }
 
-bool has_second_grandmaster(MonotonicTime now, const Source& source, const SourceList& sources) {
+/// Returns whether a grandmaster other than `excluded` and that of `source` agrees with `source`.
+bool has_agreeing_grandmaster(MonotonicTime now, const Source& source, const SourceList& sources,
+                              ClockIdentity excluded = 0) {
   return std::ranges::any_of(sources, [&](const auto& other) {
-    return other->is_independent_witness(now, source) &&
+    return other->is_independent_witness(now, source) && other->get_grandmaster() != excluded &&
            are_consistent(source.get_time(), other->get_time());
   });
 }
 
-/// Returns whether no other grandmaster agrees with `source`, and two agree with each other.
+/// Returns whether two other grandmasters agree with each other, and none agrees with `source`.
 bool is_outvoted(MonotonicTime now, const Source& source, const SourceList& sources) {
-  return sources.size() > 2 && !has_second_grandmaster(now, source, sources) &&
-         std::ranges::any_of(sources, [&](const auto& first) {
-           return first->is_independent_witness(now, source) &&
-                  std::ranges::any_of(sources, [&](const auto& second) {
-                    return second->is_independent_witness(now, source) &&
-                           second->get_grandmaster() != first->get_grandmaster() &&
-                           are_consistent(first->get_time(), second->get_time());
-                  });
-         });
+  const auto has_majority = [&](const auto& other) {
+    return other->is_independent_witness(now, source) &&
+           has_agreeing_grandmaster(now, *other, sources, source.get_grandmaster());
+  };
+  return sources.size() > 2 && std::ranges::any_of(sources, has_majority) &&
+         !has_agreeing_grandmaster(now, source, sources);
 }
 
 /// Returns whether `witness` excludes the estimate of `source`, and a held clock sides with it.

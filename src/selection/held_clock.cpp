@@ -77,10 +77,6 @@ void HeldClock::accept_map(const TimeMap& map) {
   map_ = accepted_map_ = map;
 }
 
-void HeldClock::cover_checkpoint(OscillatorTime now, const TimeMap& checkpoint) {
-  if (map_) map_ = compute_hull(map_->extrapolate(now), checkpoint);
-}
-
 void HeldClock::retract_recent_maps(OscillatorTime now) {
   // After a holdover, the fallback checkpoint is far older than a hidden fault can be.
   const auto is_old = [&](const TimeMap& map) {
@@ -88,7 +84,7 @@ void HeldClock::retract_recent_maps(OscillatorTime now) {
   };
   if (!map_ || is_old(accepted_map_)) return;
   const auto first_recent = std::find_if_not(find_fallback() + 1, checkpoints_.cend(), is_old);
-  cover_checkpoint(now, *(first_recent - 1));
+  map_ = compute_hull(map_->extrapolate(now), *(first_recent - 1));
 }
 
 bool HeldClock::is_distinct_from(const TimeMap& offer) const {

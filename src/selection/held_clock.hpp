@@ -16,8 +16,6 @@ class HeldClock {
   void accept_map(const TimeMap& map);
   /// Replaces the map and every checkpoint.
   void reset(const std::optional<TimeMap>& map);
-  /// Widens the map to cover `checkpoint`, because later maps may have been wrong.
-  void cover_checkpoint(OscillatorTime now, const TimeMap& checkpoint);
   /// Widens the map to cover one that is older than any fault that a link begins to suspect `now`.
   void retract_recent_maps(OscillatorTime now);
 

@@ -49,13 +49,6 @@ Interval share_floor_margins(Interval error_ns, double link_margin_ns, double ch
   return {std::min(error_ns.low + excess_ns, 0.0), std::max(error_ns.high - excess_ns, 0.0)};
 }
 
-TimeMap align_map(const TimeMap& base, const TimeMap& other) {
-  TimeMap aligned = other.extrapolate(base.anchor);
-  aligned.error_ns = aligned.error_ns.shift(to_nanoseconds(aligned.estimate - base.estimate));
-  aligned.estimate = base.estimate;
-  return aligned;
-}
-
 bool are_consistent(const TimeMap& first, const TimeMap& second) {
   return have_overlapping_intervals(first, align_map(first, second));
 }

@@ -16,9 +16,6 @@ namespace synctree {
 [[nodiscard]] Interval share_floor_margins(Interval error_ns, double link_margin_ns,
                                            double chain_margin_ns);
 
-/// Returns `other` with the anchor and the estimate of `base`, so that their intervals compare.
-[[nodiscard]] TimeMap align_map(const TimeMap& base, const TimeMap& other);
-
 /// Returns whether both maps can be true: their phase and their rate intervals overlap.
 [[nodiscard]] bool are_consistent(const TimeMap& first, const TimeMap& second);
 

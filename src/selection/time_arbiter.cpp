@@ -20,14 +20,6 @@ TimeMap cover_opposing_sources(MonotonicTime now, const SourceList& sources, Tim
   return time;
 }
 
-/// Returns a directly measured grandmaster that the held clock refuses, or null.
-const Source* find_refused_source(const SourceList& sources) {
-  const auto refused = std::ranges::find_if(sources, [](const auto& source) {
-    return source->is_available() && source->get_fault_history().is_contradicted();
-  });
-  return refused != sources.end() ? refused->get() : nullptr;
-}
-
 /// Returns whether `offer` is still wider than `carried`. A one-way burst widens one side only.
 bool is_link_unlearned(const TimeMap& offer, const TimeMap& carried) {
   return offer.error_ns.get_width() > carried.error_ns.get_width() ||
@@ -56,9 +48,9 @@ TimeArbiter::TimeArbiter(const OscillatorLimits& limits,
     : limits_(limits), grandmasters_(restored_time.has_value()), held_clock_(limits) {
   if (!restored_time) return;
   opposition_.set_oscillator_suspect(true);
-  dispute_ = restored_time->dispute;
-  is_dispute_restored_ = dispute_ && dispute_->grandmaster != 0;
-  held_clock_.reset(dispute_ ? dispute_->held_time : restored_time->time);
+  const std::optional<Dispute>& dispute = restored_time->dispute;
+  if (dispute) refusal_.restore(*dispute);
+  held_clock_.reset(dispute ? dispute->held_time : restored_time->time);
   unresolved_time_ = restored_time->time;
 }
 
@@ -67,11 +59,7 @@ void TimeArbiter::assess_sources(Instant now, const SourceList& sources, const S
   bool must_fall_back = false;
   for (const auto& source : sources) {
     const bool is_retracted = source->update_offer(now, limits_, held_clock_, phase_budget_ns);
-    if (is_dispute_restored_ && dispute_ && source->has_offer() &&
-        source->get_reply().identity.clock_identity == dispute_->grandmaster) {
-      source->get_fault_history().restore_dispute(now.monotonic, *dispute_, limits_);
-      is_dispute_restored_ = false;
-    }
+    refusal_.apply_restored(now.monotonic, *source, limits_);
     if (!is_retracted) continue;
     if (source->get_fault_history().is_settling(now.monotonic)) {
       opposition_.set_oscillator_suspect(true);
@@ -93,6 +81,8 @@ void TimeArbiter::assess_sources(Instant now, const SourceList& sources, const S
   if (const Source* overruling =
           opposition_.find_overruling_source(now.monotonic, sources, held_clock_)) {
     replace_held_clock(sources, overruling->get_time());
+  } else {
+    refusal_.update(sources);
   }
 }
 
@@ -101,6 +91,7 @@ void TimeArbiter::replace_held_clock(const SourceList& sources,
   held_clock_.reset(time);
   for (const auto& source : sources) source->get_fault_history().clear_suspicion();
   grandmasters_ = GrandmasterComparison{};
+  refusal_ = {};
   ++retraction_count_;
 }
 
@@ -123,11 +114,8 @@ TimeVerdict TimeArbiter::decide_time(Instant now, const SourceList& sources, con
                                                 compute_hull(objections, active->get_time()));
       verdict.disputed_time = active->get_time();
       verdict.disputed_error_ns = align_map(active->get_time(), objections).error_ns;
-      if (const Source* refused = find_refused_source(sources)) {
-        dispute_ = {*held_map, refused->get_time(), refused->get_grandmaster()};
-      }
     }
-    verdict.dispute = dispute_.value_or(Dispute{*held_map, *held_map});
+    verdict.dispute = refusal_.describe_dispute(*held_map);
     verdict.time = cover_unresolved_time(held_map->extrapolate(now.oscillator));
     return verdict;
   }
@@ -155,7 +143,8 @@ TimeVerdict TimeArbiter::decide_time(Instant now, const SourceList& sources, con
     clear_confirmed_grandmaster(now.monotonic, sources, *active);
   }
   verdict.time = time;
-  if (unresolved_time_) verdict.dispute = dispute_.value_or(Dispute{*held_map, *held_map});
+  if (unresolved_time_ || refusal_.has_value())
+    verdict.dispute = refusal_.describe_dispute(*held_map);
   return verdict;
 }
 
@@ -179,10 +168,6 @@ TimeMap TimeArbiter::follow_source(const Source& active, const TimeMap& offer,
   held_clock_.accept_map(offer);
   if (!active.has_open_suspicion()) last_unsuspected_time_ = offer.anchor;
   unresolved_time_.reset();
-  if (active.confirms_held_clock()) {
-    dispute_.reset();
-    is_dispute_restored_ = false;
-  }
   return offer;
 }
 

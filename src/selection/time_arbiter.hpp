@@ -10,6 +10,7 @@
 #include "selection/holdover_estimate.hpp"
 #include "selection/opposition_tracker.hpp"
 #include "selection/source.hpp"
+#include "selection/stored_refusal.hpp"
 
 namespace synctree {
 
@@ -19,7 +20,7 @@ struct TimeVerdict {
   /// The active source's time, while it is disputed and the held clock steers instead.
   std::optional<TimeMap> disputed_time;
   std::optional<Interval> disputed_error_ns;  ///< As in `SourceStatus`, for `disputed_time`.
-  /// Set while `time` may be wider than the held clock.
+  /// Set while `time` may be wider than the held clock, or a grandmaster is refused.
   std::optional<Dispute> dispute;
   /// Two grandmasters disagree and the local oscillator rules out neither.
   bool has_grandmaster_conflict = false;
@@ -39,6 +40,10 @@ class TimeArbiter {
   void reset(const SourceList& sources) { replace_held_clock(sources, std::nullopt); }
   void widen_held_clock(const SourceList& sources, double margin_ns);
 
+  /// Returns the local oscillator's limits for a new link.
+  [[nodiscard]] OscillatorLimits compute_link_limits() const {
+    return held_clock_.get_map() ? cover_measured_rate(limits_, *held_clock_.get_map()) : limits_;
+  }
   [[nodiscard]] std::uint8_t get_retraction_count() const { return retraction_count_; }
 
  private:
@@ -60,9 +65,7 @@ class TimeArbiter {
   OppositionTracker opposition_;
   /// The last disputed or widened offer. Losing its source does not prove the held clock right.
   std::optional<TimeMap> unresolved_time_;
-  std::optional<Dispute> dispute_;
-  /// `dispute_` comes from the clock page, and its grandmaster has not answered yet.
-  bool is_dispute_restored_ = false;
+  StoredRefusal refusal_;
   HoldoverEstimate holdover_estimate_;
   HeldClock held_clock_;
 };
