@@ -34,7 +34,9 @@ struct Dispute {
     Dispute dispute{covering, covering, record.grandmaster};
     dispute.held_time.error_ns = record.held_error_ns;
     dispute.held_time.slow_rate_ppb = record.held_rate_ppb;
-    dispute.refused_time.error_ns = Interval{}.shift(record.refused_offset_ns);
+    dispute.refused_time.estimate += round_to_duration(record.refused_offset_ns);
+    dispute.refused_time.rate_ppb = record.refused_rate_ppb;
+    dispute.refused_time.error_ns = {};
     dispute.refused_time.slow_rate_ppb = Interval{}.shift(record.refused_rate_ppb);
     return dispute;
   }

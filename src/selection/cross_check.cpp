@@ -46,17 +46,17 @@ bool is_outvoted(MonotonicTime now, const Source& source, const SourceList& sour
 }
 
 /// Returns whether `witness` excludes the estimate of `source`, and a held clock sides with it.
-bool refutes_estimate(const Source& witness, const Source& source,
-                      const std::optional<TimeMap>& held_map) {
+bool refutes_estimate(const Source& witness, const Source& source, const HeldClock& held_clock) {
   if (witness.get_condition() != SourceCondition::kUsable) return false;
   const TimeMap& time = witness.get_time();
-  if (!held_map) {
+  if (!held_clock.get_map()) {
     // Before the first lock, only a relay has a held clock.
     return !witness.get_reply().is_grandmaster() && !are_consistent(time, source.get_time());
   }
+  // `source` may have moved the later maps.
   return witness.get_bound_ns() < source.get_bound_ns() &&
          !contains_estimate(time, source.get_time()) &&
-         contains_estimate(time, held_map->extrapolate(time.anchor));
+         contains_estimate(time, held_clock.get_fallback_checkpoint().extrapolate(time.anchor));
 }
 
 /// Returns whether another grandmaster's usable `witness` contains both estimates of `source`.
@@ -76,8 +76,17 @@ bool has_common_fault(MonotonicTime now, const SourceList& sources) {
 
 }  // namespace
 
+bool has_missed_fault(MonotonicTime now, const Source& source, const SourceList& sources) {
+  const MonotonicTime time =
+      std::max(source.get_fault_history().get_fault_time(), now - kCommonFaultWindow);
+  return std::ranges::any_of(sources, [&](const auto& other) {
+    return other->is_precise() && other->get_fault_history().has_fault_since(time) &&
+           !are_consistent(source.get_time(), other->get_time());
+  });
+}
+
 void cross_check_sources(MonotonicTime now, const SourceList& sources,
-                         const std::optional<TimeMap>& held_map) {
+                         const HeldClock& held_clock) {
   const bool is_oscillator_suspect = has_common_fault(now, sources);
   for (const auto& source : sources) {
     if (!source->is_available()) continue;
@@ -86,12 +95,12 @@ void cross_check_sources(MonotonicTime now, const SourceList& sources,
       if (source->is_disputed() && confirms_offer(*other, *source)) {
         source->get_fault_history().shorten_probation();
       }
-      if (refutes_estimate(*other, *source, held_map)) source->mark_refuted(now);
+      if (refutes_estimate(*other, *source, held_clock)) source->mark_refuted(now);
     }
-    // A wide link may have taken the jump for a change of route.
-    if ((is_oscillator_suspect && !source->is_precise()) || is_outvoted(now, *source, sources)) {
-      source->mark_disputed(now);
-    }
+    // A wide or slow link may not have shown the jump.
+    const bool is_lagging =
+        is_oscillator_suspect && (!source->is_precise() || has_missed_fault(now, *source, sources));
+    if (is_lagging || is_outvoted(now, *source, sources)) source->mark_disputed(now);
   }
 }
 

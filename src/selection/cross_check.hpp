@@ -5,9 +5,12 @@
 
 namespace synctree {
 
+/// Returns whether a link that contradicts `source` has shown a jump that `source` has not.
+[[nodiscard]] bool has_missed_fault(MonotonicTime now, const Source& source,
+                                    const SourceList& sources);
+
 /// Disputes each of the assessed `sources` that the others show to be wrong, and
 /// demotes each whose estimate they refute.
-void cross_check_sources(MonotonicTime now, const SourceList& sources,
-                         const std::optional<TimeMap>& held_map);
+void cross_check_sources(MonotonicTime now, const SourceList& sources, const HeldClock& held_clock);
 
 }  // namespace synctree

@@ -16,7 +16,7 @@ constexpr Duration kGrandmasterProbation = 20s;
 
 /// Returns whether `offer` is about as narrow as `map` was, and has nearly the same estimate.
 bool matches_map(const TimeMap& offer, const TimeMap& map) {
-  const double offset_ns = to_nanoseconds(offer.estimate - map.compute_estimate(offer.anchor));
+  const double offset_ns = compute_offset_ns(offer, map);
   const double width_ns = map.error_ns.get_width();
   return offer.error_ns.get_width() < 2 * width_ns &&
          std::abs(offset_ns) < std::min(width_ns, offer.error_ns.get_width()) / 4;
@@ -46,7 +46,9 @@ void FaultHistory::record_fault(MonotonicTime now, const LinkMap& link,
 
 void FaultHistory::restore_dispute(MonotonicTime now, const Dispute& dispute,
                                    const OscillatorLimits& limits) {
-  incident_ = std::make_unique<Incident>(Incident{.refused_offer = dispute.refused_time});
+  incident_ = std::make_unique<Incident>(
+      Incident{.refused_offer = dispute.refused_time,
+               .refused_offset_ns = compute_offset_ns(dispute.refused_time, dispute.held_time)});
   incident_->original_clock.emplace(limits).reset(dispute.held_time);
   fault_time_ = now;
 }
@@ -101,14 +103,22 @@ void FaultHistory::Incident::compare_offer(const TimeMap& offer, bool is_recent)
     original_clock->reset(origin);
     revert_faults();
   }
+  const TimeMap& original = original_clock->get_accepted_map();
   if (original_clock->is_distinct_from(offer)) {
     refused_offer = offer;
-  } else if (refused_offer &&
-             (are_distinct(offer, *refused_offer) ||
-              (is_recent && matches_map(offer, original_clock->get_accepted_map())))) {
+    refused_offset_ns = compute_offset_ns(offer, original);
+  } else if (!refused_offer) {
+    return;
+  } else if (is_recent && matches_map(offer, original)) {
     refused_offer.reset();
-  } else if (refused_offer) {
+  } else if (!are_distinct(offer, *refused_offer)) {
     refused_offer = merge_maps(offer, *refused_offer);
+  } else if (!contains_estimate(offer, refused_offer->extrapolate(offer.anchor))) {
+    // A ramp also moves the offer, but away from the original clock.
+    const bool has_returned =
+        2 * std::abs(compute_offset_ns(offer, original)) < std::abs(refused_offset_ns) ||
+        compute_offset_ns(offer, *refused_offer) / refused_offset_ns < -0.5;
+    refused_offer = has_returned ? std::nullopt : std::optional{offer};
   }
 }
 

@@ -53,8 +53,9 @@ class FaultHistory {
     double previous_displacement_ns = 0;
     bool is_reverted = false;
     std::optional<HeldClock> original_clock;  ///< Only if the parent is a grandmaster.
-    /// Kept until the source moves, because an ageing interval grows to overlap any wrong offer.
+    /// Kept until the source moves back, because an ageing interval comes to overlap any offer.
     std::optional<TimeMap> refused_offer;
+    double refused_offset_ns = 0;  ///< From `original_clock`, when that last excluded the offer.
 
     /// Returns whether the latest fault has moved `link` back toward `original_link`.
     bool track_displacement(const LinkMap& link);

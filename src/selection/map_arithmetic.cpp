@@ -49,6 +49,10 @@ Interval share_floor_margins(Interval error_ns, double link_margin_ns, double ch
   return {std::min(error_ns.low + excess_ns, 0.0), std::max(error_ns.high - excess_ns, 0.0)};
 }
 
+double compute_offset_ns(const TimeMap& map, const TimeMap& reference) {
+  return to_nanoseconds(map.estimate - reference.compute_estimate(map.anchor));
+}
+
 bool are_consistent(const TimeMap& first, const TimeMap& second) {
   return have_overlapping_intervals(first, align_map(first, second));
 }
@@ -59,7 +63,7 @@ bool contains_estimate(const TimeMap& map, const TimeMap& other) {
 
 bool are_distinct(const TimeMap& first, const TimeMap& second) {
   const TimeMap aligned = align_map(first, second);
-  const double offset_ns = to_nanoseconds(second.compute_estimate(first.anchor) - first.estimate);
+  const double offset_ns = -compute_offset_ns(first, second);
   return !have_overlapping_intervals(first, aligned) ||
          (!aligned.error_ns.contains(0) && !first.error_ns.contains(offset_ns));
 }
@@ -76,7 +80,7 @@ TimeMap merge_maps(const TimeMap& base, const TimeMap& other) {
   const TimeMap aligned = align_map(base, other);
   if (!have_overlapping_intervals(base, aligned)) return compute_hull(base, other);
   const Interval error_ns = base.error_ns.intersect(aligned.error_ns);
-  const double offset_ns = to_nanoseconds(other.compute_estimate(base.anchor) - base.estimate);
+  const double offset_ns = -compute_offset_ns(base, other);
   const Duration correction = round_to_duration(
       error_ns.clamp(offset_ns * compute_weight(aligned.error_ns, base.error_ns)));
   TimeMap result = base;

@@ -16,6 +16,9 @@ namespace synctree {
 [[nodiscard]] Interval share_floor_margins(Interval error_ns, double link_margin_ns,
                                            double chain_margin_ns);
 
+/// Returns the estimate of `map` minus that of `reference`, at the anchor of `map`.
+[[nodiscard]] double compute_offset_ns(const TimeMap& map, const TimeMap& reference);
+
 /// Returns whether both maps can be true: their phase and their rate intervals overlap.
 [[nodiscard]] bool are_consistent(const TimeMap& first, const TimeMap& second);
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "selection/cross_check.hpp"
 #include "selection/map_arithmetic.hpp"
 
 namespace synctree {
@@ -28,16 +29,6 @@ bool has_independent_support(MonotonicTime now, const Source& source, const Sour
            are_independent(now, source, *other) &&
            are_consistent(source.get_time(), other->get_time()) &&
            (other->is_precise() || !are_consistent(other->get_time(), held_map));
-  });
-}
-
-/// Returns whether a link that contradicts `source` has shown a jump that `source` has not.
-bool has_missed_fault(MonotonicTime now, const Source& source, const SourceList& sources) {
-  const MonotonicTime time =
-      std::max(source.get_fault_history().get_fault_time(), now - kCommonFaultWindow);
-  return std::ranges::any_of(sources, [&](const auto& other) {
-    return other->is_precise() && other->get_fault_history().has_fault_since(time) &&
-           !are_consistent(source.get_time(), other->get_time());
   });
 }
 
@@ -93,8 +84,10 @@ std::optional<Duration> OppositionTracker::compute_required_duration(
   if (is_held_clock_confirmed) return std::nullopt;
   if (!is_precise) return kDistrustDuration;
   // The end of a fault brings back a time that this node held before.
+  const bool has_jumped = is_oscillator_suspect_ ||
+                          source.get_fault_history().has_fault_since(now - kCommonFaultWindow);
   if (held_clock.find_ramp_origin(source.get_time()) ||
-      (is_oscillator_suspect_ && now < replaced_time_expiry_ &&
+      (has_jumped && now < replaced_time_expiry_ &&
        restores_time(source.get_time(), replaced_time_, held_map))) {
     return kIndependentOppositionDuration;
   }

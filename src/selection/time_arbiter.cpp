@@ -77,7 +77,7 @@ void TimeArbiter::assess_sources(Instant now, const SourceList& sources, const S
   for (const auto& source : sources) {
     source->update_condition(now.monotonic, held_clock_, carried_map, phase_budget_ns);
   }
-  cross_check_sources(now.monotonic, sources, held_clock_.get_map());
+  cross_check_sources(now.monotonic, sources, held_clock_);
   if (const Source* overruling =
           opposition_.find_overruling_source(now.monotonic, sources, held_clock_)) {
     replace_held_clock(sources, overruling->get_time());
