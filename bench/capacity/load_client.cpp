@@ -106,10 +106,11 @@ bool LoadClient::handle_message(const Message& message, Duration receive_time) {
 bool LoadClient::handle_signaling(const Message& message) {
   for (const NegotiationTlv& answer : message.negotiations) {
     if (answer.message_type != MessageType::kDelayResp) continue;
-    is_cancelled_ |= is_measured_ && answer.action == NegotiationAction::kCancel;
     const int round_count = static_cast<int>(answer.duration_s) * kRoundsPerSecond;
     grant_expiry_round_ = round_ + round_count;
-    if (round_count == 0) {
+    if (answer.action == NegotiationAction::kCancel) {
+      is_cancelled_ |= is_measured_;
+    } else if (round_count == 0) {
       ++context_.result.denial_count;
     } else {
       next_grant_request_round_ = round_ + round_count * 3 / 4;

@@ -1,4 +1,4 @@
-"""Two network namespaces joined by veth, and the servers and the load that run in them."""
+"""Configures and starts the servers and the load of a trial."""
 
 import json
 import os
@@ -13,16 +13,13 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
+from network import FIRST_CLIENT_ADDRESS, GENERATOR_ADDRESS, SERVER_ADDRESS, create_network
 from processes import Process, measure_cpu_use, pin_command, set_socket_buffer_sizes, start_process
 
 BUILD_DIRECTORY = Path(
     os.environ.get("SYNCTREE_BUILD_DIRECTORY", Path(__file__).parents[2] / "build")
 )
 BIN_DIRECTORY = BUILD_DIRECTORY.resolve() / "bin"
-GENERATOR_ADDRESS = "10.0.0.1"
-SERVER_ADDRESS = "10.0.0.2"
-CLIENT_NETWORK = "10.128.0.0/9"
-FIRST_CLIENT_ADDRESS = "10.128.0.1"
 ENDPOINTS = {
     "grandmaster": (GENERATOR_ADDRESS, 1319),
     "relay": (SERVER_ADDRESS, 319),
@@ -30,8 +27,8 @@ ENDPOINTS = {
 }
 SERVER_TABLE = '[server]\nallowed_networks = ["10.0.0.0/8"]\n'
 WARMUP_S = 5
+CLIENT_RATE_HZ = 16
 MAX_CLIENTS = 1_000_000
-NAMESPACE_VARIABLE = "SYNCTREE_CAPACITY_NAMESPACE"
 PTP4L_BUFFER_SIZE = 8 << 20
 
 PTP4L_CONFIG = """[global]
@@ -52,17 +49,6 @@ use_syslog 0
 Result = dict[str, Any]
 
 
-def enter_namespace() -> None:
-    """Restart this program in new user and network namespaces.
-
-    No process in them has CAP_SYS_TIME over the host's clock, or a route to another host.
-    """
-    if NAMESPACE_VARIABLE not in os.environ:
-        os.environ[NAMESPACE_VARIABLE] = "1"
-        command = ["unshare", "--map-root-user", "--net", sys.executable, *sys.argv]
-        os.execvp(command[0], command)
-
-
 @contextmanager
 def start_daemon(command_prefix: list[str], config: Path) -> Iterator[Process]:
     """Start synctreed with a new clock page, and wait until it is locked."""
@@ -74,6 +60,13 @@ def start_daemon(command_prefix: list[str], config: Path) -> Iterator[Process]:
         if subprocess.call(wait_command, stdout=subprocess.DEVNULL) != 0:
             sys.exit(f"the {config.stem} did not lock:\n{log_path.read_text()}")
         yield process
+
+
+def write_sa_file(directory: Path, algorithm: str) -> Path:
+    path = directory / "keys"
+    path.touch(0o600)
+    path.write_text(f"[security_association]\nspp 1\n1 {algorithm} HEX:{secrets.token_hex(16)}\n")
+    return path
 
 
 def format_parent(role: str) -> str:
@@ -197,7 +190,7 @@ class Testbed:
             time.sleep(WARMUP_S)
             cores = measure_cpu_use(server, self.settings.duration_s)
             result: Result = json.loads(generator.communicate()[0])
-        exchange_rate_hz = 16 * result["granted_count"] * result["exchange_ratio"]
+        exchange_rate_hz = CLIENT_RATE_HZ * result["granted_count"] * result["exchange_ratio"]
         return {
             "client_count": client_count,
             **result,
@@ -212,38 +205,15 @@ def create_testbed(settings: Settings) -> Iterator[Testbed]:
     cpus = sorted(os.sched_getaffinity(0), reverse=True)
     if not 0 < settings.core_count < len(cpus):
         sys.exit(f"--cores must be from 1 to {len(cpus) - 1}, got {settings.core_count}")
-    holder_command = ["unshare", "--net", "sh", "-c", "echo; exec cat"]
-    with (
-        tempfile.TemporaryDirectory() as directory,
-        start_process(holder_command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as holder,
-    ):
-        assert holder.stdout is not None
-        holder.stdout.readline()
-        server_namespace = ["nsenter", f"--target={holder.pid}", "--net"]
-        generator_setup = f"""link set lo up
-            link add generator type veth peer name server netns {holder.pid}
-            address add {GENERATOR_ADDRESS}/24 dev generator
-            link set generator address 02:00:00:00:00:01 up
-            route add local {CLIENT_NETWORK} dev lo"""
-        server_setup = f"""address add {SERVER_ADDRESS}/24 dev server
-            link set server address 02:00:00:00:00:02 up
-            route add {CLIENT_NETWORK} via {GENERATOR_ADDRESS}"""
-        ip_command = ["ip", "-batch", "-"]
-        subprocess.run(ip_command, input=generator_setup, text=True, check=True)
-        subprocess.run(server_namespace + ip_command, input=server_setup, text=True, check=True)
-        sa_file = None
-        if settings.key_algorithm:
-            sa_file = Path(directory) / "keys"
-            sa_file.touch(0o600)
-            key_line = f"1 {settings.key_algorithm} HEX:{secrets.token_hex(16)}"
-            sa_file.write_text(f"[security_association]\nspp 1\n{key_line}\n")
+    with tempfile.TemporaryDirectory() as directory, create_network() as server_namespace:
+        algorithm = settings.key_algorithm
         testbed = Testbed(
             settings,
             Path(directory),
             server_namespace,
             cpus[: settings.core_count],
             cpus[settings.core_count :],
-            sa_file,
+            write_sa_file(Path(directory), algorithm) if algorithm else None,
         )
         with testbed.start_grandmaster():
             yield testbed
