@@ -17,6 +17,8 @@ constexpr double kMinFloorSigmaNs = 2;
 constexpr double kBetterFitSigmas = 2.5;
 /// A fitted envelope is worse if its tolerance is this many times above that threshold.
 constexpr double kWorseFitRatio = 4;
+/// A young filter's rate is wrong if it gives an envelope this many times the fitted tolerance.
+constexpr double kWrongRateRatio = 2;
 /// This multiple of an interval's width, as a margin, gives the variance of a uniform distribution.
 constexpr double kUniformMarginFactor = 6;
 
@@ -68,8 +70,14 @@ void EnvelopeTracker::correct_with_fit(const EnvelopeFit& fit, const LinkHistory
   if (!worse) return restart_from(fit, history);
   const EnvelopeFit level = fit_envelopes(get_window(history, fit.start_s),
                                           filter_.compute_trend(fit.trend.time_s), noise_ns_);
-  filter_.move_envelope(level, get_opposite(*worse));
-  restart_delay_model(get_opposite(*worse), level, history);
+  const Direction better = get_opposite(*worse);
+  // The envelope that would be kept was learned with the same wrong rate.
+  if (is_young && level.envelopes[better].get_tolerance_ns() >
+                      kWrongRateRatio * (fit.envelopes[better].get_tolerance_ns() + slack_ns)) {
+    return restart_from(fit, history);
+  }
+  filter_.move_envelope(level, better);
+  restart_delay_model(better, level, history);
 }
 
 void EnvelopeTracker::correct_with_floor(const EnvelopeFit& fit, const PathModel& path) {

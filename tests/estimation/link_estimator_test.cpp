@@ -318,5 +318,18 @@ TEST_F(LinkEstimatorTest, KeepsPrecisionAfterAStepOfDecades) {
   expect_locked();
 }
 
+TEST_F(LinkEstimatorTest, LearnsTheRateFromOneDirectionOfANewLink) {
+  for (int trial_index = 0; trial_index < 300; ++trial_index) {
+    estimator = make_estimator({.max_asymmetry_ns = 100});
+    for (const OscillatorTime end = now + 12s; now < end; now += kPeriod) {
+      downstream_queue = round_to_duration(random.draw_uniform({0, 2e6}));
+      send_downstream(now);
+      const Duration two_switch_delay = draw_delay() + draw_delay() - round_to_duration(floor_ns);
+      estimator.add_upstream_sample(now, read_remote(now + two_switch_delay));
+    }
+    EXPECT_NEAR(compute_map().rate_ppb, kRatePpb, 100) << trial_index;
+  }
+}
+
 }  // namespace
 }  // namespace synctree
