@@ -28,6 +28,12 @@ def test_fault_scenario_keeps_every_promise(name, tmp_path):
     assert not any(report["violations"].values())
 
 
+def test_resumed_relay_does_not_answer_the_requests_of_its_pause(tmp_path):
+    report = simulate_scenario("faults/paused-relay.toml", tmp_path)
+    assert report["max_radio_rate_share"] <= 1.25
+    assert report["max_relay_rate_share"] <= 2
+
+
 def test_storm_relocks_without_starving_grantees(tmp_path):
     # A hundredth of the radios and of each relay's capacity, so that the same relays fill.
     text = (SCENARIO_DIRECTORY / "storm.toml").read_text()
