@@ -46,6 +46,8 @@ struct TimeProperties {
   bool frequency_traceable = false;
   std::uint8_t time_source = 0xA0;
 
+  /// Returns 1 or -1 if a second is inserted or deleted at the end of this UTC day.
+  [[nodiscard]] constexpr int get_leap_s() const { return int{leap61} - int{leap59}; }
   friend bool operator==(const TimeProperties&, const TimeProperties&) = default;
 };
 

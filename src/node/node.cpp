@@ -6,6 +6,7 @@
 #include <tuple>
 #include <utility>
 
+#include "core/leap_second.hpp"
 #include "node/parent_follower.hpp"
 
 namespace synctree {
@@ -75,7 +76,7 @@ class Node::Implementation {
         std::exchange(state_, parents_ ? parents_->decide_state(now, clock_.get_record())
                                        : reference_.decide_state(now, config_));
     state_.target.grandmaster = state_.status.grandmaster.identity;
-    state_.target.time_properties = state_.status.grandmaster.time_properties;
+    update_time_properties(now);
     // Service starts only when readers can see a lock that this process made.
     has_locked_ |= has_published_ && now.oscillator >= clock_.get_record().activation_time &&
                    read_clock(now).state == ClockState::kLocked;
@@ -94,6 +95,18 @@ class Node::Implementation {
     const ClockReading reading = read_clock(now);
     if (server_) update_snapshot(reading);
     report_changes(previous, reading.state);
+  }
+
+  void update_time_properties(Instant now) {
+    TimeProperties& properties = state_.status.grandmaster.time_properties;
+    const ClockRecord& record = clock_.get_record();
+    if (record.has_locked) {
+      properties = leap_second_tracker_.update_properties(
+          properties, record.compute_time(now.oscillator + kActivationDelay));
+    } else {
+      leap_second_tracker_ = {};  // The date is arbitrary.
+    }
+    state_.target.time_properties = properties;
   }
 
   [[nodiscard]] ClockReading read_clock(Instant now) const {
@@ -184,6 +197,7 @@ class Node::Implementation {
   bool is_draining_ = false;
   std::unique_ptr<Server> server_;
   TimeState state_;
+  LeapSecondTracker leap_second_tracker_;
   std::optional<ParentFollower> parents_;
   ReferenceFollower reference_;
   ServiceSnapshot snapshot_;

@@ -6,6 +6,7 @@
 #include <cstdlib>
 #include <memory>
 
+#include "core/leap_second.hpp"
 #include "page/oscillator_check.hpp"
 #include "page/page_mapping.hpp"
 #include "synctree/synctree.h"
@@ -82,6 +83,8 @@ std::uint32_t convert_flags(const TimeProperties& properties) {
 [[gnu::always_inline]] inline synctree_reading convert_sample(const ClockSample& sample,
                                                               const ClockReading& reading) {
   const bool bounded = reading.bound_ns < static_cast<double>(SYNCTREE_UNBOUNDED);
+  const TimeProperties properties =
+      apply_leap_second(sample.record.time_properties, sample.record.base_time, reading.time);
   return {
       .time_ns = reading.time.time_since_epoch().count(),
       .bound_ns = bounded ? static_cast<std::int64_t>(reading.bound_ns) + 1 : SYNCTREE_UNBOUNDED,
@@ -91,8 +94,8 @@ std::uint32_t convert_flags(const TimeProperties& properties) {
       .parent = reading.parent,
       .epoch = sample.record.epoch,
       .state = static_cast<synctree_state>(reading.state),
-      .utc_offset_s = sample.record.time_properties.current_utc_offset,
-      .flags = convert_flags(sample.record.time_properties)};
+      .utc_offset_s = properties.current_utc_offset,
+      .flags = convert_flags(properties)};
 }
 
 [[gnu::noinline]] synctree_result read_steered_clock(const synctree_reader& reader,
