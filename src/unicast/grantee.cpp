@@ -61,6 +61,15 @@ void Grantee::end_announce_period(MonotonicTime now) {
     pause_announce(now);
 }
 
+void Grantee::cancel_abandoned_grants(MonotonicTime now) {
+  const Duration idle_timeout =
+      std::max(delay_resp.get_period() * kIdlePeriodCount, kMinIdleTimeout);
+  if (session || request_time == MonotonicTime::min() || now < request_time + idle_timeout) return;
+  sync.cancel();
+  delay_resp.cancel();
+  request_time = MonotonicTime::min();
+}
+
 bool Grantee::try_acquire_reply(MonotonicTime now) {
   // ptp4l draws each Delay_Req interval at random, and queues compress the intervals further.
   constexpr int kRateTolerance = 2;

@@ -88,6 +88,9 @@ struct Grantee {
   /// Call after each Announce. ptp4l 3.1 requests no grants from a parent that it selects while
   /// UNCALIBRATED, and sends it Delay_Req forever. A pause of Announce ends that state.
   void end_announce_period(MonotonicTime now);
+  /// Cancels Sync and Delay_Resp if a standard client has stopped sending Delay_Req. ptp4l 3.1
+  /// sends no CANCEL when it changes its parent.
+  void cancel_abandoned_grants(MonotonicTime now);
   /// Returns whether the Delay_Resp grant and its rate limit allow another reply.
   [[nodiscard]] bool try_acquire_reply(MonotonicTime now);
   /// Records the newest Delay_Req. Returns false for a repeated or reordered `sequence_id`.

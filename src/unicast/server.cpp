@@ -66,6 +66,7 @@ void Server::handle_delay_req(Instant instant, const IncomingPacket& packet,
   Grantee* grantee = table_.find_grantee(packet.source);
   if (grantee == nullptr || grantee->identity != request.source_port) return;
   grantee->receive_time = now;
+  if (!grantee->session) grantee->request_time = now;
   grantee->has_ungranted_request |= !grantee->session && !grantee->delay_resp.is_valid(now);
   if (!snapshot_.serving || !packet.receive_time) return;
   const Duration request_age = instant.oscillator - *packet.receive_time;
@@ -115,6 +116,7 @@ void Server::handle_timeout(Instant now) {
 
 // The schedule also runs while the server is not serving, so no grant can outlive its timer.
 void Server::send_due_messages(Instant now, Grantee& grantee) {
+  if (snapshot_.status.draining) grantee.cancel_abandoned_grants(now.monotonic);
   if (grantee.receives_sync(now.monotonic) &&
       advance_schedule(grantee.next_sync_time, now.monotonic, grantee.sync.get_period()) &&
       snapshot_.serving) {
