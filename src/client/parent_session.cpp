@@ -56,6 +56,15 @@ void ParentSession::send_request(MonotonicTime now) {
                       token_prefix_ | sequence_id_);
 }
 
+bool ParentSession::try_reconfigure(const ParentConfig& config) {
+  ParentConfig renamed = config_;
+  renamed.name = config.name;
+  renamed.local_priority = config.local_priority;
+  if (renamed != config) return false;
+  config_ = config;
+  return true;
+}
+
 void ParentSession::reset_phase() {
   matcher_ = {};
   if (estimator_) estimator_->reset_phase();

@@ -50,6 +50,8 @@ class ParentSession {
   void send_requests(MonotonicTime now, Duration tick_period, const ServiceDemand& demand);
   /// Sends the Delay_Req that replaces a lost exchange, if it is due.
   void send_replacement(MonotonicTime now);
+  /// Adopts `config` and returns true, unless it invalidates the measurements.
+  bool try_reconfigure(const ParentConfig& config);
   /// Makes the next `send_requests` send a Delay_Req.
   void request_probe() { request_credit_ = 1; }
   /// Discards phase and frequency, because the local oscillator may have jumped.

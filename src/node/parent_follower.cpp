@@ -61,8 +61,9 @@ void ParentFollower::apply_parent_list() {
   std::ranges::stable_sort(parents, {}, &ParentConfig::local_priority);
   SourceList previous = std::exchange(sources_, {});
   for (ParentConfig& parent : parents) {
-    const auto unchanged = std::ranges::find_if(
-        previous, [&](const auto& source) { return source->get_session().get_config() == parent; });
+    const auto unchanged = std::ranges::find_if(previous, [&](const auto& source) {
+      return source->get_session().try_reconfigure(parent);
+    });
     if (unchanged != previous.end()) {
       sources_.push_back(std::move(*unchanged));
       previous.erase(unchanged);
