@@ -3,10 +3,12 @@
 
 #include <CLI/CLI.hpp>
 #include <cmath>
+#include <cstdio>
 #include <cstdlib>
 #include <iostream>
+#include <system_error>
 
-#include "toml_reader/toml_reader.hpp"
+#include "toml_reader/input_file.hpp"
 
 namespace synctree {
 
@@ -32,6 +34,9 @@ inline int run_command_line(CLI::App& app, int argument_count, char** arguments)
   constexpr int kInputErrorStatus = 2;
   try {
     app.parse(argument_count, arguments);
+    if (std::fflush(stdout) != 0) {
+      throw std::system_error(errno, std::generic_category(), "cannot write to standard output");
+    }
     return EXIT_SUCCESS;
   } catch (const CLI::ParseError& error) {
     return app.exit(error) == 0 ? EXIT_SUCCESS : kInputErrorStatus;

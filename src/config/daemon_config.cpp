@@ -11,6 +11,7 @@
 #include "core/text_format.hpp"
 #include "linux/socket_address.hpp"
 #include "synctree/synctree.h"
+#include "toml_reader/toml_reader.hpp"
 
 namespace synctree {
 namespace {
@@ -97,17 +98,20 @@ ParentConfig read_parent(const TomlTable& table) {
   return parent;
 }
 
-bool is_unicast(const IpAddress& address) {
+bool is_unspecified(const IpAddress& address) {
+  return address == IpAddress{} || address == kIpv4AnyAddress;
+}
+
+bool is_multicast(const IpAddress& address) {
   constexpr std::uint8_t kIpv4MulticastPrefix = 0xE;
   constexpr std::uint8_t kIpv6MulticastOctet = 0xFF;
   return get_address_family(address) == AF_INET
-             ? address != kIpv4AnyAddress &&
-                   address[kIpv4MappedPrefix.size()] >> 4 != kIpv4MulticastPrefix
-             : address != IpAddress{} && address[0] != kIpv6MulticastOctet;
+             ? address[kIpv4MappedPrefix.size()] >> 4 == kIpv4MulticastPrefix
+             : address[0] == kIpv6MulticastOctet;
 }
 
 void check_reachable(const TomlTable& table, const Endpoint& parent, const Endpoint& local) {
-  if (!is_unicast(parent.address)) {
+  if (is_unspecified(parent.address) || is_multicast(parent.address)) {
     table.throw_error("address",
                       "must be a unicast address, got " + format_address(parent.address));
   }
@@ -193,9 +197,8 @@ void read_server(const TomlTable& table, DaemonConfig& config) {
   }
   runtime.max_cpu_percent = table.get_integer("max_cpu_percent", runtime.max_cpu_percent, {1, 100});
   runtime.raw_frames = table.get_boolean("raw_frames", false);
-  const IpAddress& address = runtime.bind_endpoint.address;
-  const bool is_wildcard = address == IpAddress{} || address == parse_address("0.0.0.0");
-  if (runtime.raw_frames && (runtime.interface_name.empty() || is_wildcard)) {
+  if (runtime.raw_frames &&
+      (runtime.interface_name.empty() || is_unspecified(runtime.bind_endpoint.address))) {
     table.throw_error("raw_frames", "requires network.interface and a specific network.address");
   }
   if (const auto interval_ms = table.find_number("poll_interval_ms", {0.1, 50})) {
@@ -308,6 +311,7 @@ DaemonConfig parse_config(std::string_view text, const std::string& path) {
   read_network(root.get_table("network"), config);
   config.node.oscillator = read_oscillator(root.get_table("oscillator"), {});
   const auto identity = root.find_value("clock_identity");
+  config.has_derived_identity = !identity;
   config.node.port.identity = identity ? to_identity(*identity) : derive_identity(config.runtime);
   config.node.port.authentication = read_authentication(root, path);
 
@@ -332,38 +336,6 @@ std::string load_control_socket_path(const std::string& config_path) {
   const auto document = TomlDocument::load_file(config_path, kMaxFileSize);
   return read_path(document.get_root().get_table("paths"), "control_socket",
                    kDefaultControlSocketPath, std::filesystem::path(config_path).parent_path());
-}
-
-std::optional<std::string_view> find_restart_only_change(const DaemonConfig& current,
-                                                         const DaemonConfig& next) {
-  const std::initializer_list<std::pair<std::string_view, bool>> comparisons{
-      {"role", current.node.role == next.node.role},
-      {"domain", current.node.port.domain == next.node.port.domain},
-      {"minor_version", current.node.port.minor_version == next.node.port.minor_version},
-      {"[oscillator]", current.node.oscillator == next.node.oscillator},
-      {"server.worker_count", current.runtime.worker_count == next.runtime.worker_count},
-      {"server.max_cpu_percent", current.runtime.max_cpu_percent == next.runtime.max_cpu_percent},
-      {"server.raw_frames", current.runtime.raw_frames == next.runtime.raw_frames},
-      {"server.poll_interval_ms", current.runtime.poll_interval == next.runtime.poll_interval},
-      {"paths.clock_page", current.runtime.page_path == next.runtime.page_path},
-      {"paths.control_socket", current.control_socket_path == next.control_socket_path},
-      {"paths.management_socket", current.management_socket_path == next.management_socket_path},
-      {"paths.state_file", current.state_file_path == next.state_file_path},
-      {"output.chrony_socket", current.chrony_socket_path == next.chrony_socket_path},
-      {"output.steer_phc", current.runtime.steer_phc == next.runtime.steer_phc},
-      {"output.phc_resolution_ppb",
-       current.runtime.phc_resolution_ppb == next.runtime.phc_resolution_ppb},
-      {"[network]", current.runtime == next.runtime &&
-                        current.node.max_timestamp_error_ns == next.node.max_timestamp_error_ns},
-      {"clock_identity", current.node.port.identity == next.node.port.identity},
-      {"reference.source", current.reference.source == next.reference.source},
-      {"reference.utc_offset_s", current.reference.utc_offset_s == next.reference.utc_offset_s},
-      {"[metrics]", current.metrics_endpoint == next.metrics_endpoint},
-  };
-  for (const auto& [key, is_equal] : comparisons) {
-    if (!is_equal) return key;
-  }
-  return std::nullopt;
 }
 
 }  // namespace synctree

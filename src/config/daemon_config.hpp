@@ -7,7 +7,7 @@
 
 #include "linux/runtime_config.hpp"
 #include "node/node_config.hpp"
-#include "toml_reader/toml_reader.hpp"
+#include "toml_reader/input_file.hpp"
 
 namespace synctree {
 
@@ -21,8 +21,6 @@ enum class ReferenceSource : std::uint8_t { kLease, kKernel, kSystemClock };
 struct ReferenceConfig {
   ReferenceSource source = ReferenceSource::kLease;
   std::int16_t utc_offset_s = 37;
-
-  friend bool operator==(const ReferenceConfig&, const ReferenceConfig&) = default;
 };
 
 struct DaemonConfig {
@@ -34,6 +32,7 @@ struct DaemonConfig {
   std::string state_file_path;         ///< Empty for none.
   std::string chrony_socket_path;      ///< Empty for none.
   std::optional<Endpoint> metrics_endpoint;
+  bool has_derived_identity = false;
 };
 
 /// Throws `InputError` with the file, line and key.
@@ -42,9 +41,5 @@ struct DaemonConfig {
 [[nodiscard]] DaemonConfig parse_config(std::string_view text, const std::string& path);
 /// Reads only that key, so it needs neither a valid configuration nor access to the key file.
 [[nodiscard]] std::string load_control_socket_path(const std::string& config_path);
-
-/// Returns a key or table that differs and that a running daemon cannot change.
-[[nodiscard]] std::optional<std::string_view> find_restart_only_change(const DaemonConfig& current,
-                                                                       const DaemonConfig& next);
 
 }  // namespace synctree

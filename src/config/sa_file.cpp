@@ -11,7 +11,7 @@
 #include <sstream>
 #include <string>
 
-#include "toml_reader/toml_reader.hpp"
+#include "toml_reader/input_file.hpp"
 
 namespace synctree {
 namespace {

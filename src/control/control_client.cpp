@@ -6,7 +6,7 @@
 #include <nlohmann/json.hpp>
 
 #include "control/unix_socket.hpp"
-#include "toml_reader/toml_reader.hpp"
+#include "toml_reader/input_file.hpp"
 
 namespace synctree {
 namespace {

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <functional>
 #include <nlohmann/json.hpp>
 #include <thread>
@@ -12,13 +13,15 @@
 namespace synctree {
 namespace {
 
-constexpr Duration kReplyTimeout = 5s;
+// A short --timeout-s also limits the wait for a paused daemon.
+constexpr Duration kMinReplyTimeout = 1s;
+constexpr Duration kMaxReplyTimeout = 5s;
 constexpr Duration kPollInterval = 100ms;
 
 ControlClient create_client(const CommandOptions& options) {
   return {
       options.config_path ? load_control_socket_path(*options.config_path) : options.socket_path,
-      kReplyTimeout};
+      std::clamp(round_to_duration(options.timeout_s * 1e9), kMinReplyTimeout, kMaxReplyTimeout)};
 }
 
 void print_result(const CommandOptions& options, const Json& result,
@@ -77,7 +80,11 @@ void drain_clients(const CommandOptions& options) {
   const ControlClient client = create_client(options);
   client.send_request("drain");
   poll_until_success(options.timeout_s, [&]() -> std::optional<std::string> {
-    const std::uint32_t client_count = client.send_request("status").at("active_client_count");
+    const Json status = client.send_request("status");
+    if (status.at("draining") == false) {
+      throw std::runtime_error("the drain was ended by `synctreectl undrain` or a restart");
+    }
+    const std::uint32_t client_count = status.at("active_client_count");
     if (client_count == 0) return std::nullopt;
     return fmt::format(
         "{} active client(s) have not moved to another parent. They are still served, and the "

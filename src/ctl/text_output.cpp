@@ -3,8 +3,12 @@
 #include <fmt/chrono.h>
 #include <fmt/format.h>
 
+#include <algorithm>
+#include <cctype>
 #include <nlohmann/json.hpp>
 #include <vector>
+
+#include "core/time.hpp"
 
 namespace synctree {
 namespace {
@@ -34,7 +38,9 @@ std::string format_member(const Json& object, const char* key, int precision = 0
   if (value.is_null()) return "-";
   if (value.is_boolean()) return value.get<bool>() ? "yes" : "no";
   if (value.is_number()) return fmt::format("{:.{}f}", value.get<double>(), precision);
-  return value;
+  const auto& text = value.get_ref<const std::string&>();
+  const auto is_control = [](unsigned char character) { return std::iscntrl(character) != 0; };
+  return std::ranges::any_of(text, is_control) ? fmt::format("{:?}", text) : text;
 }
 
 std::string format_time(Duration time) {

@@ -3,7 +3,7 @@
 
 #include <string>
 
-#include "control/control_client.hpp"
+#include "output/json.hpp"
 
 namespace synctree {
 

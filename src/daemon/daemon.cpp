@@ -5,6 +5,7 @@
 #include <csignal>
 #include <nlohmann/json.hpp>
 
+#include "config/config_reload.hpp"
 #include "control/reference_client.hpp"
 #include "core/text_format.hpp"
 #include "daemon/event_log.hpp"
@@ -59,6 +60,9 @@ Daemon::Daemon(std::string config_path)
   if (config_.runtime.steer_phc) {
     steered_page_ = map_clock_page(config_.runtime.page_path.c_str());
     if (!steered_page_) throw fmt::system_error(errno, "cannot map the clock page for reading");
+  }
+  if (!config_.runtime.interface_name.empty()) {
+    interface_monitor_.emplace(loop_, config_.runtime.interface_name);
   }
   if (!config_.management_socket_path.empty()) {
     management_socket_.emplace(loop_, config_.management_socket_path, runtime_, config_.node);
@@ -148,10 +152,7 @@ Json Daemon::get_status() const {
 
 void Daemon::reload_config() {
   try {
-    DaemonConfig next = load_config(config_path_);
-    if (const auto key = find_restart_only_change(config_, next)) {
-      throw InputError(fmt::format("{}: a change of {} requires a restart", config_path_, *key));
-    }
+    DaemonConfig next = prepare_reload(config_, load_config(config_path_), config_path_);
     runtime_.reconfigure(next.node);
     config_ = std::move(next);
   } catch (const InputError& error) {
@@ -168,6 +169,7 @@ void Daemon::reset_clock() {
 
 void Daemon::set_draining(bool draining) {
   if (config_.node.role == Role::kRadio) throw ControlError("a radio has no clients to drain");
+  if (runtime_.get_status().draining == draining) return;
   runtime_.call_node([=](Node& node, Instant /*now*/) { node.set_draining(draining); });
   log_event(LogLevel::kInfo, draining ? "drain_started" : "drain_ended", Json::object());
 }

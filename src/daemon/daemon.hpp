@@ -5,15 +5,16 @@
 #include <string>
 
 #include "config/daemon_config.hpp"
-#include "control/control_client.hpp"
 #include "daemon/chrony_output.hpp"
 #include "daemon/control_server.hpp"
+#include "daemon/interface_monitor.hpp"
 #include "daemon/management_socket.hpp"
 #include "daemon/metrics_exporter.hpp"
 #include "daemon/reference_monitor.hpp"
 #include "daemon/signal_watcher.hpp"
 #include "daemon/state_saver.hpp"
 #include "linux/node_runtime.hpp"
+#include "output/json.hpp"
 #include "page/page_mapping.hpp"
 
 namespace synctree {
@@ -45,6 +46,7 @@ class Daemon {
   SignalWatcher signal_watcher_;
   NodeRuntime runtime_;
   PageMapping steered_page_;  ///< Null unless the PHC is steered.
+  std::optional<InterfaceMonitor> interface_monitor_;
   std::optional<ReferenceMonitor> reference_monitor_;
   std::optional<ManagementSocket> management_socket_;
   std::optional<StateSaver> state_saver_;

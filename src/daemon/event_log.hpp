@@ -3,8 +3,8 @@
 
 #include <string_view>
 
-#include "control/control_client.hpp"
 #include "node/node_status.hpp"
+#include "output/json.hpp"
 
 namespace synctree {
 

@@ -1,6 +1,5 @@
 #include "daemon/status_json.hpp"
 
-#include <algorithm>
 #include <cmath>
 #include <nlohmann/json.hpp>
 
@@ -66,8 +65,7 @@ Json encode_counters(const NodeStatus& status, const RuntimeCounters& runtime) {
 Json encode_status(const NodeStatus& status, const RuntimeCounters& counters) {
   Json sources = Json::array();
   for (const ParentStatus& parent : status.parents) sources.push_back(encode_source(parent));
-  const auto parent = std::find_if(status.parents.begin(), status.parents.end(),
-                                   [](const ParentStatus& source) { return source.active; });
+  const ParentStatus* parent = status.find_active_parent();
   const bool has_reason = status.reason != SourceCondition::kUsable;
   const TimeProperties& properties = status.grandmaster.time_properties;
   return {{"role", to_string(status.role)},
@@ -78,13 +76,13 @@ Json encode_status(const NodeStatus& status, const RuntimeCounters& counters) {
           {"time_ns", status.clock.time.time_since_epoch().count()},
           {"bound_ns", encode_number(std::ceil(status.clock.bound_ns))},
           {"frequency_ppb", status.clock.frequency_ppb},
-          {"parent", parent != status.parents.end() ? Json(parent->name) : Json()},
+          {"parent", parent != nullptr ? Json(parent->name) : Json()},
           {"grandmaster", encode_identity(status.clock.grandmaster)},
           {"clock_class", status.grandmaster.quality.clock_class},
           {"steps_removed", status.grandmaster.steps_removed},
           {"utc_offset_s", properties.current_utc_offset},
           {"utc_offset_valid", properties.current_utc_offset_valid},
-          {"leap_s", int{properties.leap61} - int{properties.leap59}},
+          {"leap_s", properties.get_leap_s()},
           {"disputed", status.disputed},
           {"serving", status.serving},
           {"draining", status.draining},

@@ -17,11 +17,6 @@ constexpr std::int32_t kUnknownPhaseChangeRate = INT32_MAX;
 /// A TimeInterval holds nanoseconds times 2^16, up to about 39 hours.
 constexpr double kMaxTimeIntervalNs = 1.4e14;
 
-const ParentStatus* find_active_parent(const NodeStatus& status) {
-  const auto parent = std::ranges::find_if(status.parents, &ParentStatus::active);
-  return parent == status.parents.end() ? nullptr : &*parent;
-}
-
 /// Returns offsetFromMaster, which is positive when this node is ahead.
 double get_offset_ns(const ParentStatus* parent) {
   return parent != nullptr ? -parent->offset_ns.value_or(0) : 0;
@@ -43,7 +38,7 @@ PortState get_port_state(const NodeConfig& config, const NodeStatus& status) {
     return status.serving ? PortState::kServer : PortState::kListening;
   }
   if (status.clock.state == ClockState::kLocked) return PortState::kClient;
-  return find_active_parent(status) != nullptr ? PortState::kUncalibrated : PortState::kListening;
+  return status.find_active_parent() != nullptr ? PortState::kUncalibrated : PortState::kListening;
 }
 
 void write_time_interval(ByteWriter& writer, double interval_ns) {
@@ -61,14 +56,14 @@ void write_default_data_set(ByteWriter& writer, const NodeConfig& config,
 }
 
 void write_current_data_set(ByteWriter& writer, const NodeStatus& status) {
-  const ParentStatus* parent = find_active_parent(status);
+  const ParentStatus* parent = status.find_active_parent();
   writer.write<std::uint16_t>(parent != nullptr ? status.grandmaster.steps_removed : 0);
   write_time_interval(writer, get_offset_ns(parent));
   write_time_interval(writer, parent != nullptr ? parent->round_trip_floor_ns.value_or(0) / 2 : 0);
 }
 
 void write_parent_data_set(ByteWriter& writer, const NodeConfig& config, const NodeStatus& status) {
-  const ParentStatus* parent = find_active_parent(status);
+  const ParentStatus* parent = status.find_active_parent();
   layout::write_port_identity(
       writer, parent != nullptr ? parent->identity : PortIdentity{config.port.identity, 0});
   writer.write<std::uint16_t>(0);  // parentStats: the next two fields are not computed.
@@ -99,7 +94,7 @@ void write_port_data_set(ByteWriter& writer, const NodeConfig& config, const Nod
 }
 
 void write_time_status(ByteWriter& writer, const NodeConfig& config, const NodeStatus& status) {
-  const ParentStatus* parent = find_active_parent(status);
+  const ParentStatus* parent = status.find_active_parent();
   writer.write<std::int64_t>(std::llrint(get_offset_ns(parent)));
   writer.write<std::int64_t>(parent != nullptr ? status.clock.time.time_since_epoch().count() : 0);
   constexpr std::array<std::uint8_t, 22> kUnusedIeee8021AsFields{};

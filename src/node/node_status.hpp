@@ -1,6 +1,7 @@
 // What a node reports to operators.
 #pragma once
 
+#include <algorithm>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -44,6 +45,11 @@ struct NodeStatus {
   PortCounters port;
   ServerCounters server;
   std::vector<ParentStatus> parents;
+
+  [[nodiscard]] const ParentStatus* find_active_parent() const {
+    const auto parent = std::ranges::find_if(parents, &ParentStatus::active);
+    return parent == parents.end() ? nullptr : &*parent;
+  }
 };
 
 enum class NodeEventType : std::uint8_t {

@@ -13,8 +13,7 @@ struct ConditionText {
 
 constexpr std::array<ConditionText, static_cast<std::size_t>(SourceCondition::kUsable) + 1> kTexts{{
     {"no_response", "no parent answers"},
-    {"denied",
-     "the parent denies the grant: it is full, not locked, or does not serve this address"},
+    {"denied", "the parent denies the grant: it is full, draining or has not locked yet"},
     {"undeclared_third_party",
      "the third-party parent needs max_error_ns and, if it is a relay, no_synctree_ancestor"},
     {"reference_lost", "the grandmaster is not on its reference"},

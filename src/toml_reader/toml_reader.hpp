@@ -9,23 +9,14 @@
 #include <limits>
 #include <memory>
 #include <optional>
-#include <stdexcept>
 #include <string>
 #include <string_view>
 #include <utility>
 #include <vector>
 
+#include "toml_reader/input_file.hpp"
+
 namespace synctree {
-
-/// An error in a user's input. Programs print the message and exit with status 2.
-class InputError : public std::runtime_error {
- public:
-  using std::runtime_error::runtime_error;
-};
-
-/// Returns the contents of the file at `path`. Throws `InputError` if it is unreadable or larger
-/// than `max_size` bytes.
-[[nodiscard]] std::string read_input_file(const std::string& path, std::size_t max_size);
 
 /// Inclusive limits on a number.
 struct NumberRange {

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "config/config_reload.hpp"
 #include "core/text_format.hpp"
 
 namespace synctree {
@@ -100,12 +101,15 @@ TEST(DaemonConfig, ErrorsNameTheLineAndKey) {
 }
 
 TEST(DaemonConfig, NamesTheChangeThatNeedsARestart) {
-  const auto find_change = [](const std::string& line) {
-    return find_restart_only_change(parse_text(kRadio), parse_text(kRadio + line));
+  const auto reload_with = [](const std::string& line) {
+    return prepare_reload(parse_text(kRadio), parse_text(kRadio + line), "a.toml");
   };
-  EXPECT_EQ(find_change("phase_budget_ns = 1500"), std::nullopt);
-  EXPECT_EQ(find_change("network.port = 321"), "[network]");
-  EXPECT_EQ(find_change("oscillator.max_wander_ppb = 1"), "[oscillator]");
+  EXPECT_EQ(reload_with("phase_budget_ns = 1500").node.phase_budget_ns, 1500);
+  for (const std::string key : {"domain", "network.port", "oscillator.max_wander_ppb"}) {
+    EXPECT_THAT(
+        [&] { reload_with(key + " = 1"); },
+        testing::ThrowsMessage<InputError>("a.toml: a change of " + key + " requires a restart"));
+  }
 }
 
 }  // namespace

@@ -1,6 +1,6 @@
 // Fuzzes the sa_file parser. OpenSSL must accept every key that the parser accepts.
 #include "config/sa_file.hpp"
-#include "toml_reader/toml_reader.hpp"
+#include "toml_reader/input_file.hpp"
 #include "wire/message_signer.hpp"
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {

@@ -2,7 +2,7 @@
 
 #include <gmock/gmock.h>
 
-#include "toml_reader/toml_reader.hpp"
+#include "toml_reader/input_file.hpp"
 
 namespace synctree {
 namespace {
