@@ -6,6 +6,7 @@ from pathlib import Path
 import pytest
 
 from harness import BUILD_DIRECTORY, SOURCE_DIRECTORY, Network
+from veth_host import VethHost
 
 
 @pytest.fixture(scope="session")
@@ -37,3 +38,15 @@ def grandmaster(network):
 def radio(network, grandmaster):
     """A client of `grandmaster`, not yet started."""
     return network.add_daemon("radio", "radio", [grandmaster])
+
+
+@pytest.fixture(params=["UDPv4", "UDPv6"])
+def hosts(request, network):
+    """Two network namespaces that a veth pair connects."""
+    subnet = "192.0.2." if request.param == "UDPv4" else "2001:db8::"
+    pid, prefix = network.create_namespace("unshare", "--map-root-user")
+    server = VethHost(pid, prefix, "server0", subnet + "1", request.param)
+    pid, prefix = network.create_namespace(*prefix, "unshare")
+    client = VethHost(pid, prefix, "client0", subnet + "2", request.param)
+    server.connect_to(client)
+    return server, client

@@ -16,7 +16,8 @@ SYNCTREED = BUILD_DIRECTORY / "bin/synctreed"
 SYNCTREECTL = BUILD_DIRECTORY / "bin/synctreectl"
 SYNCTREE_LAB = BUILD_DIRECTORY / "bin/synctree-lab"
 
-EVENT_PORT = 10319
+EVENT_PORT, GENERAL_PORT = 10319, 10320
+UTC_OFFSET_S = 37
 # Software timestamps on a loaded host cannot prove the default budget of 5 us.
 PHASE_BUDGET_NS = 1_000_000
 
@@ -77,7 +78,7 @@ class Daemon:
         self.process: subprocess.Popen[bytes] | None = None
         self.config: dict[str, Any] = {
             "role": role,
-            "phase_budget_ns": PHASE_BUDGET_NS,
+            "phase_budget_ns": parents[0].config["phase_budget_ns"] if parents else PHASE_BUDGET_NS,
             "network": {"address": self.address, "port": EVENT_PORT},
             "paths": {"clock_page": "clock", "control_socket": "control.sock"},
         }
@@ -130,6 +131,20 @@ class Daemon:
     def get_status(self) -> dict[str, Any]:
         return self.query_json("status")
 
+    def get_counter(self, name: str) -> int:
+        return self.get_status()["counters"][name]
+
+    def wait_for_counter(self, name: str, min_count: int) -> None:
+        wait_until(lambda: self.get_counter(name) >= min_count, f"{name} reaches {min_count}")
+
+    def wait_for_exchanges(self, exchange_count: int = 8) -> None:
+        """Waits for `exchange_count` more exchanges with the active parent."""
+        self.wait_for_counter("exchange_count", self.get_counter("exchange_count") + exchange_count)
+
+    def reload_config(self) -> None:
+        self.write_config()
+        self.run_ctl("reload")
+
     def wait_for_status(self, **expected: object) -> dict[str, Any]:
         """Returns the first status that has the `expected` members."""
         status: dict[str, Any] = {}
@@ -177,6 +192,13 @@ class Network:
         wait_until(lambda: Path(f"/proc/{pid}/comm").read_text() == "sleep\n", "unshare finishes")
         assert os.readlink(f"/proc/{pid}/ns/user") != os.readlink("/proc/self/ns/user")
         return pid, ["nsenter", f"--target={pid}", "--user", "--net", "--preserve-credentials"]
+
+    def create_loopback_namespace(self) -> list[str]:
+        """Returns a command prefix that enters a network namespace with only loopback."""
+        _, prefix = self.create_namespace("unshare", "--map-root-user")
+        # Without this limit, loopback passes a segmented send to a capture as one datagram.
+        run_command(*prefix, "ip", "link", "set", "lo", "up", "gso_max_segs", "1")
+        return prefix
 
     def close(self) -> None:
         """Kills every process, and prints the logs and statuses for a failure report."""

@@ -3,10 +3,16 @@
 import http.client
 import socket
 import struct
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
-from harness import EVENT_PORT, Daemon, allocate_address
-from ptp_messages import ANNOUNCE, encode_grant_request, get_message_type
+from harness import GENERAL_PORT, Daemon, allocate_address
+from ptp_messages import (
+    ANNOUNCE,
+    LEAP61_FLAG,
+    UTC_OFFSET_VALID_FLAG,
+    encode_grant_request,
+    get_message_type,
+)
 
 METRICS_PORT = 19319
 
@@ -39,18 +45,30 @@ class Announce:
     utc_offset_s: int
     utc_offset_valid: bool
     leap61: bool
+    payload: bytes = field(default=b"", compare=False)
+
+
+def send_grant_request(server: Daemon, address: str, message_type: int) -> socket.socket:
+    """Requests 1,000 s as a standard client at `address`. Returns its general socket."""
+    client = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
+    client.settimeout(10)
+    client.bind((address, GENERAL_PORT))
+    client.sendto(encode_grant_request(address, message_type, 1000), (server.address, GENERAL_PORT))
+    return client
 
 
 def request_announce(server: Daemon) -> Announce | None:
     """Negotiates as a new standard client. Returns None if the server denies the grant."""
-    address = allocate_address()
-    with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as client:
-        client.settimeout(10)
-        client.bind((address, EVENT_PORT + 1))
-        client.sendto(encode_grant_request(address, ANNOUNCE, 60), (server.address, EVENT_PORT + 1))
+    with send_grant_request(server, allocate_address(), ANNOUNCE) as client:
         while get_message_type(message := client.recv(1500)) != ANNOUNCE:
             (granted_duration_s,) = struct.unpack_from("!I", message, 50)
             if granted_duration_s == 0:
                 return None
     flags, utc_offset_s, clock_class = struct.unpack_from("!7xB36xh2xB", message)
-    return Announce(clock_class, utc_offset_s, bool(flags & 0x04), bool(flags & 0x01))
+    return Announce(
+        clock_class,
+        utc_offset_s,
+        bool(flags & UTC_OFFSET_VALID_FLAG),
+        bool(flags & LEAP61_FLAG),
+        message,
+    )

@@ -4,9 +4,9 @@ import ctypes
 import time
 from pathlib import Path
 
-from harness import BUILD_DIRECTORY, Daemon, wait_until
+from harness import BUILD_DIRECTORY, UTC_OFFSET_S, Daemon, wait_until
 
-UTC_OFFSET_S = 37
+READING_UTC_OFFSET_VALID_FLAG = 0x1
 STATE_NAMES = ("free-running", "locked", "holdover")
 
 
@@ -40,19 +40,19 @@ def read_page(page_path: Path) -> Reading | None:
     return reading if result == 0 else None
 
 
-def try_read_checked_page(daemon: Daemon) -> Reading | None:
-    """Reads the page and checks its bound. The system clock is true time."""
+def try_read_checked_page(daemon: Daemon, shift_s: int = 0) -> Reading | None:
+    """Reads the page and checks its bound. True time is the system clock + `shift_s`."""
     earliest_ns = time.time_ns()
     reading = read_page(daemon.page_path)
     latest_ns = time.time_ns()
     if reading is not None:
-        utc_ns = reading.time_ns - UTC_OFFSET_S * 10**9
+        utc_ns = reading.time_ns - (UTC_OFFSET_S + shift_s) * 10**9
         assert earliest_ns - reading.bound_ns <= utc_ns <= latest_ns + reading.bound_ns
     return reading
 
 
-def read_checked_page(daemon: Daemon) -> Reading:
+def read_checked_page(daemon: Daemon, shift_s: int = 0) -> Reading:
     """Retries, because a read fails while the daemon is preempted inside an update."""
-    reading = wait_until(lambda: try_read_checked_page(daemon), "the page is available")
+    reading = wait_until(lambda: try_read_checked_page(daemon, shift_s), "the page is available")
     assert reading is not None
     return reading

@@ -3,11 +3,13 @@
 import asyncio
 import struct
 import threading
-from typing import Any, Mapping
+from typing import Any, Callable, Mapping
 
-from harness import EVENT_PORT, Daemon, allocate_address
+from harness import EVENT_PORT, GENERAL_PORT, Daemon, allocate_address
 from ptp_messages import DELAY_REQ, FOLLOW_UP, SYNC, get_message_type
 
+# The device forwards in Python, which adds up to milliseconds to the round trip.
+DEVICE_PHASE_BUDGET_NS = 5_000_000
 FLAGS_OFFSET, TWO_STEP_FLAG, CORRECTION_OFFSET = 6, 0x02, 8
 SEQUENCE_ID, TIMESTAMP = slice(30, 32), slice(34, 44)
 EXTENSION_TLV_PREFIX = bytes.fromhex("025354 01 00")
@@ -18,11 +20,17 @@ def add_correction(message: bytearray, correction_ns: int) -> None:
     struct.pack_into("!q", message, CORRECTION_OFFSET, scaled_ns + (correction_ns << 16))
 
 
+def hide_extension(message: bytearray) -> bytearray:
+    """Makes each end treat the other as a third party."""
+    return message.replace(EXTENSION_TLV_PREFIX, bytes(5))
+
+
 class PathDevice(asyncio.DatagramProtocol):
     """Replaces `parent` in the configuration of `client`.
 
     `delays_ns` and `corrections_ns` map a message type to its residence time, and to the value
-    that is added to its correctionField.
+    that is added to its correctionField. `message_filter` returns each message, edited or not, or
+    None to drop it.
     """
 
     def __init__(
@@ -31,19 +39,24 @@ class PathDevice(asyncio.DatagramProtocol):
         client: Daemon,
         delays_ns: Mapping[int, int] = {},
         corrections_ns: Mapping[int, int] = {},
+        message_filter: Callable[[bytearray], bytearray | None] = bytearray,
     ) -> None:
+        self.message_filter = message_filter
+        self.forwarded_messages: list[tuple[str, bytes]] = []
         self.delays_ns, self.corrections_ns = delays_ns, corrections_ns
         self.destinations = {parent.address: client.address, client.address: parent.address}
         self.address = client.config["parent"][0]["address"] = allocate_address()
+        client.config["phase_budget_ns"] = DEVICE_PHASE_BUDGET_NS
         self.loop = asyncio.new_event_loop()
         self.thread = threading.Thread(target=self.loop.run_forever)
         self.transports: dict[int, asyncio.DatagramTransport] = {}
 
-    def __enter__(self) -> None:
-        for port in (EVENT_PORT, EVENT_PORT + 1):
+    def __enter__(self) -> "PathDevice":
+        for port in (EVENT_PORT, GENERAL_PORT):
             endpoint = self.loop.create_datagram_endpoint(lambda: self, (self.address, port))
             self.transports[port], _ = self.loop.run_until_complete(endpoint)
         self.thread.start()
+        return self
 
     def __exit__(self, *_: object) -> None:
         for transport in self.transports.values():
@@ -52,8 +65,15 @@ class PathDevice(asyncio.DatagramProtocol):
         self.thread.join()
         self.loop.close()
 
+    def get_forwarded_messages(self, receiver: Daemon) -> list[bytes]:
+        return [data for address, data in self.forwarded_messages if address == receiver.address]
+
+    def inject_message(self, message: bytes, receiver: Daemon) -> None:
+        self.loop.call_soon_threadsafe(self.send_message, message, receiver.address)
+
     def datagram_received(self, data: bytes, source: tuple[Any, ...]) -> None:
-        self.handle_message(bytearray(data), self.destinations[source[0]])
+        if message := self.message_filter(bytearray(data)):
+            self.handle_message(message, self.destinations[source[0]])
 
     def handle_message(self, message: bytearray, destination: str) -> None:
         message_type = get_message_type(message)
@@ -62,8 +82,9 @@ class PathDevice(asyncio.DatagramProtocol):
         self.loop.call_later(delay_s, self.send_message, message, destination)
 
     def send_message(self, message: bytearray, destination: str) -> None:
-        port = EVENT_PORT if get_message_type(message) in (SYNC, DELAY_REQ) else EVENT_PORT + 1
+        port = EVENT_PORT if get_message_type(message) in (SYNC, DELAY_REQ) else GENERAL_PORT
         self.transports[port].sendto(message, (destination, port))
+        self.forwarded_messages.append((destination, bytes(message)))
 
 
 class OneStepConverter(PathDevice):
@@ -75,7 +96,7 @@ class OneStepConverter(PathDevice):
         if get_message_type(message) == SYNC:
             self.sync = message
         elif get_message_type(message) != FOLLOW_UP:
-            self.send_message(message.replace(EXTENSION_TLV_PREFIX, bytes(5)), destination)
+            self.send_message(hide_extension(message), destination)
         elif self.sync[SEQUENCE_ID] == message[SEQUENCE_ID]:
             self.sync[FLAGS_OFFSET] &= ~TWO_STEP_FLAG
             self.sync[TIMESTAMP] = message[TIMESTAMP]

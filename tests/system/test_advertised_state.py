@@ -6,15 +6,9 @@ import time
 
 import pytest
 
-from harness import PHASE_BUDGET_NS, wait_until
+from harness import PHASE_BUDGET_NS, UTC_OFFSET_S, wait_until
 from monitoring import Announce, enable_metrics, fetch_metrics, request_announce
-from page_reader import (
-    STATE_NAMES,
-    UTC_OFFSET_S,
-    read_checked_page,
-    read_page,
-    try_read_checked_page,
-)
+from page_reader import STATE_NAMES, read_checked_page, read_page, try_read_checked_page
 
 
 def renew_reference(grandmaster, *options, duration_s=3600):

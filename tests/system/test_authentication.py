@@ -4,17 +4,10 @@ import signal
 
 import pytest
 
-from harness import SYNCTREECTL, run_command, wait_until
+from harness import SYNCTREECTL, run_command
 from keys import configure_keys
-
-
-def get_counter(daemon, name):
-    return daemon.get_status()["counters"][name]
-
-
-def wait_for_exchanges(daemon):
-    expected_count = get_counter(daemon, "exchange_count") + 8
-    wait_until(lambda: get_counter(daemon, "exchange_count") >= expected_count, "8 more exchanges")
+from page_reader import read_checked_page
+from path_device import PathDevice
 
 
 @pytest.fixture
@@ -34,10 +27,10 @@ def test_key_rotation_keeps_the_lock(tree):
     for key_ids, active_key_id in [([1, 2], 1), ([1, 2], 2), ([2], 2)]:
         for daemon in tree:
             configure_keys(daemon, key_ids, active_key_id).run_ctl("reload")
-            wait_for_exchanges(radio)
+            radio.wait_for_exchanges()
     for daemon in tree:
-        assert [event["state"] for event in daemon.read_events("state_changed")] == ["locked"]
-        assert get_counter(daemon, "authentication_failure_count") == 0
+        assert daemon.read_state_changes() == ["locked"]
+        assert daemon.get_counter("authentication_failure_count") == 0
 
 
 def test_lock_returns_after_a_relay_crash(tree):
@@ -48,6 +41,23 @@ def test_lock_returns_after_a_relay_crash(tree):
     radio.wait_for_status(state="locked")
 
 
+def test_replayed_and_modified_messages_are_dropped(grandmaster, radio):
+    with PathDevice(grandmaster, radio) as device:
+        for daemon in (grandmaster, radio):
+            configure_keys(daemon, [1], 1).start()
+        radio.wait_for_status(state="locked")
+        radio.wait_for_exchanges()
+        for daemon in (grandmaster, radio):
+            replay_count = daemon.get_counter("replay_count")
+            for message in device.get_forwarded_messages(daemon)[-8:]:
+                device.inject_message(message, daemon)
+                device.inject_message(message[:-1] + bytes([message[-1] ^ 1]), daemon)
+            daemon.wait_for_counter("replay_count", replay_count + 8)
+            daemon.wait_for_counter("authentication_failure_count", 8)
+        assert read_checked_page(radio).state == "locked"
+        assert radio.read_state_changes() == ["locked"]
+
+
 @pytest.mark.parametrize("keys", [None, {1: "SHA256-128 HEX:" + "33" * 32}], ids=["none", "wrong"])
 def test_client_without_the_key_gets_no_packet(network, keys):
     grandmaster = configure_keys(network.add_daemon("grandmaster", "grandmaster"), [1], 1).start()
@@ -55,8 +65,8 @@ def test_client_without_the_key_gets_no_packet(network, keys):
     if keys:
         configure_keys(radio, [1], 1, keys)
     radio.start()
-    wait_until(lambda: get_counter(grandmaster, "authentication_failure_count") >= 4, "4 requests")
-    assert get_counter(grandmaster, "sent_count") == 0
+    grandmaster.wait_for_counter("authentication_failure_count", 4)
+    assert grandmaster.get_counter("sent_count") == 0
     assert radio.get_status()["state"] == "free-running"
 
 

@@ -3,11 +3,10 @@
 import json
 import os
 import shutil
-import socket
 
 import pytest
 
-from harness import EVENT_PORT, SYNCTREED, run_command, wait_until
+from harness import SYNCTREED, run_command, wait_until
 
 NOBODY_ID = 65534
 
@@ -55,15 +54,6 @@ def test_file_at_the_socket_path_is_not_removed(radio):
     result = run_command(SYNCTREED, "--config", radio.config_path, expected_status=1)
     assert str(radio.socket_path) in result.stderr
     assert radio.socket_path.read_text() == "data"
-
-
-def test_malformed_packet_is_counted(grandmaster):
-    grandmaster.start()
-    with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as sender:
-        sender.sendto(b"\x01\x02\x00", (grandmaster.address, EVENT_PORT))
-    wait_until(
-        lambda: grandmaster.get_status()["counters"]["malformed_count"] == 1, "the count is 1"
-    )
 
 
 def test_state_file_sets_the_free_running_frequency(radio):

@@ -14,16 +14,12 @@ def find_example(page_name, language, marker=""):
 
 
 def test_loopback_example_locks(network):
-    _, prefix = network.create_namespace("unshare", "--map-root-user")
-    script = "ip link set lo up\ntrap 'kill $(jobs -p)' EXIT\n"
+    prefix = network.create_loopback_namespace()
+    script = "trap 'kill $(jobs -p)' EXIT\n"
     script += find_example("deployment.md", "sh", "gm.toml")
     environment = {"PATH": f"{SYNCTREECTL.parent}:{os.getenv('PATH')}", "TMPDIR": network.directory}
-    assert (
-        "Locked."
-        in run_command(
-            *prefix, "bash", "-ec", script, env=environment, cwd=network.directory
-        ).stdout
-    )
+    result = run_command(*prefix, "bash", "-ec", script, env=environment, cwd=network.directory)
+    assert "Locked." in result.stdout
 
 
 def test_configuration_example_is_valid(tmp_path):

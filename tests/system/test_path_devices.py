@@ -6,19 +6,17 @@ Without the correction under test, the bound would exceed the budget or exclude 
 import pytest
 
 from page_reader import read_checked_page
-from path_device import OneStepConverter, PathDevice
+from path_device import DEVICE_PHASE_BUDGET_NS, OneStepConverter, PathDevice
 from ptp_messages import DELAY_REQ, DELAY_RESP, FOLLOW_UP, SYNC
 
 DOWN_DELAY_NS, UP_DELAY_NS = 40_000_000, 20_000_000
-PHASE_BUDGET_NS = 5_000_000
 
 
 def check_lock(grandmaster, radio, **parent_keys):
-    radio.config["phase_budget_ns"] = PHASE_BUDGET_NS
     radio.config["parent"][0] |= parent_keys
     grandmaster.start()
     radio.start().run_ctl("wait-locked")
-    assert read_checked_page(radio).bound_ns <= PHASE_BUDGET_NS
+    assert read_checked_page(radio).bound_ns <= DEVICE_PHASE_BUDGET_NS
 
 
 @pytest.mark.parametrize("short_exchange", [False, True])

@@ -16,20 +16,19 @@ RELAY_LIMITS = {"max_offset_ppb": 1100, "max_drift_ppb_per_s": 0.1, "max_wander_
 # A preempted sender delays one Sync by milliseconds, and ptp4l does not filter outliers.
 # With its frequency limited to twice the oscillator's offset, that moves its clock by under 200 ns.
 PTP4L_PEER = {"program": "ptp4l", "nodes": ["ptp4l-*"], "settings": "max_frequency 2000"}
+# A preemption that is shorter than the floor adds no delay.
+FIBRE_LINK = {
+    "floor_ns": [20e6, 20e6],
+    "jitter_down": JITTER,
+    "jitter_up": JITTER,
+    "declared": {"max_asymmetry_ns": 30},
+}
 CLASSES = {
     "oscillator": {
         "reference": {"declared": RELAY_LIMITS | {"max_offset_ppb": 10, "max_error_ns": 40}},
         "ocxo": {"offset_ppb": 1000, "declared": RELAY_LIMITS | {"max_error_ns": MAX_ERROR_NS}},
     },
-    # A preemption that is shorter than the floor adds no delay.
-    "link": {
-        "fibre": {
-            "floor_ns": [20e6, 20e6],
-            "jitter_down": JITTER,
-            "jitter_up": JITTER,
-            "declared": {"max_asymmetry_ns": 30},
-        }
-    },
+    "link": {"fibre": FIBRE_LINK},
 }
 
 
@@ -111,6 +110,18 @@ def test_synctreed_works_below_a_ptp4l_grandmaster_and_around_a_ptp4l_relay(tmp_
     assert_follows(reads["upper"], "ptp4l-gm", 25, grandmaster="ptp4l-gm")
     assert_follows(reads["ptp4l-relay"], "upper", 40)
     assert_follows(reads["radio"], "ptp4l-relay", 60, grandmaster="ptp4l-gm")
+
+
+def test_ptp4l_cold_starts_with_reordered_grants_and_announces(tmp_path):
+    nodes = [
+        make_node("gm", "grandmaster"),
+        make_node("ptp4l-radio", "radio", "gm", count=12, start_s=[0, 2]),
+    ]
+    link = FIBRE_LINK | {"control_delay": {"probability": 0.5, "range_s": [0, 1.5]}}
+    reads = run_mixed_tree(tmp_path, nodes, duration_s=50, link={"fibre": link})
+
+    for index in range(12):
+        assert_follows(reads[f"ptp4l-radio-{index}"], "gm", 45)
 
 
 @pytest.mark.parametrize("rate_hz", [2, 128])

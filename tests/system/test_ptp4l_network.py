@@ -4,16 +4,13 @@ Both run in a user namespace, where no process can adjust the host's clock.
 """
 
 import re
-import time
-from collections import namedtuple
 
 import pytest
 
 from harness import PHASE_BUDGET_NS, SYNCTREED, run_command, wait_until
+from keys import configure_keys
+from page_reader import read_checked_page
 
-Host = namedtuple("Host", "command_prefix interface address transport")
-
-UTC_OFFSET_NS = 37 * 10**9
 PTP4L_PROFILE = """[global]
 dataset_comparison G.8275.x
 domainNumber 44
@@ -29,26 +26,15 @@ free_running 1
 """
 
 
-@pytest.fixture(params=["UDPv4", "UDPv6"])
-def hosts(request, network):
-    _, server_prefix = network.create_namespace("unshare", "--map-root-user")
-    client_pid, client_prefix = network.create_namespace(*server_prefix, "unshare")
-    veth_arguments = "link add name server0 type veth peer name client0 netns".split()
-    run_command(*server_prefix, "ip", *veth_arguments, client_pid)
-    subnet, flags = ("192.0.2.", []) if request.param == "UDPv4" else ("2001:db8::", ["nodad"])
-    server = Host(server_prefix, "server0", subnet + "1", request.param)
-    client = Host(client_prefix, "client0", subnet + "2", request.param)
-    for prefix, interface, address, _ in (server, client):
-        run_command(*prefix, "ip", "address", "add", f"{address}/24", "dev", interface, *flags)
-        run_command(*prefix, "ip", "link", "set", interface, "up")
-    return server, client
+def get_ptp4l_version():
+    return tuple(map(int, re.findall(r"\d+", run_command("ptp4l", "-v").stdout)[:2]))
 
 
 def start_ptp4l(network, host, settings):
     """Returns the path of its log."""
     config_path, log_path = network.directory / "ptp4l.conf", network.directory / "ptp4l.log"
     # From 4.0 on, ptp4l has a second socket, and its default path belongs to the host's ptp4l.
-    if not run_command("ptp4l", "-v").stdout.startswith("3."):
+    if get_ptp4l_version() >= (4, 0):
         settings = f"uds_ro_address {network.directory}/ptp4l-ro.sock\n{settings}"
     config_path.write_text(
         f"{PTP4L_PROFILE}network_transport {host.transport}\n"
@@ -59,16 +45,14 @@ def start_ptp4l(network, host, settings):
     return log_path
 
 
-def test_ptp4l_measures_utc_from_a_synctree_grandmaster(network, hosts):
-    server, client = hosts
-    grandmaster = network.add_daemon("gm", "grandmaster")
-    grandmaster.config |= {"network": {}, "server": {"allowed_networks": [client.address]}}
-    grandmaster.start([*server.command_prefix, SYNCTREED])
+def start_ptp4l_client(network, host, server_addresses, settings=""):
+    """Returns the path of its log, once it has measured an offset within the phase budget."""
+    table = "".join(f"{host.transport} {address}\n" for address in server_addresses)
     log_path = start_ptp4l(
         network,
-        client,
-        f"slaveOnly 1\n[unicast_master_table]\ntable_id 1\n{server.transport} {server.address}\n"
-        f"[{client.interface}]\nunicast_master_table 1\n",
+        host,
+        f"{settings}slaveOnly 1\n[unicast_master_table]\ntable_id 1\n{table}"
+        f"[{host.interface}]\nunicast_master_table 1\n",
     )
 
     def has_small_offset():
@@ -76,21 +60,58 @@ def test_ptp4l_measures_utc_from_a_synctree_grandmaster(network, hosts):
         return any(abs(int(offset_ns)) < PHASE_BUDGET_NS for offset_ns in offsets_ns)
 
     wait_until(has_small_offset, "ptp4l measures an offset within the phase budget")
+    return log_path
+
+
+def configure_authentication(daemon, key_id):
+    """Returns the matching ptp4l settings. A `key_id` of None leaves messages unsigned."""
+    if key_id is None:
+        return ""
+    if get_ptp4l_version() < (4, 3):
+        pytest.skip("authentication requires ptp4l 4.3 or later on PATH")
+    configure_keys(daemon, [key_id], key_id)
+    return f"sa_file {daemon.directory}/sa.cfg\nspp 3\nactive_key_id {key_id}\n"
+
+
+@pytest.mark.parametrize("key_id", [None, 1, 2])
+def test_ptp4l_measures_utc_from_a_synctree_grandmaster(network, hosts, grandmaster, key_id):
+    server, client = hosts
+    settings = configure_authentication(grandmaster, key_id)
+    grandmaster.config |= {"network": {}, "server": {"allowed_networks": [client.address]}}
+    grandmaster.start([*server.command_prefix, SYNCTREED])
+    log_path = start_ptp4l_client(network, client, [server.address], settings)
     assert "bad message" not in log_path.read_text()
 
 
-def test_synctreed_locks_to_tai_from_a_ptp4l_grandmaster_on_utc(network, hosts):
+@pytest.mark.parametrize("key_id", [None, 1, 2])
+def test_synctreed_locks_to_tai_from_a_ptp4l_grandmaster_on_utc(network, hosts, radio, key_id):
     server, client = hosts
+    settings = configure_authentication(radio, key_id) + "clockClass 6\nclockAccuracy 0x25\n"
     start_ptp4l(
-        network,
-        server,
-        f"clockClass 6\nclockAccuracy 0x25\n[{server.interface}]\nunicast_listen 1\nmasterOnly 1\n",
+        network, server, f"{settings}[{server.interface}]\nunicast_listen 1\nmasterOnly 1\n"
     )
-    radio = network.add_daemon("radio", "radio")
     radio.config |= {"network": {}, "parent": [{"address": server.address}]}
-    radio.start([*client.command_prefix, SYNCTREED]).wait_for_status(state="locked")
+    radio.start([*client.command_prefix, SYNCTREED]).run_ctl("wait-locked")
+    assert read_checked_page(radio).bound_ns <= PHASE_BUDGET_NS
 
-    earliest_ns = time.time_ns() + UTC_OFFSET_NS
-    status = radio.get_status()
-    latest_ns = time.time_ns() + UTC_OFFSET_NS
-    assert earliest_ns - status["bound_ns"] <= status["time_ns"] <= latest_ns + status["bound_ns"]
+
+def test_drain_ends_before_the_grants_of_a_moved_ptp4l_expire(network, hosts):
+    server, client = hosts
+    addresses = [server.address, server.address + "0"]
+    server.add_address(addresses[1])
+    for index, address in enumerate(addresses):
+        daemon = network.add_daemon(f"gm-{index}", "grandmaster")
+        daemon.config["network"] = {"address": address}
+        daemon.config["server"] = {"allowed_networks": [client.address]}
+        daemon.config["reference"]["priority2"] = index
+        daemon.start([*server.command_prefix, SYNCTREED])
+    primary, alternate = network.daemons
+    start_ptp4l_client(network, client, addresses)
+
+    def get_remaining_s():
+        return max((entry["remaining_s"] for entry in primary.query_json("clients")), default=0)
+
+    wait_until(lambda: get_remaining_s() > 50, "ptp4l renews for over 50 s", timeout_s=120)
+    primary.wait_for_status(active_client_count=1)
+    primary.run_ctl("drain", "--timeout-s", 30)
+    alternate.wait_for_counter("reply_count", alternate.get_counter("reply_count") + 16)

@@ -4,10 +4,11 @@ import contextlib
 import json
 import signal
 import socket
+import subprocess
 
 import pytest
 
-from harness import EVENT_PORT, SOURCE_DIRECTORY, SYNCTREECTL, run_command, wait_until
+from harness import EVENT_PORT, SOURCE_DIRECTORY, SYNCTREECTL, SYNCTREED, run_command, wait_until
 
 
 def test_status_gives_the_reason_until_locked(grandmaster, radio):
@@ -45,14 +46,36 @@ def test_reload_adds_a_parent_without_losing_lock(network, grandmaster, radio):
     grandmaster.start()
     radio.start().wait_for_status(state="locked")
     radio.config["parent"].append(alternate.make_parent_table())
-    radio.write_config()
-    radio.run_ctl("reload")
+    radio.reload_config()
     radio.wait_for_usable_sources()
     del radio.config["parent"][0]
     radio.write_config()
     radio.send_signal(signal.SIGHUP)
     radio.wait_for_status(state="locked", parent="alternate")
     assert radio.read_state_changes() == ["locked"]
+
+
+def test_reload_of_names_priorities_and_rates_keeps_the_measurements(grandmaster, radio):
+    grandmaster.start()
+    radio.start().wait_for_status(state="locked")
+    radio.wait_for_exchanges(32)
+    radio.config |= {"rate_hz": 64, "grant_duration_s": 10, "phase_budget_ns": 2_000_000}
+    radio.config["parent"][0] |= {"name": "renamed", "local_priority": 1}
+    radio.reload_config()
+    assert radio.query_json("sources")[0]["exchange_count"] >= 32
+    radio.wait_for_status(parent="renamed", phase_budget_ns=2_000_000)
+    wait_until(lambda: grandmaster.query_json("clients")[0]["rate_hz"] == 64, "the rate changes")
+    assert radio.read_state_changes() == ["locked"]
+
+
+def test_reload_keeps_the_identity_after_a_host_name_change(radio):
+    identity = radio.start(["unshare", "--map-root-user", "--uts", SYNCTREED]).get_status()[
+        "identity"
+    ]
+    options = [f"--target={radio.process.pid}", "--user", "--uts", "--preserve-credentials"]
+    run_command("nsenter", *options, "hostname", "renamed")
+    radio.reload_config()
+    assert radio.get_status()["identity"] == identity
 
 
 @pytest.mark.parametrize(
@@ -114,6 +137,28 @@ def test_drain_keeps_serving_a_client_without_an_alternate(grandmaster, radio):
     assert radio.read_state_changes() == ["locked"]
 
 
+def test_drain_fails_when_another_operator_ends_it(network, grandmaster, radio):
+    grandmaster.start()
+    radio.start().wait_for_status(state="locked")
+    command = [SYNCTREECTL, "--socket", grandmaster.socket_path, "drain"]
+    drain = network.start_process(*command, stderr=subprocess.PIPE)
+    grandmaster.wait_for_status(draining=True)
+    grandmaster.run_ctl("undrain")
+    assert "the drain was ended" in drain.communicate()[1]
+    assert drain.returncode == 1
+
+
+def test_control_characters_in_a_name_are_escaped(radio):
+    radio.config["parent"][0]["name"] = "a\n\x1b[2J"
+    assert radio.start().run_ctl("sources").stdout.splitlines()[1].startswith(r'"a\n\x1b[2J"  ')
+
+
+def test_write_error_fails_the_command(radio):
+    command = [SYNCTREECTL, "--socket", radio.start().socket_path, "status"]
+    result = run_command("sh", "-c", '"$@" >/dev/full', "sh", *command, expected_status=1)
+    assert "No space left" in result.stderr
+
+
 def test_commands_for_other_roles_are_rejected(radio):
     radio.start()
     assert "no clients to drain" in radio.run_ctl("drain", expected_status=1).stderr
@@ -140,7 +185,7 @@ def test_stalled_and_invalid_control_clients_block_nobody(radio):
 
 def test_command_that_timed_out_has_no_later_effect(grandmaster):
     grandmaster.start().send_signal(signal.SIGSTOP)
-    assert "timed out" in grandmaster.run_ctl("drain", expected_status=1).stderr
+    assert "timed out" in grandmaster.run_ctl("drain", "--timeout-s", 1, expected_status=1).stderr
     grandmaster.send_signal(signal.SIGCONT)
     assert not grandmaster.wait_for_status(state="locked")["draining"]
 

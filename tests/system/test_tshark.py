@@ -65,27 +65,26 @@ def read_column(decoded_path, index):
 
 
 @pytest.mark.parametrize("signed", [False, True], ids=["unsigned", "signed"])
-def test_live_capture_decodes_without_a_warning(network, signed):
-    _, prefix = network.create_namespace("unshare", "--map-root-user")
-    # Without this limit, loopback passes a segmented send to the capture as one datagram.
-    run_command(*prefix, "ip", "link", "set", "lo", "up", "gso_max_segs", "1")
+@pytest.mark.parametrize("dscp_field", ["ip.dsfield.dscp", "ipv6.tclass.dscp"])
+def test_live_capture_decodes_without_a_warning(network, signed, dscp_field):
+    prefix = network.create_loopback_namespace()
     capture_command = ["dumpcap", "-q", "-i", "lo", "-f", "udp", "-w", "-"]
     capture = network.start_process(*prefix, *capture_command, stdout=PIPE, stderr=PIPE)
     assert any(line.startswith("File:") for line in capture.stderr), "dumpcap did not start"
-    fields = [
-        "-e_ws.expert",
-        "-eptp.v2.messagetype",
-        "-eptp.v2.sig.tlv.tlvType",
-        "-eip.dsfield.dscp",
-    ]
+    fields = ["-e_ws.expert", "-eptp.v2.messagetype", "-eptp.v2.sig.tlv.tlvType", f"-e{dscp_field}"]
     decoded_path = network.directory / "decoded.tsv"
     with decoded_path.open("w") as decoded:
         decode_command = ["tshark", "-n", "-l", "-r", "-", "-Tfields", *fields]
         network.start_process(*decode_command, stdin=capture.stdout, stdout=decoded)
 
-    grandmaster = network.add_daemon("grandmaster", "grandmaster")
-    relay = network.add_daemon("relay", "relay", [grandmaster])
-    radio = network.add_daemon("radio", "radio", [relay])
+    for index, role in enumerate(["grandmaster", "relay", "radio"], start=1):
+        daemon = network.add_daemon(role, role, network.daemons[-1:])
+        if dscp_field.startswith("ipv6"):
+            daemon.address = daemon.config["network"]["address"] = f"2001:db8::{index}"
+            daemon.config.get("server", {})["allowed_networks"] = ["2001:db8::/64"]
+            run_command(*prefix, "ip", "address", "add", daemon.address, "dev", "lo", "nodad")
+    _, relay, radio = network.daemons
+    relay.config["server"]["worker_count"] = 2
     radio.config["parent"][0]["short_exchange"] = False
     for daemon in network.daemons:
         for table in (daemon.config["network"], *daemon.config.get("parent", [])):
