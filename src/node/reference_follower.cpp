@@ -13,6 +13,8 @@ constexpr std::uint16_t kLockedVariance = 0x4E5D;
 /// A loss of the reference is published late, or never if the daemon has stopped. So a healthy page
 /// allows a frequency step, up to one that fills the phase budget in this time.
 constexpr Duration kUnreportedLossHorizon = 2500ms;
+/// A receiver that loses or regains its reference may steer the oscillator beyond its data sheet.
+constexpr double kMaxSteeringPpb = 2000;
 
 }  // namespace
 
@@ -48,12 +50,11 @@ TimeState ReferenceFollower::decide_state(Instant now, const NodeConfig& config)
   if (last_healthy_time_) {
     state.status.time = *last_healthy_time_;
     state.status.label = {last_healthy_time_->estimate, 0};
-    // Without discipline only the data sheet limits the rate.
-    const double max_rate_ppb =
-        now.monotonic < expiry_
-            ? std::min(config.oscillator.max_offset_ppb,
-                       config.phase_budget_ns / to_seconds(kUnreportedLossHorizon))
-            : config.oscillator.max_offset_ppb;
+    double max_rate_ppb = std::max(config.oscillator.max_offset_ppb, kMaxSteeringPpb);
+    if (now.monotonic < expiry_) {
+      max_rate_ppb =
+          std::min(max_rate_ppb, config.phase_budget_ns / to_seconds(kUnreportedLossHorizon));
+    }
     Interval& rate_ppb = state.target.time.emplace(*last_healthy_time_).slow_rate_ppb;
     rate_ppb = rate_ppb.compute_hull({-max_rate_ppb, max_rate_ppb});
   }

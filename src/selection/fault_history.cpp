@@ -64,7 +64,8 @@ void FaultHistory::clear_suspicion() {
 
 void FaultHistory::check_offer(MonotonicTime now, const LinkMap& link, const TimeMap& offer) {
   if (!incident_) return;
-  if (!has_fault_since(now - (is_contradicted() ? kDistrustDuration : kCommonFaultWindow))) {
+  const Duration lifetime = is_reverted() ? kRepeatedFaultProbation : kCommonFaultWindow;
+  if (!has_fault_since(now - (is_contradicted() ? kDistrustDuration : lifetime))) {
     incident_.reset();
     return;
   }

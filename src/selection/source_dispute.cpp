@@ -31,8 +31,10 @@ bool Source::detect_retraction(MonotonicTime now, const HeldClock& held_clock) {
   const bool is_new_epoch =
       status.oscillator_epoch != std::exchange(oscillator_epoch_, status.oscillator_epoch);
   if (is_new_epoch) {
-    // A restart may have repaired a contradicted grandmaster, so it is judged again.
-    if (fault_history_.is_contradicted()) fault_history_.record_fault(now, link_, &held_clock);
+    // A restart may have repaired a grandmaster, or may hide its fault, so it is judged again.
+    if ((is_disputed_ && get_reply().is_grandmaster()) || fault_history_.is_contradicted()) {
+      fault_history_.record_fault(now, link_, &held_clock);
+    }
     is_established_ = false;
   }
   const bool has_parent_retracted =

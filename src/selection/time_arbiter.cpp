@@ -181,7 +181,10 @@ bool TimeArbiter::is_offer_widened(const Source& active, const TimeMap& offer,
   // A lasting suspicion of a small fault must not leave the node on an ever wider held clock.
   const bool is_recent = offer.anchor - last_unsuspected_time_ <= kMaxSuspicionDuration;
   if (active.has_open_suspicion()) return is_recent || offer_width_ns >= held_width_ns;
-  return (is_recent && has_rate_widened) || offer_width_ns > kSuddenWideningRatio * held_width_ns;
+  // A parent in holdover may be covering both sides of a dispute.
+  const bool is_stale = active.get_condition() == SourceCondition::kStaleChain;
+  return ((is_recent || is_stale) && has_rate_widened) ||
+         offer_width_ns > kSuddenWideningRatio * held_width_ns;
 }
 
 TimeMap TimeArbiter::cover_unresolved_time(const TimeMap& held) const {
