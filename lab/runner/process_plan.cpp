@@ -17,6 +17,27 @@ constexpr double kMaxHostExchangesPerSecond = kMaxRadiosPerHost * 16;
 /// At about 40 us each, these take 3% of a core.
 constexpr double kServerPollsPerCoreSecond = 800;
 
+// CPU time for each exchange with the active parent, its server and the standbys included. See
+// journal/live-capacity.md.
+constexpr Duration kRelayExchangeCost = 250us;
+constexpr Duration kHostedRadioExchangeCost = 45us;
+constexpr Duration kOwnProcessExchangeCost = 90us;  ///< In addition, for the wake-up of a daemon.
+/// Radio daemons may raise the estimated load to this share of the cores.
+constexpr double kTargetLoadShare = 0.6;
+/// The lower limit is for radios with faults. The upper one limits memory and the start-up time.
+constexpr Interval kRadioProcessesPerCore{32, 128};
+
+std::size_t compute_radio_process_limit(const Scenario& scenario, std::uint32_t core_count) {
+  const double hosted_load =
+      scenario.count_nodes(Role::kRelay) * scenario.relay_rate_hz * to_seconds(kRelayExchangeCost) +
+      scenario.count_nodes(Role::kRadio) * scenario.radio_rate_hz *
+          to_seconds(kHostedRadioExchangeCost);
+  const double process_load = scenario.radio_rate_hz * to_seconds(kOwnProcessExchangeCost);
+  const double spare_share = kTargetLoadShare - hosted_load / core_count;
+  return static_cast<std::size_t>(core_count *
+                                  kRadioProcessesPerCore.clamp(spare_share / process_load));
+}
+
 /// A node's transitions after its boot.
 using FaultSchedule = std::vector<std::pair<ScenarioTime, TransitionType>>;
 
@@ -52,7 +73,7 @@ std::vector<PlannedProcess> plan_processes(const Scenario& scenario, std::uint32
   }
 
   const std::size_t limit =
-      scenario.max_radio_processes.value_or(core_count * kRadioProcessesPerCore);
+      scenario.max_radio_processes.value_or(compute_radio_process_limit(scenario, core_count));
   const std::size_t radio_count = scenario.count_nodes(Role::kRadio);
   const std::size_t faulted_count = radio_count - radio_groups[{}].size();
   const auto host_size = static_cast<std::size_t>(std::clamp<double>(

@@ -7,8 +7,6 @@
 
 namespace synctree::lab {
 
-/// The default of `Scenario::max_radio_processes`, for each core.
-inline constexpr std::uint32_t kRadioProcessesPerCore = 128;
 inline constexpr std::size_t kMaxRadiosPerHost = 250;
 
 struct PlannedProcess {
@@ -18,9 +16,10 @@ struct PlannedProcess {
 
 [[nodiscard]] std::uint32_t count_usable_cores();
 
-/// Every node has its own process while the radios are within `max_radio_processes`. Past that,
-/// radios share hosts, except those that a crash or pause names. If those exceed the limit too,
-/// they share hosts with radios that have the same transitions.
+/// Every node has its own process while the radios are within `max_radio_processes`, whose default
+/// is what `core_count` cores can run with slack. Past that, radios share hosts, except those that
+/// a crash or pause names. If those exceed the limit too, they share hosts with radios that have
+/// the same transitions.
 [[nodiscard]] std::vector<PlannedProcess> plan_processes(const Scenario& scenario,
                                                          std::uint32_t core_count);
 

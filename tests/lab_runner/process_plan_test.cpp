@@ -37,6 +37,17 @@ TEST(ProcessPlan, RadiosShareHostsOnlyPastTheLimitOfTheMachine) {
   EXPECT_THAT(small_machine.host_sizes, ElementsAre(250, 250, 100));
 }
 
+TEST(ProcessPlan, OtherLoadLowersTheProcessLimit) {
+  Scenario scenario = TestScenario{.settings = "radio_scale = 1000"}.parse_text();
+  const auto has_hosts = [&] { return plan_processes(scenario, 8).back().is_radio_host; };
+  EXPECT_FALSE(has_hosts());
+  scenario.radio_rate_hz = 64;
+  EXPECT_TRUE(has_hosts());
+  scenario.radio_rate_hz = 16;
+  scenario.nodes.resize(scenario.nodes.size() + 400, {.role = Role::kRelay});
+  EXPECT_TRUE(has_hosts());
+}
+
 TEST(ProcessPlan, HostsShrinkAtHigherRates) {
   const TestScenario scenario{.settings = "radio_scale = 300\nradio_rate_hz = 32"};
   EXPECT_THAT(summarize_plan(scenario, 2).host_sizes, ElementsAre(125, 125, 50));
