@@ -26,7 +26,7 @@ function(add_man_page page topic component)
   set(manual_page ${PROJECT_SOURCE_DIR}/docs/${topic}.md)
   add_custom_command(OUTPUT ${page}.gz
     COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/man/build_page.sh ${page} ${manual_page}
-    DEPENDS man/build_page.sh man/${page}.md ${manual_page} VERBATIM)
+    DEPENDS man/build_page.sh man/convert_tables.awk man/${page}.md ${manual_page} VERBATIM)
   add_custom_target(man_${page} DEPENDS ${page}.gz)
   add_dependencies(product man_${page})
   string(REGEX MATCH "[0-9]$" section ${page})

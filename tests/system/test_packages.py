@@ -75,7 +75,9 @@ def test_reader_example_builds_with_pkg_config(reader_example):
 
 def test_man_pages_render(root):
     for name in ("synctreed", "synctreectl", "synctreed.toml", "synctree-lab", "libsynctree"):
-        assert f"{name} - " in run_command("man", "-M", root / "usr/share/man", name).stdout
+        result = run_command("man", "-M", root / "usr/share/man", name)
+        assert f"{name} - " in result.stdout
+        assert "|---" not in result.stdout and "troff" not in result.stderr
 
 
 def test_unpacked_lab_runs_the_demo(root, tmp_path):
