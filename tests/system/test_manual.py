@@ -1,16 +1,9 @@
 """The complete examples in the manual work as printed."""
 
 import os
-import re
 
-from harness import SOURCE_DIRECTORY, SYNCTREE_LAB, SYNCTREECTL, run_command
-
-
-def find_example(page_name, language, marker=""):
-    """Returns the first code block in `language` that contains `marker`."""
-    page = (SOURCE_DIRECTORY / "docs" / page_name).read_text()
-    blocks = re.findall(rf"^```{language}\n(.*?)^```", page, re.MULTILINE | re.DOTALL)
-    return next(block for block in blocks if marker in block)
+from harness import SYNCTREE_LAB, SYNCTREECTL, run_command
+from manual import find_example
 
 
 def test_loopback_example_locks(network):

@@ -9,17 +9,18 @@ import pytest
 
 from harness import PHASE_BUDGET_NS, SYNCTREED, run_command, wait_until
 from keys import configure_keys
+from manual import find_example
 from page_reader import read_checked_page
 
-PTP4L_PROFILE = """[global]
-dataset_comparison G.8275.x
+PTP4L_PROFILE = """dataset_comparison G.8275.x
 domainNumber 44
 hybrid_e2e 1
 inhibit_multicast_service 1
 logAnnounceInterval 0
 logSyncInterval -4
 logMinDelayReqInterval -4
-summary_interval -4
+"""
+HOST_SETTINGS = """summary_interval -4
 time_stamping software
 tx_timestamp_timeout 1000
 free_running 1
@@ -30,19 +31,33 @@ def get_ptp4l_version():
     return tuple(map(int, re.findall(r"\d+", run_command("ptp4l", "-v").stdout)[:2]))
 
 
-def start_ptp4l(network, host, settings):
+def start_ptp4l(network, host, settings, profile=PTP4L_PROFILE):
     """Returns the path of its log."""
     config_path, log_path = network.directory / "ptp4l.conf", network.directory / "ptp4l.log"
     # From 4.0 on, ptp4l has a second socket, and its default path belongs to the host's ptp4l.
     if get_ptp4l_version() >= (4, 0):
         settings = f"uds_ro_address {network.directory}/ptp4l-ro.sock\n{settings}"
     config_path.write_text(
-        f"{PTP4L_PROFILE}network_transport {host.transport}\n"
+        f"[global]\n{profile}{HOST_SETTINGS}network_transport {host.transport}\n"
         f"uds_address {network.directory}/ptp4l.sock\n{settings}"
     )
     with log_path.open("w") as log:
         network.start_process(*host.command_prefix, "ptp4l", "-mqf", config_path, stdout=log)
     return log_path
+
+
+def start_server(daemon, hosts, **network_keys):
+    server, client = hosts
+    daemon.config |= {"network": network_keys, "server": {"allowed_networks": [client.address]}}
+    daemon.start([*server.command_prefix, SYNCTREED])
+
+
+def wait_for_small_offset(log_path):
+    def has_small_offset():
+        offsets_ns = re.findall(r"master offset +(-?\d+)", log_path.read_text())
+        return any(abs(int(offset_ns)) < PHASE_BUDGET_NS for offset_ns in offsets_ns)
+
+    wait_until(has_small_offset, "ptp4l measures an offset within the phase budget")
 
 
 def start_ptp4l_client(network, host, server_addresses, settings=""):
@@ -54,12 +69,7 @@ def start_ptp4l_client(network, host, server_addresses, settings=""):
         f"{settings}slaveOnly 1\n[unicast_master_table]\ntable_id 1\n{table}"
         f"[{host.interface}]\nunicast_master_table 1\n",
     )
-
-    def has_small_offset():
-        offsets_ns = re.findall(r"master offset +(-?\d+)", log_path.read_text())
-        return any(abs(int(offset_ns)) < PHASE_BUDGET_NS for offset_ns in offsets_ns)
-
-    wait_until(has_small_offset, "ptp4l measures an offset within the phase budget")
+    wait_for_small_offset(log_path)
     return log_path
 
 
@@ -77,8 +87,7 @@ def configure_authentication(daemon, key_id):
 def test_ptp4l_measures_utc_from_a_synctree_grandmaster(network, hosts, grandmaster, key_id):
     server, client = hosts
     settings = configure_authentication(grandmaster, key_id)
-    grandmaster.config |= {"network": {}, "server": {"allowed_networks": [client.address]}}
-    grandmaster.start([*server.command_prefix, SYNCTREED])
+    start_server(grandmaster, hosts)
     log_path = start_ptp4l_client(network, client, [server.address], settings)
     assert "bad message" not in log_path.read_text()
 
@@ -95,16 +104,22 @@ def test_synctreed_locks_to_tai_from_a_ptp4l_grandmaster_on_utc(network, hosts, 
     assert read_checked_page(radio).bound_ns <= PHASE_BUDGET_NS
 
 
+@pytest.mark.parametrize("hosts", ["UDPv4"], indirect=True)
+def test_ptp4l_configuration_in_the_manual_works(network, hosts, grandmaster):
+    _, client = hosts
+    start_server(grandmaster, hosts)
+    example = find_example("interoperation.md", "ini").replace("eth0", client.interface)
+    wait_for_small_offset(start_ptp4l(network, client, example, profile=""))
+
+
 def test_drain_ends_before_the_grants_of_a_moved_ptp4l_expire(network, hosts):
     server, client = hosts
     addresses = [server.address, server.address + "0"]
     server.add_address(addresses[1])
     for index, address in enumerate(addresses):
         daemon = network.add_daemon(f"gm-{index}", "grandmaster")
-        daemon.config["network"] = {"address": address}
-        daemon.config["server"] = {"allowed_networks": [client.address]}
         daemon.config["reference"]["priority2"] = index
-        daemon.start([*server.command_prefix, SYNCTREED])
+        start_server(daemon, hosts, address=address)
     primary, alternate = network.daemons
     start_ptp4l_client(network, client, addresses)
 

@@ -45,7 +45,7 @@ def open_report(browser, tmp_path):
         path = tmp_path / f"{name}.toml"
         path.write_text(format_toml({"extends": SOURCE_DIRECTORY / "scenarios" / base, **keys}))
         command = [SYNCTREE_LAB, "simulate", path, "--output", tmp_path, "--threads", 1]
-        run_command(*command, expected_status=None)
+        run_command(*command, expected_status=None, timeout_s=900)
         browser.get((tmp_path / "report.html").as_uri())
         return json.loads((tmp_path / "report.json").read_text())
 
@@ -90,6 +90,15 @@ def test_trees_show_the_selected_fault(browser, open_report):
         [tooltip] = find_elements(after, ".stopped title")
         assert tooltip.get_attribute("textContent").startswith(f"{event['nodes'][0]}: stopped")
         assert find_elements(after, ".changed") != []
+
+
+def test_page_of_30000_radios_stays_small(browser, open_report, tmp_path):
+    crash = {"at_s": 9, "action": "crash", "nodes": ["gm-a"]}
+    open_report("carrier.toml", duration_s=10, warmup_s=0, event=[crash])
+    assert "30,000 radios" in get_texts(browser, "header")[0]
+    assert len(find_elements(browser, "#trees circle")) == 2 * 402
+    assert len(find_elements(browser, "*")) < 5000
+    assert (tmp_path / "report.html").stat().st_size < 500_000
 
 
 def test_page_lists_violations_and_broken_limits(browser, open_report):

@@ -54,17 +54,8 @@ def boot_machine(directory: Path, command: str) -> str:
         f'systemd.wants=kernel-command-line.service systemd.run="{command}"'
     )
     arguments = [
-        *[
-            "-accel",
-            "tcg",
-            "-m",
-            "1024",
-            "-nodefaults",
-            "-display",
-            "none",
-            "-serial",
-            "file:console",
-        ],
+        *["-accel", "tcg", "-m", "1024", "-nodefaults"],
+        *["-display", "none", "-serial", "file:console"],
         *["-kernel", "vmlinuz", "-initrd", "initrd.img", "-append", kernel_options, "-no-reboot"],
         *["-drive", "file=disk.ext2,format=raw,if=virtio,cache=unsafe"],
     ]
