@@ -51,5 +51,5 @@ have a wrong type or value, and each message names the line.
 ## Installation
 
 In a minimal Debian 12 chroot, a user with sudo ran `./run package`. The packages installed with apt,
-ran the demo and purged cleanly. systemd and udev were not running, so the unit has only been checked
-with `systemd-analyze`, and the udev rule has never been applied.
+ran the demo and purged cleanly. systemd and udev were not running there;
+[packaged-service.md](packaged-service.md) covers them.

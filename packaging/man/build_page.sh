@@ -5,7 +5,7 @@
 set -euo pipefail
 
 cat "$(dirname "$0")/$1.md" <(echo) "$2" |
-  sed -E 's/\[(`[^`]*`|[^][]*)\]\([^)]*\)/\1/g' |
+  sed -E 's/\[([^][]*)\]\([^)]*\)/\1/g' |
   awk -f "$(dirname "$0")/convert_tables.awk" |
   lowdown -s -Tman --out-no-smarty -M "title=${1%.*}" -M "section=${1##*.}" -M source=synctree |
   sed '/^\.TH /a .ds AD l\n.nr HY 0\n.ad l\n.nh' |
