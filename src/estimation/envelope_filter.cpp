@@ -21,6 +21,9 @@ constexpr double kInflation = 0.4;
 /// The largest share of the variance that one sample removes. A sample below the envelope cuts off
 /// most of the Gaussian, and matching the remainder would make a wrong state the most confident.
 constexpr double kMaxVarianceReduction = 0.6;
+/// A larger correction shows that the phase has been wrong for longer than the covariance assumes,
+/// so its excess would make the rate overshoot.
+constexpr double kMaxRateStepSigmas = 4;
 /// While the rate's variance is this far above what the limits sustain, corrections reflect the
 /// initial error and say nothing about the process noise.
 constexpr double kSettledVarianceRatio = 4;
@@ -107,6 +110,9 @@ void EnvelopeFilter::apply_sample(Direction direction, Sample sample, DelayModel
     adapt_noise(gain[kRate] * score.gradient);
   }
   apply_score(gain, score);
+  const double max_gradient = kMaxRateStepSigmas / std::sqrt(variance);
+  const double excess = score.gradient - std::clamp(score.gradient, -max_gradient, max_gradient);
+  for (const StateIndex index : {kRate, kDrift}) state_[index] -= gain[index] * excess;
 }
 
 // The corrections of an optimal filter are uncorrelated. They share a sign if the process noise is
