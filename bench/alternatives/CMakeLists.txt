@@ -1,3 +1,2 @@
 add_subdirectory(packet_io)
 add_subdirectory(estimation)
-add_subdirectory(offer_centering)

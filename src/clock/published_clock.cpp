@@ -84,6 +84,7 @@ void PublishedClock::reset() {
   reset_requested_ = true;
   time_map_.reset();
   rate_history_ = {};
+  centering_ = {};
   lockable_since_.reset();
 }
 
@@ -101,7 +102,10 @@ ClockRecord PublishedClock::build_record(OscillatorTime activation_time,
   const std::optional<TimeMap>& source = target.time ? target.time : time_map_;
   if (reset_requested_ || !source) return record;
 
-  const TimeMap map = source->extrapolate(activation_time);
+  const bool was_locked = record_.compute_reading(activation_time).state == ClockState::kLocked;
+  centering_.record_state(activation_time, target.has_fresh_chain, was_locked);
+  const TimeMap map =
+      centering_.center_target(source->extrapolate(activation_time), phase_budget_ns_);
   const OscillatorTime lock_expiry = target.lock_expiry.value_or(OscillatorTime::min());
   const double target_bound_ns = map.error_ns.get_magnitude() + ClockRecord::kRoundingMarginNs;
   const bool lockable = activation_time < lock_expiry && target_bound_ns <= phase_budget_ns_;
@@ -118,8 +122,7 @@ ClockRecord PublishedClock::build_record(OscillatorTime activation_time,
 
   const double offset_ns = to_nanoseconds(map.estimate - record.base_time);
   const double bound_ns = record.compute_bound_ns(activation_time);
-  const bool keeps_lock = bound_ns <= phase_budget_ns_ &&
-                          record_.compute_reading(activation_time).state == ClockState::kLocked;
+  const bool keeps_lock = bound_ns <= phase_budget_ns_ && was_locked;
   const bool fast = !keeps_lock && needs_fast_slew(offset_ns, phase_budget_ns_);
   const Interval safe_rates_ppb =
       compute_safe_rates_ppb(rate_history_.add_target(map), oscillator_, offset_ns);

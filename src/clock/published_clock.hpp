@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "clock/clock_record.hpp"
+#include "clock/interval_centering.hpp"
 #include "clock/rate_history.hpp"
 
 namespace synctree {
@@ -23,6 +24,7 @@ struct ClockTarget {
   ClockIdentity grandmaster = 0;
   TimeProperties time_properties;
   std::optional<Dispute> dispute;
+  bool has_fresh_chain = false;  ///< The re-lock deadline runs while this is true.
 };
 
 class PublishedClock {
@@ -62,6 +64,7 @@ class PublishedClock {
   std::optional<OscillatorTime> lockable_since_;
   bool reset_requested_ = false;
   RateHistory rate_history_;
+  IntervalCentering centering_;
 };
 
 }  // namespace synctree
