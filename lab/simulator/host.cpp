@@ -126,12 +126,13 @@ void Host::record_lifecycle_event(LifecycleEvent event, const char* description)
 void Host::start_process() {
   port_.discard_input(time_);
   has_served_ = false;
-  hint_poll_time_ = time_ + kHintPollInterval;
+  save_schedule_ = {};
+  save_time_ = time_ + SaveSchedule::kPollInterval;
   const NodeConfig config = make_node_config(context_.scenario, node_, kSimulatedAddresses);
   const NodeStartup startup{.now = now_,
                             .random_seed = random_.draw_bits(),
                             .previous_record = page_.open_page(),
-                            .frequency_hint_ppb = disk_.load_hint_ppb(config.oscillator)};
+                            .saved_state = disk_.load_state(config.oscillator)};
   process_ = context_.process_factory ? context_.process_factory(node_, config, startup, *this)
                                       : std::make_unique<NodeProcess>(config, startup, *this);
 }
@@ -141,7 +142,7 @@ void Host::run_process() {
   port_.deliver_input(time_, now_, *process_);
   prefetcher_.load_portion();
   if (now_.monotonic >= process_->get_next_timeout()) process_->handle_timeout(now_);
-  if (time_ >= hint_poll_time_) update_state_file();
+  if (time_ >= save_time_) update_state_file();
 
   if (!is_logged_ || time_ < status_log_time_) return;
   const Duration interval = context_.log.get_status_interval();
@@ -157,10 +158,9 @@ void Host::renew_reference_lease() {
 }
 
 void Host::update_state_file() {
-  const auto sample = page_.read_sample(now_.oscillator);
-  const HintUpdate update = sample ? compute_hint_update(*sample) : HintUpdate{};
-  if (update.frequency_ppb) disk_.save_hint(*update.frequency_ppb);
-  hint_poll_time_ = time_ + update.next_poll_delay;
+  const std::optional<SavedState> state = process_->get_node().export_state(now_);
+  if (state) disk_.save_state(*state);
+  save_time_ = time_ + save_schedule_.record_attempt(state.has_value());
 }
 
 void Host::schedule_wake_up() {

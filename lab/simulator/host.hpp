@@ -59,13 +59,14 @@ class Host final : public NodeOutput {
   ScenarioTime wake_time_{};
   ScenarioTime transition_time_ = kNever;
   ScenarioTime lease_renewal_time_{};
-  ScenarioTime hint_poll_time_{};
+  ScenarioTime save_time_{};
   ScenarioTime status_log_time_{};
   RandomStream random_;
   std::vector<Transition> transitions_;  ///< The next one is last.
   Oscillator oscillator_;
   NetworkPort port_;
   SimulatedPage page_;
+  SaveSchedule save_schedule_;
   SimulatedDisk disk_;
   std::unique_ptr<NodeProcess> process_;
   WorkingSet working_set_;

@@ -1,35 +1,36 @@
-// A simulated host's state file, which holds the frequency hint.
+// A simulated host's state file.
 #pragma once
 
 #include <cmath>
 #include <optional>
 
-#include "clock/frequency_hint.hpp"
 #include "lab/model/scenario.hpp"
+#include "node/saved_state.hpp"
 
 namespace synctree::lab {
 
 class SimulatedDisk {
  public:
-  void save_hint(double frequency_ppb) {
-    frequency_ppb_ = frequency_ppb;
-    if (!first_frequency_ppb_) first_frequency_ppb_ = frequency_ppb;
+  void save_state(const SavedState& state) {
+    state_ = state;
+    if (!first_state_) first_state_ = state;
   }
 
   /// Applies the `disk` key of a crash. The daemon treats a corrupt file as an absent one.
   void apply_disk_state(DiskState disk) {
     if (disk == DiskState::kKept) return;
-    frequency_ppb_ = disk == DiskState::kStale ? first_frequency_ppb_.value_or(0) : 0;
+    state_ = disk == DiskState::kStale ? first_state_.value_or(SavedState{}) : SavedState{};
   }
 
-  /// Returns 0 without a usable hint.
-  [[nodiscard]] double load_hint_ppb(const OscillatorLimits& limits) const {
-    return std::abs(frequency_ppb_) <= compute_max_hint_ppb(limits) ? frequency_ppb_ : 0;
+  /// Returns the default state without a usable file.
+  [[nodiscard]] SavedState load_state(const OscillatorLimits& limits) const {
+    return std::abs(state_.frequency_ppb) <= compute_max_saved_frequency(limits) ? state_
+                                                                                 : SavedState{};
   }
 
  private:
-  double frequency_ppb_ = 0;
-  std::optional<double> first_frequency_ppb_;
+  SavedState state_;
+  std::optional<SavedState> first_state_;
 };
 
 }  // namespace synctree::lab

@@ -183,6 +183,7 @@ void ParentSession::prepare_estimator(const ParentReply& reply) {
     link_limits_ = limits;
     limits.remote_oscillator = cover_measured_rate(limits.remote_oscillator, status.time);
     estimator_.emplace(limits);
+    if (const auto floor = std::exchange(saved_floor_, {})) estimator_->restore_floor(*floor);
     matcher_.discard_remote_times();
   } else if (status.oscillator_epoch != reply_->status.oscillator_epoch) {
     estimator_->reset_phase();

@@ -57,6 +57,13 @@ class ParentSession {
   /// Discards phase and frequency, because the local oscillator may have jumped.
   void reset_phase();
   void verify_floor(double max_error_ns) { estimator_.value().verify_floor(max_error_ns); }
+  /// Discards the floor as well.
+  void reset_estimator() { estimator_.emplace(link_limits_); }
+  /// Sets the floor with which the first estimator starts.
+  void restore_floor(const SavedFloor& floor) { saved_floor_ = floor; }
+  [[nodiscard]] std::optional<SavedFloor> export_floor() const {
+    return estimator_ ? estimator_->export_floor() : saved_floor_;
+  }
   void cancel_grants() { grant_client_.cancel_grants(); }
   void describe_working_set(WorkingSet& working_set) const;
 
@@ -106,6 +113,7 @@ class ParentSession {
   LocalLimits local_limits_;
   LinkLimits link_limits_;
   AnnounceRecord announce_;
+  std::optional<SavedFloor> saved_floor_;
   std::optional<LinkEstimator> estimator_;
 };
 

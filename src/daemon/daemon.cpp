@@ -53,8 +53,7 @@ Daemon::Daemon(std::string config_path)
     : config_path_(std::move(config_path)),
       config_(load_config(config_path_)),
       signal_watcher_(loop_, [this](int signal_number) { handle_signal(signal_number); }),
-      runtime_(loop_, config_.runtime, config_.node, log_node_event,
-               load_frequency_hint_ppb(config_)),
+      runtime_(loop_, config_.runtime, config_.node, log_node_event, load_saved_state(config_)),
       control_server_(loop_, config_.control_socket_path,
                       [this](std::string_view line) { return handle_request(line); }) {
   if (config_.runtime.steer_phc) {

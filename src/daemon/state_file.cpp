@@ -13,13 +13,56 @@ namespace synctree {
 namespace {
 
 constexpr int kStateFileVersion = 1;
-constexpr std::size_t kMaxStateFileSize = 4096;
+constexpr std::size_t kMaxStateFileSize = 1 << 20;
+/// No reply is accepted after a longer time, and larger values would lose precision.
+constexpr double kMaxDelayNs = 2e9;
+/// The difference of two such times does not overflow.
+constexpr double kMaxTimeNs = 3e18;
+
+template <typename Number>
+Number read_number(const nlohmann::json& object, const char* key, Interval range) {
+  const auto value = object.find(key);
+  if (value == object.end() || !value->is_number() || !range.contains(value->get<double>())) {
+    throw InputError(fmt::format("{} must be a number from {} to {}", key, range.low, range.high));
+  }
+  return value->get<Number>();
+}
+
+SavedFloor parse_floor(const nlohmann::json& json) {
+  const auto limit_ns = read_number<double>(json, "limit_ns", {-kMaxDelayNs, kMaxDelayNs});
+  return {.round_trip_ns = {limit_ns,
+                            read_number<double>(json, "round_trip_ns", {limit_ns, kMaxDelayNs})},
+          .window_margin_ns = read_number<double>(json, "window_margin_ns", {0, kMaxDelayNs}),
+          .has_flat_tail = json.value("has_flat_tail", nlohmann::json{}) == true};
+}
+
+SavedEpoch parse_epoch(const nlohmann::json& json) {
+  const auto read_time = [&](const char* key) {
+    return Duration{read_number<Duration::rep>(json, key, {-kMaxTimeNs, kMaxTimeNs})};
+  };
+  return {.number = read_number<std::uint32_t>(json, "number", {0, UINT32_MAX}),
+          .oscillator_time = OscillatorTime{read_time("oscillator_ns")},
+          .time = ReferenceTime{read_time("time_ns")}};
+}
 
 }  // namespace
 
 std::string format_state_file(const SavedState& state) {
-  return fmt::format("{{\"version\": {}, \"frequency_ppb\": {}}}\n", kStateFileVersion,
-                     state.frequency_ppb);
+  nlohmann::json floors = nlohmann::json::object();
+  for (const auto& [parent_name, floor] : state.floors) {
+    floors[parent_name] = {{"limit_ns", floor.round_trip_ns.low},
+                           {"round_trip_ns", floor.round_trip_ns.high},
+                           {"window_margin_ns", floor.window_margin_ns},
+                           {"has_flat_tail", floor.has_flat_tail}};
+  }
+  nlohmann::json json{
+      {"version", kStateFileVersion}, {"frequency_ppb", state.frequency_ppb}, {"floors", floors}};
+  if (const std::optional<SavedEpoch>& epoch = state.epoch) {
+    json["epoch"] = {{"number", epoch->number},
+                     {"oscillator_ns", epoch->oscillator_time.time_since_epoch().count()},
+                     {"time_ns", epoch->time.time_since_epoch().count()}};
+  }
+  return json.dump() + '\n';
 }
 
 SavedState parse_state_file(std::string_view text, double max_offset_ppb) {
@@ -28,11 +71,13 @@ SavedState parse_state_file(std::string_view text, double max_offset_ppb) {
   if (json["version"] != kStateFileVersion) {
     throw InputError(fmt::format("version must be {}", kStateFileVersion));
   }
-  const nlohmann::json& frequency_ppb = json["frequency_ppb"];
-  if (!frequency_ppb.is_number() || std::abs(frequency_ppb.get<double>()) > max_offset_ppb) {
-    throw InputError(fmt::format("frequency_ppb must be a number within +/-{}", max_offset_ppb));
+  SavedState state{.frequency_ppb = read_number<double>(json, "frequency_ppb",
+                                                        {-max_offset_ppb, max_offset_ppb})};
+  if (json.contains("epoch")) state.epoch = parse_epoch(json["epoch"]);
+  for (const auto& floor : json["floors"].items()) {
+    state.floors[floor.key()] = parse_floor(floor.value());
   }
-  return {frequency_ppb.get<double>()};
+  return state;
 }
 
 std::optional<SavedState> load_state_file(const std::string& path, double max_offset_ppb) {

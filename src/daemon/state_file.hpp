@@ -1,17 +1,13 @@
-// The state file. It is only a hint: no bound or lock depends on it.
+// The state file. A node without one takes longer to lock.
 #pragma once
 
 #include <optional>
 #include <string>
 #include <string_view>
 
+#include "node/saved_state.hpp"
+
 namespace synctree {
-
-struct SavedState {
-  double frequency_ppb = 0;  ///< Rate of the locked clock against the oscillator.
-
-  friend bool operator==(const SavedState&, const SavedState&) = default;
-};
 
 [[nodiscard]] std::string format_state_file(const SavedState& state);
 /// Throws `InputError` unless `text` is of this version, with a frequency within `max_offset_ppb`.

@@ -8,19 +8,20 @@
 
 namespace synctree {
 
-/// Returns 0 without a usable state file.
-[[nodiscard]] double load_frequency_hint_ppb(const DaemonConfig& config);
+/// Returns the default state without a usable state file.
+[[nodiscard]] SavedState load_saved_state(const DaemonConfig& config);
 
-/// Saves the frequency soon after the first lock, and then periodically while locked.
+/// Saves the state soon after the first lock, and then periodically while locked.
 class StateSaver {
  public:
-  StateSaver(EventLoop& loop, const NodeRuntime& runtime, std::string path);
+  StateSaver(EventLoop& loop, NodeRuntime& runtime, std::string path);
 
  private:
   void save_if_locked();
 
-  const NodeRuntime& runtime_;
+  NodeRuntime& runtime_;
   std::string path_;
+  SaveSchedule schedule_;
   Timer timer_;
 };
 

@@ -52,6 +52,14 @@ class LinkEstimator {
   /// interval narrows.
   void verify_floor(double max_error_ns) { tracker_.verify_floor(max_error_ns); }
 
+  /// Starts from the floor of an earlier process, as after `reset_phase`. Call it before any
+  /// sample.
+  void restore_floor(const SavedFloor& floor) { tracker_.restore_floor(floor); }
+  /// Empty until a complete window has been measured.
+  [[nodiscard]] std::optional<SavedFloor> export_floor() const {
+    return tracker_.get_floor().export_floor();
+  }
+
   /// Returns the learned round-trip floor.
   [[nodiscard]] std::optional<double> get_round_trip_floor_ns() const {
     return tracker_.get_round_trip_floor_ns();
@@ -61,6 +69,14 @@ class LinkEstimator {
   [[nodiscard]] double compute_floor_margin_ns() const {
     return tracker_.compute_floor_margin_ns();
   }
+
+  /// Returns the margin of a direction that is never idle while the other is, and otherwise 0.
+  [[nodiscard]] double get_one_sided_margin_ns() const {
+    return tracker_.get_floor().get_one_sided_margin_ns();
+  }
+
+  /// Returns what a one-way route change has added to the estimate; 0 on a symmetric route.
+  [[nodiscard]] double compute_asymmetry_ns() const { return tracker_.compute_asymmetry_ns(); }
 
   /// Returns how fast the estimate follows the parent, in radians per second.
   [[nodiscard]] double compute_bandwidth() const {

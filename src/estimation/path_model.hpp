@@ -56,6 +56,7 @@ class PathModel {
   void learn_tail_shape(const PerDirection<TailHistogram>& tails) {
     floor_.learn_tail_shape(tails);
   }
+  void restore_floor(const SavedFloor& floor) { floor_.restore_floor(floor); }
   void preview_window(const EnvelopeFit& fit);
   void add_window(const EnvelopeFit& fit);
 

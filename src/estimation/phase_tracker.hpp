@@ -24,6 +24,7 @@ class PhaseTracker {
 
   void add_sample(Direction direction, Sample sample);
   void reset_phase();
+  void restore_floor(const SavedFloor& floor) { path_.restore_floor(floor); }
   void verify_floor(double max_error_ns) {
     if (state_ == State::kTracking) path_.verify_floor(max_error_ns);
   }
@@ -38,6 +39,10 @@ class PhaseTracker {
     for (const SampleHistory& history : history_) history.describe_working_set(working_set);
   }
   [[nodiscard]] double compute_floor_margin_ns() const;
+  [[nodiscard]] double compute_asymmetry_ns() const {
+    return path_.compute_asymmetry(get_filter().get_half_round_trip_ns());
+  }
+  [[nodiscard]] const RoundTripFloor& get_floor() const { return path_.get_floor(); }
   [[nodiscard]] const EnvelopeFilter& get_filter() const { return envelopes_.get_filter(); }
   [[nodiscard]] const OscillatorLimits& get_limits() const { return limits_; }
   [[nodiscard]] std::optional<double> get_rate_variance() const {

@@ -1,4 +1,5 @@
 #include "estimation/round_trip_floor.hpp"
+#include <cmath>
 
 namespace synctree::estimation {
 namespace {
@@ -9,14 +10,39 @@ constexpr double kResolvedMarginFactor = 2;
 constexpr double kSharperWindowRatio = 2.3;
 /// A smaller pooled margin costs no lock, and is not worth learning the floor again.
 constexpr double kMinInflatedMarginNs = 3000;
+/// On a flat tail, the unseen queueing exceeds this share of the linear margin once in 2,000 fits.
+constexpr double kFlatToleranceFraction = 0.5;
+/// Equal load and bursts in one direction keep the two margins within this ratio.
+constexpr double kOneSidedMarginRatio = 12;
 
 }  // namespace
+
+void RoundTripFloor::restore_floor(const SavedFloor& floor) {
+  range_ns_ = assumed_range_ns_ = floor.round_trip_ns;
+  highest_limit_ns_ = floor.round_trip_ns.low;
+  window_margin_ns_ = least_window_margin_ns_ = floor.window_margin_ns;
+  has_flat_tail_ = floor.has_flat_tail;
+}
+
+std::optional<SavedFloor> RoundTripFloor::export_floor() const {
+  if (!range_ns_ || std::isinf(least_window_margin_ns_)) return {};
+  return SavedFloor{*range_ns_, least_window_margin_ns_, has_flat_tail_};
+}
+
+double RoundTripFloor::compute_tolerance(const EnvelopeFit& fit) const {
+  if (!has_flat_tail_) return fit.get_tolerance_ns();
+  const auto compute_margin = [&](Direction direction) {
+    return fit.envelopes[direction].lowest.compute_margin(TailShape::kLinear, noise_ns_);
+  };
+  return kFlatToleranceFraction * std::max(compute_margin(kDownstream), compute_margin(kUpstream));
+}
 
 void RoundTripFloor::learn_tail_shape(const PerDirection<TailHistogram>& tails) {
   // With a steep tail, half of the margin already reaches into the bulk of the distribution.
   const double distance_ns = round_trips_.compute_margin(TailShape::kQuartic, noise_ns_) / 2;
   shape_ = std::max(tails[kDownstream].compute_shape(distance_ns),
                     tails[kUpstream].compute_shape(distance_ns));
+  has_flat_tail_ |= shape_ == TailShape::kQuadratic;
 }
 
 void RoundTripFloor::assume_window(const EnvelopeFit& fit) {
@@ -31,6 +57,7 @@ void RoundTripFloor::preview_window(const EnvelopeFit& fit) {
   if (round_trips_.get_delays().empty() && !assumed_range_ns_) {
     window_margin_ns_ = fit.get_margin_ns();
   }
+  least_margins_ns_ = extended.least_margins_ns_;
   flat_margin_ns_ = extended.flat_margin_ns_;
   highest_limit_ns_ = extended.highest_limit_ns_;
   resolved_limit_ns_ = extended.resolved_limit_ns_;
@@ -54,6 +81,10 @@ void RoundTripFloor::add_window(const EnvelopeFit& fit) {
   const double margin_ns = update_margin();
   window_margin_ns_ = fit.get_margin_ns();
   least_window_margin_ns_ = std::min(least_window_margin_ns_, window_margin_ns_);
+  for (const Direction direction : kDirections) {
+    least_margins_ns_[direction] =
+        std::min(least_margins_ns_[direction], fit.envelopes[direction].margin_ns);
+  }
   if (window_margin_ns_ <= kResolvedMarginFactor * noise_ns_) {
     resolved_limit_ns_ = std::max(resolved_limit_ns_, fit.get_round_trip_ns());
   }
@@ -81,6 +112,11 @@ double RoundTripFloor::update_margin() {
   if (shape_ == TailShape::kQuadratic) flat_margin_ns_ = quadratic_ns;
   return std::clamp(flat_margin_ns_, quadratic_ns,
                     round_trips_.compute_margin(TailShape::kQuartic, noise_ns_));
+}
+
+double RoundTripFloor::get_one_sided_margin_ns() const {
+  const auto [sharper_ns, coarser_ns] = std::ranges::minmax(least_margins_ns_);
+  return coarser_ns > kOneSidedMarginRatio * sharper_ns ? coarser_ns : 0;
 }
 
 bool RoundTripFloor::is_above(const EnvelopeFit& fit) const {

@@ -5,6 +5,7 @@
 
 #include "core/interval.hpp"
 #include "estimation/envelope_fit.hpp"
+#include "estimation/saved_floor.hpp"
 #include "estimation/tail_histogram.hpp"
 
 namespace synctree::estimation {
@@ -16,6 +17,10 @@ class RoundTripFloor {
       : limits_(limits), noise_ns_(noise_ns) {}
 
   void clear() { *this = RoundTripFloor(limits_, noise_ns_); }
+
+  /// Uses `floor` until later windows give a better one.
+  void restore_floor(const SavedFloor& floor);
+  [[nodiscard]] std::optional<SavedFloor> export_floor() const;
 
   /// Chooses the shape that the margin assumes from the next window on.
   void learn_tail_shape(const PerDirection<TailHistogram>& tails);
@@ -34,6 +39,12 @@ class RoundTripFloor {
 
   /// Returns the margin of the latest window alone.
   [[nodiscard]] double get_window_margin_ns() const { return window_margin_ns_; }
+
+  /// Returns the margin of the sharpest window, if one direction has been much sharper, or else 0.
+  [[nodiscard]] double get_one_sided_margin_ns() const;
+
+  /// Returns a distance from this route's floor that the round trip of `fit` rarely exceeds.
+  [[nodiscard]] double compute_tolerance(const EnvelopeFit& fit) const;
 
   /// Returns true if `fit` is about as sharp as this route's best window, so it holds no ramp.
   [[nodiscard]] bool is_usually_sharp(const EnvelopeFit& fit) const {
@@ -64,11 +75,15 @@ class RoundTripFloor {
   /// The lowest round trip, raised by the most that curved phase can have lowered it.
   double upper_limit_ns_ = std::numeric_limits<double>::infinity();
   TailShape shape_ = TailShape::kQuartic;
+  bool has_flat_tail_ = false;  ///< `shape_` has been quadratic, in this or an earlier process.
   /// The margin when `shape_` was last quadratic.
   double flat_margin_ns_ = std::numeric_limits<double>::infinity();
   double window_margin_ns_ = 0;
   double least_window_margin_ns_ = std::numeric_limits<double>::infinity();
   double curvature_ns_ = 0;  ///< How far `upper_limit_ns_` is above the range.
+  /// The least margin of each direction in any window, open ones included.
+  PerDirection<double> least_margins_ns_{std::numeric_limits<double>::infinity(),
+                                         std::numeric_limits<double>::infinity()};
   std::optional<Interval> range_ns_;
   std::optional<Interval> assumed_range_ns_;
   double highest_limit_ns_ = -std::numeric_limits<double>::infinity();

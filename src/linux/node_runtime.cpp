@@ -45,7 +45,7 @@ class NodeRuntime::Implementation final : public NodeOutput, public TransportHan
  public:
   Implementation(EventLoop& loop, const RuntimeConfig& runtime_config,
                  const NodeConfig& node_config, EventCallback event_callback,
-                 double frequency_hint_ppb)
+                 const SavedState& saved_state)
       : worker_count_(validate_worker_count(runtime_config, node_config.role)),
         runtime_config_(runtime_config),
         event_callback_(std::move(event_callback)),
@@ -59,7 +59,7 @@ class NodeRuntime::Implementation final : public NodeOutput, public TransportHan
         snapshots_(worker_count_ > 1 ? std::make_unique<SnapshotChannel>() : nullptr),
         node_(make_worker_config(node_config, 0),
               {oscillator_.read_instant(), draw_random_seed(), page_writer_.get_record(),
-               frequency_hint_ppb},
+               saved_state},
               *this),
         timer_(loop, [this] { poll_sockets(); }) {
     for (std::uint32_t index = 1; index < worker_count_; ++index) {
@@ -212,9 +212,9 @@ class NodeRuntime::Implementation final : public NodeOutput, public TransportHan
 
 NodeRuntime::NodeRuntime(EventLoop& loop, const RuntimeConfig& runtime_config,
                          const NodeConfig& node_config, EventCallback event_callback,
-                         double frequency_hint_ppb)
-    : implementation_(std::make_unique<Implementation>(
-          loop, runtime_config, node_config, std::move(event_callback), frequency_hint_ppb)) {}
+                         const SavedState& saved_state)
+    : implementation_(std::make_unique<Implementation>(loop, runtime_config, node_config,
+                                                       std::move(event_callback), saved_state)) {}
 
 NodeRuntime::~NodeRuntime() = default;
 

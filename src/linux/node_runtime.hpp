@@ -24,7 +24,7 @@ class NodeRuntime {
   /// socket, the oscillator or the page cannot be opened, or if another process writes the page.
   /// Worker threads inherit the caller's signal mask.
   NodeRuntime(EventLoop& loop, const RuntimeConfig& runtime_config, const NodeConfig& node_config,
-              EventCallback event_callback = {}, double frequency_hint_ppb = 0);
+              EventCallback event_callback = {}, const SavedState& saved_state = {});
   /// Leaves the page in place and sends nothing; see `cancel_grants`.
   ~NodeRuntime();
 

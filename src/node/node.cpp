@@ -53,9 +53,11 @@ class Node::Implementation {
         clock_(config_.phase_budget_ns, config_.oscillator, startup.previous_record, output),
         tick_period_(compute_tick_period(config_)),
         next_publication_time_(startup.now.monotonic) {
-    clock_.set_free_running_rate(startup.frequency_hint_ppb);
+    clock_.set_free_running_rate(startup.saved_state.frequency_ppb);
     std::mt19937_64 random_engine{startup.random_seed};
     oscillator_epoch_ = static_cast<std::uint32_t>(random_engine());
+    const std::optional<SavedEpoch>& epoch = startup.saved_state.epoch;
+    if (epoch && epoch->is_continued_by(clock_.get_record())) oscillator_epoch_ = epoch->number;
     // A random phase spreads the requests of nodes that start together.
     next_tick_time_ = startup.now.monotonic +
                       Duration{static_cast<std::uint32_t>(random_engine())} % tick_period_;
@@ -65,6 +67,7 @@ class Node::Implementation {
     if (config_.role != Role::kGrandmaster) {
       parents_.emplace(startup.now.monotonic, config_, port_, clock_.restore_time(),
                        static_cast<std::uint32_t>(random_engine()));
+      parents_->restore_floors(startup.saved_state);
     }
   }
 
@@ -323,6 +326,16 @@ void Node::cancel_grants() {
   Implementation& node = *implementation_;
   if (node.parents_) node.parents_->cancel_grants();
   if (node.server_) node.server_->cancel_grants();
+}
+
+std::optional<SavedState> Node::export_state(Instant now) const {
+  const Implementation& node = *implementation_;
+  const ClockReading reading = node.read_clock(now);
+  if (reading.state != ClockState::kLocked) return std::nullopt;
+  SavedState state{.frequency_ppb = node.clock_.get_record().rate_ppb};
+  if (node.server_) state.epoch = {node.oscillator_epoch_, now.oscillator, reading.time};
+  if (node.parents_) node.parents_->export_floors(state);
+  return state;
 }
 
 NodeStatus Node::get_status(Instant now) const {

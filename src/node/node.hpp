@@ -8,6 +8,7 @@
 #include "node/node_config.hpp"
 #include "node/node_status.hpp"
 #include "node/reference_follower.hpp"
+#include "node/saved_state.hpp"
 
 namespace synctree {
 
@@ -24,7 +25,7 @@ struct NodeStartup {
   std::uint64_t random_seed = 0;  ///< Must differ between starts.
   /// The record in force on a clock page of the same boot and oscillator.
   std::optional<ClockRecord> previous_record;
-  double frequency_hint_ppb = 0;  ///< The clock's rate while it is free-running.
+  SavedState saved_state;
 };
 
 class Node {
@@ -59,6 +60,8 @@ class Node {
   /// Cancels the grants that this node holds and gives, before an orderly exit.
   void cancel_grants();
 
+  /// Returns what the next start can use. Empty unless the node is locked.
+  [[nodiscard]] std::optional<SavedState> export_state(Instant now) const;
   [[nodiscard]] NodeStatus get_status(Instant now) const;
   [[nodiscard]] std::vector<ClientStatus> list_clients(Instant now) const;
 

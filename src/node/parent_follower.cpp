@@ -80,6 +80,20 @@ void ParentFollower::apply_parent_list() {
   }
 }
 
+void ParentFollower::restore_floors(const SavedState& state) {
+  for (const auto& source : sources_) {
+    const auto floor = state.floors.find(source->get_session().get_config().name);
+    if (floor != state.floors.end()) source->restore_floor(floor->second);
+  }
+}
+
+void ParentFollower::export_floors(SavedState& state) const {
+  for (const auto& source : sources_) {
+    const ParentSession& session = source->get_session();
+    if (const auto floor = session.export_floor()) state.floors[session.get_config().name] = *floor;
+  }
+}
+
 bool ParentFollower::handle_message(MonotonicTime now, const IncomingPacket& packet,
                                     const Message& message) {
   for (const auto& source : sources_) {
@@ -159,7 +173,8 @@ void ParentFollower::describe_route(Instant now, const Source& active, TimeState
   const OscillatorTime lease_expiry = to_oscillator_time(now, lease_.get_expiry(now.monotonic));
   state.condition =
       lease_expiry > now.oscillator ? active.get_condition() : SourceCondition::kStaleChain;
-  if (state.condition > SourceCondition::kStaleChain) state.status.chain_expiry = lease_expiry;
+  state.target.has_fresh_chain = state.condition > SourceCondition::kStaleChain;
+  if (state.target.has_fresh_chain) state.status.chain_expiry = lease_expiry;
   if (state.condition == SourceCondition::kUsable) state.target.lock_expiry = lease_expiry;
   state.target.parent = parent;
   state.target.parent_expiry = to_oscillator_time(now, reply.get_edge_expiry());

@@ -8,6 +8,7 @@
 #include "node/node_config.hpp"
 #include "node/node_status.hpp"
 #include "node/request_scheduler.hpp"
+#include "node/saved_state.hpp"
 #include "node/time_state.hpp"
 #include "selection/chain_lease.hpp"
 #include "selection/parent_selector.hpp"
@@ -22,6 +23,9 @@ class ParentFollower {
                  const std::optional<RestoredTime>& restored_time, std::uint32_t random_seed);
 
   void apply_parent_list();
+  /// Call it before the first request.
+  void restore_floors(const SavedState& state);
+  void export_floors(SavedState& state) const;
   /// Returns true if `message` is a new reply of the active parent.
   bool handle_message(MonotonicTime now, const IncomingPacket& packet, const Message& message);
   void handle_timestamp(TimestampToken token, OscillatorTime transmit_time);

@@ -30,19 +30,25 @@ bool Source::update_offer(Instant now, const OscillatorLimits& local_limits,
   if (session_.get_exchange_count() == exchange_count_) return false;
   exchange_count_ = session_.get_exchange_count();
   chain_expiry_ = std::max(chain_expiry_, get_reply().chain_expiry);
+  const LinkEstimator& estimator = session_.get_estimator().value();
   const bool is_retracted = detect_retraction(now.monotonic, held_clock);
+  if (has_offer_ && maturity_.has_left_start_up_queue(offer_, estimator, held_clock.get_map())) {
+    session_.reset_estimator();
+    offer_history_.clear();
+  }
 
-  const std::optional<LinkMap> link = session_.get_estimator().value().compute_map(now.oscillator);
+  const std::optional<LinkMap> link = estimator.compute_map(now.oscillator);
   has_offer_ = link.has_value() && !get_reply().has_lost_reference();
   if (link && has_offer_) {
     link_ = *link;
-    first_offer_time_ = std::min(first_offer_time_, now.monotonic);
     const bool is_trusted = condition_ > SourceCondition::kDisputed && !is_fault_suspected_;
     if (std::exchange(history_grandmaster_, get_grandmaster()) != get_grandmaster() ||
         is_retracted || !is_trusted) {
       offer_history_.clear();
     }
     compose_offer(local_limits, phase_budget_ns);
+    maturity_.record_offer(now.monotonic, offer_, estimator, phase_budget_ns);
+    if (const auto& held_map = held_clock.get_map()) maturity_.cover_queue(*held_map, offer_);
     fault_history_.check_offer(now.monotonic, link_, offer_);
   }
   return is_retracted;
@@ -61,6 +67,7 @@ void Source::compose_offer(const OscillatorLimits& local_limits, double phase_bu
   offer_.error_ns = share_floor_margins(offer_.error_ns, link_margin_ns, chain_margin_ns);
   const Interval error_ns =
       std::exchange(offer_.error_ns, offer_history_.narrow_error(offer_, phase_budget_ns));
+  offer_.slow_rate_ppb = offer_history_.narrow_rate(offer_);
   // An end that earlier offers set includes only their margin.
   const double margin_ns = std::max(link_margin_ns, chain_margin_ns);
   floor_margin_ns_ =
@@ -74,7 +81,7 @@ void Source::update_condition(MonotonicTime now, const HeldClock& held_clock,
   is_grandmaster_contradicted_ = is_refuted_ = false;
   is_precise_ = has_offer_ && get_bound_ns() <= phase_budget_ns;
   permits_carrying_ = has_offer_ && !is_fault_suspected_ &&
-                      get_reply().status.time.error_ns.get_magnitude() <= phase_budget_ns;
+                      get_reply().status.time.error_ns.get_width() / 2 <= phase_budget_ns;
   if (const auto failure = find_service_failure(now)) {
     condition_ = *failure;
     return;

@@ -10,6 +10,7 @@
 #include "estimation/wobble_damper.hpp"
 #include "selection/fault_history.hpp"
 #include "selection/held_clock.hpp"
+#include "selection/link_maturity.hpp"
 #include "selection/offer_history.hpp"
 #include "selection/source_condition.hpp"
 
@@ -20,8 +21,14 @@ inline constexpr Duration kHoldDown = 20s;
 
 class Source {
  public:
-  explicit Source(ParentSession session) : session_(std::move(session)) {}
+  explicit Source(ParentSession session)
+      : maturity_(session.get_config().path), session_(std::move(session)) {}
 
+  /// Starts from the floor of an earlier process.
+  void restore_floor(const SavedFloor& floor) {
+    session_.restore_floor(floor);
+    maturity_.record_round_trip(floor.round_trip_ns.high);
+  }
   /// Recomputes the offer after new exchanges. Returns true if earlier offers may have been wrong.
   bool update_offer(Instant now, const OscillatorLimits& local_limits, const HeldClock& held_clock,
                     double phase_budget_ns);
@@ -102,7 +109,7 @@ class Source {
   /// Returns whether the offer rules out `time`. A wide offer may rest on a standing queue, so it
   /// rules out only a time beyond its round trip.
   [[nodiscard]] bool contradicts_time(const TimeMap& time) const;
-  [[nodiscard]] MonotonicTime get_first_offer_time() const { return first_offer_time_; }
+  [[nodiscard]] const LinkMaturity& get_maturity() const { return maturity_; }
   /// Returns false while a longer measurement would let the bound survive a longer burst.
   [[nodiscard]] bool can_outlast_burst(double phase_budget_ns) const;
   /// Returns the chain's largest floor margin if `time` includes the whole offer, and otherwise 0.
@@ -140,7 +147,6 @@ class Source {
   std::uint32_t oscillator_epoch_ = 0;
   ClockIdentity history_grandmaster_ = 0;  ///< Of the offers in `offer_history_`.
   std::uint64_t exchange_count_ = 0;
-  MonotonicTime first_offer_time_ = MonotonicTime::max();
   MonotonicTime usable_start_;
   MonotonicTime demotion_time_ = MonotonicTime::min();
   MonotonicTime retraction_time_;
@@ -151,6 +157,7 @@ class Source {
   LinkMap link_;
   TimeMap offer_;               ///< The composition of `link_` and the parent's time.
   double floor_margin_ns_ = 0;  ///< The largest of any link in the offer's chain.
+  LinkMaturity maturity_;
   WobbleDamper damper_;
   FaultHistory fault_history_;
   ParentSession session_;

@@ -130,7 +130,9 @@ TimeVerdict TimeArbiter::decide_time(Instant now, const SourceList& sources, con
     verdict.has_grandmaster_conflict = true;
     time = *conflict;
   }
-  if (!held_map && (time.error_ns.get_magnitude() > phase_budget_ns ||
+  const bool is_conflict_over_budget =
+      verdict.has_grandmaster_conflict && time.error_ns.get_magnitude() > phase_budget_ns;
+  if (!held_map && (is_conflict_over_budget ||
                     !is_ready_for_first_lock(now.monotonic, sources, *active, phase_budget_ns))) {
     return verdict;
   }
@@ -157,7 +159,17 @@ TimeMap TimeArbiter::follow_source(const Source& active, const TimeMap& offer,
     is_carrying_ = is_link_unlearned(offer, carried);
     // The edge of a wrong source's offer may cross the carried interval while it converges.
     const bool is_unchecked = active.get_condition() == SourceCondition::kCheckingFrequency;
-    if (is_carrying_) return is_unchecked ? carried : merge_maps(offer, carried);
+    if (is_carrying_ && is_unchecked) return carried;
+    if (is_carrying_) {
+      const TimeMap merged = merge_maps(offer, carried);
+      // A young link's interval grows far faster in a burst than the held clock's does.
+      if (active.confirms_held_clock() &&
+          offer.error_ns.get_width() < carried.error_ns.get_width()) {
+        held_clock_.accept_map(merged);
+        unresolved_time_.reset();
+      }
+      return merged;
+    }
   }
   // An offer widens when a fault is suspected upstream or on the link, so it is covered whole. A
   // held clock widened with it would then agree with the faulty side.

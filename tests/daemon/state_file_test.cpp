@@ -16,6 +16,30 @@ TEST(StateFile, RoundTripIsExact) {
   }
 }
 
+TEST(StateFile, KeepsFloorsAndTheEpoch) {
+  const SavedState state{
+      .frequency_ppb = 1,
+      .floors = {{"relay \"a\"", {{99'800.25, 100'010.5}, 4000, true}}, {"b", {{5, 5}, 0, false}}},
+      .epoch = SavedEpoch{UINT32_MAX, OscillatorTime{-1ns}, ReferenceTime{1'800'000'000s + 1ns}}};
+  EXPECT_EQ(parse_state_file(format_state_file(state), kMaxOffsetPpb), state);
+}
+
+TEST(StateFile, ReadsAFileWithOnlyAFrequency) {
+  EXPECT_EQ(parse_state_file(R"({"version": 1, "frequency_ppb": 7})", kMaxOffsetPpb),
+            SavedState{7});
+}
+
+TEST(StateFile, RejectsMalformedFloorsAndEpochs) {
+  for (const std::string member :
+       {R"("floors": 1)", R"("floors": {"a": []})", R"("epoch": null)",
+        R"("floors": {"a": {"limit_ns": 2, "round_trip_ns": 1, "window_margin_ns": 0}})",
+        R"("epoch": {"number": -1, "oscillator_ns": 0, "time_ns": 0})",
+        R"("epoch": {"number": 1, "oscillator_ns": 1e19, "time_ns": 0})"}) {
+    const std::string text = R"({"version": 1, "frequency_ppb": 1, )" + member + "}";
+    EXPECT_THROW(std::ignore = parse_state_file(text, kMaxOffsetPpb), InputError) << text;
+  }
+}
+
 TEST(StateFile, EveryTruncationIsRejected) {
   const std::string text = format_state_file({-1234.5});
   for (std::size_t size = 0; size + 1 < text.size(); ++size) {

@@ -131,7 +131,9 @@ TEST(Simulator, DiskStateSelectsTheFrequencyHintOfTheRestart) {
        .oscillator = "offset_ppb = 1000\ndeclared = { max_offset_ppb = 2000, max_drift_ppb_per_s = "
                      "1, max_wander_ppb = 1 }"})[kFirstRelayNode];
   ASSERT_EQ(processes.size(), 6);
-  const auto get_hint_ppb = [&](int index) { return processes[index].startup.frequency_hint_ppb; };
+  const auto get_hint_ppb = [&](int index) {
+    return processes[index].startup.saved_state.frequency_ppb;
+  };
   const double expected_ppb =
       to_nanoseconds(31s - to_scenario_time(processes[1].startup.now.oscillator)) / 31;
   EXPECT_EQ(get_hint_ppb(0), 0);

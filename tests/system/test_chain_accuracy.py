@@ -1,4 +1,4 @@
-"""Simulates chains of relays: wobble gain, re-lock during warm-up, and shared floor margins."""
+"""Simulates chains of relays: wobble gain, re-lock, and shared floor margins."""
 
 import json
 import re
@@ -39,6 +39,24 @@ def test_young_chain_keeps_its_lock(seed, tmp_path):
     assert report["all_locked_s"] < report["warmup_s"]
 
 
+@pytest.mark.parametrize("node", ["gm", "relay-2", "relay-7"])
+@pytest.mark.parametrize("disk, outage_s", [("kept", 20), ("kept", 120), ("empty", 5)])
+def test_chain_relocks_after_a_restart(node, disk, outage_s, tmp_path):
+    (tmp_path / "chain.toml").write_text(
+        f"""
+        extends = {json.dumps(str(CHAIN_SCENARIO))}
+        duration_s = 1600
+        [[event]]
+        at_s = 1300
+        action = "crash"
+        nodes = ["{node}"]
+        disk = "{disk}"
+        duration_s = {outage_s}
+        """
+    )
+    assert simulate_chain(tmp_path / "chain.toml", tmp_path)["max_relock_s"] <= 30
+
+
 @pytest.mark.parametrize("seed", [1, 2, 3])
 def test_chain_stays_locked_with_kernel_timestamps(seed, tmp_path):
     report = simulate_chain(
@@ -52,11 +70,11 @@ def test_shared_margins_cover_the_same_unseen_queueing_on_every_hop(seed, tmp_pa
     # The steepest assumed tail against an idle direction, with all asymmetries at their limit.
     text = CHAIN_SCENARIO.read_text()
     for key, value in {
-        "jitter_down": '{ model = "gamma", shape = 4, scale_ns = 250 }',
+        "jitter_down": '{ model = "gamma", shape = 4, scale_ns = 500 }',
         "jitter_up": '{ model = "exponential", mean_ns = 1 }',
         "asymmetry_ns": "[10, 10]",
     }.items():
         text = re.sub(f"^{key} = .*", f"{key} = {value}", text, flags=re.MULTILINE)
     (tmp_path / "chain.toml").write_text(text)
     report = simulate_chain(tmp_path / "chain.toml", tmp_path, "--seed", seed, "--duration-s", 1500)
-    assert report["max_abs_error_ns"] > 250, "the links' errors must add up"
+    assert report["max_abs_error_ns"] > 500, "the links' errors must add up"
