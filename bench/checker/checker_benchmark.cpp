@@ -40,8 +40,8 @@ void benchmark_sample(benchmark::State& state) {
     const bool has_update = time / kSamplePeriod % 2 == 0;
     record.activation_time = OscillatorTime{time - 1ms};
     record.base_time = to_reference_time(time - 1ms);
-    const ClockSample sample{time, OscillatorTime{time},
-                             record.compute_reading(OscillatorTime{time})};
+    const ClockObservation sample{time, OscillatorTime{time},
+                                  record.compute_reading(OscillatorTime{time})};
     for (NodeIndex node = 1; node < scenario.nodes.size(); ++node) {
       if (has_update) checker.observe_record(node, record);
       checker.observe_exchanges(node, 0);

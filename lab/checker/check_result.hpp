@@ -73,12 +73,11 @@ struct RelockSummary {
   std::size_t relock_count = 0;
   double median_s = 0;
   double max_s = 0;
+  std::size_t unfinished_count = 0;  ///< Those that the end of the run truncated.
 };
 
 struct EventResult {
   RelockSummary relocks;
-  std::size_t unfinished_relock_count =
-      0;                            ///< Those of `relocks` that the end of the run truncated.
   std::vector<TreeSnapshot> trees;  ///< Before and after; empty past the limit on snapshots.
 };
 

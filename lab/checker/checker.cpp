@@ -52,7 +52,7 @@ class Checker::Implementation {
 
   [[nodiscard]] NodeMonitor& get_monitor(NodeIndex node) { return monitors_[node]; }
 
-  void observe_sample(NodeIndex node, const ClockSample& sample) {
+  void observe_sample(NodeIndex node, const ClockObservation& sample) {
     NodeMonitor& monitor = monitors_[node];
     FailureLog& failure_log = monitor.clock.get_failure_log();
     const std::uint64_t previous_failure_count = failure_log.get_failure_count();
@@ -170,7 +170,7 @@ Checker::Checker(const Scenario& scenario, const CheckerOptions& options)
 
 Checker::~Checker() = default;
 
-void Checker::observe_sample(NodeIndex node, const ClockSample& sample) {
+void Checker::observe_sample(NodeIndex node, const ClockObservation& sample) {
   implementation_->observe_sample(node, sample);
 }
 

@@ -38,7 +38,7 @@ class Checker {
   ~Checker();
 
   /// Call at 16 Hz or more for every node, crashed and paused ones too, in time order.
-  void observe_sample(NodeIndex node, const ClockSample& sample);
+  void observe_sample(NodeIndex node, const ClockObservation& sample);
 
   /// Reports each committed record, in order, and before the first sample whose read uses it.
   /// The checker evaluates both sides of the update when a sample passes its activation time.

@@ -49,7 +49,7 @@ std::optional<ScenarioTime> ClockMonitor::SampleInterval::to_true_time(Oscillato
   return start.time + round_to_duration(fraction * to_nanoseconds(end.time - start.time));
 }
 
-void ClockMonitor::observe_sample(const ClockSample& sample) {
+void ClockMonitor::observe_sample(const ClockObservation& sample) {
   const SampleInterval interval{
       previous_, {sample.time, sample.oscillator_time}, find_discontinuity(sample)};
   apply_updates(interval);
@@ -71,7 +71,7 @@ void ClockMonitor::observe_sample(const ClockSample& sample) {
   ++sample_count_;
 }
 
-std::optional<ScenarioTime> ClockMonitor::find_discontinuity(const ClockSample& sample) const {
+std::optional<ScenarioTime> ClockMonitor::find_discontinuity(const ClockObservation& sample) const {
   if (sample_count_ == 0) return previous_.time;
   const auto next = std::ranges::upper_bound(discontinuities_, previous_.time);
   if (next != discontinuities_.end() && *next <= sample.time) return *next;

@@ -23,7 +23,7 @@ class ClockMonitor {
   void observe_record(const ClockRecord& record, bool follows_previous) {
     pending_updates_.push_back({record, follows_previous});
   }
-  void observe_sample(const ClockSample& sample);
+  void observe_sample(const ClockObservation& sample);
   /// Adds the memory outside this object that those two use.
   void describe_working_set(WorkingSet& working_set) const {
     const PendingUpdate* const update = pending_updates_.data();
@@ -59,7 +59,8 @@ class ClockMonitor {
     [[nodiscard]] std::optional<ScenarioTime> to_true_time(OscillatorTime time) const;
   };
 
-  [[nodiscard]] std::optional<ScenarioTime> find_discontinuity(const ClockSample& sample) const;
+  [[nodiscard]] std::optional<ScenarioTime> find_discontinuity(
+      const ClockObservation& sample) const;
   [[nodiscard]] PublishedStatus to_status(const ClockReading& reading) const;
   void apply_updates(const SampleInterval& interval);
   void apply_update(const SampleInterval& interval, const PendingUpdate& update);

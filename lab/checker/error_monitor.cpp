@@ -12,7 +12,7 @@ constexpr std::size_t kMaxSeriesLength = std::size_t{1} << 16;
 
 }  // namespace
 
-void ErrorMonitor::observe_sample(const ClockSample& sample, Duration elapsed) {
+void ErrorMonitor::observe_sample(const ClockObservation& sample, Duration elapsed) {
   totals_.observed_time += elapsed;
   if (!sample.reading) {
     if (previous_state_ == ClockState::kLocked) previous_state_ = ClockState::kHoldover;

@@ -32,7 +32,7 @@ class ErrorMonitor {
   void enable_series() { records_series_ = true; }
 
   /// `elapsed` is the time since the node's previous sample.
-  void observe_sample(const ClockSample& sample, Duration elapsed);
+  void observe_sample(const ClockObservation& sample, Duration elapsed);
 
   [[nodiscard]] const ErrorTotals& get_totals() const { return totals_; }
   [[nodiscard]] const std::vector<double>& get_series() const { return series_ns_; }

@@ -184,8 +184,9 @@ void HistoryChecks::check_timeout(Promise promise, Span wait, Duration timeout,
   if (get_length(wait) <= timeout) return;
   const SpanSet excuses = excuses_.get_excused_spans(promise);
   SpanSet counted(wait);
-  for (const Span& excuse : excuses)
+  for (const Span& excuse : excuses) {
     counted -= Span(excuse.lower(), excuse.upper() - kExcuseDuration);
+  }
   ScenarioTime deadline = find_deadline(counted, timeout);
   for (const Span& excuse : excuses) {
     if (!contains(excuse, deadline)) continue;

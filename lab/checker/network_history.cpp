@@ -102,8 +102,9 @@ void NetworkHistory::apply_lifecycle_record(const LifecycleRecord& record) {
 void NetworkHistory::compute_locks(NodeHistory& history) const {
   history.status_log->visit_segments({-kNever, end_time_},
                                      [&](const StatusSegment& segment, TimeSpan span) {
-                                       if (segment.status.is_locked())
+                                       if (segment.status.is_locked()) {
                                          history.locked += Span(span.start, span.end);
+                                       }
                                      });
   for (ProcessRun& run : history.runs) {
     if (run.span.start < run.span.end) run.first_lock = find_first_lock(history.locked, run.span);
@@ -123,8 +124,9 @@ void NetworkHistory::compute_working_paths() {
     } else if (scenario_.nodes[node].role == Role::kRelay) {
       relays.push_back(node);
       for (const ProcessRun& run : history.runs) {
-        if (run.first_lock)
+        if (run.first_lock) {
           forwarding[node] += history.active & Span(*run.first_lock, run.span.end);
+        }
       }
     }
   }

@@ -10,7 +10,7 @@
 namespace synctree::lab {
 
 /// One read of a node's clock page through the public reader code.
-struct ClockSample {
+struct ClockObservation {
   ScenarioTime time{};
   OscillatorTime oscillator_time;       ///< The node's oscillator at `time`, as the read used it.
   std::optional<ClockReading> reading;  ///< Absent if the read failed or there is no page.

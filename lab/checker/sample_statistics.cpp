@@ -42,7 +42,7 @@ SampleStatistics::SampleStatistics(const Scenario& scenario)
       buckets_(std::max<std::int64_t>(1, scenario.duration / bucket_duration_)),
       bound_histogram_(to_bin_index(round_up(kMaxValueNs)) + 1) {}
 
-void SampleStatistics::observe_sample(const ClockSample& sample) {
+void SampleStatistics::observe_sample(const ClockObservation& sample) {
   const auto bucket_index = static_cast<std::size_t>(std::max(sample.time, 0ns) / bucket_duration_);
   TimeBucket& bucket = buckets_[std::min(bucket_index, buckets_.size() - 1)];
   ++bucket.sample_count;

@@ -13,7 +13,7 @@ class SampleStatistics {
  public:
   explicit SampleStatistics(const Scenario& scenario);
 
-  void observe_sample(const ClockSample& sample);
+  void observe_sample(const ClockObservation& sample);
   void merge(const SampleStatistics& other);
 
   /// Covers the finite bounds after the warm-up. Rounds up, by at most 1 ns plus 0.1%.

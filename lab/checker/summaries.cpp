@@ -180,13 +180,14 @@ std::vector<EventResult> summarize_events(const NetworkHistory& history,
     if (!edge) continue;
     relocks_s[edge->event_index].push_back(to_seconds(get_length(recovery.span)));
     if (recovery.span.upper() == history.get_end_time()) {
-      ++results[edge->event_index].unfinished_relock_count;
+      ++results[edge->event_index].relocks.unfinished_count;
     }
   }
   for (std::size_t index = 0; index < results.size(); ++index) {
     if (!relocks_s[index].empty()) {
       const auto [median_s, maximum_s] = compute_median_and_maximum(relocks_s[index]);
-      results[index].relocks = {relocks_s[index].size(), median_s, maximum_s};
+      RelockSummary& relocks = results[index].relocks;
+      relocks = {relocks_s[index].size(), median_s, maximum_s, relocks.unfinished_count};
     }
     const ScenarioEvent& event = scenario.events[index];
     if (index < kMaxEventsWithTrees && event.span.start < history.get_end_time()) {

@@ -2,7 +2,6 @@
 
 #include <fmt/format.h>
 
-#include <boost/algorithm/string/replace.hpp>
 #include <cmath>
 #include <queue>
 #include <system_error>
@@ -22,20 +21,14 @@ std::streamsize get_byte_count(const std::vector<TraceRow>& rows) {
   return static_cast<std::streamsize>(rows.size() * sizeof(TraceRow));
 }
 
-/// Quotes the name as RFC 4180 requires.
-std::string format_name(const Scenario& scenario, NodeIndex node) {
-  std::string name(get_node_name(scenario, node));
-  if (name.find_first_of(",\"\r\n") == std::string::npos) return name;
-  return fmt::format("\"{}\"", boost::replace_all_copy(name, "\"", "\"\""));
-}
-
+/// Node names have no character that CSV must quote.
 std::string format_row(const Scenario& scenario, const TraceRow& row) {
   return fmt::format(
       "{},{},{},{},{},{},{}\n", to_reference_time(row.time).time_since_epoch().count(),
-      format_name(scenario, row.node), row.published_time.time_since_epoch().count(),
+      get_node_name(scenario, row.node), row.published_time.time_since_epoch().count(),
       std::isfinite(row.bound_ns) ? fmt::format("{:.0f}", std::ceil(row.bound_ns)) : "",
       to_string(row.status.state.value_or(ClockState::kFreeRunning)),
-      format_name(scenario, row.status.parent), format_name(scenario, row.status.grandmaster));
+      get_node_name(scenario, row.status.parent), get_node_name(scenario, row.status.grandmaster));
 }
 
 }  // namespace

@@ -5,13 +5,11 @@
 
 #include "config/command_line.hpp"
 #include "lab/cli/scenario_commands.hpp"
+#include "lab/report/report.hpp"
 #include "toml_reader/toml_reader.hpp"
 
 namespace synctree::lab {
 namespace {
-
-constexpr int kExitBadInput = 2;
-constexpr int kExitVoid = 3;
 
 void add_scenario_options(CLI::App& command, ScenarioArguments& arguments) {
   command.add_option("SCENARIO", arguments.scenario_path, "Scenario file")

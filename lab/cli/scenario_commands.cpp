@@ -3,9 +3,9 @@
 #include <fmt/format.h>
 #include <unistd.h>
 
-#include <chrono>
 #include <iostream>
 
+#include "lab/report/progress_display.hpp"
 #include "lab/report/report.hpp"
 #include "lab/runner/live_run.hpp"
 #include "lab/scenario_file/scenario_file.hpp"
@@ -13,34 +13,6 @@
 
 namespace synctree::lab {
 namespace {
-
-/// Prints a simulation's progress on standard error. On a terminal each line replaces the last.
-class ProgressPrinter {
- public:
-  explicit ProgressPrinter(const Scenario& scenario) : scenario_(scenario) {}
-
-  void operator()(ScenarioTime time, const CheckProgress& progress) {
-    const auto now = std::chrono::steady_clock::now();
-    if (now - print_time_ < (is_terminal_ ? 250ms : 10s)) return;
-    print_time_ = now;
-    fmt::print(
-        stderr, "{}{:.0f}/{:.0f} s ({:.1f}x), locked {}/{} relays, {}/{} radios, worst {} ns{}",
-        is_terminal_ ? "\033[K" : "", to_seconds(time), to_seconds(scenario_.duration),
-        to_seconds(time) / to_seconds(now - start_time_), progress.locked_relay_count,
-        scenario_.count_nodes(Role::kRelay), progress.locked_radio_count,
-        scenario_.count_nodes(Role::kRadio), progress.max_abs_error_ns, is_terminal_ ? '\r' : '\n');
-  }
-
-  void clear_line() const {
-    if (is_terminal_) fmt::print(stderr, "\033[K");
-  }
-
- private:
-  const Scenario& scenario_;
-  bool is_terminal_ = isatty(STDERR_FILENO) != 0;
-  std::chrono::steady_clock::time_point start_time_ = std::chrono::steady_clock::now();
-  std::chrono::steady_clock::time_point print_time_ = start_time_;
-};
 
 void require_matches(const Scenario& scenario, std::string_view option_name,
                      const std::vector<std::string>& patterns) {
@@ -88,6 +60,12 @@ void prepare_output_directory(const std::filesystem::path& directory) {
   }
 }
 
+CheckResult simulate_with_progress(const Scenario& scenario, SimulationOptions options) {
+  ProgressDisplay display(scenario);
+  options.report_progress = std::bind_front(&ProgressDisplay::show_simulated_progress, &display);
+  return simulate_scenario(scenario, options);
+}
+
 int report_result(const Scenario& scenario, const RunDescription& run, const CheckResult& result,
                   const std::filesystem::path& output_directory) {
   fmt::print("{}", format_summary(scenario, run, result));
@@ -117,21 +95,20 @@ int execute_run(const ScenarioArguments& arguments,
 int execute_simulate(const ScenarioArguments& arguments,
                      const SimulateArguments& simulate_arguments) {
   const Scenario scenario = load_requested_scenario(arguments);
-  if (scenario.steer_phc)
+  if (scenario.steer_phc) {
     throw InputError("steer_phc = true requires `run`; `simulate` has no PHC");
+  }
   require_matches(scenario, "--log", simulate_arguments.log_patterns);
   prepare_output_directory(arguments.output_directory);
 
-  SimulationOptions options{
+  const SimulationOptions options{
       .thread_count = simulate_arguments.thread_count,
       .trace_patterns = arguments.trace_patterns,
       .trace_path = arguments.output_directory / "trace.csv",
       .node_log = {simulate_arguments.log_patterns, arguments.output_directory / "nodes.log",
                    from_seconds(simulate_arguments.log_interval_s)}};
-  ProgressPrinter printer(scenario);
-  if (!arguments.quiet) options.report_progress = std::ref(printer);
-  const CheckResult result = simulate_scenario(scenario, options);
-  printer.clear_line();
+  const CheckResult result = arguments.quiet ? simulate_scenario(scenario, options)
+                                             : simulate_with_progress(scenario, options);
   return report_result(scenario, {.mode = "simulate", .process_count = 1}, result,
                        arguments.output_directory);
 }
@@ -139,7 +116,7 @@ int execute_simulate(const ScenarioArguments& arguments,
 int execute_sweep(SweepOptions options) {
   create_writable_directory(options.output_directory);
   options.print_line = [](const std::string& line) { std::cout << line << std::endl; };
-  return run_sweep(options) == 0 ? 0 : 1;
+  return run_sweep(options) == 0 ? kExitPass : kExitViolation;
 }
 
 }  // namespace synctree::lab

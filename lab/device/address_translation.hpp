@@ -29,6 +29,12 @@ inline constexpr std::array<std::uint16_t, 3> kTranslatedPorts{319, 320, 123};
   return ntohl(address.sin_addr.s_addr) - plan.first_address;
 }
 
+/// `port` is in network byte order.
+[[nodiscard]] inline sockaddr_in make_node_address(NodeIndex node, in_port_t port) {
+  const AddressPlan& plan = get_device().get_state().get_run_settings().addresses;
+  return {AF_INET, port, {htonl(plan.first_address + node)}};
+}
+
 /// Returns nothing if `address` is null, truncated or of another family.
 [[nodiscard]] inline std::optional<sockaddr_in> read_ipv4_address(const void* address,
                                                                   socklen_t size) {

@@ -52,8 +52,9 @@ class WatchRegistry {
     int count = 0;
     for (const pollfd& socket : sockets) {
       const auto position = watches_.find({epoll_descriptor, socket.fd});
-      if (socket.revents == 0 || position == watches_.end() || count == std::ssize(events))
+      if (socket.revents == 0 || position == watches_.end() || count == std::ssize(events)) {
         continue;
+      }
       Watch& watch = position->second;
       events[count++] = {static_cast<std::uint16_t>(socket.revents), watch.event.data};
       watch.is_armed = (watch.event.events & EPOLLONESHOT) == 0;

@@ -27,11 +27,7 @@ NodeClocks::NodeClocks(OscillatorDescription description, SteerableClock steerab
 
 Duration NodeClocks::read_clock(ClockKind clock, ScenarioTime time) {
   const std::scoped_lock lock(mutex_);
-  if (is_oscillator_clock(clock)) {
-    const OscillatorTime value = oscillator_.read_time(time);
-    return is_steerable(clock) ? steering_.compute_clock_value(time, value)
-                               : value.time_since_epoch();
-  }
+  if (is_oscillator_clock(clock)) return apply_steering(time, oscillator_.read_time(time));
   return oscillator_.read_clocks(time).monotonic.time_since_epoch() +
          (clock == ClockKind::kSystem ? system_offset_ : monotonic_offset_);
 }
@@ -39,9 +35,7 @@ Duration NodeClocks::read_clock(ClockKind clock, ScenarioTime time) {
 Duration NodeClocks::stamp_packet(ClockKind clock, ScenarioTime time) {
   if (!is_oscillator_clock(clock)) return read_clock(clock, time);
   const std::scoped_lock lock(mutex_);
-  const OscillatorTime value = oscillator_.stamp_packet(time);
-  return is_steerable(clock) ? steering_.compute_clock_value(time, value)
-                             : value.time_since_epoch();
+  return apply_steering(time, oscillator_.stamp_packet(time));
 }
 
 Duration NodeClocks::to_true_duration(ScenarioTime time, Duration timeout) {
@@ -88,6 +82,11 @@ int NodeClocks::set_clock(ClockKind clock, ScenarioTime time, Duration value) {
   const std::scoped_lock lock(mutex_);
   steering_.adjust_clock(time, oscillator_.read_time(time), step, steering_.get_frequency_ppb());
   return 0;
+}
+
+Duration NodeClocks::apply_steering(ScenarioTime time, OscillatorTime oscillator_time) const {
+  if (steerable_clock_ == SteerableClock::kNone) return oscillator_time.time_since_epoch();
+  return steering_.compute_clock_value(time, oscillator_time);
 }
 
 bool NodeClocks::is_oscillator_clock(ClockKind clock) const {

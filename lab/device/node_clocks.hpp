@@ -11,8 +11,6 @@ namespace synctree::lab {
 
 enum class ClockKind : std::uint8_t { kHardware, kSystem, kMonotonic };
 
-/// TAI minus UTC.
-inline constexpr Duration kUtcOffset = 37s;
 /// An ideal CLOCK_MONOTONIC at scenario time 0.
 inline constexpr Duration kMonotonicOrigin = 1000s;
 
@@ -37,6 +35,7 @@ class NodeClocks {
   /// Microseconds per tick at USER_HZ = 100.
   static constexpr std::int64_t kNominalTick = 10'000;
 
+  [[nodiscard]] Duration apply_steering(ScenarioTime time, OscillatorTime oscillator_time) const;
   [[nodiscard]] bool is_oscillator_clock(ClockKind clock) const;
   [[nodiscard]] bool is_steerable(ClockKind clock) const;
   [[nodiscard]] double compute_tick_ppb() const;

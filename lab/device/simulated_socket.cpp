@@ -36,8 +36,7 @@ bool SimulatedSocket::set_option(int level, int name, int value) {
 }
 
 int SimulatedSocket::bind_to_node(SimulatedNode& node, in_port_t port) {
-  const AddressPlan& plan = get_device().get_state().get_run_settings().addresses;
-  sockaddr_in address = to_host_address({AF_INET, port, {htonl(plan.first_address + node.index)}});
+  sockaddr_in address = to_host_address(make_node_address(node.index, port));
   auto* generic_address = reinterpret_cast<sockaddr*>(&address);
   socklen_t size = sizeof address;
   if (enable_kernel_timestamps(descriptor_) < 0 ||
@@ -54,8 +53,7 @@ int SimulatedSocket::bind_to_link(NodeIndex peer) {
   link_peer_ = peer;
   if (!is_bound()) return 0;  // connect() would bind the host socket to an ephemeral port.
   // Of the host sockets that share a port, the kernel prefers the one connected to the source.
-  const AddressPlan& plan = get_device().get_state().get_run_settings().addresses;
-  const sockaddr_in address{AF_INET, 0, {htonl(plan.first_address + peer)}};
+  const sockaddr_in address = make_node_address(peer, 0);
   return SYNCTREE_HOST(connect)(descriptor_, reinterpret_cast<const sockaddr*>(&address),
                                 sizeof address);
 }

@@ -28,8 +28,9 @@ struct AddressPlan {
   /// The result is at least the node count if `address` belongs to no node.
   [[nodiscard]] constexpr NodeIndex to_node_index(const IpAddress& address) const {
     std::uint32_t ipv4_address = 0;
-    for (unsigned index = 12; index < 16; ++index)
+    for (unsigned index = 12; index < 16; ++index) {
       ipv4_address = ipv4_address << 8 | address[index];
+    }
     return ipv4_address - first_address;
   }
 };

@@ -16,6 +16,8 @@ inline constexpr ScenarioTime kNever = Duration::max() / 4;
 
 /// TAI at scenario time 0, in January 2027.
 inline constexpr ReferenceTime kScenarioEpoch{1'800'000'000s};
+/// TAI minus UTC.
+inline constexpr Duration kUtcOffset = 37s;
 
 [[nodiscard]] constexpr ReferenceTime to_reference_time(ScenarioTime time) {
   return kScenarioEpoch + time;

@@ -106,7 +106,7 @@ Json list_events(const Scenario& scenario, const CheckResult& result) {
                       {"at_s", to_json_seconds(event.span.start)},
                       {"undo_s", to_json_seconds(event.span.end)},
                       {"relock_count", relocks.relock_count},
-                      {"unfinished_relock_count", result.events[index].unfinished_relock_count},
+                      {"unfinished_relock_count", relocks.unfinished_count},
                       {"median_relock_s", to_number(relocks.median_s)},
                       {"max_relock_s", to_number(relocks.max_s)}});
   }

@@ -27,8 +27,8 @@ const char* get_verdict(const RunDescription& run, const CheckResult& result) {
 }
 
 int get_exit_status(const RunDescription& run, const CheckResult& result) {
-  if (run.void_reason) return 3;
-  return result.has_violations() ? 1 : 0;
+  if (run.void_reason) return kExitVoid;
+  return result.has_violations() ? kExitViolation : kExitPass;
 }
 
 }  // namespace synctree::lab

@@ -11,6 +11,11 @@
 
 namespace synctree::lab {
 
+inline constexpr int kExitPass = 0;
+inline constexpr int kExitViolation = 1;
+inline constexpr int kExitBadInput = 2;
+inline constexpr int kExitVoid = 3;
+
 /// What ran.
 struct RunDescription {
   std::string mode;  ///< "run" or "simulate".
@@ -34,7 +39,7 @@ void write_reports(const Scenario& scenario, const RunDescription& run, const Ch
 /// Returns "void", "fail" or "pass".
 [[nodiscard]] const char* get_verdict(const RunDescription& run, const CheckResult& result);
 
-/// Returns 3 if the run is void, otherwise 1 if a promise was violated, otherwise 0.
+/// Returns `kExitVoid` for a void run, even if a promise was violated.
 [[nodiscard]] int get_exit_status(const RunDescription& run, const CheckResult& result);
 
 }  // namespace synctree::lab

@@ -1,6 +1,7 @@
 #include "lab/runner/lease_renewer.hpp"
 
 #include "control/reference_client.hpp"
+#include "lab/model/scenario_time.hpp"
 
 namespace synctree::lab {
 namespace {
@@ -9,7 +10,7 @@ constexpr Duration kRequestTimeout = 500ms;
 constexpr Duration kRenewalInterval = 500ms;
 constexpr Duration kRetryInterval = 10ms;
 /// Outlasts any stall of the lab that does not void the run. A loss is reported by revocation.
-constexpr LeaseRequest kLease{.duration = 5s, .utc_offset_s = 37};
+constexpr LeaseRequest kLease{.duration = 5s, .utc_offset_s = kUtcOffset / 1s};
 
 }  // namespace
 

@@ -2,10 +2,10 @@
 
 #include <fmt/format.h>
 
+#include "lab/report/progress_display.hpp"
 #include "lab/runner/address_block.hpp"
 #include "lab/runner/fault_injector.hpp"
 #include "lab/runner/lab_health.hpp"
-#include "lab/runner/progress_display.hpp"
 #include "lab/runner/signal_guard.hpp"
 #include "lab/runner/true_time.hpp"
 
@@ -56,7 +56,7 @@ class Supervisor {
       injector_.apply_due_transitions();
       state.set_realtime_offset(read_realtime_offset());
       load_monitor.poll_processes(now);
-      if (show_progress) progress.show_progress(now, context_.checker.get_progress());
+      if (show_progress) progress.show_live_progress(now, context_.checker.get_progress());
       const ScenarioTime wake_time = std::min(
           {now + kSupervisionInterval, injector_.get_next_transition_time(), scenario.duration});
       wait_and_check_processes(wake_time - read_true_time(state));

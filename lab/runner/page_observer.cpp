@@ -20,13 +20,13 @@ PageObserver::PageObserver(const RunContext& context, NodeIndex node)
 
 ScenarioTime PageObserver::sample_page(SamplingStatistics& statistics) {
   if (context_.peers.contains(node_)) return sample_peer_clock(statistics);
-  ClockSample sample{.power_cycle_count = power_cycle_count_};
+  ClockObservation sample{.power_cycle_count = power_cycle_count_};
   update_mapping(sample.power_cycle_count);
   const auto read_oscillator = [&] {
     sample.time = read_true_time(context_.state);
     return sample.oscillator_time = oscillator_.read_time(sample.time);
   };
-  synctree::ClockSample page_sample;
+  ClockSample page_sample;
   ReadStatus status = ReadStatus::kRetired;
   const bool is_steered = page_ && page_->oscillator.kind == OscillatorKind::kSteeredPhc;
   PhcSample phc;
@@ -109,8 +109,7 @@ std::optional<NodeIndex> PageObserver::report_exchanges() {
   return active_parent;
 }
 
-void PageObserver::report_records(const synctree::ClockSample& sample,
-                                  SamplingStatistics& statistics) {
+void PageObserver::report_records(const ClockSample& sample, SamplingStatistics& statistics) {
   for (auto generation = reported_generation_ + 1; generation <= sample.generation; ++generation) {
     const std::optional<ClockRecord> record =
         generation == sample.generation ? sample.record : page_->records.read_record(generation);

@@ -39,7 +39,7 @@ class PageObserver {
   void update_mapping(std::uint32_t power_cycle_count);
   /// Returns a parent that completed an exchange since the last call.
   std::optional<NodeIndex> report_exchanges();
-  void report_records(const synctree::ClockSample& sample, SamplingStatistics& statistics);
+  void report_records(const ClockSample& sample, SamplingStatistics& statistics);
 
   const RunContext& context_;
   NodeIndex node_;

@@ -73,8 +73,9 @@ std::string format_ptp4l_client_port(const std::string& interface_name, int tabl
 std::string format_ptp4l_ports(const NodeConfig& config, const ScenarioNode& entry,
                                NodeIndex node) {
   const std::string interface_name = kInterfacePrefix + std::to_string(node);
-  if (config.role == Role::kRadio)
+  if (config.role == Role::kRadio) {
     return format_ptp4l_client_port(interface_name, 1, config.parents);
+  }
   std::string text;
   for (int index = 0; index < std::ssize(entry.parents); ++index) {
     text +=

@@ -13,8 +13,9 @@ class SignalGuard {
  public:
   SignalGuard() {
     ::sigemptyset(&signals_);
-    for (const int signal_number : {SIGINT, SIGTERM, SIGCHLD})
+    for (const int signal_number : {SIGINT, SIGTERM, SIGCHLD}) {
       ::sigaddset(&signals_, signal_number);
+    }
     ::pthread_sigmask(SIG_BLOCK, &signals_, &previous_mask_);
   }
   SignalGuard(const SignalGuard&) = delete;

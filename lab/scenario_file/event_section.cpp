@@ -33,8 +33,9 @@ void read_crash(const TomlTable& table, ScenarioEvent& event) {
 }
 
 void read_partition(const TomlTable& table, const Scenario& scenario, ScenarioEvent& event) {
-  if (const auto peers = table.find_value("peers"))
+  if (const auto peers = table.find_value("peers")) {
     event.peers = resolve_patterns(*peers, scenario);
+  }
   if (const auto direction = table.find_value("direction")) {
     event.direction = read_enum(*direction, PartitionDirection::kOut);
   }

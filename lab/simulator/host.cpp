@@ -42,8 +42,9 @@ void Host::update_working_set() {
   working_set_.clear();
   if (!is_runnable()) return;
   const Duration horizon = role_ == Role::kRadio ? kMaxIdleTime : kServerPrefetchHorizon;
-  if (page_.get_sample_time() < time_ + horizon)
+  if (page_.get_sample_time() < time_ + horizon) {
     context_.checker.describe_working_set(node_, working_set_);
+  }
   working_set_.add_object(*process_);
   process_->get_node().describe_working_set(now_.monotonic, horizon, working_set_);
 }

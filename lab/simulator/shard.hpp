@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "lab/simulator/host.hpp"
-#include "lab/simulator/partition.hpp"
+#include "lab/simulator/shard_plan.hpp"
 
 namespace synctree::lab {
 

@@ -32,8 +32,8 @@ bool SimulatedPage::publish_record(const ClockRecord& record, OscillatorTime now
   return true;
 }
 
-std::optional<synctree::ClockSample> SimulatedPage::read_sample(OscillatorTime now) const {
-  synctree::ClockSample sample;
+std::optional<ClockSample> SimulatedPage::read_sample(OscillatorTime now) const {
+  ClockSample sample;
   if (!records_ || records_->read_sample([now] { return now; }, sample) != ReadStatus::kOk) {
     return std::nullopt;
   }

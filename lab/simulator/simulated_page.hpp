@@ -21,7 +21,7 @@ class SimulatedPage {
   void remove_page();
   [[nodiscard]] bool publish_record(const ClockRecord& record, OscillatorTime now);
   /// Empty if the read fails.
-  [[nodiscard]] std::optional<synctree::ClockSample> read_sample(OscillatorTime now) const;
+  [[nodiscard]] std::optional<ClockSample> read_sample(OscillatorTime now) const;
   /// Passes the checker every read that is due before `end_time`.
   void take_samples(ScenarioTime end_time, Oscillator& oscillator);
   [[nodiscard]] ScenarioTime get_sample_time() const { return sample_time_; }

@@ -39,7 +39,7 @@ int choose_thread_count(const Scenario& scenario, unsigned max_thread_count) {
 CheckResult simulate_scenario(const Scenario& scenario, const SimulationOptions& options) {
   const int thread_count = choose_thread_count(scenario, options.thread_count);
   const std::vector<ShardPlan> plans =
-      partition_nodes(scenario, thread_count == 1 ? 1 : thread_count * kShardsPerThread);
+      plan_shards(scenario, thread_count == 1 ? 1 : thread_count * kShardsPerThread);
   WindowScheduler scheduler(thread_count, plans);
   Network network(scenario.nodes.size());
   Checker checker(scenario, {options.trace_patterns, options.trace_path});

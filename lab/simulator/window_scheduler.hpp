@@ -7,7 +7,7 @@
 #include <functional>
 #include <vector>
 
-#include "lab/simulator/partition.hpp"
+#include "lab/simulator/shard_plan.hpp"
 
 namespace synctree::lab {
 

@@ -118,7 +118,7 @@ inline void feed_node(const Scenario& scenario, NodeIndex node, const Script& sc
       read.state = ClockState::kHoldover;
     }
     script(read);
-    ClockSample sample{time, OscillatorTime{time}, std::nullopt, read.power_cycle_count};
+    ClockObservation sample{time, OscillatorTime{time}, std::nullopt, read.power_cycle_count};
     if (read.state) {
       sample.reading = {.time = to_reference_time(time) + read.error,
                         .bound_ns = read.bound_ns,

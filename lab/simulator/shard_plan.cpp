@@ -1,4 +1,4 @@
-#include "lab/simulator/partition.hpp"
+#include "lab/simulator/shard_plan.hpp"
 
 #include <algorithm>
 #include <numeric>
@@ -54,7 +54,7 @@ double estimate_total_load(const Scenario& scenario) {
   return std::accumulate(loads.begin(), loads.end(), 0.0);
 }
 
-std::vector<ShardPlan> partition_nodes(const Scenario& scenario, std::size_t shard_count) {
+std::vector<ShardPlan> plan_shards(const Scenario& scenario, std::size_t shard_count) {
   std::vector<NodeIndex> radios;
   std::vector<NodeIndex> servers;
   for (NodeIndex node = 0; node < scenario.nodes.size(); ++node) {

@@ -22,7 +22,6 @@ struct ShardPlan {
 /// Returns about `shard_count` shards of similar load, in the order in which a window runs them.
 /// The servers are in the middle, so no shard depends on one that starts just before it; see
 /// `WindowScheduler`.
-[[nodiscard]] std::vector<ShardPlan> partition_nodes(const Scenario& scenario,
-                                                     std::size_t shard_count);
+[[nodiscard]] std::vector<ShardPlan> plan_shards(const Scenario& scenario, std::size_t shard_count);
 
 }  // namespace synctree::lab

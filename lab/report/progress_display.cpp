@@ -1,4 +1,4 @@
-#include "lab/runner/progress_display.hpp"
+#include "lab/report/progress_display.hpp"
 
 #include <fmt/format.h>
 #include <unistd.h>
@@ -8,22 +8,35 @@
 namespace synctree::lab {
 
 ProgressDisplay::ProgressDisplay(const Scenario& scenario)
-    : scenario_(scenario), is_terminal_(::isatty(STDERR_FILENO) != 0) {}
+    : scenario_(scenario),
+      is_terminal_(::isatty(STDERR_FILENO) != 0),
+      status_interval_(is_terminal_ ? 1s : 10s) {}
 
-void ProgressDisplay::show_progress(ScenarioTime now, const CheckProgress& progress) {
+void ProgressDisplay::show_live_progress(ScenarioTime now, const CheckProgress& progress) {
   show_events(now);
-  if (now < next_status_time_) return;
-  const Duration interval = is_terminal_ ? 1s : 10s;
-  next_status_time_ = now - now % interval + interval;
+  const std::int64_t index = now / status_interval_;
+  if (std::exchange(shown_interval_index_, index) != index) show_status(now, progress, "");
+}
+
+void ProgressDisplay::show_simulated_progress(ScenarioTime now, const CheckProgress& progress) {
+  const Duration elapsed = std::chrono::steady_clock::now() - start_time_;
+  const std::int64_t index = elapsed / status_interval_;
+  if (index == 0 || std::exchange(shown_interval_index_, index) == index) return;
+  show_status(now, progress, fmt::format("; {:.1f}x", to_seconds(now) / to_seconds(elapsed)));
+}
+
+void ProgressDisplay::show_status(ScenarioTime now, const CheckProgress& progress,
+                                  std::string_view suffix) const {
   const std::string error =
       now < scenario_.warmup ? "warm-up" : fmt::format("worst {} ns", progress.max_abs_error_ns);
   const std::string failures =
       progress.failure_count == 0 ? "" : fmt::format("; {} failed checks", progress.failure_count);
   erase_status_line();
-  fmt::print(stderr, "{:4} s of {}: locked {}/{} relays, {}/{} radios; {}{}{}", now / 1s,
+  fmt::print(stderr, "{:4} s of {}: locked {}/{} relays, {}/{} radios; {}{}{}{}", now / 1s,
              scenario_.duration / 1s, progress.locked_relay_count,
              scenario_.count_nodes(Role::kRelay), progress.locked_radio_count,
-             scenario_.count_nodes(Role::kRadio), error, failures, is_terminal_ ? "" : "\n");
+             scenario_.count_nodes(Role::kRadio), error, failures, suffix,
+             is_terminal_ ? "" : "\n");
 }
 
 void ProgressDisplay::show_events(ScenarioTime now) {
