@@ -21,8 +21,7 @@ constexpr Duration kPacedPollInterval = 10us;
 /// Dropping a request costs a fraction of answering it. In overload, that keeps the receive buffer
 /// from filling, which would lose the transmit timestamps and the parents' replies too.
 bool is_stale_request(const IncomingPacket& packet, OscillatorTime now) {
-  constexpr Duration kMaxRequestAge = 25ms;
-  return packet.receive_time && now - *packet.receive_time > kMaxRequestAge &&
+  return packet.receive_time && now - *packet.receive_time > kMaxBacklogAge &&
          has_message_type(packet.payload, MessageType::kDelayReq);
 }
 

@@ -14,8 +14,6 @@ constexpr int kMaxBatchSize = 128;
 /// Above a third of its capacity, a server sends Sync when the client's Delay_Req arrives. The
 /// Follow_Up and the Delay_Resp then share one pass through the kernel. See journal/packet-io.md.
 constexpr std::uint64_t kAlignmentLoadDivisor = 3;
-/// Limits the delay of periodic messages behind a backlog of requests.
-constexpr Duration kMaxScheduleLag = 30ms;
 
 /// Returns whether `next_time` is due, and if so advances it past `now`. After a stall, the
 /// missed messages are skipped and the phase is kept.
@@ -86,7 +84,7 @@ void Server::handle_delay_req(Instant instant, const IncomingPacket& packet,
 
 void Server::send_aligned_sync(MonotonicTime now, Grantee& grantee, Duration request_age) {
   if (table_.get_work_rate() <= admission_.get_load().max_work_rate / kAlignmentLoadDivisor) return;
-  schedule_lag_ = std::clamp(request_age, 0ns, kMaxScheduleLag);
+  schedule_lag_ = std::clamp(request_age, 0ns, kMaxBacklogAge);
   if (grantee.align_sync(now - schedule_lag_)) transmitter_.send_sync(grantee);
   table_.reindex_grantee(grantee, now);
 }

@@ -4,12 +4,18 @@
 #include <cstdint>
 #include <limits>
 
+#include "core/time.hpp"
+
 namespace synctree {
 
 /// Relative CPU costs of the socket operations, in work units. See journal/admission.md.
 inline constexpr std::uint32_t kReceiveWork = 1;
 inline constexpr std::uint32_t kSendWork = 6;
 inline constexpr std::uint32_t kTimestampWork = 1;
+
+/// A thread with a backlog drops older requests. This outlasts a scheduling delay, and the requests
+/// that a full core receives in this time fit its receive buffer.
+inline constexpr Duration kMaxBacklogAge = 100ms;
 
 /// With the default values, only `max_clients` limits admission.
 struct ServerLoad {

@@ -91,7 +91,7 @@ TEST_F(TransportTest, ShedsOnlyStaleRequestsWhileItHasBacklog) {
   // Each handled request causes another, so the first poll ends with a backlog.
   receiver.packet_callback = [&] { send_requests(1); };
   send_requests(100);
-  sender.loop.run_for(30ms);
+  sender.loop.run_for(kMaxBacklogAge + 5ms);
   receiver.transport.poll_sockets();
   EXPECT_EQ(receiver.transport.get_counters().shed_request_count, 0);
 
@@ -99,7 +99,7 @@ TEST_F(TransportTest, ShedsOnlyStaleRequestsWhileItHasBacklog) {
   receiver.packets.clear();
   sender.send_packet(receiver.endpoint, kSync);
   sender.transport.flush_packets();
-  sender.loop.run_for(30ms);
+  sender.loop.run_for(kMaxBacklogAge + 5ms);
   receiver.transport.poll_sockets();
   EXPECT_EQ(receiver.transport.get_counters().shed_request_count, 100);
   EXPECT_EQ(receiver.packets.size(), 1);
