@@ -21,9 +21,6 @@ void RequestScheduler::send_requests(MonotonicTime now, Duration tick_period, co
   if (primary.get_session().get_unanswered_count() >= 2) probe_standbys(now, primary);
 
   const bool is_relay = config_.role == Role::kRelay;
-  const double standby_rate_hz = config_.rate_hz *
-                                 (is_relay ? kRelayStandbyShare : kRadioStandbyShare) /
-                                 static_cast<double>(std::max<std::size_t>(sources_.size() - 1, 1));
   for (const auto& source : sources_) {
     ParentSession& session = source->get_session();
     const bool is_primary = source.get() == &primary;
@@ -32,10 +29,11 @@ void RequestScheduler::send_requests(MonotonicTime now, Duration tick_period, co
     const bool is_standby =
         !is_primary &&
         (has_working_parent || session.get_grant_client().get_grant_age(now) > kTrialDuration);
-    session.send_requests(now, tick_period,
-                          {.rate_hz = is_primary ? config_.rate_hz : standby_rate_hz,
-                           .grant_duration = config_.grant_duration,
-                           .session = {is_relay, is_standby, session.get_config().short_exchange}});
+    session.send_requests(
+        now, tick_period,
+        {.rate_hz = is_primary ? config_.rate_hz : compute_standby_rate(*source, primary),
+         .grant_duration = config_.grant_duration,
+         .session = {is_relay, is_standby, session.get_config().short_exchange}});
     replacement_time_ = std::min(replacement_time_, session.get_replacement_time());
   }
 }
@@ -46,6 +44,16 @@ void RequestScheduler::send_replacements(MonotonicTime now) {
     source->get_session().send_replacement(now);
     replacement_time_ = std::min(replacement_time_, source->get_session().get_replacement_time());
   }
+}
+
+double RequestScheduler::compute_standby_rate(const Source& standby, const Source& primary) const {
+  // A candidate without a grant gets no requests, so the others divide its share.
+  const auto standby_count = std::ranges::count_if(sources_, [&](const auto& source) {
+    return source.get() == &standby ||
+           (source.get() != &primary && source->get_session().get_rate_hz() > 0);
+  });
+  const double share = config_.role == Role::kRelay ? kRelayStandbyShare : kRadioStandbyShare;
+  return config_.rate_hz * share / static_cast<double>(standby_count);
 }
 
 void RequestScheduler::probe_standbys(MonotonicTime now, const Source& primary) {

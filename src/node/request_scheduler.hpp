@@ -20,6 +20,7 @@ class RequestScheduler {
   [[nodiscard]] MonotonicTime get_replacement_time() const { return replacement_time_; }
 
  private:
+  [[nodiscard]] double compute_standby_rate(const Source& standby, const Source& primary) const;
   void probe_standbys(MonotonicTime now, const Source& primary);
 
   const NodeConfig& config_;

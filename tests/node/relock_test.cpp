@@ -1,6 +1,8 @@
 // Admission at a full server, and the return from holdover on a link that was never measured.
 #include <gtest/gtest.h>
 
+#include <set>
+
 #include "tests/node/test_network.hpp"
 
 namespace synctree::test {
@@ -69,6 +71,25 @@ TEST_F(RelockTest, RadioWithoutAStandbyKeepsItsRateAtAFullServer) {
   EXPECT_FALSE(network.run_until([&] { return !radio.is_locked(); }, 20s));
   EXPECT_EQ(radio.get_status().active_exchange_count - initial_count, 320);
   EXPECT_EQ(new_radio.get_status().reason, SourceCondition::kDenied);
+}
+
+TEST(StandbyRate, ExcludesCandidatesWithoutAGrant) {
+  TestNetwork network;
+  network.add_host(Role::kGrandmaster);
+  network.add_host(Role::kGrandmaster);
+  TestNetwork::Host& third_server = network.add_host(Role::kGrandmaster);
+  const TestNetwork::Host& radio = network.add_host(Role::kRadio, {0, 1, 2});
+  const auto list_rates = [&] {
+    std::multiset<double> rates_hz;
+    for (const ParentStatus& parent : radio.get_status().parents) rates_hz.insert(parent.rate_hz);
+    return rates_hz;
+  };
+  third_server.node.reset();
+  network.run_for(30s);
+  EXPECT_EQ(list_rates(), (std::multiset<double>{0, 3, 16}));
+  third_server.start_node();
+  network.run_for(10s);
+  EXPECT_EQ(list_rates(), (std::multiset<double>{1.5, 1.5, 16}));
 }
 
 }  // namespace
