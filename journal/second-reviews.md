@@ -28,6 +28,18 @@ before?
 | A change of grandmaster is no lost lock for the independent checker (7a2ec76) | Accepted: `relock` concerns the state, and `traceability` still checks the name |
 | `queue-changes-direction` starts its queues at 40 s, not at 0 (68b2a62) | Accepted with two changes. It removes a start inside a constant queue, which no node can detect; docs/error-bound.md now lists that wrong answer. The node of ba62c51 also passed the edited file, so its seed is now 3, the first of 14 in 30 that this node fails |
 
+## Two sweep exemptions
+
+Each made `lock_required` false for a class of schedules. The reviewer generated 120,000 schedules
+(seeds 7001 and 7002) with and without it, and ran those that differ under the old rule (`simulate`).
+
+| Edit | Exempted | Fail under the old rule | Verdict |
+|---|---|---|---|
+| No first lock for a node restarted below an endless ramp (1cdf9df) | 85 | 1 | **Rejected.** The promises excuse `bound`, `traceability` and `relock` below a ramp, but not `availability`, and the node meets it in 84. The edit also dropped `relock` for the whole run, in all descendants |
+| No re-lock on a declared route that lengthens by 2 to 12 µs during an outage (629942d) | 47 | 0 | **Rejected.** The argument holds for its example, whose held bound exceeds the shift. But the rule matched any outage anywhere, and every schedule that it exempted passes |
+
+Both were reverted. Their examples stay in `scenarios/known-failures/`.
+
 ## An eased test without a review
 
 ea63d29 halved the queueing scale of `test_shared_margins_cover_the_same_unseen_queueing_on_every_hop`,

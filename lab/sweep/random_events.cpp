@@ -261,17 +261,6 @@ bool keeps_faults_detectable(const Topology& topology, const std::vector<RandomE
   });
 }
 
-/// Returns the nodes that `other` restarts below a relay whose `fault` is a ramp without an end.
-/// No declared limit holds there, so they cannot prove the bound of a first lock.
-EntrySet find_restarts_below_ramp(const Topology& topology, const RandomEvent& fault,
-                                  const RandomEvent& other) {
-  const bool is_endless_ramp = fault.action == EventAction::kFrequencyRamp && !fault.duration_s;
-  const bool is_restart = other.action == EventAction::kCrash && other.duration_s;
-  const bool is_grandmaster = (fault.targets >> topology.grandmaster_count).none();
-  if (!is_endless_ramp || is_grandmaster || !is_restart || other.start_s < fault.start_s) return {};
-  return topology.collect_descendants(fault.targets) & ~fault.targets & other.targets;
-}
-
 std::string format_event(const Topology& topology, const RandomEvent& event) {
   std::vector<std::string> patterns;
   for (std::size_t index = 0; index < topology.entries.size(); ++index) {
@@ -296,11 +285,6 @@ std::string draw_events(RandomChoices& random, Topology& topology) {
     if (!keeps_faults_detectable(topology, events, event)) continue;
     if (event.prevents_lock) topology.make_lock_optional(event.targets);
     events.push_back(std::move(event));
-  }
-  for (const RandomEvent& fault : events) {
-    for (const RandomEvent& other : events) {
-      topology.make_lock_optional(find_restarts_below_ramp(topology, fault, other));
-    }
   }
   std::ranges::stable_sort(events, {}, &RandomEvent::start_s);
   std::string text = "event = [\n";

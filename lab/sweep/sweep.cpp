@@ -75,19 +75,11 @@ class Sweep {
   std::map<Promise, std::uint64_t> failure_counts_;
 };
 
-/// A smaller shift fits into the phase budget at any depth.
-constexpr double kMinShiftNs = 2000;
-
-bool declares_min_round_trip(const Scenario& scenario, const ScenarioNode& node) {
-  return std::ranges::any_of(node.parents, [&](const auto& parent) {
-    return scenario.link_classes[scenario.links[parent.link].link_class]
-        .declared_min_round_trip_ns.has_value();
-  });
-}
-
 /// Returns true if a node needs a first lock on a route that stays longer than its declared
 /// `min_round_trip_ns`. Its packets equal those of a one-way standing queue, where a lock is wrong.
 bool has_unverifiable_route(const Scenario& scenario) {
+  // A smaller shift fits into the phase budget at any depth.
+  constexpr double kMinShiftNs = 2000;
   // Up to the first lock, from time 0 or from a power cycle.
   constexpr Duration kColdStartDuration = 60s;
   return std::ranges::any_of(scenario.nodes, [&](const ScenarioNode& node) {
@@ -102,40 +94,11 @@ bool has_unverifiable_route(const Scenario& scenario) {
       }
     }
     return shift_time < power_on_time + kColdStartDuration &&
-           declares_min_round_trip(scenario, node);
+           std::ranges::any_of(node.parents, [&](const auto& parent) {
+             return scenario.link_classes[scenario.links[parent.link].link_class]
+                 .declared_min_round_trip_ns.has_value();
+           });
   });
-}
-
-/// Returns the entries whose route lengthens during an outage, by less than their holdover bound
-/// may have grown. Their held clock then cannot rule out a standing queue either.
-EntrySet find_routes_hidden_by_outage(const Topology& topology, const Scenario& scenario) {
-  constexpr double kMaxHoldoverBoundNs = 12'000;
-  constexpr Duration kMinDuration = 25s;
-  const auto is_long = [&](const TimeSpan& span) { return span.end >= span.start + kMinDuration; };
-  const auto is_hidden = [&](const ScenarioEvent& shift) {
-    return std::ranges::any_of(scenario.events, [&](const ScenarioEvent& event) {
-      using enum EventAction;
-      const bool is_outage = event.action == kCrash || event.action == kPause ||
-                             event.action == kPartition || event.action == kReferenceLoss;
-      return is_outage && is_long(event.span) && event.span.start <= shift.span.start &&
-             shift.span.start <= event.span.end && event.span.end < shift.span.end;
-    });
-  };
-  EntrySet entries;
-  for (const ScenarioEvent& shift : scenario.events) {
-    if (!Interval{kMinShiftNs, kMaxHoldoverBoundNs}.contains(shift.down_ns) ||
-        !is_long(shift.span) || !is_hidden(shift)) {
-      continue;
-    }
-    const ScenarioNode& node = scenario.nodes[shift.nodes.front()];
-    const auto entry = std::ranges::find_if(topology.entries, [&](const TopologyEntry& candidate) {
-      return node.name == candidate.name || node.name == candidate.name + "-0";
-    });
-    if (declares_min_round_trip(scenario, node)) {
-      entries.set(static_cast<std::size_t>(entry - topology.entries.begin()));
-    }
-  }
-  return entries;
 }
 
 }  // namespace
@@ -155,14 +118,10 @@ std::string generate_scenario(std::uint64_t seed, std::uint64_t index) {
   while (true) {
     Topology topology = base_topology;
     const std::string events = draw_events(random, topology);
-    const auto format_scenario = [&] {
-      return fmt::format("{}{}\n{}\n{}{}", settings, variant, topology.format_nodes(), events,
-                         classes);
-    };
-    const Scenario scenario = parse_scenario(format_scenario());
-    if (!find_broken_limits(scenario).empty() || has_unverifiable_route(scenario)) continue;
-    topology.make_lock_optional(find_routes_hidden_by_outage(topology, scenario));
-    return format_scenario();
+    std::string text =
+        fmt::format("{}{}\n{}\n{}{}", settings, variant, topology.format_nodes(), events, classes);
+    const Scenario scenario = parse_scenario(text);
+    if (find_broken_limits(scenario).empty() && !has_unverifiable_route(scenario)) return text;
   }
 }
 
