@@ -27,6 +27,17 @@ bool is_link_unlearned(const TimeMap& offer, const TimeMap& carried) {
          offer.slow_rate_ppb.get_width() > kSuddenWideningRatio * carried.slow_rate_ppb.get_width();
 }
 
+/// Returns `offer`, narrowed by `carried`.
+TimeMap carry_interval(const TimeMap& offer, const TimeMap& carried, double phase_budget_ns) {
+  // A falling floor moves the edge of a wide offer, which would leave a sliver beside the truth.
+  const bool is_sliver = offer.error_ns.get_width() > carried.error_ns.get_width() &&
+                         !contains_estimate(offer, carried);
+  const TimeMap time = is_sliver ? carried : merge_maps(offer, carried);
+  return offer.error_ns.get_magnitude() <= kMinBudgetRatio * phase_budget_ns
+             ? compute_hull(time, offer)
+             : time;
+}
+
 /// Ends the suspicion of a grandmaster whose time the node has long been taking through a relay.
 void clear_confirmed_grandmaster(MonotonicTime now, const SourceList& sources,
                                  const Source& active) {
@@ -124,7 +135,7 @@ TimeVerdict TimeArbiter::decide_time(Instant now, const SourceList& sources, con
   if (held_map) {
     time = follow_source(*active,
                          holdover_estimate_.refine_offer(time, held_clock_.get_accepted_map()),
-                         held_map->extrapolate(now.oscillator));
+                         held_map->extrapolate(now.oscillator), phase_budget_ns);
   }
   if (const auto conflict = grandmasters_.cover_conflict(now.monotonic, sources, *active, time)) {
     verdict.has_grandmaster_conflict = true;
@@ -150,8 +161,8 @@ TimeVerdict TimeArbiter::decide_time(Instant now, const SourceList& sources, con
   return verdict;
 }
 
-TimeMap TimeArbiter::follow_source(const Source& active, const TimeMap& offer,
-                                   const TimeMap& held) {
+TimeMap TimeArbiter::follow_source(const Source& active, const TimeMap& offer, const TimeMap& held,
+                                   double phase_budget_ns) {
   const ClockIdentity parent = active.get_reply().identity.clock_identity;
   if (std::exchange(followed_parent_, parent) != parent) is_carrying_ = true;
   if (is_carrying_ && active.permits_carrying()) {
@@ -161,7 +172,7 @@ TimeMap TimeArbiter::follow_source(const Source& active, const TimeMap& offer,
     const bool is_unchecked = active.get_condition() == SourceCondition::kCheckingFrequency;
     if (is_carrying_ && is_unchecked) return carried;
     if (is_carrying_) {
-      const TimeMap merged = merge_maps(offer, carried);
+      const TimeMap merged = carry_interval(offer, carried, phase_budget_ns);
       // A young link's interval grows far faster in a burst than the held clock's does.
       if (active.confirms_held_clock() &&
           offer.error_ns.get_width() < carried.error_ns.get_width()) {

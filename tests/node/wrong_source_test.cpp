@@ -100,6 +100,18 @@ TEST_F(WrongSourceTest, RelayRecoversFromAStepOfItsOwnOscillator) {
   EXPECT_LT(std::abs(lower_relay.get_error_ns()), 1000);
 }
 
+TEST_F(WrongSourceTest, NewLinksAcceptARelayThatHasLeftItsOffsetLimit) {
+  lower_relay.frequency_ppb = 4 * kTestOscillator.max_offset_ppb;
+  lower_relay.phase -= round_to_duration(lower_relay.get_error_ns());
+  network.run_for(1min);
+  for (TestNetwork::Host* host : {&radio, &lower_relay}) {
+    host->start_node();
+    network.run_for(30s);
+    EXPECT_TRUE(host->is_locked());
+    EXPECT_EQ(host->get_status().parents.front().oscillator_fault_count, 0);
+  }
+}
+
 TEST_F(WrongSourceTest, DistrustOfTheOnlyGrandmasterExpires) {
   upper_relay.phase += 50us;
   network.run_for(1min);
