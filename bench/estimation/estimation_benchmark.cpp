@@ -1,14 +1,11 @@
 // Prints the accuracy, bound, lock time and cost of LinkEstimator on each link of the catalogue.
 #include <fmt/format.h>
-#include <tbb/global_control.h>
-#include <tbb/parallel_for.h>
 
-#include <CLI/CLI.hpp>
 #include <numeric>
 #include <regex>
 
 #include "bench/estimation/link_cases.hpp"
-#include "bench/estimation/link_trial.hpp"
+#include "bench/estimation/trial_options.hpp"
 
 namespace synctree::bench {
 namespace {
@@ -46,18 +43,11 @@ std::ptrdiff_t print_summary(std::string_view name, const std::vector<TrialResul
 int run_benchmark(int argument_count, char** arguments) {
   CLI::App app("Runs LinkEstimator on single links. Columns are means, or MEAN/WORST#SEED.");
   std::string pattern = ".";
-  std::size_t trial_count = 100;
-  std::size_t thread_count = 8;
-  std::uint64_t first_seed = 1;
-  bool print_trace = false;
+  TrialOptions options{.trial_count = 100};
   app.add_option("--case", pattern, "Regular expression that selects cases by name");
-  app.add_option("--count", trial_count, "Trials of each case")->check(CLI::PositiveNumber);
-  app.add_option("--threads", thread_count, "Thread count")->check(CLI::PositiveNumber);
-  app.add_option("--seed", first_seed, "Seed of the first trial");
-  app.add_flag("--trace", print_trace, "Print every map of one trial");
+  add_trial_options(app, options);
   CLI11_PARSE(app, argument_count, arguments);
 
-  const tbb::global_control threads(tbb::global_control::max_allowed_parallelism, thread_count);
   const std::regex selection(pattern);
   fmt::print("sizeof(LinkEstimator) = {}\n", sizeof(LinkEstimator));
   fmt::print(
@@ -68,11 +58,8 @@ int run_benchmark(int argument_count, char** arguments) {
   for (const LinkCase& link_case : get_link_cases()) {
     if (!std::regex_search(link_case.name.begin(), link_case.name.end(), selection)) continue;
     const lab::Scenario scenario = make_scenario(link_case);
-    std::vector<TrialResult> results(print_trace ? 1 : trial_count);
-    tbb::parallel_for(std::size_t{0}, results.size(), [&](std::size_t index) {
-      results[index] = run_trial(scenario, first_seed + index, print_trace);
-    });
-    failure_count += print_summary(link_case.name, results);
+    failure_count +=
+        print_summary(link_case.name, run_trials(options, [&](std::uint64_t) { return scenario; }));
   }
   return failure_count > 0 ? 1 : 0;
 }

@@ -77,6 +77,23 @@ void apply_restarts(const lab::Scenario& scenario, const LinkLimits& limits, lab
   if (has_restarted(scenario.links[0].client)) estimator = LinkEstimator(limits);
 }
 
+/// Returns the number of starts and ends of silent faults after which no fault was counted.
+std::uint32_t count_missed_faults(const lab::Scenario& scenario, const LinkTrace& trace,
+                                  std::span<const Observation> observations) {
+  const auto get_fault_count = [&](lab::ScenarioTime time) {
+    const auto next = std::ranges::lower_bound(trace.exchanges, time, {}, &Exchange::true_time);
+    const auto index = static_cast<std::size_t>(next - trace.exchanges.begin());
+    return index == 0 ? 0 : observations[index - 1].oscillator_fault_count;
+  };
+  std::uint32_t missed_count = 0;
+  for (const lab::ScenarioEvent& event : scenario.events) {
+    if (!is_silent_fault(event.action)) continue;
+    if (get_fault_count(event.span.start) == get_fault_count(event.span.end)) ++missed_count;
+    if (get_fault_count(event.span.end) == get_fault_count(scenario.duration)) ++missed_count;
+  }
+  return missed_count;
+}
+
 void check_observations(const lab::Scenario& scenario, const LinkTrace& trace,
                         std::span<const Observation> observations, TrialResult& result) {
   std::vector<double> bounds_ns;
@@ -95,6 +112,9 @@ void check_observations(const lab::Scenario& scenario, const LinkTrace& trace,
         {result.max_excess_ns, error_ns - map->error_ns.high, map->error_ns.low - error_ns});
     result.max_bound_excess_ns =
         std::max(result.max_bound_excess_ns, std::abs(error_ns) - bound_ns);
+    if (std::abs(error_ns) > bound_ns && index > 0) {
+      result.excess_duration_s += to_seconds(time - trace.exchanges[index - 1].true_time);
+    }
     if (bound_ns <= kLockBoundNs) {
       result.lock_s = std::min(result.lock_s, to_seconds(time - trace.exchanges[0].true_time));
     }
@@ -105,6 +125,7 @@ void check_observations(const lab::Scenario& scenario, const LinkTrace& trace,
     result.final_bound_ns = bound_ns;
   }
   result.longest_relock_s = find_longest_relock_s(scenario, trace, observations);
+  result.missed_fault_count = count_missed_faults(scenario, trace, observations);
   result.rms_error_ns = std::sqrt(squared_sum / static_cast<double>(bounds_ns.size()));
   result.bound_p50_ns = compute_quantile(bounds_ns, 0.5);
   result.bound_p99_ns = compute_quantile(bounds_ns, 0.99);

@@ -45,11 +45,13 @@ struct TrialResult {
   double max_excess_ns = -1e18;
   /// The same for the symmetric bound, which is what a node at the end of the link publishes.
   double max_bound_excess_ns = -1e18;
-  double lock_s = 0;  ///< Time from the first exchange to a bound of 3 us.
-  double cpu_ns = 0;  ///< Per exchange.
+  double excess_duration_s = 0;  ///< For how long the symmetric bound was exceeded.
+  double lock_s = 0;             ///< Time from the first exchange to a bound of 3 us.
+  double cpu_ns = 0;             ///< Per exchange.
   std::uint32_t oscillator_fault_count = 0;
   std::uint32_t route_change_count = 0;
-  double detection_s = 0;  ///< Time from the event to the first oscillator fault.
+  std::uint32_t missed_fault_count = 0;  ///< Starts and ends of faults that were not counted.
+  double detection_s = 0;                ///< Time from the event to the first oscillator fault.
 
   // The rest covers the time after the warm-up. Errors exclude the constant asymmetry.
   double max_error_ns = 0;

@@ -9,14 +9,14 @@
 namespace synctree::bench {
 namespace {
 
-constexpr double kFirstEventS = 120;
 constexpr double kMaxEventDurationS = 65;
 constexpr double kLongRampS = 10;
 
 /// Each event starts within seconds of an edge of the previous one.
 class EventGenerator {
  public:
-  explicit EventGenerator(lab::RandomChoices& random) : random_(random) {}
+  EventGenerator(lab::RandomChoices& random, double start_s)
+      : random_(random), span_s_{start_s, start_s} {}
 
   std::string draw_route_change(bool is_asymmetry_declared) {
     double shift_ns = random_.draw_log_uniform({100, 500'000});
@@ -30,6 +30,25 @@ class EventGenerator {
         "ramp_s = {} }},\n",
         draw_span(is_asymmetry_declared ? kMaxEventDurationS : kLongRampS), shift_ns, up_ns,
         ramp_s);
+  }
+
+  /// As in the sweep, the undo is a jump that is large enough to show through any burst.
+  std::string draw_oscillator_fault(bool has_burst) {
+    const double start_s = span_s_.high + random_.draw_uniform({0, 5});
+    const double duration_s = random_.draw_uniform({20, kMaxEventDurationS});
+    const double min_jump_ns = has_burst ? 300'000 : 10'000;
+    const auto draw_keys = [&](const char* action, const char* key, double min_size,
+                               double phase_ns_per_unit) {
+      const double size = random_.draw_signed(
+          {std::max(min_size, min_jump_ns / phase_ns_per_unit), 1e6 / phase_ns_per_unit});
+      return fmt::format(R"(action = "{}", {} = {:.2f})", action, key, size);
+    };
+    const std::string keys = random_.draw_element(
+        {draw_keys("phase_step", "step_ns", 0, 1),
+         draw_keys("frequency_step", "step_ppb", 300, duration_s),
+         draw_keys("frequency_ramp", "ppb_per_s", 20, duration_s * duration_s / 2)});
+    return fmt::format("{{ at_s = {:.3f}, duration_s = {:.3f}, nodes = [\"client\"], {} }},\n",
+                       start_s, duration_s, keys);
   }
 
   std::string draw_interruption() {
@@ -49,18 +68,19 @@ class EventGenerator {
   }
 
   lab::RandomChoices& random_;
-  Interval span_s_{kFirstEventS, kFirstEventS};
+  Interval span_s_;
 };
 
-std::string draw_events(lab::RandomChoices& random, bool is_asymmetry_declared) {
-  EventGenerator generator(random);
-  std::string text = "event = [\n";
+std::string draw_route_changes(lab::RandomChoices& random, double start_s,
+                               bool is_asymmetry_declared) {
+  EventGenerator generator(random, start_s);
+  std::string text;
   if (random.draw_bernoulli(0.1)) text += generator.draw_interruption();
   text += generator.draw_route_change(is_asymmetry_declared);
   if (is_asymmetry_declared && random.draw_bernoulli(0.1))
     text += generator.draw_route_change(true);
   if (random.draw_bernoulli(0.1)) text += generator.draw_interruption();
-  return text + "]\n";
+  return text;
 }
 
 /// After a restart, only a node's held clock can tell a route that is longer than declared from a
@@ -73,10 +93,10 @@ bool needs_held_clock(const lab::Scenario& scenario) {
 
 }  // namespace
 
-std::string generate_route_scenario(std::uint64_t seed) {
+std::string generate_route_scenario(std::uint64_t seed, const RouteOptions& options) {
   lab::RandomChoices random(lab::derive_seed(seed, 0));
   const std::string classes = draw_classes(random);
-  const bool is_relay = random.draw_bernoulli(0.4);
+  const bool is_relay = random.draw_bernoulli(0.4) && !options.is_standby;
   const char* oscillator = is_relay ? "ocxo" : random.draw_element({"tcxo", "tcxo", "tcxo", "xo"});
   const std::string_view link =
       is_relay ? random.draw_element({"core", "core", "core", "metro", "metro", "lossy", "direct"})
@@ -86,20 +106,26 @@ std::string generate_route_scenario(std::uint64_t seed) {
   const auto format_burst = [](std::string_view key, std::string_view burst) {
     return burst.empty() ? "" : fmt::format(R"(, {} = "{}")", key, burst);
   };
-  const std::string header =
-      fmt::format(R"(duration_s = 260
+  const double active_rate_hz = is_relay ? 32 : 16;
+  const double rate_hz =
+      options.is_standby ? random.draw_element({1.0, 1.5, 3.0}) : active_rate_hz;
+  const std::string bursts =
+      format_burst("burst_down", burst_down) + format_burst("burst_up", burst_up);
+  const std::string header = fmt::format(R"(duration_s = 260
 warmup_s = {}
 radio_rate_hz = {}
 node = [
-{{ name = "server", role = "grandmaster", oscillator = "ocxo"{}{} }},
+{{ name = "server", role = "grandmaster", oscillator = "ocxo"{} }},
 {{ name = "client", role = "radio", oscillator = "{}", link = "{}", parents = ["server"] }},
 ]
 )",
-                  kFirstEventS, is_relay ? 32 : 16, format_burst("burst_down", burst_down),
-                  format_burst("burst_up", burst_up), oscillator, link);
+                                         options.first_event_s, rate_hz, bursts, oscillator, link);
   while (true) {
-    std::string text =
-        fmt::format("{}{}{}", header, draw_events(random, link != "direct"), classes);
+    const std::string events =
+        options.has_oscillator_fault
+            ? EventGenerator(random, options.first_event_s).draw_oscillator_fault(!bursts.empty())
+            : draw_route_changes(random, options.first_event_s, link != "direct");
+    std::string text = fmt::format("{}event = [\n{}]\n{}", header, events, classes);
     const lab::Scenario scenario = lab::parse_scenario(text);
     if (find_broken_limits(scenario).empty() && !needs_held_clock(scenario)) return text;
   }

@@ -6,7 +6,14 @@
 
 namespace synctree::bench {
 
+struct RouteOptions {
+  double first_event_s = 120;
+  bool has_oscillator_fault = false;  ///< Replaces the route changes.
+  bool is_standby = false;
+};
+
 /// Returns the text of a scenario with one link that keeps its declared limits.
-[[nodiscard]] std::string generate_route_scenario(std::uint64_t seed);
+[[nodiscard]] std::string generate_route_scenario(std::uint64_t seed,
+                                                  const RouteOptions& options = {});
 
 }  // namespace synctree::bench

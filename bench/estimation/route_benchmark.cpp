@@ -1,12 +1,8 @@
-// Counts the exceeded bounds and slow recoveries of LinkEstimator under random route changes.
+// Counts the exceeded bounds, slow recoveries and wrong diagnoses of LinkEstimator on random links.
 #include <fmt/format.h>
-#include <tbb/global_control.h>
-#include <tbb/parallel_for.h>
 
-#include <CLI/CLI.hpp>
-
-#include "bench/estimation/link_trial.hpp"
 #include "bench/estimation/random_routes.hpp"
+#include "bench/estimation/trial_options.hpp"
 #include "lab/scenario_file/scenario_file.hpp"
 
 namespace synctree::bench {
@@ -34,28 +30,34 @@ void print_tail(std::string_view name, std::vector<TrialResult> results, Value T
 
 int run_benchmark(int argument_count, char** arguments) {
   CLI::App app("Runs LinkEstimator on single links with random route changes.");
-  std::size_t trial_count = 10'000;
-  std::size_t thread_count = 8;
-  std::uint64_t first_seed = 1;
-  bool print_trace = false;
-  app.add_option("--count", trial_count, "Trial count")->check(CLI::PositiveNumber);
-  app.add_option("--threads", thread_count, "Thread count")->check(CLI::PositiveNumber);
-  app.add_option("--seed", first_seed, "Seed of the first trial");
-  app.add_flag("--trace", print_trace, "Print the scenario and every map of one trial");
+  TrialOptions options{.trial_count = 10'000};
+  RouteOptions route_options;
+  add_trial_options(app, options);
+  app.add_flag("--faults", route_options.has_oscillator_fault,
+               "Draw an oscillator fault instead of route changes");
+  app.add_flag("--standby", route_options.is_standby, "Use the rates of a radio's standby links");
+  app.add_option("--first-event-s", route_options.first_event_s,
+                 "Time of the first event; links start within the first 40 s")
+      ->check(CLI::Range(40, 120));
   CLI11_PARSE(app, argument_count, arguments);
 
-  const tbb::global_control threads(tbb::global_control::max_allowed_parallelism, thread_count);
-  std::vector<TrialResult> results(print_trace ? 1 : trial_count);
-  tbb::parallel_for(std::size_t{0}, results.size(), [&](std::size_t index) {
-    const std::string text = generate_route_scenario(first_seed + index);
-    if (print_trace) fmt::print("{}\n", text);
-    results[index] = run_trial(lab::parse_scenario(text), first_seed + index, print_trace);
+  const std::vector<TrialResult> results = run_trials(options, [&](std::uint64_t seed) {
+    const std::string text = generate_route_scenario(seed, route_options);
+    if (options.print_trace) fmt::print("{}\n", text);
+    return lab::parse_scenario(text);
   });
   print_tail("excess_ns", results, &TrialResult::max_excess_ns, {0.0, 100.0, 1000.0});
   print_tail("bound_excess_ns", results, &TrialResult::max_bound_excess_ns, {0.0, 100.0, 1000.0});
+  print_tail("excess_s", results, &TrialResult::excess_duration_s, {1.0, 5.0, 20.0});
+  print_tail("first_lock_s", results, &TrialResult::lock_s, {10.0, 20.0, 30.0});
   print_tail("relock_s", results, &TrialResult::longest_relock_s,
              {0.0, 10.0, 20.0, 25.0, 30.0, 40.0});
-  print_tail("faults", results, &TrialResult::oscillator_fault_count, {0U});
+  if (route_options.has_oscillator_fault) {
+    print_tail("missed_faults", results, &TrialResult::missed_fault_count, {0U});
+    print_tail("false_routes", results, &TrialResult::route_change_count, {0U});
+  } else {
+    print_tail("false_faults", results, &TrialResult::oscillator_fault_count, {0U});
+  }
   return 0;
 }
 
