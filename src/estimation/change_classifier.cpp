@@ -29,13 +29,16 @@ constexpr double kMaxRampHoldoverNs = 6000;
 /// A burst may hide up to two thirds of a lowered envelope's shift.
 constexpr double kUnseenShiftFraction = 0.5;
 
+bool is_in_burst(const ChangeEvidence& evidence, const EnvelopeFit& fit) {
+  return fit.get_margin_ns() > kBurstMarginRatio * evidence.floor.get_window_margin_ns();
+}
+
 bool is_decision_due(const ChangeEvidence& evidence, const EnvelopeFit& fit) {
   if (fit.get_margin_ns() <= kResolvedMarginFactor * evidence.noise_ns) return true;
   if (kMaxHoldoverRatio * std::max(fit.get_margin_ns(), kAcceptableMarginNs) < evidence.holdover_ns)
     return true;
-  const bool is_in_burst =
-      fit.get_margin_ns() > kBurstMarginRatio * evidence.floor.get_window_margin_ns();
-  return evidence.now_s - evidence.onset_s > (is_in_burst ? kBurstTimeoutS : kDecisionTimeoutS);
+  return evidence.now_s - evidence.onset_s >
+         (is_in_burst(evidence, fit) ? kBurstTimeoutS : kDecisionTimeoutS);
 }
 
 /// The held interval is valid on any route, so a new floor replaces it only once it is as good.
@@ -45,17 +48,39 @@ bool is_as_good_as_holdover(const ChangeEvidence& evidence, const EnvelopeFit& f
 
 bool is_route_resolved(const ChangeEvidence& evidence, const EnvelopeFit& fit, double shift_ns) {
   if (!is_as_good_as_holdover(evidence, fit)) {
-    // Pooled windows may still reach a margin that no single window does.
-    return evidence.now_s - evidence.onset_s > kBurstTimeoutS &&
+    // Pooled windows may still reach a margin that no single window does. But a window that
+    // includes a step or curve of the phase has a wide margin too, and a shorter round trip.
+    const bool may_include_fault = is_in_burst(evidence, fit) && evidence.floor.is_above(fit);
+    return evidence.now_s - evidence.onset_s > kBurstTimeoutS && !may_include_fault &&
            fit.get_margin_ns() < kMaxPoolingGain * evidence.holdover_ns;
   }
-  return fit.get_margin_ns() < shift_ns || is_decision_due(evidence, fit);
+  // If the floor is still moving, it has made this share of its shift within the window.
+  const double share = (evidence.now_s - fit.start_s) /
+                       (evidence.now_s - std::min(evidence.confirmation_s, fit.start_s));
+  return fit.get_margin_ns() < share * shift_ns || is_decision_due(evidence, fit);
 }
 
 /// Returns true if moving floors explain the samples much better than `fit` does.
 bool is_ramp_in_progress(const ChangeEvidence& evidence, const EnvelopeFit& fit) {
   const std::optional<Ramp> ramp = find_sharpest_ramp(evidence);
   return ramp && kSlopeMarginRatio * ramp->fit.get_margin_ns() < fit.get_margin_ns();
+}
+
+/// Returns how far an envelope of `fit` is from the held one, but no further than its samples are.
+/// The fitted rate is wrong during a delay ramp, and if bursts hide the two directions in turn.
+double compute_supported_displacement(const ChangeEvidence& evidence, const EnvelopeFit& fit,
+                                      Direction direction) {
+  const EnvelopeFilter& held = evidence.held_filter;
+  const auto find_lowest_residual = [&](double start_s) {
+    double lowest_ns = std::numeric_limits<double>::infinity();
+    for (const auto [time_s, delay_ns] : evidence.history[direction].get_samples_since(start_s)) {
+      lowest_ns = std::min(lowest_ns, delay_ns - held.compute_envelope(direction, time_s));
+    }
+    return lowest_ns;
+  };
+  const double recent_ns = find_lowest_residual(fit.envelopes[direction].support_s.get_midpoint());
+  const Interval supported_ns{find_lowest_residual(fit.start_s), std::max(recent_ns, 0.0)};
+  return supported_ns.clamp(held.compute_displacement(fit, direction));
 }
 
 /// How far both envelopes have moved in opposite directions, as an oscillator fault moves them.
@@ -66,18 +91,8 @@ struct PhaseShift {
 
 PhaseShift measure_phase_shift(const ChangeEvidence& evidence, const EnvelopeFit& fit,
                                Interval floor_ns) {
-  const EnvelopeFilter& held = evidence.held_filter;
-  const auto compute_displacement = [&](Direction direction) {
-    // During a delay ramp the fitted rate is wrong for one envelope, which leaves its samples.
-    double lowest_ns = std::numeric_limits<double>::infinity();
-    for (const auto [time_s, delay_ns] :
-         evidence.history[direction].get_samples_since(fit.start_s)) {
-      lowest_ns = std::min(lowest_ns, delay_ns - held.compute_envelope(direction, time_s));
-    }
-    return std::max(lowest_ns, held.compute_displacement(fit, direction));
-  };
-  const double downstream_ns = compute_displacement(kDownstream);
-  const double upstream_ns = compute_displacement(kUpstream);
+  const double downstream_ns = compute_supported_displacement(evidence, fit, kDownstream);
+  const double upstream_ns = compute_supported_displacement(evidence, fit, kUpstream);
   // Queueing can imitate only the raised envelope.
   const Envelope& raised = fit.envelopes[upstream_ns > downstream_ns ? kUpstream : kDownstream];
   return {std::min(-std::min(downstream_ns, upstream_ns), std::max(downstream_ns, upstream_ns)),
@@ -146,6 +161,12 @@ std::optional<Change> classify_change(const ChangeEvidence& evidence) {
   if (!fit || !floor_ns) return {};
   return evidence.floor.has_moved(*fit) ? classify_moved_floor(evidence, *fit, *floor_ns)
                                         : classify_unmoved_floor(evidence, *fit, *floor_ns);
+}
+
+std::optional<Change> find_route_at_held_rate(const ChangeEvidence& evidence) {
+  const std::optional<EnvelopeFit> fit = find_sharpest_fit(evidence, FitRate::kHeld);
+  if (!fit || !is_as_good_as_holdover(evidence, *fit)) return {};
+  return Change{ChangeKind::kRoute, *fit, FitRate::kHeld};
 }
 
 std::optional<Interval> find_possible_phase_shift(const ChangeEvidence& evidence) {

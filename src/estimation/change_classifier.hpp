@@ -20,6 +20,9 @@ struct Change {
 /// Returns nothing while more samples are needed.
 [[nodiscard]] std::optional<Change> classify_change(const ChangeEvidence& evidence);
 
+/// Like `classify_change`, for a caller that knows the change to be one of the route.
+[[nodiscard]] std::optional<Change> find_route_at_held_rate(const ChangeEvidence& evidence);
+
 /// Returns the phase shifts that explain the recent samples of both directions, if there are any.
 [[nodiscard]] std::optional<Interval> find_possible_phase_shift(const ChangeEvidence& evidence);
 

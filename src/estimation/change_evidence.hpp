@@ -12,6 +12,7 @@ struct ChangeEvidence {
   const RoundTripFloor& floor;
   double onset_s;
   double now_s;
+  double confirmation_s;      ///< The time of the last sample at either held envelope.
   double noise_ns;            ///< The limit on the error of one sample.
   double holdover_ns;         ///< How much wider the held interval is than the path makes it.
   Interval held_rate_ppb;     ///< Contains the rate unless an oscillator has failed.

@@ -94,12 +94,12 @@ void PhaseTracker::check_hidden_fault(const ChangeEvidence& evidence) {
 void PhaseTracker::start_diagnosis(double onset_s, Trigger trigger) {
   envelopes_.restore_filter(select_held_filter(older_filter_));
   state_ = State::kDiagnosing;
-  trigger_ = trigger;
-  lowered_direction_.reset();
-  was_polygon_contradicted_ = trigger == Trigger::kEmptyPolygon;
-  is_route_changing_ = trigger == Trigger::kRaisedFloors;
+  diagnosis_ = {.trigger = trigger,
+                .was_polygon_contradicted = trigger == Trigger::kEmptyPolygon,
+                .is_route_changing = trigger == Trigger::kRaisedFloors,
+                .low_sample_s = onset_s};
   history_start_s_ = onset_s;
-  if (is_route_changing_) {
+  if (diagnosis_.is_route_changing) {
     // A longer delay only weakens a constraint, so the polygon and the history stay valid.
     const PhaseBox box = polygon_.compute_box(onset_s);
     if (box.extrapolate(now_s_, limits_).phase_ns.get_width() <
@@ -137,37 +137,50 @@ void PhaseTracker::diagnose_sample(Direction direction, Sample sample) {
   if (sample.time_s > now_s_ + kMaxGapS) history_start_s_ = sample.time_s;
   if (sample.time_s < history_start_s_) return;
   record_sample(direction, sample);
-  was_polygon_contradicted_ =
-      was_polygon_contradicted_ ||
+  const bool is_contradiction =
       !polygon_.apply_sample(direction, sample, path_.get_min_delays_ns()[direction]);
+  diagnosis_.was_polygon_contradicted |= is_contradiction;
+  const ResidualLimits limits{envelopes_.compute_sigma(direction, sample.time_s), noise_ns_,
+                              path_.get_margin_ns() / 2};
+  if (is_contradiction || limits.is_outlier(residual_ns)) diagnosis_.low_sample_s = now_s_;
   const double period_s = std::clamp(kRefitFraction * (now_s_ - history_start_s_), kCheckPeriodS,
                                      kDisplacementCheckPeriodS);
   if (now_s_ - check_s_ < period_s) return;
   check_s_ = now_s_;
   const ChangeEvidence evidence = collect_evidence(history_start_s_);
-  is_route_changing_ = is_route_changing_ || have_floors_moved_together(evidence);
+  diagnosis_.is_route_changing =
+      diagnosis_.is_route_changing || have_floors_moved_together(evidence);
   if (const std::optional<Change> change = diagnose_change(evidence)) return apply_change(*change);
-  if (is_route_changing_ && !evidence.is_oscillator_faulty) {
+  if (diagnosis_.is_route_changing && !evidence.is_oscillator_faulty) {
     possible_shift_ns_.reset();
     if (evidence.holdover_ns > kRampHoldoverNs) follow_ramp();
   } else if (std::abs(now_s_ - get_common_confirmation_s()) >= kSuspicionDelayS) {
     possible_shift_ns_ = find_possible_phase_shift(evidence);
-    if (possible_shift_ns_ && possible_shift_ns_->contains(0) && lowered_direction_) {
+    if (possible_shift_ns_ && possible_shift_ns_->contains(0) && diagnosis_.lowered_direction) {
       // The low samples are then the only evidence of a shift, and they give its sign.
-      (lowered_direction_ == kUpstream ? possible_shift_ns_->high : possible_shift_ns_->low) = 0;
+      (diagnosis_.lowered_direction == kUpstream ? possible_shift_ns_->high
+                                                 : possible_shift_ns_->low) = 0;
     }
   }
 }
 
 std::optional<Change> PhaseTracker::diagnose_change(const ChangeEvidence& evidence) const {
   std::optional<Change> change = classify_change(evidence);
-  if (!change || change->kind != ChangeKind::kOscillator ||
-      !path_.has_queue_changed_direction(change->fit, compute_trusted_box(now_s_).phase_ns)) {
-    return change;
+  if (!change) return {};
+  if (change->kind == ChangeKind::kOscillator &&
+      path_.has_queue_changed_direction(change->fit, compute_trusted_box(now_s_).phase_ns)) {
+    return find_route_at_held_rate(evidence);
   }
-  const std::optional<EnvelopeFit> fit = find_sharpest_fit(evidence, FitRate::kHeld);
-  if (!fit || fit->get_margin_ns() > std::max(kSharpMarginNs, evidence.holdover_ns)) return {};
-  return Change{ChangeKind::kRoute, *fit, FitRate::kHeld};
+  const Interval first_half_s{change->fit.start_s, (change->fit.start_s + now_s_) / 2};
+  if (change->kind == ChangeKind::kMinor && diagnosis_.trigger != Trigger::kRaisedFloors &&
+      first_half_s.contains(diagnosis_.low_sample_s)) {
+    // The low samples have ended, as when a shorter route is undone, so they are left out.
+    const std::optional<EnvelopeFit> fit = find_sharpest_fit(
+        collect_evidence(std::nextafter(diagnosis_.low_sample_s, now_s_)), FitRate::kFree);
+    if (!fit) return {};
+    change->fit = *fit;
+  }
+  return change;
 }
 
 // Equal slopes cancel in the difference of the two envelopes, so it still measures the phase.
@@ -210,27 +223,40 @@ void PhaseTracker::apply_change(const Change& change) {
   start_tracking();
 }
 
+// Unless a settled phase has shifted, low samples may come from a floor that fell. Then the floor
+// is in doubt, and so are the polygon's constraints since the checkpoint.
+void PhaseTracker::allow_for_fallen_floor(const Change& change) {
+  const EnvelopeFit& fit = change.fit;
+  if (path_.get_floor().has_moved(fit)) path_.invalidate_floor(fit);
+  if (has_recent_fault(fit.start_s)) return;
+
+  const bool has_phase_shifted = change.kind == ChangeKind::kOscillator;
+  const bool had_outliers = diagnosis_.trigger == Trigger::kLowSamples;
+  const bool may_be_route = diagnosis_.is_route_changing ||
+                            (had_outliers && !(has_phase_shifted && is_checkpoint_settled()));
+  // A filter that is above the learned floor causes outliers by itself.
+  const double filter_excess_ns =
+      2 * envelopes_.get_filter().get_half_round_trip_ns() - path_.get_round_trip_ns().value_or(0);
+  if (may_be_route && had_outliers &&
+      (has_phase_shifted || filter_excess_ns < path_.get_margin_ns() / 4 + noise_ns_)) {
+    path_.invalidate_floor(fit);
+  }
+
+  const bool have_low_samples_ended = !has_phase_shifted && diagnosis_.low_sample_s < fit.start_s;
+  const bool is_fault_evident = diagnosis_.was_polygon_contradicted &&
+                                !diagnosis_.is_route_changing && is_checkpoint_settled() &&
+                                !matches_filter(fit);
+  if (have_low_samples_ended || (may_be_route && !is_fault_evident)) {
+    polygon_ = PhasePolygon(limits_, confirmed_checkpoint_.box);
+    diagnosis_.was_polygon_contradicted = !replay_history(fit.start_s);
+  }
+}
+
 void PhaseTracker::keep_route(const Change& change) {
   const EnvelopeFit& fit = change.fit;
   const bool has_phase_shifted = change.kind == ChangeKind::kOscillator;
-  // Unless a settled phase has shifted, low samples may come from a floor that fell.
-  const bool may_be_route =
-      !has_recent_fault(fit.start_s) &&
-      (is_route_changing_ ||
-       (trigger_ == Trigger::kLowSamples && !(has_phase_shifted && is_checkpoint_settled())));
-  const double excess_ns =
-      2 * envelopes_.get_filter().get_half_round_trip_ns() - path_.get_round_trip_ns().value_or(0);
-  const bool were_samples_below_floor =
-      trigger_ == Trigger::kLowSamples &&
-      (has_phase_shifted || excess_ns < path_.get_margin_ns() / 4 + noise_ns_);
-  if (path_.get_floor().has_moved(fit) || (may_be_route && were_samples_below_floor))
-    path_.invalidate_floor(fit);
-  if (may_be_route && (is_route_changing_ || !is_checkpoint_settled() || matches_filter(fit))) {
-    // The low samples may have ended, as when a shorter route is undone.
-    polygon_ = PhasePolygon(limits_, confirmed_checkpoint_.box);
-    was_polygon_contradicted_ = !replay_history(fit.start_s);
-  }
-  if (was_polygon_contradicted_ || (has_phase_shifted && is_beyond_limits(fit))) {
+  allow_for_fallen_floor(change);
+  if (diagnosis_.was_polygon_contradicted || (has_phase_shifted && is_beyond_limits(fit))) {
     count_oscillator_fault();
     rebuild_polygon(fit);
     return envelopes_.restart_from(fit, history_);
@@ -239,7 +265,7 @@ void PhaseTracker::keep_route(const Change& change) {
   if (!has_phase_shifted && matches_filter(fit)) return;
   const PhaseBox box = polygon_.compute_box(now_s_);
   if (has_phase_shifted || fit.get_tolerance_ns() < box.phase_ns.get_width()) {
-    return envelopes_.restart_from(fit, history_);
+    return envelopes_.restart_from(refine_fit(fit), history_);
   }
   envelopes_.center_in_box(box, path_);
   envelopes_.correct_with_box(box, path_);
@@ -283,7 +309,7 @@ bool PhaseTracker::transfer_phase_to_route(const Change& change) {
   path_.change_route(
       fit, {phase_ns, box.phase_ns.compute_hull(Interval{phase_ns, phase_ns}.widen(noise_ns_))});
   if (!is_settled || path_.is_symmetric()) path_.revoke_verification();
-  if (is_settled) path_.verify_floor(box.phase_ns.shift(-fit.get_center_ns()).get_magnitude());
+  path_.verify_floor(box.phase_ns.shift(-fit.get_center_ns()).get_magnitude());
   if (change.rate == FitRate::kHeld) {
     envelopes_.change_route(
         fit, history_, path_.is_symmetric() && is_settled ? std::optional(phase_ns) : std::nullopt);
@@ -332,6 +358,8 @@ ChangeEvidence PhaseTracker::collect_evidence(double onset_s) const {
           .floor = path_.get_floor(),
           .onset_s = onset_s,
           .now_s = now_s_,
+          .confirmation_s = std::max(gates_[kDownstream].get_confirmation_s(),
+                                     gates_[kUpstream].get_confirmation_s()),
           .noise_ns = noise_ns_,
           .holdover_ns = std::max(box.phase_ns.get_width() - path_.get_least_width_ns(), 0.0),
           .held_rate_ppb = box.rate_ppb,

@@ -14,8 +14,6 @@ constexpr double kMaxDelayNs = 1e12;
 constexpr double kMaxQueueingNs = 5e8;
 /// Gives the first polygon an area even if no frequency offset is declared.
 constexpr double kMinOffsetPpb = 1e-3;
-/// History slots grow with the history's age, so that a young history keeps every sample.
-constexpr double kSlotFraction = 1.0 / 20;
 /// A window is complete just before the history would evict its first samples.
 constexpr std::size_t kWindowSampleCount = SampleHistory::kCapacity - 10;
 constexpr std::uint32_t kCheckSampleCount = 6;
@@ -136,6 +134,7 @@ Interval PhaseTracker::cover_undetected_changes(const PhaseBox& box) const {
 }
 
 void PhaseTracker::acquire_sample(Direction direction, Sample sample) {
+  if (sample.time_s > now_s_ + kWindowS) reset_phase();  // No line fits both sides of the gap.
   if (std::ranges::all_of(history_, &SampleHistory::empty)) {
     now_s_ = history_start_s_ = window_start_s_ = sample.time_s;
     restart_polygon(sample.time_s, get_sign(direction) * sample.delay_ns);
@@ -188,10 +187,7 @@ void PhaseTracker::track_sample(Direction direction, Sample sample) {
     limits.sigma_ns = envelopes_.compute_sigma(direction, sample.time_s);
   }
   if (limits.is_outlier(residual_ns)) {
-    if (!gate.add_outlier()) return;
-    start_diagnosis(sample.time_s, Trigger::kLowSamples);
-    lowered_direction_ = direction;
-    return record_sample(direction, sample);
+    return handle_outlier(direction, sample, residual_ns);
   }
   record_sample(direction, sample);
   envelopes_.count_residual(direction, residual_ns);
@@ -207,6 +203,18 @@ void PhaseTracker::track_sample(Direction direction, Sample sample) {
   }
 }
 
+void PhaseTracker::handle_outlier(Direction direction, Sample sample, double residual_ns) {
+  if (unconfirmed_gap_s_) {
+    // An oscillator may have failed at any time in the gap, so one outlier is enough.
+    possible_shift_ns_ = Interval{}.shift(get_sign(direction) * residual_ns);
+  } else if (!gates_[direction].add_outlier()) {
+    return;
+  }
+  start_diagnosis(sample.time_s, Trigger::kLowSamples);
+  diagnosis_.lowered_direction = direction;
+  record_sample(direction, sample);
+}
+
 // After a gap the filter is uncertain enough to take a fallen floor for a shift of the phase.
 void PhaseTracker::track_gap(double time_s) {
   if (time_s - now_s_ > kMaxGapS) {
@@ -219,7 +227,8 @@ void PhaseTracker::track_gap(double time_s) {
 
 void PhaseTracker::record_sample(Direction direction, Sample sample) {
   now_s_ = std::max(now_s_, sample.time_s);
-  const double slot_s = std::min(kSlotFraction * (now_s_ - history_start_s_), kMaxSlotS);
+  // A floor margin shrinks fastest if the history can keep several low samples of one slot.
+  const double slot_s = is_young() || state_ == State::kDiagnosing ? 0 : kMaxSlotS;
   const double rate_ppb = envelopes_.get_filter().compute_trend(now_s_).rate_ppb;
   history_[direction].add_sample(sample, slot_s, get_sign(direction) * rate_ppb);
 }
@@ -308,9 +317,10 @@ bool PhaseTracker::replay_history(double start_s) {
 }
 
 bool PhaseTracker::is_window_complete() const {
-  return std::ranges::any_of(history_, [&](const SampleHistory& history) {
-    return history.has_samples_since(window_start_s_, kWindowSampleCount);
-  });
+  return now_s_ - window_start_s_ >= SampleHistory::kMinSpanS &&
+         std::ranges::any_of(history_, [&](const SampleHistory& history) {
+           return history.has_samples_since(window_start_s_, kWindowSampleCount);
+         });
 }
 
 EnvelopeFit PhaseTracker::refine_fit(const EnvelopeFit& fit) const {

@@ -57,6 +57,14 @@ class PhaseTracker {
   enum class State : std::uint8_t { kAcquiring, kTracking, kDiagnosing };
   enum class Trigger : std::uint8_t { kLowSamples, kEmptyPolygon, kRaisedFloors };
 
+  struct Diagnosis {
+    Trigger trigger = Trigger::kLowSamples;
+    std::optional<Direction> lowered_direction;  ///< Of the outliers that started it.
+    bool was_polygon_contradicted = false;
+    bool is_route_changing = false;  ///< Both floors have moved the same way.
+    double low_sample_s = 0;  ///< The time of the last outlier or contradiction of the polygon.
+  };
+
   struct Checkpoint {
     EnvelopeFilter filter;
     PhaseBox box;
@@ -77,6 +85,7 @@ class PhaseTracker {
   void finish_acquisition();
   void start_tracking();
   void track_sample(Direction direction, Sample sample);
+  void handle_outlier(Direction direction, Sample sample, double residual_ns);
   void track_gap(double time_s);
   void record_sample(Direction direction, Sample sample);
   void run_periodic_checks();
@@ -115,6 +124,7 @@ class PhaseTracker {
   /// Moves the confirmed interval to `time_s`. Returns false if `phase_ns` contradicts it.
   bool narrow_checkpoint(double time_s, Interval phase_ns);
   void apply_change(const Change& change);
+  void allow_for_fallen_floor(const Change& change);
   void keep_route(const Change& change);
   [[nodiscard]] bool matches_filter(const EnvelopeFit& fit) const;
   void change_route(const Change& change);
@@ -126,10 +136,6 @@ class PhaseTracker {
   [[nodiscard]] ChangeEvidence collect_evidence(double onset_s) const;
 
   State state_ = State::kAcquiring;
-  Trigger trigger_ = Trigger::kLowSamples;
-  std::optional<Direction> lowered_direction_;  ///< Of the outliers that started this diagnosis.
-  bool was_polygon_contradicted_ = false;
-  bool is_route_changing_ = false;  ///< Both floors have moved the same way in this diagnosis.
   std::uint32_t oscillator_fault_count_ = 0;
   std::uint32_t route_change_count_ = 0;
   std::uint32_t unchecked_count_ = 0;
@@ -155,6 +161,7 @@ class PhaseTracker {
   PathModel path_;
   Checkpoint confirmed_checkpoint_;  ///< The last checkpoint that both directions confirmed.
   Checkpoint pending_checkpoint_;
+  Diagnosis diagnosis_;
   EnvelopeFilter older_filter_;  ///< From one to two checkpoint periods ago.
   EnvelopeFilter newer_filter_;
   LinkHistory history_;

@@ -34,9 +34,9 @@ class SampleGate {
                                    const ResidualLimits& limits) {
     if (limits.is_confirmation(residual_ns)) {
       confirmation_s_ = std::max(confirmation_s_, sample.time_s);
-      ++confirmation_count_;
       if (probation_count_ > 0) --probation_count_;
     }
+    if (limits.is_confirmation(residual_ns - kConfirmationSlackNs)) ++confirmation_count_;
     // A single sample that is almost an outlier must not drag the polygon or the filter.
     const double excess_ns = limits.get_least_likely_ns() - residual_ns;
     if (excess_ns > 0) confirmation_count_ = 0;
@@ -72,6 +72,9 @@ class SampleGate {
   static constexpr int kProbationCount = 10;
   /// Over a fallen floor, fewer samples can all land near the envelope by chance.
   static constexpr int kMinConfirmationCount = 5;
+  /// A sample this far above the envelope still shows that the floor has not fallen much. On a path
+  /// that is never idle, closer samples are too rare to keep a checkpoint recent.
+  static constexpr double kConfirmationSlackNs = 250;
   static constexpr double kIsolationS = 3;
 
   int group_size_ = 0;

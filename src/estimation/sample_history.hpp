@@ -14,6 +14,8 @@ namespace synctree::estimation {
 class SampleHistory {
  public:
   static constexpr std::size_t kCapacity = 80;
+  /// A full history covers at least this period.
+  static constexpr double kMinSpanS = 22;
 
   /// `sample` competes with the newest entry if that entry's slot is under `slot_s` old.
   /// `slope_ppb` is the rate at which the phase changes this direction's apparent delay.
@@ -26,9 +28,7 @@ class SampleHistory {
       }
       return;
     }
-    if (samples_.size() == kCapacity) {
-      samples_.erase(samples_.begin(), samples_.begin() + kEvictionCount);
-    }
+    if (samples_.size() == kCapacity) evict_samples();
     samples_.push_back(sample);
     slot_start_s_ = sample.time_s;
   }
@@ -52,8 +52,8 @@ class SampleHistory {
   }
 
  private:
-  /// Evicting in batches keeps the entries contiguous at an amortised constant cost.
-  static constexpr std::ptrdiff_t kEvictionCount = 8;
+  /// Removes the oldest entries, or else the entry that says least about the lower envelope.
+  void evict_samples();
 
   double slot_start_s_ = 0;
   boost::container::static_vector<Sample, kCapacity> samples_;
