@@ -111,13 +111,57 @@ Wrong guesses:
 - Ending the distrust of a lone grandmaster after 20 s if the gap is small was rejected: it trades
   time for a wrong answer.
 
+## Evidence that a restart or a change of parent lost
+
+At one failure in 12,000 schedules, the sweep found too few to work on. A local variant of the
+generator drew silent faults four times as often, half of them within three times the least size,
+and 5 to 12 events. It failed about 1 in 4,000. All figures are `simulate`, on 48 seeds of the schedule.
+
+| Symptom | Cause | Fix | Failures |
+|---|---|---|---|
+| Locked to a stepped grandmaster after its pause (`sweep-293-3045`) | The relay had restarted while locked elsewhere, and the page held a refusal only during a dispute | The page always holds it (`StoredRefusal`), also when it rests on a relay's offers | 39 to 0 |
+| Locked 22 µs off after a restart (`sweep-2007-915`) | The same | The same | 10 to 4 |
+| The rest of those | Any move of a refused offer ended the refusal, and a ramp moves it | Only a move back ends it | 4 to 0 |
+| Locked 9 µs off after the faulty grandmaster restarted (`faulty-grandmaster-restart`) | The new epoch discarded the phase of a slow link that only suspected the fault | A restart of a disputed grandmaster counts as a fault | 33 to 12 |
+| The rest of those | A relay in holdover covers both sides of its dispute, and that offer replaced the held clock | A stale offer with twice the rate width does not. Measured together with dropping the need for a suspicion from the previous row | 12 to 0 |
+| Locked 17 µs off on a 0.6 Hz standby (`sweep-202-10474`) | It had missed a jump that three other links showed | It is disputed | 3 to 0 |
+| Locked 4 s too long to a grandmaster on a poor link (`sweep-102-2337`) | The held clock judged between two sources, after the faulty one had moved it | The fallback checkpoint judges | 9 to 3 |
+| Error 152 ns, bound 53 ns (`carried-interval-after-slow-ramp`). The previous fix exposed it | The node now left before any retraction, and carried a moved interval to the healthy parent | An offer within a fifth of the budget is never cut | 4 family runs to 0 |
+| Error 1,125 ns, bound 9 ns (`falling-floor-under-carried-interval`) | The edge of a wide offer crossed the carried interval | A wider offer that excludes the carried estimate does not cut it. Limiting this to offers over the budget was not enough | 1 of 64 to 0 |
+| Holdover for good after the radio's own undo (`sweep-2001-5806`) | A lagging standby cleared the suspicion of the oscillator | The opposing link's own fault is evidence enough | The saved seed; no other failed |
+| A healthy grandmaster refused after its pause (`sweep-2005-9200`) | An undone incident stayed open for 30 s | It ends after 12 s | 2 of 32 to 0 |
+| A restarted radio's rate was 240 ppb off (`sweep-1402-11376`) | Its parent had left `max_offset_ppb` for good, and the new link was clipped to that limit | A new link widens a limit that the measured rate has left | The saved seed; no other failed |
+
+Wrong guesses:
+
+- Two rules for ending a refusal changed nothing, because a restored refusal kept its offset in the
+  interval and not in the estimate. A trace of the values found it; reading the rules again had not.
+- A monitor that compared a grandmaster link's estimate with its trend of the last 12 s was meant to
+  catch steps of 20 ppb. The filter follows such a step by only 8 ppb in 10 s, so the monitor fired
+  no sooner than the polygon, and it raised false alarms on direct links. Not kept. Of 100 runs with
+  bursts on the grandmaster's children:
+
+  | Grandmaster step | Failures | With the monitor |
+  |---|---|---|
+  | 20 ppb | 86 | 81 |
+  | 30 ppb | 16 | 16 |
+  | 50 ppb | 3 | 3 |
+  | 300 ns | 6 | 6 |
+  | 100 or 200 ppb; 500, 1,000 or 2,000 ns | 0 each | |
+
+A grandmaster that lost its reference and drifted beyond its declared `max_offset_ppb` exceeded its
+own bound in 8 of 40 runs. That limit is often the disciplined figure, so the page now grows by at
+least 2 ppm. No node follows a grandmaster in holdover, so only a reader on that machine pays.
+
 ## What cannot be decided
 
 - A relay that boots while two grandmasters disagree has no evidence for either. It does not lock.
 - A 20 ppb step of a grandmaster needs 11 to 22 s to leave the declared limits of a fibre link. For
   that time its descendants are locked to it.
-- Below a relay whose frequency ramps without end and has no alternate, no node can prove 5 µs. One that
-  restarts there never locks, which the checker counts against `availability`.
+- Below a relay whose frequency ramps without end, no declared limit holds. A node that restarts there
+  without an alternate may never lock, which counts against `availability`. The offers stay within 1 µs,
+  so a relay that announced a measured drift limit could serve it. That was not built: each change of
+  the limits discards the children's floors, also in the common case of a ramp that ends.
 - The end of an undetected ramp looks like a new step if the rate moved by less than the link can
   measure: about 8 ppb on fibre between OCXOs, and 30 ppb for a TCXO on an access link. With one
   grandmaster the node then holds over until the distrust expires.
