@@ -3,6 +3,8 @@
 tests/field_reports has the reports' addresses, and more cases of each in virtual time.
 """
 
+import ipaddress
+import random
 import struct
 
 import pytest
@@ -127,7 +129,8 @@ def test_relay_lists_a_fleet_that_keeps_requesting_and_serves_its_radio(network,
     radio = network.add_daemon("radio", "radio", [relay.start()]).start()
     radio.wait_for_status(state="locked")
     # Below the range of `allocate_address`, so that no other test receives these streams.
-    addresses = {f"127.64.{index // 250}.{index % 250 + 1}" for index in range(2000)}
+    subnet = ipaddress.ip_network("127.64.0.0/10")
+    addresses = {str(subnet[index]) for index in random.sample(range(subnet.num_addresses), 2000)}
 
     def request_and_list_grants():
         for address in addresses:
