@@ -24,6 +24,12 @@ Each has a test that fails with the 0.2.0 programs (`run`), except the last two.
 The first leap second change took the date of the report from the free-running clock, and so applied
 the leap at the first lock. Its unit tests passed; the test on running daemons found it.
 
+The first drain test used a free-running ptp4l 3.1.1, and failed 1 of 6 times on two loaded cores. Such
+a client never leaves UNCALIBRATED, so it requests no Sync from a new parent. In 6 of 16 traces it
+returned to the draining server once or twice before it moved, and went on renewing its old grants.
+The timeout now repeats for such renewals. The test was replaced by one with four locked ptp4l clients in
+the lab, which also checks their time error and allows 25 s instead of 30.
+
 Not changed: a reload blocks the daemon if the configuration has been replaced by a FIFO.
 
 ## Checks without a finding (`run`)
@@ -54,7 +60,7 @@ Files are in `tests/system/`, without the prefix `test_`. A star marks a test ad
 | Configured parents and networks, local control, one forged request | `access_control` |
 | No root | `daemon`: `locks_without_root`; `packages` |
 | Fuzzing | `./run test fuzz` |
-| Every `synctreectl` command | `synctreectl`; `ptp4l_network`: `drain_ends_before_the_grants_of_a_moved_ptp4l_expire`\* |
+| Every `synctreectl` command | `synctreectl`; `ptp4l_lab`: `drain_moves_ptp4l_and_ends_before_its_grants_expire`\* |
 | Rolling restart | `synctreectl`: 2 running relays with `drain`; `fault_scenarios`: 400 relays, **only in `simulate`** |
 | Metrics, alerts | `prometheus` |
 | Log events | `advertised_state` |

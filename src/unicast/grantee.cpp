@@ -67,7 +67,7 @@ void Grantee::cancel_abandoned_grants(MonotonicTime now) {
   if (session || request_time == MonotonicTime::min() || now < request_time + idle_timeout) return;
   sync.cancel();
   delay_resp.cancel();
-  request_time = MonotonicTime::min();
+  request_time = now;  // It may still renew them, so the timeout starts again.
 }
 
 bool Grantee::try_acquire_reply(MonotonicTime now) {

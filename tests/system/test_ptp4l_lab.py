@@ -3,10 +3,11 @@
 import csv
 import json
 from collections import defaultdict, namedtuple
+from subprocess import PIPE
 
 import pytest
 
-from harness import SOURCE_DIRECTORY, SYNCTREE_LAB, format_toml, run_command
+from harness import SOURCE_DIRECTORY, SYNCTREE_LAB, SYNCTREECTL, format_toml, run_command
 
 Read = namedtuple("Read", "time_s error_ns state parent grandmaster")
 
@@ -39,19 +40,26 @@ def make_node(name, role, *parents, **keys):
     return {"name": name, "role": role, "oscillator": "ocxo"} | link | keys
 
 
-def run_lab(directory, nodes, peer, expected_status=0, **keys):
+def prepare_lab_command(directory, nodes, peer, **keys):
     scenario_path, peer_path = directory / "scenario.toml", directory / "peers.toml"
     scenario_path.write_text(format_toml({"warmup_s": 0, "node": nodes} | CLASSES | keys))
     peer_path.write_text(format_toml({"peer": [peer]}))
     options = ["--peers", peer_path, "--output", directory, "--trace", "*"]
-    return run_command(
-        SYNCTREE_LAB, "run", scenario_path, *options, expected_status=expected_status
-    )
+    return [SYNCTREE_LAB, "run", scenario_path, *options]
+
+
+def run_lab(directory, nodes, peer, expected_status=0, **keys):
+    command = prepare_lab_command(directory, nodes, peer, **keys)
+    return run_command(*command, expected_status=expected_status)
 
 
 def run_mixed_tree(directory, nodes, **keys):
     """Runs ptp4l on the nodes named ptp4l-*, checks every promise, and returns reads by node."""
     run_lab(directory, nodes, PTP4L_PEER, **keys)
+    return read_trace(directory)
+
+
+def read_trace(directory):
     with (directory / "trace.csv").open(newline="") as trace:
         rows = list(csv.DictReader(trace))
     reads = defaultdict(list)
@@ -110,6 +118,28 @@ def test_synctreed_works_below_a_ptp4l_grandmaster_and_around_a_ptp4l_relay(tmp_
     assert_follows(reads["upper"], "ptp4l-gm", 25, grandmaster="ptp4l-gm")
     assert_follows(reads["ptp4l-relay"], "upper", 40)
     assert_follows(reads["radio"], "ptp4l-relay", 60, grandmaster="ptp4l-gm")
+
+
+def test_drain_moves_ptp4l_and_ends_before_its_grants_expire(network, tmp_path):
+    nodes = [
+        make_node("gm-a", "grandmaster"),
+        make_node("gm-b", "grandmaster"),
+        make_node("ptp4l-radio", "radio", "gm-a", "gm-b", count=4),
+    ]
+    command = prepare_lab_command(tmp_path, nodes, PTP4L_PEER, duration_s=70)
+    lab = network.start_process(*command, stderr=PIPE)
+    socket_path = f"{lab.stderr.readline().split()[-1]}/gm-a/control"
+    assert any("40 s of" in line for line in lab.stderr)
+    run_command(SYNCTREECTL, "--socket", socket_path, "drain", "--timeout-s", 25)
+    errors = lab.communicate(timeout=120)[1]
+    assert lab.returncode == 0, errors
+
+    reads_by_node = read_trace(tmp_path)
+    for index in range(4):
+        reads = reads_by_node[f"ptp4l-radio-{index}"]
+        assert_follows(reads, "gm-a", 35, 39)
+        assert_follows(reads, "gm-b", 50)
+        assert max(abs(read.error_ns) for read in reads if read.time_s >= 35) < MAX_ERROR_NS
 
 
 def test_ptp4l_cold_starts_with_reordered_grants_and_announces(tmp_path):

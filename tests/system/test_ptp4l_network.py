@@ -46,9 +46,9 @@ def start_ptp4l(network, host, settings, profile=PTP4L_PROFILE):
     return log_path
 
 
-def start_server(daemon, hosts, **network_keys):
+def start_server(daemon, hosts):
     server, client = hosts
-    daemon.config |= {"network": network_keys, "server": {"allowed_networks": [client.address]}}
+    daemon.config |= {"network": {}, "server": {"allowed_networks": [client.address]}}
     daemon.start([*server.command_prefix, SYNCTREED])
 
 
@@ -110,23 +110,3 @@ def test_ptp4l_configuration_in_the_manual_works(network, hosts, grandmaster):
     start_server(grandmaster, hosts)
     example = find_example("interoperation.md", "ini").replace("eth0", client.interface)
     wait_for_small_offset(start_ptp4l(network, client, example, profile=""))
-
-
-def test_drain_ends_before_the_grants_of_a_moved_ptp4l_expire(network, hosts):
-    server, client = hosts
-    addresses = [server.address, server.address + "0"]
-    server.add_address(addresses[1])
-    for index, address in enumerate(addresses):
-        daemon = network.add_daemon(f"gm-{index}", "grandmaster")
-        daemon.config["reference"]["priority2"] = index
-        start_server(daemon, hosts, address=address)
-    primary, alternate = network.daemons
-    start_ptp4l_client(network, client, addresses)
-
-    def get_remaining_s():
-        return max((entry["remaining_s"] for entry in primary.query_json("clients")), default=0)
-
-    wait_until(lambda: get_remaining_s() > 50, "ptp4l renews for over 50 s", timeout_s=120)
-    primary.wait_for_status(active_client_count=1)
-    primary.run_ctl("drain", "--timeout-s", 30)
-    alternate.wait_for_counter("reply_count", alternate.get_counter("reply_count") + 16)

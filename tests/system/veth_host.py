@@ -20,10 +20,7 @@ class VethHost:
         peer.configure_interface()
 
     def configure_interface(self) -> None:
-        self.add_address(self.address)
-        run_command(*self.command_prefix, "ip", "link", "set", self.interface, "up")
-
-    def add_address(self, address: str) -> None:
         flags = ["nodad"] if self.transport == "UDPv6" else []
-        arguments = ["replace", f"{address}/24", "dev", self.interface, *flags]
+        arguments = ["replace", f"{self.address}/24", "dev", self.interface, *flags]
         run_command(*self.command_prefix, "ip", "address", *arguments)
+        run_command(*self.command_prefix, "ip", "link", "set", self.interface, "up")
