@@ -7,7 +7,7 @@
 #include <nlohmann/json.hpp>
 
 #include "output/file_writer.hpp"
-#include "toml_reader/toml_reader.hpp"
+#include "toml_reader/input_file.hpp"
 
 namespace synctree {
 namespace {

@@ -11,10 +11,13 @@ namespace {
 void check_round_trip(std::span<const std::uint8_t> payload) {
   Message first;
   if (!decode_message(payload, first)) return;
-  Bytes first_buffer(payload.size());
+  // A status item of version 0.1 lacks the floor margin, which the encoder always writes.
+  const bool may_lack_margin = first.status && first.status->floor_margin_ns == 0;
+  Bytes first_buffer(payload.size() +
+                     (may_lack_margin ? sizeof(SourceStatus::floor_margin_ns) : 0));
   const auto first_bytes = encode_message(first, first_buffer);
   Message second;
-  Bytes second_buffer(payload.size());
+  Bytes second_buffer(first_bytes.size());
   if (!decode_message(first_bytes, second) ||
       !std::ranges::equal(encode_message(second, second_buffer), first_bytes)) {
     std::abort();
