@@ -106,3 +106,23 @@ filters between relays to help the radio. They did not: the mean worst error of 
 The worst errors come from the radio's own link. On 12 seeds with high peaks, it gave 172 to 581 ns of
 peaks of 318 to 568 ns, at times spread over the whole run. Nine more settings, on 500 such links, moved
 its mean worst error of 188 ns by at most 2%.
+
+A filter that is given the true delay distribution reaches 184 ns against 187 ns (1,000 links), so the
+learned model costs almost nothing. Lowering the process noise more slowly than it is raised gave 218
+to 333 ns. A clock that follows the estimate in 6 s instead of 16 s took chain-9's mean worst error from
+299 to 288 ns (90 seeds), but its worst frequency error from 38 to 52 ppb, over a radio's limit.
+
+## Rate overshoot
+
+On chain-9 seed 956, the radio's filter lagged by about 500 ns for 45 s, in which few downstream
+packets came near the floor. One sample 274 ns below the envelope then moved the rate by 20 ppb. The
+overshoot caused outliers in the other direction, and the diagnosis held the wrong rate for 15 s.
+
+| Option | Seed 956, worst error | `fault/frequency-small`, bound exceeded in 100 trials |
+|---|---|---|
+| Before | 1,021 ns | 13 |
+| Inflate the phase variance beyond 3 or 4 deviations | Under 600 ns | 69 and 64 |
+| **Correct the rate and the drift by at most 4 deviations' worth** | 587 ns | 13 |
+
+Inflation failed for the same reason as before: it hides a small frequency step. The limit changed
+the RMS error of seven other cases by under 0.3%. The lag itself remains.
