@@ -59,7 +59,7 @@ seeds 1 to 3 gave 367, 547 and 371 ns, always locked.
 
 | Option | Result |
 |---|---|
-| Move the clock toward the interval's midpoint 19 s after a loss of lock (`bench/alternatives/offer_centering`) | Before the offer history, `kernel` violations fell from 12 to 6 of 300, and to 2 with 12 s. With it, 2 of 600 either way, and the worst error rose from 1,238 to 2,325 ns |
+| Move the clock toward the interval's midpoint 19 s after a loss of lock ([adopted later](chain-relock.md#steep-queues)) | Before the offer history, `kernel` violations fell from 12 to 6 of 300, and to 2 with 12 s. With it, 2 of 600 either way, and the worst error rose from 1,238 to 2,325 ns |
 | 64 polygon vertices instead of 16 | Under 2 ns a link |
 | A first lock waits for a rate deviation of 10 ppb | Nothing. The 200 ppb that prompted it was an error in the lab's metric |
 

@@ -45,5 +45,5 @@ Both were reverted. Their examples stay in `scenarios/known-failures/`.
 ea63d29 halved the queueing scale of `test_shared_margins_cover_the_same_unseen_queueing_on_every_hop`,
 from 500 to 250 ns, and its least expected error likewise, so that the new test would pass. With the
 original values, 7193b96 violates `relock` on all three seeds, and `bound` on none (`simulate`). The bound
-stays near the budget: its median is 4,935 ns on the one seed whose radio locks. The original workload
-is `scenarios/known-failures/chain-9-steep-queues.toml`.
+stays near the budget: its median is 4,935 ns on the one seed whose radio locks. The node has since been
+[fixed](chain-relock.md#steep-queues), and the test has its original values again.
