@@ -67,6 +67,22 @@ bool confirms_offer(const Source& witness, const Source& source) {
          contains_estimate(witness.get_time(), source.get_time());
 }
 
+/// Returns whether `other` contradicts `source` over a link that has broken more recently.
+bool has_newer_fault(MonotonicTime now, const Source& other, const Source& source) {
+  const MonotonicTime time =
+      std::max(source.get_fault_history().get_fault_time(), now - kCommonFaultWindow);
+  return other.is_precise() && other.get_fault_history().has_fault_since(time) &&
+         !are_consistent(source.get_time(), other.get_time());
+}
+
+/// Returns whether the grandmaster of `source`, measured by `other`, has jumped away from its
+/// offer. Either that grandmaster is faulty, or the link of `source` has missed a local jump.
+bool has_grandmaster_jumped(MonotonicTime now, const Source& other, const Source& source) {
+  return other.is_opposing(now) &&
+         other.get_reply().identity.clock_identity == source.get_grandmaster() &&
+         has_newer_fault(now, other, source);
+}
+
 /// Returns whether two links broke together, which points to the local oscillator.
 bool has_common_fault(MonotonicTime now, const SourceList& sources) {
   return std::ranges::count_if(sources, [&](const auto& source) {
@@ -77,12 +93,8 @@ bool has_common_fault(MonotonicTime now, const SourceList& sources) {
 }  // namespace
 
 bool has_missed_fault(MonotonicTime now, const Source& source, const SourceList& sources) {
-  const MonotonicTime time =
-      std::max(source.get_fault_history().get_fault_time(), now - kCommonFaultWindow);
-  return std::ranges::any_of(sources, [&](const auto& other) {
-    return other->is_precise() && other->get_fault_history().has_fault_since(time) &&
-           !are_consistent(source.get_time(), other->get_time());
-  });
+  return std::ranges::any_of(
+      sources, [&](const auto& other) { return has_newer_fault(now, *other, source); });
 }
 
 void cross_check_sources(MonotonicTime now, const SourceList& sources,
@@ -92,6 +104,7 @@ void cross_check_sources(MonotonicTime now, const SourceList& sources,
     if (!source->is_available()) continue;
     for (const auto& other : sources) {
       share_dispute(now, *other, *source);
+      if (has_grandmaster_jumped(now, *other, *source)) source->mark_disputed(now);
       if (source->is_disputed() && confirms_offer(*other, *source)) {
         source->get_fault_history().shorten_probation();
       }

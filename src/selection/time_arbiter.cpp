@@ -75,8 +75,9 @@ void TimeArbiter::assess_sources(Instant now, const SourceList& sources, const S
     if (source->get_fault_history().is_settling(now.monotonic)) {
       opposition_.set_oscillator_suspect(true);
     }
+    const ClockIdentity parent = source->get_reply().identity.clock_identity;
     must_fall_back |=
-        source.get() == active || source->get_reply().identity.clock_identity == followed_parent_;
+        source.get() == active || parent == followed_parent_ || parent == held_clock_parent_;
   }
   if (must_fall_back) {
     held_clock_.retract_recent_maps(now.oscillator);
@@ -189,6 +190,7 @@ TimeMap TimeArbiter::follow_source(const Source& active, const TimeMap& offer, c
     return compute_hull(held, offer);
   }
   held_clock_.accept_map(offer);
+  held_clock_parent_ = parent;
   if (!active.has_open_suspicion()) last_unsuspected_time_ = offer.anchor;
   unresolved_time_.reset();
   return offer;

@@ -57,6 +57,7 @@ class TimeArbiter {
 
   OscillatorLimits limits_;
   ClockIdentity followed_parent_ = 0;
+  ClockIdentity held_clock_parent_ = 0;  ///< The last one whose offer replaced the held map.
   OscillatorTime last_unsuspected_time_;
   /// The held interval still narrows the offers of a new parent.
   bool is_carrying_ = false;
