@@ -55,13 +55,50 @@ carrier-failover is 0.32 s.
 | 24 | 4 ms | 0.957, void |
 | 22 | 16 ms | 0.974, void |
 
-## A void run with 3,570 processes
+A second machine ran 65 s of carrier on 24 vCPUs without overload, both with 0.2.0 and with the change
+below: 19.8 and 19.5 cores, `exchange_ratio` 0.9999.
 
-`run` of carrier with `radio_scale=0.1` at 7193b96 was void. From about 200 s on the machine was
-overloaded: the host delayed 21% of the packets, and the checker fell 6.7 s behind and missed 5,363
-updates. It reported `bound`, `accuracy`, `traceability` and `relock` violations, with errors up to
-1.4 ms. The nodes averaged 11 of 32 cores, so contention on the host is likely, but it was not
-measured. Whether the errors were real, or came from the late sampling, is not known.
+## Prefetching a node's working set
 
-A 62 s run just afterwards passed, on about 8 cores. The full length was not repeated. The full-size
-runs of that commit passed on 24 cores; ba62c51 needed 20, but the two were not alternated.
+The simulator lists the memory that a node's next tick reads. The runtime now prefetches that list
+before each poll. Each variant ran in 7 or 8 of the radio hosts of one storm, at `radio_scale=0.3` on
+8 vCPUs:
+
+| Variant | Median share of a core for each host | Kept |
+|---|---|---|
+| None | 12.7% | |
+| Working set | 11.1% | Yes |
+| Huge pages alone | 12.55% | No |
+| Working set and the device's link models | 11.05% | No |
+| All three | 10.96% | No |
+
+Relay and radio daemons gain nothing (0.71% and 0.16% of a core, either way). Beside 0.2.0 on the same
+8 vCPUs, the radios took 1.50 cores instead of 1.63.
+
+**At full size the gain is within the noise.** Alternated 65 s runs on a quiet 32-vCPU machine took 22.3,
+20.4 and 19.4 cores with 0.2.0, and 22.0, 21.5 and 20.9 with 07f1fd4, which has other changes too. So
+0.2.0 alone spans 19 to 24 cores between machines and runs, and the rise from the 20 of ba62c51 is no
+evidence of a regression.
+
+## When radios get their own processes
+
+The limit was 128 for each core. By the costs below, 4,096 radios at 128 Hz would then need about 70
+cores, and crashing 4,000 radios of the full carrier would add 6 to its 24. The limit now follows an
+estimate of the load.
+
+| Node | Measured | Cost of an exchange in the estimate |
+|---|---|---|
+| Relay | 0.71% of a core at 32 Hz | 250 µs |
+| Hosted radio, with its servers | 0.065% at 16 Hz | 45 µs |
+| Radio daemon, above a hosted radio | 0.11 to 0.14% at 16 Hz | 90 µs |
+
+| vCPUs | `radio_scale` of carrier | Processes | Cores in use |
+|---|---|---|---|
+| 32 | 0.1 (0.2.0, same plan) | 3,570 | 10.0 |
+| 32 | 0.13 | 419 | 4.5 |
+| 32 | 0.5 | 463 | 10.9 |
+| 8 | 0.03 | 407 | 3.2 |
+| 8 | 0.1 | 415 | 4.3 |
+| 8 | 0.2 | 427 | 5.9 |
+
+All passed. [live-overload.md](live-overload.md) covers the runs that did not.
