@@ -44,6 +44,16 @@ bool has_returned_to(const TimeMap& checkpoint, const TimeMap& before, const Tim
              kReturnRatio * std::chrono::abs(before.estimate - expected);
 }
 
+/// Returns the slow rates at `after` that can explain its phase gain since the older map `before`.
+Interval compute_secant_rate_ppb(const TimeMap& before, const TimeMap& after) {
+  const Duration elapsed = after.anchor - before.anchor;
+  const double elapsed_s = to_seconds(elapsed);
+  const double gain_ns = to_nanoseconds(after.estimate - before.estimate - elapsed);
+  const Interval mean_ppb{(gain_ns + after.error_ns.low - before.error_ns.high) / elapsed_s,
+                          (gain_ns + after.error_ns.high - before.error_ns.low) / elapsed_s};
+  return mean_ppb.widen(after.max_wander_ppb + after.max_drift_ppb_per_s * elapsed_s / 2);
+}
+
 Duration compute_checkpoint_period(const OscillatorLimits& limits) {
   const double period_s =
       std::sqrt(2 * kCheckpointDriftNs / std::max(limits.max_drift_ppb_per_s, 1e-9));
@@ -75,6 +85,18 @@ void HeldClock::accept_map(const TimeMap& map) {
     checkpoint_time_ = map.anchor;
   }
   map_ = accepted_map_ = map;
+}
+
+void HeldClock::narrow_rate() {
+  if (!map_ || *map_ != accepted_map_) return;
+  Interval rate_ppb = map_->slow_rate_ppb;
+  for (const TimeMap& checkpoint : checkpoints_) {
+    if (checkpoint.anchor >= map_->anchor) continue;
+    const Interval secant_ppb = compute_secant_rate_ppb(checkpoint, *map_);
+    if (!secant_ppb.contains(map_->rate_ppb)) return;  // An undetected fault may separate them.
+    rate_ppb = rate_ppb.intersect(secant_ppb);
+  }
+  if (rate_ppb.contains(map_->rate_ppb)) map_->slow_rate_ppb = rate_ppb;
 }
 
 void HeldClock::retract_recent_maps(OscillatorTime now) {

@@ -16,6 +16,9 @@ class HeldClock {
   void accept_map(const TimeMap& map);
   /// Replaces the map and every checkpoint.
   void reset(const std::optional<TimeMap>& map);
+  /// Narrows the rate interval by the phase gained since each checkpoint, for a holdover. Does
+  /// nothing if the map has changed since it was accepted.
+  void narrow_rate();
   /// Widens the map to cover one that is older than any fault that a link begins to suspect `now`.
   void retract_recent_maps(OscillatorTime now);
 

@@ -120,7 +120,9 @@ TimeVerdict TimeArbiter::decide_time(Instant now, const SourceList& sources, con
   if (active == nullptr || active->is_disputed()) {
     is_carrying_ = true;
     if (!held_map) return verdict;
-    if (active != nullptr) {
+    if (active == nullptr) {
+      held_clock_.narrow_rate();
+    } else {
       const TimeMap objections = active->cover_objections(held_map->extrapolate(now.oscillator));
       unresolved_time_ = cover_opposing_sources(now.monotonic, sources,
                                                 compute_hull(objections, active->get_time()));
