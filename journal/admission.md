@@ -1,6 +1,6 @@
 # Admission by measured load
 
-All figures are `run`, on the shared virtual machine of [packet I/O](packet-io.md).
+Unless stated, figures are `run`, on the shared virtual machine of [packet I/O](packet-io.md).
 
 ## The problem
 
@@ -28,8 +28,8 @@ lost 4% of their exchanges.
 The first default was 85%. Of 20 trials, 7 completed under 99.9% of the exchanges, the worst 83%.
 The cost of a short exchange varies between 9 and 15 µs on this machine, and because denied clients
 retry, admission follows the cheapest seconds. The generator counts a cancelled grant as lost
-exchanges. Some promotion trials lost 4 to 10% with normal latency. The probable cause is that
-clients which had been denied asked as active ones and preempted standbys; we did not trace it.
+exchanges. Some promotion trials lost 4 to 10% with normal latency. See
+[a neighbour fails](#a-neighbour-fails).
 
 With 75%, three runs:
 
@@ -42,6 +42,49 @@ With 75%, three runs:
 | Standbys promoted within one period | 3,930, 4,650, 4,324 | 100% | 4.1 | 4.3 |
 
 The machine was also quieter in these runs, so the headroom may not explain the whole difference.
+
+## A neighbour fails
+
+The generator now counts cancelled clients, and they explained the lost exchanges. Clients that had been
+denied as standbys asked as active ones in the same 62 ms as the admitted standbys, and preempted those
+whose own request had not arrived yet.
+
+| Option | Verdict |
+|---|---|
+| Never preempt a standby radio | A radio without any parent would be denied for a spare grant. Not built |
+| Admit the new radio, and cancel it if the standby is promoted | Cancels a grantee all the same. Not built |
+| Preempt only once active radios have been asking for 250 ms | Ships. It costs the first of them one or two retries |
+
+Alternating runs of `./run bench capacity overload --clients 7000`, on an 8-vCPU machine that admits about 5,300:
+
+| Version | Cancelled | Exchanges completed | p99, ms |
+|---|---|---|---|
+| Before | 541, 304, 546 | 92.5, 95.8, 91.8% | 5.8, 7.6, 6.4 |
+| After | 0 | 100% | 6.6, 5.6, 4.2 |
+
+The delay applies once for each streak of requests, so a second failure within 2 s of the last
+preemption can still cancel such a standby.
+
+## Scheduling delays
+
+The 25 ms latencies did not recur in those runs. That was the age at which a backlogged relay dropped
+requests, so any longer scheduling delay lost exchanges that the headroom could have served. We stopped a
+full relay for 50 ms twice a second, in three alternating runs:
+
+| Age limit | Short exchanges completed | Standard | Worst client |
+|---|---|---|---|
+| 25 ms | 94.6, 95.0, 95.0% | 93.4, 93.4, 88.3% | 32%; 175 grants were cancelled in one run |
+| 100 ms (ships) | 100% | At least 99.9% | 98.9% |
+
+A full core receives about 10,000 requests in 100 ms, which the 8 MiB receive buffer holds.
+
+## Requests from before a pause
+
+That limit applies only to a backlog, and not in `simulate`, so a resumed relay answered its whole queue.
+The server now drops any request older than 250 ms, the longest round trip for which every client keeps its
+request. In `scenarios/faults/paused-relay.toml` (`simulate`, seeds 1 to 4), the highest 10 s rate
+fell from 1.62 to 1.21 times a radio's own, and from 2.11 to 1.91 times a relay's. The limits with
+standbys are 1.25 and 2.
 
 ## Mistakes
 
