@@ -25,6 +25,7 @@ before?
 | The scaled storm test also scales the cores' `max_clients` | Accepted: less capacity and two more assertions |
 | The failover tests wait up to 120 s for the preferred relay, then 30 s more | **Rejected.** The standby could be a former full-rate parent, with a far better link estimate. The setup was restored and the node fixed |
 | The sweep redraws a permanent longer route within 60 s of a power-on, on a link that declares `min_round_trip_ns` | Accepted as impossible for any node. Both floors raised by s give the same packets as a one-way queue of 2s with the clock off by s, and the declaration promises a bound under any queueing |
+| The drain test uses four locked ptp4l clients in the lab instead of one free-running client (b00efc7) | Accepted. Its timeout is shorter, it also checks the time error, and the 0.2.0 programs fail it. No system test now covers a client that keeps renewing grants which it does not use |
 | A change of grandmaster is no lost lock for the independent checker (7a2ec76) | Accepted: `relock` concerns the state, and `traceability` still checks the name |
 | `queue-changes-direction` starts its queues at 40 s, not at 0 (68b2a62) | Accepted with two changes. It removes a start inside a constant queue, which no node can detect; docs/error-bound.md now lists that wrong answer. The node of ba62c51 also passed the edited file, so its seed is now 3, the first of 14 in 30 that this node fails |
 
