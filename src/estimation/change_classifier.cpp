@@ -18,8 +18,6 @@ constexpr double kBurstTimeoutS = 40;
 constexpr double kBurstMarginRatio = 4;
 /// `find_possible_phase_shift` uses this period, so that it follows a fault that is undone.
 constexpr double kRecentPeriodS = 4;
-/// A route is adopted with up to this margin even if the held interval is narrower.
-constexpr double kAcceptableMarginNs = 1500;
 /// Waiting for a sharper fit does not pay once the held interval is this many margins wide.
 constexpr double kMaxHoldoverRatio = 4;
 /// Within minutes, pooling narrows the margin of one window by at most this ratio.
@@ -35,7 +33,7 @@ bool is_in_burst(const ChangeEvidence& evidence, const EnvelopeFit& fit) {
 
 bool is_decision_due(const ChangeEvidence& evidence, const EnvelopeFit& fit) {
   if (fit.get_margin_ns() <= kResolvedMarginFactor * evidence.noise_ns) return true;
-  if (kMaxHoldoverRatio * std::max(fit.get_margin_ns(), kAcceptableMarginNs) < evidence.holdover_ns)
+  if (kMaxHoldoverRatio * std::max(fit.get_margin_ns(), kSharpMarginNs) < evidence.holdover_ns)
     return true;
   return evidence.now_s - evidence.onset_s >
          (is_in_burst(evidence, fit) ? kBurstTimeoutS : kDecisionTimeoutS);
@@ -43,7 +41,7 @@ bool is_decision_due(const ChangeEvidence& evidence, const EnvelopeFit& fit) {
 
 /// The held interval is valid on any route, so a new floor replaces it only once it is as good.
 bool is_as_good_as_holdover(const ChangeEvidence& evidence, const EnvelopeFit& fit) {
-  return fit.get_margin_ns() <= std::max(kAcceptableMarginNs, evidence.holdover_ns);
+  return fit.get_margin_ns() <= std::max(kSharpMarginNs, evidence.holdover_ns);
 }
 
 bool is_route_resolved(const ChangeEvidence& evidence, const EnvelopeFit& fit, double shift_ns) {
@@ -111,7 +109,7 @@ std::optional<Change> classify_unmoved_floor(const ChangeEvidence& evidence, con
       return Change{ChangeKind::kOscillator, fit};
     }
     is_minor = is_decision_due(evidence, fit) ||
-               (floor_shift_ns < std::max(floor_ns.get_width(), kAcceptableMarginNs) / 2 &&
+               (floor_shift_ns < std::max(floor_ns.get_width(), kSharpMarginNs) / 2 &&
                 fit.get_margin_ns() < evidence.holdover_ns &&
                 evidence.held_rate_ppb.contains(fit.trend.rate_ppb) &&
                 (!evidence.is_oscillator_faulty || shift.size_ns <= 0));
@@ -148,7 +146,7 @@ std::optional<Change> classify_moved_floor(const ChangeEvidence& evidence, const
   if (!held_fit || !is_route_resolved(evidence, *held_fit, floor_shift_ns)) return {};
   if (may_be_curved && shift.size_ns > floor_shift_ns) return fault;
   if (evidence.is_oscillator_faulty &&
-      held_fit->get_margin_ns() >= std::max(floor_shift_ns, kAcceptableMarginNs))
+      held_fit->get_margin_ns() >= std::max(floor_shift_ns, kSharpMarginNs))
     return fault;
   return Change{ChangeKind::kRoute, *held_fit, FitRate::kHeld};
 }

@@ -57,6 +57,13 @@ double PathModel::compute_one_way_margin_ns() const {
   return min_delay_ns_[kDownstream] > 0 ? round_trip_ns.get_width() / 2 : 0;
 }
 
+bool PathModel::can_learn_from(const EnvelopeFit& fit) const {
+  // The first window of a later route is not pooled, so a longer route would replace it unnoticed.
+  const bool is_longer = has_changed_route() && floor_.is_below(fit) &&
+                         floor_.compute_shift(fit) > floor_.get_range_ns().value().get_width();
+  return !is_longer && !floor_.is_above(fit);
+}
+
 void PathModel::preview_window(const EnvelopeFit& fit) {
   floor_.preview_window(fit);
   confirm_floor(fit);
@@ -82,6 +89,7 @@ void PathModel::change_route(const EnvelopeFit& fit, const BoundedValue& phase) 
   const std::optional<Calibration> calibration =
       old_round_trip_ns ? calibrate_route(fit, phase, *old_round_trip_ns) : std::nullopt;
   is_floor_verified_ |= old_round_trip_ns && is_declared_route(*old_round_trip_ns);
+  floor_.close_window();
   if (!first_floor_) first_floor_ = floor_;
   calibration_ = calibration;
   unconfirmed_fall_ns_ = 0;
@@ -115,6 +123,11 @@ void PathModel::invalidate_floor(const EnvelopeFit& fit) {
 void PathModel::confirm_floor(const EnvelopeFit& fit) {
   const double unseen_ns = floor_.compute_tolerance(fit) - floor_.compute_shift(fit);
   unconfirmed_fall_ns_ = std::clamp(unseen_ns, 0.0, unconfirmed_fall_ns_);
+}
+
+void PathModel::reset_floor_limit() {
+  floor_.reset_lower_limit();
+  update_min_delays();
 }
 
 void PathModel::reset() {
@@ -245,11 +258,15 @@ double PathModel::compute_floor_limit(Direction direction) const {
 }
 
 void PathModel::update_min_delays() {
+  // The minimum delays rest on the declaration, so a wide margin must not absorb a fall below it.
+  if (declared_.min_round_trip_ns) floor_.apply_lower_limit(*declared_.min_round_trip_ns);
   const std::optional<Interval>& round_trip_ns = floor_.get_range_ns();
   margin_ns_ = round_trip_ns ? round_trip_ns->get_width() + unconfirmed_fall_ns_
                              : std::numeric_limits<double>::infinity();
   for (const Direction direction : kDirections) {
     min_delay_ns_[direction] = std::max(compute_floor_limit(direction), 0.0) - noise_ns_;
+    unseen_delays_ns_[direction] =
+        std::min(margin_ns_, std::max(floor_.get_least_margin_ns(direction), kSharpMarginNs)) / 2;
   }
   least_width_ns_ = round_trip_ns ? round_trip_ns->low - unconfirmed_fall_ns_ -
                                         min_delay_ns_[kDownstream] - min_delay_ns_[kUpstream]

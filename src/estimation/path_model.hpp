@@ -24,6 +24,10 @@ class PathModel {
   [[nodiscard]] double get_margin_ns() const { return margin_ns_; }
   /// Returns the part of each minimum delay's allowance that covers only the unseen floor.
   [[nodiscard]] double compute_one_way_margin_ns() const;
+  /// Returns how far below the envelope of `direction` a sample of this route may be.
+  [[nodiscard]] double get_max_unseen_delay_ns(Direction direction) const {
+    return unseen_delays_ns_[direction];
+  }
   /// Returns the width to which samples at both floors narrow the phase.
   [[nodiscard]] double get_least_width_ns() const { return least_width_ns_; }
   [[nodiscard]] const RoundTripFloor& get_floor() const { return floor_; }
@@ -42,6 +46,7 @@ class PathModel {
     return !first_floor_ && !declared_.min_round_trip_ns && floor_.is_below(fit) &&
            margin_ns_ > std::max(2 * fit.get_margin_ns(), floor_.compute_shift(fit) / 2);
   }
+  [[nodiscard]] bool is_floor_verified() const { return is_floor_verified_; }
   [[nodiscard]] bool is_symmetric() const { return !calibration_; }
   /// Returns the estimate of half of (downstream floor - upstream floor).
   [[nodiscard]] double compute_asymmetry(double half_round_trip_ns) const {
@@ -57,6 +62,9 @@ class PathModel {
     floor_.learn_tail_shape(tails);
   }
   void restore_floor(const SavedFloor& floor) { floor_.restore_floor(floor); }
+  /// Returns false if `fit` is below this route's floor, as with curved phase, or on a longer
+  /// route.
+  [[nodiscard]] bool can_learn_from(const EnvelopeFit& fit) const;
   void preview_window(const EnvelopeFit& fit);
   void add_window(const EnvelopeFit& fit);
 
@@ -69,6 +77,8 @@ class PathModel {
   /// Stops relying on the learned floor until windows confirm it. Without a held phase, a burst in
   /// one direction would hide a shorter route.
   void invalidate_floor(const EnvelopeFit& fit);
+  /// Lets the floor fall to the low end of its range without a change of route.
+  void reset_floor_limit();
 
   /// Discards everything learned.
   void reset();
@@ -94,9 +104,10 @@ class PathModel {
   void update_min_delays();
 
   PerDirection<double> min_delay_ns_{};
+  PerDirection<double> unseen_delays_ns_{};
   double margin_ns_ = 0;
-  double unconfirmed_fall_ns_ =
-      0;  ///< How far the round trip may have fallen since `invalidate_floor`.
+  /// How far the round trip may have fallen since `invalidate_floor`.
+  double unconfirmed_fall_ns_ = 0;
   double least_width_ns_ = 0;
   std::optional<Calibration> calibration_;
   /// Set after a change from a route whose floor matched `min_round_trip_ns`. The held phase then

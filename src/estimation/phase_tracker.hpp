@@ -2,6 +2,7 @@
 #pragma once
 
 #include "estimation/change_classifier.hpp"
+#include "estimation/diagnosis.hpp"
 #include "estimation/envelope_tracker.hpp"
 #include "estimation/sample_gate.hpp"
 
@@ -55,15 +56,6 @@ class PhaseTracker {
 
  private:
   enum class State : std::uint8_t { kAcquiring, kTracking, kDiagnosing };
-  enum class Trigger : std::uint8_t { kLowSamples, kEmptyPolygon, kRaisedFloors };
-
-  struct Diagnosis {
-    Trigger trigger = Trigger::kLowSamples;
-    std::optional<Direction> lowered_direction;  ///< Of the outliers that started it.
-    bool was_polygon_contradicted = false;
-    bool is_route_changing = false;  ///< Both floors have moved the same way.
-    double low_sample_s = 0;  ///< The time of the last outlier or contradiction of the polygon.
-  };
 
   struct Checkpoint {
     EnvelopeFilter filter;
@@ -79,6 +71,10 @@ class PhaseTracker {
   static constexpr double kCheckPeriodS = 0.2;
   /// A fit is repeated when the age of what it measures has grown by this fraction.
   static constexpr double kRefitFraction = 0.08;
+  static constexpr double kDisplacementCheckPeriodS = 1;
+  /// Without confirmation for this long, the interval covers a possible oscillator fault.
+  static constexpr double kSuspicionDelayS = 3;
+  static constexpr double kAgreementSigmas = 3;
 
   // phase_tracker.cpp
   void acquire_sample(Direction direction, Sample sample);
@@ -102,27 +98,35 @@ class PhaseTracker {
     return confirmed_checkpoint_.box.time_s - phase_start_s_ >= kWindowS / 2;
   }
   [[nodiscard]] EnvelopeFit refine_fit(const EnvelopeFit& fit) const;
-  [[nodiscard]] double compute_held_width_ns() const;
-  [[nodiscard]] Interval cover_undetected_changes(const PhaseBox& box) const;
-  [[nodiscard]] PhaseBox compute_trusted_box(double time_s) const;
   [[nodiscard]] double get_common_confirmation_s() const {
     return std::min(gates_[kDownstream].get_confirmation_s(),
                     gates_[kUpstream].get_confirmation_s());
   }
 
-  // change_recovery.cpp
+  // phase_interval.cpp
+  [[nodiscard]] double compute_held_width_ns() const;
+  [[nodiscard]] Interval cover_undetected_changes(const PhaseBox& box) const;
+  [[nodiscard]] PhaseBox compute_trusted_box(double time_s) const;
+
+  // change_detection.cpp
   void check_unconfirmed_envelopes();
   /// These two return true if they adopted a route or started a diagnosis.
   bool check_recent_windows();
   bool check_longer_route(double onset_s);
   void check_hidden_fault(const ChangeEvidence& evidence);
+
+  // change_diagnosis.cpp
   void start_diagnosis(double onset_s, Trigger trigger);
   [[nodiscard]] EnvelopeFilter select_held_filter(const EnvelopeFilter& recent) const;
   void diagnose_sample(Direction direction, Sample sample);
+  void check_diagnosis();
   [[nodiscard]] std::optional<Change> diagnose_change(const ChangeEvidence& evidence) const;
   void follow_ramp();
   /// Moves the confirmed interval to `time_s`. Returns false if `phase_ns` contradicts it.
   bool narrow_checkpoint(double time_s, Interval phase_ns);
+  [[nodiscard]] ChangeEvidence collect_evidence(double onset_s) const;
+
+  // change_recovery.cpp
   void apply_change(const Change& change);
   void allow_for_fallen_floor(const Change& change);
   void keep_route(const Change& change);
@@ -130,10 +134,12 @@ class PhaseTracker {
   void change_route(const Change& change);
   /// Returns false if the new route's samples contradict the held phase.
   bool transfer_phase_to_route(const Change& change);
+  /// Measures phase and rate from the samples of `fit` alone. Counts an oscillator fault if
+  /// `is_fault`, or if either has left its held interval.
+  void reacquire_phase(const EnvelopeFit& fit, bool is_fault);
   void count_oscillator_fault();
   [[nodiscard]] bool has_recent_fault(double time_s) const;
   [[nodiscard]] bool is_beyond_limits(const EnvelopeFit& fit) const;
-  [[nodiscard]] ChangeEvidence collect_evidence(double onset_s) const;
 
   State state_ = State::kAcquiring;
   std::uint32_t oscillator_fault_count_ = 0;
@@ -152,8 +158,8 @@ class PhaseTracker {
   double window_start_s_ = 0;  ///< The start of the floor's open window.
   double window_fit_s_ = 0;    ///< The time of the last fit of that window.
   double floor_age_s_ = 0;     ///< For how long the current route has been observed.
-  std::optional<double>
-      unconfirmed_gap_s_;  ///< The start of a gap, until both floors are confirmed.
+  /// The start of a gap, until both floors are confirmed.
+  std::optional<double> unconfirmed_gap_s_;
   std::optional<Interval> possible_shift_ns_;
   PerDirection<SampleGate> gates_;
   EnvelopeTracker envelopes_;

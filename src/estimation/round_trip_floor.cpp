@@ -105,6 +105,12 @@ void RoundTripFloor::add_window(const EnvelopeFit& fit) {
   highest_limit_ns_ = std::max(highest_limit_ns_, limit_ns);
 }
 
+void RoundTripFloor::apply_lower_limit(double limit_ns) {
+  if (range_ns_ && range_ns_->high >= limit_ns - 2 * noise_ns_) {
+    highest_limit_ns_ = std::max(highest_limit_ns_, limit_ns);
+  }
+}
+
 // More samples never increase the unseen queueing. So a margin from a time when the tail was flat
 // stays valid when a closer look shows that the density rises.
 double RoundTripFloor::update_margin() {

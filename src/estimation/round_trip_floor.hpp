@@ -10,6 +10,10 @@
 
 namespace synctree::estimation {
 
+/// A smaller margin leaves most of the phase budget, and means that samples at the floor are
+/// frequent.
+inline constexpr double kSharpMarginNs = 1500;
+
 class RoundTripFloor {
  public:
   /// `noise_ns` is the limit on the error of one sample.
@@ -28,15 +32,30 @@ class RoundTripFloor {
   /// Uses the range from `fit` until later windows give a better one. For the first window of a
   /// route, which may hold samples of the previous route.
   void assume_window(const EnvelopeFit& fit);
+  /// Keeps the range of an open window that will not be passed again.
+  void close_window() {
+    if (round_trips_.get_delays().empty()) assumed_range_ns_ = range_ns_;
+  }
   /// Updates the range with a window that is still open, and so will be passed again.
   void preview_window(const EnvelopeFit& fit);
   /// Adds a window that shares no sample with any window added before.
   void add_window(const EnvelopeFit& fit);
 
+  /// Makes a round trip below `limit_ns` a change of route, unless this route has had one.
+  void apply_lower_limit(double limit_ns);
+  /// Discards the limits of earlier margins.
+  void reset_lower_limit() {
+    if (range_ns_) highest_limit_ns_ = std::min(highest_limit_ns_, range_ns_->low);
+  }
+
   /// Returns the range of the floor: from the lowest round trip less its margin, up to that round
   /// trip. Empty before the first window.
   [[nodiscard]] const std::optional<Interval>& get_range_ns() const { return range_ns_; }
 
+  /// Returns the smallest margin that any window has had in `direction`.
+  [[nodiscard]] double get_least_margin_ns(Direction direction) const {
+    return least_margins_ns_[direction];
+  }
   /// Returns the margin of the latest window alone.
   [[nodiscard]] double get_window_margin_ns() const { return window_margin_ns_; }
 

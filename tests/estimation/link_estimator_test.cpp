@@ -226,6 +226,34 @@ TEST_F(LinkEstimatorTest, IntervalContainsTheReportedFloorMargin) {
   EXPECT_GT(estimator.get_route_change_count(), 0);
 }
 
+TEST_F(LinkEstimatorTest, FirstExchangeAfterAGapCoversAStepInTheGap) {
+  run_exchanges(60s);
+  now += 40s;
+  remote_offset += 60us;
+  run_exchanges(kPeriod);
+  EXPECT_TRUE(estimator.is_fault_suspected());
+  EXPECT_TRUE(compute_map().error_ns.contains(compute_error_ns()));
+  EXPECT_EQ(run_exchanges(20s), 0);
+  EXPECT_EQ(estimator.get_oscillator_fault_count(), 1);
+}
+
+TEST_F(LinkEstimatorTest, AcquisitionStartsAgainAfterALongGap) {
+  run_exchanges(2 * kPeriod);
+  now += 200s;
+  remote_offset += 60us;
+  EXPECT_EQ(run_exchanges(10s), 0);
+  expect_locked();
+  EXPECT_EQ(estimator.get_oscillator_fault_count() + estimator.get_route_change_count(), 0);
+}
+
+TEST_F(LinkEstimatorTest, YoungLinkVerifiesARouteAboveTheDeclaredRoundTrip) {
+  estimator = make_estimator({.max_asymmetry_ns = 50, .min_round_trip_ns = 2 * kFloorNs});
+  run_exchanges(8s);
+  floor_ns += 20'000;
+  EXPECT_EQ(run_exchanges(60s), 0);
+  expect_locked();
+}
+
 TEST_F(LinkEstimatorTest, IsolatedBadTimestampCostsOnlyItsSample) {
   run_exchanges(60s);
   for (const Duration error : std::initializer_list<Duration>{60ns, 300ns, 20us, 50ms, 1s, 1h}) {

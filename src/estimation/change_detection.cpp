@@ -1,0 +1,80 @@
+// How PhaseTracker notices the changes that cause no outlier: raised floors and hidden faults.
+#include "estimation/phase_tracker.hpp"
+
+namespace synctree::estimation {
+namespace {
+
+/// Without confirmation for this long, a sharp higher floor in one direction is a new route.
+constexpr double kRaisedFloorDelayS = 8;
+
+}  // namespace
+
+// A raised envelope causes no outlier and no contradiction. It shows only as missing confirmations.
+void PhaseTracker::check_unconfirmed_envelopes() {
+  if (now_s_ - displacement_check_s_ < kDisplacementCheckPeriodS) return;
+  displacement_check_s_ = now_s_;
+  const double earlier_s = get_common_confirmation_s();
+  const Direction stalest =
+      gates_[kDownstream].get_confirmation_s() == earlier_s ? kDownstream : kUpstream;
+  const double later_s = gates_[get_opposite(stalest)].get_confirmation_s();
+  if (now_s_ - later_s < kSuspicionDelayS) {
+    possible_shift_ns_.reset();
+  } else {
+    const ChangeEvidence evidence = collect_evidence(later_s + kMaxSlotS);
+    if (have_floors_moved_together(evidence)) {
+      return start_diagnosis(evidence.onset_s, Trigger::kRaisedFloors);
+    }
+    check_hidden_fault(evidence);
+  }
+  if (now_s_ - earlier_s < kRaisedFloorDelayS) return;
+  const double onset_s = earlier_s + kMaxSlotS;
+  if (measure_displacement(collect_evidence(onset_s), stalest, (onset_s + now_s_) / 2).low > 0) {
+    check_longer_route(onset_s);
+  }
+}
+
+// A floor that rises within its margin still gets confirmations.
+bool PhaseTracker::check_recent_windows() {
+  const double length_s = std::min(now_s_ - history_start_s_, kWindowS);
+  return std::ranges::any_of(std::array{1.0, 0.5, 0.25}, [&](double fraction) {
+    const double start_s = now_s_ - fraction * length_s;
+    const Window window = get_window(history_, start_s);
+    return has_enough_samples(window) &&
+           (now_s_ - start_s > kRaisedFloorDelayS ||
+            (is_young() && path_.get_margin_ns() > kSharpMarginNs)) &&
+           path_.get_floor().is_below(fit_widest_envelopes(window, now_s_, noise_ns_)) &&
+           check_longer_route(start_s);
+  });
+}
+
+bool PhaseTracker::check_longer_route(double onset_s) {
+  ChangeEvidence evidence = collect_evidence(onset_s);
+  evidence.held_filter = select_held_filter(evidence.held_filter);
+  if (have_floors_moved_together(evidence)) {
+    start_diagnosis(onset_s, Trigger::kRaisedFloors);
+    return true;
+  }
+  // While only one floor rises, the filter keeps tracking the other.
+  const std::optional<Change> change = classify_change(collect_evidence(onset_s));
+  if (!change || change->kind != ChangeKind::kRoute || !path_.get_floor().is_below(change->fit)) {
+    return false;
+  }
+  envelopes_.restore_filter(evidence.held_filter);
+  apply_change(*change);
+  return true;
+}
+
+// A burst can hide the envelope that a fault lowers.
+void PhaseTracker::check_hidden_fault(const ChangeEvidence& evidence) {
+  const bool was_suspected = is_fault_suspected();
+  possible_shift_ns_ = find_possible_phase_shift(evidence);
+  if (!possible_shift_ns_ || was_suspected) return;
+  // Load and the filter's own error cause small displacements, which the interval covers.
+  const Interval error_ns =
+      polygon_.compute_box(now_s_).phase_ns.shift(-envelopes_.compute_phase(now_s_, path_));
+  if (possible_shift_ns_->contains(0) || error_ns.compute_hull(*possible_shift_ns_) == error_ns) {
+    possible_shift_ns_.reset();
+  }
+}
+
+}  // namespace synctree::estimation
