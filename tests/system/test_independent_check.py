@@ -77,6 +77,7 @@ def test_daemons_keep_promises_through_kills_and_pauses(tmp_path):
     assert report["relock_count"] >= 52, "every client loses lock when both grandmasters are killed"
     assert report["causality_pair_count"] > 1000
     assert report["service_packet_count"] > 100
+    assert report["ignored_state_file_count"] > 0
 
     falsify_records(tmp_path)
     report = check_records(tmp_path, expected_status=1)
@@ -96,9 +97,11 @@ def check_scenario(mode, name, directory, expected_status=0):
     [
         ("run", "demo.toml"),
         ("simulate", "faults/failover-then-loss.toml"),
+        ("simulate", "faults/refusal-across-restarts.toml"),
         ("simulate", "faults/restarts.toml"),
         ("simulate", "faults/ring.toml"),
         ("simulate", "faults/wrong-relay.toml"),
+        ("simulate", "regressions/restart-in-constant-queue.toml"),
     ],
 )
 def test_lab_trace_keeps_promises(mode, name, tmp_path):

@@ -55,7 +55,8 @@ def run_generate(options: argparse.Namespace) -> int:
 def run_launch(options: argparse.Namespace) -> int:
     signal.signal(signal.SIGTERM, lambda number, _: sys.exit(128 + number))
     directories = options.build_directory, options.record_directory, options.state_directory
-    launch_host(load_deployment(options.deployment), options.host_index, *directories)
+    deployment = load_deployment(options.deployment)
+    launch_host(deployment, options.host_index, options.first_daemon, *directories)
     return 0
 
 
@@ -110,6 +111,9 @@ def build_parser() -> argparse.ArgumentParser:
     generate.set_defaults(handler=run_generate)
     launch.add_argument("--build-directory", type=Path, default=Path("build"))
     launch.add_argument("--state-directory", type=Path, required=True)
+    launch.add_argument(
+        "--first-daemon", type=Path, help="another synctreed, which runs until a node is killed"
+    )
     launch.set_defaults(handler=run_launch)
     summarize.add_argument("--output", type=Path, required=True)
     summarize.set_defaults(handler=run_summarize)

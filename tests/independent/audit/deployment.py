@@ -16,6 +16,8 @@ READER_PORT_COUNT = 3
 GRANDMASTER_COUNT = 2
 # Both grandmasters run on host 0, and each relay needs two parents on two other relay hosts.
 MIN_HOST_COUNT = 4
+# A stale state file is from before the first fault. A foreign one is that of another node.
+DISK_STATES = ("kept", "empty", "corrupt", "stale", "foreign")
 # The role, the action and the share of that role's nodes, in the order of the schedule.
 FAULT_CYCLE = (
     ("grandmaster", "kill", 0.5),
@@ -30,7 +32,7 @@ FAULT_CYCLE = (
 
 
 class Step(NamedTuple):
-    """`action` is kill, start, pause or resume. `disk` is kept, empty or corrupt."""
+    """`action` is kill, start, pause or resume. `disk` is one of DISK_STATES."""
 
     at_s: float
     action: str
@@ -123,7 +125,7 @@ def generate_steps(nodes: list[Node], times_s: range, generator: random.Random) 
             # A grandmaster's outage outlasts its lease. Other nodes may restart within theirs.
             min_duration_s = 3 if role == "grandmaster" else 0.1
             recovery_s[index] = start_s + min_duration_s + generator.uniform(0, 1.2 * times_s.step)
-            disk = generator.choice(("kept", "empty", "corrupt"))
+            disk = generator.choice(DISK_STATES)
             undo_action = "start" if action == "kill" else "resume"
             steps.append(Step(start_s, action, index))
             steps.append(Step(recovery_s[index], undo_action, index, disk))

@@ -35,4 +35,8 @@ def check_log(history: History, node: int, log_path: Path, boot_ns: int) -> None
         except (ValueError, TypeError, KeyError):
             detail = f"expected a JSON object with an event, got {line!r}"
             history.violations.append(Violation(boot_ns, "log", node, detail))
-    history.add_metrics(log_line_count=len(events), dispute_count=events.count("dispute_started"))
+    history.add_metrics(
+        log_line_count=len(events),
+        dispute_count=events.count("dispute_started"),
+        ignored_state_file_count=events.count("state_file_ignored"),
+    )

@@ -15,11 +15,13 @@ from .deployment import FIRST_IDENTITY, Deployment, Step
 class Launcher:
     deployment: Deployment
     host_index: int
+    first_daemon_path: Path | None
     build_directory: Path
     boot_directory: Path
     state_directory: Path
     page_directory: Path
     daemons: dict[int, "subprocess.Popen[bytes]"] = field(default_factory=dict)
+    first_state_files: dict[int, bytes] = field(default_factory=dict)
 
     def get_state_path(self, index: int) -> Path:
         return self.state_directory / f"{index}.json"
@@ -55,17 +57,40 @@ class Launcher:
         with (self.boot_directory / "events.txt").open("a") as events:
             print(time.clock_gettime_ns(time.CLOCK_MONOTONIC_RAW), action, index, file=events)
 
-    def start_daemon(self, index: int, disk: str = "kept") -> None:
-        if disk == "empty":
+    def record_first_state_files(self) -> None:
+        for index in self.daemons.keys() - self.first_state_files.keys():
+            if (path := self.get_state_path(index)).exists():
+                self.first_state_files[index] = path.read_bytes()
+
+    def find_similar_node(self, index: int) -> int:
+        """Returns the other node on this host whose saved floors name most of the same parents."""
+        nodes = self.deployment.nodes
+        return max(
+            self.first_state_files.keys() - {index},
+            key=lambda other: len(set(nodes[index].parents) & set(nodes[other].parents)),
+            default=index,
+        )
+
+    def replace_state_file(self, index: int, disk: str) -> None:
+        contents = {
+            "empty": None,
+            "corrupt": b'{"version":\xff',
+            "stale": self.first_state_files.get(index),
+            "foreign": self.first_state_files.get(self.find_similar_node(index)),
+        }[disk]
+        if contents is None:
             self.get_state_path(index).unlink(missing_ok=True)
-        elif disk == "corrupt":
-            self.get_state_path(index).write_bytes(b'{"version":\xff')
+        else:
+            self.get_state_path(index).write_bytes(contents)
+
+    def start_daemon(self, index: int, daemon_path: Path | None = None) -> None:
+        daemon_path = daemon_path or self.build_directory / "bin/synctreed"
         config_path = self.page_directory / f"{index}.toml"
         config_path.write_text(self.format_config(index))
         self.log_event("start", index)
         with (self.boot_directory / f"{self.deployment.nodes[index].name}.log").open("a") as log:
             self.daemons[index] = subprocess.Popen(
-                [self.build_directory / "bin/synctreed", "--config", config_path], stderr=log
+                [daemon_path, "--config", config_path], stderr=log
             )
 
     def start_reader(self, indices: list[int]) -> "subprocess.Popen[bytes]":
@@ -84,10 +109,13 @@ class Launcher:
 
     def apply_step(self, step: Step) -> None:
         """Logs a fault after it starts and before it ends, so it holds throughout that interval."""
+        self.record_first_state_files()
         daemon = self.daemons[step.node]
         if step.action == "start":
             daemon.wait()
-            self.start_daemon(step.node, step.disk)
+            if step.disk != "kept":
+                self.replace_state_file(step.node, step.disk)
+            self.start_daemon(step.node)
         elif step.action == "resume":
             self.log_event(step.action, step.node)
             daemon.send_signal(signal.SIGCONT)
@@ -104,7 +132,7 @@ class Launcher:
         reader = self.start_reader(indices)
         try:
             for index in indices:
-                self.start_daemon(index)
+                self.start_daemon(index, self.first_daemon_path)
             for step in self.deployment.steps:
                 if step.node in self.daemons and boot_s < step.at_s < self.deployment.duration_s:
                     time.sleep(max(0, start_time_s + step.at_s - time.time()))
@@ -129,6 +157,7 @@ class Launcher:
 def launch_host(
     deployment: Deployment,
     host_index: int,
+    first_daemon_path: Path | None,
     build_directory: Path,
     record_directory: Path,
     state_directory: Path,
@@ -144,5 +173,7 @@ def launch_host(
     # Like /run, this directory is in memory and is empty after a power cycle.
     with tempfile.TemporaryDirectory(prefix="synctree-audit-", dir="/dev/shm") as page_directory:
         directories = boot_directory, state_directory.resolve(), Path(page_directory)
-        launcher = Launcher(deployment, host_index, build_directory, *directories)
+        launcher = Launcher(
+            deployment, host_index, first_daemon_path, build_directory, *directories
+        )
         launcher.run_schedule(float(start_time_path.read_text()))
