@@ -58,8 +58,9 @@ int run_benchmark(int argument_count, char** arguments) {
   for (const LinkCase& link_case : get_link_cases()) {
     if (!std::regex_search(link_case.name.begin(), link_case.name.end(), selection)) continue;
     const lab::Scenario scenario = make_scenario(link_case);
-    failure_count +=
-        print_summary(link_case.name, run_trials(options, [&](std::uint64_t) { return scenario; }));
+    failure_count += print_summary(
+        link_case.name,
+        run_trials(options, [&](std::uint64_t) -> const lab::Scenario& { return scenario; }));
   }
   return failure_count > 0 ? 1 : 0;
 }

@@ -107,8 +107,7 @@ std::string generate_route_scenario(std::uint64_t seed, const RouteOptions& opti
     return burst.empty() ? "" : fmt::format(R"(, {} = "{}")", key, burst);
   };
   const double active_rate_hz = is_relay ? 32 : 16;
-  const double rate_hz =
-      options.is_standby ? random.draw_element({1.0, 1.5, 3.0}) : active_rate_hz;
+  const double rate_hz = options.is_standby ? random.draw_element({1.0, 1.5, 3.0}) : active_rate_hz;
   const std::string bursts =
       format_burst("burst_down", burst_down) + format_burst("burst_up", burst_up);
   const std::string header = fmt::format(R"(duration_s = 260

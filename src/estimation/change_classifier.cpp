@@ -9,6 +9,8 @@ namespace {
 constexpr double kDominanceRatio = 20;
 /// One more free slope is needed if it makes a fit this many times sharper.
 constexpr double kSlopeMarginRatio = 4;
+/// Floors with unequal slopes are moving if those slopes make a fit this many times sharper.
+constexpr double kRampMarginRatio = 2;
 /// With a margin under this multiple of the sample error, more samples add no resolution.
 constexpr double kResolvedMarginFactor = 4;
 /// After this long, a change is minor unless a burst still hides one direction.
@@ -58,10 +60,12 @@ bool is_route_resolved(const ChangeEvidence& evidence, const EnvelopeFit& fit, d
   return fit.get_margin_ns() < share * shift_ns || is_decision_due(evidence, fit);
 }
 
-/// Returns true if moving floors explain the samples much better than `fit` does.
+/// Returns true if moving floors explain the samples better than `fit` does.
 bool is_ramp_in_progress(const ChangeEvidence& evidence, const EnvelopeFit& fit) {
   const std::optional<Ramp> ramp = find_sharpest_ramp(evidence);
-  return ramp && kSlopeMarginRatio * ramp->fit.get_margin_ns() < fit.get_margin_ns();
+  if (!ramp) return false;
+  const double ratio = ramp->is_symmetric ? 1 : kRampMarginRatio;
+  return ratio * ramp->fit.get_margin_ns() < fit.get_margin_ns();
 }
 
 /// Returns how far an envelope of `fit` is from the held one, but no further than its samples are.

@@ -55,10 +55,12 @@ void PhaseTracker::keep_route(const Change& change) {
   const EnvelopeFit& fit = change.fit;
   const bool has_phase_shifted = change.kind == ChangeKind::kOscillator;
   allow_for_fallen_floor(change);
-  if (diagnosis_.was_polygon_contradicted || has_phase_shifted) {
-    return reacquire_phase(fit, diagnosis_.was_polygon_contradicted || is_beyond_limits(fit));
+  if (diagnosis_.was_polygon_contradicted || (has_phase_shifted && is_beyond_limits(fit))) {
+    return reacquire_phase(fit, true);
   }
-  // The limits hold, so at most the filter or a floor margin was wrong.
+  // The limits hold, so at most the filter or a floor margin was wrong. The polygon is kept, so
+  // that the small shifts of a frequency ramp add up to a contradiction.
+  if (has_phase_shifted) return envelopes_.restart_from(fit, history_);
   path_.reset_floor_limit();
   if (matches_filter(fit)) return;
   const PhaseBox box = polygon_.compute_box(now_s_);
@@ -152,9 +154,10 @@ bool PhaseTracker::is_beyond_limits(const EnvelopeFit& fit) const {
       noise_ns_;
   const double time_s = (fit.start_s + now_s_) / 2;
   const double phase_ns = envelopes_.compute_phase(time_s, path_);
-  const Interval held_ns =
-      compute_trusted_box(time_s).phase_ns.shift(-phase_ns).compute_hull({0, 0});
-  if (is_checkpoint_settled() && !held_ns.contains(std::copysign(shift_ns, upstream_ns)))
+  const Interval error_ns = compute_trusted_box(time_s).phase_ns.shift(-phase_ns);
+  // The ends of the interval need every limit and margin to be reached at once.
+  const Interval likely_ns = error_ns.widen(-error_ns.get_width() / 4).compute_hull({0, 0});
+  if (is_checkpoint_settled() && !likely_ns.contains(std::copysign(shift_ns, upstream_ns)))
     return true;
 
   // The interval includes the path's asymmetry, which does not let the envelopes move.
