@@ -126,7 +126,7 @@ and 5 to 12 events. It failed about 1 in 4,000. All figures are `simulate`, on 4
 | The rest of those | A relay in holdover covers both sides of its dispute, and that offer replaced the held clock | A stale offer with twice the rate width does not. Measured together with dropping the need for a suspicion from the previous row | 12 to 0 |
 | Locked 17 µs off on a 0.6 Hz standby (`sweep-202-10474`) | It had missed a jump that three other links showed | It is disputed | 3 to 0 |
 | Locked 4 s too long to a grandmaster on a poor link (`sweep-102-2337`) | The held clock judged between two sources, after the faulty one had moved it | The fallback checkpoint judges | 9 to 3 |
-| Error 152 ns, bound 53 ns (`carried-interval-after-slow-ramp`). The previous fix exposed it | The node now left before any retraction, and carried a moved interval to the healthy parent | An offer within a fifth of the budget is never cut | 4 family runs to 0 |
+| Error 152 ns, bound 53 ns (`carried-interval-after-slow-ramp`). The previous fix exposed it | The node now left before any retraction, and carried a moved interval to the healthy parent | The retraction two rows below. Never cutting a narrow offer also worked, but lowered `usable_ratio` of carrier-chaos from 0.955 to 0.926 | 4 family runs to 0 |
 | Error 1,125 ns, bound 9 ns (`falling-floor-under-carried-interval`) | The edge of a wide offer crossed the carried interval | A wider offer that excludes the carried estimate does not cut it. Limiting this to offers over the budget was not enough | 1 of 64 to 0 |
 | Error 926 ns, bound 691 ns, for 30 s on a healthy parent | The node left a ramping grandmaster just before that link's suspicion, and carried its unretracted map | The parent that last set the held clock still retracts it | One schedule, which later estimator changes no longer reproduce |
 | Locked 11 µs off after the radio's own slow ramp (`own-ramp-missed-by-one-link`) | Only its link to the grandmaster broke; the link to a relay took the undo for a route change | A grandmaster that jumps away from a relay's offer of its time disputes that offer | 13 to 2 |

@@ -5,10 +5,6 @@
 
 namespace synctree {
 
-/// No offer is cut below this share of the budget. A narrower bound does not help a lock, and it
-/// may be slightly wrong while a fault or a route change is still undetected.
-inline constexpr double kMinBudgetRatio = 0.2;
-
 /// Returns the map from the local oscillator to TAI through a parent, anchored like `link`.
 /// It ages by `local_limits` alone.
 [[nodiscard]] TimeMap compose_maps(const LinkMap& link, const TimeMap& parent,

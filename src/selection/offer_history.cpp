@@ -1,10 +1,11 @@
 #include "selection/offer_history.hpp"
 
-#include "selection/map_arithmetic.hpp"
-
 namespace synctree {
 namespace {
 
+/// No end is cut below this share of the budget. A narrower bound does not help a lock, and it may
+/// be slightly wrong while a fault or a route change is still undetected.
+constexpr double kMinBudgetRatio = 0.2;
 /// An offer that widens faster may cover a new doubt about the earlier ones, so it is taken whole.
 constexpr double kMinKeptFraction = 0.75;
 constexpr Duration kUpdatePeriod = 500ms;

@@ -28,14 +28,11 @@ bool is_link_unlearned(const TimeMap& offer, const TimeMap& carried) {
 }
 
 /// Returns `offer`, narrowed by `carried`.
-TimeMap carry_interval(const TimeMap& offer, const TimeMap& carried, double phase_budget_ns) {
+TimeMap carry_interval(const TimeMap& offer, const TimeMap& carried) {
   // A falling floor moves the edge of a wide offer, which would leave a sliver beside the truth.
   const bool is_sliver = offer.error_ns.get_width() > carried.error_ns.get_width() &&
                          !contains_estimate(offer, carried);
-  const TimeMap time = is_sliver ? carried : merge_maps(offer, carried);
-  return offer.error_ns.get_magnitude() <= kMinBudgetRatio * phase_budget_ns
-             ? compute_hull(time, offer)
-             : time;
+  return is_sliver ? carried : merge_maps(offer, carried);
 }
 
 /// Ends the suspicion of a grandmaster whose time the node has long been taking through a relay.
@@ -138,7 +135,7 @@ TimeVerdict TimeArbiter::decide_time(Instant now, const SourceList& sources, con
   if (held_map) {
     time = follow_source(*active,
                          holdover_estimate_.refine_offer(time, held_clock_.get_accepted_map()),
-                         held_map->extrapolate(now.oscillator), phase_budget_ns);
+                         held_map->extrapolate(now.oscillator));
   }
   if (const auto conflict = grandmasters_.cover_conflict(now.monotonic, sources, *active, time)) {
     verdict.has_grandmaster_conflict = true;
@@ -164,8 +161,8 @@ TimeVerdict TimeArbiter::decide_time(Instant now, const SourceList& sources, con
   return verdict;
 }
 
-TimeMap TimeArbiter::follow_source(const Source& active, const TimeMap& offer, const TimeMap& held,
-                                   double phase_budget_ns) {
+TimeMap TimeArbiter::follow_source(const Source& active, const TimeMap& offer,
+                                   const TimeMap& held) {
   const ClockIdentity parent = active.get_reply().identity.clock_identity;
   if (std::exchange(followed_parent_, parent) != parent) is_carrying_ = true;
   if (is_carrying_ && active.permits_carrying()) {
@@ -175,7 +172,7 @@ TimeMap TimeArbiter::follow_source(const Source& active, const TimeMap& offer, c
     const bool is_unchecked = active.get_condition() == SourceCondition::kCheckingFrequency;
     if (is_carrying_ && is_unchecked) return carried;
     if (is_carrying_) {
-      const TimeMap merged = carry_interval(offer, carried, phase_budget_ns);
+      const TimeMap merged = carry_interval(offer, carried);
       // A young link's interval grows far faster in a burst than the held clock's does.
       if (active.confirms_held_clock() &&
           offer.error_ns.get_width() < carried.error_ns.get_width()) {

@@ -50,7 +50,7 @@ class TimeArbiter {
   void replace_held_clock(const SourceList& sources, const std::optional<TimeMap>& time);
   /// Updates the held clock from an undisputed `offer`, and returns the time to publish.
   [[nodiscard]] TimeMap follow_source(const Source& active, const TimeMap& offer,
-                                      const TimeMap& held, double phase_budget_ns);
+                                      const TimeMap& held);
   [[nodiscard]] bool is_offer_widened(const Source& active, const TimeMap& offer,
                                       const TimeMap& held) const;
   [[nodiscard]] TimeMap cover_unresolved_time(const TimeMap& held) const;
