@@ -174,7 +174,12 @@ void ParentFollower::describe_route(Instant now, const Source& active, TimeState
   state.condition =
       lease_expiry > now.oscillator ? active.get_condition() : SourceCondition::kStaleChain;
   state.target.has_fresh_chain = state.condition > SourceCondition::kStaleChain;
-  if (state.target.has_fresh_chain) state.status.chain_expiry = lease_expiry;
+  // Clients would lock on this node's held clock to a grandmaster that it has not checked yet.
+  const bool is_unchecked =
+      reply.is_grandmaster() && state.condition == SourceCondition::kCheckingFrequency;
+  if (state.target.has_fresh_chain && (!is_unchecked || served_lease_expiry_ > now.oscillator)) {
+    state.status.chain_expiry = served_lease_expiry_ = lease_expiry;
+  }
   if (state.condition == SourceCondition::kUsable) state.target.lock_expiry = lease_expiry;
   state.target.parent = parent;
   state.target.parent_expiry = to_oscillator_time(now, reply.get_edge_expiry());

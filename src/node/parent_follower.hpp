@@ -26,6 +26,10 @@ class ParentFollower {
   /// Call it before the first request.
   void restore_floors(const SavedState& state);
   void export_floors(SavedState& state) const;
+  /// Sets the properties that hold until a parent reports its own.
+  void restore_time_properties(const TimeProperties& properties) {
+    grandmaster_.time_properties = properties;
+  }
   /// Returns true if `message` is a new reply of the active parent.
   bool handle_message(MonotonicTime now, const IncomingPacket& packet, const Message& message);
   void handle_timestamp(TimestampToken token, OscillatorTime transmit_time);
@@ -58,6 +62,7 @@ class ParentFollower {
   ParentSelector selector_;
   ChainLease lease_;
   GrandmasterData grandmaster_;
+  OscillatorTime served_lease_expiry_ = OscillatorTime::min();
   ClockIdentity last_parent_ = 0;
   std::uint64_t parent_change_count_ = 0;
   std::uint64_t active_exchange_count_ = 0;

@@ -60,7 +60,7 @@ TEST_P(TimescaleFlags, RadioHasTaiAndTheUtcOffsetAcrossFailover) {
   auto& third_party = network.add_host(Role::kGrandmaster);
   const auto& alternate = network.add_host(Role::kGrandmaster);
   const auto& relay = network.add_host(Role::kRelay, {0, 1});
-  const auto& radio = network.add_host(Role::kRadio, {2});
+  auto& radio = network.add_host(Role::kRadio, {2});
   network.message_filter = [&](const InFlightPacket& packet, Message& message) {
     if (packet.destination == make_endpoint(0)) message.session.reset();
     if (packet.source != make_endpoint(0)) return true;
@@ -74,6 +74,9 @@ TEST_P(TimescaleFlags, RadioHasTaiAndTheUtcOffsetAcrossFailover) {
   TimeProperties expected = announced;
   expected.ptp_timescale = true;
   EXPECT_EQ(radio.record->time_properties, expected);
+
+  radio.start_node();
+  EXPECT_FALSE(network.run_until([&] { return radio.record->time_properties != expected; }, 5s));
 
   third_party.node.reset();
   network.run_for(kRelockTimeout);
