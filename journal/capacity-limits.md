@@ -100,11 +100,14 @@ follows the load of the host: version 0.1.0 measured 0.16 to 0.20% on a quiet on
 Only fewer wake-ups would help. They would send the requests in pairs, which sample the same queue,
 so we did not build that.
 
-## Open
+## Twice ptp4l for standard clients
 
-- With one timestamp slot, synctree clients measured 1,968 and 2,562, against 3,000 in one run of
-  version 0.1.0; standard clients rose from 1,218 to 1,718 and 2,000. That mode sleeps between
-  packets, so it depends on the host's wake-up latency. The versions were not run alternately.
-- When a neighbour failed with more clients on offer than the relay admits, some admitted clients
-  completed no exchange in three of six trials, once at normal latency. [Admission](admission.md) saw
-  the same and suspected preemption of standbys. It is still not traced.
+On an 8-vCPU machine with Linux 6.18, ptp4l served 2,250 clients at any latency, so twice that needs
+13.9 µs an exchange. A relay takes 18 to 20 µs on UDP. In its profile, system calls are 91%: sends 80%,
+of which the clients' IP input is 36 points, and reads 11%. The largest function in user space has 2.5%.
+Sync must go to another port than the other two messages, so two passes through the stack are the
+minimum, and free user-space code would give 16.5 to 18 µs. The goal is out of reach on UDP, and we changed
+nothing.
+
+We suspected that trials failed because admission and alignment were still going on at the end of the 5 s
+warm-up. With 2,900 clients, 2 of 5 trials passed after 5 s and 3 of 5 after 12 s, so the warm-up stays.

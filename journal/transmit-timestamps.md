@@ -32,7 +32,20 @@ until the slot is free. It is off by default because it removes batching: over v
 timestamp is immediate, capacity falls from 5,000 to 3,000 clients, and from about 1,800 to 1,218
 standard clients (`run`, `./run bench capacity relay --timestamp-slots 1`).
 
-In the lab (`run`, one relay and one grandmaster with one slot each, on a host with more runnable
+Later runs gave 1,968 to 2,562, which looked like a regression. Alternating runs on one 8-vCPU machine
+(`--duration-s 3`) show none. The relay slept between packets even when the slot was free again, so the
+figure followed the host's wake-up latency. It now sleeps only while the slot is occupied.
+
+| Version | synctree clients | Standard clients |
+|---|---|---|
+| The server of 0.1.0 | 2,812, 2,500, 2,437 | 1,718, 1,843, 2,000 |
+| 0.2.0 | 2,687, 2,812, 3,000 | 2,000, 2,125, 2,062 |
+| No sleep while the slot is free | 5,000, 4,875, 5,375 | 2,625, 2,750, 2,750 |
+
+Two other runs of 0.2.0 on that machine gave 2,812 and 1,968. A NIC whose timestamp arrives after the send
+has returned gains little from the change.
+
+In the lab (`run`, before that change, one relay and one grandmaster with one slot each, on a host with more runnable
 threads than cores):
 
 | Timestamp latency | Radios | `exchange_ratio` |
