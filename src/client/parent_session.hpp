@@ -59,7 +59,7 @@ class ParentSession {
   void verify_floor(double max_error_ns) { estimator_.value().verify_floor(max_error_ns); }
   /// Discards the floor as well.
   void reset_estimator() { estimator_.emplace(link_limits_); }
-  /// Sets the floor with which the first estimator starts.
+  /// Keeps `floor` for the first estimator.
   void restore_floor(const SavedFloor& floor) { saved_floor_ = floor; }
   [[nodiscard]] std::optional<SavedFloor> export_floor() const {
     return estimator_ ? estimator_->export_floor() : saved_floor_;

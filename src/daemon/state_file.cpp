@@ -29,10 +29,7 @@ Number read_number(const nlohmann::json& object, const char* key, Interval range
 }
 
 SavedFloor parse_floor(const nlohmann::json& json) {
-  const auto limit_ns = read_number<double>(json, "limit_ns", {-kMaxDelayNs, kMaxDelayNs});
-  return {.round_trip_ns = {limit_ns,
-                            read_number<double>(json, "round_trip_ns", {limit_ns, kMaxDelayNs})},
-          .window_margin_ns = read_number<double>(json, "window_margin_ns", {0, kMaxDelayNs}),
+  return {.round_trip_ns = read_number<double>(json, "round_trip_ns", {-kMaxDelayNs, kMaxDelayNs}),
           .has_flat_tail = json.value("has_flat_tail", nlohmann::json{}) == true};
 }
 
@@ -50,9 +47,7 @@ SavedEpoch parse_epoch(const nlohmann::json& json) {
 std::string format_state_file(const SavedState& state) {
   nlohmann::json floors = nlohmann::json::object();
   for (const auto& [parent_name, floor] : state.floors) {
-    floors[parent_name] = {{"limit_ns", floor.round_trip_ns.low},
-                           {"round_trip_ns", floor.round_trip_ns.high},
-                           {"window_margin_ns", floor.window_margin_ns},
+    floors[parent_name] = {{"round_trip_ns", floor.round_trip_ns},
                            {"has_flat_tail", floor.has_flat_tail}};
   }
   nlohmann::json json{

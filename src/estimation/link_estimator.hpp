@@ -45,15 +45,14 @@ class LinkEstimator {
     return tracker_.get_route_change_count();
   }
 
-  /// Discards phase and frequency, because an oscillator may have jumped. Keeps the path's floor.
+  /// Discards phase and frequency, because an oscillator may have jumped. Keeps an asymmetry.
   void reset_phase();
   /// Reports that an independent clock limits the estimate's error to `max_error_ns`. If a standing
   /// queue would cause more, a round trip above `min_round_trip_ns` is a longer route, and the
   /// interval narrows.
   void verify_floor(double max_error_ns) { tracker_.verify_floor(max_error_ns); }
 
-  /// Starts from the floor of an earlier process, as after `reset_phase`. Call it before any
-  /// sample.
+  /// Narrows a young floor's margin if it matches `floor`, which an earlier process measured.
   void restore_floor(const SavedFloor& floor) { tracker_.restore_floor(floor); }
   /// Empty until a complete window has been measured.
   [[nodiscard]] std::optional<SavedFloor> export_floor() const {

@@ -121,7 +121,7 @@ void PathModel::invalidate_floor(const EnvelopeFit& fit) {
 }
 
 void PathModel::confirm_floor(const EnvelopeFit& fit) {
-  const double unseen_ns = floor_.compute_tolerance(fit) - floor_.compute_shift(fit);
+  const double unseen_ns = fit.get_tolerance_ns() - floor_.compute_shift(fit);
   unconfirmed_fall_ns_ = std::clamp(unseen_ns, 0.0, unconfirmed_fall_ns_);
 }
 

@@ -1,5 +1,6 @@
 #include "estimation/round_trip_floor.hpp"
 #include <cmath>
+#include <utility>
 
 namespace synctree::estimation {
 namespace {
@@ -10,31 +11,19 @@ constexpr double kResolvedMarginFactor = 2;
 constexpr double kSharperWindowRatio = 2.3;
 /// A smaller pooled margin costs no lock, and is not worth learning the floor again.
 constexpr double kMinInflatedMarginNs = 3000;
-/// On a flat tail, the unseen queueing exceeds this share of the linear margin once in 2,000 fits.
-constexpr double kFlatToleranceFraction = 0.5;
+
 /// Equal load and bursts in one direction keep the two margins within this ratio.
 constexpr double kOneSidedMarginRatio = 12;
 
 }  // namespace
 
-void RoundTripFloor::restore_floor(const SavedFloor& floor) {
-  range_ns_ = assumed_range_ns_ = floor.round_trip_ns;
-  highest_limit_ns_ = floor.round_trip_ns.low;
-  window_margin_ns_ = least_window_margin_ns_ = floor.window_margin_ns;
-  has_flat_tail_ = floor.has_flat_tail;
+void RoundTripFloor::clear() {
+  saved_floor_ = std::exchange(*this, RoundTripFloor(limits_, noise_ns_)).saved_floor_;
 }
 
 std::optional<SavedFloor> RoundTripFloor::export_floor() const {
-  if (!range_ns_ || std::isinf(least_window_margin_ns_)) return {};
-  return SavedFloor{*range_ns_, least_window_margin_ns_, has_flat_tail_};
-}
-
-double RoundTripFloor::compute_tolerance(const EnvelopeFit& fit) const {
-  if (!has_flat_tail_) return fit.get_tolerance_ns();
-  const auto compute_margin = [&](Direction direction) {
-    return fit.envelopes[direction].lowest.compute_margin(TailShape::kLinear, noise_ns_);
-  };
-  return kFlatToleranceFraction * std::max(compute_margin(kDownstream), compute_margin(kUpstream));
+  if (round_trips_.get_delays().empty()) return saved_floor_;
+  return SavedFloor{round_trips_.get_delays().front(), has_flat_tail_};
 }
 
 void RoundTripFloor::learn_tail_shape(const PerDirection<TailHistogram>& tails) {
@@ -116,6 +105,11 @@ void RoundTripFloor::apply_lower_limit(double limit_ns) {
 double RoundTripFloor::update_margin() {
   const double quadratic_ns = round_trips_.compute_margin(TailShape::kQuadratic, noise_ns_);
   if (shape_ == TailShape::kQuadratic) flat_margin_ns_ = quadratic_ns;
+  // The same route needs no new test of its tail, which takes about a minute.
+  if (saved_floor_ && saved_floor_->has_flat_tail && !has_flat_tail_ &&
+      std::abs(round_trips_.get_delays().front() - saved_floor_->round_trip_ns) <= quadratic_ns) {
+    return quadratic_ns;
+  }
   return std::clamp(flat_margin_ns_, quadratic_ns,
                     round_trips_.compute_margin(TailShape::kQuartic, noise_ns_));
 }

@@ -20,10 +20,12 @@ class RoundTripFloor {
   RoundTripFloor(const OscillatorLimits& limits, double noise_ns)
       : limits_(limits), noise_ns_(noise_ns) {}
 
-  void clear() { *this = RoundTripFloor(limits_, noise_ns_); }
+  /// Discards everything but the restored floor.
+  void clear();
 
-  /// Uses `floor` until later windows give a better one.
-  void restore_floor(const SavedFloor& floor);
+  /// Takes the tail's shape from `floor` while the round trip matches. The floor itself is learned
+  /// again: a queue on a shorter route can imitate it.
+  void restore_floor(const SavedFloor& floor) { saved_floor_ = floor; }
   [[nodiscard]] std::optional<SavedFloor> export_floor() const;
 
   /// Chooses the shape that the margin assumes from the next window on.
@@ -62,9 +64,6 @@ class RoundTripFloor {
   /// Returns the margin of the sharpest window, if one direction has been much sharper, or else 0.
   [[nodiscard]] double get_one_sided_margin_ns() const;
 
-  /// Returns a distance from this route's floor that the round trip of `fit` rarely exceeds.
-  [[nodiscard]] double compute_tolerance(const EnvelopeFit& fit) const;
-
   /// Returns true if `fit` is about as sharp as this route's best window, so it holds no ramp.
   [[nodiscard]] bool is_usually_sharp(const EnvelopeFit& fit) const {
     return fit.get_margin_ns() < 4 * least_window_margin_ns_;
@@ -94,7 +93,7 @@ class RoundTripFloor {
   /// The lowest round trip, raised by the most that curved phase can have lowered it.
   double upper_limit_ns_ = std::numeric_limits<double>::infinity();
   TailShape shape_ = TailShape::kQuartic;
-  bool has_flat_tail_ = false;  ///< `shape_` has been quadratic, in this or an earlier process.
+  bool has_flat_tail_ = false;  ///< `shape_` has been quadratic.
   /// The margin when `shape_` was last quadratic.
   double flat_margin_ns_ = std::numeric_limits<double>::infinity();
   double window_margin_ns_ = 0;
@@ -105,6 +104,7 @@ class RoundTripFloor {
                                          std::numeric_limits<double>::infinity()};
   std::optional<Interval> range_ns_;
   std::optional<Interval> assumed_range_ns_;
+  std::optional<SavedFloor> saved_floor_;
   double highest_limit_ns_ = -std::numeric_limits<double>::infinity();
   /// The highest lower limit from a window whose envelopes are as sharp as the timestamps.
   double resolved_limit_ns_ = -std::numeric_limits<double>::infinity();

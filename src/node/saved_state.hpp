@@ -29,7 +29,7 @@ struct SavedEpoch {
   friend bool operator==(const SavedEpoch&, const SavedEpoch&) = default;
 };
 
-/// Hints that shorten the next start. A floor is used only after new samples have confirmed it.
+/// Hints that shorten the next start. Each floor is still measured again.
 struct SavedState {
   double frequency_ppb = 0;                  ///< Rate of the locked clock against the oscillator.
   std::map<std::string, SavedFloor> floors;  ///< By parent name.

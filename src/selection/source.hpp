@@ -24,10 +24,10 @@ class Source {
   explicit Source(ParentSession session)
       : maturity_(session.get_config().path), session_(std::move(session)) {}
 
-  /// Starts from the floor of an earlier process.
+  /// Sets the floor that an earlier process measured.
   void restore_floor(const SavedFloor& floor) {
     session_.restore_floor(floor);
-    maturity_.record_round_trip(floor.round_trip_ns.high);
+    maturity_.record_round_trip(floor.round_trip_ns);
   }
   /// Recomputes the offer after new exchanges. Returns true if earlier offers may have been wrong.
   bool update_offer(Instant now, const OscillatorLimits& local_limits, const HeldClock& held_clock,

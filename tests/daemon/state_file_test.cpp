@@ -19,7 +19,7 @@ TEST(StateFile, RoundTripIsExact) {
 TEST(StateFile, KeepsFloorsAndTheEpoch) {
   const SavedState state{
       .frequency_ppb = 1,
-      .floors = {{"relay \"a\"", {{99'800.25, 100'010.5}, 4000, true}}, {"b", {{5, 5}, 0, false}}},
+      .floors = {{"relay \"a\"", {100'010.5, true}}, {"b", {5, false}}},
       .epoch = SavedEpoch{UINT32_MAX, OscillatorTime{-1ns}, ReferenceTime{1'800'000'000s + 1ns}}};
   EXPECT_EQ(parse_state_file(format_state_file(state), kMaxOffsetPpb), state);
 }
@@ -32,7 +32,7 @@ TEST(StateFile, ReadsAFileWithOnlyAFrequency) {
 TEST(StateFile, RejectsMalformedFloorsAndEpochs) {
   for (const std::string member :
        {R"("floors": 1)", R"("floors": {"a": []})", R"("epoch": null)",
-        R"("floors": {"a": {"limit_ns": 2, "round_trip_ns": 1, "window_margin_ns": 0}})",
+        R"("floors": {"a": {"round_trip_ns": 1e10}})",
         R"("epoch": {"number": -1, "oscillator_ns": 0, "time_ns": 0})",
         R"("epoch": {"number": 1, "oscillator_ns": 1e19, "time_ns": 0})"}) {
     const std::string text = R"({"version": 1, "frequency_ppb": 1, )" + member + "}";

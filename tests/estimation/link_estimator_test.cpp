@@ -362,7 +362,7 @@ TEST_F(LinkEstimatorTest, LearnsTheRateFromOneDirectionOfANewLink) {
 TEST_F(LinkEstimatorTest, SavedFloorOfAnotherRouteNeverExcludesTheTruth) {
   run_exchanges(60s);
   const SavedFloor saved = estimator.export_floor().value_or(SavedFloor{});
-  ASSERT_NEAR(saved.round_trip_ns.high, 2 * kFloorNs, 80);
+  ASSERT_NEAR(saved.round_trip_ns, 2 * kFloorNs, 80);
   for (const double shift_ns : {-50'000, -500, 0, 500, 50'000}) {
     floor_ns = kFloorNs + shift_ns;
     estimator = make_estimator({.max_asymmetry_ns = 30});
