@@ -59,9 +59,11 @@ class LinkEstimator {
     return tracker_.get_floor().export_floor();
   }
 
-  /// Returns the learned round-trip floor.
+  /// Returns the latest learned round-trip floor, also while it is being learned again.
   [[nodiscard]] std::optional<double> get_round_trip_floor_ns() const {
-    return tracker_.get_round_trip_floor_ns();
+    if (const auto floor_ns = tracker_.get_round_trip_floor_ns()) return floor_ns;
+    const std::optional<SavedFloor> earlier = export_floor();
+    return earlier ? std::optional{earlier->round_trip_ns} : std::nullopt;
   }
 
   /// Returns how much of each end of the map's interval covers a floor that has not been seen.

@@ -135,12 +135,11 @@ bool Source::can_carry_interval(const TimeMap& carried_map, double phase_budget_
 bool Source::is_frequency_checked(const std::optional<TimeMap>& carried_map,
                                   double phase_budget_ns) const {
   // No other node checks a grandmaster for this one, so its rate must match more closely.
-  if (!is_precise_ && get_reply().is_grandmaster() &&
-      (get_reply().request_time < retraction_time_ + kMinGrandmasterCheckDuration ||
-       (carried_map &&
-        !carried_map->slow_rate_ppb.widen(phase_budget_ns / to_seconds(kGrandmasterHorizon))
-             .contains(offer_.rate_ppb)))) {
-    return false;
+  if (get_reply().is_grandmaster() && carried_map) {
+    if (get_reply().request_time < retraction_time_ + kMinGrandmasterCheckDuration) return false;
+    const Interval rate_ppb =
+        carried_map->slow_rate_ppb.widen(phase_budget_ns / to_seconds(kGrandmasterHorizon));
+    if (!is_precise_ && !rate_ppb.contains(offer_.rate_ppb)) return false;
   }
   const Duration horizon = carried_map ? kRelockHorizon : kFirstLockHorizon;
   const double tolerance_ppb = phase_budget_ns / to_seconds(horizon) +
