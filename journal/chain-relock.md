@@ -19,20 +19,40 @@ Restarts caused 116 of the failures, route changes 8, partitions 2 and pauses no
 | The offer history also narrows the rate, which halves that growth | 126 | 75 | 480 |
 | Center a one-sided interval after 18 s without a stable lock | 126 | 117 | 480 |
 | Both | 126 | 67 | 480 |
-| Confirm a known floor with the margin of a flat tail, if it had one | 26 | 15 | 160 restarts with a kept disk |
-| Save the floors in the state file | 25 | 15 | The same |
+| Confirm a known floor with the margin of a flat tail (withdrawn) | 26 | 15 | 160 restarts with a kept disk |
+| Restore the floors from the state file (withdrawn) | 25 | 15 | The same |
 | With both, also save the oscillator epoch | 15 | 10 | The same |
 | While a link is young, keep each narrower interval in the held clock | 38 | 34 | 320 restarts and route changes |
 
 - **State file.** The clock page would also survive an empty disk, but it has one spare byte, and
   released readers check its size. A saved epoch is used only if the page agrees with a reading saved
   with it.
-- **Confirmation.** The floor's limit is lowered by the unseen queueing that the new samples allow, at
-  a probability of 1 in 2,000 instead of 10⁻⁶. That matters only if the route has also become slightly
-  shorter. With a route change of 0.3 to 20 µs during the outage, no bound was exceeded in 300 runs,
-  and `relock` failed in 71 against 145 before.
 - **Narrower rate.** With one silent phase or frequency step, `bound` failed in 1 of 300 runs before
   and after, and `relock` in 99 and 83.
+
+## A remembered floor is unsound
+
+We first restored a saved floor, and counted it as confirmed once new samples came near it. 300 runs
+with a route change during the outage exceeded no bound. An independent check then added a queue of
+about the size by which the route had shortened. That imitates the old floor, and its end looked like a
+one-way route change. Nodes locked up to 200 µs off. Version 0.2.0 had the same fault after a parent's
+restart.
+
+So a floor is now learned again after a restart at either end. An earlier floor with a flat tail only
+selects exponent 2 while the round trip matches it, which needs no new assumption about the floor.
+
+| Runs of 300 with an exceeded bound | Own restart | Parent's restart with an empty disk |
+|---|---|---|
+| 0.2.0 | Not run | 8 |
+| Floor kept, and confirmed with a flat tail's margin | 10 | 20 |
+| **Floor learned again** | 1, as with an empty disk | 4 |
+
+| `relock` failures on chain-9 | Without | With | Runs |
+|---|---|---|---|
+| The saved shape of the tail | 33 | 11 | 320 restarts with a kept disk |
+| Learning again after a parent's restart | 45 | 68 | 480 restarts |
+
+The last row is a real cost, nearly all of it after outages of 60 s or more.
 
 ## Steep queues
 
@@ -65,7 +85,7 @@ against 0.8 µs without it. With `kernel` timestamps, plain chain-9 failed on no
   with a probability of 0.4%, under 3 s with 1.7% and under 5 s with 4.4% (calculated). The lowest of
   the 16 packets in 1 s can be 4.8 µs above the floor at 1 in 2,000. A node could lock sooner only by
   assuming that the route is unchanged.
-- **An unknown floor**, after a route change or a long outage with an empty disk. 30 s give a median of
+- **An unknown floor**, after a route change or a long outage with a restart. 30 s give a median of
   240 clear packets, and so a margin of 2.4 µs on each side (calculated). With the chain's usual
   2.0 µs and the young link's growth, that is the budget. This limit follows from the assumed
-  exponent 4, not from physics: exponent 2 would give 1.1 µs, and `min_round_trip_ns` none.
+  exponent 4, not from physics: a saved flat tail gives 1.1 µs, and `min_round_trip_ns` no margin.
