@@ -84,6 +84,8 @@ void Source::update_condition(MonotonicTime now, const HeldClock& held_clock,
                       get_reply().status.time.error_ns.get_width() / 2 <= phase_budget_ns;
   if (const auto failure = find_service_failure(now)) {
     condition_ = *failure;
+    // A link without samples drops its suspicion, so it is checked again afterwards.
+    if (has_open_suspicion_) retraction_time_ = now;
     return;
   }
   decide_dispute(now, held_clock);
