@@ -18,8 +18,6 @@ constexpr double kDecisionTimeoutS = 12;
 constexpr double kBurstTimeoutS = 40;
 /// A window is in a burst if its margin exceeds the route's usual margin by this ratio.
 constexpr double kBurstMarginRatio = 4;
-/// `find_possible_phase_shift` uses this period, so that it follows a fault that is undone.
-constexpr double kRecentPeriodS = 4;
 /// Waiting for a sharper fit does not pay once the held interval is this many margins wide.
 constexpr double kMaxHoldoverRatio = 4;
 /// Within minutes, pooling narrows the margin of one window by at most this ratio.
@@ -171,8 +169,8 @@ std::optional<Change> find_route_at_held_rate(const ChangeEvidence& evidence) {
   return Change{ChangeKind::kRoute, *fit, FitRate::kHeld};
 }
 
-std::optional<Interval> find_possible_phase_shift(const ChangeEvidence& evidence) {
-  const double start_s = std::max(evidence.onset_s, evidence.now_s - kRecentPeriodS);
+std::optional<Interval> find_possible_phase_shift(const ChangeEvidence& evidence, double period_s) {
+  const double start_s = std::max(evidence.onset_s, evidence.now_s - period_s);
   const Interval upstream_ns = measure_displacement(evidence, kUpstream, start_s);
   const Interval downstream_ns = measure_displacement(evidence, kDownstream, start_s);
   // Both envelopes are extrapolated to now, so they may cross by a fraction of the shift.

@@ -23,7 +23,11 @@ struct Change {
 /// Like `classify_change`, for a caller that knows the change to be one of the route.
 [[nodiscard]] std::optional<Change> find_route_at_held_rate(const ChangeEvidence& evidence);
 
-/// Returns the phase shifts that explain the recent samples of both directions, if there are any.
-[[nodiscard]] std::optional<Interval> find_possible_phase_shift(const ChangeEvidence& evidence);
+/// A possible shift is measured over this period, so that it follows a fault that is undone.
+inline constexpr double kRecentPeriodS = 4;
+
+/// Returns the phase shifts that explain the last `period_s` of both directions, if there are any.
+[[nodiscard]] std::optional<Interval> find_possible_phase_shift(const ChangeEvidence& evidence,
+                                                                double period_s = kRecentPeriodS);
 
 }  // namespace synctree::estimation

@@ -6,6 +6,9 @@ namespace {
 
 /// Without confirmation for this long, a sharp higher floor in one direction is a new route.
 constexpr double kRaisedFloorDelayS = 8;
+/// A fault starts some time after the last confirmation, so only this share of the time since is
+/// used.
+constexpr double kFaultyShare = 2.0 / 3;
 
 }  // namespace
 
@@ -68,6 +71,12 @@ bool PhaseTracker::check_longer_route(double onset_s) {
 void PhaseTracker::check_hidden_fault(const ChangeEvidence& evidence) {
   const bool was_suspected = is_fault_suspected();
   possible_shift_ns_ = find_possible_phase_shift(evidence);
+  if (possible_shift_ns_ && possible_shift_ns_->contains(0)) {
+    // Under heavy jitter, only a longer period resolves a small shift.
+    const double period_s = std::max(kRecentPeriodS, kFaultyShare * (now_s_ - evidence.onset_s));
+    possible_shift_ns_ =
+        find_possible_phase_shift(evidence, period_s).value_or(*possible_shift_ns_);
+  }
   if (!possible_shift_ns_ || was_suspected) return;
   // Load and the filter's own error cause small displacements, which the interval covers.
   const Interval error_ns =
