@@ -119,6 +119,7 @@ A verification now ends with the phase, and the held clock must rule out the exc
   moves between the directions can be counted as a fault. With a declared round trip that costs the
   lock for up to 90 s; without one it can exceed the bound.
 - A link under 16 s old has no confirmed checkpoint that is narrow enough to use. A floor that falls
-  then can exceed the bound for a few seconds, as in `scenarios/known-failures/sweep-1573-6378.toml`.
+  then can exceed the bound for a few seconds, as in `scenarios/regressions/sweep-1573-6378.toml`
+  before the [later changes](slow-and-young-links.md).
 - A cheap crystal on a link with 4 µs of jitter needs up to 40 s to lock after a ramp and its undo:
   holdover and one window's margin both exceed the budget.
