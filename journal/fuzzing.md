@@ -18,6 +18,7 @@ but covers about 3,500 edges, against 640 (`run`, libFuzzer 14 with ASan and UBS
 |---|---|
 | `packet`, within 10 s | A MANAGEMENT_ERROR_STATUS TLV without its reserved field decoded. The round trip found it, because the encoding was longer than the input. No memory error. Fixed |
 | `node`, after 5,100 inputs | A step of 1,474 ns. The fault was in the harness, which read a new clock record before its activation time. It now uses the record in force, with the same limit |
+| `packet` on 0.2.0, after 160 million inputs | The encoder threw. The fault was in the harness: a status item of 0.1.0 is encoded 4 bytes longer, and the buffer had the input's size. It now allows those bytes for such an item alone. The daemon never encodes a received message |
 
 ## Long runs
 

@@ -39,7 +39,7 @@ Not changed: a reload blocks the daemon if the configuration has been replaced b
   Reloads of empty, truncated, UTF-16, Latin-1 and deleted files failed and changed nothing.
 - `clients --json` took 29 ms for 1,367 clients.
 - The report of carrier-chaos at full size (`simulate`) is 337 kB. Chromium starts and renders it in 1.9 s.
-- All 28 tests of the three ptp4l and pmc files pass with linuxptp 4.4. Eight of them are the first
+- All 27 tests of the three ptp4l and pmc files pass with linuxptp 4.4. Eight of them are the first
   with HMAC and CMAC in both directions. CI skips those, because Debian's 3.1.1 cannot authenticate.
 
 ## Tests by feature
