@@ -10,19 +10,21 @@ All figures are `simulate`, on AMD EPYC virtual machines.
 ## Result
 
 Trials of `route_benchmark --seed 2000001`, as 0.2.0 / now. These seeds also checked the last three
-changes below. The figures predate the relearning of floors after a restart.
+changes below.
 
 | Options | Trials | Bound exceeded | No lock for 30 s | Wrong diagnosis |
 |---|---|---|---|---|
-| None | 50,000 | 3 / 1 | 22 / 9 | 8 / 5 |
-| `--first-event-s 45` | 30,000 | **1 / 6** | 78 / 12 | 5 / 1 |
+| None | 50,000 | 3 / 3 | 22 / 7 | 8 / 6 |
+| `--first-event-s 45` | 30,000 | **1 / 7** | 78 / 13 | 5 / 2 |
 | `--faults` | 10,000 | 0 / 0 | | 0 / 0 |
 | `--faults --standby --first-event-s 70` | 30,000 | 230 / 72 | | 148 / 45 |
 
 The second row got worse. A floor that falls in a link's first seconds was never covered, and wider
-margins had hidden that. Five of the six exceed the bound by under 300 ns; the other by 7.5 µs, for
-under a second, at a bound of 18 µs. In the last row, 365 trials leave a start or an end of the fault
+margins had hidden that. All seven exceed the bound by under 1 µs. The first row had 1 before floors
+were learned again after each restart. In the last row, 365 trials leave a start or an end of the fault
 uncounted (516 before). In the ones that we traced, most faults were undone before the link decided.
+
+Of the next table, only the regressions were repeated after that change to restarts.
 
 | Scenario | 0.2.0 | Now, with other changes |
 |---|---|---|
