@@ -28,7 +28,8 @@ Restarts caused 116 of the failures, route changes 8, partitions 2 and pauses no
   released readers check its size. A saved epoch is used only if the page agrees with a reading saved
   with it.
 - **Narrower rate.** With one silent phase or frequency step, `bound` failed in 1 of 300 runs before
-  and after, and `relock` in 99 and 83.
+  and after, and `relock` in 99 and 83. It costs carrier-failover (`radio_scale=0.01`, seed 77) a
+  `bound_p99_ns` of 1,196 instead of 1,099, and a `usable_ratio` of 0.9998 instead of 1.
 
 ## A remembered floor is unsound
 
@@ -39,7 +40,13 @@ one-way route change. Nodes locked up to 200 µs off. Version 0.2.0 had the same
 restart.
 
 So a floor is now learned again after a restart at either end. An earlier floor with a flat tail only
-selects exponent 2 while the round trip matches it, which needs no new assumption about the floor.
+selects exponent 2 while the round trip matches it, and never for a first lock:
+`saved-floor-of-longer-route` exceeded the bound on 8 of 64 seeds with that. With a held clock it
+did on 54, and on none once the match was limited to 5 µs.
+
+The saved shape still has a cost. If the route has shortened by a standing queue's least delay, to within
+5 µs, the narrower margin reaches that false floor sooner. In five such constructed cases of 32 seeds,
+the bound was exceeded in 95 runs, against 23 with an empty disk.
 
 | Runs of 300 with an exceeded bound | Own restart | Parent's restart with an empty disk |
 |---|---|---|

@@ -14,6 +14,8 @@ constexpr double kMinInflatedMarginNs = 3000;
 
 /// Equal load and bursts in one direction keep the two margins within this ratio.
 constexpr double kOneSidedMarginRatio = 12;
+/// A wider margin gives no deep chain a lock, and matches a queue on another route too easily.
+constexpr double kMaxMatchingMarginNs = 5000;
 
 }  // namespace
 
@@ -107,6 +109,7 @@ double RoundTripFloor::update_margin() {
   if (shape_ == TailShape::kQuadratic) flat_margin_ns_ = quadratic_ns;
   // The same route needs no new test of its tail, which takes about a minute.
   if (saved_floor_ && saved_floor_->has_flat_tail && !has_flat_tail_ &&
+      quadratic_ns <= kMaxMatchingMarginNs &&
       std::abs(round_trips_.get_delays().front() - saved_floor_->round_trip_ns) <= quadratic_ns) {
     return quadratic_ns;
   }

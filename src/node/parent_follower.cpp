@@ -80,10 +80,13 @@ void ParentFollower::apply_parent_list() {
   }
 }
 
-void ParentFollower::restore_floors(const SavedState& state) {
+void ParentFollower::restore_floors(const SavedState& state, bool has_held_clock) {
   for (const auto& source : sources_) {
     const auto floor = state.floors.find(source->get_session().get_config().name);
-    if (floor != state.floors.end()) source->restore_floor(floor->second);
+    if (floor == state.floors.end()) continue;
+    // A first lock has time to measure the tail again, and no held clock that would check it.
+    source->restore_floor(
+        {floor->second.round_trip_ns, floor->second.has_flat_tail && has_held_clock});
   }
 }
 
