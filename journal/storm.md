@@ -91,13 +91,50 @@ No run had a violation.
   carrier-rolling-restart takes at most 3.8 s. The slowest case of carrier-chaos is a restarted radio,
   whose links are all new.
 
+## The slow tail
+
+Nearly every slow radio had lost its only learned parent, and had been denied as a standby by the others.
+It locks on its carried interval once a frequency is checked, and must learn a delay floor before the held
+bound reaches the budget. That takes about 2 s without a burst, but bursts last up to 15 s.
+
+Each row is seeds 31 to 46 of a copy with 10% of the radios, and adds to the row above.
+
+| Change | Re-lock, mean and worst | Seeds over 10 s |
+|---|---|---|
+| Version 0.2.0 | 4.7, 14.9 s | 2 |
+| 9. Restart a young filter whose rate is wrong, and the [preemption delay](admission.md#a-neighbour-fails) | 4.1, 12.3 s | 2 |
+| Move between two carried sources when one is half as wide; removed again | 4.1, 12.3 s | 2 |
+| 10. Divide the standby rate among granted candidates | 3.2, 5.2 s | 0 |
+| Other work on selection and estimation | 3.2, 5.7 s | 0 |
+| 11. Narrow the held rate by the checkpoints | 3.0, 4.1 s | 0 |
+
+These are maxima over 3,000 radios, so any change moves them. A build between the fourth and fifth rows
+had 11.3, 9.9 and 9.1 s on the same seeds.
+
+9. Under a one-way burst, the filter moved its good envelope to each new fit, but kept a rate that was
+   several ppm off. Of 3,000 new access links under an upstream burst, over 10% had not passed the
+   frequency check after 15 s. Now the 90th percentile is 3.8 s and the worst 7.8 s. Ratios of 1 to 2 for
+   the restart gave the same result. If the burst begins in the link's first 0.5 s, 1% still take over 9 s.
+10. The dead parent kept half of the standby rate. The remaining candidate now gets 3 exchanges a second
+    instead of 1.5.
+11. We had taken the held bound for a given, but over half of it came from the offer's rate interval. The
+    phase gained since a checkpoint limits the rate more closely. After 70 s the bound of 600 radios has
+    a median of 3,171 ns instead of 3,844, and a maximum of 3,841 instead of 4,606. Seed 71 went from 10.7
+    to 2.7 s. It applies only without an active parent, and not if any checkpoint excludes the
+    estimated rate. A sweep of 4,000 schedules passed.
+
+At full size, with no violation and a rate share of at least 0.964:
+
+| Seeds | Slowest re-lock, s | Worst error |
+|---|---|---|
+| 31-39, before change 11 | 3.7, 4.3, 4.4, 4.4, 6.9, 7.3, 7.5, 8.2, 10.1 | 540 ns |
+| 31-39 | 2.9, 3.1, 3.6, 4.0, 4.5, 7.9, 8.3, 9.3, 12.0 | 538 ns |
+| 501-516 | 2.6 to 9.1 | 900 ns |
+
 ## What remains
 
-A radio whose only learned parent has died stays locked on its carried interval until about 16 s after
-the partition. It must learn a delay floor by then, which takes about 2 s without a burst. Bursts last
-up to 15 s, with gaps from 0.5 s. A radio whose held bound is already above 4,400 ns cannot keep any lock
-for 10 s before the burst ends. So no design with this held bound meets 10 s on every seed.
-
-The rest of the tail is not physics. In the slowest logs that we read, the full rate went to a link
-whose young filter had a wrong rate after a burst, while the other candidate got 1.5 exchanges a second.
-Alternating the full rate between unlearned candidates was not tried.
+In the 12.0 s case, a radio locked within 1.5 s on a new link, and its bound fell to 1,035 ns. In the
+next burst the bound grew with the young link's, at 480 ns/s, although the held clock's grows at 55.
+We did not find why the held interval stopped narrowing it, and on a later build that radio took another
+parent. A suspected fault is the likely cause, because it makes the node cover the whole offer. In a trace
+of 0.2.0, a link's fallback to an old checkpoint widened the bound to 143 µs for 11 s.
