@@ -84,6 +84,10 @@ class Node::Implementation {
                                        : reference_.decide_state(now, config_));
     state_.target.grandmaster = state_.status.grandmaster.identity;
     update_time_properties(now);
+    // The oscillator may have jumped since a saved epoch, while no process was running.
+    if (!has_locked_ && state_.status.retraction_count != previous.status.retraction_count) {
+      ++oscillator_epoch_;
+    }
     // Service starts only when readers can see a lock that this process made.
     has_locked_ |= has_published_ && now.oscillator >= clock_.get_record().activation_time &&
                    read_clock(now).state == ClockState::kLocked;
