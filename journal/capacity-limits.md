@@ -102,7 +102,7 @@ so we did not build that.
 
 ## Twice ptp4l for standard clients
 
-On an 8-vCPU machine with Linux 6.18, ptp4l served 2,250 clients at any latency, so twice that needs
+On an 8-vCPU machine with Linux 7.3, ptp4l served 2,250 clients at any latency, so twice that needs
 13.9 µs an exchange. A relay takes 18 to 20 µs on UDP. In its profile, system calls are 91%: sends 80%,
 of which the clients' IP input is 36 points, and reads 11%. The largest function in user space has 2.5%.
 Sync must go to another port than the other two messages, so two passes through the stack are the
