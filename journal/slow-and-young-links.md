@@ -75,3 +75,12 @@ in turn became a fault; and a longer route could replace a floor that had no poo
   the undo includes samples from before it.
 - With constant bursts in both directions, a link that discards its phase inside a burst cannot lock
   until both directions are idle.
+
+## A diagnosis that never ended
+
+Two of about 50,000 schedules (`sweep-4062-8314`, `sweep-5001-6390`) had a radio whose lock flapped
+twice a second, or never began. 0.2.0 passes both. The link's first floor came from a burst and was 70 µs
+too high. Lower samples started a diagnosis, its verdict was minor, and the filter was put back on that
+floor. The next diagnosis began before the periodic check that learns floors. The minor verdict now
+previews its own window first. The first guess, a latched suspicion, was wrong; a trace of the verdicts
+showed the cycle. None of about 30,000 links of carrier reached this branch (`simulate`).

@@ -67,6 +67,9 @@ void PhaseTracker::keep_route(const Change& change) {
   if (fit.get_tolerance_ns() < box.phase_ns.get_width()) {
     return envelopes_.restart_from(refine_fit(fit), history_);
   }
+  // A filter on a floor above the samples would start the next diagnosis before any floor is
+  // learned.
+  if (fit.get_round_trip_ns() < path_.get_round_trip_ns()) path_.preview_window(fit);
   envelopes_.center_in_box(box, path_);
   envelopes_.correct_with_box(box, path_);
 }
