@@ -33,3 +33,15 @@ but covers about 3,500 edges, against 640 (`run`, libFuzzer 14 with ASan and UBS
 
 During the work on 0.2.0, `node` ran 56,838 more inputs from that corpus in 20 minutes, without a
 failure.
+
+The decoder and the state file parser changed later, so each harness had another core-hour from its
+corpus, with new seeds (`run`, 4 vCPUs). The only failure was the harness fault above, and `packet`
+started again after it.
+
+| Harness | Code | Duration | Inputs |
+|---|---|---|---|
+| `packet` | b00efc7 | 40, 15 and 5 minutes | 451,874,915 |
+| `state_file` | b00efc7; f3b0cf8, which has two fields fewer | 45; 15 minutes | 47,400,309 |
+| `sa_file` | 0.2.0; the parser is unchanged since | 60 minutes | 37,181,410 |
+| `node` | 0.2.0 | 60 minutes | 133,790 |
+| `node` | f3b0cf8, on another machine | 7 minutes | 15,243 |
