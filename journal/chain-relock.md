@@ -85,6 +85,24 @@ against 0.8 µs without it. With `kernel` timestamps, plain chain-9 failed on no
 | Center to 100% of the budget instead of 85% | The same errors; steep queues failed in 4 of 120 instead of none |
 | Center only after 27 s, and refuse a lock that may not last from 18 s on | 46 of 480 instead of 40 |
 
+## Result
+
+Runs that miss `relock`, of 200 new seeds each. No other promise failed.
+
+| Fault | 0.2.0 | 0768171 |
+|---|---|---|
+| Crash, disk kept | 111 | 11 |
+| Crash, disk empty | 127 | 45 |
+| Power cycle | 73 | 18 |
+| Pause | 1 | 0 |
+| Partition | 1 | 0 |
+| Route change | 13 | 11 |
+| None, with steep queues | Not run | 8 |
+
+Of the 306 restarts after at most 20 s, 126 failed before and 8 now. Steep queues fail more often than
+the 1 of 120 above, after later changes to the estimator; we did not trace which. With one silent step,
+`relock` failed in 90 of 300 runs before and 63 now, and `bound` in 2 on both.
+
 ## What remains
 
 - **No packet near the floor.** After a long outage the held clock is over the budget, and only
