@@ -133,6 +133,8 @@ and 5 to 12 events. It failed about 1 in 4,000. All figures are `simulate`, on 4
 | Error 208 ns, bound 116 ns after a ramp of 1 ppb/s (`carried-interval-refuted-by-standby`) | The fallback checkpoint made the node leave a ramp that never caused a retraction | A long-measured link that excludes the carried estimate ends the carrying | 1 of 800 ramp runs to 0 |
 | Locked for 0.4 s to a faulty grandmaster after a partition (`suspicion-across-partition`) | Without samples the link dropped its suspicion | The source is checked for 2 s again | One schedule |
 | Grandchildren locked for 0.5 s to a grandmaster that had stepped while down (`grandmaster-step-during-crash`) | The relay passed on the lease while it was still checking | It passes on no new lease until then | 4 of 300 restart cases to 0 |
+| A healthy grandmaster stayed refused after its undo (`sweep-6003-9730`) | A refusal after the undo outlasted the other grandmaster's confirmation | That confirmation ends the refusal of an undone fault | 4 of 32 to 0 |
+| Error 137 µs, bound 72 µs in holdover (`sweep-6007-4039`) | A wide link took the radio's own jump for a route change, and then counted as a conflicting grandmaster | A wide link that missed a jump is ruled out | The saved seed; no other failed |
 | Holdover for good after the radio's own undo (`sweep-2001-5806`) | A lagging standby cleared the suspicion of the oscillator | The opposing link's own fault is evidence enough | The saved seed; no other failed |
 | A healthy grandmaster refused after its pause (`sweep-2005-9200`) | An undone incident stayed open for 30 s | It ends after 12 s | 2 of 32 to 0 |
 | A restarted radio's rate was 240 ppb off (`sweep-1402-11376`) | Its parent had left `max_offset_ppb` for good, and the new link was clipped to that limit | A new link widens a limit that the measured rate has left | The saved seed; no other failed |

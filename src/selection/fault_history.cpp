@@ -55,6 +55,11 @@ void FaultHistory::restore_dispute(MonotonicTime now, const Dispute& dispute,
 
 void FaultHistory::shorten_probation() { probation_end_ = fault_time_ + kSettlingDuration; }
 
+void FaultHistory::record_confirmation() {
+  if (is_reverted()) return clear_suspicion();
+  shorten_probation();
+}
+
 void FaultHistory::clear_suspicion() {
   shorten_probation();
   if (!incident_) return;

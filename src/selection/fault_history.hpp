@@ -24,8 +24,9 @@ class FaultHistory {
   /// `link` is the last map before the fault. `held_clock` is null if the parent is a relay.
   void record_fault(MonotonicTime now, const LinkMap& link, const HeldClock* held_clock);
   void restore_dispute(MonotonicTime now, const Dispute& dispute, const OscillatorLimits& limits);
-  /// Called when another grandmaster confirms the offer. A refusal stands.
-  void shorten_probation();
+  /// Called when another grandmaster confirms the offer. A refusal stands until the fault is
+  /// undone.
+  void record_confirmation();
   /// Called when the local oscillator proves to be the one that jumped.
   void clear_suspicion();
   /// `offer` is the composition of `link` and the parent's time.
@@ -64,6 +65,8 @@ class FaultHistory {
     /// original clock may have drifted onto a wrong offer.
     void compare_offer(const TimeMap& offer, bool is_recent);
   };
+
+  void shorten_probation();
 
   MonotonicTime fault_time_ = MonotonicTime::min();
   MonotonicTime probation_end_ = MonotonicTime::min();

@@ -16,11 +16,16 @@ bool has_narrower_witness(MonotonicTime now, const Source& source, const SourceL
 }
 
 /// The local oscillator rules out a source whose link broke, or is suspected to have, while the
-/// active link did not. It cannot judge a slow divergence.
+/// active link did not. It cannot judge a slow divergence. A wide link that missed a jump of that
+/// oscillator is ruled out too, because it may have taken the jump for a route change.
 bool is_ruled_out_by_link(MonotonicTime now, const Source& source, const Source& active) {
+  const auto has_later_fault = [&](const Source& first, const Source& second) {
+    return first.get_fault_history().has_fault_since(
+        std::max(second.get_fault_history().get_fault_time(), now - kDistrustDuration));
+  };
   return (source.has_open_suspicion() && !active.is_fault_suspected()) ||
-         source.get_fault_history().has_fault_since(
-             std::max(active.get_fault_history().get_fault_time(), now - kDistrustDuration));
+         has_later_fault(source, active) ||
+         (!source.is_precise() && has_later_fault(active, source));
 }
 
 }  // namespace
