@@ -98,3 +98,11 @@ standbys are 1.25 and 2.
 
 A relay whose core is shared with a busy process still grants more than it serves: with 56% of a
 core and a flood, it completed 68% of the exchanges. That is the price of using CPU time.
+
+Two of the last 30 overload trials went wrong, both with `--clients 7000` on one machine.
+
+- A relay admitted 5,802 clients, against at most 5,003 in that machine's other trials, and then cancelled
+  895. Admission follows the cheapest seconds, and the 25% headroom evidently did not cover the next ones.
+- A relay logged a holdover during a promotion trial, and still completed every exchange. The benchmark
+  does not keep the log. 100 shorter trials each of this version and of 0.2.0 did not repeat it, so the
+  cause is unknown.
