@@ -16,14 +16,16 @@ and the manual, without reading the lab's checker, and runs the shipped daemon o
 | No loop; a lock traces to its healthy grandmaster within 2 s | The published parents of all nodes on one timeline |
 | First lock in 90 s, re-lock in 30 s | The same timeline, with working paths from the fault log and the readers' messages |
 | A restarted relay serves nothing before it locks | A PTP client in the reader that requests Sync five times a second; changes of parent |
-| The state file is only a hint | Restarts with kept, empty and corrupt files, and power cuts |
+| The state file is only a hint | Restarts with kept, empty, corrupt, stale and other nodes' files, and power cuts. These daemons declare no asymmetry, so saved floors can be judged only in the lab |
+| A refusal outlasts a restart | The trace of `faults/refusal-across-restarts.toml`. It fails if a power cycle removes the refusing relay's page |
+| Two releases work in one tree, and continue each other's pages | `launch --first-daemon` |
 | A reading's members describe one instant within the call; the epoch survives restarts; free-running is unbounded; the UTC offset reaches every node | Every read |
 | The log is one JSON object a line | Every daemon's log. Dispute alarms are counted too |
 | The daemon survives its peers' faults | Its exit status |
 
 Not observed: the frequency check itself (only its result), admission ranks, drain, reload,
-authentication, request limits, third-party peers, metrics, the gentle slew while locked and the
-steered PHC. Each has its own tests.
+authentication, request limits, third-party peers, metrics, leap seconds, the gentle slew while
+locked and the steered PHC. Each has its own tests.
 
 ## Design
 
@@ -194,7 +196,7 @@ A cut is now a run of requests that were sent and never answered. On the same re
 such cut in the stall and no violation. It finds all three partitions on the same host pairs as
 before, up to 0.2 s longer. A test shows that a 2.5 s loss is reported and a 2.5 s delay is not.
 
-## Final runs
+## Runs for 0.2.0
 
 `run` at 7193b96, once each, with the schedule of the first runs (320 s, seed 2).
 
@@ -207,3 +209,59 @@ before, up to 0.2 s longer. A test shows that a 2.5 s loss is reported and a 2.5
 | Slowest re-lock of a radio, of a relay | 4.6 s, 3.0 s | 4.8 s, 3.3 s |
 | Worst proven error | 5.5 ms | 8.5 ms |
 | Worst proven error over its bound | 0.55 | 0.57 |
+
+## The check of 0.3.0
+
+### Upgrade
+
+`run` on one machine at 107b3c3, with 16 relays and 60 radios for 165 s, and 39 kills each.
+
+| First daemon, then | Violations | Corrupt state files, files ignored |
+|---|---|---|
+| 0.2.0, then the new one | 0 | 13, 13 |
+| The new one, then 0.2.0, read by the old library | 0 | 11, 11 |
+
+A relay also restarted with each of 20 malformed, extreme or foreign state files. It served again
+within 3.3 s, and its bound and its radio's held.
+
+### What the new state file broke
+
+The traces of all 25 fault scenarios and 39 of 40 regressions passed (`simulate`, 107b3c3, seed 9031).
+The other, sweep-1-161, failed only this checker's stricter `relock` after a silent fault.
+
+The defects appeared when the same restart was simulated with a kept and with an empty disk, while
+the route or an oscillator changed.
+
+| Defect at 107b3c3 | Evidence | Outcome |
+|---|---|---|
+| A saved floor was trusted after the route had shortened | `bound` failed in 10 of 300 cases, and in 1 with an empty disk. The worst lock was 201 µs off | Fixed. At deddd56 the same 2 of 1,200 fail with either disk |
+| A relay kept its epoch after a 2 µs step while it was down | 2 of 300 step cases had one or two reads outside a child's bound | Changed in 0768171, with a regression scenario. The 300 cases were not repeated |
+| A grandmaster stepped while it was down | 4 of the 300 had a 0.3 s untraceable lock, in 0.2.0 too | None at deddd56 |
+| A daemon that restarted without a parent lost the UTC offset and a pending leap second | `run`: 37 s, marked not valid, instead of 38 s | Right at deddd56 |
+
+Open, and in 0.2.0 too:
+
+- The 2 of 1,200 are a shorter route under a one-way queue that imitates the previous floor. At
+  913d324 both violate `accuracy`, with errors of 6 and 20 µs.
+- 8 of the 300 step cases miss `relock` at deddd56: a relay's only parent steps by 2 to 4 µs near its
+  restart.
+- In 2 of them, the only grandmaster steps by 2 µs as its relay goes down for 15 s, and is followed.
+
+### Separate machines
+
+`run`, once each for 320 s, with the host faults of the first runs.
+
+| | 24 machines of 4 cores | 100 machines of 7 cores |
+|---|---|---|
+| Commit, seed | d148664, 301 | 2fb610a, 302 |
+| Radio processes, phase budget | 3,000, 20 ms | 30,000, 40 ms |
+| Kills, pauses of processes | 611, 382 | 3,155, 3,082 |
+| Reads, causality pairs (millions) | 20.6, 1.8 | 184.1, 29.0 |
+| Violations, disputes | 0, 0 | 0, 0 |
+| Slowest re-lock of a radio, of a relay | 4.6 s, 4.6 s | 5.4 s, 5.2 s |
+| Worst proven error | 4.2 ms | 8.7 ms |
+| Worst proven error over its bound | 0.47 | 0.62 |
+
+On both machines whose logs were read, the power cut at 85 s left the state files unreadable: 148
+and 307 of them. The daemon renames a new file without `fsync`, so a cut soon after a save also loses
+the previous version, and with it the evidence of a start-up queue.
