@@ -48,3 +48,9 @@ from 500 to 250 ns, and its least expected error likewise, so that the new test 
 original values, 7193b96 violates `relock` on all three seeds, and `bound` on none (`simulate`). The bound
 stays near the budget: its median is 4,935 ns on the one seed whose radio locks. The node has since been
 [fixed](chain-relock.md#steep-queues), and the test has its original values again.
+
+## Preemption and shedding tests
+
+A new active radio now preempts a standby only at its retry, 250 ms later. Two tests gained that retry and
+keep every assertion; one also asserts the first denial. The shedding test's delay follows the new age
+limit and keeps its counts. Accepted.

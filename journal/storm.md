@@ -138,3 +138,8 @@ next burst the bound grew with the young link's, at 480 ns/s, although the held 
 We did not find why the held interval stopped narrowing it, and on a later build that radio took another
 parent. A suspected fault is the likely cause, because it makes the node cover the whole offer. In a trace
 of 0.2.0, a link's fallback to an old checkpoint widened the bound to 143 µs for 11 s.
+
+## The live storm of 0.3.0
+
+At 2fb610a, one `run` re-locked in 12.2 s (0.2.0: 5.1 s), with a rate share of 0.972. Seeds 61 to 69 took
+2.8 to 8.1 s in `simulate`. The slowest live radio was not traced, and the run was not repeated.

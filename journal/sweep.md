@@ -67,21 +67,31 @@ except the last. The seven failures of seed 22 are fixed.
 | Nine from 1300 | 34,500 | 1 | ceacfc8 |
 | 2001 to 2010 | 100,000 | 8, in five seeds | 7193b96 |
 
-One lucky row suggested a rate of 1 in 30,000; the rate is near 1 in 12,000. What remains has no
-common cause. Open leads, all in `scenarios/known-failures/`:
+One lucky row suggested a rate of 1 in 30,000; the rate was near 1 in 12,000.
 
-| Schedule | Lead |
+### After the fixes for restarts and for slow links
+
+[wrong-sources.md](wrong-sources.md) and [slow-and-young-links.md](slow-and-young-links.md) have the
+fixes. The generator is unchanged: two further exclusions were [rejected](second-reviews.md).
+
+| Seeds | Schedules | Failed | Code |
+|---|---|---|---|
+| 4061 to 4063 | 33,000 | 3 | 982b1a5 |
+| 6001 to 6010 | 100,000 | 6, in five seeds | d148664 |
+| 7001 to 7010 | 100,000 | 6, in three seeds | 2fb610a |
+
+Nearly every earlier failure is fixed, yet 6 against 8 is no measurable gain. The failures are a long
+tail of single causes, and each change of the estimator draws new ones: 0.2.0 passes four of the last six.
+Only one class recurs. Leads, with the files in `scenarios/known-failures/`:
+
+| Files | Lead |
 |---|---|
-| 2001-5806 | A lagging standby probably cleared the suspicion of the radio's own oscillator. Keep the suspicion while any link has a recent fault. Not tried |
-| 1670-5499, 1673-4383, 1672-9719 | A poor or slow link takes a jump of 12 to 37 µs for a route change |
-| 2001-1698, 2003-9371, 1573-6378 | A floor falls by 3 to 5 µs |
-| 1402-11376 | A relay runs beyond its declared frequency offset for good, and still announces that limit |
-| 2007-915, 293-3045 | A node restarts while its grandmaster is faulty |
-| 1302-12639, 2007-9726 | A restart below an endless ramp, where no node can prove 5 µs |
-
-chain-9 with seed 956 has no violation, but a worst error of 1,021 ns and a 99th-percentile bound of
-10.7 µs. It counts no fault, route change or dispute; the cause was not traced. The next worst of
-1,000 seeds is 672 ns.
+| `restart-below-endless-ramp`, `lock-below-endless-ramp`, `disputes-beside-ramping-relay` | 5 of the last 12 failures. A ramping relay alternates between dispute and service. It needs to recognise its own ramp, and then announce a measured drift limit or stop serving. A client-side probation for a parent that keeps retracting changed nothing on 96 seeds |
+| `grandmaster-step-on-radio-link` | A radio's link needs over 10 s to show 300 to 500 ppb. Two similar schedules failed over to a grandmaster that the other one had refuted |
+| `wrong-first-lock-on-young-link` | The link was 4 s old and a standby. Not traced |
+| `lease-from-short-pause` | A pause under 200 ms keeps the edge. A shorter limit would cost locks on a busy host |
+| `longer-route-during-outage`, `first-lock-on-longer-route` | With `min_round_trip_ns`, the packets equal those of a one-way queue |
+| `relock-after-shortening-ramp`, `restart-during-route-ramp`, `repeated-lease-lapses` | 1 to 3 s late. Not traced |
 
 ## Large scenarios
 
