@@ -89,6 +89,8 @@ Only one class recurs. Leads, with the files in `scenarios/known-failures/`:
 | `restart-below-endless-ramp`, `lock-below-endless-ramp`, `disputes-beside-ramping-relay` | 5 of the last 12 failures. A ramping relay alternates between dispute and service. It needs to recognise its own ramp, and then announce a measured drift limit or stop serving. A client-side probation for a parent that keeps retracting changed nothing on 96 seeds |
 | `grandmaster-step-on-radio-link` | A radio's link needs over 10 s to show 300 to 500 ppb. Two similar schedules failed over to a grandmaster that the other one had refuted |
 | `wrong-first-lock-on-young-link` | The link was 4 s old and a standby. Not traced |
+| `grandmaster-step-during-relay-outage` | No link breaks, so no refusal is latched, and the held interval grows to accept the offer |
+| `parent-step-near-restart`, `shorter-route-hidden-by-queue` | From the restart grids of [independent-check.md](independent-check.md) |
 | `lease-from-short-pause` | A pause under 200 ms keeps the edge. A shorter limit would cost locks on a busy host |
 | `longer-route-during-outage`, `first-lock-on-longer-route` | With `min_round_trip_ns`, the packets equal those of a one-way queue |
 | `relock-after-shortening-ramp`, `restart-during-route-ramp`, `repeated-lease-lapses` | 1 to 3 s late. Not traced |

@@ -81,7 +81,7 @@ std::optional<SavedState> load_state_file(const std::string& path, double max_of
 }
 
 void save_state_file(const std::string& path, const SavedState& state) {
-  // No fsync: it can stall the event loop, and a file emptied by a power loss is harmless.
+  // No fsync: it can stall the event loop, and the file holds only hints.
   const std::string temporary_path = path + ".new";
   write_file(temporary_path, format_state_file(state));
   std::filesystem::rename(temporary_path, path);
