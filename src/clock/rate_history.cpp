@@ -6,17 +6,6 @@ namespace {
 /// A narrower rate interval costs under 1% of the slew limit, so it needs no history.
 constexpr double kMinRateWidthPpb = 2000;
 
-/// Returns an interval that contains the slow rate at `later.anchor`.
-Interval compute_rate_ppb(const TimeMap& earlier, const TimeMap& later) {
-  const Duration elapsed = later.anchor - earlier.anchor;
-  const double elapsed_s = to_seconds(elapsed);
-  const Interval gain_ns =
-      later.error_ns.shift(to_nanoseconds(later.estimate - earlier.estimate - elapsed));
-  const Interval mean_rate_ppb{(gain_ns.low - earlier.error_ns.high) / elapsed_s,
-                               (gain_ns.high - earlier.error_ns.low) / elapsed_s};
-  return mean_rate_ppb.widen(later.max_wander_ppb + later.max_drift_ppb_per_s * elapsed_s / 2);
-}
-
 /// Returns `target` narrowed by two earlier maps, or nothing if they contradict it.
 std::optional<TimeMap> narrow_map(TimeMap target, const TimeMap& previous,
                                   const TimeMap& checkpoint) {
@@ -24,7 +13,8 @@ std::optional<TimeMap> narrow_map(TimeMap target, const TimeMap& previous,
   const TimeMap predicted = align_map(target, previous);
   if (!target.error_ns.overlaps(predicted.error_ns)) return std::nullopt;
   target.error_ns = target.error_ns.intersect(predicted.error_ns);
-  for (const Interval rate_ppb : {predicted.slow_rate_ppb, compute_rate_ppb(checkpoint, target)}) {
+  for (const Interval rate_ppb :
+       {predicted.slow_rate_ppb, compute_secant_rate_ppb(checkpoint, target)}) {
     if (!target.slow_rate_ppb.overlaps(rate_ppb)) return std::nullopt;
     target.slow_rate_ppb = target.slow_rate_ppb.intersect(rate_ppb);
   }

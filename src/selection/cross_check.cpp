@@ -69,9 +69,9 @@ bool confirms_offer(const Source& witness, const Source& source) {
 
 /// Returns whether `other` contradicts `source` over a link that has broken more recently.
 bool has_newer_fault(MonotonicTime now, const Source& other, const Source& source) {
-  const MonotonicTime time =
-      std::max(source.get_fault_history().get_fault_time(), now - kCommonFaultWindow);
-  return other.is_precise() && other.get_fault_history().has_fault_since(time) &&
+  return other.is_precise() &&
+         other.get_fault_history().has_later_fault(source.get_fault_history(),
+                                                   now - kCommonFaultWindow) &&
          !are_consistent(source.get_time(), other.get_time());
 }
 

@@ -43,7 +43,10 @@ class FaultHistory {
     return is_contradicted() || (is_reverted() ? is_settling(now) : now < probation_end_);
   }
   [[nodiscard]] bool has_fault_since(MonotonicTime time) const { return fault_time_ > time; }
-  [[nodiscard]] MonotonicTime get_fault_time() const { return fault_time_; }
+  /// Returns whether the latest fault is after `time`, and later than any fault of `other`.
+  [[nodiscard]] bool has_later_fault(const FaultHistory& other, MonotonicTime time) const {
+    return has_fault_since(time) && has_fault_since(other.fault_time_);
+  }
 
  private:
   /// A series of faults with one cause.

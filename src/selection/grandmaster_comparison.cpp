@@ -20,8 +20,8 @@ bool has_narrower_witness(MonotonicTime now, const Source& source, const SourceL
 /// oscillator is ruled out too, because it may have taken the jump for a route change.
 bool is_ruled_out_by_link(MonotonicTime now, const Source& source, const Source& active) {
   const auto has_later_fault = [&](const Source& first, const Source& second) {
-    return first.get_fault_history().has_fault_since(
-        std::max(second.get_fault_history().get_fault_time(), now - kDistrustDuration));
+    return first.get_fault_history().has_later_fault(second.get_fault_history(),
+                                                     now - kDistrustDuration);
   };
   return (source.has_open_suspicion() && !active.is_fault_suspected()) ||
          has_later_fault(source, active) ||

@@ -44,16 +44,6 @@ bool has_returned_to(const TimeMap& checkpoint, const TimeMap& before, const Tim
              kReturnRatio * std::chrono::abs(before.estimate - expected);
 }
 
-/// Returns the slow rates at `after` that can explain its phase gain since the older map `before`.
-Interval compute_secant_rate_ppb(const TimeMap& before, const TimeMap& after) {
-  const Duration elapsed = after.anchor - before.anchor;
-  const double elapsed_s = to_seconds(elapsed);
-  const double gain_ns = to_nanoseconds(after.estimate - before.estimate - elapsed);
-  const Interval mean_ppb{(gain_ns + after.error_ns.low - before.error_ns.high) / elapsed_s,
-                          (gain_ns + after.error_ns.high - before.error_ns.low) / elapsed_s};
-  return mean_ppb.widen(after.max_wander_ppb + after.max_drift_ppb_per_s * elapsed_s / 2);
-}
-
 Duration compute_checkpoint_period(const OscillatorLimits& limits) {
   const double period_s =
       std::sqrt(2 * kCheckpointDriftNs / std::max(limits.max_drift_ppb_per_s, 1e-9));

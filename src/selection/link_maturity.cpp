@@ -45,7 +45,7 @@ void LinkMaturity::record_offer(MonotonicTime now, const TimeMap& offer,
 void LinkMaturity::cover_queue(const TimeMap& held, TimeMap& offer) {
   is_queue_confirmed_ = false;
   if (queue_error_ns_ == 0) return;
-  const double distance_ns = to_nanoseconds(held.compute_estimate(offer.anchor) - offer.estimate);
+  const double distance_ns = -compute_offset_ns(offer, held);
   const auto shifted = reconcile_offer(offer, held, std::copysign(queue_error_ns_, distance_ns));
   if (!shifted) return;
   is_queue_confirmed_ = true;
