@@ -154,8 +154,12 @@ class Testbed:
             time.sleep(0.1)
 
     def has_relay_lost_lock(self) -> bool:
-        lines = (self.directory / "relay.log").read_text().splitlines()
-        return any(json.loads(line).get("state") == "holdover" for line in lines)
+        """Return whether the relay has logged a holdover, and if so print its log."""
+        log = (self.directory / "relay.log").read_text()
+        if all(json.loads(line).get("state") != "holdover" for line in log.splitlines()):
+            return False
+        print(f"the relay lost its lock:\n{log}", file=sys.stderr)
+        return True
 
     @contextmanager
     def start_ptp4l(self) -> Iterator[Process]:
