@@ -175,6 +175,7 @@ Json build_report(const Scenario& scenario, const RunDescription& run, const Che
               {"seed", scenario.seed},
               {"duration_s", to_json_seconds(result.end_time)},
               {"warmup_s", to_json_seconds(scenario.warmup)},
+              {"phase_budget_ns", to_number(scenario.phase_budget_ns)},
               {"grandmaster_count", scenario.count_nodes(Role::kGrandmaster)},
               {"relay_count", scenario.count_nodes(Role::kRelay)},
               {"radio_count", scenario.count_nodes(Role::kRadio)},
@@ -204,7 +205,8 @@ Json build_chart_data(const Scenario& scenario, const CheckResult& result) {
     Json& trees = event_trees.emplace_back();
     for (const TreeSnapshot& tree : event.trees) trees.push_back(describe_tree(tree));
   }
-  return {{"buckets", list_buckets(result)},
+  return {{"usable_bound_ns", kUsableBoundNs},
+          {"buckets", list_buckets(result)},
           {"server_names", server_names},
           {"event_trees", std::move(event_trees)},
           {"final_tree", describe_tree(result.final_tree)}};

@@ -77,6 +77,12 @@ def test_page_shows_the_verdict_and_every_chart(browser, open_report):
     assert "worst error" in get_texts(browser, "#error-chart .readout")[0]
 
 
+@pytest.mark.parametrize("budget_ns, expected_text", [(5000, "5 µs"), (20_000_000, "20 ms")])
+def test_error_chart_marks_the_phase_budget(browser, open_report, budget_ns, expected_text):
+    open_report("demo.toml", phase_budget_ns=budget_ns)
+    assert f"phase budget {expected_text}" in get_texts(browser, "#error-chart text")
+
+
 def test_trees_show_the_selected_fault(browser, open_report):
     events: list[dict] = [
         {"at_s": 160, "action": "crash", "nodes": ["gm-a"], "duration_s": 40},

@@ -72,7 +72,8 @@ class Chart {
   drawLimit(value, label) {
     const y = this.toY(value);
     this.drawHorizontalLine(y, "limit");
-    this.svg.append(createSvgText(this.left + 4, y - 4, "start", label));
+    const text = `${label} ${this.yAxis.format(value)}`;
+    this.svg.append(createSvgText(this.left + 4, y - 4, "start", text));
   }
 
   drawSpan(start, end, className) {

@@ -4,15 +4,13 @@ const PROMISE_DESCRIPTIONS = {
   monotonic: "After the first lock, time never steps back",
   slew: "After the first lock, time slews at most 100 ppm",
   bound: "The time error never exceeds the published bound",
-  accuracy: "A locked node is within 5 µs",
+  accuracy: "A locked node is within the phase budget",
   loop: "Parent edges never form a cycle",
   traceability: "A locked node traces to the healthy grandmaster that it publishes",
   availability: "A node with a working path locks",
   relock: "A node that lost lock locks again within 30 s of having a working path",
   early_service: "A relay serves nothing between its start and its lock",
 };
-const ACCURACY_LIMIT_NS = 5000;
-const TDD_BUDGET_NS = 1500;
 const MAX_BAR_WIDTH = 100;
 const MIN_TREE_WIDTH = 480;
 
@@ -147,13 +145,13 @@ function renderErrorChart(report) {
   if (values.length === 0) return renderPlaceholder("error-chart", "No radio locked.");
   const yAxis = createLogAxis(
     "error",
-    [...values, TDD_BUDGET_NS, ACCURACY_LIMIT_NS],
+    [...values, report.charts.usable_bound_ns, report.phase_budget_ns],
     10,
     formatNanoseconds,
   );
   const chart = createTimeChart(report, "error-chart", 290, yAxis);
-  chart.drawLimit(ACCURACY_LIMIT_NS, "lock limit");
-  chart.drawLimit(TDD_BUDGET_NS, "TDD budget");
+  chart.drawLimit(report.phase_budget_ns, "phase budget");
+  chart.drawLimit(report.charts.usable_bound_ns, "TDD budget");
   for (const entry of series) chart.drawSeries(entry);
   chart.attachToPage();
 }
