@@ -43,12 +43,9 @@ void NodeLog::add_line(ScenarioTime time, NodeIndex node, std::string text) {
 }
 
 void NodeLog::add_event(ScenarioTime time, NodeIndex node, const NodeEvent& event) {
-  constexpr std::array kTypeNames{"state_changed", "source_changed", "dispute_started",
-                                  "dispute_ended"};
   add_line(time, node,
-           fmt::format("{} state={} reason={:?} parent={} grandmaster={}",
-                       kTypeNames.at(static_cast<std::size_t>(event.type)), to_string(event.state),
-                       std::string_view(to_string(event.reason)),
+           fmt::format("{} state={} reason={:?} parent={} grandmaster={}", to_string(event.type),
+                       to_string(event.state), std::string_view(to_string(event.reason)),
                        event.parent_name.empty() ? kAbsentValue : event.parent_name,
                        get_node_name(event.grandmaster)));
 }
@@ -75,8 +72,7 @@ void NodeLog::flush_lines() {
   }
   lines_.clear();
   if (!file_.flush()) {
-    throw std::system_error(errno, std::generic_category(),
-                            "cannot write " + options_.path.string());
+    throw fmt::system_error(errno, "cannot write {}", options_.path.string());
   }
 }
 

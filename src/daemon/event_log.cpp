@@ -17,20 +17,6 @@ spdlog::logger create_logger() {
   return logger;
 }
 
-const char* get_event_name(NodeEventType type) {
-  switch (type) {
-    case NodeEventType::kStateChanged:
-      return "state_changed";
-    case NodeEventType::kSourceChanged:
-      return "source_changed";
-    case NodeEventType::kDisputeStarted:
-      return "dispute_started";
-    case NodeEventType::kDisputeEnded:
-      return "dispute_ended";
-  }
-  return "unknown";
-}
-
 }  // namespace
 
 void log_event(LogLevel level, std::string_view event_name, const Json& fields) {
@@ -46,7 +32,7 @@ void log_node_event(const NodeEvent& event) {
   const bool is_warning =
       event.type == NodeEventType::kDisputeStarted ||
       (event.type == NodeEventType::kStateChanged && event.state != ClockState::kLocked);
-  log_event(is_warning ? LogLevel::kWarning : LogLevel::kInfo, get_event_name(event.type),
+  log_event(is_warning ? LogLevel::kWarning : LogLevel::kInfo, to_string(event.type),
             encode_event(event));
 }
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <algorithm>
+#include <array>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -58,6 +59,12 @@ enum class NodeEventType : std::uint8_t {
   kDisputeStarted,
   kDisputeEnded,
 };
+
+[[nodiscard]] constexpr const char* to_string(NodeEventType type) {
+  constexpr std::array kNames{"state_changed", "source_changed", "dispute_started",
+                              "dispute_ended"};
+  return kNames.at(static_cast<std::size_t>(type));
+}
 
 /// The members describe the node after the event.
 struct NodeEvent {
