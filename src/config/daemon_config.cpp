@@ -277,6 +277,7 @@ std::optional<AuthenticationConfig> read_authentication(const TomlTable& root,
   if (path.empty()) table.throw_error("sa_file", "is required");
   const auto spp = table.get_value("spp").to_integer<std::uint8_t>();
   const auto key_id = table.get_value("active_key_id").to_integer<std::uint32_t>();
+  reject_special_file(path);
   const auto associations = parse_sa_file(read_input_file(path, kMaxFileSize), path);
   const auto association = std::ranges::find(associations, spp, &SecurityAssociation::spp);
   if (association == associations.end()) {

@@ -151,6 +151,7 @@ Json Daemon::get_status() const {
 
 void Daemon::reload_config() {
   try {
+    reject_special_file(config_path_);
     DaemonConfig next = prepare_reload(config_, load_config(config_path_), config_path_);
     runtime_.reconfigure(next.node);
     config_ = std::move(next);

@@ -77,14 +77,12 @@ SavedState parse_state_file(std::string_view text, double max_offset_ppb) {
 
 std::optional<SavedState> load_state_file(const std::string& path, double max_offset_ppb) {
   if (std::error_code error; !std::filesystem::exists(path, error) && !error) return std::nullopt;
+  reject_special_file(path);
   return parse_state_file(read_input_file(path, kMaxStateFileSize), max_offset_ppb);
 }
 
 void save_state_file(const std::string& path, const SavedState& state) {
-  // No fsync: it can stall the event loop, and the file holds only hints.
-  const std::string temporary_path = path + ".new";
-  write_file(temporary_path, format_state_file(state));
-  std::filesystem::rename(temporary_path, path);
+  replace_file_durably(path, format_state_file(state));
 }
 
 }  // namespace synctree

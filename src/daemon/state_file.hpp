@@ -16,7 +16,7 @@ namespace synctree {
 /// Empty if the file does not exist. Throws `InputError` if it is unusable.
 [[nodiscard]] std::optional<SavedState> load_state_file(const std::string& path,
                                                         double max_offset_ppb);
-/// Replaces the file atomically. Throws std::system_error on failure.
+/// Replaces the file atomically and waits for the disk. Throws std::system_error on failure.
 void save_state_file(const std::string& path, const SavedState& state);
 
 }  // namespace synctree

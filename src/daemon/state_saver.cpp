@@ -6,6 +6,21 @@
 #include "daemon/state_file.hpp"
 
 namespace synctree {
+namespace {
+
+void log_save_failure(const std::string& path, const std::system_error& error) {
+  log_event(LogLevel::kWarning, "state_file_not_saved", {{"path", path}, {"error", error.what()}});
+}
+
+void save_or_log_failure(const std::string& path, const SavedState& state) {
+  try {
+    save_state_file(path, state);
+  } catch (const std::system_error& error) {
+    log_save_failure(path, error);
+  }
+}
+
+}  // namespace
 
 SavedState load_saved_state(const DaemonConfig& config) {
   if (config.state_file_path.empty()) return {};
@@ -26,15 +41,17 @@ StateSaver::StateSaver(EventLoop& loop, NodeRuntime& runtime, std::string path)
 }
 
 void StateSaver::save_if_locked() {
+  const bool is_saving = last_save_.valid() && last_save_.wait_for(0s) != std::future_status::ready;
   std::optional<SavedState> state;
-  runtime_.call_node([&](Node& node, Instant now) { state = node.export_state(now); });
+  if (!is_saving) {
+    runtime_.call_node([&](Node& node, Instant now) { state = node.export_state(now); });
+  }
   timer_.set_period(schedule_.record_attempt(state.has_value()));
   if (!state) return;
   try {
-    save_state_file(path_, *state);
+    last_save_ = std::async(std::launch::async, save_or_log_failure, path_, *std::move(state));
   } catch (const std::system_error& error) {
-    log_event(LogLevel::kWarning, "state_file_not_saved",
-              {{"path", path_}, {"error", error.what()}});
+    log_save_failure(path_, error);
   }
 }
 

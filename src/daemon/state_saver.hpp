@@ -1,6 +1,7 @@
 // Connects the state file to a running node. A failure is logged and has no other effect.
 #pragma once
 
+#include <future>
 #include <string>
 
 #include "config/daemon_config.hpp"
@@ -11,7 +12,8 @@ namespace synctree {
 /// Returns the default state without a usable state file.
 [[nodiscard]] SavedState load_saved_state(const DaemonConfig& config);
 
-/// Saves the state soon after the first lock, and then periodically while locked.
+/// Saves the state soon after the first lock, and then periodically while locked. Each save runs on
+/// a thread of its own, so that a slow disk does not delay the event loop.
 class StateSaver {
  public:
   StateSaver(EventLoop& loop, NodeRuntime& runtime, std::string path);
@@ -22,6 +24,7 @@ class StateSaver {
   NodeRuntime& runtime_;
   std::string path_;
   SaveSchedule schedule_;
+  std::future<void> last_save_;  ///< Its destructor waits for a save in progress.
   Timer timer_;
 };
 

@@ -1,14 +1,36 @@
 #include "output/file_writer.hpp"
 
+#include <fcntl.h>
 #include <fmt/format.h>
 
 #include <cerrno>
 #include <fstream>
 
+#include "linux/file_descriptor.hpp"
+
 namespace synctree {
+namespace {
+
+/// `path` is a file or a directory.
+void flush_to_disk(const std::filesystem::path& path) {
+  const std::string description = "cannot flush " + path.string();
+  const FileDescriptor file(
+      check_system_call(open(path.c_str(), O_RDONLY | O_CLOEXEC), description));
+  check_system_call(fsync(file.get()), description);
+}
+
+}  // namespace
 
 void write_file(const std::filesystem::path& path, std::string_view contents) {
   stream_to_file(path, [&](std::ostream& file) { file << contents; });
+}
+
+void replace_file_durably(const std::filesystem::path& path, std::string_view contents) {
+  const std::filesystem::path temporary_path = path.string() + ".new";
+  write_file(temporary_path, contents);
+  flush_to_disk(temporary_path);
+  rename(temporary_path, path);
+  flush_to_disk(absolute(path).parent_path());
 }
 
 void stream_to_file(const std::filesystem::path& path,

@@ -10,6 +10,9 @@ namespace synctree {
 
 void write_file(const std::filesystem::path& path, std::string_view contents);
 
+/// Blocks until the contents are on the disk. A power cut leaves the old or the new file, complete.
+void replace_file_durably(const std::filesystem::path& path, std::string_view contents);
+
 /// For contents that do not fit in memory.
 void stream_to_file(const std::filesystem::path& path,
                     const std::function<void(std::ostream&)>& write_contents);

@@ -5,6 +5,7 @@
 #include <array>
 #include <cerrno>
 #include <cstdio>
+#include <filesystem>
 #include <memory>
 #include <system_error>
 
@@ -32,6 +33,12 @@ std::string read_input_file(const std::string& path, std::size_t max_size) {
   }
   if (std::ferror(file.get()) != 0) throw_read_error(path);
   return contents;
+}
+
+void reject_special_file(const std::string& path) {
+  if (std::error_code error; std::filesystem::is_other(path, error)) {
+    throw InputError(path + ": cannot read the file: not a regular file");
+  }
 }
 
 }  // namespace synctree

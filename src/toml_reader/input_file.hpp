@@ -17,4 +17,7 @@ class InputError : public std::runtime_error {
 /// than `max_size` bytes.
 [[nodiscard]] std::string read_input_file(const std::string& path, std::size_t max_size);
 
+/// Throws `InputError` if `path` is a FIFO, socket or device, whose read may block without limit.
+void reject_special_file(const std::string& path);
+
 }  // namespace synctree

@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import shutil
 
 import pytest
@@ -82,3 +83,35 @@ def test_unwritable_state_file_only_warns(grandmaster):
     grandmaster.start()
     wait_until(lambda: grandmaster.read_events("state_file_not_saved"), "a warning is logged")
     grandmaster.wait_for_status(state="locked")
+
+
+def test_fifo_as_the_state_file_is_ignored(radio):
+    radio.config["paths"]["state_file"] = "state"
+    os.mkfifo(radio.directory / "state")
+    [event] = radio.start().read_events("state_file_ignored")
+    assert "not a regular file" in event["error"]
+
+
+def start_with_state_file_trace(daemon, *strace_options):
+    """Returns the path of strace's record of the daemon's fsync and rename calls."""
+    daemon.config["paths"]["state_file"] = "state"
+    trace_path = daemon.directory / "trace"
+    strace = ["strace", "--daemonize", "--follow-forks", "--decode-fds", "--trace=fsync,/^rename"]
+    daemon.start([*strace, f"--output={trace_path}", *strace_options, SYNCTREED])
+    return trace_path
+
+
+def test_state_file_and_its_directory_are_flushed_in_order(grandmaster):
+    trace_path = start_with_state_file_trace(grandmaster)
+    wait_until(lambda: f"<{grandmaster.directory}>)" in trace_path.read_text(), "the save ends")
+    calls = re.findall(r'(fsync|rename).*/([^/]+)[>"]\)', trace_path.read_text())
+    assert calls[-3:] == [("fsync", "state.new"), ("rename", "state"), ("fsync", grandmaster.name)]
+
+
+def test_daemon_answers_while_the_disk_stalls(grandmaster):
+    trace_path = start_with_state_file_trace(grandmaster, "--inject=fsync:delay_enter=8s:when=1")
+    wait_until(lambda: "fsync" in trace_path.read_text(), "the save starts")
+    assert grandmaster.get_status()["state"] == "locked"
+    assert not (grandmaster.directory / "state").exists()
+    assert grandmaster.stop() == 0
+    assert json.loads((grandmaster.directory / "state").read_text())["version"] == 1

@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import os
 import signal
 import socket
 import subprocess
@@ -90,6 +91,17 @@ def test_failed_reload_changes_nothing(radio, change, expected_error):
     radio.send_signal(signal.SIGHUP)
     wait_until(lambda: len(radio.read_events("reload_failed")) == 2, "both failures are logged")
     assert radio.get_status()["phase_budget_ns"] == budget_ns
+
+
+@pytest.mark.parametrize("file_name", ["synctreed.toml", "keys"])
+def test_reload_rejects_a_fifo(radio, file_name):
+    radio.start().config["authentication"] = {"sa_file": "keys", "spp": 0, "active_key_id": 1}
+    radio.write_config()
+    path = radio.directory / file_name
+    path.unlink(missing_ok=True)
+    os.mkfifo(path)
+    result = radio.run_ctl("reload", expected_status=2)
+    assert result.stderr == f"{path}: cannot read the file: not a regular file\n"
 
 
 def test_config_option_finds_the_daemon_without_its_key_file(radio):
