@@ -11,6 +11,8 @@ namespace {
 constexpr Duration kSharedDisputeDuration = 20s;
 /// Bridges the moments in which a lagging link narrows.
 constexpr Duration kUnconfirmedDisputeDuration = 2s;
+/// The order of two closer bounds changes from sample to sample, and the parent would with it.
+constexpr double kDecisiveBoundRatio = 2;
 
 /// Disputes `source` if the narrower `other` shows that their common grandmaster has moved.
 void share_dispute(MonotonicTime now, const Source& other, Source& source) {
@@ -53,10 +55,15 @@ bool refutes_estimate(const Source& witness, const Source& source, const HeldClo
     // Before the first lock, only a relay has a held clock.
     return !witness.get_reply().is_grandmaster() && !are_consistent(time, source.get_time());
   }
+  if (witness.get_bound_ns() >= source.get_bound_ns() ||
+      contains_estimate(time, source.get_time())) {
+    return false;
+  }
   // `source` may have moved the later maps.
-  return witness.get_bound_ns() < source.get_bound_ns() &&
-         !contains_estimate(time, source.get_time()) &&
-         contains_estimate(time, held_clock.get_fallback_checkpoint().extrapolate(time.anchor));
+  const TimeMap checkpoint = held_clock.get_fallback_checkpoint().extrapolate(time.anchor);
+  const bool is_far_narrower = kDecisiveBoundRatio * witness.get_bound_ns() < source.get_bound_ns();
+  return contains_estimate(time, checkpoint) &&
+         (is_far_narrower || !contains_estimate(source.get_time(), checkpoint));
 }
 
 /// Returns whether another grandmaster's usable `witness` contains both estimates of `source`.
