@@ -7,6 +7,8 @@ namespace {
 
 /// A paused node is a break in the chain, so a longer gap between renewals starts a new edge.
 constexpr Duration kMaxRenewalGap = 200ms;
+/// The promised 2 s from a whole chain to the end of the lock, less the error of the timer clocks.
+constexpr Duration kMaxChainAge = 1995ms;
 
 }  // namespace
 
@@ -21,9 +23,21 @@ void ChainLease::renew(MonotonicTime publication_time, const ParentReply& reply,
     grandmaster_ = grandmaster;
     grandmaster_start_ = publication_time;
   }
-  if (origin >= std::max(edge_start_, grandmaster_start_)) {
-    expiry_ = std::max(expiry_, reply.chain_expiry);
+  if (origin >= std::max(edge_start_, grandmaster_start_) && reply.chain_expiry > expiry_) {
+    expiry_ = reply.chain_expiry;
+    record_origin(origin);
   }
+}
+
+MonotonicTime ChainLease::get_lock_expiry(MonotonicTime now) const {
+  return std::max(std::min(expiry_, earlier_origin_ + kMaxChainAge), now);
+}
+
+void ChainLease::record_origin(MonotonicTime origin) {
+  const auto first_recent = std::ranges::upper_bound(recent_origins_, origin - kMaxRenewalGap);
+  if (first_recent != recent_origins_.begin()) earlier_origin_ = *std::prev(first_recent);
+  recent_origins_.erase(recent_origins_.begin(), first_recent);
+  recent_origins_.push_back(origin);
 }
 
 void ChainLease::check_publication(ClockIdentity parent, ClockIdentity grandmaster) {

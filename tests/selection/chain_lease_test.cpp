@@ -32,6 +32,36 @@ TEST(ChainLeaseTest, IgnoresALeaseIssuedDuringAPause) {
   EXPECT_EQ(renew_lease(lease, 1, 2500ms, 1800ms), 1100ms + kLeaseDuration);
 }
 
+TEST(ChainLeaseTest, LocksOnlyOnLeasesThatOneUnnoticedPauseCannotContain) {
+  ChainLease lease;
+  renew_lease(lease, 1, 1000ms, 900ms);
+  renew_lease(lease, 1, 1200ms, 1100ms);
+  EXPECT_EQ(renew_lease(lease, 1, 1390ms, 1290ms), 1290ms + kLeaseDuration);
+  EXPECT_EQ(lease.get_lock_expiry(MonotonicTime{1390ms}), MonotonicTime{1390ms});
+  renew_lease(lease, 1, 1410ms, 1310ms);
+  EXPECT_EQ(lease.get_lock_expiry(MonotonicTime{1410ms}), MonotonicTime{1310ms + kLeaseDuration});
+}
+
+TEST(ChainLeaseTest, IsolatedLeaseExtendsTheLockToUnderTwoSecondsAfterThePreviousOne) {
+  ChainLease lease;
+  for (Duration now = 1s; now <= 3s; now += 100ms) {
+    renew_lease(lease, 1, now, std::min<Duration>(now, 2s));
+  }
+  renew_lease(lease, 1, 3100ms, 3000ms);
+  const MonotonicTime expiry = lease.get_lock_expiry(MonotonicTime{3100ms});
+  EXPECT_GT(expiry, MonotonicTime{2s + kLeaseDuration});
+  EXPECT_LT(expiry, MonotonicTime{4s});
+}
+
+TEST(ChainLeaseTest, KeepsTheLockWhenEveryRenewalIsLate) {
+  ChainLease lease;
+  for (Duration now = 1s; now <= 10s; now += 190ms) {
+    renew_lease(lease, 1, now, now - 190ms);
+    if (now < 2s) continue;
+    EXPECT_GT(lease.get_lock_expiry(MonotonicTime{now}), MonotonicTime{now + 1s});
+  }
+}
+
 TEST(ChainLeaseTest, CountsOnlyLeasesIssuedWhileThePageNamedTheirGrandmaster) {
   ChainLease lease;
   renew_lease(lease, 1, 1000ms, 900ms);
