@@ -9,6 +9,8 @@
 namespace synctree::bench {
 namespace {
 
+constexpr double kTrialDurationS = 260;
+constexpr double kStartUpDurationS = 55;
 constexpr double kMaxEventDurationS = 65;
 constexpr double kLongRampS = 10;
 
@@ -103,14 +105,16 @@ std::string generate_route_scenario(std::uint64_t seed, const RouteOptions& opti
                : random.draw_element({"access", "access", "access", "metro", "lossy", "direct"});
   const char* burst_down = random.draw_element({"exponential", "pareto", ""});
   const char* burst_up = random.draw_element({"exponential", "pareto", "", "", ""});
-  const auto format_burst = [](std::string_view key, std::string_view burst) {
+  const auto format_burst = [&](std::string_view key, std::string_view burst) {
+    if (burst.empty() && options.is_start_up_only) burst = "exponential";
     return burst.empty() ? "" : fmt::format(R"(, {} = "{}")", key, burst);
   };
   const double active_rate_hz = is_relay ? 32 : 16;
   const double rate_hz = options.is_standby ? random.draw_element({1.0, 1.5, 3.0}) : active_rate_hz;
   const std::string bursts =
       format_burst("burst_down", burst_down) + format_burst("burst_up", burst_up);
-  const std::string header = fmt::format(R"(duration_s = 260
+  const std::string header =
+      fmt::format(R"(duration_s = {}
 warmup_s = {}
 radio_rate_hz = {}
 node = [
@@ -118,7 +122,10 @@ node = [
 {{ name = "client", role = "radio", oscillator = "{}", link = "{}", parents = ["server"] }},
 ]
 )",
-                                         options.first_event_s, rate_hz, bursts, oscillator, link);
+                  options.is_start_up_only ? kStartUpDurationS : kTrialDurationS,
+                  options.is_start_up_only ? kStartUpDurationS - 1 : options.first_event_s, rate_hz,
+                  bursts, oscillator, link);
+  if (options.is_start_up_only) return header + classes;
   while (true) {
     const std::string events =
         options.has_oscillator_fault

@@ -10,6 +10,7 @@ struct RouteOptions {
   double first_event_s = 120;
   bool has_oscillator_fault = false;  ///< Replaces the route changes.
   bool is_standby = false;
+  bool is_start_up_only = false;  ///< A short trial with bursts in both directions and no event.
 };
 
 /// Returns the text of a scenario with one link that keeps its declared limits.

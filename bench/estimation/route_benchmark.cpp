@@ -36,6 +36,8 @@ int run_benchmark(int argument_count, char** arguments) {
   app.add_flag("--faults", route_options.has_oscillator_fault,
                "Draw an oscillator fault instead of route changes");
   app.add_flag("--standby", route_options.is_standby, "Use the rates of a radio's standby links");
+  app.add_flag("--start-up", route_options.is_start_up_only,
+               "Run only the first 15 to 55 s of each link, with bursts in both directions");
   app.add_option("--first-event-s", route_options.first_event_s,
                  "Time of the first event; links start within the first 40 s")
       ->check(CLI::Range(40, 120));

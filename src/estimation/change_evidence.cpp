@@ -105,6 +105,14 @@ int find_displacement_sign(const ChangeEvidence& evidence, Direction direction) 
 
 }  // namespace
 
+bool is_round_trip_measured(const Window& window, const EnvelopeFit& fit) {
+  const Interval downstream_s = find_contact_period(window, fit, kDownstream);
+  const Interval upstream_s = find_contact_period(window, fit, kUpstream);
+  const double gap_s =
+      std::max(downstream_s.low - upstream_s.high, upstream_s.low - downstream_s.high);
+  return gap_s <= std::max(downstream_s.get_width(), upstream_s.get_width());
+}
+
 std::optional<EnvelopeFit> find_sharpest_fit(const ChangeEvidence& evidence, FitRate rate) {
   const Trend held_trend = evidence.held_filter.compute_trend(evidence.now_s);
   std::optional<EnvelopeFit> best;

@@ -28,6 +28,10 @@ struct Ramp {
 
 enum class FitRate : std::uint8_t { kFree, kHeld };
 
+/// Returns false if bursts hid the two floors in turn. The round trip of `fit` then includes the
+/// error of its rate, multiplied by the time between them, and no margin covers that.
+[[nodiscard]] bool is_round_trip_measured(const Window& window, const EnvelopeFit& fit);
+
 /// Returns the sharpest fit whose two envelopes existed at the same time, and so on one route.
 [[nodiscard]] std::optional<EnvelopeFit> find_sharpest_fit(const ChangeEvidence& evidence,
                                                            FitRate rate);

@@ -211,7 +211,8 @@ void PhaseTracker::refit_window() {
 void PhaseTracker::learn_floor(const EnvelopeFit& fit) {
   const bool is_complete = is_window_complete();
   if (is_complete) window_start_s_ = std::nextafter(now_s_, now_s_ + 1);
-  if (!path_.can_learn_from(fit)) return;
+  if (!path_.can_learn_from(fit) || !is_round_trip_measured(get_window(history_, fit.start_s), fit))
+    return;
   path_.learn_tail_shape(envelopes_.get_tails());
   const double previous_margin_ns = path_.get_margin_ns();
   if (is_complete) {

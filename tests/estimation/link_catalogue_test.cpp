@@ -75,6 +75,14 @@ TEST(RandomRoutes, ContainTruthAndCountNoFault) {
   }
 }
 
+// In each trial, the two directions are first idle at different times.
+TEST(RandomRoutes, FloorsSeenInTurnDoNotGiveARoundTrip) {
+  for (const std::uint64_t seed : {33'066, 34'688, 49'128}) {
+    const std::string text = generate_route_scenario(seed, {.is_start_up_only = true});
+    EXPECT_LE(run_trial(lab::parse_scenario(text), seed).max_excess_ns, 0) << "seed " << seed;
+  }
+}
+
 using OscillatorFault = testing::TestWithParam<std::string>;
 
 TEST_P(OscillatorFault, IsCountedWithItsUndoThroughBursts) {
