@@ -1,24 +1,17 @@
 """Simulates each fault family, each regression scenario and a short sweep."""
 
-import csv
 import json
 
 import pytest
 
-from harness import SOURCE_DIRECTORY, SYNCTREE_LAB, run_command
+from harness import SYNCTREE_LAB, run_command
+from lab_commands import SCENARIO_DIRECTORY, read_trace, simulate_scenario
 
-SCENARIO_DIRECTORY = SOURCE_DIRECTORY / "scenarios"
 FAULT_SCENARIOS = sorted(
     str(path.relative_to(SCENARIO_DIRECTORY))
     for directory in ("faults", "regressions")
     for path in (SCENARIO_DIRECTORY / directory).glob("*.toml")
 )
-
-
-def simulate_scenario(name, output_directory, *options, expected_status=0):
-    command = [SYNCTREE_LAB, "simulate", SCENARIO_DIRECTORY / name, "--output", output_directory]
-    run_command(*command, "--threads", 1, *options, expected_status=expected_status, timeout_s=1200)
-    return json.loads((output_directory / "report.json").read_text())
 
 
 @pytest.mark.parametrize("name", FAULT_SCENARIOS)
@@ -75,19 +68,17 @@ def test_default_oscillator_limits_leave_a_slew_below_millisecond_links(tmp_path
 
 def test_metrics_agree_with_the_trace(tmp_path):
     report = simulate_scenario("faults/island.toml", tmp_path, "--trace", "radio-*")
-    with open(tmp_path / "trace.csv", newline="") as file:
-        rows = list(csv.DictReader(file))
-    times_ns = [int(row["true_time_ns"]) for row in rows]
-    assert times_ns == sorted(times_ns)
-    warmup_end_ns = (times_ns[0] // 10**9 + report["warmup_s"]) * 10**9
-    rows = [row for row in rows if int(row["true_time_ns"]) >= warmup_end_ns]
+    rows = read_trace(tmp_path)
+    times_s = [row.time_s for row in rows]
+    assert times_s == sorted(times_s)
+    rows = [row for row in rows if row.time_s >= report["warmup_s"]]
     radio_seconds = report["radio_count"] * (report["duration_s"] - report["warmup_s"])
     assert len(rows) >= 16 * radio_seconds
-    errors_ns = [abs(int(row["time_ns"]) - int(row["true_time_ns"])) for row in rows]
+    errors_ns = [abs(row.error_ns) for row in rows]
     assert report["max_abs_error_ns"] == max(errors_ns)
-    locked_ratio = sum(row["state"] == "locked" for row in rows) / len(rows)
+    locked_ratio = sum(row.state == "locked" for row in rows) / len(rows)
     assert report["locked_ratio"] == pytest.approx(locked_ratio, abs=0.001)
-    bounds_ns = sorted(int(row["bound_ns"]) for row in rows)
+    bounds_ns = sorted(row.bound_ns for row in rows if row.bound_ns is not None)
     assert report["bound_p50_ns"] == pytest.approx(bounds_ns[len(rows) // 2], rel=0.005)
 
 

@@ -1,7 +1,5 @@
 """`synctree-lab run`: real processes and faults, the verdicts, and cleanup."""
 
-import csv
-import json
 import os
 import re
 import signal
@@ -13,8 +11,7 @@ from pathlib import Path
 import pytest
 
 from harness import SYNCTREE_LAB, SYNCTREECTL, format_toml, run_command, wait_until
-
-SCENARIO_EPOCH_S = 1_800_000_000
+from lab_commands import SCENARIO_EPOCH_S, read_report, read_trace, run_lab
 
 
 def make_node(name, role, parents, **keys):
@@ -98,14 +95,14 @@ class LiveRun:
         return errors
 
     def read_report(self):
-        return json.loads((self.output_directory / "report.json").read_text())
+        return read_report(self.output_directory)
 
 
 def list_changes(trace, node, column):
     """Returns the successive distinct, non-empty values from the node's first lock on."""
-    rows = [row for row in trace if row["node"] == node]
-    first_lock = [row["state"] for row in rows].index("locked")
-    values = [row[column] for row in rows[first_lock:] if row[column]]
+    rows = [row for row in trace if row.node == node]
+    first_lock = [row.state for row in rows].index("locked")
+    values = [value for row in rows[first_lock:] if (value := getattr(row, column))]
     return [value for value, previous in zip(values, [None, *values]) if value != previous]
 
 
@@ -126,8 +123,7 @@ def test_faults_take_effect_and_every_promise_holds(network, tmp_path):
     assert (report["mode"], report["process_count"]) == ("run", 4 + 3 + 1)
     assert report["lab"]["sample_rate_hz"] >= 16
     assert report["max_abs_error_ns"] <= 1100
-    with (tmp_path / "trace.csv").open() as file:
-        trace = list(csv.DictReader(file))
+    trace = read_trace(tmp_path)
     for node in ("radio-0", "radio-2", "radio-3"):
         assert list_changes(trace, node, "state")[:3] == ["locked", "holdover", "locked"], node
     assert list_changes(trace, "radio-1", "state")[:3] == ["locked", "free-running", "locked"]
@@ -219,5 +215,5 @@ def test_observer_compares_a_page_with_true_time(network, tmp_path):
 
 def test_too_many_nodes_is_bad_input(tmp_path):
     scenario = write_scenario(tmp_path, radio_scale=8000)
-    result = run_command(SYNCTREE_LAB, "run", scenario, "--output", tmp_path, expected_status=2)
+    result = run_lab("run", scenario, tmp_path, expected_status=2)
     assert "at most 60000 nodes" in result.stderr

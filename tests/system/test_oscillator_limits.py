@@ -1,11 +1,9 @@
 """Drives the radios' oscillators to and past their declared drift limit, in `simulate`."""
 
-import csv
-import json
-
 import pytest
 
-from harness import SOURCE_DIRECTORY, SYNCTREE_LAB, format_toml, run_command
+from harness import format_toml
+from lab_commands import SCENARIO_DIRECTORY, read_trace, simulate_scenario
 
 RADIO_COUNT = 16
 MAX_DRIFT_PPB_PER_S = 0.5
@@ -26,7 +24,7 @@ def simulate_ramp(
     radios = {"name": "radio", "role": "radio", "oscillator": "heated", "count": RADIO_COUNT}
     parents = [f"gm-{index}" for index in range(grandmaster_count)]
     scenario = {
-        "extends": SOURCE_DIRECTORY / "scenarios/metro.toml",
+        "extends": SCENARIO_DIRECTORY / "metro.toml",
         "duration_s": RAMP_START_S + RAMP_DURATION_S + RECOVERY_DURATION_S,
         "warmup_s": 90,
         "node": [
@@ -45,21 +43,20 @@ def simulate_ramp(
     }
     scenario_path = directory / "scenario.toml"
     scenario_path.write_text(format_toml(scenario))
-    options = ["--output", directory, "--threads", 1, "--trace", "radio-*"]
-    run_command(SYNCTREE_LAB, "simulate", scenario_path, *options, expected_status=expected_status)
-    return json.loads((directory / "report.json").read_text())
+    return simulate_scenario(
+        scenario_path, directory, "--trace", "radio-*", expected_status=expected_status
+    )
 
 
 def read_final_rows(directory):
     """Returns the trace from 30 s after the end of the ramp."""
-    with (directory / "trace.csv").open() as file:
-        rows = list(csv.DictReader(file))
-    start_ns = int(rows[-1]["true_time_ns"]) - (RECOVERY_DURATION_S - 30) * 10**9
-    return [row for row in rows if int(row["true_time_ns"]) >= start_ns]
+    rows = read_trace(directory)
+    start_s = rows[-1].time_s - (RECOVERY_DURATION_S - 30)
+    return [row for row in rows if row.time_s >= start_s]
 
 
 def is_within_bound(row):
-    return abs(int(row["time_ns"]) - int(row["true_time_ns"])) <= int(row["bound_ns"])
+    return abs(row.error_ns) <= row.bound_ns
 
 
 @pytest.mark.parametrize("partitioned", [False, True], ids=["locked", "holdover"])
@@ -82,12 +79,12 @@ def test_two_grandmasters_restore_the_lock_after_excess_drift(tmp_path):
     report = simulate_ramp(tmp_path, 10, expected_status=None)
     assert report["violations"]["monotonic"] == report["violations"]["slew"] == 0
     rows = read_final_rows(tmp_path)
-    assert {row["state"] for row in rows} == {"locked"}
+    assert {row.state for row in rows} == {"locked"}
     assert all(map(is_within_bound, rows))
 
 
 def test_only_grandmaster_is_disputed_with_a_true_bound_after_excess_drift(tmp_path):
     simulate_ramp(tmp_path, 10, grandmaster_count=1, expected_status=1)
     rows = read_final_rows(tmp_path)
-    assert "holdover" in {row["state"] for row in rows}
+    assert "holdover" in {row.state for row in rows}
     assert all(map(is_within_bound, rows))

@@ -1,6 +1,5 @@
 """Opens report.html in headless Chromium."""
 
-import json
 import os
 import shutil
 
@@ -10,7 +9,8 @@ from selenium.webdriver.chrome.service import Service
 from selenium.webdriver.common.by import By
 from selenium.webdriver.support.select import Select
 
-from harness import SOURCE_DIRECTORY, SYNCTREE_LAB, format_toml, run_command
+from harness import format_toml
+from lab_commands import SCENARIO_DIRECTORY, simulate_scenario
 
 CHROMIUM_ARGUMENTS = [
     "--headless",
@@ -43,11 +43,10 @@ def browser():
 def open_report(browser, tmp_path):
     def simulate_and_open(base, name="scenario", **keys):
         path = tmp_path / f"{name}.toml"
-        path.write_text(format_toml({"extends": SOURCE_DIRECTORY / "scenarios" / base, **keys}))
-        command = [SYNCTREE_LAB, "simulate", path, "--output", tmp_path, "--threads", 1]
-        run_command(*command, expected_status=None, timeout_s=900)
+        path.write_text(format_toml({"extends": SCENARIO_DIRECTORY / base, **keys}))
+        report = simulate_scenario(path, tmp_path, expected_status=None)
         browser.get((tmp_path / "report.html").as_uri())
-        return json.loads((tmp_path / "report.json").read_text())
+        return report
 
     yield simulate_and_open
     # Script errors and blocked external resources appear in this log.

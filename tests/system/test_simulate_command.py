@@ -1,28 +1,22 @@
 """Runs `synctree-lab simulate` as a user would."""
 
-import csv
-import json
-
 import pytest
-from harness import SOURCE_DIRECTORY, SYNCTREE_LAB, format_toml, run_command
 
-CHAIN_PATH = SOURCE_DIRECTORY / "scenarios/chain-9.toml"
+from harness import format_toml
+from lab_commands import SCENARIO_DIRECTORY, read_report, read_trace, run_lab
+
+CHAIN_PATH = "chain-9.toml"
 OUTPUT_NAMES = ["report.json", "report.html", "trace.csv", "nodes.log"]
 
 
-def run_simulate(scenario_path, output_directory, *options, expected_status=0):
-    command = [SYNCTREE_LAB, "simulate", *options, scenario_path, "--output", output_directory]
-    return run_command(*command, expected_status=expected_status, timeout_s=600)
-
-
 def read_outputs(scenario_path, output_directory, *options):
-    run_simulate(scenario_path, output_directory, "--trace", "*-1", "--log", "*-1", *options)
+    run_lab("simulate", scenario_path, output_directory, "--trace", "*-1", "--log", "*-1", *options)
     return [(output_directory / name).read_bytes() for name in OUTPUT_NAMES]
 
 
 def test_thread_count_changes_no_output_byte(tmp_path):
     scenario = {
-        "extends": SOURCE_DIRECTORY / "scenarios/carrier.toml",
+        "extends": SCENARIO_DIRECTORY / "carrier.toml",
         "duration_s": 30,
         "warmup_s": 10,
         "radio_scale": 0.02,
@@ -47,11 +41,11 @@ def test_seed_changes_every_output(tmp_path):
 
 def test_options_reach_the_report_trace_and_log(tmp_path):
     options = "--duration-s 30 --set timestamping=kernel --trace gm --trace radio --log relay-1"
-    run_simulate(CHAIN_PATH, tmp_path, *options.split())
-    report = json.loads((tmp_path / "report.json").read_text())
+    run_lab("simulate", CHAIN_PATH, tmp_path, *options.split())
+    report = read_report(tmp_path)
     assert (report["mode"], report["timestamping"]) == ("simulate", "kernel")
-    rows = list(csv.DictReader((tmp_path / "trace.csv").read_text().splitlines()))
-    assert {row["node"] for row in rows} == {"gm", "radio"}
+    rows = read_trace(tmp_path)
+    assert {row.node for row in rows} == {"gm", "radio"}
     assert len(rows) == 2 * 16 * 30
     assert (tmp_path / "nodes.log").read_text().count(" relay-1 status ") == 30
 
@@ -68,24 +62,29 @@ def test_options_reach_the_report_trace_and_log(tmp_path):
     ],
 )
 def test_bad_option_exits_with_status_2_and_writes_nothing(tmp_path, options, expected_message):
-    result = run_simulate(CHAIN_PATH, tmp_path / "output", *options.split(), expected_status=2)
+    result = run_lab(
+        "simulate", CHAIN_PATH, tmp_path / "output", *options.split(), expected_status=2
+    )
     assert expected_message in result.stderr
     assert not (tmp_path / "output").exists()
 
 
 def test_cycle_of_extends_names_file_line_and_key(tmp_path):
     (tmp_path / "cycle.toml").write_text('\nextends = "cycle.toml"\n')
-    result = run_simulate(tmp_path / "cycle.toml", tmp_path, expected_status=2)
+    result = run_lab("simulate", tmp_path / "cycle.toml", tmp_path, expected_status=2)
     assert "cycle.toml:2: extends forms a cycle" in result.stderr
 
 
 def test_output_path_that_is_a_file_is_refused_and_kept(tmp_path):
     (tmp_path / "file").write_text("content")
-    result = run_simulate(CHAIN_PATH, tmp_path / "file", expected_status=2)
+    result = run_lab("simulate", CHAIN_PATH, tmp_path / "file", expected_status=2)
     assert "is not a writable directory" in result.stderr
     assert (tmp_path / "file").read_text() == "content"
 
 
 def test_run_within_the_warmup_says_why_it_has_no_metrics(tmp_path):
-    assert "within warmup_s = 1200" in run_simulate(CHAIN_PATH, tmp_path, "--duration-s", 5).stdout
-    assert json.loads((tmp_path / "report.json").read_text())["max_abs_error_ns"] is None
+    assert (
+        "within warmup_s = 1200"
+        in run_lab("simulate", CHAIN_PATH, tmp_path, "--duration-s", 5).stdout
+    )
+    assert read_report(tmp_path)["max_abs_error_ns"] is None
