@@ -1,15 +1,13 @@
 """Trees that mix synctreed with unmodified ptp4l, in the live lab and against true time."""
 
-import csv
 import json
-from collections import defaultdict, namedtuple
+from collections import defaultdict
 from subprocess import PIPE
 
 import pytest
 
 from harness import SOURCE_DIRECTORY, SYNCTREE_LAB, SYNCTREECTL, format_toml, run_command
-
-Read = namedtuple("Read", "time_s error_ns state parent grandmaster")
+from lab_commands import read_trace
 
 MAX_ERROR_NS = 1000
 JITTER = {"model": "exponential", "mean_ns": 20}
@@ -48,28 +46,21 @@ def prepare_lab_command(directory, nodes, peer, **keys):
     return [SYNCTREE_LAB, "run", scenario_path, *options]
 
 
-def run_lab(directory, nodes, peer, expected_status=0, **keys):
+def run_with_peer(directory, nodes, peer, expected_status=0, **keys):
     command = prepare_lab_command(directory, nodes, peer, **keys)
     return run_command(*command, expected_status=expected_status)
 
 
 def run_mixed_tree(directory, nodes, **keys):
     """Runs ptp4l on the nodes named ptp4l-*, checks every promise, and returns reads by node."""
-    run_lab(directory, nodes, PTP4L_PEER, **keys)
-    return read_trace(directory)
+    run_with_peer(directory, nodes, PTP4L_PEER, **keys)
+    return read_trace_by_node(directory)
 
 
-def read_trace(directory):
-    with (directory / "trace.csv").open(newline="") as trace:
-        rows = list(csv.DictReader(trace))
+def read_trace_by_node(directory):
     reads = defaultdict(list)
-    for row in rows:
-        true_time_ns = int(row["true_time_ns"])
-        time_s = (true_time_ns - int(rows[0]["true_time_ns"])) / 1e9
-        error_ns = int(row["time_ns"]) - true_time_ns
-        reads[row["node"]].append(
-            Read(time_s, error_ns, row["state"], row["parent"], row["grandmaster"])
-        )
+    for row in read_trace(directory):
+        reads[row.node].append(row)
     return reads
 
 
@@ -134,7 +125,7 @@ def test_drain_moves_ptp4l_and_ends_before_its_grants_expire(network, tmp_path):
     errors = lab.communicate(timeout=120)[1]
     assert lab.returncode == 0, errors
 
-    reads_by_node = read_trace(tmp_path)
+    reads_by_node = read_trace_by_node(tmp_path)
     for index in range(4):
         reads = reads_by_node[f"ptp4l-radio-{index}"]
         assert_follows(reads, "gm-a", 35, 39)
@@ -178,14 +169,16 @@ def test_both_directions_work_at_other_message_rates(tmp_path, rate_hz):
 )
 def test_invalid_peer_file_is_rejected(tmp_path, peer, message):
     nodes = [make_node("gm", "grandmaster")]
-    error = run_lab(tmp_path, nodes, peer, expected_status=2, duration_s=1).stderr
+    error = run_with_peer(tmp_path, nodes, peer, expected_status=2, duration_s=1).stderr
     assert "peers.toml:1" in error and message in error
 
 
 def test_peer_in_a_shared_radio_host_is_rejected(tmp_path):
     nodes = [make_node("gm", "grandmaster"), make_node("radio", "radio", "gm", count=2)]
     peer = {"program": "ptp4l", "nodes": ["radio-1"]}
-    result = run_lab(tmp_path, nodes, peer, expected_status=2, duration_s=1, max_radio_processes=1)
+    result = run_with_peer(
+        tmp_path, nodes, peer, expected_status=2, duration_s=1, max_radio_processes=1
+    )
     assert "peer radio-1 needs its own process" in result.stderr
 
 
@@ -193,7 +186,7 @@ def test_chronyd_gets_port_timestamps_in_both_directions(tmp_path):
     nodes = [make_node("gm", "grandmaster"), make_node("radio", "radio", "gm")]
     peer = {"program": "chronyd", "nodes": ["*"], "server_options": "xleave"}
     peer["settings"] = f"logdir {tmp_path}\nlog rawmeasurements"
-    run_lab(tmp_path, nodes, peer, duration_s=6)
+    run_with_peer(tmp_path, nodes, peer, duration_s=6)
     # Interleaved mode, kernel transmit timestamp, kernel receive timestamp.
     assert "4I K K" in (tmp_path / "measurements.log").read_text()
 
@@ -207,3 +200,9 @@ def test_accuracy_benchmark_reports_every_program(tmp_path):
     assert "never locked" in output
     assert all(0 < error_ns < 10_000_000 for error_ns in result.values())
     assert "Selected source" in (tmp_path / "chrony-1/logs/relay-1.log").read_text()
+
+
+def test_accuracy_benchmark_stops_at_once_without_a_peer_file(tmp_path):
+    options = ["--seeds=1", "--peers", tmp_path, "--output", tmp_path]
+    result = run_command(SOURCE_DIRECTORY / "bench/accuracy/run", *options, expected_status=1)
+    assert "cannot read the file" in result.stderr
