@@ -73,7 +73,7 @@ class Chart {
     const y = this.toY(value);
     this.drawHorizontalLine(y, "limit");
     const text = `${label} ${this.yAxis.format(value)}`;
-    this.svg.append(createSvgText(this.left + 4, y - 4, "start", text));
+    this.svg.append(createSvgText(this.left + 4, y - 4, "start", text, "limit-label"));
   }
 
   drawSpan(start, end, className) {

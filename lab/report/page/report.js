@@ -150,9 +150,9 @@ function renderErrorChart(report) {
     formatNanoseconds,
   );
   const chart = createTimeChart(report, "error-chart", 290, yAxis);
+  for (const entry of series) chart.drawSeries(entry);
   chart.drawLimit(report.phase_budget_ns, "phase budget");
   chart.drawLimit(report.charts.usable_bound_ns, "TDD budget");
-  for (const entry of series) chart.drawSeries(entry);
   chart.attachToPage();
 }
 
