@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 
 #include "bench/common/quantile.hpp"
+#include "config/command_line.hpp"
 #include "config/sa_file.hpp"
 #include "core/text_format.hpp"
 #include "linux/socket_address.hpp"
@@ -68,21 +69,16 @@ int run_command(int argc, char** argv) {
       "--sa-file",
       [&](const std::string& path) { config.port.authentication = load_authentication(path); },
       "Sign messages with the first key of this file");
-  CLI11_PARSE(app, argc, argv);
-
-  config.server.address = parse_address(server_address).value();
-  config.first_address =
-      boost::endian::load_big_u32(&parse_address(first_address).value()[kIpv4MappedPrefix.size()]);
-  std::cout << summarize_result(config, generate_load(config)) << '\n';
-  return 0;
+  app.callback([&] {
+    config.server.address = parse_address(server_address).value();
+    config.first_address = boost::endian::load_big_u32(
+        &parse_address(first_address).value()[kIpv4MappedPrefix.size()]);
+    std::cout << summarize_result(config, generate_load(config)) << '\n';
+  });
+  return run_command_line(app, argc, argv);
 }
 
 }  // namespace
 }  // namespace synctree::bench
 
-int main(int argc, char** argv) try {
-  return synctree::bench::run_command(argc, argv);
-} catch (const std::exception& error) {
-  std::cerr << "synctree-load: " << error.what() << '\n';
-  return 1;
-}
+int main(int argc, char** argv) { return synctree::bench::run_command(argc, argv); }

@@ -167,7 +167,7 @@ LinkTrace generate_trace(const lab::Scenario& scenario, lab::LinkIndex link,
                   downstream_ns + upstream_ns};
   const bool is_radio = scenario.nodes[ends.client].role == Role::kRadio;
   const Duration period =
-      lab::from_seconds(1 / (is_radio ? scenario.radio_rate_hz : scenario.relay_rate_hz));
+      from_seconds(1 / (is_radio ? scenario.radio_rate_hz : scenario.relay_rate_hz));
   for (lab::ScenarioTime time = start; time < scenario.duration; time += period) {
     const lab::ScenarioTime request_time = time + kUpstreamOffset;
     const lab::Transit sync = downstream.draw_transit(time, lab::PacketClass::kTiming);
@@ -189,7 +189,7 @@ LinkTrace generate_trace(const lab::Scenario& scenario, lab::LinkIndex link,
 TrialResult run_trial(lab::Scenario scenario, std::uint64_t seed, bool print_trace) {
   scenario.seed = seed;
   const double boot_s = lab::RandomStream(seed).draw_uniform({0, 40});
-  const LinkTrace trace = generate_trace(scenario, 0, lab::from_seconds(boot_s));
+  const LinkTrace trace = generate_trace(scenario, 0, from_seconds(boot_s));
   LinkEstimator estimator(trace.limits);
   std::vector<Observation> observations(trace.exchanges.size());
   const auto start = std::chrono::steady_clock::now();

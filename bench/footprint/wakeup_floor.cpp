@@ -1,8 +1,8 @@
 // synctree-wakeup-floor: a radio's wake-ups, and optionally its system calls, without a node.
 // Its CPU time is the least that a radio daemon can use on this machine.
 #include <CLI/CLI.hpp>
-#include <iostream>
 
+#include "config/command_line.hpp"
 #include "core/text_format.hpp"
 #include "linux/event_loop.hpp"
 #include "linux/packet_buffers.hpp"
@@ -32,26 +32,22 @@ int run_command(int argc, char** argv) {
   app.add_option("--address", address, "Local address")->required()->check(CLI::ValidIPV4);
   app.add_option("--port", endpoint.event_port, "Local event port")->required();
   app.add_flag("--sleep-only", is_sleep_only, "Exchange no packets");
-  CLI11_PARSE(app, argc, argv);
-  endpoint.address = parse_address(address).value();
+  app.callback([&] {
+    endpoint.address = parse_address(address).value();
 
-  const PortSockets sockets({.bind_endpoint = endpoint}, Role::kRadio);
-  EventLoop loop;
-  Timer timer(loop, [&] {
-    if (is_sleep_only) return;
-    exchange_packet(sockets.get_descriptor(Channel::kEvent), endpoint, loop.get_packet_buffers());
+    const PortSockets sockets({.bind_endpoint = endpoint}, Role::kRadio);
+    EventLoop loop;
+    Timer timer(loop, [&] {
+      if (is_sleep_only) return;
+      exchange_packet(sockets.get_descriptor(Channel::kEvent), endpoint, loop.get_packet_buffers());
+    });
+    timer.set_period(kExchangePeriod);
+    loop.run();
   });
-  timer.set_period(kExchangePeriod);
-  loop.run();
-  return 0;
+  return run_command_line(app, argc, argv);
 }
 
 }  // namespace
 }  // namespace synctree::bench
 
-int main(int argc, char** argv) try {
-  return synctree::bench::run_command(argc, argv);
-} catch (const std::exception& error) {
-  std::cerr << "synctree-wakeup-floor: " << error.what() << '\n';
-  return 1;
-}
+int main(int argc, char** argv) { return synctree::bench::run_command(argc, argv); }

@@ -12,8 +12,7 @@ namespace {
 
 std::vector<ScenarioTime> list_discontinuities(const Scenario& scenario, NodeIndex node) {
   std::vector<ScenarioTime> times;
-  for (const std::uint32_t event_index : scenario.nodes[node].events) {
-    const ScenarioEvent& event = scenario.events[event_index];
+  for (const ScenarioEvent& event : scenario.list_events(scenario.nodes[node])) {
     const bool is_reference_loss = event.action == EventAction::kReferenceLoss;
     if (is_silent_fault(event.action) || is_reference_loss || event.power_cycle) {
       times.insert(times.end(), {event.span.start, event.span.end});
@@ -28,7 +27,7 @@ std::vector<ScenarioTime> list_discontinuities(const Scenario& scenario, NodeInd
 
 ClockMonitor::ClockMonitor(const Scenario& scenario, NodeIndex node)
     : scenario_(&scenario),
-      has_steered_phc_(scenario.steer_phc && scenario.nodes[node].role != Role::kGrandmaster),
+      has_steered_phc_(scenario.has_steered_phc(node)),
       discontinuities_(list_discontinuities(scenario, node)),
       own_faults_(list_own_fault_spans(scenario, node)),
       failure_log_(scenario, node) {}

@@ -29,8 +29,7 @@ struct EventEdge {
 /// Returns the first power cycle of `node` at or after `time`, or `kNever`.
 [[nodiscard]] inline ScenarioTime find_next_power_cycle(const Scenario& scenario, NodeIndex node,
                                                         ScenarioTime time) {
-  for (const std::uint32_t event_index : scenario.nodes[node].events) {
-    const ScenarioEvent& event = scenario.events[event_index];
+  for (const ScenarioEvent& event : scenario.list_events(scenario.nodes[node])) {
     if (event.power_cycle && event.span.start >= time) return event.span.start;
   }
   return kNever;

@@ -17,8 +17,7 @@ void push_front(std::array<Value, Size>& values, Value value) {
 /// Returns true if an event stops `node` or `parent`, or cuts their link, during `span`.
 bool is_interrupted(const Scenario& scenario, NodeIndex node, NodeIndex parent, Span span) {
   for (const NodeIndex link_end : {node, parent}) {
-    for (const std::uint32_t event_index : scenario.nodes[link_end].events) {
-      const ScenarioEvent& event = scenario.events[event_index];
+    for (const ScenarioEvent& event : scenario.list_events(scenario.nodes[link_end])) {
       const bool stops = event.action == EventAction::kCrash || event.action == EventAction::kPause;
       if (stops && intersects(span, Span(event.span.start, event.span.end))) return true;
     }
@@ -64,8 +63,7 @@ std::uint32_t ExchangeMonitor::observe_sample(ScenarioTime time, const Published
 
 void ExchangeMonitor::close_second(ScenarioTime time) {
   push_front(close_times_, time);
-  const bool is_radio = scenario_->nodes[node_].role == Role::kRadio;
-  const double rate_hz = is_radio ? scenario_->radio_rate_hz : scenario_->relay_rate_hz;
+  const double rate_hz = scenario_->get_rate_hz(node_);
   const auto compute_share = [&](const auto& counts) {
     const double expected_count = rate_hz * to_seconds(time - close_times_[counts.size()]);
     return Extremum{std::reduce(counts.begin(), counts.end()) / expected_count, node_, time};

@@ -36,8 +36,7 @@ bool has_excuse_boundary(const Scenario& scenario, ScenarioTime earlier, Scenari
 
 SpanSet list_own_fault_spans(const Scenario& scenario, NodeIndex node) {
   SpanSet spans;
-  for (const std::uint32_t event_index : scenario.nodes[node].events) {
-    const ScenarioEvent& event = scenario.events[event_index];
+  for (const ScenarioEvent& event : scenario.list_events(scenario.nodes[node])) {
     if (is_silent_fault(event.action)) spans += extend_fault_span(event);
   }
   return spans;

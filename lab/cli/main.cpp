@@ -1,12 +1,10 @@
 // synctree-lab: runs scenarios and checks the promises against true time.
 
 #include <CLI/CLI.hpp>
-#include <iostream>
 
 #include "config/command_line.hpp"
 #include "lab/cli/scenario_commands.hpp"
 #include "lab/report/report.hpp"
-#include "toml_reader/toml_reader.hpp"
 
 namespace synctree::lab {
 namespace {
@@ -35,22 +33,21 @@ void add_scenario_options(CLI::App& command, ScenarioArguments& arguments) {
 void add_threads_option(CLI::App& command, unsigned& thread_count) {
   command.add_option("--threads", thread_count, "Most threads to use (default: all cores)")
       ->type_name("N")
-      ->check(CLI::Range(1, 4096).description(""));
+      ->transform(make_range_validator(1, 4096));
 }
 
 void add_sweep_options(CLI::App& command, SweepOptions& options) {
   command.add_option("--count", options.count, "Number of schedules (default: 100)")
       ->type_name("N")
-      ->check(CLI::Range(1, 100'000'000).description(""));
-  const CLI::Validator non_negative =
-      CLI::Range(std::int64_t{0}, std::numeric_limits<std::int64_t>::max()).description("");
+      ->transform(make_range_validator(1, 100'000'000));
+  const CLI::Validator non_negative = make_range_validator<std::int64_t>(0, INT64_MAX);
   command.add_option("--seed", options.seed, "Seed of the schedules (default: 1)")
       ->type_name("N")
-      ->check(non_negative);
+      ->transform(non_negative);
   command
       .add_option("--first-index", options.first_index, "Index of the first schedule (default: 0)")
       ->type_name("N")
-      ->check(non_negative);
+      ->transform(non_negative);
   command.add_flag("--save-all", options.save_all, "Also save the scenarios that pass");
   command
       .add_option("--output", options.output_directory,
@@ -70,7 +67,7 @@ void add_simulate_options(CLI::App& command, SimulateArguments& arguments) {
       .add_option("--log-interval-s", arguments.log_interval_s,
                   "Interval between status lines; 0 logs events only (default: 1)")
       ->type_name("N")
-      ->check(make_range_validator(0.0, 1e6).description(""));
+      ->transform(make_range_validator(0.0, 1e6));
 }
 
 int execute_command(int argument_count, char** argument_values) {
@@ -103,31 +100,11 @@ int execute_command(int argument_count, char** argument_values) {
   add_sweep_options(sweep, sweep_options);
   sweep.callback([&] { exit_status = execute_sweep(sweep_options); });
 
-  try {
-    app.parse(argument_count, argument_values);
-  } catch (const CLI::ParseError& error) {
-    return app.exit(error) == 0 ? 0 : kExitBadInput;
-  }
-  return exit_status;
-}
-
-int report_error(const std::exception& error, int exit_status) {
-  std::cerr << "synctree-lab: " << error.what() << '\n';
-  return exit_status;
+  const int error_status = run_command_line(app, argument_count, argument_values, kExitVoid);
+  return error_status != 0 ? error_status : exit_status;
 }
 
 }  // namespace
 }  // namespace synctree::lab
 
-int main(int argc, char** argv) {
-  namespace lab = synctree::lab;
-  try {
-    return lab::execute_command(argc, argv);
-  } catch (const synctree::InputError& error) {
-    return lab::report_error(error, lab::kExitBadInput);
-  } catch (const std::invalid_argument& error) {
-    return lab::report_error(error, lab::kExitBadInput);
-  } catch (const std::exception& error) {
-    return lab::report_error(error, lab::kExitVoid);
-  }
-}
+int main(int argc, char** argv) { return synctree::lab::execute_command(argc, argv); }

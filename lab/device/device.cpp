@@ -1,21 +1,14 @@
 #include "lab/device/device.hpp"
 
-#include <charconv>
 #include <cstdio>
 #include <cstdlib>
 #include <stdexcept>
 
+#include "core/text_format.hpp"
 #include "lab/device/host_calls.hpp"
 
 namespace synctree::lab {
 namespace {
-
-std::optional<NodeIndex> parse_node_index(std::string_view text) {
-  NodeIndex node = 0;
-  const auto [end, error] = std::from_chars(text.begin(), text.end(), node);
-  if (error != std::errc{} || end != text.end()) return std::nullopt;
-  return node;
-}
 
 /// The device is never destroyed, because exit handlers and other threads still call into it.
 Device* create_device() try {
@@ -25,7 +18,7 @@ Device* create_device() try {
   }
   const char* node_text = std::getenv(kPrimaryNodeVariable);
   if (node_text == nullptr) return new Device(state_path, std::nullopt);
-  return new Device(state_path, parse_node_index(node_text).value_or(kMaxNodeCount));
+  return new Device(state_path, parse_integer<NodeIndex>(node_text).value_or(kMaxNodeCount));
 } catch (const std::exception& error) {
   std::fprintf(stderr, "synctree-lab device: %s\n", error.what());
   std::_Exit(EXIT_FAILURE);
@@ -37,7 +30,8 @@ Device* create_device() try {
 }  // namespace
 
 std::optional<NodeIndex> parse_node_name(std::string_view prefix, std::string_view name) {
-  return name.starts_with(prefix) ? parse_node_index(name.substr(prefix.size())) : std::nullopt;
+  return name.starts_with(prefix) ? parse_integer<NodeIndex>(name.substr(prefix.size()))
+                                  : std::nullopt;
 }
 
 SimulatedNode::SimulatedNode(const SharedState& state, NodeDescription description)

@@ -60,8 +60,7 @@ struct TemperatureExtremes {
 
 TemperatureExtremes find_temperature_extremes(const Scenario& scenario, const ScenarioNode& node) {
   std::map<ScenarioTime, double> rate_changes;
-  for (const std::uint32_t event_index : node.events) {
-    const ScenarioEvent& event = scenario.events[event_index];
+  for (const ScenarioEvent& event : scenario.list_events(node)) {
     if (event.action != EventAction::kTemperatureRamp) continue;
     const double c_per_s = event.c_per_min / to_seconds(1min);
     rate_changes[std::min(event.span.start, scenario.duration)] += c_per_s;

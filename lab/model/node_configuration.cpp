@@ -34,7 +34,7 @@ NodeConfig make_node_config(const Scenario& scenario, NodeIndex node,
   config.port.identity = to_clock_identity(node);
   config.oscillator = oscillator.declared;
   config.max_timestamp_error_ns = compute_max_timestamp_error_ns(scenario);
-  config.rate_hz = entry.role == Role::kRadio ? scenario.radio_rate_hz : scenario.relay_rate_hz;
+  config.rate_hz = scenario.get_rate_hz(node);
   config.phase_budget_ns = scenario.phase_budget_ns;
   for (const ParentLink& parent : entry.parents) {
     config.parents.push_back(make_parent_config(scenario, parent, addresses));

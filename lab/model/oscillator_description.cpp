@@ -88,9 +88,8 @@ OscillatorDescription describe_oscillator(const Scenario& scenario, NodeIndex no
       scenario.oscillator_classes[entry.oscillator_class].temperature_ppb_per_c);
   OscillatorDescription description{
       draw_parameters(scenario, entry, random, temperature_ppb_per_c)};
-  for (const std::uint32_t event_index : entry.events) {
-    append_event_terms(scenario.events[event_index], temperature_ppb_per_c,
-                       description.event_terms);
+  for (const ScenarioEvent& event : scenario.list_events(entry)) {
+    append_event_terms(event, temperature_ppb_per_c, description.event_terms);
   }
   if (entry.role != Role::kGrandmaster) append_power_on_terms(scenario, node, random, description);
   return description;

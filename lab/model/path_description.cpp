@@ -34,8 +34,7 @@ void append_bursts(const Scenario& scenario, const ScenarioNode& server, bool is
     windows.push_back({{-kNever}, {scenario.burst_classes[*burst_class].parameters, seed, 0s}});
   }
   std::uint64_t override_count = 0;
-  for (const std::uint32_t event_index : server.events) {
-    const ScenarioEvent& event = scenario.events[event_index];
+  for (const ScenarioEvent& event : scenario.list_events(server)) {
     const auto burst_class = is_downstream ? event.burst_down : event.burst_up;
     if (!burst_class) continue;
     subtract_span(windows, event.span);

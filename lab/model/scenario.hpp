@@ -1,6 +1,7 @@
 // A scenario with every `count`, name and pattern resolved. docs/scenarios.md defines the keys.
 #pragma once
 
+#include <boost/range/adaptor/transformed.hpp>
 #include <cstdint>
 #include <optional>
 #include <string>
@@ -199,6 +200,20 @@ struct Scenario {
   std::vector<ScenarioEvent> events;  ///< Ordered by start, then by file order.
 
   [[nodiscard]] std::uint32_t count_nodes(Role role) const;
+
+  [[nodiscard]] double get_rate_hz(NodeIndex node) const {
+    return nodes[node].role == Role::kRadio ? radio_rate_hz : relay_rate_hz;
+  }
+
+  [[nodiscard]] bool has_steered_phc(NodeIndex node) const {
+    return steer_phc && nodes[node].role != Role::kGrandmaster;
+  }
+
+  /// Returns a view of the events that name `node`, ordered by start.
+  [[nodiscard]] auto list_events(const ScenarioNode& node) const {
+    return boost::adaptors::transform(
+        node.events, [this](std::uint32_t index) -> const ScenarioEvent& { return events[index]; });
+  }
   /// Returns the ascending indices of the nodes whose name matches one of the fnmatch `patterns`.
   [[nodiscard]] std::vector<NodeIndex> match_nodes(const std::vector<std::string>& patterns) const;
   /// For a linked `peer`, the result is the index of that link in `nodes[node].links`.

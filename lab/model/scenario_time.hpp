@@ -23,10 +23,6 @@ inline constexpr Duration kUtcOffset = 37s;
   return kScenarioEpoch + time;
 }
 
-[[nodiscard]] inline Duration from_seconds(double seconds) {
-  return round_to_duration(seconds * 1e9);
-}
-
 /// The half-open interval [start, end).
 struct TimeSpan {
   ScenarioTime start{};

@@ -39,8 +39,7 @@ std::vector<TimeSpan> list_runs(ScenarioTime boot_time, const std::vector<TimeSp
 DiskState find_disk_state(const Scenario& scenario, NodeIndex node, ScenarioTime from,
                           ScenarioTime to) {
   DiskState disk = DiskState::kKept;
-  for (const std::uint32_t event_index : scenario.nodes[node].events) {
-    const ScenarioEvent& event = scenario.events[event_index];
+  for (const ScenarioEvent& event : scenario.list_events(scenario.nodes[node])) {
     if (from <= event.span.start && event.span.start <= to) disk = std::max(disk, event.disk);
   }
   return disk;
@@ -65,8 +64,7 @@ NodeTimeline build_node_timeline(const Scenario& scenario, NodeIndex node) {
   NodeTimeline timeline;
   std::vector<TimeSpan> outages;
   std::vector<TimeSpan> requested_pauses;
-  for (const std::uint32_t event_index : entry.events) {
-    const ScenarioEvent& event = scenario.events[event_index];
+  for (const ScenarioEvent& event : scenario.list_events(entry)) {
     if (event.action == EventAction::kCrash) outages.push_back(event.span);
     if (event.power_cycle) timeline.power_cycles.push_back(event.span.start);
     if (event.span.start == event.span.end) continue;
@@ -95,8 +93,7 @@ std::vector<TimeSpan> list_partitions(const Scenario& scenario, NodeIndex sender
                                       NodeIndex receiver) {
   std::vector<TimeSpan> spans;
   const auto append_spans = [&](NodeIndex node, NodeIndex peer, PartitionDirection direction) {
-    for (const std::uint32_t event_index : scenario.nodes[node].events) {
-      const ScenarioEvent& event = scenario.events[event_index];
+    for (const ScenarioEvent& event : scenario.list_events(scenario.nodes[node])) {
       if (event.action != EventAction::kPartition || event.span.start == event.span.end) continue;
       if (event.direction != PartitionDirection::kBoth && event.direction != direction) continue;
       if (event.peers && !std::ranges::binary_search(*event.peers, peer)) continue;

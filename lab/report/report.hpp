@@ -13,7 +13,6 @@ namespace synctree::lab {
 
 inline constexpr int kExitPass = 0;
 inline constexpr int kExitViolation = 1;
-inline constexpr int kExitBadInput = 2;
 inline constexpr int kExitVoid = 3;
 
 /// What ran.

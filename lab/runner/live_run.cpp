@@ -8,6 +8,7 @@
 #include "lab/runner/lab_health.hpp"
 #include "lab/runner/signal_guard.hpp"
 #include "lab/runner/true_time.hpp"
+#include "toml_reader/input_file.hpp"
 
 namespace synctree::lab {
 namespace {
@@ -116,7 +117,7 @@ RunDescription run_processes(const Scenario& scenario, const LiveRunOptions& opt
 
 void check_live_limits(const Scenario& scenario) {
   if (scenario.nodes.size() > kMaxLiveNodeCount) {
-    throw std::invalid_argument(
+    throw InputError(
         fmt::format("a live run has at most {} nodes, but {} has {}; lower radio_scale or simulate",
                     kMaxLiveNodeCount, scenario.name, scenario.nodes.size()));
   }

@@ -24,7 +24,7 @@ struct LiveRunResult {
   CheckResult check_result;
 };
 
-/// Throws `std::invalid_argument` if `scenario` exceeds a limit of live runs.
+/// Throws `InputError` if `scenario` exceeds a limit of live runs.
 void check_live_limits(const Scenario& scenario);
 
 /// Call from the main thread, before any other thread exists, with a `scenario` that passes

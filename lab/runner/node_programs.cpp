@@ -5,6 +5,7 @@
 #include "lab/runner/daemon_config_writer.hpp"
 #include "lab/runner/peer_programs.hpp"
 #include "output/file_writer.hpp"
+#include "toml_reader/input_file.hpp"
 
 namespace synctree::lab {
 namespace {
@@ -48,8 +49,8 @@ std::vector<NodeProgram> prepare_node_programs(const Scenario& scenario,
     std::filesystem::path config_path;
     for (const NodeIndex node : process.nodes) {
       if (process.is_radio_host && peers.contains(node)) {
-        throw std::invalid_argument(fmt::format(
-            "peer {} needs its own process; raise max_radio_processes", scenario.nodes[node].name));
+        throw InputError(fmt::format("peer {} needs its own process; raise max_radio_processes",
+                                     scenario.nodes[node].name));
       }
       config_path = directory.get_node_directory(node) / kConfigFileName;
       std::filesystem::create_directory(config_path.parent_path());
@@ -59,8 +60,7 @@ std::vector<NodeProgram> prepare_node_programs(const Scenario& scenario,
     Command command{{prefix / kDaemonPath, "--config", config_path},
                     build_environment(directory, process.nodes.front())};
     if (process.is_radio_host) command.arguments = {prefix / kRadioHostPath};
-    const bool is_steered =
-        scenario.steer_phc && scenario.nodes[process.nodes.front()].role != Role::kGrandmaster;
+    const bool is_steered = scenario.has_steered_phc(process.nodes.front());
     programs.push_back({std::move(process), std::move(command),
                         is_steered ? SteerableClock::kHardwareClock : SteerableClock::kNone});
     if (const auto peer = peers.find(programs.back().process.nodes.front()); peer != peers.end()) {

@@ -6,14 +6,6 @@
 #include <csignal>
 
 namespace synctree::lab {
-namespace {
-
-FileDescriptor open_file(const std::filesystem::path& path, int flags) {
-  return FileDescriptor(check_system_call(::open(path.c_str(), flags | O_CLOEXEC, 0666),
-                                          "cannot open " + path.string()));
-}
-
-}  // namespace
 
 ProcessTable::ProcessTable(const Scenario& scenario, const RunDirectory& directory,
                            std::vector<NodeProgram> programs, std::filesystem::path log_directory)

@@ -29,18 +29,6 @@ inline constexpr NumberRange kProbabilityRange{0, 1};
 [[nodiscard]] Interval get_interval(const TomlTable& table, std::string_view key,
                                     Interval default_value, NumberRange range);
 
-/// Reads the name of a value of `Enum`, whose values run from 0 to `last_value`.
-template <typename Enum>
-[[nodiscard]] Enum read_enum(const TomlValue& value, Enum last_value) {
-  const std::string name = value.to_string();
-  std::vector<std::string_view> names;
-  for (int index = 0; index <= static_cast<int>(last_value); ++index) {
-    const auto candidate = static_cast<Enum>(index);
-    if (names.emplace_back(to_string(candidate)) == name) return candidate;
-  }
-  value.throw_error(fmt::format("must be one of {}, got {:?}", fmt::join(names, ", "), name));
-}
-
 /// Reads the name of one of `classes`, which the file defines as `[table_name.NAME]`.
 template <typename Class>
 [[nodiscard]] ClassIndex read_class_index(const TomlValue& value, const std::vector<Class>& classes,

@@ -39,8 +39,7 @@ struct alignas(kCacheLineSize) SharedState::NodeEntry {
 
 SharedState::SharedState(const std::filesystem::path& path, const Scenario& scenario,
                          const AddressPlan& addresses, std::span<const NodeSettings> node_settings)
-    : file_(check_system_call(::open(path.c_str(), O_RDWR | O_CREAT | O_EXCL | O_CLOEXEC, 0600),
-                              "cannot create " + path.string())) {
+    : file_(open_file(path, O_RDWR | O_CREAT | O_EXCL, 0600)) {
   check_system_call(::flock(file_.get(), LOCK_EX), "cannot lock " + path.string());
   const auto node_count = static_cast<std::uint32_t>(scenario.nodes.size());
   const std::size_t blocks_offset = sizeof(Header) + node_count * sizeof(NodeEntry);
@@ -76,9 +75,7 @@ SharedState::SharedState(const std::filesystem::path& path, const Scenario& scen
   }
 }
 
-SharedState::SharedState(const std::filesystem::path& path)
-    : file_(check_system_call(::open(path.c_str(), O_RDWR | O_CLOEXEC),
-                              "cannot open " + path.string())) {
+SharedState::SharedState(const std::filesystem::path& path) : file_(open_file(path, O_RDWR)) {
   map_file(std::filesystem::file_size(path));
   if (get_header().format_version != kFormatVersion) {
     ::munmap(memory_.data(), memory_.size());

@@ -19,7 +19,7 @@ constexpr Duration kLeaseDuration = 3s;
 constexpr TimeProperties kGnssTimeProperties{.current_utc_offset_valid = true,
                                              .time_traceable = true,
                                              .frequency_traceable = true,
-                                             .time_source = 0x20};
+                                             .time_source = kTimeSourceGnss};
 
 }  // namespace
 

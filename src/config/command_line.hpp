@@ -12,13 +12,16 @@
 
 namespace synctree {
 
-/// Accepts a number from `min` to `max`. `CLI::Range` alone also accepts NaN.
-inline CLI::Validator make_range_validator(double min, double max) {
-  const auto reject_nan = [](const std::string& text) -> std::string {
+/// Accepts a decimal number from `min` to `max`, for `CLI::Option::transform`. `CLI::Range` alone
+/// accepts NaN, and CLI11 reads an integer with a leading zero as octal.
+template <typename Number>
+CLI::Validator make_range_validator(Number min, Number max) {
+  const auto normalize_number = [](std::string& text) -> std::string {
+    while (text.starts_with('0') && text[1] >= '0' && text[1] <= '9') text.erase(0, 1);
     return std::isnan(std::strtod(text.c_str(), nullptr)) ? "Value " + text + " is not a number"
                                                           : "";
   };
-  return CLI::Range(min, max) & CLI::Validator(reject_nan, "");
+  return (CLI::Validator(normalize_number, "") & CLI::Range(min, max)).description("");
 }
 
 /// With `require_subcommand(1)`, CLI11 would report an unknown command as a missing one.
@@ -29,8 +32,9 @@ inline void require_command(CLI::App& app) {
 }
 
 /// Parses the arguments, runs the callbacks of `app` and returns the exit status: 0 on success,
-/// 2 for bad arguments or a bad configuration, and 1 for any other failure.
-inline int run_command_line(CLI::App& app, int argument_count, char** arguments) {
+/// 2 for bad arguments or a bad configuration, and `failure_status` for any other failure.
+inline int run_command_line(CLI::App& app, int argument_count, char** arguments,
+                            int failure_status = EXIT_FAILURE) {
   constexpr int kInputErrorStatus = 2;
   try {
     app.parse(argument_count, arguments);
@@ -45,7 +49,7 @@ inline int run_command_line(CLI::App& app, int argument_count, char** arguments)
     return kInputErrorStatus;
   } catch (const std::exception& error) {
     std::cerr << app.get_name() << ": " << error.what() << '\n';
-    return EXIT_FAILURE;
+    return failure_status;
   }
 }
 

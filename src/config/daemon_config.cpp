@@ -4,6 +4,7 @@
 #include <net/if.h>
 
 #include <filesystem>
+#include <set>
 
 #include "config/default_identity.hpp"
 #include "config/sa_file.hpp"
@@ -146,8 +147,7 @@ std::vector<ParentConfig> read_parents(const TomlTable& root, const Endpoint& bi
 }
 
 void read_top_level(const TomlTable& root, NodeConfig& node) {
-  node.role = root.get_value("role").to_choice<Role>(
-      {{"grandmaster", Role::kGrandmaster}, {"relay", Role::kRelay}, {"radio", Role::kRadio}});
+  node.role = read_enum(root.get_value("role"), Role::kRadio);
   node.phase_budget_ns = root.get_number("phase_budget_ns", node.phase_budget_ns, {1, 1e9});
   node.rate_hz = root.get_number(
       "rate_hz", node.role == Role::kRelay ? kDefaultRelayRateHz : node.rate_hz, {1, 128});
@@ -162,6 +162,9 @@ void read_network(const TomlTable& table, DaemonConfig& config) {
   RuntimeConfig& runtime = config.runtime;
   if (const auto address = table.find_value("address")) {
     runtime.bind_endpoint.address = to_address(*address);
+    if (is_multicast(runtime.bind_endpoint.address)) {
+      address->throw_error("must not be a multicast address, got " + address->to_string());
+    }
   }
   runtime.bind_endpoint.event_port = read_event_port(table);
   runtime.interface_name = table.get_string("interface", "");
@@ -227,16 +230,27 @@ void read_reference(const TomlTable& table, DaemonConfig& config) {
   node.priority2 = table.get_integer("priority2", node.priority2);
 }
 
-void read_paths(const TomlTable& table, const std::filesystem::path& config_path,
+/// Returns one spelling for all paths to a file, which need not exist.
+std::filesystem::path resolve_path(const std::filesystem::path& path) {
+  std::error_code error;
+  const std::filesystem::path resolved = weakly_canonical(absolute(path, error), error);
+  return error ? path : resolved;
+}
+
+/// The daemon replaces these files, so none may be another one, the configuration or the key file.
+void read_paths(const TomlTable& root, const std::filesystem::path& config_path,
                 DaemonConfig& config) {
-  std::vector<std::string> used_paths{config_path.lexically_normal()};
+  const TomlTable table = root.get_table("paths");
+  const std::filesystem::path directory = config_path.parent_path();
+  std::set<std::filesystem::path> used_paths{
+      resolve_path(config_path),
+      resolve_path(read_path(root.get_table("authentication"), "sa_file", "", directory))};
   const auto read_distinct_path = [&](std::string_view key, std::string_view default_path) {
-    const std::string path = read_path(table, key, default_path, config_path.parent_path());
-    if (!path.empty() &&
-        std::find(used_paths.begin(), used_paths.end(), path) != used_paths.end()) {
+    std::string path = read_path(table, key, default_path, directory);
+    if (!path.empty() && !used_paths.insert(resolve_path(path)).second) {
       table.throw_error(key, fmt::format("must be a file of its own, got {:?}", path));
     }
-    return used_paths.emplace_back(path);
+    return path;
   };
   config.runtime.page_path = read_distinct_path("clock_page", SYNCTREE_DEFAULT_PAGE_PATH);
   config.control_socket_path = read_distinct_path("control_socket", kDefaultControlSocketPath);
@@ -279,6 +293,8 @@ std::optional<AuthenticationConfig> read_authentication(const TomlTable& root,
   const auto key_id = table.get_value("active_key_id").to_integer<std::uint32_t>();
   reject_special_file(path);
   const auto associations = parse_sa_file(read_input_file(path, kMaxFileSize), path);
+  if (associations.empty())
+    throw InputError(path + ": the file has no [security_association] line");
   const auto association = std::ranges::find(associations, spp, &SecurityAssociation::spp);
   if (association == associations.end()) {
     table.throw_error("spp", fmt::format("must name an association in {}, got {}", path, spp));
@@ -326,7 +342,7 @@ DaemonConfig parse_config(std::string_view text, const std::string& path) {
   if (check_role(root, "reference", role, role == Role::kGrandmaster)) {
     read_reference(root.get_table("reference"), config);
   }
-  read_paths(root.get_table("paths"), path, config);
+  read_paths(root, path, config);
   read_output(root.get_table("output"), path, config);
   config.metrics_endpoint = read_metrics(root);
   document.reject_unknown_keys();

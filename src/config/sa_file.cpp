@@ -6,11 +6,11 @@
 #include <algorithm>
 #include <boost/algorithm/hex.hpp>
 #include <boost/algorithm/string/predicate.hpp>
-#include <charconv>
 #include <iterator>
 #include <sstream>
 #include <string>
 
+#include "core/text_format.hpp"
 #include "toml_reader/input_file.hpp"
 
 namespace synctree {
@@ -71,9 +71,9 @@ class SaFileParser {
     } else if (!has_spp_) {
       parse_spp(tokens);
     } else if (tokens.size() == 2 && tokens[0] == "allow_mutable") {
-      associations_.back().allow_mutable = parse_integer(tokens[1], "allow_mutable", 0, 1) == 1;
+      associations_.back().allow_mutable = read_integer(tokens[1], "allow_mutable", 0, 1) == 1;
     } else if (tokens.size() == 2 && tokens[0] == "seqid_window") {
-      parse_integer(tokens[1], "seqid_window", 0, INT16_MAX);  // Only ptp4l uses the value.
+      read_integer(tokens[1], "seqid_window", 0, INT16_MAX);  // Only ptp4l uses the value.
     } else if (tokens.size() == 3 || tokens.size() == 4) {
       parse_key(tokens);
     } else {
@@ -85,7 +85,7 @@ class SaFileParser {
     if (tokens.size() != 2 || tokens[0] != "spp") {
       throw_error(R"(expected "spp N" after [security_association])");
     }
-    const auto spp = static_cast<std::uint8_t>(parse_integer(tokens[1], "spp", 0, UINT8_MAX));
+    const auto spp = static_cast<std::uint8_t>(read_integer(tokens[1], "spp", 0, UINT8_MAX));
     if (std::any_of(associations_.begin(), associations_.end() - 1,
                     [&](const SecurityAssociation& other) { return other.spp == spp; })) {
       throw_error(fmt::format("spp {} is defined twice", spp));
@@ -96,7 +96,7 @@ class SaFileParser {
 
   void parse_key(const Tokens& tokens) {
     std::vector<SecurityKey>& keys = associations_.back().keys;
-    const std::uint32_t key_id = parse_integer(tokens[0], "key ID", 1, UINT32_MAX);
+    const std::uint32_t key_id = read_integer(tokens[0], "key ID", 1, UINT32_MAX);
     if (std::ranges::count(keys, key_id, &SecurityKey::key_id) > 0) {
       throw_error(fmt::format("key {} is defined twice", key_id));
     }
@@ -114,7 +114,7 @@ class SaFileParser {
       throw_error(fmt::format("key value must have 1 to {} bytes", kMaxSecretSize));
     }
     if (tokens.size() == 4) {
-      check_size(secret, parse_integer(tokens[2], "key length", 1, kMaxSecretSize));
+      check_size(secret, read_integer(tokens[2], "key length", 1, kMaxSecretSize));
     }
     if (entry->secret_size != 0) check_size(secret, entry->secret_size);
     keys.push_back({key_id, entry->algorithm, std::move(secret)});
@@ -151,14 +151,13 @@ class SaFileParser {
     return secret;
   }
 
-  std::uint32_t parse_integer(std::string_view text, std::string_view name, std::uint32_t min,
-                              std::uint32_t max) const {
-    std::uint32_t value = 0;
-    const auto [end, error] = std::from_chars(text.begin(), text.end(), value);
-    if (error != std::errc{} || end != text.end() || value < min || value > max) {
+  std::uint32_t read_integer(std::string_view text, std::string_view name, std::uint32_t min,
+                             std::uint32_t max) const {
+    const auto value = parse_integer<std::uint32_t>(text);
+    if (!value || *value < min || *value > max) {
       throw_error(fmt::format("{} must be an integer from {} to {}", name, min, max));
     }
-    return value;
+    return *value;
   }
 
   void check_size(const Bytes& secret, std::size_t expected_size) const {

@@ -36,6 +36,11 @@ struct ClockQuality {
   friend auto operator<=>(const ClockQuality&, const ClockQuality&) = default;
 };
 
+// IEEE 1588 timeSource values.
+inline constexpr std::uint8_t kTimeSourceGnss = 0x20;
+inline constexpr std::uint8_t kTimeSourceOther = 0x90;
+inline constexpr std::uint8_t kTimeSourceInternalOscillator = 0xA0;
+
 struct TimeProperties {
   std::int16_t current_utc_offset = 37;
   bool leap61 = false;
@@ -44,7 +49,7 @@ struct TimeProperties {
   bool ptp_timescale = true;
   bool time_traceable = false;
   bool frequency_traceable = false;
-  std::uint8_t time_source = 0xA0;
+  std::uint8_t time_source = kTimeSourceInternalOscillator;
 
   /// Returns 1 or -1 if a second is inserted or deleted at the end of this UTC day.
   [[nodiscard]] constexpr int get_leap_s() const { return int{leap61} - int{leap59}; }

@@ -4,7 +4,6 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <charconv>
 
 namespace synctree {
 namespace {
@@ -14,13 +13,6 @@ constexpr unsigned kMappedPrefixBitCount = 96;
 constexpr unsigned kAddressBitCount = 128;
 
 bool is_ipv4_text(std::string_view text) { return text.find(':') == std::string_view::npos; }
-
-template <typename Integer>
-std::optional<Integer> parse_integer(std::string_view text, int base) {
-  Integer value = 0;
-  const auto [end, error] = std::from_chars(text.begin(), text.end(), value, base);
-  return error == std::errc{} && end == text.end() ? std::optional(value) : std::nullopt;
-}
 
 }  // namespace
 

@@ -1,6 +1,7 @@
-// The text forms of addresses and clock identities.
+// The text forms of integers, addresses and clock identities.
 #pragma once
 
+#include <charconv>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -9,6 +10,14 @@
 #include "core/packet.hpp"
 
 namespace synctree {
+
+/// Empty unless all of `text` is a value of `Integer`.
+template <typename Integer>
+[[nodiscard]] std::optional<Integer> parse_integer(std::string_view text, int base = 10) {
+  Integer value = 0;
+  const auto [end, error] = std::from_chars(text.begin(), text.end(), value, base);
+  return error == std::errc{} && end == text.end() ? std::optional(value) : std::nullopt;
+}
 
 /// Parses a numeric IPv4 or IPv6 address.
 [[nodiscard]] std::optional<IpAddress> parse_address(const std::string& text);

@@ -41,6 +41,10 @@ struct Instant {
   return Duration{std::llrint(nanoseconds)};
 }
 
+[[nodiscard]] inline Duration from_seconds(double seconds) {
+  return round_to_duration(seconds * 1e9);
+}
+
 /// Returns 2^`log_interval` seconds. `log_interval` must be within [-30, 30].
 [[nodiscard]] constexpr Duration to_period(int log_interval) {
   constexpr auto kSecond = Duration{1s}.count();

@@ -21,7 +21,7 @@ constexpr Duration kPollInterval = 100ms;
 ControlClient create_client(const CommandOptions& options) {
   return {
       options.config_path ? load_control_socket_path(*options.config_path) : options.socket_path,
-      std::clamp(round_to_duration(options.timeout_s * 1e9), kMinReplyTimeout, kMaxReplyTimeout)};
+      std::clamp(from_seconds(options.timeout_s), kMinReplyTimeout, kMaxReplyTimeout)};
 }
 
 void print_result(const CommandOptions& options, const Json& result,
@@ -36,7 +36,7 @@ void print_confirmation(const CommandOptions& options, const std::string& text) 
 /// Polls `find_failure` until it returns nothing. Throws its last result after `timeout_s`.
 void poll_until_success(double timeout_s,
                         const std::function<std::optional<std::string>()>& find_failure) {
-  const auto deadline = std::chrono::steady_clock::now() + round_to_duration(timeout_s * 1e9);
+  const auto deadline = std::chrono::steady_clock::now() + from_seconds(timeout_s);
   while (const auto failure = find_failure()) {
     if (std::chrono::steady_clock::now() >= deadline) {
       throw std::runtime_error(fmt::format("timed out after {} s: {}", timeout_s, *failure));

@@ -12,7 +12,7 @@ constexpr double kMaxTimeoutS = 86400;
 
 void add_timeout_option(CLI::App& command, CommandOptions& options) {
   command.add_option("--timeout-s", options.timeout_s, "Fail after this many seconds")
-      ->check(make_range_validator(0.0, kMaxTimeoutS))
+      ->transform(make_range_validator(0.0, kMaxTimeoutS))
       ->capture_default_str();
 }
 
@@ -53,17 +53,17 @@ void add_reference_commands(CLI::App& app, CommandOptions& options, LeaseRequest
   renew->callback([&] { renew_reference(options, request); });
   renew
       ->add_option_function<double>(
-          "--duration-s",
-          [&](double duration_s) { request.duration = round_to_duration(duration_s * 1e9); },
+          "--duration-s", [&](double duration_s) { request.duration = from_seconds(duration_s); },
           "Duration of the lease")
-      ->check(make_range_validator(0.1, to_seconds(kMaxLeaseDuration)))
+      ->transform(make_range_validator(0.1, to_seconds(kMaxLeaseDuration)))
       ->default_str(fmt::to_string(to_seconds(request.duration)));
   renew
       ->add_option("--utc-offset-s", request.utc_offset_s,
                    "TAI - UTC; without it, the offset is announced as not valid")
-      ->check(CLI::Range(0, kMaxUtcOffsetS));
-  renew->add_option("--leap-s", request.leap_s, "Leap second at the end of this UTC day")
-      ->check(CLI::Range(-1, 1));
+      ->transform(make_range_validator(0, kMaxUtcOffsetS));
+  renew
+      ->add_option("--leap-s", request.leap_s, "Leap second at the end of this UTC day: -1, 0 or 1")
+      ->transform(make_range_validator(-1, 1));
   reference->add_subcommand("revoke", "Declare the reference lost")->callback([&] {
     send_command(options, "revoke-reference", "Reference lease revoked.");
   });

@@ -14,9 +14,6 @@ constexpr Duration kPolledLeaseDuration = 2s;
 constexpr long kMaxKernelErrorUs = 100'000;
 // TAI - UTC was 10 s in 1972. A smaller kernel value means that nothing has set it.
 constexpr int kMinUtcOffsetS = 10;
-// IEEE 1588 timeSource values.
-constexpr std::uint8_t kTimeSourceGnss = 0x20;
-constexpr std::uint8_t kTimeSourceOther = 0x90;
 
 }  // namespace
 

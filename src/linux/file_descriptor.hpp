@@ -1,6 +1,7 @@
 // Ownership of file descriptors, and error checking of system calls.
 #pragma once
 
+#include <fcntl.h>
 #include <unistd.h>
 
 #include <cerrno>
@@ -39,5 +40,11 @@ class FileDescriptor {
  private:
   int descriptor_ = -1;
 };
+
+/// Calls open(2) with O_CLOEXEC. Throws std::system_error, naming `path`, on failure.
+inline FileDescriptor open_file(const std::string& path, int flags, mode_t mode = 0666) {
+  return FileDescriptor(
+      check_system_call(::open(path.c_str(), flags | O_CLOEXEC, mode), "cannot open " + path));
+}
 
 }  // namespace synctree

@@ -13,10 +13,7 @@ namespace {
 
 /// `path` is a file or a directory.
 void flush_to_disk(const std::filesystem::path& path) {
-  const std::string description = "cannot flush " + path.string();
-  const FileDescriptor file(
-      check_system_call(open(path.c_str(), O_RDONLY | O_CLOEXEC), description));
-  check_system_call(fsync(file.get()), description);
+  check_system_call(fsync(open_file(path, O_RDONLY).get()), "cannot flush " + path.string());
 }
 
 }  // namespace

@@ -58,6 +58,9 @@ class TomlValue {
     return std::data(choices)[find_choice_index(names)].second;
   }
 
+  /// Returns the index of this string in `names`.
+  [[nodiscard]] std::size_t find_choice_index(const std::vector<std::string_view>& names) const;
+
   /// Throws `InputError` with the text "FILE:LINE: KEY `predicate`".
   [[noreturn]] void throw_error(std::string_view predicate) const;
 
@@ -68,11 +71,20 @@ class TomlValue {
 
   explicit TomlValue(Reference reference);
   [[nodiscard]] std::int64_t to_int64(NumberRange range) const;
-  [[nodiscard]] std::size_t find_choice_index(const std::vector<std::string_view>& names) const;
   [[noreturn]] void throw_type_error(std::string_view expected_type) const;
 
   std::shared_ptr<const Reference> reference_;
 };
+
+/// Reads a value of `Enum`, from 0 to `last_value`, by the name that `to_string` gives it.
+template <typename Enum>
+[[nodiscard]] Enum read_enum(const TomlValue& value, Enum last_value) {
+  std::vector<std::string_view> names;
+  for (int index = 0; index <= static_cast<int>(last_value); ++index) {
+    names.emplace_back(to_string(static_cast<Enum>(index)));
+  }
+  return static_cast<Enum>(value.find_choice_index(names));
+}
 
 /// A view of one table. Each lookup marks its key as known, see `reject_unknown_keys`.
 class TomlTable {

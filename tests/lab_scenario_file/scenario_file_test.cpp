@@ -146,7 +146,7 @@ TEST(ScenarioFileErrors, Settings) {
   expect_text_error(replace_text("1000", "nan"), "bad.toml:1: duration_s");
   expect_error({.settings = "seed = -1"}, "bad.toml:2: seed");
   expect_error({.settings = "radio_rate_hz = 0"}, "bad.toml:2: radio_rate_hz");
-  expect_error({.settings = "timestamping = 'soft'"}, "must be one of hardware, kernel");
+  expect_error({.settings = "timestamping = 'soft'"}, R"(must be one of "hardware", "kernel")");
   expect_error({.settings = "radio_scale = 1e6"}, "the limit is 1000000");
   expect_error({.settings = "extends = 'absent.toml'"}, "bad.toml:2: extends cannot be loaded");
   expect_error({.settings = "seed ="}, "bad.toml:2");
@@ -181,7 +181,7 @@ TEST(ScenarioFileErrors, Nodes) {
 
 TEST(ScenarioFileErrors, Events) {
   expect_error({.events = "{ at_s = 1, action = 'stop', nodes = ['gm'] }"},
-               "must be one of crash, pause");
+               R"(must be one of "crash", "pause")");
   expect_error({.events = "{ at_s = -1, action = 'pause', nodes = ['gm'] }"}, "event[0].at_s");
   expect_error({.events = "{ at_s = 1, action = 'phase_step', nodes = ['gm'] }"},
                "event[0].step_ns");

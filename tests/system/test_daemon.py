@@ -8,6 +8,7 @@ import shutil
 import pytest
 
 from harness import SYNCTREED, run_command, wait_until
+from keys import configure_keys
 
 NOBODY_ID = 65534
 
@@ -83,6 +84,14 @@ def test_unwritable_state_file_only_warns(grandmaster):
     grandmaster.start()
     wait_until(lambda: grandmaster.read_events("state_file_not_saved"), "a warning is logged")
     grandmaster.wait_for_status(state="locked")
+
+
+def test_state_file_may_not_replace_the_key_file(radio):
+    configure_keys(radio, [1], 1)
+    radio.config["paths"]["state_file"] = radio.directory / "sa.cfg"
+    radio.write_config()
+    result = run_command(SYNCTREED, "--config", radio.config_path, expected_status=2)
+    assert "paths.state_file must be a file of its own" in result.stderr
 
 
 def test_fifo_as_the_state_file_is_ignored(radio):

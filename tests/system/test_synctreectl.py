@@ -171,6 +171,12 @@ def test_write_error_fails_the_command(radio):
     assert "No space left" in result.stderr
 
 
+def test_number_with_a_leading_zero_is_decimal(grandmaster):
+    grandmaster.config["reference"] = {"source": "lease"}
+    grandmaster.start().run_ctl("reference", "renew", "--utc-offset-s", "037", "--duration-s", 60)
+    assert grandmaster.wait_for_status(utc_offset_valid=True)["utc_offset_s"] == 37
+
+
 def test_commands_for_other_roles_are_rejected(radio):
     radio.start()
     assert "no clients to drain" in radio.run_ctl("drain", expected_status=1).stderr

@@ -6,6 +6,7 @@
 #include <random>
 #include <thread>
 
+#include "config/command_line.hpp"
 #include "config/daemon_config.hpp"
 #include "linux/event_loop.hpp"
 #include "udp_path.hpp"
@@ -60,17 +61,14 @@ int run_command(int argc, char** argv) {
   CLI::App app("Runs a relay on an alternative packet path, in the capacity benchmark's testbed.");
   app.add_option("path", path_name)->required()->check(CLI::IsMember(factories));
   app.add_option("--config", config_path, "A synctreed configuration file")->required();
-  CLI11_PARSE(app, argc, argv);
-  const DaemonConfig config = load_config(config_path);
-  run_relay(config, *factories.at(path_name)(config.runtime));
+  app.callback([&] {
+    const DaemonConfig config = load_config(config_path);
+    run_relay(config, *factories.at(path_name)(config.runtime));
+  });
+  return run_command_line(app, argc, argv);
 }
 
 }  // namespace
 }  // namespace synctree::bench
 
-int main(int argc, char** argv) try {
-  return synctree::bench::run_command(argc, argv);
-} catch (const std::exception& error) {
-  std::cerr << "synctree-packet-io: " << error.what() << '\n';
-  return 1;
-}
+int main(int argc, char** argv) { return synctree::bench::run_command(argc, argv); }
