@@ -85,3 +85,10 @@ def test_bad_configuration_names_its_cause(network, change, expected_error):
     daemon.write_config()
     result = run_command(SYNCTREECTL, "check-config", daemon.config_path, expected_status=2)
     assert expected_error in result.stderr
+
+
+def test_empty_key_file_is_named(radio):
+    configure_keys(radio, [1], 1)
+    (radio.directory / "sa.cfg").write_text("")
+    result = run_command(SYNCTREECTL, "check-config", radio.config_path, expected_status=2)
+    assert "sa.cfg: the file has no [security_association] line" in result.stderr

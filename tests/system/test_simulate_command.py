@@ -2,7 +2,7 @@
 
 import pytest
 
-from harness import format_toml
+from harness import SYNCTREE_LAB, format_toml, run_command
 from lab_commands import SCENARIO_DIRECTORY, read_report, read_trace, run_lab
 
 CHAIN_PATH = "chain-9.toml"
@@ -88,3 +88,9 @@ def test_run_within_the_warmup_says_why_it_has_no_metrics(tmp_path):
         in run_lab("simulate", CHAIN_PATH, tmp_path, "--duration-s", 5).stdout
     )
     assert read_report(tmp_path)["max_abs_error_ns"] is None
+
+
+def test_unwritable_summary_is_not_a_pass(tmp_path):
+    command = [SYNCTREE_LAB, "simulate", SCENARIO_DIRECTORY / "demo.toml", "--output", tmp_path]
+    result = run_command("sh", "-c", '"$@" >/dev/full', "sh", *command, expected_status=3)
+    assert "No space left" in result.stderr
