@@ -30,7 +30,23 @@ returned to the draining server once or twice before it moved, and went on renew
 The timeout now repeats for such renewals. The test was replaced by one with four locked ptp4l clients in
 the lab, which also checks their time error and allows 25 s instead of 30.
 
-Not changed: a reload blocks the daemon if the configuration has been replaced by a FIFO.
+## Findings in 0.3.0
+
+| Finding | Change | Rejected |
+|---|---|---|
+| A power cut could lose the state file | See [state-file.md](state-file.md) | |
+| A reload blocked the event loop if the configuration or the key file was a FIFO | A reload, the key file and the state file refuse special files | Refusing them everywhere: `check-config /dev/stdin` is useful |
+| `--utc-offset-s 037` announced 31 s, because CLI11 reads a leading zero as octal. So did `sweep --seed` | `synctreectl` and the lab ignore leading zeros | |
+| A `state_file` that named the key file, or the configuration by its absolute path, was accepted, so the first save would replace it | Paths are compared after resolving them | Keeping every unreadable state file: a corrupt one must be replaced |
+| `network.address` accepted a multicast address | An error | |
+| An empty key file was reported as a wrong `spp` | The error names the missing section | |
+| The sample grandmaster had no state file, unlike the lab's, so a restart lost its oscillator epoch | It has one | A default path: a daemon outside the package could not write it |
+| `report.html` drew a 5 µs limit for any `phase_budget_ns`, and curves hid the labels | It draws the scenario's, on top | |
+| `synctree-lab` exited with 0 when it could not write its summary | Status 3 | |
+| `./run bench accuracy` reported a failed peer only after the other runs' hour | It stops at the first failure | |
+
+The helpers that this pass merged (enum and integer parsing, a node's events, `main`) left the reports of
+26 fault scenarios byte-identical (`simulate`).
 
 ## Checks without a finding (`run`)
 
