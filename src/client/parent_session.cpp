@@ -179,6 +179,13 @@ void ParentSession::prepare_estimator(const ParentReply& reply) {
       .remote_oscillator = {status.max_offset_ppb, status.time.max_drift_ppb_per_s,
                             status.time.max_wander_ppb},
       .max_sample_error_ns = local_limits_.max_timestamp_error_ns + status.max_timestamp_error_ns};
+  // A parent raises its drift limit while it measures a frequency ramp.
+  const double drift_ppb_per_s = status.time.max_drift_ppb_per_s;
+  if (std::exchange(link_limits_.remote_oscillator.max_drift_ppb_per_s, drift_ppb_per_s) !=
+          drift_ppb_per_s &&
+      estimator_) {
+    estimator_->set_drift_limits(link_limits_);
+  }
   if (!estimator_ || !reply_ || limits != link_limits_ || reply.identity != reply_->identity) {
     link_limits_ = limits;
     limits.remote_oscillator = cover_measured_rate(limits.remote_oscillator, status.time);

@@ -8,6 +8,7 @@ namespace synctree::estimation {
 enum class ChangeKind : std::uint8_t {
   kRoute,
   kOscillator,
+  kRamp,   ///< The rate keeps changing faster than the limits allow.
   kMinor,  ///< Any change is smaller than the samples can resolve.
 };
 

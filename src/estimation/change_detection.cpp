@@ -67,6 +67,17 @@ bool PhaseTracker::check_longer_route(double onset_s) {
   return true;
 }
 
+// A young floor takes curved phase for its own margin, so a ramp causes no fault at first.
+void PhaseTracker::check_drift() {
+  const bool is_phase_young = now_s_ - phase_start_s_ < 2 * kWindowS;
+  if (!drift_.is_ramping() && !is_phase_young && !has_recent_fault(now_s_)) return;
+  const double elapsed_s = std::min(std::abs(now_s_ - drift_.get_fit_time_s()), kWindowS);
+  const Window window = get_window(history_, std::max(now_s_ - elapsed_s, history_start_s_));
+  if (elapsed_s < kCheckpointPeriodS || !has_enough_samples(window)) return;
+  const EnvelopeFit fit = fit_widest_envelopes(window, now_s_, noise_ns_);
+  if (measure_drift(fit)) apply_change({ChangeKind::kRamp, fit});
+}
+
 // A burst can hide the envelope that a fault lowers.
 void PhaseTracker::check_hidden_fault(const ChangeEvidence& evidence) {
   const bool was_suspected = is_fault_suspected();

@@ -78,6 +78,8 @@ void PhaseTracker::diagnose_sample(Direction direction, Sample sample) {
 
 void PhaseTracker::check_diagnosis() {
   check_s_ = now_s_;
+  check_drift();
+  if (state_ != State::kDiagnosing) return;
   const ChangeEvidence evidence = collect_evidence(history_start_s_);
   diagnosis_.is_route_changing =
       diagnosis_.is_route_changing || have_floors_moved_together(evidence);

@@ -1,5 +1,6 @@
 // How PhaseTracker resumes tracking after a route change, an oscillator fault or a minor change.
 #include <cmath>
+#include <utility>
 
 #include "estimation/phase_tracker.hpp"
 
@@ -16,6 +17,8 @@ void PhaseTracker::apply_change(const Change& change) {
   possible_shift_ns_.reset();
   if (change.kind == ChangeKind::kRoute) {
     change_route(change);
+  } else if (change.kind == ChangeKind::kRamp) {
+    reacquire_phase(change.fit, true);
   } else {
     keep_route(change);
   }
@@ -55,7 +58,14 @@ void PhaseTracker::keep_route(const Change& change) {
   const EnvelopeFit& fit = change.fit;
   const bool has_phase_shifted = change.kind == ChangeKind::kOscillator;
   allow_for_fallen_floor(change);
-  if (diagnosis_.was_polygon_contradicted || (has_phase_shifted && is_beyond_limits(fit))) {
+  const bool is_new_ramp =
+      (has_phase_shifted || diagnosis_.was_polygon_contradicted) && measure_drift(fit);
+  if (is_new_ramp || diagnosis_.was_polygon_contradicted ||
+      (has_phase_shifted && is_beyond_limits(fit))) {
+    if (!is_new_ramp) {
+      drift_.end_ramp();  // The widened limits broke too.
+      apply_drift_limit();
+    }
     return reacquire_phase(fit, true);
   }
   // The limits hold, so at most the filter or a floor margin was wrong. The polygon is kept, so
@@ -89,6 +99,7 @@ void PhaseTracker::change_route(const Change& change) {
   const bool was_established =
       !path_.is_superseded_by(fit) && (was_usable || path_.get_floor().is_below(fit));
   ++route_change_count_;
+  drift_.clear_phases();
   floor_age_s_ = now_s_ - fit.start_s;
   window_start_s_ = now_s_;
   if (was_established && transfer_phase_to_route(change)) return;
@@ -136,6 +147,24 @@ bool PhaseTracker::transfer_phase_to_route(const Change& change) {
   }
   polygon_ = PhasePolygon(limits_, box);
   return replay_history(fit.start_s);
+}
+
+bool PhaseTracker::measure_drift(const EnvelopeFit& fit) {
+  const bool is_new_ramp = drift_.add_fit(fit, path_.get_floor().compute_shift(fit));
+  apply_drift_limit();
+  return is_new_ramp;
+}
+
+void PhaseTracker::apply_drift_limit() {
+  if (std::exchange(limits_, drift_.compute_limits()) == drift_.compute_limits()) return;
+  envelopes_.set_limits(limits_);
+  path_.set_limits(limits_);
+  polygon_ = PhasePolygon(limits_, polygon_.compute_box(now_s_));
+}
+
+void PhaseTracker::set_declared_drift(double max_drift_ppb_per_s) {
+  drift_.set_declared_drift(max_drift_ppb_per_s);
+  apply_drift_limit();
 }
 
 void PhaseTracker::count_oscillator_fault() {

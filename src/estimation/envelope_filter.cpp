@@ -2,6 +2,7 @@
 
 #include <cmath>
 #include <numeric>
+#include <utility>
 
 namespace synctree::estimation {
 namespace {
@@ -51,16 +52,14 @@ double compute_dot(const Vector& left, const Vector& right) {
 }  // namespace
 
 EnvelopeFilter::EnvelopeFilter(const OscillatorLimits& limits, const EnvelopeFit& fit)
-    : time_s_(fit.trend.time_s),
-      max_drift_ppb_per_s_(limits.max_drift_ppb_per_s),
-      max_wander_ppb_(limits.max_wander_ppb) {
+    : time_s_(fit.trend.time_s), max_wander_ppb_(limits.max_wander_ppb) {
   const auto compute_rate_sigma = [&](Direction direction) {
     const Envelope& envelope = fit.envelopes[direction];
     return 2 * kFitSigmaFraction * envelope.margin_ns /
            std::max(envelope.support_s.get_width(), kMinSpanS);
   };
   state_[kRate] = fit.trend.rate_ppb;
-  covariance_[kDrift][kDrift] = square(kDriftFraction * max_drift_ppb_per_s_);
+  set_drift_limit(limits.max_drift_ppb_per_s);
   covariance_[kRate][kRate] =
       square(std::min(compute_rate_sigma(kDownstream), compute_rate_sigma(kUpstream))) +
       covariance_[kDrift][kDrift] * square((time_s_ - fit.start_s) / 2);
@@ -71,10 +70,8 @@ void EnvelopeFilter::move_envelopes(const EnvelopeFit& fit) {
   advance_to(fit.trend.time_s);
   state_[kCenter] = fit.get_center_ns() + fit.trend.compute_phase_change(time_s_);
   state_[kHalfRoundTrip] = fit.get_round_trip_ns() / 2;
-  for (const StateIndex moved : {kCenter, kHalfRoundTrip}) {
-    for (Vector& row : covariance_) row[moved] = 0;
-    covariance_[moved] = {};
-  }
+  clear_covariance(kCenter);
+  clear_covariance(kHalfRoundTrip);
   const double upstream = square(kFitSigmaFraction * fit.envelopes[kUpstream].margin_ns);
   const double downstream = square(kFitSigmaFraction * fit.envelopes[kDownstream].margin_ns);
   covariance_[kHalfRoundTrip][kHalfRoundTrip] = (upstream + downstream) / 4;
@@ -125,6 +122,19 @@ void EnvelopeFilter::adapt_noise(double correction_ppb) {
           std::exp(kAdaptationGain * std::clamp(correlation, -kMaxCorrelation, kMaxCorrelation)),
       kMinNoiseScale, kMaxNoiseScale);
   recent_correction_ppb_ += correction_ppb;
+}
+
+void EnvelopeFilter::set_drift_limit(double max_drift_ppb_per_s) {
+  if (std::exchange(max_drift_ppb_per_s_, max_drift_ppb_per_s) == max_drift_ppb_per_s) return;
+  state_[kDrift] = 0;
+  noise_scale_ = 1;
+  clear_covariance(kDrift);
+  covariance_[kDrift][kDrift] = square(kDriftFraction * max_drift_ppb_per_s);
+}
+
+void EnvelopeFilter::clear_covariance(StateIndex index) {
+  for (Vector& row : covariance_) row[index] = 0;
+  covariance_[index] = {};
 }
 
 void EnvelopeFilter::constrain_rate(Interval range_ppb) {

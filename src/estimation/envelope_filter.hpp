@@ -21,6 +21,9 @@ class EnvelopeFilter {
   /// Moves one envelope to that of `fit`, and keeps the other.
   void move_envelope(const EnvelopeFit& fit, Direction direction);
 
+  /// A different limit discards the estimated drift.
+  void set_drift_limit(double max_drift_ppb_per_s);
+
   /// Applies the knowledge that the rate is in `range_ppb`.
   void constrain_rate(Interval range_ppb);
 
@@ -54,6 +57,7 @@ class EnvelopeFilter {
   using Vector = std::array<double, kStateCount>;
 
   void advance_to(double time_s);
+  void clear_covariance(StateIndex index);
   void adapt_noise(double correction_ppb);
   void apply_score(const Vector& gain, Score score);
   [[nodiscard]] Vector compute_observation(Direction direction, double time_s) const;

@@ -16,13 +16,20 @@ class EnvelopeTracker {
   EnvelopeTracker(const OscillatorLimits& limits, double noise_ns)
       : limits_(limits), noise_ns_(noise_ns) {}
 
+  void set_limits(const OscillatorLimits& limits) {
+    limits_ = limits;
+    filter_.set_drift_limit(limits.max_drift_ppb_per_s);
+  }
   /// Starts over from `fit`, which was made from `history`.
   void restart_from(const EnvelopeFit& fit, const LinkHistory& history);
   /// Moves to the envelopes of a new route. `center_ns` is the held phase if that route is
   /// symmetric.
   void change_route(const EnvelopeFit& fit, const LinkHistory& history,
                     std::optional<double> center_ns);
-  void restore_filter(const EnvelopeFilter& filter) { filter_ = filter; }
+  void restore_filter(const EnvelopeFilter& filter) {
+    filter_ = filter;
+    filter_.set_drift_limit(limits_.max_drift_ppb_per_s);
+  }
   /// Counts the residual of every sample; `apply_sample` gets only the lowest of each group.
   void count_residual(Direction direction, double residual_ns) {
     tails_[direction].add_residual(residual_ns);

@@ -40,11 +40,19 @@ class LinkEstimator {
   [[nodiscard]] std::uint32_t get_oscillator_fault_count() const {
     return tracker_.get_oscillator_fault_count();
   }
+  /// Returns what the map adds to the declared drift to cover a measured frequency ramp.
+  [[nodiscard]] double get_excess_drift_ppb_per_s() const {
+    return tracker_.get_excess_drift_ppb_per_s();
+  }
   /// Counts moves of the delay floor. The map stays continuous and correct across them.
   [[nodiscard]] std::uint32_t get_route_change_count() const {
     return tracker_.get_route_change_count();
   }
 
+  /// Takes the drift limits of `limits`, and keeps all that the link has measured.
+  void set_drift_limits(const LinkLimits& limits) {
+    tracker_.set_declared_drift(compute_relative_limits(limits).max_drift_ppb_per_s);
+  }
   /// Discards phase and frequency, because an oscillator may have jumped. Keeps an asymmetry.
   void reset_phase();
   /// Reports that an independent clock limits the estimate's error to `max_error_ns`. If a standing

@@ -130,6 +130,11 @@ void PathModel::reset_floor_limit() {
   update_min_delays();
 }
 
+void PathModel::set_limits(const OscillatorLimits& limits) {
+  floor_.set_limits(limits);
+  if (first_floor_) first_floor_->set_limits(limits);
+}
+
 void PathModel::reset() {
   unconfirmed_fall_ns_ = 0;
   floor_.clear();

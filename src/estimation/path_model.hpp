@@ -79,6 +79,8 @@ class PathModel {
   void invalidate_floor(const EnvelopeFit& fit);
   /// Lets the floor fall to the low end of its range without a change of route.
   void reset_floor_limit();
+  /// Replaces the limits of the relative rate.
+  void set_limits(const OscillatorLimits& limits);
 
   /// Discards everything learned.
   void reset();

@@ -30,6 +30,7 @@ PhaseTracker::PhaseTracker(const LinkLimits& limits)
     : limits_(compute_relative_limits(limits)),
       noise_ns_(std::max(limits.max_sample_error_ns, kMinNoiseNs) *
                 (1 + limits_.max_offset_ppb * 1e-9)),
+      drift_(limits_),
       envelopes_(limits_, noise_ns_),
       polygon_(limits_, {}),
       path_(limits, noise_ns_) {}
@@ -55,6 +56,7 @@ void PhaseTracker::reset_phase() {
     floor_age_s_ = 0;
   }
   state_ = State::kAcquiring;
+  drift_.clear_phases();
   gates_ = {};
   possible_shift_ns_.reset();
   for (SampleHistory& history : history_) history.clear();
@@ -167,6 +169,7 @@ void PhaseTracker::run_periodic_checks() {
   check_s_ = now_s_;
   unchecked_count_ = 0;
   if (now_s_ - checkpoint_s_ >= kCheckpointPeriodS) save_checkpoint();
+  check_drift();
   check_unconfirmed_envelopes();
   if (state_ != State::kTracking) return;
   const bool is_resolved = path_.get_margin_ns() < noise_ns_ && !is_young();

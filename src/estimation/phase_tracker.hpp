@@ -3,6 +3,7 @@
 
 #include "estimation/change_classifier.hpp"
 #include "estimation/diagnosis.hpp"
+#include "estimation/drift_monitor.hpp"
 #include "estimation/envelope_tracker.hpp"
 #include "estimation/sample_gate.hpp"
 
@@ -25,6 +26,7 @@ class PhaseTracker {
 
   void add_sample(Direction direction, Sample sample);
   void reset_phase();
+  void set_declared_drift(double max_drift_ppb_per_s);
   void restore_floor(const SavedFloor& floor) { path_.restore_floor(floor); }
   void verify_floor(double max_error_ns) {
     if (state_ == State::kTracking) path_.verify_floor(max_error_ns);
@@ -46,6 +48,9 @@ class PhaseTracker {
   [[nodiscard]] const RoundTripFloor& get_floor() const { return path_.get_floor(); }
   [[nodiscard]] const EnvelopeFilter& get_filter() const { return envelopes_.get_filter(); }
   [[nodiscard]] const OscillatorLimits& get_limits() const { return limits_; }
+  [[nodiscard]] double get_excess_drift_ppb_per_s() const {
+    return drift_.compute_excess_ppb_per_s();
+  }
   [[nodiscard]] std::optional<double> get_rate_variance() const {
     if (state_ != State::kTracking) return {};
     return envelopes_.get_filter().get_rate_variance();
@@ -113,6 +118,7 @@ class PhaseTracker {
   /// These two return true if they adopted a route or started a diagnosis.
   bool check_recent_windows();
   bool check_longer_route(double onset_s);
+  void check_drift();
   void check_hidden_fault(const ChangeEvidence& evidence);
 
   // change_diagnosis.cpp
@@ -137,6 +143,9 @@ class PhaseTracker {
   /// Measures phase and rate from the samples of `fit` alone. Counts an oscillator fault if
   /// `is_fault`, or if either has left its held interval.
   void reacquire_phase(const EnvelopeFit& fit, bool is_fault);
+  /// Returns true if `fit` shows a ramp that the limits did not cover.
+  bool measure_drift(const EnvelopeFit& fit);
+  void apply_drift_limit();
   void count_oscillator_fault();
   [[nodiscard]] bool has_recent_fault(double time_s) const;
   [[nodiscard]] bool is_beyond_limits(const EnvelopeFit& fit) const;
@@ -161,6 +170,7 @@ class PhaseTracker {
   /// The start of a gap, until both floors are confirmed.
   std::optional<double> unconfirmed_gap_s_;
   std::optional<Interval> possible_shift_ns_;
+  DriftMonitor drift_;
   PerDirection<SampleGate> gates_;
   EnvelopeTracker envelopes_;
   PhasePolygon polygon_;

@@ -20,6 +20,7 @@ class RoundTripFloor {
   RoundTripFloor(const OscillatorLimits& limits, double noise_ns)
       : limits_(limits), noise_ns_(noise_ns) {}
 
+  void set_limits(const OscillatorLimits& limits) { limits_ = limits; }
   /// Discards everything but the restored floor.
   void clear();
 

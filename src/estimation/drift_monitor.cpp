@@ -1,0 +1,107 @@
+#include "estimation/drift_monitor.hpp"
+
+#include <cmath>
+#include <numeric>
+#include <utility>
+
+namespace synctree::estimation {
+namespace {
+
+/// Allows a stride of up to 5 phases.
+constexpr std::size_t kPhaseCount = 21;
+/// A phase this many times wider than the last one is from a burst, which lasts at most this long.
+constexpr double kBurstWidthRatio = 16;
+constexpr double kMaxBurstS = 24;
+/// The widened limit is this multiple of the measured ramp.
+constexpr double kRampSafetyFactor = 2;
+/// A ramp has ended if the drift is under this share of it.
+constexpr double kEndedRampShare = 0.25;
+/// Two measurements of one ramp agree within this share, beyond their own uncertainty.
+constexpr double kAgreementShare = 0.2;
+
+}  // namespace
+
+DriftMonitor::DriftMonitor(const OscillatorLimits& declared)
+    : declared_(declared), phases_(kPhaseCount) {}
+
+bool DriftMonitor::add_fit(const EnvelopeFit& fit, double floor_shift_ns) {
+  // A step of the local oscillator can take time back.
+  if (fit.trend.time_s < std::exchange(fit_time_s_, fit.trend.time_s)) clear_phases();
+  const double time_s = std::midpoint(fit.start_s, fit_time_s_);
+  const double phase_ns = fit.get_center_ns() + fit.trend.compute_phase_change(time_s);
+  // One direction alone may have made the whole shift.
+  const double error_ns = (std::max(fit.get_tolerance_ns(), std::abs(floor_shift_ns)) +
+                           fit.compute_max_curvature(compute_limits())) /
+                          2;
+  const Phase phase{time_s, Interval{phase_ns, phase_ns}.widen(error_ns)};
+  if (!is_informative(phase)) return false;
+  phases_.push_front(phase);
+  if (has_ramp_ended()) end_ramp();
+  const std::optional<double> ramp_ppb_per_s = find_uncovered_ramp();
+  ramp_ppb_per_s_ = ramp_ppb_per_s.value_or(ramp_ppb_per_s_);
+  return ramp_ppb_per_s.has_value();
+}
+
+void DriftMonitor::end_ramp() {
+  if (std::exchange(ramp_ppb_per_s_, 0) != 0) clear_phases();
+}
+
+bool DriftMonitor::is_informative(const Phase& phase) const {
+  if (phases_.empty()) return true;
+  const auto& [time_s, range_ns] = phases_.front();
+  const bool is_in_burst = phase.range_ns.get_width() > kBurstWidthRatio * range_ns.get_width();
+  return phase.time_s > time_s + (is_in_burst ? kMaxBurstS : 0);
+}
+
+Interval DriftMonitor::compute_drift(std::size_t age, std::size_t stride) const {
+  const Phase& last = phases_[age];
+  const Phase& middle = phases_[age + stride];
+  const Phase& first = phases_[age + 2 * stride];
+  const auto compute_slope = [](Interval before, Interval after, double elapsed_s) {
+    return Interval{(after.low - before.high) / elapsed_s, (after.high - before.low) / elapsed_s};
+  };
+  const auto compute_rate = [&](const Phase& before, const Phase& after) {
+    return compute_slope(before.range_ns, after.range_ns, after.time_s - before.time_s)
+        .widen(declared_.max_wander_ppb);
+  };
+  return compute_slope(compute_rate(first, middle), compute_rate(middle, last),
+                       (last.time_s - first.time_s) / 2);
+}
+
+bool DriftMonitor::has_ramp_ended() const {
+  const double threshold = kEndedRampShare * ramp_ppb_per_s_;
+  for (std::size_t stride = 1; is_ramping() && 2 * stride < phases_.size(); ++stride) {
+    const Interval drift = compute_drift(0, stride);
+    if (threshold > 0 ? drift.high < threshold : drift.low > threshold) return true;
+  }
+  return false;
+}
+
+// A step of the phase or of the frequency changes at most two consecutive drifts. A ramp gives all
+// three one value.
+std::optional<double> DriftMonitor::find_uncovered_ramp() const {
+  const Interval covered = Interval{}.widen(compute_limits().max_drift_ppb_per_s);
+  for (std::size_t stride = 1; 4 * stride < phases_.size(); ++stride) {
+    const Interval mean = compute_drift(0, 2 * stride);
+    const Interval agreeing = mean.widen(kAgreementShare * std::abs(mean.get_midpoint()));
+    const auto shows_ramp = [&](std::size_t age) {
+      const Interval drift = compute_drift(age, stride);
+      return !drift.overlaps(covered) && drift.overlaps(agreeing);
+    };
+    if (shows_ramp(0) && shows_ramp(stride) && shows_ramp(2 * stride)) return mean.get_midpoint();
+  }
+  return std::nullopt;
+}
+
+double DriftMonitor::compute_excess_ppb_per_s() const {
+  const double ramp_ppb_per_s = std::abs(ramp_ppb_per_s_);
+  return ramp_ppb_per_s > declared_.max_drift_ppb_per_s ? kRampSafetyFactor * ramp_ppb_per_s : 0;
+}
+
+OscillatorLimits DriftMonitor::compute_limits() const {
+  OscillatorLimits limits = declared_;
+  limits.max_drift_ppb_per_s += compute_excess_ppb_per_s();
+  return limits;
+}
+
+}  // namespace synctree::estimation

@@ -1,0 +1,53 @@
+// Recognises a frequency ramp beyond the declared drift, and its end.
+#pragma once
+
+#include <boost/circular_buffer.hpp>
+
+#include "estimation/envelope_fit.hpp"
+
+namespace synctree::estimation {
+
+/// Under the declared limits, a ramp breaks a link every few seconds, and the interval is wrong
+/// before each break. Under limits that cover the ramp, the interval is wider and holds.
+/// See journal/frequency-ramps.md.
+class DriftMonitor {
+ public:
+  explicit DriftMonitor(const OscillatorLimits& declared);
+
+  void set_declared_drift(double max_drift_ppb_per_s) {
+    declared_.max_drift_ppb_per_s = max_drift_ppb_per_s;
+  }
+  /// Adds the phase at the midpoint of `fit`, whose round trip is `floor_shift_ns` from the floor.
+  /// Returns true if it shows a ramp that the limits did not cover.
+  bool add_fit(const EnvelopeFit& fit, double floor_shift_ns);
+  /// Returns to the declared limits.
+  void end_ramp();
+  /// Discards the phases, because their origin changes. A measured ramp stays.
+  void clear_phases() { phases_.clear(); }
+
+  /// Returns the end of the last fit.
+  [[nodiscard]] double get_fit_time_s() const { return fit_time_s_; }
+  [[nodiscard]] bool is_ramping() const { return ramp_ppb_per_s_ != 0; }
+  /// Returns what `compute_limits` adds to the declared drift.
+  [[nodiscard]] double compute_excess_ppb_per_s() const;
+  [[nodiscard]] OscillatorLimits compute_limits() const;
+
+ private:
+  struct Phase {
+    double time_s = 0;
+    Interval range_ns;
+  };
+
+  /// Returns the mean drift over three phases that are `stride` apart and end `age` phases ago.
+  [[nodiscard]] Interval compute_drift(std::size_t age, std::size_t stride) const;
+  [[nodiscard]] bool is_informative(const Phase& phase) const;
+  [[nodiscard]] bool has_ramp_ended() const;
+  [[nodiscard]] std::optional<double> find_uncovered_ramp() const;
+
+  OscillatorLimits declared_;
+  double ramp_ppb_per_s_ = 0;
+  double fit_time_s_ = 0;
+  boost::circular_buffer<Phase> phases_;  ///< Newest first.
+};
+
+}  // namespace synctree::estimation
