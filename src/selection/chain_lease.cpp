@@ -54,7 +54,11 @@ void ChainLease::update_edge(MonotonicTime publication_time, const ParentReply& 
   const bool is_new_source =
       std::exchange(parent_, reply.identity) != reply.identity || has_dispute_ended;
   // A lease proves its grandmaster healthy only if the time that came with it was accepted.
-  if (is_new_source && previous_trust != SourceTrust::kAccepted) expiry_ = MonotonicTime::min();
+  // A disputed time must not travel under the identity of the previous grandmaster.
+  if (is_new_source &&
+      (previous_trust != SourceTrust::kAccepted || trust == SourceTrust::kDisputed)) {
+    expiry_ = MonotonicTime::min();
+  }
   if (is_new_source || publication_time > edge_expiry_) edge_start_ = publication_time;
   edge_expiry_ = std::min(reply.get_edge_expiry(), publication_time + kMaxRenewalGap);
 }

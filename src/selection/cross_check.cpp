@@ -11,21 +11,26 @@ namespace {
 constexpr Duration kSharedDisputeDuration = 20s;
 /// Bridges the moments in which a lagging link narrows.
 constexpr Duration kUnconfirmedDisputeDuration = 2s;
+/// After this long, even a poor link has shown a fault of its grandmaster by itself.
+constexpr Duration kMaxUnconfirmedDuration = 14s;
 /// The order of two closer bounds changes from sample to sample, and the parent would with it.
 constexpr double kDecisiveBoundRatio = 2;
 
-/// Disputes `source` if the narrower `other` shows that their common grandmaster has moved.
+/// Disputes `source` if `other` shows that their common grandmaster has moved.
 void share_dispute(MonotonicTime now, const Source& other, Source& source) {
   const bool has_noticed =
       source.get_reply().status.disputed_error_ns || source.get_fault_history().is_contradicted();
-  if (has_noticed || !other.is_grandmaster_contradicted() ||
-      other.get_grandmaster() != source.get_grandmaster() ||
-      other.get_bound_ns() >= source.get_bound_ns()) {
+  if (has_noticed || other.get_objection() == Objection::kNone ||
+      other.get_grandmaster() != source.get_grandmaster()) {
     return;
   }
   // While `other` still retracts its offers, the cause may be a relay, unless both links see it.
-  const bool is_confirmed = other.is_stable(now) || source.has_open_suspicion();
-  source.mark_disputed(now + (is_confirmed ? kSharedDisputeDuration : kUnconfirmedDisputeDuration));
+  if (other.is_grandmaster_contradicted() && other.get_bound_ns() < source.get_bound_ns() &&
+      (other.is_stable(now) || source.has_open_suspicion())) {
+    source.mark_disputed(now + kSharedDisputeDuration);
+  } else if (now < other.get_instability_start() + kMaxUnconfirmedDuration) {
+    source.mark_disputed(now + kUnconfirmedDisputeDuration);
+  }
 }
 
 /// Returns whether a grandmaster other than `excluded` and that of `source` agrees with `source`.
@@ -40,7 +45,7 @@ bool has_agreeing_grandmaster(MonotonicTime now, const Source& source, const Sou
 /// Returns whether two other grandmasters agree with each other, and none agrees with `source`.
 bool is_outvoted(MonotonicTime now, const Source& source, const SourceList& sources) {
   const auto has_majority = [&](const auto& other) {
-    return other->is_independent_witness(now, source) &&
+    return other->is_independent_witness(now, source) && !other->is_fault_suspected() &&
            has_agreeing_grandmaster(now, *other, sources, source.get_grandmaster());
   };
   return sources.size() > 2 && std::ranges::any_of(sources, has_majority) &&

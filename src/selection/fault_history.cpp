@@ -44,12 +44,12 @@ void FaultHistory::record_fault(MonotonicTime now, const LinkMap& link,
   probation_end_ = now + probation;
 }
 
-void FaultHistory::restore_dispute(MonotonicTime now, const Dispute& dispute,
-                                   const OscillatorLimits& limits) {
+void FaultHistory::refuse_offer(MonotonicTime now, const TimeMap& offer,
+                                const HeldClock& held_clock) {
   incident_ = std::make_unique<Incident>(
-      Incident{.refused_offer = dispute.refused_time,
-               .refused_offset_ns = compute_offset_ns(dispute.refused_time, dispute.held_time)});
-  incident_->original_clock.emplace(limits).reset(dispute.held_time);
+      Incident{.original_clock = held_clock,
+               .refused_offer = offer,
+               .refused_offset_ns = compute_offset_ns(offer, held_clock.get_accepted_map())});
   fault_time_ = now;
 }
 

@@ -4,7 +4,6 @@
 #include <memory>
 #include <optional>
 
-#include "core/restored_time.hpp"
 #include "selection/held_clock.hpp"
 
 namespace synctree {
@@ -23,7 +22,8 @@ class FaultHistory {
  public:
   /// `link` is the last map before the fault. `held_clock` is null if the parent is a relay.
   void record_fault(MonotonicTime now, const LinkMap& link, const HeldClock* held_clock);
-  void restore_dispute(MonotonicTime now, const Dispute& dispute, const OscillatorLimits& limits);
+  /// Refuses a grandmaster's `offer` that `held_clock` contradicts, although no link broke.
+  void refuse_offer(MonotonicTime now, const TimeMap& offer, const HeldClock& held_clock);
   /// Called when another grandmaster confirms the offer. A refusal stands until the fault is
   /// undone.
   void record_confirmation();

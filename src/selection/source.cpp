@@ -15,6 +15,8 @@ constexpr Duration kRelockHorizon = 5s;
 constexpr Duration kGrandmasterHorizon = 100s;
 /// Outside a burst, a new link needs about this long to show a wrong phase.
 constexpr Duration kMinGrandmasterCheckDuration = 2s;
+/// A precise estimate outside the held interval gets longer to prove itself wrong.
+constexpr Duration kMaxGrandmasterCheckDuration = 5s;
 /// The uncertainty of an estimated rate, in standard deviations.
 constexpr double kRateSigmaCount = 4;
 
@@ -62,6 +64,8 @@ void Source::compose_offer(const OscillatorLimits& local_limits, double phase_bu
   offer_ =
       compose_maps(is_filtered ? damper_.damp_map(link_, estimator.compute_bandwidth()) : link_,
                    reply.status.time, local_limits);
+  // The local oscillator may be the one that ramps.
+  offer_.max_drift_ppb_per_s += estimator.get_excess_drift_ppb_per_s();
   const double link_margin_ns = estimator.compute_floor_margin_ns();
   const double chain_margin_ns = reply.status.floor_margin_ns;
   offer_.error_ns = share_floor_margins(offer_.error_ns, link_margin_ns, chain_margin_ns);
@@ -78,14 +82,14 @@ void Source::update_condition(MonotonicTime now, const HeldClock& held_clock,
                               const std::optional<TimeMap>& carried_map, double phase_budget_ns) {
   if (condition_ != SourceCondition::kUsable) usable_start_ = now;
   if (session_.is_silent()) demotion_time_ = now;
-  is_grandmaster_contradicted_ = is_refuted_ = false;
+  is_refuted_ = false;
   is_precise_ = has_offer_ && get_bound_ns() <= phase_budget_ns;
   permits_carrying_ = has_offer_ && !is_fault_suspected_ &&
                       get_reply().status.time.error_ns.get_width() / 2 <= phase_budget_ns;
   if (const auto failure = find_service_failure(now)) {
     condition_ = *failure;
     // A link without samples drops its suspicion, so it is checked again afterwards.
-    if (has_open_suspicion_) retraction_time_ = now;
+    if (has_open_suspicion_) check_start_ = now;
     return;
   }
   decide_dispute(now, held_clock);
@@ -138,7 +142,10 @@ bool Source::is_frequency_checked(const std::optional<TimeMap>& carried_map,
                                   double phase_budget_ns) const {
   // No other node checks a grandmaster for this one, so its rate must match more closely.
   if (get_reply().is_grandmaster() && carried_map) {
-    if (get_reply().request_time < retraction_time_ + kMinGrandmasterCheckDuration) return false;
+    const Duration check_duration = !is_precise_ || contains_estimate(*carried_map, offer_)
+                                        ? kMinGrandmasterCheckDuration
+                                        : kMaxGrandmasterCheckDuration;
+    if (get_reply().request_time < check_start_ + check_duration) return false;
     const Interval rate_ppb =
         carried_map->slow_rate_ppb.widen(phase_budget_ns / to_seconds(kGrandmasterHorizon));
     if (!is_precise_ && !rate_ppb.contains(offer_.rate_ppb)) return false;

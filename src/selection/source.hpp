@@ -19,6 +19,14 @@ namespace synctree {
 /// A working parent is replaced only by one that has been usable for this long.
 inline constexpr Duration kHoldDown = 20s;
 
+/// How far this node's held clock supports its parent's dispute with the grandmaster. A link that
+/// has broken supports nothing.
+enum class Objection : std::uint8_t {
+  kNone,
+  kLikely,  ///< It excludes the offer's estimated rate.
+  kProven,  ///< It contradicts the offer.
+};
+
 class Source {
  public:
   explicit Source(ParentSession session)
@@ -67,9 +75,11 @@ class Source {
   [[nodiscard]] bool is_independent_witness(MonotonicTime now, const Source& other) const {
     return has_offer_ && get_grandmaster() != other.get_grandmaster() && is_witness(now);
   }
-  /// Returns whether the parent's held clock and this node's both contradict the offer, over an
-  /// unbroken link.
-  [[nodiscard]] bool is_grandmaster_contradicted() const { return is_grandmaster_contradicted_; }
+  /// Keeps its value while the parent gives no service.
+  [[nodiscard]] Objection get_objection() const { return objection_; }
+  [[nodiscard]] bool is_grandmaster_contradicted() const {
+    return is_available() && objection_ == Objection::kProven;
+  }
   /// Returns whether the offer's own bound is within the phase budget.
   [[nodiscard]] bool is_precise() const { return is_precise_; }
   /// Returns whether the source is usable without a carried interval.
@@ -81,6 +91,8 @@ class Source {
   [[nodiscard]] bool permits_carrying() const { return permits_carrying_; }
   /// Returns whether the parent has stopped retracting its offers.
   [[nodiscard]] bool is_stable(MonotonicTime now) const;
+  /// Returns the time of the first of the parent's latest series of retractions.
+  [[nodiscard]] MonotonicTime get_instability_start() const { return instability_start_; }
   /// Returns whether the offer may be wrong, so that it must not set the held clock.
   [[nodiscard]] bool is_disputed() const { return is_disputed_; }
   [[nodiscard]] bool is_opposing(MonotonicTime now) const {
@@ -123,8 +135,12 @@ class Source {
   void decide_dispute(MonotonicTime now, const HeldClock& held_clock);
   [[nodiscard]] bool is_reacquiring(MonotonicTime now, const HeldClock& held_clock) const;
   [[nodiscard]] bool is_grandmaster_suspected(MonotonicTime now, const HeldClock& held_clock) const;
-  [[nodiscard]] bool is_parent_in_doubt(MonotonicTime now,
-                                        const std::optional<TimeMap>& held_map) const;
+  /// Returns whether the parent reports a dispute that this node cannot overrule.
+  [[nodiscard]] bool assess_parent_dispute(MonotonicTime now,
+                                           const std::optional<TimeMap>& held_map);
+  [[nodiscard]] bool has_parent_jumped(const TimeMap& held_map, Interval disputed_error_ns) const;
+  [[nodiscard]] Objection find_objection(MonotonicTime now, const HeldClock& held_clock) const;
+  void track_contradiction(MonotonicTime now, const HeldClock& held_clock, bool is_contradicted);
   [[nodiscard]] std::optional<SourceCondition> find_service_failure(MonotonicTime now) const;
   [[nodiscard]] SourceCondition assess_offer(const std::optional<TimeMap>& carried_map,
                                              double phase_budget_ns) const;
@@ -133,12 +149,13 @@ class Source {
                                           double phase_budget_ns) const;
 
   SourceCondition condition_ = SourceCondition::kNoResponse;
+  Objection objection_ = Objection::kNone;
   bool has_offer_ = false;
   bool is_precise_ = false;
   bool permits_carrying_ = false;
   bool is_disputed_ = false;
   bool is_refuted_ = false;
-  bool is_grandmaster_contradicted_ = false;
+  bool is_parent_overruled_ = false;
   bool is_established_ = false;
   bool is_fault_suspected_ = false;
   bool has_open_suspicion_ = false;
@@ -150,7 +167,10 @@ class Source {
   MonotonicTime usable_start_;
   MonotonicTime demotion_time_ = MonotonicTime::min();
   MonotonicTime retraction_time_;
+  MonotonicTime check_start_;  ///< Since when the link can show a wrong grandmaster.
   MonotonicTime suspicion_start_;
+  MonotonicTime instability_start_;
+  MonotonicTime contradiction_start_ = MonotonicTime::max();
   MonotonicTime chain_expiry_ = MonotonicTime::min();  ///< The latest of any reply.
   ClockIdentity disputed_grandmaster_ = 0;
   MonotonicTime dispute_end_ = MonotonicTime::min();

@@ -40,7 +40,10 @@ bool Source::detect_retraction(MonotonicTime now, const HeldClock& held_clock) {
   const bool has_parent_retracted =
       status.retraction_count != std::exchange(retraction_count_, status.retraction_count) &&
       !is_new_epoch;
-  if (has_parent_retracted || is_new_epoch) retraction_time_ = now;
+  if (has_parent_retracted || is_new_epoch) {
+    if (now >= retraction_time_ + kCommonFaultWindow) instability_start_ = now;
+    retraction_time_ = check_start_ = now;
+  }
   const bool is_new_suspicion = is_fault_suspected_ && !was_fault_suspected;
   if (is_new_suspicion) suspicion_start_ = now;
   return has_link_fault || has_parent_retracted || is_new_suspicion;
@@ -49,13 +52,36 @@ bool Source::detect_retraction(MonotonicTime now, const HeldClock& held_clock) {
 void Source::decide_dispute(MonotonicTime now, const HeldClock& held_clock) {
   const std::optional<TimeMap>& held_map = held_clock.get_map();
   if (get_grandmaster() != disputed_grandmaster_) dispute_end_ = MonotonicTime::min();
-  const bool is_in_doubt = is_parent_in_doubt(now, held_map);
+  const bool is_in_doubt = assess_parent_dispute(now, held_map);
   const bool is_contradicted = has_offer_ && held_map && !are_consistent(offer_, *held_map);
-  is_grandmaster_contradicted_ =
-      is_in_doubt && is_contradicted && !fault_history_.has_fault_since(now - kCommonFaultWindow);
+  track_contradiction(now, held_clock, is_contradicted);
+  objection_ = is_in_doubt ? find_objection(now, held_clock) : Objection::kNone;
   is_disputed_ = is_in_doubt || is_contradicted || is_reacquiring(now, held_clock) ||
                  fault_history_.is_suspect(now) || now < dispute_end_ ||
                  is_grandmaster_suspected(now, held_clock);
+}
+
+Objection Source::find_objection(MonotonicTime now, const HeldClock& held_clock) const {
+  const std::optional<TimeMap>& held_map = held_clock.get_map();
+  // A reply without a lease may still name the parent's previous grandmaster.
+  if (!has_offer_ || !held_map || get_reply().chain_expiry <= get_reply().request_time ||
+      fault_history_.has_fault_since(now - kCommonFaultWindow)) {
+    return Objection::kNone;
+  }
+  if (!are_consistent(offer_, *held_map)) return Objection::kProven;
+  const TimeMap accepted = held_clock.get_accepted_map().extrapolate(offer_.anchor);
+  return accepted.slow_rate_ppb.contains(offer_.rate_ppb) ? Objection::kNone : Objection::kLikely;
+}
+
+// A new link cannot break, and the ageing held interval would come to accept its offer.
+void Source::track_contradiction(MonotonicTime now, const HeldClock& held_clock,
+                                 bool is_contradicted) {
+  const bool is_unrecorded = is_contradicted && is_precise_ && !is_established_ &&
+                             get_reply().is_grandmaster() && !fault_history_.is_suspect(now);
+  contradiction_start_ = is_unrecorded ? std::min(contradiction_start_, now) : MonotonicTime::max();
+  if (is_unrecorded && now - contradiction_start_ >= kStableDisputeDuration) {
+    fault_history_.refuse_offer(now, offer_, held_clock);
+  }
 }
 
 void Source::mark_disputed(MonotonicTime end_time) {
@@ -82,15 +108,22 @@ bool Source::is_grandmaster_suspected(MonotonicTime now, const HeldClock& held_c
          kSuspicionDisputeWindowS.contains(to_seconds(now - suspicion_start_));
 }
 
-bool Source::is_parent_in_doubt(MonotonicTime now, const std::optional<TimeMap>& held_map) const {
+// A parent cannot tell a fault of its only grandmaster from a fault of its own oscillator. It is
+// the oscillator if this link broke at the same time, or if the two held clocks disagree.
+bool Source::has_parent_jumped(const TimeMap& held_map, Interval disputed_error_ns) const {
+  if (fault_history_.has_fault_since(retraction_time_ - kDetectionSkew)) return true;
+  const Interval held_ns = align_map(offer_, held_map).error_ns;
+  // The parent's held interval grows far faster than the error of its midpoint.
+  return !held_ns.overlaps(offer_.error_ns + disputed_error_ns) ||
+         (is_precise_ && contains_estimate(offer_, held_map) &&
+          !held_ns.overlaps(offer_.error_ns.shift(disputed_error_ns.get_midpoint())));
+}
+
+bool Source::assess_parent_dispute(MonotonicTime now, const std::optional<TimeMap>& held_map) {
   const std::optional<Interval>& disputed_error_ns = get_reply().status.disputed_error_ns;
-  if (!disputed_error_ns) return false;
-  if (!has_offer_ || !held_map || !is_stable(now)) return true;
-  // A parent cannot tell a fault of its only grandmaster from a fault of its own oscillator. It is
-  // the oscillator if this link broke at the same time, or if the two held clocks disagree.
-  const Interval parent_held_error_ns = offer_.error_ns + *disputed_error_ns;
-  return !fault_history_.has_fault_since(retraction_time_ - kDetectionSkew) &&
-         align_map(offer_, *held_map).error_ns.overlaps(parent_held_error_ns);
+  is_parent_overruled_ = disputed_error_ns && has_offer_ && held_map && is_stable(now) &&
+                         (is_parent_overruled_ || has_parent_jumped(*held_map, *disputed_error_ns));
+  return disputed_error_ns && !is_parent_overruled_;
 }
 
 bool Source::is_stable(MonotonicTime now) const {

@@ -11,7 +11,9 @@ void StoredRefusal::apply_restored(MonotonicTime now, Source& source,
                                    const OscillatorLimits& limits) {
   if (is_restored_ && source.has_offer() &&
       source.get_reply().identity.clock_identity == dispute_.grandmaster) {
-    source.get_fault_history().restore_dispute(now, dispute_, limits);
+    HeldClock held_clock(limits);
+    held_clock.reset(dispute_.held_time);
+    source.get_fault_history().refuse_offer(now, dispute_.refused_time, held_clock);
     is_restored_ = false;
   }
 }

@@ -19,12 +19,13 @@ class WrongSourceTest : public testing::Test {
         [&] { return std::abs(radio.get_error_ns()) > radio.read_page().bound_ns; }, duration);
   }
 
-  /// Ramps the grandmaster's frequency for `duration`, calling `check` every 10 ms.
-  void ramp_grandmaster(double ppb_per_s, Duration duration,
-                        const std::function<void(double)>& check) {
+  /// Ramps the frequency of `host` for `duration`, calling `check` every 10 ms.
+  void ramp_frequency(TestNetwork::Host& host, double ppb_per_s, Duration duration,
+                      const std::function<void(double)>& check) {
+    const Duration start_phase = host.phase;
     for (Duration elapsed{}; elapsed < duration; elapsed += 10ms) {
       const double elapsed_s = to_seconds(elapsed);
-      grandmaster.phase = round_to_duration(ppb_per_s * elapsed_s * elapsed_s / 2);
+      host.phase = start_phase + round_to_duration(ppb_per_s * elapsed_s * elapsed_s / 2);
       network.run_for(10ms);
       check(elapsed_s);
     }
@@ -48,7 +49,7 @@ TEST_F(WrongSourceTest, SteppedGrandmasterStaysRefusedAfterTheBoundHasGrownPastT
 
 TEST_F(WrongSourceTest, RampingGrandmasterStaysRefusedUntilTheRampEnds) {
   double last_locked_s = 0;
-  ramp_grandmaster(5, 90s, [&](double elapsed_s) {
+  ramp_frequency(grandmaster, 5, 90s, [&](double elapsed_s) {
     if (radio.is_locked()) last_locked_s = elapsed_s;
   });
   EXPECT_LT(last_locked_s, 30);
@@ -57,7 +58,7 @@ TEST_F(WrongSourceTest, RampingGrandmasterStaysRefusedUntilTheRampEnds) {
 }
 
 TEST_F(WrongSourceTest, EndOfAnUndetectedRampIsNotTakenForANewFault) {
-  ramp_grandmaster(0.4, 100s, [&](double) { ASSERT_TRUE(radio.is_locked()); });
+  ramp_frequency(grandmaster, 0.4, 100s, [&](double) { ASSERT_TRUE(radio.is_locked()); });
   grandmaster.phase = {};
   network.run_for(30s);
   EXPECT_TRUE(radio.is_locked());
@@ -90,6 +91,32 @@ TEST_F(WrongSourceTest, ChildOverrulesARelayThatBlamesItsOnlyGrandmaster) {
   EXPECT_TRUE(upper_relay.get_status().disputed);
   EXPECT_LE(std::abs(upper_relay.get_error_ns()), upper_relay.read_page().bound_ns);
   EXPECT_TRUE(radio.is_locked());
+}
+
+TEST_F(WrongSourceTest, RestartedChildKeepsOverrulingARelayWhoseHeldIntervalGrows) {
+  upper_relay.phase += 20us;
+  network.run_for(20s);
+  lower_relay.start_node();
+  ASSERT_TRUE(network.run_until([&] { return lower_relay.get_status().serving; }, 30s));
+  EXPECT_FALSE(network.run_until([&] { return !lower_relay.is_locked(); }, 20min));
+}
+
+TEST_F(WrongSourceTest, RelayRefusesAGrandmasterThatSteppedWhileItWasDown) {
+  upper_relay.node.reset();
+  grandmaster.phase += 2us;
+  network.run_for(3s);
+  upper_relay.start_node();
+  EXPECT_FALSE(network.run_until([&] { return upper_relay.is_locked(); }, 300s));
+  grandmaster.phase -= 2us;
+  EXPECT_TRUE(network.run_until([&] { return upper_relay.is_locked(); }, 30s));
+}
+
+TEST_F(WrongSourceTest, RadioStaysLockedAndWithinItsBoundBelowARampingRelay) {
+  ramp_frequency(lower_relay, 50, 150s, [&](double elapsed_s) {
+    if (elapsed_s < 60 || HasFailure()) return;
+    EXPECT_TRUE(radio.is_locked()) << elapsed_s;
+    EXPECT_LE(std::abs(radio.get_error_ns()), radio.read_page().bound_ns) << elapsed_s;
+  });
 }
 
 TEST_F(WrongSourceTest, RelayRecoversFromAStepOfItsOwnOscillator) {

@@ -3,6 +3,8 @@
 
 #include <gtest/gtest.h>
 
+#include "core/restored_time.hpp"
+
 namespace synctree {
 namespace {
 
@@ -19,8 +21,10 @@ bool is_refused_after_restart(const TimeMap& offer) {
   const TimeMap covering = make_map(0s, 0ns, 5500);
   const Dispute dispute{make_map(0s, 0ns, 500), make_map(0s, 5us, 500), 1};
   FaultHistory history;
-  history.restore_dispute(MonotonicTime{0s},
-                          Dispute::from_record(dispute.to_record(covering), covering), {});
+  const Dispute restored = Dispute::from_record(dispute.to_record(covering), covering);
+  HeldClock held_clock({});
+  held_clock.reset(restored.held_time);
+  history.refuse_offer(MonotonicTime{0s}, restored.refused_time, held_clock);
   history.check_offer(MonotonicTime{offer.anchor.time_since_epoch()}, {}, offer);
   return history.is_contradicted();
 }
