@@ -17,7 +17,10 @@ namespace synctree {
 template <typename Number>
 CLI::Validator make_range_validator(Number min, Number max) {
   const auto normalize_number = [](std::string& text) -> std::string {
-    while (text.starts_with('0') && text[1] >= '0' && text[1] <= '9') text.erase(0, 1);
+    const std::size_t start = text.starts_with('+') || text.starts_with('-') ? 1 : 0;
+    while (text[start] == '0' && text[start + 1] >= '0' && text[start + 1] <= '9') {
+      text.erase(start, 1);
+    }
     return std::isnan(std::strtod(text.c_str(), nullptr)) ? "Value " + text + " is not a number"
                                                           : "";
   };

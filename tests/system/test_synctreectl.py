@@ -171,9 +171,10 @@ def test_write_error_fails_the_command(radio):
     assert "No space left" in result.stderr
 
 
-def test_number_with_a_leading_zero_is_decimal(grandmaster):
+@pytest.mark.parametrize("text", ["037", "+037"])
+def test_number_with_a_leading_zero_is_decimal(grandmaster, text):
     grandmaster.config["reference"] = {"source": "lease"}
-    grandmaster.start().run_ctl("reference", "renew", "--utc-offset-s", "037", "--duration-s", 60)
+    grandmaster.start().run_ctl("reference", "renew", "--utc-offset-s", text, "--duration-s", 60)
     assert grandmaster.wait_for_status(utc_offset_valid=True)["utc_offset_s"] == 37
 
 
