@@ -6,8 +6,13 @@
 namespace synctree {
 namespace {
 
-// A time constant of 2 s. Denied clients retry, so admission follows the peaks of the estimate.
+// A time constant of 2 s.
 constexpr double kSmoothingFactor = 0.125;
+// Denied clients retry, so admission would follow every peak of the estimate. For a minute after
+// the thread was near its CPU limit, the work rate limit therefore rises by at most 0.2% a second.
+constexpr double kNearLimitRatio = 0.9;
+constexpr Duration kSlowRiseDuration = 1min;
+constexpr double kSlowRiseFactor = 1.0005;
 // An idle thread has no measurement. It assumes 2,500 short exchange clients a core, and gives that
 // the weight of a measurement at 3% load.
 constexpr double kPriorCpuShare = 0.03;
@@ -31,16 +36,20 @@ ServerLoad LoadMeter::sample_load(MonotonicTime now, Duration cpu_time) {
     backlog_interval_count_ = has_served_all ? 0 : backlog_interval_count_ + 1;
   }
   interval_ = {now, cpu_time};
-  return {.max_work_rate = compute_max_work_rate(),
+  update_max_work_rate(now);
+  return {.max_work_rate = static_cast<std::uint64_t>(max_work_rate_),
           .cpu_share = interval_cpu_share,
           .is_overloaded = backlog_interval_count_ >= kOverloadIntervalCount};
 }
 
-std::uint64_t LoadMeter::compute_max_work_rate() const {
+void LoadMeter::update_max_work_rate(MonotonicTime now) {
   // The mean cost includes the fixed cost of polling, so it overestimates that of further work.
   const double work_rate_per_core = (work_rate_ + kPriorWorkRate) / (cpu_share_ + kPriorCpuShare);
-  return static_cast<std::uint64_t>(
-      std::max(work_rate_ + (max_cpu_share_ - cpu_share_) * work_rate_per_core, kMinWorkRate));
+  const double estimate =
+      std::max(work_rate_ + (max_cpu_share_ - cpu_share_) * work_rate_per_core, kMinWorkRate);
+  if (cpu_share_ >= kNearLimitRatio * max_cpu_share_) slow_rise_end_ = now + kSlowRiseDuration;
+  max_work_rate_ =
+      now < slow_rise_end_ ? std::min(estimate, kSlowRiseFactor * max_work_rate_) : estimate;
 }
 
 }  // namespace synctree

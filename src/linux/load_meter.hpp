@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <limits>
 #include <optional>
 
 #include "core/time.hpp"
@@ -38,12 +39,14 @@ class LoadMeter {
     bool has_shed_request = false;
   };
 
-  [[nodiscard]] std::uint64_t compute_max_work_rate() const;
+  void update_max_work_rate(MonotonicTime now);
 
   double max_cpu_share_;
   Interval interval_;
   double work_rate_ = 0;
   double cpu_share_ = 0;
+  double max_work_rate_ = std::numeric_limits<double>::infinity();
+  MonotonicTime slow_rise_end_ = MonotonicTime::min();
   int backlog_interval_count_ = 0;
 };
 

@@ -43,6 +43,14 @@ TEST_F(LoadMeterTest, FollowsARiseOfTheCost) {
   EXPECT_NEAR(get_max_work_rate(), 320'000, 5000);
 }
 
+TEST_F(LoadMeterTest, FullThreadAdmitsMoreOnlyAfterALastingFallOfTheCost) {
+  run_intervals(80, 400'000, 0.8);
+  run_intervals(40, 400'000, 0.5);
+  EXPECT_LT(get_max_work_rate(), 410'000);
+  run_intervals(240, 400'000, 0.5);
+  EXPECT_GT(get_max_work_rate(), 620'000);
+}
+
 TEST_F(LoadMeterTest, ThreadWithATenthOfABusyCoreKeepsItsCapacity) {
   run_intervals(40, 30'000, 0.1, true);
   EXPECT_NEAR(get_max_work_rate(), 240'000, 5000);
