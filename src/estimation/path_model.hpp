@@ -47,6 +47,9 @@ class PathModel {
            margin_ns_ > std::max(2 * fit.get_margin_ns(), floor_.compute_shift(fit) / 2);
   }
   [[nodiscard]] bool is_floor_verified() const { return is_floor_verified_; }
+  [[nodiscard]] bool is_asymmetry_declared() const {
+    return declared_.max_asymmetry_ns.has_value();
+  }
   [[nodiscard]] bool is_symmetric() const { return !calibration_; }
   /// Returns the estimate of half of (downstream floor - upstream floor).
   [[nodiscard]] double compute_asymmetry(double half_round_trip_ns) const {
