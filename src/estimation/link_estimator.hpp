@@ -29,6 +29,10 @@ class LinkEstimator {
   [[nodiscard]] std::optional<double> get_rate_variance() const {
     return tracker_.get_rate_variance();
   }
+  /// Returns a likely limit on the error of `rate_ppb` as the link's rate, from recent samples.
+  [[nodiscard]] double compute_rate_error_ppb(double rate_ppb) const {
+    return tracker_.compute_rate_error_ppb(rate_ppb);
+  }
 
   /// Returns true while the map's interval is widened to cover an oscillator fault that the
   /// samples suggest but cannot confirm yet. Do not narrow it with earlier maps then.

@@ -36,6 +36,7 @@ PhaseTracker::PhaseTracker(const LinkLimits& limits)
       path_(limits, noise_ns_) {}
 
 void PhaseTracker::add_sample(Direction direction, Sample sample) {
+  if (is_phase_lost(sample.time_s)) reset_phase();
   switch (state_) {
     case State::kAcquiring:
       return acquire_sample(direction, sample);
@@ -44,6 +45,13 @@ void PhaseTracker::add_sample(Direction direction, Sample sample) {
     case State::kDiagnosing:
       return diagnose_sample(direction, sample);
   }
+}
+
+// A link that was observed only briefly knows less after a long gap than one exchange shows, and
+// the checks for changes would take its rough floor for a learned one.
+bool PhaseTracker::is_phase_lost(double time_s) const {
+  return state_ != State::kAcquiring && time_s - now_s_ > kMaxGapS && floor_age_s_ < kWindowS &&
+         compute_trusted_box(time_s).phase_ns.get_width() > path_.get_round_trip_ns().value_or(0);
 }
 
 void PhaseTracker::reset_phase() {

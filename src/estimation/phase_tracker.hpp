@@ -5,6 +5,7 @@
 #include "estimation/diagnosis.hpp"
 #include "estimation/drift_monitor.hpp"
 #include "estimation/envelope_tracker.hpp"
+#include "estimation/rate_check.hpp"
 #include "estimation/sample_gate.hpp"
 
 namespace synctree::estimation {
@@ -55,6 +56,10 @@ class PhaseTracker {
     if (state_ != State::kTracking) return {};
     return envelopes_.get_filter().get_rate_variance();
   }
+  [[nodiscard]] double compute_rate_error_ppb(double rate_ppb) const {
+    const double start_s = std::max(history_start_s_, now_s_ - kRateCheckWindowS);
+    return estimation::compute_rate_error_ppb(get_window(history_, start_s), rate_ppb, noise_ns_);
+  }
   [[nodiscard]] bool is_fault_suspected() const { return possible_shift_ns_.has_value(); }
   [[nodiscard]] std::uint32_t get_oscillator_fault_count() const { return oscillator_fault_count_; }
   [[nodiscard]] std::uint32_t get_route_change_count() const { return route_change_count_; }
@@ -82,6 +87,7 @@ class PhaseTracker {
   static constexpr double kAgreementSigmas = 3;
 
   // phase_tracker.cpp
+  [[nodiscard]] bool is_phase_lost(double time_s) const;
   void acquire_sample(Direction direction, Sample sample);
   void finish_acquisition();
   void start_tracking();

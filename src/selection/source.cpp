@@ -155,12 +155,17 @@ bool Source::is_frequency_checked(const std::optional<TimeMap>& carried_map,
                                compute_irreducible_rate_error(link_, phase_budget_ns);
   if (link_.slow_rate_ppb.get_width() / 2 <= tolerance_ppb) return true;
   // During a one-way burst the interval stays wide, but the other direction shows the rate.
-  const std::optional<double> variance = session_.get_estimator().value().get_rate_variance();
+  const LinkEstimator& estimator = session_.get_estimator().value();
+  const std::optional<double> variance = estimator.get_rate_variance();
   if (!carried_map || !variance) return false;
-  const double error_ppb = kRateSigmaCount * std::sqrt(*variance);
-  const Interval difference_ppb =
-      carried_map->slow_rate_ppb.shift(-offer_.rate_ppb).widen(error_ppb);
-  return difference_ppb.contains(0) && difference_ppb.get_magnitude() <= tolerance_ppb;
+  const auto matches_held_rate = [&](double rate_ppb, double error_ppb) {
+    const Interval difference_ppb = carried_map->slow_rate_ppb.shift(-rate_ppb).widen(error_ppb);
+    return difference_ppb.contains(0) && difference_ppb.get_magnitude() <= tolerance_ppb;
+  };
+  if (matches_held_rate(offer_.rate_ppb, kRateSigmaCount * std::sqrt(*variance))) return true;
+  // A young filter may need the whole burst to find the rate that the held clock predicts.
+  const double link_rate_ppb = link_.rate_ppb + carried_map->rate_ppb - offer_.rate_ppb;
+  return matches_held_rate(carried_map->rate_ppb, estimator.compute_rate_error_ppb(link_rate_ppb));
 }
 
 bool Source::can_outlast_burst(double phase_budget_ns) const {

@@ -103,6 +103,36 @@ TEST_F(LinkEstimatorTest, BoundIsHalfTheRoundTripWithNothingDeclared) {
   EXPECT_NEAR(estimator.get_round_trip_floor_ns().value_or(0), 2 * kFloorNs, 60);
 }
 
+TEST_F(LinkEstimatorTest, YoungUndeclaredLinkKeepsItsBoundWhenTheFloorFalls) {
+  const OscillatorLimits crystal{100'000, 0.1, 0.5};
+  estimator = LinkEstimator({{}, crystal, crystal, 40});
+  floor_ns = 2000;
+  run_exchanges(2500ms);
+  floor_ns -= 1000;
+  for (int count = 0; count < 32; ++count) {
+    ASSERT_EQ(run_exchanges(kPeriod), 0);
+    ASSERT_LT(compute_bound_ns(), 5000);
+  }
+}
+
+TEST_F(LinkEstimatorTest, BrieflyObservedLinkStartsOverAfterALongGap) {
+  run_downstream_burst(500ms, {0, 2e6});
+  now += 200s;
+  EXPECT_EQ(run_downstream_burst(2s, {0, 2e6}), 0);
+  for (int count = 0; count < 160; ++count) {
+    ASSERT_EQ(run_downstream_burst(kPeriod, {0, 2e6}), 0);
+    ASSERT_LT(compute_bound_ns(), 4 * kFloorNs);
+  }
+}
+
+TEST_F(LinkEstimatorTest, UncongestedDirectionConfirmsOnlyTheTrueRate) {
+  run_downstream_burst(3s, {0, 2e6});
+  EXPECT_LT(estimator.compute_rate_error_ppb(kRatePpb), 1000);
+  for (const double error_ppb : {-5000.0, -500.0, 500.0, 5000.0}) {
+    EXPECT_GT(estimator.compute_rate_error_ppb(kRatePpb + error_ppb), std::abs(error_ppb));
+  }
+}
+
 TEST_F(LinkEstimatorTest, DeclaredRoundTripCoversAStandingQueueAtStartUp) {
   estimator = make_estimator({.max_asymmetry_ns = 50, .min_round_trip_ns = 2 * kFloorNs});
   downstream_queue = 300us;
