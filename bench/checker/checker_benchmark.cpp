@@ -48,8 +48,9 @@ void benchmark_sample(benchmark::State& state) {
       checker.observe_sample(node, sample);
     }
   }
-  if (checker.get_progress().failure_count > 0)
+  if (checker.get_progress().failure_count > 0) {
     state.SkipWithError("a correct read failed a check");
+  }
 }
 BENCHMARK(benchmark_sample)->Arg(1000)->Arg(30'000)->Arg(300'000);
 

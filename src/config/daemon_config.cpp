@@ -293,8 +293,9 @@ std::optional<AuthenticationConfig> read_authentication(const TomlTable& root,
   const auto key_id = table.get_value("active_key_id").to_integer<std::uint32_t>();
   reject_special_file(path);
   const auto associations = parse_sa_file(read_input_file(path, kMaxFileSize), path);
-  if (associations.empty())
+  if (associations.empty()) {
     throw InputError(path + ": the file has no [security_association] line");
+  }
   const auto association = std::ranges::find(associations, spp, &SecurityAssociation::spp);
   if (association == associations.end()) {
     table.throw_error("spp", fmt::format("must name an association in {}, got {}", path, spp));

@@ -126,8 +126,9 @@ class AveragingServo {
                 },
             .observe_sent_packet =
                 [this](const OutgoingPacket& packet) {
-                  if (packet.destination == parent_ && packet.token != 0)
+                  if (packet.destination == parent_ && packet.token != 0) {
                     request_token_ = packet.token;
+                  }
                 },
             .observe_timestamp =
                 [this](TimestampToken token, OscillatorTime time) {
@@ -140,10 +141,13 @@ class AveragingServo {
 
   void handle_reply(const IncomingPacket& packet) {
     Message message;
-    if (packet.source != parent_ || !record_.has_locked || !decode_message(packet.payload, message))
+    if (packet.source != parent_ || !record_.has_locked ||
+        !decode_message(packet.payload, message)) {
       return;
-    if (message.type == MessageType::kSync)
+    }
+    if (message.type == MessageType::kSync) {
       sync_receive_times_[message.sequence_id] = *packet.receive_time;
+    }
     if (message.type == MessageType::kFollowUp &&
         sync_receive_times_.contains(message.sequence_id)) {
       down_delay_ =

@@ -105,8 +105,9 @@ TEST(Availability, AllowsTheWarmupOrNinetySeconds) {
 TEST(Availability, CountsAPathOnlyThroughRelaysThatHaveLocked) {
   const Counts counts = check_script("", [](ScriptedRead& read) {
     const bool is_relay = read.node == kRelayA || read.node == kRelayB;
-    if ((is_relay && read.time < 80s) || read.matches(kRadio, 0s, 170s))
+    if ((is_relay && read.time < 80s) || read.matches(kRadio, 0s, 170s)) {
       read.state = ClockState::kFreeRunning;
+    }
   });
   EXPECT_EQ(counts, Counts{});
 }
@@ -154,8 +155,9 @@ TEST(Relock, AddsTheTimeToSlewTheErrorAway) {
 
 TEST(Relock, IgnoresAShortLockUnlessAnEventEndsIt) {
   const Script short_lock = [](ScriptedRead& read) {
-    if (read.matches(kRadio, 25s, 45s) || read.matches(kRadio, 51s, 70s))
+    if (read.matches(kRadio, 25s, 45s) || read.matches(kRadio, 51s, 70s)) {
       read.state = ClockState::kHoldover;
+    }
   };
   EXPECT_EQ(check_script("", short_lock), (Counts{{"relock", 1}}));
   EXPECT_EQ(check_script(format_event("pause", "relay-a", 1), short_lock), Counts{});

@@ -19,8 +19,9 @@ TEST(Metrics, CoverOnlyRadiosAfterTheWarmup) {
   Json report = measure_script([](ScriptedRead& read) {
     if (read.matches(kRadio, 0s, 5s)) read.state = ClockState::kFreeRunning;
     if (read.matches(kRadio, 10s, 11s) || read.matches(kRelayA, 50s)) read.error = 900ns;
-    if (read.matches(kRadio, 60s))
+    if (read.matches(kRadio, 60s)) {
       read.error = -std::min<Duration>(read.time - 60s, 10s) / 50'000'000;
+    }
   });
   EXPECT_EQ(report["max_abs_error_ns"], 200);
   EXPECT_EQ(report["worst"]["max_abs_error_ns"], (Json{{"node", "radio"}, {"time_s", 70}}));

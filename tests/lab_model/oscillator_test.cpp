@@ -153,8 +153,9 @@ TEST(Oscillator, SilentFaultsVanishWithTheirPhase) {
   EXPECT_DOUBLE_EQ(oscillator.compute_phase_ns(10s), 700);
   EXPECT_DOUBLE_EQ(oscillator.compute_phase_ns(24s), -200);
   EXPECT_DOUBLE_EQ(oscillator.compute_phase_ns(34s), 24);
-  for (const ScenarioTime time : {9s, 15s, 25s, 35s})
+  for (const ScenarioTime time : {9s, 15s, 25s, 35s}) {
     EXPECT_EQ(oscillator.compute_phase_ns(time), 0);
+  }
 }
 
 TEST(Oscillator, TemperatureStaysAfterItsRamp) {

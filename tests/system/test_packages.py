@@ -3,7 +3,6 @@
 To test an upgrade from a release, set SYNCTREE_PREVIOUS_PACKAGES to the directory of its packages.
 """
 
-import json
 import os
 import platform
 import shutil
@@ -11,6 +10,7 @@ import shutil
 import pytest
 
 from harness import SOURCE_DIRECTORY, run_command
+from lab_commands import read_report
 from virtual_machine import boot_machine, create_machine, list_dependencies
 
 # One worker runs these tests, so that the packages are built once.
@@ -83,7 +83,7 @@ def test_man_pages_render(root):
 def test_unpacked_lab_runs_the_demo(root, tmp_path):
     lab, scenario = root / "usr/bin/synctree-lab", root / "usr/share/synctree/scenarios/demo.toml"
     run_command(lab, "run", scenario, "--output", "demo", cwd=tmp_path, timeout_s=600)
-    report = json.loads((tmp_path / "demo/report.json").read_text())
+    report = read_report(tmp_path / "demo")
     assert report["mode"] == "run" and report["locked_ratio"] > 0.9
 
 

@@ -6,6 +6,7 @@
 
 #include "bench/alternatives/estimation/tree_model.hpp"
 #include "bench/estimation/link_trial.hpp"
+#include "config/command_line.hpp"
 #include "lab/scenario_file/scenario_file.hpp"
 
 namespace synctree::bench {
@@ -58,11 +59,12 @@ int run_comparison(int argument_count, char** arguments) {
   app.add_option("--gate-ns", variant.gate_ns, "Largest excess round trip for the Kalman filter");
   app.add_option("--random-walk-ratio", variant.random_walk_ratio,
                  "Process noise of the Kalman filter");
-  CLI11_PARSE(app, argument_count, arguments);
-  variant.method = methods.at(method);
-  variant.topology = topologies.at(topology);
-  print_worst_of_seeds(lab::load_scenario(path, overrides), variant, seed_count);
-  return 0;
+  app.callback([&] {
+    variant.method = methods.at(method);
+    variant.topology = topologies.at(topology);
+    print_worst_of_seeds(lab::load_scenario(path, overrides), variant, seed_count);
+  });
+  return run_command_line(app, argument_count, arguments);
 }
 
 }  // namespace

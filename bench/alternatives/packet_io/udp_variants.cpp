@@ -74,8 +74,9 @@ class SegmentationPath final : public UdpPath {
       std::ranges::copy(packet.payload, held.emplace().begin());
       return;
     }
-    if (!is_standard_message(packet, MessageType::kDelayResp, kDelayRespSize))
+    if (!is_standard_message(packet, MessageType::kDelayResp, kDelayRespSize)) {
       return UdpPath::send_packet(packet);
+    }
     const auto held = std::exchange(follow_ups_[packet.destination.address], std::nullopt);
     if (!held) return UdpPath::send_packet(packet);
     std::array<std::uint8_t, kDelayRespSize + kSyncSize> segments{};
