@@ -13,6 +13,7 @@ constexpr double kLockBoundNs = 3000;
 constexpr double kLinkBudgetNs = 4000;
 constexpr Duration kStableLockDuration = 10s;
 constexpr Duration kExcusedDuration = 10s;
+constexpr Duration kHoldoverDuration = 20s;
 constexpr Duration kUpstreamOffset = 3ms;
 constexpr Duration kReadOffset = 7ms;
 
@@ -20,6 +21,7 @@ struct Observation {
   std::optional<LinkMap> map;
   std::uint32_t oscillator_fault_count = 0;
   std::uint32_t route_change_count = 0;
+  double asymmetry_ns = 0;
 };
 
 bool is_excused(const lab::Scenario& scenario, lab::ScenarioTime time) {
@@ -94,6 +96,21 @@ std::uint32_t count_missed_faults(const lab::Scenario& scenario, const LinkTrace
   return missed_count;
 }
 
+double find_holdover_excess_ns(const LinkTrace& trace, std::span<const Observation> observations) {
+  double excess_ns = 0;
+  auto later = trace.exchanges.begin();
+  for (std::size_t index = 0; index < observations.size(); ++index) {
+    const lab::ScenarioTime end = trace.exchanges[index].true_time + kHoldoverDuration;
+    while (later != trace.exchanges.end() && later->true_time < end) ++later;
+    const std::optional<LinkMap>& map = observations[index].map;
+    if (!map || later == trace.exchanges.end()) continue;
+    const LinkMap held = map->extrapolate(later->true_local);
+    const double error_ns = to_nanoseconds(later->true_remote - held.estimate);
+    excess_ns = std::max(excess_ns, std::abs(error_ns - held.error_ns.clamp(error_ns)));
+  }
+  return excess_ns;
+}
+
 void check_observations(const lab::Scenario& scenario, const LinkTrace& trace,
                         std::span<const Observation> observations, TrialResult& result) {
   std::vector<double> bounds_ns;
@@ -123,8 +140,12 @@ void check_observations(const lab::Scenario& scenario, const LinkTrace& trace,
     squared_sum += std::pow(error_ns - trace.asymmetry_ns, 2);
     bounds_ns.push_back(bound_ns);
     result.final_bound_ns = bound_ns;
+    if (!trace.limits.path.max_asymmetry_ns) continue;
+    result.max_asymmetry_ns =
+        std::max(result.max_asymmetry_ns, std::abs(observations[index].asymmetry_ns));
   }
   result.longest_relock_s = find_longest_relock_s(scenario, trace, observations);
+  result.holdover_excess_ns = find_holdover_excess_ns(trace, observations);
   result.missed_fault_count = count_missed_faults(scenario, trace, observations);
   result.rms_error_ns = std::sqrt(squared_sum / static_cast<double>(bounds_ns.size()));
   result.bound_p50_ns = compute_quantile(bounds_ns, 0.5);
@@ -132,14 +153,15 @@ void check_observations(const lab::Scenario& scenario, const LinkTrace& trace,
 }
 
 void print_observations(const LinkTrace& trace, std::span<const Observation> observations) {
-  fmt::print("time_s error_ns low_ns high_ns rate_width_ppb faults routes\n");
+  fmt::print("time_s error_ns low_ns high_ns rate_width_ppb faults routes asymmetry_ns\n");
   for (std::size_t index = 0; index < observations.size(); ++index) {
-    const auto& [map, fault_count, route_count] = observations[index];
+    const auto& [map, fault_count, route_count, asymmetry_ns] = observations[index];
     const Exchange& exchange = trace.exchanges[index];
     if (!map) continue;
-    fmt::print("{:.3f} {} {:.0f} {:.0f} {:.1f} {} {}\n", to_seconds(exchange.true_time),
+    fmt::print("{:.3f} {} {:.0f} {:.0f} {:.1f} {} {} {:.0f}\n", to_seconds(exchange.true_time),
                (exchange.true_remote - map->estimate).count(), map->error_ns.low,
-               map->error_ns.high, map->slow_rate_ppb.get_width(), fault_count, route_count);
+               map->error_ns.high, map->slow_rate_ppb.get_width(), fault_count, route_count,
+               asymmetry_ns);
   }
 }
 
@@ -198,7 +220,7 @@ TrialResult run_trial(lab::Scenario scenario, std::uint64_t seed, bool print_tra
     gap = {gap.end, exchange.true_time};
     apply_restarts(scenario, trace.limits, gap, estimator);
     return Observation{apply_exchange(estimator, exchange), estimator.get_oscillator_fault_count(),
-                       estimator.get_route_change_count()};
+                       estimator.get_route_change_count(), estimator.compute_asymmetry_ns()};
   });
   TrialResult result{.seed = seed,
                      .lock_s = to_seconds(scenario.duration),

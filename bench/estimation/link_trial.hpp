@@ -45,6 +45,8 @@ struct TrialResult {
   double max_excess_ns = -1e18;
   /// The same for the symmetric bound, which is what a node at the end of the link publishes.
   double max_bound_excess_ns = -1e18;
+  /// The furthest that the truth was outside a map that had aged by 20 s. Faults are not excused.
+  double holdover_excess_ns = 0;
   double excess_duration_s = 0;  ///< For how long the symmetric bound was exceeded.
   double lock_s = 0;             ///< Time from the first exchange to a bound of 3 us.
   double cpu_ns = 0;             ///< Per exchange.
@@ -59,6 +61,7 @@ struct TrialResult {
   double bound_p50_ns = 0;
   double bound_p99_ns = 0;
   double final_bound_ns = 0;
+  double max_asymmetry_ns = 0;  ///< The largest one that replaced the declared limit.
   double longest_relock_s = 0;  ///< The longest wait for a bound that stays under 4 us.
 };
 

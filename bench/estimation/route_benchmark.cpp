@@ -58,6 +58,8 @@ int run_benchmark(int argument_count, char** arguments) {
     print_tail("missed_faults", results, &TrialResult::missed_fault_count, {0U});
     print_tail("false_routes", results, &TrialResult::route_change_count, {0U});
   } else {
+    print_tail("holdover_ns", results, &TrialResult::holdover_excess_ns, {0.0, 100.0, 1000.0});
+    print_tail("false_asymmetry", results, &TrialResult::max_asymmetry_ns, {0.0, 300.0, 1000.0});
     print_tail("false_faults", results, &TrialResult::oscillator_fault_count, {0U});
   }
   return 0;
