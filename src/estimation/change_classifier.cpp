@@ -49,7 +49,9 @@ bool is_route_resolved(const ChangeEvidence& evidence, const EnvelopeFit& fit, d
     // Pooled windows may still reach a margin that no single window does. But a window that
     // includes a step or curve of the phase has a wide margin too, and a shorter round trip.
     const bool may_include_fault = is_in_burst(evidence, fit) && evidence.floor.is_above(fit);
-    return evidence.now_s - evidence.onset_s > kBurstTimeoutS && !may_include_fault &&
+    const double timeout_s =
+        evidence.holdover_ns > kMaxUsableMarginNs ? kDecisionTimeoutS : kBurstTimeoutS;
+    return evidence.now_s - evidence.onset_s > timeout_s && !may_include_fault &&
            fit.get_margin_ns() < kMaxPoolingGain * evidence.holdover_ns;
   }
   // If the floor is still moving, it has made this share of its shift within the window.
@@ -64,6 +66,13 @@ bool is_ramp_in_progress(const ChangeEvidence& evidence, const EnvelopeFit& fit)
   if (!ramp) return false;
   const double ratio = ramp->is_symmetric ? 1 : kRampMarginRatio;
   return ratio * ramp->fit.get_margin_ns() < fit.get_margin_ns();
+}
+
+/// Returns true if only an impossible rate keeps the round trip of `fit` from falling.
+bool hides_fallen_floor(const ChangeEvidence& evidence, const EnvelopeFit& fit) {
+  const Trend trend{fit.trend.time_s, evidence.held_rate_ppb.clamp(fit.trend.rate_ppb)};
+  return evidence.floor.has_fallen(
+      fit_envelopes(get_window(evidence.history, fit.start_s), trend, evidence.noise_ns));
 }
 
 /// Returns how far an envelope of `fit` is from the held one, but no further than its samples are.
@@ -116,7 +125,8 @@ std::optional<Change> classify_unmoved_floor(const ChangeEvidence& evidence, con
                 evidence.held_rate_ppb.contains(fit.trend.rate_ppb) &&
                 (!evidence.is_oscillator_faulty || shift.size_ns <= 0));
   }
-  if (!is_minor || is_ramp_in_progress(evidence, fit)) return {};
+  if (!is_minor || hides_fallen_floor(evidence, fit) || is_ramp_in_progress(evidence, fit))
+    return {};
   return Change{ChangeKind::kMinor, fit};
 }
 

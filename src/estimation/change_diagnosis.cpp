@@ -17,6 +17,7 @@ void PhaseTracker::start_diagnosis(double onset_s, Trigger trigger) {
   envelopes_.restore_filter(select_held_filter(older_filter_));
   state_ = State::kDiagnosing;
   diagnosis_ = {.trigger = trigger,
+                .follows_gap = gap_end_s_ > confirmed_checkpoint_.box.time_s,
                 .was_polygon_contradicted = trigger == Trigger::kEmptyPolygon,
                 .is_route_changing = trigger == Trigger::kRaisedFloors,
                 .low_sample_s = onset_s};
@@ -56,7 +57,10 @@ void PhaseTracker::diagnose_sample(Direction direction, Sample sample) {
       std::abs(residual_ns) > kMaxReorderingS * 1e9 / 2) {
     start_diagnosis(sample.time_s, Trigger::kEmptyPolygon);
   }
-  if (sample.time_s > now_s_ + kMaxGapS) history_start_s_ = sample.time_s;
+  if (sample.time_s > now_s_ + kMaxGapS) {
+    history_start_s_ = sample.time_s;
+    diagnosis_.follows_gap = true;
+  }
   if (sample.time_s < history_start_s_) return;
   record_sample(direction, sample);
   const bool is_contradiction =

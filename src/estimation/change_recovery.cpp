@@ -30,12 +30,17 @@ void PhaseTracker::apply_change(const Change& change) {
 void PhaseTracker::allow_for_fallen_floor(const Change& change) {
   const EnvelopeFit& fit = change.fit;
   if (path_.get_floor().has_moved(fit)) path_.invalidate_floor(fit);
-  if (has_recent_fault(fit.start_s)) return;
 
   const bool has_phase_shifted = change.kind == ChangeKind::kOscillator;
+  const bool have_low_samples_ended =
+      !has_phase_shifted && diagnosis_.low_sample_s < fit.start_s && diagnosis_.is_shift_refuted;
+  if (has_recent_fault(fit.start_s) && !diagnosis_.is_route_changing && !have_low_samples_ended)
+    return;
+
   const bool had_outliers = diagnosis_.trigger == Trigger::kLowSamples;
-  const bool may_be_route = diagnosis_.is_route_changing ||
-                            (had_outliers && !(has_phase_shifted && is_checkpoint_settled()));
+  const bool is_phase_settled = is_checkpoint_settled() && !diagnosis_.follows_gap;
+  const bool may_be_route =
+      diagnosis_.is_route_changing || (had_outliers && !(has_phase_shifted && is_phase_settled));
   // A filter that is above the learned floor causes outliers by itself.
   const double filter_excess_ns =
       2 * envelopes_.get_filter().get_half_round_trip_ns() - path_.get_round_trip_ns().value_or(0);
@@ -44,10 +49,9 @@ void PhaseTracker::allow_for_fallen_floor(const Change& change) {
     path_.invalidate_floor(fit);
   }
 
-  const bool have_low_samples_ended =
-      !has_phase_shifted && diagnosis_.low_sample_s < fit.start_s && diagnosis_.is_shift_refuted;
-  const bool is_fault_evident = diagnosis_.was_polygon_contradicted &&
-                                !diagnosis_.is_route_changing && is_checkpoint_settled();
+  // An asymmetric route may be a standing queue, which can pause at any time.
+  const bool is_fault_evident = path_.is_symmetric() && diagnosis_.was_polygon_contradicted &&
+                                !diagnosis_.is_route_changing && is_phase_settled;
   if (have_low_samples_ended || (may_be_route && !is_fault_evident)) {
     polygon_ = PhasePolygon(limits_, confirmed_checkpoint_.box);
     diagnosis_.was_polygon_contradicted = !replay_history(fit.start_s);
@@ -129,7 +133,16 @@ void PhaseTracker::reacquire_phase(const EnvelopeFit& fit, bool is_fault) {
 
 bool PhaseTracker::transfer_phase_to_route(const Change& change) {
   const EnvelopeFit& fit = change.fit;
-  const PhaseBox box = compute_trusted_box(now_s_);
+  PhaseBox box = compute_trusted_box(now_s_);
+  // A floor that moved within its margin may have cut the truth off the held interval. So a smaller
+  // distance is no evidence against `max_asymmetry_ns`.
+  const double center_ns = fit.get_center_ns();
+  if (!box.phase_ns.contains(center_ns) &&
+      box.phase_ns.widen(std::min(path_.get_margin_ns(), box.phase_ns.get_width()))
+          .contains(center_ns)) {
+    box.phase_ns =
+        box.phase_ns.compute_hull(Interval{center_ns, center_ns}.widen(fit.get_tolerance_ns()));
+  }
   // Only a settled estimate, or the interval, is evidence against a symmetric route.
   const bool is_settled = is_checkpoint_settled();
   const double phase_ns = !is_settled && box.phase_ns.contains(fit.get_center_ns())
@@ -194,7 +207,7 @@ bool PhaseTracker::is_beyond_limits(const EnvelopeFit& fit) const {
 
   // The interval includes the path's asymmetry, which does not let the envelopes move.
   const double held_s = std::max(checkpoint_s_ - kCheckpointPeriodS, tracking_start_s_);
-  const bool is_filter_settled = held_s - tracking_start_s_ >= kWindowS;
+  const bool is_filter_settled = !diagnosis_.follows_gap && held_s - tracking_start_s_ >= kWindowS;
   const double elapsed_s = std::abs(now_s_ - std::min(held_s, get_common_confirmation_s()));
   const double margin_ns = path_.get_floor().get_window_margin_ns();
   if (is_filter_settled && margin_ns < kSharpMarginNs) {

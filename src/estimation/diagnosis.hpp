@@ -10,6 +10,8 @@ enum class Trigger : std::uint8_t { kLowSamples, kEmptyPolygon, kRaisedFloors };
 struct Diagnosis {
   Trigger trigger = Trigger::kLowSamples;
   std::optional<Direction> lowered_direction;  ///< Of the last low sample.
+  /// Samples were missing after the confirmed checkpoint, so the held filter may be far off.
+  bool follows_gap = false;
   bool was_polygon_contradicted = false;
   bool is_route_changing = false;  ///< Both floors have moved the same way.
   /// Since the last low sample, the other direction was too low for a shift of the phase.

@@ -83,9 +83,10 @@ class LinkEstimator {
     return tracker_.compute_floor_margin_ns();
   }
 
-  /// Returns the margin of a direction that is never idle while the other is, and otherwise 0.
+  /// Returns the margin of a direction that is never idle while the other is, and otherwise 0. Once
+  /// that has lasted longer than a queue is assumed to stand, the result is 0 too.
   [[nodiscard]] double get_one_sided_margin_ns() const {
-    return tracker_.get_floor().get_one_sided_margin_ns();
+    return tracker_.is_floor_new() ? tracker_.get_floor().get_one_sided_margin_ns() : 0;
   }
 
   /// Returns what a one-way route change has added to the estimate; 0 on a symmetric route.

@@ -11,9 +11,6 @@ namespace {
 /// that keeps its declaration must be able to lock.
 constexpr double kMaxUndecidedWidthNs = 3000;
 
-/// Twice the margin that fills the default phase budget.
-constexpr double kMaxUsableMarginNs = 20'000;
-
 /// Returns the floor of `direction` that the held `phase` implies.
 BoundedValue measure_floor(const EnvelopeFit& fit, Direction direction, const BoundedValue& phase) {
   const Envelope& envelope = fit.envelopes[direction];
@@ -105,7 +102,8 @@ void PathModel::change_route(const EnvelopeFit& fit, const BoundedValue& phase) 
 void PathModel::verify_floor(double max_error_ns) {
   const std::optional<Interval>& round_trip_ns = floor_.get_range_ns();
   if (is_floor_verified_ || !round_trip_ns || !declared_.min_round_trip_ns) return;
-  const double queue_error_ns = (round_trip_ns->low - *declared_.min_round_trip_ns) / 2;
+  const double queue_error_ns =
+      (round_trip_ns->high - round_trip_ns->get_width() / 4 - *declared_.min_round_trip_ns) / 2;
   is_floor_verified_ = max_error_ns < queue_error_ns;
   if (is_floor_verified_) update_min_delays();
 }
@@ -234,7 +232,8 @@ std::optional<PathModel::Calibration> PathModel::calibrate_route(const EnvelopeF
   if (!may_be_symmetric || undecided_ns <= kMaxUndecidedWidthNs) {
     return Calibration{stable, floor, may_be_symmetric};
   }
-  if (!calibration_ || calibration_->direction != stable) return {};
+  if (!calibration_ || calibration_->may_be_symmetric || calibration_->direction != stable)
+    return {};
   // The same direction stayed in place twice.
   const double estimate_ns = floor.estimate_ns;
   return Calibration{stable,

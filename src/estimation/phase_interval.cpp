@@ -10,6 +10,8 @@ namespace {
 constexpr double kMaxUndetectedFallNs = 1000;
 /// The confirmed checkpoint is older only while a direction is unconfirmed.
 constexpr double kUsualCheckpointAgeS = 8;
+/// The rate of a younger filter is too uncertain for a prediction.
+constexpr double kMinPredictingAgeS = 4;
 
 }  // namespace
 
@@ -70,9 +72,14 @@ Interval PhaseTracker::cover_undetected_changes(const PhaseBox& box) const {
       box.phase_ns.widen(std::max(least_width_ns - box.phase_ns.get_width(), 0.0))
           .compute_hull(compute_range(envelopes_.get_filter()));
   if (!is_checkpoint_settled()) {
-    if (!unconfirmed_gap_s_) return phase_ns;
-    return phase_ns.compute_hull(
-        confirmed_checkpoint_.box.extrapolate(box.time_s, limits_).phase_ns);
+    if (unconfirmed_gap_s_) {
+      return phase_ns.compute_hull(
+          confirmed_checkpoint_.box.extrapolate(box.time_s, limits_).phase_ns);
+    }
+    // A young link's confirmed checkpoint is too poor to be of use.
+    if (pending_checkpoint_.box.time_s - phase_start_s_ < kMinPredictingAgeS) return phase_ns;
+    return phase_ns.compute_hull(compute_range(pending_checkpoint_.filter))
+        .intersect(phase_ns.widen(kMaxUndetectedFallNs));
   }
   // A floor that falls while a burst hides the other direction moves polygon and filter alike.
   const auto compute_growth_since = [&](double start_s) {

@@ -21,6 +21,8 @@ constexpr std::uint32_t kCheckSampleCount = 6;
 constexpr double kMaxCheckGapS = 3;
 /// A checkpoint counts as confirmed after this long, by when a moving floor has shown itself.
 constexpr double kMaxUnconfirmedS = 18;
+/// A checkpoint that is this many times wider than the polygon is not worth confirming.
+constexpr double kObsoleteWidthRatio = 4;
 /// With a margin under this multiple of the sample error, samples at the floor are frequent.
 constexpr double kSharpMarginFactor = 6;
 
@@ -102,7 +104,8 @@ void PhaseTracker::finish_acquisition() {
 
 void PhaseTracker::start_tracking() {
   state_ = State::kTracking;
-  tracking_start_s_ = check_s_ = checkpoint_s_ = window_fit_s_ = displacement_check_s_ = now_s_;
+  gap_end_s_ = tracking_start_s_ = check_s_ = checkpoint_s_ = window_fit_s_ =
+      displacement_check_s_ = now_s_;
   older_filter_ = newer_filter_ = envelopes_.get_filter();
   confirmed_checkpoint_ =
       pending_checkpoint_ = {envelopes_.get_filter(), polygon_.compute_box(now_s_)};
@@ -158,6 +161,7 @@ void PhaseTracker::handle_outlier(Direction direction, Sample sample, double res
 void PhaseTracker::track_gap(double time_s) {
   if (time_s - now_s_ > kMaxGapS) {
     unconfirmed_gap_s_ = unconfirmed_gap_s_.value_or(now_s_);
+    gap_end_s_ = time_s;
     for (SampleGate& gate : gates_) gate.reset_confirmation_count();
   } else if (std::ranges::all_of(gates_, &SampleGate::is_confirmed)) {
     unconfirmed_gap_s_.reset();
@@ -197,9 +201,12 @@ void PhaseTracker::save_checkpoint() {
   const bool is_confirmed = std::ranges::all_of(gates_, [&](const SampleGate& gate) {
     return gate.get_confirmation_s() > due_s && gate.is_confirmed();
   });
-  if (is_confirmed || now_s_ > due_s + kMaxUnconfirmedS) {
+  const bool is_accepted = is_confirmed || now_s_ > due_s + kMaxUnconfirmedS;
+  if (is_accepted) confirmed_checkpoint_ = pending_checkpoint_;
+  if (is_accepted || kObsoleteWidthRatio * box.phase_ns.get_width() <
+                         pending_checkpoint_.box.phase_ns.get_width()) {
+    pending_checkpoint_ = {envelopes_.get_filter(), box};
     for (SampleGate& gate : gates_) gate.reset_confirmation_count();
-    confirmed_checkpoint_ = std::exchange(pending_checkpoint_, {envelopes_.get_filter(), box});
   }
   checkpoint_s_ = now_s_;
   older_filter_ = std::exchange(newer_filter_, envelopes_.get_filter());

@@ -47,6 +47,7 @@ class PhaseTracker {
     return path_.compute_asymmetry(get_filter().get_half_round_trip_ns());
   }
   [[nodiscard]] const RoundTripFloor& get_floor() const { return path_.get_floor(); }
+  [[nodiscard]] bool is_floor_new() const { return floor_age_s_ < kMaxQueueDurationS; }
   [[nodiscard]] const EnvelopeFilter& get_filter() const { return envelopes_.get_filter(); }
   [[nodiscard]] const OscillatorLimits& get_limits() const { return limits_; }
   [[nodiscard]] double get_excess_drift_ppb_per_s() const {
@@ -77,6 +78,8 @@ class PhaseTracker {
   static constexpr double kMaxSlotS = 0.33;  ///< Of the history.
   /// The length of a floor window, and the time in which the filter settles.
   static constexpr double kWindowS = 24;
+  /// A floor that has been observed for longer is not taken for a standing queue.
+  static constexpr double kMaxQueueDurationS = 90;
   static constexpr double kCheckpointPeriodS = 2;
   static constexpr double kCheckPeriodS = 0.2;
   /// A fit is repeated when the age of what it measures has grown by this fraction.
@@ -173,6 +176,7 @@ class PhaseTracker {
   double window_start_s_ = 0;  ///< The start of the floor's open window.
   double window_fit_s_ = 0;    ///< The time of the last fit of that window.
   double floor_age_s_ = 0;     ///< For how long the current route has been observed.
+  double gap_end_s_ = 0;
   /// The start of a gap, until both floors are confirmed.
   std::optional<double> unconfirmed_gap_s_;
   std::optional<Interval> possible_shift_ns_;

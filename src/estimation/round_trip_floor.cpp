@@ -91,7 +91,7 @@ void RoundTripFloor::add_window(const EnvelopeFit& fit) {
   if (assumed_range_ns_) {
     const Interval assumed_ns =
         assumed_range_ns_->shift(std::min(range_ns_->high - assumed_range_ns_->high, 0.0));
-    if (assumed_ns.low > limit_ns) range_ns_ = assumed_ns;
+    if (assumed_ns.low >= limit_ns) range_ns_ = assumed_ns;
   }
   highest_limit_ns_ = std::max(highest_limit_ns_, limit_ns);
 }

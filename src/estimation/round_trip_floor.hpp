@@ -13,6 +13,8 @@ namespace synctree::estimation {
 /// A smaller margin leaves most of the phase budget, and means that samples at the floor are
 /// frequent.
 inline constexpr double kSharpMarginNs = 1500;
+/// Twice the margin that fills the default phase budget.
+inline constexpr double kMaxUsableMarginNs = 20'000;
 
 class RoundTripFloor {
  public:

@@ -39,11 +39,14 @@ void LinkMaturity::record_offer(MonotonicTime now, const TimeMap& offer,
   const double negligible_ns = kNegligibleBudgetRatio * phase_budget_ns;
   const double error_ns = (symmetric_round_trip_ns_ - lowest_round_trip_ns_) / 2;
   queue_error_ns_ = error_ns > negligible_ns ? error_ns : 0;
+  is_one_sided_ = estimator.get_one_sided_margin_ns() > 0;
   is_queue_suspected_ = queue_error_ns_ > 0 || estimator.get_one_sided_margin_ns() > negligible_ns;
 }
 
 void LinkMaturity::cover_queue(const TimeMap& held, TimeMap& offer) {
   is_queue_confirmed_ = false;
+  if (is_one_sided_ && are_distinct(offer, held))
+    offer = compute_hull(held.extrapolate(offer.anchor), offer);
   if (queue_error_ns_ == 0) return;
   const double distance_ns = -compute_offset_ns(offer, held);
   const auto shifted = reconcile_offer(offer, held, std::copysign(queue_error_ns_, distance_ns));
@@ -58,7 +61,9 @@ bool LinkMaturity::has_left_start_up_queue(const TimeMap& last_offer,
   const double asymmetry_ns = estimator.compute_asymmetry_ns();
   return relies_on_floor_ && asymmetry_ns != 0 &&
          estimator.get_round_trip_floor_ns() < symmetric_round_trip_ns_ - std::abs(asymmetry_ns) &&
-         (!held || is_queue_confirmed_ || reconcile_offer(last_offer, *held, -asymmetry_ns));
+         (!held || is_queue_confirmed_ ||
+          (is_one_sided_ && estimator.get_one_sided_margin_ns() == 0) ||
+          reconcile_offer(last_offer, *held, -asymmetry_ns));
 }
 
 }  // namespace synctree
