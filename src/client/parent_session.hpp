@@ -18,6 +18,7 @@ namespace synctree {
 struct LocalLimits {
   OscillatorLimits oscillator;
   double max_timestamp_error_ns = 0;
+  double excess_drift_ppb_per_s = 0;  ///< As in `LinkLimits`.
 };
 
 /// What the newest reply said, with its lifetimes on the local timer clock.

@@ -70,7 +70,7 @@ bool PhaseTracker::check_longer_route(double onset_s) {
 // A young floor takes curved phase for its own margin, so a ramp causes no fault at first.
 void PhaseTracker::check_drift() {
   const bool is_phase_young = now_s_ - phase_start_s_ < 2 * kWindowS;
-  if (!drift_.is_ramping() && !is_phase_young && !has_recent_fault(now_s_)) return;
+  if (!is_phase_young && !has_recent_fault(now_s_)) return;
   const double elapsed_s = std::min(std::abs(now_s_ - drift_.get_fit_time_s()), kWindowS);
   const Window window = get_window(history_, std::max(now_s_ - elapsed_s, history_start_s_));
   if (elapsed_s < kCheckpointPeriodS || !has_enough_samples(window)) return;

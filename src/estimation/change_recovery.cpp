@@ -66,10 +66,6 @@ void PhaseTracker::keep_route(const Change& change) {
       (has_phase_shifted || diagnosis_.was_polygon_contradicted) && measure_drift(fit);
   if (is_new_ramp || diagnosis_.was_polygon_contradicted ||
       (has_phase_shifted && is_beyond_limits(fit))) {
-    if (!is_new_ramp) {
-      drift_.end_ramp();  // The widened limits broke too.
-      apply_drift_limit();
-    }
     return reacquire_phase(fit, true);
   }
   // The limits hold, so at most the filter or a floor margin was wrong. The polygon is kept, so
@@ -186,7 +182,7 @@ void PhaseTracker::count_oscillator_fault() {
 }
 
 bool PhaseTracker::has_recent_fault(double time_s) const {
-  return oscillator_fault_count_ > 0 && std::abs(time_s - fault_s_) < kFaultMemoryS;
+  return drift_.is_widened() || (oscillator_fault_count_ > 0 && std::abs(time_s - fault_s_) < kFaultMemoryS);
 }
 
 // A polygon absorbs a shift of up to its whole width, so the shift is also measured from the

@@ -12,6 +12,8 @@ constexpr std::size_t kPhaseCount = 21;
 /// A phase this many times wider than the last one is from a burst, which lasts at most this long.
 constexpr double kBurstWidthRatio = 16;
 constexpr double kMaxBurstS = 24;
+/// A ramp needs five phases to agree, so each allows for the likely error of its fit only.
+constexpr double kLikelyToleranceShare = 0.25;
 /// The widened limit is this multiple of the measured ramp.
 constexpr double kRampSafetyFactor = 2;
 /// A ramp has ended if the drift is under this share of it.
@@ -21,29 +23,28 @@ constexpr double kAgreementShare = 0.2;
 
 }  // namespace
 
-DriftMonitor::DriftMonitor(const OscillatorLimits& declared)
-    : declared_(declared), phases_(kPhaseCount) {}
+DriftMonitor::DriftMonitor(const OscillatorLimits& declared, double excess_ppb_per_s)
+    : declared_(declared), ramp_ppb_per_s_(excess_ppb_per_s / kRampSafetyFactor), phases_(kPhaseCount) {}
 
 bool DriftMonitor::add_fit(const EnvelopeFit& fit, double floor_shift_ns) {
   // A step of the local oscillator can take time back.
-  if (fit.trend.time_s < std::exchange(fit_time_s_, fit.trend.time_s)) clear_phases();
+  if (fit.trend.time_s + kMaxReorderingS < std::exchange(fit_time_s_, fit.trend.time_s)) clear_phases();
   const double time_s = std::midpoint(fit.start_s, fit_time_s_);
   const double phase_ns = fit.get_center_ns() + fit.trend.compute_phase_change(time_s);
   // One direction alone may have made the whole shift.
-  const double error_ns = (std::max(fit.get_tolerance_ns(), std::abs(floor_shift_ns)) +
+  const double error_ns = (std::max(kLikelyToleranceShare * fit.get_tolerance_ns(), std::abs(floor_shift_ns)) +
                            fit.compute_max_curvature(compute_limits())) /
                           2;
   const Phase phase{time_s, Interval{phase_ns, phase_ns}.widen(error_ns)};
   if (!is_informative(phase)) return false;
   phases_.push_front(phase);
-  if (has_ramp_ended()) end_ramp();
+  if (has_ramp_ended()) {
+ ramp_ppb_per_s_ = 0;
+ clear_phases();
+}
   const std::optional<double> ramp_ppb_per_s = find_uncovered_ramp();
   ramp_ppb_per_s_ = ramp_ppb_per_s.value_or(ramp_ppb_per_s_);
   return ramp_ppb_per_s.has_value();
-}
-
-void DriftMonitor::end_ramp() {
-  if (std::exchange(ramp_ppb_per_s_, 0) != 0) clear_phases();
 }
 
 bool DriftMonitor::is_informative(const Phase& phase) const {
@@ -69,10 +70,11 @@ Interval DriftMonitor::compute_drift(std::size_t age, std::size_t stride) const 
 }
 
 bool DriftMonitor::has_ramp_ended() const {
-  const double threshold = kEndedRampShare * ramp_ppb_per_s_;
-  for (std::size_t stride = 1; is_ramping() && 2 * stride < phases_.size(); ++stride) {
+  const Interval ended = Interval{}.widen(kEndedRampShare * ramp_ppb_per_s_);
+  for (std::size_t stride = 1; ramp_ppb_per_s_ > 0 && 2 * stride < phases_.size(); ++stride) {
     const Interval drift = compute_drift(0, stride);
-    if (threshold > 0 ? drift.high < threshold : drift.low > threshold) return true;
+    const bool has_jumped = !drift.overlaps(Interval{}.widen(compute_limits().max_drift_ppb_per_s));
+    if (has_jumped || ended.compute_hull(drift) == ended) return true;
   }
   return false;
 }
@@ -88,14 +90,13 @@ std::optional<double> DriftMonitor::find_uncovered_ramp() const {
       const Interval drift = compute_drift(age, stride);
       return !drift.overlaps(covered) && drift.overlaps(agreeing);
     };
-    if (shows_ramp(0) && shows_ramp(stride) && shows_ramp(2 * stride)) return mean.get_midpoint();
+    if (shows_ramp(0) && shows_ramp(stride) && shows_ramp(2 * stride)) return std::abs(mean.get_midpoint());
   }
   return std::nullopt;
 }
 
 double DriftMonitor::compute_excess_ppb_per_s() const {
-  const double ramp_ppb_per_s = std::abs(ramp_ppb_per_s_);
-  return ramp_ppb_per_s > declared_.max_drift_ppb_per_s ? kRampSafetyFactor * ramp_ppb_per_s : 0;
+  return ramp_ppb_per_s_ > declared_.max_drift_ppb_per_s ? kRampSafetyFactor * ramp_ppb_per_s_ : 0;
 }
 
 OscillatorLimits DriftMonitor::compute_limits() const {

@@ -12,22 +12,25 @@ namespace synctree::estimation {
 /// See journal/frequency-ramps.md.
 class DriftMonitor {
  public:
-  explicit DriftMonitor(const OscillatorLimits& declared);
+  /// `excess_ppb_per_s` covers a ramp that an earlier link measured.
+  DriftMonitor(const OscillatorLimits& declared, double excess_ppb_per_s);
 
   void set_declared_drift(double max_drift_ppb_per_s) {
     declared_.max_drift_ppb_per_s = max_drift_ppb_per_s;
+ least_declared_ppb_per_s_ = std::min(least_declared_ppb_per_s_, max_drift_ppb_per_s);
   }
   /// Adds the phase at the midpoint of `fit`, whose round trip is `floor_shift_ns` from the floor.
   /// Returns true if it shows a ramp that the limits did not cover.
   bool add_fit(const EnvelopeFit& fit, double floor_shift_ns);
-  /// Returns to the declared limits.
-  void end_ramp();
   /// Discards the phases, because their origin changes. A measured ramp stays.
   void clear_phases() { phases_.clear(); }
 
   /// Returns the end of the last fit.
   [[nodiscard]] double get_fit_time_s() const { return fit_time_s_; }
-  [[nodiscard]] bool is_ramping() const { return ramp_ppb_per_s_ != 0; }
+  /// Returns whether this link or its parent covers a ramp.
+  [[nodiscard]] bool is_widened() const {
+    return ramp_ppb_per_s_ > 0 || declared_.max_drift_ppb_per_s > least_declared_ppb_per_s_;
+  }
   /// Returns what `compute_limits` adds to the declared drift.
   [[nodiscard]] double compute_excess_ppb_per_s() const;
   [[nodiscard]] OscillatorLimits compute_limits() const;
@@ -45,7 +48,8 @@ class DriftMonitor {
   [[nodiscard]] std::optional<double> find_uncovered_ramp() const;
 
   OscillatorLimits declared_;
-  double ramp_ppb_per_s_ = 0;
+  double least_declared_ppb_per_s_ = declared_.max_drift_ppb_per_s;
+  double ramp_ppb_per_s_;  ///< The magnitude.
   double fit_time_s_ = 0;
   boost::circular_buffer<Phase> phases_;  ///< Newest first.
 };

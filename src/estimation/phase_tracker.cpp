@@ -29,10 +29,10 @@ constexpr double kSharpMarginFactor = 6;
 }  // namespace
 
 PhaseTracker::PhaseTracker(const LinkLimits& limits)
-    : limits_(compute_relative_limits(limits)),
+    : drift_(compute_relative_limits(limits), limits.excess_drift_ppb_per_s),
+ limits_(drift_.compute_limits()),
       noise_ns_(std::max(limits.max_sample_error_ns, kMinNoiseNs) *
                 (1 + limits_.max_offset_ppb * 1e-9)),
-      drift_(limits_),
       envelopes_(limits_, noise_ns_),
       polygon_(limits_, {}),
       path_(limits, noise_ns_) {}

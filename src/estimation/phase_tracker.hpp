@@ -73,7 +73,6 @@ class PhaseTracker {
     PhaseBox box;
   };
 
-  static constexpr double kMaxReorderingS = 2.5;
   static constexpr double kMaxGapS = 6;      ///< The route may have changed during a longer gap.
   static constexpr double kMaxSlotS = 0.33;  ///< Of the history.
   /// The length of a floor window, and the time in which the filter settles.
@@ -163,6 +162,7 @@ class PhaseTracker {
   std::uint32_t oscillator_fault_count_ = 0;
   std::uint32_t route_change_count_ = 0;
   std::uint32_t unchecked_count_ = 0;
+  DriftMonitor drift_;
   OscillatorLimits limits_;
   double noise_ns_;             ///< The limit on the error of one sample.
   double now_s_ = 0;            ///< The time of the latest sample.
@@ -180,7 +180,6 @@ class PhaseTracker {
   /// The start of a gap, until both floors are confirmed.
   std::optional<double> unconfirmed_gap_s_;
   std::optional<Interval> possible_shift_ns_;
-  DriftMonitor drift_;
   PerDirection<SampleGate> gates_;
   EnvelopeTracker envelopes_;
   PhasePolygon polygon_;

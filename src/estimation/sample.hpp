@@ -9,6 +9,9 @@
 
 namespace synctree::estimation {
 
+/// Samples arrive at most this far out of order.
+inline constexpr double kMaxReorderingS = 2.5;
+
 /// Unscoped because it indexes `PerDirection`.
 enum Direction : std::uint8_t { kDownstream, kUpstream };
 

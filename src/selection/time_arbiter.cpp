@@ -104,6 +104,11 @@ void TimeArbiter::replace_held_clock(const SourceList& sources,
   ++retraction_count_;
 }
 
+double TimeArbiter::compute_excess_drift() const {
+  const std::optional<TimeMap>& held_map = held_clock_.get_map();
+  return held_map ? std::max(held_map->max_drift_ppb_per_s - limits_.max_drift_ppb_per_s, 0.0) : 0;
+}
+
 void TimeArbiter::widen_held_clock(const SourceList& sources, double margin_ns) {
   std::optional<TimeMap> time = held_clock_.get_map();
   if (time) time->error_ns = time->error_ns.widen(margin_ns);

@@ -44,6 +44,8 @@ class TimeArbiter {
   [[nodiscard]] OscillatorLimits compute_link_limits() const {
     return held_clock_.get_map() ? cover_measured_rate(limits_, *held_clock_.get_map()) : limits_;
   }
+  /// Returns what the held clock adds to the declared drift, in ppb/s, to cover a measured ramp.
+  [[nodiscard]] double compute_excess_drift() const;
   [[nodiscard]] std::uint8_t get_retraction_count() const { return retraction_count_; }
 
  private:

@@ -29,7 +29,7 @@ class DriftMonitorTest : public testing::Test {
     return ramp_count;
   }
 
-  DriftMonitor monitor{kDeclared};
+  DriftMonitor monitor{kDeclared, 0};
   int time_s = 0;
 };
 
@@ -67,6 +67,13 @@ TEST_F(DriftMonitorTest, ReturnsToTheDeclaredLimitsWhenTheRateSettles) {
 TEST_F(DriftMonitorTest, ReturnsToTheDeclaredLimitsAtOnceWhenThePhaseJumpsBack) {
   ASSERT_EQ(add_fits(60, compute_ramp_phase), 1);
   add_fits(62, [](double) { return 0; });
+  EXPECT_EQ(monitor.compute_limits(), kDeclared);
+}
+
+TEST_F(DriftMonitorTest, KeepsAnInheritedExcessUntilTheRateIsSteady) {
+  monitor = {kDeclared, 100};
+  EXPECT_EQ(monitor.compute_excess_ppb_per_s(), 100);
+  add_fits(20, [](double) { return 0; });
   EXPECT_EQ(monitor.compute_limits(), kDeclared);
 }
 
