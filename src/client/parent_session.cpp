@@ -179,7 +179,7 @@ void ParentSession::prepare_estimator(const ParentReply& reply) {
       .remote_oscillator = {status.max_offset_ppb, status.time.max_drift_ppb_per_s,
                             status.time.max_wander_ppb},
       .max_sample_error_ns = local_limits_.max_timestamp_error_ns + status.max_timestamp_error_ns,
- .excess_drift_ppb_per_s = local_limits_.excess_drift_ppb_per_s};
+      .excess_drift_ppb_per_s = local_limits_.excess_drift_ppb_per_s};
   // A parent raises its drift limit while it measures a frequency ramp.
   const double drift_ppb_per_s = status.time.max_drift_ppb_per_s;
   if (std::exchange(link_limits_.remote_oscillator.max_drift_ppb_per_s, drift_ppb_per_s) !=

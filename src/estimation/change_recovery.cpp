@@ -182,7 +182,8 @@ void PhaseTracker::count_oscillator_fault() {
 }
 
 bool PhaseTracker::has_recent_fault(double time_s) const {
-  return drift_.is_widened() || (oscillator_fault_count_ > 0 && std::abs(time_s - fault_s_) < kFaultMemoryS);
+  return drift_.is_widened() ||
+         (oscillator_fault_count_ > 0 && std::abs(time_s - fault_s_) < kFaultMemoryS);
 }
 
 // A polygon absorbs a shift of up to its whole width, so the shift is also measured from the

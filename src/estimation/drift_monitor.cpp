@@ -24,24 +24,28 @@ constexpr double kAgreementShare = 0.2;
 }  // namespace
 
 DriftMonitor::DriftMonitor(const OscillatorLimits& declared, double excess_ppb_per_s)
-    : declared_(declared), ramp_ppb_per_s_(excess_ppb_per_s / kRampSafetyFactor), phases_(kPhaseCount) {}
+    : declared_(declared),
+      ramp_ppb_per_s_(excess_ppb_per_s / kRampSafetyFactor),
+      phases_(kPhaseCount) {}
 
 bool DriftMonitor::add_fit(const EnvelopeFit& fit, double floor_shift_ns) {
   // A step of the local oscillator can take time back.
-  if (fit.trend.time_s + kMaxReorderingS < std::exchange(fit_time_s_, fit.trend.time_s)) clear_phases();
+  if (fit.trend.time_s + kMaxReorderingS < std::exchange(fit_time_s_, fit.trend.time_s))
+    clear_phases();
   const double time_s = std::midpoint(fit.start_s, fit_time_s_);
   const double phase_ns = fit.get_center_ns() + fit.trend.compute_phase_change(time_s);
   // One direction alone may have made the whole shift.
-  const double error_ns = (std::max(kLikelyToleranceShare * fit.get_tolerance_ns(), std::abs(floor_shift_ns)) +
-                           fit.compute_max_curvature(compute_limits())) /
-                          2;
+  const double error_ns =
+      (std::max(kLikelyToleranceShare * fit.get_tolerance_ns(), std::abs(floor_shift_ns)) +
+       fit.compute_max_curvature(compute_limits())) /
+      2;
   const Phase phase{time_s, Interval{phase_ns, phase_ns}.widen(error_ns)};
   if (!is_informative(phase)) return false;
   phases_.push_front(phase);
   if (has_ramp_ended()) {
- ramp_ppb_per_s_ = 0;
- clear_phases();
-}
+    ramp_ppb_per_s_ = 0;
+    clear_phases();
+  }
   const std::optional<double> ramp_ppb_per_s = find_uncovered_ramp();
   ramp_ppb_per_s_ = ramp_ppb_per_s.value_or(ramp_ppb_per_s_);
   return ramp_ppb_per_s.has_value();
@@ -90,7 +94,8 @@ std::optional<double> DriftMonitor::find_uncovered_ramp() const {
       const Interval drift = compute_drift(age, stride);
       return !drift.overlaps(covered) && drift.overlaps(agreeing);
     };
-    if (shows_ramp(0) && shows_ramp(stride) && shows_ramp(2 * stride)) return std::abs(mean.get_midpoint());
+    if (shows_ramp(0) && shows_ramp(stride) && shows_ramp(2 * stride))
+      return std::abs(mean.get_midpoint());
   }
   return std::nullopt;
 }

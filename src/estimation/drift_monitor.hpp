@@ -17,7 +17,7 @@ class DriftMonitor {
 
   void set_declared_drift(double max_drift_ppb_per_s) {
     declared_.max_drift_ppb_per_s = max_drift_ppb_per_s;
- least_declared_ppb_per_s_ = std::min(least_declared_ppb_per_s_, max_drift_ppb_per_s);
+    least_declared_ppb_per_s_ = std::min(least_declared_ppb_per_s_, max_drift_ppb_per_s);
   }
   /// Adds the phase at the midpoint of `fit`, whose round trip is `floor_shift_ns` from the floor.
   /// Returns true if it shows a ramp that the limits did not cover.

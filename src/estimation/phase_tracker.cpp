@@ -30,7 +30,7 @@ constexpr double kSharpMarginFactor = 6;
 
 PhaseTracker::PhaseTracker(const LinkLimits& limits)
     : drift_(compute_relative_limits(limits), limits.excess_drift_ppb_per_s),
- limits_(drift_.compute_limits()),
+      limits_(drift_.compute_limits()),
       noise_ns_(std::max(limits.max_sample_error_ns, kMinNoiseNs) *
                 (1 + limits_.max_offset_ppb * 1e-9)),
       envelopes_(limits_, noise_ns_),

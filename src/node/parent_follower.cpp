@@ -68,7 +68,8 @@ void ParentFollower::apply_parent_list() {
       sources_.push_back(std::move(*unchanged));
       previous.erase(unchanged);
     } else {
-      const LocalLimits limits{arbiter_.compute_link_limits(), config_.max_timestamp_error_ns, arbiter_.compute_excess_drift()};
+      const LocalLimits limits{arbiter_.compute_link_limits(), config_.max_timestamp_error_ns,
+                               arbiter_.compute_excess_drift()};
       sources_.push_back(
           std::make_unique<Source>(ParentSession{std::move(parent), limits, port_, ++session_count_,
                                                  static_cast<std::uint32_t>(random_engine_())}));

@@ -72,12 +72,11 @@ void TimeArbiter::assess_sources(Instant now, const SourceList& sources, const S
     if (source->get_fault_history().is_settling(now.monotonic)) {
       opposition_.set_oscillator_suspect(true);
     }
-    const ClockIdentity parent = source->get_reply().identity.clock_identity;
-    must_fall_back |=
-        source.get() == active || parent == followed_parent_ || parent == held_clock_parent_;
+    must_fall_back |= source.get() == active || may_have_set_held_clock(*source);
   }
   if (must_fall_back) {
     held_clock_.retract_recent_maps(now.oscillator);
+    fallback_time_ = now.oscillator;
     ++retraction_count_;
   }
   std::optional<TimeMap> carried_map = held_clock_.get_map();
@@ -93,6 +92,13 @@ void TimeArbiter::assess_sources(Instant now, const SourceList& sources, const S
   } else {
     refusal_.update(sources);
   }
+}
+
+// A former parent may now be a child, which repeats each retraction, so it counts only once.
+bool TimeArbiter::may_have_set_held_clock(const Source& source) const {
+  const ClockIdentity parent = source.get_reply().identity.clock_identity;
+  return (parent == followed_parent_ || parent == held_clock_parent_) && held_clock_.get_map() &&
+         held_clock_.get_accepted_map().anchor > fallback_time_;
 }
 
 void TimeArbiter::replace_held_clock(const SourceList& sources,

@@ -49,6 +49,7 @@ class TimeArbiter {
   [[nodiscard]] std::uint8_t get_retraction_count() const { return retraction_count_; }
 
  private:
+  [[nodiscard]] bool may_have_set_held_clock(const Source& source) const;
   void replace_held_clock(const SourceList& sources, const std::optional<TimeMap>& time);
   /// Updates the held clock from an undisputed `offer`, and returns the time to publish.
   [[nodiscard]] TimeMap follow_source(const Source& active, const TimeMap& offer,
@@ -61,6 +62,7 @@ class TimeArbiter {
   ClockIdentity followed_parent_ = 0;
   ClockIdentity held_clock_parent_ = 0;  ///< The last one whose offer replaced the held map.
   OscillatorTime last_unsuspected_time_;
+  OscillatorTime fallback_time_ = OscillatorTime::min();
   /// The held interval still narrows the offers of a new parent.
   bool is_carrying_ = false;
   std::uint8_t retraction_count_ = 0;
