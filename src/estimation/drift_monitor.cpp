@@ -46,9 +46,7 @@ bool DriftMonitor::add_fit(const EnvelopeFit& fit, double floor_shift_ns) {
     ramp_ppb_per_s_ = 0;
     clear_phases();
   }
-  const std::optional<double> ramp_ppb_per_s = find_uncovered_ramp();
-  ramp_ppb_per_s_ = ramp_ppb_per_s.value_or(ramp_ppb_per_s_);
-  return ramp_ppb_per_s.has_value();
+  return detect_uncovered_ramp();
 }
 
 bool DriftMonitor::is_informative(const Phase& phase) const {
@@ -85,7 +83,7 @@ bool DriftMonitor::has_ramp_ended() const {
 
 // A step of the phase or of the frequency changes at most two consecutive drifts. A ramp gives all
 // three one value.
-std::optional<double> DriftMonitor::find_uncovered_ramp() const {
+bool DriftMonitor::detect_uncovered_ramp() {
   const Interval covered = Interval{}.widen(compute_limits().max_drift_ppb_per_s);
   for (std::size_t stride = 1; 4 * stride < phases_.size(); ++stride) {
     const Interval mean = compute_drift(0, 2 * stride);
@@ -94,10 +92,13 @@ std::optional<double> DriftMonitor::find_uncovered_ramp() const {
       const Interval drift = compute_drift(age, stride);
       return !drift.overlaps(covered) && drift.overlaps(agreeing);
     };
-    if (shows_ramp(0) && shows_ramp(stride) && shows_ramp(2 * stride))
-      return std::abs(mean.get_midpoint());
+    if (shows_ramp(0) && shows_ramp(stride) && shows_ramp(2 * stride)) {
+      ramp_ppb_per_s_ = std::abs(mean.get_midpoint());
+      phases_.resize(4 * stride + 1);  // Earlier phases may precede the ramp, and would end it.
+      return true;
+    }
   }
-  return std::nullopt;
+  return false;
 }
 
 double DriftMonitor::compute_excess_ppb_per_s() const {

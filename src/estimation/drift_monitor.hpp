@@ -45,7 +45,7 @@ class DriftMonitor {
   [[nodiscard]] Interval compute_drift(std::size_t age, std::size_t stride) const;
   [[nodiscard]] bool is_informative(const Phase& phase) const;
   [[nodiscard]] bool has_ramp_ended() const;
-  [[nodiscard]] std::optional<double> find_uncovered_ramp() const;
+  bool detect_uncovered_ramp();
 
   OscillatorLimits declared_;
   double least_declared_ppb_per_s_ = declared_.max_drift_ppb_per_s;
