@@ -29,8 +29,7 @@ Number read_number(const nlohmann::json& object, const char* key, Interval range
 }
 
 SavedFloor parse_floor(const nlohmann::json& json) {
-  return {.round_trip_ns = read_number<double>(json, "round_trip_ns", {-kMaxDelayNs, kMaxDelayNs}),
-          .has_flat_tail = json.value("has_flat_tail", nlohmann::json{}) == true};
+  return {.round_trip_ns = read_number<double>(json, "round_trip_ns", {-kMaxDelayNs, kMaxDelayNs})};
 }
 
 SavedEpoch parse_epoch(const nlohmann::json& json) {
@@ -47,8 +46,7 @@ SavedEpoch parse_epoch(const nlohmann::json& json) {
 std::string format_state_file(const SavedState& state) {
   nlohmann::json floors = nlohmann::json::object();
   for (const auto& [parent_name, floor] : state.floors) {
-    floors[parent_name] = {{"round_trip_ns", floor.round_trip_ns},
-                           {"has_flat_tail", floor.has_flat_tail}};
+    floors[parent_name] = {{"round_trip_ns", floor.round_trip_ns}};
   }
   nlohmann::json json{
       {"version", kStateFileVersion}, {"frequency_ppb", state.frequency_ppb}, {"floors", floors}};

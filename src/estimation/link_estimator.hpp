@@ -64,7 +64,7 @@ class LinkEstimator {
   /// interval narrows.
   void verify_floor(double max_error_ns) { tracker_.verify_floor(max_error_ns); }
 
-  /// Narrows a young floor's margin if it matches `floor`, which an earlier process measured.
+  /// Sets the floor that is reported until one is learned. No map depends on it.
   void restore_floor(const SavedFloor& floor) { tracker_.restore_floor(floor); }
   /// Empty until a complete window has been measured.
   [[nodiscard]] std::optional<SavedFloor> export_floor() const {

@@ -64,6 +64,7 @@ class PathModel {
   void learn_tail_shape(const PerDirection<TailHistogram>& tails) {
     floor_.learn_tail_shape(tails);
   }
+  void save_floor() { floor_.save_floor(); }
   void restore_floor(const SavedFloor& floor) { floor_.restore_floor(floor); }
   /// Returns false if `fit` is below this route's floor, as with curved phase, or on a longer
   /// route.

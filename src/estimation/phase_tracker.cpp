@@ -60,9 +60,8 @@ void PhaseTracker::reset_phase() {
   // Without a phase, a queue on a shorter route can imitate the floor, so it is learned again. A
   // measured asymmetry cannot be.
   if (path_.is_symmetric()) {
-    const std::optional<SavedFloor> floor = path_.get_floor().export_floor();
+    path_.save_floor();
     path_.reset();
-    if (floor) path_.restore_floor(*floor);
     floor_age_s_ = 0;
   }
   state_ = State::kAcquiring;

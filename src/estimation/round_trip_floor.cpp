@@ -20,12 +20,19 @@ constexpr double kMaxMatchingMarginNs = 5000;
 }  // namespace
 
 void RoundTripFloor::clear() {
-  saved_floor_ = std::exchange(*this, RoundTripFloor(limits_, noise_ns_)).saved_floor_;
+  const RoundTripFloor previous = std::exchange(*this, RoundTripFloor(limits_, noise_ns_));
+  saved_floor_ = previous.saved_floor_;
+  flat_round_trip_ns_ = previous.flat_round_trip_ns_;
+}
+
+void RoundTripFloor::save_floor() {
+  saved_floor_ = export_floor();
+  if (has_flat_tail_ && saved_floor_) flat_round_trip_ns_ = saved_floor_->round_trip_ns;
 }
 
 std::optional<SavedFloor> RoundTripFloor::export_floor() const {
   if (round_trips_.get_delays().empty()) return saved_floor_;
-  return SavedFloor{round_trips_.get_delays().front(), has_flat_tail_};
+  return SavedFloor{round_trips_.get_delays().front()};
 }
 
 void RoundTripFloor::learn_tail_shape(const PerDirection<TailHistogram>& tails) {
@@ -108,9 +115,8 @@ double RoundTripFloor::update_margin() {
   const double quadratic_ns = round_trips_.compute_margin(TailShape::kQuadratic, noise_ns_);
   if (shape_ == TailShape::kQuadratic) flat_margin_ns_ = quadratic_ns;
   // The same route needs no new test of its tail, which takes about a minute.
-  if (saved_floor_ && saved_floor_->has_flat_tail && !has_flat_tail_ &&
-      quadratic_ns <= kMaxMatchingMarginNs &&
-      std::abs(round_trips_.get_delays().front() - saved_floor_->round_trip_ns) <= quadratic_ns) {
+  if (flat_round_trip_ns_ && !has_flat_tail_ && quadratic_ns <= kMaxMatchingMarginNs &&
+      std::abs(round_trips_.get_delays().front() - *flat_round_trip_ns_) <= quadratic_ns) {
     return quadratic_ns;
   }
   return std::clamp(flat_margin_ns_, quadratic_ns,

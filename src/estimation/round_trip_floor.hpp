@@ -23,11 +23,12 @@ class RoundTripFloor {
       : limits_(limits), noise_ns_(noise_ns) {}
 
   void set_limits(const OscillatorLimits& limits) { limits_ = limits; }
-  /// Discards everything but the restored floor.
+  /// Discards everything but the saved or restored floor.
   void clear();
 
-  /// Takes the tail's shape from `floor` while the round trip matches. The floor itself is learned
-  /// again: a queue on a shorter route can imitate it.
+  /// Lets a floor that matches this one after `clear` take over the shape of its tail.
+  void save_floor();
+  /// `floor` is only exported again. No margin rests on it.
   void restore_floor(const SavedFloor& floor) { saved_floor_ = floor; }
   [[nodiscard]] std::optional<SavedFloor> export_floor() const;
 
@@ -108,6 +109,7 @@ class RoundTripFloor {
   std::optional<Interval> range_ns_;
   std::optional<Interval> assumed_range_ns_;
   std::optional<SavedFloor> saved_floor_;
+  std::optional<double> flat_round_trip_ns_;  ///< Of the last saved floor that had a flat tail.
   double highest_limit_ns_ = -std::numeric_limits<double>::infinity();
   /// The highest lower limit from a window whose envelopes are as sharp as the timestamps.
   double resolved_limit_ns_ = -std::numeric_limits<double>::infinity();

@@ -67,7 +67,7 @@ class Node::Implementation {
     if (config_.role != Role::kGrandmaster) {
       parents_.emplace(startup.now.monotonic, config_, port_, clock_.restore_time(),
                        static_cast<std::uint32_t>(random_engine()));
-      parents_->restore_floors(startup.saved_state, clock_.get_record().has_locked);
+      parents_->restore_floors(startup.saved_state);
       if (const ClockRecord& record = clock_.get_record(); record.has_locked) {
         parents_->restore_time_properties(
             leap_second_tracker_.update_properties(record.time_properties, record.base_time));

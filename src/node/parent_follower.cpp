@@ -81,13 +81,11 @@ void ParentFollower::apply_parent_list() {
   }
 }
 
-void ParentFollower::restore_floors(const SavedState& state, bool has_held_clock) {
+void ParentFollower::restore_floors(const SavedState& state) {
   for (const auto& source : sources_) {
     const auto floor = state.floors.find(source->get_session().get_config().name);
     if (floor == state.floors.end()) continue;
-    // A first lock has time to measure the tail again, and no held clock that would check it.
-    source->restore_floor(
-        {floor->second.round_trip_ns, floor->second.has_flat_tail && has_held_clock});
+    source->restore_floor(floor->second);
   }
 }
 

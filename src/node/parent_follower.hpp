@@ -24,7 +24,7 @@ class ParentFollower {
 
   void apply_parent_list();
   /// Call it before the first request.
-  void restore_floors(const SavedState& state, bool has_held_clock);
+  void restore_floors(const SavedState& state);
   void export_floors(SavedState& state) const;
   /// Sets the properties that hold until a parent reports its own.
   void restore_time_properties(const TimeProperties& properties) {

@@ -19,7 +19,7 @@ TEST(StateFile, RoundTripIsExact) {
 TEST(StateFile, KeepsFloorsAndTheEpoch) {
   const SavedState state{
       .frequency_ppb = 1,
-      .floors = {{"relay \"a\"", {100'010.5, true}}, {"b", {5, false}}},
+      .floors = {{"relay \"a\"", {100'010.5}}, {"b", {5}}},
       .epoch = SavedEpoch{UINT32_MAX, OscillatorTime{-1ns}, ReferenceTime{1'800'000'000s + 1ns}}};
   EXPECT_EQ(parse_state_file(format_state_file(state), kMaxOffsetPpb), state);
 }

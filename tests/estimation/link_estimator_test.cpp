@@ -403,5 +403,20 @@ TEST_F(LinkEstimatorTest, SavedFloorOfAnotherRouteNeverExcludesTheTruth) {
   }
 }
 
+TEST_F(LinkEstimatorTest, RestoredFloorChangesNoMap) {
+  run_exchanges(100s);
+  const SavedFloor saved = estimator.export_floor().value_or(SavedFloor{});
+  const OscillatorTime start = now;
+  const auto measure_interval = [&](bool is_restored) {
+    now = start;
+    random = lab::RandomStream(2);
+    estimator = make_estimator({.max_asymmetry_ns = 30});
+    if (is_restored) estimator.restore_floor(saved);
+    run_downstream_burst(30s, {0, 5000});
+    return compute_map().error_ns;
+  };
+  EXPECT_EQ(measure_interval(true), measure_interval(false));
+}
+
 }  // namespace
 }  // namespace synctree
