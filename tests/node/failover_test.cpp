@@ -53,7 +53,14 @@ TEST_F(FailoverTest, RadioReturnsToPreferredRelayOnlyAfterHoldDown) {
   EXPECT_TRUE(keeps_radio_locked(15s));
   EXPECT_TRUE(first_relay.is_locked());
   EXPECT_EQ(radio.read_page().parent, second_relay.config.port.identity);
+  // The return also waits for the standby's slow exchanges to narrow the restarted link.
+  const auto is_link_learned = [&] {
+    const std::vector<ParentStatus> parents = radio.get_status().parents;
+    return parents[0].bound_ns <= 1.25 * parents[1].bound_ns.value_or(0);
+  };
   EXPECT_TRUE(keeps_radio_locked(30s));
+  EXPECT_TRUE(network.run_until([&] { return !radio.is_locked() || is_link_learned(); }, 90s));
+  EXPECT_TRUE(keeps_radio_locked(200ms));
   EXPECT_EQ(radio.read_page().parent, first_relay.config.port.identity);
 }
 
