@@ -12,6 +12,9 @@ namespace synctree {
 /// Lifetime of a grandmaster's proof of health, and of a child's edge to its parent. It is below
 /// the 2 s within which a node with a broken chain must leave the locked state.
 inline constexpr Duration kLeaseDuration = 1750ms;
+/// A paused node is a break in the chain, but a shorter gap between its ticks counts as scheduling
+/// delay. With the lease, it stays within those 2 s.
+inline constexpr Duration kMaxUnnoticedPause = 200ms;
 
 /// The loop rule's label. The default is the lowest label.
 struct Label {

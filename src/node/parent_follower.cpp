@@ -182,11 +182,7 @@ void ParentFollower::describe_route(Instant now, const Source& active, TimeState
   if (state.target.has_fresh_chain && (!is_unchecked || served_lease_expiry_ > now.oscillator)) {
     state.status.chain_expiry = served_lease_expiry_ = lease_expiry;
   }
-  const MonotonicTime lock_expiry = lease_.get_lock_expiry(now.monotonic);
-  if (lock_expiry <= now.monotonic) state.condition = SourceCondition::kStaleChain;
-  if (state.condition == SourceCondition::kUsable) {
-    state.target.lock_expiry = to_oscillator_time(now, lock_expiry);
-  }
+  if (state.condition == SourceCondition::kUsable) state.target.lock_expiry = lease_expiry;
   state.target.parent = parent;
   state.target.parent_expiry = to_oscillator_time(now, reply.get_edge_expiry());
   state.parent_name = active.get_session().get_config().name;

@@ -1,6 +1,7 @@
 #include "node/reference_follower.hpp"
 
 #include <algorithm>
+#include <utility>
 
 #include "core/clock_accuracy.hpp"
 #include "core/disciplined_clock.hpp"
@@ -28,6 +29,15 @@ bool ReferenceFollower::set_lease(MonotonicTime now, const ReferenceLease& lease
   return !is_continuous;
 }
 
+// A shorter period of health could lie wholly within a client's pause, so it proves no chain.
+Duration ReferenceFollower::issue_chain_lease(MonotonicTime now) {
+  if (now > std::exchange(tick_time_, now) + kMaxUnnoticedPause) resume_time_ = now;
+  if (now >= std::max(healthy_start_, resume_time_) + kMaxUnnoticedPause) {
+    chain_expiry_ = now + kLeaseDuration;
+  }
+  return std::max(chain_expiry_, now) - now;
+}
+
 TimeState ReferenceFollower::decide_state(Instant now, const NodeConfig& config) {
   TimeState state;
   GrandmasterData& grandmaster = state.status.grandmaster;
@@ -42,8 +52,8 @@ TimeState ReferenceFollower::decide_state(Instant now, const NodeConfig& config)
     grandmaster.quality = {kClassLockedGrandmaster,
                            encode_clock_accuracy(config.max_reference_error_ns), kLockedVariance};
     state.condition = SourceCondition::kUsable;
-    state.status.chain_expiry = now.oscillator + kLeaseDuration;
-    state.target.lock_expiry = state.status.chain_expiry;
+    state.target.lock_expiry = now.oscillator + kLeaseDuration;
+    state.status.chain_expiry = now.oscillator + issue_chain_lease(now.monotonic);
   } else {
     state.condition = SourceCondition::kReferenceLost;
   }

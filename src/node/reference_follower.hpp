@@ -22,10 +22,16 @@ class ReferenceFollower {
   [[nodiscard]] TimeState decide_state(Instant now, const NodeConfig& config);
 
  private:
+  /// Returns the remaining duration of the newest lease that clients may be given.
+  [[nodiscard]] Duration issue_chain_lease(MonotonicTime now);
+
   ReferenceLease lease_;
   MonotonicTime healthy_start_;
   MonotonicTime expiry_ = MonotonicTime::min();
   std::optional<TimeMap> last_healthy_time_;
+  MonotonicTime tick_time_ = MonotonicTime::min();
+  MonotonicTime resume_time_;  ///< The end of the last noticed pause.
+  MonotonicTime chain_expiry_ = MonotonicTime::min();
 };
 
 }  // namespace synctree

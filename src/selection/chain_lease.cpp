@@ -3,14 +3,6 @@
 #include <utility>
 
 namespace synctree {
-namespace {
-
-/// A paused node is a break in the chain, so a longer gap between renewals starts a new edge.
-constexpr Duration kMaxRenewalGap = 200ms;
-/// The promised 2 s from a whole chain to the end of the lock, less the error of the timer clocks.
-constexpr Duration kMaxChainAge = 1995ms;
-
-}  // namespace
 
 void ChainLease::renew(MonotonicTime publication_time, const ParentReply& reply,
                        SourceTrust trust) {
@@ -23,21 +15,10 @@ void ChainLease::renew(MonotonicTime publication_time, const ParentReply& reply,
     grandmaster_ = grandmaster;
     grandmaster_start_ = publication_time;
   }
-  if (origin >= std::max(edge_start_, grandmaster_start_) && reply.chain_expiry > expiry_) {
-    expiry_ = reply.chain_expiry;
-    record_origin(origin);
-  }
-}
-
-MonotonicTime ChainLease::get_lock_expiry(MonotonicTime now) const {
-  return std::max(std::min(expiry_, earlier_origin_ + kMaxChainAge), now);
-}
-
-void ChainLease::record_origin(MonotonicTime origin) {
-  const auto first_recent = std::ranges::upper_bound(recent_origins_, origin - kMaxRenewalGap);
-  if (first_recent != recent_origins_.begin()) earlier_origin_ = *std::prev(first_recent);
-  recent_origins_.erase(recent_origins_.begin(), first_recent);
-  recent_origins_.push_back(origin);
+  if (origin < std::max(edge_start_, grandmaster_start_)) return;
+  if (origin >= edge_start_ + kMaxUnnoticedPause) proven_expiry_ = reply.chain_expiry;
+  // One pause may cover all of a younger edge, so its leases only bridge the wait for a proven one.
+  expiry_ = std::max(expiry_, std::min(reply.chain_expiry, proven_expiry_ + kMaxUnnoticedPause));
 }
 
 void ChainLease::check_publication(ClockIdentity parent, ClockIdentity grandmaster) {
@@ -57,10 +38,10 @@ void ChainLease::update_edge(MonotonicTime publication_time, const ParentReply& 
   // A disputed time must not travel under the identity of the previous grandmaster.
   if (is_new_source &&
       (previous_trust != SourceTrust::kAccepted || trust == SourceTrust::kDisputed)) {
-    expiry_ = MonotonicTime::min();
+    expiry_ = proven_expiry_ = MonotonicTime::min();
   }
   if (is_new_source || publication_time > edge_expiry_) edge_start_ = publication_time;
-  edge_expiry_ = std::min(reply.get_edge_expiry(), publication_time + kMaxRenewalGap);
+  edge_expiry_ = std::min(reply.get_edge_expiry(), publication_time + kMaxUnnoticedPause);
 }
 
 }  // namespace synctree

@@ -3,7 +3,6 @@
 
 #include <algorithm>
 #include <cstdint>
-#include <vector>
 
 #include "client/parent_session.hpp"
 
@@ -12,8 +11,9 @@ namespace synctree {
 /// What the node has concluded about the time that came with a lease.
 enum class SourceTrust : std::uint8_t { kDisputed, kUnchecked, kAccepted };
 
-/// Invariant: when the lease left the grandmaster, this node's whole chain existed, and its clock
-/// page named that grandmaster. Each node proves it for its own edge.
+/// Invariant: when the lease left the grandmaster, this node's clock page named that grandmaster,
+/// and its whole chain had existed for longer than an unnoticed pause. Each node proves it for its
+/// own edge.
 class ChainLease {
  public:
   /// Extends the lease from the active parent's `reply`. The clock page names that parent from
@@ -23,17 +23,12 @@ class ChainLease {
   /// starts again.
   void check_publication(ClockIdentity parent, ClockIdentity grandmaster);
 
-  /// Returns the end of the lease that clients may be given.
   [[nodiscard]] MonotonicTime get_expiry(MonotonicTime now) const { return std::max(expiry_, now); }
-  /// Returns the end of this node's lock. A lease may have left during a pause of any node in the
-  /// chain that was too short to notice, so a lock needs two that one such pause cannot contain.
-  [[nodiscard]] MonotonicTime get_lock_expiry(MonotonicTime now) const;
   /// Returns the last proven end of the chain or, without a lease, the parent's grandmaster.
   [[nodiscard]] ClockIdentity get_grandmaster() const { return grandmaster_; }
 
  private:
   void update_edge(MonotonicTime publication_time, const ParentReply& reply, SourceTrust trust);
-  void record_origin(MonotonicTime origin);
 
   PortIdentity parent_;
   SourceTrust trust_ = SourceTrust::kUnchecked;
@@ -42,9 +37,7 @@ class ChainLease {
   MonotonicTime edge_start_;
   MonotonicTime edge_expiry_ = MonotonicTime::min();
   MonotonicTime expiry_ = MonotonicTime::min();
-  /// When the leases that may share a pause with the newest left the grandmaster, oldest first.
-  std::vector<MonotonicTime> recent_origins_;
-  MonotonicTime earlier_origin_ = MonotonicTime::min();  ///< Of the last lease before those.
+  MonotonicTime proven_expiry_ = MonotonicTime::min();  ///< Of the last lease with the invariant.
 };
 
 }  // namespace synctree

@@ -1,5 +1,5 @@
 # Verifies each Spin model, and checks that it fails without each of its rules.
-foreach(name IN ITEMS clock_page loop_rule)
+foreach(name IN ITEMS chain_lease clock_page loop_rule)
   set(model ${PROJECT_SOURCE_DIR}/models/${name}.pml)
   set(check_model ${PROJECT_SOURCE_DIR}/models/check_model.sh ${model})
   set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${model})

@@ -17,53 +17,39 @@ Duration renew_lease(ChainLease& lease, ClockIdentity parent, Duration now, Dura
   return lease.get_expiry(MonotonicTime{now}).time_since_epoch();
 }
 
-TEST(ChainLeaseTest, CountsOnlyLeasesThatAreYoungerThanTheEdge) {
+/// Returns a lease whose edge to parent 1 has outlasted an unnoticed pause at 1 s.
+ChainLease make_lease() {
   ChainLease lease;
+  renew_lease(lease, 1, 1s - kMaxUnnoticedPause, 0s);
+  return lease;
+}
+
+TEST(ChainLeaseTest, CountsOnlyLeasesThatAreYoungerThanTheEdge) {
+  ChainLease lease = make_lease();
   EXPECT_EQ(renew_lease(lease, 1, 1000ms, 900ms), 1000ms);
   EXPECT_EQ(renew_lease(lease, 1, 1200ms, 1100ms), 1100ms + kLeaseDuration);
   EXPECT_EQ(renew_lease(lease, 2, 2000ms, 1900ms), 1100ms + kLeaseDuration);
-  EXPECT_EQ(renew_lease(lease, 2, 2200ms, 2100ms), 2100ms + kLeaseDuration);
+  EXPECT_EQ(renew_lease(lease, 2, 2200ms, 2100ms), 1100ms + kMaxUnnoticedPause + kLeaseDuration);
+  EXPECT_EQ(renew_lease(lease, 2, 2300ms, 2200ms), 2200ms + kLeaseDuration);
+}
+
+TEST(ChainLeaseTest, CountsEachLeaseWholeAtOneExchangeASecondAndWithLateTicks) {
+  ChainLease lease = make_lease();
+  for (Duration now = 1s; now <= 10s; now += 190ms) {
+    const Duration origin = std::chrono::floor<std::chrono::seconds>(now);
+    EXPECT_EQ(renew_lease(lease, 1, now, origin), origin + kLeaseDuration);
+  }
 }
 
 TEST(ChainLeaseTest, IgnoresALeaseIssuedDuringAPause) {
-  ChainLease lease;
+  ChainLease lease = make_lease();
   renew_lease(lease, 1, 1000ms, 900ms);
   renew_lease(lease, 1, 1200ms, 1100ms);
   EXPECT_EQ(renew_lease(lease, 1, 2500ms, 1800ms), 1100ms + kLeaseDuration);
 }
 
-TEST(ChainLeaseTest, LocksOnlyOnLeasesThatOneUnnoticedPauseCannotContain) {
-  ChainLease lease;
-  renew_lease(lease, 1, 1000ms, 900ms);
-  renew_lease(lease, 1, 1200ms, 1100ms);
-  EXPECT_EQ(renew_lease(lease, 1, 1390ms, 1290ms), 1290ms + kLeaseDuration);
-  EXPECT_EQ(lease.get_lock_expiry(MonotonicTime{1390ms}), MonotonicTime{1390ms});
-  renew_lease(lease, 1, 1410ms, 1310ms);
-  EXPECT_EQ(lease.get_lock_expiry(MonotonicTime{1410ms}), MonotonicTime{1310ms + kLeaseDuration});
-}
-
-TEST(ChainLeaseTest, IsolatedLeaseExtendsTheLockToUnderTwoSecondsAfterThePreviousOne) {
-  ChainLease lease;
-  for (Duration now = 1s; now <= 3s; now += 100ms) {
-    renew_lease(lease, 1, now, std::min<Duration>(now, 2s));
-  }
-  renew_lease(lease, 1, 3100ms, 3000ms);
-  const MonotonicTime expiry = lease.get_lock_expiry(MonotonicTime{3100ms});
-  EXPECT_GT(expiry, MonotonicTime{2s + kLeaseDuration});
-  EXPECT_LT(expiry, MonotonicTime{4s});
-}
-
-TEST(ChainLeaseTest, KeepsTheLockWhenEveryRenewalIsLate) {
-  ChainLease lease;
-  for (Duration now = 1s; now <= 10s; now += 190ms) {
-    renew_lease(lease, 1, now, now - 190ms);
-    if (now < 2s) continue;
-    EXPECT_GT(lease.get_lock_expiry(MonotonicTime{now}), MonotonicTime{now + 1s});
-  }
-}
-
 TEST(ChainLeaseTest, CountsOnlyLeasesIssuedWhileThePageNamedTheirGrandmaster) {
-  ChainLease lease;
+  ChainLease lease = make_lease();
   renew_lease(lease, 1, 1000ms, 900ms);
   renew_lease(lease, 1, 1200ms, 1100ms);
   renew_lease(lease, 2, 1300ms, 1200ms, 9);
@@ -74,7 +60,7 @@ TEST(ChainLeaseTest, CountsOnlyLeasesIssuedWhileThePageNamedTheirGrandmaster) {
 }
 
 TEST(ChainLeaseTest, DoesNotCarryTheLeaseOfAnUncheckedSourceToAnotherParent) {
-  ChainLease lease;
+  ChainLease lease = make_lease();
   renew_lease(lease, 1, 1000ms, 900ms);
   EXPECT_EQ(renew_lease(lease, 1, 1200ms, 1100ms, 8, SourceTrust::kUnchecked),
             1100ms + kLeaseDuration);
@@ -82,12 +68,13 @@ TEST(ChainLeaseTest, DoesNotCarryTheLeaseOfAnUncheckedSourceToAnotherParent) {
 }
 
 TEST(ChainLeaseTest, IgnoresALeaseIssuedBeforeADelayedPublication) {
-  ChainLease lease;
+  ChainLease lease = make_lease();
   renew_lease(lease, 1, 1000ms, 900ms);
   lease.check_publication(0, 0);
   EXPECT_EQ(renew_lease(lease, 1, 1100ms, 1050ms), 1100ms);
   lease.check_publication(1, 8);
-  EXPECT_EQ(renew_lease(lease, 1, 1200ms, 1150ms), 1150ms + kLeaseDuration);
+  EXPECT_EQ(renew_lease(lease, 1, 1280ms, 1250ms), 1280ms);
+  EXPECT_EQ(renew_lease(lease, 1, 1400ms, 1350ms), 1350ms + kLeaseDuration);
 }
 
 TEST(ChainLeaseTest, ReplyWithoutALeaseProvesNoGrandmaster) {
@@ -98,7 +85,7 @@ TEST(ChainLeaseTest, ReplyWithoutALeaseProvesNoGrandmaster) {
 }
 
 TEST(ChainLeaseTest, RevokesTheLeaseAtTheEndOfADispute) {
-  ChainLease lease;
+  ChainLease lease = make_lease();
   renew_lease(lease, 1, 1000ms, 900ms);
   EXPECT_EQ(renew_lease(lease, 1, 1200ms, 1100ms, 8, SourceTrust::kDisputed),
             1100ms + kLeaseDuration);
