@@ -112,11 +112,11 @@ bool Source::is_grandmaster_suspected(MonotonicTime now, const HeldClock& held_c
 // the oscillator if this link broke at the same time, or if the two held clocks disagree.
 bool Source::has_parent_jumped(const TimeMap& held_map, Interval disputed_error_ns) const {
   if (fault_history_.has_fault_since(retraction_time_ - kDetectionSkew)) return true;
-  const Interval held_ns = align_map(offer_, held_map).error_ns;
-  // The parent's held interval grows far faster than the error of its midpoint.
-  return !held_ns.overlaps(offer_.error_ns + disputed_error_ns) ||
+  const Interval parent_held_ns = offer_.error_ns + disputed_error_ns;
+  // A held interval grows far faster than the error of its estimate.
+  return !align_map(offer_, held_map).error_ns.overlaps(parent_held_ns) ||
          (is_precise_ && contains_estimate(offer_, held_map) &&
-          !held_ns.overlaps(offer_.error_ns.shift(disputed_error_ns.get_midpoint())));
+          !parent_held_ns.contains(-compute_offset_ns(offer_, held_map)));
 }
 
 bool Source::assess_parent_dispute(MonotonicTime now, const std::optional<TimeMap>& held_map) {
