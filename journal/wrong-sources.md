@@ -160,15 +160,33 @@ A grandmaster that lost its reference and drifted beyond its declared `max_offse
 own bound in 8 of 40 runs. That limit is often the disciplined figure, so the page now grows by at
 least 2 ppm. No node follows a grandmaster in holdover, so only a reader on that machine pays.
 
+## Witnesses that were not independent
+
+From 340,000 schedules of 0.3.0, 48,000 of the local variant, and the restart grid of
+[independent-check.md](independent-check.md). [frequency-ramps.md](frequency-ramps.md) has the largest class.
+
+| Regression file | Cause | Fix | Failing seeds |
+|---|---|---|---|
+| `disputes-beside-ramping-relay` | Each retraction of a ramping relay disputed the healthy parent for 2 s | An unconfirmed dispute is shared for 14 s from the first retraction | 4 of 24 to 0; the drift monitor alone does the same |
+| `failover-to-disputed-grandmaster` | The relay's offer was wider than the direct link, not yet inconsistent, and then denied | A rate estimate outside the held interval is enough for those 14 s, also after the relay is lost | 10 of 24 to 0 |
+| `grandmaster-step-during-relay-outage` | No link broke, so nothing was latched | A new link's contradiction of 10 s is a refusal | 2 of 24 remained |
+| The rest of those | A lock of 0.5 s on a first offer 2 µs away | Such an offer is checked for 5 s, not 2 s | 2 to 0 |
+| `parent-step-near-restart` | Both held intervals had grown to overlap | The estimates decide, and the decision is kept until the next retraction | 8 of the 300 restart cases to 3, all of 2 µs |
+| `partition-beside-lagging-standby` | As the sources fell silent one by one, a lagging link became its grandmaster's only witness | A disputed offer that an undisputed one of the same grandmaster contradicts is no witness | 15 of 24 to 0 |
+| `restart-beside-refused-grandmaster` | The healthy grandmaster's restart counted as the later fault | A refused source causes no conflict | The saved seed |
+| `disputed-time-under-old-identity` | A relay sent the faulty grandmaster's time under the healthy one's identity | A move to a disputed source drops the old lease | The saved seed |
+| `suspected-links-outvote` | Three standbys in diagnosis outvoted the one link that had seen the jump | A suspected link does not start a majority | The saved seed |
+
+A wrong guess: the first fix for `parent-step-near-restart` took the midpoint of the parent's held
+interval for its estimate. Each hop adds a one-sided offer to that interval, so on chain-9 relays
+overruled their parents and locked up to 7.5 µs off, in 1 to 2% of grandmaster steps. No sweep showed
+it; a grid of faults on chain-9 did. The whole interval must exclude the node's estimate.
+
 ## What cannot be decided
 
 - A relay that boots while two grandmasters disagree has no evidence for either. It does not lock.
 - A 20 ppb step of a grandmaster needs 11 to 22 s to leave the declared limits of a fibre link. For
   that time its descendants are locked to it.
-- Below a relay whose frequency ramps without end, no declared limit holds. A node that restarts there
-  without an alternate may never lock, which counts against `availability`. The offers stay within 1 µs,
-  so a relay that announced a measured drift limit could serve it. That was not built: each change of
-  the limits discards the children's floors, also in the common case of a ramp that ends.
 - The end of an undetected ramp looks like a new step if the rate moved by less than the link can
   measure: about 8 ppb on fibre between OCXOs, and 30 ppb for a TCXO on an access link. With one
   grandmaster the node then holds over until the distrust expires.
