@@ -54,3 +54,12 @@ stays near the budget: its median is 4,935 ns on the one seed whose radio locks.
 A new active radio now preempts a standby only at its retry, 250 ms later. Two tests gained that retry and
 keep every assertion; one also asserts the first denial. The shedding test's delay follows the new age
 limit and keeps its counts. Accepted.
+
+## Changes after 0.3.0
+
+| Edit | Verdict |
+|---|---|
+| The hold-down test waits for the restarted link's bound, not a fixed 45 s (296a9a4) | Accepted with a shorter limit. The original failed after a change to the node, so the reviewer measured the return on the 52 of 60 seeds that pass the test's setup (`simulate`). It takes 27 to 68 s in 0.3.0, which passes the original on only 21, and 27 to 72 s now. So the node is no slower, and the test was wrong. It now requires the return within 200 ms of a comparable bound. Its overall limit was cut from 135 to 90 s |
+| The lease tests start with an edge that is 200 ms old (6e1050a) | Accepted. Each expiry that changed is earlier, and two tests check both sides of the new wait. The bridge of 200 ms keeps a lease under the 2 s of `traceability` |
+| The refusal tests restore a dispute through `refuse_offer` (75cf637) | Accepted: the same offers and assertions |
+| 12 known failures became regression tests | Accepted: only their comments changed |

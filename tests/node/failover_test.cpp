@@ -59,7 +59,7 @@ TEST_F(FailoverTest, RadioReturnsToPreferredRelayOnlyAfterHoldDown) {
     return parents[0].bound_ns <= 1.25 * parents[1].bound_ns.value_or(0);
   };
   EXPECT_TRUE(keeps_radio_locked(30s));
-  EXPECT_TRUE(network.run_until([&] { return !radio.is_locked() || is_link_learned(); }, 90s));
+  EXPECT_TRUE(network.run_until([&] { return !radio.is_locked() || is_link_learned(); }, 45s));
   EXPECT_TRUE(keeps_radio_locked(200ms));
   EXPECT_EQ(radio.read_page().parent, first_relay.config.port.identity);
 }
