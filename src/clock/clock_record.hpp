@@ -50,7 +50,7 @@ struct ClockRecord {
   std::uint32_t epoch = 0;  ///< Time is monotonic from the first lock until this changes.
   TimeProperties time_properties;
   bool has_locked = false;  ///< False until the first lock of `epoch`.
-  DisputeRecord dispute;    ///< All zero without a dispute. Only a restarted daemon reads it.
+  DisputeRecord dispute;    ///< Only a restarted daemon reads it.
 
   /// Returns the part of the slew that is complete `elapsed_s` after activation.
   [[nodiscard]] double compute_slew_ns(double elapsed_s) const {

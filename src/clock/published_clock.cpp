@@ -136,6 +136,7 @@ ClockRecord PublishedClock::build_record(OscillatorTime activation_time,
       fast ? safe_rates_ppb.get_width() : compute_tracking_slew_ppb(offset_ns, phase_budget_ns_);
   set_slew(offset_ns, speed_ppb, safe_rates_ppb, record);
   if (target.dispute) record.dispute = target.dispute->to_record(record.to_time_map());
+  record.dispute.set_oscillator_epoch(target.oscillator_epoch);
   return record;
 }
 

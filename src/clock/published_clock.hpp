@@ -24,7 +24,8 @@ struct ClockTarget {
   ClockIdentity grandmaster = 0;
   TimeProperties time_properties;
   std::optional<Dispute> dispute;
-  bool has_fresh_chain = false;  ///< The re-lock deadline runs while this is true.
+  bool has_fresh_chain = false;        ///< The re-lock deadline runs while this is true.
+  std::uint32_t oscillator_epoch = 0;  ///< As in `SourceStatus`.
 };
 
 class PublishedClock {

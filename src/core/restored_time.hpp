@@ -1,6 +1,7 @@
 // What a restarted node recovers from its clock page.
 #pragma once
 
+#include <cstdint>
 #include <optional>
 
 #include "core/clock_map.hpp"
@@ -10,11 +11,21 @@ namespace synctree {
 
 /// The two sides of a dispute, relative to a time map that covers both.
 struct DisputeRecord {
-  Interval held_error_ns;
+  Interval held_error_ns;  ///< Zero without a dispute.
   Interval held_rate_ppb;
+  /// Holds the oscillator epoch while `grandmaster` is zero, because the page has no free bytes.
   double refused_offset_ns = 0;
   double refused_rate_ppb = 0;
   ClockIdentity grandmaster = 0;
+
+  /// Does nothing while a grandmaster is refused, when the oscillator may have jumped anyway.
+  void set_oscillator_epoch(std::uint32_t epoch) {
+    if (grandmaster == 0) refused_offset_ns = epoch;
+  }
+  [[nodiscard]] std::optional<std::uint32_t> get_oscillator_epoch() const {
+    if (grandmaster != 0 || !Interval{1, UINT32_MAX}.contains(refused_offset_ns)) return {};
+    return static_cast<std::uint32_t>(refused_offset_ns);
+  }
 };
 
 /// The held clock, and the offer of the grandmaster that contradicts it.

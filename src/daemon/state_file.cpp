@@ -17,7 +17,6 @@ constexpr std::size_t kMaxStateFileSize = 1 << 20;
 /// No reply is accepted after a longer time, and larger values would lose precision.
 constexpr double kMaxDelayNs = 2e9;
 /// The difference of two such times does not overflow.
-constexpr double kMaxTimeNs = 3e18;
 
 template <typename Number>
 Number read_number(const nlohmann::json& object, const char* key, Interval range) {
@@ -32,15 +31,6 @@ SavedFloor parse_floor(const nlohmann::json& json) {
   return {.round_trip_ns = read_number<double>(json, "round_trip_ns", {-kMaxDelayNs, kMaxDelayNs})};
 }
 
-SavedEpoch parse_epoch(const nlohmann::json& json) {
-  const auto read_time = [&](const char* key) {
-    return Duration{read_number<Duration::rep>(json, key, {-kMaxTimeNs, kMaxTimeNs})};
-  };
-  return {.number = read_number<std::uint32_t>(json, "number", {0, UINT32_MAX}),
-          .oscillator_time = OscillatorTime{read_time("oscillator_ns")},
-          .time = ReferenceTime{read_time("time_ns")}};
-}
-
 }  // namespace
 
 std::string format_state_file(const SavedState& state) {
@@ -48,13 +38,8 @@ std::string format_state_file(const SavedState& state) {
   for (const auto& [parent_name, floor] : state.floors) {
     floors[parent_name] = {{"round_trip_ns", floor.round_trip_ns}};
   }
-  nlohmann::json json{
+  const nlohmann::json json{
       {"version", kStateFileVersion}, {"frequency_ppb", state.frequency_ppb}, {"floors", floors}};
-  if (const std::optional<SavedEpoch>& epoch = state.epoch) {
-    json["epoch"] = {{"number", epoch->number},
-                     {"oscillator_ns", epoch->oscillator_time.time_since_epoch().count()},
-                     {"time_ns", epoch->time.time_since_epoch().count()}};
-  }
   return json.dump() + '\n';
 }
 
@@ -66,7 +51,6 @@ SavedState parse_state_file(std::string_view text, double max_offset_ppb) {
   }
   SavedState state{.frequency_ppb = read_number<double>(json, "frequency_ppb",
                                                         {-max_offset_ppb, max_offset_ppb})};
-  if (json.contains("epoch")) state.epoch = parse_epoch(json["epoch"]);
   for (const auto& floor : json["floors"].items()) {
     state.floors[floor.key()] = parse_floor(floor.value());
   }

@@ -55,9 +55,9 @@ class Node::Implementation {
         next_publication_time_(startup.now.monotonic) {
     clock_.set_free_running_rate(startup.saved_state.frequency_ppb);
     std::mt19937_64 random_engine{startup.random_seed};
-    oscillator_epoch_ = static_cast<std::uint32_t>(random_engine());
-    const std::optional<SavedEpoch>& epoch = startup.saved_state.epoch;
-    if (epoch && epoch->is_continued_by(clock_.get_record())) oscillator_epoch_ = epoch->number;
+    // A restarted server that keeps its epoch spares its clients a new measurement of the link.
+    oscillator_epoch_ = clock_.get_record().dispute.get_oscillator_epoch().value_or(
+        static_cast<std::uint32_t>(random_engine()));
     // A random phase spreads the requests of nodes that start together.
     next_tick_time_ = startup.now.monotonic +
                       Duration{static_cast<std::uint32_t>(random_engine())} % tick_period_;
@@ -84,10 +84,11 @@ class Node::Implementation {
                                        : reference_.decide_state(now, config_));
     state_.target.grandmaster = state_.status.grandmaster.identity;
     update_time_properties(now);
-    // The oscillator may have jumped since a saved epoch, while no process was running.
+    // The oscillator may have jumped while no process was running.
     if (!has_locked_ && state_.status.retraction_count != previous.status.retraction_count) {
       ++oscillator_epoch_;
     }
+    state_.target.oscillator_epoch = oscillator_epoch_;
     // Service starts only when readers can see a lock that this process made.
     has_locked_ |= has_published_ && now.oscillator >= clock_.get_record().activation_time &&
                    read_clock(now).state == ClockState::kLocked;
@@ -341,7 +342,6 @@ std::optional<SavedState> Node::export_state(Instant now) const {
   const ClockReading reading = node.read_clock(now);
   if (reading.state != ClockState::kLocked) return std::nullopt;
   SavedState state{.frequency_ppb = node.clock_.get_record().rate_ppb};
-  if (node.server_) state.epoch = {node.oscillator_epoch_, now.oscillator, reading.time};
   if (node.parents_) node.parents_->export_floors(state);
   return state;
 }

@@ -3,37 +3,18 @@
 
 #include <algorithm>
 #include <map>
-#include <optional>
 #include <string>
 #include <utility>
 
-#include "clock/clock_record.hpp"
+#include "core/clock_map.hpp"
 #include "estimation/saved_floor.hpp"
 
 namespace synctree {
-
-/// An oscillator epoch, and one locked reading from it. A restarted server that keeps its epoch
-/// spares its clients a new measurement of the phase.
-struct SavedEpoch {
-  std::uint32_t number = 0;
-  OscillatorTime oscillator_time;
-  ReferenceTime time;
-
-  /// Returns false if the oscillator has jumped between the reading and `record`.
-  [[nodiscard]] bool is_continued_by(const ClockRecord& record) const {
-    return record.has_locked &&
-           std::abs(to_nanoseconds(record.compute_time(oscillator_time) - time)) <=
-               record.compute_bound_ns(oscillator_time) + record.phase_budget_ns;
-  }
-
-  friend bool operator==(const SavedEpoch&, const SavedEpoch&) = default;
-};
 
 /// Hints that shorten the next start. Each floor is still measured again.
 struct SavedState {
   double frequency_ppb = 0;                  ///< Rate of the locked clock against the oscillator.
   std::map<std::string, SavedFloor> floors;  ///< By parent name.
-  std::optional<SavedEpoch> epoch;           ///< Only a server has one.
 
   friend bool operator==(const SavedState&, const SavedState&) = default;
 };

@@ -27,6 +27,22 @@ TEST_F(PublishedClockTest, FirstLockStepsToTheTarget) {
   EXPECT_EQ(read_clock().grandmaster, 9);
 }
 
+TEST_F(PublishedClockTest, RecordKeepsTheOscillatorEpochUnlessAGrandmasterIsRefused) {
+  EXPECT_FALSE(clock.get_record().dispute.get_oscillator_epoch());
+  ClockTarget target = make_target();
+  target.oscillator_epoch = UINT32_MAX;
+  apply_target(target);
+  EXPECT_EQ(clock.get_record().dispute.get_oscillator_epoch(), UINT32_MAX);
+  EXPECT_FALSE(clock.restore_time().value().dispute);
+
+  TimeMap refused = target.time.value();
+  refused.estimate += 7us;
+  target.dispute = {target.time.value(), refused, 9};
+  apply_target(target);
+  EXPECT_FALSE(clock.get_record().dispute.get_oscillator_epoch());
+  EXPECT_NEAR(clock.get_record().dispute.refused_offset_ns, 7000, 2);
+}
+
 TEST_F(PublishedClockTest, RecordLosesParentAndLockWithoutUpdates) {
   apply_target(make_target());
   now = kStartTime + 1s;

@@ -16,11 +16,8 @@ TEST(StateFile, RoundTripIsExact) {
   }
 }
 
-TEST(StateFile, KeepsFloorsAndTheEpoch) {
-  const SavedState state{
-      .frequency_ppb = 1,
-      .floors = {{"relay \"a\"", {100'010.5}}, {"b", {5}}},
-      .epoch = SavedEpoch{UINT32_MAX, OscillatorTime{-1ns}, ReferenceTime{1'800'000'000s + 1ns}}};
+TEST(StateFile, KeepsFloors) {
+  const SavedState state{.frequency_ppb = 1, .floors = {{"relay \"a\"", {100'010.5}}, {"b", {5}}}};
   EXPECT_EQ(parse_state_file(format_state_file(state), kMaxOffsetPpb), state);
 }
 
@@ -29,12 +26,15 @@ TEST(StateFile, ReadsAFileWithOnlyAFrequency) {
             SavedState{7});
 }
 
-TEST(StateFile, RejectsMalformedFloorsAndEpochs) {
-  for (const std::string member :
-       {R"("floors": 1)", R"("floors": {"a": []})", R"("epoch": null)",
-        R"("floors": {"a": {"round_trip_ns": 1e10}})",
-        R"("epoch": {"number": -1, "oscillator_ns": 0, "time_ns": 0})",
-        R"("epoch": {"number": 1, "oscillator_ns": 1e19, "time_ns": 0})"}) {
+TEST(StateFile, IgnoresTheEpochOfAnEarlierRelease) {
+  const std::string text = R"({"version": 1, "frequency_ppb": 7,
+                               "epoch": {"number": 7, "oscillator_ns": 5000, "time_ns": 9000}})";
+  EXPECT_EQ(parse_state_file(text, kMaxOffsetPpb), SavedState{7});
+}
+
+TEST(StateFile, RejectsMalformedFloors) {
+  for (const std::string member : {R"("floors": 1)", R"("floors": {"a": []})",
+                                   R"("floors": {"a": {"round_trip_ns": 1e10}})"}) {
     const std::string text = R"({"version": 1, "frequency_ppb": 1, )" + member + "}";
     EXPECT_THROW(std::ignore = parse_state_file(text, kMaxOffsetPpb), InputError) << text;
   }
