@@ -26,6 +26,18 @@ constexpr double kMaxPoolingGain = 20;
 constexpr double kMaxRampHoldoverNs = 6000;
 /// A burst may hide up to two thirds of a lowered envelope's shift.
 constexpr double kUnseenShiftFraction = 0.5;
+/// A step must be covered within 10 s. This leaves time for the next check.
+constexpr double kExclusionPeriodS = 7.5;
+
+/// Returns true if the lowest samples since `start_s` are as close together as outside a burst.
+bool has_usual_density(const ChangeEvidence& evidence, Direction direction, double start_s) {
+  const Envelope envelope =
+      fit_envelope(get_window(evidence.history, start_s), direction,
+                   evidence.held_filter.compute_trend(evidence.now_s), evidence.noise_ns);
+  return std::isfinite(envelope.margin_ns) &&
+         envelope.lowest.get_delays()[LowestDelays::kMinCount - 1] - envelope.delay_ns <
+             std::min(evidence.floor.get_least_margin_ns(direction), kSharpMarginNs);
+}
 
 bool is_in_burst(const ChangeEvidence& evidence, const EnvelopeFit& fit) {
   return fit.get_margin_ns() > kBurstMarginRatio * evidence.floor.get_window_margin_ns();
@@ -104,8 +116,13 @@ PhaseShift measure_phase_shift(const ChangeEvidence& evidence, const EnvelopeFit
   const double upstream_ns = compute_supported_displacement(evidence, fit, kUpstream);
   // Queueing can imitate only the raised envelope.
   const Envelope& raised = fit.envelopes[upstream_ns > downstream_ns ? kUpstream : kDownstream];
+  double tolerance_ns = raised.get_tolerance_ns();
+  if (evidence.floor.has_flat_tail()) {
+    tolerance_ns =
+        std::min(tolerance_ns, raised.lowest.compute_margin(TailShape::kLinear, evidence.noise_ns));
+  }
   return {std::min(-std::min(downstream_ns, upstream_ns), std::max(downstream_ns, upstream_ns)),
-          raised.get_tolerance_ns() + floor_ns.get_width() / 4 + evidence.noise_ns};
+          tolerance_ns + floor_ns.get_width() / 4 + evidence.noise_ns};
 }
 
 std::optional<Change> classify_unmoved_floor(const ChangeEvidence& evidence, const EnvelopeFit& fit,
@@ -193,6 +210,16 @@ std::optional<Interval> find_possible_phase_shift(const ChangeEvidence& evidence
   if (std::isinf(shift_ns.high)) shift_ns.high = std::max(2 * shift_ns.low, 0.0);
   if (std::isinf(shift_ns.low)) shift_ns.low = std::min(2 * shift_ns.high, 0.0);
   return shift_ns;
+}
+
+Interval find_unexcluded_shift(const ChangeEvidence& evidence) {
+  const double start_s = evidence.now_s - kExclusionPeriodS;
+  if (start_s < evidence.onset_s) return {};
+  const Interval shift_ns =
+      find_possible_phase_shift(evidence, kExclusionPeriodS).value_or(Interval{}).compute_hull({});
+  const bool is_upstream_dense = has_usual_density(evidence, kUpstream, start_s);
+  if (is_upstream_dense == has_usual_density(evidence, kDownstream, start_s)) return {};
+  return is_upstream_dense ? Interval{0, shift_ns.high} : Interval{shift_ns.low, 0};
 }
 
 }  // namespace synctree::estimation

@@ -9,6 +9,8 @@ constexpr double kRaisedFloorDelayS = 8;
 /// A fault starts some time after the last confirmation, so only this share of the time since is
 /// used.
 constexpr double kFaultyShare = 2.0 / 3;
+/// Jitter alone often leaves a shift of this size unexcluded.
+constexpr double kUsualUnexcludedShiftNs = 500;
 
 }  // namespace
 
@@ -20,6 +22,7 @@ void PhaseTracker::check_unconfirmed_envelopes() {
   const Direction stalest =
       gates_[kDownstream].get_confirmation_s() == earlier_s ? kDownstream : kUpstream;
   const double later_s = gates_[get_opposite(stalest)].get_confirmation_s();
+  update_unexcluded_shift();
   if (now_s_ - later_s < kSuspicionDelayS) {
     possible_shift_ns_.reset();
   } else {
@@ -34,6 +37,23 @@ void PhaseTracker::check_unconfirmed_envelopes() {
   if (measure_displacement(collect_evidence(onset_s), stalest, (onset_s + now_s_) / 2).low > 0) {
     check_longer_route(onset_s);
   }
+}
+
+// Under heavy jitter, a step of a few microseconds takes longer than 10 s to become a suspicion.
+void PhaseTracker::update_unexcluded_shift() {
+  const auto is_unconfirmed = [&](Direction direction) {
+    return now_s_ - gates_[direction].get_confirmation_s() >= kSuspicionDelayS;
+  };
+  if (std::ranges::all_of(kDirections, is_unconfirmed)) {
+    unexcluded_shift_ns_ = find_unexcluded_shift(collect_evidence(get_common_confirmation_s()));
+    if (unexcluded_shift_ns_.get_width() <= kUsualUnexcludedShiftNs) return;
+    for (SampleGate& gate : gates_) gate.reset_confirmation_count();
+    return;
+  }
+  // A queued sample of the lowered direction can pass for one confirmation.
+  const Direction raised = unexcluded_shift_ns_.high > 0 ? kUpstream : kDownstream;
+  if (!is_unconfirmed(raised) || gates_[get_opposite(raised)].is_confirmed())
+    unexcluded_shift_ns_ = {};
 }
 
 // A floor that rises within its margin still gets confirmations.

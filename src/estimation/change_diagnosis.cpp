@@ -90,6 +90,7 @@ void PhaseTracker::check_diagnosis() {
   if (const std::optional<Change> change = diagnose_change(evidence)) return apply_change(*change);
   if (diagnosis_.is_route_changing && !evidence.is_oscillator_faulty) {
     possible_shift_ns_.reset();
+    unexcluded_shift_ns_ = {};
     if (evidence.holdover_ns > kRampHoldoverNs) follow_ramp();
   } else if (std::abs(now_s_ - get_common_confirmation_s()) >= kSuspicionDelayS) {
     possible_shift_ns_ = find_possible_phase_shift(evidence);

@@ -32,19 +32,6 @@ auto list_window_starts(const ChangeEvidence& evidence) {
   return starts_s;
 }
 
-/// Returns the period in which samples touched the envelope of `direction`. The first and the last
-/// of them are left out, because a queued packet of another route can touch it by chance.
-Interval find_contact_period(const Window& window, const EnvelopeFit& fit, Direction direction) {
-  const Envelope& envelope = fit.envelopes[direction];
-  const double limit_ns = std::max(envelope.lowest.get_delays()[LowestDelays::kMinCount - 1],
-                                   envelope.delay_ns + fit.get_tolerance_ns() / 2);
-  boost::container::static_vector<double, SampleHistory::kCapacity> times_s;
-  for (const Sample sample : window[direction]) {
-    if (fit.trend.detrend_delay(direction, sample) <= limit_ns) times_s.push_back(sample.time_s);
-  }
-  return {times_s[1], times_s[times_s.size() - 2]};
-}
-
 /// Returns true if both envelopes were touched in one period, and at least one of them recently.
 bool is_current_route(const Window& window, const EnvelopeFit& fit) {
   const Interval downstream_s = find_contact_period(window, fit, kDownstream);
@@ -104,6 +91,17 @@ int find_displacement_sign(const ChangeEvidence& evidence, Direction direction) 
 }
 
 }  // namespace
+
+Interval find_contact_period(const Window& window, const EnvelopeFit& fit, Direction direction) {
+  const Envelope& envelope = fit.envelopes[direction];
+  const double limit_ns = std::max(envelope.lowest.get_delays()[LowestDelays::kMinCount - 1],
+                                   envelope.delay_ns + fit.get_tolerance_ns() / 2);
+  boost::container::static_vector<double, SampleHistory::kCapacity> times_s;
+  for (const Sample sample : window[direction]) {
+    if (fit.trend.detrend_delay(direction, sample) <= limit_ns) times_s.push_back(sample.time_s);
+  }
+  return {times_s[1], times_s[times_s.size() - 2]};
+}
 
 bool is_round_trip_measured(const Window& window, const EnvelopeFit& fit) {
   const Interval downstream_s = find_contact_period(window, fit, kDownstream);

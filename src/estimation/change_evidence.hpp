@@ -28,6 +28,11 @@ struct Ramp {
 
 enum class FitRate : std::uint8_t { kFree, kHeld };
 
+/// Returns the period in which samples touched the envelope of `direction`. The first and the last
+/// of them are left out, because a queued packet of another route can touch it by chance.
+[[nodiscard]] Interval find_contact_period(const Window& window, const EnvelopeFit& fit,
+                                           Direction direction);
+
 /// Returns false if bursts hid the two floors in turn. The round trip of `fit` then includes the
 /// error of its rate, multiplied by the time between them, and no margin covers that.
 [[nodiscard]] bool is_round_trip_measured(const Window& window, const EnvelopeFit& fit);

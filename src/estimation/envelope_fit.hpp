@@ -40,6 +40,10 @@ struct EnvelopeFit {
   [[nodiscard]] double get_center_ns() const {
     return (envelopes[kUpstream].delay_ns - envelopes[kDownstream].delay_ns) / 2;
   }
+  [[nodiscard]] Direction get_coarser_direction() const {
+    return envelopes[kUpstream].margin_ns > envelopes[kDownstream].margin_ns ? kUpstream
+                                                                             : kDownstream;
+  }
   [[nodiscard]] double get_margin_ns() const {
     return std::max(envelopes[kUpstream].margin_ns, envelopes[kDownstream].margin_ns);
   }

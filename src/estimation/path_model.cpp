@@ -49,9 +49,21 @@ std::optional<double> PathModel::get_round_trip_ns() const {
 
 double PathModel::compute_one_way_margin_ns() const {
   if (!declared_.max_asymmetry_ns || declared_.min_round_trip_ns || calibration_) return 0;
-  const Interval round_trip_ns = floor_.get_range_ns().value_or(Interval{});
   // A minimum delay that is clamped at zero does not include the whole margin.
-  return min_delay_ns_[kDownstream] > 0 ? round_trip_ns.get_width() / 2 : 0;
+  if (min_delay_ns_[kDownstream] <= 0) return 0;
+  const double margin_ns = floor_.get_range_ns().value_or(Interval{}).get_width();
+  return (can_pair_samples() ? std::min(margin_ns, floor_.get_least_margin_ns()) : margin_ns) / 2;
+}
+
+bool PathModel::can_pair_samples() const {
+  return margin_ns_ > kSharpMarginNs && margin_ns_ < kMaxUsableMarginNs &&
+         declared_.max_asymmetry_ns && !declared_.min_round_trip_ns && !calibration_;
+}
+
+double PathModel::compute_paired_min_delay(Direction direction, double round_trip_ns) const {
+  if (!can_pair_samples()) return min_delay_ns_[direction];
+  return std::max(min_delay_ns_[direction],
+                  compute_symmetric_floor({round_trip_ns, round_trip_ns}).range_ns.low - noise_ns_);
 }
 
 bool PathModel::can_learn_from(const EnvelopeFit& fit) const {

@@ -28,6 +28,11 @@ class PathModel {
   [[nodiscard]] double get_max_unseen_delay_ns(Direction direction) const {
     return unseen_delays_ns_[direction];
   }
+  /// Returns a lower limit on the delay of a sample whose round trip with the opposite direction's
+  /// floor is at least `round_trip_ns`. It holds however much the sample itself was queued.
+  [[nodiscard]] double compute_paired_min_delay(Direction direction, double round_trip_ns) const;
+  /// Returns whether such limits can be tighter than `get_min_delays_ns`.
+  [[nodiscard]] bool can_pair_samples() const;
   /// Returns the width to which samples at both floors narrow the phase.
   [[nodiscard]] double get_least_width_ns() const { return least_width_ns_; }
   [[nodiscard]] const RoundTripFloor& get_floor() const { return floor_; }

@@ -38,6 +38,8 @@ std::optional<PhaseEstimate> PhaseTracker::compute_phase(double time_s) const {
     const Interval shift_ns{2 * possible_shift_ns_->low, 2 * possible_shift_ns_->high};
     estimate.box.phase_ns = box.phase_ns + shift_ns.compute_hull({0, 0});
   }
+  estimate.box.phase_ns =
+      estimate.box.phase_ns.compute_hull(unexcluded_shift_ns_.shift(estimate.phase_ns));
   return estimate;
 }
 
@@ -62,8 +64,11 @@ Interval PhaseTracker::cover_undetected_changes(const PhaseBox& box) const {
     const double phase_ns = filter.compute_center(box.time_s) +
                             path_.compute_asymmetry(filter.get_half_round_trip_ns());
     const auto compute_limit = [&](Direction direction) {
-      const double excess_ns = filter.compute_envelope(direction, box.time_s) -
-                               path_.get_min_delays_ns()[direction] - noise_ns_ / 4;
+      const double min_delay_ns = path_.compute_paired_min_delay(
+          direction, 2 * filter.get_half_round_trip_ns() -
+                         get_floor().get_least_margin_ns(get_opposite(direction)));
+      const double excess_ns =
+          filter.compute_envelope(direction, box.time_s) - min_delay_ns - noise_ns_ / 4;
       return std::clamp(get_sign(direction) * excess_ns, phase_ns - reach_ns, phase_ns + reach_ns);
     };
     return Interval{compute_limit(kDownstream), compute_limit(kUpstream)};

@@ -109,6 +109,7 @@ void PhaseTracker::start_tracking() {
   confirmed_checkpoint_ =
       pending_checkpoint_ = {envelopes_.get_filter(), polygon_.compute_box(now_s_)};
   gates_.fill(SampleGate(now_s_));
+  unexcluded_shift_ns_ = {};
 }
 
 void PhaseTracker::track_sample(Direction direction, Sample sample) {
@@ -238,9 +239,30 @@ void PhaseTracker::learn_floor(const EnvelopeFit& fit) {
   } else {
     path_.preview_window(fit);
   }
-  if (path_.get_margin_ns() < previous_margin_ns - noise_ns_ && !replay_history(fit.start_s)) {
+  const bool has_narrowed = path_.get_margin_ns() < previous_margin_ns - noise_ns_;
+  if ((has_narrowed && !replay_history(fit.start_s)) || !apply_paired_samples()) {
     start_diagnosis(now_s_, Trigger::kEmptyPolygon);
   }
+}
+
+// The floor's margin is that of the coarser direction, whose queueing can move the phase one way
+// only. The other end of the interval needs no more than the sharper direction's margin.
+bool PhaseTracker::apply_paired_samples() {
+  if (!path_.can_pair_samples()) return true;
+  const Window window = get_window(history_, std::max(history_start_s_, now_s_ - kWindowS));
+  if (!has_enough_samples(window)) return true;
+  const EnvelopeFit fit = fit_widest_envelopes(window, now_s_, noise_ns_);
+  const Direction coarser = fit.get_coarser_direction();
+  const Envelope& sharper = fit.envelopes[get_opposite(coarser)];
+  const double floor_ns =
+      sharper.delay_ns - sharper.margin_ns - 2 * fit.compute_max_curvature(limits_);
+  const Interval contact_s = find_contact_period(window, fit, get_opposite(coarser));
+  return std::ranges::all_of(window[coarser], [&](Sample sample) {
+    if (!contact_s.contains(sample.time_s)) return true;
+    const double round_trip_ns = fit.trend.detrend_delay(coarser, sample) + floor_ns;
+    return polygon_.apply_sample(coarser, sample,
+                                 path_.compute_paired_min_delay(coarser, round_trip_ns));
+  });
 }
 
 void PhaseTracker::restart_polygon(double time_s, double phase_ns) {

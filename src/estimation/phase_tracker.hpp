@@ -101,6 +101,8 @@ class PhaseTracker {
   void save_checkpoint();
   void refit_window();
   void learn_floor(const EnvelopeFit& fit);
+  /// Returns false if the samples contradict the polygon.
+  bool apply_paired_samples();
   void restart_polygon(double time_s, double phase_ns);
   void rebuild_polygon(const EnvelopeFit& fit);
   /// Returns false if the samples since `start_s` contradict the polygon.
@@ -123,6 +125,7 @@ class PhaseTracker {
 
   // change_detection.cpp
   void check_unconfirmed_envelopes();
+  void update_unexcluded_shift();
   /// These two return true if they adopted a route or started a diagnosis.
   bool check_recent_windows();
   bool check_longer_route(double onset_s);
@@ -180,6 +183,7 @@ class PhaseTracker {
   /// The start of a gap, until both floors are confirmed.
   std::optional<double> unconfirmed_gap_s_;
   std::optional<Interval> possible_shift_ns_;
+  Interval unexcluded_shift_ns_;  ///< The interval covers it, but no fault is suspected.
   PerDirection<SampleGate> gates_;
   EnvelopeTracker envelopes_;
   PhasePolygon polygon_;

@@ -65,9 +65,7 @@ void RoundTripFloor::add_window(const EnvelopeFit& fit) {
   // Only the difference between the two directions' unseen parts moves the phase, so the less
   // sharp direction sets the margin. The sharper one must stay out of the pool: its round trips
   // all share one error, and would look like a sharp floor.
-  const Direction coarser =
-      fit.envelopes[kUpstream].margin_ns > fit.envelopes[kDownstream].margin_ns ? kUpstream
-                                                                                : kDownstream;
+  const Direction coarser = fit.get_coarser_direction();
   std::span<const double> delays_ns = fit.envelopes[coarser].lowest.get_delays();
   // A fitted rate can make the lowest two equal, and the margin discounts only one such pair.
   if (!round_trips_.get_delays().empty() && delays_ns[1] - delays_ns[0] < 1) {

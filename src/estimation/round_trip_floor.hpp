@@ -58,10 +58,13 @@ class RoundTripFloor {
   /// trip. Empty before the first window.
   [[nodiscard]] const std::optional<Interval>& get_range_ns() const { return range_ns_; }
 
+  /// Returns whether both directions have had a flat density near the floor.
+  [[nodiscard]] bool has_flat_tail() const { return has_flat_tail_; }
   /// Returns the smallest margin that any window has had in `direction`.
   [[nodiscard]] double get_least_margin_ns(Direction direction) const {
     return least_margins_ns_[direction];
   }
+  [[nodiscard]] double get_least_margin_ns() const { return std::ranges::min(least_margins_ns_); }
   /// Returns the margin of the latest window alone.
   [[nodiscard]] double get_window_margin_ns() const { return window_margin_ns_; }
 

@@ -25,7 +25,7 @@ class LinkEstimatorTest : public testing::Test {
   }
 
   Duration draw_delay() {
-    const double queueing_ns = random.draw_bernoulli(0.6) ? random.draw_uniform({0, 12'000}) : 0;
+    const double queueing_ns = random.draw_bernoulli(load) ? random.draw_uniform({0, 12'000}) : 0;
     return round_to_duration(floor_ns + queueing_ns + 6 * random.draw_gaussian());
   }
 
@@ -77,6 +77,7 @@ class LinkEstimatorTest : public testing::Test {
   OscillatorTime now{1000s};
   Duration remote_offset = 1'800'000'000s;
   double floor_ns = kFloorNs;
+  double load = 0.6;
   Duration downstream_queue{};
   LinkEstimator estimator = make_estimator({.max_asymmetry_ns = 50});
 };
@@ -93,6 +94,23 @@ TEST_F(LinkEstimatorTest, LocksAfterOneDirectionWasMissingForLong) {
   for (int count = 0; count < 1000; ++count) send_downstream(now += kPeriod);
   EXPECT_EQ(run_exchanges(30s), 0);
   expect_locked();
+}
+
+TEST_F(LinkEstimatorTest, CoversAStepSmallerThanTheJitterWhileABurstHidesTheLoweredFloor) {
+  load = 1;
+  for (int trial = 0; trial < 20; ++trial) {
+    estimator = make_estimator({.max_asymmetry_ns = 50});
+    ASSERT_EQ(run_exchanges(300s), 0);
+    remote_offset += 800ns;
+    run_downstream_burst(10s, {0, 2e6});
+    EXPECT_LE(compute_error_ns(), compute_bound_ns()) << "trial " << trial;
+  }
+}
+
+TEST_F(LinkEstimatorTest, QueueingInOneDirectionWidensOneEndOfAYoungInterval) {
+  EXPECT_EQ(run_downstream_burst(20s, {0, 20'000}), 0);
+  const Interval error_ns = compute_map().error_ns;
+  EXPECT_LT(-error_ns.low, error_ns.high * 2 / 3);
 }
 
 TEST_F(LinkEstimatorTest, BoundIsHalfTheRoundTripWithNothingDeclared) {

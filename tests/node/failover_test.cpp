@@ -12,7 +12,10 @@ class FailoverTest : public testing::Test {
   void SetUp() override {
     network.run_for(60s);
     ASSERT_TRUE(radio.is_locked());
-    ASSERT_EQ(radio.read_page().parent, first_relay.config.port.identity);
+    // The first grant may come from either relay.
+    ASSERT_TRUE(network.run_until(
+        [&] { return radio.read_page().parent == first_relay.config.port.identity; }, 2min));
+    ASSERT_TRUE(radio.is_locked());
   }
 
   bool keeps_radio_locked(Duration duration) {
