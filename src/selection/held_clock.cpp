@@ -78,15 +78,18 @@ void HeldClock::accept_map(const TimeMap& map) {
 }
 
 void HeldClock::narrow_rate() {
-  if (!map_ || *map_ != accepted_map_) return;
-  Interval rate_ppb = map_->slow_rate_ppb;
+  if (map_ == accepted_map_) map_ = compute_narrowed_map();
+}
+
+TimeMap HeldClock::compute_narrowed_map() const {
+  TimeMap map = accepted_map_;
   for (const TimeMap& checkpoint : checkpoints_) {
-    if (checkpoint.anchor >= map_->anchor) continue;
-    const Interval secant_ppb = compute_secant_rate_ppb(checkpoint, *map_);
-    if (!secant_ppb.contains(map_->rate_ppb)) return;  // An undetected fault may separate them.
-    rate_ppb = rate_ppb.intersect(secant_ppb);
+    if (checkpoint.anchor >= map.anchor) continue;
+    map.slow_rate_ppb = map.slow_rate_ppb.intersect(compute_secant_rate_ppb(checkpoint, map));
+    // An undetected fault may separate the two.
+    if (!map.slow_rate_ppb.contains(map.rate_ppb)) return accepted_map_;
   }
-  if (rate_ppb.contains(map_->rate_ppb)) map_->slow_rate_ppb = rate_ppb;
+  return map;
 }
 
 void HeldClock::retract_recent_maps(OscillatorTime now) {

@@ -16,8 +16,7 @@ class HeldClock {
   void accept_map(const TimeMap& map);
   /// Replaces the map and every checkpoint.
   void reset(const std::optional<TimeMap>& map);
-  /// Narrows the rate interval by the phase gained since each checkpoint, for a holdover. Does
-  /// nothing if the map has changed since it was accepted.
+  /// Holds `compute_narrowed_map()`, unless the map has changed since it was accepted.
   void narrow_rate();
   /// Widens the map to cover one that is older than any fault that a link begins to suspect `now`.
   void retract_recent_maps(OscillatorTime now);
@@ -26,6 +25,9 @@ class HeldClock {
 
   // The remaining methods require a map.
   [[nodiscard]] const TimeMap& get_accepted_map() const { return accepted_map_; }
+  /// Returns the accepted map, with its rate interval narrowed by the phase gained since each
+  /// checkpoint. An offer's rate interval is the sum of its links', so it grows far faster.
+  [[nodiscard]] TimeMap compute_narrowed_map() const;
   /// Returns a checkpoint from before the start of any fault that a link detects now.
   [[nodiscard]] const TimeMap& get_fallback_checkpoint() const { return *find_fallback(); }
   /// Returns whether `offer` is distinct from the fallback checkpoint or from any later map.

@@ -46,11 +46,4 @@ Interval OfferHistory::narrow_error(const TimeMap& offer, double phase_budget_ns
   return offer.error_ns;
 }
 
-Interval OfferHistory::narrow_rate(const TimeMap& offer) const {
-  if (!origin_) return offer.slow_rate_ppb;
-  return polygon_.compute_box(to_seconds(offer.anchor - origin_->anchor))
-      .rate_ppb.compute_hull(Interval{}.shift(offer.slow_rate_ppb.clamp(offer.rate_ppb)))
-      .intersect(offer.slow_rate_ppb);
-}
-
 }  // namespace synctree

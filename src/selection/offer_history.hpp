@@ -13,8 +13,6 @@ class OfferHistory {
  public:
   /// Adds `offer`, and returns the part of its `error_ns` that earlier offers allow.
   [[nodiscard]] Interval narrow_error(const TimeMap& offer, double phase_budget_ns);
-  /// Returns the part of the `slow_rate_ppb` of `offer` that the added offers allow.
-  [[nodiscard]] Interval narrow_rate(const TimeMap& offer) const;
   /// Discards the earlier offers, because they may have been wrong.
   void clear() { origin_.reset(); }
 

@@ -91,8 +91,8 @@ std::optional<Duration> OppositionTracker::compute_required_duration(
        restores_time(source.get_time(), replaced_time_, held_map))) {
     return kIndependentOppositionDuration;
   }
-  return is_oscillator_suspect_ && !source.get_reply().is_grandmaster() ? kUpstreamDetectionDuration
-                                                                        : kDistrustDuration;
+  if (!is_oscillator_suspect_ || source.get_reply().is_grandmaster()) return kDistrustDuration;
+  return std::max(source.compute_upstream_wait(now), kIndependentOppositionDuration);
 }
 
 }  // namespace synctree

@@ -15,6 +15,7 @@ class OppositionTracker {
 
   /// Sets whether the local oscillator may have jumped since a source last set the held clock.
   void set_oscillator_suspect(bool is_suspect) { is_oscillator_suspect_ = is_suspect; }
+  [[nodiscard]] bool is_oscillator_suspect() const { return is_oscillator_suspect_; }
 
  private:
   /// Returns how long `source` must oppose the held clock; empty if it cannot replace it.

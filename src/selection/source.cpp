@@ -71,7 +71,6 @@ void Source::compose_offer(const OscillatorLimits& local_limits, double phase_bu
   offer_.error_ns = share_floor_margins(offer_.error_ns, link_margin_ns, chain_margin_ns);
   const Interval error_ns =
       std::exchange(offer_.error_ns, offer_history_.narrow_error(offer_, phase_budget_ns));
-  offer_.slow_rate_ppb = offer_history_.narrow_rate(offer_);
   // An end that earlier offers set includes only their margin.
   const double margin_ns = std::max(link_margin_ns, chain_margin_ns);
   floor_margin_ns_ =

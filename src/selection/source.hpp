@@ -93,6 +93,8 @@ class Source {
   [[nodiscard]] bool is_stable(MonotonicTime now) const;
   /// Returns the time of the first of the parent's latest series of retractions.
   [[nodiscard]] MonotonicTime get_instability_start() const { return instability_start_; }
+  /// Returns how long after the link's latest fault a relay may still be unaware of it.
+  [[nodiscard]] Duration compute_upstream_wait(MonotonicTime now) const;
   /// Returns whether the offer may be wrong, so that it must not set the held clock.
   [[nodiscard]] bool is_disputed() const { return is_disputed_; }
   [[nodiscard]] bool is_opposing(MonotonicTime now) const {
@@ -121,6 +123,8 @@ class Source {
   /// Returns whether the offer rules out `time`. A wide offer may rest on a standing queue, so it
   /// rules out only a time beyond its round trip.
   [[nodiscard]] bool contradicts_time(const TimeMap& time) const;
+  /// Returns whether the parent retracted its offers at about the time of the link's recent fault.
+  [[nodiscard]] bool is_fault_shared() const;
   [[nodiscard]] const LinkMaturity& get_maturity() const { return maturity_; }
   /// Returns false while a longer measurement would let the bound survive a longer burst.
   [[nodiscard]] bool can_outlast_burst(double phase_budget_ns) const;
@@ -169,6 +173,8 @@ class Source {
   MonotonicTime retraction_time_;
   MonotonicTime check_start_;  ///< Since when the link can show a wrong grandmaster.
   MonotonicTime suspicion_start_;
+  MonotonicTime open_suspicion_start_;
+  Duration proof_delay_{};  ///< For how long the latest fault was suspected before it was counted.
   MonotonicTime instability_start_;
   MonotonicTime contradiction_start_ = MonotonicTime::max();
   MonotonicTime chain_expiry_ = MonotonicTime::min();  ///< The latest of any reply.

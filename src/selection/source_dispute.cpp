@@ -10,6 +10,8 @@ namespace {
 
 /// Two ends of a faulty oscillator's links detect the fault within about one burst of each other.
 constexpr Duration kDetectionSkew = 20s;
+/// After a fault, a congested link needs about this long to narrow its rate interval again.
+constexpr Duration kRateConvergenceDuration = 60s;
 /// A parent whose oscillator is ramping retracts its intervals more often than this.
 constexpr Duration kStableDisputeDuration = 10s;
 /// A burst can delay the proof of a fault, so a grandmaster is disputed on a suspicion of this age.
@@ -25,8 +27,13 @@ bool Source::detect_retraction(MonotonicTime now, const HeldClock& held_clock) {
       std::exchange(is_fault_suspected_, estimator.is_fault_suspected());
   const std::uint32_t fault_count = estimator.get_oscillator_fault_count();
   const bool has_link_fault = fault_count > std::exchange(oscillator_fault_count_, fault_count);
-  if (has_link_fault)
+  if (!has_open_suspicion_) open_suspicion_start_ = now;
+  if (has_link_fault) {
+    const bool is_repeated =
+        fault_history_.has_fault_since(std::min(now - kCommonFaultWindow, open_suspicion_start_));
+    proof_delay_ = is_repeated ? Duration{} : now - open_suspicion_start_;
     fault_history_.record_fault(now, link_, get_reply().is_grandmaster() ? &held_clock : nullptr);
+  }
 
   const bool is_new_epoch =
       status.oscillator_epoch != std::exchange(oscillator_epoch_, status.oscillator_epoch);
@@ -97,8 +104,20 @@ bool Source::is_reacquiring(MonotonicTime now, const HeldClock& held_clock) cons
   if (!is_precise_) return true;
   // A relay's offer is displaced until its own upstream link has shown the fault too.
   return !get_reply().is_grandmaster() &&
-         fault_history_.has_fault_since(now - kUpstreamDetectionDuration) && held_clock.get_map() &&
+         fault_history_.has_fault_since(now - compute_upstream_wait(now)) && held_clock.get_map() &&
          !contains_estimate(held_clock.get_accepted_map(), offer_);
+}
+
+Duration Source::compute_upstream_wait(MonotonicTime now) const {
+  const bool is_recent = fault_history_.has_fault_since(now - kCommonFaultWindow);
+  return kUpstreamDetectionDuration - (is_recent ? proof_delay_ : Duration{});
+}
+
+bool Source::is_fault_shared() const {
+  const MonotonicTime start = std::max(retraction_time_ - kDetectionSkew,
+                                       get_reply().request_time - kRateConvergenceDuration);
+  return fault_history_.has_fault_since(start) &&
+         !fault_history_.has_fault_since(retraction_time_ + kDetectionSkew);
 }
 
 bool Source::is_grandmaster_suspected(MonotonicTime now, const HeldClock& held_clock) const {

@@ -177,7 +177,7 @@ TimeMap TimeArbiter::follow_source(const Source& active, const TimeMap& offer,
   const ClockIdentity parent = active.get_reply().identity.clock_identity;
   if (std::exchange(followed_parent_, parent) != parent) is_carrying_ = true;
   if (is_carrying_ && active.permits_carrying()) {
-    const TimeMap carried = cover_unresolved_time(held);
+    const TimeMap carried = compute_carried_map(active, offer, held);
     // A long-measured link outranks a held clock that a slow fault may have moved.
     const bool is_refuted = active.is_established() && active.confirms_held_clock() &&
                             !contains_estimate(offer, carried);
@@ -206,7 +206,21 @@ TimeMap TimeArbiter::follow_source(const Source& active, const TimeMap& offer,
   held_clock_parent_ = parent;
   if (!active.has_open_suspicion()) last_unsuspected_time_ = offer.anchor;
   unresolved_time_.reset();
-  return offer;
+  return held_clock_.compute_narrowed_map();
+}
+
+// After a relay's fault, its links have wide rate intervals, which a burst turns into a wide bound.
+// The held rate still applies unless the local oscillator was the one that jumped.
+TimeMap TimeArbiter::compute_carried_map(const Source& active, const TimeMap& offer,
+                                         const TimeMap& held) const {
+  TimeMap carried = cover_unresolved_time(held);
+  const bool is_oscillator_trusted =
+      !opposition_.is_oscillator_suspect() || active.is_fault_shared();
+  if (is_oscillator_trusted && !active.get_reply().is_grandmaster() &&
+      held.slow_rate_ppb.overlaps(offer.slow_rate_ppb)) {
+    carried.slow_rate_ppb = held.slow_rate_ppb;
+  }
+  return carried;
 }
 
 bool TimeArbiter::is_offer_widened(const Source& active, const TimeMap& offer,
@@ -215,9 +229,12 @@ bool TimeArbiter::is_offer_widened(const Source& active, const TimeMap& offer,
   const double held_width_ns = held.error_ns.get_width();
   const bool has_rate_widened =
       offer.slow_rate_ppb.get_width() > kSuddenWideningRatio * held.slow_rate_ppb.get_width();
-  if (has_rate_widened && !held.slow_rate_ppb.contains(offer.rate_ppb)) return true;
   // A lasting suspicion of a small fault must not leave the node on an ever wider held clock.
   const bool is_recent = offer.anchor - last_unsuspected_time_ <= kMaxSuspicionDuration;
+  const bool is_resolved = !is_recent && offer_width_ns < held_width_ns &&
+                           active.confirms_held_clock() && !active.has_open_suspicion();
+  if (is_resolved) return false;
+  if (has_rate_widened && !held.slow_rate_ppb.contains(offer.rate_ppb)) return true;
   if (active.has_open_suspicion()) return is_recent || offer_width_ns >= held_width_ns;
   // A parent in holdover may be covering both sides of a dispute.
   const bool is_stale = active.get_condition() == SourceCondition::kStaleChain;

@@ -54,6 +54,8 @@ class TimeArbiter {
   /// Updates the held clock from an undisputed `offer`, and returns the time to publish.
   [[nodiscard]] TimeMap follow_source(const Source& active, const TimeMap& offer,
                                       const TimeMap& held);
+  [[nodiscard]] TimeMap compute_carried_map(const Source& active, const TimeMap& offer,
+                                            const TimeMap& held) const;
   [[nodiscard]] bool is_offer_widened(const Source& active, const TimeMap& offer,
                                       const TimeMap& held) const;
   [[nodiscard]] TimeMap cover_unresolved_time(const TimeMap& held) const;

@@ -21,7 +21,6 @@ class OfferHistoryTest : public testing::Test {
               .max_drift_ppb_per_s = kDriftPpbPerS};
     return history_.narrow_error(offer_, 5000);
   }
-  [[nodiscard]] Interval get_rate_ppb() const { return history_.narrow_rate(offer_); }
   void fill_history(Interval error_ns) {
     for (int count = 0; count < 600; ++count) add_offer(error_ns);
   }
@@ -45,15 +44,7 @@ TEST_F(OfferHistoryTest, ContainsTheTruthOfAnOscillatorAtItsDriftLimit) {
     const Duration estimate = round_to_duration(phase_ns - 2000);
     const Interval error_ns = add_offer({-1000, random.draw_uniform({2001, 2500})}, estimate);
     ASSERT_TRUE(error_ns.contains(phase_ns - to_nanoseconds(estimate))) << "second " << second;
-    ASSERT_TRUE(get_rate_ppb().contains(rate_ppb)) << "second " << second;
   }
-}
-
-TEST_F(OfferHistoryTest, NarrowsTheRateToWhatOneOscillatorAllows) {
-  fill_history({-2000, 2000});
-  EXPECT_NEAR(get_rate_ppb().get_magnitude(), 2 * std::sqrt(kDriftPpbPerS * 2000), 3);
-  clear_history();
-  EXPECT_EQ(get_rate_ppb(), (Interval{-200, 200}));
 }
 
 TEST_F(OfferHistoryTest, CutsAGradualWidening) {

@@ -7,15 +7,9 @@ import sys
 import pytest
 
 from harness import SOURCE_DIRECTORY, SYNCTREE_LAB, run_command
+from lab_commands import SCENARIO_DIRECTORY, simulate_scenario
 
-CHAIN_SCENARIO = SOURCE_DIRECTORY / "scenarios/chain-9.toml"
-
-
-def simulate_chain(scenario, output_directory, *options):
-    """Returns the report, and fails if a promise is violated."""
-    command = [SYNCTREE_LAB, "simulate", scenario, "--output", output_directory, "--threads", 1]
-    run_command(*command, *options)
-    return json.loads((output_directory / "report.json").read_text())
+CHAIN_SCENARIO = SCENARIO_DIRECTORY / "chain-9.toml"
 
 
 @pytest.mark.parametrize(
@@ -35,7 +29,7 @@ def test_no_hop_amplifies_a_wobble(link, period_s):
     "seed", [77, 178, 391, 787, 825, 1134, 1322, 1465, 2784, 100737, 101670, 720124]
 )
 def test_young_chain_keeps_its_lock(seed, tmp_path):
-    report = simulate_chain(CHAIN_SCENARIO, tmp_path, "--seed", seed, "--duration-s", 1300)
+    report = simulate_scenario(CHAIN_SCENARIO, tmp_path, "--seed", seed, "--duration-s", 1300)
     assert report["all_locked_s"] < report["warmup_s"]
 
 
@@ -54,12 +48,12 @@ def test_chain_relocks_after_a_restart(node, disk, outage_s, tmp_path):
         duration_s = {outage_s}
         """
     )
-    assert simulate_chain(tmp_path / "chain.toml", tmp_path)["max_relock_s"] <= 30
+    assert simulate_scenario(tmp_path / "chain.toml", tmp_path)["max_relock_s"] <= 30
 
 
 @pytest.mark.parametrize("seed", [1, 2, 3])
 def test_chain_stays_locked_with_kernel_timestamps(seed, tmp_path):
-    report = simulate_chain(
+    report = simulate_scenario(
         CHAIN_SCENARIO, tmp_path, "--seed", seed, "--set", 'timestamping="kernel"'
     )
     assert report["locked_ratio"] > 0.95
@@ -76,5 +70,7 @@ def test_shared_margins_cover_the_same_unseen_queueing_on_every_hop(seed, tmp_pa
     }.items():
         text = re.sub(f"^{key} = .*", f"{key} = {value}", text, flags=re.MULTILINE)
     (tmp_path / "chain.toml").write_text(text)
-    report = simulate_chain(tmp_path / "chain.toml", tmp_path, "--seed", seed, "--duration-s", 1500)
+    report = simulate_scenario(
+        tmp_path / "chain.toml", tmp_path, "--seed", seed, "--duration-s", 1500
+    )
     assert report["max_abs_error_ns"] > 500, "the links' errors must add up"
