@@ -40,7 +40,6 @@ the lab, which also checks their time error and allows 25 s instead of 30.
 | A `state_file` that named the key file, or the configuration by its absolute path, was accepted, so the first save would replace it | Paths are compared after resolving them | Keeping every unreadable state file: a corrupt one must be replaced |
 | `network.address` accepted a multicast address | An error | |
 | An empty key file was reported as a wrong `spp` | The error names the missing section | |
-| The sample grandmaster had no state file, unlike the lab's, so a restart lost its oscillator epoch | It has one | A default path: a daemon outside the package could not write it |
 | `report.html` drew a 5 µs limit for any `phase_budget_ns`, and curves hid the labels | It draws the scenario's, on top | |
 | `synctree-lab` exited with 0 when it could not write its summary | Status 3 | |
 | `./run bench accuracy` reported a failed peer only after the other runs' hour | It stops at the first failure | |
