@@ -63,3 +63,5 @@ limit and keeps its counts. Accepted.
 | The lease tests start with an edge that is 200 ms old (6e1050a) | Accepted. Each expiry that changed is earlier, and two tests check both sides of the new wait. The bridge of 200 ms keeps a lease under the 2 s of `traceability` |
 | The refusal tests restore a dispute through `refuse_offer` (75cf637) | Accepted: the same offers and assertions |
 | 12 known failures became regression tests | Accepted: only their comments changed |
+| The failover fixture waits up to 2 minutes for the preferred relay (37106eb) | **Replaced**, for the reason that rejected the same edit above. The fixture did depend on its seed. It now starts the other relay after the preferred one answers, and all its tests pass on 40 of 40 seeds |
+| Tests of the state file's epoch and of `OfferHistory`'s rate were deleted | Accepted: their code was removed. The epoch is tested on the clock page, and an old file still loads |

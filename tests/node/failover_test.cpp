@@ -10,12 +10,14 @@ namespace {
 class FailoverTest : public testing::Test {
  protected:
   void SetUp() override {
-    network.run_for(60s);
+    // The preferred relay grants first, so the other link starts as a standby.
+    second_relay.node.reset();
+    ASSERT_TRUE(
+        network.run_until([&] { return radio.get_status().parents[0].exchange_count > 0; }, 20s));
+    second_relay.start_node();
+    network.run_for(50s);
     ASSERT_TRUE(radio.is_locked());
-    // The first grant may come from either relay.
-    ASSERT_TRUE(network.run_until(
-        [&] { return radio.read_page().parent == first_relay.config.port.identity; }, 2min));
-    ASSERT_TRUE(radio.is_locked());
+    ASSERT_EQ(radio.read_page().parent, first_relay.config.port.identity);
   }
 
   bool keeps_radio_locked(Duration duration) {
