@@ -82,6 +82,7 @@ bool is_ramp_in_progress(const ChangeEvidence& evidence, const EnvelopeFit& fit)
 
 /// Returns true if only an impossible rate keeps the round trip of `fit` from falling.
 bool hides_fallen_floor(const ChangeEvidence& evidence, const EnvelopeFit& fit) {
+  if (evidence.is_oscillator_faulty) return false;
   const Trend trend{fit.trend.time_s, evidence.held_rate_ppb.clamp(fit.trend.rate_ppb)};
   return evidence.floor.has_fallen(
       fit_envelopes(get_window(evidence.history, fit.start_s), trend, evidence.noise_ns));

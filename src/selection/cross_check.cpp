@@ -25,10 +25,11 @@ void share_dispute(MonotonicTime now, const Source& other, Source& source) {
     return;
   }
   // While `other` still retracts its offers, the cause may be a relay, unless both links see it.
-  if (other.is_grandmaster_contradicted() && other.get_bound_ns() < source.get_bound_ns() &&
-      (other.is_stable(now) || source.has_open_suspicion())) {
+  const bool is_confirmed = other.is_available() && other.get_bound_ns() < source.get_bound_ns() &&
+                            (other.is_stable(now) || source.has_open_suspicion());
+  if (is_confirmed && other.is_grandmaster_contradicted()) {
     source.mark_disputed(now + kSharedDisputeDuration);
-  } else if (now < other.get_instability_start() + kMaxUnconfirmedDuration) {
+  } else if (is_confirmed || now < other.get_instability_start() + kMaxUnconfirmedDuration) {
     source.mark_disputed(now + kUnconfirmedDisputeDuration);
   }
 }

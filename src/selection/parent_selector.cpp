@@ -31,8 +31,8 @@ auto compute_service_level(MonotonicTime now, const Source& source) {
   const bool is_staying = has_lease && !source.get_reply().status.draining;
   // A carried interval only grows.
   const bool has_own_bound = source.confirms_held_clock();
-  return std::tuple{source.get_condition(), is_responding,       has_lease, is_staying,
-                    has_own_bound,          !source.is_refuted()};
+  return std::tuple{source.get_condition(), is_responding,          has_lease, is_staying,
+                    has_own_bound,          !source.is_refuted(now)};
 }
 
 /// Returns a value that is smaller for a preferred source: G.8275.2's alternate BMCA, after

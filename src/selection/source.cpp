@@ -17,6 +17,8 @@ constexpr Duration kGrandmasterHorizon = 100s;
 constexpr Duration kMinGrandmasterCheckDuration = 2s;
 /// A precise estimate outside the held interval gets longer to prove itself wrong.
 constexpr Duration kMaxGrandmasterCheckDuration = 5s;
+/// A healthy link's estimate is within this share of the budget from the held interval.
+constexpr double kRefutedBudgetRatio = 0.2;
 /// The uncertainty of an estimated rate, in standard deviations.
 constexpr double kRateSigmaCount = 4;
 
@@ -81,7 +83,6 @@ void Source::update_condition(MonotonicTime now, const HeldClock& held_clock,
                               const std::optional<TimeMap>& carried_map, double phase_budget_ns) {
   if (condition_ != SourceCondition::kUsable) usable_start_ = now;
   if (session_.is_silent()) demotion_time_ = now;
-  is_refuted_ = false;
   is_precise_ = has_offer_ && get_bound_ns() <= phase_budget_ns;
   permits_carrying_ = has_offer_ && !is_fault_suspected_ &&
                       get_reply().status.time.error_ns.get_width() / 2 <= phase_budget_ns;
@@ -122,6 +123,8 @@ SourceCondition Source::assess_offer(const std::optional<TimeMap>& carried_map,
                                      double phase_budget_ns) const {
   if (chain_expiry_ <= get_reply().request_time) return SourceCondition::kStaleChain;
   if (is_disputed_) return SourceCondition::kDisputed;
+  if (carried_map && remains_refuted(*carried_map, phase_budget_ns))
+    return SourceCondition::kCheckingFrequency;
   // A checked frequency stays checked while congestion widens the interval; the bound decides.
   if (!has_offer_ || (condition_ != SourceCondition::kUsable &&
                       !is_frequency_checked(carried_map, phase_budget_ns))) {
@@ -130,6 +133,15 @@ SourceCondition Source::assess_offer(const std::optional<TimeMap>& carried_map,
   return is_precise_ || (carried_map && can_carry_interval(*carried_map, phase_budget_ns))
              ? SourceCondition::kUsable
              : SourceCondition::kBoundOverBudget;
+}
+
+// A wide link may not have shown the fault for which a lost source refuted its grandmaster.
+bool Source::remains_refuted(const TimeMap& carried_map, double phase_budget_ns) const {
+  return has_offer_ && get_reply().is_grandmaster() &&
+         refutation_time_ > get_reply().request_time - kUpstreamDetectionDuration &&
+         !align_map(offer_, carried_map)
+              .error_ns.widen(kRefutedBudgetRatio * phase_budget_ns)
+              .contains(0);
 }
 
 bool Source::can_carry_interval(const TimeMap& carried_map, double phase_budget_ns) const {

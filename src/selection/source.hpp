@@ -23,7 +23,7 @@ inline constexpr Duration kHoldDown = 20s;
 /// has broken supports nothing.
 enum class Objection : std::uint8_t {
   kNone,
-  kLikely,  ///< It excludes the offer's estimated rate.
+  kLikely,  ///< Its estimates disagree with the offer.
   kProven,  ///< It contradicts the offer.
 };
 
@@ -53,10 +53,7 @@ class Source {
   /// traces to another grandmaster.
   void mark_disputed(MonotonicTime end_time);
   /// Ranks the source below other usable ones until the next assessment.
-  void mark_refuted(MonotonicTime now) {
-    is_refuted_ = true;
-    demotion_time_ = now;
-  }
+  void mark_refuted(MonotonicTime now) { refutation_time_ = demotion_time_ = now; }
 
   [[nodiscard]] ParentSession& get_session() { return session_; }
   [[nodiscard]] const ParentSession& get_session() const { return session_; }
@@ -107,7 +104,7 @@ class Source {
   [[nodiscard]] Duration get_usable_duration(MonotonicTime now) const {
     return condition_ == SourceCondition::kUsable ? now - usable_start_ : Duration{};
   }
-  [[nodiscard]] bool is_refuted() const { return is_refuted_; }
+  [[nodiscard]] bool is_refuted(MonotonicTime now) const { return refutation_time_ == now; }
   /// Returns whether the source has been silent or refuted after `time`.
   [[nodiscard]] bool was_demoted_since(MonotonicTime time) const { return demotion_time_ > time; }
   /// Returns whether the source has outlasted the hold-down since its oscillator epoch began.
@@ -148,6 +145,7 @@ class Source {
   [[nodiscard]] std::optional<SourceCondition> find_service_failure(MonotonicTime now) const;
   [[nodiscard]] SourceCondition assess_offer(const std::optional<TimeMap>& carried_map,
                                              double phase_budget_ns) const;
+  [[nodiscard]] bool remains_refuted(const TimeMap& carried_map, double phase_budget_ns) const;
   [[nodiscard]] bool can_carry_interval(const TimeMap& carried_map, double phase_budget_ns) const;
   [[nodiscard]] bool is_frequency_checked(const std::optional<TimeMap>& carried_map,
                                           double phase_budget_ns) const;
@@ -158,7 +156,6 @@ class Source {
   bool is_precise_ = false;
   bool permits_carrying_ = false;
   bool is_disputed_ = false;
-  bool is_refuted_ = false;
   bool is_parent_overruled_ = false;
   bool is_established_ = false;
   bool is_fault_suspected_ = false;
@@ -170,6 +167,7 @@ class Source {
   std::uint64_t exchange_count_ = 0;
   MonotonicTime usable_start_;
   MonotonicTime demotion_time_ = MonotonicTime::min();
+  MonotonicTime refutation_time_ = MonotonicTime::min();
   MonotonicTime retraction_time_;
   MonotonicTime check_start_;  ///< Since when the link can show a wrong grandmaster.
   MonotonicTime suspicion_start_;

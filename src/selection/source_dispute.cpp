@@ -39,7 +39,10 @@ bool Source::detect_retraction(MonotonicTime now, const HeldClock& held_clock) {
       status.oscillator_epoch != std::exchange(oscillator_epoch_, status.oscillator_epoch);
   if (is_new_epoch) {
     // A restart may have repaired a grandmaster, or may hide its fault, so it is judged again.
-    if ((is_disputed_ && get_reply().is_grandmaster()) || fault_history_.is_contradicted()) {
+    const bool was_right = is_precise_ && !has_open_suspicion_ && held_clock.get_map() &&
+                           contains_estimate(held_clock.get_accepted_map(), offer_);
+    if ((is_disputed_ && !was_right && get_reply().is_grandmaster()) ||
+        fault_history_.is_contradicted()) {
       fault_history_.record_fault(now, link_, &held_clock);
     }
     is_established_ = false;
@@ -76,8 +79,11 @@ Objection Source::find_objection(MonotonicTime now, const HeldClock& held_clock)
     return Objection::kNone;
   }
   if (!are_consistent(offer_, *held_map)) return Objection::kProven;
+  // An ageing held interval comes to overlap any offer, but its estimate stays apart.
   const TimeMap accepted = held_clock.get_accepted_map().extrapolate(offer_.anchor);
-  return accepted.slow_rate_ppb.contains(offer_.rate_ppb) ? Objection::kNone : Objection::kLikely;
+  return contains_estimate(offer_, accepted) && accepted.slow_rate_ppb.contains(offer_.rate_ppb)
+             ? Objection::kNone
+             : Objection::kLikely;
 }
 
 // A new link cannot break, and the ageing held interval would come to accept its offer.
