@@ -203,8 +203,10 @@ void PhaseTracker::save_checkpoint() {
   });
   const bool is_accepted = is_confirmed || now_s_ > due_s + kMaxUnconfirmedS;
   if (is_accepted) confirmed_checkpoint_ = pending_checkpoint_;
-  if (is_accepted || kObsoleteWidthRatio * box.phase_ns.get_width() <
-                         pending_checkpoint_.box.phase_ns.get_width()) {
+  // A reset of the counts would delay the confirmation of a gap.
+  const bool is_obsolete = !unconfirmed_gap_s_ && kObsoleteWidthRatio * box.phase_ns.get_width() <
+                                                      pending_checkpoint_.box.phase_ns.get_width();
+  if (is_accepted || is_obsolete) {
     pending_checkpoint_ = {envelopes_.get_filter(), box};
     for (SampleGate& gate : gates_) gate.reset_confirmation_count();
   }
