@@ -25,21 +25,21 @@ constexpr int kOverloadIntervalCount = 3;
 }  // namespace
 
 ServerLoad LoadMeter::sample_load(MonotonicTime now, Duration cpu_time) {
-  double interval_cpu_share = 0;
+  ServerLoad load;
   if (interval_.start_time) {
     const double elapsed_s = to_seconds(now - *interval_.start_time);
-    interval_cpu_share = to_seconds(cpu_time - interval_.start_cpu_time) / elapsed_s;
-    cpu_share_ = std::lerp(cpu_share_, interval_cpu_share, kSmoothingFactor);
-    work_rate_ =
-        std::lerp(work_rate_, static_cast<double>(interval_.work) / elapsed_s, kSmoothingFactor);
+    load.cpu_share = to_seconds(cpu_time - interval_.start_cpu_time) / elapsed_s;
+    load.work_rate = static_cast<double>(interval_.work) / elapsed_s;
+    cpu_share_ = std::lerp(cpu_share_, load.cpu_share, kSmoothingFactor);
+    work_rate_ = std::lerp(work_rate_, load.work_rate, kSmoothingFactor);
     const bool has_served_all = interval_.has_cleared_backlog && !interval_.has_shed_request;
     backlog_interval_count_ = has_served_all ? 0 : backlog_interval_count_ + 1;
   }
   interval_ = {now, cpu_time};
   update_max_work_rate(now);
-  return {.max_work_rate = static_cast<std::uint64_t>(max_work_rate_),
-          .cpu_share = interval_cpu_share,
-          .is_overloaded = backlog_interval_count_ >= kOverloadIntervalCount};
+  load.max_work_rate = static_cast<std::uint64_t>(max_work_rate_);
+  load.is_overloaded = backlog_interval_count_ >= kOverloadIntervalCount;
+  return load;
 }
 
 void LoadMeter::update_max_work_rate(MonotonicTime now) {

@@ -16,6 +16,9 @@ constexpr Duration kPreemptionDelay = 250ms;
 constexpr Duration kDrainDelay = 1s;
 constexpr Duration kDrainGroupInterval = 125ms;
 constexpr std::uint32_t kDrainGroupCount = 16;
+/// An overloaded thread keeps grants for this share of the work that it completes. The rest clears
+/// its backlog; restoring all of the headroom would cancel several times as many.
+constexpr double kKeptWorkShare = 0.9;
 
 bool contains_address(const IpNetwork& network, const IpAddress& address) {
   for (std::size_t index = 0; index < address.size(); ++index) {
@@ -42,9 +45,10 @@ void AdmissionControl::reconfigure(const ServerConfig& config) {
 
 void AdmissionControl::set_load(const ServerLoad& load) {
   load_ = load;
-  while (load.is_overloaded && table_.get_work_rate() > load.max_work_rate) {
-    cancel_grantee(table_.get_lowest_grantee());
-  }
+  if (!load.is_overloaded) return;
+  const std::uint64_t kept_rate =
+      std::max(load.max_work_rate, static_cast<std::uint64_t>(kKeptWorkShare * load.work_rate));
+  while (table_.get_work_rate() > kept_rate) cancel_grantee(table_.get_lowest_grantee());
 }
 
 void AdmissionControl::cancel_grants() {

@@ -18,7 +18,7 @@ class AdmissionControl {
 
   /// Cancels the grantees that `config` excludes.
   void reconfigure(const ServerConfig& config);
-  /// In overload, cancels the lowest grantees until the rest fit `load.max_work_rate`.
+  /// In overload, cancels the lowest grantees until the thread can serve the rest.
   void set_load(const ServerLoad& load);
   void cancel_grants();
 

@@ -21,7 +21,8 @@ inline constexpr Duration kMaxBacklogAge = 100ms;
 struct ServerLoad {
   /// Work units per second that all grants together may require.
   std::uint64_t max_work_rate = std::numeric_limits<std::uint64_t>::max();
-  double cpu_share = 0;        ///< The thread's recent share of one core.
+  double cpu_share = 0;  ///< The thread's recent share of one core.
+  double work_rate = 0;  ///< The work units per second that the thread has recently completed.
   bool is_overloaded = false;  ///< The thread persistently fails to serve its grants.
 };
 

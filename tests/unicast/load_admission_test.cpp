@@ -91,5 +91,14 @@ TEST_F(LoadAdmissionTest, BusyServerSendsFewerDenials) {
   EXPECT_EQ(sent.size(), 100);
 }
 
+TEST_F(LoadAdmissionTest, OverloadKeepsTheGranteesThatTheCoreCanServe) {
+  set_capacity(100);
+  ASSERT_EQ(offer_clients(100, SessionTlv{.short_exchange = true}), 100);
+  server.set_load({.max_work_rate = kShortExchangeWork * 16 * 60,
+                   .work_rate = kShortExchangeWork * 16 * 95,
+                   .is_overloaded = true});
+  EXPECT_EQ(server.get_counters().active_client_count, 85);
+}
+
 }  // namespace
 }  // namespace synctree::samples
