@@ -67,3 +67,37 @@ violation in any row.
 A ring reverses one hop at a time, because each relay needs a label and then a lease through its new
 parent. With all nodes at 1 Hz, and on some seeds at 2 Hz, the lease runs out on its way down and
 re-lock fails. That follows from the 2 s limit and is documented.
+
+## Pauses too short to notice
+
+In `lease-from-short-pause`, a grandmaster regained its reference and crashed within one 167 ms pause of
+a relay. The relay took a lease from that time, although its chain was never whole: 18 of 32 seeds
+violated traceability (`simulate`).
+
+| Option | Result |
+|---|---|
+| A gap limit below 200 ms | Not built. A pause within one tick is invisible at any limit, and a busy host would lose locks |
+| Lock only on two leases that left 200 ms apart | 0 of 32. But the lock then ends 2 s after the older lease, and radios at 1 Hz lost it every second. We had tried only 16 Hz. Removed |
+| A grandmaster and an edge must be 200 ms old | Ships. 0 of 32, and 0 of 60 runs at other rates |
+
+No unnoticed pause covers 200 ms, and 200 ms plus the lease is under 2 s. A failover does not wait,
+because a younger edge's lease may extend the last proven one by 200 ms. A lock after an outage comes
+200 ms later. `models/chain_lease.pml` checks the rule for one pause of any length, and fails without
+either the age or the new edge after a longer pause. Unnoticed pauses of several nodes of one chain can
+still add up, if they follow each other without a gap and the chain breaks at their end.
+
+## Lapses that were not the lease's fault
+
+In `repeated-lease-lapses`, a relay changed between two healthy grandmasters several times a second, and
+each change restarted the lease for 7 hops. The two offers excluded each other's estimates, and the one
+whose bound was a few nanoseconds narrower refuted the other. Seeds 1 to 48, `simulate`:
+
+| A witness refutes a source if it is narrower, and | Parent changes, median and worst | Worst re-lock |
+|---|---|---|
+| Nothing more (0.3.0) | 49, 197 | 36.7 s |
+| The source would not refute it in turn | 38, 98 | 29.0 s |
+| It is nearer to the held clock | 10, 16 | 4.9 s |
+| It is twice as narrow, or the source excludes the held clock (ships) | 2, 8 | 8.4 s |
+| It is twice as narrow, or the two intervals are disjoint | 0, 4 | 6.2 s |
+
+The last option would follow a drifting grandmaster for longer, so we did not take it.
