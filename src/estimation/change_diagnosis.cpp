@@ -92,7 +92,8 @@ void PhaseTracker::check_diagnosis() {
     possible_shift_ns_.reset();
     unexcluded_shift_ns_ = {};
     if (evidence.holdover_ns > kRampHoldoverNs) follow_ramp();
-  } else if (std::abs(now_s_ - get_common_confirmation_s()) >= kSuspicionDelayS) {
+  } else if (!is_explained_by_delay() &&
+             std::abs(now_s_ - get_common_confirmation_s()) >= kSuspicionDelayS) {
     possible_shift_ns_ = find_possible_phase_shift(evidence);
     if (possible_shift_ns_ && possible_shift_ns_->contains(0) && diagnosis_.lowered_direction) {
       // The low samples are then the only evidence of a shift, and they give its sign.

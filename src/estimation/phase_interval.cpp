@@ -103,11 +103,9 @@ Interval PhaseTracker::cover_undetected_changes(const PhaseBox& box) const {
 }
 
 PhaseBox PhaseTracker::compute_trusted_box(double time_s) const {
-  // No constraint of an undeclared link rests on its floor, and its first checkpoints are so wide
-  // that they would end a lock.
+  // The first checkpoints are so wide that they would end a lock.
   const bool is_polygon_trusted =
-      state_ != State::kDiagnosing || (!path_.is_asymmetry_declared() && !is_checkpoint_settled() &&
-                                       !diagnosis_.was_polygon_contradicted);
+      state_ != State::kDiagnosing || (is_explained_by_delay() && !is_checkpoint_settled());
   return is_polygon_trusted ? polygon_.compute_box(time_s)
                             : confirmed_checkpoint_.box.extrapolate(time_s, limits_);
 }

@@ -112,6 +112,11 @@ class PhaseTracker {
   [[nodiscard]] bool is_checkpoint_settled() const {
     return confirmed_checkpoint_.box.time_s - phase_start_s_ >= kWindowS / 2;
   }
+  /// No constraint of an undeclared link rests on its floor, which load moves if the timestamps are
+  /// made in software. So only a contradicted polygon points to an oscillator in a diagnosis.
+  [[nodiscard]] bool is_explained_by_delay() const {
+    return !path_.is_asymmetry_declared() && !diagnosis_.was_polygon_contradicted;
+  }
   [[nodiscard]] EnvelopeFit refine_fit(const EnvelopeFit& fit) const;
   [[nodiscard]] double get_common_confirmation_s() const {
     return std::min(gates_[kDownstream].get_confirmation_s(),

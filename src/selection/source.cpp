@@ -54,6 +54,9 @@ bool Source::update_offer(Instant now, const OscillatorLimits& local_limits,
     maturity_.record_offer(now.monotonic, offer_, estimator, phase_budget_ns);
     if (const auto& held_map = held_clock.get_map()) maturity_.cover_queue(*held_map, offer_);
     fault_history_.check_offer(now.monotonic, link_, offer_);
+  } else {
+    // Earlier offers would narrow a restarted link's rate, and so end the carried interval early.
+    offer_history_.clear();
   }
   return is_retracted;
 }
