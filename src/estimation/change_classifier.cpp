@@ -29,16 +29,6 @@ constexpr double kUnseenShiftFraction = 0.5;
 /// A step must be covered within 10 s. This leaves time for the next check.
 constexpr double kExclusionPeriodS = 7.5;
 
-/// Returns true if the lowest samples since `start_s` are as close together as outside a burst.
-bool has_usual_density(const ChangeEvidence& evidence, Direction direction, double start_s) {
-  const Envelope envelope =
-      fit_envelope(get_window(evidence.history, start_s), direction,
-                   evidence.held_filter.compute_trend(evidence.now_s), evidence.noise_ns);
-  return std::isfinite(envelope.margin_ns) &&
-         envelope.lowest.get_delays()[LowestDelays::kMinCount - 1] - envelope.delay_ns <
-             std::min(evidence.floor.get_least_margin_ns(direction), kSharpMarginNs);
-}
-
 bool is_in_burst(const ChangeEvidence& evidence, const EnvelopeFit& fit) {
   return fit.get_margin_ns() > kBurstMarginRatio * evidence.floor.get_window_margin_ns();
 }
@@ -213,14 +203,19 @@ std::optional<Interval> find_possible_phase_shift(const ChangeEvidence& evidence
   return shift_ns;
 }
 
-Interval find_unexcluded_shift(const ChangeEvidence& evidence) {
+Interval find_unexcluded_shift(const ChangeEvidence& evidence, FitRate rate) {
   const double start_s = evidence.now_s - kExclusionPeriodS;
   if (start_s < evidence.onset_s) return {};
-  const Interval shift_ns =
-      find_possible_phase_shift(evidence, kExclusionPeriodS).value_or(Interval{}).compute_hull({});
-  const bool is_upstream_dense = has_usual_density(evidence, kUpstream, start_s);
-  if (is_upstream_dense == has_usual_density(evidence, kDownstream, start_s)) return {};
-  return is_upstream_dense ? Interval{0, shift_ns.high} : Interval{shift_ns.low, 0};
+  const std::optional<double> upstream_ns =
+      find_dense_displacement(evidence, kUpstream, start_s, rate);
+  const std::optional<double> downstream_ns =
+      find_dense_displacement(evidence, kDownstream, start_s, rate);
+  if (upstream_ns.has_value() == downstream_ns.has_value()) return {};
+  const Direction raised = upstream_ns ? kUpstream : kDownstream;
+  const double rise_ns = upstream_ns.value_or(0) + downstream_ns.value_or(0);
+  const double max_fall_ns = -measure_displacement(evidence, get_opposite(raised), start_s).low;
+  if (!Interval{0, max_fall_ns}.contains(rise_ns)) return {};
+  return Interval{}.shift(get_sign(raised) * (rise_ns + evidence.noise_ns)).compute_hull({});
 }
 
 }  // namespace synctree::estimation

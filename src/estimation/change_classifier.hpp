@@ -31,8 +31,8 @@ inline constexpr double kRecentPeriodS = 4;
 [[nodiscard]] std::optional<Interval> find_possible_phase_shift(const ChangeEvidence& evidence,
                                                                 double period_s = kRecentPeriodS);
 
-/// Returns the phase shifts that are too small to be significant, but that could explain why no
-/// recent sample has been near either envelope. It contains 0.
-[[nodiscard]] Interval find_unexcluded_shift(const ChangeEvidence& evidence);
+/// Returns the phase shifts that could explain why no recent sample of one direction has been near
+/// its envelope, while a burst hides the other. It contains 0.
+[[nodiscard]] Interval find_unexcluded_shift(const ChangeEvidence& evidence, FitRate rate);
 
 }  // namespace synctree::estimation

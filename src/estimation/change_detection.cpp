@@ -11,6 +11,10 @@ constexpr double kRaisedFloorDelayS = 8;
 constexpr double kFaultyShare = 2.0 / 3;
 /// Jitter alone often leaves a shift of this size unexcluded.
 constexpr double kUsualUnexcludedShiftNs = 500;
+/// The same with a fitted slope, which a frequency step needs.
+constexpr double kUsualSlopedShiftNs = 3500;
+/// Jitter alone does not leave a gap of this size below dense samples.
+constexpr double kSignificantShiftNs = 2000;
 
 }  // namespace
 
@@ -24,7 +28,7 @@ void PhaseTracker::check_unconfirmed_envelopes() {
   const double later_s = gates_[get_opposite(stalest)].get_confirmation_s();
   update_unexcluded_shift();
   if (now_s_ - later_s < kSuspicionDelayS) {
-    possible_shift_ns_.reset();
+    if (unexcluded_shift_ns_.get_width() <= kSignificantShiftNs) possible_shift_ns_.reset();
   } else {
     const ChangeEvidence evidence = collect_evidence(later_s + kMaxSlotS);
     if (have_floors_moved_together(evidence)) {
@@ -45,7 +49,11 @@ void PhaseTracker::update_unexcluded_shift() {
     return now_s_ - gates_[direction].get_confirmation_s() >= kSuspicionDelayS;
   };
   if (std::ranges::all_of(kDirections, is_unconfirmed)) {
-    unexcluded_shift_ns_ = find_unexcluded_shift(collect_evidence(get_common_confirmation_s()));
+    const ChangeEvidence evidence = collect_evidence(get_common_confirmation_s());
+    unexcluded_shift_ns_ = find_unexcluded_shift(evidence, FitRate::kHeld);
+    const Interval sloped_ns = find_unexcluded_shift(evidence, FitRate::kFree);
+    if (sloped_ns.get_width() > kUsualSlopedShiftNs)
+      unexcluded_shift_ns_ = unexcluded_shift_ns_.compute_hull(sloped_ns);
     if (unexcluded_shift_ns_.get_width() <= kUsualUnexcludedShiftNs) return;
     for (SampleGate& gate : gates_) gate.reset_confirmation_count();
     return;
@@ -109,6 +117,10 @@ void PhaseTracker::check_hidden_fault(const ChangeEvidence& evidence) {
         find_possible_phase_shift(evidence, period_s).value_or(*possible_shift_ns_);
   }
   if (!possible_shift_ns_ || was_suspected) return;
+  if (evidence.floor.has_flat_tail() &&
+      find_unexcluded_shift(evidence, FitRate::kHeld).get_width() >
+          std::max(kSignificantShiftNs, evidence.floor.get_least_margin_ns()))
+    return;
   // Load and the filter's own error cause small displacements, which the interval covers.
   const Interval error_ns =
       polygon_.compute_box(now_s_).phase_ns.shift(-envelopes_.compute_phase(now_s_, path_));

@@ -17,6 +17,8 @@ constexpr double kMaxRampImbalance = 0.33;
 constexpr double kMinRampSlopePpb = 15;
 /// A displacement within this many of the held filter's deviations has no sign.
 constexpr double kDisplacementSigmas = 3;
+/// A burst spreads the lowest few samples further than this.
+constexpr double kMaxDenseSpreadNs = 2500;
 
 /// Returns the starts of the windows that end now, from the longest to the shortest. A shorter
 /// window leaves out a ramp, or samples from before a change.
@@ -151,6 +153,22 @@ Interval measure_displacement(const ChangeEvidence& evidence, Direction directio
   }
   const double margin_ns = level.lowest.compute_margin(TailShape::kLinear, evidence.noise_ns);
   return Interval{-margin_ns, 0}.shift(level.delay_ns - held_ns).widen(evidence.noise_ns);
+}
+
+std::optional<double> find_dense_displacement(const ChangeEvidence& evidence, Direction direction,
+                                              double start_s, FitRate rate) {
+  const Window window = get_window(evidence.history, start_s);
+  if (window[direction].size() < LowestDelays::kMinCount) return {};
+  const EnvelopeFilter& held = evidence.held_filter;
+  const Envelope envelope =
+      rate == FitRate::kHeld
+          ? fit_envelope(window, direction, held.compute_trend(evidence.now_s), evidence.noise_ns)
+          : fit_own_slope(evidence, window, direction).envelopes[direction];
+  const double spread_ns =
+      envelope.lowest.get_delays()[LowestDelays::kMinCount - 1] - envelope.delay_ns;
+  if (spread_ns >= std::min(evidence.floor.get_least_margin_ns(direction), kMaxDenseSpreadNs))
+    return {};
+  return envelope.delay_ns - held.compute_envelope(direction, evidence.now_s);
 }
 
 bool have_floors_moved_together(const ChangeEvidence& evidence) {

@@ -50,4 +50,10 @@ enum class FitRate : std::uint8_t { kFree, kHeld };
 /// Returns true if both floors have risen or both have fallen, which no oscillator fault causes.
 [[nodiscard]] bool have_floors_moved_together(const ChangeEvidence& evidence);
 
+/// Returns how far the lowest samples since `start_s` are above the held envelope. Empty unless
+/// they are as close together as outside a burst.
+[[nodiscard]] std::optional<double> find_dense_displacement(const ChangeEvidence& evidence,
+                                                            Direction direction, double start_s,
+                                                            FitRate rate);
+
 }  // namespace synctree::estimation

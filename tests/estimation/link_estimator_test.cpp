@@ -107,6 +107,18 @@ TEST_F(LinkEstimatorTest, CoversAStepSmallerThanTheJitterWhileABurstHidesTheLowe
   }
 }
 
+TEST_F(LinkEstimatorTest, WidensForAFrequencyStepWhileABurstHidesTheLoweredFloor) {
+  load = 1;
+  for (int trial = 0; trial < 20; ++trial) {
+    estimator = make_estimator({.max_asymmetry_ns = 50});
+    ASSERT_EQ(run_exchanges(300s), 0);
+    for (const OscillatorTime end = now + 10s; now < end; remote_offset += 60ns) {
+      run_downstream_burst(kPeriod, {1e5, 2e6});
+    }
+    EXPECT_GT(compute_bound_ns(), 5000) << "trial " << trial;
+  }
+}
+
 TEST_F(LinkEstimatorTest, QueueingInOneDirectionWidensOneEndOfAYoungInterval) {
   EXPECT_EQ(run_downstream_burst(20s, {0, 20'000}), 0);
   const Interval error_ns = compute_map().error_ns;
