@@ -23,6 +23,8 @@ constexpr double kMaxCheckGapS = 3;
 constexpr double kMaxUnconfirmedS = 18;
 /// A checkpoint that is this many times wider than the polygon is not worth confirming.
 constexpr double kObsoleteWidthRatio = 4;
+/// Replaces `kRefitFraction` while the floor margin is of a size that decides a lock.
+constexpr double kMarginalRefitFraction = 0.025;
 /// With a margin under this multiple of the sample error, samples at the floor are frequent.
 constexpr double kSharpMarginFactor = 6;
 
@@ -186,7 +188,8 @@ void PhaseTracker::run_periodic_checks() {
   if (state_ != State::kTracking) return;
   const bool is_resolved = path_.get_margin_ns() < noise_ns_ && !is_young();
   const double age_s = std::min(floor_age_s_, now_s_ - history_start_s_);
-  if (is_window_complete() || (!is_resolved && now_s_ - window_fit_s_ >= kRefitFraction * age_s)) {
+  const double fraction = path_.can_pair_samples() ? kMarginalRefitFraction : kRefitFraction;
+  if (is_window_complete() || (!is_resolved && now_s_ - window_fit_s_ >= fraction * age_s)) {
     refit_window();
   }
 }
