@@ -106,7 +106,7 @@ class Node::Implementation {
     }
     const ClockReading reading = read_clock(now);
     if (server_) update_snapshot(reading);
-    report_changes(previous, reading.state);
+    report_changes(previous, reading);
   }
 
   void update_time_properties(Instant now) {
@@ -132,9 +132,12 @@ class Node::Implementation {
 
   [[nodiscard]] bool is_serving() const { return server_ && has_locked_ && !state_.is_quiet; }
 
-  [[nodiscard]] SourceCondition get_reason(ClockState state) const {
-    if (state == ClockState::kLocked) return SourceCondition::kUsable;
+  [[nodiscard]] SourceCondition get_reason(const ClockReading& reading) const {
+    if (reading.state == ClockState::kLocked) return SourceCondition::kUsable;
     if (state_.is_disputed) return SourceCondition::kDisputed;
+    // The page's lease can expire before the next decision.
+    if (state_.condition == SourceCondition::kUsable && reading.bound_ns <= config_.phase_budget_ns)
+      return SourceCondition::kStaleChain;
     return std::min(state_.condition, SourceCondition::kBoundOverBudget);
   }
 
@@ -178,10 +181,11 @@ class Node::Implementation {
     output_.share_snapshot(snapshot_);
   }
 
-  void report_changes(const TimeState& previous, ClockState state) {
+  void report_changes(const TimeState& previous, const ClockReading& reading) {
+    const ClockState state = reading.state;
     const auto report = [&](NodeEventType type) {
       output_.report_event(
-          {type, state, get_reason(state), state_.parent_name, state_.target.grandmaster});
+          {type, state, get_reason(reading), state_.parent_name, state_.target.grandmaster});
     };
     if (state_.target.parent != previous.target.parent ||
         state_.target.grandmaster != previous.target.grandmaster) {
@@ -352,7 +356,7 @@ NodeStatus Node::get_status(Instant now) const {
   NodeStatus status{.role = node.config_.role,
                     .identity = node.config_.port.identity,
                     .clock = reading,
-                    .reason = node.get_reason(reading.state),
+                    .reason = node.get_reason(reading),
                     .grandmaster = node.compute_announced_data(reading),
                     .serving = node.is_serving(),
                     .draining = node.is_draining_,
