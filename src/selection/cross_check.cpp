@@ -99,7 +99,7 @@ bool has_grandmaster_jumped(MonotonicTime now, const Source& other, const Source
 /// Returns whether two links broke together, which points to the local oscillator.
 bool has_common_fault(MonotonicTime now, const SourceList& sources) {
   return std::ranges::count_if(sources, [&](const auto& source) {
-           return source->get_fault_history().has_fault_since(now - kCommonFaultWindow);
+           return source->has_link_broken_since(now - kCommonFaultWindow);
          }) >= 2;
 }
 
@@ -119,7 +119,8 @@ void cross_check_sources(MonotonicTime now, const SourceList& sources,
       share_dispute(now, *other, *source);
       if (has_grandmaster_jumped(now, *other, *source)) source->mark_disputed(now);
       if (source->is_disputed() && confirms_offer(*other, *source)) {
-        source->get_fault_history().record_confirmation();
+        source->get_fault_history().record_confirmation(other->get_bound_ns() +
+                                                        source->get_bound_ns());
       }
       if (refutes_estimate(*other, *source, held_clock)) source->mark_refuted(now);
     }

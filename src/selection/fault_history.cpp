@@ -55,8 +55,10 @@ void FaultHistory::refuse_offer(MonotonicTime now, const TimeMap& offer,
 
 void FaultHistory::shorten_probation() { probation_end_ = fault_time_ + kSettlingDuration; }
 
-void FaultHistory::record_confirmation() {
-  if (is_reverted()) return clear_suspicion();
+void FaultHistory::record_confirmation(double tolerance_ns) {
+  if (is_reverted() ||
+      (is_contradicted() && std::abs(incident_->refused_offset_ns) > 2 * tolerance_ns))
+    return clear_suspicion();
   shorten_probation();
 }
 

@@ -99,6 +99,10 @@ class Source {
   }
   /// Returns whether the offer is widened to cover an unconfirmed fault of the link.
   [[nodiscard]] bool is_fault_suspected() const { return is_fault_suspected_; }
+  /// Unlike the fault history, this leaves out the restart of a source whose link never broke.
+  [[nodiscard]] bool has_link_broken_since(MonotonicTime time) const {
+    return oscillator_fault_count_ > 0 && fault_history_.has_fault_since(time);
+  }
   /// Returns whether the link has given no precise, undisputed offer since it was suspected.
   [[nodiscard]] bool has_open_suspicion() const { return has_open_suspicion_; }
   [[nodiscard]] Duration get_usable_duration(MonotonicTime now) const {
