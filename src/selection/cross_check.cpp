@@ -119,8 +119,7 @@ void cross_check_sources(MonotonicTime now, const SourceList& sources,
       share_dispute(now, *other, *source);
       if (has_grandmaster_jumped(now, *other, *source)) source->mark_disputed(now);
       if (source->is_disputed() && confirms_offer(*other, *source)) {
-        source->get_fault_history().record_confirmation(other->get_bound_ns() +
-                                                        source->get_bound_ns());
+        source->get_fault_history().record_confirmation();
       }
       if (refutes_estimate(*other, *source, held_clock)) source->mark_refuted(now);
     }

@@ -55,11 +55,14 @@ void FaultHistory::refuse_offer(MonotonicTime now, const TimeMap& offer,
 
 void FaultHistory::shorten_probation() { probation_end_ = fault_time_ + kSettlingDuration; }
 
-void FaultHistory::record_confirmation(double tolerance_ns) {
-  if (is_reverted() ||
-      (is_contradicted() && std::abs(incident_->refused_offset_ns) > 2 * tolerance_ns))
-    return clear_suspicion();
+void FaultHistory::record_confirmation() {
+  if (is_reverted()) return clear_suspicion();
   shorten_probation();
+}
+
+void FaultHistory::record_max_error(double max_error_ns) {
+  if (is_contradicted() && 2 * max_error_ns < std::abs(incident_->refused_offset_ns))
+    incident_->refused_offer.reset();
 }
 
 void FaultHistory::clear_suspicion() {

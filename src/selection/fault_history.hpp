@@ -24,9 +24,11 @@ class FaultHistory {
   void record_fault(MonotonicTime now, const LinkMap& link, const HeldClock* held_clock);
   /// Refuses a grandmaster's `offer` that `held_clock` contradicts, although no link broke.
   void refuse_offer(MonotonicTime now, const TimeMap& offer, const HeldClock& held_clock);
-  /// Called when another grandmaster confirms the offer within `tolerance_ns`. A refusal stands
-  /// until the fault is undone, or the tolerance excludes the refused offset.
-  void record_confirmation(double tolerance_ns);
+  /// Called when another grandmaster confirms the offer. A refusal stands until the fault is
+  /// undone.
+  void record_confirmation();
+  /// Ends a refusal if the offer is now at most `max_error_ns` off, and that excludes the fault.
+  void record_max_error(double max_error_ns);
   /// Called when the local oscillator proves to be the one that jumped.
   void clear_suspicion();
   /// `offer` is the composition of `link` and the parent's time.

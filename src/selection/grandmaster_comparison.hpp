@@ -21,6 +21,7 @@ class GrandmasterComparison {
  private:
   /// Set once two grandmasters have agreed with the held clock.
   bool is_corroborated_;
+  MonotonicTime conflict_start_ = MonotonicTime::max();
 };
 
 }  // namespace synctree

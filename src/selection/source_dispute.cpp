@@ -64,6 +64,10 @@ void Source::decide_dispute(MonotonicTime now, const HeldClock& held_clock) {
   if (get_grandmaster() != disputed_grandmaster_) dispute_end_ = MonotonicTime::min();
   const bool is_in_doubt = assess_parent_dispute(now, held_map);
   const bool is_contradicted = has_offer_ && held_map && !are_consistent(offer_, *held_map);
+  if (has_offer_ && held_map && fault_history_.is_contradicted()) {
+    fault_history_.record_max_error(align_map(offer_, *held_map).error_ns.get_magnitude() +
+                                    get_bound_ns());
+  }
   track_contradiction(now, held_clock, is_contradicted);
   objection_ = is_in_doubt ? find_objection(now, held_clock) : Objection::kNone;
   is_disputed_ = is_in_doubt || is_contradicted || is_reacquiring(now, held_clock) ||
