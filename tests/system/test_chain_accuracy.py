@@ -12,6 +12,14 @@ from lab_commands import SCENARIO_DIRECTORY, simulate_scenario
 CHAIN_SCENARIO = SCENARIO_DIRECTORY / "chain-9.toml"
 
 
+def write_chain(directory, event):
+    """Writes 1,600 s of chain-9 with `event`, and returns the file's path."""
+    lines = [f"extends = {json.dumps(str(CHAIN_SCENARIO))}", "duration_s = 1600", "[[event]]"]
+    lines += [f"{key} = {json.dumps(value)}" for key, value in event.items()]
+    (directory / "chain.toml").write_text("\n".join(lines))
+    return directory / "chain.toml"
+
+
 @pytest.mark.parametrize(
     "link, period_s",
     [("quiet", 50), ("fibre", 100), ("fibre", 1000), ("microwave", 200), ("shared", 300)],
@@ -36,19 +44,39 @@ def test_young_chain_keeps_its_lock(seed, tmp_path):
 @pytest.mark.parametrize("node", ["gm", "relay-2", "relay-7"])
 @pytest.mark.parametrize("disk, outage_s", [("kept", 20), ("kept", 120), ("empty", 5)])
 def test_chain_relocks_after_a_restart(node, disk, outage_s, tmp_path):
-    (tmp_path / "chain.toml").write_text(
-        f"""
-        extends = {json.dumps(str(CHAIN_SCENARIO))}
-        duration_s = 1600
-        [[event]]
-        at_s = 1300
-        action = "crash"
-        nodes = ["{node}"]
-        disk = "{disk}"
-        duration_s = {outage_s}
-        """
-    )
-    assert simulate_scenario(tmp_path / "chain.toml", tmp_path)["max_relock_s"] <= 30
+    event = dict(at_s=1300, action="crash", nodes=[node], disk=disk, duration_s=outage_s)
+    assert simulate_scenario(write_chain(tmp_path, event), tmp_path)["max_relock_s"] <= 30
+
+
+@pytest.mark.parametrize(
+    "seed, event",
+    [
+        (5102, dict(at_s=1288, action="frequency_step", nodes=["relay-2"], step_ppb=150)),
+        (5181, dict(at_s=1223, action="phase_step", nodes=["relay-3"], step_ns=6670)),
+        (5262, dict(at_s=1295, action="phase_step", nodes=["relay-2"], step_ns=8812)),
+    ],
+)
+def test_chain_relocks_after_a_relay_steps(seed, event, tmp_path):
+    scenario_path = write_chain(tmp_path, event | {"duration_s": 100})
+    assert simulate_scenario(scenario_path, tmp_path, "--seed", seed)["violations"]["relock"] == 0
+
+
+@pytest.mark.parametrize(
+    "seed, event",
+    [
+        (5263, dict(at_s=1249, action="phase_step", nodes=["relay-3"], step_ns=1737)),
+        (5059, dict(at_s=1291, action="frequency_step", nodes=["relay-5"], step_ppb=39)),
+        (21044, dict(at_s=826, action="frequency_step", nodes=["relay-4"], step_ppb=-1344)),
+        (24631, dict(at_s=833, action="frequency_step", nodes=["relay-3"], step_ppb=151)),
+        (20414, dict(at_s=891, action="phase_step", nodes=["gm"], step_ns=-2677)),
+        (20017, dict(at_s=837, action="frequency_step", nodes=["gm"], step_ppb=141)),
+    ],
+)
+def test_bound_covers_a_step_that_bursts_hide(seed, event, tmp_path):
+    # These bursts can also outlast the re-lock limit; see journal/chain-steps.md.
+    scenario_path = write_chain(tmp_path, event | {"duration_s": 100})
+    report = simulate_scenario(scenario_path, tmp_path, "--seed", seed, expected_status=None)
+    assert report["violations"]["bound"] == report["violations"]["accuracy"] == 0
 
 
 @pytest.mark.parametrize("seed", [1, 2, 3])
