@@ -11,6 +11,8 @@ namespace synctree {
 namespace {
 
 constexpr double kSuddenWideningRatio = 2;
+/// The share of a carried interval that one imprecise offer may cut off each end for good.
+constexpr double kMaxCutShare = 0.25;
 constexpr Duration kMaxSuspicionDuration = 15s;
 
 TimeMap cover_opposing_sources(MonotonicTime now, const SourceList& sources, TimeMap time) {
@@ -33,6 +35,18 @@ TimeMap carry_interval(const TimeMap& offer, const TimeMap& carried) {
   const bool is_sliver = offer.error_ns.get_width() > carried.error_ns.get_width() &&
                          !contains_estimate(offer, carried);
   return is_sliver ? carried : merge_maps(offer, carried);
+}
+
+/// Returns whether the held clock should keep what `offer` cuts off `carried`.
+bool improves_carried_map(const Source& active, const TimeMap& offer, const TimeMap& carried) {
+  const double width_ns = carried.error_ns.get_width();
+  if (active.confirms_held_clock()) return offer.error_ns.get_width() < width_ns;
+  // A wide offer may cut one end. Its floor may still fall, so only a shallow cut is kept.
+  const Interval offered_ns = align_map(carried, offer).error_ns;
+  const Interval core_ns = carried.error_ns.widen(-kMaxCutShare * width_ns);
+  return active.get_condition() == SourceCondition::kUsable && !active.has_open_suspicion() &&
+         offered_ns.intersect(core_ns) == core_ns &&
+         offered_ns.intersect(carried.error_ns) != carried.error_ns;
 }
 
 /// Ends the suspicion of a grandmaster whose time the node has long been taking through a relay.
@@ -188,8 +202,7 @@ TimeMap TimeArbiter::follow_source(const Source& active, const TimeMap& offer,
     if (is_carrying_) {
       const TimeMap merged = carry_interval(offer, carried);
       // A young link's interval grows far faster in a burst than the held clock's does.
-      if (active.confirms_held_clock() &&
-          offer.error_ns.get_width() < carried.error_ns.get_width()) {
+      if (improves_carried_map(active, offer, carried)) {
         held_clock_.accept_map(merged);
         unresolved_time_.reset();
       }
