@@ -66,6 +66,10 @@ void PhaseTracker::keep_route(const Change& change) {
       (has_phase_shifted || diagnosis_.was_polygon_contradicted) && measure_drift(fit);
   if (is_new_ramp || diagnosis_.was_polygon_contradicted ||
       (has_phase_shifted && is_beyond_limits(fit))) {
+    if (!is_new_ramp) {
+      drift_.record_jump();
+      apply_drift_limit();
+    }
     return reacquire_phase(fit, true);
   }
   // The limits hold, so at most the filter or a floor margin was wrong. The polygon is kept, so

@@ -7,6 +7,8 @@
 namespace synctree::estimation {
 namespace {
 
+/// A ramp is measured over this many strides.
+constexpr std::size_t kStrideCount = 4;
 /// Allows a stride of up to 5 phases.
 constexpr std::size_t kPhaseCount = 21;
 /// A phase this many times wider than the last one is from a burst, which lasts at most this long.
@@ -49,6 +51,11 @@ bool DriftMonitor::add_fit(const EnvelopeFit& fit, double floor_shift_ns) {
   return detect_uncovered_ramp();
 }
 
+void DriftMonitor::record_jump() {
+  // A new link's first fault comes from the rate that an inherited ramp has reached.
+  if (phases_.size() > kStrideCount) ramp_ppb_per_s_ = 0;
+}
+
 bool DriftMonitor::is_informative(const Phase& phase) const {
   if (phases_.empty()) return true;
   const auto& [time_s, range_ns] = phases_.front();
@@ -85,7 +92,7 @@ bool DriftMonitor::has_ramp_ended() const {
 // three one value.
 bool DriftMonitor::detect_uncovered_ramp() {
   const Interval covered = Interval{}.widen(compute_limits().max_drift_ppb_per_s);
-  for (std::size_t stride = 1; 4 * stride < phases_.size(); ++stride) {
+  for (std::size_t stride = 1; kStrideCount * stride < phases_.size(); ++stride) {
     const Interval mean = compute_drift(0, 2 * stride);
     const Interval agreeing = mean.widen(kAgreementShare * std::abs(mean.get_midpoint()));
     const auto shows_ramp = [&](std::size_t age) {
@@ -94,7 +101,8 @@ bool DriftMonitor::detect_uncovered_ramp() {
     };
     if (shows_ramp(0) && shows_ramp(stride) && shows_ramp(2 * stride)) {
       ramp_ppb_per_s_ = std::abs(mean.get_midpoint());
-      phases_.resize(4 * stride + 1);  // Earlier phases may precede the ramp, and would end it.
+      phases_.resize(kStrideCount * stride +
+                     1);  // Earlier phases may precede the ramp, and would end it.
       return true;
     }
   }

@@ -22,6 +22,8 @@ class DriftMonitor {
   /// Adds the phase at the midpoint of `fit`, whose round trip is `floor_shift_ns` from the floor.
   /// Returns true if it shows a ramp that the limits did not cover.
   bool add_fit(const EnvelopeFit& fit, double floor_shift_ns);
+  /// Ends a measured ramp, because the widened limits broke too. The next fit can find it again.
+  void record_jump();
   /// Discards the phases, because their origin changes. A measured ramp stays.
   void clear_phases() { phases_.clear(); }
 

@@ -45,9 +45,10 @@ void FaultHistory::record_fault(MonotonicTime now, const LinkMap& link,
 }
 
 void FaultHistory::refuse_offer(MonotonicTime now, const TimeMap& offer,
-                                const HeldClock& held_clock) {
+                                const HeldClock& held_clock, const std::optional<LinkMap>& link) {
   incident_ = std::make_unique<Incident>(
-      Incident{.original_clock = held_clock,
+      Incident{.original_link = link,
+               .original_clock = held_clock,
                .refused_offer = offer,
                .refused_offset_ns = compute_offset_ns(offer, held_clock.get_accepted_map())});
   fault_time_ = now;

@@ -23,7 +23,8 @@ class FaultHistory {
   /// `link` is the last map before the fault. `held_clock` is null if the parent is a relay.
   void record_fault(MonotonicTime now, const LinkMap& link, const HeldClock* held_clock);
   /// Refuses a grandmaster's `offer` that `held_clock` contradicts, although no link broke.
-  void refuse_offer(MonotonicTime now, const TimeMap& offer, const HeldClock& held_clock);
+  void refuse_offer(MonotonicTime now, const TimeMap& offer, const HeldClock& held_clock,
+                    const std::optional<LinkMap>& link = {});
   /// Called when another grandmaster confirms the offer. A refusal stands until the fault is
   /// undone.
   void record_confirmation();

@@ -97,7 +97,7 @@ void Source::track_contradiction(MonotonicTime now, const HeldClock& held_clock,
                              get_reply().is_grandmaster() && !fault_history_.is_suspect(now);
   contradiction_start_ = is_unrecorded ? std::min(contradiction_start_, now) : MonotonicTime::max();
   if (is_unrecorded && now - contradiction_start_ >= kStableDisputeDuration) {
-    fault_history_.refuse_offer(now, offer_, held_clock);
+    fault_history_.refuse_offer(now, offer_, held_clock, link_);
   }
 }
 

@@ -192,9 +192,10 @@ TimeMap TimeArbiter::follow_source(const Source& active, const TimeMap& offer,
   if (std::exchange(followed_parent_, parent) != parent) is_carrying_ = true;
   if (is_carrying_ && active.permits_carrying()) {
     const TimeMap carried = compute_carried_map(active, offer, held);
-    // A long-measured link outranks a held clock that a slow fault may have moved.
-    const bool is_refuted = active.is_established() && active.confirms_held_clock() &&
-                            !contains_estimate(offer, carried);
+    // A long-measured or narrower link outranks a held clock that a slow fault may have moved.
+    const bool is_narrower = offer.error_ns.get_width() < carried.error_ns.get_width();
+    const bool is_refuted = (active.is_established() || is_narrower) &&
+                            active.confirms_held_clock() && !contains_estimate(offer, carried);
     is_carrying_ = !is_refuted && is_link_unlearned(offer, carried);
     // The edge of a wrong source's offer may cross the carried interval while it converges.
     const bool is_unchecked = active.get_condition() == SourceCondition::kCheckingFrequency;
