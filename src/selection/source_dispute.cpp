@@ -85,9 +85,9 @@ Objection Source::find_objection(MonotonicTime now, const HeldClock& held_clock)
   if (!are_consistent(offer_, *held_map)) return Objection::kProven;
   // An ageing held interval comes to overlap any offer, but its estimate stays apart.
   const TimeMap accepted = held_clock.get_accepted_map().extrapolate(offer_.anchor);
-  return contains_estimate(offer_, accepted) && accepted.slow_rate_ppb.contains(offer_.rate_ppb)
-             ? Objection::kNone
-             : Objection::kLikely;
+  const bool has_rate_moved = is_precise_ && !accepted.slow_rate_ppb.contains(offer_.rate_ppb);
+  return has_rate_moved || !contains_estimate(offer_, accepted) ? Objection::kLikely
+                                                                : Objection::kNone;
 }
 
 // A new link cannot break, and the ageing held interval would come to accept its offer.
