@@ -18,18 +18,19 @@ constexpr double kDecisiveBoundRatio = 2;
 
 /// Disputes `source` if `other` shows that their common grandmaster has moved.
 void share_dispute(MonotonicTime now, const Source& other, Source& source) {
+  const ParentDispute& dispute = other.get_parent_dispute();
   const bool has_noticed =
       source.get_reply().status.disputed_error_ns || source.get_fault_history().is_contradicted();
-  if (has_noticed || other.get_objection() == Objection::kNone ||
+  if (has_noticed || dispute.get_objection() == Objection::kNone ||
       other.get_grandmaster() != source.get_grandmaster()) {
     return;
   }
   // While `other` still retracts its offers, the cause may be a relay, unless both links see it.
   const bool is_confirmed = other.is_available() && other.get_bound_ns() < source.get_bound_ns() &&
-                            (other.is_stable(now) || source.has_open_suspicion());
+                            (dispute.is_stable(now) || source.has_open_suspicion());
   if (is_confirmed && other.is_grandmaster_contradicted()) {
     source.mark_disputed(now + kSharedDisputeDuration);
-  } else if (is_confirmed || now < other.get_instability_start() + kMaxUnconfirmedDuration) {
+  } else if (is_confirmed || now < dispute.get_instability_start() + kMaxUnconfirmedDuration) {
     source.mark_disputed(now + kUnconfirmedDisputeDuration);
   }
 }

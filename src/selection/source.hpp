@@ -12,20 +12,13 @@
 #include "selection/held_clock.hpp"
 #include "selection/link_maturity.hpp"
 #include "selection/offer_history.hpp"
+#include "selection/parent_dispute.hpp"
 #include "selection/source_condition.hpp"
 
 namespace synctree {
 
 /// A working parent is replaced only by one that has been usable for this long.
 inline constexpr Duration kHoldDown = 20s;
-
-/// How far this node's held clock supports its parent's dispute with the grandmaster. A link that
-/// has broken supports nothing.
-enum class Objection : std::uint8_t {
-  kNone,
-  kLikely,  ///< Its estimates disagree with the offer.
-  kProven,  ///< It contradicts the offer.
-};
 
 class Source {
  public:
@@ -72,10 +65,10 @@ class Source {
   [[nodiscard]] bool is_independent_witness(MonotonicTime now, const Source& other) const {
     return has_offer_ && get_grandmaster() != other.get_grandmaster() && is_witness(now);
   }
-  /// Keeps its value while the parent gives no service.
-  [[nodiscard]] Objection get_objection() const { return objection_; }
+  /// Its verdict stays while the parent gives no service.
+  [[nodiscard]] const ParentDispute& get_parent_dispute() const { return parent_dispute_; }
   [[nodiscard]] bool is_grandmaster_contradicted() const {
-    return is_available() && objection_ == Objection::kProven;
+    return is_available() && parent_dispute_.get_objection() == Objection::kProven;
   }
   /// Returns whether the offer's own bound is within the phase budget.
   [[nodiscard]] bool is_precise() const { return is_precise_; }
@@ -86,10 +79,6 @@ class Source {
   /// Returns whether the held interval may narrow the offer. It stands in only for an unlearned
   /// link, never for a suspicion or a parent's bound.
   [[nodiscard]] bool permits_carrying() const { return permits_carrying_; }
-  /// Returns whether the parent has stopped retracting its offers.
-  [[nodiscard]] bool is_stable(MonotonicTime now) const;
-  /// Returns the time of the first of the parent's latest series of retractions.
-  [[nodiscard]] MonotonicTime get_instability_start() const { return instability_start_; }
   /// Returns how long after the link's latest fault a relay may still be unaware of it.
   [[nodiscard]] Duration compute_upstream_wait(MonotonicTime now) const;
   /// Returns whether the offer may be wrong, so that it must not set the held clock.
@@ -125,7 +114,9 @@ class Source {
   /// rules out only a time beyond its round trip.
   [[nodiscard]] bool contradicts_time(const TimeMap& time) const;
   /// Returns whether the parent retracted its offers at about the time of the link's recent fault.
-  [[nodiscard]] bool is_fault_shared() const;
+  [[nodiscard]] bool is_fault_shared() const {
+    return parent_dispute_.is_fault_shared(get_reply().request_time, fault_history_);
+  }
   [[nodiscard]] const LinkMaturity& get_maturity() const { return maturity_; }
   /// Returns false while a longer measurement would let the bound survive a longer burst.
   [[nodiscard]] bool can_outlast_burst(double phase_budget_ns) const;
@@ -141,11 +132,8 @@ class Source {
   [[nodiscard]] bool is_reacquiring(MonotonicTime now, const HeldClock& held_clock) const;
   [[nodiscard]] bool is_grandmaster_suspected(MonotonicTime now, const HeldClock& held_clock) const;
   /// Returns whether the parent reports a dispute that this node cannot overrule.
-  [[nodiscard]] bool assess_parent_dispute(MonotonicTime now,
-                                           const std::optional<TimeMap>& held_map);
-  [[nodiscard]] bool has_parent_jumped(const TimeMap& held_map, Interval disputed_error_ns) const;
-  [[nodiscard]] Objection find_objection(MonotonicTime now, const HeldClock& held_clock) const;
-  void track_contradiction(MonotonicTime now, const HeldClock& held_clock, bool is_contradicted);
+  [[nodiscard]] bool assess_parent_dispute(MonotonicTime now, const HeldClock& held_clock);
+  void update_refusal(MonotonicTime now, const HeldClock& held_clock, bool is_contradicted);
   [[nodiscard]] std::optional<SourceCondition> find_service_failure(MonotonicTime now) const;
   [[nodiscard]] SourceCondition assess_offer(const std::optional<TimeMap>& carried_map,
                                              double phase_budget_ns) const;
@@ -155,12 +143,10 @@ class Source {
                                           double phase_budget_ns) const;
 
   SourceCondition condition_ = SourceCondition::kNoResponse;
-  Objection objection_ = Objection::kNone;
   bool has_offer_ = false;
   bool is_precise_ = false;
   bool permits_carrying_ = false;
   bool is_disputed_ = false;
-  bool is_parent_overruled_ = false;
   bool is_established_ = false;
   bool is_fault_suspected_ = false;
   bool has_open_suspicion_ = false;
@@ -172,12 +158,10 @@ class Source {
   MonotonicTime usable_start_;
   MonotonicTime demotion_time_ = MonotonicTime::min();
   MonotonicTime refutation_time_ = MonotonicTime::min();
-  MonotonicTime retraction_time_;
   MonotonicTime check_start_;  ///< Since when the link can show a wrong grandmaster.
   MonotonicTime suspicion_start_;
   MonotonicTime open_suspicion_start_;
   Duration proof_delay_{};  ///< For how long the latest fault was suspected before it was counted.
-  MonotonicTime instability_start_;
   MonotonicTime contradiction_start_ = MonotonicTime::max();
   MonotonicTime chain_expiry_ = MonotonicTime::min();  ///< The latest of any reply.
   ClockIdentity disputed_grandmaster_ = 0;
@@ -188,6 +172,7 @@ class Source {
   LinkMaturity maturity_;
   WobbleDamper damper_;
   FaultHistory fault_history_;
+  ParentDispute parent_dispute_;
   ParentSession session_;
   OfferHistory offer_history_;
 };

@@ -8,12 +8,8 @@
 namespace synctree {
 namespace {
 
-/// Two ends of a faulty oscillator's links detect the fault within about one burst of each other.
-constexpr Duration kDetectionSkew = 20s;
-/// After a fault, a congested link needs about this long to narrow its rate interval again.
-constexpr Duration kRateConvergenceDuration = 60s;
-/// A parent whose oscillator is ramping retracts its intervals more often than this.
-constexpr Duration kStableDisputeDuration = 10s;
+/// A new link's first offers may be wrong, so only a contradiction of this age is a refusal.
+constexpr Duration kMinRefusalAge = 10s;
 /// A burst can delay the proof of a fault, so a grandmaster is disputed on a suspicion of this age.
 /// An older one is taken for a change of the path.
 constexpr Interval kSuspicionDisputeWindowS{0.5, 20};
@@ -51,8 +47,8 @@ bool Source::detect_retraction(MonotonicTime now, const HeldClock& held_clock) {
       status.retraction_count != std::exchange(retraction_count_, status.retraction_count) &&
       !is_new_epoch;
   if (has_parent_retracted || is_new_epoch) {
-    if (now >= retraction_time_ + kCommonFaultWindow) instability_start_ = now;
-    retraction_time_ = check_start_ = now;
+    parent_dispute_.record_retraction(now);
+    check_start_ = now;
   }
   const bool is_new_suspicion = is_fault_suspected_ && !was_fault_suspected;
   if (is_new_suspicion) suspicion_start_ = now;
@@ -62,41 +58,25 @@ bool Source::detect_retraction(MonotonicTime now, const HeldClock& held_clock) {
 void Source::decide_dispute(MonotonicTime now, const HeldClock& held_clock) {
   const std::optional<TimeMap>& held_map = held_clock.get_map();
   if (get_grandmaster() != disputed_grandmaster_) dispute_end_ = MonotonicTime::min();
-  const bool is_in_doubt = assess_parent_dispute(now, held_map);
+  const bool is_in_doubt = assess_parent_dispute(now, held_clock);
   const bool is_contradicted = has_offer_ && held_map && !are_consistent(offer_, *held_map);
-  if (has_offer_ && held_map && fault_history_.is_contradicted()) {
-    fault_history_.record_max_error(align_map(offer_, *held_map).error_ns.get_magnitude() +
-                                    get_bound_ns());
-  }
-  track_contradiction(now, held_clock, is_contradicted);
-  objection_ = is_in_doubt ? find_objection(now, held_clock) : Objection::kNone;
+  update_refusal(now, held_clock, is_contradicted);
   is_disputed_ = is_in_doubt || is_contradicted || is_reacquiring(now, held_clock) ||
                  fault_history_.is_suspect(now) || now < dispute_end_ ||
                  is_grandmaster_suspected(now, held_clock);
 }
 
-Objection Source::find_objection(MonotonicTime now, const HeldClock& held_clock) const {
+void Source::update_refusal(MonotonicTime now, const HeldClock& held_clock, bool is_contradicted) {
   const std::optional<TimeMap>& held_map = held_clock.get_map();
-  // A reply without a lease may still name the parent's previous grandmaster.
-  if (!has_offer_ || !held_map || get_reply().chain_expiry <= get_reply().request_time ||
-      fault_history_.has_fault_since(now - kCommonFaultWindow)) {
-    return Objection::kNone;
+  if (has_offer_ && held_map && fault_history_.is_contradicted()) {
+    fault_history_.record_max_error(align_map(offer_, *held_map).error_ns.get_magnitude() +
+                                    get_bound_ns());
   }
-  if (!are_consistent(offer_, *held_map)) return Objection::kProven;
-  // An ageing held interval comes to overlap any offer, but its estimate stays apart.
-  const TimeMap accepted = held_clock.get_accepted_map().extrapolate(offer_.anchor);
-  const bool has_rate_moved = is_precise_ && !accepted.slow_rate_ppb.contains(offer_.rate_ppb);
-  return has_rate_moved || !contains_estimate(offer_, accepted) ? Objection::kLikely
-                                                                : Objection::kNone;
-}
-
-// A new link cannot break, and the ageing held interval would come to accept its offer.
-void Source::track_contradiction(MonotonicTime now, const HeldClock& held_clock,
-                                 bool is_contradicted) {
+  // A new link cannot break, and the ageing held interval would come to accept its offer.
   const bool is_unrecorded = is_contradicted && is_precise_ && !is_established_ &&
                              get_reply().is_grandmaster() && !fault_history_.is_suspect(now);
   contradiction_start_ = is_unrecorded ? std::min(contradiction_start_, now) : MonotonicTime::max();
-  if (is_unrecorded && now - contradiction_start_ >= kStableDisputeDuration) {
+  if (is_unrecorded && now - contradiction_start_ >= kMinRefusalAge) {
     fault_history_.refuse_offer(now, offer_, held_clock, link_);
   }
 }
@@ -123,13 +103,6 @@ Duration Source::compute_upstream_wait(MonotonicTime now) const {
   return kUpstreamDetectionDuration - (is_recent ? proof_delay_ : Duration{});
 }
 
-bool Source::is_fault_shared() const {
-  const MonotonicTime start = std::max(retraction_time_ - kDetectionSkew,
-                                       get_reply().request_time - kRateConvergenceDuration);
-  return fault_history_.has_fault_since(start) &&
-         !fault_history_.has_fault_since(retraction_time_ + kDetectionSkew);
-}
-
 bool Source::is_grandmaster_suspected(MonotonicTime now, const HeldClock& held_clock) const {
   const bool has_moved = has_open_suspicion_ && has_offer_ && held_clock.get_map() &&
                          !contains_estimate(held_clock.get_accepted_map(), offer_);
@@ -137,26 +110,15 @@ bool Source::is_grandmaster_suspected(MonotonicTime now, const HeldClock& held_c
          kSuspicionDisputeWindowS.contains(to_seconds(now - suspicion_start_));
 }
 
-// A parent cannot tell a fault of its only grandmaster from a fault of its own oscillator. It is
-// the oscillator if this link broke at the same time, or if the two held clocks disagree.
-bool Source::has_parent_jumped(const TimeMap& held_map, Interval disputed_error_ns) const {
-  if (fault_history_.has_fault_since(retraction_time_ - kDetectionSkew)) return true;
-  const Interval parent_held_ns = offer_.error_ns + disputed_error_ns;
-  // A held interval grows far faster than the error of its estimate.
-  return !align_map(offer_, held_map).error_ns.overlaps(parent_held_ns) ||
-         (is_precise_ && contains_estimate(offer_, held_map) &&
-          !parent_held_ns.contains(-compute_offset_ns(offer_, held_map)));
-}
-
-bool Source::assess_parent_dispute(MonotonicTime now, const std::optional<TimeMap>& held_map) {
+bool Source::assess_parent_dispute(MonotonicTime now, const HeldClock& held_clock) {
   const std::optional<Interval>& disputed_error_ns = get_reply().status.disputed_error_ns;
-  is_parent_overruled_ = disputed_error_ns && has_offer_ && held_map && is_stable(now) &&
-                         (is_parent_overruled_ || has_parent_jumped(*held_map, *disputed_error_ns));
-  return disputed_error_ns && !is_parent_overruled_;
-}
-
-bool Source::is_stable(MonotonicTime now) const {
-  return now >= retraction_time_ + kStableDisputeDuration;
+  if (disputed_error_ns && has_offer_ && held_clock.get_map()) {
+    parent_dispute_.judge_dispute(now, *disputed_error_ns,
+                                  {get_reply(), offer_, is_precise_, held_clock, fault_history_});
+  } else {
+    parent_dispute_.clear_verdict();
+  }
+  return disputed_error_ns && !parent_dispute_.is_overruled();
 }
 
 bool Source::is_witness(MonotonicTime now) const {
