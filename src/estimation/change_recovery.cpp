@@ -33,29 +33,32 @@ void PhaseTracker::allow_for_fallen_floor(const Change& change) {
 
   const bool has_phase_shifted = change.kind == ChangeKind::kOscillator;
   const bool have_low_samples_ended =
-      !has_phase_shifted && diagnosis_.low_sample_s < fit.start_s && diagnosis_.is_shift_refuted;
-  if (has_recent_fault(fit.start_s) && !diagnosis_.is_route_changing && !have_low_samples_ended)
-    return;
+      !has_phase_shifted && diagnosis_.have_low_samples_ended(fit.start_s);
+  const bool is_route_evident = diagnosis_.is_route_changing || have_low_samples_ended;
+  if (has_recent_fault(fit.start_s) && !is_route_evident) return;
 
-  const bool had_outliers = diagnosis_.trigger == Trigger::kLowSamples;
-  const bool is_phase_settled = is_checkpoint_settled() && !diagnosis_.follows_gap;
-  const bool may_be_route =
-      diagnosis_.is_route_changing || (had_outliers && !(has_phase_shifted && is_phase_settled));
-  // A filter that is above the learned floor causes outliers by itself.
-  const double filter_excess_ns =
-      2 * envelopes_.get_filter().get_half_round_trip_ns() - path_.get_round_trip_ns().value_or(0);
-  if (may_be_route && had_outliers &&
-      (has_phase_shifted || filter_excess_ns < path_.get_margin_ns() / 4 + noise_ns_)) {
+  const bool is_phase_trusted =
+      is_checkpoint_settled() && !diagnosis_.follows_gap && !diagnosis_.is_route_changing;
+  const bool may_have_fallen =
+      diagnosis_.trigger == Trigger::kLowSamples && !(has_phase_shifted && is_phase_trusted);
+  if (may_have_fallen && (has_phase_shifted || !is_filter_above_floor())) {
     path_.invalidate_floor(fit);
   }
 
   // An asymmetric route may be a standing queue, which can pause at any time.
-  const bool is_fault_evident = path_.is_symmetric() && diagnosis_.was_polygon_contradicted &&
-                                !diagnosis_.is_route_changing && is_phase_settled;
-  if (have_low_samples_ended || (may_be_route && !is_fault_evident)) {
+  const bool is_fault_evident =
+      diagnosis_.was_polygon_contradicted && is_phase_trusted && path_.is_symmetric();
+  if (is_route_evident || (may_have_fallen && !is_fault_evident)) {
     polygon_ = PhasePolygon(limits_, confirmed_checkpoint_.box);
     diagnosis_.was_polygon_contradicted = !replay_history(fit.start_s);
   }
+}
+
+// Such a filter causes outliers by itself.
+bool PhaseTracker::is_filter_above_floor() const {
+  const double excess_ns =
+      2 * envelopes_.get_filter().get_half_round_trip_ns() - path_.get_round_trip_ns().value_or(0);
+  return excess_ns >= path_.get_margin_ns() / 4 + noise_ns_;
 }
 
 void PhaseTracker::keep_route(const Change& change) {
@@ -134,15 +137,7 @@ void PhaseTracker::reacquire_phase(const EnvelopeFit& fit, bool is_fault) {
 bool PhaseTracker::transfer_phase_to_route(const Change& change) {
   const EnvelopeFit& fit = change.fit;
   PhaseBox box = compute_trusted_box(now_s_);
-  // A floor that moved within its margin may have cut the truth off the held interval. So a smaller
-  // distance is no evidence against `max_asymmetry_ns`.
-  const double center_ns = fit.get_center_ns();
-  if (!box.phase_ns.contains(center_ns) &&
-      box.phase_ns.widen(std::min(path_.get_margin_ns(), box.phase_ns.get_width()))
-          .contains(center_ns)) {
-    box.phase_ns =
-        box.phase_ns.compute_hull(Interval{center_ns, center_ns}.widen(fit.get_tolerance_ns()));
-  }
+  box.phase_ns = path_.cover_symmetric_phase(fit, box.phase_ns);
   // Only a settled estimate, or the interval, is evidence against a symmetric route.
   const bool is_settled = is_checkpoint_settled();
   const double phase_ns = !is_settled && box.phase_ns.contains(fit.get_center_ns())

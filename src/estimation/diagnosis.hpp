@@ -19,6 +19,10 @@ struct Diagnosis {
   double low_sample_s = 0;
   double low_residual_ns = 0;
 
+  [[nodiscard]] bool have_low_samples_ended(double time_s) const {
+    return low_sample_s < time_s && is_shift_refuted;
+  }
+
   void add_low_sample(Direction direction, double time_s, double residual_ns) {
     lowered_direction = direction;
     is_shift_refuted = false;

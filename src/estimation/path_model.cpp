@@ -93,6 +93,13 @@ void PathModel::add_window(const EnvelopeFit& fit) {
   update_min_delays();
 }
 
+Interval PathModel::cover_symmetric_phase(const EnvelopeFit& fit, Interval phase_ns) const {
+  const double center_ns = fit.get_center_ns();
+  const double distance_ns = std::abs(center_ns - phase_ns.clamp(center_ns));
+  if (distance_ns == 0 || distance_ns > std::min(margin_ns_, phase_ns.get_width())) return phase_ns;
+  return phase_ns.compute_hull(Interval{center_ns, center_ns}.widen(fit.get_tolerance_ns()));
+}
+
 void PathModel::change_route(const EnvelopeFit& fit, const BoundedValue& phase) {
   const std::optional<Interval> old_round_trip_ns = floor_.get_range_ns();
   const std::optional<Calibration> calibration =
@@ -225,7 +232,7 @@ std::optional<PathModel::Calibration> PathModel::calibrate_route(const EnvelopeF
   const bool may_be_symmetric = is_possible(symmetric);
   if (may_be_symmetric && is_symmetric_nearest) return {};
   // On the first route, an asymmetry that its round trip does not explain is an oscillator fault.
-  if (first_floor_ && matches_first_route(fit) &&
+  if (matches_first_route(fit) &&
       (may_be_symmetric || !is_possible(compute_floor(stable, old_round_trip_ns)) ||
        std::abs(first_floor_->compute_shift(fit)) <
            std::abs(symmetric.estimate_ns - measured.estimate_ns))) {
@@ -246,7 +253,7 @@ std::optional<PathModel::Calibration> PathModel::calibrate_route(const EnvelopeF
   }
   if (!calibration_ || calibration_->may_be_symmetric || calibration_->direction != stable)
     return {};
-  // The same direction stayed in place twice.
+  // The same direction stayed in place twice, and the first time no symmetric route fitted.
   const double estimate_ns = floor.estimate_ns;
   return Calibration{stable,
                      {estimate_ns, Interval{estimate_ns, estimate_ns}.widen(

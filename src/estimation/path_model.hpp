@@ -77,6 +77,9 @@ class PathModel {
   void preview_window(const EnvelopeFit& fit);
   void add_window(const EnvelopeFit& fit);
 
+  /// Returns the held `phase_ns`, widened to the phase of a symmetric `fit` if that is just
+  /// outside. A floor that moved within its margin may have cut the truth off the held interval.
+  [[nodiscard]] Interval cover_symmetric_phase(const EnvelopeFit& fit, Interval phase_ns) const;
   /// Moves to the route that `fit` measured. `phase` is the held phase at the time of `fit`.
   void change_route(const EnvelopeFit& fit, const BoundedValue& phase);
   /// A verified floor is relied on even where it is far above `min_round_trip_ns`.

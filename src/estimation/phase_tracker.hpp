@@ -151,6 +151,7 @@ class PhaseTracker {
   // change_recovery.cpp
   void apply_change(const Change& change);
   void allow_for_fallen_floor(const Change& change);
+  [[nodiscard]] bool is_filter_above_floor() const;
   void keep_route(const Change& change);
   [[nodiscard]] bool matches_filter(const EnvelopeFit& fit) const;
   void change_route(const Change& change);

@@ -83,6 +83,13 @@ TEST(RandomRoutes, FloorsSeenInTurnDoNotGiveARoundTrip) {
   }
 }
 
+// A longer route ends while a ramp begins, so a fit with a wrong rate has the previous round trip.
+TEST(RandomRoutes, ImpossibleRateDoesNotHideAFallenFloor) {
+  constexpr std::uint64_t kSeed = 166'845;
+  const std::string text = generate_route_scenario(kSeed, {.first_event_s = 45});
+  EXPECT_LE(run_trial(lab::parse_scenario(text), kSeed).max_excess_ns, 0);
+}
+
 using OscillatorFault = testing::TestWithParam<std::string>;
 
 TEST_P(OscillatorFault, IsCountedWithItsUndoThroughBursts) {

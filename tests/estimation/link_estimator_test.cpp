@@ -448,5 +448,30 @@ TEST_F(LinkEstimatorTest, RestoredFloorChangesNoMap) {
   EXPECT_EQ(measure_interval(true), measure_interval(false));
 }
 
+TEST_F(LinkEstimatorTest, ShorterRouteThatEndsSoonAfterAGapIsNoFault) {
+  for (const double shift_ns : {200, 300, 400, 500, 700, 1000}) {
+    for (const Duration duration : {1s, 2s, 3s}) {
+      estimator = make_estimator({.max_asymmetry_ns = 30});
+      run_exchanges(100s);
+      now += 50s;
+      floor_ns -= shift_ns;
+      run_exchanges(duration);
+      floor_ns += shift_ns;
+      run_exchanges(60s);
+      EXPECT_EQ(estimator.get_oscillator_fault_count(), 0) << shift_ns;
+    }
+  }
+}
+
+TEST_F(LinkEstimatorTest, PauseOfAStandingQueueIsNoFault) {
+  constexpr Interval kQueueNs{50'000, 50'000};
+  run_exchanges(60s);
+  for (const Duration pause : {250ms, 500ms, 750ms, 1000ms}) {
+    EXPECT_EQ(run_downstream_burst(40s, kQueueNs), 0);
+    EXPECT_EQ(run_exchanges(pause), 0);
+  }
+  EXPECT_EQ(estimator.get_oscillator_fault_count(), 0);
+}
+
 }  // namespace
 }  // namespace synctree
