@@ -70,12 +70,11 @@ bool is_ramp_in_progress(const ChangeEvidence& evidence, const EnvelopeFit& fit)
   return ratio * ramp->fit.get_margin_ns() < fit.get_margin_ns();
 }
 
-/// Returns true if only an impossible rate keeps the round trip of `fit` from falling.
-bool hides_fallen_floor(const ChangeEvidence& evidence, const EnvelopeFit& fit) {
+/// A fit across a moving floor can keep the round trip by taking a rate that the limits rule out.
+bool has_impossible_rate(const ChangeEvidence& evidence, const EnvelopeFit& fit) {
   if (evidence.is_oscillator_faulty) return false;
-  const Trend trend{fit.trend.time_s, evidence.held_rate_ppb.clamp(fit.trend.rate_ppb)};
-  return evidence.floor.has_fallen(
-      fit_envelopes(get_window(evidence.history, fit.start_s), trend, evidence.noise_ns));
+  const double excess_ppb = fit.trend.rate_ppb - evidence.held_rate_ppb.clamp(fit.trend.rate_ppb);
+  return std::abs(excess_ppb) * (evidence.now_s - fit.start_s) > fit.get_margin_ns() / 2;
 }
 
 /// Returns how far an envelope of `fit` is from the held one, but no further than its samples are.
@@ -133,7 +132,7 @@ std::optional<Change> classify_unmoved_floor(const ChangeEvidence& evidence, con
                 evidence.held_rate_ppb.contains(fit.trend.rate_ppb) &&
                 (!evidence.is_oscillator_faulty || shift.size_ns <= 0));
   }
-  if (!is_minor || hides_fallen_floor(evidence, fit) || is_ramp_in_progress(evidence, fit))
+  if (!is_minor || has_impossible_rate(evidence, fit) || is_ramp_in_progress(evidence, fit))
     return {};
   return Change{ChangeKind::kMinor, fit};
 }

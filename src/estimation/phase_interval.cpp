@@ -6,12 +6,19 @@
 namespace synctree::estimation {
 namespace {
 
-/// A floor that falls by more than this causes outliers, while the filter is up to date.
+/// A floor that falls by more than this, beyond the filter's own uncertainty, causes outliers.
 constexpr double kMaxUndetectedFallNs = 1000;
 /// The confirmed checkpoint is older only while a direction is unconfirmed.
 constexpr double kUsualCheckpointAgeS = 8;
 /// The rate of a younger filter is too uncertain for a prediction.
 constexpr double kMinPredictingAgeS = 4;
+
+/// Recent samples move each end of an interval inward by at most this share of its width.
+constexpr double kMaxNarrowingShare = 0.125;
+
+Interval limit_narrowing(Interval current, Interval older) {
+  return current.compute_hull(older.widen(-kMaxNarrowingShare * older.get_width()));
+}
 
 }  // namespace
 
@@ -22,6 +29,11 @@ std::optional<PhaseEstimate> PhaseTracker::compute_phase(double time_s) const {
     return PhaseEstimate{box.phase_ns.get_midpoint(), box.rate_ppb.clamp(0), box};
   }
   box.phase_ns = cover_undetected_changes(box);
+  if (state_ == State::kTracking) {
+    const PhaseBox older = older_box_.extrapolate(time_s, limits_);
+    box.phase_ns = limit_narrowing(box.phase_ns, older.phase_ns);
+    box.rate_ppb = limit_narrowing(box.rate_ppb, older.rate_ppb);
+  }
   if (is_checkpoint_settled()) {
     // A floor that falls slowly also cuts the true rate off the polygon.
     const auto& [filter, confirmed_box] = confirmed_checkpoint_;
@@ -76,6 +88,10 @@ Interval PhaseTracker::cover_undetected_changes(const PhaseBox& box) const {
   const Interval phase_ns =
       box.phase_ns.widen(std::max(least_width_ns - box.phase_ns.get_width(), 0.0))
           .compute_hull(compute_range(envelopes_.get_filter()));
+  const double undetected_fall_ns =
+      kMaxUndetectedFallNs +
+      ResidualLimits::kOutlierSigmas *
+          std::max(envelopes_.get_sigma_ns(kUpstream), envelopes_.get_sigma_ns(kDownstream));
   if (!is_checkpoint_settled()) {
     if (unconfirmed_gap_s_) {
       return phase_ns.compute_hull(
@@ -84,7 +100,7 @@ Interval PhaseTracker::cover_undetected_changes(const PhaseBox& box) const {
     // A young link's confirmed checkpoint is too poor to be of use.
     if (pending_checkpoint_.box.time_s - phase_start_s_ < kMinPredictingAgeS) return phase_ns;
     return phase_ns.compute_hull(compute_range(pending_checkpoint_.filter))
-        .intersect(phase_ns.widen(kMaxUndetectedFallNs));
+        .intersect(phase_ns.widen(undetected_fall_ns));
   }
   // A floor that falls while a burst hides the other direction moves polygon and filter alike.
   const auto compute_growth_since = [&](double start_s) {
@@ -94,9 +110,8 @@ Interval PhaseTracker::cover_undetected_changes(const PhaseBox& box) const {
       std::min(get_common_confirmation_s(), unconfirmed_gap_s_.value_or(box.time_s));
   const double prediction_error_ns = compute_growth_since(
       std::max(confirmed_checkpoint_.box.time_s + kUsualCheckpointAgeS, confirmation_s));
-  const double max_fall_ns = kMaxUndetectedFallNs +
-                             (path_.has_changed_route() ? path_.get_margin_ns() : 0) +
-                             2 * compute_growth_since(confirmation_s);
+  const double max_fall_ns =
+      undetected_fall_ns + path_.get_margin_ns() + 2 * compute_growth_since(confirmation_s);
   return phase_ns
       .compute_hull(compute_range(confirmed_checkpoint_.filter).widen(prediction_error_ns))
       .intersect(phase_ns.widen(max_fall_ns));

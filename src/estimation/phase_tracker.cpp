@@ -110,6 +110,7 @@ void PhaseTracker::start_tracking() {
   older_filter_ = newer_filter_ = envelopes_.get_filter();
   confirmed_checkpoint_ =
       pending_checkpoint_ = {envelopes_.get_filter(), polygon_.compute_box(now_s_)};
+  older_box_ = newer_box_ = pending_checkpoint_.box;
   gates_.fill(SampleGate(now_s_));
   unexcluded_shift_ns_ = {};
 }
@@ -182,6 +183,7 @@ void PhaseTracker::run_periodic_checks() {
   floor_age_s_ += std::min(now_s_ - check_s_, kMaxCheckGapS);
   check_s_ = now_s_;
   unchecked_count_ = 0;
+  older_box_ = std::exchange(newer_box_, polygon_.compute_box(now_s_));
   if (now_s_ - checkpoint_s_ >= kCheckpointPeriodS) save_checkpoint();
   check_drift();
   check_unconfirmed_envelopes();

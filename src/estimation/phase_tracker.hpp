@@ -190,6 +190,10 @@ class PhaseTracker {
   std::optional<double> unconfirmed_gap_s_;
   std::optional<Interval> possible_shift_ns_;
   Interval unexcluded_shift_ns_;  ///< The interval covers it, but no fault is suspected.
+  /// The polygon at the last two periodic checks. Later constraints count only in part, because
+  /// the first samples of a fallen floor cut the truth off before further ones start a diagnosis.
+  PhaseBox older_box_;
+  PhaseBox newer_box_;
   PerDirection<SampleGate> gates_;
   EnvelopeTracker envelopes_;
   PhasePolygon polygon_;

@@ -11,12 +11,14 @@ namespace synctree::estimation {
 
 /// The uncertainties of the residual of a sample that met no queue.
 struct ResidualLimits {
+  static constexpr double kOutlierSigmas = 6;
+
   double sigma_ns = 0;   ///< Standard deviation according to the filter.
   double noise_ns = 0;   ///< Limit on the timestamp error.
   double margin_ns = 0;  ///< How far the floor may be below the envelope.
 
   [[nodiscard]] bool is_outlier(double residual_ns) const {
-    return residual_ns < -(6 * sigma_ns + noise_ns + margin_ns);
+    return residual_ns < -(kOutlierSigmas * sigma_ns + noise_ns + margin_ns);
   }
   [[nodiscard]] double get_least_likely_ns() const { return -(4 * sigma_ns + margin_ns); }
   [[nodiscard]] bool is_confirmation(double residual_ns) const {

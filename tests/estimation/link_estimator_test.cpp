@@ -473,5 +473,15 @@ TEST_F(LinkEstimatorTest, PauseOfAStandingQueueIsNoFault) {
   EXPECT_EQ(estimator.get_oscillator_fault_count(), 0);
 }
 
+TEST_F(LinkEstimatorTest, FirstSamplesAfterABurstNarrowTheIntervalOnlyInPart) {
+  run_exchanges(100s);
+  run_downstream_burst(100s, {100'000, 2e6});
+  const double width_ns = compute_map().error_ns.get_width();
+  run_exchanges(4 * kPeriod);
+  EXPECT_GT(compute_map().error_ns.get_width(), width_ns / 2);
+  run_exchanges(3s);
+  EXPECT_LT(compute_map().error_ns.get_width(), width_ns / 2);
+}
+
 }  // namespace
 }  // namespace synctree
