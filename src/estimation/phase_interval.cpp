@@ -29,7 +29,7 @@ std::optional<PhaseEstimate> PhaseTracker::compute_phase(double time_s) const {
     return PhaseEstimate{box.phase_ns.get_midpoint(), box.rate_ppb.clamp(0), box};
   }
   box.phase_ns = cover_undetected_changes(box);
-  if (state_ == State::kTracking) {
+  if (state_ == State::kTracking && older_box_.time_s - phase_start_s_ >= kMinPredictingAgeS) {
     const PhaseBox older = older_box_.extrapolate(time_s, limits_);
     box.phase_ns = limit_narrowing(box.phase_ns, older.phase_ns);
     box.rate_ppb = limit_narrowing(box.rate_ppb, older.rate_ppb);

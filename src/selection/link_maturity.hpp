@@ -42,7 +42,7 @@ class LinkMaturity {
   double symmetric_round_trip_ns_ = 0;  ///< The floor when the route last counted as symmetric.
   double queue_error_ns_ = 0;  ///< Half of the difference of those two; 0 if it is negligible.
   bool relies_on_floor_;
-  bool is_one_sided_ = false;  ///< Only one direction has been idle.
+  double one_sided_margin_ns_ = 0;  ///< 0 once the link has counted a fault.
   bool is_queue_suspected_ = false;
   bool is_queue_confirmed_ = false;  ///< `cover_queue` widened the last offer.
 };
