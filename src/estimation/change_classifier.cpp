@@ -70,9 +70,10 @@ bool is_ramp_in_progress(const ChangeEvidence& evidence, const EnvelopeFit& fit)
   return ratio * ramp->fit.get_margin_ns() < fit.get_margin_ns();
 }
 
-/// A fit across a moving floor can keep the round trip by taking a rate that the limits rule out.
+/// A fit across a moving floor has a longer round trip, at a rate that the limits rule out.
 bool has_impossible_rate(const ChangeEvidence& evidence, const EnvelopeFit& fit) {
-  if (evidence.is_oscillator_faulty) return false;
+  if (evidence.is_oscillator_faulty || evidence.floor.compute_shift(fit) < kSharpMarginNs)
+    return false;
   const double excess_ppb = fit.trend.rate_ppb - evidence.held_rate_ppb.clamp(fit.trend.rate_ppb);
   return std::abs(excess_ppb) * (evidence.now_s - fit.start_s) > fit.get_margin_ns() / 2;
 }

@@ -149,7 +149,10 @@ bool PhaseTracker::narrow_checkpoint(double time_s, Interval phase_ns) {
 }
 
 ChangeEvidence PhaseTracker::collect_evidence(double onset_s) const {
-  const PhaseBox box = compute_trusted_box(now_s_);
+  // Decisions fall due as this interval grows, so it is never a polygon that samples still narrow.
+  const PhaseBox box = state_ == State::kDiagnosing
+                           ? confirmed_checkpoint_.box.extrapolate(now_s_, limits_)
+                           : polygon_.compute_box(now_s_);
   return {.history = history_,
           .held_filter = envelopes_.get_filter(),
           .floor = path_.get_floor(),
