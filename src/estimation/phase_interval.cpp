@@ -14,7 +14,7 @@ constexpr double kUsualCheckpointAgeS = 8;
 constexpr double kMinPredictingAgeS = 4;
 
 /// Recent samples move each end of an interval inward by at most this share of its width.
-constexpr double kMaxNarrowingShare = 0.25;
+constexpr double kMaxNarrowingShare = 1.0 / 3;
 
 Interval limit_narrowing(Interval current, Interval older) {
   return current.compute_hull(older.widen(-kMaxNarrowingShare * older.get_width()));
