@@ -34,6 +34,18 @@ auto list_window_starts(const ChangeEvidence& evidence) {
   return starts_s;
 }
 
+/// Returns the times of the samples near the envelope of `direction`; at least six.
+auto list_contact_times(const Window& window, const EnvelopeFit& fit, Direction direction) {
+  const Envelope& envelope = fit.envelopes[direction];
+  const double limit_ns = std::max(envelope.lowest.get_delays()[LowestDelays::kMinCount - 1],
+                                   envelope.delay_ns + fit.get_tolerance_ns() / 2);
+  boost::container::static_vector<double, SampleHistory::kCapacity> times_s;
+  for (const Sample sample : window[direction]) {
+    if (fit.trend.detrend_delay(direction, sample) <= limit_ns) times_s.push_back(sample.time_s);
+  }
+  return times_s;
+}
+
 /// Returns true if both envelopes were touched in one period, and at least one of them recently.
 bool is_current_route(const Window& window, const EnvelopeFit& fit) {
   const Interval downstream_s = find_contact_period(window, fit, kDownstream);
@@ -95,14 +107,17 @@ int find_displacement_sign(const ChangeEvidence& evidence, Direction direction) 
 }  // namespace
 
 Interval find_contact_period(const Window& window, const EnvelopeFit& fit, Direction direction) {
-  const Envelope& envelope = fit.envelopes[direction];
-  const double limit_ns = std::max(envelope.lowest.get_delays()[LowestDelays::kMinCount - 1],
-                                   envelope.delay_ns + fit.get_tolerance_ns() / 2);
-  boost::container::static_vector<double, SampleHistory::kCapacity> times_s;
-  for (const Sample sample : window[direction]) {
-    if (fit.trend.detrend_delay(direction, sample) <= limit_ns) times_s.push_back(sample.time_s);
-  }
+  const auto times_s = list_contact_times(window, fit, direction);
   return {times_s[1], times_s[times_s.size() - 2]};
+}
+
+Interval find_dense_contact_period(const Window& window, const EnvelopeFit& fit,
+                                   Direction direction) {
+  const auto times_s = list_contact_times(window, fit, direction);
+  const std::size_t quarter_count = times_s.size() / 4;
+  const Interval central_s{times_s[quarter_count], times_s[times_s.size() - 1 - quarter_count]};
+  return central_s.widen(central_s.get_width())
+      .intersect(find_contact_period(window, fit, direction));
 }
 
 bool is_round_trip_measured(const Window& window, const EnvelopeFit& fit) {

@@ -33,6 +33,11 @@ enum class FitRate : std::uint8_t { kFree, kHeld };
 [[nodiscard]] Interval find_contact_period(const Window& window, const EnvelopeFit& fit,
                                            Direction direction);
 
+/// Like `find_contact_period`, but without a few contacts far from the others. A fitted rate turns
+/// the envelope toward the lowest packets of a burst.
+[[nodiscard]] Interval find_dense_contact_period(const Window& window, const EnvelopeFit& fit,
+                                                 Direction direction);
+
 /// Returns false if bursts hid the two floors in turn. The round trip of `fit` then includes the
 /// error of its rate, multiplied by the time between them, and no margin covers that.
 [[nodiscard]] bool is_round_trip_measured(const Window& window, const EnvelopeFit& fit);

@@ -263,7 +263,7 @@ bool PhaseTracker::apply_paired_samples() {
   const Envelope& sharper = fit.envelopes[get_opposite(coarser)];
   const double floor_ns =
       sharper.delay_ns - sharper.margin_ns - 2 * fit.compute_max_curvature(limits_);
-  const Interval contact_s = find_contact_period(window, fit, get_opposite(coarser));
+  const Interval contact_s = find_dense_contact_period(window, fit, get_opposite(coarser));
   return std::ranges::all_of(window[coarser], [&](Sample sample) {
     if (!contact_s.contains(sample.time_s)) return true;
     const double round_trip_ns = fit.trend.detrend_delay(coarser, sample) + floor_ns;
