@@ -65,3 +65,4 @@ limit and keeps its counts. Accepted.
 | 12 known failures became regression tests | Accepted: only their comments changed |
 | The failover fixture waits up to 2 minutes for the preferred relay (37106eb) | **Replaced**, for the reason that rejected the same edit above. The fixture did depend on its seed. It now starts the other relay after the preferred one answers, and all its tests pass on 40 of 40 seeds |
 | Tests of the state file's epoch and of `OfferHistory`'s rate were deleted | Accepted: their code was removed. The epoch is tested on the clock page, and an old file still loads |
+| A new test of steps under bursts checks only `bound` and `accuracy` | Tightened to every promise but `relock` and `traceability`. Of its six cases, three violate `relock`, by 1 to 7 s, and one `traceability`, from 19 ms at its first node (`simulate`). These are known failures |

@@ -1,12 +1,11 @@
 """Simulates chains of relays: wobble gain, re-lock, and shared floor margins."""
 
-import json
 import re
 import sys
 
 import pytest
 
-from harness import SOURCE_DIRECTORY, SYNCTREE_LAB, run_command
+from harness import SOURCE_DIRECTORY, SYNCTREE_LAB, format_toml, run_command
 from lab_commands import SCENARIO_DIRECTORY, simulate_scenario
 
 CHAIN_SCENARIO = SCENARIO_DIRECTORY / "chain-9.toml"
@@ -14,9 +13,8 @@ CHAIN_SCENARIO = SCENARIO_DIRECTORY / "chain-9.toml"
 
 def write_chain(directory, event):
     """Writes 1,600 s of chain-9 with `event`, and returns the file's path."""
-    lines = [f"extends = {json.dumps(str(CHAIN_SCENARIO))}", "duration_s = 1600", "[[event]]"]
-    lines += [f"{key} = {json.dumps(value)}" for key, value in event.items()]
-    (directory / "chain.toml").write_text("\n".join(lines))
+    scenario = {"extends": CHAIN_SCENARIO, "duration_s": 1600, "event": [event]}
+    (directory / "chain.toml").write_text(format_toml(scenario))
     return directory / "chain.toml"
 
 
@@ -73,10 +71,13 @@ def test_chain_relocks_after_a_relay_steps(seed, event, tmp_path):
     ],
 )
 def test_bound_covers_a_step_that_bursts_hide(seed, event, tmp_path):
-    # These bursts can also outlast the re-lock limit; see journal/chain-steps.md.
+    # These bursts can also outlast these two promises' limits; see journal/chain-steps.md.
     scenario_path = write_chain(tmp_path, event | {"duration_s": 100})
     report = simulate_scenario(scenario_path, tmp_path, "--seed", seed, expected_status=None)
-    assert report["violations"]["bound"] == report["violations"]["accuracy"] == 0
+    assert {key for key, count in report["violations"].items() if count} <= {
+        "relock",
+        "traceability",
+    }
 
 
 @pytest.mark.parametrize("seed", [1, 2, 3])
