@@ -34,8 +34,10 @@ auto list_window_starts(const ChangeEvidence& evidence) {
   return starts_s;
 }
 
-/// Returns the times of the samples near the envelope of `direction`; at least six.
-auto list_contact_times(const Window& window, const EnvelopeFit& fit, Direction direction) {
+/// Returns the period of the samples near the envelope of `direction`, without `trimmed_share` of
+/// them, and at least one, at each end.
+Interval find_trimmed_period(const Window& window, const EnvelopeFit& fit, Direction direction,
+                             double trimmed_share) {
   const Envelope& envelope = fit.envelopes[direction];
   const double limit_ns = std::max(envelope.lowest.get_delays()[LowestDelays::kMinCount - 1],
                                    envelope.delay_ns + fit.get_tolerance_ns() / 2);
@@ -43,7 +45,9 @@ auto list_contact_times(const Window& window, const EnvelopeFit& fit, Direction 
   for (const Sample sample : window[direction]) {
     if (fit.trend.detrend_delay(direction, sample) <= limit_ns) times_s.push_back(sample.time_s);
   }
-  return times_s;
+  const auto trimmed_count =
+      static_cast<std::size_t>(std::max(1.0, trimmed_share * static_cast<double>(times_s.size())));
+  return {times_s[trimmed_count], times_s[times_s.size() - 1 - trimmed_count]};
 }
 
 /// Returns true if both envelopes were touched in one period, and at least one of them recently.
@@ -107,15 +111,12 @@ int find_displacement_sign(const ChangeEvidence& evidence, Direction direction) 
 }  // namespace
 
 Interval find_contact_period(const Window& window, const EnvelopeFit& fit, Direction direction) {
-  const auto times_s = list_contact_times(window, fit, direction);
-  return {times_s[1], times_s[times_s.size() - 2]};
+  return find_trimmed_period(window, fit, direction, 0);
 }
 
 Interval find_dense_contact_period(const Window& window, const EnvelopeFit& fit,
                                    Direction direction) {
-  const auto times_s = list_contact_times(window, fit, direction);
-  const std::size_t quarter_count = times_s.size() / 4;
-  const Interval central_s{times_s[quarter_count], times_s[times_s.size() - 1 - quarter_count]};
+  const Interval central_s = find_trimmed_period(window, fit, direction, 0.25);
   return central_s.widen(central_s.get_width())
       .intersect(find_contact_period(window, fit, direction));
 }
