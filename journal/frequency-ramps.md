@@ -47,7 +47,7 @@ Below a relay that ramps at 90 ppb/s, the child stays locked with errors under 1
 Wrong guesses:
 
 - Ending the ramp at any further fault. A restarted relay then lost its inherited limit at once.
-  The jump test on the phases covers the real end.
+  Never ending it there was wrong too: bursts can hide the jump from the phases (`own-ramp-end-in-bursts`).
 - Phases from before the ramp stayed in the buffer and ended each new ramp within 2 s. The sweep hid
   this, because the ramp was found again later. A unit test of continuous lock showed it.
 - One relay never became stable although its links were. Two relays of a ring repeated each other's

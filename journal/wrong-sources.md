@@ -176,6 +176,12 @@ From 340,000 schedules of 0.3.0, 48,000 of the local variant, and the restart gr
 | `restart-beside-refused-grandmaster` | The healthy grandmaster's restart counted as the later fault | A refused source causes no conflict | The saved seed |
 | `disputed-time-under-old-identity` | A relay sent the faulty grandmaster's time under the healthy one's identity | A move to a disputed source drops the old lease | The saved seed |
 | `suspected-links-outvote` | Three standbys in diagnosis outvoted the one link that had seen the jump | A suspected link does not start a majority | The saved seed |
+| `failover-to-refuted-grandmaster` | The witnesses that refuted a wide link were lost | It stays unusable for 12 s while its estimate is 1 µs from the held interval | 8 of 12 to 0 |
+| `poor-link-to-disputed-grandmaster` | A crystal's held interval overlapped the relays' offers, so their dispute was not shared | The estimates decide here too. Latching the first contradiction changed nothing | 12 of 12 to 1 of 16 |
+| `undo-on-slow-standby` | The offer came back while 50 µs wide, so no jump was seen | A held clock that excludes the refused offset ends the refusal. Another grandmaster's confirmation alone left 9 | 12 of 12 to 0 |
+| `restart-beside-broken-link` | A new epoch counted as a second broken link | It does not | 11 of 12 to 0 |
+| `step-like-ramp-end` | A standby's noisy rate and an old checkpoint matched a ramp's end | A grandmaster that a relay contradicts does not replace the held clock. Ignoring unconverged checkpoints did not help | The saved seed |
+| `grandmasters-drift-apart` (known failure) | The first relay to see the conflict widened its offer, which hid the conflict from the other. That one locked 8 µs off | After 45 s the offer counts without its wider end. Covering whole offers made two relays widen each other without end | `accuracy` 7 of 16 to 0 of 6, but `relock` now fails on the healthy side in 14 of 16 |
 
 A wrong guess: the first fix for `parent-step-near-restart` took the midpoint of the parent's held
 interval for its estimate. Each hop adds a one-sided offer to that interval, so on chain-9 relays

@@ -146,6 +146,29 @@ TEST_F(WrongSourceTest, DistrustOfTheOnlyGrandmasterExpires) {
   EXPECT_LT(std::abs(upper_relay.get_error_ns()), 1000);
 }
 
+TEST(GrandmasterConflictTest, RelaysThatListEachOtherBothCoverASlowDivergence) {
+  // Either relay may notice first, so each grandmaster takes a turn as the wrong one.
+  for (const bool is_first_wrong : {true, false}) {
+    TestNetwork network;
+    TestNetwork::Host& first_grandmaster = network.add_host(Role::kGrandmaster);
+    TestNetwork::Host& second_grandmaster = network.add_host(Role::kGrandmaster);
+    const TestNetwork::Host& first_relay = network.add_host(Role::kRelay, {0, 3});
+    const TestNetwork::Host& second_relay = network.add_host(Role::kRelay, {1, 2});
+    network.run_for(300s);
+    TestNetwork::Host& wrong_grandmaster = is_first_wrong ? first_grandmaster : second_grandmaster;
+    for (int step = 0; wrong_grandmaster.phase < 3us; ++step) {
+      const double elapsed_s = step / 10.0;
+      wrong_grandmaster.phase = round_to_duration(0.05 * elapsed_s * elapsed_s / 2);
+      network.run_for(100ms);
+    }
+    for (const TestNetwork::Host* relay : {&first_relay, &second_relay}) {
+      EXPECT_TRUE(relay->get_status().disputed);
+      EXPECT_LE(std::abs(relay->get_error_ns()), relay->read_page().bound_ns);
+      EXPECT_LT(relay->read_page().bound_ns, 5000);
+    }
+  }
+}
+
 TEST(FirstLockTest, WaitsWhileTwoGrandmastersDisagree) {
   TestNetwork network;
   TestNetwork::Host& wrong_grandmaster = network.add_host(Role::kGrandmaster);
