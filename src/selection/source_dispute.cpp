@@ -67,10 +67,9 @@ void Source::decide_dispute(MonotonicTime now, const HeldClock& held_clock) {
 }
 
 void Source::update_refusal(MonotonicTime now, const HeldClock& held_clock, bool is_contradicted) {
-  const std::optional<TimeMap>& held_map = held_clock.get_map();
-  if (has_offer_ && held_map && fault_history_.is_contradicted()) {
-    fault_history_.record_max_error(align_map(offer_, *held_map).error_ns.get_magnitude() +
-                                    get_bound_ns());
+  if (has_offer_ && held_clock.get_map() && fault_history_.is_contradicted()) {
+    const Interval held_error_ns = align_map(offer_, held_clock.get_accepted_map()).error_ns;
+    fault_history_.record_max_error(held_error_ns.get_magnitude() + get_bound_ns());
   }
   // A new link cannot break, and the ageing held interval would come to accept its offer.
   const bool is_unrecorded = is_contradicted && is_precise_ && !is_established_ &&
