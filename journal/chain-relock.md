@@ -46,7 +46,7 @@ did on 54, and on none once the match was limited to 5 µs.
 
 The saved shape still has a cost. If the route has shortened by a standing queue's least delay, to within
 5 µs, the narrower margin reaches that false floor sooner. In five such constructed cases of 32 seeds,
-the bound was exceeded in 95 runs, against 23 with an empty disk.
+the bound was exceeded in 95 runs, against 23 with an empty disk. The state file [no longer holds the shape](link-failures.md).
 
 | Runs of 300 with an exceeded bound | Own restart | Parent's restart with an empty disk |
 |---|---|---|
