@@ -2,7 +2,8 @@
 
 **Problem.** chain-9 with one random fault missed `relock` in 126 of 480 runs. Each run has one crash
 (with a kept disk, an empty disk or a power cycle), pause, partition or symmetric route change, at a
-random node, for 1, 5, 20, 60, 120 or 300 s. All figures are `simulate`.
+random node, for 1, 5, 20, 60, 120 or 300 s. All figures are `simulate`. This entry ends at 0.3.0;
+[chain-steps.md](chain-steps.md) continues it.
 
 Restarts caused 116 of the failures, route changes 8, partitions 2 and pauses none. We had blamed the
 40 s that a link needs to learn its floor. The logs showed three more causes:
