@@ -21,6 +21,7 @@ inside it already. Longer runs then showed four more cases.
 | One queued packet of the lowered direction passed for a confirmation, and ended the cover | It takes five |
 | The cover stayed through the diagnosis of a longer route: 49 of 400 route changes missed `relock` | It ends when both floors have moved: 24, against 19 without any cover |
 | A step of 1.3 ppm looked like wider jitter for 17 s | A fitted slope counts too. At any size that raised the bound's p99 by 275 ns, so only above 3.5 µs |
+| A chance slope then cost a healthy chain its lock for a second: mean `locked_ratio` 0.999921 on 60 seeds | The slope counts up to five times the lowest packet's rise: 0.999991. This came after the results below |
 | A rise of 2.5 µs was covered but not suspected, so the child adopted it | With a flat tail, a dense rise above 2 µs and the least window margin is a suspicion |
 
 ## Missed re-locks after a step

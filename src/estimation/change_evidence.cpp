@@ -19,6 +19,8 @@ constexpr double kMinRampSlopePpb = 15;
 constexpr double kDisplacementSigmas = 3;
 /// A burst spreads the lowest few samples further than this.
 constexpr double kMaxDenseSpreadNs = 2500;
+/// A frequency step has raised the earliest samples too, unlike a slope that jitter causes.
+constexpr double kMaxRiseRatio = 5;
 
 /// Returns the starts of the windows that end now, from the longest to the shortest. A shorter
 /// window leaves out a ramp, or samples from before a change.
@@ -176,15 +178,17 @@ std::optional<double> find_dense_displacement(const ChangeEvidence& evidence, Di
   const Window window = get_window(evidence.history, start_s);
   if (window[direction].size() < LowestDelays::kMinCount) return {};
   const EnvelopeFilter& held = evidence.held_filter;
-  const Envelope envelope =
-      rate == FitRate::kHeld
-          ? fit_envelope(window, direction, held.compute_trend(evidence.now_s), evidence.noise_ns)
-          : fit_own_slope(evidence, window, direction).envelopes[direction];
+  const Envelope level =
+      fit_envelope(window, direction, held.compute_trend(evidence.now_s), evidence.noise_ns);
+  const Envelope envelope = rate == FitRate::kHeld
+                                ? level
+                                : fit_own_slope(evidence, window, direction).envelopes[direction];
   const double spread_ns =
       envelope.lowest.get_delays()[LowestDelays::kMinCount - 1] - envelope.delay_ns;
   if (spread_ns >= std::min(evidence.floor.get_least_margin_ns(direction), kMaxDenseSpreadNs))
     return {};
-  return envelope.delay_ns - held.compute_envelope(direction, evidence.now_s);
+  const double held_ns = held.compute_envelope(direction, evidence.now_s);
+  return std::min(envelope.delay_ns - held_ns, kMaxRiseRatio * (level.delay_ns - held_ns));
 }
 
 bool have_floors_moved_together(const ChangeEvidence& evidence) {
