@@ -111,6 +111,13 @@ bool has_missed_fault(MonotonicTime now, const Source& source, const SourceList&
       sources, [&](const auto& other) { return has_newer_fault(now, *other, source); });
 }
 
+bool has_contradicted_grandmaster(const Source& source, const SourceList& sources) {
+  return std::ranges::any_of(sources, [&](const auto& other) {
+    return other->is_grandmaster_contradicted() &&
+           other->get_grandmaster() == source.get_grandmaster();
+  });
+}
+
 void cross_check_sources(MonotonicTime now, const SourceList& sources,
                          const HeldClock& held_clock) {
   const bool is_oscillator_suspect = has_common_fault(now, sources);

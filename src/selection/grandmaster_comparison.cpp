@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "selection/cross_check.hpp"
 #include "selection/map_arithmetic.hpp"
 
 namespace synctree {
@@ -76,8 +77,10 @@ std::optional<TimeMap> GrandmasterComparison::cover_conflict(MonotonicTime now,
     }
     const bool has_never_agreed = is_corroborated_ && !source->is_established();
     if (has_never_agreed || is_ruled_out_by_link(now, *source, active) ||
-        has_better_witness(now, *source, sources))
+        has_better_witness(now, *source, sources) ||
+        has_contradicted_grandmaster(*source, sources)) {
       continue;
+    }
     conflict_start_ = conflict_start;
     if (is_evident || now - conflict_start >= kMaxDisplacementDuration) {
       covering_time = compute_hull(covering_time.value_or(time), *other_time);

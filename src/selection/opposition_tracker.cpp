@@ -82,11 +82,7 @@ std::optional<Duration> OppositionTracker::compute_required_duration(
   const bool is_held_clock_confirmed =
       std::ranges::any_of(sources, [](const auto& other) { return other->confirms_held_clock(); });
   if (is_held_clock_confirmed) return std::nullopt;
-  const bool has_objection = std::ranges::any_of(sources, [&](const auto& other) {
-    return other->is_grandmaster_contradicted() &&
-           other->get_grandmaster() == source.get_grandmaster();
-  });
-  if (!is_precise || has_objection) return kDistrustDuration;
+  if (!is_precise || has_contradicted_grandmaster(source, sources)) return kDistrustDuration;
   // The end of a fault brings back a time that this node held before.
   const bool has_jumped = is_oscillator_suspect_ ||
                           source.get_fault_history().has_fault_since(now - kCommonFaultWindow);
