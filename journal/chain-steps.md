@@ -119,5 +119,9 @@ the floor to 2.9 µs, so only about one window in 60 is too short for any node. 
 cost of assuming exponent 4 for a new floor, and of waiting for the upstream relay. A child whose parent
 reports the same fault could also stay locked on its held clock; we did not try that.
 
-A grandmaster step of about 1 µs or 35 ppb can still exceed the first relays' bounds, in 1 of 600 runs with
-a grandmaster step. The held interval contains it by the time that it is proved.
+Grandmaster steps of about 1 µs or 35 ppb exceeded the first relays' bounds on earlier builds, in 1 of 600
+runs, because the held interval contained them by the time that they were proved. We did not fix that cause.
+On the final code, 300 grandmaster steps exceeded no bound, and 28 outlasted the excuse for `traceability`.
+
+Without faults, 3 of 150 runs of the final code lost their lock briefly, against 1 for 0.3.0. The lowest
+`locked_ratio` was 0.9961 and 0.9962.
