@@ -208,9 +208,10 @@ void PhaseTracker::save_checkpoint() {
   });
   const bool is_accepted = is_confirmed || now_s_ > due_s + kMaxUnconfirmedS;
   if (is_accepted) confirmed_checkpoint_ = pending_checkpoint_;
-  // A reset of the counts would delay the confirmation of a gap.
-  const bool is_obsolete = !unconfirmed_gap_s_ && kObsoleteWidthRatio * box.phase_ns.get_width() <
-                                                      pending_checkpoint_.box.phase_ns.get_width();
+  // Until both floors are seen after a gap, a replacement delays the confirmation or its timeout.
+  const bool is_obsolete =
+      !unconfirmed_gap_s_ && get_common_confirmation_s() >= gap_end_s_ &&
+      kObsoleteWidthRatio * box.phase_ns.get_width() < pending_checkpoint_.box.phase_ns.get_width();
   if (is_accepted || is_obsolete) {
     pending_checkpoint_ = {envelopes_.get_filter(), box};
     for (SampleGate& gate : gates_) gate.reset_confirmation_count();
