@@ -94,15 +94,41 @@ standbys are 1.25 and 2.
   lost 6.5% of the exchanges and cancelled nobody. Dropping requests in three consecutive intervals
   now counts too.
 
+## Filling up in the cheapest seconds
+
+With `--clients 7000`, a relay admitted 5,802 clients and then cancelled 895. At a constant 3,800 clients,
+2 s means of its CPU share ranged from 0.53 to 0.70 within 7 minutes. Denied clients retry, so admission
+followed every dip. Trials of 150 s, alternating, at 75%:
+
+| Version | Mean share of the core | Cancelled |
+|---|---|---|
+| 0.3.0 | 0.83, 0.79, 0.81 | 0, 30, 0 |
+| A full relay's limit rises by at most 0.2% a second | 0.76, 0.75, 0.88 | 0, 0, 1,049 |
+
+The last relay started in a dip and admitted 5,423. No estimate can foresee that, so the default is now
+65%, which covers a rise of the cost by half. It costs an eighth of the default capacity. An overloaded
+relay now keeps 90% of the work that it completes, since returning to 65% would cancel a third of its
+clients; only a unit test has reached that rule.
+
+At 65%, with three benchmarks on one 8-vCPU machine, no relay cancelled a grant in 117 trials without
+standbys. In 14 of 27 promotion trials, it preempted standbys just before their promotion. The 3,500
+active clients had only just displaced the others, so the preemption delay had already been used. A
+second delay would not serve more radios, and we left it.
+
+## Holdover under load
+
+The benchmark now prints the log of a relay that loses its lock. That showed two causes, in 1 of 66 and 1
+of 138 trials. In both, load moved the floor of the software timestamps on a link without declared limits.
+
+| Cause | Fix | Before and after |
+|---|---|---|
+| 0.2 s after the first lock, the link fell back to a checkpoint made from six samples | A young undeclared link keeps its polygon unless a sample contradicts it | 200 and 1 of 200 radios entered holdover when the floor fell by 200 ns (`simulate`) |
+| The link suspected a fault, and the relay disputed its grandmaster | Such a link suspects none in a diagnosis without a contradiction | 30 and 0 suspicions in 3,000 replays of 75 recorded trials, with a quarter of the timestamp error limit |
+
+The second diagnosis is inferred: the failing trial was not recorded, and the replays show no suspicion
+at the default limit. Random delay shifts in `simulate` did not reproduce it.
+
 ## Limits
 
 A relay whose core is shared with a busy process still grants more than it serves: with 56% of a
 core and a flood, it completed 68% of the exchanges. That is the price of using CPU time.
-
-Two of the last 30 overload trials went wrong, both with `--clients 7000` on one machine.
-
-- A relay admitted 5,802 clients, against at most 5,003 in that machine's other trials, and then cancelled
-  895. Admission follows the cheapest seconds, and the 25% headroom evidently did not cover the next ones.
-- A relay logged a holdover during a promotion trial, and still completed every exchange. The benchmark
-  does not keep the log. 100 shorter trials each of this version and of 0.2.0 did not repeat it, so the
-  cause is unknown.

@@ -131,15 +131,48 @@ At full size, with no violation and a rate share of at least 0.964:
 | 31-39 | 2.9, 3.1, 3.6, 4.0, 4.5, 7.9, 8.3, 9.3, 12.0 | 538 ns |
 | 501-516 | 2.6 to 9.1 | 900 ns |
 
+## Links that were never learned
+
+One `run` of 0.3.0 re-locked in 12.2 s. A full-size seed costs 15 core-minutes and rarely has such a
+radio, so we built scenarios in which every radio loses its only learned parent:
+
+- **New:** 96 radios have never reached their alternate. Seeds 49 to 348.
+- **Brief:** they were its standby for 1 to 100 s, as when a full relay preempts them. Seeds 1 to 150.
+
+The slowest radios were not on new links, as we had assumed, but on those with a few old samples.
+
+| Change | New: worst, and seeds over 5 s | Brief: worst, and seeds over 5 and 10 s |
+|---|---|---|
+| 0.3.0 | 11.2 s, 67 | 12.5 s, 59, 5 |
+| 12 alone. Test the held rate against the samples | 4.8 s, 0 | 13.3 s, 22, 6 |
+| 13 alone. Restart a barely learned link after a gap | Does not apply | 8.9 s, 17, 0 |
+| Both | | 7.2 s, 3, 0 |
+
+12. Under a one-way burst, a young filter could stay 400 ppb off for 10 s. The node already knows which
+    rate to expect, and at that rate three packets that met no queue are level. In a separate model with
+    five delay distributions, a rate 1 ppm off passed within 10 s in at most 6 of 1,000 trials, and one
+    5 ppm off in none. Only the last 4 s count, because older samples confirm the rate from before a step.
+13. After the partition, such a link's interval was milliseconds wide. It took its own error for a fault,
+    and the node had to cover that whole interval. It now starts over if it is under 24 s old and its
+    interval is wider than its round trip.
+
+| Storm | Seeds | Slowest re-lock | Rate share |
+|---|---|---|---|
+| 5% of the radios, 0.3.0 | 1-96 | 9.6 s | 0.968 |
+| 5% of the radios | 1-96 | 3.3 s | 0.971 |
+| Full size | 709-716 | 2.3 to 3.7 s | 0.969 |
+| Full size, `run`, 32 cores, `--duration-s 260` | 1-3 | 2.6, 3.0, 2.5 s | 0.973 |
+
+The second live run was void, because a relay waited for a core during start-up.
+
 ## What remains
 
-In the 12.0 s case, a radio locked within 1.5 s on a new link, and its bound fell to 1,035 ns. In the
-next burst the bound grew with the young link's, at 480 ns/s, although the held clock's grows at 55.
-We did not find why the held interval stopped narrowing it, and on a later build that radio took another
-parent. A suspected fault is the likely cause, because it makes the node cover the whole offer. In a trace
-of 0.2.0, a link's fallback to an old checkpoint widened the bound to 143 µs for 11 s.
+A link that was a standby for about 40 s, and then silent for 150 s, can still suspect a fault under a
+burst. With 28 such radios in each seed, 7 of 400 seeds took over 10 s, the worst 20.7 s.
+The storm itself has not shown this case.
 
-## The live storm of 0.3.0
-
-At 2fb610a, one `run` re-locked in 12.2 s (0.2.0: 5.1 s), with a rate share of 0.972. Seeds 61 to 69 took
-2.8 to 8.1 s in `simulate`. The slowest live radio was not traced, and the run was not repeated.
+| Option | Seeds over 10 s | Why not |
+|---|---|---|
+| Restart every link under 48 s old after a longer gap | 0; worst 6.2 s | A young link copes badly with a route change: `relock-after-shortening-ramp` missed the 30 s in 30 of 64 seeds, against 1 |
+| The same, only if the floor's margin is over 5 µs | 7 | No gain |
+| Keep the link, and reset only its filter's envelopes | 9 | No gain |
