@@ -104,7 +104,7 @@ void Source::update_condition(MonotonicTime now, const HeldClock& held_clock,
     if (held_error_ns.contains(0)) session_.verify_floor(held_error_ns.get_magnitude());
   }
   condition_ = assess_offer(carried_map, phase_budget_ns);
-  is_established_ |= get_usable_duration(now) >= kHoldDown;
+  is_established_ |= is_precise_ && get_usable_duration(now) >= kHoldDown;
 }
 
 std::optional<SourceCondition> Source::find_service_failure(MonotonicTime now) const {

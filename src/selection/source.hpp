@@ -100,7 +100,8 @@ class Source {
   [[nodiscard]] bool is_refuted(MonotonicTime now) const { return refutation_time_ == now; }
   /// Returns whether the source has been silent or refuted after `time`.
   [[nodiscard]] bool was_demoted_since(MonotonicTime time) const { return demotion_time_ > time; }
-  /// Returns whether the source has outlasted the hold-down since its oscillator epoch began.
+  /// Returns whether the source has been precise after a hold-down, in its present oscillator
+  /// epoch.
   [[nodiscard]] bool is_established() const { return is_established_; }
 
   // The remaining methods require `has_offer()`.
