@@ -265,3 +265,99 @@ Open, and in 0.2.0 too:
 On both machines whose logs were read, the power cut at 85 s left the state files unreadable: 148
 and 307 of them. The daemon renames a new file without `fsync`, so a cut soon after a save also loses
 the previous version, and with it the evidence of a start-up queue.
+
+## The check after 0.3.0
+
+The drift monitor, the dispute rules and the lease rule changed, so the check compared the new code
+with 0.3.0 on the same seeds. A throwaway generator drew chains, ladders and rings, most of 1 to 3
+levels and 60% of them with bursts, in 18 families aimed at those changes. Many of the scenarios that
+failed only on the new code were then repeated on 32 seeds.
+
+### Defects found
+
+`simulate`, failing seeds of 32.
+
+| Scenario | Promise | 0.3.0 | When found | At 6c82a64 |
+|---|---|---|---|---|
+| The only grandmaster restarts during its ramp, and stays refused after the undo | `relock` | 0 | 21 | 0 |
+| A radio restarts during its own ramp | `relock` | 0 | 8 | 0 |
+| A radio restarts below a ramping relay | `relock` | 0 | 5 | 0 |
+| A relay restarts just after its own 310 ns step | `bound` | 4 | 17 | 0 |
+| The only grandmaster ramps at 1.8 times its relay's declared drift | `accuracy` | 2 | 11 | 2 |
+| A radio's own ramp is undone while its only parent is down. `bound` fails on every seed in each version | `accuracy` | 3 | 15 | 4 |
+| Two grandmasters drift apart, and the first relay's widened offer hides that from the second | `accuracy` | 21 | 16 | 0 |
+| The same | `relock` | 20 | 16 | 29 |
+| A relay's own ramp is undone while it is paused | `bound` | 0 | 32 | 32 |
+
+The last row is an open regression, `known-failures/own-ramp-ends-during-pause.toml`. A node now
+locks through its own ramp, so its page has a narrow bound when the accumulated phase vanishes.
+
+The log also gave `bound_over_budget` as the reason for an expired lease. 3201390 corrects that.
+
+Totals hid these defects: when they were found, 30 and 32 of 4,032 random ramp runs failed. One report
+was wrong. The error during a one-way delay ramp was over three times worse in 7 of 262 runs and
+over three times better in 1. The next 875 seeds gave 16 and 11, and the final 400 gave 5 and 5.
+
+### Random scenarios
+
+`simulate`, on seeds that no fix had seen.
+
+| Families | Runs | Failing, 0.3.0 | Failing, 6c82a64 |
+|---|---|---|---|
+| Start-up with kernel or coarse timestamps; temperature ramps up to the declared drift; one-way and two-way delay ramps | 1,600 | 0 | 0 |
+| Up to 40 pauses of 0.03 to 2.5 s; grandmaster restarts; outages at depths 8 to 16, and on links of a millisecond | 1,600 | 0 | 0 |
+| A grandmaster ramps at 0.1 to 300 ppb/s; half with an outage | 800 | 5 | 6 |
+| A relay or radio ramps | 800 | 0 | 0 |
+| The same with an outage | 800 | 8 | 11 |
+| A phase or frequency step at any node; some with an outage | 1,200 | 7 | 6 |
+| Relays at 1 to 16 and radios at 1 to 8 exchanges a second | 400 | 62 | 65 |
+
+The failures at low rates are all `relock` or `availability`, and 61 have relays at 1 or 2 Hz. The
+other 23, grouped by their events:
+
+| Count | Events | Promise |
+|---|---|---|
+| 7 | A node's own ramp is undone during or just before its crash or pause | `bound` |
+| 3 | The only grandmaster ramps at under 0.3 ppb/s without end | `accuracy` |
+| 1 | A relay is power-cycled below its only grandmaster, which has stepped | `bound`, `accuracy`, `traceability` |
+| 4 | The same with a second, healthy grandmaster | `availability` |
+| 5 | A node restarts during its own silent fault | `relock` |
+| 3 | A grandmaster ramps at under 0.4 ppb/s | `relock` |
+
+| Mean over runs | 0.3.0 | 6c82a64 |
+|---|---|---|
+| `locked_ratio` when a relay or radio ramps | 0.927 | 0.960 |
+| `max_parent_changes` when a relay ramps | 11.7 | 4.4 |
+| `max_relock_s` after a relay's step | 4.3 | 5.4 |
+| `max_relock_s` after grandmaster restarts | 1.64 | 1.89 |
+| `max_relock_s` after short pauses | 0.71 | 0.82 |
+
+Both checkers gave the same verdict on 1,200 traces of 6c82a64, of which 16 fail. On the commits
+before it, this checker alone reported six traces:
+
+- Five were its stricter `relock` after a silent fault. In three of them, a node's own step of 5 to
+  23 ms and its undo each needed a slew, and the checker allows for only one.
+- One was `traceability`. A relay stayed locked for 2.3 s after its links were cut, and for 1.7 s
+  after its grandmaster was paused. The promise concerns the chain of published parents, which held.
+  This checker also ends a chain at a cut.
+
+### Separate machines
+
+`run` at 6c82a64, once each for 320 s, with the host faults of the first runs. On 24 machines, they
+came about 24 s later in the schedule.
+
+| | 24 machines of 4 cores | 100 machines of 7 cores |
+|---|---|---|
+| Seed | 401 | 402 |
+| Radio processes, phase budget | 3,000, 20 ms | 30,000, 40 ms |
+| Largest median round trip | 4.6 ms | 10.8 ms |
+| Kills, pauses of processes | 626, 379 | 3,140, 3,082 |
+| Reads, causality pairs (millions) | 20.6, 1.8 | 183.9, 28.8 |
+| Violations, disputes | 0, 0 | 0, 0 |
+| Slowest re-lock of a radio, of a relay | 4.7 s, 4.9 s | 5.1 s, 5.0 s |
+| Worst proven error | 4.5 ms | 8.9 ms |
+| Worst proven error over its bound | 0.47 | 0.58 |
+| Corrupt state files scheduled, files ignored | 131, 130 | 675, 629 |
+
+The power cuts no longer leave state files unreadable. In the smaller run, the three machines of 148
+daemons that lost power ignored 3 to 5 files each, and one that kept power ignored 8.
