@@ -361,3 +361,14 @@ came about 24 s later in the schedule.
 
 The power cuts no longer leave state files unreadable. In the smaller run, the three machines of 148
 daemons that lost power ignored 3 to 5 files each, and one that kept power ignored 8.
+
+### Upgrade
+
+`run` on one machine with `launch --first-daemon`: 32 relays 8 deep and 100 radios for 165 s, with 43
+kills. A node changes version at its first kill, so the tree is mixed from 25 s on. The new library
+read all pages.
+
+| First daemon, then | Violations | Slowest radio re-lock | Corrupt state files, files ignored |
+|---|---|---|---|
+| 0.3.0, then 6c82a64 | 0 | 3.7 s | 5, 5 |
+| 6c82a64, then 0.3.0 | 0 | 3.8 s | 8, 8 |
