@@ -160,7 +160,7 @@ The slowest radios were not on new links, as we had assumed, but on those with a
 |---|---|---|---|
 | 5% of the radios, 0.3.0 | 1-96 | 9.6 s | 0.968 |
 | 5% of the radios | 1-96 | 3.3 s | 0.971 |
-| Full size | 709-716 | 2.3 to 3.7 s | 0.969 |
+| Full size | 701-716 | 2.3 to 3.8 s | 0.965 |
 | Full size, `run`, 32 cores, `--duration-s 260` | 1-3 | 2.6, 3.0, 2.5 s | 0.973 |
 
 The second live run was void, because a relay waited for a core during start-up.
