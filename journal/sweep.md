@@ -82,18 +82,39 @@ fixes. The generator is unchanged: two further exclusions were [rejected](second
 
 Nearly every earlier failure is fixed, yet 6 against 8 is no measurable gain. The failures are a long
 tail of single causes, and each change of the estimator draws new ones: 0.2.0 passes four of the last six.
-Only one class recurs. Leads, with the files in `scenarios/known-failures/`:
+Only one class recurred: a relay whose frequency ramps.
+
+### After the drift monitor
+
+One sweep of 100,000 finds too few failures to rank their causes, so this round began with 340,000.
+[frequency-ramps.md](frequency-ramps.md), [wrong-sources.md](wrong-sources.md) and
+[link-failures.md](link-failures.md) have the fixes. The generator is unchanged.
+
+| Seeds | Schedules | Failed | Code |
+|---|---|---|---|
+| 8006 to 8039 | 340,000 | 17, in 14 of 34 seeds | 0.3.0 |
+| 8762 to 8785 | About 215,000 | 14 | 31fcfef |
+| 8862 to 8877 | About 150,000 | 6 | 106f21e |
+| 1, and 10001 to 10024 | 250,000 | 5, in 5 of 25 seeds | 6c82a64 |
+
+The second row is no better than the first, although all 17 were fixed: 0.3.0 passes 11 of its first 12.
+Each fix had passed a sweep of some thousands by itself. A rule that fails once in 50,000 shows only in a
+sweep of this size, so one is needed after each group of changes, not only at the end. 0.3.0 passes three
+of the last five. With 17 and 5 events, the fall from 5 to 2 in 100,000 is likely but not certain.
+
+Leads, with the files in `scenarios/known-failures/`:
 
 | Files | Lead |
 |---|---|
-| `restart-below-endless-ramp`, `lock-below-endless-ramp`, `disputes-beside-ramping-relay` | 5 of the last 12 failures. A ramping relay alternates between dispute and service. It needs to recognise its own ramp, and then announce a measured drift limit or stop serving. A client-side probation for a parent that keeps retracting changed nothing on 96 seeds |
-| `grandmaster-step-on-radio-link` | A radio's link needs over 10 s to show 300 to 500 ppb. Two similar schedules failed over to a grandmaster that the other one had refuted |
-| `wrong-first-lock-on-young-link` | The link was 4 s old and a standby. Not traced |
-| `grandmaster-step-during-relay-outage` | No link breaks, so no refusal is latched, and the held interval grows to accept the offer |
-| `parent-step-near-restart`, `shorter-route-hidden-by-queue` | From the restart grids of [independent-check.md](independent-check.md) |
-| `lease-from-short-pause` | A pause under 200 ms keeps the edge. A shorter limit would cost locks on a busy host |
+| `unmeasured-frequency-ramp`, `route-change-during-frequency-ramp` | Bursts or a route change hide the ramp from the drift monitor. A route change during a ramp is measured against a wrong held phase |
+| `slow-ramp-of-only-grandmaster` | The monitor runs only on young and recently broken links. Each 24 s floor window could feed it; not tried |
+| `own-ramp-ends-during-pause` | A paused node cannot see its oscillator jump. 0.3.0 passed only because it was still in dispute |
+| `first-lock-below-ramping-relay` | Without a held clock, a node cannot overrule its parent's dispute |
+| `grandmasters-drift-apart` | No evidence favours either grandmaster, so both sides hold over |
+| `grandmaster-step-on-radio-link` | A radio's link needs over 10 s to show 300 to 500 ppb. The file's first seed now passes, and 7 of 12 others fail; it has one of those |
+| `step-followed-by-wide-standby` | A standby 20 µs wide follows a step without a fault, and then counts as a conflicting grandmaster |
+| `shorter-route-on-congested-standby`, `route-change-in-two-outages` | Not traced |
 | `longer-route-during-outage`, `first-lock-on-longer-route` | With `min_round_trip_ns`, the packets equal those of a one-way queue |
-| `relock-after-shortening-ramp`, `restart-during-route-ramp`, `repeated-lease-lapses` | 1 to 3 s late. Not traced |
 
 ## Large scenarios
 

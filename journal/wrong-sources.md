@@ -181,6 +181,9 @@ From 340,000 schedules of 0.3.0, 48,000 of the local variant, and the restart gr
 | `undo-on-slow-standby` | The offer came back while 50 µs wide, so no jump was seen | A held clock that excludes the refused offset ends the refusal. Another grandmaster's confirmation alone left 9 | 12 of 12 to 0 |
 | `restart-beside-broken-link` | A new epoch counted as a second broken link | It does not | 11 of 12 to 0 |
 | `step-like-ramp-end` | A standby's noisy rate and an old checkpoint matched a ramp's end | A grandmaster that a relay contradicts does not replace the held clock. Ignoring unconverged checkpoints did not help | The saved seed |
+| `grandmaster-undo-in-burst` | A wide offer after the undo was refused, and the retracted held clock was too wide to end that | The map from before the retraction decides | The saved seed |
+| `conflict-with-disputed-grandmaster` | A wide standby followed the step, and counted as a conflict | A grandmaster that a relay contradicts causes none | 2 of 8 to 0 |
+| `wide-standby-never-agreed` | A standby 200 µs wide counted as having agreed | Only a precise source is established | 2 of 12 to 0 |
 | `grandmasters-drift-apart` (known failure) | The first relay to see the conflict widened its offer, which hid the conflict from the other. That one locked 8 µs off | After 45 s the offer counts without its wider end. Covering whole offers made two relays widen each other without end | `accuracy` 7 of 16 to 0 of 6, but `relock` now fails on the healthy side in 14 of 16 |
 
 A wrong guess: the first fix for `parent-step-near-restart` took the midpoint of the parent's held
