@@ -75,8 +75,8 @@ using LinkMap = ClockMap<RemoteTime>;
   const Duration elapsed = after.anchor - before.anchor;
   const double elapsed_s = to_seconds(elapsed);
   const double gain_ns = to_nanoseconds(after.estimate - before.estimate - elapsed);
-  const Interval mean_ppb{(gain_ns + after.error_ns.low - before.error_ns.high) / elapsed_s,
-                          (gain_ns + after.error_ns.high - before.error_ns.low) / elapsed_s};
+  const Interval mean_ppb =
+      compute_slope(before.error_ns, after.error_ns.shift(gain_ns), elapsed_s);
   return mean_ppb.widen(after.max_wander_ppb + after.max_drift_ppb_per_s * elapsed_s / 2);
 }
 

@@ -16,6 +16,9 @@ struct Interval {
   [[nodiscard]] constexpr bool contains(double value) const {
     return low <= value && value <= high;
   }
+  [[nodiscard]] constexpr bool covers(Interval other) const {
+    return low <= other.low && other.high <= high;
+  }
   [[nodiscard]] constexpr bool overlaps(Interval other) const {
     return low <= other.high && other.low <= high;
   }
@@ -40,5 +43,10 @@ struct Interval {
   }
   friend constexpr bool operator==(Interval, Interval) = default;
 };
+
+/// Returns the slopes of all lines from `before` to `after`, which is `elapsed_s` later.
+[[nodiscard]] constexpr Interval compute_slope(Interval before, Interval after, double elapsed_s) {
+  return {(after.low - before.high) / elapsed_s, (after.high - before.low) / elapsed_s};
+}
 
 }  // namespace synctree

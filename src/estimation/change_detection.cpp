@@ -124,7 +124,7 @@ void PhaseTracker::check_hidden_fault(const ChangeEvidence& evidence) {
   // Load and the filter's own error cause small displacements, which the interval covers.
   const Interval error_ns =
       polygon_.compute_box(now_s_).phase_ns.shift(-envelopes_.compute_phase(now_s_, path_));
-  if (possible_shift_ns_->contains(0) || error_ns.compute_hull(*possible_shift_ns_) == error_ns) {
+  if (possible_shift_ns_->contains(0) || error_ns.covers(*possible_shift_ns_)) {
     possible_shift_ns_.reset();
   }
 }

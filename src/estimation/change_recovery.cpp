@@ -164,7 +164,8 @@ bool PhaseTracker::measure_drift(const EnvelopeFit& fit) {
 }
 
 void PhaseTracker::apply_drift_limit() {
-  if (std::exchange(limits_, drift_.compute_limits()) == drift_.compute_limits()) return;
+  const OscillatorLimits limits = drift_.compute_limits();
+  if (std::exchange(limits_, limits) == limits) return;
   envelopes_.set_limits(limits_);
   path_.set_limits(limits_);
   polygon_ = PhasePolygon(limits_, polygon_.compute_box(now_s_));

@@ -67,9 +67,6 @@ Interval DriftMonitor::compute_drift(std::size_t age, std::size_t stride) const 
   const Phase& last = phases_[age];
   const Phase& middle = phases_[age + stride];
   const Phase& first = phases_[age + 2 * stride];
-  const auto compute_slope = [](Interval before, Interval after, double elapsed_s) {
-    return Interval{(after.low - before.high) / elapsed_s, (after.high - before.low) / elapsed_s};
-  };
   const auto compute_rate = [&](const Phase& before, const Phase& after) {
     return compute_slope(before.range_ns, after.range_ns, after.time_s - before.time_s)
         .widen(declared_.max_wander_ppb);
@@ -83,7 +80,7 @@ bool DriftMonitor::has_ramp_ended() const {
   for (std::size_t stride = 1; ramp_ppb_per_s_ > 0 && 2 * stride < phases_.size(); ++stride) {
     const Interval drift = compute_drift(0, stride);
     const bool has_jumped = !drift.overlaps(Interval{}.widen(compute_limits().max_drift_ppb_per_s));
-    if (has_jumped || ended.compute_hull(drift) == ended) return true;
+    if (has_jumped || ended.covers(drift)) return true;
   }
   return false;
 }
@@ -101,8 +98,8 @@ bool DriftMonitor::detect_uncovered_ramp() {
     };
     if (shows_ramp(0) && shows_ramp(stride) && shows_ramp(2 * stride)) {
       ramp_ppb_per_s_ = std::abs(mean.get_midpoint());
-      phases_.resize(kStrideCount * stride +
-                     1);  // Earlier phases may precede the ramp, and would end it.
+      // Earlier phases may precede the ramp, and would end it.
+      phases_.resize(kStrideCount * stride + 1);
       return true;
     }
   }

@@ -55,7 +55,7 @@ bool Source::update_offer(Instant now, const OscillatorLimits& local_limits,
     if (const auto& held_map = held_clock.get_map()) maturity_.cover_queue(*held_map, offer_);
     fault_history_.check_offer(now.monotonic, link_, offer_);
   } else {
-    // Earlier offers would narrow a restarted link's rate, and so end the carried interval early.
+    // A link that starts over takes nothing from its earlier offers.
     offer_history_.clear();
   }
   return is_retracted;
@@ -191,7 +191,7 @@ bool Source::can_outlast_burst(double phase_budget_ns) const {
 std::uint32_t Source::find_floor_margin_ns(const TimeMap& time) const {
   const Interval offered_ns = align_map(time, offer_).error_ns;
   const Interval rounded_ns = time.error_ns.widen(1);
-  if (!rounded_ns.contains(offered_ns.low) || !rounded_ns.contains(offered_ns.high)) return 0;
+  if (!rounded_ns.covers(offered_ns)) return 0;
   return static_cast<std::uint32_t>(std::min<double>(floor_margin_ns_, UINT32_MAX));
 }
 

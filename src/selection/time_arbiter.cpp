@@ -45,8 +45,7 @@ bool improves_carried_map(const Source& active, const TimeMap& offer, const Time
   const Interval offered_ns = align_map(carried, offer).error_ns;
   const Interval core_ns = carried.error_ns.widen(-kMaxCutShare * width_ns);
   return active.get_condition() == SourceCondition::kUsable && !active.has_open_suspicion() &&
-         offered_ns.intersect(core_ns) == core_ns &&
-         offered_ns.intersect(carried.error_ns) != carried.error_ns;
+         offered_ns.covers(core_ns) && !offered_ns.covers(carried.error_ns);
 }
 
 /// Ends the suspicion of a grandmaster whose time the node has long been taking through a relay.
