@@ -23,7 +23,8 @@ include(cmake/targets.cmake)
 find_package(fmt REQUIRED)
 
 file(GLOB component_lists CONFIGURE_DEPENDS
-  src/*/CMakeLists.txt lab/*/CMakeLists.txt bench/*/CMakeLists.txt examples/CMakeLists.txt)
+  src/*/CMakeLists.txt src/*/*/CMakeLists.txt
+  lab/*/CMakeLists.txt bench/*/CMakeLists.txt examples/CMakeLists.txt)
 if(SYNCTREE_BUILD_TESTS)
   enable_testing()
   find_package(GTest REQUIRED)

@@ -3,7 +3,7 @@
 
 #include <cstdint>
 
-#include "wire/message_port.hpp"
+#include "ptp/wire/message_port.hpp"
 
 namespace synctree::bench {
 

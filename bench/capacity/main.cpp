@@ -5,12 +5,12 @@
 #include <nlohmann/json.hpp>
 
 #include "bench/common/quantile.hpp"
-#include "config/command_line.hpp"
-#include "config/sa_file.hpp"
 #include "core/text_format.hpp"
+#include "daemon/config/command_line.hpp"
+#include "daemon/config/sa_file.hpp"
 #include "linux/socket_address.hpp"
 #include "load_worker.hpp"
-#include "toml_reader/toml_reader.hpp"
+#include "util/toml/toml_reader.hpp"
 
 namespace synctree::bench {
 namespace {

@@ -2,8 +2,8 @@
 // Its CPU time is the least that a radio daemon can use on this machine.
 #include <CLI/CLI.hpp>
 
-#include "config/command_line.hpp"
 #include "core/text_format.hpp"
+#include "daemon/config/command_line.hpp"
 #include "linux/event_loop.hpp"
 #include "linux/packet_buffers.hpp"
 #include "linux/port_sockets.hpp"

@@ -4,8 +4,8 @@
 
 #include <random>
 
+#include "ptp/server/server.hpp"
 #include "tests/wire/sample_messages.hpp"
-#include "unicast/server.hpp"
 
 namespace synctree::samples {
 namespace {

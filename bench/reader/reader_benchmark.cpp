@@ -5,9 +5,9 @@
 
 #include <thread>
 
+#include "clock/page/oscillator_check.hpp"
+#include "clock/page/page_writer.hpp"
 #include "clock/published_clock.hpp"
-#include "page/oscillator_check.hpp"
-#include "page/page_writer.hpp"
 #include "synctree/synctree.h"
 
 namespace synctree {

@@ -6,7 +6,7 @@
 #include <queue>
 #include <system_error>
 
-#include "output/file_writer.hpp"
+#include "util/file_writer.hpp"
 
 namespace synctree::lab {
 namespace {

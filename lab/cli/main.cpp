@@ -2,7 +2,7 @@
 
 #include <CLI/CLI.hpp>
 
-#include "config/command_line.hpp"
+#include "daemon/config/command_line.hpp"
 #include "lab/cli/scenario_commands.hpp"
 #include "lab/report/report.hpp"
 

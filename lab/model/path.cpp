@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "wire/message.hpp"
+#include "ptp/wire/message.hpp"
 
 namespace synctree::lab {
 namespace {

@@ -6,9 +6,9 @@
 #include <array>
 #include <list>
 
-#include "config/daemon_config.hpp"
-#include "linux/file_descriptor.hpp"
+#include "daemon/config/daemon_config.hpp"
 #include "linux/node_runtime.hpp"
+#include "util/file_descriptor.hpp"
 
 namespace synctree::lab {
 namespace {

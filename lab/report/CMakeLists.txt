@@ -1,4 +1,4 @@
-synctree_add_library(lab_report synctree_lab_checker synctree_output)
+synctree_add_library(lab_report synctree_lab_checker synctree_util)
 
 # Embeds the page's sources, so that report.html is one self-contained file.
 set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS page/report.html page/report.css)

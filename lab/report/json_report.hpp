@@ -4,7 +4,7 @@
 #include <nlohmann/json.hpp>
 
 #include "lab/report/report.hpp"
-#include "output/json.hpp"
+#include "util/json.hpp"
 
 namespace synctree::lab {
 

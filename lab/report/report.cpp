@@ -5,8 +5,8 @@
 #include <boost/algorithm/string/replace.hpp>
 
 #include "lab/report/json_report.hpp"
-#include "output/file_writer.hpp"
 #include "page_template.hpp"
+#include "util/file_writer.hpp"
 
 namespace synctree::lab {
 

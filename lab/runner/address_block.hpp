@@ -2,7 +2,7 @@
 #pragma once
 
 #include "lab/model/addressing.hpp"
-#include "linux/file_descriptor.hpp"
+#include "util/file_descriptor.hpp"
 
 namespace synctree::lab {
 

@@ -6,7 +6,7 @@
 #include <string>
 #include <vector>
 
-#include "linux/file_descriptor.hpp"
+#include "util/file_descriptor.hpp"
 
 namespace synctree::lab {
 

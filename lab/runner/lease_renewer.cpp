@@ -1,6 +1,6 @@
 #include "lab/runner/lease_renewer.hpp"
 
-#include "control/reference_client.hpp"
+#include "daemon/control/reference_client.hpp"
 #include "lab/model/scenario_time.hpp"
 
 namespace synctree::lab {

@@ -5,7 +5,7 @@
 #include <mutex>
 #include <thread>
 
-#include "control/control_client.hpp"
+#include "daemon/control/control_client.hpp"
 
 namespace synctree::lab {
 

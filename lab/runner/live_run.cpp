@@ -8,7 +8,7 @@
 #include "lab/runner/lab_health.hpp"
 #include "lab/runner/signal_guard.hpp"
 #include "lab/runner/true_time.hpp"
-#include "toml_reader/input_file.hpp"
+#include "util/input_file.hpp"
 
 namespace synctree::lab {
 namespace {

@@ -1,6 +1,6 @@
 #include "lab/runner/node_disks.hpp"
 
-#include "output/file_writer.hpp"
+#include "util/file_writer.hpp"
 
 namespace synctree::lab {
 namespace {

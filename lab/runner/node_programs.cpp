@@ -4,8 +4,8 @@
 
 #include "lab/runner/daemon_config_writer.hpp"
 #include "lab/runner/peer_programs.hpp"
-#include "output/file_writer.hpp"
-#include "toml_reader/input_file.hpp"
+#include "util/file_writer.hpp"
+#include "util/input_file.hpp"
 
 namespace synctree::lab {
 namespace {

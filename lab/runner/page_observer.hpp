@@ -4,8 +4,8 @@
 #include <atomic>
 #include <boost/container/small_vector.hpp>
 
+#include "clock/page/page_mapping.hpp"
 #include "lab/runner/run_context.hpp"
-#include "page/page_mapping.hpp"
 
 namespace synctree::lab {
 

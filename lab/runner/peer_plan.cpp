@@ -6,7 +6,7 @@
 #include <cstdlib>
 #include <sstream>
 
-#include "toml_reader/toml_reader.hpp"
+#include "util/toml/toml_reader.hpp"
 
 namespace synctree::lab {
 namespace {

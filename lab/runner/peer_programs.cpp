@@ -6,8 +6,8 @@
 
 #include "core/text_format.hpp"
 #include "lab/model/node_configuration.hpp"
-#include "output/file_writer.hpp"
-#include "toml_reader/toml_reader.hpp"
+#include "util/file_writer.hpp"
+#include "util/toml/toml_reader.hpp"
 
 namespace synctree::lab {
 namespace {

@@ -5,8 +5,8 @@
 #include <map>
 
 #include "lab/model/timeline.hpp"
-#include "linux/file_descriptor.hpp"
 #include "linux/runtime_config.hpp"
+#include "util/file_descriptor.hpp"
 
 namespace synctree::lab {
 namespace {

@@ -6,7 +6,7 @@
 #include <filesystem>
 
 #include "lab/model/scenario.hpp"
-#include "linux/file_descriptor.hpp"
+#include "util/file_descriptor.hpp"
 
 namespace synctree::lab {
 

@@ -9,7 +9,7 @@
 #include <vector>
 
 #include "lab/model/scenario.hpp"
-#include "toml_reader/toml_reader.hpp"
+#include "util/toml/toml_reader.hpp"
 
 namespace synctree::lab {
 

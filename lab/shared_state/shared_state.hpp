@@ -9,7 +9,7 @@
 #include "lab/model/addressing.hpp"
 #include "lab/model/node_description.hpp"
 #include "lab/shared_state/clock_steering.hpp"
-#include "linux/file_descriptor.hpp"
+#include "util/file_descriptor.hpp"
 
 namespace synctree::lab {
 

@@ -13,7 +13,7 @@
 #include "lab/simulator/simulator.hpp"
 #include "lab/sweep/random_classes.hpp"
 #include "lab/sweep/random_events.hpp"
-#include "output/file_writer.hpp"
+#include "util/file_writer.hpp"
 
 namespace synctree::lab {
 namespace {

@@ -6,7 +6,7 @@
 #include <optional>
 #include <string>
 
-#include "control/unix_socket.hpp"
+#include "daemon/control/unix_socket.hpp"
 #include "linux/node_runtime.hpp"
 
 namespace synctree {

@@ -4,7 +4,7 @@
 
 #include <array>
 
-#include "control/unix_socket.hpp"
+#include "daemon/control/unix_socket.hpp"
 
 namespace synctree {
 namespace {

@@ -7,7 +7,7 @@
 #include <string_view>
 
 #include "linux/event_loop.hpp"
-#include "linux/file_descriptor.hpp"
+#include "util/file_descriptor.hpp"
 
 namespace synctree {
 

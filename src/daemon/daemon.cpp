@@ -5,9 +5,9 @@
 #include <csignal>
 #include <nlohmann/json.hpp>
 
-#include "config/config_reload.hpp"
-#include "control/reference_client.hpp"
 #include "core/text_format.hpp"
+#include "daemon/config/config_reload.hpp"
+#include "daemon/control/reference_client.hpp"
 #include "daemon/event_log.hpp"
 #include "daemon/service_manager.hpp"
 #include "daemon/status_json.hpp"

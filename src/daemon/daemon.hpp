@@ -4,8 +4,9 @@
 #include <optional>
 #include <string>
 
-#include "config/daemon_config.hpp"
+#include "clock/page/page_mapping.hpp"
 #include "daemon/chrony_output.hpp"
+#include "daemon/config/daemon_config.hpp"
 #include "daemon/control_server.hpp"
 #include "daemon/interface_monitor.hpp"
 #include "daemon/management_socket.hpp"
@@ -14,8 +15,7 @@
 #include "daemon/signal_watcher.hpp"
 #include "daemon/state_saver.hpp"
 #include "linux/node_runtime.hpp"
-#include "output/json.hpp"
-#include "page/page_mapping.hpp"
+#include "util/json.hpp"
 
 namespace synctree {
 

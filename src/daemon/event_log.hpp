@@ -4,7 +4,7 @@
 #include <string_view>
 
 #include "node/node_status.hpp"
-#include "output/json.hpp"
+#include "util/json.hpp"
 
 namespace synctree {
 

@@ -1,6 +1,6 @@
 #include <csignal>
 
-#include "config/command_line.hpp"
+#include "daemon/config/command_line.hpp"
 #include "daemon/daemon.hpp"
 
 int main(int argument_count, char** arguments) {

@@ -1,8 +1,8 @@
 #include "daemon/management_socket.hpp"
 
-#include "control/unix_socket.hpp"
-#include "management/responder.hpp"
-#include "wire/codec.hpp"
+#include "daemon/control/unix_socket.hpp"
+#include "ptp/management/responder.hpp"
+#include "ptp/wire/codec.hpp"
 
 namespace synctree {
 

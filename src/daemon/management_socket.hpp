@@ -3,8 +3,8 @@
 
 #include <string>
 
-#include "linux/file_descriptor.hpp"
 #include "linux/node_runtime.hpp"
+#include "util/file_descriptor.hpp"
 
 namespace synctree {
 

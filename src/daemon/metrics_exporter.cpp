@@ -7,8 +7,8 @@
 #include <array>
 #include <nlohmann/json.hpp>
 
-#include "control/control_client.hpp"
 #include "core/text_format.hpp"
+#include "daemon/control/control_client.hpp"
 
 namespace synctree {
 namespace {

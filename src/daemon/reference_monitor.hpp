@@ -5,7 +5,7 @@
 
 #include <optional>
 
-#include "config/daemon_config.hpp"
+#include "daemon/config/daemon_config.hpp"
 #include "daemon/system_timescale.hpp"
 #include "linux/node_runtime.hpp"
 

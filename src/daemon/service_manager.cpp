@@ -3,7 +3,7 @@
 #include <cstdlib>
 #include <string_view>
 
-#include "control/unix_socket.hpp"
+#include "daemon/control/unix_socket.hpp"
 
 namespace synctree {
 

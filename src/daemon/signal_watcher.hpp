@@ -4,7 +4,7 @@
 #include <functional>
 
 #include "linux/event_loop.hpp"
-#include "linux/file_descriptor.hpp"
+#include "util/file_descriptor.hpp"
 
 namespace synctree {
 

@@ -6,8 +6,8 @@
 #include <filesystem>
 #include <nlohmann/json.hpp>
 
-#include "output/file_writer.hpp"
-#include "toml_reader/input_file.hpp"
+#include "util/file_writer.hpp"
+#include "util/input_file.hpp"
 
 namespace synctree {
 namespace {

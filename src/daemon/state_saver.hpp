@@ -4,7 +4,7 @@
 #include <future>
 #include <string>
 
-#include "config/daemon_config.hpp"
+#include "daemon/config/daemon_config.hpp"
 #include "linux/node_runtime.hpp"
 
 namespace synctree {

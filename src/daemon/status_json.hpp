@@ -5,7 +5,7 @@
 
 #include "linux/runtime_config.hpp"
 #include "node/node_status.hpp"
-#include "output/json.hpp"
+#include "util/json.hpp"
 
 namespace synctree {
 

@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
-#include "linux/file_descriptor.hpp"
 #include "linux/packet_buffers.hpp"
+#include "util/file_descriptor.hpp"
 
 namespace synctree {
 

@@ -6,7 +6,7 @@
 #include <span>
 
 #include "core/packet.hpp"
-#include "wire/byte_stream.hpp"
+#include "ptp/wire/byte_stream.hpp"
 
 namespace synctree {
 

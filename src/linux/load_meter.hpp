@@ -6,7 +6,7 @@
 #include <optional>
 
 #include "core/time.hpp"
-#include "unicast/server_load.hpp"
+#include "ptp/server/server_load.hpp"
 
 namespace synctree {
 

@@ -12,7 +12,7 @@
 #include <array>
 #include <stdexcept>
 
-#include "linux/file_descriptor.hpp"
+#include "util/file_descriptor.hpp"
 
 namespace synctree {
 namespace {

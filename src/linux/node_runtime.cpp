@@ -5,11 +5,11 @@
 
 #include <stdexcept>
 
+#include "clock/page/page_writer.hpp"
 #include "linux/phc_output.hpp"
 #include "linux/server_worker.hpp"
 #include "linux/steering_program.hpp"
 #include "linux/transport.hpp"
-#include "page/page_writer.hpp"
 
 namespace synctree {
 namespace {

@@ -3,9 +3,9 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 
+#include "clock/page/oscillator_check.hpp"
 #include "linux/network_interface.hpp"
 #include "linux/posix_clock.hpp"
-#include "page/oscillator_check.hpp"
 
 namespace synctree {
 

@@ -7,9 +7,9 @@
 
 #include "clock/adjustment_log.hpp"
 #include "core/data_sets.hpp"
-#include "linux/file_descriptor.hpp"
 #include "linux/realtime_converter.hpp"
 #include "linux/runtime_config.hpp"
+#include "util/file_descriptor.hpp"
 
 namespace synctree {
 

@@ -1,7 +1,7 @@
 #include "linux/packet_sender.hpp"
 
 #include "linux/posix_clock.hpp"
-#include "wire/codec.hpp"
+#include "ptp/wire/codec.hpp"
 
 namespace synctree {
 namespace {

@@ -4,10 +4,10 @@
 #include <ctime>
 #include <functional>
 
+#include "clock/page/page_writer.hpp"
 #include "clock/phc_steering.hpp"
 #include "linux/event_loop.hpp"
 #include "node/node_config.hpp"
-#include "page/page_writer.hpp"
 
 namespace synctree {
 

@@ -6,8 +6,8 @@
 #include <vector>
 
 #include "core/data_sets.hpp"
-#include "linux/file_descriptor.hpp"
 #include "linux/runtime_config.hpp"
+#include "util/file_descriptor.hpp"
 
 namespace synctree {
 

@@ -4,7 +4,7 @@
 #include <ctime>
 
 #include "core/time.hpp"
-#include "linux/file_descriptor.hpp"
+#include "util/file_descriptor.hpp"
 
 namespace synctree {
 

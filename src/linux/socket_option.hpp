@@ -6,8 +6,8 @@
 #include <array>
 #include <cstring>
 
-#include "linux/file_descriptor.hpp"
 #include "linux/runtime_config.hpp"
+#include "util/file_descriptor.hpp"
 
 namespace synctree {
 

@@ -4,9 +4,9 @@
 #include <cstddef>
 #include <vector>
 
-#include "client/parent_config.hpp"
-#include "unicast/server.hpp"
-#include "wire/message_port.hpp"
+#include "ptp/client/parent_config.hpp"
+#include "ptp/server/server.hpp"
+#include "ptp/wire/message_port.hpp"
 
 namespace synctree {
 

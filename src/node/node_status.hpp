@@ -9,8 +9,8 @@
 #include <vector>
 
 #include "clock/clock_record.hpp"
+#include "ptp/server/server.hpp"
 #include "selection/source_condition.hpp"
-#include "unicast/server.hpp"
 
 namespace synctree {
 

@@ -1,5 +1,6 @@
 # The page sources are compiled again without exceptions, so that C programs need no C++ runtime.
-add_library(synctree SHARED reader.cpp ../page/oscillator_check.cpp ../page/page_mapping.cpp)
+add_library(synctree SHARED reader.cpp
+  ../clock/page/oscillator_check.cpp ../clock/page/page_mapping.cpp)
 add_library(synctree::synctree ALIAS synctree)
 target_include_directories(synctree
   PUBLIC $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>

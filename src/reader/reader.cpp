@@ -6,9 +6,9 @@
 #include <cstdlib>
 #include <memory>
 
+#include "clock/page/oscillator_check.hpp"
+#include "clock/page/page_mapping.hpp"
 #include "core/leap_second.hpp"
-#include "page/oscillator_check.hpp"
-#include "page/page_mapping.hpp"
 #include "synctree/synctree.h"
 
 struct synctree_reader {  // NOLINT(readability-identifier-naming): the C API names it.

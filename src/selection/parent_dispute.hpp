@@ -3,7 +3,7 @@
 
 #include <cstdint>
 
-#include "client/parent_session.hpp"
+#include "ptp/client/parent_session.hpp"
 #include "selection/fault_history.hpp"
 
 namespace synctree {

@@ -4,8 +4,8 @@
 #include <gmock/gmock.h>
 
 #include "lab/simulator/simulator.hpp"
+#include "ptp/wire/codec.hpp"
 #include "tests/checker/scripted_network.hpp"
-#include "wire/codec.hpp"
 
 namespace synctree::lab {
 namespace {

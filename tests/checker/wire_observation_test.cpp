@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "wire/codec.hpp"
+#include "ptp/wire/codec.hpp"
 
 namespace synctree::lab {
 namespace {

@@ -1,4 +1,4 @@
-#include "client/exchange_matcher.hpp"
+#include "ptp/client/exchange_matcher.hpp"
 
 #include <gmock/gmock.h>
 

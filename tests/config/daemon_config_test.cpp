@@ -1,9 +1,9 @@
-#include "config/daemon_config.hpp"
+#include "daemon/config/daemon_config.hpp"
 
 #include <gmock/gmock.h>
 
-#include "config/config_reload.hpp"
 #include "core/text_format.hpp"
+#include "daemon/config/config_reload.hpp"
 
 namespace synctree {
 namespace {

@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "toml_reader/input_file.hpp"
+#include "util/input_file.hpp"
 
 namespace synctree {
 namespace {

@@ -1,8 +1,8 @@
 // Classes of timestamp and message faults that other PTP implementations have had in the field.
 #include <set>
 
+#include "ptp/wire/layout.hpp"
 #include "tests/field_reports/message_network.hpp"
-#include "wire/layout.hpp"
 
 namespace synctree::test {
 namespace {

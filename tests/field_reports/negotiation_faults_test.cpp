@@ -1,6 +1,6 @@
 // Classes of negotiation faults that other PTP implementations have had in the field.
 #include "tests/field_reports/message_network.hpp"
-#include "tests/unicast/server_harness.hpp"
+#include "tests/server/server_harness.hpp"
 
 namespace synctree::test {
 namespace {

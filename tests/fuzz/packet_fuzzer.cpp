@@ -1,7 +1,7 @@
 // Fuzzes the decoder, the verification of signatures and the management responder.
 #include <cstdlib>
 
-#include "management/responder.hpp"
+#include "ptp/management/responder.hpp"
 #include "tests/wire/sample_messages.hpp"
 
 namespace synctree::samples {

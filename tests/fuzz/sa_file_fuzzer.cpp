@@ -1,7 +1,7 @@
 // Fuzzes the sa_file parser. OpenSSL must accept every key that the parser accepts.
-#include "config/sa_file.hpp"
-#include "toml_reader/input_file.hpp"
-#include "wire/message_signer.hpp"
+#include "daemon/config/sa_file.hpp"
+#include "ptp/wire/message_signer.hpp"
+#include "util/input_file.hpp"
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   try {

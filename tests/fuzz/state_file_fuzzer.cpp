@@ -4,7 +4,7 @@
 #include <cstdlib>
 
 #include "daemon/state_file.hpp"
-#include "toml_reader/input_file.hpp"
+#include "util/input_file.hpp"
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   constexpr double kMaxOffsetPpb = 100'000;

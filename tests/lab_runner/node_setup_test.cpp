@@ -4,7 +4,7 @@
 
 #include <fstream>
 
-#include "config/daemon_config.hpp"
+#include "daemon/config/daemon_config.hpp"
 #include "lab/model/node_configuration.hpp"
 #include "lab/runner/address_block.hpp"
 #include "lab/runner/child_process.hpp"

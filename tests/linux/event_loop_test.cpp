@@ -8,7 +8,7 @@
 #include <deque>
 #include <map>
 
-#include "linux/file_descriptor.hpp"
+#include "util/file_descriptor.hpp"
 
 namespace synctree {
 namespace {

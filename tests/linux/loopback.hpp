@@ -8,8 +8,8 @@
 
 #include "core/packet.hpp"
 #include "linux/event_loop.hpp"
-#include "linux/file_descriptor.hpp"
 #include "linux/socket_address.hpp"
+#include "util/file_descriptor.hpp"
 
 namespace synctree {
 

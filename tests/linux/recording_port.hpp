@@ -7,7 +7,7 @@
 
 #include "linux/transport.hpp"
 #include "loopback.hpp"
-#include "wire/message.hpp"
+#include "ptp/wire/message.hpp"
 
 namespace synctree {
 

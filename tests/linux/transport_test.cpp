@@ -5,8 +5,8 @@
 #include <netinet/udp.h>
 
 #include "linux/socket_option.hpp"
+#include "ptp/wire/message.hpp"
 #include "recording_port.hpp"
-#include "wire/message.hpp"
 
 namespace synctree {
 namespace {

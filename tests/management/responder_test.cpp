@@ -1,9 +1,9 @@
-#include "management/responder.hpp"
+#include "ptp/management/responder.hpp"
 
 #include <gtest/gtest.h>
 
+#include "ptp/wire/byte_stream.hpp"
 #include "tests/wire/sample_messages.hpp"
-#include "wire/byte_stream.hpp"
 
 namespace synctree::samples {
 namespace {

@@ -7,8 +7,8 @@
 #include <filesystem>
 #include <string>
 
-#include "page/oscillator_check.hpp"
-#include "page/page_writer.hpp"
+#include "clock/page/oscillator_check.hpp"
+#include "clock/page/page_writer.hpp"
 #include "synctree/synctree.h"
 
 namespace synctree {

@@ -1,4 +1,4 @@
-#include "toml_reader/toml_reader.hpp"
+#include "util/toml/toml_reader.hpp"
 
 #include <gmock/gmock.h>
 

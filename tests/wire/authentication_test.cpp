@@ -3,9 +3,9 @@
 
 #include <set>
 
+#include "ptp/wire/layout.hpp"
+#include "ptp/wire/message_signer.hpp"
 #include "tests/wire/sample_messages.hpp"
-#include "wire/layout.hpp"
-#include "wire/message_signer.hpp"
 
 namespace synctree::samples {
 namespace {

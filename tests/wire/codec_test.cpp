@@ -3,8 +3,8 @@
 
 #include <limits>
 
+#include "ptp/wire/layout.hpp"
 #include "tests/wire/sample_messages.hpp"
-#include "wire/layout.hpp"
 
 namespace synctree::samples {
 namespace {

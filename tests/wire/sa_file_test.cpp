@@ -1,8 +1,8 @@
-#include "config/sa_file.hpp"
+#include "daemon/config/sa_file.hpp"
 
 #include <gmock/gmock.h>
 
-#include "toml_reader/input_file.hpp"
+#include "util/input_file.hpp"
 
 namespace synctree {
 namespace {

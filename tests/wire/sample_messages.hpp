@@ -6,8 +6,8 @@
 #include <string>
 #include <vector>
 
-#include "wire/codec.hpp"
-#include "wire/message_port.hpp"
+#include "ptp/wire/codec.hpp"
+#include "ptp/wire/message_port.hpp"
 
 namespace synctree::samples {
 

@@ -6,7 +6,7 @@
 
 #include "bench/alternatives/estimation/tree_model.hpp"
 #include "bench/estimation/link_trial.hpp"
-#include "config/command_line.hpp"
+#include "daemon/config/command_line.hpp"
 #include "lab/scenario_file/scenario_file.hpp"
 
 namespace synctree::bench {

@@ -2,9 +2,9 @@
 
 #include <sys/mman.h>
 
-#include "linux/file_descriptor.hpp"
 #include "linux/frame_header.hpp"
 #include "linux/socket_address.hpp"
+#include "util/file_descriptor.hpp"
 
 namespace synctree::bench {
 

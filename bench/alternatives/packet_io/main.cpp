@@ -6,8 +6,8 @@
 #include <random>
 #include <thread>
 
-#include "config/command_line.hpp"
-#include "config/daemon_config.hpp"
+#include "daemon/config/command_line.hpp"
+#include "daemon/config/daemon_config.hpp"
 #include "linux/event_loop.hpp"
 #include "udp_path.hpp"
 

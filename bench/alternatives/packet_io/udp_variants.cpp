@@ -5,8 +5,8 @@
 #include <unordered_map>
 
 #include "linux/socket_option.hpp"
+#include "ptp/wire/codec.hpp"
 #include "udp_path.hpp"
-#include "wire/codec.hpp"
 
 namespace synctree::bench {
 namespace {

@@ -1,0 +1,1 @@
+synctree_add_library(page synctree_clock synctree_util)

@@ -1,0 +1,54 @@
+#include "clock/page/page_mapping.hpp"
+
+#include <fcntl.h>
+#include <sys/mman.h>
+#include <unistd.h>
+
+#include <cerrno>
+#include <cstddef>
+
+namespace synctree {
+namespace {
+
+/// Returns 0 if `descriptor` is a complete page of this format version, or else an errno value.
+int validate_page_file(int descriptor) {
+  ClockPage page;
+  const ssize_t size = pread(descriptor, &page, sizeof page, 0);
+  if (size < 0) return errno;
+  if (size < ssize_t{offsetof(ClockPage, oscillator)} || page.magic != kClockPageMagic) {
+    return EBADMSG;
+  }
+  if (page.version != kClockPageVersion) return EPROTONOSUPPORT;
+  return size == sizeof page && page.oscillator.device_path.back() == '\0' ? 0 : EBADMSG;
+}
+
+ClockPage* map_page_file(const char* path, int access_mode, int protection) {
+  // O_NONBLOCK: opening a FIFO must fail validation instead of blocking.
+  const int descriptor = open(path, access_mode | O_CLOEXEC | O_NONBLOCK);
+  if (descriptor < 0) return nullptr;
+  void* address = MAP_FAILED;
+  int error = validate_page_file(descriptor);
+  if (error == 0) {
+    address = mmap(nullptr, sizeof(ClockPage), protection, MAP_SHARED, descriptor, 0);
+    error = errno;
+  }
+  close(descriptor);
+  errno = error;
+  return address == MAP_FAILED ? nullptr : static_cast<ClockPage*>(address);
+}
+
+}  // namespace
+
+void PageUnmapper::operator()(const ClockPage* page) const {
+  munmap(const_cast<ClockPage*>(page), sizeof(ClockPage));
+}
+
+PageMapping map_clock_page(const char* path) {
+  return PageMapping{map_page_file(path, O_RDONLY, PROT_READ)};
+}
+
+WritablePageMapping map_writable_clock_page(const char* path) {
+  return WritablePageMapping{map_page_file(path, O_RDWR, PROT_READ | PROT_WRITE)};
+}
+
+}  // namespace synctree

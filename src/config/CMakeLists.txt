@@ -1,1 +1,0 @@
-synctree_add_library(config synctree_node synctree_toml_reader)

@@ -1,1 +1,0 @@
-synctree_add_library(control synctree_core synctree_output)

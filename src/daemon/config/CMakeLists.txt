@@ -1,0 +1,1 @@
+synctree_add_library(config synctree_control synctree_linux synctree_toml_reader)

@@ -1,0 +1,72 @@
+#include "daemon/config/config_reload.hpp"
+
+#include <fmt/format.h>
+
+#include "core/text_format.hpp"
+
+namespace synctree {
+namespace {
+
+struct Setting {
+  Setting(std::string_view name, const auto& value) : key(name), text(fmt::to_string(value)) {}
+
+  std::string_view key;
+  std::string text;
+
+  friend bool operator==(const Setting&, const Setting&) = default;
+};
+
+std::vector<Setting> list_restart_only_settings(const DaemonConfig& config) {
+  const NodeConfig& node = config.node;
+  const RuntimeConfig& runtime = config.runtime;
+  return {
+      {"role", to_string(node.role)},
+      {"clock_identity", node.port.identity},
+      {"domain", node.port.domain},
+      {"minor_version", node.port.minor_version},
+      {"network.address", format_address(runtime.bind_endpoint.address)},
+      {"network.port", runtime.bind_endpoint.event_port},
+      {"network.interface", runtime.interface_name},
+      {"network.timestamping", fmt::underlying(runtime.timestamp_mode)},
+      {"network.max_timestamp_error_ns", node.max_timestamp_error_ns},
+      {"network.event_dscp", runtime.event_dscp},
+      {"network.general_dscp", runtime.general_dscp},
+      {"network.transmit_timestamp_slot_count", runtime.transmit_timestamp_slot_count},
+      {"oscillator.max_offset_ppb", node.oscillator.max_offset_ppb},
+      {"oscillator.max_drift_ppb_per_s", node.oscillator.max_drift_ppb_per_s},
+      {"oscillator.max_wander_ppb", node.oscillator.max_wander_ppb},
+      {"server.worker_count", runtime.worker_count},
+      {"server.max_cpu_percent", runtime.max_cpu_percent},
+      {"server.raw_frames", runtime.raw_frames},
+      {"server.poll_interval_ms", runtime.poll_interval.count()},
+      {"reference.source", fmt::underlying(config.reference.source)},
+      {"reference.utc_offset_s", config.reference.utc_offset_s},
+      {"paths.clock_page", runtime.page_path},
+      {"paths.control_socket", config.control_socket_path},
+      {"paths.management_socket", config.management_socket_path},
+      {"paths.state_file", config.state_file_path},
+      {"output.chrony_socket", config.chrony_socket_path},
+      {"output.steer_phc", runtime.steer_phc},
+      {"output.phc_resolution_ppb", runtime.phc_resolution_ppb},
+      {"[metrics]", config.metrics_endpoint ? format_endpoint(*config.metrics_endpoint) : ""},
+  };
+}
+
+}  // namespace
+
+DaemonConfig prepare_reload(const DaemonConfig& current, DaemonConfig next,
+                            const std::string& path) {
+  // The host name or MAC address may have changed since the daemon derived its identity.
+  if (current.has_derived_identity && next.has_derived_identity) {
+    next.node.port.identity = current.node.port.identity;
+  }
+  const auto current_settings = list_restart_only_settings(current);
+  const auto next_settings = list_restart_only_settings(next);
+  const auto changed = std::ranges::mismatch(current_settings, next_settings).in1;
+  if (changed != current_settings.end()) {
+    throw InputError(fmt::format("{}: a change of {} requires a restart", path, changed->key));
+  }
+  return next;
+}
+
+}  // namespace synctree

@@ -1,0 +1,359 @@
+#include "daemon/config/daemon_config.hpp"
+
+#include <fmt/format.h>
+#include <net/if.h>
+
+#include <filesystem>
+#include <set>
+
+#include "core/text_format.hpp"
+#include "daemon/config/default_identity.hpp"
+#include "daemon/config/sa_file.hpp"
+#include "daemon/control/unix_socket.hpp"
+#include "linux/socket_address.hpp"
+#include "synctree/synctree.h"
+#include "util/toml/toml_reader.hpp"
+
+namespace synctree {
+namespace {
+
+constexpr std::size_t kMaxFileSize = std::size_t{1} << 20;
+constexpr NumberRange kNanosecondRange{0, 1e9};
+constexpr NumberRange kPpbRange{0, 1e6};
+constexpr NumberRange kDscpRange{0, 63};
+constexpr double kDefaultRelayRateHz = 32;
+// The resolution and PHY latency variation of common NICs.
+constexpr double kHardwareTimestampErrorNs = 50;
+// The conversion of a kernel timestamp to the oscillator. Time spent in the network stack is not
+// timestamp error: it only adds delay, as a queue does.
+constexpr double kSoftwareTimestampErrorNs = 500;
+
+IpAddress to_address(const TomlValue& value) {
+  const std::string text = value.to_string();
+  const auto address = parse_address(text);
+  if (!address) {
+    value.throw_error(fmt::format("must be a numeric IPv4 or IPv6 address, got {:?}", text));
+  }
+  return *address;
+}
+
+IpNetwork to_network(const TomlValue& value) {
+  const std::string text = value.to_string();
+  const auto network = parse_network(text);
+  if (!network) {
+    value.throw_error(fmt::format("must be an IP address or a CIDR prefix, got {:?}", text));
+  }
+  return *network;
+}
+
+ClockIdentity to_identity(const TomlValue& value) {
+  const std::string text = value.to_string();
+  const auto identity = parse_identity(text);
+  if (!identity) value.throw_error(fmt::format("must be 16 hexadecimal digits, got {:?}", text));
+  if (*identity == 0 || *identity == kWildcardPort.clock_identity) {
+    value.throw_error("must not be all zeros or all ones");
+  }
+  return *identity;
+}
+
+std::uint16_t read_event_port(const TomlTable& table) {
+  return table.get_integer("port", Endpoint{}.event_port, {1, 65534});
+}
+
+/// Returns `default_path` if `key` is absent.
+std::string read_path(const TomlTable& table, std::string_view key, std::string_view default_path,
+                      const std::filesystem::path& base_directory) {
+  const auto value = table.find_value(key);
+  if (!value) return std::string(default_path);
+  if (value->to_string().empty()) value->throw_error("must not be empty");
+  return (base_directory / value->to_string()).lexically_normal();
+}
+
+void check_length(const TomlTable& table, std::string_view key, std::string_view text,
+                  std::size_t max_length) {
+  if (text.size() <= max_length) return;
+  table.throw_error(key, fmt::format("must be at most {} bytes long, got {:?}", max_length, text));
+}
+
+OscillatorLimits read_oscillator(const TomlTable& table, const OscillatorLimits& defaults) {
+  return {table.get_number("max_offset_ppb", defaults.max_offset_ppb, kPpbRange),
+          table.get_number("max_drift_ppb_per_s", defaults.max_drift_ppb_per_s, kPpbRange),
+          table.get_number("max_wander_ppb", defaults.max_wander_ppb, kPpbRange)};
+}
+
+ParentConfig read_parent(const TomlTable& table) {
+  ParentConfig parent;
+  parent.endpoint = {to_address(table.get_value("address")), read_event_port(table)};
+  parent.name = table.get_string("name", format_endpoint(parent.endpoint));
+  if (parent.name.empty()) table.throw_error("name", "must not be empty");
+  parent.local_priority = table.get_integer("local_priority", parent.local_priority, {.min = 1});
+  parent.path.max_asymmetry_ns = table.find_number("max_asymmetry_ns", kNanosecondRange);
+  parent.path.min_round_trip_ns = table.find_number("min_round_trip_ns", kNanosecondRange);
+  parent.delay_asymmetry_ns = table.get_number("delay_asymmetry_ns", 0, {-1e9, 1e9});
+  parent.short_exchange = table.get_boolean("short_exchange", parent.short_exchange);
+
+  const TomlTable third_party = table.get_table("third_party");
+  parent.third_party.max_error_ns = third_party.find_number("max_error_ns", kNanosecondRange);
+  parent.third_party.no_synctree_ancestor = third_party.get_boolean("no_synctree_ancestor", false);
+  parent.third_party.clock = read_oscillator(third_party, parent.third_party.clock);
+  return parent;
+}
+
+bool is_unspecified(const IpAddress& address) {
+  return address == IpAddress{} || address == kIpv4AnyAddress;
+}
+
+bool is_multicast(const IpAddress& address) {
+  constexpr std::uint8_t kIpv4MulticastPrefix = 0xE;
+  constexpr std::uint8_t kIpv6MulticastOctet = 0xFF;
+  return get_address_family(address) == AF_INET
+             ? address[kIpv4MappedPrefix.size()] >> 4 == kIpv4MulticastPrefix
+             : address[0] == kIpv6MulticastOctet;
+}
+
+void check_reachable(const TomlTable& table, const Endpoint& parent, const Endpoint& local) {
+  if (is_unspecified(parent.address) || is_multicast(parent.address)) {
+    table.throw_error("address",
+                      "must be a unicast address, got " + format_address(parent.address));
+  }
+  if (parent == local) table.throw_error("address", "and port are this node's own");
+  const bool is_dual_stack = local.address == IpAddress{};
+  if (!is_dual_stack && get_address_family(parent.address) != get_address_family(local.address)) {
+    table.throw_error("address",
+                      fmt::format("must have the IP version of network.address {}, got {}",
+                                  format_address(local.address), format_address(parent.address)));
+  }
+}
+
+std::vector<ParentConfig> read_parents(const TomlTable& root, const Endpoint& bind_endpoint) {
+  const auto values = root.get_array("parent");
+  if (values.empty() || values.size() > kMaxParentCount) {
+    root.throw_error("parent", fmt::format("must have 1 to {} [[parent]] tables, got {}",
+                                           kMaxParentCount, values.size()));
+  }
+  std::vector<ParentConfig> parents;
+  for (const TomlValue& value : values) {
+    const TomlTable table = value.to_table();
+    ParentConfig parent = read_parent(table);
+    check_reachable(table, parent.endpoint, bind_endpoint);
+    for (std::size_t index = 0; index < parents.size(); ++index) {
+      const std::string predicate = fmt::format("duplicates parent[{}]", index);
+      if (parents[index].endpoint == parent.endpoint) table.throw_error("address", predicate);
+      if (parents[index].name == parent.name) table.throw_error("name", predicate);
+    }
+    parents.push_back(std::move(parent));
+  }
+  return parents;
+}
+
+void read_top_level(const TomlTable& root, NodeConfig& node) {
+  node.role = read_enum(root.get_value("role"), Role::kRadio);
+  node.phase_budget_ns = root.get_number("phase_budget_ns", node.phase_budget_ns, {1, 1e9});
+  node.rate_hz = root.get_number(
+      "rate_hz", node.role == Role::kRelay ? kDefaultRelayRateHz : node.rate_hz, {1, 128});
+  if (const auto duration = root.find_value("grant_duration_s")) {
+    node.grant_duration = std::chrono::seconds(duration->to_integer({10, 1000}));
+  }
+  node.port.domain = root.get_integer("domain", node.port.domain, {0, 127});
+  node.port.minor_version = root.get_integer("minor_version", node.port.minor_version, {0, 1});
+}
+
+void read_network(const TomlTable& table, DaemonConfig& config) {
+  RuntimeConfig& runtime = config.runtime;
+  if (const auto address = table.find_value("address")) {
+    runtime.bind_endpoint.address = to_address(*address);
+    if (is_multicast(runtime.bind_endpoint.address)) {
+      address->throw_error("must not be a multicast address, got " + address->to_string());
+    }
+  }
+  runtime.bind_endpoint.event_port = read_event_port(table);
+  runtime.interface_name = table.get_string("interface", "");
+  check_length(table, "interface", runtime.interface_name, IFNAMSIZ - 1);
+  if (const auto mode = table.find_value("timestamping")) {
+    runtime.timestamp_mode = mode->to_choice<TimestampMode>(
+        {{"software", TimestampMode::kSoftware}, {"hardware", TimestampMode::kHardware}});
+  }
+  const bool is_hardware = runtime.timestamp_mode == TimestampMode::kHardware;
+  if (is_hardware && runtime.interface_name.empty()) {
+    table.throw_error("interface", R"(is required with timestamping = "hardware")");
+  }
+  config.node.max_timestamp_error_ns = table.get_number(
+      "max_timestamp_error_ns", is_hardware ? kHardwareTimestampErrorNs : kSoftwareTimestampErrorNs,
+      kNanosecondRange);
+  runtime.event_dscp = table.get_integer("event_dscp", runtime.event_dscp, kDscpRange);
+  runtime.general_dscp = table.get_integer("general_dscp", runtime.general_dscp, kDscpRange);
+  runtime.transmit_timestamp_slot_count =
+      table.get_integer("transmit_timestamp_slot_count", 0U, {0, 1024});
+}
+
+void read_server(const TomlTable& table, DaemonConfig& config) {
+  ServerConfig& server = config.node.server;
+  for (const TomlValue& network : table.get_value("allowed_networks").to_array()) {
+    server.allowed_networks.push_back(to_network(network));
+  }
+  server.max_clients = table.get_integer("max_clients", server.max_clients, {0, 1e6});
+
+  RuntimeConfig& runtime = config.runtime;
+  runtime.worker_count = table.get_integer("worker_count", 1U, {1, kMaxWorkerCount});
+  if (runtime.worker_count > 1 && runtime.transmit_timestamp_slot_count > 0) {
+    table.throw_error("worker_count", "must be 1 if network.transmit_timestamp_slot_count is set");
+  }
+  runtime.max_cpu_percent = table.get_integer("max_cpu_percent", runtime.max_cpu_percent, {1, 100});
+  runtime.raw_frames = table.get_boolean("raw_frames", false);
+  if (runtime.raw_frames &&
+      (runtime.interface_name.empty() || is_unspecified(runtime.bind_endpoint.address))) {
+    table.throw_error("raw_frames", "requires network.interface and a specific network.address");
+  }
+  if (const auto interval_ms = table.find_number("poll_interval_ms", {0.1, 50})) {
+    runtime.poll_interval = round_to_duration(*interval_ms * 1e6);
+  }
+}
+
+void read_reference(const TomlTable& table, DaemonConfig& config) {
+  ReferenceConfig& reference = config.reference;
+  reference.source = table.get_value("source").to_choice<ReferenceSource>(
+      {{"lease", ReferenceSource::kLease},
+       {"kernel", ReferenceSource::kKernel},
+       {"system_clock", ReferenceSource::kSystemClock}});
+  if (reference.source != ReferenceSource::kLease &&
+      config.runtime.timestamp_mode == TimestampMode::kHardware) {
+    table.throw_error("source", R"(must be "lease" with network.timestamping = "hardware")");
+  }
+  if (reference.source == ReferenceSource::kKernel && !table.find_value("max_error_ns")) {
+    table.throw_error("max_error_ns", R"(is required with source = "kernel")");
+  }
+  reference.utc_offset_s =
+      table.get_integer("utc_offset_s", reference.utc_offset_s, {0, kMaxUtcOffsetS});
+  NodeConfig& node = config.node;
+  node.max_reference_error_ns =
+      table.get_number("max_error_ns", node.max_reference_error_ns, kNanosecondRange);
+  node.priority2 = table.get_integer("priority2", node.priority2);
+}
+
+/// Returns one spelling for all paths to a file, which need not exist.
+std::filesystem::path resolve_path(const std::filesystem::path& path) {
+  std::error_code error;
+  const std::filesystem::path resolved = weakly_canonical(absolute(path, error), error);
+  return error ? path : resolved;
+}
+
+/// The daemon replaces these files, so none may be another one, the configuration or the key file.
+void read_paths(const TomlTable& root, const std::filesystem::path& config_path,
+                DaemonConfig& config) {
+  const TomlTable table = root.get_table("paths");
+  const std::filesystem::path directory = config_path.parent_path();
+  std::set<std::filesystem::path> used_paths{
+      resolve_path(config_path),
+      resolve_path(read_path(root.get_table("authentication"), "sa_file", "", directory))};
+  const auto read_distinct_path = [&](std::string_view key, std::string_view default_path) {
+    std::string path = read_path(table, key, default_path, directory);
+    if (!path.empty() && !used_paths.insert(resolve_path(path)).second) {
+      table.throw_error(key, fmt::format("must be a file of its own, got {:?}", path));
+    }
+    return path;
+  };
+  config.runtime.page_path = read_distinct_path("clock_page", SYNCTREE_DEFAULT_PAGE_PATH);
+  config.control_socket_path = read_distinct_path("control_socket", kDefaultControlSocketPath);
+  config.management_socket_path = read_distinct_path("management_socket", "");
+  config.state_file_path = read_distinct_path("state_file", "");
+  check_length(table, "management_socket", config.management_socket_path,
+               UnixAddress::kMaxPathLength);
+  check_length(table, "control_socket", config.control_socket_path, UnixAddress::kMaxPathLength);
+}
+
+void read_output(const TomlTable& table, const std::filesystem::path& config_path,
+                 DaemonConfig& config) {
+  config.chrony_socket_path = read_path(table, "chrony_socket", "", config_path.parent_path());
+  check_length(table, "chrony_socket", config.chrony_socket_path, UnixAddress::kMaxPathLength);
+  RuntimeConfig& runtime = config.runtime;
+  runtime.steer_phc = table.get_boolean("steer_phc", false);
+  if (runtime.steer_phc && (runtime.timestamp_mode != TimestampMode::kHardware ||
+                            config.node.role == Role::kGrandmaster)) {
+    table.throw_error("steer_phc", "requires a relay or radio with hardware timestamps");
+  }
+  runtime.phc_resolution_ppb =
+      table.get_number("phc_resolution_ppb", runtime.phc_resolution_ppb, {0, 1000});
+}
+
+std::optional<Endpoint> read_metrics(const TomlTable& root) {
+  if (!root.find_value("metrics")) return std::nullopt;
+  const TomlTable table = root.get_table("metrics");
+  const auto address = table.find_value("address");
+  return Endpoint{address ? to_address(*address) : *parse_address("127.0.0.1"),
+                  table.get_value("port").to_integer<std::uint16_t>({.min = 1})};
+}
+
+std::optional<AuthenticationConfig> read_authentication(const TomlTable& root,
+                                                        const std::filesystem::path& config_path) {
+  if (!root.find_value("authentication")) return std::nullopt;
+  const TomlTable table = root.get_table("authentication");
+  const std::string path = read_path(table, "sa_file", "", config_path.parent_path());
+  if (path.empty()) table.throw_error("sa_file", "is required");
+  const auto spp = table.get_value("spp").to_integer<std::uint8_t>();
+  const auto key_id = table.get_value("active_key_id").to_integer<std::uint32_t>();
+  reject_special_file(path);
+  const auto associations = parse_sa_file(read_input_file(path, kMaxFileSize), path);
+  if (associations.empty()) {
+    throw InputError(path + ": the file has no [security_association] line");
+  }
+  const auto association = std::ranges::find(associations, spp, &SecurityAssociation::spp);
+  if (association == associations.end()) {
+    table.throw_error("spp", fmt::format("must name an association in {}, got {}", path, spp));
+  }
+  if (std::ranges::count(association->keys, key_id, &SecurityKey::key_id) == 0) {
+    table.throw_error("active_key_id",
+                      fmt::format("must name a key of spp {} in {}, got {}", spp, path, key_id));
+  }
+  return AuthenticationConfig{*association, key_id};
+}
+
+/// Returns `applies`. Throws if it is false and `key` is present.
+bool check_role(const TomlTable& root, std::string_view key, Role role, bool applies) {
+  if (!applies && root.find_value(key)) {
+    root.throw_error(key, fmt::format(R"(is not allowed with role = "{}")", to_string(role)));
+  }
+  return applies;
+}
+
+}  // namespace
+
+DaemonConfig load_config(const std::string& path) {
+  return parse_config(read_input_file(path, kMaxFileSize), path);
+}
+
+DaemonConfig parse_config(std::string_view text, const std::string& path) {
+  const auto document = TomlDocument::parse_text(text, path);
+  const TomlTable root = document.get_root();
+  DaemonConfig config;
+  read_top_level(root, config.node);
+  read_network(root.get_table("network"), config);
+  config.node.oscillator = read_oscillator(root.get_table("oscillator"), {});
+  const auto identity = root.find_value("clock_identity");
+  config.has_derived_identity = !identity;
+  config.node.port.identity = identity ? to_identity(*identity) : derive_identity(config.runtime);
+  config.node.port.authentication = read_authentication(root, path);
+
+  const Role role = config.node.role;
+  if (check_role(root, "parent", role, role != Role::kGrandmaster)) {
+    config.node.parents = read_parents(root, config.runtime.bind_endpoint);
+  }
+  if (check_role(root, "server", role, role != Role::kRadio)) {
+    read_server(root.get_table("server"), config);
+  }
+  if (check_role(root, "reference", role, role == Role::kGrandmaster)) {
+    read_reference(root.get_table("reference"), config);
+  }
+  read_paths(root, path, config);
+  read_output(root.get_table("output"), path, config);
+  config.metrics_endpoint = read_metrics(root);
+  document.reject_unknown_keys();
+  return config;
+}
+
+std::string load_control_socket_path(const std::string& config_path) {
+  const auto document = TomlDocument::load_file(config_path, kMaxFileSize);
+  return read_path(document.get_root().get_table("paths"), "control_socket",
+                   kDefaultControlSocketPath, std::filesystem::path(config_path).parent_path());
+}
+
+}  // namespace synctree

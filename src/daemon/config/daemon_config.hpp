@@ -1,0 +1,45 @@
+// The configuration file of synctreed. docs/configuration.md describes the keys.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "linux/runtime_config.hpp"
+#include "node/node_config.hpp"
+#include "util/input_file.hpp"
+
+namespace synctree {
+
+inline constexpr const char* kDefaultConfigPath = "/etc/synctree/synctreed.toml";
+inline constexpr const char* kDefaultControlSocketPath = "/run/synctree/control.sock";
+inline constexpr int kMaxUtcOffsetS = 255;
+
+/// What decides whether a grandmaster's reference is healthy.
+enum class ReferenceSource : std::uint8_t { kLease, kKernel, kSystemClock };
+
+struct ReferenceConfig {
+  ReferenceSource source = ReferenceSource::kLease;
+  std::int16_t utc_offset_s = 37;
+};
+
+struct DaemonConfig {
+  NodeConfig node;
+  RuntimeConfig runtime;
+  ReferenceConfig reference;
+  std::string control_socket_path;
+  std::string management_socket_path;  ///< Empty for none.
+  std::string state_file_path;         ///< Empty for none.
+  std::string chrony_socket_path;      ///< Empty for none.
+  std::optional<Endpoint> metrics_endpoint;
+  bool has_derived_identity = false;
+};
+
+/// Throws `InputError` with the file, line and key.
+[[nodiscard]] DaemonConfig load_config(const std::string& path);
+/// `path` names the text in errors and is the base of relative paths.
+[[nodiscard]] DaemonConfig parse_config(std::string_view text, const std::string& path);
+/// Reads only that key, so it needs neither a valid configuration nor access to the key file.
+[[nodiscard]] std::string load_control_socket_path(const std::string& config_path);
+
+}  // namespace synctree

@@ -1,0 +1,191 @@
+#include "daemon/config/sa_file.hpp"
+
+#include <fmt/format.h>
+#include <openssl/evp.h>
+
+#include <algorithm>
+#include <boost/algorithm/hex.hpp>
+#include <boost/algorithm/string/predicate.hpp>
+#include <iterator>
+#include <sstream>
+#include <string>
+
+#include "core/text_format.hpp"
+#include "util/input_file.hpp"
+
+namespace synctree {
+namespace {
+
+using Bytes = std::vector<std::uint8_t>;
+using Tokens = std::vector<std::string>;
+
+constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
+constexpr std::size_t kMaxKeyCount = 256;
+constexpr std::uint32_t kMaxSecretSize = 1024;
+
+struct AlgorithmEntry {
+  std::string_view name;
+  MacAlgorithm algorithm;
+  std::size_t secret_size;  ///< Zero allows any size.
+};
+
+constexpr std::array<AlgorithmEntry, 4> kAlgorithms{{
+    {"SHA256-128", MacAlgorithm::kHmacSha256Truncated, 0},
+    {"SHA256", MacAlgorithm::kHmacSha256, 0},
+    {"AES128", MacAlgorithm::kCmacAes128, 16},
+    {"AES256", MacAlgorithm::kCmacAes256, 32},
+}};
+
+bool remove_prefix(std::string_view& text, std::string_view prefix) {
+  if (!text.starts_with(prefix)) return false;
+  text.remove_prefix(prefix.size());
+  return true;
+}
+
+class SaFileParser {
+ public:
+  explicit SaFileParser(std::string_view path) : path_(path) {}
+
+  std::vector<SecurityAssociation> parse_text(std::string_view text) {
+    remove_prefix(text, kByteOrderMark);
+    std::istringstream lines{std::string(text)};
+    for (std::string line; std::getline(lines, line);) {
+      ++line_number_;
+      std::istringstream words(line);
+      const Tokens tokens(std::istream_iterator<std::string>(words), {});
+      if (!tokens.empty() && !tokens[0].starts_with('#')) parse_line(tokens);
+    }
+    check_section();
+    return std::move(associations_);
+  }
+
+ private:
+  void parse_line(const Tokens& tokens) {
+    if (tokens.size() == 1 && boost::iequals(tokens[0], "[security_association]")) {
+      check_section();
+      associations_.emplace_back();
+      section_line_number_ = line_number_;
+      has_spp_ = false;
+    } else if (associations_.empty()) {
+      throw_error("expected [security_association]");
+    } else if (!has_spp_) {
+      parse_spp(tokens);
+    } else if (tokens.size() == 2 && tokens[0] == "allow_mutable") {
+      associations_.back().allow_mutable = read_integer(tokens[1], "allow_mutable", 0, 1) == 1;
+    } else if (tokens.size() == 2 && tokens[0] == "seqid_window") {
+      read_integer(tokens[1], "seqid_window", 0, INT16_MAX);  // Only ptp4l uses the value.
+    } else if (tokens.size() == 3 || tokens.size() == 4) {
+      parse_key(tokens);
+    } else {
+      throw_error(R"(expected "allow_mutable N", "seqid_window N" or "ID TYPE [LENGTH] VALUE")");
+    }
+  }
+
+  void parse_spp(const Tokens& tokens) {
+    if (tokens.size() != 2 || tokens[0] != "spp") {
+      throw_error(R"(expected "spp N" after [security_association])");
+    }
+    const auto spp = static_cast<std::uint8_t>(read_integer(tokens[1], "spp", 0, UINT8_MAX));
+    if (std::any_of(associations_.begin(), associations_.end() - 1,
+                    [&](const SecurityAssociation& other) { return other.spp == spp; })) {
+      throw_error(fmt::format("spp {} is defined twice", spp));
+    }
+    associations_.back().spp = spp;
+    has_spp_ = true;
+  }
+
+  void parse_key(const Tokens& tokens) {
+    std::vector<SecurityKey>& keys = associations_.back().keys;
+    const std::uint32_t key_id = read_integer(tokens[0], "key ID", 1, UINT32_MAX);
+    if (std::ranges::count(keys, key_id, &SecurityKey::key_id) > 0) {
+      throw_error(fmt::format("key {} is defined twice", key_id));
+    }
+    if (keys.size() == kMaxKeyCount) {
+      throw_error(fmt::format("an association must have at most {} keys", kMaxKeyCount));
+    }
+    const auto* entry = std::ranges::find_if(kAlgorithms, [&](const AlgorithmEntry& candidate) {
+      return boost::iequals(candidate.name, tokens[1]);
+    });
+    if (entry == kAlgorithms.end()) {
+      throw_error("key type must be SHA256-128, SHA256, AES128 or AES256");
+    }
+    Bytes secret = decode_secret(tokens.back());
+    if (secret.empty() || secret.size() > kMaxSecretSize) {
+      throw_error(fmt::format("key value must have 1 to {} bytes", kMaxSecretSize));
+    }
+    if (tokens.size() == 4) {
+      check_size(secret, read_integer(tokens[2], "key length", 1, kMaxSecretSize));
+    }
+    if (entry->secret_size != 0) check_size(secret, entry->secret_size);
+    keys.push_back({key_id, entry->algorithm, std::move(secret)});
+  }
+
+  [[nodiscard]] Bytes decode_secret(std::string_view text) const {
+    if (remove_prefix(text, "HEX:")) return decode_hexadecimal(text);
+    if (remove_prefix(text, "B64:")) return decode_base64(text);
+    remove_prefix(text, "ASCII:");
+    return {text.begin(), text.end()};
+  }
+
+  [[nodiscard]] Bytes decode_hexadecimal(std::string_view text) const {
+    Bytes secret;
+    try {
+      boost::algorithm::unhex(text, std::back_inserter(secret));
+    } catch (const boost::algorithm::hex_decode_error&) {
+      throw_error("key value after HEX: must be pairs of hexadecimal digits");
+    }
+    return secret;
+  }
+
+  [[nodiscard]] Bytes decode_base64(std::string_view text) const {
+    const std::string_view digits = text.substr(0, text.find_last_not_of('=') + 1);
+    Bytes padded(digits.begin(), digits.end());
+    padded.resize((digits.size() + 3) / 4 * 4, '=');
+    Bytes secret(padded.size() / 4 * 3);
+    if (digits.empty() || digits.find('=') != std::string_view::npos || digits.size() % 4 == 1 ||
+        EVP_DecodeBlock(secret.data(), padded.data(), static_cast<int>(padded.size())) !=
+            std::ssize(secret)) {
+      throw_error("key value after B64: must be Base64");
+    }
+    secret.resize(digits.size() * 3 / 4);
+    return secret;
+  }
+
+  std::uint32_t read_integer(std::string_view text, std::string_view name, std::uint32_t min,
+                             std::uint32_t max) const {
+    const auto value = parse_integer<std::uint32_t>(text);
+    if (!value || *value < min || *value > max) {
+      throw_error(fmt::format("{} must be an integer from {} to {}", name, min, max));
+    }
+    return *value;
+  }
+
+  void check_size(const Bytes& secret, std::size_t expected_size) const {
+    if (secret.size() == expected_size) return;
+    throw_error(fmt::format("key value must have {} bytes, got {}", expected_size, secret.size()));
+  }
+
+  void check_section() {
+    if (associations_.empty() || !associations_.back().keys.empty()) return;
+    line_number_ = section_line_number_;
+    throw_error("[security_association] must have at least one key");
+  }
+
+  [[noreturn]] void throw_error(std::string_view description) const {
+    throw InputError(fmt::format("{}:{}: {}", path_, line_number_, description));
+  }
+
+  std::string_view path_;
+  std::size_t line_number_ = 0;
+  std::size_t section_line_number_ = 0;
+  bool has_spp_ = false;
+  std::vector<SecurityAssociation> associations_;
+};
+
+}  // namespace
+
+std::vector<SecurityAssociation> parse_sa_file(std::string_view text, std::string_view path) {
+  return SaFileParser(path).parse_text(text);
+}
+
+}  // namespace synctree

@@ -1,0 +1,1 @@
+synctree_add_library(control synctree_core synctree_util)

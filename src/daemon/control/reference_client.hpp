@@ -1,0 +1,26 @@
+// Reports the health of a grandmaster's reference. Errors are those of `ControlClient`.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+
+#include "daemon/control/control_client.hpp"
+
+namespace synctree {
+
+inline constexpr Duration kMaxLeaseDuration = 1h;
+
+struct LeaseRequest {
+  /// Runs from the call, however late the daemon handles the request.
+  Duration duration = 2s;
+  /// TAI - UTC. If absent, the daemon keeps its last value and announces it as not valid.
+  std::optional<std::int16_t> utc_offset_s;
+  /// 1 or -1 if a second is inserted or deleted at the end of the current UTC day.
+  int leap_s = 0;
+};
+
+/// A restarted daemon holds no lease, so renew periodically, not only on a change.
+void renew_reference_lease(const ControlClient& client, const LeaseRequest& request);
+void revoke_reference_lease(const ControlClient& client);
+
+}  // namespace synctree

@@ -1,0 +1,114 @@
+#include "daemon/synctreectl/commands.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <functional>
+#include <nlohmann/json.hpp>
+#include <thread>
+
+#include "clock/published_clock.hpp"
+#include "daemon/synctreectl/text_output.hpp"
+
+namespace synctree {
+namespace {
+
+// A short --timeout-s also limits the wait for a paused daemon.
+constexpr Duration kMinReplyTimeout = 1s;
+constexpr Duration kMaxReplyTimeout = 5s;
+constexpr Duration kPollInterval = 100ms;
+
+ControlClient create_client(const CommandOptions& options) {
+  return {
+      options.config_path ? load_control_socket_path(*options.config_path) : options.socket_path,
+      std::clamp(from_seconds(options.timeout_s), kMinReplyTimeout, kMaxReplyTimeout)};
+}
+
+void print_result(const CommandOptions& options, const Json& result,
+                  std::string (*format_text)(const Json&)) {
+  fmt::print("{}", options.json ? result.dump(2) + '\n' : format_text(result));
+}
+
+void print_confirmation(const CommandOptions& options, const std::string& text) {
+  fmt::print("{}\n", options.json ? R"({"ok": true})" : text);
+}
+
+/// Polls `find_failure` until it returns nothing. Throws its last result after `timeout_s`.
+void poll_until_success(double timeout_s,
+                        const std::function<std::optional<std::string>()>& find_failure) {
+  const auto deadline = std::chrono::steady_clock::now() + from_seconds(timeout_s);
+  while (const auto failure = find_failure()) {
+    if (std::chrono::steady_clock::now() >= deadline) {
+      throw std::runtime_error(fmt::format("timed out after {} s: {}", timeout_s, *failure));
+    }
+    std::this_thread::sleep_for(kPollInterval);
+  }
+}
+
+}  // namespace
+
+void print_status(const CommandOptions& options) {
+  print_result(options, create_client(options).send_request("status"), format_status);
+}
+
+void print_sources(const CommandOptions& options) {
+  print_result(options, create_client(options).send_request("status").at("sources"),
+               format_sources);
+}
+
+void print_clients(const CommandOptions& options) {
+  print_result(options, create_client(options).send_request("clients"), format_clients);
+}
+
+void wait_until_locked(const CommandOptions& options) {
+  const ControlClient client = create_client(options);
+  poll_until_success(options.timeout_s, [&]() -> std::optional<std::string> {
+    try {
+      const Json status = client.send_request("status");
+      return status.at("state") == "locked" ? std::nullopt : std::optional(format_state(status));
+    } catch (const std::system_error& error) {
+      if (error.code() == std::errc::permission_denied) throw;
+      return error.what();
+    }
+  });
+  // Readers of the clock page see the lock once its record has activated.
+  std::this_thread::sleep_for(kActivationDelay);
+  print_confirmation(options, "Locked.");
+}
+
+void drain_clients(const CommandOptions& options) {
+  const ControlClient client = create_client(options);
+  client.send_request("drain");
+  poll_until_success(options.timeout_s, [&]() -> std::optional<std::string> {
+    const Json status = client.send_request("status");
+    if (status.at("draining") == false) {
+      throw std::runtime_error("the drain was ended by `synctreectl undrain` or a restart");
+    }
+    const std::uint32_t client_count = status.at("active_client_count");
+    if (client_count == 0) return std::nullopt;
+    return fmt::format(
+        "{} active client(s) have not moved to another parent. They are still served, and the "
+        "drain continues until `synctreectl undrain`",
+        client_count);
+  });
+  print_confirmation(options, "Drained: no client is active.");
+}
+
+void check_config(const CommandOptions& options) {
+  const std::string path = options.config_path.value_or(kDefaultConfigPath);
+  const Role role = load_config(path).node.role;
+  print_confirmation(options, fmt::format("{}: valid {} configuration", path, to_string(role)));
+}
+
+void renew_reference(const CommandOptions& options, const LeaseRequest& request) {
+  renew_reference_lease(create_client(options), request);
+  print_confirmation(options, "Reference lease renewed.");
+}
+
+void send_command(const CommandOptions& options, const std::string& command,
+                  const std::string& confirmation) {
+  create_client(options).send_request(command);
+  print_confirmation(options, confirmation);
+}
+
+}  // namespace synctree

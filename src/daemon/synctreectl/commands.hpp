@@ -1,0 +1,32 @@
+// The commands of synctreectl. Each throws an exception with the text to show if it fails.
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "daemon/config/daemon_config.hpp"
+#include "daemon/control/reference_client.hpp"
+
+namespace synctree {
+
+struct CommandOptions {
+  std::string socket_path = kDefaultControlSocketPath;
+  std::optional<std::string> config_path;  ///< If set, its control socket replaces `socket_path`.
+  bool json = false;
+  double timeout_s = 60;  ///< For the commands that wait.
+};
+
+void print_status(const CommandOptions& options);
+void print_sources(const CommandOptions& options);
+void print_clients(const CommandOptions& options);
+/// Also waits for a daemon that is still starting.
+void wait_until_locked(const CommandOptions& options);
+/// Starts a drain and waits until no client is active.
+void drain_clients(const CommandOptions& options);
+void check_config(const CommandOptions& options);
+void renew_reference(const CommandOptions& options, const LeaseRequest& request);
+/// Sends a `command` that has no arguments and no result.
+void send_command(const CommandOptions& options, const std::string& command,
+                  const std::string& confirmation);
+
+}  // namespace synctree

@@ -1,0 +1,16 @@
+// Formats the daemon's replies for a terminal.
+#pragma once
+
+#include <string>
+
+#include "util/json.hpp"
+
+namespace synctree {
+
+/// Returns the state, followed by the reason unless it is locked.
+[[nodiscard]] std::string format_state(const Json& status);
+[[nodiscard]] std::string format_status(const Json& status);
+[[nodiscard]] std::string format_sources(const Json& sources);
+[[nodiscard]] std::string format_clients(const Json& clients);
+
+}  // namespace synctree

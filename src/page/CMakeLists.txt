@@ -1,1 +1,0 @@
-synctree_add_library(page synctree_clock synctree_output)

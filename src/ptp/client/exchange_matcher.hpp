@@ -1,0 +1,86 @@
+// Pairs the transmit and receive timestamps of each packet exchanged with one parent.
+#pragma once
+
+#include <array>
+#include <boost/container/static_vector.hpp>
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "core/prefetch.hpp"
+#include "ptp/wire/message.hpp"
+
+namespace synctree {
+
+enum class Direction : std::uint8_t { kDownstream, kUpstream };
+
+/// Both timestamps of one packet, with transparent clocks' residence time removed.
+struct Sample {
+  Direction direction{};
+  OscillatorTime local_time;
+  RemoteTime remote_time;
+};
+
+using SampleList = boost::container::static_vector<Sample, 2>;
+
+/// Timestamps may be lost, repeated or reordered. Each packet yields at most one sample.
+class ExchangeMatcher {
+ public:
+  /// Keeps at least `request_count` recent requests from now on.
+  void reserve_requests(std::size_t request_count);
+  void add_request(MonotonicTime now, std::uint16_t sequence_id);
+  /// Returns when the request was sent, if it is recent and has no reply yet.
+  [[nodiscard]] std::optional<MonotonicTime> find_unanswered_request(
+      std::uint16_t sequence_id) const;
+
+  [[nodiscard]] SampleList add_transmit_time(std::uint16_t sequence_id, OscillatorTime time);
+  /// Adds the Delay_Resp or short-exchange Sync for an unanswered request.
+  [[nodiscard]] SampleList add_reply(const Message& reply,
+                                     std::optional<OscillatorTime> receive_time);
+  /// Adds a periodic Sync or a Follow_Up, in either order.
+  [[nodiscard]] SampleList add_sync(MonotonicTime now, const Message& message,
+                                    std::optional<OscillatorTime> receive_time);
+
+  /// Discards the parent's unpaired timestamps, because its oscillator may have jumped.
+  void discard_remote_times();
+
+  /// Adds the request `sequence_id` and its two neighbours.
+  void describe_working_set(std::uint16_t sequence_id, WorkingSet& working_set) const;
+
+ private:
+  struct PendingSample {
+    OscillatorTime local_time;
+    RemoteTime remote_time;  ///< Accumulates corrections until the timestamp is added.
+    bool has_local_time = false;
+    bool has_remote_time = false;
+
+    void add_local_time(OscillatorTime time, Duration correction, Direction direction,
+                        SampleList& samples);
+    void add_remote_time(RemoteTime time, Direction direction, SampleList& samples);
+  };
+  struct Request {
+    MonotonicTime send_time;
+    PendingSample upstream;
+    PendingSample downstream;
+    std::optional<std::uint16_t> sequence_id;
+  };
+  struct Sync {
+    MonotonicTime expiry = MonotonicTime::min();
+    PendingSample downstream;
+    std::uint16_t sequence_id = 0;
+  };
+
+  /// The size of `requests_` is a power of two.
+  [[nodiscard]] std::size_t to_index(std::uint16_t sequence_id) const {
+    return sequence_id & (requests_.size() - 1);
+  }
+  [[nodiscard]] Request* find_request(std::uint16_t sequence_id);
+
+  std::vector<Request> requests_{8};
+  std::array<Sync, 4> syncs_;
+};
+
+/// Returns when the server received the request that `reply` answers.
+[[nodiscard]] RemoteTime get_request_receive_time(const Message& reply);
+
+}  // namespace synctree

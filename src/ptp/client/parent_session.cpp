@@ -1,0 +1,215 @@
+#include "ptp/client/parent_session.hpp"
+
+#include <algorithm>
+#include <cmath>
+#include <utility>
+
+namespace synctree {
+namespace {
+
+constexpr int kSequenceBitCount = 16;
+/// Three missed messages at the slowest rate of the profile.
+constexpr Duration kSyncTimeout = 3500ms;
+
+}  // namespace
+
+ParentSession::ParentSession(ParentConfig config, const LocalLimits& local_limits,
+                             MessagePort& port, std::uint32_t session_id, std::uint32_t random_seed)
+    : port_(&port),
+      token_prefix_(kClientTokenFlag | (TimestampToken{session_id} << kSequenceBitCount)),
+      sequence_id_(static_cast<std::uint16_t>(random_seed)),
+      grant_client_(config.endpoint, port, random_seed),
+      config_(std::move(config)),
+      local_limits_(local_limits) {}
+
+void ParentSession::send_requests(MonotonicTime now, Duration tick_period,
+                                  const ServiceDemand& demand) {
+  grant_client_.maintain_grants(now, demand, losses_.is_starved(now));
+  if (!grant_client_.is_granted(now)) {
+    rate_hz_ = 0;
+    request_credit_ = 1;
+    return;
+  }
+  rate_hz_ = grant_client_.limit_rate(demand.rate_hz);
+  request_credit_ += rate_hz_ * to_seconds(tick_period);
+  if (request_credit_ >= 1) {
+    request_credit_ = std::min(request_credit_ - 1, std::nextafter(1.0, 0.0));
+    send_request(now);
+    // A third party may police its granted rate, and a standby's rate is no promise.
+    if (reply_ && !reply_->is_third_party && !demand.session.is_standby) {
+      replacements_.add_request(now, round_to_duration(1e9 / rate_hz_));
+    }
+  }
+}
+
+void ParentSession::send_replacement(MonotonicTime now) {
+  if (replacements_.take_due_replacement(now)) send_request(now);
+}
+
+void ParentSession::send_request(MonotonicTime now) {
+  ++sequence_id_;
+  losses_.add_request();
+  matcher_.reserve_requests(static_cast<std::size_t>(rate_hz_ * to_seconds(kMaxRoundTrip)));
+  matcher_.add_request(now, sequence_id_);
+  port_->send_message(config_.endpoint,
+                      {.type = MessageType::kDelayReq, .sequence_id = sequence_id_},
+                      token_prefix_ | sequence_id_);
+}
+
+bool ParentSession::try_reconfigure(const ParentConfig& config) {
+  ParentConfig renamed = config_;
+  renamed.name = config.name;
+  renamed.local_priority = config.local_priority;
+  if (renamed != config) return false;
+  config_ = config;
+  return true;
+}
+
+void ParentSession::reset_phase() {
+  matcher_ = {};
+  if (estimator_) estimator_->reset_phase();
+}
+
+void ParentSession::describe_working_set(WorkingSet& working_set) const {
+  working_set.add_range(this, &matcher_);
+  if (get_unanswered_count() == 0 || !estimator_) {
+    working_set.add_range(&config_, &config_.third_party);
+    return;
+  }
+  matcher_.describe_working_set(sequence_id_, working_set);
+  working_set.add_range(&config_, &announce_);
+  estimator_->describe_working_set(working_set);
+  working_set.add_range(&*estimator_ + 1, &estimator_ + 1);  // The flag of the optional.
+}
+
+void ParentSession::handle_timestamp(TimestampToken token, OscillatorTime transmit_time) {
+  if (token >> kSequenceBitCount != token_prefix_ >> kSequenceBitCount) return;
+  add_samples(matcher_.add_transmit_time(static_cast<std::uint16_t>(token), transmit_time));
+}
+
+bool ParentSession::handle_message(MonotonicTime now, const Message& message,
+                                   std::optional<OscillatorTime> receive_time) {
+  switch (message.type) {
+    case MessageType::kDelayResp:
+      return message.target_port == port_->get_identity() &&
+             handle_reply(now, message, receive_time);
+    case MessageType::kSync:
+      if (message.reply) return message.status && handle_reply(now, message, receive_time);
+      [[fallthrough]];
+    case MessageType::kFollowUp:
+      handle_sync(now, message, receive_time);
+      return false;
+    case MessageType::kAnnounce:
+      announce_.store_announce(now, message);
+      return false;
+    case MessageType::kSignaling:
+      if (message.is_addressed_to(port_->get_identity())) {
+        grant_client_.handle_signaling(now, message);
+      }
+      return false;
+    default:
+      return false;
+  }
+}
+
+void ParentSession::handle_sync(MonotonicTime now, const Message& message,
+                                std::optional<OscillatorTime> receive_time) {
+  const SampleList samples = matcher_.add_sync(now, message, receive_time);
+  if (samples.empty()) return;
+  sync_expiry_ = now + kSyncTimeout;
+  // Only a current reply shows which oscillator epoch the timestamp belongs to.
+  if (reply_ && now < reply_->get_edge_expiry() && message.source_port == reply_->identity) {
+    add_samples(samples);
+  }
+}
+
+bool ParentSession::handle_reply(MonotonicTime now, const Message& message,
+                                 std::optional<OscillatorTime> receive_time) {
+  const auto request_time = matcher_.find_unanswered_request(message.sequence_id);
+  if (!request_time || now >= *request_time + kLeaseDuration) return false;
+  // G.8275.2 signal fail: a parent that omits one of its message streams counts as silent.
+  if (!message.reply && now >= sync_expiry_) return false;
+  if (!message.status && !announce_.is_current(now)) return false;
+
+  const bool is_newest = !reply_ || *request_time >= reply_->request_time;
+  if (reply_) {
+    replacements_.add_reply(static_cast<std::int16_t>(message.sequence_id - reply_sequence_id_));
+  }
+  if (is_newest) {
+    reply_sequence_id_ = message.sequence_id;
+    const ParentReply reply = read_reply(now, message, *request_time);
+    prepare_estimator(reply);
+    reply_ = reply;
+  } else if (message.status &&
+             message.status->oscillator_epoch != reply_->status.oscillator_epoch) {
+    return false;
+  }
+  add_samples(matcher_.add_reply(message, receive_time));
+  losses_.add_reply(now);
+  ++exchange_count_;
+  return is_newest;
+}
+
+ParentReply ParentSession::read_reply(MonotonicTime now, const Message& message,
+                                      MonotonicTime request_time) const {
+  const RemoteTime receive_time = get_request_receive_time(message);
+  ParentReply reply{.identity = message.source_port, .request_time = request_time};
+  if (message.status) {
+    reply.status = *message.status;
+  } else {
+    reply.status = announce_.derive_status(now, receive_time, config_.third_party);
+    reply.status.max_timestamp_error_ns = local_limits_.max_timestamp_error_ns;
+    reply.is_third_party = true;
+    reply.is_undeclared = !announce_.find_max_error_ns(config_.third_party);
+    reply.is_descendant = announce_.has_in_path(port_->get_identity().clock_identity);
+  }
+  // The lease is passed on as a remaining duration, so it does not depend on anyone's time being
+  // right. The request left before the server received it, so the local expiry is never late.
+  const Duration remaining =
+      reply.status.chain_expiry.time_since_epoch() - receive_time.time_since_epoch();
+  reply.chain_expiry = request_time + std::clamp(remaining, Duration{}, kLeaseDuration);
+  return reply;
+}
+
+void ParentSession::prepare_estimator(const ParentReply& reply) {
+  const SourceStatus& status = reply.status;
+  LinkLimits limits{
+      .path = config_.path,
+      .local_oscillator = local_limits_.oscillator,
+      .remote_oscillator = {status.max_offset_ppb, status.time.max_drift_ppb_per_s,
+                            status.time.max_wander_ppb},
+      .max_sample_error_ns = local_limits_.max_timestamp_error_ns + status.max_timestamp_error_ns,
+      .excess_drift_ppb_per_s = local_limits_.excess_drift_ppb_per_s};
+  // A parent raises its drift limit while it measures a frequency ramp.
+  const double drift_ppb_per_s = status.time.max_drift_ppb_per_s;
+  if (std::exchange(link_limits_.remote_oscillator.max_drift_ppb_per_s, drift_ppb_per_s) !=
+          drift_ppb_per_s &&
+      estimator_) {
+    estimator_->set_drift_limits(link_limits_);
+  }
+  if (!estimator_ || !reply_ || limits != link_limits_ || reply.identity != reply_->identity) {
+    link_limits_ = limits;
+    limits.remote_oscillator = cover_measured_rate(limits.remote_oscillator, status.time);
+    estimator_.emplace(limits);
+    if (const auto floor = std::exchange(saved_floor_, {})) estimator_->restore_floor(*floor);
+    matcher_.discard_remote_times();
+  } else if (status.oscillator_epoch != reply_->status.oscillator_epoch) {
+    estimator_->reset_phase();
+    matcher_.discard_remote_times();
+  }
+}
+
+void ParentSession::add_samples(const SampleList& samples) {
+  if (!estimator_ || !reply_ || reply_->has_lost_reference()) return;
+  for (const Sample& sample : samples) {
+    const RemoteTime remote_time =
+        sample.remote_time + round_to_duration(config_.delay_asymmetry_ns);
+    if (sample.direction == Direction::kDownstream) {
+      estimator_->add_downstream_sample(remote_time, sample.local_time);
+    } else {
+      estimator_->add_upstream_sample(sample.local_time, remote_time);
+    }
+  }
+}
+
+}  // namespace synctree

@@ -1,0 +1,121 @@
+// All traffic with one candidate parent: its grants, its exchanges and their measurement.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+
+#include "estimation/link_estimator.hpp"
+#include "ptp/client/announce_record.hpp"
+#include "ptp/client/exchange_matcher.hpp"
+#include "ptp/client/grant_client.hpp"
+#include "ptp/client/loss_monitor.hpp"
+#include "ptp/client/parent_config.hpp"
+#include "ptp/client/replacement_schedule.hpp"
+
+namespace synctree {
+
+/// The declared limits of this node's end of every link.
+struct LocalLimits {
+  OscillatorLimits oscillator;
+  double max_timestamp_error_ns = 0;
+  double excess_drift_ppb_per_s = 0;  ///< As in `LinkLimits`.
+};
+
+/// What the newest reply said, with its lifetimes on the local timer clock.
+struct ParentReply {
+  PortIdentity identity;
+  SourceStatus status;
+  MonotonicTime request_time;
+  MonotonicTime chain_expiry;
+  bool is_third_party = false;
+  bool is_undeclared = false;  ///< A third party without the limits that a bound needs.
+  bool is_descendant = false;  ///< A third party whose PATH_TRACE lists this node.
+
+  [[nodiscard]] MonotonicTime get_edge_expiry() const { return request_time + kLeaseDuration; }
+  [[nodiscard]] bool is_grandmaster() const { return status.grandmaster.steps_removed == 0; }
+  /// A grandmaster or third party off its reference is steered by unknown amounts, so its
+  /// timestamps obey no declared limit.
+  [[nodiscard]] bool has_lost_reference() const {
+    return (is_third_party || is_grandmaster()) &&
+           status.grandmaster.quality.clock_class != kClassLockedGrandmaster;
+  }
+};
+
+class ParentSession {
+ public:
+  /// `session_id` distinguishes this session's timestamp tokens.
+  ParentSession(ParentConfig config, const LocalLimits& local_limits, MessagePort& port,
+                std::uint32_t session_id, std::uint32_t random_seed);
+
+  /// Sends the grant request and the Delay_Req that are due. Called once per `tick_period`.
+  void send_requests(MonotonicTime now, Duration tick_period, const ServiceDemand& demand);
+  /// Sends the Delay_Req that replaces a lost exchange, if it is due.
+  void send_replacement(MonotonicTime now);
+  /// Adopts `config` and returns true, unless it invalidates the measurements.
+  bool try_reconfigure(const ParentConfig& config);
+  /// Makes the next `send_requests` send a Delay_Req.
+  void request_probe() { request_credit_ = 1; }
+  /// Discards phase and frequency, because the local oscillator may have jumped.
+  void reset_phase();
+  void verify_floor(double max_error_ns) { estimator_.value().verify_floor(max_error_ns); }
+  /// Discards the floor as well.
+  void reset_estimator() { estimator_.emplace(link_limits_); }
+  /// Keeps `floor` for the first estimator.
+  void restore_floor(const SavedFloor& floor) { saved_floor_ = floor; }
+  [[nodiscard]] std::optional<SavedFloor> export_floor() const {
+    return estimator_ ? estimator_->export_floor() : saved_floor_;
+  }
+  void cancel_grants() { grant_client_.cancel_grants(); }
+  void describe_working_set(WorkingSet& working_set) const;
+
+  /// Returns true if `message` was the newest reply to a request.
+  bool handle_message(MonotonicTime now, const Message& message,
+                      std::optional<OscillatorTime> receive_time);
+  /// Ignores the tokens of other sessions.
+  void handle_timestamp(TimestampToken token, OscillatorTime transmit_time);
+
+  [[nodiscard]] const ParentConfig& get_config() const { return config_; }
+  [[nodiscard]] const GrantClient& get_grant_client() const { return grant_client_; }
+  [[nodiscard]] const AnnounceRecord& get_announce() const { return announce_; }
+  [[nodiscard]] const std::optional<ParentReply>& get_reply() const { return reply_; }
+  /// The estimator exists from the first reply on.
+  [[nodiscard]] const std::optional<LinkEstimator>& get_estimator() const { return estimator_; }
+  [[nodiscard]] std::uint64_t get_exchange_count() const { return exchange_count_; }
+  [[nodiscard]] double get_rate_hz() const { return rate_hz_; }
+  [[nodiscard]] MonotonicTime get_replacement_time() const { return replacements_.get_due_time(); }
+  [[nodiscard]] int get_unanswered_count() const { return losses_.get_unanswered_count(); }
+  [[nodiscard]] bool is_silent() const { return losses_.is_silent(); }
+
+ private:
+  void send_request(MonotonicTime now);
+  void handle_sync(MonotonicTime now, const Message& message,
+                   std::optional<OscillatorTime> receive_time);
+  bool handle_reply(MonotonicTime now, const Message& message,
+                    std::optional<OscillatorTime> receive_time);
+  [[nodiscard]] ParentReply read_reply(MonotonicTime now, const Message& message,
+                                       MonotonicTime request_time) const;
+  void prepare_estimator(const ParentReply& reply);
+  void add_samples(const SampleList& samples);
+
+  MessagePort* port_;
+  TimestampToken token_prefix_;
+  double rate_hz_ = 0;
+  double request_credit_ = 1;
+  LossMonitor losses_;
+  std::uint16_t sequence_id_;
+  std::uint16_t reply_sequence_id_ = 0;  ///< Of `reply_`.
+  std::uint64_t exchange_count_ = 0;
+  MonotonicTime sync_expiry_ = MonotonicTime::min();
+  ReplacementSchedule replacements_;
+  GrantClient grant_client_;
+  std::optional<ParentReply> reply_;
+  ExchangeMatcher matcher_;
+  ParentConfig config_;
+  LocalLimits local_limits_;
+  LinkLimits link_limits_;
+  AnnounceRecord announce_;
+  std::optional<SavedFloor> saved_floor_;
+  std::optional<LinkEstimator> estimator_;
+};
+
+}  // namespace synctree

@@ -1,0 +1,169 @@
+#include "ptp/server/grantee.hpp"
+
+#include <algorithm>
+#include <cmath>
+#include <utility>
+
+#include "ptp/server/server_load.hpp"
+
+namespace synctree {
+namespace {
+
+// A synctree client sends Delay_Req to every parent, so silence means that it is gone or that its
+// address was forged. If it was only partitioned, it requests a new grant by itself.
+constexpr int kIdlePeriodCount = 4;
+constexpr Duration kMinIdleTimeout = 10s;
+constexpr Duration kMaxIdleTimeout = 64s;
+// A standby does not state its active rate, so the default rate of a radio is reserved for it.
+constexpr double kPromotedRateHz = 16;
+
+}  // namespace
+
+std::optional<RemoteTime> Grantee::take_transmit_time() {
+  if (reply_transmit_time == kNoTransmitTime) return std::nullopt;
+  return std::exchange(reply_transmit_time, kNoTransmitTime);
+}
+
+MonotonicTime Grantee::get_last_expiry() const {
+  return std::max({announce.expiry, sync.expiry, delay_resp.expiry});
+}
+
+void Grantee::set_session(const std::optional<SessionTlv>& new_session) {
+  if (session.has_value() != new_session.has_value()) {
+    for (Grant* grant : {&announce, &sync, &delay_resp}) grant->cancel();
+  }
+  session = new_session;
+}
+
+void Grantee::restore_grants(const Grantee& previous) {
+  session = previous.session;
+  announce = previous.announce;
+  sync = previous.sync;
+  delay_resp = previous.delay_resp;
+  next_announce_time = previous.next_announce_time;
+  next_sync_time = previous.next_sync_time;
+  request_limiter = previous.request_limiter;
+}
+
+void Grantee::pause_announce(MonotonicTime now) {
+  // Longer than ptp4l's announce receipt timeout of 3 to 4 periods.
+  constexpr int kPausePeriodCount = 6;
+  next_announce_time = now + announce.get_period() * kPausePeriodCount;
+  ungranted_period_count = 0;
+}
+
+void Grantee::end_announce_period(MonotonicTime now) {
+  // ptp4l retries a lost grant request every second.
+  constexpr Duration kGrantRequestTimeout = 4s;
+  ungranted_period_count = has_ungranted_request ? ungranted_period_count + 1 : 0;
+  has_ungranted_request = false;
+  if (announce.get_period() * (ungranted_period_count - 1) >= kGrantRequestTimeout)
+    pause_announce(now);
+}
+
+void Grantee::cancel_abandoned_grants(MonotonicTime now) {
+  const Duration idle_timeout =
+      std::max(delay_resp.get_period() * kIdlePeriodCount, kMinIdleTimeout);
+  if (session || request_time == MonotonicTime::min() || now < request_time + idle_timeout) return;
+  sync.cancel();
+  delay_resp.cancel();
+  request_time = now;  // It may still renew them, so the timeout starts again.
+}
+
+bool Grantee::try_acquire_reply(MonotonicTime now) {
+  // ptp4l draws each Delay_Req interval at random, and queues compress the intervals further.
+  constexpr int kRateTolerance = 2;
+  constexpr int kBurstCount = 64;
+  // A synctree client raises its rate before the grant for it arrives.
+  const Duration period = to_period(session ? kMinTimingLogInterval : delay_resp.log_interval);
+  return delay_resp.is_valid(now) &&
+         request_limiter.try_acquire(now, period / kRateTolerance, kBurstCount);
+}
+
+bool Grantee::advance_request_sequence(MonotonicTime now, std::uint16_t sequence_id) {
+  // A client matches replies for up to 2 s, which is 256 requests at the highest rate.
+  constexpr std::uint16_t kDuplicateWindowSize = 256;
+  constexpr Duration kDuplicateTimeout = 2s;
+  const auto lag = static_cast<std::uint16_t>(request_sequence_id - sequence_id);
+  if (lag <= kDuplicateWindowSize && now < request_time + kDuplicateTimeout) return false;
+  request_sequence_id = sequence_id;
+  request_time = now;
+  return true;
+}
+
+bool Grantee::align_sync(MonotonicTime now) {
+  // IEEE 1588 keeps 90% of the intervals within 30% of the period. Here, a Sync is at most 8/32 of
+  // a period early, and a request moves the schedule by 1/32.
+  constexpr int kStepsPerPeriod = 32;
+  constexpr int kMaxLeadStepCount = 8;
+  constexpr int kTargetLeadStepCount = kMaxLeadStepCount / 2;
+  if (!receives_sync(now) || sync.log_interval != delay_resp.log_interval) return false;
+  const Duration period = sync.get_period();
+  const Duration step = period / kStepsPerPeriod;
+  std::int64_t error_count = (next_sync_time - now - step * kTargetLeadStepCount) / step;
+  if (error_count > kStepsPerPeriod / 2) error_count -= kStepsPerPeriod;
+  // The limit keeps the mean rate exact for a client that sends its request after each Sync.
+  const auto shift_count = static_cast<std::int8_t>(
+      std::clamp<std::int64_t>(sync_shift_count - std::clamp<std::int64_t>(error_count, -1, 1),
+                               -kStepsPerPeriod, kStepsPerPeriod));
+  next_sync_time += step * (shift_count - sync_shift_count);
+  sync_shift_count = shift_count;
+  if (next_sync_time - now > step * kMaxLeadStepCount || next_sync_time <= now) return false;
+  next_sync_time += period;
+  return true;
+}
+
+Grant* Grantee::find_grant(MessageType type) {
+  switch (type) {
+    case MessageType::kAnnounce:
+      return &announce;
+    case MessageType::kSync:
+      return &sync;
+    case MessageType::kDelayResp:
+      return &delay_resp;
+    default:
+      return nullptr;
+  }
+}
+
+bool Grantee::is_standby(MonotonicTime now) const {
+  return session ? session->is_standby : !sync.is_valid(now) && !delay_resp.is_valid(now);
+}
+
+AdmissionRank Grantee::compute_rank(MonotonicTime now) const {
+  if (session && session->is_relay) {
+    return is_standby(now) ? AdmissionRank::kStandbyRelay : AdmissionRank::kActiveRelay;
+  }
+  return is_standby(now) ? AdmissionRank::kStandbyRadio : AdmissionRank::kActiveRadio;
+}
+
+std::uint32_t Grantee::compute_work_rate(MonotonicTime now) const {
+  const double min_rate_hz = is_standby(now) ? kPromotedRateHz : 0;
+  const double request_rate_hz = std::max(delay_resp.get_rate_hz(now), min_rate_hz);
+  const double sync_rate_hz = std::max(sync.get_rate_hz(now), min_rate_hz);
+  double rate = request_rate_hz * (kReceiveWork + kSendWork);
+  rate += uses_short_exchange() ? request_rate_hz * kTimestampWork
+                                : sync_rate_hz * (2 * kSendWork + kTimestampWork);
+  if (receives_announce(now)) rate += announce.get_rate_hz(now) * kSendWork;
+  return static_cast<std::uint32_t>(std::ceil(rate));
+}
+
+MonotonicTime Grantee::compute_removal_time() const {
+  const MonotonicTime expiry = get_last_expiry();
+  if (!session) return expiry;
+  const bool sent_one_message = receive_time == admission_time;
+  const Duration idle_timeout =
+      std::clamp(delay_resp.get_period() * kIdlePeriodCount, kMinIdleTimeout,
+                 sent_one_message ? kMinIdleTimeout : kMaxIdleTimeout);
+  return std::min(expiry, receive_time + idle_timeout);
+}
+
+MonotonicTime Grantee::compute_deadline(MonotonicTime now) const {
+  MonotonicTime deadline = compute_removal_time();
+  if (receives_announce(now)) deadline = std::min(deadline, next_announce_time);
+  if (receives_sync(now)) deadline = std::min({deadline, next_sync_time, sync.expiry});
+  if (delay_resp.is_valid(now)) deadline = std::min(deadline, delay_resp.expiry);
+  return deadline;
+}
+
+}  // namespace synctree

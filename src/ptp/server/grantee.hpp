@@ -1,0 +1,113 @@
+// What a server stores for one client.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+
+#include "core/packet.hpp"
+#include "core/rate_limiter.hpp"
+#include "ptp/wire/message.hpp"
+
+namespace synctree {
+
+/// A full server preempts a grantee only for a client of a higher rank.
+enum class AdmissionRank : std::uint8_t {
+  kStandbyRadio,
+  kActiveRadio,
+  kStandbyRelay,
+  kActiveRelay
+};
+inline constexpr std::size_t kAdmissionRankCount = 4;
+
+struct Grant {
+  MonotonicTime expiry = MonotonicTime::min();
+  std::uint16_t next_sequence_id = 0;
+  std::int8_t log_interval = 0;
+
+  [[nodiscard]] bool is_valid(MonotonicTime now) const { return now < expiry; }
+  [[nodiscard]] Duration get_period() const { return to_period(log_interval); }
+  [[nodiscard]] double get_rate_hz(MonotonicTime now) const {
+    return is_valid(now) ? 1 / to_seconds(get_period()) : 0;
+  }
+  void cancel() { expiry = MonotonicTime::min(); }
+};
+
+/// The members that each Delay_Req uses come first, to share cache lines with the hash key.
+/// `no_unique_address` lets the members that follow use a member's tail padding.
+struct Grantee {
+  static constexpr RemoteTime kNoTransmitTime = RemoteTime::min();
+
+  Endpoint endpoint;
+  std::optional<SessionTlv> session;      ///< Absent for a standard client.
+  std::uint16_t request_sequence_id = 0;  ///< Of the newest Delay_Req.
+  [[no_unique_address]] PortIdentity identity;
+  std::uint16_t reply_sequence_id = 0;
+  /// Part of each timestamp token. Changing it invalidates the timestamps that are in flight.
+  std::uint32_t generation = 0;
+  MonotonicTime request_time = MonotonicTime::min();  ///< Of the newest Delay_Req.
+  MonotonicTime receive_time;                         ///< Of the last message of any type.
+  RateLimiter request_limiter;
+  /// The transmit time of the short-exchange reply `reply_sequence_id`, until it is reported.
+  /// Otherwise `kNoTransmitTime`, which is 8 bytes smaller than std::optional.
+  RemoteTime reply_transmit_time = kNoTransmitTime;
+  [[no_unique_address]] Grant delay_resp;
+  AdmissionRank rank = AdmissionRank::kStandbyRadio;  ///< Maintained by `GrantTable`.
+  std::uint32_t work_rate = 0;                        ///< Maintained by `GrantTable`.
+
+  [[no_unique_address]] Grant announce;
+  bool in_table = false;                    ///< Maintained by `GrantTable`.
+  bool has_ungranted_request = false;       ///< Since the last Announce.
+  std::uint8_t ungranted_period_count = 0;  ///< Consecutive Announce periods with such a Delay_Req.
+  std::uint16_t signaling_sequence_id = 0;
+  [[no_unique_address]] Grant sync;
+  std::int8_t sync_shift_count = 0;  ///< Net steps by which `align_sync` has moved the schedule.
+  std::uint32_t slot_index = 0;      ///< Maintained by `GrantTable`.
+  MonotonicTime next_announce_time;
+  MonotonicTime next_sync_time;
+  MonotonicTime admission_time;
+  MonotonicTime signaling_time = MonotonicTime::min();
+  RateLimiter signaling_limiter;
+
+  [[nodiscard]] bool uses_short_exchange() const { return session && session->short_exchange; }
+  [[nodiscard]] bool receives_sync(MonotonicTime now) const {
+    return sync.is_valid(now) && !uses_short_exchange();
+  }
+  [[nodiscard]] bool receives_announce(MonotonicTime now) const {
+    return announce.is_valid(now) && (!session || !session->short_exchange || session->is_relay);
+  }
+
+  /// Returns `reply_transmit_time`, if there is one, and clears it.
+  [[nodiscard]] std::optional<RemoteTime> take_transmit_time();
+  [[nodiscard]] MonotonicTime get_last_expiry() const;
+  /// A change between a standard and a synctree client cancels the grants of the former kind.
+  void set_session(const std::optional<SessionTlv>& new_session);
+  /// Reverts the session, the grants and their schedules to those of `previous`.
+  void restore_grants(const Grantee& previous);
+  /// Stops Announce until a ptp4l client has timed out and restarted its selection.
+  void pause_announce(MonotonicTime now);
+  /// Call after each Announce. ptp4l 3.1 requests no grants from a parent that it selects while
+  /// UNCALIBRATED, and sends it Delay_Req forever. A pause of Announce ends that state.
+  void end_announce_period(MonotonicTime now);
+  /// Cancels Sync and Delay_Resp if a standard client has stopped sending Delay_Req. ptp4l 3.1
+  /// sends no CANCEL when it changes its parent.
+  void cancel_abandoned_grants(MonotonicTime now);
+  /// Returns whether the Delay_Resp grant and its rate limit allow another reply.
+  [[nodiscard]] bool try_acquire_reply(MonotonicTime now);
+  /// Records the newest Delay_Req. Returns false for a repeated or reordered `sequence_id`.
+  [[nodiscard]] bool advance_request_sequence(MonotonicTime now, std::uint16_t sequence_id);
+  /// Call on a Delay_Req. Moves the Sync schedule one step towards the phase of the requests.
+  /// Returns true, and advances the schedule, if the next Sync is to be sent now.
+  [[nodiscard]] bool align_sync(MonotonicTime now);
+  /// Returns null if `type` cannot be granted.
+  [[nodiscard]] Grant* find_grant(MessageType type);
+  [[nodiscard]] bool is_standby(MonotonicTime now) const;
+  [[nodiscard]] AdmissionRank compute_rank(MonotonicTime now) const;
+  /// Returns the work units per second to reserve. A standby is counted as if it were promoted.
+  [[nodiscard]] std::uint32_t compute_work_rate(MonotonicTime now) const;
+  /// Returns when the server removes this grantee, unless it receives another message from it.
+  [[nodiscard]] MonotonicTime compute_removal_time() const;
+  /// Returns the time of the next transmission, expiry or removal.
+  [[nodiscard]] MonotonicTime compute_deadline(MonotonicTime now) const;
+};
+
+}  // namespace synctree

@@ -1,0 +1,201 @@
+#include "ptp/server/negotiator.hpp"
+
+#include <algorithm>
+#include <utility>
+
+#include "ptp/server/sync_token.hpp"
+
+namespace synctree {
+namespace {
+
+/// A denial costs more to send than a request to receive. 5,000 per second is about 4% of a core;
+/// a client that gets no answer retries as it does after a denial.
+constexpr Duration kDenialPeriod = 200us;
+constexpr int kDenialBurstCount = 1000;
+/// Above this load, a tenth as many denials are sent, which leaves the headroom to the grantees.
+constexpr double kBusyCpuShare = 0.6;
+constexpr int kBusyDenialDivisor = 10;
+/// ptp4l sends up to three Signaling messages in each query interval.
+constexpr Duration kSignalingPeriod = 50ms;
+constexpr int kSignalingBurstCount = 32;
+/// A late standby request must not undo the promotion that was sent after it. The window is small,
+/// so that a restarted client rarely starts inside it and soon leaves it.
+constexpr std::uint16_t kReorderWindowSize = 16;
+constexpr Duration kReorderTimeout = 10s;
+
+bool is_for_server(const NegotiationTlv& negotiation) {
+  return negotiation.action == NegotiationAction::kRequest ||
+         negotiation.action == NegotiationAction::kCancel;
+}
+
+bool is_supported_rate(const NegotiationTlv& request) {
+  const bool is_announce = request.message_type == MessageType::kAnnounce;
+  return request.log_interval >= (is_announce ? kMinAnnounceLogInterval : kMinTimingLogInterval) &&
+         request.log_interval <= kMaxGrantedLogInterval;
+}
+
+bool is_reordered(MonotonicTime now, const Grantee& grantee, const Message& message) {
+  const auto lag = static_cast<std::uint16_t>(grantee.signaling_sequence_id - message.sequence_id);
+  return grantee.session && grantee.identity == message.source_port && lag > 0 &&
+         lag <= kReorderWindowSize && now < grantee.signaling_time + kReorderTimeout;
+}
+
+/// A standard client may hold a grant in silence, so only its renewals show that it exists. Its
+/// grants grow with the time for which it has renewed them. A synctree client has an idle timeout.
+std::chrono::seconds compute_max_duration(MonotonicTime now, const Grantee& grantee) {
+  if (grantee.session) return kMaxGrantedDuration;
+  const auto age = std::chrono::floor<std::chrono::seconds>(now - grantee.admission_time);
+  return std::min(kFirstGrantDuration + 2 * age, kMaxGrantedDuration);
+}
+
+}  // namespace
+
+Negotiator::Negotiator(AdmissionControl& admission, MessagePort& port, GrantTable& table,
+                       const ServiceSnapshot& snapshot, std::uint64_t random_seed)
+    : admission_(admission),
+      port_(port),
+      table_(table),
+      snapshot_(snapshot),
+      random_(random_seed) {}
+
+void Negotiator::handle_signaling(MonotonicTime now, const Endpoint& source,
+                                  const Message& message) {
+  if (!message.is_addressed_to(port_.get_identity()) ||
+      std::ranges::none_of(message.negotiations, is_for_server)) {
+    return;
+  }
+  if (!admission_.is_allowed(source.address)) {
+    ++denial_count_;
+    return;
+  }
+  Grantee* grantee = table_.find_grantee(source);
+  if (grantee != nullptr) {
+    if (is_reordered(now, *grantee, message) ||
+        !grantee->signaling_limiter.try_acquire(now, kSignalingPeriod, kSignalingBurstCount)) {
+      return;
+    }
+    if (grantee->identity != message.source_port) {  // Another clock now has this address.
+      table_.remove_grantee(*std::exchange(grantee, nullptr));
+    }
+  }
+
+  Message response;
+  response.type = MessageType::kSignaling;
+  response.sequence_id = message.sequence_id;
+  response.target_port = message.source_port;
+  response.session = message.session;
+  if (grantee == nullptr) {
+    handle_new_client(now, source, message, response);
+  } else {
+    handle_grantee(now, message, *grantee, response);
+  }
+  send_response(now, source, response, grantee != nullptr);
+}
+
+std::uint32_t Negotiator::allocate_generation() {
+  return ++generation_ & SyncToken::kGenerationMask;
+}
+
+void Negotiator::handle_new_client(MonotonicTime now, const Endpoint& source,
+                                   const Message& message, Message& response) {
+  Grantee candidate{.endpoint = source, .identity = message.source_port, .admission_time = now};
+  negotiate(now, message, candidate, response);
+  if (candidate.compute_removal_time() > now && !snapshot_.status.draining &&
+      admission_.admit_client(now, candidate.compute_rank(now), candidate.compute_work_rate(now))) {
+    candidate.generation = allocate_generation();
+    // A Follow_Up must not match a Sync that was sent under an earlier grant.
+    candidate.sync.next_sequence_id = static_cast<std::uint16_t>(random_());
+    table_.add_grantee(candidate, now);
+    return;
+  }
+  for (NegotiationTlv& answer : response.negotiations) answer.duration_s = 0;
+}
+
+void Negotiator::handle_grantee(MonotonicTime now, const Message& message, Grantee& grantee,
+                                Message& response) {
+  const Grantee previous = grantee;
+  const std::uint64_t previous_total = table_.get_work_rate();
+  negotiate(now, message, grantee, response);
+  // With its new rank in the table, the grantee cannot preempt itself.
+  table_.reindex_grantee(grantee, now);
+  if (!grantee.in_table || grantee.work_rate <= previous.work_rate ||
+      admission_.reserve_work(grantee.rank, previous_total,
+                              grantee.work_rate - previous.work_rate)) {
+    return;
+  }
+  grantee.restore_grants(previous);
+  for (NegotiationTlv& answer : response.negotiations) {
+    answer.duration_s = 0;
+    Grant* grant = grantee.find_grant(answer.message_type);
+    if (grant != nullptr && answer.action == NegotiationAction::kAcknowledgeCancel) grant->cancel();
+  }
+  if (!grantee.session && grantee.is_standby(now)) grantee.pause_announce(now);
+  table_.reindex_grantee(grantee, now);
+}
+
+void Negotiator::negotiate(MonotonicTime now, const Message& message, Grantee& grantee,
+                           Message& response) {
+  grantee.receive_time = now;
+  grantee.signaling_time = now;
+  grantee.signaling_sequence_id = message.sequence_id;
+  for (const NegotiationTlv& negotiation : message.negotiations) {
+    if (negotiation.action == NegotiationAction::kRequest) {
+      if (snapshot_.serving) grantee.set_session(message.session);
+      const auto duration = handle_request(now, negotiation, grantee);
+      response.negotiations.push_back({NegotiationAction::kGrant, negotiation.message_type,
+                                       negotiation.log_interval,
+                                       static_cast<std::uint32_t>(duration.count())});
+    } else if (negotiation.action == NegotiationAction::kCancel) {
+      if (Grant* grant = grantee.find_grant(negotiation.message_type)) grant->cancel();
+      response.negotiations.push_back(
+          {NegotiationAction::kAcknowledgeCancel, negotiation.message_type});
+    }
+  }
+}
+
+std::chrono::seconds Negotiator::handle_request(MonotonicTime now, const NegotiationTlv& request,
+                                                Grantee& grantee) {
+  Grant* grant = grantee.find_grant(request.message_type);
+  if (grant == nullptr) return 0s;
+  if (!snapshot_.serving || !is_supported_rate(request) || request.duration_s == 0) {
+    // After a denial, ptp4l requests Sync again only if it first loses this server's Announce.
+    if (!grantee.session && grant != &grantee.announce) grantee.pause_announce(now);
+    return 0s;
+  }
+  if (!grant->is_valid(now) || grant->log_interval != request.log_interval) {
+    const MonotonicTime start_time = now + draw_phase(to_period(request.log_interval));
+    if (grant == &grantee.announce) grantee.next_announce_time = start_time;
+    if (grant == &grantee.sync) grantee.next_sync_time = start_time;
+    if (grant == &grantee.delay_resp) grantee.request_limiter = {};
+  }
+  const auto duration =
+      std::min(std::chrono::seconds{request.duration_s}, compute_max_duration(now, grantee));
+  grant->log_interval = request.log_interval;
+  grant->expiry = now + duration;
+  return duration;
+}
+
+void Negotiator::send_response(MonotonicTime now, const Endpoint& destination,
+                               const Message& response, bool is_grantee) {
+  bool has_grant = false;
+  bool has_denial = false;
+  for (const NegotiationTlv& answer : response.negotiations) {
+    has_grant |= answer.duration_s != 0;
+    has_denial |= answer.action == NegotiationAction::kGrant && answer.duration_s == 0;
+  }
+  if (has_grant) ++grant_count_;
+  if (has_denial) ++denial_count_;
+  const int divisor = admission_.get_load().cpu_share > kBusyCpuShare ? kBusyDenialDivisor : 1;
+  if (is_grantee || has_grant ||
+      denial_limiter_.try_acquire(now, kDenialPeriod * divisor, kDenialBurstCount / divisor)) {
+    port_.send_message(destination, response);
+  }
+}
+
+/// Random phases spread the streams over the period, even if all requests arrive together.
+Duration Negotiator::draw_phase(Duration period) {
+  const Duration max_phase = std::min<Duration>(period, 1s);
+  return Duration{std::uniform_int_distribution<std::int64_t>(1, max_phase.count())(random_)};
+}
+
+}  // namespace synctree

@@ -1,0 +1,163 @@
+#include "ptp/server/server.hpp"
+
+#include <algorithm>
+
+#include "ptp/server/sync_token.hpp"
+
+namespace synctree {
+namespace {
+
+/// Deadlines are rounded up to this tick, so that a busy server sends in batches.
+using TransmitTick = std::chrono::milliseconds;
+/// Bounds one `handle_timeout`, so that requests and timestamps are read between batches.
+constexpr int kMaxBatchSize = 128;
+/// Above a third of its capacity, a server sends Sync when the client's Delay_Req arrives. The
+/// Follow_Up and the Delay_Resp then share one pass through the kernel. See journal/packet-io.md.
+constexpr std::uint64_t kAlignmentLoadDivisor = 3;
+
+/// Returns whether `next_time` is due, and if so advances it past `now`. After a stall, the
+/// missed messages are skipped and the phase is kept.
+bool advance_schedule(MonotonicTime& next_time, MonotonicTime now, Duration period) {
+  if (next_time > now) return false;
+  next_time += period * ((now - next_time) / period + 1);
+  return true;
+}
+
+}  // namespace
+
+Server::Server(const ServerConfig& config, MessagePort& port, std::uint64_t random_seed)
+    : table_(random_seed),
+      transmitter_(port, snapshot_),
+      admission_(config, port, table_),
+      negotiator_(admission_, port, table_, snapshot_, random_seed) {}
+
+void Server::reconfigure(const ServerConfig& config) { admission_.reconfigure(config); }
+
+void Server::set_snapshot(const ServiceSnapshot& snapshot) {
+  if (snapshot.status.oscillator_epoch != snapshot_.status.oscillator_epoch) {
+    table_.visit_grantees([&](Grantee& grantee) {
+      grantee.reply_transmit_time = Grantee::kNoTransmitTime;
+      grantee.generation = negotiator_.allocate_generation();
+    });
+  }
+  snapshot_ = snapshot;
+}
+
+void Server::set_load(const ServerLoad& load) {
+  schedule_lag_ = {};
+  admission_.set_load(load);
+}
+
+void Server::cancel_grants() { admission_.cancel_grants(); }
+
+void Server::handle_message(Instant now, const IncomingPacket& packet, const Message& message) {
+  if (message.type == MessageType::kDelayReq) {
+    handle_delay_req(now, packet, message);
+  } else if (message.type == MessageType::kSignaling) {
+    negotiator_.handle_signaling(now.monotonic, packet.source, message);
+  }
+}
+
+void Server::handle_delay_req(Instant instant, const IncomingPacket& packet,
+                              const Message& request) {
+  const MonotonicTime now = instant.monotonic;
+  Grantee* grantee = table_.find_grantee(packet.source);
+  if (grantee == nullptr || grantee->identity != request.source_port) return;
+  grantee->receive_time = now;
+  if (!grantee->session) grantee->request_time = now;
+  grantee->has_ungranted_request |= !grantee->session && !grantee->delay_resp.is_valid(now);
+  if (!snapshot_.serving || !packet.receive_time) return;
+  const Duration request_age = instant.oscillator - *packet.receive_time;
+  if (request_age > kMaxRoundTrip || !grantee->try_acquire_reply(now)) return;
+  ++reply_count_;
+  const bool should_drain = admission_.should_drain(now, *grantee);
+  if (grantee->uses_short_exchange()) {
+    // Only the first reply with a sequenceId is stamped. The transmit time of a second one, paired
+    // with the client's receive time of the first, would give a delay below the true delay.
+    transmitter_.send_short_reply(*grantee, request, *packet.receive_time, should_drain,
+                                  grantee->advance_request_sequence(now, request.sequence_id));
+  } else {
+    transmitter_.send_delay_resp(*grantee, request, *packet.receive_time, should_drain);
+    send_aligned_sync(now, *grantee, request_age);
+  }
+}
+
+void Server::send_aligned_sync(MonotonicTime now, Grantee& grantee, Duration request_age) {
+  if (table_.get_work_rate() <= admission_.get_load().max_work_rate / kAlignmentLoadDivisor) return;
+  schedule_lag_ = std::clamp(request_age, 0ns, kMaxBacklogAge);
+  if (grantee.align_sync(now - schedule_lag_)) transmitter_.send_sync(grantee);
+  table_.reindex_grantee(grantee, now);
+}
+
+void Server::handle_timestamp(TimestampToken token, OscillatorTime transmit_time) {
+  const SyncToken sync = SyncToken::unpack(token);
+  Grantee* grantee = table_.find_slot(sync.slot_index);
+  if (!snapshot_.serving || grantee == nullptr || grantee->generation != sync.generation) return;
+  if (!grantee->uses_short_exchange()) {
+    transmitter_.send_follow_up(*grantee, sync.sequence_id, transmit_time);
+  } else if (grantee->reply_transmit_time == Grantee::kNoTransmitTime ||
+             static_cast<std::int16_t>(sync.sequence_id - grantee->reply_sequence_id) > 0) {
+    grantee->reply_transmit_time = RemoteTime{transmit_time.time_since_epoch()};
+    grantee->reply_sequence_id = sync.sequence_id;
+  }
+}
+
+void Server::handle_timeout(Instant now) {
+  now.monotonic -= schedule_lag_;
+  for (int batch_size = 0; batch_size < kMaxBatchSize; ++batch_size) {
+    Grantee* grantee = table_.find_due_grantee(now.monotonic);
+    if (grantee == nullptr) return;
+    send_due_messages(now, *grantee);
+    table_.reindex_grantee(*grantee, now.monotonic);
+  }
+}
+
+// The schedule also runs while the server is not serving, so no grant can outlive its timer.
+void Server::send_due_messages(Instant now, Grantee& grantee) {
+  if (snapshot_.status.draining) grantee.cancel_abandoned_grants(now.monotonic);
+  if (grantee.receives_sync(now.monotonic) &&
+      advance_schedule(grantee.next_sync_time, now.monotonic, grantee.sync.get_period()) &&
+      snapshot_.serving) {
+    transmitter_.send_sync(grantee);
+  }
+  if (grantee.receives_announce(now.monotonic) &&
+      advance_schedule(grantee.next_announce_time, now.monotonic, grantee.announce.get_period()) &&
+      snapshot_.serving) {
+    transmitter_.send_announce(now.oscillator, grantee);
+    grantee.end_announce_period(now.monotonic);
+  }
+}
+
+MonotonicTime Server::get_next_timeout() const {
+  const MonotonicTime deadline = table_.get_next_deadline();
+  if (deadline == MonotonicTime::max()) return deadline;
+  return std::chrono::ceil<TransmitTick>(deadline + schedule_lag_);
+}
+
+ServerCounters Server::get_counters() const {
+  const std::size_t active_count =
+      table_.get_count(AdmissionRank::kActiveRadio) + table_.get_count(AdmissionRank::kActiveRelay);
+  return {.active_client_count = static_cast<std::uint32_t>(active_count),
+          .standby_client_count = static_cast<std::uint32_t>(table_.get_size() - active_count),
+          .grant_count = negotiator_.get_grant_count(),
+          .denial_count = negotiator_.get_denial_count(),
+          .reply_count = reply_count_,
+          .granted_capacity_ratio = static_cast<double>(table_.get_work_rate()) /
+                                    static_cast<double>(admission_.get_load().max_work_rate)};
+}
+
+std::vector<ClientStatus> Server::list_clients(Instant now) const {
+  std::vector<ClientStatus> clients;
+  clients.reserve(table_.get_size());
+  table_.visit_grantees([&](const Grantee& grantee) {
+    const Grant& grant =
+        grantee.delay_resp.is_valid(now.monotonic) ? grantee.delay_resp : grantee.sync;
+    clients.push_back({grantee.endpoint, grantee.identity, grantee.session,
+                       grant.get_rate_hz(now.monotonic),
+                       std::max(grantee.get_last_expiry(), now.monotonic) - now.monotonic});
+  });
+  std::ranges::sort(clients, {}, &ClientStatus::endpoint);
+  return clients;
+}
+
+}  // namespace synctree

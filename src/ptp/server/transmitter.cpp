@@ -1,0 +1,94 @@
+#include "ptp/server/transmitter.hpp"
+
+#include <algorithm>
+
+#include "ptp/server/sync_token.hpp"
+
+namespace synctree {
+namespace {
+
+RemoteTime to_remote_time(OscillatorTime time) { return RemoteTime{time.time_since_epoch()}; }
+
+TimestampToken make_token(const Grantee& grantee, std::uint16_t sequence_id) {
+  return SyncToken{grantee.slot_index, grantee.generation, sequence_id}.pack();
+}
+
+/// Makes `grandmaster` lose to every traceable server, under the default and the alternate BMCA.
+void degrade_quality(GrandmasterData& grandmaster, ClockIdentity own_identity) {
+  grandmaster.identity = own_identity;
+  grandmaster.quality = {std::max(grandmaster.quality.clock_class, kClassRelayOutOfSpecification)};
+  grandmaster.steps_removed = 0;
+  grandmaster.time_properties.time_traceable = false;
+  grandmaster.time_properties.frequency_traceable = false;
+}
+
+}  // namespace
+
+void Transmitter::send_announce(OscillatorTime now, Grantee& grantee) {
+  const SourceStatus& status = snapshot_.status;
+  Message message;
+  message.type = MessageType::kAnnounce;
+  message.sequence_id = grantee.announce.next_sequence_id++;
+  message.log_interval = grantee.announce.log_interval;
+  message.grandmaster = status.grandmaster;
+  message.path_trace = snapshot_.path_trace;
+  message.propagated_tlvs = snapshot_.propagated_tlvs;
+  // A standard client cannot read the status, so only Announce can make it leave.
+  const bool is_stale = status.grandmaster.quality.clock_class == kClassLockedGrandmaster &&
+                        now > status.chain_expiry;
+  if (!grantee.session && (status.draining || is_stale)) {
+    degrade_quality(message.grandmaster, port_.get_identity().clock_identity);
+  }
+  port_.send_message(grantee.endpoint, message);
+}
+
+void Transmitter::send_sync(Grantee& grantee) {
+  Message message;
+  message.type = MessageType::kSync;
+  message.two_step = true;
+  message.sequence_id = grantee.sync.next_sequence_id++;
+  port_.send_message(grantee.endpoint, message, make_token(grantee, message.sequence_id));
+}
+
+void Transmitter::send_follow_up(const Grantee& grantee, std::uint16_t sequence_id,
+                                 OscillatorTime transmit_time) {
+  Message message;
+  message.type = MessageType::kFollowUp;
+  message.sequence_id = sequence_id;
+  message.timestamp = snapshot_.clock.compute_time(transmit_time);
+  if (grantee.session) message.raw_timestamp = to_remote_time(transmit_time);
+  port_.send_message(grantee.endpoint, message);
+}
+
+void Transmitter::send_delay_resp(const Grantee& grantee, const Message& request,
+                                  OscillatorTime receive_time, bool should_drain) {
+  Message message;
+  message.type = MessageType::kDelayResp;
+  message.sequence_id = request.sequence_id;
+  message.correction_scaled_ns = request.correction_scaled_ns;
+  message.target_port = request.source_port;
+  message.timestamp = snapshot_.clock.compute_time(receive_time);
+  if (grantee.session) {
+    message.raw_timestamp = to_remote_time(receive_time);
+    message.status = snapshot_.status;
+    message.status->draining |= should_drain;
+  }
+  port_.send_message(grantee.endpoint, message);
+}
+
+void Transmitter::send_short_reply(Grantee& grantee, const Message& request,
+                                   OscillatorTime receive_time, bool should_drain,
+                                   bool is_stamped) {
+  Message message;
+  message.type = MessageType::kSync;
+  // twoStepFlag stays clear: no Follow_Up follows, so a transparent clock must correct the Sync.
+  message.sequence_id = request.sequence_id;
+  message.reply = ReplyTlv{to_remote_time(receive_time - request.get_correction()),
+                           grantee.take_transmit_time(), grantee.reply_sequence_id};
+  message.status = snapshot_.status;
+  message.status->draining |= should_drain;
+  port_.send_message(grantee.endpoint, message,
+                     is_stamped ? make_token(grantee, request.sequence_id) : 0);
+}
+
+}  // namespace synctree

@@ -1,0 +1,78 @@
+// Converts between packets and messages for one PTP port.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+
+#include "core/packet.hpp"
+#include "ptp/wire/message.hpp"
+#include "ptp/wire/security_association.hpp"
+
+namespace synctree {
+
+class MessageSigner;
+class ReplayGuard;
+
+struct PortConfig {
+  ClockIdentity identity = 0;
+  std::uint8_t domain = kDefaultDomain;
+  std::uint8_t minor_version = 0;
+  /// Signs every sent message, and drops every message that is unsigned or replayed. It is off by
+  /// default because it needs keys; set it wherever an untrusted host can reach the PTP ports.
+  /// See journal/authentication.md.
+  std::optional<AuthenticationConfig> authentication;
+};
+
+struct PortCounters {
+  std::uint64_t received_count = 0;
+  std::uint64_t sent_count = 0;
+  std::uint64_t malformed_count = 0;
+  std::uint64_t wrong_domain_count = 0;
+  std::uint64_t authentication_failure_count = 0;
+  std::uint64_t replay_count = 0;  ///< Authentic messages that were duplicated or replayed.
+
+  PortCounters& operator+=(const PortCounters& other) {
+    received_count += other.received_count;
+    sent_count += other.sent_count;
+    malformed_count += other.malformed_count;
+    wrong_domain_count += other.wrong_domain_count;
+    authentication_failure_count += other.authentication_failure_count;
+    replay_count += other.replay_count;
+    return *this;
+  }
+};
+
+class MessagePort {
+ public:
+  /// With authentication, `random_seed` must differ between starts.
+  MessagePort(const PortConfig& config, PacketSink& sink, std::uint64_t random_seed = 0);
+  ~MessagePort();
+
+  /// Keeps the replay state, so a change of keys loses no message.
+  void reconfigure(const PortConfig& config);
+
+  /// Decodes `packet` into the default-constructed `message`. Counts the cause and returns false
+  /// if the packet must be dropped. Spans in `message` are valid until the thread's next call.
+  [[nodiscard]] bool receive_message(const IncomingPacket& packet, Message& message);
+
+  /// Encodes `message` with this port's identity, domain and version, on its type's channel.
+  void send_message(const Endpoint& destination, const Message& message, TimestampToken token = 0);
+
+  [[nodiscard]] PortIdentity get_identity() const { return {identity_, 1}; }
+  [[nodiscard]] const PortCounters& get_counters() const { return counters_; }
+
+ private:
+  bool authenticate_message(const IncomingPacket& packet, const Message& message);
+  void transmit_message(const Endpoint& destination, const Message& message, TimestampToken token);
+
+  ClockIdentity identity_ = 0;
+  std::uint8_t domain_ = 0;
+  std::uint8_t minor_version_ = 0;
+  PacketSink& sink_;
+  std::unique_ptr<MessageSigner> signer_;  ///< Null without authentication.
+  PortCounters counters_;
+  std::unique_ptr<ReplayGuard> replay_guard_;
+};
+
+}  // namespace synctree

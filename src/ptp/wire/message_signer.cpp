@@ -1,0 +1,118 @@
+#include "ptp/wire/message_signer.hpp"
+
+#include <fmt/format.h>
+#include <openssl/core_names.h>
+#include <openssl/crypto.h>
+#include <openssl/evp.h>
+
+#include <algorithm>
+#include <stdexcept>
+#include <string>
+
+#include "ptp/wire/layout.hpp"
+
+namespace synctree {
+namespace {
+
+/// The TLV value before the ICV: SPP, secParamIndicator and keyID.
+constexpr std::size_t kFixedValueSize = 6;
+constexpr std::size_t kShortIcvSize = 16;
+constexpr std::size_t kLongIcvSize = 32;
+static_assert(MessageSigner::kMaxTlvSize ==
+              layout::kTlvHeaderSize + kFixedValueSize + kLongIcvSize);
+
+void check_openssl_call(bool succeeded, std::uint32_t key_id) {
+  if (succeeded) return;
+  throw std::runtime_error(fmt::format("OpenSSL cannot compute a MAC with key {}", key_id));
+}
+
+}  // namespace
+
+MessageSigner::MessageSigner(const AuthenticationConfig& config)
+    : spp_(config.association.spp),
+      allow_mutable_(config.association.allow_mutable),
+      active_key_id_(config.active_key_id) {
+  for (const SecurityKey& key : config.association.keys) keys_.push_back(load_key(key));
+  if (find_key(active_key_id_) == nullptr) {
+    throw std::runtime_error(
+        fmt::format("active_key_id {} is not a key of spp {}", active_key_id_, spp_));
+  }
+}
+
+void MessageSigner::sign_message(ByteWriter& writer) {
+  Key& key = *find_key(active_key_id_);
+  ByteWriter value =
+      layout::append_tlv(writer, layout::kAuthenticationTlv, kFixedValueSize + key.icv_size);
+  value.write(spp_);
+  value.write<std::uint8_t>(0);  // secParamIndicator: no optional fields.
+  value.write(key.key_id);
+  const auto message = writer.get_written_bytes();
+  layout::set_message_length(message);
+  const Mac mac = compute_mac(key, message.first(message.size() - key.icv_size));
+  value.write_bytes(std::span(mac).first(key.icv_size));
+}
+
+bool MessageSigner::verify_message(std::span<const std::uint8_t> payload,
+                                   std::span<const std::uint8_t> tlv_value) {
+  ByteReader value(tlv_value);
+  value.require(value.read<std::uint8_t>() == spp_);
+  value.require(value.read<std::uint8_t>() == 0);
+  Key* key = find_key(value.read<std::uint32_t>());
+  if (!value.is_valid() || key == nullptr || value.get_remaining_size() != key->icv_size) {
+    return false;
+  }
+  const auto icv = value.read_bytes(key->icv_size);
+  const Mac mac = compute_mac(*key, {payload.data(), icv.data()});
+  return CRYPTO_memcmp(mac.data(), icv.data(), icv.size()) == 0;
+}
+
+MessageSigner::Key MessageSigner::load_key(const SecurityKey& key) {
+  const bool is_hmac = key.algorithm == MacAlgorithm::kHmacSha256Truncated ||
+                       key.algorithm == MacAlgorithm::kHmacSha256;
+  std::string primitive =
+      key.algorithm == MacAlgorithm::kCmacAes128 ? "AES-128-CBC" : "AES-256-CBC";
+  if (is_hmac) primitive = "SHA256";
+  const std::array parameters{
+      OSSL_PARAM_construct_utf8_string(is_hmac ? OSSL_MAC_PARAM_DIGEST : OSSL_MAC_PARAM_CIPHER,
+                                       primitive.data(), 0),
+      OSSL_PARAM_construct_end()};
+  const std::unique_ptr<EVP_MAC, void (*)(EVP_MAC*)> algorithm(
+      EVP_MAC_fetch(nullptr, is_hmac ? "HMAC" : "CMAC", nullptr), EVP_MAC_free);
+  check_openssl_call(algorithm != nullptr, key.key_id);
+  Key loaded{key.key_id,
+             key.algorithm == MacAlgorithm::kHmacSha256 ? kLongIcvSize : kShortIcvSize,
+             {EVP_MAC_CTX_new(algorithm.get()), EVP_MAC_CTX_free}};
+  check_openssl_call(loaded.context && EVP_MAC_init(loaded.context.get(), key.secret.data(),
+                                                    key.secret.size(), parameters.data()) == 1,
+                     key.key_id);
+  return loaded;
+}
+
+MessageSigner::Key* MessageSigner::find_key(std::uint32_t key_id) {
+  const auto key = std::ranges::find(keys_, key_id, &Key::key_id);
+  return key == keys_.end() ? nullptr : &*key;
+}
+
+MessageSigner::Mac MessageSigner::compute_mac(Key& key,
+                                              std::span<const std::uint8_t> covered_bytes) const {
+  EVP_MAC_CTX* context = key.context.get();
+  const auto add_bytes = [&](std::span<const std::uint8_t> bytes) {
+    check_openssl_call(EVP_MAC_update(context, bytes.data(), bytes.size()) == 1, key.key_id);
+  };
+  // A null key restarts the computation and keeps the key schedule.
+  check_openssl_call(EVP_MAC_init(context, nullptr, 0, nullptr) == 1, key.key_id);
+  if (allow_mutable_) {
+    constexpr std::array<std::uint8_t, sizeof(std::int64_t)> kZeroCorrection{};
+    add_bytes(covered_bytes.first(layout::kCorrectionOffset));
+    add_bytes(kZeroCorrection);
+    add_bytes(covered_bytes.subspan(layout::kCorrectionOffset + kZeroCorrection.size()));
+  } else {
+    add_bytes(covered_bytes);
+  }
+  Mac mac{};
+  std::size_t mac_size = 0;
+  check_openssl_call(EVP_MAC_final(context, mac.data(), &mac_size, mac.size()) == 1, key.key_id);
+  return mac;
+}
+
+}  // namespace synctree

@@ -1,0 +1,51 @@
+// Appends and verifies the AUTHENTICATION TLV, in the layout that linuxptp uses.
+#pragma once
+
+#include <openssl/types.h>
+
+#include <array>
+#include <cstddef>
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "ptp/wire/byte_stream.hpp"
+#include "ptp/wire/security_association.hpp"
+
+namespace synctree {
+
+/// Not thread-safe: each thread needs its own signer.
+class MessageSigner {
+ public:
+  /// The size of an AUTHENTICATION TLV with the longest integrity check value (ICV).
+  static constexpr std::size_t kMaxTlvSize = 42;
+
+  /// Throws std::runtime_error if the active key is missing or OpenSSL rejects a key.
+  explicit MessageSigner(const AuthenticationConfig& config);
+
+  /// Appends the TLV to the message in `writer`, and updates its messageLength.
+  void sign_message(ByteWriter& writer);
+  /// `tlv_value` is `Message::authentication` of the message decoded from `payload`.
+  [[nodiscard]] bool verify_message(std::span<const std::uint8_t> payload,
+                                    std::span<const std::uint8_t> tlv_value);
+
+ private:
+  using Mac = std::array<std::uint8_t, 32>;
+
+  struct Key {
+    std::uint32_t key_id = 0;
+    std::size_t icv_size = 0;
+    std::unique_ptr<EVP_MAC_CTX, void (*)(EVP_MAC_CTX*)> context;
+  };
+
+  [[nodiscard]] static Key load_key(const SecurityKey& key);
+  [[nodiscard]] Key* find_key(std::uint32_t key_id);
+  [[nodiscard]] Mac compute_mac(Key& key, std::span<const std::uint8_t> covered_bytes) const;
+
+  std::uint8_t spp_;
+  bool allow_mutable_;
+  std::uint32_t active_key_id_;
+  std::vector<Key> keys_;
+};
+
+}  // namespace synctree

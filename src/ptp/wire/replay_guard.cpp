@@ -1,0 +1,102 @@
+#include "ptp/wire/replay_guard.hpp"
+
+namespace synctree {
+namespace {
+
+constexpr std::uint64_t kWindowSize = 64;
+/// An entry is evicted after this many messages for each entry pass without one of its own. That
+/// is 16 s at 16 messages per second, and costs a live peer one message.
+constexpr std::uint64_t kEvictionMessageCount = 256;
+
+bool has_precise_timestamp(const Message& message) {
+  return message.type == MessageType::kFollowUp || message.type == MessageType::kDelayResp ||
+         (message.type == MessageType::kSync && !message.two_step);
+}
+
+/// Erases the entries that were not used since the last call, and returns their count.
+template <typename Map>
+std::size_t erase_unused(Map& entries) {
+  const std::size_t erased_count =
+      std::erase_if(entries, [](const auto& entry) { return !entry.second.recently_used; });
+  for (auto& entry : entries) entry.second.recently_used = false;
+  return erased_count;
+}
+
+}  // namespace
+
+ReplayGuard::ReplayGuard(std::uint64_t random_seed)
+    : compute_nonce_{random_seed}, peers_(0, compute_nonce_) {}
+
+FreshnessTlv ReplayGuard::make_tlv(const Endpoint& destination) {
+  ++send_counter_;
+  const auto entry = peers_.find(destination);
+  if (entry == peers_.end()) return {compute_nonce_(destination), send_counter_};
+  Peer& peer = entry->second;
+  return {compute_nonce_(destination), ++peer.send_counter, peer.nonce, peer.receive_counter};
+}
+
+FreshnessTlv ReplayGuard::make_challenge(const Endpoint& destination,
+                                         const FreshnessTlv& unproven) {
+  FreshnessTlv challenge = make_tlv(destination);
+  challenge.echoed_nonce = unproven.nonce;
+  challenge.echoed_counter = unproven.counter;
+  return challenge;
+}
+
+ReplayVerdict ReplayGuard::check_message(const Endpoint& source, const Message& message) {
+  if (++checked_count_ > kEvictionMessageCount * (peers_.size() + third_party_streams_.size())) {
+    evict_idle_entries();
+  }
+  return message.freshness ? check_freshness(source, *message.freshness)
+                           : check_third_party(source, message);
+}
+
+ReplayVerdict ReplayGuard::check_freshness(const Endpoint& source, const FreshnessTlv& freshness) {
+  if (freshness.echoed_nonce != compute_nonce_(source)) return ReplayVerdict::kUnproven;
+  const auto entry = peers_.find(source);
+  Peer* peer = entry == peers_.end() ? nullptr : &entry->second;
+  if (peer != nullptr && peer->nonce == freshness.nonce) {
+    if (!peer->record_counter(freshness.counter)) return ReplayVerdict::kReplayed;
+    peer->recently_used = true;
+    return ReplayVerdict::kFresh;
+  }
+  if (freshness.echoed_counter <= (peer != nullptr ? peer->adoption_counter : eviction_counter_)) {
+    return ReplayVerdict::kUnproven;
+  }
+  peers_[source] = {.send_counter = send_counter_,
+                    .adoption_counter = send_counter_,
+                    .nonce = freshness.nonce,
+                    .receive_counter = freshness.counter,
+                    .receive_window = ~std::uint64_t{0}};
+  return ReplayVerdict::kFresh;
+}
+
+// A third party sends no counter, and its sequenceId wraps and restarts. Its timestamps do neither.
+ReplayVerdict ReplayGuard::check_third_party(const Endpoint& source, const Message& message) {
+  if (peers_.contains(source)) return ReplayVerdict::kReplayed;
+  if (!has_precise_timestamp(message)) return ReplayVerdict::kFresh;
+  ThirdPartyStream& stream = third_party_streams_[{message.source_port, message.type}];
+  if (message.timestamp <= stream.timestamp) return ReplayVerdict::kReplayed;
+  stream = {message.timestamp};
+  return ReplayVerdict::kFresh;
+}
+
+void ReplayGuard::evict_idle_entries() {
+  checked_count_ = 0;
+  if (erase_unused(peers_) > 0) eviction_counter_ = send_counter_;
+  erase_unused(third_party_streams_);
+}
+
+bool ReplayGuard::Peer::record_counter(std::uint64_t counter) {
+  if (counter > receive_counter) {
+    const std::uint64_t advance = counter - receive_counter;
+    receive_window = advance < kWindowSize ? receive_window << advance : 0;
+    receive_counter = counter;
+  }
+  const std::uint64_t lag = receive_counter - counter;
+  if (lag >= kWindowSize || (receive_window >> lag & 1U) != 0) return false;
+  receive_window |= std::uint64_t{1} << lag;
+  return true;
+}
+
+}  // namespace synctree

@@ -1,0 +1,69 @@
+// Rejects authentic messages that were recorded and sent again. See docs/security.md.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <unordered_map>
+#include <utility>
+
+#include "core/endpoint_hash.hpp"
+#include "ptp/wire/message.hpp"
+
+namespace synctree {
+
+enum class ReplayVerdict : std::uint8_t {
+  kFresh,
+  kReplayed,
+  /// The sender is new, one side has restarted, or this is a replay. A challenge decides which.
+  kUnproven,
+};
+
+/// Each side names its end of an association with a nonce, and numbers its messages. A peer's new
+/// nonce is adopted only from a message that echoes a counter sent after the last adoption. This
+/// needs no clock and no disk, and any number of messages may be lost.
+class ReplayGuard {
+ public:
+  /// `random_seed` must differ between starts.
+  explicit ReplayGuard(std::uint64_t random_seed);
+
+  /// Returns the TLV for the next message to `destination`.
+  [[nodiscard]] FreshnessTlv make_tlv(const Endpoint& destination);
+  /// Returns a TLV whose echo lets the sender of `unproven` prove its next message fresh.
+  [[nodiscard]] FreshnessTlv make_challenge(const Endpoint& destination,
+                                            const FreshnessTlv& unproven);
+  /// `message` must be authentic.
+  [[nodiscard]] ReplayVerdict check_message(const Endpoint& source, const Message& message);
+
+ private:
+  struct Peer {
+    std::uint64_t send_counter = 0;
+    std::uint64_t adoption_counter = 0;  ///< `send_counter` when `nonce` was adopted.
+    std::uint64_t nonce = 0;
+    std::uint64_t receive_counter = 0;
+    std::uint64_t receive_window = 0;  ///< Bit n is set if `receive_counter` - n was received.
+    bool recently_used = true;
+
+    /// Returns false if `counter` was already received or is behind the window.
+    bool record_counter(std::uint64_t counter);
+  };
+
+  struct ThirdPartyStream {
+    ReferenceTime timestamp;
+    bool recently_used = true;
+  };
+
+  ReplayVerdict check_freshness(const Endpoint& source, const FreshnessTlv& freshness);
+  ReplayVerdict check_third_party(const Endpoint& source, const Message& message);
+  void evict_idle_entries();
+
+  EndpointHash compute_nonce_;
+  /// At least every `Peer::send_counter`. Numbers the messages to endpoints that have no entry.
+  std::uint64_t send_counter_ = 0;
+  /// `send_counter_` at the last eviction: the `adoption_counter` of endpoints that have no entry.
+  std::uint64_t eviction_counter_ = 0;
+  std::uint64_t checked_count_ = 0;  ///< Messages since the last eviction pass.
+  std::unordered_map<Endpoint, Peer, EndpointHash> peers_;
+  std::map<std::pair<PortIdentity, MessageType>, ThirdPartyStream> third_party_streams_;
+};
+
+}  // namespace synctree

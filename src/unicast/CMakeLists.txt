@@ -1,1 +1,0 @@
-synctree_add_library(unicast synctree_wire synctree_clock)

@@ -1,0 +1,41 @@
+#include "util/file_writer.hpp"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+
+#include <cerrno>
+#include <fstream>
+
+#include "util/file_descriptor.hpp"
+
+namespace synctree {
+namespace {
+
+/// `path` is a file or a directory.
+void flush_to_disk(const std::filesystem::path& path) {
+  check_system_call(fsync(open_file(path, O_RDONLY).get()), "cannot flush " + path.string());
+}
+
+}  // namespace
+
+void write_file(const std::filesystem::path& path, std::string_view contents) {
+  stream_to_file(path, [&](std::ostream& file) { file << contents; });
+}
+
+void replace_file_durably(const std::filesystem::path& path, std::string_view contents) {
+  const std::filesystem::path temporary_path = path.string() + ".new";
+  write_file(temporary_path, contents);
+  flush_to_disk(temporary_path);
+  rename(temporary_path, path);
+  flush_to_disk(absolute(path).parent_path());
+}
+
+void stream_to_file(const std::filesystem::path& path,
+                    const std::function<void(std::ostream&)>& write_contents) {
+  std::ofstream file(path, std::ios::binary);
+  if (file) write_contents(file);
+  file.close();
+  if (!file) throw fmt::system_error(errno, "cannot write {}", path.string());
+}
+
+}  // namespace synctree

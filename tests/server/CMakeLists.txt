@@ -1,0 +1,1 @@
+synctree_add_test(server synctree_server)

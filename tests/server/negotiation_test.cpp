@@ -1,0 +1,246 @@
+#include "tests/server/server_harness.hpp"
+
+// RapidCheck's adapter must follow GoogleTest.
+#include <rapidcheck/gtest.h>
+
+namespace synctree::samples {
+namespace {
+
+using Negotiation = ServerTest;
+using Admission = ServerTest;
+
+constexpr std::array kSessionsByRank{kStandbyRadio, kActiveRadio, kStandbyRelay, kActiveRelay};
+
+TEST_F(Negotiation, AnswersAllRequestsInOneMessage) {
+  request_grants(1, kActiveRelay);
+  ASSERT_EQ(sent.size(), 1);
+  const Message& response = sent[0].message;
+  EXPECT_EQ(response.negotiations, make_signaling(NegotiationAction::kGrant).negotiations);
+  EXPECT_EQ(response.session, kActiveRelay);
+  EXPECT_EQ(response.sequence_id, signaling_sequence_id);
+  EXPECT_EQ(response.target_port, (PortIdentity{1001, 1}));
+}
+
+TEST_F(Negotiation, DeniesUnsupportedRequestsAndLimitsTheDuration) {
+  EXPECT_EQ(request_grants(1, kActiveRadio, -8), 0);
+  EXPECT_EQ(request_grants(2, kActiveRadio, 11), 0);
+  EXPECT_EQ(request_grants(3, kActiveRadio, -7, UINT32_MAX), 1000);
+  constexpr MessageType kPeerDelayResp{3};
+  deliver_message(4, {.type = MessageType::kSignaling,
+                      .negotiations = {{NegotiationAction::kRequest, kPeerDelayResp, 0, 60}}});
+  EXPECT_EQ(sent.back().message.negotiations.at(0),
+            (NegotiationTlv{NegotiationAction::kGrant, kPeerDelayResp}));
+}
+
+TEST_F(Negotiation, IgnoresOtherTargetsAndNetworks) {
+  Message request = make_signaling(NegotiationAction::kRequest);
+  request.target_port = kClientPort;
+  deliver_message(1, request);
+  config.allowed_networks = {{make_endpoint(8).address, 125}};
+  server.reconfigure(config);
+  request_grants(7, kActiveRadio);
+  request_grants(16, kActiveRadio);
+  EXPECT_TRUE(sent.empty());
+  EXPECT_EQ(request_grants(15, kActiveRadio), 60);
+}
+
+TEST_F(Negotiation, AcknowledgesCancelAndFreesTheSlot) {
+  request_grants(1, kStandardClient);
+  deliver_message(1, make_signaling(NegotiationAction::kCancel));
+  EXPECT_EQ(sent.back().message.negotiations,
+            make_signaling(NegotiationAction::kAcknowledgeCancel).negotiations);
+  EXPECT_EQ(get_client_count(), 0);
+  EXPECT_EQ(server.get_next_timeout(), MonotonicTime::max());
+}
+
+TEST_F(Negotiation, StopsAtExpiryUnlessRenewed) {
+  request_grants(1, kStandardClient, -4, 5);
+  request_grants(2, kStandardClient, -4, 5);
+  run_for(3s);
+  request_grants(2, kStandardClient, -4, 5);
+  run_for(20s);
+  EXPECT_NEAR(count_sent(MessageType::kSync, 1), 5 * 16, 1);
+  EXPECT_NEAR(count_sent(MessageType::kSync, 2), 8 * 16, 1);
+  EXPECT_EQ(get_client_count(), 0);
+}
+
+TEST_F(Negotiation, OneRequestCausesNoMessageAfterTenSeconds) {
+  const Duration start_time = now;
+  request_grants(1, kStandardClient, -7, UINT32_MAX);
+  request_grants(2, SessionTlv{}, -7, UINT32_MAX);
+  request_grants(3, kActiveRelay, 10, UINT32_MAX);
+  run_for(2000s);
+  EXPECT_LE(sent.back().time, start_time + 10s);
+  EXPECT_EQ(get_client_count(), 0);
+}
+
+TEST_F(Negotiation, GrantsOfASilentStandardClientGrowWithEachRenewal) {
+  std::vector<std::uint32_t> durations_s;
+  for (int index = 0; index < 7; ++index) {
+    durations_s.push_back(request_grants(1, kStandardClient, 0, 3600));
+    run_for(750ms * durations_s.back());
+  }
+  EXPECT_EQ(durations_s, (std::vector<std::uint32_t>{10, 24, 60, 150, 376, 940, 1000}));
+}
+
+TEST_F(Negotiation, LateStandbyRequestDoesNotUndoAPromotion) {
+  signaling_sequence_id = 0;
+  request_grants(1, kActiveRadio);
+  signaling_sequence_id = 0xFFFE;
+  request_grants(1, kStandbyRadio, -1);
+  EXPECT_EQ(server.get_counters().active_client_count, 1);
+  EXPECT_EQ(server.list_clients(get_instant()).at(0).rate_hz, 16);
+}
+
+TEST_F(Negotiation, NewIdentityReplacesTheGranteeAtItsAddress) {
+  request_grants(1, kActiveRadio);
+  Message request = make_signaling(NegotiationAction::kRequest, kActiveRadio);
+  request.source_port = kClientPort;
+  deliver_message(1, request);
+  ASSERT_EQ(get_client_count(), 1);
+  EXPECT_EQ(server.list_clients(get_instant())[0].identity, kClientPort);
+  EXPECT_EQ(send_delay_req(1, 1), nullptr);
+}
+
+TEST_F(Negotiation, DeniedSyncInterruptsAnnounceSoThatPtp4lRequestsAgain) {
+  EXPECT_EQ(request_grants(1, kStandardClient, -8), 0);
+  run_for(5s);
+  EXPECT_EQ(count_sent(MessageType::kAnnounce), 0);
+  run_for(4s);
+  EXPECT_GT(count_sent(MessageType::kAnnounce), 0);
+}
+
+TEST_F(Negotiation, PersistentUngrantedDelayReqInterruptsAnnounce) {
+  Message request = make_signaling(NegotiationAction::kRequest, kStandardClient, -4, 60);
+  request.negotiations.resize(1);
+  ASSERT_EQ(request.negotiations[0].message_type, MessageType::kAnnounce);
+  deliver_message(1, request);
+  deliver_message(2, request);
+  send_delay_req(2, 0);
+  for (std::uint16_t sequence_id = 0; sequence_id < 24; ++sequence_id) {
+    send_delay_req(1, sequence_id);
+    run_for(250ms);
+  }
+  ++request.sequence_id;
+  deliver_message(1, request);
+  sent.clear();
+  run_for(4s);
+  EXPECT_EQ(count_sent(MessageType::kAnnounce, 1), 0);
+  EXPECT_EQ(count_sent(MessageType::kAnnounce, 2), 4);
+  run_for(3s);
+  EXPECT_GT(count_sent(MessageType::kAnnounce, 1), 0);
+}
+
+TEST_F(Admission, PreemptsOnlyForAHigherRank) {
+  set_max_clients(1);
+  for (std::size_t holder = 0; holder < kSessionsByRank.size(); ++holder) {
+    for (std::size_t requester = 0; requester < kSessionsByRank.size(); ++requester) {
+      server.cancel_grants();
+      request_grants(1, kSessionsByRank[holder]);
+      if (kSessionsByRank[requester] == kActiveRadio) {  // It preempts only at a retry.
+        request_grants(2, kActiveRadio);
+        run_for(250ms);
+      }
+      sent.clear();
+      EXPECT_EQ(request_grants(2, kSessionsByRank[requester]) > 0, requester > holder);
+      EXPECT_EQ(sent[0].message.negotiations[0].action == NegotiationAction::kCancel,
+                requester > holder);
+      EXPECT_EQ(send_delay_req(1, 1) == nullptr, requester > holder);
+    }
+  }
+}
+
+TEST_F(Admission, StandbysArePromotedBeforeNewRadiosPreemptThem) {
+  set_max_clients(2);
+  for (int failure_index = 0; failure_index < 2; ++failure_index) {
+    request_grants(1, kStandbyRadio);
+    request_grants(2, kStandbyRadio);
+    EXPECT_EQ(request_grants(3, kActiveRadio), 0);
+    run_for(200ms);
+    EXPECT_EQ(request_grants(4, kActiveRadio), 0);
+    EXPECT_GT(request_grants(2, kActiveRadio), 0);
+    run_for(50ms);
+    EXPECT_GT(request_grants(3, kActiveRadio), 0);
+    EXPECT_EQ(request_grants(4, kActiveRadio), 0);
+    EXPECT_EQ(send_delay_req(1, 1), nullptr);
+    EXPECT_NE(send_delay_req(2, 1), nullptr);
+    run_for(60s);
+  }
+}
+
+TEST_F(Admission, RequestFloodGetsFewDenialsAndGranteesKeepTheirRate) {
+  set_max_clients(1);
+  request_grants(1, kStandardClient);
+  sent.clear();
+  for (std::uint32_t client = 2; client < 100'002; ++client) {
+    ASSERT_EQ(request_grants(client, kStandardClient), 0);
+    run_for(10us);
+  }
+  EXPECT_NEAR(count_sent(MessageType::kSignaling), 6000, 10);
+  EXPECT_NEAR(count_sent(MessageType::kFollowUp, 1), 16, 1);
+  EXPECT_EQ(server.get_counters().denial_count, 100'000);
+  EXPECT_GT(request_grants(1, kStandardClient), 0);
+}
+
+TEST_F(Admission, ReconfigurationCancelsExcludedClientsAndTheLowestRanks) {
+  request_grants(1, kStandbyRadio);
+  request_grants(2, kActiveRadio);
+  request_grants(300, kActiveRelay);
+  config.allowed_networks[0].prefix_length = 120;
+  sent.clear();
+  set_max_clients(1);
+  EXPECT_EQ(count_sent(MessageType::kSignaling), 2);
+  EXPECT_EQ(server.list_clients(get_instant()).at(0).endpoint, make_endpoint(2));
+}
+
+TEST_F(Admission, DrainingDeniesOnlyNewClients) {
+  request_grants(1, kActiveRadio);
+  snapshot.status.draining = true;
+  server.set_snapshot(snapshot);
+  EXPECT_EQ(request_grants(2, kActiveRelay), 0);
+  EXPECT_EQ(request_grants(1, kActiveRadio), 60);
+  EXPECT_TRUE(send_delay_req(1, 1)->message.status->draining);
+}
+
+/// Applies the Signaling messages in `harness` to the clients' own view of their grants.
+void update_expiries(ServerHarness& harness, std::map<Endpoint, Duration>& expiries) {
+  for (const SentMessage& record : std::exchange(harness.sent, {})) {
+    if (record.message.negotiations.empty()) continue;
+    expiries[record.destination] = record.time + 1s * record.message.negotiations.back().duration_s;
+  }
+  std::erase_if(expiries, [&](const auto& entry) { return entry.second <= harness.now; });
+}
+
+RC_GTEST_PROP(GrantModel, ExactlyTheGranteesAreServedAndPromotionNeverFails, ()) {
+  const auto draw_index = [](std::uint32_t count) {
+    return *rc::gen::resize(100, rc::gen::inRange(0U, count));
+  };
+  ServerHarness harness;
+  harness.set_max_clients(1 + draw_index(24));
+  std::map<Endpoint, Duration> expiries;
+  for (std::uint16_t step = 0; step < 300; ++step) {
+    const std::uint32_t client = draw_index(40);
+    if (draw_index(8) == 0) {
+      Message cancel = make_signaling(NegotiationAction::kCancel);
+      cancel.sequence_id = ++harness.signaling_sequence_id;
+      harness.deliver_message(client, cancel);
+    } else {
+      const auto session = draw_index(4) == 0 ? kStandardClient : kSessionsByRank.at(draw_index(4));
+      const bool granted = harness.request_grants(client, session, -1, 1 + draw_index(9)) > 0;
+      if (expiries.contains(make_endpoint(client)) ||
+          expiries.size() < harness.config.max_clients) {
+        RC_ASSERT(granted);
+      }
+    }
+    harness.run_for(50ms + 1ms * draw_index(200));
+    update_expiries(harness, expiries);
+    RC_ASSERT(harness.get_client_count() == expiries.size());
+    RC_ASSERT(expiries.size() <= harness.config.max_clients);
+    const std::uint32_t probed = step % 40;
+    RC_ASSERT((harness.send_delay_req(probed, step) != nullptr) ==
+              expiries.contains(make_endpoint(probed)));
+  }
+}
+
+}  // namespace
+}  // namespace synctree::samples

@@ -1,1 +1,0 @@
-synctree_add_test(unicast synctree_unicast)
