@@ -4,20 +4,10 @@
 #include <cmath>
 
 #include "core/interval.hpp"
+#include "core/limits.hpp"
 #include "core/time.hpp"
 
 namespace synctree {
-
-/// Data-sheet limits. Frequency error is a slow part, within `max_offset_ppb` and changing by at
-/// most `max_drift_ppb_per_s`, plus a fast part within `max_wander_ppb`.
-/// The defaults cover an uncompensated crystal.
-struct OscillatorLimits {
-  double max_offset_ppb = 100'000;
-  double max_drift_ppb_per_s = 20;
-  double max_wander_ppb = 100;
-
-  friend bool operator==(const OscillatorLimits&, const OscillatorLimits&) = default;
-};
 
 /// A statistical estimate of `TargetTime` as a function of oscillator time, and intervals that
 /// contain the truth. A rate is d(target)/d(oscillator) - 1, in ppb, which equals ns per second.

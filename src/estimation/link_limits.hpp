@@ -7,24 +7,6 @@
 
 namespace synctree {
 
-/// What the operator declares about the path to one parent.
-struct PathLimits {
-  std::optional<double> max_asymmetry_ns;  ///< Limit on half the difference of the delay floors.
-  std::optional<double> min_round_trip_ns;
-
-  friend bool operator==(const PathLimits&, const PathLimits&) = default;
-};
-
-struct LinkLimits {
-  PathLimits path;
-  OscillatorLimits local_oscillator;
-  OscillatorLimits remote_oscillator;
-  double max_sample_error_ns = 0;     ///< Sum of both ends' limits on the error of one timestamp.
-  double excess_drift_ppb_per_s = 0;  ///< Covers a ramp that an earlier link measured.
-
-  friend bool operator==(const LinkLimits&, const LinkLimits&) = default;
-};
-
 /// Returns the limits of d(remote)/d(local) - 1. That rate is (1 + remote error) / (1 + local
 /// error) - 1, so the sums of both ends' limits are scaled by its largest partial derivative.
 [[nodiscard]] inline OscillatorLimits compute_relative_limits(const LinkLimits& limits) {

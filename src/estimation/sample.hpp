@@ -4,30 +4,20 @@
 // time) in ns, less its value at the origin.
 #pragma once
 
-#include <array>
-#include <cstdint>
+#include "core/sample.hpp"
 
 namespace synctree::estimation {
 
 /// Samples arrive at most this far out of order.
 inline constexpr double kMaxReorderingS = 2.5;
 
-/// Unscoped because it indexes `PerDirection`.
-enum Direction : std::uint8_t { kDownstream, kUpstream };
-
-inline constexpr std::array kDirections{kDownstream, kUpstream};
-
-template <typename Value>
-using PerDirection = std::array<Value, kDirections.size()>;
-
-/// Returns the coefficient of the phase in an apparent delay.
-[[nodiscard]] constexpr double get_sign(Direction direction) {
-  return direction == kUpstream ? 1 : -1;
-}
-
-[[nodiscard]] constexpr Direction get_opposite(Direction direction) {
-  return direction == kUpstream ? kDownstream : kUpstream;
-}
+using synctree::Direction;
+using synctree::get_opposite;
+using synctree::get_sign;
+using synctree::kDirections;
+using synctree::kDownstream;
+using synctree::kUpstream;
+using synctree::PerDirection;
 
 struct Sample {
   double time_s = 0;

@@ -10,8 +10,8 @@ using testing::IsEmpty;
 constexpr MonotonicTime kNow{10s};
 
 auto match_sample(Direction direction, Duration local_time, Duration remote_time) {
-  return testing::ElementsAre(
-      testing::FieldsAre(direction, OscillatorTime{local_time}, RemoteTime{remote_time}));
+  return testing::ElementsAre(testing::FieldsAre(direction, OscillatorTime{local_time},
+                                                 RemoteTime{remote_time}, testing::_));
 }
 
 Message make_message(MessageType type, Duration timestamp, Duration correction) {

@@ -8,18 +8,10 @@
 #include <vector>
 
 #include "core/prefetch.hpp"
+#include "core/sample.hpp"
 #include "ptp/wire/message.hpp"
 
 namespace synctree {
-
-enum class Direction : std::uint8_t { kDownstream, kUpstream };
-
-/// Both timestamps of one packet, with transparent clocks' residence time removed.
-struct Sample {
-  Direction direction{};
-  OscillatorTime local_time;
-  RemoteTime remote_time;
-};
 
 using SampleList = boost::container::static_vector<Sample, 2>;
 

@@ -1,0 +1,55 @@
+// The declared limits on which the error bound rests.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <optional>
+
+namespace synctree {
+
+/// Data-sheet limits. Frequency error is a slow part, within `max_offset_ppb` and changing by at
+/// most `max_drift_ppb_per_s`, plus a fast part within `max_wander_ppb`.
+/// The defaults cover an uncompensated crystal.
+struct OscillatorLimits {
+  double max_offset_ppb = 100'000;
+  double max_drift_ppb_per_s = 20;
+  double max_wander_ppb = 100;
+
+  friend bool operator==(const OscillatorLimits&, const OscillatorLimits&) = default;
+};
+
+/// What the operator declares about the path to one parent.
+struct PathLimits {
+  std::optional<double> max_asymmetry_ns;  ///< Limit on half the difference of the delay floors.
+  std::optional<double> min_round_trip_ns;
+  /// Each window of this length has time without a standing queue in either direction.
+  std::optional<double> floor_window_s;
+  /// Limit on the frequency error of a transparent clock, which scales its correctionField.
+  double max_correction_error_ppm = 200;
+
+  friend bool operator==(const PathLimits&, const PathLimits&) = default;
+};
+
+struct LinkLimits {
+  PathLimits path;
+  OscillatorLimits local_oscillator;
+  OscillatorLimits remote_oscillator;
+  double max_sample_error_ns = 0;     ///< Sum of both ends' limits on the error of one timestamp.
+  double excess_drift_ppb_per_s = 0;  ///< Covers a ramp that an earlier link measured.
+
+  friend bool operator==(const LinkLimits&, const LinkLimits&) = default;
+};
+
+/// What a bound rests on, from the weakest to the strongest.
+enum class Assurance : std::uint8_t {
+  kUnknown,   ///< A parent in the chain does not state its assurance.
+  kSurveyed,  ///< The declared limits, and the statistics of a floor survey.
+  kProven,    ///< The declared limits alone.
+};
+
+[[nodiscard]] constexpr const char* to_string(Assurance assurance) {
+  constexpr std::array kNames{"unknown", "surveyed", "proven"};
+  return kNames[static_cast<std::size_t>(assurance)];
+}
+
+}  // namespace synctree

@@ -1,0 +1,36 @@
+// The two timestamps of one packet on a link to a parent.
+#pragma once
+
+#include <array>
+#include <cstdint>
+
+#include "core/time.hpp"
+
+namespace synctree {
+
+/// Unscoped because it indexes `PerDirection`.
+enum Direction : std::uint8_t { kDownstream, kUpstream };
+
+inline constexpr std::array kDirections{kDownstream, kUpstream};
+
+template <typename Value>
+using PerDirection = std::array<Value, kDirections.size()>;
+
+/// Returns the coefficient of (remote clock - local clock) in (receive - transmit timestamp).
+[[nodiscard]] constexpr double get_sign(Direction direction) {
+  return direction == kUpstream ? 1 : -1;
+}
+
+[[nodiscard]] constexpr Direction get_opposite(Direction direction) {
+  return direction == kUpstream ? kDownstream : kUpstream;
+}
+
+struct Sample {
+  Direction direction{};
+  OscillatorTime local_time;
+  RemoteTime remote_time;  ///< Moved toward `local_time` by `residence_time`.
+  /// The sum of the magnitudes of the packet's correctionField values.
+  Duration residence_time{};
+};
+
+}  // namespace synctree
