@@ -35,6 +35,9 @@ TEST(DaemonConfig, ReadsARelay) {
     [[parent]]
     address = "2001:db8::1"
     max_asymmetry_ns = 40
+    min_round_trip_ns = 9000
+    floor_window_s = 600
+    max_correction_error_ppm = 4.6
     delay_asymmetry_ns = -7
     third_party = { max_error_ns = 300, max_wander_ppb = 9 })");
   EXPECT_EQ(format_identity(config.node.port.identity), "001122.fffe.334455");
@@ -50,7 +53,7 @@ TEST(DaemonConfig, ReadsARelay) {
                                    IpNetwork{*parse_address("::ffff:192.0.2.9"), 128}));
   const ParentConfig& parent = config.node.parents.at(0);
   EXPECT_EQ(parent.name, "[2001:db8::1]:319");
-  EXPECT_EQ(parent.path.max_asymmetry_ns, 40);
+  EXPECT_EQ(parent.path, (PathLimits{40, 9000, 600, 4.6}));
   EXPECT_EQ(parent.delay_asymmetry_ns, -7);
   EXPECT_EQ(parent.third_party.max_error_ns, 300);
   EXPECT_EQ(parent.third_party.clock.max_wander_ppb, 9);

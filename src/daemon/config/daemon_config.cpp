@@ -81,14 +81,23 @@ OscillatorLimits read_oscillator(const TomlTable& table, const OscillatorLimits&
           table.get_number("max_wander_ppb", defaults.max_wander_ppb, kPpbRange)};
 }
 
+PathLimits read_path_limits(const TomlTable& table) {
+  PathLimits path;
+  path.max_asymmetry_ns = table.find_number("max_asymmetry_ns", kNanosecondRange);
+  path.min_round_trip_ns = table.find_number("min_round_trip_ns", kNanosecondRange);
+  path.floor_window_s = table.find_number("floor_window_s", {1, 1e6});
+  path.max_correction_error_ppm =
+      table.get_number("max_correction_error_ppm", path.max_correction_error_ppm, {0, 1e6});
+  return path;
+}
+
 ParentConfig read_parent(const TomlTable& table) {
   ParentConfig parent;
   parent.endpoint = {to_address(table.get_value("address")), read_event_port(table)};
   parent.name = table.get_string("name", format_endpoint(parent.endpoint));
   if (parent.name.empty()) table.throw_error("name", "must not be empty");
   parent.local_priority = table.get_integer("local_priority", parent.local_priority, {.min = 1});
-  parent.path.max_asymmetry_ns = table.find_number("max_asymmetry_ns", kNanosecondRange);
-  parent.path.min_round_trip_ns = table.find_number("min_round_trip_ns", kNanosecondRange);
+  parent.path = read_path_limits(table);
   parent.delay_asymmetry_ns = table.get_number("delay_asymmetry_ns", 0, {-1e9, 1e9});
   parent.short_exchange = table.get_boolean("short_exchange", parent.short_exchange);
 
