@@ -16,6 +16,8 @@ namespace synctree::lab {
 struct alignas(kCacheLineSize) Datagram {
   Datagram* next = nullptr;  ///< Links the datagrams of a mailbox.
   ScenarioTime arrival_time{};
+  /// The true time that the transmit timestamp denotes. Set only for a `DelayObserver`.
+  ScenarioTime stamped_egress_time{};
   /// The receiver can read it from this time on: its arrival, or the end of the window in which it
   /// was sent if that is later. So it has no effect whether the receiver collects it early.
   ScenarioTime ready_time{};
@@ -26,7 +28,7 @@ struct alignas(kCacheLineSize) Datagram {
   Channel channel = Channel::kEvent;
   bool is_duplicate = false;
   /// The inline capacity holds every message of a timestamp exchange.
-  boost::container::small_vector<std::uint8_t, 248> payload;
+  boost::container::small_vector<std::uint8_t, 240> payload;
 };
 
 using DatagramPointer = std::unique_ptr<Datagram>;

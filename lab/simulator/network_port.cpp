@@ -20,6 +20,11 @@ constexpr std::size_t kPrefetchDistance = 3;
 /// Prefetching a client reads its hash bucket. Those cache misses overlap only within a batch.
 constexpr std::size_t kClientPrefetchCount = 16;
 
+/// Returns `time` plus the error of a timestamp that `oscillator` takes at `time`.
+ScenarioTime add_timestamp_error(Oscillator& oscillator, ScenarioTime time) {
+  return time + (oscillator.stamp_packet(time) - oscillator.read_time(time));
+}
+
 }  // namespace
 
 NetworkPort::NetworkPort(const SimulationContext& context, NodeIndex node, Oscillator& oscillator,
@@ -86,6 +91,9 @@ void NetworkPort::send_packet(ScenarioTime time, const OutgoingPacket& packet) {
     if (context_.scenario.timestamping == Timestamping::kKernel) {
       datagram->arrival_time += round_to_duration(random_.draw_uniform(kKernelPathDelayNs));
     }
+    if (context_.observe_delay) {
+      datagram->stamped_egress_time = add_timestamp_error(oscillator_, egress_time);
+    }
     datagram->sequence_number = sent_count_++;
     datagram->sender = node_;
     datagram->receiver = route->path.get_description().receiver;
@@ -134,6 +142,11 @@ void NetworkPort::deliver_datagram(Instant now, const Datagram& datagram, NodePr
                         {datagram.payload.data(), datagram.payload.size()}};
   if (packet.channel == Channel::kEvent) {
     packet.receive_time = oscillator_.stamp_packet(datagram.arrival_time);
+    if (context_.observe_delay) {
+      context_.observe_delay(
+          datagram.sender, node_, datagram.arrival_time,
+          add_timestamp_error(oscillator_, datagram.arrival_time) - datagram.stamped_egress_time);
+    }
   }
   if (!datagram.is_duplicate && completes_exchange(packet.payload)) {
     context_.checker.observe_exchanges(node_, datagram.sender);

@@ -44,7 +44,8 @@ CheckResult simulate_scenario(const Scenario& scenario, const SimulationOptions&
   Network network(scenario.nodes.size());
   Checker checker(scenario, {options.trace_patterns, options.trace_path});
   NodeLog log(scenario, options.node_log);
-  const SimulationContext context{scenario, options.process_factory, network, checker, log};
+  const SimulationContext context{scenario, options.process_factory, network, checker,
+                                  log,      options.observe_delay};
 
   std::vector<std::unique_ptr<Shard>> shards(plans.size());
   scheduler.visit_shards(

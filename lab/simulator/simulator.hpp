@@ -9,6 +9,7 @@
 #include "lab/checker/checker.hpp"
 #include "lab/simulator/node_log.hpp"
 #include "lab/simulator/node_process.hpp"
+#include "lab/simulator/simulation_context.hpp"
 
 namespace synctree::lab {
 
@@ -19,6 +20,7 @@ struct SimulationOptions {
   std::filesystem::path trace_path;
   NodeLogOptions node_log;
   ProcessFactory process_factory;  ///< Optional.
+  DelayObserver observe_delay;     ///< Optional.
   /// Optional. Called about once for each simulated second.
   std::function<void(ScenarioTime, const CheckProgress&)> report_progress;
 };
