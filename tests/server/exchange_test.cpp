@@ -133,7 +133,8 @@ TEST_F(ShortExchange, ReplyCarriesThePreviousTransmitTime) {
   const Message& reply = send_delay_req(1, 0, 300ns)->message;
   EXPECT_EQ(reply.type, MessageType::kSync);
   EXPECT_EQ(reply.sequence_id, 0);
-  EXPECT_EQ(reply.reply, (ReplyTlv{RemoteTime{now - 300ns}, RemoteTime{now - 60ms}, 0xFFFF}));
+  EXPECT_EQ(reply.reply,
+            (ReplyTlv{RemoteTime{now - 300ns}, RemoteTime{now - 60ms}, 0xFFFF, 320ns}));
   EXPECT_EQ(reply.status, snapshot.status);
 }
 

@@ -25,15 +25,17 @@ void ExchangeMatcher::PendingSample::add_local_time(OscillatorTime time, Duratio
   has_local_time = true;
   local_time = time;
   remote_time += correction;
-  if (has_remote_time) samples.push_back({direction, local_time, remote_time});
+  residence_time += abs(correction);
+  if (has_remote_time) samples.push_back({direction, local_time, remote_time, residence_time});
 }
 
-void ExchangeMatcher::PendingSample::add_remote_time(RemoteTime time, Direction direction,
-                                                     SampleList& samples) {
+void ExchangeMatcher::PendingSample::add_remote_time(RemoteTime time, Duration correction_magnitude,
+                                                     Direction direction, SampleList& samples) {
   if (has_remote_time) return;
   has_remote_time = true;
   remote_time += time.time_since_epoch();
-  if (has_local_time) samples.push_back({direction, local_time, remote_time});
+  residence_time += correction_magnitude;
+  if (has_local_time) samples.push_back({direction, local_time, remote_time, residence_time});
 }
 
 void ExchangeMatcher::reserve_requests(std::size_t request_count) {
@@ -70,7 +72,10 @@ SampleList ExchangeMatcher::add_reply(const Message& reply,
   SampleList samples;
   Request* request = find_request(reply.sequence_id);
   if (request == nullptr) return samples;
-  request->upstream.add_remote_time(get_request_receive_time(reply), Direction::kUpstream, samples);
+  const Duration residence_time =
+      reply.reply ? reply.reply->request_residence_time : abs(reply.get_correction());
+  request->upstream.add_remote_time(get_request_receive_time(reply), residence_time,
+                                    Direction::kUpstream, samples);
   if (!reply.reply) return samples;
 
   if (receive_time) {
@@ -80,7 +85,7 @@ SampleList ExchangeMatcher::add_reply(const Message& reply,
   Request* previous = find_request(reply.reply->previous_sequence_id);
   if (reply.reply->previous_transmit_time && previous != nullptr && previous != request &&
       previous->downstream.has_local_time) {
-    previous->downstream.add_remote_time(*reply.reply->previous_transmit_time,
+    previous->downstream.add_remote_time(*reply.reply->previous_transmit_time, {},
                                          Direction::kDownstream, samples);
   }
   return samples;
@@ -101,12 +106,12 @@ SampleList ExchangeMatcher::add_sync(MonotonicTime now, const Message& message,
   PendingSample& pending = sync->downstream;
   if (message.type == MessageType::kFollowUp) {
     pending.add_remote_time(get_remote_time(message) + message.get_correction(),
-                            Direction::kDownstream, samples);
+                            abs(message.get_correction()), Direction::kDownstream, samples);
   } else if (receive_time) {
     pending.add_local_time(*receive_time, message.get_correction(), Direction::kDownstream,
                            samples);
     if (!message.two_step) {
-      pending.add_remote_time(get_remote_time(message), Direction::kDownstream, samples);
+      pending.add_remote_time(get_remote_time(message), {}, Direction::kDownstream, samples);
     }
   }
   return samples;

@@ -43,12 +43,15 @@ class ExchangeMatcher {
   struct PendingSample {
     OscillatorTime local_time;
     RemoteTime remote_time;  ///< Accumulates corrections until the timestamp is added.
+    Duration residence_time{};
     bool has_local_time = false;
     bool has_remote_time = false;
 
     void add_local_time(OscillatorTime time, Duration correction, Direction direction,
                         SampleList& samples);
-    void add_remote_time(RemoteTime time, Direction direction, SampleList& samples);
+    /// `time` includes corrections whose magnitudes sum to `correction_magnitude`.
+    void add_remote_time(RemoteTime time, Duration correction_magnitude, Direction direction,
+                         SampleList& samples);
   };
   struct Request {
     MonotonicTime send_time;

@@ -14,9 +14,12 @@ TimestampToken make_token(const Grantee& grantee, std::uint16_t sequence_id) {
 }
 
 /// Makes `grandmaster` lose to every traceable server, under the default and the alternate BMCA.
-void degrade_quality(GrandmasterData& grandmaster, ClockIdentity own_identity) {
+/// The default BMCA compares no quality between servers that name the same grandmaster.
+void degrade_quality(GrandmasterData& grandmaster, ClockIdentity own_identity,
+                     std::uint8_t min_clock_class) {
   grandmaster.identity = own_identity;
-  grandmaster.quality = {std::max(grandmaster.quality.clock_class, kClassRelayOutOfSpecification)};
+  grandmaster.priority1 = std::max(grandmaster.priority1, GrandmasterData{}.priority1);
+  grandmaster.quality = {std::max(grandmaster.quality.clock_class, min_clock_class)};
   grandmaster.steps_removed = 0;
   grandmaster.time_properties.time_traceable = false;
   grandmaster.time_properties.frequency_traceable = false;
@@ -34,11 +37,15 @@ void Transmitter::send_announce(OscillatorTime now, Grantee& grantee) {
   message.path_trace = snapshot_.path_trace;
   message.propagated_tlvs = snapshot_.propagated_tlvs;
   // A standard client cannot read the status, so only Announce can make it leave.
-  const bool is_stale = status.grandmaster.quality.clock_class == kClassLockedGrandmaster &&
-                        now > status.chain_expiry;
-  if (!grantee.session && (status.draining || is_stale)) {
-    degrade_quality(message.grandmaster, port_.get_identity().clock_identity);
+  const std::uint8_t clock_class = status.grandmaster.quality.clock_class;
+  const bool is_locked = clock_class == kClassLockedGrandmaster;
+  const bool is_unusable = status.draining || (is_locked && now > status.chain_expiry);
+  if (!grantee.session && (is_unusable || !is_locked)) {
+    degrade_quality(message.grandmaster, port_.get_identity().clock_identity,
+                    is_unusable ? kClassRelayOutOfSpecification : clock_class);
   }
+  message.synchronization_uncertain =
+      message.grandmaster.quality.clock_class > kClassGrandmasterHoldover;
   port_.send_message(grantee.endpoint, message);
 }
 
@@ -84,7 +91,8 @@ void Transmitter::send_short_reply(Grantee& grantee, const Message& request,
   // twoStepFlag stays clear: no Follow_Up follows, so a transparent clock must correct the Sync.
   message.sequence_id = request.sequence_id;
   message.reply = ReplyTlv{to_remote_time(receive_time - request.get_correction()),
-                           grantee.take_transmit_time(), grantee.reply_sequence_id};
+                           grantee.take_transmit_time(), grantee.reply_sequence_id,
+                           abs(request.get_correction())};
   message.status = snapshot_.status;
   message.status->draining |= should_drain;
   port_.send_message(grantee.endpoint, message,

@@ -71,7 +71,7 @@ void read_session(ByteReader& data, SessionTlv& session) {
 void read_reply(ByteReader& data, ReplyTlv& reply) {
   bool has_previous = false;
   layout::unpack_flags(data.read<std::uint8_t>(), has_previous);
-  data.read_bytes(1);
+  reply.request_residence_time = layout::unpack_duration(data.read<std::uint8_t>());
   reply.previous_sequence_id = data.read<std::uint16_t>();
   reply.request_receive_time = read_time<RemoteTime>(data);
   const auto previous_transmit_time = read_time<RemoteTime>(data);
@@ -207,6 +207,7 @@ void read_header(ByteReader& reader, Message& message) {
   const auto time_flags = reader.read<std::uint8_t>();
   if (message.type == MessageType::kAnnounce) {
     layout::unpack_time_flags(time_flags, message.grandmaster.time_properties);
+    message.synchronization_uncertain = (time_flags & layout::kSynchronizationUncertainFlag) != 0;
   }
   message.correction_scaled_ns =
       read_in_range(reader, -kMaxCorrectionScaledNs, kMaxCorrectionScaledNs);

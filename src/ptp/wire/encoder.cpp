@@ -34,6 +34,11 @@ std::uint8_t pack_version(unsigned minor_version) {
   return static_cast<std::uint8_t>(minor_version << 4U | layout::kMajorVersion);
 }
 
+std::uint8_t pack_announce_flags(const Message& announce) {
+  return layout::pack_time_flags(announce.grandmaster.time_properties) |
+         (announce.synchronization_uncertain ? layout::kSynchronizationUncertainFlag : 0U);
+}
+
 void write_header(ByteWriter& writer, const Message& message) {
   ByteWriter header(writer.reserve_bytes(layout::kHeaderSize));
   header.write(message.type);
@@ -42,9 +47,8 @@ void write_header(ByteWriter& writer, const Message& message) {
   header.write(message.domain);
   header.write<std::uint8_t>(0);  // minorSdoId
   header.write<std::uint8_t>(layout::kUnicastFlag | (message.two_step ? layout::kTwoStepFlag : 0U));
-  header.write<std::uint8_t>(message.type == MessageType::kAnnounce
-                                 ? layout::pack_time_flags(message.grandmaster.time_properties)
-                                 : 0);
+  header.write<std::uint8_t>(message.type == MessageType::kAnnounce ? pack_announce_flags(message)
+                                                                    : 0);
   header.write(message.correction_scaled_ns);
   header.write<std::uint32_t>(0);  // messageTypeSpecific
   layout::write_port_identity(header, message.source_port);
@@ -144,7 +148,7 @@ void write_session(ByteWriter& writer, const SessionTlv& session) {
 void write_reply(ByteWriter& writer, const ReplyTlv& reply) {
   ByteWriter data = append_extension(writer, Extension::kReply, layout::kReplySize);
   data.write(pack_flags(reply.previous_transmit_time.has_value()));
-  data.write<std::uint8_t>(0);
+  data.write(layout::pack_duration(reply.request_residence_time));
   data.write(reply.previous_sequence_id);
   write_time(data, reply.request_receive_time);
   write_time(data, reply.previous_transmit_time.value_or(RemoteTime{}));

@@ -1,6 +1,7 @@
 // Sizes, type codes and composite fields of the wire format. See docs/protocol.md.
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
 #include <cstdint>
 
@@ -19,6 +20,7 @@ inline constexpr std::size_t kSourcePortOffset = 20;
 
 inline constexpr std::uint8_t kTwoStepFlag = 0x02;
 inline constexpr std::uint8_t kUnicastFlag = 0x04;
+inline constexpr std::uint8_t kSynchronizationUncertainFlag = 0x40;  ///< In the second octet.
 
 inline constexpr std::size_t kTlvHeaderSize = 4;
 inline constexpr std::uint16_t kManagementTlv = 0x0001;
@@ -78,6 +80,20 @@ constexpr std::uint8_t pack_time_flags(const TimeProperties& properties) {
 constexpr void unpack_time_flags(std::uint8_t octet, TimeProperties& properties) {
   unpack_flags(octet, properties.leap61, properties.leap59, properties.current_utc_offset_valid,
                properties.ptp_timescale, properties.time_traceable, properties.frequency_traceable);
+}
+
+/// The upper six bits of `code` are an exponent, and the lower two a mantissa with an implied bit.
+constexpr Duration unpack_duration(std::uint8_t code) {
+  constexpr unsigned kMaxExponent = 40;  // Over 2,000 s, which exceeds every valid correctionField.
+  const unsigned exponent = std::min(code / 4U, kMaxExponent);
+  return Duration{exponent == 0 ? code : std::int64_t{4 + code % 4} << (exponent - 1)};
+}
+
+/// Returns the lowest code whose duration is at least `duration`.
+constexpr std::uint8_t pack_duration(Duration duration) {
+  std::uint8_t code = 0;
+  while (code < UINT8_MAX && unpack_duration(code) < duration) ++code;
+  return code;
 }
 
 inline void write_port_identity(ByteWriter& writer, PortIdentity port) {

@@ -66,6 +66,9 @@ struct ReplyTlv {
   /// Transmit time of the earlier reply `previous_sequence_id`, if the server has it.
   std::optional<RemoteTime> previous_transmit_time;
   std::uint16_t previous_sequence_id = 0;
+  /// The magnitude of the correctionField that was subtracted from `request_receive_time`. Encoding
+  /// rounds it up, by less than a quarter.
+  Duration request_residence_time{};
 
   friend bool operator==(const ReplyTlv&, const ReplyTlv&) = default;
 };
@@ -109,6 +112,7 @@ struct Message {
   PortIdentity target_port = kWildcardPort;
 
   GrandmasterData grandmaster;                    ///< Announce.
+  bool synchronization_uncertain = false;         ///< Announce.
   std::span<const std::uint8_t> path_trace;       ///< Announce: 8 bytes for each identity.
   std::span<const std::uint8_t> propagated_tlvs;  ///< Announce: whole TLVs that relays repeat.
 
