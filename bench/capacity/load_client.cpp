@@ -57,6 +57,7 @@ void LoadClient::start_round(int round, Duration now) {
   requests_[sequence_id % kWindowSize] = {.round = round, .send_time = now};
   Message message;
   message.type = MessageType::kDelayReq;
+  if (!context_.config.short_exchange) message.event_format = EventFormat::kThirdParty;
   message.sequence_id = sequence_id;
   port_.send_message(context_.config.server, message);
 }

@@ -30,7 +30,9 @@ class MessageNetwork : public TestNetwork {
       if (message.session) message.session->short_exchange = mode == ExchangeMode::kShort;
       if (mode == ExchangeMode::kThirdParty) message.session.reset();
       const bool is_delivered = message_filter(packet, message);
+      const std::size_t sent_size = packet.payload.size();
       packet.payload = samples::encode_bytes(message);
+      packet.payload.resize(std::max(packet.payload.size(), sent_size));  // Restores the padding.
       return is_delivered;
     };
   }

@@ -48,7 +48,7 @@ TEST_F(ServerTest, DropsRequestsThatWereQueuedDuringAPause) {
   }
 }
 
-TEST_F(StandardExchange, AddsTlvsOnlyForSynctreeClientsAndNeverToSync) {
+TEST_F(StandardExchange, AddsTlvsOnlyForSynctreeClients) {
   request_grants(1, kStandardClient);
   request_grants(2, SessionTlv{});
   run_for(1s);
@@ -58,7 +58,7 @@ TEST_F(StandardExchange, AddsTlvsOnlyForSynctreeClientsAndNeverToSync) {
   for (const auto& [destination, time, token, payload, message] : sent) {
     const bool is_synctree = destination == make_endpoint(2);
     if (message.type == MessageType::kSync) {
-      EXPECT_EQ(payload.size(), 44);
+      EXPECT_EQ(payload.size(), is_synctree ? kEventMessageSize : 44);
       EXPECT_TRUE(message.two_step);
     } else if (message.type == MessageType::kFollowUp || message.type == MessageType::kDelayResp) {
       EXPECT_EQ(message.timestamp, kTimestamp + time);

@@ -52,10 +52,10 @@ class ServerHarness : public PacketSink {
 
   void deliver_message(std::uint32_t client, Message message) {
     if (message.source_port.clock_identity == 0) message.source_port = {client + 1000, 1};
-    server.handle_message(
-        get_instant(),
-        {make_endpoint(client), get_channel(message.type), {}, OscillatorTime{now - queueing_time}},
-        message);
+    server.handle_message(get_instant(),
+                          {make_endpoint(client), get_channel(message.type), request_payload,
+                           OscillatorTime{now - queueing_time}},
+                          message);
   }
 
   /// Requests all three message types. Returns the granted duration, or zero.
@@ -110,6 +110,7 @@ class ServerHarness : public PacketSink {
 
   Duration now = 1000s;
   Duration queueing_time{};  ///< From the receive timestamp of a message to its delivery.
+  Bytes request_payload = Bytes(kEventMessageSize);  ///< The server reads only its size.
   std::deque<SentMessage> sent;
   std::vector<TimestampToken> pending_tokens;
   std::uint16_t signaling_sequence_id = 0;

@@ -39,7 +39,7 @@ TEST(Codec, EncodesTheStandardLayout) {
             parse_hex("0C 02 005C 2C 00 0400 0000000000000000 00000000 001122FFFE334455 0001 1234"
                       "05 7F FFFFFFFFFFFFFFFF FFFF 0005 0008 B0 00 0000003C 00 01"
                       "0005 0008 00 FC 0000003C 00 01 0005 0008 90 FC 0000003C 00 01"
-                      "8000 0008 025354 010001 05 00"));
+                      "8000 0008 025354 010001 0D 00"));
 }
 
 TEST(Codec, RoundTripsEverySample) {

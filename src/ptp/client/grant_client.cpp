@@ -103,6 +103,7 @@ void GrantClient::handle_grant(MonotonicTime now, const Message& message, const 
   grant.renewal_time = now + draw_fraction(duration, 0.5, 0.75);
   if (tlv.message_type == MessageType::kDelayResp) {
     is_denied_ = false;
+    event_format_ = select_event_format(message.session);
     granted_rate_hz_.reset();
     if (is_third_party) granted_rate_hz_ = std::exp2(-tlv.log_interval);
   }

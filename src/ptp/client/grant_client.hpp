@@ -36,6 +36,8 @@ class GrantClient {
     return is_granted(now) ? now - admission_time_ : Duration{};
   }
   [[nodiscard]] bool is_denied() const { return is_denied_; }
+  /// Returns the format of Delay_Req that has the size of the Sync of this server.
+  [[nodiscard]] EventFormat get_event_format() const { return event_format_; }
   /// Returns `rate_hz`, limited to the rate that a third-party server has granted.
   [[nodiscard]] double limit_rate(double rate_hz) const;
 
@@ -64,6 +66,7 @@ class GrantClient {
   int rate_reduction_count_ = 0;  ///< Halvings of the rate after a third party's denials.
   std::optional<double> granted_rate_hz_;
   std::uint16_t sequence_id_;
+  EventFormat event_format_ = EventFormat::kFixedSize;
   bool is_denied_ = false;
 };
 

@@ -40,6 +40,12 @@ bool is_reordered(MonotonicTime now, const Grantee& grantee, const Message& mess
          lag <= kReorderWindowSize && now < grantee.signaling_time + kReorderTimeout;
 }
 
+/// Version 0.4 does not pad its Delay_Req, and only the standard exchange has a Sync as short.
+std::optional<SessionTlv> accept_session(std::optional<SessionTlv> session) {
+  if (session && !session->has_fixed_event_size) session->short_exchange = false;
+  return session;
+}
+
 /// A standard client may hold a grant in silence, so only its renewals show that it exists. Its
 /// grants grow with the time for which it has renewed them. A synctree client has an idle timeout.
 std::chrono::seconds compute_max_duration(MonotonicTime now, const Grantee& grantee) {
@@ -83,7 +89,7 @@ void Negotiator::handle_signaling(MonotonicTime now, const Endpoint& source,
   response.type = MessageType::kSignaling;
   response.sequence_id = message.sequence_id;
   response.target_port = message.source_port;
-  response.session = message.session;
+  response.session = accept_session(message.session);
   if (grantee == nullptr) {
     handle_new_client(now, source, message, response);
   } else {
@@ -140,7 +146,7 @@ void Negotiator::negotiate(MonotonicTime now, const Message& message, Grantee& g
   grantee.signaling_sequence_id = message.sequence_id;
   for (const NegotiationTlv& negotiation : message.negotiations) {
     if (negotiation.action == NegotiationAction::kRequest) {
-      if (snapshot_.serving) grantee.set_session(message.session);
+      if (snapshot_.serving) grantee.set_session(response.session);
       const auto duration = handle_request(now, negotiation, grantee);
       response.negotiations.push_back({NegotiationAction::kGrant, negotiation.message_type,
                                        negotiation.log_interval,

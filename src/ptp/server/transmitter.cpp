@@ -53,6 +53,7 @@ void Transmitter::send_sync(Grantee& grantee) {
   Message message;
   message.type = MessageType::kSync;
   message.two_step = true;
+  message.event_format = select_event_format(grantee.session);
   message.sequence_id = grantee.sync.next_sequence_id++;
   port_.send_message(grantee.endpoint, message, make_token(grantee, message.sequence_id));
 }

@@ -64,7 +64,7 @@ std::uint8_t read_grandmaster(ByteReader& reader, GrandmasterData& grandmaster) 
 
 void read_session(ByteReader& data, SessionTlv& session) {
   layout::unpack_flags(data.read<std::uint8_t>(), session.is_relay, session.is_standby,
-                       session.short_exchange);
+                       session.short_exchange, session.has_fixed_event_size);
   data.read_bytes(1);
 }
 

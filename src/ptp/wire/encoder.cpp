@@ -141,7 +141,8 @@ void write_management(ByteWriter& writer, const ManagementBody& management) {
 
 void write_session(ByteWriter& writer, const SessionTlv& session) {
   ByteWriter data = append_extension(writer, Extension::kSession, layout::kSessionSize);
-  data.write(pack_flags(session.is_relay, session.is_standby, session.short_exchange));
+  data.write(pack_flags(session.is_relay, session.is_standby, session.short_exchange,
+                        session.has_fixed_event_size));
   data.write<std::uint8_t>(0);
 }
 

@@ -31,6 +31,7 @@ inline constexpr std::uint16_t kFirstPropagatedTlv = 0x4000;
 inline constexpr std::uint16_t kLastPropagatedTlv = 0x7FFF;
 /// ORGANIZATION_EXTENSION_DO_NOT_PROPAGATE.
 inline constexpr std::uint16_t kExtensionTlv = 0x8000;
+inline constexpr std::uint16_t kPadTlv = 0x8008;
 inline constexpr std::uint16_t kAuthenticationTlv = 0x8009;
 
 /// A locally administered value, which the IEEE assigns to nobody. synctree has no OUI.

@@ -9,6 +9,7 @@
 #include "core/data_sets.hpp"
 #include "core/source_status.hpp"
 #include "core/time.hpp"
+#include "ptp/wire/event_format.hpp"
 
 namespace synctree {
 
@@ -56,9 +57,18 @@ struct SessionTlv {
   /// The short exchange: the server sends no periodic Sync, and answers each Delay_Req with one
   /// Sync that has the request's sequenceId, a `ReplyTlv` and a `SourceStatus`.
   bool short_exchange = false;
+  /// The sender pads its event messages to `kEventMessageSize`. Version 0.4 sends false.
+  bool has_fixed_event_size = true;
 
   friend bool operator==(const SessionTlv&, const SessionTlv&) = default;
 };
+
+/// Returns the format that both ends use under a grant that carried `session`.
+[[nodiscard]] constexpr EventFormat select_event_format(const std::optional<SessionTlv>& session) {
+  if (!session) return EventFormat::kThirdParty;
+  if (session->has_fixed_event_size) return EventFormat::kFixedSize;
+  return session->short_exchange ? EventFormat::kLegacyShortExchange : EventFormat::kLegacyStandard;
+}
 
 /// The server's raw timestamps in a short exchange.
 struct ReplyTlv {
@@ -104,7 +114,8 @@ struct Message {
   std::uint16_t sequence_id = 0;
   std::int8_t log_interval = 0x7F;
   bool two_step = false;
-  std::int64_t correction_scaled_ns = 0;  ///< correctionField: ns times 2^16.
+  EventFormat event_format = EventFormat::kFixedSize;  ///< Read by `MessagePort::send_message`.
+  std::int64_t correction_scaled_ns = 0;               ///< correctionField: ns times 2^16.
 
   /// originTimestamp, preciseOriginTimestamp or receiveTimestamp.
   ReferenceTime timestamp;

@@ -1,5 +1,7 @@
 #include "ptp/wire/message_port.hpp"
 
+#include <algorithm>
+
 #include "ptp/wire/codec.hpp"
 #include "ptp/wire/layout.hpp"
 #include "ptp/wire/message_signer.hpp"
@@ -8,9 +10,29 @@
 namespace synctree {
 namespace {
 
-constexpr std::size_t kMaxAuthenticationOverhead =
-    layout::kTlvHeaderSize + layout::kExtensionHeaderSize + layout::kFreshnessSize +
-    MessageSigner::kMaxTlvSize;
+constexpr std::size_t kItemOverhead = layout::kTlvHeaderSize + layout::kExtensionHeaderSize;
+constexpr std::size_t kFreshnessTlvSize = kItemOverhead + layout::kFreshnessSize;
+constexpr std::size_t kMaxAuthenticationOverhead = kFreshnessTlvSize + MessageSigner::kMaxTlvSize;
+constexpr std::size_t kStandardEventSize = 44;
+constexpr std::size_t kLegacyShortReplySize = 236;  // Unsigned.
+static_assert(kStandardEventSize + 2 * kItemOverhead + layout::kReplySize + layout::kStatusSize +
+                  layout::kTlvHeaderSize + kMaxAuthenticationOverhead <=
+              kEventMessageSize);
+
+/// Appends a PAD TLV to the event message in `writer`, if `format` needs one. `signature_size` is
+/// the size of the AUTHENTICATION TLV that will follow, or zero.
+void pad_event_message(ByteWriter& writer, EventFormat format, std::size_t signature_size) {
+  if (format == EventFormat::kLegacyStandard || format == EventFormat::kThirdParty) return;
+  const std::size_t padded_size =
+      format == EventFormat::kFixedSize
+          ? kEventMessageSize - signature_size
+          : kLegacyShortReplySize + (signature_size > 0 ? kFreshnessTlvSize : 0);
+  const std::size_t value_size =
+      padded_size - writer.get_written_bytes().size() - layout::kTlvHeaderSize;
+  ByteWriter value = layout::append_tlv(writer, layout::kPadTlv, value_size);
+  std::ranges::fill(value.reserve_bytes(value_size), 0);
+  layout::set_message_length(writer.get_written_bytes());
+}
 
 bool is_challenge(const Message& message) {
   return message.type == MessageType::kSignaling && message.negotiations.empty();
@@ -49,7 +71,8 @@ bool MessagePort::receive_message(const IncomingPacket& packet, Message& message
 
 void MessagePort::send_message(const Endpoint& destination, const Message& message,
                                TimestampToken token) {
-  if (!signer_) {
+  if (!signer_ ||
+      (message.event_format == EventFormat::kThirdParty && !replay_guard_->has_peer(destination))) {
     transmit_message(destination, message, token);
     return;
   }
@@ -84,6 +107,9 @@ void MessagePort::transmit_message(const Endpoint& destination, const Message& m
   set_sender(encoded, get_identity(), domain_, minor_version_);
   ByteWriter writer(buffer);
   writer.reserve_bytes(encoded.size());
+  if (get_channel(message.type) == Channel::kEvent) {
+    pad_event_message(writer, message.event_format, signer_ ? signer_->get_tlv_size() : 0);
+  }
   if (signer_) signer_->sign_message(writer);
   ++counters_.sent_count;
   sink_.send_packet({destination, get_channel(message.type), writer.get_written_bytes(), token});

@@ -39,6 +39,10 @@ MessageSigner::MessageSigner(const AuthenticationConfig& config)
   }
 }
 
+std::size_t MessageSigner::get_tlv_size() {
+  return layout::kTlvHeaderSize + kFixedValueSize + find_key(active_key_id_)->icv_size;
+}
+
 void MessageSigner::sign_message(ByteWriter& writer) {
   Key& key = *find_key(active_key_id_);
   ByteWriter value =

@@ -23,6 +23,8 @@ class MessageSigner {
   /// Throws std::runtime_error if the active key is missing or OpenSSL rejects a key.
   explicit MessageSigner(const AuthenticationConfig& config);
 
+  /// Returns the size of the TLV that `sign_message` appends.
+  [[nodiscard]] std::size_t get_tlv_size();
   /// Appends the TLV to the message in `writer`, and updates its messageLength.
   void sign_message(ByteWriter& writer);
   /// `tlv_value` is `Message::authentication` of the message decoded from `payload`.

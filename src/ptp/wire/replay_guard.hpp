@@ -33,6 +33,8 @@ class ReplayGuard {
                                             const FreshnessTlv& unproven);
   /// `message` must be authentic.
   [[nodiscard]] ReplayVerdict check_message(const Endpoint& source, const Message& message);
+  /// Returns whether `endpoint` has sent a fresh message with a `FreshnessTlv`.
+  [[nodiscard]] bool has_peer(const Endpoint& endpoint) const { return peers_.contains(endpoint); }
 
  private:
   struct Peer {

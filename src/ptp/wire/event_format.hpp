@@ -1,0 +1,22 @@
+// The size of Sync and Delay_Req. A store-and-forward switch delays a packet in proportion to its
+// size, so unequal sizes are asymmetry. See journal/event-message-size.md.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+
+namespace synctree {
+
+/// The messageLength of every event message between synctree nodes, signed or not. A change moves
+/// the round-trip floor of every link, so it leaves 24 bytes for later fields.
+inline constexpr std::size_t kEventMessageSize = 368;
+
+/// Selects the encoding whose size equals that of the peer's event messages.
+enum class EventFormat : std::uint8_t {
+  kFixedSize,            ///< Padded to `kEventMessageSize`.
+  kLegacyShortExchange,  ///< Padded to the size of the short-exchange Sync of version 0.4.
+  kLegacyStandard,       ///< Not padded, as in the standard exchange of version 0.4.
+  kThirdParty,           ///< Not padded, and has no freshness item unless the peer sends one.
+};
+
+}  // namespace synctree
