@@ -1,12 +1,34 @@
-// Applies an announced leap second at midnight, so that UTC stays right without a new report.
+// Checks dates and UTC data, and applies an announced leap second without a new report.
 #pragma once
 
-#include <tuple>
+#include <optional>
+#include <span>
 
 #include "core/data_sets.hpp"
 #include "core/time.hpp"
 
 namespace synctree {
+
+/// TAI - UTC was `kKnownUtcOffsetS` on this date, which precedes this version.
+inline constexpr std::chrono::sys_days kKnownUtcDate{std::chrono::year{2026} / 1 / 1};
+inline constexpr std::int16_t kKnownUtcOffsetS = 37;
+
+/// Rejects an unset clock, and a GPS receiver that is behind by a rollover of 1,024 weeks.
+[[nodiscard]] constexpr bool is_possible_date(ReferenceTime time) {
+  return time.time_since_epoch() >= kKnownUtcDate.time_since_epoch();
+}
+
+/// Returns whether one leap second in each half-year that has begun can give `utc_offset_s`.
+[[nodiscard]] bool is_possible_utc_offset(int utc_offset_s, ReferenceTime time);
+
+/// Returns whether `utc_time` is on 30 June or 31 December, the only days that have had one.
+[[nodiscard]] bool can_end_with_leap_second(Duration utc_time);
+
+/// Returns `preferred` with the UTC fields that most of the valid and possible `reports` have. If
+/// no offset has a majority of them, the result's offset is not valid.
+[[nodiscard]] TimeProperties vote_on_utc(TimeProperties preferred,
+                                         std::span<const TimeProperties> reports,
+                                         ReferenceTime time);
 
 /// Returns the properties at `time`, given that `properties` held at `report_time`.
 [[nodiscard]] constexpr TimeProperties apply_leap_second(TimeProperties properties,
@@ -25,20 +47,23 @@ namespace synctree {
   return properties;
 }
 
-/// Ages the last report of a source that may have stopped reporting.
+/// Removes impossible UTC data from a source's reports, and applies each leap second exactly once.
+/// A source may stop reporting, and may change its offset and its flag at different times.
 class LeapSecondTracker {
  public:
-  /// Returns the properties at `time`. `report` counts from the first call with its UTC fields.
-  [[nodiscard]] TimeProperties update_properties(const TimeProperties& report, ReferenceTime time) {
-    const std::tuple fields{report.current_utc_offset, report.get_leap_s()};
-    if (fields != reported_fields_) report_time_ = time;
-    reported_fields_ = fields;
-    return apply_leap_second(report, report_time_, time);
-  }
+  /// Returns the properties at `time`, given the source's last `report`.
+  [[nodiscard]] TimeProperties update_properties(TimeProperties report, ReferenceTime time);
 
  private:
-  std::tuple<std::int16_t, int> reported_fields_;
-  ReferenceTime report_time_;
+  struct Announcement {
+    TimeProperties properties;
+    ReferenceTime midnight;  ///< Under the offset in `properties`.
+
+    [[nodiscard]] bool overrides_report(const TimeProperties& report, ReferenceTime time) const;
+  };
+
+  std::optional<Announcement> announcement_;
+  std::int16_t utc_offset_s_ = kKnownUtcOffsetS;  ///< The last result.
 };
 
 }  // namespace synctree

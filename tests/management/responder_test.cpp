@@ -10,27 +10,29 @@ namespace {
 
 class Responder : public testing::Test {
  protected:
-  /// The result refers to `response_bytes`.
-  std::optional<ManagementBody> send_request(ManagementAction action, std::uint16_t management_id) {
-    request.management = {.action = action, .management_id = management_id};
-    response_bytes = answer_management_request(encode_bytes(request), config, status);
+  /// The result refers to `answer`.
+  std::optional<ManagementBody> send_request(ManagementAction action, std::uint16_t management_id,
+                                             const Bytes& data = {}) {
+    request.management = {.action = action, .management_id = management_id, .data = data};
+    answer = answer_management_request(encode_bytes(request), node);
     Message response;
-    if (!decode_message(response_bytes, response)) return std::nullopt;
+    if (!decode_message(answer.payload, response)) return std::nullopt;
     EXPECT_EQ(response.sequence_id, request.sequence_id);
     EXPECT_EQ(response.target_port, request.source_port);
     return response.management;
   }
 
   NodeConfig config{.port = {.identity = kServerPort.clock_identity}};
-  NodeStatus status;
+  ManagedNode node{config};
+  NodeStatus& status = node.status;
   Message request{.type = MessageType::kManagement, .source_port = kClientPort, .sequence_id = 9};
-  Bytes response_bytes;
+  ManagementResponse answer;
 };
 
 TEST_F(Responder, DataSetsHaveTheirStandardSizes) {
   const std::map<std::uint16_t, std::size_t> sizes{{0x0000, 0},  {0x2000, 20}, {0x2001, 18},
                                                    {0x2002, 32}, {0x2003, 4},  {0x2004, 26},
-                                                   {0x2005, 2},  {0xC000, 50}};
+                                                   {0x2005, 2},  {0xC000, 50}, {0xC009, 16}};
   for (const auto& [management_id, size] : sizes) {
     const ManagementBody response = send_request(ManagementAction::kGet, management_id).value();
     EXPECT_EQ(response.error_id, 0) << management_id;
@@ -46,6 +48,29 @@ TEST_F(Responder, OffsetIsPositiveWhenTheNodeIsAhead) {
   EXPECT_EQ(data.read<std::uint16_t>(), 3);
   EXPECT_EQ(data.read<std::int64_t>(), 12.5 * 65536);
   EXPECT_EQ(data.read<std::int64_t>(), 4000 * 65536);
+}
+
+TEST_F(Responder, LockedPortWithAPhcIsAClientOnlyIfThePhcIsSteered) {
+  status.clock.state = ClockState::kLocked;
+  status.parents = {{.active = true}};
+  EXPECT_EQ(node.get_port_state(), PortState::kClient);
+  node.phc_index = 0;
+  EXPECT_EQ(node.get_port_state(), PortState::kUncalibrated);
+  node.is_phc_steered = true;
+  EXPECT_EQ(node.get_port_state(), PortState::kClient);
+}
+
+TEST_F(Responder, SubscribesOnlyToThePortStateAndOnlyWithTheRightSize) {
+  Bytes data(66);
+  data[1] = 30;
+  EXPECT_EQ(send_request(ManagementAction::kSet, 0xC003, data).value().error_id, 0);
+  EXPECT_EQ(answer.subscription.value().duration, 0s);
+  data[2] = 1;
+  EXPECT_EQ(send_request(ManagementAction::kSet, 0xC003, data).value().data.size(), data.size());
+  EXPECT_EQ(answer.subscription.value().duration, 30s);
+  data.resize(1000);
+  EXPECT_EQ(send_request(ManagementAction::kSet, 0xC003, data).value().error_id, 6);
+  EXPECT_FALSE(answer.subscription);
 }
 
 TEST_F(Responder, RefusesChangesAndUnknownIdentifiers) {

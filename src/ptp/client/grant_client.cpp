@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <utility>
 
 namespace synctree {
 namespace {
@@ -11,6 +12,18 @@ constexpr Duration kInitialBackoff = 125ms;
 constexpr Duration kMaxActiveBackoff = 1s;
 constexpr Duration kMaxStandbyBackoff = 4s;
 constexpr int kMaxRetryExponent = 5;
+
+/// Slower replies could not renew the edge to the parent within `kLeaseDuration`.
+constexpr int kMaxTimingLogInterval = 0;
+constexpr int kMaxAnnounceLogInterval = 3;
+
+/// A silent server gets a single request for Announce with one in this many attempts.
+constexpr std::uint32_t kAttemptsPerProbe = 4;
+/// A synctree server is not probed until it has ignored this many attempts: about a minute.
+constexpr std::uint32_t kMinReplacedAttemptCount = 64;
+/// A synctree server also answers a probe. It is taken for a third party, until the next renewal,
+/// only if this many combined requests in a row are lost.
+constexpr int kMinAnnounceOnlyCount = 4;
 
 }  // namespace
 
@@ -26,25 +39,46 @@ void GrantClient::maintain_grants(MonotonicTime now, const ServiceDemand& demand
     retry_count_ = 0;
     next_request_time_ = now + draw_fraction(kInitialBackoff, 0, is_granted(now) ? 0 : 1);
     for (Grant& grant : grants_) grant.renewal_time = now;
+    update_preferred_rates();
   }
   const bool needs_renewal =
       std::ranges::any_of(grants_, [now](const Grant& grant) { return now >= grant.renewal_time; });
   if (!needs_renewal && !is_starved) {
     retry_count_ = 0;
   } else if (now >= next_request_time_) {
-    send_request(now);
+    send_requests(now, is_starved);
   }
 }
 
-void GrantClient::send_request(MonotonicTime now) {
-  const auto duration_s = static_cast<std::uint32_t>(demand_.grant_duration / 1s);
-  Message request{.type = MessageType::kSignaling, .sequence_id = ++sequence_id_};
-  for (const Grant& grant : grants_) {
-    request.negotiations.push_back({NegotiationAction::kRequest, grant.message_type,
-                                    compute_log_interval(grant.message_type), duration_s});
+void GrantClient::update_preferred_rates() {
+  auto& [announce, sync, delay_resp] = grants_;
+  // Only Announce reports a third party's health, so its lease must survive the loss of several.
+  announce.search.set_range(is_third_party_ ? kMinAnnounceLogInterval : 0, kMinAnnounceLogInterval,
+                            kMaxAnnounceLogInterval);
+  // The server paces Sync, so its rate rounds down. The client paces Delay_Req below its grant.
+  const double exact = -std::log2(demand_.rate_hz);
+  sync.search.set_range(static_cast<int>(std::ceil(exact)), kMinTimingLogInterval,
+                        kMaxTimingLogInterval);
+  delay_resp.search.set_range(static_cast<int>(std::floor(exact)), kMinTimingLogInterval,
+                              kMaxTimingLogInterval);
+}
+
+void GrantClient::send_requests(MonotonicTime now, bool is_starved) {
+  ++unanswered_count_;
+  Message combined{.session = demand_.session};
+  for (Grant& grant : grants_) {
+    const bool is_due = now >= grant.renewal_time;
+    const NegotiationTlv request{NegotiationAction::kRequest, grant.message_type,
+                                 grant.search.start_request(is_due || !is_third_party_),
+                                 static_cast<std::uint32_t>(demand_.grant_duration / 1s)};
+    if (needs_single_requests() ? is_due || is_starved
+                                : grant.message_type == MessageType::kAnnounce && should_probe()) {
+      send_signaling({.negotiations = {request}});
+    }
+    combined.negotiations.push_back(request);
+    grant.is_pending = true;
   }
-  request.session = demand_.session;
-  port_->send_message(server_, request);
+  send_signaling(combined);
 
   const Duration backoff =
       std::min(kInitialBackoff * (1 << retry_count_),
@@ -53,13 +87,33 @@ void GrantClient::send_request(MonotonicTime now) {
   retry_count_ = std::min(retry_count_ + 1, kMaxRetryExponent);
 }
 
-std::int8_t GrantClient::compute_log_interval(MessageType message_type) const {
-  if (message_type == MessageType::kAnnounce) return 0;
-  // The server paces Sync, so its rate rounds down. The client paces Delay_Req below its grant.
-  const double exact = -std::log2(demand_.rate_hz);
-  const double rounded = message_type == MessageType::kSync ? std::ceil(exact) : std::floor(exact);
-  return static_cast<std::int8_t>(
-      std::clamp(static_cast<int>(rounded) + rate_reduction_count_, kMinTimingLogInterval, 0));
+void GrantClient::send_signaling(Message message) {
+  message.type = MessageType::kSignaling;
+  message.sequence_id = ++sequence_id_;
+  port_->send_message(server_, message);
+}
+
+bool GrantClient::needs_single_requests() const {
+  return announce_only_count_ >= kMinAnnounceOnlyCount;
+}
+
+bool GrantClient::should_probe() const {
+  if (announce_only_count_ > 0) return true;
+  const bool is_synctree =
+      server_identity_ && !is_third_party_ && unanswered_count_ < kMinReplacedAttemptCount;
+  return !is_synctree && unanswered_count_ % kAttemptsPerProbe == 0;
+}
+
+bool GrantClient::is_from_server(const Endpoint& source, const Message& message) const {
+  if (source == server_) return true;
+  // Replay protection keeps its state for each port.
+  if (source.address != server_.address || !message.authentication.empty()) return false;
+  // A synctree server always sends from its configured ports.
+  if (message.session) return false;
+  if (is_third_party_ && message.source_port == server_identity_) return true;
+  return message.target_port == port_->get_identity() &&
+         std::ranges::count(message.negotiations, NegotiationAction::kGrant,
+                            &NegotiationTlv::action) > 0;
 }
 
 void GrantClient::handle_signaling(MonotonicTime now, const Message& message) {
@@ -69,9 +123,9 @@ void GrantClient::handle_signaling(MonotonicTime now, const Message& message) {
     auto* const grant = std::ranges::find(grants_, tlv.message_type, &Grant::message_type);
     if (grant == grants_.end()) continue;
     if (tlv.action == NegotiationAction::kGrant) {
-      handle_grant(now, message, tlv, *grant);
+      handle_answer(now, message, tlv, *grant);
     } else if (tlv.action == NegotiationAction::kCancel) {
-      *grant = Grant{tlv.message_type};
+      grant->revoke();
       acknowledgement.negotiations.push_back(
           {NegotiationAction::kAcknowledgeCancel, tlv.message_type});
     }
@@ -79,48 +133,68 @@ void GrantClient::handle_signaling(MonotonicTime now, const Message& message) {
   if (!acknowledgement.negotiations.empty()) port_->send_message(server_, acknowledgement);
 }
 
-void GrantClient::handle_grant(MonotonicTime now, const Message& message, const NegotiationTlv& tlv,
-                               Grant& grant) {
-  const bool is_third_party = !message.session;
+void GrantClient::classify_server(const Message& answer, const Grant& grant) {
+  server_identity_ = answer.source_port;
+  unanswered_count_ = 0;
+  if (!answer.session && !grant.is_pending) return;  // A duplicate, or the late answer to a probe.
+  if (answer.session) {
+    announce_only_count_ = 0;
+    grants_.front().search.end_search();  // The denial of a probe says nothing about rates.
+  } else if (!needs_single_requests()) {
+    announce_only_count_ =
+        grant.message_type == MessageType::kAnnounce ? announce_only_count_ + 1 : 0;
+  }
+  if (std::exchange(is_third_party_, !answer.session) != !answer.session) update_preferred_rates();
+}
+
+void GrantClient::handle_answer(MonotonicTime now, const Message& message,
+                                const NegotiationTlv& tlv, Grant& grant) {
+  classify_server(message, grant);
+  if (!message.session && !is_third_party_) return;
+  const bool was_pending = std::exchange(grant.is_pending, false);
   // IEEE 1588-2019 16.1.4.2: a zero duration denies the request.
   if (tlv.duration_s == 0) {
-    // A late denial of an earlier request must not revoke a newer grant.
-    if (!is_third_party && message.sequence_id != sequence_id_ && now < grant.expiry) return;
-    grant = Grant{tlv.message_type};
-    is_denied_ = true;
-    // A server that is full or not ready denies Announce too, whatever the rate.
-    const bool has_announce_grant = now < grants_.front().expiry;
-    if (is_third_party && tlv.message_type == MessageType::kSync && has_announce_grant) {
-      // The rate may be the cause. Halve it down to 1 Hz, then start again from the full rate.
-      const bool is_slowest = compute_log_interval(MessageType::kDelayResp) == 0;
-      rate_reduction_count_ = is_slowest ? 0 : rate_reduction_count_ + 1;
+    if (is_third_party_) {
+      if (!was_pending) return;
+      const bool keeps_grant = now < grant.expiry && grant.search.is_changing_rate();
+      // A server that is full or not ready denies Announce too, whatever the rate.
+      if (grant.message_type == MessageType::kAnnounce || now < grants_.front().expiry) {
+        grant.search.add_denial();
+      }
+      if (keeps_grant) return;
+    } else if (message.sequence_id != sequence_id_ && now < grant.expiry) {
+      return;  // A late denial of an earlier request must not revoke a newer grant.
     }
+    grant.revoke();
+    grant.is_denied = true;
     return;
   }
   if (!is_granted(now)) admission_time_ = now;
   const Duration duration = std::chrono::seconds{tlv.duration_s};
   grant.expiry = now + duration;
   grant.renewal_time = now + draw_fraction(duration, 0.5, 0.75);
-  if (tlv.message_type == MessageType::kDelayResp) {
-    is_denied_ = false;
+  grant.is_denied = false;
+  if (!grant.search.add_grant(tlv.log_interval) && is_third_party_) grant.renewal_time = now;
+  if (tlv.message_type == MessageType::kDelayResp)
     event_format_ = select_event_format(message.session);
-    granted_rate_hz_.reset();
-    if (is_third_party) granted_rate_hz_ = std::exp2(-tlv.log_interval);
-  }
 }
 
 void GrantClient::cancel_grants() {
-  Message cancellation{.type = MessageType::kSignaling, .sequence_id = ++sequence_id_};
+  Message cancellation;
   for (Grant& grant : grants_) {
     if (grant.expiry == MonotonicTime::min()) continue;
     cancellation.negotiations.push_back({NegotiationAction::kCancel, grant.message_type});
-    grant = Grant{grant.message_type};
+    grant.revoke();
+    if (needs_single_requests()) send_signaling(std::exchange(cancellation, {}));
   }
-  if (!cancellation.negotiations.empty()) port_->send_message(server_, cancellation);
+  if (!cancellation.negotiations.empty()) send_signaling(cancellation);
 }
 
+bool GrantClient::is_denied() const { return std::ranges::any_of(grants_, &Grant::is_denied); }
+
 double GrantClient::limit_rate(double rate_hz) const {
-  return std::min(rate_hz, granted_rate_hz_.value_or(rate_hz));
+  const auto log_interval = grants_.back().search.get_granted();
+  return is_third_party_ && log_interval ? std::min(rate_hz, std::exp2(-*log_interval)) : rate_hz;
 }
 
 Duration GrantClient::draw_fraction(Duration duration, double low, double high) {

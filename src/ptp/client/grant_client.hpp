@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <random>
 
+#include "ptp/client/rate_search.hpp"
 #include "ptp/wire/message_port.hpp"
 
 namespace synctree {
@@ -20,6 +21,10 @@ struct ServiceDemand {
 
 /// Keeps Announce, Sync and Delay_Resp grants that match the demand. It has no transitions to
 /// miss: each call compares the grants held with the grants needed.
+///
+/// Every attempt ends with the combined request, which has all three TLVs and the session item, so
+/// a synctree server is always recognized. A third party that rejects the item, or reads only the
+/// first TLV, also gets single requests, which have one TLV. See journal/third-parties.md.
 class GrantClient {
  public:
   GrantClient(const Endpoint& server, MessagePort& port, std::uint32_t random_seed);
@@ -29,13 +34,19 @@ class GrantClient {
   void handle_signaling(MonotonicTime now, const Message& message);
   void cancel_grants();
 
+  /// Returns whether `message` is the server's, although its UDP source port may be ephemeral.
+  [[nodiscard]] bool is_from_server(const Endpoint& source, const Message& message) const;
   /// Returns whether the server has granted Delay_Resp.
   [[nodiscard]] bool is_granted(MonotonicTime now) const { return now < grants_.back().expiry; }
   /// Returns for how long Delay_Resp has been granted without interruption.
   [[nodiscard]] Duration get_grant_age(MonotonicTime now) const {
     return is_granted(now) ? now - admission_time_ : Duration{};
   }
-  [[nodiscard]] bool is_denied() const { return is_denied_; }
+  /// Returns whether the server has denied a message type and not granted it since.
+  [[nodiscard]] bool is_denied() const;
+  [[nodiscard]] Duration get_announce_period() const {
+    return to_period(grants_.front().search.get_granted().value_or(0));
+  }
   /// Returns the format of Delay_Req that has the size of the Sync of this server.
   [[nodiscard]] EventFormat get_event_format() const { return event_format_; }
   /// Returns `rate_hz`, limited to the rate that a third-party server has granted.
@@ -44,14 +55,23 @@ class GrantClient {
  private:
   struct Grant {
     MessageType message_type{};
+    bool is_pending = false;  ///< The last request has no answer yet.
+    bool is_denied = false;
+    RateSearch search;
     MonotonicTime expiry = MonotonicTime::min();
     MonotonicTime renewal_time = MonotonicTime::min();
+
+    void revoke() { expiry = renewal_time = MonotonicTime::min(); }
   };
 
-  void send_request(MonotonicTime now);
-  void handle_grant(MonotonicTime now, const Message& message, const NegotiationTlv& tlv,
-                    Grant& grant);
-  [[nodiscard]] std::int8_t compute_log_interval(MessageType message_type) const;
+  void update_preferred_rates();
+  void send_requests(MonotonicTime now, bool is_starved);
+  void send_signaling(Message message);
+  void handle_answer(MonotonicTime now, const Message& message, const NegotiationTlv& tlv,
+                     Grant& grant);
+  void classify_server(const Message& answer, const Grant& grant);
+  [[nodiscard]] bool needs_single_requests() const;
+  [[nodiscard]] bool should_probe() const;
   [[nodiscard]] Duration draw_fraction(Duration duration, double low, double high);
 
   Endpoint server_;
@@ -62,12 +82,13 @@ class GrantClient {
   ServiceDemand demand_;
   MonotonicTime next_request_time_ = MonotonicTime::min();
   MonotonicTime admission_time_;
+  std::optional<PortIdentity> server_identity_;  ///< Of the last answer.
   int retry_count_ = 0;
-  int rate_reduction_count_ = 0;  ///< Halvings of the rate after a third party's denials.
-  std::optional<double> granted_rate_hz_;
+  std::uint32_t unanswered_count_ = 0;  ///< Attempts since the last answer.
+  int announce_only_count_ = 0;  ///< Attempts that a third party answered for Announce alone.
   std::uint16_t sequence_id_;
   EventFormat event_format_ = EventFormat::kFixedSize;
-  bool is_denied_ = false;
+  bool is_third_party_ = false;
 };
 
 }  // namespace synctree

@@ -8,8 +8,6 @@
 namespace synctree {
 namespace {
 
-enum class PortState : std::uint8_t { kListening = 4, kServer = 6, kUncalibrated = 8, kClient = 9 };
-
 constexpr std::uint8_t kEndToEndMechanism = 1;
 constexpr std::uint8_t kAnnounceReceiptTimeout = 3;
 constexpr std::uint16_t kUnknownVariance = 0xFFFF;
@@ -30,15 +28,6 @@ GrandmasterData get_own_attributes(const NodeConfig& config, const NodeStatus& s
     clock.priority2 = UINT8_MAX;
   }
   return clock;
-}
-
-/// A relay is a client and a server on one port; this is the state of its client side.
-PortState get_port_state(const NodeConfig& config, const NodeStatus& status) {
-  if (config.role == Role::kGrandmaster) {
-    return status.serving ? PortState::kServer : PortState::kListening;
-  }
-  if (status.clock.state == ClockState::kLocked) return PortState::kClient;
-  return status.find_active_parent() != nullptr ? PortState::kUncalibrated : PortState::kListening;
 }
 
 void write_time_interval(ByteWriter& writer, double interval_ns) {
@@ -79,10 +68,10 @@ void write_time_properties(ByteWriter& writer, const TimeProperties& properties)
   writer.write(properties.time_source);
 }
 
-void write_port_data_set(ByteWriter& writer, const NodeConfig& config, const NodeStatus& status) {
+void write_port_data_set(ByteWriter& writer, const NodeConfig& config, PortState state) {
   const auto log_interval = static_cast<std::int8_t>(std::floor(-std::log2(config.rate_hz)));
   layout::write_port_identity(writer, {config.port.identity, 1});
-  writer.write(get_port_state(config, status));
+  writer.write(state);
   writer.write(log_interval);      // logMinDelayReqInterval
   write_time_interval(writer, 0);  // meanLinkDelay, of the peer delay mechanism.
   writer.write<std::int8_t>(0);    // logAnnounceInterval
@@ -103,10 +92,36 @@ void write_time_status(ByteWriter& writer, const NodeConfig& config, const NodeS
   writer.write(parent != nullptr ? status.grandmaster.identity : config.port.identity);
 }
 
+void write_port_properties(ByteWriter& writer, const ManagedNode& node) {
+  layout::write_port_identity(writer, {node.config.port.identity, 1});
+  writer.write(node.get_port_state());
+  writer.write(layout::pack_flags(/*hardware timestamps*/ node.phc_index.has_value()));
+  writer.write(static_cast<std::uint8_t>(node.interface_name.size()));
+  for (const char character : node.interface_name)
+    writer.write(static_cast<std::uint8_t>(character));
+}
+
+void write_port_hardware_clock(ByteWriter& writer, const ManagedNode& node) {
+  layout::write_port_identity(writer, {node.config.port.identity, 1});
+  writer.write<std::int32_t>(node.phc_index.value_or(-1));
+  writer.write<std::uint16_t>(0);  // No flag: it is not a virtual clock.
+}
+
 }  // namespace
 
-bool write_data_set(ByteWriter& writer, ManagementId management_id, const NodeConfig& config,
-                    const NodeStatus& status) {
+PortState ManagedNode::get_port_state() const {
+  if (config.role == Role::kGrandmaster) {
+    return status.serving ? PortState::kServer : PortState::kListening;
+  }
+  // phc2sys reads `kClient` as a statement that the port's PHC is synchronized.
+  if (status.clock.state == ClockState::kLocked && (!phc_index || is_phc_steered))
+    return PortState::kClient;
+  return status.find_active_parent() != nullptr ? PortState::kUncalibrated : PortState::kListening;
+}
+
+bool write_data_set(ByteWriter& writer, ManagementId management_id, const ManagedNode& node) {
+  const NodeConfig& config = node.config;
+  const NodeStatus& status = node.status;
   switch (management_id) {
     case ManagementId::kNull:
       return true;
@@ -123,7 +138,7 @@ bool write_data_set(ByteWriter& writer, ManagementId management_id, const NodeCo
       write_time_properties(writer, status.grandmaster.time_properties);
       return true;
     case ManagementId::kPortDataSet:
-      write_port_data_set(writer, config, status);
+      write_port_data_set(writer, config, node.get_port_state());
       return true;
     case ManagementId::kPriority1:
       writer.write(get_own_attributes(config, status).priority1);
@@ -140,6 +155,14 @@ bool write_data_set(ByteWriter& writer, ManagementId management_id, const NodeCo
     case ManagementId::kTimeStatus:
       write_time_status(writer, config, status);
       return true;
+    case ManagementId::kPortProperties:
+      write_port_properties(writer, node);
+      return true;
+    case ManagementId::kPortHardwareClock:
+      write_port_hardware_clock(writer, node);
+      return true;
+    case ManagementId::kSubscribeEvents:
+      break;
   }
   return false;
 }

@@ -2,6 +2,8 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
+#include <string>
 
 #include "node/node_config.hpp"
 #include "node/node_status.hpp"
@@ -21,10 +23,27 @@ enum class ManagementId : std::uint16_t {
   kDomain = 0x2007,
   kClientOnly = 0x2008,
   kTimeStatus = 0xC000,  ///< linuxptp's TIME_STATUS_NP, which most monitoring scripts read.
+  // linuxptp's extensions that `phc2sys -a` needs.
+  kSubscribeEvents = 0xC003,
+  kPortProperties = 0xC004,
+  kPortHardwareClock = 0xC009,
+};
+
+enum class PortState : std::uint8_t { kListening = 4, kServer = 6, kUncalibrated = 8, kClient = 9 };
+
+struct ManagedNode {
+  const NodeConfig& config;
+  NodeStatus status;
+  std::string interface_name;
+  std::optional<int> phc_index;  ///< Absent with software timestamps.
+  bool is_phc_steered = false;
+
+  /// A relay is a client and a server on one port; this is the state of its client side.
+  [[nodiscard]] PortState get_port_state() const;
 };
 
 /// Writes the dataField for `management_id`. Returns false if that is not supported.
 [[nodiscard]] bool write_data_set(ByteWriter& writer, ManagementId management_id,
-                                  const NodeConfig& config, const NodeStatus& status);
+                                  const ManagedNode& node);
 
 }  // namespace synctree

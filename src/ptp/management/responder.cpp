@@ -1,13 +1,15 @@
 #include "ptp/management/responder.hpp"
 
 #include <algorithm>
+#include <tuple>
 
-#include "ptp/management/data_set_writer.hpp"
 #include "ptp/wire/codec.hpp"
 
 namespace synctree {
 namespace {
 
+constexpr std::size_t kSubscriptionSize = 66;  // A duration and 512 event flags.
+constexpr std::uint8_t kPortStateEventFlag = 0x01;
 constexpr std::uint16_t kNotSettableError = 0x0005;
 constexpr std::uint16_t kNotSupportedError = 0x0006;
 
@@ -16,11 +18,30 @@ bool is_request(ManagementAction action) {
          action == ManagementAction::kCommand;
 }
 
+PortSubscription read_subscription(PortIdentity identity, ByteReader data) {
+  const std::chrono::seconds duration{data.read<std::uint16_t>()};
+  return {identity, (data.read<std::uint8_t>() & kPortStateEventFlag) != 0 ? duration : 0s};
+}
+
+std::vector<std::uint8_t> encode_response(const PortConfig& port, PortIdentity target,
+                                          std::uint16_t sequence_id, const ManagementBody& body) {
+  const Message response{.type = MessageType::kManagement,
+                         .minor_version = port.minor_version,
+                         .domain = port.domain,
+                         .source_port = {port.identity, 1},
+                         .sequence_id = sequence_id,
+                         .target_port = target,
+                         .management = body};
+  MessageBuffer buffer;
+  const auto encoded = encode_message(response, buffer);
+  return {encoded.begin(), encoded.end()};
+}
+
 }  // namespace
 
-std::vector<std::uint8_t> answer_management_request(std::span<const std::uint8_t> payload,
-                                                    const NodeConfig& config,
-                                                    const NodeStatus& status) {
+ManagementResponse answer_management_request(std::span<const std::uint8_t> payload,
+                                             const ManagedNode& node) {
+  const NodeConfig& config = node.config;
   const PortIdentity port{config.port.identity, 1};
   Message request;
   if (!decode_message(payload, request) || !request.management ||
@@ -33,28 +54,37 @@ std::vector<std::uint8_t> answer_management_request(std::span<const std::uint8_t
   const auto hop_count =
       static_cast<std::uint8_t>(std::max(query.starting_boundary_hops - query.boundary_hops, 0));
   ManagementBody answer{hop_count, hop_count, ManagementAction::kResponse, query.management_id};
+  const ManagementId management_id{query.management_id};
+  ManagementResponse response;
   MessageBuffer data_buffer;
   ByteWriter data(data_buffer);
   if (query.action == ManagementAction::kCommand) {
     answer.action = ManagementAction::kAcknowledge;
     answer.error_id = kNotSupportedError;
-  } else if (!write_data_set(data, ManagementId{query.management_id}, config, status)) {
+  } else if (query.action == ManagementAction::kSet &&
+             management_id == ManagementId::kSubscribeEvents &&
+             query.data.size() == kSubscriptionSize) {
+    response.subscription = read_subscription(request.source_port, ByteReader(query.data));
+    data.write_bytes(query.data);
+  } else if (!write_data_set(data, management_id, node)) {
     answer.error_id = kNotSupportedError;
   } else if (query.action == ManagementAction::kSet) {
     answer.error_id = kNotSettableError;
   }
   answer.data = data.get_written_bytes();
+  response.payload = encode_response(config.port, request.source_port, request.sequence_id, answer);
+  return response;
+}
 
-  const Message response{.type = MessageType::kManagement,
-                         .minor_version = config.port.minor_version,
-                         .domain = config.port.domain,
-                         .source_port = port,
-                         .sequence_id = request.sequence_id,
-                         .target_port = request.source_port,
-                         .management = answer};
-  MessageBuffer buffer;
-  const auto encoded = encode_message(response, buffer);
-  return {encoded.begin(), encoded.end()};
+std::vector<std::uint8_t> encode_port_notification(const ManagedNode& node,
+                                                   PortIdentity subscriber) {
+  MessageBuffer data_buffer;
+  ByteWriter data(data_buffer);
+  std::ignore = write_data_set(data, ManagementId::kPortDataSet, node);
+  return encode_response(node.config.port, subscriber, 0,
+                         {.action = ManagementAction::kResponse,
+                          .management_id = static_cast<std::uint16_t>(ManagementId::kPortDataSet),
+                          .data = data.get_written_bytes()});
 }
 
 }  // namespace synctree

@@ -5,14 +5,26 @@
 #include <span>
 #include <vector>
 
-#include "node/node_config.hpp"
-#include "node/node_status.hpp"
+#include "ptp/management/data_set_writer.hpp"
 
 namespace synctree {
 
-/// Returns the encoded response to `payload`. It is empty if `payload` is malformed, is not a
-/// management request, or is for another domain or port.
-[[nodiscard]] std::vector<std::uint8_t> answer_management_request(
-    std::span<const std::uint8_t> payload, const NodeConfig& config, const NodeStatus& status);
+/// A request for a notification of each change of the port state.
+struct PortSubscription {
+  PortIdentity identity;
+  Duration duration{};  ///< Zero ends the subscription.
+};
+
+struct ManagementResponse {
+  /// Empty if the request is malformed, is not a management request, or is for another domain or
+  /// port.
+  std::vector<std::uint8_t> payload;
+  std::optional<PortSubscription> subscription;
+};
+
+[[nodiscard]] ManagementResponse answer_management_request(std::span<const std::uint8_t> payload,
+                                                           const ManagedNode& node);
+[[nodiscard]] std::vector<std::uint8_t> encode_port_notification(const ManagedNode& node,
+                                                                 PortIdentity subscriber);
 
 }  // namespace synctree

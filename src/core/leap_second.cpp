@@ -1,0 +1,100 @@
+#include "core/leap_second.hpp"
+
+#include <algorithm>
+#include <cstdlib>
+#include <functional>
+
+namespace synctree {
+namespace {
+
+using HalfYears =
+    std::chrono::duration<int, std::ratio_divide<std::chrono::years::period, std::ratio<2>>>;
+
+/// A source updates its UTC fields within this time of a leap second.
+constexpr Duration kMaxUpdateSkew = 60s;
+
+void copy_utc_fields(const TimeProperties& source, TimeProperties& destination) {
+  destination.current_utc_offset = source.current_utc_offset;
+  destination.current_utc_offset_valid = source.current_utc_offset_valid;
+  destination.leap61 = source.leap61;
+  destination.leap59 = source.leap59;
+}
+
+}  // namespace
+
+bool is_possible_utc_offset(int utc_offset_s, ReferenceTime time) {
+  const Duration age =
+      std::max<Duration>(time.time_since_epoch() - kKnownUtcDate.time_since_epoch(), 0s);
+  return std::abs(utc_offset_s - kKnownUtcOffsetS) <= std::chrono::ceil<HalfYears>(age).count();
+}
+
+bool can_end_with_leap_second(Duration utc_time) {
+  const std::chrono::year_month_day date{
+      std::chrono::sys_days{std::chrono::floor<std::chrono::days>(utc_time)}};
+  const std::chrono::month_day day = date.month() / date.day();
+  return day == std::chrono::June / 30 || day == std::chrono::December / 31;
+}
+
+TimeProperties vote_on_utc(TimeProperties preferred, std::span<const TimeProperties> reports,
+                           ReferenceTime time) {
+  const auto count_votes = [&](auto predicate) {
+    return std::ranges::count_if(reports, [&](const TimeProperties& report) {
+      return report.current_utc_offset_valid && predicate(report) &&
+             is_possible_utc_offset(report.current_utc_offset, time);
+    });
+  };
+  const auto vote_count = count_votes([](const TimeProperties&) { return true; });
+  if (vote_count == 0) return preferred;
+  preferred.current_utc_offset_valid = preferred.leap61 = preferred.leap59 = false;
+  for (const TimeProperties& candidate : reports) {
+    const auto has_majority = [&](auto get_field) {
+      return 2 * count_votes([&](const TimeProperties& report) {
+               return std::invoke(get_field, report) == std::invoke(get_field, candidate);
+             }) >
+             vote_count;
+    };
+    if (!has_majority(&TimeProperties::current_utc_offset)) continue;
+    preferred.current_utc_offset = candidate.current_utc_offset;
+    preferred.current_utc_offset_valid = true;
+    if (!has_majority(&TimeProperties::get_leap_s)) continue;
+    preferred.leap61 = candidate.get_leap_s() > 0;
+    preferred.leap59 = candidate.get_leap_s() < 0;
+    break;
+  }
+  return preferred;
+}
+
+bool LeapSecondTracker::Announcement::overrides_report(const TimeProperties& report,
+                                                       ReferenceTime time) const {
+  if (time < midnight - kMaxUpdateSkew) return false;
+  return time < midnight + kMaxUpdateSkew ||
+         (report.get_leap_s() == properties.get_leap_s() &&
+          std::abs(report.current_utc_offset - properties.current_utc_offset) <= 1);
+}
+
+TimeProperties LeapSecondTracker::update_properties(TimeProperties report, ReferenceTime time) {
+  if (announcement_ && !announcement_->overrides_report(report, time)) announcement_.reset();
+  if (!announcement_ && !is_possible_utc_offset(report.current_utc_offset, time)) {
+    copy_utc_fields({.current_utc_offset = utc_offset_s_}, report);
+  }
+  if (!announcement_ && (report.leap61 || report.leap59)) {
+    const std::chrono::seconds utc_offset{report.current_utc_offset};
+    const Duration utc_time = time.time_since_epoch() - utc_offset;
+    // From the leap second on, a report with a flag may have the old offset or the new one.
+    const bool is_ambiguous = can_end_with_leap_second(utc_time + 1s - 24h);
+    if (report.get_leap_s() != 0 && can_end_with_leap_second(utc_time) && !is_ambiguous) {
+      announcement_ = {report, ReferenceTime{std::chrono::floor<std::chrono::days>(utc_time) + 24h +
+                                             utc_offset}};
+    }
+    report.current_utc_offset_valid &= !is_ambiguous;
+    report.leap61 = report.leap59 = false;
+  }
+  if (announcement_) {
+    copy_utc_fields(
+        apply_leap_second(announcement_->properties, announcement_->midnight - 1h, time), report);
+  }
+  utc_offset_s_ = report.current_utc_offset;
+  return report;
+}
+
+}  // namespace synctree
