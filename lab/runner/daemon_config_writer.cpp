@@ -60,6 +60,7 @@ std::string format_daemon_config(const Scenario& scenario, NodeIndex node,
                                  {"max_wander_ppb", config.oscillator.max_wander_ppb}}},
       {"paths", toml::table{{"clock_page", kClockPageName},
                             {"control_socket", kControlSocketName},
+                            {"management_socket", "management.sock"},
                             {"state_file", kStateFileName}}}};
   if (config.role == Role::kGrandmaster) {
     document.insert("reference", toml::table{{"source", "lease"},

@@ -64,7 +64,10 @@ Daemon::Daemon(std::string config_path)
     interface_monitor_.emplace(loop_, config_.runtime.interface_name);
   }
   if (!config_.management_socket_path.empty()) {
-    management_socket_.emplace(loop_, config_.management_socket_path, runtime_, config_.node);
+    management_socket_.emplace(loop_, config_.management_socket_path, [this] {
+      return ManagedNode{config_.node, get_node_status(), config_.runtime.interface_name,
+                         runtime_.find_phc_index(), config_.runtime.steer_phc};
+    });
   }
   if (!config_.state_file_path.empty()) {
     state_saver_.emplace(loop_, runtime_, config_.state_file_path);
@@ -136,13 +139,17 @@ Json Daemon::execute_command(const std::string& command, const Json& request) {
   return Json::object();
 }
 
-Json Daemon::get_status() const {
+NodeStatus Daemon::get_node_status() const {
   NodeStatus node_status = runtime_.get_status();
   if (steered_page_) {
     const auto read_phc = [this] { return PhcTime{read_clock(runtime_.get_clock_id())}; };
     include_phc_deviation(*steered_page_, read_phc, node_status);
   }
-  Json status = encode_status(node_status, runtime_.get_counters());
+  return node_status;
+}
+
+Json Daemon::get_status() const {
+  Json status = encode_status(get_node_status(), runtime_.get_counters());
   status["phase_budget_ns"] = config_.node.phase_budget_ns;
   status["max_clients"] = config_.node.role == Role::kRadio ? 0 : config_.node.server.max_clients;
   status["version"] = SYNCTREE_VERSION;

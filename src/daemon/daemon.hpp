@@ -33,6 +33,7 @@ class Daemon {
   /// Returns the command's result, or throws an exception whose message the client shows.
   Json execute_command(const std::string& command, const Json& request);
 
+  [[nodiscard]] NodeStatus get_node_status() const;
   [[nodiscard]] Json get_status() const;
   void reload_config();
   void reset_clock();

@@ -32,12 +32,14 @@ ReferenceMonitor::ReferenceMonitor(EventLoop& loop, NodeRuntime& runtime,
                                    const DaemonConfig& config)
     : runtime_(runtime),
       config_(config.reference),
+      utc_offset_store_(config.state_file_path.empty() ? "" : config.state_file_path + ".utc",
+                        config_.utc_offset_s),
       poll_timer_(loop, [this] { poll_reference(); }) {
   const bool is_polled = config_.source != ReferenceSource::kLease;
   lease_.time_properties.current_utc_offset = config_.utc_offset_s;
   lease_.time_properties.time_source = is_polled ? kTimeSourceOther : kTimeSourceGnss;
   if (config.runtime.timestamp_mode == TimestampMode::kSoftware) {
-    system_timescale_.emplace(config_.utc_offset_s);
+    system_timescale_.emplace(utc_offset_store_.load_offset(read_clock(CLOCK_REALTIME)));
   }
   if (is_polled) {
     poll_timer_.set_period(kPollInterval);
@@ -49,12 +51,14 @@ void ReferenceMonitor::renew_lease(MonotonicTime expiry, const UtcReport& report
   TimeProperties& properties = lease_.time_properties;
   properties.current_utc_offset = report.utc_offset_s.value_or(properties.current_utc_offset);
   if (system_timescale_) {
-    system_timescale_->add_sample({read_clock(CLOCK_REALTIME), read_realtime_offset()},
-                                  report.utc_offset_s);
+    const Duration realtime = read_clock(CLOCK_REALTIME);
+    system_timescale_->add_sample({realtime, read_realtime_offset()}, report.utc_offset_s);
     properties.current_utc_offset = system_timescale_->get_utc_offset_s();
     lease_.tai_offset = system_timescale_->get_tai_offset();
+    utc_offset_store_.store_offset(realtime, properties.current_utc_offset, report.leap_s);
   }
-  properties.current_utc_offset_valid = report.utc_offset_s.has_value();
+  properties.current_utc_offset_valid =
+      report.utc_offset_s || config_.source == ReferenceSource::kSystemClock;
   properties.leap61 = report.leap_s > 0;
   properties.leap59 = report.leap_s < 0;
   properties.time_traceable = true;
@@ -70,7 +74,7 @@ void ReferenceMonitor::revoke_lease() {
 
 void ReferenceMonitor::poll_reference() {
   const MonotonicTime expiry = read_monotonic_time() + kPolledLeaseDuration;
-  std::optional<UtcReport> report = UtcReport{config_.utc_offset_s};
+  std::optional<UtcReport> report = UtcReport{};
   if (config_.source == ReferenceSource::kKernel) {
     timex status{};  // With no mode bits set, adjtimex only reads.
     const int clock_state = adjtimex(&status);

@@ -7,6 +7,7 @@
 
 #include "daemon/config/daemon_config.hpp"
 #include "daemon/system_timescale.hpp"
+#include "daemon/utc_offset_store.hpp"
 #include "linux/node_runtime.hpp"
 
 namespace synctree {
@@ -38,6 +39,7 @@ class ReferenceMonitor {
   NodeRuntime& runtime_;
   ReferenceConfig config_;
   std::optional<SystemTimescale> system_timescale_;  ///< Absent for a PHC, which keeps TAI.
+  UtcOffsetStore utc_offset_store_;
   ReferenceLease lease_;
   Timer poll_timer_;
 };

@@ -118,6 +118,7 @@ class NodeRuntime::Implementation final : public NodeOutput, public TransportHan
   }
 
   [[nodiscard]] clockid_t get_clock_id() const { return oscillator_.get_clock_id(); }
+  [[nodiscard]] const std::string& get_device_path() const { return oscillator_.get_device_path(); }
 
   [[nodiscard]] ClockSample read_clock_sample() const {
     return {.oscillator_time = oscillator_.read_time(), .record = page_writer_.get_record()};
@@ -237,5 +238,11 @@ ClockSample NodeRuntime::read_clock_sample() const { return implementation_->rea
 RuntimeCounters NodeRuntime::get_counters() const { return implementation_->get_counters(); }
 
 clockid_t NodeRuntime::get_clock_id() const { return implementation_->get_clock_id(); }
+
+std::optional<int> NodeRuntime::find_phc_index() const {
+  const std::string& path = implementation_->get_device_path();
+  if (path.empty()) return std::nullopt;
+  return std::stoi(path.substr(path.find_first_of("0123456789")));
+}
 
 }  // namespace synctree

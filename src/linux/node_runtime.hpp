@@ -42,6 +42,8 @@ class NodeRuntime {
 
   /// Returns the oscillator's identifier for clock_gettime.
   [[nodiscard]] clockid_t get_clock_id() const;
+  /// Returns N of the oscillator /dev/ptpN; empty with software timestamps.
+  [[nodiscard]] std::optional<int> find_phc_index() const;
 
  private:
   class Implementation;

@@ -5,7 +5,7 @@
 namespace synctree {
 namespace {
 
-constexpr ReferenceTime kMidnight{20'000 * 24h + 37s};
+constexpr ReferenceTime kMidnight{std::chrono::sys_days{2027y / 7 / 1}.time_since_epoch() + 37s};
 constexpr TimeProperties kInsertion{.current_utc_offset = 37, .leap61 = true};
 constexpr TimeProperties kDeletion{.current_utc_offset = 37, .leap59 = true};
 
@@ -29,7 +29,68 @@ TEST(LeapSecondTracker, NewReportReplacesAnAppliedLeap) {
   LeapSecondTracker tracker;
   EXPECT_EQ(tracker.update_properties(kInsertion, kMidnight - 1h), kInsertion);
   EXPECT_EQ(tracker.update_properties({37}, kMidnight + 1h), TimeProperties{37});
-  EXPECT_EQ(tracker.update_properties(kInsertion, kMidnight + 2h), kInsertion);
+  constexpr ReferenceTime kNewYear = kMidnight + 184 * 24h;
+  EXPECT_EQ(tracker.update_properties(kInsertion, kNewYear - 2h), kInsertion);
+}
+
+constexpr TimeProperties make_valid_report(int utc_offset_s, int leap_s = 0) {
+  return {static_cast<std::int16_t>(utc_offset_s), leap_s == 1, leap_s == -1, true};
+}
+
+TEST(LeapSecondTracker, OffsetAndFlagMayChangeInAnyOrder) {
+  for (const int leap_s : {1, -1}) {
+    for (const Duration offset_lag : {-5s, -1s, 0s, 5s}) {
+      for (const Duration flag_lag : {-5s, 0s, 5s, 600s}) {
+        LeapSecondTracker tracker;
+        for (Duration time = -100s; time < 700s; time += 250ms) {
+          const TimeProperties report = make_valid_report(37 + (time < offset_lag ? 0 : leap_s),
+                                                          time < flag_lag ? leap_s : 0);
+          const bool has_leaped = time >= std::min(leap_s, 0) * 1s;
+          ASSERT_EQ(tracker.update_properties(report, kMidnight + time),
+                    has_leaped ? make_valid_report(37 + leap_s) : make_valid_report(37, leap_s));
+        }
+      }
+    }
+  }
+}
+
+TEST(LeapSecondTracker, FirstReportWithAFlagAfterTheLeapIsNotValid) {
+  for (const std::int16_t utc_offset_s : {37, 38}) {
+    EXPECT_EQ(LeapSecondTracker{}.update_properties(make_valid_report(utc_offset_s, 1), kMidnight),
+              TimeProperties{utc_offset_s});
+  }
+}
+
+TEST(LeapSecondTracker, EarlyFlagCountsOnlyOnTheLastDayOfTheHalfYear) {
+  LeapSecondTracker tracker;
+  for (ReferenceTime time = kMidnight - 170 * 24h; time < kMidnight; time += 6h) {
+    ASSERT_EQ(tracker.update_properties(make_valid_report(37, 1), time),
+              make_valid_report(37, time < kMidnight - 24h ? 0 : 1));
+  }
+}
+
+TEST(LeapSecondTracker, ImpossibleOffsetGivesTheLastOneAsNotValid) {
+  LeapSecondTracker tracker;
+  EXPECT_EQ(tracker.update_properties(make_valid_report(38), kMidnight), make_valid_report(38));
+  for (const int utc_offset_s : {0, 18, 51}) {
+    EXPECT_EQ(tracker.update_properties(make_valid_report(utc_offset_s), kMidnight),
+              TimeProperties{38});
+  }
+}
+
+TEST(UtcVote, NeedsAMajorityOfTheValidAndPossibleReports) {
+  const auto run_vote = [](const std::vector<TimeProperties>& reports) {
+    return vote_on_utc(reports.front(), reports, kMidnight - 1h);
+  };
+  const TimeProperties correct = make_valid_report(37);
+  EXPECT_EQ(run_vote({make_valid_report(38), correct, correct}), correct);
+  EXPECT_EQ(run_vote({make_valid_report(37, 1), correct, correct}), correct);
+  EXPECT_EQ(run_vote({correct, make_valid_report(37, 1), make_valid_report(37, 1)}),
+            make_valid_report(37, 1));
+  EXPECT_EQ(run_vote({make_valid_report(51), make_valid_report(51), correct}), correct);
+  EXPECT_EQ(run_vote({TimeProperties{38}, correct}), correct);
+  EXPECT_EQ(run_vote({make_valid_report(38), correct}), TimeProperties{38});
+  EXPECT_EQ(run_vote({kInsertion}), kInsertion);
 }
 
 }  // namespace

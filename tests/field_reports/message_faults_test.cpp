@@ -53,7 +53,6 @@ INSTANTIATE_TEST_SUITE_P(, TimescaleFlags, testing::Combine(testing::Bool(), tes
 
 TEST_P(TimescaleFlags, RadioHasTaiAndTheUtcOffsetAcrossFailover) {
   const TimeProperties announced{.current_utc_offset = 38,
-                                 .leap61 = true,
                                  .current_utc_offset_valid = std::get<0>(GetParam()),
                                  .ptp_timescale = std::get<1>(GetParam())};
   MessageNetwork network(ExchangeMode::kShort);
