@@ -181,9 +181,7 @@ LinkTrace generate_trace(const lab::Scenario& scenario, lab::LinkIndex link,
   lab::Path upstream(describe_path(scenario, link, ends.client));
   const double downstream_ns = downstream.get_description().floor_ns;
   const double upstream_ns = upstream.get_description().floor_ns;
-  LinkTrace trace{{{link_class.declared_max_asymmetry_ns, link_class.declared_min_round_trip_ns},
-                   get_limits(ends.client),
-                   get_limits(ends.server),
+  LinkTrace trace{{link_class.declared, get_limits(ends.client), get_limits(ends.server),
                    2 * compute_max_timestamp_error_ns(scenario)},
                   (downstream_ns - upstream_ns) / 2,
                   downstream_ns + upstream_ns};

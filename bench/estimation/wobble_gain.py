@@ -52,7 +52,7 @@ declared = {{ max_offset_ppb = 1111, max_drift_ppb_per_s = 0.073, max_wander_ppb
 floor_ns = [50000, 50000]
 jitter_down = {link[0]}
 jitter_up = {link[1]}
-declared = {{ max_asymmetry_ns = 30 }}
+declared = {{ max_asymmetry_ns = 30, min_round_trip_ns = 99950 }}
 [burst.cross]
 delay_ns = [0, {link[2]}]
 on_s = {{ model = "exponential", mean = 5 }}

@@ -33,7 +33,7 @@ Duration NodePort::get_floor(std::uint32_t link_index) const {
 Transit NodePort::draw_transit(std::uint32_t link_index, ScenarioTime egress_time,
                                std::span<const std::uint8_t> payload) {
   const std::scoped_lock lock(mutex_);
-  return paths_[link_index].draw_transit(egress_time, classify_packet(payload), ++packet_count_);
+  return paths_[link_index].draw_transit(egress_time, payload, ++packet_count_);
 }
 
 std::optional<ScenarioTime> NodePort::request_transmit_timestamp(ScenarioTime egress_time) {

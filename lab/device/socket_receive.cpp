@@ -7,6 +7,7 @@
 #include "lab/device/address_translation.hpp"
 #include "lab/device/host_calls.hpp"
 #include "lab/device/simulated_socket.hpp"
+#include "lab/model/transparent_clock.hpp"
 
 namespace synctree::lab {
 
@@ -56,11 +57,14 @@ void SimulatedSocket::hold_datagram(const Datagram& datagram) {
   for (std::uint32_t copy_index = 0; copy_index < transit.copy_count; ++copy_index) {
     const ScenarioTime modelled_time = datagram.egress_time + transit.delays[copy_index];
     node_->port.record_received_packet(datagram.host_receive_time - modelled_time);
-    packets_.push_item({.ready_time = std::max(modelled_time, datagram.host_receive_time),
-                        .source = source,
-                        .link_index = *link_index,
-                        .is_duplicate = copy_index > 0,
-                        .payload = {payload.begin(), payload.end()}});
+    HeldPacket packet{.ready_time = std::max(modelled_time, datagram.host_receive_time),
+                      .source = source,
+                      .link_index = *link_index,
+                      .is_duplicate = copy_index > 0,
+                      .payload = {payload.begin(), payload.end()}};
+    correct_event_message({packet.payload.data(), packet.payload.size()},
+                          transit.corrections_ns[copy_index]);
+    packets_.push_item(std::move(packet));
   }
 }
 

@@ -1,4 +1,4 @@
-// Detects scenarios whose models exceed the limits that they declare to the nodes.
+// Detects scenarios whose draws exceed the limits that they declare to the nodes.
 #pragma once
 
 #include <string>
@@ -11,8 +11,9 @@ namespace synctree::lab {
 struct BrokenLimit {
   std::string key;  ///< For example "link.fibre.declared.max_asymmetry_ns".
   double declared_value = 0;
-  double worst_value = 0;  ///< The most extreme value that the scenario allows.
-  std::string cause;       ///< For example "class parameters" or "shift_delay at 200 s".
+  double worst_value = 0;          ///< The most extreme value of the run.
+  std::string cause;               ///< For example "class parameters" or "shift_delay at 200 s".
+  ScenarioTime end_time = kNever;  ///< The limit holds from this time on.
 };
 
 /// Returns at most one entry for each key. Silent oscillator faults are not listed.

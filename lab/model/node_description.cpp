@@ -6,7 +6,7 @@
 namespace synctree::lab {
 namespace {
 
-constexpr std::uint32_t kFormatVersion = 1;
+constexpr std::uint32_t kFormatVersion = 2;
 
 template <typename Value>
 concept TriviallyCopyable = std::is_trivially_copyable_v<Value>;
@@ -65,6 +65,9 @@ void transfer_node(auto& archive, auto& description) {
     archive.transfer_value(path.receiver);
     archive.transfer_value(path.seed);
     archive.transfer_value(path.floor_ns);
+    archive.transfer_value(path.ns_per_byte);
+    archive.transfer_value(path.ecmp);
+    archive.transfer_value(path.correction_scale);
     archive.transfer_value(path.impairments);
     transfer_vector(archive, path.overrides);
     transfer_vector(archive, path.shifts);
@@ -91,7 +94,8 @@ std::vector<std::uint8_t> serialize_node(const NodeDescription& description) {
   return writer.take_bytes();
 }
 
-std::optional<NodeDescription> deserialize_node(std::span<const std::uint8_t> bytes) {
+std::optional<NodeDescription> deserialize_node(std::span<const std::uint8_t> bytes,
+                                                std::span<const double> trace_delays_ns) {
   ByteReader reader(bytes);
   std::uint32_t version = 0;
   reader.transfer_value(version);
@@ -99,6 +103,7 @@ std::optional<NodeDescription> deserialize_node(std::span<const std::uint8_t> by
   NodeDescription description;
   transfer_node(reader, description);
   if (!reader.is_complete()) return std::nullopt;
+  for (PathDescription& path : description.incoming_paths) path.trace_delays_ns = trace_delays_ns;
   return description;
 }
 

@@ -21,7 +21,9 @@ struct NodeDescription {
 
 /// The bytes use the host's layout and start with a format version. About 400 bytes for each path.
 [[nodiscard]] std::vector<std::uint8_t> serialize_node(const NodeDescription& description);
-/// Returns nothing if `bytes` is truncated, too long or of another version.
-[[nodiscard]] std::optional<NodeDescription> deserialize_node(std::span<const std::uint8_t> bytes);
+/// Returns nothing if `bytes` is truncated, too long or of another version. The paths of the result
+/// refer to `trace_delays_ns`, which all nodes share.
+[[nodiscard]] std::optional<NodeDescription> deserialize_node(
+    std::span<const std::uint8_t> bytes, std::span<const double> trace_delays_ns = {});
 
 }  // namespace synctree::lab

@@ -60,6 +60,19 @@ std::array<double, kCount> expand_sine_integral(const FrequencySine& sine, doubl
   return coefficients;
 }
 
+double integrate_square_wave(const SquareWave& wave, double time_s) {
+  if (wave.amplitude == 0) return 0;
+  return wave.amplitude * std::abs(time_s - std::rint(time_s / wave.period_s) * wave.period_s);
+}
+
+double integrate_square_wave_twice(const SquareWave& wave, double time_s) {
+  if (wave.amplitude == 0) return 0;
+  const double nearest_start_s = std::rint(time_s / wave.period_s) * wave.period_s;
+  const double remainder_s = time_s - nearest_start_s;
+  return wave.amplitude *
+         (nearest_start_s * wave.period_s / 4 + remainder_s * std::abs(remainder_s) / 2);
+}
+
 OscillatorTime add_phase(ScenarioTime time, double phase_ns) {
   return OscillatorTime{to_reference_time(time).time_since_epoch() + round_to_duration(phase_ns)};
 }
@@ -83,8 +96,13 @@ OscillatorTime round_to_quantum(OscillatorTime time, double quantum_ns) {
 }  // namespace
 
 double compute_max_timestamp_error_ns(const Scenario& scenario) {
+  double bias_ns = 0;
+  for (const OscillatorClass& model : scenario.oscillator_classes) {
+    bias_ns = std::max({bias_ns, std::abs(model.timestamp_bias.transmit_ns),
+                        std::abs(model.timestamp_bias.receive_ns)});
+  }
   // The timestamp and the oscillator's time are each rounded to 1 ns as well.
-  return scenario.timestamp_quantum_ns / 2 +
+  return bias_ns + scenario.timestamp_quantum_ns / 2 +
          kTimestampTruncationSigmas * scenario.timestamp_noise_ns + 1;
 }
 
@@ -137,7 +155,9 @@ double Oscillator::compute_fault_free_phase_ns(ScenarioTime time) {
   }
   sines_ns += integrate_sine_ns(parameters_.wobble, time_s);
   return time_s * (parameters_.offset_ppb + time_s * parameters_.ageing_ppb_per_s / 2) + noise_ns +
-         (sines_ns - sine_integral_at_start_ns_);
+         (sines_ns - sine_integral_at_start_ns_) +
+         integrate_square_wave_twice(parameters_.drift_ppb_per_s, time_s) +
+         integrate_square_wave(parameters_.wander_ppb, time_s);
 }
 
 double Oscillator::compute_event_phase_ns(ScenarioTime time) const {
@@ -160,20 +180,23 @@ OscillatorTime Oscillator::read_time(ScenarioTime time) {
 }
 
 Instant Oscillator::read_clocks(ScenarioTime time) {
-  const double fault_free_ns = compute_fault_free_phase_ns(time);
+  const double time_s = to_seconds(time);
   const double monotonic_phase_ns =
-      fault_free_ns + parameters_.monotonic_skew_ppb * to_seconds(time);
-  return {add_phase(time, fault_free_ns + compute_event_phase_ns(time)),
-          MonotonicTime{time + round_to_duration(parameters_.monotonic_offset_ns) +
-                        round_to_duration(monotonic_phase_ns)}};
+      parameters_.monotonic_skew_ppb * time_s +
+      integrate_square_wave_twice(parameters_.monotonic_drift_ppb_per_s, time_s) +
+      integrate_square_wave(parameters_.monotonic_wander_ppb, time_s);
+  return {read_time(time), MonotonicTime{time + round_to_duration(parameters_.monotonic_offset_ns) +
+                                         round_to_duration(monotonic_phase_ns)}};
 }
 
-OscillatorTime Oscillator::stamp_packet(ScenarioTime time) {
+OscillatorTime Oscillator::stamp_packet(ScenarioTime time, TimestampKind kind) {
   RandomStream random = open_stream(parameters_, kTimestampStream, time.count());
   double sigmas = random.draw_gaussian();
   while (std::abs(sigmas) > kTimestampTruncationSigmas) sigmas = random.draw_gaussian();
+  const TimestampBias& bias = parameters_.timestamp_bias;
+  const double bias_ns = kind == TimestampKind::kTransmit ? bias.transmit_ns : bias.receive_ns;
   const OscillatorTime noisy_time =
-      add_phase(time, compute_phase_ns(time) + sigmas * parameters_.timestamp_noise_ns);
+      add_phase(time, compute_phase_ns(time) + bias_ns + sigmas * parameters_.timestamp_noise_ns);
   return round_to_quantum(noisy_time, parameters_.timestamp_quantum_ns);
 }
 
@@ -181,12 +204,12 @@ Duration Oscillator::to_true_duration(ScenarioTime time, Duration monotonic_dura
   // Covers the rounding of both readings and of the result.
   constexpr Duration kRoundingMargin = 2ns;
   // Twice the duration exceeds the true duration for every permitted frequency offset.
-  const double latest_s = to_seconds(std::chrono::abs(time) + 2 * monotonic_duration);
-  const double wander_ppb = std::abs(parameters_.wobble.amplitude_ppb) +
-                            std::abs(parameters_.ambient.amplitude_ppb) +
-                            std::abs(parameters_.ageing_ppb_per_s) * latest_s +
-                            kWhiteFmClipSigmas * parameters_.white_fm_ppb + kRandomWalkLimitPpb;
-  const double lowest_ppb = parameters_.offset_ppb + parameters_.monotonic_skew_ppb - wander_ppb;
+  const double longest_s = to_seconds(2 * monotonic_duration);
+  const SquareWave& drift = parameters_.monotonic_drift_ppb_per_s;
+  const double lowest_ppb = parameters_.monotonic_skew_ppb +
+                            integrate_square_wave(drift, to_seconds(time)) -
+                            std::abs(drift.amplitude) * std::min(longest_s, drift.period_s) -
+                            std::abs(parameters_.monotonic_wander_ppb.amplitude);
   return round_to_duration(to_nanoseconds(monotonic_duration) / (1 + lowest_ppb * 1e-9)) +
          kRoundingMargin;
 }

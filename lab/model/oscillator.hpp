@@ -21,6 +21,12 @@ struct FrequencySine {
   double phase_radians = 0;
 };
 
+/// `amplitude` for the first half of each period from time 0, and minus that for the second.
+struct SquareWave {
+  double amplitude = 0;
+  double period_s = 1;
+};
+
 /// One node's draws. Trivially copyable.
 struct OscillatorParameters {
   std::uint64_t noise_seed = 0;
@@ -30,12 +36,20 @@ struct OscillatorParameters {
   double random_walk_ppb = 0;
   FrequencySine wobble;
   FrequencySine ambient;
+  SquareWave drift_ppb_per_s;
+  SquareWave wander_ppb;
+  double temperature_ppb_per_c = 0;
   double initial_phase_ns = 0;
   double monotonic_offset_ns = 0;
-  double monotonic_skew_ppb = 0;  ///< Relative to the fault-free oscillator.
+  double monotonic_skew_ppb = 0;
+  SquareWave monotonic_drift_ppb_per_s;
+  SquareWave monotonic_wander_ppb;
   double timestamp_quantum_ns = 0;
   double timestamp_noise_ns = 0;
+  TimestampBias timestamp_bias;
 };
+
+enum class TimestampKind : std::uint8_t { kReceive, kTransmit };
 
 /// The phase that an event adds during `span`: a polynomial in the time since `span.start`.
 struct PhaseTerm {
@@ -66,13 +80,14 @@ class Oscillator {
   /// Returns oscillator time minus true time.
   [[nodiscard]] double compute_phase_ns(ScenarioTime time);
   [[nodiscard]] OscillatorTime read_time(ScenarioTime time);
-  /// The monotonic clock has its own offset and skew and the oscillator's noise. Events do not
+  /// The monotonic clock is a second crystal, with its own offset, skew and noise. Events do not
   /// affect it, so it never steps.
   [[nodiscard]] Instant read_clocks(ScenarioTime time);
-  /// Returns `read_time(time)` with timestamp noise, rounded to the timestamp quantum.
-  [[nodiscard]] OscillatorTime stamp_packet(ScenarioTime time);
+  /// Returns `read_time(time)` with timestamp bias and noise, rounded to the timestamp quantum.
+  [[nodiscard]] OscillatorTime stamp_packet(ScenarioTime time,
+                                            TimestampKind kind = TimestampKind::kReceive);
   /// Returns a true duration in which the monotonic clock advances by at least `monotonic_duration`
-  /// from `time` on. The excess is a few ns plus the share that the oscillator's wander can take.
+  /// from `time` on. The excess is a few ns plus the share that that clock's noise can take.
   [[nodiscard]] Duration to_true_duration(ScenarioTime time, Duration monotonic_duration) const;
 
  private:

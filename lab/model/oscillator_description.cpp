@@ -13,6 +13,28 @@ constexpr double kRadiansPerCycle = 2 * std::numbers::pi;
 constexpr Interval kMonotonicOffsetNs{1e12, 1e14};
 /// The tolerance of an ordinary CPU crystal.
 constexpr double kMaxMonotonicSkewPpb = 20'000;
+// Its response to temperature, and its short-term noise.
+constexpr double kMaxMonotonicDriftPpbPerS = 5;
+constexpr Interval kMonotonicDriftPeriodS{60, 600};
+constexpr double kMaxMonotonicWanderPpb = 20;
+constexpr Interval kMonotonicWanderPeriodS{1, 10};
+
+SquareWave draw_square_wave(double amplitude, Interval period_s, RandomStream& random) {
+  const double drawn_period_s = random.draw_uniform(period_s);
+  return amplitude == 0 ? SquareWave{} : SquareWave{amplitude, drawn_period_s};
+}
+
+void draw_square_waves(const OscillatorClass& model, OscillatorParameters& parameters) {
+  RandomStream random(derive_seed(parameters.noise_seed, "square waves"));
+  parameters.drift_ppb_per_s =
+      draw_square_wave(model.square_drift_ppb_per_s, model.square_drift_period_s, random);
+  parameters.wander_ppb =
+      draw_square_wave(model.square_wander_ppb, model.square_wander_period_s, random);
+  parameters.monotonic_drift_ppb_per_s = draw_square_wave(
+      random.draw_symmetric(kMaxMonotonicDriftPpbPerS), kMonotonicDriftPeriodS, random);
+  parameters.monotonic_wander_ppb = draw_square_wave(random.draw_symmetric(kMaxMonotonicWanderPpb),
+                                                     kMonotonicWanderPeriodS, random);
+}
 
 /// Takes every draw whatever the class, so that changing one key leaves the other draws unchanged.
 OscillatorParameters draw_parameters(const Scenario& scenario, const ScenarioNode& node,
@@ -20,7 +42,7 @@ OscillatorParameters draw_parameters(const Scenario& scenario, const ScenarioNod
   const OscillatorClass& model = scenario.oscillator_classes[node.oscillator_class];
   OscillatorParameters parameters;
   parameters.noise_seed = random.draw_bits();
-  parameters.offset_ppb = random.draw_symmetric(model.offset_ppb);
+  parameters.offset_ppb = model.constant_offset_ppb + random.draw_symmetric(model.offset_ppb);
   parameters.ageing_ppb_per_s = random.draw_symmetric(model.ageing_ppb_per_day) / to_seconds(24h);
   parameters.white_fm_ppb = model.white_fm_ppb;
   parameters.random_walk_ppb = model.random_walk_ppb;
@@ -40,6 +62,9 @@ OscillatorParameters draw_parameters(const Scenario& scenario, const ScenarioNod
   parameters.monotonic_skew_ppb = random.draw_symmetric(kMaxMonotonicSkewPpb);
   parameters.timestamp_quantum_ns = scenario.timestamp_quantum_ns;
   parameters.timestamp_noise_ns = scenario.timestamp_noise_ns;
+  parameters.timestamp_bias = model.timestamp_bias;
+  parameters.temperature_ppb_per_c = temperature_ppb_per_c;
+  draw_square_waves(model, parameters);
   return parameters;
 }
 

@@ -7,17 +7,18 @@
 #include <vector>
 
 #include "lab/model/burst_process.hpp"
-#include "lab/model/random_stream.hpp"
+#include "lab/model/jitter.hpp"
 #include "lab/model/scenario.hpp"
 
 namespace synctree::lab {
+
+/// The size of a Sync or Delay_Req without TLVs. `floor_ns` applies to this size.
+inline constexpr std::size_t kBareEventMessageSize = 44;
 
 enum class PacketClass : std::uint8_t { kTiming, kAnnounce, kSignaling };
 
 /// Classifies by the PTP messageType. Anything but Announce and Signaling is `kTiming`.
 [[nodiscard]] PacketClass classify_packet(std::span<const std::uint8_t> payload);
-
-[[nodiscard]] double draw_jitter_ns(const Jitter& jitter, RandomStream& random);
 
 struct Impairments {
   Jitter jitter;
@@ -28,6 +29,7 @@ struct Impairments {
 struct ImpairmentOverride {
   TimeSpan span;
   Impairments impairments;
+  ClassIndex link_class = 0;
 };
 
 /// A `shift_delay` event. One ramp begins at each end of `span`.
@@ -48,14 +50,20 @@ struct PathDescription {
   NodeIndex receiver = 0;
   std::uint64_t seed = 0;
   double floor_ns = 0;  ///< The link's floor plus or minus its asymmetry.
+  double ns_per_byte = 0;
+  EcmpRoutes ecmp;
+  /// The correction that a transparent clock reports for each ns of queueing; 0 without one.
+  double correction_scale = 0;
+  std::span<const double> trace_delays_ns;  ///< `Scenario::trace_delays_ns`, or a copy of it.
   Impairments impairments;
   std::vector<ImpairmentOverride> overrides;  ///< Of those in force, the last one applies.
   std::vector<DelayShift> shifts;
   std::vector<BurstWindow> bursts;
   std::vector<TimeSpan> partitions;
 
-  /// Returns the least possible delay at `time`, route changes included.
-  [[nodiscard]] double compute_floor_ns(ScenarioTime time) const;
+  /// Returns the least possible delay of a packet of `size` bytes, route changes included.
+  [[nodiscard]] double compute_floor_ns(ScenarioTime time,
+                                        std::size_t size = kBareEventMessageSize) const;
 };
 
 /// Describes the direction of `link` that starts at `sender`.
@@ -66,6 +74,8 @@ struct PathDescription {
 struct Transit {
   std::uint32_t copy_count = 0;  ///< 0 if lost, 2 if duplicated.
   std::array<Duration, 2> delays{};
+  std::array<double, 2>
+      corrections_ns{};  ///< The residence time that a transparent clock measures.
 };
 
 /// Results do not depend on the order of the calls, so either end may evaluate the path. The object
@@ -76,7 +86,13 @@ class Path {
 
   /// `packet_key` distinguishes packets with the same `egress_time`; a counter will do.
   [[nodiscard]] Transit draw_transit(ScenarioTime egress_time, PacketClass packet_class,
-                                     std::uint64_t packet_key = 0);
+                                     std::uint64_t packet_key = 0,
+                                     std::size_t size = kBareEventMessageSize);
+  [[nodiscard]] Transit draw_transit(ScenarioTime egress_time,
+                                     std::span<const std::uint8_t> payload,
+                                     std::uint64_t packet_key = 0) {
+    return draw_transit(egress_time, classify_packet(payload), packet_key, payload.size());
+  }
   [[nodiscard]] const PathDescription& get_description() const { return description_; }
 
  private:

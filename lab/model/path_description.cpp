@@ -31,7 +31,8 @@ void append_bursts(const Scenario& scenario, const ScenarioNode& server, bool is
       derive_seed(scenario.seed, is_downstream ? "burst_down" : "burst_up"), server.name);
   std::vector<BurstWindow> windows;
   if (const auto burst_class = is_downstream ? server.burst_down : server.burst_up) {
-    windows.push_back({{-kNever}, {scenario.burst_classes[*burst_class].parameters, seed, 0s}});
+    windows.push_back(
+        {{-kNever}, {scenario.burst_classes[*burst_class].parameters, seed, 0s, !is_downstream}});
   }
   std::uint64_t override_count = 0;
   for (const ScenarioEvent& event : scenario.list_events(server)) {
@@ -40,7 +41,7 @@ void append_bursts(const Scenario& scenario, const ScenarioNode& server, bool is
     subtract_span(windows, event.span);
     windows.push_back({event.span,
                        {scenario.burst_classes[*burst_class].parameters,
-                        derive_seed(seed, ~override_count++), event.span.start}});
+                        derive_seed(seed, ~override_count++), event.span.start, !is_downstream}});
   }
   bursts.insert(bursts.end(), windows.begin(), windows.end());
 }
@@ -59,7 +60,8 @@ void append_link_events(const Scenario& scenario, const ScenarioLink& link, Path
     const ScenarioEvent& event = scenario.events[event_index];
     if (event.action == EventAction::kSetLink) {
       const LinkClass& model = scenario.link_classes[event.link_class];
-      path.overrides.push_back({event.span, select_impairments(model, path.sender == link.server)});
+      path.overrides.push_back(
+          {event.span, select_impairments(model, path.sender == link.server), event.link_class});
     } else if (event.action == EventAction::kShiftDelay) {
       // An event that names both ends of a mutual link shifts it once, as seen from the client end.
       const NodeIndex named_node =
@@ -82,12 +84,21 @@ PathDescription describe_path(const Scenario& scenario, LinkIndex link, NodeInde
   RandomStream random(
       derive_seed(derive_seed(derive_seed(scenario.seed, "link"), client.name), server.name));
   const double floor_ns = random.draw_uniform(model.floor_ns);
-  const double asymmetry_ns = random.draw_uniform(model.asymmetry_ns);
+  RandomStream client_random(scenario.derive_node_seed(entry.client, "shared_asymmetry"));
+  const double asymmetry_ns = random.draw_uniform(model.asymmetry_ns) +
+                              client_random.draw_uniform(model.shared_asymmetry_ns);
   PathDescription path{.sender = sender,
                        .receiver = entry.get_peer(sender),
                        .seed = derive_seed(random.draw_bits(), is_downstream ? "down" : "up"),
                        .floor_ns = floor_ns + (is_downstream ? asymmetry_ns : -asymmetry_ns),
+                       .ns_per_byte = model.ns_per_byte,
+                       .ecmp = model.ecmp,
+                       .trace_delays_ns = scenario.trace_delays_ns,
                        .impairments = select_impairments(model, is_downstream)};
+  if (model.transparent_clock) {
+    path.correction_scale =
+        1 + random.draw_uniform(model.transparent_clock->frequency_error_ppm) * 1e-6;
+  }
   append_link_events(scenario, entry, path);
   append_bursts(scenario, server, is_downstream, path.bursts);
   if (entry.mutual) append_bursts(scenario, client, !is_downstream, path.bursts);

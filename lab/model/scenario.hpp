@@ -1,6 +1,7 @@
 // A scenario with every `count`, name and pattern resolved. docs/scenarios.md defines the keys.
 #pragma once
 
+#include <array>
 #include <boost/range/adaptor/transformed.hpp>
 #include <cstdint>
 #include <optional>
@@ -9,6 +10,7 @@
 
 #include "core/clock_map.hpp"
 #include "core/data_sets.hpp"
+#include "core/limits.hpp"
 #include "lab/model/scenario_time.hpp"
 
 namespace synctree::lab {
@@ -16,6 +18,12 @@ namespace synctree::lab {
 using NodeIndex = std::uint32_t;   ///< Into `Scenario::nodes`.
 using LinkIndex = std::uint32_t;   ///< Into `Scenario::links`.
 using ClassIndex = std::uint32_t;  ///< Into one of the scenario's class vectors.
+
+/// The constant error of a node's packet timestamps.
+struct TimestampBias {
+  double transmit_ns = 0;
+  double receive_ns = 0;
+};
 
 struct OscillatorClass {
   std::string name;
@@ -29,11 +37,26 @@ struct OscillatorClass {
   bool wobble_in_phase = false;
   double ambient_swing_c = 0;
   double phase_offset_ns = 0;
+  double constant_offset_ppb = 0;
+  double square_drift_ppb_per_s = 0;
+  Interval square_drift_period_s;
+  double square_wander_ppb = 0;
+  Interval square_wander_period_s;
+  TimestampBias timestamp_bias;
   OscillatorLimits declared;
   std::optional<double> declared_max_error_ns;
 };
 
-enum class JitterModel : std::uint8_t { kNone, kExponential, kGamma, kUniform, kPriority, kFifo };
+enum class JitterModel : std::uint8_t {
+  kNone,
+  kExponential,
+  kGamma,
+  kUniform,
+  kPriority,
+  kFifo,
+  kSlotted,
+  kTrace
+};
 
 struct Jitter {
   JitterModel model = JitterModel::kNone;
@@ -42,6 +65,10 @@ struct Jitter {
   double load = 0;                 ///< Priority and FIFO.
   double shape = 0;                ///< Gamma.
   Interval range_ns;               ///< Uniform.
+  double period_ns = 0;            ///< Slotted: the cycle. Trace: the time of one line.
+  double open_ratio = 0;           ///< Slotted.
+  std::uint32_t trace_offset = 0;  ///< Into `Scenario::trace_delays_ns`.
+  std::uint32_t trace_size = 0;
 };
 
 /// Probabilities for each packet, in either direction.
@@ -53,6 +80,17 @@ struct PacketFaults {
   Interval control_delay_s;
 };
 
+/// The routes besides the shortest. Each packet takes any route with equal probability.
+struct EcmpRoutes {
+  std::uint32_t count = 0;
+  std::array<float, 7> extra_delays_ns{};
+};
+
+struct TransparentClock {
+  bool two_step = false;
+  Interval frequency_error_ppm;
+};
+
 struct LinkClass {
   std::string name;
   Interval floor_ns;
@@ -60,8 +98,11 @@ struct LinkClass {
   Jitter jitter_down;
   Jitter jitter_up;
   PacketFaults faults;
-  std::optional<double> declared_max_asymmetry_ns;
-  std::optional<double> declared_min_round_trip_ns;
+  Interval shared_asymmetry_ns;
+  double ns_per_byte = 0;
+  EcmpRoutes ecmp;
+  std::optional<TransparentClock> transparent_clock;
+  PathLimits declared;  ///< `compute_path_limits` returns what a node is told.
 };
 
 enum class PeriodModel : std::uint8_t { kExponential, kPareto };
@@ -75,11 +116,18 @@ struct PeriodDistribution {
   double shape = 0;   ///< Pareto.
 };
 
+enum class BurstShape : std::uint8_t { kRandom, kPinned, kGrowing, kSawtooth, kSteps };
+
 struct BurstParameters {
   Interval delay_ns;
   bool always_on = true;
   PeriodDistribution on_period;
   PeriodDistribution off_period;
+  BurstShape shape = BurstShape::kRandom;
+  std::uint32_t level_count = 0;  ///< Steps.
+  Duration shape_period{};        ///< Sawtooth and steps.
+  double growth_ns_per_s = 0;     ///< Growing.
+  Duration alternation{};  ///< The time for each direction; 0 if the burst does not alternate.
 };
 
 struct BurstClass {
@@ -103,6 +151,7 @@ struct ScenarioNode {
   std::uint32_t max_clients = 4096;  ///< After `radio_scale`.
   Interval start_s;                  ///< `NodeTimeline` has the drawn boot time.
   bool lock_required = true;
+  bool third_party = false;           ///< Serves only the standard exchange, without synctree TLVs.
   std::vector<std::uint32_t> events;  ///< Ascending indices of the events that name this node.
 };
 
@@ -191,7 +240,12 @@ struct Scenario {
   double transmit_timestamp_loss = 0;
   Interval transmit_timestamp_delay_ns;  ///< From egress until the timestamp can be read.
   std::optional<std::uint32_t> max_radio_processes;  ///< `run` only.
+  bool authentication = false;
+  bool commissioned = false;
+  double round_trip_slack_ns = 50;
+  std::optional<double> peer_floor_window_s;
 
+  std::vector<double> trace_delays_ns;  ///< The lines of every `trace` jitter, concatenated.
   std::vector<OscillatorClass> oscillator_classes;
   std::vector<LinkClass> link_classes;
   std::vector<BurstClass> burst_classes;

@@ -1,5 +1,7 @@
 #include "lab/runner/daemon_config_writer.hpp"
 
+#include <fmt/format.h>
+#include <fmt/ranges.h>
 #include <toml++/toml.h>
 
 #include <sstream>
@@ -17,9 +19,11 @@ toml::array build_parent_tables(const std::vector<ParentConfig>& parents) {
   for (const ParentConfig& parent : parents) {
     toml::table table{{"name", parent.name},
                       {"address", format_address(parent.endpoint.address)},
-                      {"short_exchange", parent.short_exchange}};
+                      {"short_exchange", parent.short_exchange},
+                      {"max_correction_error_ppm", parent.path.max_correction_error_ppm}};
     if (const auto limit = parent.path.max_asymmetry_ns) table.insert("max_asymmetry_ns", *limit);
     if (const auto limit = parent.path.min_round_trip_ns) table.insert("min_round_trip_ns", *limit);
+    if (const auto limit = parent.path.floor_window_s) table.insert("floor_window_s", *limit);
     tables.push_back(std::move(table));
   }
   return tables;
@@ -39,6 +43,14 @@ void declare_third_party_relays(const Scenario& scenario, NodeIndex node, const 
 }
 
 }  // namespace
+
+std::string format_sa_file(const Scenario& scenario) {
+  const AuthenticationConfig keys = make_authentication_config(scenario);
+  return fmt::format(
+      "[security_association]\nspp {}\nallow_mutable {:d}\n{} SHA256-128 HEX:{:02x}\n",
+      keys.association.spp, keys.association.allow_mutable, keys.active_key_id,
+      fmt::join(keys.association.keys.front().secret, ""));
+}
 
 std::string format_daemon_config(const Scenario& scenario, NodeIndex node,
                                  const AddressPlan& addresses, const PeerPlan& peers,
@@ -77,6 +89,11 @@ std::string format_daemon_config(const Scenario& scenario, NodeIndex node,
     document.insert("server", toml::table{{"allowed_networks", toml::array{"127.0.0.0/8"}},
                                           {"poll_interval_ms", to_seconds(poll_interval) * 1e3},
                                           {"max_clients", config.server.max_clients}});
+  }
+  if (const auto& keys = config.port.authentication) {
+    document.insert("authentication", toml::table{{"sa_file", std::string("../") + kSaFileName},
+                                                  {"spp", keys->association.spp},
+                                                  {"active_key_id", keys->active_key_id}});
   }
   std::ostringstream text;
   text << document << '\n';

@@ -8,6 +8,11 @@
 
 namespace synctree::lab {
 
+/// The file in the run directory that has the key of a scenario with `authentication`.
+inline constexpr const char* kSaFileName = "_sa.cfg";
+
+[[nodiscard]] std::string format_sa_file(const Scenario& scenario);
+
 /// Returns `make_node_config` as TOML, with the node's simulated interface. Paths are relative to
 /// the node's directory.
 [[nodiscard]] std::string format_daemon_config(const Scenario& scenario, NodeIndex node,

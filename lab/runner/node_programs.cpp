@@ -19,6 +19,22 @@ std::filesystem::path find_installation_prefix() {
   return std::filesystem::read_symlink("/proc/self/exe").parent_path().parent_path();
 }
 
+void reject_simulation_keys(const Scenario& scenario) {
+  const auto reject_if = [](bool condition, std::string_view feature) {
+    if (condition) throw InputError(fmt::format("only simulate supports {}", feature));
+  };
+  for (const ScenarioNode& node : scenario.nodes) {
+    reject_if(node.third_party, "third_party");
+    const TimestampBias& bias = scenario.oscillator_classes[node.oscillator_class].timestamp_bias;
+    reject_if(bias.transmit_ns != bias.receive_ns,
+              "a timestamp_bias_ns whose transmit and receive differ");
+  }
+  for (const ScenarioLink& link : scenario.links) {
+    const auto& clock = scenario.link_classes[link.link_class].transparent_clock;
+    reject_if(clock && clock->two_step, "transparent_clock.two_step");
+  }
+}
+
 }  // namespace
 
 std::vector<std::string> build_environment(const RunDirectory& directory, NodeIndex node) {
@@ -39,6 +55,10 @@ std::vector<NodeProgram> prepare_node_programs(const Scenario& scenario,
                                                const AddressPlan& addresses,
                                                const RunDirectory& directory,
                                                const PeerPlan& peers) {
+  reject_simulation_keys(scenario);
+  if (scenario.authentication) {
+    write_file(directory.get_path() / kSaFileName, format_sa_file(scenario));
+  }
   const std::filesystem::path prefix = find_installation_prefix();
   std::filesystem::create_symlink(std::filesystem::canonical(prefix / kDevicePath),
                                   directory.get_device_path());

@@ -1,4 +1,4 @@
-// Reads the `oscillator`, `link` and `burst` tables.
+// Reads the `oscillator` and `burst` tables, and lists the `link` tables.
 #include "lab/model/oscillator.hpp"
 #include "lab/scenario_file/sections.hpp"
 
@@ -6,10 +6,43 @@ namespace synctree::lab {
 namespace {
 
 constexpr NumberRange kFrequencyRange{0, kMaxFrequencyPpb};
-// These three limit the draws that one packet, or one second of a burst process, can cost.
-constexpr double kMaxSwitchCount = 1000;
-constexpr double kMaxFifoLoad = 0.999;
+/// Limits the draws that one second of a burst process can cost.
 constexpr double kMinBurstPeriodS = 1e-4;
+constexpr NumberRange kPeriodRange{kMinBurstPeriodS, PeriodDistribution{}.max_s};
+
+/// Reads the period of a frequency term, which is required if the term has an amplitude.
+Interval read_term_period(const TomlTable& table, std::string_view key,
+                          std::string_view amplitude_key) {
+  const Interval period_s = get_interval(table, key, {}, kTimeRange);
+  if (table.get_number(amplitude_key, 0) != 0 && period_s.low < 1e-3) {
+    table.throw_error(key, fmt::format("must be >= 0.001 if {} is set", amplitude_key));
+  }
+  return period_s;
+}
+
+/// Reads the terms that are not drawn, with which a class can stay at its limits.
+void read_exact_terms(const TomlTable& table, OscillatorClass& model) {
+  constexpr NumberRange kBiasRange{-1e6, 1e6};
+  model.constant_offset_ppb = table.get_number("constant_offset_ppb", 0, kSignedFrequencyRange);
+  model.square_drift_ppb_per_s =
+      table.get_number("square_drift_ppb_per_s", 0, kSignedFrequencyRange);
+  model.square_drift_period_s =
+      read_term_period(table, "square_drift_period_s", "square_drift_ppb_per_s");
+  const double peak_ppb =
+      std::abs(model.square_drift_ppb_per_s) * model.square_drift_period_s.high / 2;
+  if (peak_ppb > kMaxFrequencyPpb) {
+    table.throw_error(
+        "square_drift_ppb_per_s",
+        fmt::format("reaches {} ppb in half of square_drift_period_s; the limit is {}", peak_ppb,
+                    kMaxFrequencyPpb));
+  }
+  model.square_wander_ppb = table.get_number("square_wander_ppb", 0, kSignedFrequencyRange);
+  model.square_wander_period_s =
+      read_term_period(table, "square_wander_period_s", "square_wander_ppb");
+  const TomlTable bias = table.get_table("timestamp_bias_ns");
+  model.timestamp_bias = {bias.get_number("transmit", 0, kBiasRange),
+                          bias.get_number("receive", 0, kBiasRange)};
+}
 
 void read_declared_oscillator(const TomlTable& table, OscillatorClass& model) {
   OscillatorLimits& limits = model.declared;
@@ -30,78 +63,16 @@ OscillatorClass read_oscillator_class(const std::string& name, const TomlTable& 
   model.white_fm_ppb = table.get_number("white_fm_ppb", 0, kFrequencyRange);
   model.random_walk_ppb = table.get_number("random_walk_ppb", 0, {0, kRandomWalkLimitPpb});
   model.wobble_ppb = table.get_number("wobble_ppb", 0, kFrequencyRange);
-  model.wobble_period_s = get_interval(table, "wobble_period_s", {}, kTimeRange);
-  if (model.wobble_ppb > 0 && model.wobble_period_s.low < 1e-3) {
-    table.throw_error("wobble_period_s", "must be >= 0.001 if wobble_ppb is set");
-  }
+  model.wobble_period_s = read_term_period(table, "wobble_period_s", "wobble_ppb");
   model.wobble_in_phase = table.get_boolean("wobble_in_phase", false);
   model.ambient_swing_c = table.get_number("ambient_swing_c", 0, {0, 100});
   model.phase_offset_ns = table.get_number("phase_offset_ns", 0, kPhaseRange);
+  read_exact_terms(table, model);
   read_declared_oscillator(table.get_table("declared"), model);
   return model;
 }
 
-Jitter read_jitter(const std::optional<TomlValue>& value) {
-  if (!value) return {};
-  const TomlTable table = value->to_table();
-  Jitter jitter;
-  jitter.model = table.get_value("model").to_choice<JitterModel>({
-      {"exponential", JitterModel::kExponential},
-      {"gamma", JitterModel::kGamma},
-      {"uniform", JitterModel::kUniform},
-      {"priority", JitterModel::kPriority},
-      {"fifo", JitterModel::kFifo},
-  });
-  if (jitter.model == JitterModel::kExponential) {
-    jitter.scale_ns = table.get_value("mean_ns").to_number(kDelayRange);
-  } else if (jitter.model == JitterModel::kGamma) {
-    jitter.shape = table.get_value("shape").to_number({1e-3, 1e4});
-    jitter.scale_ns = table.get_value("scale_ns").to_number(kDelayRange);
-  } else if (jitter.model == JitterModel::kUniform) {
-    jitter.range_ns = read_interval(table.get_value("range_ns"), kDelayRange);
-  } else {
-    jitter.switch_count =
-        table.get_value("switches").to_integer<std::uint32_t>({0, kMaxSwitchCount});
-    jitter.scale_ns = table.get_value("frame_ns").to_number(kDelayRange);
-    jitter.load = table.get_value("load").to_number(
-        {0, jitter.model == JitterModel::kFifo ? kMaxFifoLoad : 1});
-  }
-  return jitter;
-}
-
-PacketFaults read_packet_faults(const TomlTable& table) {
-  PacketFaults faults;
-  faults.loss = table.get_number("loss", 0, kProbabilityRange);
-  faults.duplicate = table.get_number("duplicate", 0, kProbabilityRange);
-  faults.signaling_loss = table.get_number("signaling_loss", 0, kProbabilityRange);
-  if (const auto value = table.find_value("control_delay")) {
-    const TomlTable delay = value->to_table();
-    faults.control_delay_probability = delay.get_value("probability").to_number(kProbabilityRange);
-    faults.control_delay_s = read_interval(delay.get_value("range_s"), kTimeRange);
-  }
-  return faults;
-}
-
-LinkClass read_link_class(const std::string& name, const TomlTable& table) {
-  LinkClass model{name};
-  model.floor_ns = get_interval(table, "floor_ns", {}, kDelayRange);
-  model.asymmetry_ns = get_interval(table, "asymmetry_ns", {}, {-kMaxDelayNs, kMaxDelayNs});
-  if (model.asymmetry_ns.get_magnitude() > model.floor_ns.low) {
-    table.throw_error("asymmetry_ns",
-                      fmt::format("reaches {} and floor_ns starts at {}, so a delay is negative",
-                                  model.asymmetry_ns.get_magnitude(), model.floor_ns.low));
-  }
-  model.jitter_down = read_jitter(table.find_value("jitter_down"));
-  model.jitter_up = read_jitter(table.find_value("jitter_up"));
-  model.faults = read_packet_faults(table);
-  const TomlTable declared = table.get_table("declared");
-  model.declared_max_asymmetry_ns = declared.find_number("max_asymmetry_ns", {0, 1e9});
-  model.declared_min_round_trip_ns = declared.find_number("min_round_trip_ns", {0, 1e9});
-  return model;
-}
-
 PeriodDistribution read_period(const TomlTable& table) {
-  constexpr NumberRange kPeriodRange{kMinBurstPeriodS, PeriodDistribution{}.max_s};
   PeriodDistribution period;
   period.model = table.get_value("model").to_choice<PeriodModel>(
       {{"exponential", PeriodModel::kExponential}, {"pareto", PeriodModel::kPareto}});
@@ -119,6 +90,27 @@ PeriodDistribution read_period(const TomlTable& table) {
   return period;
 }
 
+void read_burst_shape(const TomlTable& table, BurstParameters& parameters) {
+  const auto shape = table.find_value("shape");
+  if (!shape) return;
+  parameters.shape = shape->to_choice<BurstShape>({
+      {"random", BurstShape::kRandom},
+      {"pinned", BurstShape::kPinned},
+      {"growing", BurstShape::kGrowing},
+      {"sawtooth", BurstShape::kSawtooth},
+      {"steps", BurstShape::kSteps},
+  });
+  if (parameters.shape == BurstShape::kGrowing) {
+    parameters.growth_ns_per_s = table.get_value("growth_ns_per_s").to_number(kDelayRange);
+  }
+  if (parameters.shape == BurstShape::kSawtooth || parameters.shape == BurstShape::kSteps) {
+    parameters.shape_period = from_seconds(table.get_value("period_s").to_number(kPeriodRange));
+  }
+  if (parameters.shape == BurstShape::kSteps) {
+    parameters.level_count = table.get_value("level_count").to_integer<std::uint32_t>({2});
+  }
+}
+
 BurstClass read_burst_class(const std::string& name, const TomlTable& table) {
   BurstParameters parameters{read_interval(table.get_value("delay_ns"), kDelayRange)};
   if (table.find_value("on_s") || table.find_value("off_s")) {
@@ -126,6 +118,8 @@ BurstClass read_burst_class(const std::string& name, const TomlTable& table) {
     parameters.on_period = read_period(table.get_value("on_s").to_table());
     parameters.off_period = read_period(table.get_value("off_s").to_table());
   }
+  read_burst_shape(table, parameters);
+  parameters.alternation = from_seconds(table.get_number("alternate_s", 0, kPeriodRange));
   return {name, parameters};
 }
 
@@ -136,7 +130,8 @@ void read_classes(const TomlTable& root, Scenario& scenario) {
     scenario.oscillator_classes.push_back(read_oscillator_class(name, value.to_table()));
   }
   for (const auto& [name, value] : root.get_table("link").list_entries()) {
-    scenario.link_classes.push_back(read_link_class(name, value.to_table()));
+    scenario.link_classes.push_back(
+        read_link_class(name, value.to_table(), scenario.trace_delays_ns));
   }
   for (const auto& [name, value] : root.get_table("burst").list_entries()) {
     scenario.burst_classes.push_back(read_burst_class(name, value.to_table()));

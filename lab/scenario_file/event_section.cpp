@@ -7,8 +7,6 @@ namespace {
 constexpr std::size_t kMaxEventCount = 10'000;
 /// Limits the memory of the compiled events: the sum over all events of the nodes that each names.
 constexpr std::size_t kMaxEventTargetCount = 20'000'000;
-constexpr NumberRange kSignedFrequencyRange{-kMaxFrequencyPpb, kMaxFrequencyPpb};
-constexpr NumberRange kSignedDelayRange{-kMaxDelayNs, kMaxDelayNs};
 
 /// A pattern that matches nothing is an error, unless `radio_scale` may have removed its radios.
 std::vector<NodeIndex> resolve_patterns(const TomlValue& value, const Scenario& scenario) {

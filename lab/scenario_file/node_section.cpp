@@ -55,6 +55,10 @@ ScenarioNode read_node(const TomlTable& table, const Scenario& scenario) {
   node.max_clients = static_cast<std::uint32_t>(std::min<double>(max_clients, kMaxNodeCount));
   node.start_s = get_interval(table, "start_s", {}, kTimeRange);
   node.lock_required = table.get_boolean("lock_required", true);
+  node.third_party = table.get_boolean("third_party", false);
+  if (node.third_party && (node.role != Role::kGrandmaster || scenario.authentication)) {
+    table.throw_error("third_party", "requires role = \"grandmaster\" and authentication = false");
+  }
   return node;
 }
 

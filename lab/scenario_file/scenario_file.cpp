@@ -21,6 +21,7 @@ TomlDocument resolve_extends(TomlDocument document, std::filesystem::path path) 
     path = path.parent_path() / extends->to_string();
     std::string text;
     try {
+      reject_special_file(path);
       text = read_input_file(path, kMaxFileSize);
     } catch (const InputError& error) {
       extends->throw_error(fmt::format("cannot be loaded: {}", error.what()));
@@ -85,6 +86,11 @@ void read_settings(const TomlTable& root, Scenario& scenario) {
   if (const auto count = root.find_value("max_radio_processes")) {
     scenario.max_radio_processes = count->to_integer<std::uint32_t>();
   }
+  scenario.authentication = root.get_boolean("authentication", false);
+  scenario.commissioned = root.get_boolean("commissioned", false);
+  scenario.round_trip_slack_ns =
+      root.get_number("round_trip_slack_ns", scenario.round_trip_slack_ns, kDelayRange);
+  scenario.peer_floor_window_s = root.find_number("peer_floor_window_s", kFloorWindowRange);
   read_device_settings(root, scenario);
 }
 

@@ -23,6 +23,9 @@ inline constexpr NumberRange kTimeRange{0, kMaxTimeS};
 inline constexpr NumberRange kPhaseRange{-kMaxPhaseNs, kMaxPhaseNs};
 inline constexpr NumberRange kDelayRange{0, kMaxDelayNs};
 inline constexpr NumberRange kProbabilityRange{0, 1};
+inline constexpr NumberRange kSignedDelayRange{-kMaxDelayNs, kMaxDelayNs};
+inline constexpr NumberRange kSignedFrequencyRange{-kMaxFrequencyPpb, kMaxFrequencyPpb};
+inline constexpr NumberRange kFloorWindowRange{1, 1e6};
 
 /// Reads `[low, high]`, or one number that stands for both.
 [[nodiscard]] Interval read_interval(const TomlValue& value, NumberRange range);
@@ -44,6 +47,10 @@ template <typename Class>
 [[nodiscard]] std::optional<ClassIndex> find_burst_class(const TomlTable& table,
                                                          std::string_view key,
                                                          const Scenario& scenario);
+
+/// Appends the class's traces to `trace_delays_ns`.
+[[nodiscard]] LinkClass read_link_class(const std::string& name, const TomlTable& table,
+                                        std::vector<double>& trace_delays_ns);
 
 // Each reader depends on the results of those above it.
 void read_classes(const TomlTable& root, Scenario& scenario);

@@ -17,10 +17,13 @@ constexpr std::size_t kCacheLineSize = 64;
 
 }  // namespace
 
-// The file holds a `Header`, a `NodeEntry` for each node, then the blocks that the entries locate.
+// The file holds a `Header`, a `NodeEntry` for each node, the blocks that the entries locate, and
+// `Scenario::trace_delays_ns`.
 struct alignas(kCacheLineSize) SharedState::Header {
   std::uint64_t format_version = kFormatVersion;
   std::uint32_t node_count = 0;
+  std::size_t trace_offset = 0;
+  std::size_t trace_line_count = 0;
   RunSettings settings;
   std::atomic<Duration> start_host_time;
   std::atomic<Duration> realtime_offset;
@@ -52,13 +55,18 @@ SharedState::SharedState(const std::filesystem::path& path, const Scenario& scen
     block_offsets.push_back(block_offsets.back() +
                             boost::alignment::align_up(block_size, kCacheLineSize));
   }
+  const std::span<const double> traces = scenario.trace_delays_ns;
+  const std::size_t file_size = block_offsets.back() + traces.size_bytes();
   // Allocating now turns a full file system into an error instead of a later SIGBUS.
-  check_system_call(::fallocate(file_.get(), 0, 0, static_cast<off_t>(block_offsets.back())),
+  check_system_call(::fallocate(file_.get(), 0, 0, static_cast<off_t>(file_size)),
                     "cannot allocate " + path.string());
-  map_file(block_offsets.back());
+  map_file(file_size);
+  std::ranges::copy(traces, reinterpret_cast<double*>(memory_.data() + block_offsets.back()));
 
   new (&get_header())
       Header{.node_count = node_count,
+             .trace_offset = block_offsets.back(),
+             .trace_line_count = traces.size(),
              .settings = {addresses,
                           scenario.timestamping,
                           {scenario.transmit_timestamp_slots, scenario.transmit_timestamp_loss,
@@ -124,7 +132,10 @@ const NodeSettings& SharedState::get_node_settings(NodeIndex node) const {
 
 NodeDescription SharedState::load_description(NodeIndex node) const {
   const NodeEntry& entry = get_entry(node);
-  return deserialize_node(memory_.subspan(entry.description_offset, entry.description_size))
+  const Header& header = get_header();
+  const auto* traces = reinterpret_cast<const double*>(memory_.data() + header.trace_offset);
+  return deserialize_node(memory_.subspan(entry.description_offset, entry.description_size),
+                          {traces, header.trace_line_count})
       .value();
 }
 

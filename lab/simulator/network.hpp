@@ -10,6 +10,7 @@
 #include "core/packet.hpp"
 #include "core/prefetch.hpp"
 #include "lab/model/scenario.hpp"
+#include "ptp/wire/event_format.hpp"
 
 namespace synctree::lab {
 
@@ -22,13 +23,16 @@ struct alignas(kCacheLineSize) Datagram {
   /// was sent if that is later. So it has no effect whether the receiver collects it early.
   ScenarioTime ready_time{};
   std::uint64_t sequence_number = 0;  ///< Counts the datagrams of `sender`.
+  double correction_ns = 0;           ///< The residence time that a transparent clock measured.
   NodeIndex sender = 0;
   NodeIndex receiver = 0;
   std::uint32_t reply_route_index = 0;  ///< Spares the receiver a search of its routes.
   Channel channel = Channel::kEvent;
   bool is_duplicate = false;
   /// The inline capacity holds every message of a timestamp exchange.
-  boost::container::small_vector<std::uint8_t, 240> payload;
+  boost::container::small_vector<std::uint8_t, kEventMessageSize> payload;
+
+  [[nodiscard]] std::span<std::uint8_t> get_payload() { return {payload.data(), payload.size()}; }
 };
 
 using DatagramPointer = std::unique_ptr<Datagram>;

@@ -4,6 +4,7 @@
 #include <tuple>
 
 #include "lab/checker/wire_observation.hpp"
+#include "ptp/wire/codec.hpp"
 
 namespace synctree::lab {
 namespace {
@@ -21,8 +22,18 @@ constexpr std::size_t kPrefetchDistance = 3;
 constexpr std::size_t kClientPrefetchCount = 16;
 
 /// Returns `time` plus the error of a timestamp that `oscillator` takes at `time`.
-ScenarioTime add_timestamp_error(Oscillator& oscillator, ScenarioTime time) {
-  return time + (oscillator.stamp_packet(time) - oscillator.read_time(time));
+ScenarioTime add_timestamp_error(Oscillator& oscillator, ScenarioTime time, TimestampKind kind) {
+  return time + (oscillator.stamp_packet(time, kind) - oscillator.read_time(time));
+}
+
+/// Removes the TLV by which a server recognizes a synctree client, as a third party ignores it.
+void remove_session_tlv(Datagram& datagram) {
+  Message message;
+  if (!decode_message(datagram.get_payload(), message) || !message.session) return;
+  message.session.reset();
+  MessageBuffer buffer;
+  const std::span<std::uint8_t> encoded = encode_message(message, buffer);
+  datagram.payload.assign(encoded.data(), encoded.data() + encoded.size());
 }
 
 }  // namespace
@@ -36,6 +47,7 @@ NetworkPort::NetworkPort(const SimulationContext& context, NodeIndex node, Oscil
       node_(node),
       socket_capacity_(context.scenario.nodes[node].role == Role::kRadio ? kRadioSocketCapacity
                                                                          : kServerSocketCapacity),
+      is_third_party_(context.scenario.nodes[node].third_party),
       random_(context.scenario.derive_node_seed(node, "port")) {
   const Scenario& scenario = context.scenario;
   routes_.reserve(scenario.nodes[node].links.size());
@@ -43,6 +55,10 @@ NetworkPort::NetworkPort(const SimulationContext& context, NodeIndex node, Oscil
     const NodeIndex peer = peers_.emplace_back(scenario.links[link].get_peer(node));
     routes_.push_back(
         {scenario.count_peers_below(peer, node), Path(describe_path(scenario, link, node))});
+    const auto& clock = scenario.link_classes[scenario.links[link].link_class].transparent_clock;
+    if (clock && clock->two_step) {
+      routes_.back().two_step_clock = std::make_unique<TwoStepTransparentClock>();
+    }
   }
 }
 
@@ -81,9 +97,10 @@ void NetworkPort::send_packet(ScenarioTime time, const OutgoingPacket& packet) {
   prefetcher_.load_portion();
   Route* const route = find_route(kSimulatedAddresses.to_node_index(packet.destination.address));
   if (route == nullptr) return;
-  Transit transit = route->path.draw_transit(egress_time, classify_packet(packet.payload));
+  Transit transit = route->path.draw_transit(egress_time, packet.payload);
   if (transit.copy_count == 2 && transit.delays[1] < transit.delays[0]) {
     std::swap(transit.delays[0], transit.delays[1]);
+    std::swap(transit.corrections_ns[0], transit.corrections_ns[1]);
   }
   for (std::uint32_t copy_index = 0; copy_index < transit.copy_count; ++copy_index) {
     DatagramPointer datagram = allocate_datagram();
@@ -92,7 +109,8 @@ void NetworkPort::send_packet(ScenarioTime time, const OutgoingPacket& packet) {
       datagram->arrival_time += round_to_duration(random_.draw_uniform(kKernelPathDelayNs));
     }
     if (context_.observe_delay) {
-      datagram->stamped_egress_time = add_timestamp_error(oscillator_, egress_time);
+      datagram->stamped_egress_time =
+          add_timestamp_error(oscillator_, egress_time, TimestampKind::kTransmit);
     }
     datagram->sequence_number = sent_count_++;
     datagram->sender = node_;
@@ -101,6 +119,13 @@ void NetworkPort::send_packet(ScenarioTime time, const OutgoingPacket& packet) {
     datagram->channel = packet.channel;
     datagram->is_duplicate = copy_index > 0;
     datagram->payload.assign(packet.payload.data(), packet.payload.data() + packet.payload.size());
+    datagram->correction_ns = transit.corrections_ns[copy_index];
+    if (route->two_step_clock) {
+      // Both copies get the correction of the first, because they share one general message.
+      route->two_step_clock->forward_message(datagram->get_payload(), transit.corrections_ns[0]);
+    } else if (datagram->correction_ns != 0) {
+      correct_event_message(datagram->get_payload(), datagram->correction_ns);
+    }
     outbox_.push_back(std::move(datagram));
   }
 }
@@ -118,7 +143,8 @@ void NetworkPort::queue_timestamp(ScenarioTime egress_time, TimestampToken token
   if (random_.draw_bernoulli(scenario.transmit_timestamp_loss)) return;
   const Duration delay =
       round_to_duration(random_.draw_uniform(scenario.transmit_timestamp_delay_ns));
-  timestamps_.push_back({egress_time + delay, token, oscillator_.stamp_packet(egress_time)});
+  timestamps_.push_back({egress_time + delay, token,
+                         oscillator_.stamp_packet(egress_time, TimestampKind::kTransmit)});
 }
 
 void NetworkPort::deliver_timestamps(ScenarioTime time, NodeProcess& process) {
@@ -135,17 +161,21 @@ void NetworkPort::deliver_timestamps(ScenarioTime time, NodeProcess& process) {
   timestamps_.resize(pending_count);
 }
 
-void NetworkPort::deliver_datagram(Instant now, const Datagram& datagram, NodeProcess& process) {
+void NetworkPort::deliver_datagram(Instant now, Datagram& datagram, NodeProcess& process) {
   reply_route_ = &routes_[datagram.reply_route_index];
-  IncomingPacket packet{kSimulatedAddresses.make_endpoint(datagram.sender),
-                        datagram.channel,
-                        {datagram.payload.data(), datagram.payload.size()}};
+  if (reply_route_->two_step_clock && !datagram.is_duplicate) {
+    reply_route_->two_step_clock->record_request(datagram.get_payload(), datagram.correction_ns);
+  }
+  if (is_third_party_) remove_session_tlv(datagram);
+  IncomingPacket packet{kSimulatedAddresses.make_endpoint(datagram.sender), datagram.channel,
+                        datagram.get_payload()};
   if (packet.channel == Channel::kEvent) {
     packet.receive_time = oscillator_.stamp_packet(datagram.arrival_time);
     if (context_.observe_delay) {
       context_.observe_delay(
           datagram.sender, node_, datagram.arrival_time,
-          add_timestamp_error(oscillator_, datagram.arrival_time) - datagram.stamped_egress_time);
+          add_timestamp_error(oscillator_, datagram.arrival_time, TimestampKind::kReceive) -
+              round_to_duration(datagram.correction_ns) - datagram.stamped_egress_time);
     }
   }
   if (!datagram.is_duplicate && completes_exchange(packet.payload)) {

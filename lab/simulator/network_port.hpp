@@ -6,6 +6,7 @@
 
 #include "lab/model/oscillator.hpp"
 #include "lab/model/path.hpp"
+#include "lab/model/transparent_clock.hpp"
 #include "lab/simulator/prefetcher.hpp"
 #include "lab/simulator/simulation_context.hpp"
 
@@ -46,6 +47,8 @@ class NetworkPort {
   struct Route {
     std::uint32_t reverse_route_index;  ///< Into the `routes_` of the receiver.
     Path path;
+    /// Null unless the link has a two-step transparent clock.
+    std::unique_ptr<TwoStepTransparentClock> two_step_clock;
   };
 
   struct PendingTimestamp {
@@ -60,7 +63,7 @@ class NetworkPort {
   void prefetch_clients(std::size_t first_index, const Node& node) const;
   [[nodiscard]] Route* find_route(NodeIndex receiver);
   void deliver_timestamps(ScenarioTime time, NodeProcess& process);
-  void deliver_datagram(Instant now, const Datagram& datagram, NodeProcess& process);
+  void deliver_datagram(Instant now, Datagram& datagram, NodeProcess& process);
   void queue_timestamp(ScenarioTime egress_time, TimestampToken token);
   /// Sorts the datagrams by arrival and keeps the first `capacity` of those that are ready at
   /// `time`. Returns the number kept.
@@ -72,6 +75,7 @@ class NetworkPort {
   Prefetcher& prefetcher_;
   NodeIndex node_;
   std::uint32_t socket_capacity_;
+  bool is_third_party_;
   Route* reply_route_ = nullptr;  ///< To the sender of the last datagram delivered.
   RandomStream random_;
   std::uint64_t sent_count_ = 0;

@@ -96,7 +96,7 @@ bool has_unverifiable_route(const Scenario& scenario) {
     return shift_time < power_on_time + kColdStartDuration &&
            std::ranges::any_of(node.parents, [&](const auto& parent) {
              return scenario.link_classes[scenario.links[parent.link].link_class]
-                 .declared_min_round_trip_ns.has_value();
+                 .declared.min_round_trip_ns.has_value();
            });
   });
 }

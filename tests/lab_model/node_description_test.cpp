@@ -16,7 +16,7 @@ Scenario make_scenario() {
     { at_s = 40, action = "shift_delay", nodes = ["first"], down_ns = 900 },
     { at_s = 50, action = "set_link", nodes = ["first"], link = "lossy" })",
       .oscillator = "offset_ppb = 900\nwhite_fm_ppb = 1\ndeclared.max_offset_ppb = 1000",
-      .link = "floor_ns = [10, 9000]\ndeclared.max_asymmetry_ns = 30",
+      .link = "floor_ns = [10, 9000]\ndeclared = { max_asymmetry_ns = 30, floor_window_s = 10 }",
       .first_relay = R"(, burst_up = "queue", max_clients = 7)",
       .tables = "[link.lossy]\nloss = 0.5\n[burst.queue]\ndelay_ns = [0, 1000]"}
       .parse_text();

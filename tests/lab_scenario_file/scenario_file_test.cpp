@@ -109,7 +109,7 @@ floor_ns = [5, 6]
   EXPECT_THAT(scenario.events[0].nodes, testing::ElementsAre(0, 1));
   ASSERT_EQ(scenario.link_classes.size(), 4);
   EXPECT_EQ(scenario.link_classes[0].floor_ns, (Interval{5, 6}));
-  EXPECT_EQ(scenario.link_classes[0].declared_max_asymmetry_ns, std::nullopt);
+  EXPECT_EQ(scenario.link_classes[0].declared.max_asymmetry_ns, std::nullopt);
 }
 
 TEST(ScenarioFile, OverridesTakeTomlValuesAndUnquotedWords) {

@@ -12,8 +12,8 @@ CHAIN_SCENARIO = SCENARIO_DIRECTORY / "chain-9.toml"
 
 
 def write_chain(directory, event):
-    """Writes 1,600 s of chain-9 with `event`, and returns the file's path."""
-    scenario = {"extends": CHAIN_SCENARIO, "duration_s": 1600, "event": [event]}
+    """Writes 2,200 s of chain-9 with `event`, and returns the file's path."""
+    scenario = {"extends": CHAIN_SCENARIO, "duration_s": 2200, "event": [event]}
     (directory / "chain.toml").write_text(format_toml(scenario))
     return directory / "chain.toml"
 
@@ -35,23 +35,23 @@ def test_no_hop_amplifies_a_wobble(link, period_s):
     "seed", [77, 178, 391, 787, 825, 1134, 1322, 1465, 2784, 100737, 101670, 720124]
 )
 def test_young_chain_keeps_its_lock(seed, tmp_path):
-    report = simulate_scenario(CHAIN_SCENARIO, tmp_path, "--seed", seed, "--duration-s", 1300)
+    report = simulate_scenario(CHAIN_SCENARIO, tmp_path, "--seed", seed, "--duration-s", 1900)
     assert report["all_locked_s"] < report["warmup_s"]
 
 
 @pytest.mark.parametrize("node", ["gm", "relay-2", "relay-7"])
 @pytest.mark.parametrize("disk, outage_s", [("kept", 20), ("kept", 120), ("empty", 5)])
 def test_chain_relocks_after_a_restart(node, disk, outage_s, tmp_path):
-    event = dict(at_s=1300, action="crash", nodes=[node], disk=disk, duration_s=outage_s)
+    event = dict(at_s=1900, action="crash", nodes=[node], disk=disk, duration_s=outage_s)
     assert simulate_scenario(write_chain(tmp_path, event), tmp_path)["max_relock_s"] <= 30
 
 
 @pytest.mark.parametrize(
     "seed, event",
     [
-        (5102, dict(at_s=1288, action="frequency_step", nodes=["relay-2"], step_ppb=150)),
-        (5181, dict(at_s=1223, action="phase_step", nodes=["relay-3"], step_ns=6670)),
-        (5262, dict(at_s=1295, action="phase_step", nodes=["relay-2"], step_ns=8812)),
+        (5102, dict(at_s=1888, action="frequency_step", nodes=["relay-2"], step_ppb=150)),
+        (5181, dict(at_s=1823, action="phase_step", nodes=["relay-3"], step_ns=6670)),
+        (5262, dict(at_s=1895, action="phase_step", nodes=["relay-2"], step_ns=8812)),
     ],
 )
 def test_chain_relocks_after_a_relay_steps(seed, event, tmp_path):
@@ -62,12 +62,12 @@ def test_chain_relocks_after_a_relay_steps(seed, event, tmp_path):
 @pytest.mark.parametrize(
     "seed, event",
     [
-        (5263, dict(at_s=1249, action="phase_step", nodes=["relay-3"], step_ns=1737)),
-        (5059, dict(at_s=1291, action="frequency_step", nodes=["relay-5"], step_ppb=39)),
-        (21044, dict(at_s=826, action="frequency_step", nodes=["relay-4"], step_ppb=-1344)),
-        (24631, dict(at_s=833, action="frequency_step", nodes=["relay-3"], step_ppb=151)),
-        (20414, dict(at_s=891, action="phase_step", nodes=["gm"], step_ns=-2677)),
-        (20017, dict(at_s=837, action="frequency_step", nodes=["gm"], step_ppb=141)),
+        (5263, dict(at_s=1849, action="phase_step", nodes=["relay-3"], step_ns=1737)),
+        (5059, dict(at_s=1891, action="frequency_step", nodes=["relay-5"], step_ppb=39)),
+        (21044, dict(at_s=1426, action="frequency_step", nodes=["relay-4"], step_ppb=-1344)),
+        (24631, dict(at_s=1433, action="frequency_step", nodes=["relay-3"], step_ppb=151)),
+        (20414, dict(at_s=1491, action="phase_step", nodes=["gm"], step_ns=-2677)),
+        (20017, dict(at_s=1437, action="frequency_step", nodes=["gm"], step_ppb=141)),
     ],
 )
 def test_bound_covers_a_step_that_bursts_hide(seed, event, tmp_path):
@@ -100,6 +100,6 @@ def test_shared_margins_cover_the_same_unseen_queueing_on_every_hop(seed, tmp_pa
         text = re.sub(f"^{key} = .*", f"{key} = {value}", text, flags=re.MULTILINE)
     (tmp_path / "chain.toml").write_text(text)
     report = simulate_scenario(
-        tmp_path / "chain.toml", tmp_path, "--seed", seed, "--duration-s", 1500
+        tmp_path / "chain.toml", tmp_path, "--seed", seed, "--duration-s", 2100
     )
     assert report["max_abs_error_ns"] > 500, "the links' errors must add up"

@@ -56,7 +56,7 @@ def test_undeclared_asymmetry_fails_and_names_the_limit(tmp_path):
 
 def test_one_way_route_change_does_not_move_the_time(tmp_path):
     report = simulate_scenario("controls/one-way-route-change.toml", tmp_path)
-    assert {limit["cause"] for limit in report["broken_limits"]} == {"shift_delay at 160 s"}
+    assert {limit["cause"] for limit in report["broken_limits"]} == {"shift_delay at 500 s"}
     assert report["max_abs_error_ns"] <= 1100
 
 

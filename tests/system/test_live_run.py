@@ -39,6 +39,7 @@ def write_scenario(directory, asymmetry_ns=0, **keys):
     }
     scenario = {
         "duration_s": 600,
+        "commissioned": True,
         "node": [
             {"name": "gm-a", "role": "grandmaster", "oscillator": "reference"},
             {"name": "gm-b", "role": "grandmaster", "oscillator": "reference"},

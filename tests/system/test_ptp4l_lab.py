@@ -20,7 +20,7 @@ FIBRE_LINK = {
     "floor_ns": [20e6, 20e6],
     "jitter_down": JITTER,
     "jitter_up": JITTER,
-    "declared": {"max_asymmetry_ns": 30},
+    "declared": {"max_asymmetry_ns": 30, "min_round_trip_ns": 39_999_950},
 }
 CLASSES = {
     "oscillator": {

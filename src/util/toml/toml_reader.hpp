@@ -61,6 +61,9 @@ class TomlValue {
   /// Returns the index of this string in `names`.
   [[nodiscard]] std::size_t find_choice_index(const std::vector<std::string_view>& names) const;
 
+  /// Returns the name of the file that defines this value.
+  [[nodiscard]] std::string get_source_name() const;
+
   /// Throws `InputError` with the text "FILE:LINE: KEY `predicate`".
   [[noreturn]] void throw_error(std::string_view predicate) const;
 

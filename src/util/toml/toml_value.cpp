@@ -101,6 +101,8 @@ void TomlValue::throw_error(std::string_view predicate) const {
                       fmt::format("{} {}", reference_->key_path, predicate));
 }
 
+std::string TomlValue::get_source_name() const { return *reference_->location->source().path; }
+
 void TomlValue::throw_type_error(std::string_view expected_type) const {
   throw_error(fmt::format("must be {}, got {}", expected_type, describe_node(*reference_->node)));
 }

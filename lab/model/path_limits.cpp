@@ -1,0 +1,26 @@
+#include "lab/model/path_limits.hpp"
+
+#include <algorithm>
+
+#include "lab/model/link_floors.hpp"
+
+namespace synctree::lab {
+
+PathLimits compute_path_limits(const Scenario& scenario, LinkIndex link) {
+  const ScenarioLink& entry = scenario.links[link];
+  PathLimits limits = scenario.link_classes[entry.link_class].declared;
+  if (scenario.commissioned && limits.max_asymmetry_ns) {
+    const FloorVertex shortest =
+        std::ranges::min(list_floor_vertices({scenario, link}, scenario.duration), {},
+                         &FloorVertex::get_round_trip_ns);
+    limits.min_round_trip_ns =
+        std::max(shortest.get_round_trip_ns() - scenario.round_trip_slack_ns, 0.0);
+    limits.floor_window_s.reset();
+  }
+  if (limits.floor_window_s && entry.mutual && scenario.peer_floor_window_s) {
+    limits.floor_window_s = scenario.peer_floor_window_s;
+  }
+  return limits;
+}
+
+}  // namespace synctree::lab
