@@ -74,10 +74,10 @@ def test_advertised_state_converges_after_restarts_in_any_order(network, grandma
     def start_daemon(daemon):
         daemon.start()
         if daemon is grandmaster:
-            renew_reference(grandmaster, "--utc-offset-s", 40, "--leap-s", 1)
+            renew_reference(grandmaster, "--utc-offset-s", 38)
 
     def wait_for_convergence():
-        expected = Announce(clock_class=6, utc_offset_s=40, utc_offset_valid=True, leap61=True)
+        expected = Announce(clock_class=6, utc_offset_s=38, utc_offset_valid=True, leap61=False)
         for daemon in daemons:
             wait_until(lambda: request_announce(daemon) == expected, f"{daemon.name} converges")
 
@@ -91,8 +91,8 @@ def test_advertised_state_converges_after_restarts_in_any_order(network, grandma
 
 
 def test_expired_leap_data_raises_an_alarm_and_keeps_the_lock(grandmaster, relay):
-    renew_reference(grandmaster.start(), "--utc-offset-s", UTC_OFFSET_S, "--leap-s", 1)
-    relay.start().wait_for_status(state="locked", utc_offset_valid=True, leap_s=1)
+    renew_reference(grandmaster.start(), "--utc-offset-s", UTC_OFFSET_S)
+    relay.start().wait_for_status(state="locked", utc_offset_valid=True)
     renew_reference(grandmaster)
     relay.wait_for_status(utc_offset_valid=False, utc_offset_s=UTC_OFFSET_S, leap_s=0)
     assert fetch_metrics(relay)["synctree_utc_offset_valid"] == 0

@@ -3,6 +3,7 @@
 tests/field_reports has the reports' addresses, and more cases of each in virtual time.
 """
 
+import calendar
 import time
 
 import pytest
@@ -24,7 +25,6 @@ from ptp_messages import (
     update_message_length,
 )
 
-DAY_S = 86400
 MAX_BURST_PACKET_COUNT = 100  # Fits the default receive buffer.
 
 
@@ -84,7 +84,7 @@ def test_radio_has_tai_and_the_utc_offset_across_failover(
 
 def test_leap_second_is_applied_without_a_new_report(network, grandmaster, relay):
     midnight_s = int(time.time()) + 30
-    shift_s = -midnight_s % DAY_S
+    shift_s = calendar.timegm((time.gmtime().tm_year + 1, 7, 1, 0, 0, 0)) - midnight_s
     time_flags = PTP_TIMESCALE_FLAG | UTC_OFFSET_VALID_FLAG | LEAP61_FLAG
     message_filter = make_third_party_filter(time_flags, shift_s)
     with PathDevice(grandmaster, relay, message_filter=message_filter):

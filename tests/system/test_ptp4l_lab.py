@@ -41,8 +41,10 @@ def make_node(name, role, *parents, **keys):
 def prepare_lab_command(directory, nodes, peer, **keys):
     scenario_path, peer_path = directory / "scenario.toml", directory / "peers.toml"
     scenario_path.write_text(format_toml({"warmup_s": 0, "node": nodes} | CLASSES | keys))
-    peer_path.write_text(format_toml({"peer": [peer]}))
-    options = ["--peers", peer_path, "--output", directory, "--trace", "*"]
+    options = ["--output", directory, "--trace", "*"]
+    if peer:
+        peer_path.write_text(format_toml({"peer": [peer]}))
+        options += ["--peers", peer_path]
     return [SYNCTREE_LAB, "run", scenario_path, *options]
 
 
@@ -94,6 +96,22 @@ def test_ptp4l_locks_fails_over_and_renews_its_grants(tmp_path):
     assert_follows(reads["ptp4l-relayed"], "relay-a", 35, 40)
     assert_follows(reads["ptp4l-relayed"], "relay-b", 60)
     assert_follows(reads["ptp4l-steady"], "gm-b", 35)
+
+
+def test_ptp4l_with_the_default_comparison_leaves_a_relay_in_holdover(tmp_path):
+    nodes = [
+        make_node("gm", "grandmaster"),
+        make_node("relay-a", "relay", "gm"),
+        make_node("relay-b", "relay", "gm"),
+        make_node("ptp4l-radio", "radio", "relay-a", "relay-b"),
+    ]
+    peer = PTP4L_PEER | {"settings": f"{PTP4L_PEER['settings']}\ndataset_comparison ieee1588"}
+    partition = {"at_s": 30, "action": "partition", "nodes": ["relay-a"], "peers": ["gm"]}
+    run_with_peer(tmp_path, nodes, peer, duration_s=45, event=[partition])
+
+    reads = read_trace_by_node(tmp_path)["ptp4l-radio"]
+    assert {read.parent for read in reads if 28 < read.time_s < 30} == {"relay-a"}
+    assert {read.parent for read in reads if read.time_s > 40} == {"relay-b"}
 
 
 def test_synctreed_works_below_a_ptp4l_grandmaster_and_around_a_ptp4l_relay(tmp_path):
