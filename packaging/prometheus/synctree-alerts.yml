@@ -57,3 +57,12 @@ groups:
         for: 5m
         labels: { severity: warning }
         annotations: { summary: "Transmit timestamps are lost; see transmit_timestamp_slot_count" }
+      - alert: SynctreeAlarm
+        expr: synctree_alarm == 1
+        for: 2m
+        labels: { severity: warning }
+        annotations: { summary: "{{ $labels.alarm }} is raised; synctreectl status gives the cause" }
+      - alert: SynctreeLogLinesDropped
+        expr: increase(synctree_dropped_log_lines_total[10m]) > 0
+        labels: { severity: warning }
+        annotations: { summary: "Standard error does not accept the log" }

@@ -5,8 +5,10 @@
 #include <csignal>
 #include <nlohmann/json.hpp>
 
+#include "clock/page/page_writer.hpp"
 #include "core/text_format.hpp"
 #include "daemon/config/config_reload.hpp"
+#include "daemon/config/lock_feasibility.hpp"
 #include "daemon/control/reference_client.hpp"
 #include "daemon/event_log.hpp"
 #include "daemon/service_manager.hpp"
@@ -20,11 +22,17 @@ namespace {
 // Encoding this many clients takes well under a server's poll interval.
 constexpr std::size_t kClientsPerChunk = 128;
 
-ControlServer::ReplyGenerator make_reply(const Json& reply) {
-  return [text = serialize_json(reply) + '\n']() mutable { return std::exchange(text, {}); };
+ReplyGenerator make_reply(const Json& reply) {
+  return make_reply_generator(serialize_json(reply) + '\n');
 }
 
-ControlServer::ReplyGenerator make_clients_reply(std::vector<ClientStatus> clients) {
+ReplyGenerator make_error_reply(const std::exception& error) {
+  Json reply{{"error", error.what()}};
+  if (dynamic_cast<const InputError*>(&error) != nullptr) reply["invalid_config"] = true;
+  return make_reply(reply);
+}
+
+ReplyGenerator make_clients_reply(std::vector<ClientStatus> clients) {
   if (clients.empty()) return make_reply({{"result", Json::array()}});
   return [clients = std::move(clients), index = std::size_t{0}]() mutable {
     std::string chunk;
@@ -54,12 +62,11 @@ Daemon::Daemon(std::string config_path)
       config_(load_config(config_path_)),
       signal_watcher_(loop_, [this](int signal_number) { handle_signal(signal_number); }),
       runtime_(loop_, config_.runtime, config_.node, log_node_event, load_saved_state(config_)),
+      config_reloader_(loop_, config_path_),
+      health_monitor_(loop_, runtime_, alarms_),
+      state_saver_(loop_, runtime_, config_.state_file_path),
       control_server_(loop_, config_.control_socket_path,
                       [this](std::string_view line) { return handle_request(line); }) {
-  if (config_.runtime.steer_phc) {
-    steered_page_ = map_clock_page(config_.runtime.page_path.c_str());
-    if (!steered_page_) throw fmt::system_error(errno, "cannot map the clock page for reading");
-  }
   if (!config_.runtime.interface_name.empty()) {
     interface_monitor_.emplace(loop_, config_.runtime.interface_name);
   }
@@ -68,9 +75,6 @@ Daemon::Daemon(std::string config_path)
       return ManagedNode{config_.node, get_node_status(), config_.runtime.interface_name,
                          runtime_.find_phc_index(), config_.runtime.steer_phc};
     });
-  }
-  if (!config_.state_file_path.empty()) {
-    state_saver_.emplace(loop_, runtime_, config_.state_file_path);
   }
   if (!config_.chrony_socket_path.empty()) {
     chrony_output_.emplace(loop_, runtime_, config_.chrony_socket_path);
@@ -84,11 +88,12 @@ Daemon::Daemon(std::string config_path)
              {"identity", format_identity(config_.node.port.identity)},
              {"address", format_endpoint(config_.runtime.bind_endpoint)},
              {"state", to_string(runtime_.get_status().clock.state)}});
+  alarms_.update_alarm(Alarm::kCannotLock, check_lock_feasibility(config_).error);
   if (config_.node.role == Role::kGrandmaster) reference_monitor_.emplace(loop_, runtime_, config_);
 }
 
 void Daemon::run() {
-  notify_service_manager();
+  const ServiceNotifier notifier(loop_);
   loop_.run();
   runtime_.cancel_grants();
   log_event(LogLevel::kInfo, "stopped", Json::object());
@@ -96,14 +101,10 @@ void Daemon::run() {
 
 void Daemon::handle_signal(int signal_number) {
   if (signal_number != SIGHUP) return loop_.stop();
-  try {
-    reload_config();
-  } catch (const InputError&) {
-    // The error is in the log, and the previous configuration stays in force.
-  }
+  reload_config();
 }
 
-ControlServer::ReplyGenerator Daemon::handle_request(std::string_view request_line) {
+ReplyGenerator Daemon::handle_request(std::string_view request_line) {
   try {
     const Json request = Json::parse(request_line);
     if (request.at("version") != kControlProtocolVersion) {
@@ -112,20 +113,17 @@ ControlServer::ReplyGenerator Daemon::handle_request(std::string_view request_li
     }
     const std::string command = request.at("command");
     if (command == "clients") return make_clients_reply(runtime_.list_clients());
+    if (command == "reload") return reload_config();
     return make_reply({{"result", execute_command(command, request)}});
-  } catch (const InputError& error) {
-    return make_reply({{"error", error.what()}, {"invalid_config", true}});
   } catch (const std::exception& error) {
-    return make_reply({{"error", error.what()}});
+    return make_error_reply(error);
   }
 }
 
 Json Daemon::execute_command(const std::string& command, const Json& request) {
   if (command == "status") return get_status();
   if (command == "monotonic-time") return read_monotonic_time().time_since_epoch().count();
-  if (command == "reload") {
-    reload_config();
-  } else if (command == "reset-clock") {
+  if (command == "reset-clock") {
     reset_clock();
   } else if (command == "drain" || command == "undrain") {
     set_draining(command == "drain");
@@ -139,34 +137,47 @@ Json Daemon::execute_command(const std::string& command, const Json& request) {
   return Json::object();
 }
 
-NodeStatus Daemon::get_node_status() const {
+NodeStatus Daemon::get_node_status() {
   NodeStatus node_status = runtime_.get_status();
-  if (steered_page_) {
+  if (config_.runtime.steer_phc) {
     const auto read_phc = [this] { return PhcTime{read_clock(runtime_.get_clock_id())}; };
-    include_phc_deviation(*steered_page_, read_phc, node_status);
+    include_phc_deviation(runtime_.get_page_writer().get_page(), read_phc, node_status);
   }
   return node_status;
 }
 
-Json Daemon::get_status() const {
+Json Daemon::get_status() {
+  health_monitor_.run_checks();
   Json status = encode_status(get_node_status(), runtime_.get_counters());
   status["phase_budget_ns"] = config_.node.phase_budget_ns;
   status["max_clients"] = config_.node.role == Role::kRadio ? 0 : config_.node.server.max_clients;
+  status["alarms"] = alarms_.get_messages();
+  status["counters"]["dropped_log_line_count"] = get_dropped_log_line_count();
   status["version"] = SYNCTREE_VERSION;
   return status;
 }
 
-void Daemon::reload_config() {
-  try {
-    reject_special_file(config_path_);
-    DaemonConfig next = prepare_reload(config_, load_config(config_path_), config_path_);
-    runtime_.reconfigure(next.node);
-    config_ = std::move(next);
-  } catch (const InputError& error) {
-    log_event(LogLevel::kWarning, "reload_failed", {{"error", error.what()}});
-    throw;
-  }
+ReplyGenerator Daemon::reload_config() {
+  const auto reply = std::make_shared<ReplyGenerator>();
+  config_reloader_.request_config([this, reply](std::future<DaemonConfig> config) {
+    try {
+      apply_config(config.get());
+      *reply = make_reply({{"result", Json::object()}});
+    } catch (const std::exception& error) {
+      log_event(LogLevel::kWarning, "reload_failed", {{"error", error.what()}});
+      *reply = make_error_reply(error);
+    }
+    control_server_.resume_replies();
+  });
+  return [reply] { return *reply ? (*reply)() : std::nullopt; };
+}
+
+void Daemon::apply_config(DaemonConfig loaded) {
+  DaemonConfig next = prepare_reload(config_, std::move(loaded), config_path_);
+  runtime_.reconfigure(next.node);
+  config_ = std::move(next);
   log_event(LogLevel::kInfo, "reloaded", {{"path", config_path_}});
+  alarms_.update_alarm(Alarm::kCannotLock, check_lock_feasibility(config_).error);
 }
 
 void Daemon::reset_clock() {

@@ -4,10 +4,11 @@
 #include <optional>
 #include <string>
 
-#include "clock/page/page_mapping.hpp"
 #include "daemon/chrony_output.hpp"
 #include "daemon/config/daemon_config.hpp"
+#include "daemon/config_reloader.hpp"
 #include "daemon/control_server.hpp"
+#include "daemon/health_monitor.hpp"
 #include "daemon/interface_monitor.hpp"
 #include "daemon/management_socket.hpp"
 #include "daemon/metrics_exporter.hpp"
@@ -29,13 +30,15 @@ class Daemon {
 
  private:
   void handle_signal(int signal_number);
-  ControlServer::ReplyGenerator handle_request(std::string_view request_line);
+  ReplyGenerator handle_request(std::string_view request_line);
   /// Returns the command's result, or throws an exception whose message the client shows.
   Json execute_command(const std::string& command, const Json& request);
 
-  [[nodiscard]] NodeStatus get_node_status() const;
-  [[nodiscard]] Json get_status() const;
-  void reload_config();
+  [[nodiscard]] NodeStatus get_node_status();
+  [[nodiscard]] Json get_status();
+  /// The reply is ready once the file has been read and applied.
+  ReplyGenerator reload_config();
+  void apply_config(DaemonConfig loaded);
   void reset_clock();
   void set_draining(bool draining);
   void renew_reference(const Json& request);
@@ -46,11 +49,13 @@ class Daemon {
   EventLoop loop_;
   SignalWatcher signal_watcher_;
   NodeRuntime runtime_;
-  PageMapping steered_page_;  ///< Null unless the PHC is steered.
+  ConfigReloader config_reloader_;
+  AlarmSet alarms_;
+  HealthMonitor health_monitor_;
+  StateSaver state_saver_;
   std::optional<InterfaceMonitor> interface_monitor_;
   std::optional<ReferenceMonitor> reference_monitor_;
   std::optional<ManagementSocket> management_socket_;
-  std::optional<StateSaver> state_saver_;
   std::optional<ChronyOutput> chrony_output_;
   // Destroyed after the control server, so that a scrape in progress fails at once.
   std::optional<MetricsExporter> metrics_exporter_;

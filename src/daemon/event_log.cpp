@@ -1,32 +1,36 @@
 #include "daemon/event_log.hpp"
 
-#include <spdlog/logger.h>
-#include <spdlog/sinks/stdout_sinks.h>
+#include <fmt/chrono.h>
+#include <unistd.h>
 
 #include <nlohmann/json.hpp>
 
+#include "daemon/log_writer.hpp"
 #include "daemon/status_json.hpp"
+#include "linux/posix_clock.hpp"
 
 namespace synctree {
 namespace {
 
-spdlog::logger create_logger() {
-  spdlog::logger logger("", std::make_shared<spdlog::sinks::stderr_sink_mt>());
-  logger.set_pattern(R"({"time":"%Y-%m-%dT%H:%M:%S.%fZ","level":"%l",%v)",
-                     spdlog::pattern_time_type::utc);
-  return logger;
+LogWriter& get_writer() {
+  static LogWriter writer(STDERR_FILENO);
+  return writer;
 }
 
 }  // namespace
 
 void log_event(LogLevel level, std::string_view event_name, const Json& fields) {
-  static spdlog::logger logger = create_logger();
-  Json entry{{"event", event_name}};
+  const Duration time = read_clock(CLOCK_REALTIME);
+  Json entry{{"time", fmt::format("{:%FT%T}.{:06}Z", fmt::gmtime(time / 1s), time % 1s / 1us)},
+             {"level", level == LogLevel::kInfo ? "info" : "warning"},
+             {"event", event_name}};
   entry.update(fields);
-  // The logger's pattern supplies the opening brace.
-  logger.log(level == LogLevel::kInfo ? spdlog::level::info : spdlog::level::warn,
-             serialize_json(entry).substr(1));
+  get_writer().enqueue_line(serialize_json(entry) + '\n');
 }
+
+void flush_log() { get_writer().flush_lines(); }
+
+std::uint64_t get_dropped_log_line_count() { return get_writer().get_dropped_line_count(); }
 
 void log_node_event(const NodeEvent& event) {
   const bool is_warning =

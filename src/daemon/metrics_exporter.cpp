@@ -1,174 +1,70 @@
 #include "daemon/metrics_exporter.hpp"
 
-#include <prometheus/collectable.h>
-#include <prometheus/exposer.h>
-#include <prometheus/metric_family.h>
+#include <fmt/format.h>
+#include <sys/eventfd.h>
 
-#include <array>
 #include <nlohmann/json.hpp>
 
 #include "core/text_format.hpp"
-#include "daemon/control/control_client.hpp"
+#include "daemon/metrics_text.hpp"
+#include "linux/socket_address.hpp"
 
 namespace synctree {
 namespace {
 
-using prometheus::MetricFamily;
-using Labels = std::vector<prometheus::ClientMetric::Label>;
-
 constexpr Duration kStatusTimeout = 2s;
-constexpr double kNano = 1e-9;
 
-/// A name that ends in "_total" is a counter, any other a gauge.
-struct MetricDefinition {
-  const char* name;
-  const char* json_pointer;
-  const char* help;
-  double scale = 1;
-};
-
-constexpr auto kNodeMetrics = std::to_array<MetricDefinition>({
-    {"bound_seconds", "/bound_ns", "Limit on the time error; absent while free-running.", kNano},
-    {"phase_budget_seconds", "/phase_budget_ns", "Largest bound of a locked clock.", kNano},
-    {"frequency_offset_ratio", "/frequency_ppb", "Clock rate against the oscillator.", kNano},
-    {"clock_class", "/clock_class", "IEEE 1588 clockClass."},
-    {"steps_removed", "/steps_removed", "Hops from the grandmaster."},
-    {"utc_offset_seconds", "/utc_offset_s", "TAI minus UTC."},
-    {"utc_offset_valid", "/utc_offset_valid", "1 if the grandmaster knows the UTC offset."},
-    {"leap_seconds", "/leap_s", "Leap second at the end of this UTC day."},
-    {"disputed", "/disputed", "1 if sources or the held clock contradict each other."},
-    {"serving", "/serving", "1 if the node serves time."},
-    {"draining", "/draining", "1 if the node is moving its clients away."},
-    {"active_clients", "/active_client_count", "Clients that follow this node."},
-    {"standby_clients", "/standby_client_count", "Clients that hold this node as a standby."},
-    {"max_clients", "/max_clients", "Limit on active and standby clients together."},
-    {"granted_capacity_ratio", "/granted_capacity_ratio",
-     "Granted share of the CPU limit on the busiest worker."},
-    {"exchanges_total", "/counters/exchange_count", "Exchanges with active parents."},
-    {"parent_changes_total", "/counters/parent_change_count", "Changes of the active parent."},
-    {"received_packets_total", "/counters/received_count", "Packets received."},
-    {"sent_packets_total", "/counters/sent_count", "Packets sent."},
-    {"malformed_packets_total", "/counters/malformed_count", "Malformed packets dropped."},
-    {"wrong_domain_packets_total", "/counters/wrong_domain_count", "Packets of other domains."},
-    {"authentication_failures_total", "/counters/authentication_failure_count",
-     "Packets that failed authentication."},
-    {"replayed_packets_total", "/counters/replay_count", "Replayed packets dropped."},
-    {"grants_total", "/counters/grant_count", "Unicast requests granted."},
-    {"denials_total", "/counters/denial_count", "Unicast requests denied."},
-    {"replies_total", "/counters/reply_count", "Delay requests answered."},
-    {"shed_requests_total", "/counters/shed_request_count", "Requests dropped in overload."},
-    {"send_failures_total", "/counters/send_failure_count", "Packets that the kernel rejected."},
-    {"missing_receive_timestamps_total", "/counters/missing_receive_timestamp_count",
-     "Event packets received without a timestamp."},
-    {"requested_transmit_timestamps_total", "/counters/requested_transmit_timestamp_count",
-     "Transmit timestamps requested."},
-    {"matched_transmit_timestamps_total", "/counters/matched_transmit_timestamp_count",
-     "Transmit timestamps delivered."},
-});
-
-constexpr auto kSourceMetrics = std::to_array<MetricDefinition>({
-    {"source_active", "/active", "1 for the active parent."},
-    {"source_offset_seconds", "/offset_ns", "The source's time minus the published time.", kNano},
-    {"source_bound_seconds", "/bound_ns", "Bound from this source alone.", kNano},
-    {"source_round_trip_floor_seconds", "/round_trip_floor_ns", "Learned round-trip floor.", kNano},
-    {"source_exchanges_total", "/exchange_count", "Exchanges with this source."},
-    {"source_oscillator_faults_total", "/oscillator_fault_count",
-     "Contradictions of the declared oscillator limits."},
-    {"source_route_changes_total", "/route_change_count", "Changes of the delay floor."},
-});
-
-MetricFamily& add_family(std::vector<MetricFamily>& families, const std::string& name,
-                         const char* help) {
-  using prometheus::MetricType;
-  const auto type = name.ends_with("_total") ? MetricType::Counter : MetricType::Gauge;
-  return families.emplace_back(MetricFamily{"synctree_" + name, help, type});
+FileDescriptor bind_tcp_socket(const Endpoint& endpoint) {
+  const std::string description = "cannot serve metrics on " + format_endpoint(endpoint);
+  const sa_family_t family = get_address_family(endpoint.address);
+  FileDescriptor bound(check_system_call(
+      socket(family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0), description));
+  const auto set_option = [&](int level, int name, int value) {
+    check_system_call(setsockopt(bound.get(), level, name, &value, sizeof value), description);
+  };
+  set_option(SOL_SOCKET, SO_REUSEADDR, 1);
+  if (family == AF_INET6) set_option(IPPROTO_IPV6, IPV6_V6ONLY, 0);
+  const auto address = SocketAddress::create(family, endpoint, Channel::kEvent);
+  check_system_call(bind(bound.get(), &address.generic, address.get_size()), description);
+  return bound;
 }
 
-void add_sample(MetricFamily& family, double value, Labels labels = {}) {
-  family.metric.push_back({.label = std::move(labels), .counter = {value}, .gauge = {value}});
+std::string format_response(std::string_view status, std::string_view body) {
+  return fmt::format(
+      "HTTP/1.1 {}\r\nContent-Type: text/plain; version=0.0.4; charset=utf-8\r\n"
+      "Content-Length: {}\r\nConnection: close\r\n\r\n{}",
+      status, body.size(), body);
 }
-
-void add_json_sample(MetricFamily& family, const MetricDefinition& definition, const Json& object,
-                     Labels labels = {}) {
-  const Json value = object.value(Json::json_pointer(definition.json_pointer), Json());
-  if (value.is_null()) return;
-  const double number = value.is_boolean() ? value.get<bool>() : value.get<double>();
-  add_sample(family, number * definition.scale, std::move(labels));
-}
-
-Labels make_labels(const Json& object, std::initializer_list<const char*> keys) {
-  Labels labels;
-  for (const char* key : keys) {
-    if (!object.at(key).is_null()) labels.push_back({key, object.at(key)});
-  }
-  return labels;
-}
-
-void add_node_families(std::vector<MetricFamily>& families, const Json& status) {
-  auto& state_family = add_family(families, "state", "0 free-running, 1 locked, 2 holdover.");
-  for (const auto state : {ClockState::kFreeRunning, ClockState::kLocked, ClockState::kHoldover}) {
-    if (status.at("state") == to_string(state)) add_sample(state_family, static_cast<int>(state));
-  }
-  add_sample(
-      add_family(families, "info", "The node, its source and its reason for not being locked."), 1,
-      make_labels(status, {"version", "role", "identity", "parent", "grandmaster", "reason"}));
-  for (const MetricDefinition& definition : kNodeMetrics) {
-    add_json_sample(add_family(families, definition.name, definition.help), definition, status);
-  }
-}
-
-void add_source_families(std::vector<MetricFamily>& families, const Json& sources) {
-  auto& info_family = add_family(families, "source_info", "Each parent and its condition.");
-  for (const Json& source : sources) {
-    add_sample(info_family, 1, make_labels(source, {"name", "address", "condition"}));
-  }
-  for (const MetricDefinition& definition : kSourceMetrics) {
-    auto& family = add_family(families, definition.name, definition.help);
-    for (const Json& source : sources) {
-      add_json_sample(family, definition, source, make_labels(source, {"name"}));
-    }
-  }
-}
-
-class StatusCollector : public prometheus::Collectable {
- public:
-  explicit StatusCollector(const std::string& socket_path) : client_(socket_path, kStatusTimeout) {}
-
-  [[nodiscard]] std::vector<MetricFamily> Collect() const override {
-    std::vector<MetricFamily> families;
-    double is_responsive = 1;
-    try {
-      const Json status = client_.send_request("status");
-      add_node_families(families, status);
-      add_source_families(families, status.at("sources"));
-    } catch (const std::runtime_error&) {
-      is_responsive = 0;
-    }
-    add_sample(add_family(families, "up", "1 if the event loop answers."), is_responsive);
-    std::erase_if(families, [](const MetricFamily& family) { return family.metric.empty(); });
-    return families;
-  }
-
- private:
-  ControlClient client_;
-};
 
 }  // namespace
 
 MetricsExporter::MetricsExporter(const Endpoint& listen_endpoint,
                                  const std::string& control_socket_path)
-    : collector_(std::make_shared<StatusCollector>(control_socket_path)) {
-  const std::string address = format_endpoint(listen_endpoint);
-  try {
-    exposer_ = std::make_unique<prometheus::Exposer>(std::vector<std::string>{
-        "listening_ports", address, "num_threads", "4", "request_timeout_ms", "2000"});
-  } catch (const std::runtime_error&) {
-    throw std::runtime_error("cannot serve metrics on " + address +
-                             ": the port is in use or privileged, or the address is not local");
-  }
-  exposer_->RegisterCollectable(collector_);
+    : client_(control_socket_path, kStatusTimeout),
+      server_(loop_, bind_tcp_socket(listen_endpoint), "\r\n\r\n",
+              [this](std::string_view request) {
+                return make_reply_generator(build_response(request));
+              }),
+      stop_event_(check_system_call(eventfd(0, EFD_CLOEXEC), "eventfd")) {
+  loop_.watch_descriptor(stop_event_.get(), [this] { loop_.stop(); });
+  thread_ = std::jthread([this] { loop_.run(); });
 }
 
-MetricsExporter::~MetricsExporter() = default;
+MetricsExporter::~MetricsExporter() { eventfd_write(stop_event_.get(), 1); }
+
+std::string MetricsExporter::build_response(std::string_view request) const {
+  if (request.starts_with("GET /metrics")) {
+    return format_response("200 OK", format_metrics(query_status()));
+  }
+  return format_response("404 Not Found", "The only request is GET /metrics.\n");
+}
+
+Json MetricsExporter::query_status() const {
+  try {
+    return client_.send_request("status");
+  } catch (const std::runtime_error&) {
+    return nullptr;
+  }
+}
 
 }  // namespace synctree

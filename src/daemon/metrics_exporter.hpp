@@ -1,19 +1,16 @@
 // Serves a node's status as Prometheus metrics.
 #pragma once
 
-#include <memory>
 #include <string>
+#include <thread>
 
 #include "core/packet.hpp"
-
-namespace prometheus {
-class Collectable;
-class Exposer;
-}  // namespace prometheus
+#include "daemon/control/control_client.hpp"
+#include "daemon/request_server.hpp"
 
 namespace synctree {
 
-/// HTTP runs on threads of its own, which inherit the caller's signal mask. Each scrape asks the
+/// HTTP runs on a thread of its own, which inherits the caller's signal mask. Each scrape asks the
 /// control socket for the status, so the metrics share no state with the node and are never stale.
 class MetricsExporter {
  public:
@@ -21,8 +18,14 @@ class MetricsExporter {
   ~MetricsExporter();
 
  private:
-  std::shared_ptr<prometheus::Collectable> collector_;
-  std::unique_ptr<prometheus::Exposer> exposer_;
+  [[nodiscard]] std::string build_response(std::string_view request) const;
+  [[nodiscard]] Json query_status() const;
+
+  ControlClient client_;
+  EventLoop loop_;
+  RequestServer server_;
+  FileDescriptor stop_event_;
+  std::jthread thread_;
 };
 
 }  // namespace synctree

@@ -9,22 +9,25 @@ namespace {
 
 constexpr Duration kPollInterval = 125ms;
 constexpr Duration kPolledLeaseDuration = 2s;
-// The kernel adds 500 us to maxerror each second without an update, but clears its synchronized
-// status only after nine hours. This limit detects a stopped NTP daemon within 200 s.
-constexpr long kMaxKernelErrorUs = 100'000;
 // TAI - UTC was 10 s in 1972. A smaller kernel value means that nothing has set it.
 constexpr int kMinUtcOffsetS = 10;
 
 }  // namespace
 
-std::optional<UtcReport> interpret_kernel_status(int clock_state, const timex& status) {
-  if (clock_state < 0 || clock_state == TIME_ERROR || status.maxerror >= kMaxKernelErrorUs) {
+std::optional<UtcReport> interpret_kernel_status(int clock_state, const timex& status,
+                                                 double max_error_ns) {
+  // chronyd maintains maxerror, but leaves STA_UNSYNC set unless it has `rtcsync`. ntpd, which uses
+  // the kernel's PLL, starts with STA_UNSYNC and a small maxerror that means nothing.
+  const auto has_flags = [&](int flags) { return (status.status & flags) == flags; };
+  if (clock_state < 0 || has_flags(STA_CLOCKERR) || has_flags(STA_UNSYNC | STA_PLL) ||
+      static_cast<double>(status.maxerror) * 1e3 + kKernelErrorStepNs > max_error_ns) {
     return std::nullopt;
   }
   UtcReport report;
   if (status.tai >= kMinUtcOffsetS) report.utc_offset_s = static_cast<std::int16_t>(status.tai);
-  if (clock_state == TIME_INS) report.leap_s = 1;
-  if (clock_state == TIME_DEL) report.leap_s = -1;
+  const bool is_state_hidden = clock_state == TIME_ERROR;
+  if (is_state_hidden ? has_flags(STA_INS) : clock_state == TIME_INS) report.leap_s = 1;
+  if (is_state_hidden ? has_flags(STA_DEL) : clock_state == TIME_DEL) report.leap_s = -1;
   return report;
 }
 
@@ -32,8 +35,8 @@ ReferenceMonitor::ReferenceMonitor(EventLoop& loop, NodeRuntime& runtime,
                                    const DaemonConfig& config)
     : runtime_(runtime),
       config_(config.reference),
-      utc_offset_store_(config.state_file_path.empty() ? "" : config.state_file_path + ".utc",
-                        config_.utc_offset_s),
+      node_config_(config.node),
+      utc_offset_store_(config.state_file_path + ".utc", config_.utc_offset_s),
       poll_timer_(loop, [this] { poll_reference(); }) {
   const bool is_polled = config_.source != ReferenceSource::kLease;
   lease_.time_properties.current_utc_offset = config_.utc_offset_s;
@@ -78,7 +81,7 @@ void ReferenceMonitor::poll_reference() {
   if (config_.source == ReferenceSource::kKernel) {
     timex status{};  // With no mode bits set, adjtimex only reads.
     const int clock_state = adjtimex(&status);
-    report = interpret_kernel_status(clock_state, status);
+    report = interpret_kernel_status(clock_state, status, node_config_.max_reference_error_ns);
   }
   if (report) {
     renew_lease(expiry, *report);

@@ -21,9 +21,9 @@ struct UtcReport {
 };
 
 /// Interprets the result `clock_state` and the output `status` of adjtimex(2). Empty unless the
-/// system clock is synchronized.
-[[nodiscard]] std::optional<UtcReport> interpret_kernel_status(int clock_state,
-                                                               const timex& status);
+/// kernel's limit on the error of the system clock is within `max_error_ns`.
+[[nodiscard]] std::optional<UtcReport> interpret_kernel_status(int clock_state, const timex& status,
+                                                               double max_error_ns);
 
 class ReferenceMonitor {
  public:
@@ -38,6 +38,7 @@ class ReferenceMonitor {
 
   NodeRuntime& runtime_;
   ReferenceConfig config_;
+  const NodeConfig& node_config_;                    ///< A reload changes it.
   std::optional<SystemTimescale> system_timescale_;  ///< Absent for a PHC, which keeps TAI.
   UtcOffsetStore utc_offset_store_;
   ReferenceLease lease_;

@@ -7,13 +7,23 @@
 
 namespace synctree {
 
-void notify_service_manager() {
-  constexpr std::string_view kMessage = "READY=1";
+ServiceNotifier::ServiceNotifier(EventLoop& loop)
+    : watchdog_timer_(loop, [this] { send_message("WATCHDOG=1"); }) {
   const char* socket_path = secure_getenv("NOTIFY_SOCKET");
   if (socket_path == nullptr) return;
-  // After a failure, the service manager reports a start timeout.
-  sendto(create_unix_socket(SOCK_DGRAM).get(), kMessage.data(), kMessage.size(), 0,
-         UnixAddress(socket_path).get(), UnixAddress::kSize);
+  socket_path_ = socket_path;
+  socket_ = create_unix_socket(SOCK_DGRAM | SOCK_NONBLOCK);
+  send_message("READY=1");
+  if (const char* timeout_us = secure_getenv("WATCHDOG_USEC")) {
+    const std::chrono::microseconds timeout(std::strtoll(timeout_us, nullptr, 10));
+    watchdog_timer_.set_period(std::min<std::chrono::microseconds>(timeout / 4, 1min));
+  }
+}
+
+// The service manager reports lost messages as a timeout.
+void ServiceNotifier::send_message(std::string_view message) const {
+  sendto(socket_.get(), message.data(), message.size(), 0, UnixAddress(socket_path_).get(),
+         UnixAddress::kSize);
 }
 
 }  // namespace synctree

@@ -1,10 +1,26 @@
-// The readiness protocol of systemd, sd_notify(3). libsystemd is not linked for this one datagram,
-// because its dependencies would add to every radio's memory.
+// The readiness and watchdog protocol of systemd, sd_notify(3). libsystemd is not linked for two
+// datagrams, because its dependencies would add to every radio's memory.
 #pragma once
+
+#include <string>
+
+#include "linux/event_loop.hpp"
+#include "util/file_descriptor.hpp"
 
 namespace synctree {
 
-/// Ends a pending `systemctl start`. Does nothing unless NOTIFY_SOCKET is set.
-void notify_service_manager();
+/// Ends a pending `systemctl start`, and then resets the watchdog for as long as `loop` runs. Does
+/// nothing unless NOTIFY_SOCKET is set.
+class ServiceNotifier {
+ public:
+  explicit ServiceNotifier(EventLoop& loop);
+
+ private:
+  void send_message(std::string_view message) const;
+
+  std::string socket_path_;
+  FileDescriptor socket_;
+  Timer watchdog_timer_;
+};
 
 }  // namespace synctree

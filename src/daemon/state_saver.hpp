@@ -16,13 +16,16 @@ namespace synctree {
 /// a thread of its own, so that a slow disk does not delay the event loop.
 class StateSaver {
  public:
-  StateSaver(EventLoop& loop, NodeRuntime& runtime, std::string path);
+  /// Throws if another daemon saves its state to the file at `path`.
+  StateSaver(EventLoop& loop, NodeRuntime& runtime, const std::string& path);
 
  private:
   void save_if_locked();
+  void save_or_log_failure(const SavedState& state);
 
   NodeRuntime& runtime_;
   std::string path_;
+  FileDescriptor lock_;
   SaveSchedule schedule_;
   std::future<void> last_save_;  ///< Its destructor waits for a save in progress.
   Timer timer_;

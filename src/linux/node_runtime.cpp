@@ -120,6 +120,8 @@ class NodeRuntime::Implementation final : public NodeOutput, public TransportHan
   [[nodiscard]] clockid_t get_clock_id() const { return oscillator_.get_clock_id(); }
   [[nodiscard]] const std::string& get_device_path() const { return oscillator_.get_device_path(); }
 
+  [[nodiscard]] PageWriter& get_page_writer() { return page_writer_; }
+
   [[nodiscard]] ClockSample read_clock_sample() const {
     return {.oscillator_time = oscillator_.read_time(), .record = page_writer_.get_record()};
   }
@@ -149,6 +151,7 @@ class NodeRuntime::Implementation final : public NodeOutput, public TransportHan
 
   void start_phc_output(EventLoop& loop, const NodeConfig& config) {
     const auto report_result = [this](const SteeringResult& result) {
+      page_writer_.repair_memory();  // Also backs up the new adjustment.
       if (result.max_jump_ns > 0) {
         node_.handle_oscillator_jump(oscillator_.read_instant(), result.max_jump_ns);
       }
@@ -167,6 +170,7 @@ class NodeRuntime::Implementation final : public NodeOutput, public TransportHan
     // Where many nodes share a core, this one has left the cache since its last poll.
     prefetch_object(*this);
     for (const LineRange range : working_set_.get_ranges()) prefetch_lines(range);
+    if (phc_output_) page_writer_.repair_memory();  // Oscillator time is rebuilt from the page.
     transport_.poll_sockets();
     for (const auto& worker : workers_) worker->check_thread();
     complete_call();
@@ -236,6 +240,8 @@ std::vector<ClientStatus> NodeRuntime::list_clients() const {
 ClockSample NodeRuntime::read_clock_sample() const { return implementation_->read_clock_sample(); }
 
 RuntimeCounters NodeRuntime::get_counters() const { return implementation_->get_counters(); }
+
+PageWriter& NodeRuntime::get_page_writer() { return implementation_->get_page_writer(); }
 
 clockid_t NodeRuntime::get_clock_id() const { return implementation_->get_clock_id(); }
 

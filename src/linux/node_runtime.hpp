@@ -13,6 +13,8 @@
 
 namespace synctree {
 
+class PageWriter;
+
 /// Any number of runtimes may share a loop. Use each only on its loop's thread.
 class NodeRuntime {
  public:
@@ -39,6 +41,7 @@ class NodeRuntime {
   [[nodiscard]] RuntimeCounters get_counters() const;
   /// Returns the newest record of the page and the current oscillator time.
   [[nodiscard]] ClockSample read_clock_sample() const;
+  [[nodiscard]] PageWriter& get_page_writer();
 
   /// Returns the oscillator's identifier for clock_gettime.
   [[nodiscard]] clockid_t get_clock_id() const;

@@ -1,13 +1,15 @@
 # The page sources are compiled again without exceptions, so that C programs need no C++ runtime.
 add_library(synctree SHARED reader.cpp
-  ../clock/page/oscillator_check.cpp ../clock/page/page_mapping.cpp)
+  ../clock/page/oscillator_check.cpp ../clock/page/page_mapping.cpp
+  ../clock/page/truncation_guard.cpp)
 add_library(synctree::synctree ALIAS synctree)
 target_include_directories(synctree
   PUBLIC $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>
          $<INSTALL_INTERFACE:${CMAKE_INSTALL_INCLUDEDIR}>
   PRIVATE ${PROJECT_SOURCE_DIR}/src)
 target_compile_options(synctree PRIVATE -fno-exceptions -fno-plt -fvisibility-inlines-hidden)
-target_link_options(synctree PRIVATE LINKER:--as-needed)
+# nodelete: the SIGBUS handler must outlive a dlclose.
+target_link_options(synctree PRIVATE LINKER:--as-needed LINKER:-z,nodelete)
 set_target_properties(synctree PROPERTIES VERSION ${PROJECT_VERSION} SOVERSION 0)
 
 include(CMakePackageConfigHelpers)

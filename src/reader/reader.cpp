@@ -2,6 +2,7 @@
 #include <fcntl.h>
 #include <unistd.h>
 
+#include <bit>
 #include <cerrno>
 #include <cstdlib>
 #include <memory>
@@ -60,6 +61,11 @@ synctree_result open_oscillator(synctree_reader& reader) {
   return SYNCTREE_ERROR_INVALID_PAGE;
 }
 
+/// Call it after a read: the file may be zeroed or truncated at any instant.
+bool is_erased(const ClockPage& page) {
+  return std::bit_cast<std::uint64_t>(page.magic) != std::bit_cast<std::uint64_t>(kClockPageMagic);
+}
+
 synctree_result convert_status(ReadStatus status) {
   switch (status) {
     case ReadStatus::kOk:
@@ -104,6 +110,7 @@ std::uint32_t convert_flags(const TimeProperties& properties) {
   ClockSample sample;
   PhcSample phc;
   const ReadStatus status = reader.page->read_steered_sample(read_phc, sample, phc);
+  if (is_erased(*reader.page)) return SYNCTREE_ERROR_STALE_PAGE;
   if (phc.time == PhcTime{}) return SYNCTREE_ERROR_OSCILLATOR_ACCESS;
   if (status != ReadStatus::kOk) return convert_status(status);
   if (sample.record.has_locked &&
@@ -146,6 +153,7 @@ synctree_result synctree_read(const synctree_reader* reader, synctree_reading* r
   };
   synctree::ClockSample sample;
   const synctree::ReadStatus status = reader->page->records.read_sample(read_oscillator, sample);
+  if (synctree::is_erased(*reader->page)) return SYNCTREE_ERROR_STALE_PAGE;
   if (sample.oscillator_time == synctree::OscillatorTime{}) return SYNCTREE_ERROR_OSCILLATOR_ACCESS;
   if (status != synctree::ReadStatus::kOk) return synctree::convert_status(status);
   if (reader->oscillator_can_jump && sample.record.has_locked &&

@@ -4,6 +4,7 @@
 
 #include "core/text_format.hpp"
 #include "daemon/config/config_reload.hpp"
+#include "daemon/config/lock_feasibility.hpp"
 
 namespace synctree {
 namespace {
@@ -96,6 +97,13 @@ TEST(DaemonConfig, ErrorsNameTheLineAndKey) {
       {kRelay + "server = {allowed_networks = [], raw_frames = true}",
        "3: server.raw_frames requires network.interface"},
       {kRelay + "server.allowed_networks = ['10.0.0.0/33']", "3: server.allowed_networks[0] must"},
+      {kRelay + "server.allowed_networks = ['100.64.0.0/2']",
+       R"(3: server.allowed_networks[0] must have no host bits set, got "100.64.0.0/2", a prefix )"
+       "that starts at 64.0.0.0"},
+      {kRelay + "server.allowed_networks = ['::/0', '0.0.0.0/0', '2001:db8::1/127']",
+       "3: server.allowed_networks[2] must have no host bits set"},
+      {kRelay + "server.allowed_networks = ['::ffff:10.0.0.0/8']",
+       "3: server.allowed_networks[0] must have no host bits set"},
       {kGrandmaster, "1: reference.source is required"},
       {kGrandmaster + "reference.source = 'kernel'", "3: reference.max_error_ns is required"},
   };
@@ -104,6 +112,34 @@ TEST(DaemonConfig, ErrorsNameTheLineAndKey) {
         [&] { parse_text(test_case.first); },
         testing::ThrowsMessage<InputError>(testing::StartsWith("etc/a.toml:" + test_case.second)));
   }
+}
+
+TEST(DaemonConfig, EachClockPageHasItsOwnDefaultStateFile) {
+  EXPECT_EQ(parse_text(kRadio).state_file_path, "/var/lib/synctree/state.json");
+  EXPECT_EQ(parse_text(kRadio + "paths.clock_page = 'page'").state_file_path, "etc/page.state");
+}
+
+TEST(LockFeasibility, NamesTheLimitThatExceedsTheBudget) {
+  const std::vector<std::pair<std::string, std::string>> cases{
+      {kRadio + "phase_budget_ns = 400", "network.max_timestamp_error_ns (500)"},
+      {"role = 'radio'\nparent = [{address = '::1', third_party.max_error_ns = 4600}]",
+       "parent[0].third_party.max_error_ns (4600)"},
+      {kGrandmaster + "reference = {source = 'lease', max_error_ns = 5000}",
+       "reference.max_error_ns (5000)"},
+      {kGrandmaster + "reference = {source = 'kernel', max_error_ns = 1000}", "the kernel's"}};
+  for (const auto& [text, expected_cause] : cases) {
+    EXPECT_THAT(check_lock_feasibility(parse_text(text)).error,
+                testing::Optional(testing::HasSubstr(expected_cause)));
+  }
+}
+
+TEST(LockFeasibility, OnlyWarnsWhileAnotherParentCanGiveALock) {
+  const LockFeasibility result = check_lock_feasibility(parse_text(R"(
+    role = "radio"
+    parent = [{address = "::1", max_asymmetry_ns = 9000, min_round_trip_ns = 90000},
+              {address = "::2", max_asymmetry_ns = 100, min_round_trip_ns = 90000}])"));
+  EXPECT_EQ(result.error, std::nullopt);
+  EXPECT_THAT(result.warnings, testing::ElementsAre(testing::HasSubstr("lock to parent[0]")));
 }
 
 TEST(DaemonConfig, NamesTheChangeThatNeedsARestart) {

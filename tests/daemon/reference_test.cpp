@@ -42,17 +42,25 @@ TEST(SystemTimescale, AStepAtNoonIsNotALeap) {
   EXPECT_EQ(timescale.get_utc_offset_s(), 37);
 }
 
-TEST(KernelStatus, IsHealthyOnlyWhileSynchronizedAndUpdated) {
-  EXPECT_EQ(interpret_kernel_status(TIME_OK, {.maxerror = 500}), UtcReport{});
-  EXPECT_EQ(interpret_kernel_status(TIME_ERROR, {.maxerror = 500}), std::nullopt);
-  EXPECT_EQ(interpret_kernel_status(TIME_OK, {.maxerror = 100'000}), std::nullopt);
-  EXPECT_EQ(interpret_kernel_status(-1, {}), std::nullopt);
+std::optional<UtcReport> interpret_with_2_ms_limit(int clock_state, const timex& status) {
+  return interpret_kernel_status(clock_state, status, 2e6);
+}
+
+TEST(KernelStatus, IsHealthyOnlyWhileMaxerrorIsWithinTheDeclaredError) {
+  EXPECT_EQ(interpret_with_2_ms_limit(TIME_OK, {.maxerror = 1500}), UtcReport{});
+  EXPECT_EQ(interpret_with_2_ms_limit(TIME_OK, {.maxerror = 1501}), std::nullopt);
+  EXPECT_EQ(interpret_with_2_ms_limit(TIME_ERROR, {.status = STA_UNSYNC}), UtcReport{});
+  EXPECT_EQ(interpret_with_2_ms_limit(TIME_ERROR, {.status = STA_UNSYNC | STA_PLL}), std::nullopt);
+  EXPECT_EQ(interpret_with_2_ms_limit(TIME_ERROR, {.status = STA_CLOCKERR}), std::nullopt);
+  EXPECT_EQ(interpret_with_2_ms_limit(-1, {}), std::nullopt);
 }
 
 TEST(KernelStatus, ReportsTheUtcOffsetAndAPendingLeap) {
-  EXPECT_EQ(interpret_kernel_status(TIME_INS, {.tai = 37}), (UtcReport{37, 1}));
-  EXPECT_EQ(interpret_kernel_status(TIME_DEL, {.tai = 37}), (UtcReport{37, -1}));
-  EXPECT_EQ(interpret_kernel_status(TIME_WAIT, {.tai = 1}), UtcReport{});
+  EXPECT_EQ(interpret_with_2_ms_limit(TIME_INS, {.tai = 37}), (UtcReport{37, 1}));
+  EXPECT_EQ(interpret_with_2_ms_limit(TIME_DEL, {.tai = 37}), (UtcReport{37, -1}));
+  EXPECT_EQ(interpret_with_2_ms_limit(TIME_WAIT, {.status = STA_INS, .tai = 1}), UtcReport{});
+  EXPECT_EQ(interpret_with_2_ms_limit(TIME_ERROR, {.status = STA_UNSYNC | STA_INS, .tai = 37}),
+            (UtcReport{37, 1}));
 }
 
 }  // namespace

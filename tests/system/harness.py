@@ -100,7 +100,7 @@ class Daemon:
         self.write_config()
         arguments = [*map(str, command), "--config", str(self.config_path)]
         with self.log_path.open("a") as log:
-            self.process = subprocess.Popen(arguments, stderr=log, **options)
+            self.process = subprocess.Popen(arguments, **{"stderr": log} | options)
         wait_until(self.is_listening, f"{self.name} opens its control socket")
         return self
 
@@ -168,6 +168,19 @@ class Daemon:
     def read_events(self, event_name: str) -> list[dict[str, Any]]:
         events = map(json.loads, self.log_path.read_text().splitlines())
         return [event for event in events if event["event"] == event_name]
+
+    def wait_for_events(self, event_name: str) -> list[dict[str, Any]]:
+        return wait_until(lambda: self.read_events(event_name), f"{self.name} logs {event_name}")
+
+    def wait_for_alarm(self, name: str) -> str:
+        """Returns the alarm's message."""
+        return wait_until(lambda: self.get_status()["alarms"].get(name), f"{name} is raised")
+
+    def expect_start_failure(self, expected_status: int = 1) -> str:
+        """Returns the error message."""
+        self.write_config()
+        command = [SYNCTREED, "--config", self.config_path]
+        return run_command(*command, expected_status=expected_status, timeout_s=20).stderr
 
 
 class Network:

@@ -166,6 +166,12 @@ check_upgrade_keeps_the_daemon_running() {
   for command in status sources clients drain; do synctreectl "$command"; done
 }
 
+check_installation_reports_an_outdated_configuration() {
+  sed -i.valid 's|192.0.2.0/24|192.0.2.1/24|' "$config"
+  expect_output "will not start" dpkg --install /mnt/current/synctree_*.deb
+  mv "$config.valid" "$config"
+}
+
 check_radio_locks_through_raw_frames() {
   install -Dm644 /dev/stdin /etc/systemd/system/synctreed.service.d/override.conf <<'END'
 [Service]
@@ -208,6 +214,9 @@ run_upgrade_boot() {
   check_service_starts_at_boot
   check_upgrade_keeps_the_daemon_running
   check_restart_continues_the_clock systemctl restart synctreed
+  # The watchdog restarts a stopped daemon.
+  check_restart_continues_the_clock systemctl kill --signal=STOP synctreed
+  check_installation_reports_an_outdated_configuration
   check_bad_configuration_fails_the_start
   check_radio_locks_through_raw_frames
   check_purge_keeps_only_the_configuration

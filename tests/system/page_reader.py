@@ -1,11 +1,14 @@
 """Reads a clock page through libsynctree, as an application does."""
 
+import contextlib
 import ctypes
 import time
 from pathlib import Path
 
 from harness import BUILD_DIRECTORY, UTC_OFFSET_S, Daemon, wait_until
 
+LIBRARY_PATH = BUILD_DIRECTORY / "lib/libsynctree.so"
+STALE_PAGE_RESULT = 6
 READING_UTC_OFFSET_VALID_FLAG = 0x1
 STATE_NAMES = ("free-running", "locked", "holdover")
 
@@ -29,14 +32,27 @@ class Reading(ctypes.Structure):
         return STATE_NAMES[self.state_value]
 
 
+class PageReader:
+    """An open reader. `open_result` is the result of synctree_open."""
+
+    def __init__(self, page_path: Path, library_path: Path = LIBRARY_PATH) -> None:
+        self.library = ctypes.CDLL(str(library_path))
+        self.handle = ctypes.c_void_p()
+        self.open_result = self.library.synctree_open(bytes(page_path), ctypes.byref(self.handle))
+
+    def read_clock(self) -> tuple[int, Reading]:
+        reading = Reading()
+        return self.library.synctree_read(self.handle, ctypes.byref(reading)), reading
+
+    def close(self) -> None:
+        self.library.synctree_close(self.handle)
+
+
 def read_page(page_path: Path) -> Reading | None:
     """Returns None if the page opens but the read fails."""
-    library = ctypes.CDLL(str(BUILD_DIRECTORY / "lib/libsynctree.so"))
-    reader = ctypes.c_void_p()
-    assert library.synctree_open(bytes(page_path), ctypes.byref(reader)) == 0
-    reading = Reading()
-    result = library.synctree_read(reader, ctypes.byref(reading))
-    library.synctree_close(reader)
+    with contextlib.closing(PageReader(page_path)) as reader:
+        assert reader.open_result == 0
+        result, reading = reader.read_clock()
     return reading if result == 0 else None
 
 

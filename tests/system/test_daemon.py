@@ -30,7 +30,7 @@ def test_locks_without_root(network, grandmaster, radio):
     radio.wait_for_status(state="locked")
     assert radio.page_path.stat().st_uid != 0
     assert radio.socket_path.stat().st_mode & 0o777 == 0o660
-    assert len(os.listdir(f"/proc/{radio.process.pid}/task")) == 1
+    assert len(os.listdir(f"/proc/{radio.process.pid}/task")) == 2  # The event loop and the log.
 
 
 def test_sigterm_cancels_grants_and_keeps_the_page(grandmaster, radio):
@@ -97,7 +97,7 @@ def test_state_file_may_not_replace_the_key_file(radio):
 def test_fifo_as_the_state_file_is_ignored(radio):
     radio.config["paths"]["state_file"] = "state"
     os.mkfifo(radio.directory / "state")
-    [event] = radio.start().read_events("state_file_ignored")
+    [event] = radio.start().wait_for_events("state_file_ignored")
     assert "not a regular file" in event["error"]
 
 

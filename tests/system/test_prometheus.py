@@ -2,9 +2,12 @@
 
 import json
 import re
+import sys
 import urllib.parse
 
-from harness import SOURCE_DIRECTORY, allocate_address, run_command, wait_until
+import pytest
+
+from harness import SOURCE_DIRECTORY, SYNCTREED, allocate_address, run_command, wait_until
 from monitoring import METRICS_PORT, enable_metrics, fetch_http
 
 RULES_PATH = SOURCE_DIRECTORY / "packaging/prometheus/synctree-alerts.yml"
@@ -78,6 +81,8 @@ def test_each_rule_fires_on_its_condition_alone(tmp_path):
         "synctree_authentication_failures_total": "7+0x20",
         "synctree_requested_transmit_timestamps_total": "0+100x20",
         "synctree_matched_transmit_timestamps_total": "0+99x20",
+        'synctree_alarm{alarm="duplicate_identity"}': "0+0x20",
+        "synctree_dropped_log_lines_total": "3+0x20",
     }
     faults = {
         "Down": {"synctree_up": "0+0x20"},
@@ -91,6 +96,8 @@ def test_each_rule_fires_on_its_condition_alone(tmp_path):
         "NearlyFull": {"synctree_standby_clients": "41+0x20"},
         "AuthenticationFailing": {"synctree_authentication_failures_total": "0+1x20"},
         "TimestampsLost": {"synctree_matched_transmit_timestamps_total": "0+90x20"},
+        "Alarm": {'synctree_alarm{alarm="duplicate_identity"}': "1+0x20"},
+        "LogLinesDropped": {"synctree_dropped_log_lines_total": "0+1x20"},
     }
     assert list(faults) == re.findall(r"alert: Synctree(\w+)", RULES_PATH.read_text())
 
@@ -110,3 +117,22 @@ def test_each_rule_fires_on_its_condition_alone(tmp_path):
     suite = {"rule_files": [str(RULES_PATH)], "tests": [make_case(healthy, []), *cases]}
     (tmp_path / "suite.yml").write_text(json.dumps(suite))
     run_command("promtool", "test", "rules", tmp_path / "suite.yml")
+
+
+@pytest.mark.parametrize("address, target", [("::1", "::1"), ("::", "::1"), ("::", "127.0.0.1")])
+def test_metrics_are_served_on_an_ipv6_address(network, grandmaster, address, target):
+    prefix = network.create_loopback_namespace()
+    grandmaster.config["metrics"] = {"address": address, "port": METRICS_PORT}
+    grandmaster.start([*prefix, SYNCTREED]).wait_for_status(state="locked")
+    script = f"from monitoring import *; print(fetch_http('{target}', METRICS_PORT, '/metrics'))"
+    result = run_command(
+        *prefix, sys.executable, "-c", script, cwd=SOURCE_DIRECTORY / "tests/system"
+    )
+    assert "synctree_up 1" in result.stdout
+
+
+def test_metrics_port_in_use_is_named(grandmaster, radio):
+    enable_metrics(grandmaster)
+    grandmaster.start().wait_for_status(state="locked")
+    radio.config["metrics"] = grandmaster.config["metrics"]
+    assert f":{METRICS_PORT}: Address already in use" in radio.expect_start_failure()

@@ -220,3 +220,22 @@ def test_command_that_timed_out_has_no_later_effect(grandmaster):
 )
 def test_bad_argument_is_named(radio, arguments, expected_error):
     assert expected_error in radio.run_ctl(*arguments, expected_status=2).stderr
+
+
+@pytest.mark.parametrize(
+    "declaration, expected_status, expected_text",
+    [
+        ({"max_asymmetry_ns": 6000, "floor_window_s": 60}, 2, "parent[0].max_asymmetry_ns (6000)"),
+        ({"min_round_trip_ns": 100_000}, 2, "parent[0].min_round_trip_ns / 2 (50000)"),
+        ({"min_round_trip_ns": 1000}, 0, "unless the round trip is below 10000 ns"),
+    ],
+)
+def test_check_config_says_that_the_node_cannot_lock(
+    radio, declaration, expected_status, expected_text
+):
+    del radio.config["phase_budget_ns"]
+    radio.config["parent"][0] |= declaration
+    radio.start()
+    error = radio.run_ctl("check-config", radio.config_path, expected_status=expected_status).stderr
+    assert "cannot lock" in error and expected_text in error
+    assert ("cannot_lock" in radio.get_status()["alarms"]) == (expected_status != 0)

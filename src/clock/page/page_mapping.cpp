@@ -7,6 +7,8 @@
 #include <cerrno>
 #include <cstddef>
 
+#include "clock/page/truncation_guard.hpp"
+
 namespace synctree {
 namespace {
 
@@ -34,12 +36,15 @@ ClockPage* map_page_file(const char* path, int access_mode, int protection) {
   }
   close(descriptor);
   errno = error;
-  return address == MAP_FAILED ? nullptr : static_cast<ClockPage*>(address);
+  if (address == MAP_FAILED) return nullptr;
+  guard_mapping(static_cast<ClockPage*>(address));
+  return static_cast<ClockPage*>(address);
 }
 
 }  // namespace
 
 void PageUnmapper::operator()(const ClockPage* page) const {
+  unguard_mapping(const_cast<ClockPage*>(page));
   munmap(const_cast<ClockPage*>(page), sizeof(ClockPage));
 }
 

@@ -12,6 +12,7 @@
 #include "daemon/control/unix_socket.hpp"
 #include "linux/socket_address.hpp"
 #include "synctree/synctree.h"
+#include "util/path_lock.hpp"
 #include "util/toml/toml_reader.hpp"
 
 namespace synctree {
@@ -42,6 +43,15 @@ IpNetwork to_network(const TomlValue& value) {
   const auto network = parse_network(text);
   if (!network) {
     value.throw_error(fmt::format("must be an IP address or a CIDR prefix, got {:?}", text));
+  }
+  IpAddress first_address = network->address;
+  for (std::size_t bit = network->prefix_length; bit < 8 * first_address.size(); ++bit) {
+    first_address[bit / 8] &= ~(0x80U >> bit % 8);
+  }
+  if (first_address != network->address) {
+    value.throw_error(
+        fmt::format("must have no host bits set, got {:?}, a prefix that starts at {}", text,
+                    format_address(first_address)));
   }
   return *network;
 }
@@ -239,13 +249,6 @@ void read_reference(const TomlTable& table, DaemonConfig& config) {
   node.priority2 = table.get_integer("priority2", node.priority2);
 }
 
-/// Returns one spelling for all paths to a file, which need not exist.
-std::filesystem::path resolve_path(const std::filesystem::path& path) {
-  std::error_code error;
-  const std::filesystem::path resolved = weakly_canonical(absolute(path, error), error);
-  return error ? path : resolved;
-}
-
 /// The daemon replaces these files, so none may be another one, the configuration or the key file.
 void read_paths(const TomlTable& root, const std::filesystem::path& config_path,
                 DaemonConfig& config) {
@@ -264,7 +267,10 @@ void read_paths(const TomlTable& root, const std::filesystem::path& config_path,
   config.runtime.page_path = read_distinct_path("clock_page", SYNCTREE_DEFAULT_PAGE_PATH);
   config.control_socket_path = read_distinct_path("control_socket", kDefaultControlSocketPath);
   config.management_socket_path = read_distinct_path("management_socket", "");
-  config.state_file_path = read_distinct_path("state_file", "");
+  const std::string& page_path = config.runtime.page_path;
+  config.state_file_path = read_distinct_path("state_file", page_path == SYNCTREE_DEFAULT_PAGE_PATH
+                                                                ? kDefaultStateFilePath
+                                                                : page_path + ".state");
   check_length(table, "management_socket", config.management_socket_path,
                UnixAddress::kMaxPathLength);
   check_length(table, "control_socket", config.control_socket_path, UnixAddress::kMaxPathLength);

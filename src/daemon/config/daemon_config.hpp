@@ -13,7 +13,11 @@ namespace synctree {
 
 inline constexpr const char* kDefaultConfigPath = "/etc/synctree/synctreed.toml";
 inline constexpr const char* kDefaultControlSocketPath = "/run/synctree/control.sock";
+inline constexpr const char* kDefaultStateFilePath = "/var/lib/synctree/state.json";
 inline constexpr int kMaxUtcOffsetS = 255;
+/// The kernel adds this to `maxerror` at the end of each second, so its value lags by up to one
+/// step.
+inline constexpr double kKernelErrorStepNs = 500'000;
 
 /// What decides whether a grandmaster's reference is healthy.
 enum class ReferenceSource : std::uint8_t { kLease, kKernel, kSystemClock };
@@ -29,8 +33,8 @@ struct DaemonConfig {
   ReferenceConfig reference;
   std::string control_socket_path;
   std::string management_socket_path;  ///< Empty for none.
-  std::string state_file_path;         ///< Empty for none.
-  std::string chrony_socket_path;      ///< Empty for none.
+  std::string state_file_path;
+  std::string chrony_socket_path;  ///< Empty for none.
   std::optional<Endpoint> metrics_endpoint;
   bool has_derived_identity = false;
 };

@@ -6,8 +6,8 @@
 
 namespace synctree {
 
-/// Returns a locally administered identity that is stable across restarts and differs between
-/// hosts and between daemons on one host.
+/// Returns a locally administered identity that is stable across restarts and interface renames,
+/// and differs between hosts, cloned ones too, and between daemons on one host.
 [[nodiscard]] ClockIdentity derive_identity(const RuntimeConfig& config);
 
 }  // namespace synctree

@@ -8,6 +8,7 @@
 #include <thread>
 
 #include "clock/published_clock.hpp"
+#include "daemon/config/lock_feasibility.hpp"
 #include "daemon/synctreectl/text_output.hpp"
 
 namespace synctree {
@@ -96,7 +97,13 @@ void drain_clients(const CommandOptions& options) {
 
 void check_config(const CommandOptions& options) {
   const std::string path = options.config_path.value_or(kDefaultConfigPath);
-  const Role role = load_config(path).node.role;
+  const DaemonConfig config = load_config(path);
+  const LockFeasibility feasibility = check_lock_feasibility(config);
+  if (feasibility.error) throw InputError(path + ": " + *feasibility.error);
+  for (const std::string& warning : feasibility.warnings) {
+    fmt::print(stderr, "{}: warning: {}\n", path, warning);
+  }
+  const Role role = config.node.role;
   print_confirmation(options, fmt::format("{}: valid {} configuration", path, to_string(role)));
 }
 

@@ -92,6 +92,10 @@ std::string format_status(const Json& status) {
   if (status.at("disputed") == true) {
     rows.push_back({"Alarm", "sources or the held clock contradict each other"});
   }
+  const Json alarms = status.value("alarms", Json::object());
+  for (const auto& alarm : alarms.items()) {
+    rows.push_back({"Alarm", alarm.key() + ": " + format_member(alarms, alarm.key().c_str())});
+  }
   return format_table(rows);
 }
 

@@ -1,0 +1,37 @@
+// The file of a clock page, as its one writer holds it.
+#pragma once
+
+#include <filesystem>
+
+#include "clock/page/page_mapping.hpp"
+#include "util/file_descriptor.hpp"
+
+namespace synctree {
+
+/// Once a page is mapped, its address never changes. Each function throws `std::runtime_error` on
+/// failure.
+class PageFile {
+ public:
+  /// Maps the page at `path`, if there is one. Throws if another daemon writes it, by any path.
+  explicit PageFile(const std::filesystem::path& path);
+
+  /// Null if the constructor found no page and none has been published.
+  [[nodiscard]] ClockPage* get_page() const { return page_.get(); }
+  /// Returns whether the path leads to the mapped page, at its full size.
+  [[nodiscard]] bool is_published() const;
+
+  /// Atomically puts a new file with `contents` at the path, maps it, and retires the previous one.
+  void publish_contents(const ClockPage& contents);
+  /// Maps private memory with `contents` in place of a damaged file, and retires that file.
+  void detach_file(const ClockPage& contents);
+
+ private:
+  void replace_mapping(void* address, FileDescriptor file);
+
+  std::filesystem::path path_;
+  FileDescriptor path_lock_;
+  FileDescriptor file_;  ///< The file behind `page_`, if any.
+  WritablePageMapping page_;
+};
+
+}  // namespace synctree

@@ -1,0 +1,26 @@
+// Periodic checks of a running node, which raise and clear alarms.
+#pragma once
+
+#include "daemon/alarm_set.hpp"
+#include "linux/node_runtime.hpp"
+
+namespace synctree {
+
+class HealthMonitor {
+ public:
+  HealthMonitor(EventLoop& loop, NodeRuntime& runtime, AlarmSet& alarms);
+
+  void run_checks();
+
+ private:
+  void check_page();
+  void check_identities(const NodeStatus& status);
+
+  NodeRuntime& runtime_;
+  AlarmSet& alarms_;
+  MonotonicTime next_client_check_time_;
+  std::optional<std::string> duplicate_client_message_;
+  Timer timer_;
+};
+
+}  // namespace synctree

@@ -1,0 +1,33 @@
+"""A grandmaster on the system clock."""
+
+import struct
+import time
+
+import pytest
+
+from harness import SYNCTREED
+
+STA_PLL, STA_UNSYNC = 0x1, 0x40
+TIME_OK, TIME_ERROR = 0, 5
+
+
+@pytest.mark.parametrize(
+    "status, max_error_us, expected_state",
+    [
+        (0, 1000, "locked"),
+        (STA_UNSYNC, 1000, "locked"),
+        (0, 50_000, "free-running"),
+        (STA_UNSYNC | STA_PLL, 16, "free-running"),
+    ],
+    ids=["synchronized", "chronyd_without_rtcsync", "above_max_error_ns", "starting_ntpd"],
+)
+def test_kernel_source_follows_maxerror(grandmaster, status, max_error_us, expected_state):
+    # strace supplies the result of adjtimex: modes, offset, freq, maxerror, esterror, status.
+    timex = struct.pack("Illlli", 0, 0, 0, max_error_us, 0, status).hex()
+    result = TIME_ERROR if status & STA_UNSYNC else TIME_OK
+    injection = f"--inject=clock_adjtime:retval={result}:poke_exit=@arg2={timex}"
+    grandmaster.config["reference"] = {"source": "kernel", "max_error_ns": 2_000_000}
+    grandmaster.config["phase_budget_ns"] = 10_000_000
+    grandmaster.start(["strace", "--daemonize", "--output=/dev/null", injection, SYNCTREED])
+    time.sleep(1)  # The daemon polls the kernel eight times a second.
+    grandmaster.wait_for_status(state=expected_state)
