@@ -17,6 +17,15 @@ struct PromiseResult {
   std::vector<Failure> first_violations;  ///< The earliest few, in time order.
 };
 
+/// A timeout of `availability`, `relock` or `recovery` that expired.
+struct LivenessMiss {
+  Failure failure;
+  TimeSpan wait;               ///< The node had a working path and no stable lock.
+  Duration timeout{};          ///< From `wait.start`, extended by the excuses.
+  bool exceeds_bound = false;  ///< `recovery` only: `wait` holds reads outside the bound.
+  bool is_avoidable = true;    ///< If false, the miss is no violation.
+};
+
 /// The most extreme value of a metric, and where it occurred.
 struct Extremum {
   double value = 0;
@@ -90,8 +99,12 @@ struct StabilityPoint {
 /// A metric is absent if no sample contributes to it.
 struct Metrics {
   std::optional<Extremum> max_abs_error_ns;
+  std::optional<Extremum> max_node_error_ns;
+  std::optional<Extremum> min_bound_slack_ns;
+  std::optional<Extremum> max_failover_shift_ns;
   std::optional<Extremum> max_frequency_error_ppb;
   std::optional<Extremum> max_relock_s;
+  std::optional<Extremum> max_restart_lock_s;
   std::optional<Extremum> max_parent_changes;
   std::optional<Extremum> max_radio_parent_changes;
   std::optional<Extremum> all_locked_s;
@@ -104,11 +117,13 @@ struct Metrics {
   std::optional<double> rms_error_ns;
   std::optional<double> bound_p50_ns;
   std::optional<double> bound_p99_ns;
+  std::uint32_t never_locked_radio_count = 0;
 };
 
 struct CheckResult {
   ScenarioTime end_time{};
   std::array<PromiseResult, kPromiseCount> promises;
+  std::vector<LivenessMiss> liveness_misses;  ///< All that are not excused.
   Metrics metrics;
   std::uint64_t sample_count = 0;
   std::uint64_t update_count = 0;

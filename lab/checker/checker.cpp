@@ -6,6 +6,8 @@
 #include <mutex>
 
 #include "lab/checker/history_checks.hpp"
+#include "lab/checker/liveness_checks.hpp"
+#include "lab/checker/liveness_miss.hpp"
 #include "lab/checker/sample_statistics.hpp"
 #include "lab/checker/summaries.hpp"
 #include "lab/checker/trace_writer.hpp"
@@ -13,21 +15,8 @@
 namespace synctree::lab {
 namespace {
 
-constexpr std::size_t kMaxListedViolations = 5;
 /// MTIE and TDEV need a node's whole series, so they cover only this many, evenly spaced, radios.
 constexpr std::uint32_t kMaxStabilityRadios = 32;
-
-void add_failure(const Failure& failure, CheckResult& result) {
-  PromiseResult& promise = result.promises.at(to_index(failure.promise));
-  if (failure.excused) {
-    promise.excused_count += failure.count;
-    return;
-  }
-  promise.violation_count += failure.count;
-  std::vector<Failure>& listed = promise.first_violations;
-  listed.insert(std::ranges::upper_bound(listed, failure.time, {}, &Failure::time), failure);
-  if (listed.size() > kMaxListedViolations) listed.pop_back();
-}
 
 }  // namespace
 
@@ -66,6 +55,10 @@ class Checker::Implementation {
     if (sample.time >= scenario_.warmup) {
       monitor.active_exchange_count += exchange_count;
       monitor.errors.observe_sample(sample, elapsed);
+      if (sample.reading && sample.reading->state != ClockState::kFreeRunning) {
+        monitor.failovers.observe_error(sample.time,
+                                        compute_error_ns(*sample.reading, sample.time));
+      }
     }
     if (monitor.is_radio) statistics_.local().observe_sample(sample);
     if (monitor.is_traced && sample.reading) {
@@ -130,11 +123,17 @@ class Checker::Implementation {
   /// Adds every node's failures to `result`, and returns the radios' re-lock times.
   std::vector<Recovery> check_nodes(const NetworkHistory& history, CheckResult& result) {
     std::vector<Recovery> recoveries;
+    const std::optional<RecoveryStart> recovery_start = find_recovery_start(scenario_);
     for (NodeIndex node = 0; node < monitors_.size(); ++node) {
       const HistoryChecks checks(history, node);
       const FailureLog& failure_log = monitors_[node].clock.get_failure_log();
       for (const Failure& failure : checks.list_failures(failure_log.get_failures())) {
         add_failure(failure, result);
+      }
+      const LivenessChecks liveness(history, node, recovery_start);
+      for (const LivenessMiss& miss : liveness.get_misses()) {
+        add_failure(miss.failure, result);
+        if (!miss.failure.excused) result.liveness_misses.push_back(miss);
       }
       if (!monitors_[node].is_radio) continue;
       for (const Span& recovery : checks.list_recoveries()) {

@@ -28,6 +28,7 @@ std::vector<ScenarioTime> list_discontinuities(const Scenario& scenario, NodeInd
 ClockMonitor::ClockMonitor(const Scenario& scenario, NodeIndex node)
     : scenario_(&scenario),
       has_steered_phc_(scenario.has_steered_phc(node)),
+      min_slack_ns_{INFINITY, node},
       discontinuities_(list_discontinuities(scenario, node)),
       own_faults_(list_own_fault_spans(scenario, node)),
       failure_log_(scenario, node) {}
@@ -54,11 +55,7 @@ void ClockMonitor::observe_sample(const ClockObservation& sample) {
   apply_updates(interval);
   if (sample.power_cycle_count != power_cycle_count_) {
     power_cycle_count_ = sample.power_cycle_count;
-    has_locked_ = false;
-    record_.reset();
-    // The old page's records never activate. Those of the new page are still free-running.
-    std::erase_if(pending_updates_,
-                  [](const PendingUpdate& update) { return update.record.has_locked; });
+    apply_power_cycle();
   }
   const PublishedStatus status = sample.reading ? to_status(*sample.reading) : PublishedStatus{};
   if (status != status_log_.get_current()) {
@@ -68,6 +65,18 @@ void ClockMonitor::observe_sample(const ClockObservation& sample) {
   if (sample.reading) check_reading(sample.time, *sample.reading);
   previous_ = interval.end;
   ++sample_count_;
+}
+
+void ClockMonitor::apply_power_cycle() {
+  has_locked_ = false;
+  record_.reset();
+  // The old page's records never activate. Those of the new page are still free-running.
+  std::erase_if(pending_updates_,
+                [](const PendingUpdate& update) { return update.record.has_locked; });
+  const Duration allowed_step =
+      round_to_duration(std::fmin(std::exchange(last_bound_ns_, 0), to_nanoseconds(kNever)));
+  if (latest_published_time_) *latest_published_time_ -= allowed_step;
+  if (latest_unexcused_time_ != ReferenceTime::min()) latest_unexcused_time_ -= allowed_step;
 }
 
 std::optional<ScenarioTime> ClockMonitor::find_discontinuity(const ClockObservation& sample) const {
@@ -149,6 +158,10 @@ void ClockMonitor::check_reading(ScenarioTime time, const ClockReading& reading)
   if (std::isfinite(reading.bound_ns) ? abs_error_ns > reading.bound_ns : !is_free_running) {
     failure_log_.record_failure(Promise::kBound, time, "error {:.0f} ns, bound {:.1f} ns, {}",
                                 error_ns, reading.bound_ns, to_string(reading.state));
+    status_log_.record_bound_excess(time);
+  }
+  if (const double slack_ns = reading.bound_ns - abs_error_ns; slack_ns < min_slack_ns_.value) {
+    min_slack_ns_ = {slack_ns, min_slack_ns_.node, time};
   }
   if (is_free_running) {
     if (has_locked_) failure_log_.record_failure(Promise::kSlew, time, "free-running after a lock");
@@ -156,6 +169,7 @@ void ClockMonitor::check_reading(ScenarioTime time, const ClockReading& reading)
   }
   const bool locked = reading.state == ClockState::kLocked;
   status_log_.record_error(abs_error_ns);
+  last_bound_ns_ = reading.bound_ns;
   if (locked && abs_error_ns > scenario_->phase_budget_ns) {
     failure_log_.record_failure(Promise::kAccuracy, time, "locked with error {:.0f} ns", error_ns);
   }

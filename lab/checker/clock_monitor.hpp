@@ -1,10 +1,12 @@
 // Checks one node's clock: monotonic, slew, bound and accuracy. Logs its status changes.
 #pragma once
 
+#include <cmath>
 #include <optional>
 #include <vector>
 
 #include "core/prefetch.hpp"
+#include "lab/checker/check_result.hpp"
 #include "lab/checker/failure_log.hpp"
 #include "lab/checker/observations.hpp"
 #include "lab/checker/span_set.hpp"
@@ -35,6 +37,9 @@ class ClockMonitor {
   [[nodiscard]] std::uint64_t get_sample_count() const { return sample_count_; }
   [[nodiscard]] std::uint64_t get_update_count() const { return update_count_; }
   [[nodiscard]] ScenarioTime get_last_sample_time() const { return previous_.time; }
+  [[nodiscard]] std::optional<Extremum> get_min_bound_slack_ns() const {
+    return std::isfinite(min_slack_ns_.value) ? std::optional(min_slack_ns_) : std::nullopt;
+  }
 
  private:
   struct PendingUpdate {
@@ -67,6 +72,7 @@ class ClockMonitor {
   /// Logs the status changes that `record` makes by itself up to `end`, each at its exact time.
   void log_expiries(const ClockRecord& record, const SampleInterval& interval, OscillatorTime end);
   void log_status(ScenarioTime time, const PublishedStatus& status);
+  void apply_power_cycle();
   void check_reading(ScenarioTime time, const ClockReading& reading);
   void check_monotonic(ScenarioTime time, ReferenceTime published_time);
   void check_slew(ScenarioTime time, double error_ns);
@@ -78,6 +84,8 @@ class ClockMonitor {
   bool has_locked_ = false;  ///< Since the last power cycle.
   std::optional<ReferenceTime> latest_published_time_;
   ReferenceTime latest_unexcused_time_ = ReferenceTime::min();
+  double last_bound_ns_ = 0;  ///< Of the last read as locked or holdover since a power cycle.
+  Extremum min_slack_ns_;
   /// The errors at `slew_time_` that are within the slew limit of every earlier error.
   Interval slew_envelope_ns_;
   ScenarioTime slew_time_{};

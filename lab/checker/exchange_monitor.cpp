@@ -3,10 +3,13 @@
 #include <algorithm>
 #include <numeric>
 
-#include "lab/checker/network_history.hpp"
+#include "lab/checker/surveys.hpp"
 
 namespace synctree::lab {
 namespace {
+
+constexpr double kMaxRadioRateShare = 1.25;
+constexpr double kMaxRelayRateShare = 2;
 
 template <typename Value, std::size_t Size>
 void push_front(std::array<Value, Size>& values, Value value) {
@@ -61,6 +64,40 @@ std::uint32_t ExchangeMonitor::observe_sample(ScenarioTime time, const Published
   return active_count;
 }
 
+void ExchangeMonitor::record_total_share(const Extremum& share) {
+  if (share.value <=
+      (scenario_->nodes[node_].role == Role::kRadio ? kMaxRadioRateShare : kMaxRelayRateShare)) {
+    return update_maximum(max_share_, share);
+  }
+  if (peaks_.empty() || peaks_.back().span.upper() < close_times_[1]) {
+    peaks_.push_back({{close_times_[1], share.time}, share});
+  }
+  RatePeak& peak = peaks_.back();
+  peak = {{peak.span.lower(), share.time}, share.value > peak.share.value ? share : peak.share};
+}
+
+std::optional<Extremum> ExchangeMonitor::find_max_rate_share(const NetworkHistory& history) const {
+  std::optional<Extremum> maximum = max_share_;
+  for (auto [span, share] : peaks_) {
+    SpanSet surveys;
+    double survey_rate_hz = 0;
+    for (const ParentLink& parent : scenario_->nodes[node_].parents) {
+      const SpanSet service = history.list_service_spans(node_, parent);
+      SpanSet link_surveys;
+      // A node starts a survey only once it has noticed the need, which can take one survey.
+      const Duration lag = compute_survey_duration(*scenario_, parent.link) + kMaxRateWindow;
+      for (const Span& survey : list_survey_spans(*scenario_, node_, parent, service)) {
+        link_surveys += Span(survey.lower(), survey.upper() + lag);
+      }
+      if (intersects(link_surveys, span)) survey_rate_hz += kSurveyRateHz;
+      surveys += link_surveys;
+    }
+    if (contains(surveys, span)) share.value -= survey_rate_hz / scenario_->get_rate_hz(node_);
+    update_maximum(maximum, share);
+  }
+  return maximum;
+}
+
 void ExchangeMonitor::close_second(ScenarioTime time) {
   push_front(close_times_, time);
   const double rate_hz = scenario_->get_rate_hz(node_);
@@ -68,9 +105,7 @@ void ExchangeMonitor::close_second(ScenarioTime time) {
     const double expected_count = rate_hz * to_seconds(time - close_times_[counts.size()]);
     return Extremum{std::reduce(counts.begin(), counts.end()) / expected_count, node_, time};
   };
-  if (close_times_.back() > scenario_->warmup) {
-    update_maximum(max_share_, compute_share(total_counts_));
-  }
+  if (close_times_.back() > scenario_->warmup) record_total_share(compute_share(total_counts_));
   // The first second with a parent is left out: the grant is still being raised to the full rate.
   const Span window(close_times_[active_counts_.size()], time);
   if (parent_ != kNoNode &&

@@ -7,7 +7,7 @@
 
 #include "lab/checker/check_result.hpp"
 #include "lab/checker/failure_log.hpp"
-#include "lab/checker/status_log.hpp"
+#include "lab/checker/network_history.hpp"
 
 namespace synctree::lab {
 
@@ -28,7 +28,8 @@ class ExchangeMonitor {
   /// The lowest rate with an unchanged, reachable parent in any 5 s, over the configured rate.
   [[nodiscard]] const std::optional<Extremum>& get_min_rate_share() const { return min_share_; }
   /// The highest rate with all candidates together in any 10 s, over the configured rate.
-  [[nodiscard]] const std::optional<Extremum>& get_max_rate_share() const { return max_share_; }
+  /// Up to `kSurveyRateHz` for each link that needs a survey is left out.
+  [[nodiscard]] std::optional<Extremum> find_max_rate_share(const NetworkHistory& history) const;
 
  private:
   static constexpr std::chrono::seconds kMinRateWindow{5};
@@ -40,7 +41,14 @@ class ExchangeMonitor {
     ScenarioTime last_exchange_time = -kNever;
   };
 
+  /// Consecutive windows above the share that a node of this role may use without a survey.
+  struct RatePeak {
+    Span span;
+    Extremum share;
+  };
+
   void close_second(ScenarioTime time);
+  void record_total_share(const Extremum& share);
 
   const Scenario* scenario_;
   NodeIndex node_;
@@ -54,7 +62,8 @@ class ExchangeMonitor {
   /// The time of the sample that closed each of the last seconds, newest first.
   std::array<ScenarioTime, kMaxRateWindow.count() + 1> close_times_{};
   std::optional<Extremum> min_share_;
-  std::optional<Extremum> max_share_;
+  std::optional<Extremum> max_share_;  ///< Outside `peaks_`.
+  std::vector<RatePeak> peaks_;
 };
 
 }  // namespace synctree::lab

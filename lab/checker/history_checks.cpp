@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "lab/checker/event_lookup.hpp"
+#include "lab/checker/liveness_checks.hpp"
 
 namespace synctree::lab {
 namespace {
@@ -54,15 +55,6 @@ SpanSet list_inherited_spans(const NetworkHistory& network, NodeIndex node, Node
   return inherited & span;
 }
 
-/// Returns the time at which the total length of `spans` exceeds `timeout`, or `kNever`.
-ScenarioTime find_deadline(const SpanSet& spans, Duration timeout) {
-  for (const Span& span : spans) {
-    if (get_length(span) > timeout) return span.lower() + timeout;
-    timeout -= get_length(span);
-  }
-  return kNever;
-}
-
 }  // namespace
 
 HistoryChecks::HistoryChecks(const NetworkHistory& history, NodeIndex node)
@@ -71,7 +63,6 @@ HistoryChecks::HistoryChecks(const NetworkHistory& history, NodeIndex node)
       node_(node),
       history_(history.get_node(node)),
       excuses_(history, node) {
-  if (scenario_.nodes[node].lock_required) lock_expected_ = history_.active & history_.working_path;
   trace_chains();
 }
 
@@ -125,8 +116,6 @@ std::vector<Failure> HistoryChecks::list_failures(std::vector<Failure> read_fail
   }
   failures.insert(failures.end(), loops_.begin(), loops_.end());
   check_traceability(failures);
-  check_availability(failures);
-  check_relock(failures);
   check_early_service(failures);
   return failures;
 }
@@ -151,57 +140,6 @@ void HistoryChecks::check_traceability(std::vector<Failure>& failures) const {
   }
 }
 
-void HistoryChecks::check_availability(std::vector<Failure>& failures) const {
-  const Duration timeout = std::max(scenario_.warmup, kMinAvailabilityTimeout);
-  for (const ProcessRun& run : history_.runs) {
-    const SpanSet waits =
-        lock_expected_ & Span(run.span.start, run.first_lock.value_or(run.span.end));
-    for (const Span& wait : waits) check_timeout(Promise::kAvailability, wait, timeout, failures);
-  }
-}
-
-void HistoryChecks::check_relock(std::vector<Failure>& failures) const {
-  // A power cycle discards the clock. The next lock is a first lock, under `availability`.
-  SpanSet outages;
-  for (const Span& lock : history_.locked) {
-    outages += Span(lock.upper(), find_next_power_cycle(scenario_, node_, lock.lower()));
-  }
-  const SpanSet waits = (outages - select_stable_locks(history_.locked)) & lock_expected_;
-  for (const Span& wait : waits) {
-    double error_ns = 0;
-    history_.status_log->visit_segments({wait.lower(), wait.upper()},
-                                        [&](const StatusSegment& segment, TimeSpan /*overlap*/) {
-                                          error_ns = std::max(error_ns, segment.max_abs_error_ns);
-                                        });
-    const double slew_time_ns = std::min(error_ns / kMaxSlewRatio, to_nanoseconds(kNever));
-    check_timeout(Promise::kRelock, wait, kRelockTimeout + round_to_duration(slew_time_ns),
-                  failures);
-  }
-}
-
-void HistoryChecks::check_timeout(Promise promise, Span wait, Duration timeout,
-                                  std::vector<Failure>& failures) const {
-  if (get_length(wait) <= timeout) return;
-  const SpanSet excuses = excuses_.get_excused_spans(promise);
-  SpanSet counted(wait);
-  for (const Span& excuse : excuses) {
-    counted -= Span(excuse.lower(), excuse.upper() - kExcuseDuration);
-  }
-  ScenarioTime deadline = find_deadline(counted, timeout);
-  for (const Span& excuse : excuses) {
-    if (!contains(excuse, deadline)) continue;
-    deadline = find_deadline(counted & Span(excuse.upper(), kNever), timeout);
-  }
-  failures.push_back({.promise = promise,
-                      .node = node_,
-                      .time = deadline,
-                      .detail = fmt::format(
-                          "no {} lock on a working path from {:.3f} s to {:.3f} s, limit {:.1f} s",
-                          promise == Promise::kRelock ? "stable" : "first",
-                          to_seconds(wait.lower()), to_seconds(wait.upper()), to_seconds(timeout)),
-                      .excused = deadline == kNever});
-}
-
 void HistoryChecks::check_early_service(std::vector<Failure>& failures) const {
   if (scenario_.nodes[node_].role != Role::kRelay) return;
   for (const ProcessRun& run : history_.runs) {
@@ -213,25 +151,17 @@ void HistoryChecks::check_early_service(std::vector<Failure>& failures) const {
   }
 }
 
-SpanSet HistoryChecks::select_stable_locks(const SpanSet& locks) const {
-  SpanSet stable;
-  for (const Span& lock : locks) {
-    const std::optional<EventEdge> edge = find_latest_event_edge(scenario_, lock.upper());
-    if (get_length(lock) >= kStableLockDuration || lock.upper() >= network_.get_end_time() ||
-        (edge && edge->time > lock.lower())) {
-      stable += lock;
-    }
-  }
-  return stable;
-}
-
 std::vector<Span> HistoryChecks::list_recoveries() const {
-  if (scenario_.events.empty() || history_.locked.empty()) return {};
+  if (scenario_.events.empty() || history_.locked.empty() ||
+      !scenario_.nodes[node_].lock_required) {
+    return {};
+  }
   const ScenarioTime start = std::max(
       {scenario_.warmup, scenario_.events.front().span.start, history_.locked.begin()->lower()});
-  const SpanSet expected = lock_expected_ & Span(start, network_.get_end_time());
+  const SpanSet expected =
+      history_.active & history_.working_path & Span(start, network_.get_end_time());
   SpanSet outages;
-  for (const Span& outage : expected - select_stable_locks(healthy_locks_)) {
+  for (const Span& outage : expected - select_stable_locks(network_, node_, healthy_locks_)) {
     // A fault that leaves the chain intact takes a moment to end the lock. Count from the fault.
     const std::optional<EventEdge> edge = find_latest_event_edge(scenario_, outage.lower());
     const bool follows_event = edge && outage.lower() - edge->time <= kTraceabilityWindow;

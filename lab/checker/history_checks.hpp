@@ -1,5 +1,4 @@
-// The promises that depend on several nodes: loop, traceability, availability, relock and
-// early_service.
+// The safety promises that depend on several nodes: loop, traceability and early_service.
 #pragma once
 
 #include <map>
@@ -29,22 +28,13 @@ class HistoryChecks {
   /// `traced` holds the times at which the node's chain ended at each healthy grandmaster.
   [[nodiscard]] SpanSet list_untraceable_spans(SpansByGrandmaster traced) const;
   void check_traceability(std::vector<Failure>& failures) const;
-  void check_availability(std::vector<Failure>& failures) const;
-  void check_relock(std::vector<Failure>& failures) const;
   void check_early_service(std::vector<Failure>& failures) const;
-  /// Fails if `wait` is longer than `timeout`. An excuse suspends the timeout until the last
-  /// fault or undo within it. A timeout that expires within an excuse starts again at its end.
-  void check_timeout(Promise promise, Span wait, Duration timeout,
-                     std::vector<Failure>& failures) const;
-  /// Returns the `locks` that last 10 s, until the next event or until the end of the run.
-  [[nodiscard]] SpanSet select_stable_locks(const SpanSet& locks) const;
 
   const NetworkHistory& network_;
   const Scenario& scenario_;
   NodeIndex node_;
   const NodeHistory& history_;
   Excuses excuses_;
-  SpanSet lock_expected_;  ///< Active with a working path, and `lock_required`.
   SpanSet untraceable_;    ///< Locked without a recent chain to the published grandmaster.
   SpanSet healthy_locks_;  ///< Locked on an uncut chain to a healthy grandmaster.
   std::vector<Failure> loops_;

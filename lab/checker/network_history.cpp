@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "lab/checker/surveys.hpp"
 #include "lab/model/path.hpp"
 #include "lab/model/timeline.hpp"
 
@@ -50,6 +51,7 @@ NetworkHistory::NetworkHistory(const Scenario& scenario,
     : scenario_(scenario), end_time_(end_time), nodes_(scenario.nodes.size()) {
   for (NodeIndex node = 0; node < nodes_.size(); ++node) {
     nodes_[node].status_log = status_logs[node];
+    nodes_[node].outside_bound = status_logs[node]->get_outside_bound_spans();
     if (scenario.nodes[node].role == Role::kGrandmaster) {
       nodes_[node].working_path += Span(-kNever, end_time);
     }
@@ -63,7 +65,13 @@ NetworkHistory::NetworkHistory(const Scenario& scenario,
   for (LinkIndex link = 0; link < scenario.links.size(); ++link) {
     link_outages_.push_back(list_link_outages(scenario, link));
   }
-  compute_working_paths();
+  for (NodeIndex node = 0; node < nodes_.size(); ++node) compute_service(node);
+  compute_paths(&NodeHistory::working_path,
+                [&](NodeIndex /*node*/, ParentLink parent) { return link_outages_[parent.link]; });
+  compute_paths(&NodeHistory::surveyed_path, [&](NodeIndex node, ParentLink parent) {
+    return link_outages_[parent.link] +
+           list_survey_spans(scenario, node, parent, list_service_spans(node, parent));
+  });
 }
 
 void NetworkHistory::apply_lifecycle_record(const LifecycleRecord& record) {
@@ -111,42 +119,44 @@ void NetworkHistory::compute_locks(NodeHistory& history) const {
   }
 }
 
-void NetworkHistory::compute_working_paths() {
-  // The times at which each node passes its own working path on to its clients.
-  std::vector<SpanSet> forwarding(nodes_.size());
-  std::vector<NodeIndex> relays;
-  for (NodeIndex node = 0; node < nodes_.size(); ++node) {
-    NodeHistory& history = nodes_[node];
-    if (scenario_.nodes[node].role == Role::kGrandmaster) {
-      history.working_path &= history.active;
-      history.working_path -= to_span_set(build_node_timeline(scenario_, node).silent_faults);
-      forwarding[node] = history.working_path;
-    } else if (scenario_.nodes[node].role == Role::kRelay) {
-      relays.push_back(node);
-      for (const ProcessRun& run : history.runs) {
-        if (run.first_lock) {
-          forwarding[node] += history.active & Span(*run.first_lock, run.span.end);
-        }
-      }
+void NetworkHistory::compute_service(NodeIndex node) {
+  NodeHistory& history = nodes_[node];
+  if (scenario_.nodes[node].role == Role::kGrandmaster) {
+    history.serving = history.active;
+    history.working_path &= history.active;
+    history.working_path -= to_span_set(build_node_timeline(scenario_, node).silent_faults);
+    history.surveyed_path = history.working_path;
+  } else if (scenario_.nodes[node].role == Role::kRelay) {
+    for (const ProcessRun& run : history.runs) {
+      if (run.first_lock) history.serving += history.active & Span(*run.first_lock, run.span.end);
     }
-  }
-  for (bool changed = true; changed;) {
-    changed = false;
-    for (const NodeIndex relay : relays) changed |= extend_working_path(relay, forwarding);
-  }
-  for (NodeIndex node = 0; node < nodes_.size(); ++node) {
-    if (scenario_.nodes[node].role == Role::kRadio) extend_working_path(node, forwarding);
   }
 }
 
-bool NetworkHistory::extend_working_path(NodeIndex node, const std::vector<SpanSet>& forwarding) {
-  SpanSet working_path;
-  for (const ParentLink& parent : scenario_.nodes[node].parents) {
-    working_path +=
-        (nodes_[parent.node].working_path & forwarding[parent.node]) - link_outages_[parent.link];
+void NetworkHistory::compute_paths(
+    SpanSet NodeHistory::*path, const std::function<SpanSet(NodeIndex, ParentLink)>& list_outages) {
+  // Returns true if the path of a node of `role` grew.
+  const auto extend_paths = [&](Role role) {
+    bool changed = false;
+    for (NodeIndex node = 0; node < nodes_.size(); ++node) {
+      if (scenario_.nodes[node].role != role) continue;
+      SpanSet spans;
+      for (const ParentLink& parent : scenario_.nodes[node].parents) {
+        const NodeHistory& server = nodes_[parent.node];
+        spans += (server.*path & server.serving) - list_outages(node, parent);
+      }
+      spans.swap(nodes_[node].*path);
+      changed = changed || spans != nodes_[node].*path;
+    }
+    return changed;
+  };
+  while (extend_paths(Role::kRelay)) {
   }
-  working_path.swap(nodes_[node].working_path);
-  return working_path != nodes_[node].working_path;
+  extend_paths(Role::kRadio);
+}
+
+SpanSet NetworkHistory::list_service_spans(NodeIndex node, ParentLink parent) const {
+  return (nodes_[node].active & nodes_[parent.node].serving) - link_outages_[parent.link];
 }
 
 void NetworkHistory::visit_chains(NodeIndex node, TimeSpan span, const ChainVisitor& visit) const {

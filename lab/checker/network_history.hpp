@@ -24,7 +24,10 @@ struct NodeHistory {
   std::vector<ProcessRun> runs;
   SpanSet active;  ///< Running and unpaused.
   SpanSet locked;
-  SpanSet working_path;  ///< For a grandmaster: healthy.
+  SpanSet working_path;   ///< For a grandmaster: healthy.
+  SpanSet surveyed_path;  ///< A working path on which no link needs a new survey.
+  SpanSet serving;        ///< Active and, for a relay, locked at some time since its start.
+  SpanSet outside_bound;
 };
 
 /// Returns the times at which `link` delivers no packet in at least one direction.
@@ -52,13 +55,16 @@ class NetworkHistory {
   [[nodiscard]] SpanSet compute_healthy_spans(std::span<const NodeIndex> chain, Span span) const;
   /// Returns the times at which a link of `chain` is cut.
   [[nodiscard]] SpanSet list_chain_outages(std::span<const NodeIndex> chain) const;
+  /// Returns the times at which `node` can exchange timestamps with `parent`.
+  [[nodiscard]] SpanSet list_service_spans(NodeIndex node, ParentLink parent) const;
 
  private:
   void apply_lifecycle_record(const LifecycleRecord& record);
   void compute_locks(NodeHistory& history) const;
-  void compute_working_paths();
-  /// Returns true if the working path of `node` grew.
-  bool extend_working_path(NodeIndex node, const std::vector<SpanSet>& forwarding);
+  void compute_service(NodeIndex node);
+  /// Fills `path` of every node. `list_outages` returns the times at which a link is no part of it.
+  void compute_paths(SpanSet NodeHistory::*path,
+                     const std::function<SpanSet(NodeIndex, ParentLink)>& list_outages);
 
   const Scenario& scenario_;
   ScenarioTime end_time_;

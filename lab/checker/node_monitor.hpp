@@ -4,6 +4,7 @@
 #include "lab/checker/clock_monitor.hpp"
 #include "lab/checker/error_monitor.hpp"
 #include "lab/checker/exchange_monitor.hpp"
+#include "lab/checker/failover_monitor.hpp"
 
 namespace synctree::lab {
 
@@ -13,7 +14,8 @@ struct alignas(64) NodeMonitor {
       : is_radio(scenario.nodes[node].role == Role::kRadio),
         clock(scenario, node),
         exchanges(scenario, node),
-        errors(node) {}
+        errors(node),
+        failovers(scenario, node) {}
 
   bool is_radio;
   bool is_traced = false;
@@ -21,6 +23,7 @@ struct alignas(64) NodeMonitor {
   ClockMonitor clock;
   ExchangeMonitor exchanges;
   ErrorMonitor errors;
+  FailoverMonitor failovers;
 };
 
 }  // namespace synctree::lab

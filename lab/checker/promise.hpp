@@ -20,16 +20,23 @@ enum class Promise : std::uint8_t {
   kAvailability,
   kRelock,
   kEarlyService,
+  kRecovery,
 };
 
 /// The keys in report.json, in the order of `Promise`.
-inline constexpr std::array kPromiseNames{"monotonic",    "slew",   "bound",
-                                          "accuracy",     "loop",   "traceability",
-                                          "availability", "relock", "early_service"};
+inline constexpr std::array kPromiseNames{
+    "monotonic",    "slew",         "bound",  "accuracy",      "loop",
+    "traceability", "availability", "relock", "early_service", "recovery"};
 inline constexpr std::size_t kPromiseCount = kPromiseNames.size();
 
 [[nodiscard]] constexpr std::size_t to_index(Promise promise) {
   return static_cast<std::size_t>(promise);
+}
+
+/// The other promises are safety promises.
+[[nodiscard]] constexpr bool is_liveness_promise(Promise promise) {
+  return promise == Promise::kAvailability || promise == Promise::kRelock ||
+         promise == Promise::kRecovery;
 }
 
 inline constexpr double kMaxSlewRatio = 100e-6;
@@ -38,6 +45,8 @@ inline constexpr double kUsableBoundNs = 1500;
 inline constexpr Duration kTraceabilityWindow = 2s;
 inline constexpr Duration kMinAvailabilityTimeout = 90s;
 inline constexpr Duration kRelockTimeout = 30s;
+inline constexpr Duration kRecoveryTimeout = 120s;
+inline constexpr Duration kAdoptionTimeout = 1h;
 inline constexpr Duration kStableLockDuration = 10s;
 inline constexpr Duration kExcuseDuration = 10s;
 

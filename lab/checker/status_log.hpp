@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "lab/checker/promise.hpp"
+#include "lab/checker/span_set.hpp"
 
 namespace synctree::lab {
 
@@ -39,6 +40,14 @@ class StatusLog {
     current_.max_abs_error_ns = std::max(current_.max_abs_error_ns, abs_error_ns);
   }
 
+  /// Records a read whose error exceeds its bound. Reads within a second form one span.
+  void record_bound_excess(ScenarioTime time) {
+    const bool continues = !outside_bound_.empty() && time - upper(outside_bound_) < 1s;
+    outside_bound_ += Span(continues ? upper(outside_bound_) : time, time + 1ns);
+  }
+
+  [[nodiscard]] const SpanSet& get_outside_bound_spans() const { return outside_bound_; }
+
   [[nodiscard]] const PublishedStatus& find_status(ScenarioTime time) const {
     return get_segment(find_index(time)).status;
   }
@@ -67,6 +76,7 @@ class StatusLog {
 
   StatusSegment current_{.start = -kNever};
   std::vector<StatusSegment> earlier_;
+  SpanSet outside_bound_;
 };
 
 }  // namespace synctree::lab

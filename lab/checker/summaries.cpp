@@ -48,6 +48,36 @@ std::optional<Extremum> find_last_first_lock(const NetworkHistory& history) {
   return last;
 }
 
+/// A node needs a restarted relay if its working path begins with that relay's first lock. A wait
+/// also ends at the next crash, at the loss of the path and at the end of the run.
+std::optional<Extremum> find_slowest_restart(const NetworkHistory& history) {
+  const Scenario& scenario = history.get_scenario();
+  std::optional<Extremum> slowest;
+  std::map<ScenarioTime, ScenarioTime> restarts_by_lock_time;
+  for (NodeIndex node = 0; node < scenario.nodes.size(); ++node) {
+    if (scenario.nodes[node].role != Role::kRelay || !scenario.nodes[node].lock_required) continue;
+    const std::vector<ProcessRun>& runs = history.get_node(node).runs;
+    for (std::size_t index = 1; index < runs.size(); ++index) {
+      const auto& [start, end] = runs[index].span;
+      const ScenarioTime lock_time = runs[index].first_lock.value_or(end);
+      update_maximum(slowest, Extremum{to_seconds(lock_time - start), node, start});
+      if (lock_time < end) restarts_by_lock_time.emplace(lock_time, start);
+    }
+  }
+  for (NodeIndex node = 0; node < scenario.nodes.size(); ++node) {
+    if (!scenario.nodes[node].lock_required) continue;
+    const NodeHistory& node_history = history.get_node(node);
+    for (const Span& wait :
+         (node_history.working_path & node_history.active) - node_history.locked) {
+      const auto restart = restarts_by_lock_time.find(wait.lower());
+      if (restart == restarts_by_lock_time.end()) continue;
+      update_maximum(slowest,
+                     Extremum{to_seconds(wait.upper() - restart->second), node, restart->second});
+    }
+  }
+  return slowest;
+}
+
 void compute_means(const Scenario& scenario, const std::vector<NodeMonitor>& monitors,
                    Metrics& metrics) {
   double observed_s = 0;
@@ -116,17 +146,24 @@ Metrics compute_metrics(const NetworkHistory& history, const std::vector<NodeMon
     const Extremum parent_changes = count_parent_changes(history, node);
     update_maximum(metrics.max_parent_changes, parent_changes);
     if (scenario.nodes[node].role == Role::kRelay) {
-      update_maximum(metrics.max_relay_rate_share, monitor.exchanges.get_max_rate_share());
+      update_maximum(metrics.max_relay_rate_share, monitor.exchanges.find_max_rate_share(history));
     }
-    if (!monitor.is_radio) continue;
+    update_minimum(metrics.min_bound_slack_ns, monitor.clock.get_min_bound_slack_ns());
+    if (scenario.nodes[node].role == Role::kGrandmaster) continue;
     const ErrorTotals& totals = monitor.errors.get_totals();
+    update_maximum(metrics.max_node_error_ns, totals.max_abs_error_ns);
+    if (!monitor.is_radio) continue;
+    if (history.get_node(node).locked.empty()) ++metrics.never_locked_radio_count;
+    update_maximum(metrics.max_failover_shift_ns,
+                   monitor.failovers.find_max_shift_ns(monitor.clock.get_status_log()));
     update_maximum(metrics.max_abs_error_ns, totals.max_abs_error_ns);
     update_maximum(metrics.max_frequency_error_ppb, totals.max_frequency_error_ppb);
     update_maximum(metrics.max_radio_parent_changes, parent_changes);
-    update_maximum(metrics.max_radio_rate_share, monitor.exchanges.get_max_rate_share());
+    update_maximum(metrics.max_radio_rate_share, monitor.exchanges.find_max_rate_share(history));
     update_minimum(metrics.min_rate_share, monitor.exchanges.get_min_rate_share());
   }
   compute_means(scenario, monitors, metrics);
+  metrics.max_restart_lock_s = find_slowest_restart(history);
   metrics.all_locked_s = find_last_first_lock(history);
   if (find_latest_event_edge(scenario, history.get_end_time())) {
     metrics.max_relock_s = Extremum{.node = kNoNode};

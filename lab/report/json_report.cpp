@@ -36,7 +36,14 @@ void add_verdict(const Scenario& scenario, const CheckResult& result, Json& repo
                                   {"detail", failure.detail}});
     }
   }
+  report["unavoidable"] = Json::object();
+  for (const LivenessMiss& miss : result.liveness_misses) {
+    if (miss.is_avoidable) continue;
+    const char* name = kPromiseNames.at(to_index(miss.failure.promise));
+    report["unavoidable"][name] = report["unavoidable"].value(name, 0) + 1;
+  }
   report["first_violations"] = std::move(first_violations);
+  report["warnings"] = list_warnings(scenario, result);
   report["broken_limits"] = Json::array();
   for (const BrokenLimit& limit : find_broken_limits(scenario)) {
     report["broken_limits"].push_back({{"key", limit.key},
@@ -55,6 +62,9 @@ void add_metrics(const Scenario& scenario, const Metrics& metrics, Json& report)
                   {"time_s", to_json_seconds(extremum->time)}};
   };
   add_extremum("max_abs_error_ns", metrics.max_abs_error_ns);
+  add_extremum("max_node_error_ns", metrics.max_node_error_ns);
+  add_extremum("min_bound_slack_ns", metrics.min_bound_slack_ns);
+  add_extremum("max_failover_shift_ns", metrics.max_failover_shift_ns);
   report["rms_error_ns"] = to_number(metrics.rms_error_ns);
   report["locked_ratio"] = to_number(metrics.locked_ratio);
   report["usable_ratio"] = to_number(metrics.usable_ratio);
@@ -62,6 +72,7 @@ void add_metrics(const Scenario& scenario, const Metrics& metrics, Json& report)
   report["bound_p99_ns"] = to_number(metrics.bound_p99_ns);
   add_extremum("max_frequency_error_ppb", metrics.max_frequency_error_ppb);
   add_extremum("max_relock_s", metrics.max_relock_s);
+  add_extremum("max_restart_lock_s", metrics.max_restart_lock_s);
   add_extremum("all_locked_s", metrics.all_locked_s);
   report["exchange_ratio"] = to_number(metrics.exchange_ratio);
   add_extremum("max_parent_changes", metrics.max_parent_changes);

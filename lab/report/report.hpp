@@ -6,6 +6,7 @@
 #include <map>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "lab/checker/check_result.hpp"
 
@@ -30,6 +31,10 @@ void write_reports(const Scenario& scenario, const RunDescription& run, const Ch
 
 /// Returns one line with the promise, node, time and values.
 [[nodiscard]] std::string format_failure(const Scenario& scenario, const Failure& failure);
+
+/// Returns what the run left untested, which qualifies a pass.
+[[nodiscard]] std::vector<std::string> list_warnings(const Scenario& scenario,
+                                                     const CheckResult& result);
 
 /// Returns a few lines: the verdict, the first violations and the main metrics.
 [[nodiscard]] std::string format_summary(const Scenario& scenario, const RunDescription& run,

@@ -1,4 +1,4 @@
-#include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <boost/algorithm/string/case_conv.hpp>
 
@@ -27,12 +27,14 @@ std::string format_metrics(const Scenario& scenario, const Metrics& metrics) {
       {"max_abs_error_ns", format_extremum(scenario, metrics.max_abs_error_ns, 0)},
       {"bound_p50_ns", format_value(metrics.bound_p50_ns, 0)},
       {"bound_p99_ns", format_value(metrics.bound_p99_ns, 0)},
+      {"min_bound_slack_ns", format_extremum(scenario, metrics.min_bound_slack_ns, 0)},
       {"locked_ratio", format_value(metrics.locked_ratio, 6)},
       {"usable_ratio", format_value(metrics.usable_ratio, 6)},
       {"exchange_ratio", format_value(metrics.exchange_ratio, 4)},
       {"max_frequency_error_ppb", format_extremum(scenario, metrics.max_frequency_error_ppb, 1)},
       {"all_locked_s", format_extremum(scenario, metrics.all_locked_s, 1)},
       {"max_relock_s", format_extremum(scenario, metrics.max_relock_s, 2)},
+      {"max_restart_lock_s", format_extremum(scenario, metrics.max_restart_lock_s, 2)},
       {"max_parent_changes", format_extremum(scenario, metrics.max_parent_changes, 0)}};
   std::string text;
   for (const auto& [key, value] : rows) text += fmt::format("  {:<24} {}\n", key, value);
@@ -62,6 +64,22 @@ std::string format_failure(const Scenario& scenario, const Failure& failure) {
                      failure.detail);
 }
 
+std::vector<std::string> list_warnings(const Scenario& scenario, const CheckResult& result) {
+  std::vector<std::string> warnings;
+  const auto skipped_count = std::ranges::count_if(
+      scenario.events, [&](const auto& event) { return event.span.start >= result.end_time; });
+  if (skipped_count > 0) {
+    warnings.push_back(
+        fmt::format("the run ended before {} of {} events", skipped_count, scenario.events.size()));
+  }
+  if (result.metrics.never_locked_radio_count > 0) {
+    warnings.push_back(fmt::format("{} of {} radios never locked",
+                                   result.metrics.never_locked_radio_count,
+                                   scenario.count_nodes(Role::kRadio)));
+  }
+  return warnings;
+}
+
 std::string format_summary(const Scenario& scenario, const RunDescription& run,
                            const CheckResult& result) {
   std::string text =
@@ -78,10 +96,14 @@ std::string format_summary(const Scenario& scenario, const RunDescription& run,
     text += fmt::format("broken limit: {} = {:g}, but the scenario reaches {:g} ({})\n", limit.key,
                         limit.declared_value, limit.worst_value, limit.cause);
   }
-  const std::string reason = run.void_reason.value_or(
-      result.has_violations() ? "a promise was violated" : "every promise held");
+  std::string reason = "a promise was violated";
+  if (!result.has_violations()) {
+    const std::vector<std::string> warnings = list_warnings(scenario, result);
+    reason = fmt::format("every promise held{}{}", warnings.empty() ? "" : ", but ",
+                         fmt::join(warnings, ", and "));
+  }
   return text + fmt::format("{}: {}\n", boost::to_upper_copy<std::string>(get_verdict(run, result)),
-                            reason);
+                            run.void_reason.value_or(reason));
 }
 
 }  // namespace synctree::lab

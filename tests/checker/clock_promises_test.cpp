@@ -97,6 +97,21 @@ TEST(Monotonic, HoldsAcrossAPowerCycle) {
   EXPECT_EQ(counts, (Counts{{"monotonic", 1}}));
 }
 
+TEST(Monotonic, AllowsAStepOfTheLastBoundAfterAPowerCycle) {
+  const auto check_last_bound = [](double bound_ns) {
+    return check_radio_from(199s, [&](ScriptedRead& read) {
+      read.state = ClockState::kHoldover;
+      read.bound_ns = bound_ns;
+      if (read.time < 200s) return;
+      read.error = -1s - kScriptPeriod;
+      read.bound_ns = 2e9;
+      read.power_cycle_count = 1;
+    });
+  };
+  EXPECT_EQ(check_last_bound(1e9), Counts{});
+  EXPECT_EQ(check_last_bound(1e9 - 1), (Counts{{"monotonic", 1}}));
+}
+
 /// Publishes records between two samples, where no read sees them.
 class ClockUpdateTest : public testing::Test {
  protected:

@@ -17,12 +17,6 @@ Counts check_script(
   return count_violations(run_script(make_test_scenario(events), script));
 }
 
-Script set_radio_state(ClockState state, ScenarioTime start, ScenarioTime end) {
-  return [=](ScriptedRead& read) {
-    if (read.matches(kRadio, start, end)) read.state = state;
-  };
-}
-
 Script set_radio_holdover(ScenarioTime end) {
   return set_radio_state(ClockState::kHoldover, 50s, end);
 }
@@ -137,7 +131,7 @@ TEST(Relock, CountsFromTheReturnOfAWorkingPath) {
 
 TEST(Relock, CountsAPathThroughAnUnusedCandidate) {
   EXPECT_EQ(check_script(format_event("crash", "relay-a", 150), set_radio_holdover(kNever)),
-            (Counts{{"relock", 1}}));
+            (Counts{{"relock", 1}, {"recovery", 1}}));
 }
 
 TEST(Relock, AddsTheTimeToSlewTheErrorAway) {
@@ -153,7 +147,7 @@ TEST(Relock, AddsTheTimeToSlewTheErrorAway) {
   EXPECT_EQ(check_peak_error(999us), (Counts{{"relock", 1}}));
 }
 
-TEST(Relock, IgnoresAShortLockUnlessAnEventEndsIt) {
+TEST(Relock, IgnoresAShortLockUnlessAnEventOnItsChainEndsIt) {
   const Script short_lock = [](ScriptedRead& read) {
     if (read.matches(kRadio, 25s, 45s) || read.matches(kRadio, 51s, 70s)) {
       read.state = ClockState::kHoldover;
@@ -161,6 +155,7 @@ TEST(Relock, IgnoresAShortLockUnlessAnEventEndsIt) {
   };
   EXPECT_EQ(check_script("", short_lock), (Counts{{"relock", 1}}));
   EXPECT_EQ(check_script(format_event("pause", "relay-a", 1), short_lock), Counts{});
+  EXPECT_EQ(check_script(format_event("pause", "relay-b", 1), short_lock), (Counts{{"relock", 1}}));
 }
 
 Counts check_service_after_restart(ScenarioTime service_time) {
@@ -261,10 +256,10 @@ TEST(Excuses, DoNotSuspendTheRelockTimeoutBelowAStep) {
   EXPECT_EQ(check_script(step, set_radio_holdover(81s)), (Counts{{"relock", 1}}));
 }
 
-TEST(Excuses, RestartARelockTimeoutThatExpiresWithinThem) {
+TEST(Excuses, DeferARelockTimeoutOnlyToTheirEnd) {
   const std::string step = format_event("phase_step", "relay-a", 25, ", step_ns = 1e5");
-  EXPECT_EQ(check_script(step, set_radio_holdover(115s)), Counts{});
-  EXPECT_EQ(check_script(step, set_radio_holdover(116s)), (Counts{{"relock", 1}}));
+  EXPECT_EQ(check_script(step, set_radio_holdover(85s)), Counts{});
+  EXPECT_EQ(check_script(step, set_radio_holdover(86s)), (Counts{{"relock", 1}}));
 }
 
 }  // namespace

@@ -26,9 +26,14 @@ TEST(Metrics, CoverOnlyRadiosAfterTheWarmup) {
   EXPECT_EQ(report["max_abs_error_ns"], 200);
   EXPECT_EQ(report["worst"]["max_abs_error_ns"], (Json{{"node", "radio"}, {"time_s", 70}}));
   EXPECT_NEAR(report["max_frequency_error_ppb"], 20, 0.01);
+  EXPECT_EQ(report["max_node_error_ns"], 900);
+  EXPECT_EQ(report["min_bound_slack_ns"], 100);
   EXPECT_EQ(report["all_locked_s"], 5);
   EXPECT_EQ(report["locked_ratio"], 1);
-  EXPECT_TRUE(report["max_relock_s"].is_null());
+  for (const char* key : {"max_relock_s", "max_restart_lock_s", "max_failover_shift_ns"}) {
+    EXPECT_TRUE(report.at(key).is_null()) << key;
+  }
+  EXPECT_TRUE(report.at("warnings").empty());
 }
 
 TEST(Metrics, CountFailedReadsAsNeitherLockedNorUsable) {
@@ -76,6 +81,32 @@ TEST(Metrics, MeasureRelockFromTheFaultEvenIfTheRadioStaysLocked) {
     EXPECT_EQ(report["max_parent_changes"], 1) << action;
     EXPECT_NEAR(report["min_rate_share"], 1, 1e-9) << action;
   }
+}
+
+TEST(Metrics, MeasureARestartUntilTheNodesThatNeedTheRelayLock) {
+  const Script script = [](ScriptedRead& read) {
+    if (read.matches(kRelayA, 50s, 64s) || read.matches(kRadio, 50s, 67s)) {
+      read.state = ClockState::kHoldover;
+    }
+  };
+  const std::string restart =
+      R"({ at_s = 50, action = "crash", nodes = ["relay-a"], duration_s = 10 })";
+  const std::string standby_crash = R"(, { at_s = 40, action = "crash", nodes = ["relay-b"] })";
+  EXPECT_EQ(measure_script(script, restart)["max_restart_lock_s"], 4);
+  EXPECT_EQ(measure_script(script, restart + standby_crash)["max_restart_lock_s"], 7);
+}
+
+TEST(Metrics, MeasureTheFailoverShiftOnlyWhenTheActiveParentCrashes) {
+  const auto measure_shift = [](const char* relay) -> Json {
+    const Script script = [](ScriptedRead& read) {
+      if (read.matches(kRadio, 70s, 130s)) read.error = read.time < 100s ? 30ns : -50ns;
+    };
+    return measure_script(script,
+                          fmt::format(R"({{ at_s = 100, action = "crash", nodes = ["{}"] }})",
+                                      relay))["max_failover_shift_ns"];
+  };
+  EXPECT_EQ(measure_shift("relay-a"), 80);
+  EXPECT_TRUE(measure_shift("relay-b").is_null());
 }
 
 TEST(Metrics, MeasureNoFrequencyErrorAcrossAPowerCycle) {
@@ -126,6 +157,16 @@ TEST(Verdict, IsNeverAPassForAVoidRun) {
   EXPECT_STREQ(get_verdict({.void_reason = "overloaded"}, result), "void");
   result.promises[0].violation_count = 1;
   EXPECT_EQ(get_exit_status({}, result), 1);
+}
+
+TEST(Verdict, NamesSkippedEventsAndRadiosThatNeverLocked) {
+  const Scenario scenario =
+      make_test_scenario(R"({ at_s = 60, action = "crash", nodes = ["gm-a"] })", {"duration_s=60"});
+  const CheckResult result =
+      run_script(scenario, set_radio_state(ClockState::kFreeRunning, 0s, kNever));
+  EXPECT_TRUE(format_summary(scenario, {}, result)
+                  .ends_with("PASS: every promise held, but the run ended before 1 of 1 events, "
+                             "and 1 of 1 radios never locked\n"));
 }
 
 TEST(Stability, MatchesTheClosedFormsOfAConstantDrift) {

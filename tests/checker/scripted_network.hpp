@@ -38,7 +38,7 @@ declared = { max_offset_ppb = 1100, max_drift_ppb_per_s = 0.1, max_wander_ppb = 
 floor_ns = [50000, 50000]
 jitter_down = { model = "exponential", mean_ns = 200 }
 jitter_up = { model = "exponential", mean_ns = 200 }
-declared = { max_asymmetry_ns = 30, min_round_trip_ns = 99950 }
+declared = { max_asymmetry_ns = 30, min_round_trip_ns = 100000 }
 [link.dead]
 floor_ns = [50000, 50000]
 loss = 1
@@ -91,6 +91,12 @@ struct ScriptedRead {
 };
 
 using Script = std::function<void(ScriptedRead&)>;
+
+inline Script set_radio_state(ClockState state, ScenarioTime start, ScenarioTime end) {
+  return [=](ScriptedRead& read) {
+    if (read.matches(kRadio, start, end)) read.state = state;
+  };
+}
 
 inline void feed_lifecycle(const NodeTimeline& timeline, NodeIndex node, Checker& checker) {
   using enum LifecycleEvent;

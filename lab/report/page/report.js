@@ -10,6 +10,7 @@ const PROMISE_DESCRIPTIONS = {
   availability: "A node with a working path locks",
   relock: "A node that lost lock locks again within 30 s of having a working path",
   early_service: "A relay serves nothing between its start and its lock",
+  recovery: "120 s after the last fault, a node is locked within its bound",
 };
 const MAX_BAR_WIDTH = 100;
 const MIN_TREE_WIDTH = 480;
@@ -33,6 +34,7 @@ function renderHeader(report) {
     ({ key, declared, worst, cause }) =>
       `Broken limit: ${key} = ${declared}, but the scenario reaches ${worst} (${cause})`,
   );
+  warnings.push(...report.warnings.map((warning) => `Warning: ${warning}`));
   if (report.void_reason !== null) warnings.unshift(`Void: ${report.void_reason}`);
   setContent("warnings", ...warnings.map((warning) => createElement("li", {}, warning)));
 }

@@ -1,0 +1,227 @@
+#include "lab/checker/liveness_checks.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <boost/icl/interval_map.hpp>
+#include <set>
+
+#include "lab/checker/event_lookup.hpp"
+#include "lab/checker/surveys.hpp"
+#include "lab/model/declared_limits.hpp"
+#include "lab/model/path.hpp"
+#include "lab/model/timeline.hpp"
+
+namespace synctree::lab {
+namespace {
+
+/// Returns the time at which the total length of `spans` exceeds `timeout`, or `kNever`.
+ScenarioTime find_deadline(const SpanSet& spans, Duration timeout) {
+  for (const Span& span : spans) {
+    if (get_length(span) > timeout) return span.lower() + timeout;
+    timeout -= get_length(span);
+  }
+  return kNever;
+}
+
+/// An event without an undo ends once its change is complete. A silent fault without an undo never
+/// ends, except for a phase step of an oscillator whose phase is arbitrary.
+ScenarioTime find_event_end(const Scenario& scenario, const ScenarioEvent& event) {
+  if (event.span.end < scenario.duration) {
+    return event.action == EventAction::kReferenceLoss ? compute_reference_return(event)
+                                                       : event.span.end + event.ramp;
+  }
+  const auto is_grandmaster = [&](NodeIndex node) {
+    return scenario.nodes[node].role == Role::kGrandmaster;
+  };
+  const bool is_instantaneous =
+      event.action == EventAction::kPhaseStep && std::ranges::none_of(event.nodes, is_grandmaster);
+  return is_silent_fault(event.action) && !is_instantaneous ? kNever
+                                                            : event.span.start + event.ramp;
+}
+
+bool has_event_on_chain(const NetworkHistory& network, NodeIndex node, Span lock) {
+  const Scenario& scenario = network.get_scenario();
+  bool found = false;
+  network.visit_chains(node, {lock.lower(), lock.upper()}, [&](auto chain, Span /*span*/) {
+    for (const NodeIndex member : chain) {
+      for (const ScenarioEvent& event : scenario.list_events(scenario.nodes[member])) {
+        for (const ScenarioTime edge : {event.span.start, event.span.end}) {
+          found = found || (lock.lower() < edge && edge <= lock.upper());
+        }
+      }
+    }
+  });
+  return found;
+}
+
+}  // namespace
+
+std::optional<RecoveryStart> find_recovery_start(const Scenario& scenario) {
+  RecoveryStart start{-kNever};
+  for (const ScenarioEvent& event : scenario.events) {
+    if (event.span.start >= scenario.duration) break;
+    start = {std::max(start.time, find_event_end(scenario, event)),
+             start.follows_broken_limit || is_silent_fault(event.action)};
+  }
+  for (const BrokenLimit& limit : find_broken_limits(scenario)) {
+    start = {std::max(start.time, limit.end_time), true};
+  }
+  if (start.time < 0s || start.time >= scenario.duration) return std::nullopt;
+  return start;
+}
+
+SpanSet select_stable_locks(const NetworkHistory& network, NodeIndex node, const SpanSet& locks) {
+  SpanSet stable;
+  for (const Span& lock : locks) {
+    if (get_length(lock) >= kStableLockDuration || lock.upper() >= network.get_end_time() ||
+        has_event_on_chain(network, node, lock)) {
+      stable += lock;
+    }
+  }
+  return stable;
+}
+
+LivenessChecks::LivenessChecks(const NetworkHistory& network, NodeIndex node,
+                               const std::optional<RecoveryStart>& recovery_start)
+    : network_(network),
+      scenario_(network.get_scenario()),
+      node_(node),
+      history_(network.get_node(node)),
+      excuses_(network, node) {
+  if (scenario_.nodes[node].lock_required) {
+    outages_ = (history_.active & history_.surveyed_path) -
+               select_stable_locks(network, node, history_.locked) - list_undecidable_spans();
+  }
+  check_availability();
+  check_relock();
+  if (recovery_start) check_recovery(*recovery_start);
+}
+
+void LivenessChecks::check_availability() {
+  const Duration timeout = std::max(scenario_.warmup, kMinAvailabilityTimeout);
+  for (const ProcessRun& run : history_.runs) {
+    const SpanSet waits = outages_ & Span(run.span.start, run.first_lock.value_or(run.span.end));
+    for (const Span& wait : waits) check_timeout(Promise::kAvailability, wait, timeout);
+  }
+}
+
+void LivenessChecks::check_relock() {
+  // On surveyed links, the first lock after a power cycle falls under `availability` alone.
+  const bool is_surveyed = std::ranges::any_of(
+      scenario_.nodes[node_].parents,
+      [&](const ParentLink& parent) { return needs_first_survey(scenario_, parent.link); });
+  SpanSet after_locks;
+  for (const Span& lock : history_.locked) {
+    after_locks += Span(
+        lock.upper(), is_surveyed ? find_next_power_cycle(scenario_, node_, lock.lower()) : kNever);
+  }
+  for (const Span& wait : SpanSet(outages_ & after_locks)) {
+    check_timeout(Promise::kRelock, wait, kRelockTimeout + compute_slew_duration(wait));
+  }
+}
+
+void LivenessChecks::check_recovery(const RecoveryStart& start) {
+  if (history_.locked.empty()) return;
+  Duration survey_duration{};
+  for (const ParentLink& parent : scenario_.nodes[node_].parents) {
+    survey_duration = std::max(survey_duration, compute_survey_duration(scenario_, parent.link));
+  }
+  const Span remainder(std::max(start.time + survey_duration, history_.locked.begin()->lower()),
+                       kNever);
+  for (const Span& span : SpanSet(history_.active & history_.surveyed_path & remainder)) {
+    ScenarioTime deadline =
+        span.lower() + kRecoveryTimeout + compute_slew_duration({start.time, span.upper()});
+    if (deadline >= span.upper()) continue;
+    if (const SpanSet excess = history_.outside_bound & Span(deadline, span.upper());
+        !excess.empty()) {
+      const TimeSpan wait{lower(excess), upper(excess)};
+      const std::string detail =
+          fmt::format("outside its bound until {:.3f} s; the last fault ended at {:.3f} s",
+                      to_seconds(wait.end), to_seconds(start.time));
+      misses_.push_back({.failure = {Promise::kRecovery, node_, wait.start, detail},
+                         .wait = wait,
+                         .exceeds_bound = true});
+      continue;
+    }
+    if (start.follows_broken_limit && !has_independent_sources(deadline)) {
+      deadline += kAdoptionTimeout;
+    }
+    // An outage that has only just begun at the deadline has the timeout of `relock`.
+    if (const auto outage = outages_.find(deadline); outage != outages_.end()) {
+      const Span wait = *outage & span;
+      check_timeout(Promise::kRecovery, wait, std::max(deadline - wait.lower(), kRelockTimeout));
+    }
+  }
+}
+
+void LivenessChecks::check_timeout(Promise promise, Span wait, Duration timeout) {
+  if (get_length(wait) <= timeout) return;
+  const SpanSet excuses = excuses_.get_excused_spans(promise);
+  SpanSet counted(wait);
+  for (const Span& excuse : excuses) {
+    counted -= Span(excuse.lower(), excuse.upper() - kExcuseDuration);
+  }
+  ScenarioTime deadline = find_deadline(counted, timeout);
+  if (const auto excuse = excuses.find(deadline); excuse != excuses.end()) {
+    deadline = excuse->upper();
+  }
+  const std::string detail =
+      fmt::format("no {} lock on a working path from {:.3f} s to {:.3f} s, limit {:.1f} s",
+                  promise == Promise::kAvailability ? "first" : "stable", to_seconds(wait.lower()),
+                  to_seconds(wait.upper()), to_seconds(timeout));
+  misses_.push_back({.failure = {promise, node_, deadline, detail, 1, deadline >= wait.upper()},
+                     .wait = {wait.lower(), wait.upper()},
+                     .timeout = deadline - wait.lower()});
+}
+
+Duration LivenessChecks::compute_slew_duration(Span span) const {
+  double error_ns = 0;
+  history_.status_log->visit_segments({span.lower(), span.upper()},
+                                      [&](const StatusSegment& segment, TimeSpan /*overlap*/) {
+                                        error_ns = std::max(error_ns, segment.max_abs_error_ns);
+                                      });
+  return round_to_duration(std::min(error_ns / kMaxSlewRatio, to_nanoseconds(kNever)));
+}
+
+SpanSet LivenessChecks::list_undecidable_spans() const {
+  using Counts =
+      boost::icl::interval_map<ScenarioTime, int, boost::icl::partial_absorber, std::less,
+                               boost::icl::inplace_plus, boost::icl::inter_section, Span>;
+  const std::vector<ParentLink>& parents = scenario_.nodes[node_].parents;
+  SpanSet contested;
+  for (const ParentLink& parent : parents) {
+    const SpanSet& wrong = network_.get_node(parent.node).outside_bound;
+    if (!wrong.empty()) contested += wrong & network_.list_service_spans(node_, parent);
+  }
+  if (contested.empty()) return {};
+  // Correct sources minus wrong ones.
+  Counts margins;
+  for (const ParentLink& parent : parents) {
+    const SpanSet service = network_.list_service_spans(node_, parent);
+    const SpanSet& wrong = network_.get_node(parent.node).outside_bound;
+    for (const Span& span : service - wrong) margins += std::pair{span, 1};
+    for (const Span& span : SpanSet(service & wrong)) margins += std::pair{span, -1};
+  }
+  for (const auto& [span, margin] : margins) {
+    if (margin > 0) contested -= span;
+  }
+  for (const Span& lock : history_.locked) {
+    contested -= Span(lock.lower(), find_next_power_cycle(scenario_, node_, lock.lower()));
+  }
+  return contested;
+}
+
+bool LivenessChecks::has_independent_sources(ScenarioTime time) const {
+  std::set<NodeIndex> grandmasters;
+  for (const ParentLink& parent : scenario_.nodes[node_].parents) {
+    const PublishedStatus& status = network_.get_node(parent.node).status_log->find_status(time);
+    if (status.is_locked() && contains(network_.list_service_spans(node_, parent), time) &&
+        describe_path(scenario_, parent.link, node_).shifts.empty()) {
+      grandmasters.insert(status.grandmaster);
+    }
+  }
+  return grandmasters.size() >= 2 || scenario_.nodes[node_].role == Role::kGrandmaster;
+}
+
+}  // namespace synctree::lab

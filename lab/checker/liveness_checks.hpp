@@ -1,0 +1,59 @@
+// The promises with a timeout: availability, relock and recovery.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "lab/checker/check_result.hpp"
+#include "lab/checker/excuses.hpp"
+#include "lab/checker/network_history.hpp"
+
+namespace synctree::lab {
+
+/// The time at which the last event and the last broken limit have ended.
+struct RecoveryStart {
+  ScenarioTime time{};
+  bool follows_broken_limit = false;  ///< A silent fault counts as one.
+};
+
+/// Empty if `scenario` has nothing to recover from, or if a limit stays broken.
+[[nodiscard]] std::optional<RecoveryStart> find_recovery_start(const Scenario& scenario);
+
+/// Returns the `locks` of `node` that last 10 s, until an event on a node of its chain, or until
+/// the end of the run.
+[[nodiscard]] SpanSet select_stable_locks(const NetworkHistory& network, NodeIndex node,
+                                          const SpanSet& locks);
+
+/// Checks one node.
+class LivenessChecks {
+ public:
+  LivenessChecks(const NetworkHistory& network, NodeIndex node,
+                 const std::optional<RecoveryStart>& recovery_start);
+
+  /// Includes the excused ones.
+  [[nodiscard]] const std::vector<LivenessMiss>& get_misses() const { return misses_; }
+
+ private:
+  void check_availability();
+  void check_relock();
+  void check_recovery(const RecoveryStart& start);
+  /// Records a miss if `wait` is longer than `timeout`. An excuse suspends the timeout until the
+  /// last fault or undo within it. A timeout that would expire within an excuse expires at its end.
+  void check_timeout(Promise promise, Span wait, Duration timeout);
+  /// Returns the node's largest error during `span`, divided by the slew limit.
+  [[nodiscard]] Duration compute_slew_duration(Span span) const;
+  /// Returns the times at which the node has no clock and its correct sources are no majority.
+  [[nodiscard]] SpanSet list_undecidable_spans() const;
+  /// Returns true if parents on unchanged routes are locked to two grandmasters at `time`.
+  [[nodiscard]] bool has_independent_sources(ScenarioTime time) const;
+
+  const NetworkHistory& network_;
+  const Scenario& scenario_;
+  NodeIndex node_;
+  const NodeHistory& history_;
+  Excuses excuses_;
+  SpanSet outages_;  ///< A lock is expected, and there is no stable one.
+  std::vector<LivenessMiss> misses_;
+};
+
+}  // namespace synctree::lab

@@ -1,0 +1,35 @@
+#include "lab/checker/liveness_miss.hpp"
+
+#include "lab/checker/span_set.hpp"
+
+namespace synctree::lab {
+
+void add_failure(const Failure& failure, CheckResult& result) {
+  constexpr std::size_t kMaxListedViolations = 5;
+  PromiseResult& promise = result.promises.at(to_index(failure.promise));
+  if (failure.excused) {
+    promise.excused_count += failure.count;
+    return;
+  }
+  promise.violation_count += failure.count;
+  std::vector<Failure>& listed = promise.first_violations;
+  listed.insert(std::ranges::upper_bound(listed, failure.time, {}, &Failure::time), failure);
+  if (listed.size() > kMaxListedViolations) listed.pop_back();
+}
+
+void judge_liveness_misses(CheckResult& result, const OverBudgetQuery& list_over_budget_spans) {
+  for (LivenessMiss& miss : result.liveness_misses) {
+    PromiseResult& promise = result.promises.at(to_index(miss.failure.promise));
+    promise = {.excused_count = promise.excused_count};
+    if (miss.exceeds_bound) continue;
+    const SpanSet within_budget =
+        to_span_set({miss.wait}) - to_span_set(list_over_budget_spans(miss));
+    miss.is_avoidable = std::ranges::any_of(
+        within_budget, [&](const Span& span) { return get_length(span) > miss.timeout; });
+  }
+  for (const LivenessMiss& miss : result.liveness_misses) {
+    if (miss.is_avoidable) add_failure(miss.failure, result);
+  }
+}
+
+}  // namespace synctree::lab

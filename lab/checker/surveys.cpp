@@ -1,0 +1,60 @@
+#include "lab/checker/surveys.hpp"
+
+#include <algorithm>
+
+#include "lab/model/path.hpp"
+#include "lab/model/path_limits.hpp"
+#include "lab/model/timeline.hpp"
+
+namespace synctree::lab {
+namespace {
+
+constexpr double kSurveyExchangeCount = 1600;
+
+ScenarioTime find_survey_end(const SpanSet& service, ScenarioTime start, Duration duration) {
+  for (const Span& span : SpanSet(service & Span(start, kNever))) {
+    if (get_length(span) >= duration) return span.lower() + duration;
+  }
+  return kNever;
+}
+
+}  // namespace
+
+Duration compute_survey_duration(double floor_window_s) {
+  return from_seconds(std::max(floor_window_s, kSurveyExchangeCount / kSurveyRateHz));
+}
+
+Duration compute_survey_duration(const Scenario& scenario, LinkIndex link) {
+  const std::optional<double> window_s = compute_path_limits(scenario, link).floor_window_s;
+  return window_s ? compute_survey_duration(*window_s) : 0s;
+}
+
+bool needs_first_survey(const Scenario& scenario, LinkIndex link) {
+  const PathLimits declared = compute_path_limits(scenario, link);
+  return declared.floor_window_s && !declared.min_round_trip_ns;
+}
+
+SpanSet list_survey_spans(const Scenario& scenario, NodeIndex node, ParentLink parent,
+                          const SpanSet& service) {
+  const Duration duration = compute_survey_duration(scenario, parent.link);
+  if (duration == 0s) return {};
+  SpanSet spans;
+  ScenarioTime floor_expiry = needs_first_survey(scenario, parent.link) ? -kNever : kNever;
+  for (const DelayShift& shift : describe_path(scenario, parent.link, node).shifts) {
+    floor_expiry = std::min(floor_expiry, shift.span.start);
+    for (const ScenarioTime edge : {shift.span.start, shift.span.end}) {
+      spans += Span(edge, find_survey_end(service, edge + shift.ramp, duration));
+    }
+  }
+  bool is_boot = true;
+  for (const Transition& transition : list_transitions(scenario, node)) {
+    if (transition.type != TransitionType::kStart) continue;
+    const bool has_no_state = std::exchange(is_boot, false) || transition.disk != DiskState::kKept;
+    if (has_no_state && transition.time >= floor_expiry) {
+      spans += Span(transition.time, find_survey_end(service, transition.time, duration));
+    }
+  }
+  return spans;
+}
+
+}  // namespace synctree::lab
