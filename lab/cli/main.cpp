@@ -1,6 +1,7 @@
 // synctree-lab: runs scenarios and checks the promises against true time.
 
 #include <CLI/CLI.hpp>
+#include <map>
 
 #include "daemon/config/command_line.hpp"
 #include "lab/cli/scenario_commands.hpp"
@@ -48,10 +49,27 @@ void add_sweep_options(CLI::App& command, SweepOptions& options) {
       .add_option("--first-index", options.first_index, "Index of the first schedule (default: 0)")
       ->type_name("N")
       ->transform(non_negative);
+  command.add_flag("--broken-limits", options.generator.breaks_limits,
+                   "Add silent faults, false declarations, and shorter and one-way routes");
+  const std::map<std::string, LinkSelection> link_selections{
+      {"proven", LinkSelection::kProven}, {"surveyed", LinkSelection::kSurveyed}};
+  CLI::Option* const links = command
+                                 .add_option_function<std::string>(
+                                     "--links",
+                                     [=, &options](const std::string& name) {
+                                       options.generator.links = link_selections.at(name);
+                                     },
+                                     "Use only such links (default: both in turn)")
+                                 ->type_name("KIND")
+                                 ->check(CLI::IsMember(link_selections));
+  command
+      .add_flag("--basic-keys", options.generator.uses_basic_keys,
+                "Use only proven links and the scenario keys that release 0.4.0 reads")
+      ->excludes(links);
   command.add_flag("--save-all", options.save_all, "Also save the scenarios that pass");
   command
       .add_option("--output", options.output_directory,
-                  "Directory for the failed scenarios (default: sweep-failures)")
+                  "Directory for the summary and the failed scenarios (default: sweep-failures)")
       ->type_name("DIR");
   add_threads_option(command, options.thread_count);
 }

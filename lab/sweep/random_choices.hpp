@@ -1,8 +1,11 @@
 // The draws that the scenario generator needs.
 #pragma once
 
+#include <fmt/format.h>
+
 #include <cmath>
 #include <initializer_list>
+#include <string>
 #include <vector>
 
 #include "lab/model/random_stream.hpp"
@@ -20,10 +23,9 @@ class RandomChoices : public RandomStream {
   double draw_log_uniform(Interval range) {
     return std::exp(draw_uniform({std::log(range.low), std::log(range.high)}));
   }
-  /// Returns a log-uniform magnitude with a random sign.
-  double draw_signed(Interval magnitudes) {
-    const double magnitude = draw_log_uniform(magnitudes);
-    return draw_bernoulli(0.5) ? magnitude : -magnitude;
+  /// Returns a log-uniform value with three significant digits, which prints without error.
+  double draw_rounded(Interval range) {
+    return std::stod(fmt::format("{:.3g}", draw_log_uniform(range)));
   }
   template <typename Value>
   Value draw_element(const std::vector<Value>& values) {

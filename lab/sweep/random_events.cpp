@@ -1,75 +1,27 @@
 #include "lab/sweep/random_events.hpp"
 
-#include <fmt/ranges.h>
-
 #include <algorithm>
 
-#include "lab/model/scenario.hpp"
 #include "lab/sweep/random_classes.hpp"
 
 namespace synctree::lab {
 namespace {
 
-/// The last undo leaves more than the re-lock timeout before the end of the run.
-constexpr Interval kStartRangeS{kSweepWarmupS, 270};
-constexpr double kMaxDurationS = 65;
-/// A node stays within the re-lock timeout through congestion of this length.
-constexpr double kMaxTolerableCongestionS = 10;
-/// A silent fault is detectable only by nodes that measure during this time around its edges.
-constexpr Interval kDetectionWindowS{-30, 12};
-/// The time that a subtree may need to lock after a cold start.
-constexpr double kAcquisitionS = 120;
-/// The least phase jump that exceeds a holdover bound, and that shows within 10 s of a 2 ms burst.
-constexpr double kMinJumpNs = 10'000;
-constexpr double kMinJumpInBurstNs = 300'000;
-/// A relay slews this away in 10 s, so that its descendants can meet the re-lock timeout.
-constexpr double kMaxRelayJumpNs = 1e6;
-constexpr double kMaxJumpNs = 1e9;
-/// The smallest of these adds 1 us within the 10 s excuse.
-constexpr Interval kRampRangePpbPerS{20, 200};
-constexpr Interval kFrequencyStepRangePpb{300, 20'000};
-
-struct RandomEvent {
-  EventAction action = EventAction::kCrash;
-  double start_s = 0;
-  std::optional<double> duration_s;
-  EntrySet targets;
-  std::string keys;  ///< The action's own keys, each preceded by a comma.
-  bool interrupts_measurement = true;
-  bool causes_cold_start = false;
-  bool prevents_lock = false;
-
-  [[nodiscard]] Interval get_span_s() const {
-    return {start_s, start_s + duration_s.value_or(kSweepDurationS)};
-  }
-};
+/// The survey assumes that 5% of every window is free of standing queues.
+constexpr double kMaxQueueShareOfWindow = 0.949;
 
 class EventGenerator {
  public:
-  EventGenerator(RandomChoices& random, const Topology& topology)
-      : random_(random), topology_(topology) {}
+  EventGenerator(RandomChoices& random, const Schedule& schedule)
+      : random_(random), schedule_(schedule), event_(draw_event_span(random, schedule)) {}
 
-  /// Half of the events start within seconds of an edge of `previous`, where races are likely.
-  RandomEvent draw_event(const RandomEvent* previous) {
+  ScheduleEvent draw_event() {
     using enum EventAction;
-    event_ = {.action = random_.draw_element({kCrash, kCrash, kCrash, kCrash, kPause, kPause,
-                                              kPartition, kPartition, kPartition, kSetLink,
-                                              kSetBurst, kShiftDelay, kPhaseStep, kFrequencyStep,
-                                              kFrequencyRamp, kTemperatureRamp, kReferenceLoss}),
-              .start_s = random_.draw_uniform(
-                  random_.draw_bernoulli(0.1) ? Interval{1, kSweepWarmupS} : kStartRangeS)};
-    if (previous != nullptr && random_.draw_bernoulli(0.5)) {
-      const double edge_s = random_.draw_element({previous->start_s, previous->get_span_s().high});
-      const double delay_s = random_.draw_bernoulli(0.2) ? 0 : random_.draw_log_uniform({0.01, 5});
-      if (edge_s + delay_s < kStartRangeS.high) event_.start_s = edge_s + delay_s;
-    }
-    if (random_.draw_bernoulli(0.88)) {
-      event_.duration_s =
-          random_.draw_log_uniform({random_.draw_element({0.05, 5.0}), kMaxDurationS});
-    }
+    event_.action = random_.draw_element({kCrash, kCrash, kCrash, kCrash, kPause, kPause,
+                                          kPartition, kPartition, kSetLink, kSetBurst, kSetBurst,
+                                          kSetBurst, kSetBurst, kSetBurst, kShiftDelay, kShiftDelay,
+                                          kTemperatureRamp, kReferenceLoss});
     draw_action_keys();
-    if (event_.interrupts_measurement && event_.start_s < kSweepWarmupS)
-      event_.causes_cold_start = true;
     return event_;
   }
 
@@ -78,218 +30,173 @@ class EventGenerator {
     switch (event_.action) {
       case EventAction::kCrash:
         return draw_crash();
-      case EventAction::kPause:
-        return draw_any_targets();
       case EventAction::kPartition:
         return draw_partition();
       case EventAction::kSetLink:
-        return draw_link_change();
+        draw_client();
+        event_.link = draw_link(random_, schedule_.profile);
+        return;
       case EventAction::kSetBurst:
         return draw_burst_change();
       case EventAction::kShiftDelay:
         return draw_route_change();
       case EventAction::kTemperatureRamp:
-        draw_target({Role::kRelay, Role::kRadio});
-        event_.interrupts_measurement = false;
-        return add_number("c_per_min", random_.draw_symmetric(kMaxRampCPerMin));
+        draw_client();
+        return add_number("c_per_min", draw_within(kMaxRampCPerMin));
       case EventAction::kReferenceLoss:
-        draw_target({Role::kGrandmaster});
-        if (random_.draw_bernoulli(0.3)) draw_target({Role::kGrandmaster});
-        return add_number("step_ppb", random_.draw_symmetric(kReferenceWanderPpb));
+        return add_number("step_ppb",
+                          draw_within(draw_target(0, schedule_.grandmaster_count).max_offset_ppb));
       default:
-        return draw_silent_fault();
+        return draw_any_targets();
     }
+  }
+
+  /// A third of the draws are at the limit.
+  double draw_within(double limit) {
+    return std::clamp(random_.draw_symmetric(1.5 * limit), -limit, limit);
   }
 
   void add_number(std::string_view key, double value) {
     event_.keys += fmt::format(", {} = {:.2f}", key, value);
   }
 
-  std::string_view draw_string(std::string_view key, std::initializer_list<const char*> values) {
-    const char* value = random_.draw_element(values);
-    event_.keys += fmt::format(R"(, {} = "{}")", key, value);
-    return value;
+  void draw_string(std::string_view key, std::initializer_list<const char*> values) {
+    event_.keys += fmt::format(R"(, {} = "{}")", key, random_.draw_element(values));
   }
 
-  const TopologyEntry& draw_target(std::initializer_list<Role> roles) {
-    const std::array limits{std::size_t{0}, topology_.grandmaster_count, topology_.server_count,
-                            topology_.entries.size()};
-    const auto role_index = static_cast<std::size_t>(random_.draw_element(roles));
-    const std::size_t index = random_.draw_integer(limits[role_index], limits[role_index + 1] - 1);
-    event_.targets.set(index);
-    return topology_.entries[index];
+  const ScheduleNode& draw_target(std::size_t first_index, std::size_t end_index) {
+    const std::size_t index = random_.draw_integer(first_index, end_index - 1);
+    event_.targets.insert(index);
+    return schedule_.nodes[index];
+  }
+
+  const ScheduleNode& draw_client() {
+    return draw_target(schedule_.grandmaster_count, schedule_.nodes.size());
   }
 
   void draw_any_targets() {
     for (int count = random_.draw_element({1, 1, 1, 2, 4}); count > 0; --count) {
-      draw_target({Role::kGrandmaster, Role::kGrandmaster, Role::kRelay, Role::kRelay, Role::kRelay,
-                   Role::kRadio});
+      draw_target(0, schedule_.nodes.size());
     }
   }
 
   void draw_crash() {
     draw_any_targets();
-    draw_string("disk", {"kept", "stale", "corrupt", "empty"});
-    event_.causes_cold_start = random_.draw_bernoulli(0.3);
-    if (event_.causes_cold_start) event_.keys += ", power_cycle = true";
+    draw_string("disk", {"kept", "kept", "stale", "corrupt", "empty"});
+    if (random_.draw_bernoulli(0.3)) event_.keys += ", power_cycle = true";
   }
 
   void draw_partition() {
     draw_string("direction", {"both", "both", "in", "out"});
     if (random_.draw_bernoulli(0.4)) return draw_any_targets();
-    const TopologyEntry& target = draw_target({Role::kRelay, Role::kRelay, Role::kRadio});
-    if (target.needs_overflow_parents) return;
-    std::vector peers{topology_.entries[random_.draw_element(target.parents)].name};
+    const ScheduleNode& target = draw_client();
+    std::string peer = schedule_.nodes[random_.draw_element(target.parents)].name;
     if (target.role == Role::kRelay && random_.draw_bernoulli(0.3)) {
       // Cuts all relays from the grandmasters and leaves them connected to each other: an island.
-      for (std::size_t relay = topology_.grandmaster_count; relay < topology_.server_count;
+      for (std::size_t relay = schedule_.grandmaster_count; relay < schedule_.server_count;
            ++relay) {
-        event_.targets.set(relay);
+        event_.targets.insert(relay);
       }
-      peers = {"gm-*"};
+      peer = "gm-*";
     }
-    event_.keys += fmt::format(", peers = {}", peers);
-  }
-
-  void limit_congestion() {
-    event_.prevents_lock = topology_.has_poor_links;
-    if (event_.prevents_lock) return;
-    event_.duration_s =
-        std::min(event_.duration_s.value_or(kMaxDurationS), kMaxTolerableCongestionS);
-  }
-
-  void draw_link_change() {
-    draw_target({Role::kRelay, Role::kRadio});
-    event_.interrupts_measurement =
-        draw_string("link", {"core", "metro", "lossy", "congested"}) == "congested";
-    if (event_.interrupts_measurement) limit_congestion();
+    event_.keys += fmt::format(R"(, peers = ["{}"])", peer);
   }
 
   void draw_burst_change() {
-    draw_target({Role::kGrandmaster, Role::kRelay, Role::kRelay});
-    const std::string_view burst = draw_string(random_.draw_element({"burst_down", "burst_up"}),
-                                               {"exponential", "pareto", "saturated", "standing"});
-    if (burst == "saturated" || burst == "standing") limit_congestion();
-    // To a node that starts inside it, a long one-way standing queue is an undeclared asymmetry.
-    if (burst == "standing") event_.duration_s = std::min(event_.duration_s.value_or(30), 30.0);
+    if (random_.draw_bernoulli(0.15)) {
+      draw_target(0, schedule_.server_count);
+      std::string& burst = random_.draw_bernoulli(0.5) ? event_.burst_down : event_.burst_up;
+      burst = draw_burst(random_, schedule_.profile);
+      return;
+    }
+    draw_standing_queue(random_, schedule_, event_);
+    if (const std::optional<double> window_s = schedule_.profile.floor_window_s) {
+      event_.duration_s =
+          *window_s * std::min(kMaxQueueShareOfWindow, random_.draw_uniform({0.1, 1.2}));
+    }
+    if (random_.draw_bernoulli(0.15)) {
+      event_.start_s = 0;
+    } else if (!schedule_.events.empty() && random_.draw_bernoulli(0.4)) {
+      // The undo of the other event, such as a restart, falls within the queue.
+      const double edge_s = random_.draw_element(schedule_.events).get_last_edge_s();
+      event_.start_s =
+          std::max(0.0, edge_s - random_.draw_unit() * event_.duration_s.value_or(10) / 2);
+    }
   }
 
   void draw_route_change() {
-    const TopologyEntry& target = draw_target({Role::kRelay, Role::kRelay, Role::kRadio});
-    const auto is_direct = [&](std::size_t index) {
-      return topology_.entries[index].link == "direct";
-    };
-    // A link between two relays that list each other may have the parent's class.
-    const bool may_shorten =
-        target.link != "direct" && std::ranges::none_of(target.parents, is_direct);
-    double shift_ns = random_.draw_log_uniform({100, 500'000});
-    if (may_shorten && random_.draw_bernoulli(0.3)) shift_ns = -std::min(shift_ns, kMinFloorNs / 4);
-    add_number("down_ns", shift_ns);
-    add_number("up_ns", random_.draw_element({shift_ns, shift_ns, shift_ns + 20, 0.0}));
-    add_number("ramp_s", random_.draw_element({0.0, 0.0, 1.0, kMaxTolerableCongestionS}));
-    // Without a declared asymmetry, the bound is half of the longer round trip.
-    if (!may_shorten) limit_congestion();
-  }
-
-  /// A burst on a link of `target` hides a small fault for longer than the excuse lasts.
-  [[nodiscard]] bool has_burst(const TopologyEntry& target) const {
-    const auto is_bursty = [](const TopologyEntry& server) {
-      return !server.burst_down.empty() || !server.burst_up.empty();
-    };
-    return is_bursty(target) || std::ranges::any_of(target.parents, [&](std::size_t parent) {
-             return is_bursty(topology_.entries[parent]);
-           });
-  }
-
-  void draw_silent_fault() {
-    event_.interrupts_measurement = false;
-    const TopologyEntry& target = draw_target({Role::kGrandmaster, Role::kRelay, Role::kRadio});
-    const Interval jump_ns{has_burst(target) ? kMinJumpInBurstNs : kMinJumpNs,
-                           target.role == Role::kRelay
-                               ? kMaxRelayJumpNs
-                               : random_.draw_element({kMaxRelayJumpNs, kMaxJumpNs})};
-    if (event_.action == EventAction::kPhaseStep) {
-      return add_number("step_ns", random_.draw_signed(jump_ns));
+    const ScheduleProfile& profile = schedule_.profile;
+    draw_client();
+    double down_ns = random_.draw_rounded({20, random_.draw_element({3000.0, 500'000.0})});
+    // A commissioned link declares its shortest route. A surveyed one must never shorten.
+    if (profile.is_commissioned && random_.draw_bernoulli(0.3)) {
+      down_ns = -std::min(down_ns, kMinFloorNs / 2);
     }
-    const bool is_ramp = event_.action == EventAction::kFrequencyRamp;
-    Interval sizes = is_ramp ? kRampRangePpbPerS : kFrequencyStepRangePpb;
-    if (event_.duration_s) {
-      // The undo removes the accumulated phase, and that jump must be detectable too.
-      const double duration_s = random_.draw_uniform({20, kMaxDurationS});
-      const double phase_ns_per_unit = is_ramp ? duration_s * duration_s / 2 : duration_s;
-      event_.duration_s = duration_s;
-      sizes = {std::max(sizes.low, jump_ns.low / phase_ns_per_unit),
-               kMaxRelayJumpNs / phase_ns_per_unit};
+    if (profile.floor_window_s) event_.duration_s.reset();
+    double up_ns =
+        random_.draw_bernoulli(0.7) ? down_ns : random_.draw_element({down_ns + 20, 0.0});
+    if (random_.draw_bernoulli(0.5)) std::swap(down_ns, up_ns);
+    add_number("down_ns", down_ns);
+    add_number("up_ns", up_ns);
+    if (random_.draw_bernoulli(0.4)) {
+      event_.ramp_s = random_.draw_rounded({0.5, profile.max_event_duration_s});
     }
-    add_number(is_ramp ? "ppb_per_s" : "step_ppb", random_.draw_signed(sizes));
   }
 
   RandomChoices& random_;
-  const Topology& topology_;
-  RandomEvent event_;
+  const Schedule& schedule_;
+  ScheduleEvent event_;
 };
-
-/// Returns true if `other` leaves some node without the evidence to detect the silent `fault`.
-bool hides_fault(const Topology& topology, const RandomEvent& fault, const RandomEvent& other) {
-  if (!is_silent_fault(fault.action)) return false;
-  if ((topology.collect_descendants(fault.targets) & topology.collect_descendants(other.targets))
-          .none()) {
-    return false;
-  }
-  const Interval fault_s = fault.get_span_s();
-  const Interval other_s = other.get_span_s();
-  if (other.prevents_lock) return true;
-  if (is_silent_fault(other.action)) return other_s.overlaps(fault_s + kDetectionWindowS);
-  if (other.causes_cold_start && fault_s.overlaps(other_s + Interval{0, kAcquisitionS}))
-    return true;
-  return other.interrupts_measurement &&
-         (other_s.overlaps(kDetectionWindowS.shift(fault_s.low)) ||
-          (fault.duration_s && other_s.overlaps(kDetectionWindowS.shift(fault_s.high))));
-}
-
-bool keeps_faults_detectable(const Topology& topology, const std::vector<RandomEvent>& events,
-                             const RandomEvent& candidate) {
-  if (is_silent_fault(candidate.action)) {
-    if (candidate.start_s < kSweepWarmupS) return false;
-    const EntrySet affected = topology.collect_descendants(candidate.targets);
-    for (std::size_t index = 0; index < topology.entries.size(); ++index) {
-      if (affected[index] && !topology.entries[index].lock_required) return false;
-    }
-  }
-  return std::ranges::none_of(events, [&](const RandomEvent& event) {
-    return hides_fault(topology, event, candidate) || hides_fault(topology, candidate, event);
-  });
-}
-
-std::string format_event(const Topology& topology, const RandomEvent& event) {
-  std::vector<std::string> patterns;
-  for (std::size_t index = 0; index < topology.entries.size(); ++index) {
-    const TopologyEntry& entry = topology.entries[index];
-    if (event.targets[index])
-      patterns.push_back(entry.name + (entry.role == Role::kRadio ? "-*" : ""));
-  }
-  return fmt::format(
-      "  {{ at_s = {:.3f}, action = \"{}\", nodes = {}{}{} }},\n", event.start_s,
-      to_string(event.action), patterns,
-      event.duration_s ? fmt::format(", duration_s = {:.3f}", *event.duration_s) : "", event.keys);
-}
 
 }  // namespace
 
-std::string draw_events(RandomChoices& random, Topology& topology) {
-  EventGenerator generator(random, topology);
-  std::vector<RandomEvent> events;
-  const std::size_t event_count = random.draw_integer(1, 10);
-  while (events.size() < event_count) {
-    RandomEvent event = generator.draw_event(events.empty() ? nullptr : &events.back());
-    if (!keeps_faults_detectable(topology, events, event)) continue;
-    if (event.prevents_lock) topology.make_lock_optional(event.targets);
-    events.push_back(std::move(event));
+ScheduleEvent draw_event_span(RandomChoices& random, const Schedule& schedule) {
+  const ScheduleProfile& profile = schedule.profile;
+  ScheduleEvent event{.start_s = random.draw_uniform(
+                          random.draw_bernoulli(0.15)
+                              ? Interval{0, profile.startup_s}
+                              : Interval{profile.startup_s, profile.last_event_start_s})};
+  if (!schedule.events.empty() && random.draw_bernoulli(0.5)) {
+    const ScheduleEvent& other = schedule.events.back();
+    const double edge_s = random.draw_element({other.start_s, other.get_last_edge_s()});
+    const double delay_s = random.draw_bernoulli(0.2) ? 0 : random.draw_log_uniform({0.01, 20});
+    if (edge_s + delay_s < profile.last_event_start_s) event.start_s = edge_s + delay_s;
   }
-  std::ranges::stable_sort(events, {}, &RandomEvent::start_s);
-  std::string text = "event = [\n";
-  for (const RandomEvent& event : events) text += format_event(topology, event);
-  return text + "]\n";
+  if (random.draw_bernoulli(0.88)) {
+    event.duration_s =
+        random.draw_rounded({random.draw_element({0.05, profile.max_event_duration_s / 20}),
+                             profile.max_event_duration_s});
+  }
+  return event;
+}
+
+void draw_standing_queue(RandomChoices& random, const Schedule& schedule, ScheduleEvent& event) {
+  const ScheduleProfile& profile = schedule.profile;
+  event.action = EventAction::kSetBurst;
+  event.targets = {random.draw_integer(0, schedule.server_count - 1)};
+  const double delay_ns = draw_queue_delay_ns(random);
+  RandomChoices same_shape = random;
+  std::string keys = draw_queue_keys(random, profile, delay_ns);
+  if (random.draw_bernoulli(0.5)) {
+    // Two queues of one shape and almost one size resemble a longer route.
+    const double ratio = random.draw_element({1.0, 0.98, 0.9, 0.5});
+    std::string other_keys = random.draw_bernoulli(0.7)
+                                 ? draw_queue_keys(same_shape, profile, ratio * delay_ns)
+                                 : draw_queue_keys(random, profile, draw_queue_delay_ns(random));
+    if (!profile.uses_basic_keys && random.draw_bernoulli(0.3)) {
+      const std::string alternation =
+          fmt::format(", alternate_s = {}", random.draw_rounded({0.05, 40}));
+      keys += alternation;
+      other_keys += alternation;
+    }
+    event.burst_up = fmt::format("{{ {} }}", other_keys);
+  }
+  event.burst_down = fmt::format("{{ {} }}", keys);
+  if (random.draw_bernoulli(0.5)) std::swap(event.burst_down, event.burst_up);
+}
+
+ScheduleEvent draw_event(RandomChoices& random, const Schedule& schedule) {
+  return EventGenerator(random, schedule).draw_event();
 }
 
 }  // namespace synctree::lab

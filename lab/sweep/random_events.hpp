@@ -1,16 +1,19 @@
-// Draws the overlapping events of a random scenario.
+// Draws the overlapping events of a schedule.
 #pragma once
 
-#include <string>
-
-#include "lab/sweep/random_topology.hpp"
+#include "lab/sweep/random_choices.hpp"
+#include "lab/sweep/schedule.hpp"
 
 namespace synctree::lab {
 
-inline constexpr double kSweepWarmupS = 150;
-inline constexpr double kSweepDurationS = 380;
+/// Returns an event with only its start and its duration. Half of them start within seconds of an
+/// edge of an earlier event, where races are likely.
+[[nodiscard]] ScheduleEvent draw_event_span(RandomChoices& random, const Schedule& schedule);
 
-/// Returns the `event` array. Clears `lock_required` where an event makes 5 us unprovable.
-[[nodiscard]] std::string draw_events(RandomChoices& random, Topology& topology);
+/// Makes `event` a standing queue at one server: one-way, two-way or alternating.
+void draw_standing_queue(RandomChoices& random, const Schedule& schedule, ScheduleEvent& event);
+
+/// Returns any event but a silent fault. It usually keeps the declared limits.
+[[nodiscard]] ScheduleEvent draw_event(RandomChoices& random, const Schedule& schedule);
 
 }  // namespace synctree::lab

@@ -7,17 +7,15 @@
 #include <string>
 
 #include "lab/simulator/node_process.hpp"
+#include "lab/sweep/generator.hpp"
 
 namespace synctree::lab {
-
-/// Returns the text of a scenario that keeps its own declared limits. It depends only on the
-/// arguments, so a longer sweep repeats a shorter one with the same seed.
-[[nodiscard]] std::string generate_scenario(std::uint64_t seed, std::uint64_t index);
 
 struct SweepOptions {
   std::uint64_t count = 100;
   std::uint64_t seed = 1;
   std::uint64_t first_index = 0;
+  GeneratorOptions generator;
   bool save_all = false;      ///< Also saves the scenarios that keep every promise.
   unsigned thread_count = 0;  ///< 0 means all cores.
   std::filesystem::path output_directory = "sweep-failures";  ///< Must exist.
@@ -26,7 +24,7 @@ struct SweepOptions {
   std::function<void(const std::string&)> print_line;
 };
 
-/// Saves each scenario that violates a promise, and returns their number.
+/// Saves the summary and each scenario that violates a promise, and returns the number of those.
 [[nodiscard]] std::uint64_t run_sweep(const SweepOptions& options);
 
 }  // namespace synctree::lab

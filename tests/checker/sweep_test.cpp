@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include <set>
+#include <sstream>
 
 #include "lab/model/declared_limits.hpp"
 #include "lab/simulator/simulator.hpp"
@@ -13,33 +14,46 @@ namespace synctree::lab {
 namespace {
 
 TEST(Sweep, GeneratesEachScenarioFromItsSeedAndIndex) {
-  EXPECT_EQ(generate_scenario(1, 2), generate_scenario(1, 2));
-  EXPECT_NE(generate_scenario(1, 2), generate_scenario(1, 3));
-  EXPECT_NE(generate_scenario(1, 2), generate_scenario(2, 2));
+  EXPECT_EQ(generate_scenario(1, 2).text, generate_scenario(1, 2).text);
+  EXPECT_NE(generate_scenario(1, 2).text, generate_scenario(1, 4).text);
+  EXPECT_NE(generate_scenario(1, 2).text, generate_scenario(2, 2).text);
+}
+
+bool breaks_a_limit(const Scenario& scenario) {
+  return !find_broken_limits(scenario).empty() ||
+         std::ranges::any_of(scenario.events, is_silent_fault, &ScenarioEvent::action);
 }
 
 TEST(Sweep, CoversEveryActionAndModelWithinTheDeclaredLimits) {
-  std::set<EventAction> actions;
-  std::set<JitterModel> jitter_models;
-  std::size_t node_count = 0;
-  std::size_t required_count = 0;
-  std::size_t mutual_link_count = 0;
-  for (std::uint64_t index = 0; index < 300; ++index) {
-    const Scenario scenario = parse_scenario(generate_scenario(1, index));
-    EXPECT_TRUE(find_broken_limits(scenario).empty()) << index;
-    for (const ScenarioEvent& event : scenario.events) actions.insert(event.action);
-    for (const ScenarioLink& link : scenario.links) {
-      jitter_models.insert(scenario.link_classes[link.link_class].jitter_down.model);
+  for (const LinkSelection links : {LinkSelection::kProven, LinkSelection::kSurveyed}) {
+    std::string texts;
+    for (std::uint64_t index = 0; index < 200; ++index) {
+      const std::string text = generate_scenario(1, index, {.links = links}).text;
+      EXPECT_FALSE(breaks_a_limit(parse_scenario(text))) << text;
+      texts += text;
     }
-    node_count += scenario.nodes.size();
-    required_count += std::ranges::count(scenario.nodes, true, &ScenarioNode::lock_required);
-    mutual_link_count += std::ranges::count(scenario.links, true, &ScenarioLink::mutual);
+    std::istringstream words(
+        "crash pause partition set_link set_burst shift_delay temperature_ramp reference_loss "
+        "power_cycle stale corrupt exponential gamma uniform priority fifo slotted pareto pinned "
+        "growing sawtooth steps alternate_s ecmp_ns ns_per_byte transparent_clock third_party "
+        "authentication short_exchange square_drift_ppb_per_s timestamp_bias_ns max_clients");
+    for (std::string word; words >> word;) EXPECT_NE(texts.find(word), std::string::npos) << word;
+    EXPECT_EQ(texts.find("floor_window_s") == std::string::npos, links == LinkSelection::kProven);
   }
-  EXPECT_EQ(actions.size(), 11);
-  EXPECT_EQ(jitter_models.size(), 5);
-  EXPECT_GT(mutual_link_count, 300);
-  EXPECT_GT(required_count, 0.85 * node_count);
-  EXPECT_LT(required_count, node_count);
+}
+
+TEST(Sweep, BreaksALimitInEveryScheduleOnRequest) {
+  std::set<std::string> fault_kinds;
+  for (std::uint64_t index = 0; index < 300; ++index) {
+    const GeneratedScenario generated = generate_scenario(1, index, {.breaks_limits = true});
+    EXPECT_TRUE(breaks_a_limit(parse_scenario(generated.text))) << generated.text;
+    fault_kinds.insert(generated.fault_kind);
+  }
+  EXPECT_THAT(fault_kinds,
+              testing::IsSupersetOf({"phase_step", "small_phase_step", "frequency_step",
+                                     "frequency_ramp", "one_way_route", "shorter_route",
+                                     "false_asymmetry", "false_round_trip", "false_floor_window",
+                                     "false_oscillator_limit", "several"}));
 }
 
 TEST(Sweep, SavesEachFailureAsAScenarioThatReproducesIt) {
@@ -48,6 +62,7 @@ TEST(Sweep, SavesEachFailureAsAScenarioThatReproducesIt) {
   const SweepOptions options{
       .count = 2,
       .seed = 7,
+      .generator = {.uses_basic_keys = true},
       .thread_count = 2,
       .output_directory = fmt::format("{}sweep-{}", testing::TempDir(), getpid()),
       .process_factory = break_node(0, wrong_grandmaster),

@@ -1,10 +1,9 @@
-"""Simulates each fault family, each regression scenario and a short sweep."""
+"""Simulates each fault family, each case and each regression scenario."""
 
 import json
 
 import pytest
 
-from harness import SYNCTREE_LAB, run_command
 from lab_commands import SCENARIO_DIRECTORY, read_trace, simulate_scenario
 
 FAULT_SCENARIOS = sorted(
@@ -80,16 +79,3 @@ def test_metrics_agree_with_the_trace(tmp_path):
     assert report["locked_ratio"] == pytest.approx(locked_ratio, abs=0.001)
     bounds_ns = sorted(row.bound_ns for row in rows if row.bound_ns is not None)
     assert report["bound_p50_ns"] == pytest.approx(bounds_ns[len(rows) // 2], rel=0.005)
-
-
-def test_short_sweep_finds_no_violation(tmp_path):
-    command = [SYNCTREE_LAB, "sweep", "--count", 60, "--seed", 1, "--threads", 2]
-    result = run_command(*command, cwd=tmp_path, timeout_s=900)
-    assert result.stdout == "PASS: 0 of 60 schedules with seed 1 violated a promise\n"
-    assert list(tmp_path.rglob("*.toml")) == []
-
-
-@pytest.mark.parametrize("option", ["--count=0", "--count=-1", "--count=ten", "--seed=-1"])
-def test_sweep_rejects_a_bad_option(option):
-    result = run_command(SYNCTREE_LAB, "sweep", option, expected_status=2)
-    assert option.split("=")[0] in result.stderr

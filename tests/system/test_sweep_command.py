@@ -1,11 +1,25 @@
 """Runs `synctree-lab sweep` as a user would."""
 
+import json
+import subprocess
+import tomllib
+
+import pytest
+
 from harness import SYNCTREE_LAB, run_command
+from lab_commands import SCENARIO_DIRECTORY
+
+SCRIPT_DIRECTORY = SCENARIO_DIRECTORY.parent / "bench/sweep"
+
+
+def run_sweep(output_directory, *options):
+    command = [SYNCTREE_LAB, "sweep", "--threads=2", "--output", output_directory, *options]
+    assert subprocess.run(list(map(str, command)), timeout=900, check=False).returncode in (0, 1)
 
 
 def save_schedules(output_directory, *options):
-    run_command(SYNCTREE_LAB, "sweep", "--save-all", "--output", output_directory, *options)
-    return {path.name: path.read_text() for path in output_directory.iterdir()}
+    run_sweep(output_directory, "--save-all", *options)
+    return {path.name: path.read_text() for path in output_directory.glob("*.toml")}
 
 
 def test_first_index_regenerates_one_schedule(tmp_path):
@@ -20,3 +34,64 @@ def test_unwritable_output_is_refused_before_the_first_schedule(tmp_path):
     result = run_command(*command, expected_status=2)
     assert "is not a writable directory" in result.stderr
     assert result.stdout == ""
+
+
+def test_short_sweep_within_limits_finds_no_safety_violation(tmp_path):
+    run_sweep(tmp_path, "--count=100")
+    totals = json.loads((tmp_path / "summary-1-0.json").read_text())["total"]
+    assert (totals["schedules"], totals["unsafe"]) == (100, 0)
+
+
+@pytest.mark.parametrize(
+    "option", ["--count=0", "--count=-1", "--count=ten", "--seed=-1", "--links=all"]
+)
+def test_sweep_rejects_a_bad_option(option):
+    result = run_command(SYNCTREE_LAB, "sweep", option, expected_status=2)
+    assert option.split("=")[0] in result.stderr
+
+
+def test_summaries_of_shards_add_up_to_that_of_the_whole_sweep(tmp_path):
+    for first_index, count in ((0, 1), (1, 2)):
+        run_sweep(
+            tmp_path / "shards",
+            "--broken-limits",
+            f"--first-index={first_index}",
+            f"--count={count}",
+        )
+    run_sweep(tmp_path / "whole", "--broken-limits", "--count=3")
+    result = run_command(SCRIPT_DIRECTORY / "sum_summaries.py", *tmp_path.glob("shards/*.json"))
+    expected = json.loads((tmp_path / "whole/summary-1-0.json").read_text())
+    assert json.loads(result.stdout) == expected
+    assert (expected["proven"]["schedules"], expected["surveyed"]["schedules"]) == (2, 1)
+
+
+def test_saved_schedules_give_the_counts_of_their_sweep(tmp_path):
+    run_sweep(tmp_path, "--broken-limits", "--count=6", "--basic-keys", "--save-all")
+    result = run_command(SCRIPT_DIRECTORY / "count_violations.py", SYNCTREE_LAB, tmp_path)
+    expected = json.loads((tmp_path / "summary-1-0.json").read_text())
+    actual = json.loads(result.stdout)
+    assert actual.keys() == expected.keys() - {"proven"}
+    for group, counts in actual.items():
+        assert counts["violations"] == expected[group]["violations"], group
+
+
+def test_reduction_keeps_only_the_cause_of_a_violation(tmp_path):
+    (tmp_path / "failure.toml").write_text(
+        """
+duration_s = 60
+node = [
+  { name = "gm", role = "grandmaster", oscillator = "wrong" },
+  { name = "radio", role = "radio", oscillator = "ideal", link = "direct", parents = ["gm"] },
+]
+event = [{ at_s = 10, action = "pause", nodes = ["radio"] }]
+oscillator = { wrong = { phase_offset_ns = 900 }, ideal = {} }
+link.direct = {}
+"""
+    )
+    command = [SCRIPT_DIRECTORY / "reduce_scenario.py", tmp_path / "failure.toml"]
+    reduced = tomllib.loads(run_command(*command, "--lab", SYNCTREE_LAB).stdout)
+    assert reduced.pop("duration_s") < 60
+    assert reduced == {
+        "node": [{"name": "gm", "role": "grandmaster", "oscillator": "wrong"}],
+        "oscillator": {"wrong": {"phase_offset_ns": 900}},
+    }

@@ -1,0 +1,154 @@
+#include "lab/sweep/generator.hpp"
+
+#include <algorithm>
+
+#include "lab/checker/promise.hpp"
+#include "lab/checker/surveys.hpp"
+#include "lab/model/declared_limits.hpp"
+#include "lab/scenario_file/scenario_file.hpp"
+#include "lab/sweep/random_classes.hpp"
+#include "lab/sweep/random_events.hpp"
+#include "lab/sweep/random_faults.hpp"
+#include "lab/sweep/random_topology.hpp"
+
+namespace synctree::lab {
+namespace {
+
+ScheduleProfile draw_profile(RandomChoices& random, const GeneratorOptions& options,
+                             bool is_surveyed) {
+  ScheduleProfile profile{.uses_basic_keys = options.uses_basic_keys};
+  profile.is_long = random.draw_bernoulli(0.002);
+  if (is_surveyed) {
+    const double max_window_s = profile.is_long ? 900 : random.draw_element({30, 30, 30, 130});
+    profile.floor_window_s = std::round(random.draw_log_uniform({5, max_window_s}));
+  }
+  // Commissioning would turn a shorter route or a false round trip into a true declaration.
+  profile.is_commissioned = !is_surveyed && !options.uses_basic_keys && !options.breaks_limits &&
+                            random.draw_bernoulli(0.5);
+  profile.is_authenticated = !options.uses_basic_keys && random.draw_bernoulli(0.05);
+  profile.limit_sign = random.draw_element({-1, 1, 0, 0, 0, 0, 0, 0});
+  return profile;
+}
+
+std::string draw_settings(RandomChoices& random, const ScheduleProfile& profile) {
+  std::string text = fmt::format("seed = {}\n", random.draw_integer(1, 1'000'000'000));
+  const auto draw_setting = [&](double probability, const char* key,
+                                std::initializer_list<const char*> values) {
+    if (!random.draw_bernoulli(probability)) return;
+    text += fmt::format("{} = {}\n", key, random.draw_element(values));
+  };
+  for (const char* key : {"radio_rate_hz", "relay_rate_hz"}) {
+    draw_setting(0.3, key,
+                 {"1", "2", "4", "8", "8", "10", "16", "16", "16", "16", "25", "32", "64", "128"});
+  }
+  draw_setting(0.2, "short_exchange", {"false"});
+  draw_setting(0.1, "initial_offset_ns", {"[-4e10, 4e10]", "0"});
+  draw_setting(0.15, "phase_budget_ns", {"1500", "50000", "1000000"});
+  draw_setting(0.05, "transmit_timestamp_loss", {"0.01", "0.1"});
+  draw_setting(0.05, "transmit_timestamp_delay_ns", {"[0, 100000]", "[100000, 3000000]"});
+  const bool is_at_limits = profile.limit_sign != 0;
+  if (is_at_limits) {
+    text += "timestamp_quantum_ns = 1\ntimestamp_noise_ns = 0\n";
+  } else {
+    draw_setting(0.15, "timestamp_quantum_ns", {"1", "16", "80"});
+    draw_setting(0.15, "timestamp_noise_ns", {"0", "8", "30"});
+  }
+  if (profile.is_authenticated) text += "authentication = true\n";
+  if (profile.is_commissioned) {
+    text += fmt::format("commissioned = true\nround_trip_slack_ns = {}\n",
+                        is_at_limits ? 0 : random.draw_element({0, 50, 50, 200, 1000}));
+  }
+  return text;
+}
+
+void draw_timing(RandomChoices& random, Schedule& schedule, std::size_t depth,
+                 bool needs_recovery) {
+  ScheduleProfile& profile = schedule.profile;
+  const double survey_s =
+      profile.floor_window_s ? to_seconds(compute_survey_duration(*profile.floor_window_s)) : 0;
+  profile.startup_s = 10 + static_cast<double>(depth) * (5 + survey_s);
+  profile.last_event_start_s = profile.startup_s + (profile.is_long ? 7200 : 80 + survey_s);
+  profile.max_event_duration_s = profile.is_long ? 7200 : random.draw_element({40, 60, 60, 300});
+  const Duration timeout =
+      needs_recovery || random.draw_bernoulli(0.3) ? kRecoveryTimeout : kRelockTimeout;
+  schedule.settling_s =
+      survey_s + to_seconds(timeout + 15s + (profile.is_long ? kAdoptionTimeout : 0s));
+  profile.max_duration_s =
+      profile.last_event_start_s + 2 * profile.max_event_duration_s + schedule.settling_s;
+}
+
+void draw_node_classes(RandomChoices& random, Schedule& schedule) {
+  const ScheduleProfile& profile = schedule.profile;
+  const double burst_probability = random.draw_element({0.0, 0.2, 0.5});
+  const int latest_start_s = random.draw_element({0, 0, 5, 30});
+  for (ScheduleNode& node : schedule.nodes) {
+    if (node.role == Role::kGrandmaster) {
+      node.max_offset_ppb = random.draw_element({0.05, 10.0, 10.0, 10.0, 4600.0});
+      node.oscillator = draw_reference(random, profile, node.max_offset_ppb);
+      if (!profile.uses_basic_keys && !profile.is_authenticated && random.draw_bernoulli(0.1)) {
+        node.keys += ", third_party = true";
+      }
+    } else {
+      node.oscillator = draw_oscillator(random, profile, node.role);
+      node.link = draw_link(random, profile);
+    }
+    if (latest_start_s > 0) node.keys += fmt::format(", start_s = [0, {}]", latest_start_s);
+    if (node.role == Role::kRadio) continue;
+    for (std::string* burst : {&node.burst_down, &node.burst_up}) {
+      if (random.draw_bernoulli(burst_probability)) *burst = draw_burst(random, profile);
+    }
+  }
+}
+
+bool keeps_limits(const Schedule& schedule) {
+  return std::ranges::none_of(schedule.events, is_silent_fault, &ScheduleEvent::action) &&
+         find_broken_limits(parse_scenario(format_schedule(schedule))).empty();
+}
+
+/// Applies `draw` to copies of `schedule` until `keeps_limits` returns `expected` for one.
+void redraw_until(bool expected, Schedule& schedule, const std::function<void(Schedule&)>& draw) {
+  const Schedule original = schedule;
+  do {
+    schedule = original;
+    draw(schedule);
+  } while (keeps_limits(schedule) != expected);
+}
+
+}  // namespace
+
+GeneratedScenario generate_scenario(std::uint64_t seed, std::uint64_t index,
+                                    const GeneratorOptions& options) {
+  RandomChoices random(derive_seed(seed, index));
+  GeneratedScenario result;
+  result.is_surveyed =
+      !options.uses_basic_keys &&
+      (options.links == LinkSelection::kAlternating ? index % 2 == 1
+                                                    : options.links == LinkSelection::kSurveyed);
+  Schedule schedule{.profile = draw_profile(random, options, result.is_surveyed)};
+  const std::size_t depth = draw_topology(random, schedule);
+  draw_timing(random, schedule, depth, options.breaks_limits);
+  redraw_until(true, schedule, [&](Schedule& candidate) {
+    candidate.settings = draw_settings(random, candidate.profile);
+    draw_node_classes(random, candidate);
+  });
+  const std::size_t event_count =
+      options.breaks_limits ? random.draw_integer(0, 4) : random.draw_integer(1, 8);
+  redraw_until(true, schedule, [&](Schedule& candidate) {
+    while (candidate.events.size() < event_count) {
+      candidate.events.push_back(draw_event(random, candidate));
+    }
+  });
+  if (options.breaks_limits) {
+    redraw_until(false, schedule, [&](Schedule& candidate) {
+      result.fault_kind = add_fault(random, candidate);
+      while (random.draw_bernoulli(0.15)) {
+        if (add_fault(random, candidate) != result.fault_kind) result.fault_kind = "several";
+      }
+    });
+    result.text = fmt::format("# fault: {}\n", result.fault_kind);
+  }
+  result.text += format_schedule(schedule);
+  return result;
+}
+
+}  // namespace synctree::lab

@@ -1,0 +1,78 @@
+#include "lab/sweep/sweep_summary.hpp"
+
+#include <fmt/format.h>
+
+#include <nlohmann/json.hpp>
+
+#include "util/json.hpp"
+
+namespace synctree::lab {
+namespace {
+
+Json describe_counts(const ScheduleCounts& counts) {
+  Json json{{"schedules", counts.total}, {"failed", counts.failed}, {"unsafe", counts.unsafe}};
+  for (std::size_t index = 0; index < kPromiseCount; ++index) {
+    json["violations"][kPromiseNames.at(index)] = counts.violations.at(index);
+    if (!is_liveness_promise(static_cast<Promise>(index))) continue;
+    json["misses"][kPromiseNames.at(index)] = counts.misses.at(index);
+  }
+  return json;
+}
+
+std::string format_counts(const std::string& name, const ScheduleCounts& counts) {
+  std::string safety;
+  std::string liveness;
+  for (std::size_t index = 0; index < kPromiseCount; ++index) {
+    if (counts.misses.at(index) > 0) {
+      liveness += fmt::format("; {} {} ({} avoidable)", kPromiseNames.at(index),
+                              counts.misses.at(index), counts.violations.at(index));
+    } else if (counts.violations.at(index) > 0) {
+      safety += fmt::format(", {} {}", kPromiseNames.at(index), counts.violations.at(index));
+    }
+  }
+  return fmt::format("{}: {} schedules, {} unsafe{}{}", name, counts.total, counts.unsafe, safety,
+                     liveness);
+}
+
+}  // namespace
+
+void ScheduleCounts::add_result(const CheckResult& result) {
+  ++total;
+  if (result.has_violations()) ++failed;
+  bool is_unsafe = false;
+  for (std::size_t index = 0; index < kPromiseCount; ++index) {
+    const auto promise = static_cast<Promise>(index);
+    const auto matches = [&](const LivenessMiss& miss) { return miss.failure.promise == promise; };
+    if (std::ranges::any_of(result.liveness_misses, matches)) ++misses.at(index);
+    if (result.get_promise(promise).violation_count == 0) continue;
+    ++violations.at(index);
+    is_unsafe = is_unsafe || !is_liveness_promise(promise);
+  }
+  if (is_unsafe) ++unsafe;
+}
+
+void SweepSummary::add_result(const GeneratedScenario& scenario, const CheckResult& result) {
+  const std::string links = scenario.is_surveyed ? "surveyed" : "proven";
+  totals_.add_result(result);
+  counts_by_links_[links].add_result(result);
+  if (scenario.fault_kind.empty()) return;
+  counts_by_fault_[fmt::format("{}/{}", links, scenario.fault_kind)].add_result(result);
+}
+
+std::vector<std::string> SweepSummary::format_lines() const {
+  std::vector<std::string> lines;
+  for (const auto* groups : {&counts_by_fault_, &counts_by_links_}) {
+    for (const auto& [name, counts] : *groups) lines.push_back(format_counts(name, counts));
+  }
+  return lines;
+}
+
+std::string SweepSummary::format_json() const {
+  Json json{{"total", describe_counts(totals_)}};
+  for (const auto* groups : {&counts_by_links_, &counts_by_fault_}) {
+    for (const auto& [name, counts] : *groups) json[name] = describe_counts(counts);
+  }
+  return serialize_json(json, 2) + "\n";
+}
+
+}  // namespace synctree::lab
