@@ -1,13 +1,24 @@
 """Unmodified phc2sys reads the management socket and the simulated PHC of a radio in the lab."""
 
 import re
+import shutil
 from pathlib import Path
 from subprocess import PIPE, STDOUT
 
 import pytest
 
-from harness import wait_until
+from harness import run_command, wait_until
 from test_ptp4l_lab import make_node, prepare_lab_command, read_trace_by_node
+
+# phc2sys 3 creates its own socket in /run, and phc2sys 4 resolves the path of the PHC.
+HOST_SETUP_SCRIPT = """ip link set lo up
+mount -t tmpfs tmpfs /run
+mkdir /run/dev
+mount --rbind /dev /run/dev
+mount -t tmpfs tmpfs /dev
+ln -s /run/dev/null /run/dev/shm /run/dev/urandom /dev
+touch /dev/ptp1
+"""
 
 
 def read_node_environment(lab, node_directory):
@@ -19,13 +30,18 @@ def read_node_environment(lab, node_directory):
     return None
 
 
-def start_phc2sys(network, environment, node_directory, name, *options):
-    """Returns the path of its log. In a user namespace, it cannot adjust the host's clock."""
-    log_path = network.directory / f"{name}.log"
-    # phc2sys creates its own socket in /var/run.
-    script = 'mount -t tmpfs tmpfs /var/run && exec env "$@"'
-    command = ["unshare", "--map-root-user", "--mount", "--ipc", "sh", "-c", script, "sh"]
-    command += [*environment, "phc2sys", "-mq", "-n", 44, "-E", "ntpshm", *options]
+def create_private_host(network):
+    """Returns a command prefix for namespaces in which no process can adjust the host's clock."""
+    kinds = ["--mount", "--ipc"]
+    prefix = network.create_namespace("unshare", "--map-root-user", *kinds)[1] + kinds
+    run_command(*prefix, "sh", "-ec", HOST_SETUP_SCRIPT)
+    return prefix
+
+
+def start_phc2sys(network, prefix, node_directory, *options):
+    """Returns the path of its log."""
+    log_path = network.directory / f"phc2sys{options[0]}.log"
+    command = [*prefix, shutil.which("phc2sys"), "-mq", "-n", 44, "-E", "ntpshm", *options]
     with log_path.open("w") as log:
         socket_path = node_directory / "management.sock"
         network.start_process(*command, "-z", socket_path, stdout=log, stderr=STDOUT)
@@ -43,12 +59,14 @@ def test_phc2sys_follows_only_a_steered_phc_that_is_locked(network, tmp_path, st
     command = prepare_lab_command(
         tmp_path, nodes, None, duration_s=38, steer_phc=steer_phc, event=[crash]
     )
-    lab = network.start_process(*command, stderr=PIPE)
+    prefix = create_private_host(network)
+    lab = network.start_process(*prefix, *command, stderr=PIPE)
     directory = Path(lab.stderr.readline().split()[-1]) / "radio"
     environment = wait_until(lambda: read_node_environment(lab, directory), "the radio starts")
     wait_until((directory / "management.sock").exists, "the radio opens its socket")
-    waiting_log = start_phc2sys(network, environment, directory, "w", "-w", "-s", "/dev/ptp1")
-    automatic_log = start_phc2sys(network, environment, directory, "a", "-a", "-r")
+    prefix += ["env", *environment]
+    waiting_log = start_phc2sys(network, prefix, directory, "-w", "-s", "/dev/ptp1")
+    automatic_log = start_phc2sys(network, prefix, directory, "-a", "-r")
     errors = lab.communicate(timeout=120)[1]
     assert lab.returncode == 0, errors
     assert "locked" in {row.state for row in read_trace_by_node(tmp_path)["radio"]}
