@@ -1,0 +1,77 @@
+#include "lab/oracle/delay_record.hpp"
+
+#include <algorithm>
+#include <cmath>
+#include <set>
+
+#include "lab/model/path.hpp"
+#include "lab/model/timeline.hpp"
+
+namespace synctree::lab {
+namespace {
+
+constexpr Duration kMaxIdleDuration = 10s;
+
+std::size_t to_second_index(ScenarioTime time) {
+  return std::chrono::ceil<std::chrono::seconds>(time).count();
+}
+
+bool is_active(const NodeTimeline& timeline, ScenarioTime time) {
+  return timeline.is_running(time) && !timeline.is_paused(time);
+}
+
+}  // namespace
+
+std::vector<NodeIndex> list_with_ancestors(const Scenario& scenario, std::vector<NodeIndex> nodes) {
+  std::set<NodeIndex> visited;
+  while (!nodes.empty()) {
+    const NodeIndex node = nodes.back();
+    nodes.pop_back();
+    if (!visited.insert(node).second) continue;
+    for (const ParentLink& parent : scenario.nodes[node].parents) nodes.push_back(parent.node);
+  }
+  return {visited.begin(), visited.end()};
+}
+
+DelayRecord::DelayRecord(const Scenario& scenario, const std::vector<NodeIndex>& nodes)
+    : scenario_(scenario) {
+  const std::size_t second_count = to_second_index(scenario.duration) + 1;
+  for (const NodeIndex node : list_with_ancestors(scenario, nodes)) {
+    for (const ParentLink& parent : scenario.nodes[node].parents) {
+      delays_ns_.try_emplace({node, parent.node}, second_count, HUGE_VAL);
+      delays_ns_.try_emplace({parent.node, node}, second_count, HUGE_VAL);
+    }
+  }
+}
+
+void DelayRecord::record_delay(NodeIndex sender, NodeIndex receiver, ScenarioTime arrival_time,
+                               Duration delay) {
+  const auto entry = delays_ns_.find({sender, receiver});
+  if (entry == delays_ns_.end()) return;
+  double& lowest_ns = entry->second.at(to_second_index(arrival_time));
+  lowest_ns = std::min(lowest_ns, to_nanoseconds(delay));
+}
+
+std::vector<double> DelayRecord::list_lowest_delays_ns(LinkIndex link, NodeIndex sender) const {
+  const NodeIndex receiver = scenario_.links[link].get_peer(sender);
+  const NodeTimeline sender_timeline = build_node_timeline(scenario_, sender);
+  const NodeTimeline receiver_timeline = build_node_timeline(scenario_, receiver);
+  Path path(describe_path(scenario_, link, sender));
+  std::vector<double> delays_ns = delays_ns_.at({sender, receiver});
+  ScenarioTime time{};
+  ScenarioTime idle_start{};
+  for (double& delay_ns : delays_ns) {
+    if (std::isfinite(delay_ns) || !is_active(sender_timeline, time) ||
+        !is_active(receiver_timeline, time)) {
+      idle_start = time;
+    } else if (time - idle_start > kMaxIdleDuration) {
+      const Transit transit = path.draw_transit(time, PacketClass::kTiming);
+      if (transit.copy_count > 0)
+        delay_ns = to_nanoseconds(transit.delays[0]) - transit.corrections_ns[0];
+    }
+    time += 1s;
+  }
+  return delays_ns;
+}
+
+}  // namespace synctree::lab

@@ -1,0 +1,55 @@
+// The program has one clock, remote minus local, with a knot at each packet.
+#include "lab/oracle/link_oracle.hpp"
+
+#include <algorithm>
+#include <map>
+
+namespace synctree::lab {
+namespace {
+
+/// Returns the least advance of the remote clock during the flight of `sample`, less the errors of
+/// its timestamps.
+double compute_min_flight_ns(const LinkLimits& limits, const Sample& sample) {
+  const PathLimits& path = limits.path;
+  const OscillatorLimits& remote = limits.remote_oscillator;
+  const double delay_ns = path.min_round_trip_ns && path.max_asymmetry_ns
+                              ? std::max(0.0, *path.min_round_trip_ns / 2 - *path.max_asymmetry_ns)
+                              : 0;
+  return delay_ns * (1 - (remote.max_offset_ppb + remote.max_wander_ppb) * 1e-9) -
+         to_nanoseconds(sample.residence_time) * path.max_correction_error_ppm * 1e-6 -
+         limits.max_sample_error_ns;
+}
+
+}  // namespace
+
+LinkOracle::LinkOracle(const LinkLimits& limits, const std::vector<Sample>& samples,
+                       OscillatorTime local_time, RemoteTime remote_origin) {
+  std::map<Duration, ValueRange> phases_ns{{0s, {}}};  // By local time, less `local_time`.
+  for (const Sample& sample : samples) {
+    const Duration time = sample.local_time - local_time;
+    const double measured_ns = to_nanoseconds(sample.remote_time - remote_origin - time);
+    const double flight_ns = compute_min_flight_ns(limits, sample);
+    ValueRange& phase_ns = phases_ns[time];
+    if (sample.direction == kDownstream) {
+      phase_ns.low = std::max(phase_ns.low, measured_ns + flight_ns);
+    } else {
+      phase_ns.high = std::min(phase_ns.high, measured_ns - flight_ns);
+    }
+  }
+
+  const OscillatorLimits& local = limits.local_oscillator;
+  const OscillatorLimits& remote = limits.remote_oscillator;
+  const OscillatorLimits relative{local.max_offset_ppb + remote.max_offset_ppb,
+                                  local.max_drift_ppb_per_s + remote.max_drift_ppb_per_s,
+                                  local.max_wander_ppb + remote.max_wander_ppb};
+  std::optional<Knot> previous_knot;
+  for (const auto& [time, phase_ns] : phases_ns) {
+    const Knot knot = program_.add_knot(to_seconds(time), relative);
+    program_.limit_phase(knot, phase_ns);
+    if (previous_knot) program_.connect_knots(*previous_knot, knot, relative);
+    if (time == 0s) query_knot_ = knot;
+    previous_knot = knot;
+  }
+}
+
+}  // namespace synctree::lab

@@ -1,0 +1,177 @@
+#include "lab/oracle/network_oracle.hpp"
+
+#include <algorithm>
+#include <bit>
+#include <cmath>
+
+#include "lab/model/link_floors.hpp"
+#include "lab/model/node_configuration.hpp"
+#include "lab/model/oscillator.hpp"
+#include "lab/model/timeline.hpp"
+
+namespace synctree::lab {
+namespace {
+
+/// A slack that is lower than all later ones by this share of the budget gets a knot.
+constexpr double kSlackResolution = 0.05;
+/// A slack above this many budgets cannot bring the bound within the budget.
+constexpr double kMaxRelevantSlack = 2;
+
+std::vector<double> list_slacks_ns(const Scenario& scenario, const DelayRecord& record,
+                                   LinkIndex link, NodeIndex sender, const PathLimits& limits) {
+  const auto [down, up, size] = LinkDescription(scenario, link);
+  const double max_error_ns = 2 * compute_max_timestamp_error_ns(scenario);
+  std::vector<double> slacks_ns;
+  for (const double delay_ns : record.list_lowest_delays_ns(link, sender)) {
+    const ScenarioTime time = std::chrono::seconds(slacks_ns.size());
+    double round_trip_ns = down.compute_floor_ns(time, size) + up.compute_floor_ns(time, size);
+    if (!limits.floor_window_s) {
+      round_trip_ns = std::min(round_trip_ns, limits.min_round_trip_ns.value_or(0));
+    }
+    const double min_delay_ns =
+        std::max(0.0, round_trip_ns / 2 - limits.max_asymmetry_ns.value_or(HUGE_VAL));
+    slacks_ns.push_back(std::max(0.0, delay_ns + max_error_ns - min_delay_ns));
+  }
+  return slacks_ns;
+}
+
+double find_lowest(const std::vector<double>& values, int first_index, int last_index) {
+  return *std::min_element(values.begin() + first_index, values.begin() + last_index + 1);
+}
+
+}  // namespace
+
+NetworkOracle::NetworkOracle(const Scenario& scenario, const DelayRecord& record, NodeIndex node)
+    : budget_ns_(scenario.phase_budget_ns) {
+  const std::vector<NodeIndex> nodes = list_with_ancestors(scenario, {node});
+  const auto find_index = [&nodes](NodeIndex member) -> std::size_t {
+    return std::ranges::lower_bound(nodes, member) - nodes.begin();
+  };
+  node_index_ = find_index(node);
+  for (const NodeIndex child : nodes) {
+    clocks_.push_back(describe_clock(scenario, child));
+    const NodeConfig config = make_node_config(scenario, child, {});
+    for (std::size_t index = 0; index < config.parents.size(); ++index) {
+      const auto [parent, link] = scenario.nodes[child].parents[index];
+      for (const auto& [sender, receiver] : {std::pair(parent, child), std::pair(child, parent)}) {
+        edges_.push_back(
+            {find_index(sender), find_index(receiver),
+             list_slacks_ns(scenario, record, link, sender, config.parents[index].path)});
+      }
+    }
+  }
+}
+
+NetworkOracle::Clock NetworkOracle::describe_clock(const Scenario& scenario, NodeIndex node) {
+  const NodeConfig config = make_node_config(scenario, node, {});
+  const NodeTimeline timeline = build_node_timeline(scenario, node);
+  const OscillatorDescription description = describe_oscillator(scenario, node);
+  std::vector<TimeSpan> unlimited_spans = timeline.silent_faults;
+  std::ranges::copy(timeline.reference_losses, std::back_inserter(unlimited_spans));
+  for (const PhaseTerm& term : description.event_terms) {
+    if (term.is_power_on) unlimited_spans.push_back({term.span.start, term.span.start});
+  }
+
+  Oscillator oscillator(description);
+  Clock clock{.limits = config.oscillator};
+  int segment_number = 0;
+  for (ScenarioTime time{}; time <= scenario.duration; time += 1s) {
+    const bool is_unlimited = std::ranges::any_of(unlimited_spans, [time](const TimeSpan& span) {
+      return span.start <= time && time - 1s < span.end;
+    });
+    const bool has_reference = config.role == Role::kGrandmaster && !is_unlimited;
+    const double max_error_ns = has_reference ? config.max_reference_error_ns : HUGE_VAL;
+    const double phase_ns = oscillator.compute_phase_ns(time);
+    const double error_ns = std::clamp(phase_ns, -max_error_ns, max_error_ns);
+    clock.phases_ns.push_back(phase_ns);
+    clock.segment_numbers.push_back(is_unlimited ? ++segment_number : segment_number);
+    clock.reference_ranges_ns.push_back({-max_error_ns - error_ns, max_error_ns - error_ns});
+  }
+  return clock;
+}
+
+bool NetworkOracle::is_over_budget(int time_s) const {
+  if (compute_static_bound_ns(time_s, time_s) <= budget_ns_) return false;
+  return compute_static_bound_ns(0, time_s) > budget_ns_ || compute_bound_ns(time_s) > budget_ns_;
+}
+
+double NetworkOracle::compute_static_bound_ns(int start_s, int end_s) const {
+  std::vector<ValueRange> ranges_ns(clocks_.size());
+  for (std::size_t index = 0; index < clocks_.size(); ++index) {
+    for (int time_s = start_s; time_s <= end_s; ++time_s) {
+      const ValueRange& reference_ns = clocks_[index].reference_ranges_ns[time_s];
+      ranges_ns[index] = {std::max(ranges_ns[index].low, reference_ns.low),
+                          std::min(ranges_ns[index].high, reference_ns.high)};
+    }
+  }
+  // Bellman-Ford on the difference constraints.
+  for (std::size_t round = 1; round < clocks_.size(); ++round) {
+    for (const Edge& edge : edges_) {
+      const double slack_ns = find_lowest(edge.slacks_ns, start_s, end_s);
+      ValueRange& sender_ns = ranges_ns[edge.sender_index];
+      ValueRange& receiver_ns = ranges_ns[edge.receiver_index];
+      receiver_ns.high = std::min(receiver_ns.high, sender_ns.high + slack_ns);
+      sender_ns.low = std::max(sender_ns.low, receiver_ns.low - slack_ns);
+    }
+  }
+  return (ranges_ns[node_index_].high - ranges_ns[node_index_].low) / 2;
+}
+
+double NetworkOracle::compute_bound_ns(int time_s) const {
+  for (int duration_s = time_s; duration_s > 0; duration_s /= 2) {
+    if (const std::optional<ValueRange> range_ns = solve_program(time_s - duration_s, time_s)) {
+      return (range_ns->high - range_ns->low) / 2;
+    }
+  }
+  return compute_static_bound_ns(time_s, time_s);
+}
+
+std::vector<int> NetworkOracle::list_knot_times(int start_s, int end_s) const {
+  std::vector<double> thresholds_ns(edges_.size(), kMaxRelevantSlack * budget_ns_);
+  std::vector<int> times_s;
+  int rise_time_s = end_s;
+  for (int time_s = end_s; time_s >= start_s; --time_s) {
+    for (std::size_t index = 0; index < edges_.size(); ++index) {
+      const double slack_ns = edges_[index].slacks_ns[time_s];
+      if (slack_ns >= thresholds_ns[index]) continue;
+      thresholds_ns[index] = slack_ns - kSlackResolution * budget_ns_;
+      rise_time_s = time_s;
+    }
+    if (std::has_single_bit<unsigned>(rise_time_s - time_s + 1)) times_s.push_back(time_s);
+  }
+  return times_s;
+}
+
+std::optional<ValueRange> NetworkOracle::solve_program(int start_s, int end_s) const {
+  const std::vector<int> times_s = list_knot_times(start_s, end_s);
+  // The variables are relative to the true phase at `end_s`, which keeps them small.
+  const auto get_phase_ns = [&](std::size_t clock_index, int time_s) {
+    return clocks_[clock_index].phases_ns[time_s] - clocks_[clock_index].phases_ns[end_s];
+  };
+  PhaseProgram program;
+  std::vector<std::vector<Knot>> knots(clocks_.size());
+  for (std::size_t step = 0; step < times_s.size(); ++step) {
+    const int time_s = times_s[step];
+    for (std::size_t index = 0; index < clocks_.size(); ++index) {
+      const Clock& clock = clocks_[index];
+      const Knot knot = program.add_knot(time_s, clock.limits);
+      if (step > 0 && clock.segment_numbers[time_s] == clock.segment_numbers[times_s[step - 1]]) {
+        program.connect_distant_knots(knot, knots[index].back(), clock.limits);
+      }
+      const ValueRange& reference_ns = clock.reference_ranges_ns[time_s];
+      const double phase_ns = get_phase_ns(index, time_s);
+      program.limit_phase(knot, {phase_ns + reference_ns.low, phase_ns + reference_ns.high});
+      knots[index].push_back(knot);
+    }
+    const int first_s = step + 1 < times_s.size() ? times_s[step + 1] + 1 : start_s;
+    for (const auto& [sender, receiver, slacks_ns] : edges_) {
+      const double limit_ns = get_phase_ns(receiver, time_s) - get_phase_ns(sender, time_s) +
+                              find_lowest(slacks_ns, first_s, time_s);
+      if (std::isinf(limit_ns)) continue;
+      program.limit_difference(knots[receiver].back(), knots[sender].back(), {.high = limit_ns});
+    }
+  }
+  return program.compute_range(knots[node_index_].front().phase_column);
+}
+
+}  // namespace synctree::lab

@@ -1,0 +1,1 @@
+synctree_add_test(oracle synctree_lab_oracle synctree_lab_scenario_file)

@@ -1,0 +1,128 @@
+#include "lab/oracle/network_oracle.hpp"
+
+#include <gtest/gtest.h>
+
+#include "lab/oracle/liveness_oracle.hpp"
+#include "lab/scenario_file/scenario_file.hpp"
+
+namespace synctree::lab {
+namespace {
+
+constexpr NodeIndex kRelay = 1;
+constexpr NodeIndex kRadio = 2;
+/// Covers the timestamp errors.
+constexpr double kToleranceNs = 10;
+
+/// The relay's bound grows by 10 ns in each second of holdover, and the radio's by 100 ns.
+Scenario make_chain(const std::string& events, int radio_count = 1) {
+  return parse_scenario("event = [" + events + "]\nradio_scale = " + std::to_string(radio_count) +
+                        R"(
+duration_s = 240
+warmup_s = 90
+radio_rate_hz = 4
+relay_rate_hz = 4
+timestamp_quantum_ns = 1
+timestamp_noise_ns = 0
+node = [
+  { name = "gm", role = "grandmaster", oscillator = "reference" },
+  { name = "relay", role = "relay", oscillator = "relay", link = "fibre", parents = ["gm"] },
+  { name = "radio", count = 1, role = "radio", oscillator = "radio", link = "fibre", parents = ["relay"] },
+]
+[oscillator]
+reference.declared = { max_offset_ppb = 1, max_drift_ppb_per_s = 0, max_wander_ppb = 1, max_error_ns = 40 }
+relay.declared = { max_offset_ppb = 1, max_drift_ppb_per_s = 1, max_wander_ppb = 9 }
+radio.declared = { max_offset_ppb = 10, max_drift_ppb_per_s = 1, max_wander_ppb = 90 }
+[link.fibre]
+floor_ns = 50000
+declared = { max_asymmetry_ns = 200, min_round_trip_ns = 100000 }
+[burst.queue]
+delay_ns = 100000
+)");
+}
+
+constexpr const char* kTwoWayQueue =
+    R"({ at_s = 100, action = "set_burst", nodes = ["relay"], burst_down = "queue", burst_up = "queue" })";
+
+NetworkOracle make_oracle(const Scenario& scenario, NodeIndex node) {
+  DelayRecord record(scenario, {node});
+  std::ignore = simulate_scenario(
+      scenario, {.observe_delay = std::bind_front(&DelayRecord::record_delay, &record)});
+  return {scenario, record, node};
+}
+
+TEST(NetworkOracleTest, HopsAdd) {
+  const Scenario scenario = make_chain("");
+  EXPECT_NEAR(make_oracle(scenario, kRelay).compute_bound_ns(100), 240, kToleranceNs);
+  EXPECT_NEAR(make_oracle(scenario, kRadio).compute_bound_ns(100), 440, kToleranceNs);
+}
+
+TEST(NetworkOracleTest, TwoWayQueueLeavesHoldover) {
+  const NetworkOracle oracle = make_oracle(make_chain(kTwoWayQueue), kRadio);
+  EXPECT_NEAR(oracle.compute_bound_ns(200), 440 + 100 * 100, kToleranceNs);
+  EXPECT_FALSE(oracle.is_over_budget(145));
+  EXPECT_TRUE(oracle.is_over_budget(146));
+}
+
+TEST(NetworkOracleTest, OneWayQueueOpensOneEnd) {
+  const Scenario scenario =
+      make_chain(R"({ at_s = 100, action = "set_burst", nodes = ["relay"], burst_up = "queue" })");
+  // The other end stays with the relay.
+  EXPECT_NEAR(make_oracle(scenario, kRadio).compute_bound_ns(200), 440 + 50 * 100, kToleranceNs);
+}
+
+TEST(NetworkOracleTest, RadioSharesTheHoldoverOfItsRelay) {
+  const Scenario scenario = make_chain(R"({ at_s = 100, action = "partition", nodes = ["gm"] })");
+  EXPECT_NEAR(make_oracle(scenario, kRadio).compute_bound_ns(200), 440 + 10 * 100, kToleranceNs);
+}
+
+TEST(NetworkOracleTest, PowerCycleDiscardsTheHistory) {
+  const Scenario scenario = make_chain(
+      std::string(kTwoWayQueue) +
+      R"(, { at_s = 101, duration_s = 1, action = "crash", nodes = ["radio*"], power_cycle = true })");
+  EXPECT_NEAR(make_oracle(scenario, kRadio).compute_bound_ns(120), 100'440, kToleranceNs);
+}
+
+TEST(NetworkOracleTest, SilentFaultDoesNotWidenTheBound) {
+  const Scenario scenario =
+      make_chain(R"({ at_s = 100, action = "phase_step", nodes = ["radio*"], step_ns = 1e6 })");
+  EXPECT_NEAR(make_oracle(scenario, kRadio).compute_bound_ns(120), 440, kToleranceNs);
+}
+
+TEST(LivenessOracleTest, MissInAStandingQueueIsUnavoidable) {
+  // The larger scenario takes the replay.
+  for (const int radio_count : {1, 200}) {
+    Scenario scenario = make_chain(kTwoWayQueue, radio_count);
+    scenario.events.front().span.start = 0s;
+    const CheckResult result = simulate_with_oracle(scenario);
+    EXPECT_GE(result.liveness_misses.size(), radio_count);
+    EXPECT_FALSE(result.has_violations());
+  }
+}
+
+/// Sends nothing from 100 s after its start.
+class StallingProcess : public NodeProcess {
+ public:
+  StallingProcess(const NodeConfig& config, const NodeStartup& startup, NodeOutput& output)
+      : NodeProcess(config, startup, output), stall_time_(startup.now.monotonic + 100s) {}
+
+  [[nodiscard]] MonotonicTime get_next_timeout() const override {
+    const MonotonicTime timeout = NodeProcess::get_next_timeout();
+    return timeout < stall_time_ ? timeout : MonotonicTime::max();
+  }
+
+ private:
+  MonotonicTime stall_time_;
+};
+
+TEST(LivenessOracleTest, NodeThatStopsPollingIsNotExcused) {
+  const auto create_process = [](NodeIndex node, auto&... arguments) {
+    return node == kRadio ? std::make_unique<StallingProcess>(arguments...)
+                          : std::make_unique<NodeProcess>(arguments...);
+  };
+  const CheckResult result =
+      simulate_with_oracle(make_chain(""), {.process_factory = create_process});
+  EXPECT_EQ(result.get_promise(Promise::kRelock).violation_count, 1);
+}
+
+}  // namespace
+}  // namespace synctree::lab
