@@ -124,6 +124,8 @@ struct CheckResult {
   ScenarioTime end_time{};
   std::array<PromiseResult, kPromiseCount> promises;
   std::vector<LivenessMiss> liveness_misses;  ///< All that are not excused.
+  /// Active with a working path, and not locked, when the run ends.
+  std::vector<NodeIndex> final_unlocked_nodes;
   Metrics metrics;
   std::uint64_t sample_count = 0;
   std::uint64_t update_count = 0;

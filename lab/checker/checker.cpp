@@ -135,6 +135,11 @@ class Checker::Implementation {
         add_failure(miss.failure, result);
         if (!miss.failure.excused) result.liveness_misses.push_back(miss);
       }
+      const NodeHistory& spans = history.get_node(node);
+      if (contains((spans.active & spans.working_path) - spans.locked,
+                   history.get_end_time() - 1ns)) {
+        result.final_unlocked_nodes.push_back(node);
+      }
       if (!monitors_[node].is_radio) continue;
       for (const Span& recovery : checks.list_recoveries()) {
         recoveries.push_back({node, recovery});

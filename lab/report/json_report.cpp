@@ -1,6 +1,7 @@
 #include "lab/report/json_report.hpp"
 
 #include <cmath>
+#include <set>
 
 #include "lab/model/declared_limits.hpp"
 
@@ -21,6 +22,16 @@ Json to_json_seconds(ScenarioTime time) {
 }
 
 Json to_json_index(NodeIndex node) { return node == kNoNode ? Json() : Json(node); }
+
+/// Leaves out the nodes whose last wait is an unavoidable miss.
+std::size_t count_final_unlocked_nodes(const CheckResult& result) {
+  std::set<NodeIndex> nodes(result.final_unlocked_nodes.begin(), result.final_unlocked_nodes.end());
+  for (const LivenessMiss& miss : result.liveness_misses) {
+    if (!miss.is_avoidable && miss.wait.end >= result.final_tree.time)
+      nodes.erase(miss.failure.node);
+  }
+  return nodes.size();
+}
 
 void add_verdict(const Scenario& scenario, const CheckResult& result, Json& report) {
   Json first_violations = Json::array();
@@ -43,6 +54,7 @@ void add_verdict(const Scenario& scenario, const CheckResult& result, Json& repo
     report["unavoidable"][name] = report["unavoidable"].value(name, 0) + 1;
   }
   report["first_violations"] = std::move(first_violations);
+  report["final_unlocked_count"] = count_final_unlocked_nodes(result);
   report["warnings"] = list_warnings(scenario, result);
   report["broken_limits"] = Json::array();
   for (const BrokenLimit& limit : find_broken_limits(scenario)) {

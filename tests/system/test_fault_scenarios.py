@@ -1,6 +1,7 @@
 """Simulates each fault family, each case and each regression scenario."""
 
 import json
+import os
 
 import pytest
 
@@ -11,6 +12,9 @@ FAULT_SCENARIOS = sorted(
     for directory in ("faults", "regressions")
     for path in (SCENARIO_DIRECTORY / directory).glob("*.toml")
 )
+CASE_NAMES = sorted(path.stem for path in (SCENARIO_DIRECTORY / "cases").glob("*.toml"))
+CASES_WITH_A_BROKEN_LIMIT = {"boot-in-queue-false-window", "one-way-route-then-restart"}
+CASE_SEED_COUNT = int(os.environ.get("SYNCTREE_CASE_SEED_COUNT", 3))
 
 
 @pytest.mark.parametrize("name", FAULT_SCENARIOS)
@@ -18,6 +22,16 @@ def test_fault_scenario_keeps_every_promise(name, tmp_path):
     report = simulate_scenario(name, tmp_path)
     assert report["broken_limits"] == []
     assert not any(report["violations"].values())
+
+
+@pytest.mark.parametrize("seed", range(1, CASE_SEED_COUNT + 1))
+@pytest.mark.parametrize("name", CASE_NAMES)
+def test_case_has_no_violation_and_ends_locked(name, seed, tmp_path):
+    report = simulate_scenario(f"cases/{name}.toml", tmp_path, "--seed", seed, expected_status=None)
+    assert bool(report["broken_limits"]) == (name in CASES_WITH_A_BROKEN_LIMIT)
+    promises = ["recovery"] if report["broken_limits"] else report["violations"]
+    assert [entry for entry in report["first_violations"] if entry["promise"] in promises] == []
+    assert report["final_unlocked_count"] == 0
 
 
 def test_resumed_relay_does_not_answer_the_requests_of_its_pause(tmp_path):
