@@ -7,6 +7,6 @@ target_link_libraries(synctree-lab PRIVATE
   synctree_lab_report
   synctree_lab_runner
   synctree_lab_scenario_file
-  synctree_lab_simulator
+  synctree_lab_oracle
   synctree_lab_sweep)
 install(TARGETS synctree-lab COMPONENT lab)

@@ -5,11 +5,11 @@
 
 #include <iostream>
 
+#include "lab/oracle/liveness_oracle.hpp"
 #include "lab/report/progress_display.hpp"
 #include "lab/report/report.hpp"
 #include "lab/runner/live_run.hpp"
 #include "lab/scenario_file/scenario_file.hpp"
-#include "lab/simulator/simulator.hpp"
 
 namespace synctree::lab {
 namespace {
@@ -63,7 +63,7 @@ void prepare_output_directory(const std::filesystem::path& directory) {
 CheckResult simulate_with_progress(const Scenario& scenario, SimulationOptions options) {
   ProgressDisplay display(scenario);
   options.report_progress = std::bind_front(&ProgressDisplay::show_simulated_progress, &display);
-  return simulate_scenario(scenario, options);
+  return simulate_with_oracle(scenario, options);
 }
 
 int report_result(const Scenario& scenario, const RunDescription& run, const CheckResult& result,
@@ -107,7 +107,7 @@ int execute_simulate(const ScenarioArguments& arguments,
       .trace_path = arguments.output_directory / "trace.csv",
       .node_log = {simulate_arguments.log_patterns, arguments.output_directory / "nodes.log",
                    from_seconds(simulate_arguments.log_interval_s)}};
-  const CheckResult result = arguments.quiet ? simulate_scenario(scenario, options)
+  const CheckResult result = arguments.quiet ? simulate_with_oracle(scenario, options)
                                              : simulate_with_progress(scenario, options);
   return report_result(scenario, {.mode = "simulate", .process_count = 1}, result,
                        arguments.output_directory);

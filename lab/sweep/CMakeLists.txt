@@ -1,1 +1,1 @@
-synctree_add_library(lab_sweep synctree_lab_report synctree_lab_scenario_file synctree_lab_simulator)
+synctree_add_library(lab_sweep synctree_lab_report synctree_lab_scenario_file synctree_lab_oracle)

@@ -6,9 +6,9 @@
 
 #include <mutex>
 
+#include "lab/oracle/liveness_oracle.hpp"
 #include "lab/report/report.hpp"
 #include "lab/scenario_file/scenario_file.hpp"
-#include "lab/simulator/simulator.hpp"
 #include "lab/sweep/sweep_summary.hpp"
 #include "util/file_writer.hpp"
 
@@ -26,7 +26,7 @@ class Sweep {
     const GeneratedScenario generated = generate_scenario(options_.seed, index, options_.generator);
     const Scenario scenario = parse_scenario(generated.text);
     const CheckResult result =
-        simulate_scenario(scenario, {.process_factory = options_.process_factory});
+        simulate_with_oracle(scenario, {.process_factory = options_.process_factory});
     const std::scoped_lock lock(mutex_);
     summary_.add_result(generated, result);
     if (result.has_violations() || options_.save_all) {
