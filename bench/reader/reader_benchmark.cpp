@@ -20,9 +20,9 @@ synctree_reader* open_locked_page(OscillatorKind kind, clockid_t clock_id) {
   const auto read_oscillator = [clock_id] { return OscillatorTime{read_posix_clock(clock_id)}; };
   PageWriter writer{directory / "clock", kind, "", read_oscillator};
   PublishedClock clock{5000, {}, writer.get_record(), writer};
-  const ClockTarget target{
-      .time = TimeMap{.anchor = read_oscillator(), .rate_ppb = 1234, .error_ns = {-100, 100}},
-      .lock_expiry = OscillatorTime::max()};
+  const TimeSet time{read_oscillator(), {}, {-100, 100}, {1200, 1300}, {0, 0, 0}};
+  const ClockTarget target{.time = SteeredTime{time, time.compute_midpoint()},
+                           .lock_expiry = OscillatorTime::max()};
   while (!clock.update(read_oscillator(), target)) {
   }
   // Until the activation, a read takes the shorter path of a free-running clock.

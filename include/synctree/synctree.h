@@ -20,6 +20,10 @@ extern "C" {
 #define SYNCTREE_FLAG_UTC_OFFSET_VALID 0x1u
 #define SYNCTREE_FLAG_LEAP61 0x2u /**< The last minute of this UTC day has 61 seconds. */
 #define SYNCTREE_FLAG_LEAP59 0x4u /**< The last minute of this UTC day has 59 seconds. */
+/** The bound follows from the declared limits alone. */
+#define SYNCTREE_FLAG_PROVEN 0x8u
+/** The bound also rests on a floor survey. Neither flag is set below a relay of release 0.4.0. */
+#define SYNCTREE_FLAG_SURVEYED 0x10u
 
 typedef enum synctree_state {
   SYNCTREE_FREE_RUNNING = 0, /**< Not yet locked in this epoch. The time is arbitrary. */

@@ -8,9 +8,10 @@
 #include <string>
 #include <vector>
 
-#include "core/clock_map.hpp"
 #include "core/data_sets.hpp"
+#include "core/interval.hpp"
 #include "core/limits.hpp"
+#include "core/time.hpp"
 #include "lab/model/scenario_time.hpp"
 
 namespace synctree::lab {

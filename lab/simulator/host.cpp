@@ -133,7 +133,8 @@ void Host::start_process() {
   const NodeStartup startup{.now = now_,
                             .random_seed = random_.draw_bits(),
                             .previous_record = page_.open_page(),
-                            .saved_state = disk_.load_state(config.oscillator)};
+                            .saved_state = disk_.load_state(config.oscillator),
+                            .checkpoint = page_.get_checkpoint()};
   process_ = context_.process_factory ? context_.process_factory(node_, config, startup, *this)
                                       : std::make_unique<NodeProcess>(config, startup, *this);
 }

@@ -31,6 +31,7 @@ class Host final : public NodeOutput {
 
   void send_packet(const OutgoingPacket& packet) override;
   [[nodiscard]] bool publish_record(const ClockRecord& record) override;
+  void store_checkpoint(const CheckpointRecord& record) override { page_.store_checkpoint(record); }
   void report_event(const NodeEvent& event) override;
 
  private:

@@ -23,6 +23,7 @@ std::optional<ClockRecord> SimulatedPage::open_page() {
 
 void SimulatedPage::remove_page() {
   records_.reset();
+  checkpoint_.reset();
   ++power_cycle_count_;
 }
 

@@ -7,6 +7,7 @@
 #include "lab/model/oscillator.hpp"
 #include "lab/model/random_stream.hpp"
 #include "lab/simulator/simulation_context.hpp"
+#include "node/checkpoint_record.hpp"
 
 namespace synctree::lab {
 
@@ -25,6 +26,11 @@ class SimulatedPage {
   /// Passes the checker every read that is due before `end_time`.
   void take_samples(ScenarioTime end_time, Oscillator& oscillator);
   [[nodiscard]] ScenarioTime get_sample_time() const { return sample_time_; }
+  /// The checkpoint file lasts as long as the page.
+  void store_checkpoint(const CheckpointRecord& record) { checkpoint_ = record; }
+  [[nodiscard]] const std::optional<CheckpointRecord>& get_checkpoint() const {
+    return checkpoint_;
+  }
 
  private:
   void schedule_sample();
@@ -36,6 +42,7 @@ class SimulatedPage {
   ScenarioTime period_end_{};
   ScenarioTime sample_time_{};
   std::optional<RecordRing<3>> records_;
+  std::optional<CheckpointRecord> checkpoint_;
 };
 
 }  // namespace synctree::lab

@@ -1,1 +1,1 @@
-synctree_add_library(clock synctree_core)
+synctree_add_library(clock synctree_bound)

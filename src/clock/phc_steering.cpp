@@ -60,7 +60,6 @@ SteeringResult PhcSteering::update(const ClockRecord& published) {
   if (published.has_locked) {
     first_lock_.reset();
   } else {
-    rate_history_ = {};
   }
   const ClockRecord& target = first_lock_ ? *first_lock_ : published;
 
@@ -105,8 +104,9 @@ double PhcSteering::compute_adjustment_ppb(const ClockRecord& target, const PhcS
   }
   const double slew_ppb = compute_slew_ahead_ns(kUpdateIntervalS) / kUpdateIntervalS;
   const double remaining_ns = deviation_ns + compute_slew_ahead_ns(target.slew_duration_s);
-  const TimeMap time = target.to_time_map().extrapolate(sample.compute_raw_time());
-  return compute_safe_rates_ppb(rate_history_.add_target(time), oscillator_, remaining_ns)
+  const TimeSet time = target.get_time_set().extrapolate(sample.compute_raw_time());
+  return compute_safe_rates_ppb(time.get_rate_ppb(), oscillator_, remaining_ns)
+      .compute_hull({target.rate_ppb, target.rate_ppb})
       .clamp(target.rate_ppb + slew_ppb + correction_ppb);
 }
 

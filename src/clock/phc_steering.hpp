@@ -4,7 +4,6 @@
 #include <optional>
 
 #include "clock/adjustment_log.hpp"
-#include "clock/rate_history.hpp"
 
 namespace synctree {
 
@@ -62,7 +61,6 @@ class PhcSteering {
   PhcDevice& device_;
   AdjustmentLog& log_;
   OscillatorLimits oscillator_;
-  RateHistory rate_history_;
   std::optional<ClockRecord> first_lock_;  ///< The newest record offered as the first lock.
   double error_allowance_ns_ = kErrorBurstNs;
   bool was_coarse_ = false;

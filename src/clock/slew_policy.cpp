@@ -31,19 +31,16 @@ double compute_rate_margin_ppb(double offset_ns) {
   return std::min(kMaxRateMarginPpb, kMaxErrorRatePpb * kMarginCostS / slew_duration_s);
 }
 
-Interval clamp_interval(Interval value, Interval limits) {
-  return {limits.clamp(value.low), limits.clamp(value.high)};
-}
-
 }  // namespace
 
 Interval compute_safe_rates_ppb(Interval slow_rate_ppb, const OscillatorLimits& oscillator,
                                 double offset_ns) {
   const Interval declared_ppb = Interval{}.widen(oscillator.max_offset_ppb);
-  const Interval true_rate_ppb = clamp_interval(slow_rate_ppb, declared_ppb)
-                                     .widen(compute_rate_margin_ppb(offset_ns))
-                                     .intersect(declared_ppb)
-                                     .widen(oscillator.max_wander_ppb);
+  const double margin_ppb =
+      compute_rate_margin_ppb(offset_ns) + oscillator.max_drift_ppb_per_s * kMaxSlewDurationS;
+  const Interval true_rate_ppb =
+      declared_ppb.clamp(declared_ppb.clamp(slow_rate_ppb).widen(margin_ppb))
+          .widen(oscillator.max_wander_ppb);
   const double center_ppb = true_rate_ppb.get_midpoint();
   return Interval{center_ppb, center_ppb}.widen(
       std::max(0.0, kMaxErrorRatePpb - true_rate_ppb.get_width() / 2));

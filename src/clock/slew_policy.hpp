@@ -1,12 +1,17 @@
 // How fast the published clock may approach its target. See journal/slew-policy.md.
 #pragma once
 
-#include "core/clock_map.hpp"
+#include "core/interval.hpp"
+#include "core/limits.hpp"
 
 namespace synctree {
 
-/// Returns the rates against the oscillator that change the time error by less than 100 ppm.
-/// `slow_rate_ppb` contains the true slow rate. `offset_ns` is the target minus the published time.
+/// One record slews for at most this long, which limits the drift that its rate must allow for.
+inline constexpr double kMaxSlewDurationS = 16;
+
+/// Returns the rates against the oscillator that change the time error by less than 100 ppm for
+/// that long. `slow_rate_ppb` contains the true slow rate. `offset_ns` is the target minus the
+/// published time.
 [[nodiscard]] Interval compute_safe_rates_ppb(Interval slow_rate_ppb,
                                               const OscillatorLimits& oscillator, double offset_ns);
 

@@ -2,6 +2,8 @@
 #pragma once
 
 #include <algorithm>
+#include <cassert>
+#include <optional>
 
 namespace synctree {
 
@@ -25,15 +27,23 @@ struct Interval {
   [[nodiscard]] constexpr double clamp(double value) const {
     return std::min(std::max(value, low), high);
   }
+  [[nodiscard]] constexpr Interval clamp(Interval other) const {
+    return {clamp(other.low), clamp(other.high)};
+  }
   [[nodiscard]] constexpr Interval shift(double offset) const {
     return {low + offset, high + offset};
   }
+  [[nodiscard]] constexpr Interval scale(double factor) const {
+    return {std::min(low * factor, high * factor), std::max(low * factor, high * factor)};
+  }
   [[nodiscard]] constexpr Interval widen(double margin) const {
+    assert(margin >= 0);
     return {low - margin, high + margin};
   }
-  /// `other` must overlap this interval.
-  [[nodiscard]] constexpr Interval intersect(Interval other) const {
-    return {std::max(low, other.low), std::min(high, other.high)};
+  /// Empty if the intervals are disjoint.
+  [[nodiscard]] constexpr std::optional<Interval> intersect(Interval other) const {
+    if (!overlaps(other)) return std::nullopt;
+    return Interval{std::max(low, other.low), std::min(high, other.high)};
   }
   [[nodiscard]] constexpr Interval compute_hull(Interval other) const {
     return {std::min(low, other.low), std::max(high, other.high)};

@@ -16,7 +16,6 @@ constexpr int kStateFileVersion = 1;
 constexpr std::size_t kMaxStateFileSize = 1 << 20;
 /// No reply is accepted after a longer time, and larger values would lose precision.
 constexpr double kMaxDelayNs = 2e9;
-/// The difference of two such times does not overflow.
 
 template <typename Number>
 Number read_number(const nlohmann::json& object, const char* key, Interval range) {
@@ -27,19 +26,20 @@ Number read_number(const nlohmann::json& object, const char* key, Interval range
   return value->get<Number>();
 }
 
-SavedFloor parse_floor(const nlohmann::json& json) {
-  return {.round_trip_ns = read_number<double>(json, "round_trip_ns", {-kMaxDelayNs, kMaxDelayNs})};
+Interval parse_survey(const nlohmann::json& json) {
+  const auto floor_ns = read_number<double>(json, "floor_ns", {0, kMaxDelayNs});
+  return {floor_ns, read_number<double>(json, "lowest_round_trip_ns", {floor_ns, kMaxDelayNs})};
 }
 
 }  // namespace
 
 std::string format_state_file(const SavedState& state) {
-  nlohmann::json floors = nlohmann::json::object();
-  for (const auto& [parent_name, floor] : state.floors) {
-    floors[parent_name] = {{"round_trip_ns", floor.round_trip_ns}};
+  nlohmann::json surveys = nlohmann::json::object();
+  for (const auto& [endpoint, range_ns] : state.surveys_ns) {
+    surveys[endpoint] = {{"floor_ns", range_ns.low}, {"lowest_round_trip_ns", range_ns.high}};
   }
   const nlohmann::json json{
-      {"version", kStateFileVersion}, {"frequency_ppb", state.frequency_ppb}, {"floors", floors}};
+      {"version", kStateFileVersion}, {"frequency_ppb", state.frequency_ppb}, {"surveys", surveys}};
   return json.dump() + '\n';
 }
 
@@ -51,9 +51,9 @@ SavedState parse_state_file(std::string_view text, double max_offset_ppb) {
   }
   SavedState state{.frequency_ppb = read_number<double>(json, "frequency_ppb",
                                                         {-max_offset_ppb, max_offset_ppb})};
-  for (const auto& floor : json["floors"].items()) {
-    state.floors[floor.key()] = parse_floor(floor.value());
-  }
+  // The "floors" of releases up to 0.4.0 are no surveys, so nothing may rest on them.
+  for (const auto& survey : json["surveys"].items())
+    state.surveys_ns[survey.key()] = parse_survey(survey.value());
   return state;
 }
 

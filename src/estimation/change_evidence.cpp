@@ -78,7 +78,7 @@ std::optional<Ramp> fit_ramp(const ChangeEvidence& evidence, const Window& windo
   const Interval upstream_s = find_contact_period(window, upstream, kUpstream);
   if (!downstream_s.overlaps(upstream_s)) return {};
 
-  const double time_s = downstream_s.intersect(upstream_s).get_midpoint();
+  const double time_s = downstream_s.clamp(upstream_s).get_midpoint();
   const double rate_ppb = std::midpoint(upstream.trend.rate_ppb, downstream.trend.rate_ppb);
   EnvelopeFit fit{{time_s, rate_ppb},
                   time_s,
@@ -119,8 +119,7 @@ Interval find_contact_period(const Window& window, const EnvelopeFit& fit, Direc
 Interval find_dense_contact_period(const Window& window, const EnvelopeFit& fit,
                                    Direction direction) {
   const Interval central_s = find_trimmed_period(window, fit, direction, 0.25);
-  return central_s.widen(central_s.get_width())
-      .intersect(find_contact_period(window, fit, direction));
+  return central_s.widen(central_s.get_width()).clamp(find_contact_period(window, fit, direction));
 }
 
 bool is_round_trip_measured(const Window& window, const EnvelopeFit& fit) {

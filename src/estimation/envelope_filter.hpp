@@ -2,7 +2,7 @@
 // likelihood (assumed-density filtering).
 #pragma once
 
-#include "core/clock_map.hpp"
+#include "estimation/clock_map.hpp"
 #include "estimation/delay_model.hpp"
 #include "estimation/envelope_fit.hpp"
 

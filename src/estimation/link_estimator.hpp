@@ -4,7 +4,7 @@
 #include <cstdint>
 #include <optional>
 
-#include "core/clock_map.hpp"
+#include "estimation/clock_map.hpp"
 #include "estimation/link_limits.hpp"
 #include "estimation/phase_tracker.hpp"
 

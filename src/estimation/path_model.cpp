@@ -245,7 +245,7 @@ std::optional<PathModel::Calibration> PathModel::calibrate_route(const EnvelopeF
   const BoundedValue moved =
       subtract_floor(round_trip_ns, compute_floor(get_opposite(stable), old_round_trip_ns));
   if (is_possible(moved)) floor.range_ns = floor.range_ns.compute_hull(moved.range_ns);
-  floor.range_ns = floor.range_ns.intersect(measured.range_ns);
+  floor.range_ns = floor.range_ns.clamp(measured.range_ns);
   const double undecided_ns =
       floor.range_ns.compute_hull(symmetric.range_ns).get_width() - symmetric.range_ns.get_width();
   if (!may_be_symmetric || undecided_ns <= kMaxUndecidedWidthNs) {

@@ -100,7 +100,7 @@ Interval PhaseTracker::cover_undetected_changes(const PhaseBox& box) const {
     // A young link's confirmed checkpoint is too poor to be of use.
     if (pending_checkpoint_.box.time_s - phase_start_s_ < kMinPredictingAgeS) return phase_ns;
     return phase_ns.compute_hull(compute_range(pending_checkpoint_.filter))
-        .intersect(phase_ns.widen(undetected_fall_ns));
+        .clamp(phase_ns.widen(undetected_fall_ns));
   }
   // A floor that falls while a burst hides the other direction moves polygon and filter alike.
   const auto compute_growth_since = [&](double start_s) {
@@ -114,7 +114,7 @@ Interval PhaseTracker::cover_undetected_changes(const PhaseBox& box) const {
       undetected_fall_ns + path_.get_margin_ns() + 2 * compute_growth_since(confirmation_s);
   return phase_ns
       .compute_hull(compute_range(confirmed_checkpoint_.filter).widen(prediction_error_ns))
-      .intersect(phase_ns.widen(max_fall_ns));
+      .clamp(phase_ns.widen(max_fall_ns));
 }
 
 PhaseBox PhaseTracker::compute_trusted_box(double time_s) const {

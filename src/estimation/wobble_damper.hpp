@@ -3,7 +3,7 @@
 
 #include <optional>
 
-#include "core/clock_map.hpp"
+#include "estimation/clock_map.hpp"
 
 namespace synctree {
 

@@ -6,6 +6,7 @@
 #include <stdexcept>
 
 #include "clock/page/page_writer.hpp"
+#include "linux/checkpoint_file.hpp"
 #include "linux/phc_output.hpp"
 #include "linux/server_worker.hpp"
 #include "linux/steering_program.hpp"
@@ -54,12 +55,13 @@ class NodeRuntime::Implementation final : public NodeOutput, public TransportHan
                      get_oscillator_kind(runtime_config, oscillator_.get_clock_id()),
                      oscillator_.get_device_path(),
                      [this] { return oscillator_.read_device_time(); }),
+        checkpoint_file_(runtime_config.page_path),
         transport_(runtime_config, node_config.role, 0, oscillator_, loop.get_packet_buffers(),
                    *this),
         snapshots_(worker_count_ > 1 ? std::make_unique<SnapshotChannel>() : nullptr),
         node_(make_worker_config(node_config, 0),
               {oscillator_.read_instant(), draw_random_seed(), page_writer_.get_record(),
-               saved_state},
+               saved_state, checkpoint_file_.load_record()},
               *this),
         timer_(loop, [this] { poll_sockets(); }) {
     for (std::uint32_t index = 1; index < worker_count_; ++index) {
@@ -130,6 +132,9 @@ class NodeRuntime::Implementation final : public NodeOutput, public TransportHan
   void send_packet(const OutgoingPacket& packet) override { transport_.send_packet(packet); }
   bool publish_record(const ClockRecord& record) override {
     return phc_output_ ? phc_output_->publish_record(record) : page_writer_.publish_record(record);
+  }
+  void store_checkpoint(const CheckpointRecord& record) override {
+    checkpoint_file_.store_record(record);
   }
   void report_event(const NodeEvent& event) override {
     if (event_callback_) event_callback_(event);
@@ -207,6 +212,7 @@ class NodeRuntime::Implementation final : public NodeOutput, public TransportHan
   EventCallback event_callback_;
   Oscillator oscillator_;
   PageWriter page_writer_;
+  CheckpointFile checkpoint_file_;
   Transport transport_;
   std::unique_ptr<SnapshotChannel> snapshots_;
   Node node_;

@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "core/prefetch.hpp"
+#include "node/checkpoint_record.hpp"
 #include "node/node_config.hpp"
 #include "node/node_status.hpp"
 #include "node/reference_follower.hpp"
@@ -16,6 +17,8 @@ namespace synctree {
 class NodeOutput : public PacketSink, public ClockPublisher {
  public:
   virtual void report_event(const NodeEvent& event) = 0;
+  /// Keeps `record` for `NodeStartup` for as long as the clock page exists.
+  virtual void store_checkpoint(const CheckpointRecord& /*record*/) {}
   /// Reports each new snapshot, for servers on other threads.
   virtual void share_snapshot(const ServiceSnapshot& /*snapshot*/) {}
 };
@@ -26,6 +29,7 @@ struct NodeStartup {
   /// The record in force on a clock page of the same boot and oscillator.
   std::optional<ClockRecord> previous_record;
   SavedState saved_state;
+  std::optional<CheckpointRecord> checkpoint;
 };
 
 class Node {
@@ -53,6 +57,8 @@ class Node {
   void set_draining(bool draining);
   /// See `Server::set_load`. A radio ignores it.
   void set_server_load(const ServerLoad& load);
+  /// Accepts the time of the most preferred suspect that answers. Returns false if there is none.
+  bool adopt_suspect(Instant now);
   /// Discards the knowledge of time and starts a new, free-running page epoch.
   void reset_clock(Instant now);
   /// Reports that the oscillator may have jumped by up to `max_jump_ns` in either direction.

@@ -27,6 +27,8 @@ struct NodeConfig {
 
   // Grandmaster only.
   double max_reference_error_ns = 100;  ///< Limit on the time error while on its reference.
+  /// Limit on the frequency error while the reference is lost or returns, until that is reported.
+  double max_steering_ppb = 2000;
   std::uint8_t priority2 = 128;
 };
 

@@ -8,6 +8,7 @@
 #include <string_view>
 #include <vector>
 
+#include "bound/source_bound.hpp"
 #include "clock/clock_record.hpp"
 #include "ptp/server/server.hpp"
 #include "selection/source_condition.hpp"
@@ -21,12 +22,17 @@ struct ParentStatus {
   bool active = false;
   bool third_party = false;
   SourceCondition condition = SourceCondition::kNoResponse;
+  FalsetickerReason falseticker_reason = FalsetickerReason::kNone;
+  Assurance assurance = Assurance::kUnknown;
   GrandmasterData grandmaster;
   double rate_hz = 0;
-  std::optional<double> offset_ns;      ///< The source's time minus the published time.
-  std::optional<double> bound_ns;       ///< Bound from this source alone.
-  std::optional<double> frequency_ppb;  ///< The source's rate against the local oscillator.
-  std::optional<double> round_trip_floor_ns;
+  std::optional<double> offset_ns;              ///< The source's time minus the published time.
+  std::optional<double> bound_ns;               ///< Bound from this source alone.
+  std::optional<double> frequency_ppb;          ///< The source's rate against the local oscillator.
+  std::optional<double> round_trip_floor_ns;    ///< The lowest measured round trip.
+  std::optional<double> assumed_round_trip_ns;  ///< The declared or surveyed floor of the bound.
+  std::optional<double> survey_progress;        ///< From 0 to 1; empty without `floor_window_s`.
+  bool floor_lowered = false;  ///< Alarm: round trips have refuted `min_round_trip_ns`.
   std::uint64_t exchange_count = 0;
   std::uint32_t oscillator_fault_count = 0;
   std::uint32_t route_change_count = 0;
@@ -40,7 +46,7 @@ struct NodeStatus {
   GrandmasterData grandmaster;
   bool serving = false;
   bool draining = false;
-  bool disputed = false;  ///< Alarm: sources or the held clock contradict each other.
+  bool disputed = false;  ///< Alarm: sources or the checkpoint contradict each other.
   std::uint64_t active_exchange_count = 0;  ///< Exchanges completed with active parents.
   std::uint64_t parent_change_count = 0;
   PortCounters port;
@@ -58,11 +64,12 @@ enum class NodeEventType : std::uint8_t {
   kSourceChanged,  ///< The parent or the grandmaster changed, to none as well.
   kDisputeStarted,
   kDisputeEnded,
+  kTimeAdopted,  ///< The checkpoint was replaced with the time of suspects.
 };
 
 [[nodiscard]] constexpr const char* to_string(NodeEventType type) {
-  constexpr std::array kNames{"state_changed", "source_changed", "dispute_started",
-                              "dispute_ended"};
+  constexpr std::array kNames{"state_changed", "source_changed", "dispute_started", "dispute_ended",
+                              "time_adopted"};
   return kNames.at(static_cast<std::size_t>(type));
 }
 

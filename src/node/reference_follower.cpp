@@ -3,19 +3,14 @@
 #include <algorithm>
 #include <utility>
 
+#include "bound/compose.hpp"
 #include "core/clock_accuracy.hpp"
-#include "core/disciplined_clock.hpp"
 
 namespace synctree {
 namespace {
 
 /// ITU-T G.8275.2 offsetScaledLogVariance of a clock locked to a primary reference.
 constexpr std::uint16_t kLockedVariance = 0x4E5D;
-/// A loss of the reference is published late, or never if the daemon has stopped. So a healthy page
-/// allows a frequency step, up to one that fills the phase budget in this time.
-constexpr Duration kUnreportedLossHorizon = 2500ms;
-/// A receiver that loses or regains its reference may steer the oscillator beyond its data sheet.
-constexpr double kMaxSteeringPpb = 2000;
 
 }  // namespace
 
@@ -48,7 +43,7 @@ TimeState ReferenceFollower::decide_state(Instant now, const NodeConfig& config)
   if (now.monotonic < expiry_) {
     const DisciplinedClock clock{config.oscillator, config.max_reference_error_ns,
                                  lease_.tai_offset};
-    last_healthy_time_ = clock.compute_map(now.oscillator, now.monotonic - healthy_start_);
+    last_healthy_time_ = clock.compute_set(now.oscillator, now.monotonic - healthy_start_);
     grandmaster.quality = {kClassLockedGrandmaster,
                            encode_clock_accuracy(config.max_reference_error_ns), kLockedVariance};
     state.condition = SourceCondition::kUsable;
@@ -58,15 +53,18 @@ TimeState ReferenceFollower::decide_state(Instant now, const NodeConfig& config)
     state.condition = SourceCondition::kReferenceLost;
   }
   if (last_healthy_time_) {
-    state.status.time = *last_healthy_time_;
-    state.status.label = {last_healthy_time_->estimate, 0};
-    double max_rate_ppb = std::max(config.oscillator.max_offset_ppb, kMaxSteeringPpb);
-    if (now.monotonic < expiry_) {
-      max_rate_ppb =
-          std::min(max_rate_ppb, config.phase_budget_ns / to_seconds(kUnreportedLossHorizon));
-    }
-    Interval& rate_ppb = state.target.time.emplace(*last_healthy_time_).slow_rate_ppb;
-    rate_ppb = rate_ppb.compute_hull({-max_rate_ppb, max_rate_ppb});
+    const TimeSet& time = state.status.served.time = *last_healthy_time_;
+    const TimeEstimate& estimate = state.status.estimate = time.compute_midpoint();
+    state.status.label = {estimate.time, 0};
+    // A loss of the reference is published late, or never if the daemon has stopped. So even a
+    // healthy page allows for it.
+    const double max_offset_ppb = now.monotonic < expiry_ ? 0 : config.oscillator.max_offset_ppb;
+    const double max_rate_ppb =
+        compute_relative_limits({std::max(max_offset_ppb, config.max_steering_ppb)}).max_offset_ppb;
+    state.target.time = {
+        {time.get_anchor(), estimate.time, time.compute_error_ns(estimate.time),
+         time.get_rate_ppb().compute_hull({-max_rate_ppb, max_rate_ppb}), time.get_limits()},
+        estimate};
   }
   return state;
 }

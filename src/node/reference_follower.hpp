@@ -28,7 +28,7 @@ class ReferenceFollower {
   ReferenceLease lease_;
   MonotonicTime healthy_start_;
   MonotonicTime expiry_ = MonotonicTime::min();
-  std::optional<TimeMap> last_healthy_time_;
+  std::optional<TimeSet> last_healthy_time_;
   MonotonicTime tick_time_ = MonotonicTime::min();
   MonotonicTime resume_time_;  ///< The end of the last noticed pause.
   MonotonicTime chain_expiry_ = MonotonicTime::min();

@@ -13,27 +13,41 @@ constexpr double kRelayStandbyShare = 0.9;
 constexpr Duration kTrialDuration = 1s;
 constexpr int kProbedStandbyCount = 2;
 constexpr double kExchangesBetweenProbes = 56;
+constexpr double kMaxSurveyRateHz = 64;
+
+/// Returns the rate at which a survey takes one window, or 0 if the link needs no survey.
+double compute_survey_rate(const Candidate& source) {
+  const std::optional<double>& window_s = source.get_session().get_config().path.floor_window_s;
+  if (!window_s || !source.is_answering()) return 0;
+  if (!source.get_bound().get_link().value().get_survey()->needs_exchanges()) return 0;
+  return std::min(std::exp2(std::ceil(std::log2(kSurveyExchangeCount / *window_s))),
+                  kMaxSurveyRateHz);
+}
 
 }  // namespace
 
-void RequestScheduler::send_requests(MonotonicTime now, Duration tick_period, const Source& primary,
-                                     bool has_working_parent) {
+void RequestScheduler::send_requests(MonotonicTime now, Duration tick_period,
+                                     const Candidate& primary, bool has_working_parent) {
   if (primary.get_session().get_unanswered_count() >= 2) probe_standbys(now, primary);
 
+  max_rate_hz_ = 0;
   const bool is_relay = config_.role == Role::kRelay;
   for (const auto& source : sources_) {
     ParentSession& session = source->get_session();
-    const bool is_primary = source.get() == &primary;
+    const bool is_primary = source == &primary;
     // A full server admits an active client in place of a standby. So a node without a working
     // parent asks as an active client wherever it has no grant, and stays one for a trial.
     const bool is_standby =
         !is_primary &&
         (has_working_parent || session.get_grant_client().get_grant_age(now) > kTrialDuration);
-    session.send_requests(
-        now, tick_period,
-        {.rate_hz = is_primary ? config_.rate_hz : compute_standby_rate(*source, primary),
-         .grant_duration = config_.grant_duration,
-         .session = {is_relay, is_standby, session.get_config().short_exchange}});
+    double rate_hz = is_primary ? config_.rate_hz : compute_standby_rate(*source, primary);
+    if (is_primary || !primary.is_within_budget())
+      rate_hz = std::max(rate_hz, compute_survey_rate(*source));
+    max_rate_hz_ = std::max(max_rate_hz_, rate_hz);
+    session.send_requests(now, tick_period,
+                          {.rate_hz = rate_hz,
+                           .grant_duration = config_.grant_duration,
+                           .session = {is_relay, is_standby, session.get_config().short_exchange}});
     replacement_time_ = std::min(replacement_time_, session.get_replacement_time());
   }
 }
@@ -46,22 +60,22 @@ void RequestScheduler::send_replacements(MonotonicTime now) {
   }
 }
 
-double RequestScheduler::compute_standby_rate(const Source& standby, const Source& primary) const {
+double RequestScheduler::compute_standby_rate(const Candidate& standby,
+                                              const Candidate& primary) const {
   // A candidate without a grant gets no requests, so the others divide its share.
   const auto standby_count = std::ranges::count_if(sources_, [&](const auto& source) {
-    return source.get() == &standby ||
-           (source.get() != &primary && source->get_session().get_rate_hz() > 0);
+    return source == &standby || (source != &primary && source->get_session().get_rate_hz() > 0);
   });
   const double share = config_.role == Role::kRelay ? kRelayStandbyShare : kRadioStandbyShare;
   return config_.rate_hz * share / static_cast<double>(standby_count);
 }
 
-void RequestScheduler::probe_standbys(MonotonicTime now, const Source& primary) {
+void RequestScheduler::probe_standbys(MonotonicTime now, const Candidate& primary) {
   if (now < next_probe_time_) return;
   next_probe_time_ = now + round_to_duration(1e9 * kExchangesBetweenProbes / config_.rate_hz);
   int probe_count = 0;
   for (const auto& source : sources_) {
-    if (source.get() != &primary && source->is_available() && probe_count++ < kProbedStandbyCount) {
+    if (source != &primary && source->is_available() && probe_count++ < kProbedStandbyCount) {
       source->get_session().request_probe();
     }
   }

@@ -2,29 +2,33 @@
 #pragma once
 
 #include "node/node_config.hpp"
-#include "selection/source.hpp"
+#include "selection/candidate.hpp"
 
 namespace synctree {
 
 class RequestScheduler {
  public:
   /// Both arguments must outlive the scheduler.
-  RequestScheduler(const NodeConfig& config, const SourceList& sources)
+  RequestScheduler(const NodeConfig& config, const CandidateList& sources)
       : config_(config), sources_(sources) {}
 
   /// Sends the requests that are due: at the full rate to `primary`, and to the rest as standbys.
-  void send_requests(MonotonicTime now, Duration tick_period, const Source& primary,
+  void send_requests(MonotonicTime now, Duration tick_period, const Candidate& primary,
                      bool has_working_parent);
   void send_replacements(MonotonicTime now);
 
   [[nodiscard]] MonotonicTime get_replacement_time() const { return replacement_time_; }
+  /// Returns the highest rate of the last `send_requests`.
+  [[nodiscard]] double get_max_rate_hz() const { return max_rate_hz_; }
 
  private:
-  [[nodiscard]] double compute_standby_rate(const Source& standby, const Source& primary) const;
-  void probe_standbys(MonotonicTime now, const Source& primary);
+  [[nodiscard]] double compute_standby_rate(const Candidate& standby,
+                                            const Candidate& primary) const;
+  void probe_standbys(MonotonicTime now, const Candidate& primary);
 
   const NodeConfig& config_;
-  const SourceList& sources_;
+  const CandidateList& sources_;
+  double max_rate_hz_ = 0;
   MonotonicTime next_probe_time_ = MonotonicTime::min();
   MonotonicTime replacement_time_ = MonotonicTime::max();  ///< The earliest of all sessions.
 };

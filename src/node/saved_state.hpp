@@ -6,15 +6,17 @@
 #include <string>
 #include <utility>
 
-#include "core/clock_map.hpp"
-#include "estimation/saved_floor.hpp"
+#include "core/interval.hpp"
+#include "core/limits.hpp"
+#include "core/time.hpp"
 
 namespace synctree {
 
-/// Hints that shorten the next start. Each floor is still measured again.
+/// Hints that shorten the next start. A survey applies only once new round trips match it.
 struct SavedState {
-  double frequency_ppb = 0;                  ///< Rate of the locked clock against the oscillator.
-  std::map<std::string, SavedFloor> floors;  ///< By parent name.
+  double frequency_ppb = 0;  ///< Rate of the locked clock against the oscillator.
+  /// From the surveyed floor to the lowest round trip, by the parent's formatted endpoint.
+  std::map<std::string, Interval> surveys_ns;
 
   friend bool operator==(const SavedState&, const SavedState&) = default;
 };

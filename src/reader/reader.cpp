@@ -80,10 +80,12 @@ synctree_result convert_status(ReadStatus status) {
   return SYNCTREE_ERROR_UNAVAILABLE;
 }
 
-std::uint32_t convert_flags(const TimeProperties& properties) {
+std::uint32_t convert_flags(const TimeProperties& properties, Assurance assurance) {
   return (properties.current_utc_offset_valid ? SYNCTREE_FLAG_UTC_OFFSET_VALID : 0) |
          (properties.leap61 ? SYNCTREE_FLAG_LEAP61 : 0) |
-         (properties.leap59 ? SYNCTREE_FLAG_LEAP59 : 0);
+         (properties.leap59 ? SYNCTREE_FLAG_LEAP59 : 0) |
+         (assurance == Assurance::kProven ? SYNCTREE_FLAG_PROVEN : 0) |
+         (assurance == Assurance::kSurveyed ? SYNCTREE_FLAG_SURVEYED : 0);
 }
 
 [[gnu::always_inline]] inline synctree_reading convert_sample(const ClockSample& sample,
@@ -101,7 +103,7 @@ std::uint32_t convert_flags(const TimeProperties& properties) {
       .epoch = sample.record.epoch,
       .state = static_cast<synctree_state>(reading.state),
       .utc_offset_s = properties.current_utc_offset,
-      .flags = convert_flags(properties)};
+      .flags = convert_flags(properties, reading.assurance)};
 }
 
 [[gnu::noinline]] synctree_result read_steered_clock(const synctree_reader& reader,

@@ -1,12 +1,30 @@
-// Decides when a free-running node takes its only step.
+// Delays a first lock, which no slew can undo, while other sources may still outvote it.
 #pragma once
 
-#include "selection/source.hpp"
+#include <algorithm>
+
+#include "selection/candidate.hpp"
 
 namespace synctree {
 
-/// Returns whether a lock to `active` is likely to be correct and to last.
-[[nodiscard]] bool is_ready_for_first_lock(MonotonicTime now, const SourceList& sources,
-                                           const Source& active, double phase_budget_ns);
+class FirstLockGate {
+ public:
+  /// Returns whether a majority is within the budget, or one source has been for a horizon.
+  /// A wide set agrees with everyone, and a parent that has not locked yet denies its grant.
+  [[nodiscard]] bool update_readiness(MonotonicTime now, const CandidateList& candidates) {
+    const auto narrow_count = std::ranges::count_if(candidates, &Candidate::is_within_budget);
+    const auto answering_count = std::ranges::count_if(candidates, &Candidate::is_answering);
+    const auto denying_count =
+        std::ranges::count(candidates, SourceCondition::kDenied, &Candidate::get_condition);
+    if (narrow_count == 0) return false;
+    wait_start_ = std::min(wait_start_, now);
+    return (2 * narrow_count > answering_count &&
+            2 * narrow_count >= answering_count + denying_count) ||
+           now >= wait_start_ + kHorizon;
+  }
+
+ private:
+  MonotonicTime wait_start_ = MonotonicTime::max();
+};
 
 }  // namespace synctree

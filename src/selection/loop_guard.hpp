@@ -1,7 +1,7 @@
 // The loop rule: labels rise strictly toward the root, so no cycle can exist.
 #pragma once
 
-#include "core/source_status.hpp"
+#include "ptp/wire/source_status.hpp"
 
 namespace synctree {
 

@@ -21,13 +21,15 @@ struct ClockHarness : ClockPublisher {
 
   /// Returns a target with a lease, whose estimate is the true time.
   [[nodiscard]] ClockTarget make_target(double bound_ns = 500) const {
-    return {.time = TimeMap{.anchor = now,
-                            .estimate = compute_true_time(now),
-                            .rate_ppb = true_rate_ppb,
-                            .error_ns = {-bound_ns, bound_ns},
-                            .slow_rate_ppb = {true_rate_ppb - 20, true_rate_ppb + 20},
-                            .max_drift_ppb_per_s = limits.max_drift_ppb_per_s,
-                            .max_wander_ppb = limits.max_wander_ppb},
+    const TimeEstimate truth{now, compute_true_time(now), true_rate_ppb};
+    return make_target(truth, {-bound_ns, bound_ns}, {true_rate_ppb - 20, true_rate_ppb + 20},
+                       limits);
+  }
+
+  [[nodiscard]] ClockTarget make_target(const TimeEstimate& estimate, Interval error_ns,
+                                        Interval rate_ppb,
+                                        const OscillatorLimits& set_limits) const {
+    return {.time = SteeredTime{{now, estimate.time, error_ns, rate_ppb, set_limits}, estimate},
             .lock_expiry = now + 1500ms,
             .parent = 7,
             .parent_expiry = now + 1s,

@@ -40,11 +40,12 @@ RC_GTEST_PROP(ClockProperty, AnyTargetChangesTheErrorByAtMost100Ppm, ()) {
   ClockHarness harness;
   lock_with_random_rate(harness);
   for (int index = 0; index < kUpdateCount; ++index) {
-    ClockTarget target = harness.make_target(std::abs(draw_signed_value(14)));
-    const double rate_error_ppb = draw_signed_value(22);
-    target.time->estimate = harness.read_clock().time + round_to_duration(draw_signed_value(19));
-    target.time->rate_ppb += rate_error_ppb;
-    target.time->slow_rate_ppb = target.time->slow_rate_ppb.shift(rate_error_ppb);
+    const TimeEstimate estimate{
+        harness.now, harness.read_clock().time + round_to_duration(draw_signed_value(19)),
+        harness.true_rate_ppb + draw_signed_value(22)};
+    const ClockTarget target =
+        harness.make_target(estimate, Interval{}.widen(std::abs(draw_signed_value(14))),
+                            Interval{-20, 20}.shift(estimate.rate_ppb), harness.limits);
     update_with_faults(harness, target);
 
     const double previous_error_ns = harness.compute_error_ns();
@@ -61,16 +62,13 @@ RC_GTEST_PROP(ClockProperty, BoundCoversTheErrorAtAnyAge, ()) {
   lock_with_random_rate(harness);
   for (int index = 0; index < kUpdateCount; ++index) {
     // The truth is at one end of both intervals.
-    ClockTarget target = harness.make_target();
     const double error_ns = draw_signed_value(20);
-    target.time->estimate -= round_to_duration(error_ns);
-    target.time->error_ns = Interval{}.compute_hull({error_ns, error_ns});
     const double rate_error_ppb = draw_signed_value(10);
-    target.time->rate_ppb += rate_error_ppb;
-    target.time->slow_rate_ppb =
-        Interval{}.compute_hull({rate_error_ppb, rate_error_ppb}).shift(harness.true_rate_ppb);
-    target.time->max_drift_ppb_per_s = 0;
-    target.time->max_wander_ppb = 0;
+    const ClockTarget target = harness.make_target(
+        {harness.now, harness.compute_true_time(harness.now) - round_to_duration(error_ns),
+         harness.true_rate_ppb + rate_error_ppb},
+        Interval{0, 1}.scale(error_ns),
+        Interval{0, 1}.scale(rate_error_ppb).shift(harness.true_rate_ppb), {0, 0, 0});
     update_with_faults(harness, target);
 
     harness.now += Duration{draw_magnitude(42)};

@@ -14,7 +14,7 @@ TEST_F(PublishedClockTest, StaysFreeRunningWithoutALeaseOrOverBudget) {
   apply_target(make_target(kBudgetNs + 1));
   EXPECT_EQ(read_clock().state, ClockState::kFreeRunning);
   EXPECT_EQ(read_clock().time.time_since_epoch(), now.time_since_epoch());
-  EXPECT_FALSE(clock.restore_time());
+  EXPECT_FALSE(clock.has_locked());
 }
 
 TEST_F(PublishedClockTest, FirstLockStepsToTheTarget) {
@@ -27,20 +27,23 @@ TEST_F(PublishedClockTest, FirstLockStepsToTheTarget) {
   EXPECT_EQ(read_clock().grandmaster, 9);
 }
 
-TEST_F(PublishedClockTest, RecordKeepsTheOscillatorEpochUnlessAGrandmasterIsRefused) {
-  EXPECT_FALSE(clock.get_record().dispute.get_oscillator_epoch());
+TEST_F(PublishedClockTest, RecordKeepsTheOscillatorEpochAndTheAssurance) {
   ClockTarget target = make_target();
   target.oscillator_epoch = UINT32_MAX;
   apply_target(target);
-  EXPECT_EQ(clock.get_record().dispute.get_oscillator_epoch(), UINT32_MAX);
-  EXPECT_FALSE(clock.restore_time().value().dispute);
+  EXPECT_EQ(clock.get_record().oscillator_epoch, UINT32_MAX);
+  EXPECT_EQ(read_clock().assurance, Assurance::kProven);
+}
 
-  TimeMap refused = target.time.value();
-  refused.estimate += 7us;
-  target.dispute = {target.time.value(), refused, 9};
-  apply_target(target);
-  EXPECT_FALSE(clock.get_record().dispute.get_oscillator_epoch());
-  EXPECT_NEAR(clock.get_record().dispute.refused_offset_ns, 7000, 2);
+TEST_F(PublishedClockTest, LongHoldoverWithDefaultLimitsKeepsTheMeasuredRate) {
+  limits = OscillatorLimits{};
+  restart_clock();
+  apply_target(make_target());
+  for (int minute = 0; minute < 360; ++minute) {
+    now += 1min;
+    apply_target({});
+  }
+  EXPECT_NEAR(compute_error_ns(), 0, 2);
 }
 
 TEST_F(PublishedClockTest, RecordLosesParentAndLockWithoutUpdates) {
@@ -83,11 +86,8 @@ TEST_F(PublishedClockTest, LocksWithinTheBudgetWhenAnUncertainRateLeavesNoSafeSl
   ASSERT_EQ(read_clock().state, ClockState::kHoldover);
 
   true_offset = 2ms;
-  ClockTarget target = make_target(kWideBoundNs);
-  TimeMap time = target.time.value_or(TimeMap{});
-  time.slow_rate_ppb = {-90'000, 90'000};
-  target.time = time;
-  apply_target(target);
+  apply_target(make_target({now, compute_true_time(now), true_rate_ppb},
+                           {-kWideBoundNs, kWideBoundNs}, {-90'000, 90'000}, limits));
   EXPECT_EQ(read_clock().state, ClockState::kLocked);
   EXPECT_GE(read_clock().bound_ns, kWideBoundNs + to_nanoseconds(true_offset));
 }

@@ -16,8 +16,10 @@ TEST(StateFile, RoundTripIsExact) {
   }
 }
 
-TEST(StateFile, KeepsFloors) {
-  const SavedState state{.frequency_ppb = 1, .floors = {{"relay \"a\"", {100'010.5}}, {"b", {5}}}};
+TEST(StateFile, KeepsSurveys) {
+  const SavedState state{
+      .frequency_ppb = 1,
+      .surveys_ns = {{"192.0.2.1:319", {100'010.5, 100'050}}, {"[2001:db8::1]:319", {5, 6}}}};
   EXPECT_EQ(parse_state_file(format_state_file(state), kMaxOffsetPpb), state);
 }
 
@@ -32,9 +34,10 @@ TEST(StateFile, IgnoresTheEpochOfAnEarlierRelease) {
   EXPECT_EQ(parse_state_file(text, kMaxOffsetPpb), SavedState{7});
 }
 
-TEST(StateFile, RejectsMalformedFloors) {
-  for (const std::string member : {R"("floors": 1)", R"("floors": {"a": []})",
-                                   R"("floors": {"a": {"round_trip_ns": 1e10}})"}) {
+TEST(StateFile, RejectsMalformedSurveys) {
+  for (const std::string member :
+       {R"("surveys": 1)", R"("surveys": {"a": []})",
+        R"("surveys": {"a": {"floor_ns": 5, "lowest_round_trip_ns": 1e10}})"}) {
     const std::string text = R"({"version": 1, "frequency_ppb": 1, )" + member + "}";
     EXPECT_THROW(std::ignore = parse_state_file(text, kMaxOffsetPpb), InputError) << text;
   }

@@ -2,6 +2,7 @@
 #include <cstdlib>
 
 #include "ptp/management/responder.hpp"
+#include "ptp/wire/layout.hpp"
 #include "tests/wire/sample_messages.hpp"
 
 namespace synctree::samples {
@@ -11,10 +12,8 @@ namespace {
 void check_round_trip(std::span<const std::uint8_t> payload) {
   Message first;
   if (!decode_message(payload, first)) return;
-  // A status item of version 0.1 lacks the floor margin, which the encoder always writes.
-  const bool may_lack_margin = first.status && first.status->floor_margin_ns == 0;
-  Bytes first_buffer(payload.size() +
-                     (may_lack_margin ? sizeof(SourceStatus::floor_margin_ns) : 0));
+  // The status item of an earlier release is shorter than the one that the encoder writes.
+  Bytes first_buffer(payload.size() + (first.status ? layout::kStatusSize : 0));
   const auto first_bytes = encode_message(first, first_buffer);
   Message second;
   Bytes second_buffer(first_bytes.size());

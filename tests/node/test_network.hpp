@@ -43,6 +43,7 @@ class TestNetwork {
       record = new_record;
       return true;
     }
+    void store_checkpoint(const CheckpointRecord& stored) override { checkpoint = stored; }
     void report_event(const NodeEvent& event) override { events.push_back(event); }
 
     [[nodiscard]] Instant read_clocks(Duration time) const {
@@ -64,7 +65,8 @@ class TestNetwork {
     void start_node() {
       if (!record) previous_record = {};
       node = std::make_unique<Node>(
-          config, NodeStartup{read_clocks(), network.random_engine_(), record}, *this);
+          config, NodeStartup{read_clocks(), network.random_engine_(), record, {}, checkpoint},
+          *this);
     }
 
     TestNetwork& network;
@@ -76,6 +78,7 @@ class TestNetwork {
     std::unique_ptr<Node> node;
     std::optional<ClockRecord> record;
     ClockRecord previous_record;  ///< In force until `record` activates.
+    std::optional<CheckpointRecord> checkpoint;
     std::vector<NodeEvent> events;
   };
 
@@ -92,9 +95,10 @@ class TestNetwork {
       host.frequency_ppb = std::uniform_real_distribution{-4000.0, 4000.0}(random_engine_);
     }
     for (const std::size_t parent_index : parent_indices) {
-      host.config.parents.push_back({.name = std::to_string(parent_index),
-                                     .endpoint = make_endpoint(parent_index),
-                                     .path = {.max_asymmetry_ns = 20}});
+      host.config.parents.push_back(
+          {.name = std::to_string(parent_index),
+           .endpoint = make_endpoint(parent_index),
+           .path = {.max_asymmetry_ns = 20, .min_round_trip_ns = 100'000}});
     }
     host.start_node();
     return host;

@@ -55,18 +55,44 @@ TEST(Codec, RoundTripsEverySample) {
   }
 }
 
-TEST(Codec, ReadsAStatusThatEndsBeforeTheFloorMargin) {
-  Bytes bytes = encode_sample("short_reply");
+/// Returns a message that ends with the status item.
+Bytes encode_status() {
+  return encode_bytes({.type = MessageType::kDelayResp, .status = make_status()});
+}
+
+/// Overwrites the real at `offset` of the status item that ends `bytes`.
+Bytes set_status_real(Bytes bytes, std::size_t offset, double value) {
+  ByteWriter(std::span(bytes).last(layout::kStatusSize - offset)).write(value);
+  return bytes;
+}
+
+SourceStatus decode_shortened_status(Bytes bytes, std::size_t status_size) {
   constexpr std::size_t kOrganizationHeaderSize = 6;
-  constexpr std::size_t kMarginSize = sizeof(SourceStatus::floor_margin_ns);
-  bytes.at(bytes.size() - layout::kStatusSize - kOrganizationHeaderSize - 1) -= kMarginSize;
-  bytes.resize(bytes.size() - kMarginSize);
+  bytes.at(bytes.size() - layout::kStatusSize - kOrganizationHeaderSize - 1) =
+      kOrganizationHeaderSize + status_size;
+  bytes.resize(bytes.size() - layout::kStatusSize + status_size);
   layout::set_message_length(bytes);
-  SourceStatus expected = make_status();
-  expected.floor_margin_ns = 0;
   Message decoded;
-  ASSERT_TRUE(decode_message(bytes, decoded));
-  EXPECT_EQ(decoded.status, expected);
+  EXPECT_TRUE(decode_message(bytes, decoded));
+  return decoded.status.value();
+}
+
+TEST(Codec, ReadsTheShorterStatusOfEarlierReleases) {
+  for (const std::size_t status_size : {148, 152}) {
+    const SourceStatus status = decode_shortened_status(encode_status(), status_size);
+    EXPECT_EQ(status.estimate, make_status().estimate);
+    EXPECT_EQ(status.served.time.compute_error_ns(kTimestamp), (Interval{-300.1, 280.7}));
+    EXPECT_EQ(status.served.time.get_assurance(), Assurance::kUnknown);
+    EXPECT_EQ(status.served.lock_age_s, 0);
+  }
+}
+
+TEST(Codec, CoversBothSidesOfTheDisputeOfAnEarlierRelease) {
+  Bytes bytes = set_status_real(set_status_real(encode_status(), 132, 7000), 140, 7500);
+  bytes.at(bytes.size() - layout::kStatusSize) = layout::pack_flags(false, true);
+  const ServedTime served = decode_shortened_status(bytes, 152).served;
+  EXPECT_EQ(served.time.compute_error_ns(kTimestamp), (Interval{-300.1, 7500}));
+  EXPECT_EQ(served.suspect_time.value().compute_error_ns(kTimestamp), (Interval{-300.1, 280.7}));
 }
 
 RC_GTEST_PROP(Codec, PreservesTimesAndIntervalsExactly, (bool draining, bool has_optional_fields)) {
@@ -79,12 +105,16 @@ RC_GTEST_PROP(Codec, PreservesTimesAndIntervalsExactly, (bool draining, bool has
   };
   SourceStatus status = make_status();
   status.draining = draining;
-  status.time.anchor = OscillatorTime{draw_time()};
-  status.time.error_ns = draw_interval();
-  status.time.slow_rate_ppb = draw_interval();
+  status.estimate.anchor = OscillatorTime{draw_time()};
+  const auto draw_set = [&] {
+    return TimeSet{
+        status.estimate.anchor, status.estimate.time, draw_interval(), draw_interval(), {}};
+  };
+  status.served.time = draw_set();
   ReplyTlv reply{RemoteTime{draw_time()}, {}, *rc::gen::arbitrary<std::uint16_t>()};
   if (has_optional_fields) {
-    status.disputed_error_ns = draw_interval();
+    status.served.suspect_time = draw_set();
+    status.served.covers_suspects = true;
     reply.previous_transmit_time = RemoteTime{draw_time()};
   }
   const Message message{
@@ -104,31 +134,18 @@ RC_GTEST_PROP(Codec, PreservesTimesAndIntervalsExactly, (bool draining, bool has
 
 TEST(Codec, RejectsNonFiniteAndAbsurdNumbers) {
   using Limits = std::numeric_limits<double>;
-  Message message{.status = make_status()};
-  SourceStatus& status = *message.status;
-  status.disputed_error_ns = Interval{-1, 1};
-  TimeMap& time = status.time;
-  ASSERT_TRUE(is_decodable(encode_bytes(message)));
-  for (double* field :
-       {&time.rate_ppb, &time.error_ns.low, &time.error_ns.high, &time.slow_rate_ppb.low,
-        &time.slow_rate_ppb.high, &time.max_drift_ppb_per_s, &time.max_wander_ppb,
-        &status.max_offset_ppb, &status.max_timestamp_error_ns, &status.disputed_error_ns->low,
-        &status.disputed_error_ns->high}) {
+  ASSERT_TRUE(is_decodable(encode_status()));
+  for (const std::size_t offset : {60, 68, 76, 84, 92, 100, 108, 116, 124, 132, 140, 152, 160}) {
     for (const double value : {Limits::quiet_NaN(), Limits::infinity(), 1e18, -1e18}) {
-      const double original = std::exchange(*field, value);
-      EXPECT_FALSE(is_decodable(encode_bytes(message))) << original << " became " << value;
-      *field = original;
+      EXPECT_FALSE(is_decodable(set_status_real(encode_status(), offset, value)))
+          << offset << ": " << value;
     }
   }
 }
 
 TEST(Codec, RejectsInvertedIntervalsAndNegativeLimits) {
-  SourceStatus inverted = make_status();
-  inverted.time.error_ns = {1, -1};
-  EXPECT_FALSE(is_decodable(encode_bytes({.status = inverted})));
-  SourceStatus negative = make_status();
-  negative.time.max_wander_ppb = -1;
-  EXPECT_FALSE(is_decodable(encode_bytes({.status = negative})));
+  EXPECT_FALSE(is_decodable(set_status_real(encode_status(), 68, 281)));
+  EXPECT_FALSE(is_decodable(set_status_real(encode_status(), 108, -1)));
 }
 
 TEST(Codec, RejectsTimesThatCouldOverflow) {

@@ -75,16 +75,20 @@ inline GrandmasterData make_grandmaster() {
 }
 
 inline SourceStatus make_status() {
-  return {
-      .label = {kTimestamp, 1},
-      .grandmaster = make_grandmaster(),
-      .chain_expiry = OscillatorTime{1001s},
-      .time = {OscillatorTime{1000s}, kTimestamp, 12.5, {-300.1, 280.7}, {11.3, 14.9}, 0.1, 0.5},
-      .max_offset_ppb = 1100,
-      .max_timestamp_error_ns = 24,
-      .floor_margin_ns = 480,
-      .oscillator_epoch = 0xDEADBEEF,
-      .retraction_count = 3};
+  return {.label = {kTimestamp, 1},
+          .grandmaster = make_grandmaster(),
+          .chain_expiry = OscillatorTime{1001s},
+          .lease_age_ms = 125,
+          .served = {.time = {OscillatorTime{1000s},
+                              kTimestamp,
+                              {-300.1, 280.7},
+                              {11.3, 14.9},
+                              {1100, 0.1, 0.5}},
+                     .withdrawal_count = 3,
+                     .lock_age_s = 480},
+          .estimate = {OscillatorTime{1000s}, kTimestamp, 12.5},
+          .max_timestamp_error_ns = 24,
+          .oscillator_epoch = 0xDEADBEEF};
 }
 
 /// Returns a Signaling message with `action` for Announce, Sync and Delay_Resp.

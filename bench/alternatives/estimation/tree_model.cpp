@@ -163,7 +163,8 @@ class TreeEvaluator {
       for (const Series& offer : offers) {
         const double error_ns = offer.errors_ns[index];
         fused.errors_ns[index] += error_ns / static_cast<double>(offers.size());
-        common_ns = common_ns.intersect(Interval{error_ns, error_ns}.widen(offer.bounds_ns[index]));
+        common_ns = common_ns.intersect(Interval{error_ns, error_ns}.widen(offer.bounds_ns[index]))
+                        .value_or(common_ns);
       }
       fused.errors_ns[index] = common_ns.clamp(fused.errors_ns[index]);
       fused.bounds_ns[index] = common_ns.shift(-fused.errors_ns[index]).get_magnitude();

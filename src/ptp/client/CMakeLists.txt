@@ -1,1 +1,1 @@
-synctree_add_library(client synctree_wire synctree_estimation)
+synctree_add_library(client synctree_wire)

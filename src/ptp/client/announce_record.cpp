@@ -2,8 +2,8 @@
 
 #include <boost/endian/conversion.hpp>
 
+#include "bound/compose.hpp"
 #include "core/clock_accuracy.hpp"
-#include "core/disciplined_clock.hpp"
 
 namespace synctree {
 namespace {
@@ -54,12 +54,13 @@ SourceStatus AnnounceRecord::derive_status(MonotonicTime now, RemoteTime receive
                                .tai_offset = get_tai_offset(grandmaster_)};
   const OscillatorTime parent_time{receive_time.time_since_epoch()};
   SourceStatus status;
-  status.time = clock.compute_map(parent_time, now - epoch_start_);
-  status.label = {status.time.estimate, grandmaster_.steps_removed};
+  status.served.time = clock.compute_set(parent_time, now - epoch_start_);
+  status.served.lock_age_s = static_cast<std::uint32_t>((now - epoch_start_) / 1s);
+  status.estimate = status.served.time.compute_midpoint();
+  status.label = {status.estimate.time, grandmaster_.steps_removed};
   status.grandmaster = grandmaster_;
   status.grandmaster.time_properties.ptp_timescale = true;
   status.chain_expiry = parent_time + kLeaseDuration;
-  status.max_offset_ppb = limits.clock.max_offset_ppb;
   status.oscillator_epoch = epoch_;
   return status;
 }

@@ -117,14 +117,6 @@ SampleList ExchangeMatcher::add_sync(MonotonicTime now, const Message& message,
   return samples;
 }
 
-void ExchangeMatcher::describe_working_set(std::uint16_t sequence_id,
-                                           WorkingSet& working_set) const {
-  working_set.add_object(requests_);
-  for (const int offset : {-1, 0, 1}) {
-    working_set.add_object(requests_[to_index(static_cast<std::uint16_t>(sequence_id + offset))]);
-  }
-}
-
 void ExchangeMatcher::discard_remote_times() {
   syncs_ = {};
   for (Request& request : requests_) {

@@ -7,7 +7,6 @@
 #include <optional>
 #include <vector>
 
-#include "core/prefetch.hpp"
 #include "core/sample.hpp"
 #include "ptp/wire/message.hpp"
 
@@ -35,9 +34,6 @@ class ExchangeMatcher {
 
   /// Discards the parent's unpaired timestamps, because its oscillator may have jumped.
   void discard_remote_times();
-
-  /// Adds the request `sequence_id` and its two neighbours.
-  void describe_working_set(std::uint16_t sequence_id, WorkingSet& working_set) const;
 
  private:
   struct PendingSample {

@@ -5,8 +5,8 @@
 #include <optional>
 #include <string>
 
+#include "core/limits.hpp"
 #include "core/packet.hpp"
-#include "estimation/link_estimator.hpp"
 
 namespace synctree {
 

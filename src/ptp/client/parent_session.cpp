@@ -10,17 +10,18 @@ namespace {
 constexpr int kSequenceBitCount = 16;
 /// Three missed messages at the slowest rate of the profile.
 constexpr Duration kSyncTimeout = 3500ms;
+/// Above this rate, a lease outlasts a chain of nine hops at any phase of the requests.
+constexpr double kMaxAlignedRateHz = 6;
 
 }  // namespace
 
-ParentSession::ParentSession(ParentConfig config, const LocalLimits& local_limits,
-                             MessagePort& port, std::uint32_t session_id, std::uint32_t random_seed)
+ParentSession::ParentSession(ParentConfig config, MessagePort& port, std::uint32_t session_id,
+                             std::uint32_t random_seed)
     : port_(&port),
       token_prefix_(kClientTokenFlag | (TimestampToken{session_id} << kSequenceBitCount)),
       sequence_id_(static_cast<std::uint16_t>(random_seed)),
       grant_client_(config.endpoint, port, random_seed),
-      config_(std::move(config)),
-      local_limits_(local_limits) {}
+      config_(std::move(config)) {}
 
 void ParentSession::send_requests(MonotonicTime now, Duration tick_period,
                                   const ServiceDemand& demand) {
@@ -32,6 +33,7 @@ void ParentSession::send_requests(MonotonicTime now, Duration tick_period,
   }
   rate_hz_ = grant_client_.limit_rate(demand.rate_hz);
   request_credit_ += rate_hz_ * to_seconds(tick_period);
+  if (!demand.session.is_standby) align_requests(tick_period);
   if (request_credit_ >= 1) {
     request_credit_ = std::min(request_credit_ - 1, std::nextafter(1.0, 0.0));
     send_request(now);
@@ -39,6 +41,16 @@ void ParentSession::send_requests(MonotonicTime now, Duration tick_period,
     if (reply_ && !reply_->is_third_party && !demand.session.is_standby) {
       replacements_.add_request(now, round_to_duration(1e9 / rate_hz_));
     }
+  }
+}
+
+// A lease ages at each hop until the next request. Slow requests therefore move forward, once, to
+// just after the parent's renewals. A lease older than a period means that the parent is slower.
+void ParentSession::align_requests(Duration tick_period) {
+  const Duration excess = std::exchange(lease_age_, {}) / tick_period * tick_period;
+  if (const double credit = rate_hz_ * to_seconds(excess);
+      credit < 1 && rate_hz_ <= kMaxAlignedRateHz) {
+    request_credit_ += credit;
   }
 }
 
@@ -52,7 +64,9 @@ void ParentSession::send_request(MonotonicTime now) {
   matcher_.reserve_requests(static_cast<std::size_t>(rate_hz_ * to_seconds(kMaxRoundTrip)));
   matcher_.add_request(now, sequence_id_);
   port_->send_message(config_.endpoint,
-                      {.type = MessageType::kDelayReq, .sequence_id = sequence_id_},
+                      {.type = MessageType::kDelayReq,
+                       .sequence_id = sequence_id_,
+                       .event_format = grant_client_.get_event_format()},
                       token_prefix_ | sequence_id_);
 }
 
@@ -65,89 +79,74 @@ bool ParentSession::try_reconfigure(const ParentConfig& config) {
   return true;
 }
 
-void ParentSession::reset_phase() {
-  matcher_ = {};
-  if (estimator_) estimator_->reset_phase();
+SampleList ParentSession::handle_timestamp(TimestampToken token, OscillatorTime transmit_time) {
+  if (token >> kSequenceBitCount != token_prefix_ >> kSequenceBitCount) return {};
+  return correct_samples(
+      matcher_.add_transmit_time(static_cast<std::uint16_t>(token), transmit_time));
 }
 
-void ParentSession::describe_working_set(WorkingSet& working_set) const {
-  working_set.add_range(this, &matcher_);
-  if (get_unanswered_count() == 0 || !estimator_) {
-    working_set.add_range(&config_, &config_.third_party);
-    return;
-  }
-  matcher_.describe_working_set(sequence_id_, working_set);
-  working_set.add_range(&config_, &announce_);
-  estimator_->describe_working_set(working_set);
-  working_set.add_range(&*estimator_ + 1, &estimator_ + 1);  // The flag of the optional.
-}
-
-void ParentSession::handle_timestamp(TimestampToken token, OscillatorTime transmit_time) {
-  if (token >> kSequenceBitCount != token_prefix_ >> kSequenceBitCount) return;
-  add_samples(matcher_.add_transmit_time(static_cast<std::uint16_t>(token), transmit_time));
-}
-
-bool ParentSession::handle_message(MonotonicTime now, const Message& message,
-                                   std::optional<OscillatorTime> receive_time) {
+MessageResult ParentSession::handle_message(MonotonicTime now, const Message& message,
+                                            std::optional<OscillatorTime> receive_time) {
   switch (message.type) {
     case MessageType::kDelayResp:
-      return message.target_port == port_->get_identity() &&
-             handle_reply(now, message, receive_time);
+      if (message.target_port != port_->get_identity()) return {};
+      return handle_reply(now, message, receive_time);
     case MessageType::kSync:
-      if (message.reply) return message.status && handle_reply(now, message, receive_time);
+      if (message.reply)
+        return message.status ? handle_reply(now, message, receive_time) : MessageResult{};
       [[fallthrough]];
     case MessageType::kFollowUp:
-      handle_sync(now, message, receive_time);
-      return false;
+      return {false, handle_sync(now, message, receive_time)};
     case MessageType::kAnnounce:
       announce_.store_announce(now, message);
-      return false;
+      return {};
     case MessageType::kSignaling:
       if (message.is_addressed_to(port_->get_identity())) {
         grant_client_.handle_signaling(now, message);
       }
-      return false;
+      return {};
     default:
-      return false;
+      return {};
   }
 }
 
-void ParentSession::handle_sync(MonotonicTime now, const Message& message,
-                                std::optional<OscillatorTime> receive_time) {
+SampleList ParentSession::handle_sync(MonotonicTime now, const Message& message,
+                                      std::optional<OscillatorTime> receive_time) {
   const SampleList samples = matcher_.add_sync(now, message, receive_time);
-  if (samples.empty()) return;
+  if (samples.empty()) return {};
   sync_expiry_ = now + kSyncTimeout;
   // Only a current reply shows which oscillator epoch the timestamp belongs to.
-  if (reply_ && now < reply_->get_edge_expiry() && message.source_port == reply_->identity) {
-    add_samples(samples);
-  }
+  if (!reply_ || now >= reply_->get_edge_expiry() || message.source_port != reply_->identity)
+    return {};
+  return correct_samples(samples);
 }
 
-bool ParentSession::handle_reply(MonotonicTime now, const Message& message,
-                                 std::optional<OscillatorTime> receive_time) {
+MessageResult ParentSession::handle_reply(MonotonicTime now, const Message& message,
+                                          std::optional<OscillatorTime> receive_time) {
   const auto request_time = matcher_.find_unanswered_request(message.sequence_id);
-  if (!request_time || now >= *request_time + kLeaseDuration) return false;
+  if (!request_time || now >= *request_time + kLeaseDuration) return {};
   // G.8275.2 signal fail: a parent that omits one of its message streams counts as silent.
-  if (!message.reply && now >= sync_expiry_) return false;
-  if (!message.status && !announce_.is_current(now)) return false;
+  if (!message.reply && now >= sync_expiry_) return {};
+  if (!message.status && !announce_.is_current(now)) return {};
 
   const bool is_newest = !reply_ || *request_time >= reply_->request_time;
   if (reply_) {
     replacements_.add_reply(static_cast<std::int16_t>(message.sequence_id - reply_sequence_id_));
   }
+  const ParentReply reply = read_reply(now, message, *request_time);
+  if (!reply_ || reply.identity != reply_->identity ||
+      reply.status.oscillator_epoch != reply_->status.oscillator_epoch) {
+    if (!is_newest) return {};
+    matcher_.discard_remote_times();
+  }
   if (is_newest) {
     reply_sequence_id_ = message.sequence_id;
-    const ParentReply reply = read_reply(now, message, *request_time);
-    prepare_estimator(reply);
     reply_ = reply;
-  } else if (message.status &&
-             message.status->oscillator_epoch != reply_->status.oscillator_epoch) {
-    return false;
+    lease_age_ = std::chrono::milliseconds{reply.status.lease_age_ms};
   }
-  add_samples(matcher_.add_reply(message, receive_time));
   losses_.add_reply(now);
   ++exchange_count_;
-  return is_newest;
+  return {is_newest, correct_samples(matcher_.add_reply(message, receive_time))};
 }
 
 ParentReply ParentSession::read_reply(MonotonicTime now, const Message& message,
@@ -158,7 +157,6 @@ ParentReply ParentSession::read_reply(MonotonicTime now, const Message& message,
     reply.status = *message.status;
   } else {
     reply.status = announce_.derive_status(now, receive_time, config_.third_party);
-    reply.status.max_timestamp_error_ns = local_limits_.max_timestamp_error_ns;
     reply.is_third_party = true;
     reply.is_undeclared = !announce_.find_max_error_ns(config_.third_party);
     reply.is_descendant = announce_.has_in_path(port_->get_identity().clock_identity);
@@ -171,45 +169,11 @@ ParentReply ParentSession::read_reply(MonotonicTime now, const Message& message,
   return reply;
 }
 
-void ParentSession::prepare_estimator(const ParentReply& reply) {
-  const SourceStatus& status = reply.status;
-  LinkLimits limits{
-      .path = config_.path,
-      .local_oscillator = local_limits_.oscillator,
-      .remote_oscillator = {status.max_offset_ppb, status.time.max_drift_ppb_per_s,
-                            status.time.max_wander_ppb},
-      .max_sample_error_ns = local_limits_.max_timestamp_error_ns + status.max_timestamp_error_ns,
-      .excess_drift_ppb_per_s = local_limits_.excess_drift_ppb_per_s};
-  // A parent raises its drift limit while it measures a frequency ramp.
-  const double drift_ppb_per_s = status.time.max_drift_ppb_per_s;
-  if (std::exchange(link_limits_.remote_oscillator.max_drift_ppb_per_s, drift_ppb_per_s) !=
-          drift_ppb_per_s &&
-      estimator_) {
-    estimator_->set_drift_limits(link_limits_);
-  }
-  if (!estimator_ || !reply_ || limits != link_limits_ || reply.identity != reply_->identity) {
-    link_limits_ = limits;
-    limits.remote_oscillator = cover_measured_rate(limits.remote_oscillator, status.time);
-    estimator_.emplace(limits);
-    if (const auto floor = std::exchange(saved_floor_, {})) estimator_->restore_floor(*floor);
-    matcher_.discard_remote_times();
-  } else if (status.oscillator_epoch != reply_->status.oscillator_epoch) {
-    estimator_->reset_phase();
-    matcher_.discard_remote_times();
-  }
-}
-
-void ParentSession::add_samples(const SampleList& samples) {
-  if (!estimator_ || !reply_ || reply_->has_lost_reference()) return;
-  for (const Sample& sample : samples) {
-    const RemoteTime remote_time =
-        sample.remote_time + round_to_duration(config_.delay_asymmetry_ns);
-    if (sample.direction == Direction::kDownstream) {
-      estimator_->add_downstream_sample(remote_time, sample.local_time);
-    } else {
-      estimator_->add_upstream_sample(sample.local_time, remote_time);
-    }
-  }
+SampleList ParentSession::correct_samples(SampleList samples) const {
+  if (!reply_ || reply_->has_lost_reference()) return {};
+  for (Sample& sample : samples)
+    sample.remote_time += round_to_duration(config_.delay_asymmetry_ns);
+  return samples;
 }
 
 }  // namespace synctree

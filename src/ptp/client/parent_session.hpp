@@ -1,10 +1,9 @@
-// All traffic with one candidate parent: its grants, its exchanges and their measurement.
+// All traffic with one candidate parent: its grants, and the exchanges that yield samples.
 #pragma once
 
 #include <cstdint>
 #include <optional>
 
-#include "estimation/link_estimator.hpp"
 #include "ptp/client/announce_record.hpp"
 #include "ptp/client/exchange_matcher.hpp"
 #include "ptp/client/grant_client.hpp"
@@ -13,13 +12,6 @@
 #include "ptp/client/replacement_schedule.hpp"
 
 namespace synctree {
-
-/// The declared limits of this node's end of every link.
-struct LocalLimits {
-  OscillatorLimits oscillator;
-  double max_timestamp_error_ns = 0;
-  double excess_drift_ppb_per_s = 0;  ///< As in `LinkLimits`.
-};
 
 /// What the newest reply said, with its lifetimes on the local timer clock.
 struct ParentReply {
@@ -41,11 +33,16 @@ struct ParentReply {
   }
 };
 
+struct MessageResult {
+  bool is_newest_reply = false;
+  SampleList samples;  ///< They belong to the oscillator epoch of the newest reply.
+};
+
 class ParentSession {
  public:
   /// `session_id` distinguishes this session's timestamp tokens.
-  ParentSession(ParentConfig config, const LocalLimits& local_limits, MessagePort& port,
-                std::uint32_t session_id, std::uint32_t random_seed);
+  ParentSession(ParentConfig config, MessagePort& port, std::uint32_t session_id,
+                std::uint32_t random_seed);
 
   /// Sends the grant request and the Delay_Req that are due. Called once per `tick_period`.
   void send_requests(MonotonicTime now, Duration tick_period, const ServiceDemand& demand);
@@ -55,31 +52,19 @@ class ParentSession {
   bool try_reconfigure(const ParentConfig& config);
   /// Makes the next `send_requests` send a Delay_Req.
   void request_probe() { request_credit_ = 1; }
-  /// Discards phase and frequency, because the local oscillator may have jumped.
-  void reset_phase();
-  void verify_floor(double max_error_ns) { estimator_.value().verify_floor(max_error_ns); }
-  /// Discards the floor as well.
-  void reset_estimator() { estimator_.emplace(link_limits_); }
-  /// Keeps `floor` for the first estimator.
-  void restore_floor(const SavedFloor& floor) { saved_floor_ = floor; }
-  [[nodiscard]] std::optional<SavedFloor> export_floor() const {
-    return estimator_ ? estimator_->export_floor() : saved_floor_;
-  }
+  /// Discards unfinished exchanges, because the local oscillator may have jumped.
+  void discard_exchanges() { matcher_ = {}; }
   void cancel_grants() { grant_client_.cancel_grants(); }
-  void describe_working_set(WorkingSet& working_set) const;
 
-  /// Returns true if `message` was the newest reply to a request.
-  bool handle_message(MonotonicTime now, const Message& message,
-                      std::optional<OscillatorTime> receive_time);
+  [[nodiscard]] MessageResult handle_message(MonotonicTime now, const Message& message,
+                                             std::optional<OscillatorTime> receive_time);
   /// Ignores the tokens of other sessions.
-  void handle_timestamp(TimestampToken token, OscillatorTime transmit_time);
+  [[nodiscard]] SampleList handle_timestamp(TimestampToken token, OscillatorTime transmit_time);
 
   [[nodiscard]] const ParentConfig& get_config() const { return config_; }
   [[nodiscard]] const GrantClient& get_grant_client() const { return grant_client_; }
   [[nodiscard]] const AnnounceRecord& get_announce() const { return announce_; }
   [[nodiscard]] const std::optional<ParentReply>& get_reply() const { return reply_; }
-  /// The estimator exists from the first reply on.
-  [[nodiscard]] const std::optional<LinkEstimator>& get_estimator() const { return estimator_; }
   [[nodiscard]] std::uint64_t get_exchange_count() const { return exchange_count_; }
   [[nodiscard]] double get_rate_hz() const { return rate_hz_; }
   [[nodiscard]] MonotonicTime get_replacement_time() const { return replacements_.get_due_time(); }
@@ -88,19 +73,20 @@ class ParentSession {
 
  private:
   void send_request(MonotonicTime now);
-  void handle_sync(MonotonicTime now, const Message& message,
-                   std::optional<OscillatorTime> receive_time);
-  bool handle_reply(MonotonicTime now, const Message& message,
-                    std::optional<OscillatorTime> receive_time);
+  SampleList handle_sync(MonotonicTime now, const Message& message,
+                         std::optional<OscillatorTime> receive_time);
+  MessageResult handle_reply(MonotonicTime now, const Message& message,
+                             std::optional<OscillatorTime> receive_time);
   [[nodiscard]] ParentReply read_reply(MonotonicTime now, const Message& message,
                                        MonotonicTime request_time) const;
-  void prepare_estimator(const ParentReply& reply);
-  void add_samples(const SampleList& samples);
+  void align_requests(Duration tick_period);
+  [[nodiscard]] SampleList correct_samples(SampleList samples) const;
 
   MessagePort* port_;
   TimestampToken token_prefix_;
   double rate_hz_ = 0;
   double request_credit_ = 1;
+  Duration lease_age_{};  ///< Of the newest reply, until `align_requests` has used it.
   LossMonitor losses_;
   std::uint16_t sequence_id_;
   std::uint16_t reply_sequence_id_ = 0;  ///< Of `reply_`.
@@ -111,11 +97,7 @@ class ParentSession {
   std::optional<ParentReply> reply_;
   ExchangeMatcher matcher_;
   ParentConfig config_;
-  LocalLimits local_limits_;
-  LinkLimits link_limits_;
   AnnounceRecord announce_;
-  std::optional<SavedFloor> saved_floor_;
-  std::optional<LinkEstimator> estimator_;
 };
 
 }  // namespace synctree

@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "clock/clock_record.hpp"
-#include "core/source_status.hpp"
+#include "ptp/wire/source_status.hpp"
 
 namespace synctree {
 

@@ -1,4 +1,5 @@
 #include <algorithm>
+#include <utility>
 
 #include "ptp/wire/codec.hpp"
 #include "ptp/wire/layout.hpp"
@@ -79,29 +80,48 @@ void read_reply(ByteReader& data, ReplyTlv& reply) {
 }
 
 void read_status(ByteReader& data, SourceStatus& status) {
-  bool disputed = false;
-  layout::unpack_flags(data.read<std::uint8_t>(), status.draining, disputed);
-  status.retraction_count = data.read<std::uint8_t>();
+  ServedTime& served = status.served;
+  bool has_legacy_dispute = false;
+  bool has_suspect_time = false;
+  layout::unpack_flags(data.read<std::uint8_t>(), status.draining, has_legacy_dispute,
+                       served.covers_suspects, has_suspect_time);
+  served.withdrawal_count = data.read<std::uint8_t>();
   status.oscillator_epoch = data.read<std::uint32_t>();
   status.label.origin_time = read_time<ReferenceTime>(data);
   status.label.hop_count = data.read<std::uint16_t>();
   const std::uint8_t time_flags = read_grandmaster(data, status.grandmaster);
   layout::unpack_time_flags(time_flags, status.grandmaster.time_properties);
   status.chain_expiry = read_time<OscillatorTime>(data);
-  status.time.anchor = read_time<OscillatorTime>(data);
-  status.time.estimate = read_time<ReferenceTime>(data);
-  status.time.rate_ppb = read_in_range(data, -kMaxRatePpb, kMaxRatePpb);
-  status.time.error_ns = read_interval(data, kMaxErrorNs);
-  status.time.slow_rate_ppb = read_interval(data, kMaxRatePpb);
-  status.time.max_drift_ppb_per_s = read_in_range(data, 0.0, kMaxRatePpb);
-  status.time.max_wander_ppb = read_in_range(data, 0.0, kMaxRatePpb);
-  status.max_offset_ppb = read_in_range(data, 0.0, kMaxRatePpb);
+  const auto anchor = read_time<OscillatorTime>(data);
+  const auto origin = read_time<ReferenceTime>(data);
+  status.estimate = {anchor, origin, read_in_range(data, -kMaxRatePpb, kMaxRatePpb)};
+  const Interval error_ns = read_interval(data, kMaxErrorNs);
+  const Interval rate_ppb = read_interval(data, kMaxRatePpb);
+  OscillatorLimits limits;
+  limits.max_drift_ppb_per_s = read_in_range(data, 0.0, kMaxRatePpb);
+  limits.max_wander_ppb = read_in_range(data, 0.0, kMaxRatePpb);
+  limits.max_offset_ppb = read_in_range(data, 0.0, kMaxRatePpb);
   status.max_timestamp_error_ns = read_in_range(data, 0.0, kMaxTimestampErrorNs);
-  const Interval disputed_error_ns = read_interval(data, kMaxErrorNs);
-  if (disputed) status.disputed_error_ns = disputed_error_ns;
-  // Version 0.1 ends the item here.
-  if (data.get_remaining_size() >= sizeof(status.floor_margin_ns)) {
-    status.floor_margin_ns = data.read<std::uint32_t>();
+  const Interval second_error_ns = read_interval(data, kMaxErrorNs);
+  Interval second_rate_ppb = rate_ppb;
+  auto assurance = Assurance::kUnknown;
+  // Releases up to 0.4.0 end the item before or after the next, reserved field.
+  if (data.get_remaining_size() > sizeof(std::uint32_t)) {
+    data.read_bytes(sizeof(std::uint32_t));
+    second_rate_ppb = read_interval(data, kMaxRatePpb);
+    served.lock_age_s = data.read<std::uint32_t>();
+    status.lease_age_ms = data.read<std::uint16_t>();
+    assurance = read_in_range(data, Assurance::kUnknown, Assurance::kProven);
+    data.read_bytes(1);
+  }
+  if (!data.is_valid()) return;
+  served.time = {anchor, origin, error_ns, rate_ppb, limits, assurance};
+  const TimeSet second_set{anchor, origin, second_error_ns, second_rate_ppb, limits, assurance};
+  if (has_suspect_time) served.suspect_time = second_set;
+  // In a dispute, those releases send the suspect's set first, and then their checkpoint.
+  if (has_legacy_dispute) {
+    served.suspect_time = std::exchange(served.time, served.time.compute_hull(second_set));
+    served.covers_suspects = true;
   }
 }
 

@@ -162,8 +162,10 @@ void write_raw_timestamp(ByteWriter& writer, RemoteTime time) {
 
 void write_status(ByteWriter& writer, const SourceStatus& status) {
   ByteWriter data = append_extension(writer, Extension::kStatus, layout::kStatusSize);
-  data.write(pack_flags(status.draining, status.disputed_error_ns.has_value()));
-  data.write(status.retraction_count);
+  const ServedTime& served = status.served;
+  data.write(
+      pack_flags(status.draining, false, served.covers_suspects, served.suspect_time.has_value()));
+  data.write(served.withdrawal_count);
   data.write(status.oscillator_epoch);
   write_time(data, status.label.origin_time);
   data.write(status.label.hop_count);
@@ -172,17 +174,24 @@ void write_status(ByteWriter& writer, const SourceStatus& status) {
   // The extreme values of the type stand for "always" and "never".
   write_time(data, std::clamp(status.chain_expiry, OscillatorTime{kMinWireTime},
                               OscillatorTime{kMaxWireTime}));
-  write_time(data, status.time.anchor);
-  write_time(data, status.time.estimate);
-  data.write(status.time.rate_ppb);
-  write_interval(data, status.time.error_ns);
-  write_interval(data, status.time.slow_rate_ppb);
-  data.write(status.time.max_drift_ppb_per_s);
-  data.write(status.time.max_wander_ppb);
-  data.write(status.max_offset_ppb);
+  const TimeSet& time = served.time;
+  write_time(data, time.get_anchor());
+  write_time(data, status.estimate.time);
+  data.write(status.estimate.rate_ppb);
+  write_interval(data, time.compute_error_ns(status.estimate.time));
+  write_interval(data, time.get_rate_ppb());
+  data.write(time.get_limits().max_drift_ppb_per_s);
+  data.write(time.get_limits().max_wander_ppb);
+  data.write(time.get_limits().max_offset_ppb);
   data.write(status.max_timestamp_error_ns);
-  write_interval(data, status.disputed_error_ns.value_or(Interval{}));
-  data.write(status.floor_margin_ns);
+  const std::optional<TimeSet>& suspect = served.suspect_time;
+  write_interval(data, suspect ? suspect->compute_error_ns(status.estimate.time) : Interval{});
+  data.write(std::uint32_t{0});
+  write_interval(data, suspect ? suspect->get_rate_ppb() : Interval{});
+  data.write(served.lock_age_s);
+  data.write(status.lease_age_ms);
+  data.write(time.get_assurance());
+  data.write(std::uint8_t{0});
 }
 
 void write_freshness(ByteWriter& writer, const FreshnessTlv& freshness) {

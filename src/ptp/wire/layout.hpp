@@ -53,7 +53,7 @@ enum class Extension : std::uint16_t {
 inline constexpr std::size_t kSessionSize = 2;
 inline constexpr std::size_t kReplySize = 20;
 inline constexpr std::size_t kRawTimestampSize = 8;
-inline constexpr std::size_t kStatusSize = 152;
+inline constexpr std::size_t kStatusSize = 176;
 inline constexpr std::size_t kFreshnessSize = 32;
 
 /// Returns an octet that has the first argument in bit 0, the second in bit 1, and so on.

@@ -7,9 +7,9 @@
 #include <span>
 
 #include "core/data_sets.hpp"
-#include "core/source_status.hpp"
 #include "core/time.hpp"
 #include "ptp/wire/event_format.hpp"
+#include "ptp/wire/source_status.hpp"
 
 namespace synctree {
 

@@ -1,0 +1,23 @@
+// Where a set of true time comes from: a reference, or a link to a parent that has one.
+#pragma once
+
+#include "bound/clock_set.hpp"
+
+namespace synctree {
+
+/// A clock that something else keeps within a known error of TAI.
+struct DisciplinedClock {
+  OscillatorLimits limits;
+  double max_error_ns = 0;
+  Duration tai_offset{};  ///< TAI minus the clock's time.
+
+  /// Returns the set at `time`, when the clock has been disciplined for `disciplined_duration`.
+  [[nodiscard]] TimeSet compute_set(OscillatorTime time, Duration disciplined_duration) const;
+};
+
+/// Returns TAI against the local oscillator, from a link and the set that its parent serves.
+/// The result has the anchor of `link`, and ages by the declared `local_limits` alone.
+[[nodiscard]] TimeSet compose_sets(const LinkSet& link, const TimeSet& parent,
+                                   const OscillatorLimits& local_limits);
+
+}  // namespace synctree

@@ -1,0 +1,159 @@
+#include "bound/floor_survey.hpp"
+
+#include <algorithm>
+#include <cmath>
+#include <utility>
+
+namespace synctree {
+namespace {
+
+/// P(queueing < x) may fall as fast as x to this power.
+constexpr double kTailExponent = 4;
+/// The probability that the margin from one rank and block size is too small, at that exponent.
+constexpr double kMissProbability = 1e-6;
+constexpr std::size_t kMinRank = 6;
+constexpr std::size_t kMaxRank = 32;
+/// Equal gaps may differ by the timestamp resolution, taken as this share of a sample's error.
+constexpr double kResolutionShare = 0.25;
+constexpr double kMaxBendNs = 200;
+// A silence that is longer than both of these may hide the time without a queue.
+constexpr int kMaxSilentExchangeCount = 5;
+constexpr double kMaxSilentWindowShare = 0.01;
+constexpr std::size_t kCandidatesPerSurvey = 4;
+constexpr std::size_t kExchangesPerFloorUpdate = 16;
+
+// With x(k) the k-th lowest queueing delay, (x(1) / x(k))^exponent is Beta(1, k - 1) at any scale.
+// So P(x(1) > factor * (x(k) - x(1))) = (1 - (factor / (1 + factor))^exponent)^(k - 1).
+double get_margin_factor(std::size_t rank) {
+  static const auto factors = [] {
+    std::array<double, kMaxRank + 1> table{};
+    for (std::size_t index = kMinRank; index <= kMaxRank; ++index) {
+      const double quantile = 1 - std::pow(kMissProbability, 1 / static_cast<double>(index - 1));
+      table[index] = 1 / (std::pow(quantile, -1 / kTailExponent) - 1);
+    }
+    return table;
+  }();
+  return factors[rank];
+}
+
+}  // namespace
+
+void FloorSurvey::Survey::count_exchange(double elapsed_s, bool continues_run, double window_s) {
+  if (exchange_count++ > 0 && continues_run) {
+    duration_s += elapsed_s;
+    run_duration_s += elapsed_s;
+  } else {
+    run_duration_s = 0;
+    uncounted_exchange_count = 0;
+  }
+  ++uncounted_exchange_count;
+  if (run_duration_s >= window_s)
+    counted_exchange_count += std::exchange(uncounted_exchange_count, 0);
+}
+
+void FloorSurvey::Survey::add_round_trip(std::size_t size_index, RoundTrip round_trip) {
+  if (kBlockSizes[size_index] > exchange_count) return;
+  lowest_gap_ns = std::min(lowest_gap_ns, round_trip.gap_ns);
+  std::vector<RoundTrip>& lowest = lowest_round_trips[size_index];
+  if (lowest.size() == kMaxRank) {
+    if (round_trip.gap_ns >= lowest.back().gap_ns) return;
+    lowest.pop_back();
+  }
+  lowest.insert(std::ranges::upper_bound(lowest, round_trip.gap_ns, {}, &RoundTrip::gap_ns),
+                round_trip);
+}
+
+double FloorSurvey::Survey::compute_floor_ns(double resolution_ns) const {
+  double margin_ns = kInfinity;
+  for (const std::vector<RoundTrip>& lowest : lowest_round_trips) {
+    double bias_ns = 0;
+    for (std::size_t rank = 1; rank <= lowest.size(); ++rank) {
+      bias_ns = std::max(bias_ns, lowest[rank - 1].bias_ns);
+      const double spread_ns = std::max(lowest[rank - 1].gap_ns - lowest_gap_ns, resolution_ns);
+      if (rank >= kMinRank)
+        margin_ns = std::min(margin_ns, get_margin_factor(rank) * spread_ns + bias_ns);
+    }
+  }
+  return std::max(lowest_gap_ns - margin_ns, 0.0);
+}
+
+void FloorSurvey::visit_surveys(auto visit) {
+  if (current_) visit(*current_);
+  std::ranges::for_each(candidates_, visit);
+}
+
+bool FloorSurvey::add_exchange(const PerDirection<Sample>& samples, Duration period,
+                               const OscillatorLimits& limits) {
+  count_exchange(samples[kUpstream].local_time, period);
+  if (block_.size() == kBlockSizes.back()) block_.clear();
+  if (block_.empty()) block_origin_ = samples[kUpstream];
+  block_.push_back(make_exchange(samples, block_origin_, path_));
+
+  for (std::size_t index = 0; index < kBlockSizes.size(); ++index) {
+    if (block_.size() % kBlockSizes[index] != 0) break;
+    const std::span<const Exchange> block = std::span(block_).last(kBlockSizes[index]);
+    if (index > 0 && compute_bend_ns(block, limits) > kMaxBendNs) break;
+    const RoundTrip round_trip = fit_round_trip(block, limits);
+    if (floor_ns_ > 0 && round_trip.gap_ns + 2 * sample_error_ns_ < floor_ns_) return false;
+    lowest_gap_ns_ = std::min(lowest_gap_ns_, round_trip.gap_ns);
+    visit_surveys([&](Survey& survey) { survey.add_round_trip(index, round_trip); });
+    const std::optional<Interval> range_ns = export_range_ns();
+    if (range_ns && round_trip.gap_ns < range_ns->high + kNearFloorNs) queued_duration_s_ = 0;
+  }
+  if (block_.size() % kExchangesPerFloorUpdate == 0) update_floor();
+  return true;
+}
+
+void FloorSurvey::count_exchange(OscillatorTime time, Duration period) {
+  const std::optional<OscillatorTime> previous_time = std::exchange(previous_time_, time);
+  const double elapsed_s = to_seconds(time - previous_time.value_or(time));
+  const bool continues_run =
+      previous_time && elapsed_s <= std::max(kMaxSilentExchangeCount * to_seconds(period),
+                                             kMaxSilentWindowShare * window_s_);
+  if (candidates_.empty() ||
+      (candidates_.back().exchange_count >= kSurveyExchangeCount / kCandidatesPerSurvey &&
+       candidates_.back().duration_s >= window_s_ / kCandidatesPerSurvey)) {
+    // Candidates accumulate while outages keep every run short.
+    if (candidates_.size() == 2 * kCandidatesPerSurvey) candidates_.pop_back();
+    candidates_.emplace_back();
+  }
+  queued_duration_s_ += elapsed_s;
+  visit_surveys(
+      [&](Survey& survey) { survey.count_exchange(elapsed_s, continues_run, window_s_); });
+}
+
+void FloorSurvey::update_floor() {
+  const double resolution_ns = kResolutionShare * sample_error_ns_;
+  while (!candidates_.empty() && candidates_[0].counted_exchange_count >= kSurveyExchangeCount) {
+    // A complete survey that lies above the current one has measured a longer route.
+    if (!current_ || candidates_[0].compute_floor_ns(resolution_ns) > current_->lowest_gap_ns) {
+      if (current_) ++longer_route_count_;
+      current_ = std::move(candidates_[0]);
+    }
+    candidates_.erase(candidates_.begin());
+  }
+  floor_ns_ = current_ ? current_->compute_floor_ns(resolution_ns) : 0;
+  if (stored_range_ns_ && stored_range_ns_->widen(2 * sample_error_ns_).contains(lowest_gap_ns_)) {
+    floor_ns_ = std::max(floor_ns_, std::min(stored_range_ns_->low, lowest_gap_ns_));
+  }
+}
+
+double FloorSurvey::compute_progress() const {
+  if (current_ || floor_ns_ > 0) return 1;
+  if (candidates_.empty()) return 0;
+  const Survey& oldest = candidates_.front();
+  const auto exchange_count =
+      static_cast<double>(oldest.counted_exchange_count + oldest.uncounted_exchange_count);
+  return std::min({1.0, exchange_count / kSurveyExchangeCount, oldest.run_duration_s / window_s_});
+}
+
+bool FloorSurvey::needs_exchanges() const {
+  return (!current_ && floor_ns_ == 0) || queued_duration_s_ > window_s_ / kCandidatesPerSurvey;
+}
+
+std::optional<Interval> FloorSurvey::export_range_ns() const {
+  if (!current_ || floor_ns_ == 0) return stored_range_ns_;
+  return Interval{std::min(floor_ns_, current_->lowest_gap_ns), current_->lowest_gap_ns};
+}
+
+}  // namespace synctree

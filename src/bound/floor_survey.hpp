@@ -1,0 +1,87 @@
+// Measures a lower limit on a link's round trip. It holds the only statistics in the bound.
+// docs/error-bound.md states its assumptions.
+#pragma once
+
+#include <limits>
+#include <optional>
+#include <vector>
+
+#include "bound/round_trip.hpp"
+#include "core/interval.hpp"
+
+namespace synctree {
+
+/// A survey takes one window, and at least this many exchanges.
+inline constexpr std::size_t kSurveyExchangeCount = 1600;
+/// A packet within this distance of the lowest delay counts as free of a standing queue.
+inline constexpr double kNearFloorNs = 2000;
+
+class FloorSurvey {
+ public:
+  /// `path` must have a window. `sample_error_ns` limits the timestamp errors of one packet.
+  FloorSurvey(const PathLimits& path, double sample_error_ns)
+      : path_(path), window_s_(path.floor_window_s.value()), sample_error_ns_(sample_error_ns) {}
+
+  /// `period` is the time between requests, and `limits` are those of the link's rate.
+  /// Returns false if the exchanges refute the floor.
+  [[nodiscard]] bool add_exchange(const PerDirection<Sample>& samples, Duration period,
+                                  const OscillatorLimits& limits);
+  /// Ends the current run, because the phase may have jumped.
+  void end_run() {
+    block_.clear();
+    previous_time_.reset();
+  }
+
+  /// Returns 0 until a survey is complete.
+  [[nodiscard]] double get_floor_ns() const { return floor_ns_; }
+  [[nodiscard]] std::uint32_t get_longer_route_count() const { return longer_route_count_; }
+  /// Returns how much of the first survey is complete, from 0 to 1.
+  [[nodiscard]] double compute_progress() const;
+  /// Returns whether there is no floor, or none of the recent exchanges was near it.
+  [[nodiscard]] bool needs_exchanges() const;
+
+  /// Returns the interval from the floor to the lowest gap; empty without a floor.
+  [[nodiscard]] std::optional<Interval> export_range_ns() const;
+  /// Takes an exported range. Its floor applies while the lowest new gap is within the range.
+  void restore_range(std::optional<Interval> range_ns) { stored_range_ns_ = range_ns; }
+
+ private:
+  static constexpr double kInfinity = std::numeric_limits<double>::infinity();
+  static constexpr std::array<std::size_t, 5> kBlockSizes{1, 4, 16, 64, 256};
+
+  /// The round trips since one start time.
+  struct Survey {
+    double duration_s = 0;
+    std::size_t exchange_count = 0;
+    std::size_t counted_exchange_count = 0;  ///< Those in runs of at least one window.
+    double run_duration_s = 0;
+    std::size_t uncounted_exchange_count = 0;  ///< Of the current run.
+    double lowest_gap_ns = kInfinity;
+    /// For each block size, in ascending order.
+    std::array<std::vector<RoundTrip>, kBlockSizes.size()> lowest_round_trips;
+
+    void count_exchange(double elapsed_s, bool continues_run, double window_s);
+    void add_round_trip(std::size_t size_index, RoundTrip round_trip);
+    [[nodiscard]] double compute_floor_ns(double resolution_ns) const;
+  };
+
+  void visit_surveys(auto visit);
+  void count_exchange(OscillatorTime time, Duration period);
+  void update_floor();
+
+  PathLimits path_;
+  double window_s_;
+  double sample_error_ns_;
+  double floor_ns_ = 0;
+  std::uint32_t longer_route_count_ = 0;
+  double lowest_gap_ns_ = kInfinity;  ///< Of all exchanges.
+  double queued_duration_s_ = 0;      ///< Since the last round trip near the floor.
+  std::optional<Interval> stored_range_ns_;
+  std::optional<Survey> current_;
+  std::vector<Survey> candidates_;  ///< Incomplete, and the oldest first.
+  std::optional<OscillatorTime> previous_time_;
+  Sample block_origin_;
+  std::vector<Exchange> block_;
+};
+
+}  // namespace synctree

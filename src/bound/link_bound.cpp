@@ -1,0 +1,215 @@
+#include "bound/link_bound.hpp"
+
+#include <utility>
+
+namespace synctree {
+namespace {
+
+/// Covers the rounding of correctionField and of the declared asymmetry to whole nanoseconds.
+constexpr double kRoundingErrorNs = 1;
+/// Stands for the end of a set that no packet has limited yet: about 30 years.
+constexpr double kUnlimitedNs = 1e18;
+/// Replaces the declared offset limit of a link that has broken its limits.
+constexpr double kFaultyOffsetPpb = 1e6;
+
+bool is_within_horizon(OscillatorTime first, OscillatorTime second) {
+  return std::chrono::abs(first - second) < kHorizon;
+}
+
+std::optional<LinkSet> compute_limited_box(const PhaseSet<RemoteTime>& set, OscillatorTime time) {
+  const LinkSet box = set.compute_box(time);
+  return box.get_radius_ns() < kUnlimitedNs / 4 ? std::optional{box} : std::nullopt;
+}
+
+}  // namespace
+
+LinkBound::LinkBound(const LinkLimits& limits)
+    : path_(limits.path),
+      limits_(compute_relative_limits(limits.local_oscillator, limits.remote_oscillator)),
+      sample_error_ns_((limits.max_sample_error_ns + kRoundingErrorNs) *
+                       (1 + (limits_.max_offset_ppb + limits_.max_wander_ppb) * 1e-9)),
+      duration_scale_(
+          1 - (limits.remote_oscillator.max_offset_ppb + limits.remote_oscillator.max_wander_ppb) *
+                  1e-9),
+      declared_floor_ns_(path_.min_round_trip_ns.value_or(0)) {
+  // A residence time is added to the parent's clock, which also has a frequency error.
+  path_.max_correction_error_ppm += (1 - duration_scale_) * 1e6;
+  if (path_.floor_window_s) survey_ = std::make_unique<FloorSurvey>(path_, sample_error_ns_);
+}
+
+LinkConstraint LinkBound::make_constraint(const Sample& sample, double floor_ns) const {
+  const double min_delay_ns =
+      std::max(floor_ns / 2 - path_.max_asymmetry_ns.value_or(floor_ns), 0.0);
+  return {sample.direction, sample.local_time, sample.remote_time,
+          sample_error_ns_ + compute_correction_error_ns(sample, path_) -
+              min_delay_ns * duration_scale_};
+}
+
+PhaseSet<RemoteTime> LinkBound::make_prior(const Sample& sample) const {
+  return PhaseSet{LinkSet{sample.local_time, sample.remote_time, Interval{}.widen(kUnlimitedNs),
+                          Interval{}.widen(limits_.max_offset_ppb), limits_}};
+}
+
+double LinkBound::get_floor_ns() const {
+  return std::max(declared_floor_ns_, survey_ ? survey_->get_floor_ns() * duration_scale_ : 0);
+}
+
+LinkBound::AcceptedSamples LinkBound::add_sample(const Sample& sample) {
+  AcceptedSamples accepted;
+  const auto take_oldest = [&] {
+    const Sample oldest = unpaired_samples_.front();
+    unpaired_samples_.erase(unpaired_samples_.begin());
+    return oldest;
+  };
+  const auto compute_distance = [&](std::size_t index) {
+    return std::chrono::abs(unpaired_samples_[index].local_time - sample.local_time);
+  };
+  if (unpaired_samples_.size() == 2 &&
+      (sample.direction == kUpstream || compute_distance(1) < compute_distance(0))) {
+    process_exchange(std::array{take_oldest()}, accepted);
+  }
+  if (sample.direction == kUpstream) {
+    unpaired_samples_.push_back(sample);
+  } else if (unpaired_samples_.empty()) {
+    process_exchange(std::array{sample}, accepted);
+  } else {
+    process_exchange(std::array{sample, take_oldest()}, accepted);
+  }
+  return accepted;
+}
+
+void LinkBound::process_exchange(std::span<const Sample> samples, AcceptedSamples& accepted) {
+  const OscillatorTime time = samples.front().local_time;
+  const PerDirection<Sample> pair{samples.front(), samples.back()};
+  std::optional<double> round_trip_ns;
+  if (samples.size() == pair.size()) {
+    const Exchange exchange = make_exchange(pair, pair[0], path_);
+    round_trip_ns = fit_round_trip({&exchange, 1}, limits_).gap_ns;
+    const double max_round_trip_ns = (*round_trip_ns + 2 * sample_error_ns_) / duration_scale_;
+    if (max_round_trip_ns < get_floor_ns()) return handle_low_round_trip({time, max_round_trip_ns});
+  }
+  if (std::ranges::any_of(samples, [&](const Sample& sample) { return is_contradicted(sample); })) {
+    if (drop_first_contradiction(time)) return;
+    accepted.clear();
+    break_link();
+  }
+  if (!std::ranges::all_of(samples, [&](const Sample& sample) { return apply_sample(sample); })) {
+    accepted.clear();
+    return break_link();
+  }
+  accepted.insert(accepted.end(), samples.rbegin(), samples.rend());
+  if (!round_trip_ns) return;
+  lowest_round_trip_ns_ = std::min(lowest_round_trip_ns_.value_or(kUnlimitedNs), *round_trip_ns);
+  if (survey_) survey_exchange(pair, *round_trip_ns);
+}
+
+bool LinkBound::is_contradicted(const Sample& sample) const {
+  if (!proven_set_) return false;
+  const PhaseSet<RemoteTime>& set = surveyed_set_ ? surveyed_set_->get_set() : *proven_set_;
+  return set.compute_slack_ns(make_constraint(sample, get_floor_ns())).high < 0;
+}
+
+// Rule 1.
+bool LinkBound::drop_first_contradiction(OscillatorTime time) {
+  if (drop_time_ && is_within_horizon(time, *drop_time_)) return false;
+  drop_time_ = time;
+  return true;
+}
+
+// A phase step within an exchange imitates one low round trip, but not two.
+void LinkBound::handle_low_round_trip(TimedRoundTrip exchange) {
+  const std::optional<TimedRoundTrip> previous = std::exchange(low_exchange_, exchange);
+  if (!previous || !is_within_horizon(exchange.time, previous->time)) return;
+  low_exchange_.reset();
+  refute_floor(std::max(exchange.round_trip_ns, previous->round_trip_ns));
+}
+
+void LinkBound::refute_floor(double max_round_trip_ns) {
+  ++refutation_count_;
+  if (survey_) *survey_ = FloorSurvey{path_, sample_error_ns_};
+  if (const auto refuted_set = std::exchange(surveyed_set_, nullptr)) {
+    const LinkSet earlier_set = refuted_set->get_earlier_set();
+    refuted_survey_ =
+        std::make_unique<RefutedSurvey>(RefutedSurvey{earlier_set, earlier_set, kUnlimitedNs});
+  }
+  if (max_round_trip_ns >= declared_floor_ns_) return;
+  // The timestamp errors of both packets may have either sign.
+  declared_floor_ns_ = std::max(max_round_trip_ns - 4 * sample_error_ns_, 0.0);
+  break_link();
+}
+
+// Rule 2.
+void LinkBound::break_link() {
+  ++break_count_;
+  limits_.max_offset_ppb = std::max(limits_.max_offset_ppb, kFaultyOffsetPpb);
+  reset_phase();
+}
+
+void LinkBound::reset_phase() {
+  unpaired_samples_.clear();
+  proven_set_.reset();
+  surveyed_set_.reset();
+  refuted_survey_.reset();
+  recent_set_.reset();
+  if (survey_) survey_->end_run();
+}
+
+bool LinkBound::apply_sample(const Sample& sample) {
+  const LinkConstraint proven = make_constraint(sample, declared_floor_ns_);
+  if (!proven_set_) proven_set_ = make_prior(sample);
+  if (!proven_set_->apply_constraint(proven, Assurance::kProven)) return false;
+  const double floor_ns = get_floor_ns();
+  if (recent_set_start_ && sample.local_time >= *recent_set_start_) {
+    if (!recent_set_) recent_set_ = std::make_unique<PhaseSet<RemoteTime>>(make_prior(sample));
+    recent_set_->apply_constraint(make_constraint(sample, floor_ns), Assurance::kSurveyed);
+  }
+  if (!surveyed_set_ && floor_ns > declared_floor_ns_) {
+    surveyed_set_ =
+        std::make_unique<SurveyedSet>(*proven_set_, from_seconds(path_.floor_window_s.value()));
+  }
+  return !surveyed_set_ || surveyed_set_->add_constraints(proven, make_constraint(sample, floor_ns),
+                                                          exchange_period_);
+}
+
+void LinkBound::survey_exchange(const PerDirection<Sample>& samples, double round_trip_ns) {
+  const Sample& reply = samples[kDownstream];
+  if (!survey_->add_exchange(samples, exchange_period_, limits_)) {
+    refute_floor(declared_floor_ns_);
+  }
+  if (survey_->compute_progress() == 1) refuted_survey_.reset();
+  if (!refuted_survey_ || round_trip_ns > refuted_survey_->lowest_round_trip_ns) return;
+  const double min_delay_ns = -make_constraint(reply, round_trip_ns).limit_ns;
+  refuted_survey_->lowest_round_trip_ns = round_trip_ns;
+  refuted_survey_->lower_set = {
+      reply.local_time,
+      reply.remote_time,
+      {min_delay_ns, std::max(round_trip_ns - min_delay_ns, min_delay_ns)},
+      refuted_survey_->earlier_set.extrapolate(reply.local_time).get_rate_ppb(),
+      limits_};
+}
+
+void LinkBound::restore_survey(std::optional<Interval> range_ns) {
+  if (survey_) survey_->restore_range(range_ns);
+}
+
+void LinkBound::restart_recent_set(std::optional<OscillatorTime> start) {
+  recent_set_start_ = start;
+  recent_set_.reset();
+}
+
+std::optional<LinkSet> LinkBound::compute_set(OscillatorTime time) const {
+  if (!proven_set_) return std::nullopt;
+  return compute_limited_box(surveyed_set_ ? surveyed_set_->get_set() : *proven_set_, time);
+}
+
+std::optional<LinkSet> LinkBound::compute_recent_set(OscillatorTime time) const {
+  if (!recent_set_start_) return compute_set(time);
+  return recent_set_ ? compute_limited_box(*recent_set_, time) : std::nullopt;
+}
+
+std::optional<LinkSet> LinkBound::compute_cover(OscillatorTime time) const {
+  if (!refuted_survey_) return std::nullopt;
+  return refuted_survey_->lower_set.extrapolate(time).compute_hull(refuted_survey_->earlier_set);
+}
+
+}  // namespace synctree

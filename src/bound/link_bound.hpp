@@ -1,0 +1,98 @@
+// The set that contains a parent's clock, from one link's packets and its declared limits.
+#pragma once
+
+#include <memory>
+
+#include "bound/floor_survey.hpp"
+#include "bound/surveyed_set.hpp"
+
+namespace synctree {
+
+class LinkBound {
+ public:
+  using AcceptedSamples = boost::container::static_vector<Sample, 3>;
+
+  explicit LinkBound(const LinkLimits& limits);
+
+  /// An upstream sample waits for the downstream sample of its exchange, or for two later ones.
+  /// Returns the samples that entered the set in this call.
+  AcceptedSamples add_sample(const Sample& sample);
+  /// Discards the phase and the rate, because an oscillator is known to have jumped.
+  void reset_phase();
+  /// Sets the time between requests.
+  void set_exchange_period(Duration period) { exchange_period_ = period; }
+  /// Takes the result of `FloorSurvey::export_range_ns` on the same path.
+  void restore_survey(std::optional<Interval> range_ns);
+  /// Discards the recent set. A new one holds the samples after `start`; empty disables it.
+  void restart_recent_set(std::optional<OscillatorTime> start);
+
+  /// Empty until each direction has a sample.
+  [[nodiscard]] std::optional<LinkSet> compute_set(OscillatorTime time) const;
+  /// Returns the recent set or, if that is disabled, the whole one.
+  [[nodiscard]] std::optional<LinkSet> compute_recent_set(OscillatorTime time) const;
+  /// From the refutation of a survey until the next one ends, earlier sets may have been wrong.
+  /// Returns the hull of the set of one window before and the set on the lower floor.
+  [[nodiscard]] std::optional<LinkSet> compute_cover(OscillatorTime time) const;
+
+  /// Counts the times that the samples contradicted the declared limits, and the set restarted.
+  [[nodiscard]] std::uint32_t get_break_count() const { return break_count_; }
+  /// Counts the times that round trips refuted the declared or the surveyed floor.
+  [[nodiscard]] std::uint32_t get_refutation_count() const { return refutation_count_; }
+  /// Returns the round trip that the set rests on.
+  [[nodiscard]] double get_floor_ns() const;
+  /// Returns the lowest round trip of one exchange; empty without one.
+  [[nodiscard]] std::optional<double> get_lowest_round_trip_ns() const {
+    return lowest_round_trip_ns_;
+  }
+  /// Returns whether round trips have refuted `min_round_trip_ns`.
+  [[nodiscard]] bool is_floor_lowered() const {
+    return declared_floor_ns_ < path_.min_round_trip_ns.value_or(0);
+  }
+  /// Null without `floor_window_s`.
+  [[nodiscard]] const FloorSurvey* get_survey() const { return survey_.get(); }
+
+ private:
+  struct TimedRoundTrip {
+    OscillatorTime time;
+    double round_trip_ns;
+  };
+  struct RefutedSurvey {
+    LinkSet earlier_set;
+    LinkSet lower_set;  ///< From the exchange with the lowest round trip, taken as the floor.
+    double lowest_round_trip_ns;
+  };
+
+  void process_exchange(std::span<const Sample> samples, AcceptedSamples& accepted);
+  [[nodiscard]] bool drop_first_contradiction(OscillatorTime time);
+  void handle_low_round_trip(TimedRoundTrip exchange);
+  void refute_floor(double max_round_trip_ns);
+  void break_link();
+  [[nodiscard]] bool apply_sample(const Sample& sample);
+  void survey_exchange(const PerDirection<Sample>& samples, double round_trip_ns);
+
+  [[nodiscard]] bool is_contradicted(const Sample& sample) const;
+  [[nodiscard]] LinkConstraint make_constraint(const Sample& sample, double floor_ns) const;
+  [[nodiscard]] PhaseSet<RemoteTime> make_prior(const Sample& sample) const;
+
+  PathLimits path_;
+  OscillatorLimits limits_;  ///< Of the link's rate.
+  double sample_error_ns_;
+  /// Converts a duration between true time and the parent's clock, either way, to a lower limit.
+  double duration_scale_;
+  double declared_floor_ns_;
+  Duration exchange_period_ = Duration{1s} / 16;
+  std::uint32_t break_count_ = 0;
+  std::uint32_t refutation_count_ = 0;
+  std::optional<OscillatorTime> recent_set_start_;
+  std::optional<double> lowest_round_trip_ns_;
+  std::optional<OscillatorTime> drop_time_;
+  std::optional<TimedRoundTrip> low_exchange_;
+  boost::container::static_vector<Sample, 2> unpaired_samples_;  ///< Upstream; the oldest first.
+  std::unique_ptr<FloorSurvey> survey_;
+  std::unique_ptr<SurveyedSet> surveyed_set_;  ///< Exists once the survey has raised the floor.
+  std::unique_ptr<RefutedSurvey> refuted_survey_;
+  std::unique_ptr<PhaseSet<RemoteTime>> recent_set_;
+  std::optional<PhaseSet<RemoteTime>> proven_set_;
+};
+
+}  // namespace synctree

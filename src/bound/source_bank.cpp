@@ -1,0 +1,319 @@
+#include "bound/source_bank.hpp"
+
+#include <utility>
+
+namespace synctree {
+namespace {
+
+/// Returns the hull of the times that more than half of `intervals` contain.
+std::optional<Interval> find_majority(const std::vector<Interval>& intervals) {
+  std::optional<Interval> majority;
+  for (const Interval interval : intervals) {
+    for (const double end : {interval.low, interval.high}) {
+      const auto vote_count =
+          std::ranges::count_if(intervals, [&](Interval other) { return other.contains(end); });
+      const Interval point{end, end};
+      if (2 * vote_count > std::ssize(intervals))
+        majority = point.compute_hull(majority.value_or(point));
+    }
+  }
+  return majority;
+}
+
+/// Keeps in `start` the time since which `is_running` has been true, and else the latest time.
+void update_timer(MonotonicTime& start, MonotonicTime now, bool is_running) {
+  start = is_running ? std::min(start, now) : MonotonicTime::max();
+}
+
+}  // namespace
+
+void SourceBank::assess_sources(Instant now) {
+  if (history_) {
+    compare_with_checkpoint(now);
+  } else {
+    apply_majority(now);
+  }
+  process_source_events(now);
+  if (!history_) return;
+  history_->promote_pending(now.monotonic);
+  update_adoption(now);
+}
+
+// Rule 2.
+void SourceBank::process_source_events(Instant now) {
+  bool has_new_suspect = false;
+  const bool had_suspect = std::exchange(has_suspect_, false);
+  for (SourceBound* source : sources_) {
+    const bool is_newly_suspect = std::exchange(source->is_newly_suspect_, false);
+    if ((std::exchange(source->is_withdrawn_, false) || is_newly_suspect) && history_ &&
+        std::exchange(source->use_time_, MonotonicTime::min()) >= history_->get_checkpoint().time) {
+      history_->roll_back();
+      ++state_.withdrawal_count;
+    }
+    has_new_suspect |= is_newly_suspect;
+    has_suspect_ |= source->is_suspect();
+  }
+  if (!has_new_suspect && has_suspect_ == had_suspect) return;
+  for (SourceBound* source : sources_) {
+    if (!source->link_) continue;
+    source->link_->restart_recent_set(has_suspect_ ? std::optional{now.oscillator} : std::nullopt);
+  }
+}
+
+// Rule 3.
+void SourceBank::compare_with_checkpoint(Instant now) {
+  for (SourceBound* source : sources_) {
+    if (!std::exchange(source->is_updated_, false) || !source->polygon_) continue;
+    if (!source->get_set().value().overlaps(history_.value().get_checkpoint().set)) {
+      source->mark_suspect(now.monotonic, FalsetickerReason::kMissedCheckpoint);
+    } else if (source->get_falseticker_reason() == FalsetickerReason::kBrokenLimits &&
+               now.monotonic >= source->set_start_ + kHorizon) {
+      source->state_.falseticker_reason = FalsetickerReason::kNone;
+    }
+  }
+}
+
+// Rule 7.
+void SourceBank::apply_majority(Instant now) {
+  std::vector<SourceBound*> voters;
+  std::vector<Interval> intervals_ns;
+  ReferenceTime origin;
+  for (SourceBound* source : sources_) {
+    source->state_.is_first_set = true;
+    if (!source->is_answering_ || !source->polygon_) {
+      source->discard_set();
+      continue;
+    }
+    const TimeSet set = source->polygon_->compute_box(now.oscillator);
+    if (voters.empty()) origin = set.compute_midpoint().time;
+    voters.push_back(source);
+    intervals_ns.push_back(set.compute_error_ns(origin));
+  }
+  const std::optional<Interval> majority_ns = find_majority(intervals_ns);
+  has_majority_ = majority_ns || voters.empty();
+  for (std::size_t index = 0; index < voters.size(); ++index) {
+    if (majority_ns && majority_ns->overlaps(intervals_ns[index])) {
+      voters[index]->state_.falseticker_reason = FalsetickerReason::kNone;
+    } else {
+      voters[index]->mark_suspect(now.monotonic, FalsetickerReason::kOutvoted);
+    }
+  }
+}
+
+int SourceBank::count_current(bool is_suspect) const {
+  return static_cast<int>(std::ranges::count_if(sources_, [&](const SourceBound* source) {
+    return source->is_current() && source->is_suspect() == is_suspect;
+  }));
+}
+
+bool SourceBank::has_vote(MonotonicTime now, const SourceBound& source) const {
+  const MonotonicTime checkpoint_time = history_.value().get_checkpoint().time;
+  return source.is_current() && source.is_suspect() && source.refutation_time_ < checkpoint_time &&
+         (source.state_.steps_removed == 0 ||
+          now - std::chrono::seconds{source.served_.lock_age_s + 1LL} < checkpoint_time);
+}
+
+// Rule 5, and the majority of first sets of rule 7.
+void SourceBank::update_adoption(Instant now) {
+  const int truechimer_count = count_current(false);
+  const int suspect_count = count_current(true);
+  std::optional<TimeSet> common;
+  std::optional<TimeSet> hull;
+  ClockIdentity grandmaster = 0;
+  int voter_count = 0;
+  bool spans_grandmasters = false;
+  bool are_all_relays = true;
+  for (const SourceBound* source : sources_) {
+    const SourceRecord& voter = source->state_;
+    if (!has_vote(now.monotonic, *source) || (truechimer_count > 0 && !voter.is_first_set))
+      continue;
+    const TimeSet set = voter.set.value().extrapolate(now.oscillator);
+    if (voter_count++ == 0) {
+      common = set;
+      grandmaster = voter.grandmaster;
+    }
+    if (common) common = common->intersect(set);
+    hull = hull.value_or(set).compute_hull(set);
+    spans_grandmasters |= voter.grandmaster != grandmaster;
+    are_all_relays &= voter.steps_removed > 0;
+    agreement_start_ = std::max(agreement_start_, source->set_start_);
+  }
+  const bool is_agreed =
+      common && (spans_grandmasters || are_all_relays) &&
+      (truechimer_count == 0 || 2 * voter_count > truechimer_count + suspect_count);
+  const bool was_published = agreed_set_.has_value();
+  agreed_set_ = is_agreed && spans_grandmasters && truechimer_count == 0 ? hull : std::nullopt;
+  if (was_published && !agreed_set_) ++state_.withdrawal_count;
+  update_timer(agreement_start_, now.monotonic, is_agreed);
+  update_timer(timeout_start_, now.monotonic, truechimer_count == 0 && suspect_count > 0);
+  if (agreement_start_ <= now.monotonic - kHorizon) {
+    adopt_set(now.monotonic, hull.value());
+  } else if (timeout_start_ <= now.monotonic - kAdoptionTimeout) {
+    adopt_suspect(now);
+  }
+}
+
+bool SourceBank::adopt_suspect(Instant now) {
+  const auto suspect = std::ranges::find_if(sources_, [](const SourceBound* source) {
+    return source->is_current() && source->is_suspect();
+  });
+  if (!history_ || suspect == sources_.end()) return false;
+  adopt_set(now.monotonic, (*suspect)->get_set().value().extrapolate(now.oscillator));
+  return true;
+}
+
+void SourceBank::adopt_set(MonotonicTime now, const TimeSet& set) {
+  history_.emplace(Checkpoint{set, now});
+  agreed_set_.reset();
+  ++adoption_count_;
+  ++state_.withdrawal_count;
+  for (SourceBound* source : sources_) {
+    source->state_.is_first_set = false;
+    if (!source->is_answering_ || !source->polygon_) {
+      // Its set is as old as the checkpoint that has just proved wrong.
+      source->discard_set();
+    } else if (set.overlaps(source->get_set().value())) {
+      source->state_.falseticker_reason = FalsetickerReason::kNone;
+    } else {
+      source->mark_suspect(now, FalsetickerReason::kMissedCheckpoint);
+    }
+  }
+}
+
+// Between relays, sets flow only away from the grandmaster, so none returns to its origin.
+bool SourceBank::may_narrow(const SourceBound& source) const {
+  return source.is_truechimer() && source.state_.grandmaster == state_.grandmaster &&
+         (!is_relay_ || source.state_.steps_removed <= state_.steps_removed);
+}
+
+// Rule 4.
+TimeSet SourceBank::intersect_truechimers(MonotonicTime now, TimeSet set,
+                                          const SourceBound* active) {
+  for (const bool is_active : {true, false}) {
+    for (SourceBound* source : sources_) {
+      if ((source == active) != is_active || !may_narrow(*source)) continue;
+      const TimeSet common = set.intersect(source->get_set().value()).value_or(set);
+      if (is_active || common != set) source->use_time_ = now;
+      set = common;
+    }
+  }
+  return set;
+}
+
+// Rule 3, and the first sets of rule 7.
+std::optional<TimeSet> SourceBank::find_cover(OscillatorTime now, SourceBound& origin) const {
+  std::optional<TimeSet> cover;
+  if (origin.is_suspect()) {
+    cover = origin.get_set();
+  } else if (may_narrow(origin)) {
+    cover = origin.inherited_cover_;
+  }
+  if (!cover || origin.is_cover_dismissed_) return std::nullopt;
+  cover = cover->extrapolate(now);
+  if (origin.is_suspect() && origin.state_.is_first_set && origin.is_current() &&
+      count_current(true) >= count_current(false)) {
+    return cover;
+  }
+  for (const SourceBound* source : sources_) {
+    if (source == &origin || !source->is_current() || source->is_suspect() || !cover) continue;
+    if (const std::optional<TimeSet> recent_set = source->compute_recent_set(now)) {
+      cover = cover->intersect(*recent_set);
+      origin.is_cover_dismissed_ = !origin.is_answering_;
+    }
+  }
+  return cover;
+}
+
+std::optional<TimeVerdict> SourceBank::decide_time(Instant now, const SourceBound* active,
+                                                   bool has_locked) {
+  std::optional<TimeSet> base = agreed_set_ ? agreed_set_ : compute_checkpoint(now.oscillator);
+  if (active != nullptr && active->is_truechimer()) {
+    state_.grandmaster = active->state_.grandmaster;
+    state_.steps_removed = active->state_.steps_removed;
+    if (!base) base = active->get_set().value().extrapolate(now.oscillator);
+  }
+  has_alarm_ = (!history_ && !has_majority_) ||
+               (active != nullptr && (active->is_suspect() || !active->owns_lease()));
+  if (!base) return std::nullopt;
+
+  const TimeSet own_set = agreed_set_ ? *base : intersect_truechimers(now.monotonic, *base, active);
+  ServedTime served{.time = own_set, .withdrawal_count = state_.withdrawal_count};
+  for (const SourceBound* source : sources_) {
+    if (!source->is_truechimer() || own_set.overlaps(source->get_set().value())) continue;
+    served.time = served.time.compute_hull(source->get_set().value());
+    served.covers_suspects = has_alarm_ = true;
+  }
+  if (history_ && !agreed_set_) {
+    history_->add_pending({served.time, now.monotonic});
+  } else if (!history_ && has_locked) {
+    history_.emplace(Checkpoint{served.time, now.monotonic});
+    state_.first_lock_time = now.monotonic;
+  }
+
+  for (SourceBound* source : sources_) {
+    const std::optional<TimeSet> cover = find_cover(now.oscillator, *source);
+    if (!cover) continue;
+    const TimeSet hull = served.time.compute_hull(*cover);
+    served.covers_suspects |= std::exchange(served.time, hull) != hull;
+    has_alarm_ |= !own_set.overlaps(*cover);
+  }
+  // Rule 6.
+  if (active != nullptr && active->is_suspect()) {
+    served.suspect_time = active->get_set().value_or(served.time).extrapolate(now.oscillator);
+  }
+  if (history_)
+    served.lock_age_s = static_cast<std::uint32_t>((now.monotonic - state_.first_lock_time) / 1s);
+  return TimeVerdict{own_set, served};
+}
+
+std::optional<TimeSet> SourceBank::compute_checkpoint(OscillatorTime time) const {
+  if (!history_) return std::nullopt;
+  return history_->get_checkpoint().set.extrapolate(time);
+}
+
+void SourceBank::handle_oscillator_jump(double max_jump_ns) {
+  if (history_) {
+    const auto [set, time] = history_->get_checkpoint();
+    history_.emplace(Checkpoint{set.widen(max_jump_ns), time});
+  }
+  for (SourceBound* source : sources_) {
+    if (source->link_) source->link_->reset_phase();
+    for (std::optional<TimeSet>* set : {&source->state_.set, &source->inherited_cover_}) {
+      if (*set) *set = (*set)->widen(max_jump_ns);
+    }
+    if (source->polygon_) source->polygon_.emplace(source->get_set().value());
+  }
+}
+
+void SourceBank::reset_time() {
+  history_.reset();
+  agreed_set_.reset();
+  agreement_start_ = timeout_start_ = MonotonicTime::max();
+  ++state_.withdrawal_count;
+  for (SourceBound* source : sources_) {
+    if (source->link_) source->link_->reset_phase();
+    source->discard_set();
+  }
+}
+
+std::optional<BankRecord> SourceBank::export_record() const {
+  if (!history_) return std::nullopt;
+  BankRecord record{history_->get_checkpoint(), state_};
+  record.sources.reserve(sources_.size());
+  for (const SourceBound* source : sources_) record.sources.push_back(source->state_);
+  return record;
+}
+
+void SourceBank::restore_record(MonotonicTime now, const BankRecord& record) {
+  history_.emplace(record.checkpoint);
+  state_ = record.state;
+  for (SourceBound* source : sources_) {
+    const auto saved = std::ranges::find(record.sources, source->state_.key, &SourceRecord::key);
+    if (saved == record.sources.end()) continue;
+    source->state_ = *saved;
+    if (saved->set) source->polygon_.emplace(*saved->set);
+    source->set_start_ = source->use_time_ = now;
+  }
+}
+
+}  // namespace synctree

@@ -1,0 +1,107 @@
+#include "bound/source_bound.hpp"
+
+#include <utility>
+
+#include "bound/compose.hpp"
+
+namespace synctree {
+
+void SourceBound::start_link(const LinkLimits& limits) {
+  stored_survey_ns_ = export_survey_ns();
+  link_.emplace(limits).restore_survey(stored_survey_ns_);
+  break_count_ = refutation_count_ = 0;
+}
+
+std::optional<Interval> SourceBound::export_survey_ns() const {
+  const FloorSurvey* const survey = link_ ? link_->get_survey() : nullptr;
+  return survey != nullptr ? survey->export_range_ns() : stored_survey_ns_;
+}
+
+void SourceBound::update_set(Instant now, const ServedTime& served,
+                             const GrandmasterData& grandmaster, bool has_lease) {
+  const LinkBound& link = link_.value();
+  // Rule 2.
+  if (std::exchange(break_count_, link.get_break_count()) != link.get_break_count()) {
+    break_time_ = now.monotonic;
+    mark_suspect(now.monotonic, FalsetickerReason::kBrokenLimits);
+    withdraw_set();
+  }
+  if (std::exchange(refutation_count_, link.get_refutation_count()) !=
+      link.get_refutation_count()) {
+    refutation_time_ = now.monotonic;
+    withdraw_set();
+  }
+  if (state_.withdrawal_count && state_.withdrawal_count != served.withdrawal_count) withdraw_set();
+  state_.withdrawal_count = served.withdrawal_count;
+
+  // Rule 6: if the parent's links broke together with this one, its own oscillator has jumped.
+  const bool used_parent_suspect = state_.trusts_parent_suspect;
+  if (served.suspect_time) {
+    state_.trusts_parent_suspect |= break_time_ > now.monotonic - kHorizon;
+  } else if (has_lease) {
+    state_.trusts_parent_suspect = false;
+  }
+  if (state_.trusts_parent_suspect && !used_parent_suspect) withdraw_set();
+  served_ = served;
+  has_lease_ = has_lease;
+
+  const std::optional<LinkSet> link_set = link.compute_set(now.oscillator);
+  if (!link_set) return;
+  const TimeSet composed = compose_link(*link_set);
+  // One set never mixes two grandmasters.
+  if (std::exchange(state_.grandmaster, grandmaster.identity) != grandmaster.identity)
+    polygon_.reset();
+  state_.steps_removed = grandmaster.steps_removed;
+  if (polygon_ && !polygon_->apply_box(composed)) {
+    mark_suspect(now.monotonic, FalsetickerReason::kBrokenLimits);
+    withdraw_set();
+  }
+  if (!polygon_) {
+    set_start_ = now.monotonic;
+    if (is_suspect()) state_.falseticker_reason = FalsetickerReason::kBrokenLimits;
+  }
+  // A polygon keeps the lowest assurance of its history, so a higher one replaces that history.
+  if (!polygon_ || composed.get_assurance() > state_.set.value().get_assurance())
+    polygon_.emplace(composed);
+  state_.set = polygon_->compute_box(now.oscillator);
+  is_updated_ = true;
+  is_cover_dismissed_ = false;
+
+  inherited_cover_.reset();
+  if (const std::optional<LinkSet> cover = link.compute_cover(now.oscillator)) {
+    inherited_cover_ = compose_link(*cover);
+  } else if (served.covers_suspects && !uses_parent_suspect()) {
+    inherited_cover_ = composed;
+  }
+}
+
+void SourceBound::mark_suspect(MonotonicTime now, FalsetickerReason reason) {
+  is_newly_suspect_ |= !is_suspect();
+  state_.falseticker_reason = reason;
+  suspicion_time_ = now;
+}
+
+void SourceBound::withdraw_set() {
+  polygon_.reset();
+  state_.is_first_set = false;
+  is_withdrawn_ = true;
+  if (!is_suspect()) state_.set.reset();
+}
+
+void SourceBound::discard_set() {
+  polygon_.reset();
+  state_.set.reset();
+  inherited_cover_.reset();
+}
+
+std::optional<TimeSet> SourceBound::compute_recent_set(OscillatorTime now) const {
+  const std::optional<LinkSet> link_set = link_.value().compute_recent_set(now);
+  return link_set ? std::optional{compose_link(*link_set)} : std::nullopt;
+}
+
+TimeSet SourceBound::compose_link(const LinkSet& link) const {
+  return compose_sets(link, uses_parent_suspect() ? served_.suspect_time.value() : served_.time,
+                      local_limits_);
+}
+
+}  // namespace synctree

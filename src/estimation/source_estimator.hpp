@@ -1,0 +1,28 @@
+// Estimates true time through one parent. The result only steers the clock.
+#pragma once
+
+#include "bound/clock_set.hpp"
+#include "estimation/link_estimator.hpp"
+#include "estimation/wobble_damper.hpp"
+
+namespace synctree {
+
+class SourceEstimator {
+ public:
+  explicit SourceEstimator(const LinkLimits& limits) : link_(limits) {}
+
+  void add_sample(const Sample& sample);
+  /// Discards phase and frequency, because an oscillator may have jumped.
+  void reset_phase() { link_.reset_phase(); }
+
+  /// Returns the estimate at the anchor of `link_set`. `parent` is the parent's own estimate.
+  /// `is_parent_steered` is true if the parent stamps packets with a steered clock.
+  [[nodiscard]] TimeEstimate compute_estimate(const LinkSet& link_set, const TimeEstimate& parent,
+                                              bool is_parent_steered);
+
+ private:
+  WobbleDamper damper_;
+  LinkEstimator link_;
+};
+
+}  // namespace synctree

@@ -1,0 +1,124 @@
+#include "node/source.hpp"
+
+#include <utility>
+
+#include "core/endpoint_hash.hpp"
+
+namespace synctree {
+
+std::uint64_t compute_source_key(const Endpoint& endpoint) { return EndpointHash{}(endpoint); }
+
+Source::Source(ParentSession session, const NodeConfig& config)
+    : local_limits_(config.oscillator),
+      max_timestamp_error_ns_(config.max_timestamp_error_ns),
+      session_(std::move(session)),
+      bound_(compute_source_key(session_.get_config().endpoint), config.oscillator) {}
+
+bool Source::handle_message(MonotonicTime now, const Message& message,
+                            std::optional<OscillatorTime> receive_time) {
+  const auto [is_newest_reply, samples] = session_.handle_message(now, message, receive_time);
+  if (is_newest_reply) prepare_link(session_.get_reply().value());
+  add_samples(samples);
+  has_new_reply_ |= is_newest_reply;
+  return is_newest_reply;
+}
+
+void Source::handle_timestamp(TimestampToken token, OscillatorTime transmit_time) {
+  add_samples(session_.handle_timestamp(token, transmit_time));
+}
+
+void Source::prepare_link(const ParentReply& reply) {
+  const SourceStatus& status = reply.status;
+  // A third party's timestamps are taken to have the same limit as this node's.
+  const double remote_error_ns =
+      reply.is_third_party ? max_timestamp_error_ns_ : status.max_timestamp_error_ns;
+  const LinkKey key{reply.identity,
+                    {.path = session_.get_config().path,
+                     .local_oscillator = local_limits_,
+                     .remote_oscillator = status.served.time.get_limits(),
+                     .max_sample_error_ns = max_timestamp_error_ns_ + remote_error_ns}};
+  const bool has_jumped =
+      std::exchange(oscillator_epoch_, status.oscillator_epoch) != status.oscillator_epoch;
+  if (std::exchange(link_key_, key) != key) {
+    bound_.start_link(key.limits);
+    estimator_.emplace(key.limits);
+  } else if (has_jumped) {
+    bound_.get_link().value().reset_phase();
+    estimator_.value().reset_phase();
+  }
+}
+
+void Source::add_samples(const SampleList& samples) {
+  if (samples.empty()) return;
+  LinkBound& link = bound_.get_link().value();
+  SourceEstimator& estimator = estimator_.value();
+  if (session_.get_rate_hz() > 0)
+    link.set_exchange_period(from_seconds(1 / session_.get_rate_hz()));
+  for (const Sample& sample : samples) {
+    const std::uint32_t break_count = link.get_break_count();
+    const LinkBound::AcceptedSamples accepted_samples = link.add_sample(sample);
+    if (link.get_break_count() != break_count) estimator.reset_phase();
+    for (const Sample& accepted : accepted_samples) estimator.add_sample(accepted);
+  }
+}
+
+void Source::update_time(Instant now) {
+  const bool is_answering = candidate_.update_service(now.monotonic);
+  bound_.set_answering(is_answering);
+  if (!std::exchange(has_new_reply_, false) || !is_answering) return;
+  const ParentReply& reply = candidate_.get_reply();
+  bound_.update_set(now, reply.status.served, reply.status.grandmaster,
+                    reply.chain_expiry > reply.request_time);
+
+  estimate_.reset();
+  const std::optional<LinkSet> link_set = bound_.get_link().value().compute_set(now.oscillator);
+  const std::optional<TimeSet>& set = bound_.get_set();
+  if (!link_set || !set) return;
+  const TimeEstimate estimate = estimator_.value().compute_estimate(
+      *link_set, reply.status.estimate, reply.is_grandmaster() || reply.is_third_party);
+  estimate_ = {set->clamp(estimate.time, estimate.rate_ppb), *set};
+}
+
+void Source::discard_measurements() {
+  session_.discard_exchanges();
+  estimate_.reset();
+  if (estimator_) estimator_->reset_phase();
+}
+
+ParentStatus Source::get_status(Instant now, const ClockReading& clock) const {
+  ParentStatus status{.name = session_.get_config().name,
+                      .endpoint = session_.get_config().endpoint,
+                      .condition = candidate_.get_condition(),
+                      .falseticker_reason = bound_.get_falseticker_reason(),
+                      .rate_hz = session_.get_rate_hz(),
+                      .exchange_count = session_.get_exchange_count()};
+  if (const auto& reply = session_.get_reply()) {
+    status.identity = reply->identity;
+    status.third_party = reply->is_third_party;
+    status.grandmaster = reply->status.grandmaster;
+  }
+  if (const auto& link = bound_.get_link()) {
+    status.round_trip_floor_ns = link->get_lowest_round_trip_ns();
+    status.assumed_round_trip_ns = link->get_floor_ns();
+    status.floor_lowered = link->is_floor_lowered();
+    status.oscillator_fault_count = link->get_break_count();
+    status.route_change_count = link->get_refutation_count();
+    if (const FloorSurvey* survey = link->get_survey()) {
+      status.survey_progress = survey->compute_progress();
+      status.route_change_count += survey->get_longer_route_count();
+      if (survey->get_floor_ns() > 0)
+        status.round_trip_floor_ns = survey->export_range_ns().value().high;
+    }
+  }
+  if (candidate_.is_available() && estimate_) {
+    const TimeEstimate estimate = estimate_->estimate.extrapolate(now.oscillator);
+    status.offset_ns = to_nanoseconds(estimate.time - clock.time);
+    status.bound_ns =
+        estimate_->set.extrapolate(now.oscillator).compute_error_ns(estimate.time).get_magnitude();
+    status.frequency_ppb = estimate.rate_ppb;
+    status.assurance = estimate_->set.get_assurance();
+  }
+  return status;
+}
+
+}  // namespace synctree

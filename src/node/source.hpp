@@ -1,0 +1,63 @@
+// One candidate parent. Its session's samples go to the bound and to the estimator side by side.
+#pragma once
+
+#include <memory>
+
+#include "estimation/source_estimator.hpp"
+#include "estimation/steering.hpp"
+#include "node/node_config.hpp"
+#include "node/node_status.hpp"
+#include "selection/candidate.hpp"
+
+namespace synctree {
+
+class Source {
+ public:
+  Source(ParentSession session, const NodeConfig& config);
+  Source(const Source&) = delete;
+  Source& operator=(const Source&) = delete;
+
+  /// Returns true if `message` was the newest reply to a request.
+  bool handle_message(MonotonicTime now, const Message& message,
+                      std::optional<OscillatorTime> receive_time);
+  void handle_timestamp(TimestampToken token, OscillatorTime transmit_time);
+  /// Composes the newest reply with the link.
+  void update_time(Instant now);
+  /// Discards unfinished exchanges and the estimate, because the local oscillator may have jumped.
+  void discard_measurements();
+
+  [[nodiscard]] ParentSession& get_session() { return session_; }
+  [[nodiscard]] SourceBound& get_bound() { return bound_; }
+  [[nodiscard]] Candidate& get_candidate() { return candidate_; }
+  /// Empty while the link or the source has no set.
+  [[nodiscard]] const std::optional<SourceEstimate>& get_estimate() const { return estimate_; }
+  [[nodiscard]] ParentStatus get_status(Instant now, const ClockReading& clock) const;
+
+ private:
+  /// Another parent or other limits need a new link.
+  struct LinkKey {
+    PortIdentity identity;
+    LinkLimits limits;
+
+    friend bool operator==(const LinkKey&, const LinkKey&) = default;
+  };
+
+  void prepare_link(const ParentReply& reply);
+  void add_samples(const SampleList& samples);
+
+  Candidate candidate_{session_, bound_};
+  bool has_new_reply_ = false;
+  std::uint32_t oscillator_epoch_ = 0;
+  OscillatorLimits local_limits_;
+  double max_timestamp_error_ns_;
+  std::optional<SourceEstimate> estimate_;
+  std::optional<LinkKey> link_key_;
+  ParentSession session_;
+  SourceBound bound_;
+  std::optional<SourceEstimator> estimator_;
+};
+
+/// Returns the key of the parent at `endpoint` in a `SourceRecord`.
+[[nodiscard]] std::uint64_t compute_source_key(const Endpoint& endpoint);
+
+}  // namespace synctree

@@ -1,0 +1,50 @@
+// What a synctree server tells a synctree client in each reply.
+#pragma once
+
+#include <cstdint>
+
+#include "bound/served_time.hpp"
+#include "core/data_sets.hpp"
+
+namespace synctree {
+
+/// Lifetime of a grandmaster's proof of health, and of a child's edge to its parent. It is below
+/// the 2 s within which a node with a broken chain must leave the locked state.
+inline constexpr Duration kLeaseDuration = 1750ms;
+/// A paused node is a break in the chain, but a shorter gap between its ticks counts as scheduling
+/// delay. With the lease, it stays within those 2 s.
+inline constexpr Duration kMaxUnnoticedPause = 200ms;
+
+/// The loop rule's label. The default is the lowest label.
+struct Label {
+  ReferenceTime origin_time;
+  std::uint16_t hop_count = 0xFFFF;
+
+  /// Labels order by later origin time, then by fewer hops.
+  [[nodiscard]] constexpr bool is_above(const Label& other) const {
+    return origin_time != other.origin_time ? origin_time > other.origin_time
+                                            : hop_count < other.hop_count;
+  }
+  friend bool operator==(const Label&, const Label&) = default;
+};
+
+/// Every `OscillatorTime` in this structure is on the server's raw oscillator.
+struct SourceStatus {
+  Label label;
+  GrandmasterData grandmaster;
+  /// The chain to a healthy grandmaster is fresh until this time.
+  OscillatorTime chain_expiry = OscillatorTime::min();
+  /// The time since the server renewed that lease, saturated; 0 on a grandmaster.
+  std::uint16_t lease_age_ms = 0;
+  ServedTime served;
+  TimeEstimate estimate;              ///< Has the anchor of `served`.
+  double max_timestamp_error_ns = 0;  ///< Limit on the error of one server timestamp.
+  /// Changes whenever the server's oscillator may have jumped.
+  std::uint32_t oscillator_epoch = 0;
+  /// The server asks its clients to move to another parent.
+  bool draining = false;
+
+  friend bool operator==(const SourceStatus&, const SourceStatus&) = default;
+};
+
+}  // namespace synctree

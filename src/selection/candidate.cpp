@@ -1,0 +1,82 @@
+#include "selection/candidate.hpp"
+
+namespace synctree {
+namespace {
+
+// The frequency check passes when the rate's uncertainty needs this long to fill the phase
+// budget. A first lock must outlast a burst; a node with a checkpoint knows its rate already.
+constexpr Duration kFirstLockFillTime = 25s;
+constexpr Duration kRelockFillTime = 5s;
+/// A one-way queue keeps the rate's interval wide, but the other direction gives an estimate.
+/// That estimate passes the check once it has agreed with the checkpoint for this long.
+constexpr Duration kRateAgreementDuration = 1s;
+
+}  // namespace
+
+bool Candidate::update_service(MonotonicTime now) {
+  const std::optional<ParentReply>& reply = session_.get_reply();
+  const GrantClient& grant_client = session_.get_grant_client();
+  // A slow standby's edge may expire between two exchanges without any failure.
+  const bool is_between_exchanges =
+      session_.get_unanswered_count() < 2 && grant_client.is_granted(now);
+  service_failure_.reset();
+  if (!reply || (now >= reply->get_edge_expiry() && !is_between_exchanges)) {
+    service_failure_ =
+        grant_client.is_denied() ? SourceCondition::kDenied : SourceCondition::kNoResponse;
+  } else if (reply->has_lost_reference()) {
+    service_failure_ = SourceCondition::kReferenceLost;
+  } else if (reply->is_undeclared) {
+    service_failure_ = SourceCondition::kUndeclaredThirdParty;
+  } else if (reply->is_descendant) {
+    service_failure_ = SourceCondition::kLoopRule;
+  } else {
+    chain_expiry_ = std::max(chain_expiry_, reply->chain_expiry);
+  }
+  return is_answering();
+}
+
+void Candidate::update_condition(MonotonicTime now, const std::optional<TimeSet>& checkpoint,
+                                 std::optional<double> rate_ppb, double phase_budget_ns) {
+  if (condition_ != SourceCondition::kUsable || session_.is_silent()) usable_start_ = now;
+  if (condition_ < SourceCondition::kCheckingFrequency || !is_available() || !checkpoint ||
+      !rate_ppb ||
+      !checkpoint->get_rate_ppb()
+           .widen(compute_rate_tolerance_ppb(true, phase_budget_ns))
+           .contains(*rate_ppb)) {
+    rate_agreement_start_ = now;
+  }
+  condition_ = compute_condition(now, checkpoint, phase_budget_ns);
+  is_within_budget_ = condition_ == SourceCondition::kUsable && get_bound_ns() <= phase_budget_ns;
+}
+
+SourceCondition Candidate::compute_condition(MonotonicTime now,
+                                             const std::optional<TimeSet>& checkpoint,
+                                             double phase_budget_ns) const {
+  if (service_failure_) return *service_failure_;
+  if (chain_expiry_ <= get_reply().request_time || !bound_.owns_lease())
+    return SourceCondition::kStaleChain;
+  if (bound_.is_suspect()) return SourceCondition::kDisputed;
+  const std::optional<TimeSet>& set = bound_.get_set();
+  // A checked frequency stays checked while congestion widens the interval; the bound decides.
+  if (!set || (condition_ <= SourceCondition::kCheckingFrequency &&
+               now < rate_agreement_start_ + kRateAgreementDuration &&
+               set->get_rate_ppb().get_width() / 2 >
+                   compute_rate_tolerance_ppb(checkpoint.has_value(), phase_budget_ns))) {
+    return SourceCondition::kCheckingFrequency;
+  }
+  const bool is_usable =
+      set->get_radius_ns() <= phase_budget_ns ||
+      (checkpoint && checkpoint->intersect(*set).value_or(*set).get_radius_ns() <= phase_budget_ns);
+  return is_usable ? SourceCondition::kUsable : SourceCondition::kBoundOverBudget;
+}
+
+double Candidate::compute_rate_tolerance_ppb(bool has_checkpoint, double phase_budget_ns) const {
+  const OscillatorLimits& local = bound_.get_set().value().get_limits();
+  const OscillatorLimits& remote = get_reply().status.served.time.get_limits();
+  // No measurement narrows the rate below what the declared wander and drift allow.
+  return phase_budget_ns / to_seconds(has_checkpoint ? kRelockFillTime : kFirstLockFillTime) +
+         2 * (local.max_wander_ppb + remote.max_wander_ppb) +
+         2 * std::sqrt((local.max_drift_ppb_per_s + remote.max_drift_ppb_per_s) * phase_budget_ns);
+}
+
+}  // namespace synctree

@@ -1,0 +1,57 @@
+// Whether the node may lock to one candidate parent. It reads the bound and never changes it.
+#pragma once
+
+#include "bound/source_bound.hpp"
+#include "ptp/client/parent_session.hpp"
+#include "selection/source_condition.hpp"
+
+namespace synctree {
+
+/// A source must be usable for this long before it replaces a working one.
+inline constexpr Duration kHoldDown = 20s;
+
+class Candidate {
+ public:
+  /// Both arguments must outlive the candidate.
+  Candidate(ParentSession& session, const SourceBound& bound) : session_(session), bound_(bound) {}
+
+  /// Returns whether the parent answers with timestamps that obey declared limits.
+  bool update_service(MonotonicTime now);
+  /// `rate_ppb` is the estimated rate of the source's time.
+  void update_condition(MonotonicTime now, const std::optional<TimeSet>& checkpoint,
+                        std::optional<double> rate_ppb, double phase_budget_ns);
+
+  [[nodiscard]] ParentSession& get_session() const { return session_; }
+  [[nodiscard]] const SourceBound& get_bound() const { return bound_; }
+  [[nodiscard]] SourceCondition get_condition() const { return condition_; }
+  [[nodiscard]] bool is_answering() const { return !service_failure_; }
+  /// The members below that read the reply or the set need this.
+  [[nodiscard]] bool is_available() const { return is_answering() && bound_.get_set(); }
+  [[nodiscard]] const ParentReply& get_reply() const { return session_.get_reply().value(); }
+  [[nodiscard]] double get_bound_ns() const { return bound_.get_set().value().get_radius_ns(); }
+  /// Returns whether the source is usable without the node's checkpoint.
+  [[nodiscard]] bool is_within_budget() const { return is_within_budget_; }
+  [[nodiscard]] Duration get_usable_duration(MonotonicTime now) const {
+    return condition_ == SourceCondition::kUsable ? now - usable_start_ : Duration{};
+  }
+
+ private:
+  [[nodiscard]] SourceCondition compute_condition(MonotonicTime now,
+                                                  const std::optional<TimeSet>& checkpoint,
+                                                  double phase_budget_ns) const;
+  [[nodiscard]] double compute_rate_tolerance_ppb(bool has_checkpoint,
+                                                  double phase_budget_ns) const;
+
+  ParentSession& session_;
+  const SourceBound& bound_;
+  SourceCondition condition_ = SourceCondition::kNoResponse;
+  std::optional<SourceCondition> service_failure_ = SourceCondition::kNoResponse;
+  bool is_within_budget_ = false;
+  MonotonicTime usable_start_;  ///< It has been usable, and never silent, since this time.
+  MonotonicTime rate_agreement_start_;
+  MonotonicTime chain_expiry_ = MonotonicTime::min();  ///< The latest of all replies.
+};
+
+using CandidateList = std::vector<Candidate*>;
+
+}  // namespace synctree
