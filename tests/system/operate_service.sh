@@ -167,7 +167,7 @@ check_upgrade_keeps_the_daemon_running() {
 }
 
 check_installation_reports_an_outdated_configuration() {
-  sed -i.valid 's|192.0.2.0/24|192.0.2.1/24|' "$config"
+  sed -i.valid 's/"192.0.2.1"/&, max_asymmetry_ns = 100/' "$config"
   expect_output "will not start" dpkg --install /mnt/current/synctree_*.deb
   mv "$config.valid" "$config"
 }

@@ -98,6 +98,11 @@ PathLimits read_path_limits(const TomlTable& table) {
   path.floor_window_s = table.find_number("floor_window_s", {1, 1e6});
   path.max_correction_error_ppm =
       table.get_number("max_correction_error_ppm", path.max_correction_error_ppm, {0, 1e6});
+  if (path.max_asymmetry_ns && !path.min_round_trip_ns && !path.floor_window_s) {
+    table.throw_error("max_asymmetry_ns",
+                      "requires min_round_trip_ns or floor_window_s, because it alone cannot "
+                      "distinguish a queue from the delay floor");
+  }
   return path;
 }
 
