@@ -7,7 +7,22 @@ namespace {
 
 constexpr double kMaxSlotFrequencyError = 5e-6;
 
+double draw_mixed_queueing_ns(const Jitter& jitter, RandomStream& random) {
+  double delay_ns = 0;
+  for (std::uint32_t index = 0; index < jitter.switch_count; ++index) {
+    while (random.draw_bernoulli(jitter.load)) {
+      const auto classes = std::span(jitter.frame_classes).first(jitter.frame_class_count);
+      const auto frame =
+          std::ranges::upper_bound(classes, random.draw_unit(), {}, &FrameClass::cumulative_share);
+      delay_ns += frame->frame_ns * random.draw_unit();
+      if (jitter.model == JitterModel::kPriority) break;
+    }
+  }
+  return delay_ns;
+}
+
 double draw_queueing_ns(const Jitter& jitter, RandomStream& random) {
+  if (jitter.frame_class_count > 0) return draw_mixed_queueing_ns(jitter, random);
   // A uniform draw below `load` queues one frame. Given that, it is uniform below `load`, so it
   // also gives the remaining share of that frame.
   double draw_sum = 0;

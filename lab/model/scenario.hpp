@@ -59,6 +59,12 @@ enum class JitterModel : std::uint8_t {
   kTrace
 };
 
+/// One frame size of the cross traffic at a switch.
+struct FrameClass {
+  float frame_ns = 0;
+  float cumulative_share = 0;  ///< Of the load, for this class and those before it.
+};
+
 struct Jitter {
   JitterModel model = JitterModel::kNone;
   std::uint32_t switch_count = 0;  ///< Priority and FIFO.
@@ -70,6 +76,8 @@ struct Jitter {
   double open_ratio = 0;           ///< Slotted.
   std::uint32_t trace_offset = 0;  ///< Into `Scenario::trace_delays_ns`.
   std::uint32_t trace_size = 0;
+  std::uint32_t frame_class_count = 0;  ///< Priority and FIFO; 0 if every frame takes `scale_ns`.
+  std::array<FrameClass, 3> frame_classes;
 };
 
 /// Probabilities for each packet, in either direction.

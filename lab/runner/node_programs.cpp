@@ -57,7 +57,9 @@ std::vector<NodeProgram> prepare_node_programs(const Scenario& scenario,
                                                const PeerPlan& peers) {
   reject_simulation_keys(scenario);
   if (scenario.authentication) {
-    write_file(directory.get_path() / kSaFileName, format_sa_file(scenario));
+    const std::filesystem::path sa_path = directory.get_path() / kSaFileName;
+    write_file(sa_path, format_sa_file(scenario));
+    std::filesystem::permissions(sa_path, std::filesystem::perms::owner_read);
   }
   const std::filesystem::path prefix = find_installation_prefix();
   std::filesystem::create_symlink(std::filesystem::canonical(prefix / kDevicePath),

@@ -31,6 +31,27 @@ void read_trace(const TomlTable& table, Jitter& jitter, std::vector<double>& tra
   trace_delays_ns.insert(trace_delays_ns.end(), delays_ns.begin(), delays_ns.end());
 }
 
+void read_frames(const TomlValue& value, Jitter& jitter) {
+  if (!value.is_array()) {
+    jitter.scale_ns = value.to_number(kDelayRange);
+    return;
+  }
+  double share_sum = 0;
+  for (const TomlValue& entry : value.to_array()) {
+    if (jitter.frame_class_count == jitter.frame_classes.size()) {
+      entry.throw_error(fmt::format("exceeds the limit of {} sizes", jitter.frame_class_count));
+    }
+    const TomlTable table = entry.to_table();
+    share_sum += table.get_value("share").to_number(kProbabilityRange);
+    jitter.frame_classes[jitter.frame_class_count++] = {
+        static_cast<float>(table.get_value("ns").to_number(kDelayRange)),
+        static_cast<float>(share_sum)};
+  }
+  if (static_cast<float>(share_sum) != 1) {
+    value.throw_error(fmt::format("must have shares that sum to 1, got {}", share_sum));
+  }
+}
+
 Jitter read_jitter(const std::optional<TomlValue>& value, std::vector<double>& trace_delays_ns) {
   if (!value) return {};
   const TomlTable table = value->to_table();
@@ -59,7 +80,7 @@ Jitter read_jitter(const std::optional<TomlValue>& value, std::vector<double>& t
   } else {
     jitter.switch_count =
         table.get_value("switches").to_integer<std::uint32_t>({0, kMaxSwitchCount});
-    jitter.scale_ns = table.get_value("frame_ns").to_number(kDelayRange);
+    read_frames(table.get_value("frame_ns"), jitter);
     jitter.load = table.get_value("load").to_number(
         {0, jitter.model == JitterModel::kFifo ? kMaxFifoLoad : 1});
   }

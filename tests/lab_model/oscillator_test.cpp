@@ -217,5 +217,37 @@ TEST(Oscillator, ConvertedTimeoutIsNeverEarly) {
   EXPECT_LT(excess_ns.max, 100);
 }
 
+TEST(Oscillator, SquareWavesHoldDriftAndWanderAtTheirAmplitudes) {
+  Oscillator drifting = make_oscillator(
+      {.oscillator =
+           "constant_offset_ppb = -7\nsquare_drift_ppb_per_s = 2\nsquare_drift_period_s = 100"});
+  Oscillator wandering =
+      make_oscillator({.oscillator = "square_wander_ppb = -3\nsquare_wander_period_s = 100"});
+  for (int second = 0; second < 300; ++second) {
+    const double cycle_s = second % 100 + 0.5;
+    EXPECT_NEAR(measure_frequency_ppb(drifting, second * 1s, 1s),
+                -7 + 2 * std::min(cycle_s, 100 - cycle_s), 1e-6);
+    EXPECT_NEAR(measure_frequency_ppb(wandering, second * 1s, 1s), cycle_s < 50 ? -3 : 3, 1e-6);
+  }
+}
+
+TEST(Oscillator, TimestampBiasIsConstantAndRaisesTheLimit) {
+  const TestScenario scenario{.settings = "timestamp_quantum_ns = 0\ntimestamp_noise_ns = 0",
+                              .oscillator = "timestamp_bias_ns = { transmit = 30, receive = -40 }"};
+  Oscillator oscillator = make_oscillator(scenario);
+  EXPECT_EQ(oscillator.stamp_packet(5s, TimestampKind::kTransmit), oscillator.read_time(5s) + 30ns);
+  EXPECT_EQ(oscillator.stamp_packet(6s, TimestampKind::kReceive), oscillator.read_time(6s) - 40ns);
+  EXPECT_EQ(compute_max_timestamp_error_ns(scenario.parse_text()), 41);
+}
+
+TEST(Oscillator, MonotonicClockHasItsOwnNoise) {
+  Oscillator ideal = make_oscillator({});
+  const auto read_monotonic = [&](ScenarioTime time) { return ideal.read_clocks(time).monotonic; };
+  EXPECT_EQ(make_oscillator({.oscillator = kNoisyOscillator}).read_clocks(30s).monotonic,
+            read_monotonic(30s));
+  const Duration first_interval = read_monotonic(15s) - read_monotonic(0s);
+  EXPECT_GT(std::chrono::abs(read_monotonic(30s) - read_monotonic(15s) - first_interval), 20ns);
+}
+
 }  // namespace
 }  // namespace synctree::lab

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <set>
+
 #include "tests/lab_model/sample_statistics.hpp"
 #include "tests/lab_model/test_scenario.hpp"
 
@@ -43,7 +45,7 @@ struct JitterCase {
 
 TEST(Path, JitterModelsHaveTheirTheoreticalMoments) {
   // A FIFO switch at load 0.6 queues a mean of 1.5 frames with a variance of 3.75.
-  const std::array<JitterCase, 6> cases{{
+  const std::array<JitterCase, 7> cases{{
       {R"("exponential", mean_ns = 1000)", 1000, 1000, 0},
       {R"("gamma", shape = 4, scale_ns = 500)", 2000, 1000, 0},
       {R"("gamma", shape = 0.64, scale_ns = 100000)", 64000, 80000, 0},
@@ -52,6 +54,8 @@ TEST(Path, JitterModelsHaveTheirTheoreticalMoments) {
        1200 * std::sqrt(3 * (0.5 / 3 - 0.0625)), 0.125},
       {R"("fifo", switches = 2, frame_ns = 1200, load = 0.6)", 1800,
        1200 * std::sqrt(2 * (1.5 / 12 + 3.75 / 4)), 0.16},
+      {R"("fifo", switches = 1, load = 0.5, frame_ns = [{ ns = 0, share = 0.5 }, { ns = 1200, share = 0.5 }])",
+       300, 1200 * std::sqrt(0.5 / 12 + 0.75 / 4), 2.0 / 3},
   }};
   for (const JitterCase& jitter : cases) {
     SCOPED_TRACE(jitter.model);
@@ -239,6 +243,92 @@ TEST(BurstProcess, SeeksBackwardExactly) {
   BurstProcess reused = original;
   for (ScenarioTime time = 1000s; time > -5s; time -= 700ms) {
     EXPECT_EQ(reused.is_on(time), BurstProcess(original).is_on(time));
+  }
+}
+
+TEST(Path, SlottedLinkWaitsForTheOpenPartOfItsPeriod) {
+  Path path = make_path(
+      TestScenario{.link = "jitter_up = { model = 'slotted', period_ns = 1e6, open_ratio = 0.2 }"}
+          .parse_text(),
+      kRadioNode, kFirstRelayNode);
+  int open_count = 0;
+  for (ScenarioTime time = 0s; time < 1ms; time += 1us) {
+    const Duration wait = round_to_duration(draw_delay_ns(path, time));
+    open_count += static_cast<int>(wait == 0s);
+    ASSERT_LE(wait, 800'004ns);
+    ASSERT_EQ(draw_delay_ns(path, time + wait + 1ns), 0);
+  }
+  EXPECT_NEAR(open_count, 200, 1);
+}
+
+TEST(Path, EachByteBeyondABareEventMessageAddsDelay) {
+  Path path = make_path(TestScenario{.link = "floor_ns = 1000\nns_per_byte = 8"}.parse_text(),
+                        kRadioNode, kFirstRelayNode);
+  EXPECT_EQ(path.draw_transit(0s, std::array<std::uint8_t, 34>{}).delays[0], 1000ns);
+  EXPECT_EQ(path.draw_transit(0s, std::array<std::uint8_t, 54>{}).delays[0], 1080ns);
+}
+
+TEST(Path, SharedAsymmetryIsTheSameToEveryParent) {
+  const Scenario scenario =
+      TestScenario{.link = "floor_ns = 9000\nshared_asymmetry_ns = [-5000, 5000]"}.parse_text();
+  const double delay_ns = draw_delay_ns(scenario, kFirstRelayNode, kRadioNode);
+  EXPECT_EQ(draw_delay_ns(scenario, kSecondRelayNode, kRadioNode), delay_ns);
+  EXPECT_EQ(draw_delay_ns(scenario, kRadioNode, kSecondRelayNode), 18'000 - delay_ns);
+  EXPECT_NE(draw_delay_ns(scenario, kGrandmasterNode, kFirstRelayNode), delay_ns);
+}
+
+/// Returns the distinct delays of 1,000 packets that are sent 1 s apart.
+std::set<double> collect_delays_ns(Path path) {
+  std::set<double> delays_ns;
+  for (ScenarioTime time = 0s; time < 1000s; time += 1s) {
+    delays_ns.insert(draw_delay_ns(path, time));
+  }
+  return delays_ns;
+}
+
+TEST(Path, EcmpSelectsARouteForEachPacket) {
+  const Scenario scenario = TestScenario{.link = "floor_ns = 5\necmp_ns = [10, 700]"}.parse_text();
+  EXPECT_EQ(collect_delays_ns(make_path(scenario, kRadioNode, kFirstRelayNode)),
+            (std::set<double>{5, 15, 705}));
+}
+
+/// The burst starts at 10 s, with a `delay_ns` of 100 to 500.
+Path make_queued_path(std::string_view burst_keys, NodeIndex sender = kFirstRelayNode,
+                      NodeIndex receiver = kRadioNode) {
+  return make_path(
+      TestScenario{
+          .events =
+              R"({ at_s = 10, action = "set_burst", nodes = ["first"], burst_down = "queue", burst_up = "queue" })",
+          .link = "",
+          .tables = fmt::format("[burst]\nqueue = {{ delay_ns = [100, 500], {} }}", burst_keys)}
+          .parse_text(),
+      sender, receiver);
+}
+
+TEST(Path, GrowingQueueStopsAtItsLimitAndSawtoothRestarts) {
+  Path growing = make_queued_path("shape = 'growing', growth_ns_per_s = 20");
+  EXPECT_EQ(draw_delay_ns(growing, 15s), 200);
+  EXPECT_EQ(draw_delay_ns(growing, 99s), 500);
+  Path sawtooth = make_queued_path("shape = 'sawtooth', period_s = 4");
+  EXPECT_EQ(draw_delay_ns(sawtooth, 13s), 400);
+  EXPECT_EQ(draw_delay_ns(sawtooth, 14s), 100);
+}
+
+TEST(Path, PinnedQueueAndModulationStepsHoldTheirLevels) {
+  EXPECT_EQ(collect_delays_ns(make_queued_path("shape = 'pinned'")).size(), 2);
+  Path steps = make_queued_path("shape = 'steps', period_s = 5, level_count = 3");
+  EXPECT_EQ(collect_delays_ns(steps), (std::set<double>{0, 100, 300, 500}));
+  for (ScenarioTime time = 10s; time < 100s; time += 5s) {
+    EXPECT_EQ(draw_delay_ns(steps, time + 4999ms), draw_delay_ns(steps, time));
+  }
+}
+
+TEST(Path, AlternatingQueueDelaysExactlyOneDirection) {
+  Path down = make_queued_path("alternate_s = 3");
+  Path up = make_queued_path("alternate_s = 3", kRadioNode, kFirstRelayNode);
+  for (ScenarioTime time = 10s; time < 30s; time += 1s) {
+    EXPECT_EQ(draw_delay_ns(down, time) > 0, time % 6s < 3s);
+    EXPECT_EQ(draw_delay_ns(up, time) > 0, time % 6s >= 3s);
   }
 }
 

@@ -21,7 +21,8 @@ struct TestScenario {
   std::string reference;   ///< The body of the grandmaster's oscillator class.
   std::string oscillator;  ///< The body of the other nodes' oscillator class.
   std::string link = "floor_ns = [50000, 50000]";
-  std::string first_relay;  ///< More keys of that node, each after a comma.
+  std::string grandmaster;  ///< More keys of that node, each after a comma.
+  std::string first_relay;
   std::string second_relay;
   std::string tables;
 
@@ -30,7 +31,7 @@ struct TestScenario {
 {}
 event = [{}]
 node = [
-  {{ name = "gm", role = "grandmaster", oscillator = "reference" }},
+  {{ name = "gm", role = "grandmaster", oscillator = "reference" {} }},
   {{ name = "first", role = "relay", oscillator = "local", link = "wire", parents = ["gm", "second"] {} }},
   {{ name = "second", role = "relay", oscillator = "local", link = "wire", parents = ["gm", "first"] {} }},
   {{ name = "radio", role = "radio", oscillator = "local", link = "wire", parents = ["first", "second"], count = 1 }},
@@ -43,8 +44,8 @@ node = [
 {}
 {}
 )",
-                       settings, events, first_relay, second_relay, reference, oscillator, link,
-                       tables);
+                       settings, events, grandmaster, first_relay, second_relay, reference,
+                       oscillator, link, tables);
   }
 
   [[nodiscard]] Scenario parse_text() const { return parse_scenario(format_text()); }

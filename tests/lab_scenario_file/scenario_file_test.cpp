@@ -197,5 +197,18 @@ TEST(ScenarioFileErrors, Overrides) {
   expect_text_error(text, "--set seed:1: seed", {"seed=many"});
 }
 
+TEST(ScenarioFile, RejectsInvalidLinkModels) {
+  expect_error({.link = "floor_ns = 9\nasymmetry_ns = 5\nshared_asymmetry_ns = 5"},
+               "asymmetry_ns plus shared_asymmetry_ns reaches 10");
+  expect_error({.link = "ecmp_ns = [1, 2, 3, 4, 5, 6, 7, 8]"}, "limit of 7 further routes");
+  expect_error({.link = "jitter_up = { model = 'trace', file = '/dev/null', rate_hz = 1 }"},
+               "jitter_up.file cannot be loaded: /dev/null: cannot read the file: not a regular");
+  expect_error({.link = "jitter_up = { model = 'fifo', switches = 1, load = 0, frame_ns = [] }"},
+               "frame_ns must have shares that sum to 1, got 0");
+  expect_error({.tables = "[burst.queue]\ndelay_ns = 1\nshape = 'sawtooth'"}, "queue.period_s");
+  expect_error({.first_relay = ", third_party = true"}, "third_party requires role");
+  expect_error({.oscillator = "square_wander_ppb = 1"}, "square_wander_period_s must be >= 0.001");
+}
+
 }  // namespace
 }  // namespace synctree::lab

@@ -1,0 +1,42 @@
+#include "lab/model/path_limits.hpp"
+
+#include <gtest/gtest.h>
+
+#include "ptp/wire/event_format.hpp"
+#include "tests/lab_model/test_scenario.hpp"
+
+namespace synctree::lab {
+namespace {
+
+constexpr const char* kSurveyedLink =
+    "floor_ns = 5000\nns_per_byte = 8\ndeclared = { max_asymmetry_ns = 30, floor_window_s = 60 }";
+
+PathLimits get_limits(const TestScenario& text, NodeIndex node, NodeIndex peer) {
+  const Scenario scenario = text.parse_text();
+  return compute_path_limits(scenario, scenario.find_link(node, peer).value());
+}
+
+TEST(PathLimits, CommissioningDeclaresTheShortestRouteOfTheRun) {
+  const TestScenario scenario{.settings = "commissioned = true\nround_trip_slack_ns = 7",
+                              .events = R"(
+    { at_s = 5, action = "shift_delay", nodes = ["radio-0"], down_ns = -300, duration_s = 1 },
+    { at_s = 1000, action = "shift_delay", nodes = ["radio-0"], up_ns = -900 })",
+                              .link = kSurveyedLink};
+  const double expected_ns = 2 * (5000 + 8 * (kEventMessageSize - 44)) - 7;
+  EXPECT_EQ(get_limits(scenario, kFirstRelayNode, kGrandmasterNode), (PathLimits{30, expected_ns}));
+  EXPECT_EQ(get_limits(scenario, kRadioNode, kFirstRelayNode), (PathLimits{30, expected_ns - 300}));
+}
+
+TEST(PathLimits, CommissioningSkipsALinkWithoutAnAsymmetryLimit) {
+  EXPECT_EQ(get_limits({.settings = "commissioned = true"}, kRadioNode, kFirstRelayNode),
+            PathLimits{});
+}
+
+TEST(PathLimits, PeerWindowAppliesOnlyToMutualLinks) {
+  const TestScenario scenario{.settings = "peer_floor_window_s = 180", .link = kSurveyedLink};
+  EXPECT_EQ(get_limits(scenario, kFirstRelayNode, kSecondRelayNode).floor_window_s, 180);
+  EXPECT_EQ(get_limits(scenario, kRadioNode, kSecondRelayNode).floor_window_s, 60);
+}
+
+}  // namespace
+}  // namespace synctree::lab
