@@ -12,7 +12,9 @@ Almost every scenario declared `max_asymmetry_ns` alone, which proves nothing un
 | One `min_round_trip_ns` for each class | True only at the low end of `floor_ns`, which leaves fibre up to 475 µs of bound |
 | `commissioned`, with true windows for `--set commissioned=false` | Chosen. It is true under any queue or route change, and needs no longer start-up |
 
-The cost: `faults/` no longer tests a learned floor by default. In its two route-change files, a route that is 300 µs longer now costs the lock until it returns. `faults/longer-routes-surveyed.toml` tests that case with surveys.
+The cost: most of `faults/` no longer tests a learned floor by default.
+
+Commissioning the two route-change files too was a mistake. They passed, but their links were told the later, shorter route, so the last radios first locked at 254 and 275 s, after the events that should test them. They are surveyed instead. Their windows are true, and each shorter route is listed in `broken_limits`; they must still keep every promise. `faults/longer-routes-surveyed.toml` has route changes that break no limit.
 
 ## Changes
 
@@ -20,8 +22,9 @@ A survey is allowed its window plus 25 s (1,600 exchanges at 64 Hz) for each hop
 
 | File | Declaration | Delay |
 |---|---|---|
-| `carrier`, and all that extend it: `carrier-*`, `day`, `storm`, `metro`, `faults/`, `controls/undeclared-asymmetry` | Commissioned; windows of 60 s | 0 |
+| `carrier`, and all that extend it: `carrier-*`, `day`, `storm`, `metro`, most of `faults/`, `controls/undeclared-asymmetry` | Commissioned; windows of 60 s | 0 |
 | `demo`, `steered-phc` | The same | 0 |
+| `faults/route-changes`, `faults/route-changes-during-outages` | Surveyed. Their test accepts `survey.route_shortening_ns` as the only broken limit | 340 s |
 | `chain-9` | Window of 120 s | 600 s |
 | `controls/one-way-route-change` | Surveyed, because a longer direction breaks no limit of a proven link | 340 s |
 | `cases/boot-in-queue`, `cases/restart-in-queue` | 45 s | 140 s |
@@ -38,6 +41,6 @@ A relay serves nothing until its own survey ends, which is after the start-up qu
 
 ## Check
 
-On 300 seeds of `faults/`, `cases/`, `chain-9`, `metro` and `demo`, and 10 of `carrier` and `carrier-surveyed`, `broken_limits` is empty except in the two cases that break a limit on purpose.
+On 300 seeds of `faults/`, `cases/`, `chain-9`, `metro` and `demo`, and 10 of `carrier` and `carrier-surveyed`, `broken_limits` is empty except in the two route-change files and the two cases that break a limit on purpose.
 
 `broken_limits` used to compare the extremes of each class, and now compares the draws. Its unit tests therefore use constant or drawn values where they used the end of a range.

@@ -130,8 +130,7 @@ void read_classes(const TomlTable& root, Scenario& scenario) {
     scenario.oscillator_classes.push_back(read_oscillator_class(name, value.to_table()));
   }
   for (const auto& [name, value] : root.get_table("link").list_entries()) {
-    scenario.link_classes.push_back(
-        read_link_class(name, value.to_table(), scenario.trace_delays_ns));
+    scenario.link_classes.push_back(read_link_class(name, value.to_table(), scenario));
   }
   for (const auto& [name, value] : root.get_table("burst").list_entries()) {
     scenario.burst_classes.push_back(read_burst_class(name, value.to_table()));

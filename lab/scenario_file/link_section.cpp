@@ -116,20 +116,24 @@ TransparentClock read_transparent_clock(const TomlTable& table) {
           get_interval(table, "frequency_error_ppm", {}, {-1e5, 1e5})};
 }
 
-PathLimits read_path_limits(const TomlTable& table) {
+PathLimits read_path_limits(const TomlTable& table, bool is_commissioned) {
   PathLimits limits;
   limits.max_asymmetry_ns = table.find_number("max_asymmetry_ns", {0, 1e9});
   limits.min_round_trip_ns = table.find_number("min_round_trip_ns", {0, 1e9});
   limits.floor_window_s = table.find_number("floor_window_s", kFloorWindowRange);
   limits.max_correction_error_ppm =
       table.get_number("max_correction_error_ppm", limits.max_correction_error_ppm, {0, 1e6});
+  if (limits.max_asymmetry_ns && !limits.min_round_trip_ns && !limits.floor_window_s &&
+      !is_commissioned) {
+    table.throw_error("max_asymmetry_ns",
+                      "needs floor_window_s or min_round_trip_ns, or commissioned = true");
+  }
   return limits;
 }
 
 }  // namespace
 
-LinkClass read_link_class(const std::string& name, const TomlTable& table,
-                          std::vector<double>& trace_delays_ns) {
+LinkClass read_link_class(const std::string& name, const TomlTable& table, Scenario& scenario) {
   LinkClass model{name};
   model.floor_ns = get_interval(table, "floor_ns", {}, kDelayRange);
   model.asymmetry_ns = get_interval(table, "asymmetry_ns", {}, kSignedDelayRange);
@@ -142,15 +146,15 @@ LinkClass read_link_class(const std::string& name, const TomlTable& table,
                     table.find_value("shared_asymmetry_ns") ? "plus shared_asymmetry_ns " : "",
                     max_asymmetry_ns, model.floor_ns.low));
   }
-  model.jitter_down = read_jitter(table.find_value("jitter_down"), trace_delays_ns);
-  model.jitter_up = read_jitter(table.find_value("jitter_up"), trace_delays_ns);
+  model.jitter_down = read_jitter(table.find_value("jitter_down"), scenario.trace_delays_ns);
+  model.jitter_up = read_jitter(table.find_value("jitter_up"), scenario.trace_delays_ns);
   model.faults = read_packet_faults(table);
   model.ns_per_byte = table.get_number("ns_per_byte", 0, {0, 1e6});
   model.ecmp = read_ecmp_routes(table);
   if (const auto clock = table.find_value("transparent_clock")) {
     model.transparent_clock = read_transparent_clock(clock->to_table());
   }
-  model.declared = read_path_limits(table.get_table("declared"));
+  model.declared = read_path_limits(table.get_table("declared"), scenario.commissioned);
   return model;
 }
 

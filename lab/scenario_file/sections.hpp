@@ -48,9 +48,9 @@ template <typename Class>
                                                          std::string_view key,
                                                          const Scenario& scenario);
 
-/// Appends the class's traces to `trace_delays_ns`.
+/// Appends the class's traces to `scenario`.
 [[nodiscard]] LinkClass read_link_class(const std::string& name, const TomlTable& table,
-                                        std::vector<double>& trace_delays_ns);
+                                        Scenario& scenario);
 
 // Each reader depends on the results of those above it.
 void read_classes(const TomlTable& root, Scenario& scenario);

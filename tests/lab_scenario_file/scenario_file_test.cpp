@@ -197,6 +197,13 @@ TEST(ScenarioFileErrors, Overrides) {
   expect_text_error(text, "--set seed:1: seed", {"seed=many"});
 }
 
+TEST(ScenarioFile, AsymmetryLimitNeedsAWindowOrARoundTrip) {
+  TestScenario scenario{.link = "declared.max_asymmetry_ns = 30"};
+  expect_error(scenario, "declared.max_asymmetry_ns needs floor_window_s or min_round_trip_ns");
+  scenario.settings = "commissioned = true";
+  EXPECT_NO_THROW(std::ignore = scenario.parse_text());
+}
+
 TEST(ScenarioFile, RejectsInvalidLinkModels) {
   expect_error({.link = "floor_ns = 9\nasymmetry_ns = 5\nshared_asymmetry_ns = 5"},
                "asymmetry_ns plus shared_asymmetry_ns reaches 10");
