@@ -5,6 +5,7 @@
 
 #include "bound/compose.hpp"
 #include "core/clock_accuracy.hpp"
+#include "core/leap_second.hpp"
 
 namespace synctree {
 namespace {
@@ -14,14 +15,24 @@ constexpr std::uint16_t kLockedVariance = 0x4E5D;
 
 }  // namespace
 
-bool ReferenceFollower::set_lease(MonotonicTime now, const ReferenceLease& lease) {
-  const bool was_healthy = now < expiry_;
-  expiry_ = now + lease.duration;
-  if (lease.duration <= Duration{}) return false;
-  const bool is_continuous = was_healthy && lease.tai_offset == lease_.tai_offset;
-  if (!is_continuous) healthy_start_ = now;
-  lease_ = lease;
-  return !is_continuous;
+LeaseChange ReferenceFollower::set_lease(Instant now, const ReferenceLease& lease) {
+  const ReferenceTime time{now.oscillator.time_since_epoch() + lease.tai_offset};
+  const int utc_offset_s = lease.time_properties.current_utc_offset;
+  is_date_impossible_ = lease.duration > 0s &&
+                        !(is_possible_date(time) && is_possible_utc_offset(utc_offset_s, time));
+  const bool was_healthy = now.monotonic < expiry_;
+  expiry_ = now.monotonic + (is_date_impossible_ ? 0s : lease.duration);
+  if (expiry_ <= now.monotonic) return LeaseChange::kNone;
+
+  const ReferenceLease previous = std::exchange(lease_, lease);
+  const Duration step = lease.tai_offset - previous.tai_offset;
+  if (was_healthy && step == 0s) return LeaseChange::kNone;
+  healthy_start_ = now.monotonic;
+  // At a leap second, the UTC offset changes and TAI does not step.
+  const Duration offset_change = (utc_offset_s - previous.time_properties.current_utc_offset) * 1s;
+  if (!last_healthy_time_ || step == 0s || step != offset_change) return LeaseChange::kRestart;
+  ++withdrawal_count_;
+  return LeaseChange::kCorrection;
 }
 
 // A shorter period of health could lie wholly within a client's pause, so it proves no chain.
@@ -39,6 +50,7 @@ TimeState ReferenceFollower::decide_state(Instant now, const NodeConfig& config)
   grandmaster.identity = config.port.identity;
   grandmaster.priority2 = config.priority2;
   grandmaster.time_properties = lease_.time_properties;
+  state.status.served.withdrawal_count = withdrawal_count_;
 
   if (now.monotonic < expiry_) {
     const DisciplinedClock clock{config.oscillator, config.max_reference_error_ns,
@@ -50,7 +62,8 @@ TimeState ReferenceFollower::decide_state(Instant now, const NodeConfig& config)
     state.target.lock_expiry = now.oscillator + kLeaseDuration;
     state.status.chain_expiry = now.oscillator + issue_chain_lease(now.monotonic);
   } else {
-    state.condition = SourceCondition::kReferenceLost;
+    state.condition =
+        is_date_impossible_ ? SourceCondition::kImpossibleDate : SourceCondition::kReferenceLost;
   }
   if (last_healthy_time_) {
     const TimeSet& time = state.status.served.time = *last_healthy_time_;

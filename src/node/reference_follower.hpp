@@ -15,10 +15,17 @@ struct ReferenceLease {
   TimeProperties time_properties;
 };
 
+enum class LeaseChange : std::uint8_t {
+  kNone,
+  kRestart,     ///< The oscillator may have been steered or stepped since the previous lease.
+  kCorrection,  ///< The reference has corrected its UTC offset, so the time served so far was
+                ///< wrong.
+};
+
 class ReferenceFollower {
  public:
-  /// Returns true if the oscillator may have been steered or stepped since the previous lease.
-  bool set_lease(MonotonicTime now, const ReferenceLease& lease);
+  /// A lease with an impossible date or UTC offset counts as a loss of the reference.
+  LeaseChange set_lease(Instant now, const ReferenceLease& lease);
   [[nodiscard]] TimeState decide_state(Instant now, const NodeConfig& config);
 
  private:
@@ -26,6 +33,8 @@ class ReferenceFollower {
   [[nodiscard]] Duration issue_chain_lease(MonotonicTime now);
 
   ReferenceLease lease_;
+  bool is_date_impossible_ = false;
+  std::uint8_t withdrawal_count_ = 0;
   MonotonicTime healthy_start_;
   MonotonicTime expiry_ = MonotonicTime::min();
   std::optional<TimeSet> last_healthy_time_;

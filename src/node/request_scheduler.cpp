@@ -31,6 +31,10 @@ void RequestScheduler::send_requests(MonotonicTime now, Duration tick_period,
   if (primary.get_session().get_unanswered_count() >= 2) probe_standbys(now, primary);
 
   max_rate_hz_ = 0;
+  // A two-step transparent clock without the key would invalidate each short reply by setting its
+  // twoStepFlag, so no authentic message could reveal it.
+  const auto& authentication = config_.port.authentication;
+  const bool has_keyless_clocks = authentication && authentication->association.allow_mutable;
   const bool is_relay = config_.role == Role::kRelay;
   for (const auto& source : sources_) {
     ParentSession& session = source->get_session();
@@ -47,7 +51,8 @@ void RequestScheduler::send_requests(MonotonicTime now, Duration tick_period,
     session.send_requests(now, tick_period,
                           {.rate_hz = rate_hz,
                            .grant_duration = config_.grant_duration,
-                           .session = {is_relay, is_standby, session.get_config().short_exchange}});
+                           .session = {is_relay, is_standby,
+                                       !has_keyless_clocks && session.can_use_short_exchange()}});
     replacement_time_ = std::min(replacement_time_, session.get_replacement_time());
   }
 }

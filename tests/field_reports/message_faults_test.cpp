@@ -58,7 +58,11 @@ TEST_P(TimescaleFlags, RadioHasTaiAndTheUtcOffsetAcrossFailover) {
   MessageNetwork network(ExchangeMode::kShort);
   auto& third_party = network.add_host(Role::kGrandmaster);
   const auto& alternate = network.add_host(Role::kGrandmaster);
-  const auto& relay = network.add_host(Role::kRelay, {0, 1});
+  auto& relay = network.add_host(Role::kRelay, {0, 1});
+  if (!announced.ptp_timescale && !announced.current_utc_offset_valid) {
+    relay.config.parents.at(0).third_party.tai_offset_s = 38;
+    relay.start_node();
+  }
   auto& radio = network.add_host(Role::kRadio, {2});
   network.message_filter = [&](const InFlightPacket& packet, Message& message) {
     if (packet.destination == make_endpoint(0)) message.session.reset();

@@ -1,35 +1,75 @@
 #include "ptp/client/announce_record.hpp"
 
+#include <algorithm>
 #include <boost/endian/conversion.hpp>
+#include <tuple>
 
 #include "bound/compose.hpp"
 #include "core/clock_accuracy.hpp"
+#include "core/leap_second.hpp"
 
 namespace synctree {
 namespace {
 
-// Three missed messages at the requested rate of one a second, and one for jitter.
-constexpr Duration kAnnounceTimeout = 4s;
+/// An Announce that is at most this far behind the stored one was delayed on its way.
+constexpr std::uint16_t kReorderWindowSize = 64;
+/// The clockAccuracy for an error of more than 10 s, and the limit that stands for it.
+constexpr std::uint8_t kUnboundedClockAccuracy = 0x31;
+constexpr double kUnboundedErrorNs = 1e16;
 
-/// A parent that does not announce the PTP timescale stamps with UTC.
-Duration get_tai_offset(const GrandmasterData& grandmaster) {
-  const TimeProperties& properties = grandmaster.time_properties;
-  return std::chrono::seconds{properties.ptp_timescale ? 0 : properties.current_utc_offset};
+std::optional<double> find_announced_error_ns(std::uint8_t clock_accuracy) {
+  if (clock_accuracy > kCoarsestClockAccuracy && clock_accuracy <= kUnboundedClockAccuracy)
+    return kUnboundedErrorNs;
+  return decode_clock_accuracy(clock_accuracy);
 }
 
 }  // namespace
 
-void AnnounceRecord::store_announce(MonotonicTime now, const Message& announce) {
-  // A clock may step when it changes class or timescale.
-  if (epoch_ == 0 || announce.grandmaster.quality.clock_class != grandmaster_.quality.clock_class ||
-      get_tai_offset(announce.grandmaster) != get_tai_offset(grandmaster_)) {
-    ++epoch_;
-    epoch_start_ = now;
-  }
+void AnnounceRecord::store_announce(MonotonicTime now, const Message& announce, Duration period) {
+  const auto lag = static_cast<std::uint16_t>(sequence_id_ - announce.sequence_id);
+  const bool is_changed =
+      announce.grandmaster != grandmaster_ || announce.synchronization_uncertain != is_uncertain_;
+  // Some servers restart sequenceId with a new grant, so an unchanged Announce always counts.
+  if (now < expiry_ && is_changed && lag > 0 && lag <= kReorderWindowSize) return;
+
+  // A clock may step when it changes any of these.
+  const auto get_clock_state = [this] {
+    return std::tuple{grandmaster_.quality.clock_class, is_uncertain_, get_tai_offset()};
+  };
+  const auto previous_state = get_clock_state();
+  const std::optional<double> previous_error_ns = find_max_error_ns();
   grandmaster_ = announce.grandmaster;
+  is_uncertain_ = announce.synchronization_uncertain;
+  const bool is_new_epoch = epoch_ == 0 || get_clock_state() != previous_state;
+  if (is_new_epoch) ++epoch_;
+  if (is_new_epoch || now >= expiry_ + kLeaseDuration || find_max_error_ns() < previous_error_ns)
+    disciplined_start_ = now;
+
+  sequence_id_ = announce.sequence_id;
   path_trace_.assign(announce.path_trace.begin(), announce.path_trace.end());
   propagated_tlvs_.assign(announce.propagated_tlvs.begin(), announce.propagated_tlvs.end());
-  expiry_ = now + kAnnounceTimeout;
+  // Below 1 Hz, the lease keeps the margin beyond the period that it has at 1 Hz.
+  expiry_ = now + kLeaseDuration + std::max<Duration>(period - 1s, 0s);
+}
+
+/// A parent that does not announce the PTP timescale stamps with UTC.
+Duration AnnounceRecord::get_tai_offset() const {
+  const TimeProperties& properties = grandmaster_.time_properties;
+  return std::chrono::seconds{
+      limits_.tai_offset_s.value_or(properties.ptp_timescale ? 0 : properties.current_utc_offset)};
+}
+
+TimeWarning AnnounceRecord::find_warning(RemoteTime receive_time) const {
+  if (is_uncertain_) return TimeWarning::kSynchronizationUncertain;
+  const TimeProperties& properties = grandmaster_.time_properties;
+  const bool has_possible_offset = is_possible_utc_offset(
+      properties.current_utc_offset, ReferenceTime{receive_time.time_since_epoch()});
+  // ptp4l and ptp4u serve TAI with neither timeTraceable nor currentUtcOffsetValid. A server that
+  // has no possible offset either, such as ptpd by default, cannot have converted UTC to TAI.
+  const bool is_known = properties.ptp_timescale
+                            ? has_possible_offset || properties.time_traceable
+                            : has_possible_offset && properties.current_utc_offset_valid;
+  return is_known || limits_.tai_offset_s ? TimeWarning::kNone : TimeWarning::kAmbiguousTimescale;
 }
 
 bool AnnounceRecord::has_in_path(ClockIdentity identity) const {
@@ -39,28 +79,26 @@ bool AnnounceRecord::has_in_path(ClockIdentity identity) const {
   return false;
 }
 
-std::optional<double> AnnounceRecord::find_max_error_ns(const ThirdPartyLimits& limits) const {
-  if (grandmaster_.steps_removed > 0) {
-    return limits.no_synctree_ancestor ? limits.max_error_ns : std::nullopt;
-  }
-  return limits.max_error_ns ? limits.max_error_ns
-                             : decode_clock_accuracy(grandmaster_.quality.clock_accuracy);
+std::optional<double> AnnounceRecord::find_max_error_ns() const {
+  const bool is_relay = grandmaster_.steps_removed > 0;
+  if (is_relay && !(limits_.no_synctree_ancestor && limits_.max_error_ns)) return std::nullopt;
+  return std::max(limits_.max_error_ns,
+                  find_announced_error_ns(grandmaster_.quality.clock_accuracy));
 }
 
-SourceStatus AnnounceRecord::derive_status(MonotonicTime now, RemoteTime receive_time,
-                                           const ThirdPartyLimits& limits) const {
-  const DisciplinedClock clock{.limits = limits.clock,
-                               .max_error_ns = find_max_error_ns(limits).value_or(0),
-                               .tai_offset = get_tai_offset(grandmaster_)};
+SourceStatus AnnounceRecord::derive_status(MonotonicTime now, RemoteTime receive_time) const {
+  const DisciplinedClock clock{.limits = limits_.clock,
+                               .max_error_ns = find_max_error_ns().value_or(0),
+                               .tai_offset = get_tai_offset()};
   const OscillatorTime parent_time{receive_time.time_since_epoch()};
   SourceStatus status;
-  status.served.time = clock.compute_set(parent_time, now - epoch_start_);
-  status.served.lock_age_s = static_cast<std::uint32_t>((now - epoch_start_) / 1s);
+  status.served.time = clock.compute_set(parent_time, now - disciplined_start_);
+  status.served.lock_age_s = static_cast<std::uint32_t>((now - disciplined_start_) / 1s);
   status.estimate = status.served.time.compute_midpoint();
   status.label = {status.estimate.time, grandmaster_.steps_removed};
   status.grandmaster = grandmaster_;
   status.grandmaster.time_properties.ptp_timescale = true;
-  status.chain_expiry = parent_time + kLeaseDuration;
+  status.chain_expiry = parent_time + (expiry_ - now);
   status.oscillator_epoch = epoch_;
   return status;
 }

@@ -10,17 +10,31 @@
 
 namespace synctree {
 
+/// Why a parent's own messages rule out its time.
+enum class TimeWarning : std::uint8_t {
+  kNone,
+  kAmbiguousTimescale,
+  kImpossibleDate,
+  kSynchronizationUncertain,
+};
+
 class AnnounceRecord {
  public:
-  void store_announce(MonotonicTime now, const Message& announce);
+  explicit AnnounceRecord(const ThirdPartyLimits& limits) : limits_(limits) {}
 
-  [[nodiscard]] bool is_current(MonotonicTime now) const { return now < expiry_; }
+  /// `period` is the granted interval between Announce messages.
+  void store_announce(MonotonicTime now, const Message& announce, Duration period);
+
+  /// Returns the end of the lease on a third party's health, which only Announce reports.
+  [[nodiscard]] MonotonicTime get_expiry() const { return expiry_; }
+  /// Changes whenever the parent's clock may have stepped.
+  [[nodiscard]] std::uint32_t get_epoch() const { return epoch_; }
   [[nodiscard]] bool has_in_path(ClockIdentity identity) const;
   /// Returns the limit on a third-party parent's time error; empty if it lacks a declaration.
-  [[nodiscard]] std::optional<double> find_max_error_ns(const ThirdPartyLimits& limits) const;
-  /// Returns the status of a third-party parent that received a request at `receive_time`.
-  [[nodiscard]] SourceStatus derive_status(MonotonicTime now, RemoteTime receive_time,
-                                           const ThirdPartyLimits& limits) const;
+  [[nodiscard]] std::optional<double> find_max_error_ns() const;
+  /// The next two describe a third-party parent that received a request at `receive_time`.
+  [[nodiscard]] TimeWarning find_warning(RemoteTime receive_time) const;
+  [[nodiscard]] SourceStatus derive_status(MonotonicTime now, RemoteTime receive_time) const;
 
   [[nodiscard]] const std::vector<std::uint8_t>& get_path_trace() const { return path_trace_; }
   [[nodiscard]] const std::vector<std::uint8_t>& get_propagated_tlvs() const {
@@ -28,12 +42,17 @@ class AnnounceRecord {
   }
 
  private:
+  [[nodiscard]] Duration get_tai_offset() const;
+
+  ThirdPartyLimits limits_;
   GrandmasterData grandmaster_;
   std::vector<std::uint8_t> path_trace_;
   std::vector<std::uint8_t> propagated_tlvs_;
   MonotonicTime expiry_ = MonotonicTime::min();
-  MonotonicTime epoch_start_;
+  MonotonicTime disciplined_start_;  ///< The error has been within its present limit since then.
   std::uint32_t epoch_ = 0;
+  std::uint16_t sequence_id_ = 0;
+  bool is_uncertain_ = false;
 };
 
 }  // namespace synctree

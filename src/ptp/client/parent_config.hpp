@@ -13,10 +13,12 @@ namespace synctree {
 /// Limits that a third-party parent cannot send, and the operator therefore declares.
 struct ThirdPartyLimits {
   /// Limit on the parent's time error while it announces class 6. A relay is unusable without
-  /// it; for a grandmaster the default is its announced clockAccuracy.
+  /// it. The announced clockAccuracy applies if that is larger.
   std::optional<double> max_error_ns;
   /// A relay is unusable unless this is true, because the loop rule cannot cover it otherwise.
   bool no_synctree_ancestor = false;
+  /// TAI minus the parent's timestamps. It replaces what the flags of Announce imply.
+  std::optional<std::int16_t> tai_offset_s;
   /// Frequency limits of the parent's steered clock.
   OscillatorLimits clock{.max_offset_ppb = 1000, .max_drift_ppb_per_s = 0, .max_wander_ppb = 100};
 

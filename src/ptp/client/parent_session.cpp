@@ -4,6 +4,8 @@
 #include <cmath>
 #include <utility>
 
+#include "core/leap_second.hpp"
+
 namespace synctree {
 namespace {
 
@@ -98,7 +100,7 @@ MessageResult ParentSession::handle_message(MonotonicTime now, const Message& me
     case MessageType::kFollowUp:
       return {false, handle_sync(now, message, receive_time)};
     case MessageType::kAnnounce:
-      announce_.store_announce(now, message);
+      handle_announce(now, message);
       return {};
     case MessageType::kSignaling:
       if (message.is_addressed_to(port_->get_identity())) {
@@ -110,8 +112,18 @@ MessageResult ParentSession::handle_message(MonotonicTime now, const Message& me
   }
 }
 
+void ParentSession::handle_announce(MonotonicTime now, const Message& message) {
+  announce_.store_announce(now, message, grant_client_.get_announce_period());
+  // At low rates, the lease would expire before the next reply.
+  if (reply_ && reply_->is_third_party &&
+      reply_->status.oscillator_epoch == announce_.get_epoch()) {
+    reply_->chain_expiry = std::min(reply_->get_edge_expiry(), announce_.get_expiry());
+  }
+}
+
 SampleList ParentSession::handle_sync(MonotonicTime now, const Message& message,
                                       std::optional<OscillatorTime> receive_time) {
+  has_two_step_clock_ |= message.type == MessageType::kFollowUp && message.get_correction() > 0ns;
   const SampleList samples = matcher_.add_sync(now, message, receive_time);
   if (samples.empty()) return {};
   sync_expiry_ = now + kSyncTimeout;
@@ -127,7 +139,7 @@ MessageResult ParentSession::handle_reply(MonotonicTime now, const Message& mess
   if (!request_time || now >= *request_time + kLeaseDuration) return {};
   // G.8275.2 signal fail: a parent that omits one of its message streams counts as silent.
   if (!message.reply && now >= sync_expiry_) return {};
-  if (!message.status && !announce_.is_current(now)) return {};
+  if (!message.status && now >= announce_.get_expiry()) return {};
 
   const bool is_newest = !reply_ || *request_time >= reply_->request_time;
   if (reply_) {
@@ -156,11 +168,13 @@ ParentReply ParentSession::read_reply(MonotonicTime now, const Message& message,
   if (message.status) {
     reply.status = *message.status;
   } else {
-    reply.status = announce_.derive_status(now, receive_time, config_.third_party);
+    reply.status = announce_.derive_status(now, receive_time);
+    reply.warning = announce_.find_warning(receive_time);
     reply.is_third_party = true;
-    reply.is_undeclared = !announce_.find_max_error_ns(config_.third_party);
+    reply.is_undeclared = !announce_.find_max_error_ns();
     reply.is_descendant = announce_.has_in_path(port_->get_identity().clock_identity);
   }
+  if (!is_possible_date(reply.status.estimate.time)) reply.warning = TimeWarning::kImpossibleDate;
   // The lease is passed on as a remaining duration, so it does not depend on anyone's time being
   // right. The request left before the server received it, so the local expiry is never late.
   const Duration remaining =
@@ -170,7 +184,7 @@ ParentReply ParentSession::read_reply(MonotonicTime now, const Message& message,
 }
 
 SampleList ParentSession::correct_samples(SampleList samples) const {
-  if (!reply_ || reply_->has_lost_reference()) return {};
+  if (!reply_ || reply_->has_lost_reference() || reply_->warning != TimeWarning::kNone) return {};
   for (Sample& sample : samples)
     sample.remote_time += round_to_duration(config_.delay_asymmetry_ns);
   return samples;

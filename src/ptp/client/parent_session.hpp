@@ -22,6 +22,7 @@ struct ParentReply {
   bool is_third_party = false;
   bool is_undeclared = false;  ///< A third party without the limits that a bound needs.
   bool is_descendant = false;  ///< A third party whose PATH_TRACE lists this node.
+  TimeWarning warning = TimeWarning::kNone;
 
   [[nodiscard]] MonotonicTime get_edge_expiry() const { return request_time + kLeaseDuration; }
   [[nodiscard]] bool is_grandmaster() const { return status.grandmaster.steps_removed == 0; }
@@ -62,6 +63,9 @@ class ParentSession {
   [[nodiscard]] SampleList handle_timestamp(TimestampToken token, OscillatorTime transmit_time);
 
   [[nodiscard]] const ParentConfig& get_config() const { return config_; }
+  [[nodiscard]] bool can_use_short_exchange() const {
+    return config_.short_exchange && !has_two_step_clock_;
+  }
   [[nodiscard]] const GrantClient& get_grant_client() const { return grant_client_; }
   [[nodiscard]] const AnnounceRecord& get_announce() const { return announce_; }
   [[nodiscard]] const std::optional<ParentReply>& get_reply() const { return reply_; }
@@ -73,6 +77,7 @@ class ParentSession {
 
  private:
   void send_request(MonotonicTime now);
+  void handle_announce(MonotonicTime now, const Message& message);
   SampleList handle_sync(MonotonicTime now, const Message& message,
                          std::optional<OscillatorTime> receive_time);
   MessageResult handle_reply(MonotonicTime now, const Message& message,
@@ -90,6 +95,9 @@ class ParentSession {
   LossMonitor losses_;
   std::uint16_t sequence_id_;
   std::uint16_t reply_sequence_id_ = 0;  ///< Of `reply_`.
+  /// A transparent clock on the path corrects Follow_Up and Delay_Resp, which the short exchange
+  /// lacks.
+  bool has_two_step_clock_ = false;
   std::uint64_t exchange_count_ = 0;
   MonotonicTime sync_expiry_ = MonotonicTime::min();
   ReplacementSchedule replacements_;
@@ -97,7 +105,7 @@ class ParentSession {
   std::optional<ParentReply> reply_;
   ExchangeMatcher matcher_;
   ParentConfig config_;
-  AnnounceRecord announce_;
+  AnnounceRecord announce_{config_.third_party};
 };
 
 }  // namespace synctree

@@ -1,0 +1,234 @@
+// Parents and references whose own messages show that their time or their UTC data is wrong.
+#include "tests/field_reports/third_party_network.hpp"
+
+namespace synctree::test {
+namespace {
+
+using ThirdPartyTime = ThirdPartyTest;
+
+/// Returns a response filter for a parent whose timestamps are TAI + `shift`.
+auto make_shifted_parent(Duration shift, TimeProperties properties = {}) {
+  return [=](const InFlightPacket&, Message& message) {
+    message.timestamp += shift;
+    message.grandmaster.time_properties = properties;
+    return true;
+  };
+}
+
+TEST_F(ThirdPartyTime, AmbiguousTimescaleNeedsADeclaration) {
+  // The defaults of ptpd, those of ptp4l on software timestamps, and a wrong offset that is valid.
+  for (const TimeProperties properties :
+       {TimeProperties{.current_utc_offset = 0}, TimeProperties{.ptp_timescale = false},
+        TimeProperties{
+            .current_utc_offset = 18, .current_utc_offset_valid = true, .ptp_timescale = false}}) {
+    edit_response = make_shifted_parent(-37s, properties);
+    auto& client = network.add_host(Role::kRadio, {0});
+    expect_refusal(client, "ambiguous_timescale");
+
+    client.config.parents.at(0).third_party.tai_offset_s = 37;
+    client.start_node();
+    network.run_for(kRelockTimeout);
+    EXPECT_TRUE(network.holds_lock(client, server));
+    EXPECT_EQ(client.record.value().time_properties, TimeProperties{});
+  }
+}
+
+TEST_F(ThirdPartyTime, ParentThatIsAWeekRolloverBehindIsRefused) {
+  edit_response = make_shifted_parent(-1024 * 7 * 24h);
+  const auto& client = network.add_host(Role::kRadio, {0});
+  expect_refusal(client, "impossible_date");
+  edit_response = make_shifted_parent(0s);
+  network.run_for(kRelockTimeout);
+  EXPECT_TRUE(network.holds_lock(client, server));
+}
+
+TEST_F(ThirdPartyTime, SynchronizationUncertainPreventsAndEndsALock) {
+  bool is_uncertain = true;
+  edit_response = [&](const InFlightPacket&, Message& message) {
+    message.synchronization_uncertain = is_uncertain;
+    if (is_uncertain) message.timestamp += 20ms;
+    return true;
+  };
+  const auto& relay = network.add_host(Role::kRelay, {0});
+  const auto& client = network.add_host(Role::kRelay, {1});
+  expect_refusal(relay, "synchronization_uncertain");
+  is_uncertain = false;
+  network.run_for(kRelockTimeout);
+  ASSERT_TRUE(network.holds_lock(client, relay));
+
+  bool is_relay_uncertain = false;
+  edit_announces([](Message& announce) { announce.synchronization_uncertain = true; });
+  network.message_filter = [&, filter = network.message_filter](auto& packet, Message& message) {
+    if (packet.source == make_endpoint(1) && message.type == MessageType::kAnnounce) {
+      is_relay_uncertain = message.synchronization_uncertain;
+    }
+    return filter(packet, message);
+  };
+  network.run_for(2s);
+  EXPECT_FALSE(client.is_locked());
+  expect_refusal(relay, "synchronization_uncertain");
+  EXPECT_TRUE(is_relay_uncertain);
+}
+
+TEST_F(ThirdPartyTime, ClockAccuracyOverridesASmallerDeclaredError) {
+  for (const std::uint8_t clock_accuracy : {0x2C, 0x30, 0x31}) {  // 25 ms, 10 s and more.
+    edit_response = [=](const InFlightPacket&, Message& message) {
+      message.grandmaster.quality.clock_accuracy = clock_accuracy;
+      message.timestamp += 20ms;
+      return true;
+    };
+    auto& client = network.add_host(Role::kRadio, {0});
+    client.config.parents.at(0).third_party.max_error_ns = 100;
+    client.start_node();
+    EXPECT_FALSE(network.run_until([&] { return client.is_locked(); }, kRelockTimeout));
+    EXPECT_GE(client.get_status().parents.at(0).bound_ns, 20e6);
+  }
+}
+
+TEST_F(ThirdPartyTime, LockEndsWithinTwoSecondsOfTheLastAnnounceWithClass6) {
+  const auto& relay = network.add_host(Role::kRelay, {0});
+  const auto& radio = network.add_host(Role::kRadio, {1});
+  for (const bool loses_announces : {false, true}) {
+    for (Duration phase{}; phase < 1s; phase += 300ms) {
+      edit_response = make_shifted_parent(0s);
+      network.run_for(kRelockTimeout + phase);
+      ASSERT_TRUE(radio.is_locked());
+      edit_response = [=](const InFlightPacket&, Message& message) {
+        message.grandmaster.quality.clock_class = kClassGrandmasterHoldover;
+        return !loses_announces || message.type != MessageType::kAnnounce;
+      };
+      network.run_for(2s);
+      EXPECT_FALSE(relay.is_locked() || radio.is_locked());
+    }
+  }
+}
+
+TEST_F(ThirdPartyTime, LockSurvivesTheLossOfEveryOtherAnnounce) {
+  const auto& client = network.add_host(Role::kRadio, {0});
+  edit_response = [](const InFlightPacket&, const Message& message) {
+    return message.type != MessageType::kAnnounce || message.sequence_id % 2 == 0;
+  };
+  network.run_for(kRelockTimeout);
+  EXPECT_TRUE(network.holds_lock(client, server, 120s));
+}
+
+TEST_F(ThirdPartyTime, LateAnnounceWithClass6DoesNotRenewTheLease) {
+  const auto& client = network.add_host(Role::kRadio, {0});
+  bool is_healthy = true;
+  edit_response = [&](InFlightPacket& packet, Message& message) {
+    if (message.type != MessageType::kAnnounce) return true;
+    if (!is_healthy) message.grandmaster.quality.clock_class = kClassGrandmasterHoldover;
+    if (message.sequence_id % 2 == 0) packet.delay += 1400ms;
+    return true;
+  };
+  network.run_for(kRelockTimeout);
+  ASSERT_TRUE(client.is_locked());
+  is_healthy = false;
+  network.run_for(500ms);
+  EXPECT_FALSE(network.run_until(
+      [&] {
+        return client.get_status().parents.at(0).condition != SourceCondition::kReferenceLost;
+      },
+      2s));
+}
+
+TEST_F(ThirdPartyTime, OffsetThatRisesBeforeTheLeapFlagClearsCountsOnce) {
+  constexpr ReferenceTime kMidnight{std::chrono::sys_days{2027y / 7 / 1}.time_since_epoch() + 37s};
+  const auto& relay = network.add_host(Role::kRelay, {0});
+  const auto& radio = network.add_host(Role::kRadio, {1});
+  const OscillatorTime leap_time = server.read_clocks().oscillator + 100s;
+  edit_response = [&](const InFlightPacket&, Message& message) {
+    const Duration age = server.read_clocks().oscillator - leap_time;
+    message.timestamp += kMidnight.time_since_epoch() - leap_time.time_since_epoch();
+    message.grandmaster.time_properties = {.leap61 = age < 5s, .current_utc_offset_valid = true};
+    if (age >= 0s) message.grandmaster.time_properties.current_utc_offset = 38;
+    return true;
+  };
+  ASSERT_TRUE(network.wait_for_lock(radio, relay, kFirstLockTimeout));
+  std::vector<std::int16_t> offsets_s{37};
+  EXPECT_FALSE(network.run_until(
+      [&] {
+        const TimeProperties& properties = radio.record.value().time_properties;
+        if (properties.current_utc_offset != offsets_s.back())
+          offsets_s.push_back(properties.current_utc_offset);
+        return !radio.is_locked() || !properties.current_utc_offset_valid;
+      },
+      200s));
+  EXPECT_EQ(offsets_s, (std::vector<std::int16_t>{37, 38}));
+}
+
+TEST_F(ThirdPartyTime, LeapFlagInJanuaryIsNeverPublished) {
+  edit_response = make_shifted_parent(0s, {.leap61 = true, .current_utc_offset_valid = true});
+  const auto& client = network.add_host(Role::kRadio, {0});
+  EXPECT_FALSE(network.run_until(
+      [&] { return client.is_locked() && client.record.value().time_properties.leap61; },
+      kRelockTimeout));
+  EXPECT_TRUE(client.is_locked());
+}
+
+TEST_F(ThirdPartyTime, TwoParentsOutvoteTheUtcOffsetOfTheActiveOne) {
+  network.add_host(Role::kGrandmaster);
+  network.add_host(Role::kGrandmaster);
+  const auto& client = network.add_host(Role::kRelay, {0, 1, 2});
+  for (const std::int16_t wrong_offset_s : {51, 38}) {
+    network.message_filter = [=](const InFlightPacket& packet, Message& message) {
+      message.session.reset();
+      TimeProperties& properties = message.grandmaster.time_properties;
+      properties.current_utc_offset_valid = properties.time_traceable = true;
+      if (packet.source == make_endpoint(0)) properties.current_utc_offset = wrong_offset_s;
+      return true;
+    };
+    network.run_for(kFirstLockTimeout);
+    ASSERT_TRUE(network.holds_lock(client, server));
+    EXPECT_EQ(client.record.value().time_properties.current_utc_offset, 37);
+    EXPECT_TRUE(client.record.value().time_properties.current_utc_offset_valid);
+  }
+}
+
+/// A grandmaster whose clock keeps UTC, so that its TAI depends on the reported offset.
+class ReferenceOffset : public testing::Test {
+ protected:
+  void report_offset(std::int16_t utc_offset_s, Duration duration) {
+    grandmaster.has_reference = false;
+    grandmaster.node->set_reference_lease(
+        grandmaster.read_clocks(),
+        {duration + 1min,
+         (utc_offset_s - 37) * 1s,
+         {.current_utc_offset = utc_offset_s, .current_utc_offset_valid = true}});
+    network.run_for(duration);
+  }
+
+  MessageNetwork network{ExchangeMode::kShort};
+  TestNetwork::Host& grandmaster = network.add_host(Role::kGrandmaster);
+  TestNetwork::Host& relay = network.add_host(Role::kRelay, {0});
+  TestNetwork::Host& radio = network.add_host(Role::kRadio, {1});
+};
+
+TEST_F(ReferenceOffset, ImpossibleOffsetsAfterAColdBootAreNeverServed) {
+  for (const std::int16_t utc_offset_s : {51, 18}) {
+    report_offset(utc_offset_s, kRelockTimeout);
+    EXPECT_STREQ(to_string(grandmaster.get_status().reason), "impossible_date");
+    EXPECT_EQ(radio.read_page().state, ClockState::kFreeRunning);
+  }
+  report_offset(37, kRelockTimeout);
+  EXPECT_TRUE(network.holds_lock(radio, relay));
+}
+
+TEST_F(ReferenceOffset, CorrectionOfAPossibleOffsetWithdrawsTheTime) {
+  report_offset(38, kFirstLockTimeout);
+  ASSERT_TRUE(radio.is_locked());
+  report_offset(37, 2s);
+  EXPECT_TRUE(grandmaster.is_locked());
+  for (const auto* host : {&grandmaster, &relay, &radio}) {
+    EXPECT_LE(std::abs(host->get_error_ns()), host->read_page().bound_ns) << host->index;
+  }
+  // A step saves 10,000 s of slewing.
+  for (auto* host : {&relay, &radio}) {
+    host->node->reset_clock(host->read_clocks());
+    report_offset(37, kRelockTimeout);
+  }
+  EXPECT_TRUE(network.holds_lock(radio, relay));
+}
+
+}  // namespace
+}  // namespace synctree::test

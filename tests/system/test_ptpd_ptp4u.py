@@ -1,0 +1,95 @@
+"""synctreed with unmodified ptpd and ptp4u over veth, with software timestamps and no lab.
+
+All run in a user namespace, where no process can adjust the host's clock.
+"""
+
+import shutil
+from subprocess import STDOUT
+
+import pytest
+
+from harness import PHASE_BUDGET_NS, SYNCTREED, UTC_OFFSET_S, wait_until
+from page_reader import read_checked_page
+from test_ptp4l_network import start_server
+
+ipv4_only = pytest.mark.parametrize("hosts", ["UDPv4"], indirect=True)
+
+
+def start_ptpd(network, host, **settings):
+    """Returns the path of its log. `settings` are keys of the ptpengine section."""
+    settings |= {"interface": host.interface, "domain": 44, "ip_mode": "unicast"}
+    settings |= {"unicast_negotiation": "y"}
+    options = ["--verbose", "--ignore-lock", "--noadjust"]
+    options += [f"--ptpengine:{key}={value}" for key, value in settings.items()]
+    log_path = network.directory / "ptpd.log"
+    with log_path.open("w") as log:
+        network.start_process(*host.command_prefix, "ptpd", *options, stdout=log, stderr=STDOUT)
+    return log_path
+
+
+def start_ptpd_grandmaster(network, host, **settings):
+    start_ptpd(
+        network, host, preset="masteronly", clock_class=6, ptp_clock_accuracy="ACC_10US", **settings
+    )
+
+
+def start_client(radio, hosts):
+    server, client = hosts
+    radio.config |= {"network": {}, "parent": [{"address": server.address}]}
+    radio.start([*client.command_prefix, SYNCTREED])
+
+
+def check_lock(radio):
+    radio.wait_for_status(state="locked")
+    radio.wait_for_exchanges()
+    reading = read_checked_page(radio)
+    assert reading.bound_ns <= PHASE_BUDGET_NS
+    assert reading.utc_offset_s == UTC_OFFSET_S
+    assert radio.read_state_changes() == ["locked"]
+
+
+@ipv4_only
+def test_synctreed_locks_to_ptpd_at_its_default_rates(network, hosts, radio):
+    start_ptpd_grandmaster(network, hosts[0], utc_offset=UTC_OFFSET_S, utc_offset_valid="y")
+    start_client(radio, hosts)
+    check_lock(radio)
+
+
+@ipv4_only
+def test_ptpd_without_utc_data_needs_a_declared_timescale(network, hosts, radio):
+    start_ptpd_grandmaster(network, hosts[0])
+    start_client(radio, hosts)
+    radio.wait_for_status(state="free-running", reason="ambiguous_timescale")
+    radio.config["parent"][0]["third_party"] = {"tai_offset_s": UTC_OFFSET_S}
+    radio.reload_config()
+    check_lock(radio)
+
+
+@ipv4_only
+def test_ptpd_measures_utc_from_a_synctree_grandmaster(network, hosts, grandmaster):
+    server, client = hosts
+    start_server(grandmaster, hosts)
+    log_path = start_ptpd(network, client, preset="slaveonly", unicast_destinations=server.address)
+
+    def has_small_offset():
+        rows = [line.split(",") for line in log_path.read_text().splitlines()[:-1]]
+        # The columns are time, state, parent, one-way delay and offset, in seconds.
+        return any(
+            float(row[3]) > 0 and abs(float(row[4])) * 1e9 < PHASE_BUDGET_NS
+            for row in rows
+            if row[1:2] == [" slv"]
+        )
+
+    wait_until(has_small_offset, "ptpd measures a delay, and an offset within the phase budget")
+
+
+@pytest.mark.skipif(not shutil.which("ptp4u"), reason="requires ptp4u, which has no package")
+def test_synctreed_locks_to_ptp4u_at_its_default_rates(network, hosts, radio):
+    server = hosts[0]
+    options = ["-iface", server.interface, "-ip", server.address, "-domainnumber", 44]
+    options += ["-timestamptype", "software", "-workers", 2, "-recvworkers", 1]
+    for name in ("pidfile", "drainfile", "undrainfile"):
+        options += [f"-{name}", network.directory / name]
+    network.start_process(*server.command_prefix, "ptp4u", *options)
+    start_client(radio, hosts)
+    check_lock(radio)
