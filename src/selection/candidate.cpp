@@ -11,6 +11,12 @@ constexpr Duration kRelockFillTime = 5s;
 /// That estimate passes the check once it has agreed with the checkpoint for this long.
 constexpr Duration kRateAgreementDuration = 1s;
 
+SourceCondition to_condition(TimeWarning warning) {
+  if (warning == TimeWarning::kAmbiguousTimescale) return SourceCondition::kAmbiguousTimescale;
+  return warning == TimeWarning::kImpossibleDate ? SourceCondition::kImpossibleDate
+                                                 : SourceCondition::kSynchronizationUncertain;
+}
+
 }  // namespace
 
 bool Candidate::update_service(MonotonicTime now) {
@@ -25,6 +31,8 @@ bool Candidate::update_service(MonotonicTime now) {
         grant_client.is_denied() ? SourceCondition::kDenied : SourceCondition::kNoResponse;
   } else if (reply->has_lost_reference()) {
     service_failure_ = SourceCondition::kReferenceLost;
+  } else if (reply->warning != TimeWarning::kNone) {
+    service_failure_ = to_condition(reply->warning);
   } else if (reply->is_undeclared) {
     service_failure_ = SourceCondition::kUndeclaredThirdParty;
   } else if (reply->is_descendant) {

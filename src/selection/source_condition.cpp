@@ -13,9 +13,16 @@ struct ConditionText {
 
 constexpr std::array<ConditionText, static_cast<std::size_t>(SourceCondition::kUsable) + 1> kTexts{{
     {"no_response", "no parent answers"},
-    {"denied", "the parent denies the grant: it is full, draining or has not locked yet"},
+    {"denied",
+     "the parent denies the grant: it is full, draining, not locked yet, or does not offer the "
+     "message rate"},
     {"undeclared_third_party",
      "the third-party parent needs max_error_ns and, if it is a relay, no_synctree_ancestor"},
+    {"ambiguous_timescale",
+     "the parent announces neither TAI nor UTC with a valid offset; correct it, or declare "
+     "third_party.tai_offset_s"},
+    {"impossible_date", "the source's date precedes this version, or its UTC offset is impossible"},
+    {"synchronization_uncertain", "the parent sets synchronizationUncertain"},
     {"reference_lost", "the grandmaster is not on its reference"},
     {"loop_rule", "the parent may take its time from this node"},
     {"stale_chain", "the parent has no fresh chain to a healthy grandmaster"},

@@ -119,6 +119,10 @@ ParentConfig read_parent(const TomlTable& table) {
   const TomlTable third_party = table.get_table("third_party");
   parent.third_party.max_error_ns = third_party.find_number("max_error_ns", kNanosecondRange);
   parent.third_party.no_synctree_ancestor = third_party.get_boolean("no_synctree_ancestor", false);
+  if (third_party.find_value("tai_offset_s")) {
+    parent.third_party.tai_offset_s =
+        third_party.get_integer("tai_offset_s", std::int16_t{}, {0, kMaxUtcOffsetS});
+  }
   parent.third_party.clock = read_oscillator(third_party, parent.third_party.clock);
   return parent;
 }
