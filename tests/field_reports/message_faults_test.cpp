@@ -151,12 +151,14 @@ std::size_t get_first_tlv_offset(const Message& message) {
 
 /// Returns whether a TLV of `type` is still well-formed when shortened to `value_size` bytes.
 bool allows_shorter_value(std::uint16_t type, std::size_t value_size) {
-  // The status item of version 0.1, which is longer than every other item.
+  // The status item of version 0.1 is longer than every other item, and that of 0.4 has 4 bytes
+  // more.
   constexpr std::size_t kMinStatusValueSize = layout::kExtensionHeaderSize + 148;
   if (type == layout::kPathTraceTlv) return value_size % sizeof(ClockIdentity) == 0;
   return value_size % 2 == 0 &&
          (type == layout::kFirstPropagatedTlv ||
-          (type == layout::kExtensionTlv && value_size >= kMinStatusValueSize) ||
+          (type == layout::kExtensionTlv && value_size >= kMinStatusValueSize &&
+           value_size <= kMinStatusValueSize + 4) ||
           (type == layout::kManagementTlv && value_size >= 2));
 }
 

@@ -27,7 +27,7 @@ class MessageNetwork : public TestNetwork {
     packet_filter = [this, mode](InFlightPacket& packet) {
       Message message;
       EXPECT_TRUE(decode_message(packet.payload, message));
-      if (message.session) message.session->short_exchange = mode == ExchangeMode::kShort;
+      if (message.session) message.session->short_exchange &= mode == ExchangeMode::kShort;
       if (mode == ExchangeMode::kThirdParty) message.session.reset();
       const bool is_delivered = message_filter(packet, message);
       const std::size_t sent_size = packet.payload.size();
@@ -48,13 +48,15 @@ class MessageNetwork : public TestNetwork {
   }
 
   /// Returns whether `host` is locked to `parent`, and within its bound, for all of `duration`.
-  [[nodiscard]] bool holds_lock(const Host& host, const Host& parent, Duration duration = 10s) {
-    return !run_until(
-        [&] {
-          return !is_locked_to(host, parent) ||
-                 std::abs(host.get_error_ns()) > host.read_page().bound_ns;
-        },
-        duration);
+  [[nodiscard]] testing::AssertionResult holds_lock(const Host& host, const Host& parent,
+                                                    Duration duration = 10s) {
+    const auto has_failed = [&] {
+      return !is_locked_to(host, parent) ||
+             std::abs(host.get_error_ns()) > host.read_page().bound_ns;
+    };
+    return testing::AssertionResult(!run_until(has_failed, duration))
+           << to_string(host.get_status().reason) << ", error " << host.get_error_ns()
+           << " ns, bound " << host.read_page().bound_ns << " ns";
   }
 
   /// Sees and may change each message that a node sends; returning false drops it.

@@ -113,7 +113,7 @@ TEST(RenewalStorm, FleetThatRequestsEverySecondKeepsItsRateAndPacing) {
 TEST_P(NegotiationFaults, GrantsFollowAParentChangeDuringAcquisition) {
   const auto& alternate = network.add_host(Role::kGrandmaster);
   auto& client = network.add_host(Role::kRadio, {0, 1});
-  for (const std::uint64_t reply_count : {0, 1, 4, 12}) {
+  for (const std::uint64_t reply_count : {0, 1, 2, 4}) {
     client.record.reset();
     client.start_node();
     server.start_node();

@@ -48,6 +48,25 @@ TEST_P(PathDevices, BoundCoversAOneStepTransparentClockThatRunsFast) {
   }
 }
 
+TEST_P(PathDevices, ClientLocksBehindPortTranslation) {
+  const auto& client = network.add_host(Role::kRadio, {0});
+  for (const int first_port : {2000, 50'000}) {
+    network.message_filter = [=](InFlightPacket& packet, const Message&) {
+      const auto public_port =
+          static_cast<std::uint16_t>(first_port + (packet.channel == Channel::kEvent ? 0 : 700));
+      if (packet.source == make_endpoint(1)) {
+        packet.source.event_port = public_port;
+        return true;
+      }
+      return std::exchange(packet.destination, make_endpoint(1)).event_port == public_port;
+    };
+    // A standard client on an ephemeral port is answered on the standard ports, as by linuxptp.
+    if (GetParam() == ExchangeMode::kThirdParty && first_port > 2000) break;
+    network.run_for(kRelockTimeout);
+    EXPECT_TRUE(network.holds_lock(client, server, 120s)) << first_port;
+  }
+}
+
 TEST_P(PathDevices, RequestsSampleEveryPhaseOfAFrame) {
   const auto& client = network.add_host(Role::kRadio, {0});
   std::set<std::int64_t> phases_ms;

@@ -69,7 +69,7 @@ TEST_F(RelockTest, RadioWithoutAStandbyKeepsItsRateAtAFullServer) {
   const TestNetwork::Host& new_radio = network.add_host(Role::kRadio, {0});
   const std::uint64_t initial_count = radio.get_status().active_exchange_count;
   EXPECT_FALSE(network.run_until([&] { return !radio.is_locked(); }, 20s));
-  EXPECT_EQ(radio.get_status().active_exchange_count - initial_count, 320);
+  EXPECT_NEAR(radio.get_status().active_exchange_count - initial_count, 320, 1);  // Dither.
   EXPECT_EQ(new_radio.get_status().reason, SourceCondition::kDenied);
 }
 

@@ -6,7 +6,7 @@ import threading
 from typing import Any, Callable, Mapping
 
 from harness import EVENT_PORT, GENERAL_PORT, Daemon, allocate_address
-from ptp_messages import DELAY_REQ, FOLLOW_UP, SYNC, get_message_type
+from ptp_messages import DELAY_REQ, FOLLOW_UP, SYNC, get_message_type, update_message_length
 
 # The device forwards in Python, which adds up to milliseconds to the round trip.
 DEVICE_PHASE_BUDGET_NS = 5_000_000
@@ -101,3 +101,14 @@ class OneStepConverter(PathDevice):
             self.sync[FLAGS_OFFSET] &= ~TWO_STEP_FLAG
             self.sync[TIMESTAMP] = message[TIMESTAMP]
             self.send_message(self.sync, destination)
+
+
+class TwoStepConverter(PathDevice):
+    """Adds a Follow_Up to each one-step Sync, as a two-step transparent clock does."""
+
+    def handle_message(self, message: bytearray, destination: str) -> None:
+        if get_message_type(message) == SYNC and not message[FLAGS_OFFSET] & TWO_STEP_FLAG:
+            follow_up = update_message_length(bytes([FOLLOW_UP]) + message[1 : TIMESTAMP.stop])
+            super().handle_message(follow_up, destination)
+            message[FLAGS_OFFSET] |= TWO_STEP_FLAG
+        super().handle_message(message, destination)

@@ -6,7 +6,7 @@ Without the correction under test, the bound would exceed the budget or exclude 
 import pytest
 
 from page_reader import read_checked_page
-from path_device import DEVICE_PHASE_BUDGET_NS, OneStepConverter, PathDevice
+from path_device import DEVICE_PHASE_BUDGET_NS, OneStepConverter, PathDevice, TwoStepConverter
 from ptp_messages import DELAY_REQ, DELAY_RESP, FOLLOW_UP, SYNC
 
 DOWN_DELAY_NS, UP_DELAY_NS = 40_000_000, 20_000_000
@@ -29,8 +29,8 @@ def test_one_step_transparent_clock(grandmaster, radio, short_exchange):
 def test_two_step_transparent_clock(grandmaster, radio):
     delays_ns = {SYNC: DOWN_DELAY_NS, DELAY_REQ: UP_DELAY_NS}
     corrections_ns = {FOLLOW_UP: DOWN_DELAY_NS, DELAY_RESP: UP_DELAY_NS}
-    with PathDevice(grandmaster, radio, delays_ns, corrections_ns):
-        check_lock(grandmaster, radio, short_exchange=False)
+    with TwoStepConverter(grandmaster, radio, delays_ns, corrections_ns):
+        check_lock(grandmaster, radio)
 
 
 def test_one_step_third_party_parent(grandmaster, radio):

@@ -67,6 +67,7 @@ void GrantClient::send_requests(MonotonicTime now, bool is_starved) {
   ++unanswered_count_;
   Message combined{.session = demand_.session};
   for (Grant& grant : grants_) {
+    if (retry_count_ == 0 && !is_starved) grant.renewal_time = now;  // All grants renew together.
     const bool is_due = now >= grant.renewal_time;
     const NegotiationTlv request{NegotiationAction::kRequest, grant.message_type,
                                  grant.search.start_request(is_due || !is_third_party_),

@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <cstdint>
 #include <optional>
+#include <utility>
 
 namespace synctree {
 
@@ -15,8 +16,9 @@ class RateSearch {
     const auto clamped = static_cast<std::int8_t>(std::clamp(preferred, fastest, slowest));
     fastest_ = static_cast<std::int8_t>(fastest);
     slowest_ = static_cast<std::int8_t>(slowest);
-    is_outdated_ |= clamped != preferred_;
-    preferred_ = clamped;
+    if (std::exchange(preferred_, clamped) == clamped) return;
+    is_outdated_ = true;
+    end_search();
   }
 
   /// Returns the rate to request. Unless `is_due`, the request only extends the current grant.
@@ -27,6 +29,7 @@ class RateSearch {
   }
 
   void add_denial() {
+    if (is_outdated_) return;
     if (!candidate_) {
       origin_ = cursor_ = requested_;
       if (is_changing_rate()) {
@@ -39,11 +42,13 @@ class RateSearch {
     candidate_ = cursor_ = next < fastest_ ? origin_ : static_cast<std::int8_t>(next);
   }
 
-  /// Returns false if the preferred rate has changed since the request.
+  /// Returns false if the preferred rate is worth another request: it has changed, or this is the
+  /// first grant of another rate. A server that was not ready, or a delayed request, can cause
+  /// that.
   [[nodiscard]] bool add_grant(std::int8_t log_interval) {
-    granted_ = std::clamp(log_interval, fastest_, slowest_);
+    const auto previous = std::exchange(granted_, std::clamp(log_interval, fastest_, slowest_));
     end_search();
-    return !is_outdated_;
+    return !is_outdated_ && (granted_ == preferred_ || granted_ == previous);
   }
 
   void end_search() { candidate_.reset(); }
