@@ -76,7 +76,8 @@ std::string format_daemon_config(const Scenario& scenario, NodeIndex node,
                             {"state_file", kStateFileName}}}};
   if (config.role == Role::kGrandmaster) {
     document.insert("reference", toml::table{{"source", "lease"},
-                                             {"max_error_ns", config.max_reference_error_ns}});
+                                             {"max_error_ns", config.max_reference_error_ns},
+                                             {"max_steering_ppb", config.max_steering_ppb}});
   } else {
     toml::array parents = build_parent_tables(config.parents);
     declare_third_party_relays(scenario, node, peers, parents);

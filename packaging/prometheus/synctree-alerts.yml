@@ -58,7 +58,7 @@ groups:
         labels: { severity: warning }
         annotations: { summary: "Transmit timestamps are lost; see transmit_timestamp_slot_count" }
       - alert: SynctreeAlarm
-        expr: synctree_alarm == 1
+        expr: synctree_alarm{alarm!="floor_lowered"} == 1
         for: 2m
         labels: { severity: warning }
         annotations: { summary: "{{ $labels.alarm }} is raised; synctreectl status gives the cause" }
@@ -66,3 +66,17 @@ groups:
         expr: increase(synctree_dropped_log_lines_total[10m]) > 0
         labels: { severity: warning }
         annotations: { summary: "Standard error does not accept the log" }
+      - alert: SynctreeFloorLowered
+        expr: synctree_source_floor_lowered == 1
+        labels: { severity: critical }
+        annotations: { summary: "min_round_trip_ns of {{ $labels.name }} is false; declare it again" }
+      - alert: SynctreeSurveyIncomplete
+        expr: synctree_source_survey_progress_ratio < 1
+        for: 1h
+        labels: { severity: warning }
+        annotations: { summary: "The link to {{ $labels.name }} has no floor survey; check for loss" }
+      - alert: SynctreeAssuranceUnknown
+        expr: synctree_assurance_info{assurance="unknown"} and on (job, instance) synctree_state == 1
+        for: 1h
+        labels: { severity: info }
+        annotations: { summary: "The bound rests on a node of release 0.4.0 or older" }

@@ -9,8 +9,9 @@
 
 namespace synctree {
 
-enum class Alarm : std::uint8_t { kCannotLock, kClockPageLost, kDuplicateIdentity };
-inline constexpr std::array kAlarmNames{"cannot_lock", "clock_page_lost", "duplicate_identity"};
+enum class Alarm : std::uint8_t { kCannotLock, kClockPageLost, kDuplicateIdentity, kFloorLowered };
+inline constexpr std::array kAlarmNames{"cannot_lock", "clock_page_lost", "duplicate_identity",
+                                        "floor_lowered"};
 
 class AlarmSet {
  public:

@@ -125,6 +125,8 @@ Json Daemon::execute_command(const std::string& command, const Json& request) {
   if (command == "monotonic-time") return read_monotonic_time().time_since_epoch().count();
   if (command == "reset-clock") {
     reset_clock();
+  } else if (command == "adopt") {
+    adopt_suspect();
   } else if (command == "drain" || command == "undrain") {
     set_draining(command == "drain");
   } else if (command == "renew-reference") {
@@ -183,6 +185,13 @@ void Daemon::apply_config(DaemonConfig loaded) {
 void Daemon::reset_clock() {
   log_event(LogLevel::kWarning, "clock_reset", Json::object());
   runtime_.call_node([](Node& node, Instant now) { node.reset_clock(now); });
+}
+
+void Daemon::adopt_suspect() {
+  runtime_.call_node([](Node& node, Instant now) {
+    if (node.adopt_suspect(now)) return;
+    throw ControlError("adopt requires an earlier lock, and a falseticker that answers");
+  });
 }
 
 void Daemon::set_draining(bool draining) {

@@ -40,6 +40,7 @@ class Daemon {
   ReplyGenerator reload_config();
   void apply_config(DaemonConfig loaded);
   void reset_clock();
+  void adopt_suspect();
   void set_draining(bool draining);
   void renew_reference(const Json& request);
   ReferenceMonitor& get_leased_reference();

@@ -34,7 +34,7 @@ std::uint64_t get_dropped_log_line_count() { return get_writer().get_dropped_lin
 
 void log_node_event(const NodeEvent& event) {
   const bool is_warning =
-      event.type == NodeEventType::kDisputeStarted ||
+      event.type == NodeEventType::kDisputeStarted || event.type == NodeEventType::kTimeAdopted ||
       (event.type == NodeEventType::kStateChanged && event.state != ClockState::kLocked);
   log_event(is_warning ? LogLevel::kWarning : LogLevel::kInfo, to_string(event.type),
             encode_event(event));

@@ -1,5 +1,7 @@
 #include "daemon/health_monitor.hpp"
 
+#include <fmt/format.h>
+
 #include <nlohmann/json.hpp>
 
 #include "clock/page/page_writer.hpp"
@@ -13,6 +15,18 @@ constexpr Duration kCheckInterval = 1s;
 // Keeps the cost of listing the clients a constant share of a core.
 constexpr Duration kCheckIntervalPerClient = 10ms;
 
+std::optional<std::string> describe_lowered_floors(const std::vector<ParentStatus>& parents) {
+  std::vector<std::string> messages;
+  for (const ParentStatus& parent : parents) {
+    if (!parent.floor_lowered) continue;
+    messages.push_back(
+        fmt::format("min_round_trip_ns of parent {:?} is too high, and was lowered to {:.0f}",
+                    parent.name, parent.assumed_round_trip_ns.value_or(0)));
+  }
+  if (messages.empty()) return std::nullopt;
+  return fmt::to_string(fmt::join(messages, "; "));
+}
+
 }  // namespace
 
 HealthMonitor::HealthMonitor(EventLoop& loop, NodeRuntime& runtime, AlarmSet& alarms)
@@ -22,7 +36,9 @@ HealthMonitor::HealthMonitor(EventLoop& loop, NodeRuntime& runtime, AlarmSet& al
 
 void HealthMonitor::run_checks() {
   check_page();
-  check_identities(runtime_.get_status());
+  const NodeStatus status = runtime_.get_status();
+  check_identities(status);
+  alarms_.update_alarm(Alarm::kFloorLowered, describe_lowered_floors(status.parents));
 }
 
 void HealthMonitor::check_page() {

@@ -34,7 +34,7 @@ constexpr auto kNodeMetrics = std::to_array<MetricDefinition>({
     {"utc_offset_seconds", "/utc_offset_s", "TAI minus UTC."},
     {"utc_offset_valid", "/utc_offset_valid", "1 if the grandmaster knows the UTC offset."},
     {"leap_seconds", "/leap_s", "Leap second at the end of this UTC day."},
-    {"disputed", "/disputed", "1 if sources or the held clock contradict each other."},
+    {"disputed", "/disputed", "1 if sources or the checkpoint contradict each other."},
     {"serving", "/serving", "1 if the node serves time."},
     {"draining", "/draining", "1 if the node is moving its clients away."},
     {"active_clients", "/active_client_count", "Clients that follow this node."},
@@ -70,7 +70,15 @@ constexpr auto kSourceMetrics = std::to_array<MetricDefinition>({
     {"source_active", "/active", "1 for the active parent."},
     {"source_offset_seconds", "/offset_ns", "The source's time minus the published time.", kNano},
     {"source_bound_seconds", "/bound_ns", "Bound from this source alone.", kNano},
-    {"source_round_trip_floor_seconds", "/round_trip_floor_ns", "Learned round-trip floor.", kNano},
+    {"source_round_trip_floor_seconds", "/round_trip_floor_ns", "Lowest measured round trip.",
+     kNano},
+    {"source_assumed_round_trip_seconds", "/assumed_round_trip_ns",
+     "Declared or surveyed round trip that the bound rests on.", kNano},
+    {"source_round_trip_to_declare_seconds", "/round_trip_to_declare_ns",
+     "Value for min_round_trip_ns; absent without a complete survey.", kNano},
+    {"source_survey_progress_ratio", "/survey_progress_ratio",
+     "Completed share of the floor survey; absent without floor_window_s."},
+    {"source_floor_lowered", "/floor_lowered", "1 if round trips have refuted min_round_trip_ns."},
     {"source_exchanges_total", "/exchange_count", "Exchanges with this source."},
     {"source_oscillator_faults_total", "/oscillator_fault_count",
      "Contradictions of the declared oscillator limits."},
@@ -112,6 +120,8 @@ void add_node_families(std::vector<MetricFamily>& families, const Json& status) 
   add_sample(
       add_family(families, "info", "The node, its source and its reason for not being locked."), 1,
       make_labels(status, {"version", "role", "identity", "parent", "grandmaster", "reason"}));
+  add_sample(add_family(families, "assurance_info", "What the bound rests on."), 1,
+             make_labels(status, {"assurance"}));
   auto& alarm_family = add_family(families, "alarm", "1 for each alarm that is raised.");
   for (const char* name : kAlarmNames) {
     add_sample(alarm_family, status.at("alarms").contains(name) ? 1 : 0, {{"alarm", name}});
@@ -122,10 +132,16 @@ void add_node_families(std::vector<MetricFamily>& families, const Json& status) 
 }
 
 void add_source_families(std::vector<MetricFamily>& families, const Json& sources) {
-  auto& info_family = add_family(families, "source_info", "Each parent and its condition.");
-  for (const Json& source : sources) {
-    add_sample(info_family, 1, make_labels(source, {"name", "address", "condition"}));
-  }
+  const auto add_info_family = [&](const char* name, const char* help,
+                                   std::initializer_list<const char*> keys) {
+    auto& family = add_family(families, name, help);
+    for (const Json& source : sources) add_sample(family, 1, make_labels(source, keys));
+  };
+  add_info_family("source_info", "Each parent and its condition.",
+                  {"name", "address", "condition"});
+  add_info_family("source_assurance_info",
+                  "What each parent's bound rests on, and why it is a falseticker.",
+                  {"name", "assurance", "falseticker_reason"});
   for (const MetricDefinition& definition : kSourceMetrics) {
     auto& family = add_family(families, definition.name, definition.help);
     for (const Json& source : sources) {

@@ -20,6 +20,16 @@ Json encode_reason(SourceCondition reason) {
   return reason != SourceCondition::kUsable ? Json(to_string(reason)) : Json();
 }
 
+Json encode_falseticker_reason(FalsetickerReason reason) {
+  return reason != FalsetickerReason::kNone ? Json(to_string(reason)) : Json();
+}
+
+/// The lowest measured round trip lies above the floor, so only a complete survey gives a value.
+std::optional<double> find_round_trip_to_declare(const ParentStatus& parent) {
+  if (parent.survey_progress != 1 || !parent.assumed_round_trip_ns) return std::nullopt;
+  return std::floor(*parent.assumed_round_trip_ns);
+}
+
 Json encode_source(const ParentStatus& parent) {
   return {{"name", parent.name},
           {"address", format_endpoint(parent.endpoint)},
@@ -27,6 +37,8 @@ Json encode_source(const ParentStatus& parent) {
           {"active", parent.active},
           {"third_party", parent.third_party},
           {"condition", to_string(parent.condition)},
+          {"falseticker_reason", encode_falseticker_reason(parent.falseticker_reason)},
+          {"assurance", to_string(parent.assurance)},
           {"grandmaster", encode_identity(parent.grandmaster.identity)},
           {"clock_class", parent.grandmaster.quality.clock_class},
           {"steps_removed", parent.grandmaster.steps_removed},
@@ -35,6 +47,10 @@ Json encode_source(const ParentStatus& parent) {
           {"bound_ns", encode_number(parent.bound_ns)},
           {"frequency_ppb", encode_number(parent.frequency_ppb)},
           {"round_trip_floor_ns", encode_number(parent.round_trip_floor_ns)},
+          {"assumed_round_trip_ns", encode_number(parent.assumed_round_trip_ns)},
+          {"round_trip_to_declare_ns", encode_number(find_round_trip_to_declare(parent))},
+          {"survey_progress_ratio", encode_number(parent.survey_progress)},
+          {"floor_lowered", parent.floor_lowered},
           {"exchange_count", parent.exchange_count},
           {"oscillator_fault_count", parent.oscillator_fault_count},
           {"route_change_count", parent.route_change_count}};
@@ -75,6 +91,7 @@ Json encode_status(const NodeStatus& status, const RuntimeCounters& counters) {
           {"reason_text", has_reason ? Json(describe_condition(status.reason)) : Json()},
           {"time_ns", status.clock.time.time_since_epoch().count()},
           {"bound_ns", encode_number(std::ceil(status.clock.bound_ns))},
+          {"assurance", to_string(status.clock.assurance)},
           {"frequency_ppb", status.clock.frequency_ppb},
           {"parent", parent != nullptr ? Json(parent->name) : Json()},
           {"grandmaster", encode_identity(status.clock.grandmaster)},

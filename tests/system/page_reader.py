@@ -10,6 +10,7 @@ from harness import BUILD_DIRECTORY, UTC_OFFSET_S, Daemon, wait_until
 LIBRARY_PATH = BUILD_DIRECTORY / "lib/libsynctree.so"
 STALE_PAGE_RESULT = 6
 READING_UTC_OFFSET_VALID_FLAG = 0x1
+READING_PROVEN_FLAG = 0x8
 STATE_NAMES = ("free-running", "locked", "holdover")
 
 

@@ -110,17 +110,19 @@ def start_with_state_file_trace(daemon, *strace_options):
     return trace_path
 
 
-def test_state_file_and_its_directory_are_flushed_in_order(grandmaster):
-    trace_path = start_with_state_file_trace(grandmaster)
-    wait_until(lambda: f"<{grandmaster.directory}>)" in trace_path.read_text(), "the save ends")
+def test_state_file_and_its_directory_are_flushed_in_order(grandmaster, radio):
+    grandmaster.start()
+    trace_path = start_with_state_file_trace(radio)
+    wait_until(lambda: f"<{radio.directory}>)" in trace_path.read_text(), "the save ends")
     calls = re.findall(r'(fsync|rename).*/([^/]+)[>"]\)', trace_path.read_text())
-    assert calls[-3:] == [("fsync", "state.new"), ("rename", "state"), ("fsync", grandmaster.name)]
+    assert calls[-3:] == [("fsync", "state.new"), ("rename", "state"), ("fsync", radio.name)]
 
 
-def test_daemon_answers_while_the_disk_stalls(grandmaster):
-    trace_path = start_with_state_file_trace(grandmaster, "--inject=fsync:delay_enter=8s:when=1")
+def test_daemon_answers_while_the_disk_stalls(grandmaster, radio):
+    grandmaster.start()
+    trace_path = start_with_state_file_trace(radio, "--inject=fsync:delay_enter=8s:when=1")
     wait_until(lambda: "fsync" in trace_path.read_text(), "the save starts")
-    assert grandmaster.get_status()["state"] == "locked"
-    assert not (grandmaster.directory / "state").exists()
-    assert grandmaster.stop() == 0
-    assert json.loads((grandmaster.directory / "state").read_text())["version"] == 1
+    assert radio.get_status()["state"] == "locked"
+    assert not (radio.directory / "state").exists()
+    assert radio.stop() == 0
+    assert json.loads((radio.directory / "state").read_text())["version"] == 1

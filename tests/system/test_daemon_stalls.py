@@ -5,6 +5,7 @@ import fcntl
 import json
 import os
 import resource
+import select
 import socket
 import time
 from pathlib import Path
@@ -49,7 +50,9 @@ def test_full_log_pipe_blocks_neither_service_nor_exit(grandmaster, radio, full_
 def test_log_resumes_when_the_pipe_is_read(grandmaster, full_pipe, is_blocking):
     os.set_blocking(full_pipe[1].fileno(), is_blocking)
     grandmaster.start(stderr=full_pipe[1]).wait_for_status(state="locked")
-    assert json.loads(next(filter(str.strip, full_pipe[0])))["event"] == "started"
+    assert os.read(full_pipe[0].fileno(), 4096).isspace()
+    assert select.select([full_pipe[0]], [], [], 30)[0]
+    assert json.loads(full_pipe[0].readline())["event"] == "started"
 
 
 def test_stalled_read_of_the_configuration_fails_only_the_reload(grandmaster, radio):
@@ -89,13 +92,13 @@ def test_scrape_does_not_wait_for_idle_connections(grandmaster):
     enable_metrics(grandmaster)
     grandmaster.start().wait_for_status(state="locked")
     with contextlib.ExitStack() as stack:
+        connections = []
         for request in [b"GET /metrics HTTP/1.1\r\n", b""] * 20:
-            idle = socket.create_connection((grandmaster.address, METRICS_PORT))
-            stack.enter_context(idle).sendall(request)
+            connections.append(socket.create_connection((grandmaster.address, METRICS_PORT)))
+            stack.enter_context(connections[-1]).sendall(request)
         assert fetch_metrics(grandmaster)["synctree_up"] == 1
-        # A server that takes its connections in turn has closed the last one by now.
-        with pytest.raises(BlockingIOError):
-            idle.recv(1, socket.MSG_DONTWAIT)
+        # A server that takes its connections in turn has closed these by now.
+        assert select.select(connections[20:], [], [], 0)[0] == []
 
 
 def test_event_loop_resets_the_watchdog_without_blocking(grandmaster):

@@ -2,7 +2,7 @@
 
 import pytest
 
-from harness import SYNCTREED, run_command
+from harness import SYNCTREED, UTC_OFFSET_S, run_command
 
 SHARED_IDENTITY = "021122.fffe.334455"
 
@@ -58,3 +58,15 @@ def test_client_with_the_identity_of_its_parent_is_named(grandmaster, radio):
     assert f"this node and parent {grandmaster.address}" in radio.wait_for_alarm(
         "duplicate_identity"
     )
+
+
+def test_clone_with_a_wrong_time_is_not_taken_for_the_same_grandmaster(network, grandmaster):
+    ahead = network.add_daemon("ahead", "grandmaster")
+    ahead.config["reference"]["utc_offset_s"] = UTC_OFFSET_S + 1
+    for clone in (ahead, grandmaster):
+        clone.config["clock_identity"] = SHARED_IDENTITY
+        clone.start().wait_for_status(serving=True)
+    radio = network.add_daemon("radio", "radio", [ahead, grandmaster]).start()
+    radio.wait_for_status(disputed=True)
+    radio.wait_for_counter("received_count", 100)
+    assert radio.read_state_changes() == []

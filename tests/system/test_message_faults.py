@@ -10,7 +10,7 @@ import pytest
 
 from harness import BUILD_DIRECTORY, UTC_OFFSET_S, run_command, wait_until
 from monitoring import request_announce
-from page_reader import READING_UTC_OFFSET_VALID_FLAG, read_checked_page
+from page_reader import READING_PROVEN_FLAG, READING_UTC_OFFSET_VALID_FLAG, read_checked_page
 from path_device import PathDevice, hide_extension
 from ptp_messages import (
     ANNOUNCE,
@@ -99,7 +99,7 @@ def test_leap_second_is_applied_without_a_new_report(network, grandmaster, relay
         for daemon, state in [(relay, "locked"), (stopped, "holdover"), (isolated, "holdover")]:
             reading = read_checked_page(daemon, shift_s)
             assert (reading.state, reading.utc_offset_s) == (state, UTC_OFFSET_S + 1)
-            assert reading.flags == READING_UTC_OFFSET_VALID_FLAG
+            assert reading.flags == READING_UTC_OFFSET_VALID_FLAG | READING_PROVEN_FLAG
         for daemon in (relay, isolated):
             announce = request_announce(daemon)
             assert announce is not None

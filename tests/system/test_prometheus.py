@@ -45,6 +45,8 @@ def start_prometheus(network, daemons):
 
 def test_alert_fires_and_resolves_on_a_running_tree(network, grandmaster, radio):
     parent_name = radio.config["parent"][0]["name"] = 'Zürich "A" \\ {x}\n'
+    radio.config["parent"][0]["floor_window_s"] = 1
+    radio.config["rate_hz"] = 128  # Shortens the survey.
     grandmaster.config["reference"] = {"source": "lease"}
     for daemon in (grandmaster, radio):
         enable_metrics(daemon)
@@ -66,38 +68,44 @@ def test_alert_fires_and_resolves_on_a_running_tree(network, grandmaster, radio)
 
 def test_each_rule_fires_on_its_condition_alone(tmp_path):
     healthy = {
-        "synctree_up": "1+0x20",
-        "synctree_state": "1+0x20",
-        "synctree_bound_seconds": "1+0x20",
-        "synctree_phase_budget_seconds": "2+0x20",
-        "synctree_disputed": "0+0x20",
-        "synctree_utc_offset_valid": "1+0x20",
-        "synctree_steps_removed": "0+0x20",
-        'synctree_source_info{condition="usable"}': "1+0x20",
-        "synctree_parent_changes_total": "0+0x18 1",
-        "synctree_active_clients": "50+0x20",
-        "synctree_standby_clients": "40+0x20",
-        "synctree_max_clients": "100+0x20",
-        "synctree_authentication_failures_total": "7+0x20",
-        "synctree_requested_transmit_timestamps_total": "0+100x20",
-        "synctree_matched_transmit_timestamps_total": "0+99x20",
-        'synctree_alarm{alarm="duplicate_identity"}': "0+0x20",
-        "synctree_dropped_log_lines_total": "3+0x20",
+        "synctree_up": "1+0x70",
+        "synctree_state": "1+0x70",
+        "synctree_bound_seconds": "1+0x70",
+        "synctree_phase_budget_seconds": "2+0x70",
+        "synctree_disputed": "0+0x70",
+        "synctree_utc_offset_valid": "1+0x70",
+        "synctree_steps_removed": "0+0x70",
+        'synctree_source_info{condition="usable"}': "1+0x70",
+        "synctree_parent_changes_total": "0+0x68 1",
+        "synctree_active_clients": "50+0x70",
+        "synctree_standby_clients": "40+0x70",
+        "synctree_max_clients": "100+0x70",
+        "synctree_authentication_failures_total": "7+0x70",
+        "synctree_requested_transmit_timestamps_total": "0+100x70",
+        "synctree_matched_transmit_timestamps_total": "0+99x70",
+        'synctree_alarm{alarm="duplicate_identity"}': "0+0x70",
+        "synctree_dropped_log_lines_total": "3+0x70",
+        "synctree_source_floor_lowered": "0+0x70",
+        "synctree_source_survey_progress_ratio": "1+0x70",
+        'synctree_assurance_info{assurance="surveyed"}': "1+0x70",
     }
     faults = {
-        "Down": {"synctree_up": "0+0x20"},
-        "NotLocked": {"synctree_state": "2+0x20"},
-        "BoundOverBudget": {"synctree_bound_seconds": "3+0x20"},
-        "ReferenceLost": {'synctree_info{role="grandmaster",reason="reference_lost"}': "1+0x20"},
-        "Disputed": {"synctree_disputed": "1+0x20"},
-        "UtcOffsetUnknown": {"synctree_utc_offset_valid": "0+0x20"},
-        "SourceUnusable": {'synctree_source_info{name="b",condition="denied"}': "1+0x20"},
-        "ParentFlapping": {"synctree_parent_changes_total": "0+1x20"},
-        "NearlyFull": {"synctree_standby_clients": "41+0x20"},
-        "AuthenticationFailing": {"synctree_authentication_failures_total": "0+1x20"},
-        "TimestampsLost": {"synctree_matched_transmit_timestamps_total": "0+90x20"},
-        "Alarm": {'synctree_alarm{alarm="duplicate_identity"}': "1+0x20"},
-        "LogLinesDropped": {"synctree_dropped_log_lines_total": "0+1x20"},
+        "Down": {"synctree_up": "0+0x70"},
+        "NotLocked": {"synctree_state": "2+0x70"},
+        "BoundOverBudget": {"synctree_bound_seconds": "3+0x70"},
+        "ReferenceLost": {'synctree_info{role="grandmaster",reason="reference_lost"}': "1+0x70"},
+        "Disputed": {"synctree_disputed": "1+0x70"},
+        "UtcOffsetUnknown": {"synctree_utc_offset_valid": "0+0x70"},
+        "SourceUnusable": {'synctree_source_info{name="b",condition="denied"}': "1+0x70"},
+        "ParentFlapping": {"synctree_parent_changes_total": "0+1x70"},
+        "NearlyFull": {"synctree_standby_clients": "41+0x70"},
+        "AuthenticationFailing": {"synctree_authentication_failures_total": "0+1x70"},
+        "TimestampsLost": {"synctree_matched_transmit_timestamps_total": "0+90x70"},
+        "Alarm": {'synctree_alarm{alarm="duplicate_identity"}': "1+0x70"},
+        "LogLinesDropped": {"synctree_dropped_log_lines_total": "0+1x70"},
+        "FloorLowered": {"synctree_source_floor_lowered": "1+0x70"},
+        "SurveyIncomplete": {"synctree_source_survey_progress_ratio": "0.5+0x70"},
+        "AssuranceUnknown": {'synctree_assurance_info{assurance="unknown"}': "1+0x70"},
     }
     assert list(faults) == re.findall(r"alert: Synctree(\w+)", RULES_PATH.read_text())
 
@@ -109,11 +117,11 @@ def test_each_rule_fires_on_its_condition_alone(tmp_path):
         return {
             "interval": "1m",
             "input_series": [{"series": name, "values": values} for name, values in series.items()],
-            "promql_expr_test": [{"expr": query, "eval_time": "20m", "exp_samples": samples}],
+            "promql_expr_test": [{"expr": query, "eval_time": "70m", "exp_samples": samples}],
         }
 
     cases = [make_case(healthy | fault, [name]) for name, fault in faults.items()]
-    cases.append(make_case(healthy | {"synctree_granted_capacity_ratio": "1+0x20"}, ["NearlyFull"]))
+    cases.append(make_case(healthy | {"synctree_granted_capacity_ratio": "1+0x70"}, ["NearlyFull"]))
     suite = {"rule_files": [str(RULES_PATH)], "tests": [make_case(healthy, []), *cases]}
     (tmp_path / "suite.yml").write_text(json.dumps(suite))
     run_command("promtool", "test", "rules", tmp_path / "suite.yml")

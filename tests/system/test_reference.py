@@ -31,3 +31,12 @@ def test_kernel_source_follows_maxerror(grandmaster, status, max_error_us, expec
     grandmaster.start(["strace", "--daemonize", "--output=/dev/null", injection, SYNCTREED])
     time.sleep(1)  # The daemon polls the kernel eight times a second.
     grandmaster.wait_for_status(state=expected_state)
+
+
+def test_start_on_the_system_clock_logs_no_holdover(grandmaster):
+    del grandmaster.config["phase_budget_ns"]
+    for _ in range(3):
+        grandmaster.start().run_ctl("wait-locked")
+        time.sleep(0.3)  # The first record of the page reaches the budget after 50 ms.
+        grandmaster.stop()
+    assert grandmaster.read_state_changes() == ["locked"] * 3

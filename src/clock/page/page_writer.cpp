@@ -89,7 +89,11 @@ bool PageWriter::repair_memory() {
   AdjustmentLog adjustments;
   copy_bytes(page_->adjustments, adjustments);
   std::atomic_thread_fence(std::memory_order_acquire);
-  if (page_->magic == backup_->magic && page_->version == backup_->version &&
+  const auto has_segment = [](const AdjustmentLog& log) {
+    return log.get_newest_segment().raw_start != OscillatorTime{};
+  };
+  const bool is_log_erased = has_segment(backup_->adjustments) && !has_segment(adjustments);
+  if (!is_log_erased && page_->magic == backup_->magic && page_->version == backup_->version &&
       page_->oscillator == backup_->oscillator &&
       has_equal_bytes(page_->records, backup_->records)) {
     copy_bytes(adjustments, backup_->adjustments);

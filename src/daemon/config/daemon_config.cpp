@@ -255,6 +255,7 @@ void read_reference(const TomlTable& table, DaemonConfig& config) {
   NodeConfig& node = config.node;
   node.max_reference_error_ns =
       table.get_number("max_error_ns", node.max_reference_error_ns, kNanosecondRange);
+  node.max_steering_ppb = table.get_number("max_steering_ppb", node.max_steering_ppb, kPpbRange);
   node.priority2 = table.get_integer("priority2", node.priority2);
 }
 

@@ -37,6 +37,8 @@ void add_control_commands(CLI::App& app, CommandOptions& options) {
   app.add_subcommand("reload", "Apply the daemon's edited configuration file")->callback([&] {
     send_command(options, "reload", "Configuration reloaded.");
   });
+  app.add_subcommand("adopt", "Accept the time of the first falseticker that answers; it slews")
+      ->callback([&] { send_command(options, "adopt", "Time adopted."); });
   app.add_subcommand("reset-clock", "Start a new, free-running epoch; the time may then step")
       ->callback([&] { send_command(options, "reset-clock", "Clock reset."); });
   auto* drain = app.add_subcommand("drain", "Move the clients to other parents, and wait for them");

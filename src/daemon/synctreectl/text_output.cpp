@@ -33,8 +33,9 @@ std::string format_table(const std::vector<Row>& rows) {
   return text;
 }
 
+/// An older daemon, which runs on after a package upgrade, omits the newer members.
 std::string format_member(const Json& object, const char* key, int precision = 0) {
-  const Json& value = object.at(key);
+  const Json value = object.value(key, Json());
   if (value.is_null()) return "-";
   if (value.is_boolean()) return value.get<bool>() ? "yes" : "no";
   if (value.is_number()) return fmt::format("{:.{}f}", value.get<double>(), precision);
@@ -61,6 +62,11 @@ std::string format_utc_offset(const Json& status) {
   return text;
 }
 
+std::string format_survey_progress(const Json& source) {
+  const Json ratio = source.value("survey_progress_ratio", Json());
+  return ratio.is_null() ? "-" : fmt::format("{}%", static_cast<int>(100 * ratio.get<double>()));
+}
+
 }  // namespace
 
 std::string format_state(const Json& status) {
@@ -73,6 +79,7 @@ std::string format_status(const Json& status) {
   std::vector<Row> rows{{"State", format_state(status)},
                         {"Time", format_time(Duration{status.at("time_ns").get<std::int64_t>()})},
                         {"Bound", format_bound(status)},
+                        {"Assurance", format_member(status, "assurance")},
                         {"Frequency", format_member(status, "frequency_ppb", 1) + " ppb"},
                         {"UTC offset", format_utc_offset(status)},
                         {"Role", format_member(status, "role")},
@@ -90,7 +97,7 @@ std::string format_status(const Json& status) {
                                            format_member(status, "max_clients"))});
   }
   if (status.at("disputed") == true) {
-    rows.push_back({"Alarm", "sources or the held clock contradict each other"});
+    rows.push_back({"Alarm", "sources or the checkpoint contradict each other"});
   }
   const Json alarms = status.value("alarms", Json::object());
   for (const auto& alarm : alarms.items()) {
@@ -101,13 +108,17 @@ std::string format_status(const Json& status) {
 
 std::string format_sources(const Json& sources) {
   std::vector<Row> rows{{"NAME", "ADDRESS", "ACTIVE", "CONDITION", "GRANDMASTER", "CLASS",
-                         "RATE_HZ", "OFFSET_NS", "BOUND_NS", "ROUND_TRIP_NS"}};
+                         "RATE_HZ", "OFFSET_NS", "BOUND_NS", "ROUND_TRIP_NS", "ASSURANCE", "SURVEY",
+                         "DECLARE_NS", "FALSETICKER"}};
   for (const Json& source : sources) {
     Row& row = rows.emplace_back();
     for (const char* key : {"name", "address", "active", "condition", "grandmaster", "clock_class",
                             "rate_hz", "offset_ns", "bound_ns", "round_trip_floor_ns"}) {
       row.push_back(format_member(source, key, std::string_view(key) == "rate_hz" ? 1 : 0));
     }
+    row.insert(row.end(), {format_member(source, "assurance"), format_survey_progress(source),
+                           format_member(source, "round_trip_to_declare_ns"),
+                           format_member(source, "falseticker_reason")});
   }
   return format_table(rows);
 }

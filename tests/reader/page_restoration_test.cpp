@@ -1,0 +1,25 @@
+#include "tests/reader/page_fixture.hpp"
+
+namespace synctree {
+namespace {
+
+using PageRestoration = PageFixture;
+
+TEST_F(PageRestoration, AdjustmentLogKeepsItsAddressAndContentsThroughATruncation) {
+  PageWriter writer = open_writer();
+  AdjustmentLog& log = writer.get_adjustment_log();
+  log.begin_adjustment();
+  log.commit_adjustment({.raw_start = OscillatorTime{5s}, .adjustment_ppb = 250});
+  EXPECT_FALSE(writer.restore_file());
+  for (const std::size_t size : {std::size_t{0}, offsetof(ClockPage, adjustments)}) {
+    std::filesystem::resize_file(page_path, size);
+    EXPECT_TRUE(writer.restore_file());
+    EXPECT_EQ(log.get_newest_segment().adjustment_ppb, 250);
+    const PageMapping page = map_clock_page(page_path.c_str());
+    ASSERT_TRUE(page);
+    EXPECT_EQ(page->adjustments.get_newest_segment().raw_start, OscillatorTime{5s});
+  }
+}
+
+}  // namespace
+}  // namespace synctree
