@@ -25,17 +25,16 @@ LoadSockets::LoadSockets(const LoadConfig& config, std::uint32_t thread_index)
 }
 
 void LoadSockets::send_packet(const OutgoingPacket& packet) {
-  auto& [batch, controls] = send_queues_.at(static_cast<std::size_t>(packet.channel));
+  SendBatch& batch = send_batches_.at(static_cast<std::size_t>(packet.channel));
   if (batch.is_full()) flush_packets(packet.channel);
-  auto& control = controls.at(batch.size());
-  control = {SOL_IP, IP_PKTINFO, {.ipi_spec_dst = {htonl(first_address_ + client_index_)}}};
+  const SocketAddress source{
+      .ipv4 = {.sin_family = AF_INET, .sin_addr = {htonl(first_address_ + client_index_)}}};
   batch.append_message(SocketAddress::create(AF_INET, packet.destination, packet.channel),
-                       packet.payload);
-  control.attach_to(batch.get_header(batch.size() - 1));
+                       packet.payload, 0, 0, LocalAddress{source.get_ip_address()});
 }
 
 void LoadSockets::flush_packets(Channel channel) {
-  SendBatch& batch = send_queues_.at(static_cast<std::size_t>(channel)).batch;
+  SendBatch& batch = send_batches_.at(static_cast<std::size_t>(channel));
   for (std::size_t index = 0; index < batch.size();) {
     index +=
         check_system_call(batch.send_messages(sockets_.get_descriptor(channel), index), "sendmmsg");

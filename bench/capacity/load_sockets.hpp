@@ -26,16 +26,11 @@ class LoadSockets final : public PacketSink {
   void receive_packets(Channel channel, const PacketCallback& callback);
 
  private:
-  struct SendQueue {
-    SendBatch batch;
-    std::array<ControlMessage<in_pktinfo>, kBatchCapacity> controls{};
-  };
-
   std::uint32_t first_address_;
   std::uint32_t client_index_ = 0;
   PortSockets sockets_;
   ReceiveBatch receive_batch_;
-  std::array<SendQueue, 2> send_queues_;
+  std::array<SendBatch, 2> send_batches_;
 };
 
 }  // namespace synctree::bench

@@ -40,7 +40,8 @@ typedef enum synctree_result {
   SYNCTREE_ERROR_OSCILLATOR_ACCESS = 5, /**< The page's clock cannot be read; see errno. */
   SYNCTREE_ERROR_STALE_PAGE = 6,        /**< Close the reader and open it again. */
   SYNCTREE_ERROR_UNAVAILABLE = 7,       /**< Ends when the daemon resumes or restarts. */
-  SYNCTREE_ERROR_OSCILLATOR_RESET = 8   /**< Ends when the daemon starts a new epoch. */
+  SYNCTREE_ERROR_OSCILLATOR_RESET = 8,  /**< Ends when the daemon locks in a new epoch. */
+  SYNCTREE_ERROR_TIME_NAMESPACE = 9     /**< The caller's clock offsets differ from the daemon's. */
 } synctree_result;
 
 /** All members describe the same instant, which lies within the call to synctree_read. */

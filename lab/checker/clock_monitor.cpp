@@ -14,7 +14,8 @@ std::vector<ScenarioTime> list_discontinuities(const Scenario& scenario, NodeInd
   std::vector<ScenarioTime> times;
   for (const ScenarioEvent& event : scenario.list_events(scenario.nodes[node])) {
     const bool is_reference_loss = event.action == EventAction::kReferenceLoss;
-    if (is_silent_fault(event.action) || is_reference_loss || event.power_cycle) {
+    if (is_silent_fault(event.action) || is_reference_loss || event.power_cycle ||
+        event.action == EventAction::kLinkFlap) {
       times.insert(times.end(), {event.span.start, event.span.end});
     }
     if (is_reference_loss) times.push_back(compute_reference_return(event));

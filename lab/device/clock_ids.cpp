@@ -1,6 +1,7 @@
 #include "lab/device/clock_ids.hpp"
 
 #include "lab/device/descriptor_table.hpp"
+#include "lab/model/host_clock.hpp"
 
 namespace synctree::lab {
 namespace {
@@ -19,6 +20,7 @@ std::optional<SimulatedClock> find_hardware_clock(clockid_t clock_id) {
 
 Duration SimulatedClock::read_time() const {
   const Device& device = get_device();
+  if (kind == ClockKind::kMonotonicRaw) return read_raw_host_clock(device.read_true_time());
   if (node == nullptr) return device.read_process_clock(kind) + offset;
   return node->clocks.read_clock(kind, device.read_true_time()) + offset;
 }
@@ -33,10 +35,11 @@ std::optional<SimulatedClock> find_simulated_clock(clockid_t clock_id) {
       return SimulatedClock{get_device().get_primary_node(), ClockKind::kSystem, kUtcOffset};
     case CLOCK_MONOTONIC:
     case CLOCK_MONOTONIC_COARSE:
-    case CLOCK_MONOTONIC_RAW:
     case CLOCK_BOOTTIME:
     case CLOCK_BOOTTIME_ALARM:
       return SimulatedClock{get_device().get_primary_node(), ClockKind::kMonotonic};
+    case CLOCK_MONOTONIC_RAW:
+      return SimulatedClock{nullptr, ClockKind::kMonotonicRaw};
     default:
       return find_hardware_clock(clock_id);
   }

@@ -29,6 +29,9 @@ class Device {
   Device(const char* state_path, std::optional<NodeIndex> primary_node);
 
   [[nodiscard]] const SharedState& get_state() const { return state_; }
+  [[nodiscard]] const NicProfile& get_nic() const {
+    return get_nic_profile(state_.get_run_settings().nic);
+  }
   [[nodiscard]] ScenarioTime read_true_time() const;
 
   /// Returns null unless this process runs `node` or is an observer.

@@ -33,6 +33,13 @@ SYNCTREE_INTERPOSE int timespec_get(timespec* result, int base) noexcept {
 SYNCTREE_INTERPOSE int clock_adjtime(clockid_t clock_id, timex* request) noexcept {
   const std::optional<SimulatedClock> clock = find_simulated_clock(clock_id);
   if (!clock || get_device().get_primary_node() == nullptr) return fail_with_errno(EPERM);
+  const Duration latency = get_device().get_nic().adjustment_latency;
+  if (clock->kind == ClockKind::kHardware && request->modes != 0 && latency > 0ns) {
+    // A sleep would add the scheduling delay of the lab's machine.
+    const ScenarioTime completion_time = get_device().read_true_time() + latency;
+    while (get_device().read_true_time() < completion_time) {
+    }
+  }
   return clock->node->clocks.adjust_clock(clock->kind, get_device().read_true_time(), *request);
 }
 

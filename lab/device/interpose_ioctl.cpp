@@ -18,13 +18,11 @@
 namespace synctree::lab {
 namespace {
 
-constexpr int kMaxAdjustmentPpb = 1'000'000;
-
 int handle_phc_request(unsigned long request, void* argument) {
   if (request != PTP_CLOCK_GETCAPS && request != PTP_CLOCK_GETCAPS2) {
     return fail_with_errno(EOPNOTSUPP);
   }
-  *static_cast<ptp_clock_caps*>(argument) = {.max_adj = kMaxAdjustmentPpb};
+  *static_cast<ptp_clock_caps*>(argument) = {.max_adj = get_device().get_nic().max_adjustment_ppb};
   return 0;
 }
 
@@ -43,7 +41,8 @@ int handle_ethtool_request(NodeIndex node, void* argument) {
   return 0;
 }
 
-int handle_interface_request(NodeIndex node, unsigned long request, ifreq& argument) {
+int handle_interface_request(const SimulatedNode& owner, unsigned long request, ifreq& argument) {
+  const NodeIndex node = owner.index;
   switch (request) {
     case SIOCETHTOOL:
       return handle_ethtool_request(node, argument.ifr_data);
@@ -58,7 +57,8 @@ int handle_interface_request(NodeIndex node, unsigned long request, ifreq& argum
       argument.ifr_ifindex = to_interface_index(node);
       return 0;
     case SIOCGIFFLAGS:
-      argument.ifr_flags = IFF_UP | IFF_RUNNING;
+      argument.ifr_flags =
+          owner.clocks.has_carrier(get_device().read_true_time()) ? IFF_UP | IFF_RUNNING : IFF_UP;
       return 0;
     default: {
       // The EUI-48 address from which IEEE 1588-2008 derives the node's clock identity.
@@ -97,7 +97,7 @@ SYNCTREE_INTERPOSE int ioctl(int descriptor, unsigned long request, ...) noexcep
   if (is_interface_request(request)) {
     auto& interface = *static_cast<ifreq*>(argument);
     if (const SimulatedNode* node = find_interface(interface.ifr_name)) {
-      return handle_interface_request(node->index, request, interface);
+      return handle_interface_request(*node, request, interface);
     }
   }
   return SYNCTREE_HOST(ioctl)(descriptor, request, argument);

@@ -1,7 +1,9 @@
-// Replaces open(2) for /dev/ptpN. A program can never open a PHC of the host.
+// Replaces /dev/ptpN and its sysfs driver link. A program can never open a PHC of the host.
 #include <fcntl.h>
+#include <unistd.h>
 
 #include <cstdarg>
+#include <string>
 #include <string_view>
 
 #include "lab/device/descriptor_table.hpp"
@@ -33,5 +35,14 @@ SYNCTREE_INTERPOSE int open64(const char* path, int flags, ...) __attribute__((a
 SYNCTREE_INTERPOSE int __open_2(const char* path, int flags) { return lab::open(path, flags); }
 
 SYNCTREE_INTERPOSE int __open64_2(const char* path, int flags) { return lab::open(path, flags); }
+
+SYNCTREE_INTERPOSE ssize_t readlink(const char* path, char* buffer, std::size_t size) noexcept {
+  const std::string_view name = path;
+  if (!name.starts_with("/sys/class/ptp/") || !name.ends_with("/driver")) {
+    return SYNCTREE_HOST(readlink)(path, buffer, size);
+  }
+  const std::string target = std::string("../drivers/") + get_device().get_nic().driver_name;
+  return static_cast<ssize_t>(target.copy(buffer, size));
+}
 
 }  // namespace synctree::lab

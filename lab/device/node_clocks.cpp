@@ -5,18 +5,30 @@
 namespace synctree::lab {
 namespace {
 
-/// Below the clock page's reset threshold, so that an observer can read the pages of all nodes.
 constexpr Interval kMonotonicErrorS{0.1, 0.5};
 constexpr Interval kSystemClockErrorS{100, 10'000};
 /// The kernel's `maxerror` after a step. chronyd uses it to detect support for ADJ_SETOFFSET.
 constexpr std::int64_t kUnsynchronizedErrorUs = 16'000'000;
 constexpr double kScaledPpmPerPpb = 65.536;
 
+std::vector<TimeSpan> list_link_down_spans(const OscillatorDescription& description) {
+  std::vector<TimeSpan> spans;
+  for (const PhaseTerm& term : description.event_terms) {
+    if (term.is_link_down) spans.push_back(term.span);
+  }
+  return spans;
+}
+
 }  // namespace
 
 NodeClocks::NodeClocks(OscillatorDescription description, SteerableClock steerable_clock,
-                       ClockSteering& steering)
-    : oscillator_(std::move(description)), steerable_clock_(steerable_clock), steering_(steering) {
+                       ClockSteering& steering, const NicProfile& nic)
+    : nic_(nic),
+      link_down_spans_(list_link_down_spans(description)),
+      failure_random_(derive_seed(description.parameters.noise_seed, "adjustment failures")),
+      oscillator_(std::move(description)),
+      steerable_clock_(steerable_clock),
+      steering_(steering) {
   const Duration model_origin = oscillator_.read_clocks({}).monotonic.time_since_epoch();
   RandomStream random(static_cast<std::uint64_t>(model_origin.count()));
   monotonic_offset_ =
@@ -63,8 +75,13 @@ int NodeClocks::adjust_clock(ClockKind clock, ScenarioTime time, timex& request)
     }
     if ((request.modes & ADJ_FREQUENCY) != 0) frequency_ppb = request.freq / kScaledPpmPerPpb;
     if ((request.modes & ADJ_TICK) != 0) tick_ = request.tick;
-    steering_.adjust_clock(time, oscillator_.read_time(time), step,
-                           frequency_ppb + compute_tick_ppb());
+    if (clock == ClockKind::kHardware) {
+      if (std::abs(frequency_ppb) > nic_.max_adjustment_ppb) return fail_with_errno(ERANGE);
+      if (failure_random_.draw_bernoulli(nic_.adjustment_failure_probability)) {
+        return fail_with_errno(EIO);
+      }
+    }
+    apply_adjustment(time, step, frequency_ppb + compute_tick_ppb());
   }
   request = {
       .modes = request.modes,
@@ -80,8 +97,27 @@ int NodeClocks::set_clock(ClockKind clock, ScenarioTime time, Duration value) {
   if (!is_steerable(clock)) return fail_with_errno(EPERM);
   const Duration step = value - read_clock(clock, time);
   const std::scoped_lock lock(mutex_);
-  steering_.adjust_clock(time, oscillator_.read_time(time), step, steering_.get_frequency_ppb());
+  apply_adjustment(time, step, steering_.get_frequency_ppb());
   return 0;
+}
+
+bool NodeClocks::has_carrier(ScenarioTime time) const {
+  return std::ranges::none_of(link_down_spans_,
+                              [time](TimeSpan span) { return span.contains(time); });
+}
+
+void NodeClocks::apply_adjustment(ScenarioTime time, Duration step, double frequency_ppb) {
+  DriverEffects effects;
+  if (nic_.adjustment_step_ppb > 0) {
+    effects.truncated_ppb = std::fmod(frequency_ppb, nic_.adjustment_step_ppb);
+  }
+  for (const TimeSpan& span : link_down_spans_) {
+    const ScenarioTime change_time = span.start > time ? span.start : span.end;
+    if (nic_.link_change_clears_adjustment && change_time > time) {
+      effects.lifetime = std::min(effects.lifetime, change_time - time);
+    }
+  }
+  steering_.adjust_clock(time, oscillator_.read_time(time), step, frequency_ppb, effects);
 }
 
 Duration NodeClocks::apply_steering(ScenarioTime time, OscillatorTime oscillator_time) const {

@@ -9,7 +9,7 @@
 
 namespace synctree::lab {
 
-enum class ClockKind : std::uint8_t { kHardware, kSystem, kMonotonic };
+enum class ClockKind : std::uint8_t { kHardware, kSystem, kMonotonic, kMonotonicRaw };
 
 /// An ideal CLOCK_MONOTONIC at scenario time 0.
 inline constexpr Duration kMonotonicOrigin = 1000s;
@@ -18,13 +18,14 @@ inline constexpr Duration kMonotonicOrigin = 1000s;
 class NodeClocks {
  public:
   NodeClocks(OscillatorDescription description, SteerableClock steerable_clock,
-             ClockSteering& steering);
+             ClockSteering& steering, const NicProfile& nic);
 
   [[nodiscard]] Duration read_clock(ClockKind clock, ScenarioTime time);
   /// Returns the timestamp on `clock` of a packet that crosses the port at `time`.
   [[nodiscard]] Duration stamp_packet(ClockKind clock, ScenarioTime time);
   /// Returns the true duration of a `timeout` that starts at `time`.
   [[nodiscard]] Duration to_true_duration(ScenarioTime time, Duration timeout);
+  [[nodiscard]] bool has_carrier(ScenarioTime time) const;
 
   /// Emulates clock_adjtime(2), errno included. Only the steerable clock accepts changes.
   int adjust_clock(ClockKind clock, ScenarioTime time, timex& request);
@@ -39,8 +40,13 @@ class NodeClocks {
   [[nodiscard]] bool is_oscillator_clock(ClockKind clock) const;
   [[nodiscard]] bool is_steerable(ClockKind clock) const;
   [[nodiscard]] double compute_tick_ppb() const;
+  /// Steers the clock as the driver does when it is asked for `frequency_ppb`.
+  void apply_adjustment(ScenarioTime time, Duration step, double frequency_ppb);
 
   std::mutex mutex_;
+  const NicProfile& nic_;
+  std::vector<TimeSpan> link_down_spans_;
+  RandomStream failure_random_;
   Oscillator oscillator_;
   SteerableClock steerable_clock_;
   ClockSteering& steering_;

@@ -4,14 +4,26 @@
 
 #include "lab/checker/wire_observation.hpp"
 #include "lab/device/device.hpp"
+#include "ptp/wire/codec.hpp"
+#include "ptp/wire/layout.hpp"
 
 namespace synctree::lab {
+namespace {
+
+bool is_one_step_sync(std::span<const std::uint8_t> payload) {
+  constexpr std::size_t kFlagFieldOffset = 6;
+  return payload.size() > kFlagFieldOffset && has_message_type(payload, MessageType::kSync) &&
+         (payload[kFlagFieldOffset] & layout::kTwoStepFlag) == 0;
+}
+
+}  // namespace
 
 NodePort::NodePort(const SharedState& state, NodeIndex node,
                    std::vector<PathDescription> incoming_paths, std::uint64_t seed)
     : counters_(state.get_wire_counters(node)),
       exchange_counts_(state.get_exchange_counts(node)),
       timestamp_model_(state.get_run_settings().transmit_timestamps),
+      nic_(get_nic_profile(state.get_run_settings().nic)),
       timestamp_random_(derive_seed(seed, "transmit timestamps")) {
   paths_.reserve(incoming_paths.size());
   for (PathDescription& path : incoming_paths) {
@@ -36,17 +48,23 @@ Transit NodePort::draw_transit(std::uint32_t link_index, ScenarioTime egress_tim
   return paths_[link_index].draw_transit(egress_time, payload, ++packet_count_);
 }
 
-std::optional<ScenarioTime> NodePort::request_transmit_timestamp(ScenarioTime egress_time) {
+TimestampOutcome NodePort::request_transmit_timestamp(ScenarioTime egress_time,
+                                                      std::span<const std::uint8_t> payload) {
+  if (!nic_.stamps_one_step_sync && is_one_step_sync(payload)) return {};
   const std::scoped_lock lock(mutex_);
-  const ScenarioTime ready_time =
+  ScenarioTime ready_time =
       egress_time + round_to_duration(timestamp_random_.draw_uniform(timestamp_model_.delay_ns));
+  if (nic_.min_timestamp_interval > 0ns) {
+    ready_time = std::max(ready_time, last_ready_time_ + nic_.min_timestamp_interval);
+  }
   if (timestamp_model_.slot_count != 0) {
     std::erase_if(slot_release_times_, [&](ScenarioTime time) { return time <= egress_time; });
-    if (slot_release_times_.size() >= timestamp_model_.slot_count) return std::nullopt;
+    if (slot_release_times_.size() >= timestamp_model_.slot_count) return {};
     slot_release_times_.push_back(ready_time);
   }
-  if (timestamp_random_.draw_bernoulli(timestamp_model_.loss)) return std::nullopt;
-  return ready_time;
+  last_ready_time_ = ready_time;
+  if (timestamp_random_.draw_bernoulli(timestamp_model_.loss)) return {.has_slot = true};
+  return {.has_slot = true, .ready_time = ready_time};
 }
 
 void NodePort::record_sent_packet(std::span<const std::uint8_t> payload) {

@@ -9,6 +9,11 @@
 
 namespace synctree::lab {
 
+struct TimestampOutcome {
+  bool has_slot = false;                   ///< The driver accepted the request.
+  std::optional<ScenarioTime> ready_time;  ///< When the timestamp can be read, unless it is lost.
+};
+
 /// Thread-safe. A link index is a position in the node's `ScenarioNode::links`.
 class NodePort {
  public:
@@ -21,9 +26,8 @@ class NodePort {
   [[nodiscard]] Transit draw_transit(std::uint32_t link_index, ScenarioTime egress_time,
                                      std::span<const std::uint8_t> payload);
 
-  /// Returns when the timestamp of a packet sent at `egress_time` becomes readable, or nothing if
-  /// every slot is busy or the timestamp is lost.
-  [[nodiscard]] std::optional<ScenarioTime> request_transmit_timestamp(ScenarioTime egress_time);
+  [[nodiscard]] TimestampOutcome request_transmit_timestamp(ScenarioTime egress_time,
+                                                            std::span<const std::uint8_t> payload);
 
   void record_sent_packet(std::span<const std::uint8_t> payload);
   /// `host_delay` is the receive time in the host's kernel minus the modelled arrival time.
@@ -37,6 +41,8 @@ class NodePort {
   WireCounters& counters_;
   std::span<std::atomic<std::uint32_t>> exchange_counts_;
   const TransmitTimestampModel& timestamp_model_;
+  const NicProfile& nic_;
+  ScenarioTime last_ready_time_{};
   RandomStream timestamp_random_;
   std::vector<ScenarioTime> slot_release_times_;
   std::uint64_t packet_count_ = 0;

@@ -131,17 +131,34 @@ void SimulatedSocket::send_batch(std::span<Datagram> datagrams) {
 void SimulatedSocket::queue_transmit_timestamp(const Datagram& datagram) {
   constexpr unsigned kTransmitFlags = SOF_TIMESTAMPING_TX_HARDWARE | SOF_TIMESTAMPING_TX_SOFTWARE;
   if ((datagram.timestamping_flags & kTransmitFlags) == 0) return;
-  const std::uint32_t packet_id = has_timestamping(SOF_TIMESTAMPING_OPT_ID) ? next_packet_id_++ : 0;
-  if (datagram.egress_time == kNever) return;
-  const auto ready_time = node_->port.request_transmit_timestamp(datagram.egress_time);
-  if (!ready_time || timestamps_.is_full()) return;
-  HeldTimestamp timestamp{*ready_time, datagram.egress_time, packet_id,
-                          datagram.timestamping_flags};
-  if (!has_timestamping(SOF_TIMESTAMPING_OPT_TSONLY)) {
-    timestamp.frame =
-        build_frame(local_address_, to_program_address(datagram.address), datagram.get_payload());
+  const NicProfile& nic = get_device().get_nic();
+  const unsigned flags = datagram.timestamping_flags & kTransmitFlags;
+  const bool has_id =
+      has_timestamping(SOF_TIMESTAMPING_OPT_ID) &&
+      (nic.numbers_hardware_timestamps || (flags & SOF_TIMESTAMPING_TX_SOFTWARE) != 0);
+  const std::uint32_t packet_id = has_id ? next_packet_id_++ : 0;
+  if (datagram.egress_time == kNever || !node_->clocks.has_carrier(datagram.egress_time)) return;
+  const auto queue_report = [&](ScenarioTime ready_time, unsigned report_flags) {
+    if (timestamps_.is_full()) return;
+    HeldTimestamp timestamp{ready_time, datagram.egress_time, packet_id, report_flags};
+    if (!has_timestamping(SOF_TIMESTAMPING_OPT_TSONLY)) {
+      timestamp.frame =
+          build_frame(local_address_, to_program_address(datagram.address), datagram.get_payload());
+    }
+    timestamps_.push_item(std::move(timestamp));
+  };
+  const TimestampOutcome outcome =
+      node_->port.request_transmit_timestamp(datagram.egress_time, datagram.get_payload());
+  const bool requests_both =
+      flags == kTransmitFlags && !has_timestamping(SOF_TIMESTAMPING_OPT_TX_SWHW);
+  // The kernel omits the software timestamp of a packet that the driver has claimed.
+  if (requests_both && (!outcome.has_slot || nic.reports_both_timestamps)) {
+    queue_report(datagram.egress_time, SOF_TIMESTAMPING_TX_SOFTWARE);
   }
-  timestamps_.push_item(std::move(timestamp));
+  if (outcome.ready_time) {
+    queue_report(*outcome.ready_time,
+                 requests_both ? unsigned{SOF_TIMESTAMPING_TX_HARDWARE} : flags);
+  }
 }
 
 }  // namespace synctree::lab

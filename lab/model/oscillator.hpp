@@ -57,7 +57,8 @@ struct PhaseTerm {
   double phase_ns = 0;
   double frequency_ppb = 0;
   double drift_ppb_per_s = 0;
-  bool is_power_on = false;  ///< The new phase after a power cycle.
+  bool is_power_on = false;   ///< The new phase after a power cycle.
+  bool is_link_down = false;  ///< Adds no phase. The NIC has no carrier during `span`.
 };
 
 struct OscillatorDescription {

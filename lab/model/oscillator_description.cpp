@@ -74,6 +74,9 @@ void append_event_terms(const ScenarioEvent& event, double temperature_ppb_per_c
   const bool is_undone = event.span.end != kNever;
   if (is_silent_fault(event.action)) {
     terms.push_back({event.span, event.step_ns, event.step_ppb, event.ppb_per_s});
+  } else if (event.action == EventAction::kLinkFlap) {
+    terms.push_back({{event.span.start}, event.step_ns});
+    terms.push_back({.span = event.span, .is_link_down = true});
   } else if (event.action == EventAction::kTemperatureRamp) {
     const double drift_ppb_per_s = temperature_ppb_per_c * event.c_per_min / to_seconds(1min);
     const double final_ppb = drift_ppb_per_s * duration_s;

@@ -11,9 +11,9 @@ namespace synctree::lab {
 
 const char* to_string(EventAction action) {
   constexpr std::array kNames{
-      "crash",         "pause",      "partition",      "set_link",       "set_burst",
-      "shift_delay",   "phase_step", "frequency_step", "frequency_ramp", "temperature_ramp",
-      "reference_loss"};
+      "crash",          "pause",          "partition",        "link_flap",
+      "set_link",       "set_burst",      "shift_delay",      "phase_step",
+      "frequency_step", "frequency_ramp", "temperature_ramp", "reference_loss"};
   return kNames.at(static_cast<std::size_t>(action));
 }
 

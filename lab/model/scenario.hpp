@@ -12,6 +12,7 @@
 #include "core/interval.hpp"
 #include "core/limits.hpp"
 #include "core/time.hpp"
+#include "lab/model/nic_profile.hpp"
 #include "lab/model/scenario_time.hpp"
 
 namespace synctree::lab {
@@ -179,6 +180,7 @@ enum class EventAction : std::uint8_t {
   kCrash,
   kPause,
   kPartition,
+  kLinkFlap,
   kSetLink,
   kSetBurst,
   kShiftDelay,
@@ -244,6 +246,7 @@ struct Scenario {
   double timestamp_noise_ns = 4;
   Interval initial_offset_ns{-5e8, 5e8};
   bool short_exchange = true;  ///< False makes every node use the standard exchange.
+  NicModel nic = NicModel::kIdeal;
   /// Transmit timestamps that a node's NIC can have pending at once; 0 is unlimited.
   std::uint32_t transmit_timestamp_slots = 0;
   double transmit_timestamp_loss = 0;

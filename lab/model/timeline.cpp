@@ -94,7 +94,9 @@ std::vector<TimeSpan> list_partitions(const Scenario& scenario, NodeIndex sender
   std::vector<TimeSpan> spans;
   const auto append_spans = [&](NodeIndex node, NodeIndex peer, PartitionDirection direction) {
     for (const ScenarioEvent& event : scenario.list_events(scenario.nodes[node])) {
-      if (event.action != EventAction::kPartition || event.span.start == event.span.end) continue;
+      if (event.action != EventAction::kPartition && event.action != EventAction::kLinkFlap)
+        continue;
+      if (event.span.start == event.span.end) continue;
       if (event.direction != PartitionDirection::kBoth && event.direction != direction) continue;
       if (event.peers && !std::ranges::binary_search(*event.peers, peer)) continue;
       spans.push_back(event.span);

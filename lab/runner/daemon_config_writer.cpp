@@ -61,12 +61,10 @@ std::string format_daemon_config(const Scenario& scenario, NodeIndex node,
       {"clock_identity", format_identity(config.port.identity)},
       {"phase_budget_ns", config.phase_budget_ns},
       {"rate_hz", config.rate_hz},
-      {"network",
-       toml::table{{"address", format_address(addresses.make_endpoint(node).address)},
-                   {"interface", kInterfacePrefix + std::to_string(node)},
-                   {"timestamping", "hardware"},
-                   {"max_timestamp_error_ns", config.max_timestamp_error_ns},
-                   {"transmit_timestamp_slot_count", scenario.transmit_timestamp_slots}}},
+      {"network", toml::table{{"address", format_address(addresses.make_endpoint(node).address)},
+                              {"interface", kInterfacePrefix + std::to_string(node)},
+                              {"timestamping", "hardware"},
+                              {"max_timestamp_error_ns", config.max_timestamp_error_ns}}},
       {"oscillator", toml::table{{"max_offset_ppb", config.oscillator.max_offset_ppb},
                                  {"max_drift_ppb_per_s", config.oscillator.max_drift_ppb_per_s},
                                  {"max_wander_ppb", config.oscillator.max_wander_ppb}}},
@@ -82,9 +80,10 @@ std::string format_daemon_config(const Scenario& scenario, NodeIndex node,
     toml::array parents = build_parent_tables(config.parents);
     declare_third_party_relays(scenario, node, peers, parents);
     document.insert("parent", std::move(parents));
-    // The simulated PHC applies an adjustment exactly.
-    document.insert("output",
-                    toml::table{{"steer_phc", scenario.steer_phc}, {"phc_resolution_ppb", 0}});
+    toml::table output{{"steer_phc", scenario.steer_phc}};
+    // The ideal PHC applies an adjustment exactly, and is no driver that the daemon knows.
+    if (scenario.nic == NicModel::kIdeal) output.insert("phc_resolution_ppb", 0);
+    document.insert("output", std::move(output));
   }
   if (config.role != Role::kRadio) {
     document.insert("server", toml::table{{"allowed_networks", toml::array{"127.0.0.0/8"}},

@@ -1,5 +1,6 @@
 #include "lab/runner/page_observer.hpp"
 
+#include "lab/model/host_clock.hpp"
 #include "lab/model/timeline.hpp"
 #include "lab/runner/true_time.hpp"
 
@@ -49,7 +50,13 @@ ScenarioTime PageObserver::sample_page(SamplingStatistics& statistics) {
                               sample.time >= power_cycle_times_[sample.power_cycle_count];
 
   report_exchanges();
-  if (status == ReadStatus::kOk && !is_removal_due) {
+  if (status == ReadStatus::kOk &&
+      !page_->reset_detector.accepts_reading(
+          compute_host_offset(sample.time, page_sample.oscillator_time), page_sample.record)) {
+    // No reader sees the records between a reset and the next lock.
+    reported_generation_ = page_sample.generation;
+    has_record_gap_ = true;
+  } else if (status == ReadStatus::kOk && !is_removal_due) {
     report_records(page_sample, statistics);
     sample.reading = page_sample.compute_reading();
     if (is_steered) {
@@ -114,12 +121,12 @@ void PageObserver::report_records(const ClockSample& sample, SamplingStatistics&
     const std::optional<ClockRecord> record =
         generation == sample.generation ? sample.record : page_->records.read_record(generation);
     ++statistics.record_count;
-    if (!record) {
-      ++statistics.missed_record_count;
-      continue;
-    }
-    context_.checker.observe_record(node_, *record, generation == reported_generation_ + 1);
     reported_generation_ = generation;
+    if (!record) ++statistics.missed_record_count;
+    const bool is_visible =
+        record && (record->has_locked || !has_record_gap_ || generation == sample.generation);
+    if (is_visible) context_.checker.observe_record(node_, *record, !has_record_gap_);
+    has_record_gap_ = !is_visible;
   }
 }
 

@@ -47,6 +47,7 @@ class PageObserver {
   std::uint32_t mapped_power_cycle_count_ = 0;
   PageMapping page_;
   std::uint64_t reported_generation_ = 0;
+  bool has_record_gap_ = false;  ///< The checker was not given `reported_generation_`.
   boost::container::small_vector<ParentCounter, 3> parents_;
   Oscillator oscillator_;
   std::vector<ScenarioTime> power_cycle_times_;  ///< As scheduled.

@@ -39,6 +39,24 @@ void read_partition(const TomlTable& table, const Scenario& scenario, ScenarioEv
   }
 }
 
+void read_link_flap(const TomlTable& table, const Scenario& scenario, ScenarioEvent& event) {
+  constexpr double kMinStepNs = 1e6;
+  // The driver sets the PHC, which had TAI, to the system's UTC.
+  const double default_step_ns = get_nic_profile(scenario.nic).link_flap_resets_phc ? -37e9 : 0;
+  event.step_ns = table.get_number("step_ns", default_step_ns, kPhaseRange);
+  if (event.step_ns == 0) return;
+  if (std::abs(event.step_ns) < kMinStepNs) {
+    table.throw_error("step_ns", fmt::format("must be 0 or at least {} in magnitude for link_flap; "
+                                             "a smaller step is a phase_step",
+                                             kMinStepNs));
+  }
+  for (const NodeIndex node : event.nodes) {
+    if (scenario.nodes[node].role != Role::kGrandmaster) continue;
+    table.throw_error("step_ns", fmt::format("must be 0 for a link_flap of the grandmaster {:?}",
+                                             scenario.nodes[node].name));
+  }
+}
+
 void read_set_burst(const TomlTable& table, const Scenario& scenario, ScenarioEvent& event) {
   event.burst_down = find_burst_class(table, "burst_down", scenario);
   event.burst_up = find_burst_class(table, "burst_up", scenario);
@@ -65,6 +83,8 @@ void read_action_keys(const TomlTable& table, const Scenario& scenario, Scenario
       return;
     case EventAction::kPartition:
       return read_partition(table, scenario, event);
+    case EventAction::kLinkFlap:
+      return read_link_flap(table, scenario, event);
     case EventAction::kSetLink:
       event.link_class = read_class_index(table.get_value("link"), scenario.link_classes, "link");
       return;

@@ -63,12 +63,14 @@ void read_device_settings(const TomlTable& root, Scenario& scenario) {
       root.get_number("timestamp_quantum_ns", scenario.timestamp_quantum_ns, {0, 1e6});
   scenario.timestamp_noise_ns =
       root.get_number("timestamp_noise_ns", scenario.timestamp_noise_ns, {0, 1e6});
+  if (const auto nic = root.find_value("nic")) scenario.nic = read_enum(*nic, NicModel::kMacb);
+  const NicProfile& nic = get_nic_profile(scenario.nic);
   scenario.transmit_timestamp_slots =
-      root.get_integer<std::uint32_t>("transmit_timestamp_slots", 0);
+      root.get_integer<std::uint32_t>("transmit_timestamp_slots", nic.timestamp_slot_count);
   scenario.transmit_timestamp_loss =
       root.get_number("transmit_timestamp_loss", 0, kProbabilityRange);
   scenario.transmit_timestamp_delay_ns =
-      get_interval(root, "transmit_timestamp_delay_ns", {}, kDelayRange);
+      get_interval(root, "transmit_timestamp_delay_ns", nic.timestamp_delay_ns, kDelayRange);
 }
 
 void read_settings(const TomlTable& root, Scenario& scenario) {

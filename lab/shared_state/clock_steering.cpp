@@ -5,7 +5,7 @@
 namespace synctree::lab {
 
 void ClockSteering::adjust_clock(ScenarioTime time, OscillatorTime oscillator_time, Duration step,
-                                 double frequency_ppb) {
+                                 double frequency_ppb, DriverEffects effects) {
   const Segment previous = find_segment(kNever);
   const double gain_ns = previous.compute_gain_ns(oscillator_time);
   const Duration gain = round_to_duration(gain_ns);
@@ -13,7 +13,8 @@ void ClockSteering::adjust_clock(ScenarioTime time, OscillatorTime oscillator_ti
                   .anchor = oscillator_time,
                   .offset = previous.offset + gain + step,
                   .fraction_ns = gain_ns - to_nanoseconds(gain),
-                  .frequency_ppb = frequency_ppb});
+                  .frequency_ppb = frequency_ppb,
+                  .effects = effects});
 }
 
 void ClockSteering::reset_clock(ScenarioTime time) { append_segment({.start = time}); }

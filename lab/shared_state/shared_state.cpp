@@ -70,7 +70,8 @@ SharedState::SharedState(const std::filesystem::path& path, const Scenario& scen
              .settings = {addresses,
                           scenario.timestamping,
                           {scenario.transmit_timestamp_slots, scenario.transmit_timestamp_loss,
-                           scenario.transmit_timestamp_delay_ns}}};
+                           scenario.transmit_timestamp_delay_ns},
+                          scenario.nic}};
   for (NodeIndex node = 0; node < node_count; ++node) {
     NodeEntry& entry = *new (&get_entry(node)) NodeEntry{.settings = node_settings[node]};
     entry.link_count = static_cast<std::uint32_t>(scenario.nodes[node].links.size());

@@ -45,6 +45,7 @@ struct RunSettings {
   AddressPlan addresses;
   Timestamping timestamping = Timestamping::kHardware;
   TransmitTimestampModel transmit_timestamps;
+  NicModel nic = NicModel::kIdeal;
 };
 
 /// Far above the time that a packet normally takes through the host's kernel.

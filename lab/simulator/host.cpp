@@ -140,6 +140,11 @@ void Host::start_process() {
 }
 
 void Host::run_process() {
+  if (page_.detect_oscillator_reset(time_, now_.oscillator)) {
+    if (is_logged_) context_.log.add_line(time_, node_, "oscillator_reset");
+    reset_recovery_.reset_node(process_->get_node(), now_);
+  }
+  if (!reset_recovery_.accepts_timestamps(now_.monotonic)) port_.discard_input(time_);
   if (role_ == Role::kGrandmaster && time_ >= lease_renewal_time_) renew_reference_lease();
   port_.deliver_input(time_, now_, *process_);
   prefetcher_.load_portion();

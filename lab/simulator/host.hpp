@@ -8,6 +8,7 @@
 #include "lab/simulator/network_port.hpp"
 #include "lab/simulator/simulated_disk.hpp"
 #include "lab/simulator/simulated_page.hpp"
+#include "node/reset_recovery.hpp"
 
 namespace synctree::lab {
 
@@ -67,6 +68,7 @@ class Host final : public NodeOutput {
   Oscillator oscillator_;
   NetworkPort port_;
   SimulatedPage page_;
+  ResetRecovery reset_recovery_;
   SaveSchedule save_schedule_;
   SimulatedDisk disk_;
   std::unique_ptr<NodeProcess> process_;

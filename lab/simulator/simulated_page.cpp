@@ -1,5 +1,7 @@
 #include "lab/simulator/simulated_page.hpp"
 
+#include "lab/model/host_clock.hpp"
+
 namespace synctree::lab {
 namespace {
 
@@ -16,26 +18,38 @@ SimulatedPage::SimulatedPage(const SimulationContext& context, NodeIndex node)
 }
 
 std::optional<ClockRecord> SimulatedPage::open_page() {
-  if (!records_) records_.emplace();
-  const std::uint64_t generation = records_->get_generation();
-  return generation == 0 ? std::nullopt : records_->read_record(generation);
+  if (!page_) page_.emplace();
+  if (page_->records.get_generation() == 0) return std::nullopt;
+  return page_->get_newest_record();
 }
 
 void SimulatedPage::remove_page() {
-  records_.reset();
+  page_.reset();
   checkpoint_.reset();
   ++power_cycle_count_;
 }
 
 bool SimulatedPage::publish_record(const ClockRecord& record, OscillatorTime now) {
-  if (!records_ || !records_->publish_record(record, [now] { return now; })) return false;
-  checker_.observe_record(node_, record);
+  if (!page_) return false;
+  ResetDetector& detector = page_->reset_detector;
+  const ClockRecord previous = page_->get_newest_record();
+  detector.confirm_record(previous);
+  if (!page_->records.publish_record(record, [now] { return now; })) return false;
+  if (detector.accepts_record(record)) {
+    checker_.observe_record(node_, record, detector.accepts_record(previous));
+  }
   return true;
 }
 
-std::optional<ClockSample> SimulatedPage::read_sample(OscillatorTime now) const {
+bool SimulatedPage::detect_oscillator_reset(ScenarioTime time, OscillatorTime now) {
+  return page_ && page_->reset_detector.update_offset(compute_host_offset(time, now),
+                                                      page_->get_newest_record());
+}
+
+std::optional<ClockSample> SimulatedPage::read_sample(ScenarioTime time, OscillatorTime now) const {
   ClockSample sample;
-  if (!records_ || records_->read_sample([now] { return now; }, sample) != ReadStatus::kOk) {
+  if (!page_ || page_->records.read_sample([now] { return now; }, sample) != ReadStatus::kOk ||
+      !page_->reset_detector.accepts_reading(compute_host_offset(time, now), sample.record)) {
     return std::nullopt;
   }
   return sample;
@@ -45,7 +59,7 @@ void SimulatedPage::take_samples(ScenarioTime end_time, Oscillator& oscillator) 
   for (; sample_time_ < end_time; schedule_sample()) {
     const OscillatorTime now = oscillator.read_time(sample_time_);
     std::optional<ClockReading> reading;
-    if (const auto sample = read_sample(now)) reading = sample->compute_reading();
+    if (const auto sample = read_sample(sample_time_, now)) reading = sample->compute_reading();
     checker_.observe_sample(node_, {sample_time_, now, reading, power_cycle_count_});
   }
 }

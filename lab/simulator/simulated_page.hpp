@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "clock/record_ring.hpp"
+#include "clock/reset_detector.hpp"
 #include "lab/model/oscillator.hpp"
 #include "lab/model/random_stream.hpp"
 #include "lab/simulator/simulation_context.hpp"
@@ -21,8 +22,8 @@ class SimulatedPage {
   [[nodiscard]] std::optional<ClockRecord> open_page();
   void remove_page();
   [[nodiscard]] bool publish_record(const ClockRecord& record, OscillatorTime now);
-  /// Empty if the read fails.
-  [[nodiscard]] std::optional<ClockSample> read_sample(OscillatorTime now) const;
+  /// As `PageWriter::detect_oscillator_reset`. The oscillator reads `now` at `time`.
+  [[nodiscard]] bool detect_oscillator_reset(ScenarioTime time, OscillatorTime now);
   /// Passes the checker every read that is due before `end_time`.
   void take_samples(ScenarioTime end_time, Oscillator& oscillator);
   [[nodiscard]] ScenarioTime get_sample_time() const { return sample_time_; }
@@ -33,6 +34,8 @@ class SimulatedPage {
   }
 
  private:
+  /// Empty if the read fails.
+  [[nodiscard]] std::optional<ClockSample> read_sample(ScenarioTime time, OscillatorTime now) const;
   void schedule_sample();
 
   Checker& checker_;
@@ -41,7 +44,15 @@ class SimulatedPage {
   RandomStream random_;
   ScenarioTime period_end_{};
   ScenarioTime sample_time_{};
-  std::optional<RecordRing<3>> records_;
+  struct Contents {
+    ResetDetector reset_detector;
+    RecordRing<3> records;
+
+    [[nodiscard]] ClockRecord get_newest_record() const {
+      return records.read_record(records.get_generation()).value_or(ClockRecord{});
+    }
+  };
+  std::optional<Contents> page_;
   std::optional<CheckpointRecord> checkpoint_;
 };
 

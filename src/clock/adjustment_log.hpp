@@ -25,6 +25,8 @@ struct PhcSegment {
   OscillatorTime last_unaware_activation;
   /// Set after a step or jump, while timestamps taken before it may still be queued.
   bool rejects_timestamps = false;
+  /// In a planned segment, the log's sequence number during that adjustment. Otherwise even.
+  std::uint32_t plan_sequence = 0;
 
   [[nodiscard]] double compute_correction_ns(PhcTime time) const {
     return raw_fraction_ns -
@@ -41,6 +43,7 @@ struct PhcSegment {
 struct PhcSample {
   PhcTime time;
   PhcSegment segment;
+  double pending_error_ns = 0;  ///< Limit on the effect of an adjustment that is in progress.
 
   [[nodiscard]] OscillatorTime compute_raw_time() const { return segment.compute_raw_time(time); }
 
@@ -48,7 +51,8 @@ struct PhcSample {
   [[nodiscard]] ClockReading compute_reading(const ClockRecord& record) const {
     ClockReading reading = record.compute_reading(compute_raw_time());
     const Duration deviation = abs(reading.time.time_since_epoch() - time.time_since_epoch());
-    reading.bound_ns += to_nanoseconds(deviation) + segment.get_jump_error_ns(record);
+    reading.bound_ns +=
+        to_nanoseconds(deviation) + segment.get_jump_error_ns(record) + pending_error_ns;
     if (reading.state == ClockState::kLocked && reading.bound_ns > record.phase_budget_ns) {
       reading.state = ClockState::kHoldover;
     }
@@ -61,6 +65,16 @@ class AdjustmentLog {
  public:
   /// Call before the PHC is adjusted. It also takes over an adjustment of a dead writer.
   void begin_adjustment() { sequence_.fetch_or(1); }
+  /// As `begin_adjustment`, for a change of frequency alone that takes effect after `earliest`.
+  /// Readers continue meanwhile, because a driver can take milliseconds.
+  void begin_frequency_change(PhcTime earliest, double adjustment_ppb) {
+    const std::uint64_t sequence = sequence_.load(std::memory_order_relaxed) + 1;
+    segments_[(sequence / 2 + 1) % kSlotCount] = {
+        .start = earliest,
+        .adjustment_ppb = adjustment_ppb,
+        .plan_sequence = static_cast<std::uint32_t>(sequence)};
+    begin_adjustment();
+  }
   void commit_adjustment(const PhcSegment& segment) {
     const std::uint64_t next = sequence_.load(std::memory_order_relaxed) + 1;
     segments_[next / 2 % kSlotCount] = segment;
@@ -76,7 +90,16 @@ class AdjustmentLog {
     for (int attempt = 0; attempt < kMaxReadAttempts; ++attempt) {
       const std::uint64_t sequence = sequence_.load(std::memory_order_acquire);
       sample = {read_phc(), segments_[sequence / 2 % kSlotCount]};
-      if (is_stable(sequence)) return true;
+      if (sequence % 2 != 0) {
+        const PhcSegment plan = segments_[(sequence / 2 + 1) % kSlotCount];
+        sample.pending_error_ns = std::abs((plan.adjustment_ppb - sample.segment.adjustment_ppb) *
+                                           to_seconds(sample.time - plan.start));
+        if (plan.plan_sequence != static_cast<std::uint32_t>(sequence) ||
+            sample.pending_error_ns > kMaxPendingErrorNs) {
+          continue;
+        }
+      }
+      if (is_unchanged(sequence)) return true;
     }
     return false;
   }
@@ -84,9 +107,9 @@ class AdjustmentLog {
   /// Empty if `timestamp` is older than the log or the last jump, or during an adjustment.
   [[nodiscard]] std::optional<OscillatorTime> convert_timestamp(PhcTime timestamp) const {
     const std::uint64_t sequence = sequence_.load(std::memory_order_acquire);
-    for (std::uint64_t age = 0; age < std::min(kSlotCount, sequence / 2); ++age) {
+    for (std::uint64_t age = 0; age < std::min(kSlotCount - 1, sequence / 2); ++age) {
       const PhcSegment segment = segments_[(sequence / 2 - age) % kSlotCount];
-      if (segment.rejects_timestamps || !is_stable(sequence)) break;
+      if (segment.rejects_timestamps || sequence % 2 != 0 || !is_unchanged(sequence)) break;
       if (timestamp >= segment.start) return segment.compute_raw_time(timestamp);
     }
     return std::nullopt;
@@ -94,12 +117,13 @@ class AdjustmentLog {
 
  private:
   static constexpr std::uint64_t kSlotCount = 8;
-  /// An adjustment is two clock reads and one system call, so this many reads outlast it.
+  /// Below the duration of a PHC read, so the end of an adjustment cannot make time go back.
+  static constexpr double kMaxPendingErrorNs = 100;
   static constexpr int kMaxReadAttempts = 64;
 
-  [[nodiscard]] bool is_stable(std::uint64_t sequence) const {
+  [[nodiscard]] bool is_unchanged(std::uint64_t sequence) const {
     std::atomic_thread_fence(std::memory_order_acquire);
-    return sequence % 2 == 0 && sequence_.load(std::memory_order_relaxed) == sequence;
+    return sequence_.load(std::memory_order_relaxed) == sequence;
   }
 
   std::atomic<std::uint64_t> sequence_{0};  ///< Twice the segment count; odd during an adjustment.

@@ -34,9 +34,20 @@ double compute_deviation_ns(const ClockRecord& target, const PhcSample& sample) 
 
 }  // namespace
 
+double PhcSteering::compute_error_burst_ns(const PhcLimits& limits) {
+  // Covers the start and the end of one slew at 100 ppm, with a latency 25% above the typical one.
+  constexpr double kCoveredSlewPpb = 125'000;
+  return std::max(kErrorBurstNs, kCoveredSlewPpb * to_seconds(limits.adjustment_latency));
+}
+
 PhcSteering::PhcSteering(PhcDevice& device, AdjustmentLog& log, const OscillatorLimits& oscillator,
-                         const ClockRecord& published)
-    : device_(device), log_(log), oscillator_(oscillator) {
+                         const ClockRecord& published, const PhcLimits& limits)
+    : device_(device),
+      log_(log),
+      oscillator_(oscillator),
+      max_adjustment_ppb_(limits.max_adjustment_ppb - PhcDevice::kFrequencyUnitPpb),
+      error_burst_ns_(compute_error_burst_ns(limits)),
+      error_allowance_ns_(error_burst_ns_) {
   log_.begin_adjustment();
   const PhcTime now = device_.read_time();
   const PhcTime earliest = published.has_locked ? log_.get_newest_segment().start : now;
@@ -55,30 +66,33 @@ bool PhcSteering::accept_record(const ClockRecord& published, const ClockRecord&
 }
 
 SteeringResult PhcSteering::update(const ClockRecord& published) {
-  error_allowance_ns_ =
-      std::min(kErrorBurstNs, error_allowance_ns_ + kErrorRatePpb * kUpdateIntervalS);
+  error_allowance_ns_ = std::min(
+      error_burst_ns_, error_allowance_ns_ + error_burst_ns_ * kUpdateIntervalS / kErrorRefillS);
   if (published.has_locked) {
     first_lock_.reset();
   } else {
   }
   const ClockRecord& target = first_lock_ ? *first_lock_ : published;
 
-  SteeringResult result;
+  bool needs_clock_reset = false;
   double adjustment_ppb = target.rate_ppb;
   Duration step{};
   if (settling_update_count_ > 0) {
-    result.needs_clock_reset = --settling_update_count_ == 0;
+    needs_clock_reset = --settling_update_count_ == 0;
   } else if (target.has_locked) {
     const PhcSample sample = read_sample();
     const double deviation_ns = compute_deviation_ns(target, sample);
     if (first_lock_ && std::abs(deviation_ns) > kStepThresholdNs + target.error_ns.get_width()) {
       step = round_to_duration(deviation_ns);
-      settling_update_count_ = kSettlingUpdateCount;
     } else {
       adjustment_ppb = compute_adjustment_ppb(target, sample);
     }
   }
-  result.max_jump_ns = apply_adjustment(published, adjustment_ppb, step);
+  SteeringResult result = apply_adjustment(published, adjustment_ppb, step);
+  result.needs_clock_reset = needs_clock_reset;
+  if (std::abs(target.rate_ppb) > max_adjustment_ppb_) {
+    result.error = std::make_error_code(std::errc::result_out_of_range);
+  }
   return result;
 }
 
@@ -110,25 +124,51 @@ double PhcSteering::compute_adjustment_ppb(const ClockRecord& target, const PhcS
       .clamp(target.rate_ppb + slew_ppb + correction_ppb);
 }
 
-double PhcSteering::apply_adjustment(const ClockRecord& published, double adjustment_ppb,
-                                     Duration step) {
+SteeringResult PhcSteering::apply_adjustment(const ClockRecord& published, double adjustment_ppb,
+                                             Duration step) {
+  adjustment_ppb =
+      std::copysign(std::min(std::abs(adjustment_ppb), max_adjustment_ppb_), adjustment_ppb);
   adjustment_ppb -= std::remainder(adjustment_ppb, PhcDevice::kFrequencyUnitPpb);
-  const double previous_error_ns = log_.get_newest_segment().get_jump_error_ns(published);
-  log_.begin_adjustment();
+  const PhcSegment previous = log_.get_newest_segment();
+  SteeringResult result;
+  const auto try_change = [&](auto change) {
+    try {
+      change();
+      return true;
+    } catch (const std::system_error& error) {
+      result.error = error.code();
+      return false;
+    }
+  };
   const PhcTime earliest = device_.read_time();
-  device_.set_adjustment(adjustment_ppb);
+  if (step == Duration{}) {
+    log_.begin_frequency_change(earliest, adjustment_ppb);
+  } else {
+    log_.begin_adjustment();
+  }
+  if (!try_change([&] { device_.set_adjustment(adjustment_ppb); })) {
+    adjustment_ppb = previous.adjustment_ppb;
+  }
   PhcSegment segment = build_segment(published, adjustment_ppb, earliest, device_.read_time());
-  if (step != Duration{}) device_.step_time(step);
-  segment.start += step;
+  if (step != Duration{} && try_change([&] { device_.step_time(step); })) {
+    settling_update_count_ = kSettlingUpdateCount;
+    segment.start += step;
+    segment.rejects_timestamps = true;
+  }
   log_.commit_adjustment(segment);
-  return segment.jump_error_ns - previous_error_ns;
+  result.max_jump_ns = segment.jump_error_ns - previous.get_jump_error_ns(published);
+  return result;
 }
 
 PhcSegment PhcSteering::build_segment(const ClockRecord& published, double adjustment_ppb,
                                       PhcTime earliest, PhcTime latest) {
   const PhcSample midpoint{earliest + (latest - earliest) / 2, log_.get_newest_segment()};
-  const double error_ns = std::abs((adjustment_ppb - midpoint.segment.adjustment_ppb) *
-                                   to_seconds(latest - midpoint.time));
+  double error_ns = std::abs((adjustment_ppb - midpoint.segment.adjustment_ppb) *
+                             to_seconds(latest - midpoint.time));
+  if (std::exchange(is_adjustment_uncertain_, false)) {
+    error_ns +=
+        std::abs(midpoint.segment.adjustment_ppb * to_seconds(latest - midpoint.segment.start));
+  }
   const bool is_jump = error_ns > error_allowance_ns_;
   if (!is_jump) error_allowance_ns_ -= error_ns;
   return {.start = midpoint.time,

@@ -1,7 +1,9 @@
 // The physical output stage: steers the PHC to the published clock. See journal/phc-steering.md.
 #pragma once
 
+#include <limits>
 #include <optional>
+#include <system_error>
 
 #include "clock/adjustment_log.hpp"
 
@@ -15,30 +17,39 @@ class PhcDevice {
   virtual ~PhcDevice() = default;
   [[nodiscard]] virtual PhcTime read_time() = 0;
   [[nodiscard]] virtual double read_adjustment_ppb() = 0;
-  /// `adjustment_ppb` is a multiple of `kFrequencyUnitPpb`.
+  /// `adjustment_ppb` is a multiple of `kFrequencyUnitPpb`. Both changes throw std::system_error if
+  /// the driver fails, which leaves the PHC as it was.
   virtual void set_adjustment(double adjustment_ppb) = 0;
   virtual void step_time(Duration step) = 0;
+};
+
+struct PhcLimits {
+  double max_adjustment_ppb = std::numeric_limits<double>::infinity();
+  double resolution_ppb = 0;      ///< Limit on the driver's rounding of an adjustment.
+  Duration adjustment_latency{};  ///< Typical duration of one adjustment and one read.
 };
 
 /// What the node must be told after an update.
 struct SteeringResult {
   bool needs_clock_reset = false;  ///< The PHC was stepped, so the node must measure again.
   double max_jump_ns = 0;          ///< If positive, raw time may have jumped by up to this much.
+  std::error_code error;           ///< Why the PHC does not have the frequency that it needs.
 };
 
 class PhcSteering {
  public:
   static constexpr Duration kUpdateInterval = to_period(-4);
   // An adjustment takes effect at an unknown instant between two clock reads. Over any T seconds,
-  // the resulting errors add up to at most kErrorBurstNs + kErrorRatePpb * T, or else a jump is
-  // reported. The node's timestamp error and wander limits must include these two.
-  static constexpr double kErrorBurstNs = 4;
-  static constexpr double kErrorRatePpb = 0.125;
+  // the resulting errors add up to at most one burst plus one for each `kErrorRefillS` in T, or
+  // else a jump is reported. The node's timestamp error and wander limits must include these two.
+  static constexpr double kErrorBurstNs = 4;  ///< The least burst.
+  static constexpr double kErrorRefillS = 32;
+  [[nodiscard]] static double compute_error_burst_ns(const PhcLimits& limits);
 
   /// `published` is always the newest record of the page that holds `log`. Afterwards, the log's
   /// newest segment has the jump error of any adjustment that a previous process did not log.
   PhcSteering(PhcDevice& device, AdjustmentLog& log, const OscillatorLimits& oscillator,
-              const ClockRecord& published);
+              const ClockRecord& published, const PhcLimits& limits = {});
 
   /// Returns whether `candidate` may be published. The first lock has to wait until the PHC has
   /// reached it, because the PHC may not step afterwards.
@@ -46,14 +57,16 @@ class PhcSteering {
 
   /// Call every `kUpdateInterval`.
   SteeringResult update(const ClockRecord& published);
+  /// Reports that the driver may have cleared the adjustment since the last update.
+  void invalidate_adjustment() { is_adjustment_uncertain_ = true; }
   /// Ends any slew, which the PHC would otherwise continue after the process exits.
   void hold_frequency(const ClockRecord& published);
 
  private:
   [[nodiscard]] PhcSample read_sample() const;
   [[nodiscard]] double compute_adjustment_ppb(const ClockRecord& target, const PhcSample& sample);
-  /// Returns the error that exceeds the allowance, or 0.
-  double apply_adjustment(const ClockRecord& published, double adjustment_ppb, Duration step);
+  SteeringResult apply_adjustment(const ClockRecord& published, double adjustment_ppb,
+                                  Duration step);
   /// Returns the segment of an adjustment that took effect between `earliest` and `latest`.
   [[nodiscard]] PhcSegment build_segment(const ClockRecord& published, double adjustment_ppb,
                                          PhcTime earliest, PhcTime latest);
@@ -62,7 +75,10 @@ class PhcSteering {
   AdjustmentLog& log_;
   OscillatorLimits oscillator_;
   std::optional<ClockRecord> first_lock_;  ///< The newest record offered as the first lock.
-  double error_allowance_ns_ = kErrorBurstNs;
+  double max_adjustment_ppb_;
+  double error_burst_ns_;
+  double error_allowance_ns_;
+  bool is_adjustment_uncertain_ = false;
   bool was_coarse_ = false;
   int settling_update_count_ = 0;  ///< Updates left until timestamps are used again.
 };

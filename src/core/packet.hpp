@@ -27,12 +27,21 @@ struct IpNetwork {
 struct Endpoint {
   IpAddress address{};
   std::uint16_t event_port = 319;
+  // The transport sets these, so that a reply to a copy of a packet's source leaves where that
+  // packet arrived. Zero is unspecified, and compares equal to any value.
+  std::uint16_t local_address_index = 0;
+  std::uint32_t interface_index = 0;
 
   friend auto operator<=>(const Endpoint&, const Endpoint&) = default;
   /// GCC expands this inline, but calls the library for the default comparison.
   friend bool operator==(const Endpoint& left, const Endpoint& right) {
+    const auto matches = [](std::uint32_t first, std::uint32_t second) {
+      return first == second || first == 0 || second == 0;
+    };
     return std::memcmp(left.address.data(), right.address.data(), sizeof(IpAddress)) == 0 &&
-           left.event_port == right.event_port;
+           left.event_port == right.event_port &&
+           matches(left.local_address_index, right.local_address_index) &&
+           matches(left.interface_index, right.interface_index);
   }
 };
 

@@ -55,20 +55,25 @@ std::int64_t get_integer(const Json& request, const char* key, std::int64_t min,
   return value;
 }
 
+void log_warning(std::string_view event_name, std::string_view cause) {
+  log_event(LogLevel::kWarning, event_name, {{"cause", cause}});
+}
+
 }  // namespace
 
 Daemon::Daemon(std::string config_path)
     : config_path_(std::move(config_path)),
       config_(load_config(config_path_)),
       signal_watcher_(loop_, [this](int signal_number) { handle_signal(signal_number); }),
-      runtime_(loop_, config_.runtime, config_.node, log_node_event, load_saved_state(config_)),
+      runtime_(loop_, config_.runtime, config_.node, log_node_event, load_saved_state(config_),
+               log_warning),
       config_reloader_(loop_, config_path_),
       health_monitor_(loop_, runtime_, alarms_),
       state_saver_(loop_, runtime_, config_.state_file_path),
       control_server_(loop_, config_.control_socket_path,
                       [this](std::string_view line) { return handle_request(line); }) {
-  if (!config_.runtime.interface_name.empty()) {
-    interface_monitor_.emplace(loop_, config_.runtime.interface_name);
+  for (const std::string& name : config_.runtime.list_interface_names()) {
+    interface_monitors_.emplace_back(loop_, name);
   }
   if (!config_.management_socket_path.empty()) {
     management_socket_.emplace(loop_, config_.management_socket_path, [this] {

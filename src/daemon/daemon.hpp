@@ -1,6 +1,7 @@
 // One node with its operator interfaces.
 #pragma once
 
+#include <list>
 #include <optional>
 #include <string>
 
@@ -54,7 +55,7 @@ class Daemon {
   AlarmSet alarms_;
   HealthMonitor health_monitor_;
   StateSaver state_saver_;
-  std::optional<InterfaceMonitor> interface_monitor_;
+  std::list<InterfaceMonitor> interface_monitors_;
   std::optional<ReferenceMonitor> reference_monitor_;
   std::optional<ManagementSocket> management_socket_;
   std::optional<ChronyOutput> chrony_output_;

@@ -26,38 +26,78 @@ bool covers_event_messages(const hwtstamp_config& config) {
          std::ranges::count(kReceiveFilters, config.rx_filter) > 0;
 }
 
-}  // namespace
-
-int enable_hardware_timestamps(const std::string& interface_name) {
-  const FileDescriptor socket(
+/// Returns as ioctl(2) does.
+int send_request(const std::string& interface_name, unsigned command, ifreq& request) {
+  static const FileDescriptor kSocket(
       check_system_call(::socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0), "socket"));
-  const auto call_driver = [&](unsigned command, void* argument) {
-    ifreq request{};
-    interface_name.copy(request.ifr_name, IFNAMSIZ - 1);
-    request.ifr_data = static_cast<char*>(argument);
-    return ::ioctl(socket.get(), command, &request);
-  };
+  interface_name.copy(request.ifr_name, IFNAMSIZ - 1);
+  return ::ioctl(kSocket.get(), command, &request);
+}
 
+int call_driver(const std::string& interface_name, unsigned command, void* argument) {
+  ifreq request{};
+  request.ifr_data = static_cast<char*>(argument);
+  return send_request(interface_name, command, request);
+}
+
+PhcAttachment enable_interface_timestamps(const std::string& name) {
   ethtool_ts_info capabilities{.cmd = ETHTOOL_GET_TS_INFO};
-  const auto query_description = fmt::format("cannot query interface '{}'", interface_name);
-  check_system_call(call_driver(SIOCETHTOOL, &capabilities), query_description);
+  const auto query_description = fmt::format("cannot query interface '{}'", name);
+  check_system_call(call_driver(name, SIOCETHTOOL, &capabilities), query_description);
   const auto* const filter = std::ranges::find_if(
       kReceiveFilters, [&](int value) { return (capabilities.rx_filters >> value & 1U) != 0; });
   if (capabilities.phc_index < 0 || filter == kReceiveFilters.end() ||
       (capabilities.so_timestamping & SOF_TIMESTAMPING_TX_HARDWARE) == 0) {
     throw std::runtime_error(
-        fmt::format("interface '{}' has no hardware timestamps for PTP over UDP", interface_name));
+        fmt::format("interface '{}' has no hardware timestamps for PTP over UDP; a bond has them "
+                    "only while it has one active port",
+                    name));
   }
 
   hwtstamp_config config{};
-  if (call_driver(SIOCGHWTSTAMP, &config) < 0 || !covers_event_messages(config)) {
-    config = {.tx_type = HWTSTAMP_TX_ON, .rx_filter = *filter};
-    const auto description =
-        fmt::format("cannot enable hardware timestamps on interface '{}' (needs CAP_NET_ADMIN)",
-                    interface_name);
-    check_system_call(call_driver(SIOCSHWTSTAMP, &config), description);
+  if (call_driver(name, SIOCGHWTSTAMP, &config) < 0 || !covers_event_messages(config)) {
+    // A bond reports HWTSTAMP_FLAG_BONDED_PHC_INDEX, and requires it in a change.
+    config = {.flags = config.flags, .tx_type = HWTSTAMP_TX_ON, .rx_filter = *filter};
+    if (call_driver(name, SIOCSHWTSTAMP, &config) < 0) {
+      const int error_number = errno;
+      throw fmt::system_error(error_number, "cannot enable hardware timestamps on interface '{}'{}",
+                              name, error_number == EPERM ? " (needs CAP_NET_ADMIN)" : "");
+    }
   }
-  return capabilities.phc_index;
+  return {capabilities.phc_index, (config.flags & HWTSTAMP_FLAG_BONDED_PHC_INDEX) != 0};
+}
+
+}  // namespace
+
+std::uint32_t find_interface_index(const std::string& interface_name) {
+  const std::uint32_t index = ::if_nametoindex(interface_name.c_str());
+  if (index == 0) throw fmt::system_error(errno, "cannot find interface '{}'", interface_name);
+  return index;
+}
+
+bool has_carrier(const std::string& interface_name) {
+  ifreq request{};
+  return send_request(interface_name, SIOCGIFFLAGS, request) == 0 &&
+         (request.ifr_flags & IFF_RUNNING) != 0;
+}
+
+int find_phc_index(const std::string& interface_name) {
+  ethtool_ts_info capabilities{.cmd = ETHTOOL_GET_TS_INFO};
+  return call_driver(interface_name, SIOCETHTOOL, &capabilities) < 0 ? -1 : capabilities.phc_index;
+}
+
+PhcAttachment enable_hardware_timestamps(std::span<const std::string> interface_names) {
+  PhcAttachment result;
+  for (const std::string& name : interface_names) {
+    const PhcAttachment attachment = enable_interface_timestamps(name);
+    if (result.phc_index >= 0 && attachment.phc_index != result.phc_index) {
+      throw std::runtime_error(fmt::format(
+          "interfaces must share one PHC, but '{}' has /dev/ptp{} and '{}' has /dev/ptp{}",
+          interface_names.front(), result.phc_index, name, attachment.phc_index));
+    }
+    result = {attachment.phc_index, result.is_bonded || attachment.is_bonded};
+  }
+  return result;
 }
 
 }  // namespace synctree

@@ -1,12 +1,25 @@
-// Hardware timestamping on a network interface.
+// Network interfaces and their hardware timestamping.
 #pragma once
 
+#include <cstdint>
+#include <span>
 #include <string>
 
 namespace synctree {
 
-/// Makes `interface_name` timestamp PTP event messages, unless it does already, and returns the
-/// index of its PHC. Changing the setting needs CAP_NET_ADMIN. Throws if it cannot be done.
-[[nodiscard]] int enable_hardware_timestamps(const std::string& interface_name);
+/// Throws std::system_error if the interface does not exist.
+[[nodiscard]] std::uint32_t find_interface_index(const std::string& interface_name);
+[[nodiscard]] bool has_carrier(const std::string& interface_name);
+/// Returns a negative value if the interface has no PHC at present.
+[[nodiscard]] int find_phc_index(const std::string& interface_name);
+
+struct PhcAttachment {
+  int phc_index = -1;
+  bool is_bonded = false;  ///< The PHC is that of a bond's active port, which can change.
+};
+
+/// Makes each interface timestamp PTP event messages, unless it does already, which needs
+/// CAP_NET_ADMIN. Throws if that cannot be done, or if the interfaces have different PHCs.
+PhcAttachment enable_hardware_timestamps(std::span<const std::string> interface_names);
 
 }  // namespace synctree

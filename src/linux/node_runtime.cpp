@@ -11,6 +11,7 @@
 #include "linux/server_worker.hpp"
 #include "linux/steering_program.hpp"
 #include "linux/transport.hpp"
+#include "node/reset_recovery.hpp"
 
 namespace synctree {
 namespace {
@@ -46,16 +47,19 @@ class NodeRuntime::Implementation final : public NodeOutput, public TransportHan
  public:
   Implementation(EventLoop& loop, const RuntimeConfig& runtime_config,
                  const NodeConfig& node_config, EventCallback event_callback,
-                 const SavedState& saved_state)
+                 const SavedState& saved_state, WarningCallback warning_callback)
       : worker_count_(validate_worker_count(runtime_config, node_config.role)),
         runtime_config_(runtime_config),
         event_callback_(std::move(event_callback)),
+        warning_callback_(std::move(warning_callback)),
         oscillator_(runtime_config, node_config.role),
         page_writer_(runtime_config.page_path,
                      get_oscillator_kind(runtime_config, oscillator_.get_clock_id()),
                      oscillator_.get_device_path(),
                      [this] { return oscillator_.read_device_time(); }),
         checkpoint_file_(runtime_config.page_path),
+        phc_limits_(runtime_config.steer_phc ? measure_phc_limits(oscillator_, runtime_config)
+                                             : PhcLimits{}),
         transport_(runtime_config, node_config.role, 0, oscillator_, loop.get_packet_buffers(),
                    *this),
         snapshots_(worker_count_ > 1 ? std::make_unique<SnapshotChannel>() : nullptr),
@@ -76,6 +80,7 @@ class NodeRuntime::Implementation final : public NodeOutput, public TransportHan
   }
 
   void call_node(const NodeCall& call) {
+    check_oscillator();
     try {
       call(node_, oscillator_.read_instant());
     } catch (...) {
@@ -99,7 +104,8 @@ class NodeRuntime::Implementation final : public NodeOutput, public TransportHan
     for (const auto& worker : workers_) worker->cancel_grants();
   }
 
-  [[nodiscard]] NodeStatus get_status() const {
+  [[nodiscard]] NodeStatus get_status() {
+    check_oscillator();
     NodeStatus status = node_.get_status(oscillator_.read_instant());
     for (const auto& worker : workers_) worker->accumulate_counters(status);
     return status;
@@ -120,11 +126,12 @@ class NodeRuntime::Implementation final : public NodeOutput, public TransportHan
   }
 
   [[nodiscard]] clockid_t get_clock_id() const { return oscillator_.get_clock_id(); }
-  [[nodiscard]] const std::string& get_device_path() const { return oscillator_.get_device_path(); }
 
   [[nodiscard]] PageWriter& get_page_writer() { return page_writer_; }
+  [[nodiscard]] PhcAttachment get_attachment() const { return oscillator_.get_attachment(); }
 
-  [[nodiscard]] ClockSample read_clock_sample() const {
+  [[nodiscard]] ClockSample read_clock_sample() {
+    check_oscillator();
     return {.oscillator_time = oscillator_.read_time(), .record = page_writer_.get_record()};
   }
 
@@ -145,10 +152,11 @@ class NodeRuntime::Implementation final : public NodeOutput, public TransportHan
 
   void prefetch_source(const Endpoint& source) const override { node_.prefetch_client(source); }
   void handle_packet(Instant now, const IncomingPacket& packet) override {
-    node_.handle_packet(now, packet);
+    if (packet.channel == Channel::kGeneral || accepts_timestamps_)
+      node_.handle_packet(now, packet);
   }
   void handle_timestamp(TimestampToken token, OscillatorTime transmit_time) override {
-    node_.handle_timestamp(token, transmit_time);
+    if (accepts_timestamps_) node_.handle_timestamp(token, transmit_time);
   }
   void handle_timeout(Instant now) override { node_.handle_timeout(now); }
   void handle_load(const ServerLoad& load) override { node_.set_server_load(load); }
@@ -162,8 +170,11 @@ class NodeRuntime::Implementation final : public NodeOutput, public TransportHan
       }
       if (result.needs_clock_reset) node_.reset_clock(oscillator_.read_instant());
     };
-    phc_output_ = std::make_unique<PhcOutput>(loop, oscillator_.get_clock_id(), page_writer_,
-                                              config.oscillator, report_result);
+    phc_output_ =
+        std::make_unique<PhcOutput>(loop, page_writer_,
+                                    PhcOutput::Settings{oscillator_, runtime_config_.interface_name,
+                                                        config.oscillator, phc_limits_},
+                                    report_result, warning_callback_);
     const AdjustmentLog& log = page_writer_.get_adjustment_log();
     oscillator_.set_adjustment_log(log);
     for (const auto& worker : workers_) worker->set_adjustment_log(log);
@@ -171,11 +182,21 @@ class NodeRuntime::Implementation final : public NodeOutput, public TransportHan
         {.max_jump_ns = log.get_newest_segment().get_jump_error_ns(page_writer_.get_record())});
   }
 
+  void check_oscillator() {
+    if (phc_output_) page_writer_.repair_memory();  // Oscillator time is rebuilt from the page.
+    if (page_writer_.detect_oscillator_reset()) {
+      warning_callback_("oscillator_reset", "the oscillator jumped, or the host was suspended");
+      reset_recovery_.reset_node(node_, oscillator_.read_instant());
+      complete_call();
+    }
+    accepts_timestamps_ = reset_recovery_.accepts_timestamps(read_monotonic_time());
+  }
+
   void poll_sockets() {
     // Where many nodes share a core, this one has left the cache since its last poll.
     prefetch_object(*this);
     for (const LineRange range : working_set_.get_ranges()) prefetch_lines(range);
-    if (phc_output_) page_writer_.repair_memory();  // Oscillator time is rebuilt from the page.
+    check_oscillator();
     transport_.poll_sockets();
     for (const auto& worker : workers_) worker->check_thread();
     complete_call();
@@ -184,7 +205,6 @@ class NodeRuntime::Implementation final : public NodeOutput, public TransportHan
   }
 
   void complete_call() {
-    if (page_writer_.needs_clock_reset()) node_.reset_clock(oscillator_.read_instant());
     transport_.flush_packets();
     timer_.set_deadline(transport_.get_next_poll_time());
   }
@@ -193,8 +213,12 @@ class NodeRuntime::Implementation final : public NodeOutput, public TransportHan
   [[nodiscard]] NodeConfig make_worker_config(NodeConfig config, std::uint32_t index) const {
     const std::uint32_t total = config.server.max_clients;
     config.server.max_clients = total / worker_count_ + (index < total % worker_count_ ? 1 : 0);
-    if (!runtime_config_.steer_phc) return config;
-    return add_steering_errors(config, runtime_config_.phc_resolution_ppb);
+    config.server.allows_short_exchange = oscillator_.get_driver_traits().stamps_one_step_sync;
+    for (ParentConfig& parent : config.parents) {
+      if (parent.interface_name.empty()) continue;
+      parent.endpoint.interface_index = find_interface_index(parent.interface_name);
+    }
+    return runtime_config_.steer_phc ? add_steering_errors(config, phc_limits_) : config;
   }
 
   void update_steering_program(const NodeConfig& config) {
@@ -210,9 +234,13 @@ class NodeRuntime::Implementation final : public NodeOutput, public TransportHan
   std::uint32_t worker_count_;
   RuntimeConfig runtime_config_;
   EventCallback event_callback_;
+  WarningCallback warning_callback_;
   Oscillator oscillator_;
   PageWriter page_writer_;
   CheckpointFile checkpoint_file_;
+  PhcLimits phc_limits_;
+  ResetRecovery reset_recovery_;
+  bool accepts_timestamps_ = true;
   Transport transport_;
   std::unique_ptr<SnapshotChannel> snapshots_;
   Node node_;
@@ -222,10 +250,34 @@ class NodeRuntime::Implementation final : public NodeOutput, public TransportHan
 };
 
 NodeRuntime::NodeRuntime(EventLoop& loop, const RuntimeConfig& runtime_config,
-                         const NodeConfig& node_config, EventCallback event_callback,
-                         const SavedState& saved_state)
-    : implementation_(std::make_unique<Implementation>(loop, runtime_config, node_config,
-                                                       std::move(event_callback), saved_state)) {}
+                         NodeConfig node_config, EventCallback event_callback,
+                         SavedState saved_state, WarningCallback warning_callback)
+    : node_config_(std::move(node_config)),
+      saved_state_(std::move(saved_state)),
+      create_implementation_([this, &loop, runtime_config,
+                              event_callback = std::move(event_callback), warning_callback] {
+        return std::make_unique<Implementation>(loop, runtime_config, node_config_, event_callback,
+                                                saved_state_, warning_callback);
+      }),
+      implementation_(create_implementation_()) {
+  if (runtime_config.timestamp_mode != TimestampMode::kHardware) return;
+  nic_monitor_.emplace(loop, runtime_config.list_interface_names(),
+                       implementation_->get_attachment(),
+                       NicMonitor::Callbacks{.get_counters = [this] { return get_counters(); },
+                                             .change_phc = [this] { return restart_node(); },
+                                             .report_warning = std::move(warning_callback)});
+}
+
+PhcAttachment NodeRuntime::restart_node() {
+  const bool is_draining = get_status().draining;
+  cancel_grants();
+  // The frequency and the delay floors were those of another port.
+  saved_state_ = {};
+  implementation_.reset();  // Releases the ports and the page's lock.
+  implementation_ = create_implementation_();
+  call_node([=](Node& node, Instant /*now*/) { node.set_draining(is_draining); });
+  return implementation_->get_attachment();
+}
 
 NodeRuntime::~NodeRuntime() = default;
 
@@ -233,6 +285,7 @@ void NodeRuntime::call_node(const NodeCall& call) { implementation_->call_node(c
 
 void NodeRuntime::reconfigure(const NodeConfig& node_config) {
   implementation_->reconfigure(node_config);
+  node_config_ = node_config;
 }
 
 void NodeRuntime::cancel_grants() { implementation_->cancel_grants(); }
@@ -252,9 +305,8 @@ PageWriter& NodeRuntime::get_page_writer() { return implementation_->get_page_wr
 clockid_t NodeRuntime::get_clock_id() const { return implementation_->get_clock_id(); }
 
 std::optional<int> NodeRuntime::find_phc_index() const {
-  const std::string& path = implementation_->get_device_path();
-  if (path.empty()) return std::nullopt;
-  return std::stoi(path.substr(path.find_first_of("0123456789")));
+  const int phc_index = implementation_->get_attachment().phc_index;
+  return phc_index < 0 ? std::nullopt : std::optional{phc_index};
 }
 
 }  // namespace synctree

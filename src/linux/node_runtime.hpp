@@ -8,6 +8,7 @@
 
 #include "clock/record_ring.hpp"
 #include "linux/event_loop.hpp"
+#include "linux/nic_monitor.hpp"
 #include "linux/runtime_config.hpp"
 #include "node/node.hpp"
 
@@ -16,6 +17,7 @@ namespace synctree {
 class PageWriter;
 
 /// Any number of runtimes may share a loop. Use each only on its loop's thread.
+/// When a bond changes its PHC, the runtime replaces its node, sockets and clock page.
 class NodeRuntime {
  public:
   /// Must not call back into the runtime or the node.
@@ -25,8 +27,12 @@ class NodeRuntime {
   /// Starts the node, which runs while `loop` does. Throws an exception that names the cause if a
   /// socket, the oscillator or the page cannot be opened, or if another process writes the page.
   /// Worker threads inherit the caller's signal mask.
-  NodeRuntime(EventLoop& loop, const RuntimeConfig& runtime_config, const NodeConfig& node_config,
-              EventCallback event_callback = {}, const SavedState& saved_state = {});
+  NodeRuntime(
+      EventLoop& loop, const RuntimeConfig& runtime_config, NodeConfig node_config,
+      EventCallback event_callback = {}, SavedState saved_state = {},
+      WarningCallback warning_callback = [](std::string_view, std::string_view) {});
+  NodeRuntime(const NodeRuntime&) = delete;
+  NodeRuntime& operator=(const NodeRuntime&) = delete;
   /// Leaves the page in place and sends nothing; see `cancel_grants`.
   ~NodeRuntime();
 
@@ -50,7 +56,14 @@ class NodeRuntime {
 
  private:
   class Implementation;
+
+  PhcAttachment restart_node();
+
+  NodeConfig node_config_;
+  SavedState saved_state_;
+  std::function<std::unique_ptr<Implementation>()> create_implementation_;
   std::unique_ptr<Implementation> implementation_;
+  std::optional<NicMonitor> nic_monitor_;
 };
 
 }  // namespace synctree

@@ -7,6 +7,8 @@
 
 #include "clock/adjustment_log.hpp"
 #include "core/data_sets.hpp"
+#include "linux/driver_traits.hpp"
+#include "linux/network_interface.hpp"
 #include "linux/realtime_converter.hpp"
 #include "linux/runtime_config.hpp"
 #include "util/file_descriptor.hpp"
@@ -39,8 +41,14 @@ class Oscillator {
   [[nodiscard]] clockid_t get_clock_id() const { return clock_id_; }
   /// Returns the path of the PHC, or an empty string with software timestamps.
   [[nodiscard]] const std::string& get_device_path() const { return device_path_; }
+  [[nodiscard]] const PhcAttachment& get_attachment() const { return attachment_; }
+  [[nodiscard]] const DriverTraits& get_driver_traits() const { return driver_traits_; }
+  [[nodiscard]] std::int32_t get_max_adjustment_ppb() const { return max_adjustment_ppb_; }
 
  private:
+  PhcAttachment attachment_;
+  DriverTraits driver_traits_;
+  std::int32_t max_adjustment_ppb_ = 0;
   clockid_t clock_id_ = CLOCK_MONOTONIC_RAW;
   std::string device_path_;
   FileDescriptor phc_;

@@ -4,9 +4,26 @@
 #include <linux/if_packet.h>
 #include <netinet/udp.h>
 
+#include <bit>
+
 #include "linux/posix_clock.hpp"
 
 namespace synctree {
+namespace {
+
+void append_packet_info(msghdr& header, sa_family_t family, const LocalAddress& origin) {
+  const SocketAddress source = SocketAddress::create(family, {origin.address}, Channel::kEvent);
+  if (family == AF_INET) {
+    append_control_message(
+        header, SOL_IP, IP_PKTINFO,
+        in_pktinfo{static_cast<int>(origin.interface_index), source.ipv4.sin_addr});
+  } else {
+    append_control_message(header, SOL_IPV6, IPV6_PKTINFO,
+                           in6_pktinfo{source.ipv6.sin6_addr, origin.interface_index});
+  }
+}
+
+}  // namespace
 
 ReceiveBatch::ReceiveBatch() {
   for (std::size_t index = 0; index < kBatchCapacity; ++index) {
@@ -39,6 +56,16 @@ std::optional<Duration> ReceiveBatch::find_timestamp(std::size_t index, Timestam
   return timestamp;
 }
 
+std::optional<LocalAddress> ReceiveBatch::find_local_address(std::size_t index) {
+  if (const auto* info = find_control_message<in6_pktinfo>(index, SOL_IPV6, IPV6_PKTINFO)) {
+    return LocalAddress{std::bit_cast<IpAddress>(info->ipi6_addr), info->ipi6_ifindex};
+  }
+  const auto* info = find_control_message<in_pktinfo>(index, SOL_IP, IP_PKTINFO);
+  if (info == nullptr) return std::nullopt;
+  const SocketAddress local{.ipv4 = {.sin_family = AF_INET, .sin_addr = info->ipi_spec_dst}};
+  return LocalAddress{local.get_ip_address(), static_cast<std::uint32_t>(info->ipi_ifindex)};
+}
+
 std::optional<std::uint32_t> ReceiveBatch::find_timestamp_id(std::size_t index) {
   for (const auto& [level, type] : {std::pair{SOL_IP, IP_RECVERR},
                                     {SOL_IPV6, IPV6_RECVERR},
@@ -54,30 +81,35 @@ SendBatch::SendBatch() = default;
 
 void SendBatch::append_message(const SocketAddress& destination,
                                std::span<const std::uint8_t> payload, TimestampToken token,
-                               std::size_t padding_size) {
+                               std::size_t padding_size,
+                               const std::optional<LocalAddress>& origin) {
   Entry& entry = entries_[size_];
   tokens_[size_] = token;
-  entry = {{copy_payload(payload, padding_size)}, destination};
-  headers_[size_++].msg_hdr = {.msg_name = &entry.destination,
-                               .msg_namelen = destination.get_size(),
-                               .msg_iov = entry.segments.data(),
-                               .msg_iovlen = 1};
+  entry = {{copy_payload(payload, padding_size)}, destination, origin};
+  msghdr& header = get_header(size_++);
+  header = {.msg_name = &entry.destination,
+            .msg_namelen = destination.get_size(),
+            .msg_iov = entry.segments.data(),
+            .msg_iovlen = 1,
+            .msg_control = entry.control.data()};
+  if (origin) append_packet_info(header, destination.generic.sa_family, *origin);
 }
 
 bool SendBatch::append_segment(const SocketAddress& destination,
-                               std::span<const std::uint8_t> payload) {
+                               std::span<const std::uint8_t> payload,
+                               const std::optional<LocalAddress>& origin) {
   for (std::size_t offset = 0; offset < size_; ++offset) {
     const std::size_t index = (segment_search_index_ + offset) % size_;
     Entry& entry = entries_[index];
     const std::size_t first_size = entry.segments[0].iov_len;
     if (get_segments(index).size() == kMaxSegmentCount || first_size < payload.size() ||
-        first_size + payload.size() > kMaxDatagramSize ||
+        first_size + payload.size() > kMaxDatagramSize || entry.origin != origin ||
         std::memcmp(&entry.destination, &destination, destination.get_size()) != 0) {
       continue;
     }
     entry.segments[1] = copy_payload(payload, 0);
-    entry.segment_size = {SOL_UDP, UDP_SEGMENT, static_cast<std::uint16_t>(first_size)};
-    entry.segment_size.attach_to(get_header(index));
+    append_control_message(get_header(index), SOL_UDP, UDP_SEGMENT,
+                           static_cast<std::uint16_t>(first_size));
     get_header(index).msg_iovlen = entry.segments.size();
     segment_search_index_ = index + 1;
     return true;
@@ -93,10 +125,12 @@ iovec SendBatch::copy_payload(std::span<const std::uint8_t> payload, std::size_t
 }
 
 bool SendBatch::send_unsegmented(int descriptor, std::size_t index) const {
-  const SocketAddress& destination = get_destination(index);
+  msghdr header = headers_[index].msg_hdr;
+  if (header.msg_iovlen > 1) header.msg_controllen -= CMSG_SPACE(sizeof(std::uint16_t));
+  header.msg_iovlen = 1;
   return std::ranges::all_of(get_segments(index), [&](const iovec& segment) {
-    return ::sendto(descriptor, segment.iov_base, segment.iov_len, MSG_DONTWAIT,
-                    &destination.generic, destination.get_size()) >= 0;
+    header.msg_iov = const_cast<iovec*>(&segment);
+    return ::sendmsg(descriptor, &header, MSG_DONTWAIT) >= 0;
   });
 }
 

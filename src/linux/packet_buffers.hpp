@@ -25,6 +25,14 @@ inline constexpr std::size_t kMaxSegmentCount = 2;
 /// Indexes of messages in a batch.
 using MessageSet = std::bitset<kBatchCapacity>;
 
+/// Where a packet arrives or leaves. For a send, the kernel selects each part that is zero.
+struct LocalAddress {
+  IpAddress address{};
+  std::uint32_t interface_index = 0;
+
+  friend bool operator==(const LocalAddress&, const LocalAddress&) = default;
+};
+
 /// Payload memory is left uninitialized, so only the pages in use become resident.
 class ReceiveBatch {
  public:
@@ -40,13 +48,19 @@ class ReceiveBatch {
     const SocketAddress& source = entries_[index].source;
     const auto event_port =
         static_cast<std::uint16_t>(source.get_port() - (channel == Channel::kEvent ? 0 : 1));
-    return {{source.get_ip_address(), event_port}, channel, get_payload(index)};
+    return {{.address = source.get_ip_address(),
+             .event_port = event_port,
+             .interface_index = source.get_scope_id()},
+            channel,
+            get_payload(index)};
   }
   [[nodiscard]] std::span<const std::uint8_t> get_payload(std::size_t index) const {
     return {payloads_[index].data(), headers_[index].msg_len};
   }
   /// Returns the time since the epoch of the PHC or of CLOCK_REALTIME, if the message has it.
   [[nodiscard]] std::optional<Duration> find_timestamp(std::size_t index, TimestampMode mode);
+  /// Empty unless the socket reports packet information.
+  [[nodiscard]] std::optional<LocalAddress> find_local_address(std::size_t index);
   /// Returns the SOF_TIMESTAMPING_OPT_ID value of a transmit timestamp from the error queue.
   [[nodiscard]] std::optional<std::uint32_t> find_timestamp_id(std::size_t index);
 
@@ -65,7 +79,7 @@ class ReceiveBatch {
 
  private:
   struct Entry {
-    alignas(cmsghdr) std::array<std::uint8_t, 128> control;
+    alignas(cmsghdr) std::array<std::uint8_t, 192> control;
     iovec vector;
     SocketAddress source;
   };
@@ -85,11 +99,13 @@ class SendBatch {
   /// Appends `payload` and `padding_size` zero bytes, together at most `kMaxDatagramSize`.
   /// The batch must not be full.
   void append_message(const SocketAddress& destination, std::span<const std::uint8_t> payload,
-                      TimestampToken token = 0, std::size_t padding_size = 0);
+                      TimestampToken token = 0, std::size_t padding_size = 0,
+                      const std::optional<LocalAddress>& origin = {});
   /// Joins `payload` to a queued message for `destination` that is at least as long. The kernel
   /// sends them as two datagrams (UDP_SEGMENT). Returns false if there is no such message.
   [[nodiscard]] bool append_segment(const SocketAddress& destination,
-                                    std::span<const std::uint8_t> payload);
+                                    std::span<const std::uint8_t> payload,
+                                    const std::optional<LocalAddress>& origin = {});
   /// Sends each datagram of message `index` with its own call. Returns false if one fails.
   [[nodiscard]] bool send_unsegmented(int descriptor, std::size_t index) const;
   /// Sends from `first_index` on. Returns the result of sendmmsg.
@@ -113,7 +129,10 @@ class SendBatch {
   struct Entry {
     std::array<iovec, kMaxSegmentCount> segments;
     SocketAddress destination;
-    ControlMessage<std::uint16_t> segment_size;
+    std::optional<LocalAddress> origin;
+    /// The packet information, then the segment size.
+    alignas(cmsghdr) std::array<std::uint8_t, CMSG_SPACE(sizeof(in6_pktinfo)) +
+                                                  CMSG_SPACE(sizeof(std::uint16_t))> control;
   };
 
   iovec copy_payload(std::span<const std::uint8_t> payload, std::size_t padding_size);

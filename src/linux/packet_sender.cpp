@@ -9,6 +9,8 @@ namespace {
 // IEEE 1588-2019 D.1: two bytes after the message let a transparent clock fix the UDP checksum.
 constexpr std::size_t kIpv6PaddingSize = 2;
 constexpr Duration kSegmentationRetryInterval = 1s;
+// The measurement of a NIC's slots starts from this count.
+constexpr std::size_t kMaxSlotCount = 128;
 
 /// Returns true for the errors of the route look-up, which precedes the numbering of a packet.
 bool is_route_error(int error_number) {
@@ -19,15 +21,18 @@ bool is_route_error(int error_number) {
 }  // namespace
 
 PacketSender::PacketSender(const RuntimeConfig& config, Role role, PortSockets& sockets,
-                           PacketBuffers& buffers, RuntimeCounters& counters)
+                           const LocalAddressTable& local_addresses, PacketBuffers& buffers,
+                           RuntimeCounters& counters)
     : sockets_(sockets),
+      local_addresses_(local_addresses),
       buffers_(buffers),
       counters_(counters),
       family_(get_address_family(config.bind_endpoint.address)),
       timestamp_mode_(config.timestamp_mode),
       timestamp_table_(role == Role::kRadio ? TransmitTimestampTable::kRadioCapacity
-                                            : TransmitTimestampTable::kServerCapacity) {
-  if (config.transmit_timestamp_slot_count > 0) {
+                                            : TransmitTimestampTable::kServerCapacity),
+      has_configured_slot_count_(config.transmit_timestamp_slot_count > 0) {
+  if (has_configured_slot_count_) {
     pacer_ = std::make_unique<TransmitPacer>(config.transmit_timestamp_slot_count);
   }
   if (config.raw_frames) frame_sender_ = std::make_unique<FrameSender>(config);
@@ -52,7 +57,8 @@ bool PacketSender::append_segment(const OutgoingPacket& packet, MonotonicTime no
          has_message_type(packet.payload, MessageType::kFollowUp) &&
          now >= segmentation_retry_time_ &&
          buffers_.general_batch.append_segment(
-             SocketAddress::create(family_, packet.destination, packet.channel), packet.payload);
+             SocketAddress::create(family_, packet.destination, packet.channel), packet.payload,
+             local_addresses_.find_origin(packet.destination));
 }
 
 void PacketSender::append_packet(const OutgoingPacket& packet) {
@@ -60,7 +66,8 @@ void PacketSender::append_packet(const OutgoingPacket& packet) {
                          get_address_family(packet.destination.address) == AF_INET6;
   SendBatch& batch = get_batch(packet.channel);
   batch.append_message(SocketAddress::create(family_, packet.destination, packet.channel),
-                       packet.payload, packet.token, is_padded ? kIpv6PaddingSize : 0);
+                       packet.payload, packet.token, is_padded ? kIpv6PaddingSize : 0,
+                       local_addresses_.find_origin(packet.destination));
 }
 
 void PacketSender::flush_packets(Channel channel, MonotonicTime now) {
@@ -150,18 +157,34 @@ void PacketSender::read_error_queue(int descriptor, TransmitTimestampTable& tabl
   ReceiveBatch& batch = buffers_.receive_batch;
   for (std::size_t count = kBatchCapacity; count == kBatchCapacity;) {
     count = batch.receive_messages(descriptor, MSG_ERRQUEUE);
+    if (pacer_ && count > 0) now = read_monotonic_time();
     for (std::size_t index = 0; index < count; ++index) {
       const auto id = batch.find_timestamp_id(index);
+      if (!id) continue;
       const auto timestamp = batch.find_timestamp(index, timestamp_mode_);
-      const TimestampToken token = id ? table.take_token(*id) : 0;
-      if (pacer_) pacer_->release_slot(token);
-      if (token == 0 || !timestamp) continue;
+      if (!timestamp) {
+        handle_refusal(table.mark_unstamped(*id), now);
+        continue;
+      }
+      if (pacer_ && table.is_marked_unstamped(*id)) {
+        reports_refusals_ = false;
+        if (!has_configured_slot_count_) pacer_.reset();
+      }
+      const TimestampToken token = table.take_token(*id);
+      if (pacer_) pacer_->release_slot(token, now);
+      if (token == 0) continue;
       if (frame_sender_ && (token & kClientTokenFlag) == 0) {
         frame_sender_->learn_next_hop(batch.get_payload(index), now);
       }
       buffers_.transmit_timestamps.push_back({token, *timestamp});
     }
   }
+}
+
+void PacketSender::handle_refusal(TimestampToken token, MonotonicTime now) {
+  if (!reports_refusals_) return;
+  if (!pacer_) pacer_ = std::make_unique<TransmitPacer>(kMaxSlotCount);
+  pacer_->record_refusal(token, now);
 }
 
 }  // namespace synctree

@@ -5,6 +5,7 @@
 #include <span>
 
 #include "linux/frame_sender.hpp"
+#include "linux/local_address_table.hpp"
 #include "linux/packet_buffers.hpp"
 #include "linux/port_sockets.hpp"
 #include "linux/transmit_pacer.hpp"
@@ -14,8 +15,9 @@ namespace synctree {
 
 class PacketSender {
  public:
-  /// `sockets`, `buffers` and `counters` must outlive the sender.
-  PacketSender(const RuntimeConfig& config, Role role, PortSockets& sockets, PacketBuffers& buffers,
+  /// `sockets`, `local_addresses`, `buffers` and `counters` must outlive the sender.
+  PacketSender(const RuntimeConfig& config, Role role, PortSockets& sockets,
+               const LocalAddressTable& local_addresses, PacketBuffers& buffers,
                RuntimeCounters& counters);
 
   /// Copies `packet` for the next flush of its channel. Returns false if it was dropped.
@@ -25,8 +27,15 @@ class PacketSender {
   /// Returns the timestamps that have arrived. They are valid until any sender reads more.
   [[nodiscard]] std::span<const TransmitTimestamp> receive_timestamps(MonotonicTime now);
 
-  /// Returns whether event packets wait for a timestamp slot.
-  [[nodiscard]] bool has_paced_backlog() const { return pacer_ && pacer_->has_backlog(); }
+  /// Returns how soon to look for timestamps again, if event packets wait for a timestamp slot.
+  [[nodiscard]] std::optional<Duration> get_paced_poll_interval() const {
+    if (!pacer_ || !pacer_->has_backlog()) return std::nullopt;
+    return pacer_->get_poll_interval();
+  }
+  /// See `TransmitPacer::limit_load`.
+  void limit_load(ServerLoad& load, MonotonicTime now) {
+    if (pacer_) pacer_->limit_load(load, now);
+  }
   [[nodiscard]] bool can_send_paced_packet() const { return pacer_ && pacer_->can_dequeue(); }
 
  private:
@@ -38,18 +47,23 @@ class PacketSender {
   void handle_event_failure(std::size_t index);
   void handle_general_failure(std::size_t index, MonotonicTime now);
   void read_error_queue(int descriptor, TransmitTimestampTable& table, MonotonicTime now);
+  void handle_refusal(TimestampToken token, MonotonicTime now);
   [[nodiscard]] SendBatch& get_batch(Channel channel) {
     return channel == Channel::kEvent ? buffers_.event_batch : buffers_.general_batch;
   }
 
   PortSockets& sockets_;
+  const LocalAddressTable& local_addresses_;
   PacketBuffers& buffers_;
   RuntimeCounters& counters_;
   sa_family_t family_;
   TimestampMode timestamp_mode_;
   MonotonicTime segmentation_retry_time_;
   TransmitTimestampTable timestamp_table_;
-  std::unique_ptr<TransmitPacer> pacer_;
+  bool has_configured_slot_count_;
+  /// False once the driver has stamped a packet that the kernel had reported without a timestamp.
+  bool reports_refusals_ = true;
+  std::unique_ptr<TransmitPacer> pacer_;  ///< Null while no shortage of slots is known.
   std::unique_ptr<FrameSender> frame_sender_;
 };
 

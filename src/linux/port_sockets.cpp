@@ -22,7 +22,13 @@ FileDescriptor create_socket(const RuntimeConfig& config, Role role, int dscp) {
     set_socket_option(socket.get(), SOL_IPV6, IPV6_TCLASS, traffic_class, "IPV6_TCLASS");
   }
   if (role != Role::kRadio) set_server_buffer_sizes(socket.get());
-  if (const std::string& name = config.interface_name; !name.empty()) {
+  if (needs_packet_info(config)) {
+    set_socket_option(socket.get(), family == AF_INET ? SOL_IP : SOL_IPV6,
+                      family == AF_INET ? IP_PKTINFO : IPV6_RECVPKTINFO, 1, "PKTINFO");
+  }
+  // With several interfaces, `LocalAddressTable` restricts the traffic to them.
+  if (const std::string& name = config.interface_name;
+      !name.empty() && config.extra_interface_names.empty()) {
     const auto description = fmt::format("cannot bind to interface '{}'", name);
     check_system_call(
         ::setsockopt(socket.get(), SOL_SOCKET, SO_BINDTODEVICE, name.c_str(), name.size() + 1),

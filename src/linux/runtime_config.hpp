@@ -2,7 +2,11 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
+#include <optional>
 #include <string>
+#include <string_view>
+#include <vector>
 
 #include "core/packet.hpp"
 
@@ -19,11 +23,12 @@ enum class TimestampMode : std::uint8_t {
 inline constexpr std::uint32_t kMaxWorkerCount = 64;
 
 struct RuntimeConfig {
-  /// The default address, ::, accepts IPv4 and IPv6. A server with several addresses binds the one
-  /// that its clients use, because they accept replies only from that address.
+  /// The default address, ::, accepts IPv4 and IPv6.
   Endpoint bind_endpoint;
   /// The sockets are bound to this interface. Required with hardware timestamps.
   std::string interface_name;
+  /// Further VLANs or ports, which must have the PHC of `interface_name`.
+  std::vector<std::string> extra_interface_names;
   TimestampMode timestamp_mode = TimestampMode::kSoftware;
   std::uint8_t event_dscp = 46;  ///< 0 to 63; 46 is expedited forwarding.
   std::uint8_t general_dscp = 46;
@@ -43,23 +48,34 @@ struct RuntimeConfig {
   /// A server reads its sockets at least this often, which limits the latency of its replies.
   /// Timestamps are taken at the port, so that latency does not affect accuracy.
   Duration poll_interval = 4ms;
-  /// Transmit timestamps that the NIC can have pending, such as 1 for igb and i40e; 0 is unlimited.
-  /// A limit prevents lost timestamps on such a NIC and requires `worker_count` 1. It is off by
-  /// default because it lowers capacity. See journal/transmit-timestamps.md.
+  /// Limit on pending transmit timestamps, which requires `worker_count` 1. With 0, the limit is
+  /// measured. See journal/transmit-timestamps.md.
   std::uint32_t transmit_timestamp_slot_count = 0;
   /// Steers the PHC to the published clock, which a radio's 1PPS and carrier need. It is off by
   /// default because it needs sole write access to the PHC and widens the bound. Turn it on where
   /// hardware takes its time from the PHC. See journal/phc-steering.md.
   bool steer_phc = false;
-  double phc_resolution_ppb = 1;  ///< Limit on the driver's rounding of a frequency adjustment.
+  /// Limit on the driver's rounding of a frequency adjustment. The default is in `DriverTraits`.
+  std::optional<double> phc_resolution_ppb;
+
+  /// Empty if every interface is used.
+  [[nodiscard]] std::vector<std::string> list_interface_names() const {
+    std::vector<std::string> names = extra_interface_names;
+    if (!interface_name.empty()) names.insert(names.begin(), interface_name);
+    return names;
+  }
 
   friend bool operator==(const RuntimeConfig&, const RuntimeConfig&) = default;
 };
+
+/// Receives a fault of the host or its NIC.
+using WarningCallback = std::function<void(std::string_view event_name, std::string_view cause)>;
 
 struct RuntimeCounters {
   std::uint64_t send_failure_count = 0;
   std::uint64_t shed_request_count = 0;  ///< Delay_Req messages dropped in overload.
   std::uint64_t raw_frame_count = 0;     ///< Sends through AF_PACKET.
+  std::uint64_t receive_timestamp_count = 0;
   std::uint64_t missing_receive_timestamp_count = 0;
   std::uint64_t requested_transmit_timestamp_count = 0;
   std::uint64_t matched_transmit_timestamp_count = 0;
@@ -68,6 +84,7 @@ struct RuntimeCounters {
     send_failure_count += other.send_failure_count;
     shed_request_count += other.shed_request_count;
     raw_frame_count += other.raw_frame_count;
+    receive_timestamp_count += other.receive_timestamp_count;
     missing_receive_timestamp_count += other.missing_receive_timestamp_count;
     requested_transmit_timestamp_count += other.requested_transmit_timestamp_count;
     matched_transmit_timestamp_count += other.matched_transmit_timestamp_count;

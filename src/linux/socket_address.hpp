@@ -40,7 +40,9 @@ union SocketAddress {
       result.ipv4 = {.sin_family = AF_INET, .sin_port = htons(port)};
       std::memcpy(&result.ipv4.sin_addr, &address[kIpv4MappedPrefix.size()], sizeof(in_addr));
     } else {
-      result.ipv6 = {.sin6_family = AF_INET6, .sin6_port = htons(port)};
+      result.ipv6 = {.sin6_family = AF_INET6,
+                     .sin6_port = htons(port),
+                     .sin6_scope_id = endpoint.interface_index};
       std::memcpy(&result.ipv6.sin6_addr, address.data(), address.size());
     }
     return result;
@@ -52,6 +54,11 @@ union SocketAddress {
 
   [[nodiscard]] std::uint16_t get_port() const {
     return ntohs(generic.sa_family == AF_INET ? ipv4.sin_port : ipv6.sin6_port);
+  }
+
+  /// Returns the interface index of a link-local IPv6 address, and otherwise 0.
+  [[nodiscard]] std::uint32_t get_scope_id() const {
+    return generic.sa_family == AF_INET ? 0 : ipv6.sin6_scope_id;
   }
 
   [[nodiscard]] IpAddress get_ip_address() const {

@@ -2,6 +2,8 @@
 
 #include <linux/net_tstamp.h>
 
+#include "linux/socket_address.hpp"
+
 namespace synctree {
 namespace {
 
@@ -22,9 +24,17 @@ void set_server_buffer_sizes(int socket) {
   set_buffer_size(socket, SO_SNDBUFFORCE, SO_SNDBUF, kServerSendBufferSize);
 }
 
+bool needs_packet_info(const RuntimeConfig& config) {
+  const IpAddress& address = config.bind_endpoint.address;
+  return address == IpAddress{} || address == kIpv4AnyAddress ||
+         !config.extra_interface_names.empty();
+}
+
 int compute_timestamping_flags(TimestampMode mode, bool returns_frame) {
-  constexpr int kHardwareFlags =
-      SOF_TIMESTAMPING_TX_HARDWARE | SOF_TIMESTAMPING_RX_HARDWARE | SOF_TIMESTAMPING_RAW_HARDWARE;
+  // Before Linux 6.1.72, only a packet with TX_SOFTWARE gets an OPT_ID. The flag also reports each
+  // packet for which the driver has no timestamp slot.
+  constexpr int kHardwareFlags = SOF_TIMESTAMPING_TX_SOFTWARE | SOF_TIMESTAMPING_TX_HARDWARE |
+                                 SOF_TIMESTAMPING_RX_HARDWARE | SOF_TIMESTAMPING_RAW_HARDWARE;
   constexpr int kSoftwareFlags =
       SOF_TIMESTAMPING_TX_SOFTWARE | SOF_TIMESTAMPING_RX_SOFTWARE | SOF_TIMESTAMPING_SOFTWARE;
   return (mode == TimestampMode::kHardware ? kHardwareFlags : kSoftwareFlags) |

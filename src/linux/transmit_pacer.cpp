@@ -1,10 +1,36 @@
 #include "linux/transmit_pacer.hpp"
 
+#include <algorithm>
+#include <utility>
+
 namespace synctree {
+namespace {
+
+// Frees the slot of a lost timestamp while other timestamps keep arriving.
+constexpr Duration kMaxSlotAge = 100ms;
+// The fastest NICs deliver a transmit timestamp in tens of microseconds.
+constexpr Duration kMinPollInterval = 10us;
+constexpr int kPollsPerTimestamp = 8;
+constexpr int kWaitsPerMeasurement = 256;
+// A longer wait is a stall of the process, and says nothing about the NIC.
+constexpr Duration kMaxMeasuredWait = 10ms;
+// Grants may use this share of the NIC's timestamps. The rest keeps the queue short.
+constexpr double kMaxUtilization = 0.8;
+// A stall of any length affects two samples at most.
+constexpr int kOverloadSampleCount = 3;
+// Each exchange needs one transmit timestamp.
+constexpr double kShortExchangeWork = kReceiveWork + kSendWork + kTimestampWork;
+constexpr double kStandardExchangeWork = kShortExchangeWork + 2 * kSendWork;
+
+}  // namespace
 
 bool TransmitPacer::enqueue_packet(const OutgoingPacket& packet) {
+  ++offered_packet_count_;
   const bool is_reply = (packet.token & kClientTokenFlag) == 0;
-  if (write_count_ - read_count_ >= (is_reply ? kMaxReplyBacklog : kQueueCapacity)) return false;
+  if (write_count_ - read_count_ >= (is_reply ? kMaxReplyBacklog : kQueueCapacity)) {
+    has_dropped_packet_ = true;
+    return false;
+  }
   QueuedPacket& queued = queue_[write_count_++ % kQueueCapacity];
   queued.destination = packet.destination;
   queued.token = packet.token;
@@ -13,15 +39,66 @@ bool TransmitPacer::enqueue_packet(const OutgoingPacket& packet) {
 }
 
 std::optional<OutgoingPacket> TransmitPacer::dequeue_packet(MonotonicTime now) {
-  std::erase_if(occupied_slots_, [&](const Slot& slot) { return slot.expiry <= now; });
-  if (!can_dequeue()) return std::nullopt;
+  const Duration max_age = now >= release_time_ + kSlotTimeout ? kSlotTimeout : kMaxSlotAge;
+  std::erase_if(occupied_slots_, [&](const Slot& slot) { return now >= slot.send_time + max_age; });
+  if (now >= probe_time_) {
+    slot_count_ = std::min(2 * slot_count_, max_slot_count_);
+    probe_time_ = now + kProbeInterval;
+  }
+  if (!can_dequeue()) {
+    if (has_backlog() && !wait_start_) wait_start_ = now;
+    return std::nullopt;
+  }
   const QueuedPacket& queued = queue_[read_count_++ % kQueueCapacity];
-  occupied_slots_.push_back({queued.token, now + kSlotTimeout});
+  if (!has_backlog()) wait_start_.reset();
+  occupied_slots_.push_back({queued.token, now, occupied_slots_.size()});
   return OutgoingPacket{queued.destination, Channel::kEvent, queued.payload, queued.token};
 }
 
-void TransmitPacer::release_slot(TimestampToken token) {
-  std::erase_if(occupied_slots_, [&](const Slot& slot) { return slot.token == token; });
+void TransmitPacer::release_slot(TimestampToken token, MonotonicTime now) {
+  const auto slot = std::ranges::find(occupied_slots_, token, &Slot::token);
+  if (slot != occupied_slots_.end()) occupied_slots_.erase(slot);
+  release_time_ = now;
+  if (!wait_start_) return;
+  wait_duration_ += std::min(now - std::exchange(*wait_start_, now), kMaxMeasuredWait);
+  if (++wait_count_ == kWaitsPerMeasurement) {
+    timestamp_interval_ = std::exchange(wait_duration_, {}) / std::exchange(wait_count_, 0);
+  }
+}
+
+void TransmitPacer::record_refusal(TimestampToken token, MonotonicTime now) {
+  auto slot = std::ranges::find(occupied_slots_, token, &Slot::token);
+  if (slot == occupied_slots_.end()) return;
+  // Without a predecessor, the cause is not a shortage that pacing could prevent.
+  if (slot->predecessor_count > 0) {
+    slot_count_ = std::min(slot_count_, slot->predecessor_count);
+    probe_time_ = now + kProbeInterval;
+  }
+  for (slot = occupied_slots_.erase(slot); slot != occupied_slots_.end(); ++slot) {
+    --slot->predecessor_count;
+  }
+}
+
+void TransmitPacer::limit_load(ServerLoad& load, MonotonicTime now) {
+  const double elapsed_s = to_seconds(now - std::exchange(load_sample_time_, now));
+  const auto packet_count = static_cast<double>(std::exchange(offered_packet_count_, 0));
+  overload_sample_count_ =
+      std::exchange(has_dropped_packet_, false) ? overload_sample_count_ + 1 : 0;
+  if (timestamp_interval_ == Duration{}) return;
+  const double work_per_timestamp =
+      std::clamp(load.work_rate * elapsed_s / std::max(packet_count, 1.0), kShortExchangeWork,
+                 kStandardExchangeWork);
+  const double max_work_rate =
+      kMaxUtilization * work_per_timestamp / to_seconds(timestamp_interval_);
+  load.max_work_rate = std::min(load.max_work_rate, static_cast<std::uint64_t>(max_work_rate));
+  if (overload_sample_count_ >= kOverloadSampleCount) {
+    load.is_overloaded = true;
+    load.work_rate = std::min(load.work_rate, max_work_rate);
+  }
+}
+
+Duration TransmitPacer::get_poll_interval() const {
+  return std::max(kMinPollInterval, timestamp_interval_ / kPollsPerTimestamp);
 }
 
 }  // namespace synctree

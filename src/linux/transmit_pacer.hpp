@@ -1,4 +1,5 @@
-// Limits the event packets in flight to the transmit timestamp slots of a NIC.
+// Limits the event packets in flight to the transmit timestamp slots of a NIC, and measures the
+// number of those slots and their throughput. See journal/transmit-timestamps.md.
 #pragma once
 
 #include <array>
@@ -6,31 +7,43 @@
 #include <vector>
 
 #include "core/packet.hpp"
+#include "ptp/server/server_load.hpp"
 
 namespace synctree {
 
 class TransmitPacer {
  public:
-  /// A slot whose timestamp is lost is reused after this time.
+  /// A slot whose timestamp is lost is reused once the NIC has returned none for this time.
   static constexpr Duration kSlotTimeout = 2ms;
+  /// A lowered slot count doubles after this time, because the shortage may have ended.
+  static constexpr Duration kProbeInterval = 16s;
   /// Packets to clients beyond this backlog are dropped, which limits the latency in overload.
   static constexpr std::size_t kMaxReplyBacklog = 256;
   /// The rest is for requests to parents, so that an overloaded relay stays locked.
   static constexpr std::size_t kQueueCapacity = kMaxReplyBacklog + 64;
 
-  explicit TransmitPacer(std::size_t slot_count) : slot_count_(slot_count) {}
+  explicit TransmitPacer(std::size_t max_slot_count)
+      : max_slot_count_(max_slot_count), slot_count_(max_slot_count) {}
 
   /// Copies `packet`. Returns false if the queue is full.
   [[nodiscard]] bool enqueue_packet(const OutgoingPacket& packet);
   /// Returns the oldest packet if a slot is free, and occupies that slot. The payload is valid
   /// until the next `enqueue_packet`.
   [[nodiscard]] std::optional<OutgoingPacket> dequeue_packet(MonotonicTime now);
-  void release_slot(TimestampToken token);
+  /// Call when the timestamp of `token` has arrived.
+  void release_slot(TimestampToken token, MonotonicTime now);
+  /// Call when the driver has sent the packet of `token` without giving it a slot.
+  void record_refusal(TimestampToken token, MonotonicTime now);
+
+  /// Lowers `load` to what the NIC can timestamp. Call with each sample of the load.
+  void limit_load(ServerLoad& load, MonotonicTime now);
 
   [[nodiscard]] bool has_backlog() const { return read_count_ != write_count_; }
   [[nodiscard]] bool can_dequeue() const {
     return has_backlog() && occupied_slots_.size() < slot_count_;
   }
+  /// Returns how often to look for timestamps while there is a backlog.
+  [[nodiscard]] Duration get_poll_interval() const;
 
  private:
   struct QueuedPacket {
@@ -41,14 +54,30 @@ class TransmitPacer {
 
   struct Slot {
     TimestampToken token = 0;
-    MonotonicTime expiry;
+    MonotonicTime send_time;
+    std::size_t predecessor_count = 0;  ///< Packets that could hold a slot at `send_time`.
   };
 
+  std::size_t max_slot_count_;
   std::size_t slot_count_;
+  MonotonicTime probe_time_;
+  MonotonicTime release_time_;
   std::vector<Slot> occupied_slots_;
   std::array<QueuedPacket, kQueueCapacity> queue_;
   std::size_t read_count_ = 0;
   std::size_t write_count_ = 0;
+
+  // The throughput is measured only while packets wait for a slot.
+  std::optional<MonotonicTime> wait_start_;
+  Duration wait_duration_{};
+  int wait_count_ = 0;
+  Duration timestamp_interval_{};  ///< Zero until it is measured.
+
+  // Since the last `limit_load`.
+  MonotonicTime load_sample_time_;
+  std::size_t offered_packet_count_ = 0;
+  bool has_dropped_packet_ = false;
+  int overload_sample_count_ = 0;
 };
 
 }  // namespace synctree

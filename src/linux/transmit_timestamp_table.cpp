@@ -21,21 +21,39 @@ void TransmitTimestampTable::record_send(TimestampToken token, MonotonicTime now
     // The expiry stays, or one lost timestamp would disable a frequently reused id forever.
     ++entry.pending_count;
     entry.token = 0;
+    entry.is_unstamped = false;
     return;
   }
   entry = {.id = id, .pending_count = 1, .token = token, .expiry = now + kTimestampTimeout};
 }
 
 TimestampToken TransmitTimestampTable::take_token(std::uint32_t id) {
+  Entry* const entry = find_pending_entry(id);
+  if (entry == nullptr) return 0;
+  --entry->pending_count;
+  return entry->token;
+}
+
+TimestampToken TransmitTimestampTable::mark_unstamped(std::uint32_t id) {
+  Entry* const entry = find_pending_entry(id);
+  if (entry == nullptr || entry->pending_count > 1) return 0;
+  entry->is_unstamped = true;
+  return entry->token;
+}
+
+bool TransmitTimestampTable::is_marked_unstamped(std::uint32_t id) {
+  const Entry* const entry = find_pending_entry(id);
+  return entry != nullptr && entry->is_unstamped;
+}
+
+TransmitTimestampTable::Entry* TransmitTimestampTable::find_pending_entry(std::uint32_t id) {
   Entry* entry = &entries_[id & (entries_.size() - 1)];
   if (entry->id != id) {
     const auto overflow_entry = overflow_entries_.find(id);
-    if (overflow_entry == overflow_entries_.end()) return 0;
+    if (overflow_entry == overflow_entries_.end()) return nullptr;
     entry = &overflow_entry->second;
   }
-  if (entry->pending_count == 0) return 0;
-  --entry->pending_count;
-  return entry->token;
+  return entry->pending_count > 0 ? entry : nullptr;
 }
 
 }  // namespace synctree

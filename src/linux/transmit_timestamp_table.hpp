@@ -27,6 +27,11 @@ class TransmitTimestampTable {
   /// Returns the token of the packet with `id`, or zero if it is unknown or ambiguous.
   [[nodiscard]] TimestampToken take_token(std::uint32_t id);
 
+  /// Notes that the kernel reported the packet with `id` without a hardware timestamp, which may
+  /// still follow. Returns its token, as `take_token` would.
+  [[nodiscard]] TimestampToken mark_unstamped(std::uint32_t id);
+  [[nodiscard]] bool is_marked_unstamped(std::uint32_t id);
+
   /// Returns true until the timestamp of the newest packet has been taken.
   [[nodiscard]] bool is_newest_pending() const { return entries_[newest_index_].pending_count > 0; }
 
@@ -36,7 +41,10 @@ class TransmitTimestampTable {
     std::uint32_t pending_count = 0;
     TimestampToken token = 0;
     MonotonicTime expiry;
+    bool is_unstamped = false;
   };
+
+  [[nodiscard]] Entry* find_pending_entry(std::uint32_t id);
 
   std::vector<Entry> entries_;
   std::uint32_t next_id_ = 0;

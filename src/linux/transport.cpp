@@ -16,8 +16,7 @@ constexpr int kMaxTimeoutCount = 4;
 // Longer than the longest Announce interval of G.8275.2.
 constexpr Duration kGeneralIdleTimeout = 1500ms;
 constexpr Duration kIdleGeneralPollInterval = 500ms;
-// A NIC delivers a transmit timestamp in tens of microseconds.
-constexpr Duration kPacedPollInterval = 10us;
+
 /// Dropping a request costs a fraction of answering it. In overload, that keeps the receive buffer
 /// from filling, which would lose the transmit timestamps and the parents' replies too.
 bool is_stale_request(const IncomingPacket& packet, OscillatorTime now) {
@@ -33,16 +32,19 @@ Transport::Transport(const RuntimeConfig& config, Role role, std::uint32_t worke
       buffers_(buffers),
       handler_(handler),
       sockets_(config, role, worker_index),
+      local_addresses_(config),
       timestamp_mode_(config.timestamp_mode),
       is_server_(role != Role::kRadio),
       poll_interval_(config.poll_interval),
-      sender_(config, role, sockets_, buffers, counters_),
+      sender_(config, role, sockets_, local_addresses_, buffers, counters_),
       load_meter_(config.max_cpu_percent / 100.0) {}
 
 void Transport::poll_sockets() {
   poll_time_ = read_monotonic_time();
   if (is_server_ && load_meter_.is_sample_due(poll_time_)) {
-    handler_.handle_load(load_meter_.sample_load(poll_time_, read_clock(CLOCK_THREAD_CPUTIME_ID)));
+    ServerLoad load = load_meter_.sample_load(poll_time_, read_clock(CLOCK_THREAD_CPUTIME_ID));
+    sender_.limit_load(load, poll_time_);
+    handler_.handle_load(load);
   }
   receive_timestamps();
   const bool has_event_packets = receive_event_packets();
@@ -94,7 +96,7 @@ bool Transport::run_timeouts() {
 
 MonotonicTime Transport::get_next_poll_time() const {
   if (has_backlog_) return poll_time_;
-  if (sender_.has_paced_backlog()) return poll_time_ + kPacedPollInterval;
+  if (const auto interval = sender_.get_paced_poll_interval()) return poll_time_ + *interval;
   // A server's timeouts wait for its next poll, which keeps its sends in batches.
   return is_server_ ? poll_time_ + poll_interval_ : handler_.get_next_timeout();
 }
@@ -126,6 +128,8 @@ std::size_t Transport::receive_packets(Channel channel) {
   const Instant now = oscillator_.read_instant();
   for (std::size_t index = 0; index < count; ++index) {
     IncomingPacket packet = batch.get_packet(index, channel);
+    const auto local_address = batch.find_local_address(index);
+    if (local_address && !local_addresses_.record_arrival(*local_address, packet.source)) continue;
     if (channel == Channel::kEvent) packet.receive_time = read_receive_time(index, now.oscillator);
     if (has_event_backlog_ && is_stale_request(packet, now.oscillator)) {
       ++counters_.shed_request_count;
@@ -141,9 +145,8 @@ std::optional<OscillatorTime> Transport::read_receive_time(std::size_t index, Os
   const auto timestamp = buffers_.receive_batch.find_timestamp(index, timestamp_mode_);
   const auto time = timestamp ? oscillator_.convert_timestamp(*timestamp, PacketDirection::kReceive)
                               : std::nullopt;
-  if (time) return std::min(*time, now);
-  ++counters_.missing_receive_timestamp_count;
-  return std::nullopt;
+  ++(time ? counters_.receive_timestamp_count : counters_.missing_receive_timestamp_count);
+  return time ? std::optional{std::min(*time, now)} : std::nullopt;
 }
 
 void Transport::receive_timestamps() {

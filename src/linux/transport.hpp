@@ -58,6 +58,7 @@ class Transport final : public PacketSink {
   PacketBuffers& buffers_;
   TransportHandler& handler_;
   PortSockets sockets_;
+  LocalAddressTable local_addresses_;
   TimestampMode timestamp_mode_;
   bool is_server_;
   bool has_backlog_ = false;  ///< The last poll left packets or a timeout unhandled.

@@ -16,7 +16,6 @@ struct synctree_reader {  // NOLINT(readability-identifier-naming): the C API na
   synctree::PageMapping page;
   clockid_t clock_id = CLOCK_MONOTONIC_RAW;
   int device_descriptor = -1;
-  bool oscillator_can_jump = false;
 };
 
 namespace synctree {
@@ -33,9 +32,13 @@ synctree_result open_page(const char* path, synctree_reader& reader) {
     return errno == EPROTONOSUPPORT ? SYNCTREE_ERROR_UNSUPPORTED_VERSION : SYNCTREE_ERROR_SYSTEM;
   }
   OscillatorIdentity current;
-  if (!read_boot_id(current)) return SYNCTREE_ERROR_SYSTEM;
-  return current.boot_id == reader.page->oscillator.boot_id ? SYNCTREE_OK
-                                                            : SYNCTREE_ERROR_STALE_PAGE;
+  if (!read_boot_id(current) || !read_namespace_offsets(current)) return SYNCTREE_ERROR_SYSTEM;
+  const OscillatorIdentity& identity = reader.page->oscillator;
+  if (current.boot_id != identity.boot_id) return SYNCTREE_ERROR_STALE_PAGE;
+  // A page of release 0.4.0 does not record the offsets.
+  const bool has_other_offsets = reader.page->reset_detector.has_offset() &&
+                                 current.namespace_offsets != identity.namespace_offsets;
+  return has_other_offsets ? SYNCTREE_ERROR_TIME_NAMESPACE : SYNCTREE_OK;
 }
 
 synctree_result open_oscillator(synctree_reader& reader) {
@@ -49,13 +52,11 @@ synctree_result open_oscillator(synctree_reader& reader) {
       return SYNCTREE_OK;
     case OscillatorKind::kRealtime:
       reader.clock_id = CLOCK_REALTIME;
-      reader.oscillator_can_jump = true;
       return SYNCTREE_OK;
     case OscillatorKind::kPhc:
     case OscillatorKind::kSteeredPhc:
       reader.device_descriptor = open(identity.device_path.data(), O_RDONLY | O_CLOEXEC);
       reader.clock_id = make_dynamic_clock_id(reader.device_descriptor);
-      reader.oscillator_can_jump = true;
       return reader.device_descriptor < 0 ? SYNCTREE_ERROR_OSCILLATOR_ACCESS : SYNCTREE_OK;
   }
   return SYNCTREE_ERROR_INVALID_PAGE;
@@ -106,20 +107,31 @@ std::uint32_t convert_flags(const TimeProperties& properties, Assurance assuranc
       .flags = convert_flags(properties, reading.assurance)};
 }
 
+/// Calls `read_sample`, which fills `sample`, and checks that the oscillator was not reset.
+ReadStatus read_checked_sample(const ClockPage& page, ClockSample& sample, auto&& read_sample) {
+  ReadStatus status{};
+  const HostOffset offset = measure_host_offset(page.oscillator.kind, [&] {
+    status = read_sample();
+    return sample.oscillator_time;
+  });
+  if (status != ReadStatus::kOk) return status;
+  const bool is_reset = page.reset_detector.has_offset()
+                            ? !page.reset_detector.accepts_reading(offset, sample.record)
+                            : detect_legacy_reset(page, sample.record, sample.oscillator_time);
+  return is_reset ? ReadStatus::kOscillatorReset : status;
+}
+
 [[gnu::noinline]] synctree_result read_steered_clock(const synctree_reader& reader,
                                                      synctree_reading& reading) {
   const auto read_phc = [&] { return PhcTime{read_posix_clock(reader.clock_id)}; };
   ClockSample sample;
   PhcSample phc;
-  const ReadStatus status = reader.page->read_steered_sample(read_phc, sample, phc);
+  const ReadStatus status = read_checked_sample(*reader.page, sample, [&] {
+    return reader.page->read_steered_sample(read_phc, sample, phc);
+  });
   if (is_erased(*reader.page)) return SYNCTREE_ERROR_STALE_PAGE;
   if (phc.time == PhcTime{}) return SYNCTREE_ERROR_OSCILLATOR_ACCESS;
   if (status != ReadStatus::kOk) return convert_status(status);
-  if (sample.record.has_locked &&
-      detect_oscillator_reset(*reader.page, sample.record.activation_time, sample.oscillator_time,
-                              [&] { return phc.segment.compute_raw_time(read_phc()); })) {
-    return SYNCTREE_ERROR_OSCILLATOR_RESET;
-  }
   reading = convert_sample(sample, phc.compute_reading(sample.record));
   reading.oscillator_ns = phc.time.time_since_epoch().count();
   return SYNCTREE_OK;
@@ -154,15 +166,12 @@ synctree_result synctree_read(const synctree_reader* reader, synctree_reading* r
     return synctree::OscillatorTime{synctree::read_posix_clock(reader->clock_id)};
   };
   synctree::ClockSample sample;
-  const synctree::ReadStatus status = reader->page->records.read_sample(read_oscillator, sample);
+  const synctree::ReadStatus status = synctree::read_checked_sample(*reader->page, sample, [&] {
+    return reader->page->records.read_sample(read_oscillator, sample);
+  });
   if (synctree::is_erased(*reader->page)) return SYNCTREE_ERROR_STALE_PAGE;
   if (sample.oscillator_time == synctree::OscillatorTime{}) return SYNCTREE_ERROR_OSCILLATOR_ACCESS;
   if (status != synctree::ReadStatus::kOk) return synctree::convert_status(status);
-  if (reader->oscillator_can_jump && sample.record.has_locked &&
-      detect_oscillator_reset(*reader->page, sample.record.activation_time, sample.oscillator_time,
-                              read_oscillator)) {
-    return SYNCTREE_ERROR_OSCILLATOR_RESET;
-  }
   *reading = synctree::convert_sample(sample, sample.compute_reading());
   return SYNCTREE_OK;
 }
@@ -193,7 +202,10 @@ const char* synctree_describe_result(synctree_result result) {
     case SYNCTREE_ERROR_UNAVAILABLE:
       return "the daemon stopped during an update of the clock page";
     case SYNCTREE_ERROR_OSCILLATOR_RESET:
-      return "the oscillator was reset after the last update of the clock page";
+      return "the oscillator was reset or the host was suspended, and the daemon has not locked "
+             "since";
+    case SYNCTREE_ERROR_TIME_NAMESPACE:
+      return "the time namespace of this process has other clock offsets than the daemon's";
   }
   return "unknown result";
 }

@@ -187,5 +187,51 @@ TEST_F(PhcSteeringTest, TimestampIsConvertedWithTheAdjustmentOfItsOwnTime) {
   EXPECT_FALSE(log.convert_timestamp(timestamp));
 }
 
+TEST_F(PhcSteeringTest, SlowAdjustmentFailsNoReadAndIsNoJump) {
+  steering.emplace(*this, log, kLimits, published, PhcLimits{.adjustment_latency = 400us});
+  reach_first_lock();
+  start_fast_slew();
+  after_adjustment = [&] {
+    advance_time(400us);
+    ASSERT_TRUE(read_sample());
+    check_bound_covers_both_clocks();
+  };
+  EXPECT_EQ(run_updates(1).max_jump_ns, 0);
+}
+
+TEST_F(PhcSteeringTest, FailedAdjustmentKeepsRawTimeExact) {
+  reach_first_lock();
+  start_fast_slew();
+  before_adjustment = [] { throw std::system_error(EIO, std::generic_category()); };
+  EXPECT_EQ(steering->update(published).error, std::errc::io_error);
+  EXPECT_EQ(run_updates(16 * 2).max_jump_ns, 0);
+  EXPECT_LE(measure_raw_error_ns(), 1);
+  EXPECT_LE(measure_deviation(), 250ns);
+}
+
+TEST_F(PhcSteeringTest, StaysWithinTheMaxAdjustmentOfTheDriver) {
+  steering.emplace(*this, log, kLimits, published, PhcLimits{.max_adjustment_ppb = 92'000});
+  reach_first_lock();
+  start_fast_slew();
+  published.slew_ppb = 95'000;
+  for (int index = 0; index < 16 * 3; ++index) {
+    run_updates(1);
+    ASSERT_LE(std::abs(adjustment_ppb), 92'000);
+    check_bound_covers_both_clocks();
+  }
+  EXPECT_LE(measure_deviation(), 250ns);
+}
+
+TEST_F(PhcSteeringTest, AdjustmentThatTheDriverClearedIsReportedAsAJump) {
+  reach_first_lock();
+  run_updates(16);
+  adjustment_ppb = 0;
+  steering->invalidate_adjustment();
+  const double max_jump_ns = run_updates(1).max_jump_ns;
+  EXPECT_GT(measure_raw_error_ns(), 180);
+  EXPECT_LE(measure_raw_error_ns(), max_jump_ns + 1);
+  check_bound_covers_both_clocks();
+}
+
 }  // namespace
 }  // namespace synctree

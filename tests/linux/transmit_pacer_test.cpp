@@ -13,9 +13,9 @@ TEST(TransmitPacer, ReleasesNextPacketAfterTimestampOrTimeout) {
   TransmitPacer pacer(1);
   for (const TimestampToken token : {1, 2, 3}) ASSERT_TRUE(pacer.enqueue_packet({.token = token}));
   EXPECT_EQ(dequeue_token(pacer, 0ms), 1);
-  pacer.release_slot(7);
+  pacer.release_slot(7, {});
   EXPECT_EQ(dequeue_token(pacer, 0ms), 0);
-  pacer.release_slot(1);
+  pacer.release_slot(1, {});
   EXPECT_EQ(dequeue_token(pacer, 0ms), 2);
   EXPECT_EQ(dequeue_token(pacer, TransmitPacer::kSlotTimeout - 1ns), 0);
   EXPECT_EQ(dequeue_token(pacer, TransmitPacer::kSlotTimeout), 3);
@@ -29,6 +29,44 @@ TEST(TransmitPacer, AcceptsOnlyRequestsToParentsBeyondReplyBacklog) {
   }
   EXPECT_FALSE(pacer.enqueue_packet({}));
   EXPECT_TRUE(pacer.enqueue_packet({.token = kClientTokenFlag}));
+}
+
+TEST(TransmitPacer, LearnsTheSlotCountFromARefusalAndProbesForMore) {
+  TransmitPacer pacer(128);
+  const auto send_burst = [&](Duration now) {
+    for (TimestampToken token = 1; token <= 20; ++token) {
+      EXPECT_TRUE(pacer.enqueue_packet({.token = token}));
+    }
+    int sent_count = 0;
+    while (dequeue_token(pacer, now) != 0) ++sent_count;
+    return sent_count;
+  };
+  EXPECT_EQ(send_burst(0s), 20);
+  // A driver that refuses every packet, as on a link that is down, shows no slot count.
+  for (TimestampToken token = 1; token <= 20; ++token) pacer.record_refusal(token, {});
+  EXPECT_EQ(send_burst(0s), 20);
+  for (TimestampToken token = 5; token <= 20; ++token) pacer.record_refusal(token, {});
+  EXPECT_EQ(send_burst(1s), 4);
+  EXPECT_EQ(send_burst(TransmitPacer::kProbeInterval), 8);
+}
+
+TEST(TransmitPacer, LimitsTheLoadToTheMeasuredTimestampRate) {
+  TransmitPacer pacer(1);
+  MonotonicTime now;
+  ServerLoad load;
+  for (int sample_index = 0; sample_index < 3; ++sample_index) {
+    EXPECT_FALSE(load.is_overloaded);
+    for (int index = 0; index < 500; ++index) {
+      while (pacer.enqueue_packet({.token = 1}) || pacer.dequeue_packet(now)) {
+      }
+      pacer.release_slot(1, now += 500us);
+    }
+    load = {.work_rate = 20'000};
+    pacer.limit_load(load, now);
+  }
+  EXPECT_TRUE(load.is_overloaded);
+  // 80% of 2,000 short exchanges a second.
+  EXPECT_NEAR(load.max_work_rate, 1600 * (kReceiveWork + kSendWork + kTimestampWork), 1);
 }
 
 }  // namespace

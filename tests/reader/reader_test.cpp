@@ -26,6 +26,7 @@ class ReaderTest : public PageFixture {
             .parent_expiry = OscillatorTime::max(),
             .parent = 7,
             .grandmaster = 9,
+            .epoch = epoch,
             .time_properties = {.leap61 = true, .current_utc_offset_valid = true},
             .has_locked = true};
   }
@@ -41,6 +42,8 @@ class ReaderTest : public PageFixture {
     PageWriter writer = open_writer();
     lock_page(writer);
   }
+
+  std::uint32_t epoch = 0;
 };
 
 TEST_F(ReaderTest, NewPageIsFreeRunningAndUnbounded) {
@@ -128,24 +131,48 @@ TEST_F(ReaderTest, WriterOnAnotherOscillatorRetiresThePage) {
   EXPECT_EQ(read_page(), SYNCTREE_OK);
 }
 
-TEST_F(ReaderTest, OscillatorResetFailsReadsUntilTheNextEpoch) {
+class OscillatorResetTest : public ReaderTest, public testing::WithParamInterface<Duration> {};
+
+TEST_P(OscillatorResetTest, FailsReadsUntilTheNextEpochLocks) {
   oscillator_kind = OscillatorKind::kRealtime;
-  writer_clock_offset = -37s;
+  writer_clock_offset = -GetParam();
   {
     PageWriter writer = open_writer();
     lock_page(writer);
+    ASSERT_EQ(open_reader(), SYNCTREE_OK);
+    EXPECT_FALSE(writer.detect_oscillator_reset());
+    EXPECT_EQ(read_page(), SYNCTREE_ERROR_OSCILLATOR_RESET);
     writer_clock_offset = 0s;
-    EXPECT_FALSE(writer.publish_record(make_locked_record()));
-    EXPECT_TRUE(writer.needs_clock_reset());
+    EXPECT_TRUE(writer.detect_oscillator_reset());
   }
-  ASSERT_EQ(open_reader(), SYNCTREE_OK);
   EXPECT_EQ(read_page(), SYNCTREE_ERROR_OSCILLATOR_RESET);
 
-  const PageWriter restarted_writer = open_writer();
+  PageWriter restarted_writer = open_writer();
   std::this_thread::sleep_for(2 * kActivationDelay);
+  EXPECT_FALSE(restarted_writer.get_record().has_locked);
+  EXPECT_EQ(read_page(), SYNCTREE_ERROR_OSCILLATOR_RESET);
+  epoch = restarted_writer.get_record().epoch;
+  lock_page(restarted_writer);
   ASSERT_EQ(read_page(), SYNCTREE_OK);
-  EXPECT_EQ(reading.state, SYNCTREE_FREE_RUNNING);
   EXPECT_EQ(reading.epoch, 1);
+}
+
+INSTANTIATE_TEST_SUITE_P(Jumps, OscillatorResetTest,
+                         testing::Values(37s, 400ms, -400ms, 1ms, -1ms));
+
+TEST_F(ReaderTest, PageWithoutAHostOffsetIsReadAndContinued) {
+  oscillator_kind = OscillatorKind::kRealtime;
+  for (const Duration jump : {0s, 37s}) {
+    std::filesystem::remove(page_path);
+    writer_clock_offset = -jump;
+    create_locked_page();
+    writer_clock_offset = 0s;
+    // Release 0.4.0 leaves these bytes zero.
+    std::construct_at(&map_writable_clock_page(page_path.c_str())->reset_detector);
+    ASSERT_EQ(open_reader(), SYNCTREE_OK);
+    EXPECT_EQ(read_page(), jump == 0s ? SYNCTREE_OK : SYNCTREE_ERROR_OSCILLATOR_RESET);
+    EXPECT_EQ(open_writer().get_record().has_locked, jump == 0s);
+  }
 }
 
 TEST_F(ReaderTest, WriterPausedBeforeAnUpdateDetectsNoReset) {
@@ -154,7 +181,7 @@ TEST_F(ReaderTest, WriterPausedBeforeAnUpdateDetectsNoReset) {
   ClockRecord late_record = make_locked_record();
   late_record.activation_time -= 10s;
   EXPECT_FALSE(writer.publish_record(late_record));
-  EXPECT_FALSE(writer.needs_clock_reset());
+  EXPECT_FALSE(writer.detect_oscillator_reset());
 }
 
 TEST_F(ReaderTest, SecondWriterIsRefused) {

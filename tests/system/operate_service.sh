@@ -73,13 +73,14 @@ check_bad_configuration_fails_the_start() {
 
 # The emulated interface stamps no packet, so this stops short of a lock.
 check_sample_opens_the_phc() {
-  expect_output "synctree 664" stat --format '%G %a' /dev/ptp0
+  expect_output "synctree synctree-readers 640" stat --format '%U %G %a' /dev/ptp0
   install -Dm644 /usr/share/synctree/samples/radio.toml "$config"
   printf '[output]\nsteer_phc = true\n' >>"$config"
   synctreectl check-config
   systemctl start synctreed
   expect_output "free-running" synctreectl status
-  expect_output "free-running" runuser -u nobody /mnt/read_clock
+  expect_output "cannot be read" runuser -u nobody /mnt/read_clock
+  expect_output "free-running" runuser -u nobody -g synctree-readers /mnt/read_clock
   systemctl stop synctreed
 }
 
@@ -103,7 +104,7 @@ END
   systemctl enable --now synctreed
   wait_until_locked
   expect_output "synctree" stat --format %U "/proc/$(get_daemon_pid)"
-  expect_output "locked" runuser -u nobody /mnt/read_clock
+  expect_output "locked" runuser -u nobody -g synctree-readers /mnt/read_clock
   expect_output "synctree_up 1" curl --silent 127.0.0.1:9319/metrics >/dev/null
 }
 
@@ -150,7 +151,7 @@ list_starts() {
 }
 
 check_service_starts_at_boot() {
-  expect_output "synctree 664" stat --format '%G %a' /dev/ptp0
+  expect_output "synctree synctree-readers 640" stat --format '%U %G %a' /dev/ptp0
   test -s /var/lib/synctree/state.json
   start_grandmaster
   wait_until_locked
@@ -162,7 +163,7 @@ check_upgrade_keeps_the_daemon_running() {
   pid=$(get_daemon_pid)
   apt-get install -qq --reinstall /mnt/current/*.deb
   [[ $(get_daemon_pid) == "$pid" ]]
-  expect_output "locked" runuser -u nobody /mnt/read_clock
+  expect_output "locked" runuser -u nobody -g synctree-readers /mnt/read_clock
   for command in status sources clients drain; do synctreectl "$command"; done
 }
 

@@ -42,7 +42,7 @@ class OneStepPath final : public UdpPath {
       sync_batch_.append_message(
           SocketAddress::create(AF_INET, packet.destination, Channel::kEvent), sync);
       // An SO_TIMESTAMPING control message of zero turns the packet's transmit timestamp off.
-      control_.attach_to(sync_batch_.get_header(0));
+      append_control_message(sync_batch_.get_header(0), SOL_SOCKET, SO_TIMESTAMPING, 0U);
       // Batching would age the time in the packet by up to the duration of the batch.
       check_system_call(sync_batch_.send_messages(get_send_socket(Channel::kEvent), 0), "sendmmsg");
       sync_batch_.clear();
@@ -58,7 +58,6 @@ class OneStepPath final : public UdpPath {
   }
 
  private:
-  ControlMessage<std::uint32_t> control_{SOL_SOCKET, SO_TIMESTAMPING, 0};
   SendBatch sync_batch_;
   std::vector<TimestampToken> tokens_;
 };
@@ -82,11 +81,11 @@ class SegmentationPath final : public UdpPath {
     std::array<std::uint8_t, kDelayRespSize + kSyncSize> segments{};
     std::ranges::copy(*held, std::ranges::copy(packet.payload, segments.begin()).out);
     UdpPath::send_packet({packet.destination, packet.channel, segments});
-    control_.attach_to(buffers.general_batch.get_header(buffers.general_batch.size() - 1));
+    append_control_message(buffers.general_batch.get_header(buffers.general_batch.size() - 1),
+                           SOL_UDP, UDP_SEGMENT, std::uint16_t{kDelayRespSize});
   }
 
  private:
-  ControlMessage<std::uint16_t> control_{SOL_UDP, UDP_SEGMENT, kDelayRespSize};
   std::unordered_map<IpAddress, std::optional<std::array<std::uint8_t, kSyncSize>>,
                      boost::hash<IpAddress>>
       follow_ups_;

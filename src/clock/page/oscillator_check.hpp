@@ -10,6 +10,9 @@ namespace synctree {
 /// Sets `identity.boot_id` to the running kernel's. On failure, returns false and sets errno.
 [[nodiscard]] bool read_boot_id(OscillatorIdentity& identity);
 
+/// Sets `identity.namespace_offsets` to the caller's. On failure, returns false and sets errno.
+[[nodiscard]] bool read_namespace_offsets(OscillatorIdentity& identity);
+
 /// Returns the clock of an open /dev/ptpN, encoded as in clock_gettime(2).
 [[nodiscard]] constexpr clockid_t make_dynamic_clock_id(int descriptor) {
   return static_cast<clockid_t>(~static_cast<unsigned>(descriptor) << 3U | 3U);
@@ -22,31 +25,43 @@ namespace synctree {
   return std::chrono::seconds{value.tv_sec} + Duration{value.tv_nsec};
 }
 
-/// A jump above this is a reset, such as a driver reload: it would take over five hours to slew
-/// away. A smaller jump is an oscillator fault, which the node measures against its parents.
-inline constexpr Duration kOscillatorResetThreshold = 2s;
-
-/// Returns whether the oscillator has jumped against CLOCK_MONOTONIC since the last update of
-/// `page`, at `update_time`. `now` is a recent oscillator reading.
-[[nodiscard]] bool detect_oscillator_reset(const ClockPage& page, OscillatorTime update_time,
-                                           OscillatorTime now,
-                                           OscillatorReader auto&& read_oscillator) {
-  const Duration offset = page.monotonic_offset.load(std::memory_order_relaxed);
-  const auto predict_oscillator = [offset](clockid_t clock) {
-    return OscillatorTime{read_posix_clock(clock) + offset};
-  };
-  if (abs(now - predict_oscillator(CLOCK_MONOTONIC_COARSE)) <= kOscillatorResetThreshold) {
-    return false;
+/// Calls `read_oscillator` at least once, and returns the offset of its last reading. The host
+/// clock is CLOCK_MONOTONIC_RAW, which nothing steers, plus the time that the host has been
+/// suspended.
+[[nodiscard]] HostOffset measure_host_offset(OscillatorKind kind,
+                                             OscillatorReader auto&& read_oscillator) {
+  if (kind == OscillatorKind::kMonotonicRaw || kind == OscillatorKind::kMonotonic) {
+    // These have no drift against the host clock and jump only by a suspend, so `host_time` is
+    // constant. No suspend is as short as the tick of the cheaper, coarse clock.
+    read_oscillator();
+    const Duration earliest = read_posix_clock(CLOCK_MONOTONIC_COARSE);
+    const Duration boot_time = read_posix_clock(CLOCK_BOOTTIME);
+    return {earliest - boot_time, read_posix_clock(CLOCK_MONOTONIC) - boot_time, 1ns};
   }
-  // The caller may have been stopped after it read `now`, so bracket a new reading.
-  const OscillatorTime earliest = predict_oscillator(CLOCK_MONOTONIC);
-  const OscillatorTime reading = read_oscillator();
-  const OscillatorTime latest = predict_oscillator(CLOCK_MONOTONIC);
-  // The kernel steers CLOCK_MONOTONIC by up to 500 ppm; allow twice that.
-  constexpr int kAgePerDivergence = 1000;
-  const Duration tolerance =
-      kOscillatorResetThreshold + abs(latest - update_time) / kAgePerDivergence;
-  return reading < earliest - tolerance || reading > latest + tolerance;
+  // A measurement that was preempted is wide enough to hide a jump.
+  constexpr int kMaxAttemptCount = 3;
+  constexpr Duration kMaxWidth = 50us;
+  for (int attempt = 1;; ++attempt) {
+    const Duration raw_before = read_posix_clock(CLOCK_MONOTONIC_RAW);
+    const Duration monotonic_before = read_posix_clock(CLOCK_MONOTONIC);
+    const Duration reading = read_oscillator().time_since_epoch();
+    const Duration boot_offset = reading - read_posix_clock(CLOCK_BOOTTIME);
+    const Duration monotonic_after = read_posix_clock(CLOCK_MONOTONIC);
+    const Duration raw_after = read_posix_clock(CLOCK_MONOTONIC_RAW);
+    const HostOffset offset{boot_offset + monotonic_before - raw_after,
+                            boot_offset + monotonic_after - raw_before, raw_after};
+    if (offset.high - offset.low <= kMaxWidth || attempt == kMaxAttemptCount) return offset;
+  }
+}
+
+/// Returns whether the oscillator has jumped, for a page whose `reset_detector` has no offset.
+/// `now` is a recent oscillator reading. Such a page records only CLOCK_MONOTONIC, which the host
+/// steers, so the tolerance is wide.
+[[nodiscard]] inline bool detect_legacy_reset(const ClockPage& page, const ClockRecord& record,
+                                              OscillatorTime now) {
+  const OscillatorTime expected{read_posix_clock(CLOCK_MONOTONIC) + page.monotonic_offset.load()};
+  return record.has_locked &&
+         abs(now - expected) > 2s + abs(expected - record.activation_time) / 1000;
 }
 
 }  // namespace synctree

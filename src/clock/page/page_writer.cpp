@@ -25,6 +25,9 @@ OscillatorIdentity make_identity(OscillatorKind kind, std::string_view device_pa
   if (!read_boot_id(identity)) {
     throw std::system_error(errno, std::generic_category(), "cannot read the kernel's boot_id");
   }
+  if (!read_namespace_offsets(identity)) {
+    throw std::system_error(errno, std::generic_category(), "cannot read timens_offsets");
+  }
   return identity;
 }
 
@@ -41,8 +44,8 @@ void copy_bytes(const Object& source, Object& target) {
 }  // namespace
 
 PageWriter::PageWriter(const fs::path& path, OscillatorKind kind, std::string_view device_path,
-                       std::function<OscillatorTime()> read_clock)
-    : read_oscillator_([this, read_clock = std::move(read_clock)] {
+                       const std::function<OscillatorTime()>& read_clock)
+    : read_oscillator_([this, read_clock] {
         const PhcTime time{read_clock().time_since_epoch()};
         return page_->adjustments.get_newest_segment().compute_raw_time(time);
       }),
@@ -50,12 +53,19 @@ PageWriter::PageWriter(const fs::path& path, OscillatorKind kind, std::string_vi
       page_(file_.get_page()) {
   const OscillatorIdentity identity = make_identity(kind, device_path);
   if (page_ == nullptr || page_->oscillator != identity || page_->records.is_retired()) {
-    file_.publish_contents({.oscillator = identity});
+    ClockPage contents{.oscillator = identity};
+    std::ignore = contents.reset_detector.update_offset(measure_host_offset(kind, read_clock), {});
+    file_.publish_contents(contents);
     page_ = file_.get_page();
   }
   page_->records.clear_pending_update();
   copy_bytes(*page_, *backup_);
-  if (get_record().has_locked && is_oscillator_reset(read_oscillator_())) start_next_epoch();
+  const bool is_legacy_reset = !page_->reset_detector.has_offset() &&
+                               detect_legacy_reset(*page_, get_record(), read_oscillator_());
+  if (is_legacy_reset || detect_oscillator_reset() ||
+      !page_->reset_detector.accepts_record(get_record())) {
+    start_next_epoch();
+  }
 }
 
 bool PageWriter::publish_record(const ClockRecord& record) {
@@ -63,12 +73,11 @@ bool PageWriter::publish_record(const ClockRecord& record) {
   // Accurate to the activation delay if the commit succeeds, and it costs no oscillator read.
   const Duration monotonic_offset =
       record.activation_time.time_since_epoch() - read_posix_clock(CLOCK_MONOTONIC_COARSE);
-  const bool has_locked = get_record().has_locked;
+  const ClockRecord previous = get_record();
+  for (ClockPage* page : {page_, backup_.get()}) page->reset_detector.confirm_record(previous);
   // Readers need the offset from the commit of the first lock on.
-  if (!has_locked && record.has_locked) page_->monotonic_offset = monotonic_offset;
-  needs_clock_reset_ =
-      has_locked && record.has_locked && is_oscillator_reset(record.activation_time);
-  if (needs_clock_reset_ || !commit_record(record)) return false;
+  if (!previous.has_locked && record.has_locked) page_->monotonic_offset = monotonic_offset;
+  if (!commit_record(record)) return false;
   if (record.has_locked) page_->monotonic_offset = backup_->monotonic_offset = monotonic_offset;
   return true;
 }
@@ -118,8 +127,11 @@ void PageWriter::start_next_epoch() {
   } while (!publish_record(record));
 }
 
-bool PageWriter::is_oscillator_reset(OscillatorTime now) const {
-  return detect_oscillator_reset(*page_, get_record().activation_time, now, read_oscillator_);
+bool PageWriter::detect_oscillator_reset() {
+  const HostOffset offset = measure_host_offset(backup_->oscillator.kind, read_oscillator_);
+  const ClockRecord record = get_record();
+  std::ignore = page_->reset_detector.update_offset(offset, record);
+  return backup_->reset_detector.update_offset(offset, record);
 }
 
 }  // namespace synctree

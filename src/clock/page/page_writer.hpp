@@ -17,16 +17,16 @@ class PageWriter final : public ClockPublisher {
   /// is a PHC. `read_clock` reads the clock itself, with any adjustments. Throws
   /// `std::runtime_error` on failure. The file outlives the writer.
   PageWriter(const std::filesystem::path& path, OscillatorKind kind, std::string_view device_path,
-             std::function<OscillatorTime()> read_clock);
+             const std::function<OscillatorTime()>& read_clock);
 
   [[nodiscard]] bool publish_record(const ClockRecord& record) override;
 
   /// Returns the newest committed record, which is free-running on a new page.
   [[nodiscard]] ClockRecord get_record() const;
 
-  /// Returns whether the last `publish_record` failed because the oscillator was reset. Reads and
-  /// updates fail until a free-running record is published, so the caller must reset the clock.
-  [[nodiscard]] bool needs_clock_reset() const { return needs_clock_reset_; }
+  /// Returns true if the oscillator was reset since the last call. The caller must then reset the
+  /// clock. Reads fail until it has locked again.
+  [[nodiscard]] bool detect_oscillator_reset();
 
   [[nodiscard]] AdjustmentLog& get_adjustment_log() { return page_->adjustments; }
   [[nodiscard]] const ClockPage& get_page() const { return *page_; }
@@ -41,14 +41,12 @@ class PageWriter final : public ClockPublisher {
  private:
   [[nodiscard]] bool commit_record(const ClockRecord& record);
   void start_next_epoch();
-  [[nodiscard]] bool is_oscillator_reset(OscillatorTime now) const;
 
   std::function<OscillatorTime()> read_oscillator_;
   PageFile file_;
   ClockPage* page_;
   /// What the page must contain. No other process can change it.
   std::unique_ptr<ClockPage> backup_ = std::make_unique<ClockPage>();
-  bool needs_clock_reset_ = false;
 };
 
 }  // namespace synctree

@@ -27,6 +27,7 @@ std::vector<Setting> list_restart_only_settings(const DaemonConfig& config) {
       {"network.address", format_address(runtime.bind_endpoint.address)},
       {"network.port", runtime.bind_endpoint.event_port},
       {"network.interface", runtime.interface_name},
+      {"network.extra_interfaces", fmt::join(runtime.extra_interface_names, " ")},
       {"network.timestamping", fmt::underlying(runtime.timestamp_mode)},
       {"network.max_timestamp_error_ns", node.max_timestamp_error_ns},
       {"network.event_dscp", runtime.event_dscp},
@@ -47,7 +48,7 @@ std::vector<Setting> list_restart_only_settings(const DaemonConfig& config) {
       {"paths.state_file", config.state_file_path},
       {"output.chrony_socket", config.chrony_socket_path},
       {"output.steer_phc", runtime.steer_phc},
-      {"output.phc_resolution_ppb", runtime.phc_resolution_ppb},
+      {"output.phc_resolution_ppb", runtime.phc_resolution_ppb.value_or(-1)},
       {"[metrics]", config.metrics_endpoint ? format_endpoint(*config.metrics_endpoint) : ""},
   };
 }

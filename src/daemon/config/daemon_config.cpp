@@ -111,6 +111,7 @@ ParentConfig read_parent(const TomlTable& table) {
   parent.endpoint = {to_address(table.get_value("address")), read_event_port(table)};
   parent.name = table.get_string("name", format_endpoint(parent.endpoint));
   if (parent.name.empty()) table.throw_error("name", "must not be empty");
+  parent.interface_name = table.get_string("interface", "");
   parent.local_priority = table.get_integer("local_priority", parent.local_priority, {.min = 1});
   parent.path = read_path_limits(table);
   parent.delay_asymmetry_ns = table.get_number("delay_asymmetry_ns", 0, {-1e9, 1e9});
@@ -153,7 +154,16 @@ void check_reachable(const TomlTable& table, const Endpoint& parent, const Endpo
   }
 }
 
-std::vector<ParentConfig> read_parents(const TomlTable& root, const Endpoint& bind_endpoint) {
+void check_interface(const TomlTable& table, const std::string& name,
+                     const RuntimeConfig& runtime) {
+  const auto names = runtime.list_interface_names();
+  if (name.empty() || names.empty() || std::ranges::count(names, name) > 0) return;
+  table.throw_error(
+      "interface",
+      fmt::format("must be network.interface or one of network.extra_interfaces, got {:?}", name));
+}
+
+std::vector<ParentConfig> read_parents(const TomlTable& root, const RuntimeConfig& runtime) {
   const auto values = root.get_array("parent");
   if (values.empty() || values.size() > kMaxParentCount) {
     root.throw_error("parent", fmt::format("must have 1 to {} [[parent]] tables, got {}",
@@ -163,7 +173,8 @@ std::vector<ParentConfig> read_parents(const TomlTable& root, const Endpoint& bi
   for (const TomlValue& value : values) {
     const TomlTable table = value.to_table();
     ParentConfig parent = read_parent(table);
-    check_reachable(table, parent.endpoint, bind_endpoint);
+    check_reachable(table, parent.endpoint, runtime.bind_endpoint);
+    check_interface(table, parent.interface_name, runtime);
     for (std::size_t index = 0; index < parents.size(); ++index) {
       const std::string predicate = fmt::format("duplicates parent[{}]", index);
       if (parents[index].endpoint == parent.endpoint) table.throw_error("address", predicate);
@@ -197,6 +208,13 @@ void read_network(const TomlTable& table, DaemonConfig& config) {
   runtime.bind_endpoint.event_port = read_event_port(table);
   runtime.interface_name = table.get_string("interface", "");
   check_length(table, "interface", runtime.interface_name, IFNAMSIZ - 1);
+  for (const TomlValue& value : table.get_array("extra_interfaces")) {
+    if (runtime.interface_name.empty()) value.throw_error("requires network.interface");
+    const std::string& name = runtime.extra_interface_names.emplace_back(value.to_string());
+    if (name.empty() || name.size() >= IFNAMSIZ) {
+      value.throw_error(fmt::format("must have 1 to {} bytes, got {:?}", IFNAMSIZ - 1, name));
+    }
+  }
   if (const auto mode = table.find_value("timestamping")) {
     runtime.timestamp_mode = mode->to_choice<TimestampMode>(
         {{"software", TimestampMode::kSoftware}, {"hardware", TimestampMode::kHardware}});
@@ -228,6 +246,9 @@ void read_server(const TomlTable& table, DaemonConfig& config) {
   }
   runtime.max_cpu_percent = table.get_integer("max_cpu_percent", runtime.max_cpu_percent, {1, 100});
   runtime.raw_frames = table.get_boolean("raw_frames", false);
+  if (runtime.raw_frames && !runtime.extra_interface_names.empty()) {
+    table.throw_error("raw_frames", "cannot be combined with network.extra_interfaces");
+  }
   if (runtime.raw_frames &&
       (runtime.interface_name.empty() || is_unspecified(runtime.bind_endpoint.address))) {
     table.throw_error("raw_frames", "requires network.interface and a specific network.address");
@@ -296,8 +317,7 @@ void read_output(const TomlTable& table, const std::filesystem::path& config_pat
                             config.node.role == Role::kGrandmaster)) {
     table.throw_error("steer_phc", "requires a relay or radio with hardware timestamps");
   }
-  runtime.phc_resolution_ppb =
-      table.get_number("phc_resolution_ppb", runtime.phc_resolution_ppb, {0, 1000});
+  runtime.phc_resolution_ppb = table.find_number("phc_resolution_ppb", {0, 10'000});
 }
 
 std::optional<Endpoint> read_metrics(const TomlTable& root) {
@@ -360,7 +380,7 @@ DaemonConfig parse_config(std::string_view text, const std::string& path) {
 
   const Role role = config.node.role;
   if (check_role(root, "parent", role, role != Role::kGrandmaster)) {
-    config.node.parents = read_parents(root, config.runtime.bind_endpoint);
+    config.node.parents = read_parents(root, config.runtime);
   }
   if (check_role(root, "server", role, role != Role::kRadio)) {
     read_server(root.get_table("server"), config);

@@ -28,6 +28,7 @@ struct ThirdPartyLimits {
 struct ParentConfig {
   std::string name;  ///< Used in status and logs.
   Endpoint endpoint;
+  std::string interface_name;  ///< The runtime resolves it to `endpoint.interface_index`.
   /// G.8275.2 localPriority; lower wins, and equal values rank in configuration order.
   std::uint8_t local_priority = 128;
   PathLimits path;

@@ -16,6 +16,7 @@ class AdmissionControl {
   /// `port` and `table` must outlive this object.
   AdmissionControl(ServerConfig config, MessagePort& port, GrantTable& table);
 
+  [[nodiscard]] const ServerConfig& get_config() const { return config_; }
   /// Cancels the grantees that `config` excludes.
   void reconfigure(const ServerConfig& config);
   /// In overload, cancels the lowest grantees until the thread can serve the rest.

@@ -41,8 +41,10 @@ bool is_reordered(MonotonicTime now, const Grantee& grantee, const Message& mess
 }
 
 /// Version 0.4 does not pad its Delay_Req, and only the standard exchange has a Sync as short.
-std::optional<SessionTlv> accept_session(std::optional<SessionTlv> session) {
-  if (session && !session->has_fixed_event_size) session->short_exchange = false;
+std::optional<SessionTlv> accept_session(std::optional<SessionTlv> session,
+                                         const ServerConfig& config) {
+  if (session)
+    session->short_exchange &= session->has_fixed_event_size && config.allows_short_exchange;
   return session;
 }
 
@@ -89,7 +91,7 @@ void Negotiator::handle_signaling(MonotonicTime now, const Endpoint& source,
   response.type = MessageType::kSignaling;
   response.sequence_id = message.sequence_id;
   response.target_port = message.source_port;
-  response.session = accept_session(message.session);
+  response.session = accept_session(message.session, admission_.get_config());
   if (grantee == nullptr) {
     handle_new_client(now, source, message, response);
   } else {

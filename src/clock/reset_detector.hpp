@@ -1,0 +1,74 @@
+// Detects a reset of the oscillator by comparison with another clock of its host. It is part of the
+// clock page, so readers notice a reset before the daemon does. See journal/oscillator-resets.md.
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+
+#include "clock/clock_record.hpp"
+
+namespace synctree {
+
+/// The oscillator minus the host clock was in [`low`, `high`] at `host_time`, which is positive.
+struct HostOffset {
+  Duration low{};
+  Duration high{};
+  Duration host_time{};
+};
+
+/// One writer, any number of readers. It only invalidates records, and never narrows a bound.
+class ResetDetector {
+ public:
+  /// A larger jump is a reset. A smaller one is an oscillator fault, which slews away in 5 s.
+  static constexpr Duration kThreshold = 500us;
+  /// The oscillator and the host clock are each within 100 ppm of the true rate.
+  static constexpr double kMaxDivergenceRatio = 200e-6;
+
+  /// False until the first `update_offset`, and so on a page that release 0.4.0 wrote.
+  [[nodiscard]] bool has_offset() const { return host_time_.load() != Duration{}; }
+
+  /// Returns whether `record` applies to the oscillator reading from which `offset` was measured.
+  /// After a reset, none does until the next lock, so a reader that has seen bounded time is never
+  /// given arbitrary time.
+  [[nodiscard]] bool accepts_reading(const HostOffset& offset, const ClockRecord& record) const {
+    return !is_jump(offset) && accepts_record(record);
+  }
+
+  [[nodiscard]] bool accepts_record(const ClockRecord& record) const {
+    const std::uint64_t awaited_epoch = awaited_epoch_.load();
+    return awaited_epoch == 0 || (record.has_locked && record.epoch >= awaited_epoch);
+  }
+
+  /// Returns true if the oscillator was reset since the last call. The caller then starts an epoch
+  /// after that of `newest`, the page's newest record.
+  [[nodiscard]] bool update_offset(const HostOffset& offset, const ClockRecord& newest) {
+    const bool is_reset = is_jump(offset);
+    if (is_reset && newest.has_locked) awaited_epoch_ = newest.epoch + std::uint64_t{1};
+    low_.store(offset.low, std::memory_order_release);
+    high_.store(offset.high, std::memory_order_release);
+    host_time_.store(offset.host_time, std::memory_order_release);
+    return is_reset;
+  }
+
+  /// Call with the record in force before its successor is published.
+  void confirm_record(const ClockRecord& record) {
+    if (accepts_record(record)) awaited_epoch_.store(0, std::memory_order_release);
+  }
+
+ private:
+  [[nodiscard]] bool is_jump(const HostOffset& offset) const {
+    if (!has_offset()) return false;
+    // `host_time_` is stored last and loaded first, so a concurrent update only adds tolerance.
+    const Duration age = abs(offset.host_time - host_time_.load());
+    const Duration tolerance =
+        kThreshold + round_to_duration(kMaxDivergenceRatio * to_nanoseconds(age));
+    return offset.high < low_.load() - tolerance || offset.low > high_.load() + tolerance;
+  }
+
+  std::atomic<Duration> low_{};
+  std::atomic<Duration> high_{};
+  std::atomic<Duration> host_time_{};
+  std::atomic<std::uint64_t> awaited_epoch_{0};  ///< Nonzero from a reset to the next lock.
+};
+
+}  // namespace synctree

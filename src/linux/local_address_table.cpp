@@ -1,0 +1,43 @@
+#include "linux/local_address_table.hpp"
+
+#include "linux/network_interface.hpp"
+
+namespace synctree {
+
+LocalAddressTable::LocalAddressTable(const RuntimeConfig& config)
+    : is_enabled_(needs_packet_info(config)), bound_address_(config.bind_endpoint.address) {
+  for (const std::string& name : config.list_interface_names()) {
+    interface_indices_.push_back(find_interface_index(name));
+  }
+}
+
+bool LocalAddressTable::record_arrival(const LocalAddress& local, Endpoint& source) {
+  if (!interface_indices_.empty()) {
+    if (std::ranges::count(interface_indices_, local.interface_index) == 0) return false;
+    source.interface_index = local.interface_index;
+  }
+  auto entry = address_indices_.find(local.address);
+  if (entry == address_indices_.end()) {
+    if (addresses_.size() == kCapacity) return true;
+    addresses_.push_back(local.address);
+    entry = address_indices_.emplace(local.address, addresses_.size()).first;
+  }
+  source.local_address_index = entry->second;
+  return true;
+}
+
+std::optional<LocalAddress> LocalAddressTable::find_origin(const Endpoint& destination) const {
+  if (!is_enabled_) return std::nullopt;
+  LocalAddress origin{bound_address_, destination.interface_index};
+  if (origin.interface_index == 0 && !interface_indices_.empty()) {
+    origin.interface_index = interface_indices_.front();
+  }
+  if (destination.local_address_index != 0) {
+    origin.address = addresses_.at(destination.local_address_index - 1);
+  } else if (origin.address == IpAddress{} && get_address_family(destination.address) == AF_INET) {
+    origin.address = kIpv4AnyAddress;
+  }
+  return origin;
+}
+
+}  // namespace synctree

@@ -1,0 +1,34 @@
+// The local addresses and interfaces at which packets arrive, so that replies leave from them.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "linux/packet_buffers.hpp"
+
+namespace synctree {
+
+class LocalAddressTable {
+ public:
+  /// The kernel selects the source of replies to any further local address.
+  static constexpr std::size_t kCapacity = 4096;
+
+  /// Throws std::system_error if an interface of `config` does not exist.
+  explicit LocalAddressTable(const RuntimeConfig& config);
+
+  /// Notes in `source` that its packet arrived at `local`. Returns false if that interface is not
+  /// configured, because its timestamps may be from another PHC.
+  [[nodiscard]] bool record_arrival(const LocalAddress& local, Endpoint& source);
+  /// Returns where a packet to `destination` must leave, or nothing if the kernel selects that.
+  [[nodiscard]] std::optional<LocalAddress> find_origin(const Endpoint& destination) const;
+
+ private:
+  bool is_enabled_;
+  IpAddress bound_address_;
+  std::vector<std::uint32_t> interface_indices_;  ///< Empty accepts every interface.
+  std::vector<IpAddress> addresses_;              ///< By `Endpoint::local_address_index` - 1.
+  std::map<IpAddress, std::uint16_t> address_indices_;
+};
+
+}  // namespace synctree

@@ -1,0 +1,28 @@
+// What the daemon and the simulator do to a node whose oscillator was reset.
+#pragma once
+
+#include "node/node.hpp"
+
+namespace synctree {
+
+class ResetRecovery {
+ public:
+  /// Discards the node's time and tells its clients that its oscillator is discontinuous.
+  void reset_node(Node& node, Instant now) {
+    node.reset_clock(now);
+    // A grandmaster's lease vouched for the oscillator as it was before the reset.
+    node.set_reference_lease(now, {});
+    node.handle_oscillator_jump(now, 0);
+    timestamp_start_ = now.monotonic + kMaxTimestampLatency;
+  }
+
+  /// False while timestamps from before the reset may still be queued.
+  [[nodiscard]] bool accepts_timestamps(MonotonicTime now) const { return now >= timestamp_start_; }
+
+ private:
+  static constexpr Duration kMaxTimestampLatency = 125ms;
+
+  MonotonicTime timestamp_start_ = MonotonicTime::min();
+};
+
+}  // namespace synctree

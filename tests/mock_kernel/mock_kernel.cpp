@@ -1,0 +1,135 @@
+// A preloaded library that adds suspend, PHCs and a bond to the real kernel's clocks and sockets.
+// An interface whose name ends in the digit N has /dev/ptpN. bond0 has that of its active port.
+#include <ctime>
+// <linux/errqueue.h> needs timespec from <ctime>.
+#include <linux/errqueue.h>
+#include <linux/ethtool.h>
+#include <linux/net_tstamp.h>
+#include <linux/ptp_clock.h>
+#include <linux/sockios.h>
+#include <net/if.h>
+#include <sys/ioctl.h>
+#include <sys/mman.h>
+
+#include <atomic>
+#include <cstdarg>
+#include <cstdlib>
+#include <map>
+#include <span>
+
+#include "clock/page/oscillator_check.hpp"
+#include "lab/device/host_calls.hpp"
+
+namespace synctree {
+namespace {
+
+/// The file that MOCK_KERNEL_STATE names, which the test changes.
+struct MockState {
+  std::atomic<Duration> suspended_time;
+  std::atomic<int> active_phc_index;  ///< This PHC stamps all packets.
+};
+
+const MockState& get_state() {
+  static const void* const kAddress =
+      ::mmap(nullptr, sizeof(MockState), PROT_READ, MAP_SHARED,
+             SYNCTREE_HOST(open)(std::getenv("MOCK_KERNEL_STATE"), O_RDONLY), 0);
+  return *static_cast<const MockState*>(kAddress);
+}
+
+std::map<clockid_t, int> phc_indices;
+std::map<int, hwtstamp_config> timestamp_configs;  // By PHC index.
+
+timespec to_phc_time(const timespec& realtime, int phc_index) {
+  return to_timespec(to_duration(realtime) + (phc_index + 1) * 400ms);
+}
+
+int handle_interface_request(std::uint64_t command, const ifreq& request) {
+  const std::string_view name = request.ifr_name;
+  const bool is_bond = name == "bond0";
+  const int phc_index = is_bond ? get_state().active_phc_index.load() : name.back() - '0';
+  if (command == SIOCETHTOOL) {
+    *reinterpret_cast<ethtool_ts_info*>(request.ifr_data) = {
+        .so_timestamping = SOF_TIMESTAMPING_TX_HARDWARE,
+        .phc_index = phc_index,
+        .rx_filters = 1U << HWTSTAMP_FILTER_ALL};
+    return 0;
+  }
+  auto& config = *reinterpret_cast<hwtstamp_config*>(request.ifr_data);
+  const int flags = is_bond ? HWTSTAMP_FLAG_BONDED_PHC_INDEX : 0;
+  if (command == SIOCSHWTSTAMP) {
+    if (config.flags != flags) return lab::fail_with_errno(EOPNOTSUPP);
+    timestamp_configs[phc_index] = config;
+  }
+  config = timestamp_configs[phc_index];
+  config.flags = flags;
+  return 0;
+}
+
+}  // namespace
+
+// NOLINTBEGIN(readability-inconsistent-declaration-parameter-name): libc's names are reserved.
+SYNCTREE_INTERPOSE int clock_gettime(clockid_t clock_id, timespec* result) noexcept {
+  if (const auto phc = phc_indices.find(clock_id); phc != phc_indices.end()) {
+    *result = to_phc_time(to_timespec(read_posix_clock(CLOCK_REALTIME)), phc->second);
+    return 0;
+  }
+  const int status = SYNCTREE_HOST(clock_gettime)(clock_id, result);
+  if (clock_id == CLOCK_MONOTONIC || clock_id == CLOCK_MONOTONIC_RAW ||
+      clock_id == CLOCK_MONOTONIC_COARSE) {
+    *result = to_timespec(to_duration(*result) - get_state().suspended_time.load());
+  }
+  return status;
+}
+
+SYNCTREE_INTERPOSE int open(const char* path, int flags, ...) {
+  va_list arguments;
+  va_start(arguments, flags);
+  const mode_t mode = (flags & O_CREAT) != 0 ? va_arg(arguments, mode_t) : 0;
+  va_end(arguments);
+  const std::string_view name = path;
+  if (!name.starts_with("/dev/ptp")) return SYNCTREE_HOST(open)(path, flags, mode);
+  const int descriptor = SYNCTREE_HOST(open)("/dev/null", flags);
+  phc_indices[make_dynamic_clock_id(descriptor)] = name.back() - '0';
+  return descriptor;
+}
+
+SYNCTREE_INTERPOSE int ioctl(int descriptor, unsigned long command, ...) noexcept {
+  va_list arguments;
+  va_start(arguments, command);
+  void* const argument = va_arg(arguments, void*);
+  va_end(arguments);
+  if (command == PTP_CLOCK_GETCAPS) return 0;
+  if (command == SIOCETHTOOL || command == SIOCGHWTSTAMP || command == SIOCSHWTSTAMP) {
+    return handle_interface_request(command, *static_cast<ifreq*>(argument));
+  }
+  return SYNCTREE_HOST(ioctl)(descriptor, command, argument);
+}
+
+SYNCTREE_INTERPOSE int setsockopt(int descriptor, int level, int name, const void* value,
+                                  socklen_t size) noexcept {
+  if (level != SOL_SOCKET || name != SO_TIMESTAMPING) {
+    return SYNCTREE_HOST(setsockopt)(descriptor, level, name, value, size);
+  }
+  const int flags = *static_cast<const int*>(value) | SOF_TIMESTAMPING_SOFTWARE |
+                    SOF_TIMESTAMPING_RX_SOFTWARE | SOF_TIMESTAMPING_TX_SOFTWARE;
+  return SYNCTREE_HOST(setsockopt)(descriptor, level, name, &flags, sizeof flags);
+}
+
+SYNCTREE_INTERPOSE int recvmmsg(int descriptor, mmsghdr* messages, unsigned capacity, int flags,
+                                timespec* timeout) {
+  const int count = SYNCTREE_HOST(recvmmsg)(descriptor, messages, capacity, flags, timeout);
+  const int phc_index = get_state().active_phc_index;
+  if (count < 0 || timestamp_configs[phc_index].tx_type != HWTSTAMP_TX_ON) return count;
+  for (mmsghdr& message : std::span(messages, count)) {
+    for (cmsghdr* control = CMSG_FIRSTHDR(&message.msg_hdr); control != nullptr;
+         control = CMSG_NXTHDR(&message.msg_hdr, control)) {
+      if (control->cmsg_level != SOL_SOCKET || control->cmsg_type != SCM_TIMESTAMPING) continue;
+      auto& timestamps = *reinterpret_cast<scm_timestamping*>(CMSG_DATA(control));
+      timestamps.ts[2] = to_phc_time(timestamps.ts[0], phc_index);
+    }
+  }
+  return count;
+}
+// NOLINTEND(readability-inconsistent-declaration-parameter-name)
+
+}  // namespace synctree
