@@ -71,7 +71,7 @@ that of the asymmetry alone.
 
 ## Wobble gain
 
-`bench/estimation/wobble_gain.py` runs the whole product on three fibre hops, with a 1 ppb wobble of
+`bench/accuracy/wobble_gain.py` runs the whole product on three fibre hops, with a 1 ppb wobble of
 the grandmaster.
 
 | Period (s) | First hop (dB) | Second | Third |

@@ -27,7 +27,7 @@ mean rate over up to 300 time constants. The link's filter, the polygon and the 
 We expected the best rate to be harmless. But the published clock applies the rate at once and the
 phase over 16 s, so the rate's own peaking passes through.
 
-`bench/estimation/wobble_gain.py`, highest gain of the first hop over nine periods:
+`bench/accuracy/wobble_gain.py`, highest gain of the first hop over nine periods:
 
 | Link | Before | After |
 |---|---|---|

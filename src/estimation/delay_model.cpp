@@ -79,7 +79,9 @@ bool evaluate_scale(double residual_ns, double sigma_ns, double scale_ns, const 
 
 }  // namespace
 
-void DelayModel::initialize_weights(std::span<const double> residuals_ns, double noise_sigma_ns) {
+void DelayModel::initialize_weights(std::span<const double> residuals_ns, double noise_sigma_ns,
+                                    double max_noise_sigma_ns) {
+  max_noise_variance_ = max_noise_sigma_ns * max_noise_sigma_ns;
   noise_variance_ = std::max(noise_sigma_ns * noise_sigma_ns, kMinNoiseVariance);
   observation_count_ = static_cast<float>(kInitialCount);
   const float share = 1 / static_cast<float>(residuals_ns.size() + 1);

@@ -21,15 +21,14 @@ class DelayModel {
   /// Component 0 is an idle path; the others follow by scale, then by shape.
   static constexpr std::size_t kComponentCount = 1 + kScaleCount * kShapes.size();
 
-  /// Starts from the histogram of `residuals_ns`.
-  void initialize_weights(std::span<const double> residuals_ns, double noise_sigma_ns);
+  /// Starts from the histogram of `residuals_ns`. Without `max_noise_sigma_ns`, the learned noise
+  /// would explain away any error of the envelope.
+  void initialize_weights(std::span<const double> residuals_ns, double noise_sigma_ns,
+                          double max_noise_sigma_ns);
 
   /// Learns from `residual_ns`, which is relative to an envelope with error variance
   /// `envelope_variance`, and returns its score.
   Score observe_residual(double residual_ns, double envelope_variance);
-
-  /// Limits the learned noise, which would otherwise explain away any error of the envelope.
-  void set_max_noise(double sigma_ns) { max_noise_variance_ = sigma_ns * sigma_ns; }
 
   [[nodiscard]] double get_noise_variance() const { return noise_variance_; }
 

@@ -13,10 +13,6 @@ constexpr double kRandomWalkFraction = 0.4;
 constexpr double kDriftFraction = 0.25;
 /// The correlation time of the drift, which temperature cycles of a few minutes cause.
 constexpr double kDriftTimeS = 60;
-/// A fitted envelope's standard deviation as a fraction of its margin.
-constexpr double kFitSigmaFraction = 0.05;
-/// Over a longer period, the process noise is not negligible in a prediction's variance.
-constexpr double kShortPredictionS = 2;
 /// The share of a squared disagreement with the floor that is added to the variance.
 constexpr double kInflation = 0.4;
 /// The largest share of the variance that one sample removes. A sample below the envelope cuts off
@@ -35,9 +31,11 @@ constexpr double kMaxCorrelation = 3;
 /// Covers limits that are 100 times too loose, and an oscillator that runs at its limits.
 constexpr double kMinNoiseScale = 0.01;
 constexpr double kMaxNoiseScale = 6;
-constexpr double kMinSpanS = 0.01;
 
-constexpr double square(double value) { return value * value; }
+/// The random walk of the floor in one second. Temperature changes the length of a fibre.
+constexpr double kFloorWalkNs = 0.5;
+/// The same for an excess, as a fraction of it.
+constexpr double kExcessWalkFraction = 1e-4;
 
 /// Returns the integral of the drift's decay over `elapsed_s`, by a Pade approximation.
 double compute_drift_duration(double elapsed_s) {
@@ -51,48 +49,66 @@ double compute_dot(const Vector& left, const Vector& right) {
 
 }  // namespace
 
-EnvelopeFilter::EnvelopeFilter(const OscillatorLimits& limits, const EnvelopeFit& fit)
-    : time_s_(fit.trend.time_s), max_wander_ppb_(limits.max_wander_ppb) {
-  const auto compute_rate_sigma = [&](Direction direction) {
-    const Envelope& envelope = fit.envelopes[direction];
-    return 2 * kFitSigmaFraction * envelope.margin_ns /
-           std::max(envelope.support_s.get_width(), kMinSpanS);
+EnvelopeFilter::EnvelopeFilter(const OscillatorLimits& limits, const EnvelopePair& envelopes,
+                               double max_rate_sigma_ppb)
+    : time_s_(envelopes[kUpstream].trend.time_s),
+      max_drift_ppb_per_s_(limits.max_drift_ppb_per_s),
+      max_wander_ppb_(limits.max_wander_ppb) {
+  covariance_[kDrift][kDrift] = square(kDriftFraction * max_drift_ppb_per_s_);
+  const Envelope sharper = std::ranges::min(envelopes, {}, &Envelope::compute_rate_sigma);
+  replace_state(
+      kRate, {0, 1, sharper.support_s.get_midpoint() - time_s_},
+      {sharper.trend.rate_ppb, std::min(sharper.compute_rate_sigma(), max_rate_sigma_ppb)});
+  for (const Direction direction : kDirections) {
+    move_envelope(direction, envelopes[direction], /*is_ramp=*/false);
+    transfer_excess(direction, /*keeps_floor=*/false);
+  }
+}
+
+void EnvelopeFilter::advance_to(double time_s) {
+  const double step_s = time_s - time_s_;
+  if (step_s <= 0) return;
+  time_s_ = time_s;
+  recent_correction_ppb_ /= 1 + compute_bandwidth() * step_s;
+  const double max_drift = noise_scale_ * max_drift_ppb_per_s_;
+  const double drift_s = compute_drift_duration(step_s);
+  const double decay = std::max(1 - drift_s / kDriftTimeS, 0.0);
+  const auto apply_transition = [&](double& phase, double& rate, double& drift) {
+    phase += (rate + drift * drift_s / 2) * step_s;
+    rate += drift * drift_s;
+    drift *= decay;
   };
-  state_[kRate] = fit.trend.rate_ppb;
-  set_drift_limit(limits.max_drift_ppb_per_s);
-  covariance_[kRate][kRate] =
-      square(std::min(compute_rate_sigma(kDownstream), compute_rate_sigma(kUpstream))) +
-      covariance_[kDrift][kDrift] * square((time_s_ - fit.start_s) / 2);
-  move_envelopes(fit);
+  apply_transition(state_[kPhase], state_[kRate], state_[kDrift]);
+  for (Vector& row : covariance_) apply_transition(row[kPhase], row[kRate], row[kDrift]);
+  for (std::size_t column = 0; column < kStateCount; ++column) {
+    apply_transition(covariance_[kPhase][column], covariance_[kRate][column],
+                     covariance_[kDrift][column]);
+  }
+
+  for (const Direction direction : kDirections) {
+    if (has_ramp(direction)) add_state(kExcess[direction], step_s, kRamp[direction]);
+  }
+
+  const double white = square(kWhiteFraction * noise_scale_ * max_wander_ppb_) * step_s;
+  const double walk = square(kRandomWalkFraction * max_drift) * step_s;
+  const double drift = square(kDriftFraction * max_drift) * (1 - decay * decay);
+  const auto add_noise = [&](StateIndex row, StateIndex column, double variance) {
+    covariance_[column][row] = covariance_[row][column] += variance;
+  };
+  const double step_squared = square(step_s);
+  add_noise(kPhase, kPhase, white + (walk / 3 + drift * step_squared / 20) * step_squared);
+  add_noise(kPhase, kRate, (walk / 2 + drift * step_squared / 8) * step_s);
+  add_noise(kPhase, kDrift, drift * step_squared / 6);
+  add_noise(kRate, kRate, walk + drift * step_squared / 3);
+  add_noise(kRate, kDrift, drift * step_s / 2);
+  add_noise(kDrift, kDrift, drift);
+  add_noise(kFloor, kFloor, square(kFloorWalkNs) * step_s);
+  for (const StateIndex index : kExcess) {
+    add_noise(index, index, square(kExcessWalkFraction * state_[index]) * step_s);
+  }
 }
 
-void EnvelopeFilter::move_envelopes(const EnvelopeFit& fit) {
-  advance_to(fit.trend.time_s);
-  state_[kCenter] = fit.get_center_ns() + fit.trend.compute_phase_change(time_s_);
-  state_[kHalfRoundTrip] = fit.get_round_trip_ns() / 2;
-  clear_covariance(kCenter);
-  clear_covariance(kHalfRoundTrip);
-  const double upstream = square(kFitSigmaFraction * fit.envelopes[kUpstream].margin_ns);
-  const double downstream = square(kFitSigmaFraction * fit.envelopes[kDownstream].margin_ns);
-  covariance_[kHalfRoundTrip][kHalfRoundTrip] = (upstream + downstream) / 4;
-  covariance_[kCenter][kCenter] =
-      (upstream + downstream) / 4 + covariance_[kRate][kRate] * square((time_s_ - fit.start_s) / 2);
-  covariance_[kCenter][kHalfRoundTrip] = (upstream - downstream) / 4;
-  covariance_[kHalfRoundTrip][kCenter] = (upstream - downstream) / 4;
-}
-
-void EnvelopeFilter::move_envelope(const EnvelopeFit& fit, Direction direction) {
-  const Direction kept = get_opposite(direction);
-  EnvelopeFit merged = fit;
-  merged.start_s = fit.trend.time_s;
-  merged.envelopes[kept].delay_ns = compute_envelope(kept, fit.trend.time_s);
-  merged.envelopes[kept].margin_ns =
-      std::sqrt(compute_envelope_variance(kept, fit.trend.time_s)) / kFitSigmaFraction;
-  move_envelopes(merged);
-}
-
-void EnvelopeFilter::apply_sample(Direction direction, Sample sample, DelayModel& model) {
-  advance_to(sample.time_s);
+void EnvelopeFilter::apply_sample(Direction direction, DelaySample sample, DelayModel& model) {
   const Vector observation = compute_observation(direction, sample.time_s);
   const double residual_ns = sample.delay_ns - compute_dot(observation, state_);
   const Vector gain = multiply_covariance(observation);
@@ -124,56 +140,111 @@ void EnvelopeFilter::adapt_noise(double correction_ppb) {
   recent_correction_ppb_ += correction_ppb;
 }
 
-void EnvelopeFilter::set_drift_limit(double max_drift_ppb_per_s) {
-  if (std::exchange(max_drift_ppb_per_s_, max_drift_ppb_per_s) == max_drift_ppb_per_s) return;
-  state_[kDrift] = 0;
-  noise_scale_ = 1;
-  clear_covariance(kDrift);
-  covariance_[kDrift][kDrift] = square(kDriftFraction * max_drift_ppb_per_s);
+void EnvelopeFilter::move_envelope(Direction direction, const Envelope& envelope, bool is_ramp) {
+  const double sign = get_sign(direction);
+  const double time_s = envelope.support_s.get_midpoint();
+  replace_state(kRamp[direction], {}, {});
+  if (is_ramp) {
+    const double elapsed_s = time_s - time_s_;
+    const double rate_ppb = envelope.trend.rate_ppb + envelope.trend.drift_ppb_per_s * elapsed_s;
+    replace_state(kRamp[direction], {0, sign, sign * elapsed_s},
+                  {sign * rate_ppb, envelope.compute_rate_sigma()});
+  }
+  replace_state(kExcess[direction], compute_observation(direction, time_s),
+                {envelope.compute_delay(direction, time_s), envelope.sigma_ns});
 }
 
-void EnvelopeFilter::clear_covariance(StateIndex index) {
-  for (Vector& row : covariance_) row[index] = 0;
-  covariance_[index] = {};
+void EnvelopeFilter::equalize_ramps() {
+  for (const Direction direction : kDirections)
+    add_state(kRate, get_sign(direction) / 2, kRamp[direction]);
+  add_state(kDownstreamRamp, -1, kUpstreamRamp);
+  add_state(kUpstreamRamp, 0.5, kDownstreamRamp);
+  replace_state(kDownstreamRamp, {}, {});
+  add_state(kDownstreamRamp, 1, kUpstreamRamp);
 }
 
-void EnvelopeFilter::constrain_rate(Interval range_ppb) {
-  const double variance = square(range_ppb.get_width()) / 12;
-  const double error_ppb = range_ppb.get_midpoint() - state_[kRate];
-  if (!range_ppb.contains(state_[kRate])) {
-    covariance_[kRate][kRate] += square(error_ppb);
-  } else if (covariance_[kRate][kRate] <= 2 * variance) {
+void EnvelopeFilter::transfer_excess(Direction direction, bool keeps_floor) {
+  const double share = keeps_floor ? 1 : 0.5;
+  add_state(kPhase, get_sign(direction) * share, kExcess[direction]);
+  add_state(keeps_floor ? kExcess[get_opposite(direction)] : kFloor, share, kExcess[direction]);
+  replace_state(kExcess[direction], {}, {});
+}
+
+void EnvelopeFilter::equalize_excesses() { apply_measurement(kAsymmetry, {0, kFloorWalkNs}); }
+
+void EnvelopeFilter::correct_floor(double round_trip_ns, PerDirection<double> sigmas_ns) {
+  const double error_ns = round_trip_ns / 2 - state_[kFloor];
+  if (has_excess(kDownstream) || has_excess(kUpstream)) {
+    state_[kFloor] += error_ns;
+    for (const StateIndex index : kExcess) state_[index] -= error_ns;
     return;
   }
-  const Vector gain = covariance_[kRate];
-  apply_score(gain, {error_ppb / (gain[kRate] + variance), 1 / (gain[kRate] + variance)});
-}
-
-void EnvelopeFilter::measure_center(double center_ns, double variance) {
-  const Vector gain = covariance_[kCenter];
-  const double total_variance = gain[kCenter] + variance;
-  apply_score(gain, {(center_ns - state_[kCenter]) / total_variance, 1 / total_variance});
-}
-
-void EnvelopeFilter::measure_round_trip(double round_trip_ns, PerDirection<double> sigmas_ns) {
   // The filter's own variance is optimistic, because it takes the delay model to be exact.
-  const double error_ns = round_trip_ns / 2 - state_[kHalfRoundTrip];
-  const double upstream = square(sigmas_ns[kUpstream] / 2);
-  const double downstream = square(sigmas_ns[kDownstream] / 2);
-  const double variance = upstream + downstream;
-  const double added_variance = kInflation * square(error_ns);
-  const double balance = (upstream - downstream) / variance;
-  covariance_[kHalfRoundTrip][kHalfRoundTrip] += added_variance;
-  // If both directions are equally coarse, the error says little about the center, which may be
-  // known from a sharper route. Its variance then at most doubles.
-  const double center_variance = std::min(
-      added_variance, covariance_[kCenter][kCenter] + square(square(balance)) * added_variance);
-  covariance_[kCenter][kCenter] += center_variance;
-  covariance_[kCenter][kHalfRoundTrip] = covariance_[kHalfRoundTrip][kCenter] +=
-      balance * std::sqrt(added_variance * center_variance);
-  const Vector gain = covariance_[kHalfRoundTrip];
-  const double total_variance = gain[kHalfRoundTrip] + variance;
-  apply_score(gain, {error_ns / total_variance, 1 / total_variance});
+  const double sigma_ns = std::hypot(sigmas_ns[kDownstream], sigmas_ns[kUpstream]);
+  for (const Direction direction : kDirections) {
+    add_variance({get_sign(direction), 0, 0, 1},
+                 kInflation * square(error_ns * sigmas_ns[direction] / sigma_ns));
+  }
+  apply_measurement(make_unit_vector(kFloor), {round_trip_ns / 2, sigma_ns / 2});
+}
+
+void EnvelopeFilter::measure_floor(Measurement round_trip) {
+  apply_measurement(kFloorRoundTrip, round_trip);
+}
+
+Trend EnvelopeFilter::compute_trend(double time_s) const {
+  return {time_s, state_[kRate] + state_[kDrift] * compute_drift_duration(time_s - time_s_),
+          state_[kDrift]};
+}
+
+double EnvelopeFilter::compute_phase(double time_s) const {
+  const double elapsed_s = time_s - time_s_;
+  return state_[kPhase] +
+         (state_[kRate] + state_[kDrift] * compute_drift_duration(elapsed_s) / 2) * elapsed_s;
+}
+
+Measurement EnvelopeFilter::compute_envelope(Direction direction, double time_s) const {
+  return project_state(compute_observation(direction, time_s));
+}
+
+double EnvelopeFilter::compute_bandwidth() const {
+  return std::sqrt(std::max(covariance_[kRate][kRate], 0.0) /
+                   std::max(covariance_[kPhase][kPhase], 1.0));
+}
+
+void EnvelopeFilter::remove_state(StateIndex index) {
+  apply_measurement(make_unit_vector(index), {0, kRoundingError});
+  replace_state(index, {}, {});
+}
+
+void EnvelopeFilter::add_state(StateIndex target, double factor, StateIndex source) {
+  state_[target] += factor * state_[source];
+  for (Vector& row : covariance_) row[target] += factor * row[source];
+  for (std::size_t column = 0; column < kStateCount; ++column) {
+    covariance_[target][column] += factor * covariance_[source][column];
+  }
+}
+
+void EnvelopeFilter::replace_state(StateIndex index, Vector observation, Measurement measurement) {
+  observation[index] = 0;
+  const Vector gain = multiply_covariance(observation);
+  state_[index] = measurement.value - compute_dot(observation, state_);
+  for (std::size_t other = 0; other < kStateCount; ++other) {
+    covariance_[index][other] = covariance_[other][index] = -gain[other];
+  }
+  covariance_[index][index] = square(measurement.sigma) + compute_dot(observation, gain);
+}
+
+void EnvelopeFilter::add_variance(const Vector& axis, double variance) {
+  apply_score(axis, {0, -std::max(variance, 0.0)});
+}
+
+void EnvelopeFilter::apply_measurement(const Vector& observation, Measurement measurement) {
+  const Measurement predicted = project_state(observation);
+  const double variance = square(predicted.sigma) + square(measurement.sigma);
+
+  apply_score(multiply_covariance(observation),
+              {(measurement.value - predicted.value) / variance, 1 / variance});
 }
 
 void EnvelopeFilter::apply_score(const Vector& gain, Score score) {
@@ -185,76 +256,19 @@ void EnvelopeFilter::apply_score(const Vector& gain, Score score) {
   }
 }
 
-Trend EnvelopeFilter::compute_trend(double time_s) const {
-  return {time_s, state_[kRate] + state_[kDrift] * compute_drift_duration(time_s - time_s_),
-          state_[kDrift]};
-}
-
-double EnvelopeFilter::compute_center(double time_s) const {
-  const double elapsed_s = time_s - time_s_;
-  return state_[kCenter] +
-         (state_[kRate] + state_[kDrift] * compute_drift_duration(elapsed_s) / 2) * elapsed_s;
-}
-
-double EnvelopeFilter::compute_envelope_variance(Direction direction, double time_s) const {
-  EnvelopeFilter predicted = *this;
-  if (time_s - time_s_ > kShortPredictionS) predicted.advance_to(time_s);
-  const Vector observation = predicted.compute_observation(direction, time_s);
-  return std::max(compute_dot(observation, predicted.multiply_covariance(observation)), 0.0);
-}
-
-double EnvelopeFilter::compute_displacement(const EnvelopeFit& fit, Direction direction) const {
-  const Envelope& envelope = fit.envelopes[direction];
-  const double time_s = envelope.support_s.get_midpoint();
-  return envelope.delay_ns + get_sign(direction) * fit.trend.compute_phase_change(time_s) -
-         compute_envelope(direction, time_s);
-}
-
-double EnvelopeFilter::compute_bandwidth() const {
-  return std::sqrt(std::max(covariance_[kRate][kRate], 0.0) /
-                   std::max(covariance_[kCenter][kCenter], 1.0));
-}
-
-void EnvelopeFilter::advance_to(double time_s) {
-  const double step_s = time_s - time_s_;
-  if (step_s <= 0) return;
-  time_s_ = time_s;
-  recent_correction_ppb_ /= 1 + compute_bandwidth() * step_s;
-  const double max_drift = noise_scale_ * max_drift_ppb_per_s_;
-  const double drift_s = compute_drift_duration(step_s);
-  const double decay = std::max(1 - drift_s / kDriftTimeS, 0.0);
-  const auto apply_transition = [&](double& center, double& rate, double& drift) {
-    center += (rate + drift * drift_s / 2) * step_s;
-    rate += drift * drift_s;
-    drift *= decay;
-  };
-  apply_transition(state_[kCenter], state_[kRate], state_[kDrift]);
-  for (Vector& row : covariance_) apply_transition(row[kCenter], row[kRate], row[kDrift]);
-  for (std::size_t column = 0; column < kStateCount; ++column) {
-    apply_transition(covariance_[kCenter][column], covariance_[kRate][column],
-                     covariance_[kDrift][column]);
-  }
-
-  const double white = square(kWhiteFraction * noise_scale_ * max_wander_ppb_) * step_s;
-  const double walk = square(kRandomWalkFraction * max_drift) * step_s;
-  const double drift = square(kDriftFraction * max_drift) * (1 - decay * decay);
-  const auto add_noise = [&](StateIndex row, StateIndex column, double variance) {
-    covariance_[column][row] = covariance_[row][column] += variance;
-  };
-  const double step_squared = square(step_s);
-  add_noise(kCenter, kCenter, white + (walk / 3 + drift * step_squared / 20) * step_squared);
-  add_noise(kCenter, kRate, (walk / 2 + drift * step_squared / 8) * step_s);
-  add_noise(kCenter, kDrift, drift * step_squared / 6);
-  add_noise(kRate, kRate, walk + drift * step_squared / 3);
-  add_noise(kRate, kDrift, drift * step_s / 2);
-  add_noise(kDrift, kDrift, drift);
+Measurement EnvelopeFilter::project_state(const Vector& observation) const {
+  return {compute_dot(observation, state_),
+          std::sqrt(std::max(compute_dot(observation, multiply_covariance(observation)), 0.0))};
 }
 
 EnvelopeFilter::Vector EnvelopeFilter::compute_observation(Direction direction,
                                                            double time_s) const {
   const double sign = get_sign(direction);
   const double elapsed_s = time_s - time_s_;
-  return {sign, sign * elapsed_s, sign * elapsed_s * elapsed_s / 2, 1};
+  Vector observation{sign, sign * elapsed_s, sign * elapsed_s * elapsed_s / 2, 1};
+  observation[kExcess[direction]] = 1;
+  observation[kRamp[direction]] = elapsed_s;
+  return observation;
 }
 
 EnvelopeFilter::Vector EnvelopeFilter::multiply_covariance(const Vector& vector) const {

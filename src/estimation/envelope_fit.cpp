@@ -7,10 +7,33 @@ namespace synctree::estimation {
 namespace {
 
 constexpr double kInfinity = std::numeric_limits<double>::infinity();
+/// A faulty oscillator may exceed its declared offset, so rates up to 1% are considered.
+constexpr double kMaxRatePpb = 1e7;
 constexpr int kMaxIterationCount = 24;
 constexpr double kConvergenceNs = 0.05;
-/// Beyond this ratio of margins, the sharper direction alone should set the rate.
-constexpr double kReweightingRatio = 4;
+/// Chance alone makes one rate's envelopes up to this much sharper than another's.
+constexpr double kMinImprovement = 4;
+
+/// The ranks of the order statistics that estimate an envelope's error.
+constexpr std::size_t kMinRank = 4;
+constexpr std::size_t kMaxRank = 16;
+/// One rank's estimate of that error is `kMissSigmas` times too small with `kMissProbability`.
+constexpr double kMissProbability = 1e-3;
+constexpr double kMissSigmas = 7;
+/// The timestamp quantum is taken to be at most this fraction of the limit on a sample's error.
+constexpr double kResolutionFraction = 0.25;
+
+// Let P(queueing < x) be proportional to x^2, and x(k) be the k-th lowest queueing delay. Then
+// (x(1) / x(k))^2 is Beta(1, k - 1) at any scale, which limits x(1) by a factor of x(k) - x(1).
+// One more rank is discounted because a fitted rate can make the lowest two delays equal.
+const auto kSpreadFactors = [] {
+  std::array<double, kMaxRank + 1> factors{};
+  for (std::size_t rank = kMinRank; rank <= kMaxRank; ++rank) {
+    const double ratio = std::sqrt(1 - std::pow(kMissProbability, 1.0 / (rank - 2)));
+    factors[rank] = ratio / (1 - ratio) / kMissSigmas;
+  }
+  return factors;
+}();
 
 /// A tangent of the objective of `fit_rate`, which is concave and piecewise linear in the rate.
 struct Tangent {
@@ -22,98 +45,116 @@ struct Tangent {
   }
 };
 
-Tangent compute_tangent(const Window& window, PerDirection<double> weights, double midpoint_s,
-                        double rate_ppb) {
+Tangent compute_tangent(const Window& window, Trend trend, PerDirection<double> weights,
+                        double midpoint_s, double rate_ppb) {
   Tangent tangent;
+  trend.rate_ppb = rate_ppb;
   for (const Direction direction : kDirections) {
     if (weights[direction] == 0) continue;
-    const double slope_ppb = get_sign(direction) * rate_ppb;
     double lowest_ns = kInfinity;
-    Sample support;
-    for (const Sample sample : window[direction]) {
-      const double delay_ns = sample.delay_ns - slope_ppb * (sample.time_s - midpoint_s);
+    DelaySample support;
+    for (const DelaySample sample : window[direction]) {
+      const double delay_ns = trend.detrend_delay(direction, sample);
       if (delay_ns < lowest_ns) {
         lowest_ns = delay_ns;
         support = sample;
       }
     }
     const double weight = weights[direction] / (weights[kDownstream] + weights[kUpstream]);
-    tangent.intercept_ns += weight * support.delay_ns;
+    tangent.intercept_ns +=
+        weight * Trend{trend.time_s, 0, trend.drift_ppb_per_s}.detrend_delay(direction, support);
     tangent.slope_s -= weight * get_sign(direction) * (support.time_s - midpoint_s);
   }
   return tangent;
 }
 
-}  // namespace
-
-bool has_enough_samples(const Window& window) {
-  return std::min(window[kDownstream].size(), window[kUpstream].size()) >= LowestDelays::kMinCount;
-}
-
+// Returns the rate that maximises the weighted sum of both envelopes at the window's midpoint: the
+// maximum likelihood for exponential queueing with means 1 / `weights`.
 // The cutting-plane method: the next rate is where the tangents on both sides of the maximum meet.
-double fit_rate(const Window& window, PerDirection<double> weights) {
+double fit_rate(const Window& window, const Trend& trend, PerDirection<double> weights) {
   const auto samples = window[weights[kUpstream] > weights[kDownstream] ? kUpstream : kDownstream];
   const double midpoint_s = (samples.front().time_s + samples.back().time_s) / 2;
-  Tangent rising = compute_tangent(window, weights, midpoint_s, -kMaxFaultyRatePpb);
-  Tangent falling = compute_tangent(window, weights, midpoint_s, kMaxFaultyRatePpb);
+  Tangent rising = compute_tangent(window, trend, weights, midpoint_s, -kMaxRatePpb);
+  Tangent falling = compute_tangent(window, trend, weights, midpoint_s, kMaxRatePpb);
   double rate_ppb = 0;
   if (rising.slope_s <= 0 || falling.slope_s >= 0) return rate_ppb;
   for (int iteration = 0; iteration < kMaxIterationCount; ++iteration) {
     rate_ppb = (falling.intercept_ns - rising.intercept_ns) / (rising.slope_s - falling.slope_s);
-    const Tangent tangent = compute_tangent(window, weights, midpoint_s, rate_ppb);
+    const Tangent tangent = compute_tangent(window, trend, weights, midpoint_s, rate_ppb);
     if (tangent.evaluate_at(rate_ppb) > rising.evaluate_at(rate_ppb) - kConvergenceNs) break;
     (tangent.slope_s > 0 ? rising : falling) = tangent;
   }
   return rate_ppb;
 }
 
+}  // namespace
+
+EnvelopePair fit_envelopes(const Window& window, const Trend& trend, double noise_ns) {
+  return {fit_envelope(window, kDownstream, trend, noise_ns),
+          fit_envelope(window, kUpstream, trend, noise_ns)};
+}
+
 Envelope fit_envelope(const Window& window, Direction direction, const Trend& trend,
                       double noise_ns) {
-  Envelope envelope{.delay_ns = kInfinity, .margin_ns = kInfinity};
-  if (window[direction].empty()) return envelope;
-  for (const Sample sample : window[direction]) {
-    envelope.lowest.add_delay(trend.detrend_delay(direction, sample));
+  const auto samples = window[direction];
+  std::array<DelaySample, kMaxWindowSize> sorted;
+  auto* const end = std::ranges::transform(samples, sorted.data(), [&](DelaySample sample) {
+                      return DelaySample{sample.time_s, trend.detrend_delay(direction, sample)};
+                    }).out;
+  const std::size_t max_rank = std::min(samples.size(), kMaxRank);
+  std::ranges::partial_sort(sorted.data(), sorted.data() + max_rank, end, {},
+                            &DelaySample::delay_ns);
+
+  Envelope envelope{.trend = trend, .delay_ns = sorted[0].delay_ns, .sigma_ns = kInfinity};
+  for (std::size_t rank = kMinRank; rank <= max_rank; ++rank) {
+    const double spread_ns =
+        std::max(sorted[rank - 1].delay_ns - envelope.delay_ns, kResolutionFraction * noise_ns);
+    envelope.sigma_ns = std::min(envelope.sigma_ns, kSpreadFactors[rank] * spread_ns);
   }
-  const auto delays = envelope.lowest.get_delays();
-  envelope.delay_ns = delays.front();
-  envelope.margin_ns = envelope.lowest.compute_margin(TailShape::kQuartic, noise_ns);
-  const double threshold_ns = delays[std::min(delays.size(), LowestDelays::kMinCount) - 1];
-  Interval period_s{kInfinity, -kInfinity};
-  for (const Sample sample : window[direction]) {
-    if (trend.detrend_delay(direction, sample) > threshold_ns) continue;
-    period_s = period_s.compute_hull({sample.time_s, sample.time_s});
-  }
-  envelope.support_s = period_s;
+  const auto [first, last] =
+      std::ranges::minmax(std::span(sorted).first(kMinWindowSize), {}, &DelaySample::time_s);
+  envelope.support_s = {first.time_s, last.time_s};
   return envelope;
 }
 
-EnvelopeFit fit_envelopes(const Window& window, const Trend& trend, double noise_ns) {
-  return {trend,
-          std::min(window[kDownstream].front().time_s, window[kUpstream].front().time_s),
-          {fit_envelope(window, kDownstream, trend, noise_ns),
-           fit_envelope(window, kUpstream, trend, noise_ns)}};
+// A ramp that starts in the newer half of a window needs a shorter one.
+std::optional<Envelope> fit_ramp(const Window& window, Direction direction,
+                                 const Envelope& envelope, double noise_ns) {
+  PerDirection<double> weights{};
+  weights[direction] = 1;
+  std::optional<Envelope> best;
+  Window recent = window;
+  for (auto& samples = recent[direction]; samples.size() >= kMinWindowSize;
+       samples = samples.last(samples.size() / 2)) {
+    Trend trend = envelope.trend;
+    trend.rate_ppb = fit_rate(recent, trend, weights);
+    const Envelope ramp = fit_envelope(recent, direction, trend, noise_ns);
+    // A line across a step is sharper too, but has few samples near it.
+    const double interval_s = (samples.back().time_s - samples.front().time_s) / samples.size();
+    const double rise_ns = std::abs(trend.rate_ppb - envelope.trend.rate_ppb) * interval_s;
+    if (kMinImprovement * ramp.sigma_ns < std::min(best.value_or(envelope).sigma_ns, 2 * rise_ns))
+      best = ramp;
+  }
+  return best;
 }
 
-EnvelopeFit fit_widest_envelopes(const Window& window, double time_s, double noise_ns) {
-  return fit_envelopes(window, {time_s, fit_rate(window, {1, 1})}, noise_ns);
+EnvelopePair fit_widest_envelopes(const Window& window, Trend trend, double noise_ns) {
+  trend.rate_ppb = fit_rate(window, trend, {1, 1});
+  return fit_envelopes(window, trend, noise_ns);
 }
 
-EnvelopeFit refine_rate(const Window& window, EnvelopeFit fit, Interval rate_range_ppb,
-                        double noise_ns) {
-  const double time_s = fit.trend.time_s;
+EnvelopePair fit_likeliest_envelopes(const Window& window, double time_s, Interval rate_range_ppb,
+                                     double noise_ns) {
   const auto fit_with_weights = [&](PerDirection<double> weights) {
-    return fit_envelopes(window, {time_s, rate_range_ppb.clamp(fit_rate(window, weights))},
-                         noise_ns);
+    return fit_envelopes(
+        window, {time_s, rate_range_ppb.clamp(fit_rate(window, {time_s}, weights))}, noise_ns);
   };
-  if (!rate_range_ppb.contains(fit.trend.rate_ppb)) fit = fit_with_weights({1, 1});
-  const double downstream_ns = fit.envelopes[kDownstream].margin_ns;
-  const double upstream_ns = fit.envelopes[kUpstream].margin_ns;
-  if (fit.get_margin_ns() < kReweightingRatio * std::min(downstream_ns, upstream_ns)) return fit;
-  const EnvelopeFit weighted = fit_with_weights({1 / downstream_ns, 1 / upstream_ns});
-  const bool is_sharper =
-      weighted.envelopes[kDownstream].margin_ns * weighted.envelopes[kUpstream].margin_ns <
-      downstream_ns * upstream_ns;
-  return is_sharper ? weighted : fit;
+  const EnvelopePair widest = fit_with_weights({1, 1});
+  const EnvelopePair weighted =
+      fit_with_weights({1 / widest[kDownstream].sigma_ns, 1 / widest[kUpstream].sigma_ns});
+  return std::ranges::min(widest, weighted, {}, [](const EnvelopePair& envelopes) {
+    return envelopes[kDownstream].sigma_ns * envelopes[kUpstream].sigma_ns;
+  });
 }
 
 }  // namespace synctree::estimation

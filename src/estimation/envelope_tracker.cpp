@@ -2,141 +2,297 @@
 
 #include <cmath>
 
+#include "bound/clock_set.hpp"
+
 namespace synctree::estimation {
 namespace {
+
+/// Integer timestamps have a rounding error even if none is declared.
+constexpr double kMinNoiseNs = 2;
+/// Four samples at 16 Hz.
+constexpr double kSlotS = 0.22;
+
+/// Until this age, the estimate is the batch fit itself.
+constexpr double kAcquisitionS = 12;
+/// The slots of both directions between two fits.
+constexpr int kAcquisitionCheckCount = 4;
+constexpr int kCheckCount = 16;
 
 /// The initial and the largest learned timestamp noise, as fractions of its limit.
 constexpr double kInitialNoiseFraction = 1.0 / 6;
 constexpr double kMaxNoiseFraction = 1.0 / 3;
-/// A floor that is not sharp adds this fraction of its margin to the largest learned noise.
-constexpr double kMarginNoiseFraction = 0.06;
-/// The lowest round trip is typically this fraction of its margin above the floor.
-constexpr double kFloorSigmaFraction = 0.03;
-constexpr double kMinFloorSigmaNs = 2;
-/// A fitted envelope is better if its tolerance is under this many of the filter's deviations.
-constexpr double kBetterFitSigmas = 2.5;
-/// A fitted envelope is worse if its tolerance is this many times above that threshold.
-constexpr double kWorseFitRatio = 4;
-/// A young filter's rate is wrong if it gives an envelope this many times the fitted tolerance.
-constexpr double kWrongRateRatio = 2;
-/// This multiple of an interval's width, as a margin, gives the variance of a uniform distribution.
-constexpr double kUniformMarginFactor = 6;
+
+/// A difference of this many standard deviations is significant.
+constexpr double kSignificantSigmas = 3;
+/// A difference of this many is a contradiction.
+constexpr double kOutlierSigmas = 6;
+
+/// After a change, this many samples of each direction must reach the envelopes. Fewer can do so
+/// by chance, over a floor that has also fallen.
+constexpr int kConfirmationCount = 4;
+/// A fit replaces a state whose deviation is this many times its own.
+constexpr double kBetterFitRatio = 2;
+
+/// The floor may be this fraction of a window's deviation below the lowest round trip.
+constexpr double kFloorSigmaFraction = 0.3;
+/// The lowest round trip rises at this rate while samples reach it, to follow a warming fibre.
+constexpr double kFloorRiseNsPerS = 0.2;
+/// It also follows a sharp window that is higher by up to this multiple of the slack.
+constexpr double kMaxFloorStepFactor = 3;
+/// The typical distance of a declared `min_round_trip_ns` from the floor.
+constexpr double kDeclaredFloorSigmaNs = 150;
+/// Replaces an undeclared `floor_window_s`.
+constexpr double kDefaultFloorWindowS = 3600;
+
+bool is_significant(Measurement measurement) {
+  return std::abs(measurement.value) > kSignificantSigmas * measurement.sigma + kRoundingError;
+}
+
+double get_start_s(const Window& window) {
+  return std::min(window[kDownstream].front().time_s, window[kUpstream].front().time_s);
+}
 
 }  // namespace
 
-void EnvelopeTracker::restart_from(const EnvelopeFit& fit, const LinkHistory& history) {
-  filter_ = EnvelopeFilter(limits_, fit);
-  for (const Direction direction : kDirections) restart_delay_model(direction, fit, history);
+EnvelopeTracker::EnvelopeTracker(const LinkLimits& limits)
+    : oscillator_(compute_relative_limits(limits.local_oscillator, limits.remote_oscillator)),
+      path_(limits.path),
+      noise_ns_(std::max(limits.max_sample_error_ns, kMinNoiseNs)),
+      rate_range_ppb_{-oscillator_.max_offset_ppb, oscillator_.max_offset_ppb} {}
+
+void EnvelopeTracker::add_sample(Direction direction, DelaySample sample) {
+  now_s_ = std::max(now_s_, sample.time_s);
+  DirectionState& state = directions_[direction];
+  const std::optional<DelaySample> lowest =
+      state.history.add_sample(sample, std::min(kSlotS, now_s_ / kAcquisitionS * kSlotS),
+                               get_sign(direction) * filter_.compute_trend(now_s_).rate_ppb);
+  if (!lowest) return;
+  if (!is_acquiring_) filter_sample(direction, *lowest);
+  const bool is_urgent = is_acquiring_ || state.outlier_count > 1;
+  if (++unchecked_count_ < (is_urgent ? kAcquisitionCheckCount : kCheckCount)) return;
+  const std::optional<Window> window = get_window();
+  if (!window) return;
+  unchecked_count_ = 0;
+  if (is_acquiring_) return acquire_envelopes(*window);
+  if ((!is_confirmed() || now_s_ - window_end_s_ >= kWindowS) && check_divergence(*window)) {
+    return acquire_envelopes(*window);
+  }
+  for (const Direction checked : kDirections) check_envelope(checked, *window);
+  if (now_s_ - window_end_s_ >= kWindowS) update_lowest_round_trip(*window);
+  resolve_ramps();
+  resolve_excesses(*window);
 }
 
-void EnvelopeTracker::change_route(const EnvelopeFit& fit, const LinkHistory& history,
-                                   std::optional<double> center_ns) {
-  const double variance = filter_.compute_envelope_variance(kUpstream, fit.trend.time_s);
-  filter_.move_envelopes(fit);
-  if (center_ns) filter_.measure_center(*center_ns, variance + noise_ns_ * noise_ns_);
-  for (const Direction direction : kDirections) restart_delay_model(direction, fit, history);
+bool EnvelopeTracker::is_phase_lost(double time_s) const {
+  if (time_s - now_s_ <= kWindowS) return false;
+  if (is_acquiring_) return true;
+  EnvelopeFilter predicted = filter_;
+  predicted.advance_to(time_s);
+  return predicted.get_phase_variance() > square(predicted.compute_round_trip().value);
 }
 
-void EnvelopeTracker::apply_sample(Direction direction, Sample sample, const PathModel& path) {
-  delay_models_[direction].set_max_noise(kMaxNoiseFraction * noise_ns_ +
-                                         kMarginNoiseFraction * path.get_margin_ns());
-  filter_.apply_sample(direction, sample, delay_models_[direction]);
-  sigmas_ns_[direction] = compute_sigma(direction, sample.time_s);
-}
-
-void EnvelopeTracker::correct_with_fit(const EnvelopeFit& fit, const LinkHistory& history,
-                                       const PathModel& path, bool is_young) {
-  const std::optional<Interval>& floor_ns = path.get_floor().get_range_ns();
-  if (!floor_ns) return;
-  const double round_trip_ns = 2 * filter_.get_half_round_trip_ns();
-  const Interval same_route_ns{floor_ns->low, std::max(floor_ns->high, round_trip_ns)};
-  if (!same_route_ns.widen(2 * noise_ns_).contains(fit.get_round_trip_ns())) return;
-
-  const bool is_doubtful = is_young || round_trip_ns < floor_ns->low - noise_ns_;
-  const double slack_ns = noise_ns_ / 2 + fit.compute_max_curvature(limits_);
-  bool is_better = false;
-  std::optional<Direction> worse;
+std::optional<Window> EnvelopeTracker::get_window() const {
+  Window window;
   for (const Direction direction : kDirections) {
-    const double tolerance_ns = fit.envelopes[direction].get_tolerance_ns();
-    const double displacement_ns = std::abs(filter_.compute_displacement(fit, direction));
-    double error_ns = kBetterFitSigmas * sigmas_ns_[direction];
-    if (is_doubtful && displacement_ns > tolerance_ns) {
-      error_ns = std::max(error_ns, displacement_ns);
+    window[direction] = directions_[direction].history.get_recent_samples(now_s_);
+    if (window[direction].size() < kMinWindowSize) return std::nullopt;
+  }
+  return window;
+}
+
+double EnvelopeTracker::compute_slack_ns(const Window& window) const {
+  const double length_s = now_s_ - get_start_s(window);
+  return noise_ns_ +
+         std::min(filter_.get_noise_scale(), 1.0) * length_s *
+             (oscillator_.max_drift_ppb_per_s * length_s / 16 + oscillator_.max_wander_ppb / 4);
+}
+
+bool EnvelopeTracker::matches_declared_floor(Measurement round_trip) const {
+  return path_.min_round_trip_ns &&
+         !is_significant({round_trip.value - *path_.min_round_trip_ns, round_trip.sigma});
+}
+
+bool EnvelopeTracker::is_confirmed() const {
+  return std::ranges::min(contact_counts_) >= kConfirmationCount;
+}
+
+// At the lowest round trip, a fit gives the phase and the rate without the filter.
+bool EnvelopeTracker::check_divergence(const Window& window) {
+  const Trend trend = filter_.compute_trend(now_s_);
+  const EnvelopePair envelopes = fit_widest_envelopes(window, trend, noise_ns_);
+  const Measurement widest = compute_round_trip(envelopes);
+  const double slack_ns = compute_slack_ns(window);
+  const double tolerance_ns = kSignificantSigmas * widest.sigma + slack_ns;
+  const double rise_ns = widest.value - lowest_round_trip_.value;
+  const double phase_ns = (envelopes[kUpstream].delay_ns - envelopes[kDownstream].delay_ns) / 2;
+  if (rise_ns > widest.sigma + slack_ns ||
+      std::abs(phase_ns - filter_.compute_phase(now_s_)) < tolerance_ns) {
+    divergence_s_ = kInfinity;
+    return false;
+  }
+  divergence_s_ = std::min(divergence_s_, now_s_);
+  if (divergence_s_ <= get_start_s(window)) return true;
+  // A wrong rate shortens the round trip, which no queue does. A step of the floor tilts the fits
+  // that span it, so only a sharp fit at the known floor counts at once.
+  return std::max(widest.sigma, -rise_ns) < kOutlierSigmas * lowest_round_trip_.sigma + slack_ns &&
+         compute_round_trip(fit_envelopes(window, trend, noise_ns_)).value <
+             widest.value - tolerance_ns;
+}
+
+void EnvelopeTracker::acquire_envelopes(const Window& window) {
+  const EnvelopePair envelopes =
+      fit_likeliest_envelopes(window, now_s_, rate_range_ppb_, noise_ns_);
+  filter_ = EnvelopeFilter(oscillator_, envelopes, rate_range_ppb_.get_width() / 2);
+  for (const Direction direction : kDirections)
+    restart_delay_model(direction, envelopes[direction], window);
+  // With a declared floor, one uncongested direction gives the phase.
+  if (matches_declared_floor(filter_.compute_floor_round_trip())) {
+    filter_.measure_floor({*path_.min_round_trip_ns, kDeclaredFloorSigmaNs + noise_ns_});
+  }
+  has_filter_ = true;
+  divergence_s_ = kInfinity;
+  is_acquiring_ = now_s_ < kAcquisitionS;
+  if (!is_acquiring_) update_lowest_round_trip(window);
+}
+
+void EnvelopeTracker::filter_sample(Direction direction, DelaySample sample) {
+  DirectionState& state = directions_[direction];
+  filter_.advance_to(now_s_);
+  const Measurement envelope = filter_.compute_envelope(direction, sample.time_s);
+  const double residual_ns = sample.delay_ns - envelope.value;
+  const double sigma_ns =
+      std::sqrt(square(envelope.sigma) + state.delay_model.get_noise_variance());
+  if (residual_ns < kSignificantSigmas * sigma_ns + noise_ns_) {
+    state.contact_s = sample.time_s;
+    contact_counts_[direction] = std::min(contact_counts_[direction] + 1, kConfirmationCount);
+  }
+  const double depth_ns = -residual_ns - kOutlierSigmas * sigma_ns - noise_ns_;
+  if (depth_ns > 0) {
+    ++state.outlier_count;
+    contact_counts_ = {};
+  }
+  if (depth_ns > kOutlierSigmas * lowest_round_trip_.sigma) {
+    rejection_s_ = now_s_;
+    return;
+  }
+
+  filter_.apply_sample(direction, sample, state.delay_model);
+}
+
+void EnvelopeTracker::check_envelope(Direction direction, const Window& window) {
+  DirectionState& state = directions_[direction];
+  const double slack_ns = compute_slack_ns(window);
+  const bool has_contact = state.contact_s >= window[direction].front().time_s;
+  const bool has_fallen = state.outlier_count > 1;
+  if (has_contact && !has_fallen && filter_.compute_envelope(direction, now_s_).sigma < slack_ns)
+    return;
+
+  const Envelope level = fit_envelope(window, direction, filter_.compute_trend(now_s_), noise_ns_);
+  const std::optional<Envelope> ramp = kOutlierSigmas * level.sigma_ns > slack_ns
+                                           ? fit_ramp(window, direction, level, noise_ns_)
+                                           : std::nullopt;
+  const Envelope fitted = ramp.value_or(level);
+  const double time_s = fitted.support_s.get_midpoint();
+  const Measurement filtered = filter_.compute_envelope(direction, time_s);
+  const bool has_risen = !has_contact && fitted.compute_delay(direction, time_s) - filtered.value >
+                                             kOutlierSigmas * fitted.sigma_ns;
+  const bool is_fit_better = filtered.sigma > kBetterFitRatio * fitted.sigma_ns + slack_ns;
+  if (!has_fallen && !has_risen && !is_fit_better) return;
+
+  filter_.move_envelope(direction, fitted, ramp.has_value());
+  restart_delay_model(direction, fitted, window);
+  contact_counts_ = {};
+}
+
+void EnvelopeTracker::update_lowest_round_trip(const Window& window) {
+  const double start_s = std::exchange(window_end_s_, now_s_);
+  for (DirectionState& state : directions_) state.outlier_count = 0;
+  // A rejected sample may be a wrong timestamp or a phase step, and both shorten the round trip.
+  if (rejection_s_ >= get_start_s(window)) return;
+  const auto [downstream, upstream] =
+      fit_widest_envelopes(window, filter_.compute_trend(now_s_), noise_ns_);
+  const Measurement round_trip = compute_round_trip({downstream, upstream});
+  const double slack_ns = compute_slack_ns(window);
+  Measurement& lowest = lowest_round_trip_;
+
+  // A rise that is too slow to tell from the oscillators is the floor's, and so is symmetric.
+  if (!has_excess() &&
+      std::min(directions_[kDownstream].contact_s, directions_[kUpstream].contact_s) > start_s) {
+    lowest.value += kFloorRiseNsPerS * (now_s_ - start_s);
+  }
+  const double rise_ns = round_trip.value - kOutlierSigmas * round_trip.sigma - lowest.value;
+  if (rise_ns > 0 && round_trip.value - lowest.value < kMaxFloorStepFactor * slack_ns)
+    lowest = round_trip;
+  if (round_trip.value < lowest.value) lowest = round_trip;
+  lowest.sigma = std::min(lowest.sigma, round_trip.sigma + round_trip.value - lowest.value);
+
+  const double sigma_ns = kFloorSigmaFraction * lowest.sigma;
+  Interval likely_ns{lowest.value - sigma_ns, lowest.value + slack_ns};
+  if (matches_declared_floor(lowest))
+    likely_ns.low = std::min(likely_ns.low, *path_.min_round_trip_ns);
+  const double floor_ns = filter_.compute_floor_round_trip().value;
+  if (likely_ns.contains(floor_ns)) return;
+  const double scale = (sigma_ns + kMinNoiseNs) / round_trip.sigma;
+  filter_.correct_floor(likely_ns.clamp(floor_ns),
+                        {scale * downstream.sigma_ns, scale * upstream.sigma_ns});
+}
+
+// With one direction at its floor, a ramp is a queue. Otherwise it is a symmetric change of the
+// path, a wrong rate, or both.
+void EnvelopeTracker::resolve_ramps() {
+  const auto remove_insignificant_ramps = [&] {
+    for (const Direction direction : kDirections) {
+      if (filter_.has_ramp(direction) && !is_significant(filter_.compute_ramp(direction)))
+        filter_.remove_ramp(direction);
     }
-    if (tolerance_ns > kWorseFitRatio * error_ns) worse = direction;
-    is_better |= error_ns > tolerance_ns + slack_ns;
-  }
-  if (!is_better) return;
-  if (!worse) return restart_from(fit, history);
-  const EnvelopeFit level = fit_envelopes(get_window(history, fit.start_s),
-                                          filter_.compute_trend(fit.trend.time_s), noise_ns_);
-  const Direction better = get_opposite(*worse);
-  // The envelope that would be kept was learned with the same wrong rate.
-  if (is_young && level.envelopes[better].get_tolerance_ns() >
-                      kWrongRateRatio * (fit.envelopes[better].get_tolerance_ns() + slack_ns)) {
-    return restart_from(fit, history);
-  }
-  filter_.move_envelope(level, better);
-  restart_delay_model(better, level, history);
+  };
+  remove_insignificant_ramps();
+  if (!has_ramp() || !has_two_way_excess() || !is_confirmed()) return;
+  filter_.equalize_ramps();
+  remove_insignificant_ramps();
 }
 
-void EnvelopeTracker::correct_with_floor(const EnvelopeFit& fit, const PathModel& path) {
-  const std::optional<double> floor_ns = path.get_round_trip_ns();
-  if (!floor_ns) return;
-  const double sigma_ns = kFloorSigmaFraction * path.get_margin_ns();
-  // Timestamp noise and curved phase put the lowest round trip below the floor.
-  const double curvature_ns =
-      std::min(filter_.get_noise_scale(), 1.0) * fit.compute_max_curvature(limits_) / 2;
-  const Interval likely_ns{*floor_ns - sigma_ns, *floor_ns + noise_ns_ + curvature_ns};
-  const double round_trip_ns = 2 * filter_.get_half_round_trip_ns();
-  if (likely_ns.contains(round_trip_ns)) return;
-  const double scale = (sigma_ns + kMinFloorSigmaNs) / fit.get_margin_ns();
-  filter_.measure_round_trip(
-      likely_ns.clamp(round_trip_ns),
-      {scale * fit.envelopes[kDownstream].margin_ns, scale * fit.envelopes[kUpstream].margin_ns});
-}
-
-void EnvelopeTracker::correct_with_box(const PhaseBox& box, const PathModel& path) {
-  // With this slack, a polygon that a fault has squeezed does not pull the filter off the samples.
-  const double width_ns = box.phase_ns.get_width();
-  const double slack_ppb =
-      limits_.max_wander_ppb + std::sqrt(limits_.max_drift_ppb_per_s * width_ns);
-  filter_.constrain_rate(box.rate_ppb.widen(slack_ppb));
-  if (!box.phase_ns.widen(width_ns / 4 + 2 * noise_ns_).contains(compute_phase(box.time_s, path))) {
-    center_in_box(box, path);
+void EnvelopeTracker::resolve_excesses(const Window& window) {
+  if (!has_excess()) no_excess_s_ = now_s_;
+  if (!has_excess() || has_ramp()) return;
+  const Measurement round_trip = filter_.compute_round_trip();
+  double& lowest_ns = lowest_round_trip_.value;
+  // No queue outlasts `floor_window_s`, so such an excess is a longer route. Without that key, a
+  // queue of one direction
+  // may stand for any time over a declared floor.
+  if (now_s_ - no_excess_s_ > path_.floor_window_s.value_or(kDefaultFloorWindowS)) {
+    const double max_floor_ns = path_.floor_window_s || has_two_way_excess()
+                                    ? kInfinity
+                                    : path_.min_round_trip_ns.value_or(kInfinity);
+    lowest_ns = std::max(lowest_ns, std::min(max_floor_ns, round_trip.value));
   }
-}
+  const bool is_longer = round_trip.value - lowest_ns > round_trip.sigma + compute_slack_ns(window);
 
-void EnvelopeTracker::center_in_box(const PhaseBox& box, const PathModel& path) {
-  const double half_round_trip_ns = path.get_round_trip_ns().value_or(0) / 2;
-  const double center_ns = box.phase_ns.get_midpoint() - path.compute_asymmetry(half_round_trip_ns);
-  EnvelopeFit fit{filter_.compute_trend(box.time_s), box.time_s};
   for (const Direction direction : kDirections) {
-    fit.envelopes[direction].delay_ns = half_round_trip_ns + get_sign(direction) * center_ns;
-    fit.envelopes[direction].margin_ns = kUniformMarginFactor * box.phase_ns.get_width();
+    if (!filter_.has_excess(direction)) continue;
+    const Measurement excess = filter_.compute_excess(direction);
+    if (!is_significant(excess)) {
+      filter_.remove_excess(direction);
+    } else if (is_confirmed() && (!is_longer || excess.value < 0)) {
+      filter_.transfer_excess(direction, is_longer && filter_.has_excess(get_opposite(direction)));
+      lowest_ns = std::min(lowest_ns, round_trip.value + kSignificantSigmas * round_trip.sigma);
+    }
   }
-  filter_.move_envelopes(fit);
-  for (const Direction direction : kDirections) {
-    sigmas_ns_[direction] = compute_sigma(direction, box.time_s);
-  }
+  // Excesses that may be equal are most likely a symmetric route.
+  const Measurement asymmetry = filter_.compute_asymmetry();
+  if (!is_significant(asymmetry) && asymmetry.sigma > round_trip.sigma) filter_.equalize_excesses();
 }
 
-double EnvelopeTracker::compute_sigma(Direction direction, double time_s) const {
-  return std::sqrt(filter_.compute_envelope_variance(direction, time_s) +
-                   delay_models_[direction].get_noise_variance());
-}
-
-void EnvelopeTracker::restart_delay_model(Direction direction, const EnvelopeFit& fit,
-                                          const LinkHistory& history) {
-  boost::container::static_vector<double, SampleHistory::kCapacity> residuals_ns;
-  for (const Sample sample : history[direction].get_samples_since(fit.start_s)) {
-    residuals_ns.push_back(fit.trend.detrend_delay(direction, sample) -
-                           fit.envelopes[direction].delay_ns);
-  }
-  delay_models_[direction].initialize_weights({residuals_ns.data(), residuals_ns.size()},
-                                              kInitialNoiseFraction * noise_ns_);
-  tails_[direction] = {};
-  sigmas_ns_[direction] = compute_sigma(direction, fit.trend.time_s);
+void EnvelopeTracker::restart_delay_model(Direction direction, const Envelope& envelope,
+                                          const Window& window) {
+  std::array<double, kMaxWindowSize> residuals_ns{};
+  std::ranges::transform(window[direction], residuals_ns.begin(), [&](DelaySample sample) {
+    return std::abs(sample.delay_ns - envelope.compute_delay(direction, sample.time_s));
+  });
+  directions_[direction].outlier_count = 0;
+  directions_[direction].delay_model.initialize_weights(
+      std::span(residuals_ns).first(window[direction].size()), kInitialNoiseFraction * noise_ns_,
+      kMaxNoiseFraction * noise_ns_);
 }
 
 }  // namespace synctree::estimation

@@ -1,72 +1,90 @@
-// The statistical half of the estimator: the filter, its delay models, and their corrections.
+// Runs a link's filter, and checks it against batch fits of the recent samples.
 //
-// Moment matching with a learned likelihood can settle on a wrong state and stay confident of it.
-// Batch fits, the learned floor and the polygon do not depend on the filter, so they correct it.
+// Moment matching with a learned likelihood can settle on a wrong state and stay confident of it,
+// and queues and routes move the envelopes. Both get one treatment, without a diagnosis:
+//
+// 1. An envelope that a fit contradicts, or knows much better, is replaced.
+// 2. If the round trip is then the lowest measured one, the path is symmetric and the phase moves.
+//    If it is longer, the difference is excess delay and the phase stays.
+//
+// See journal/steering-estimator.md.
 #pragma once
 
 #include "estimation/envelope_filter.hpp"
-#include "estimation/path_model.hpp"
-#include "estimation/phase_polygon.hpp"
+#include "estimation/sample_history.hpp"
 
 namespace synctree::estimation {
 
 class EnvelopeTracker {
  public:
-  /// `noise_ns` is the limit on the error of one sample.
-  EnvelopeTracker(const OscillatorLimits& limits, double noise_ns)
-      : limits_(limits), noise_ns_(noise_ns) {}
+  explicit EnvelopeTracker(const LinkLimits& limits);
 
-  void set_limits(const OscillatorLimits& limits) {
-    limits_ = limits;
-    filter_.set_drift_limit(limits.max_drift_ppb_per_s);
-  }
-  /// Starts over from `fit`, which was made from `history`.
-  void restart_from(const EnvelopeFit& fit, const LinkHistory& history);
-  /// Moves to the envelopes of a new route. `center_ns` is the held phase if that route is
-  /// symmetric.
-  void change_route(const EnvelopeFit& fit, const LinkHistory& history,
-                    std::optional<double> center_ns);
-  void restore_filter(const EnvelopeFilter& filter) {
-    filter_ = filter;
-    filter_.set_drift_limit(limits_.max_drift_ppb_per_s);
-  }
-  /// Counts the residual of every sample; `apply_sample` gets only the lowest of each group.
-  void count_residual(Direction direction, double residual_ns) {
-    tails_[direction].add_residual(residual_ns);
-  }
-  void apply_sample(Direction direction, Sample sample, const PathModel& path);
+  void add_sample(Direction direction, DelaySample sample);
+  /// Sets the range in which fits search for the rate.
+  void set_rate_range(Interval range_ppb) { rate_range_ppb_ = range_ppb; }
 
-  /// Takes over the envelopes of `fit` that are much better known than the filter's. A filter
-  /// that `is_young` is also overruled where the two disagree.
-  void correct_with_fit(const EnvelopeFit& fit, const LinkHistory& history, const PathModel& path,
-                        bool is_young);
-  /// Pulls the round trip toward the floor of `path`, to which `fit` has just been added.
-  void correct_with_floor(const EnvelopeFit& fit, const PathModel& path);
-  /// Pulls the rate and the phase into `box` if they are far outside it.
-  void correct_with_box(const PhaseBox& box, const PathModel& path);
-  /// Discards the envelopes in favour of the midpoint of `box`.
-  void center_in_box(const PhaseBox& box, const PathModel& path);
-
-  [[nodiscard]] const EnvelopeFilter& get_filter() const { return filter_; }
-  [[nodiscard]] const PerDirection<TailHistogram>& get_tails() const { return tails_; }
-  [[nodiscard]] double compute_phase(double time_s, const PathModel& path) const {
-    return filter_.compute_center(time_s) +
-           path.compute_asymmetry(filter_.get_half_round_trip_ns());
+  /// Returns whether a gap until `time_s` leaves less knowledge than one exchange gives.
+  [[nodiscard]] bool is_phase_lost(double time_s) const;
+  /// Null until each direction has `kMinWindowSize` samples.
+  [[nodiscard]] const EnvelopeFilter* get_filter() const {
+    return has_filter_ ? &filter_ : nullptr;
   }
-  /// Returns the standard deviation of the residual of a sample at the floor.
-  [[nodiscard]] double compute_sigma(Direction direction, double time_s) const;
-  /// Returns `compute_sigma` as of the last update of `direction`.
-  [[nodiscard]] double get_sigma_ns(Direction direction) const { return sigmas_ns_[direction]; }
 
  private:
-  void restart_delay_model(Direction direction, const EnvelopeFit& fit, const LinkHistory& history);
+  static constexpr double kInfinity = std::numeric_limits<double>::infinity();
 
-  PerDirection<double> sigmas_ns_{};
+  struct DirectionState {
+    double contact_s = 0;   ///< The time of the last sample that was not above the envelope.
+    int outlier_count = 0;  ///< Samples far below the envelope, since it was last checked.
+    DelayModel delay_model;
+    SampleHistory history;
+  };
+
+  /// Returns the recent samples; empty if they are too few for a fit.
+  [[nodiscard]] std::optional<Window> get_window() const;
+  [[nodiscard]] bool has_excess() const {
+    return filter_.has_excess(kDownstream) || filter_.has_excess(kUpstream);
+  }
+  [[nodiscard]] bool has_two_way_excess() const {
+    return filter_.has_excess(kDownstream) && filter_.has_excess(kUpstream);
+  }
+  [[nodiscard]] bool has_ramp() const {
+    return filter_.has_ramp(kDownstream) || filter_.has_ramp(kUpstream);
+  }
+  /// Returns whether samples have reached both envelopes since either last changed.
+  [[nodiscard]] bool is_confirmed() const;
+  [[nodiscard]] bool matches_declared_floor(Measurement round_trip) const;
+
+  /// Returns the likely limit on timestamp noise plus the curvature of the phase within `window`.
+  [[nodiscard]] double compute_slack_ns(const Window& window) const;
+
+  void acquire_envelopes(const Window& window);
+  void filter_sample(Direction direction, DelaySample sample);
+  /// Returns true if the filter must start over.
+  [[nodiscard]] bool check_divergence(const Window& window);
+  void check_envelope(Direction direction, const Window& window);
+  void update_lowest_round_trip(const Window& window);
+  void resolve_ramps();
+  void resolve_excesses(const Window& window);
+  void restart_delay_model(Direction direction, const Envelope& envelope, const Window& window);
+
+  OscillatorLimits oscillator_;  ///< The sum of both ends' limits.
+  PathLimits path_;
+  double noise_ns_;  ///< The limit on the error of one sample.
+  Interval rate_range_ppb_;
+
+  bool has_filter_ = false;
+  bool is_acquiring_ = true;
+  int unchecked_count_ = 0;
+  double now_s_ = 0;
+  double window_end_s_ = 0;             ///< The end of the last complete window.
+  double rejection_s_ = -kInfinity;     ///< The last sample that was too low for the filter.
+  PerDirection<int> contact_counts_{};  ///< Since the last outlier or replaced envelope.
+  double divergence_s_ = kInfinity;     ///< Since then, fits have contradicted the phase.
+  double no_excess_s_ = 0;              ///< The last check that left no excess.
+  Measurement lowest_round_trip_{kInfinity, 0};
   EnvelopeFilter filter_;
-  OscillatorLimits limits_;
-  double noise_ns_;
-  PerDirection<DelayModel> delay_models_;
-  PerDirection<TailHistogram> tails_;
+  PerDirection<DirectionState> directions_;
 };
 
 }  // namespace synctree::estimation

@@ -5,51 +5,45 @@
 namespace synctree {
 namespace {
 
-/// Up to this phase, about 3 hours, a double resolves 0.002 ns.
-constexpr double kMaxPhaseNs = 1e13;
+using estimation::square;
+
+/// Approximates the mean of a Gaussian that is truncated to `range`.
+double compute_truncated_mean(double mean, double variance, Interval range) {
+  // A mean outside the range is wrong by at least its distance.
+  const double clamped = range.clamp(mean);
+  const double half_width = std::sqrt(3 * std::max(variance, 0.0) + square(mean - clamped));
+  return (range.clamp(clamped - half_width) + range.clamp(clamped + half_width)) / 2;
+}
 
 }  // namespace
 
-void LinkEstimator::add_downstream_sample(RemoteTime transmit_time, OscillatorTime receive_time) {
-  add_sample(estimation::kDownstream, receive_time, transmit_time);
-}
-
-void LinkEstimator::add_upstream_sample(OscillatorTime transmit_time, RemoteTime receive_time) {
-  add_sample(estimation::kUpstream, transmit_time, receive_time);
-}
-
-std::optional<LinkMap> LinkEstimator::compute_map(OscillatorTime time) const {
-  if (!origin_) return {};
-  const Duration elapsed = time - origin_->local;
-  const auto phase = tracker_.compute_phase(to_seconds(elapsed));
-  if (!phase) return {};
-  const Duration estimate = round_to_duration(phase->phase_ns);
-  const OscillatorLimits& limits = tracker_.get_limits();
-  return LinkMap{
-      .anchor = time,
-      .estimate = origin_->remote + elapsed + estimate,
-      .rate_ppb = phase->rate_ppb,
-      .error_ns = phase->box.phase_ns.shift(-to_nanoseconds(estimate)).compute_hull({0, 0}),
-      .slow_rate_ppb = phase->box.rate_ppb,
-      .max_drift_ppb_per_s = limits.max_drift_ppb_per_s,
-      .max_wander_ppb = limits.max_wander_ppb};
-}
-
-void LinkEstimator::reset_phase() {
-  origin_.reset();
-  tracker_.reset_phase();
-}
-
-void LinkEstimator::add_sample(estimation::Direction direction, OscillatorTime local,
-                               RemoteTime remote) {
-  if (!origin_) origin_ = {local, remote};
-  const Duration elapsed = local - origin_->local;
-  const double offset_ns = to_nanoseconds(remote - origin_->remote - elapsed);
-  const std::uint32_t fault_count = get_oscillator_fault_count();
-  tracker_.add_sample(direction, {to_seconds(elapsed), get_sign(direction) * offset_ns});
-  if (get_oscillator_fault_count() != fault_count && std::abs(offset_ns) > kMaxPhaseNs) {
+void LinkEstimator::add_sample(const Sample& sample) {
+  if (origin_ && tracker_.is_phase_lost(to_seconds(sample.local_time - origin_->local_time)))
     reset_phase();
-  }
+  if (!origin_) origin_ = sample;
+  const Duration elapsed = sample.local_time - origin_->local_time;
+  const double offset_ns = to_nanoseconds(sample.remote_time - origin_->remote_time - elapsed);
+  tracker_.add_sample(sample.direction,
+                      {to_seconds(elapsed), get_sign(sample.direction) * offset_ns});
+}
+
+LinkEstimate LinkEstimator::compute_estimate(const LinkSet& set) {
+  tracker_.set_rate_range(set.get_rate_ppb());
+  const estimation::EnvelopeFilter* filter = tracker_.get_filter();
+  if (filter == nullptr || !origin_) return set.compute_midpoint();
+  const Duration elapsed = set.get_anchor() - origin_->local_time;
+  const RemoteTime base_time = origin_->remote_time + elapsed;
+  const double time_s = to_seconds(elapsed);
+  const double phase_ns = compute_truncated_mean(
+      filter->compute_phase(time_s), filter->get_phase_variance(), set.compute_error_ns(base_time));
+  return {set.get_anchor(), base_time + round_to_duration(phase_ns),
+          compute_truncated_mean(filter->compute_trend(time_s).rate_ppb,
+                                 filter->get_rate_variance(), set.get_rate_ppb())};
+}
+
+double LinkEstimator::compute_bandwidth() const {
+  const estimation::EnvelopeFilter* filter = tracker_.get_filter();
+  return filter != nullptr ? filter->compute_bandwidth() : 0;
 }
 
 }  // namespace synctree

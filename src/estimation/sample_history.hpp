@@ -3,69 +3,53 @@
 
 #include <algorithm>
 #include <boost/container/static_vector.hpp>
-#include <span>
+#include <limits>
+#include <optional>
+#include <utility>
 
-#include "core/prefetch.hpp"
-#include "estimation/sample.hpp"
+#include "estimation/envelope_fit.hpp"
 
 namespace synctree::estimation {
 
-/// Keeps the sample with the lowest delay of each time slot, sorted by time.
+inline constexpr double kWindowS = 18;
+
+/// Keeps the sample with the lowest delay of each time slot, sorted by time. The other samples add
+/// no accuracy; see journal/phase-filter.md.
 class SampleHistory {
  public:
-  static constexpr std::size_t kCapacity = 80;
-  /// A full history covers at least this period.
-  static constexpr double kMinSpanS = 22;
-
-  /// `sample` competes with the newest entry if that entry's slot is under `slot_s` old.
+  /// Returns the lowest sample of the open slot if `sample` makes that slot `slot_s` long.
   /// `slope_ppb` is the rate at which the phase changes this direction's apparent delay.
-  void add_sample(Sample sample, double slot_s, double slope_ppb) {
-    if (!samples_.empty() && sample.time_s < slot_start_s_) return;  // Its slot is closed.
-    if (!samples_.empty() && sample.time_s - slot_start_s_ < slot_s) {
-      Sample& newest = samples_.back();
-      if (sample.delay_ns - newest.delay_ns < slope_ppb * (sample.time_s - newest.time_s)) {
-        newest = sample;
-      }
-      return;
+  std::optional<DelaySample> add_sample(DelaySample sample, double slot_s, double slope_ppb) {
+    if (sample.time_s <= slot_start_s_) return std::nullopt;
+    if (sample.time_s - slot_start_s_ > kWindowS) *this = {};  // No trend spans such a gap.
+    if (!lowest_ ||
+        sample.delay_ns - lowest_->delay_ns < slope_ppb * (sample.time_s - lowest_->time_s)) {
+      lowest_ = sample;
     }
-    if (samples_.size() == kCapacity) evict_samples();
-    samples_.push_back(sample);
+    if (sample.time_s - slot_start_s_ < slot_s) return std::nullopt;
     slot_start_s_ = sample.time_s;
+    if (samples_.size() == kMaxWindowSize) {
+      samples_.erase(samples_.begin(), samples_.begin() + kEvictionCount);
+    }
+    samples_.push_back(*lowest_);
+    return std::exchange(lowest_, std::nullopt);
   }
 
-  [[nodiscard]] std::span<const Sample> get_samples_since(double start_s) const {
-    const std::span<const Sample> all{samples_.data(), samples_.size()};
-    return {std::ranges::lower_bound(all, start_s, {}, &Sample::time_s), all.end()};
-  }
-
-  [[nodiscard]] bool has_samples_since(double start_s, std::size_t count) const {
-    return samples_.size() >= count && samples_[samples_.size() - count].time_s >= start_s;
-  }
-
-  [[nodiscard]] bool empty() const { return samples_.empty(); }
-  void clear() { samples_.clear(); }
-
-  void describe_working_set(WorkingSet& working_set) const {
-    working_set.add_range(this, samples_.data() + 1);
-    if (!samples_.empty()) working_set.add_object(samples_.back());
-    working_set.add_range(samples_.data() + kCapacity, this + 1);
+  /// Returns the samples of the last `kWindowS`. At a low rate, earlier ones complete the window.
+  [[nodiscard]] std::span<const DelaySample> get_recent_samples(double now_s) const {
+    if (now_s - slot_start_s_ > kWindowS) return {};
+    const std::span<const DelaySample> all{samples_.data(), samples_.size()};
+    const auto older = all.first(all.size() - std::min(all.size(), 2 * kMinWindowSize));
+    return {std::ranges::lower_bound(older, now_s - kWindowS, {}, &DelaySample::time_s), all.end()};
   }
 
  private:
-  /// Removes the oldest entries, or else the entry that says least about the lower envelope.
-  void evict_samples();
+  /// Evicting in batches keeps the samples contiguous at an amortised constant cost.
+  static constexpr std::ptrdiff_t kEvictionCount = 8;
 
-  double slot_start_s_ = 0;
-  boost::container::static_vector<Sample, kCapacity> samples_;
+  double slot_start_s_ = -std::numeric_limits<double>::infinity();
+  std::optional<DelaySample> lowest_;
+  boost::container::static_vector<DelaySample, kMaxWindowSize> samples_;
 };
-
-using LinkHistory = PerDirection<SampleHistory>;
-/// The samples of both directions over one period.
-using Window = PerDirection<std::span<const Sample>>;
-
-[[nodiscard]] inline Window get_window(const LinkHistory& history, double start_s) {
-  return {history[kDownstream].get_samples_since(start_s),
-          history[kUpstream].get_samples_since(start_s)};
-}
 
 }  // namespace synctree::estimation

@@ -11,9 +11,12 @@ class SourceEstimator {
  public:
   explicit SourceEstimator(const LinkLimits& limits) : link_(limits) {}
 
-  void add_sample(const Sample& sample);
+  void add_sample(const Sample& sample) { link_.add_sample(sample); }
   /// Discards phase and frequency, because an oscillator may have jumped.
-  void reset_phase() { link_.reset_phase(); }
+  void reset_phase() {
+    link_.reset_phase();
+    damper_ = {};
+  }
 
   /// Returns the estimate at the anchor of `link_set`. `parent` is the parent's own estimate.
   /// `is_parent_steered` is true if the parent stamps packets with a steered clock.

@@ -20,22 +20,19 @@ constexpr double kFadeTimeS = 50;
 
 }  // namespace
 
-LinkMap WobbleDamper::damp_map(LinkMap link, double bandwidth) {
+LinkEstimate WobbleDamper::damp_estimate(LinkEstimate link, double bandwidth) {
   const double time_constant_s =
       kTimeConstantFactor / std::max(bandwidth, kTimeConstantFactor / kMaxTimeConstantS);
   update_lag(link, time_constant_s);
   const double weight = std::clamp(averaging_time_s_ / kFadeTimeS - 1, 0.0, 1.0);
-  const double correction_ns = std::trunc(link.error_ns.clamp(std::round(-weight * lag_ns_)));
-  link.estimate += round_to_duration(correction_ns);
-  link.error_ns = link.error_ns.shift(-correction_ns);
-  link.rate_ppb = link.slow_rate_ppb.clamp(
-      std::lerp(link.rate_ppb, mean_rate_ppb_ + lag_ns_ / time_constant_s, weight));
+  link.time -= round_to_duration(weight * lag_ns_);
+  link.rate_ppb = std::lerp(link.rate_ppb, mean_rate_ppb_ + lag_ns_ / time_constant_s, weight);
   return link;
 }
 
-void WobbleDamper::update_lag(const LinkMap& link, double time_constant_s) {
+void WobbleDamper::update_lag(const LinkEstimate& link, double time_constant_s) {
   const Duration elapsed = link.anchor - std::exchange(anchor_, link.anchor).value_or(link.anchor);
-  const RemoteTime previous_estimate = std::exchange(estimate_, link.estimate);
+  const RemoteTime previous_estimate = std::exchange(estimate_, link.time);
   if (elapsed == Duration{}) return;
   if (elapsed < Duration{} || std::abs(link.rate_ppb - mean_rate_ppb_) > kMaxWobblePpb) {
     mean_rate_ppb_ = link.rate_ppb;
@@ -44,8 +41,7 @@ void WobbleDamper::update_lag(const LinkMap& link, double time_constant_s) {
   }
   const double elapsed_s = to_seconds(elapsed);
   const double max_lag_ns = kMaxWobblePpb * time_constant_s;
-  lag_ns_ +=
-      to_nanoseconds(link.estimate - previous_estimate - elapsed) - mean_rate_ppb_ * elapsed_s;
+  lag_ns_ += to_nanoseconds(link.time - previous_estimate - elapsed) - mean_rate_ppb_ * elapsed_s;
   lag_ns_ = std::clamp(lag_ns_ / (1 + elapsed_s / time_constant_s), -max_lag_ns, max_lag_ns);
   const double max_averaging_time_s = 2 * kFadeTimeS + kMaxAveragingFactor * time_constant_s;
   averaging_time_s_ = std::min(averaging_time_s_, max_averaging_time_s) + elapsed_s;

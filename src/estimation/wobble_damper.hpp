@@ -3,7 +3,7 @@
 
 #include <optional>
 
-#include "estimation/clock_map.hpp"
+#include "core/clock_estimate.hpp"
 
 namespace synctree {
 
@@ -12,14 +12,14 @@ namespace synctree {
 /// lag behind the local oscillator's own wobble. See journal/wobble-gain.md.
 class WobbleDamper {
  public:
-  /// Returns `link` with damped estimates, and with intervals that cover the same times and rates.
+  /// Returns `link` with a damped time and rate.
   /// `bandwidth` is the natural frequency of the link's filter, in radians per second.
-  [[nodiscard]] LinkMap damp_map(LinkMap link, double bandwidth);
+  [[nodiscard]] LinkEstimate damp_estimate(LinkEstimate link, double bandwidth);
 
  private:
-  void update_lag(const LinkMap& link, double time_constant_s);
+  void update_lag(const LinkEstimate& link, double time_constant_s);
 
-  std::optional<OscillatorTime> anchor_;  ///< Of the previous map.
+  std::optional<OscillatorTime> anchor_;  ///< Of the previous estimate.
   RemoteTime estimate_;                   ///< The undamped estimate at `anchor_`.
   double mean_rate_ppb_ = 0;
   double averaging_time_s_ = 0;

@@ -1,1 +1,1 @@
-synctree_add_test(estimation synctree_estimation synctree_link_trial)
+synctree_add_test(estimation synctree_estimation)

@@ -23,7 +23,7 @@ def write_chain(directory, event):
     [("quiet", 50), ("fibre", 100), ("fibre", 1000), ("microwave", 200), ("shared", 300)],
 )
 def test_no_hop_amplifies_a_wobble(link, period_s):
-    script = SOURCE_DIRECTORY / "bench/estimation/wobble_gain.py"
+    script = SOURCE_DIRECTORY / "bench/accuracy/wobble_gain.py"
     options = ["--lab", SYNCTREE_LAB, "--links", link, "--periods-s", period_s]
     output = run_command(sys.executable, script, *options).stdout
     gains_db = [float(field) for field in output.splitlines()[-1].split()[2:]]

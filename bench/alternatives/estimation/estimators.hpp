@@ -3,7 +3,8 @@
 
 #include <limits>
 
-#include "bench/estimation/link_trial.hpp"
+#include "bench/alternatives/estimation/link_trace.hpp"
+#include "estimation/delay_sample.hpp"
 
 namespace synctree::bench {
 
@@ -11,8 +12,8 @@ inline constexpr double kInfinity = std::numeric_limits<double>::infinity();
 
 /// The apparent delays of one exchange, relative to the true phase at the first exchange.
 struct DelayPair {
-  estimation::Sample downstream;
-  estimation::Sample upstream;
+  estimation::DelaySample downstream;
+  estimation::DelaySample upstream;
 };
 
 struct PhaseResult {
@@ -107,28 +108,6 @@ class GatedKalmanFilter {
   double phase_variance_ = 1e4;
   double covariance_ = 0;
   double rate_variance_ = 10;
-};
-
-/// The midpoint of the polygon. It is told the true round trip, so its bound is the narrowest that
-/// the declared limits allow.
-class PolygonMidpoint {
- public:
-  explicit PolygonMidpoint(const LinkTrace& trace)
-      : min_delay_ns_(trace.round_trip_ns / 2 -
-                      trace.limits.path.max_asymmetry_ns.value_or(trace.round_trip_ns / 2) -
-                      trace.limits.max_sample_error_ns),
-        polygon_(compute_relative_limits(trace.limits), {0, {-1e9, 1e9}, {-1e6, 1e6}}) {}
-
-  PhaseResult update_phase(const DelayPair& pair, double time_s) {
-    polygon_.apply_sample(estimation::kDownstream, pair.downstream, min_delay_ns_);
-    polygon_.apply_sample(estimation::kUpstream, pair.upstream, min_delay_ns_);
-    const Interval phase_ns = polygon_.compute_box(time_s).phase_ns;
-    return {phase_ns.get_midpoint(), phase_ns.get_width() / 2};
-  }
-
- private:
-  double min_delay_ns_;
-  estimation::PhasePolygon polygon_;
 };
 
 }  // namespace synctree::bench

@@ -5,7 +5,7 @@
 #include <map>
 
 #include "bench/alternatives/estimation/tree_model.hpp"
-#include "bench/estimation/link_trial.hpp"
+#include "bench/common/quantile.hpp"
 #include "daemon/config/command_line.hpp"
 #include "lab/scenario_file/scenario_file.hpp"
 

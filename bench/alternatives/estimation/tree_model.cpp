@@ -1,6 +1,9 @@
 #include "bench/alternatives/estimation/tree_model.hpp"
 
 #include "bench/alternatives/estimation/estimators.hpp"
+#include "bench/common/quantile.hpp"
+#include "bound/link_bound.hpp"
+#include "estimation/link_estimator.hpp"
 
 namespace synctree::bench {
 namespace {
@@ -70,14 +73,22 @@ std::vector<PhaseResult> run_servo(const LinkTrace& trace, Servo servo) {
   return results;
 }
 
-std::vector<PhaseResult> run_link_estimator(const LinkTrace& trace) {
+/// Returns the error of the one-sided filter or, without `uses_filter`, of the set's midpoint.
+std::vector<PhaseResult> run_link_bound(const LinkTrace& trace, bool uses_filter) {
+  LinkBound bound(trace.limits);
   LinkEstimator estimator(trace.limits);
   std::vector<PhaseResult> results(trace.exchanges.size());
   std::ranges::transform(trace.exchanges, results.begin(), [&](const Exchange& exchange) {
-    const std::optional<LinkMap> map = apply_exchange(estimator, exchange);
-    if (!map) return PhaseResult{};
-    return PhaseResult{to_nanoseconds(map->estimate - exchange.true_remote),
-                       map->error_ns.get_magnitude()};
+    for (const Sample& sample : exchange.get_samples()) {
+      bound.add_sample(sample);
+      if (uses_filter) estimator.add_sample(sample);
+    }
+    const std::optional<LinkSet> set = bound.compute_set(exchange.true_local);
+    if (!set) return PhaseResult{};
+    const RemoteTime time =
+        (uses_filter ? estimator.compute_estimate(*set) : set->compute_midpoint()).time;
+    return PhaseResult{to_nanoseconds(time - exchange.true_remote),
+                       set->compute_error_ns(time).get_magnitude()};
   });
   return results;
 }
@@ -86,7 +97,9 @@ std::vector<PhaseResult> run_method(const LinkTrace& trace, const Variant& varia
   const Exchange& later = trace.exchanges[std::min<std::size_t>(trace.exchanges.size() - 1, 32)];
   const double rate_ppb = compute_offset_ns(trace, later.true_remote, later.true_local) /
                           to_seconds(later.true_local - trace.exchanges[0].true_local);
-  const double drift_ppb_per_s = compute_relative_limits(trace.limits).max_drift_ppb_per_s;
+  const double drift_ppb_per_s =
+      compute_relative_limits(trace.limits.local_oscillator, trace.limits.remote_oscillator)
+          .max_drift_ppb_per_s;
   switch (variant.method) {
     case Method::kAsymmetryOnly:
       return {trace.exchanges.size(), PhaseResult{-trace.asymmetry_ns}};
@@ -96,11 +109,11 @@ std::vector<PhaseResult> run_method(const LinkTrace& trace, const Variant& varia
       return run_servo(trace, GatedKalmanFilter(rate_ppb, variant.gate_ns,
                                                 variant.random_walk_ratio * drift_ppb_per_s));
     case Method::kPolygonMidpoint:
-      return run_servo(trace, PolygonMidpoint(trace));
+
     case Method::kOneSided:
       break;
   }
-  return run_link_estimator(trace);
+  return run_link_bound(trace, variant.method == Method::kOneSided);
 }
 
 class TreeEvaluator {
@@ -174,7 +187,7 @@ class TreeEvaluator {
 
   Series evaluate_offer(const lab::Scenario& scenario, lab::ParentLink parent) {
     Series offer = nodes_.at(parent.node);
-    LinkTrace trace = generate_trace(scenario, parent.link, {});
+    LinkTrace trace = generate_trace(scenario, parent.link);
     if (variant_.topology == Topology::kCascaded &&
         scenario.nodes[parent.node].role != Role::kGrandmaster) {
       steer_remote_clock(trace, offer);
