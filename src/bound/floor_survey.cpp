@@ -46,7 +46,8 @@ void FloorSurvey::Survey::count_exchange(double elapsed_s, bool continues_run, d
     run_duration_s = 0;
     uncounted_exchange_count = 0;
   }
-  ++uncounted_exchange_count;
+  // The exchanges must be spread over the window, so that enough of them meet no queue.
+  uncounted_exchange_count += std::clamp(elapsed_s * kSurveyExchangeCount / window_s, 0.0, 1.0);
   if (run_duration_s >= window_s)
     counted_exchange_count += std::exchange(uncounted_exchange_count, 0);
 }
@@ -132,6 +133,11 @@ void FloorSurvey::update_floor() {
     }
     candidates_.erase(candidates_.begin());
   }
+  if (!candidates_.empty() &&
+      candidates_[0].exchange_count >= kSurveyExchangeCount / kCandidatesPerSurvey) {
+    candidate_margin_ns_ =
+        candidates_[0].lowest_gap_ns - candidates_[0].compute_floor_ns(resolution_ns);
+  }
   floor_ns_ = current_ ? current_->compute_floor_ns(resolution_ns) : 0;
   if (stored_range_ns_ && stored_range_ns_->widen(2 * sample_error_ns_).contains(lowest_gap_ns_)) {
     floor_ns_ = std::max(floor_ns_, std::min(stored_range_ns_->low, lowest_gap_ns_));
@@ -142,13 +148,14 @@ double FloorSurvey::compute_progress() const {
   if (current_ || floor_ns_ > 0) return 1;
   if (candidates_.empty()) return 0;
   const Survey& oldest = candidates_.front();
-  const auto exchange_count =
-      static_cast<double>(oldest.counted_exchange_count + oldest.uncounted_exchange_count);
-  return std::min({1.0, exchange_count / kSurveyExchangeCount, oldest.run_duration_s / window_s_});
+  const double exchange_count = oldest.counted_exchange_count + oldest.uncounted_exchange_count;
+  return std::min({0.99, exchange_count / kSurveyExchangeCount, oldest.run_duration_s / window_s_});
 }
 
-bool FloorSurvey::needs_exchanges() const {
-  return (!current_ && floor_ns_ == 0) || queued_duration_s_ > window_s_ / kCandidatesPerSurvey;
+double FloorSurvey::compute_useful_rate_hz() const {
+  if (compute_progress() == 1 && queued_duration_s_ <= window_s_ / kCandidatesPerSurvey) return 0;
+  // More exchanges narrow a margin until it is of the order of the timestamp errors.
+  return candidate_margin_ns_ > 4 * sample_error_ns_ ? kInfinity : kSurveyExchangeCount / window_s_;
 }
 
 std::optional<Interval> FloorSurvey::export_range_ns() const {

@@ -37,8 +37,8 @@ class FloorSurvey {
   [[nodiscard]] std::uint32_t get_longer_route_count() const { return longer_route_count_; }
   /// Returns how much of the first survey is complete, from 0 to 1.
   [[nodiscard]] double compute_progress() const;
-  /// Returns whether there is no floor, or none of the recent exchanges was near it.
-  [[nodiscard]] bool needs_exchanges() const;
+  /// Returns the exchange rate that helps the survey: 0 once recent exchanges were near a floor.
+  [[nodiscard]] double compute_useful_rate_hz() const;
 
   /// Returns the interval from the floor to the lowest gap; empty without a floor.
   [[nodiscard]] std::optional<Interval> export_range_ns() const;
@@ -53,9 +53,9 @@ class FloorSurvey {
   struct Survey {
     double duration_s = 0;
     std::size_t exchange_count = 0;
-    std::size_t counted_exchange_count = 0;  ///< Those in runs of at least one window.
+    double counted_exchange_count = 0;  ///< Those in runs of at least one window.
     double run_duration_s = 0;
-    std::size_t uncounted_exchange_count = 0;  ///< Of the current run.
+    double uncounted_exchange_count = 0;  ///< Of the current run.
     double lowest_gap_ns = kInfinity;
     /// For each block size, in ascending order.
     std::array<std::vector<RoundTrip>, kBlockSizes.size()> lowest_round_trips;
@@ -73,6 +73,8 @@ class FloorSurvey {
   double window_s_;
   double sample_error_ns_;
   double floor_ns_ = 0;
+  double candidate_margin_ns_ =
+      0;  ///< Of the oldest candidate, once it has a quarter of its exchanges.
   std::uint32_t longer_route_count_ = 0;
   double lowest_gap_ns_ = kInfinity;  ///< Of all exchanges.
   double queued_duration_s_ = 0;      ///< Since the last round trip near the floor.

@@ -10,9 +10,10 @@ namespace synctree {
 /// Both sets are on the serving node's oscillator, and have one anchor and the same limits.
 struct ServedTime {
   TimeSet time;
-  /// Set while the node follows a suspect: that suspect's set, to which the lease belongs.
-  std::optional<TimeSet> suspect_time;
-  bool covers_suspects = false;  ///< `time` is widened for a suspect.
+  /// Set while `time` is widened to cover a contradiction: the part that the node follows, and to
+  /// which its lease belongs.
+  std::optional<TimeSet> followed_time;
+  bool follows_suspect = false;  ///< It needs `followed_time`.
   /// Changes whenever sets that the node served earlier may have been wrong.
   std::uint8_t withdrawal_count = 0;
   std::uint32_t lock_age_s = 0;  ///< The time since the node's first lock, rounded down.

@@ -166,7 +166,6 @@ void SourceBank::adopt_set(MonotonicTime now, const TimeSet& set) {
   history_.emplace(Checkpoint{set, now});
   agreed_set_.reset();
   ++adoption_count_;
-  ++state_.withdrawal_count;
   for (SourceBound* source : sources_) {
     source->state_.is_first_set = false;
     if (!source->is_answering_ || !source->polygon_) {
@@ -239,9 +238,11 @@ std::optional<TimeVerdict> SourceBank::decide_time(Instant now, const SourceBoun
   const TimeSet own_set = agreed_set_ ? *base : intersect_truechimers(now.monotonic, *base, active);
   ServedTime served{.time = own_set, .withdrawal_count = state_.withdrawal_count};
   for (const SourceBound* source : sources_) {
-    if (!source->is_truechimer() || own_set.overlaps(source->get_set().value())) continue;
-    served.time = served.time.compute_hull(source->get_set().value());
-    served.covers_suspects = has_alarm_ = true;
+    if (!source->is_truechimer()) continue;
+    const TimeSet& set = source->followed_set_ ? *source->followed_set_ : source->get_set().value();
+    if (own_set.overlaps(set)) continue;
+    served.time = served.time.compute_hull(set);
+    has_alarm_ = true;
   }
   if (history_ && !agreed_set_) {
     history_->add_pending({served.time, now.monotonic});
@@ -253,13 +254,15 @@ std::optional<TimeVerdict> SourceBank::decide_time(Instant now, const SourceBoun
   for (SourceBound* source : sources_) {
     const std::optional<TimeSet> cover = find_cover(now.oscillator, *source);
     if (!cover) continue;
-    const TimeSet hull = served.time.compute_hull(*cover);
-    served.covers_suspects |= std::exchange(served.time, hull) != hull;
-    has_alarm_ |= !own_set.overlaps(*cover);
+    served.time = served.time.compute_hull(*cover);
+    has_alarm_ |= !own_set.overlaps(*cover) || count_current(false) == 0;
   }
   // Rule 6.
   if (active != nullptr && active->is_suspect()) {
-    served.suspect_time = active->get_set().value_or(served.time).extrapolate(now.oscillator);
+    served.followed_time = active->get_set().value_or(served.time).extrapolate(now.oscillator);
+    served.follows_suspect = true;
+  } else if (served.time != own_set) {
+    served.followed_time = own_set;
   }
   if (history_)
     served.lock_age_s = static_cast<std::uint32_t>((now.monotonic - state_.first_lock_time) / 1s);
@@ -278,7 +281,8 @@ void SourceBank::handle_oscillator_jump(double max_jump_ns) {
   }
   for (SourceBound* source : sources_) {
     if (source->link_) source->link_->reset_phase();
-    for (std::optional<TimeSet>* set : {&source->state_.set, &source->inherited_cover_}) {
+    for (std::optional<TimeSet>* set :
+         {&source->state_.set, &source->inherited_cover_, &source->followed_set_}) {
       if (*set) *set = (*set)->widen(max_jump_ns);
     }
     if (source->polygon_) source->polygon_.emplace(source->get_set().value());

@@ -36,7 +36,7 @@ void SourceBound::update_set(Instant now, const ServedTime& served,
 
   // Rule 6: if the parent's links broke together with this one, its own oscillator has jumped.
   const bool used_parent_suspect = state_.trusts_parent_suspect;
-  if (served.suspect_time) {
+  if (served.follows_suspect) {
     state_.trusts_parent_suspect |= break_time_ > now.monotonic - kHorizon;
   } else if (has_lease) {
     state_.trusts_parent_suspect = false;
@@ -68,10 +68,13 @@ void SourceBound::update_set(Instant now, const ServedTime& served,
   is_cover_dismissed_ = false;
 
   inherited_cover_.reset();
+  followed_set_.reset();
   if (const std::optional<LinkSet> cover = link.compute_cover(now.oscillator)) {
     inherited_cover_ = compose_link(*cover);
-  } else if (served.covers_suspects && !uses_parent_suspect()) {
+  } else if (served.followed_time && !uses_parent_suspect()) {
     inherited_cover_ = composed;
+    if (!served.follows_suspect)
+      followed_set_ = compose_sets(*link_set, *served.followed_time, local_limits_);
   }
 }
 
@@ -92,6 +95,7 @@ void SourceBound::discard_set() {
   polygon_.reset();
   state_.set.reset();
   inherited_cover_.reset();
+  followed_set_.reset();
 }
 
 std::optional<TimeSet> SourceBound::compute_recent_set(OscillatorTime now) const {
@@ -100,7 +104,7 @@ std::optional<TimeSet> SourceBound::compute_recent_set(OscillatorTime now) const
 }
 
 TimeSet SourceBound::compose_link(const LinkSet& link) const {
-  return compose_sets(link, uses_parent_suspect() ? served_.suspect_time.value() : served_.time,
+  return compose_sets(link, uses_parent_suspect() ? served_.followed_time.value() : served_.time,
                       local_limits_);
 }
 

@@ -65,10 +65,12 @@ class SourceBound {
   [[nodiscard]] bool is_truechimer() const { return state_.set && !is_suspect(); }
   /// Returns whether the set is composed from that of the parent's suspect.
   [[nodiscard]] bool uses_parent_suspect() const {
-    return served_.suspect_time && state_.trusts_parent_suspect;
+    return served_.follows_suspect && state_.trusts_parent_suspect;
   }
   /// Returns whether the parent's lease belongs to the time that this source uses.
-  [[nodiscard]] bool owns_lease() const { return !served_.suspect_time || uses_parent_suspect(); }
+  [[nodiscard]] bool owns_lease() const {
+    return !served_.follows_suspect || uses_parent_suspect();
+  }
   [[nodiscard]] bool is_current() const {
     return is_answering_ && has_lease_ && owns_lease() && polygon_;
   }
@@ -100,6 +102,8 @@ class SourceBound {
   MonotonicTime refutation_time_ = MonotonicTime::min();
   /// What a node that uses this source must cover: the parent's suspects, and a refuted survey.
   std::optional<TimeSet> inherited_cover_;
+  /// The time that the parent follows, while it serves a wider set.
+  std::optional<TimeSet> followed_set_;
   ServedTime served_;
   OscillatorLimits local_limits_;
   std::optional<Interval> stored_survey_ns_;

@@ -15,13 +15,12 @@ constexpr int kProbedStandbyCount = 2;
 constexpr double kExchangesBetweenProbes = 56;
 constexpr double kMaxSurveyRateHz = 64;
 
-/// Returns the rate at which a survey takes one window, or 0 if the link needs no survey.
+/// Returns a rate that a grant can state, or 0 if the link needs no survey.
 double compute_survey_rate(const Candidate& source) {
-  const std::optional<double>& window_s = source.get_session().get_config().path.floor_window_s;
-  if (!window_s || !source.is_answering()) return 0;
-  if (!source.get_bound().get_link().value().get_survey()->needs_exchanges()) return 0;
-  return std::min(std::exp2(std::ceil(std::log2(kSurveyExchangeCount / *window_s))),
-                  kMaxSurveyRateHz);
+  if (!source.is_answering()) return 0;
+  const FloorSurvey* const survey = source.get_bound().get_link().value().get_survey();
+  const double rate_hz = survey != nullptr ? survey->compute_useful_rate_hz() : 0;
+  return rate_hz > 0 ? std::min(std::exp2(std::ceil(std::log2(rate_hz))), kMaxSurveyRateHz) : 0;
 }
 
 }  // namespace

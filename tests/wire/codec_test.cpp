@@ -92,7 +92,7 @@ TEST(Codec, CoversBothSidesOfTheDisputeOfAnEarlierRelease) {
   bytes.at(bytes.size() - layout::kStatusSize) = layout::pack_flags(false, true);
   const ServedTime served = decode_shortened_status(bytes, 152).served;
   EXPECT_EQ(served.time.compute_error_ns(kTimestamp), (Interval{-300.1, 7500}));
-  EXPECT_EQ(served.suspect_time.value().compute_error_ns(kTimestamp), (Interval{-300.1, 280.7}));
+  EXPECT_EQ(served.followed_time.value().compute_error_ns(kTimestamp), (Interval{-300.1, 280.7}));
 }
 
 RC_GTEST_PROP(Codec, PreservesTimesAndIntervalsExactly, (bool draining, bool has_optional_fields)) {
@@ -113,8 +113,8 @@ RC_GTEST_PROP(Codec, PreservesTimesAndIntervalsExactly, (bool draining, bool has
   status.served.time = draw_set();
   ReplyTlv reply{RemoteTime{draw_time()}, {}, *rc::gen::arbitrary<std::uint16_t>()};
   if (has_optional_fields) {
-    status.served.suspect_time = draw_set();
-    status.served.covers_suspects = true;
+    status.served.followed_time = draw_set();
+    status.served.follows_suspect = true;
     reply.previous_transmit_time = RemoteTime{draw_time()};
   }
   const Message message{

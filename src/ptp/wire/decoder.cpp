@@ -82,9 +82,9 @@ void read_reply(ByteReader& data, ReplyTlv& reply) {
 void read_status(ByteReader& data, SourceStatus& status) {
   ServedTime& served = status.served;
   bool has_legacy_dispute = false;
-  bool has_suspect_time = false;
+  bool has_followed_time = false;
   layout::unpack_flags(data.read<std::uint8_t>(), status.draining, has_legacy_dispute,
-                       served.covers_suspects, has_suspect_time);
+                       has_followed_time, served.follows_suspect);
   served.withdrawal_count = data.read<std::uint8_t>();
   status.oscillator_epoch = data.read<std::uint32_t>();
   status.label.origin_time = read_time<ReferenceTime>(data);
@@ -117,11 +117,12 @@ void read_status(ByteReader& data, SourceStatus& status) {
   if (!data.is_valid()) return;
   served.time = {anchor, origin, error_ns, rate_ppb, limits, assurance};
   const TimeSet second_set{anchor, origin, second_error_ns, second_rate_ppb, limits, assurance};
-  if (has_suspect_time) served.suspect_time = second_set;
+  if (has_followed_time) served.followed_time = second_set;
+  served.follows_suspect &= has_followed_time;
   // In a dispute, those releases send the suspect's set first, and then their checkpoint.
   if (has_legacy_dispute) {
-    served.suspect_time = std::exchange(served.time, served.time.compute_hull(second_set));
-    served.covers_suspects = true;
+    served.followed_time = std::exchange(served.time, served.time.compute_hull(second_set));
+    served.follows_suspect = true;
   }
 }
 

@@ -164,7 +164,7 @@ void write_status(ByteWriter& writer, const SourceStatus& status) {
   ByteWriter data = append_extension(writer, Extension::kStatus, layout::kStatusSize);
   const ServedTime& served = status.served;
   data.write(
-      pack_flags(status.draining, false, served.covers_suspects, served.suspect_time.has_value()));
+      pack_flags(status.draining, false, served.followed_time.has_value(), served.follows_suspect));
   data.write(served.withdrawal_count);
   data.write(status.oscillator_epoch);
   write_time(data, status.label.origin_time);
@@ -184,10 +184,10 @@ void write_status(ByteWriter& writer, const SourceStatus& status) {
   data.write(time.get_limits().max_wander_ppb);
   data.write(time.get_limits().max_offset_ppb);
   data.write(status.max_timestamp_error_ns);
-  const std::optional<TimeSet>& suspect = served.suspect_time;
-  write_interval(data, suspect ? suspect->compute_error_ns(status.estimate.time) : Interval{});
+  const std::optional<TimeSet>& followed = served.followed_time;
+  write_interval(data, followed ? followed->compute_error_ns(status.estimate.time) : Interval{});
   data.write(std::uint32_t{0});
-  write_interval(data, suspect ? suspect->get_rate_ppb() : Interval{});
+  write_interval(data, followed ? followed->get_rate_ppb() : Interval{});
   data.write(served.lock_age_s);
   data.write(status.lease_age_ms);
   data.write(time.get_assurance());
