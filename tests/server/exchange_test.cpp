@@ -20,12 +20,13 @@ TEST_F(StandardExchange, SendsEveryGrantedRate) {
 
 TEST_F(StandardExchange, SpreadsSimultaneousClientsOverThePeriod) {
   for (std::uint32_t client = 0; client < 1000; ++client) request_grants(client, kStandardClient);
-  run_for(125ms);
+  run_for(125ms + kDitherRange);
   std::map<Duration, int> batch_sizes;
   for (const SentMessage& record : sent) {
-    if (record.message.type == MessageType::kSync) ++batch_sizes[record.time];
+    if (record.message.type == MessageType::kSync) ++batch_sizes[record.time - record.time % 1ms];
   }
-  EXPECT_EQ(count_sent(MessageType::kSync), 2000);
+  EXPECT_GE(count_sent(MessageType::kSync), 2000);
+  EXPECT_LE(count_sent(MessageType::kSync), 2100);
   for (const auto& [time, batch_size] : batch_sizes) EXPECT_LT(batch_size, 3 * 16);
 }
 

@@ -22,6 +22,10 @@ class LoadAdmissionTest : public ServerTest {
     return granted_count;
   }
 
+  [[nodiscard]] std::ptrdiff_t count_at_rate(double rate_hz) const {
+    return std::ranges::count(server.list_clients(get_instant()), rate_hz, &ClientStatus::rate_hz);
+  }
+
   std::uint32_t next_client = 1;
 };
 
@@ -29,7 +33,9 @@ TEST_F(LoadAdmissionTest, AdmitsByTheCostOfTheExchangeAndItsRate) {
   set_capacity(80);
   EXPECT_EQ(offer_clients(100, kActiveRadio), 80);
   server.cancel_grants();
-  EXPECT_EQ(offer_clients(100, kActiveRadio, -7), 10);
+  EXPECT_EQ(offer_clients(100, kActiveRelay, -5), 39);
+  server.cancel_grants();
+  EXPECT_EQ(offer_clients(100, kStandardClient, -7), 3);
   server.cancel_grants();
   EXPECT_EQ(offer_clients(100, kStandardClient), 31);
   run_for(61s);
@@ -60,18 +66,53 @@ TEST_F(LoadAdmissionTest, PreemptsOnlyTheLowerRankedWorkThatARequestNeeds) {
   set_capacity(10);
   offer_clients(4, kActiveRadio);
   offer_clients(6, kStandbyRadio);
-  EXPECT_EQ(offer_clients(1, kActiveRadio), 0);
+  EXPECT_EQ(request_grants(20, kActiveRadio), 0);
+  EXPECT_EQ(request_grants(21, kStandardClient, -7), 0);
   run_for(250ms);
-  EXPECT_EQ(offer_clients(1, kActiveRadio, -7), 0);
+  EXPECT_EQ(request_grants(21, kStandardClient, -7), 0);
   EXPECT_EQ(server.get_counters().standby_client_count, 6);
   set_capacity(8);
-  EXPECT_EQ(offer_clients(1, kActiveRadio, -5), 1);
-  EXPECT_EQ(server.get_counters().standby_client_count, 4);
-  EXPECT_GT(request_grants(8, kActiveRadio, -5), 0);  // The newest standby.
+  EXPECT_GT(request_grants(20, kActiveRadio), 0);
+  EXPECT_EQ(server.get_counters().standby_client_count, 5);
+  EXPECT_GT(request_grants(9, SessionTlv{}), 0);  // The newest standby, in the standard exchange.
   EXPECT_EQ(server.get_counters().standby_client_count, 2);
-  EXPECT_NE(send_delay_req(8, 1), nullptr);
-  EXPECT_EQ(offer_clients(1, kStandbyRelay, -6), 1);
-  EXPECT_EQ(server.get_counters().active_client_count, 4);
+  EXPECT_NE(send_delay_req(9, 1), nullptr);
+  EXPECT_EQ(offer_clients(1, kStandbyRelay, -5), 1);
+  EXPECT_EQ(server.get_counters().active_client_count, 5);
+}
+
+TEST_F(LoadAdmissionTest, SurveyRatesNeitherStarveNorEvictOtherClients) {
+  set_capacity(100);
+  ASSERT_EQ(offer_clients(20, kActiveRadio) + offer_clients(20, kStandbyRadio, -1), 40);
+  EXPECT_EQ(offer_clients(15, kActiveRadio, -6), 15);
+  EXPECT_EQ(count_at_rate(64), 15);
+  EXPECT_EQ(offer_clients(45, kActiveRadio, -6), 45);
+  EXPECT_GT(request_grants(21, kActiveRadio, -6), 0);
+  EXPECT_EQ(count_at_rate(16), 81);
+  EXPECT_EQ(server.get_counters().preemption_count, 0);
+  std::map<Endpoint, int> log_intervals;  // As the clients know them.
+  for (const SentMessage& record : sent) {
+    log_intervals[record.destination] = int{record.message.negotiations.back().log_interval};
+  }
+  for (const auto& [client, log_interval] : log_intervals) EXPECT_GE(log_interval, -4);
+  set_capacity(103);
+  request_grants(21, kActiveRadio, -6);
+  EXPECT_EQ(count_at_rate(64), 1);
+}
+
+TEST_F(LoadAdmissionTest, OverloadLowersSurveyRatesBeforeItCancels) {
+  offer_clients(10, kActiveRadio, -6);
+  set_capacity(10, true);
+  EXPECT_EQ(count_at_rate(16), 10);
+}
+
+TEST_F(LoadAdmissionTest, PromotionOfARelayPreemptsNoStandby) {
+  set_capacity(10);
+  offer_clients(1, kStandbyRelay, -2);
+  offer_clients(10, kStandbyRadio, -2);
+  EXPECT_GT(request_grants(1, kActiveRelay, -5), 0);
+  EXPECT_EQ(count_at_rate(32), 1);
+  EXPECT_EQ(server.get_counters().preemption_count, 0);
 }
 
 TEST_F(LoadAdmissionTest, OverloadCancelsTheNewestExcessGrants) {

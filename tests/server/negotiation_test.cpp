@@ -32,10 +32,7 @@ TEST_F(Negotiation, DeniesUnsupportedRequestsAndLimitsTheDuration) {
             (NegotiationTlv{NegotiationAction::kGrant, kPeerDelayResp}));
 }
 
-TEST_F(Negotiation, IgnoresOtherTargetsAndNetworks) {
-  Message request = make_signaling(NegotiationAction::kRequest);
-  request.target_port = kClientPort;
-  deliver_message(1, request);
+TEST_F(Negotiation, IgnoresOtherNetworks) {
   config.allowed_networks = {{make_endpoint(8).address, 125}};
   server.reconfigure(config);
   request_grants(7, kActiveRadio);
@@ -64,9 +61,55 @@ TEST_F(Negotiation, StopsAtExpiryUnlessRenewed) {
   EXPECT_EQ(get_client_count(), 0);
 }
 
-TEST_F(Negotiation, OneRequestCausesNoMessageAfterTenSeconds) {
+TEST_F(Negotiation, SilentStandardClientGetsOneSyncASecondUntilItsNextDelayReq) {
+  EXPECT_EQ(request_grants(1, kStandardClient, -7, 3600), 300);
+  run_for(10s + 10ms);
+  sent.clear();
+  run_for(100s);
+  EXPECT_NEAR(count_sent(MessageType::kSync), 100, 1);
+  EXPECT_EQ(server.get_counters().active_client_count, 0);
+  sent.clear();
+  EXPECT_NE(send_delay_req(1, 1), nullptr);
+  run_for(1s);
+  EXPECT_NEAR(count_sent(MessageType::kSync), 128, 1);
+  EXPECT_EQ(server.get_counters().active_client_count, 1);
+}
+
+TEST_F(Negotiation, OneWayClientGetsTheLeastGrantOfTheProfileInFull) {
+  deliver_message(1,
+                  {.type = MessageType::kSignaling,
+                   .negotiations = {{NegotiationAction::kRequest, MessageType::kSync, -4, 300}}});
+  EXPECT_EQ(sent.back().message.negotiations.at(0).duration_s, 60);
+  run_for(300s);
+  EXPECT_NEAR(count_sent(MessageType::kSync), 60 * 16, 1);
+}
+
+// ptp4l requests Sync one query interval after Announce. It renews at the first query after 75% of
+// its shortest grant.
+TEST(Ptp4lSchedule, LosesNoMessageInThirtyMinutesAtAnyQueryInterval) {
+  for (int log_query_interval = 0; log_query_interval <= 4; ++log_query_interval) {
+    ServerHarness harness;
+    const int query_interval_s = 1 << log_query_interval;
+    int renewal_time_s = 0;
+    for (int time_s = 0; time_s < 1800; ++time_s, harness.run_for(1s)) {
+      if (time_s > query_interval_s) harness.send_delay_req(1, 0);
+      const bool is_renewal = time_s >= renewal_time_s;
+      if (time_s % query_interval_s != 0 || (!is_renewal && time_s > query_interval_s)) continue;
+      Message request = make_signaling(NegotiationAction::kRequest, kStandardClient, -4, 3600);
+      if (time_s == 0) request.negotiations.resize(1);
+      if (time_s == query_interval_s) request.negotiations.erase(request.negotiations.begin());
+      harness.deliver_message(1, request);
+      const auto duration_s =
+          static_cast<int>(harness.sent.back().message.negotiations[0].duration_s);
+      if (is_renewal) renewal_time_s = time_s + duration_s * 3 / 4;
+    }
+    EXPECT_NEAR(harness.count_sent(MessageType::kAnnounce), 1800, 1);
+    EXPECT_NEAR(harness.count_sent(MessageType::kSync), (1800 - query_interval_s) * 16, 1);
+  }
+}
+
+TEST_F(Negotiation, OneSynctreeRequestCausesNoMessageAfterTenSeconds) {
   const Duration start_time = now;
-  request_grants(1, kStandardClient, -7, UINT32_MAX);
   request_grants(2, SessionTlv{}, -7, UINT32_MAX);
   request_grants(3, kActiveRelay, 10, UINT32_MAX);
   run_for(2000s);
@@ -76,11 +119,11 @@ TEST_F(Negotiation, OneRequestCausesNoMessageAfterTenSeconds) {
 
 TEST_F(Negotiation, GrantsOfASilentStandardClientGrowWithEachRenewal) {
   std::vector<std::uint32_t> durations_s;
-  for (int index = 0; index < 7; ++index) {
+  for (int index = 0; index < 4; ++index) {
     durations_s.push_back(request_grants(1, kStandardClient, 0, 3600));
     run_for(750ms * durations_s.back());
   }
-  EXPECT_EQ(durations_s, (std::vector<std::uint32_t>{10, 24, 60, 150, 376, 940, 1000}));
+  EXPECT_EQ(durations_s, (std::vector<std::uint32_t>{300, 750, 1000, 1000}));
 }
 
 TEST_F(Negotiation, LateStandbyRequestDoesNotUndoAPromotion) {
@@ -90,16 +133,6 @@ TEST_F(Negotiation, LateStandbyRequestDoesNotUndoAPromotion) {
   request_grants(1, kStandbyRadio, -1);
   EXPECT_EQ(server.get_counters().active_client_count, 1);
   EXPECT_EQ(server.list_clients(get_instant()).at(0).rate_hz, 16);
-}
-
-TEST_F(Negotiation, NewIdentityReplacesTheGranteeAtItsAddress) {
-  request_grants(1, kActiveRadio);
-  Message request = make_signaling(NegotiationAction::kRequest, kActiveRadio);
-  request.source_port = kClientPort;
-  deliver_message(1, request);
-  ASSERT_EQ(get_client_count(), 1);
-  EXPECT_EQ(server.list_clients(get_instant())[0].identity, kClientPort);
-  EXPECT_EQ(send_delay_req(1, 1), nullptr);
 }
 
 TEST_F(Negotiation, DeniedSyncInterruptsAnnounceSoThatPtp4lRequestsAgain) {
@@ -168,6 +201,20 @@ TEST_F(Admission, StandbysArePromotedBeforeNewRadiosPreemptThem) {
   }
 }
 
+TEST_F(Admission, EarlierPreemptionDoesNotShortenTheDelayForPromotions) {
+  set_max_clients(3);
+  for (std::uint32_t client = 1; client <= 3; ++client) request_grants(client, kStandbyRadio);
+  request_grants(4, kActiveRadio);
+  run_for(250ms);
+  ASSERT_GT(request_grants(4, kActiveRadio), 0);
+  run_for(500ms);  // Then a neighbour fails.
+  EXPECT_EQ(request_grants(5, kActiveRadio) + request_grants(6, kActiveRadio), 0);
+  run_for(60ms);
+  EXPECT_GT(request_grants(1, kActiveRadio), 0);
+  EXPECT_GT(request_grants(2, kActiveRadio), 0);
+  EXPECT_EQ(server.get_counters().preemption_count, 1);
+}
+
 TEST_F(Admission, RequestFloodGetsFewDenialsAndGranteesKeepTheirRate) {
   set_max_clients(1);
   request_grants(1, kStandardClient);
@@ -193,11 +240,9 @@ TEST_F(Admission, ReconfigurationCancelsExcludedClientsAndTheLowestRanks) {
   EXPECT_EQ(server.list_clients(get_instant()).at(0).endpoint, make_endpoint(2));
 }
 
-TEST_F(Admission, DrainingDeniesOnlyNewClients) {
-  request_grants(1, kActiveRadio);
+TEST_F(Admission, DrainingServerAdmitsAClientAndAsksItToMove) {
   snapshot.status.draining = true;
   server.set_snapshot(snapshot);
-  EXPECT_EQ(request_grants(2, kActiveRelay), 0);
   EXPECT_EQ(request_grants(1, kActiveRadio), 60);
   EXPECT_TRUE(send_delay_req(1, 1)->message.status->draining);
 }

@@ -52,10 +52,14 @@ class ServerHarness : public PacketSink {
 
   void deliver_message(std::uint32_t client, Message message) {
     if (message.source_port.clock_identity == 0) message.source_port = {client + 1000, 1};
-    server.handle_message(get_instant(),
-                          {make_endpoint(client), get_channel(message.type), request_payload,
-                           OscillatorTime{now - queueing_time}},
-                          message);
+    deliver_message(make_endpoint(client), message);
+  }
+
+  void deliver_message(const Endpoint& source, const Message& message) {
+    server.handle_message(
+        get_instant(),
+        {source, get_channel(message.type), request_payload, OscillatorTime{now - queueing_time}},
+        message);
   }
 
   /// Requests all three message types. Returns the granted duration, or zero.
@@ -114,7 +118,9 @@ class ServerHarness : public PacketSink {
   std::deque<SentMessage> sent;
   std::vector<TimestampToken> pending_tokens;
   std::uint16_t signaling_sequence_id = 0;
-  ServerConfig config{.allowed_networks = {{make_endpoint(0).address, 104}}};
+  ServerConfig config{.allowed_networks = {{make_endpoint(0).address, 104}},
+                      .relay_networks = {{make_endpoint(0).address, 104}},
+                      .max_reply_dither = {}};
   ServiceSnapshot snapshot{.serving = true,
                            .status = make_status(),
                            .path_trace = {kPathTrace.begin(), kPathTrace.end()}};

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "ptp/server/sync_token.hpp"
+#include "ptp/wire/network_match.hpp"
 
 namespace synctree {
 namespace {
@@ -12,20 +13,22 @@ namespace {
 /// The failure that sends new radios here also promotes standbys. This allows for their requests
 /// and one retry, so that only those that remain standbys are preempted.
 constexpr Duration kPreemptionDelay = 250ms;
+constexpr std::size_t kMaxExcessClientCount = 65'536;
+constexpr Duration kPurgeInterval = 1s;
 /// A denied radio asks all its candidates, and by now it has a grant from any that has capacity.
 constexpr Duration kDrainDelay = 1s;
 constexpr Duration kDrainGroupInterval = 125ms;
 constexpr std::uint32_t kDrainGroupCount = 16;
-/// An overloaded thread keeps grants for this share of the work that it completes. The rest clears
-/// its backlog; restoring all of the headroom would cancel several times as many.
-constexpr double kKeptWorkShare = 0.9;
 
-bool contains_address(const IpNetwork& network, const IpAddress& address) {
-  for (std::size_t index = 0; index < address.size(); ++index) {
-    const int bit_count = std::clamp(network.prefix_length - 8 * static_cast<int>(index), 0, 8);
-    if ((network.address[index] ^ address[index]) >> (8 - bit_count) != 0) return false;
-  }
-  return true;
+std::uint64_t subtract_saturating(std::uint64_t minuend, std::uint64_t subtrahend) {
+  return minuend - std::min(minuend, subtrahend);
+}
+
+Message make_signaling(const Grantee& grantee, std::uint16_t sequence_id) {
+  return {.type = MessageType::kSignaling,
+          .sequence_id = sequence_id,
+          .target_port = grantee.identity,
+          .session = grantee.session};
 }
 
 }  // namespace
@@ -43,48 +46,50 @@ void AdmissionControl::reconfigure(const ServerConfig& config) {
   while (table_.get_size() > config_.max_clients) cancel_grantee(table_.get_lowest_grantee());
 }
 
-void AdmissionControl::set_load(const ServerLoad& load) {
+void AdmissionControl::set_load(MonotonicTime now, const ServerLoad& load) {
   load_ = load;
   if (!load.is_overloaded) return;
   const std::uint64_t kept_rate =
       std::max(load.max_work_rate, static_cast<std::uint64_t>(kKeptWorkShare * load.work_rate));
-  while (table_.get_work_rate() > kept_rate) cancel_grantee(table_.get_lowest_grantee());
+  reclaim_surplus(now, subtract_saturating(table_.get_work_rate(), kept_rate));
+  while (table_.get_work_rate() > kept_rate) preempt_lowest_grantee();
 }
 
 void AdmissionControl::cancel_grants() {
   while (table_.get_size() > 0) cancel_grantee(table_.get_lowest_grantee());
 }
 
-bool AdmissionControl::admit_client(MonotonicTime now, AdmissionRank rank,
-                                    std::uint32_t work_rate) {
-  const std::uint64_t granted_total = table_.get_work_rate();
-  if (has_free_slot() && work_rate <= compute_free_work_rate(granted_total)) return true;
+bool AdmissionControl::admit_client(MonotonicTime now, Grantee& candidate) {
+  if (table_.count_at_address(candidate.endpoint) >= config_.max_clients_per_address) return false;
+  const std::uint64_t free_rate = compute_free_work_rate(table_.get_work_rate());
+  candidate.limit_work_rate(now, free_rate);
+  const std::uint64_t deficit = subtract_saturating(candidate.compute_work_rate(now), free_rate);
+  const AdmissionRank rank = candidate.compute_rank(now);
   const bool is_active_radio = rank == AdmissionRank::kActiveRadio;
-  if (is_active_radio) {
-    excess_requests_.add_request(now);
-    if (excess_requests_.get_duration(now) < kPreemptionDelay) return false;
+  const bool needs_preemption = !has_free_slot() || deficit > table_.get_surplus_work_rate();
+  if (needs_preemption && is_active_radio && !record_excess_request(now, candidate)) return false;
+  if (preempt_work(rank, reclaim_surplus(now, deficit)) && reserve_slot(rank)) {
+    excess_requests_.erase({candidate.endpoint.address, candidate.identity.clock_identity});
+    return true;
   }
-  if (reserve_work(rank, granted_total, work_rate) && reserve_slot(rank)) return true;
   if (is_active_radio) denied_requests_.add_request(now);
   return false;
 }
 
-bool AdmissionControl::reserve_work(AdmissionRank rank, std::uint64_t previous_total,
-                                    std::uint32_t increase) {
-  // A dip of the estimate below the granted total preempts no more than `increase` requires.
-  const std::uint64_t free_rate = compute_free_work_rate(previous_total);
-  if (increase <= free_rate) return true;
-  const std::uint64_t deficit = increase - free_rate;
-  if (deficit > table_.get_preemptible_work_rate(rank)) return false;
-  const std::uint64_t target_rate = table_.get_work_rate() - deficit;
-  while (table_.get_work_rate() > target_rate) cancel_grantee(table_.get_lowest_grantee());
-  return true;
+bool AdmissionControl::admit_change(MonotonicTime now, Grantee& grantee) {
+  // A dip of the estimate below the granted total preempts no more than the increase requires.
+  const std::uint64_t available_rate =
+      grantee.work_rate + compute_free_work_rate(table_.get_work_rate());
+  grantee.limit_work_rate(now, available_rate);
+  // With its new rank in the table, the grantee cannot preempt itself.
+  table_.reindex_grantee(grantee, now);
+  if (!grantee.in_table) return true;
+  const std::uint64_t deficit = subtract_saturating(grantee.work_rate, available_rate);
+  return preempt_work(grantee.rank, reclaim_surplus(now, deficit));
 }
 
 bool AdmissionControl::is_allowed(const IpAddress& address) const {
-  return std::ranges::any_of(config_.allowed_networks, [&](const IpNetwork& network) {
-    return contains_address(network, address);
-  });
+  return contains_address(config_.allowed_networks, address);
 }
 
 bool AdmissionControl::should_drain(MonotonicTime now, const Grantee& grantee) const {
@@ -98,22 +103,63 @@ bool AdmissionControl::has_free_slot() const {
 }
 
 std::uint64_t AdmissionControl::compute_free_work_rate(std::uint64_t granted_total) const {
-  return std::max(load_.max_work_rate, granted_total) - granted_total;
+  return subtract_saturating(load_.max_work_rate, granted_total);
+}
+
+bool AdmissionControl::record_excess_request(MonotonicTime now, const Grantee& candidate) {
+  if (purge_limiter_.try_acquire(now, kPurgeInterval, 1)) {
+    std::erase_if(excess_requests_,
+                  [&](const auto& entry) { return entry.second.has_expired(now); });
+  }
+  const std::pair key{candidate.endpoint.address, candidate.identity.clock_identity};
+  if (excess_requests_.size() >= kMaxExcessClientCount && !excess_requests_.contains(key)) {
+    return false;
+  }
+  RequestStreak& streak = excess_requests_[key];
+  streak.add_request(now);
+  return streak.get_duration(now) >= kPreemptionDelay;
+}
+
+std::uint64_t AdmissionControl::reclaim_surplus(MonotonicTime now, std::uint64_t deficit) {
+  while (deficit > 0 && table_.get_surplus_work_rate() > 0) {
+    Grantee& grantee = table_.select_surplus_grantee();
+    const std::uint64_t previous_total = table_.get_work_rate();
+    grantee.limit_work_rate(now, subtract_saturating(grantee.work_rate, deficit));
+    Message message = make_signaling(grantee, grantee.signaling_sequence_id);
+    for (const auto type : {MessageType::kSync, MessageType::kDelayResp}) {
+      const Grant& grant = *grantee.find_grant(type);
+      if (!grant.is_valid(now + 1s)) continue;
+      message.negotiations.push_back({NegotiationAction::kGrant, type, grant.log_interval,
+                                      static_cast<std::uint32_t>((grant.expiry - now) / 1s)});
+    }
+    if (!message.negotiations.empty()) port_.send_message(grantee.endpoint, message);
+    table_.reindex_grantee(grantee, now);
+    deficit = subtract_saturating(deficit, previous_total - table_.get_work_rate());
+  }
+  return deficit;
+}
+
+bool AdmissionControl::preempt_work(AdmissionRank rank, std::uint64_t deficit) {
+  if (deficit > table_.get_preemptible_work_rate(rank)) return false;
+  const std::uint64_t target_rate = table_.get_work_rate() - deficit;
+  while (table_.get_work_rate() > target_rate) preempt_lowest_grantee();
+  return true;
 }
 
 bool AdmissionControl::reserve_slot(AdmissionRank rank) {
   if (has_free_slot()) return true;
   if (table_.get_size() == 0 || table_.get_lowest_grantee().rank >= rank) return false;
-  cancel_grantee(table_.get_lowest_grantee());
+  preempt_lowest_grantee();
   return true;
 }
 
+void AdmissionControl::preempt_lowest_grantee() {
+  ++preemption_count_;
+  cancel_grantee(table_.get_lowest_grantee());
+}
+
 void AdmissionControl::cancel_grantee(Grantee& grantee) {
-  Message message;
-  message.type = MessageType::kSignaling;
-  message.sequence_id = cancel_sequence_id_++;
-  message.target_port = grantee.identity;
-  message.session = grantee.session;
+  Message message = make_signaling(grantee, cancel_sequence_id_++);
   for (const auto type : {MessageType::kAnnounce, MessageType::kSync, MessageType::kDelayResp}) {
     message.negotiations.push_back({NegotiationAction::kCancel, type});
   }

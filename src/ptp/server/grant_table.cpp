@@ -14,11 +14,16 @@ constexpr std::size_t kInitialBucketCount = 16;
 
 GrantTable::GrantTable(std::uint64_t hash_seed)
     : buckets_(kInitialBucketCount),
-      by_endpoint_({buckets_.data(), buckets_.size()}, EndpointHash{hash_seed}) {}
+      by_endpoint_({buckets_.data(), buckets_.size()}, AddressHash{{hash_seed}}) {}
 
-Grantee* GrantTable::find_grantee(const Endpoint& endpoint) {
-  const auto slot = by_endpoint_.find(endpoint);
-  return slot == by_endpoint_.end() ? nullptr : &slot->grantee;
+Grantee* GrantTable::find_grantee(const Endpoint& endpoint, ClockIdentity identity) {
+  const std::size_t bucket_index = by_endpoint_.bucket(endpoint);
+  const auto end = by_endpoint_.end(bucket_index);
+  const auto match = std::find_if(by_endpoint_.begin(bucket_index), end, [&](const Slot& slot) {
+    return slot.grantee.identity.clock_identity == identity &&
+           AddressEqual{}(slot.grantee.endpoint, endpoint);
+  });
+  return match == end ? nullptr : &match->grantee;
 }
 
 void GrantTable::prefetch_grantee(const Endpoint& endpoint) const {
@@ -41,6 +46,13 @@ Grantee& GrantTable::get_lowest_grantee() {
   return std::ranges::find_if_not(by_rank_, &SlotList::empty)->back().grantee;
 }
 
+Grantee& GrantTable::select_surplus_grantee() {
+  while (true) {
+    Grantee& grantee = slots_[++surplus_search_index_ % slots_.size()].grantee;
+    if (grantee.in_table && grantee.surplus_work_rate > 0) return grantee;
+  }
+}
+
 Grantee& GrantTable::add_grantee(const Grantee& grantee, MonotonicTime now) {
   Slot& slot = allocate_slot();
   const std::uint32_t slot_index = slot.grantee.slot_index;
@@ -48,8 +60,7 @@ Grantee& GrantTable::add_grantee(const Grantee& grantee, MonotonicTime now) {
   slot.grantee.slot_index = slot_index;
   slot.grantee.in_table = true;
   slot.grantee.rank = grantee.compute_rank(now);
-  slot.grantee.work_rate = grantee.compute_work_rate(now);
-  get_rank_work_rate(slot.grantee.rank) += slot.grantee.work_rate;
+  add_work(slot.grantee, now);
   slot.deadline = grantee.compute_deadline(now);
   by_endpoint_.insert(slot);
   by_deadline_.insert(slot);
@@ -64,14 +75,13 @@ void GrantTable::reindex_grantee(Grantee& grantee, MonotonicTime now) {
     return;
   }
   Slot& slot = slots_[grantee.slot_index];
-  get_rank_work_rate(grantee.rank) -= grantee.work_rate;
+  subtract_work(grantee);
   if (const AdmissionRank rank = grantee.compute_rank(now); rank != slot.grantee.rank) {
     get_rank_list(slot.grantee.rank).erase(SlotList::s_iterator_to(slot));
     slot.grantee.rank = rank;
     get_rank_list(rank).push_back(slot);
   }
-  grantee.work_rate = grantee.compute_work_rate(now);
-  get_rank_work_rate(grantee.rank) += grantee.work_rate;
+  add_work(grantee, now);
   by_deadline_.erase(by_deadline_.iterator_to(slot));
   slot.deadline = grantee.compute_deadline(now);
   by_deadline_.insert(by_deadline_.end(), slot);
@@ -83,7 +93,7 @@ void GrantTable::remove_grantee(Grantee& grantee) {
   by_endpoint_.erase(by_endpoint_.iterator_to(slot));
   by_deadline_.erase(by_deadline_.iterator_to(slot));
   get_rank_list(slot.grantee.rank).erase(SlotList::s_iterator_to(slot));
-  get_rank_work_rate(grantee.rank) -= grantee.work_rate;
+  subtract_work(grantee);
   slot.grantee.in_table = false;
   free_slots_.push_back(slot);
   cache_next_deadline();
@@ -124,6 +134,18 @@ GrantTable::SlotList& GrantTable::get_rank_list(AdmissionRank rank) {
 
 std::uint64_t& GrantTable::get_rank_work_rate(AdmissionRank rank) {
   return work_rate_by_rank_.at(static_cast<std::size_t>(rank));
+}
+
+void GrantTable::add_work(Grantee& grantee, MonotonicTime now) {
+  grantee.work_rate = grantee.compute_work_rate(now);
+  grantee.surplus_work_rate = grantee.compute_surplus_work_rate(now);
+  get_rank_work_rate(grantee.rank) += grantee.work_rate;
+  surplus_work_rate_ += grantee.surplus_work_rate;
+}
+
+void GrantTable::subtract_work(const Grantee& grantee) {
+  get_rank_work_rate(grantee.rank) -= grantee.work_rate;
+  surplus_work_rate_ -= grantee.surplus_work_rate;
 }
 
 void GrantTable::cache_next_deadline() {

@@ -1,4 +1,4 @@
-// The grantees of one server, indexed by endpoint, slot, deadline and rank.
+// The grantees of one server, indexed by address, slot, deadline and rank.
 #pragma once
 
 #include <array>
@@ -20,7 +20,11 @@ class GrantTable {
  public:
   explicit GrantTable(std::uint64_t hash_seed);
 
-  [[nodiscard]] Grantee* find_grantee(const Endpoint& endpoint);
+  /// A client is an address and a clock identity. Its UDP ports may be ephemeral or translated.
+  [[nodiscard]] Grantee* find_grantee(const Endpoint& endpoint, ClockIdentity identity);
+  [[nodiscard]] std::size_t count_at_address(const Endpoint& endpoint) const {
+    return by_endpoint_.count(endpoint);
+  }
   /// Starts to load what `find_grantee` will read, so that the cache misses of a batch overlap.
   void prefetch_grantee(const Endpoint& endpoint) const;
   /// Returns null if the slot is unused.
@@ -29,8 +33,10 @@ class GrantTable {
   [[nodiscard]] Grantee* find_due_grantee(MonotonicTime now);
   /// Returns the newest grantee of the lowest rank. The table must not be empty.
   [[nodiscard]] Grantee& get_lowest_grantee();
+  /// Returns a grantee with a surplus work rate, in round-robin order. There must be one.
+  [[nodiscard]] Grantee& select_surplus_grantee();
 
-  /// Copies `grantee` into a slot. Its endpoint must not be in the table.
+  /// Copies `grantee` into a slot. It must not be in the table.
   Grantee& add_grantee(const Grantee& grantee, MonotonicTime now);
   /// Recomputes the rank, work rate and deadline of `grantee`, or removes it if that is due.
   void reindex_grantee(Grantee& grantee, MonotonicTime now);
@@ -52,6 +58,7 @@ class GrantTable {
   [[nodiscard]] std::uint64_t get_work_rate() const;
   /// Returns the part of that sum that a client of `rank` may preempt.
   [[nodiscard]] std::uint64_t get_preemptible_work_rate(AdmissionRank rank) const;
+  [[nodiscard]] std::uint64_t get_surplus_work_rate() const { return surplus_work_rate_; }
 
  private:
   // The indexes never outlive the slots, so the hooks need not check for that.
@@ -80,10 +87,24 @@ class GrantTable {
   };
   // NOLINTEND(readability-identifier-naming)
 
-  using EndpointIndex = boost::intrusive::unordered_set<
+  static Endpoint remove_port(Endpoint endpoint) {
+    endpoint.event_port = 0;
+    return endpoint;
+  }
+  struct AddressHash {
+    EndpointHash hash;
+    std::uint64_t operator()(const Endpoint& endpoint) const { return hash(remove_port(endpoint)); }
+  };
+  struct AddressEqual {
+    bool operator()(const Endpoint& left, const Endpoint& right) const {
+      return remove_port(left) == remove_port(right);
+    }
+  };
+
+  using EndpointIndex = boost::intrusive::unordered_multiset<
       Slot, boost::intrusive::member_hook<Slot, EndpointHook, &Slot::endpoint_hook>,
-      boost::intrusive::key_of_value<EndpointKey>, boost::intrusive::hash<EndpointHash>,
-      boost::intrusive::power_2_buckets<true>>;
+      boost::intrusive::key_of_value<EndpointKey>, boost::intrusive::hash<AddressHash>,
+      boost::intrusive::equal<AddressEqual>, boost::intrusive::power_2_buckets<true>>;
   using DeadlineIndex = boost::intrusive::multiset<
       Slot, boost::intrusive::member_hook<Slot, DeadlineHook, &Slot::deadline_hook>,
       boost::intrusive::key_of_value<DeadlineKey>>;
@@ -94,6 +115,8 @@ class GrantTable {
   Slot& allocate_slot();
   SlotList& get_rank_list(AdmissionRank rank);
   std::uint64_t& get_rank_work_rate(AdmissionRank rank);
+  void add_work(Grantee& grantee, MonotonicTime now);
+  void subtract_work(const Grantee& grantee);
   void cache_next_deadline();
 
   boost::container::deque<Slot, void, BlockOptions> slots_;
@@ -104,6 +127,8 @@ class GrantTable {
   MonotonicTime next_deadline_ = MonotonicTime::max();
   std::array<SlotList, kAdmissionRankCount> by_rank_;
   std::array<std::uint64_t, kAdmissionRankCount> work_rate_by_rank_{};
+  std::uint64_t surplus_work_rate_ = 0;
+  std::size_t surplus_search_index_ = 0;
   SlotList free_slots_;
 };
 

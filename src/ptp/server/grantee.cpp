@@ -14,8 +14,7 @@ namespace {
 constexpr int kIdlePeriodCount = 4;
 constexpr Duration kMinIdleTimeout = 10s;
 constexpr Duration kMaxIdleTimeout = 64s;
-// A standby does not state its active rate, so the default rate of a radio is reserved for it.
-constexpr double kPromotedRateHz = 16;
+constexpr Duration kIdleSyncPeriod = 1s;
 
 }  // namespace
 
@@ -31,6 +30,7 @@ MonotonicTime Grantee::get_last_expiry() const {
 void Grantee::set_session(const std::optional<SessionTlv>& new_session) {
   if (session.has_value() != new_session.has_value()) {
     for (Grant* grant : {&announce, &sync, &delay_resp}) grant->cancel();
+    event_port = 0;
   }
   session = new_session;
 }
@@ -61,13 +61,14 @@ void Grantee::end_announce_period(MonotonicTime now) {
     pause_announce(now);
 }
 
-void Grantee::cancel_abandoned_grants(MonotonicTime now) {
-  const Duration idle_timeout =
-      std::max(delay_resp.get_period() * kIdlePeriodCount, kMinIdleTimeout);
-  if (session || request_time == MonotonicTime::min() || now < request_time + idle_timeout) return;
-  sync.cancel();
-  delay_resp.cancel();
-  request_time = now;  // It may still renew them, so the timeout starts again.
+bool Grantee::is_idle(MonotonicTime now) const {
+  return !session && delay_resp.is_valid(now) &&
+         now >=
+             request_time + std::max(delay_resp.get_period() * kIdlePeriodCount, kMinIdleTimeout);
+}
+
+Duration Grantee::compute_sync_period(MonotonicTime now) const {
+  return is_idle(now) ? std::max(sync.get_period(), kIdleSyncPeriod) : sync.get_period();
 }
 
 bool Grantee::try_acquire_reply(MonotonicTime now) {
@@ -127,18 +128,19 @@ Grant* Grantee::find_grant(MessageType type) {
 }
 
 bool Grantee::is_standby(MonotonicTime now) const {
-  return session ? session->is_standby : !sync.is_valid(now) && !delay_resp.is_valid(now);
+  if (session) return session->is_standby;
+  return (!sync.is_valid(now) && !delay_resp.is_valid(now)) || is_idle(now);
 }
 
 AdmissionRank Grantee::compute_rank(MonotonicTime now) const {
-  if (session && session->is_relay) {
+  if (session && session->is_relay && is_in_relay_network) {
     return is_standby(now) ? AdmissionRank::kStandbyRelay : AdmissionRank::kActiveRelay;
   }
   return is_standby(now) ? AdmissionRank::kStandbyRadio : AdmissionRank::kActiveRadio;
 }
 
 std::uint32_t Grantee::compute_work_rate(MonotonicTime now) const {
-  const double min_rate_hz = is_standby(now) ? kPromotedRateHz : 0;
+  const double min_rate_hz = is_standby(now) ? get_base_rate_hz(session.value_or(SessionTlv{})) : 0;
   const double request_rate_hz = std::max(delay_resp.get_rate_hz(now), min_rate_hz);
   const double sync_rate_hz = std::max(sync.get_rate_hz(now), min_rate_hz);
   double rate = request_rate_hz * (kReceiveWork + kSendWork);
@@ -146,6 +148,25 @@ std::uint32_t Grantee::compute_work_rate(MonotonicTime now) const {
                                 : sync_rate_hz * (2 * kSendWork + kTimestampWork);
   if (receives_announce(now)) rate += announce.get_rate_hz(now) * kSendWork;
   return static_cast<std::uint32_t>(std::ceil(rate));
+}
+
+std::uint32_t Grantee::compute_surplus_work_rate(MonotonicTime now) const {
+  if (!session) return 0;
+  Grantee reduced = *this;
+  reduced.limit_work_rate(now, 0);
+  return compute_work_rate(now) - reduced.compute_work_rate(now);
+}
+
+void Grantee::limit_work_rate(MonotonicTime now, std::uint64_t max_work_rate) {
+  if (!session || !session->has_fixed_event_size) return;
+  for (bool is_reduced = true; is_reduced && compute_work_rate(now) > max_work_rate;) {
+    is_reduced = false;
+    for (Grant* grant : {&sync, &delay_resp}) {
+      if (grant->get_rate_hz(now) <= get_base_rate_hz(*session)) continue;
+      ++grant->log_interval;
+      is_reduced = true;
+    }
+  }
 }
 
 MonotonicTime Grantee::compute_removal_time() const {
@@ -161,7 +182,8 @@ MonotonicTime Grantee::compute_removal_time() const {
 MonotonicTime Grantee::compute_deadline(MonotonicTime now) const {
   MonotonicTime deadline = compute_removal_time();
   if (receives_announce(now)) deadline = std::min(deadline, next_announce_time);
-  if (receives_sync(now)) deadline = std::min({deadline, next_sync_time, sync.expiry});
+  if (receives_sync(now))
+    deadline = std::min({deadline, next_sync_time + sync_dither, sync.expiry});
   if (delay_resp.is_valid(now)) deadline = std::min(deadline, delay_resp.expiry);
   return deadline;
 }

@@ -38,14 +38,16 @@ struct Grantee {
   static constexpr RemoteTime kNoTransmitTime = RemoteTime::min();
 
   Endpoint endpoint;
+  std::uint16_t event_port = 0;           ///< Of the newest Delay_Req if a NAT may set it, or zero.
   std::optional<SessionTlv> session;      ///< Absent for a standard client.
   std::uint16_t request_sequence_id = 0;  ///< Of the newest Delay_Req.
   [[no_unique_address]] PortIdentity identity;
   std::uint16_t reply_sequence_id = 0;
   /// Part of each timestamp token. Changing it invalidates the timestamps that are in flight.
   std::uint32_t generation = 0;
-  MonotonicTime request_time = MonotonicTime::min();  ///< Of the newest Delay_Req.
-  MonotonicTime receive_time;                         ///< Of the last message of any type.
+  /// Of the newest Delay_Req, or of a standard client's later Delay_Resp grant.
+  MonotonicTime request_time = MonotonicTime::min();
+  MonotonicTime receive_time;  ///< Of the last message of any type.
   RateLimiter request_limiter;
   /// The transmit time of the short-exchange reply `reply_sequence_id`, until it is reported.
   /// Otherwise `kNoTransmitTime`, which is 8 bytes smaller than std::optional.
@@ -61,7 +63,10 @@ struct Grantee {
   std::uint16_t signaling_sequence_id = 0;
   [[no_unique_address]] Grant sync;
   std::int8_t sync_shift_count = 0;  ///< Net steps by which `align_sync` has moved the schedule.
-  std::uint32_t slot_index = 0;      ///< Maintained by `GrantTable`.
+  bool is_in_relay_network = false;
+  std::chrono::duration<std::int32_t, std::nano> sync_dither{};  ///< Added to `next_sync_time`.
+  std::uint32_t surplus_work_rate = 0;                           ///< Maintained by `GrantTable`.
+  std::uint32_t slot_index = 0;                                  ///< Maintained by `GrantTable`.
   MonotonicTime next_announce_time;
   MonotonicTime next_sync_time;
   MonotonicTime admission_time;
@@ -88,9 +93,11 @@ struct Grantee {
   /// Call after each Announce. ptp4l 3.1 requests no grants from a parent that it selects while
   /// UNCALIBRATED, and sends it Delay_Req forever. A pause of Announce ends that state.
   void end_announce_period(MonotonicTime now);
-  /// Cancels Sync and Delay_Resp if a standard client has stopped sending Delay_Req. ptp4l 3.1
-  /// sends no CANCEL when it changes its parent.
-  void cancel_abandoned_grants(MonotonicTime now);
+  /// Returns whether a standard client has stopped using its Delay_Resp grant. Its request was
+  /// forged, it has failed, or it has changed its parent without CANCEL, as ptp4l 3.1 does.
+  [[nodiscard]] bool is_idle(MonotonicTime now) const;
+  /// An idle client keeps one Sync a second, because ptpd sends Delay_Req only after a Sync.
+  [[nodiscard]] Duration compute_sync_period(MonotonicTime now) const;
   /// Returns whether the Delay_Resp grant and its rate limit allow another reply.
   [[nodiscard]] bool try_acquire_reply(MonotonicTime now);
   /// Records the newest Delay_Req. Returns false for a repeated or reordered `sequence_id`.
@@ -104,6 +111,11 @@ struct Grantee {
   [[nodiscard]] AdmissionRank compute_rank(MonotonicTime now) const;
   /// Returns the work units per second to reserve. A standby is counted as if it were promoted.
   [[nodiscard]] std::uint32_t compute_work_rate(MonotonicTime now) const;
+  /// Returns the part of that rate that `limit_work_rate` can remove.
+  [[nodiscard]] std::uint32_t compute_surplus_work_rate(MonotonicTime now) const;
+  /// Halves the granted rates until they fit `max_work_rate`, but not below `get_base_rate_hz`.
+  /// Standard clients and version 0.4 keep their rates, because they do not follow such a grant.
+  void limit_work_rate(MonotonicTime now, std::uint64_t max_work_rate);
   /// Returns when the server removes this grantee, unless it receives another message from it.
   [[nodiscard]] MonotonicTime compute_removal_time() const;
   /// Returns the time of the next transmission, expiry or removal.

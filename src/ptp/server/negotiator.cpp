@@ -1,9 +1,9 @@
 #include "ptp/server/negotiator.hpp"
 
 #include <algorithm>
-#include <utility>
 
 #include "ptp/server/sync_token.hpp"
+#include "ptp/wire/network_match.hpp"
 
 namespace synctree {
 namespace {
@@ -22,6 +22,13 @@ constexpr int kSignalingBurstCount = 32;
 /// so that a restarted client rarely starts inside it and soon leaves it.
 constexpr std::uint16_t kReorderWindowSize = 16;
 constexpr Duration kReorderTimeout = 10s;
+/// The sequenceId of a synctree client's CANCEL is at most this far after that of its last request.
+constexpr std::uint16_t kCancelWindowSize = 1024;
+/// The default and the least duration of a grant in G.8275.2.
+constexpr std::chrono::seconds kFirstGrantDuration = 300s;
+constexpr std::chrono::seconds kFirstOneWayGrantDuration = 60s;
+/// Where the ephemeral range of Linux starts. That of Windows and BSD lies within it or above it.
+constexpr std::uint16_t kFirstEphemeralPort = 32'768;
 
 bool is_for_server(const NegotiationTlv& negotiation) {
   return negotiation.action == NegotiationAction::kRequest ||
@@ -36,8 +43,23 @@ bool is_supported_rate(const NegotiationTlv& request) {
 
 bool is_reordered(MonotonicTime now, const Grantee& grantee, const Message& message) {
   const auto lag = static_cast<std::uint16_t>(grantee.signaling_sequence_id - message.sequence_id);
-  return grantee.session && grantee.identity == message.source_port && lag > 0 &&
-         lag <= kReorderWindowSize && now < grantee.signaling_time + kReorderTimeout;
+  return grantee.session && lag > 0 && lag <= kReorderWindowSize &&
+         now < grantee.signaling_time + kReorderTimeout;
+}
+
+bool is_unmatched_cancel(const Endpoint& client, const Grantee& grantee, const Message& message) {
+  const auto lead = static_cast<std::uint16_t>(message.sequence_id - grantee.signaling_sequence_id);
+  const bool matches_session = client == grantee.endpoint &&
+                               message.source_port == grantee.identity &&
+                               (!grantee.session || lead <= kCancelWindowSize);
+  return !matches_session && std::ranges::count(message.negotiations, NegotiationAction::kCancel,
+                                                &NegotiationTlv::action) > 0;
+}
+
+bool has_request(const Message& message, MessageType type) {
+  return std::ranges::any_of(message.negotiations, [type](const NegotiationTlv& negotiation) {
+    return negotiation.action == NegotiationAction::kRequest && negotiation.message_type == type;
+  });
 }
 
 /// Version 0.4 does not pad its Delay_Req, and only the standard exchange has a Sync as short.
@@ -48,12 +70,24 @@ std::optional<SessionTlv> accept_session(std::optional<SessionTlv> session,
   return session;
 }
 
-/// A standard client may hold a grant in silence, so only its renewals show that it exists. Its
-/// grants grow with the time for which it has renewed them. A synctree client has an idle timeout.
-std::chrono::seconds compute_max_duration(MonotonicTime now, const Grantee& grantee) {
+/// A standard client may hold a grant in silence, so its grants grow with the time for which it has
+/// renewed them. Sync without Delay_Resp starts shorter, because `Grantee::is_idle` cannot end it.
+std::chrono::seconds compute_max_duration(MonotonicTime now, const Grantee& grantee,
+                                          const Message& message, MessageType type) {
   if (grantee.session) return kMaxGrantedDuration;
+  const bool is_one_way = type == MessageType::kSync && !grantee.delay_resp.is_valid(now) &&
+                          !has_request(message, MessageType::kDelayResp);
   const auto age = std::chrono::floor<std::chrono::seconds>(now - grantee.admission_time);
-  return std::min(kFirstGrantDuration + 2 * age, kMaxGrantedDuration);
+  return std::min((is_one_way ? kFirstOneWayGrantDuration : kFirstGrantDuration) + 2 * age,
+                  kMaxGrantedDuration);
+}
+
+/// Admission may have lowered the rates that `response` grants.
+void update_granted_intervals(Grantee& grantee, Message& response) {
+  for (NegotiationTlv& answer : response.negotiations) {
+    if (answer.duration_s == 0) continue;
+    answer.log_interval = grantee.find_grant(answer.message_type)->log_interval;
+  }
 }
 
 }  // namespace
@@ -68,23 +102,17 @@ Negotiator::Negotiator(AdmissionControl& admission, MessagePort& port, GrantTabl
 
 void Negotiator::handle_signaling(MonotonicTime now, const Endpoint& source,
                                   const Message& message) {
-  if (!message.is_addressed_to(port_.get_identity()) ||
-      std::ranges::none_of(message.negotiations, is_for_server)) {
-    return;
-  }
+  if (std::ranges::none_of(message.negotiations, is_for_server)) return;
   if (!admission_.is_allowed(source.address)) {
     ++denial_count_;
     return;
   }
-  Grantee* grantee = table_.find_grantee(source);
-  if (grantee != nullptr) {
-    if (is_reordered(now, *grantee, message) ||
-        !grantee->signaling_limiter.try_acquire(now, kSignalingPeriod, kSignalingBurstCount)) {
-      return;
-    }
-    if (grantee->identity != message.source_port) {  // Another clock now has this address.
-      table_.remove_grantee(*std::exchange(grantee, nullptr));
-    }
+  const Endpoint client = select_client_endpoint(source, message);
+  Grantee* grantee = table_.find_grantee(client, message.source_port.clock_identity);
+  if (grantee != nullptr &&
+      (is_reordered(now, *grantee, message) || is_unmatched_cancel(client, *grantee, message) ||
+       !grantee->signaling_limiter.try_acquire(now, kSignalingPeriod, kSignalingBurstCount))) {
+    return;
   }
 
   Message response;
@@ -93,23 +121,53 @@ void Negotiator::handle_signaling(MonotonicTime now, const Endpoint& source,
   response.target_port = message.source_port;
   response.session = accept_session(message.session, admission_.get_config());
   if (grantee == nullptr) {
-    handle_new_client(now, source, message, response);
+    handle_new_client(now, client, message, response);
   } else {
+    grantee->endpoint = client;
+    grantee->identity = message.source_port;
     handle_grantee(now, message, *grantee, response);
   }
-  send_response(now, source, response, grantee != nullptr);
+  send_response(now, client, message, response, grantee != nullptr);
 }
 
 std::uint32_t Negotiator::allocate_generation() {
   return ++generation_ & SyncToken::kGenerationMask;
 }
 
+/// A standard client may send from an ephemeral port, but it receives on the PTP ports.
+Endpoint Negotiator::select_client_endpoint(Endpoint source, const Message& message) const {
+  const std::uint16_t own_port = admission_.get_config().event_port;
+  const Grantee* grantee = table_.find_grantee(source, message.source_port.clock_identity);
+  const bool is_synctree = message.session || (grantee != nullptr && grantee->session);
+  if (!is_synctree && source.event_port + 1 >= kFirstEphemeralPort &&
+      own_port < kFirstEphemeralPort) {
+    source.event_port = own_port;
+  }
+  return source;
+}
+
+/// A client addresses a restarted server by its previous identity. ptp4l 3.1 learns the new one
+/// only from a grant that follows a CANCEL, and until then it requests no Sync.
+void Negotiator::cancel_previous_identity(const Endpoint& client, const Message& message) {
+  const ClockIdentity target = message.target_port.clock_identity;
+  if (target == 0 || target == kWildcardPort.clock_identity ||
+      target == port_.get_identity().clock_identity ||
+      !has_request(message, MessageType::kAnnounce)) {
+    return;
+  }
+  port_.send_message(client,
+                     {.type = MessageType::kSignaling,
+                      .sequence_id = message.sequence_id,
+                      .target_port = message.source_port,
+                      .negotiations = {{NegotiationAction::kCancel, MessageType::kAnnounce}}});
+}
+
 void Negotiator::handle_new_client(MonotonicTime now, const Endpoint& source,
                                    const Message& message, Message& response) {
   Grantee candidate{.endpoint = source, .identity = message.source_port, .admission_time = now};
   negotiate(now, message, candidate, response);
-  if (candidate.compute_removal_time() > now && !snapshot_.status.draining &&
-      admission_.admit_client(now, candidate.compute_rank(now), candidate.compute_work_rate(now))) {
+  if (candidate.compute_removal_time() > now && admission_.admit_client(now, candidate)) {
+    update_granted_intervals(candidate, response);
     candidate.generation = allocate_generation();
     // A Follow_Up must not match a Sync that was sent under an earlier grant.
     candidate.sync.next_sequence_id = static_cast<std::uint16_t>(random_());
@@ -122,13 +180,9 @@ void Negotiator::handle_new_client(MonotonicTime now, const Endpoint& source,
 void Negotiator::handle_grantee(MonotonicTime now, const Message& message, Grantee& grantee,
                                 Message& response) {
   const Grantee previous = grantee;
-  const std::uint64_t previous_total = table_.get_work_rate();
   negotiate(now, message, grantee, response);
-  // With its new rank in the table, the grantee cannot preempt itself.
-  table_.reindex_grantee(grantee, now);
-  if (!grantee.in_table || grantee.work_rate <= previous.work_rate ||
-      admission_.reserve_work(grantee.rank, previous_total,
-                              grantee.work_rate - previous.work_rate)) {
+  if (admission_.admit_change(now, grantee)) {
+    update_granted_intervals(grantee, response);
     return;
   }
   grantee.restore_grants(previous);
@@ -143,12 +197,17 @@ void Negotiator::handle_grantee(MonotonicTime now, const Message& message, Grant
 
 void Negotiator::negotiate(MonotonicTime now, const Message& message, Grantee& grantee,
                            Message& response) {
+  grantee.is_in_relay_network =
+      contains_address(admission_.get_config().relay_networks, grantee.endpoint.address);
   grantee.receive_time = now;
   grantee.signaling_time = now;
   grantee.signaling_sequence_id = message.sequence_id;
-  for (const NegotiationTlv& negotiation : message.negotiations) {
+  for (NegotiationTlv negotiation : message.negotiations) {
     if (negotiation.action == NegotiationAction::kRequest) {
       if (snapshot_.serving) grantee.set_session(response.session);
+      negotiation.duration_s = std::min<std::uint32_t>(
+          negotiation.duration_s,
+          compute_max_duration(now, grantee, message, negotiation.message_type).count());
       const auto duration = handle_request(now, negotiation, grantee);
       response.negotiations.push_back({NegotiationAction::kGrant, negotiation.message_type,
                                        negotiation.log_interval,
@@ -176,15 +235,15 @@ std::chrono::seconds Negotiator::handle_request(MonotonicTime now, const Negotia
     if (grant == &grantee.sync) grantee.next_sync_time = start_time;
     if (grant == &grantee.delay_resp) grantee.request_limiter = {};
   }
-  const auto duration =
-      std::min(std::chrono::seconds{request.duration_s}, compute_max_duration(now, grantee));
+  if (grant == &grantee.delay_resp && !grantee.session) grantee.request_time = now;
+  const std::chrono::seconds duration{request.duration_s};
   grant->log_interval = request.log_interval;
   grant->expiry = now + duration;
   return duration;
 }
 
 void Negotiator::send_response(MonotonicTime now, const Endpoint& destination,
-                               const Message& response, bool is_grantee) {
+                               const Message& message, const Message& response, bool is_grantee) {
   bool has_grant = false;
   bool has_denial = false;
   for (const NegotiationTlv& answer : response.negotiations) {
@@ -196,6 +255,7 @@ void Negotiator::send_response(MonotonicTime now, const Endpoint& destination,
   const int divisor = admission_.get_load().cpu_share > kBusyCpuShare ? kBusyDenialDivisor : 1;
   if (is_grantee || has_grant ||
       denial_limiter_.try_acquire(now, kDenialPeriod * divisor, kDenialBurstCount / divisor)) {
+    if (has_grant) cancel_previous_identity(destination, message);
     port_.send_message(destination, response);
   }
 }

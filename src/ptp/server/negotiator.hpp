@@ -13,8 +13,6 @@ namespace synctree {
 
 inline constexpr int kMaxGrantedLogInterval = 10;
 inline constexpr std::chrono::seconds kMaxGrantedDuration = 1000s;
-/// Limits the stream that one forged request of a standard client can cause.
-inline constexpr std::chrono::seconds kFirstGrantDuration = 10s;
 
 class Negotiator {
  public:
@@ -30,6 +28,8 @@ class Negotiator {
   [[nodiscard]] std::uint64_t get_denial_count() const { return denial_count_; }
 
  private:
+  [[nodiscard]] Endpoint select_client_endpoint(Endpoint source, const Message& message) const;
+  void cancel_previous_identity(const Endpoint& client, const Message& message);
   void handle_new_client(MonotonicTime now, const Endpoint& source, const Message& message,
                          Message& response);
   void handle_grantee(MonotonicTime now, const Message& message, Grantee& grantee,
@@ -39,8 +39,8 @@ class Negotiator {
   /// Returns the granted duration, or zero for a denial.
   std::chrono::seconds handle_request(MonotonicTime now, const NegotiationTlv& request,
                                       Grantee& grantee);
-  void send_response(MonotonicTime now, const Endpoint& destination, const Message& response,
-                     bool is_grantee);
+  void send_response(MonotonicTime now, const Endpoint& destination, const Message& message,
+                     const Message& response, bool is_grantee);
   Duration draw_phase(Duration period);
 
   AdmissionControl& admission_;

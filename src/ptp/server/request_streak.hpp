@@ -16,12 +16,11 @@ class RequestStreak {
   [[nodiscard]] Duration get_duration(MonotonicTime now) const {
     return has_expired(now) ? Duration{} : last_time_ - first_time_;
   }
+  [[nodiscard]] bool has_expired(MonotonicTime now) const { return now >= last_time_ + kTimeout; }
 
  private:
   /// A radio without a parent retries at least once per second. This allows for one lost request.
   static constexpr Duration kTimeout = 2s;
-
-  [[nodiscard]] bool has_expired(MonotonicTime now) const { return now >= last_time_ + kTimeout; }
 
   MonotonicTime first_time_ = MonotonicTime::min();
   MonotonicTime last_time_ = MonotonicTime::min();

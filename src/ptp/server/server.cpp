@@ -7,8 +7,6 @@
 namespace synctree {
 namespace {
 
-/// Deadlines are rounded up to this tick, so that a busy server sends in batches.
-using TransmitTick = std::chrono::milliseconds;
 /// Bounds one `handle_timeout`, so that requests and timestamps are read between batches.
 constexpr int kMaxBatchSize = 128;
 /// Above a third of its capacity, a server sends Sync when the client's Delay_Req arrives. The
@@ -28,6 +26,7 @@ bool advance_schedule(MonotonicTime& next_time, MonotonicTime now, Duration peri
 Server::Server(const ServerConfig& config, MessagePort& port, std::uint64_t random_seed)
     : table_(random_seed),
       transmitter_(port, snapshot_),
+      random_(~random_seed),
       admission_(config, port, table_),
       negotiator_(admission_, port, table_, snapshot_, random_seed) {}
 
@@ -45,12 +44,13 @@ void Server::set_snapshot(const ServiceSnapshot& snapshot) {
 
 void Server::set_load(const ServerLoad& load) {
   schedule_lag_ = {};
-  admission_.set_load(load);
+  admission_.set_load(last_message_time_, load);
 }
 
 void Server::cancel_grants() { admission_.cancel_grants(); }
 
 void Server::handle_message(Instant now, const IncomingPacket& packet, const Message& message) {
+  last_message_time_ = now.monotonic;
   if (message.type == MessageType::kDelayReq) {
     handle_delay_req(now, packet, message);
   } else if (message.type == MessageType::kSignaling) {
@@ -61,10 +61,20 @@ void Server::handle_message(Instant now, const IncomingPacket& packet, const Mes
 void Server::handle_delay_req(Instant instant, const IncomingPacket& packet,
                               const Message& request) {
   const MonotonicTime now = instant.monotonic;
-  Grantee* grantee = table_.find_grantee(packet.source);
-  if (grantee == nullptr || grantee->identity != request.source_port) return;
+  Grantee* grantee = table_.find_grantee(packet.source, request.source_port.clock_identity);
+  if (grantee == nullptr) return;
   grantee->receive_time = now;
-  if (!grantee->session) grantee->request_time = now;
+  if (grantee->session || grantee->endpoint.event_port != admission_.get_config().event_port) {
+    grantee->event_port = packet.source.event_port;
+  }
+  if (!grantee->session) {
+    const bool was_idle = grantee->is_idle(now);
+    grantee->request_time = now;
+    if (was_idle) {
+      grantee->next_sync_time = now;
+      table_.reindex_grantee(*grantee, now);
+    }
+  }
   grantee->has_ungranted_request |= !grantee->session && !grantee->delay_resp.is_valid(now);
   if (!snapshot_.serving || !packet.receive_time) return;
   // A client that missed the grant of an upgraded server still pads for the previous version.
@@ -75,16 +85,41 @@ void Server::handle_delay_req(Instant instant, const IncomingPacket& packet,
   const Duration request_age = instant.oscillator - *packet.receive_time;
   if (request_age > kMaxRoundTrip || !grantee->try_acquire_reply(now)) return;
   ++reply_count_;
-  const bool should_drain = admission_.should_drain(now, *grantee);
-  if (grantee->uses_short_exchange()) {
-    // Only the first reply with a sequenceId is stamped. The transmit time of a second one, paired
-    // with the client's receive time of the first, would give a delay below the true delay.
-    transmitter_.send_short_reply(*grantee, request, *packet.receive_time, should_drain,
-                                  grantee->advance_request_sequence(now, request.sequence_id));
-  } else {
-    transmitter_.send_delay_resp(*grantee, request, *packet.receive_time, should_drain);
+  if (!grantee->uses_short_exchange()) {
+    transmitter_.send_delay_resp(*grantee, request, *packet.receive_time,
+                                 admission_.should_drain(now, *grantee));
     send_aligned_sync(now, *grantee, request_age);
+    return;
   }
+  // Requests arrive at the start of a slotted link's upstream slot, so prompt replies would all
+  // miss its downstream slot.
+  const PendingReply reply{
+      now - request_age + draw_dither(admission_.get_config().max_reply_dither),
+      *packet.receive_time,
+      request.get_correction(),
+      {grantee->slot_index, grantee->generation, request.sequence_id}};
+  if (reply.due_time <= now) {
+    send_short_reply(instant, reply);
+  } else {
+    pending_replies_.push(reply);
+  }
+}
+
+void Server::send_short_reply(Instant now, const PendingReply& reply) {
+  Grantee* grantee = table_.find_slot(reply.token.slot_index);
+  if (!snapshot_.serving || grantee == nullptr || grantee->generation != reply.token.generation ||
+      !grantee->uses_short_exchange() || now.oscillator - reply.receive_time > kMaxRoundTrip) {
+    return;
+  }
+  // Only the first reply with a sequenceId is stamped. The transmit time of a second one, paired
+  // with the client's receive time of the first, would give a delay below the true delay.
+  transmitter_.send_short_reply(
+      *grantee, reply, admission_.should_drain(now.monotonic, *grantee),
+      grantee->advance_request_sequence(now.monotonic, reply.token.sequence_id));
+}
+
+Duration Server::draw_dither(Duration max_dither) {
+  return max_dither * static_cast<std::int64_t>(random_()) / std::int64_t{std::minstd_rand::max()};
 }
 
 void Server::send_aligned_sync(MonotonicTime now, Grantee& grantee, Duration request_age) {
@@ -108,6 +143,12 @@ void Server::handle_timestamp(TimestampToken token, OscillatorTime transmit_time
 }
 
 void Server::handle_timeout(Instant now) {
+  for (int batch_size = 0; batch_size < kMaxBatchSize && !pending_replies_.empty() &&
+                           pending_replies_.top().due_time <= now.monotonic;
+       ++batch_size) {
+    send_short_reply(now, pending_replies_.top());
+    pending_replies_.pop();
+  }
   now.monotonic -= schedule_lag_;
   for (int batch_size = 0; batch_size < kMaxBatchSize; ++batch_size) {
     Grantee* grantee = table_.find_due_grantee(now.monotonic);
@@ -119,11 +160,12 @@ void Server::handle_timeout(Instant now) {
 
 // The schedule also runs while the server is not serving, so no grant can outlive its timer.
 void Server::send_due_messages(Instant now, Grantee& grantee) {
-  if (snapshot_.status.draining) grantee.cancel_abandoned_grants(now.monotonic);
   if (grantee.receives_sync(now.monotonic) &&
-      advance_schedule(grantee.next_sync_time, now.monotonic, grantee.sync.get_period()) &&
-      snapshot_.serving) {
-    transmitter_.send_sync(grantee);
+      advance_schedule(grantee.next_sync_time, now.monotonic - grantee.sync_dither,
+                       grantee.compute_sync_period(now.monotonic))) {
+    // IEEE 1588 keeps 90% of the intervals within 30% of the period.
+    grantee.sync_dither = draw_dither(std::min(kDitherRange, grantee.sync.get_period() / 4));
+    if (snapshot_.serving) transmitter_.send_sync(grantee);
   }
   if (grantee.receives_announce(now.monotonic) &&
       advance_schedule(grantee.next_announce_time, now.monotonic, grantee.announce.get_period()) &&
@@ -134,9 +176,9 @@ void Server::send_due_messages(Instant now, Grantee& grantee) {
 }
 
 MonotonicTime Server::get_next_timeout() const {
-  const MonotonicTime deadline = table_.get_next_deadline();
-  if (deadline == MonotonicTime::max()) return deadline;
-  return std::chrono::ceil<TransmitTick>(deadline + schedule_lag_);
+  MonotonicTime deadline = table_.get_next_deadline();
+  if (deadline != MonotonicTime::max()) deadline += schedule_lag_;
+  return pending_replies_.empty() ? deadline : std::min(deadline, pending_replies_.top().due_time);
 }
 
 ServerCounters Server::get_counters() const {
@@ -146,6 +188,7 @@ ServerCounters Server::get_counters() const {
           .standby_client_count = static_cast<std::uint32_t>(table_.get_size() - active_count),
           .grant_count = negotiator_.get_grant_count(),
           .denial_count = negotiator_.get_denial_count(),
+          .preemption_count = admission_.get_preemption_count(),
           .reply_count = reply_count_,
           .granted_capacity_ratio = static_cast<double>(table_.get_work_rate()) /
                                     static_cast<double>(admission_.get_load().max_work_rate)};

@@ -9,6 +9,7 @@
 #include "ptp/server/admission_control.hpp"
 #include "ptp/server/grant_table.hpp"
 #include "ptp/server/negotiator.hpp"
+#include "ptp/server/reply_queue.hpp"
 #include "ptp/server/server_config.hpp"
 #include "ptp/server/service_snapshot.hpp"
 #include "ptp/server/transmitter.hpp"
@@ -19,8 +20,9 @@ namespace synctree {
 struct ServerCounters {
   std::uint32_t active_client_count = 0;
   std::uint32_t standby_client_count = 0;
-  std::uint64_t grant_count = 0;   ///< Signaling messages with a granted request.
-  std::uint64_t denial_count = 0;  ///< Signaling messages with a denied request.
+  std::uint64_t grant_count = 0;       ///< Signaling messages with a granted request.
+  std::uint64_t denial_count = 0;      ///< Signaling messages with a denied request.
+  std::uint64_t preemption_count = 0;  ///< Clients cancelled for a higher rank or in overload.
   std::uint64_t reply_count = 0;
   /// The granted share of `ServerLoad::max_work_rate`. A sum of counters keeps the maximum.
   double granted_capacity_ratio = 0;
@@ -30,6 +32,7 @@ struct ServerCounters {
     standby_client_count += other.standby_client_count;
     grant_count += other.grant_count;
     denial_count += other.denial_count;
+    preemption_count += other.preemption_count;
     reply_count += other.reply_count;
     granted_capacity_ratio = std::max(granted_capacity_ratio, other.granted_capacity_ratio);
     return *this;
@@ -69,12 +72,17 @@ class Server {
 
  private:
   void handle_delay_req(Instant instant, const IncomingPacket& packet, const Message& request);
+  void send_short_reply(Instant now, const PendingReply& reply);
+  [[nodiscard]] Duration draw_dither(Duration max_dither);
   void send_aligned_sync(MonotonicTime now, Grantee& grantee, Duration request_age);
   void send_due_messages(Instant now, Grantee& grantee);
 
   ServiceSnapshot snapshot_;
   GrantTable table_;
   Transmitter transmitter_;
+  ReplyQueue pending_replies_;
+  std::minstd_rand random_;
+  MonotonicTime last_message_time_;
   std::uint64_t reply_count_ = 0;
   /// The schedule runs behind by the time that the last request was queued. Otherwise a backlog
   /// would send each Sync before its request is read, and so raise the cost of an exchange.

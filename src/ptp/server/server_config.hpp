@@ -1,4 +1,4 @@
-// Whom a server may serve.
+// Whom a server may serve, and how it answers.
 #pragma once
 
 #include <cstdint>
@@ -8,11 +8,20 @@
 
 namespace synctree {
 
+/// Longer than a TDD frame of 5 ms, so dithered departures sample every phase of a slotted link.
+inline constexpr Duration kDitherRange = 6ms;
+
 struct ServerConfig {
-  std::uint32_t max_clients = 4096;         ///< Active and standby together.
-  std::vector<IpNetwork> allowed_networks;  ///< Empty serves nobody.
   /// False on a NIC that gives no transmit timestamp for a Sync whose twoStepFlag is clear.
   bool allows_short_exchange = true;
+  std::uint32_t max_clients = 4096;  ///< Active and standby together.
+  std::uint32_t max_clients_per_address = 256;
+  std::vector<IpNetwork> allowed_networks;           ///< Empty serves nobody.
+  std::vector<IpNetwork> relay_networks;             ///< A relay elsewhere has the rank of a radio.
+  std::uint16_t event_port = Endpoint{}.event_port;  ///< The server's own.
+  /// Limit on the random delay of a short-exchange reply. A caller that polls its sockets subtracts
+  /// its poll interval, which already spreads the replies.
+  Duration max_reply_dither = kDitherRange;
 };
 
 }  // namespace synctree

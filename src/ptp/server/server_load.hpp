@@ -17,6 +17,10 @@ inline constexpr std::uint32_t kTimestampWork = 1;
 /// that a full core receives in this time fit its receive buffer.
 inline constexpr Duration kMaxBacklogAge = 100ms;
 
+/// An overloaded thread keeps grants for this share of the work that it completes. The rest clears
+/// its backlog; restoring all of the headroom would cancel several times as many.
+inline constexpr double kKeptWorkShare = 0.9;
+
 /// With the default values, only `max_clients` limits admission.
 struct ServerLoad {
   /// Work units per second that all grants together may require.

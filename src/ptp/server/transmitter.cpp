@@ -55,7 +55,8 @@ void Transmitter::send_sync(Grantee& grantee) {
   message.two_step = true;
   message.event_format = select_event_format(grantee.session);
   message.sequence_id = grantee.sync.next_sequence_id++;
-  port_.send_message(grantee.endpoint, message, make_token(grantee, message.sequence_id));
+  port_.send_message(grantee.endpoint, message, make_token(grantee, message.sequence_id),
+                     grantee.event_port);
 }
 
 void Transmitter::send_follow_up(const Grantee& grantee, std::uint16_t sequence_id,
@@ -84,20 +85,19 @@ void Transmitter::send_delay_resp(const Grantee& grantee, const Message& request
   port_.send_message(grantee.endpoint, message);
 }
 
-void Transmitter::send_short_reply(Grantee& grantee, const Message& request,
-                                   OscillatorTime receive_time, bool should_drain,
+void Transmitter::send_short_reply(Grantee& grantee, const PendingReply& reply, bool should_drain,
                                    bool is_stamped) {
   Message message;
   message.type = MessageType::kSync;
   // twoStepFlag stays clear: no Follow_Up follows, so a transparent clock must correct the Sync.
-  message.sequence_id = request.sequence_id;
-  message.reply = ReplyTlv{to_remote_time(receive_time - request.get_correction()),
-                           grantee.take_transmit_time(), grantee.reply_sequence_id,
-                           abs(request.get_correction())};
+  message.sequence_id = reply.token.sequence_id;
+  message.reply =
+      ReplyTlv{to_remote_time(reply.receive_time - reply.correction), grantee.take_transmit_time(),
+               grantee.reply_sequence_id, abs(reply.correction)};
   message.status = snapshot_.status;
   message.status->draining |= should_drain;
-  port_.send_message(grantee.endpoint, message,
-                     is_stamped ? make_token(grantee, request.sequence_id) : 0);
+  port_.send_message(grantee.endpoint, message, is_stamped ? reply.token.pack() : 0,
+                     grantee.event_port);
 }
 
 }  // namespace synctree

@@ -4,6 +4,7 @@
 #include <cstdint>
 
 #include "ptp/server/grantee.hpp"
+#include "ptp/server/reply_queue.hpp"
 #include "ptp/server/service_snapshot.hpp"
 #include "ptp/wire/message_port.hpp"
 
@@ -22,9 +23,9 @@ class Transmitter {
   /// `should_drain` sets the draining flag in this reply alone.
   void send_delay_resp(const Grantee& grantee, const Message& request, OscillatorTime receive_time,
                        bool should_drain);
-  /// Answers `request` in the short exchange, and requests a transmit timestamp if `is_stamped`.
-  void send_short_reply(Grantee& grantee, const Message& request, OscillatorTime receive_time,
-                        bool should_drain, bool is_stamped);
+  /// Requests a transmit timestamp if `is_stamped`.
+  void send_short_reply(Grantee& grantee, const PendingReply& reply, bool should_drain,
+                        bool is_stamped);
 
  private:
   MessagePort& port_;

@@ -63,6 +63,12 @@ struct SessionTlv {
   friend bool operator==(const SessionTlv&, const SessionTlv&) = default;
 };
 
+/// Returns the default exchange rate of the client's role. A server reserves it for a standby, and
+/// grants more only from spare capacity.
+[[nodiscard]] constexpr double get_base_rate_hz(const SessionTlv& session) {
+  return session.is_relay ? 32 : 16;
+}
+
 /// Returns the format that both ends use under a grant that carried `session`.
 [[nodiscard]] constexpr EventFormat select_event_format(const std::optional<SessionTlv>& session) {
   if (!session) return EventFormat::kThirdParty;

@@ -70,15 +70,17 @@ bool MessagePort::receive_message(const IncomingPacket& packet, Message& message
 }
 
 void MessagePort::send_message(const Endpoint& destination, const Message& message,
-                               TimestampToken token) {
+                               TimestampToken token, std::uint16_t event_port) {
+  Endpoint receiver = destination;
+  if (event_port != 0) receiver.event_port = event_port;
   if (!signer_ ||
       (message.event_format == EventFormat::kThirdParty && !replay_guard_->has_peer(destination))) {
-    transmit_message(destination, message, token);
+    transmit_message(receiver, message, token);
     return;
   }
   Message numbered_message = message;
   numbered_message.freshness = replay_guard_->make_tlv(destination);
-  transmit_message(destination, numbered_message, token);
+  transmit_message(receiver, numbered_message, token);
 }
 
 bool MessagePort::authenticate_message(const IncomingPacket& packet, const Message& message) {

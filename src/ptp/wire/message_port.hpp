@@ -57,7 +57,9 @@ class MessagePort {
   [[nodiscard]] bool receive_message(const IncomingPacket& packet, Message& message);
 
   /// Encodes `message` with this port's identity, domain and version, on its type's channel.
-  void send_message(const Endpoint& destination, const Message& message, TimestampToken token = 0);
+  /// A nonzero `event_port` replaces that of `destination`, for a peer behind a NAT.
+  void send_message(const Endpoint& destination, const Message& message, TimestampToken token = 0,
+                    std::uint16_t event_port = 0);
 
   [[nodiscard]] PortIdentity get_identity() const { return {identity_, 1}; }
   [[nodiscard]] const PortCounters& get_counters() const { return counters_; }

@@ -1,0 +1,112 @@
+#include "tests/server/server_harness.hpp"
+
+namespace synctree::samples {
+namespace {
+
+class ClientIdentity : public ServerTest {
+ protected:
+  /// Returns the source that the transport reports for a packet from `udp_port` of client 1.
+  static Endpoint make_source(std::uint16_t udp_port, Channel channel) {
+    Endpoint source = make_endpoint(1);
+    source.event_port = channel == Channel::kEvent ? udp_port : udp_port - 1;
+    return source;
+  }
+
+  void deliver_from_port(std::uint16_t udp_port, Message message,
+                         PortIdentity identity = kClientPort) {
+    message.source_port = identity;
+    deliver_message(make_source(udp_port, get_channel(message.type)), message);
+  }
+
+  void expect_destination_ports(std::uint16_t event_port, std::uint16_t general_port) const {
+    EXPECT_GT(count_sent(MessageType::kSync), 0);
+    for (const SentMessage& record : sent) {
+      const Channel channel = get_channel(record.message.type);
+      EXPECT_EQ(record.destination,
+                make_source(channel == Channel::kEvent ? event_port : general_port, channel));
+    }
+  }
+};
+
+TEST_F(ClientIdentity, StandardClientWithEphemeralPortsIsServedOnThePtpPorts) {
+  deliver_from_port(50'000, make_signaling(NegotiationAction::kRequest));
+  deliver_from_port(51'000, make_signaling(NegotiationAction::kRequest));
+  deliver_from_port(40'000, {.type = MessageType::kDelayReq}, {kClientPort.clock_identity, 2});
+  run_for(1s);
+  EXPECT_EQ(get_client_count(), 1);
+  EXPECT_EQ(count_sent(MessageType::kDelayResp), 1);
+  expect_destination_ports(319, 320);
+}
+
+TEST_F(ClientIdentity, StandardClientOnItsOwnPortPairIsServedThere) {
+  deliver_from_port(10'320, make_signaling(NegotiationAction::kRequest));
+  run_for(1s);
+  expect_destination_ports(10'319, 10'320);
+}
+
+TEST_F(ClientIdentity, SynctreeClientIsServedOnItsTranslatedPorts) {
+  for (const SessionTlv session : {kActiveRadio, SessionTlv{}}) {
+    for (const std::uint16_t general_port : {50'000, 52'000}) {
+      sent.clear();
+      deliver_from_port(general_port, make_signaling(NegotiationAction::kRequest, session));
+      deliver_from_port(general_port + 77, {.type = MessageType::kDelayReq});
+      run_for(1s);
+      expect_destination_ports(general_port + 77, general_port);
+      EXPECT_EQ(get_client_count(), 1);
+    }
+  }
+}
+
+TEST_F(ClientIdentity, OneAddressCannotFillTheServer) {
+  for (std::uint32_t client = 2; client < 3002; ++client) request_grants(client, kActiveRadio);
+  for (std::uint16_t index = 1; index <= 4200; ++index) {
+    deliver_from_port(2 * index, make_signaling(NegotiationAction::kRequest, kActiveRelay),
+                      {index, 1});
+  }
+  EXPECT_EQ(get_client_count(), 3000 + 256);
+  EXPECT_EQ(server.get_counters().preemption_count, 0);
+}
+
+TEST_F(ClientIdentity, RelayPreemptsOnlyFromARelayNetwork) {
+  config.relay_networks = {{make_endpoint(3).address}};
+  set_max_clients(1);
+  request_grants(1, kActiveRadio);
+  for (int attempt = 0; attempt < 4; ++attempt, run_for(250ms)) {
+    EXPECT_EQ(request_grants(2, kActiveRelay), 0);
+  }
+  EXPECT_GT(request_grants(3, kActiveRelay), 0);
+  EXPECT_EQ(server.get_counters().preemption_count, 1);
+}
+
+TEST_F(ClientIdentity, CancelIsIgnoredUnlessItMatchesTheSession) {
+  deliver_from_port(320, make_signaling(NegotiationAction::kRequest, kActiveRadio));
+  Message cancel = make_signaling(NegotiationAction::kCancel);
+  cancel.sequence_id = 30'000;
+  deliver_from_port(320, cancel);
+  cancel.sequence_id = 1;
+  deliver_from_port(320, cancel, {7, 1});
+  deliver_from_port(320, cancel, {kClientPort.clock_identity, 2});
+  deliver_from_port(1320, cancel);
+  EXPECT_EQ(get_client_count(), 1);
+  deliver_from_port(320, cancel);
+  EXPECT_EQ(get_client_count(), 0);
+}
+
+TEST_F(ClientIdentity, RequestWithAnotherIdentityLeavesTheGrantee) {
+  request_grants(1, kActiveRadio);
+  deliver_from_port(320, make_signaling(NegotiationAction::kRequest, kActiveRadio));
+  EXPECT_NE(send_delay_req(1, 1), nullptr);
+  EXPECT_EQ(get_client_count(), 2);
+}
+
+TEST_F(ClientIdentity, RequestForAPreviousServerIdentityIsCancelledAndGranted) {
+  Message request = make_signaling(NegotiationAction::kRequest);
+  request.target_port = {kServerPort.clock_identity + 1, 1};
+  deliver_from_port(320, request);
+  ASSERT_EQ(sent.size(), 2);
+  EXPECT_EQ(sent[0].message.negotiations.at(0).action, NegotiationAction::kCancel);
+  EXPECT_EQ(sent[1].message.negotiations, make_signaling(NegotiationAction::kGrant).negotiations);
+}
+
+}  // namespace
+}  // namespace synctree::samples
