@@ -13,6 +13,8 @@ constexpr double kSmoothingFactor = 0.125;
 constexpr double kNearLimitRatio = 0.9;
 constexpr Duration kSlowRiseDuration = 1min;
 constexpr double kSlowRiseFactor = 1.0005;
+// Below this share of its CPU limit, the thread has lost its load, and the slow rise ends.
+constexpr double kUnloadedRatio = 0.5;
 // An idle thread has no measurement. It assumes 2,500 short exchange clients a core, and gives that
 // the weight of a measurement at 3% load.
 constexpr double kPriorCpuShare = 0.03;
@@ -21,6 +23,9 @@ constexpr double kPriorWorkRate = 320'000 * kPriorCpuShare;
 constexpr double kMinWorkRate = 16'384;
 // A stall of any length affects two intervals at most, so a pause does not count as overload.
 constexpr int kOverloadIntervalCount = 3;
+// The limit returns to the work rate of an overload after this time, and is 3.6 times that after 30
+// s.
+constexpr Duration kOverloadProbeTime = 10s;
 
 }  // namespace
 
@@ -36,20 +41,38 @@ ServerLoad LoadMeter::sample_load(MonotonicTime now, Duration cpu_time) {
     backlog_interval_count_ = has_served_all ? 0 : backlog_interval_count_ + 1;
   }
   interval_ = {now, cpu_time};
-  update_max_work_rate(now);
-  load.max_work_rate = static_cast<std::uint64_t>(max_work_rate_);
   load.is_overloaded = backlog_interval_count_ >= kOverloadIntervalCount;
+  if (load.is_overloaded) {
+    overload_time_ = now;
+    overload_work_rate_ =
+        std::max(load.work_rate, previous_work_rate_);  // One may contain a stall.
+  }
+  previous_work_rate_ = load.work_rate;
+  load.max_work_rate = static_cast<std::uint64_t>(
+      std::max(std::min(update_cpu_limit(now), compute_overload_limit(now)), kMinWorkRate));
   return load;
 }
 
-void LoadMeter::update_max_work_rate(MonotonicTime now) {
+// A CPU quota shows only when it is reached, so the limit has to probe for its removal.
+double LoadMeter::compute_overload_limit(MonotonicTime now) const {
+  if (!overload_time_) return std::numeric_limits<double>::infinity();
+  const double age_ratio = to_seconds(now - *overload_time_) / to_seconds(kOverloadProbeTime);
+  return overload_work_rate_ * std::lerp(kKeptWorkShare, 1.0, std::pow(age_ratio, 3));
+}
+
+double LoadMeter::update_cpu_limit(MonotonicTime now) {
   // The mean cost includes the fixed cost of polling, so it overestimates that of further work.
   const double work_rate_per_core = (work_rate_ + kPriorWorkRate) / (cpu_share_ + kPriorCpuShare);
   const double estimate =
       std::max(work_rate_ + (max_cpu_share_ - cpu_share_) * work_rate_per_core, kMinWorkRate);
-  if (cpu_share_ >= kNearLimitRatio * max_cpu_share_) slow_rise_end_ = now + kSlowRiseDuration;
-  max_work_rate_ =
-      now < slow_rise_end_ ? std::min(estimate, kSlowRiseFactor * max_work_rate_) : estimate;
+  slow_rise_limit_ *= kSlowRiseFactor;
+  if (cpu_share_ >= kNearLimitRatio * max_cpu_share_) {
+    slow_rise_end_ = now + kSlowRiseDuration;
+    slow_rise_limit_ = std::min(slow_rise_limit_, estimate);
+  } else if (now >= slow_rise_end_ || cpu_share_ < kUnloadedRatio * max_cpu_share_) {
+    slow_rise_limit_ = std::numeric_limits<double>::infinity();
+  }
+  return std::min(estimate, slow_rise_limit_);
 }
 
 }  // namespace synctree

@@ -11,7 +11,7 @@
 namespace synctree {
 
 /// Divides the completed work by the thread's own CPU time, so time that the thread spends waiting
-/// for a busy host does not lower the estimate.
+/// for a busy host lowers the estimate only once it causes overload.
 class LoadMeter {
  public:
   static constexpr Duration kSampleInterval = 250ms;
@@ -39,13 +39,17 @@ class LoadMeter {
     bool has_shed_request = false;
   };
 
-  void update_max_work_rate(MonotonicTime now);
+  [[nodiscard]] double update_cpu_limit(MonotonicTime now);
+  [[nodiscard]] double compute_overload_limit(MonotonicTime now) const;
 
   double max_cpu_share_;
   Interval interval_;
   double work_rate_ = 0;
   double cpu_share_ = 0;
-  double max_work_rate_ = std::numeric_limits<double>::infinity();
+  double previous_work_rate_ = 0;  ///< Of the last interval alone.
+  double overload_work_rate_ = 0;  ///< Completed at `overload_time_`.
+  std::optional<MonotonicTime> overload_time_;
+  double slow_rise_limit_ = std::numeric_limits<double>::infinity();
   MonotonicTime slow_rise_end_ = MonotonicTime::min();
   int backlog_interval_count_ = 0;
 };

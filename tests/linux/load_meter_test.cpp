@@ -52,8 +52,28 @@ TEST_F(LoadMeterTest, FullThreadAdmitsMoreOnlyAfterALastingFallOfTheCost) {
 }
 
 TEST_F(LoadMeterTest, ThreadWithATenthOfABusyCoreKeepsItsCapacity) {
-  run_intervals(40, 30'000, 0.1, true);
+  run_intervals(40, 30'000, 0.1);
   EXPECT_NEAR(get_max_work_rate(), 240'000, 5000);
+}
+
+TEST_F(LoadMeterTest, StarvedThreadIsLimitedToTheWorkThatItCompletes) {
+  run_intervals(3, 100'000, 0.1, true);
+  EXPECT_NEAR(get_max_work_rate(), 90'000, 1);
+  run_intervals(36, 90'000, 0.09);
+  EXPECT_LT(get_max_work_rate(), 100'000);
+  run_intervals(124, 90'000, 0.09);
+  EXPECT_GT(get_max_work_rate(), 600'000);
+}
+
+TEST_F(LoadMeterTest, FullThreadReadmitsItsClientsSoonAfterALinkOutage) {
+  constexpr double kFullWorkRate = 740'000;
+  run_intervals(80, kFullWorkRate, 0.76);
+  run_intervals(60, 0, 0.02);
+  for (int index = 0; index < 20; ++index) {
+    const double work_rate = std::min(get_max_work_rate(), kFullWorkRate);
+    run_intervals(1, work_rate, 0.02 + work_rate * 1e-6);
+  }
+  EXPECT_GT(get_max_work_rate(), kFullWorkRate);
 }
 
 TEST_F(LoadMeterTest, OtherWorkOnTheThreadLeavesAMinimumCapacity) {

@@ -5,6 +5,7 @@
 
 #include "ptp/wire/layout.hpp"
 #include "ptp/wire/message_signer.hpp"
+#include "ptp/wire/replay_guard.hpp"
 #include "tests/wire/sample_messages.hpp"
 
 namespace synctree::samples {
@@ -187,12 +188,63 @@ TEST(ReplayProtection, HoldsAfterAnIdlePeerIsEvicted) {
   const Bytes recorded = idle_client.make_packet();
   ASSERT_TRUE(server.receive_packet(recorded));
   ASSERT_TRUE(connect_hosts(busy_client, server));
-  for (int index = 0; index < 2000; ++index) ASSERT_TRUE(deliver_message(busy_client, server));
+  for (Duration time = 0s; time <= 64s; time += 1s) {
+    server.port->expire_peers(MonotonicTime{time});
+    ASSERT_TRUE(deliver_message(busy_client, server));
+  }
   server.peer = idle_client.endpoint;
   EXPECT_FALSE(server.receive_packet(recorded));
   EXPECT_FALSE(server.take_output().empty()) << "an evicted peer is challenged";
   EXPECT_TRUE(connect_hosts(idle_client, server));
   EXPECT_FALSE(server.receive_packet(recorded));
+}
+
+TEST(ReplayProtection, CopiesOfAnOldPacketGetOneAnswerAtMostAndEvictNoPeer) {
+  Host server(1);
+  Host client(2);
+  server.config.authentication->peer_networks = {{client.endpoint.address}};
+  const Bytes recorded = client.make_packet();
+  server.restart_port();
+  ASSERT_TRUE(connect_hosts(client, server));
+  for (const auto& [source, expected_answer_count] :
+       {std::pair{make_endpoint(9), 0}, {client.endpoint, 1}}) {
+    const std::uint64_t sent_count = server.port->get_counters().sent_count;
+    server.peer = source;
+    for (int index = 0; index < 3000; ++index) ASSERT_FALSE(server.receive_packet(recorded));
+    EXPECT_EQ(server.port->get_counters().sent_count - sent_count, expected_answer_count);
+    EXPECT_TRUE(deliver_message(client, server));
+  }
+}
+
+TEST(ReplayProtection, StateIsBoundedUnderClientChurn) {
+  ReplayGuard guard(1);
+  const auto connect_client = [&](std::uint32_t index) {
+    const FreshnessTlv challenge = guard.make_tlv(make_endpoint(index));
+    const Message message{.freshness = FreshnessTlv{index, 1, challenge.nonce, challenge.counter}};
+    return guard.check_message(make_endpoint(index), message) == ReplayVerdict::kFresh;
+  };
+  for (std::uint32_t index = 0; index < 70'000; ++index) {
+    ASSERT_EQ(connect_client(index), index < ReplayGuard::kMaxEntryCount);
+  }
+  for (const Duration time : {0s, 32s}) guard.evict_idle_entries(MonotonicTime{time});
+  EXPECT_FALSE(guard.has_peer(make_endpoint(0)));
+  EXPECT_TRUE(connect_client(70'000));
+}
+
+TEST(ReplayProtection, AcceptsAPeerFromATranslatedPortOnce) {
+  Host server(1);
+  Host client(2);
+  ASSERT_TRUE(connect_hosts(client, server));
+  const Bytes packet = client.make_packet();
+  server.peer.event_port = 50'000;
+  EXPECT_TRUE(server.receive_packet(packet));
+  server.peer = client.endpoint;
+  EXPECT_FALSE(server.receive_packet(packet));
+}
+
+TEST(MessageSigner, RefusesOpenSslBefore303) {
+  EXPECT_THROW(check_openssl_version(0x30000020), std::runtime_error);
+  EXPECT_NO_THROW(check_openssl_version(0x30000030));
 }
 
 TEST(ReplayProtection, RequiresIncreasingTimestampsFromThirdParties) {

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <boost/algorithm/hex.hpp>
 #include <boost/algorithm/string/predicate.hpp>
+#include <filesystem>
 #include <iterator>
 #include <sstream>
 #include <string>
@@ -21,6 +22,7 @@ using Tokens = std::vector<std::string>;
 
 constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
 constexpr std::size_t kMaxKeyCount = 256;
+constexpr std::uint32_t kMinSecretSize = 16;
 constexpr std::uint32_t kMaxSecretSize = 1024;
 
 struct AlgorithmEntry {
@@ -110,13 +112,14 @@ class SaFileParser {
       throw_error("key type must be SHA256-128, SHA256, AES128 or AES256");
     }
     Bytes secret = decode_secret(tokens.back());
-    if (secret.empty() || secret.size() > kMaxSecretSize) {
-      throw_error(fmt::format("key value must have 1 to {} bytes", kMaxSecretSize));
-    }
     if (tokens.size() == 4) {
       check_size(secret, read_integer(tokens[2], "key length", 1, kMaxSecretSize));
     }
     if (entry->secret_size != 0) check_size(secret, entry->secret_size);
+    if (secret.size() < kMinSecretSize || secret.size() > kMaxSecretSize) {
+      throw_error(fmt::format("key value must have {} to {} bytes, got {}", kMinSecretSize,
+                              kMaxSecretSize, secret.size()));
+    }
     keys.push_back({key_id, entry->algorithm, std::move(secret)});
   }
 
@@ -183,6 +186,18 @@ class SaFileParser {
 };
 
 }  // namespace
+
+void check_sa_file_mode(const std::string& path) {
+  using std::filesystem::perms;
+  std::error_code error;
+  const perms mode = std::filesystem::status(path, error).permissions();
+  const perms forbidden = perms::group_write | perms::others_read | perms::others_write;
+  if (error || (mode & forbidden) == perms::none) return;
+  throw InputError(
+      fmt::format("{}: the key file must not be writable by its group or accessible to others (use "
+                  "mode 0640), got mode {:04o}",
+                  path, fmt::underlying(mode)));
+}
 
 std::vector<SecurityAssociation> parse_sa_file(std::string_view text, std::string_view path) {
   return SaFileParser(path).parse_text(text);

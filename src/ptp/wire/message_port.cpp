@@ -5,6 +5,7 @@
 #include "ptp/wire/codec.hpp"
 #include "ptp/wire/layout.hpp"
 #include "ptp/wire/message_signer.hpp"
+#include "ptp/wire/network_match.hpp"
 #include "ptp/wire/replay_guard.hpp"
 
 namespace synctree {
@@ -50,6 +51,7 @@ MessagePort::~MessagePort() = default;
 void MessagePort::reconfigure(const PortConfig& config) {
   signer_ =
       config.authentication ? std::make_unique<MessageSigner>(*config.authentication) : nullptr;
+  if (config.authentication) peer_networks_ = config.authentication->peer_networks;
   identity_ = config.identity;
   domain_ = config.domain;
   minor_version_ = config.minor_version;
@@ -83,7 +85,12 @@ void MessagePort::send_message(const Endpoint& destination, const Message& messa
   transmit_message(receiver, numbered_message, token);
 }
 
+void MessagePort::expire_peers(MonotonicTime now) {
+  if (signer_) replay_guard_->evict_idle_entries(now);
+}
+
 bool MessagePort::authenticate_message(const IncomingPacket& packet, const Message& message) {
+  if (!contains_address(peer_networks_, packet.source.address)) return false;
   if (!signer_->verify_message(packet.payload, message.authentication)) {
     ++counters_.authentication_failure_count;
     return false;
@@ -95,8 +102,12 @@ bool MessagePort::authenticate_message(const IncomingPacket& packet, const Messa
   if (is_challenge(message)) return false;
   if (verdict == ReplayVerdict::kUnproven) {
     Message challenge{.type = MessageType::kSignaling, .target_port = message.source_port};
-    challenge.freshness = replay_guard_->make_challenge(packet.source, *message.freshness);
-    transmit_message(packet.source, challenge, 0);
+    challenge.freshness = replay_guard_->make_challenge(packet.source, message);
+    if (challenge.freshness) {
+      transmit_message(packet.source, challenge, 0);
+    } else {
+      ++counters_.replay_count;
+    }
   }
   return verdict == ReplayVerdict::kFresh;
 }

@@ -61,6 +61,9 @@ class MessagePort {
   void send_message(const Endpoint& destination, const Message& message, TimestampToken token = 0,
                     std::uint16_t event_port = 0);
 
+  /// Discards the replay state of silent peers. Call at least once a second.
+  void expire_peers(MonotonicTime now);
+
   [[nodiscard]] PortIdentity get_identity() const { return {identity_, 1}; }
   [[nodiscard]] const PortCounters& get_counters() const { return counters_; }
 
@@ -75,6 +78,7 @@ class MessagePort {
   std::unique_ptr<MessageSigner> signer_;  ///< Null without authentication.
   PortCounters counters_;
   std::unique_ptr<ReplayGuard> replay_guard_;
+  std::vector<IpNetwork> peer_networks_;
 };
 
 }  // namespace synctree

@@ -28,10 +28,20 @@ void check_openssl_call(bool succeeded, std::uint32_t key_id) {
 
 }  // namespace
 
+void check_openssl_version(std::uint64_t version_number) {
+  // Before 3.0.3, EVP_MAC_init with a null key does not restart the computation.
+  constexpr std::uint64_t kMinVersionNumber = 0x30000030;
+  if (version_number >= kMinVersionNumber) return;
+  throw std::runtime_error(fmt::format(
+      "authentication requires OpenSSL 3.0.3 or later, got {}.{}.{}", version_number >> 28U,
+      version_number >> 20U & 0xFFU, version_number >> 4U & 0xFFU));
+}
+
 MessageSigner::MessageSigner(const AuthenticationConfig& config)
     : spp_(config.association.spp),
       allow_mutable_(config.association.allow_mutable),
       active_key_id_(config.active_key_id) {
+  check_openssl_version(OpenSSL_version_num());
   for (const SecurityKey& key : config.association.keys) keys_.push_back(load_key(key));
   if (find_key(active_key_id_) == nullptr) {
     throw std::runtime_error(

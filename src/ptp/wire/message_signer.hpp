@@ -14,6 +14,9 @@
 
 namespace synctree {
 
+/// Throws std::runtime_error if the OpenSSL release `version_number` computes wrong MACs.
+void check_openssl_version(std::uint64_t version_number);
+
 /// Not thread-safe: each thread needs its own signer.
 class MessageSigner {
  public:

@@ -1,12 +1,13 @@
 #include "ptp/wire/replay_guard.hpp"
 
+#include <boost/container_hash/hash.hpp>
+#include <tuple>
+
 namespace synctree {
 namespace {
 
 constexpr std::uint64_t kWindowSize = 64;
-/// An entry is evicted after this many messages for each entry pass without one of its own. That
-/// is 16 s at 16 messages per second, and costs a live peer one message.
-constexpr std::uint64_t kEvictionMessageCount = 256;
+constexpr std::size_t kChallengeCacheSize = 4093;
 
 bool has_precise_timestamp(const Message& message) {
   return message.type == MessageType::kFollowUp || message.type == MessageType::kDelayResp ||
@@ -24,65 +25,75 @@ std::size_t erase_unused(Map& entries) {
 
 }  // namespace
 
-ReplayGuard::ReplayGuard(std::uint64_t random_seed)
-    : compute_nonce_{random_seed}, peers_(0, compute_nonce_) {}
+ReplayGuard::ReplayGuard(std::uint64_t random_seed) : compute_nonce_{random_seed} {}
 
 FreshnessTlv ReplayGuard::make_tlv(const Endpoint& destination) {
   ++send_counter_;
-  const auto entry = peers_.find(destination);
-  if (entry == peers_.end()) return {compute_nonce_(destination), send_counter_};
+  const std::uint64_t nonce = compute_nonce_(destination);
+  const auto entry = peers_.find(nonce);
+  if (entry == peers_.end()) return {nonce, send_counter_};
   Peer& peer = entry->second;
-  return {compute_nonce_(destination), ++peer.send_counter, peer.nonce, peer.receive_counter};
+  return {nonce, ++peer.send_counter, peer.nonce, peer.receive_counter};
 }
 
-FreshnessTlv ReplayGuard::make_challenge(const Endpoint& destination,
-                                         const FreshnessTlv& unproven) {
+std::optional<FreshnessTlv> ReplayGuard::make_challenge(const Endpoint& destination,
+                                                        const Message& unproven) {
+  const FreshnessTlv& freshness = unproven.freshness.value();
+  const std::uint64_t hash = boost::hash_value(
+      std::tuple{unproven.source_port.clock_identity, freshness.nonce, freshness.counter});
+  challenged_hashes_.resize(kChallengeCacheSize);
+  if (std::exchange(challenged_hashes_[hash % kChallengeCacheSize], hash) == hash) {
+    return std::nullopt;
+  }
   FreshnessTlv challenge = make_tlv(destination);
-  challenge.echoed_nonce = unproven.nonce;
-  challenge.echoed_counter = unproven.counter;
+  challenge.echoed_nonce = freshness.nonce;
+  challenge.echoed_counter = freshness.counter;
   return challenge;
 }
 
 ReplayVerdict ReplayGuard::check_message(const Endpoint& source, const Message& message) {
-  if (++checked_count_ > kEvictionMessageCount * (peers_.size() + third_party_streams_.size())) {
-    evict_idle_entries();
-  }
   return message.freshness ? check_freshness(source, *message.freshness)
                            : check_third_party(source, message);
 }
 
 ReplayVerdict ReplayGuard::check_freshness(const Endpoint& source, const FreshnessTlv& freshness) {
-  if (freshness.echoed_nonce != compute_nonce_(source)) return ReplayVerdict::kUnproven;
-  const auto entry = peers_.find(source);
+  const auto entry = peers_.find(freshness.echoed_nonce);
   Peer* peer = entry == peers_.end() ? nullptr : &entry->second;
-  if (peer != nullptr && peer->nonce == freshness.nonce) {
+  if (peer != nullptr && peer->address == source.address && peer->nonce == freshness.nonce) {
     if (!peer->record_counter(freshness.counter)) return ReplayVerdict::kReplayed;
     peer->recently_used = true;
     return ReplayVerdict::kFresh;
   }
-  if (freshness.echoed_counter <= (peer != nullptr ? peer->adoption_counter : eviction_counter_)) {
+  if (freshness.echoed_nonce != compute_nonce_(source) ||
+      freshness.echoed_counter <= (peer != nullptr ? peer->adoption_counter : eviction_counter_) ||
+      (peer == nullptr && peers_.size() >= kMaxEntryCount)) {
     return ReplayVerdict::kUnproven;
   }
-  peers_[source] = {.send_counter = send_counter_,
-                    .adoption_counter = send_counter_,
-                    .nonce = freshness.nonce,
-                    .receive_counter = freshness.counter,
-                    .receive_window = ~std::uint64_t{0}};
+  peers_[freshness.echoed_nonce] = {.address = source.address,
+                                    .send_counter = send_counter_,
+                                    .adoption_counter = send_counter_,
+                                    .nonce = freshness.nonce,
+                                    .receive_counter = freshness.counter,
+                                    .receive_window = ~std::uint64_t{0}};
   return ReplayVerdict::kFresh;
 }
 
 // A third party sends no counter, and its sequenceId wraps and restarts. Its timestamps do neither.
 ReplayVerdict ReplayGuard::check_third_party(const Endpoint& source, const Message& message) {
-  if (peers_.contains(source)) return ReplayVerdict::kReplayed;
+  if (has_peer(source)) return ReplayVerdict::kReplayed;
   if (!has_precise_timestamp(message)) return ReplayVerdict::kFresh;
-  ThirdPartyStream& stream = third_party_streams_[{message.source_port, message.type}];
+  const std::pair key{message.source_port, message.type};
+  if (third_party_streams_.size() >= kMaxEntryCount && !third_party_streams_.contains(key)) {
+    return ReplayVerdict::kReplayed;
+  }
+  ThirdPartyStream& stream = third_party_streams_[key];
   if (message.timestamp <= stream.timestamp) return ReplayVerdict::kReplayed;
   stream = {message.timestamp};
   return ReplayVerdict::kFresh;
 }
 
-void ReplayGuard::evict_idle_entries() {
-  checked_count_ = 0;
+void ReplayGuard::evict_idle_entries(MonotonicTime now) {
+  if (!eviction_limiter_.try_acquire(now, kEvictionInterval, 1)) return;
   if (erase_unused(peers_) > 0) eviction_counter_ = send_counter_;
   erase_unused(third_party_streams_);
 }

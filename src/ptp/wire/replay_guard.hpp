@@ -5,8 +5,10 @@
 #include <map>
 #include <unordered_map>
 #include <utility>
+#include <vector>
 
 #include "core/endpoint_hash.hpp"
+#include "core/rate_limiter.hpp"
 #include "ptp/wire/message.hpp"
 
 namespace synctree {
@@ -23,21 +25,31 @@ enum class ReplayVerdict : std::uint8_t {
 /// needs no clock and no disk, and any number of messages may be lost.
 class ReplayGuard {
  public:
+  /// An entry is erased after one to two of these intervals without a fresh message.
+  static constexpr Duration kEvictionInterval = 32s;
+  /// Of each kind. Only a message that passes the check adds an entry.
+  static constexpr std::size_t kMaxEntryCount = 65'536;
+
   /// `random_seed` must differ between starts.
   explicit ReplayGuard(std::uint64_t random_seed);
 
   /// Returns the TLV for the next message to `destination`.
   [[nodiscard]] FreshnessTlv make_tlv(const Endpoint& destination);
-  /// Returns a TLV whose echo lets the sender of `unproven` prove its next message fresh.
-  [[nodiscard]] FreshnessTlv make_challenge(const Endpoint& destination,
-                                            const FreshnessTlv& unproven);
+  /// Returns a TLV whose echo lets the sender of `unproven` prove its next message fresh. Empty if
+  /// a copy of `unproven` was challenged recently.
+  [[nodiscard]] std::optional<FreshnessTlv> make_challenge(const Endpoint& destination,
+                                                           const Message& unproven);
   /// `message` must be authentic.
   [[nodiscard]] ReplayVerdict check_message(const Endpoint& source, const Message& message);
   /// Returns whether `endpoint` has sent a fresh message with a `FreshnessTlv`.
-  [[nodiscard]] bool has_peer(const Endpoint& endpoint) const { return peers_.contains(endpoint); }
+  [[nodiscard]] bool has_peer(const Endpoint& endpoint) const {
+    return peers_.contains(compute_nonce_(endpoint));
+  }
+  void evict_idle_entries(MonotonicTime now);
 
  private:
   struct Peer {
+    IpAddress address{};
     std::uint64_t send_counter = 0;
     std::uint64_t adoption_counter = 0;  ///< `send_counter` when `nonce` was adopted.
     std::uint64_t nonce = 0;
@@ -56,15 +68,16 @@ class ReplayGuard {
 
   ReplayVerdict check_freshness(const Endpoint& source, const FreshnessTlv& freshness);
   ReplayVerdict check_third_party(const Endpoint& source, const Message& message);
-  void evict_idle_entries();
 
   EndpointHash compute_nonce_;
   /// At least every `Peer::send_counter`. Numbers the messages to endpoints that have no entry.
   std::uint64_t send_counter_ = 0;
   /// `send_counter_` at the last eviction: the `adoption_counter` of endpoints that have no entry.
   std::uint64_t eviction_counter_ = 0;
-  std::uint64_t checked_count_ = 0;  ///< Messages since the last eviction pass.
-  std::unordered_map<Endpoint, Peer, EndpointHash> peers_;
+  RateLimiter eviction_limiter_;
+  /// By this side's nonce, which a peer echoes from both of its ports, even if a NAT changes them.
+  std::unordered_map<std::uint64_t, Peer> peers_;
+  std::vector<std::uint64_t> challenged_hashes_;  ///< A direct-mapped cache.
   std::map<std::pair<PortIdentity, MessageType>, ThirdPartyStream> third_party_streams_;
 };
 

@@ -4,6 +4,8 @@
 #include <cstdint>
 #include <vector>
 
+#include "core/packet.hpp"
+
 namespace synctree {
 
 enum class MacAlgorithm : std::uint8_t {
@@ -33,6 +35,8 @@ struct SecurityAssociation {
 struct AuthenticationConfig {
   SecurityAssociation association;
   std::uint32_t active_key_id = 0;  ///< The key of `association` that signs sent messages.
+  /// The parents and the allowed clients. A message from elsewhere is dropped before its check.
+  std::vector<IpNetwork> peer_networks{{.prefix_length = 0}};
 
   friend bool operator==(const AuthenticationConfig&, const AuthenticationConfig&) = default;
 };
