@@ -37,7 +37,10 @@ class LoadedServer {
  public:
   LoadedServer(std::uint32_t client_count, std::uint32_t key_id)
       : port_(make_port_config(client_count + 1, key_id), sink_, 1),
-        server_({client_count, {{.prefix_length = 0}}}, port_, 1) {
+        server_({.max_clients = client_count,
+                 .allowed_networks = {{.prefix_length = 0}},
+                 .max_reply_dither = {}},
+                port_, 1) {
     server_.set_snapshot({.serving = true, .status = make_status()});
     for (std::uint32_t index = 1; index <= client_count; ++index) {
       clients_.push_back(

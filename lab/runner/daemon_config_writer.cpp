@@ -87,6 +87,7 @@ std::string format_daemon_config(const Scenario& scenario, NodeIndex node,
   }
   if (config.role != Role::kRadio) {
     document.insert("server", toml::table{{"allowed_networks", toml::array{"127.0.0.0/8"}},
+                                          {"relay_networks", toml::array{"127.0.0.0/8"}},
                                           {"poll_interval_ms", to_seconds(poll_interval) * 1e3},
                                           {"max_clients", config.server.max_clients}});
   }

@@ -9,9 +9,15 @@
 
 namespace synctree {
 
-enum class Alarm : std::uint8_t { kCannotLock, kClockPageLost, kDuplicateIdentity, kFloorLowered };
-inline constexpr std::array kAlarmNames{"cannot_lock", "clock_page_lost", "duplicate_identity",
-                                        "floor_lowered"};
+enum class Alarm : std::uint8_t {
+  kCannotLock,
+  kClientsPreempted,
+  kClockPageLost,
+  kDuplicateIdentity,
+  kFloorLowered
+};
+inline constexpr std::array kAlarmNames{"cannot_lock", "clients_preempted", "clock_page_lost",
+                                        "duplicate_identity", "floor_lowered"};
 
 class AlarmSet {
  public:

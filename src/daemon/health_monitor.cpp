@@ -14,6 +14,7 @@ namespace {
 constexpr Duration kCheckInterval = 1s;
 // Keeps the cost of listing the clients a constant share of a core.
 constexpr Duration kCheckIntervalPerClient = 10ms;
+constexpr Duration kPreemptionAlarmDuration = 2min;
 
 std::optional<std::string> describe_lowered_floors(const std::vector<ParentStatus>& parents) {
   std::vector<std::string> messages;
@@ -39,6 +40,7 @@ void HealthMonitor::run_checks() {
   const NodeStatus status = runtime_.get_status();
   check_identities(status);
   alarms_.update_alarm(Alarm::kFloorLowered, describe_lowered_floors(status.parents));
+  check_preemptions(status.server);
 }
 
 void HealthMonitor::check_page() {
@@ -51,6 +53,17 @@ void HealthMonitor::check_page() {
     failure = error.what();
   }
   alarms_.update_alarm(Alarm::kClockPageLost, failure);
+}
+
+void HealthMonitor::check_preemptions(const ServerCounters& counters) {
+  const MonotonicTime now = read_monotonic_time();
+  if (std::exchange(preemption_count_, counters.preemption_count) != counters.preemption_count) {
+    preemption_alarm_end_ = now + kPreemptionAlarmDuration;
+    alarms_.update_alarm(Alarm::kClientsPreempted,
+                         "grants were cancelled, because the server is full or overloaded");
+  } else if (now >= preemption_alarm_end_) {
+    alarms_.update_alarm(Alarm::kClientsPreempted, std::nullopt);
+  }
 }
 
 void HealthMonitor::check_identities(const NodeStatus& status) {

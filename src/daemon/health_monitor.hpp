@@ -14,12 +14,15 @@ class HealthMonitor {
 
  private:
   void check_page();
+  void check_preemptions(const ServerCounters& counters);
   void check_identities(const NodeStatus& status);
 
   NodeRuntime& runtime_;
   AlarmSet& alarms_;
   MonotonicTime next_client_check_time_;
   std::optional<std::string> duplicate_client_message_;
+  std::uint64_t preemption_count_ = 0;
+  MonotonicTime preemption_alarm_end_;
   Timer timer_;
 };
 

@@ -53,6 +53,7 @@ constexpr auto kNodeMetrics = std::to_array<MetricDefinition>({
     {"replayed_packets_total", "/counters/replay_count", "Replayed packets dropped."},
     {"grants_total", "/counters/grant_count", "Unicast requests granted."},
     {"denials_total", "/counters/denial_count", "Unicast requests denied."},
+    {"preemptions_total", "/counters/preemption_count", "Clients cancelled for lack of capacity."},
     {"replies_total", "/counters/reply_count", "Delay requests answered."},
     {"shed_requests_total", "/counters/shed_request_count", "Requests dropped in overload."},
     {"send_failures_total", "/counters/send_failure_count", "Packets that the kernel rejected."},

@@ -67,6 +67,7 @@ Json encode_counters(const NodeStatus& status, const RuntimeCounters& runtime) {
           {"replay_count", status.port.replay_count},
           {"grant_count", status.server.grant_count},
           {"denial_count", status.server.denial_count},
+          {"preemption_count", status.server.preemption_count},
           {"reply_count", status.server.reply_count},
           {"shed_request_count", runtime.shed_request_count},
           {"raw_frame_count", runtime.raw_frame_count},
@@ -116,7 +117,7 @@ Json encode_client(const ClientStatus& client) {
           {"type", !client.session            ? "standard"
                    : client.session->is_relay ? "relay"
                                               : "radio"},
-          {"standby", client.session && client.session->is_standby},
+          {"standby", client.is_standby},
           {"rate_hz", client.rate_hz},
           {"remaining_s", to_seconds(client.remaining_duration)}};
 }

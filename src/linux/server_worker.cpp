@@ -37,6 +37,7 @@ void ServerWorker::run_thread(const std::stop_token& stop_token) {
   while (!stop_token.stop_requested()) {
     auto lock = lock_state();
     snapshots_.update_server(server_, snapshot_version_);
+    port_.expire_peers(read_monotonic_time());
     transport_.poll_sockets();
     const MonotonicTime poll_time = transport_.get_next_poll_time();
     lock.unlock();

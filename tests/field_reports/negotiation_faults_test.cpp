@@ -105,7 +105,8 @@ TEST(RenewalStorm, FleetThatRequestsEverySecondKeepsItsRateAndPacing) {
     }
     harness.run_for(1s);
   }
-  EXPECT_EQ(harness.count_sent(MessageType::kFollowUp), kClientCount * kDurationS * 16);
+  // Dithering can move the last Sync of a client past the end.
+  EXPECT_NEAR(harness.count_sent(MessageType::kFollowUp), kClientCount * kDurationS * 16, 20);
   EXPECT_EQ(harness.count_sent(MessageType::kAnnounce), kClientCount * kDurationS);
 }
 

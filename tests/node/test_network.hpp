@@ -89,6 +89,7 @@ class TestNetwork {
     host.config.port.identity = host.index + 1;
     host.config.oscillator = kTestOscillator;
     host.config.server.allowed_networks = {{.prefix_length = 0}};
+    host.config.server.relay_networks = host.config.server.allowed_networks;
     host.has_reference = role == Role::kGrandmaster;
     if (!host.has_reference) {
       host.phase = 1ms * static_cast<int>(random_engine_() % 500);

@@ -92,7 +92,7 @@ TEST(Ptp4lSchedule, LosesNoMessageInThirtyMinutesAtAnyQueryInterval) {
     const int query_interval_s = 1 << log_query_interval;
     int renewal_time_s = 0;
     for (int time_s = 0; time_s < 1800; ++time_s, harness.run_for(1s)) {
-      if (time_s > query_interval_s) harness.send_delay_req(1, 0);
+      if (time_s > 0) harness.send_delay_req(1, 0);
       const bool is_renewal = time_s >= renewal_time_s;
       if (time_s % query_interval_s != 0 || (!is_renewal && time_s > query_interval_s)) continue;
       Message request = make_signaling(NegotiationAction::kRequest, kStandardClient, -4, 3600);
@@ -150,7 +150,7 @@ TEST_F(Negotiation, PersistentUngrantedDelayReqInterruptsAnnounce) {
   deliver_message(1, request);
   deliver_message(2, request);
   send_delay_req(2, 0);
-  for (std::uint16_t sequence_id = 0; sequence_id < 24; ++sequence_id) {
+  for (std::uint16_t sequence_id = 0; sequence_id < 76; ++sequence_id) {
     send_delay_req(1, sequence_id);
     run_for(250ms);
   }

@@ -7,7 +7,7 @@ import pytest
 from harness import EVENT_PORT, GENERAL_PORT, allocate_address, run_command
 from monitoring import send_grant_request
 from path_device import PathDevice
-from ptp_messages import SYNC, get_message_type
+from ptp_messages import DELAY_RESP, SYNC, get_message_type
 
 
 def test_server_answers_only_its_allowed_networks(grandmaster, radio):
@@ -42,17 +42,19 @@ def test_client_ignores_replies_from_an_unconfigured_address(grandmaster, radio)
             assert radio.get_status()["reason"] == "no_response"
 
 
-def test_stream_to_an_address_that_never_answers_ends(grandmaster):
+def test_stream_to_an_address_that_never_answers_is_throttled(grandmaster):
     grandmaster.start().wait_for_status(serving=True)
     address = allocate_address()
-    send_grant_request(grandmaster, address, SYNC).close()
+    for message_type in (DELAY_RESP, SYNC):
+        send_grant_request(grandmaster, address, message_type).close()
     with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as receiver:
         receiver.bind((address, EVENT_PORT))
         receiver.settimeout(5)
         assert get_message_type(receiver.recv(1500)) == SYNC
+        receiver.settimeout(0.9)
         max_sync_count = 8 * 10 + 1
         with pytest.raises(TimeoutError):
-            for _ in range(max_sync_count):
+            for _ in range(max_sync_count + 1):
                 receiver.recv(1500)
 
 

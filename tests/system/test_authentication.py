@@ -92,3 +92,19 @@ def test_empty_key_file_is_named(radio):
     (radio.directory / "sa.cfg").write_text("")
     result = run_command(SYNCTREECTL, "check-config", radio.config_path, expected_status=2)
     assert "sa.cfg: the file has no [security_association] line" in result.stderr
+
+
+@pytest.mark.parametrize("mode", [0o666, 0o644, 0o660], ids=oct)
+def test_exposed_key_file_is_refused(radio, mode):
+    configure_keys(radio, [1], 1)
+    (radio.directory / "sa.cfg").chmod(mode)
+    result = run_command(SYNCTREECTL, "check-config", radio.config_path, expected_status=2)
+    assert f"got mode {mode:04o}" in result.stderr
+
+
+def test_signed_packet_from_outside_the_allowed_networks_gets_no_answer(grandmaster, radio):
+    grandmaster.config["server"]["allowed_networks"] = ["127.0.0.0/9"]
+    for daemon in (grandmaster, radio):
+        configure_keys(daemon, [1], 1).start()
+    grandmaster.wait_for_counter("received_count", 4)
+    assert grandmaster.get_counter("sent_count") == 0

@@ -149,6 +149,15 @@ def test_drain_keeps_serving_a_client_without_an_alternate(grandmaster, radio):
     assert radio.read_state_changes() == ["locked"]
 
 
+def test_drain_serves_and_names_a_restarted_client_without_an_alternate(grandmaster, radio):
+    grandmaster.start()
+    radio.start().wait_for_status(state="locked")
+    grandmaster.run_ctl("drain", "--timeout-s", 1, expected_status=1)
+    radio.stop()
+    radio.start().run_ctl("wait-locked")
+    assert radio.address in grandmaster.run_ctl("drain", "--timeout-s", 2, expected_status=1).stderr
+
+
 def test_drain_fails_when_another_operator_ends_it(network, grandmaster, radio):
     grandmaster.start()
     radio.start().wait_for_status(state="locked")

@@ -238,6 +238,13 @@ void read_server(const TomlTable& table, DaemonConfig& config) {
     server.allowed_networks.push_back(to_network(network));
   }
   server.max_clients = table.get_integer("max_clients", server.max_clients, {0, 1e6});
+  server.max_clients_per_address =
+      table.get_integer("max_clients_per_address", server.max_clients_per_address, {1, 1e6});
+  if (const auto networks = table.find_value("relay_networks")) {
+    for (const TomlValue& network : networks->to_array()) {
+      server.relay_networks.push_back(to_network(network));
+    }
+  }
 
   RuntimeConfig& runtime = config.runtime;
   runtime.worker_count = table.get_integer("worker_count", 1U, {1, kMaxWorkerCount});
@@ -256,6 +263,8 @@ void read_server(const TomlTable& table, DaemonConfig& config) {
   if (const auto interval_ms = table.find_number("poll_interval_ms", {0.1, 50})) {
     runtime.poll_interval = round_to_duration(*interval_ms * 1e6);
   }
+  server.event_port = runtime.bind_endpoint.event_port;
+  server.max_reply_dither = std::max(kDitherRange - runtime.poll_interval, 0ns);
 }
 
 void read_reference(const TomlTable& table, DaemonConfig& config) {
@@ -338,6 +347,7 @@ std::optional<AuthenticationConfig> read_authentication(const TomlTable& root,
   const auto key_id = table.get_value("active_key_id").to_integer<std::uint32_t>();
   reject_special_file(path);
   const auto associations = parse_sa_file(read_input_file(path, kMaxFileSize), path);
+  check_sa_file_mode(path);
   if (associations.empty()) {
     throw InputError(path + ": the file has no [security_association] line");
   }
@@ -387,6 +397,12 @@ DaemonConfig parse_config(std::string_view text, const std::string& path) {
   }
   if (check_role(root, "reference", role, role == Role::kGrandmaster)) {
     read_reference(root.get_table("reference"), config);
+  }
+  if (auto& authentication = config.node.port.authentication) {
+    authentication->peer_networks = config.node.server.allowed_networks;
+    for (const ParentConfig& parent : config.node.parents) {
+      authentication->peer_networks.push_back({parent.endpoint.address});
+    }
   }
   read_paths(root, path, config);
   read_output(root.get_table("output"), path, config);

@@ -1,6 +1,7 @@
 #include "daemon/synctreectl/commands.hpp"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <algorithm>
 #include <functional>
@@ -35,15 +36,30 @@ void print_confirmation(const CommandOptions& options, const std::string& text) 
 }
 
 /// Polls `find_failure` until it returns nothing. Throws its last result after `timeout_s`.
-void poll_until_success(double timeout_s,
-                        const std::function<std::optional<std::string>()>& find_failure) {
+void poll_until_success(
+    double timeout_s, const std::function<std::optional<std::string>()>& find_failure,
+    const std::function<std::string()>& format_details = [] { return ""; }) {
   const auto deadline = std::chrono::steady_clock::now() + from_seconds(timeout_s);
   while (const auto failure = find_failure()) {
     if (std::chrono::steady_clock::now() >= deadline) {
-      throw std::runtime_error(fmt::format("timed out after {} s: {}", timeout_s, *failure));
+      throw std::runtime_error(
+          fmt::format("timed out after {} s: {}{}", timeout_s, *failure, format_details()));
     }
     std::this_thread::sleep_for(kPollInterval);
   }
+}
+
+std::string format_active_clients(const Json& clients) {
+  constexpr std::size_t kMaxListedCount = 10;
+  std::vector<std::string> addresses;
+  for (const Json& client : clients) {
+    if (client.at("standby") == false) addresses.push_back(client.at("address"));
+  }
+  if (addresses.size() > kMaxListedCount) {
+    addresses.resize(kMaxListedCount);
+    addresses.emplace_back("...");
+  }
+  return fmt::to_string(fmt::join(addresses, ", "));
 }
 
 }  // namespace
@@ -80,7 +96,7 @@ void wait_until_locked(const CommandOptions& options) {
 void drain_clients(const CommandOptions& options) {
   const ControlClient client = create_client(options);
   client.send_request("drain");
-  poll_until_success(options.timeout_s, [&]() -> std::optional<std::string> {
+  const auto find_failure = [&]() -> std::optional<std::string> {
     const Json status = client.send_request("status");
     if (status.at("draining") == false) {
       throw std::runtime_error("the drain was ended by `synctreectl undrain` or a restart");
@@ -91,6 +107,9 @@ void drain_clients(const CommandOptions& options) {
         "{} active client(s) have not moved to another parent. They are still served, and the "
         "drain continues until `synctreectl undrain`",
         client_count);
+  };
+  poll_until_success(options.timeout_s, find_failure, [&] {
+    return ". Active: " + format_active_clients(client.send_request("clients"));
   });
   print_confirmation(options, "Drained: no client is active.");
 }

@@ -195,7 +195,10 @@ bool GrantClient::is_denied() const { return std::ranges::any_of(grants_, &Grant
 
 double GrantClient::limit_rate(double rate_hz) const {
   const auto log_interval = grants_.back().search.get_granted();
-  return is_third_party_ && log_interval ? std::min(rate_hz, std::exp2(-*log_interval)) : rate_hz;
+  if (!log_interval) return rate_hz;
+  // A synctree server has reserved the base rate, so a promoted standby need not wait for a grant.
+  const double reserved_rate_hz = is_third_party_ ? 0 : get_base_rate_hz(demand_.session);
+  return std::min(rate_hz, std::max(std::exp2(-*log_interval), reserved_rate_hz));
 }
 
 Duration GrantClient::draw_fraction(Duration duration, double low, double high) {

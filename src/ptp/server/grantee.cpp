@@ -53,8 +53,8 @@ void Grantee::pause_announce(MonotonicTime now) {
 }
 
 void Grantee::end_announce_period(MonotonicTime now) {
-  // ptp4l retries a lost grant request every second.
-  constexpr Duration kGrantRequestTimeout = 4s;
+  // ptp4l requests its grants at its next query, up to 16 s after it selects a parent.
+  constexpr Duration kGrantRequestTimeout = 17s;
   ungranted_period_count = has_ungranted_request ? ungranted_period_count + 1 : 0;
   has_ungranted_request = false;
   if (announce.get_period() * (ungranted_period_count - 1) >= kGrantRequestTimeout)

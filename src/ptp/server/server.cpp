@@ -202,7 +202,8 @@ std::vector<ClientStatus> Server::list_clients(Instant now) const {
         grantee.delay_resp.is_valid(now.monotonic) ? grantee.delay_resp : grantee.sync;
     clients.push_back({grantee.endpoint, grantee.identity, grantee.session,
                        grant.get_rate_hz(now.monotonic),
-                       std::max(grantee.get_last_expiry(), now.monotonic) - now.monotonic});
+                       std::max(grantee.get_last_expiry(), now.monotonic) - now.monotonic,
+                       grantee.is_standby(now.monotonic)});
   });
   std::ranges::sort(clients, {}, &ClientStatus::endpoint);
   return clients;

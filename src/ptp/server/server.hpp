@@ -45,6 +45,7 @@ struct ClientStatus {
   std::optional<SessionTlv> session;  ///< Absent for a standard client.
   double rate_hz = 0;
   Duration remaining_duration{};
+  bool is_standby = false;
 };
 
 class Server {
