@@ -117,9 +117,16 @@ void check_reference_loss(const Scenario& scenario, const ScenarioEvent& event, 
   for (const NodeIndex node : event.nodes) {
     const OscillatorClass& model =
         scenario.oscillator_classes[scenario.nodes[node].oscillator_class];
-    log.check_maximum({"oscillator", model.name, cause, compute_reference_return(event)},
-                      "declared.max_offset_ppb", model.declared.max_offset_ppb,
-                      std::abs(event.step_ppb));
+    // The steps of overlapping losses add up, and their sum changes only at an edge.
+    for (const ScenarioTime edge : {event.span.start, event.span.end}) {
+      double offset_ppb = 0;
+      for (const ScenarioEvent& other : scenario.list_events(scenario.nodes[node])) {
+        if (other.action == event.action && other.span.contains(edge)) offset_ppb += other.step_ppb;
+      }
+      log.check_maximum({"oscillator", model.name, cause, compute_reference_return(event)},
+                        "declared.max_offset_ppb", model.declared.max_offset_ppb,
+                        std::abs(offset_ppb));
+    }
   }
 }
 

@@ -82,6 +82,15 @@ TEST(DeclaredLimits, NamesAReferenceLossAsTheCause) {
                        "reference_loss at 5 s"));
 }
 
+TEST(DeclaredLimits, AddsOverlappingReferenceLosses) {
+  constexpr const char* kEvents =
+      R"({ at_s = 5, action = "reference_loss", nodes = ["gm"], step_ppb = 6 },
+         { at_s = 7, action = "reference_loss", nodes = ["gm"], step_ppb = 6 })";
+  EXPECT_THAT(find_limits({.events = kEvents, .reference = "declared.max_offset_ppb = 10"}),
+              match_only_limit("oscillator.reference.declared.max_offset_ppb", 12,
+                               "reference_loss at 7 s"));
+}
+
 constexpr const char* kProvenLimits = "max_asymmetry_ns = 30, min_round_trip_ns = 10000";
 constexpr const char* kSurveyedLimits = "max_asymmetry_ns = 30, floor_window_s = 100";
 
