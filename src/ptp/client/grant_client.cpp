@@ -151,19 +151,20 @@ void GrantClient::classify_server(const Message& answer, const Grant& grant) {
 void GrantClient::handle_answer(MonotonicTime now, const Message& message,
                                 const NegotiationTlv& tlv, Grant& grant) {
   classify_server(message, grant);
-  if (!message.session && !is_third_party_) return;
+  if (!message.session && !is_third_party_ && tlv.duration_s != 0) return;
   const bool was_pending = std::exchange(grant.is_pending, false);
   // IEEE 1588-2019 16.1.4.2: a zero duration denies the request.
   if (tlv.duration_s == 0) {
     if (is_third_party_) {
-      if (!was_pending) return;
+      if (!was_pending && grant.search.is_searching()) return;  // A duplicate.
       const bool keeps_grant = now < grant.expiry && grant.search.is_changing_rate();
       // A server that is full or not ready denies Announce too, whatever the rate.
-      if (grant.message_type == MessageType::kAnnounce || now < grants_.front().expiry) {
+      if (was_pending &&
+          (grant.message_type == MessageType::kAnnounce || now < grants_.front().expiry)) {
         grant.search.add_denial();
       }
       if (keeps_grant) return;
-    } else if (message.sequence_id != sequence_id_ && now < grant.expiry) {
+    } else if (message.session && message.sequence_id != sequence_id_ && now < grant.expiry) {
       return;  // A late denial of an earlier request must not revoke a newer grant.
     }
     grant.revoke();

@@ -53,6 +53,7 @@ class RateSearch {
 
   void end_search() { candidate_.reset(); }
 
+  [[nodiscard]] bool is_searching() const { return candidate_.has_value(); }
   [[nodiscard]] bool is_changing_rate() const { return granted_ && granted_ != requested_; }
   [[nodiscard]] std::optional<std::int8_t> get_granted() const { return granted_; }
 
