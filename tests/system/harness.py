@@ -100,7 +100,8 @@ class Daemon:
         self.write_config()
         arguments = [*map(str, command), "--config", str(self.config_path)]
         with self.log_path.open("a") as log:
-            self.process = subprocess.Popen(arguments, **{"stderr": log} | options)
+            options.setdefault("stderr", log)
+            self.process = subprocess.Popen(arguments, **options)
         wait_until(self.is_listening, f"{self.name} opens its control socket")
         return self
 

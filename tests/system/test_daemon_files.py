@@ -6,6 +6,8 @@ import os
 import shutil
 import signal
 import sys
+from pathlib import Path
+from typing import Callable
 
 import pytest
 
@@ -45,9 +47,9 @@ def overwrite_file(path, byte):
         file.write(byte * path.stat().st_size)
 
 
-PAGE_FAULTS = {
+PAGE_FAULTS: dict[str, Callable[[Path], object]] = {
     "deleted": os.unlink,
-    "deleted_with_lock_file": lambda path: [os.unlink(name) for name in (f"{path}.lock", path)],
+    "deleted_with_lock_file": lambda path: run_command("rm", f"{path}.lock", path),
     "replaced_by_copy": lambda path: os.rename(shutil.copy(path, f"{path}.copy"), path),
     "zeroed": lambda path: overwrite_file(path, b"\0"),
     "overwritten": lambda path: overwrite_file(path, b"\xa5"),
