@@ -27,7 +27,7 @@ class UtcOffsetAfterReboot : public testing::Test {
 
 TEST_F(UtcOffsetAfterReboot, IncludesACountedLeapSecond) {
   EXPECT_EQ(open_store().load_offset(kMidnight), 37);
-  for (const std::int16_t utc_offset_s : {36, 38}) {
+  for (const std::int16_t utc_offset_s : std::array<std::int16_t, 2>{36, 38}) {
     open_store().store_offset(kMidnight, utc_offset_s, 0);
     EXPECT_EQ(open_store().load_offset(kMidnight + 1h), utc_offset_s);
   }
