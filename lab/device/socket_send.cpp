@@ -155,10 +155,7 @@ void SimulatedSocket::queue_transmit_timestamp(const Datagram& datagram) {
   if (requests_both && (!outcome.has_slot || nic.reports_both_timestamps)) {
     queue_report(datagram.egress_time, SOF_TIMESTAMPING_TX_SOFTWARE);
   }
-  if (outcome.ready_time) {
-    queue_report(*outcome.ready_time,
-                 requests_both ? unsigned{SOF_TIMESTAMPING_TX_HARDWARE} : flags);
-  }
+  if (outcome.ready_time) queue_report(*outcome.ready_time, flags);
 }
 
 }  // namespace synctree::lab
