@@ -18,6 +18,8 @@ inline constexpr unsigned kAnnounce = 0xB;
 inline constexpr unsigned kSignaling = 0xC;
 inline constexpr unsigned kGrantTlv = 0x0005;
 inline constexpr unsigned kAuthenticationTlv = 0x8009;
+inline constexpr unsigned kTwoStepFlag = 0x02;
+inline constexpr std::size_t kFlagFieldOffset = 6;
 inline constexpr std::size_t kFirstTlvOffset = 44;  ///< In Sync and in Signaling.
 inline constexpr std::size_t kTlvHeaderSize = 4;
 inline constexpr std::size_t kGrantDurationOffset = 6;
@@ -59,11 +61,12 @@ inline constexpr std::size_t kGrantTlvSize = 12;
 }
 
 /// Returns true if `payload` answers a Delay_Req: a Delay_Resp, or the Sync of a short exchange,
-/// which is the only Sync with a TLV other than AUTHENTICATION.
+/// which is the only Sync with a TLV other than AUTHENTICATION and with twoStepFlag clear.
 [[nodiscard]] inline bool completes_exchange(std::span<const std::uint8_t> payload) {
   if (payload.size() < ptp_layout::kFirstTlvOffset + ptp_layout::kTlvHeaderSize) return false;
   const unsigned type = ptp_layout::read_message_type(payload);
   if (type != ptp_layout::kSync) return type == ptp_layout::kDelayResp;
+  if ((payload[ptp_layout::kFlagFieldOffset] & ptp_layout::kTwoStepFlag) != 0) return false;
   return ptp_layout::read_uint16(payload, ptp_layout::kFirstTlvOffset) !=
          ptp_layout::kAuthenticationTlv;
 }

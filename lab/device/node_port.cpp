@@ -4,16 +4,14 @@
 
 #include "lab/checker/wire_observation.hpp"
 #include "lab/device/device.hpp"
-#include "ptp/wire/codec.hpp"
-#include "ptp/wire/layout.hpp"
 
 namespace synctree::lab {
 namespace {
 
 bool is_one_step_sync(std::span<const std::uint8_t> payload) {
-  constexpr std::size_t kFlagFieldOffset = 6;
-  return payload.size() > kFlagFieldOffset && has_message_type(payload, MessageType::kSync) &&
-         (payload[kFlagFieldOffset] & layout::kTwoStepFlag) == 0;
+  return payload.size() > ptp_layout::kFlagFieldOffset &&
+         ptp_layout::read_message_type(payload) == ptp_layout::kSync &&
+         (payload[ptp_layout::kFlagFieldOffset] & ptp_layout::kTwoStepFlag) == 0;
 }
 
 }  // namespace

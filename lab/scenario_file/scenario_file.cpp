@@ -38,7 +38,7 @@ TomlDocument resolve_extends(TomlDocument document, std::filesystem::path path) 
 /// Parses KEY=VALUE. VALUE is TOML, except that a word needs no quotes.
 TomlDocument parse_override(std::string_view assignment) {
   constexpr std::string_view kWordCharacters =
-      "ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz_";
+      "ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz_0123456789";
   const std::size_t separator = assignment.find('=');
   const std::string_view key = assignment.substr(0, separator);
   if (separator == std::string_view::npos || key.empty() ||
@@ -47,7 +47,8 @@ TomlDocument parse_override(std::string_view assignment) {
         "--set must be KEY=VALUE with a top-level key other than extends, got {:?}", assignment));
   }
   const std::string_view value = assignment.substr(separator + 1);
-  const bool is_word = value.find_first_not_of(kWordCharacters) == std::string_view::npos &&
+  const bool is_word = value.find_first_of("0123456789") != 0 &&
+                       value.find_first_not_of(kWordCharacters) == std::string_view::npos &&
                        value != "true" && value != "false";
   return TomlDocument::parse_text(
       is_word ? fmt::format("{}='{}'", key, value) : std::string(assignment),

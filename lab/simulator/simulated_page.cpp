@@ -31,14 +31,18 @@ void SimulatedPage::remove_page() {
 
 bool SimulatedPage::publish_record(const ClockRecord& record, OscillatorTime now) {
   if (!page_) return false;
-  ResetDetector& detector = page_->reset_detector;
-  const ClockRecord previous = page_->get_newest_record();
-  detector.confirm_record(previous);
-  if (!page_->records.publish_record(record, [now] { return now; })) return false;
-  if (detector.accepts_record(record)) {
-    checker_.observe_record(node_, record, detector.accepts_record(previous));
-  }
-  return true;
+  report_newest_record();
+  page_->reset_detector.confirm_record(page_->get_newest_record());
+  return page_->records.publish_record(record, [now] { return now; });
+}
+
+void SimulatedPage::report_newest_record() {
+  if (!page_ || page_->reported_generation == page_->records.get_generation()) return;
+  const ClockRecord record = page_->get_newest_record();
+  if (!page_->reset_detector.accepts_record(record)) return;
+  const std::uint64_t generation = page_->records.get_generation();
+  checker_.observe_record(node_, record, generation == page_->reported_generation + 1);
+  page_->reported_generation = generation;
 }
 
 bool SimulatedPage::detect_oscillator_reset(ScenarioTime time, OscillatorTime now) {
@@ -60,6 +64,7 @@ void SimulatedPage::take_samples(ScenarioTime end_time, Oscillator& oscillator) 
     const OscillatorTime now = oscillator.read_time(sample_time_);
     std::optional<ClockReading> reading;
     if (const auto sample = read_sample(sample_time_, now)) reading = sample->compute_reading();
+    if (reading) report_newest_record();
     checker_.observe_sample(node_, {sample_time_, now, reading, power_cycle_count_});
   }
 }

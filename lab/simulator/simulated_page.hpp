@@ -36,6 +36,8 @@ class SimulatedPage {
  private:
   /// Empty if the read fails.
   [[nodiscard]] std::optional<ClockSample> read_sample(ScenarioTime time, OscillatorTime now) const;
+  /// Gives the checker the newest record, unless a reset has made that unreadable.
+  void report_newest_record();
   void schedule_sample();
 
   Checker& checker_;
@@ -47,6 +49,7 @@ class SimulatedPage {
   struct Contents {
     ResetDetector reset_detector;
     RecordRing<3> records;
+    std::uint64_t reported_generation = 0;
 
     [[nodiscard]] ClockRecord get_newest_record() const {
       return records.read_record(records.get_generation()).value_or(ClockRecord{});

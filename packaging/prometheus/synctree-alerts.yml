@@ -56,7 +56,7 @@ groups:
           < 0.95 * rate(synctree_requested_transmit_timestamps_total[2m])
         for: 5m
         labels: { severity: warning }
-        annotations: { summary: "Transmit timestamps are lost; see transmit_timestamp_slot_count" }
+        annotations: { summary: "Transmit timestamps are lost; see docs/nics.md" }
       - alert: SynctreeAlarm
         expr: synctree_alarm{alarm!="floor_lowered"} == 1
         for: 2m

@@ -11,6 +11,8 @@ namespace {
 constexpr Duration kMinSampleSpacing = 20ms;
 // Timestamps with a larger uncertainty are useless, so the history restarts instead.
 constexpr Duration kMaxDeviation = 1ms;
+// The kernel's limit on the frequency correction of CLOCK_REALTIME.
+constexpr double kMaxFrequencyCorrection = 500e-6;
 // No timestamp from before a step stays in a socket queue for longer than this.
 constexpr Duration kMaxQueueingTime = 250ms;
 
@@ -57,7 +59,13 @@ void RealtimeConverter::add_sample(const CrossTimestamp& sample) {
   const OscillatorTime expected_raw_time =
       has_trend ? interpolate_raw_time(history_.end()[-2], previous, sample.realtime)
                 : previous.raw_time + (sample.realtime - previous.realtime);
-  const Duration deviation = std::chrono::abs(sample.raw_time - expected_raw_time);
+  // Without a trend, the host's frequency correction can cancel a part of an adjustment.
+  const Duration hidden_deviation =
+      has_trend ? 0ns
+                : round_to_duration(kMaxFrequencyCorrection *
+                                    to_nanoseconds(sample.raw_time - previous.raw_time));
+  const Duration deviation =
+      std::chrono::abs(sample.raw_time - expected_raw_time) + hidden_deviation;
   if (sample.realtime > latest.realtime && (!has_trend || deviation <= kMaxDeviation)) {
     history_.push_back({sample, deviation});
     return;

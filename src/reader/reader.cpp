@@ -110,6 +110,14 @@ std::uint32_t convert_flags(const TimeProperties& properties, Assurance assuranc
 /// Calls `read_sample`, which fills `sample`, and checks that the oscillator was not reset.
 ReadStatus read_checked_sample(const ClockPage& page, ClockSample& sample, auto&& read_sample) {
   ReadStatus status{};
+  if (is_monotonic(page.oscillator.kind)) {
+    // Excludes a suspend at a fraction of the cost of the measurement below.
+    status = read_sample();
+    if (read_coarse_realtime_offset() == page.realtime_offset.load() &&
+        page.reset_detector.accepts_record(sample.record)) {
+      return status;
+    }
+  }
   const HostOffset offset = measure_host_offset(page.oscillator.kind, [&] {
     status = read_sample();
     return sample.oscillator_time;

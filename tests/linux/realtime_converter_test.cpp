@@ -79,6 +79,12 @@ RC_GTEST_PROP(RealtimeConverter, UncertaintyCoversFrequencyChange, ()) {
   check_conversion({.slew_ppm = generate_signed_value(5), .slew_duration = 1h});
 }
 
+TEST(RealtimeConverter, CoversASlewThatEndsJustAfterTheHistoryRestarts) {
+  const HostClock clock{.slew_ppm = -5012, .slew_duration = 203ms};
+  EXPECT_EQ(convert_timestamps(clock, 240ms).violation_count, 0);
+  EXPECT_EQ(convert_timestamps(clock, 62'400us).violation_count, 0);
+}
+
 TEST(RealtimeConverter, ConvertsEveryTimestampOfSteadyClock) {
   const ConversionSummary summary = convert_timestamps({}, 62ms);
   EXPECT_EQ(summary.violation_count, 0);

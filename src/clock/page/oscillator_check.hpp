@@ -25,16 +25,25 @@ namespace synctree {
   return std::chrono::seconds{value.tv_sec} + Duration{value.tv_nsec};
 }
 
+[[nodiscard]] constexpr bool is_monotonic(OscillatorKind kind) {
+  return kind == OscillatorKind::kMonotonicRaw || kind == OscillatorKind::kMonotonic;
+}
+
+/// Returns CLOCK_REALTIME minus CLOCK_MONOTONIC, which is exact unless a timer tick interrupts.
+[[nodiscard]] inline Duration read_coarse_realtime_offset() {
+  return read_posix_clock(CLOCK_REALTIME_COARSE) - read_posix_clock(CLOCK_MONOTONIC_COARSE);
+}
+
 /// Calls `read_oscillator` at least once, and returns the offset of its last reading. The host
 /// clock is CLOCK_MONOTONIC_RAW, which nothing steers, plus the time that the host has been
 /// suspended.
 [[nodiscard]] HostOffset measure_host_offset(OscillatorKind kind,
                                              OscillatorReader auto&& read_oscillator) {
-  if (kind == OscillatorKind::kMonotonicRaw || kind == OscillatorKind::kMonotonic) {
+  if (is_monotonic(kind)) {
     // These have no drift against the host clock and jump only by a suspend, so `host_time` is
-    // constant. No suspend is as short as the tick of the cheaper, coarse clock.
+    // constant.
     read_oscillator();
-    const Duration earliest = read_posix_clock(CLOCK_MONOTONIC_COARSE);
+    const Duration earliest = read_posix_clock(CLOCK_MONOTONIC);
     const Duration boot_time = read_posix_clock(CLOCK_BOOTTIME);
     return {earliest - boot_time, read_posix_clock(CLOCK_MONOTONIC) - boot_time, 1ns};
   }

@@ -128,9 +128,11 @@ void PageWriter::start_next_epoch() {
 }
 
 bool PageWriter::detect_oscillator_reset() {
+  const Duration realtime_offset = read_coarse_realtime_offset();
   const HostOffset offset = measure_host_offset(backup_->oscillator.kind, read_oscillator_);
   const ClockRecord record = get_record();
   std::ignore = page_->reset_detector.update_offset(offset, record);
+  page_->realtime_offset = backup_->realtime_offset = realtime_offset;
   return backup_->reset_detector.update_offset(offset, record);
 }
 
