@@ -4,12 +4,12 @@
 #include <iostream>
 #include <nlohmann/json.hpp>
 
-#include "bench/common/quantile.hpp"
 #include "core/text_format.hpp"
 #include "daemon/config/command_line.hpp"
 #include "daemon/config/sa_file.hpp"
 #include "linux/socket_address.hpp"
 #include "load_worker.hpp"
+#include "util/quantile.hpp"
 #include "util/toml/toml_reader.hpp"
 
 namespace synctree::bench {

@@ -4,6 +4,7 @@
 #include <map>
 
 #include "daemon/config/command_line.hpp"
+#include "lab/cli/replay_command.hpp"
 #include "lab/cli/scenario_commands.hpp"
 #include "lab/report/report.hpp"
 
@@ -117,6 +118,8 @@ int execute_command(int argument_count, char** argument_values) {
   CLI::App& sweep = *app.add_subcommand("sweep", "Simulate random networks with random faults");
   add_sweep_options(sweep, sweep_options);
   sweep.callback([&] { exit_status = execute_sweep(sweep_options); });
+
+  add_replay_command(app);
 
   const int error_status = run_command_line(app, argument_count, argument_values, kExitVoid);
   return error_status != 0 ? error_status : exit_status;

@@ -5,9 +5,9 @@
 #include <map>
 
 #include "bench/alternatives/estimation/tree_model.hpp"
-#include "bench/common/quantile.hpp"
 #include "daemon/config/command_line.hpp"
 #include "lab/scenario_file/scenario_file.hpp"
+#include "util/quantile.hpp"
 
 namespace synctree::bench {
 namespace {

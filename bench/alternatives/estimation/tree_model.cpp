@@ -1,9 +1,9 @@
 #include "bench/alternatives/estimation/tree_model.hpp"
 
 #include "bench/alternatives/estimation/estimators.hpp"
-#include "bench/common/quantile.hpp"
 #include "bound/link_bound.hpp"
 #include "estimation/link_estimator.hpp"
+#include "util/quantile.hpp"
 
 namespace synctree::bench {
 namespace {

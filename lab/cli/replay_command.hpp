@@ -1,0 +1,10 @@
+// The `replay` command.
+#pragma once
+
+#include <CLI/App.hpp>
+
+namespace synctree::lab {
+
+void add_replay_command(CLI::App& app);
+
+}  // namespace synctree::lab

@@ -1,0 +1,104 @@
+#include "lab/replay/csv_reader.hpp"
+
+#include <fmt/format.h>
+
+#include <boost/algorithm/string/case_conv.hpp>
+#include <boost/tokenizer.hpp>
+
+#include "core/text_format.hpp"
+#include "lab/scenario_file/text_lines.hpp"
+#include "ptp/wire/codec.hpp"
+#include "util/input_file.hpp"
+
+namespace synctree::lab {
+namespace {
+
+constexpr std::size_t kMaxFileSize = std::size_t{1} << 30;
+constexpr std::size_t kTimestampCount = 4;
+constexpr std::size_t kNanosecondDigitCount = 9;
+
+struct Column {
+  std::size_t index = 0;
+  std::string name;  ///< In lower case.
+};
+
+std::vector<std::string> split_fields(std::string_view line) {
+  using Separator = boost::escaped_list_separator<char>;
+  const boost::tokenizer<Separator, std::string_view::iterator> tokens(line,
+                                                                       Separator("", ",;\t", "\""));
+  std::vector<std::string> fields;
+  for (const std::string& token : tokens) fields.emplace_back(trim_whitespace(token));
+  return fields;
+}
+
+Column find_column(std::string_view header, const std::string& name) {
+  const std::vector<std::string> fields = split_fields(boost::to_lower_copy(std::string(header)));
+  std::vector<Column> matches;
+  for (std::size_t index = 0; index < fields.size(); ++index) {
+    const std::string& field = fields[index];
+    if (field == name || field == name + "_ns" || field == name + "_s") {
+      matches.push_back({index, field});
+    }
+  }
+  if (matches.size() != 1) {
+    throw InputError(
+        fmt::format("the header must have exactly one column {0}, {0}_ns or {0}_s, got {1}", name,
+                    quote_excerpt(header)));
+  }
+  return matches.front();
+}
+
+/// Moves the decimal point in the text, because a double cannot hold a timestamp.
+std::optional<std::int64_t> parse_seconds_as_ns(std::string text) {
+  const std::size_t point_index = std::min(text.find('.'), text.size());
+  const std::size_t decimal_count = text.erase(point_index, 1).size() - point_index;
+  if (decimal_count > kNanosecondDigitCount || !parse_integer<std::uint64_t>(text))
+    return std::nullopt;
+  return parse_integer<std::int64_t>(text.append(kNanosecondDigitCount - decimal_count, '0'));
+}
+
+Duration parse_timestamp(const std::string& text, const Column& column) {
+  const bool is_seconds = column.name.ends_with("_s");
+  const auto value_ns = is_seconds ? parse_seconds_as_ns(text) : parse_integer<std::int64_t>(text);
+  if (value_ns && *value_ns >= 0 && Duration{*value_ns} <= kMaxWireTime) return Duration{*value_ns};
+  const std::string expected =
+      is_seconds ? fmt::format("0 to {:g} seconds with at most {} decimals",
+                               to_seconds(kMaxWireTime), kNanosecondDigitCount)
+                 : fmt::format("an integer of 0 to {:g} ns (name the column {:.2}_s for seconds)",
+                               to_nanoseconds(kMaxWireTime), column.name);
+  throw InputError(
+      fmt::format("{} must be {}, got {}", column.name, expected, quote_excerpt(text)));
+}
+
+}  // namespace
+
+std::vector<RecordedExchange> read_timestamp_csv(const std::string& path) {
+  std::vector<RecordedExchange> exchanges;
+  std::array<Column, kTimestampCount> columns;
+  std::size_t field_count = 0;
+  read_text_lines(path, kMaxFileSize, [&](std::string_view line) {
+    const std::vector<std::string> fields = split_fields(line);
+    if (std::ranges::all_of(fields, &std::string::empty)) return;
+    if (field_count == 0) {
+      field_count = fields.size();
+      columns = {find_column(line, "t1"), find_column(line, "t2"), find_column(line, "t3"),
+                 find_column(line, "t4")};
+      return;
+    }
+    if (fields.size() != field_count) {
+      throw InputError(
+          fmt::format("the row has {} fields and the header has {}", fields.size(), field_count));
+    }
+    std::array<Duration, kTimestampCount> times{};
+    for (std::size_t index = 0; index < kTimestampCount; ++index) {
+      const std::string& field = fields[columns[index].index];
+      if (field.empty()) return;
+      times[index] = parse_timestamp(field, columns[index]);
+    }
+    exchanges.push_back({Sample{kDownstream, OscillatorTime{times[1]}, RemoteTime{times[0]}},
+                         Sample{kUpstream, OscillatorTime{times[2]}, RemoteTime{times[3]}}});
+  });
+  return exchanges;
+}
+
+}  // namespace synctree::lab
