@@ -26,6 +26,8 @@ ScheduleProfile draw_profile(RandomChoices& random, const GeneratorOptions& opti
   profile.is_commissioned = !is_surveyed && !options.uses_basic_keys && !options.breaks_limits &&
                             random.draw_bernoulli(0.5);
   profile.is_authenticated = !options.uses_basic_keys && random.draw_bernoulli(0.05);
+  profile.has_third_parties =
+      !options.uses_basic_keys && !profile.is_authenticated && random.draw_bernoulli(0.15);
   profile.limit_sign = random.draw_element({-1, 1, 0, 0, 0, 0, 0, 0});
   return profile;
 }
@@ -85,7 +87,7 @@ void draw_node_classes(RandomChoices& random, Schedule& schedule) {
     if (node.role == Role::kGrandmaster) {
       node.max_offset_ppb = random.draw_element({0.05, 10.0, 10.0, 10.0, 4600.0});
       node.oscillator = draw_reference(random, profile, node.max_offset_ppb);
-      if (!profile.uses_basic_keys && !profile.is_authenticated && random.draw_bernoulli(0.1)) {
+      if (profile.has_third_parties && random.draw_bernoulli(0.7)) {
         node.keys += ", third_party = true";
       }
     } else {

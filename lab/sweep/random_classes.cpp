@@ -7,6 +7,8 @@
 #include <numbers>
 
 #include "lab/model/oscillator.hpp"
+#include "lab/model/path.hpp"
+#include "ptp/wire/message.hpp"
 
 namespace synctree::lab {
 namespace {
@@ -121,11 +123,9 @@ std::string draw_packet_faults(RandomChoices& random) {
                             random.draw_uniform({0, 0.3}));
 }
 
-std::string draw_path_devices(RandomChoices& random) {
+std::string draw_path_devices(RandomChoices& random, double ns_per_byte) {
   std::string text;
-  if (random.draw_bernoulli(0.2)) {
-    text += fmt::format(", ns_per_byte = {}", random.draw_element({0.8, 8.0, 16.0, 80.0}));
-  }
+  if (ns_per_byte > 0) text += fmt::format(", ns_per_byte = {}", ns_per_byte);
   if (random.draw_bernoulli(0.06)) {
     text += fmt::format(", ecmp_ns = [{}]", random.draw_rounded({200, 50'000}));
   }
@@ -181,7 +181,10 @@ std::string draw_link(RandomChoices& random, const ScheduleProfile& profile, Lin
         fmt::format(", jitter_{} = {}", direction, draw_jitter(random, profile, scale_ns));
   }
   impairments += draw_packet_faults(random);
-  if (!profile.uses_basic_keys) impairments += draw_path_devices(random);
+  const double ns_per_byte = !profile.uses_basic_keys && random.draw_bernoulli(0.2)
+                                 ? random.draw_element({1, 8, 16, 80})
+                                 : 0;
+  if (!profile.uses_basic_keys) impairments += draw_path_devices(random, ns_per_byte);
   if (excess.asymmetry_ns + excess.round_trip_ns == 0 && random.draw_bernoulli(0.08)) {
     const double floor_ns = random.draw_element({150, 150, 150, 1000, 30'000});
     const double share = profile.limit_sign == 0 ? random.draw_symmetric(1) : profile.limit_sign;
@@ -206,7 +209,9 @@ std::string draw_link(RandomChoices& random, const ScheduleProfile& profile, Lin
     const double slack_ns = excess.round_trip_ns > 0 || profile.limit_sign != 0
                                 ? -excess.round_trip_ns
                                 : random.draw_element({0, 20, 50, 50, 200, 1000});
-    declared += fmt::format(", min_round_trip_ns = {}", 2 * floor_ns - slack_ns);
+    const double padding_ns =
+        profile.has_third_parties ? 0 : ns_per_byte * (kEventMessageSize - kBareEventMessageSize);
+    declared += fmt::format(", min_round_trip_ns = {}", 2 * (floor_ns + padding_ns) - slack_ns);
   }
   return fmt::format("{{ floor_ns = {}, asymmetry_ns = {}{}, declared = {{ {} }} }}", floor_ns,
                      asymmetry, impairments, declared);

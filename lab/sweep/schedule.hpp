@@ -16,6 +16,7 @@ struct ScheduleProfile {
   std::optional<double> floor_window_s;  ///< Present if the links are surveyed.
   bool is_commissioned = false;
   bool is_authenticated = false;
+  bool has_third_parties = false;
   bool is_long = false;  ///< Lasts hours.
   /// 1 or -1 puts every draw at its limit, with this sign, so that the errors add up.
   double limit_sign = 0;
