@@ -19,11 +19,13 @@ std::string format_optional(const std::optional<double>& value) {
 std::string format_parent(const ParentStatus& parent) {
   return fmt::format(
       "parent name={} active={} condition={:?} rate_hz={:g} offset_ns={} bound_ns={} "
-      "frequency_ppb={} round_trip_floor_ns={} exchanges={} oscillator_faults={} route_changes={}",
+      "frequency_ppb={} round_trip_floor_ns={} exchanges={} oscillator_faults={} route_changes={} "
+      "assumed_round_trip_ns={} falseticker={}",
       parent.name, parent.active, std::string_view(to_string(parent.condition)), parent.rate_hz,
       format_optional(parent.offset_ns), format_optional(parent.bound_ns),
       format_optional(parent.frequency_ppb), format_optional(parent.round_trip_floor_ns),
-      parent.exchange_count, parent.oscillator_fault_count, parent.route_change_count);
+      parent.exchange_count, parent.oscillator_fault_count, parent.route_change_count,
+      format_optional(parent.assumed_round_trip_ns), to_string(parent.falseticker_reason));
 }
 
 }  // namespace
