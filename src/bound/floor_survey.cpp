@@ -17,7 +17,8 @@ constexpr std::size_t kMaxRank = 32;
 constexpr double kResolutionShare = 0.25;
 constexpr double kMaxBendNs = 200;
 // A silence that is longer than both of these may hide the time without a queue.
-constexpr int kMaxSilentExchangeCount = 5;
+// One lost reply removes two exchanges, because each reply completes the one before it.
+constexpr int kMaxSilentExchangeCount = 10;
 constexpr double kMaxSilentWindowShare = 0.01;
 constexpr std::size_t kCandidatesPerSurvey = 4;
 constexpr std::size_t kExchangesPerFloorUpdate = 16;
@@ -153,6 +154,7 @@ double FloorSurvey::compute_progress() const {
 }
 
 double FloorSurvey::compute_useful_rate_hz() const {
+  if (current_ && current_->lowest_gap_ns - floor_ns_ > kNearFloorNs) return kInfinity;
   if (compute_progress() == 1 && queued_duration_s_ <= window_s_ / kCandidatesPerSurvey) return 0;
   // More exchanges narrow a margin until it is of the order of the timestamp errors.
   return candidate_margin_ns_ > 4 * sample_error_ns_ ? kInfinity : kSurveyExchangeCount / window_s_;

@@ -44,14 +44,20 @@ bool Candidate::update_service(MonotonicTime now) {
 }
 
 void Candidate::update_condition(MonotonicTime now, const std::optional<TimeSet>& checkpoint,
-                                 std::optional<double> rate_ppb, double phase_budget_ns) {
+                                 const std::optional<TimeEstimate>& estimate,
+                                 double phase_budget_ns) {
   if (condition_ != SourceCondition::kUsable || session_.is_silent()) usable_start_ = now;
   if (condition_ < SourceCondition::kCheckingFrequency || !is_available() || !checkpoint ||
-      !rate_ppb ||
+      !estimate ||
       !checkpoint->get_rate_ppb()
            .widen(compute_rate_tolerance_ppb(true, phase_budget_ns))
-           .contains(*rate_ppb)) {
+           .contains(estimate->rate_ppb)) {
     rate_agreement_start_ = now;
+  }
+  if (const std::optional<TimeSet>& set = bound_.get_set()) {
+    const bool has_estimate = estimate && estimate->anchor == set->get_anchor();
+    bound_ns_ =
+        has_estimate ? set->compute_error_ns(estimate->time).get_magnitude() : set->get_radius_ns();
   }
   condition_ = compute_condition(now, checkpoint, phase_budget_ns);
   is_within_budget_ = condition_ == SourceCondition::kUsable && get_bound_ns() <= phase_budget_ns;

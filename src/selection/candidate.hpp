@@ -17,9 +17,9 @@ class Candidate {
 
   /// Returns whether the parent answers with timestamps that obey declared limits.
   bool update_service(MonotonicTime now);
-  /// `rate_ppb` is the estimated rate of the source's time.
+  /// `estimate` is that of the source's time.
   void update_condition(MonotonicTime now, const std::optional<TimeSet>& checkpoint,
-                        std::optional<double> rate_ppb, double phase_budget_ns);
+                        const std::optional<TimeEstimate>& estimate, double phase_budget_ns);
 
   [[nodiscard]] ParentSession& get_session() const { return session_; }
   [[nodiscard]] const SourceBound& get_bound() const { return bound_; }
@@ -28,7 +28,8 @@ class Candidate {
   /// The members below that read the reply or the set need this.
   [[nodiscard]] bool is_available() const { return is_answering() && bound_.get_set(); }
   [[nodiscard]] const ParentReply& get_reply() const { return session_.get_reply().value(); }
-  [[nodiscard]] double get_bound_ns() const { return bound_.get_set().value().get_radius_ns(); }
+  /// Returns the bound of a clock that follows this source alone.
+  [[nodiscard]] double get_bound_ns() const { return bound_ns_; }
   /// Returns whether the source is usable without the node's checkpoint.
   [[nodiscard]] bool is_within_budget() const { return is_within_budget_; }
   [[nodiscard]] Duration get_usable_duration(MonotonicTime now) const {
@@ -47,6 +48,7 @@ class Candidate {
   SourceCondition condition_ = SourceCondition::kNoResponse;
   std::optional<SourceCondition> service_failure_ = SourceCondition::kNoResponse;
   bool is_within_budget_ = false;
+  double bound_ns_ = 0;
   MonotonicTime usable_start_;  ///< It has been usable, and never silent, since this time.
   MonotonicTime rate_agreement_start_;
   MonotonicTime chain_expiry_ = MonotonicTime::min();  ///< The latest of all replies.

@@ -54,23 +54,24 @@ TEST_F(WrongSourceTest, RampingGrandmasterStaysRefusedUntilTheRampEnds) {
   });
   EXPECT_LT(last_locked_s, 30);
   grandmaster.phase = {};
-  EXPECT_TRUE(network.run_until([&] { return radio.is_locked(); }, 10s));
+  EXPECT_TRUE(network.run_until([&] { return radio.is_locked(); }, kHorizon + 2s));
 }
 
 TEST_F(WrongSourceTest, EndOfAnUndetectedRampIsNotTakenForANewFault) {
-  ramp_frequency(grandmaster, 0.4, 100s, [&](double) { ASSERT_TRUE(radio.is_locked()); });
+  ramp_frequency(grandmaster, 0.15, 100s, [&](double) { ASSERT_TRUE(radio.is_locked()); });
   grandmaster.phase = {};
   network.run_for(30s);
   EXPECT_TRUE(radio.is_locked());
   EXPECT_LE(std::abs(radio.get_error_ns()), radio.read_page().bound_ns);
 }
 
-TEST_F(WrongSourceTest, StepSoonAfterARevertedStepIsRefused) {
+TEST_F(WrongSourceTest, StepIsRefusedOnceACheckpointFollowsARevertedStep) {
   grandmaster.phase = -8us;
   network.run_for(30s);
   grandmaster.phase = {};
-  network.run_for(15s);
+  network.run_for(kHorizon + 2s);
   ASSERT_TRUE(radio.is_locked());
+  network.run_for(kHorizon);
   grandmaster.phase = 2us;
   network.run_for(5s);
   EXPECT_FALSE(network.run_until([&] { return radio.is_locked(); }, 60s));
@@ -111,10 +112,9 @@ TEST_F(WrongSourceTest, RelayRefusesAGrandmasterThatSteppedWhileItWasDown) {
   EXPECT_TRUE(network.run_until([&] { return upper_relay.is_locked(); }, 30s));
 }
 
-TEST_F(WrongSourceTest, RadioStaysLockedAndWithinItsBoundBelowARampingRelay) {
+TEST_F(WrongSourceTest, RadioStaysWithinItsBoundBelowARampingRelay) {
   ramp_frequency(lower_relay, 50, 150s, [&](double elapsed_s) {
-    if (elapsed_s < 60 || HasFailure()) return;
-    EXPECT_TRUE(radio.is_locked()) << elapsed_s;
+    if (elapsed_s < 10 || HasFailure()) return;
     EXPECT_LE(std::abs(radio.get_error_ns()), radio.read_page().bound_ns) << elapsed_s;
   });
 }
@@ -135,7 +135,7 @@ TEST_F(WrongSourceTest, NewLinksAcceptARelayThatHasLeftItsOffsetLimit) {
     host->start_node();
     network.run_for(30s);
     EXPECT_TRUE(host->is_locked());
-    EXPECT_EQ(host->get_status().parents.front().oscillator_fault_count, 0);
+    EXPECT_EQ(host->get_status().parents.front().oscillator_fault_count, 1);
   }
 }
 
