@@ -173,8 +173,12 @@ class Testbed:
             set_socket_buffer_sizes(process, PTP4L_BUFFER_SIZE)
             yield process
 
-    def run_load(self, server: Process, client_count: int, *options: object) -> Result:
-        """Return the result of synctree-load, with the server's mean CPU use."""
+    def read_relay_status(self) -> Result:
+        command = [f"{BIN_DIRECTORY}/synctreectl", f"--config={self.directory}/relay.toml"]
+        status: Result = json.loads(subprocess.check_output([*command, "status", "--json"]))
+        return status
+
+    def make_load_command(self, client_count: int, duration_s: int, *options: object) -> list[str]:
         command = pin_command(
             self.generator_cpus,
             BIN_DIRECTORY / "synctree-load",
@@ -183,13 +187,18 @@ class Testbed:
             f"--clients={client_count}",
             f"--threads={min(len(self.generator_cpus), 3 * len(self.server_cpus))}",
             f"--warmup-s={WARMUP_S}",
-            f"--duration-s={self.settings.duration_s}",
+            f"--duration-s={duration_s}",
             f"--random-intervals={self.settings.random_intervals}",
             f"--seed={time.time_ns()}",
             *options,
         )
         if self.sa_file:
             command.append(f"--sa-file={self.sa_file}")
+        return command
+
+    def run_load(self, server: Process, client_count: int, *options: object) -> Result:
+        """Return the result of synctree-load, with the server's mean CPU use."""
+        command = self.make_load_command(client_count, self.settings.duration_s, *options)
         with start_process(command, stdout=subprocess.PIPE) as generator:
             time.sleep(WARMUP_S)
             cores = measure_cpu_use(server, self.settings.duration_s)

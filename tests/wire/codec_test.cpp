@@ -132,11 +132,36 @@ RC_GTEST_PROP(Codec, PreservesTimesAndIntervalsExactly, (bool draining, bool has
   RC_ASSERT(decoded.status == message.status);
 }
 
+TEST(Codec, AcceptsEverySetThatItSends) {
+  const auto decode_set = [](const TimeSet& time) {
+    SourceStatus status = make_status();
+    status.served.followed_time = status.served.time = time;
+    Message decoded;
+    EXPECT_TRUE(decode_message(encode_bytes({.status = status}), decoded));
+    return decoded.status.value().served.time;
+  };
+  for (const double magnitude : {1.2e7, 1.8e18, 1e300, std::numeric_limits<double>::infinity()}) {
+    const TimeSet time = decode_set({{}, kTimestamp, {-magnitude, 5}, {-magnitude, 7}, {}});
+    EXPECT_EQ(time.compute_error_ns(kTimestamp), (Interval{-std::min(magnitude, 4.1e18), 5}));
+    EXPECT_EQ(time.get_rate_ppb(), (Interval{-1e7, 7}));
+  }
+  EXPECT_EQ(decode_set({{}, kTimestamp, {}, {2e7, 3e7}, {}}).get_rate_ppb(), (Interval{-1e7, 1e7}));
+}
+
+TEST(Codec, AcceptsEveryEstimateThatItSends) {
+  for (const ReferenceTime time : {ReferenceTime::min(), ReferenceTime::max()}) {
+    SourceStatus status = make_status();
+    status.label.origin_time = status.estimate.time = time;
+    status.estimate.rate_ppb = std::numeric_limits<double>::quiet_NaN();
+    EXPECT_TRUE(is_decodable(encode_bytes({.status = status})));
+  }
+}
+
 TEST(Codec, RejectsNonFiniteAndAbsurdNumbers) {
   using Limits = std::numeric_limits<double>;
   ASSERT_TRUE(is_decodable(encode_status()));
   for (const std::size_t offset : {60, 68, 76, 84, 92, 100, 108, 116, 124, 132, 140, 152, 160}) {
-    for (const double value : {Limits::quiet_NaN(), Limits::infinity(), 1e18, -1e18}) {
+    for (const double value : {Limits::quiet_NaN(), Limits::infinity(), 1e19, -1e19}) {
       EXPECT_FALSE(is_decodable(set_status_real(encode_status(), offset, value)))
           << offset << ": " << value;
     }

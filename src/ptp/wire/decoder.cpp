@@ -8,10 +8,10 @@ namespace synctree {
 namespace {
 
 using layout::Extension;
+using layout::kMaxErrorNs;
+using layout::kMaxRatePpb;
 
 // Limits far beyond any real network or oscillator. They keep later arithmetic finite.
-constexpr double kMaxErrorNs = 1e17;
-constexpr double kMaxRatePpb = 1e7;
 constexpr double kMaxTimestampErrorNs = 1e10;
 constexpr std::int64_t kMaxCorrectionScaledNs = Duration{100s}.count() * 65536;
 constexpr std::int8_t kMaxLogInterval = 30;  // The domain of `to_period`.

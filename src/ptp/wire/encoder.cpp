@@ -1,4 +1,5 @@
 #include <algorithm>
+#include <cmath>
 
 #include "ptp/wire/codec.hpp"
 #include "ptp/wire/layout.hpp"
@@ -9,6 +10,8 @@ namespace {
 using layout::append_extension;
 using layout::append_tlv;
 using layout::Extension;
+using layout::kMaxErrorNs;
+using layout::kMaxRatePpb;
 using layout::kTlvHeaderSize;
 using layout::pack_flags;
 
@@ -70,10 +73,18 @@ void write_time(ByteWriter& writer, Time time) {
   writer.write<std::int64_t>(time.time_since_epoch().count());
 }
 
-/// Real numbers are sent as binary64, so an interval arrives exactly as it was computed.
-void write_interval(ByteWriter& writer, Interval interval) {
-  writer.write(interval.low);
-  writer.write(interval.high);
+template <typename Time>
+Time clamp_time(Time time) {
+  return std::clamp(time, Time{kMinWireTime}, Time{kMaxWireTime});
+}
+
+/// Real numbers are sent as binary64, so an interval within `max_magnitude` arrives exactly. One
+/// that lies wholly outside is sent as the full range, which claims nothing.
+void write_interval(ByteWriter& writer, Interval interval, double max_magnitude) {
+  const Interval range{-max_magnitude, max_magnitude};
+  const Interval clipped = interval.intersect(range).value_or(range);
+  writer.write(clipped.low);
+  writer.write(clipped.high);
 }
 
 /// Writes the Announce body after originTimestamp, with `flags` in its reserved octet.
@@ -167,27 +178,27 @@ void write_status(ByteWriter& writer, const SourceStatus& status) {
       pack_flags(status.draining, false, served.followed_time.has_value(), served.follows_suspect));
   data.write(served.withdrawal_count);
   data.write(status.oscillator_epoch);
-  write_time(data, status.label.origin_time);
+  write_time(data, clamp_time(status.label.origin_time));
   data.write(status.label.hop_count);
   write_grandmaster(data, status.grandmaster,
                     layout::pack_time_flags(status.grandmaster.time_properties));
   // The extreme values of the type stand for "always" and "never".
-  write_time(data, std::clamp(status.chain_expiry, OscillatorTime{kMinWireTime},
-                              OscillatorTime{kMaxWireTime}));
+  write_time(data, clamp_time(status.chain_expiry));
+  const ReferenceTime origin = clamp_time(status.estimate.time);
   const TimeSet& time = served.time;
   write_time(data, time.get_anchor());
-  write_time(data, status.estimate.time);
-  data.write(status.estimate.rate_ppb);
-  write_interval(data, time.compute_error_ns(status.estimate.time));
-  write_interval(data, time.get_rate_ppb());
+  write_time(data, origin);
+  data.write(std::fmax(std::fmin(status.estimate.rate_ppb, kMaxRatePpb), -kMaxRatePpb));
+  write_interval(data, time.compute_error_ns(origin), kMaxErrorNs);
+  write_interval(data, time.get_rate_ppb(), kMaxRatePpb);
   data.write(time.get_limits().max_drift_ppb_per_s);
   data.write(time.get_limits().max_wander_ppb);
   data.write(time.get_limits().max_offset_ppb);
   data.write(status.max_timestamp_error_ns);
   const std::optional<TimeSet>& followed = served.followed_time;
-  write_interval(data, followed ? followed->compute_error_ns(status.estimate.time) : Interval{});
+  write_interval(data, followed ? followed->compute_error_ns(origin) : Interval{}, kMaxErrorNs);
   data.write(std::uint32_t{0});
-  write_interval(data, followed ? followed->get_rate_ppb() : Interval{});
+  write_interval(data, followed ? followed->get_rate_ppb() : Interval{}, kMaxRatePpb);
   data.write(served.lock_age_s);
   data.write(status.lease_age_ms);
   data.write(time.get_assurance());

@@ -56,6 +56,11 @@ inline constexpr std::size_t kRawTimestampSize = 8;
 inline constexpr std::size_t kStatusSize = 176;
 inline constexpr std::size_t kFreshnessSize = 32;
 
+/// The encoder clips intervals to these limits, and the decoder rejects larger values. No true
+/// value is lost: they exceed the difference of any two wire times, and the rate of any oscillator.
+inline constexpr double kMaxErrorNs = 4.1e18;
+inline constexpr double kMaxRatePpb = 1e7;
+
 /// Returns an octet that has the first argument in bit 0, the second in bit 1, and so on.
 template <typename... Flags>
 constexpr std::uint8_t pack_flags(Flags... flags) {

@@ -1,0 +1,54 @@
+"""Measures how a relay's admission follows an outage of its clients and a shortage of CPU time."""
+
+import os
+import subprocess
+import time
+from contextlib import AbstractContextManager
+
+from processes import Process, pin_command, start_process
+from testbed import CLIENT_RATE_HZ, Result, Testbed
+
+SAMPLE_INTERVAL_S = 3
+OUTAGE_S = 15
+# Beside a busy process, this leaves the relay a tenth of its core.
+STARVED_NICE_VALUE = 10
+
+
+def start_load(testbed: Testbed, client_count: int) -> AbstractContextManager[Process]:
+    command = testbed.make_load_command(client_count, 300, "--short-exchange")
+    return start_process(command, stdout=subprocess.DEVNULL)
+
+
+def sample_service(testbed: Testbed, duration_s: int) -> Result:
+    """Return the relay's client count at each sample, and the share of their rate that it sent."""
+    first_status, start_s = testbed.read_relay_status(), time.monotonic()
+    client_counts = []
+    while time.monotonic() < start_s + duration_s:
+        time.sleep(SAMPLE_INTERVAL_S)
+        status = testbed.read_relay_status()
+        client_counts.append(status["active_client_count"])
+    reply_count = status["counters"]["reply_count"] - first_status["counters"]["reply_count"]
+    granted_rate_hz = CLIENT_RATE_HZ * max(1, sum(client_counts)) / len(client_counts)
+    return {
+        "client_counts": client_counts,
+        "reply_ratio": round(reply_count / (time.monotonic() - start_s) / granted_rate_hz, 2),
+        "granted_capacity_ratio": round(status["granted_capacity_ratio"], 2),
+        "alarms": list(status.get("alarms", {})),
+    }
+
+
+def measure_recovery(testbed: Testbed, client_count: int) -> Result:
+    results = {}
+    with testbed.start_relay() as relay:
+        with start_load(testbed, client_count):
+            results["before_outage"] = sample_service(testbed, 15)
+        time.sleep(OUTAGE_S)
+        with start_load(testbed, client_count):
+            results["after_outage"] = sample_service(testbed, 30)
+    with testbed.start_relay() as relay, start_load(testbed, client_count):
+        results["before_starvation"] = sample_service(testbed, 9)
+        os.setpriority(os.PRIO_PROCESS, relay.pid, STARVED_NICE_VALUE)
+        with start_process(pin_command(testbed.server_cpus, "sha256sum", "/dev/zero")):
+            results["starved"] = sample_service(testbed, 30)
+        results["after_starvation"] = sample_service(testbed, 45)
+    return results
