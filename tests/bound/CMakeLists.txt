@@ -1,0 +1,1 @@
+synctree_add_test(bound synctree_lab_scenario_file synctree_lab_simulator)

@@ -1,0 +1,56 @@
+// Whole nodes, with every error of a chain at its limit and of one sign.
+#include <fmt/core.h>
+#include <gtest/gtest.h>
+
+#include "lab/model/declared_limits.hpp"
+#include "lab/scenario_file/scenario_file.hpp"
+#include "lab/simulator/simulator.hpp"
+
+namespace synctree::lab {
+namespace {
+
+constexpr const char* kChain = R"(
+duration_s = 40
+warmup_s = 20
+timestamp_quantum_ns = 1
+timestamp_noise_ns = 0
+node = [
+  { name = "gm", role = "grandmaster", oscillator = "reference" },
+  { name = "relay", role = "relay", oscillator = "local", link = "fibre", parents = ["gm"] },
+  { name = "radio", role = "radio", oscillator = "local", link = "fibre", parents = ["relay"] },
+]
+oscillator.reference.timestamp_bias_ns = { transmit = 50, receive = -50 }
+oscillator.reference.declared = { max_offset_ppb = 501, max_drift_ppb_per_s = 0, max_wander_ppb = 0.01, max_error_ns = 400 }
+oscillator.local.timestamp_bias_ns = { transmit = 50, receive = -50 }
+oscillator.local.offset_ppb = 1000
+oscillator.local.declared = { max_offset_ppb = 1000, max_drift_ppb_per_s = 0.001, max_wander_ppb = 0.01 }
+link.fibre.floor_ns = 25000
+link.fibre.declared = { max_asymmetry_ns = 300, min_round_trip_ns = 50000 }
+)";
+
+void expect_bound_is_reached(const std::string& settings) {
+  for (const int sign : {-1, 1}) {
+    const Scenario scenario = parse_scenario(fmt::format(
+        "{}\n{}oscillator.reference.phase_offset_ns = {}\nlink.fibre.asymmetry_ns = {}\n", settings,
+        kChain, sign * -400, sign * 300));
+    EXPECT_TRUE(find_broken_limits(scenario).empty());
+    const CheckResult result = simulate_scenario(scenario);
+    EXPECT_FALSE(result.has_violations());
+    EXPECT_TRUE(result.metrics.all_locked_s);
+    EXPECT_LT(result.metrics.min_bound_slack_ns.value_or(Extremum{HUGE_VAL}).value, 10);
+  }
+}
+
+TEST(ChainLimitsTest, ShortExchange) { expect_bound_is_reached(""); }
+
+TEST(ChainLimitsTest, StandardExchange) { expect_bound_is_reached("short_exchange = false"); }
+
+TEST(ChainLimitsTest, PausedGrandmasterLosesItsReference) {
+  expect_bound_is_reached(R"(event = [
+  { at_s = 25, action = "pause", nodes = ["gm"] },
+  { at_s = 25.01, action = "reference_loss", nodes = ["gm"], step_ppb = 500 },
+])");
+}
+
+}  // namespace
+}  // namespace synctree::lab

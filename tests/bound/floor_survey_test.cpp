@@ -1,0 +1,171 @@
+// The rules of the survey in docs/error-bound.md.
+#include "tests/bound/surveyed_link.hpp"
+
+namespace synctree {
+namespace {
+
+constexpr double kRoundTripNs = SurveyedLink::kRoundTripNs;
+constexpr double kQueueNs = 50'000;
+
+testing::AssertionResult has_floor(const SurveyedLink& path, double round_trip_ns,
+                                   double max_margin_ns = 500) {
+  const double floor_ns = path.link.get_floor_ns();
+  if (path.miss_count == 0 && Interval{0, max_margin_ns}.contains(round_trip_ns - floor_ns)) {
+    return testing::AssertionSuccess();
+  }
+  return testing::AssertionFailure()
+         << "floor " << floor_ns << " ns, " << path.miss_count << " misses";
+}
+
+TEST(FloorSurveyTest, TakesAtLeast1600Exchanges) {
+  SurveyedLink path(10);
+  path.run_exchanges(99);
+  EXPECT_TRUE(has_floor(path, 0));
+  path.run_exchanges(2);
+  EXPECT_TRUE(has_floor(path, kRoundTripNs));
+}
+
+TEST(FloorSurveyTest, TakesOneWindow) {
+  SurveyedLink path(200);
+  path.run_exchanges(190, kQueueNs);
+  EXPECT_GT(path.link.get_survey()->compute_useful_rate_hz(), 0);
+  path.run_exchanges(12);
+  EXPECT_TRUE(has_floor(path, kRoundTripNs));
+  EXPECT_EQ(path.link.get_survey()->compute_useful_rate_hz(), 0);
+}
+
+TEST(FloorSurveyTest, OutageCannotHideTheTimeWithoutAQueue) {
+  SurveyedLink path(100);
+  for (int window = 0; window < 3; ++window) {
+    path.run_exchanges(95, kQueueNs);
+    path.skip_exchanges(5);
+  }
+  EXPECT_TRUE(has_floor(path, 0));
+}
+
+TEST(FloorSurveyTest, DISABLED_SlowRateCannotHideTheTimeWithoutAQueue) {
+  SurveyedLink path(100);
+  path.run_exchanges(90, kQueueNs);
+  // The path has no queue from 92 s to 97 s, between two exchanges.
+  path.rate_hz = 0.125;
+  path.run_exchanges(8, kQueueNs);
+  path.rate_hz = 16;
+  path.run_exchanges(90, kQueueNs);
+  EXPECT_TRUE(has_floor(path, 0));
+}
+
+TEST(FloorSurveyTest, BriefLossesDoNotEndARun) {
+  SurveyedLink path(100);
+  for (int part = 0; part < 11; ++part) {
+    path.run_exchanges(10);
+    path.skip_exchanges(0.9);
+  }
+  EXPECT_TRUE(has_floor(path, kRoundTripNs));
+}
+
+TEST(FloorSurveyTest, BlocksFindAFloorThatNoSingleExchangeReaches) {
+  SurveyedLink path(10);
+  int packet_count = 0;
+  path.draw_jitter_ns = [&](Direction direction) {
+    return packet_count++ / 2 % 2 == direction ? 0 : path.random.draw_uniform({1e5, 1e6});
+  };
+  path.run_exchanges(101);
+  EXPECT_TRUE(has_floor(path, kRoundTripNs));
+}
+
+TEST(FloorSurveyTest, BlocksFindTheFloorWhenTheDirectionsAreFarApart) {
+  SurveyedLink path(10, 1, {});
+  path.world.local = ExactClock(90'000);
+  path.reply_delay_ns = 30e6;
+  path.run_exchanges(200);
+  EXPECT_TRUE(has_floor(path, kRoundTripNs));
+}
+
+TEST(FloorSurveyTest, DriftAndWanderAtTheirLimitsNeitherRaiseNorRefuteTheFloor) {
+  SurveyedLink path(10, 1, {100'000, 20, 100});
+  path.draw_jitter_ns = [](Direction /*direction*/) { return 0; };
+  path.reply_delay_ns = 30e6;
+  path.run_exchanges(110);
+  for (int index = 0; index < 100; ++index) {
+    const double sign = index % 2 == 0 ? 1 : -1;
+    path.world.local.change_frequency(path.time_ns + 40e6, sign * 20, sign * 100);
+    path.run_exchanges(1.5);
+  }
+  EXPECT_TRUE(has_floor(path, kRoundTripNs));
+  EXPECT_EQ(path.link.get_refutation_count(), 0);
+}
+
+TEST(FloorSurveyTest, MarginCoversJitterThatThinsAsTheFourthPower) {
+  for (std::uint64_t seed = 0; seed < 20; ++seed) {
+    SurveyedLink path(10, seed);
+    path.draw_jitter_ns = [&](Direction direction) {
+      return direction == kUpstream ? 0 : 1e4 * std::pow(path.random.draw_uniform({0, 1}), 0.25);
+    };
+    path.run_exchanges(110);
+    EXPECT_TRUE(has_floor(path, kRoundTripNs, 2e4));
+  }
+}
+
+TEST(FloorSurveyTest, LongerRouteAppliesOnlyToSamplesAfterItsSurvey) {
+  SurveyedLink path(100);
+  path.run_exchanges(110);
+  path.run_exchanges(99, kQueueNs, kQueueNs);
+  EXPECT_TRUE(has_floor(path, kRoundTripNs));
+  path.run_exchanges(28, kQueueNs, kQueueNs);
+  EXPECT_TRUE(has_floor(path, kRoundTripNs + 2 * kQueueNs));
+  EXPECT_EQ(path.link.get_survey()->get_longer_route_count(), 1);
+  EXPECT_EQ(path.link.get_break_count(), 0);
+}
+
+TEST(FloorSurveyTest, TwoLowerRoundTripsVoidTheSurveyUntilANewOneEnds) {
+  SurveyedLink path(100);
+  path.run_exchanges(110);
+  path.run_exchanges(1.0 / 16, -kQueueNs, -kQueueNs);
+  EXPECT_TRUE(has_floor(path, kRoundTripNs));
+  path.run_exchanges(90, -kQueueNs, -kQueueNs);
+  EXPECT_TRUE(has_floor(path, 0));
+  EXPECT_TRUE(path.link.compute_cover({}));
+  path.run_exchanges(15, -kQueueNs, -kQueueNs);
+  EXPECT_TRUE(has_floor(path, kRoundTripNs - 2 * kQueueNs));
+  EXPECT_FALSE(path.link.compute_cover({}));
+}
+
+TEST(FloorSurveyTest, CoverContainsTheTruthAfterAQueueHidAShorterRoute) {
+  // The first case needs the earlier set, and the second the set on the lower floor.
+  for (const auto& [duration_s, remaining_queue_ns] : {std::pair(80, 200), {2000, 0}}) {
+    SurveyedLink path(100);
+    path.run_exchanges(250);
+    // The route shortens by 2 ns a second, and a queue upstream keeps the round trip.
+    for (int second = 1; second <= duration_s; ++second) {
+      path.run_exchanges(1, -2 * second, 2 * second);
+    }
+    ASSERT_GT(path.miss_count, 0);
+    path.run_exchanges(1, -2 * duration_s, remaining_queue_ns - 2 * duration_s);
+    EXPECT_TRUE(
+        path.world.is_within(path.link.compute_cover(path.world.local.read_time(path.time_ns))));
+  }
+}
+
+TEST(FloorSurveyTest, SampleIsNotCommittedWhileTheOtherDirectionIsQueued) {
+  SurveyedLink path(100);
+  path.run_exchanges(110);
+  path.run_exchanges(60, kQueueNs, kQueueNs);
+  path.run_exchanges(10, -300, kQueueNs);
+  EXPECT_TRUE(has_floor(path, kRoundTripNs));
+}
+
+TEST(FloorSurveyTest, StoredFloorSkipsTheWindowOnlyIfTheRoundTripMatches) {
+  SurveyedLink previous(100);
+  previous.run_exchanges(110);
+  // A queue, a longer route, a shorter route, and a shorter route behind a queue.
+  for (const auto& [down_ns, up_ns] :
+       {std::pair(0, 0), {5000, 0}, {5000, 5000}, {-5000, -5000}, {-5000, 20'000}}) {
+    SurveyedLink path(100, 2);
+    path.link.restore_survey(previous.link.get_survey()->export_range_ns());
+    path.run_exchanges(20, down_ns, up_ns);
+    EXPECT_TRUE(has_floor(path, down_ns == 0 ? kRoundTripNs : 0));
+  }
+}
+
+}  // namespace
+}  // namespace synctree

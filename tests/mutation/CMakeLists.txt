@@ -1,0 +1,27 @@
+# `mutation_test` is built from a copy of some product sources in which each mutant of mutants.toml
+# can be selected at run time. Its objects take precedence over those in the product's libraries.
+set(mutate /usr/bin/python3 ${CMAKE_CURRENT_SOURCE_DIR}/mutate.py)
+set(source_patterns bound/*pp clock/*pp node/*pp selection/*pp)
+list(TRANSFORM source_patterns PREPEND ${PROJECT_SOURCE_DIR}/src/)
+file(GLOB original_sources CONFIGURE_DEPENDS ${source_patterns})
+string(REPLACE ${PROJECT_SOURCE_DIR}/src/ ${CMAKE_CURRENT_BINARY_DIR}/src/
+  mutated_sources "${original_sources}")
+add_custom_command(OUTPUT ${mutated_sources}
+  COMMAND ${mutate} generate ${CMAKE_CURRENT_BINARY_DIR}/src ${original_sources}
+  DEPENDS mutate.py mutants.toml ${original_sources}
+  COMMENT "Generating the mutated sources")
+
+add_library(untrusted_code_test OBJECT untrusted_code_test.cpp)
+target_link_libraries(untrusted_code_test PUBLIC synctree_lab_sweep GTest::gtest_main)
+
+file(GLOB bound_tests CONFIGURE_DEPENDS ../bound/*.cpp)
+add_executable(mutation_test ${mutated_sources} ${bound_tests})
+set_target_properties(mutation_test PROPERTIES
+  RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test-bin EXPORT_COMPILE_COMMANDS OFF)
+target_include_directories(mutation_test BEFORE PRIVATE ${CMAKE_CURRENT_BINARY_DIR}/src)
+target_link_libraries(mutation_test PRIVATE untrusted_code_test GTest::gmock rapidcheck)
+
+add_test(NAME mutation.EachDroppedTermFailsATest
+  COMMAND ${mutate} check $<TARGET_FILE:mutation_test>)
+add_test(NAME mutation.UntrustedCodeCannotBreakTheBound
+  COMMAND mutation_test --gtest_filter=UntrustedCodeTest.*)
