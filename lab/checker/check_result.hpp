@@ -24,6 +24,8 @@ struct LivenessMiss {
   Duration timeout{};          ///< From `wait.start`, extended by the excuses.
   bool exceeds_bound = false;  ///< `recovery` only: `wait` holds reads outside the bound.
   bool is_avoidable = true;    ///< If false, the miss is no violation.
+  /// Unavoidable, except for a node that steers away from true time to the midpoint of its set.
+  bool is_avoidable_by_centering = false;
 };
 
 /// The most extreme value of a metric, and where it occurred.

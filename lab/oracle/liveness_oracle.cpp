@@ -8,6 +8,7 @@ namespace {
 
 /// Recording more links costs too much memory and time for a run that may have no miss.
 constexpr std::size_t kMaxEagerLinkCount = 200;
+constexpr std::size_t kMaxCachedOracleCount = 32;
 
 CheckResult simulate_with_record(const Scenario& scenario, SimulationOptions options,
                                  DelayRecord& record) {
@@ -17,15 +18,15 @@ CheckResult simulate_with_record(const Scenario& scenario, SimulationOptions opt
 
 int floor_to_seconds(ScenarioTime time) { return static_cast<int>(time / 1s); }
 
-/// Returns the fewest over-budget instants that split `miss.wait` into parts within the timeout.
-/// Stops at a part that has none.
-std::vector<TimeSpan> list_over_budget_instants(const NetworkOracle& oracle,
-                                                const LivenessMiss& miss) {
+/// Returns the fewest over-budget instants that split `miss.wait` into parts within the timeout, or
+/// none if that is impossible.
+std::vector<TimeSpan> split_wait(NetworkOracle& oracle, const LivenessMiss& miss,
+                                 SteeredTo target) {
   std::vector<TimeSpan> instants;
   for (ScenarioTime start = miss.wait.start; start + miss.timeout < miss.wait.end;) {
     int time_s = floor_to_seconds(start + miss.timeout);
-    while (time_s * 1s >= start && !oracle.is_over_budget(time_s)) --time_s;
-    if (time_s * 1s < start) break;
+    while (time_s * 1s >= start && !oracle.is_over_budget(time_s, target)) --time_s;
+    if (time_s * 1s < start) return {};
     start = time_s * 1s + 1ns;
     instants.push_back({time_s * 1s, start});
   }
@@ -33,9 +34,19 @@ std::vector<TimeSpan> list_over_budget_instants(const NetworkOracle& oracle,
 }
 
 void judge_misses(const Scenario& scenario, const DelayRecord& record, CheckResult& result) {
+  std::map<NodeIndex, NetworkOracle> oracles;
+  const auto get_oracle = [&](NodeIndex node) -> NetworkOracle& {
+    if (oracles.size() > kMaxCachedOracleCount) oracles.clear();
+    return oracles.try_emplace(node, scenario, record, node).first->second;
+  };
   judge_liveness_misses(result, [&](const LivenessMiss& miss) {
-    return list_over_budget_instants(NetworkOracle(scenario, record, miss.failure.node), miss);
+    return split_wait(get_oracle(miss.failure.node), miss, SteeredTo::kTrueTime);
   });
+  for (LivenessMiss& miss : result.liveness_misses) {
+    miss.is_avoidable_by_centering =
+        !miss.is_avoidable &&
+        split_wait(get_oracle(miss.failure.node), miss, SteeredTo::kMidpoint).empty();
+  }
 }
 
 }  // namespace

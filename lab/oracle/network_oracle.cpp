@@ -90,12 +90,19 @@ NetworkOracle::Clock NetworkOracle::describe_clock(const Scenario& scenario, Nod
   return clock;
 }
 
-bool NetworkOracle::is_over_budget(int time_s) const {
-  if (compute_static_bound_ns(time_s, time_s) <= budget_ns_) return false;
-  return compute_static_bound_ns(0, time_s) > budget_ns_ || compute_bound_ns(time_s) > budget_ns_;
+bool NetworkOracle::is_over_budget(int time_s, SteeredTo target) {
+  const auto is_over = [&](ValueRange error_ns) {
+    return target == SteeredTo::kMidpoint ? error_ns.high - error_ns.low > 2 * budget_ns_
+                                          : std::max(-error_ns.low, error_ns.high) > budget_ns_;
+  };
+  if (!is_over(compute_static_error_ns(time_s, time_s))) return false;
+  if (is_over(compute_static_error_ns(0, time_s))) return true;
+  const auto [entry, is_new] = cached_errors_ns_.try_emplace(time_s);
+  if (is_new) entry->second = compute_error_ns(time_s);
+  return is_over(entry->second);
 }
 
-double NetworkOracle::compute_static_bound_ns(int start_s, int end_s) const {
+ValueRange NetworkOracle::compute_static_error_ns(int start_s, int end_s) const {
   std::vector<ValueRange> ranges_ns(clocks_.size());
   for (std::size_t index = 0; index < clocks_.size(); ++index) {
     for (int time_s = start_s; time_s <= end_s; ++time_s) {
@@ -114,16 +121,14 @@ double NetworkOracle::compute_static_bound_ns(int start_s, int end_s) const {
       sender_ns.low = std::max(sender_ns.low, receiver_ns.low - slack_ns);
     }
   }
-  return (ranges_ns[node_index_].high - ranges_ns[node_index_].low) / 2;
+  return ranges_ns[node_index_];
 }
 
-double NetworkOracle::compute_bound_ns(int time_s) const {
+ValueRange NetworkOracle::compute_error_ns(int time_s) const {
   for (int duration_s = time_s; duration_s > 0; duration_s /= 2) {
-    if (const std::optional<ValueRange> range_ns = solve_program(time_s - duration_s, time_s)) {
-      return (range_ns->high - range_ns->low) / 2;
-    }
+    if (const auto error_ns = solve_program(time_s - duration_s, time_s)) return *error_ns;
   }
-  return compute_static_bound_ns(time_s, time_s);
+  return compute_static_error_ns(time_s, time_s);
 }
 
 std::vector<int> NetworkOracle::list_knot_times(int start_s, int end_s) const {

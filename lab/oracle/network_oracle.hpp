@@ -1,6 +1,7 @@
 // The narrowest bound that the packets of a run and the declared limits allow at one node.
 #pragma once
 
+#include <map>
 #include <optional>
 #include <vector>
 
@@ -8,6 +9,9 @@
 #include "lab/oracle/phase_program.hpp"
 
 namespace synctree::lab {
+
+/// A bound is the distance from the steered time to the far end of the set of possible times.
+enum class SteeredTo : std::uint8_t { kTrueTime, kMidpoint };
 
 /// Solves one linear program over the oscillators of the node and of all its ancestors, and over
 /// all links between them. It knows more than a node does, so its bound tends to be too narrow: it
@@ -18,11 +22,11 @@ class NetworkOracle {
   /// `record` must cover `node`.
   NetworkOracle(const Scenario& scenario, const DelayRecord& record, NodeIndex node);
 
-  /// Returns half the width of the set of true times at `time_s` that fit the packets up to then.
-  /// If a broken limit makes them contradictory, it uses a recent part of them that is not.
-  [[nodiscard]] double compute_bound_ns(int time_s) const;
-  /// Equals `compute_bound_ns(time_s) > phase_budget_ns`, but often needs no program.
-  [[nodiscard]] bool is_over_budget(int time_s) const;
+  /// Returns the errors of a perfect clock at `time_s` that would fit the packets up to then. If a
+  /// broken limit makes the packets contradictory, it uses a recent part of them that is not.
+  [[nodiscard]] ValueRange compute_error_ns(int time_s) const;
+  /// Solves a program only if simpler limits on the bound do not decide.
+  [[nodiscard]] bool is_over_budget(int time_s, SteeredTo target);
 
  private:
   // The vectors of both structures have an element for each second of the run.
@@ -45,8 +49,8 @@ class NetworkOracle {
   };
 
   [[nodiscard]] static Clock describe_clock(const Scenario& scenario, NodeIndex node);
-  /// Returns the bound if all phase errors were constant from `start_s` to `end_s`.
-  [[nodiscard]] double compute_static_bound_ns(int start_s, int end_s) const;
+  /// Returns the errors if all phase errors were constant from `start_s` to `end_s`.
+  [[nodiscard]] ValueRange compute_static_error_ns(int start_s, int end_s) const;
   /// Returns descending times, which are dense before `end_s` and before each rise of a slack.
   [[nodiscard]] std::vector<int> list_knot_times(int start_s, int end_s) const;
   [[nodiscard]] std::optional<ValueRange> solve_program(int start_s, int end_s) const;
@@ -55,6 +59,7 @@ class NetworkOracle {
   std::size_t node_index_;  ///< Into `clocks_`.
   std::vector<Clock> clocks_;
   std::vector<Edge> edges_;
+  std::map<int, ValueRange> cached_errors_ns_;  ///< By time.
 };
 
 }  // namespace synctree::lab

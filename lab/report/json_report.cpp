@@ -48,10 +48,13 @@ void add_verdict(const Scenario& scenario, const CheckResult& result, Json& repo
     }
   }
   report["unavoidable"] = Json::object();
+  report["avoidable_by_centering"] = Json::object();
   for (const LivenessMiss& miss : result.liveness_misses) {
     if (miss.is_avoidable) continue;
     const char* name = kPromiseNames.at(to_index(miss.failure.promise));
-    report["unavoidable"][name] = report["unavoidable"].value(name, 0) + 1;
+    const auto count_miss = [name](Json& counts) { counts[name] = counts.value(name, 0) + 1; };
+    count_miss(report["unavoidable"]);
+    if (miss.is_avoidable_by_centering) count_miss(report["avoidable_by_centering"]);
   }
   report["first_violations"] = std::move(first_violations);
   report["final_unlocked_count"] = count_final_unlocked_nodes(result);

@@ -16,6 +16,7 @@ Json describe_counts(const ScheduleCounts& counts) {
     if (!is_liveness_promise(static_cast<Promise>(index))) continue;
     json["misses"][kPromiseNames.at(index)] = counts.misses.at(index);
   }
+  json["avoidable_by_centering"] = counts.avoidable_by_centering;
   return json;
 }
 
@@ -29,6 +30,9 @@ std::string format_counts(const std::string& name, const ScheduleCounts& counts)
     } else if (counts.violations.at(index) > 0) {
       safety += fmt::format(", {} {}", kPromiseNames.at(index), counts.violations.at(index));
     }
+  }
+  if (counts.avoidable_by_centering > 0) {
+    liveness += fmt::format("; {} avoidable only by centering", counts.avoidable_by_centering);
   }
   return fmt::format("{}: {} schedules, {} unsafe{}{}", name, counts.total, counts.unsafe, safety,
                      liveness);
@@ -49,6 +53,9 @@ void ScheduleCounts::add_result(const CheckResult& result) {
     is_unsafe = is_unsafe || !is_liveness_promise(promise);
   }
   if (is_unsafe) ++unsafe;
+  if (std::ranges::any_of(result.liveness_misses, &LivenessMiss::is_avoidable_by_centering)) {
+    ++avoidable_by_centering;
+  }
 }
 
 void SweepSummary::add_result(const GeneratedScenario& scenario, const CheckResult& result) {

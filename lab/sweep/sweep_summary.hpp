@@ -18,6 +18,7 @@ struct ScheduleCounts {
   std::uint64_t unsafe = 0;  ///< Violated a safety promise.
   std::array<std::uint64_t, kPromiseCount> violations{};
   std::array<std::uint64_t, kPromiseCount> misses{};  ///< Avoidable or not.
+  std::uint64_t avoidable_by_centering = 0;
 
   void add_result(const CheckResult& result);
 };

@@ -1,6 +1,6 @@
 #include "lab/oracle/network_oracle.hpp"
 
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 #include "lab/oracle/liveness_oracle.hpp"
 #include "lab/scenario_file/scenario_file.hpp"
@@ -50,42 +50,51 @@ NetworkOracle make_oracle(const Scenario& scenario, NodeIndex node) {
   return {scenario, record, node};
 }
 
+auto is_range(double low_ns, double high_ns) {
+  return testing::FieldsAre(testing::DoubleNear(low_ns, kToleranceNs),
+                            testing::DoubleNear(high_ns, kToleranceNs));
+}
+
+auto has_radius(double radius_ns) { return is_range(-radius_ns, radius_ns); }
+
 TEST(NetworkOracleTest, HopsAdd) {
   const Scenario scenario = make_chain("");
-  EXPECT_NEAR(make_oracle(scenario, kRelay).compute_bound_ns(100), 240, kToleranceNs);
-  EXPECT_NEAR(make_oracle(scenario, kRadio).compute_bound_ns(100), 440, kToleranceNs);
+  EXPECT_THAT(make_oracle(scenario, kRelay).compute_error_ns(100), has_radius(240));
+  EXPECT_THAT(make_oracle(scenario, kRadio).compute_error_ns(100), has_radius(440));
 }
 
 TEST(NetworkOracleTest, TwoWayQueueLeavesHoldover) {
-  const NetworkOracle oracle = make_oracle(make_chain(kTwoWayQueue), kRadio);
-  EXPECT_NEAR(oracle.compute_bound_ns(200), 440 + 100 * 100, kToleranceNs);
-  EXPECT_FALSE(oracle.is_over_budget(145));
-  EXPECT_TRUE(oracle.is_over_budget(146));
+  NetworkOracle oracle = make_oracle(make_chain(kTwoWayQueue), kRadio);
+  EXPECT_THAT(oracle.compute_error_ns(200), has_radius(440 + 100 * 100));
+  EXPECT_FALSE(oracle.is_over_budget(145, SteeredTo::kTrueTime));
+  EXPECT_TRUE(oracle.is_over_budget(146, SteeredTo::kTrueTime));
 }
 
 TEST(NetworkOracleTest, OneWayQueueOpensOneEnd) {
   const Scenario scenario =
       make_chain(R"({ at_s = 100, action = "set_burst", nodes = ["relay"], burst_up = "queue" })");
-  // The other end stays with the relay.
-  EXPECT_NEAR(make_oracle(scenario, kRadio).compute_bound_ns(200), 440 + 50 * 100, kToleranceNs);
+  NetworkOracle oracle = make_oracle(scenario, kRadio);
+  EXPECT_THAT(oracle.compute_error_ns(200), is_range(-440 - 100 * 100, 440));
+  EXPECT_TRUE(oracle.is_over_budget(170, SteeredTo::kTrueTime));
+  EXPECT_FALSE(oracle.is_over_budget(170, SteeredTo::kMidpoint));
 }
 
 TEST(NetworkOracleTest, RadioSharesTheHoldoverOfItsRelay) {
   const Scenario scenario = make_chain(R"({ at_s = 100, action = "partition", nodes = ["gm"] })");
-  EXPECT_NEAR(make_oracle(scenario, kRadio).compute_bound_ns(200), 440 + 10 * 100, kToleranceNs);
+  EXPECT_THAT(make_oracle(scenario, kRadio).compute_error_ns(200), has_radius(440 + 10 * 100));
 }
 
 TEST(NetworkOracleTest, PowerCycleDiscardsTheHistory) {
   const Scenario scenario = make_chain(
       std::string(kTwoWayQueue) +
       R"(, { at_s = 101, duration_s = 1, action = "crash", nodes = ["radio*"], power_cycle = true })");
-  EXPECT_NEAR(make_oracle(scenario, kRadio).compute_bound_ns(120), 100'440, kToleranceNs);
+  EXPECT_THAT(make_oracle(scenario, kRadio).compute_error_ns(120), has_radius(100'440));
 }
 
 TEST(NetworkOracleTest, SilentFaultDoesNotWidenTheBound) {
   const Scenario scenario =
       make_chain(R"({ at_s = 100, action = "phase_step", nodes = ["radio*"], step_ns = 1e6 })");
-  EXPECT_NEAR(make_oracle(scenario, kRadio).compute_bound_ns(120), 440, kToleranceNs);
+  EXPECT_THAT(make_oracle(scenario, kRadio).compute_error_ns(120), has_radius(440));
 }
 
 TEST(LivenessOracleTest, MissInAStandingQueueIsUnavoidable) {
