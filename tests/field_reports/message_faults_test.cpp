@@ -43,7 +43,7 @@ TEST_P(MessageFaults, MixedMinorVersionsLockAndEachAppearsInEveryMessage) {
     };
     network.run_for(kFirstLockTimeout);
     EXPECT_TRUE(network.holds_lock(client, server));
-    EXPECT_EQ(types.size(), GetParam() == ExchangeMode::kShort ? 4 : 6);
+    EXPECT_EQ(types.size(), GetParam() == ExchangeMode::kShort ? 5 : 6);
   }
 }
 

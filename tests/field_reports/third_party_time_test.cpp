@@ -103,6 +103,20 @@ TEST_F(ThirdPartyTime, LockEndsWithinTwoSecondsOfTheLastAnnounceWithClass6) {
   }
 }
 
+TEST_F(ThirdPartyTime, TimestampsAfterTheLastAnnounceDoNotMoveTheBound) {
+  const auto& client = network.add_host(Role::kRadio, {0});
+  network.run_for(kFirstLockTimeout);
+  ASSERT_TRUE(client.is_locked());
+  const OscillatorTime loss_time = server.read_clocks().oscillator;
+  edit_response = [&](const InFlightPacket&, Message& message) {
+    message.timestamp += (server.read_clocks().oscillator - loss_time) / 1'000'000;
+    return message.type != MessageType::kAnnounce;
+  };
+  EXPECT_FALSE(network.run_until(
+      [&] { return std::abs(client.get_error_ns()) > client.read_page().bound_ns; }, 10s));
+  EXPECT_EQ(client.get_status().parents.at(0).oscillator_fault_count, 0);
+}
+
 TEST_F(ThirdPartyTime, LockSurvivesTheLossOfEveryOtherAnnounce) {
   const auto& client = network.add_host(Role::kRadio, {0});
   edit_response = [](const InFlightPacket&, const Message& message) {

@@ -40,6 +40,7 @@ TEST_F(Dither, RepliesToRequestsFromOneSlotSampleEveryPhase) {
     send_delay_req(1, sequence_id);
     run_for(kDitherRange);
     ASSERT_EQ(sent.back().message.sequence_id, sequence_id);
+    if (sent.back().message.type == MessageType::kFollowUp) sent.pop_back();
     ASSERT_EQ(sent.back().message.reply->request_receive_time, RemoteTime{now - kDitherRange});
     run_for(50ms - kDitherRange);
   }

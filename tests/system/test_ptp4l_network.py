@@ -7,7 +7,7 @@ import re
 
 import pytest
 
-from harness import PHASE_BUDGET_NS, SYNCTREED, run_command, wait_until
+from harness import PHASE_BUDGET_NS, SYNCTREED, UTC_OFFSET_S, run_command, wait_until
 from keys import configure_keys
 from manual import find_example
 from page_reader import read_checked_page
@@ -99,7 +99,8 @@ def test_synctreed_locks_to_tai_from_a_ptp4l_grandmaster_on_utc(network, hosts, 
     start_ptp4l(
         network, server, f"{settings}[{server.interface}]\nunicast_listen 1\nmasterOnly 1\n"
     )
-    radio.config |= {"network": {}, "parent": [{"address": server.address}]}
+    parent = {"address": server.address, "third_party": {"tai_offset_s": UTC_OFFSET_S}}
+    radio.config |= {"network": {}, "parent": [parent]}
     radio.start([*client.command_prefix, SYNCTREED]).run_ctl("wait-locked")
     assert read_checked_page(radio).bound_ns <= PHASE_BUDGET_NS
 

@@ -25,12 +25,9 @@ std::optional<double> find_announced_error_ns(std::uint8_t clock_accuracy) {
 
 }  // namespace
 
-void AnnounceRecord::store_announce(MonotonicTime now, const Message& announce, Duration period) {
+bool AnnounceRecord::store_announce(MonotonicTime now, const Message& announce, Duration period) {
   const auto lag = static_cast<std::uint16_t>(sequence_id_ - announce.sequence_id);
-  const bool is_changed =
-      announce.grandmaster != grandmaster_ || announce.synchronization_uncertain != is_uncertain_;
-  // Some servers restart sequenceId with a new grant, so an unchanged Announce always counts.
-  if (now < expiry_ && is_changed && lag > 0 && lag <= kReorderWindowSize) return;
+  if (now < expiry_ && lag > 0 && lag <= kReorderWindowSize) return false;
 
   // A clock may step when it changes any of these.
   const auto get_clock_state = [this] {
@@ -50,6 +47,7 @@ void AnnounceRecord::store_announce(MonotonicTime now, const Message& announce, 
   propagated_tlvs_.assign(announce.propagated_tlvs.begin(), announce.propagated_tlvs.end());
   // Below 1 Hz, the lease keeps the margin beyond the period that it has at 1 Hz.
   expiry_ = now + kLeaseDuration + std::max<Duration>(period - 1s, 0s);
+  return true;
 }
 
 /// A parent that does not announce the PTP timescale stamps with UTC.
@@ -86,13 +84,16 @@ std::optional<double> AnnounceRecord::find_max_error_ns() const {
                   find_announced_error_ns(grandmaster_.quality.clock_accuracy));
 }
 
-SourceStatus AnnounceRecord::derive_status(MonotonicTime now, RemoteTime receive_time) const {
+SourceStatus AnnounceRecord::derive_status(MonotonicTime now, RemoteTime receive_time,
+                                           RemoteTime confirmed_time) const {
   const DisciplinedClock clock{.limits = limits_.clock,
                                .max_error_ns = find_max_error_ns().value_or(0),
                                .tai_offset = get_tai_offset()};
   const OscillatorTime parent_time{receive_time.time_since_epoch()};
   SourceStatus status;
-  status.served.time = clock.compute_set(parent_time, now - disciplined_start_);
+  status.served.time =
+      clock.compute_set(OscillatorTime{confirmed_time.time_since_epoch()},
+                        now - disciplined_start_ - (receive_time - confirmed_time));
   status.served.lock_age_s = static_cast<std::uint32_t>((now - disciplined_start_) / 1s);
   status.estimate = status.served.time.compute_midpoint();
   status.label = {status.estimate.time, grandmaster_.steps_removed};

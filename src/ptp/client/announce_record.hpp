@@ -22,8 +22,9 @@ class AnnounceRecord {
  public:
   explicit AnnounceRecord(const ThirdPartyLimits& limits) : limits_(limits) {}
 
-  /// `period` is the granted interval between Announce messages.
-  void store_announce(MonotonicTime now, const Message& announce, Duration period);
+  /// `period` is the granted interval between Announce messages. Returns false, and ignores
+  /// `announce`, if a later one has overtaken it.
+  bool store_announce(MonotonicTime now, const Message& announce, Duration period);
 
   /// Returns the end of the lease on a third party's health, which only Announce reports.
   [[nodiscard]] MonotonicTime get_expiry() const { return expiry_; }
@@ -32,9 +33,12 @@ class AnnounceRecord {
   [[nodiscard]] bool has_in_path(ClockIdentity identity) const;
   /// Returns the limit on a third-party parent's time error; empty if it lacks a declaration.
   [[nodiscard]] std::optional<double> find_max_error_ns() const;
-  /// The next two describe a third-party parent that received a request at `receive_time`.
+  /// `receive_time` is a recent timestamp of the third-party parent.
   [[nodiscard]] TimeWarning find_warning(RemoteTime receive_time) const;
-  [[nodiscard]] SourceStatus derive_status(MonotonicTime now, RemoteTime receive_time) const;
+  /// Returns the status of a third-party parent that received a request at `receive_time`, and sent
+  /// the stored Announce after `confirmed_time`.
+  [[nodiscard]] SourceStatus derive_status(MonotonicTime now, RemoteTime receive_time,
+                                           RemoteTime confirmed_time) const;
 
   [[nodiscard]] const std::vector<std::uint8_t>& get_path_trace() const { return path_trace_; }
   [[nodiscard]] const std::vector<std::uint8_t>& get_propagated_tlvs() const {

@@ -2,7 +2,7 @@
 #pragma once
 
 #include <array>
-#include <boost/container/static_vector.hpp>
+#include <boost/container/small_vector.hpp>
 #include <cstdint>
 #include <optional>
 #include <vector>
@@ -12,7 +12,7 @@
 
 namespace synctree {
 
-using SampleList = boost::container::static_vector<Sample, 2>;
+using SampleList = boost::container::small_vector<Sample, 2>;
 
 /// Timestamps may be lost, repeated or reordered. Each packet yields at most one sample.
 class ExchangeMatcher {

@@ -10,6 +10,8 @@ namespace synctree {
 namespace {
 
 constexpr int kSequenceBitCount = 16;
+/// Both directions at the highest rate, for the longest Announce interval.
+constexpr std::size_t kMaxUnconfirmedSampleCount = 2048;
 /// Three missed messages at the slowest rate of the profile.
 constexpr Duration kSyncTimeout = 3500ms;
 /// Above this rate, a lease outlasts a chain of nine hops at any phase of the requests.
@@ -21,7 +23,7 @@ ParentSession::ParentSession(ParentConfig config, MessagePort& port, std::uint32
                              std::uint32_t random_seed)
     : port_(&port),
       token_prefix_(kClientTokenFlag | (TimestampToken{session_id} << kSequenceBitCount)),
-      sequence_id_(static_cast<std::uint16_t>(random_seed)),
+      sequence_id_(static_cast<std::uint16_t>(random_seed * kShortFollowUpPeriod - 1)),
       grant_client_(config.endpoint, port, random_seed),
       config_(std::move(config)) {}
 
@@ -83,7 +85,7 @@ bool ParentSession::try_reconfigure(const ParentConfig& config) {
 
 SampleList ParentSession::handle_timestamp(TimestampToken token, OscillatorTime transmit_time) {
   if (token >> kSequenceBitCount != token_prefix_ >> kSequenceBitCount) return {};
-  return correct_samples(
+  return admit_samples(
       matcher_.add_transmit_time(static_cast<std::uint16_t>(token), transmit_time));
 }
 
@@ -100,8 +102,7 @@ MessageResult ParentSession::handle_message(MonotonicTime now, const Message& me
     case MessageType::kFollowUp:
       return {false, handle_sync(now, message, receive_time)};
     case MessageType::kAnnounce:
-      handle_announce(now, message);
-      return {};
+      return {false, handle_announce(now, message)};
     case MessageType::kSignaling:
       if (message.is_addressed_to(port_->get_identity())) {
         grant_client_.handle_signaling(now, message);
@@ -112,13 +113,15 @@ MessageResult ParentSession::handle_message(MonotonicTime now, const Message& me
   }
 }
 
-void ParentSession::handle_announce(MonotonicTime now, const Message& message) {
-  announce_.store_announce(now, message, grant_client_.get_announce_period());
-  // At low rates, the lease would expire before the next reply.
-  if (reply_ && reply_->is_third_party &&
-      reply_->status.oscillator_epoch == announce_.get_epoch()) {
-    reply_->chain_expiry = std::min(reply_->get_edge_expiry(), announce_.get_expiry());
+SampleList ParentSession::handle_announce(MonotonicTime now, const Message& message) {
+  if (!announce_.store_announce(now, message, grant_client_.get_announce_period()) || !reply_ ||
+      !reply_->is_third_party || reply_->status.oscillator_epoch != announce_.get_epoch()) {
+    return {};
   }
+  // At low rates, the lease would expire before the next reply.
+  reply_->chain_expiry = std::min(reply_->get_edge_expiry(), announce_.get_expiry());
+  confirmed_time_ = reply_receive_time_;
+  return std::exchange(unconfirmed_samples_, {});
 }
 
 SampleList ParentSession::handle_sync(MonotonicTime now, const Message& message,
@@ -130,7 +133,7 @@ SampleList ParentSession::handle_sync(MonotonicTime now, const Message& message,
   // Only a current reply shows which oscillator epoch the timestamp belongs to.
   if (!reply_ || now >= reply_->get_edge_expiry() || message.source_port != reply_->identity)
     return {};
-  return correct_samples(samples);
+  return admit_samples(samples);
 }
 
 MessageResult ParentSession::handle_reply(MonotonicTime now, const Message& message,
@@ -150,15 +153,18 @@ MessageResult ParentSession::handle_reply(MonotonicTime now, const Message& mess
       reply.status.oscillator_epoch != reply_->status.oscillator_epoch) {
     if (!is_newest) return {};
     matcher_.discard_remote_times();
+    unconfirmed_samples_.clear();
+    confirmed_time_ = get_request_receive_time(message);
   }
   if (is_newest) {
     reply_sequence_id_ = message.sequence_id;
     reply_ = reply;
+    reply_receive_time_ = get_request_receive_time(message);
     lease_age_ = std::chrono::milliseconds{reply.status.lease_age_ms};
   }
   losses_.add_reply(now);
   ++exchange_count_;
-  return {is_newest, correct_samples(matcher_.add_reply(message, receive_time))};
+  return {is_newest, admit_samples(matcher_.add_reply(message, receive_time))};
 }
 
 ParentReply ParentSession::read_reply(MonotonicTime now, const Message& message,
@@ -168,7 +174,9 @@ ParentReply ParentSession::read_reply(MonotonicTime now, const Message& message,
   if (message.status) {
     reply.status = *message.status;
   } else {
-    reply.status = announce_.derive_status(now, receive_time);
+    const bool is_same_epoch = reply_ && reply_->status.oscillator_epoch == announce_.get_epoch();
+    reply.status = announce_.derive_status(
+        now, receive_time, is_same_epoch ? std::min(confirmed_time_, receive_time) : receive_time);
     reply.warning = announce_.find_warning(receive_time);
     reply.is_third_party = true;
     reply.is_undeclared = !announce_.find_max_error_ns();
@@ -183,11 +191,15 @@ ParentReply ParentSession::read_reply(MonotonicTime now, const Message& message,
   return reply;
 }
 
-SampleList ParentSession::correct_samples(SampleList samples) const {
+SampleList ParentSession::admit_samples(SampleList samples) {
   if (!reply_ || reply_->has_lost_reference() || reply_->warning != TimeWarning::kNone) return {};
   for (Sample& sample : samples)
     sample.remote_time += round_to_duration(config_.delay_asymmetry_ns);
-  return samples;
+  if (!reply_->is_third_party) return samples;
+  if (unconfirmed_samples_.size() < kMaxUnconfirmedSampleCount) {
+    unconfirmed_samples_.insert(unconfirmed_samples_.end(), samples.begin(), samples.end());
+  }
+  return {};
 }
 
 }  // namespace synctree

@@ -54,7 +54,10 @@ class ParentSession {
   /// Makes the next `send_requests` send a Delay_Req.
   void request_probe() { request_credit_ = 1; }
   /// Discards unfinished exchanges, because the local oscillator may have jumped.
-  void discard_exchanges() { matcher_ = {}; }
+  void discard_exchanges() {
+    matcher_ = {};
+    unconfirmed_samples_.clear();
+  }
   void cancel_grants() { grant_client_.cancel_grants(); }
 
   [[nodiscard]] MessageResult handle_message(MonotonicTime now, const Message& message,
@@ -77,7 +80,7 @@ class ParentSession {
 
  private:
   void send_request(MonotonicTime now);
-  void handle_announce(MonotonicTime now, const Message& message);
+  SampleList handle_announce(MonotonicTime now, const Message& message);
   SampleList handle_sync(MonotonicTime now, const Message& message,
                          std::optional<OscillatorTime> receive_time);
   MessageResult handle_reply(MonotonicTime now, const Message& message,
@@ -85,7 +88,8 @@ class ParentSession {
   [[nodiscard]] ParentReply read_reply(MonotonicTime now, const Message& message,
                                        MonotonicTime request_time) const;
   void align_requests(Duration tick_period);
-  [[nodiscard]] SampleList correct_samples(SampleList samples) const;
+  /// Corrects `samples` for the known asymmetry, and returns those that are usable now.
+  [[nodiscard]] SampleList admit_samples(SampleList samples);
 
   MessagePort* port_;
   TimestampToken token_prefix_;
@@ -106,6 +110,10 @@ class ParentSession {
   ExchangeMatcher matcher_;
   ParentConfig config_;
   AnnounceRecord announce_{config_.third_party};
+  /// A third party's samples, until a later Announce shows that it was still on its reference.
+  SampleList unconfirmed_samples_;
+  RemoteTime reply_receive_time_;  ///< Of `reply_`.
+  RemoteTime confirmed_time_;      ///< The same, at the last Announce.
 };
 
 }  // namespace synctree

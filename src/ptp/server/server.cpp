@@ -133,10 +133,12 @@ void Server::handle_timestamp(TimestampToken token, OscillatorTime transmit_time
   const SyncToken sync = SyncToken::unpack(token);
   Grantee* grantee = table_.find_slot(sync.slot_index);
   if (!snapshot_.serving || grantee == nullptr || grantee->generation != sync.generation) return;
-  if (!grantee->uses_short_exchange()) {
+  if (!grantee->uses_short_exchange() || sync.sequence_id % kShortFollowUpPeriod == 0) {
     transmitter_.send_follow_up(*grantee, sync.sequence_id, transmit_time);
-  } else if (grantee->reply_transmit_time == Grantee::kNoTransmitTime ||
-             static_cast<std::int16_t>(sync.sequence_id - grantee->reply_sequence_id) > 0) {
+  }
+  if (!grantee->uses_short_exchange()) return;
+  if (grantee->reply_transmit_time == Grantee::kNoTransmitTime ||
+      static_cast<std::int16_t>(sync.sequence_id - grantee->reply_sequence_id) > 0) {
     grantee->reply_transmit_time = RemoteTime{transmit_time.time_since_epoch()};
     grantee->reply_sequence_id = sync.sequence_id;
   }

@@ -19,6 +19,9 @@ inline constexpr int kMinTimingLogInterval = -7;
 inline constexpr int kMinAnnounceLogInterval = -3;
 /// A client matches replies for at least this long, and a server answers no older request.
 inline constexpr Duration kMaxRoundTrip = 250ms;
+/// A short reply whose sequenceId is a multiple of this has a Follow_Up, whose correctionField
+/// reveals a two-step transparent clock. A client's first request has such a sequenceId.
+inline constexpr std::uint16_t kShortFollowUpPeriod = 128;
 /// A Signaling message with more negotiation TLVs is malformed.
 inline constexpr std::size_t kMaxNegotiationCount = 8;
 

@@ -1,0 +1,37 @@
+"""A grandmaster on the system clock takes its TAI from the UTC offset."""
+
+import pytest
+
+from harness import UTC_OFFSET_S
+from page_reader import read_checked_page
+
+
+def renew_reference(grandmaster, *options):
+    grandmaster.run_ctl("reference", "renew", "--duration-s", 600, *options)
+
+
+@pytest.fixture
+def grandmaster(grandmaster):
+    grandmaster.config["reference"] = {"source": "lease"}
+    grandmaster.config["paths"]["state_file"] = "state.json"
+    return grandmaster.start()
+
+
+def test_offset_after_a_leap_second_survives_a_reboot(grandmaster, radio):
+    renew_reference(grandmaster, "--utc-offset-s", UTC_OFFSET_S + 1)
+    grandmaster.wait_for_status(state="locked")
+    grandmaster.stop()
+    grandmaster.page_path.unlink()
+    renew_reference(grandmaster.start())
+    radio.start().run_ctl("wait-locked")
+    assert read_checked_page(radio, shift_s=1).utc_offset_s == UTC_OFFSET_S + 1
+
+
+def test_tree_locks_once_the_reference_has_corrected_its_offset(grandmaster, radio):
+    radio.start()
+    for utc_offset_s in (51, 18):
+        renew_reference(grandmaster, "--utc-offset-s", utc_offset_s)
+        grandmaster.wait_for_status(state="free-running", reason="impossible_date")
+    renew_reference(grandmaster, "--utc-offset-s", UTC_OFFSET_S)
+    radio.run_ctl("wait-locked")
+    assert read_checked_page(radio).utc_offset_s == UTC_OFFSET_S
