@@ -128,7 +128,37 @@ of 138 trials. In both, load moved the floor of the software timestamps on a lin
 The second diagnosis is inferred: the failing trial was not recorded, and the replays show no suspicion
 at the default limit. Random delay shifts in `simulate` did not reproduce it.
 
-## Limits
+## Outages and a starved relay
 
-A relay whose core is shared with a busy process still grants more than it serves: with 56% of a
-core and a flood, it completed 68% of the exchanges. That is the price of using CPU time.
+`./run bench capacity recovery --clients 6000`, one `run` of each version on a busy 32-core machine.
+
+| Case | 0.4.0 | Now |
+|---|---|---|
+| Clients before an outage of 15 s | 3,193 | 3,445 |
+| 3 s and 30 s after it | 1,116 and 1,177 | 3,500 and 3,722 |
+| With a tenth of the core: clients, and the share of their exchanges answered | 3,075, 6% | 569, 97% |
+| Time to readmit all once the core is free | Not applicable | 33 s |
+
+During an outage the estimate fell to that of an idle thread, and the slow rise then started from there. The
+slow-rise limit now falls only near the CPU limit, and ends when the load halves.
+
+For a starved thread, the options were:
+
+| Option | Verdict |
+|---|---|
+| Read the run-queue wait from `schedstat`, or measure idle time | A CPU quota shows in neither until it is reached, so admission would oscillate widely. Not built |
+| Cancel in overload, and leave the limit alone | The cancelled clients are admitted again within a second. Not built |
+| Limit to 90% of the completed work, and raise that along a cubic, as TCP CUBIC does | Ships. The count stayed between 562 and 639 |
+
+## A preemption delay for each radio
+
+With one delay for each streak, a failure soon after a preemption cancelled standbys just before their
+promotion. Each new radio now waits its own 250 ms. That costs a map of at most 65,536 waiting clients. Counting
+requests instead needs no map, but retries leave credits that the next failure could spend.
+
+## Survey rates
+
+A surveying link asks for 64 Hz, so a quarter of a full relay's clients could take all of its capacity. Granting
+a lower rate only to late clients still starves them, and a fixed share for surveys wastes it or is too small.
+Rates above the base rate are therefore granted from spare capacity and lowered on demand. A lost lower
+grant leaves that client at the higher rate until its next renewal.

@@ -52,3 +52,10 @@ makes no measurable difference.
 grandmaster. `synctreed` locked to it, ptp4l measured offsets from `synctreed`, and `synctreed`
 counted no authentication failure or replay. One captured message for each algorithm is a unit test,
 because Debian's ptp4l 3.1.1 cannot sign.
+
+## Replay state expires by time
+
+State was evicted after a number of checked messages, so copies of one recorded packet evicted live peers. The
+threshold also grew with the table, so client churn could outrun it. A least-recently-used table of fixed size
+would never forget a third party that stepped its clock back. State now expires after 32 to 64 s, and has a fixed
+limit. A rate limit on challenges would let a flood starve new clients, so each message is challenged once instead.
