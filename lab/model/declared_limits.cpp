@@ -112,20 +112,33 @@ void check_grandmaster_error(const Scenario& scenario, NodeIndex node, LimitLog&
                     *model.declared_max_error_ns, worst_error_ns);
 }
 
+/// Overlapping losses add up, and so does the return from one during another.
+double compute_unreferenced_offset_ppb(const Scenario& scenario, NodeIndex node,
+                                       ScenarioTime time) {
+  double offset_ppb = 0;
+  bool is_drifting = false;
+  for (const ScenarioEvent& event : scenario.list_events(scenario.nodes[node])) {
+    if (event.action != EventAction::kReferenceLoss) continue;
+    if (event.span.contains(time)) {
+      offset_ppb += event.step_ppb;
+      is_drifting = true;
+    } else if (TimeSpan{event.span.end, compute_reference_return(event)}.contains(time)) {
+      offset_ppb -= std::copysign(kReferenceRecoveryPpb, event.step_ppb);
+    }
+  }
+  return is_drifting ? offset_ppb : 0;
+}
+
 void check_reference_loss(const Scenario& scenario, const ScenarioEvent& event, LimitLog& log) {
   const std::string cause = fmt::format("reference_loss at {:g} s", to_seconds(event.span.start));
   for (const NodeIndex node : event.nodes) {
     const OscillatorClass& model =
         scenario.oscillator_classes[scenario.nodes[node].oscillator_class];
-    // The steps of overlapping losses add up, and their sum changes only at an edge.
-    for (const ScenarioTime edge : {event.span.start, event.span.end}) {
-      double offset_ppb = 0;
-      for (const ScenarioEvent& other : scenario.list_events(scenario.nodes[node])) {
-        if (other.action == event.action && other.span.contains(edge)) offset_ppb += other.step_ppb;
-      }
+    for (const ScenarioTime edge :
+         {event.span.start, event.span.end, compute_reference_return(event)}) {
       log.check_maximum({"oscillator", model.name, cause, compute_reference_return(event)},
                         "declared.max_offset_ppb", model.declared.max_offset_ppb,
-                        std::abs(offset_ppb));
+                        std::abs(compute_unreferenced_offset_ppb(scenario, node, edge)));
     }
   }
 }
