@@ -1,5 +1,5 @@
 /*
- * Prints one reading of the clock.
+ * Prints one reading of the clock, and whether a TDD radio may transmit.
  *
  *   cc read_clock.c $(pkg-config --cflags --libs synctree) -o read_clock
  *   ./read_clock [PAGE_PATH]
@@ -20,24 +20,30 @@ static void print_error(const char* page_path, synctree_result result) {
   fputc('\n', stderr);
 }
 
-static void print_reading(const synctree_reading* reading) {
+static void print_reading(const synctree_reading* reading, double frequency_bound_ppb) {
   printf("state          %s\n", synctree_get_state_name(reading->state));
   if (reading->state == SYNCTREE_FREE_RUNNING) return; /* The time is arbitrary. */
   printf("time_ns        %" PRId64 "\n", reading->time_ns);
   printf("bound_ns       %" PRId64 "\n", reading->bound_ns);
   printf("frequency_ppb  %.3f\n", reading->frequency_ppb);
   printf("grandmaster    %016" PRIx64 "\n", reading->grandmaster);
+  printf("frequency_bound_ppb  %.1f\n", frequency_bound_ppb);
+  printf("may_transmit   %s\n",
+         reading->bound_ns <= 1500 && frequency_bound_ppb <= 100 ? "yes" : "no");
 }
 
 int main(int argc, char** argv) {
   const char* page_path = argc > 1 ? argv[1] : SYNCTREE_DEFAULT_PAGE_PATH;
   synctree_reader* reader = NULL;
   synctree_reading reading;
+  double frequency_bound_ppb = 0;
 
   synctree_result result = synctree_open(page_path, &reader);
-  if (result == SYNCTREE_OK) result = synctree_read(reader, &reading);
   if (result == SYNCTREE_OK) {
-    print_reading(&reading);
+    result = synctree_read_with_frequency_bound(reader, &reading, &frequency_bound_ppb);
+  }
+  if (result == SYNCTREE_OK) {
+    print_reading(&reading, frequency_bound_ppb);
   } else {
     print_error(page_path, result);
   }

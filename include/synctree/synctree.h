@@ -49,7 +49,7 @@ typedef struct synctree_reading {
   int64_t time_ns;       /**< TAI since 1970-01-01 00:00:00 TAI. */
   int64_t bound_ns;      /**< True time is within `time_ns` plus or minus this value. */
   int64_t oscillator_ns; /**< The oscillator reading that `time_ns` was computed from. */
-  double frequency_ppb;  /**< Rate of `time_ns` against the oscillator; positive is faster. */
+  double frequency_ppb;  /**< Rate of `time_ns` against `oscillator_ns`; positive is faster. */
   uint64_t grandmaster;  /**< clockIdentity, first octet most significant; 0 for none. */
   uint64_t parent;       /**< clockIdentity of the node that steers this clock; 0 for none. */
   uint32_t epoch;        /**< From the first lock, time is monotonic until this changes. */
@@ -72,6 +72,15 @@ SYNCTREE_API synctree_result synctree_open(const char* page_path, synctree_reade
  */
 SYNCTREE_API synctree_result synctree_read(const synctree_reader* reader,
                                            synctree_reading* reading);
+
+/**
+ * As synctree_read, and also sets `*frequency_bound_ppb`: at the instant of the reading, the rate
+ * of `time_ns` against true time, slew included, is within plus or minus this value. So is that of
+ * a steered PHC. It is infinite while the clock is free-running.
+ */
+SYNCTREE_API synctree_result synctree_read_with_frequency_bound(const synctree_reader* reader,
+                                                                synctree_reading* reading,
+                                                                double* frequency_bound_ppb);
 
 /** Frees `reader`, which may be NULL. */
 SYNCTREE_API void synctree_close(synctree_reader* reader);

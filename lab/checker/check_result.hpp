@@ -115,6 +115,7 @@ struct Metrics {
   std::optional<Extremum> max_relay_rate_share;
   std::optional<double> locked_ratio;
   std::optional<double> usable_ratio;
+  std::optional<double> transmit_ratio;
   std::optional<double> exchange_ratio;
   std::optional<double> rms_error_ns;
   std::optional<double> bound_p50_ns;

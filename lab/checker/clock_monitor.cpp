@@ -32,6 +32,7 @@ ClockMonitor::ClockMonitor(const Scenario& scenario, NodeIndex node)
       min_slack_ns_{INFINITY, node},
       discontinuities_(list_discontinuities(scenario, node)),
       own_faults_(list_own_fault_spans(scenario, node)),
+      oscillator_(describe_oscillator(scenario, node)),
       failure_log_(scenario, node) {}
 
 std::optional<ScenarioTime> ClockMonitor::SampleInterval::to_true_time(OscillatorTime time) const {
@@ -63,7 +64,11 @@ void ClockMonitor::observe_sample(const ClockObservation& sample) {
     if (record_ && sample.reading) log_expiries(*record_, interval, sample.oscillator_time);
     log_status(sample.time, status);
   }
-  if (sample.reading) check_reading(sample.time, *sample.reading);
+  if (sample.reading) {
+    check_reading(sample.time, *sample.reading);
+    check_frequency(sample.time, sample.phc_adjustment_ppb.value_or(sample.reading->frequency_ppb),
+                    sample.reading->frequency_bound_ppb);
+  }
   previous_ = interval.end;
   ++sample_count_;
 }
@@ -126,6 +131,8 @@ void ClockMonitor::apply_update(const SampleInterval& interval, const PendingUpd
   }
   log_status(*time, to_status(after));
   check_reading(*time, after);
+  // A slew can end before the next sample.
+  check_frequency(*time, after.frequency_ppb, after.frequency_bound_ppb);
   ++update_count_;
 }
 
@@ -182,6 +189,14 @@ void ClockMonitor::check_reading(ScenarioTime time, const ClockReading& reading)
     slew_envelope_ns_ = {error_ns, error_ns};
     slew_time_ = time;
   }
+}
+
+void ClockMonitor::check_frequency(ScenarioTime time, double rate_ppb, double bound_ppb) {
+  const double error_ppb =
+      rate_ppb + oscillator_.compute_frequency_ppb(time) * (1 + rate_ppb * 1e-9);
+  if (std::abs(error_ppb) <= bound_ppb + kFrequencyRoundingPpb) return;
+  failure_log_.record_failure(Promise::kFrequency, time,
+                              "frequency error {:.3f} ppb, bound {:.3f} ppb", error_ppb, bound_ppb);
 }
 
 void ClockMonitor::check_monotonic(ScenarioTime time, ReferenceTime published_time) {

@@ -1,4 +1,4 @@
-// Checks one node's clock: monotonic, slew, bound and accuracy. Logs its status changes.
+// Checks one node's clock: monotonic, slew, bound, frequency and accuracy. Logs its status changes.
 #pragma once
 
 #include <cmath>
@@ -11,6 +11,7 @@
 #include "lab/checker/observations.hpp"
 #include "lab/checker/span_set.hpp"
 #include "lab/checker/status_log.hpp"
+#include "lab/model/oscillator.hpp"
 
 namespace synctree::lab {
 
@@ -75,6 +76,8 @@ class ClockMonitor {
   void apply_power_cycle();
   void check_reading(ScenarioTime time, const ClockReading& reading);
   void check_monotonic(ScenarioTime time, ReferenceTime published_time);
+  /// `rate_ppb` is the clock's rate against the oscillator.
+  void check_frequency(ScenarioTime time, double rate_ppb, double bound_ppb);
   void check_slew(ScenarioTime time, double error_ns);
 
   const Scenario* scenario_;
@@ -96,6 +99,7 @@ class ClockMonitor {
   std::vector<ScenarioTime> discontinuities_;
   SpanSet own_faults_;
   StatusLog status_log_;
+  Oscillator oscillator_;
   FailureLog failure_log_;
 };
 

@@ -30,6 +30,7 @@ void ErrorMonitor::observe_sample(const ClockObservation& sample, Duration elaps
   if (locked) totals_.locked_time += elapsed;
   if (std::abs(error_ns) <= reading.bound_ns && reading.bound_ns <= kUsableBoundNs) {
     totals_.usable_time += elapsed;
+    if (reading.frequency_bound_ppb <= kTransmitFrequencyBoundPpb) totals_.transmit_time += elapsed;
   }
   ++totals_.bounded_sample_count;
   totals_.squared_error_sum += error_ns * error_ns;

@@ -18,6 +18,7 @@ struct ErrorTotals {
   Duration observed_time{};
   Duration locked_time{};
   Duration usable_time{};
+  Duration transmit_time{};
   std::uint64_t bounded_sample_count = 0;
   double squared_error_sum = 0;
   std::optional<Extremum> max_abs_error_ns;

@@ -60,6 +60,7 @@ SpanSet Excuses::get_excused_spans(Promise promise) const {
     case Promise::kEarlyService:
       return {};
     case Promise::kBound:
+    case Promise::kFrequency:
     case Promise::kTraceability:
     case Promise::kRelock:
       return own_faults_ + ancestor_faults_;

@@ -16,6 +16,8 @@ struct ClockObservation {
   std::optional<ClockReading> reading;  ///< Absent if the read failed or there is no page.
   /// Must change with each power cycle, before the first read of the new page.
   std::uint32_t power_cycle_count = 0;
+  /// The true rate of a steered PHC against the oscillator.
+  std::optional<double> phc_adjustment_ppb;
 };
 
 enum class LifecycleEvent : std::uint8_t {

@@ -21,12 +21,13 @@ enum class Promise : std::uint8_t {
   kRelock,
   kEarlyService,
   kRecovery,
+  kFrequency,
 };
 
 /// The keys in report.json, in the order of `Promise`.
 inline constexpr std::array kPromiseNames{
-    "monotonic",    "slew",         "bound",  "accuracy",      "loop",
-    "traceability", "availability", "relock", "early_service", "recovery"};
+    "monotonic",    "slew",   "bound",         "accuracy", "loop",     "traceability",
+    "availability", "relock", "early_service", "recovery", "frequency"};
 inline constexpr std::size_t kPromiseCount = kPromiseNames.size();
 
 [[nodiscard]] constexpr std::size_t to_index(Promise promise) {
@@ -42,6 +43,8 @@ inline constexpr std::size_t kPromiseCount = kPromiseNames.size();
 inline constexpr double kMaxSlewRatio = 100e-6;
 inline constexpr double kSlewToleranceNs = 8;
 inline constexpr double kUsableBoundNs = 1500;
+inline constexpr double kTransmitFrequencyBoundPpb = 100;
+inline constexpr double kFrequencyRoundingPpb = 1e-6;
 inline constexpr Duration kTraceabilityWindow = 2s;
 inline constexpr Duration kMinAvailabilityTimeout = 90s;
 inline constexpr Duration kRelockTimeout = 30s;

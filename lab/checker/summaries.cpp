@@ -83,6 +83,7 @@ void compute_means(const Scenario& scenario, const std::vector<NodeMonitor>& mon
   double observed_s = 0;
   double locked_s = 0;
   double usable_s = 0;
+  double transmit_s = 0;
   double squared_error_sum = 0;
   std::uint64_t sample_count = 0;
   std::uint64_t exchange_count = 0;
@@ -92,6 +93,7 @@ void compute_means(const Scenario& scenario, const std::vector<NodeMonitor>& mon
     observed_s += to_seconds(totals.observed_time);
     locked_s += to_seconds(totals.locked_time);
     usable_s += to_seconds(totals.usable_time);
+    transmit_s += to_seconds(totals.transmit_time);
     squared_error_sum += totals.squared_error_sum;
     sample_count += totals.bounded_sample_count;
     exchange_count += monitor.active_exchange_count;
@@ -99,6 +101,7 @@ void compute_means(const Scenario& scenario, const std::vector<NodeMonitor>& mon
   if (observed_s > 0) {
     metrics.locked_ratio = locked_s / observed_s;
     metrics.usable_ratio = usable_s / observed_s;
+    metrics.transmit_ratio = transmit_s / observed_s;
     metrics.exchange_ratio =
         static_cast<double>(exchange_count) / (scenario.radio_rate_hz * observed_s);
   }

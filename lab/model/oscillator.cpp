@@ -175,6 +175,33 @@ double Oscillator::compute_phase_ns(ScenarioTime time) {
   return compute_fault_free_phase_ns(time) + compute_event_phase_ns(time);
 }
 
+double Oscillator::compute_frequency_ppb(ScenarioTime time) {
+  const auto second = std::chrono::floor<std::chrono::seconds>(time);
+  if (second.count() != noise_.second) seek_noise(second.count());
+  const double fraction_s = to_seconds(time - second);
+  const double time_s = to_seconds(time);
+  double frequency_ppb = 0;
+  for (std::size_t order = kAmbientTermCount - 1; order > 0; --order) {
+    frequency_ppb = frequency_ppb * fraction_s + order * noise_.ambient_ns[order];
+  }
+  frequency_ppb += parameters_.offset_ppb + time_s * parameters_.ageing_ppb_per_s +
+                   noise_.frequency_ppb + fraction_s * noise_.drift_ppb_per_s +
+                   integrate_square_wave(parameters_.drift_ppb_per_s, time_s);
+  if (const FrequencySine& wobble = parameters_.wobble; wobble.amplitude_ppb != 0) {
+    frequency_ppb +=
+        wobble.amplitude_ppb * std::sin(wobble.radians_per_s * time_s + wobble.phase_radians);
+  }
+  if (const SquareWave& wander = parameters_.wander_ppb; wander.amplitude != 0) {
+    frequency_ppb +=
+        std::remainder(time_s, wander.period_s) < 0 ? -wander.amplitude : wander.amplitude;
+  }
+  for (const PhaseTerm& term : event_terms_) {
+    if (!term.span.contains(time)) continue;
+    frequency_ppb += term.frequency_ppb + to_seconds(time - term.span.start) * term.drift_ppb_per_s;
+  }
+  return frequency_ppb;
+}
+
 OscillatorTime Oscillator::read_time(ScenarioTime time) {
   return add_phase(time, compute_phase_ns(time));
 }

@@ -80,6 +80,8 @@ class Oscillator {
 
   /// Returns oscillator time minus true time.
   [[nodiscard]] double compute_phase_ns(ScenarioTime time);
+  /// Returns the derivative of that phase, apart from its steps.
+  [[nodiscard]] double compute_frequency_ppb(ScenarioTime time);
   [[nodiscard]] OscillatorTime read_time(ScenarioTime time);
   /// The monotonic clock is a second crystal, with its own offset, skew and noise. Events do not
   /// affect it, so it never steps.

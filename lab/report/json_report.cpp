@@ -83,6 +83,7 @@ void add_metrics(const Scenario& scenario, const Metrics& metrics, Json& report)
   report["rms_error_ns"] = to_number(metrics.rms_error_ns);
   report["locked_ratio"] = to_number(metrics.locked_ratio);
   report["usable_ratio"] = to_number(metrics.usable_ratio);
+  report["transmit_ratio"] = to_number(metrics.transmit_ratio);
   report["bound_p50_ns"] = to_number(metrics.bound_p50_ns);
   report["bound_p99_ns"] = to_number(metrics.bound_p99_ns);
   add_extremum("max_frequency_error_ppb", metrics.max_frequency_error_ppb);

@@ -30,6 +30,7 @@ std::string format_metrics(const Scenario& scenario, const Metrics& metrics) {
       {"min_bound_slack_ns", format_extremum(scenario, metrics.min_bound_slack_ns, 0)},
       {"locked_ratio", format_value(metrics.locked_ratio, 6)},
       {"usable_ratio", format_value(metrics.usable_ratio, 6)},
+      {"transmit_ratio", format_value(metrics.transmit_ratio, 6)},
       {"exchange_ratio", format_value(metrics.exchange_ratio, 4)},
       {"max_frequency_error_ppb", format_extremum(scenario, metrics.max_frequency_error_ppb, 1)},
       {"all_locked_s", format_extremum(scenario, metrics.all_locked_s, 1)},

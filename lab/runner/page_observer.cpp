@@ -34,8 +34,9 @@ ScenarioTime PageObserver::sample_page(SamplingStatistics& statistics) {
   if (is_steered) {
     const auto read_phc = [&] {
       const OscillatorTime time = read_oscillator();
-      return PhcTime{
-          context_.state.get_clock_steering(node_).compute_clock_value(sample.time, time)};
+      const ClockSteering& steering = context_.state.get_clock_steering(node_);
+      sample.phc_adjustment_ppb = steering.compute_applied_frequency_ppb(sample.time);
+      return PhcTime{steering.compute_clock_value(sample.time, time)};
     };
     status = page_->read_steered_sample(read_phc, page_sample, phc);
   } else if (page_) {

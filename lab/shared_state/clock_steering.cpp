@@ -26,6 +26,13 @@ Duration ClockSteering::compute_clock_value(ScenarioTime time,
          round_to_duration(segment.compute_gain_ns(oscillator_time));
 }
 
+double ClockSteering::compute_applied_frequency_ppb(ScenarioTime time) const {
+  const Segment segment = find_segment(time);
+  return time - segment.start < segment.effects.lifetime
+             ? segment.frequency_ppb - segment.effects.truncated_ppb
+             : 0;
+}
+
 ClockSteering::Segment ClockSteering::find_segment(ScenarioTime time) const {
   while (true) {
     const std::uint64_t count = segment_count_.load(std::memory_order_acquire);

@@ -32,6 +32,9 @@ class ClockSteering {
                                              OscillatorTime oscillator_time) const;
   [[nodiscard]] double get_frequency_ppb() const { return find_segment(kNever).frequency_ppb; }
 
+  /// Returns the adjustment in effect at `time`, after the driver's effects.
+  [[nodiscard]] double compute_applied_frequency_ppb(ScenarioTime time) const;
+
  private:
   struct Segment {
     ScenarioTime start{};

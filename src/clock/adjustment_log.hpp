@@ -43,16 +43,23 @@ struct PhcSegment {
 struct PhcSample {
   PhcTime time;
   PhcSegment segment;
-  double pending_error_ns = 0;  ///< Limit on the effect of an adjustment that is in progress.
+  double pending_error_ns = 0;    ///< Limit on the effect of an adjustment that is in progress.
+  double pending_change_ppb = 0;  ///< What that adjustment adds to the frequency.
 
   [[nodiscard]] OscillatorTime compute_raw_time() const { return segment.compute_raw_time(time); }
 
-  /// Returns the reading of `record`, with a bound and state that hold for the PHC as well.
+  /// Returns the reading of `record`, with bounds and a state that hold for the PHC as well.
   [[nodiscard]] ClockReading compute_reading(const ClockRecord& record) const {
     ClockReading reading = record.compute_reading(compute_raw_time());
     const Duration deviation = abs(reading.time.time_since_epoch() - time.time_since_epoch());
     reading.bound_ns +=
         to_nanoseconds(deviation) + segment.get_jump_error_ns(record) + pending_error_ns;
+    for (const double change_ppb : {0.0, pending_change_ppb}) {
+      reading.frequency_bound_ppb =
+          std::max(reading.frequency_bound_ppb,
+                   record.compute_frequency_bound_ppb(compute_raw_time(),
+                                                      segment.adjustment_ppb + change_ppb));
+    }
     if (reading.state == ClockState::kLocked && reading.bound_ns > record.phase_budget_ns) {
       reading.state = ClockState::kHoldover;
     }
@@ -92,8 +99,9 @@ class AdjustmentLog {
       sample = {read_phc(), segments_[sequence / 2 % kSlotCount]};
       if (sequence % 2 != 0) {
         const PhcSegment plan = segments_[(sequence / 2 + 1) % kSlotCount];
-        sample.pending_error_ns = std::abs((plan.adjustment_ppb - sample.segment.adjustment_ppb) *
-                                           to_seconds(sample.time - plan.start));
+        sample.pending_change_ppb = plan.adjustment_ppb - sample.segment.adjustment_ppb;
+        sample.pending_error_ns =
+            std::abs(sample.pending_change_ppb * to_seconds(sample.time - plan.start));
         if (plan.plan_sequence != static_cast<std::uint32_t>(sequence) ||
             sample.pending_error_ns > kMaxPendingErrorNs) {
           continue;

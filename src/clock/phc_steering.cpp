@@ -110,13 +110,19 @@ double PhcSteering::compute_adjustment_ppb(const ClockRecord& target, const PhcS
     return target.compute_slew_ns(elapsed_s + duration_s) - target.compute_slew_ns(elapsed_s);
   };
   const double deviation_ns = compute_deviation_ns(target, sample);
+  const double slew_ppb = compute_slew_ahead_ns(kUpdateIntervalS) / kUpdateIntervalS;
   double correction_ppb = deviation_ns / kUpdateIntervalS;
   // A coarse correction gets one more update, to remove what a late timer left of it.
-  const bool is_coarse = first_lock_ || needs_fast_slew(deviation_ns, target.phase_budget_ns);
+  const bool is_coarse = first_lock_ || (needs_fast_slew(deviation_ns, target.phase_budget_ns) &&
+                                         !can_transmit(sample.compute_reading(target)));
   if (!std::exchange(was_coarse_, is_coarse) && !is_coarse) {
-    correction_ppb = std::clamp(correction_ppb, -kMaxFineCorrectionPpb, kMaxFineCorrectionPpb);
+    const double tracking_ppb =
+        std::min(compute_tracking_slew_ppb(deviation_ns, target.phase_budget_ns),
+                 compute_slew_headroom_ppb(target, deviation_ns));
+    const double limit_ppb = std::max(kMaxFineCorrectionPpb, tracking_ppb - std::abs(slew_ppb));
+    correction_ppb = std::clamp(correction_ppb, -limit_ppb, limit_ppb);
   }
-  const double slew_ppb = compute_slew_ahead_ns(kUpdateIntervalS) / kUpdateIntervalS;
+
   const double remaining_ns = deviation_ns + compute_slew_ahead_ns(target.slew_duration_s);
   const TimeSet time = target.get_time_set().extrapolate(sample.compute_raw_time());
   return compute_safe_rates_ppb(time.get_rate_ppb(), oscillator_, remaining_ns)

@@ -26,6 +26,11 @@ constexpr double kFastSlewThresholdNs = 250;
 // for a longer one. See journal/independent-check.md.
 constexpr double kShortSlewDurationS = 1;
 
+constexpr double kMaxTransmitBoundNs = 1500;
+constexpr double kMaxTransmitFrequencyPpb = 100;
+// Covers the fine correction of a steered PHC, and the growth of the bound until the next update.
+constexpr double kTransmitMarginPpb = 8;
+
 double compute_rate_margin_ppb(double offset_ns) {
   const double slew_duration_s = std::max(std::abs(offset_ns) / kMaxErrorRatePpb, kMarginCostS);
   return std::min(kMaxRateMarginPpb, kMaxErrorRatePpb * kMarginCostS / slew_duration_s);
@@ -44,6 +49,18 @@ Interval compute_safe_rates_ppb(Interval slow_rate_ppb, const OscillatorLimits& 
   const double center_ppb = true_rate_ppb.get_midpoint();
   return Interval{center_ppb, center_ppb}.widen(
       std::max(0.0, kMaxErrorRatePpb - true_rate_ppb.get_width() / 2));
+}
+
+bool can_transmit(const ClockReading& reading) {
+  return reading.bound_ns <= kMaxTransmitBoundNs &&
+         reading.frequency_bound_ppb <= kMaxTransmitFrequencyPpb;
+}
+
+double compute_slew_headroom_ppb(const ClockRecord& record, double offset_ns) {
+  const Interval error_ppb =
+      record.slow_rate_ppb.shift(-record.rate_ppb).widen(record.max_wander_ppb);
+  return std::max(0.0, kMaxTransmitFrequencyPpb - kTransmitMarginPpb -
+                           (offset_ns > 0 ? -error_ppb.low : error_ppb.high));
 }
 
 double compute_tracking_slew_ppb(double offset_ns, double phase_budget_ns) {

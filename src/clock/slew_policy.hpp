@@ -1,8 +1,7 @@
 // How fast the published clock may approach its target. See journal/slew-policy.md.
 #pragma once
 
-#include "core/interval.hpp"
-#include "core/limits.hpp"
+#include "clock/clock_record.hpp"
 
 namespace synctree {
 
@@ -15,10 +14,16 @@ inline constexpr double kMaxSlewDurationS = 16;
 [[nodiscard]] Interval compute_safe_rates_ppb(Interval slow_rate_ppb,
                                               const OscillatorLimits& oscillator, double offset_ns);
 
+/// Returns whether `reading` lets a TDD radio transmit: within 1.5 us and 100 ppb.
+[[nodiscard]] bool can_transmit(const ClockReading& reading);
+
+/// Returns the fastest slew, in the direction of `offset_ns`, that lets a radio keep transmitting.
+[[nodiscard]] double compute_slew_headroom_ppb(const ClockRecord& record, double offset_ns);
+
 /// Returns the magnitude of the slew that removes `offset_ns` without disturbing a radio's carrier.
 [[nodiscard]] double compute_tracking_slew_ppb(double offset_ns, double phase_budget_ns);
 
-/// Returns whether a clock in holdover removes `offset_ns` at the maximum rate.
+/// Returns whether a muted clock in holdover removes `offset_ns` at the maximum rate.
 [[nodiscard]] bool needs_fast_slew(double offset_ns, double phase_budget_ns);
 
 /// Returns whether `safe_rates_ppb` remove `offset_ns` soon enough for a lock to wait for it.

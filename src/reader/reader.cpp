@@ -130,7 +130,8 @@ ReadStatus read_checked_sample(const ClockPage& page, ClockSample& sample, auto&
 }
 
 [[gnu::noinline]] synctree_result read_steered_clock(const synctree_reader& reader,
-                                                     synctree_reading& reading) {
+                                                     synctree_reading& reading,
+                                                     double& frequency_bound_ppb) {
   const auto read_phc = [&] { return PhcTime{read_posix_clock(reader.clock_id)}; };
   ClockSample sample;
   PhcSample phc;
@@ -140,8 +141,35 @@ ReadStatus read_checked_sample(const ClockPage& page, ClockSample& sample, auto&
   if (is_erased(*reader.page)) return SYNCTREE_ERROR_STALE_PAGE;
   if (phc.time == PhcTime{}) return SYNCTREE_ERROR_OSCILLATOR_ACCESS;
   if (status != ReadStatus::kOk) return convert_status(status);
-  reading = convert_sample(sample, phc.compute_reading(sample.record));
+  const ClockReading clock = phc.compute_reading(sample.record);
+  const double adjustment_ppb = phc.segment.adjustment_ppb;
+  reading = convert_sample(sample, clock);
   reading.oscillator_ns = phc.time.time_since_epoch().count();
+  reading.frequency_ppb = (clock.frequency_ppb - adjustment_ppb) / (1 + adjustment_ppb * 1e-9);
+  frequency_bound_ppb = clock.frequency_bound_ppb;
+  return SYNCTREE_OK;
+}
+
+[[gnu::always_inline]] inline synctree_result read_published_clock(const synctree_reader* reader,
+                                                                   synctree_reading* reading,
+                                                                   double& frequency_bound_ppb) {
+  if (reader == nullptr || reading == nullptr) return SYNCTREE_ERROR_INVALID_ARGUMENT;
+  if (reader->page->oscillator.kind == OscillatorKind::kSteeredPhc) {
+    return read_steered_clock(*reader, *reading, frequency_bound_ppb);
+  }
+  const auto read_oscillator = [reader] {
+    return OscillatorTime{read_posix_clock(reader->clock_id)};
+  };
+  ClockSample sample;
+  const ReadStatus status = read_checked_sample(*reader->page, sample, [&] {
+    return reader->page->records.read_sample(read_oscillator, sample);
+  });
+  if (is_erased(*reader->page)) return SYNCTREE_ERROR_STALE_PAGE;
+  if (sample.oscillator_time == OscillatorTime{}) return SYNCTREE_ERROR_OSCILLATOR_ACCESS;
+  if (status != ReadStatus::kOk) return convert_status(status);
+  const ClockReading clock = sample.compute_reading();
+  *reading = convert_sample(sample, clock);
+  frequency_bound_ppb = clock.frequency_bound_ppb;
   return SYNCTREE_OK;
 }
 
@@ -166,22 +194,15 @@ synctree_result synctree_open(const char* page_path, synctree_reader** reader) {
 }
 
 synctree_result synctree_read(const synctree_reader* reader, synctree_reading* reading) {
-  if (reader == nullptr || reading == nullptr) return SYNCTREE_ERROR_INVALID_ARGUMENT;
-  if (reader->page->oscillator.kind == synctree::OscillatorKind::kSteeredPhc) {
-    return synctree::read_steered_clock(*reader, *reading);
-  }
-  const auto read_oscillator = [reader] {
-    return synctree::OscillatorTime{synctree::read_posix_clock(reader->clock_id)};
-  };
-  synctree::ClockSample sample;
-  const synctree::ReadStatus status = synctree::read_checked_sample(*reader->page, sample, [&] {
-    return reader->page->records.read_sample(read_oscillator, sample);
-  });
-  if (synctree::is_erased(*reader->page)) return SYNCTREE_ERROR_STALE_PAGE;
-  if (sample.oscillator_time == synctree::OscillatorTime{}) return SYNCTREE_ERROR_OSCILLATOR_ACCESS;
-  if (status != synctree::ReadStatus::kOk) return synctree::convert_status(status);
-  *reading = synctree::convert_sample(sample, sample.compute_reading());
-  return SYNCTREE_OK;
+  double frequency_bound_ppb = 0;
+  return synctree::read_published_clock(reader, reading, frequency_bound_ppb);
+}
+
+synctree_result synctree_read_with_frequency_bound(const synctree_reader* reader,
+                                                   synctree_reading* reading,
+                                                   double* frequency_bound_ppb) {
+  if (frequency_bound_ppb == nullptr) return SYNCTREE_ERROR_INVALID_ARGUMENT;
+  return synctree::read_published_clock(reader, reading, *frequency_bound_ppb);
 }
 
 void synctree_close(synctree_reader* reader) {

@@ -186,5 +186,23 @@ TEST(BrokenNode, AveragingDelaysTurnsOneWayBurstsIntoTimeError) {
   EXPECT_GT(error_ns, 200'000);
 }
 
+TEST(BrokenNode, ClaimingAnExactRateViolatesFrequency) {
+  const Defect defect{[](ClockRecord& record) {
+    record.slow_rate_ppb = {record.rate_ppb, record.rate_ppb};
+    record.max_wander_ppb = 0;
+  }};
+  EXPECT_THAT(simulate_defect(kRadio, defect), Contains(Key("frequency")));
+}
+
+TEST(BrokenNode, WideFrequencyBoundLowersOnlyTheTransmitRatio) {
+  const Defect defect{[](ClockRecord& record) { record.max_wander_ppb += 100; }};
+  const Scenario scenario = make_test_scenario();
+  EXPECT_GT(simulate_scenario(scenario).metrics.transmit_ratio, 0.9);
+  const Metrics metrics =
+      simulate_scenario(scenario, {.process_factory = break_node(kRadio, defect)}).metrics;
+  EXPECT_GT(metrics.usable_ratio, 0.9);
+  EXPECT_EQ(metrics.transmit_ratio, 0);
+}
+
 }  // namespace
 }  // namespace synctree::lab

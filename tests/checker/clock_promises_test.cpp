@@ -119,6 +119,7 @@ class ClockUpdateTest : public testing::Test {
     return {.activation_time = OscillatorTime{time},
             .base_time = to_reference_time(time),
             .error_ns = {-1000, 1000},
+            .slow_rate_ppb = {-10'000, 10'000},
             .lock_expiry = OscillatorTime{kNever},
             .phase_budget_ns = 5000,
             .parent_expiry = OscillatorTime{kNever},
@@ -182,6 +183,14 @@ TEST_F(ClockUpdateTest, AcceptsAnEdgeThatReversesAsTheOldOneExpires) {
   publish_brief_edge(kRelayA, 100s + 10ms, 100s + 20ms);
   publish_brief_edge(kRelayB, 100s + 20ms, 100s + 30ms);
   EXPECT_EQ(finish_run(), Counts{});
+}
+
+TEST_F(ClockUpdateTest, FindsAFalseFrequencyBoundBetweenTwoSamples) {
+  ClockRecord overconfident = make_record(100s + 10ms, kRelayA, kGrandmasterA);
+  overconfident.slow_rate_ppb = {};
+  checker.observe_record(kRadio, overconfident);
+  checker.observe_record(kRadio, make_record(100s + 20ms, kRelayA, kGrandmasterA));
+  EXPECT_EQ(finish_run(), (Counts{{"frequency", 1}}));
 }
 
 }  // namespace

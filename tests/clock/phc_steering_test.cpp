@@ -5,6 +5,8 @@
 #include <functional>
 #include <stdexcept>
 
+#include "clock/slew_policy.hpp"
+
 namespace synctree {
 namespace {
 
@@ -120,6 +122,27 @@ TEST_F(PhcSteeringTest, TracksForAnHourWithoutAccumulatingErrorOrFrequencyNoise)
   }
   EXPECT_LE(measure_deviation(), 1ns);
   EXPECT_LE(measure_raw_error_ns(), 1);
+}
+
+TEST_F(PhcSteeringTest, FrequencyBoundCoversAnAdjustmentThatOutlastsTheSlew) {
+  reach_first_lock();
+  start_fast_slew();
+  run_updates(2);
+  advance_time(2s);
+  EXPECT_NEAR(read_sample()->compute_reading(published).frequency_bound_ppb,
+              adjustment_ppb - kTrueRatePpb, 10);
+  EXPECT_GT(adjustment_ppb - kTrueRatePpb, 40'000);
+}
+
+TEST_F(PhcSteeringTest, RemovesADeviationWithoutMutingARadioThatCanTransmit) {
+  reach_first_lock();
+  run_updates(16);
+  published.base_time += 1us;
+  for (int index = 0; index < 16 * 80; ++index) {
+    run_updates(1);
+    ASSERT_TRUE(can_transmit(read_sample()->compute_reading(published)));
+  }
+  EXPECT_LE(measure_deviation(), 1ns);
 }
 
 TEST_F(PhcSteeringTest, ReturnsWithoutAStepAfterAPauseInASlew) {

@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "clock/slew_policy.hpp"
 #include "tests/clock/clock_harness.hpp"
 
 namespace synctree {
@@ -159,6 +160,44 @@ TEST_F(PublishedClockTest, ResetStartsAFreeRunningEpochThatMayStep) {
   EXPECT_EQ(clock.get_record().epoch, 1);
   EXPECT_EQ(read_clock().state, ClockState::kLocked);
   EXPECT_NEAR(compute_error_ns(), 0, 1);
+}
+
+TEST_F(PublishedClockTest, FrequencyBoundIncludesTheSlewAndGrowsWithAge) {
+  EXPECT_TRUE(std::isinf(read_clock().frequency_bound_ppb));
+  apply_target(make_target());
+  true_offset = 160ns;
+  apply_target(make_target());
+  EXPECT_NEAR(read_clock().frequency_bound_ppb, 20 + 1 + 10, 0.2);
+  now += 100s;
+  EXPECT_NEAR(read_clock().frequency_bound_ppb, 20 + 1 + 70, 0.2);
+}
+
+TEST_F(PublishedClockTest, CorrectionNeverMutesARadioThatCanTransmit) {
+  apply_target(make_target(900));
+  now += 2s;
+  ASSERT_EQ(read_clock().state, ClockState::kHoldover);
+  true_offset = 800ns;
+  for (int index = 0; index < 16 * 120; ++index) {
+    const TimeEstimate truth{now, compute_true_time(now), true_rate_ppb};
+    apply_target(make_target(truth, {-300, 300}, {true_rate_ppb - 80, true_rate_ppb + 80}, limits));
+    const ClockRecord& record = clock.get_record();
+    ASSERT_TRUE(can_transmit(record.compute_reading(record.activation_time)));
+  }
+  EXPECT_NEAR(compute_error_ns(), 0, 20);
+}
+
+TEST_F(PublishedClockTest, TransmitGateStaysClosedUntilAFastSlewEnds) {
+  apply_target(make_target());
+  now += 600s;
+  true_offset = 100us;
+  for (int millisecond = 0; millisecond < 2000; ++millisecond) {
+    if (millisecond % 62 == 0) clock.update(now, make_target());
+    const bool was_open = can_transmit(read_clock());
+    const double previous_error_ns = compute_error_ns();
+    now += 1ms;
+    ASSERT_TRUE(!was_open || std::abs(compute_error_ns() - previous_error_ns) <= 2);
+  }
+  EXPECT_TRUE(can_transmit(read_clock()));
 }
 
 using RelockParameters = std::tuple<double, double, std::int64_t>;

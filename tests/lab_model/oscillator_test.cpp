@@ -249,5 +249,19 @@ TEST(Oscillator, MonotonicClockHasItsOwnNoise) {
   EXPECT_GT(std::chrono::abs(read_monotonic(30s) - read_monotonic(15s) - first_interval), 20ns);
 }
 
+TEST(Oscillator, FrequencyIsTheDerivativeOfThePhase) {
+  OscillatorDescription description =
+      describe_oscillator(TestScenario{.oscillator = kNoisyOscillator}.parse_text(), kRadioNode);
+  description.parameters.drift_ppb_per_s = {0.5, 30};
+  description.parameters.wander_ppb = {3, 14};
+  description.event_terms.push_back(
+      {.span = {100s, 200s}, .frequency_ppb = 50, .drift_ppb_per_s = 2});
+  Oscillator oscillator(description);
+  for (ScenarioTime time = 300ms; time < 600s; time += 1500ms) {
+    ASSERT_NEAR(oscillator.compute_frequency_ppb(time),
+                measure_frequency_ppb(oscillator, time - 10ms, 20ms), 1e-4);
+  }
+}
+
 }  // namespace
 }  // namespace synctree::lab

@@ -197,5 +197,26 @@ TEST_F(ReaderTest, WriterKeepsAFileThatIsNotAClockPage) {
   EXPECT_EQ(std::filesystem::file_size(page_path), 14);
 }
 
+TEST_F(ReaderTest, FrequencyBoundIncludesTheSlew) {
+  PageWriter writer = open_writer();
+  ASSERT_EQ(open_reader(), SYNCTREE_OK);
+  double bound_ppb = 0;
+  EXPECT_EQ(synctree_read_with_frequency_bound(reader, &reading, nullptr),
+            SYNCTREE_ERROR_INVALID_ARGUMENT);
+  ASSERT_EQ(synctree_read_with_frequency_bound(reader, &reading, &bound_ppb), SYNCTREE_OK);
+  EXPECT_TRUE(std::isinf(bound_ppb));
+
+  ClockRecord record;
+  do {
+    record = make_locked_record();
+    record.slow_rate_ppb = {-30, 10};
+    record.slew_ppb = 5;
+    record.slew_duration_s = 3600;
+  } while (!writer.publish_record(record));
+  std::this_thread::sleep_for(2 * kActivationDelay);
+  ASSERT_EQ(synctree_read_with_frequency_bound(reader, &reading, &bound_ppb), SYNCTREE_OK);
+  EXPECT_NEAR(bound_ppb, 35, 1e-3);
+}
+
 }  // namespace
 }  // namespace synctree

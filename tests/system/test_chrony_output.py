@@ -2,8 +2,26 @@
 
 import getpass
 import os
+import re
 
-from harness import PHASE_BUDGET_NS, run_command, wait_until
+from harness import PHASE_BUDGET_NS, SOURCE_DIRECTORY, run_command, wait_until
+
+
+def read_documented_directives(sample_socket):
+    manual = (SOURCE_DIRECTORY / "docs/deployment.md").read_text()
+    recipe = re.findall(r"```\n(refclock SOCK.*?)```", manual, re.DOTALL)[0]
+    return recipe.replace("/run/chrony.synctree.sock", str(sample_socket)).splitlines()
+
+
+def test_documented_recipe_gives_chronyd_the_tai_offset(network):
+    # -Q never adjusts the clock. chronyd logs this line once it has verified the zone's TAI offset.
+    result = run_command(
+        *(["setpriv", "--bounding-set=-sys_time"] if os.geteuid() == 0 else []),
+        *["chronyd", "-Q", "-t", "1", "-U", "-u", getpass.getuser()],
+        *read_documented_directives(network.directory / "samples.sock"),
+        expected_status=None,
+    )
+    assert "Using right/UTC timezone to obtain leap second data" in result.stderr
 
 
 def test_chronyd_selects_synctree_only_while_it_is_locked(network, grandmaster, radio):
@@ -18,7 +36,7 @@ def test_chronyd_selects_synctree_only_while_it_is_locked(network, grandmaster, 
     network.start_process(
         *(["setpriv", "--bounding-set=-sys_time"] if os.geteuid() == 0 else []),
         *["chronyd", "-d", "-x", "-U", "-u", getpass.getuser()],
-        f"refclock SOCK {sample_socket} refid PTP poll 0",
+        *read_documented_directives(sample_socket),
         f"bindcmdaddress {command_socket}",
         f"pidfile {network.directory}/chronyd.pid",
         "cmdport 0",

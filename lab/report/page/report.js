@@ -11,6 +11,7 @@ const PROMISE_DESCRIPTIONS = {
   relock: "A node that lost lock locks again within 30 s of having a working path",
   early_service: "A relay serves nothing between its start and its lock",
   recovery: "120 s after the last fault, a node is locked within its bound",
+  frequency: "The frequency error never exceeds the published frequency bound",
 };
 const MAX_BAR_WIDTH = 100;
 const MIN_TREE_WIDTH = 480;
