@@ -1,6 +1,12 @@
 """The lab compares the steered PHCs with true time."""
 
+from pathlib import Path
+from subprocess import PIPE
+
+from harness import BUILD_DIRECTORY, SYNCTREE_LAB, format_toml, run_command, wait_until
 from lab_commands import read_report, read_trace, run_lab
+from test_phc2sys import read_node_environment
+from test_ptp4l_lab import CLASSES, make_node
 
 
 def test_steered_phc_keeps_the_promises_through_faults(tmp_path):
@@ -11,3 +17,29 @@ def test_steered_phc_keeps_the_promises_through_faults(tmp_path):
     for row in last_rows.values():
         assert row.state == "locked"
         assert abs(row.error_ns) <= 1100
+
+
+def test_reader_reports_the_frequency_of_a_steered_phc_after_holdover(network, tmp_path):
+    nodes = [make_node("gm", "grandmaster"), make_node("radio", "radio", "gm")]
+    limits = {"max_offset_ppb": 9000, "max_drift_ppb_per_s": 20, "max_wander_ppb": 1}
+    crystal = {"constant_offset_ppb": 4000, "declared": limits}
+    crystal |= {"square_drift_ppb_per_s": 19, "square_drift_period_s": 120}
+    outage = {"at_s": 25, "action": "partition", "nodes": ["gm"], "duration_s": 25}
+    scenario = CLASSES | {"duration_s": 62, "warmup_s": 0, "steer_phc": True, "node": nodes}
+    scenario |= {"oscillator": CLASSES["oscillator"] | {"ocxo": crystal}, "event": [outage]}
+    (tmp_path / "scenario.toml").write_text(format_toml(scenario))
+    command = [SYNCTREE_LAB, "run", tmp_path / "scenario.toml", "--output", tmp_path]
+    lab = network.start_process(*command, stderr=PIPE)
+    directory = Path(lab.stderr.readline().split()[-1]) / "radio"
+    environment = wait_until(lambda: read_node_environment(lab, directory), "the radio starts")
+
+    def read_locked_clock():
+        program = [BUILD_DIRECTORY / "bin/read_clock", directory / "clock"]
+        output = run_command("env", *environment, *program, expected_status=None).stdout
+        return "locked" in output and dict(line.split() for line in output.splitlines())
+
+    reading = wait_until(read_locked_clock, "the radio locks")
+    assert abs(float(reading["frequency_ppb"])) < 1000, "the rate is against the steered PHC"
+    errors = lab.communicate(timeout=120)[1]
+    assert lab.returncode == 0, errors
+    assert read_report(tmp_path)["max_abs_error_ns"] > 1500, "the return must need a fast slew"
