@@ -142,14 +142,17 @@ std::vector<RecordedExchange> read_packets(const Capture& capture) {
     if (status != 1) {
       throw InputError(fmt::format("frame {}: {}", frame_number, pcap_geterr(capture.get())));
     }
-    const auto message = find_ptp_message({bytes, header->caplen}, link_layer);
+    auto message = find_ptp_message({bytes, header->caplen}, link_layer);
     if (!message) continue;
     if (header->ts.tv_sec < 0 || header->ts.tv_sec >= kMaxWireTime / 1s) {
       throw InputError(fmt::format("frame {}: the time must be 0 to {} s, got {}", frame_number,
                                    kMaxWireTime / 1s, header->ts.tv_sec));
     }
     // `tv_usec` holds nanoseconds at the precision that `open_capture` requests.
-    assembler.add_message(*message, header->ts.tv_sec * 1s + Duration{header->ts.tv_usec});
+    const Duration time = header->ts.tv_sec * 1s + Duration{header->ts.tv_usec};
+    for (; !message->payload.empty(); message->skip_message()) {
+      assembler.add_message(*message, time);
+    }
   }
 }
 

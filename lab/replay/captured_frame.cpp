@@ -8,6 +8,7 @@
 #include <bit>
 
 #include "ptp/wire/byte_stream.hpp"
+#include "ptp/wire/layout.hpp"
 
 namespace synctree::lab {
 namespace {
@@ -29,6 +30,7 @@ void read_ip_header(ByteReader& reader, std::uint16_t ether_type, CapturedMessag
     const auto header = read_header<ip6_hdr>(reader);
     reader.require(header.ip6_nxt == IPPROTO_UDP);
     message = {std::bit_cast<IpAddress>(header.ip6_src), std::bit_cast<IpAddress>(header.ip6_dst)};
+    message.padding_size = 2;
     return;
   }
   const auto header = read_header<iphdr>(reader);
@@ -39,6 +41,14 @@ void read_ip_header(ByteReader& reader, std::uint16_t ether_type, CapturedMessag
 }
 
 }  // namespace
+
+void CapturedMessage::skip_message() {
+  ByteReader reader(payload);
+  reader.read_bytes(layout::kLengthOffset);
+  const std::size_t size = reader.read<std::uint16_t>() + padding_size;
+  const bool has_next_message = size >= layout::kHeaderSize && size < payload.size();
+  payload = payload.subspan(has_next_message ? size : payload.size());
+}
 
 std::optional<CapturedMessage> find_ptp_message(std::span<const std::uint8_t> frame,
                                                 LinkLayer link_layer) {

@@ -19,6 +19,10 @@ struct CapturedMessage {
   IpAddress source{};
   IpAddress destination{};
   std::span<const std::uint8_t> payload;
+  std::size_t padding_size = 0;  ///< After each message.
+
+  /// Moves `payload` to the next message. With segmentation offload, a frame can hold several.
+  void skip_message();
 };
 
 /// Returns nothing unless `frame` is PTP over Ethernet, UDP/IPv4 or UDP/IPv6, with any VLAN tags.

@@ -10,6 +10,7 @@
 #include "lab/model/node_configuration.hpp"
 #include "lab/runner/run_directory.hpp"
 #include "lab/shared_state/shared_state.hpp"
+#include "ptp/wire/event_format.hpp"
 
 namespace synctree::lab {
 namespace {
@@ -42,6 +43,20 @@ void declare_third_party_relays(const Scenario& scenario, NodeIndex node, const 
   }
 }
 
+/// Commissioning measures a link at the size of its event messages, and a peer's are not padded.
+void commission_peer_links(const Scenario& scenario, NodeIndex node, const PeerPlan& peers,
+                           std::vector<ParentConfig>& parents) {
+  for (std::size_t index = 0; index < parents.size(); ++index) {
+    const ParentLink parent = scenario.nodes[node].parents[index];
+    PathLimits& path = parents[index].path;
+    if (!peers.contains(parent.node) || !path.max_asymmetry_ns) continue;
+    const double ns_per_byte =
+        scenario.link_classes[scenario.links[parent.link].link_class].ns_per_byte;
+    const double padding_ns = 2 * ns_per_byte * (kEventMessageSize - kBareEventMessageSize);
+    path.min_round_trip_ns = std::max(path.min_round_trip_ns.value_or(0) - padding_ns, 0.0);
+  }
+}
+
 }  // namespace
 
 std::string format_sa_file(const Scenario& scenario) {
@@ -55,7 +70,8 @@ std::string format_sa_file(const Scenario& scenario) {
 std::string format_daemon_config(const Scenario& scenario, NodeIndex node,
                                  const AddressPlan& addresses, const PeerPlan& peers,
                                  Duration poll_interval) {
-  const NodeConfig config = make_node_config(scenario, node, addresses);
+  NodeConfig config = make_node_config(scenario, node, addresses);
+  if (scenario.commissioned) commission_peer_links(scenario, node, peers, config.parents);
   toml::table document{
       {"role", to_string(config.role)},
       {"clock_identity", format_identity(config.port.identity)},

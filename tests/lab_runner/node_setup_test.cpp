@@ -17,11 +17,13 @@ namespace {
 
 TEST(DaemonConfig, TellsTheDaemonWhatTheSimulatorTellsItsNode) {
   const Scenario scenario =
-      TestScenario{.settings = "relay_rate_hz = 24\ntimestamp_noise_ns = 7",
-                   .reference = "declared = { max_offset_ppb = 10, max_error_ns = 40 }",
-                   .oscillator = "declared = { max_drift_ppb_per_s = 0.073 }",
-                   .link = "declared = { max_asymmetry_ns = 30, min_round_trip_ns = 900 }",
-                   .first_relay = ", max_clients = 7"}
+      TestScenario{
+          .settings = "relay_rate_hz = 24\ntimestamp_noise_ns = 7",
+          .reference = "declared = { max_offset_ppb = 10, max_error_ns = 40 }",
+          .oscillator = "declared = { max_drift_ppb_per_s = 0.073 }",
+          .link =
+              "declared = { max_asymmetry_ns = 30, min_round_trip_ns = 900, floor_window_s = 9 }",
+          .first_relay = ", max_clients = 7"}
           .parse_text();
   for (NodeIndex node = 0; node < scenario.nodes.size(); ++node) {
     const NodeConfig expected = make_node_config(scenario, node, {});
@@ -38,6 +40,19 @@ TEST(DaemonConfig, TellsTheDaemonWhatTheSimulatorTellsItsNode) {
     EXPECT_EQ(actual.server.max_clients, expected.server.max_clients);
     EXPECT_EQ(actual.server.allowed_networks, expected.server.allowed_networks);
   }
+}
+
+TEST(DaemonConfig, CommissionsALinkToAPeerWithoutPadding) {
+  const Scenario scenario =
+      TestScenario{.settings = "commissioned = true",
+                   .link = "floor_ns = 5000\nns_per_byte = 8\ndeclared.max_asymmetry_ns = 30"}
+          .parse_text();
+  const PeerPlan peers{{kFirstRelayNode, Peer{}}};
+  const NodeConfig config = parse_config(format_daemon_config(scenario, kRadioNode, {}, peers, 4ms),
+                                         "/node/synctreed.toml")
+                                .node;
+  EXPECT_EQ(config.parents[0].path.min_round_trip_ns, 9950);
+  EXPECT_GT(config.parents[1].path.min_round_trip_ns, 10'000);
 }
 
 TEST(AddressBlock, ConcurrentReservationsDiffer) {

@@ -203,6 +203,22 @@ def test_capture_reads_like_its_timestamps(encode_frame, link_type, tmp_path):
         assert report[key] == expected[key]
 
 
+@pytest.mark.parametrize(
+    "encode_frame, link_type, padding_size",
+    [(encode_vlan_ipv4, 1, 0), (encode_cooked_ipv6, 276, 2)],
+)
+def test_frame_before_segmentation_has_two_messages(
+    encode_frame, link_type, padding_size, tmp_path
+):
+    messages = list_frames(generate_exchanges(2), lambda message: message + bytes(padding_size))
+    frames = []
+    for index in range(0, len(messages), 4):
+        sync, (_, follow_up), request, (time_ns, response) = messages[index:][:4]
+        frames += [sync, request, (time_ns, response + follow_up)]
+    frames = [(time_ns, encode_frame(payload)) for time_ns, payload in frames]
+    assert replay_file(write_capture(tmp_path, frames, link_type))["exchange_count"] == 32
+
+
 def test_capture_of_two_links_needs_a_filter(tmp_path):
     exchanges = generate_exchanges(3)
     frames = list_frames(exchanges, encode_vlan_ipv4)
