@@ -75,12 +75,7 @@ int NodeClocks::adjust_clock(ClockKind clock, ScenarioTime time, timex& request)
     }
     if ((request.modes & ADJ_FREQUENCY) != 0) frequency_ppb = request.freq / kScaledPpmPerPpb;
     if ((request.modes & ADJ_TICK) != 0) tick_ = request.tick;
-    if (clock == ClockKind::kHardware) {
-      if (std::abs(frequency_ppb) > nic_.max_adjustment_ppb) return fail_with_errno(ERANGE);
-      if (failure_random_.draw_bernoulli(nic_.adjustment_failure_probability)) {
-        return fail_with_errno(EIO);
-      }
-    }
+    if (clock == ClockKind::kHardware && check_driver_request(frequency_ppb) < 0) return -1;
     apply_adjustment(time, step, frequency_ppb + compute_tick_ppb());
   }
   request = {
@@ -104,6 +99,12 @@ int NodeClocks::set_clock(ClockKind clock, ScenarioTime time, Duration value) {
 bool NodeClocks::has_carrier(ScenarioTime time) const {
   return std::ranges::none_of(link_down_spans_,
                               [time](TimeSpan span) { return span.contains(time); });
+}
+
+int NodeClocks::check_driver_request(double frequency_ppb) {
+  if (std::abs(frequency_ppb) > nic_.max_adjustment_ppb) return fail_with_errno(ERANGE);
+  return failure_random_.draw_bernoulli(nic_.adjustment_failure_probability) ? fail_with_errno(EIO)
+                                                                             : 0;
 }
 
 void NodeClocks::apply_adjustment(ScenarioTime time, Duration step, double frequency_ppb) {

@@ -40,6 +40,8 @@ class NodeClocks {
   [[nodiscard]] bool is_oscillator_clock(ClockKind clock) const;
   [[nodiscard]] bool is_steerable(ClockKind clock) const;
   [[nodiscard]] double compute_tick_ppb() const;
+  /// Returns -1 and sets errno if the driver refuses an adjustment to `frequency_ppb`.
+  [[nodiscard]] int check_driver_request(double frequency_ppb);
   /// Steers the clock as the driver does when it is asked for `frequency_ppb`.
   void apply_adjustment(ScenarioTime time, Duration step, double frequency_ppb);
 

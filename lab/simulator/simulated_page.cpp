@@ -31,18 +31,23 @@ void SimulatedPage::remove_page() {
 
 bool SimulatedPage::publish_record(const ClockRecord& record, OscillatorTime now) {
   if (!page_) return false;
-  report_newest_record();
   page_->reset_detector.confirm_record(page_->get_newest_record());
-  return page_->records.publish_record(record, [now] { return now; });
+  if (!page_->records.publish_record(record, [now] { return now; })) return false;
+  page_->unreported_records.push_back(record);
+  if (!page_->reset_detector.accepts_record(record)) page_->unreported_records.clear();
+  return true;
 }
 
-void SimulatedPage::report_newest_record() {
-  if (!page_ || page_->reported_generation == page_->records.get_generation()) return;
-  const ClockRecord record = page_->get_newest_record();
-  if (!page_->reset_detector.accepts_record(record)) return;
-  const std::uint64_t generation = page_->records.get_generation();
-  checker_.observe_record(node_, record, generation == page_->reported_generation + 1);
-  page_->reported_generation = generation;
+void SimulatedPage::report_records(std::uint64_t active_generation) {
+  if (!page_) return;
+  std::vector<ClockRecord>& records = page_->unreported_records;
+  std::uint64_t generation = page_->records.get_generation() + 1 - records.size();
+  auto record = records.begin();
+  for (; generation <= active_generation; ++generation) {
+    checker_.observe_record(node_, *record++, generation == page_->reported_generation + 1);
+    page_->reported_generation = generation;
+  }
+  records.erase(records.begin(), record);
 }
 
 bool SimulatedPage::detect_oscillator_reset(ScenarioTime time, OscillatorTime now) {
@@ -63,8 +68,10 @@ void SimulatedPage::take_samples(ScenarioTime end_time, Oscillator& oscillator) 
   for (; sample_time_ < end_time; schedule_sample()) {
     const OscillatorTime now = oscillator.read_time(sample_time_);
     std::optional<ClockReading> reading;
-    if (const auto sample = read_sample(sample_time_, now)) reading = sample->compute_reading();
-    if (reading) report_newest_record();
+    if (const auto sample = read_sample(sample_time_, now)) {
+      report_records(sample->generation);
+      reading = sample->compute_reading();
+    }
     checker_.observe_sample(node_, {sample_time_, now, reading, power_cycle_count_});
   }
 }

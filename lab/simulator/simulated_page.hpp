@@ -2,6 +2,7 @@
 #pragma once
 
 #include <optional>
+#include <vector>
 
 #include "clock/record_ring.hpp"
 #include "clock/reset_detector.hpp"
@@ -11,6 +12,18 @@
 #include "node/checkpoint_record.hpp"
 
 namespace synctree::lab {
+
+struct PageContents {
+  ResetDetector reset_detector;
+  RecordRing<3> records;
+  std::uint64_t reported_generation = 0;  ///< The newest one that the checker was given.
+  /// The newest records, which wait for a read to show that no reset has hidden them.
+  std::vector<ClockRecord> unreported_records;
+
+  [[nodiscard]] ClockRecord get_newest_record() const {
+    return records.read_record(records.get_generation()).value_or(ClockRecord{});
+  }
+};
 
 /// The page changes only while its host runs, so reads are deferred until then. The caller takes
 /// the samples up to the time of each change before making it.
@@ -36,8 +49,7 @@ class SimulatedPage {
  private:
   /// Empty if the read fails.
   [[nodiscard]] std::optional<ClockSample> read_sample(ScenarioTime time, OscillatorTime now) const;
-  /// Gives the checker the newest record, unless a reset has made that unreadable.
-  void report_newest_record();
+  void report_records(std::uint64_t active_generation);
   void schedule_sample();
 
   Checker& checker_;
@@ -46,16 +58,7 @@ class SimulatedPage {
   RandomStream random_;
   ScenarioTime period_end_{};
   ScenarioTime sample_time_{};
-  struct Contents {
-    ResetDetector reset_detector;
-    RecordRing<3> records;
-    std::uint64_t reported_generation = 0;
-
-    [[nodiscard]] ClockRecord get_newest_record() const {
-      return records.read_record(records.get_generation()).value_or(ClockRecord{});
-    }
-  };
-  std::optional<Contents> page_;
+  std::optional<PageContents> page_;
   std::optional<CheckpointRecord> checkpoint_;
 };
 

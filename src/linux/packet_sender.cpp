@@ -159,26 +159,32 @@ void PacketSender::read_error_queue(int descriptor, TransmitTimestampTable& tabl
     count = batch.receive_messages(descriptor, MSG_ERRQUEUE);
     if (pacer_ && count > 0) now = read_monotonic_time();
     for (std::size_t index = 0; index < count; ++index) {
-      const auto id = batch.find_timestamp_id(index);
-      if (!id) continue;
-      const auto timestamp = batch.find_timestamp(index, timestamp_mode_);
-      if (!timestamp) {
-        handle_refusal(table.mark_unstamped(*id), now);
-        continue;
-      }
-      if (pacer_ && table.is_marked_unstamped(*id)) {
-        reports_refusals_ = false;
-        if (!has_configured_slot_count_) pacer_.reset();
-      }
-      const TimestampToken token = table.take_token(*id);
-      if (pacer_) pacer_->release_slot(token, now);
-      if (token == 0) continue;
-      if (frame_sender_ && (token & kClientTokenFlag) == 0) {
-        frame_sender_->learn_next_hop(batch.get_payload(index), now);
-      }
-      buffers_.transmit_timestamps.push_back({token, *timestamp});
+      handle_report(index, table, now);
     }
   }
+}
+
+void PacketSender::handle_report(std::size_t index, TransmitTimestampTable& table,
+                                 MonotonicTime now) {
+  ReceiveBatch& batch = buffers_.receive_batch;
+  const auto id = batch.find_timestamp_id(index);
+  if (!id) return;
+  const auto timestamp = batch.find_timestamp(index, timestamp_mode_);
+  if (!timestamp) {
+    handle_refusal(table.mark_unstamped(*id), now);
+    return;
+  }
+  if (pacer_ && table.is_marked_unstamped(*id)) {
+    reports_refusals_ = false;
+    if (!has_configured_slot_count_) pacer_.reset();
+  }
+  const TimestampToken token = table.take_token(*id);
+  if (pacer_) pacer_->release_slot(token, now);
+  if (token == 0) return;
+  if (frame_sender_ && (token & kClientTokenFlag) == 0) {
+    frame_sender_->learn_next_hop(batch.get_payload(index), now);
+  }
+  buffers_.transmit_timestamps.push_back({token, *timestamp});
 }
 
 void PacketSender::handle_refusal(TimestampToken token, MonotonicTime now) {

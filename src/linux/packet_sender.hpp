@@ -47,6 +47,8 @@ class PacketSender {
   void handle_event_failure(std::size_t index);
   void handle_general_failure(std::size_t index, MonotonicTime now);
   void read_error_queue(int descriptor, TransmitTimestampTable& table, MonotonicTime now);
+  /// `index` is that of an error queue message in the receive batch.
+  void handle_report(std::size_t index, TransmitTimestampTable& table, MonotonicTime now);
   void handle_refusal(TimestampToken token, MonotonicTime now);
   [[nodiscard]] SendBatch& get_batch(Channel channel) {
     return channel == Channel::kEvent ? buffers_.event_batch : buffers_.general_batch;
