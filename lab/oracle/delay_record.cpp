@@ -4,13 +4,11 @@
 #include <cmath>
 #include <set>
 
-#include "lab/model/path.hpp"
+#include "lab/model/link_floors.hpp"
 #include "lab/model/timeline.hpp"
 
 namespace synctree::lab {
 namespace {
-
-constexpr Duration kMaxIdleDuration = 10s;
 
 std::size_t to_second_index(ScenarioTime time) {
   return std::chrono::ceil<std::chrono::seconds>(time).count();
@@ -56,6 +54,7 @@ std::vector<double> DelayRecord::list_lowest_delays_ns(LinkIndex link, NodeIndex
   const NodeIndex receiver = scenario_.links[link].get_peer(sender);
   const NodeTimeline sender_timeline = build_node_timeline(scenario_, sender);
   const NodeTimeline receiver_timeline = build_node_timeline(scenario_, receiver);
+  const std::size_t message_size = LinkDescription(scenario_, link).event_message_size;
   Path path(describe_path(scenario_, link, sender));
   std::vector<double> delays_ns = delays_ns_.at({sender, receiver});
   ScenarioTime time{};
@@ -65,7 +64,7 @@ std::vector<double> DelayRecord::list_lowest_delays_ns(LinkIndex link, NodeIndex
         !is_active(receiver_timeline, time)) {
       idle_start = time;
     } else if (time - idle_start > kMaxIdleDuration) {
-      const Transit transit = path.draw_transit(time, PacketClass::kTiming);
+      const Transit transit = path.draw_transit(time, PacketClass::kTiming, 0, message_size);
       if (transit.copy_count > 0)
         delay_ns = to_nanoseconds(transit.delays[0]) - transit.corrections_ns[0];
     }

@@ -9,6 +9,8 @@
 
 namespace synctree::lab {
 
+inline constexpr Duration kMaxIdleDuration = 10s;
+
 /// Returns `nodes` and all their direct and indirect candidate parents, in ascending order.
 [[nodiscard]] std::vector<NodeIndex> list_with_ancestors(const Scenario& scenario,
                                                          std::vector<NodeIndex> nodes);
@@ -26,7 +28,7 @@ class DelayRecord {
   /// Element k covers the second that ends at k s. It is infinite if no packet arrived.
   ///
   /// A node must not be excused because it did not ask. So where two active nodes have exchanged
-  /// nothing for 10 s, the path model supplies one packet a second.
+  /// nothing for `kMaxIdleDuration`, the path model supplies one packet a second.
   [[nodiscard]] std::vector<double> list_lowest_delays_ns(LinkIndex link, NodeIndex sender) const;
 
  private:

@@ -20,6 +20,15 @@ double compute_min_flight_ns(const LinkLimits& limits, const Sample& sample) {
          limits.max_sample_error_ns;
 }
 
+/// Returns the extremes of the parts of (1 + remote error) / (1 + local error) - 1.
+OscillatorLimits combine_limits(const OscillatorLimits& local, const OscillatorLimits& remote) {
+  const double stretch = 1 / (1 - local.max_offset_ppb * 1e-9);  // True seconds in a local second.
+  const double ratio = stretch * (1 + remote.max_offset_ppb * 1e-9);
+  return {stretch * (remote.max_offset_ppb + local.max_offset_ppb),
+          stretch * stretch * (remote.max_drift_ppb_per_s + ratio * local.max_drift_ppb_per_s),
+          stretch * (remote.max_wander_ppb + ratio * local.max_wander_ppb)};
+}
+
 }  // namespace
 
 LinkOracle::LinkOracle(const LinkLimits& limits, const std::vector<Sample>& samples,
@@ -37,11 +46,8 @@ LinkOracle::LinkOracle(const LinkLimits& limits, const std::vector<Sample>& samp
     }
   }
 
-  const OscillatorLimits& local = limits.local_oscillator;
-  const OscillatorLimits& remote = limits.remote_oscillator;
-  const OscillatorLimits relative{local.max_offset_ppb + remote.max_offset_ppb,
-                                  local.max_drift_ppb_per_s + remote.max_drift_ppb_per_s,
-                                  local.max_wander_ppb + remote.max_wander_ppb};
+  const OscillatorLimits relative =
+      combine_limits(limits.local_oscillator, limits.remote_oscillator);
   std::optional<Knot> previous_knot;
   for (const auto& [time, phase_ns] : phases_ns) {
     const Knot knot = program_.add_knot(to_seconds(time), relative);

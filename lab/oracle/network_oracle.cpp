@@ -4,10 +4,10 @@
 #include <bit>
 #include <cmath>
 
-#include "lab/model/link_floors.hpp"
 #include "lab/model/node_configuration.hpp"
 #include "lab/model/oscillator.hpp"
 #include "lab/model/timeline.hpp"
+#include "lab/oracle/link_slacks.hpp"
 
 namespace synctree::lab {
 namespace {
@@ -16,24 +16,6 @@ namespace {
 constexpr double kSlackResolution = 0.05;
 /// A slack above this many budgets cannot bring the bound within the budget.
 constexpr double kMaxRelevantSlack = 2;
-
-std::vector<double> list_slacks_ns(const Scenario& scenario, const DelayRecord& record,
-                                   LinkIndex link, NodeIndex sender, const PathLimits& limits) {
-  const auto [down, up, size] = LinkDescription(scenario, link);
-  const double max_error_ns = 2 * compute_max_timestamp_error_ns(scenario);
-  std::vector<double> slacks_ns;
-  for (const double delay_ns : record.list_lowest_delays_ns(link, sender)) {
-    const ScenarioTime time = std::chrono::seconds(slacks_ns.size());
-    double round_trip_ns = down.compute_floor_ns(time, size) + up.compute_floor_ns(time, size);
-    if (!limits.floor_window_s) {
-      round_trip_ns = std::min(round_trip_ns, limits.min_round_trip_ns.value_or(0));
-    }
-    const double min_delay_ns =
-        std::max(0.0, round_trip_ns / 2 - limits.max_asymmetry_ns.value_or(HUGE_VAL));
-    slacks_ns.push_back(std::max(0.0, delay_ns + max_error_ns - min_delay_ns));
-  }
-  return slacks_ns;
-}
 
 double find_lowest(const std::vector<double>& values, int first_index, int last_index) {
   return *std::min_element(values.begin() + first_index, values.begin() + last_index + 1);
@@ -50,14 +32,11 @@ NetworkOracle::NetworkOracle(const Scenario& scenario, const DelayRecord& record
   node_index_ = find_index(node);
   for (const NodeIndex child : nodes) {
     clocks_.push_back(describe_clock(scenario, child));
-    const NodeConfig config = make_node_config(scenario, child, {});
-    for (std::size_t index = 0; index < config.parents.size(); ++index) {
-      const auto [parent, link] = scenario.nodes[child].parents[index];
-      for (const auto& [sender, receiver] : {std::pair(parent, child), std::pair(child, parent)}) {
-        edges_.push_back(
-            {find_index(sender), find_index(receiver),
-             list_slacks_ns(scenario, record, link, sender, config.parents[index].path)});
-      }
+    for (const ParentLink& parent : scenario.nodes[child].parents) {
+      if (parent.node == node) continue;
+      auto [down_ns, up_ns] = list_slacks_ns(scenario, record, child, parent);
+      links_.push_back(
+          {find_index(parent.node), find_index(child), std::move(down_ns), std::move(up_ns)});
     }
   }
 }
@@ -111,14 +90,13 @@ ValueRange NetworkOracle::compute_static_error_ns(int start_s, int end_s) const 
                           std::min(ranges_ns[index].high, reference_ns.high)};
     }
   }
-  // Bellman-Ford on the difference constraints.
+  // Bellman-Ford from parents to children only, because a server does not measure its links.
   for (std::size_t round = 1; round < clocks_.size(); ++round) {
-    for (const Edge& edge : edges_) {
-      const double slack_ns = find_lowest(edge.slacks_ns, start_s, end_s);
-      ValueRange& sender_ns = ranges_ns[edge.sender_index];
-      ValueRange& receiver_ns = ranges_ns[edge.receiver_index];
-      receiver_ns.high = std::min(receiver_ns.high, sender_ns.high + slack_ns);
-      sender_ns.low = std::max(sender_ns.low, receiver_ns.low - slack_ns);
+    for (const auto& [parent, child, down_ns, up_ns] : links_) {
+      ranges_ns[child] = {std::max(ranges_ns[child].low,
+                                   ranges_ns[parent].low - find_lowest(up_ns, start_s, end_s)),
+                          std::min(ranges_ns[child].high,
+                                   ranges_ns[parent].high + find_lowest(down_ns, start_s, end_s))};
     }
   }
   return ranges_ns[node_index_];
@@ -132,12 +110,13 @@ ValueRange NetworkOracle::compute_error_ns(int time_s) const {
 }
 
 std::vector<int> NetworkOracle::list_knot_times(int start_s, int end_s) const {
-  std::vector<double> thresholds_ns(edges_.size(), kMaxRelevantSlack * budget_ns_);
+  std::vector<double> thresholds_ns(2 * links_.size(), kMaxRelevantSlack * budget_ns_);
   std::vector<int> times_s;
   int rise_time_s = end_s;
   for (int time_s = end_s; time_s >= start_s; --time_s) {
-    for (std::size_t index = 0; index < edges_.size(); ++index) {
-      const double slack_ns = edges_[index].slacks_ns[time_s];
+    for (std::size_t index = 0; index < thresholds_ns.size(); ++index) {
+      const Link& link = links_[index / 2];
+      const double slack_ns = (index % 2 == 0 ? link.down_slacks_ns : link.up_slacks_ns)[time_s];
       if (slack_ns >= thresholds_ns[index]) continue;
       thresholds_ns[index] = slack_ns - kSlackResolution * budget_ns_;
       rise_time_s = time_s;
@@ -169,11 +148,11 @@ std::optional<ValueRange> NetworkOracle::solve_program(int start_s, int end_s) c
       knots[index].push_back(knot);
     }
     const int first_s = step + 1 < times_s.size() ? times_s[step + 1] + 1 : start_s;
-    for (const auto& [sender, receiver, slacks_ns] : edges_) {
-      const double limit_ns = get_phase_ns(receiver, time_s) - get_phase_ns(sender, time_s) +
-                              find_lowest(slacks_ns, first_s, time_s);
-      if (std::isinf(limit_ns)) continue;
-      program.limit_difference(knots[receiver].back(), knots[sender].back(), {.high = limit_ns});
+    for (const auto& [parent, child, down_ns, up_ns] : links_) {
+      const double true_ns = get_phase_ns(child, time_s) - get_phase_ns(parent, time_s);
+      program.limit_difference(knots[child].back(), knots[parent].back(),
+                               {true_ns - find_lowest(up_ns, first_s, time_s),
+                                true_ns + find_lowest(down_ns, first_s, time_s)});
     }
   }
   return program.compute_range(knots[node_index_].front().phase_column);

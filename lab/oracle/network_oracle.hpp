@@ -15,8 +15,8 @@ enum class SteeredTo : std::uint8_t { kTrueTime, kMidpoint };
 
 /// Solves one linear program over the oscillators of the node and of all its ancestors, and over
 /// all links between them. It knows more than a node does, so its bound tends to be too narrow: it
-/// intersects all paths and grandmasters, loses nothing in a crash, knows the true floor of each
-/// surveyed link, and dates the fastest packet between two knots at the later one.
+/// intersects all paths and grandmasters, loses nothing in a crash, needs no survey margin, and
+/// dates the fastest packet between two knots at the later one.
 class NetworkOracle {
  public:
   /// `record` must cover `node`.
@@ -40,12 +40,11 @@ class NetworkOracle {
     std::vector<ValueRange> reference_ranges_ns;
   };
 
-  /// One direction of a link.
-  struct Edge {
-    std::size_t sender_index;  ///< Into `clocks_`.
-    std::size_t receiver_index;
-    /// How far the fastest packet's measured delay exceeds the lowest that the limits allow.
-    std::vector<double> slacks_ns;
+  struct Link {
+    std::size_t parent_index;  ///< Into `clocks_`.
+    std::size_t child_index;
+    std::vector<double> down_slacks_ns;
+    std::vector<double> up_slacks_ns;
   };
 
   [[nodiscard]] static Clock describe_clock(const Scenario& scenario, NodeIndex node);
@@ -58,7 +57,7 @@ class NetworkOracle {
   double budget_ns_;
   std::size_t node_index_;  ///< Into `clocks_`.
   std::vector<Clock> clocks_;
-  std::vector<Edge> edges_;
+  std::vector<Link> links_;
   std::map<int, ValueRange> cached_errors_ns_;  ///< By time.
 };
 

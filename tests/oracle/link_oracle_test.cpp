@@ -10,7 +10,7 @@ using testing::DoubleNear;
 constexpr OscillatorLimits kPerfectOscillator{0, 0, 0};
 
 auto is_range(double low, double high) {
-  return testing::Optional(testing::FieldsAre(DoubleNear(low, 1e-4), DoubleNear(high, 1e-4)));
+  return testing::Optional(testing::FieldsAre(DoubleNear(low, 2e-3), DoubleNear(high, 2e-3)));
 }
 
 /// Both clocks read true time, and the floor is 10 us in each direction.

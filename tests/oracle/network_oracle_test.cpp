@@ -97,6 +97,17 @@ TEST(NetworkOracleTest, SilentFaultDoesNotWidenTheBound) {
   EXPECT_THAT(make_oracle(scenario, kRadio).compute_error_ns(120), has_radius(440));
 }
 
+TEST(NetworkOracleTest, SurveyedFloorTakesOneWindowAtBootAndOnALongerRoute) {
+  Scenario scenario = make_chain(
+      R"({ at_s = 100, action = "shift_delay", nodes = ["relay"], down_ns = 9000, up_ns = 9000 })");
+  scenario.link_classes.front().declared = {.max_asymmetry_ns = 200, .floor_window_s = 60};
+  const NetworkOracle oracle = make_oracle(scenario, kRelay);
+  EXPECT_THAT(oracle.compute_error_ns(55), has_radius(50'040));
+  EXPECT_THAT(oracle.compute_error_ns(65), has_radius(240));
+  EXPECT_THAT(oracle.compute_error_ns(155), has_radius(240 + 10 * 55));
+  EXPECT_THAT(oracle.compute_error_ns(165), has_radius(240));
+}
+
 TEST(LivenessOracleTest, MissInAStandingQueueIsUnavoidable) {
   // The larger scenario takes the replay.
   for (const int radio_count : {1, 200}) {
