@@ -87,7 +87,8 @@ std::optional<double> survey_floor_ns(const Recording& recording, LinkLimits lim
   FloorSurvey survey(limits.path, limits.max_sample_error_ns);
   const Duration period = from_seconds(recording.get_duration_s() / 4);
   for (const RecordedExchange& exchange : recording.exchanges) {
-    if (!survey.add_exchange(exchange, period, rate_limits)) return std::nullopt;
+    if (survey.add_exchange(exchange, period, rate_limits) == SurveyEvent::kRefutedFloor)
+      return std::nullopt;
   }
   return survey.compute_progress() == 1 ? std::optional(survey.get_floor_ns()) : std::nullopt;
 }

@@ -96,8 +96,16 @@ class ClockSet {
             assurance_};
   }
 
-  [[nodiscard]] ClockSet widen(double margin_ns) const {
-    return {anchor_, origin_, error_ns_.widen(margin_ns), rate_ppb_, limits_, assurance_};
+  /// Returns the set after the oscillator has jumped by up to `max_jump_ns` in either direction.
+  [[nodiscard]] ClockSet cover_jump(double max_jump_ns) const {
+    const double jump_s = max_jump_ns * 1e-9;
+    const double ageing_ns = compute_phase_change_ns(rate_ppb_, limits_, jump_s).get_magnitude();
+    return {anchor_,
+            origin_,
+            error_ns_.widen(max_jump_ns + ageing_ns),
+            rate_ppb_.widen(limits_.max_drift_ppb_per_s * jump_s),
+            limits_,
+            assurance_};
   }
 
   [[nodiscard]] ClockSet compute_hull(const ClockSet& other) const {

@@ -84,8 +84,8 @@ void FloorSurvey::visit_surveys(auto visit) {
   std::ranges::for_each(candidates_, visit);
 }
 
-bool FloorSurvey::add_exchange(const PerDirection<Sample>& samples, Duration period,
-                               const OscillatorLimits& limits) {
+SurveyEvent FloorSurvey::add_exchange(const PerDirection<Sample>& samples, Duration period,
+                                      const OscillatorLimits& limits) {
   count_exchange(samples[kUpstream].local_time, period);
   if (block_.size() == kBlockSizes.back()) block_.clear();
   if (block_.empty()) block_origin_ = samples[kUpstream];
@@ -96,22 +96,30 @@ bool FloorSurvey::add_exchange(const PerDirection<Sample>& samples, Duration per
     const std::span<const Exchange> block = std::span(block_).last(kBlockSizes[index]);
     if (index > 0 && compute_bend_ns(block, limits) > kMaxBendNs) break;
     const RoundTrip round_trip = fit_round_trip(block, limits);
-    if (floor_ns_ > 0 && round_trip.gap_ns + 2 * sample_error_ns_ < floor_ns_) return false;
+    if (floor_ns_ > 0 && round_trip.gap_ns + 2 * sample_error_ns_ < floor_ns_)
+      return SurveyEvent::kRefutedFloor;
     lowest_gap_ns_ = std::min(lowest_gap_ns_, round_trip.gap_ns);
     visit_surveys([&](Survey& survey) { survey.add_round_trip(index, round_trip); });
     const std::optional<Interval> range_ns = export_range_ns();
     if (range_ns && round_trip.gap_ns < range_ns->high + kNearFloorNs) queued_duration_s_ = 0;
   }
-  if (block_.size() % kExchangesPerFloorUpdate == 0) update_floor();
-  return true;
+  return block_.size() % kExchangesPerFloorUpdate == 0 ? update_floor() : SurveyEvent::kNone;
 }
 
 void FloorSurvey::count_exchange(OscillatorTime time, Duration period) {
   const std::optional<OscillatorTime> previous_time = std::exchange(previous_time_, time);
   const double elapsed_s = to_seconds(time - previous_time.value_or(time));
+  // If the rate changes, a slow part must not hide the time without a queue from a fast one.
+  run_max_silence_s_ = std::max(run_max_silence_s_, elapsed_s);
+  run_min_period_ = std::min(run_min_period_, period);
   const bool continues_run =
-      previous_time && elapsed_s <= std::max(kMaxSilentExchangeCount * to_seconds(period),
-                                             kMaxSilentWindowShare * window_s_);
+      previous_time &&
+      run_max_silence_s_ <= std::max(kMaxSilentExchangeCount * to_seconds(run_min_period_),
+                                     kMaxSilentWindowShare * window_s_);
+  if (!continues_run) {
+    run_max_silence_s_ = 0;
+    run_min_period_ = period;
+  }
   if (candidates_.empty() ||
       (candidates_.back().exchange_count >= kSurveyExchangeCount / kCandidatesPerSurvey &&
        candidates_.back().duration_s >= window_s_ / kCandidatesPerSurvey)) {
@@ -124,12 +132,14 @@ void FloorSurvey::count_exchange(OscillatorTime time, Duration period) {
       [&](Survey& survey) { survey.count_exchange(elapsed_s, continues_run, window_s_); });
 }
 
-void FloorSurvey::update_floor() {
+SurveyEvent FloorSurvey::update_floor() {
+  SurveyEvent event = SurveyEvent::kNone;
   const double resolution_ns = kResolutionShare * sample_error_ns_;
   while (!candidates_.empty() && candidates_[0].counted_exchange_count >= kSurveyExchangeCount) {
     // A complete survey that lies above the current one has measured a longer route.
-    if (!current_ || candidates_[0].compute_floor_ns(resolution_ns) > current_->lowest_gap_ns) {
-      if (current_) ++longer_route_count_;
+    if (!current_ || (path_.floor_window_s &&
+                      candidates_[0].compute_floor_ns(resolution_ns) > current_->lowest_gap_ns)) {
+      if (current_) event = SurveyEvent::kLongerRoute;
       current_ = std::move(candidates_[0]);
     }
     candidates_.erase(candidates_.begin());
@@ -143,6 +153,7 @@ void FloorSurvey::update_floor() {
   if (stored_range_ns_ && stored_range_ns_->widen(2 * sample_error_ns_).contains(lowest_gap_ns_)) {
     floor_ns_ = std::max(floor_ns_, std::min(stored_range_ns_->low, lowest_gap_ns_));
   }
+  return event;
 }
 
 double FloorSurvey::compute_progress() const {
@@ -155,7 +166,9 @@ double FloorSurvey::compute_progress() const {
 
 double FloorSurvey::compute_useful_rate_hz() const {
   if (current_ && current_->lowest_gap_ns - floor_ns_ > kNearFloorNs) return kInfinity;
-  if (compute_progress() == 1 && queued_duration_s_ <= window_s_ / kCandidatesPerSurvey) return 0;
+  if (compute_progress() == 1 &&
+      (!path_.floor_window_s || queued_duration_s_ <= window_s_ / kCandidatesPerSurvey))
+    return 0;
   // More exchanges narrow a margin until it is of the order of the timestamp errors.
   return candidate_margin_ns_ > 4 * sample_error_ns_ ? kInfinity : kSurveyExchangeCount / window_s_;
 }

@@ -6,8 +6,8 @@
 #include <optional>
 #include <vector>
 
+#include "bound/clock_set.hpp"
 #include "bound/round_trip.hpp"
-#include "core/interval.hpp"
 
 namespace synctree {
 
@@ -16,25 +16,30 @@ inline constexpr std::size_t kSurveyExchangeCount = 1600;
 /// A packet within this distance of the lowest delay counts as free of a standing queue.
 inline constexpr double kNearFloorNs = 2000;
 
+enum class SurveyEvent : std::uint8_t { kNone, kLongerRoute, kRefutedFloor };
+
 class FloorSurvey {
  public:
-  /// `path` must have a window. `sample_error_ns` limits the timestamp errors of one packet.
+  /// `sample_error_ns` limits the timestamp errors of one packet. Without a window in `path`, the
+  /// survey takes at least a horizon, and never follows a longer route.
   FloorSurvey(const PathLimits& path, double sample_error_ns)
-      : path_(path), window_s_(path.floor_window_s.value()), sample_error_ns_(sample_error_ns) {}
+      : path_(path),
+        window_s_(path.floor_window_s.value_or(to_seconds(kHorizon))),
+        sample_error_ns_(sample_error_ns) {}
 
   /// `period` is the time between requests, and `limits` are those of the link's rate.
-  /// Returns false if the exchanges refute the floor.
-  [[nodiscard]] bool add_exchange(const PerDirection<Sample>& samples, Duration period,
-                                  const OscillatorLimits& limits);
+  [[nodiscard]] SurveyEvent add_exchange(const PerDirection<Sample>& samples, Duration period,
+                                         const OscillatorLimits& limits);
   /// Ends the current run, because the phase may have jumped.
   void end_run() {
     block_.clear();
     previous_time_.reset();
   }
 
+  [[nodiscard]] Duration get_window() const { return from_seconds(window_s_); }
   /// Returns 0 until a survey is complete.
   [[nodiscard]] double get_floor_ns() const { return floor_ns_; }
-  [[nodiscard]] std::uint32_t get_longer_route_count() const { return longer_route_count_; }
+
   /// Returns how much of the first survey is complete, from 0 to 1.
   [[nodiscard]] double compute_progress() const;
   /// Returns the exchange rate that helps the survey: 0 once recent exchanges were near a floor.
@@ -67,7 +72,7 @@ class FloorSurvey {
 
   void visit_surveys(auto visit);
   void count_exchange(OscillatorTime time, Duration period);
-  void update_floor();
+  SurveyEvent update_floor();
 
   PathLimits path_;
   double window_s_;
@@ -75,13 +80,15 @@ class FloorSurvey {
   double floor_ns_ = 0;
   double candidate_margin_ns_ =
       0;  ///< Of the oldest candidate, once it has a quarter of its exchanges.
-  std::uint32_t longer_route_count_ = 0;
+
   double lowest_gap_ns_ = kInfinity;  ///< Of all exchanges.
   double queued_duration_s_ = 0;      ///< Since the last round trip near the floor.
   std::optional<Interval> stored_range_ns_;
   std::optional<Survey> current_;
   std::vector<Survey> candidates_;  ///< Incomplete, and the oldest first.
   std::optional<OscillatorTime> previous_time_;
+  double run_max_silence_s_ = 0;
+  Duration run_min_period_{};
   Sample block_origin_;
   std::vector<Exchange> block_;
 };

@@ -51,7 +51,8 @@ PhaseSet<RemoteTime> LinkBound::make_prior(const Sample& sample) const {
 }
 
 double LinkBound::get_floor_ns() const {
-  return std::max(declared_floor_ns_, survey_ ? survey_->get_floor_ns() * duration_scale_ : 0);
+  return std::max(declared_floor_ns_,
+                  survey_ ? std::min(survey_->get_floor_ns() * duration_scale_, max_floor_ns_) : 0);
 }
 
 LinkBound::AcceptedSamples LinkBound::add_sample(const Sample& sample) {
@@ -88,7 +89,7 @@ void LinkBound::process_exchange(std::span<const Sample> samples, AcceptedSample
     const double max_round_trip_ns = (*round_trip_ns + 2 * sample_error_ns_) / duration_scale_;
     if (max_round_trip_ns < get_floor_ns()) return handle_low_round_trip({time, max_round_trip_ns});
   }
-  if (std::ranges::any_of(samples, [&](const Sample& sample) { return is_contradicted(sample); })) {
+  if (!std::ranges::all_of(samples, [&](const Sample& sample) { return check_sample(sample); })) {
     if (drop_first_contradiction(time)) return;
     accepted.clear();
     break_link();
@@ -103,10 +104,14 @@ void LinkBound::process_exchange(std::span<const Sample> samples, AcceptedSample
   if (survey_) survey_exchange(pair, *round_trip_ns);
 }
 
-bool LinkBound::is_contradicted(const Sample& sample) const {
-  if (!proven_set_) return false;
+bool LinkBound::check_sample(const Sample& sample) {
+  if (!proven_set_) return true;
   const PhaseSet<RemoteTime>& set = surveyed_set_ ? surveyed_set_->get_set() : *proven_set_;
-  return set.compute_slack_ns(make_constraint(sample, get_floor_ns())).high < 0;
+  const Interval queueing_ns = set.compute_slack_ns(make_constraint(sample, get_floor_ns()));
+  if (queueing_ns.high < 0) return false;
+  if (queueing_ns.low <= std::max(kNearFloorNs, queueing_ns.get_width()))
+    near_edge_times_[sample.direction] = sample.local_time;
+  return true;
 }
 
 // Rule 1.
@@ -121,21 +126,29 @@ void LinkBound::handle_low_round_trip(TimedRoundTrip exchange) {
   const std::optional<TimedRoundTrip> previous = std::exchange(low_exchange_, exchange);
   if (!previous || !is_within_horizon(exchange.time, previous->time)) return;
   low_exchange_.reset();
-  refute_floor(std::max(exchange.round_trip_ns, previous->round_trip_ns));
+  exchange.round_trip_ns = std::max(exchange.round_trip_ns, previous->round_trip_ns);
+  // No floor explains a negative round trip.
+  if (exchange.round_trip_ns < 0) return break_link();
+  refute_floor(exchange);
 }
 
-void LinkBound::refute_floor(double max_round_trip_ns) {
+void LinkBound::refute_floor(TimedRoundTrip evidence) {
   ++refutation_count_;
-  if (survey_) *survey_ = FloorSurvey{path_, sample_error_ns_};
-  if (const auto refuted_set = std::exchange(surveyed_set_, nullptr)) {
-    const LinkSet earlier_set = refuted_set->get_earlier_set();
-    refuted_survey_ =
-        std::make_unique<RefutedSurvey>(RefutedSurvey{earlier_set, earlier_set, kUnlimitedNs});
+  ++floor_change_count_;
+  const std::optional<LinkSet> earlier_set =
+      surveyed_set_ ? surveyed_set_->get_earlier_set() : compute_set(evidence.time);
+  if (evidence.round_trip_ns < declared_floor_ns_) {
+    declared_floor_ns_ = 0;
+    reset_phase();
   }
-  if (max_round_trip_ns >= declared_floor_ns_) return;
-  // The timestamp errors of both packets may have either sign.
-  declared_floor_ns_ = std::max(max_round_trip_ns - 4 * sample_error_ns_, 0.0);
-  break_link();
+  // Without a window, no higher round trip can show that the floor has risen again.
+  if (!path_.floor_window_s) max_floor_ns_ = evidence.round_trip_ns - 4 * sample_error_ns_;
+  survey_ = std::make_unique<FloorSurvey>(path_, sample_error_ns_);
+  surveyed_set_.reset();
+  recent_set_.reset();
+  if (earlier_set)
+    refuted_floor_ =
+        std::make_unique<RefutedFloor>(RefutedFloor{*earlier_set, *earlier_set, kUnlimitedNs});
 }
 
 // Rule 2.
@@ -149,7 +162,7 @@ void LinkBound::reset_phase() {
   unpaired_samples_.clear();
   proven_set_.reset();
   surveyed_set_.reset();
-  refuted_survey_.reset();
+  refuted_floor_.reset();
   recent_set_.reset();
   if (survey_) survey_->end_run();
 }
@@ -164,8 +177,7 @@ bool LinkBound::apply_sample(const Sample& sample) {
     recent_set_->apply_constraint(make_constraint(sample, floor_ns), Assurance::kSurveyed);
   }
   if (!surveyed_set_ && floor_ns > declared_floor_ns_) {
-    surveyed_set_ =
-        std::make_unique<SurveyedSet>(*proven_set_, from_seconds(path_.floor_window_s.value()));
+    surveyed_set_ = std::make_unique<SurveyedSet>(*proven_set_, survey_->get_window());
   }
   return !surveyed_set_ || surveyed_set_->add_constraints(proven, make_constraint(sample, floor_ns),
                                                           exchange_period_);
@@ -173,18 +185,18 @@ bool LinkBound::apply_sample(const Sample& sample) {
 
 void LinkBound::survey_exchange(const PerDirection<Sample>& samples, double round_trip_ns) {
   const Sample& reply = samples[kDownstream];
-  if (!survey_->add_exchange(samples, exchange_period_, limits_)) {
-    refute_floor(declared_floor_ns_);
-  }
-  if (survey_->compute_progress() == 1) refuted_survey_.reset();
-  if (!refuted_survey_ || round_trip_ns > refuted_survey_->lowest_round_trip_ns) return;
+  const SurveyEvent event = survey_->add_exchange(samples, exchange_period_, limits_);
+  if (event == SurveyEvent::kLongerRoute) ++floor_change_count_;
+  if (event == SurveyEvent::kRefutedFloor) refute_floor({reply.local_time, get_floor_ns()});
+  if (survey_->compute_progress() == 1) refuted_floor_.reset();
+  if (!refuted_floor_ || round_trip_ns > refuted_floor_->lowest_round_trip_ns) return;
   const double min_delay_ns = -make_constraint(reply, round_trip_ns).limit_ns;
-  refuted_survey_->lowest_round_trip_ns = round_trip_ns;
-  refuted_survey_->lower_set = {
+  refuted_floor_->lowest_round_trip_ns = round_trip_ns;
+  refuted_floor_->lower_set = {
       reply.local_time,
       reply.remote_time,
       {min_delay_ns, std::max(round_trip_ns - min_delay_ns, min_delay_ns)},
-      refuted_survey_->earlier_set.extrapolate(reply.local_time).get_rate_ppb(),
+      refuted_floor_->earlier_set.extrapolate(reply.local_time).get_rate_ppb(),
       limits_};
 }
 
@@ -208,8 +220,8 @@ std::optional<LinkSet> LinkBound::compute_recent_set(OscillatorTime time) const 
 }
 
 std::optional<LinkSet> LinkBound::compute_cover(OscillatorTime time) const {
-  if (!refuted_survey_) return std::nullopt;
-  return refuted_survey_->lower_set.extrapolate(time).compute_hull(refuted_survey_->earlier_set);
+  if (!refuted_floor_) return std::nullopt;
+  return refuted_floor_->lower_set.extrapolate(time).compute_hull(refuted_floor_->earlier_set);
 }
 
 }  // namespace synctree

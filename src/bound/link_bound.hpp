@@ -8,6 +8,10 @@
 
 namespace synctree {
 
+/// A confirmation is shorter than a horizon, so one that is valid at an adoption followed the
+/// fault.
+inline constexpr Duration kConfirmationDuration = kHorizon * 2 / 3;
+
 class LinkBound {
  public:
   using AcceptedSamples = boost::container::static_vector<Sample, 3>;
@@ -30,12 +34,14 @@ class LinkBound {
   [[nodiscard]] std::optional<LinkSet> compute_set(OscillatorTime time) const;
   /// Returns the recent set or, if that is disabled, the whole one.
   [[nodiscard]] std::optional<LinkSet> compute_recent_set(OscillatorTime time) const;
-  /// From the refutation of a survey until the next one ends, earlier sets may have been wrong.
+  /// From the refutation of a floor until the next survey ends, earlier sets may have been wrong.
   /// Returns the hull of the set of one window before and the set on the lower floor.
   [[nodiscard]] std::optional<LinkSet> compute_cover(OscillatorTime time) const;
 
   /// Counts the times that the samples contradicted the declared limits, and the set restarted.
   [[nodiscard]] std::uint32_t get_break_count() const { return break_count_; }
+  /// Counts the refutations, and the longer routes that a survey has followed.
+  [[nodiscard]] std::uint32_t get_floor_change_count() const { return floor_change_count_; }
   /// Counts the times that round trips refuted the declared or the surveyed floor.
   [[nodiscard]] std::uint32_t get_refutation_count() const { return refutation_count_; }
   /// Returns the round trip that the set rests on.
@@ -48,7 +54,12 @@ class LinkBound {
   [[nodiscard]] bool is_floor_lowered() const {
     return declared_floor_ns_ < path_.min_round_trip_ns.value_or(0);
   }
-  /// Null without `floor_window_s`.
+  /// Returns whether each direction recently had a packet near the set's edge. If not, a queue
+  /// could hide a phase step.
+  [[nodiscard]] bool is_confirmed(OscillatorTime now) const {
+    return std::ranges::min(near_edge_times_) >= now - kConfirmationDuration;
+  }
+  /// Null without `floor_window_s`, until the declared floor is refuted.
   [[nodiscard]] const FloorSurvey* get_survey() const { return survey_.get(); }
 
  private:
@@ -56,7 +67,7 @@ class LinkBound {
     OscillatorTime time;
     double round_trip_ns;
   };
-  struct RefutedSurvey {
+  struct RefutedFloor {
     LinkSet earlier_set;
     LinkSet lower_set;  ///< From the exchange with the lowest round trip, taken as the floor.
     double lowest_round_trip_ns;
@@ -65,12 +76,12 @@ class LinkBound {
   void process_exchange(std::span<const Sample> samples, AcceptedSamples& accepted);
   [[nodiscard]] bool drop_first_contradiction(OscillatorTime time);
   void handle_low_round_trip(TimedRoundTrip exchange);
-  void refute_floor(double max_round_trip_ns);
+  void refute_floor(TimedRoundTrip evidence);
   void break_link();
   [[nodiscard]] bool apply_sample(const Sample& sample);
   void survey_exchange(const PerDirection<Sample>& samples, double round_trip_ns);
 
-  [[nodiscard]] bool is_contradicted(const Sample& sample) const;
+  [[nodiscard]] bool check_sample(const Sample& sample);
   [[nodiscard]] LinkConstraint make_constraint(const Sample& sample, double floor_ns) const;
   [[nodiscard]] PhaseSet<RemoteTime> make_prior(const Sample& sample) const;
 
@@ -80,9 +91,12 @@ class LinkBound {
   /// Converts a duration between true time and the parent's clock, either way, to a lower limit.
   double duration_scale_;
   double declared_floor_ns_;
+  double max_floor_ns_ = std::numeric_limits<double>::infinity();
+  PerDirection<OscillatorTime> near_edge_times_{OscillatorTime::min(), OscillatorTime::min()};
   Duration exchange_period_ = Duration{1s} / 16;
   std::uint32_t break_count_ = 0;
   std::uint32_t refutation_count_ = 0;
+  std::uint32_t floor_change_count_ = 0;
   std::optional<OscillatorTime> recent_set_start_;
   std::optional<double> lowest_round_trip_ns_;
   std::optional<OscillatorTime> drop_time_;
@@ -90,7 +104,7 @@ class LinkBound {
   boost::container::static_vector<Sample, 2> unpaired_samples_;  ///< Upstream; the oldest first.
   std::unique_ptr<FloorSurvey> survey_;
   std::unique_ptr<SurveyedSet> surveyed_set_;  ///< Exists once the survey has raised the floor.
-  std::unique_ptr<RefutedSurvey> refuted_survey_;
+  std::unique_ptr<RefutedFloor> refuted_floor_;
   std::unique_ptr<PhaseSet<RemoteTime>> recent_set_;
   std::optional<PhaseSet<RemoteTime>> proven_set_;
 };

@@ -14,6 +14,8 @@ struct ServedTime {
   /// which its lease belongs.
   std::optional<TimeSet> followed_time;
   bool follows_suspect = false;  ///< It needs `followed_time`.
+  /// Recent packets of both directions would have shown a step of the node's oscillator.
+  bool is_confirmed = false;
   /// Changes whenever sets that the node served earlier may have been wrong.
   std::uint8_t withdrawal_count = 0;
   std::uint32_t lock_age_s = 0;  ///< The time since the node's first lock, rounded down.

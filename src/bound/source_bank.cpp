@@ -92,10 +92,12 @@ void SourceBank::apply_majority(Instant now) {
   const std::optional<Interval> majority_ns = find_majority(intervals_ns);
   has_majority_ = majority_ns || voters.empty();
   for (std::size_t index = 0; index < voters.size(); ++index) {
+    SourceBound& voter = *voters[index];
+    if (voter.break_time_ > now.monotonic - kHorizon) continue;
     if (majority_ns && majority_ns->overlaps(intervals_ns[index])) {
-      voters[index]->state_.falseticker_reason = FalsetickerReason::kNone;
+      voter.state_.falseticker_reason = FalsetickerReason::kNone;
     } else {
-      voters[index]->mark_suspect(now.monotonic, FalsetickerReason::kOutvoted);
+      voter.mark_suspect(now.monotonic, FalsetickerReason::kOutvoted);
     }
   }
 }
@@ -108,7 +110,8 @@ int SourceBank::count_current(bool is_suspect) const {
 
 bool SourceBank::has_vote(MonotonicTime now, const SourceBound& source) const {
   const MonotonicTime checkpoint_time = history_.value().get_checkpoint().time;
-  return source.is_current() && source.is_suspect() && source.refutation_time_ < checkpoint_time &&
+  return source.is_current() && source.is_suspect() &&
+         source.floor_change_time_ < checkpoint_time &&
          (source.state_.steps_removed == 0 ||
           now - std::chrono::seconds{source.served_.lock_age_s + 1LL} < checkpoint_time);
 }
@@ -123,6 +126,7 @@ void SourceBank::update_adoption(Instant now) {
   int voter_count = 0;
   bool spans_grandmasters = false;
   bool are_all_relays = true;
+  bool is_confirmed = false;
   for (const SourceBound* source : sources_) {
     const SourceRecord& voter = source->state_;
     if (!has_vote(now.monotonic, *source) || (truechimer_count > 0 && !voter.is_first_set))
@@ -136,6 +140,7 @@ void SourceBank::update_adoption(Instant now) {
     hull = hull.value_or(set).compute_hull(set);
     spans_grandmasters |= voter.grandmaster != grandmaster;
     are_all_relays &= voter.steps_removed > 0;
+    is_confirmed |= source->served_.is_confirmed;
     agreement_start_ = std::max(agreement_start_, source->set_start_);
   }
   const bool is_agreed =
@@ -146,7 +151,7 @@ void SourceBank::update_adoption(Instant now) {
   if (was_published && !agreed_set_) ++state_.withdrawal_count;
   update_timer(agreement_start_, now.monotonic, is_agreed);
   update_timer(timeout_start_, now.monotonic, truechimer_count == 0 && suspect_count > 0);
-  if (agreement_start_ <= now.monotonic - kHorizon) {
+  if (agreement_start_ <= now.monotonic - kHorizon && (is_confirmed || voter_count > 1)) {
     adopt_set(now.monotonic, hull.value());
   } else if (timeout_start_ <= now.monotonic - kAdoptionTimeout) {
     adopt_suspect(now);
@@ -257,6 +262,8 @@ std::optional<TimeVerdict> SourceBank::decide_time(Instant now, const SourceBoun
     served.time = served.time.compute_hull(*cover);
     has_alarm_ |= !own_set.overlaps(*cover) || count_current(false) == 0;
   }
+  served.is_confirmed =
+      active != nullptr && active->link_ && active->link_->is_confirmed(now.oscillator);
   // Rule 6.
   if (active != nullptr && active->is_suspect()) {
     served.followed_time = active->get_set().value_or(served.time).extrapolate(now.oscillator);
@@ -275,15 +282,16 @@ std::optional<TimeSet> SourceBank::compute_checkpoint(OscillatorTime time) const
 }
 
 void SourceBank::handle_oscillator_jump(double max_jump_ns) {
+  has_suspect_ = false;  // The next assessment restarts the recent sets.
   if (history_) {
     const auto [set, time] = history_->get_checkpoint();
-    history_.emplace(Checkpoint{set.widen(max_jump_ns), time});
+    history_.emplace(Checkpoint{set.cover_jump(max_jump_ns), time});
   }
   for (SourceBound* source : sources_) {
     if (source->link_) source->link_->reset_phase();
     for (std::optional<TimeSet>* set :
          {&source->state_.set, &source->inherited_cover_, &source->followed_set_}) {
-      if (*set) *set = (*set)->widen(max_jump_ns);
+      if (*set) *set = (*set)->cover_jump(max_jump_ns);
     }
     if (source->polygon_) source->polygon_.emplace(source->get_set().value());
   }

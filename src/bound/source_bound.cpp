@@ -5,11 +5,20 @@
 #include "bound/compose.hpp"
 
 namespace synctree {
+namespace {
+
+/// Assigns `value`, and returns whether that changed `variable`.
+template <typename Value>
+bool update_value(Value& variable, Value value) {
+  return std::exchange(variable, value) != value;
+}
+
+}  // namespace
 
 void SourceBound::start_link(const LinkLimits& limits) {
   stored_survey_ns_ = export_survey_ns();
   link_.emplace(limits).restore_survey(stored_survey_ns_);
-  break_count_ = refutation_count_ = 0;
+  break_count_ = refutation_count_ = floor_change_count_ = 0;
 }
 
 std::optional<Interval> SourceBound::export_survey_ns() const {
@@ -21,16 +30,15 @@ void SourceBound::update_set(Instant now, const ServedTime& served,
                              const GrandmasterData& grandmaster, bool has_lease) {
   const LinkBound& link = link_.value();
   // Rule 2.
-  if (std::exchange(break_count_, link.get_break_count()) != link.get_break_count()) {
+  if (update_value(break_count_, link.get_break_count())) {
     break_time_ = now.monotonic;
     mark_suspect(now.monotonic, FalsetickerReason::kBrokenLimits);
     withdraw_set();
   }
-  if (std::exchange(refutation_count_, link.get_refutation_count()) !=
-      link.get_refutation_count()) {
-    refutation_time_ = now.monotonic;
-    withdraw_set();
-  }
+  if (update_value(refutation_count_, link.get_refutation_count())) withdraw_set();
+  const std::optional<LinkSet> link_cover = link.compute_cover(now.oscillator);
+  if (update_value(floor_change_count_, link.get_floor_change_count()) || link_cover)
+    floor_change_time_ = now.monotonic;
   if (state_.withdrawal_count && state_.withdrawal_count != served.withdrawal_count) withdraw_set();
   state_.withdrawal_count = served.withdrawal_count;
 
@@ -49,8 +57,7 @@ void SourceBound::update_set(Instant now, const ServedTime& served,
   if (!link_set) return;
   const TimeSet composed = compose_link(*link_set);
   // One set never mixes two grandmasters.
-  if (std::exchange(state_.grandmaster, grandmaster.identity) != grandmaster.identity)
-    polygon_.reset();
+  if (update_value(state_.grandmaster, grandmaster.identity)) polygon_.reset();
   state_.steps_removed = grandmaster.steps_removed;
   if (polygon_ && !polygon_->apply_box(composed)) {
     mark_suspect(now.monotonic, FalsetickerReason::kBrokenLimits);
@@ -69,8 +76,8 @@ void SourceBound::update_set(Instant now, const ServedTime& served,
 
   inherited_cover_.reset();
   followed_set_.reset();
-  if (const std::optional<LinkSet> cover = link.compute_cover(now.oscillator)) {
-    inherited_cover_ = compose_link(*cover);
+  if (link_cover) {
+    inherited_cover_ = compose_link(*link_cover);
   } else if (served.followed_time && !uses_parent_suspect()) {
     inherited_cover_ = composed;
     if (!served.follows_suspect)

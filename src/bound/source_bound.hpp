@@ -95,11 +95,12 @@ class SourceBound {
   bool is_cover_dismissed_ = false;  ///< It is silent, and truechimers have been measured since.
   std::uint32_t break_count_ = 0;
   std::uint32_t refutation_count_ = 0;
+  std::uint32_t floor_change_count_ = 0;
   MonotonicTime set_start_;
   MonotonicTime use_time_ = MonotonicTime::min();  ///< When it last narrowed the node's set.
   MonotonicTime suspicion_time_ = MonotonicTime::min();
   MonotonicTime break_time_ = MonotonicTime::min();
-  MonotonicTime refutation_time_ = MonotonicTime::min();
+  MonotonicTime floor_change_time_ = MonotonicTime::min();
   /// What a node that uses this source must cover: the parent's suspects, and a refuted survey.
   std::optional<TimeSet> inherited_cover_;
   /// The time that the parent follows, while it serves a wider set.

@@ -15,11 +15,13 @@ constexpr int kProbedStandbyCount = 2;
 constexpr double kExchangesBetweenProbes = 56;
 constexpr double kMaxSurveyRateHz = 64;
 
-/// Returns a rate that a grant can state, or 0 if the link needs no survey.
-double compute_survey_rate(const Candidate& source) {
+/// Returns a rate that a grant can state, or 0 if the link needs no survey. A source that is not
+/// needed now gets that rate only for its first survey.
+double compute_survey_rate(const Candidate& source, bool is_needed) {
   if (!source.is_answering()) return 0;
   const FloorSurvey* const survey = source.get_bound().get_link().value().get_survey();
-  const double rate_hz = survey != nullptr ? survey->compute_useful_rate_hz() : 0;
+  if (survey == nullptr || (!is_needed && survey->compute_progress() == 1)) return 0;
+  const double rate_hz = survey->compute_useful_rate_hz();
   return rate_hz > 0 ? std::min(std::exp2(std::ceil(std::log2(rate_hz))), kMaxSurveyRateHz) : 0;
 }
 
@@ -44,8 +46,8 @@ void RequestScheduler::send_requests(MonotonicTime now, Duration tick_period,
         !is_primary &&
         (has_working_parent || session.get_grant_client().get_grant_age(now) > kTrialDuration);
     double rate_hz = is_primary ? config_.rate_hz : compute_standby_rate(*source, primary);
-    if (is_primary || !primary.is_within_budget())
-      rate_hz = std::max(rate_hz, compute_survey_rate(*source));
+    rate_hz =
+        std::max(rate_hz, compute_survey_rate(*source, is_primary || !primary.is_within_budget()));
     max_rate_hz_ = std::max(max_rate_hz_, rate_hz);
     session.send_requests(now, tick_period,
                           {.rate_hz = rate_hz,

@@ -102,10 +102,10 @@ ParentStatus Source::get_status(Instant now, const ClockReading& clock) const {
     status.assumed_round_trip_ns = link->get_floor_ns();
     status.floor_lowered = link->is_floor_lowered();
     status.oscillator_fault_count = link->get_break_count();
-    status.route_change_count = link->get_refutation_count();
+    status.route_change_count = link->get_floor_change_count();
     if (const FloorSurvey* survey = link->get_survey()) {
       status.survey_progress = survey->compute_progress();
-      status.route_change_count += survey->get_longer_route_count();
+
       if (survey->get_floor_ns() > 0)
         status.round_trip_floor_ns = survey->export_range_ns().value().high;
     }

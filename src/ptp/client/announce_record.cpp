@@ -94,6 +94,7 @@ SourceStatus AnnounceRecord::derive_status(MonotonicTime now, RemoteTime receive
   status.served.time =
       clock.compute_set(OscillatorTime{confirmed_time.time_since_epoch()},
                         now - disciplined_start_ - (receive_time - confirmed_time));
+  status.served.is_confirmed = true;
   status.served.lock_age_s = static_cast<std::uint32_t>((now - disciplined_start_) / 1s);
   status.estimate = status.served.time.compute_midpoint();
   status.label = {status.estimate.time, grandmaster_.steps_removed};

@@ -37,7 +37,7 @@ void ParentSession::send_requests(MonotonicTime now, Duration tick_period,
   }
   rate_hz_ = grant_client_.limit_rate(demand.rate_hz);
   request_credit_ += rate_hz_ * to_seconds(tick_period);
-  if (!demand.session.is_standby) align_requests(tick_period);
+  if (!demand.session.is_standby) advance_slow_request(now, tick_period);
   if (request_credit_ >= 1) {
     request_credit_ = std::min(request_credit_ - 1, std::nextafter(1.0, 0.0));
     send_request(now);
@@ -50,7 +50,12 @@ void ParentSession::send_requests(MonotonicTime now, Duration tick_period,
 
 // A lease ages at each hop until the next request. Slow requests therefore move forward, once, to
 // just after the parent's renewals. A lease older than a period means that the parent is slower.
-void ParentSession::align_requests(Duration tick_period) {
+// It would also expire before the request that follows a lost one, so that one is repeated.
+void ParentSession::advance_slow_request(MonotonicTime now, Duration tick_period) {
+  if (reply_ && !reply_->is_third_party && now < reply_->chain_expiry &&
+      now >= matcher_.find_unanswered_request(sequence_id_).value_or(now) + kMaxRoundTrip) {
+    request_credit_ = 1;
+  }
   const Duration excess = std::exchange(lease_age_, {}) / tick_period * tick_period;
   if (const double credit = rate_hz_ * to_seconds(excess);
       credit < 1 && rate_hz_ <= kMaxAlignedRateHz) {

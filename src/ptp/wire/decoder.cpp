@@ -84,7 +84,7 @@ void read_status(ByteReader& data, SourceStatus& status) {
   bool has_legacy_dispute = false;
   bool has_followed_time = false;
   layout::unpack_flags(data.read<std::uint8_t>(), status.draining, has_legacy_dispute,
-                       has_followed_time, served.follows_suspect);
+                       has_followed_time, served.follows_suspect, served.is_confirmed);
   served.withdrawal_count = data.read<std::uint8_t>();
   status.oscillator_epoch = data.read<std::uint32_t>();
   status.label.origin_time = read_time<ReferenceTime>(data);

@@ -174,8 +174,8 @@ void write_raw_timestamp(ByteWriter& writer, RemoteTime time) {
 void write_status(ByteWriter& writer, const SourceStatus& status) {
   ByteWriter data = append_extension(writer, Extension::kStatus, layout::kStatusSize);
   const ServedTime& served = status.served;
-  data.write(
-      pack_flags(status.draining, false, served.followed_time.has_value(), served.follows_suspect));
+  data.write(pack_flags(status.draining, false, served.followed_time.has_value(),
+                        served.follows_suspect, served.is_confirmed));
   data.write(served.withdrawal_count);
   data.write(status.oscillator_epoch);
   write_time(data, clamp_time(status.label.origin_time));
