@@ -20,6 +20,8 @@ constexpr double kMaxBendNs = 200;
 // One lost reply removes two exchanges, because each reply completes the one before it.
 constexpr int kMaxSilentExchangeCount = 10;
 constexpr double kMaxSilentWindowShare = 0.01;
+/// A margin falls fastest until the highest rank is in the lowest third of the largest blocks.
+constexpr std::size_t kConvergedExchangeCount = 3 * kMaxRank * 256;
 constexpr std::size_t kCandidatesPerSurvey = 4;
 constexpr std::size_t kExchangesPerFloorUpdate = 16;
 
@@ -165,12 +167,13 @@ double FloorSurvey::compute_progress() const {
 }
 
 double FloorSurvey::compute_useful_rate_hz() const {
-  if (current_ && current_->lowest_gap_ns - floor_ns_ > kNearFloorNs) return kInfinity;
+  // More exchanges narrow a margin until it is of the order of the timestamp errors.
+const double min_margin_ns = 4 * sample_error_ns_;
+if (current_ && current_->lowest_gap_ns - floor_ns_ > min_margin_ns && current_->exchange_count < kConvergedExchangeCount) return kInfinity;
   if (compute_progress() == 1 &&
       (!path_.floor_window_s || queued_duration_s_ <= window_s_ / kCandidatesPerSurvey))
     return 0;
-  // More exchanges narrow a margin until it is of the order of the timestamp errors.
-  return candidate_margin_ns_ > 4 * sample_error_ns_ ? kInfinity : kSurveyExchangeCount / window_s_;
+  return candidate_margin_ns_ > min_margin_ns ? kInfinity : kSurveyExchangeCount / window_s_;
 }
 
 std::optional<Interval> FloorSurvey::export_range_ns() const {

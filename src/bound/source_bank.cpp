@@ -79,12 +79,13 @@ void SourceBank::apply_majority(Instant now) {
   std::vector<Interval> intervals_ns;
   ReferenceTime origin;
   for (SourceBound* source : sources_) {
-    source->state_.is_first_set = true;
+    source->state_.is_first_set = source->break_time_ <= now.monotonic - kHorizon;
     if (!source->is_answering_ || !source->polygon_) {
       source->discard_set();
       continue;
     }
-    const TimeSet set = source->polygon_->compute_box(now.oscillator);
+    if (!source->state_.is_first_set) continue;
+const TimeSet set = source->polygon_->compute_box(now.oscillator);
     if (voters.empty()) origin = set.compute_midpoint().time;
     voters.push_back(source);
     intervals_ns.push_back(set.compute_error_ns(origin));
@@ -93,7 +94,7 @@ void SourceBank::apply_majority(Instant now) {
   has_majority_ = majority_ns || voters.empty();
   for (std::size_t index = 0; index < voters.size(); ++index) {
     SourceBound& voter = *voters[index];
-    if (voter.break_time_ > now.monotonic - kHorizon) continue;
+    
     if (majority_ns && majority_ns->overlaps(intervals_ns[index])) {
       voter.state_.falseticker_reason = FalsetickerReason::kNone;
     } else {

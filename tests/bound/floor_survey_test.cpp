@@ -43,7 +43,7 @@ TEST(FloorSurveyTest, OutageCannotHideTheTimeWithoutAQueue) {
   EXPECT_TRUE(has_floor(path, 0));
 }
 
-TEST(FloorSurveyTest, DISABLED_SlowRateCannotHideTheTimeWithoutAQueue) {
+TEST(FloorSurveyTest, SlowRateCannotHideTheTimeWithoutAQueue) {
   SurveyedLink path(100);
   path.run_exchanges(90, kQueueNs);
   // The path has no queue from 92 s to 97 s, between two exchanges.
