@@ -1,6 +1,7 @@
 #include "lab/replay/path_suggestion.hpp"
 
 #include <cmath>
+#include <tuple>
 
 #include "bound/clock_set.hpp"
 #include "bound/floor_survey.hpp"
@@ -79,18 +80,13 @@ std::optional<double> find_floor_window_s(const Recording& recording,
 /// Returns the floor of one survey that spans the recording, outages included.
 std::optional<double> survey_floor_ns(const Recording& recording, LinkLimits limits,
                                       const OscillatorLimits& rate_limits) {
-  // The survey updates its floor once in each block, so its window ends before the last one.
-  const OscillatorTime window_end =
-      recording.exchanges[recording.exchanges.size() - kBlockSize][kUpstream].local_time;
-  limits.path.floor_window_s = to_seconds(
-      window_end - recording.exchanges.front()[kUpstream].local_time - recording.exchange_period);
+  if (recording.exchanges.size() < kSurveyExchangeCount) return std::nullopt;
+  limits.path.floor_window_s = 2 * recording.get_duration_s() + 1;  // It never completes.
   FloorSurvey survey(limits.path, limits.max_sample_error_ns);
-  const Duration period = from_seconds(recording.get_duration_s() / 4);
   for (const RecordedExchange& exchange : recording.exchanges) {
-    if (survey.add_exchange(exchange, period, rate_limits) == SurveyEvent::kRefutedFloor)
-      return std::nullopt;
+    std::ignore = survey.add_exchange(exchange, recording.exchange_period, rate_limits);
   }
-  return survey.compute_progress() == 1 ? std::optional(survey.get_floor_ns()) : std::nullopt;
+  return survey.compute_candidate_floor_ns();
 }
 
 }  // namespace

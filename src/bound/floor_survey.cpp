@@ -158,6 +158,11 @@ SurveyEvent FloorSurvey::update_floor() {
   return event;
 }
 
+double FloorSurvey::compute_candidate_floor_ns() const {
+  if (candidates_.empty()) return 0;
+  return candidates_[0].compute_floor_ns(kResolutionShare * sample_error_ns_);
+}
+
 double FloorSurvey::compute_progress() const {
   if (current_ || floor_ns_ > 0) return 1;
   if (candidates_.empty()) return 0;
@@ -168,8 +173,10 @@ double FloorSurvey::compute_progress() const {
 
 double FloorSurvey::compute_useful_rate_hz() const {
   // More exchanges narrow a margin until it is of the order of the timestamp errors.
-const double min_margin_ns = 4 * sample_error_ns_;
-if (current_ && current_->lowest_gap_ns - floor_ns_ > min_margin_ns && current_->exchange_count < kConvergedExchangeCount) return kInfinity;
+  const double min_margin_ns = 4 * sample_error_ns_;
+  if (current_ && current_->lowest_gap_ns - floor_ns_ > min_margin_ns &&
+      current_->exchange_count < kConvergedExchangeCount)
+    return kInfinity;
   if (compute_progress() == 1 &&
       (!path_.floor_window_s || queued_duration_s_ <= window_s_ / kCandidatesPerSurvey))
     return 0;

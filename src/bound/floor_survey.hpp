@@ -39,6 +39,8 @@ class FloorSurvey {
   [[nodiscard]] Duration get_window() const { return from_seconds(window_s_); }
   /// Returns 0 until a survey is complete.
   [[nodiscard]] double get_floor_ns() const { return floor_ns_; }
+  /// Returns the floor of the oldest incomplete survey, or 0. No bound may rest on it.
+  [[nodiscard]] double compute_candidate_floor_ns() const;
 
   /// Returns how much of the first survey is complete, from 0 to 1.
   [[nodiscard]] double compute_progress() const;
