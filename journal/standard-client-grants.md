@@ -20,8 +20,9 @@ The idle rule also replaces the one that ended abandoned grants during a drain.
 
 With long grants, ptp4l 3.1.1 still lost its server once at `logQueryInterval 3` (`run`). It sends Delay_Req
 from the moment it selects a parent, and asks for the grant at its next query. After 4 s of that, the server paused
-Announce to free what it took for a stuck client. The timeout is now 17 s, so a ptp4l 3.1 that really is stuck
-waits 13 s longer. Its sequenceId does not tell the two cases apart after a failover.
+Announce to free what it took for a stuck client. A timeout of 17 s for everyone left a ptp4l 3.1 with two
+parents without time for 48 s, because it got stuck twice. So 17 s applies only where that fault is unlikely: the
+first request has sequenceId 0, or the version is 2.1. After a failover, the two cases look the same.
 
 ## A new server identity
 

@@ -150,7 +150,7 @@ TEST_F(Negotiation, PersistentUngrantedDelayReqInterruptsAnnounce) {
   deliver_message(1, request);
   deliver_message(2, request);
   send_delay_req(2, 0);
-  for (std::uint16_t sequence_id = 0; sequence_id < 76; ++sequence_id) {
+  for (std::uint16_t sequence_id = 1; sequence_id <= 24; ++sequence_id) {
     send_delay_req(1, sequence_id);
     run_for(250ms);
   }

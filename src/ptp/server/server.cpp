@@ -68,6 +68,7 @@ void Server::handle_delay_req(Instant instant, const IncomingPacket& packet,
     grantee->event_port = packet.source.event_port;
   }
   if (!grantee->session) {
+    if (!grantee->delay_resp.is_valid(now)) grantee->record_ungranted_request(request);
     const bool was_idle = grantee->is_idle(now);
     grantee->request_time = now;
     if (was_idle) {
@@ -75,7 +76,6 @@ void Server::handle_delay_req(Instant instant, const IncomingPacket& packet,
       table_.reindex_grantee(*grantee, now);
     }
   }
-  grantee->has_ungranted_request |= !grantee->session && !grantee->delay_resp.is_valid(now);
   if (!snapshot_.serving || !packet.receive_time) return;
   // A client that missed the grant of an upgraded server still pads for the previous version.
   if (select_event_format(grantee->session) == EventFormat::kFixedSize &&
