@@ -137,7 +137,7 @@ void check_reference_loss(const Scenario& scenario, const ScenarioEvent& event, 
     for (const ScenarioTime edge :
          {event.span.start, event.span.end, compute_reference_return(event)}) {
       log.check_maximum({"oscillator", model.name, cause, compute_reference_return(event)},
-                        "declared.max_offset_ppb", model.declared.max_offset_ppb,
+                        "declared.max_offset_ppb", model.get_max_unreferenced_offset_ppb(),
                         std::abs(compute_unreferenced_offset_ppb(scenario, node, edge)));
     }
   }

@@ -47,6 +47,12 @@ struct OscillatorClass {
   TimestampBias timestamp_bias;
   OscillatorLimits declared;
   std::optional<double> declared_max_error_ns;
+
+  /// A grandmaster's page must allow for this frequency error between two updates, so a larger
+  /// one would leave no lock.
+  [[nodiscard]] double get_max_unreferenced_offset_ppb() const {
+    return std::min(declared.max_offset_ppb, 20'000.0);
+  }
 };
 
 enum class JitterModel : std::uint8_t {

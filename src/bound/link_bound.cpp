@@ -101,6 +101,7 @@ void LinkBound::process_exchange(std::span<const Sample> samples, AcceptedSample
   accepted.insert(accepted.end(), samples.rbegin(), samples.rend());
   if (!round_trip_ns) return;
   lowest_round_trip_ns_ = std::min(lowest_round_trip_ns_.value_or(kUnlimitedNs), *round_trip_ns);
+  if (is_recent_set_enabled_) update_recent_set(pair);
   if (survey_) survey_exchange(pair, *round_trip_ns);
 }
 
@@ -172,15 +173,17 @@ bool LinkBound::apply_sample(const Sample& sample) {
   if (!proven_set_) proven_set_ = make_prior(sample);
   if (!proven_set_->apply_constraint(proven, Assurance::kProven)) return false;
   const double floor_ns = get_floor_ns();
-  if (recent_set_start_ && sample.local_time >= *recent_set_start_) {
-    if (!recent_set_) recent_set_ = std::make_unique<PhaseSet<RemoteTime>>(make_prior(sample));
-    recent_set_->apply_constraint(make_constraint(sample, floor_ns), Assurance::kSurveyed);
-  }
   if (!surveyed_set_ && floor_ns > declared_floor_ns_) {
     surveyed_set_ = std::make_unique<SurveyedSet>(*proven_set_, survey_->get_window());
   }
   return !surveyed_set_ || surveyed_set_->add_constraints(proven, make_constraint(sample, floor_ns),
                                                           exchange_period_);
+}
+
+void LinkBound::update_recent_set(const PerDirection<Sample>& samples) {
+  if (!recent_set_) recent_set_ = std::make_unique<PhaseSet<RemoteTime>>(make_prior(samples[0]));
+  for (const Sample& sample : samples)
+    recent_set_->apply_constraint(make_constraint(sample, get_floor_ns()), Assurance::kSurveyed);
 }
 
 void LinkBound::survey_exchange(const PerDirection<Sample>& samples, double round_trip_ns) {
@@ -204,8 +207,9 @@ void LinkBound::restore_survey(std::optional<Interval> range_ns) {
   if (survey_) survey_->restore_range(range_ns);
 }
 
-void LinkBound::restart_recent_set(std::optional<OscillatorTime> start) {
-  recent_set_start_ = start;
+void LinkBound::restart_recent_set(bool is_enabled) {
+  is_recent_set_enabled_ = is_enabled;
+  if (is_enabled) unpaired_samples_.clear();
   recent_set_.reset();
 }
 
@@ -215,13 +219,16 @@ std::optional<LinkSet> LinkBound::compute_set(OscillatorTime time) const {
 }
 
 std::optional<LinkSet> LinkBound::compute_recent_set(OscillatorTime time) const {
-  if (!recent_set_start_) return compute_set(time);
+  if (!is_recent_set_enabled_) return compute_set(time);
   return recent_set_ ? compute_limited_box(*recent_set_, time) : std::nullopt;
 }
 
 std::optional<LinkSet> LinkBound::compute_cover(OscillatorTime time) const {
   if (!refuted_floor_) return std::nullopt;
-  return refuted_floor_->lower_set.extrapolate(time).compute_hull(refuted_floor_->earlier_set);
+  const LinkSet cover =
+      refuted_floor_->lower_set.extrapolate(time).compute_hull(refuted_floor_->earlier_set);
+  const std::optional<LinkSet> set = compute_set(time);
+  return set ? cover.intersect(*set).value_or(*set) : cover;
 }
 
 }  // namespace synctree

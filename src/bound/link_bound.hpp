@@ -27,8 +27,8 @@ class LinkBound {
   void set_exchange_period(Duration period) { exchange_period_ = period; }
   /// Takes the result of `FloorSurvey::export_range_ns` on the same path.
   void restore_survey(std::optional<Interval> range_ns);
-  /// Discards the recent set. A new one holds the samples after `start`; empty disables it.
-  void restart_recent_set(std::optional<OscillatorTime> start);
+  /// Discards the recent set. If `is_enabled`, a new one holds the exchanges from now on.
+  void restart_recent_set(bool is_enabled);
 
   /// Empty until each direction has a sample.
   [[nodiscard]] std::optional<LinkSet> compute_set(OscillatorTime time) const;
@@ -79,6 +79,7 @@ class LinkBound {
   void refute_floor(TimedRoundTrip evidence);
   void break_link();
   [[nodiscard]] bool apply_sample(const Sample& sample);
+  void update_recent_set(const PerDirection<Sample>& samples);
   void survey_exchange(const PerDirection<Sample>& samples, double round_trip_ns);
 
   [[nodiscard]] bool check_sample(const Sample& sample);
@@ -97,7 +98,7 @@ class LinkBound {
   std::uint32_t break_count_ = 0;
   std::uint32_t refutation_count_ = 0;
   std::uint32_t floor_change_count_ = 0;
-  std::optional<OscillatorTime> recent_set_start_;
+  bool is_recent_set_enabled_ = false;
   std::optional<double> lowest_round_trip_ns_;
   std::optional<OscillatorTime> drop_time_;
   std::optional<TimedRoundTrip> low_exchange_;

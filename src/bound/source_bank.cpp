@@ -33,14 +33,14 @@ void SourceBank::assess_sources(Instant now) {
   } else {
     apply_majority(now);
   }
-  process_source_events(now);
+  process_source_events();
   if (!history_) return;
   history_->promote_pending(now.monotonic);
   update_adoption(now);
 }
 
 // Rule 2.
-void SourceBank::process_source_events(Instant now) {
+void SourceBank::process_source_events() {
   bool has_new_suspect = false;
   const bool had_suspect = std::exchange(has_suspect_, false);
   for (SourceBound* source : sources_) {
@@ -56,7 +56,7 @@ void SourceBank::process_source_events(Instant now) {
   if (!has_new_suspect && has_suspect_ == had_suspect) return;
   for (SourceBound* source : sources_) {
     if (!source->link_) continue;
-    source->link_->restart_recent_set(has_suspect_ ? std::optional{now.oscillator} : std::nullopt);
+    source->link_->restart_recent_set(has_suspect_);
   }
 }
 
@@ -85,7 +85,7 @@ void SourceBank::apply_majority(Instant now) {
       continue;
     }
     if (!source->state_.is_first_set) continue;
-const TimeSet set = source->polygon_->compute_box(now.oscillator);
+    const TimeSet set = source->polygon_->compute_box(now.oscillator);
     if (voters.empty()) origin = set.compute_midpoint().time;
     voters.push_back(source);
     intervals_ns.push_back(set.compute_error_ns(origin));
@@ -94,7 +94,7 @@ const TimeSet set = source->polygon_->compute_box(now.oscillator);
   has_majority_ = majority_ns || voters.empty();
   for (std::size_t index = 0; index < voters.size(); ++index) {
     SourceBound& voter = *voters[index];
-    
+
     if (majority_ns && majority_ns->overlaps(intervals_ns[index])) {
       voter.state_.falseticker_reason = FalsetickerReason::kNone;
     } else {
@@ -283,7 +283,6 @@ std::optional<TimeSet> SourceBank::compute_checkpoint(OscillatorTime time) const
 }
 
 void SourceBank::handle_oscillator_jump(double max_jump_ns) {
-  has_suspect_ = false;  // The next assessment restarts the recent sets.
   if (history_) {
     const auto [set, time] = history_->get_checkpoint();
     history_.emplace(Checkpoint{set.cover_jump(max_jump_ns), time});

@@ -67,7 +67,7 @@ class SourceBank {
   [[nodiscard]] std::uint32_t get_adoption_count() const { return adoption_count_; }
 
  private:
-  void process_source_events(Instant now);
+  void process_source_events();
   void apply_majority(Instant now);
   void compare_with_checkpoint(Instant now);
   void update_adoption(Instant now);

@@ -31,6 +31,7 @@ TEST(FloorSurveyTest, TakesOneWindow) {
   EXPECT_GT(path.link.get_survey()->compute_useful_rate_hz(), 0);
   path.run_exchanges(12);
   EXPECT_TRUE(has_floor(path, kRoundTripNs));
+  path.run_exchanges(200);
   EXPECT_EQ(path.link.get_survey()->compute_useful_rate_hz(), 0);
 }
 
@@ -113,7 +114,7 @@ TEST(FloorSurveyTest, LongerRouteAppliesOnlyToSamplesAfterItsSurvey) {
   EXPECT_TRUE(has_floor(path, kRoundTripNs));
   path.run_exchanges(28, kQueueNs, kQueueNs);
   EXPECT_TRUE(has_floor(path, kRoundTripNs + 2 * kQueueNs));
-  EXPECT_EQ(path.link.get_survey()->get_longer_route_count(), 1);
+  EXPECT_EQ(path.link.get_floor_change_count(), 1);
   EXPECT_EQ(path.link.get_break_count(), 0);
 }
 

@@ -89,6 +89,8 @@ TEST_F(FailoverTest, IslandHoldsOverWithoutALoopAndLocksAgain) {
       },
       60s));
   EXPECT_EQ(radio.get_status().reason, SourceCondition::kStaleChain);
+  EXPECT_NE(first_relay.get_status().reason, SourceCondition::kLoopRule);
+  EXPECT_NE(second_relay.get_status().reason, SourceCondition::kLoopRule);
   second_grandmaster.has_reference = true;
   EXPECT_TRUE(network.run_until([&] { return radio.is_locked(); }, 10s));
 }

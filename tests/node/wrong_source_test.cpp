@@ -195,6 +195,36 @@ TEST(FirstLockTest, LockedRelayDecidesASmallDisagreementOfTwoGrandmasters) {
   EXPECT_FALSE(network.run_until([&] { return std::abs(relay.get_error_ns()) > 1000; }, 60s));
 }
 
+TEST(FirstLockTest, TwoRelaysOutvoteThePreferredOneThatLockedFirst) {
+  TestNetwork network;
+  network.add_host(Role::kGrandmaster).phase = 1s;
+  TestNetwork::Host& grandmaster = network.add_host(Role::kGrandmaster);
+  grandmaster.config.port.identity = 1;
+  grandmaster.node.reset();
+  for (const std::size_t parent_index : {0, 1, 1}) network.add_host(Role::kRelay, {parent_index});
+  const TestNetwork::Host& radio = network.add_host(Role::kRadio, {2, 3, 4});
+  network.run_for(8s);
+  grandmaster.start_node();
+  ASSERT_TRUE(network.run_until([&] { return radio.is_locked(); }, 30s));
+  EXPECT_LT(std::abs(radio.get_error_ns()), 1000);
+}
+
+TEST(FrozenHostTest, DoesNotFailOverToAStandbyThatHasNotSeenTheJump) {
+  TestNetwork network;
+  network.add_host(Role::kGrandmaster);
+  network.add_host(Role::kGrandmaster);
+  TestNetwork::Host& radio = network.add_host(Role::kRadio, {0, 1});
+  network.run_for(60s);
+  radio.phase -= 3s;
+  ASSERT_TRUE(network.run_until([&] { return radio.get_status().disputed; }, 300ms));
+  network.run_for(kActivationDelay);
+  EXPECT_FALSE(network.run_until(
+      [&] {
+        return radio.is_locked() || std::abs(radio.get_error_ns()) > radio.read_page().bound_ns;
+      },
+      30s));
+}
+
 TEST(FirstLockTest, TwoGrandmastersOutvoteThePreferredOne) {
   TestNetwork network;
   network.add_host(Role::kGrandmaster).phase = 37s;

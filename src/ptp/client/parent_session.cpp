@@ -56,7 +56,9 @@ void ParentSession::advance_slow_request(MonotonicTime now, Duration tick_period
       now >= matcher_.find_unanswered_request(sequence_id_).value_or(now) + kMaxRoundTrip) {
     request_credit_ = 1;
   }
-  const Duration excess = std::exchange(lease_age_, {}) / tick_period * tick_period;
+  // Half a tick remains, because the ticks of both ends are dithered.
+  const Duration excess =
+      (std::exchange(lease_age_, {}) - tick_period / 2) / tick_period * tick_period;
   if (const double credit = rate_hz_ * to_seconds(excess);
       credit < 1 && rate_hz_ <= kMaxAlignedRateHz) {
     request_credit_ += credit;

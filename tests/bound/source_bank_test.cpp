@@ -1,0 +1,315 @@
+// The seven rules for a broken limit, without the protocol.
+#include "bound/source_bank.hpp"
+
+#include <gtest/gtest.h>
+
+#include <deque>
+
+#include "bound/compose.hpp"
+
+namespace synctree {
+namespace {
+
+constexpr OscillatorLimits kLimits{1000, 0.1, 1};
+constexpr Duration kDelay = 50us;
+constexpr Duration kPeriod = 62500us;
+constexpr Duration kStep = 100us;
+constexpr double kNarrowNs = 500;
+
+struct Parent {
+  Parent(std::uint64_t key, ClockIdentity grandmaster_identity, std::uint16_t steps_removed)
+      : bound(key, kLimits),
+        grandmaster{.identity = grandmaster_identity, .steps_removed = steps_removed} {
+    bound.start_link(
+        {{.max_asymmetry_ns = 20, .min_round_trip_ns = 100'000}, kLimits, kLimits, 20});
+  }
+
+  /// Moves its oscillator, and the time that it serves with it.
+  void step_clock(Duration step) {
+    phase += step;
+    error += step;
+  }
+
+  SourceBound bound;
+  GrandmasterData grandmaster;
+  ServedTime served{.is_confirmed = true, .lock_age_s = 100'000};
+  Duration phase{};  ///< Its oscillator minus true time.
+  Duration error{};  ///< Its served time minus true time.
+  /// If set, it follows a suspect with this error, and serves the hull of both.
+  std::optional<Duration> suspect_error;
+  PerDirection<Duration> delays{kDelay, kDelay};
+  bool is_answering = true;
+};
+
+class SourceBankTest : public testing::Test {
+ protected:
+  Parent& add_parent(ClockIdentity grandmaster, std::uint16_t steps_removed) {
+    parents.emplace_back(parents.size(), grandmaster, steps_removed);
+    std::vector<SourceBound*> sources;
+    sources.reserve(parents.size());
+    for (Parent& parent : parents) sources.push_back(&parent.bound);
+    bank.set_sources(sources);
+    return parents.back();
+  }
+  Parent& add_grandmaster() { return add_parent(parents.size() + 1, 0); }
+  Parent& add_relay() { return add_parent(1, 1); }
+
+  void exchange_packets(Parent& parent) const {
+    LinkBound& link = parent.bound.get_link().value();
+    const RemoteTime remote_time{true_time + parent.phase};
+    const Instant now = read_clocks();
+    link.add_sample({kUpstream, now.oscillator - parent.delays[kUpstream], remote_time});
+    link.add_sample({kDownstream, now.oscillator + parent.delays[kDownstream], remote_time});
+    const auto make_set = [&](Duration error) {
+      return DisciplinedClock{kLimits, 50, error - parent.phase}.compute_set(
+          OscillatorTime{remote_time.time_since_epoch()}, 1h);
+    };
+    ServedTime served = parent.served;
+    served.time = make_set(parent.error);
+    if (parent.suspect_error) {
+      served.time =
+          served.time.compute_hull(served.followed_time.emplace(make_set(*parent.suspect_error)));
+      served.follows_suspect = true;
+    }
+    parent.bound.update_set(now, served, parent.grandmaster, true);
+  }
+
+  /// Follows the first current truechimer, or else the first parent.
+  void run_for(Duration duration, bool may_lock = true) {
+    for (const Duration end = true_time + duration; true_time < end;) {
+      true_time += kPeriod;
+      for (Parent& parent : parents) {
+        parent.bound.set_answering(parent.is_answering);
+        if (parent.is_answering) exchange_packets(parent);
+      }
+      bank.assess_sources(read_clocks());
+      const auto active = std::ranges::max_element(parents, {}, [](const Parent& parent) {
+        return parent.bound.is_current() && parent.bound.is_truechimer();
+      });
+      verdict = bank.decide_time(read_clocks(), &active->bound, may_lock && true_time > 1005s);
+    }
+  }
+
+  [[nodiscard]] Instant read_clocks() const {
+    return {OscillatorTime{true_time + local_phase}, MonotonicTime{true_time}};
+  }
+  [[nodiscard]] Interval get_error_ns() const {
+    return verdict.value().served.time.compute_error_ns(ReferenceTime{true_time});
+  }
+  [[nodiscard]] bool is_narrow_and_true() const {
+    return get_error_ns().contains(0) && get_error_ns().get_magnitude() < kNarrowNs;
+  }
+  [[nodiscard]] bool covers_both(Duration error) const {
+    return get_error_ns().contains(0) && get_error_ns().contains(to_nanoseconds(error));
+  }
+
+  std::deque<Parent> parents;
+  SourceBank bank{true};
+  Duration true_time = 1000s;
+  Duration local_phase{};
+  std::optional<TimeVerdict> verdict;
+};
+
+TEST_F(SourceBankTest, OneWrongTimestampCostsNothing) {
+  Parent& parent = add_grandmaster();
+  run_for(60s);
+  parent.delays = {kDelay - 10us, kDelay + 10us};
+  run_for(kPeriod);
+  parent.delays = {kDelay, kDelay};
+  run_for(1s);
+  EXPECT_FALSE(parent.bound.is_suspect());
+  EXPECT_TRUE(is_narrow_and_true());
+}
+
+TEST_F(SourceBankTest, WithdrawalPropagatesOnlyFromASourceThatWasUsed) {
+  Parent& used = add_relay();
+  Parent& unused = add_parent(2, 1);
+  run_for(60s);
+  ++unused.served.withdrawal_count;
+  run_for(1s);
+  EXPECT_EQ(verdict.value().served.withdrawal_count, 0);
+  ++used.served.withdrawal_count;
+  run_for(1s);
+  EXPECT_EQ(verdict.value().served.withdrawal_count, 1);
+  EXPECT_FALSE(used.bound.is_suspect());
+}
+
+TEST_F(SourceBankTest, OnlyGrandmasterIsCoveredUntilTheAdoptionTimeout) {
+  Parent& parent = add_grandmaster();
+  run_for(60s);
+  parent.step_clock(kStep);
+  run_for(kAdoptionTimeout - 1s);
+  EXPECT_EQ(parent.bound.get_falseticker_reason(), FalsetickerReason::kMissedCheckpoint);
+  EXPECT_TRUE(covers_both(kStep));
+  EXPECT_TRUE(bank.has_alarm());
+  run_for(2s);
+  EXPECT_EQ(bank.get_adoption_count(), 1);
+}
+
+TEST_F(SourceBankTest, OperatorAdoptsOnlyASuspect) {
+  add_grandmaster();
+  run_for(60s);
+  EXPECT_FALSE(bank.adopt_suspect(read_clocks()));
+  local_phase += kStep;
+  run_for(5s);
+  EXPECT_TRUE(bank.adopt_suspect(read_clocks()));
+  run_for(1s);
+  EXPECT_TRUE(is_narrow_and_true());
+}
+
+TEST_F(SourceBankTest, SuspectClearsAfterAHorizonOfAgreement) {
+  Parent& parent = add_grandmaster();
+  run_for(60s);
+  parent.step_clock(kStep);
+  run_for(30s);
+  parent.step_clock(-kStep);
+  run_for(kHorizon - 1s);
+  EXPECT_TRUE(parent.bound.is_suspect());
+  run_for(2s);
+  EXPECT_TRUE(is_narrow_and_true());
+}
+
+TEST_F(SourceBankTest, NoTimeoutClearsASuspectBesideATruechimer) {
+  Parent& truechimer = add_grandmaster();
+  Parent& falseticker = add_grandmaster();
+  run_for(60s);
+  falseticker.step_clock(kStep);
+  run_for(kAdoptionTimeout + 1min);
+  EXPECT_TRUE(is_narrow_and_true());
+  truechimer.is_answering = false;
+  run_for(1min);
+  EXPECT_TRUE(covers_both(kStep));
+}
+
+TEST_F(SourceBankTest, SamplesOlderThanAContradictionDoNotRefuteIt) {
+  add_grandmaster();
+  Parent& standby = add_grandmaster();
+  run_for(60s);
+  local_phase -= 3s;
+  // The standby is current, but slow.
+  for (int index = 0; index < 3; ++index) {
+    true_time += kPeriod;
+    exchange_packets(parents[0]);
+  }
+  bank.assess_sources(read_clocks());
+  verdict = bank.decide_time(read_clocks(), &standby.bound, true);
+  EXPECT_TRUE(covers_both(-3s));
+}
+
+TEST_F(SourceBankTest, TwoGrandmastersNeverNarrowEachOther) {
+  add_grandmaster();
+  add_grandmaster().step_clock(170ns);
+  run_for(60s);
+  EXPECT_TRUE(get_error_ns().contains(0));
+  EXPECT_FALSE(bank.has_alarm());
+}
+
+TEST_F(SourceBankTest, TwoGrandmastersArePublishedAtOnceAndAdoptedAfterAHorizon) {
+  add_grandmaster();
+  add_grandmaster();
+  run_for(60s);
+  local_phase += kStep;
+  run_for(2s);
+  EXPECT_TRUE(is_narrow_and_true());
+  EXPECT_EQ(bank.get_adoption_count(), 0);
+  run_for(kHorizon);
+  EXPECT_EQ(bank.get_adoption_count(), 1);
+}
+
+TEST_F(SourceBankTest, OnlyRelayIsAdoptedOnceItsOwnLinkIsConfirmed) {
+  Parent& relay = add_relay();
+  run_for(60s);
+  relay.served.is_confirmed = false;
+  local_phase += kStep;
+  run_for(60s);
+  EXPECT_TRUE(covers_both(kStep));
+  relay.served.is_confirmed = true;
+  run_for(1s);
+  EXPECT_TRUE(is_narrow_and_true());
+}
+
+TEST_F(SourceBankTest, RelayThatLockedAfterTheCheckpointHasNoVote) {
+  Parent& relay = add_relay();
+  run_for(60s);
+  relay.error = kStep;
+  relay.served.lock_age_s = 0;
+  run_for(60s);
+  EXPECT_TRUE(covers_both(kStep));
+}
+
+TEST_F(SourceBankTest, LinkWhoseFloorChangedHasNoVote) {
+  Parent& relay = add_relay();
+  run_for(60s);
+  relay.delays[kDownstream] -= 40us;
+  run_for(200s);
+  EXPECT_TRUE(relay.bound.is_suspect());
+  EXPECT_TRUE(covers_both(20us));
+}
+
+TEST_F(SourceBankTest, ShorterSymmetricRouteIsSurveyedWithinTheBound) {
+  Parent& relay = add_relay();
+  run_for(60s);
+  relay.delays = {kDelay - 400ns, kDelay - 400ns};
+  for (int second = 0; second < 130; ++second) {
+    run_for(1s);
+    ASSERT_TRUE(get_error_ns().contains(0));
+    ASSERT_LT(get_error_ns().get_magnitude(), 5000);
+  }
+  EXPECT_TRUE(is_narrow_and_true());
+  EXPECT_TRUE(relay.bound.get_link().value().is_floor_lowered());
+  EXPECT_EQ(verdict.value().served.time.get_assurance(), Assurance::kSurveyed);
+}
+
+TEST_F(SourceBankTest, ChildUsesItsParentsSuspectOnlyIfTheirLinkBroke) {
+  Parent& stepped_relay = add_relay();
+  Parent& relay_below_stepped_grandmaster = add_parent(2, 1);
+  run_for(60s);
+  stepped_relay.step_clock(kStep);
+  stepped_relay.suspect_error = 0s;
+  relay_below_stepped_grandmaster.suspect_error = -kStep;
+  for (Parent& parent : parents) ++parent.served.withdrawal_count;
+  run_for(kHorizon + 1s);
+  EXPECT_TRUE(stepped_relay.bound.owns_lease());
+  EXPECT_FALSE(relay_below_stepped_grandmaster.bound.owns_lease());
+  EXPECT_TRUE(is_narrow_and_true());
+}
+
+TEST_F(SourceBankTest, FirstLockSidesWithTwoRelaysAgainstThePreferredOne) {
+  add_relay().error = 1s;
+  add_relay();
+  run_for(10s, false);
+  EXPECT_FALSE(verdict);
+  EXPECT_TRUE(bank.has_alarm());
+  add_relay();
+  run_for(10s);
+  EXPECT_TRUE(is_narrow_and_true());
+}
+
+TEST_F(SourceBankTest, MajorityOfFirstSetsOverturnsAFirstLock) {
+  add_relay().error = 1s;
+  run_for(60s);
+  add_relay();
+  run_for(60s);
+  EXPECT_TRUE(covers_both(1s));
+  add_relay();
+  run_for(kHorizon + 2s);
+  EXPECT_TRUE(is_narrow_and_true());
+}
+
+TEST_F(SourceBankTest, SuspectSurvivesARestartAfterTheCheckpointHasGrownOverIt) {
+  add_grandmaster();
+  run_for(60s);
+  parents[0].step_clock(2us);
+  run_for(600s);
+  const BankRecord record = bank.export_record().value();
+  parents.clear();
+  bank = SourceBank{true};
+  add_grandmaster().step_clock(2us);
+  bank.restore_record(read_clocks().monotonic, record);
+  run_for(60s);
+  EXPECT_TRUE(parents[0].bound.is_suspect());
+  EXPECT_TRUE(covers_both(2us));
+}
+
+}  // namespace
+}  // namespace synctree
