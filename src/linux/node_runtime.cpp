@@ -185,7 +185,11 @@ class NodeRuntime::Implementation final : public NodeOutput, public TransportHan
   void check_oscillator() {
     if (phc_output_) page_writer_.repair_memory();  // Oscillator time is rebuilt from the page.
     if (page_writer_.detect_oscillator_reset()) {
-      warning_callback_("oscillator_reset", "the oscillator jumped, or the host was suspended");
+      // A PHC that has stopped counts as reset at every check.
+      if (accepts_timestamps_) {
+        warning_callback_("oscillator_reset",
+                          "the oscillator jumped or stopped, or the host was suspended");
+      }
       reset_recovery_.reset_node(node_, oscillator_.read_instant());
       complete_call();
     }
