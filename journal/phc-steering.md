@@ -45,6 +45,18 @@ so the default `phc_resolution_ppb` of 1 is not in these figures.
 `scenarios/steered-phc.toml` adds pauses, crashes, a power cycle and a 200 us oscillator step. Seeds
 11, 12 and 13 had no violation.
 
+## Real drivers
+
+`run` of `scenarios/nic-failover.toml`.
+
+| Behaviour | Choice | Rejected |
+|---|---|---|
+| Steps of 119 ppb | 121 ppb of wander unless the driver is known to be finer: no violation on four seeds | 1 ppb: 285 `bound` violations on seed 1. Measuring the step, by analysis: the kernel echoes the requested value, and a probe against the host's crystal would take seconds and disturb the PHC |
+| An adjustment of 400 us | The log holds the planned frequency, and readers cover both while that costs under 100 ns. The token bucket scales with the measured latency | Readers that wait: a read must not depend on the daemon |
+| i40e clears the adjustment at a link change | Every read covers the raw rate | Only reporting a jump when the carrier changes: `frequency` was violated on three of three seeds, by up to 783 ppb, before the daemon noticed |
+
+A steered relay on i40e still tells its clients of that jump up to one update late.
+
 ## What failed
 
 The lab first ignored the page's records for steered nodes, because their times are not the PHC's.

@@ -28,7 +28,7 @@ second restart and a packet delayed across that moment could still meet.
 ## One slot
 
 igb and i40e hold one pending timestamp. With `transmit_timestamp_slot_count`, event packets queue
-until the slot is free. It is off by default because it removes batching: over veth, where the
+until the slot is free. A fixed count is off by default because it removes batching: over veth, where the
 timestamp is immediate, capacity falls from 5,000 to 3,000 clients, and from about 1,800 to 1,218
 standard clients (`run`, `./run bench capacity relay --timestamp-slots 1`).
 
@@ -57,6 +57,23 @@ threads than cores):
 Every radio stayed locked and no promise was violated. The first row is far below the limit that the
 latency sets. The daemon sleeps between two packets, so we attribute that to scheduling delay; it
 was not repeated on an idle host.
+
+## Measuring the slots
+
+With the slot count left at its default, a radio on igb lost every timestamp of its standby.
+
+| Option | Result |
+|---|---|
+| One slot by default | Rejected by analysis: a NIC with many would serve one packet for each wake-up |
+| A table of drivers | Rejected: bnxt has one slot in Linux 6.1 and four in 6.12 |
+| Lower the count when a timestamp times out | Rejected by analysis: a packet that waits for ARP looks the same |
+| Also request a software timestamp | Chosen. The kernel omits it for a packet that the driver has claimed, so its arrival means that no slot was free. It also makes kernels before 6.1.72 number the packet |
+
+macb claims a packet only after its software timestamp. One packet with both timestamps therefore
+switches the measurement off.
+
+The throughput is measured while packets wait. In `run` of `scenarios/nic-timestamp-rate.toml`, 200
+radios prefer a relay that gives one timestamp each 600 µs. All had locked, spread over the relays, after 9.6 s.
 
 ## Software timestamps
 

@@ -14,6 +14,12 @@ struct PhcTimescale;
 /// A reading or timestamp of the PHC, which includes its adjustments.
 using PhcTime = std::chrono::time_point<PhcTimescale, Duration>;
 
+/// `kClearable` is arbitrary, because release 0.4.0 leaves these bytes undefined.
+enum class AdjustmentLifetime : std::uint16_t {
+  kLasting = 0,
+  kClearable = 0xC1EA,  ///< The driver may return to the raw rate at any instant.
+};
+
 /// The PHC between two adjustments. The default is an unsteered clock.
 struct PhcSegment {
   PhcTime start;
@@ -25,6 +31,7 @@ struct PhcSegment {
   OscillatorTime last_unaware_activation;
   /// Set after a step or jump, while timestamps taken before it may still be queued.
   bool rejects_timestamps = false;
+  AdjustmentLifetime lifetime = AdjustmentLifetime::kLasting;
   /// In a planned segment, the log's sequence number during that adjustment. Otherwise even.
   std::uint32_t plan_sequence = 0;
 
@@ -34,6 +41,10 @@ struct PhcSegment {
   }
   [[nodiscard]] OscillatorTime compute_raw_time(PhcTime time) const {
     return raw_start + (time - start) + round_to_duration(compute_correction_ns(time));
+  }
+  /// Returns the error of `compute_raw_time` if the driver cleared the adjustment at `start`.
+  [[nodiscard]] double compute_clearing_error_ns(PhcTime time) const {
+    return std::abs(adjustment_ppb * to_seconds(time - start));
   }
   [[nodiscard]] double get_jump_error_ns(const ClockRecord& record) const {
     return record.activation_time <= last_unaware_activation ? jump_error_ns : 0;
@@ -54,7 +65,10 @@ struct PhcSample {
     const Duration deviation = abs(reading.time.time_since_epoch() - time.time_since_epoch());
     reading.bound_ns +=
         to_nanoseconds(deviation) + segment.get_jump_error_ns(record) + pending_error_ns;
-    for (const double change_ppb : {0.0, pending_change_ppb}) {
+    const bool is_clearable = segment.lifetime == AdjustmentLifetime::kClearable;
+    if (is_clearable) reading.bound_ns += segment.compute_clearing_error_ns(time);
+    for (const double change_ppb :
+         {0.0, pending_change_ppb, is_clearable ? -segment.adjustment_ppb : 0}) {
       reading.frequency_bound_ppb =
           std::max(reading.frequency_bound_ppb,
                    record.compute_frequency_bound_ppb(compute_raw_time(),

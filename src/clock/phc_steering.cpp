@@ -12,6 +12,8 @@ namespace {
 constexpr double kUpdateIntervalS = to_seconds(PhcSteering::kUpdateInterval);
 // Slewing this far takes about 3 s, which is less than measuring again after a step.
 constexpr double kStepThresholdNs = 200'000;
+// An Ethernet link takes longer than this to go down and up again.
+constexpr Duration kMinLinkFlapDuration = 250ms;
 // The node reads its sockets at least once in this many updates.
 constexpr int kSettlingUpdateCount = 4;
 // At the first lock, the PHC must stay aligned for this long even if the next update is late.
@@ -45,6 +47,7 @@ PhcSteering::PhcSteering(PhcDevice& device, AdjustmentLog& log, const Oscillator
     : device_(device),
       log_(log),
       oscillator_(oscillator),
+      lifetime_(limits.lifetime),
       max_adjustment_ppb_(limits.max_adjustment_ppb - PhcDevice::kFrequencyUnitPpb),
       error_burst_ns_(compute_error_burst_ns(limits)),
       error_allowance_ns_(error_burst_ns_) {
@@ -171,9 +174,10 @@ PhcSegment PhcSteering::build_segment(const ClockRecord& published, double adjus
   const PhcSample midpoint{earliest + (latest - earliest) / 2, log_.get_newest_segment()};
   double error_ns = std::abs((adjustment_ppb - midpoint.segment.adjustment_ppb) *
                              to_seconds(latest - midpoint.time));
-  if (std::exchange(is_adjustment_uncertain_, false)) {
-    error_ns +=
-        std::abs(midpoint.segment.adjustment_ppb * to_seconds(latest - midpoint.segment.start));
+  const bool may_have_missed_flap = lifetime_ == AdjustmentLifetime::kClearable &&
+                                    latest - midpoint.segment.start > kMinLinkFlapDuration;
+  if (std::exchange(is_adjustment_uncertain_, false) || may_have_missed_flap) {
+    error_ns += midpoint.segment.compute_clearing_error_ns(latest);
   }
   const bool is_jump = error_ns > error_allowance_ns_;
   if (!is_jump) error_allowance_ns_ -= error_ns;
@@ -183,7 +187,8 @@ PhcSegment PhcSteering::build_segment(const ClockRecord& published, double adjus
           .adjustment_ppb = adjustment_ppb,
           .jump_error_ns = midpoint.segment.get_jump_error_ns(published) + (is_jump ? error_ns : 0),
           .last_unaware_activation = published.activation_time,
-          .rejects_timestamps = is_jump || settling_update_count_ > 0};
+          .rejects_timestamps = is_jump || settling_update_count_ > 0,
+          .lifetime = lifetime_};
 }
 
 }  // namespace synctree

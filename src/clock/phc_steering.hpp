@@ -27,6 +27,7 @@ struct PhcLimits {
   double max_adjustment_ppb = std::numeric_limits<double>::infinity();
   double resolution_ppb = 0;      ///< Limit on the driver's rounding of an adjustment.
   Duration adjustment_latency{};  ///< Typical duration of one adjustment and one read.
+  AdjustmentLifetime lifetime = AdjustmentLifetime::kLasting;
 };
 
 /// What the node must be told after an update.
@@ -75,6 +76,7 @@ class PhcSteering {
   AdjustmentLog& log_;
   OscillatorLimits oscillator_;
   std::optional<ClockRecord> first_lock_;  ///< The newest record offered as the first lock.
+  AdjustmentLifetime lifetime_;
   double max_adjustment_ppb_;
   double error_burst_ns_;
   double error_allowance_ns_;

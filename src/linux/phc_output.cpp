@@ -33,7 +33,10 @@ PhcLimits measure_phc_limits(const Oscillator& phc, const RuntimeConfig& config)
   return {
       .max_adjustment_ppb = static_cast<double>(phc.get_max_adjustment_ppb()),
       .resolution_ppb = config.phc_resolution_ppb.value_or(phc.get_driver_traits().resolution_ppb),
-      .adjustment_latency = latencies[latencies.size() / 2]};
+      .adjustment_latency = latencies[latencies.size() / 2],
+      .lifetime = phc.get_driver_traits().link_change_clears_adjustment
+                      ? AdjustmentLifetime::kClearable
+                      : AdjustmentLifetime::kLasting};
 }
 
 NodeConfig add_steering_errors(NodeConfig config, const PhcLimits& limits) {

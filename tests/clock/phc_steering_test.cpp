@@ -245,6 +245,18 @@ TEST_F(PhcSteeringTest, StaysWithinTheMaxAdjustmentOfTheDriver) {
   EXPECT_LE(measure_deviation(), 250ns);
 }
 
+TEST_F(PhcSteeringTest, ReadersCoverAnAdjustmentThatIsClearedDuringAPause) {
+  steering.emplace(*this, log, kLimits, published,
+                   PhcLimits{.lifetime = AdjustmentLifetime::kClearable});
+  reach_first_lock();
+  run_updates(16);
+  adjustment_ppb = 0;
+  advance_time(10s);
+  check_bound_covers_both_clocks();
+  EXPECT_GE(read_sample()->compute_reading(published).frequency_bound_ppb, kTrueRatePpb - 1);
+  EXPECT_GT(run_updates(1).max_jump_ns, 10 * kTrueRatePpb);
+}
+
 TEST_F(PhcSteeringTest, AdjustmentThatTheDriverClearedIsReportedAsAJump) {
   reach_first_lock();
   run_updates(16);

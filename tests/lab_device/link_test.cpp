@@ -155,6 +155,8 @@ TEST(TransmitTimestamps, BusySlotLosesTheTimestampButConsumesItsId) {
   for (const std::uint32_t expected_id : {0, 3}) {
     const ScenarioTime send_time = read_scenario_time();
     for (int index = 0; index < 3; ++index) sender.send_payload(kSecondRelayNode, "payload");
+    // As in the kernel, a packet without a slot gets its software timestamp at once.
+    EXPECT_THAT(list_timestamp_ids(sender), testing::ElementsAre(expected_id + 1, expected_id + 2));
     pollfd entry{sender.get_descriptor()};
     ASSERT_EQ(::poll(&entry, 1, -1), 1);
     EXPECT_EQ(entry.revents, POLLERR);
