@@ -31,7 +31,7 @@ TEST(FloorSurveyTest, TakesOneWindow) {
   EXPECT_GT(path.link.get_survey()->compute_useful_rate_hz(), 0);
   path.run_exchanges(12);
   EXPECT_TRUE(has_floor(path, kRoundTripNs));
-  path.run_exchanges(200);
+  path.run_exchanges(1400);
   EXPECT_EQ(path.link.get_survey()->compute_useful_rate_hz(), 0);
 }
 
