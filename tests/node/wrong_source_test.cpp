@@ -217,7 +217,7 @@ TEST(FrozenHostTest, DoesNotFailOverToAStandbyThatHasNotSeenTheJump) {
   network.run_for(60s);
   radio.phase -= 3s;
   ASSERT_TRUE(network.run_until([&] { return radio.get_status().disputed; }, 300ms));
-  network.run_for(kActivationDelay);
+  network.run_for(2 * kActivationDelay);
   EXPECT_FALSE(network.run_until(
       [&] {
         return radio.is_locked() || std::abs(radio.get_error_ns()) > radio.read_page().bound_ns;
