@@ -41,6 +41,12 @@ LinkEstimate LinkEstimator::compute_estimate(const LinkSet& set) {
                                  filter->get_rate_variance(), set.get_rate_ppb())};
 }
 
+Deviations LinkEstimator::compute_deviations() const {
+  const estimation::EnvelopeFilter* filter = tracker_.get_filter();
+  if (filter == nullptr) return {};
+  return {std::sqrt(filter->get_phase_variance()), std::sqrt(filter->get_rate_variance())};
+}
+
 double LinkEstimator::compute_bandwidth() const {
   const estimation::EnvelopeFilter* filter = tracker_.get_filter();
   return filter != nullptr ? filter->compute_bandwidth() : 0;

@@ -5,6 +5,7 @@
 
 #include "bound/clock_set.hpp"
 #include "estimation/envelope_tracker.hpp"
+#include "estimation/steering.hpp"
 
 namespace synctree {
 
@@ -19,6 +20,8 @@ class LinkEstimator {
 
   /// Returns the estimate at the anchor of `set`, the link's guaranteed set, and inside it.
   [[nodiscard]] LinkEstimate compute_estimate(const LinkSet& set);
+  /// Returns the filter's deviations as of the last sample.
+  [[nodiscard]] Deviations compute_deviations() const;
   /// Returns how fast the estimate follows the parent, in radians per second.
   [[nodiscard]] double compute_bandwidth() const;
 

@@ -22,6 +22,7 @@ class SourceEstimator {
   /// `is_parent_steered` is true if the parent stamps packets with a steered clock.
   [[nodiscard]] TimeEstimate compute_estimate(const LinkSet& link_set, const TimeEstimate& parent,
                                               bool is_parent_steered);
+  [[nodiscard]] Deviations compute_deviations() const { return link_.compute_deviations(); }
 
  private:
   WobbleDamper damper_;

@@ -1,31 +1,52 @@
 #include "estimation/steering.hpp"
 
+#include "estimation/delay_sample.hpp"
+
 namespace synctree {
 namespace {
 
-/// Both widths include the same upstream limits, which understates their ratio, so the exponent is
-/// 4 rather than 2.
-double compute_source_weight(double source_width, double node_width) {
-  constexpr double kMinWidth = 1e-3;
-  const double ratio = (source_width + kMinWidth) / (node_width + kMinWidth);
-  return 1 / (1 + ratio * ratio * ratio * ratio);
+using estimation::Measurement;
+
+// In holdover, the deviations grow by these fractions of the set's range of rates, and of the drift
+// limit.
+constexpr double kTimeGrowthFraction = 0.03;
+constexpr double kRateGrowthFraction = 0.5;
+/// A source may have twice the present deviation, and this much more.
+constexpr Deviations kTolerances{.time_ns = 50, .rate_ppb = 2};
+
+/// Returns the best of `held`, `source` and the midpoint of `range`.
+Measurement choose_value(Measurement held, Measurement source, Interval range, double tolerance) {
+  // A value outside the range is wrong by at least its distance.
+  for (Measurement* candidate : {&held, &source}) {
+    const double value = range.clamp(candidate->value);
+    *candidate = {value, candidate->sigma + std::abs(value - candidate->value)};
+  }
+  const double radius = range.get_width() / 2;
+  if (held.sigma >= radius) held = {range.get_midpoint(), radius};
+  return source.sigma <= 2 * held.sigma + tolerance ? source : held;
 }
 
 }  // namespace
 
 TimeEstimate Steering::update_estimate(const TimeSet& set,
                                        const std::optional<SourceEstimate>& source) {
-  TimeEstimate estimate = estimate_.value_or(set.compute_midpoint()).extrapolate(set.get_anchor());
-  if (source) {
-    const TimeEstimate target = source->estimate.extrapolate(set.get_anchor());
-    estimate.time +=
-        round_to_duration(to_nanoseconds(target.time - estimate.time) *
-                          compute_source_weight(source->set.get_radius_ns(), set.get_radius_ns()));
-    estimate.rate_ppb = std::lerp(estimate.rate_ppb, target.rate_ppb,
-                                  compute_source_weight(source->set.get_rate_ppb().get_width(),
-                                                        set.get_rate_ppb().get_width()));
-  }
-  return estimate_.emplace(set.clamp(estimate.time, estimate.rate_ppb));
+  const TimeEstimate previous = estimate_.value_or(set.compute_midpoint());
+  const double elapsed_s = std::abs(to_seconds(set.get_anchor() - previous.anchor));
+  const TimeEstimate held = previous.extrapolate(set.get_anchor());
+  const TimeEstimate target = source ? source->estimate : held;
+  const Deviations deviations = source ? source->deviations : Deviations{};
+  deviations_.time_ns += kTimeGrowthFraction * set.get_rate_ppb().get_width() * elapsed_s;
+  deviations_.rate_ppb += kRateGrowthFraction * set.get_limits().max_drift_ppb_per_s * elapsed_s;
+
+  const Measurement offset = choose_value(
+      {0, deviations_.time_ns},
+      {to_nanoseconds(target.extrapolate(held.anchor).time - held.time), deviations.time_ns},
+      set.compute_error_ns(held.time), kTolerances.time_ns);
+  const Measurement rate =
+      choose_value({held.rate_ppb, deviations_.rate_ppb}, {target.rate_ppb, deviations.rate_ppb},
+                   set.get_rate_ppb(), kTolerances.rate_ppb);
+  deviations_ = {offset.sigma, rate.sigma};
+  return estimate_.emplace(set.clamp(held.time + round_to_duration(offset.value), rate.value));
 }
 
 }  // namespace synctree

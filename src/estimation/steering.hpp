@@ -1,27 +1,42 @@
 // Chooses the point of the node's set toward which the clock is steered.
 #pragma once
 
+#include <limits>
+
 #include "bound/clock_set.hpp"
 
 namespace synctree {
 
-/// A source's estimate, and its set as a measure of that estimate's quality.
-struct SourceEstimate {
-  TimeEstimate estimate;
-  TimeSet set;
+/// Standard deviations of the error of an estimate.
+struct Deviations {
+  double time_ns = std::numeric_limits<double>::infinity();
+  double rate_ppb = std::numeric_limits<double>::infinity();
 };
 
+struct SourceEstimate {
+  TimeEstimate estimate;  ///< It may be outside `set`.
+  TimeSet set;
+  Deviations deviations;  ///< Of the part that the link adds to the parent's error.
+
+  [[nodiscard]] TimeEstimate clamp_estimate() const {
+    return set.clamp(estimate.time, estimate.rate_ppb);
+  }
+};
+
+/// Follows a source unless the estimate that the node already has is much better, as after a
+/// restart or a change of parent. Time and rate are chosen separately.
 class Steering {
  public:
-  explicit Steering(const std::optional<TimeEstimate>& estimate = {}) : estimate_(estimate) {}
+  explicit Steering(const std::optional<TimeEstimate>& estimate = {})
+      : estimate_(estimate), deviations_(estimate ? Deviations{0, 0} : Deviations{}) {}
 
-  /// Moves the estimate toward that of the followed `source`, or holds it without one.
-  /// Returns it at the anchor of the node's `set`.
+  /// Returns the estimate at the anchor of the node's `set`, and inside it.
   [[nodiscard]] TimeEstimate update_estimate(const TimeSet& set,
                                              const std::optional<SourceEstimate>& source);
 
  private:
   std::optional<TimeEstimate> estimate_;
+  Deviations deviations_;
 };
 
 }  // namespace synctree

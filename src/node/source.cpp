@@ -76,7 +76,7 @@ void Source::update_time(Instant now) {
   if (!link_set || !set) return;
   const TimeEstimate estimate = estimator_.value().compute_estimate(
       *link_set, reply.status.estimate, reply.is_grandmaster() || reply.is_third_party);
-  estimate_ = {set->clamp(estimate.time, estimate.rate_ppb), *set};
+  estimate_ = {estimate, *set, estimator_.value().compute_deviations()};
 }
 
 void Source::discard_measurements() {
@@ -111,7 +111,7 @@ ParentStatus Source::get_status(Instant now, const ClockReading& clock) const {
     }
   }
   if (candidate_.is_available() && estimate_) {
-    const TimeEstimate estimate = estimate_->estimate.extrapolate(now.oscillator);
+    const TimeEstimate estimate = estimate_->clamp_estimate().extrapolate(now.oscillator);
     status.offset_ns = to_nanoseconds(estimate.time - clock.time);
     status.bound_ns =
         estimate_->set.extrapolate(now.oscillator).compute_error_ns(estimate.time).get_magnitude();

@@ -1,0 +1,47 @@
+#include "estimation/steering.hpp"
+
+#include <gtest/gtest.h>
+
+namespace synctree {
+namespace {
+
+class SteeringTest : public testing::Test {
+ protected:
+  /// Offers a source that is `offset` from true time for `duration`. Returns the steered offset.
+  Duration offer_source(Duration duration, Duration offset, double sigma_ns,
+                        Interval error_ns = {-1000, 1400}) {
+    Duration result{};
+    for (const Duration end = now + duration; now < end; now += 125ms) {
+      const TimeSet set{
+          OscillatorTime{now}, ReferenceTime{now}, error_ns, {-40, 40}, {5000, 0.3, 2}};
+      const SourceEstimate source{
+          {OscillatorTime{now}, ReferenceTime{now + offset}}, set, {sigma_ns, 1}};
+      result = steering.update_estimate(set, source).time - ReferenceTime{now};
+    }
+    return result;
+  }
+
+  Duration now = 100s;
+  Steering steering{TimeEstimate{OscillatorTime{now}, ReferenceTime{now}}};
+};
+
+TEST_F(SteeringTest, FollowsAPreciseSourceAtOnce) {
+  EXPECT_EQ(offer_source(125ms, 300ns, 10), 300ns);
+}
+
+TEST_F(SteeringTest, FollowsANoisySourceOnceHoldoverIsNoBetter) {
+  EXPECT_EQ(offer_source(10s, 300ns, 400), 0ns);
+  EXPECT_EQ(offer_source(100s, 300ns, 400), 300ns);
+}
+
+TEST_F(SteeringTest, IgnoresAConfidentSourceFarOutsideTheSet) {
+  EXPECT_EQ(offer_source(100s, 50us, 10), 0ns);
+  EXPECT_EQ(offer_source(1000s, 50us, 10), 200ns) << "the midpoint replaces an old estimate";
+}
+
+TEST_F(SteeringTest, FollowsASetThatJumps) {
+  EXPECT_EQ(offer_source(125ms, 1s + 100ns, 400, {1e9 - 500, 1e9 + 500}), 1s + 100ns);
+}
+
+}  // namespace
+}  // namespace synctree
