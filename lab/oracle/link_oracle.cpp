@@ -7,17 +7,18 @@
 namespace synctree::lab {
 namespace {
 
-/// Returns the least advance of the remote clock during the flight of `sample`, less the errors of
-/// its timestamps.
+/// Returns the least advance of the remote clock during the flight of `sample`, less its
+/// correction and the errors of its timestamps.
 double compute_min_flight_ns(const LinkLimits& limits, const Sample& sample) {
   const PathLimits& path = limits.path;
   const OscillatorLimits& remote = limits.remote_oscillator;
   const double delay_ns = path.min_round_trip_ns && path.max_asymmetry_ns
                               ? std::max(0.0, *path.min_round_trip_ns / 2 - *path.max_asymmetry_ns)
                               : 0;
-  return delay_ns * (1 - (remote.max_offset_ppb + remote.max_wander_ppb) * 1e-9) -
-         to_nanoseconds(sample.residence_time) * path.max_correction_error_ppm * 1e-6 -
-         limits.max_sample_error_ns;
+  const double correction_ns = to_nanoseconds(sample.residence_time);
+  const double residence_ns = correction_ns / (1 + path.max_correction_error_ppm * 1e-6);
+  const double slowest_rate = 1 - (remote.max_offset_ppb + remote.max_wander_ppb) * 1e-9;
+  return (delay_ns + residence_ns) * slowest_rate - correction_ns - limits.max_sample_error_ns;
 }
 
 /// Returns the extremes of the parts of (1 + remote error) / (1 + local error) - 1.
@@ -32,8 +33,10 @@ OscillatorLimits combine_limits(const OscillatorLimits& local, const OscillatorL
 }  // namespace
 
 LinkOracle::LinkOracle(const LinkLimits& limits, const std::vector<Sample>& samples,
-                       OscillatorTime local_time, RemoteTime remote_origin) {
+                       OscillatorTime local_time, RemoteTime remote_origin,
+                       const std::vector<OscillatorTime>& knot_times) {
   std::map<Duration, ValueRange> phases_ns{{0s, {}}};  // By local time, less `local_time`.
+  for (const OscillatorTime time : knot_times) phases_ns.try_emplace(time - local_time);
   for (const Sample& sample : samples) {
     const Duration time = sample.local_time - local_time;
     const double measured_ns = to_nanoseconds(sample.remote_time - remote_origin - time);

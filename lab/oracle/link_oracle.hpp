@@ -13,9 +13,11 @@ class LinkOracle {
  public:
   /// Describes the link at `local_time`, which may be before, among or after the `samples`.
   /// Phases are relative to `remote_origin`, which must be within a second of the remote clock at
-  /// `local_time`. `limits.path.floor_window_s` is ignored.
+  /// `local_time`. `limits.path.floor_window_s` is ignored. The slow rate is linear between the
+  /// samples and the `knot_times`.
   LinkOracle(const LinkLimits& limits, const std::vector<Sample>& samples,
-             OscillatorTime local_time, RemoteTime remote_origin);
+             OscillatorTime local_time, RemoteTime remote_origin,
+             const std::vector<OscillatorTime>& knot_times = {});
 
   // Both return nothing if the samples contradict the limits.
   /// Returns every possible remote time, less `remote_origin`.

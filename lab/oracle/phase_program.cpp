@@ -99,6 +99,8 @@ std::optional<ValueRange> PhaseProgram::compute_range(int column) const {
     solver.setRowBounds(index, row_ranges_[index].low, row_ranges_[index].high);
   }
   solver.dual();
+  // With free columns, the dual simplex can call a feasible program infeasible.
+  if (!solver.isProvenOptimal()) solver.primal();
   if (solver.isProvenPrimalInfeasible()) return std::nullopt;
   return ValueRange{optimize_column(solver, column, Goal::kMinimize),
                     optimize_column(solver, column, Goal::kMaximize)};

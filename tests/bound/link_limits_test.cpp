@@ -155,6 +155,14 @@ TEST_P(LinkLimitsTest, HoldoverOfAComposedSet) {
   }
 }
 
+TEST_P(LinkLimitsTest, OscillatorJumpsBackward) {
+  const double rate_ppb = -sign_ * 400'000 / (1 + sign_ * 400e-6);
+  const TimeSet set{{}, {}, {}, {rate_ppb, rate_ppb}, compute_relative_limits(kPoorOscillator)};
+  const OscillatorTime time = make_poor_clock().read_time(100 * kSecondNs) - 10s;
+  EXPECT_TRUE(
+      set.cover_jump(1e10).extrapolate(time).compute_error_ns(ReferenceTime{100s}).contains(0));
+}
+
 TEST_P(LinkLimitsTest, DisciplinedClockCrossesItsErrorRange) {
   // The phase goes from -100 ns at -5 s to 100 ns at 5 s, against the wander.
   const LinkWorld world{ExactClock(sign_ * 23, 0, -sign_ * 3)};

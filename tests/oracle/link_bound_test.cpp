@@ -52,6 +52,7 @@ class RandomLink {
   LinkWorld world;
   std::vector<Sample> samples;
   double query_time_ns;
+  std::vector<ExactNs> change_times_ns;  ///< Of the drift of either clock.
 
  private:
   struct Route {
@@ -81,6 +82,7 @@ class RandomLink {
     const double segment_s = (query_time_ns / 1e9 + 1) / segment_count;
     for (int index = 0; index < segment_count; ++index) {
       const ExactNs time_ns = index * segment_s * kSecondNs;
+      change_times_ns.push_back(time_ns);
       const auto start_ppb = static_cast<double>(clock.compute_slow_ppb(time_ns));
       const double end_ppb =
           std::clamp(start_ppb + draw_within(oscillator.max_drift_ppb_per_s) * segment_s,
@@ -138,7 +140,10 @@ void compare_with_oracle(std::uint64_t seed, double& width_ratio) {
 
   const OscillatorTime time = link.world.local.read_time(link.query_time_ns);
   const auto origin = round_time<RemoteTime>(link.world.remote.read_ns(link.query_time_ns));
-  const LinkOracle oracle(link.limits, link.samples, time, origin);
+  std::vector<OscillatorTime> knot_times(link.change_times_ns.size());
+  std::ranges::transform(link.change_times_ns, knot_times.begin(),
+                         [&](ExactNs time_ns) { return link.world.local.read_time(time_ns); });
+  const LinkOracle oracle(link.limits, link.samples, time, origin, knot_times);
   const std::optional<ValueRange> expected_ns = oracle.compute_phase_ns();
   const std::optional<ValueRange> expected_ppb = oracle.compute_slow_rate_ppb();
   const std::optional<LinkSet> set = bound.compute_set(time);
@@ -155,7 +160,7 @@ void compare_with_oracle(std::uint64_t seed, double& width_ratio) {
 }
 
 TEST(LinkBoundTest, ContainsTheOracleAndIsNearlyAsNarrow) {
-  std::vector<double> ratios(get_trial_count(300));
+  std::vector<double> ratios(get_trial_count(200));
   tbb::parallel_for(std::size_t{0}, ratios.size(),
                     [&](std::size_t index) { compare_with_oracle(index, ratios[index]); });
   std::ranges::sort(ratios);

@@ -52,7 +52,7 @@ TEST_F(LinkOracleTest, FastestPacketOfEachDirectionDecides) {
 TEST_F(LinkOracleTest, CorrectionErrorGrowsWithResidenceTime) {
   add_exchange(0s);
   samples_.front().residence_time = 1ms;
-  EXPECT_THAT(make_oracle(0s).compute_phase_ns(), is_range(-300, 100));
+  EXPECT_THAT(make_oracle(0s).compute_phase_ns(), is_range(-100 - 200 / 1.0002, 100));
 }
 
 TEST_F(LinkOracleTest, SlowRemoteClockShortensTheFloor) {
