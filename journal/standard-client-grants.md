@@ -20,9 +20,13 @@ The idle rule also replaces the one that ended abandoned grants during a drain.
 
 With long grants, ptp4l 3.1.1 still lost its server once at `logQueryInterval 3` (`run`). It sends Delay_Req
 from the moment it selects a parent, and asks for the grant at its next query. After 4 s of that, the server paused
-Announce to free what it took for a stuck client. A timeout of 17 s for everyone left a ptp4l 3.1 with two
-parents without time for 48 s, because it got stuck twice. So 17 s applies only where that fault is unlikely: the
-first request has sequenceId 0, or the version is 2.1. After a failover, the two cases look the same.
+Announce to free what it took for a stuck client.
+
+A timeout of 17 s avoided that, and a guess from the version and sequenceId did so
+for a first parent. But no pause frees ptp4l 3.1
+below two relays of one grandmaster: when the preferred relay's Announce returns, it changes parent and again requests
+nothing. With 17 s, it had Sync for 4 s of 48, and 3 of 4 further runs lacked service (`run`). The server now takes
+ungranted Delay_Req as a request, so the two cases need not be told apart.
 
 ## A new server identity
 

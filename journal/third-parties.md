@@ -34,7 +34,7 @@ Announce. The preferred rate is now tried again after such a grant, and at each 
 Requiring timeTraceable would refuse ptp4u, which never sets it, and ptp4l's defaults. Both announce class 6, the
 PTP timescale and an offset of 37 that is not valid. So that combination is believed, and only a missing or impossible
 offset is refused. ptpd with `utc_offset=37` but without `utc_offset_valid` sends the same flags and, by its
-documentation, still stamps UTC. No packet tells it apart, so it needs `tai_offset_s` or a majority of other parents.
+source, still stamps UTC. No packet tells it apart, so it needs `tai_offset_s` or a majority of other parents.
 
 ## The lease and the samples
 

@@ -55,7 +55,7 @@ TEST(LeapSecondTracker, OffsetAndFlagMayChangeInAnyOrder) {
 }
 
 TEST(LeapSecondTracker, FirstReportWithAFlagAfterTheLeapIsNotValid) {
-  for (const std::int16_t utc_offset_s : {37, 38}) {
+  for (const std::int16_t utc_offset_s : std::array<std::int16_t, 2>{37, 38}) {
     EXPECT_EQ(LeapSecondTracker{}.update_properties(make_valid_report(utc_offset_s, 1), kMidnight),
               TimeProperties{utc_offset_s});
   }

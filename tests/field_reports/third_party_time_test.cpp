@@ -184,7 +184,7 @@ TEST_F(ThirdPartyTime, TwoParentsOutvoteTheUtcOffsetOfTheActiveOne) {
   network.add_host(Role::kGrandmaster);
   network.add_host(Role::kGrandmaster);
   const auto& client = network.add_host(Role::kRelay, {0, 1, 2});
-  for (const std::int16_t wrong_offset_s : {51, 38}) {
+  for (const std::int16_t wrong_offset_s : std::array<std::int16_t, 2>{51, 38}) {
     network.message_filter = [=](const InFlightPacket& packet, Message& message) {
       message.session.reset();
       TimeProperties& properties = message.grandmaster.time_properties;
@@ -219,7 +219,7 @@ class ReferenceOffset : public testing::Test {
 };
 
 TEST_F(ReferenceOffset, ImpossibleOffsetsAfterAColdBootAreNeverServed) {
-  for (const std::int16_t utc_offset_s : {51, 18}) {
+  for (const std::int16_t utc_offset_s : std::array<std::int16_t, 2>{51, 18}) {
     report_offset(utc_offset_s, kRelockTimeout);
     EXPECT_STREQ(to_string(grandmaster.get_status().reason), "impossible_date");
     EXPECT_EQ(radio.read_page().state, ClockState::kFreeRunning);

@@ -91,20 +91,25 @@ TEST(Ptp4lSchedule, LosesNoMessageInThirtyMinutesAtAnyQueryInterval) {
     ServerHarness harness;
     const int query_interval_s = 1 << log_query_interval;
     int renewal_time_s = 0;
+    double implicit_sync_count = 0;
     for (int time_s = 0; time_s < 1800; ++time_s, harness.run_for(1s)) {
       if (time_s > 0) harness.send_delay_req(1, 0);
       const bool is_renewal = time_s >= renewal_time_s;
       if (time_s % query_interval_s != 0 || (!is_renewal && time_s > query_interval_s)) continue;
       Message request = make_signaling(NegotiationAction::kRequest, kStandardClient, -4, 3600);
       if (time_s == 0) request.negotiations.resize(1);
-      if (time_s == query_interval_s) request.negotiations.erase(request.negotiations.begin());
+      if (time_s == query_interval_s) {
+        request.negotiations.erase(request.negotiations.begin());
+        implicit_sync_count = static_cast<double>(harness.count_sent(MessageType::kSync));
+      }
       harness.deliver_message(1, request);
       const auto duration_s =
           static_cast<int>(harness.sent.back().message.negotiations[0].duration_s);
       if (is_renewal) renewal_time_s = time_s + duration_s * 3 / 4;
     }
     EXPECT_NEAR(harness.count_sent(MessageType::kAnnounce), 1800, 1);
-    EXPECT_NEAR(harness.count_sent(MessageType::kSync), (1800 - query_interval_s) * 16, 1);
+    EXPECT_NEAR(harness.count_sent(MessageType::kSync),
+                implicit_sync_count + (1800 - query_interval_s) * 16, 1);
   }
 }
 
@@ -143,25 +148,25 @@ TEST_F(Negotiation, DeniedSyncInterruptsAnnounceSoThatPtp4lRequestsAgain) {
   EXPECT_GT(count_sent(MessageType::kAnnounce), 0);
 }
 
-TEST_F(Negotiation, PersistentUngrantedDelayReqInterruptsAnnounce) {
+TEST_F(Negotiation, UngrantedDelayReqStartsServiceAtItsRateUntilItStops) {
   Message request = make_signaling(NegotiationAction::kRequest, kStandardClient, -4, 60);
   request.negotiations.resize(1);
   ASSERT_EQ(request.negotiations[0].message_type, MessageType::kAnnounce);
   deliver_message(1, request);
   deliver_message(2, request);
-  send_delay_req(2, 0);
-  for (std::uint16_t sequence_id = 1; sequence_id <= 24; ++sequence_id) {
+  for (std::uint16_t sequence_id = 0; sequence_id < 4 * 33; ++sequence_id) {
+    if (sequence_id == 4 * 3) sent.clear();
     send_delay_req(1, sequence_id);
     run_for(250ms);
   }
-  ++request.sequence_id;
-  deliver_message(1, request);
+  EXPECT_EQ(count_sent(MessageType::kAnnounce, 1), 30);
+  EXPECT_EQ(count_sent(MessageType::kDelayResp, 1), 4 * 30);
+  EXPECT_NEAR(count_sent(MessageType::kSync, 1), 4 * 30, 1);
+  EXPECT_EQ(count_sent(MessageType::kSync, 2), 0);
+  run_for(14s);
   sent.clear();
-  run_for(4s);
-  EXPECT_EQ(count_sent(MessageType::kAnnounce, 1), 0);
-  EXPECT_EQ(count_sent(MessageType::kAnnounce, 2), 4);
-  run_for(3s);
-  EXPECT_GT(count_sent(MessageType::kAnnounce, 1), 0);
+  run_for(5s);
+  EXPECT_EQ(count_sent(MessageType::kSync, 1), 0);
 }
 
 TEST_F(Admission, PreemptsOnlyForAHigherRank) {

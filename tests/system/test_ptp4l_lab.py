@@ -106,12 +106,14 @@ def test_ptp4l_with_the_default_comparison_leaves_a_relay_in_holdover(tmp_path):
         make_node("ptp4l-radio", "radio", "relay-a", "relay-b"),
     ]
     peer = PTP4L_PEER | {"settings": f"{PTP4L_PEER['settings']}\ndataset_comparison ieee1588"}
-    partition = {"at_s": 45, "action": "partition", "nodes": ["relay-a"], "peers": ["gm"]}
-    run_with_peer(tmp_path, nodes, peer, duration_s=60, event=[partition])
+    partition = {"at_s": 20, "action": "partition", "nodes": ["relay-a"], "peers": ["gm"]}
+    run_with_peer(tmp_path, nodes, peer, duration_s=60, event=[partition | {"duration_s": 15}])
 
     reads = read_trace_by_node(tmp_path)["ptp4l-radio"]
-    assert {read.parent for read in reads if 43 < read.time_s < 45} == {"relay-a"}
-    assert {read.parent for read in reads if read.time_s > 55} == {"relay-b"}
+    assert {read.parent for read in reads if 18 < read.time_s < 20} == {"relay-a"}
+    assert {read.parent for read in reads if 30 < read.time_s < 35} == {"relay-b"}
+    # ptp4l 3.1 requests nothing when it returns to a relay of the same grandmaster.
+    assert {read.parent for read in reads if read.time_s > 50} == {"relay-a"}
 
 
 def test_synctreed_works_below_a_ptp4l_grandmaster_and_around_a_ptp4l_relay(tmp_path):

@@ -49,22 +49,7 @@ void Grantee::pause_announce(MonotonicTime now) {
   // Longer than ptp4l's announce receipt timeout of 3 to 4 periods.
   constexpr int kPausePeriodCount = 6;
   next_announce_time = now + announce.get_period() * kPausePeriodCount;
-  ungranted_period_count = 0;
-}
-
-void Grantee::record_ungranted_request(const Message& request) {
-  if (!std::exchange(has_ungranted_request, true) && ungranted_period_count == 0) {
-    // ptp4l 3.1 sends version 2.0, and its first request to its first parent has sequenceId 0.
-    may_be_stuck = request.minor_version == 0 && request.sequence_id != 0;
-  }
-}
-
-void Grantee::end_announce_period(MonotonicTime now) {
-  // A client that is not stuck requests its grants at its next query, which can take 16 s.
-  const Duration request_timeout = may_be_stuck ? 4s : 17s;
-  ungranted_period_count = has_ungranted_request ? ungranted_period_count + 1 : 0;
-  has_ungranted_request = false;
-  if (announce.get_period() * (ungranted_period_count - 1) >= request_timeout) pause_announce(now);
+  has_implicit_grants = false;
 }
 
 bool Grantee::is_idle(MonotonicTime now) const {

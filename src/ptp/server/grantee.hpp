@@ -57,10 +57,9 @@ struct Grantee {
   std::uint32_t work_rate = 0;                        ///< Maintained by `GrantTable`.
 
   [[no_unique_address]] Grant announce;
-  bool in_table = false;                    ///< Maintained by `GrantTable`.
-  bool has_ungranted_request = false;       ///< Since the last Announce.
-  std::uint8_t ungranted_period_count = 0;  ///< Consecutive Announce periods with such a Delay_Req.
-  bool may_be_stuck = false;                ///< See `end_announce_period`.
+  bool in_table = false;             ///< Maintained by `GrantTable`.
+  bool has_implicit_grants = false;  ///< See `Negotiator::renew_implicit_grants`.
+  std::uint8_t request_count = 0;    ///< Delay_Req of a standard client since the last Announce.
   std::uint16_t signaling_sequence_id = 0;
   [[no_unique_address]] Grant sync;
   std::int8_t sync_shift_count = 0;  ///< Net steps by which `align_sync` has moved the schedule.
@@ -91,10 +90,6 @@ struct Grantee {
   void restore_grants(const Grantee& previous);
   /// Stops Announce until a ptp4l client has timed out and restarted its selection.
   void pause_announce(MonotonicTime now);
-  void record_ungranted_request(const Message& request);
-  /// Call after each Announce. ptp4l 3.1 requests no grants from a parent that it selects while
-  /// UNCALIBRATED, and sends it Delay_Req forever. A pause of Announce ends that state.
-  void end_announce_period(MonotonicTime now);
   /// Returns whether a standard client has stopped using its Delay_Resp grant. Its request was
   /// forged, it has failed, or it has changed its parent without CANCEL, as ptp4l 3.1 does.
   [[nodiscard]] bool is_idle(MonotonicTime now) const;

@@ -1,6 +1,8 @@
 #include "ptp/server/negotiator.hpp"
 
 #include <algorithm>
+#include <cmath>
+#include <utility>
 
 #include "ptp/server/sync_token.hpp"
 #include "ptp/wire/network_match.hpp"
@@ -27,6 +29,8 @@ constexpr std::uint16_t kCancelWindowSize = 1024;
 /// The default and the least duration of a grant in G.8275.2.
 constexpr std::chrono::seconds kFirstGrantDuration = 300s;
 constexpr std::chrono::seconds kFirstOneWayGrantDuration = 60s;
+/// Implicit grants last this much longer than an Announce period.
+constexpr Duration kImplicitGrantMargin = 2s;
 /// Where the ephemeral range of Linux starts. That of Windows and BSD lies within it or above it.
 constexpr std::uint16_t kFirstEphemeralPort = 32'768;
 
@@ -130,6 +134,29 @@ void Negotiator::handle_signaling(MonotonicTime now, const Endpoint& source,
   send_response(now, client, message, response, grantee != nullptr);
 }
 
+void Negotiator::renew_implicit_grants(MonotonicTime now, Grantee& grantee) {
+  const int request_count = std::exchange(grantee.request_count, 0);
+  const bool is_new = grantee.is_standby(now);
+  if (is_new ? request_count == 0 : !grantee.has_implicit_grants || grantee.is_idle(now)) return;
+  const Duration period = grantee.announce.get_period();
+  // The rate only rises, because the first count covers part of a period.
+  const std::int8_t previous = is_new ? std::int8_t{} : grantee.delay_resp.log_interval;
+  const auto log_interval = static_cast<std::int8_t>(
+      std::clamp<int>(-std::ilogb(std::max(request_count, 1) / to_seconds(period)),
+                      kMinTimingLogInterval, previous));
+  Message request;
+  for (const MessageType type : {MessageType::kSync, MessageType::kDelayResp}) {
+    request.negotiations.push_back(
+        {NegotiationAction::kRequest, type, log_interval,
+         static_cast<std::uint32_t>((period + kImplicitGrantMargin) / 1s)});
+  }
+  Message response;
+  const MonotonicTime request_time = grantee.request_time;
+  handle_grantee(now, request, grantee, response);
+  grantee.request_time = request_time;  // Only the client restarts its idle timeout.
+  grantee.has_implicit_grants = response.negotiations.back().duration_s != 0;
+}
+
 std::uint32_t Negotiator::allocate_generation() {
   return ++generation_ & SyncToken::kGenerationMask;
 }
@@ -203,6 +230,10 @@ void Negotiator::negotiate(MonotonicTime now, const Message& message, Grantee& g
   grantee.signaling_time = now;
   grantee.signaling_sequence_id = message.sequence_id;
   for (NegotiationTlv negotiation : message.negotiations) {
+    if (negotiation.message_type != MessageType::kAnnounce) {
+      grantee.has_implicit_grants = false;
+      grantee.request_count = 0;
+    }
     if (negotiation.action == NegotiationAction::kRequest) {
       if (snapshot_.serving) grantee.set_session(response.session);
       negotiation.duration_s = std::min<std::uint32_t>(

@@ -21,6 +21,11 @@ class Negotiator {
              const ServiceSnapshot& snapshot, std::uint64_t random_seed);
 
   void handle_signaling(MonotonicTime now, const Endpoint& source, const Message& message);
+  /// Call after each Announce. A standard client whose Delay_Req have no grant is treated as if it
+  /// had requested Sync and Delay_Resp at their rate, until it does so or stops. ptp4l 3.1 requests
+  /// nothing from a new parent that has the same grandmaster, or that it selects while
+  /// UNCALIBRATED.
+  void renew_implicit_grants(MonotonicTime now, Grantee& grantee);
   /// Returns a value for `Grantee::generation` that no recent token has.
   std::uint32_t allocate_generation();
 

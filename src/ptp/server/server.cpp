@@ -68,7 +68,7 @@ void Server::handle_delay_req(Instant instant, const IncomingPacket& packet,
     grantee->event_port = packet.source.event_port;
   }
   if (!grantee->session) {
-    if (!grantee->delay_resp.is_valid(now)) grantee->record_ungranted_request(request);
+    if (grantee->request_count < UINT8_MAX) ++grantee->request_count;
     const bool was_idle = grantee->is_idle(now);
     grantee->request_time = now;
     if (was_idle) {
@@ -173,7 +173,7 @@ void Server::send_due_messages(Instant now, Grantee& grantee) {
       advance_schedule(grantee.next_announce_time, now.monotonic, grantee.announce.get_period()) &&
       snapshot_.serving) {
     transmitter_.send_announce(now.oscillator, grantee);
-    grantee.end_announce_period(now.monotonic);
+    negotiator_.renew_implicit_grants(now.monotonic, grantee);
   }
 }
 
