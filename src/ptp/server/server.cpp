@@ -52,6 +52,7 @@ void Server::cancel_grants() { admission_.cancel_grants(); }
 void Server::handle_message(Instant now, const IncomingPacket& packet, const Message& message) {
   last_message_time_ = now.monotonic;
   if (message.type == MessageType::kDelayReq) {
+    send_due_replies(now);  // Otherwise they would wait behind all requests of this poll.
     handle_delay_req(now, packet, message);
   } else if (message.type == MessageType::kSignaling) {
     negotiator_.handle_signaling(now.monotonic, packet.source, message);
@@ -144,13 +145,17 @@ void Server::handle_timestamp(TimestampToken token, OscillatorTime transmit_time
   }
 }
 
-void Server::handle_timeout(Instant now) {
+void Server::send_due_replies(Instant now) {
   for (int batch_size = 0; batch_size < kMaxBatchSize && !pending_replies_.empty() &&
                            pending_replies_.top().due_time <= now.monotonic;
        ++batch_size) {
     send_short_reply(now, pending_replies_.top());
     pending_replies_.pop();
   }
+}
+
+void Server::handle_timeout(Instant now) {
+  send_due_replies(now);
   now.monotonic -= schedule_lag_;
   for (int batch_size = 0; batch_size < kMaxBatchSize; ++batch_size) {
     Grantee* grantee = table_.find_due_grantee(now.monotonic);

@@ -73,6 +73,7 @@ class Server {
 
  private:
   void handle_delay_req(Instant instant, const IncomingPacket& packet, const Message& request);
+  void send_due_replies(Instant now);
   void send_short_reply(Instant now, const PendingReply& reply);
   [[nodiscard]] Duration draw_dither(Duration max_dither);
   void send_aligned_sync(MonotonicTime now, Grantee& grantee, Duration request_age);
