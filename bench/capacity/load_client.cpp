@@ -34,6 +34,7 @@ LoadClient::LoadClient(LoadContext& context, const PortConfig& port_config, Pack
                        bool is_standby)
     : context_(context),
       port_(port_config, sink),
+      first_sequence_id_(static_cast<std::uint16_t>(port_config.identity)),
       is_standby_(is_standby),
       next_grant_request_round_(static_cast<int>(port_config.identity % (kRoundsPerSecond + 1))) {}
 
@@ -58,7 +59,7 @@ void LoadClient::start_round(int round, Duration now) {
   Message message;
   message.type = MessageType::kDelayReq;
   if (!context_.config.short_exchange) message.event_format = EventFormat::kThirdParty;
-  message.sequence_id = sequence_id;
+  message.sequence_id = sequence_id + first_sequence_id_;
   port_.send_message(context_.config.server, message);
 }
 
@@ -136,6 +137,12 @@ bool LoadClient::handle_reply(std::uint16_t sequence_id, std::optional<Duration>
 }
 
 bool LoadClient::handle_short_reply(const Message& message, Duration receive_time) {
+  if (message.type == MessageType::kFollowUp) {
+    const Request* request = find_request(message.sequence_id);
+    return request != nullptr && message.raw_timestamp &&
+           is_causal(request->send_time,
+                     message.raw_timestamp->time_since_epoch() - context_.raw_offset, receive_time);
+  }
   if (!message.reply || !message.status) return false;
   const ReplyTlv& reply = *message.reply;
   const Duration raw_receive_time = reply.request_receive_time.time_since_epoch();
@@ -188,6 +195,7 @@ void LoadClient::record_sync(Duration delay) {
 }
 
 LoadClient::Request* LoadClient::find_request(std::uint16_t sequence_id) {
+  sequence_id -= first_sequence_id_;
   Request& request = requests_[sequence_id % kWindowSize];
   return request.round == sequence_id ? &request : nullptr;
 }

@@ -59,6 +59,7 @@ class LoadClient {
 
   LoadContext& context_;
   MessagePort port_;
+  std::uint16_t first_sequence_id_;  ///< Of Delay_Req. It differs between clients, as for radios.
   bool is_standby_;
   bool is_measured_ = false;
   bool is_cancelled_ = false;
