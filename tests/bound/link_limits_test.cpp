@@ -23,6 +23,7 @@ class LinkLimitsTest : public testing::TestWithParam<double> {
       }
     }
     EXPECT_EQ(link.get_break_count(), 0);
+    EXPECT_EQ(link.get_refutation_count(), 0);
     return link.compute_set(world_.local.read_time(query_s * kSecondNs));
   }
 

@@ -137,6 +137,7 @@ void compare_with_oracle(std::uint64_t seed, double& width_ratio) {
   LinkBound bound(link.limits);
   for (const Sample& sample : link.samples) bound.add_sample(sample);
   EXPECT_EQ(bound.get_break_count(), 0);
+  EXPECT_EQ(bound.get_refutation_count(), 0);
 
   const OscillatorTime time = link.world.local.read_time(link.query_time_ns);
   const auto origin = round_time<RemoteTime>(link.world.remote.read_ns(link.query_time_ns));
