@@ -16,18 +16,20 @@ can add `min_round_trip_ns`, but not `floor_window_s`.
 
 ## Results
 
-`run`, the demo network (2 grandmasters, 4 relays, 24 radios), seed 1, on a machine with a load of
+`run`, the demo network (2 grandmasters, 4 relays, 24 radios), on a machine with a load of
 about 30. Every 30 s one node is killed, without a drain, and starts again 0.1 s later. All radios
 restart together.
 
 | Order | Violations | Worst error | Radio unlocked while another node upgrades | While it upgrades itself |
 |---|---|---|---|---|
-| Top-down | 0 | 296 ns | 0 s | 2.1 s |
-| Bottom-up | 0 | 420 ns | 0 s | 3.6 s |
+| Top-down, seed 1 | 0 | 296 ns | 0 s | 2.1 s |
+| Bottom-up, seed 1 | 0 | 420 ns | 0 s | 3.6 s |
+| Top-down, seed 2, a later commit | 0 | 106 ns | 0 s | 1.6 s |
+| Bottom-up, seed 2, that commit | 0 | 220 ns | 0 s | 1.4 s |
 | Control: radios restart from 0.4.0 to 0.4.0, with learned floors | 0 | 150 ns | | 2.0 s |
 
 A restarted daemon must measure its links again, so the last column is not 0 in either version.
-In both upgrades the bound stayed within 1,500 ns throughout (`usable_ratio` 1).
+In all upgrades the bound stayed within 1,500 ns throughout (`usable_ratio` 1).
 
 ## Stored data
 
