@@ -133,7 +133,8 @@ void LivenessChecks::check_recovery(const RecoveryStart& start) {
     ScenarioTime deadline =
         span.lower() + kRecoveryTimeout + compute_slew_duration({start.time, span.upper()});
     if (deadline >= span.upper()) continue;
-    if (const SpanSet excess = history_.outside_bound & Span(deadline, span.upper());
+    if (const SpanSet excess = (history_.outside_bound & Span(deadline, span.upper())) -
+                               excuses_.get_excused_spans(Promise::kRecovery);
         !excess.empty()) {
       const TimeSpan wait{lower(excess), upper(excess)};
       const std::string detail =

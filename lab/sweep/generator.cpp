@@ -85,7 +85,7 @@ void draw_node_classes(RandomChoices& random, Schedule& schedule) {
   const int latest_start_s = random.draw_element({0, 0, 5, 30});
   for (ScheduleNode& node : schedule.nodes) {
     if (node.role == Role::kGrandmaster) {
-      node.max_offset_ppb = random.draw_element({0.05, 10.0, 10.0, 10.0, 4600.0});
+      node.max_offset_ppb = random.draw_element({0.05, 10.0, 10.0, 10.0, 4600.0, 100'000.0});
       node.oscillator = draw_reference(random, profile, node.max_offset_ppb);
       if (profile.has_third_parties && random.draw_bernoulli(0.7)) {
         node.keys += ", third_party = true";

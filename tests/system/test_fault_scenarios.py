@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 
 import pytest
 
@@ -12,6 +13,7 @@ FAULT_SCENARIOS = sorted(
     for directory in ("faults", "regressions")
     for path in (SCENARIO_DIRECTORY / directory).glob("*.toml")
 )
+KNOWN_FAILURES = sorted((SCENARIO_DIRECTORY / "known-failures").glob("*.toml"))
 CASE_NAMES = sorted(path.stem for path in (SCENARIO_DIRECTORY / "cases").glob("*.toml"))
 CASES_WITH_A_BROKEN_LIMIT = {"boot-in-queue-false-window", "one-way-route-then-restart"}
 CASE_SEED_COUNT = int(os.environ.get("SYNCTREE_CASE_SEED_COUNT", 3))
@@ -34,6 +36,12 @@ def test_case_has_no_violation_and_ends_locked(name, seed, tmp_path):
     promises = ["recovery"] if report["broken_limits"] else report["violations"]
     assert [entry for entry in report["first_violations"] if entry["promise"] in promises] == []
     assert report["final_unlocked_count"] == 0
+
+
+@pytest.mark.parametrize("path", KNOWN_FAILURES, ids=lambda path: path.stem)
+def test_known_failure_violates_the_promise_that_it_names(path, tmp_path):
+    (promise,) = re.findall(r"^# Violates (\w+):", path.read_text())
+    assert simulate_scenario(path, tmp_path, expected_status=1)["violations"][promise] > 0
 
 
 def test_resumed_relay_does_not_answer_the_requests_of_its_pause(tmp_path):

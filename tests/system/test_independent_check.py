@@ -101,7 +101,7 @@ def check_scenario(mode, name, directory, expected_status=0):
         ("simulate", "faults/restarts.toml"),
         ("simulate", "faults/ring.toml"),
         ("simulate", "faults/wrong-relay.toml"),
-        ("simulate", "regressions/restart-in-constant-queue.toml"),
+        ("simulate", "cases/restart-in-queue.toml"),
     ],
 )
 def test_lab_trace_keeps_promises(mode, name, tmp_path):
