@@ -139,6 +139,7 @@ TEST_P(OscillatorResetTest, FailsReadsUntilTheNextEpochLocks) {
   {
     PageWriter writer = open_writer();
     lock_page(writer);
+    lock_page(writer);  // After a backward jump, a reader uses the record before the newest.
     ASSERT_EQ(open_reader(), SYNCTREE_OK);
     EXPECT_FALSE(writer.detect_oscillator_reset());
     EXPECT_EQ(read_page(), SYNCTREE_ERROR_OSCILLATOR_RESET);
