@@ -89,9 +89,11 @@ std::string format_daemon_config(const Scenario& scenario, NodeIndex node,
                             {"management_socket", "management.sock"},
                             {"state_file", kStateFileName}}}};
   if (config.role == Role::kGrandmaster) {
-    document.insert("reference", toml::table{{"source", "lease"},
-                                             {"max_error_ns", config.max_reference_error_ns},
-                                             {"max_steering_ppb", config.max_steering_ppb}});
+    document.insert("reference",
+                    toml::table{{"source", "lease"},
+                                {"max_error_ns", config.max_reference_error_ns},
+                                {"max_steering_ppb", config.max_steering_ppb},
+                                {"holdover_budget_ns", config.holdover_budget_ns.value()}});
   } else {
     toml::array parents = build_parent_tables(config.parents);
     declare_third_party_relays(scenario, node, peers, parents);

@@ -27,6 +27,19 @@ TimeSet DisciplinedClock::compute_set(OscillatorTime time, Duration disciplined_
           Interval{}.widen(max_rate_ppb), rate_limits};
 }
 
+TimeSet compute_holdover_set(const TimeSet& last, const OscillatorLimits& limits) {
+  OscillatorLimits rate_limits = compute_relative_limits(limits);
+  rate_limits.max_drift_ppb_per_s = 0;
+  const ReferenceTime origin = last.compute_midpoint().time;
+  return {last.get_anchor(), origin, last.compute_error_ns(origin),
+          Interval{}.widen(rate_limits.max_offset_ppb), rate_limits};
+}
+
+OscillatorLimits add_steering(OscillatorLimits limits, double max_steering_ppb) {
+  limits.max_wander_ppb += limits.max_offset_ppb + max_steering_ppb;
+  return limits;
+}
+
 TimeSet compose_sets(const LinkSet& link, const TimeSet& parent,
                      const OscillatorLimits& local_limits) {
   const RemoteTime remote_time = link.compute_midpoint().time;

@@ -15,6 +15,14 @@ struct DisciplinedClock {
   [[nodiscard]] TimeSet compute_set(OscillatorTime time, Duration disciplined_duration) const;
 };
 
+/// Returns the set of a disciplined clock that has lost its reference, from its `last` set. The
+/// slow rate may jump when the steering ends, but stays within the offset limit.
+[[nodiscard]] TimeSet compute_holdover_set(const TimeSet& last, const OscillatorLimits& limits);
+
+/// Returns the limits of a clock in holdover. Its steering resumes unannounced, so all of its
+/// frequency error counts as the fast part.
+[[nodiscard]] OscillatorLimits add_steering(OscillatorLimits limits, double max_steering_ppb);
+
 /// Returns TAI against the local oscillator, from a link and the set that its parent serves.
 /// The result has the anchor of `link`, and ages by the declared `local_limits` alone.
 [[nodiscard]] TimeSet compose_sets(const LinkSet& link, const TimeSet& parent,

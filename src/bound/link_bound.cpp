@@ -24,17 +24,22 @@ std::optional<LinkSet> compute_limited_box(const PhaseSet<RemoteTime>& set, Osci
 }  // namespace
 
 LinkBound::LinkBound(const LinkLimits& limits)
-    : path_(limits.path),
-      limits_(compute_relative_limits(limits.local_oscillator, limits.remote_oscillator)),
-      sample_error_ns_((limits.max_sample_error_ns + kRoundingErrorNs) *
-                       (1 + (limits_.max_offset_ppb + limits_.max_wander_ppb) * 1e-9)),
-      duration_scale_(
-          1 - (limits.remote_oscillator.max_offset_ppb + limits.remote_oscillator.max_wander_ppb) *
-                  1e-9),
-      declared_floor_ns_(path_.min_round_trip_ns.value_or(0)) {
+    : declared_floor_ns_(limits.path.min_round_trip_ns.value_or(0)) {
+  set_limits(limits);
+  if (path_.floor_window_s) survey_ = std::make_unique<FloorSurvey>(path_, sample_error_ns_);
+}
+
+void LinkBound::set_limits(const LinkLimits& limits) {
+  path_ = limits.path;
+  limits_ = compute_relative_limits(limits.local_oscillator, limits.remote_oscillator);
+  sample_error_ns_ = (limits.max_sample_error_ns + kRoundingErrorNs) *
+                     (1 + (limits_.max_offset_ppb + limits_.max_wander_ppb) * 1e-9);
+  duration_scale_ =
+      1 -
+      (limits.remote_oscillator.max_offset_ppb + limits.remote_oscillator.max_wander_ppb) * 1e-9;
   // A residence time is added to the parent's clock, which also has a frequency error.
   path_.max_correction_error_ppm += (1 - duration_scale_) * 1e6;
-  if (path_.floor_window_s) survey_ = std::make_unique<FloorSurvey>(path_, sample_error_ns_);
+  reset_phase();
 }
 
 LinkConstraint LinkBound::make_constraint(const Sample& sample, double floor_ns) const {
@@ -99,6 +104,7 @@ void LinkBound::process_exchange(std::span<const Sample> samples, AcceptedSample
     return break_link();
   }
   accepted.insert(accepted.end(), samples.rbegin(), samples.rend());
+  exchange_time_ = time;
   if (!round_trip_ns) return;
   lowest_round_trip_ns_ = std::min(lowest_round_trip_ns_.value_or(kUnlimitedNs), *round_trip_ns);
   if (is_recent_set_enabled_) update_recent_set(pair);

@@ -23,6 +23,8 @@ class LinkBound {
   AcceptedSamples add_sample(const Sample& sample);
   /// Discards the phase and the rate, because an oscillator is known to have jumped.
   void reset_phase();
+  /// Takes other limits of the oscillators. It keeps the floor, and discards phase and rate.
+  void set_limits(const LinkLimits& limits);
   /// Sets the time between requests.
   void set_exchange_period(Duration period) { exchange_period_ = period; }
   /// Takes the result of `FloorSurvey::export_range_ns` on the same path.
@@ -44,6 +46,8 @@ class LinkBound {
   [[nodiscard]] std::uint32_t get_floor_change_count() const { return floor_change_count_; }
   /// Counts the times that round trips refuted the declared or the surveyed floor.
   [[nodiscard]] std::uint32_t get_refutation_count() const { return refutation_count_; }
+  /// Returns the local time of the exchange that entered the set last.
+  [[nodiscard]] OscillatorTime get_exchange_time() const { return exchange_time_; }
   /// Returns the round trip that the set rests on.
   [[nodiscard]] double get_floor_ns() const;
   /// Returns the lowest round trip of one exchange; empty without one.
@@ -88,12 +92,13 @@ class LinkBound {
 
   PathLimits path_;
   OscillatorLimits limits_;  ///< Of the link's rate.
-  double sample_error_ns_;
+  double sample_error_ns_ = 0;
   /// Converts a duration between true time and the parent's clock, either way, to a lower limit.
-  double duration_scale_;
+  double duration_scale_ = 1;
   double declared_floor_ns_;
   double max_floor_ns_ = std::numeric_limits<double>::infinity();
   PerDirection<OscillatorTime> near_edge_times_{OscillatorTime::min(), OscillatorTime::min()};
+  OscillatorTime exchange_time_;
   Duration exchange_period_ = Duration{1s} / 16;
   std::uint32_t break_count_ = 0;
   std::uint32_t refutation_count_ = 0;

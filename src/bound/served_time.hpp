@@ -19,8 +19,15 @@ struct ServedTime {
   /// Changes whenever sets that the node served earlier may have been wrong.
   std::uint8_t withdrawal_count = 0;
   std::uint32_t lock_age_s = 0;  ///< The time since the node's first lock, rounded down.
+  /// Above 0 only for a grandmaster in holdover: the limit on the steering that may resume.
+  std::uint32_t max_steering_ppb = 0;
 
   friend bool operator==(const ServedTime&, const ServedTime&) = default;
 };
+
+/// Rounds up to a value of `ServedTime::max_steering_ppb` that indicates holdover.
+[[nodiscard]] inline std::uint32_t round_steering_ppb(double max_steering_ppb) {
+  return static_cast<std::uint32_t>(max_steering_ppb) + 1;
+}
 
 }  // namespace synctree

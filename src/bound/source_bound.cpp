@@ -53,7 +53,9 @@ void SourceBound::update_set(Instant now, const ServedTime& served,
   served_ = served;
   has_lease_ = has_lease;
 
-  const std::optional<LinkSet> link_set = link.compute_set(now.oscillator);
+  // A link to a steered clock ages much faster than the polygon, so it is composed before it ages.
+  const std::optional<LinkSet> link_set =
+      link.compute_set(served.max_steering_ppb > 0 ? link.get_exchange_time() : now.oscillator);
   if (!link_set) return;
   const TimeSet composed = compose_link(*link_set);
   // One set never mixes two grandmasters.

@@ -28,7 +28,10 @@ struct NodeConfig {
   // Grandmaster only.
   double max_reference_error_ns = 100;  ///< Limit on the time error while on its reference.
   /// Limit on the frequency error while the reference is lost or returns, until that is reported.
-  double max_steering_ppb = 2000;
+  double max_steering_ppb = kDefaultMaxSteeringPpb;
+  /// Declares that `oscillator` also holds without the reference, so that clients keep following.
+  /// The grandmaster announces class 7 while its bound is within this value.
+  std::optional<double> holdover_budget_ns;
   std::uint8_t priority2 = 128;
 };
 

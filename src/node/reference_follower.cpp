@@ -20,6 +20,7 @@ LeaseChange ReferenceFollower::set_lease(Instant now, const ReferenceLease& leas
   const int utc_offset_s = lease.time_properties.current_utc_offset;
   is_date_impossible_ = lease.duration > 0s &&
                         !(is_possible_date(time) && is_possible_utc_offset(utc_offset_s, time));
+  if (lease.duration > 0s) may_have_stepped_ = is_date_impossible_;
   const bool was_healthy = now.monotonic < expiry_;
   expiry_ = now.monotonic + (is_date_impossible_ ? 0s : lease.duration);
   if (expiry_ <= now.monotonic) return LeaseChange::kNone;
@@ -61,25 +62,49 @@ TimeState ReferenceFollower::decide_state(Instant now, const NodeConfig& config)
     state.condition = SourceCondition::kUsable;
     state.target.lock_expiry = now.oscillator + kLeaseDuration;
     state.status.chain_expiry = now.oscillator + issue_chain_lease(now.monotonic);
+  } else if (config.holdover_budget_ns && last_healthy_time_ && !may_have_stepped_) {
+    state.condition = SourceCondition::kGrandmasterHoldover;
   } else {
     state.condition =
         is_date_impossible_ ? SourceCondition::kImpossibleDate : SourceCondition::kReferenceLost;
   }
-  if (last_healthy_time_) {
-    const TimeSet& time = state.status.served.time = *last_healthy_time_;
-    const TimeEstimate& estimate = state.status.estimate = time.compute_midpoint();
-    state.status.label = {estimate.time, 0};
-    // A loss of the reference is published late, or never if the daemon has stopped. So even a
-    // healthy page allows for it.
-    const double max_offset_ppb = now.monotonic < expiry_ ? 0 : config.oscillator.max_offset_ppb;
-    const double max_rate_ppb =
-        compute_relative_limits({std::max(max_offset_ppb, config.max_steering_ppb)}).max_offset_ppb;
-    state.target.time = {
-        {time.get_anchor(), estimate.time, time.compute_error_ns(estimate.time),
-         time.get_rate_ppb().compute_hull({-max_rate_ppb, max_rate_ppb}), time.get_limits()},
-        estimate};
-  }
+  if (last_healthy_time_) describe_time(now, config, state);
   return state;
+}
+
+void ReferenceFollower::describe_time(Instant now, const NodeConfig& config,
+                                      TimeState& state) const {
+  TimeSet& time = state.status.served.time = last_healthy_time_.value();
+  if (state.condition == SourceCondition::kGrandmasterHoldover) {
+    time = compute_holdover_set(time, config.oscillator).extrapolate(now.oscillator);
+    state.status.served.max_steering_ppb = round_steering_ppb(config.max_steering_ppb);
+    state.status.grandmaster.quality = {time.get_radius_ns() <= config.holdover_budget_ns
+                                            ? kClassGrandmasterHoldover
+                                            : kClassGrandmasterOutOfSpecification};
+  }
+  const TimeEstimate& estimate = state.status.estimate = time.compute_midpoint();
+  state.status.label = {estimate.time, 0};
+  // A loss of the reference is published late, or never if the daemon has stopped. So even a
+  // healthy page allows for it.
+  const double max_offset_ppb = now.monotonic < expiry_ ? 0 : config.oscillator.max_offset_ppb;
+  const double max_rate_ppb =
+      compute_relative_limits({std::max(max_offset_ppb, config.max_steering_ppb)}).max_offset_ppb;
+  state.target.time = {
+      {time.get_anchor(), estimate.time, time.compute_error_ns(estimate.time),
+       time.get_rate_ppb().compute_hull({-max_rate_ppb, max_rate_ppb}), time.get_limits()},
+      estimate};
+}
+
+void ReferenceFollower::restore_time(const ClockRecord& record, const NodeConfig& config) {
+  if (!config.holdover_budget_ns || record.grandmaster != config.port.identity) return;
+  last_healthy_time_ = compute_holdover_set(record.get_time_set(), config.oscillator);
+  lease_.time_properties = record.time_properties;
+  const TimeEstimate midpoint = last_healthy_time_->compute_midpoint();
+  lease_.tai_offset = midpoint.time.time_since_epoch() - midpoint.anchor.time_since_epoch();
+}
+
+void ReferenceFollower::handle_oscillator_jump(double max_jump_ns) {
+  if (last_healthy_time_) last_healthy_time_ = last_healthy_time_->cover_jump(max_jump_ns);
 }
 
 }  // namespace synctree

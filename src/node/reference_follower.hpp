@@ -26,14 +26,19 @@ class ReferenceFollower {
  public:
   /// A lease with an impossible date or UTC offset counts as a loss of the reference.
   LeaseChange set_lease(Instant now, const ReferenceLease& lease);
+  /// Continues from the `record` that an earlier process of this grandmaster published.
+  void restore_time(const ClockRecord& record, const NodeConfig& config);
+  void handle_oscillator_jump(double max_jump_ns);
   [[nodiscard]] TimeState decide_state(Instant now, const NodeConfig& config);
 
  private:
+  void describe_time(Instant now, const NodeConfig& config, TimeState& state) const;
   /// Returns the remaining duration of the newest lease that clients may be given.
   [[nodiscard]] Duration issue_chain_lease(MonotonicTime now);
 
   ReferenceLease lease_;
   bool is_date_impossible_ = false;
+  bool may_have_stepped_ = false;  ///< A lease since the last valid one had an impossible date.
   std::uint8_t withdrawal_count_ = 0;
   MonotonicTime healthy_start_;
   MonotonicTime expiry_ = MonotonicTime::min();

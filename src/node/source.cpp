@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "bound/compose.hpp"
 #include "core/endpoint_hash.hpp"
 
 namespace synctree {
@@ -36,11 +37,21 @@ void Source::prepare_link(const ParentReply& reply) {
                     {.path = session_.get_config().path,
                      .local_oscillator = local_limits_,
                      .remote_oscillator = status.served.time.get_limits(),
-                     .max_sample_error_ns = max_timestamp_error_ns_ + remote_error_ns}};
+                     .max_sample_error_ns = max_timestamp_error_ns_ + remote_error_ns},
+                    status.served.max_steering_ppb};
   const bool has_jumped =
       std::exchange(oscillator_epoch_, status.oscillator_epoch) != status.oscillator_epoch;
-  if (std::exchange(link_key_, key) != key) {
-    bound_.start_link(key.limits);
+  if (const std::optional<LinkKey> previous = std::exchange(link_key_, key); previous != key) {
+    LinkLimits limits = key.limits;
+    if (key.max_steering_ppb > 0)
+      limits.remote_oscillator = add_steering(limits.remote_oscillator, key.max_steering_ppb);
+    if (previous && previous->identity == key.identity &&
+        previous->limits.max_sample_error_ns == limits.max_sample_error_ns &&
+        previous->max_steering_ppb != key.max_steering_ppb) {
+      bound_.get_link().value().set_limits(limits);
+    } else {
+      bound_.start_link(limits);
+    }
     estimator_.emplace(key.limits);
   } else if (has_jumped) {
     bound_.get_link().value().reset_phase();
@@ -74,6 +85,9 @@ void Source::update_time(Instant now) {
   const std::optional<LinkSet> link_set = bound_.get_link().value().compute_set(now.oscillator);
   const std::optional<TimeSet>& set = bound_.get_set();
   if (!link_set || !set) return;
+  // The local oscillator may hold time better than a grandmaster without its reference.
+  const ServedTime& served = reply.status.served;
+  if (served.max_steering_ppb > 0 && served.time.get_radius_ns() > set->get_radius_ns()) return;
   const TimeEstimate estimate = estimator_.value().compute_estimate(
       *link_set, reply.status.estimate, reply.is_grandmaster() || reply.is_third_party);
   estimate_ = {estimate, *set, estimator_.value().compute_deviations()};

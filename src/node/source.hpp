@@ -38,6 +38,7 @@ class Source {
   struct LinkKey {
     PortIdentity identity;
     LinkLimits limits;
+    std::uint32_t max_steering_ppb = 0;
 
     friend bool operator==(const LinkKey&, const LinkKey&) = default;
   };

@@ -67,6 +67,10 @@ SourceCondition Candidate::compute_condition(MonotonicTime now,
                                              const std::optional<TimeSet>& checkpoint,
                                              double phase_budget_ns) const {
   if (service_failure_) return *service_failure_;
+  if (get_reply().has_grandmaster_in_holdover()) {
+    return bound_.is_suspect() || !bound_.owns_lease() ? SourceCondition::kStaleChain
+                                                       : SourceCondition::kGrandmasterHoldover;
+  }
   if (chain_expiry_ <= get_reply().request_time || !bound_.owns_lease())
     return SourceCondition::kStaleChain;
   if (bound_.is_suspect()) return SourceCondition::kDisputed;

@@ -26,6 +26,7 @@ constexpr std::array<ConditionText, static_cast<std::size_t>(SourceCondition::kU
     {"reference_lost", "the grandmaster is not on its reference"},
     {"loop_rule", "the parent may take its time from this node"},
     {"stale_chain", "the parent has no fresh chain to a healthy grandmaster"},
+    {"grandmaster_holdover", "the grandmaster has lost its reference, and is followed in holdover"},
     {"disputed", "the source contradicts the checkpoint, the other sources or the declared limits"},
     {"checking_frequency", "the source's frequency is not measured precisely enough yet"},
     {"bound_over_budget", "the error bound is not safely within the phase budget"},

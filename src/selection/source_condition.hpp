@@ -16,6 +16,7 @@ enum class SourceCondition : std::uint8_t {
   kReferenceLost,
   kLoopRule,
   kStaleChain,
+  kGrandmasterHoldover,
   kDisputed,
   kCheckingFrequency,
   kBoundOverBudget,

@@ -52,5 +52,13 @@ TEST(ChainLimitsTest, PausedGrandmasterLosesItsReference) {
 ])");
 }
 
+TEST(ChainLimitsTest, GrandmasterDriftsAtItsLimitAndIsSteeredBack) {
+  for (const char* step_ppb : {"-501", "501"}) {
+    expect_bound_is_reached(fmt::format(
+        R"(event = [{{ at_s = 22, duration_s = 6, action = "reference_loss", nodes = ["gm"], step_ppb = {} }}])",
+        step_ppb));
+  }
+}
+
 }  // namespace
 }  // namespace synctree::lab

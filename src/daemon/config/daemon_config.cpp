@@ -125,6 +125,10 @@ ParentConfig read_parent(const TomlTable& table) {
         third_party.get_integer("tai_offset_s", std::int16_t{}, {0, kMaxUtcOffsetS});
   }
   parent.third_party.clock = read_oscillator(third_party, parent.third_party.clock);
+  parent.third_party.holdover_budget_ns =
+      third_party.find_number("holdover_budget_ns", kNanosecondRange);
+  parent.third_party.max_steering_ppb =
+      third_party.get_number("max_steering_ppb", kDefaultMaxSteeringPpb, kPpbRange);
   return parent;
 }
 
@@ -286,6 +290,7 @@ void read_reference(const TomlTable& table, DaemonConfig& config) {
   node.max_reference_error_ns =
       table.get_number("max_error_ns", node.max_reference_error_ns, kNanosecondRange);
   node.max_steering_ppb = table.get_number("max_steering_ppb", node.max_steering_ppb, kPpbRange);
+  node.holdover_budget_ns = table.find_number("holdover_budget_ns", kNanosecondRange);
   node.priority2 = table.get_integer("priority2", node.priority2);
 }
 

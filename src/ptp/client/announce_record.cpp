@@ -39,6 +39,8 @@ bool AnnounceRecord::store_announce(MonotonicTime now, const Message& announce, 
   is_uncertain_ = announce.synchronization_uncertain;
   const bool is_new_epoch = epoch_ == 0 || get_clock_state() != previous_state;
   if (is_new_epoch) ++epoch_;
+  if (now >= expiry_ + kLeaseDuration || (is_new_epoch && (!is_in_holdover() || is_uncertain_)))
+    locked_set_.reset();
   if (is_new_epoch || now >= expiry_ + kLeaseDuration || find_max_error_ns() < previous_error_ns)
     disciplined_start_ = now;
 
@@ -80,8 +82,20 @@ bool AnnounceRecord::has_in_path(ClockIdentity identity) const {
 std::optional<double> AnnounceRecord::find_max_error_ns() const {
   const bool is_relay = grandmaster_.steps_removed > 0;
   if (is_relay && !(limits_.no_synctree_ancestor && limits_.max_error_ns)) return std::nullopt;
-  return std::max(limits_.max_error_ns,
+  return std::max(is_in_holdover() ? limits_.holdover_budget_ns : limits_.max_error_ns,
                   find_announced_error_ns(grandmaster_.quality.clock_accuracy));
+}
+
+bool AnnounceRecord::is_in_holdover() const {
+  return limits_.holdover_budget_ns &&
+         grandmaster_.quality.clock_class == kClassGrandmasterHoldover;
+}
+
+void AnnounceRecord::store_status(const SourceStatus& status) {
+  // A relay may change to another grandmaster, whose holdover began earlier.
+  if (grandmaster_.quality.clock_class == kClassLockedGrandmaster && !is_uncertain_ &&
+      grandmaster_.steps_removed == 0 && find_max_error_ns())
+    locked_set_ = status.served.time;
 }
 
 SourceStatus AnnounceRecord::derive_status(MonotonicTime now, RemoteTime receive_time,
@@ -94,13 +108,19 @@ SourceStatus AnnounceRecord::derive_status(MonotonicTime now, RemoteTime receive
   status.served.time =
       clock.compute_set(OscillatorTime{confirmed_time.time_since_epoch()},
                         now - disciplined_start_ - (receive_time - confirmed_time));
+  if (is_in_holdover()) {
+    TimeSet& time = status.served.time = compute_holdover_set(status.served.time, limits_.clock);
+    const TimeSet grown = compute_holdover_set(locked_set_.value_or(time), limits_.clock);
+    time = time.intersect(grown).value_or(time);
+    status.served.max_steering_ppb = round_steering_ppb(limits_.max_steering_ppb);
+  }
   status.served.is_confirmed = true;
   status.served.lock_age_s = static_cast<std::uint32_t>((now - disciplined_start_) / 1s);
   status.estimate = status.served.time.compute_midpoint();
   status.label = {status.estimate.time, grandmaster_.steps_removed};
   status.grandmaster = grandmaster_;
   status.grandmaster.time_properties.ptp_timescale = true;
-  status.chain_expiry = parent_time + (expiry_ - now);
+  if (!is_in_holdover()) status.chain_expiry = parent_time + (expiry_ - now);
   status.oscillator_epoch = epoch_;
   return status;
 }

@@ -26,6 +26,9 @@ class AnnounceRecord {
   /// `announce`, if a later one has overtaken it.
   bool store_announce(MonotonicTime now, const Message& announce, Duration period);
 
+  /// Takes a result of `derive_status`, from which a later holdover starts.
+  void store_status(const SourceStatus& status);
+
   /// Returns the end of the lease on a third party's health, which only Announce reports.
   [[nodiscard]] MonotonicTime get_expiry() const { return expiry_; }
   /// Changes whenever the parent's clock may have stepped.
@@ -47,13 +50,16 @@ class AnnounceRecord {
 
  private:
   [[nodiscard]] Duration get_tai_offset() const;
+  /// Returns whether the parent announces class 7, and has declared limits for it.
+  [[nodiscard]] bool is_in_holdover() const;
 
   ThirdPartyLimits limits_;
   GrandmasterData grandmaster_;
   std::vector<std::uint8_t> path_trace_;
   std::vector<std::uint8_t> propagated_tlvs_;
   MonotonicTime expiry_ = MonotonicTime::min();
-  MonotonicTime disciplined_start_;  ///< The error has been within its present limit since then.
+  MonotonicTime disciplined_start_;    ///< The error has been within its present limit since then.
+  std::optional<TimeSet> locked_set_;  ///< The last one at class 6, until any class but 7.
   std::uint32_t epoch_ = 0;
   std::uint16_t sequence_id_ = 0;
   bool is_uncertain_ = false;

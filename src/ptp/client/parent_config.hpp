@@ -10,6 +10,8 @@
 
 namespace synctree {
 
+inline constexpr double kDefaultMaxSteeringPpb = 2000;
+
 /// Limits that a third-party parent cannot send, and the operator therefore declares.
 struct ThirdPartyLimits {
   /// Limit on the parent's time error while it announces class 6. A relay is unusable without
@@ -21,6 +23,10 @@ struct ThirdPartyLimits {
   std::optional<std::int16_t> tai_offset_s;
   /// Frequency limits of the parent's steered clock.
   OscillatorLimits clock{.max_offset_ppb = 1000, .max_drift_ppb_per_s = 0, .max_wander_ppb = 100};
+  /// Limit on the parent's time error while it announces class 7, during which `clock` must hold
+  /// too. Without it, such a parent is not followed.
+  std::optional<double> holdover_budget_ns;
+  double max_steering_ppb = kDefaultMaxSteeringPpb;  ///< As in `NodeConfig`.
 
   friend bool operator==(const ThirdPartyLimits&, const ThirdPartyLimits&) = default;
 };

@@ -126,7 +126,8 @@ SampleList ParentSession::handle_announce(MonotonicTime now, const Message& mess
     return {};
   }
   // At low rates, the lease would expire before the next reply.
-  reply_->chain_expiry = std::min(reply_->get_edge_expiry(), announce_.get_expiry());
+  if (!reply_->has_grandmaster_in_holdover())
+    reply_->chain_expiry = std::min(reply_->get_edge_expiry(), announce_.get_expiry());
   confirmed_time_ = reply_receive_time_;
   return std::exchange(unconfirmed_samples_, {});
 }
@@ -166,6 +167,7 @@ MessageResult ParentSession::handle_reply(MonotonicTime now, const Message& mess
   if (is_newest) {
     reply_sequence_id_ = message.sequence_id;
     reply_ = reply;
+    if (reply.is_third_party) announce_.store_status(reply.status);
     reply_receive_time_ = get_request_receive_time(message);
     lease_age_ = std::chrono::milliseconds{reply.status.lease_age_ms};
   }

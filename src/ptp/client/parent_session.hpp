@@ -26,10 +26,16 @@ struct ParentReply {
 
   [[nodiscard]] MonotonicTime get_edge_expiry() const { return request_time + kLeaseDuration; }
   [[nodiscard]] bool is_grandmaster() const { return status.grandmaster.steps_removed == 0; }
-  /// A grandmaster or third party off its reference is steered by unknown amounts, so its
-  /// timestamps obey no declared limit.
+  /// Returns whether the parent is, or follows, a grandmaster that has lost its reference.
+  [[nodiscard]] bool has_grandmaster_in_holdover() const {
+    const std::uint8_t clock_class = status.grandmaster.quality.clock_class;
+    return clock_class == kClassGrandmasterHoldover ||
+           clock_class == kClassGrandmasterOutOfSpecification;
+  }
+  /// Off its reference, a grandmaster or third party obeys limits only if they are declared for
+  /// holdover.
   [[nodiscard]] bool has_lost_reference() const {
-    return (is_third_party || is_grandmaster()) &&
+    return (is_third_party || is_grandmaster()) && status.served.max_steering_ppb == 0 &&
            status.grandmaster.quality.clock_class != kClassLockedGrandmaster;
   }
 };

@@ -105,9 +105,9 @@ void read_status(ByteReader& data, SourceStatus& status) {
   const Interval second_error_ns = read_interval(data, kMaxErrorNs);
   Interval second_rate_ppb = rate_ppb;
   auto assurance = Assurance::kUnknown;
-  // Releases up to 0.4.0 end the item before or after the next, reserved field.
+  // Releases up to 0.4.0 end the item before or after the next field, which they reserve.
   if (data.get_remaining_size() > sizeof(std::uint32_t)) {
-    data.read_bytes(sizeof(std::uint32_t));
+    served.max_steering_ppb = read_in_range(data, 0U, static_cast<std::uint32_t>(kMaxRatePpb));
     second_rate_ppb = read_interval(data, kMaxRatePpb);
     served.lock_age_s = data.read<std::uint32_t>();
     status.lease_age_ms = data.read<std::uint16_t>();

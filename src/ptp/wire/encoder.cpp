@@ -197,7 +197,7 @@ void write_status(ByteWriter& writer, const SourceStatus& status) {
   data.write(status.max_timestamp_error_ns);
   const std::optional<TimeSet>& followed = served.followed_time;
   write_interval(data, followed ? followed->compute_error_ns(origin) : Interval{}, kMaxErrorNs);
-  data.write(std::uint32_t{0});
+  data.write(served.max_steering_ppb);
   write_interval(data, followed ? followed->get_rate_ppb() : Interval{}, kMaxRatePpb);
   data.write(served.lock_age_s);
   data.write(status.lease_age_ms);

@@ -1,0 +1,1 @@
+synctree_add_test(gnss synctree_lab_scenario_file synctree_lab_simulator)
