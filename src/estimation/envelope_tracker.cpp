@@ -143,8 +143,9 @@ void EnvelopeTracker::acquire_envelopes(const Window& window) {
   const EnvelopePair envelopes =
       fit_likeliest_envelopes(window, now_s_, rate_range_ppb_, noise_ns_);
   filter_ = EnvelopeFilter(oscillator_, envelopes, rate_range_ppb_.get_width() / 2);
-  for (const Direction direction : kDirections)
+  for (const Direction direction : kDirections) {
     restart_delay_model(direction, envelopes[direction], window);
+  }
   // With a declared floor, one uncongested direction gives the phase.
   if (matches_declared_floor(filter_.compute_floor_round_trip())) {
     filter_.measure_floor({*path_.min_round_trip_ns, kDeclaredFloorSigmaNs + noise_ns_});
@@ -184,8 +185,9 @@ void EnvelopeTracker::check_envelope(Direction direction, const Window& window) 
   const double slack_ns = compute_slack_ns(window);
   const bool has_contact = state.contact_s >= window[direction].front().time_s;
   const bool has_fallen = state.outlier_count > 1;
-  if (has_contact && !has_fallen && filter_.compute_envelope(direction, now_s_).sigma < slack_ns)
+  if (has_contact && !has_fallen && filter_.compute_envelope(direction, now_s_).sigma < slack_ns) {
     return;
+  }
 
   const Envelope level = fit_envelope(window, direction, filter_.compute_trend(now_s_), noise_ns_);
   const std::optional<Envelope> ramp = kOutlierSigmas * level.sigma_ns > slack_ns
@@ -221,15 +223,17 @@ void EnvelopeTracker::update_lowest_round_trip(const Window& window) {
     lowest.value += kFloorRiseNsPerS * (now_s_ - start_s);
   }
   const double rise_ns = round_trip.value - kOutlierSigmas * round_trip.sigma - lowest.value;
-  if (rise_ns > 0 && round_trip.value - lowest.value < kMaxFloorStepFactor * slack_ns)
+  if (rise_ns > 0 && round_trip.value - lowest.value < kMaxFloorStepFactor * slack_ns) {
     lowest = round_trip;
+  }
   if (round_trip.value < lowest.value) lowest = round_trip;
   lowest.sigma = std::min(lowest.sigma, round_trip.sigma + round_trip.value - lowest.value);
 
   const double sigma_ns = kFloorSigmaFraction * lowest.sigma;
   Interval likely_ns{lowest.value - sigma_ns, lowest.value + slack_ns};
-  if (matches_declared_floor(lowest))
+  if (matches_declared_floor(lowest)) {
     likely_ns.low = std::min(likely_ns.low, *path_.min_round_trip_ns);
+  }
   const double floor_ns = filter_.compute_floor_round_trip().value;
   if (likely_ns.contains(floor_ns)) return;
   const double scale = (sigma_ns + kMinNoiseNs) / round_trip.sigma;
@@ -242,8 +246,9 @@ void EnvelopeTracker::update_lowest_round_trip(const Window& window) {
 void EnvelopeTracker::resolve_ramps() {
   const auto remove_insignificant_ramps = [&] {
     for (const Direction direction : kDirections) {
-      if (filter_.has_ramp(direction) && !is_significant(filter_.compute_ramp(direction)))
+      if (filter_.has_ramp(direction) && !is_significant(filter_.compute_ramp(direction))) {
         filter_.remove_ramp(direction);
+      }
     }
   };
   remove_insignificant_ramps();
@@ -258,8 +263,7 @@ void EnvelopeTracker::resolve_excesses(const Window& window) {
   const Measurement round_trip = filter_.compute_round_trip();
   double& lowest_ns = lowest_round_trip_.value;
   // No queue outlasts `floor_window_s`, so such an excess is a longer route. Without that key, a
-  // queue of one direction
-  // may stand for any time over a declared floor.
+  // queue of one direction may stand for any time over a declared floor.
   if (now_s_ - no_excess_s_ > path_.floor_window_s.value_or(kDefaultFloorWindowS)) {
     const double max_floor_ns = path_.floor_window_s || has_two_way_excess()
                                     ? kInfinity
