@@ -85,3 +85,19 @@ remove the rest (`simulate`, seeds 1 to 400, 1,300 s):
 | First lock from 70%, rising over 40 s | 77, 391 | 752 s |
 
 A narrower bound on deep chains was the remedy; see [chain-bound.md](chain-bound.md).
+
+## The frequency bound and the transmit gate
+
+A gate on the phase bound alone opened during the last milliseconds of a fast slew, at 90 ppm. The
+lab's 1 s mean hid that. The page already held the rate interval and its limits, so the reader
+computes the frequency bound, and the page format stays.
+
+| Option | Result |
+|---|---|
+| End a fast slew as soon as the gate could open | One of 12 `RelockTest` cases locked 606 ns off |
+| **Start one only after 15 ms of muting, and finish it** | All lock within 250 ns |
+
+carrier and carrier-failover at 2% of their radios have a `transmit_ratio` of 1.0000 (`simulate`, 10
+and 8 seeds). The tracking slew of a locked clock changes only near the 100 ppb limit. With
+`steer_phc`, `demo.toml` has 1.000000, and re-locks in 1.2 s after 600 s without grandmasters, with no
+`frequency` violation (`run`, one seed each).
