@@ -41,3 +41,17 @@ With 8, surveyed chain-9 was locked for only 57% of the time, so the exponent st
 
 Tripling the margin that a longer route must clear did not change the number of misses. They come from
 the current survey as it accumulates samples, not from the candidates.
+
+## Three changes that only lower a floor
+
+Link-days of 8 with the truth outside the set, each change on top of the one above:
+
+| Change | Rarely idle, crystal | Ten FIFO switches at 90% (floor too high) | Ten saturated switches downstream |
+|---|---|---|---|
+| None | 8 | 6 | 7 |
+| No block is skipped for its bend, and a margin is at most 2 µs below that for an exponent of 8 | 5 | 0 | 7 |
+| A longer route must clear every block's gap less its bias | 0 | 0 | 7 |
+
+With a crystal, the only blocks that held an unqueued packet of both directions were the skipped ones.
+The first version of the last row also counted single exchanges. After a link has broken, their bias
+rests on a rate limit of 1,000 ppm, and a route that was 16 µs longer was never followed.

@@ -15,7 +15,6 @@ constexpr std::size_t kMinRank = 6;
 constexpr std::size_t kMaxRank = 32;
 /// Equal gaps may differ by the timestamp resolution, taken as this share of a sample's error.
 constexpr double kResolutionShare = 0.25;
-constexpr double kMaxBendNs = 200;
 // A silence that is longer than both of these may hide the time without a queue.
 // One lost reply removes two exchanges, because each reply completes the one before it.
 constexpr int kMaxSilentExchangeCount = 10;
@@ -27,16 +26,20 @@ constexpr std::size_t kExchangesPerFloorUpdate = 16;
 
 // With x(k) the k-th lowest queueing delay, (x(1) / x(k))^exponent is Beta(1, k - 1) at any scale.
 // So P(x(1) > factor * (x(k) - x(1))) = (1 - (factor / (1 + factor))^exponent)^(k - 1).
-double get_margin_factor(std::size_t rank) {
-  static const auto factors = [] {
-    std::array<double, kMaxRank + 1> table{};
-    for (std::size_t index = kMinRank; index <= kMaxRank; ++index) {
-      const double quantile = 1 - std::pow(kMissProbability, 1 / static_cast<double>(index - 1));
-      table[index] = 1 / (std::pow(quantile, -1 / kTailExponent) - 1);
-    }
-    return table;
-  }();
-  return factors[rank];
+std::array<double, kMaxRank + 1> compute_margin_factors(double exponent) {
+  std::array<double, kMaxRank + 1> factors{};
+  for (std::size_t rank = kMinRank; rank <= kMaxRank; ++rank) {
+    const double quantile = 1 - std::pow(kMissProbability, 1 / static_cast<double>(rank - 1));
+    factors[rank] = 1 / (std::pow(quantile, -1 / exponent) - 1);
+  }
+  return factors;
+}
+
+// If each direction has that exponent, their sum has twice it. A wide margin covers that too.
+double compute_margin_ns(std::size_t rank, double spread_ns) {
+  static const std::array factors{compute_margin_factors(kTailExponent),
+                                  compute_margin_factors(2 * kTailExponent)};
+  return std::max(factors[0][rank] * spread_ns, factors[1][rank] * spread_ns - kNearFloorNs);
 }
 
 }  // namespace
@@ -58,6 +61,11 @@ void FloorSurvey::Survey::count_exchange(double elapsed_s, bool continues_run, d
 void FloorSurvey::Survey::add_round_trip(std::size_t size_index, RoundTrip round_trip) {
   if (kBlockSizes[size_index] > exchange_count) return;
   lowest_gap_ns = std::min(lowest_gap_ns, round_trip.gap_ns);
+  // The bias of one exchange is mostly its unknown rate, which the larger blocks resolve.
+  if (size_index > 0) {
+    lowest_unbiased_gap_ns =
+        std::min(lowest_unbiased_gap_ns, round_trip.gap_ns - round_trip.bias_ns);
+  }
   std::vector<RoundTrip>& lowest = lowest_round_trips[size_index];
   if (lowest.size() == kMaxRank) {
     if (round_trip.gap_ns >= lowest.back().gap_ns) return;
@@ -75,7 +83,7 @@ double FloorSurvey::Survey::compute_floor_ns(double resolution_ns) const {
       bias_ns = std::max(bias_ns, lowest[rank - 1].bias_ns);
       const double spread_ns = std::max(lowest[rank - 1].gap_ns - lowest_gap_ns, resolution_ns);
       if (rank >= kMinRank)
-        margin_ns = std::min(margin_ns, get_margin_factor(rank) * spread_ns + bias_ns);
+        margin_ns = std::min(margin_ns, compute_margin_ns(rank, spread_ns) + bias_ns);
     }
   }
   return std::max(lowest_gap_ns - margin_ns, 0.0);
@@ -96,7 +104,6 @@ SurveyEvent FloorSurvey::add_exchange(const PerDirection<Sample>& samples, Durat
   for (std::size_t index = 0; index < kBlockSizes.size(); ++index) {
     if (block_.size() % kBlockSizes[index] != 0) break;
     const std::span<const Exchange> block = std::span(block_).last(kBlockSizes[index]);
-    if (index > 0 && compute_bend_ns(block, limits) > kMaxBendNs) break;
     const RoundTrip round_trip = fit_round_trip(block, limits);
     if (floor_ns_ > 0 && round_trip.gap_ns + 2 * sample_error_ns_ < floor_ns_)
       return SurveyEvent::kRefutedFloor;
@@ -140,7 +147,8 @@ SurveyEvent FloorSurvey::update_floor() {
   while (!candidates_.empty() && candidates_[0].counted_exchange_count >= kSurveyExchangeCount) {
     // A complete survey that lies above the current one has measured a longer route.
     if (!current_ || (path_.floor_window_s &&
-                      candidates_[0].compute_floor_ns(resolution_ns) > current_->lowest_gap_ns)) {
+                      std::min(candidates_[0].compute_floor_ns(resolution_ns),
+                               candidates_[0].lowest_unbiased_gap_ns) > current_->lowest_gap_ns)) {
       if (current_) event = SurveyEvent::kLongerRoute;
       current_ = std::move(candidates_[0]);
     }

@@ -64,7 +64,8 @@ class FloorSurvey {
     double run_duration_s = 0;
     double uncounted_exchange_count = 0;  ///< Of the current run.
     double lowest_gap_ns = kInfinity;
-    /// For each block size, in ascending order.
+    double lowest_unbiased_gap_ns = kInfinity;  ///< Each gap less its bias.
+                                                /// For each block size, in ascending order.
     std::array<std::vector<RoundTrip>, kBlockSizes.size()> lowest_round_trips;
 
     void count_exchange(double elapsed_s, bool continues_run, double window_s);

@@ -31,6 +31,15 @@ DelaySum find_lowest_sum(std::span<const Exchange> block, double rate_ppb) {
   return sum;
 }
 
+/// Returns how far the phase can leave a straight line between the two ends of `block`.
+double compute_bend_ns(std::span<const Exchange> block, const OscillatorLimits& limits) {
+  const auto [start_s, end_s] =
+      std::minmax({block.front()[kDownstream].time_s, block.front()[kUpstream].time_s,
+                   block.back()[kDownstream].time_s, block.back()[kUpstream].time_s});
+  const double span_s = end_s - start_s;
+  return (limits.max_wander_ppb / 2 + limits.max_drift_ppb_per_s * span_s / 8) * span_s;
+}
+
 }  // namespace
 
 double compute_correction_error_ns(const Sample& sample, const PathLimits& path) {
@@ -49,14 +58,6 @@ Exchange make_exchange(const PerDirection<Sample>& samples, const Sample& origin
                                   get_sign(sample.direction) * phase_ns + error_ns, error_ns};
   }
   return exchange;
-}
-
-double compute_bend_ns(std::span<const Exchange> block, const OscillatorLimits& limits) {
-  const auto [start_s, end_s] =
-      std::minmax({block.front()[kDownstream].time_s, block.front()[kUpstream].time_s,
-                   block.back()[kDownstream].time_s, block.back()[kUpstream].time_s});
-  const double span_s = end_s - start_s;
-  return (limits.max_wander_ppb / 2 + limits.max_drift_ppb_per_s * span_s / 8) * span_s;
 }
 
 // The lowest sum is concave in the rate. Each step intersects a rising and a falling tangent.

@@ -31,10 +31,6 @@ struct RoundTrip {
 [[nodiscard]] Exchange make_exchange(const PerDirection<Sample>& samples, const Sample& origin,
                                      const PathLimits& path);
 
-/// Returns how far the phase can leave a straight line between the two ends of `block`.
-[[nodiscard]] double compute_bend_ns(std::span<const Exchange> block,
-                                     const OscillatorLimits& limits);
-
 /// Returns the widest gap between parallel lines under the packets of both directions.
 [[nodiscard]] RoundTrip fit_round_trip(std::span<const Exchange> block,
                                        const OscillatorLimits& limits);

@@ -103,7 +103,7 @@ TEST(FloorSurveyTest, MarginCoversJitterThatThinsAsTheFourthPower) {
       return direction == kUpstream ? 0 : 1e4 * std::pow(path.random.draw_uniform({0, 1}), 0.25);
     };
     path.run_exchanges(110);
-    EXPECT_TRUE(has_floor(path, kRoundTripNs, 2e4));
+    EXPECT_TRUE(has_floor(path, kRoundTripNs, 4e4));
   }
 }
 
