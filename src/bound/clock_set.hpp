@@ -118,6 +118,12 @@ class ClockSet {
             assurance_};
   }
 
+  /// Returns whether this set has a higher assurance than `other`, and its times to within 1 ns.
+  [[nodiscard]] bool supersedes(const ClockSet& other) const {
+    return assurance_ > other.assurance_ &&
+           other.extrapolate(anchor_).compute_error_ns(origin_).widen(1).covers(error_ns_);
+  }
+
   /// Empty if the sets are disjoint. A set that narrows nothing does not lower the assurance.
   [[nodiscard]] std::optional<ClockSet> intersect(const ClockSet& other) const {
     const ClockSet aged = other.extrapolate(anchor_);

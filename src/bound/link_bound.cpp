@@ -23,23 +23,45 @@ std::optional<LinkSet> compute_limited_box(const PhaseSet<RemoteTime>& set, Osci
 
 }  // namespace
 
-LinkBound::LinkBound(const LinkLimits& limits)
-    : declared_floor_ns_(limits.path.min_round_trip_ns.value_or(0)) {
+LinkBound::LinkBound(const LinkLimits& limits) {
   set_limits(limits);
-  if (path_.floor_window_s) survey_ = std::make_unique<FloorSurvey>(path_, sample_error_ns_);
+  declare_path(limits.path);
 }
 
 void LinkBound::set_limits(const LinkLimits& limits) {
-  path_ = limits.path;
   limits_ = compute_relative_limits(limits.local_oscillator, limits.remote_oscillator);
   sample_error_ns_ = (limits.max_sample_error_ns + kRoundingErrorNs) *
                      (1 + (limits_.max_offset_ppb + limits_.max_wander_ppb) * 1e-9);
   duration_scale_ =
       1 -
       (limits.remote_oscillator.max_offset_ppb + limits.remote_oscillator.max_wander_ppb) * 1e-9;
-  // A residence time is added to the parent's clock, which also has a frequency error.
-  path_.max_correction_error_ppm += (1 - duration_scale_) * 1e6;
+  path_ = widen_correction_limit(limits.path);
   reset_phase();
+}
+
+// A residence time is added to the parent's clock, which also has a frequency error.
+PathLimits LinkBound::widen_correction_limit(PathLimits path) const {
+  path.max_correction_error_ppm += (1 - duration_scale_) * 1e6;
+  return path;
+}
+
+bool LinkBound::can_declare_path(const PathLimits& path) const {
+  PathLimits remainder = widen_correction_limit(path);
+  remainder.min_round_trip_ns = path_.min_round_trip_ns;
+  if (!path.floor_window_s || !path_.floor_window_s)
+    remainder.floor_window_s = path_.floor_window_s;
+  return remainder == path_ && path.min_round_trip_ns >= path_.min_round_trip_ns &&
+         !is_floor_lowered() && !refuted_floor_;
+}
+
+void LinkBound::declare_path(const PathLimits& path) {
+  path_ = widen_correction_limit(path);
+  declared_floor_ns_ = path.min_round_trip_ns.value_or(0);
+  if (!path.floor_window_s) {
+    survey_.reset();
+  } else if (!survey_) {
+    survey_ = std::make_unique<FloorSurvey>(path_, sample_error_ns_);
+  }
 }
 
 LinkConstraint LinkBound::make_constraint(const Sample& sample, double floor_ns) const {
@@ -181,6 +203,11 @@ bool LinkBound::apply_sample(const Sample& sample) {
   const double floor_ns = get_floor_ns();
   if (!surveyed_set_ && floor_ns > declared_floor_ns_) {
     surveyed_set_ = std::make_unique<SurveyedSet>(*proven_set_, survey_->get_window());
+  }
+  if (surveyed_set_ && !survey_ &&
+      proven_set_->compute_box(sample.local_time)
+          .supersedes(surveyed_set_->get_set().compute_box(sample.local_time))) {
+    surveyed_set_.reset();
   }
   return !surveyed_set_ || surveyed_set_->add_constraints(proven, make_constraint(sample, floor_ns),
                                                           exchange_period_);

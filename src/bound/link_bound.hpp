@@ -25,6 +25,11 @@ class LinkBound {
   void reset_phase();
   /// Takes other limits of the oscillators. It keeps the floor, and discards phase and rate.
   void set_limits(const LinkLimits& limits);
+  /// Returns whether every constraint that the sets took from the declared limits follows from
+  /// `path` too, so that `declare_path` may keep them.
+  [[nodiscard]] bool can_declare_path(const PathLimits& path) const;
+  /// If `path` has no window, the surveyed set stays until the proven set is as narrow.
+  void declare_path(const PathLimits& path);
   /// Sets the time between requests.
   void set_exchange_period(Duration period) { exchange_period_ = period; }
   /// Takes the result of `FloorSurvey::export_range_ns` on the same path.
@@ -86,6 +91,7 @@ class LinkBound {
   void update_recent_set(const PerDirection<Sample>& samples);
   void survey_exchange(const PerDirection<Sample>& samples, double round_trip_ns);
 
+  [[nodiscard]] PathLimits widen_correction_limit(PathLimits path) const;
   [[nodiscard]] bool check_sample(const Sample& sample);
   [[nodiscard]] LinkConstraint make_constraint(const Sample& sample, double floor_ns) const;
   [[nodiscard]] PhaseSet<RemoteTime> make_prior(const Sample& sample) const;
@@ -95,7 +101,7 @@ class LinkBound {
   double sample_error_ns_ = 0;
   /// Converts a duration between true time and the parent's clock, either way, to a lower limit.
   double duration_scale_ = 1;
-  double declared_floor_ns_;
+  double declared_floor_ns_ = 0;
   double max_floor_ns_ = std::numeric_limits<double>::infinity();
   PerDirection<OscillatorTime> near_edge_times_{OscillatorTime::min(), OscillatorTime::min()};
   OscillatorTime exchange_time_;

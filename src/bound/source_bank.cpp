@@ -205,6 +205,17 @@ TimeSet SourceBank::intersect_truechimers(MonotonicTime now, TimeSet set,
   return set;
 }
 
+// Each checkpoint passes its assurance on to the next, so sources with a higher one replace it.
+TimeSet SourceBank::compute_own_set(Instant now, const TimeSet& base, const SourceBound* active) {
+  const TimeSet set = intersect_truechimers(now.monotonic, base, active);
+  if (active == nullptr || !active->is_truechimer()) return set;
+  const TimeSet& active_set = active->get_set().value();
+  if (active_set.get_assurance() <= set.get_assurance()) return set;
+  const TimeSet replacement =
+      intersect_truechimers(now.monotonic, active_set.extrapolate(now.oscillator), active);
+  return replacement.supersedes(set) ? replacement : set;
+}
+
 // Rule 3, and the first sets of rule 7.
 std::optional<TimeSet> SourceBank::find_cover(OscillatorTime now, SourceBound& origin) const {
   std::optional<TimeSet> cover;
@@ -241,7 +252,7 @@ std::optional<TimeVerdict> SourceBank::decide_time(Instant now, const SourceBoun
                (active != nullptr && (active->is_suspect() || !active->owns_lease()));
   if (!base) return std::nullopt;
 
-  const TimeSet own_set = agreed_set_ ? *base : intersect_truechimers(now.monotonic, *base, active);
+  const TimeSet own_set = agreed_set_ ? *base : compute_own_set(now, *base, active);
   ServedTime served{.time = own_set, .withdrawal_count = state_.withdrawal_count};
   for (const SourceBound* source : sources_) {
     if (!source->is_truechimer()) continue;

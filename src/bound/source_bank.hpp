@@ -76,6 +76,7 @@ class SourceBank {
   [[nodiscard]] int count_current(bool is_suspect) const;
 
   [[nodiscard]] bool may_narrow(const SourceBound& source) const;
+  TimeSet compute_own_set(Instant now, const TimeSet& base, const SourceBound* active);
   [[nodiscard]] TimeSet intersect_truechimers(MonotonicTime now, TimeSet set,
                                               const SourceBound* active);
   [[nodiscard]] std::optional<TimeSet> find_cover(OscillatorTime now, SourceBound& origin) const;

@@ -79,6 +79,7 @@ constexpr auto kSourceMetrics = std::to_array<MetricDefinition>({
      "Value for min_round_trip_ns; absent without a complete survey.", kNano},
     {"source_survey_progress_ratio", "/survey_progress_ratio",
      "Completed share of the floor survey; absent without floor_window_s."},
+    {"source_floor_window_seconds", "/floor_window_s", "The declared floor_window_s, if any."},
     {"source_floor_lowered", "/floor_lowered", "1 if round trips have refuted min_round_trip_ns."},
     {"source_exchanges_total", "/exchange_count", "Exchanges with this source."},
     {"source_oscillator_faults_total", "/oscillator_fault_count",

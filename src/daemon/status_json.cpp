@@ -50,6 +50,7 @@ Json encode_source(const ParentStatus& parent) {
           {"assumed_round_trip_ns", encode_number(parent.assumed_round_trip_ns)},
           {"round_trip_to_declare_ns", encode_number(find_round_trip_to_declare(parent))},
           {"survey_progress_ratio", encode_number(parent.survey_progress)},
+          {"floor_window_s", encode_number(parent.floor_window_s)},
           {"floor_lowered", parent.floor_lowered},
           {"exchange_count", parent.exchange_count},
           {"oscillator_fault_count", parent.oscillator_fault_count},

@@ -20,6 +20,7 @@ class EnvelopeTracker {
   explicit EnvelopeTracker(const LinkLimits& limits);
 
   void add_sample(Direction direction, DelaySample sample);
+  void set_path(const PathLimits& path) { path_ = path; }
   /// Sets the range in which fits search for the rate.
   void set_rate_range(Interval range_ppb) { rate_range_ppb_ = range_ppb; }
 

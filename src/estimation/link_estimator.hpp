@@ -15,6 +15,10 @@ class LinkEstimator {
 
   /// Adds a sample that the link's bound has accepted. Samples may arrive at any rate.
   void add_sample(const Sample& sample);
+  void set_path(const PathLimits& path) {
+    limits_.path = path;
+    tracker_.set_path(path);
+  }
   /// Discards all samples, because an oscillator may have jumped.
   void reset_phase() { *this = LinkEstimator(limits_); }
 

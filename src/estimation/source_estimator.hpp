@@ -12,6 +12,7 @@ class SourceEstimator {
   explicit SourceEstimator(const LinkLimits& limits) : link_(limits) {}
 
   void add_sample(const Sample& sample) { link_.add_sample(sample); }
+  void set_path(const PathLimits& path) { link_.set_path(path); }
   /// Discards phase and frequency, because an oscillator may have jumped.
   void reset_phase() {
     link_.reset_phase();

@@ -15,6 +15,16 @@ Source::Source(ParentSession session, const NodeConfig& config)
       session_(std::move(session)),
       bound_(compute_source_key(session_.get_config().endpoint), config.oscillator) {}
 
+bool Source::try_reconfigure(const ParentConfig& config) {
+  std::optional<LinkBound>& link = bound_.get_link();
+  if (!link || config.path == session_.get_config().path) return session_.try_reconfigure(config);
+  if (!link->can_declare_path(config.path) || !session_.try_reconfigure(config)) return false;
+  link->declare_path(config.path);
+  estimator_.value().set_path(config.path);
+  link_key_.value().limits.path = config.path;
+  return true;
+}
+
 bool Source::handle_message(MonotonicTime now, const Message& message,
                             std::optional<OscillatorTime> receive_time) {
   const auto [is_newest_reply, samples] = session_.handle_message(now, message, receive_time);
@@ -106,6 +116,7 @@ ParentStatus Source::get_status(Instant now, const ClockReading& clock) const {
                       .falseticker_reason = bound_.get_falseticker_reason(),
                       .rate_hz = session_.get_rate_hz(),
                       .exchange_count = session_.get_exchange_count()};
+  status.floor_window_s = session_.get_config().path.floor_window_s;
   if (const auto& reply = session_.get_reply()) {
     status.identity = reply->identity;
     status.third_party = reply->is_third_party;

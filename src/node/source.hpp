@@ -17,6 +17,8 @@ class Source {
   Source(const Source&) = delete;
   Source& operator=(const Source&) = delete;
 
+  /// Adopts `config` and returns true, unless it invalidates the measurements.
+  bool try_reconfigure(const ParentConfig& config);
   /// Returns true if `message` was the newest reply to a request.
   bool handle_message(MonotonicTime now, const Message& message,
                       std::optional<OscillatorTime> receive_time);

@@ -85,6 +85,7 @@ bool ParentSession::try_reconfigure(const ParentConfig& config) {
   ParentConfig renamed = config_;
   renamed.name = config.name;
   renamed.local_priority = config.local_priority;
+  renamed.path = config.path;
   if (renamed != config) return false;
   config_ = config;
   return true;

@@ -55,7 +55,7 @@ class ParentSession {
   void send_requests(MonotonicTime now, Duration tick_period, const ServiceDemand& demand);
   /// Sends the Delay_Req that replaces a lost exchange, if it is due.
   void send_replacement(MonotonicTime now);
-  /// Adopts `config` and returns true, unless it invalidates the measurements.
+  /// Adopts `config` and returns true, unless it invalidates the grants or the samples.
   bool try_reconfigure(const ParentConfig& config);
   /// Makes the next `send_requests` send a Delay_Req.
   void request_probe() { request_credit_ = 1; }
