@@ -14,7 +14,9 @@ PathLimits compute_path_limits(const Scenario& scenario, LinkIndex link) {
         std::ranges::min(list_floor_vertices({scenario, link}, scenario.duration), {},
                          &FloorVertex::get_round_trip_ns);
     limits.min_round_trip_ns =
-        std::max(shortest.get_round_trip_ns() - scenario.round_trip_slack_ns, 0.0);
+        std::max(shortest.get_round_trip_ns() * (1 - scenario.round_trip_slack_ppm * 1e-6) -
+                     scenario.round_trip_slack_ns,
+                 0.0);
     limits.floor_window_s.reset();
   }
   if (limits.floor_window_s && entry.mutual && scenario.peer_floor_window_s) {

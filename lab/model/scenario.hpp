@@ -258,9 +258,11 @@ struct Scenario {
   double transmit_timestamp_loss = 0;
   Interval transmit_timestamp_delay_ns;  ///< From egress until the timestamp can be read.
   std::optional<std::uint32_t> max_radio_processes;  ///< `run` only.
+  std::optional<std::uint16_t> metrics_port;         ///< `run` only.
   bool authentication = false;
   bool commissioned = false;
   double round_trip_slack_ns = 50;
+  double round_trip_slack_ppm = 0;
   std::optional<double> peer_floor_window_s;
 
   std::vector<double> trace_delays_ns;  ///< The lines of every `trace` jitter, concatenated.

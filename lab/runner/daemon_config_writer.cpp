@@ -114,6 +114,10 @@ std::string format_daemon_config(const Scenario& scenario, NodeIndex node,
                                                   {"spp", keys->association.spp},
                                                   {"active_key_id", keys->active_key_id}});
   }
+  if (const auto port = scenario.metrics_port) {
+    const std::string address = format_address(addresses.make_endpoint(node).address);
+    document.insert("metrics", toml::table{{"address", address}, {"port", *port}});
+  }
   std::ostringstream text;
   text << document << '\n';
   return text.str();

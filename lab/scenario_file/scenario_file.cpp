@@ -89,10 +89,14 @@ void read_settings(const TomlTable& root, Scenario& scenario) {
   if (const auto count = root.find_value("max_radio_processes")) {
     scenario.max_radio_processes = count->to_integer<std::uint32_t>();
   }
+  if (const auto port = root.find_value("metrics_port")) {
+    scenario.metrics_port = port->to_integer<std::uint16_t>({.min = 1});
+  }
   scenario.authentication = root.get_boolean("authentication", false);
   scenario.commissioned = root.get_boolean("commissioned", false);
   scenario.round_trip_slack_ns =
       root.get_number("round_trip_slack_ns", scenario.round_trip_slack_ns, kDelayRange);
+  scenario.round_trip_slack_ppm = root.get_number("round_trip_slack_ppm", 0, {0, 1e6});
   scenario.peer_floor_window_s = root.find_number("peer_floor_window_s", kFloorWindowRange);
   read_device_settings(root, scenario);
 }

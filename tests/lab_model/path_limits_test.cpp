@@ -27,6 +27,13 @@ TEST(PathLimits, CommissioningDeclaresTheShortestRouteOfTheRun) {
   EXPECT_EQ(get_limits(scenario, kRadioNode, kFirstRelayNode), (PathLimits{30, expected_ns - 300}));
 }
 
+TEST(PathLimits, ProportionalSlackScalesWithTheRoundTrip) {
+  const TestScenario scenario{.settings = "commissioned = true\nround_trip_slack_ppm = 100000",
+                              .link = kSurveyedLink};
+  EXPECT_NEAR(get_limits(scenario, kRadioNode, kFirstRelayNode).min_round_trip_ns.value(),
+              0.9 * 2 * (5000 + 8 * (kEventMessageSize - 44)) - 50, 1e-6);
+}
+
 TEST(PathLimits, CommissioningSkipsALinkWithoutAnAsymmetryLimit) {
   EXPECT_EQ(get_limits({.settings = "commissioned = true"}, kRadioNode, kFirstRelayNode),
             PathLimits{});
