@@ -24,7 +24,7 @@ find_package(fmt REQUIRED)
 
 file(GLOB component_lists CONFIGURE_DEPENDS
   src/*/CMakeLists.txt src/*/*/CMakeLists.txt
-  lab/*/CMakeLists.txt bench/*/CMakeLists.txt examples/CMakeLists.txt)
+  lab/*/CMakeLists.txt bench/*/CMakeLists.txt examples/CMakeLists.txt fleet/CMakeLists.txt)
 if(SYNCTREE_BUILD_TESTS)
   enable_testing()
   find_package(GTest REQUIRED)

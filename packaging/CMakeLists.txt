@@ -6,7 +6,8 @@ set(data_directory ${CMAKE_INSTALL_DATADIR}/synctree)
 # Everything that is installed, without the tests and benchmarks.
 add_custom_target(product)
 add_dependencies(product
-  synctreed synctreectl synctree read_clock synctree-lab synctree_lab_device synctree-radio-host)
+  synctreed synctreectl synctree read_clock synctree-lab synctree_lab_device synctree-radio-host
+  synctree_fleet)
 
 install(TARGETS synctreed synctreectl COMPONENT daemon)
 install(FILES synctreed.service DESTINATION lib/systemd/system COMPONENT daemon)
@@ -40,6 +41,7 @@ if(SYNCTREE_BUILD_MAN_PAGES)
   add_man_page(synctreectl.1 operations daemon)
   add_man_page(libsynctree.3 reader-api reader_dev)
   add_man_page(synctree-lab.1 lab lab)
+  add_man_page(synctree-fleet.1 fleet fleet)
 endif()
 
 set(CPACK_GENERATOR DEB)
@@ -71,5 +73,11 @@ set(CPACK_DEBIAN_READER_DEV_DESCRIPTION "The header, pkg-config and CMake files 
 set(CPACK_DEBIAN_LAB_PACKAGE_NAME synctree-lab)
 set(CPACK_DEBIAN_LAB_PACKAGE_DEPENDS "synctree (= ${PROJECT_VERSION})")
 set(CPACK_DEBIAN_LAB_DESCRIPTION "synctree-lab, which runs or simulates a network and checks it.")
+
+set(CPACK_DEBIAN_FLEET_PACKAGE_NAME synctree-fleet)
+set(CPACK_DEBIAN_FLEET_PACKAGE_DEPENDS "python3 (>= 3.11), python3-flask, python3-tomli-w, \
+python3-waitress, python3-yaml, synctree-lab (= ${PROJECT_VERSION})")
+set(CPACK_DEBIAN_FLEET_PACKAGE_SUGGESTS prometheus)
+set(CPACK_DEBIAN_FLEET_DESCRIPTION "synctree-fleet, which plans, commissions and monitors a network.")
 
 include(CPack)

@@ -58,7 +58,13 @@ def reader_example(root):
 
 def test_every_package_is_built(package_directory):
     package_names = {path.name.split("_")[0] for path in package_directory.iterdir()}
-    assert package_names == {"synctree", "synctree-lab", "libsynctree0", "libsynctree-dev"}
+    assert package_names == {
+        "synctree",
+        "synctree-fleet",
+        "synctree-lab",
+        "libsynctree0",
+        "libsynctree-dev",
+    }
 
 
 def test_systemd_unit_is_valid_and_hardened(root):
@@ -74,10 +80,26 @@ def test_reader_example_builds_with_pkg_config(reader_example):
 
 
 def test_man_pages_render(root):
-    for name in ("synctreed", "synctreectl", "synctreed.toml", "synctree-lab", "libsynctree"):
+    for name in (
+        "synctreed",
+        "synctreectl",
+        "synctreed.toml",
+        "synctree-fleet",
+        "synctree-lab",
+        "libsynctree",
+    ):
         result = run_command("man", "-M", root / "usr/share/man", name)
         assert f"{name} - " in result.stdout
         assert "|---" not in result.stdout and "troff" not in result.stderr
+
+
+def test_unpacked_fleet_tool_plans_its_sample(root, tmp_path):
+    samples = root / "usr/share/synctree/fleet/samples"
+    arguments = ["plan", samples / "inventory.csv", "--classes", samples / "classes.toml"]
+    run_command(
+        root / "usr/bin/synctree-fleet", *arguments, "--output", tmp_path, expected_status=1
+    )
+    run_command(root / "usr/bin/synctreectl", "check-config", tmp_path / "configs/hill.toml")
 
 
 def test_unpacked_lab_runs_the_demo(root, tmp_path):

@@ -1,0 +1,140 @@
+"""Plans, starts, surveys, commissions and reloads a live tree, one daemon for each node.
+
+The last line is JSON. The exit status is 0 if every node ends proven, no declaration is false, no
+lock is lost and the lab finds no violation. Run it through `./run bench fleet commission`.
+"""
+
+import argparse
+import json
+import re
+import shlex
+import statistics
+import subprocess
+import sys
+import time
+import tomllib
+from pathlib import Path
+
+from synctree_fleet.installation import PREFIX, SYNCTREE_LAB
+from synctree_fleet.lab_fleet import LabFleet, run_lab_fleet
+from synctree_fleet.plan import Plan, create_plan
+
+from survey_slack import read_assumed_round_trips
+
+SOURCE_DIRECTORY = Path(__file__).resolve().parent
+RELAY_FAN_OUT = 6
+RADIOS_PER_STANDBY = 4
+
+
+def format_inventory(relay_count: int, radio_count: int) -> str:
+    """Servers form pairs. Each relay, and one in RADIOS_PER_STANDBY radios, lists a whole pair."""
+    servers = ["gm-0", "gm-1", *(f"relay-{index}" for index in range(relay_count))]
+
+    def format_parents(server_index: int) -> str:
+        return f"{servers[server_index]} {servers[server_index ^ 1]}"
+
+    rows = [f"{name},grandmaster,,gnss," for name in servers[:2]]
+    for index in range(relay_count):
+        rows.append(f"relay-{index},relay,{format_parents(index // RELAY_FAN_OUT)},ocxo,fibre")
+    for index in range(radio_count):
+        parents = format_parents(2 + index % (relay_count // 2 * 2))
+        if index % RADIOS_PER_STANDBY:
+            parents = parents.split()[0]
+        rows.append(f"radio-{index},radio,{parents},tcxo,access")
+    lines = [f"{row},127.200.{index // 250}.{index % 250 + 1}\n" for index, row in enumerate(rows)]
+    return "name,role,parents,oscillator,link,address\n" + "".join(lines)
+
+
+def count_series(fleet: LabFleet, expression: str) -> int:
+    vector = fleet.client.query_vector(f"count({expression})", time.time())
+    return int(vector[0][1]) if vector else 0
+
+
+def wait_for_count(fleet: LabFleet, expression: str, expected_count: int) -> int:
+    """Returns the highest count, once that is `expected_count` or the run has ended."""
+    count = 0
+    while count < expected_count and fleet.lab.poll() is None:
+        time.sleep(2)
+        count = max(count, count_series(fleet, expression))
+    return count
+
+
+def compute_slacks_ns(plan: Plan) -> list[float]:
+    """Returns true minus declared round trips. `simulate` draws the same links as `run`."""
+    directory = plan.directory / "exact"
+    command = [str(SYNCTREE_LAB), "simulate", f"{plan.directory}/scenario.toml", "--quiet"]
+    command += ["--set=commissioned=true", "--set=round_trip_slack_ns=0", "--duration-s=90"]
+    command += ["--set=round_trip_slack_ppm=0", "--log=*", "--log-interval-s=80", "--threads=2"]
+    subprocess.run([*command, f"--output={directory}"], stdout=subprocess.DEVNULL, check=True)
+    links = read_assumed_round_trips(directory / "nodes.log")
+    true_round_trips_ns = {(node, parent): value_ns for _, node, parent, value_ns in links}
+    return [
+        true_round_trips_ns[name, parent["name"]] - parent.get("min_round_trip_ns", 0)
+        for name in plan.inventory
+        for parent in tomllib.loads(Path(plan.get_config_path(name)).read_text()).get("parent", [])
+    ]
+
+
+def count_lock_losses(log_path: Path) -> int:
+    """Counts the changes from locked to another state after the node's first lock."""
+    states = re.findall(r'"event":"state_changed","state":"([a-z-]+)"', log_path.read_text())
+    return states[:-1].count("locked")
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--relays", type=int, default=400)
+    parser.add_argument("--radios", type=int, default=3000)
+    parser.add_argument("--duration-s", type=int, default=960)
+    parser.add_argument("--scrape-interval-s", type=int, default=30)
+    parser.add_argument("--floor-window-s", type=int, help="replaces the windows of classes.toml")
+    parser.add_argument("--output", type=Path, required=True, help="a new directory")
+    arguments = parser.parse_args()
+    directory = arguments.output
+    directory.mkdir(parents=True)
+    (directory / "inventory.csv").write_text(format_inventory(arguments.relays, arguments.radios))
+    plan = create_plan(directory / "inventory.csv", SOURCE_DIRECTORY / "classes.toml", directory)
+    if arguments.floor_window_s:
+        for link in plan.classes.document["link"].values():
+            link["declared"]["floor_window_s"] = arguments.floor_window_s
+    node_count = len(plan.inventory)
+    link_count = sum(len(node.parents) for node in plan.inventory.values())
+
+    def count_all_lock_losses() -> int:
+        return sum(map(count_lock_losses, (directory / "lab/logs").iterdir()))
+
+    result: dict[str, float] = {"node_count": node_count, "link_count": link_count}
+    lab_options = [f"--duration-s={arguments.duration_s}"]
+    with run_lab_fleet(plan, lab_options, None, arguments.scrape_interval_s) as fleet:
+        start_s = time.monotonic()
+        wait_for_count(fleet, "synctree_source_round_trip_to_declare_seconds", link_count)
+        wait_for_count(fleet, "synctree_state == 1", node_count)
+        result["surveyed_s"] = round(time.monotonic() - start_s)
+        result["earlier_lock_loss_count"] = count_all_lock_losses()
+        apply_command = shlex.join(
+            [f"{SOURCE_DIRECTORY}/apply_to_lab.sh", str(fleet.run_directory)]
+        )
+        command = [f"{PREFIX}/bin/synctree-fleet", "commission", str(directory)]
+        command += ["--prometheus", fleet.client.url, "--apply", apply_command]
+        result["commission_status"] = subprocess.call(command)
+        result["applied_s"] = round(time.monotonic() - start_s)
+        query = 'synctree_assurance_info{assurance="proven"}'
+        result["unproven_count"] = node_count - wait_for_count(fleet, query, node_count)
+        result["proven_s"] = round(time.monotonic() - start_s)
+        print(json.dumps(result), flush=True)
+        while fleet.lab.poll() is None and time.monotonic() < start_s + arguments.duration_s - 10:
+            time.sleep(1)
+        # The lab's shutdown would add losses.
+        result["lock_loss_count"] = count_all_lock_losses() - result["earlier_lock_loss_count"]
+        result["lab_status"] = fleet.lab.wait()
+    slacks_ns = compute_slacks_ns(plan)
+    result["false_declaration_count"] = sum(slack_ns < 0 for slack_ns in slacks_ns)
+    result["median_slack_ns"] = round(statistics.median(slacks_ns))
+    result["max_slack_ns"] = round(max(slacks_ns))
+    print(json.dumps(result))
+    counts = [result[f"{name}_count"] for name in ("unproven", "lock_loss", "false_declaration")]
+    return 1 if any(counts) or result["commission_status"] else int(result["lab_status"])
+
+
+if __name__ == "__main__":
+    sys.exit(main())

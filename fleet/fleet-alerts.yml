@@ -1,0 +1,26 @@
+# `synctree-fleet plan` joins these rules with those of synctree-alerts.yml that concern one node.
+groups:
+  - name: synctree-fleet
+    rules:
+      # `for` exceeds one scrape interval, in which a child can be scraped before its failed parent.
+      - alert: SynctreeIncident
+        expr: max by (node) (synctree_fleet_incident_radios{severity="critical"})
+        for: 15s
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.node }} is the cause of an incident; {{ $value }} radios are not locked"
+      - alert: SynctreeLinkUnusable
+        expr: max by (node) (synctree_fleet_incident_radios{severity="warning"})
+        for: 15m
+        labels: { severity: warning }
+        annotations: { summary: "{{ $labels.node }} cannot use a parent that is healthy" }
+      - alert: SynctreeNodesUnmonitored
+        expr: sum(synctree_fleet_nodes{state="unmonitored"}) > 0
+        for: 2m
+        labels: { severity: warning }
+        annotations: { summary: "{{ $value }} planned nodes are not scrape targets" }
+      - alert: SynctreeFleetDown
+        expr: absent(synctree_fleet_nodes)
+        for: 1m
+        labels: { severity: critical }
+        annotations: { summary: "synctree-fleet serve does not answer, so no incident can alert" }

@@ -1,0 +1,182 @@
+"""Builds plan.json: paths, budgets, the effect of each single failure, findings and roll-out."""
+
+import itertools
+import math
+from collections import Counter, defaultdict
+from dataclasses import dataclass, field
+
+from .budget import BudgetModel
+from .classes import Table
+from .inventory import Inventory, Node, index_clients
+from .routing import Route, Router
+
+
+@dataclass(eq=False)
+class RadioGroup:
+    """Radios with the same parents and classes, which therefore have the same results."""
+
+    radios: list[Node]
+    route: Route | None
+    single_points_of_failure: list[str] = field(default_factory=list)
+    max_failover_bound_ns: float = 0
+
+
+def group_radios(inventory: Inventory, router: Router) -> list[RadioGroup]:
+    members = defaultdict(list)
+    for node in inventory.values():
+        if node.role == "radio":
+            members[node.parents, node.oscillator, node.link].append(node)
+    return [
+        RadioGroup(radios, router.select_route(radios[0], router.routes))
+        for radios in members.values()
+    ]
+
+
+class Analysis:
+    def __init__(self, inventory: Inventory, model: BudgetModel) -> None:
+        self.phase_budget_ns = model.classes.phase_budget_ns
+        self.clients = index_clients(inventory)
+        self.router = Router(inventory, model)
+        self.groups = group_radios(inventory, self.router)
+        self.groups_by_parent = defaultdict(list)
+        self.active_counts = Counter(
+            route.path[0] for route in self.router.routes.values() if route.path
+        )
+        for group in self.groups:
+            for parent_name in group.radios[0].parents:
+                self.groups_by_parent[parent_name].append(group)
+            if group.route:
+                self.active_counts[group.route.path[0]] += len(group.radios)
+        # For each server, the most active clients that one failure adds, and that failure.
+        self.peak_gains: dict[str, tuple[int, str | None]] = defaultdict(lambda: (0, None))
+        self.loss_costs = {name: self.analyze_failure(name) for name in self.router.servers}
+        self.findings: list[Table] = []
+
+    def is_within_budget(self, route: Route | None) -> bool:
+        return route is not None and route.bound_ns <= self.phase_budget_ns
+
+    def analyze_failure(self, failed: str) -> Table:
+        """Records the effects on the other nodes, and returns the cost of the loss."""
+        routes, affected_names = self.router.compute_failure_routes(failed)
+        gains: dict[str, int] = defaultdict(int)
+
+        def move_clients(before: Route | None, after: Route | None, client_count: int) -> None:
+            for route, change in ((before, -client_count), (after, client_count)):
+                if route and route.path:
+                    gains[route.path[0]] += change
+
+        for name in affected_names:
+            move_clients(self.router.routes.get(name), routes.get(name), 1)
+        cost = {"rerouted_radio_count": 0, "over_budget_radio_count": 0, "no_path_radio_count": 0}
+        for group in {group for name in affected_names for group in self.groups_by_parent[name]}:
+            route = self.router.select_route(group.radios[0], routes)
+            if route == group.route:
+                continue
+            move_clients(group.route, route, len(group.radios))
+            loses_lock = self.is_within_budget(group.route) and not self.is_within_budget(route)
+            if route is None or loses_lock:
+                group.single_points_of_failure.append(failed)
+            if route:
+                group.max_failover_bound_ns = max(group.max_failover_bound_ns, route.bound_ns)
+            outcome = "no_path" if route is None else "over_budget" if loses_lock else "rerouted"
+            cost[f"{outcome}_radio_count"] += len(group.radios)
+        for name, gain in gains.items():
+            if gain > self.peak_gains[name][0]:
+                self.peak_gains[name] = gain, failed
+        return cost
+
+    def add_findings(self, nodes: list[Node], kind: str, detail: str) -> None:
+        self.findings += ({"node": node.name, "kind": kind, "detail": detail} for node in nodes)
+
+    def describe_route(self, nodes: list[Node], route: Route | None) -> Table:
+        """Also adds the findings of `nodes`, which share `route`."""
+        if route is None:
+            parents = ", ".join(nodes[0].parents)
+            self.add_findings(nodes, "no_path", f"no grandmaster is reachable through {parents}")
+            return {"path": None, "bound_ns": None, "margin_ns": None, "budget": None}
+        terms = {name: round(value_ns) for name, value_ns in route.budget._asdict().items()}
+        bound_ns = math.ceil(route.bound_ns)
+        if not self.is_within_budget(route):
+            largest_term = max(terms, key=terms.__getitem__)
+            self.add_findings(
+                nodes,
+                "over_budget",
+                f"the predicted bound of {bound_ns} ns at depth {len(route.path)} exceeds "
+                f"phase_budget_ns ({self.phase_budget_ns}); "
+                f"the largest term is {largest_term} ({terms[largest_term]})",
+            )
+        margin_ns = self.phase_budget_ns - bound_ns
+        return {"path": route.path, "bound_ns": bound_ns, "margin_ns": margin_ns, "budget": terms}
+
+    def describe_group(self, group: RadioGroup) -> Table:
+        description = self.describe_route(group.radios, group.route)
+        if causes := ", ".join(group.single_points_of_failure):
+            detail = f"cannot lock after the loss of any one of {causes}"
+            self.add_findings(group.radios, "single_point_of_failure", detail)
+        radio, router = group.radios[0], self.router
+        routes = [
+            router.extend_route(radio, name, router.routes)
+            for name in radio.parents
+            if name in router.routes
+        ]
+        max_bound_ns = group.route and max(group.route.bound_ns, group.max_failover_bound_ns)
+        return description | {
+            "paths": [{"path": path, "bound_ns": math.ceil(value)} for path, _, value in routes],
+            "max_failover_bound_ns": math.ceil(max_bound_ns) if max_bound_ns else None,
+            "single_points_of_failure": group.single_points_of_failure,
+        }
+
+    def describe_server(self, node: Node) -> Table:
+        description = self.describe_route([node], self.router.routes.get(node.name))
+        client_count, cost = len(self.clients[node.name]), self.loss_costs[node.name]
+        gain, peak_failure = self.peak_gains[node.name]
+        peak_count = self.active_counts[node.name] + gain
+        if client_count > node.max_clients:
+            self.add_findings(
+                [node],
+                "over_capacity",
+                f"{client_count} active and standby clients exceed max_clients "
+                f"({node.max_clients}); up to {peak_count} are active after one failure",
+            )
+        if lost_count := cost["no_path_radio_count"] + cost["over_budget_radio_count"]:
+            detail = f"radios that cannot lock without it: {lost_count}"
+            self.add_findings([node], "single_point_of_failure", detail)
+        return description | {
+            "max_clients": node.max_clients,
+            "client_count": client_count,
+            "active_client_count": self.active_counts[node.name],
+            "peak_active_client_count": peak_count,
+            "peak_failure": peak_failure,
+            "loss": cost,
+        }
+
+    def compute_rollout(self) -> list[list[str]]:
+        """Returns waves. A node follows its path, and no wave has two parents of one node."""
+        routes = self.router.routes
+        alternates: dict[str, set[str]] = defaultdict(set)
+        nodes = [*self.router.servers.values(), *(group.radios[0] for group in self.groups)]
+        for node in nodes:
+            for name in node.parents:
+                alternates[name].update(node.parents)
+        paths = {name: routes[name].path if name in routes else () for name in self.router.servers}
+        wave_indices: dict[str, int] = {}
+        waves = defaultdict(list)
+        for name in sorted(paths, key=lambda name: len(paths[name])):
+            first_index = wave_indices[paths[name][0]] + 1 if paths[name] else 0
+            used_indices = {wave_indices.get(alternate) for alternate in alternates[name]}
+            wave_indices[name] = next(
+                index for index in itertools.count(first_index) if index not in used_indices
+            )
+            waves[wave_indices[name]].append(name)
+        radio_names = [radio.name for group in self.groups for radio in group.radios]
+        return list(filter(None, [*(waves[index] for index in sorted(waves)), radio_names]))
+
+    def build_report(self) -> Table:
+        report: Table = {"version": 1, "findings": self.findings, "rollout": self.compute_rollout()}
+        report |= {"grandmasters": {}, "relays": {}, "radios": {}}
+        for name, node in self.router.servers.items():
+            report[node.role + "s"][name] = self.describe_server(node)
+        for group in self.groups:
+            names = (radio.name for radio in group.radios)
+            report["radios"].update(dict.fromkeys(names, self.describe_group(group)))
+        return report

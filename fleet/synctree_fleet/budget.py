@@ -1,0 +1,142 @@
+"""Predicts what one link adds to the published bound. It is an estimate, not a guarantee."""
+
+import functools
+import math
+import operator
+from pathlib import Path
+from typing import NamedTuple
+
+from .classes import Classes, Table
+from .files import read_text_file
+from .inventory import Node
+
+# A typical distance of a survey's result from the true round trip; see docs/fleet.md.
+SURVEY_SLACK_NS = 120
+FIBRE_DELAY_PPM_PER_KELVIN = 8
+# Candidate numbers of exchanges between two packets that narrow the bound.
+EXCHANGE_COUNTS = [2**exponent for exponent in range(1, 17)]
+
+
+class Budget(NamedTuple):
+    reference_ns: float = 0
+    asymmetry_ns: float = 0
+    timestamp_ns: float = 0
+    round_trip_slack_ns: float = 0
+    jitter_ns: float = 0
+    burst_ns: float = 0
+
+    def add_link(self, link: "Budget") -> "Budget":
+        # The longest bursts of different links seldom coincide.
+        return Budget(*[*map(operator.add, self[:-1], link), max(self.burst_ns, link.burst_ns)])
+
+
+@functools.cache
+def read_sorted_trace(path: str) -> list[float]:
+    return sorted(map(float, read_text_file(Path(path)).split()))
+
+
+def compute_switch_quantile_ns(jitter: Table, probability: float) -> float:
+    """Uses the first-order lower tail: at each switch, P(delay < x) = idle + slope x / frame."""
+    frames = jitter["frame_ns"]
+    frame_ns = max(frame["ns"] for frame in frames) if isinstance(frames, list) else frames
+    load, switch_count = jitter["load"], jitter["switches"]
+    if probability <= (1 - load) ** switch_count:
+        return 0
+    slope = load * (1 - load) if jitter["model"] == "fifo" else load
+    # The delay of each switch at which all together have the probability; e accounts for the sum.
+    share = (probability ** (1 / switch_count) - (1 - load)) / slope
+    return share * frame_ns * max(1, switch_count / math.e)
+
+
+def compute_jitter_quantile_ns(jitter: Table, probability: float) -> float:
+    """Approximates the lower tail of a jitter model of docs/link-models.md."""
+    match jitter.get("model"):
+        case "exponential":
+            return jitter["mean_ns"] * probability
+        case "gamma":
+            shape = jitter["shape"]
+            log_quantile = (math.log(probability) + math.lgamma(shape + 1)) / shape
+            return jitter["scale_ns"] * math.exp(log_quantile)
+        case "uniform":
+            return get_upper_end(jitter["range_ns"]) * probability
+        case "priority" | "fifo":
+            return compute_switch_quantile_ns(jitter, probability)
+        case "slotted":
+            return jitter["period_ns"] * max(0, probability - jitter["open_ratio"])
+        case "trace":
+            delays_ns = read_sorted_trace(jitter["file"])
+            return delays_ns[int(probability * len(delays_ns))] - delays_ns[0]
+    return 0
+
+
+def get_upper_end(value: float | list[float]) -> float:
+    return value[-1] if isinstance(value, list) else value
+
+
+def compute_burst_duration_s(burst: Table) -> float:
+    """Returns the 99.9th percentile of the time for which the burst is on."""
+    period = burst.get("on_s")
+    if period is None:
+        return math.inf
+    if period["model"] == "pareto":
+        duration_s = period["min"] * 1000 ** min(1 / period["shape"], 10)
+    else:
+        duration_s = period.get("min", 0) + period["mean"] * math.log(1000)
+    return min(duration_s, period.get("max", math.inf))
+
+
+class BudgetModel:
+    def __init__(self, classes: Classes, cooling_kelvin: float) -> None:
+        self.classes = classes
+        self.cooling_ratio = cooling_kelvin * FIBRE_DELAY_PPM_PER_KELVIN * 1e-6
+        self.link_budgets: dict[tuple[str, ...], Budget] = {}
+
+    def get_link_budget(self, node: Node, parent: Node) -> Budget:
+        key = (node.role, node.link, node.oscillator, parent.oscillator)
+        full_key = (*key, parent.burst_down, parent.burst_up)
+        if full_key not in self.link_budgets:
+            self.link_budgets[full_key] = self.compute_link_budget(node, parent)
+        return self.link_budgets[full_key]
+
+    def compute_path_terms_ns(self, link: Table) -> tuple[float, float]:
+        """Returns the asymmetry and half the slack, for the longest link of the class."""
+        declared = link.get("declared", {})
+        round_trip_ns = 2 * get_upper_end(link.get("floor_ns", 0))
+        if "max_asymmetry_ns" not in declared:
+            return max(round_trip_ns, declared.get("min_round_trip_ns", 0)) / 2, 0
+        if "floor_window_s" in declared:
+            slack_ns = self.classes.document.get("round_trip_slack_ns", SURVEY_SLACK_NS)
+            slack_ns += self.cooling_ratio * round_trip_ns
+        else:
+            slack_ns = max(0, round_trip_ns - declared["min_round_trip_ns"])
+        return declared["max_asymmetry_ns"], slack_ns / 2
+
+    def compute_link_budget(self, node: Node, parent: Node) -> Budget:
+        classes = self.classes
+        link = classes.document["link"][node.link]
+        asymmetry_ns, slack_ns = self.compute_path_terms_ns(link)
+        timestamp_ns = 2 * classes.max_timestamp_error_ns
+        oscillators = [classes.get_oscillator_limits(end.oscillator) for end in (node, parent)]
+        drift_ppb_per_s = sum(limits["max_drift_ppb_per_s"] for limits in oscillators)
+        wander_ppb = sum(limits["max_wander_ppb"] for limits in oscillators)
+
+        def compute_growth_ns(gap_s: float) -> float:
+            """The formula of docs/declared-limits.md."""
+            bound_ns = asymmetry_ns + slack_ns + timestamp_ns
+            rate_ppb = math.sqrt(4 * drift_ppb_per_s * bound_ns) + 2 * wander_ppb
+            return rate_ppb * gap_s + drift_ppb_per_s * gap_s**2 / 2
+
+        jitter_ns = max(
+            min(
+                compute_jitter_quantile_ns(link.get(key, {}), 1 / exchange_count)
+                + compute_growth_ns(exchange_count / classes.get_rate_hz(node.role))
+                for exchange_count in EXCHANGE_COUNTS
+            )
+            for key in ("jitter_down", "jitter_up")
+        )
+        burst_ns = 0.0
+        for name in filter(None, (parent.burst_down, parent.burst_up)):
+            burst = classes.document["burst"][name]
+            growth_ns = compute_growth_ns(min(compute_burst_duration_s(burst), 1e9))
+            burst_ns = max(burst_ns, min(growth_ns, get_upper_end(burst["delay_ns"])))
+        return Budget(0, asymmetry_ns, timestamp_ns, slack_ns, jitter_ns, burst_ns)

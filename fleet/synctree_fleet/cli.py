@@ -1,0 +1,155 @@
+"""The command line of synctree-fleet."""
+
+import argparse
+import gc
+import json
+import signal
+import sys
+import time
+from collections.abc import Callable
+from pathlib import Path
+
+from .commission import commission_fleet
+from .files import InputError
+from .incidents import IncidentFinder
+from .plan import create_plan, load_plan
+from .plan_output import format_plan_summary, write_plan
+from .prometheus_api import PrometheusClient
+from .prometheus_config import DEFAULT_LISTEN_ADDRESS
+from .snapshot import fetch_snapshot
+from .status import FleetStatus
+
+EXIT_BAD_INPUT = 2
+
+
+def execute_plan(arguments: argparse.Namespace) -> int:
+    plan = create_plan(arguments.inventory, arguments.classes, arguments.output)
+    if arguments.cooling_kelvin is not None:
+        plan.state.cooling_kelvin = arguments.cooling_kelvin
+    report = write_plan(plan)
+    print(format_plan_summary(report))
+    return 1 if report["findings"] else 0
+
+
+def execute_commission(arguments: argparse.Namespace) -> int:
+    plan, client = load_plan(arguments.directory), PrometheusClient(arguments.prometheus)
+    is_complete = commission_fleet(plan, client, arguments.apply, arguments.accept_longer_routes)
+    return 0 if is_complete else 1
+
+
+def execute_status(arguments: argparse.Namespace) -> int:
+    plan, time_s = load_plan(arguments.directory), time.time() - arguments.age_s
+    snapshot = fetch_snapshot(PrometheusClient(arguments.prometheus), plan.inventory, time_s)
+    status = FleetStatus(plan, IncidentFinder(plan), snapshot, time_s)
+    print(json.dumps(status.describe_fleet()) if arguments.json else status.format_text())
+    return 1 if status.incidents or status.unmonitored_count else 0
+
+
+def execute_serve(arguments: argparse.Namespace) -> int:
+    from .web_server import create_server  # Flask's import time would delay the other commands.
+
+    plan, client = load_plan(arguments.directory), PrometheusClient(arguments.prometheus)
+    server = create_server(plan, client, arguments.listen)
+    print(f"Page: http://{arguments.listen}/", flush=True)
+    server.run()
+    return 0
+
+
+def execute_demo(arguments: argparse.Namespace) -> int:
+    from .demo import run_demo  # It imports Flask too.
+
+    return run_demo(arguments.listen, arguments.duration_s)
+
+
+def make_integer_parser(minimum: int, maximum: int) -> Callable[[str], int]:
+    def parse_integer(text: str) -> int:
+        if not text.isdecimal() or not minimum <= int(text) <= maximum:
+            raise argparse.ArgumentTypeError(
+                f"must be an integer from {minimum} to {maximum}, got {text!r}"
+            )
+        return int(text)
+
+    return parse_integer
+
+
+def create_parser() -> argparse.ArgumentParser:
+    parser = argparse.ArgumentParser(
+        "synctree-fleet", description="Plans, commissions and monitors a synctree network."
+    )
+    subparsers = parser.add_subparsers(required=True, metavar="COMMAND")
+
+    def add_command(
+        name: str, execute: Callable[[argparse.Namespace], int], description: str
+    ) -> argparse.ArgumentParser:
+        command = subparsers.add_parser(name, help=description, description=description)
+        command.set_defaults(execute=execute)
+        return command
+
+    plan = add_command("plan", execute_plan, "Check an inventory and write its configurations")
+    plan.add_argument("inventory", type=Path, metavar="INVENTORY.csv")
+    plan.add_argument(
+        "--classes", type=Path, required=True, metavar="FILE", help="oscillator and link tables"
+    )
+    plan.add_argument("--output", type=Path, required=True, metavar="DIR")
+    plan.add_argument(
+        "--cooling-kelvin",
+        type=make_integer_parser(0, 200),
+        metavar="N",
+        help="how far a fibre can cool after its survey (default: 20, or the last plan's)",
+    )
+    commission = add_command("commission", execute_commission, "Declare the surveyed round trips")
+    commission.add_argument(
+        "--apply",
+        metavar="COMMAND",
+        help="shell command that installs $SYNCTREE_CONFIG on $SYNCTREE_NODE, which is at "
+        "$SYNCTREE_ADDRESS, and reloads it",
+    )
+    commission.add_argument(
+        "--accept-longer-routes",
+        action="store_true",
+        help="commission lengthened links again; use it only if the old routes will not return",
+    )
+    status = add_command("status", execute_status, "Print the incidents and the worst radios")
+    status.add_argument("--json", action="store_true", help="print JSON, with every radio")
+    status.add_argument(
+        "--age-s", type=make_integer_parser(0, 10**9), default=0, metavar="N", help="show N s ago"
+    )
+    serve = add_command("serve", execute_serve, "Serve the web page and the incident metrics")
+    demo = add_command("demo", execute_demo, "Run a small live fleet with its page")
+    demo.add_argument(
+        "--duration-s",
+        type=make_integer_parser(1, 86_400),
+        default=900,
+        metavar="N",
+        help="default: %(default)s",
+    )
+    for command in (commission, status, serve):
+        command.add_argument("directory", type=Path, metavar="DIR", help="the output of plan")
+        command.add_argument(
+            "--prometheus",
+            default="http://127.0.0.1:9090",
+            metavar="URL",
+            help="default: %(default)s",
+        )
+    for command in (serve, demo):
+        command.add_argument(
+            "--listen",
+            default=DEFAULT_LISTEN_ADDRESS,
+            metavar="ADDRESS:PORT",
+            help="default: %(default)s",
+        )
+    return parser
+
+
+def main() -> int:
+    arguments = create_parser().parse_args()
+    # The default threshold of 700 allocations rescans a large inventory many times.
+    gc.set_threshold(1_000_000)
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    try:
+        return arguments.execute(arguments)
+    except KeyboardInterrupt:
+        return 128 + signal.SIGINT
+    except (InputError, OSError) as error:
+        print(f"synctree-fleet: {error}", file=sys.stderr)
+        return EXIT_BAD_INPUT

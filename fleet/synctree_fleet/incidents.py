@@ -1,0 +1,146 @@
+"""Reduces the impaired nodes of a snapshot to one incident for each upstream cause."""
+
+from collections import Counter
+from dataclasses import dataclass, field
+
+from .analysis import group_radios
+from .inventory import index_clients
+from .plan import Plan
+from .routing import Router
+from .snapshot import Snapshot
+
+
+@dataclass
+class Incident:
+    node: str
+    cause: str
+    summary: str
+    severity: str = "critical"
+    # Not locked because of this cause.
+    unlocked_radios: list[str] = field(default_factory=list)
+    # Locked, but their planned path or a candidate parent is impaired.
+    degraded_radios: list[str] = field(default_factory=list)
+
+
+class IncidentFinder:
+    def __init__(self, plan: Plan) -> None:
+        self.inventory = plan.inventory
+        self.clients = index_clients(plan.inventory)
+        router = Router(plan.inventory, plan.create_budget_model())
+        self.planned_paths = {name: route.path for name, route in router.routes.items()}
+        self.planned_radios: dict[str, list[str]] = {name: [] for name in self.clients}
+        for group in group_radios(plan.inventory, router):
+            names = [radio.name for radio in group.radios]
+            path = group.route.path if group.route else ()
+            self.planned_paths.update(dict.fromkeys(names, path))
+            for server_name in path:
+                self.planned_radios[server_name] += names
+
+    def find_rejection(self, name: str, snapshot: Snapshot) -> str | None:
+        """Returns the condition for which most of a server's clients, at least 2, cannot use it."""
+        clients = [snapshot[client.name] for client in self.clients.get(name, ())]
+        conditions = Counter(
+            client.unusable_sources[name] for client in clients if name in client.unusable_sources
+        )
+        if conditions.total() < 2:
+            return None
+        is_majority = 2 * conditions.total() > sum(client.is_reporting for client in clients)
+        return conditions.most_common(1)[0][0] if is_majority else None
+
+    def find_impairments(self, snapshot: Snapshot) -> dict[str, Incident]:
+        """Returns, for each impaired node, the incident that applies if it is the cause."""
+        impairments = {}
+        for name, node in snapshot.items():
+            if node.state == "down":
+                impairments[name] = Incident(name, "down", "does not answer")
+            elif node.is_reporting and node.state != "locked":
+                cause = node.reason or "not_locked"
+                impairments[name] = Incident(name, cause, f"is not locked: {cause}")
+            elif name in self.clients and (condition := self.find_rejection(name, snapshot)):
+                summary = f"is unusable for most of its clients: {condition}"
+                impairments[name] = Incident(name, "unusable", summary)
+        # Descendants lock later than a server that returns, and it remains their cause meanwhile.
+        stack = [name for name in impairments if snapshot[name].is_reporting]
+        while stack:
+            for name in self.inventory[stack.pop()].parents:
+                if snapshot[name].was_recently_impaired and name not in impairments:
+                    summary = "has returned, and nodes below it are not locked yet"
+                    impairments[name] = Incident(name, "recovering", summary)
+                    stack.append(name)
+        return impairments
+
+    def is_symptom(self, name: str, snapshot: Snapshot, impairments: dict[str, Incident]) -> bool:
+        """Returns whether impaired parents explain the impairment of the node `name`."""
+        parents, node = self.inventory[name].parents, snapshot[name]
+        if node.state == "down":
+            # Its metrics may take the same network path as its time.
+            return bool(parents) and all(snapshot[parent].state == "down" for parent in parents)
+        if node.state == "locked":
+            return node.parent in impairments
+        # A silent parent does not explain why the node contradicts a healthy one.
+        disputed = [key for key, value in node.unusable_sources.items() if value == "disputed"]
+        return any(parent in impairments for parent in disputed or parents)
+
+    def collect_members(self, root_name: str, symptom_names: set[str]) -> set[str]:
+        members, stack = {root_name}, [root_name]
+        while stack:
+            for client in self.clients.get(stack.pop(), ()):
+                if client.name in symptom_names and client.name not in members:
+                    members.add(client.name)
+                    stack.append(client.name)
+        return members
+
+    def list_radios(self, incident: Incident, members: set[str], snapshot: Snapshot) -> None:
+        names = members | set(self.planned_radios.get(incident.node, ()))
+        names.update(client.name for member in members for client in self.clients.get(member, ()))
+        for name in sorted(names):
+            if self.inventory[name].role != "radio":
+                continue
+            if name in members:
+                incident.unlocked_radios.append(name)
+            elif snapshot[name].state == "locked":
+                incident.degraded_radios.append(name)
+
+    def find_warnings(self, snapshot: Snapshot, impairments: dict[str, Incident]) -> list[Incident]:
+        """Returns an incident for each locked node that cannot use a healthy parent."""
+        incidents = []
+        for name, node in snapshot.items():
+            if not node.unusable_sources or name in impairments:
+                continue
+            sources = {
+                key: value for key, value in node.unusable_sources.items() if key not in impairments
+            }
+            summary = "cannot use " + ", ".join(f"{key} ({sources[key]})" for key in sources)
+            if "disputed" in sources.values():
+                incidents.append(Incident(name, "disputed", summary))
+            elif sources:
+                incidents.append(Incident(name, "source_unusable", summary, "warning"))
+        return incidents
+
+    def find_incidents(self, snapshot: Snapshot) -> list[Incident]:
+        """The incident with the most unlocked radios comes first."""
+        impairments = self.find_impairments(snapshot)
+        symptoms = {name for name in impairments if self.is_symptom(name, snapshot, impairments)}
+
+        def rank_as_cause(name: str) -> tuple[bool, bool, int]:
+            # Relays that list each other can all look like symptoms. The highest is then the cause.
+            depth = len(self.planned_paths.get(name, ()))
+            return name in symptoms, self.inventory[name].role == "radio", depth
+
+        incidents = []
+        explained_names: set[str] = set()
+        for name in sorted(impairments, key=rank_as_cause):
+            if name not in explained_names:
+                members = self.collect_members(name, symptoms)
+                explained_names |= members
+                self.list_radios(impairments[name], members, snapshot)
+                incidents.append(impairments[name])
+        incidents += self.find_warnings(snapshot, impairments)
+        return sorted(
+            incidents,
+            key=lambda item: (
+                item.severity,
+                -len(item.unlocked_radios),
+                -len(item.degraded_radios),
+            ),
+        )

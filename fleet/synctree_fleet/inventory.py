@@ -1,0 +1,232 @@
+"""Reads and validates the inventory, a CSV file with one row for each node."""
+
+import csv
+import difflib
+import io
+import itertools
+import re
+import socket
+from collections.abc import Iterator
+from dataclasses import dataclass
+from pathlib import Path
+
+from .classes import Classes
+from .files import InputError
+
+REQUIRED_COLUMNS = ("name", "role", "address", "parents", "oscillator", "link")
+OPTIONAL_COLUMNS = ("interface", "max_clients", "route_can_change", "burst_down", "burst_up")
+COLUMNS = REQUIRED_COLUMNS + OPTIONAL_COLUMNS
+ROLES = ("grandmaster", "relay", "radio")
+# The lab's rule. It also makes a name safe as a file name, and in TOML without escapes.
+NAME_PATTERN = re.compile(r"[A-Za-z0-9][A-Za-z0-9_.-]{0,63}")
+INTERFACE_PATTERN = re.compile(r"[A-Za-z0-9_][A-Za-z0-9_.@-]{0,14}")
+MAX_NODE_COUNT = 1_000_000
+MAX_PARENT_COUNT = 16
+MAX_HEADER_ROW = 20
+MAX_REPORTED_ERROR_COUNT = 50
+
+
+@dataclass(slots=True, eq=False)
+class Node:
+    line_number: int
+    name: str
+    role: str
+    address: str
+    parents: tuple[str, ...]
+    oscillator: str
+    link: str
+    interface: str
+    max_clients: int
+    route_can_change: bool
+    burst_down: str
+    burst_up: str
+
+
+Inventory = dict[str, Node]
+
+
+def iterate_rows(
+    text: str, delimiter: str, path: Path, is_strict: bool
+) -> Iterator[tuple[int, list[str]]]:
+    """Yields the first line number and the stripped cells of each row that is not empty."""
+    reader = csv.reader(
+        io.StringIO(text, newline=""), delimiter=delimiter, skipinitialspace=True, strict=is_strict
+    )
+    line_number = 1
+    try:
+        for row in reader:
+            cells = [cell.strip() for cell in row]
+            if any(cells):
+                yield line_number, cells
+            line_number = reader.line_num + 1
+    except csv.Error as error:
+        raise InputError(f"{path}:{line_number}: {error}; check the quotes") from None
+
+
+def find_header(text: str, path: Path) -> tuple[list[str], Iterator[tuple[int, list[str]]]]:
+    """Returns the column names and the rows below them. Title rows above them are skipped."""
+    missing_columns, best_line_number = list(REQUIRED_COLUMNS), 1
+    for delimiter in ",;\t":
+        rows = iterate_rows(text, delimiter, path, is_strict=False)
+        for index, (line_number, cells) in zip(range(MAX_HEADER_ROW), rows):
+            header = [re.sub(r"[\s-]+", "_", cell.lower()) for cell in cells]
+            missing = [column for column in REQUIRED_COLUMNS if column not in header]
+            if not missing:
+                check_header(header, f"{path}:{line_number}")
+                rows = iterate_rows(text, delimiter, path, is_strict=True)
+                return header, itertools.islice(rows, index + 1, None)
+            if len(missing) < len(missing_columns):
+                missing_columns, best_line_number = missing, line_number
+    raise InputError(f"{path}:{best_line_number}: the header lacks {', '.join(missing_columns)}")
+
+
+def check_header(header: list[str], location: str) -> None:
+    absent_columns = [column for column in OPTIONAL_COLUMNS if column not in header]
+    for column in header:
+        if column in COLUMNS:
+            if header.count(column) > 1:
+                raise InputError(f"{location}: the header has the column {column} twice")
+        elif matches := difflib.get_close_matches(column, absent_columns, cutoff=0.9):
+            raise InputError(f"{location}: unknown column {column!r}; did you mean {matches[0]}?")
+
+
+def parse_address(text: str) -> str:
+    """Returns the canonical form of a unicast address."""
+    family = socket.AF_INET6 if ":" in text else socket.AF_INET
+    try:
+        packed = socket.inet_pton(family, text)
+    except (OSError, ValueError):
+        raise ValueError(f"address must be an IPv4 or IPv6 address, got {text!r}") from None
+    if packed.startswith(bytes(10) + b"\xff\xff"):
+        family, packed = socket.AF_INET, packed[12:]
+    if not any(packed) or packed[0] >= (224 if family == socket.AF_INET else 255):
+        raise ValueError(f"address must be a unicast address, got {text!r}")
+    if family == socket.AF_INET6 and b"\xfe\x80" <= packed < b"\xfe\xc0":
+        raise ValueError(f"address must not be link-local, got {text!r}")
+    return socket.inet_ntop(family, packed)
+
+
+def check_class_name(column: str, table_name: str, name: str, classes: Classes) -> None:
+    if name not in classes.document[table_name]:
+        defined = ", ".join(classes.document[table_name]) or "none"
+        raise ValueError(
+            f"{column} must be one of the {table_name} classes ({defined}), got {name!r}"
+        )
+
+
+def parse_max_clients(text: str) -> int:
+    if not re.fullmatch(r"[1-9][0-9]{0,6}", text) or int(text) > MAX_NODE_COUNT:
+        raise ValueError(f"max_clients must be 1 to {MAX_NODE_COUNT}, in digits only, got {text!r}")
+    return int(text)
+
+
+def parse_route_can_change(text: str) -> bool:
+    if text.lower() not in ("yes", "true", "1", "no", "false", "0"):
+        raise ValueError(f"route_can_change must be yes or no, got {text!r}")
+    return text.lower() in ("yes", "true", "1")
+
+
+def parse_row(line_number: int, row: dict[str, str], classes: Classes) -> Node:
+    name, role = row["name"], row["role"].lower()
+    if not NAME_PATTERN.fullmatch(name):
+        raise ValueError(
+            "name must be 1 to 64 ASCII letters, digits, '-', '_' or '.' and start with a letter "
+            f"or digit, got {name!r}"
+        )
+    if role not in ROLES:
+        raise ValueError(f"role must be grandmaster, relay or radio, got {row['role']!r}")
+    node = Node(
+        line_number,
+        name,
+        role,
+        parse_address(row["address"]),
+        tuple(row["parents"].split()),
+        row["oscillator"],
+        row["link"] if role != "grandmaster" else "",
+        row.get("interface", ""),
+        parse_max_clients(row["max_clients"]) if row.get("max_clients") else 4096,
+        parse_route_can_change(row["route_can_change"]) if row.get("route_can_change") else False,
+        row.get("burst_down", ""),
+        row.get("burst_up", ""),
+    )
+    check_class_name("oscillator", "oscillator", node.oscillator, classes)
+    if role == "grandmaster":
+        if node.parents:
+            raise ValueError(f"parents must be empty for a grandmaster, got {row['parents']!r}")
+    elif not 1 <= len(node.parents) <= MAX_PARENT_COUNT:
+        raise ValueError(f"parents must have 1 to {MAX_PARENT_COUNT} names, got {row['parents']!r}")
+    else:
+        check_class_name("link", "link", node.link, classes)
+    for column in ("burst_down", "burst_up"):
+        if row.get(column):
+            check_class_name(column, "burst", row[column], classes)
+    if node.interface and not INTERFACE_PATTERN.fullmatch(node.interface):
+        raise ValueError(f"interface must be a Linux interface name, got {node.interface!r}")
+    return node
+
+
+def check_parents(node: Node, inventory: Inventory, rejected_names: set[str]) -> None:
+    for name in node.parents:
+        parent = inventory.get(name)
+        if parent is None:
+            if name not in rejected_names:
+                raise ValueError(f"parents names an undefined node: {name!r}")
+        elif parent is node:
+            raise ValueError(f"parents names the node itself: {name!r}")
+        elif parent.role == "radio":
+            raise ValueError(f"parents names a radio, which serves no clients: {name!r}")
+        elif node.parents.count(name) > 1:
+            raise ValueError(f"parents names a node twice: {name!r}")
+        elif (":" in parent.address) != (":" in node.address):
+            raise ValueError(f"address {node.address} has another IP version than parent {name!r}")
+
+
+def parse_inventory(text: str, path: Path, classes: Classes) -> Inventory:
+    """Raises one `InputError` that names each bad row of `text`, the content of `path`."""
+    header, rows = find_header(text, path)
+    inventory: Inventory = {}
+    nodes_by_address: Inventory = {}
+    rejected_names = set()
+    errors = []
+    for line_number, cells in rows:
+        row = dict(zip(header, cells + [""] * (len(header) - len(cells))))
+        try:
+            if any(cells[len(header) :]):
+                raise ValueError(f"the row has {len(cells)} cells, and the header {len(header)}")
+            node = parse_row(line_number, row, classes)
+            if (other := inventory.setdefault(node.name, node)) is not node:
+                raise ValueError(f"name {node.name!r} duplicates line {other.line_number}")
+            if (other := nodes_by_address.setdefault(node.address, node)) is not node:
+                raise ValueError(f"address {node.address} duplicates line {other.line_number}")
+        except ValueError as error:
+            rejected_names.add(row["name"])
+            errors.append((line_number, str(error)))
+    for node in inventory.values():
+        try:
+            check_parents(node, inventory, rejected_names)
+        except ValueError as error:
+            errors.append((node.line_number, str(error)))
+    if errors:
+        lines = [f"{path}:{line_number}: {cause}" for line_number, cause in sorted(errors)]
+        if len(lines) > MAX_REPORTED_ERROR_COUNT:
+            lines[MAX_REPORTED_ERROR_COUNT:] = [f"{path}: {len(errors)} errors in all"]
+        raise InputError("\n".join(lines))
+    if not 1 <= len(inventory) <= MAX_NODE_COUNT:
+        raise InputError(f"{path}: expected 1 to {MAX_NODE_COUNT} nodes, got {len(inventory)}")
+    return inventory
+
+
+def index_clients(inventory: Inventory) -> dict[str, list[Node]]:
+    """Returns, for each grandmaster and relay, the nodes that list it as a parent."""
+    clients: dict[str, list[Node]] = {
+        name: [] for name, node in inventory.items() if node.role != "radio"
+    }
+    for node in inventory.values():
+        for parent_name in node.parents:
+            clients[parent_name].append(node)
+    return clients
+
+
+def can_route_change(node: Node, parent: Node) -> bool:
+    """Two nodes that list each other share one link, so the row of either can say so."""
+    return node.route_can_change or (parent.route_can_change and node.name in parent.parents)

@@ -1,0 +1,77 @@
+"""Writes the Prometheus configuration, scrape targets and alert rules of a fleet."""
+
+import json
+
+import yaml
+
+from .files import write_text_file
+from .installation import DATA_DIRECTORY
+from .plan import Plan
+
+DEFAULT_LISTEN_ADDRESS = "127.0.0.1:9320"
+SCRAPE_INTERVAL_S = 10
+# The single-node rules that fire below a cause too. The incident rules replace them.
+SYMPTOM_ALERT_NAMES = {
+    "SynctreeDown",
+    "SynctreeNotLocked",
+    "SynctreeBoundOverBudget",
+    "SynctreeReferenceLost",
+    "SynctreeDisputed",
+    "SynctreeSourceUnusable",
+    "SynctreeParentFlapping",
+    "SynctreeSurveyIncomplete",
+    "SynctreeAssuranceUnknown",
+}
+
+
+def format_endpoint(address: str, port: int) -> str:
+    return f"[{address}]:{port}" if ":" in address else f"{address}:{port}"
+
+
+def format_rules() -> str:
+    groups = [
+        group
+        for name in ("fleet-alerts.yml", "synctree-alerts.yml")
+        for group in yaml.safe_load((DATA_DIRECTORY / name).read_text())["groups"]
+    ]
+    for group in groups:
+        group["rules"] = [
+            rule for rule in group["rules"] if rule["alert"] not in SYMPTOM_ALERT_NAMES
+        ]
+    return yaml.safe_dump({"groups": groups}, sort_keys=False)
+
+
+def write_prometheus_config(
+    plan: Plan,
+    fleet_endpoint: str | None = DEFAULT_LISTEN_ADDRESS,
+    scrape_interval_s: int = SCRAPE_INTERVAL_S,
+) -> None:
+    directory = plan.directory / "prometheus"
+    directory.mkdir(exist_ok=True)
+    half_interval = f"{scrape_interval_s * 500}ms"
+    node_job = {
+        "job_name": "synctree",
+        "scrape_interval": f"{scrape_interval_s}s",
+        "scrape_timeout": half_interval,
+        "file_sd_configs": [{"files": ["targets.json"]}],
+    }
+    fleet_job = {
+        "job_name": "synctree-fleet",
+        "scrape_interval": half_interval,
+        "static_configs": [{"targets": [fleet_endpoint]}],
+    }
+    config = {
+        "global": {"evaluation_interval": half_interval},
+        "rule_files": ["alerts.yml"],
+        "scrape_configs": [node_job, fleet_job] if fleet_endpoint else [node_job],
+    }
+    targets = [
+        {
+            "targets": [format_endpoint(node.address, plan.metrics_port)],
+            "labels": {"node": name, "planned_role": node.role},
+        }
+        for name, node in plan.inventory.items()
+    ]
+    write_text_file(directory / "targets.json", json.dumps(targets))
+    write_text_file(directory / "alerts.yml", format_rules())
+    write_text_file(directory / "prometheus.yml", yaml.safe_dump(config, sort_keys=False))

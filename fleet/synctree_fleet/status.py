@@ -1,0 +1,168 @@
+"""The views of one snapshot: the summary, the tree, search results, metrics and terminal text."""
+
+import heapq
+import math
+from collections import Counter, defaultdict
+from datetime import datetime, timezone
+
+from .classes import Table
+from .incidents import IncidentFinder
+from .plan import Plan
+from .snapshot import Snapshot
+from .text_format import format_count, format_names, truncate_lines
+
+RANKED_RADIO_COUNT = 20
+STATES = ("locked", "holdover", "free-running", "down", "unmonitored")
+
+
+class FleetStatus:
+    def __init__(self, plan: Plan, finder: IncidentFinder, snapshot: Snapshot, time_s: float):
+        self.inventory = plan.inventory
+        self.phase_budget_ns = plan.classes.phase_budget_ns
+        self.planned_paths = finder.planned_paths
+        self.snapshot = snapshot
+        self.time_s = time_s
+        self.incidents = finder.find_incidents(snapshot)
+        self.state_counts: dict[str, Counter[str]] = defaultdict(Counter)
+        self.children = defaultdict(list)
+        for name, node in self.inventory.items():
+            self.state_counts[node.role][snapshot[name].state] += 1
+            self.children[self.get_tree_parent(name)].append(name)
+
+    @property
+    def unmonitored_count(self) -> int:
+        return sum(counts["unmonitored"] for counts in self.state_counts.values())
+
+    def get_tree_parent(self, name: str) -> str | None:
+        """Returns the active parent or, without one, the planned parent."""
+        parent = self.snapshot[name].parent
+        if parent in self.inventory:
+            return parent
+        return next(iter(self.planned_paths.get(name, ())), None)
+
+    def rank_node(self, name: str) -> tuple[bool, float]:
+        """Orders nodes that are not locked first, then by ascending margin."""
+        node = self.snapshot[name]
+        return node.state == "locked", -(math.inf if node.bound_ns is None else node.bound_ns)
+
+    def describe_node(self, name: str) -> Table:
+        node = self.snapshot[name]
+        return {
+            "name": name,
+            "role": self.inventory[name].role,
+            "state": node.state,
+            "reason": node.reason,
+            "parent": node.parent,
+            "bound_ns": node.bound_ns,
+            "margin_ns": None if node.bound_ns is None else self.phase_budget_ns - node.bound_ns,
+            "child_count": len(self.children.get(name, ())),
+        }
+
+    def describe_nodes(self, names: list[str], limit: int | None) -> Table:
+        """Returns the count of `names`, and the first `limit` of them: servers, then by rank."""
+        first_names = heapq.nsmallest(
+            len(names) if limit is None else limit,
+            names,
+            key=lambda name: (self.inventory[name].role == "radio", self.rank_node(name)),
+        )
+        return {"count": len(names), "nodes": list(map(self.describe_node, first_names))}
+
+    def search_nodes(self, text: str, limit: int) -> Table:
+        text = text.strip().lower()
+        nodes = self.inventory.values()
+        return self.describe_nodes(
+            [node.name for node in nodes if text in node.name.lower() or text in node.address],
+            limit,
+        )
+
+    def describe_branch(self, name: str | None, limit: int) -> Table:
+        """Describes a node with its ancestors, candidate parents and children; None is the root."""
+        chain: list[str] = []
+        ancestor = name
+        # Scrapes of different times can show a loop that never existed.
+        while ancestor is not None and ancestor not in chain:
+            chain.append(ancestor)
+            ancestor = self.get_tree_parent(ancestor)
+        branch: Table = {
+            "chain": list(map(self.describe_node, reversed(chain))),
+            "children": self.describe_nodes(self.children.get(name, []), limit),
+        }
+        if name is not None:
+            conditions = self.snapshot[name].unusable_sources
+            branch["address"] = self.inventory[name].address
+            branch["sources"] = [
+                {"name": parent, "problem": conditions.get(parent)}
+                for parent in self.inventory[name].parents
+            ]
+        return branch
+
+    def describe_fleet(self, limit: int | None = None) -> Table:
+        """`limit` applies to the incidents and to the radios of each, and shortens the ranking."""
+        radio_names = [name for name, node in self.inventory.items() if node.role == "radio"]
+        return {
+            "time_s": self.time_s,
+            "phase_budget_ns": self.phase_budget_ns,
+            "state_counts": self.state_counts,
+            "unmonitored_count": self.unmonitored_count,
+            "incident_count": len(self.incidents),
+            "incidents": [
+                vars(incident)
+                | {
+                    "unlocked_radios": incident.unlocked_radios[:limit],
+                    "degraded_radios": incident.degraded_radios[:limit],
+                    "unlocked_radio_count": len(incident.unlocked_radios),
+                    "degraded_radio_count": len(incident.degraded_radios),
+                }
+                for incident in self.incidents[:limit]
+            ],
+            "radios": self.describe_nodes(radio_names, limit and RANKED_RADIO_COUNT),
+        }
+
+    def format_metrics(self) -> str:
+        families = {
+            "incident_radios": (
+                "Radios that are not locked because of each cause.",
+                {
+                    f'{{node="{item.node}",cause="{item.cause}",severity="{item.severity}"}}': len(
+                        item.unlocked_radios
+                    )
+                    for item in self.incidents
+                },
+            ),
+            "nodes": (
+                "Planned nodes by role and state.",
+                {
+                    f'{{role="{role}",state="{state}"}}': counts[state]
+                    for role, counts in self.state_counts.items()
+                    for state in STATES
+                },
+            ),
+        }
+        lines = []
+        for suffix, (description, samples) in families.items():
+            name = f"synctree_fleet_{suffix}"
+            lines += [f"# HELP {name} {description}", f"# TYPE {name} gauge"]
+            lines += [f"{name}{labels} {value}" for labels, value in samples.items()]
+        return "\n".join(lines) + "\n"
+
+    def format_text(self) -> str:
+        lines = [f"{datetime.fromtimestamp(self.time_s, timezone.utc):%Y-%m-%d %H:%M:%S} UTC"]
+        for role, counts in self.state_counts.items():
+            texts = [f"{counts[state]:,} {state}" for state in STATES if counts[state]]
+            lines.append(f"{role.capitalize()}s: {', '.join(texts)}")
+        lines += ["", format_count(len(self.incidents), "incident")]
+        descriptions = []
+        for incident in self.incidents:
+            text = f"{incident.severity}: {incident.node} {incident.summary}"
+            if incident.unlocked_radios:
+                text += f"\n  not locked: {format_names(incident.unlocked_radios)}"
+            if incident.degraded_radios:
+                text += f"\n  locked, with a path lost: {format_names(incident.degraded_radios)}"
+            descriptions.append(text)
+        lines += [*truncate_lines(descriptions), ""]
+        keys = ("name", "state", "margin_ns", "bound_ns", "parent")
+        radios = self.describe_fleet(RANKED_RADIO_COUNT)["radios"]["nodes"]
+        rows = [[key.upper() for key in keys]]
+        rows += [["-" if row[key] is None else str(row[key]) for key in keys] for row in radios]
+        widths = [max(map(len, column)) for column in zip(*rows)]
+        return "\n".join(lines + ["  ".join(map(str.ljust, row, widths)).rstrip() for row in rows])

@@ -1,0 +1,107 @@
+"""Serves the fleet page, its data, and the incident metrics on which Prometheus alerts."""
+
+import functools
+import logging
+import threading
+import time
+
+import flask
+import waitress.server
+
+from .classes import Table
+from .files import InputError
+from .incidents import IncidentFinder
+from .installation import DATA_DIRECTORY
+from .plan import CLASSES_NAME, INVENTORY_NAME, Plan, load_plan
+from .prometheus_api import PrometheusClient
+from .snapshot import fetch_snapshot
+from .status import FleetStatus
+
+HISTORY_DURATION_S = 3600
+HISTORY_STEP_S = 10
+HISTORY_QUERIES = {
+    "unlocked_radios": 'sum(synctree_fleet_nodes{role="radio", state!~"locked|unmonitored"})',
+    "incidents": "count(synctree_fleet_incident_radios) or 0 * count(synctree_fleet_nodes)",
+}
+# Requests for the present within one such period share a snapshot.
+SNAPSHOT_PERIOD_S = 2
+LIST_LIMIT = 200
+
+
+class StatusCache:
+    """Follows a new plan in the same directory. One thread at a time queries Prometheus."""
+
+    def __init__(self, plan: Plan, client: PrometheusClient) -> None:
+        self.client = client
+        self.plan, self.finder = plan, IncidentFinder(plan)
+        self.plan_version = self.read_plan_version()
+        self.lock = threading.Lock()
+        self.fetch_cached_status = functools.lru_cache(maxsize=4)(self.fetch_status)
+
+    def read_plan_version(self) -> list[int]:
+        paths = [self.plan.directory / name for name in (INVENTORY_NAME, CLASSES_NAME)]
+        return [path.stat().st_mtime_ns for path in paths]
+
+    def fetch_status(self, time_s: float) -> FleetStatus:
+        if (version := self.read_plan_version()) != self.plan_version:
+            self.plan = load_plan(self.plan.directory)
+            self.finder, self.plan_version = IncidentFinder(self.plan), version
+        snapshot = fetch_snapshot(self.client, self.plan.inventory, time_s)
+        return FleetStatus(self.plan, self.finder, snapshot, time_s)
+
+    def get_status(self, time_s: int | None = None) -> FleetStatus:
+        present_s = time.time() // SNAPSHOT_PERIOD_S * SNAPSHOT_PERIOD_S
+        with self.lock:
+            return self.fetch_cached_status(min(max(time_s or present_s, 0), present_s))
+
+
+def create_application(plan: Plan, client: PrometheusClient) -> flask.Flask:
+    application = flask.Flask(__name__, static_folder=DATA_DIRECTORY / "page", static_url_path="")
+    cache = StatusCache(plan, client)
+
+    @application.get("/")
+    def get_page() -> flask.Response:
+        return application.send_static_file("fleet.html")
+
+    @application.get("/api/status")
+    def get_status() -> Table:
+        arguments = flask.request.args
+        status = cache.get_status(arguments.get("time", type=int))
+        name, search_text = arguments.get("node"), arguments.get("search")
+        return status.describe_fleet(LIST_LIMIT) | {
+            "present_s": time.time(),
+            "branch": status.describe_branch(name if name in status.snapshot else None, LIST_LIMIT),
+            "matches": status.search_nodes(search_text, LIST_LIMIT) if search_text else None,
+        }
+
+    @application.get("/api/history")
+    def get_history() -> Table:
+        end_s = int(time.time())
+        start_s = end_s - HISTORY_DURATION_S
+        series = {
+            name: client.query_points(query, start_s, end_s, HISTORY_STEP_S)
+            for name, query in HISTORY_QUERIES.items()
+        }
+        return {"start_s": start_s, **series}
+
+    @application.get("/metrics")
+    def get_metrics() -> flask.Response:
+        return flask.Response(cache.get_status().format_metrics(), mimetype="text/plain")
+
+    @application.errorhandler(InputError)
+    def report_error(error: InputError) -> tuple[Table, int]:
+        return {"error": str(error)}, 503
+
+    return application
+
+
+def create_server(
+    plan: Plan, client: PrometheusClient, listen_address: str
+) -> waitress.server.BaseWSGIServer | waitress.server.MultiSocketServer:
+    # A page load has more requests than there are threads, which waitress would log each time.
+    logging.getLogger("waitress.queue").setLevel(logging.ERROR)
+    application = create_application(plan, client)
+    try:
+        return waitress.server.create_server(application, listen=listen_address)
+    except (OSError, ValueError) as error:
+        raise InputError(f"cannot listen on {listen_address}: {error}") from None

@@ -1,0 +1,111 @@
+"""synctree-fleet with real daemons, Prometheus and Chromium."""
+
+import json
+import subprocess
+import urllib.parse
+
+import pytest
+from selenium.webdriver import ActionChains, Keys
+from selenium.webdriver.common.by import By
+
+from chromium import start_chromium
+from fleet_commands import HEADER, SYNCTREE_FLEET, run_plan
+from harness import (
+    SOURCE_DIRECTORY,
+    SYNCTREECTL,
+    SYNCTREED,
+    allocate_address,
+    run_command,
+    wait_until,
+)
+from monitoring import fetch_http
+
+
+def test_planned_configurations_lock_with_authentication(network):
+    rows = "gm,grandmaster,127.0.0.2,,host,\nradio,radio,127.0.0.3,gm,host,loopback"
+    classes = 'timestamping = "kernel"\nphase_budget_ns = 1e6\n[oscillator.host]\n[link.loopback]'
+    run_plan(network.directory, f"{HEADER}\n{rows}", classes, expected_status=1)
+    prefix = network.create_loopback_namespace()
+    paths = {name: network.directory / f"plan/configs/{name}.toml" for name in ("gm", "radio")}
+    for name, path in paths.items():
+        with path.open("a") as config:
+            config.write(f'[paths]\nclock_page = "{name}.clock"\ncontrol_socket = "{name}.sock"\n')
+        network.start_process(*prefix, SYNCTREED, "--config", path)
+        wait_until(path.with_suffix(".sock").exists, f"{name} opens its control socket")
+    run_command(SYNCTREECTL, "--config", paths["gm"], "reference", "renew", "--duration-s", 600)
+    run_command(SYNCTREECTL, "--config", paths["radio"], "wait-locked")
+
+
+def test_commissioning_a_live_tree_ends_proven_without_a_loss_of_lock(tmp_path):
+    options = ["--relays=2", "--radios=4", "--duration-s=180", "--scrape-interval-s=2"]
+    command = [SOURCE_DIRECTORY / "bench/fleet/run", "commission", f"--output={tmp_path}/tree"]
+    output = run_command(*command, *options, "--floor-window-s=20", timeout_s=400).stdout
+    assert "Commissioned 9 of 9 surveyed links." in output
+    assert json.loads(output.splitlines()[-1])["max_slack_ns"] < 1000
+
+
+@pytest.fixture
+def browser():
+    with start_chromium() as driver:
+        yield driver
+
+
+def get_text(browser, selector):
+    """Reads in one step, because each refresh can replace the element."""
+    return (
+        browser.execute_script("return document.querySelector(arguments[0])?.innerText", selector)
+        or ""
+    )
+
+
+def wait_for_text(browser, selector, text, timeout_s=30):
+    wait_until(lambda: text in get_text(browser, selector), f"{selector} shows {text}", timeout_s)
+
+
+def test_demo_page_names_one_cause_and_works_by_keyboard_at_390_px(network, browser):
+    endpoint = f"{allocate_address()}:19320"
+    demo = network.start_process(
+        SYNCTREE_FLEET, "demo", "--listen", endpoint, stdout=subprocess.PIPE
+    )
+    page_url, alerts_url = (demo.stdout.readline().split()[-1] for _ in range(2))
+    alerts_location = urllib.parse.urlsplit(alerts_url)
+    metrics = {"width": 390, "height": 800, "deviceScaleFactor": 1, "mobile": False}
+    browser.execute_cdp_cmd("Emulation.setDeviceMetricsOverride", metrics)
+    browser.get(page_url)
+    wait_for_text(browser, "#verdict", "Healthy", 60)
+
+    wait_for_text(browser, "#incidents", "hill does not answer", 90)
+    wait_for_text(browser, "#incidents", "3 radios not locked\n1 radio locked")
+    assert get_text(browser, "#verdict") == "1 incident"
+    assert get_text(browser, "#radios td").startswith("hill-radio")
+
+    def list_firing_alerts():
+        reply = fetch_http(alerts_location.hostname, alerts_location.port, alerts_location.path)
+        alerts = json.loads(reply)["data"]["alerts"]
+        return [alert["labels"].get("node") for alert in alerts if alert["state"] == "firing"]
+
+    assert wait_until(list_firing_alerts, "an alert fires") == ["hill"]
+
+    def press_keys(*keys):
+        ActionChains(browser).send_keys(*keys).perform()
+
+    press_keys(Keys.TAB, Keys.TAB, Keys.ENTER, Keys.TAB, Keys.ENTER)
+    wait_for_text(browser, '#tree [aria-current="true"]', "hill-radio-1")
+    press_keys(Keys.TAB, "TOWN-RADIO")
+    wait_for_text(browser, "#tree", "8 matching nodes")
+    browser.back()
+    wait_for_text(browser, '#tree [aria-current="true"]', "hill-radio-1")
+    assert browser.execute_script("return document.documentElement.scrollWidth") <= 390
+
+    wait_for_text(browser, "#verdict", "Healthy", 70)
+    slider = browser.find_element(By.ID, "time-slider")
+    slider.send_keys(Keys.LEFT * 7)
+    wait_for_text(browser, "#incidents", "hill does not answer")
+    assert get_text(browser, "#snapshot-time").startswith("Past")
+    slider.send_keys(Keys.HOME)
+    wait_for_text(browser, "#warnings", "no data for 19 nodes")
+    assert browser.get_log("browser") == []
+
+    demo.terminate()
+    demo.wait()
+    wait_for_text(browser, "#warnings", "The page is out of date")

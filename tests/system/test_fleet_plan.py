@@ -1,0 +1,173 @@
+"""synctree-fleet plan."""
+
+import csv
+import random
+
+import pytest
+
+from fleet_commands import HEADER, SAMPLE_INVENTORY, read_config, read_plan, run_plan
+from harness import SYNCTREE_LAB, SYNCTREECTL, run_command
+from lab_commands import read_report
+
+SAMPLE_TEXT = SAMPLE_INVENTORY.read_text()
+
+
+def format_inventory(parents_by_name, links=None, max_clients=""):
+    """The first letter of a name gives the role: g, r, or u for a radio."""
+    lines = [HEADER + ",max_clients"]
+    for index, (name, parents) in enumerate(parents_by_name.items(), 1):
+        role = {"g": "grandmaster", "r": "relay", "u": "radio"}[name[0]]
+        link = (links or {}).get(name, "fibre")
+        lines.append(f"{name},{role},2001:db8::{index},{parents},ocxo,{link},{max_clients}")
+    return "\n".join(lines)
+
+
+def list_findings(plan, kind):
+    return {finding["node"] for finding in plan["findings"] if finding["kind"] == kind}
+
+
+def test_configurations_are_valid_and_the_scenario_stays_within_the_budgets(tmp_path):
+    run_plan(tmp_path, SAMPLE_TEXT, expected_status=1)
+    paths = list(tmp_path.glob("plan/configs/*.toml"))
+    assert len(paths) == 19
+    for path in paths:
+        assert run_command(SYNCTREECTL, "check-config", path).stderr == ""
+        assert "authentication" in read_config(tmp_path, path.stem)
+    run_command("promtool", "check", "config", tmp_path / "plan/prometheus/prometheus.yml")
+
+    options = ["--output", tmp_path, "--threads", 1, "--trace", "*radio*"]
+    run_command(SYNCTREE_LAB, "simulate", tmp_path / "plan/scenario.toml", *options)
+    assert read_report(tmp_path)["locked_ratio"] == 1
+    with (tmp_path / "trace.csv").open() as trace:
+        rows = list(csv.DictReader(trace))
+    for name, radio in read_plan(tmp_path)["radios"].items():
+        bounds_ns = [
+            float(row["bound_ns"]) for row in rows[len(rows) // 2 :] if row["node"] == name
+        ]
+        assert radio["bound_ns"] / 2 < max(bounds_ns) <= radio["bound_ns"]
+
+
+def test_each_kind_of_finding_names_its_nodes(tmp_path):
+    tree = {"g1": "", "g2": "", "r1": "g1 g2", "r2": "g1 g2", "r3": "r4", "r4": "r3"}
+    tree |= {"u-good": "r1 r2", "u-single": "r1", "u-island": "r3", "u-far": "r1 r2"}
+    inventory = format_inventory(tree, {"u-far": "undeclared"}, max_clients=2)
+    result = run_plan(tmp_path, inventory, "[link.undeclared]\nfloor_ns = 20000", expected_status=1)
+    plan = read_plan(tmp_path)
+    assert list_findings(plan, "no_path") == {"r3", "r4", "u-island"}
+    assert list_findings(plan, "over_budget") == {"u-far"}
+    assert list_findings(plan, "single_point_of_failure") == {"r1", "u-single"}
+    assert list_findings(plan, "over_capacity") == {"r1"}
+    assert "the largest term is asymmetry_ns (20030)" in result.stdout
+    paths = [entry["path"] for entry in plan["radios"]["u-good"]["paths"]]
+    assert paths == [["r1", "g1"], ["r2", "g1"]]
+    standby = plan["relays"]["r2"]
+    assert (standby["active_client_count"], standby["peak_active_client_count"]) == (0, 2)
+    assert standby["peak_failure"] == "r1"
+
+
+def test_standby_over_the_budget_gives_no_redundancy(tmp_path):
+    tree = {"g1": "", "g2": "", "r1": "g1 g2", "r2": "g1 g2", "u": "r2 r1"}
+    inventory = format_inventory(tree, {"r2": "undeclared"})
+    run_plan(tmp_path, inventory, "[link.undeclared]\nfloor_ns = 20000", expected_status=1)
+    plan = read_plan(tmp_path)
+    assert plan["radios"]["u"]["path"] == ["r1", "g1"]
+    assert plan["radios"]["u"]["single_points_of_failure"] == ["r1"]
+    assert plan["relays"]["r1"]["loss"]["over_budget_radio_count"] == 1
+
+
+@pytest.mark.parametrize("seed", range(8))
+def test_failure_analysis_of_a_random_mesh_equals_a_plain_search(tmp_path, seed):
+    generator = random.Random(seed)
+    servers = ["g0", "g1", "g2", *(f"r{index}" for index in range(25))]
+    parents: dict[str, list[str]] = {name: [] for name in servers[:3]}
+    for name in servers[3:] + [f"u{index}" for index in range(40)]:
+        others = [server for server in servers if server != name]
+        parents[name] = generator.sample(others, generator.randint(1, 3))
+    inventory = format_inventory({name: " ".join(names) for name, names in parents.items()})
+    run_plan(tmp_path, inventory, "phase_budget_ns = 1e6", expected_status=1)
+    plan = read_plan(tmp_path)
+
+    def find_reachable(failed):
+        reachable = set(servers[:3]) - {failed}
+        for _ in parents:
+            reachable |= {name for name in parents if reachable & set(parents[name])} - {failed}
+        return reachable
+
+    assert list_findings(plan, "no_path") == parents.keys() - find_reachable(None)
+    losses = {server: find_reachable(None) - find_reachable(server) for server in servers}
+    for name, radio in plan["radios"].items():
+        expected = [server for server in servers if name in losses[server]]
+        assert radio["single_points_of_failure"] == expected
+    waves = {name: index for index, wave in enumerate(plan["rollout"]) for name in wave}
+    for name, entry in (plan["relays"] | plan["radios"]).items():
+        assert all(waves[ancestor] < waves[name] for ancestor in entry["path"] or [])
+        assert len({waves[parent] for parent in parents[name]}) == len(parents[name])
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        "\ufeff" + SAMPLE_TEXT.replace("\n", "\r\n\r\n"),
+        "Sync inventory;;\n;;\n" + SAMPLE_TEXT.replace(",", ";"),
+        SAMPLE_TEXT.replace(",", " \t ").replace("route_can_change", "Route can change"),
+        '"' + SAMPLE_TEXT.strip().replace(",", '";"').replace("\n", '"\n"') + '"',
+    ],
+    ids=["bom-crlf", "title-semicolons", "tabs", "quotes"],
+)
+def test_spreadsheet_variant_gives_the_same_plan(tmp_path, text):
+    run_plan(tmp_path, SAMPLE_TEXT, expected_status=1)
+    expected = read_plan(tmp_path)
+    run_plan(tmp_path, text, expected_status=1)
+    assert read_plan(tmp_path) == expected
+
+
+def test_every_bad_row_is_named_and_nothing_is_written(tmp_path):
+    causes = {
+        "../escape,radio,192.0.2.2,gm,tcxo,access": "name must be",
+        "gm,relay,192.0.2.3,gm,ocxo,fibre": "name 'gm' duplicates line 2",
+        "a,router,192.0.2.4,gm,ocxo,fibre": "role must be",
+        "b,radio,host.example,gm,tcxo,access": "address must be",
+        "c,radio,::ffff:192.0.2.1,gm,tcxo,access": "address 192.0.2.1 duplicates line 2",
+        "d,radio,192.0.2.5,absent,tcxo,access": "parents names an undefined node: 'absent'",
+        "e,radio,192.0.2.6,d,tcxo,access": "parents names a radio",
+        "f,relay,192.0.2.7,f,ocxo,fibre": "parents names the node itself",
+        "g,radio,192.0.2.8,,tcxo,access": "parents must have 1 to 16",
+        "h,radio,192.0.2.9,gm,quartz,access": "oscillator must",
+        "i,radio,192.0.2.10,gm,tcxo": "link must",
+        "j,radio,192.0.2.11,gm,f,tcxo,access": "the row has 7 cells",
+        "k,radio,2001:db8::1,gm,tcxo,access": "address 2001:db8::1 has another IP version",
+    }
+    text = "\n".join([HEADER, "gm,grandmaster,192.0.2.1,,gnss,", "", *causes])
+    errors = run_plan(tmp_path, text, expected_status=2).stderr
+    for line_number, cause in enumerate(causes.values(), 4):
+        assert f"inventory.csv:{line_number}: {cause}" in errors
+    assert not (tmp_path / "plan").exists()
+
+
+@pytest.mark.parametrize(
+    "old, new, classes, message",
+    [
+        ("South exchange", '"South exchange', "", "inventory.csv:3: "),
+        ("South", "S\udcfcd", "", "inventory.csv:3: the text is not UTF-8"),
+        ("address", "ip", "", "inventory.csv:1: the header lacks address"),
+        ("route_can_change", "route_can_chnge", "", "did you mean route_can_change?"),
+        ("", "", "[link.fibre]\nflor_ns = 1", "classes.toml:3: "),
+        ("", "", "[link.fibre]\ndeclared = { max_asymmetry_ns = 1 }", "needs floor_window_s"),
+    ],
+)
+def test_bad_file_is_named_with_its_cause(tmp_path, old, new, classes, message):
+    assert message in run_plan(tmp_path, SAMPLE_TEXT.replace(old, new), classes, 2).stderr
+
+
+def test_new_plan_keeps_the_key_and_removes_only_its_own_obsolete_files(tmp_path):
+    run_plan(tmp_path, SAMPLE_TEXT, expected_status=1)
+    configs = tmp_path / "plan/configs"
+    key_text = (configs / "sa.cfg").read_text()
+    (configs / "notes.toml").write_text("")
+    (configs / "007.toml").symlink_to(tmp_path / "outside")
+    rows = "007,grandmaster,192.0.2.1,,gnss,\n1e3,grandmaster,192.0.2.2,,gnss,\n"
+    run_plan(tmp_path, f"{HEADER}\n{rows}true,radio,192.0.2.3,007 1e3,tcxo,access")
+    assert {path.stem for path in configs.iterdir()} == {"007", "1e3", "true", "notes", "sa"}
+    assert [parent["name"] for parent in read_config(tmp_path, "true")["parent"]] == ["007", "1e3"]
+    assert (configs / "sa.cfg").read_text() == key_text
+    assert not (tmp_path / "outside").exists()
