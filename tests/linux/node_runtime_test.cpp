@@ -104,19 +104,20 @@ TEST_F(NodeRuntimeTest, RadiosOnOneLoopLockThroughWorkerThreads) {
 
 TEST_F(NodeRuntimeTest, EachWorkerDeniesGrantsAboveItsCpuLimit) {
   RuntimeConfig config = make_runtime_config(kRelayHost, 2);
-  config.max_cpu_percent = 0;  // Leaves the minimum capacity: 16 radios at 128 Hz.
+  config.max_cpu_percent = 0;  // Leaves the minimum capacity: 50 radios in the standard exchange.
   const NodeRuntime relay(loop, config, make_node_config(Role::kRelay, kRelayHost));
-  for (std::uint8_t host = kFirstRadioHost; radios.size() < 40; ++host) {
+  for (std::uint8_t host = kFirstRadioHost; radios.size() < 160; ++host) {
     NodeConfig radio_config = make_node_config(Role::kRadio, host, kRelayHost);
-    radio_config.rate_hz = 65;  // Needs a grant for 128 Hz.
+    radio_config.rate_hz = 16;
+    radio_config.parents.front().short_exchange = false;
     radios.emplace_back(loop, make_runtime_config(host), radio_config);
   }
-  ASSERT_TRUE(wait_until(loop, [&] { return relay.list_clients().size() >= 32; }));
+  ASSERT_TRUE(wait_until(loop, [&] { return relay.list_clients().size() >= 100; }));
   const std::uint64_t denial_count = relay.get_status().server.denial_count;
   ASSERT_TRUE(wait_until(
       loop, [&] { return relay.get_status().server.denial_count >= denial_count + 16; }));
-  EXPECT_EQ(relay.list_clients().size(), 32);
-  EXPECT_EQ(relay.get_status().server.granted_capacity_ratio, 1);
+  EXPECT_EQ(relay.list_clients().size(), 100);
+  EXPECT_NEAR(relay.get_status().server.granted_capacity_ratio, 0.995, 0.001);
 }
 
 TEST_F(NodeRuntimeTest, RestartedRadioContinuesItsPageInHoldover) {
