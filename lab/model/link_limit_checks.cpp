@@ -50,6 +50,7 @@ class LinkChecker {
                          limits_.max_correction_error_ppm,
                          std::abs(link_.down.correction_scale - 1) * 1e6);
     }
+    if (scenario_.nodes[entry_.server].third_party) check_announce_delay();
     if (is_surveyed) check_survey(from_seconds(*limits_.floor_window_s), cache);
   }
 
@@ -57,6 +58,26 @@ class LinkChecker {
   [[nodiscard]] LimitLog::Scope make_scope(std::string_view cause,
                                            ScenarioTime end_time = kNever) const {
     return {"link", scenario_.link_classes[entry_.link_class].name, cause, end_time};
+  }
+
+  /// Only Announce tells that a third party has lost its reference, so it must not arrive late.
+  void check_announce_delay() {
+    std::vector<ImpairmentOverride> periods = link_.down.overrides;
+    periods.push_back({.span = {-kNever}, .impairments = link_.down.impairments});
+    for (const ScenarioEvent& event : scenario_.list_events(scenario_.nodes[entry_.server])) {
+      if (event.action != EventAction::kReferenceLoss) continue;
+      const std::string cause =
+          fmt::format("reference_loss at {:g} s", to_seconds(event.span.start));
+      for (const ImpairmentOverride& period : periods) {
+        const PacketFaults& faults = period.impairments.faults;
+        const double delay_s =
+            faults.control_delay_probability > 0 ? faults.control_delay_s.high : 0;
+        const TimeSpan late_span{period.span.start, period.span.end + from_seconds(delay_s)};
+        if (!late_span.contains(event.span.start)) continue;
+        log_.check_maximum(make_scope(cause, event.span.start + from_seconds(delay_s)),
+                           "third_party.announce_delay_s", 0, delay_s);
+      }
+    }
   }
 
   void check_floors(FloorVertex floors, const LimitLog::Scope& scope) {

@@ -174,6 +174,18 @@ TEST(DeclaredLimits, ASurveyNeedsUnqueuedPacketsOrALimitedTailExponent) {
       testing::ElementsAre(testing::Field(&BrokenLimit::key, "link.wire.survey.tail_exponent")));
 }
 
+TEST(DeclaredLimits, ChecksTheAnnounceDelayOfAThirdPartyThatLosesItsReference) {
+  Scenario scenario =
+      TestScenario{.events = R"({ at_s = 5, action = "reference_loss", nodes = ["gm"] })",
+                   .link = "control_delay = { probability = 0.1, range_s = [1, 3] }"}
+          .parse_text();
+  EXPECT_THAT(find_broken_limits(scenario), IsEmpty());
+  scenario.nodes.at(0).third_party = true;
+  EXPECT_THAT(
+      find_broken_limits(scenario),
+      match_only_limit("link.wire.third_party.announce_delay_s", 3, "reference_loss at 5 s"));
+}
+
 TEST(DeclaredLimits, ChecksTheFrequencyErrorOfATransparentClock) {
   EXPECT_THAT(find_limits({.link = "transparent_clock.frequency_error_ppm = 200"}), IsEmpty());
   EXPECT_THAT(find_limits({.link = "transparent_clock.frequency_error_ppm = -250"}),
