@@ -1,4 +1,4 @@
-"""Plans, starts, surveys, commissions and reloads a live tree, one daemon for each node.
+"""Plans, starts, surveys, commissions and reloads a live tree.
 
 The last line is JSON. The exit status is 0 if every node ends proven, no declaration is false, no
 lock is lost and the lab finds no violation. Run it through `./run bench fleet commission`.
@@ -6,7 +6,6 @@ lock is lost and the lab finds no violation. Run it through `./run bench fleet c
 
 import argparse
 import json
-import re
 import shlex
 import statistics
 import subprocess
@@ -75,10 +74,9 @@ def compute_slacks_ns(plan: Plan) -> list[float]:
     ]
 
 
-def count_lock_losses(log_path: Path) -> int:
-    """Counts the changes from locked to another state after the node's first lock."""
-    states = re.findall(r'"event":"state_changed","state":"([a-z-]+)"', log_path.read_text())
-    return states[:-1].count("locked")
+def count_lock_losses(plan: Plan) -> int:
+    event = '"event":"state_changed","state":"holdover"'
+    return sum(path.read_text().count(event) for path in (plan.directory / "lab/logs").iterdir())
 
 
 def main() -> int:
@@ -88,6 +86,7 @@ def main() -> int:
     parser.add_argument("--duration-s", type=int, default=960)
     parser.add_argument("--scrape-interval-s", type=int, default=30)
     parser.add_argument("--floor-window-s", type=int, help="replaces the windows of classes.toml")
+    parser.add_argument("--max-radio-processes", type=int, default=0, help="the scenario key")
     parser.add_argument("--output", type=Path, required=True, help="a new directory")
     arguments = parser.parse_args()
     directory = arguments.output
@@ -100,17 +99,15 @@ def main() -> int:
     node_count = len(plan.inventory)
     link_count = sum(len(node.parents) for node in plan.inventory.values())
 
-    def count_all_lock_losses() -> int:
-        return sum(map(count_lock_losses, (directory / "lab/logs").iterdir()))
-
     result: dict[str, float] = {"node_count": node_count, "link_count": link_count}
     lab_options = [f"--duration-s={arguments.duration_s}"]
+    lab_options.append(f"--set=max_radio_processes={arguments.max_radio_processes}")
     with run_lab_fleet(plan, lab_options, None, arguments.scrape_interval_s) as fleet:
         start_s = time.monotonic()
         wait_for_count(fleet, "synctree_source_round_trip_to_declare_seconds", link_count)
         wait_for_count(fleet, "synctree_state == 1", node_count)
         result["surveyed_s"] = round(time.monotonic() - start_s)
-        result["earlier_lock_loss_count"] = count_all_lock_losses()
+        result["earlier_lock_loss_count"] = count_lock_losses(plan)
         apply_command = shlex.join(
             [f"{SOURCE_DIRECTORY}/apply_to_lab.sh", str(fleet.run_directory)]
         )
@@ -125,7 +122,7 @@ def main() -> int:
         while fleet.lab.poll() is None and time.monotonic() < start_s + arguments.duration_s - 10:
             time.sleep(1)
         # The lab's shutdown would add losses.
-        result["lock_loss_count"] = count_all_lock_losses() - result["earlier_lock_loss_count"]
+        result["lock_loss_count"] = count_lock_losses(plan) - result["earlier_lock_loss_count"]
         result["lab_status"] = fleet.lab.wait()
     slacks_ns = compute_slacks_ns(plan)
     result["false_declaration_count"] = sum(slack_ns < 0 for slack_ns in slacks_ns)

@@ -77,7 +77,6 @@ def run_lab_fleet(
     directory = plan.directory
     lab_command = [os.fspath(SYNCTREE_LAB), "run", f"{directory}/scenario.toml", *lab_options]
     lab_command += [f"--output={directory}/lab", f"--set=metrics_port={plan.metrics_port}"]
-    lab_command += [f"--set=max_radio_processes={len(plan.inventory)}"]
     with run_process(lab_command, directory / "lab.log") as lab:
         run_directory = Path(wait_for_log(lab, directory / "lab.log", "Run directory: (.*)\n")[1])
         adopt_lab_addresses(plan, run_directory)

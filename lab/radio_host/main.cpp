@@ -7,6 +7,7 @@
 #include <list>
 
 #include "daemon/config/daemon_config.hpp"
+#include "daemon/daemon.hpp"
 #include "linux/node_runtime.hpp"
 #include "util/file_descriptor.hpp"
 
@@ -35,17 +36,22 @@ class RadioHost {
         partial_line_ += character;
         continue;
       }
-      const DaemonConfig config = load_config(std::exchange(partial_line_, {}));
-      radios_.emplace_back(loop_, config.runtime, config.node);
+      const std::string path = std::exchange(partial_line_, {});
+      if (const DaemonConfig config = load_config(path); config.metrics_endpoint) {
+        daemons_.emplace_back(loop_, path);
+      } else {
+        radios_.emplace_back(loop_, config.runtime, config.node);
+      }
     }
   }
 
   EventLoop loop_{kMinWakeInterval};
   std::list<NodeRuntime> radios_;
+  std::list<Daemon> daemons_;  ///< Radios that also have the operator interfaces.
   std::string partial_line_;
 };
 
-/// Each radio holds four descriptors, and the usual soft limit is 1,024.
+/// Each radio holds at least four descriptors, and the usual soft limit is 1,024.
 void raise_descriptor_limit() {
   rlimit limit{};
   check_system_call(::getrlimit(RLIMIT_NOFILE, &limit), "getrlimit");

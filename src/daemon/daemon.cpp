@@ -61,9 +61,10 @@ void log_warning(std::string_view event_name, std::string_view cause) {
 
 }  // namespace
 
-Daemon::Daemon(std::string config_path)
+Daemon::Daemon(EventLoop& loop, std::string config_path)
     : config_path_(std::move(config_path)),
       config_(load_config(config_path_)),
+      loop_(loop),
       signal_watcher_(loop_, [this](int signal_number) { handle_signal(signal_number); }),
       runtime_(loop_, config_.runtime, config_.node, log_node_event, load_saved_state(config_),
                log_warning),

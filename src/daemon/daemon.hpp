@@ -24,7 +24,7 @@ namespace synctree {
 class Daemon {
  public:
   /// Throws `InputError` for a bad configuration, and another exception if it cannot start.
-  explicit Daemon(std::string config_path);
+  Daemon(EventLoop& loop, std::string config_path);
 
   /// Returns after SIGINT or SIGTERM.
   void run();
@@ -48,7 +48,7 @@ class Daemon {
 
   std::string config_path_;
   DaemonConfig config_;
-  EventLoop loop_;
+  EventLoop& loop_;
   SignalWatcher signal_watcher_;
   NodeRuntime runtime_;
   ConfigReloader config_reloader_;

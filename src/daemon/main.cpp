@@ -9,7 +9,8 @@ namespace {
 
 void run_daemon(const std::string& config_path) {
   try {
-    Daemon(config_path).run();
+    EventLoop loop;
+    Daemon(loop, config_path).run();
   } catch (const std::exception&) {
     flush_log();
     constexpr unsigned kErrorOutputTimeoutS = 5;
