@@ -2,8 +2,9 @@
  * The loop rule: the edges that steer clocks never form a cycle.
  *
  * Node 0 stands for all grandmasters and offers any origin time, in any order. Three relays form a
- * full mesh, choose parents arbitrarily and restart with empty disks. One response at a time may
+ * full mesh, give weights to any parents and restart with empty disks. One response at a time may
  * be delayed without limit while other exchanges complete. Timers count down, so time is unbounded.
+ * A relay's stored offer of another parent is replaced by its upper limit, that parent's label.
  *
  * Each WITHOUT_ macro removes one rule, and the verifier must then find a cycle.
  */
@@ -14,14 +15,22 @@
 #define HOP_LIMIT 5
 #define LOWEST_LABEL 0
 #define can_offer(node) (label[node] != LOWEST_LABEL && label[node] % HOP_LIMIT != 1)
+#define edge(child, parent) edge_timers[(child) * CLOCK_COUNT + (parent)]
+#define is_mutual(first, second) (edge(first, second) && edge(second, first))
+#define is_triangle(second, third) (edge(1, second) && edge(second, third) && edge(third, 1))
 
+byte lowest_offer; /* 0 between steps. */
 byte label[CLOCK_COUNT];
-byte parent[CLOCK_COUNT];       /* 0 for a grandmaster or for no parent. */
-byte edge_timer[CLOCK_COUNT];   /* Ticks until the edge to the parent expires. */
+byte edge_timers[CLOCK_COUNT * CLOCK_COUNT]; /* Ticks until an edge between relays expires. */
 byte answer_timer[CLOCK_COUNT]; /* Ticks until the node has answered nobody for EDGE_LIFETIME. */
 
 /* The delayed response; delayed_client is 0 if there is none. */
 byte delayed_client, delayed_server, delayed_label, delayed_timer;
+
+inline include_offer(child, parent, excluded) {
+  lowest_offer = (parent != excluded && edge(child, parent) && label[parent] < lowest_offer ->
+                  label[parent] : lowest_offer)
+}
 
 inline accept_response(receiver, sender, offered_label, lifetime) {
   if
@@ -30,10 +39,17 @@ inline accept_response(receiver, sender, offered_label, lifetime) {
 #else
   :: lifetime > 0 && offered_label > label[receiver] ->
 #endif
-     label[receiver] = offered_label - 1;
-     parent[receiver] = sender;
-     edge_timer[receiver] = (sender == 0 -> 0 : lifetime);
-     assert(parent[parent[parent[receiver]]] == 0)
+     lowest_offer = offered_label;
+#ifndef WITHOUT_LOWEST_OFFER
+     include_offer(receiver, 1, sender);
+     include_offer(receiver, 2, sender);
+     include_offer(receiver, 3, sender);
+#endif
+     label[receiver] = (lowest_offer > label[receiver] -> lowest_offer - 1 : label[receiver]);
+     lowest_offer = 0;
+     edge(receiver, sender) = (sender == 0 -> 0 : lifetime);
+     assert(!(is_mutual(1, 2) || is_mutual(1, 3) || is_mutual(2, 3) ||
+              is_triangle(2, 3) || is_triangle(3, 2)))
   :: else
   fi
 }
@@ -47,8 +63,7 @@ inline count_down(timer) { timer = (timer > 0 -> timer - 1 : 0) }
 inline advance_node(index) {
   count_down(answer_timer[index]);
 #ifndef WITHOUT_EDGE_EXPIRY
-  count_down(edge_timer[index]);
-  parent[index] = (edge_timer[index] > 0 -> parent[index] : 0)
+  count_down(edge(index, 1)); count_down(edge(index, 2)); count_down(edge(index, 3))
 #endif
 }
 
@@ -68,6 +83,7 @@ end:
        delayed_label = label[server];
        delayed_timer = EDGE_LIFETIME
      }
+  :: d_step { edge(client, server) > 0 -> edge(client, server) = 0 }
   od
 }
 
@@ -80,8 +96,7 @@ proctype relay(byte node) {
        answer_timer[node] == 0 ->
 #endif
        label[node] = LOWEST_LABEL;
-       parent[node] = 0;
-       edge_timer[node] = 0
+       edge(node, 1) = 0; edge(node, 2) = 0; edge(node, 3) = 0
      }
   od
 }

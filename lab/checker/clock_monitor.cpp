@@ -95,7 +95,7 @@ std::optional<ScenarioTime> ClockMonitor::find_discontinuity(const ClockObservat
 
 PublishedStatus ClockMonitor::to_status(const ClockReading& reading) const {
   return {reading.state, find_node(*scenario_, reading.parent).value_or(kNoNode),
-          find_node(*scenario_, reading.grandmaster).value_or(kNoNode)};
+          find_node(*scenario_, reading.grandmaster).value_or(kNoNode), reading.weighted_standbys};
 }
 
 void ClockMonitor::apply_updates(const SampleInterval& interval) {

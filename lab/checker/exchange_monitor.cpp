@@ -42,13 +42,20 @@ std::uint32_t ExchangeMonitor::observe_sample(ScenarioTime time, const Published
                                               FailureLog& failure_log) {
   std::uint32_t active_count = 0;
   bool parent_confirmed = status.parent == kNoNode;
-  for (Candidate& candidate : candidates_) {
+  for (std::size_t index = 0; index < candidates_.size(); ++index) {
+    Candidate& candidate = candidates_[index];
     const std::uint32_t count = std::exchange(candidate.new_exchange_count, 0);
     if (count > 0) candidate.last_exchange_time = time;
     total_counts_.front() += count;
     if (candidate.node == status.parent) {
       active_count = count;
       parent_confirmed = time - candidate.last_exchange_time <= kTraceabilityWindow;
+    } else if (status.has_weighted_standby(index) &&
+               time - candidate.last_exchange_time > kTraceabilityWindow) {
+      failure_log.record_failure(
+          Promise::kTraceability, time,
+          "has a weight on standby {} without an exchange on the wire in the last 2 s",
+          get_node_name(*scenario_, candidate.node));
     }
   }
   if (!parent_confirmed) {

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <map>
 
 #include "lab/checker/event_lookup.hpp"
 #include "lab/checker/liveness_checks.hpp"
@@ -55,6 +56,26 @@ SpanSet list_inherited_spans(const NetworkHistory& network, NodeIndex node, Node
   return inherited & span;
 }
 
+/// Returns the times at which the parent with `parent_index` is a weighted standby of the locked
+/// `node`, although it has not traced to the grandmaster of `node` within the last 2 s.
+SpanSet list_untraceable_standby_spans(const NetworkHistory& network, NodeIndex node,
+                                       std::size_t parent_index) {
+  std::map<NodeIndex, SpanSet> weighted_by_grandmaster;
+  network.get_node(node).status_log->visit_segments(
+      {0s, network.get_end_time()}, [&](const StatusSegment& segment, TimeSpan overlap) {
+        if (segment.status.is_locked() && segment.status.has_weighted_standby(parent_index))
+          weighted_by_grandmaster[segment.status.grandmaster] += Span(overlap.start, overlap.end);
+      });
+  const NodeIndex standby = network.get_scenario().nodes[node].parents[parent_index].node;
+  SpanSet untraceable;
+  for (const auto& [grandmaster, weighted] : weighted_by_grandmaster) {
+    const TimeSpan window{lower(weighted) - kTraceabilityWindow, upper(weighted)};
+    untraceable += weighted - extend_by_traceability_window(
+                                  list_traced_spans(network, standby, grandmaster, window));
+  }
+  return untraceable;
+}
+
 }  // namespace
 
 HistoryChecks::HistoryChecks(const NetworkHistory& history, NodeIndex node)
@@ -69,18 +90,25 @@ HistoryChecks::HistoryChecks(const NetworkHistory& history, NodeIndex node)
 void HistoryChecks::trace_chains() {
   SpansByGrandmaster traced;
   const TimeSpan whole_run{0s, network_.get_end_time()};
+  SpanSet standby_cycles = network_.list_cycle_spans(node_);
   network_.visit_chains(node_, whole_run, [&](std::span<const NodeIndex> chain, Span span) {
     // Only the member with the lowest index reports a cycle.
     if (chain.size() > 1 && chain.back() == node_ && std::ranges::min(chain) == node_) {
       loops_.push_back({Promise::kLoop, node_, span.lower(),
                         fmt::format("cycle {} for {:.6f} s", format_chain(scenario_, chain),
                                     to_seconds(get_length(span)))});
+      standby_cycles -= span;
     }
     const SpanSet healthy = network_.compute_healthy_spans(chain, span);
     if (healthy.empty()) return;
     healthy_locks_ += healthy - network_.list_chain_outages(chain);
     traced[chain.back()] += healthy;
   });
+  for (const Span& span : standby_cycles) {
+    loops_.push_back({Promise::kLoop, node_, span.lower(),
+                      fmt::format("cycle through a weighted standby for {:.6f} s",
+                                  to_seconds(get_length(span)))});
+  }
   healthy_locks_ &= history_.locked;
   untraceable_ = list_untraceable_spans(std::move(traced));
 }
@@ -116,6 +144,7 @@ std::vector<Failure> HistoryChecks::list_failures(std::vector<Failure> read_fail
   }
   failures.insert(failures.end(), loops_.begin(), loops_.end());
   check_traceability(failures);
+  check_standby_traceability(failures);
   check_early_service(failures);
   return failures;
 }
@@ -137,6 +166,27 @@ void HistoryChecks::check_traceability(std::vector<Failure>& failures) const {
                to_seconds(get_length(span)), get_node_name(scenario_, grandmaster),
                format_chain(scenario_, chain))});
     });
+  }
+}
+
+void HistoryChecks::check_standby_traceability(std::vector<Failure>& failures) const {
+  const SpanSet excused = excuses_.get_excused_spans(Promise::kTraceability);
+  const std::vector<ParentLink>& parents = scenario_.nodes[node_].parents;
+  for (std::size_t index = 0; index < parents.size(); ++index) {
+    const SpanSet spans = list_untraceable_standby_spans(network_, node_, index) - untraceable_;
+    for (const bool is_excused : {true, false}) {
+      for (const Span& span : is_excused ? SpanSet(spans & excused) : spans - excused) {
+        failures.push_back(
+            {.promise = Promise::kTraceability,
+             .node = node_,
+             .time = span.lower(),
+             .detail = fmt::format(
+                 "locked for {:.3f} s with a weight on standby \"{}\", which has no "
+                 "healthy chain to the published grandmaster",
+                 to_seconds(get_length(span)), get_node_name(scenario_, parents[index].node)),
+             .excused = is_excused});
+      }
+    }
   }
 }
 

@@ -28,6 +28,7 @@ class HistoryChecks {
   /// `traced` holds the times at which the node's chain ended at each healthy grandmaster.
   [[nodiscard]] SpanSet list_untraceable_spans(SpansByGrandmaster traced) const;
   void check_traceability(std::vector<Failure>& failures) const;
+  void check_standby_traceability(std::vector<Failure>& failures) const;
   void check_early_service(std::vector<Failure>& failures) const;
 
   const NetworkHistory& network_;

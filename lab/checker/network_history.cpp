@@ -1,6 +1,8 @@
 #include "lab/checker/network_history.hpp"
 
 #include <algorithm>
+#include <deque>
+#include <map>
 
 #include "lab/checker/surveys.hpp"
 #include "lab/model/path.hpp"
@@ -52,6 +54,13 @@ NetworkHistory::NetworkHistory(const Scenario& scenario,
   for (NodeIndex node = 0; node < nodes_.size(); ++node) {
     nodes_[node].status_log = status_logs[node];
     nodes_[node].outside_bound = status_logs[node]->get_outside_bound_spans();
+    const std::vector<ParentLink>& parents = scenario.nodes[node].parents;
+    for (std::size_t index = 0; index < parents.size(); ++index) {
+      nodes_[node].steering_spans.push_back(
+          status_logs[node]->select_spans({0s, end_time}, [&](const PublishedStatus& status) {
+            return status.parent == parents[index].node || status.has_weighted_standby(index);
+          }));
+    }
     if (scenario.nodes[node].role == Role::kGrandmaster) {
       nodes_[node].working_path += Span(-kNever, end_time);
     }
@@ -188,6 +197,25 @@ void NetworkHistory::visit_chains(NodeIndex node, TimeSpan span, const ChainVisi
           }
         });
   }
+}
+
+SpanSet NetworkHistory::list_cycle_spans(NodeIndex node) const {
+  std::map<NodeIndex, SpanSet> ancestor_spans;
+  std::deque<std::pair<NodeIndex, SpanSet>> queue{{node, SpanSet(Span(0s, end_time_))}};
+  for (; !queue.empty(); queue.pop_front()) {
+    const auto& [child, child_spans] = queue.front();
+    const std::vector<ParentLink>& parents = scenario_.nodes[child].parents;
+    for (std::size_t index = 0; index < parents.size(); ++index) {
+      const NodeIndex parent = parents[index].node;
+      if (parent < node) continue;
+      SpanSet new_spans =
+          (child_spans & nodes_[child].steering_spans[index]) - ancestor_spans[parent];
+      if (new_spans.empty()) continue;
+      ancestor_spans[parent] += new_spans;
+      queue.emplace_back(parent, std::move(new_spans));
+    }
+  }
+  return ancestor_spans[node];
 }
 
 SpanSet NetworkHistory::compute_healthy_spans(std::span<const NodeIndex> chain, Span span) const {

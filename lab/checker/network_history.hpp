@@ -28,6 +28,8 @@ struct NodeHistory {
   SpanSet surveyed_path;  ///< A working path on which no link needs a new survey.
   SpanSet serving;        ///< Active and, for a relay, locked at some time since its start.
   SpanSet outside_bound;
+  /// For each parent in the scenario, the times at which it is active or a weighted standby.
+  std::vector<SpanSet> steering_spans;
 };
 
 /// Returns the times at which `link` delivers no packet in at least one direction.
@@ -49,6 +51,9 @@ class NetworkHistory {
 
   /// Visits each chain that starts at `node` during `span`.
   void visit_chains(NodeIndex node, TimeSpan span, const ChainVisitor& visit) const;
+
+  /// Returns the times at which `node` has the lowest index in a cycle of parents that steer.
+  [[nodiscard]] SpanSet list_cycle_spans(NodeIndex node) const;
 
   /// Returns the part of `span` in which `chain` leads through active nodes to a healthy
   /// grandmaster.

@@ -5,6 +5,7 @@
 #include <optional>
 #include <vector>
 
+#include "clock/clock_record.hpp"
 #include "lab/checker/promise.hpp"
 #include "lab/checker/span_set.hpp"
 
@@ -14,8 +15,12 @@ struct PublishedStatus {
   std::optional<ClockState> state;  ///< Absent while reads fail.
   NodeIndex parent = kNoNode;
   NodeIndex grandmaster = kNoNode;
+  ParentMask weighted_standbys = 0;  ///< Indexes the node's parents in the scenario.
 
   [[nodiscard]] bool is_locked() const { return state == ClockState::kLocked; }
+  [[nodiscard]] bool has_weighted_standby(std::size_t parent_index) const {
+    return (weighted_standbys & (1U << parent_index)) != 0;
+  }
   friend bool operator==(const PublishedStatus&, const PublishedStatus&) = default;
 };
 
@@ -61,6 +66,16 @@ class StatusLog {
       visit(get_segment(index), TimeSpan{span.start, end});
       span.start = end;
     }
+  }
+
+  /// Returns the part of `span` in which `predicate(status)` holds.
+  template <typename Predicate>
+  [[nodiscard]] SpanSet select_spans(TimeSpan span, Predicate predicate) const {
+    SpanSet spans;
+    visit_segments(span, [&](const StatusSegment& segment, TimeSpan overlap) {
+      if (predicate(segment.status)) spans += Span(overlap.start, overlap.end);
+    });
+    return spans;
   }
 
  private:

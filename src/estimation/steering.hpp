@@ -16,7 +16,8 @@ struct Deviations {
 struct SourceEstimate {
   TimeEstimate estimate;  ///< It may be outside `set`.
   TimeSet set;
-  Deviations deviations;  ///< Of the part that the link adds to the parent's error.
+  Deviations deviations;     ///< Of the part that the link adds to the parent's error.
+  double bias_variance = 0;  ///< Of the constant error, which `deviations` leaves out.
 
   [[nodiscard]] TimeEstimate clamp_estimate() const {
     return set.clamp(estimate.time, estimate.rate_ppb);

@@ -4,6 +4,7 @@
 
 #include "bound/compose.hpp"
 #include "core/endpoint_hash.hpp"
+#include "estimation/fusion.hpp"
 
 namespace synctree {
 
@@ -100,7 +101,10 @@ void Source::update_time(Instant now) {
   if (served.max_steering_ppb > 0 && served.time.get_radius_ns() > set->get_radius_ns()) return;
   const TimeEstimate estimate = estimator_.value().compute_estimate(
       *link_set, reply.status.estimate, reply.is_grandmaster() || reply.is_third_party);
-  estimate_ = {estimate, *set, estimator_.value().compute_deviations()};
+  const double max_asymmetry_ns =
+      link_key_.value().limits.path.max_asymmetry_ns.value_or(link_set->get_radius_ns());
+  estimate_ = {estimate, *set, estimator_.value().compute_deviations(),
+               compute_bias_variance(max_asymmetry_ns, reply.status.served.time.get_radius_ns())};
 }
 
 void Source::discard_measurements() {

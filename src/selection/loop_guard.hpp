@@ -22,7 +22,7 @@ class LoopGuard {
 
   [[nodiscard]] bool permits_label(const Label& offered) const { return offered.is_above(label_); }
 
-  /// Takes the label below `offered`, which must come from the only parent with an edge.
+  /// Takes the label below `offered`, which must be the lowest of all parents with an edge.
   void advance_label(const Label& offered) {
     if (permits_label(offered) && offered.hop_count < Label{}.hop_count) {
       label_ = {offered.origin_time, static_cast<std::uint16_t>(offered.hop_count + 1)};

@@ -83,6 +83,8 @@ struct ScriptedRead {
   double bound_ns = 1000;
   std::uint32_t exchange_count = 1;
   std::uint32_t power_cycle_count = 0;
+  ParentMask weighted_standbys = 0;
+  std::uint32_t standby_exchange_count = 1;
 
   [[nodiscard]] bool matches(NodeIndex expected_node, ScenarioTime start,
                              ScenarioTime end = kNever) const {
@@ -130,7 +132,13 @@ inline void feed_node(const Scenario& scenario, NodeIndex node, const Script& sc
                         .bound_ns = read.bound_ns,
                         .state = *read.state,
                         .parent = read.parent == kNoNode ? 0 : to_clock_identity(read.parent),
-                        .grandmaster = to_clock_identity(read.grandmaster)};
+                        .grandmaster = to_clock_identity(read.grandmaster),
+                        .weighted_standbys = read.weighted_standbys};
+    }
+    const std::vector<ParentLink>& parents = scenario.nodes[node].parents;
+    for (std::size_t index = 0; index < parents.size(); ++index) {
+      if ((read.weighted_standbys & (1U << index)) != 0)
+        checker.observe_exchanges(node, parents[index].node, read.standby_exchange_count);
     }
     checker.observe_exchanges(node, read.parent, read.exchange_count);
     checker.observe_sample(node, sample);

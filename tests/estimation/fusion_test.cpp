@@ -1,0 +1,38 @@
+#include "estimation/fusion.hpp"
+
+#include <gtest/gtest.h>
+
+#include <array>
+
+namespace synctree {
+namespace {
+
+SourceEstimate make_source(Duration anchor, Duration offset, double sigma_ns, double rate_ppb = 0) {
+  const TimeSet set{
+      OscillatorTime{anchor}, ReferenceTime{anchor}, {-1000, 1000}, {-40, 40}, {5000, 0.3, 2}};
+  return {
+      {OscillatorTime{anchor}, ReferenceTime{anchor + offset}, rate_ppb}, set, {sigma_ns, 1}, 900};
+}
+
+/// Fuses `standby` with a source that has no offset and a total deviation of 50 ns.
+Duration compute_fused_offset(const SourceEstimate& standby) {
+  return fuse_estimates(make_source(100s, 0ns, 40), std::array{&standby}).estimate.time -
+         ReferenceTime{100s};
+}
+
+TEST(Fusion, WeightsSourcesByInverseVariance) {
+  EXPECT_EQ(compute_fused_offset(make_source(100s, 100ns, 40)), 50ns);
+  EXPECT_EQ(compute_fused_offset(make_source(100s, 100ns, 147)), 10ns);
+  EXPECT_EQ(compute_fused_offset(make_source(100s, 100ns, INFINITY)), 0ns);
+}
+
+TEST(Fusion, ExtrapolatesAnOlderStandbyEstimate) {
+  EXPECT_EQ(compute_fused_offset(make_source(99s, 0ns, 40, 20)), 10ns);
+}
+
+TEST(Fusion, ClipsTheOffsetOfAFaultyStandby) {
+  EXPECT_EQ(compute_fused_offset(make_source(100s, -1s, 40)), -141ns);
+}
+
+}  // namespace
+}  // namespace synctree
