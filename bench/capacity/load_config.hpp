@@ -12,6 +12,8 @@ inline constexpr std::int8_t kExchangeLogInterval = -4;
 inline constexpr Duration kRoundDuration = to_period(kExchangeLogInterval);
 inline constexpr int kRoundsPerSecond = 16;
 
+enum class Protocol : std::uint8_t { kStandardExchange, kShortExchange, kSptp, kInterleavedNtp };
+
 struct LoadConfig {
   Endpoint server;
   PortConfig port;
@@ -21,7 +23,7 @@ struct LoadConfig {
   std::uint32_t standby_count = 0;
   /// Grant requests per second from further addresses, after the warm-up.
   std::uint32_t flood_rate_hz = 0;
-  bool short_exchange = false;
+  Protocol protocol = Protocol::kStandardExchange;
   /// Each request gets a new phase, so its interval is from 0 to 2 periods, like that of ptp4l.
   bool random_intervals = false;
   std::uint32_t thread_count = 1;
@@ -29,6 +31,7 @@ struct LoadConfig {
   int duration_s = 5;
   std::uint64_t seed = 1;
 
+  [[nodiscard]] bool uses_short_exchange() const { return protocol == Protocol::kShortExchange; }
   [[nodiscard]] int get_first_measured_round() const { return warmup_s * kRoundsPerSecond; }
   [[nodiscard]] int get_measured_round_count() const { return duration_s * kRoundsPerSecond; }
   [[nodiscard]] bool is_measured(std::int64_t round) const {

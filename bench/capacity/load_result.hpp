@@ -5,6 +5,8 @@
 #include <cstdint>
 #include <vector>
 
+#include "core/time.hpp"
+
 namespace synctree::bench {
 
 struct LoadResult {
@@ -19,6 +21,18 @@ struct LoadResult {
   std::vector<float> sync_delays_us;  ///< Receive time minus the server's transmit timestamp.
   double max_schedule_lag_s = 0;      ///< How far the generator itself fell behind.
   double cpu_time_s = 0;              ///< Of the whole generator.
+
+  void add_client(std::uint64_t client_exchange_count) {
+    ++granted_count;
+    exchange_count += client_exchange_count;
+    min_client_exchange_count = std::min(min_client_exchange_count, client_exchange_count);
+  }
+  void add_latency(std::chrono::duration<float, std::milli> latency) {
+    latencies_ms.push_back(latency.count());
+  }
+  void add_sync_delay(std::chrono::duration<float, std::micro> delay) {
+    sync_delays_us.push_back(delay.count());
+  }
 
   void merge_result(const LoadResult& other) {
     granted_count += other.granted_count;

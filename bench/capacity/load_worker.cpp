@@ -7,8 +7,10 @@
 
 #include "linux/posix_clock.hpp"
 #include "linux/realtime_converter.hpp"
-#include "load_client.hpp"
 #include "load_sockets.hpp"
+#include "ntp_client.hpp"
+#include "ptp_client.hpp"
+#include "sptp_client.hpp"
 
 namespace synctree::bench {
 namespace {
@@ -33,8 +35,7 @@ class LoadWorker {
         flood_port_(make_port_config(config, config.client_count), sockets_),
         random_(config.seed * config.thread_count + thread_index) {
     for (auto index = thread_index; index < config.client_count; index += config.thread_count) {
-      clients_.emplace_back(context_, make_port_config(config, index), sockets_,
-                            index < config.standby_count);
+      clients_.push_back(create_client(index));
       schedule_.emplace_back(0, index);
     }
     draw_phases();
@@ -59,11 +60,25 @@ class LoadWorker {
         sockets_.receive_packets(channel, callback);
       if (!has_backlog) std::this_thread::sleep_for(kPollInterval);
     }
-    for (const LoadClient& client : clients_) client.add_to_result();
+    for (const auto& client : clients_) client->add_to_result();
     return std::move(context_.result);
   }
 
  private:
+  std::unique_ptr<LoadClient> create_client(std::uint32_t index) {
+    const LoadConfig& config = context_.config;
+    const PortConfig port_config = make_port_config(config, index);
+    switch (config.protocol) {
+      case Protocol::kInterleavedNtp:
+        return std::make_unique<NtpClient>(context_, sockets_);
+      case Protocol::kSptp:
+        return std::make_unique<SptpClient>(context_, port_config.identity, sockets_);
+      default:
+        return std::make_unique<PtpClient>(context_, port_config, sockets_,
+                                           index < config.standby_count);
+    }
+  }
+
   void draw_phases() {
     std::uniform_int_distribution<std::int64_t> phase_ns(0, kRoundDuration.count() - 1);
     for (auto& [phase, client_index] : schedule_) phase = Duration{phase_ns(random_)};
@@ -97,7 +112,8 @@ class LoadWorker {
       if (context_.result.flood_request_count >= due_count) return false;
       ++context_.result.flood_request_count;
       sockets_.select_client(config.client_count + random_() % kFloodAddressCount);
-      flood_port_.send_message(config.server, make_grant_request(config.short_exchange, false));
+      flood_port_.send_message(config.server,
+                               make_grant_request(config.uses_short_exchange(), false));
     }
     return true;
   }
@@ -109,14 +125,14 @@ class LoadWorker {
   }
 
   LoadClient& get_client(std::uint32_t client_index) {
-    return clients_[client_index / context_.config.thread_count];
+    return *clients_[client_index / context_.config.thread_count];
   }
 
   LoadContext context_;
   LoadSockets sockets_;
   MessagePort flood_port_;
   std::mt19937_64 random_;
-  std::deque<LoadClient> clients_;
+  std::vector<std::unique_ptr<LoadClient>> clients_;
   std::vector<std::pair<Duration, std::uint32_t>> schedule_;  ///< Phase and client index.
   std::size_t schedule_index_ = 0;
   int round_ = 0;

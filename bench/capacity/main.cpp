@@ -1,4 +1,4 @@
-// synctree-load: offers unicast PTP load to a server on this machine, and prints one JSON result.
+// synctree-load: offers PTP or NTP load to a server on this machine, and prints one JSON result.
 #include <CLI/CLI.hpp>
 #include <boost/endian/conversion.hpp>
 #include <iostream>
@@ -48,7 +48,7 @@ int run_command(int argc, char** argv) {
   std::string server_address;
   std::string first_address;
   CLI::App app(
-      "Offers unicast PTP load, 16 exchanges per second and client, and checks every reply.");
+      "Offers PTP or NTP load, 16 exchanges per second and client, and checks every reply.");
   app.add_option("--server", server_address, "Server address")->required()->check(CLI::ValidIPV4);
   app.add_option("--first-address", first_address, "First client address, in a local route")
       ->required()
@@ -59,7 +59,14 @@ int run_command(int argc, char** argv) {
   app.add_option("--standby-clients", config.standby_count,
                  "Clients that are standby during the warm-up");
   app.add_option("--flood-rate-hz", config.flood_rate_hz, "Further grant requests per second");
-  app.add_flag("--short-exchange", config.short_exchange, "Act as synctree clients of a relay");
+  const std::map<std::string, Protocol> protocols{{"standard", Protocol::kStandardExchange},
+                                                  {"short", Protocol::kShortExchange},
+                                                  {"sptp", Protocol::kSptp},
+                                                  {"ntp", Protocol::kInterleavedNtp}};
+  app.add_option_function<std::string>(
+         "--protocol", [&](const std::string& name) { config.protocol = protocols.at(name); },
+         "The clients' exchange, on port 319; standard by default")
+      ->check(CLI::IsMember(protocols));
   app.add_flag("--random-intervals", config.random_intervals, "Draw a new phase for each request");
   app.add_option("--threads", config.thread_count, "Thread count")->check(CLI::Range(1, 256));
   app.add_option("--warmup-s", config.warmup_s, "Unmeasured seconds")->check(CLI::Range(2, 60));

@@ -14,7 +14,7 @@ from pathlib import Path
 from typing import Any
 
 from network import FIRST_CLIENT_ADDRESS, GENERATOR_ADDRESS, SERVER_ADDRESS, create_network
-from processes import Process, measure_cpu_use, pin_command, set_socket_buffer_sizes, start_process
+from processes import Process, measure_cpu_use, pin_command, start_process
 
 BUILD_DIRECTORY = Path(
     os.environ.get("SYNCTREE_BUILD_DIRECTORY", Path(__file__).parents[2] / "build")
@@ -29,22 +29,6 @@ SERVER_TABLE = '[server]\nallowed_networks = ["10.0.0.0/8"]\n'
 WARMUP_S = 5
 CLIENT_RATE_HZ = 16
 MAX_CLIENTS = 1_000_000
-PTP4L_BUFFER_SIZE = 8 << 20
-
-PTP4L_CONFIG = """[global]
-domainNumber 44
-time_stamping software
-free_running 1
-masterOnly 1
-BMCA noop
-clockClass 6
-unicast_listen 1
-hybrid_e2e 1
-inhibit_multicast_service 1
-tx_timestamp_timeout 100
-fault_reset_interval ASAP
-use_syslog 0
-"""
 
 Result = dict[str, Any]
 
@@ -160,18 +144,6 @@ class Testbed:
             return False
         print(f"the relay lost its lock:\n{log}", file=sys.stderr)
         return True
-
-    @contextmanager
-    def start_ptp4l(self) -> Iterator[Process]:
-        config = self.directory / "ptp4l.cfg"
-        config.write_text(f"{PTP4L_CONFIG}uds_address {self.directory}/ptp4l.sock\n")
-        command = pin_command(self.server_cpus, "ptp4l", "-f", config, "-i", "server", "-mq")
-        with start_process(self.server_namespace + command, stdout=subprocess.PIPE) as process:
-            if not any(b"to MASTER" in line for line in process.stdout or ()):
-                raise RuntimeError("ptp4l exited before its port became a server")
-            # ptp4l has no option for this, and net.core.rmem_default is host-wide.
-            set_socket_buffer_sizes(process, PTP4L_BUFFER_SIZE)
-            yield process
 
     def read_relay_status(self) -> Result:
         command = [f"{BIN_DIRECTORY}/synctreectl", f"--config={self.directory}/relay.toml"]

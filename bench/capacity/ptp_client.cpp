@@ -1,4 +1,4 @@
-#include "load_client.hpp"
+#include "ptp_client.hpp"
 
 #include <utility>
 
@@ -8,12 +8,6 @@ namespace {
 constexpr int kStandbyRoundInterval = 4;
 constexpr std::int8_t kStandbyLogInterval = -2;
 constexpr std::uint32_t kGrantDurationS = 60;
-// Covers the time error of a relay that is locked through software timestamps.
-constexpr Duration kTimestampTolerance = 100us;
-
-bool is_causal(Duration earliest, Duration timestamp, Duration latest) {
-  return earliest - kTimestampTolerance <= timestamp && timestamp <= latest + kTimestampTolerance;
-}
 
 }  // namespace
 
@@ -30,25 +24,25 @@ Message make_grant_request(bool short_exchange, bool is_standby) {
   return message;
 }
 
-LoadClient::LoadClient(LoadContext& context, const PortConfig& port_config, PacketSink& sink,
-                       bool is_standby)
+PtpClient::PtpClient(LoadContext& context, const PortConfig& port_config, PacketSink& sink,
+                     bool is_standby)
     : context_(context),
       port_(port_config, sink),
       first_sequence_id_(static_cast<std::uint16_t>(port_config.identity)),
       is_standby_(is_standby),
       next_grant_request_round_(static_cast<int>(port_config.identity % (kRoundsPerSecond + 1))) {}
 
-void LoadClient::start_round(int round, Duration now) {
+void PtpClient::start_round(int round, Duration now) {
   round_ = round;
   const bool has_grant = round < grant_expiry_round_;
   if (round == context_.config.get_first_measured_round()) {
     // A standard client cannot check timestamps before its first Announce.
-    is_measured_ = has_grant && (context_.config.short_exchange || timescale_offset_);
+    is_measured_ = has_grant && (context_.config.uses_short_exchange() || timescale_offset_);
     if (std::exchange(is_standby_, false)) next_grant_request_round_ = round;
   }
   const auto sequence_id = static_cast<std::uint16_t>(round);
   if (round >= next_grant_request_round_) {
-    Message message = make_grant_request(context_.config.short_exchange, is_standby_);
+    Message message = make_grant_request(context_.config.uses_short_exchange(), is_standby_);
     message.sequence_id = sequence_id;
     port_.send_message(context_.config.server, message);
     next_grant_request_round_ = round + kRoundsPerSecond;
@@ -58,33 +52,32 @@ void LoadClient::start_round(int round, Duration now) {
   requests_[sequence_id % kWindowSize] = {.round = round, .send_time = now};
   Message message;
   message.type = MessageType::kDelayReq;
-  if (!context_.config.short_exchange) message.event_format = EventFormat::kThirdParty;
+  if (!context_.config.uses_short_exchange()) message.event_format = EventFormat::kThirdParty;
   message.sequence_id = sequence_id + first_sequence_id_;
   port_.send_message(context_.config.server, message);
 }
 
-void LoadClient::handle_packet(const IncomingPacket& packet, Duration receive_time) {
+void PtpClient::handle_packet(const IncomingPacket& packet, Duration receive_time) {
   Message message;
   if (!port_.receive_message(packet, message)) return;
-  if (packet.source != context_.config.server || !handle_message(message, receive_time)) {
+  // ptp4u sends from ephemeral ports.
+  if (packet.source.address != context_.config.server.address ||
+      !handle_message(message, receive_time)) {
     ++context_.result.invalid_reply_count;
   }
 }
 
-void LoadClient::add_to_result() const {
+void PtpClient::add_to_result() const {
   LoadResult& result = context_.result;
   const PortCounters& counters = port_.get_counters();
   result.invalid_reply_count += counters.malformed_count + counters.wrong_domain_count +
                                 counters.authentication_failure_count + counters.replay_count;
   if (!is_measured_) return;
-  const std::uint64_t exchange_count = std::min(reply_count_, sync_count_);
-  ++result.granted_count;
+  result.add_client(std::min(reply_count_, sync_count_));
   if (is_cancelled_) ++result.cancelled_count;
-  result.exchange_count += exchange_count;
-  result.min_client_exchange_count = std::min(result.min_client_exchange_count, exchange_count);
 }
 
-bool LoadClient::handle_message(const Message& message, Duration receive_time) {
+bool PtpClient::handle_message(const Message& message, Duration receive_time) {
   switch (message.type) {
     case MessageType::kSignaling:
       return handle_signaling(message);
@@ -98,14 +91,14 @@ bool LoadClient::handle_message(const Message& message, Duration receive_time) {
              handle_reply(message.sequence_id, convert_timestamp(message), receive_time);
     case MessageType::kSync:
     case MessageType::kFollowUp:
-      return context_.config.short_exchange ? handle_short_reply(message, receive_time)
-                                            : handle_sync_part(message, receive_time);
+      return context_.config.uses_short_exchange() ? handle_short_reply(message, receive_time)
+                                                   : handle_sync_part(message, receive_time);
     default:
       return false;
   }
 }
 
-bool LoadClient::handle_signaling(const Message& message) {
+bool PtpClient::handle_signaling(const Message& message) {
   for (const NegotiationTlv& answer : message.negotiations) {
     if (answer.message_type != MessageType::kDelayResp) continue;
     const int round_count = static_cast<int>(answer.duration_s) * kRoundsPerSecond;
@@ -121,8 +114,8 @@ bool LoadClient::handle_signaling(const Message& message) {
   return message.is_addressed_to(port_.get_identity());
 }
 
-bool LoadClient::handle_reply(std::uint16_t sequence_id, std::optional<Duration> server_time,
-                              Duration receive_time) {
+bool PtpClient::handle_reply(std::uint16_t sequence_id, std::optional<Duration> server_time,
+                             Duration receive_time) {
   Request* request = find_request(sequence_id);
   if (request == nullptr || request->reply_time) return false;
   if (!server_time) return true;
@@ -130,13 +123,12 @@ bool LoadClient::handle_reply(std::uint16_t sequence_id, std::optional<Duration>
   request->reply_time = receive_time;
   if (context_.config.is_measured(request->round)) {
     ++reply_count_;
-    const std::chrono::duration<float, std::milli> latency = receive_time - request->send_time;
-    context_.result.latencies_ms.push_back(latency.count());
+    context_.result.add_latency(receive_time - request->send_time);
   }
   return true;
 }
 
-bool LoadClient::handle_short_reply(const Message& message, Duration receive_time) {
+bool PtpClient::handle_short_reply(const Message& message, Duration receive_time) {
   if (message.type == MessageType::kFollowUp) {
     const Request* request = find_request(message.sequence_id);
     return request != nullptr && message.raw_timestamp &&
@@ -165,7 +157,7 @@ bool LoadClient::handle_short_reply(const Message& message, Duration receive_tim
   return true;
 }
 
-bool LoadClient::handle_sync_part(const Message& message, Duration receive_time) {
+bool PtpClient::handle_sync_part(const Message& message, Duration receive_time) {
   // ptp4l 3.1.1 numbers the Syncs of all clients with one counter, so the pairs are searched.
   auto* pair = std::ranges::find(sync_pairs_, message.sequence_id, &SyncPair::sequence_id);
   if (pair == sync_pairs_.end()) {
@@ -189,18 +181,18 @@ bool LoadClient::handle_sync_part(const Message& message, Duration receive_time)
   return true;
 }
 
-void LoadClient::record_sync(Duration delay) {
+void PtpClient::record_sync(Duration delay) {
   ++sync_count_;
-  context_.result.sync_delays_us.push_back(std::chrono::duration<float, std::micro>(delay).count());
+  context_.result.add_sync_delay(delay);
 }
 
-LoadClient::Request* LoadClient::find_request(std::uint16_t sequence_id) {
+PtpClient::Request* PtpClient::find_request(std::uint16_t sequence_id) {
   sequence_id -= first_sequence_id_;
   Request& request = requests_[sequence_id % kWindowSize];
   return request.round == sequence_id ? &request : nullptr;
 }
 
-std::optional<Duration> LoadClient::convert_timestamp(const Message& message) const {
+std::optional<Duration> PtpClient::convert_timestamp(const Message& message) const {
   if (!timescale_offset_) return std::nullopt;
   return message.timestamp.time_since_epoch() - *timescale_offset_;
 }
