@@ -60,13 +60,20 @@ MessageSet FrameSender::send_messages(const SendBatch& batch, Channel channel, M
   if (now < socket.retry_time) return {};
   const std::size_t frame_count = build_frames(socket.header, batch, now);
   if (frame_count == 0) return {};
+  for (std::size_t index = 0; is_event && index < frame_count; ++index) {
+    if (batch.get_token(frames_[index].message_index) != 0) continue;
+    headers_[index].msg_hdr.msg_control = frames_[index].control.data();
+    suppress_transmit_timestamp(headers_[index].msg_hdr);
+  }
 
   const auto sent_count = static_cast<std::size_t>(
       std::max(::sendmmsg(socket.descriptor.get(), headers_.data(), frame_count, 0), 0));
   MessageSet sent_messages;
   for (const Frame& frame : std::span(frames_).first(sent_count)) {
     sent_messages.set(frame.message_index);
-    if (is_event) timestamp_table_.record_send(batch.get_token(frame.message_index), now);
+    if (const TimestampToken token = batch.get_token(frame.message_index); is_event && token != 0) {
+      timestamp_table_.record_send(token, now);
+    }
   }
   if (sent_count < frame_count) {
     socket.retry_time = now + kRetryInterval;

@@ -48,6 +48,7 @@ class FrameSender {
     } prefix;
     std::array<iovec, 1 + kMaxSegmentCount> parts;
     std::size_t message_index;
+    alignas(cmsghdr) std::array<std::uint8_t, CMSG_SPACE(sizeof(std::uint32_t))> control;
   };
 
   [[nodiscard]] static PacketSocket open_socket(const RuntimeConfig& config, Channel channel);

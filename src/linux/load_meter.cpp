@@ -32,7 +32,8 @@ constexpr Duration kOverloadProbeTime = 10s;
 ServerLoad LoadMeter::sample_load(MonotonicTime now, Duration cpu_time) {
   ServerLoad load;
   if (interval_.start_time) {
-    const double elapsed_s = to_seconds(now - *interval_.start_time);
+    load.interval = now - *interval_.start_time;
+    const double elapsed_s = to_seconds(load.interval);
     load.cpu_share = to_seconds(cpu_time - interval_.start_cpu_time) / elapsed_s;
     load.work_rate = static_cast<double>(interval_.work) / elapsed_s;
     cpu_share_ = std::lerp(cpu_share_, load.cpu_share, kSmoothingFactor);

@@ -130,9 +130,9 @@ class SendBatch {
     std::array<iovec, kMaxSegmentCount> segments;
     SocketAddress destination;
     std::optional<LocalAddress> origin;
-    /// The packet information, then the segment size.
+    /// The packet information, then the segment size or the timestamping flags.
     alignas(cmsghdr) std::array<std::uint8_t, CMSG_SPACE(sizeof(in6_pktinfo)) +
-                                                  CMSG_SPACE(sizeof(std::uint16_t))> control;
+                                                  CMSG_SPACE(sizeof(std::uint32_t))> control;
   };
 
   iovec copy_payload(std::span<const std::uint8_t> payload, std::size_t padding_size);

@@ -39,7 +39,7 @@ PacketSender::PacketSender(const RuntimeConfig& config, Role role, PortSockets& 
 }
 
 bool PacketSender::enqueue_packet(const OutgoingPacket& packet, MonotonicTime now) {
-  const bool is_paced = pacer_ && packet.channel == Channel::kEvent;
+  const bool is_paced = pacer_ && packet.channel == Channel::kEvent && packet.token != 0;
   if (packet.payload.size() + kIpv6PaddingSize > kMaxDatagramSize ||
       (family_ == AF_INET && get_address_family(packet.destination.address) != AF_INET) ||
       (is_paced && !pacer_->enqueue_packet(packet))) {
@@ -68,6 +68,9 @@ void PacketSender::append_packet(const OutgoingPacket& packet) {
   batch.append_message(SocketAddress::create(family_, packet.destination, packet.channel),
                        packet.payload, packet.token, is_padded ? kIpv6PaddingSize : 0,
                        local_addresses_.find_origin(packet.destination));
+  if (packet.channel == Channel::kEvent && packet.token == 0) {
+    suppress_transmit_timestamp(batch.get_header(batch.size() - 1));
+  }
 }
 
 void PacketSender::flush_packets(Channel channel, MonotonicTime now) {
@@ -111,13 +114,15 @@ void PacketSender::send_raw_frames(Channel channel, MonotonicTime now) {
 void PacketSender::record_sends(std::size_t first_index, std::size_t count, MonotonicTime now) {
   for (std::size_t index = first_index; index < first_index + count; ++index) {
     const TimestampToken token = buffers_.event_batch.get_token(index);
+    if (token == 0) continue;
     timestamp_table_.record_send(token, now);
-    if (token != 0) ++counters_.requested_transmit_timestamp_count;
+    ++counters_.requested_transmit_timestamp_count;
   }
 }
 
 void PacketSender::handle_event_failure(std::size_t index) {
   ++counters_.send_failure_count;
+  if (buffers_.event_batch.get_token(index) == 0) return;
   // The packet may have consumed a timestamp identifier unless it has no route. sendmmsg discards
   // the error of a partial send, so MSG_PROXY, which the kernel names MSG_PROBE, repeats the route
   // look-up without sending.

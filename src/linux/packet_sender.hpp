@@ -32,9 +32,9 @@ class PacketSender {
     if (!pacer_ || !pacer_->has_backlog()) return std::nullopt;
     return pacer_->get_poll_interval();
   }
-  /// See `TransmitPacer::limit_load`.
-  void limit_load(ServerLoad& load, MonotonicTime now) {
-    if (pacer_) pacer_->limit_load(load, now);
+  /// See `TransmitPacer::sample_server_rate`.
+  [[nodiscard]] std::optional<double> sample_timestamp_rate(Duration interval) {
+    return pacer_ ? pacer_->sample_server_rate(interval) : std::nullopt;
   }
   [[nodiscard]] bool can_send_paced_packet() const { return pacer_ && pacer_->can_dequeue(); }
 

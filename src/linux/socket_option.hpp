@@ -39,4 +39,10 @@ void append_control_message(msghdr& header, int level, int type, const Value& va
   header.msg_controllen += CMSG_SPACE(sizeof(Value));
 }
 
+/// The kernel neither stamps nor numbers the packet of `header`, whose control buffer must have
+/// space for a 32-bit value.
+inline void suppress_transmit_timestamp(msghdr& header) {
+  append_control_message(header, SOL_SOCKET, SO_TIMESTAMPING, std::uint32_t{0});
+}
+
 }  // namespace synctree

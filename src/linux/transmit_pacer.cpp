@@ -14,23 +14,13 @@ constexpr int kPollsPerTimestamp = 8;
 constexpr int kWaitsPerMeasurement = 256;
 // A longer wait is a stall of the process, and says nothing about the NIC.
 constexpr Duration kMaxMeasuredWait = 10ms;
-// Grants may use this share of the NIC's timestamps. The rest keeps the queue short.
-constexpr double kMaxUtilization = 0.8;
-// A stall of any length affects two samples at most.
-constexpr int kOverloadSampleCount = 3;
-// Each exchange needs one transmit timestamp.
-constexpr double kShortExchangeWork = kReceiveWork + kSendWork + kTimestampWork;
-constexpr double kStandardExchangeWork = kShortExchangeWork + 2 * kSendWork;
 
 }  // namespace
 
 bool TransmitPacer::enqueue_packet(const OutgoingPacket& packet) {
-  ++offered_packet_count_;
   const bool is_reply = (packet.token & kClientTokenFlag) == 0;
-  if (write_count_ - read_count_ >= (is_reply ? kMaxReplyBacklog : kQueueCapacity)) {
-    has_dropped_packet_ = true;
-    return false;
-  }
+  if (!is_reply) ++request_count_;
+  if (write_count_ - read_count_ >= (is_reply ? kMaxReplyBacklog : kQueueCapacity)) return false;
   QueuedPacket& queued = queue_[write_count_++ % kQueueCapacity];
   queued.destination = packet.destination;
   queued.token = packet.token;
@@ -79,22 +69,10 @@ void TransmitPacer::record_refusal(TimestampToken token, MonotonicTime now) {
   }
 }
 
-void TransmitPacer::limit_load(ServerLoad& load, MonotonicTime now) {
-  const double elapsed_s = to_seconds(now - std::exchange(load_sample_time_, now));
-  const auto packet_count = static_cast<double>(std::exchange(offered_packet_count_, 0));
-  overload_sample_count_ =
-      std::exchange(has_dropped_packet_, false) ? overload_sample_count_ + 1 : 0;
-  if (timestamp_interval_ == Duration{}) return;
-  const double work_per_timestamp =
-      std::clamp(load.work_rate * elapsed_s / std::max(packet_count, 1.0), kShortExchangeWork,
-                 kStandardExchangeWork);
-  const double max_work_rate =
-      kMaxUtilization * work_per_timestamp / to_seconds(timestamp_interval_);
-  load.max_work_rate = std::min(load.max_work_rate, static_cast<std::uint64_t>(max_work_rate));
-  if (overload_sample_count_ >= kOverloadSampleCount) {
-    load.is_overloaded = true;
-    load.work_rate = std::min(load.work_rate, max_work_rate);
-  }
+std::optional<double> TransmitPacer::sample_server_rate(Duration interval) {
+  const auto request_count = static_cast<double>(std::exchange(request_count_, 0));
+  if (timestamp_interval_ == Duration{} || interval == Duration{}) return std::nullopt;
+  return std::max(1 / to_seconds(timestamp_interval_) - request_count / to_seconds(interval), 1.0);
 }
 
 Duration TransmitPacer::get_poll_interval() const {

@@ -7,7 +7,6 @@
 #include <vector>
 
 #include "core/packet.hpp"
-#include "ptp/server/server_load.hpp"
 
 namespace synctree {
 
@@ -35,8 +34,9 @@ class TransmitPacer {
   /// Call when the driver has sent the packet of `token` without giving it a slot.
   void record_refusal(TimestampToken token, MonotonicTime now);
 
-  /// Lowers `load` to what the NIC can timestamp. Call with each sample of the load.
-  void limit_load(ServerLoad& load, MonotonicTime now);
+  /// Returns the timestamps per second that remain after the requests to parents, once the NIC's
+  /// throughput is measured. `interval` is the time since the previous call.
+  [[nodiscard]] std::optional<double> sample_server_rate(Duration interval);
 
   [[nodiscard]] bool has_backlog() const { return read_count_ != write_count_; }
   [[nodiscard]] bool can_dequeue() const {
@@ -73,11 +73,7 @@ class TransmitPacer {
   int wait_count_ = 0;
   Duration timestamp_interval_{};  ///< Zero until it is measured.
 
-  // Since the last `limit_load`.
-  MonotonicTime load_sample_time_;
-  std::size_t offered_packet_count_ = 0;
-  bool has_dropped_packet_ = false;
-  int overload_sample_count_ = 0;
+  std::size_t request_count_ = 0;  ///< Since the last `sample_server_rate`.
 };
 
 }  // namespace synctree

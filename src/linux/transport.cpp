@@ -43,7 +43,7 @@ void Transport::poll_sockets() {
   poll_time_ = read_monotonic_time();
   if (is_server_ && load_meter_.is_sample_due(poll_time_)) {
     ServerLoad load = load_meter_.sample_load(poll_time_, read_clock(CLOCK_THREAD_CPUTIME_ID));
-    sender_.limit_load(load, poll_time_);
+    load.max_timestamp_rate = sender_.sample_timestamp_rate(load.interval);
     handler_.handle_load(load);
   }
   receive_timestamps();

@@ -66,6 +66,7 @@ TEST(FrameSenderDeathTest, SendsStampedFramesAfterOneUdpPacket) {
       wait_for_receive_timestamps();
       EXPECT_EQ(send_event_packets(sender, receiver, 1), 0);
       wait_for_raw_batch(sender, receiver);
+      expect_timestamps_only_for_tokens(sender, receiver);
       const RuntimeCounters& counters = sender.transport.get_counters();
       EXPECT_EQ(counters.matched_transmit_timestamp_count,
                 counters.requested_transmit_timestamp_count);

@@ -98,6 +98,21 @@ inline void expect_matched_timestamps(RecordingPort& source, RecordingPort& dest
   expect_ordered_timestamps(source, destination);
 }
 
+/// Sends event packets with and without a token in turn.
+inline void expect_timestamps_only_for_tokens(RecordingPort& sender, RecordingPort& receiver) {
+  for (TimestampToken token = 1; token <= 40; ++token) {
+    sender.send_packet(receiver.endpoint, 0);
+    sender.send_packet(receiver.endpoint, token);
+  }
+  ASSERT_TRUE(sender.poll_until([&] { return sender.transmit_times.size() == 40; }));
+  ASSERT_TRUE(receiver.poll_until([&] { return receiver.packets.size() == 80; }));
+  for (const auto& [token, transmit_time] : sender.transmit_times) {
+    EXPECT_LE(transmit_time, receiver.packets.at(2 * token - 1).receive_time);
+  }
+  // If every packet were numbered, the last token would get the time of the 40th packet.
+  EXPECT_GT(sender.transmit_times.at(40), receiver.packets[40].receive_time);
+}
+
 /// Sends a Delay_Resp to both ports, and a Follow_Up to both when a timestamp arrives.
 inline void expect_separate_general_datagrams(RecordingPort& sender, RecordingPort& receiver) {
   const std::vector<std::uint8_t> delay_resp(54, static_cast<int>(MessageType::kDelayResp));

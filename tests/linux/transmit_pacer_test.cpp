@@ -50,23 +50,17 @@ TEST(TransmitPacer, LearnsTheSlotCountFromARefusalAndProbesForMore) {
   EXPECT_EQ(send_burst(TransmitPacer::kProbeInterval), 8);
 }
 
-TEST(TransmitPacer, LimitsTheLoadToTheMeasuredTimestampRate) {
+TEST(TransmitPacer, ReportsTheMeasuredRateLessTheRequestsToParents) {
   TransmitPacer pacer(1);
   MonotonicTime now;
-  ServerLoad load;
-  for (int sample_index = 0; sample_index < 3; ++sample_index) {
-    EXPECT_FALSE(load.is_overloaded);
-    for (int index = 0; index < 500; ++index) {
-      while (pacer.enqueue_packet({.token = 1}) || pacer.dequeue_packet(now)) {
-      }
-      pacer.release_slot(1, now += 500us);
+  EXPECT_EQ(pacer.sample_server_rate(250ms), std::nullopt);
+  for (int index = 0; index < 500; ++index) {
+    while (pacer.enqueue_packet({.token = 1}) || pacer.dequeue_packet(now)) {
     }
-    load = {.work_rate = 20'000};
-    pacer.limit_load(load, now);
+    pacer.release_slot(1, now += 500us);
   }
-  EXPECT_TRUE(load.is_overloaded);
-  // 80% of 2,000 short exchanges a second.
-  EXPECT_NEAR(load.max_work_rate, 1600 * (kReceiveWork + kSendWork + kTimestampWork), 1);
+  ASSERT_TRUE(pacer.enqueue_packet({.token = kClientTokenFlag}));
+  EXPECT_NEAR(pacer.sample_server_rate(250ms).value(), 2000 - 4, 0.1);
 }
 
 }  // namespace

@@ -26,6 +26,10 @@ TEST_F(TransportTest, StampsEveryEventPacketOfSeveralBatches) {
   EXPECT_EQ(sender.transport.get_counters().matched_transmit_timestamp_count, 200);
 }
 
+TEST_F(TransportTest, RequestsNoTimestampWithoutAToken) {
+  expect_timestamps_only_for_tokens(sender, receiver);
+}
+
 TEST_F(TransportTest, ReportsEventPortAsSourceOfGeneralPacket) {
   sender.send_packet(receiver.endpoint, 0, Channel::kGeneral);
   sender.transport.flush_packets();

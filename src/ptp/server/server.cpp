@@ -42,8 +42,9 @@ void Server::set_snapshot(const ServiceSnapshot& snapshot) {
   snapshot_ = snapshot;
 }
 
-void Server::set_load(const ServerLoad& load) {
+void Server::set_load(ServerLoad load) {
   schedule_lag_ = {};
+  timestamp_budget_.limit_load(load);
   admission_.set_load(last_message_time_, load);
 }
 
@@ -114,19 +115,26 @@ void Server::send_short_reply(Instant now, const PendingReply& reply) {
   }
   // Only the first reply with a sequenceId is stamped. The transmit time of a second one, paired
   // with the client's receive time of the first, would give a delay below the true delay.
-  transmitter_.send_short_reply(
-      *grantee, reply, admission_.should_drain(now.monotonic, *grantee),
-      grantee->advance_request_sequence(now.monotonic, reply.token.sequence_id));
+  const bool is_stamped =
+      grantee->advance_request_sequence(now.monotonic, reply.token.sequence_id) &&
+      timestamp_budget_.try_acquire(now.monotonic, *grantee, reply.token.sequence_id);
+  transmitter_.send_short_reply(*grantee, reply, admission_.should_drain(now.monotonic, *grantee),
+                                is_stamped);
 }
 
 Duration Server::draw_dither(Duration max_dither) {
   return max_dither * static_cast<std::int64_t>(random_()) / std::int64_t{std::minstd_rand::max()};
 }
 
+void Server::send_sync(Grantee& grantee) {
+  timestamp_budget_.record_required_timestamp();
+  transmitter_.send_sync(grantee);
+}
+
 void Server::send_aligned_sync(MonotonicTime now, Grantee& grantee, Duration request_age) {
   if (table_.get_work_rate() <= admission_.get_load().max_work_rate / kAlignmentLoadDivisor) return;
   schedule_lag_ = std::clamp(request_age, 0ns, kMaxBacklogAge);
-  if (grantee.align_sync(now - schedule_lag_)) transmitter_.send_sync(grantee);
+  if (grantee.align_sync(now - schedule_lag_)) send_sync(grantee);
   table_.reindex_grantee(grantee, now);
 }
 
@@ -172,7 +180,7 @@ void Server::send_due_messages(Instant now, Grantee& grantee) {
                        grantee.compute_sync_period(now.monotonic))) {
     // IEEE 1588 keeps 90% of the intervals within 30% of the period.
     grantee.sync_dither = draw_dither(std::min(kDitherRange, grantee.sync.get_period() / 4));
-    if (snapshot_.serving) transmitter_.send_sync(grantee);
+    if (snapshot_.serving) send_sync(grantee);
   }
   if (grantee.receives_announce(now.monotonic) &&
       advance_schedule(grantee.next_announce_time, now.monotonic, grantee.announce.get_period()) &&
@@ -198,7 +206,8 @@ ServerCounters Server::get_counters() const {
           .preemption_count = admission_.get_preemption_count(),
           .reply_count = reply_count_,
           .granted_capacity_ratio = static_cast<double>(table_.get_work_rate()) /
-                                    static_cast<double>(admission_.get_load().max_work_rate)};
+                                    static_cast<double>(admission_.get_load().max_work_rate),
+          .radio_timestamp_ratio = timestamp_budget_.get_radio_share()};
 }
 
 std::vector<ClientStatus> Server::list_clients(Instant now) const {

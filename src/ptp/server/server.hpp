@@ -12,6 +12,7 @@
 #include "ptp/server/reply_queue.hpp"
 #include "ptp/server/server_config.hpp"
 #include "ptp/server/service_snapshot.hpp"
+#include "ptp/server/timestamp_budget.hpp"
 #include "ptp/server/transmitter.hpp"
 #include "ptp/wire/message_port.hpp"
 
@@ -26,6 +27,9 @@ struct ServerCounters {
   std::uint64_t reply_count = 0;
   /// The granted share of `ServerLoad::max_work_rate`. A sum of counters keeps the maximum.
   double granted_capacity_ratio = 0;
+  /// The share of short-exchange replies to radios that get a transmit timestamp. A sum of counters
+  /// keeps the minimum.
+  double radio_timestamp_ratio = 1;
 
   ServerCounters& operator+=(const ServerCounters& other) {
     active_client_count += other.active_client_count;
@@ -35,6 +39,7 @@ struct ServerCounters {
     preemption_count += other.preemption_count;
     reply_count += other.reply_count;
     granted_capacity_ratio = std::max(granted_capacity_ratio, other.granted_capacity_ratio);
+    radio_timestamp_ratio = std::min(radio_timestamp_ratio, other.radio_timestamp_ratio);
     return *this;
   }
 };
@@ -57,7 +62,7 @@ class Server {
   void reconfigure(const ServerConfig& config);
   void set_snapshot(const ServiceSnapshot& snapshot);
   /// Limits admission by the thread's measured load. In overload, sends CANCEL to the excess.
-  void set_load(const ServerLoad& load);
+  void set_load(ServerLoad load);
   /// Sends CANCEL to every grantee and removes it, before an orderly exit.
   void cancel_grants();
 
@@ -76,12 +81,14 @@ class Server {
   void send_due_replies(Instant now);
   void send_short_reply(Instant now, const PendingReply& reply);
   [[nodiscard]] Duration draw_dither(Duration max_dither);
+  void send_sync(Grantee& grantee);
   void send_aligned_sync(MonotonicTime now, Grantee& grantee, Duration request_age);
   void send_due_messages(Instant now, Grantee& grantee);
 
   ServiceSnapshot snapshot_;
   GrantTable table_;
   Transmitter transmitter_;
+  TimestampBudget timestamp_budget_;
   ReplyQueue pending_replies_;
   std::minstd_rand random_;
   MonotonicTime last_message_time_;

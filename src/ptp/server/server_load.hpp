@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <limits>
+#include <optional>
 
 #include "core/time.hpp"
 
@@ -28,6 +29,10 @@ struct ServerLoad {
   double cpu_share = 0;  ///< The thread's recent share of one core.
   double work_rate = 0;  ///< The work units per second that the thread has recently completed.
   bool is_overloaded = false;  ///< The thread persistently fails to serve its grants.
+  Duration interval{};         ///< Since the previous sample.
+  /// The positive number of transmit timestamps per second that the NIC can give the server. Empty
+  /// while no shortage is known.
+  std::optional<double> max_timestamp_rate;
 };
 
 }  // namespace synctree

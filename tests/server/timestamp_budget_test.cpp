@@ -1,0 +1,91 @@
+#include <map>
+
+#include "server_harness.hpp"
+
+namespace synctree::samples {
+namespace {
+
+constexpr Duration kExchangePeriod = 62'500us;
+constexpr int kRoundsPerSample = 4;
+constexpr double kShortExchangeWork = kReceiveWork + kSendWork + kTimestampWork;
+
+class TimestampBudgetTest : public ServerTest {
+ protected:
+  void offer_clients(int count, SessionTlv session) {
+    for (int index = 0; index < count; ++index) request_grants(++client_count, session);
+  }
+
+  /// Every client sends 16 requests a second. Returns each client's number of stamped replies.
+  std::map<std::uint32_t, int> run_load_samples(int sample_count) {
+    std::map<std::uint32_t, int> stamped_counts;
+    for (int sample_index = 0; sample_index < sample_count; ++sample_index) {
+      for (int round = 0; round < kRoundsPerSample; ++round) run_round(stamped_counts);
+      server.set_load({.work_rate = get_client_count() * 16 * kShortExchangeWork,
+                       .interval = kRoundsPerSample * kExchangePeriod,
+                       .max_timestamp_rate = max_timestamp_rate});
+    }
+    return stamped_counts;
+  }
+
+  void run_round(std::map<std::uint32_t, int>& stamped_counts) {
+    ++round_index;
+    for (std::uint32_t client = 1; client <= client_count; ++client) {
+      now += kExchangePeriod / client_count;
+      const SentMessage* reply = send_delay_req(client, round_index + client);
+      if (reply != nullptr) stamped_counts[client] += reply->token != 0 ? 1 : 0;
+    }
+    max_round_timestamp_count = std::max(max_round_timestamp_count, pending_tokens.size());
+    deliver_timestamps();
+    sent.clear();
+  }
+
+  std::optional<double> max_timestamp_rate = 1600;
+  std::uint32_t client_count = 0;
+  std::uint16_t round_index = 0;
+  std::size_t max_round_timestamp_count = 0;
+};
+
+TEST_F(TimestampBudgetTest, StampsEveryReplyWhileTimestampsSuffice) {
+  offer_clients(80, kActiveRadio);
+  for (const auto& [client, count] : run_load_samples(4)) EXPECT_EQ(count, 16) << client;
+  max_timestamp_rate.reset();
+  run_load_samples(1);
+  offer_clients(320, kActiveRadio);
+  for (const auto& [client, count] : run_load_samples(4)) EXPECT_EQ(count, 16) << client;
+}
+
+TEST_F(TimestampBudgetTest, RelaysKeepEveryTimestampAndRadiosDivideTheRest) {
+  config.relay_networks.clear();
+  server.reconfigure(config);
+  offer_clients(10, kActiveRelay);
+  offer_clients(400, kActiveRadio);
+  run_load_samples(1);
+  const auto stamped_counts = run_load_samples(20);
+  ASSERT_EQ(stamped_counts.size(), 410);
+  for (const auto& [client, count] : stamped_counts) {
+    EXPECT_NEAR(count, client <= 10 ? 80 : 16, client <= 10 ? 0 : 2) << client;
+  }
+  EXPECT_NEAR(server.get_counters().radio_timestamp_ratio, 0.2, 0.01);
+}
+
+TEST_F(TimestampBudgetTest, LimitsASurgeBeforeTheNextLoadSample) {
+  offer_clients(80, kActiveRadio);
+  run_load_samples(2);
+  offer_clients(400, kActiveRadio);
+  ASSERT_EQ(get_client_count(), 480);
+  run_load_samples(4);
+  EXPECT_LE(max_round_timestamp_count, 150);
+}
+
+TEST_F(TimestampBudgetTest, DeniesAndCancelsRadiosBelowTheMinimumShare) {
+  offer_clients(80, kActiveRadio);
+  run_load_samples(2);
+  offer_clients(1000, kActiveRadio);
+  EXPECT_NEAR(get_client_count(), 700, 20);
+  max_timestamp_rate = 800;
+  run_load_samples(3);
+  EXPECT_NEAR(get_client_count(), 350, 10);
+}
+
+}  // namespace
+}  // namespace synctree::samples
