@@ -3,12 +3,13 @@
 import itertools
 import math
 from collections import Counter, defaultdict
+from collections.abc import Iterator
 from dataclasses import dataclass, field
 
 from .budget import BudgetModel
 from .classes import Table
 from .inventory import Inventory, Node, index_clients
-from .routing import Route, Router
+from .routing import Route, Router, Routes
 
 
 @dataclass(eq=False)
@@ -21,11 +22,18 @@ class RadioGroup:
     max_failover_bound_ns: float = 0
 
 
+@dataclass(eq=False)
+class Cohort(RadioGroup):
+    """Groups with the same first parent and classes. They share a route while it is preferred."""
+
+    groups: list[RadioGroup] = field(default_factory=list)
+
+
 def group_radios(inventory: Inventory, router: Router) -> list[RadioGroup]:
     members = defaultdict(list)
     for node in inventory.values():
         if node.role == "radio":
-            members[node.parents, node.oscillator, node.link].append(node)
+            members[node.parents, node.class_key].append(node)
     return [
         RadioGroup(radios, router.select_route(radios[0], router.routes))
         for radios in members.values()
@@ -38,19 +46,50 @@ class Analysis:
         self.clients = index_clients(inventory)
         self.router = Router(inventory, model)
         self.groups = group_radios(inventory, self.router)
-        self.groups_by_parent = defaultdict(list)
+        self.cohorts: dict[object, Cohort] = {}
+        self.cohorts_by_parent: dict[str, list[Cohort]] = defaultdict(list)
         self.active_counts = Counter(
             route.path[0] for route in self.router.routes.values() if route.path
         )
         for group in self.groups:
-            for parent_name in group.radios[0].parents:
-                self.groups_by_parent[parent_name].append(group)
+            self.add_to_cohort(group)
             if group.route:
                 self.active_counts[group.route.path[0]] += len(group.radios)
         # For each server, the most active clients that one failure adds, and that failure.
         self.peak_gains: dict[str, tuple[int, str | None]] = defaultdict(lambda: (0, None))
         self.loss_costs = {name: self.analyze_failure(name) for name in self.router.servers}
+        self.path_descriptions: dict[object, Table] = {}
         self.findings: list[Table] = []
+
+    def uses_first_parent(self, radio: Node, route: Route | None) -> bool:
+        """Returns whether the radio takes `route` whatever the state of its other parents."""
+        return (
+            route is not None
+            and route.path[0] == radio.parents[0]
+            and self.router.is_preferred(route)
+        )
+
+    def add_to_cohort(self, group: RadioGroup) -> None:
+        radio = group.radios[0]
+        parents = radio.parents[:1] if self.uses_first_parent(radio, group.route) else radio.parents
+        key = parents, radio.class_key
+        if key not in self.cohorts:
+            self.cohorts[key] = Cohort([], group.route)
+            for name in parents:
+                self.cohorts_by_parent[name].append(self.cohorts[key])
+        self.cohorts[key].radios += group.radios
+        self.cohorts[key].groups.append(group)
+
+    def reroute_radios(
+        self, routes: Routes, affected_names: set[str]
+    ) -> Iterator[tuple[RadioGroup, Route | None]]:
+        for cohort in {item for name in affected_names for item in self.cohorts_by_parent[name]}:
+            route = self.router.select_route(cohort.radios[0], routes)
+            if self.uses_first_parent(cohort.radios[0], route):
+                yield cohort, route
+            else:
+                for group in cohort.groups:
+                    yield group, self.router.select_route(group.radios[0], routes)
 
     def is_within_budget(self, route: Route | None) -> bool:
         return route is not None and route.bound_ns <= self.phase_budget_ns
@@ -68,8 +107,7 @@ class Analysis:
         for name in affected_names:
             move_clients(self.router.routes.get(name), routes.get(name), 1)
         cost = {"rerouted_radio_count": 0, "over_budget_radio_count": 0, "no_path_radio_count": 0}
-        for group in {group for name in affected_names for group in self.groups_by_parent[name]}:
-            route = self.router.select_route(group.radios[0], routes)
+        for group, route in self.reroute_radios(routes, affected_names):
             if route == group.route:
                 continue
             move_clients(group.route, route, len(group.radios))
@@ -108,20 +146,25 @@ class Analysis:
         margin_ns = self.phase_budget_ns - bound_ns
         return {"path": route.path, "bound_ns": bound_ns, "margin_ns": margin_ns, "budget": terms}
 
-    def describe_group(self, group: RadioGroup) -> Table:
+    def describe_path(self, radio: Node, parent_name: str) -> Table:
+        key = parent_name, radio.class_key
+        if key not in self.path_descriptions:
+            path, _, bound_ns = self.router.extend_route(radio, parent_name, self.router.routes)
+            self.path_descriptions[key] = {"path": path, "bound_ns": math.ceil(bound_ns)}
+        return self.path_descriptions[key]
+
+    def describe_group(self, group: RadioGroup, cohort: Cohort) -> Table:
         description = self.describe_route(group.radios, group.route)
         if causes := ", ".join(group.single_points_of_failure):
             detail = f"cannot lock after the loss of any one of {causes}"
             self.add_findings(group.radios, "single_point_of_failure", detail)
-        radio, router = group.radios[0], self.router
-        routes = [
-            router.extend_route(radio, name, router.routes)
-            for name in radio.parents
-            if name in router.routes
-        ]
-        max_bound_ns = group.route and max(group.route.bound_ns, group.max_failover_bound_ns)
+        radio = group.radios[0]
+        parents = [name for name in radio.parents if name in self.router.routes]
+        max_bound_ns = group.route and max(
+            group.route.bound_ns, group.max_failover_bound_ns, cohort.max_failover_bound_ns
+        )
         return description | {
-            "paths": [{"path": path, "bound_ns": math.ceil(value)} for path, _, value in routes],
+            "paths": [self.describe_path(radio, name) for name in parents],
             "max_failover_bound_ns": math.ceil(max_bound_ns) if max_bound_ns else None,
             "single_points_of_failure": group.single_points_of_failure,
         }
@@ -176,7 +219,8 @@ class Analysis:
         report |= {"grandmasters": {}, "relays": {}, "radios": {}}
         for name, node in self.router.servers.items():
             report[node.role + "s"][name] = self.describe_server(node)
-        for group in self.groups:
-            names = (radio.name for radio in group.radios)
-            report["radios"].update(dict.fromkeys(names, self.describe_group(group)))
+        for cohort in self.cohorts.values():
+            for group in cohort.groups:
+                names = (radio.name for radio in group.radios)
+                report["radios"].update(dict.fromkeys(names, self.describe_group(group, cohort)))
         return report

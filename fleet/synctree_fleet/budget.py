@@ -89,14 +89,13 @@ class BudgetModel:
     def __init__(self, classes: Classes, cooling_kelvin: float) -> None:
         self.classes = classes
         self.cooling_ratio = cooling_kelvin * FIBRE_DELAY_PPM_PER_KELVIN * 1e-6
-        self.link_budgets: dict[tuple[str, ...], Budget] = {}
+        self.link_budgets: dict[object, Budget] = {}
 
     def get_link_budget(self, node: Node, parent: Node) -> Budget:
-        key = (node.role, node.link, node.oscillator, parent.oscillator)
-        full_key = (*key, parent.burst_down, parent.burst_up)
-        if full_key not in self.link_budgets:
-            self.link_budgets[full_key] = self.compute_link_budget(node, parent)
-        return self.link_budgets[full_key]
+        key = (node.class_key, parent.oscillator, parent.burst_down, parent.burst_up)
+        if key not in self.link_budgets:
+            self.link_budgets[key] = self.compute_link_budget(node, parent)
+        return self.link_budgets[key]
 
     def compute_path_terms_ns(self, link: Table) -> tuple[float, float]:
         """Returns the asymmetry and half the slack, for the longest link of the class."""

@@ -41,6 +41,11 @@ class Node:
     burst_down: str
     burst_up: str
 
+    @property
+    def class_key(self) -> object:
+        """Equal for nodes to whose bound one parent's link adds the same."""
+        return self.role, self.oscillator, self.link
+
 
 Inventory = dict[str, Node]
 

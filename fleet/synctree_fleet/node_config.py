@@ -1,7 +1,9 @@
 """Formats synctreed configurations. The inventory admits no text that TOML would have to escape."""
 
+import ipaddress
 import math
 import secrets
+from typing import Any
 
 from .classes import Classes, Table
 from .inventory import Node, can_route_change, index_clients
@@ -10,6 +12,8 @@ from .plan import Plan, make_link_key
 SA_FILE_NAME = "sa.cfg"
 CONFIG_HEADER = "# Written by synctree-fleet, which replaces any edit.\n"
 DEFAULT_INTERFACE = "eth0"
+# More addresses are merged into prefixes, because a configuration has at most 1 MiB.
+MAX_LISTED_ADDRESS_COUNT = 20_000
 
 
 def format_numbers(table: Table) -> str:
@@ -17,7 +21,11 @@ def format_numbers(table: Table) -> str:
 
 
 def format_addresses(nodes: list[Node]) -> str:
-    return "[" + "".join([f'\n  "{node.address}",' for node in nodes]) + "\n]"
+    networks = [node.address for node in nodes]
+    if len(networks) > MAX_LISTED_ADDRESS_COUNT:
+        hosts: list[Any] = list(map(ipaddress.ip_address, networks))
+        networks = list(map(str, ipaddress.collapse_addresses(hosts)))
+    return "[" + "".join([f'\n  "{network}",' for network in networks]) + "\n]"
 
 
 def generate_sa_file(classes: Classes) -> str:

@@ -48,7 +48,7 @@ def write_plan(plan: Plan) -> Table:
     depth = max((len(entry["path"] or ()) for entry in entries), default=0)
     write_text_file(plan.directory / "scenario.toml", format_scenario(plan, depth))
     write_prometheus_config(plan)
-    write_text_file(plan.directory / "plan.json", json.dumps(report) + "\n")
+    write_text_file(plan.directory / "plan.json", json.dumps(report, check_circular=False) + "\n")
     return report
 
 

@@ -47,6 +47,9 @@ class Router:
         budget = route.budget.add_link(self.model.get_link_budget(node, self.servers[parent_name]))
         return Route((parent_name, *route.path), budget, sum(budget))
 
+    def is_preferred(self, route: Route) -> bool:
+        return route.bound_ns < PREFERRED_BUDGET_RATIO * self.model.classes.phase_budget_ns
+
     def select_route(self, node: Node, routes: Routes) -> Route | None:
         """Ranks the parents as synctreed does: by the bound's class, then by preference."""
         phase_budget_ns = self.model.classes.phase_budget_ns
@@ -57,7 +60,7 @@ class Router:
             if node.role == "relay" and is_descendant(parent_name, node.name, routes):
                 continue
             route = self.extend_route(node, parent_name, routes)
-            if route.bound_ns < PREFERRED_BUDGET_RATIO * phase_budget_ns:
+            if self.is_preferred(route):
                 return route
             candidates.append(route)
         candidates.sort(key=lambda route: max(route.bound_ns, phase_budget_ns))
