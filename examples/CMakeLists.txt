@@ -1,3 +1,5 @@
-add_executable(read_clock read_clock.c)
-set_target_properties(read_clock PROPERTIES C_STANDARD 99 C_EXTENSIONS OFF)
-target_link_libraries(read_clock PRIVATE synctree::synctree)
+foreach(example IN ITEMS frame_scheduler read_clock)
+  add_executable(${example} ${example}.c)
+  set_target_properties(${example} PROPERTIES C_STANDARD 99 C_EXTENSIONS OFF)
+  target_link_libraries(${example} PRIVATE synctree::synctree)
+endforeach()

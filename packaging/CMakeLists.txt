@@ -16,7 +16,8 @@ install(DIRECTORY prometheus samples DESTINATION ${data_directory} COMPONENT dae
 install(DIRECTORY ../docs/ TYPE DOC COMPONENT daemon)
 install(FILES ../CHANGELOG.md TYPE DOC COMPONENT daemon)
 
-install(FILES ../examples/read_clock.c DESTINATION ${data_directory}/examples COMPONENT reader_dev)
+install(FILES ../examples/frame_scheduler.c ../examples/read_clock.c
+  DESTINATION ${data_directory}/examples COMPONENT reader_dev)
 
 install(TARGETS synctree-lab COMPONENT lab)
 install(TARGETS synctree_lab_device synctree-radio-host DESTINATION lib/synctree COMPONENT lab)

@@ -1,4 +1,4 @@
-// Times synctree_read beside the bare clock read that it contains.
+// Times each call of libsynctree beside the bare clock read that it contains.
 #include <benchmark/benchmark.h>
 #include <fmt/format.h>
 #include <unistd.h>
@@ -13,7 +13,12 @@
 namespace synctree {
 namespace {
 
-synctree_reader* open_locked_page(OscillatorKind kind, clockid_t clock_id) {
+struct Handles {
+  synctree_reader* reader = nullptr;
+  synctree_monitor* monitor = nullptr;
+};
+
+Handles open_locked_page(OscillatorKind kind, clockid_t clock_id) {
   const auto directory =
       std::filesystem::temp_directory_path() / fmt::format("reader_benchmark.{}", getpid());
   std::filesystem::create_directory(directory);
@@ -27,10 +32,11 @@ synctree_reader* open_locked_page(OscillatorKind kind, clockid_t clock_id) {
   }
   // Until the activation, a read takes the shorter path of a free-running clock.
   std::this_thread::sleep_for(clock.get_record().activation_time - read_oscillator());
-  synctree_reader* reader = nullptr;
-  synctree_open((directory / "clock").c_str(), &reader);
+  Handles handles;
+  synctree_open((directory / "clock").c_str(), &handles.reader);
+  synctree_open_monitor((directory / "clock").c_str(), &handles.monitor);
   std::filesystem::remove_all(directory);
-  return reader;
+  return handles;
 }
 
 void measure_clock_read(benchmark::State& state, clockid_t clock_id) {
@@ -48,25 +54,59 @@ void measure_linear_map(benchmark::State& state, clockid_t clock_id) {
   }
 }
 
-void measure_page_read(benchmark::State& state, OscillatorKind kind, clockid_t clock_id) {
-  synctree_reader* reader = open_locked_page(kind, clock_id);
+/// The arguments and results of the calls.
+struct Context : Handles {
+  synctree_reading recent{};
+  std::int64_t recent_realtime_ns = 0;
   synctree_reading reading{};
-  for ([[maybe_unused]] auto iteration : state) {
-    if (const synctree_result result = synctree_read(reader, &reading); result != SYNCTREE_OK) {
-      state.SkipWithError(synctree_describe_result(result));
-      break;
-    }
+  synctree_reason reason{};
+  synctree_timestamp timestamp{};
+  synctree_deadline deadline{};
+  synctree_system_reading system_reading{};
+  synctree_status status{};
+  std::int64_t remaining_ns = 0;
+  double frequency_bound_ppb = 0;
+};
+
+/// With argument 1, the oscillator is CLOCK_REALTIME, which gets the same reset check as a PHC.
+void measure_call(benchmark::State& state, synctree_result (*call)(Context&)) {
+  constexpr int kBatchSize = 10'000;
+  Context context{state.range() == 1
+                      ? open_locked_page(OscillatorKind::kRealtime, CLOCK_REALTIME)
+                      : open_locked_page(OscillatorKind::kMonotonicRaw, CLOCK_MONOTONIC_RAW)};
+  synctree_result result = SYNCTREE_OK;
+  while (result == SYNCTREE_OK && state.KeepRunningBatch(kBatchSize)) {
+    result = synctree_read(context.reader, &context.recent);
+    context.recent_realtime_ns = read_posix_clock(CLOCK_REALTIME).count();
+    for (int index = 0; index < kBatchSize && result == SYNCTREE_OK; ++index)
+      result = call(context);
   }
-  synctree_close(reader);
+  if (result != SYNCTREE_OK) state.SkipWithError(synctree_describe_result(result));
+  synctree_close(context.reader);
+  synctree_close_monitor(context.monitor);
 }
+
+#define SYNCTREE_BENCHMARK(name, ...)                                              \
+  BENCHMARK_CAPTURE(measure_call, name,                                            \
+                    [](Context& context) { return synctree_##name(__VA_ARGS__); }) \
+      ->ArgName("phc_check")                                                       \
+      ->DenseRange(0, 1)
 
 BENCHMARK_CAPTURE(measure_clock_read, monotonic_raw, CLOCK_MONOTONIC_RAW);
 BENCHMARK_CAPTURE(measure_linear_map, monotonic_raw, CLOCK_MONOTONIC_RAW);
-BENCHMARK_CAPTURE(measure_page_read, monotonic_raw, OscillatorKind::kMonotonicRaw,
-                  CLOCK_MONOTONIC_RAW);
-// CLOCK_REALTIME takes the same path as a PHC, which includes the oscillator reset check.
-BENCHMARK_CAPTURE(measure_clock_read, realtime, CLOCK_REALTIME);
-BENCHMARK_CAPTURE(measure_page_read, realtime, OscillatorKind::kRealtime, CLOCK_REALTIME);
+SYNCTREE_BENCHMARK(read, context.reader, &context.reading);
+SYNCTREE_BENCHMARK(read_with_frequency_bound, context.reader, &context.reading,
+                   &context.frequency_bound_ppb);
+SYNCTREE_BENCHMARK(read_with_reason, context.reader, &context.reading, &context.reason);
+SYNCTREE_BENCHMARK(convert_timestamp, context.reader, context.recent.oscillator_ns,
+                   &context.timestamp);
+SYNCTREE_BENCHMARK(convert_system_timestamp, context.reader, context.recent_realtime_ns, 1e6,
+                   &context.timestamp);
+SYNCTREE_BENCHMARK(compute_deadline, context.reader, context.recent.time_ns + 10'000'000,
+                   &context.deadline);
+SYNCTREE_BENCHMARK(compute_time_to_budget, context.reader, 1500, &context.remaining_ns);
+SYNCTREE_BENCHMARK(read_system_clock, context.reader, SYNCTREE_CLOCK_TAI, &context.system_reading);
+SYNCTREE_BENCHMARK(read_monitor, context.monitor, &context.status);
 
 }  // namespace
 }  // namespace synctree

@@ -14,6 +14,9 @@ struct PhcTimescale;
 /// A reading or timestamp of the PHC, which includes its adjustments.
 using PhcTime = std::chrono::time_point<PhcTimescale, Duration>;
 
+/// Readers convert timestamps up to this age.
+inline constexpr Duration kMaxTimestampAge = 1500ms;
+
 /// `kClearable` is arbitrary, because release 0.4.0 leaves these bytes undefined.
 enum class AdjustmentLifetime : std::uint16_t {
   kLasting = 0,
@@ -31,6 +34,9 @@ struct PhcSegment {
   OscillatorTime last_unaware_activation;
   /// Set after a step or jump, while timestamps taken before it may still be queued.
   bool rejects_timestamps = false;
+  /// For `kMaxTimestampAge` before `start`, the PHC did not jump, and its adjustment was within
+  /// 2^`spread_exponent` ppb of `adjustment_ppb`. 0 if that is not known.
+  std::uint8_t spread_exponent = 0;
   AdjustmentLifetime lifetime = AdjustmentLifetime::kLasting;
   /// In a planned segment, the log's sequence number during that adjustment. Otherwise even.
   std::uint32_t plan_sequence = 0;
@@ -54,8 +60,8 @@ struct PhcSegment {
 struct PhcSample {
   PhcTime time;
   PhcSegment segment;
-  double pending_error_ns = 0;    ///< Limit on the effect of an adjustment that is in progress.
-  double pending_change_ppb = 0;  ///< What that adjustment adds to the frequency.
+  double pending_error_ns = 0;    ///< Limit on the effect of adjustments that `segment` lacks.
+  double pending_change_ppb = 0;  ///< What an adjustment in progress adds to the frequency.
 
   [[nodiscard]] OscillatorTime compute_raw_time() const { return segment.compute_raw_time(time); }
 
@@ -129,12 +135,34 @@ class AdjustmentLog {
   /// Empty if `timestamp` is older than the log or the last jump, or during an adjustment.
   [[nodiscard]] std::optional<OscillatorTime> convert_timestamp(PhcTime timestamp) const {
     const std::uint64_t sequence = sequence_.load(std::memory_order_acquire);
-    for (std::uint64_t age = 0; age < std::min(kSlotCount - 1, sequence / 2); ++age) {
-      const PhcSegment segment = segments_[(sequence / 2 - age) % kSlotCount];
-      if (segment.rejects_timestamps || sequence % 2 != 0 || !is_unchanged(sequence)) break;
-      if (timestamp >= segment.start) return segment.compute_raw_time(timestamp);
+    const PhcSegment segment = find_segment(timestamp, sequence);
+    if (segment.rejects_timestamps || timestamp < segment.start || sequence == 0 ||
+        sequence % 2 != 0 || !is_unchanged(sequence)) {
+      return std::nullopt;
     }
-    return std::nullopt;
+    return segment.compute_raw_time(timestamp);
+  }
+
+  /// Turns `sample`, a result of `read_sample`, into that of `timestamp`, which is at most
+  /// `kMaxTimestampAge` earlier. Returns false if the PHC may have jumped since.
+  [[nodiscard]] bool rewind_sample(PhcTime timestamp, PhcSample& sample) const {
+    for (int attempt = 0; attempt < kMaxReadAttempts; ++attempt) {
+      const std::uint64_t sequence = sequence_.load(std::memory_order_acquire);
+      const PhcSegment segment = find_segment(timestamp, sequence);
+      if (!is_unchanged(sequence)) continue;
+      sample.time = timestamp;
+      sample.segment = segment;
+      if (timestamp >= segment.start) return true;
+      const auto spread_ppb = static_cast<double>(std::uint64_t{1} << segment.spread_exponent % 64);
+      sample.pending_error_ns += spread_ppb * to_seconds(segment.start - timestamp);
+      return segment.spread_exponent != 0;
+    }
+    return false;
+  }
+
+  /// Release 0.4.0 leaves `spread_exponent` undefined.
+  void clear_spreads() {
+    for (PhcSegment& segment : segments_) segment.spread_exponent = 0;
   }
 
  private:
@@ -142,6 +170,15 @@ class AdjustmentLog {
   /// Below the duration of a PHC read, so the end of an adjustment cannot make time go back.
   static constexpr double kMaxPendingErrorNs = 100;
   static constexpr int kMaxReadAttempts = 64;
+
+  /// Returns the segment of `timestamp`, or else the oldest one since the last jump.
+  [[nodiscard]] PhcSegment find_segment(PhcTime timestamp, std::uint64_t sequence) const {
+    for (std::uint64_t index = sequence / 2;; --index) {
+      const PhcSegment& segment = segments_[index % kSlotCount];
+      const bool is_oldest = index <= 1 || sequence / 2 - index == kSlotCount - 2;
+      if (timestamp >= segment.start || segment.rejects_timestamps || is_oldest) return segment;
+    }
+  }
 
   [[nodiscard]] bool is_unchanged(std::uint64_t sequence) const {
     std::atomic_thread_fence(std::memory_order_acquire);

@@ -54,7 +54,8 @@ PhcSteering::PhcSteering(PhcDevice& device, AdjustmentLog& log, const Oscillator
   log_.begin_adjustment();
   const PhcTime now = device_.read_time();
   const PhcTime earliest = published.has_locked ? log_.get_newest_segment().start : now;
-  log_.commit_adjustment(build_segment(published, device_.read_adjustment_ppb(), earliest, now));
+  log_.commit_adjustment(
+      history_.add_segment(build_segment(published, device_.read_adjustment_ppb(), earliest, now)));
 }
 
 bool PhcSteering::accept_record(const ClockRecord& published, const ClockRecord& candidate) {
@@ -71,10 +72,7 @@ bool PhcSteering::accept_record(const ClockRecord& published, const ClockRecord&
 SteeringResult PhcSteering::update(const ClockRecord& published) {
   error_allowance_ns_ = std::min(
       error_burst_ns_, error_allowance_ns_ + error_burst_ns_ * kUpdateIntervalS / kErrorRefillS);
-  if (published.has_locked) {
-    first_lock_.reset();
-  } else {
-  }
+  if (published.has_locked) first_lock_.reset();
   const ClockRecord& target = first_lock_ ? *first_lock_ : published;
 
   bool needs_clock_reset = false;
@@ -164,7 +162,7 @@ SteeringResult PhcSteering::apply_adjustment(const ClockRecord& published, doubl
     segment.start += step;
     segment.rejects_timestamps = true;
   }
-  log_.commit_adjustment(segment);
+  log_.commit_adjustment(history_.add_segment(segment));
   result.max_jump_ns = segment.jump_error_ns - previous.get_jump_error_ns(published);
   return result;
 }

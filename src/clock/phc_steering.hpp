@@ -5,6 +5,7 @@
 #include <optional>
 #include <system_error>
 
+#include "clock/adjustment_history.hpp"
 #include "clock/adjustment_log.hpp"
 
 namespace synctree {
@@ -74,6 +75,7 @@ class PhcSteering {
 
   PhcDevice& device_;
   AdjustmentLog& log_;
+  AdjustmentHistory history_;
   OscillatorLimits oscillator_;
   std::optional<ClockRecord> first_lock_;  ///< The newest record offered as the first lock.
   AdjustmentLifetime lifetime_;

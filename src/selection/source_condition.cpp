@@ -43,4 +43,27 @@ const char* describe_condition(SourceCondition condition) {
   return kTexts.at(static_cast<std::size_t>(condition)).description;
 }
 
+UnlockReason to_unlock_reason(SourceCondition condition) {
+  switch (condition) {
+    case SourceCondition::kNoResponse:
+    case SourceCondition::kDenied:
+      return UnlockReason::kNoSource;
+    case SourceCondition::kReferenceLost:
+    case SourceCondition::kGrandmasterHoldover:
+      return UnlockReason::kReferenceLost;
+    case SourceCondition::kStaleChain:
+      return UnlockReason::kStaleChain;
+    case SourceCondition::kDisputed:
+      return UnlockReason::kDisputed;
+    case SourceCondition::kCheckingFrequency:
+      return UnlockReason::kCheckingFrequency;
+    case SourceCondition::kBoundOverBudget:
+      return UnlockReason::kBoundOverBudget;
+    case SourceCondition::kUsable:
+      return UnlockReason::kNone;
+    default:
+      return UnlockReason::kSourceRejected;
+  }
+}
+
 }  // namespace synctree

@@ -3,6 +3,8 @@
 
 #include <cstdint>
 
+#include "core/unlock_reason.hpp"
+
 namespace synctree {
 
 /// Ordered from the farthest from usable to usable.
@@ -27,5 +29,7 @@ enum class SourceCondition : std::uint8_t {
 [[nodiscard]] const char* to_string(SourceCondition condition);
 /// Returns a sentence fragment for operators.
 [[nodiscard]] const char* describe_condition(SourceCondition condition);
+/// Returns the coarser reason that applications get.
+[[nodiscard]] UnlockReason to_unlock_reason(SourceCondition condition);
 
 }  // namespace synctree

@@ -24,7 +24,7 @@ EOF
 cmake -B build -DCMAKE_PREFIX_PATH="$PWD/prefix"
 cmake --build build
 
-for program in ./read_clock build/examples/read_clock; do
+for program in ./read_clock build/examples/{read_clock,frame_scheduler}; do
   output=$("$program" CMakeLists.txt 2>&1) && exit 1
   [[ $output == 'CMakeLists.txt: the file is not a clock page' ]]
 done

@@ -18,6 +18,9 @@ namespace synctree {
   return static_cast<clockid_t>(~static_cast<unsigned>(descriptor) << 3U | 3U);
 }
 
+/// The inverse of `make_dynamic_clock_id`, whose results are negative.
+[[nodiscard]] constexpr int get_clock_descriptor(clockid_t clock_id) { return ~(clock_id >> 3); }
+
 /// Returns the reading of `clock`, or zero, with errno set, if the read fails.
 [[nodiscard]] inline Duration read_posix_clock(clockid_t clock) {
   timespec value{};
@@ -34,6 +37,9 @@ namespace synctree {
   return read_posix_clock(CLOCK_REALTIME_COARSE) - read_posix_clock(CLOCK_MONOTONIC_COARSE);
 }
 
+/// A wider measurement was preempted, and could hide a jump.
+inline constexpr Duration kMaxHostOffsetWidth = 50us;
+
 /// Calls `read_oscillator` at least once, and returns the offset of its last reading. The host
 /// clock is CLOCK_MONOTONIC_RAW, which nothing steers, plus the time that the host has been
 /// suspended.
@@ -47,9 +53,7 @@ namespace synctree {
     const Duration boot_time = read_posix_clock(CLOCK_BOOTTIME);
     return {earliest - boot_time, read_posix_clock(CLOCK_MONOTONIC) - boot_time, 1ns};
   }
-  // A measurement that was preempted is wide enough to hide a jump.
   constexpr int kMaxAttemptCount = 3;
-  constexpr Duration kMaxWidth = 50us;
   for (int attempt = 1;; ++attempt) {
     const Duration raw_before = read_posix_clock(CLOCK_MONOTONIC_RAW);
     const Duration monotonic_before = read_posix_clock(CLOCK_MONOTONIC);
@@ -59,7 +63,8 @@ namespace synctree {
     const Duration raw_after = read_posix_clock(CLOCK_MONOTONIC_RAW);
     const HostOffset offset{boot_offset + monotonic_before - raw_after,
                             boot_offset + monotonic_after - raw_before, raw_after};
-    if (offset.high - offset.low <= kMaxWidth || attempt == kMaxAttemptCount) return offset;
+    if (offset.high - offset.low <= kMaxHostOffsetWidth || attempt == kMaxAttemptCount)
+      return offset;
   }
 }
 

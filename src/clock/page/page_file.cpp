@@ -108,6 +108,8 @@ void PageFile::detach_file(const ClockPage& contents) {
   replace_mapping(address, {});
 }
 
+void PageFile::notify_monitors() const { futimens(file_.get(), nullptr); }
+
 void PageFile::replace_mapping(void* address, FileDescriptor file) {
   if (page_) {
     page_->records.retire();

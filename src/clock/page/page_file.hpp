@@ -24,6 +24,8 @@ class PageFile {
   void publish_contents(const ClockPage& contents);
   /// Maps private memory with `contents` in place of a damaged file, and retires that file.
   void detach_file(const ClockPage& contents);
+  /// Updates the file's timestamps, which readers watch with inotify. It does not throw.
+  void notify_monitors() const;
 
  private:
   void replace_mapping(void* address, FileDescriptor file);

@@ -8,6 +8,7 @@
 #include <system_error>
 
 #include "clock/page/oscillator_check.hpp"
+#include "clock/page_sample.hpp"
 #include "clock/published_clock.hpp"
 
 namespace synctree {
@@ -59,6 +60,7 @@ PageWriter::PageWriter(const fs::path& path, OscillatorKind kind, std::string_vi
     page_ = file_.get_page();
   }
   page_->records.clear_pending_update();
+  if (!page_->reset_detector.has_offset()) page_->adjustments.clear_spreads();
   copy_bytes(*page_, *backup_);
   const bool is_legacy_reset = !page_->reset_detector.has_offset() &&
                                detect_legacy_reset(*page_, get_record(), read_oscillator_());
@@ -79,6 +81,7 @@ bool PageWriter::publish_record(const ClockRecord& record) {
   if (!previous.has_locked && record.has_locked) page_->monotonic_offset = monotonic_offset;
   if (!commit_record(record)) return false;
   if (record.has_locked) page_->monotonic_offset = backup_->monotonic_offset = monotonic_offset;
+  if (needs_notification(previous, record)) file_.notify_monitors();
   return true;
 }
 

@@ -1,0 +1,38 @@
+#include "clock/page/page_reader.hpp"
+
+namespace synctree {
+
+synctree_result PageReader::rewind_sample(Duration device_time, PageSample& sample) const {
+  const Duration now = sample.get_device_time();
+  if (device_time > now || device_time < now - kMaxTimestampAge) return SYNCTREE_ERROR_OUT_OF_RANGE;
+  sample.oscillator_time = OscillatorTime{device_time};
+  if (sample.phc) {
+    const bool has_spreads = page_.reset_detector.has_offset();  // Not under release 0.4.0.
+    if (!page_.adjustments.rewind_sample(PhcTime{device_time}, *sample.phc) ||
+        (!has_spreads && sample.phc->time < sample.phc->segment.start)) {
+      return SYNCTREE_ERROR_OUT_OF_RANGE;
+    }
+    sample.oscillator_time = sample.phc->compute_raw_time();
+  }
+  while (sample.oscillator_time < sample.record.activation_time && sample.generation > 0) {
+    const std::optional<ClockRecord> previous = page_.records.read_record(sample.generation - 1);
+    if (!previous) break;  // The bound of the oldest record also grows backward.
+    if (previous->epoch != sample.record.epoch ||
+        previous->has_locked != sample.record.has_locked) {
+      return SYNCTREE_ERROR_OUT_OF_RANGE;
+    }
+    sample.record = *previous;
+    --sample.generation;
+  }
+  return is_erased() ? SYNCTREE_ERROR_STALE_PAGE : SYNCTREE_OK;
+}
+
+void PageReader::measure_suspended_time(Duration realtime_offset) const {
+  const HostOffset offset =
+      measure_host_offset(OscillatorKind::kMonotonic, [] { return OscillatorTime{}; });
+  if (offset.high - offset.low > kMaxHostOffsetWidth) return;
+  if (offset.low <= 0ns && offset.high >= 0ns) unsuspended_offset_ = realtime_offset;
+  measured_offset_ = realtime_offset;
+}
+
+}  // namespace synctree

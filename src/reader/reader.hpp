@@ -1,0 +1,51 @@
+// What the source files of libsynctree share.
+#pragma once
+
+#include <cerrno>
+#include <cstdlib>
+#include <memory>
+
+#include "clock/page/page_mapping.hpp"
+#include "clock/page/system_clock.hpp"
+#include "core/leap_second.hpp"
+#include "reader/step_detector.hpp"
+
+struct synctree_reader {  // NOLINT(readability-identifier-naming): the C API names it.
+  synctree::PageReader clock;
+  synctree::PageMapping page;
+  int device_descriptor = -1;
+  synctree::StepDetector step_detector;
+};
+
+namespace synctree {
+
+[[gnu::always_inline]] inline synctree_reading convert_sample(const PageSample& sample,
+                                                              const ClockReading& reading) {
+  const TimeProperties properties =
+      apply_leap_second(sample.record.time_properties, sample.record.base_time, reading.time);
+  double frequency_ppb = reading.frequency_ppb;
+  if (sample.phc) {
+    const double adjustment_ppb = sample.phc->segment.adjustment_ppb;
+    frequency_ppb = (frequency_ppb - adjustment_ppb) / (1 + adjustment_ppb * 1e-9);
+  }
+  return {.time_ns = reading.time.time_since_epoch().count(),
+          .bound_ns = round_bound_ns(reading.bound_ns),
+          .oscillator_ns = sample.get_device_time().count(),
+          .frequency_ppb = frequency_ppb,
+          .grandmaster = reading.grandmaster,
+          .parent = reading.parent,
+          .epoch = sample.record.epoch,
+          .state = static_cast<synctree_state>(reading.state),
+          .utc_offset_s = properties.current_utc_offset,
+          .flags = (properties.current_utc_offset_valid ? SYNCTREE_FLAG_UTC_OFFSET_VALID : 0) |
+                   (properties.leap61 ? SYNCTREE_FLAG_LEAP61 : 0) |
+                   (properties.leap59 ? SYNCTREE_FLAG_LEAP59 : 0) |
+                   (reading.assurance == Assurance::kProven ? SYNCTREE_FLAG_PROVEN : 0) |
+                   (reading.assurance == Assurance::kSurveyed ? SYNCTREE_FLAG_SURVEYED : 0)};
+}
+
+/// `reading` is that of `sample`, which `reader` has read.
+[[nodiscard]] synctree_reason compute_reason(const synctree_reader& reader, PageSample sample,
+                                             const ClockReading& reading);
+
+}  // namespace synctree

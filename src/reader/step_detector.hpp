@@ -1,0 +1,45 @@
+// Tells which CLOCK_REALTIME timestamps may precede a step of that clock.
+#pragma once
+
+#include <atomic>
+
+#include "clock/page/oscillator_check.hpp"
+
+namespace synctree {
+
+/// Thread-safe and async-signal-safe. Steps that cancel between two calls are not seen.
+class StepDetector {
+ public:
+  /// Returns a time such that every later timestamp was taken after the last step, and after the
+  /// construction of this object.
+  [[nodiscard]] Duration check_clock() const {
+    const Duration previous = offset_.load();
+    const Duration offset = read_offset();
+    if (offset != previous) {
+      const Duration backward_step = std::max(previous - offset, 0ns);
+      // A larger step leaves the earlier timestamps in the future until they are too old.
+      continuous_since_ =
+          read_posix_clock(CLOCK_REALTIME) + std::min(backward_step, kMaxTimestampAge);
+      offset_ = offset;
+    }
+    return continuous_since_.load();
+  }
+
+ private:
+  /// Returns CLOCK_REALTIME minus CLOCK_MONOTONIC, which only a step changes.
+  static Duration read_offset() {
+    constexpr int kMaxAttemptCount = 8;
+    for (int attempt = 1;; ++attempt) {
+      const Duration tick_time = read_posix_clock(CLOCK_MONOTONIC_COARSE);
+      const Duration offset = read_posix_clock(CLOCK_REALTIME_COARSE) - tick_time;
+      if (read_posix_clock(CLOCK_MONOTONIC_COARSE) == tick_time || attempt == kMaxAttemptCount) {
+        return offset;
+      }
+    }
+  }
+
+  mutable std::atomic<Duration> offset_{read_offset()};
+  mutable std::atomic<Duration> continuous_since_{read_posix_clock(CLOCK_REALTIME)};
+};
+
+}  // namespace synctree
