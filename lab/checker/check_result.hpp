@@ -7,6 +7,7 @@
 #include <optional>
 #include <vector>
 
+#include "lab/checker/error_history.hpp"
 #include "lab/checker/promise.hpp"
 
 namespace synctree::lab {
@@ -63,6 +64,8 @@ struct DepthSummary {
   std::size_t node_count = 0;
   double median_error_ns = 0;  ///< The median of the nodes' worst errors.
   double max_abs_error_ns = 0;
+  std::optional<double> median_bound_ns;  ///< The median of the nodes' mean bounds while locked.
+  std::optional<double> max_bound_ns;     ///< While locked.
 };
 
 struct TreeNode {
@@ -87,21 +90,59 @@ struct RelockSummary {
   std::size_t unfinished_count = 0;  ///< Those that the end of the run truncated.
 };
 
+/// The total time for which one cause kept a radio out of lock.
+struct RadioOutage {
+  NodeIndex radio = 0;
+  Duration duration{};
+  bool is_unfinished = false;  ///< The run ended first.
+};
+
 struct EventResult {
   RelockSummary relocks;
-  std::vector<TreeSnapshot> trees;  ///< Before and after; empty past the limit on snapshots.
+  std::vector<RadioOutage> outages;  ///< Longest first.
+  std::vector<TreeSnapshot> trees;   ///< Before and after; empty past the limit on snapshots.
 };
 
 struct StabilityPoint {
   double interval_s = 0;
   double mtie_ns = 0;
   double tdev_ns = 0;
+  NodeIndex mtie_node = kNoNode;
+};
+
+struct StatusChange {
+  ScenarioTime time{};
+  std::optional<ClockState> state;  ///< Absent while reads fail.
+  NodeIndex parent = kNoNode;
+};
+
+/// What one node published. Both vectors are in time order.
+struct NodeRecord {
+  std::vector<ErrorPoint> errors;  ///< While locked or in holdover.
+  std::vector<StatusChange> statuses;
+  std::optional<Extremum> max_abs_error_ns;  ///< After the warm-up, or outside the bound.
+
+  [[nodiscard]] StatusChange find_status(ScenarioTime time) const {
+    const auto next = std::ranges::upper_bound(statuses, time, {}, &StatusChange::time);
+    return next == statuses.begin() ? StatusChange{} : *std::prev(next);
+  }
+
+  /// Returns the last parent that the node published at or before `time`, or `kNoNode`.
+  [[nodiscard]] NodeIndex find_last_parent(ScenarioTime time) const {
+    NodeIndex parent = kNoNode;
+    for (const StatusChange& status : statuses) {
+      if (status.time <= time && status.parent != kNoNode) parent = status.parent;
+    }
+    return parent;
+  }
 };
 
 /// A metric is absent if no sample contributes to it.
 struct Metrics {
   std::optional<Extremum> max_abs_error_ns;
   std::optional<Extremum> max_node_error_ns;
+  std::optional<Extremum> max_any_node_error_ns;
+  std::optional<Extremum> max_filtered_error_ns;
   std::optional<Extremum> min_bound_slack_ns;
   std::optional<Extremum> max_failover_shift_ns;
   std::optional<Extremum> max_frequency_error_ppb;
@@ -139,6 +180,9 @@ struct CheckResult {
   std::vector<EventResult> events;  ///< One for each event of the scenario.
   TreeSnapshot final_tree;
   std::vector<StabilityPoint> stability;
+  std::vector<StabilityPoint> wander;  ///< Of the filtered error: the worst of all radios.
+  std::vector<RadioOutage> unexplained_outages;  ///< Without an event on the radio's chain.
+  std::vector<NodeRecord> nodes;
 
   [[nodiscard]] const PromiseResult& get_promise(Promise promise) const {
     return promises.at(to_index(promise));

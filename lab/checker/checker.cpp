@@ -82,8 +82,11 @@ class Checker::Implementation {
     // After a node's last sample its status is unknown, so the history ends at the earliest one.
     ScenarioTime history_end = end_time;
     std::vector<const StatusLog*> status_logs;
+    std::optional<Extremum> max_error_ns;
     for (const NodeMonitor& monitor : monitors_) {
       status_logs.push_back(&monitor.clock.get_status_log());
+      result.nodes.push_back(monitor.clock.make_record(end_time));
+      update_maximum(max_error_ns, result.nodes.back().max_abs_error_ns);
       result.sample_count += monitor.clock.get_sample_count();
       result.update_count += monitor.clock.get_update_count();
       if (monitor.clock.get_sample_count() > 0) {
@@ -93,10 +96,13 @@ class Checker::Implementation {
     const NetworkHistory history(scenario_, status_logs, std::move(lifecycle_), history_end);
     const std::vector<Recovery> recoveries = check_nodes(history, result);
     result.metrics = compute_metrics(history, monitors_, recoveries);
+    result.metrics.max_any_node_error_ns = max_error_ns;
     result.depths = summarize_depths(scenario_, monitors_);
     result.events = summarize_events(history, recoveries);
+    attribute_outages(history, result);
     result.final_tree = capture_tree(history, history_end);
     result.stability = summarize_stability(monitors_);
+    result.wander = summarize_wander(monitors_);
     merge_statistics(result);
     if (trace_writer_) trace_writer_->write_file();
     return result;

@@ -24,12 +24,20 @@ std::vector<ScenarioTime> list_discontinuities(const Scenario& scenario, NodeInd
   return times;
 }
 
+/// The packet probe needs a server's error in each second.
+Duration select_history_period(const Scenario& scenario, NodeIndex node) {
+  const Duration period = compute_chart_period(scenario);
+  return scenario.nodes[node].role == Role::kRadio ? period : std::min<Duration>(period, 1s);
+}
+
 }  // namespace
 
 ClockMonitor::ClockMonitor(const Scenario& scenario, NodeIndex node)
     : scenario_(&scenario),
       has_steered_phc_(scenario.has_steered_phc(node)),
       min_slack_ns_{INFINITY, node},
+      max_error_ns_{-1, node},
+      error_history_(select_history_period(scenario, node)),
       discontinuities_(list_discontinuities(scenario, node)),
       own_faults_(list_own_fault_spans(scenario, node)),
       oscillator_(describe_oscillator(scenario, node)),
@@ -71,6 +79,19 @@ void ClockMonitor::observe_sample(const ClockObservation& sample) {
   }
   previous_ = interval.end;
   ++sample_count_;
+}
+
+NodeRecord ClockMonitor::make_record(ScenarioTime end_time) const {
+  NodeRecord record{.errors = error_history_.list_points()};
+  if (max_error_ns_.value >= 0) record.max_abs_error_ns = max_error_ns_;
+  status_log_.visit_segments({0s, end_time}, [&](const StatusSegment& segment, TimeSpan span) {
+    const StatusChange change{span.start, segment.status.state, segment.status.parent};
+    if (record.statuses.empty() || record.statuses.back().state != change.state ||
+        record.statuses.back().parent != change.parent) {
+      record.statuses.push_back(change);
+    }
+  });
+  return record;
 }
 
 void ClockMonitor::apply_power_cycle() {
@@ -177,6 +198,11 @@ void ClockMonitor::check_reading(ScenarioTime time, const ClockReading& reading)
   }
   const bool locked = reading.state == ClockState::kLocked;
   status_log_.record_error(abs_error_ns);
+  error_history_.record_read(time, error_ns, reading.bound_ns);
+  if (abs_error_ns > max_error_ns_.value &&
+      (time >= scenario_->warmup || abs_error_ns > reading.bound_ns)) {
+    max_error_ns_ = {abs_error_ns, max_error_ns_.node, time};
+  }
   last_bound_ns_ = reading.bound_ns;
   if (locked && abs_error_ns > scenario_->phase_budget_ns) {
     failure_log_.record_failure(Promise::kAccuracy, time, "locked with error {:.0f} ns", error_ns);

@@ -41,6 +41,7 @@ class ClockMonitor {
   [[nodiscard]] std::optional<Extremum> get_min_bound_slack_ns() const {
     return std::isfinite(min_slack_ns_.value) ? std::optional(min_slack_ns_) : std::nullopt;
   }
+  [[nodiscard]] NodeRecord make_record(ScenarioTime end_time) const;
 
  private:
   struct PendingUpdate {
@@ -89,6 +90,8 @@ class ClockMonitor {
   ReferenceTime latest_unexcused_time_ = ReferenceTime::min();
   double last_bound_ns_ = 0;  ///< Of the last read as locked or holdover since a power cycle.
   Extremum min_slack_ns_;
+  Extremum max_error_ns_;  ///< Negative before the first read that counts.
+  ErrorHistory error_history_;
   /// The errors at `slew_time_` that are within the slew limit of every earlier error.
   Interval slew_envelope_ns_;
   ScenarioTime slew_time_{};

@@ -23,11 +23,17 @@ void ErrorMonitor::observe_sample(const ClockObservation& sample, Duration elaps
     previous_state_ = reading.state;
     locked_point_count_ = 0;
     if (!series_ns_.empty()) records_series_ = false;
+    wander_.end_series();
     return;
   }
   const bool locked = reading.state == ClockState::kLocked;
   const double error_ns = compute_error_ns(reading, sample.time);
-  if (locked) totals_.locked_time += elapsed;
+  if (locked) {
+    totals_.locked_time += elapsed;
+    ++totals_.locked_sample_count;
+    totals_.locked_bound_sum_ns += reading.bound_ns;
+    totals_.max_locked_bound_ns = std::max(totals_.max_locked_bound_ns, reading.bound_ns);
+  }
   if (std::abs(error_ns) <= reading.bound_ns && reading.bound_ns <= kUsableBoundNs) {
     totals_.usable_time += elapsed;
     if (reading.frequency_bound_ppb <= kTransmitFrequencyBoundPpb) totals_.transmit_time += elapsed;
@@ -52,6 +58,7 @@ void ErrorMonitor::observe_sample(const ClockObservation& sample, Duration elaps
 
 void ErrorMonitor::observe_grid_point(ScenarioTime time, double error_ns, bool locked) {
   if (records_series_ && series_ns_.size() < kMaxSeriesLength) series_ns_.push_back(error_ns);
+  wander_.observe_error(time, error_ns);
   if (!locked) {
     locked_point_count_ = 0;
     return;

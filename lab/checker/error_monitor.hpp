@@ -7,12 +7,9 @@
 
 #include "lab/checker/check_result.hpp"
 #include "lab/checker/observations.hpp"
+#include "lab/checker/wander_monitor.hpp"
 
 namespace synctree::lab {
-
-/// Samples have random phase. Metrics over fixed intervals use the error interpolated at this rate.
-inline constexpr std::size_t kGridRateHz = 16;
-inline constexpr Duration kGridPeriod = Duration{1s} / std::int64_t{kGridRateHz};
 
 struct ErrorTotals {
   Duration observed_time{};
@@ -21,13 +18,16 @@ struct ErrorTotals {
   Duration transmit_time{};
   std::uint64_t bounded_sample_count = 0;
   double squared_error_sum = 0;
+  std::uint64_t locked_sample_count = 0;
+  double locked_bound_sum_ns = 0;
+  double max_locked_bound_ns = 0;
   std::optional<Extremum> max_abs_error_ns;
   std::optional<Extremum> max_frequency_error_ppb;
 };
 
 class ErrorMonitor {
  public:
-  explicit ErrorMonitor(NodeIndex node) : node_(node) {}
+  explicit ErrorMonitor(NodeIndex node) : node_(node), wander_(node) {}
 
   /// Keeps the first uninterrupted series of errors on the grid, for MTIE and TDEV.
   void enable_series() { records_series_ = true; }
@@ -37,6 +37,7 @@ class ErrorMonitor {
 
   [[nodiscard]] const ErrorTotals& get_totals() const { return totals_; }
   [[nodiscard]] const std::vector<double>& get_series() const { return series_ns_; }
+  [[nodiscard]] const WanderMonitor& get_wander() const { return wander_; }
 
  private:
   void observe_grid_point(ScenarioTime time, double error_ns, bool locked);
@@ -50,6 +51,7 @@ class ErrorMonitor {
   std::size_t locked_point_count_ = 0;  ///< Consecutive grid points while locked.
   std::array<float, kGridRateHz> last_second_ns_{};
   std::vector<double> series_ns_;
+  WanderMonitor wander_;
 };
 
 }  // namespace synctree::lab

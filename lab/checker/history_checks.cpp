@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <map>
 
-#include "lab/checker/event_lookup.hpp"
+#include "lab/checker/fault_attribution.hpp"
 #include "lab/checker/liveness_checks.hpp"
 
 namespace synctree::lab {
@@ -206,14 +206,16 @@ std::vector<Span> HistoryChecks::list_recoveries() const {
       !scenario_.nodes[node_].lock_required) {
     return {};
   }
-  const ScenarioTime start = std::max(
-      {scenario_.warmup, scenario_.events.front().span.start, history_.locked.begin()->lower()});
+  const ScenarioTime start =
+      std::max(scenario_.events.front().span.start, history_.locked.begin()->lower());
   const SpanSet expected =
       history_.active & history_.working_path & Span(start, network_.get_end_time());
   SpanSet outages;
   for (const Span& outage : expected - select_stable_locks(network_, node_, healthy_locks_)) {
+    if (outage.upper() <= scenario_.warmup) continue;
     // A fault that leaves the chain intact takes a moment to end the lock. Count from the fault.
-    const std::optional<EventEdge> edge = find_latest_event_edge(scenario_, outage.lower());
+    const std::optional<EventEdge> edge =
+        find_cause(network_, node_, {outage.lower(), outage.upper()});
     const bool follows_event = edge && outage.lower() - edge->time <= kTraceabilityWindow;
     outages += Span(follows_event ? edge->time : outage.lower(), outage.upper());
   }

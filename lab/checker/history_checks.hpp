@@ -18,7 +18,8 @@ class HistoryChecks {
   [[nodiscard]] std::vector<Failure> list_failures(std::vector<Failure> read_failures) const;
 
   /// Returns each span from a fault, or from the return of a working path, to a stable lock on a
-  /// healthy chain. A span also ends when the path is lost again or the run ends.
+  /// healthy chain. A span also ends when the path is lost again or the run ends. Omits those that
+  /// end within the warm-up.
   [[nodiscard]] std::vector<Span> list_recoveries() const;
 
  private:

@@ -43,4 +43,17 @@ std::vector<StabilityPoint> compute_stability(const std::vector<double>& errors_
   return points;
 }
 
+void merge_stability(const std::vector<StabilityPoint>& points, NodeIndex node,
+                     std::vector<StabilityPoint>& worst) {
+  for (std::size_t index = 0; index < points.size(); ++index) {
+    const StabilityPoint& point = points[index];
+    if (index == worst.size()) worst.push_back({.interval_s = point.interval_s, .mtie_node = node});
+    if (point.mtie_ns > worst[index].mtie_ns) {
+      worst[index].mtie_ns = point.mtie_ns;
+      worst[index].mtie_node = node;
+    }
+    worst[index].tdev_ns = std::max(worst[index].tdev_ns, point.tdev_ns);
+  }
+}
+
 }  // namespace synctree::lab

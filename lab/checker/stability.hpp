@@ -11,4 +11,8 @@ namespace synctree::lab {
 [[nodiscard]] std::vector<StabilityPoint> compute_stability(const std::vector<double>& errors_ns,
                                                             Duration period);
 
+/// Raises each point of `worst` to the point of `node` with the same index in `points`.
+void merge_stability(const std::vector<StabilityPoint>& points, NodeIndex node,
+                     std::vector<StabilityPoint>& worst);
+
 }  // namespace synctree::lab

@@ -4,7 +4,7 @@
 #include <cmath>
 #include <map>
 
-#include "lab/checker/event_lookup.hpp"
+#include "lab/checker/fault_attribution.hpp"
 #include "lab/checker/stability.hpp"
 
 namespace synctree::lab {
@@ -160,6 +160,8 @@ Metrics compute_metrics(const NetworkHistory& history, const std::vector<NodeMon
     update_maximum(metrics.max_failover_shift_ns,
                    monitor.failovers.find_max_shift_ns(monitor.clock.get_status_log()));
     update_maximum(metrics.max_abs_error_ns, totals.max_abs_error_ns);
+    update_maximum(metrics.max_filtered_error_ns,
+                   monitor.errors.get_wander().get_max_abs_error_ns());
     update_maximum(metrics.max_frequency_error_ppb, totals.max_frequency_error_ppb);
     update_maximum(metrics.max_radio_parent_changes, parent_changes);
     update_maximum(metrics.max_radio_rate_share, monitor.exchanges.find_max_rate_share(history));
@@ -168,7 +170,7 @@ Metrics compute_metrics(const NetworkHistory& history, const std::vector<NodeMon
   compute_means(scenario, monitors, metrics);
   metrics.max_restart_lock_s = find_slowest_restart(history);
   metrics.all_locked_s = find_last_first_lock(history);
-  if (find_latest_event_edge(scenario, history.get_end_time())) {
+  if (!scenario.events.empty() && scenario.events.front().span.start <= history.get_end_time()) {
     metrics.max_relock_s = Extremum{.node = kNoNode};
     for (const auto& [radio, span] : recoveries) {
       update_maximum(metrics.max_relock_s,
@@ -181,33 +183,71 @@ Metrics compute_metrics(const NetworkHistory& history, const std::vector<NodeMon
 std::vector<DepthSummary> summarize_depths(const Scenario& scenario,
                                            const std::vector<NodeMonitor>& monitors) {
   const std::vector<std::uint32_t> depths = compute_depths(scenario);
-  std::map<std::pair<std::uint32_t, Role>, std::vector<double>> groups;
+  struct Group {
+    std::vector<double> errors_ns;
+    std::vector<double> mean_bounds_ns;
+    double max_bound_ns = 0;
+  };
+  std::map<std::pair<std::uint32_t, Role>, Group> groups;
   for (NodeIndex node = 0; node < monitors.size(); ++node) {
-    if (const auto& error_ns = monitors[node].errors.get_totals().max_abs_error_ns) {
-      groups[{depths[node], scenario.nodes[node].role}].push_back(error_ns->value);
-    }
+    const ErrorTotals& totals = monitors[node].errors.get_totals();
+    if (!totals.max_abs_error_ns) continue;
+    Group& group = groups[{depths[node], scenario.nodes[node].role}];
+    group.errors_ns.push_back(totals.max_abs_error_ns->value);
+    if (totals.locked_sample_count == 0) continue;
+    group.mean_bounds_ns.push_back(totals.locked_bound_sum_ns /
+                                   static_cast<double>(totals.locked_sample_count));
+    group.max_bound_ns = std::max(group.max_bound_ns, totals.max_locked_bound_ns);
   }
   std::vector<DepthSummary> summaries;
-  for (auto& [key, errors_ns] : groups) {
-    const auto [median_ns, maximum_ns] = compute_median_and_maximum(errors_ns);
-    summaries.push_back({key.first, key.second, errors_ns.size(), median_ns, maximum_ns});
+  for (auto& [key, group] : groups) {
+    const auto [median_ns, maximum_ns] = compute_median_and_maximum(group.errors_ns);
+    summaries.push_back({key.first, key.second, group.errors_ns.size(), median_ns, maximum_ns});
+    if (group.mean_bounds_ns.empty()) continue;
+    summaries.back().median_bound_ns = compute_median_and_maximum(group.mean_bounds_ns).first;
+    summaries.back().max_bound_ns = group.max_bound_ns;
   }
   return summaries;
 }
 
 std::vector<StabilityPoint> summarize_stability(const std::vector<NodeMonitor>& monitors) {
   std::vector<StabilityPoint> worst;
-  for (const NodeMonitor& monitor : monitors) {
-    if (monitor.errors.get_series().empty()) continue;
-    const auto points = compute_stability(monitor.errors.get_series(), kGridPeriod);
-    worst.resize(std::max(worst.size(), points.size()));
-    for (std::size_t index = 0; index < points.size(); ++index) {
-      worst[index] = {points[index].interval_s,
-                      std::max(worst[index].mtie_ns, points[index].mtie_ns),
-                      std::max(worst[index].tdev_ns, points[index].tdev_ns)};
-    }
+  for (NodeIndex node = 0; node < monitors.size(); ++node) {
+    merge_stability(compute_stability(monitors[node].errors.get_series(), kGridPeriod), node,
+                    worst);
   }
   return worst;
+}
+
+std::vector<StabilityPoint> summarize_wander(const std::vector<NodeMonitor>& monitors) {
+  std::vector<StabilityPoint> worst;
+  for (NodeIndex node = 0; node < monitors.size(); ++node) {
+    if (!monitors[node].is_radio) continue;
+    merge_stability(monitors[node].errors.get_wander().compute_wander(), node, worst);
+  }
+  return worst;
+}
+
+void attribute_outages(const NetworkHistory& history, CheckResult& result) {
+  const Scenario& scenario = history.get_scenario();
+  for (NodeIndex radio = 0; radio < scenario.nodes.size(); ++radio) {
+    const SpanSet& locked = history.get_node(radio).locked;
+    if (scenario.nodes[radio].role != Role::kRadio || locked.empty()) continue;
+    for (const Span& span : SpanSet(Span(lower(locked), history.get_end_time())) - locked) {
+      const auto cause = find_cause(history, radio, {span.lower(), span.lower()});
+      if (!cause && span.upper() <= scenario.warmup) continue;
+      std::vector<RadioOutage>& outages =
+          cause ? result.events[cause->event_index].outages : result.unexplained_outages;
+      if (outages.empty() || outages.back().radio != radio) outages.push_back({radio});
+      outages.back().duration += get_length(span);
+      outages.back().is_unfinished = span.upper() == history.get_end_time();
+    }
+  }
+  const auto sort_outages = [](std::vector<RadioOutage>& outages) {
+    std::ranges::stable_sort(outages, std::greater{}, &RadioOutage::duration);
+  };
+  for (EventResult& event : result.events) sort_outages(event.outages);
+  sort_outages(result.unexplained_outages);
 }
 
 std::vector<EventResult> summarize_events(const NetworkHistory& history,
@@ -216,7 +256,8 @@ std::vector<EventResult> summarize_events(const NetworkHistory& history,
   std::vector<std::vector<double>> relocks_s(scenario.events.size());
   std::vector<EventResult> results(scenario.events.size());
   for (const Recovery& recovery : recoveries) {
-    const auto edge = find_latest_event_edge(scenario, recovery.span.lower());
+    const auto edge =
+        find_cause(history, recovery.radio, {recovery.span.lower(), recovery.span.upper()});
     if (!edge) continue;
     relocks_s[edge->event_index].push_back(to_seconds(get_length(recovery.span)));
     if (recovery.span.upper() == history.get_end_time()) {

@@ -26,6 +26,14 @@ struct Recovery {
 [[nodiscard]] std::vector<StabilityPoint> summarize_stability(
     const std::vector<NodeMonitor>& monitors);
 
+/// Returns the worst MTIE and TDEV of the filtered errors of all radios.
+[[nodiscard]] std::vector<StabilityPoint> summarize_wander(
+    const std::vector<NodeMonitor>& monitors);
+
+/// Adds each span from a radio's loss of lock to its next lock to the entry of `result.events` that
+/// caused it, or to `result.unexplained_outages`.
+void attribute_outages(const NetworkHistory& history, CheckResult& result);
+
 [[nodiscard]] std::vector<EventResult> summarize_events(const NetworkHistory& history,
                                                         const std::vector<Recovery>& recoveries);
 

@@ -4,22 +4,15 @@
 #include <set>
 
 #include "lab/model/declared_limits.hpp"
+#include "lab/report/conformance.hpp"
+#include "lab/report/node_details.hpp"
 
 namespace synctree::lab {
 namespace {
 
 constexpr int kReportVersion = 1;
-
-/// Whole numbers are written without a fraction.
-Json to_number(std::optional<double> value) {
-  if (!value) return nullptr;
-  const bool is_integer = std::abs(*value) < 0x1p53 && std::trunc(*value) == *value;
-  return is_integer ? Json(static_cast<std::int64_t>(*value)) : Json(*value);
-}
-
-Json to_json_seconds(ScenarioTime time) {
-  return time >= kNever ? Json() : to_number(to_nanoseconds(time) / 1e9);
-}
+/// For each event in report.json. The page lists all.
+constexpr std::size_t kMaxListedOutageCount = 100;
 
 Json to_json_index(NodeIndex node) { return node == kNoNode ? Json() : Json(node); }
 
@@ -40,11 +33,11 @@ void add_verdict(const Scenario& scenario, const CheckResult& result, Json& repo
     report["violations"][kPromiseNames.at(index)] = promise.violation_count;
     report["excused"][kPromiseNames.at(index)] = promise.excused_count;
     for (const Failure& failure : promise.first_violations) {
-      first_violations.push_back({{"promise", kPromiseNames.at(index)},
-                                  {"node", scenario.nodes[failure.node].name},
-                                  {"time_s", to_json_seconds(failure.time)},
-                                  {"count", failure.count},
-                                  {"detail", failure.detail}});
+      Json& entry = first_violations.emplace_back();
+      entry["promise"] = kPromiseNames.at(index);
+      entry.update(describe_context(scenario, result, failure.node, failure.time));
+      entry["count"] = failure.count;
+      entry["detail"] = failure.detail;
     }
   }
   report["unavoidable"] = Json::object();
@@ -78,6 +71,7 @@ void add_metrics(const Scenario& scenario, const Metrics& metrics, Json& report)
   };
   add_extremum("max_abs_error_ns", metrics.max_abs_error_ns);
   add_extremum("max_node_error_ns", metrics.max_node_error_ns);
+  add_extremum("max_any_node_error_ns", metrics.max_any_node_error_ns);
   add_extremum("min_bound_slack_ns", metrics.min_bound_slack_ns);
   add_extremum("max_failover_shift_ns", metrics.max_failover_shift_ns);
   report["rms_error_ns"] = to_number(metrics.rms_error_ns);
@@ -121,6 +115,24 @@ Json describe_parameters(const Scenario& scenario, const ScenarioEvent& event) {
   return parameters;
 }
 
+/// Each radio is [name, seconds out of lock, whether the run ended first].
+Json list_outages(const Scenario& scenario, std::span<const RadioOutage> outages) {
+  Json radios = Json::array();
+  for (const RadioOutage& outage : outages) {
+    radios.push_back({scenario.nodes[outage.radio].name,
+                      to_rounded_number(to_seconds(outage.duration)), outage.is_unfinished});
+  }
+  return radios;
+}
+
+Json summarize_outages(const Scenario& scenario, std::span<const RadioOutage> outages) {
+  return {{"radio_count", outages.size()},
+          {"unfinished_count", std::ranges::count_if(outages, &RadioOutage::is_unfinished)},
+          {"max_s", to_json_seconds(outages.empty() ? 0s : outages.front().duration)},
+          {"longest",
+           list_outages(scenario, outages.first(std::min(outages.size(), kMaxListedOutageCount)))}};
+}
+
 Json list_events(const Scenario& scenario, const CheckResult& result) {
   Json events = Json::array();
   for (std::size_t index = 0; index < result.events.size(); ++index) {
@@ -135,7 +147,8 @@ Json list_events(const Scenario& scenario, const CheckResult& result) {
                       {"relock_count", relocks.relock_count},
                       {"unfinished_relock_count", relocks.unfinished_count},
                       {"median_relock_s", to_number(relocks.median_s)},
-                      {"max_relock_s", to_number(relocks.max_s)}});
+                      {"max_relock_s", to_number(relocks.max_s)},
+                      {"outages", summarize_outages(scenario, result.events[index].outages)}});
   }
   return events;
 }
@@ -147,7 +160,9 @@ Json list_depths(const CheckResult& result) {
                       {"role", to_string(summary.role)},
                       {"node_count", summary.node_count},
                       {"median_error_ns", to_number(summary.median_error_ns)},
-                      {"max_abs_error_ns", to_number(summary.max_abs_error_ns)}});
+                      {"max_abs_error_ns", to_number(summary.max_abs_error_ns)},
+                      {"median_bound_ns", to_number(summary.median_bound_ns)},
+                      {"max_bound_ns", to_number(summary.max_bound_ns)}});
   }
   return depths;
 }
@@ -215,8 +230,10 @@ Json build_report(const Scenario& scenario, const RunDescription& run, const Che
   add_metrics(scenario, result.metrics, report);
   report["lab"] = run.lab_metrics;
   report["events"] = list_events(scenario, result);
+  report["unexplained_outages"] = summarize_outages(scenario, result.unexplained_outages);
   report["depths"] = list_depths(result);
   report["stability"] = list_stability(result);
+  report["conformance"] = describe_conformance(scenario, run, result);
   return report;
 }
 
@@ -232,7 +249,14 @@ Json build_chart_data(const Scenario& scenario, const CheckResult& result) {
     Json& trees = event_trees.emplace_back();
     for (const TreeSnapshot& tree : event.trees) trees.push_back(describe_tree(tree));
   }
+  Json event_outages = Json::array();
+  for (const EventResult& event : result.events) {
+    event_outages.push_back(list_outages(scenario, event.outages));
+  }
   return {{"usable_bound_ns", kUsableBoundNs},
+          {"nodes", describe_nodes(scenario, result)},
+          {"event_outages", std::move(event_outages)},
+          {"unexplained_outages", list_outages(scenario, result.unexplained_outages)},
           {"buckets", list_buckets(result)},
           {"server_names", server_names},
           {"event_trees", std::move(event_trees)},

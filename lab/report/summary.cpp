@@ -25,6 +25,7 @@ std::string format_extremum(const Scenario& scenario, const std::optional<Extrem
 std::string format_metrics(const Scenario& scenario, const Metrics& metrics) {
   const std::initializer_list<std::pair<const char*, std::string>> rows{
       {"max_abs_error_ns", format_extremum(scenario, metrics.max_abs_error_ns, 0)},
+      {"max_any_node_error_ns", format_extremum(scenario, metrics.max_any_node_error_ns, 0)},
       {"bound_p50_ns", format_value(metrics.bound_p50_ns, 0)},
       {"bound_p99_ns", format_value(metrics.bound_p99_ns, 0)},
       {"min_bound_slack_ns", format_extremum(scenario, metrics.min_bound_slack_ns, 0)},

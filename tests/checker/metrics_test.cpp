@@ -174,7 +174,7 @@ TEST(Stability, MatchesTheClosedFormsOfAConstantDrift) {
   for (std::size_t index = 0; index < errors_ns.size(); ++index) errors_ns[index] = index * index;
   const std::vector<StabilityPoint> points = compute_stability(errors_ns, 1s);
   ASSERT_EQ(points.size(), 6);
-  for (const auto& [interval_s, mtie_ns, tdev_ns] : points) {
+  for (const auto& [interval_s, mtie_ns, tdev_ns, node] : points) {
     EXPECT_NEAR(mtie_ns, 99 * 99 - std::pow(99 - interval_s, 2), 1e-6);
     EXPECT_NEAR(tdev_ns, 2 * interval_s * interval_s / std::sqrt(6), 1e-6);
   }

@@ -1,41 +1,30 @@
 """Opens report.html in headless Chromium."""
 
-import os
-import shutil
+import itertools
+import re
+import signal
+import time
 
 import pytest
 from selenium import webdriver
-from selenium.webdriver.chrome.service import Service
 from selenium.webdriver.common.by import By
+from selenium.webdriver.common.keys import Keys
 from selenium.webdriver.support.select import Select
 
-from harness import format_toml
+from chromium import start_chromium
+from harness import format_toml, wait_until
 from lab_commands import SCENARIO_DIRECTORY, simulate_scenario
+from test_live_run import LiveRun
 
-CHROMIUM_ARGUMENTS = [
-    "--headless",
-    "--disable-gpu",
-    "--disable-dev-shm-usage",
-    "--disable-quic",
-    "--no-first-run",
-    "--disable-background-networking",
-    "--disable-component-update",
-    "--disable-sync",
-    "--host-resolver-rules=MAP * ~NOTFOUND",
-    "--window-size=1280,1800",
+CRASHES: list[dict] = [
+    {"at_s": 160, "action": "crash", "nodes": ["gm-a"], "duration_s": 40},
+    {"at_s": 250, "action": "crash", "nodes": ["hub-1"]},
 ]
 
 
 @pytest.fixture(scope="module")
 def browser():
-    options = webdriver.ChromeOptions()
-    options.binary_location = shutil.which("chromium") or "chromium"
-    # Chromium does not start as root with its sandbox enabled.
-    for argument in CHROMIUM_ARGUMENTS + (["--no-sandbox"] if os.geteuid() == 0 else []):
-        options.add_argument(argument)
-    with webdriver.Chrome(
-        service=Service(shutil.which("chromedriver") or "chromedriver"), options=options
-    ) as driver:
+    with start_chromium() as driver:
         yield driver
 
 
@@ -61,14 +50,37 @@ def get_texts(browser, selector):
     return [element.text for element in find_elements(browser, selector)]
 
 
+def get_rows(browser, selector):
+    return [get_texts(row, "td") for row in find_elements(browser, f"{selector} tbody tr")]
+
+
+def press_keys(browser, *keys):
+    webdriver.ActionChains(browser).send_keys(*keys).perform()
+
+
+def wait_for_text(browser, selector, text):
+    wait_until(lambda: text in get_texts(browser, selector)[0], f"{selector} shows {text}")
+
+
+def wait_for_crash(browser, index):
+    wait_for_text(browser, "#trees", f"Before, at {CRASHES[index]['at_s']} s")
+    assert find_elements(browser, "#tree-selector")[0].get_property("selectedIndex") == index
+
+
+def select_crash(browser, index):
+    Select(find_elements(browser, "#tree-selector")[0]).select_by_index(index)
+    wait_for_crash(browser, index)
+
+
 def test_page_shows_the_verdict_and_every_chart(browser, open_report):
     report = open_report("faults/paused-relay.toml")
     assert get_texts(browser, "#verdict") == ["PASS"]
     assert get_texts(browser, ".promise.pass strong") == list(report["violations"])
-    assert get_texts(browser, ".metric strong")[0] == f"{report['max_abs_error_ns']} ns"
+    assert get_texts(browser, ".metric strong")[1] == f"{report['max_abs_error_ns']} ns"
     assert len(find_elements(browser, "#error-chart .event-start")) == len(report["events"])
     assert len(find_elements(browser, "#events tbody tr")) == len(report["events"])
-    for chart, series_count in {"error": 4, "lock": 1, "depth": 3, "stability": 2}.items():
+    series_counts = {"error": 4, "lock": 1, "node": 2, "depth": 3, "bound": 3, "stability": 3}
+    for chart, series_count in series_counts.items():
         assert len(find_elements(browser, f"#{chart}-chart .series")) == series_count
 
     chart = find_elements(browser, "#error-chart svg")[0]
@@ -83,13 +95,9 @@ def test_error_chart_marks_the_phase_budget(browser, open_report, budget_ns, exp
 
 
 def test_trees_show_the_selected_fault(browser, open_report):
-    events: list[dict] = [
-        {"at_s": 160, "action": "crash", "nodes": ["gm-a"], "duration_s": 40},
-        {"at_s": 250, "action": "crash", "nodes": ["hub-1"]},
-    ]
-    open_report("metro.toml", event=events)
-    for index, event in enumerate(events):
-        Select(find_elements(browser, "#tree-selector")[0]).select_by_index(index)
+    open_report("metro.toml", event=CRASHES)
+    for index, event in enumerate(CRASHES):
+        select_crash(browser, index)
         before, after = find_elements(browser, "#trees figure")
         assert find_elements(before, ".stopped, .changed") == []
         [tooltip] = find_elements(after, ".stopped title")
@@ -138,3 +146,114 @@ def test_markup_in_a_scenario_stays_text(browser, open_report):
     assert get_texts(browser, "#scenario-name") == [name]
     assert pattern in get_texts(browser, "#events td")
     assert find_elements(browser, "img") == []
+
+
+def test_page_explains_the_violation_of_a_relay(browser, open_report):
+    report = open_report("known-failures/own-ramp-ends-during-pause.toml")
+    assert report["max_any_node_error_ns"] > 100 * report["max_abs_error_ns"]
+    assert get_texts(browser, ".metric strong")[0].endswith(" µs")
+    assert get_texts(browser, ".metric small")[0] == "relay-0-b"
+    finding, _, chain, *faults = get_texts(browser, "#node-context dd")
+    assert finding.startswith("relay-0-b: bound violation at 228.7 s")
+    assert re.fullmatch(r"relay-0-b \(holdover, has lost its parent\) → gm-. \(locked\)", chain)
+    assert faults == [
+        "1: frequency_ramp relay-0-b, from 158.7 s to 218.7 s (recently undone)",
+        "2: pause relay-0-b, from 213.9 s to 228.9 s (active)",
+    ]
+    assert "100 µs" in get_texts(browser, "#node-chart text")
+    assert "no violations" in get_texts(browser, "#excused-note")[0]
+
+
+def test_simultaneous_faults_list_their_own_radios(browser, open_report):
+    events = [
+        {"at_s": 160, "action": "pause", "nodes": ["radio-1-0"], "duration_s": 20},
+        {"at_s": 160, "action": "crash", "nodes": ["edge-0"], "duration_s": 90},
+    ]
+    pause, crash = open_report("metro.toml", event=events)["events"]
+    assert pause["relock_count"] == 1
+    assert crash["relock_count"] >= 6
+    assert [name for name, _ in get_rows(browser, "#outages")] == ["radio-1-0"]
+    find_elements(browser, "#events button")[1].send_keys(Keys.ENTER)
+    wait_for_text(browser, "#outages", "radio-single-0")
+    find_elements(browser, "#radio-filter")[0].send_keys("single-1")
+    [(name, duration)] = get_rows(browser, "#outages")
+    assert name == "radio-single-1"
+    assert 88 < float(duration.removesuffix(" s")) < 120
+
+
+def test_conformance_finds_the_one_bad_radio_among_many(browser, open_report):
+    step = {"at_s": 300, "action": "phase_step", "nodes": ["radio-0-0"], "step_ns": 50_000}
+    report = open_report("metro.toml", duration_s=350, radio_scale=4, event=[step])
+    assert max(point["mtie_ns"] for point in report["stability"]) < 5000, "it is not sampled"
+    error, filtered, packet_selected, mtie = get_rows(browser, "#conformance")
+    for row in (error, filtered, mtie):
+        assert (row[1], row[4]) == ("fail", "radio-0-0")
+    assert packet_selected[:2] == [
+        "max|pktSelected2wayTE|\nG.8271.2, point C, 40 of 40 radios",
+        "pass",
+    ]
+
+
+def test_back_and_reload_restore_the_selector_and_the_trees(browser, open_report):
+    open_report("metro.toml", event=CRASHES)
+    url = browser.current_url
+    select_crash(browser, 1)
+    browser.get("about:blank")
+    for navigate, index in [(browser.back, 1), (browser.back, 0), (browser.forward, 1)]:
+        navigate()
+        wait_for_crash(browser, index)
+    browser.refresh()
+    wait_for_crash(browser, 1)
+    browser.get(f"{url}#fault=99&finding=x")
+    wait_for_crash(browser, 0)
+
+
+def test_keyboard_reads_every_chart_and_tree(browser, open_report):
+    open_report("metro.toml", event=CRASHES)
+    for svg in find_elements(browser, "svg"):
+        for _ in range(10):
+            if browser.switch_to.active_element != svg:
+                press_keys(browser, Keys.TAB)
+        assert browser.switch_to.active_element == svg
+        texts = []
+        for key in (Keys.HOME, Keys.ARROW_RIGHT, Keys.END):
+            press_keys(browser, key)
+            texts += get_texts(browser, "svg:focus + .readout")
+        assert len(set(texts)) == 3
+
+
+def test_narrow_window_has_no_overflow_or_colliding_labels(browser, open_report):
+    metrics = {"width": 390, "height": 800, "deviceScaleFactor": 1, "mobile": True}
+    browser.execute_cdp_cmd("Emulation.setDeviceMetricsOverride", metrics)
+    try:
+        step = {"at_s": 161, "action": "phase_step", "nodes": ["radio-0-0"], "step_ns": 1e9}
+        open_report("metro.toml", duration_s=900, event=[*CRASHES, step])
+        assert browser.execute_script("return document.documentElement.scrollWidth") == 390
+        boxes = browser.execute_script(
+            "return [...document.querySelectorAll('text')].map(e => e.getBoundingClientRect())"
+        )
+    finally:
+        browser.execute_cdp_cmd("Emulation.clearDeviceMetricsOverride", {})
+    assert len(boxes) > 50
+    for pair in itertools.combinations(boxes, 2):
+        assert any(
+            max(box[start] for box in pair) >= min(box[end] for box in pair)
+            for start, end in [("left", "right"), ("top", "bottom")]
+        )
+
+
+@pytest.mark.parametrize("stall_s, exit_status, verdict", [(0, 0, "pass"), (5, 3, "void")])
+def test_page_of_a_live_run(browser, network, tmp_path, stall_s, exit_status, verdict):
+    run = LiveRun(network, tmp_path, duration_s=20, warmup_s=15)
+    if stall_s > 0:
+        run.process.send_signal(signal.SIGSTOP)
+        time.sleep(stall_s)
+        run.process.send_signal(signal.SIGCONT)
+    run.wait_for_exit(exit_status)
+    browser.get((tmp_path / "report.html").as_uri())
+    assert get_texts(browser, "#verdict") == [verdict.upper()]
+    assert ("Void: " in get_texts(browser, "#warnings")[0]) == (verdict == "void")
+    assert ("held" in get_texts(browser, ".promise span")) == (verdict == "pass")
+    assert get_texts(browser, ".check")[0] == verdict
+    assert len(find_elements(browser, "#node-chart .series")) == 2
+    assert browser.get_log("browser") == []

@@ -2,7 +2,7 @@
 
 const CHART_MARGIN = { left: 56, right: 20, top: 20, bottom: 22 };
 const MAX_TICK_COUNT = 9;
-const MIN_LABEL_SPACING = 16;
+const MIN_TICK_SPACING = 45;
 
 function createLinearAxis(label, maximum, format, minimumStep = 0) {
   const limit = maximum > 0 ? maximum : 1;
@@ -57,10 +57,12 @@ class Chart {
   }
 
   drawAxes() {
-    for (const tick of this.xAxis.ticks) {
+    const { ticks } = this.xAxis;
+    const stride = Math.ceil((MIN_TICK_SPACING * ticks.length) / (this.right - this.left));
+    for (const tick of ticks.filter((_, index) => index % stride === 0)) {
       const x = this.toX(tick);
       this.drawVerticalLine(x, "grid-line");
-      this.svg.append(createSvgText(x, this.bottom + 16, "middle", this.xAxis.format(tick)));
+      this.svg.append(createSvgText(x, this.bottom + 18, "middle", this.xAxis.format(tick)));
     }
     for (const tick of this.yAxis.ticks) {
       const y = this.toY(tick);
@@ -69,11 +71,13 @@ class Chart {
     }
   }
 
-  drawLimit(value, label) {
+  /** `anchor` is "start" or "end". */
+  drawLimit(value, label, anchor) {
     const y = this.toY(value);
     this.drawHorizontalLine(y, "limit");
     const text = `${label} ${this.yAxis.format(value)}`;
-    this.svg.append(createSvgText(this.left + 4, y - 4, "start", text, "limit-label"));
+    const x = anchor === "start" ? this.left + 4 : this.right - 4;
+    this.svg.append(createSvgText(x, y - 4, anchor, text, "limit-label"));
   }
 
   drawSpan(start, end, className) {
@@ -88,17 +92,13 @@ class Chart {
     this.svg.append(createSvgText(this.toX(end) - 4, this.bottom - 5, "end", "warm-up"));
   }
 
-  /** Marks each event, and numbers those whose labels do not overlap. */
   drawEvents(events) {
     if (events.length > 0) this.markers.push({ label: "fault", color: "event" });
-    let previousLabelX = -Infinity;
     events.forEach((event, index) => {
       const x = this.toX(event.at_s);
       if (event.undo_s !== null) this.drawSpan(event.at_s, event.undo_s, "event-span");
       this.drawVerticalLine(x, "event-start");
-      if (x - previousLabelX < MIN_LABEL_SPACING * Math.max(1, Math.log10(index + 1))) return;
       this.svg.append(createSvgText(x, this.top - 5, "middle", index + 1, "event-number"));
-      previousLabelX = x;
     });
   }
 
@@ -127,28 +127,25 @@ class Chart {
     this.svg.append(createSvgElement("path", attributes));
   }
 
-  /** Returns the values of all series at the point nearest to `pixelX`. */
-  describePosition(pixelX) {
-    const getDistance = (x) => Math.abs(this.toX(x) - pixelX);
-    const nearestX = this.series
-      .flatMap(({ points }) => points.map(([x]) => x))
-      .reduce((best, x) => (getDistance(x) < getDistance(best) ? x : best));
+  /** Returns the values of all series at `x`. */
+  describePosition(x) {
     const values = this.series.flatMap(({ label, points }) =>
       points
-        .filter(([x, y]) => x === nearestX && y !== undefined)
+        .filter((point) => point[0] === x && point[1] !== undefined)
         .map(([, y]) => `${label} ${this.yAxis.format(y)}`),
     );
-    return [`${this.xAxis.label} ${this.xAxis.format(nearestX)}`, ...values].join(" · ");
+    return [`${this.xAxis.label} ${this.xAxis.format(x)}`, ...values].join(" · ");
   }
 
   attachToPage() {
-    const readout = createElement("small", { class: "readout" });
-    this.svg.addEventListener("pointermove", (event) => {
-      const pixelX = event.clientX - this.svg.getBoundingClientRect().left;
-      readout.textContent = this.describePosition(pixelX);
-    });
-    this.svg.addEventListener("pointerleave", () => readout.replaceChildren());
+    const xValues = new Set(this.series.flatMap(({ points }) => points.map(([x]) => x)));
+    const positions = [...xValues]
+      .sort((first, second) => first - second)
+      .map((x) => ({ x: this.toX(x), y: this.top, getText: () => this.describePosition(x) }));
+    const cursor = createSvgElement("line", { y2: this.bottom - this.top });
+    const readout = createReadout(this.svg, cursor, positions);
     const legend = createLegend([...this.series, ...this.markers]);
     this.container.replaceChildren(legend, this.svg, readout);
+    removeCollidingLabels(this.svg);
   }
 }

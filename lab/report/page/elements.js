@@ -42,6 +42,60 @@ function createLegend(entries) {
   return createElement("div", { class: "legend" }, ...items);
 }
 
+/**
+ * Returns an element that shows the text of one of `positions`, each an {x, y, getText}. The
+ * pointer or the keyboard selects the position, and `cursor` marks it in `svg`.
+ */
+function createReadout(svg, cursor, positions) {
+  const readout = createElement("small", { class: "readout", "aria-live": "polite" });
+  if (positions.length === 0) return readout;
+  let selectedIndex = 0;
+  const selectPosition = (index) => {
+    selectedIndex = Math.max(0, Math.min(positions.length - 1, index));
+    const { x, y, getText } = positions[selectedIndex];
+    populateElement(cursor, { class: "cursor", transform: `translate(${x} ${y})` }, []);
+    svg.append(cursor);
+    readout.textContent = getText();
+  };
+  const selectNearestPosition = ({ clientX, clientY }) => {
+    const { left, top } = svg.getBoundingClientRect();
+    const distances = positions.map(({ x, y }) => Math.hypot(left + x - clientX, top + y - clientY));
+    selectPosition(distances.indexOf(Math.min(...distances)));
+  };
+  const pageSize = Math.ceil(positions.length / 10);
+  const steps = { ArrowLeft: -1, ArrowRight: 1, PageUp: -pageSize, PageDown: pageSize };
+  Object.assign(steps, { Home: -Infinity, End: Infinity });
+  const label = `${svg.getAttribute("aria-label")}. The left and right arrow keys read values.`;
+  populateElement(svg, { tabindex: 0, "aria-label": label }, []);
+  svg.addEventListener("pointermove", selectNearestPosition);
+  svg.addEventListener("pointerdown", selectNearestPosition);
+  svg.addEventListener("focus", () => selectPosition(selectedIndex));
+  svg.addEventListener("keydown", (event) => {
+    // Alt with an arrow key is the browser's Back or Forward.
+    if (!(event.key in steps) || event.altKey || event.metaKey) return;
+    event.preventDefault();
+    selectPosition(selectedIndex + steps[event.key]);
+  });
+  return readout;
+}
+
+/** Removes each label of the attached `svg` that overlaps an earlier one. */
+function removeCollidingLabels(svg) {
+  const minGap = 4;
+  const labels = [...svg.querySelectorAll("text")];
+  const boxes = labels.map((label) => label.getBoundingClientRect());
+  const keptBoxes = [];
+  boxes.forEach((box, index) => {
+    const overlapsBox = (other) =>
+      box.left < other.right + minGap &&
+      other.left < box.right + minGap &&
+      box.top < other.bottom &&
+      other.top < box.bottom;
+    if (keptBoxes.some(overlapsBox)) labels[index].remove();
+    else keptBoxes.push(box);
+  });
+}
+
 function formatCount(count) {
   return count.toLocaleString("en-US");
 }

@@ -13,8 +13,12 @@ const PROMISE_DESCRIPTIONS = {
   recovery: "120 s after the last fault, a node is locked within its bound",
   frequency: "The frequency error never exceeds the published frequency bound",
 };
-const MAX_BAR_WIDTH = 100;
-const MIN_TREE_WIDTH = 480;
+const CONFORMANCE_CHECKS = {
+  time_error: ["max|TE|", "G.8271, class 4"],
+  filtered_time_error: ["max|TE|, 0.1 Hz filter", "G.8271.2, point D"],
+  packet_selected_time_error: ["max|pktSelected2wayTE|", "G.8271.2, point C"],
+  mtie: ["MTIE, 0.1 Hz filter", "G.8271.1, point C"],
+};
 
 function renderHeader(report) {
   document.title = `${report.scenario}: ${report.verdict} · synctree`;
@@ -40,10 +44,6 @@ function renderHeader(report) {
   setContent("warnings", ...warnings.map((warning) => createElement("li", {}, warning)));
 }
 
-function formatRelockTime(seconds, unfinishedCount) {
-  return `${unfinishedCount > 0 ? "≥ " : ""}${formatSeconds(seconds)}`;
-}
-
 function renderMetrics(report) {
   const getWorstNode = (key) => report.worst[key]?.node ?? "";
   const unfinishedCount = report.events.reduce(
@@ -52,7 +52,12 @@ function renderMetrics(report) {
   );
   const metrics = [
     [
-      "Worst time error",
+      "Worst node error",
+      formatNanoseconds(report.max_any_node_error_ns),
+      getWorstNode("max_any_node_error_ns"),
+    ],
+    [
+      "Worst radio error",
       formatNanoseconds(report.max_abs_error_ns),
       getWorstNode("max_abs_error_ns"),
     ],
@@ -73,13 +78,13 @@ function renderMetrics(report) {
     ],
     [
       "Slowest re-lock",
-      formatRelockTime(report.max_relock_s, unfinishedCount),
+      formatWaitTime(report.max_relock_s, unfinishedCount > 0),
       unfinishedCount > 0
         ? `${formatCount(unfinishedCount)} unfinished at the end`
         : getWorstNode("max_relock_s"),
     ],
     [
-      "Worst frequency error",
+      "Frequency error",
       formatFrequency(report.max_frequency_error_ppb),
       getWorstNode("max_frequency_error_ppb"),
     ],
@@ -97,40 +102,69 @@ function renderMetrics(report) {
 }
 
 function renderPromises(report) {
-  const cards = Object.entries(report.violations).map(([name, count]) =>
-    createElement(
+  const isVoid = report.verdict === "void";
+  const cards = Object.entries(report.violations).map(([name, count]) => {
+    const [status, text] =
+      count > 0 ? ["fail", formatNounCount(count, "violation")] : ["pass", "held"];
+    const notes = ["excused", "unavoidable"]
+      .filter((key) => report[key][name] > 0)
+      .map((key) => createElement("small", {}, `${formatCount(report[key][name])} ${key}`));
+    return createElement(
       "div",
-      { class: `promise ${count > 0 ? "fail" : "pass"}`, title: PROMISE_DESCRIPTIONS[name] },
+      { class: `promise ${isVoid ? "void" : status}` },
       createElement("strong", {}, name),
-      createElement("span", {}, count > 0 ? formatNounCount(count, "violation") : "held"),
-      createElement(
-        "small",
-        {},
-        report.excused[name] > 0 ? `${formatCount(report.excused[name])} excused` : "",
-      ),
-    ),
-  );
+      createElement("span", {}, isVoid && count === 0 ? "not judged" : text),
+      ...notes,
+    );
+  });
   setContent("promises", ...cards);
+  for (const key of ["excused", "unavoidable"]) {
+    document.getElementById(`${key}-note`).hidden = !Object.values(report[key]).some(Boolean);
+  }
+  const definitions = Object.entries(PROMISE_DESCRIPTIONS);
+  setContent("promise-definitions", createTable(["Promise", "Meaning"], definitions));
   if (report.first_violations.length === 0) return;
-  const rows = report.first_violations.map(({ promise, time_s, node, detail }) => [
-    promise,
-    `${time_s.toFixed(3)} s`,
-    node,
-    detail,
-  ]);
+  const rows = listFindings(report)
+    .filter((finding) => finding.promise)
+    .map(({ promise, time_s: seconds, node, detail }, index) => [
+      promise,
+      `${seconds.toFixed(3)} s`,
+      createViewButton("finding", index, node),
+      detail,
+    ]);
   setContent("violations", createTable(["First violations", "Time", "Node", "Detail"], rows));
+}
+
+function renderConformance({ conformance, radio_count: radioCount }) {
+  const { checks, probed_radio_count: probedCount } = conformance;
+  const scopes = {
+    packet_selected_time_error:
+      probedCount > 0
+        ? `, ${formatCount(probedCount)} of ${formatNounCount(radioCount, "radio")}`
+        : ", needs 200 s after the warm-up",
+    mtie: checks.mtie.interval_s ? `, over ${formatSeconds(checks.mtie.interval_s)}` : "",
+  };
+  const rows = Object.entries(CONFORMANCE_CHECKS).map(([key, [quantity, source]]) => [
+    createElement("span", {}, quantity, createElement("small", {}, source, scopes[key] ?? "")),
+    createElement("strong", { class: `check ${checks[key].verdict}` }, checks[key].verdict),
+    formatNanoseconds(checks[key].value_ns),
+    formatNanoseconds(checks[key].limit_ns),
+    checks[key].node ?? "",
+  ]);
+  const headings = ["Quantity", "Verdict", "Value", "Limit", "Worst radio"];
+  setContent("conformance", createTable(headings, rows));
 }
 
 function renderPlaceholder(id, text) {
   setContent(id, createElement("p", {}, text));
 }
 
-function createTimeChart(report, containerId, height, yAxis) {
+function createTimeChart(report, containerId, height, yAxis, violations = report.first_violations) {
   const xAxis = createLinearAxis("time", report.duration_s, formatSeconds);
   const chart = new Chart(containerId, height, xAxis, yAxis);
   chart.drawWarmup(report.warmup_s);
   chart.drawEvents(report.events);
-  chart.drawViolations(report.first_violations);
+  chart.drawViolations(violations);
   return chart;
 }
 
@@ -154,8 +188,8 @@ function renderErrorChart(report) {
   );
   const chart = createTimeChart(report, "error-chart", 290, yAxis);
   for (const entry of series) chart.drawSeries(entry);
-  chart.drawLimit(report.phase_budget_ns, "phase budget");
-  chart.drawLimit(report.charts.usable_bound_ns, "TDD budget");
+  chart.drawLimit(report.phase_budget_ns, "phase budget", "start");
+  chart.drawLimit(report.charts.usable_bound_ns, "TDD budget", "end");
   chart.attachToPage();
 }
 
@@ -168,119 +202,86 @@ function renderLockChart(report) {
   chart.attachToPage();
 }
 
-function renderDepthChart({ depths }) {
-  if (depths.length === 0) return renderPlaceholder("depth-chart", "No samples after the warm-up.");
-  const getMaximum = (key) => Math.max(...depths.map((entry) => entry[key]));
-  const xAxis = createLinearAxis("depth", getMaximum("depth"), String, 1);
-  const yAxis = createLinearAxis("error", 1.1 * getMaximum("max_abs_error_ns"), formatNanoseconds);
-  const chart = new Chart("depth-chart", 230, xAxis, yAxis);
-  for (const [label, color, isRadio, key] of [
-    ["worst radio", "error", true, "max_abs_error_ns"],
-    ["median radio", "error-light", true, "median_error_ns"],
-    ["worst relay or grandmaster", "locked", false, "max_abs_error_ns"],
-  ]) {
+/** Each entry of `definitions` is [label, color, whether it covers radios, key]. */
+function renderDepthChart(depths, containerId, quantity, definitions) {
+  const series = definitions.map(([label, color, isRadio, key]) => {
     const points = depths
-      .filter((entry) => (entry.role === "radio") === isRadio)
+      .filter((entry) => (entry.role === "radio") === isRadio && entry[key] !== null)
       .map((entry) => [entry.depth, entry[key]]);
-    chart.drawSeries({ label, color, points, hasMarkers: true });
-  }
+    return { label, color, points, hasMarkers: true };
+  });
+  const points = series.flatMap((entry) => entry.points);
+  if (points.length === 0) return renderPlaceholder(containerId, "No samples after the warm-up.");
+  const getMaximum = (column) => Math.max(...points.map((point) => point[column]));
+  const xAxis = createLinearAxis("depth", getMaximum(0), String, 1);
+  const yAxis = createLinearAxis(quantity, 1.1 * getMaximum(1), formatNanoseconds);
+  const chart = new Chart(containerId, 230, xAxis, yAxis);
+  for (const entry of series) chart.drawSeries(entry);
   chart.attachToPage();
 }
 
-function renderStabilityChart({ stability }) {
-  if (stability.length === 0)
+function renderStabilityChart({ conformance: { wander } }) {
+  if (wander.length === 0)
     return renderPlaceholder("stability-chart", "No samples after the warm-up.");
-  const intervals = stability.map((point) => point.interval_s);
-  const values = stability.flatMap((point) => [point.mtie_ns, point.tdev_ns]);
+  const series = [
+    ["G.8271.1 MTIE limit", "fail", "mtie_limit_ns"],
+    ["MTIE", "error", "mtie_ns"],
+    ["TDEV", "bound", "tdev_ns"],
+  ].map(([label, color, key]) => {
+    const points = wander.map((point) => [point.interval_s, point[key] ?? undefined]);
+    return { label, color, points, hasMarkers: true };
+  });
+  const intervals = wander.map((point) => point.interval_s);
+  const values = series.flatMap(({ points }) => points.flatMap(([, value]) => value ?? []));
   const xAxis = createLogAxis("interval", intervals, 0, formatSeconds);
   const yAxis = createLogAxis("MTIE and TDEV", values, 0.01, formatNanoseconds);
   const chart = new Chart("stability-chart", 230, xAxis, yAxis);
-  for (const [label, color, key] of [
-    ["MTIE", "error", "mtie_ns"],
-    ["TDEV", "bound", "tdev_ns"],
-  ]) {
-    const points = stability.map((point) => [point.interval_s, point[key]]);
-    chart.drawSeries({ label, color, points, hasMarkers: true });
-  }
+  for (const entry of series) chart.drawSeries(entry);
   chart.attachToPage();
 }
 
-function renderEvents({ events, max_relock_s: maxRelockSeconds }) {
-  if (events.length === 0) return renderPlaceholder("events", "The run has no faults.");
-  const createRelockBar = ({ max_relock_s: seconds, unfinished_relock_count: unfinishedCount }) => {
-    const style = `width: ${(MAX_BAR_WIDTH * seconds) / maxRelockSeconds}px`;
-    return createElement(
-      "span",
-      {},
-      createElement("i", { class: "bar", style }),
-      formatRelockTime(seconds, unfinishedCount),
-    );
-  };
-  const rows = events.map((event, index) => [
-    index + 1,
-    formatSeconds(event.at_s),
-    event.undo_s === null ? "" : formatSeconds(event.undo_s),
-    event.action,
-    event.nodes.join(", "),
-    Object.entries(event.parameters)
-      .map(([key, value]) => `${key} = ${value}`)
-      .join(", "),
-    formatCount(event.relock_count),
-    event.relock_count > 0 ? formatSeconds(event.median_relock_s) : "",
-    event.relock_count > 0 ? createRelockBar(event) : "",
-  ]);
-  const headings = ["#", "Start", "Undo", "Action", "Nodes", "Parameters"];
-  setContent("events", createTable([...headings, "Radio re-locks", "Median", "Slowest"], rows));
-}
-
-function renderTreeControls(report) {
-  const options = report.charts.event_trees.map((_, index) => {
-    const { action, nodes } = report.events[index];
-    return createElement("option", {}, `${index + 1}: ${action} ${nodes.join(", ")}`);
-  });
-  setContent("tree-selector", ...options, createElement("option", {}, "End of the run"));
-  document.getElementById("tree-selector").addEventListener("change", () => renderTrees(report));
-  const states = ["locked", "holdover", "free-running", "stopped"];
-  const entries = states.map((state) => ({ label: state, color: state }));
-  setContent("tree-legend", createLegend([...entries, { label: "new parent", color: "event" }]));
-}
-
-function renderTrees({ charts }) {
-  const { selectedIndex } = document.getElementById("tree-selector");
-  const snapshots = charts.event_trees[selectedIndex] ?? [charts.final_tree];
-  const titles = snapshots.length === 2 ? ["Before", "After"] : ["End"];
-  const fullWidth = document.getElementById("trees").clientWidth;
-  const sharedWidth = Math.floor(fullWidth / snapshots.length);
-  const figures = snapshots.map((snapshot, index) =>
-    createTreeFigure({
-      snapshot,
-      baseline: snapshots[0],
-      names: charts.server_names,
-      width: sharedWidth < MIN_TREE_WIDTH ? fullWidth : sharedWidth,
-      caption:
-        `${titles[index]}, at ${formatSeconds(snapshot.time_s)}: ` +
-        `${formatCount(snapshot.locked_radio_count)} radios locked`,
-    }),
-  );
-  setContent("trees", ...figures);
+function renderSelections(report) {
+  renderFinding(report, listFindings(report)[restoreSelection("finding")]);
+  const eventIndex = restoreSelection("fault");
+  renderOutages(report, eventIndex);
+  renderTrees(report, eventIndex);
 }
 
 function renderCharts(report) {
   renderErrorChart(report);
   renderLockChart(report);
-  renderDepthChart(report);
+  renderDepthChart(report.depths, "depth-chart", "error", [
+    ["worst radio", "error", true, "max_abs_error_ns"],
+    ["median radio", "error-light", true, "median_error_ns"],
+    ["worst relay or grandmaster", "locked", false, "max_abs_error_ns"],
+  ]);
+  renderDepthChart(report.depths, "bound-chart", "bound", [
+    ["worst radio", "bound", true, "max_bound_ns"],
+    ["median radio", "bound-light", true, "median_bound_ns"],
+    ["median relay or grandmaster", "locked", false, "median_bound_ns"],
+  ]);
   renderStabilityChart(report);
-  renderTrees(report);
+  renderSelections(report);
 }
 
 function renderPage(report) {
   renderHeader(report);
   renderMetrics(report);
   renderPromises(report);
+  renderConformance(report);
   renderEvents(report);
-  renderTreeControls(report);
+  populateSelector("finding", listFindings(report).map(describeFinding));
+  const eventLabels = report.events.map((_, index) => describeEvent(report.events, index));
+  populateSelector("fault", [...eventLabels, "No fault; end of the run"]);
+  if (report.first_violations.length > 0) {
+    document.getElementById("promise-section").after(document.getElementById("node-section"));
+  }
   renderCharts(report);
   window.addEventListener("resize", () => renderCharts(report));
+  window.addEventListener("hashchange", () => renderSelections(report));
+  document
+    .getElementById("radio-filter")
+    .addEventListener("input", () => renderOutages(report, restoreSelection("fault")));
 }
 
 renderPage(JSON.parse(document.getElementById("report-data").textContent));

@@ -42,9 +42,12 @@ function createTreeEdge(from, to, isChanged) {
   return createSvgElement("path", { d, class: isChanged ? "edge changed" : "edge" });
 }
 
+function describeTreeNode({ index, state, parent, radioCount }, names) {
+  return `${names[index]}: ${state}, parent ${names[parent] ?? "none"}, ${radioCount} radios`;
+}
+
 function createTreeNode(node, { x, y }, radius, names) {
-  const parentName = names[node.parent] ?? "none";
-  const tooltip = `${names[node.index]}: ${node.state}, parent ${parentName}, ${node.radioCount} radios`;
+  const tooltip = describeTreeNode(node, names);
   const r = node.state === "stopped" ? Math.max(radius, 4) : radius;
   const attributes = { cx: x, cy: y, r, class: node.state, fill: `var(--${node.state})` };
   return createSvgElement("circle", attributes, createSvgElement("title", {}, tooltip));
@@ -78,5 +81,11 @@ function createTreeFigure({ snapshot, baseline, names, width, caption }) {
       svg.append(createSvgText(position.x, position.y - 10, "middle", names[node.index]));
     }
   }
-  return createElement("figure", {}, createElement("figcaption", {}, caption), svg);
+  const positions = [...cells.keys()].map((index) => ({
+    ...getPosition(index),
+    getText: () => describeTreeNode(nodes.get(index), names),
+  }));
+  const readout = createReadout(svg, createSvgElement("circle", { r: radius + 3 }), positions);
+  const children = [createElement("figcaption", {}, caption), svg, readout];
+  return createElement("figure", { style: `width: ${width}px` }, ...children);
 }
