@@ -6,6 +6,7 @@ import re
 
 import pytest
 
+from harness import SOURCE_DIRECTORY, run_command
 from lab_commands import SCENARIO_DIRECTORY, read_trace, simulate_scenario
 
 FAULT_SCENARIOS = sorted(
@@ -42,6 +43,16 @@ def test_case_has_no_violation_and_ends_locked(name, seed, tmp_path):
 def test_known_failure_violates_the_promise_that_it_names(path, tmp_path):
     (promise,) = re.findall(r"^# Violates (\w+):", path.read_text())
     assert simulate_scenario(path, tmp_path, expected_status=1)["violations"][promise] > 0
+
+
+def test_cold_front_stays_locked_with_a_bound_near_the_tdd_budget(tmp_path):
+    report = simulate_scenario("cold-front.toml", tmp_path, "--trace", "*")
+    assert report["broken_limits"] == []
+    assert report["locked_ratio"] == 1
+    assert report["bound_p50_ns"] <= 1500
+    script = SOURCE_DIRECTORY / "bench/accuracy/bound_terms.py"
+    table = run_command(script, SCENARIO_DIRECTORY / "cold-front.toml", tmp_path / "trace.csv")
+    assert "| 8 | radio | 40 | 240 | 336 | 200 |" in table.stdout
 
 
 def test_resumed_relay_does_not_answer_the_requests_of_its_pause(tmp_path):

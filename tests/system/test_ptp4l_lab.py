@@ -1,6 +1,7 @@
 """Trees that mix synctreed with unmodified ptp4l, in the live lab and against true time."""
 
 import json
+import tomllib
 from collections import defaultdict
 from subprocess import PIPE
 
@@ -218,6 +219,11 @@ def test_accuracy_benchmark_reports_every_program(tmp_path):
     assert list(result) == ["synctree_ns", "chrony_ns", "ptp4l_ns"]
     assert result.pop("synctree_ns") is None, "a clock that never locked has no error figure"
     assert "never locked" in output
+    results = json.loads((tmp_path / "results.json").read_text())
+    assert len({(entry["case"], entry["program"]) for entry in results}) == 12
+    scenario = tomllib.loads((tmp_path / "test-case-13/test-case-13.toml").read_text())
+    assert {link["jitter_down"]["model"] for link in scenario["link"].values()} == {"fifo"}
+    assert 5 < scenario["event"][-1]["at_s"] < 6
     assert all(0 < error_ns < 10_000_000 for error_ns in result.values())
     assert "Selected source" in (tmp_path / "chrony-1/logs/relay-1.log").read_text()
 
