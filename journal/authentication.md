@@ -59,3 +59,16 @@ State was evicted after a number of checked messages, so copies of one recorded 
 threshold also grew with the table, so client churn could outrun it. A least-recently-used table of fixed size
 would never forget a third party that stepped its clock back. State now expires after 32 to 64 s, and has a fixed
 limit. A rate limit on challenges would let a flood starve new clients, so each message is challenged once instead.
+
+## Turning it on in a running tree
+
+A link was down while only one end had keys.
+
+| Option | Reloads of each node | Drawback |
+|---|---|---|
+| Accept, then sign, then require | 3 | The first step is needless: a node without keys ignores the TLV |
+| Require a signature from each peer that has signed once | 2 | A rollback of one node cuts it off |
+| Sign and accept everything, then require | 2 | No protection in between; chosen, with an alert |
+
+A permissive node also accepts a wrong signature. Dropping it would stop no attacker, who can omit the
+TLV, and would turn a mistyped key file into holdover.

@@ -50,6 +50,11 @@ groups:
         for: 5m
         labels: { severity: warning }
         annotations: { summary: "Packets fail authentication; check the keys" }
+      - alert: SynctreeAuthenticationPermissive
+        expr: synctree_authentication_info{authentication="permissive"}
+        for: 1h
+        labels: { severity: warning }
+        annotations: { summary: "Unsigned packets are still accepted; remove authentication.enforce" }
       - alert: SynctreeTimestampsLost
         expr: >-
           rate(synctree_matched_transmit_timestamps_total[2m])

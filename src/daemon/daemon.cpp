@@ -159,6 +159,9 @@ Json Daemon::get_status() {
   Json status = encode_status(get_node_status(), runtime_.get_counters());
   status["phase_budget_ns"] = config_.node.phase_budget_ns;
   status["max_clients"] = config_.node.role == Role::kRadio ? 0 : config_.node.server.max_clients;
+  const std::optional<AuthenticationConfig>& keys = config_.node.port.authentication;
+  status["authentication"] = !keys ? "off" : keys->enforce ? "enforced" : "permissive";
+  status["active_key_id"] = keys ? Json(keys->active_key_id) : Json();
   status["alarms"] = alarms_.get_messages();
   status["counters"]["dropped_log_line_count"] = get_dropped_log_line_count();
   status["version"] = SYNCTREE_VERSION;

@@ -50,6 +50,9 @@ constexpr auto kNodeMetrics = std::to_array<MetricDefinition>({
     {"wrong_domain_packets_total", "/counters/wrong_domain_count", "Packets of other domains."},
     {"authentication_failures_total", "/counters/authentication_failure_count",
      "Packets that failed authentication."},
+    {"unsigned_packets_total", "/counters/unsigned_count",
+     "Unsigned packets accepted because authentication is permissive."},
+    {"active_key_id", "/active_key_id", "The key that signs; absent without authentication."},
     {"replayed_packets_total", "/counters/replay_count", "Replayed packets dropped."},
     {"grants_total", "/counters/grant_count", "Unicast requests granted."},
     {"denials_total", "/counters/denial_count", "Unicast requests denied."},
@@ -69,6 +72,7 @@ constexpr auto kNodeMetrics = std::to_array<MetricDefinition>({
 
 constexpr auto kSourceMetrics = std::to_array<MetricDefinition>({
     {"source_active", "/active", "1 for the active parent."},
+    {"source_key_id", "/key_id", "The key that authenticated the last message, if any."},
     {"source_offset_seconds", "/offset_ns", "The source's time minus the published time.", kNano},
     {"source_bound_seconds", "/bound_ns", "Bound from this source alone.", kNano},
     {"source_round_trip_floor_seconds", "/round_trip_floor_ns", "Lowest measured round trip.",
@@ -124,6 +128,8 @@ void add_node_families(std::vector<MetricFamily>& families, const Json& status) 
       make_labels(status, {"version", "role", "identity", "parent", "grandmaster", "reason"}));
   add_sample(add_family(families, "assurance_info", "What the bound rests on."), 1,
              make_labels(status, {"assurance"}));
+  add_sample(add_family(families, "authentication_info", "Whether authentication is enforced."), 1,
+             make_labels(status, {"authentication"}));
   auto& alarm_family = add_family(families, "alarm", "1 for each alarm that is raised.");
   for (const char* name : kAlarmNames) {
     add_sample(alarm_family, status.at("alarms").contains(name) ? 1 : 0, {{"alarm", name}});

@@ -16,6 +16,8 @@ Json encode_identity(ClockIdentity identity) {
   return identity != 0 ? Json(format_identity(identity)) : Json();
 }
 
+Json encode_key_id(std::uint32_t key_id) { return key_id != 0 ? Json(key_id) : Json(); }
+
 Json encode_reason(SourceCondition reason) {
   return reason != SourceCondition::kUsable ? Json(to_string(reason)) : Json();
 }
@@ -36,6 +38,7 @@ Json encode_source(const ParentStatus& parent) {
           {"identity", encode_identity(parent.identity.clock_identity)},
           {"active", parent.active},
           {"third_party", parent.third_party},
+          {"key_id", encode_key_id(parent.key_id)},
           {"condition", to_string(parent.condition)},
           {"falseticker_reason", encode_falseticker_reason(parent.falseticker_reason)},
           {"assurance", to_string(parent.assurance)},
@@ -65,6 +68,7 @@ Json encode_counters(const NodeStatus& status, const RuntimeCounters& runtime) {
           {"malformed_count", status.port.malformed_count},
           {"wrong_domain_count", status.port.wrong_domain_count},
           {"authentication_failure_count", status.port.authentication_failure_count},
+          {"unsigned_count", status.port.unsigned_count},
           {"replay_count", status.port.replay_count},
           {"grant_count", status.server.grant_count},
           {"denial_count", status.server.denial_count},
@@ -118,6 +122,7 @@ Json encode_client(const ClientStatus& client) {
           {"type", !client.session            ? "standard"
                    : client.session->is_relay ? "relay"
                                               : "radio"},
+          {"key_id", encode_key_id(client.key_id)},
           {"standby", client.is_standby},
           {"rate_hz", client.rate_hz},
           {"remaining_s", to_seconds(client.remaining_duration)}};

@@ -37,6 +37,7 @@ struct ParentStatus {
   std::uint64_t exchange_count = 0;
   std::uint32_t oscillator_fault_count = 0;
   std::uint32_t route_change_count = 0;
+  std::uint32_t key_id = 0;  ///< The key that authenticated its last message, or 0.
 };
 
 struct NodeStatus {

@@ -4,8 +4,9 @@ import signal
 
 import pytest
 
-from harness import SYNCTREECTL, run_command
+from harness import SYNCTREECTL, run_command, wait_until
 from keys import configure_keys
+from monitoring import enable_metrics, fetch_metrics
 from page_reader import read_checked_page
 from path_device import PathDevice
 
@@ -22,12 +23,65 @@ def tree(network):
     return grandmaster, relay, radio
 
 
+def wait_for_peer_keys(daemon, expected_key_ids):
+    """`expected_key_ids` has those of the parents, then those of the clients."""
+
+    def list_key_ids():
+        return [
+            peer["key_id"] for name in ("sources", "clients") for peer in daemon.query_json(name)
+        ]
+
+    wait_until(lambda: list_key_ids() == expected_key_ids, f"peers use keys {expected_key_ids}")
+
+
+@pytest.mark.parametrize("order, short_exchange", [((0, 1, 2), True), ((2, 1, 0), False)])
+def test_authentication_is_turned_on_and_off_without_holdover(network, order, short_exchange):
+    grandmaster = network.add_daemon("grandmaster", "grandmaster")
+    relay = network.add_daemon("relay", "relay", [grandmaster])
+    relay.config["server"]["worker_count"] = 2
+    radio = network.add_daemon("radio", "radio", [relay])
+    radio.config["parent"][0]["short_exchange"] = short_exchange
+    enable_metrics(relay)
+    daemons = [network.daemons[index].start() for index in order]
+    radio.wait_for_status(state="locked")
+
+    for mode in ("permissive", "enforced", "permissive", "off"):
+        for daemon in daemons:
+            configure_keys(daemon, [2], 2, enforce=mode == "enforced")
+            if mode == "off":
+                del daemon.config["authentication"]
+            daemon.reload_config()
+            radio.wait_for_exchanges(32)  # Longer than a lock outlasts a broken link.
+        wait_for_peer_keys(relay, [None, None] if mode == "off" else [2, 2])
+        assert f"Authentication  {mode}" in relay.run_ctl("status").stdout
+        for command in ("sources", "clients"):
+            header, row = map(str.split, relay.run_ctl(command).stdout.splitlines())
+            assert row[header.index("KEY")] == ("-" if mode == "off" else "2")
+        assert fetch_metrics(relay)[f'synctree_authentication_info{{authentication="{mode}"}}'] == 1
+    assert daemons[0].get_counter("unsigned_count") > 0
+    for daemon in daemons:
+        assert daemon.read_state_changes() == ["locked"]
+        assert daemon.get_counter("authentication_failure_count") == 0
+
+
+def test_permissive_node_shows_a_wrong_key_and_rejects_it_once_enforced(grandmaster, radio):
+    configure_keys(grandmaster, [1], 1, enforce=False).start()
+    configure_keys(radio, [1], 1, {1: "SHA256-128 HEX:" + "33" * 32}, enforce=False).start()
+    radio.wait_for_status(state="locked")
+    for daemon in (grandmaster, radio):
+        wait_for_peer_keys(daemon, [None])
+        assert daemon.get_counter("authentication_failure_count") > 0
+    configure_keys(grandmaster, [1], 1).run_ctl("reload")
+    radio.wait_for_status(state="holdover")
+
+
 def test_key_rotation_keeps_the_lock(tree):
     radio = tree[-1]
     for key_ids, active_key_id in [([1, 2], 1), ([1, 2], 2), ([2], 2)]:
         for daemon in tree:
             configure_keys(daemon, key_ids, active_key_id).run_ctl("reload")
             radio.wait_for_exchanges()
+        wait_for_peer_keys(tree[1], [active_key_id, active_key_id])
     for daemon in tree:
         assert daemon.read_state_changes() == ["locked"]
         assert daemon.get_counter("authentication_failure_count") == 0

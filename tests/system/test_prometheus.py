@@ -81,6 +81,7 @@ def test_each_rule_fires_on_its_condition_alone(tmp_path):
         "synctree_standby_clients": "40+0x70",
         "synctree_max_clients": "100+0x70",
         "synctree_authentication_failures_total": "7+0x70",
+        'synctree_authentication_info{authentication="permissive"}': "_x30 1+0x40",
         "synctree_requested_transmit_timestamps_total": "0+100x70",
         "synctree_matched_transmit_timestamps_total": "0+99x70",
         'synctree_alarm{alarm="duplicate_identity"}': "0+0x70",
@@ -100,6 +101,9 @@ def test_each_rule_fires_on_its_condition_alone(tmp_path):
         "ParentFlapping": {"synctree_parent_changes_total": "0+1x70"},
         "NearlyFull": {"synctree_standby_clients": "41+0x70"},
         "AuthenticationFailing": {"synctree_authentication_failures_total": "0+1x70"},
+        "AuthenticationPermissive": {
+            'synctree_authentication_info{authentication="permissive"}': "1+0x70"
+        },
         "TimestampsLost": {"synctree_matched_transmit_timestamps_total": "0+90x70"},
         "Alarm": {'synctree_alarm{alarm="duplicate_identity"}': "1+0x70"},
         "LogLinesDropped": {"synctree_dropped_log_lines_total": "0+1x70"},

@@ -105,6 +105,28 @@ TEST_P(Authentication, RejectsUnsignedMessagesAndAppendedTlvs) {
   EXPECT_EQ(server.port->get_counters().authentication_failure_count, 2);
 }
 
+TEST(PermissiveAuthentication, LosesNoMessageWhileKeysAreAddedAndRemoved) {
+  std::array<Host, 2> hosts{Host(1), Host(2)};
+  const std::optional<AuthenticationConfig> enforced = make_authentication();
+  std::optional<AuthenticationConfig> permissive = enforced;
+  permissive->enforce = false;
+  for (Host& host : hosts) {
+    host.config.authentication.reset();
+    host.restart_port();
+  }
+  for (const auto& authentication : {permissive, enforced, permissive, {}, permissive, enforced}) {
+    for (Host& host : hosts) {
+      host.config.authentication = authentication;
+      host.port->reconfigure(host.config);
+      EXPECT_EQ(host.make_packet().size(), kEventMessageSize);
+      for (std::size_t index = 0; index < 4; ++index) {
+        EXPECT_TRUE(deliver_message(hosts.at(index % 2), hosts.at(1 - index % 2)));
+      }
+    }
+  }
+  EXPECT_FALSE(hosts[0].receive_packet(encode_bytes({})));
+}
+
 TEST_P(Authentication, AllowMutableExemptsOnlyTheCorrectionField) {
   server.config.authentication->association.allow_mutable = true;
   server.port->reconfigure(server.config);

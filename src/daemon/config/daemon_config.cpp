@@ -364,7 +364,9 @@ std::optional<AuthenticationConfig> read_authentication(const TomlTable& root,
     table.throw_error("active_key_id",
                       fmt::format("must name a key of spp {} in {}, got {}", spp, path, key_id));
   }
-  return AuthenticationConfig{*association, key_id};
+  return AuthenticationConfig{.association = *association,
+                              .active_key_id = key_id,
+                              .enforce = table.get_boolean("enforce", true)};
 }
 
 /// Returns `applies`. Throws if it is false and `key` is present.

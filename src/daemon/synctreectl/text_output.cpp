@@ -62,6 +62,13 @@ std::string format_utc_offset(const Json& status) {
   return text;
 }
 
+std::string format_authentication(const Json& status) {
+  std::string mode = format_member(status, "authentication");
+  if (status.value("active_key_id", Json()).is_null()) return mode;
+  return fmt::format("{}, signs with key {}{}", mode, format_member(status, "active_key_id"),
+                     mode == "permissive" ? ", accepts unauthenticated messages" : "");
+}
+
 std::string format_survey_progress(const Json& source) {
   const Json ratio = source.value("survey_progress_ratio", Json());
   return ratio.is_null() ? "-" : fmt::format("{}%", static_cast<int>(100 * ratio.get<double>()));
@@ -84,6 +91,7 @@ std::string format_status(const Json& status) {
                         {"UTC offset", format_utc_offset(status)},
                         {"Role", format_member(status, "role")},
                         {"Identity", format_member(status, "identity")},
+                        {"Authentication", format_authentication(status)},
                         {"Parent", format_member(status, "parent")},
                         {"Grandmaster", format_member(status, "grandmaster")},
                         {"Clock class", format_member(status, "clock_class")},
@@ -109,26 +117,29 @@ std::string format_status(const Json& status) {
 std::string format_sources(const Json& sources) {
   std::vector<Row> rows{{"NAME", "ADDRESS", "ACTIVE", "CONDITION", "GRANDMASTER", "CLASS",
                          "RATE_HZ", "OFFSET_NS", "BOUND_NS", "ROUND_TRIP_NS", "ASSURANCE", "SURVEY",
-                         "DECLARE_NS", "FALSETICKER"}};
+                         "DECLARE_NS", "FALSETICKER", "KEY"}};
   for (const Json& source : sources) {
     Row& row = rows.emplace_back();
     for (const char* key : {"name", "address", "active", "condition", "grandmaster", "clock_class",
                             "rate_hz", "offset_ns", "bound_ns", "round_trip_floor_ns"}) {
       row.push_back(format_member(source, key, std::string_view(key) == "rate_hz" ? 1 : 0));
     }
-    row.insert(row.end(), {format_member(source, "assurance"), format_survey_progress(source),
-                           format_member(source, "round_trip_to_declare_ns"),
-                           format_member(source, "falseticker_reason")});
+    row.insert(row.end(),
+               {format_member(source, "assurance"), format_survey_progress(source),
+                format_member(source, "round_trip_to_declare_ns"),
+                format_member(source, "falseticker_reason"), format_member(source, "key_id")});
   }
   return format_table(rows);
 }
 
 std::string format_clients(const Json& clients) {
-  std::vector<Row> rows{{"ADDRESS", "IDENTITY", "TYPE", "STANDBY", "RATE_HZ", "REMAINING_S"}};
+  std::vector<Row> rows{
+      {"ADDRESS", "IDENTITY", "TYPE", "STANDBY", "RATE_HZ", "REMAINING_S", "KEY"}};
   for (const Json& client : clients) {
     rows.push_back({format_member(client, "address"), format_member(client, "identity"),
                     format_member(client, "type"), format_member(client, "standby"),
-                    format_member(client, "rate_hz", 1), format_member(client, "remaining_s")});
+                    format_member(client, "rate_hz", 1), format_member(client, "remaining_s"),
+                    format_member(client, "key_id")});
   }
   return format_table(rows);
 }

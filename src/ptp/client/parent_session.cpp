@@ -99,6 +99,7 @@ SampleList ParentSession::handle_timestamp(TimestampToken token, OscillatorTime 
 
 MessageResult ParentSession::handle_message(MonotonicTime now, const Message& message,
                                             std::optional<OscillatorTime> receive_time) {
+  key_id_ = message.key_id;
   switch (message.type) {
     case MessageType::kDelayResp:
       if (message.target_port != port_->get_identity()) return {};

@@ -79,6 +79,8 @@ class ParentSession {
   [[nodiscard]] const AnnounceRecord& get_announce() const { return announce_; }
   [[nodiscard]] const std::optional<ParentReply>& get_reply() const { return reply_; }
   [[nodiscard]] std::uint64_t get_exchange_count() const { return exchange_count_; }
+  /// Returns the key that authenticated the parent's last message, or 0.
+  [[nodiscard]] std::uint32_t get_key_id() const { return key_id_; }
   [[nodiscard]] double get_rate_hz() const { return rate_hz_; }
   [[nodiscard]] MonotonicTime get_replacement_time() const { return replacements_.get_due_time(); }
   [[nodiscard]] int get_unanswered_count() const { return losses_.get_unanswered_count(); }
@@ -109,6 +111,7 @@ class ParentSession {
   /// lacks.
   bool has_two_step_clock_ = false;
   std::uint64_t exchange_count_ = 0;
+  std::uint32_t key_id_ = 0;
   MonotonicTime sync_expiry_ = MonotonicTime::min();
   ReplacementSchedule replacements_;
   GrantClient grant_client_;

@@ -73,6 +73,7 @@ struct Grantee {
   MonotonicTime admission_time;
   MonotonicTime signaling_time = MonotonicTime::min();
   RateLimiter signaling_limiter;
+  std::uint32_t key_id = 0;  ///< `Message::key_id` of the last message while the port had keys.
 
   [[nodiscard]] bool uses_short_exchange() const { return session && session->short_exchange; }
   [[nodiscard]] bool receives_sync(MonotonicTime now) const {

@@ -24,7 +24,8 @@ bool advance_schedule(MonotonicTime& next_time, MonotonicTime now, Duration peri
 }  // namespace
 
 Server::Server(const ServerConfig& config, MessagePort& port, std::uint64_t random_seed)
-    : table_(random_seed),
+    : port_(port),
+      table_(random_seed),
       transmitter_(port, snapshot_),
       random_(~random_seed),
       admission_(config, port, table_),
@@ -57,6 +58,8 @@ void Server::handle_message(Instant now, const IncomingPacket& packet, const Mes
     handle_delay_req(now, packet, message);
   } else if (message.type == MessageType::kSignaling) {
     negotiator_.handle_signaling(now.monotonic, packet.source, message);
+    Grantee* grantee = table_.find_grantee(packet.source, message.source_port.clock_identity);
+    if (grantee != nullptr) grantee->key_id = message.key_id;
   }
 }
 
@@ -66,6 +69,8 @@ void Server::handle_delay_req(Instant instant, const IncomingPacket& packet,
   Grantee* grantee = table_.find_grantee(packet.source, request.source_port.clock_identity);
   if (grantee == nullptr) return;
   grantee->receive_time = now;
+  // `key_id` is outside the cache lines that an exchange uses.
+  if (port_.has_keys()) grantee->key_id = request.key_id;
   if (grantee->session || grantee->endpoint.event_port != admission_.get_config().event_port) {
     grantee->event_port = packet.source.event_port;
   }
@@ -219,7 +224,7 @@ std::vector<ClientStatus> Server::list_clients(Instant now) const {
     clients.push_back({grantee.endpoint, grantee.identity, grantee.session,
                        grant.get_rate_hz(now.monotonic),
                        std::max(grantee.get_last_expiry(), now.monotonic) - now.monotonic,
-                       grantee.is_standby(now.monotonic)});
+                       grantee.is_standby(now.monotonic), port_.has_keys() ? grantee.key_id : 0});
   });
   std::ranges::sort(clients, {}, &ClientStatus::endpoint);
   return clients;

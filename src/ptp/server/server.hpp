@@ -51,6 +51,7 @@ struct ClientStatus {
   double rate_hz = 0;
   Duration remaining_duration{};
   bool is_standby = false;
+  std::uint32_t key_id = 0;  ///< The key that authenticated its last message, or 0.
 };
 
 class Server {
@@ -85,6 +86,7 @@ class Server {
   void send_aligned_sync(MonotonicTime now, Grantee& grantee, Duration request_age);
   void send_due_messages(Instant now, Grantee& grantee);
 
+  const MessagePort& port_;
   ServiceSnapshot snapshot_;
   GrantTable table_;
   Transmitter transmitter_;

@@ -150,6 +150,8 @@ struct Message {
   std::optional<FreshnessTlv> freshness;
   /// Decoding only: the value of the last TLV, if that is an AUTHENTICATION TLV.
   std::span<const std::uint8_t> authentication;
+  /// Set by `MessagePort::receive_message`: the key that authenticated the message, or 0.
+  std::uint32_t key_id = 0;
 
   [[nodiscard]] Duration get_correction() const { return Duration{correction_scaled_ns >> 16}; }
 

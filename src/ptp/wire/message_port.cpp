@@ -51,7 +51,10 @@ MessagePort::~MessagePort() = default;
 void MessagePort::reconfigure(const PortConfig& config) {
   signer_ =
       config.authentication ? std::make_unique<MessageSigner>(*config.authentication) : nullptr;
-  if (config.authentication) peer_networks_ = config.authentication->peer_networks;
+  if (config.authentication) {
+    peer_networks_ = config.authentication->peer_networks;
+    enforces_authentication_ = config.authentication->enforce;
+  }
   identity_ = config.identity;
   domain_ = config.domain;
   minor_version_ = config.minor_version;
@@ -89,11 +92,16 @@ void MessagePort::expire_peers(MonotonicTime now) {
   if (signer_) replay_guard_->evict_idle_entries(now);
 }
 
-bool MessagePort::authenticate_message(const IncomingPacket& packet, const Message& message) {
+bool MessagePort::authenticate_message(const IncomingPacket& packet, Message& message) {
   if (!contains_address(peer_networks_, packet.source.address)) return false;
-  if (!signer_->verify_message(packet.payload, message.authentication)) {
+  if (!enforces_authentication_ && message.authentication.empty()) {
+    ++counters_.unsigned_count;
+    return true;
+  }
+  const auto key_id = signer_->verify_message(packet.payload, message.authentication);
+  if (!key_id) {
     ++counters_.authentication_failure_count;
-    return false;
+    return !enforces_authentication_;
   }
   const bool is_reflected = message.source_port.clock_identity == identity_;
   const ReplayVerdict verdict = is_reflected ? ReplayVerdict::kReplayed
@@ -109,7 +117,9 @@ bool MessagePort::authenticate_message(const IncomingPacket& packet, const Messa
       ++counters_.replay_count;
     }
   }
-  return verdict == ReplayVerdict::kFresh;
+  if (verdict == ReplayVerdict::kFresh) message.key_id = *key_id;
+  return enforces_authentication_ ? verdict == ReplayVerdict::kFresh
+                                  : verdict != ReplayVerdict::kReplayed;
 }
 
 void MessagePort::transmit_message(const Endpoint& destination, const Message& message,

@@ -30,7 +30,8 @@ struct PortCounters {
   std::uint64_t malformed_count = 0;
   std::uint64_t wrong_domain_count = 0;
   std::uint64_t authentication_failure_count = 0;
-  std::uint64_t replay_count = 0;  ///< Authentic messages that were duplicated or replayed.
+  std::uint64_t unsigned_count = 0;  ///< Accepted only because `enforce` is false.
+  std::uint64_t replay_count = 0;    ///< Authentic messages that were duplicated or replayed.
 
   PortCounters& operator+=(const PortCounters& other) {
     received_count += other.received_count;
@@ -38,6 +39,7 @@ struct PortCounters {
     malformed_count += other.malformed_count;
     wrong_domain_count += other.wrong_domain_count;
     authentication_failure_count += other.authentication_failure_count;
+    unsigned_count += other.unsigned_count;
     replay_count += other.replay_count;
     return *this;
   }
@@ -65,15 +67,17 @@ class MessagePort {
   void expire_peers(MonotonicTime now);
 
   [[nodiscard]] PortIdentity get_identity() const { return {identity_, 1}; }
+  [[nodiscard]] bool has_keys() const { return signer_ != nullptr; }
   [[nodiscard]] const PortCounters& get_counters() const { return counters_; }
 
  private:
-  bool authenticate_message(const IncomingPacket& packet, const Message& message);
+  bool authenticate_message(const IncomingPacket& packet, Message& message);
   void transmit_message(const Endpoint& destination, const Message& message, TimestampToken token);
 
   ClockIdentity identity_ = 0;
   std::uint8_t domain_ = 0;
   std::uint8_t minor_version_ = 0;
+  bool enforces_authentication_ = true;
   PacketSink& sink_;
   std::unique_ptr<MessageSigner> signer_;  ///< Null without authentication.
   PortCounters counters_;

@@ -66,18 +66,19 @@ void MessageSigner::sign_message(ByteWriter& writer) {
   value.write_bytes(std::span(mac).first(key.icv_size));
 }
 
-bool MessageSigner::verify_message(std::span<const std::uint8_t> payload,
-                                   std::span<const std::uint8_t> tlv_value) {
+std::optional<std::uint32_t> MessageSigner::verify_message(
+    std::span<const std::uint8_t> payload, std::span<const std::uint8_t> tlv_value) {
   ByteReader value(tlv_value);
   value.require(value.read<std::uint8_t>() == spp_);
   value.require(value.read<std::uint8_t>() == 0);
   Key* key = find_key(value.read<std::uint32_t>());
   if (!value.is_valid() || key == nullptr || value.get_remaining_size() != key->icv_size) {
-    return false;
+    return std::nullopt;
   }
   const auto icv = value.read_bytes(key->icv_size);
   const Mac mac = compute_mac(*key, {payload.data(), icv.data()});
-  return CRYPTO_memcmp(mac.data(), icv.data(), icv.size()) == 0;
+  if (CRYPTO_memcmp(mac.data(), icv.data(), icv.size()) != 0) return std::nullopt;
+  return key->key_id;
 }
 
 MessageSigner::Key MessageSigner::load_key(const SecurityKey& key) {

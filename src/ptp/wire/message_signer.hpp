@@ -6,6 +6,7 @@
 #include <array>
 #include <cstddef>
 #include <memory>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -30,9 +31,10 @@ class MessageSigner {
   [[nodiscard]] std::size_t get_tlv_size();
   /// Appends the TLV to the message in `writer`, and updates its messageLength.
   void sign_message(ByteWriter& writer);
-  /// `tlv_value` is `Message::authentication` of the message decoded from `payload`.
-  [[nodiscard]] bool verify_message(std::span<const std::uint8_t> payload,
-                                    std::span<const std::uint8_t> tlv_value);
+  /// `tlv_value` is `Message::authentication` of the message decoded from `payload`. Returns the ID
+  /// of the key that signed it, if the signature is valid.
+  [[nodiscard]] std::optional<std::uint32_t> verify_message(
+      std::span<const std::uint8_t> payload, std::span<const std::uint8_t> tlv_value);
 
  private:
   using Mac = std::array<std::uint8_t, 32>;

@@ -37,6 +37,9 @@ struct AuthenticationConfig {
   std::uint32_t active_key_id = 0;  ///< The key of `association` that signs sent messages.
   /// The parents and the allowed clients. A message from elsewhere is dropped before its check.
   std::vector<IpNetwork> peer_networks{{.prefix_length = 0}};
+  /// False accepts messages that fail authentication, so that a running tree can get its keys node
+  /// by node. It gives no protection. See journal/authentication.md.
+  bool enforce = true;
 
   friend bool operator==(const AuthenticationConfig&, const AuthenticationConfig&) = default;
 };
