@@ -62,6 +62,11 @@ Ranks up to 128 were not taken: at a true exponent of 8 they miss in 25% of eval
 - **An adoption should withdraw.** It restarted the children's sets just before their horizon ended:
   55.6 s to re-lock after a relay's own step, against 16.9 s without.
 - **A recent set can start at a timestamp.** After a backward step, older samples have later timestamps.
+- **A packet near each edge within 10 s shows that a set is not squeezed.** A fast fault squeezes it in
+  less. Half of the `accuracy` failures that 0.4.0 did not share were such locks (4 of 8 in 1,500
+  schedules). A contact now counts only while the set is about as wide as it was then.
+- **Two low round trips prove a lower floor.** A 25 ppm step of the node's own oscillator shortens every
+  exchange that lasts 6 ms by 150 ns.
 - **Rank sources by half their width.** A radio stayed in holdover at 6,740 ns beside a standby of 499,
   because a one-way queue moves only one end.
 - **A grandmaster's page can allow for its whole offset limit.** At 100 ppm it passes 5 µs between two

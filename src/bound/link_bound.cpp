@@ -12,8 +12,17 @@ constexpr double kUnlimitedNs = 1e18;
 /// Replaces the declared offset limit of a link that has broken its limits.
 constexpr double kFaultyOffsetPpb = 1e6;
 
+OscillatorLimits drop_offset_limit(OscillatorLimits limits) {
+  limits.max_offset_ppb = std::max(limits.max_offset_ppb, kFaultyOffsetPpb);
+  return limits;
+}
+
 bool is_within_horizon(OscillatorTime first, OscillatorTime second) {
   return std::chrono::abs(first - second) < kHorizon;
+}
+
+bool is_near_edge(double max_queueing_ns, double set_width_ns) {
+  return max_queueing_ns - set_width_ns <= std::max(kNearFloorNs, set_width_ns / 4);
 }
 
 std::optional<LinkSet> compute_limited_box(const PhaseSet<RemoteTime>& set, OscillatorTime time) {
@@ -29,7 +38,8 @@ LinkBound::LinkBound(const LinkLimits& limits) {
 }
 
 void LinkBound::set_limits(const LinkLimits& limits) {
-  limits_ = compute_relative_limits(limits.local_oscillator, limits.remote_oscillator);
+  limits_ = declared_limits_ =
+      compute_relative_limits(limits.local_oscillator, limits.remote_oscillator);
   sample_error_ns_ = (limits.max_sample_error_ns + kRoundingErrorNs) *
                      (1 + (limits_.max_offset_ppb + limits_.max_wander_ppb) * 1e-9);
   duration_scale_ =
@@ -112,9 +122,10 @@ void LinkBound::process_exchange(std::span<const Sample> samples, AcceptedSample
   std::optional<double> round_trip_ns;
   if (samples.size() == pair.size()) {
     const Exchange exchange = make_exchange(pair, pair[0], path_);
-    round_trip_ns = fit_round_trip({&exchange, 1}, limits_).gap_ns;
-    const double max_round_trip_ns = (*round_trip_ns + 2 * sample_error_ns_) / duration_scale_;
-    if (max_round_trip_ns < get_floor_ns()) return handle_low_round_trip({time, max_round_trip_ns});
+    round_trip_ns = fit_round_trip({&exchange, 1}, declared_limits_).gap_ns;
+    if (compute_max_round_trip_ns(*round_trip_ns) < get_floor_ns() &&
+        handle_low_round_trip({pair, *round_trip_ns}))
+      return;
   }
   if (!std::ranges::all_of(samples, [&](const Sample& sample) { return check_sample(sample); })) {
     if (drop_first_contradiction(time)) return;
@@ -138,9 +149,18 @@ bool LinkBound::check_sample(const Sample& sample) {
   const PhaseSet<RemoteTime>& set = surveyed_set_ ? surveyed_set_->get_set() : *proven_set_;
   const Interval queueing_ns = set.compute_slack_ns(make_constraint(sample, get_floor_ns()));
   if (queueing_ns.high < 0) return false;
-  if (queueing_ns.low <= std::max(kNearFloorNs, queueing_ns.get_width()))
-    near_edge_times_[sample.direction] = sample.local_time;
+  if (is_near_edge(queueing_ns.high, queueing_ns.get_width()))
+    edge_contacts_[sample.direction] = {sample.local_time, queueing_ns.high};
   return true;
+}
+
+// An oscillator beyond its limits pushes one edge toward the other, which no packet supports then.
+bool LinkBound::is_confirmed(OscillatorTime now) const {
+  const std::optional<LinkSet> set = compute_set(now);
+  return set && std::ranges::all_of(edge_contacts_, [&](const EdgeContact& contact) {
+           return contact.time >= now - kConfirmationDuration &&
+                  is_near_edge(contact.max_queueing_ns, 2 * set->get_radius_ns());
+         });
 }
 
 // Rule 1.
@@ -150,28 +170,45 @@ bool LinkBound::drop_first_contradiction(OscillatorTime time) {
   return true;
 }
 
-// A phase step within an exchange imitates one low round trip, but not two.
-void LinkBound::handle_low_round_trip(TimedRoundTrip exchange) {
-  const std::optional<TimedRoundTrip> previous = std::exchange(low_exchange_, exchange);
-  if (!previous || !is_within_horizon(exchange.time, previous->time)) return;
-  low_exchange_.reset();
-  exchange.round_trip_ns = std::max(exchange.round_trip_ns, previous->round_trip_ns);
-  // No floor explains a negative round trip.
-  if (exchange.round_trip_ns < 0) return break_link();
-  refute_floor(exchange);
+double LinkBound::compute_max_round_trip_ns(double gap_ns) const {
+  return (gap_ns + 2 * sample_error_ns_) / duration_scale_;
 }
 
-void LinkBound::refute_floor(TimedRoundTrip evidence) {
+// A phase step within an exchange imitates one low round trip, but not two. A frequency step
+// imitates any number, so the two must be low together at every rate.
+bool LinkBound::handle_low_round_trip(const LowExchange& exchange) {
+  const Sample& origin = exchange.samples[0];
+  const std::unique_ptr<LowExchange> previous =
+      std::exchange(low_exchange_, std::make_unique<LowExchange>(exchange));
+  if (!previous || !is_within_horizon(origin.local_time, previous->samples[0].local_time))
+    return true;
+  const std::array block{make_exchange(previous->samples, origin, path_),
+                         make_exchange(exchange.samples, origin, path_)};
+  const double max_round_trip_ns = compute_max_round_trip_ns(
+      std::max({exchange.round_trip_ns, previous->round_trip_ns,
+                fit_round_trip(block, drop_offset_limit(limits_)).gap_ns}));
+  if (max_round_trip_ns >= get_floor_ns()) return false;
+  low_exchange_.reset();
+  // No floor explains a negative round trip.
+  if (max_round_trip_ns < 0) {
+    break_link();
+  } else {
+    refute_floor(origin.local_time, max_round_trip_ns);
+  }
+  return true;
+}
+
+void LinkBound::refute_floor(OscillatorTime time, double max_round_trip_ns) {
   ++refutation_count_;
   ++floor_change_count_;
   const std::optional<LinkSet> earlier_set =
-      surveyed_set_ ? surveyed_set_->get_earlier_set() : compute_set(evidence.time);
-  if (evidence.round_trip_ns < declared_floor_ns_) {
+      surveyed_set_ ? surveyed_set_->get_earlier_set() : compute_set(time);
+  if (max_round_trip_ns < declared_floor_ns_) {
     declared_floor_ns_ = 0;
     reset_phase();
   }
   // Without a window, no higher round trip can show that the floor has risen again.
-  if (!path_.floor_window_s) max_floor_ns_ = evidence.round_trip_ns - 4 * sample_error_ns_;
+  if (!path_.floor_window_s) max_floor_ns_ = max_round_trip_ns - 4 * sample_error_ns_;
   survey_ = std::make_unique<FloorSurvey>(path_, sample_error_ns_);
   surveyed_set_.reset();
   recent_set_.reset();
@@ -183,11 +220,12 @@ void LinkBound::refute_floor(TimedRoundTrip evidence) {
 // Rule 2.
 void LinkBound::break_link() {
   ++break_count_;
-  limits_.max_offset_ppb = std::max(limits_.max_offset_ppb, kFaultyOffsetPpb);
+  limits_ = drop_offset_limit(limits_);
   reset_phase();
 }
 
 void LinkBound::reset_phase() {
+  edge_contacts_ = {};
   unpaired_samples_.clear();
   proven_set_.reset();
   surveyed_set_.reset();
@@ -223,7 +261,7 @@ void LinkBound::survey_exchange(const PerDirection<Sample>& samples, double roun
   const Sample& reply = samples[kDownstream];
   const SurveyEvent event = survey_->add_exchange(samples, exchange_period_, limits_);
   if (event == SurveyEvent::kLongerRoute) ++floor_change_count_;
-  if (event == SurveyEvent::kRefutedFloor) refute_floor({reply.local_time, get_floor_ns()});
+  if (event == SurveyEvent::kRefutedFloor) refute_floor(reply.local_time, get_floor_ns());
   if (survey_->compute_progress() == 1) refuted_floor_.reset();
   if (!refuted_floor_ || round_trip_ns > refuted_floor_->lowest_round_trip_ns) return;
   const double min_delay_ns = -make_constraint(reply, round_trip_ns).limit_ns;

@@ -65,15 +65,17 @@ class LinkBound {
   }
   /// Returns whether each direction recently had a packet near the set's edge. If not, a queue
   /// could hide a phase step.
-  [[nodiscard]] bool is_confirmed(OscillatorTime now) const {
-    return std::ranges::min(near_edge_times_) >= now - kConfirmationDuration;
-  }
+  [[nodiscard]] bool is_confirmed(OscillatorTime now) const;
   /// Null without `floor_window_s`, until the declared floor is refuted.
   [[nodiscard]] const FloorSurvey* get_survey() const { return survey_.get(); }
 
  private:
-  struct TimedRoundTrip {
-    OscillatorTime time;
+  struct EdgeContact {
+    OscillatorTime time = OscillatorTime::min();
+    double max_queueing_ns = 0;
+  };
+  struct LowExchange {
+    PerDirection<Sample> samples;
     double round_trip_ns;
   };
   struct RefutedFloor {
@@ -84,26 +86,29 @@ class LinkBound {
 
   void process_exchange(std::span<const Sample> samples, AcceptedSamples& accepted);
   [[nodiscard]] bool drop_first_contradiction(OscillatorTime time);
-  void handle_low_round_trip(TimedRoundTrip exchange);
-  void refute_floor(TimedRoundTrip evidence);
+  /// Returns whether the exchange is dropped.
+  bool handle_low_round_trip(const LowExchange& exchange);
+  void refute_floor(OscillatorTime time, double max_round_trip_ns);
   void break_link();
   [[nodiscard]] bool apply_sample(const Sample& sample);
   void update_recent_set(const PerDirection<Sample>& samples);
   void survey_exchange(const PerDirection<Sample>& samples, double round_trip_ns);
 
   [[nodiscard]] PathLimits widen_correction_limit(PathLimits path) const;
+  [[nodiscard]] double compute_max_round_trip_ns(double gap_ns) const;
   [[nodiscard]] bool check_sample(const Sample& sample);
   [[nodiscard]] LinkConstraint make_constraint(const Sample& sample, double floor_ns) const;
   [[nodiscard]] PhaseSet<RemoteTime> make_prior(const Sample& sample) const;
 
   PathLimits path_;
-  OscillatorLimits limits_;  ///< Of the link's rate.
+  OscillatorLimits declared_limits_;  ///< Of the link's rate.
+  OscillatorLimits limits_;           ///< The same, but without the offset limit after a break.
   double sample_error_ns_ = 0;
   /// Converts a duration between true time and the parent's clock, either way, to a lower limit.
   double duration_scale_ = 1;
   double declared_floor_ns_ = 0;
   double max_floor_ns_ = std::numeric_limits<double>::infinity();
-  PerDirection<OscillatorTime> near_edge_times_{OscillatorTime::min(), OscillatorTime::min()};
+  PerDirection<EdgeContact> edge_contacts_;  ///< The newest packets near the edges.
   OscillatorTime exchange_time_;
   Duration exchange_period_ = Duration{1s} / 16;
   std::uint32_t break_count_ = 0;
@@ -112,7 +117,7 @@ class LinkBound {
   bool is_recent_set_enabled_ = false;
   std::optional<double> lowest_round_trip_ns_;
   std::optional<OscillatorTime> drop_time_;
-  std::optional<TimedRoundTrip> low_exchange_;
+  std::unique_ptr<LowExchange> low_exchange_;
   boost::container::static_vector<Sample, 2> unpaired_samples_;  ///< Upstream; the oldest first.
   std::unique_ptr<FloorSurvey> survey_;
   std::unique_ptr<SurveyedSet> surveyed_set_;  ///< Exists once the survey has raised the floor.

@@ -85,7 +85,7 @@ SourceCondition Candidate::compute_condition(MonotonicTime now,
   const bool is_usable =
       set->get_radius_ns() <= phase_budget_ns ||
       (checkpoint && checkpoint->intersect(*set).value_or(*set).get_radius_ns() <= phase_budget_ns);
-  // An oscillator beyond its limits pushes a wide set against one edge, where it becomes narrow.
+  // A fault can squeeze a wide set through the budget.
   const bool needs_confirmation = checkpoint ? condition_ == SourceCondition::kBoundOverBudget
                                              : condition_ != SourceCondition::kUsable;
   if (needs_confirmation && !bound_.get_link().value().is_confirmed(set->get_anchor()))

@@ -1,4 +1,4 @@
-"""Simulates chains of relays: wobble gain, re-lock, and shared floor margins."""
+"""Simulates chains of relays: wobble gain, re-lock, and survey margins."""
 
 import re
 import sys
@@ -11,9 +11,14 @@ from lab_commands import SCENARIO_DIRECTORY, simulate_scenario
 CHAIN_SCENARIO = SCENARIO_DIRECTORY / "chain-9.toml"
 
 
-def write_chain(directory, event):
+def write_chain(directory, event, commissioned=False):
     """Writes 2,200 s of chain-9 with `event`, and returns the file's path."""
-    scenario = {"extends": CHAIN_SCENARIO, "duration_s": 2200, "event": [event]}
+    scenario = {
+        "extends": CHAIN_SCENARIO,
+        "duration_s": 2200,
+        "event": [event],
+        "commissioned": commissioned,
+    }
     (directory / "chain.toml").write_text(format_toml(scenario))
     return directory / "chain.toml"
 
@@ -41,9 +46,10 @@ def test_young_chain_keeps_its_lock(seed, tmp_path):
 
 @pytest.mark.parametrize("node", ["gm", "relay-2", "relay-7"])
 @pytest.mark.parametrize("disk, outage_s", [("kept", 20), ("kept", 120), ("empty", 5)])
-def test_chain_relocks_after_a_restart(node, disk, outage_s, tmp_path):
+def test_commissioned_chain_relocks_after_a_restart(node, disk, outage_s, tmp_path):
     event = dict(at_s=1900, action="crash", nodes=[node], disk=disk, duration_s=outage_s)
-    assert simulate_scenario(write_chain(tmp_path, event), tmp_path)["max_relock_s"] <= 30
+    scenario_path = write_chain(tmp_path, event, commissioned=True)
+    assert simulate_scenario(scenario_path, tmp_path)["max_relock_s"] <= 30
 
 
 @pytest.mark.parametrize(
@@ -83,13 +89,20 @@ def test_bound_covers_a_step_that_bursts_hide(seed, event, tmp_path):
 @pytest.mark.parametrize("seed", [1, 2, 3])
 def test_chain_stays_locked_with_kernel_timestamps(seed, tmp_path):
     report = simulate_scenario(
-        CHAIN_SCENARIO, tmp_path, "--seed", seed, "--set", 'timestamping="kernel"'
+        CHAIN_SCENARIO,
+        tmp_path,
+        "--seed",
+        seed,
+        "--set",
+        'timestamping="kernel"',
+        "--set",
+        "commissioned=true",
     )
     assert report["locked_ratio"] > 0.95
 
 
 @pytest.mark.parametrize("seed", [1, 2, 3])
-def test_shared_margins_cover_the_same_unseen_queueing_on_every_hop(seed, tmp_path):
+def test_survey_margins_cover_the_same_unseen_queueing_on_every_hop(seed, tmp_path):
     # The steepest assumed tail against an idle direction, with all asymmetries at their limit.
     text = CHAIN_SCENARIO.read_text()
     for key, value in {
@@ -98,7 +111,8 @@ def test_shared_margins_cover_the_same_unseen_queueing_on_every_hop(seed, tmp_pa
         "asymmetry_ns": "[10, 10]",
     }.items():
         text = re.sub(f"^{key} = .*", f"{key} = {value}", text, flags=re.MULTILINE)
-    (tmp_path / "chain.toml").write_text(text)
+    # Nine such margins add up to more than the phase budget.
+    (tmp_path / "chain.toml").write_text("phase_budget_ns = 10000\n" + text)
     report = simulate_scenario(
         tmp_path / "chain.toml", tmp_path, "--seed", seed, "--duration-s", 2100
     )

@@ -84,7 +84,7 @@ def test_output_path_that_is_a_file_is_refused_and_kept(tmp_path):
 
 def test_run_within_the_warmup_says_why_it_has_no_metrics(tmp_path):
     assert (
-        "within warmup_s = 1200"
+        "within warmup_s = 1800"
         in run_lab("simulate", CHAIN_PATH, tmp_path, "--duration-s", 5).stdout
     )
     assert read_report(tmp_path)["max_abs_error_ns"] is None
