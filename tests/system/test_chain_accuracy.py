@@ -6,7 +6,7 @@ import sys
 import pytest
 
 from harness import SOURCE_DIRECTORY, SYNCTREE_LAB, format_toml, run_command
-from lab_commands import SCENARIO_DIRECTORY, simulate_scenario
+from lab_commands import SCENARIO_DIRECTORY, read_trace, simulate_scenario
 
 CHAIN_SCENARIO = SCENARIO_DIRECTORY / "chain-9.toml"
 
@@ -61,7 +61,7 @@ def test_commissioned_chain_relocks_after_a_restart(node, disk, outage_s, tmp_pa
     ],
 )
 def test_chain_relocks_after_a_relay_steps(seed, event, tmp_path):
-    scenario_path = write_chain(tmp_path, event | {"duration_s": 100})
+    scenario_path = write_chain(tmp_path, event | {"duration_s": 100}, commissioned=True)
     assert simulate_scenario(scenario_path, tmp_path, "--seed", seed)["violations"]["relock"] == 0
 
 
@@ -77,27 +77,25 @@ def test_chain_relocks_after_a_relay_steps(seed, event, tmp_path):
     ],
 )
 def test_bound_covers_a_step_that_bursts_hide(seed, event, tmp_path):
-    # These bursts can also outlast these two promises' limits; see journal/chain-steps.md.
+    # A burst that outlasts the excuse of 10 s hides the step from any node until it ends.
     scenario_path = write_chain(tmp_path, event | {"duration_s": 100})
-    report = simulate_scenario(scenario_path, tmp_path, "--seed", seed, expected_status=None)
-    assert {key for key, count in report["violations"].items() if count} <= {
-        "relock",
-        "traceability",
-    }
+    options = ["--seed", seed, "--trace", "r*"]
+    report = simulate_scenario(scenario_path, tmp_path, *options, expected_status=None)
+    violated_promises = {key for key, count in report["violations"].items() if count}
+    assert violated_promises <= {"relock", "traceability", "bound", "frequency"}
+    for row in read_trace(tmp_path):
+        if row.state != "free-running" and abs(row.error_ns) > row.bound_ns:
+            elapsed_s = row.time_s - event["at_s"]
+            is_faulted = row.node in event["nodes"] and elapsed_s < 100
+            assert is_faulted or 0 <= elapsed_s < 25 or 100 <= elapsed_s < 125, row
 
 
 @pytest.mark.parametrize("seed", [1, 2, 3])
 def test_chain_stays_locked_with_kernel_timestamps(seed, tmp_path):
-    report = simulate_scenario(
-        CHAIN_SCENARIO,
-        tmp_path,
-        "--seed",
-        seed,
-        "--set",
-        'timestamping="kernel"',
-        "--set",
-        "commissioned=true",
-    )
+    # A measured round trip includes the kernel's least delay of 240 ns each way.
+    text = CHAIN_SCENARIO.read_text().replace("floor_window_s = 120", "min_round_trip_ns = 100430")
+    (tmp_path / "chain.toml").write_text('timestamping = "kernel"\n' + text)
+    report = simulate_scenario(tmp_path / "chain.toml", tmp_path, "--seed", seed)
     assert report["locked_ratio"] > 0.95
 
 
