@@ -5,23 +5,27 @@ set(data_directory ${CMAKE_INSTALL_DATADIR}/synctree)
 
 # Everything that is installed, without the tests and benchmarks.
 add_custom_target(product)
-add_dependencies(product
-  synctreed synctreectl synctree read_clock synctree-lab synctree_lab_device synctree-radio-host
-  synctree_fleet)
+add_dependencies(product synctree frame_scheduler read_clock)
 
-install(TARGETS synctreed synctreectl COMPONENT daemon)
-install(FILES synctreed.service DESTINATION lib/systemd/system COMPONENT daemon)
-install(FILES 60-synctree.rules DESTINATION lib/udev/rules.d COMPONENT daemon)
-install(DIRECTORY prometheus samples DESTINATION ${data_directory} COMPONENT daemon)
-install(DIRECTORY ../docs/ TYPE DOC COMPONENT daemon)
-install(FILES ../CHANGELOG.md TYPE DOC COMPONENT daemon)
+if(builds_daemon)
+  add_dependencies(product synctreed synctreectl)
+  install(TARGETS synctreed synctreectl COMPONENT daemon)
+  install(FILES synctreed.service DESTINATION lib/systemd/system COMPONENT daemon)
+  install(FILES 60-synctree.rules DESTINATION lib/udev/rules.d COMPONENT daemon)
+  install(DIRECTORY prometheus samples DESTINATION ${data_directory} COMPONENT daemon)
+  install(DIRECTORY ../docs/ TYPE DOC COMPONENT daemon)
+  install(FILES ../CHANGELOG.md TYPE DOC COMPONENT daemon)
+endif()
 
 install(FILES ../examples/frame_scheduler.c ../examples/read_clock.c
   DESTINATION ${data_directory}/examples COMPONENT reader_dev)
 
-install(TARGETS synctree-lab COMPONENT lab)
-install(TARGETS synctree_lab_device synctree-radio-host DESTINATION lib/synctree COMPONENT lab)
-install(DIRECTORY ../scenarios DESTINATION ${data_directory} COMPONENT lab)
+if(builds_all_parts)
+  add_dependencies(product synctree-lab synctree_lab_device synctree-radio-host synctree_fleet)
+  install(TARGETS synctree-lab COMPONENT lab)
+  install(TARGETS synctree_lab_device synctree-radio-host DESTINATION lib/synctree COMPONENT lab)
+  install(DIRECTORY ../scenarios DESTINATION ${data_directory} COMPONENT lab)
+endif()
 
 # Builds the man page `page`, such as synctreed.8, from docs/<topic>.md.
 function(add_man_page page topic component)
@@ -37,10 +41,14 @@ function(add_man_page page topic component)
 endfunction()
 
 if(SYNCTREE_BUILD_MAN_PAGES)
+  add_man_page(libsynctree.3 reader-api reader_dev)
+endif()
+if(SYNCTREE_BUILD_MAN_PAGES AND builds_daemon)
   add_man_page(synctreed.8 deployment daemon)
   add_man_page(synctreed.toml.5 configuration daemon)
   add_man_page(synctreectl.1 operations daemon)
-  add_man_page(libsynctree.3 reader-api reader_dev)
+endif()
+if(SYNCTREE_BUILD_MAN_PAGES AND builds_all_parts)
   add_man_page(synctree-lab.1 lab lab)
   add_man_page(synctree-fleet.1 fleet fleet)
 endif()

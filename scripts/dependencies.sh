@@ -1,16 +1,19 @@
 #!/usr/bin/env bash
 # Functions for ./run that obtain the Debian packages in packaging/dependencies/.
 
-run_apt_get() {
-  local command=(env DEBIAN_FRONTEND=noninteractive apt-get -qq -o DPkg::Lock::Timeout=300 "$@")
+run_as_root() {
   if ((EUID == 0)); then
-    "${command[@]}"
+    "$@"
   elif command -v sudo >/dev/null; then
-    sudo "${command[@]}"
+    sudo "$@"
   else
-    echo "run: sudo is not installed; run this as root: apt-get $*" >&2
+    echo "run: sudo is not installed; run this as root: $*" >&2
     return 1
   fi
+}
+
+run_apt_get() {
+  run_as_root env DEBIAN_FRONTEND=noninteractive apt-get -qq -o DPkg::Lock::Timeout=300 "$@"
 }
 
 # Arguments: names of lists in packaging/dependencies/.

@@ -75,6 +75,13 @@ def test_systemd_unit_is_valid_and_hardened(root):
     run_command("systemd-analyze", "security", "--offline=yes", "--threshold=25", unit_path)
 
 
+@pytest.mark.parametrize("pattern", ["bin/synctreed", "bin/synctreectl", "libsynctree.so.0"])
+def test_binaries_are_hardened(root, pattern):
+    (path,) = root.rglob(pattern)
+    description = run_command("readelf", "--wide", "--dynamic", "--dyn-syms", path).stdout
+    assert "BIND_NOW" in description and "__stack_chk_fail" in description
+
+
 def test_reader_example_builds_with_pkg_config(reader_example):
     assert "not a clock page" in run_command(reader_example, __file__, expected_status=1).stderr
 
