@@ -38,8 +38,7 @@ SimulatedNode::SimulatedNode(const SharedState& state, NodeDescription descripti
     : index(description.node),
       port(state, index, std::move(description.incoming_paths),
            description.oscillator.parameters.noise_seed),
-      clocks(std::move(description.oscillator), state.get_node_settings(index).steerable_clock,
-             state.get_clock_steering(index), get_nic_profile(state.get_run_settings().nic)) {}
+      clocks(state, index, std::move(description.oscillator)) {}
 
 Device::Device(const char* state_path, std::optional<NodeIndex> primary_node)
     : state_(state_path), primary_index_(primary_node) {

@@ -18,7 +18,25 @@
 namespace synctree::lab {
 namespace {
 
-int handle_phc_request(unsigned long request, void* argument) {
+int read_cross_timestamps(NodeClocks& clocks, ptp_sys_offset_extended& request) {
+  if (request.n_samples > PTP_MAX_SAMPLES) return fail_with_errno(EINVAL);
+  const Device& device = get_device();
+  const auto convert_time = [](Duration time) {
+    return ptp_clock_time{.sec = time / 1s,
+                          .nsec = static_cast<std::uint32_t>((time % 1s).count())};
+  };
+  for (auto& times : std::span{request.ts, request.n_samples}) {
+    times[0] = convert_time(device.read_process_clock(ClockKind::kSystem));
+    times[1] = convert_time(clocks.read_clock(ClockKind::kHardware, device.read_true_time()));
+    times[2] = convert_time(device.read_process_clock(ClockKind::kSystem));
+  }
+  return 0;
+}
+
+int handle_phc_request(NodeClocks& clocks, unsigned long request, void* argument) {
+  if (request == PTP_SYS_OFFSET_EXTENDED) {
+    return read_cross_timestamps(clocks, *static_cast<ptp_sys_offset_extended*>(argument));
+  }
   if (request != PTP_CLOCK_GETCAPS && request != PTP_CLOCK_GETCAPS2) {
     return fail_with_errno(EOPNOTSUPP);
   }
@@ -91,7 +109,9 @@ SYNCTREE_INTERPOSE int ioctl(int descriptor, unsigned long request, ...) noexcep
   void* argument = va_arg(arguments, void*);
   va_end(arguments);
 
-  if (phc_table.find_entry(descriptor) != nullptr) return handle_phc_request(request, argument);
+  if (const PhcDescriptor* phc = phc_table.find_entry(descriptor)) {
+    return handle_phc_request(phc->node.clocks, request, argument);
+  }
   // These return the host's receive time of the last packet.
   if (request == SIOCGSTAMP || request == SIOCGSTAMPNS) return fail_with_errno(EOPNOTSUPP);
   if (is_interface_request(request)) {

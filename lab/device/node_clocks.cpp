@@ -21,14 +21,15 @@ std::vector<TimeSpan> list_link_down_spans(const OscillatorDescription& descript
 
 }  // namespace
 
-NodeClocks::NodeClocks(OscillatorDescription description, SteerableClock steerable_clock,
-                       ClockSteering& steering, const NicProfile& nic)
-    : nic_(nic),
+NodeClocks::NodeClocks(const SharedState& state, NodeIndex node, OscillatorDescription description)
+    : nic_(get_nic_profile(state.get_run_settings().nic)),
       link_down_spans_(list_link_down_spans(description)),
       failure_random_(derive_seed(description.parameters.noise_seed, "adjustment failures")),
       oscillator_(std::move(description)),
-      steerable_clock_(steerable_clock),
-      steering_(steering) {
+      steerable_clock_(state.get_node_settings(node).steerable_clock),
+      steering_(state.get_clock_steering(node)),
+      system_steering_(state.get_system_steering(node)),
+      may_steer_system_clock_(std::getenv(kSystemSteeringVariable) != nullptr) {
   const Duration model_origin = oscillator_.read_clocks({}).monotonic.time_since_epoch();
   RandomStream random(static_cast<std::uint64_t>(model_origin.count()));
   monotonic_offset_ =
@@ -40,8 +41,10 @@ NodeClocks::NodeClocks(OscillatorDescription description, SteerableClock steerab
 Duration NodeClocks::read_clock(ClockKind clock, ScenarioTime time) {
   const std::scoped_lock lock(mutex_);
   if (is_oscillator_clock(clock)) return apply_steering(time, oscillator_.read_time(time));
-  return oscillator_.read_clocks(time).monotonic.time_since_epoch() +
-         (clock == ClockKind::kSystem ? system_offset_ : monotonic_offset_);
+  if (clock == ClockKind::kSystem) {
+    return system_steering_.compute_clock_value(time, read_unsteered_system_clock(time));
+  }
+  return oscillator_.read_clocks(time).monotonic.time_since_epoch() + monotonic_offset_;
 }
 
 Duration NodeClocks::stamp_packet(ClockKind clock, ScenarioTime time) {
@@ -66,7 +69,7 @@ int NodeClocks::adjust_clock(ClockKind clock, ScenarioTime time, timex& request)
   const timeval now = to_timeval(read_clock(clock, time));
   const std::scoped_lock lock(mutex_);
   double frequency_ppb =
-      is_steerable(clock) ? steering_.get_frequency_ppb() - compute_tick_ppb() : 0;
+      is_steerable(clock) ? get_steering(clock).get_frequency_ppb() - compute_tick_ppb() : 0;
   if ((request.modes & (ADJ_FREQUENCY | ADJ_TICK | ADJ_SETOFFSET)) != 0) {
     Duration step{};
     if ((request.modes & ADJ_SETOFFSET) != 0) {
@@ -76,7 +79,7 @@ int NodeClocks::adjust_clock(ClockKind clock, ScenarioTime time, timex& request)
     if ((request.modes & ADJ_FREQUENCY) != 0) frequency_ppb = request.freq / kScaledPpmPerPpb;
     if ((request.modes & ADJ_TICK) != 0) tick_ = request.tick;
     if (clock == ClockKind::kHardware && check_driver_request(frequency_ppb) < 0) return -1;
-    apply_adjustment(time, step, frequency_ppb + compute_tick_ppb());
+    apply_adjustment(clock, time, step, frequency_ppb + compute_tick_ppb());
   }
   request = {
       .modes = request.modes,
@@ -92,7 +95,7 @@ int NodeClocks::set_clock(ClockKind clock, ScenarioTime time, Duration value) {
   if (!is_steerable(clock)) return fail_with_errno(EPERM);
   const Duration step = value - read_clock(clock, time);
   const std::scoped_lock lock(mutex_);
-  apply_adjustment(time, step, steering_.get_frequency_ppb());
+  apply_adjustment(clock, time, step, get_steering(clock).get_frequency_ppb());
   return 0;
 }
 
@@ -107,7 +110,12 @@ int NodeClocks::check_driver_request(double frequency_ppb) {
                                                                              : 0;
 }
 
-void NodeClocks::apply_adjustment(ScenarioTime time, Duration step, double frequency_ppb) {
+void NodeClocks::apply_adjustment(ClockKind clock, ScenarioTime time, Duration step,
+                                  double frequency_ppb) {
+  if (!is_oscillator_clock(clock)) {
+    system_steering_.adjust_clock(time, read_unsteered_system_clock(time), step, frequency_ppb);
+    return;
+  }
   DriverEffects effects;
   if (nic_.adjustment_step_ppb > 0) {
     effects.truncated_ppb = std::fmod(frequency_ppb, nic_.adjustment_step_ppb);
@@ -126,13 +134,23 @@ Duration NodeClocks::apply_steering(ScenarioTime time, OscillatorTime oscillator
   return steering_.compute_clock_value(time, oscillator_time);
 }
 
+OscillatorTime NodeClocks::read_unsteered_system_clock(ScenarioTime time) {
+  return OscillatorTime{oscillator_.read_clocks(time).monotonic.time_since_epoch() +
+                        system_offset_};
+}
+
+const ClockSteering& NodeClocks::get_steering(ClockKind clock) const {
+  return is_oscillator_clock(clock) ? steering_ : system_steering_;
+}
+
 bool NodeClocks::is_oscillator_clock(ClockKind clock) const {
   return clock == ClockKind::kHardware ||
          (clock == ClockKind::kSystem && steerable_clock_ == SteerableClock::kSystemClock);
 }
 
 bool NodeClocks::is_steerable(ClockKind clock) const {
-  return steerable_clock_ != SteerableClock::kNone && is_oscillator_clock(clock);
+  return is_oscillator_clock(clock) ? steerable_clock_ != SteerableClock::kNone
+                                    : clock == ClockKind::kSystem && may_steer_system_clock_;
 }
 
 double NodeClocks::compute_tick_ppb() const { return (tick_ - kNominalTick) * 1e9 / kNominalTick; }

@@ -38,6 +38,7 @@ struct alignas(kCacheLineSize) SharedState::NodeEntry {
   std::size_t steering_offset = 0;
   std::size_t description_offset = 0;
   WireCounters counters;
+  ClockSteering system_steering;
 };
 
 SharedState::SharedState(const std::filesystem::path& path, const Scenario& scenario,
@@ -152,6 +153,10 @@ std::span<std::atomic<std::uint32_t>> SharedState::get_exchange_counts(NodeIndex
 
 ClockSteering& SharedState::get_clock_steering(NodeIndex node) const {
   return *reinterpret_cast<ClockSteering*>(&memory_[get_entry(node).steering_offset]);
+}
+
+ClockSteering& SharedState::get_system_steering(NodeIndex node) const {
+  return get_entry(node).system_steering;
 }
 
 void SharedState::map_file(std::size_t size) {

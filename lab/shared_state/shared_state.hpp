@@ -18,6 +18,9 @@ inline constexpr const char* kStatePathVariable = "SYNCTREE_LAB_STATE";
 /// The index of the first node of the process. A process without it is an observer: it may read
 /// every node's PHC, and its CLOCK_TAI is true time.
 inline constexpr const char* kPrimaryNodeVariable = "SYNCTREE_LAB_NODE";
+/// A process of a node that has this variable may adjust that node's CLOCK_REALTIME separately from
+/// its PHC. One process at a time may do so.
+inline constexpr const char* kSystemSteeringVariable = "SYNCTREE_LAB_STEER_SYSTEM_CLOCK";
 /// Node N has the network interface labN, whose PHC is /dev/ptpN.
 inline constexpr const char* kInterfacePrefix = "lab";
 /// The interface linkN shares that PHC and address, and receives the packets from node N instead.
@@ -96,6 +99,8 @@ class SharedState {
   /// Returns the completed exchanges of `node`, in the order of `ScenarioNode::links`.
   [[nodiscard]] std::span<std::atomic<std::uint32_t>> get_exchange_counts(NodeIndex node) const;
   [[nodiscard]] ClockSteering& get_clock_steering(NodeIndex node) const;
+  /// Returns the adjustments that `kSystemSteeringVariable` allows.
+  [[nodiscard]] ClockSteering& get_system_steering(NodeIndex node) const;
 
  private:
   struct Header;

@@ -3,23 +3,22 @@
 #include <nlohmann/json.hpp>
 
 #include "daemon/event_log.hpp"
+#include "daemon/system_clock_status.hpp"
 #include "daemon/system_timescale.hpp"
-#include "linux/posix_clock.hpp"
 
 namespace synctree {
 namespace {
 
 constexpr Duration kSampleInterval = 250ms;
-// The narrowest of this many measurements is used, which excludes one that was preempted.
-constexpr int kMeasurementCount = 3;
 
 }  // namespace
 
 std::optional<ChronySample> make_chrony_sample(Duration system_time, const ClockReading& reading,
-                                               const TimeProperties& properties) {
+                                               const TimeProperties& properties,
+                                               double phase_budget_ns) {
   const Duration utc_time =
       reading.time.time_since_epoch() - std::chrono::seconds(properties.current_utc_offset);
-  if (reading.state != ClockState::kLocked || !properties.current_utc_offset_valid ||
+  if (reading.bound_ns > phase_budget_ns || !properties.current_utc_offset_valid ||
       is_near_midnight(utc_time)) {
     return std::nullopt;
   }
@@ -30,7 +29,7 @@ std::optional<ChronySample> make_chrony_sample(Duration system_time, const Clock
   return sample;
 }
 
-ChronyOutput::ChronyOutput(EventLoop& loop, const NodeRuntime& runtime, std::string socket_path)
+ChronyOutput::ChronyOutput(EventLoop& loop, NodeRuntime& runtime, std::string socket_path)
     : runtime_(runtime),
       socket_path_(std::move(socket_path)),
       socket_(create_unix_socket(SOCK_DGRAM | SOCK_NONBLOCK)),
@@ -38,23 +37,14 @@ ChronyOutput::ChronyOutput(EventLoop& loop, const NodeRuntime& runtime, std::str
   timer_.set_period(kSampleInterval);
 }
 
-std::optional<ChronySample> ChronyOutput::measure_system_clock() const {
-  std::optional<ChronySample> best_sample;
-  Duration min_width = Duration::max();
-  for (int index = 0; index < kMeasurementCount; ++index) {
-    const Duration start_time = read_clock(CLOCK_REALTIME);
-    const ClockSample clock = runtime_.read_clock_sample();
-    const Duration width = std::chrono::abs(read_clock(CLOCK_REALTIME) - start_time);
-    if (width >= min_width) continue;
-    min_width = width;
-    best_sample = make_chrony_sample(start_time + width / 2, clock.compute_reading(),
-                                     clock.record.time_properties);
-  }
-  return best_sample;
-}
-
 void ChronyOutput::send_sample() {
-  const auto sample = measure_system_clock();
+  const std::optional<SystemClockBracket> clocks = measure_system_clock(runtime_);
+  if (!clocks) return;
+  const ClockRecord& record = clocks->sample.record;
+  // A steered PHC's deviation is not part of the sample, so it is left out of the bound.
+  const auto sample = make_chrony_sample(clocks->get_midpoint(),
+                                         record.compute_reading(clocks->sample.oscillator_time),
+                                         record.time_properties, record.phase_budget_ns);
   if (!sample) return;
   const ssize_t size = sendto(socket_.get(), &*sample, sizeof *sample, 0,
                               UnixAddress(socket_path_).get(), UnixAddress::kSize);

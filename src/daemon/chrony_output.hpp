@@ -21,21 +21,22 @@ struct ChronySample {
   int magic = 0x534F434B;  // "SOCK"
 };
 
-/// `system_time` is CLOCK_REALTIME at `reading`. Empty unless the clock is locked and UTC is known.
+/// `system_time` is CLOCK_REALTIME at `reading`. Empty unless the bound is within the budget and
+/// UTC is known.
 [[nodiscard]] std::optional<ChronySample> make_chrony_sample(Duration system_time,
                                                              const ClockReading& reading,
-                                                             const TimeProperties& properties);
+                                                             const TimeProperties& properties,
+                                                             double phase_budget_ns);
 
 /// chronyd creates the socket. Either program may start first or restart.
 class ChronyOutput {
  public:
-  ChronyOutput(EventLoop& loop, const NodeRuntime& runtime, std::string socket_path);
+  ChronyOutput(EventLoop& loop, NodeRuntime& runtime, std::string socket_path);
 
  private:
-  [[nodiscard]] std::optional<ChronySample> measure_system_clock() const;
   void send_sample();
 
-  const NodeRuntime& runtime_;
+  NodeRuntime& runtime_;
   std::string socket_path_;
   FileDescriptor socket_;
   int last_error_number_ = 0;

@@ -14,6 +14,7 @@
 #include "daemon/service_manager.hpp"
 #include "daemon/status_json.hpp"
 #include "daemon/steered_status.hpp"
+#include "daemon/system_clock_status.hpp"
 #include "linux/posix_clock.hpp"
 
 namespace synctree {
@@ -162,6 +163,7 @@ Json Daemon::get_status() {
   const std::optional<AuthenticationConfig>& keys = config_.node.port.authentication;
   status["authentication"] = !keys ? "off" : keys->enforce ? "enforced" : "permissive";
   status["active_key_id"] = keys ? Json(keys->active_key_id) : Json();
+  status["system_clock"] = encode_system_clocks(measure_system_clock(runtime_));
   status["alarms"] = alarms_.get_messages();
   status["counters"]["dropped_log_line_count"] = get_dropped_log_line_count();
   status["version"] = SYNCTREE_VERSION;

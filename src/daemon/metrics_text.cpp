@@ -16,6 +16,7 @@ using prometheus::MetricFamily;
 using Labels = std::vector<prometheus::ClientMetric::Label>;
 
 constexpr double kNano = 1e-9;
+constexpr const char* kStateHelp = "0 free-running, 1 locked, 2 holdover.";
 
 /// A name that ends in "_total" is a counter, any other a gauge.
 struct MetricDefinition {
@@ -118,11 +119,27 @@ Labels make_labels(const Json& object, std::initializer_list<const char*> keys) 
   return labels;
 }
 
-void add_node_families(std::vector<MetricFamily>& families, const Json& status) {
-  auto& state_family = add_family(families, "state", "0 free-running, 1 locked, 2 holdover.");
+void add_state_sample(MetricFamily& family, const Json& clock, const Labels& labels = {}) {
   for (const auto state : {ClockState::kFreeRunning, ClockState::kLocked, ClockState::kHoldover}) {
-    if (status.at("state") == to_string(state)) add_sample(state_family, static_cast<int>(state));
+    if (clock.at("state") == to_string(state)) add_sample(family, static_cast<int>(state), labels);
   }
+}
+
+void add_system_clock_families(std::vector<MetricFamily>& families, const Json& clocks) {
+  constexpr MetricDefinition kBound{"system_clock_bound_seconds", "/bound_ns",
+                                    "Limit on the error of each system clock.", kNano};
+  auto& state_family = add_family(families, "system_clock_state", kStateHelp);
+  for (const auto& [name, clock] : clocks.items()) {
+    add_state_sample(state_family, clock, {{"clock", name}});
+  }
+  auto& bound_family = add_family(families, kBound.name, kBound.help);
+  for (const auto& [name, clock] : clocks.items()) {
+    add_json_sample(bound_family, kBound, clock, {{"clock", name}});
+  }
+}
+
+void add_node_families(std::vector<MetricFamily>& families, const Json& status) {
+  add_state_sample(add_family(families, "state", kStateHelp), status);
   add_sample(
       add_family(families, "info", "The node, its source and its reason for not being locked."), 1,
       make_labels(status, {"version", "role", "identity", "parent", "grandmaster", "reason"}));
@@ -164,6 +181,7 @@ std::string format_metrics(const Json& status) {
   std::vector<MetricFamily> families;
   if (!status.is_null()) {
     add_node_families(families, status);
+    add_system_clock_families(families, status.at("system_clock"));
     add_source_families(families, status.at("sources"));
   }
   add_sample(add_family(families, "up", "1 if the event loop answers."), status.is_null() ? 0 : 1);

@@ -130,11 +130,6 @@ class NodeRuntime::Implementation final : public NodeOutput, public TransportHan
   [[nodiscard]] PageWriter& get_page_writer() { return page_writer_; }
   [[nodiscard]] PhcAttachment get_attachment() const { return oscillator_.get_attachment(); }
 
-  [[nodiscard]] ClockSample read_clock_sample() {
-    check_oscillator();
-    return {.oscillator_time = oscillator_.read_time(), .record = page_writer_.get_record()};
-  }
-
  private:
   void send_packet(const OutgoingPacket& packet) override { transport_.send_packet(packet); }
   bool publish_record(const ClockRecord& record) override {
@@ -299,8 +294,6 @@ NodeStatus NodeRuntime::get_status() const { return implementation_->get_status(
 std::vector<ClientStatus> NodeRuntime::list_clients() const {
   return implementation_->list_clients();
 }
-
-ClockSample NodeRuntime::read_clock_sample() const { return implementation_->read_clock_sample(); }
 
 RuntimeCounters NodeRuntime::get_counters() const { return implementation_->get_counters(); }
 

@@ -45,8 +45,6 @@ class NodeRuntime {
   [[nodiscard]] NodeStatus get_status() const;
   [[nodiscard]] std::vector<ClientStatus> list_clients() const;
   [[nodiscard]] RuntimeCounters get_counters() const;
-  /// Returns the newest record of the page and the current oscillator time.
-  [[nodiscard]] ClockSample read_clock_sample() const;
   [[nodiscard]] PageWriter& get_page_writer();
 
   /// Returns the oscillator's identifier for clock_gettime.

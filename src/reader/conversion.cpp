@@ -39,8 +39,8 @@ synctree_result synctree_convert_system_timestamp(const synctree_reader* reader,
       !synctree::Interval{0, synctree::kMaxSystemRateErrorPpb}.contains(max_rate_error_ppb)) {
     return SYNCTREE_ERROR_INVALID_ARGUMENT;
   }
-  synctree::SystemClockSample now;
-  const synctree_result result = read_system_clock_sample(reader->clock, now);
+  synctree::SystemClockBracket now;
+  const synctree_result result = read_system_clock_bracket(reader->clock, now);
   if (result != SYNCTREE_OK) return result;
   const Duration time{realtime_ns};
   if (time < reader->step_detector.check_clock() || time > now.latest ||

@@ -127,8 +127,8 @@ synctree_result synctree_read_system_clock(const synctree_reader* reader,
       (clock != SYNCTREE_CLOCK_REALTIME && clock != SYNCTREE_CLOCK_TAI)) {
     return SYNCTREE_ERROR_INVALID_ARGUMENT;
   }
-  synctree::SystemClockSample sample;
-  const synctree_result result = read_system_clock_sample(reader->clock, sample);
+  synctree::SystemClockBracket sample;
+  const synctree_result result = read_system_clock_bracket(reader->clock, sample);
   if (result == SYNCTREE_OK) *reading = sample.compute_reading(clock);
   return result;
 }

@@ -6,6 +6,7 @@ namespace synctree {
 namespace {
 
 constexpr Duration kNoon = 20'000 * 24h + 12h;
+constexpr double kBudgetNs = 5000;
 constexpr TimeProperties kKnownUtc{.leap61 = true, .current_utc_offset_valid = true};
 
 ClockReading make_reading(Duration utc_time, ClockState state = ClockState::kLocked) {
@@ -13,7 +14,7 @@ ClockReading make_reading(Duration utc_time, ClockState state = ClockState::kLoc
 }
 
 TEST(ChronySample, OffsetIsUtcMinusSystemTime) {
-  const auto sample = make_chrony_sample(kNoon + 2500ns, make_reading(kNoon), kKnownUtc);
+  const auto sample = make_chrony_sample(kNoon + 2500ns, make_reading(kNoon), kKnownUtc, kBudgetNs);
   ASSERT_TRUE(sample);
   EXPECT_EQ(sample->system_time.tv_sec, kNoon / 1s);
   EXPECT_EQ(sample->system_time.tv_usec, 2);
@@ -21,10 +22,17 @@ TEST(ChronySample, OffsetIsUtcMinusSystemTime) {
   EXPECT_EQ(sample->leap_indicator, 1);
 }
 
-TEST(ChronySample, IsWithheldInHoldoverWithUnknownUtcAndAroundMidnight) {
-  EXPECT_FALSE(make_chrony_sample(kNoon, make_reading(kNoon, ClockState::kHoldover), kKnownUtc));
-  EXPECT_FALSE(make_chrony_sample(kNoon, make_reading(kNoon), {}));
-  EXPECT_FALSE(make_chrony_sample(kNoon + 12h, make_reading(kNoon + 12h), kKnownUtc));
+TEST(ChronySample, IsSentInHoldoverOnlyWithinTheBudget) {
+  ClockReading reading = make_reading(kNoon, ClockState::kHoldover);
+  reading.bound_ns = kBudgetNs;
+  EXPECT_TRUE(make_chrony_sample(kNoon, reading, kKnownUtc, kBudgetNs));
+  reading.bound_ns += 1;
+  EXPECT_FALSE(make_chrony_sample(kNoon, reading, kKnownUtc, kBudgetNs));
+}
+
+TEST(ChronySample, IsWithheldWithUnknownUtcAndAroundMidnight) {
+  EXPECT_FALSE(make_chrony_sample(kNoon, make_reading(kNoon), {}, kBudgetNs));
+  EXPECT_FALSE(make_chrony_sample(kNoon + 12h, make_reading(kNoon + 12h), kKnownUtc, kBudgetNs));
 }
 
 }  // namespace

@@ -3,6 +3,7 @@
 import getpass
 import os
 import re
+import time
 
 from harness import PHASE_BUDGET_NS, SOURCE_DIRECTORY, run_command, wait_until
 
@@ -24,7 +25,7 @@ def test_documented_recipe_gives_chronyd_the_tai_offset(network):
     assert "Using right/UTC timezone to obtain leap second data" in result.stderr
 
 
-def test_chronyd_selects_synctree_only_while_it_is_locked(network, grandmaster, radio):
+def test_chronyd_selects_synctree_only_within_the_budget(network, grandmaster, radio):
     sample_socket = network.directory / "samples.sock"
     command_socket = network.directory / "chronyd.sock"
     radio.config["output"] = {"chrony_socket": sample_socket}
@@ -52,4 +53,11 @@ def test_chronyd_selects_synctree_only_while_it_is_locked(network, grandmaster, 
     assert len(radio.read_events("chrony_output_resumed")) == 1
 
     grandmaster.stop()
+    radio.wait_for_status(state="holdover")
+    time.sleep(4)
+    assert query_source()["reach"] & 0b111 != 0
+
+    radio.stop()
+    radio.config["phase_budget_ns"] = 1000
+    radio.start()
     wait_until(lambda: query_source()["reach"] & 0b111 == 0, "three polls have no sample")

@@ -52,7 +52,7 @@ ClockBracket measure_bracket(clockid_t clock_id) {
 
 }  // namespace
 
-synctree_result read_system_clock_sample(const PageReader& reader, SystemClockSample& result) {
+synctree_result read_system_clock_bracket(const PageReader& reader, SystemClockBracket& result) {
   for (int attempt = 0; attempt < kMaxAttemptCount; ++attempt) {
     const Duration tai_before = read_posix_clock(CLOCK_TAI);
     const ClockBracket bracket = measure_bracket(reader.get_clock_id());
@@ -72,7 +72,7 @@ synctree_result read_system_clock_sample(const PageReader& reader, SystemClockSa
   return SYNCTREE_ERROR_UNAVAILABLE;
 }
 
-synctree_system_reading SystemClockSample::compute_reading(synctree_system_clock clock) const {
+synctree_system_reading SystemClockBracket::compute_reading(synctree_system_clock clock) const {
   const ClockReading reading = sample.compute_reading();
   Duration offset = get_midpoint() - reading.time.time_since_epoch();
   double bound_ns = reading.bound_ns + get_radius_ns();

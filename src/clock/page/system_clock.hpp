@@ -7,7 +7,7 @@
 namespace synctree {
 
 /// CLOCK_REALTIME was in [`earliest`, `latest`] at the instant of `sample`.
-struct SystemClockSample {
+struct SystemClockBracket {
   Duration earliest{};
   Duration latest{};
   Duration tai_offset{};  ///< CLOCK_TAI minus CLOCK_REALTIME.
@@ -19,8 +19,8 @@ struct SystemClockSample {
   [[nodiscard]] synctree_system_reading compute_reading(synctree_system_clock clock) const;
 };
 
-[[nodiscard]] synctree_result read_system_clock_sample(const PageReader& reader,
-                                                       SystemClockSample& result);
+[[nodiscard]] synctree_result read_system_clock_bracket(const PageReader& reader,
+                                                        SystemClockBracket& result);
 
 /// Rounds `bound_ns` up for the C API.
 [[nodiscard]] inline std::int64_t round_bound_ns(double bound_ns) {
