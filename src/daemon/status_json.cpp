@@ -32,6 +32,15 @@ std::optional<double> find_round_trip_to_declare(const ParentStatus& parent) {
   return std::floor(*parent.assumed_round_trip_ns);
 }
 
+Json encode_flags(const TimeProperties& properties) {
+  return {{"leap61", properties.leap61},
+          {"leap59", properties.leap59},
+          {"utc_offset_valid", properties.current_utc_offset_valid},
+          {"ptp_timescale", properties.ptp_timescale},
+          {"time_traceable", properties.time_traceable},
+          {"frequency_traceable", properties.frequency_traceable}};
+}
+
 Json encode_source(const ParentStatus& parent) {
   return {{"name", parent.name},
           {"address", format_endpoint(parent.endpoint)},
@@ -44,6 +53,14 @@ Json encode_source(const ParentStatus& parent) {
           {"assurance", to_string(parent.assurance)},
           {"grandmaster", encode_identity(parent.grandmaster.identity)},
           {"clock_class", parent.grandmaster.quality.clock_class},
+          {"clock_accuracy", parent.grandmaster.quality.clock_accuracy},
+          {"offset_scaled_log_variance", parent.grandmaster.quality.offset_scaled_log_variance},
+          {"priority1", parent.grandmaster.priority1},
+          {"priority2", parent.grandmaster.priority2},
+          {"local_priority", parent.local_priority},
+          {"time_source", parent.grandmaster.time_properties.time_source},
+          {"utc_offset_s", parent.grandmaster.time_properties.current_utc_offset},
+          {"flags", encode_flags(parent.grandmaster.time_properties)},
           {"steps_removed", parent.grandmaster.steps_removed},
           {"rate_hz", parent.rate_hz},
           {"offset_ns", encode_number(parent.offset_ns)},

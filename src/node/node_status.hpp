@@ -25,6 +25,7 @@ struct ParentStatus {
   FalsetickerReason falseticker_reason = FalsetickerReason::kNone;
   Assurance assurance = Assurance::kUnknown;
   GrandmasterData grandmaster;
+  std::uint8_t local_priority = 0;
   double rate_hz = 0;
   std::optional<double> offset_ns;              ///< The source's time minus the published time.
   std::optional<double> bound_ns;               ///< Bound from this source alone.

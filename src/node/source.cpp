@@ -121,6 +121,7 @@ ParentStatus Source::get_status(Instant now, const ClockReading& clock) const {
                       .rate_hz = session_.get_rate_hz(),
                       .exchange_count = session_.get_exchange_count()};
   status.key_id = session_.get_key_id();
+  status.local_priority = session_.get_config().local_priority;
   status.floor_window_s = session_.get_config().path.floor_window_s;
   if (const auto& reply = session_.get_reply()) {
     status.identity = reply->identity;

@@ -31,6 +31,9 @@ bool Candidate::update_service(MonotonicTime now) {
         grant_client.is_denied() ? SourceCondition::kDenied : SourceCondition::kNoResponse;
   } else if (reply->has_lost_reference()) {
     service_failure_ = SourceCondition::kReferenceLost;
+  } else if (session_.get_config()
+                 .rejected_clock_classes[reply->status.grandmaster.quality.clock_class]) {
+    service_failure_ = SourceCondition::kClockClassRejected;
   } else if (reply->warning != TimeWarning::kNone) {
     service_failure_ = to_condition(reply->warning);
   } else if (reply->is_undeclared) {

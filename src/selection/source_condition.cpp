@@ -24,6 +24,7 @@ constexpr std::array<ConditionText, static_cast<std::size_t>(SourceCondition::kU
     {"impossible_date", "the source's date precedes this version, or its UTC offset is impossible"},
     {"synchronization_uncertain", "the parent sets synchronizationUncertain"},
     {"reference_lost", "the grandmaster is not on its reference"},
+    {"clock_class_rejected", "the parent's clockClass is not in accepted_clock_classes"},
     {"loop_rule", "the parent may take its time from this node"},
     {"stale_chain", "the parent has no fresh chain to a healthy grandmaster"},
     {"grandmaster_holdover", "the grandmaster has lost its reference, and is followed in holdover"},

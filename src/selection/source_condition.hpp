@@ -16,6 +16,7 @@ enum class SourceCondition : std::uint8_t {
   kImpossibleDate,
   kSynchronizationUncertain,
   kReferenceLost,
+  kClockClassRejected,
   kLoopRule,
   kStaleChain,
   kGrandmasterHoldover,

@@ -85,6 +85,8 @@ TEST(DaemonConfig, ErrorsNameTheLineAndKey) {
       {kRadio + "network.address = '192.0.2.1'", "2: parent[0].address and port are this node's"},
       {kRadio + "rate = 1", "3: unknown key rate"},
       {kRadio + "rate_hz = 0", "3: rate_hz must be >= 1, got 0"},
+      {kRadio + "accepted_clock_classes = [7]", "3: accepted_clock_classes must include 6"},
+      {kRadio + "accepted_clock_classes = [6, 256]", "3: accepted_clock_classes[1] must be <= 255"},
       {kRadio + "clock_identity = '12'", "3: clock_identity must be 16 hexadecimal digits"},
       {kRadio + "network.port = 65535", "3: network.port must be <= 65534"},
       {kRadio + "network.timestamping = 'hardware'", "3: network.interface is required"},

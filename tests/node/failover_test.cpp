@@ -40,6 +40,22 @@ TEST_F(FailoverTest, GrandmasterCrashMovesOnlyItsChildren) {
   EXPECT_EQ(radio.get_status().parent_change_count, change_count);
 }
 
+TEST_F(FailoverTest, ParentIsFollowedOnlyWithAnAcceptedClockClass) {
+  for (ParentConfig& parent : radio.config.parents) {
+    parent.rejected_clock_classes.set(kClassRelayHoldover);
+  }
+  radio.node->reconfigure(radio.read_clocks(), radio.config);
+  EXPECT_TRUE(keeps_radio_locked(1s));
+  first_grandmaster.node.reset();
+  second_grandmaster.node.reset();
+  network.run_for(10s);
+  EXPECT_EQ(radio.read_page().parent, 0);
+  EXPECT_EQ(radio.get_status().reason, SourceCondition::kClockClassRejected);
+  EXPECT_EQ(radio.record.value().unlock_reason, UnlockReason::kSourceRejected);
+  first_grandmaster.start_node();
+  EXPECT_TRUE(network.run_until([&] { return radio.is_locked(); }, 30s));
+}
+
 TEST_F(FailoverTest, ShortSilencesOfThePreferredRelayCauseOneChangeOfParent) {
   const auto change_count = radio.get_status().parent_change_count;
   bool is_silent = false;

@@ -45,6 +45,21 @@ def test_pmc_reads_the_data_sets_of_a_tree(network):
         assert run_pmc(daemon, f"GET {name}").items() >= expected.items()
 
 
+def test_pmc_and_synctreectl_give_the_same_class_in_holdover(network):
+    grandmaster = start_daemon(network, "grandmaster", "grandmaster")
+    clients = [start_daemon(network, role, role, [grandmaster]) for role in ("relay", "radio")]
+    for client in clients:
+        (source,) = client.wait_for_status(state="locked")["sources"]
+        parent = run_pmc(client, "GET PARENT_DATA_SET")
+        assert source["priority2"] == int(parent["grandmasterPriority2"])
+        assert source["clock_accuracy"] == int(parent["gm.ClockAccuracy"], 16)
+        assert source["local_priority"] == 128 and source["flags"]["time_traceable"]
+    grandmaster.stop()
+    for client in clients:
+        client.wait_for_status(parent=None, clock_class=135)
+        assert run_pmc(client, "GET PARENT_DATA_SET")["gm.ClockClass"] == "135"
+
+
 def test_set_is_refused_and_the_socket_survives_a_crash(network):
     grandmaster = start_daemon(network, "grandmaster", "grandmaster")
     grandmaster.stop(signal.SIGKILL)

@@ -106,6 +106,17 @@ PathLimits read_path_limits(const TomlTable& table) {
   return path;
 }
 
+ClockClassSet read_rejected_clock_classes(const TomlTable& root) {
+  const std::optional<TomlValue> value = root.find_value("accepted_clock_classes");
+  if (!value) return {};
+  ClockClassSet accepted;
+  for (const TomlValue& item : value->to_array()) accepted.set(item.to_integer<std::uint8_t>());
+  if (!accepted[kClassLockedGrandmaster]) {
+    value->throw_error("must include 6, the only class that gives a lock");
+  }
+  return ~accepted;
+}
+
 ParentConfig read_parent(const TomlTable& table) {
   ParentConfig parent;
   parent.endpoint = {to_address(table.get_value("address")), read_event_port(table)};
@@ -177,6 +188,7 @@ std::vector<ParentConfig> read_parents(const TomlTable& root, const RuntimeConfi
   for (const TomlValue& value : values) {
     const TomlTable table = value.to_table();
     ParentConfig parent = read_parent(table);
+    parent.rejected_clock_classes = read_rejected_clock_classes(root);
     check_reachable(table, parent.endpoint, runtime.bind_endpoint);
     check_interface(table, parent.interface_name, runtime);
     for (std::size_t index = 0; index < parents.size(); ++index) {

@@ -1,6 +1,7 @@
 // The configuration of one candidate parent.
 #pragma once
 
+#include <bitset>
 #include <cstdint>
 #include <optional>
 #include <string>
@@ -11,6 +12,8 @@
 namespace synctree {
 
 inline constexpr double kDefaultMaxSteeringPpb = 2000;
+
+using ClockClassSet = std::bitset<UINT8_MAX + 1>;
 
 /// Limits that a third-party parent cannot send, and the operator therefore declares.
 struct ThirdPartyLimits {
@@ -43,6 +46,7 @@ struct ParentConfig {
   /// Offer the two-packet exchange. Only a synctree parent accepts it.
   bool short_exchange = true;
   ThirdPartyLimits third_party;
+  ClockClassSet rejected_clock_classes;  ///< The parent is not followed while it has one of these.
 
   friend bool operator==(const ParentConfig&, const ParentConfig&) = default;
 };

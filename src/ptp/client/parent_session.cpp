@@ -86,6 +86,7 @@ bool ParentSession::try_reconfigure(const ParentConfig& config) {
   renamed.name = config.name;
   renamed.local_priority = config.local_priority;
   renamed.path = config.path;
+  renamed.rejected_clock_classes = config.rejected_clock_classes;
   if (renamed != config) return false;
   config_ = config;
   return true;

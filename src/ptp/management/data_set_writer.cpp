@@ -22,7 +22,9 @@ double get_offset_ns(const ParentStatus* parent) {
 
 GrandmasterData get_own_attributes(const NodeConfig& config, const NodeStatus& status) {
   GrandmasterData clock{.identity = config.port.identity, .priority2 = config.priority2};
-  if (config.role == Role::kGrandmaster) clock.quality = status.grandmaster.quality;
+  if (config.role == Role::kGrandmaster || status.find_active_parent() == nullptr) {
+    clock.quality = status.grandmaster.quality;
+  }
   if (config.role == Role::kRadio) {
     clock.quality.clock_class = kClassClientOnly;
     clock.priority2 = UINT8_MAX;
@@ -58,8 +60,11 @@ void write_parent_data_set(ByteWriter& writer, const NodeConfig& config, const N
   writer.write<std::uint16_t>(0);  // parentStats: the next two fields are not computed.
   writer.write(kUnknownVariance);
   writer.write(kUnknownPhaseChangeRate);
-  layout::write_clock_attributes(
-      writer, parent != nullptr ? status.grandmaster : get_own_attributes(config, status));
+  GrandmasterData grandmaster =
+      parent != nullptr ? status.grandmaster : get_own_attributes(config, status);
+  grandmaster.quality =
+      status.grandmaster.quality;  // A radio's own class says nothing of its time.
+  layout::write_clock_attributes(writer, grandmaster);
 }
 
 void write_time_properties(ByteWriter& writer, const TimeProperties& properties) {
