@@ -43,7 +43,7 @@ synctree_result synctree_convert_system_timestamp(const synctree_reader* reader,
   const synctree_result result = read_system_clock_bracket(reader->clock, now);
   if (result != SYNCTREE_OK) return result;
   const Duration time{realtime_ns};
-  if (time < reader->step_detector.check_clock() || time > now.latest ||
+  if (time < reader->step_detector.check_clock({}) || time > now.latest ||
       time < now.earliest - synctree::kMaxTimestampAge) {
     return SYNCTREE_ERROR_OUT_OF_RANGE;
   }

@@ -14,7 +14,7 @@ struct synctree_reader {  // NOLINT(readability-identifier-naming): the C API na
   synctree::PageReader clock;
   synctree::PageMapping page;
   int device_descriptor = -1;
-  synctree::StepDetector step_detector;
+  synctree::StepDetector step_detector{synctree::StepDetector::Reading{}};
 };
 
 namespace synctree {

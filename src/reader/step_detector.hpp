@@ -10,17 +10,21 @@ namespace synctree {
 /// Thread-safe and async-signal-safe. Steps that cancel between two calls are not seen.
 class StepDetector {
  public:
-  /// Returns a time such that every later timestamp was taken after the last step, and after the
-  /// construction of this object.
-  [[nodiscard]] Duration check_clock() const {
-    const Duration previous = offset_.load();
-    const Duration offset = read_offset();
-    if (offset != previous) {
-      const Duration backward_step = std::max(previous - offset, 0ns);
-      // A larger step leaves the earlier timestamps in the future until they are too old.
-      continuous_since_ =
-          read_posix_clock(CLOCK_REALTIME) + std::min(backward_step, kMaxTimestampAge);
-      offset_ = offset;
+  struct Reading {
+    Duration offset = read_offset();
+    Duration realtime = read_posix_clock(CLOCK_REALTIME);
+  };
+
+  explicit StepDetector(const Reading& now)
+      : offset_(now.offset), continuous_since_(now.realtime) {}
+
+  /// Returns a time such that every later timestamp, up to `kMaxTimestampAge` old, was taken after
+  /// the last step and after the construction of this object.
+  [[nodiscard]] Duration check_clock(const Reading& now) const {
+    if (const Duration step = now.offset - offset_.load(); step != 0ns) {
+      // A larger backward step leaves earlier timestamps in the future until they are too old.
+      continuous_since_ = now.realtime + std::clamp(-step, 0ns, kMaxTimestampAge);
+      offset_ = now.offset;
     }
     return continuous_since_.load();
   }
@@ -38,8 +42,8 @@ class StepDetector {
     }
   }
 
-  mutable std::atomic<Duration> offset_{read_offset()};
-  mutable std::atomic<Duration> continuous_since_{read_posix_clock(CLOCK_REALTIME)};
+  mutable std::atomic<Duration> offset_;
+  mutable std::atomic<Duration> continuous_since_;
 };
 
 }  // namespace synctree

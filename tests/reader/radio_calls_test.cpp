@@ -4,6 +4,7 @@
 #include <thread>
 
 #include "clock/published_clock.hpp"
+#include "reader/step_detector.hpp"
 #include "tests/reader/page_fixture.hpp"
 
 namespace synctree {
@@ -118,6 +119,14 @@ TEST_F(RadioCallsTest, SystemTimestampBoundGrowsWithItsAge) {
   ASSERT_EQ(open_reader(), SYNCTREE_OK);
   EXPECT_EQ(synctree_convert_system_timestamp(reader, time_ns, 0, &timestamp),
             SYNCTREE_ERROR_OUT_OF_RANGE);
+}
+
+TEST(StepDetector, ExcludesEveryTimestampThatMayPrecedeAStep) {
+  const StepDetector detector({.offset = 0s, .realtime = 100s});
+  EXPECT_EQ(detector.check_clock({0s, 110s}), 100s);
+  EXPECT_EQ(detector.check_clock({1ns, 120s}), 120s);
+  EXPECT_EQ(detector.check_clock({1ns - 1s, 130s}), 131s);  // A leap second repeats 130 s.
+  EXPECT_EQ(detector.check_clock({1ns - 1s, 140s}), 131s);
 }
 
 TEST_F(RadioCallsTest, DeadlineInvertsTheClockAcrossTheEndOfASlew) {
