@@ -231,6 +231,7 @@ Json build_report(const Scenario& scenario, const RunDescription& run, const Che
   report["lab"] = run.lab_metrics;
   report["events"] = list_events(scenario, result);
   report["unexplained_outages"] = summarize_outages(scenario, result.unexplained_outages);
+  report["never_locked"] = list_never_locked_radios(scenario, result);
   report["depths"] = list_depths(result);
   report["stability"] = list_stability(result);
   report["conformance"] = describe_conformance(scenario, run, result);

@@ -1,9 +1,13 @@
 #include "lab/report/node_details.hpp"
 
+#include <map>
 #include <set>
 
 namespace synctree::lab {
 namespace {
+
+/// Of the groups of radios that never locked, and of the names in each.
+constexpr std::size_t kMaxListedCount = 100;
 
 const char* get_state_name(const StatusChange& status) {
   return status.state ? to_string(*status.state) : "unreadable";
@@ -26,6 +30,19 @@ Json describe_history(const Scenario& scenario, const NodeRecord& record) {
                         get_node_name(scenario, status.parent)});
   }
   return {{"points", std::move(points)}, {"statuses", std::move(statuses)}};
+}
+
+bool has_locked(const NodeRecord& record) {
+  return std::ranges::any_of(record.statuses, [](const StatusChange& status) {
+    return status.state == ClockState::kLocked;
+  });
+}
+
+/// Returns the most preferred parent of `node` that was locked at some time, or null.
+const ParentLink* find_locked_parent(const ScenarioNode& node, const CheckResult& result) {
+  const auto parent = std::ranges::find_if(
+      node.parents, [&](const ParentLink& link) { return has_locked(result.nodes[link.node]); });
+  return parent == node.parents.end() ? nullptr : &*parent;
 }
 
 }  // namespace
@@ -73,6 +90,41 @@ Json describe_nodes(const Scenario& scenario, const CheckResult& result) {
     add_history(extremum->node);
   }
   return {{"extremes", std::move(extremes)}, {"histories", std::move(histories)}};
+}
+
+Json list_never_locked_radios(const Scenario& scenario, const CheckResult& result) {
+  using Names = std::vector<std::string_view>;
+  std::map<NodeIndex, Names> radios_by_origin;
+  for (NodeIndex radio = 0; radio < result.nodes.size(); ++radio) {
+    if (scenario.nodes[radio].role != Role::kRadio || has_locked(result.nodes[radio])) continue;
+    NodeIndex origin = radio;
+    for (std::set<NodeIndex> visited; visited.insert(origin).second;) {
+      const ScenarioNode& node = scenario.nodes[origin];
+      if (node.parents.empty() || find_locked_parent(node, result) != nullptr) break;
+      origin = node.parents.front().node;
+    }
+    radios_by_origin[origin].emplace_back(scenario.nodes[radio].name);
+  }
+  Json groups = Json::array();
+  std::vector<std::pair<NodeIndex, Names>> largest(radios_by_origin.begin(),
+                                                   radios_by_origin.end());
+  std::ranges::stable_sort(largest, std::greater{},
+                           [](const auto& entry) { return entry.second.size(); });
+  largest.resize(std::min(largest.size(), kMaxListedCount));
+  for (auto& [origin, radios] : largest) {
+    Json& group = groups.emplace_back();
+    group = {{"node", scenario.nodes[origin].name},
+             {"locked_parent", nullptr},
+             {"link", nullptr},
+             {"radio_count", radios.size()}};
+    radios.resize(std::min(radios.size(), kMaxListedCount));
+    group["radios"] = radios;
+    if (const ParentLink* parent = find_locked_parent(scenario.nodes[origin], result)) {
+      group["locked_parent"] = scenario.nodes[parent->node].name;
+      group["link"] = scenario.link_classes[scenario.links[parent->link].link_class].name;
+    }
+  }
+  return groups;
 }
 
 }  // namespace synctree::lab

@@ -14,4 +14,7 @@ namespace synctree::lab {
 /// their nodes and of those with a listed violation.
 [[nodiscard]] Json describe_nodes(const Scenario& scenario, const CheckResult& result);
 
+/// Groups the radios that never locked by the node nearest to a grandmaster that never did either.
+[[nodiscard]] Json list_never_locked_radios(const Scenario& scenario, const CheckResult& result);
+
 }  // namespace synctree::lab

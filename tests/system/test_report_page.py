@@ -181,6 +181,15 @@ def test_simultaneous_faults_list_their_own_radios(browser, open_report):
     assert 88 < float(duration.removesuffix(" s")) < 120
 
 
+def test_page_names_the_relay_below_which_no_radio_locked(browser, open_report):
+    partition = {"at_s": 0, "action": "partition", "nodes": ["edge-0"]}
+    open_report("metro.toml", event=[partition])
+    find_elements(browser, "#never-locked summary")[0].send_keys(Keys.ENTER)
+    assert get_rows(browser, "#never-locked") == [
+        ["edge-0", "hub-0, over link fibre", "2 radios\nradio-single-0, radio-single-1"]
+    ]
+
+
 def test_conformance_finds_the_one_bad_radio_among_many(browser, open_report):
     step = {"at_s": 300, "action": "phase_step", "nodes": ["radio-0-0"], "step_ns": 50_000}
     report = open_report("metro.toml", duration_s=350, radio_scale=4, event=[step])

@@ -1,6 +1,6 @@
 // Explains one violation or extreme: the node's error and bound, its chain and the active faults.
 
-const MAX_STATUS_ROW_COUNT = 200;
+const MAX_NODE_ROW_COUNT = 200;
 
 function listFindings(report) {
   const violations = report.first_violations
@@ -70,9 +70,24 @@ function renderFinding(report, finding) {
   renderNodeChart(report, finding.node);
   const { statuses } = report.charts.nodes.histories[finding.node];
   const currentIndex = statuses.findLastIndex(([seconds]) => seconds <= finding.time_s);
-  const firstIndex = Math.max(0, currentIndex - MAX_STATUS_ROW_COUNT / 2);
+  const firstIndex = Math.max(0, currentIndex - MAX_NODE_ROW_COUNT / 2);
   const rows = statuses
-    .slice(firstIndex, firstIndex + MAX_STATUS_ROW_COUNT)
+    .slice(firstIndex, firstIndex + MAX_NODE_ROW_COUNT)
     .map(([seconds, state, parent]) => [`${seconds.toFixed(3)} s`, state, parent]);
   setContent("node-statuses", createTable(["From", "State", "Parent"], rows));
+}
+
+function renderNeverLockedRadios({ never_locked: groups }) {
+  document.getElementById("never-locked-section").hidden = groups.length === 0;
+  const rows = groups.map(({ node, locked_parent: parent, link, radio_count: count, radios }) => [
+    node,
+    parent === null ? "none" : `${parent}, over link ${link}`,
+    createElement(
+      "details",
+      {},
+      createElement("summary", {}, formatNounCount(count, "radio")),
+      radios.join(", ") + (radios.length < count ? ", …" : ""),
+    ),
+  ]);
+  setContent("never-locked", createTable(["Node", "Parent that locked", "Radios"], rows));
 }

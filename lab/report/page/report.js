@@ -268,6 +268,7 @@ function renderPage(report) {
   renderHeader(report);
   renderMetrics(report);
   renderPromises(report);
+  renderNeverLockedRadios(report);
   renderConformance(report);
   renderEvents(report);
   populateSelector("finding", listFindings(report).map(describeFinding));
