@@ -101,6 +101,7 @@ def main() -> int:
 
     result: dict[str, float] = {"node_count": node_count, "link_count": link_count}
     lab_options = [f"--duration-s={arguments.duration_s}"]
+    lab_options.append(f"--set=warmup_s={arguments.duration_s * 2 // 3}")
     lab_options.append(f"--set=max_radio_processes={arguments.max_radio_processes}")
     with run_lab_fleet(plan, lab_options, None, arguments.scrape_interval_s) as fleet:
         start_s = time.monotonic()

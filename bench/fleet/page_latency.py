@@ -109,10 +109,10 @@ class MockFleet:
 def measure_page(fleet: MockFleet, page_url: str, prometheus_url: str) -> dict[str, object]:
     latencies_s = []
 
-    def fetch_status() -> dict:
+    def fetch_status(query: str = "") -> dict:
         time.sleep(2)
         start_s = time.monotonic()
-        status = json.loads(fetch_text(f"{page_url}/api/status"))
+        status = json.loads(fetch_text(f"{page_url}/api/status?{query}"))
         latencies_s.append(time.monotonic() - start_s)
         return status
 
@@ -134,11 +134,16 @@ def measure_page(fleet: MockFleet, page_url: str, prometheus_url: str) -> dict[s
         fetch_status()
     alerted_s = time.monotonic() - failure_s
     (incident,) = fetch_status()["incidents"]
+    live_latencies_s = latencies_s.copy()
+    latencies_s.clear()
+    for _ in range(5):
+        fetch_status(f"time={int(time.time()) - 45}")
     head = json.loads(fetch_text(f"{prometheus_url}/api/v1/status/tsdb"))["data"]["headStats"]
     return {
         "series_count": head["numSeries"],
-        "median_latency_s": round(statistics.median(latencies_s), 2),
-        "max_latency_s": round(max(latencies_s), 2),
+        "median_latency_s": round(statistics.median(live_latencies_s), 2),
+        "max_latency_s": round(max(live_latencies_s), 2),
+        "past_latencies_s": [round(latency_s, 2) for latency_s in latencies_s],
         "cause_named_s": round(named_s, 1),
         "alerted_s": round(alerted_s, 1),
         "alerted_nodes": list_alerted_nodes(),

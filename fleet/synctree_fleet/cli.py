@@ -150,6 +150,8 @@ def main() -> int:
         return arguments.execute(arguments)
     except KeyboardInterrupt:
         return 128 + signal.SIGINT
+    except BrokenPipeError:
+        return 128 + signal.SIGPIPE
     except (InputError, OSError) as error:
         print(f"synctree-fleet: {error}", file=sys.stderr)
         return EXIT_BAD_INPUT

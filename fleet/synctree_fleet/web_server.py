@@ -2,8 +2,10 @@
 
 import functools
 import logging
+import math
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import flask
 import waitress.server
@@ -23,36 +25,52 @@ HISTORY_QUERIES = {
     "unlocked_radios": 'sum(synctree_fleet_nodes{role="radio", state!~"locked|unmonitored"})',
     "incidents": "count(synctree_fleet_incident_radios) or 0 * count(synctree_fleet_nodes)",
 }
-# Requests for the present within one such period share a snapshot.
-SNAPSHOT_PERIOD_S = 2
+# A request for the present starts a new snapshot once the last is older than the first age, and
+# waits for it only beyond the second.
+REFRESH_AGE_S = 2
+MAX_AGE_S = 8
 LIST_LIMIT = 200
 
 
 class StatusCache:
-    """Follows a new plan in the same directory. One thread at a time queries Prometheus."""
+    """Follows a new plan in the same directory."""
 
     def __init__(self, plan: Plan, client: PrometheusClient) -> None:
         self.client = client
         self.plan, self.finder = plan, IncidentFinder(plan)
         self.plan_version = self.read_plan_version()
         self.lock = threading.Lock()
-        self.fetch_cached_status = functools.lru_cache(maxsize=4)(self.fetch_status)
+        self.get_past_status = functools.lru_cache(maxsize=4)(self.fetch_status)
+        self.executor = ThreadPoolExecutor(1)
+        self.latest_status: FleetStatus | None = None
+        self.refresh = self.executor.submit(self.refresh_status)
 
     def read_plan_version(self) -> list[int]:
         paths = [self.plan.directory / name for name in (INVENTORY_NAME, CLASSES_NAME)]
         return [path.stat().st_mtime_ns for path in paths]
 
     def fetch_status(self, time_s: float) -> FleetStatus:
-        if (version := self.read_plan_version()) != self.plan_version:
-            self.plan = load_plan(self.plan.directory)
-            self.finder, self.plan_version = IncidentFinder(self.plan), version
-        snapshot = fetch_snapshot(self.client, self.plan.inventory, time_s)
-        return FleetStatus(self.plan, self.finder, snapshot, time_s)
+        with self.lock:
+            if (version := self.read_plan_version()) != self.plan_version:
+                self.plan = load_plan(self.plan.directory)
+                self.finder, self.plan_version = IncidentFinder(self.plan), version
+            plan, finder = self.plan, self.finder
+        snapshot = fetch_snapshot(self.client, plan.inventory, time_s)
+        return FleetStatus(plan, finder, snapshot, time_s)
+
+    def refresh_status(self) -> FleetStatus:
+        self.latest_status = self.fetch_status(time.time())
+        return self.latest_status
 
     def get_status(self, time_s: int | None = None) -> FleetStatus:
-        present_s = time.time() // SNAPSHOT_PERIOD_S * SNAPSHOT_PERIOD_S
+        if time_s is not None and time_s < time.time():
+            return self.get_past_status(max(time_s, 0))
         with self.lock:
-            return self.fetch_cached_status(min(max(time_s or present_s, 0), present_s))
+            status = self.latest_status
+            age_s = abs(time.time() - status.time_s) if status else math.inf
+            if age_s > REFRESH_AGE_S and self.refresh.done():
+                self.refresh = self.executor.submit(self.refresh_status)
+        return status if status and age_s <= MAX_AGE_S else self.refresh.result()
 
 
 def create_application(plan: Plan, client: PrometheusClient) -> flask.Flask:
