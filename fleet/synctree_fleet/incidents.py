@@ -44,6 +44,9 @@ class IncidentFinder:
         )
         if conditions.total() < 2:
             return None
+        # That condition originates upstream, and the other clients may not have been scraped yet.
+        if conditions["stale_chain"] >= 2:
+            return "stale_chain"
         is_majority = 2 * conditions.total() > sum(client.is_reporting for client in clients)
         return conditions.most_common(1)[0][0] if is_majority else None
 
@@ -57,7 +60,7 @@ class IncidentFinder:
                 cause = node.reason or "not_locked"
                 impairments[name] = Incident(name, cause, f"is not locked: {cause}")
             elif name in self.clients and (condition := self.find_rejection(name, snapshot)):
-                summary = f"is unusable for most of its clients: {condition}"
+                summary = f"is unusable for its clients: {condition}"
                 impairments[name] = Incident(name, "unusable", summary)
         # Descendants lock later than a server that returns, and it remains their cause meanwhile.
         stack = [name for name in impairments if snapshot[name].is_reporting]

@@ -129,6 +129,13 @@ def test_partitioned_relay_is_the_cause_although_it_reports_lock(fleet):
     assert fleet.fetch_incidents() == [("hill", "unusable", HILL_RADIOS)]
 
 
+def test_stale_chains_point_to_a_relay_that_has_not_been_scraped_since(fleet):
+    names = ["town-radio-1", "town-radio-2"]
+    for name in names:
+        fleet.reasons[name] = fleet.conditions[name, "town-a"] = "stale_chain"
+    assert fleet.fetch_incidents() == [("town-a", "unusable", names)]
+
+
 def test_returned_relay_stays_the_cause_until_its_radios_lock(fleet):
     fleet.returned_nodes = ["hill"]
     fleet.reasons = dict.fromkeys(HILL_RADIOS, "checking_frequency")
