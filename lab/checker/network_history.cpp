@@ -61,8 +61,8 @@ NetworkHistory::NetworkHistory(const Scenario& scenario,
             return status.parent == parents[index].node || status.has_weighted_standby(index);
           }));
     }
-    if (scenario.nodes[node].role == Role::kGrandmaster) {
-      nodes_[node].working_path += Span(-kNever, end_time);
+    if (scenario.nodes[node].role == Role::kGrandmaster || scenario.nodes[node].gnss_error_ns) {
+      nodes_[node].healthy += Span(-kNever, end_time);
     }
   }
   std::ranges::stable_sort(lifecycle, {}, &LifecycleRecord::time);
@@ -103,10 +103,10 @@ void NetworkHistory::apply_lifecycle_record(const LifecycleRecord& record) {
       if (running) history.active += remainder;
       break;
     case LifecycleEvent::kReferenceLost:
-      history.working_path -= remainder;
+      history.healthy -= remainder;
       break;
     case LifecycleEvent::kReferenceRestored:
-      history.working_path += remainder;
+      history.healthy += remainder;
       break;
     case LifecycleEvent::kFirstService:
       if (!history.runs.empty() && !history.runs.back().first_service) {
@@ -130,11 +130,13 @@ void NetworkHistory::compute_locks(NodeHistory& history) const {
 
 void NetworkHistory::compute_service(NodeIndex node) {
   NodeHistory& history = nodes_[node];
+  if (!history.healthy.empty()) {
+    history.healthy &= history.active;
+    history.healthy -= to_span_set(build_node_timeline(scenario_, node).silent_faults);
+    history.surveyed_path = history.working_path = history.healthy;
+  }
   if (scenario_.nodes[node].role == Role::kGrandmaster) {
     history.serving = history.active;
-    history.working_path &= history.active;
-    history.working_path -= to_span_set(build_node_timeline(scenario_, node).silent_faults);
-    history.surveyed_path = history.working_path;
   } else if (scenario_.nodes[node].role == Role::kRelay) {
     for (const ProcessRun& run : history.runs) {
       if (run.first_lock) history.serving += history.active & Span(*run.first_lock, run.span.end);
@@ -149,7 +151,7 @@ void NetworkHistory::compute_paths(
     bool changed = false;
     for (NodeIndex node = 0; node < nodes_.size(); ++node) {
       if (scenario_.nodes[node].role != role) continue;
-      SpanSet spans;
+      SpanSet spans = nodes_[node].healthy;
       for (const ParentLink& parent : scenario_.nodes[node].parents) {
         const NodeHistory& server = nodes_[parent.node];
         spans += (server.*path & server.serving) - list_outages(node, parent);
@@ -219,8 +221,7 @@ SpanSet NetworkHistory::list_cycle_spans(NodeIndex node) const {
 }
 
 SpanSet NetworkHistory::compute_healthy_spans(std::span<const NodeIndex> chain, Span span) const {
-  if (scenario_.nodes[chain.back()].role != Role::kGrandmaster) return {};
-  SpanSet healthy = nodes_[chain.back()].working_path & span;
+  SpanSet healthy = nodes_[chain.back()].healthy & span;
   for (const NodeIndex node : chain) {
     if (!contains(nodes_[node].active, span)) healthy &= nodes_[node].active;
   }

@@ -30,6 +30,7 @@ struct NodeHistory {
   SpanSet outside_bound;
   /// For each parent in the scenario, the times at which it is active or a weighted standby.
   std::vector<SpanSet> steering_spans;
+  SpanSet healthy;  ///< Active, on its own reference and without a silent fault.
 };
 
 /// Returns the times at which `link` delivers no packet in at least one direction.

@@ -132,6 +132,7 @@ double compute_unreferenced_offset_ppb(const Scenario& scenario, NodeIndex node,
 void check_reference_loss(const Scenario& scenario, const ScenarioEvent& event, LimitLog& log) {
   const std::string cause = fmt::format("reference_loss at {:g} s", to_seconds(event.span.start));
   for (const NodeIndex node : event.nodes) {
+    if (scenario.nodes[node].gnss_error_ns) continue;
     const OscillatorClass& model =
         scenario.oscillator_classes[scenario.nodes[node].oscillator_class];
     for (const ScenarioTime edge :

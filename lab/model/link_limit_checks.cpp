@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <span>
 #include <tuple>
 
 #include "lab/model/jitter_tail.hpp"
@@ -32,7 +33,8 @@ class LinkChecker {
 
   void check_limits(SurveyCache& cache) {
     const std::vector<FloorVertex> vertices = list_floor_vertices(link_, scenario_.duration);
-    const bool is_surveyed = limits_.max_asymmetry_ns && limits_.floor_window_s;
+    const bool is_surveyed =
+        (limits_.max_asymmetry_ns || limits_.max_asymmetry_change_ns) && limits_.floor_window_s;
     for (std::size_t index = 0; index < vertices.size(); ++index) {
       const FloorVertex& vertex = vertices[index];
       const std::string cause =
@@ -40,6 +42,8 @@ class LinkChecker {
                             : kClassCause;
       const bool is_last = index + 1 == vertices.size();
       check_floors(vertex, make_scope(cause, is_last ? kNever : vertices[index + 1].time));
+      for (const FloorVertex& earlier : std::span(vertices).first(index))
+        check_asymmetry_change(earlier, vertex, make_scope(cause));
       if (is_surveyed && index > 0) {
         log_.check_maximum(make_scope(cause, vertex.time), "survey.route_shortening_ns", 0,
                            vertices[index - 1].get_round_trip_ns() - vertex.get_round_trip_ns());
@@ -97,6 +101,17 @@ class LinkChecker {
     }
     log_.check_maximum(scope, "declared.max_asymmetry_ns", *limits_.max_asymmetry_ns,
                        std::abs(floors.down_ns - floors.up_ns) / 2);
+  }
+
+  // A calibration is a lower limit on each delay. Only a direction that shortens can break it, and
+  // only if the other one hides that from the round trip.
+  void check_asymmetry_change(const FloorVertex& before, const FloorVertex& after,
+                              const LimitLog::Scope& scope) {
+    const double down_ns = after.down_ns - before.down_ns;
+    const double up_ns = after.up_ns - before.up_ns;
+    if (!limits_.max_asymmetry_change_ns || down_ns * up_ns >= 0) return;
+    log_.check_maximum(scope, "declared.max_asymmetry_change_ns", *limits_.max_asymmetry_change_ns,
+                       std::abs(down_ns - up_ns) / 2);
   }
 
   void check_survey(Duration window, SurveyCache& cache) {

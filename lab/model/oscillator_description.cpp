@@ -117,6 +117,9 @@ OscillatorDescription describe_oscillator(const Scenario& scenario, NodeIndex no
   OscillatorDescription description{
       draw_parameters(scenario, entry, random, temperature_ppb_per_c)};
   for (const ScenarioEvent& event : scenario.list_events(entry)) {
+    // A local reference does not steer the oscillator.
+    if (event.spoofs_gnss || (entry.gnss_error_ns && event.action == EventAction::kReferenceLoss))
+      continue;
     append_event_terms(event, temperature_ppb_per_c, description.event_terms);
   }
   if (entry.role != Role::kGrandmaster) append_power_on_terms(scenario, node, random, description);

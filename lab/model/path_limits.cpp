@@ -9,7 +9,9 @@ namespace synctree::lab {
 PathLimits compute_path_limits(const Scenario& scenario, LinkIndex link) {
   const ScenarioLink& entry = scenario.links[link];
   PathLimits limits = scenario.link_classes[entry.link_class].declared;
-  if (scenario.commissioned && limits.max_asymmetry_ns) {
+  const bool lacks_floor =
+      limits.max_asymmetry_change_ns && !limits.floor_window_s && !limits.min_round_trip_ns;
+  if (scenario.commissioned && (limits.max_asymmetry_ns || lacks_floor)) {
     const FloorVertex shortest =
         std::ranges::min(list_floor_vertices({scenario, link}, scenario.duration), {},
                          &FloorVertex::get_round_trip_ns);

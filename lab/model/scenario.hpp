@@ -169,6 +169,7 @@ struct ScenarioNode {
   bool lock_required = true;
   bool third_party = false;           ///< Serves only the standard exchange, without synctree TLVs.
   std::vector<std::uint32_t> events;  ///< Ascending indices of the events that name this node.
+  std::optional<double> gnss_error_ns;  ///< Of the local reference of a relay or radio.
 };
 
 struct ScenarioLink {
@@ -234,6 +235,7 @@ struct ScenarioEvent {
   double step_ppb = 0;
   double ppb_per_s = 0;
   double c_per_min = 0;
+  bool spoofs_gnss = false;  ///< The silent fault is in the local reference, not the oscillator.
 };
 
 /// Holds no draws, so `seed` may be changed after loading.
@@ -280,7 +282,7 @@ struct Scenario {
   }
 
   [[nodiscard]] bool has_steered_phc(NodeIndex node) const {
-    return steer_phc && nodes[node].role != Role::kGrandmaster;
+    return steer_phc && nodes[node].role != Role::kGrandmaster && !nodes[node].gnss_error_ns;
   }
 
   /// Returns a view of the events that name `node`, ordered by start.

@@ -46,7 +46,8 @@ NetworkOracle::Clock NetworkOracle::describe_clock(const Scenario& scenario, Nod
   const NodeTimeline timeline = build_node_timeline(scenario, node);
   const OscillatorDescription description = describe_oscillator(scenario, node);
   std::vector<TimeSpan> unlimited_spans = timeline.silent_faults;
-  std::ranges::copy(timeline.reference_losses, std::back_inserter(unlimited_spans));
+  if (!config.has_local_reference)
+    std::ranges::copy(timeline.reference_losses, std::back_inserter(unlimited_spans));
   for (const PhaseTerm& term : description.event_terms) {
     if (term.is_power_on) unlimited_spans.push_back({term.span.start, term.span.start});
   }
@@ -58,7 +59,9 @@ NetworkOracle::Clock NetworkOracle::describe_clock(const Scenario& scenario, Nod
     const bool is_unlimited = std::ranges::any_of(unlimited_spans, [time](const TimeSpan& span) {
       return span.start <= time && time - 1s < span.end;
     });
-    const bool has_reference = config.role == Role::kGrandmaster && !is_unlimited;
+    const bool has_reference =
+        !is_unlimited && (config.role == Role::kGrandmaster ||
+                          (config.has_local_reference && timeline.is_healthy(time)));
     const double max_error_ns = has_reference ? config.max_reference_error_ns : HUGE_VAL;
     const double phase_ns = oscillator.compute_phase_ns(time);
     const double error_ns = std::clamp(phase_ns, -max_error_ns, max_error_ns);

@@ -25,6 +25,8 @@ toml::array build_parent_tables(const std::vector<ParentConfig>& parents) {
     if (const auto limit = parent.path.max_asymmetry_ns) table.insert("max_asymmetry_ns", *limit);
     if (const auto limit = parent.path.min_round_trip_ns) table.insert("min_round_trip_ns", *limit);
     if (const auto limit = parent.path.floor_window_s) table.insert("floor_window_s", *limit);
+    if (const auto limit = parent.path.max_asymmetry_change_ns)
+      table.insert("max_asymmetry_change_ns", *limit);
     tables.push_back(std::move(table));
   }
   return tables;
@@ -98,6 +100,10 @@ std::string format_daemon_config(const Scenario& scenario, NodeIndex node,
     toml::array parents = build_parent_tables(config.parents);
     declare_third_party_relays(scenario, node, peers, parents);
     document.insert("parent", std::move(parents));
+    if (config.has_local_reference) {
+      document.insert("reference", toml::table{{"source", "pulses"},
+                                               {"max_error_ns", config.max_reference_error_ns}});
+    }
     toml::table output{{"steer_phc", scenario.steer_phc}};
     // The ideal PHC applies an adjustment exactly, and is no driver that the daemon knows.
     if (scenario.nic == NicModel::kIdeal) output.insert("phc_resolution_ppb", 0);

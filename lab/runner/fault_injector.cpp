@@ -2,6 +2,8 @@
 
 #include <csignal>
 
+#include "lab/model/gnss_receiver.hpp"
+#include "lab/model/oscillator.hpp"
 #include "lab/runner/true_time.hpp"
 
 namespace synctree::lab {
@@ -18,6 +20,17 @@ std::vector<Transition> list_transitions_by_type(const Scenario& scenario) {
   return transitions;
 }
 
+LeaseRenewer::PulseSource make_pulse_source(const RunContext& context, NodeIndex node) {
+  return [context, node,
+          oscillator = Oscillator(describe_oscillator(context.scenario, node))]() mutable {
+    const ScenarioTime time = std::max(read_true_time(context.state), ScenarioTime{});
+    return PulseReport{.clock_time = oscillator.read_time(time).time_since_epoch(),
+                       .true_time = read_gnss_time(context.scenario, node, time).time_since_epoch(),
+                       .is_phc = true,
+                       .utc_offset_s = kUtcOffset / 1s};
+  };
+}
+
 }  // namespace
 
 FaultInjector::FaultInjector(const RunContext& context, ProcessTable& processes,
@@ -28,9 +41,11 @@ FaultInjector::FaultInjector(const RunContext& context, ProcessTable& processes,
       transitions_(list_transitions_by_type(context.scenario)),
       disks_(context.directory, transitions_) {
   for (NodeIndex node = 0; node < context.scenario.nodes.size(); ++node) {
-    if (context.scenario.nodes[node].role != Role::kGrandmaster) continue;
+    const ScenarioNode& entry = context.scenario.nodes[node];
+    if (entry.role != Role::kGrandmaster && !entry.gnss_error_ns) continue;
     lease_renewers_.try_emplace(node,
-                                context.directory.get_node_directory(node) / kControlSocketName);
+                                context.directory.get_node_directory(node) / kControlSocketName,
+                                entry.gnss_error_ns ? make_pulse_source(context, node) : nullptr);
   }
 }
 

@@ -14,8 +14,9 @@ constexpr LeaseRequest kLease{.duration = 5s, .utc_offset_s = kUtcOffset / 1s};
 
 }  // namespace
 
-LeaseRenewer::LeaseRenewer(std::string control_socket_path)
+LeaseRenewer::LeaseRenewer(std::string control_socket_path, PulseSource read_pulse)
     : client_(std::move(control_socket_path), kRequestTimeout),
+      read_pulse_(std::move(read_pulse)),
       thread_([this](const std::stop_token& stop_token) { renew_lease(stop_token); }) {}
 
 void LeaseRenewer::set_reference(bool has_reference) {
@@ -45,7 +46,9 @@ void LeaseRenewer::renew_lease(const std::stop_token& stop_token) {
 }
 
 bool LeaseRenewer::send_state(bool has_reference) const try {
-  if (has_reference) {
+  if (has_reference && read_pulse_) {
+    send_reference_pulse(client_, read_pulse_());
+  } else if (has_reference) {
     renew_reference_lease(client_, kLease);
   } else {
     revoke_reference_lease(client_);

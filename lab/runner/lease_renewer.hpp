@@ -1,18 +1,22 @@
-// Plays the GNSS side of a grandmaster: renews or revokes its reference lease.
+// Plays the GNSS side of a node: renews or revokes its reference lease.
 #pragma once
 
 #include <condition_variable>
+#include <functional>
 #include <mutex>
 #include <thread>
 
-#include "daemon/control/control_client.hpp"
+#include "daemon/control/reference_client.hpp"
 
 namespace synctree::lab {
 
 /// Has its own thread, because a request to a paused daemon blocks.
 class LeaseRenewer {
  public:
-  explicit LeaseRenewer(std::string control_socket_path);
+  using PulseSource = std::function<PulseReport()>;
+
+  /// With `read_pulse`, it sends pulses instead of leases.
+  explicit LeaseRenewer(std::string control_socket_path, PulseSource read_pulse = {});
 
   void set_reference(bool has_reference);
   /// Repeats the current state at once, for a daemon that has just started or resumed.
@@ -24,6 +28,7 @@ class LeaseRenewer {
   [[nodiscard]] bool send_state(bool has_reference) const;
 
   ControlClient client_;
+  PulseSource read_pulse_;
   std::mutex mutex_;
   std::condition_variable_any condition_;
   bool has_reference_ = true;

@@ -68,10 +68,11 @@ void read_set_burst(const TomlTable& table, const Scenario& scenario, ScenarioEv
 void read_reference_loss(const TomlTable& table, const Scenario& scenario, ScenarioEvent& event) {
   event.step_ppb = table.get_number("step_ppb", 0, kSignedFrequencyRange);
   for (const NodeIndex node : event.nodes) {
-    if (scenario.nodes[node].role == Role::kGrandmaster) continue;
-    table.throw_error("nodes",
-                      fmt::format("must match only grandmasters for reference_loss, got {:?}",
-                                  scenario.nodes[node].name));
+    if (scenario.nodes[node].role == Role::kGrandmaster || scenario.nodes[node].gnss_error_ns)
+      continue;
+    table.throw_error("nodes", fmt::format("must match only grandmasters and nodes with "
+                                           "gnss_error_ns for reference_loss, got {:?}",
+                                           scenario.nodes[node].name));
   }
 }
 
@@ -125,6 +126,12 @@ ScenarioEvent read_event(const TomlTable& table, const Scenario& scenario) {
     event.node_patterns.push_back(pattern.to_string());
   }
   read_action_keys(table, scenario, event);
+  event.spoofs_gnss = is_silent_fault(event.action) && table.get_boolean("gnss", false);
+  for (const NodeIndex node : event.nodes) {
+    if (!event.spoofs_gnss || scenario.nodes[node].gnss_error_ns) continue;
+    table.throw_error(
+        "gnss", fmt::format("requires gnss_error_ns, which {:?} lacks", scenario.nodes[node].name));
+  }
   return event;
 }
 

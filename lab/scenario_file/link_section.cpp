@@ -123,10 +123,11 @@ PathLimits read_path_limits(const TomlTable& table, bool is_commissioned) {
   limits.floor_window_s = table.find_number("floor_window_s", kFloorWindowRange);
   limits.max_correction_error_ppm =
       table.get_number("max_correction_error_ppm", limits.max_correction_error_ppm, {0, 1e6});
-  if (limits.max_asymmetry_ns && !limits.min_round_trip_ns && !limits.floor_window_s &&
-      !is_commissioned) {
-    table.throw_error("max_asymmetry_ns",
-                      "needs floor_window_s or min_round_trip_ns, or commissioned = true");
+  limits.max_asymmetry_change_ns = table.find_number("max_asymmetry_change_ns", {0, 1e9});
+  if (limits.min_round_trip_ns || limits.floor_window_s || is_commissioned) return limits;
+  for (const char* key : {"max_asymmetry_ns", "max_asymmetry_change_ns"}) {
+    if (table.find_value(key))
+      table.throw_error(key, "needs floor_window_s or min_round_trip_ns, or commissioned = true");
   }
   return limits;
 }

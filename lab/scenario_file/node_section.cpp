@@ -55,6 +55,16 @@ ScenarioNode read_node(const TomlTable& table, const Scenario& scenario) {
   node.max_clients = static_cast<std::uint32_t>(std::min<double>(max_clients, kMaxNodeCount));
   node.start_s = get_interval(table, "start_s", {}, kTimeRange);
   node.lock_required = table.get_boolean("lock_required", true);
+  node.gnss_error_ns = table.find_number("gnss_error_ns", {0, 1e9});
+  if (node.role == Role::kGrandmaster && node.gnss_error_ns)
+    table.throw_error("gnss_error_ns", "is not allowed for a grandmaster");
+  // A grandmaster with a backup runs as a relay with a local reference.
+  if (node.role == Role::kGrandmaster && !table.get_array("parents").empty()) {
+    node.role = Role::kRelay;
+    node.gnss_error_ns =
+        scenario.oscillator_classes[node.oscillator_class].declared_max_error_ns.value_or(
+            NodeConfig{}.max_reference_error_ns);
+  }
   node.third_party = table.get_boolean("third_party", false);
   if (node.third_party && (node.role != Role::kGrandmaster || scenario.authentication)) {
     table.throw_error("third_party", "requires role = \"grandmaster\" and authentication = false");
@@ -105,10 +115,8 @@ std::vector<NodeIndex> read_parents(const NodeGroup& group, const Scenario& scen
   }
   const bool is_grandmaster =
       read_enum(group.table.get_value("role"), Role::kRadio) == Role::kGrandmaster;
-  if (is_grandmaster != parents.empty()) {
-    group.table.throw_error("parents", is_grandmaster ? "must be empty for a grandmaster"
-                                                      : "must name at least one node");
-  }
+  if (!is_grandmaster && parents.empty())
+    group.table.throw_error("parents", "must name at least one node");
   return parents;
 }
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "lab/checker/wire_observation.hpp"
+#include "lab/model/gnss_receiver.hpp"
 #include "lab/model/node_configuration.hpp"
 
 namespace synctree::lab {
@@ -29,6 +30,7 @@ Host::Host(const SimulationContext& context, NodeIndex node, Outbox& outbox, Pre
       node_(node),
       role_(context.scenario.nodes[node].role),
       is_logged_(context.log.is_enabled(node)),
+      has_receiver_(context.scenario.nodes[node].gnss_error_ns.has_value()),
       random_(context.scenario.derive_node_seed(node, "host")),
       transitions_(list_transitions(context.scenario, node)),
       oscillator_(describe_oscillator(context.scenario, node)),
@@ -145,7 +147,8 @@ void Host::run_process() {
     reset_recovery_.reset_node(process_->get_node(), now_);
   }
   if (!reset_recovery_.accepts_timestamps(now_.monotonic)) port_.discard_input(time_);
-  if (role_ == Role::kGrandmaster && time_ >= lease_renewal_time_) renew_reference_lease();
+  if ((role_ == Role::kGrandmaster || has_receiver_) && time_ >= lease_renewal_time_)
+    renew_reference_lease();
   port_.deliver_input(time_, now_, *process_);
   prefetcher_.load_portion();
   if (now_.monotonic >= process_->get_next_timeout()) process_->handle_timeout(now_);
@@ -159,6 +162,12 @@ void Host::run_process() {
 }
 
 void Host::renew_reference_lease() {
+  if (has_receiver_ && has_reference_) {
+    process_->get_node().add_reference_pulse(
+        now_, {.local_time = now_.oscillator,
+               .time = read_gnss_time(context_.scenario, node_, time_),
+               .time_properties = kGnssTimeProperties});
+  }
   process_->set_reference_lease(now_, {.duration = has_reference_ ? kLeaseDuration : 0s,
                                        .time_properties = kGnssTimeProperties});
   lease_renewal_time_ = time_ + kLeaseRenewalInterval;

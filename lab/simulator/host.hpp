@@ -53,6 +53,7 @@ class Host final : public NodeOutput {
   NodeIndex node_;
   Role role_;
   bool is_logged_;
+  bool has_receiver_;
   bool is_paused_ = false;
   bool has_reference_ = true;
   bool has_served_ = false;

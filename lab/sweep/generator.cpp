@@ -6,6 +6,7 @@
 #include "lab/checker/surveys.hpp"
 #include "lab/model/declared_limits.hpp"
 #include "lab/scenario_file/scenario_file.hpp"
+#include "lab/sweep/random_assistance.hpp"
 #include "lab/sweep/random_classes.hpp"
 #include "lab/sweep/random_events.hpp"
 #include "lab/sweep/random_faults.hpp"
@@ -140,6 +141,12 @@ GeneratedScenario generate_scenario(std::uint64_t seed, std::uint64_t index,
       candidate.events.push_back(draw_event(random, candidate));
     }
   });
+  // A separate stream leaves the other draws as they are without it.
+  RandomChoices gnss_random(derive_seed(derive_seed(seed, index), 1));
+  if (!options.uses_basic_keys && gnss_random.draw_bernoulli(0.15)) {
+    redraw_until(true, schedule,
+                 [&](Schedule& candidate) { add_assistance(gnss_random, candidate); });
+  }
   if (options.breaks_limits) {
     redraw_until(false, schedule, [&](Schedule& candidate) {
       result.fault_kind = add_fault(random, candidate);

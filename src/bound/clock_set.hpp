@@ -96,6 +96,11 @@ class ClockSet {
             assurance_};
   }
 
+  /// Returns the set of a clock that is `offset` ahead of the target.
+  [[nodiscard]] ClockSet shift_time(Duration offset) const {
+    return {anchor_, origin_ + offset, error_ns_, rate_ppb_, limits_, assurance_};
+  }
+
   /// Returns the set after the oscillator has jumped by up to `max_jump_ns` in either direction.
   [[nodiscard]] ClockSet cover_jump(double max_jump_ns) const {
     const double jump_s = max_jump_ns * 1e-9;

@@ -27,6 +27,17 @@ TimeSet DisciplinedClock::compute_set(OscillatorTime time, Duration disciplined_
           Interval{}.widen(max_rate_ppb), rate_limits};
 }
 
+TimeSet make_pulse_set(OscillatorTime local_time, ReferenceTime time, double max_error_ns,
+                       const OscillatorLimits& limits) {
+  constexpr double kRoundingErrorNs = 1;
+  const OscillatorLimits rate_limits = compute_relative_limits(limits);
+  return {local_time,
+          time,
+          Interval{}.widen(max_error_ns + kRoundingErrorNs),
+          {-rate_limits.max_offset_ppb, rate_limits.max_offset_ppb},
+          rate_limits};
+}
+
 TimeSet compute_holdover_set(const TimeSet& last, const OscillatorLimits& limits) {
   OscillatorLimits rate_limits = compute_relative_limits(limits);
   rate_limits.max_drift_ppb_per_s = 0;

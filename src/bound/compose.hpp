@@ -15,6 +15,10 @@ struct DisciplinedClock {
   [[nodiscard]] TimeSet compute_set(OscillatorTime time, Duration disciplined_duration) const;
 };
 
+/// Returns the set that one pulse of a local reference gives. `limits` are the oscillator's.
+[[nodiscard]] TimeSet make_pulse_set(OscillatorTime local_time, ReferenceTime time,
+                                     double max_error_ns, const OscillatorLimits& limits);
+
 /// Returns the set of a disciplined clock that has lost its reference, from its `last` set. The
 /// slow rate may jump when the steering ends, but stays within the offset limit.
 [[nodiscard]] TimeSet compute_holdover_set(const TimeSet& last, const OscillatorLimits& limits);

@@ -32,9 +32,13 @@ std::optional<LinkSet> compute_limited_box(const PhaseSet<RemoteTime>& set, Osci
 
 }  // namespace
 
-LinkBound::LinkBound(const LinkLimits& limits) {
+LinkBound::LinkBound(const LinkLimits& limits, RouteCalibrations calibrations) {
   set_limits(limits);
   declare_path(limits.path);
+  if (path_.max_asymmetry_change_ns) {
+    calibration_ =
+        std::make_unique<Calibration>(*path_.max_asymmetry_change_ns, std::move(calibrations));
+  }
 }
 
 void LinkBound::set_limits(const LinkLimits& limits) {
@@ -74,9 +78,17 @@ void LinkBound::declare_path(const PathLimits& path) {
   }
 }
 
-LinkConstraint LinkBound::make_constraint(const Sample& sample, double floor_ns) const {
-  const double min_delay_ns =
-      std::max(floor_ns / 2 - path_.max_asymmetry_ns.value_or(floor_ns), 0.0);
+double LinkBound::compute_min_delay_ns(double floor_ns) const {
+  return std::max(floor_ns / 2 - path_.max_asymmetry_ns.value_or(floor_ns), 0.0);
+}
+
+LinkConstraint LinkBound::make_surveyed_constraint(const Sample& sample) const {
+  const std::optional<RouteCalibration> route = find_route_calibration();
+  return make_constraint(sample, std::max(compute_min_delay_ns(get_floor_ns()),
+                                          route ? route->min_delay_ns[sample.direction] : 0));
+}
+
+LinkConstraint LinkBound::make_constraint(const Sample& sample, double min_delay_ns) const {
   return {sample.direction, sample.local_time, sample.remote_time,
           sample_error_ns_ + compute_correction_error_ns(sample, path_) -
               min_delay_ns * duration_scale_};
@@ -142,12 +154,34 @@ void LinkBound::process_exchange(std::span<const Sample> samples, AcceptedSample
   lowest_round_trip_ns_ = std::min(lowest_round_trip_ns_.value_or(kUnlimitedNs), *round_trip_ns);
   if (is_recent_set_enabled_) update_recent_set(pair);
   if (survey_) survey_exchange(pair, *round_trip_ns);
+  if (!calibration_ || !lowest_round_trip_ns_ || get_floor_ns() <= 0) return;
+  const double lowest_ns = survey_ && survey_->get_floor_ns() > 0
+                               ? survey_->export_range_ns().value().high
+                               : *lowest_round_trip_ns_;
+  calibration_->set_round_trip({get_floor_ns(), std::max(get_floor_ns(), lowest_ns)},
+                               2 * sample_error_ns_);
+  uncalibrated_samples_.assign(samples.begin(), samples.end());
+}
+
+void LinkBound::calibrate(const TimeSet& parent, const TimeSet& independent) {
+  for (const Sample& sample : uncalibrated_samples_) {
+    const TimeSet local = independent.extrapolate(sample.local_time);
+    const TimeSet remote =
+        parent.extrapolate(OscillatorTime{sample.remote_time.time_since_epoch()});
+    const ReferenceTime origin = local.compute_midpoint().time;
+    const Interval difference_ns =
+        remote.compute_error_ns(origin) + local.compute_error_ns(origin).scale(-1);
+    calibration_->add_delay(sample.direction, difference_ns.scale(get_sign(sample.direction)).high +
+                                                  make_constraint(sample, 0).limit_ns);
+    calibration_->promote_pending(sample.local_time, compute_min_delay_ns(get_floor_ns()));
+  }
+  uncalibrated_samples_.clear();
 }
 
 bool LinkBound::check_sample(const Sample& sample) {
   if (!proven_set_) return true;
   const PhaseSet<RemoteTime>& set = surveyed_set_ ? surveyed_set_->get_set() : *proven_set_;
-  const Interval queueing_ns = set.compute_slack_ns(make_constraint(sample, get_floor_ns()));
+  const Interval queueing_ns = set.compute_slack_ns(make_surveyed_constraint(sample));
   if (queueing_ns.high < 0) return false;
   if (is_near_edge(queueing_ns.high, queueing_ns.get_width()))
     edge_contacts_[sample.direction] = {sample.local_time, queueing_ns.high};
@@ -200,9 +234,9 @@ bool LinkBound::handle_low_round_trip(const LowExchange& exchange) {
 
 void LinkBound::refute_floor(OscillatorTime time, double max_round_trip_ns) {
   ++refutation_count_;
-  ++floor_change_count_;
   const std::optional<LinkSet> earlier_set =
       surveyed_set_ ? surveyed_set_->get_earlier_set() : compute_set(time);
+  change_floor();
   if (max_round_trip_ns < declared_floor_ns_) {
     declared_floor_ns_ = 0;
     reset_phase();
@@ -217,6 +251,15 @@ void LinkBound::refute_floor(OscillatorTime time, double max_round_trip_ns) {
         std::make_unique<RefutedFloor>(RefutedFloor{*earlier_set, *earlier_set, kUnlimitedNs});
 }
 
+void LinkBound::change_floor() {
+  ++floor_change_count_;
+  if (!calibration_) return;
+  calibration_->leave_route();
+  lowest_round_trip_ns_.reset();
+  surveyed_set_.reset();
+  recent_set_.reset();
+}
+
 // Rule 2.
 void LinkBound::break_link() {
   ++break_count_;
@@ -226,6 +269,7 @@ void LinkBound::break_link() {
 
 void LinkBound::reset_phase() {
   edge_contacts_ = {};
+  uncalibrated_samples_.clear();
   unpaired_samples_.clear();
   proven_set_.reset();
   surveyed_set_.reset();
@@ -235,36 +279,36 @@ void LinkBound::reset_phase() {
 }
 
 bool LinkBound::apply_sample(const Sample& sample) {
-  const LinkConstraint proven = make_constraint(sample, declared_floor_ns_);
+  const LinkConstraint proven = make_constraint(sample, compute_min_delay_ns(declared_floor_ns_));
   if (!proven_set_) proven_set_ = make_prior(sample);
   if (!proven_set_->apply_constraint(proven, Assurance::kProven)) return false;
-  const double floor_ns = get_floor_ns();
-  if (!surveyed_set_ && floor_ns > declared_floor_ns_) {
-    surveyed_set_ = std::make_unique<SurveyedSet>(*proven_set_, survey_->get_window());
+  if (!surveyed_set_ && (get_floor_ns() > declared_floor_ns_ || find_route_calibration())) {
+    surveyed_set_ =
+        std::make_unique<SurveyedSet>(*proven_set_, survey_ ? survey_->get_window() : kHorizon);
   }
-  if (surveyed_set_ && !survey_ &&
+  if (surveyed_set_ && !survey_ && !calibration_ &&
       proven_set_->compute_box(sample.local_time)
           .supersedes(surveyed_set_->get_set().compute_box(sample.local_time))) {
     surveyed_set_.reset();
   }
-  return !surveyed_set_ || surveyed_set_->add_constraints(proven, make_constraint(sample, floor_ns),
-                                                          exchange_period_);
+  return !surveyed_set_ ||
+         surveyed_set_->add_constraints(proven, make_surveyed_constraint(sample), exchange_period_);
 }
 
 void LinkBound::update_recent_set(const PerDirection<Sample>& samples) {
   if (!recent_set_) recent_set_ = std::make_unique<PhaseSet<RemoteTime>>(make_prior(samples[0]));
   for (const Sample& sample : samples)
-    recent_set_->apply_constraint(make_constraint(sample, get_floor_ns()), Assurance::kSurveyed);
+    recent_set_->apply_constraint(make_surveyed_constraint(sample), Assurance::kSurveyed);
 }
 
 void LinkBound::survey_exchange(const PerDirection<Sample>& samples, double round_trip_ns) {
   const Sample& reply = samples[kDownstream];
   const SurveyEvent event = survey_->add_exchange(samples, exchange_period_, limits_);
-  if (event == SurveyEvent::kLongerRoute) ++floor_change_count_;
+  if (event == SurveyEvent::kLongerRoute) change_floor();
   if (event == SurveyEvent::kRefutedFloor) refute_floor(reply.local_time, get_floor_ns());
   if (survey_->compute_progress() == 1) refuted_floor_.reset();
   if (!refuted_floor_ || round_trip_ns > refuted_floor_->lowest_round_trip_ns) return;
-  const double min_delay_ns = -make_constraint(reply, round_trip_ns).limit_ns;
+  const double min_delay_ns = -make_constraint(reply, compute_min_delay_ns(round_trip_ns)).limit_ns;
   refuted_floor_->lowest_round_trip_ns = round_trip_ns;
   refuted_floor_->lower_set = {
       reply.local_time,

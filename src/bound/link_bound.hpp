@@ -3,6 +3,7 @@
 
 #include <memory>
 
+#include "bound/calibration.hpp"
 #include "bound/floor_survey.hpp"
 #include "bound/surveyed_set.hpp"
 
@@ -16,7 +17,8 @@ class LinkBound {
  public:
   using AcceptedSamples = boost::container::static_vector<Sample, 3>;
 
-  explicit LinkBound(const LinkLimits& limits);
+  /// `calibrations` are those of an earlier link on the same path.
+  explicit LinkBound(const LinkLimits& limits, RouteCalibrations calibrations = {});
 
   /// An upstream sample waits for the downstream sample of its exchange, or for two later ones.
   /// Returns the samples that entered the set in this call.
@@ -36,6 +38,18 @@ class LinkBound {
   void restore_survey(std::optional<Interval> range_ns);
   /// Discards the recent set. If `is_enabled`, a new one holds the exchanges from now on.
   void restart_recent_set(bool is_enabled);
+
+  /// Measures the newest packets against `parent`, the set that the parent serves, and against
+  /// `independent`, which another source gave. It needs `max_asymmetry_change_ns`.
+  void calibrate(const TimeSet& parent, const TimeSet& independent);
+  void roll_back_calibration() {
+    if (calibration_) calibration_->roll_back();
+  }
+  /// Null without `max_asymmetry_change_ns`.
+  [[nodiscard]] const Calibration* get_calibration() const { return calibration_.get(); }
+  [[nodiscard]] std::optional<RouteCalibration> find_route_calibration() const {
+    return calibration_ ? calibration_->find_current() : std::nullopt;
+  }
 
   /// Empty until each direction has a sample.
   [[nodiscard]] std::optional<LinkSet> compute_set(OscillatorTime time) const;
@@ -90,6 +104,7 @@ class LinkBound {
   bool handle_low_round_trip(const LowExchange& exchange);
   void refute_floor(OscillatorTime time, double max_round_trip_ns);
   void break_link();
+  void change_floor();
   [[nodiscard]] bool apply_sample(const Sample& sample);
   void update_recent_set(const PerDirection<Sample>& samples);
   void survey_exchange(const PerDirection<Sample>& samples, double round_trip_ns);
@@ -97,7 +112,9 @@ class LinkBound {
   [[nodiscard]] PathLimits widen_correction_limit(PathLimits path) const;
   [[nodiscard]] double compute_max_round_trip_ns(double gap_ns) const;
   [[nodiscard]] bool check_sample(const Sample& sample);
-  [[nodiscard]] LinkConstraint make_constraint(const Sample& sample, double floor_ns) const;
+  [[nodiscard]] LinkConstraint make_constraint(const Sample& sample, double min_delay_ns) const;
+  [[nodiscard]] LinkConstraint make_surveyed_constraint(const Sample& sample) const;
+  [[nodiscard]] double compute_min_delay_ns(double floor_ns) const;
   [[nodiscard]] PhaseSet<RemoteTime> make_prior(const Sample& sample) const;
 
   PathLimits path_;
@@ -120,7 +137,9 @@ class LinkBound {
   std::unique_ptr<LowExchange> low_exchange_;
   boost::container::static_vector<Sample, 2> unpaired_samples_;  ///< Upstream; the oldest first.
   std::unique_ptr<FloorSurvey> survey_;
-  std::unique_ptr<SurveyedSet> surveyed_set_;  ///< Exists once the survey has raised the floor.
+  std::unique_ptr<Calibration> calibration_;
+  std::vector<Sample> uncalibrated_samples_;   ///< The newest exchange, until `calibrate` takes it.
+  std::unique_ptr<SurveyedSet> surveyed_set_;  ///< Once a survey or a calibration applies.
   std::unique_ptr<RefutedFloor> refuted_floor_;
   std::unique_ptr<PhaseSet<RemoteTime>> recent_set_;
   std::optional<PhaseSet<RemoteTime>> proven_set_;

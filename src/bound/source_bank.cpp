@@ -42,10 +42,13 @@ void SourceBank::assess_sources(Instant now) {
 // Rule 2.
 void SourceBank::process_source_events() {
   bool has_new_suspect = false;
+  bool has_wrong_set = false;
   const bool had_suspect = std::exchange(has_suspect_, false);
   for (SourceBound* source : sources_) {
     const bool is_newly_suspect = std::exchange(source->is_newly_suspect_, false);
-    if ((std::exchange(source->is_withdrawn_, false) || is_newly_suspect) && history_ &&
+    const bool was_wrong = std::exchange(source->is_withdrawn_, false) || is_newly_suspect;
+    has_wrong_set |= was_wrong;
+    if (was_wrong && history_ &&
         std::exchange(source->use_time_, MonotonicTime::min()) >= history_->get_checkpoint().time) {
       history_->roll_back();
       ++state_.withdrawal_count;
@@ -53,10 +56,13 @@ void SourceBank::process_source_events() {
     has_new_suspect |= is_newly_suspect;
     has_suspect_ |= source->is_suspect();
   }
+  for (SourceBound* source : sources_) {
+    if (has_wrong_set && source->link_) source->link_->roll_back_calibration();
+  }
   if (!has_new_suspect && has_suspect_ == had_suspect) return;
   for (SourceBound* source : sources_) {
-    if (!source->link_) continue;
-    source->link_->restart_recent_set(has_suspect_);
+    source->has_recent_pulse_ = false;
+    if (source->link_) source->link_->restart_recent_set(has_suspect_);
   }
 }
 
@@ -233,11 +239,24 @@ std::optional<TimeSet> SourceBank::find_cover(OscillatorTime now, SourceBound& o
   for (const SourceBound* source : sources_) {
     if (source == &origin || !source->is_current() || source->is_suspect() || !cover) continue;
     if (const std::optional<TimeSet> recent_set = source->compute_recent_set(now)) {
-      cover = cover->intersect(*recent_set);
+      cover = recent_set->intersect(*cover);
+      if (cover) cover = cover->extrapolate(now);
       origin.is_cover_dismissed_ = !origin.is_answering_;
     }
   }
   return cover;
+}
+
+// A link never calibrates itself, not even through a parent whose time came back over that link.
+void SourceBank::calibrate_links(const SourceBound& active) {
+  for (SourceBound* source : sources_) {
+    if (!source->link_ || source->link_->get_calibration() == nullptr) continue;
+    const bool may_be_descendant =
+        active.link_ ? is_relay_ && source->state_.steps_removed > active.state_.steps_removed + 1
+                     : source->state_.grandmaster == active.state_.grandmaster;
+    if (source != &active && !may_be_descendant && source->is_answering_ && source->is_truechimer())
+      source->link_->calibrate(source->served_.time, active.get_set().value());
+  }
 }
 
 std::optional<TimeVerdict> SourceBank::decide_time(Instant now, const SourceBound* active,
@@ -274,8 +293,10 @@ std::optional<TimeVerdict> SourceBank::decide_time(Instant now, const SourceBoun
     served.time = served.time.compute_hull(*cover);
     has_alarm_ |= !own_set.overlaps(*cover) || count_current(false) == 0;
   }
+  if (active != nullptr && active->is_current() && history_ && !has_alarm_)
+    calibrate_links(*active);
   served.is_confirmed =
-      active != nullptr && active->link_ && active->link_->is_confirmed(now.oscillator);
+      active != nullptr && (!active->link_ || active->link_->is_confirmed(now.oscillator));
   // Rule 6.
   if (active != nullptr && active->is_suspect()) {
     served.followed_time = active->get_set().value_or(served.time).extrapolate(now.oscillator);

@@ -75,6 +75,7 @@ class SourceBank {
   [[nodiscard]] bool has_vote(MonotonicTime now, const SourceBound& source) const;
   [[nodiscard]] int count_current(bool is_suspect) const;
 
+  void calibrate_links(const SourceBound& active);
   [[nodiscard]] bool may_narrow(const SourceBound& source) const;
   TimeSet compute_own_set(Instant now, const TimeSet& base, const SourceBound* active);
   [[nodiscard]] TimeSet intersect_truechimers(MonotonicTime now, TimeSet set,

@@ -17,13 +17,18 @@ bool update_value(Value& variable, Value value) {
 
 void SourceBound::start_link(const LinkLimits& limits) {
   stored_survey_ns_ = export_survey_ns();
-  link_.emplace(limits).restore_survey(stored_survey_ns_);
+  link_.emplace(limits, export_calibrations()).restore_survey(stored_survey_ns_);
   break_count_ = refutation_count_ = floor_change_count_ = 0;
 }
 
 std::optional<Interval> SourceBound::export_survey_ns() const {
   const FloorSurvey* const survey = link_ ? link_->get_survey() : nullptr;
   return survey != nullptr ? survey->export_range_ns() : stored_survey_ns_;
+}
+
+RouteCalibrations SourceBound::export_calibrations() const {
+  const Calibration* const calibration = link_ ? link_->get_calibration() : nullptr;
+  return calibration != nullptr ? calibration->get_routes() : stored_calibrations_;
 }
 
 void SourceBound::update_set(Instant now, const ServedTime& served,
@@ -61,20 +66,7 @@ void SourceBound::update_set(Instant now, const ServedTime& served,
   // One set never mixes two grandmasters.
   if (update_value(state_.grandmaster, grandmaster.identity)) polygon_.reset();
   state_.steps_removed = grandmaster.steps_removed;
-  if (polygon_ && !polygon_->apply_box(composed)) {
-    mark_suspect(now.monotonic, FalsetickerReason::kBrokenLimits);
-    withdraw_set();
-  }
-  if (!polygon_) {
-    set_start_ = now.monotonic;
-    if (is_suspect()) state_.falseticker_reason = FalsetickerReason::kBrokenLimits;
-  }
-  // A polygon keeps the lowest assurance of its history, so a higher one replaces that history.
-  if (!polygon_ || composed.get_assurance() > state_.set.value().get_assurance())
-    polygon_.emplace(composed);
-  state_.set = polygon_->compute_box(now.oscillator);
-  is_updated_ = true;
-  is_cover_dismissed_ = false;
+  narrow_set(now, composed);
 
   inherited_cover_.reset();
   followed_set_.reset();
@@ -85,6 +77,31 @@ void SourceBound::update_set(Instant now, const ServedTime& served,
     if (!served.follows_suspect)
       followed_set_ = compose_sets(*link_set, *served.followed_time, local_limits_);
   }
+}
+
+void SourceBound::add_pulse(Instant now, const TimeSet& pulse, ClockIdentity identity) {
+  // A receiver that acquires the signal again gives a newer set, which can clear a suspicion.
+  if (!is_answering_ && is_suspect()) withdraw_set();
+  state_.grandmaster = identity;
+  served_.time = pulse;
+  has_lease_ = has_recent_pulse_ = true;
+  narrow_set(now, pulse);
+}
+
+void SourceBound::narrow_set(Instant now, const TimeSet& set) {
+  if (polygon_ && !polygon_->apply_box(set)) {
+    mark_suspect(now.monotonic, FalsetickerReason::kBrokenLimits);
+    withdraw_set();
+  }
+  if (!polygon_) {
+    set_start_ = now.monotonic;
+    if (is_suspect()) state_.falseticker_reason = FalsetickerReason::kBrokenLimits;
+  }
+  // A polygon keeps the lowest assurance of its history, so a higher one replaces that history.
+  if (!polygon_ || set.get_assurance() > state_.set.value().get_assurance()) polygon_.emplace(set);
+  state_.set = polygon_->compute_box(now.oscillator);
+  is_updated_ = true;
+  is_cover_dismissed_ = false;
 }
 
 void SourceBound::mark_suspect(MonotonicTime now, FalsetickerReason reason) {
@@ -108,7 +125,8 @@ void SourceBound::discard_set() {
 }
 
 std::optional<TimeSet> SourceBound::compute_recent_set(OscillatorTime now) const {
-  const std::optional<LinkSet> link_set = link_.value().compute_recent_set(now);
+  if (!link_) return has_recent_pulse_ ? std::optional{served_.time} : std::nullopt;
+  const std::optional<LinkSet> link_set = link_->compute_recent_set(now);
   return link_set ? std::optional{compose_link(*link_set)} : std::nullopt;
 }
 

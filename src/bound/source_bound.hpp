@@ -41,14 +41,18 @@ class SourceBound {
   SourceBound(std::uint64_t key, const OscillatorLimits& local_limits)
       : state_{.key = key}, local_limits_(local_limits) {}
 
-  /// Replaces the link, and keeps its survey.
+  /// Replaces the link, and keeps its survey and its calibrations.
   void start_link(const LinkLimits& limits);
   void restore_survey(Interval range_ns) { stored_survey_ns_ = range_ns; }
   [[nodiscard]] std::optional<Interval> export_survey_ns() const;
+  void restore_calibrations(RouteCalibrations routes) { stored_calibrations_ = std::move(routes); }
+  [[nodiscard]] RouteCalibrations export_calibrations() const;
 
   /// Takes the parent's newest reply. `has_lease` is false if its lease had expired.
   void update_set(Instant now, const ServedTime& served, const GrandmasterData& grandmaster,
                   bool has_lease);
+  /// Takes the set of one pulse, if this source is the local reference of the node `identity`.
+  void add_pulse(Instant now, const TimeSet& pulse, ClockIdentity identity);
   void set_answering(bool is_answering) { is_answering_ = is_answering; }
 
   /// The link exists from the first `start_link` on.
@@ -78,6 +82,7 @@ class SourceBound {
  private:
   friend class SourceBank;
 
+  void narrow_set(Instant now, const TimeSet& set);
   void mark_suspect(MonotonicTime now, FalsetickerReason reason);
   void withdraw_set();
   void discard_set();
@@ -108,6 +113,8 @@ class SourceBound {
   ServedTime served_;
   OscillatorLimits local_limits_;
   std::optional<Interval> stored_survey_ns_;
+  RouteCalibrations stored_calibrations_;
+  bool has_recent_pulse_ = false;  ///< The pulse in `served_` is newer than every suspicion.
   /// True time moves against only the local oscillator, so earlier compositions narrow later ones.
   std::optional<PhaseSet<ReferenceTime>> polygon_;
   std::optional<LinkBound> link_;

@@ -5,6 +5,8 @@
 #include <cstdint>
 #include <optional>
 
+#include "core/data_sets.hpp"
+
 namespace synctree {
 
 inline constexpr std::uint8_t kFinestClockAccuracy = 0x17;    // 1 ps
@@ -28,6 +30,12 @@ inline constexpr std::uint8_t kUnknownClockAccuracy = 0xFE;
     if (decode_clock_accuracy(value) >= max_error_ns) return value;
   }
   return kUnknownClockAccuracy;
+}
+
+/// Returns the ITU-T G.8275.2 quality of a clock that is locked to a primary reference.
+[[nodiscard]] inline ClockQuality make_locked_quality(double max_error_ns) {
+  constexpr std::uint16_t kLockedVariance = 0x4E5D;
+  return {kClassLockedGrandmaster, encode_clock_accuracy(max_error_ns), kLockedVariance};
 }
 
 }  // namespace synctree

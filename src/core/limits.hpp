@@ -26,6 +26,8 @@ struct PathLimits {
   std::optional<double> floor_window_s;
   /// Limit on the frequency error of a transparent clock, which scales its correctionField.
   double max_correction_error_ppm = 200;
+  /// Limit on the change of the asymmetry on one route. It enables calibration.
+  std::optional<double> max_asymmetry_change_ns;
 
   friend bool operator==(const PathLimits&, const PathLimits&) = default;
 };

@@ -56,6 +56,21 @@ std::int64_t get_integer(const Json& request, const char* key, std::int64_t min,
   return value;
 }
 
+UtcReport read_utc_report(const Json& request) {
+  UtcReport report{.leap_s = static_cast<int>(get_integer(request, "leap_s", -1, 1))};
+  if (request.contains("utc_offset_s")) {
+    report.utc_offset_s = get_integer(request, "utc_offset_s", 0, kMaxUtcOffsetS);
+  }
+  return report;
+}
+
+PulseReport read_pulse(const Json& request) {
+  const UtcReport report = read_utc_report(request);
+  return {Duration{get_integer(request, "clock_time_ns", 0, kMaxPulseTime.count())},
+          Duration{get_integer(request, "true_time_ns", 0, kMaxPulseTime.count())},
+          request.at("is_phc").get<bool>(), report.utc_offset_s, report.leap_s};
+}
+
 void log_warning(std::string_view event_name, std::string_view cause) {
   log_event(LogLevel::kWarning, event_name, {{"cause", cause}});
 }
@@ -96,7 +111,8 @@ Daemon::Daemon(EventLoop& loop, std::string config_path)
              {"address", format_endpoint(config_.runtime.bind_endpoint)},
              {"state", to_string(runtime_.get_status().clock.state)}});
   alarms_.update_alarm(Alarm::kCannotLock, check_lock_feasibility(config_).error);
-  if (config_.node.role == Role::kGrandmaster) reference_monitor_.emplace(loop_, runtime_, config_);
+  if (config_.node.role == Role::kGrandmaster || config_.node.has_local_reference)
+    reference_monitor_.emplace(loop_, runtime_, config_);
 }
 
 void Daemon::run() {
@@ -138,6 +154,8 @@ Json Daemon::execute_command(const std::string& command, const Json& request) {
     set_draining(command == "drain");
   } else if (command == "renew-reference") {
     renew_reference(request);
+  } else if (command == "reference-pulse") {
+    get_leased_reference().add_pulse(read_pulse(request));
   } else if (command == "revoke-reference") {
     get_leased_reference().revoke_lease();
   } else {
@@ -213,19 +231,18 @@ void Daemon::set_draining(bool draining) {
 }
 
 void Daemon::renew_reference(const Json& request) {
+  if (config_.node.has_local_reference)
+    throw ControlError("a local reference takes pulses, and no lease");
   ReferenceMonitor& reference = get_leased_reference();
   const Duration max_expiry = read_monotonic_time().time_since_epoch() + kMaxLeaseDuration;
   const Duration expiry{get_integer(request, "expiry_ns", 0, max_expiry.count())};
-  UtcReport report{.leap_s = static_cast<int>(get_integer(request, "leap_s", -1, 1))};
-  if (request.contains("utc_offset_s")) {
-    report.utc_offset_s = get_integer(request, "utc_offset_s", 0, kMaxUtcOffsetS);
-  }
-  reference.renew_lease(MonotonicTime{expiry}, report);
+  reference.renew_lease(MonotonicTime{expiry}, read_utc_report(request));
 }
 
 ReferenceMonitor& Daemon::get_leased_reference() {
-  if (!reference_monitor_ || config_.reference.source != ReferenceSource::kLease) {
-    throw ControlError(R"(only a grandmaster with reference.source = "lease" takes a lease)");
+  if (!reference_monitor_ || config_.reference.is_polled()) {
+    throw ControlError(R"(only a grandmaster with reference.source = "lease" takes a lease, )"
+                       R"(and a relay or radio needs [reference] for pulses)");
   }
   return *reference_monitor_;
 }

@@ -1,6 +1,7 @@
 #include "daemon/reference_monitor.hpp"
 
 #include <algorithm>
+#include <utility>
 
 #include "linux/posix_clock.hpp"
 
@@ -11,6 +12,10 @@ constexpr Duration kPollInterval = 125ms;
 constexpr Duration kPolledLeaseDuration = 2s;
 // TAI - UTC was 10 s in 1972. A smaller kernel value means that nothing has set it.
 constexpr int kMinUtcOffsetS = 10;
+/// A servo that is still converging crosses zero, so one small offset shows nothing.
+constexpr int kMinAgreeingPulseCount = 4;
+/// The share of `max_error_ns` for the measured offset. The rest is for the receiver and its cable.
+constexpr double kServoErrorShare = 0.5;
 
 }  // namespace
 
@@ -38,13 +43,13 @@ ReferenceMonitor::ReferenceMonitor(EventLoop& loop, NodeRuntime& runtime,
       node_config_(config.node),
       utc_offset_store_(config.state_file_path + ".utc", config_.utc_offset_s),
       poll_timer_(loop, [this] { poll_reference(); }) {
-  const bool is_polled = config_.source != ReferenceSource::kLease;
+  const bool is_polled = config_.is_polled();
   lease_.time_properties.current_utc_offset = config_.utc_offset_s;
   lease_.time_properties.time_source = is_polled ? kTimeSourceOther : kTimeSourceGnss;
   if (config.runtime.timestamp_mode == TimestampMode::kSoftware) {
     system_timescale_.emplace(utc_offset_store_.load_offset(read_clock(CLOCK_REALTIME)));
   }
-  if (is_polled) {
+  if (is_polled || (node_config_.has_local_reference && system_timescale_)) {
     poll_timer_.set_period(kPollInterval);
     poll_reference();
   }
@@ -75,7 +80,57 @@ void ReferenceMonitor::revoke_lease() {
   apply_lease(read_monotonic_time());
 }
 
+void ReferenceMonitor::add_pulse(const PulseReport& pulse) {
+  if (pulse.is_phc == system_timescale_.has_value()) {
+    throw ControlError(
+        R"(network.timestamping must be "hardware" for the pulses of ts2phc, and "software" for those of gpsd)");
+  }
+  node_config_.has_local_reference ? forward_pulse(pulse) : check_steered_clock(pulse);
+}
+
+void ReferenceMonitor::check_steered_clock(const PulseReport& pulse) {
+  const MonotonicTime now = read_monotonic_time();
+  const Duration age =
+      read_clock(pulse.is_phc ? runtime_.get_clock_id() : CLOCK_REALTIME) - pulse.clock_time;
+  if (age < 0s || age >= kPolledLeaseDuration)
+    throw ControlError("the pulse is not from the last 2 s of the daemon's clock");
+  if (pulse.clock_time - std::exchange(previous_pulse_time_, pulse.clock_time) >
+      2 * kPolledLeaseDuration)
+    agreeing_pulse_count_ = 0;
+  if (std::abs(to_nanoseconds(pulse.clock_time - pulse.true_time)) >
+      kServoErrorShare * node_config_.max_reference_error_ns) {
+    agreeing_pulse_count_ = 0;
+    revoke_lease();
+    throw ControlError("the clock's offset from the pulse is above half of reference.max_error_ns");
+  }
+  agreeing_pulse_count_ = std::min(agreeing_pulse_count_ + 1, kMinAgreeingPulseCount);
+  if (agreeing_pulse_count_ == kMinAgreeingPulseCount)
+    renew_lease(now - age + kPolledLeaseDuration, {pulse.utc_offset_s, pulse.leap_s});
+}
+
+void ReferenceMonitor::forward_pulse(const PulseReport& report) {
+  ReferencePulse pulse{
+      .local_time = OscillatorTime{report.clock_time},
+      .time = ReferenceTime{report.true_time},
+      .time_properties = {.current_utc_offset = report.utc_offset_s.value_or(config_.utc_offset_s),
+                          .leap61 = report.leap_s > 0,
+                          .leap59 = report.leap_s < 0,
+                          .current_utc_offset_valid = report.utc_offset_s.has_value()}};
+  if (!report.is_phc) {
+    if (!report.utc_offset_s)
+      throw ControlError("the receiver reports no UTC offset, so --utc-offset-s is required");
+    converter_.add_sample(read_cross_timestamp());
+    const std::optional<CrossTimestamp> converted = converter_.convert_timestamp(report.clock_time);
+    if (!converted) throw ControlError("the pulse is not from the recent past of the system clock");
+    pulse.local_time = converted->raw_time;
+    pulse.conversion_error_ns = to_nanoseconds(converted->uncertainty);
+    pulse.time += *report.utc_offset_s * 1s;
+  }
+  runtime_.call_node([&](Node& node, Instant now) { node.add_reference_pulse(now, pulse); });
+}
+
 void ReferenceMonitor::poll_reference() {
+  if (node_config_.has_local_reference) return converter_.add_sample(read_cross_timestamp());
   const MonotonicTime expiry = read_monotonic_time() + kPolledLeaseDuration;
   std::optional<UtcReport> report = UtcReport{};
   if (config_.source == ReferenceSource::kKernel) {

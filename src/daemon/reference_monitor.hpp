@@ -1,4 +1,4 @@
-// Tells a grandmaster's node whether its reference is healthy.
+// Tells a node whether its reference is healthy, and passes on the pulses of a local reference.
 #pragma once
 
 #include <sys/timex.h>
@@ -6,9 +6,11 @@
 #include <optional>
 
 #include "daemon/config/daemon_config.hpp"
+#include "daemon/control/reference_client.hpp"
 #include "daemon/system_timescale.hpp"
 #include "daemon/utc_offset_store.hpp"
 #include "linux/node_runtime.hpp"
+#include "linux/realtime_converter.hpp"
 
 namespace synctree {
 
@@ -31,9 +33,13 @@ class ReferenceMonitor {
 
   void renew_lease(MonotonicTime expiry, const UtcReport& report);
   void revoke_lease();
+  /// On a grandmaster, pulses that agree with its clock renew the lease. Throws `ControlError`.
+  void add_pulse(const PulseReport& pulse);
 
  private:
   void poll_reference();
+  void check_steered_clock(const PulseReport& pulse);
+  void forward_pulse(const PulseReport& report);
   void apply_lease(MonotonicTime expiry);
 
   NodeRuntime& runtime_;
@@ -42,6 +48,9 @@ class ReferenceMonitor {
   std::optional<SystemTimescale> system_timescale_;  ///< Absent for a PHC, which keeps TAI.
   UtcOffsetStore utc_offset_store_;
   ReferenceLease lease_;
+  RealtimeConverter converter_;
+  int agreeing_pulse_count_ = 0;
+  Duration previous_pulse_time_{};
   Timer poll_timer_;
 };
 

@@ -31,15 +31,43 @@ Interval parse_survey(const nlohmann::json& json) {
   return {floor_ns, read_number<double>(json, "lowest_round_trip_ns", {floor_ns, kMaxDelayNs})};
 }
 
+nlohmann::json format_survey(Interval range_ns) {
+  return {{"floor_ns", range_ns.low}, {"lowest_round_trip_ns", range_ns.high}};
+}
+
+RouteCalibrations parse_calibrations(const nlohmann::json& json) {
+  if (!json.is_array() || json.size() > kMaxCalibratedRouteCount) {
+    throw InputError(
+        fmt::format("calibrations must be arrays of at most {} routes", kMaxCalibratedRouteCount));
+  }
+  RouteCalibrations routes;
+  for (const nlohmann::json& route : json) {
+    const Interval range_ns{-kMaxDelayNs, kMaxDelayNs};
+    routes.push_back({parse_survey(route),
+                      {read_number<double>(route, "min_downstream_delay_ns", range_ns),
+                       read_number<double>(route, "min_upstream_delay_ns", range_ns)}});
+    if (routes.back().compute_asymmetry_ns().get_width() < -1)
+      throw InputError("the delays of a calibration must add up to at most its floor_ns");
+  }
+  return routes;
+}
+
 }  // namespace
 
 std::string format_state_file(const SavedState& state) {
   nlohmann::json surveys = nlohmann::json::object();
-  for (const auto& [endpoint, range_ns] : state.surveys_ns) {
-    surveys[endpoint] = {{"floor_ns", range_ns.low}, {"lowest_round_trip_ns", range_ns.high}};
-  }
-  const nlohmann::json json{
+  for (const auto& [endpoint, range_ns] : state.surveys_ns)
+    surveys[endpoint] = format_survey(range_ns);
+  nlohmann::json json{
       {"version", kStateFileVersion}, {"frequency_ppb", state.frequency_ppb}, {"surveys", surveys}};
+  for (const auto& [endpoint, routes] : state.calibrations) {
+    for (const RouteCalibration& route : routes) {
+      nlohmann::json& entry =
+          json["calibrations"][endpoint].emplace_back(format_survey(route.round_trip_ns));
+      entry["min_downstream_delay_ns"] = route.min_delay_ns[kDownstream];
+      entry["min_upstream_delay_ns"] = route.min_delay_ns[kUpstream];
+    }
+  }
   return json.dump() + '\n';
 }
 
@@ -54,6 +82,8 @@ SavedState parse_state_file(std::string_view text, double max_offset_ppb) {
   // The "floors" of releases up to 0.4.0 are no surveys, so nothing may rest on them.
   for (const auto& survey : json["surveys"].items())
     state.surveys_ns[survey.key()] = parse_survey(survey.value());
+  for (const auto& routes : json["calibrations"].items())
+    state.calibrations[routes.key()] = parse_calibrations(routes.value());
   return state;
 }
 

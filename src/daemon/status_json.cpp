@@ -41,7 +41,21 @@ Json encode_flags(const TimeProperties& properties) {
           {"frequency_traceable", properties.frequency_traceable}};
 }
 
+Json encode_reference(const std::optional<ReferenceStatus>& reference) {
+  if (!reference) return Json::object();
+  return {{"active", reference->condition == SourceCondition::kUsable},
+          {"condition", to_string(reference->condition)},
+          {"falseticker_reason", encode_falseticker_reason(reference->falseticker_reason)},
+          {"offset_ns", encode_number(reference->offset_ns)}};
+}
+
 Json encode_source(const ParentStatus& parent) {
+  std::optional<double> asymmetry_ns;
+  std::optional<double> max_asymmetry_ns;
+  if (parent.asymmetry_ns) {
+    asymmetry_ns = std::round(parent.asymmetry_ns->get_midpoint());
+    max_asymmetry_ns = std::ceil(parent.asymmetry_ns->shift(-*asymmetry_ns).get_magnitude());
+  }
   return {{"name", parent.name},
           {"address", format_endpoint(parent.endpoint)},
           {"identity", encode_identity(parent.identity.clock_identity)},
@@ -69,6 +83,8 @@ Json encode_source(const ParentStatus& parent) {
           {"round_trip_floor_ns", encode_number(parent.round_trip_floor_ns)},
           {"assumed_round_trip_ns", encode_number(parent.assumed_round_trip_ns)},
           {"round_trip_to_declare_ns", encode_number(find_round_trip_to_declare(parent))},
+          {"asymmetry_to_declare_ns", encode_number(asymmetry_ns)},
+          {"max_asymmetry_to_declare_ns", encode_number(max_asymmetry_ns)},
           {"survey_progress_ratio", encode_number(parent.survey_progress)},
           {"floor_window_s", encode_number(parent.floor_window_s)},
           {"floor_lowered", parent.floor_lowered},
@@ -130,6 +146,7 @@ Json encode_status(const NodeStatus& status, const RuntimeCounters& counters) {
           {"standby_client_count", status.server.standby_client_count},
           {"granted_capacity_ratio", status.server.granted_capacity_ratio},
           {"counters", encode_counters(status, counters)},
+          {"local_reference", encode_reference(status.local_reference)},
           {"sources", std::move(sources)}};
 }
 

@@ -20,9 +20,10 @@ class SourceEstimator {
   }
 
   /// Returns the estimate at the anchor of `link_set`. `parent` is the parent's own estimate.
+  /// `asymmetry` is half of (downstream - upstream delay) in the samples.
   /// `is_parent_steered` is true if the parent stamps packets with a steered clock.
-  [[nodiscard]] TimeEstimate compute_estimate(const LinkSet& link_set, const TimeEstimate& parent,
-                                              bool is_parent_steered);
+  [[nodiscard]] TimeEstimate compute_estimate(const LinkSet& link_set, Duration asymmetry,
+                                              const TimeEstimate& parent, bool is_parent_steered);
   [[nodiscard]] Deviations compute_deviations() const { return link_.compute_deviations(); }
 
  private:

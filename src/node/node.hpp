@@ -6,6 +6,7 @@
 
 #include "core/prefetch.hpp"
 #include "node/checkpoint_record.hpp"
+#include "node/local_reference.hpp"
 #include "node/node_config.hpp"
 #include "node/node_status.hpp"
 #include "node/reference_follower.hpp"
@@ -51,7 +52,10 @@ class Node {
   /// Adds the memory that calls read, but a tick's only if one is due within `horizon` of `now`.
   void describe_working_set(MonotonicTime now, Duration horizon, WorkingSet& working_set) const;
 
+  /// A node with a local reference takes only a `lease` of zero duration, which reports a loss.
   void set_reference_lease(Instant now, const ReferenceLease& lease);
+  /// Needs `has_local_reference`.
+  void add_reference_pulse(Instant now, const ReferencePulse& pulse);
   /// `config` keeps the role, identity and oscillator. Unchanged parents keep their measurements.
   void reconfigure(Instant now, const NodeConfig& config);
   void set_draining(bool draining);
@@ -66,7 +70,8 @@ class Node {
   /// Cancels the grants that this node holds and gives, before an orderly exit.
   void cancel_grants();
 
-  /// Returns what the next start can use. Empty unless the node is locked.
+  /// Returns what the next start can use. Empty unless the node is locked, or has a local reference
+  /// and was locked.
   [[nodiscard]] std::optional<SavedState> export_state(Instant now) const;
   [[nodiscard]] NodeStatus get_status(Instant now) const;
   [[nodiscard]] std::vector<ClientStatus> list_clients(Instant now) const;

@@ -25,7 +25,9 @@ struct NodeConfig {
   std::vector<ParentConfig> parents;  ///< Most preferred first.
   ServerConfig server;
 
-  // Grandmaster only.
+  bool has_local_reference = false;  ///< Relays and radios.
+
+  // Of a grandmaster. The first and the last also apply to a local reference.
   double max_reference_error_ns = 100;  ///< Limit on the time error while on its reference.
   /// Limit on the frequency error while the reference is lost or returns, until that is reported.
   double max_steering_ppb = kDefaultMaxSteeringPpb;

@@ -39,6 +39,14 @@ struct ParentStatus {
   std::uint32_t oscillator_fault_count = 0;
   std::uint32_t route_change_count = 0;
   std::uint32_t key_id = 0;  ///< The key that authenticated its last message, or 0.
+  /// Calibrated half of (downstream - upstream delay), if the round trip is the assumed one.
+  std::optional<Interval> asymmetry_ns;
+};
+
+struct ReferenceStatus {
+  SourceCondition condition = SourceCondition::kReferenceLost;  ///< The node follows it if usable.
+  FalsetickerReason falseticker_reason = FalsetickerReason::kNone;
+  std::optional<double> offset_ns;  ///< Its time minus the published time.
 };
 
 struct NodeStatus {
@@ -55,6 +63,7 @@ struct NodeStatus {
   PortCounters port;
   ServerCounters server;
   std::vector<ParentStatus> parents;
+  std::optional<ReferenceStatus> local_reference;
 
   [[nodiscard]] const ParentStatus* find_active_parent() const {
     const auto parent = std::ranges::find_if(parents, &ParentStatus::active);

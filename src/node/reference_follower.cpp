@@ -8,12 +8,6 @@
 #include "core/leap_second.hpp"
 
 namespace synctree {
-namespace {
-
-/// ITU-T G.8275.2 offsetScaledLogVariance of a clock locked to a primary reference.
-constexpr std::uint16_t kLockedVariance = 0x4E5D;
-
-}  // namespace
 
 LeaseChange ReferenceFollower::set_lease(Instant now, const ReferenceLease& lease) {
   const ReferenceTime time{now.oscillator.time_since_epoch() + lease.tai_offset};
@@ -36,15 +30,6 @@ LeaseChange ReferenceFollower::set_lease(Instant now, const ReferenceLease& leas
   return LeaseChange::kCorrection;
 }
 
-// A shorter period of health could lie wholly within a client's pause, so it proves no chain.
-Duration ReferenceFollower::issue_chain_lease(MonotonicTime now) {
-  if (now > std::exchange(tick_time_, now) + kMaxUnnoticedPause) resume_time_ = now;
-  if (now >= std::max(healthy_start_, resume_time_) + kMaxUnnoticedPause) {
-    chain_expiry_ = now + kLeaseDuration;
-  }
-  return std::max(chain_expiry_, now) - now;
-}
-
 TimeState ReferenceFollower::decide_state(Instant now, const NodeConfig& config) {
   TimeState state;
   GrandmasterData& grandmaster = state.status.grandmaster;
@@ -57,11 +42,11 @@ TimeState ReferenceFollower::decide_state(Instant now, const NodeConfig& config)
     const DisciplinedClock clock{config.oscillator, config.max_reference_error_ns,
                                  lease_.tai_offset};
     last_healthy_time_ = clock.compute_set(now.oscillator, now.monotonic - healthy_start_);
-    grandmaster.quality = {kClassLockedGrandmaster,
-                           encode_clock_accuracy(config.max_reference_error_ns), kLockedVariance};
+    grandmaster.quality = make_locked_quality(config.max_reference_error_ns);
     state.condition = SourceCondition::kUsable;
     state.target.lock_expiry = now.oscillator + kLeaseDuration;
-    state.status.chain_expiry = now.oscillator + issue_chain_lease(now.monotonic);
+    state.status.chain_expiry =
+        now.oscillator + lease_issuer_.issue_lease(now.monotonic, healthy_start_);
   } else if (config.holdover_budget_ns && last_healthy_time_ && !may_have_stepped_) {
     state.condition = SourceCondition::kGrandmasterHoldover;
   } else {

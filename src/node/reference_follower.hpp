@@ -3,6 +3,7 @@
 
 #include <optional>
 
+#include "node/lease_issuer.hpp"
 #include "node/node_config.hpp"
 #include "node/time_state.hpp"
 
@@ -33,8 +34,6 @@ class ReferenceFollower {
 
  private:
   void describe_time(Instant now, const NodeConfig& config, TimeState& state) const;
-  /// Returns the remaining duration of the newest lease that clients may be given.
-  [[nodiscard]] Duration issue_chain_lease(MonotonicTime now);
 
   ReferenceLease lease_;
   bool is_date_impossible_ = false;
@@ -43,9 +42,7 @@ class ReferenceFollower {
   MonotonicTime healthy_start_;
   MonotonicTime expiry_ = MonotonicTime::min();
   std::optional<TimeSet> last_healthy_time_;
-  MonotonicTime tick_time_ = MonotonicTime::min();
-  MonotonicTime resume_time_;  ///< The end of the last noticed pause.
-  MonotonicTime chain_expiry_ = MonotonicTime::min();
+  LeaseIssuer lease_issuer_;
 };
 
 }  // namespace synctree

@@ -6,6 +6,7 @@
 #include <string>
 #include <utility>
 
+#include "bound/calibration.hpp"
 #include "core/interval.hpp"
 #include "core/limits.hpp"
 #include "core/time.hpp"
@@ -17,6 +18,8 @@ struct SavedState {
   double frequency_ppb = 0;  ///< Rate of the locked clock against the oscillator.
   /// From the surveyed floor to the lowest round trip, by the parent's formatted endpoint.
   std::map<std::string, Interval> surveys_ns;
+  /// Likewise. The delays are not corrected by `delay_asymmetry_ns`, which may change.
+  std::map<std::string, RouteCalibrations> calibrations;
 
   friend bool operator==(const SavedState&, const SavedState&) = default;
 };

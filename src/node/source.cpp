@@ -4,6 +4,7 @@
 
 #include "bound/compose.hpp"
 #include "core/endpoint_hash.hpp"
+#include "core/text_format.hpp"
 #include "estimation/fusion.hpp"
 
 namespace synctree {
@@ -99,12 +100,38 @@ void Source::update_time(Instant now) {
   // The local oscillator may hold time better than a grandmaster without its reference.
   const ServedTime& served = reply.status.served;
   if (served.max_steering_ppb > 0 && served.time.get_radius_ns() > set->get_radius_ns()) return;
-  const TimeEstimate estimate = estimator_.value().compute_estimate(
-      *link_set, reply.status.estimate, reply.is_grandmaster() || reply.is_third_party);
+  const TimeEstimate estimate =
+      estimator_.value().compute_estimate(*link_set, estimate_asymmetry(), reply.status.estimate,
+                                          reply.is_grandmaster() || reply.is_third_party);
   const double max_asymmetry_ns =
       link_key_.value().limits.path.max_asymmetry_ns.value_or(link_set->get_radius_ns());
   estimate_ = {estimate, *set, estimator_.value().compute_deviations(),
                compute_bias_variance(max_asymmetry_ns, reply.status.served.time.get_radius_ns())};
+}
+
+Duration Source::estimate_asymmetry() const {
+  const std::optional<RouteCalibration> route = bound_.get_link().value().find_route_calibration();
+  if (!route) return {};
+  const Interval declared_ns =
+      Interval{}.widen(session_.get_config().path.max_asymmetry_ns.value_or(HUGE_VAL));
+  return round_to_duration(declared_ns.clamp(route->compute_asymmetry_ns()).get_midpoint());
+}
+
+void Source::restore_calibrations(const SavedState& state) {
+  const ParentConfig& config = session_.get_config();
+  const auto saved = state.calibrations.find(format_endpoint(config.endpoint));
+  if (saved == state.calibrations.end() || !config.path.max_asymmetry_change_ns) return;
+  RouteCalibrations routes = saved->second;
+  for (RouteCalibration& route : routes) route = route.add_asymmetry(-config.delay_asymmetry_ns);
+  bound_.restore_calibrations(std::move(routes));
+}
+
+void Source::export_calibrations(SavedState& state) const {
+  const ParentConfig& config = session_.get_config();
+  for (const RouteCalibration& route : bound_.export_calibrations()) {
+    state.calibrations[format_endpoint(config.endpoint)].push_back(
+        route.add_asymmetry(config.delay_asymmetry_ns));
+  }
 }
 
 void Source::discard_measurements() {
@@ -131,6 +158,9 @@ ParentStatus Source::get_status(Instant now, const ClockReading& clock) const {
   if (const auto& link = bound_.get_link()) {
     status.round_trip_floor_ns = link->get_lowest_round_trip_ns();
     status.assumed_round_trip_ns = link->get_floor_ns();
+    if (const std::optional<RouteCalibration> route = link->find_route_calibration())
+      status.asymmetry_ns =
+          route->compute_asymmetry_ns().shift(session_.get_config().delay_asymmetry_ns);
     status.floor_lowered = link->is_floor_lowered();
     status.oscillator_fault_count = link->get_break_count();
     status.route_change_count = link->get_floor_change_count();

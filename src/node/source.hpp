@@ -7,6 +7,7 @@
 #include "estimation/steering.hpp"
 #include "node/node_config.hpp"
 #include "node/node_status.hpp"
+#include "node/saved_state.hpp"
 #include "selection/candidate.hpp"
 
 namespace synctree {
@@ -28,6 +29,9 @@ class Source {
   /// Discards unfinished exchanges and the estimate, because the local oscillator may have jumped.
   void discard_measurements();
 
+  void restore_calibrations(const SavedState& state);
+  void export_calibrations(SavedState& state) const;
+
   [[nodiscard]] ParentSession& get_session() { return session_; }
   [[nodiscard]] SourceBound& get_bound() { return bound_; }
   [[nodiscard]] Candidate& get_candidate() { return candidate_; }
@@ -45,6 +49,8 @@ class Source {
     friend bool operator==(const LinkKey&, const LinkKey&) = default;
   };
 
+  /// Returns the middle of the asymmetries that the calibration and the declared limit allow.
+  [[nodiscard]] Duration estimate_asymmetry() const;
   void prepare_link(const ParentReply& reply);
   void add_samples(const SampleList& samples);
 

@@ -173,7 +173,8 @@ TEST(ScenarioFileErrors, Nodes) {
   expect_text_error(replace_text(parents, "['radio-0']"), "names a radio");
   expect_text_error(replace_text(parents, "['gm', 'gm']"), "parents[1] names a parent twice");
   expect_text_error(replace_text(parents, "[]"), "must name at least one node");
-  expect_text_error(replace_text(R"("relay")", "'grandmaster'"), "must be empty for a grandmaster");
+  expect_text_error(replace_text(R"("relay")", "'grandmaster', gnss_error_ns = 1"),
+                    "is not allowed for a grandmaster");
   expect_text_error(replace_text(R"("first")", "'gm'"), "node[1].name duplicates");
   expect_text_error(replace_text(R"("first")", "'../first'"), "node[1].name must be");
   expect_text_error(replace_text(R"("wire")", "'absent'"), "names an undefined link class");

@@ -98,8 +98,10 @@ PathLimits read_path_limits(const TomlTable& table) {
   path.floor_window_s = table.find_number("floor_window_s", {1, 1e6});
   path.max_correction_error_ppm =
       table.get_number("max_correction_error_ppm", path.max_correction_error_ppm, {0, 1e6});
-  if (path.max_asymmetry_ns && !path.min_round_trip_ns && !path.floor_window_s) {
-    table.throw_error("max_asymmetry_ns",
+  path.max_asymmetry_change_ns = table.find_number("max_asymmetry_change_ns", kNanosecondRange);
+  for (const char* key : {"max_asymmetry_ns", "max_asymmetry_change_ns"}) {
+    if (!table.find_value(key) || path.min_round_trip_ns || path.floor_window_s) continue;
+    table.throw_error(key,
                       "requires min_round_trip_ns or floor_window_s, because it alone cannot "
                       "distinguish a queue from the delay floor");
   }
@@ -306,6 +308,20 @@ void read_reference(const TomlTable& table, DaemonConfig& config) {
   node.priority2 = table.get_integer("priority2", node.priority2);
 }
 
+void read_local_reference(const TomlTable& root, DaemonConfig& config) {
+  const TomlTable table = root.get_table("reference");
+  config.reference.source =
+      table.get_value("source").to_choice<ReferenceSource>({{"pulses", ReferenceSource::kPulses}});
+  NodeConfig& node = config.node;
+  node.has_local_reference = true;
+  node.max_reference_error_ns = table.get_value("max_error_ns").to_number(kNanosecondRange);
+  node.priority2 = table.get_integer("priority2", node.priority2);
+  if (node.parents.size() == kMaxParentCount) {
+    root.throw_error("reference",
+                     fmt::format("allows at most {} [[parent]] tables", kMaxParentCount - 1));
+  }
+}
+
 /// The daemon replaces these files, so none may be another one, the configuration or the key file.
 void read_paths(const TomlTable& root, const std::filesystem::path& config_path,
                 DaemonConfig& config) {
@@ -343,6 +359,8 @@ void read_output(const TomlTable& table, const std::filesystem::path& config_pat
                             config.node.role == Role::kGrandmaster)) {
     table.throw_error("steer_phc", "requires a relay or radio with hardware timestamps");
   }
+  if (runtime.steer_phc && config.node.has_local_reference)
+    table.throw_error("steer_phc", "cannot be combined with [reference]");
   runtime.phc_resolution_ppb = table.find_number("phc_resolution_ppb", {0, 10'000});
 }
 
@@ -408,14 +426,20 @@ DaemonConfig parse_config(std::string_view text, const std::string& path) {
   config.node.port.authentication = read_authentication(root, path);
 
   const Role role = config.node.role;
-  if (check_role(root, "parent", role, role != Role::kGrandmaster)) {
+  if (role == Role::kGrandmaster && root.find_value("parent")) {
+    root.throw_error("parent", R"(is not allowed with role = "grandmaster"; for a backup, use )"
+                               R"(role = "relay" with reference.source = "pulses")");
+  }
+  if (role != Role::kGrandmaster) {
     config.node.parents = read_parents(root, config.runtime);
   }
   if (check_role(root, "server", role, role != Role::kRadio)) {
     read_server(root.get_table("server"), config);
   }
-  if (check_role(root, "reference", role, role == Role::kGrandmaster)) {
+  if (role == Role::kGrandmaster) {
     read_reference(root.get_table("reference"), config);
+  } else if (root.find_value("reference")) {
+    read_local_reference(root, config);
   }
   if (auto& authentication = config.node.port.authentication) {
     authentication->peer_networks = config.node.server.allowed_networks;

@@ -19,12 +19,16 @@ inline constexpr int kMaxUtcOffsetS = 255;
 /// step.
 inline constexpr double kKernelErrorStepNs = 500'000;
 
-/// What decides whether a grandmaster's reference is healthy.
-enum class ReferenceSource : std::uint8_t { kLease, kKernel, kSystemClock };
+/// What decides whether a reference is healthy. `kPulses` is the one of a relay or radio.
+enum class ReferenceSource : std::uint8_t { kLease, kKernel, kSystemClock, kPulses };
 
 struct ReferenceConfig {
   ReferenceSource source = ReferenceSource::kLease;
   std::int16_t utc_offset_s = 37;
+
+  [[nodiscard]] bool is_polled() const {
+    return source == ReferenceSource::kKernel || source == ReferenceSource::kSystemClock;
+  }
 };
 
 struct DaemonConfig {

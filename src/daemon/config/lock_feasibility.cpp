@@ -30,8 +30,11 @@ LeastBound compute_least_bound(const NodeConfig& node, std::size_t parent_index)
   const std::string prefix = fmt::format("parent[{}].", parent_index);
   LeastBound bound;
   // No delay is negative, so half the round trip limits the asymmetry too.
-  if (path.min_round_trip_ns &&
-      (!path.max_asymmetry_ns || *path.min_round_trip_ns / 2 < *path.max_asymmetry_ns)) {
+  if (path.max_asymmetry_change_ns &&
+      *path.max_asymmetry_change_ns < path.max_asymmetry_ns.value_or(HUGE_VAL)) {
+    bound.add_term(prefix + "max_asymmetry_change_ns", *path.max_asymmetry_change_ns);
+  } else if (path.min_round_trip_ns &&
+             (!path.max_asymmetry_ns || *path.min_round_trip_ns / 2 < *path.max_asymmetry_ns)) {
     bound.add_term(prefix + "min_round_trip_ns / 2", *path.min_round_trip_ns / 2);
   } else if (path.max_asymmetry_ns) {
     bound.add_term(prefix + "max_asymmetry_ns", *path.max_asymmetry_ns);
@@ -74,14 +77,15 @@ LockFeasibility check_lock_feasibility(const DaemonConfig& config) {
       causes.push_back(*cause);
       result.warnings.push_back(
           fmt::format("the node cannot lock to parent[{}]: {}", index, *cause));
-    } else if (!path.max_asymmetry_ns && path.min_round_trip_ns) {
+    } else if (!path.max_asymmetry_ns && !path.max_asymmetry_change_ns && path.min_round_trip_ns) {
       result.warnings.push_back(fmt::format(
           "parent[{}].min_round_trip_ns has no effect without max_asymmetry_ns, so the node cannot "
           "lock to this parent unless the round trip is below {} ns",
           index, 2 * node.phase_budget_ns));
     }
   }
-  if (causes.size() < node.parents.size()) return result;
+  if (causes.size() < node.parents.size() || (node.has_local_reference && !check_reference(config)))
+    return result;
   return {.error = fmt::format("the node cannot lock: {}", fmt::join(causes, "; "))};
 }
 

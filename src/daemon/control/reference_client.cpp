@@ -16,6 +16,15 @@ void renew_reference_lease(const ControlClient& client, const LeaseRequest& requ
   client.send_request("renew-reference", std::move(arguments));
 }
 
+void send_reference_pulse(const ControlClient& client, const PulseReport& pulse) {
+  Json arguments{{"clock_time_ns", pulse.clock_time.count()},
+                 {"true_time_ns", pulse.true_time.count()},
+                 {"is_phc", pulse.is_phc},
+                 {"leap_s", pulse.leap_s}};
+  if (pulse.utc_offset_s) arguments["utc_offset_s"] = *pulse.utc_offset_s;
+  client.send_request("reference-pulse", std::move(arguments));
+}
+
 void revoke_reference_lease(const ControlClient& client) {
   client.send_request("revoke-reference");
 }

@@ -1,4 +1,4 @@
-// Reports the health of a grandmaster's reference. Errors are those of `ControlClient`.
+// Reports the health of a reference. Errors are those of `ControlClient`.
 #pragma once
 
 #include <cstdint>
@@ -19,6 +19,19 @@ struct LeaseRequest {
   int leap_s = 0;
 };
 
+/// The year 2100. Differences of such times do not overflow.
+inline constexpr Duration kMaxPulseTime = 4'102'444'800s;
+
+/// One pulse of a GNSS receiver, on the clock that stamps the daemon's packets.
+struct PulseReport {
+  Duration clock_time{};
+  Duration true_time{};
+  bool is_phc = false;  ///< The times are those of the PHC and TAI, or else CLOCK_REALTIME and UTC.
+  std::optional<std::int16_t> utc_offset_s;  ///< As in `LeaseRequest`.
+  int leap_s = 0;
+};
+
+void send_reference_pulse(const ControlClient& client, const PulseReport& pulse);
 /// A restarted daemon holds no lease, so renew periodically, not only on a change.
 void renew_reference_lease(const ControlClient& client, const LeaseRequest& request);
 void revoke_reference_lease(const ControlClient& client);

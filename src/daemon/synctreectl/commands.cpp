@@ -10,6 +10,7 @@
 
 #include "clock/published_clock.hpp"
 #include "daemon/config/lock_feasibility.hpp"
+#include "daemon/synctreectl/feeder.hpp"
 #include "daemon/synctreectl/text_output.hpp"
 
 namespace synctree {
@@ -124,6 +125,20 @@ void check_config(const CommandOptions& options) {
   }
   const Role role = config.node.role;
   print_confirmation(options, fmt::format("{}: valid {} configuration", path, to_string(role)));
+}
+
+void print_calibrations(const CommandOptions& options) {
+  print_result(options, create_client(options).send_request("status").at("sources"),
+               format_calibrations);
+}
+
+void feed_reference(const CommandOptions& options, const std::string& program,
+                    const LeaseRequest& utc_data) {
+  Ts2phcParser ts2phc;
+  GpsdParser gpsd;
+  feed_pulses(create_client(options), utc_data, [&](const std::string& line) {
+    return program == "gpsd" ? gpsd.parse_line(line) : ts2phc.parse_line(line);
+  });
 }
 
 void renew_reference(const CommandOptions& options, const LeaseRequest& request) {

@@ -22,6 +22,8 @@ void add_query_commands(CLI::App& app, CommandOptions& options) {
   app.add_subcommand("sources", "List the candidate parents")->callback([&] {
     print_sources(options);
   });
+  app.add_subcommand("calibration", "Show each parent's measured asymmetry as keys to declare")
+      ->callback([&] { print_calibrations(options); });
   app.add_subcommand("clients", "List the clients that hold grants")->callback([&] {
     print_clients(options);
   });
@@ -49,7 +51,7 @@ void add_control_commands(CLI::App& app, CommandOptions& options) {
 }
 
 void add_reference_commands(CLI::App& app, CommandOptions& options, LeaseRequest& request) {
-  auto* reference = app.add_subcommand("reference", "Report a grandmaster's reference health");
+  auto* reference = app.add_subcommand("reference", "Report the health of the reference");
   require_command(*reference);
   auto* renew = reference->add_subcommand("renew", "Declare the reference healthy for a duration");
   renew->callback([&] { renew_reference(options, request); });
@@ -59,13 +61,21 @@ void add_reference_commands(CLI::App& app, CommandOptions& options, LeaseRequest
           "Duration of the lease")
       ->transform(make_range_validator(0.1, to_seconds(kMaxLeaseDuration)))
       ->default_str(fmt::to_string(to_seconds(request.duration)));
-  renew
-      ->add_option("--utc-offset-s", request.utc_offset_s,
-                   "TAI - UTC; without it, the offset is announced as not valid")
-      ->transform(make_range_validator(0, kMaxUtcOffsetS));
-  renew
-      ->add_option("--leap-s", request.leap_s, "Leap second at the end of this UTC day: -1, 0 or 1")
-      ->transform(make_range_validator(-1, 1));
+  auto* feed = reference->add_subcommand("feed", "Pass on the pulses that standard input reports");
+  auto* program = feed->add_option("program", "The program that writes them")
+                      ->required()
+                      ->check(CLI::IsMember({"ts2phc", "gpsd"}));
+  feed->callback([&, program] { feed_reference(options, program->as<std::string>(), request); });
+  for (CLI::App* command : {renew, feed}) {
+    command
+        ->add_option("--utc-offset-s", request.utc_offset_s,
+                     "TAI - UTC; without it, the offset is announced as not valid")
+        ->transform(make_range_validator(0, kMaxUtcOffsetS));
+    command
+        ->add_option("--leap-s", request.leap_s,
+                     "Leap second at the end of this UTC day: -1, 0 or 1")
+        ->transform(make_range_validator(-1, 1));
+  }
   reference->add_subcommand("revoke", "Declare the reference lost")->callback([&] {
     send_command(options, "revoke-reference", "Reference lease revoked.");
   });

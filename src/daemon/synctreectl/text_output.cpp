@@ -104,6 +104,8 @@ std::string format_status(const Json& status) {
                                            format_member(status, "standby_client_count"),
                                            format_member(status, "max_clients"))});
   }
+  if (const Json reference = status.value("local_reference", Json()); !reference.empty())
+    rows.push_back({"Local reference", format_member(reference, "condition")});
   if (status.at("disputed") == true) {
     rows.push_back({"Alarm", "sources or the checkpoint contradict each other"});
   }
@@ -130,6 +132,23 @@ std::string format_sources(const Json& sources) {
                 format_member(source, "falseticker_reason"), format_member(source, "key_id")});
   }
   return format_table(rows);
+}
+
+std::string format_calibrations(const Json& sources) {
+  std::string text;
+  for (const Json& source : sources) {
+    text += fmt::format("# [[parent]] {}", format_member(source, "name"));
+    if (source.value("asymmetry_to_declare_ns", Json()).is_null()) {
+      text += ": not calibrated; that needs max_asymmetry_change_ns and a narrower source\n";
+      continue;
+    }
+    text += fmt::format(
+        "\nmin_round_trip_ns = {:.0f}\ndelay_asymmetry_ns = {}\nmax_asymmetry_ns = {}\n",
+        std::floor(source.at("assumed_round_trip_ns").get<double>()),
+        format_member(source, "asymmetry_to_declare_ns"),
+        format_member(source, "max_asymmetry_to_declare_ns"));
+  }
+  return text;
 }
 
 std::string format_clients(const Json& clients) {

@@ -11,6 +11,8 @@ namespace synctree {
 [[nodiscard]] std::string format_state(const Json& status);
 [[nodiscard]] std::string format_status(const Json& status);
 [[nodiscard]] std::string format_sources(const Json& sources);
+/// Returns the keys to add to each [[parent]] table.
+[[nodiscard]] std::string format_calibrations(const Json& sources);
 [[nodiscard]] std::string format_clients(const Json& clients);
 
 }  // namespace synctree

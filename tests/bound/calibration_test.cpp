@@ -1,0 +1,98 @@
+// A link is calibrated with every error at one limit, and then used with each at the other.
+#include "bound/calibration.hpp"
+
+#include <gtest/gtest.h>
+
+#include "bound/compose.hpp"
+#include "bound/link_bound.hpp"
+
+namespace synctree {
+namespace {
+
+constexpr OscillatorLimits kOscillator{
+    .max_offset_ppb = 0, .max_drift_ppb_per_s = 0, .max_wander_ppb = 10};
+
+/// Both clocks show true time. `bias` is the asymmetry plus the timestamp errors that imitate it.
+void add_exchange(LinkBound& link, Duration time, Duration bias) {
+  link.add_sample({kUpstream, OscillatorTime{time}, RemoteTime{time + 50us - bias}});
+  link.add_sample({kDownstream, OscillatorTime{time}, RemoteTime{time - 50us - bias}});
+}
+
+TEST(CalibrationTest, SetReachesTheTruthWithEveryErrorAtItsLimit) {
+  for (const int sign : {-1, 1}) {
+    LinkBound link({.path = {.min_round_trip_ns = 100'000, .max_asymmetry_change_ns = 70},
+                    .local_oscillator = kOscillator,
+                    .remote_oscillator = kOscillator,
+                    .max_sample_error_ns = 30});
+    const auto make_set = [](Duration time, int error_ns) {
+      return make_pulse_set(OscillatorTime{time}, ReferenceTime{time + error_ns * 1ns},
+                            std::abs(error_ns), kOscillator);
+    };
+    for (Duration time = 100s; time < 150s; time += 1s) {
+      add_exchange(link, time, 9us + sign * 30ns);
+      link.calibrate(make_set(time, sign * -200), make_set(time, sign * 100));
+    }
+    link.reset_phase();
+    for (Duration time = 150s; time < 151s; time += 10ms)
+      add_exchange(link, time, 9us - sign * (70ns + 30ns));
+    const LinkSet set = link.compute_set(OscillatorTime{151s}).value();
+    const Interval error_ns = set.compute_error_ns(RemoteTime{151s}).scale(sign);
+    EXPECT_TRUE(error_ns.contains(0));
+    EXPECT_GT(error_ns.low, -10);
+    EXPECT_LT(error_ns.high, 2 * (200 + 100 + 70 + 2 * 30) + 10);
+    EXPECT_EQ(set.get_assurance(), Assurance::kSurveyed);
+  }
+}
+
+class RouteTest : public testing::Test {
+ protected:
+  void measure_route(double downstream_ns, double upstream_ns, int horizon_count = 2) {
+    calibration_.set_round_trip({downstream_ns + upstream_ns, downstream_ns + upstream_ns}, 10);
+    for (int index = 0; index < horizon_count; ++index) {
+      calibration_.add_delay(kDownstream, downstream_ns + 100);
+      calibration_.add_delay(kUpstream, upstream_ns + 100);
+      calibration_.promote_pending(now_ += kHorizon, 0);
+    }
+  }
+  [[nodiscard]] Interval get_asymmetry_ns() const {
+    return calibration_.find_current().value().compute_asymmetry_ns();
+  }
+
+  Calibration calibration_{0, {}};
+  OscillatorTime now_;
+};
+
+TEST_F(RouteTest, EachRouteKeepsItsOwnCalibration) {
+  measure_route(7000, 3000);
+  calibration_.leave_route();
+  measure_route(9000, 15'000, 0);
+  EXPECT_FALSE(calibration_.find_current());
+  measure_route(9000, 15'000);
+  EXPECT_EQ(get_asymmetry_ns(), (Interval{-3100, -2900}));
+  calibration_.leave_route();
+  measure_route(7000, 3000, 0);
+  EXPECT_EQ(get_asymmetry_ns(), (Interval{1900, 2100}));
+}
+
+TEST_F(RouteTest, LowerFloorLowersBothDelays) {
+  measure_route(7000, 3000);
+  calibration_.set_round_trip({9000, 10'000}, 10);
+  EXPECT_EQ(calibration_.find_current().value().min_delay_ns, (PerDirection<double>{6400, 2400}));
+}
+
+TEST_F(RouteTest, RollbackDiscardsTheLastHorizon) {
+  measure_route(8000, 2000, 1);
+  EXPECT_FALSE(calibration_.find_current());
+  calibration_.roll_back();
+  measure_route(7000, 3000);
+  EXPECT_EQ(get_asymmetry_ns(), (Interval{1900, 2100}));
+}
+
+TEST_F(RouteTest, ContradictingMeasurementIsIgnored) {
+  measure_route(7000, 3000);
+  measure_route(8000, 2000, 5);
+  EXPECT_EQ(get_asymmetry_ns(), (Interval{1900, 2100}));
+}
+
+}  // namespace
+}  // namespace synctree

@@ -1,0 +1,52 @@
+"""A GNSS receiver on a pseudo-terminal, whose pulses a mock PHC stamps."""
+
+import functools
+import operator
+import os
+import struct
+import threading
+import time
+import tty
+from pathlib import Path
+
+from harness import UTC_OFFSET_S
+
+# The mock kernel's /dev/ptp0 is this far ahead of CLOCK_REALTIME.
+PHC_OFFSET_S = 0.4
+
+
+def format_sentence(body: str) -> bytes:
+    return f"${body}*{functools.reduce(operator.xor, body.encode()):02X}\r\n".encode()
+
+
+class GnssReceiver:
+    """Its TAI is the time of the mock kernel's /dev/ptp0, less `phc_error_ns`."""
+
+    def __init__(self, directory: Path) -> None:
+        self.has_fix = True
+        self.phc_error_ns = 7
+        self.fifo_path = directory / "pulses"
+        os.mkfifo(self.fifo_path)
+        self.fifo = os.open(self.fifo_path, os.O_RDWR)
+        self.controller, self.terminal = os.openpty()
+        tty.setraw(self.terminal)
+        self.device_path = os.ttyname(self.terminal)
+        self.stop_event = threading.Event()
+        self.thread = threading.Thread(target=self.send_reports)
+        self.thread.start()
+
+    def send_reports(self) -> None:
+        while not self.stop_event.wait(1 - (time.time() + PHC_OFFSET_S) % 1):
+            tai_s = round(time.time() + PHC_OFFSET_S)
+            utc = time.gmtime(tai_s - UTC_OFFSET_S)
+            status = "A" if self.has_fix else "V"
+            body = f"GPRMC,%H%M%S.00,{status},4807.038,N,01131.000,E,0.0,0.0,%d%m%y,,"
+            os.write(self.controller, format_sentence(time.strftime(body, utc)))
+            # struct ptp_extts_event
+            os.write(self.fifo, struct.pack("qI20x", tai_s, self.phc_error_ns))
+
+    def close(self) -> None:
+        self.stop_event.set()
+        self.thread.join()
+        for descriptor in (self.fifo, self.controller, self.terminal):
+            os.close(descriptor)

@@ -1,0 +1,24 @@
+"""Grandmaster holdover and calibrated links, with real processes and at full length."""
+
+from lab_commands import read_report, read_trace, run_lab, simulate_scenario
+
+
+def test_live_radios_stay_usable_through_an_outage_with_restarts(tmp_path):
+    run_lab("run", "gnss-outage.toml", tmp_path, "--trace", "assisted-0")
+    report = read_report(tmp_path)
+    # A restarted radio begins from its checkpoint, which this oscillator has widened for 15 s.
+    assert report["usable_ratio"] >= 0.98
+    assert report["max_abs_error_ns"] <= 300
+    rows = read_trace(tmp_path)
+
+    def list_sources(start_s, end_s):
+        return {(row.state, row.parent) for row in rows if start_s <= row.time_s < end_s}
+
+    assert list_sources(60, 65) == list_sources(112, 115) == {("locked", "")}
+    assert list_sources(98, 105) == {("holdover", "relay")}
+
+
+def test_radio_stays_usable_for_four_hours_below_rubidium_grandmasters(tmp_path):
+    report = simulate_scenario("gnss-loss.toml", tmp_path)
+    assert report["broken_limits"] == []
+    assert report["usable_ratio"] >= 0.999
