@@ -214,8 +214,16 @@ SpanSet LivenessChecks::list_undecidable_spans() const {
 }
 
 bool LivenessChecks::has_independent_sources(ScenarioTime time) const {
+  constexpr Duration kCheckpointAge = 15s;
+  const SpanSet locks = history_.locked & Span(-kNever, time);
+  const ScenarioTime checkpoint_time = std::max(lower(locks), upper(locks) - kCheckpointAge);
   std::set<NodeIndex> grandmasters;
   for (const ParentLink& parent : scenario_.nodes[node_].parents) {
+    // A relay whose first lock follows the checkpoint has no vote.
+    if (scenario_.nodes[parent.node].role == Role::kRelay &&
+        !intersects(network_.get_node(parent.node).locked, Span(-kNever, checkpoint_time))) {
+      continue;
+    }
     const PublishedStatus& status = network_.get_node(parent.node).status_log->find_status(time);
     if (status.is_locked() && contains(network_.list_service_spans(node_, parent), time) &&
         describe_path(scenario_, parent.link, node_).shifts.empty()) {
