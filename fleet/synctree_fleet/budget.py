@@ -91,6 +91,16 @@ class BudgetModel:
         self.cooling_ratio = cooling_kelvin * FIBRE_DELAY_PPM_PER_KELVIN * 1e-6
         self.link_budgets: dict[object, Budget] = {}
 
+    def subtract_cooling(self, round_trip_ns: float) -> int:
+        return math.floor(round_trip_ns * (1 - self.cooling_ratio))
+
+    def calibrate_link(self, node: Node, link: Budget, parent_bound_ns: float) -> Budget:
+        """Returns `link` once calibrated against GNSS. The parent's bound counts again."""
+        change_ns = self.classes.get_path_limits(node.link).get("max_asymmetry_change_ns", math.inf)
+        limit_ns = (node.gnss_error_ns or math.inf) + change_ns + parent_bound_ns
+        limit_ns += link.timestamp_ns + link.round_trip_slack_ns
+        return link._replace(asymmetry_ns=min(link.asymmetry_ns, limit_ns))
+
     def get_link_budget(self, node: Node, parent: Node) -> Budget:
         key = (node.class_key, parent.oscillator, parent.burst_down, parent.burst_up)
         if key not in self.link_budgets:

@@ -1,5 +1,6 @@
 """Turns the running nodes' surveys into declarations, and finds links whose route has changed."""
 
+import math
 import os
 import statistics
 import subprocess
@@ -8,7 +9,7 @@ from collections import defaultdict
 from concurrent.futures import ThreadPoolExecutor
 
 from .files import InputError
-from .inventory import Node
+from .inventory import Node, can_route_change
 from .plan import Plan, make_link_key
 from .plan_output import write_plan
 from .prometheus_api import PrometheusClient
@@ -25,6 +26,11 @@ LINK_QUERIES = {
     "lowest_ns": "synctree_source_round_trip_floor_seconds * 1e9",
     "window_s": "synctree_source_floor_window_seconds",
     "floor_lowered": "synctree_source_floor_lowered",
+    "asymmetry_ns": "synctree_source_asymmetry_to_declare_seconds * 1e9",
+    # Declaring an asymmetry restarts the link, so the node must be on its own reference meanwhile.
+    "max_asymmetry_ns": "synctree_source_max_asymmetry_to_declare_seconds * 1e9 "
+    "and on (node) synctree_local_reference_active == 1",
+    "assumed_ns": "synctree_source_assumed_round_trip_seconds * 1e9",
     "min_bound_ns": f"min_over_time(synctree_source_bound_seconds[{BOUND_RANGE}]) * 1e9",
 }
 OTHER_QUERIES = {
@@ -45,7 +51,7 @@ def fetch_measurements(plan: Plan, client: PrometheusClient) -> dict[tuple[str, 
         parent = plan.inventory.get(labels["name"])
         if parent and labels["address"].rpartition(":")[0].strip("[]") == parent.address:
             measurements[labels.get("node", ""), parent.name] = {
-                "max_parent_bound_ns": max_bounds_ns.get(parent.name, float("inf"))
+                "max_parent_bound_ns": max_bounds_ns.get(parent.name, math.inf)
             }
     if not any(name in plan.inventory for name, _ in measurements):
         raise InputError(
@@ -65,6 +71,7 @@ class Commissioner:
         self.model = plan.create_budget_model()
         self.route_changes: list[str] = []
         self.missing_surveys: list[str] = []
+        self.calibration_count = 0
         self.margins_ns: list[float] = []
         self.link_counts: dict[bool, int] = defaultdict(int)  # By whether it is commissioned.
 
@@ -98,6 +105,25 @@ class Commissioner:
         self.margins_ns.append(measurement["lowest_ns"] - measurement["surveyed_ns"])
         return round(measurement["surveyed_ns"])
 
+    def update_calibration(self, node: Node, parent: Node, measurement: Measurement) -> bool:
+        """Records the first calibration of a commissioned fixed route that narrows its class."""
+        state, key = self.plan.state, make_link_key(node, parent)
+        round_trip_ns = state.surveyed_round_trips_ns.get(key)
+        if round_trip_ns is None or key in state.calibrations or can_route_change(node, parent):
+            return False
+        class_limit_ns = self.plan.classes.get_path_limits(node.link).get(
+            "max_asymmetry_ns", math.inf
+        )
+        if measurement.get("max_asymmetry_ns", math.inf) >= class_limit_ns:
+            return False
+        # The calibration holds for any min_round_trip_ns up to the round trip that it assumes.
+        if round(measurement["assumed_ns"]) < self.model.subtract_cooling(round_trip_ns):
+            return False
+        limit_ns = round(measurement["max_asymmetry_ns"]) + 1  # Covers the rounding of both.
+        state.calibrations[key] = [round(measurement["asymmetry_ns"]), limit_ns]
+        self.calibration_count += 1
+        return True
+
     def update_link(self, node: Node, parent: Node, measurement: Measurement | None) -> bool:
         """Returns whether the link's declaration has changed."""
         if "floor_window_s" not in self.plan.classes.get_path_limits(node.link):
@@ -118,7 +144,10 @@ class Commissioner:
         else:
             records_ns[key] = round_trip_ns
         self.link_counts[round_trip_ns is not None] += 1
-        return round_trip_ns != previous_ns
+        if round_trip_ns != previous_ns:
+            self.plan.state.calibrations.pop(key, None)
+        is_calibrated = self.update_calibration(node, parent, measurement or {})
+        return is_calibrated or round_trip_ns != previous_ns
 
     def format_summary(self) -> str:
         total = format_count(sum(self.link_counts.values()), "surveyed link")
@@ -129,6 +158,8 @@ class Commissioner:
                 f"median of {statistics.median(margins_ns):,.0f} ns and a worst of "
                 f"{max(margins_ns):,.0f} ns below the lowest round trips."
             )
+        if self.calibration_count:
+            lines.append(f"{format_count(self.calibration_count, 'new calibration')}.")
         lines += [f"Changed route: {line}" for line in self.route_changes]
         lines += truncate_lines([f"Not commissioned: {line}" for line in self.missing_surveys])
         return "\n".join(lines)

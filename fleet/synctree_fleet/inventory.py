@@ -14,13 +14,21 @@ from .classes import Classes
 from .files import InputError
 
 REQUIRED_COLUMNS = ("name", "role", "address", "parents", "oscillator", "link")
-OPTIONAL_COLUMNS = ("interface", "max_clients", "route_can_change", "burst_down", "burst_up")
+OPTIONAL_COLUMNS = (
+    "interface",
+    "max_clients",
+    "route_can_change",
+    "gnss_error_ns",
+    "burst_down",
+    "burst_up",
+)
 COLUMNS = REQUIRED_COLUMNS + OPTIONAL_COLUMNS
 ROLES = ("grandmaster", "relay", "radio")
 # The lab's rule. It also makes a name safe as a file name, and in TOML without escapes.
 NAME_PATTERN = re.compile(r"[A-Za-z0-9][A-Za-z0-9_.-]{0,63}")
 INTERFACE_PATTERN = re.compile(r"[A-Za-z0-9_][A-Za-z0-9_.@-]{0,14}")
 MAX_NODE_COUNT = 1_000_000
+MAX_INTEGER = 1_000_000
 MAX_PARENT_COUNT = 16
 MAX_HEADER_ROW = 20
 MAX_REPORTED_ERROR_COUNT = 50
@@ -38,13 +46,14 @@ class Node:
     interface: str
     max_clients: int
     route_can_change: bool
+    gnss_error_ns: int | None
     burst_down: str
     burst_up: str
 
     @property
     def class_key(self) -> object:
         """Equal for nodes to whose bound one parent's link adds the same."""
-        return self.role, self.oscillator, self.link
+        return self.role, self.oscillator, self.link, self.gnss_error_ns
 
 
 Inventory = dict[str, Node]
@@ -119,9 +128,11 @@ def check_class_name(column: str, table_name: str, name: str, classes: Classes) 
         )
 
 
-def parse_max_clients(text: str) -> int:
-    if not re.fullmatch(r"[1-9][0-9]{0,6}", text) or int(text) > MAX_NODE_COUNT:
-        raise ValueError(f"max_clients must be 1 to {MAX_NODE_COUNT}, in digits only, got {text!r}")
+def parse_integer(row: dict[str, str], column: str) -> int | None:
+    if not (text := row.get(column)):
+        return None
+    if not re.fullmatch(r"[1-9][0-9]{0,6}", text) or int(text) > MAX_INTEGER:
+        raise ValueError(f"{column} must be 1 to {MAX_INTEGER}, in digits only, got {text!r}")
     return int(text)
 
 
@@ -149,13 +160,16 @@ def parse_row(line_number: int, row: dict[str, str], classes: Classes) -> Node:
         row["oscillator"],
         row["link"] if role != "grandmaster" else "",
         row.get("interface", ""),
-        parse_max_clients(row["max_clients"]) if row.get("max_clients") else 4096,
+        parse_integer(row, "max_clients") or 4096,
         parse_route_can_change(row["route_can_change"]) if row.get("route_can_change") else False,
+        parse_integer(row, "gnss_error_ns"),
         row.get("burst_down", ""),
         row.get("burst_up", ""),
     )
     check_class_name("oscillator", "oscillator", node.oscillator, classes)
     if role == "grandmaster":
+        if node.gnss_error_ns:
+            raise ValueError("gnss_error_ns must be empty for a grandmaster; use max_error_ns")
         if node.parents:
             raise ValueError(f"parents must be empty for a grandmaster, got {row['parents']!r}")
     elif not 1 <= len(node.parents) <= MAX_PARENT_COUNT:

@@ -41,7 +41,7 @@ class ConfigFormatter:
     def __init__(self, plan: Plan) -> None:
         self.plan = plan
         self.clients = index_clients(plan.inventory)
-        self.cooling_ratio = plan.create_budget_model().cooling_ratio
+        self.model = plan.create_budget_model()
         classes = plan.classes
         self.oscillator_texts = {
             name: format_numbers(classes.get_oscillator_limits(name))
@@ -58,7 +58,8 @@ class ConfigFormatter:
         )
 
     def format_path_limits(self, node: Node, parent: Node) -> str:
-        surveyed_ns = self.plan.state.surveyed_round_trips_ns.get(make_link_key(node, parent))
+        key = make_link_key(node, parent)
+        surveyed_ns = self.plan.state.surveyed_round_trips_ns.get(key)
         is_mutual = node.name in parent.parents
         limits = self.plan.classes.get_path_limits(node.link)
         if "floor_window_s" not in limits or (surveyed_ns is None and not is_mutual):
@@ -67,9 +68,11 @@ class ConfigFormatter:
         if is_mutual and (window_s := self.plan.classes.document.get("peer_floor_window_s")):
             limits["floor_window_s"] = window_s
         if surveyed_ns is not None:
-            limits["min_round_trip_ns"] = math.floor(surveyed_ns * (1 - self.cooling_ratio))
+            limits["min_round_trip_ns"] = self.model.subtract_cooling(surveyed_ns)
             if not can_route_change(node, parent):
                 del limits["floor_window_s"]
+                if calibration := self.plan.state.calibrations.get(key):
+                    limits["delay_asymmetry_ns"], limits["max_asymmetry_ns"] = calibration
         return format_numbers(limits)
 
     def format_server_table(self, node: Node) -> str:
@@ -97,6 +100,8 @@ class ConfigFormatter:
         if node.role == "grandmaster":
             error_ns = classes.get_reference_error_ns(node.oscillator)
             text += f'\n[reference]\nsource = "lease"\nmax_error_ns = {error_ns}\n'
+        elif node.gnss_error_ns:
+            text += f'\n[reference]\nsource = "pulses"\nmax_error_ns = {node.gnss_error_ns}\n'
         if node.role != "radio":
             text += self.format_server_table(node)
         if classes.document["authentication"]:

@@ -22,6 +22,8 @@ class CommissioningState:
     cooling_kelvin: float = 20
     # By `make_link_key`.
     surveyed_round_trips_ns: dict[str, int] = field(default_factory=dict)
+    # `delay_asymmetry_ns` and `max_asymmetry_ns`, by `make_link_key`.
+    calibrations: dict[str, list[int]] = field(default_factory=dict)
     # Nodes whose configuration `commission` has changed but not applied.
     pending_nodes: list[str] = field(default_factory=list)
 
@@ -60,6 +62,8 @@ def load_state(path: Path) -> CommissioningState:
         document: Table = json.loads(read_text_file(path))
         state = CommissioningState(**document)
         numbers = [state.cooling_kelvin, *state.surveyed_round_trips_ns.values()]
+        for asymmetry_ns, limit_ns in state.calibrations.values():
+            numbers += [abs(asymmetry_ns), limit_ns]
         if not all(0 <= number <= 1e9 for number in numbers):
             raise ValueError("a number is outside 0 to 1e9")
         return state

@@ -44,7 +44,10 @@ class Router:
 
     def extend_route(self, node: Node, parent_name: str, routes: Routes) -> Route:
         route = routes[parent_name]
-        budget = route.budget.add_link(self.model.get_link_budget(node, self.servers[parent_name]))
+        link = self.model.get_link_budget(node, self.servers[parent_name])
+        if node.gnss_error_ns:
+            link = self.model.calibrate_link(node, link, route.bound_ns)
+        budget = route.budget.add_link(link)
         return Route((parent_name, *route.path), budget, sum(budget))
 
     def is_preferred(self, route: Route) -> bool:

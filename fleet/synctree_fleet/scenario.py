@@ -22,6 +22,8 @@ def format_node(node: Node, quoted_class_names: dict[str, str]) -> str:
             text += f", {key} = {quoted_class_names[class_name]}"
     if node.parents:
         text += ', parents = ["' + '", "'.join(node.parents) + '"]'
+    if node.gnss_error_ns:
+        text += f", gnss_error_ns = {node.gnss_error_ns}"
     if node.role != "radio":
         text += f", max_clients = {node.max_clients}"
     return text + " },\n"

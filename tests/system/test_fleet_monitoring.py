@@ -47,6 +47,7 @@ class RecordedFleet:
         parents, reason = self.configs[name].get("parent", []), self.reasons.get(name, "")
         active = parents[0]["name"] if parents else ""
         yield "synctree_info", f',parent="{active}",reason="{reason}"', 1
+        yield "synctree_local_reference_active", "", int(name in ("hill", "town-a"))
         yield "synctree_state", "", 2 if reason else 1
         yield "synctree_bound_seconds", "", 900e-9 if name == "town-radio-7" else 500e-9
         for parent in parents:
@@ -170,6 +171,20 @@ def test_commission_allows_for_cooling_once_and_resumes_a_failed_rollout(fleet):
     assert fleet.read_limits("hill") == [(499_920, 60)] * 2
     assert fleet.read_limits("town-a") == [(499_920, None), (None, 60)]
     assert fleet.read_limits("town-b") == [(None, 60)] * 2
+
+
+def test_commission_declares_narrower_calibrations_of_fixed_routes_on_gnss(fleet):
+    calibrated = SURVEYED_SOURCE | {
+        "assumed_round_trip_seconds": 500_000e-9,
+        "asymmetry_to_declare_seconds": -7e-9,
+        "max_asymmetry_to_declare_seconds": 20e-9,
+    }
+    fleet.sources = dict.fromkeys(fleet.sources, calibrated)
+    fleet.sources["town-a", "core-b"] = calibrated | {"max_asymmetry_to_declare_seconds": 900e-9}
+    fleet.start_prometheus()
+    assert "\n1 new calibration." in fleet.run_fleet("commission", expected_status=0)
+    parent = read_config(fleet.directory, "town-a")["parent"][0]
+    assert (parent["delay_asymmetry_ns"], parent["max_asymmetry_ns"]) == (-7, 21)
 
 
 def test_commission_lists_changed_routes(fleet):

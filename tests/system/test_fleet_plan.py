@@ -65,6 +65,19 @@ def test_each_kind_of_finding_names_its_nodes(tmp_path):
     assert standby["peak_failure"] == "r1"
 
 
+def test_gnss_brings_a_link_of_unknown_asymmetry_within_the_budget(tmp_path):
+    rows = ["gm,grandmaster,192.0.2.1,,gnss,,", "assisted,radio,192.0.2.2,gm,tcxo,leased,100"]
+    rows.append("plain,radio,192.0.2.3,gm,tcxo,leased,")
+    classes = "[link.leased]\nfloor_ns = 50000\nasymmetry_ns = 8000\n"
+    classes += "declared = { floor_window_s = 30, max_asymmetry_change_ns = 50 }"
+    run_plan(tmp_path, "\n".join([HEADER + ",gnss_error_ns", *rows]), classes, expected_status=1)
+    assert list_findings(read_plan(tmp_path), "over_budget") == {"plain"}
+    run_command(SYNCTREECTL, "check-config", tmp_path / "plan/configs/assisted.toml")
+    scenario_path = tmp_path / "plan/scenario.toml"
+    run_command(SYNCTREE_LAB, "simulate", scenario_path, "--output", tmp_path, expected_status=None)
+    assert read_report(tmp_path)["locked_ratio"] == pytest.approx(0.5, abs=0.01)
+
+
 def test_standby_over_the_budget_gives_no_redundancy(tmp_path):
     tree = {"g1": "", "g2": "", "r1": "g1 g2", "r2": "g1 g2", "u": "r2 r1"}
     inventory = format_inventory(tree, {"r2": "undeclared"})
