@@ -101,3 +101,17 @@ carrier and carrier-failover at 2% of their radios have a `transmit_ratio` of 1.
 and 8 seeds). The tracking slew of a locked clock changes only near the 100 ppb limit. With
 `steer_phc`, `demo.toml` has 1.000000, and re-locks in 1.2 s after 600 s without grandmasters, with no
 `frequency` violation (`run`, one seed each).
+
+## What gentle correction costs
+
+The comparison is a build that removes an offset x at x per 0.1 s, without the limits for the gate
+(`simulate`; carrier at 1% of its radios). Each cell is gentle / immediate.
+
+| Scenario | Worst error, ns | Worst frequency error, ppb | Slowest re-lock, s |
+|---|---|---|---|
+| carrier, seeds 11 to 16 | 242 / 240, 231 / 236, 228 / 239, 184 / 189, 199 / 205, 198 / 198 | 5.5 / 32.7 | |
+| carrier-failover, seed 11 | 239 / 242 | 9.7 / 150.8 | 0.33 / 0.33 |
+| `faults/cheap-oscillators.toml`, seed 11 | 143 / 128 | 21 / 131 | 1.20 / 1.20 |
+
+It adds at most 2 ns on carrier. The last row is its worst case among 27 fault scenarios, and the
+slowest re-lock was the same in all of them.

@@ -8,6 +8,9 @@
 namespace synctree {
 
 struct PageSample : ClockSample {
+  // NOLINTNEXTLINE(modernize-use-equals-default): with the default, GCC zeroes all of `phc` too.
+  PageSample() {}
+
   std::optional<PhcSample> phc;  ///< Set if the PHC is steered.
 
   [[gnu::always_inline]] [[nodiscard]] ClockReading compute_reading() const {
