@@ -295,6 +295,12 @@ std::optional<TimeVerdict> SourceBank::decide_time(Instant now, const SourceBoun
   }
   if (active != nullptr && active->is_current() && history_ && !has_alarm_)
     calibrate_links(*active);
+  describe_active_source(now, active, own_set, served);
+  return TimeVerdict{own_set, served};
+}
+
+void SourceBank::describe_active_source(Instant now, const SourceBound* active,
+                                        const TimeSet& own_set, ServedTime& served) const {
   served.is_confirmed =
       active != nullptr && (!active->link_ || active->link_->is_confirmed(now.oscillator));
   // Rule 6.
@@ -306,7 +312,6 @@ std::optional<TimeVerdict> SourceBank::decide_time(Instant now, const SourceBoun
   }
   if (history_)
     served.lock_age_s = static_cast<std::uint32_t>((now.monotonic - state_.first_lock_time) / 1s);
-  return TimeVerdict{own_set, served};
 }
 
 std::optional<TimeSet> SourceBank::compute_checkpoint(OscillatorTime time) const {

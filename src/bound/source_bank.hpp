@@ -75,6 +75,8 @@ class SourceBank {
   [[nodiscard]] bool has_vote(MonotonicTime now, const SourceBound& source) const;
   [[nodiscard]] int count_current(bool is_suspect) const;
 
+  void describe_active_source(Instant now, const SourceBound* active, const TimeSet& own_set,
+                              ServedTime& served) const;
   void calibrate_links(const SourceBound& active);
   [[nodiscard]] bool may_narrow(const SourceBound& source) const;
   TimeSet compute_own_set(Instant now, const TimeSet& base, const SourceBound* active);

@@ -1,5 +1,8 @@
 """Grandmaster holdover and calibrated links, with real processes and at full length."""
 
+import json
+import tomllib
+
 from lab_commands import read_report, read_trace, run_lab, simulate_scenario
 
 
@@ -22,3 +25,21 @@ def test_radio_stays_usable_for_four_hours_below_rubidium_grandmasters(tmp_path)
     report = simulate_scenario("gnss-loss.toml", tmp_path)
     assert report["broken_limits"] == []
     assert report["usable_ratio"] >= 0.999
+
+
+def test_synctreectl_shows_a_stored_calibration_as_keys_to_declare(grandmaster, radio):
+    radio.config["parent"][0].update(
+        min_round_trip_ns=100, max_asymmetry_change_ns=1, delay_asymmetry_ns=5
+    )
+    grandmaster.start()
+    radio.start().wait_for_exchanges()
+    assert "not calibrated" in radio.run_ctl("calibration").stdout
+    address = radio.get_status()["sources"][0]["address"]
+    radio.stop()
+    route = dict(floor_ns=100, lowest_round_trip_ns=1e9)
+    route |= dict(min_downstream_delay_ns=60, min_upstream_delay_ns=20)
+    state = dict(version=1, frequency_ppb=0, calibrations={address: [route]})
+    radio.page_path.with_suffix(".state").write_text(json.dumps(state))
+    radio.start().wait_for_exchanges()
+    keys = tomllib.loads(radio.run_ctl("calibration").stdout)
+    assert keys == dict(min_round_trip_ns=100, delay_asymmetry_ns=20, max_asymmetry_ns=10)
