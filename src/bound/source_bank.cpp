@@ -248,14 +248,15 @@ std::optional<TimeSet> SourceBank::find_cover(OscillatorTime now, SourceBound& o
 }
 
 // A link never calibrates itself, not even through a parent whose time came back over that link.
-void SourceBank::calibrate_links(const SourceBound& active) {
+void SourceBank::calibrate_links(const SourceBound* active) {
+  if (active == nullptr || !active->is_current() || !history_ || has_alarm_) return;
   for (SourceBound* source : sources_) {
     if (!source->link_ || source->link_->get_calibration() == nullptr) continue;
     const bool may_be_descendant =
-        active.link_ ? is_relay_ && source->state_.steps_removed > active.state_.steps_removed + 1
-                     : source->state_.grandmaster == active.state_.grandmaster;
-    if (source != &active && !may_be_descendant && source->is_answering_ && source->is_truechimer())
-      source->link_->calibrate(source->served_.time, active.get_set().value());
+        active->link_ ? is_relay_ && source->state_.steps_removed > active->state_.steps_removed + 1
+                      : source->state_.grandmaster == active->state_.grandmaster;
+    if (source != active && !may_be_descendant && source->is_answering_ && source->is_truechimer())
+      source->link_->calibrate(source->served_.time, active->get_set().value());
   }
 }
 
@@ -275,7 +276,7 @@ std::optional<TimeVerdict> SourceBank::decide_time(Instant now, const SourceBoun
   ServedTime served{.time = own_set, .withdrawal_count = state_.withdrawal_count};
   for (const SourceBound* source : sources_) {
     if (!source->is_truechimer()) continue;
-    const TimeSet& set = source->followed_set_ ? *source->followed_set_ : source->get_set().value();
+    const TimeSet set = source->followed_set_.value_or(source->get_set().value());
     if (own_set.overlaps(set)) continue;
     served.time = served.time.compute_hull(set);
     has_alarm_ = true;
@@ -293,8 +294,7 @@ std::optional<TimeVerdict> SourceBank::decide_time(Instant now, const SourceBoun
     served.time = served.time.compute_hull(*cover);
     has_alarm_ |= !own_set.overlaps(*cover) || count_current(false) == 0;
   }
-  if (active != nullptr && active->is_current() && history_ && !has_alarm_)
-    calibrate_links(*active);
+  calibrate_links(active);
   describe_active_source(now, active, own_set, served);
   return TimeVerdict{own_set, served};
 }

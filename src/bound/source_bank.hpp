@@ -77,7 +77,7 @@ class SourceBank {
 
   void describe_active_source(Instant now, const SourceBound* active, const TimeSet& own_set,
                               ServedTime& served) const;
-  void calibrate_links(const SourceBound& active);
+  void calibrate_links(const SourceBound* active);
   [[nodiscard]] bool may_narrow(const SourceBound& source) const;
   TimeSet compute_own_set(Instant now, const TimeSet& base, const SourceBound* active);
   [[nodiscard]] TimeSet intersect_truechimers(MonotonicTime now, TimeSet set,

@@ -133,7 +133,7 @@ def test_feeder_reports_stale_pulses_and_the_end_of_its_input(grandmaster):
     grandmaster.start()
     seconds = int(time.time()) - 10
     pulse: dict[str, object] = dict(real_sec=seconds, real_nsec=0, clock_sec=seconds, clock_nsec=0)
-    reports = [{"class": "TPV", "mode": 3}, {"class": "PPS", **pulse}] * 5
+    reports: list[dict[str, object]] = [{"class": "TPV", "mode": 3}, {"class": "PPS", **pulse}] * 5
     text = "".join(json.dumps(report) + "\r\n\r\n" for report in reports)
     result = grandmaster.run_ctl("reference", "feed", "gpsd", input=text, expected_status=1)
     assert result.stderr.count("not from the last 2 s") == 1
