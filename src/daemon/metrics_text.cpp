@@ -43,6 +43,8 @@ constexpr auto kNodeMetrics = std::to_array<MetricDefinition>({
     {"max_clients", "/max_clients", "Limit on active and standby clients together."},
     {"granted_capacity_ratio", "/granted_capacity_ratio",
      "Granted share of the CPU limit on the busiest worker."},
+    {"radio_timestamp_ratio", "/radio_timestamp_ratio",
+     "Share of the replies to radios that get a transmit timestamp."},
     {"exchanges_total", "/counters/exchange_count", "Exchanges with active parents."},
     {"parent_changes_total", "/counters/parent_change_count", "Changes of the active parent."},
     {"received_packets_total", "/counters/received_count", "Packets received."},

@@ -145,6 +145,7 @@ Json encode_status(const NodeStatus& status, const RuntimeCounters& counters) {
           {"active_client_count", status.server.active_client_count},
           {"standby_client_count", status.server.standby_client_count},
           {"granted_capacity_ratio", status.server.granted_capacity_ratio},
+          {"radio_timestamp_ratio", status.server.radio_timestamp_ratio},
           {"counters", encode_counters(status, counters)},
           {"local_reference", encode_reference(status.local_reference)},
           {"sources", std::move(sources)}};

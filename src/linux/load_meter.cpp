@@ -42,6 +42,7 @@ ServerLoad LoadMeter::sample_load(MonotonicTime now, Duration cpu_time) {
     backlog_interval_count_ = has_served_all ? 0 : backlog_interval_count_ + 1;
   }
   interval_ = {now, cpu_time};
+  load.has_backlog = backlog_interval_count_ > 0;
   load.is_overloaded = backlog_interval_count_ >= kOverloadIntervalCount;
   if (load.is_overloaded) {
     overload_time_ = now;

@@ -77,6 +77,16 @@ TEST_F(TimestampBudgetTest, LimitsASurgeBeforeTheNextLoadSample) {
   EXPECT_LE(max_round_timestamp_count, 150);
 }
 
+TEST_F(TimestampBudgetTest, StampsTheMinimumShareDuringACpuBacklog) {
+  max_timestamp_rate.reset();
+  offer_clients(80, kActiveRadio);
+  server.set_load({.has_backlog = true});
+  run_load_samples(1);
+  EXPECT_NEAR(max_round_timestamp_count, 10, 2);
+  run_load_samples(1);
+  EXPECT_EQ(max_round_timestamp_count, 80);
+}
+
 TEST_F(TimestampBudgetTest, DeniesAndCancelsRadiosBelowTheMinimumShare) {
   offer_clients(80, kActiveRadio);
   run_load_samples(2);

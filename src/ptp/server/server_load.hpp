@@ -29,6 +29,7 @@ struct ServerLoad {
   double cpu_share = 0;  ///< The thread's recent share of one core.
   double work_rate = 0;  ///< The work units per second that the thread has recently completed.
   bool is_overloaded = false;  ///< The thread persistently fails to serve its grants.
+  bool has_backlog = false;    ///< It has failed to do so since the previous sample.
   Duration interval{};         ///< Since the previous sample.
   /// The positive number of transmit timestamps per second that the NIC can give the server. Empty
   /// while no shortage is known.

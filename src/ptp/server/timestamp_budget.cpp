@@ -22,7 +22,6 @@ bool TimestampBudget::try_acquire(MonotonicTime now, Grantee& grantee, std::uint
     return true;
   }
   ++radio_reply_count_;
-  if (min_radio_interval_ == Duration{}) return true;
   const auto increment = static_cast<std::uint32_t>(radio_share_ * kCreditPerTimestamp);
   grantee.timestamp_credit += increment;
   const std::uint32_t phase =
@@ -32,6 +31,12 @@ bool TimestampBudget::try_acquire(MonotonicTime now, Grantee& grantee, std::uint
 }
 
 void TimestampBudget::limit_load(ServerLoad& load) {
+  apply_nic_limit(load);
+  // Timestamps take an eighth of the CPU time, which may clear the backlog without a cancellation.
+  if (load.has_backlog) radio_share_ = kMinRadioShare;
+}
+
+void TimestampBudget::apply_nic_limit(ServerLoad& load) {
   const auto required_count = static_cast<double>(std::exchange(required_count_, 0));
   const auto radio_reply_count = static_cast<double>(std::exchange(radio_reply_count_, 0));
   if (!load.max_timestamp_rate || load.interval == Duration{}) {

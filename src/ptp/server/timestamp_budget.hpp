@@ -31,6 +31,8 @@ class TimestampBudget {
   [[nodiscard]] double get_radio_share() const { return radio_share_; }
 
  private:
+  void apply_nic_limit(ServerLoad& load);
+
   double radio_share_ = 1;
   /// Limits a rise of the radios' demand until the next `limit_load`. Zero is no limit.
   Duration min_radio_interval_{};
