@@ -14,8 +14,9 @@
 namespace synctree::lab {
 namespace {
 
-/// 250 radios at 16 Hz then share each wake-up 16 ways.
-constexpr Duration kMinWakeInterval = 4ms;
+/// 250 radios then share each wake-up 40 ways. See journal/live-capacity.md.
+constexpr double kWakeUpsPerTick = 6;
+constexpr double kMinTickRateHz = 16;
 
 class RadioHost {
  public:
@@ -40,12 +41,14 @@ class RadioHost {
       if (const DaemonConfig config = load_config(path); config.metrics_endpoint) {
         daemons_.emplace_back(loop_, path);
       } else {
+        loop_.set_min_wake_interval(
+            from_seconds(1 / (kWakeUpsPerTick * std::max(config.node.rate_hz, kMinTickRateHz))));
         radios_.emplace_back(loop_, config.runtime, config.node);
       }
     }
   }
 
-  EventLoop loop_{kMinWakeInterval};
+  EventLoop loop_;
   std::list<NodeRuntime> radios_;
   std::list<Daemon> daemons_;  ///< Radios that also have the operator interfaces.
   std::string partial_line_;

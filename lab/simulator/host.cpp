@@ -48,7 +48,6 @@ void Host::update_working_set() {
     context_.checker.describe_working_set(node_, working_set_);
   }
   working_set_.add_object(*process_);
-  process_->get_node().describe_working_set(now_.monotonic, horizon, working_set_);
 }
 
 ScenarioTime Host::run_window(TimeSpan window) {

@@ -27,7 +27,7 @@ class Host final : public NodeOutput {
   void finish_run(ScenarioTime end_time);
 
   [[nodiscard]] const WorkingSet& get_working_set() const { return working_set_; }
-  /// Lists the memory of the node and of its checker that the next `run_window` will read.
+  /// Lists the memory of the process and of its checker that the next `run_window` will read.
   void update_working_set();
 
   void send_packet(const OutgoingPacket& packet) override;

@@ -5,7 +5,7 @@
 #include <limits>
 #include <span>
 
-#include "core/prefetch.hpp"
+#include "lab/model/working_set.hpp"
 
 namespace synctree::lab {
 

@@ -27,6 +27,8 @@ class EventLoop {
   EventLoop& operator=(const EventLoop&) = delete;
   ~EventLoop();
 
+  void set_min_wake_interval(Duration interval) { min_wake_interval_ = interval; }
+
   /// Calls `callback` while the non-blocking `descriptor` has any of the poll(2) `events`, an
   /// error or a hang-up. Replaces an earlier watch. Any callback may add and remove any watch.
   void watch_descriptor(int descriptor, Callback callback, std::int16_t events = POLLIN);

@@ -32,6 +32,7 @@ constexpr Duration kOverloadProbeTime = 10s;
 ServerLoad LoadMeter::sample_load(MonotonicTime now, Duration cpu_time) {
   ServerLoad load;
   if (interval_.start_time) {
+    load.has_shed_request = interval_.has_shed_request;
     load.interval = now - *interval_.start_time;
     const double elapsed_s = to_seconds(load.interval);
     load.cpu_share = to_seconds(cpu_time - interval_.start_cpu_time) / elapsed_s;
@@ -42,7 +43,6 @@ ServerLoad LoadMeter::sample_load(MonotonicTime now, Duration cpu_time) {
     backlog_interval_count_ = has_served_all ? 0 : backlog_interval_count_ + 1;
   }
   interval_ = {now, cpu_time};
-  load.has_backlog = backlog_interval_count_ > 0;
   load.is_overloaded = backlog_interval_count_ >= kOverloadIntervalCount;
   if (load.is_overloaded) {
     overload_time_ = now;

@@ -192,15 +192,10 @@ class NodeRuntime::Implementation final : public NodeOutput, public TransportHan
   }
 
   void poll_sockets() {
-    // Where many nodes share a core, this one has left the cache since its last poll.
-    prefetch_object(*this);
-    for (const LineRange range : working_set_.get_ranges()) prefetch_lines(range);
     check_oscillator();
     transport_.poll_sockets();
     for (const auto& worker : workers_) worker->check_thread();
     complete_call();
-    working_set_.clear();
-    node_.describe_working_set(transport_.get_next_poll_time(), {}, working_set_);
   }
 
   void complete_call() {
@@ -229,7 +224,6 @@ class NodeRuntime::Implementation final : public NodeOutput, public TransportHan
         build_steering_program(worker_count_, addresses));
   }
 
-  WorkingSet working_set_;  ///< Of the next poll.
   std::uint32_t worker_count_;
   RuntimeConfig runtime_config_;
   EventCallback event_callback_;

@@ -4,7 +4,6 @@
 #include <memory>
 #include <optional>
 
-#include "core/prefetch.hpp"
 #include "node/checkpoint_record.hpp"
 #include "node/local_reference.hpp"
 #include "node/node_config.hpp"
@@ -48,9 +47,6 @@ class Node {
   void handle_timeout(Instant now);
   /// Any other call may move the timeout.
   [[nodiscard]] MonotonicTime get_next_timeout() const;
-
-  /// Adds the memory that calls read, but a tick's only if one is due within `horizon` of `now`.
-  void describe_working_set(MonotonicTime now, Duration horizon, WorkingSet& working_set) const;
 
   /// A node with a local reference takes only a `lease` of zero duration, which reports a loss.
   void set_reference_lease(Instant now, const ReferenceLease& lease);

@@ -4,6 +4,7 @@
 
 #include "bound/compose.hpp"
 #include "core/endpoint_hash.hpp"
+#include "core/prefetch.hpp"
 #include "core/text_format.hpp"
 #include "estimation/fusion.hpp"
 
@@ -37,6 +38,7 @@ bool Source::handle_message(MonotonicTime now, const Message& message,
 }
 
 void Source::handle_timestamp(TimestampToken token, OscillatorTime transmit_time) {
+  if (session_.owns_token(token)) prefetch_object(*this);  // The reply follows.
   add_samples(session_.handle_timestamp(token, transmit_time));
 }
 

@@ -80,7 +80,7 @@ TEST_F(TimestampBudgetTest, LimitsASurgeBeforeTheNextLoadSample) {
 TEST_F(TimestampBudgetTest, StampsTheMinimumShareDuringACpuBacklog) {
   max_timestamp_rate.reset();
   offer_clients(80, kActiveRadio);
-  server.set_load({.has_backlog = true});
+  server.set_load({.has_shed_request = true});
   run_load_samples(1);
   EXPECT_NEAR(max_round_timestamp_count, 10, 2);
   run_load_samples(1);

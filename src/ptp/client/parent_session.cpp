@@ -92,8 +92,12 @@ bool ParentSession::try_reconfigure(const ParentConfig& config) {
   return true;
 }
 
+bool ParentSession::owns_token(TimestampToken token) const {
+  return token >> kSequenceBitCount == token_prefix_ >> kSequenceBitCount;
+}
+
 SampleList ParentSession::handle_timestamp(TimestampToken token, OscillatorTime transmit_time) {
-  if (token >> kSequenceBitCount != token_prefix_ >> kSequenceBitCount) return {};
+  if (!owns_token(token)) return {};
   return admit_samples(
       matcher_.add_transmit_time(static_cast<std::uint16_t>(token), transmit_time));
 }

@@ -85,6 +85,7 @@ class ParentSession {
   [[nodiscard]] MonotonicTime get_replacement_time() const { return replacements_.get_due_time(); }
   [[nodiscard]] int get_unanswered_count() const { return losses_.get_unanswered_count(); }
   [[nodiscard]] bool is_silent() const { return losses_.is_silent(); }
+  [[nodiscard]] bool owns_token(TimestampToken token) const;
 
  private:
   void send_request(MonotonicTime now);

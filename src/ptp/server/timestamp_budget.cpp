@@ -33,7 +33,7 @@ bool TimestampBudget::try_acquire(MonotonicTime now, Grantee& grantee, std::uint
 void TimestampBudget::limit_load(ServerLoad& load) {
   apply_nic_limit(load);
   // Timestamps take an eighth of the CPU time, which may clear the backlog without a cancellation.
-  if (load.has_backlog) radio_share_ = kMinRadioShare;
+  if (load.has_shed_request) radio_share_ = kMinRadioShare;
 }
 
 void TimestampBudget::apply_nic_limit(ServerLoad& load) {
