@@ -111,3 +111,24 @@ nothing.
 
 We suspected that trials failed because admission and alignment were still going on at the end of the 5 s
 warm-up. With 2,900 clients, 2 of 5 trials passed after 5 s and 3 of 5 after 12 s, so the warm-up stays.
+
+## chronyd and the default limit
+
+Interleaved chronyd needs two packets an exchange, as we do, and served more clients than a relay at 65% of its core.
+µs per exchange in three alternating rounds on a 32-vCPU machine, eight servers at once. The machine became faster
+from round to round.
+
+| Server | Version 0.4.0 | With 368-byte event messages |
+|---|---|---|
+| Short exchange | 10.5, 9.0, 8.6 | 10.5, 9.9, 8.7 |
+| With raw frames | 8.6, 7.0, 6.5 | 8.3, 7.5, 7.4 |
+| Standard exchange | 21.6, 18.0, 16.5 | 20.3, 18.8, 19.9 |
+| With raw frames | 16.6, 14.2, 13.1 | 16.1, 14.5, 13.2 |
+| chronyd 4.3, 4,500 clients | | 13.8, 14.2, 12.3 |
+| ptp4l 3.1.1 | | 36.7, 32.5, 31.0 |
+
+The means rose by 0 to 5%, which is within the noise. The dither of replies raised the p99 latency from 4.0 to
+5.4 ms. System calls are 89% of the short exchange, so only the limit could close the gap. It is now 80%. That
+covers a rise of the cost by a quarter, where 65% covered a half. To regain some slack, a worker that drops requests
+stamps only one reply in eight to radios. By the profile, that saves about a tenth; it was not measured in a storm.
+The first version did so in any 250 ms without an empty socket, and lost 5.5% of the samples at a p99 latency of 5.8 ms.

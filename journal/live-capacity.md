@@ -102,3 +102,22 @@ estimate of the load.
 | 8 | 0.2 | 427 | 5.9 |
 
 All passed. [live-overload.md](live-overload.md) covers the runs that did not.
+
+## An arena for each radio
+
+The lists of a node's working set depended on member order, so they left `src/`. In their place we tried one
+arena for each hosted radio, on huge pages, through a replaced `operator new`, and prefetched all of it before each
+tick. The guess was a saving of 25%. In two full-size runs of carrier, all hosts switched between the variants
+each second, four times round, from 30 s on. Each figure is the mean number of cores of the radio hosts.
+
+| Variant | Run 1 | Run 2 | Kept |
+|---|---|---|---|
+| Arena, no prefetch | 18.3 | 19.1 | No |
+| Arena, prefetched | 18.3 | 19.1 | No |
+| That, and hosts wake every 10 ms instead of 4 | 17.1 | 18.0 | The interval, as a sixth of a tick |
+| That, and `SCHED_BATCH` for the hosts | 18.2 | 19.3 | No |
+| That, and each host pinned to a vCPU | 17.9 | 19.2 | No |
+
+The servers took 9 to 10 cores in all of them. Radios now replace lost exchanges, which was the objection to
+the longer interval. Comparing variants between the hosts of one run failed: their costs differ by a factor of two
+during start-up.

@@ -151,3 +151,20 @@ time ratio of 7.0 is too favourable; the first 60 s on a quiet host gave 8.6.
 frequency, which sets only the rate of a free-running clock. `clock/frequency_hint.hpp` now has the
 rules for saving and accepting it, for the daemon and for `SimulatedDisk`. With it, 6,000 schedules of
 sweep seed 22 had three failures, all known before.
+
+## Without the node's working set
+
+After the bound was rewritten, the node listed only its own object. `simulate` of carrier's first 30 s on 32
+vCPUs, in user CPU seconds of three rounds. Version 0.4.0 took 161, 151 and 148.
+
+| Variant | CPU seconds |
+|---|---|
+| No prefetch of the node | 178, 170, 170 |
+| The node's object, one host ahead | 161, 182, 160 |
+| That and all sources whole, as an arena would | 181, 193, 174 |
+| That, the active source whole and the first members of the standbys | 170, 163, 161 |
+| The same memory, prefetched by the node itself at its transmit timestamp | 163, 167, 163 |
+| That with huge pages | 165, 160, 159 |
+
+A node now prefetches its own object and the source of the timestamp. That needs no interface and no member order.
+The standbys' first members were left out, and that variant was not measured by itself.

@@ -75,6 +75,28 @@ switches the measurement off.
 The throughput is measured while packets wait. In `run` of `scenarios/nic-timestamp-rate.toml`, 200
 radios prefer a relay that gives one timestamp each 600 µs. All had locked, spread over the relays, after 9.6 s.
 
+## More radios than timestamps
+
+With a timestamp for every reply, that relay admitted 83 radios.
+
+| Option | Result |
+|---|---|
+| Replies in a train: the first is stamped, and its time is the earliest transmit time of the rest | Rejected by analysis, not built. It is sound only if no reply overtakes the first. A wait for ARP, a flow-hashed transmit queue and fq_codel each reorder packets to different clients, and a socket cannot see that. A later time than the true one breaks the bound. Each frame also adds 350 ns at 10 Gbit/s, so only the first few of a train would narrow anything |
+| A lower granted rate | Not built: it also thins the upstream samples, and slows the lease and the detection of a failure |
+| Stamp a share of the replies to radios | Chosen. An unstamped reply gives no downstream sample, so it needs no assumption and no change of the client |
+
+`run` of `scenarios/nic-timestamp-share.toml`, once each, on a loaded machine:
+
+| Radios | Share stamped (calculated) | `usable_ratio` | `bound_p99_ns` | Worst error, ns | `all_locked_s` |
+|---|---|---|---|---|---|
+| 400 | 0.22 | 1 | 663 | 125 | 19.2 |
+| 600 | 0.15 | 1 | 750 | 128 | 21.7 |
+
+The share stops at one in eight, because a gap of more than ten exchanges ends a survey's run, and the server
+does not know which of its clients survey. Radios that start together would all be stamped in the same round,
+so each grantee's credit has its own phase. The share follows the demand of the last 250 ms, and a token bucket
+covers a failover within that time.
+
 ## Software timestamps
 
 The kernel stamps packets on `CLOCK_REALTIME`, which the host may steer, and estimation needs an

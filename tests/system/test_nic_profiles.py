@@ -76,7 +76,7 @@ def test_standby_is_measured_through_one_timestamp_slot(tmp_path):
     assert read_report(tmp_path)["locked_ratio"] == 1
 
 
-def test_relay_admits_only_what_its_nic_can_timestamp(tmp_path):
+def test_radios_lock_when_transmit_timestamps_are_scarce(tmp_path):
     run_lab("run", "nic-timestamp-rate.toml", tmp_path)
     report = read_report(tmp_path)
     assert report["locked_ratio"] >= 0.99
