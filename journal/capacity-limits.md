@@ -132,3 +132,6 @@ The means rose by 0 to 5%, which is within the noise. The dither of replies rais
 covers a rise of the cost by a quarter, where 65% covered a half. To regain some slack, a worker that drops requests
 stamps only one reply in eight to radios. By the profile, that saves about a tenth; it was not measured in a storm.
 The first version did so in any 250 ms without an empty socket, and lost 5.5% of the samples at a p99 latency of 5.8 ms.
+
+With a whole core and raw frames, trials failed the 10 ms latency limit at 81 to 85% of the core, while 8,000 clients
+completed over 99% of their exchanges. A shorter `poll_interval_ms` was not tried.

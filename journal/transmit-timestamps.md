@@ -91,6 +91,7 @@ With a timestamp for every reply, that relay admitted 83 radios.
 |---|---|---|---|---|---|
 | 400 | 0.22 | 1 | 663 | 125 | 19.2 |
 | 600 | 0.15 | 1 | 750 | 128 | 21.7 |
+| 1,730, with the minimum share lowered to 1/32 | 0.05 | 0.9939 | 1,390 | 138 | 47.8, and one `relock` violation |
 
 The share stops at one in eight, because a gap of more than ten exchanges ends a survey's run, and the server
 does not know which of its clients survey. Radios that start together would all be stamped in the same round,
