@@ -72,3 +72,13 @@ commissioned chain-9 with one relay restart, mean / median of 300 runs:
 
 The wrong guess was that a young link has a wide set. A source's set was already narrowed by the
 node's history, so the widths were equal. The time to re-lock was the same under all three rules.
+
+## Outliers after holdover
+
+After 70 s of holdover, a filter with a few new samples claimed deviations of 3 to 163 ns at 0.5 to 1.3 µs
+from a held estimate that was 30 ns off. The storm at 1% of its radios, worst of seeds 1 to 6 (`simulate`):
+
+| A source more than three held deviations away | Worst error |
+|---|---|
+| Is followed at once | 3,256 ns |
+| Must persist for 2 s, unless the set excludes the held estimate | 547 ns |

@@ -75,6 +75,18 @@ Ranks up to 128 were not taken: at a true exponent of 8 they miss in 25% of eval
   sometimes came just before it, and a chain at 1 Hz lost its lease. They now stay half a tick behind.
 - The only unsafe schedules within limits, 5 of 6,000, were slotted links before requests were dithered.
 
+## Recovery
+
+Of 6,000 broken-limits schedules, 12 violated `recovery`. Two changes that only widen or drop a cover took that to 6 together:
+
+- A wide standby absorbed the node's own ramp without emptying, then missed the checkpoint on its first
+  set and was covered for good. A rollback now ends the first set of every truechimer.
+- A route shortened in one direction, was surveyed, and returned. An unconfirmed link with a lowered
+  floor now covers half of the difference.
+
+Four of the rest are sets that a small fault moved without emptying; they return slowly. Two are one-way
+routes on all of a node's links at once.
+
 ## What was lost
 
 - A relay that ramps beyond its drift limit is a suspect for as long as it ramps. 0.4.0 measured the

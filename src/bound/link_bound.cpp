@@ -339,7 +339,13 @@ std::optional<LinkSet> LinkBound::compute_recent_set(OscillatorTime time) const 
 }
 
 std::optional<LinkSet> LinkBound::compute_cover(OscillatorTime time) const {
-  if (!refuted_floor_) return std::nullopt;
+  if (!refuted_floor_) {
+    // A route that shortened in one direction moved the set. Its return looks like a queue.
+    const std::optional<LinkSet> set =
+        is_floor_lowered() && !is_confirmed(time) ? compute_set(time) : std::nullopt;
+    if (!set) return std::nullopt;
+    return set->cover_jump(std::max(path_.min_round_trip_ns.value_or(0) - get_floor_ns(), 0.0) / 2);
+  }
   const LinkSet cover =
       refuted_floor_->lower_set.extrapolate(time).compute_hull(refuted_floor_->earlier_set);
   const std::optional<LinkSet> set = compute_set(time);

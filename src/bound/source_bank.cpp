@@ -51,6 +51,8 @@ void SourceBank::process_source_events() {
     if (was_wrong && history_ &&
         std::exchange(source->use_time_, MonotonicTime::min()) >= history_->get_checkpoint().time) {
       history_->roll_back();
+      // The fault may have been this node's own, which a wide set absorbs without emptying.
+      for (SourceBound* other : sources_) other->state_.is_first_set &= !other->is_truechimer();
       ++state_.withdrawal_count;
     }
     has_new_suspect |= is_newly_suspect;

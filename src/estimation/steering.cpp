@@ -14,6 +14,13 @@ constexpr double kRateGrowthFraction = 0.5;
 /// A source may have twice the present deviation, and this much more.
 constexpr Deviations kTolerances{.time_ns = 50, .rate_ppb = 2};
 
+constexpr double kOutlierSigmaCount = 3;
+constexpr double kMaxOutlierDurationS = 2;
+
+bool is_comparable(double source_sigma, double held_sigma, double tolerance) {
+  return source_sigma <= 2 * held_sigma + tolerance;
+}
+
 /// Returns the best of `held`, `source` and the midpoint of `range`.
 Measurement choose_value(Measurement held, Measurement source, Interval range, double tolerance) {
   // A value outside the range is wrong by at least its distance.
@@ -23,7 +30,7 @@ Measurement choose_value(Measurement held, Measurement source, Interval range, d
   }
   const double radius = range.get_width() / 2;
   if (held.sigma >= radius) held = {range.get_midpoint(), radius};
-  return source.sigma <= 2 * held.sigma + tolerance ? source : held;
+  return is_comparable(source.sigma, held.sigma, tolerance) ? source : held;
 }
 
 }  // namespace
@@ -38,10 +45,21 @@ TimeEstimate Steering::update_estimate(const TimeSet& set,
   deviations_.time_ns += kTimeGrowthFraction * set.get_rate_ppb().get_width() * elapsed_s;
   deviations_.rate_ppb += kRateGrowthFraction * set.get_limits().max_drift_ppb_per_s * elapsed_s;
 
-  const Measurement offset = choose_value(
-      {0, deviations_.time_ns},
-      {to_nanoseconds(target.extrapolate(held.anchor).time - held.time), deviations.time_ns},
-      set.compute_error_ns(held.time), kTolerances.time_ns);
+  const Interval range_ns = set.compute_error_ns(held.time);
+  Measurement source_offset{to_nanoseconds(target.extrapolate(held.anchor).time - held.time),
+                            deviations.time_ns};
+  // A filter's first samples can make it confident and wrong, so an outlier must persist.
+  const double outlier_sigma_ns =
+      (std::abs(source_offset.value) - kTolerances.time_ns) / kOutlierSigmaCount;
+  if (outlier_sigma_ns > deviations_.time_ns && range_ns.contains(0) &&
+      is_comparable(source_offset.sigma, deviations_.time_ns, kTolerances.time_ns)) {
+    outlier_duration_s_ += std::min(elapsed_s, kMaxOutlierDurationS / 4);
+    if (outlier_duration_s_ < kMaxOutlierDurationS) source_offset.sigma = Deviations{}.time_ns;
+  } else {
+    outlier_duration_s_ = 0;
+  }
+  const Measurement offset =
+      choose_value({0, deviations_.time_ns}, source_offset, range_ns, kTolerances.time_ns);
   const Measurement rate =
       choose_value({held.rate_ppb, deviations_.rate_ppb}, {target.rate_ppb, deviations.rate_ppb},
                    set.get_rate_ppb(), kTolerances.rate_ppb);

@@ -38,6 +38,7 @@ class Steering {
  private:
   std::optional<TimeEstimate> estimate_;
   Deviations deviations_;
+  double outlier_duration_s_ = 0;
 };
 
 }  // namespace synctree

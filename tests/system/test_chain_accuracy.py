@@ -84,7 +84,7 @@ def test_bound_covers_a_step_that_bursts_hide(seed, event, tmp_path):
     violated_promises = {key for key, count in report["violations"].items() if count}
     assert violated_promises <= {"relock", "traceability", "bound", "frequency"}
     for row in read_trace(tmp_path):
-        if row.state != "free-running" and abs(row.error_ns) > row.bound_ns:
+        if row.bound_ns is not None and abs(row.error_ns) > row.bound_ns:
             elapsed_s = row.time_s - event["at_s"]
             is_faulted = row.node in event["nodes"] and elapsed_s < 100
             assert is_faulted or 0 <= elapsed_s < 25 or 100 <= elapsed_s < 125, row

@@ -1,5 +1,7 @@
 """The lab compares the steered PHCs with true time."""
 
+from typing import cast
+
 from pathlib import Path
 from subprocess import PIPE
 
@@ -26,7 +28,8 @@ def test_reader_reports_the_frequency_of_a_steered_phc_after_holdover(network, t
     crystal |= {"square_drift_ppb_per_s": 19, "square_drift_period_s": 120}
     outage = {"at_s": 25, "action": "partition", "nodes": ["gm"], "duration_s": 25}
     scenario = CLASSES | {"duration_s": 62, "warmup_s": 0, "steer_phc": True, "node": nodes}
-    scenario |= {"oscillator": CLASSES["oscillator"] | {"ocxo": crystal}, "event": [outage]}
+    oscillators = cast(dict, CLASSES["oscillator"]) | {"ocxo": crystal}
+    scenario |= {"oscillator": oscillators, "event": [outage]}
     (tmp_path / "scenario.toml").write_text(format_toml(scenario))
     command = [SYNCTREE_LAB, "run", tmp_path / "scenario.toml", "--output", tmp_path]
     lab = network.start_process(*command, stderr=PIPE)
