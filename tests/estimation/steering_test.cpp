@@ -25,7 +25,9 @@ class SteeringTest : public testing::Test {
   Steering steering{TimeEstimate{OscillatorTime{now}, ReferenceTime{now}}};
 };
 
-TEST_F(SteeringTest, FollowsAPreciseSourceAtOnce) {
+TEST_F(SteeringTest, FollowsAPreciseSourceAtOnceAndAnOutlierOnceItPersists) {
+  EXPECT_EQ(offer_source(125ms, 50ns, 10), 50ns);
+  for (int index = 0; index < 15; ++index) EXPECT_EQ(offer_source(125ms, 300ns, 10), 50ns);
   EXPECT_EQ(offer_source(125ms, 300ns, 10), 300ns);
 }
 
