@@ -54,9 +54,4 @@ struct Interval {
   friend constexpr bool operator==(Interval, Interval) = default;
 };
 
-/// Returns the slopes of all lines from `before` to `after`, which is `elapsed_s` later.
-[[nodiscard]] constexpr Interval compute_slope(Interval before, Interval after, double elapsed_s) {
-  return {(after.low - before.high) / elapsed_s, (after.high - before.low) / elapsed_s};
-}
-
 }  // namespace synctree

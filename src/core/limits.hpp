@@ -36,8 +36,7 @@ struct LinkLimits {
   PathLimits path;
   OscillatorLimits local_oscillator;
   OscillatorLimits remote_oscillator;
-  double max_sample_error_ns = 0;     ///< Sum of both ends' limits on the error of one timestamp.
-  double excess_drift_ppb_per_s = 0;  ///< Covers a ramp that an earlier link measured.
+  double max_sample_error_ns = 0;  ///< Sum of both ends' limits on the error of one timestamp.
 
   friend bool operator==(const LinkLimits&, const LinkLimits&) = default;
 };
