@@ -14,7 +14,9 @@ from .inventory import Node
 SURVEY_SLACK_NS = 120
 FIBRE_DELAY_PPM_PER_KELVIN = 8
 # Candidate numbers of exchanges between two packets that narrow the bound.
-EXCHANGE_COUNTS = [2**exponent for exponent in range(1, 17)]
+EXCHANGE_COUNTS = sorted({round(2 ** (exponent / 2)) for exponent in range(2, 33)})
+# The bound peaks in the longest gap, not in the mean one. This share of gaps exceeds the predicted.
+GAP_EXCEEDANCE_PROBABILITY = 1e-5
 
 
 class Budget(NamedTuple):
@@ -31,8 +33,30 @@ class Budget(NamedTuple):
 
 
 @functools.cache
+def read_trace(path: str) -> list[float]:
+    delays_ns = list(map(float, read_text_file(Path(path)).split()))
+    floor_ns = min(delays_ns)
+    return [delay_ns - floor_ns for delay_ns in delays_ns]
+
+
+@functools.cache
 def read_sorted_trace(path: str) -> list[float]:
-    return sorted(map(float, read_text_file(Path(path)).split()))
+    return sorted(read_trace(path))
+
+
+@functools.cache
+def compute_window_minima_ns(path: str, lines_per_exchange: float) -> list[float]:
+    """For each of EXCHANGE_COUNTS, returns the highest minimum of a window of the looped trace."""
+    minima_ns, window_size, highest_minima_ns = read_trace(path), 1, []
+    for exchange_count in EXCHANGE_COUNTS:
+        line_count = min(int(exchange_count * lines_per_exchange), len(minima_ns))
+        while window_size < line_count:
+            shift = min(window_size, line_count - window_size)
+            pairs = zip(minima_ns, minima_ns[shift:] + minima_ns[:shift])
+            minima_ns = [first if first < second else second for first, second in pairs]
+            window_size += shift
+        highest_minima_ns.append(max(minima_ns))
+    return highest_minima_ns
 
 
 def compute_switch_quantile_ns(jitter: Table, probability: float) -> float:
@@ -52,7 +76,7 @@ def compute_jitter_quantile_ns(jitter: Table, probability: float) -> float:
     """Approximates the lower tail of a jitter model of docs/link-models.md."""
     match jitter.get("model"):
         case "exponential":
-            return jitter["mean_ns"] * probability
+            return -jitter["mean_ns"] * math.log1p(-probability)
         case "gamma":
             shape = jitter["shape"]
             log_quantile = (math.log(probability) + math.lgamma(shape + 1)) / shape
@@ -65,8 +89,22 @@ def compute_jitter_quantile_ns(jitter: Table, probability: float) -> float:
             return jitter["period_ns"] * max(0, probability - jitter["open_ratio"])
         case "trace":
             delays_ns = read_sorted_trace(jitter["file"])
-            return delays_ns[int(probability * len(delays_ns))] - delays_ns[0]
+            return delays_ns[int(probability * len(delays_ns))]
     return 0
+
+
+def compute_peak_delays_ns(jitter: Table, rate_hz: float) -> list[float]:
+    """For each of EXCHANGE_COUNTS, returns the peak of the lowest delay in that many exchanges."""
+    delays_ns = [
+        compute_jitter_quantile_ns(jitter, 1 - GAP_EXCEEDANCE_PROBABILITY ** (1 / exchange_count))
+        for exchange_count in EXCHANGE_COUNTS
+    ]
+    if jitter.get("model") != "trace":
+        return delays_ns
+    # Quantiles assume independent delays, but a recorded queue delays consecutive packets.
+    minima_ns = compute_window_minima_ns(jitter["file"], jitter["rate_hz"] / rate_hz)
+    # Doubled, because the clock can follow one direction's queue while the other has one too.
+    return [max(delay_ns, 2 * minimum_ns) for delay_ns, minimum_ns in zip(delays_ns, minima_ns)]
 
 
 def get_upper_end(value: float | list[float]) -> float:
@@ -135,15 +173,16 @@ class BudgetModel:
             rate_ppb = math.sqrt(4 * drift_ppb_per_s * bound_ns) + 2 * wander_ppb
             return rate_ppb * gap_s + drift_ppb_per_s * gap_s**2 / 2
 
-        jitter_ns = max(
-            min(
-                compute_jitter_quantile_ns(link.get(key, {}), 1 / exchange_count)
-                + compute_growth_ns(exchange_count / classes.get_rate_hz(node.role))
-                for exchange_count in EXCHANGE_COUNTS
-            )
-            for key in ("jitter_down", "jitter_up")
-        )
-        burst_ns = 0.0
+        rate_hz = classes.get_rate_hz(node.role)
+        growths_ns = [compute_growth_ns(count / rate_hz) for count in EXCHANGE_COUNTS]
+        jitter_ns = peak_ns = 0.0
+        for jitter in (link.get("jitter_down", {}), link.get("jitter_up", {})):
+            delays_ns = [compute_jitter_quantile_ns(jitter, 1 / count) for count in EXCHANGE_COUNTS]
+            jitter_ns = max(jitter_ns, min(map(operator.add, delays_ns, growths_ns)))
+            peak_delays_ns = compute_peak_delays_ns(jitter, rate_hz)
+            peak_ns = max(peak_ns, min(map(operator.add, peak_delays_ns, growths_ns)))
+        # The longest gap acts as a burst: it counts once in a chain.
+        burst_ns = peak_ns - jitter_ns
         for name in filter(None, (parent.burst_down, parent.burst_up)):
             burst = classes.document["burst"][name]
             growth_ns = compute_growth_ns(min(compute_burst_duration_s(burst), 1e9))

@@ -47,6 +47,28 @@ def test_configurations_are_valid_and_the_scenario_stays_within_the_budgets(tmp_
         assert radio["bound_ns"] / 2 < max(bounds_ns) <= radio["bound_ns"]
 
 
+@pytest.mark.parametrize(
+    "jitter",
+    [
+        '{ model = "slotted", period_ns = 1e6, open_ratio = 0.02 }',
+        '{ model = "trace", file = "queue.txt", rate_hz = 1 }',
+    ],
+    ids=["slotted", "trace"],
+)
+def test_prediction_covers_the_longest_gap_between_undelayed_packets(tmp_path, jitter):
+    (tmp_path / "queue.txt").write_text("0\n" * 60 + "50000\n" * 30)
+    classes = f"[link.gaps]\nfloor_ns = 50000\njitter_down = {jitter}\njitter_up = {jitter}\n"
+    classes += "declared = { max_asymmetry_ns = 100, min_round_trip_ns = 99900 }"
+    rows = [f"radio-{index},radio,192.0.2.{index},gm,tcxo,gaps" for index in range(2, 10)]
+    run_plan(tmp_path, "\n".join([HEADER, "gm,grandmaster,192.0.2.1,,gnss,", *rows]), classes, 1)
+    options = ["--output", tmp_path, "--threads", 1, "--trace", "radio*"]
+    run_command(SYNCTREE_LAB, "simulate", tmp_path / "plan/scenario.toml", *options)
+    with (tmp_path / "trace.csv").open() as trace:
+        samples = list(csv.DictReader(trace))
+    peak_ns = max(float(sample["bound_ns"]) for sample in samples[len(samples) // 2 :])
+    assert peak_ns <= read_plan(tmp_path)["radios"]["radio-2"]["bound_ns"] < 3 * peak_ns
+
+
 def test_each_kind_of_finding_names_its_nodes(tmp_path):
     tree = {"g1": "", "g2": "", "r1": "g1 g2", "r2": "g1 g2", "r3": "r4", "r4": "r3"}
     tree |= {"u-good": "r1 r2", "u-single": "r1", "u-island": "r3", "u-far": "r1 r2"}
