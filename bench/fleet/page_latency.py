@@ -134,21 +134,29 @@ def measure_page(fleet: MockFleet, page_url: str, prometheus_url: str) -> dict[s
         fetch_status()
     alerted_s = time.monotonic() - failure_s
     (incident,) = fetch_status()["incidents"]
-    live_latencies_s = latencies_s.copy()
-    latencies_s.clear()
-    for _ in range(5):
-        fetch_status(f"time={int(time.time()) - 45}")
     head = json.loads(fetch_text(f"{prometheus_url}/api/v1/status/tsdb"))["data"]["headStats"]
     return {
         "series_count": head["numSeries"],
-        "median_latency_s": round(statistics.median(live_latencies_s), 2),
-        "max_latency_s": round(max(live_latencies_s), 2),
-        "past_latencies_s": [round(latency_s, 2) for latency_s in latencies_s],
+        "median_latency_s": round(statistics.median(latencies_s), 2),
+        "max_latency_s": round(max(latencies_s), 2),
         "cause_named_s": round(named_s, 1),
         "alerted_s": round(alerted_s, 1),
         "alerted_nodes": list_alerted_nodes(),
         "unlocked_radio_count": incident["unlocked_radio_count"],
     }
+
+
+def measure_past_latencies_s(page_url: str) -> list[float]:
+    """Times both requests of the page for 10 distinct moments, before and after the failure."""
+    latencies_s, end_s = [], int(time.time())
+    for time_s in range(end_s - 70, end_s, 7):
+        start_s = time.monotonic()
+        status = json.loads(fetch_text(f"{page_url}/api/status?time={time_s}"))
+        fetch_text(f"{page_url}/api/history")
+        latencies_s.append(round(time.monotonic() - start_s, 2))
+        assert status["state_counts"]["radio"]["locked"] > 0
+        time.sleep(1)
+    return latencies_s
 
 
 def run_benchmark(directory: Path, radio_scale: float) -> None:
@@ -174,9 +182,17 @@ def run_benchmark(directory: Path, radio_scale: float) -> None:
         wait_for_log(prometheus, directory / "prometheus.log", "Server is ready")
         prometheus_url = f"http://{prometheus_endpoint}"
         command = ["synctree-fleet", "serve", str(directory), f"--listen={page_endpoint}"]
-        with run_process([*command, f"--prometheus={prometheus_url}"], directory / "log") as server:
-            print(wait_for_log(server, directory / "log", "Page: .*")[0], flush=True)
-            print(json.dumps(measure_page(fleet, f"http://{page_endpoint}", prometheus_url)))
+        command.append(f"--prometheus={prometheus_url}")
+        page_url = f"http://{page_endpoint}"
+        with run_process(command, directory / "serve.log") as server:
+            print(wait_for_log(server, directory / "serve.log", "Page: .*")[0], flush=True)
+            results = measure_page(fleet, page_url, prometheus_url)
+            results["past_latencies_s"] = measure_past_latencies_s(page_url)
+        # A restart empties the snapshot cache.
+        with run_process(command, directory / "restart.log") as server:
+            wait_for_log(server, directory / "restart.log", "Page: .*")
+            results["cold_past_latencies_s"] = measure_past_latencies_s(page_url)
+    print(json.dumps(results))
 
 
 if __name__ == "__main__":

@@ -10,6 +10,8 @@ from .plan import Plan
 
 DEFAULT_LISTEN_ADDRESS = "127.0.0.1:9320"
 SCRAPE_INTERVAL_S = 10
+# The single-node rules read many series of every node, which delays the page's queries.
+NODE_RULE_INTERVAL = "1m"
 # The single-node rules that fire below a cause too. The incident rules replace them.
 SYMPTOM_ALERT_NAMES = {
     "SynctreeDown",
@@ -29,16 +31,16 @@ def format_endpoint(address: str, port: int) -> str:
 
 
 def format_rules() -> str:
-    groups = [
-        group
+    fleet_groups, node_groups = (
+        yaml.safe_load((DATA_DIRECTORY / name).read_text())["groups"]
         for name in ("fleet-alerts.yml", "synctree-alerts.yml")
-        for group in yaml.safe_load((DATA_DIRECTORY / name).read_text())["groups"]
-    ]
-    for group in groups:
+    )
+    for group in node_groups:
+        group["interval"] = NODE_RULE_INTERVAL
         group["rules"] = [
             rule for rule in group["rules"] if rule["alert"] not in SYMPTOM_ALERT_NAMES
         ]
-    return yaml.safe_dump({"groups": groups}, sort_keys=False)
+    return yaml.safe_dump({"groups": fleet_groups + node_groups}, sort_keys=False)
 
 
 def write_prometheus_config(

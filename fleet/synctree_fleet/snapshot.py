@@ -4,19 +4,20 @@ import math
 from dataclasses import dataclass, field
 
 from .inventory import Inventory
-from .prometheus_api import PrometheusClient
+from .prometheus_api import PrometheusClient, Vector
 
-# Only two queries return a series for each node; the others return the exceptions.
+# A query's cost grows with the series that it selects, even if a comparison then drops them.
+# Only the first two select a series of every node.
 QUERIES = {
     "info": "group by (node, parent, reason) (synctree_info)",
     "bounds": "max by (node) (synctree_bound_seconds)",
-    "states": "max by (node) (synctree_state != 1)",
-    "targets": 'group by (node) (up{job="synctree"} == 0 or synctree_up == 0)',
     "sources": "group by (node, name, condition) "
     '(synctree_source_info{condition=~".+", condition!~"usable|loop_rule|checking_frequency"})',
     "recoveries": 'min_over_time(up{planned_role=~"grandmaster|relay"}[1m]) == 0 '
     'or changes(synctree_state{planned_role=~"grandmaster|relay"}[1m]) > 0',
 }
+# Beyond this count, matching the names saves little over selecting every node.
+MAX_MATCHED_NAME_COUNT = 10_000
 STATE_NAMES = {0: "free-running", 2: "holdover"}
 
 
@@ -38,9 +39,27 @@ class NodeState:
 Snapshot = dict[str, NodeState]
 
 
-def fetch_snapshot(client: PrometheusClient, inventory: Inventory, time_s: float) -> Snapshot:
-    vectors = client.query_vectors(QUERIES, time_s)
-    snapshot = {name: NodeState() for name in inventory}
+def format_node_matcher(names: list[str]) -> str:
+    """Returns a PromQL label matcher for at least the nodes `names`."""
+    if len(names) > MAX_MATCHED_NAME_COUNT:
+        return 'node!=""'
+    # Prometheus looks up an alternation of literals in its index.
+    return "node=~`" + "|".join(names).replace(".", r"\.") + "`"
+
+
+def build_exception_queries(snapshot: Snapshot) -> dict[str, str]:
+    """A node that exports synctree_info without a reason is locked, and needs no further query."""
+    queries = {}
+    if names := [name for name, node in snapshot.items() if node.reason]:
+        queries["states"] = f"max by (node) (synctree_state{{{format_node_matcher(names)}}} != 1)"
+    if names := [name for name, node in snapshot.items() if not node.is_reporting]:
+        matcher = format_node_matcher(names)
+        failures = f'up{{job="synctree", {matcher}}} == 0 or synctree_up{{{matcher}}} == 0'
+        queries["targets"] = f"group by (node) ({failures})"
+    return queries
+
+
+def update_snapshot(snapshot: Snapshot, vectors: dict[str, Vector]) -> None:
     for key, vector in vectors.items():
         for labels, value in vector:
             node = snapshot.get(labels.get("node", ""))
@@ -59,4 +78,11 @@ def fetch_snapshot(client: PrometheusClient, inventory: Inventory, time_s: float
                 node.was_recently_impaired = True
             else:
                 node.unusable_sources[labels["name"]] = labels["condition"]
+
+
+def fetch_snapshot(client: PrometheusClient, inventory: Inventory, time_s: float) -> Snapshot:
+    snapshot = {name: NodeState() for name in inventory}
+    update_snapshot(snapshot, client.query_vectors(QUERIES, time_s))
+    if queries := build_exception_queries(snapshot):
+        update_snapshot(snapshot, client.query_vectors(queries, time_s))
     return snapshot

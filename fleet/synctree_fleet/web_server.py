@@ -17,6 +17,7 @@ from .installation import DATA_DIRECTORY
 from .plan import CLASSES_NAME, INVENTORY_NAME, Plan, load_plan
 from .prometheus_api import PrometheusClient
 from .snapshot import fetch_snapshot
+from .snapshot_cache import SnapshotCache
 from .status import FleetStatus
 
 HISTORY_DURATION_S = 3600
@@ -40,7 +41,8 @@ class StatusCache:
         self.plan, self.finder = plan, IncidentFinder(plan)
         self.plan_version = self.read_plan_version()
         self.lock = threading.Lock()
-        self.get_past_status = functools.lru_cache(maxsize=4)(self.fetch_status)
+        self.snapshots = SnapshotCache(list(plan.inventory), HISTORY_DURATION_S + MAX_AGE_S)
+        self.get_past_status = functools.lru_cache(maxsize=4)(self.load_past_status)
         self.executor = ThreadPoolExecutor(1)
         self.latest_status: FleetStatus | None = None
         self.refresh = self.executor.submit(self.refresh_status)
@@ -49,17 +51,28 @@ class StatusCache:
         paths = [self.plan.directory / name for name in (INVENTORY_NAME, CLASSES_NAME)]
         return [path.stat().st_mtime_ns for path in paths]
 
-    def fetch_status(self, time_s: float) -> FleetStatus:
+    def load_current_plan(self) -> tuple[Plan, IncidentFinder, SnapshotCache]:
         with self.lock:
             if (version := self.read_plan_version()) != self.plan_version:
                 self.plan = load_plan(self.plan.directory)
                 self.finder, self.plan_version = IncidentFinder(self.plan), version
-            plan, finder = self.plan, self.finder
+                if (names := list(self.plan.inventory)) != self.snapshots.node_names:
+                    self.snapshots = SnapshotCache(names, self.snapshots.retention_s)
+            return self.plan, self.finder, self.snapshots
+
+    def load_past_status(self, time_s: float) -> FleetStatus:
+        plan, finder, snapshots = self.load_current_plan()
+        if cached := snapshots.find_snapshot(time_s):
+            return FleetStatus(plan, finder, *cached)
         snapshot = fetch_snapshot(self.client, plan.inventory, time_s)
         return FleetStatus(plan, finder, snapshot, time_s)
 
     def refresh_status(self) -> FleetStatus:
-        self.latest_status = self.fetch_status(time.time())
+        plan, finder, snapshots = self.load_current_plan()
+        time_s = time.time()
+        snapshot = fetch_snapshot(self.client, plan.inventory, time_s)
+        snapshots.add_snapshot(snapshot, time_s)
+        self.latest_status = FleetStatus(plan, finder, snapshot, time_s)
         return self.latest_status
 
     def get_status(self, time_s: int | None = None) -> FleetStatus:

@@ -1,6 +1,7 @@
 """synctree-fleet status and commission, on a real Prometheus that holds prepared series."""
 
 import json
+import subprocess
 import time
 
 import pytest
@@ -72,7 +73,7 @@ class RecordedFleet:
         run_command(*command, cwd=self.directory)
         endpoint = f"{address}:{PROMETHEUS_PORT}"
         options = [f"--storage.tsdb.path={address}", f"--web.listen-address={endpoint}"]
-        self.network.start_process(
+        self.prometheus = self.network.start_process(
             "prometheus", "--config.file=/dev/null", *options, cwd=self.directory
         )
 
@@ -113,6 +114,31 @@ def test_status_ranks_radios_and_never_calls_missing_data_healthy(fleet):
     assert "Radios: 12 unmonitored" in fleet.run_fleet("status", "--age-s", 600)
     fleet.url += "/wrong-prefix"
     assert "cannot query Prometheus" in fleet.run_fleet("status", expected_status=2)
+
+
+def test_page_answers_for_a_cached_moment_without_prometheus(fleet):
+    fleet.down_nodes, fleet.reasons = ["hill"], dict.fromkeys(HILL_RADIOS, "no_response")
+    fleet.reject_parent("hill", "no_response")
+    fleet.start_prometheus()
+    address = allocate_address()
+    options = [fleet.directory / "plan", "--prometheus", fleet.url, "--listen", f"{address}:19320"]
+    server = fleet.network.start_process(SYNCTREE_FLEET, "serve", *options, stdout=subprocess.PIPE)
+    assert server.stdout.readline().startswith("Page: ")
+
+    def fetch_status(query=""):
+        return json.loads(fetch_http(address, 19320, f"/api/status?node=hill-radio-1&{query}"))
+
+    expected = fetch_status()
+    assert expected["state_counts"]["radio"] == {"holdover": 3, "locked": 9}
+    fleet.prometheus.terminate()
+    fleet.prometheus.wait()
+    time_s = int(expected["time_s"]) + 1
+    wait_until(lambda: time.time() > time_s, "time_s is in the past")
+    actual = fetch_status(f"time={time_s}")
+    for key in ("incidents", "radios", "branch"):
+        assert actual[key] == expected[key]
+    with pytest.raises(ConnectionError, match="status 503"):
+        fetch_status(f"time={time_s - 60}")
 
 
 def test_lost_references_are_the_causes_of_a_whole_tree_in_holdover(fleet):
