@@ -372,3 +372,48 @@ read all pages.
 |---|---|---|---|
 | 0.3.0, then 6c82a64 | 0 | 3.7 s | 5, 5 |
 | 6c82a64, then 0.3.0 | 0 | 3.8 s | 8, 8 |
+
+## The check of 0.5.0
+
+### Promises added
+
+| Promise | Drawn by `simulate_random.py` |
+|---|---|
+| Within the declared limits, no safety promise fails, `frequency` included | Drift, wander, asymmetry and reference error at their limits; 1% of runs last up to hours |
+| A proven link holds under any queue | Constant, narrow, growing, sawtooth and stepped queues, with faults near their start and end |
+| A surveyed link holds within its window, across restarts too | Queues of up to 94% of the window, with every disk state |
+| Weighted standbys form no loop, and trace to one grandmaster | Several parents, and relays that list each other |
+| The bound holds in grandmaster holdover, on a local reference and on a calibrated link | Reference losses at the offset limit; undeclared asymmetry of up to 9 µs |
+| A read fails after a PHC reset, even if the daemon is stopped | Link flaps with steps |
+
+Silent faults, and so the rules for a broken limit, were not drawn.
+
+### Results
+
+`simulate`. A run with a broken limit is not judged.
+
+| Code, seeds | Pass | Broken limit | Only `availability`, `relock` or `recovery` | Unsafe |
+|---|---|---|---|---|
+| Shortly before 0cf2673, 101 to 4,100 | 3,124 | 629 | 214 | 33 |
+| 0cf2673, 10,001 to 16,000 | 4,742 | 948 | 302 | 8 |
+| 95469a4, 30,001 to 32,000 | 1,546 | 364 | 88 | 2 |
+
+The first 41 unsafe runs are safe without their PHC steps, and the last 2 have the second symptom below.
+Both defects are open at 95469a4.
+
+| Defect | Runs | Reproduction |
+|---|---|---|
+| The reset detector's tolerance grows at 200 ppm while the daemon is stopped. Reads fail for 2.2 s, then succeed 1 ms off with a bound of 152 ns | 29 | On `minimal.toml`, pause the relay at 50 s and step its PHC by -1 ms at 50.5 s |
+| A stopped node that never locked keeps publishing its parent after its PHC steps back, which violates `traceability` | 14 | Seed 12022 |
+
+The manual gives that tolerance, so such a step is a silent fault, although the lab does not list it as one.
+After the first row, the generator drew steps of 1 s in place of 1 ms, so it no longer shows the first defect.
+
+Its own check of 11.9 million reads failed no run that the lab's checker passed. `check-trace` found no
+safety violation in 110 of 111 further runs. In the other, it reported the page of a grandmaster that crashed 1 ms
+after its start, 0.12 s later and so within the 2 s of `traceability`.
+
+Some missed locks need no event. Reduced, seed 1202 has no lasting lock on a surveyed link with slots of 15.625 ms,
+and seed 1473 locks late behind four switches at a load of 0.88.
+
+`run` on one machine with 5 loopback hosts, 24 relays and 60 radios for 140 s, twice: no violation in 461,000 reads.

@@ -66,3 +66,32 @@ limit and keeps its counts. Accepted.
 | The failover fixture waits up to 2 minutes for the preferred relay (37106eb) | **Replaced**, for the reason that rejected the same edit above. The fixture did depend on its seed. It now starts the other relay after the preferred one answers, and all its tests pass on 40 of 40 seeds |
 | Tests of the state file's epoch and of `OfferHistory`'s rate were deleted | Accepted: their code was removed. The epoch is tested on the clock page, and an old file still loads |
 | A new test of steps under bursts checks only `bound` and `accuracy` | Tightened to every promise but `relock` and `traceability`. Of its six cases, three violate `relock`, by 1 to 7 s, and one `traceability`, from 19 ms at its first node (`simulate`). These are known failures |
+
+## Changes after 0.4.0
+
+The reviewer ran the original unit tests, and the original chain cases, on code from shortly before 95469a4
+(`simulate`). **Unjustified** means that a test was eased and no rule of the new design requires it.
+
+| Edit | Verdict |
+|---|---|
+| `RampingGrandmasterStaysRefusedUntilTheRampEnds` waits 17 s, not 10 | Weaker, required: rule 3 clears a suspect only after a horizon |
+| `StepSoonAfterARevertedStepIsRefused` steps 32 s after the undo, not 15 | Weaker, required by rule 3 and the checkpoint's age. The test no longer covers a step just after the re-lock |
+| `NewLinksAcceptARelayThatHasLeftItsOffsetLimit` expects one fault, not none | Required by rule 2. Its lock assertion is as strict |
+| `EndOfAnUndetectedRampIsNotTakenForANewFault` ramps at 0.15 ppb/s, not 0.4 | **Unjustified.** At 0.4 the ramp is still undetected, and the radio is unlocked 30 s after its end |
+| A radio below a ramping relay need not be locked | **Unjustified.** It is unlocked 60 s into the ramp. The bound assertion is stricter, from 10 s, and the promises excuse `relock` there |
+| The chain's restart and step tests are commissioned | **Unjustified** as the only form. The declaration is true, and an empty disk needs it. But surveyed, 2 of the 6 restarts with a kept disk and 1 of 3 steps violate `relock` |
+| `test_bound_covers_a_step_that_bursts_hide` allows a false bound for 25 s | **Unjustified.** The excuse is 10 s, and 0.4.0's test allowed no more. Seed 5263 has 85 violations. Commissioned and at the original times, it has 1,438, and seed 5059 has 30 |
+| The chain with kernel timestamps declares `min_round_trip_ns` | Weaker, required by the survey's margins. Surveyed, `locked_ratio` is 0.001, 0.001 and 0.06, where the test asks for 0.95 |
+| The chain with the steepest tail has a budget of 10 µs | Weaker, required: margins now add. `bound` is as strict |
+| The chain's events come 600 s later | Allowed as start-up, but the seeds no longer select the bursts that they were chosen for |
+| After excess drift, the bound may be false for 60 s, not 30 | **Unjustified**, judged from the diff. It is within the 120 s of `recovery`, and the test adds `accuracy` |
+| The short sweep asserts only safety, on 100 schedules | Weaker, required: the sweep no longer excludes hard schedules. This test no longer limits missed locks |
+| `scenarios/faults` is commissioned; two route-change files start 340 s later | As strict: no fault or limit changed. Most files no longer exercise a survey |
+| `scenarios/cases` | As strict. Windows and start-ups were added, `two-way-queue` now requires a lock, and `queue-build-up` has the same delays as queues |
+| `tests/field_reports` | As strict, or required: one more message type, a declared TAI offset, a tolerance of 20 dithered packets, and a lock before the 12th reply. `TimescaleFlags` lost its leap flag |
+| 194 regression scenarios became 8 | **Unjustified** for 9, which violate `relock` or `availability` when commissioned. 183 pass, and 2 exceeded the review's timeout of 40 s. None that finished is unsafe |
+
+The 9 all have silent faults: `own-ramp-end-in-bursts`, `restart-below-endless-ramp`, `retractions-in-a-ring`,
+`suspected-links-outvote`, `sweep-2-6`, `sweep-2-237`, `sweep-3-1261`, `sweep-3-2221` and `sweep-3-2820`.
+
+Not reviewed: the deleted known failures, and the tests of the estimator, selection, server, wire format and Linux layer.
