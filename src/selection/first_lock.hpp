@@ -13,7 +13,10 @@ class FirstLockGate {
   /// A wide set agrees with everyone, and a parent that has not locked yet denies its grant.
   [[nodiscard]] bool update_readiness(MonotonicTime now, const CandidateList& candidates) {
     const auto narrow_count = std::ranges::count_if(candidates, &Candidate::is_within_budget);
-    const auto answering_count = std::ranges::count_if(candidates, [](const Candidate* candidate) { return candidate->is_answering() && candidate->get_bound().get_falseticker_reason() != FalsetickerReason::kBrokenLimits; });
+    const auto answering_count = std::ranges::count_if(candidates, [](const Candidate* candidate) {
+      return candidate->is_answering() &&
+             candidate->get_bound().get_falseticker_reason() != FalsetickerReason::kBrokenLimits;
+    });
     const auto denying_count =
         std::ranges::count(candidates, SourceCondition::kDenied, &Candidate::get_condition);
     if (narrow_count == 0) return false;

@@ -32,7 +32,8 @@ void fuzz_packet(std::span<const std::uint8_t> payload) {
   // No seed echoes this port's nonce, so only a forged signature could be accepted.
   if (port.receive_message({make_endpoint(1), Channel::kEvent, payload}, message)) std::abort();
 
-  const Bytes response = answer_management_request(payload, {}, {});
+  const NodeConfig config;
+  const Bytes response = answer_management_request(payload, {config}).payload;
   Message decoded_response;
   if (!response.empty() && !decode_message(response, decoded_response)) std::abort();
 }
