@@ -1,5 +1,8 @@
 # `mutation_test` is built from a copy of some product sources in which each mutant of mutants.toml
 # can be selected at run time. Its objects take precedence over those in the product's libraries.
+if(SYNCTREE_SANITIZE)
+  return()  # The garbage estimates overflow integers in untrusted code by design.
+endif()
 set(mutate /usr/bin/python3 ${CMAKE_CURRENT_SOURCE_DIR}/mutate.py)
 set(source_patterns bound/*pp clock/*pp node/*pp selection/*pp)
 list(TRANSFORM source_patterns PREPEND ${PROJECT_SOURCE_DIR}/src/)

@@ -202,7 +202,8 @@ ParentReply ParentSession::read_reply(MonotonicTime now, const Message& message,
   // The lease is passed on as a remaining duration, so it does not depend on anyone's time being
   // right. The request left before the server received it, so the local expiry is never late.
   const Duration remaining =
-      reply.status.chain_expiry.time_since_epoch() - receive_time.time_since_epoch();
+      std::max(reply.status.chain_expiry.time_since_epoch(), receive_time.time_since_epoch()) -
+      receive_time.time_since_epoch();
   reply.chain_expiry = request_time + std::clamp(remaining, Duration{}, kLeaseDuration);
   return reply;
 }
