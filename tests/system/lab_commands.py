@@ -40,9 +40,10 @@ def simulate_scenario(
     output_directory: Path,
     *options: object,
     expected_status: int | None = 0,
+    thread_count: int = 1,
 ) -> dict[str, Any]:
-    """Uses one thread, and returns the report."""
-    options = ("--threads", 1, *options)
+    """Returns the report."""
+    options = ("--threads", thread_count, *options)
     run_lab("simulate", scenario_path, output_directory, *options, expected_status=expected_status)
     return read_report(output_directory)
 

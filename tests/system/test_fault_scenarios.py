@@ -77,7 +77,9 @@ def test_storm_relocks_without_starving_grantees(tmp_path):
 
 
 def test_rolling_restart_of_every_relay_keeps_every_promise(tmp_path):
-    report = simulate_scenario("carrier-rolling-restart.toml", tmp_path, "--set=radio_scale=0.001")
+    report = simulate_scenario(
+        "carrier-rolling-restart.toml", tmp_path, "--set=radio_scale=0.001", thread_count=4
+    )
     assert report["relay_count"] == 400
     assert not any(report["violations"].values())
 
