@@ -399,7 +399,8 @@ Silent faults, and so the rules for a broken limit, were not drawn.
 | 95469a4, 30,001 to 32,000 | 1,546 | 364 | 88 | 2 |
 
 The first 41 unsafe runs are safe without their PHC steps, and the last 2 have the second symptom below.
-Both defects are open at 95469a4.
+The first defect is open. The second is fixed: a jump now fails the reads of a page that never locked too,
+until the daemon detects it.
 
 | Defect | Runs | Reproduction |
 |---|---|---|

@@ -158,6 +158,18 @@ TEST_P(OscillatorResetTest, FailsReadsUntilTheNextEpochLocks) {
   EXPECT_EQ(reading.epoch, 1);
 }
 
+TEST_P(OscillatorResetTest, FailsFreeRunningReadsUntilTheWriterDetectsIt) {
+  oscillator_kind = OscillatorKind::kRealtime;
+  writer_clock_offset = -GetParam();
+  PageWriter writer = open_writer();
+  EXPECT_FALSE(writer.detect_oscillator_reset());
+  ASSERT_EQ(open_reader(), SYNCTREE_OK);
+  EXPECT_EQ(read_page(), SYNCTREE_ERROR_OSCILLATOR_RESET);
+  writer_clock_offset = 0s;
+  EXPECT_TRUE(writer.detect_oscillator_reset());
+  EXPECT_EQ(read_page(), SYNCTREE_OK);
+}
+
 INSTANTIATE_TEST_SUITE_P(Jumps, OscillatorResetTest,
                          testing::Values(37s, 400ms, -400ms, 1ms, -1ms));
 
