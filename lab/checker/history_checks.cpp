@@ -44,6 +44,8 @@ SpanSet list_inherited_spans(const NetworkHistory& network, NodeIndex node, Node
   SpanSet inherited;
   const auto visit_chain = [&](std::span<const NodeIndex> chain, Span joined) {
     const TimeSpan window{joined.lower() - kTraceabilityWindow, joined.upper()};
+    if (chain.size() == 1 && node == grandmaster)  // It joined its own reference.
+      inherited += extend_by_traceability_window(network.get_node(node).healthy) & joined;
     for (const NodeIndex ancestor : chain.subspan(1)) {
       for (const Span& traced : list_traced_spans(network, ancestor, grandmaster, window)) {
         inherited +=

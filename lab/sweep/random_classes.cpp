@@ -95,7 +95,8 @@ std::string draw_switch_jitter(RandomChoices& random) {
 
 std::string draw_jitter(RandomChoices& random, const ScheduleProfile& profile, double scale_ns) {
   if (!profile.uses_basic_keys && random.draw_bernoulli(0.04)) {
-    const double period_ns = random.draw_element({125e3, 500e3, 1e6, 2e6, 2.5e6, 5e6});
+    const double period_ns =
+        random.draw_element({125e3, 500e3, 1e6, 2e6, 2.5e6, 5e6, 10e6, 15.625e6});
     return fmt::format(R"({{ model = "slotted", period_ns = {}, open_ratio = {} }})", period_ns,
                        random.draw_rounded({profile.floor_window_s ? 0.1 : 0.02, 0.8}));
   }

@@ -31,7 +31,8 @@ class ResetDetector {
   /// After a reset, none does until the next lock, so a reader that has seen bounded time is never
   /// given arbitrary time.
   [[nodiscard]] bool accepts_reading(const HostOffset& offset, const ClockRecord& record) const {
-    return !is_jump(offset) && accepts_record(record);
+    const bool has_expiry = record.has_locked || record.parent != 0;
+    return !(has_expiry && is_jump(offset)) && accepts_record(record);
   }
 
   [[nodiscard]] bool accepts_record(const ClockRecord& record) const {

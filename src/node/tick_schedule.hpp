@@ -8,7 +8,7 @@
 
 namespace synctree {
 
-/// Each tick follows a regular grid by a random delay. A fixed period would beat with the frame of
+/// Each tick follows a grid by a random delay. A fixed period would beat with the frame of
 /// a TDD link or a grant cycle, and miss its open slot for minutes. See journal/request-dither.md.
 class TickSchedule {
  public:
@@ -18,8 +18,10 @@ class TickSchedule {
       : random_engine_(random_seed), grid_time_(now + draw_delay(period)), tick_time_(grid_time_) {}
 
   void advance_tick(MonotonicTime now, Duration period) {
+    // The grid's random walk reaches the phases of a long frame that the delay alone does not.
+    const Duration grid_step = period + draw_delay(period / 10) - period / 20;
     // A late wake-up keeps the mean rate; the ticks that a pause missed are skipped.
-    grid_time_ = std::max(grid_time_ + period, now + period / 4);
+    grid_time_ = std::max(grid_time_ + grid_step, now + period / 4);
     // Intervals stay within the 30% of their mean that IEEE 1588 allows.
     tick_time_ = grid_time_ + draw_delay(period / 4);
   }

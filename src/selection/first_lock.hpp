@@ -17,12 +17,16 @@ class FirstLockGate {
       return candidate->is_answering() &&
              candidate->get_bound().get_falseticker_reason() != FalsetickerReason::kBrokenLimits;
     });
-    const auto denying_count =
-        std::ranges::count(candidates, SourceCondition::kDenied, &Candidate::get_condition);
+    // A parent is also pending from its grant until its first reply.
+    const auto pending_count = std::ranges::count_if(candidates, [now](const Candidate* candidate) {
+      return candidate->get_condition() == SourceCondition::kDenied ||
+             (!candidate->is_answering() &&
+              candidate->get_session().get_grant_client().is_granted(now));
+    });
     if (narrow_count == 0) return false;
     wait_start_ = std::min(wait_start_, now);
     return (2 * narrow_count > answering_count &&
-            2 * narrow_count >= answering_count + denying_count) ||
+            2 * narrow_count >= answering_count + pending_count) ||
            now >= wait_start_ + kHorizon;
   }
 

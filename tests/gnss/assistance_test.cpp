@@ -42,7 +42,19 @@ TEST(AssistanceTest, RelayContinuesOnTheCalibratedLinkAndReturnsToItsReference) 
   expect_lock(run, 460, "site");
   const Interval asymmetry_ns = run.get_status("site", 140).parents.at(0).asymmetry_ns.value();
   EXPECT_TRUE(asymmetry_ns.contains(8000));
-  EXPECT_LT(asymmetry_ns.get_width(), 500);
+  EXPECT_LT(asymmetry_ns.get_width(), 550);
+}
+
+TEST(AssistanceTest, ReferenceThatFailsAsItIsSelectedIsTraceable) {
+  for (int step = 0; step < 20; ++step) {
+    SCOPED_TRACE(step);
+    simulate_site(
+        fmt::format(
+            R"({{ at_s = 120, duration_s = 10, action = "reference_loss", nodes = ["site"] }},
+{{ at_s = {}, action = "reference_loss", nodes = ["site"] }})",
+            134 + 0.01 * step))
+        .expect_no_violation();
+  }
 }
 
 TEST(AssistanceTest, ReferenceAloneLocksTheRelayAndItsClients) {

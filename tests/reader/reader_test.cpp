@@ -158,10 +158,17 @@ TEST_P(OscillatorResetTest, FailsReadsUntilTheNextEpochLocks) {
   EXPECT_EQ(reading.epoch, 1);
 }
 
-TEST_P(OscillatorResetTest, FailsFreeRunningReadsUntilTheWriterDetectsIt) {
+TEST_P(OscillatorResetTest, FailsReadsOfAFreeRunningNodesParentUntilTheWriterDetectsIt) {
   oscillator_kind = OscillatorKind::kRealtime;
   writer_clock_offset = -GetParam();
   PageWriter writer = open_writer();
+  for (int published_count = 0; published_count < 2;) {
+    ClockRecord record = make_locked_record();
+    record.has_locked = false;
+    record.parent = 1;
+    if (writer.publish_record(record)) ++published_count;
+    std::this_thread::sleep_for(2 * kActivationDelay);
+  }
   EXPECT_FALSE(writer.detect_oscillator_reset());
   ASSERT_EQ(open_reader(), SYNCTREE_OK);
   EXPECT_EQ(read_page(), SYNCTREE_ERROR_OSCILLATOR_RESET);

@@ -45,6 +45,11 @@ def test_known_failure_violates_the_promise_that_it_names(path, tmp_path):
     assert simulate_scenario(path, tmp_path, expected_status=1)["violations"][promise] > 0
 
 
+def test_every_radio_locks_when_the_frame_equals_the_request_period(tmp_path):
+    report = simulate_scenario("regressions/frame-equals-request-period.toml", tmp_path)
+    assert report["all_locked_s"] is not None
+
+
 def test_cold_front_stays_locked_with_a_bound_near_the_tdd_budget(tmp_path):
     report = simulate_scenario("cold-front.toml", tmp_path, "--trace", "*")
     assert report["broken_limits"] == []

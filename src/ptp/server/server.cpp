@@ -85,10 +85,7 @@ void Server::handle_delay_req(Instant instant, const IncomingPacket& packet,
   }
   if (!snapshot_.serving || !packet.receive_time) return;
   // A client that missed the grant of an upgraded server still pads for the previous version.
-  if (select_event_format(grantee->session) == EventFormat::kFixedSize &&
-      packet.payload.size() < kEventMessageSize) {
-    return;
-  }
+  if (is_undersized(select_event_format(grantee->session), packet.payload.size())) return;
   const Duration request_age = instant.oscillator - *packet.receive_time;
   if (request_age > kMaxRoundTrip || !grantee->try_acquire_reply(now)) return;
   ++reply_count_;

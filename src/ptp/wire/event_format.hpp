@@ -19,4 +19,8 @@ enum class EventFormat : std::uint8_t {
   kThirdParty,           ///< Not padded, and has no freshness item unless the peer sends one.
 };
 
+[[nodiscard]] constexpr bool is_undersized(EventFormat format, std::size_t message_size) {
+  return format == EventFormat::kFixedSize && message_size < kEventMessageSize;
+}
+
 }  // namespace synctree
