@@ -44,8 +44,13 @@ SpanSet list_inherited_spans(const NetworkHistory& network, NodeIndex node, Node
   SpanSet inherited;
   const auto visit_chain = [&](std::span<const NodeIndex> chain, Span joined) {
     const TimeSpan window{joined.lower() - kTraceabilityWindow, joined.upper()};
-    if (chain.size() == 1 && node == grandmaster)  // It joined its own reference.
-      inherited += extend_by_traceability_window(network.get_node(node).healthy) & joined;
+    // A relay or radio can select its own reference just as that fails.
+    if (std::ranges::count(chain, grandmaster) > 0 &&
+        network.get_scenario().nodes[grandmaster].role != Role::kGrandmaster)
+      inherited += extend_by_traceability_window(network.compute_healthy_spans(
+                       {chain.begin(), std::ranges::find(chain, grandmaster) + 1},
+                       Span(window.start, window.end))) &
+                   joined;
     for (const NodeIndex ancestor : chain.subspan(1)) {
       for (const Span& traced : list_traced_spans(network, ancestor, grandmaster, window)) {
         inherited +=
