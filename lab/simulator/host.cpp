@@ -80,6 +80,13 @@ ScenarioTime Host::find_next_arrival_time() const {
 
 void Host::advance_time(ScenarioTime time) {
   page_.take_samples(time, oscillator_);
+  // The checker must see the last records of a page before a power cycle removes it.
+  if (time > time_ && time == transition_time_ &&
+      std::ranges::any_of(transitions_, [time](const Transition& transition) {
+        return transition.time == time && transition.type == TransitionType::kPowerCycle;
+      })) {
+    page_.take_sample(time - 1ns, oscillator_);
+  }
   time_ = time;
   now_ = oscillator_.read_clocks(time);
 }

@@ -65,15 +65,17 @@ std::optional<ClockSample> SimulatedPage::read_sample(ScenarioTime time, Oscilla
 }
 
 void SimulatedPage::take_samples(ScenarioTime end_time, Oscillator& oscillator) {
-  for (; sample_time_ < end_time; schedule_sample()) {
-    const OscillatorTime now = oscillator.read_time(sample_time_);
-    std::optional<ClockReading> reading;
-    if (const auto sample = read_sample(sample_time_, now)) {
-      report_records(sample->generation);
-      reading = sample->compute_reading();
-    }
-    checker_.observe_sample(node_, {sample_time_, now, reading, power_cycle_count_});
+  for (; sample_time_ < end_time; schedule_sample()) take_sample(sample_time_, oscillator);
+}
+
+void SimulatedPage::take_sample(ScenarioTime time, Oscillator& oscillator) {
+  const OscillatorTime now = oscillator.read_time(time);
+  std::optional<ClockReading> reading;
+  if (const auto sample = read_sample(time, now)) {
+    report_records(sample->generation);
+    reading = sample->compute_reading();
   }
+  checker_.observe_sample(node_, {time, now, reading, power_cycle_count_});
 }
 
 void SimulatedPage::schedule_sample() {

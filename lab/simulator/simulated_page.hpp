@@ -34,6 +34,7 @@ class SimulatedPage {
   /// Creates the page if it is absent. Returns its newest record, if it has one.
   [[nodiscard]] std::optional<ClockRecord> open_page();
   void remove_page();
+  void take_sample(ScenarioTime time, Oscillator& oscillator);
   [[nodiscard]] bool publish_record(const ClockRecord& record, OscillatorTime now);
   /// As `PageWriter::detect_oscillator_reset`. The oscillator reads `now` at `time`.
   [[nodiscard]] bool detect_oscillator_reset(ScenarioTime time, OscillatorTime now);

@@ -45,8 +45,10 @@ def test_known_failure_violates_the_promise_that_it_names(path, tmp_path):
     assert simulate_scenario(path, tmp_path, expected_status=1)["violations"][promise] > 0
 
 
-def test_every_radio_locks_when_the_frame_equals_the_request_period(tmp_path):
-    report = simulate_scenario("regressions/frame-equals-request-period.toml", tmp_path)
+@pytest.mark.parametrize("short_exchange", ["true", "false"])
+def test_every_radio_locks_when_the_frame_equals_the_request_period(short_exchange, tmp_path):
+    option = f"--set=short_exchange={short_exchange}"
+    report = simulate_scenario("regressions/frame-equals-request-period.toml", tmp_path, option)
     assert report["all_locked_s"] is not None
 
 
