@@ -26,3 +26,13 @@ Independent random intervals, as ptp4l draws, would leave gaps of two periods, w
 Neither was built.
 
 A third-party server paces its own Sync, so its downstream phase is beyond the client's control.
+
+## Frames as long as the period
+
+The independent generator drew a frame of 15.625 ms, the period at the acquisition rate of 64 Hz. The two dithers
+cover 10 ms of it. With the slot in the rest, no packet of a 20 s window was undelayed, the survey raised the floor by
+2 ms, and the bound was false. 7 to 14 of 32 radios never locked (`regressions/frame-equals-request-period`, 6 seeds).
+
+The grid now takes a random step of up to 5% of a period at each tick, which keeps intervals within IEEE 1588's 30%.
+Its spread is one period after 1,200 ticks. The first fix left out the server's periodic Sync. Once the sweep drew
+frames of 10 and 15.625 ms, it found that omission 12 times, all in the standard exchange. Both schedules now walk.
