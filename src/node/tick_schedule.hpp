@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <random>
 
+#include "core/phase_walk.hpp"
 #include "core/time.hpp"
 
 namespace synctree {
@@ -18,8 +19,8 @@ class TickSchedule {
       : random_engine_(random_seed), grid_time_(now + draw_delay(period)), tick_time_(grid_time_) {}
 
   void advance_tick(MonotonicTime now, Duration period) {
-    // The grid's random walk reaches the phases of a long frame that the delay alone does not.
-    const Duration grid_step = period + draw_delay(period / 10) - period / 20;
+    const Duration grid_step =
+        period + draw_phase_step(period, [this](Duration max) { return draw_delay(max); });
     // A late wake-up keeps the mean rate; the ticks that a pause missed are skipped.
     grid_time_ = std::max(grid_time_ + grid_step, now + period / 4);
     // Intervals stay within the 30% of their mean that IEEE 1588 allows.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "core/phase_walk.hpp"
 #include "ptp/server/sync_token.hpp"
 
 namespace synctree {
@@ -182,10 +183,10 @@ void Server::send_due_messages(Instant now, Grantee& grantee) {
                        grantee.compute_sync_period(now.monotonic))) {
     // IEEE 1588 keeps 90% of the intervals within 30% of the period.
     grantee.sync_dither = draw_dither(std::min(kDitherRange, grantee.sync.get_period() / 4));
-    // As in `TickSchedule`, a random walk lets a synctree client survey every phase of a long
-    // frame.
-    const Duration max_step = grantee.sync.get_period() / 20;
-    if (grantee.session) grantee.next_sync_time += draw_dither(2 * max_step) - max_step;
+    if (grantee.session) {
+      grantee.next_sync_time += draw_phase_step(grantee.sync.get_period(),
+                                                [this](Duration max) { return draw_dither(max); });
+    }
     if (snapshot_.serving) send_sync(grantee);
   }
   if (grantee.receives_announce(now.monotonic) &&
