@@ -46,6 +46,12 @@ TimeSet compute_holdover_set(const TimeSet& last, const OscillatorLimits& limits
           Interval{}.widen(rate_limits.max_offset_ppb), rate_limits};
 }
 
+TimeSet compute_holdover_set(const TimeSet& announced, const std::optional<TimeSet>& last_locked,
+                             const OscillatorLimits& limits) {
+  const TimeSet time = compute_holdover_set(announced, limits);
+  return time.intersect(compute_holdover_set(last_locked.value_or(time), limits)).value_or(time);
+}
+
 OscillatorLimits add_steering(OscillatorLimits limits, double max_steering_ppb) {
   limits.max_wander_ppb += limits.max_offset_ppb + max_steering_ppb;
   return limits;

@@ -23,6 +23,11 @@ struct DisciplinedClock {
 /// slow rate may jump when the steering ends, but stays within the offset limit.
 [[nodiscard]] TimeSet compute_holdover_set(const TimeSet& last, const OscillatorLimits& limits);
 
+/// The same for a third party in holdover, from its `announced` set and its `last_locked` one.
+[[nodiscard]] TimeSet compute_holdover_set(const TimeSet& announced,
+                                           const std::optional<TimeSet>& last_locked,
+                                           const OscillatorLimits& limits);
+
 /// Returns the limits of a clock in holdover. Its steering resumes unannounced, so all of its
 /// frequency error counts as the fast part.
 [[nodiscard]] OscillatorLimits add_steering(OscillatorLimits limits, double max_steering_ppb);

@@ -109,9 +109,7 @@ SourceStatus AnnounceRecord::derive_status(MonotonicTime now, RemoteTime receive
       clock.compute_set(OscillatorTime{confirmed_time.time_since_epoch()},
                         now - disciplined_start_ - (receive_time - confirmed_time));
   if (is_in_holdover()) {
-    TimeSet& time = status.served.time = compute_holdover_set(status.served.time, limits_.clock);
-    const TimeSet grown = compute_holdover_set(locked_set_.value_or(time), limits_.clock);
-    time = time.intersect(grown).value_or(time);
+    status.served.time = compute_holdover_set(status.served.time, locked_set_, limits_.clock);
     status.served.max_steering_ppb = round_steering_ppb(limits_.max_steering_ppb);
   }
   status.served.is_confirmed = true;
