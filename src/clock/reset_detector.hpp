@@ -37,14 +37,20 @@ class ResetDetector {
 
   [[nodiscard]] bool accepts_record(const ClockRecord& record) const {
     const std::uint64_t awaited_epoch = awaited_epoch_.load();
-    return awaited_epoch == 0 || (record.has_locked && record.epoch >= awaited_epoch);
+    return awaited_epoch == 0 || (record.epoch >= (awaited_epoch & ~kNeverLockedFlag) &&
+                                  (record.has_locked || (awaited_epoch & kNeverLockedFlag) != 0));
   }
 
   /// Returns true if the oscillator was reset since the last call. The caller then starts an epoch
   /// after that of `newest`, the page's newest record.
   [[nodiscard]] bool update_offset(const HostOffset& offset, const ClockRecord& newest) {
     const bool is_reset = is_jump(offset);
-    if (is_reset && newest.has_locked) awaited_epoch_ = newest.epoch + std::uint64_t{1};
+    const std::uint64_t next_epoch = newest.epoch + std::uint64_t{1};
+    if (is_reset && newest.has_locked) {
+      awaited_epoch_ = next_epoch;
+    } else if (is_reset && newest.parent != 0 && accepts_record(newest)) {
+      awaited_epoch_ = next_epoch | kNeverLockedFlag;
+    }
     low_.store(offset.low, std::memory_order_release);
     high_.store(offset.high, std::memory_order_release);
     host_time_.store(offset.host_time, std::memory_order_release);
@@ -57,6 +63,9 @@ class ResetDetector {
   }
 
  private:
+  /// In `awaited_epoch_`: only a parent's expiry was invalidated, so no lock is awaited.
+  static constexpr std::uint64_t kNeverLockedFlag = std::uint64_t{1} << 63U;
+
   [[nodiscard]] bool is_jump(const HostOffset& offset) const {
     if (!has_offset()) return false;
     // `host_time_` is stored last and loaded first, so a concurrent update only adds tolerance.
@@ -69,7 +78,7 @@ class ResetDetector {
   std::atomic<Duration> low_{};
   std::atomic<Duration> high_{};
   std::atomic<Duration> host_time_{};
-  std::atomic<std::uint64_t> awaited_epoch_{0};  ///< Nonzero from a reset to the next lock.
+  std::atomic<std::uint64_t> awaited_epoch_{0};  ///< Nonzero while a reset fails reads.
 };
 
 }  // namespace synctree
