@@ -88,7 +88,7 @@ void FaultInjector::apply_transition(const Transition& transition, ScenarioTime 
     case TransitionType::kPowerCycle:
       processes_.reap_node(node);
       context_.state.get_clock_steering(node).reset_clock(now);
-      return sampler_.get_observer(node).remove_page();
+      return sampler_.remove_page(node);
     case TransitionType::kReferenceLost:
       lease_renewers_.at(node).set_reference(false);
       return record_event(LifecycleEvent::kReferenceLost);

@@ -20,9 +20,10 @@ PageObserver::PageObserver(const RunContext& context, NodeIndex node)
 }
 
 ScenarioTime PageObserver::sample_page(SamplingStatistics& statistics) {
+  const std::scoped_lock lock(mutex_);
   if (context_.peers.contains(node_)) return sample_peer_clock(statistics);
   ClockObservation sample{.power_cycle_count = power_cycle_count_};
-  update_mapping(sample.power_cycle_count);
+  if (!page_) map_page();
   const auto read_oscillator = [&] {
     sample.time = read_true_time(context_.state);
     return sample.oscillator_time = oscillator_.read_time(sample.time);
@@ -44,32 +45,20 @@ ScenarioTime PageObserver::sample_page(SamplingStatistics& statistics) {
   } else {
     read_oscillator();
   }
-  // After a power cycle, the oscillator no longer matches the mapped page.
-  if (power_cycle_count_ != sample.power_cycle_count) return sample.time;
-  // The oscillator follows the schedule, even if the runner is late in removing the page.
-  const bool is_removal_due = sample.power_cycle_count < power_cycle_times_.size() &&
-                              sample.time >= power_cycle_times_[sample.power_cycle_count];
+  if (status == ReadStatus::kRetired) page_.reset();
 
-  report_exchanges();
-  if (status == ReadStatus::kOk &&
-      !page_->reset_detector.accepts_reading(
-          compute_host_offset(sample.time, page_sample.oscillator_time), page_sample.record)) {
-    // No reader sees the records between a reset and the next lock.
-    reported_generation_ = page_sample.generation;
-    has_record_gap_ = true;
-  } else if (status == ReadStatus::kOk && !is_removal_due) {
-    report_records(page_sample, statistics);
+  // The oscillator follows the schedule, even if the runner is late in removing the page.
+  if (sample.time >= get_power_cycle_time()) {
+    take_final_sample(statistics);
+  } else if (status == ReadStatus::kOk && report_records(sample.time, page_sample, statistics)) {
     sample.reading = page_sample.compute_reading();
     if (is_steered) {
       // The checker judges the physical clock, with the state and bound that a reader gets.
       sample.reading = phc.compute_reading(page_sample.record);
       sample.reading->time = ReferenceTime{phc.time.time_since_epoch()};
     }
-  } else if (status == ReadStatus::kRetired) {
-    page_.reset();
   }
-  context_.checker.observe_sample(node_, sample);
-  ++statistics.sample_count;
+  report_sample(sample, statistics);
   return sample.time;
 }
 
@@ -91,18 +80,56 @@ ScenarioTime PageObserver::sample_peer_clock(SamplingStatistics& statistics) {
   return time;
 }
 
-void PageObserver::remove_page() {
+void PageObserver::remove_page(SamplingStatistics& statistics) {
+  const std::scoped_lock lock(mutex_);
+  if (!page_ || page_->records.is_retired()) map_page();
+  take_final_sample(statistics);
   std::filesystem::remove(page_path_);
+  page_.reset();
   ++power_cycle_count_;
 }
 
-void PageObserver::update_mapping(std::uint32_t power_cycle_count) {
-  if (page_ && power_cycle_count == mapped_power_cycle_count_) return;
-  page_.reset();
-  page_ = map_clock_page(page_path_.c_str());
-  if (!page_ && errno != ENOENT) check_system_call(-1, "cannot map " + page_path_);
-  mapped_power_cycle_count_ = power_cycle_count;
+void PageObserver::map_page() {
+  PageMapping page = map_clock_page(page_path_.c_str());
+  if (!page && errno != ENOENT) check_system_call(-1, "cannot map " + page_path_);
+  page_ = std::move(page);
   reported_generation_ = 0;
+}
+
+ScenarioTime PageObserver::get_power_cycle_time() const {
+  return power_cycle_count_ < power_cycle_times_.size() ? power_cycle_times_[power_cycle_count_]
+                                                        : kNever;
+}
+
+void PageObserver::take_final_sample(SamplingStatistics& statistics) {
+  const ScenarioTime time = get_power_cycle_time() - 1ns;
+  if (!page_ || time <= last_sample_time_) return;
+  ClockObservation sample{time, oscillator_.read_time(time), std::nullopt, power_cycle_count_};
+  // The process can commit further records between `time` and its SIGKILL.
+  for (auto generation = page_->records.get_generation();
+       generation > 0 && generation >= reported_generation_; --generation) {
+    const std::optional<ClockRecord> record = page_->records.read_record(generation);
+    if (!record) {
+      statistics.missed_record_count += generation - reported_generation_;
+      break;
+    }
+    if (record->activation_time > sample.oscillator_time) continue;
+    const ClockSample page_sample{sample.oscillator_time, generation, *record};
+    // The past time of a steered PHC is not stored.
+    if (report_records(time, page_sample, statistics) &&
+        page_->oscillator.kind != OscillatorKind::kSteeredPhc) {
+      sample.reading = page_sample.compute_reading();
+    }
+    break;
+  }
+  report_sample(sample, statistics);
+}
+
+void PageObserver::report_sample(const ClockObservation& sample, SamplingStatistics& statistics) {
+  report_exchanges();
+  context_.checker.observe_sample(node_, sample);
+  last_sample_time_ = sample.time;
+  ++statistics.sample_count;
 }
 
 std::optional<NodeIndex> PageObserver::report_exchanges() {
@@ -117,7 +144,15 @@ std::optional<NodeIndex> PageObserver::report_exchanges() {
   return active_parent;
 }
 
-void PageObserver::report_records(const ClockSample& sample, SamplingStatistics& statistics) {
+bool PageObserver::report_records(ScenarioTime time, const ClockSample& sample,
+                                  SamplingStatistics& statistics) {
+  if (!page_->reset_detector.accepts_reading(compute_host_offset(time, sample.oscillator_time),
+                                             sample.record)) {
+    // No reader sees the records between a reset and the next lock.
+    reported_generation_ = sample.generation;
+    has_record_gap_ = true;
+    return false;
+  }
   for (auto generation = reported_generation_ + 1; generation <= sample.generation; ++generation) {
     const std::optional<ClockRecord> record =
         generation == sample.generation ? sample.record : page_->records.read_record(generation);
@@ -129,6 +164,7 @@ void PageObserver::report_records(const ClockSample& sample, SamplingStatistics&
     if (is_visible) context_.checker.observe_record(node_, *record, !has_record_gap_);
     has_record_gap_ = !is_visible;
   }
+  return true;
 }
 
 }  // namespace synctree::lab

@@ -3,6 +3,7 @@
 
 #include <atomic>
 #include <boost/container/small_vector.hpp>
+#include <mutex>
 
 #include "clock/page/page_mapping.hpp"
 #include "lab/runner/run_context.hpp"
@@ -17,6 +18,7 @@ struct SamplingStatistics {
   Duration max_lag{};                     ///< Of a sample behind its schedule.
 };
 
+/// Thread-safe.
 class PageObserver {
  public:
   PageObserver(const RunContext& context, NodeIndex node);
@@ -24,8 +26,9 @@ class PageObserver {
   /// Reads the page through the reader code of libsynctree, on the node's simulated oscillator.
   /// Returns the time of the read.
   ScenarioTime sample_page(SamplingStatistics& statistics);
-  /// Removes the page of the crashed node, as a power cycle does. Callable from any thread.
-  void remove_page();
+  /// Applies the next scheduled power cycle to the crashed node: reports the page's last records,
+  /// and removes it.
+  void remove_page(SamplingStatistics& statistics);
 
  private:
   struct ParentCounter {
@@ -36,15 +39,24 @@ class PageObserver {
 
   /// Reports the clock that ptp4l or chronyd steers as free-running, because it promises nothing.
   ScenarioTime sample_peer_clock(SamplingStatistics& statistics);
-  void update_mapping(std::uint32_t power_cycle_count);
+  void map_page();
+  /// Returns the scheduled time of the next `remove_page`, or `kNever`.
+  [[nodiscard]] ScenarioTime get_power_cycle_time() const;
+  /// Reports the page as it was just before that time, unless a later sample has been reported.
+  void take_final_sample(SamplingStatistics& statistics);
+  void report_sample(const ClockObservation& sample, SamplingStatistics& statistics);
   /// Returns a parent that completed an exchange since the last call.
   std::optional<NodeIndex> report_exchanges();
-  void report_records(const ClockSample& sample, SamplingStatistics& statistics);
+  /// Reports the records up to that of `sample`. Returns false, and skips them, if a read at `time`
+  /// fails because of an oscillator reset.
+  [[nodiscard]] bool report_records(ScenarioTime time, const ClockSample& sample,
+                                    SamplingStatistics& statistics);
 
   const RunContext& context_;
   NodeIndex node_;
-  std::atomic<std::uint32_t> power_cycle_count_{0};
-  std::uint32_t mapped_power_cycle_count_ = 0;
+  std::mutex mutex_;
+  std::uint32_t power_cycle_count_ = 0;
+  ScenarioTime last_sample_time_{};
   PageMapping page_;
   std::uint64_t reported_generation_ = 0;
   bool has_record_gap_ = false;  ///< The checker was not given `reported_generation_`.

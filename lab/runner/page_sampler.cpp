@@ -32,7 +32,7 @@ void PageSampler::start_sampling() {
 }
 
 SamplingStatistics PageSampler::finish_sampling() {
-  SamplingStatistics total;
+  SamplingStatistics total = removal_statistics_;
   for (std::future<SamplingStatistics>& thread : threads_) {
     const SamplingStatistics statistics = thread.get();
     total.sample_count += statistics.sample_count;

@@ -22,13 +22,15 @@ class PageSampler {
   /// Waits for the end of the scenario, and rethrows the error of a failed thread.
   [[nodiscard]] SamplingStatistics finish_sampling();
 
-  [[nodiscard]] PageObserver& get_observer(NodeIndex node) { return observers_[node]; }
+  /// See `PageObserver::remove_page`. Call it on the thread that calls `finish_sampling`.
+  void remove_page(NodeIndex node) { observers_[node].remove_page(removal_statistics_); }
 
  private:
   [[nodiscard]] SamplingStatistics sample_nodes(NodeIndex first_node, NodeIndex node_count);
 
   const RunContext& context_;
   std::deque<PageObserver> observers_;
+  SamplingStatistics removal_statistics_;
   std::atomic<bool> stop_requested_{false};
   std::vector<std::future<SamplingStatistics>> threads_;  ///< Last, so that it is joined first.
 };

@@ -1,0 +1,100 @@
+#include "lab/runner/page_observer.hpp"
+
+#include <gtest/gtest.h>
+
+#include "linux/posix_clock.hpp"
+#include "tests/lab_model/test_scenario.hpp"
+#include "util/file_writer.hpp"
+
+namespace synctree::lab {
+namespace {
+
+/// The radio has an ideal oscillator, a sample at 10 s and a power cycle at 100 s.
+class PowerCycleTest : public testing::Test {
+ protected:
+  PowerCycleTest() {
+    const std::filesystem::path path = directory_.get_node_directory(kRadioNode) / kClockPageName;
+    std::filesystem::create_directory(path.parent_path());
+    const ClockPage contents;
+    write_file(path, {reinterpret_cast<const char*>(&contents), sizeof contents});
+    page_ = map_writable_clock_page(path.c_str());
+    publish_record(1s, 0ns);
+    sample_page(10s);
+  }
+
+  /// The record's bound is 100 ns.
+  void publish_record(ScenarioTime activation_time, Duration error) {
+    const ClockRecord record{.activation_time = oscillator_.read_time(activation_time),
+                             .base_time = to_reference_time(activation_time) + error,
+                             .error_ns = {-98, 98},
+                             .has_locked = true};
+    ASSERT_TRUE(page_->records.publish_record(record, [] { return OscillatorTime{}; }));
+  }
+
+  void sample_page(ScenarioTime time) {
+    SharedState(directory_.get_shared_state_path())
+        .start_scenario(read_clock(CLOCK_MONOTONIC) - time);
+    observer_.sample_page(statistics_);
+  }
+
+  void remove_page() { observer_.remove_page(statistics_); }
+
+  [[nodiscard]] std::uint64_t get_failure_count() const {
+    return checker_.get_progress().failure_count;
+  }
+  [[nodiscard]] std::uint64_t get_missed_record_count() const {
+    return statistics_.missed_record_count;
+  }
+
+ private:
+  Scenario scenario_ =
+      TestScenario{
+          .events = R"({ at_s = 100, action = "crash", nodes = ["radio-0"], power_cycle = true })"}
+          .parse_text();
+  RunDirectory directory_{scenario_};
+  SharedState state_{directory_.get_shared_state_path(), scenario_, AddressPlan{},
+                     std::vector<NodeSettings>(scenario_.nodes.size())};
+  Checker checker_{scenario_, {}};
+  PeerPlan peers_;
+  RunContext context_{scenario_, directory_, state_, checker_, peers_};
+  PageObserver observer_{context_, kRadioNode};
+  Oscillator oscillator_{describe_oscillator(scenario_, kRadioNode)};
+  WritablePageMapping page_;
+  SamplingStatistics statistics_;
+};
+
+TEST_F(PowerCycleTest, ChecksTheRecordsAfterTheLastSample) {
+  publish_record(99'980ms, 1us);
+  publish_record(99'990ms, 0ns);
+  remove_page();
+  sample_page(101s);
+  EXPECT_EQ(get_failure_count(), 2);  // The start and the end of the wrong record.
+  EXPECT_EQ(get_missed_record_count(), 0);
+}
+
+TEST_F(PowerCycleTest, ChecksTheLastRecordsOnceIfTheRemovalIsLate) {
+  publish_record(99'990ms, 1us);
+  sample_page(101s);
+  EXPECT_EQ(get_failure_count(), 2);
+  remove_page();
+  sample_page(200s);
+  EXPECT_EQ(get_failure_count(), 2);
+}
+
+TEST_F(PowerCycleTest, IgnoresRecordsThatActivateAfterThePowerCycle) {
+  publish_record(100'010ms, 1us);
+  remove_page();
+  sample_page(101s);
+  EXPECT_EQ(get_failure_count(), 0);
+}
+
+TEST_F(PowerCycleTest, CountsOverwrittenRecordsAsMissed) {
+  for (std::size_t index = 0; index < kClockPageSlotCount; ++index) {
+    publish_record(99'990ms + index * 20ms, 0ns);
+  }
+  remove_page();
+  EXPECT_EQ(get_missed_record_count(), 1);
+}
+
+}  // namespace
+}  // namespace synctree::lab
