@@ -156,6 +156,11 @@ With one delay for each streak, a failure soon after a preemption cancelled stan
 promotion. Each new radio now waits its own 250 ms. That costs a map of at most 65,536 waiting clients. Counting
 requests instead needs no map, but retries leave credits that the next failure could spend.
 
+Radios that were already waiting when a neighbour failed had used their delay, and still cancelled standbys during
+the promotions. The first promotion now suspends them for 250 ms, once in 2 s. A suspension at every promotion would
+starve them under steady parent changes. A standby that is cancelled before the first promotion cannot be helped:
+the server has no sign of the failure yet. Only a unit test has reached this rule.
+
 ## Survey rates
 
 A surveying link asks for 64 Hz, so a quarter of a full relay's clients could take all of its capacity. Granting

@@ -140,6 +140,47 @@ TEST_F(Negotiation, LateStandbyRequestDoesNotUndoAPromotion) {
   EXPECT_EQ(server.list_clients(get_instant()).at(0).rate_hz, 16);
 }
 
+Message make_probe(std::uint16_t sequence_id) {
+  return {.type = MessageType::kSignaling,
+          .sequence_id = sequence_id,
+          .negotiations = {{NegotiationAction::kRequest, MessageType::kAnnounce, 0, 60}}};
+}
+
+TEST_F(Negotiation, ProbeLeavesTheSessionOfASynctreeClient) {
+  signaling_sequence_id = 100;
+  ASSERT_GT(request_grants(1, kActiveRadio), 0);
+  for (const std::uint16_t sequence_id : {50, 100, 102}) {
+    deliver_message(1, make_probe(sequence_id));
+    run_for(2s);
+    const SentMessage* reply = send_delay_req(1, sequence_id);
+    ASSERT_NE(reply, nullptr) << sequence_id;
+    EXPECT_EQ(reply->payload.size(), kEventMessageSize);
+  }
+  EXPECT_EQ(count_sent(MessageType::kSignaling), 1);
+}
+
+TEST_F(Negotiation, PaddedDelayReqAfterAProbeStartsNoUnpaddedSync) {
+  deliver_message(1, make_probe(1));
+  for (std::uint16_t sequence_id = 0; sequence_id < 20; ++sequence_id) {
+    send_delay_req(1, sequence_id);
+    run_for(250ms);
+  }
+  EXPECT_EQ(count_sent(MessageType::kAnnounce), 5);
+  EXPECT_EQ(count_sent(MessageType::kSync), 0);
+}
+
+TEST_F(Negotiation, StandardClientReplacesASynctreeClientAfterItsIdleTimeout) {
+  ASSERT_GT(request_grants(1, kActiveRelay), 0);
+  request_payload.resize(44);
+  for (std::uint16_t sequence_id = 0; sequence_id < 10; ++sequence_id) {
+    EXPECT_EQ(request_grants(1, kStandardClient), 0);
+    send_delay_req(1, sequence_id);
+    run_for(1s);
+  }
+  EXPECT_GT(request_grants(1, kStandardClient), 0);
+  EXPECT_NE(send_delay_req(1, 10), nullptr);
+}
+
 TEST_F(Negotiation, DeniedSyncInterruptsAnnounceSoThatPtp4lRequestsAgain) {
   EXPECT_EQ(request_grants(1, kStandardClient, -8), 0);
   run_for(5s);
@@ -149,6 +190,7 @@ TEST_F(Negotiation, DeniedSyncInterruptsAnnounceSoThatPtp4lRequestsAgain) {
 }
 
 TEST_F(Negotiation, UngrantedDelayReqStartsServiceAtItsRateUntilItStops) {
+  request_payload.resize(44);
   Message request = make_signaling(NegotiationAction::kRequest, kStandardClient, -4, 60);
   request.negotiations.resize(1);
   ASSERT_EQ(request.negotiations[0].message_type, MessageType::kAnnounce);
@@ -220,6 +262,22 @@ TEST_F(Admission, EarlierPreemptionDoesNotShortenTheDelayForPromotions) {
   EXPECT_EQ(server.get_counters().preemption_count, 1);
 }
 
+TEST_F(Admission, RadiosThatAreAlreadyPreemptingWaitOnceForPromotions) {
+  set_max_clients(5);
+  for (std::uint32_t client = 1; client <= 5; ++client) request_grants(client, kStandbyRadio);
+  EXPECT_EQ(request_grants(6, kActiveRadio) + request_grants(7, kActiveRadio), 0);
+  run_for(250ms);
+  ASSERT_GT(request_grants(6, kActiveRadio), 0);
+  ASSERT_GT(request_grants(2, kActiveRadio), 0);  // A neighbour has failed.
+  run_for(30ms);
+  EXPECT_EQ(request_grants(7, kActiveRadio), 0);
+  EXPECT_GT(request_grants(4, kActiveRadio), 0);
+  run_for(220ms);
+  EXPECT_GT(request_grants(3, kActiveRadio), 0);
+  EXPECT_GT(request_grants(7, kActiveRadio), 0);
+  EXPECT_EQ(server.get_counters().preemption_count, 2);
+}
+
 TEST_F(Admission, RequestFloodGetsFewDenialsAndGranteesKeepTheirRate) {
   set_max_clients(1);
   request_grants(1, kStandardClient);
@@ -268,6 +326,7 @@ RC_GTEST_PROP(GrantModel, ExactlyTheGranteesAreServedAndPromotionNeverFails, ())
   ServerHarness harness;
   harness.set_max_clients(1 + draw_index(24));
   std::map<Endpoint, Duration> expiries;
+  std::array<bool, 40> has_session{};
   for (std::uint16_t step = 0; step < 300; ++step) {
     const std::uint32_t client = draw_index(40);
     if (draw_index(8) == 0) {
@@ -277,10 +336,12 @@ RC_GTEST_PROP(GrantModel, ExactlyTheGranteesAreServedAndPromotionNeverFails, ())
     } else {
       const auto session = draw_index(4) == 0 ? kStandardClient : kSessionsByRank.at(draw_index(4));
       const bool granted = harness.request_grants(client, session, -1, 1 + draw_index(9)) > 0;
-      if (expiries.contains(make_endpoint(client)) ||
-          expiries.size() < harness.config.max_clients) {
+      if (expiries.contains(make_endpoint(client))) {
+        RC_ASSERT(granted == (session || !has_session.at(client)));
+      } else if (expiries.size() < harness.config.max_clients) {
         RC_ASSERT(granted);
       }
+      if (granted) has_session.at(client) = session.has_value();
     }
     harness.run_for(50ms + 1ms * draw_index(200));
     update_expiries(harness, expiries);

@@ -13,6 +13,8 @@ namespace {
 /// The failure that sends new radios here also promotes standbys. This allows for their requests
 /// and one retry, so that only those that remain standbys are preempted.
 constexpr Duration kPreemptionDelay = 250ms;
+/// Promotions suspend preemption once in this time, so that they cannot starve a waiting radio.
+constexpr Duration kMinSuspensionInterval = 2s;
 constexpr std::size_t kMaxExcessClientCount = 65'536;
 constexpr Duration kPurgeInterval = 1s;
 /// A denied radio asks all its candidates, and by now it has a grant from any that has capacity.
@@ -82,8 +84,10 @@ bool AdmissionControl::admit_change(MonotonicTime now, Grantee& grantee) {
       grantee.work_rate + compute_free_work_rate(table_.get_work_rate());
   grantee.limit_work_rate(now, available_rate);
   // With its new rank in the table, the grantee cannot preempt itself.
+  const AdmissionRank previous_rank = grantee.rank;
   table_.reindex_grantee(grantee, now);
   if (!grantee.in_table) return true;
+  if (grantee.rank > previous_rank) suspend_preemption(now);
   const std::uint64_t deficit = subtract_saturating(grantee.work_rate, available_rate);
   return preempt_work(grantee.rank, reclaim_surplus(now, deficit));
 }
@@ -117,7 +121,17 @@ bool AdmissionControl::record_excess_request(MonotonicTime now, const Grantee& c
   }
   RequestStreak& streak = excess_requests_[key];
   streak.add_request(now);
-  return streak.get_duration(now) >= kPreemptionDelay;
+  if (streak.get_duration(now) < kPreemptionDelay || now < suspension_time_ + kPreemptionDelay) {
+    return false;
+  }
+  preempting_requests_.add_request(now);
+  return true;
+}
+
+void AdmissionControl::suspend_preemption(MonotonicTime now) {
+  if (!preempting_requests_.has_expired(now) && now >= suspension_time_ + kMinSuspensionInterval) {
+    suspension_time_ = now;
+  }
 }
 
 std::uint64_t AdmissionControl::reclaim_surplus(MonotonicTime now, std::uint64_t deficit) {

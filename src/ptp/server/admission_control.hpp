@@ -44,6 +44,9 @@ class AdmissionControl {
   [[nodiscard]] std::uint64_t compute_free_work_rate(std::uint64_t granted_total) const;
   /// Records a request that needs preemption. Returns whether its client has waited long enough.
   [[nodiscard]] bool record_excess_request(MonotonicTime now, const Grantee& candidate);
+  /// Call on a promotion, which more may follow. Radios that were waiting before it have used their
+  /// delay, so they wait once more.
+  void suspend_preemption(MonotonicTime now);
   /// Lowers rates towards their base until `deficit` is freed. Returns the remaining deficit.
   std::uint64_t reclaim_surplus(MonotonicTime now, std::uint64_t deficit);
   /// Frees `deficit` by cancelling grantees below `rank`. Returns false if they hold less.
@@ -60,6 +63,8 @@ class AdmissionControl {
   /// For each active radio that does not fit without preemption.
   std::map<std::pair<IpAddress, ClockIdentity>, RequestStreak> excess_requests_;
   RateLimiter purge_limiter_;
+  RequestStreak preempting_requests_;  ///< Of active radios that have waited long enough.
+  MonotonicTime suspension_time_ = MonotonicTime::min();
   RequestStreak denied_requests_;  ///< Of active radios that do not fit with preemption either.
   std::uint64_t preemption_count_ = 0;
   std::uint16_t cancel_sequence_id_ = 0;

@@ -86,7 +86,7 @@ struct Grantee {
   /// Returns `reply_transmit_time`, if there is one, and clears it.
   [[nodiscard]] std::optional<RemoteTime> take_transmit_time();
   [[nodiscard]] MonotonicTime get_last_expiry() const;
-  /// A change between a standard and a synctree client cancels the grants of the former kind.
+  /// A change from a standard to a synctree client cancels the previous grants.
   void set_session(const std::optional<SessionTlv>& new_session);
   /// Reverts the session, the grants and their schedules to those of `previous`.
   void restore_grants(const Grantee& previous);

@@ -51,13 +51,22 @@ bool is_reordered(MonotonicTime now, const Grantee& grantee, const Message& mess
          now < grantee.signaling_time + kReorderTimeout;
 }
 
+bool has_action(const Message& message, NegotiationAction action) {
+  return std::ranges::count(message.negotiations, action, &NegotiationTlv::action) > 0;
+}
+
+/// A synctree client sends requests without the session item until it has recognized the server, so
+/// one can arrive after its grant, in or out of order. It must not change the size of Sync.
+bool is_probe(const Grantee& grantee, const Message& message) {
+  return grantee.session && !message.session && has_action(message, NegotiationAction::kRequest);
+}
+
 bool is_unmatched_cancel(const Endpoint& client, const Grantee& grantee, const Message& message) {
   const auto lead = static_cast<std::uint16_t>(message.sequence_id - grantee.signaling_sequence_id);
   const bool matches_session = client == grantee.endpoint &&
                                message.source_port == grantee.identity &&
                                (!grantee.session || lead <= kCancelWindowSize);
-  return !matches_session && std::ranges::count(message.negotiations, NegotiationAction::kCancel,
-                                                &NegotiationTlv::action) > 0;
+  return !matches_session && has_action(message, NegotiationAction::kCancel);
 }
 
 bool has_request(const Message& message, MessageType type) {
@@ -114,7 +123,8 @@ void Negotiator::handle_signaling(MonotonicTime now, const Endpoint& source,
   const Endpoint client = select_client_endpoint(source, message);
   Grantee* grantee = table_.find_grantee(client, message.source_port.clock_identity);
   if (grantee != nullptr &&
-      (is_reordered(now, *grantee, message) || is_unmatched_cancel(client, *grantee, message) ||
+      (is_probe(*grantee, message) || is_reordered(now, *grantee, message) ||
+       is_unmatched_cancel(client, *grantee, message) ||
        !grantee->signaling_limiter.try_acquire(now, kSignalingPeriod, kSignalingBurstCount))) {
     return;
   }

@@ -69,6 +69,8 @@ void Server::handle_delay_req(Instant instant, const IncomingPacket& packet,
   const MonotonicTime now = instant.monotonic;
   Grantee* grantee = table_.find_grantee(packet.source, request.source_port.clock_identity);
   if (grantee == nullptr) return;
+  // The client has missed the grant, or a standard client has replaced it and needs it to time out.
+  if (is_undersized(select_event_format(grantee->session), packet.payload.size())) return;
   grantee->receive_time = now;
   // `key_id` is outside the cache lines that an exchange uses.
   if (port_.has_keys()) grantee->key_id = request.key_id;
@@ -76,7 +78,9 @@ void Server::handle_delay_req(Instant instant, const IncomingPacket& packet,
     grantee->event_port = packet.source.event_port;
   }
   if (!grantee->session) {
-    if (grantee->request_count < UINT8_MAX) ++grantee->request_count;
+    // A synctree client whose probe alone has arrived must not get unpadded Sync implicitly.
+    const bool is_padded = !is_undersized(EventFormat::kFixedSize, packet.payload.size());
+    if (!is_padded && grantee->request_count < UINT8_MAX) ++grantee->request_count;
     const bool was_idle = grantee->is_idle(now);
     grantee->request_time = now;
     if (was_idle) {
@@ -85,8 +89,6 @@ void Server::handle_delay_req(Instant instant, const IncomingPacket& packet,
     }
   }
   if (!snapshot_.serving || !packet.receive_time) return;
-  // A client that missed the grant of an upgraded server still pads for the previous version.
-  if (is_undersized(select_event_format(grantee->session), packet.payload.size())) return;
   const Duration request_age = instant.oscillator - *packet.receive_time;
   if (request_age > kMaxRoundTrip || !grantee->try_acquire_reply(now)) return;
   ++reply_count_;
