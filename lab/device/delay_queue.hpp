@@ -18,9 +18,11 @@ class DelayQueue {
     std::ranges::push_heap(items_, std::greater{}, &Item::ready_time);
   }
 
-  void pop_item() {
+  Item pop_item() {
     std::ranges::pop_heap(items_, std::greater{}, &Item::ready_time);
+    Item item = std::move(items_.back());
     items_.pop_back();
+    return item;
   }
 
   [[nodiscard]] const Item& get_next_item() const { return items_.front(); }

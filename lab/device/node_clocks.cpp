@@ -39,12 +39,14 @@ NodeClocks::NodeClocks(const SharedState& state, NodeIndex node, OscillatorDescr
 }
 
 Duration NodeClocks::read_clock(ClockKind clock, ScenarioTime time) {
-  const std::scoped_lock lock(mutex_);
-  if (is_oscillator_clock(clock)) return apply_steering(time, oscillator_.read_time(time));
-  if (clock == ClockKind::kSystem) {
+  if (clock == ClockKind::kMonotonic) {
+    return oscillator_.read_monotonic_time(time).time_since_epoch() + monotonic_offset_;
+  }
+  if (!is_oscillator_clock(clock)) {
     return system_steering_.compute_clock_value(time, read_unsteered_system_clock(time));
   }
-  return oscillator_.read_clocks(time).monotonic.time_since_epoch() + monotonic_offset_;
+  const std::scoped_lock lock(mutex_);
+  return apply_steering(time, oscillator_.read_time(time));
 }
 
 Duration NodeClocks::stamp_packet(ClockKind clock, ScenarioTime time) {
@@ -135,8 +137,7 @@ Duration NodeClocks::apply_steering(ScenarioTime time, OscillatorTime oscillator
 }
 
 OscillatorTime NodeClocks::read_unsteered_system_clock(ScenarioTime time) {
-  return OscillatorTime{oscillator_.read_clocks(time).monotonic.time_since_epoch() +
-                        system_offset_};
+  return OscillatorTime{oscillator_.read_monotonic_time(time).time_since_epoch() + system_offset_};
 }
 
 const ClockSteering& NodeClocks::get_steering(ClockKind clock) const {

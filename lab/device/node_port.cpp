@@ -1,9 +1,11 @@
 #include "lab/device/node_port.hpp"
 
 #include <algorithm>
+#include <boost/container/static_vector.hpp>
 
+#include "core/prefetch.hpp"
 #include "lab/checker/wire_observation.hpp"
-#include "lab/device/device.hpp"
+#include "lab/device/address_translation.hpp"
 
 namespace synctree::lab {
 namespace {
@@ -25,15 +27,37 @@ NodePort::NodePort(const SharedState& state, NodeIndex node,
       timestamp_random_(derive_seed(seed, "transmit timestamps")) {
   paths_.reserve(incoming_paths.size());
   for (PathDescription& path : incoming_paths) {
-    peers_.push_back(path.sender);
+    if (!peer_ranges_.empty() && peer_ranges_.back().last_peer + 1 == path.sender) {
+      ++peer_ranges_.back().last_peer;
+    } else {
+      peer_ranges_.push_back({path.sender, path.sender, static_cast<std::uint32_t>(paths_.size())});
+    }
     paths_.emplace_back(std::move(path));
   }
 }
 
 std::optional<std::uint32_t> NodePort::find_link(NodeIndex peer) const {
-  const auto position = std::ranges::lower_bound(peers_, peer);
-  if (position == peers_.end() || *position != peer) return std::nullopt;
-  return static_cast<std::uint32_t>(position - peers_.begin());
+  const auto range =
+      std::ranges::lower_bound(peer_ranges_, peer, std::less{}, &PeerRange::last_peer);
+  if (range == peer_ranges_.end() || peer < range->first_peer) return std::nullopt;
+  return range->first_link_index + (peer - range->first_peer);
+}
+
+void NodePort::prefetch_counters() const {
+  prefetch_object(counters_);
+  __builtin_prefetch(exchange_counts_.data());
+}
+
+void NodePort::prefetch_links(std::span<const Datagram> datagrams) const {
+  boost::container::static_vector<const Path*, kMaxBatchSize> paths;
+  for (const Datagram& datagram : datagrams) {
+    if (const auto link_index = find_link(to_node_index(datagram.address))) {
+      prefetch_object(*paths.emplace_back(&paths_[*link_index]));
+    }
+  }
+  for (const Path* path : paths) {
+    for (const BurstWindow& burst : path->get_description().bursts) prefetch_object(burst);
+  }
 }
 
 Duration NodePort::get_floor(std::uint32_t link_index) const {
@@ -42,14 +66,12 @@ Duration NodePort::get_floor(std::uint32_t link_index) const {
 
 Transit NodePort::draw_transit(std::uint32_t link_index, ScenarioTime egress_time,
                                std::span<const std::uint8_t> payload) {
-  const std::scoped_lock lock(mutex_);
   return paths_[link_index].draw_transit(egress_time, payload, ++packet_count_);
 }
 
 TimestampOutcome NodePort::request_transmit_timestamp(ScenarioTime egress_time,
                                                       std::span<const std::uint8_t> payload) {
   if (!nic_.stamps_one_step_sync && is_one_step_sync(payload)) return {};
-  const std::scoped_lock lock(mutex_);
   ScenarioTime ready_time =
       egress_time + round_to_duration(timestamp_random_.draw_uniform(timestamp_model_.delay_ns));
   if (nic_.min_timestamp_interval > 0ns) {

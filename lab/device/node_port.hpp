@@ -1,10 +1,10 @@
 // One node's network port: its incoming links and its transmit timestamp unit.
 #pragma once
 
-#include <mutex>
 #include <optional>
 #include <vector>
 
+#include "lab/device/host_socket.hpp"
 #include "lab/shared_state/shared_state.hpp"
 
 namespace synctree::lab {
@@ -14,13 +14,16 @@ struct TimestampOutcome {
   std::optional<ScenarioTime> ready_time;  ///< When the timestamp can be read, unless it is lost.
 };
 
-/// Thread-safe. A link index is a position in the node's `ScenarioNode::links`.
+/// Not thread-safe. A link index is a position in the node's `ScenarioNode::links`.
 class NodePort {
  public:
   NodePort(const SharedState& state, NodeIndex node, std::vector<PathDescription> incoming_paths,
            std::uint64_t seed);
 
   [[nodiscard]] std::optional<std::uint32_t> find_link(NodeIndex peer) const;
+  void prefetch_counters() const;
+  /// Loads the models of the links on which `datagrams` arrived, with overlapping cache misses.
+  void prefetch_links(std::span<const Datagram> datagrams) const;
   /// Returns the link's incoming delay floor, without route changes.
   [[nodiscard]] Duration get_floor(std::uint32_t link_index) const;
   [[nodiscard]] Transit draw_transit(std::uint32_t link_index, ScenarioTime egress_time,
@@ -35,8 +38,14 @@ class NodePort {
   void record_delivered_packet(std::uint32_t link_index, std::span<const std::uint8_t> payload);
 
  private:
-  std::mutex mutex_;
-  std::vector<NodeIndex> peers_;  ///< Ascending.
+  /// Consecutive peers. A relay's radios form a few of these, so a search reads few cache lines.
+  struct PeerRange {
+    NodeIndex first_peer;
+    NodeIndex last_peer;
+    std::uint32_t first_link_index;
+  };
+
+  std::vector<PeerRange> peer_ranges_;  ///< Ascending.
   std::vector<Path> paths_;
   WireCounters& counters_;
   std::span<std::atomic<std::uint32_t>> exchange_counts_;

@@ -75,11 +75,13 @@ class SimulatedSocket {
     return (timestamping_flags_ & flags) == flags;
   }
 
-  std::mutex mutex_;
+  /// Also guards the ports, which several sockets share.
+  static inline std::mutex mutex_;
   int descriptor_;
   unsigned timestamping_flags_ = 0;
   SimulatedNode* node_ = nullptr;
   DelayQueue<HeldPacket> packets_;
+  std::vector<std::vector<std::uint8_t>> free_payloads_;  ///< Buffers of delivered packets.
   DelayQueue<HeldTimestamp> timestamps_;
   std::uint32_t next_packet_id_ = 0;
   int receive_timestamp_option_ = 0;  ///< SO_TIMESTAMP, SO_TIMESTAMPNS or 0.

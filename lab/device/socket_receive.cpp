@@ -36,8 +36,10 @@ void SimulatedSocket::drain_host_socket() {
   // Most sockets hold at most two datagrams, and preparing a whole batch would cost more than they.
   constexpr std::size_t kFirstBatchSize = 8;
   const std::span<Datagram> buffers = get_datagram_buffers();
+  node_->port.prefetch_counters();
   for (std::size_t batch_size = kFirstBatchSize; !packets_.is_full(); batch_size = kMaxBatchSize) {
     const std::span<Datagram> datagrams = receive_datagrams(descriptor_, buffers.first(batch_size));
+    if (datagrams.size() > 2) node_->port.prefetch_links(datagrams);
     for (const Datagram& datagram : datagrams) hold_datagram(datagram);
     if (datagrams.size() < batch_size) return;
   }
@@ -60,8 +62,12 @@ void SimulatedSocket::hold_datagram(const Datagram& datagram) {
     HeldPacket packet{.ready_time = std::max(modelled_time, datagram.host_receive_time),
                       .source = source,
                       .link_index = *link_index,
-                      .is_duplicate = copy_index > 0,
-                      .payload = {payload.begin(), payload.end()}};
+                      .is_duplicate = copy_index > 0};
+    if (!free_payloads_.empty()) {
+      packet.payload = std::move(free_payloads_.back());
+      free_payloads_.pop_back();
+    }
+    packet.payload.assign(payload.begin(), payload.end());
     correct_event_message({packet.payload.data(), packet.payload.size()},
                           transit.corrections_ns[copy_index]);
     packets_.push_item(std::move(packet));
@@ -89,7 +95,7 @@ void SimulatedSocket::deliver_packet(mmsghdr& message, int flags) {
 
   if ((flags & MSG_PEEK) != 0) return;
   if (!packet.is_duplicate) node_->port.record_delivered_packet(packet.link_index, packet.payload);
-  packets_.pop_item();
+  free_payloads_.push_back(packets_.pop_item().payload);
 }
 
 void SimulatedSocket::deliver_timestamp(mmsghdr& message) {

@@ -207,13 +207,17 @@ OscillatorTime Oscillator::read_time(ScenarioTime time) {
 }
 
 Instant Oscillator::read_clocks(ScenarioTime time) {
+  return {read_time(time), read_monotonic_time(time)};
+}
+
+MonotonicTime Oscillator::read_monotonic_time(ScenarioTime time) const {
   const double time_s = to_seconds(time);
   const double monotonic_phase_ns =
       parameters_.monotonic_skew_ppb * time_s +
       integrate_square_wave_twice(parameters_.monotonic_drift_ppb_per_s, time_s) +
       integrate_square_wave(parameters_.monotonic_wander_ppb, time_s);
-  return {read_time(time), MonotonicTime{time + round_to_duration(parameters_.monotonic_offset_ns) +
-                                         round_to_duration(monotonic_phase_ns)}};
+  return MonotonicTime{time + round_to_duration(parameters_.monotonic_offset_ns) +
+                       round_to_duration(monotonic_phase_ns)};
 }
 
 OscillatorTime Oscillator::stamp_packet(ScenarioTime time, TimestampKind kind) {

@@ -85,6 +85,7 @@ class Oscillator {
   [[nodiscard]] OscillatorTime read_time(ScenarioTime time);
   /// The monotonic clock is a second crystal, with its own offset, skew and noise. Events do not
   /// affect it, so it never steps.
+  [[nodiscard]] MonotonicTime read_monotonic_time(ScenarioTime time) const;
   [[nodiscard]] Instant read_clocks(ScenarioTime time);
   /// Returns `read_time(time)` with timestamp bias and noise, rounded to the timestamp quantum.
   [[nodiscard]] OscillatorTime stamp_packet(ScenarioTime time,

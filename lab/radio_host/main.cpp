@@ -5,16 +5,17 @@
 
 #include <array>
 #include <list>
+#include <vector>
 
 #include "daemon/config/daemon_config.hpp"
 #include "daemon/daemon.hpp"
-#include "linux/node_runtime.hpp"
+#include "lab/radio_host/hosted_radio.hpp"
 #include "util/file_descriptor.hpp"
 
 namespace synctree::lab {
 namespace {
 
-/// 250 radios then share each wake-up 40 ways. See journal/live-capacity.md.
+/// 500 radios then share each wake-up 80 ways. See journal/live-capacity.md.
 constexpr double kWakeUpsPerTick = 6;
 constexpr double kMinTickRateHz = 16;
 
@@ -43,13 +44,25 @@ class RadioHost {
       } else {
         loop_.set_min_wake_interval(
             from_seconds(1 / (kWakeUpsPerTick * std::max(config.node.rate_hz, kMinTickRateHz))));
-        radios_.emplace_back(loop_, config.runtime, config.node);
+        radios_.emplace_back(loop_, config);
+        timer_.set_deadline(read_monotonic_time());
       }
     }
   }
 
+  void run_due_radios() {
+    const MonotonicTime now = read_monotonic_time();
+    MonotonicTime next_deadline = MonotonicTime::max();
+    for (HostedRadio& radio : radios_) {
+      if (radio.get_next_deadline() <= now) radio.dispatch_timers(now);
+      next_deadline = std::min(next_deadline, radio.get_next_deadline());
+    }
+    timer_.set_deadline(next_deadline);
+  }
+
   EventLoop loop_;
-  std::list<NodeRuntime> radios_;
+  Timer timer_{loop_, [this] { run_due_radios(); }};
+  std::vector<HostedRadio> radios_;
   std::list<Daemon> daemons_;  ///< Radios that also have the operator interfaces.
   std::string partial_line_;
 };

@@ -80,6 +80,19 @@ ScenarioTime PageObserver::sample_peer_clock(SamplingStatistics& statistics) {
   return time;
 }
 
+void PageObserver::prefetch_inputs() {
+  const std::scoped_lock lock(mutex_);
+  if (page_) {
+    prefetch_object(page_->oscillator);
+    page_->records.prefetch_record(reported_generation_);
+    page_->records.prefetch_record(reported_generation_ + 1);
+  }
+  if (!parents_.empty()) prefetch_object(*parents_.front().exchange_count);
+  WorkingSet working_set;
+  context_.checker.describe_working_set(node_, working_set);
+  for (const LineRange range : working_set.get_ranges()) prefetch_lines(range);
+}
+
 void PageObserver::remove_page(SamplingStatistics& statistics) {
   const std::scoped_lock lock(mutex_);
   if (!page_ || page_->records.is_retired()) map_page();

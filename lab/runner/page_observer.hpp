@@ -26,6 +26,8 @@ class PageObserver {
   /// Reads the page through the reader code of libsynctree, on the node's simulated oscillator.
   /// Returns the time of the read.
   ScenarioTime sample_page(SamplingStatistics& statistics);
+  /// Starts loading the memory outside this object that `sample_page` reads.
+  void prefetch_inputs();
   /// Applies the next scheduled power cycle to the crashed node: reports the page's last records,
   /// and removes it.
   void remove_page(SamplingStatistics& statistics);

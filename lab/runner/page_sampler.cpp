@@ -2,6 +2,7 @@
 
 #include <thread>
 
+#include "core/prefetch.hpp"
 #include "lab/runner/true_time.hpp"
 
 namespace synctree::lab {
@@ -12,6 +13,8 @@ constexpr NodeIndex kNodesPerThread = 4000;
 /// Each pass over the nodes takes a random time, so that samples cannot alias with clock updates.
 constexpr Interval kPassDurationS{0.8 / kMinSampleRateHz, 0.96 / kMinSampleRateHz};
 constexpr Duration kMinSleep = 2ms;
+/// In nodes. Two samples take longer than a cache miss.
+constexpr NodeIndex kPrefetchDistance = 2;
 /// Lag does not count while all nodes boot at once, which saturates the machine before any locks.
 constexpr Duration kBootDuration = 3s;
 
@@ -62,6 +65,10 @@ SamplingStatistics PageSampler::sample_nodes(NodeIndex first_node, NodeIndex nod
       statistics.max_lag = std::max(statistics.max_lag, lag);
       if (to_seconds(lag) * kMinSampleRateHz > 1) ++statistics.late_sample_count;
       if (now >= end_time) return statistics;
+      if (index + 2 * kPrefetchDistance < node_count) {
+        prefetch_object(observers_[first_node + index + 2 * kPrefetchDistance]);
+        observers_[first_node + index + kPrefetchDistance].prefetch_inputs();
+      }
       now = observers_[first_node + index].sample_page(statistics);
     }
     pass_start += pass_duration;

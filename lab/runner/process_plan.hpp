@@ -7,7 +7,7 @@
 
 namespace synctree::lab {
 
-inline constexpr std::size_t kMaxRadiosPerHost = 250;
+inline constexpr std::size_t kMaxRadiosPerHost = 500;
 
 struct PlannedProcess {
   std::vector<NodeIndex> nodes;  ///< Ascending. They crash, pause and restart together.

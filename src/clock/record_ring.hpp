@@ -9,6 +9,7 @@
 #include <optional>
 
 #include "clock/clock_record.hpp"
+#include "core/prefetch.hpp"
 
 namespace synctree {
 
@@ -103,6 +104,11 @@ class RecordRing {
     std::atomic_thread_fence(std::memory_order_acquire);
     if (get_generation() - generation > kSlotCount - 2) return std::nullopt;
     return record;
+  }
+
+  void prefetch_record(std::uint64_t generation) const {
+    prefetch_object(generation_);
+    prefetch_object(slots_[generation % kSlotCount]);
   }
 
  private:

@@ -37,7 +37,7 @@ void EventLoop::run() {
   stopped_ = false;
   while (!stopped_) {
     poll_descriptors();
-    dispatch_timers();
+    dispatch_timers(read_monotonic_time());
   }
 }
 
@@ -66,8 +66,8 @@ void EventLoop::poll_descriptors() {
   }
 }
 
-void EventLoop::dispatch_timers() {
-  dispatch_time_ = read_monotonic_time();
+void EventLoop::dispatch_timers(MonotonicTime now) {
+  dispatch_time_ = now;
   while (!stopped_ && !timer_heap_.empty() && timer_heap_[0].deadline <= dispatch_time_) {
     const auto [deadline, timer] = timer_heap_[0];
     if (const Duration period = timer->period_; period > 0ns) {

@@ -27,6 +27,10 @@ class EventLoop {
   EventLoop& operator=(const EventLoop&) = delete;
   ~EventLoop();
 
+  /// Returns a loop for timers only, which shares this one's packet buffers. A callback of this
+  /// loop runs it with `dispatch_timers`.
+  [[nodiscard]] EventLoop create_nested_loop() const { return EventLoop(packet_buffers_); }
+
   void set_min_wake_interval(Duration interval) { min_wake_interval_ = interval; }
 
   /// Calls `callback` while the non-blocking `descriptor` has any of the poll(2) `events`, an
@@ -39,6 +43,12 @@ class EventLoop {
   void run_for(Duration duration);
   void stop() { stopped_ = true; }
 
+  /// Runs the callbacks of the timers whose deadline is at most `now`, each at most once.
+  void dispatch_timers(MonotonicTime now);
+  [[nodiscard]] MonotonicTime get_next_deadline() const {
+    return timer_heap_.empty() ? MonotonicTime::max() : timer_heap_[0].deadline;
+  }
+
   /// Returns the scratch memory that all sockets on this loop share.
   [[nodiscard]] PacketBuffers& get_packet_buffers() { return *packet_buffers_; }
 
@@ -50,19 +60,21 @@ class EventLoop {
     Timer* timer = nullptr;
   };
 
+  explicit EventLoop(std::shared_ptr<PacketBuffers> buffers)
+      : packet_buffers_(std::move(buffers)) {}
+
   void schedule_timer(Timer& timer, MonotonicTime deadline);
   void remove_timer(Timer& timer);
   void sift_entry(std::size_t index, HeapEntry entry);
-  void dispatch_timers();
   void poll_descriptors();
 
-  Duration min_wake_interval_;
+  Duration min_wake_interval_{};
   MonotonicTime dispatch_time_;
   bool stopped_ = false;
   std::vector<HeapEntry> timer_heap_;
   std::vector<pollfd> descriptors_;
   std::vector<std::shared_ptr<Callback>> descriptor_callbacks_;
-  std::unique_ptr<PacketBuffers> packet_buffers_;
+  std::shared_ptr<PacketBuffers> packet_buffers_;
 };
 
 /// Destruction cancels the timer. It must not outlive its loop or be destroyed by its own callback.

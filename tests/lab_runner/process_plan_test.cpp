@@ -34,7 +34,7 @@ TEST(ProcessPlan, RadiosShareHostsOnlyPastTheLimitOfTheMachine) {
   EXPECT_EQ(summarize_plan(scenario, 32).daemon_count, kServerCount + 600);
   const PlanSummary small_machine = summarize_plan(scenario, 2);
   EXPECT_EQ(small_machine.daemon_count, kServerCount);
-  EXPECT_THAT(small_machine.host_sizes, ElementsAre(250, 250, 100));
+  EXPECT_THAT(small_machine.host_sizes, ElementsAre(500, 100));
 }
 
 TEST(ProcessPlan, OtherLoadLowersTheProcessLimit) {
@@ -50,7 +50,7 @@ TEST(ProcessPlan, OtherLoadLowersTheProcessLimit) {
 
 TEST(ProcessPlan, HostsShrinkAtHigherRates) {
   const TestScenario scenario{.settings = "radio_scale = 300\nradio_rate_hz = 32"};
-  EXPECT_THAT(summarize_plan(scenario, 2).host_sizes, ElementsAre(125, 125, 50));
+  EXPECT_THAT(summarize_plan(scenario, 2).host_sizes, ElementsAre(250, 50));
 }
 
 TEST(ProcessPlan, PollIntervalGrowsWithServersPerCoreWithinTheExchangePeriods) {
@@ -70,10 +70,10 @@ TEST(ProcessPlan, FaultedRadiosNeverShareAHostWithOthers) {
                             "{ at_s = 9, action = 'pause', nodes = ['radio-1[12]'] }"};
   const PlanSummary own_processes = summarize_plan(scenario, 2);
   EXPECT_EQ(own_processes.daemon_count, kServerCount + 12);
-  EXPECT_THAT(own_processes.host_sizes, ElementsAre(250, 38));
+  EXPECT_THAT(own_processes.host_sizes, ElementsAre(288));
 
   scenario.settings += "\nmax_radio_processes = 11";
-  EXPECT_THAT(summarize_plan(scenario, 2).host_sizes, ElementsAre(250, 38, 10, 2));
+  EXPECT_THAT(summarize_plan(scenario, 2).host_sizes, ElementsAre(288, 10, 2));
 }
 
 }  // namespace

@@ -58,6 +58,23 @@ TEST(EventLoop, LimitsWakeUpsToMinWakeInterval) {
   EXPECT_LE(call_count, 4);
 }
 
+TEST(EventLoop, NestedLoopRunsItsTimersOnlyWhenDispatched) {
+  EventLoop loop;
+  EventLoop nested_loop = loop.create_nested_loop();
+  EXPECT_EQ(&nested_loop.get_packet_buffers(), &loop.get_packet_buffers());
+  int call_count = 0;
+  Timer timer(nested_loop, [&] { ++call_count; });
+  const MonotonicTime deadline{1ms};
+  timer.set_deadline(deadline);
+  loop.run_for(0ms);
+  nested_loop.dispatch_timers(deadline - 1ns);
+  EXPECT_EQ(call_count, 0);
+  EXPECT_EQ(nested_loop.get_next_deadline(), deadline);
+  nested_loop.dispatch_timers(deadline);
+  EXPECT_EQ(call_count, 1);
+  EXPECT_EQ(nested_loop.get_next_deadline(), MonotonicTime::max());
+}
+
 TEST(EventLoop, TimerThatIsAlwaysDueDoesNotStarveOtherCallbacks) {
   EventLoop loop;
   Timer timer(loop, [&] { timer.set_deadline(MonotonicTime::min()); });

@@ -1,0 +1,1 @@
+synctree_add_test(lab_radio_host synctree_lab_radio_host)
