@@ -21,6 +21,10 @@ constexpr double kNominalBudgetNs = 5000;
 // 50 ppb limit for the error of the estimated frequency.
 constexpr double kTrackingTimeConstantS = 16;
 constexpr double kMaxTrackingSlewPpb = 38;
+// An error of the estimated rate adds a time error of the time constant times that error, so small
+// offsets decay faster.
+constexpr double kFineTimeConstantS = 4;
+constexpr double kMaxFineSlewPpb = 10;
 constexpr double kFastSlewThresholdNs = 250;
 // A wide rate interval can leave no safe slew at all, so a clock within its budget does not wait
 // for a longer one. See journal/independent-check.md.
@@ -65,7 +69,9 @@ double compute_slew_headroom_ppb(const ClockRecord& record, double offset_ns) {
 
 double compute_tracking_slew_ppb(double offset_ns, double phase_budget_ns) {
   const double scale = std::max(1.0, phase_budget_ns / kNominalBudgetNs);
-  return std::min(std::abs(offset_ns) / kTrackingTimeConstantS, kMaxTrackingSlewPpb * scale);
+  const double fine_slew_ppb = std::min(std::abs(offset_ns) / kFineTimeConstantS, kMaxFineSlewPpb);
+  return std::clamp(std::abs(offset_ns) / kTrackingTimeConstantS, fine_slew_ppb,
+                    kMaxTrackingSlewPpb * scale);
 }
 
 bool needs_fast_slew(double offset_ns, double phase_budget_ns) {
