@@ -11,6 +11,12 @@ namespace {
 constexpr double kWhiteFraction = 0.12;
 constexpr double kRandomWalkFraction = 0.4;
 constexpr double kDriftFraction = 0.25;
+/// A damper lags behind the local oscillator's wobble in proportion to 1 / bandwidth. So the random
+/// walk is then at least the drift limit, or a multiple of it while the phase is sharp, up to a
+/// cap.
+constexpr double kSharpWalkFactor = 5;
+constexpr double kSharpSigmaNs = 10;
+constexpr double kMaxDampedWalkPpb = 0.35;
 /// The correlation time of the drift, which temperature cycles of a few minutes cause.
 constexpr double kDriftTimeS = 60;
 /// The share of a squared disagreement with the floor that is added to the variance.
@@ -90,7 +96,8 @@ void EnvelopeFilter::advance_to(double time_s) {
   }
 
   const double white = square(kWhiteFraction * noise_scale_ * max_wander_ppb_) * step_s;
-  const double walk = square(kRandomWalkFraction * max_drift) * step_s;
+  const double walk =
+      square(std::max(kRandomWalkFraction * max_drift, compute_min_walk_ppb())) * step_s;
   const double drift = square(kDriftFraction * max_drift) * (1 - decay * decay);
   const auto add_noise = [&](StateIndex row, StateIndex column, double variance) {
     covariance_[column][row] = covariance_[row][column] += variance;
@@ -106,6 +113,12 @@ void EnvelopeFilter::advance_to(double time_s) {
   for (const StateIndex index : kExcess) {
     add_noise(index, index, square(kExcessWalkFraction * state_[index]) * step_s);
   }
+}
+
+double EnvelopeFilter::compute_min_walk_ppb() const {
+  if (!is_damped_) return 0;
+  const bool is_sharp = get_phase_variance() < square(kSharpSigmaNs);
+  return std::min((is_sharp ? kSharpWalkFactor : 1) * max_drift_ppb_per_s_, kMaxDampedWalkPpb);
 }
 
 void EnvelopeFilter::apply_sample(Direction direction, DelaySample sample, DelayModel& model) {
@@ -154,13 +167,13 @@ void EnvelopeFilter::move_envelope(Direction direction, const Envelope& envelope
                 {envelope.compute_delay(direction, time_s), envelope.sigma_ns});
 }
 
-void EnvelopeFilter::equalize_ramps() {
+void EnvelopeFilter::transfer_difference(PerDirection<StateIndex> pair, StateIndex target) {
   for (const Direction direction : kDirections)
-    add_state(kRate, get_sign(direction) / 2, kRamp[direction]);
-  add_state(kDownstreamRamp, -1, kUpstreamRamp);
-  add_state(kUpstreamRamp, 0.5, kDownstreamRamp);
-  replace_state(kDownstreamRamp, {}, {});
-  add_state(kDownstreamRamp, 1, kUpstreamRamp);
+    add_state(target, get_sign(direction) / 2, pair[direction]);
+  add_state(pair[kDownstream], -1, pair[kUpstream]);
+  add_state(pair[kUpstream], 0.5, pair[kDownstream]);
+  replace_state(pair[kDownstream], {}, {});
+  add_state(pair[kDownstream], 1, pair[kUpstream]);
 }
 
 void EnvelopeFilter::transfer_excess(Direction direction, bool keeps_floor) {
@@ -179,13 +192,19 @@ void EnvelopeFilter::correct_floor(double round_trip_ns, PerDirection<double> si
     for (const StateIndex index : kExcess) state_[index] -= error_ns;
     return;
   }
+  restore_floor({round_trip_ns, std::hypot(sigmas_ns[kDownstream], sigmas_ns[kUpstream])},
+                sigmas_ns);
+}
+
+void EnvelopeFilter::restore_floor(Measurement round_trip, PerDirection<double> sigmas_ns) {
+  const double error_ns = round_trip.value / 2 - state_[kFloor];
   // The filter's own variance is optimistic, because it takes the delay model to be exact.
   const double sigma_ns = std::hypot(sigmas_ns[kDownstream], sigmas_ns[kUpstream]);
   for (const Direction direction : kDirections) {
     add_variance({get_sign(direction), 0, 0, 1},
                  kInflation * square(error_ns * sigmas_ns[direction] / sigma_ns));
   }
-  apply_measurement(make_unit_vector(kFloor), {round_trip_ns / 2, sigma_ns / 2});
+  measure_floor(round_trip);
 }
 
 void EnvelopeFilter::measure_floor(Measurement round_trip) {

@@ -20,6 +20,8 @@ class EnvelopeFilter {
   EnvelopeFilter(const OscillatorLimits& limits, const EnvelopePair& envelopes,
                  double max_rate_sigma_ppb);
 
+  /// Raises the bandwidth if a `WobbleDamper` follows.
+  void set_damped(bool is_damped) { is_damped_ = is_damped; }
   /// Predicts the state at `time_s`. An earlier time has no effect.
   void advance_to(double time_s);
   /// Updates the state, and `model`, with `sample`.
@@ -32,7 +34,9 @@ class EnvelopeFilter {
   void remove_excess(Direction direction) { remove_state(kExcess[direction]); }
   void remove_ramp(Direction direction) { remove_state(kRamp[direction]); }
   /// Moves the difference of the ramps into the rate, and keeps both envelopes.
-  void equalize_ramps();
+  void equalize_ramps() { transfer_difference(kRamp, kRate); }
+  /// Moves the difference of the excesses into the phase, and keeps both envelopes.
+  void transfer_asymmetry() { transfer_difference(kExcess, kPhase); }
   /// Sets one excess to zero and keeps both envelopes. The phase changes, and so does the floor or,
   /// with `keeps_floor`, the other excess.
   void transfer_excess(Direction direction, bool keeps_floor);
@@ -43,7 +47,10 @@ class EnvelopeFilter {
   /// Moves twice the floor toward `round_trip_ns`, which contradicts it. `sigmas_ns` is each
   /// direction's share of the error of `round_trip_ns`.
   void correct_floor(double round_trip_ns, PerDirection<double> sigmas_ns);
+  /// The same, but it creates no excess: each envelope moves by its share of `sigmas_ns`.
+  void restore_floor(Measurement round_trip, PerDirection<double> sigmas_ns);
 
+  [[nodiscard]] double get_time_s() const { return time_s_; }
   [[nodiscard]] Trend compute_trend(double time_s) const;
   [[nodiscard]] double compute_phase(double time_s) const;
   [[nodiscard]] double get_phase_variance() const { return covariance_[kPhase][kPhase]; }
@@ -95,8 +102,10 @@ class EnvelopeFilter {
     return vector;
   }
 
+  [[nodiscard]] double compute_min_walk_ppb() const;
   void adapt_noise(double correction_ppb);
   void remove_state(StateIndex index);
+  void transfer_difference(PerDirection<StateIndex> pair, StateIndex target);
   /// Adds `factor` times the state at `source` to that at `target`.
   void add_state(StateIndex target, double factor, StateIndex source);
   /// Discards the state at `index`, and derives it from `measurement` of `observation`, whose
@@ -115,6 +124,7 @@ class EnvelopeFilter {
   std::array<Vector, kStateCount> covariance_{};
   double max_drift_ppb_per_s_ = 0;
   double max_wander_ppb_ = 0;
+  bool is_damped_ = false;
   double noise_scale_ = 1;  ///< The learned factor on the process noise's standard deviations.
   double recent_correction_ppb_ = 0;  ///< The decaying sum of the rate's corrections.
 };

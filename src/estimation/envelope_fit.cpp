@@ -1,6 +1,7 @@
 #include "estimation/envelope_fit.hpp"
 
 #include <cmath>
+#include <functional>
 #include <limits>
 
 namespace synctree::estimation {
@@ -87,7 +88,26 @@ double fit_rate(const Window& window, const Trend& trend, PerDirection<double> w
   return rate_ppb;
 }
 
+/// Returns the typical queueing in the first of the `sorted` delays; infinity if they are too few.
+template <typename Projection = std::identity>
+double estimate_queueing_ns(const auto& sorted, double noise_ns, Projection get_delay = {}) {
+  double sigma_ns = kInfinity;
+  for (std::size_t rank = kMinRank; rank <= sorted.size(); ++rank) {
+    const double spread_ns =
+        std::invoke(get_delay, sorted[rank - 1]) - std::invoke(get_delay, sorted[0]);
+    sigma_ns = std::min(sigma_ns,
+                        kSpreadFactors[rank] * std::max(spread_ns, kResolutionFraction * noise_ns));
+  }
+  return sigma_ns;
+}
+
 }  // namespace
+
+void LowestRoundTrips::add_window(double round_trip_ns, double noise_ns) {
+  sorted_ns_.insert(std::ranges::upper_bound(sorted_ns_, round_trip_ns), round_trip_ns);
+  if (sorted_ns_.size() == sorted_ns_.capacity()) sorted_ns_.pop_back();
+  if (sorted_ns_.size() >= kMinRank) sigma_ns_ = estimate_queueing_ns(sorted_ns_, noise_ns);
+}
 
 EnvelopePair fit_envelopes(const Window& window, const Trend& trend, double noise_ns) {
   return {fit_envelope(window, kDownstream, trend, noise_ns),
@@ -105,16 +125,12 @@ Envelope fit_envelope(const Window& window, Direction direction, const Trend& tr
   std::ranges::partial_sort(sorted.data(), sorted.data() + max_rank, end, {},
                             &DelaySample::delay_ns);
 
-  Envelope envelope{.trend = trend, .delay_ns = sorted[0].delay_ns, .sigma_ns = kInfinity};
-  for (std::size_t rank = kMinRank; rank <= max_rank; ++rank) {
-    const double spread_ns =
-        std::max(sorted[rank - 1].delay_ns - envelope.delay_ns, kResolutionFraction * noise_ns);
-    envelope.sigma_ns = std::min(envelope.sigma_ns, kSpreadFactors[rank] * spread_ns);
-  }
   const auto [first, last] =
       std::ranges::minmax(std::span(sorted).first(kMinWindowSize), {}, &DelaySample::time_s);
-  envelope.support_s = {first.time_s, last.time_s};
-  return envelope;
+  return {trend,
+          sorted[0].delay_ns,
+          estimate_queueing_ns(std::span(sorted).first(max_rank), noise_ns, &DelaySample::delay_ns),
+          {first.time_s, last.time_s}};
 }
 
 // A ramp that starts in the newer half of a window needs a shorter one.

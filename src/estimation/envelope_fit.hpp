@@ -1,6 +1,7 @@
 // Batch fits of the lower envelope of apparent delays over a window of samples.
 #pragma once
 
+#include <boost/container/static_vector.hpp>
 #include <optional>
 #include <span>
 
@@ -34,6 +35,18 @@ using EnvelopePair = PerDirection<Envelope>;
   const auto& [downstream, upstream] = envelopes;
   return {downstream.delay_ns + upstream.delay_ns, downstream.sigma_ns + upstream.sigma_ns};
 }
+
+/// The lowest round trips of many windows locate a floor that few of them reach.
+class LowestRoundTrips {
+ public:
+  void add_window(double round_trip_ns, double noise_ns);
+  /// Returns the typical queueing in the lowest; 0 with too few windows.
+  [[nodiscard]] double get_sigma_ns() const { return sigma_ns_; }
+
+ private:
+  boost::container::static_vector<double, 9> sorted_ns_;  ///< The last element is spare.
+  double sigma_ns_ = 0;
+};
 
 /// Fits an envelope with a known `trend`. `noise_ns` limits the error of one sample.
 [[nodiscard]] Envelope fit_envelope(const Window& window, Direction direction, const Trend& trend,

@@ -1,6 +1,7 @@
 #include "estimation/envelope_tracker.hpp"
 
 #include <cmath>
+#include <utility>
 
 #include "bound/clock_set.hpp"
 
@@ -11,6 +12,10 @@ namespace {
 constexpr double kMinNoiseNs = 2;
 /// Four samples at 16 Hz.
 constexpr double kSlotS = 0.22;
+/// A slot averages the samples within this many deviations of the timestamp noise of its lowest.
+constexpr double kAveragingSigmas = 5;
+/// The deviations grow little in a shorter time without samples.
+constexpr double kMinGapS = 2;
 
 /// Until this age, the estimate is the batch fit itself.
 constexpr double kAcquisitionS = 12;
@@ -41,6 +46,12 @@ constexpr double kFloorRiseNsPerS = 0.2;
 constexpr double kMaxFloorStepFactor = 3;
 /// The typical distance of a declared `min_round_trip_ns` from the floor.
 constexpr double kDeclaredFloorSigmaNs = 150;
+/// Behind many loaded switches, the lowest delay has up to this many deviations of queueing.
+constexpr double kMaxQueueingSigmas = 16;
+/// For this long after a two-way ramp, an asymmetry up to this fraction of the round trip's excess
+/// counts as an error of the phase.
+constexpr double kRampMemoryS = 3 * kWindowS;
+constexpr double kMaxRampAsymmetry = 0.25;
 /// Replaces an undeclared `floor_window_s`.
 constexpr double kDefaultFloorWindowS = 3600;
 
@@ -63,9 +74,10 @@ EnvelopeTracker::EnvelopeTracker(const LinkLimits& limits)
 void EnvelopeTracker::add_sample(Direction direction, DelaySample sample) {
   now_s_ = std::max(now_s_, sample.time_s);
   DirectionState& state = directions_[direction];
-  const std::optional<DelaySample> lowest =
-      state.history.add_sample(sample, std::min(kSlotS, now_s_ / kAcquisitionS * kSlotS),
-                               get_sign(direction) * filter_.compute_trend(now_s_).rate_ppb);
+  const std::optional<DelaySample> lowest = state.history.add_sample(
+      sample, std::min(kSlotS, now_s_ / kAcquisitionS * kSlotS),
+      get_sign(direction) * filter_.compute_trend(now_s_).rate_ppb,
+      std::min(kAveragingSigmas * std::sqrt(state.delay_model.get_noise_variance()), noise_ns_));
   if (!lowest) return;
   if (!is_acquiring_) filter_sample(direction, *lowest);
   const bool is_urgent = is_acquiring_ || state.outlier_count > 1;
@@ -81,6 +93,10 @@ void EnvelopeTracker::add_sample(Direction direction, DelaySample sample) {
   if (now_s_ - window_end_s_ >= kWindowS) update_lowest_round_trip(*window);
   resolve_ramps();
   resolve_excesses(*window);
+}
+
+void EnvelopeTracker::advance_over_gap(double time_s) {
+  if (time_s - filter_.get_time_s() > kMinGapS) filter_.advance_to(time_s);
 }
 
 bool EnvelopeTracker::is_phase_lost(double time_s) const {
@@ -112,6 +128,18 @@ bool EnvelopeTracker::matches_declared_floor(Measurement round_trip) const {
          !is_significant({round_trip.value - *path_.min_round_trip_ns, round_trip.sigma});
 }
 
+bool EnvelopeTracker::is_floor_hidden() const {
+  const double sigma_ns = std::min(round_trips_.get_sigma_ns(), lowest_round_trip_.sigma);
+  return path_.min_round_trip_ns &&
+         sigma_ns > kSignificantSigmas * (kDeclaredFloorSigmaNs + noise_ns_) &&
+         lowest_round_trip_.value - *path_.min_round_trip_ns < kMaxQueueingSigmas * sigma_ns;
+}
+
+Measurement EnvelopeTracker::estimate_floor() const {
+  if (!is_floor_hidden()) return lowest_round_trip_;
+  return {path_.min_round_trip_ns.value(), kDeclaredFloorSigmaNs + noise_ns_};
+}
+
 bool EnvelopeTracker::is_confirmed() const {
   return std::ranges::min(contact_counts_) >= kConfirmationCount;
 }
@@ -123,7 +151,8 @@ bool EnvelopeTracker::check_divergence(const Window& window) {
   const Measurement widest = compute_round_trip(envelopes);
   const double slack_ns = compute_slack_ns(window);
   const double tolerance_ns = kSignificantSigmas * widest.sigma + slack_ns;
-  const double rise_ns = widest.value - lowest_round_trip_.value;
+  const Measurement floor = estimate_floor();
+  const double rise_ns = widest.value - floor.value;
   const double phase_ns = (envelopes[kUpstream].delay_ns - envelopes[kDownstream].delay_ns) / 2;
   if (rise_ns > widest.sigma + slack_ns ||
       std::abs(phase_ns - filter_.compute_phase(now_s_)) < tolerance_ns) {
@@ -134,7 +163,7 @@ bool EnvelopeTracker::check_divergence(const Window& window) {
   if (divergence_s_ <= get_start_s(window)) return true;
   // A wrong rate shortens the round trip, which no queue does. A step of the floor tilts the fits
   // that span it, so only a sharp fit at the known floor counts at once.
-  return std::max(widest.sigma, -rise_ns) < kOutlierSigmas * lowest_round_trip_.sigma + slack_ns &&
+  return std::max(widest.sigma, -rise_ns) < kOutlierSigmas * floor.sigma + slack_ns &&
          compute_round_trip(fit_envelopes(window, trend, noise_ns_)).value <
              widest.value - tolerance_ns;
 }
@@ -147,7 +176,7 @@ void EnvelopeTracker::acquire_envelopes(const Window& window) {
     restart_delay_model(direction, envelopes[direction], window);
   }
   // With a declared floor, one uncongested direction gives the phase.
-  if (matches_declared_floor(filter_.compute_floor_round_trip())) {
+  if (is_floor_hidden() || matches_declared_floor(filter_.compute_floor_round_trip())) {
     filter_.measure_floor({*path_.min_round_trip_ns, kDeclaredFloorSigmaNs + noise_ns_});
   }
   has_filter_ = true;
@@ -216,6 +245,7 @@ void EnvelopeTracker::update_lowest_round_trip(const Window& window) {
   const Measurement round_trip = compute_round_trip({downstream, upstream});
   const double slack_ns = compute_slack_ns(window);
   Measurement& lowest = lowest_round_trip_;
+  const bool was_floor_hidden = is_floor_hidden();
 
   // A rise that is too slow to tell from the oscillators is the floor's, and so is symmetric.
   if (!has_excess() &&
@@ -226,9 +256,17 @@ void EnvelopeTracker::update_lowest_round_trip(const Window& window) {
   if (rise_ns > 0 && round_trip.value - lowest.value < kMaxFloorStepFactor * slack_ns) {
     lowest = round_trip;
   }
-  if (round_trip.value < lowest.value) lowest = round_trip;
+  if (round_trip.value < lowest.value)
+    lowest = {round_trip.value, lowest.sigma + lowest.value - round_trip.value};
+  round_trips_.add_window(round_trip.value, noise_ns_);
   lowest.sigma = std::min(lowest.sigma, round_trip.sigma + round_trip.value - lowest.value);
 
+  const EnvelopePair level = fit_envelopes(window, filter_.compute_trend(now_s_), noise_ns_);
+  remove_false_excess(level, round_trip.value, was_floor_hidden);
+  if (was_floor_hidden || is_floor_hidden()) {
+    return filter_.restore_floor({estimate_floor().value, kDeclaredFloorSigmaNs + noise_ns_},
+                                 {level[kDownstream].sigma_ns, level[kUpstream].sigma_ns});
+  }
   const double sigma_ns = kFloorSigmaFraction * lowest.sigma;
   Interval likely_ns{lowest.value - sigma_ns, lowest.value + slack_ns};
   if (matches_declared_floor(lowest)) {
@@ -241,8 +279,26 @@ void EnvelopeTracker::update_lowest_round_trip(const Window& window) {
                         {scale * downstream.sigma_ns, scale * upstream.sigma_ns});
 }
 
-// With one direction at its floor, a ramp is a queue. Otherwise it is a symmetric change of the
-// path, a wrong rate, or both.
+// A direction under heavy load can move the phase, which gives the other one a false excess. An
+// excess is false if it exceeds that of the round trip, or if the direction's jitter explains it.
+void EnvelopeTracker::remove_false_excess(const EnvelopePair& envelopes, double round_trip_ns,
+                                          bool was_floor_hidden) {
+  const Direction sharper =
+      envelopes[kUpstream].sigma_ns < envelopes[kDownstream].sigma_ns ? kUpstream : kDownstream;
+  if (!filter_.has_excess(sharper)) return;
+  const double excess_ns = filter_.compute_excess(sharper).value;
+  const double total_excess_ns =
+      std::max(round_trip_ns - filter_.compute_floor_round_trip().value, 0.0);
+  const bool is_refuted = excess_ns > total_excess_ns + 2 * noise_ns_ && !has_ramp() &&
+                          directions_[sharper].contact_s > now_s_ - kWindowS / 2;
+  const double max_jitter_ns =
+      std::min(kMaxQueueingSigmas * envelopes[sharper].sigma_ns, lowest_round_trip_.sigma / 2);
+  if (is_refuted || (is_floor_hidden() && (!was_floor_hidden || excess_ns < max_jitter_ns)))
+    filter_.transfer_excess(sharper, /*keeps_floor=*/true);
+}
+
+// With one direction at its floor, a ramp above the floor is a queue. Otherwise it is a symmetric
+// change of the path, a wrong rate, or both.
 void EnvelopeTracker::resolve_ramps() {
   const auto remove_insignificant_ramps = [&] {
     for (const Direction direction : kDirections) {
@@ -252,25 +308,42 @@ void EnvelopeTracker::resolve_ramps() {
     }
   };
   remove_insignificant_ramps();
-  if (!has_ramp() || !has_two_way_excess() || !is_confirmed()) return;
+  if (!has_ramp() || !is_confirmed()) return;
+  const Measurement round_trip = filter_.compute_round_trip();
+  const bool is_below_floor =
+      round_trip.sigma < noise_ns_ &&
+      round_trip.value < filter_.compute_floor_round_trip().value - noise_ns_;
+  if (!has_two_way_excess() && !is_below_floor) return;
   filter_.equalize_ramps();
   remove_insignificant_ramps();
+  if (has_ramp()) two_way_ramp_s_ = now_s_;
 }
 
 void EnvelopeTracker::resolve_excesses(const Window& window) {
   if (!has_excess()) no_excess_s_ = now_s_;
+  // The start and the end of a ramp leak into the phase, more than the covariance shows.
+  if (now_s_ - two_way_ramp_s_ < kRampMemoryS && has_two_way_excess() && is_confirmed()) {
+    const double excess_ns =
+        filter_.compute_round_trip().value - filter_.compute_floor_round_trip().value;
+    if (std::abs(filter_.compute_asymmetry().value) < kMaxRampAsymmetry * std::abs(excess_ns))
+      filter_.transfer_asymmetry();
+  }
   if (!has_excess() || has_ramp()) return;
   const Measurement round_trip = filter_.compute_round_trip();
   double& lowest_ns = lowest_round_trip_.value;
   // No queue outlasts `floor_window_s`, so such an excess is a longer route. Without that key, a
   // queue of one direction may stand for any time over a declared floor.
-  if (now_s_ - no_excess_s_ > path_.floor_window_s.value_or(kDefaultFloorWindowS)) {
+  const bool is_jitter = is_floor_hidden() && round_trip.value - lowest_ns <
+                                                  kMaxQueueingSigmas * lowest_round_trip_.sigma;
+  if (!is_jitter && now_s_ - no_excess_s_ > path_.floor_window_s.value_or(kDefaultFloorWindowS)) {
     const double max_floor_ns = path_.floor_window_s || has_two_way_excess()
                                     ? kInfinity
                                     : path_.min_round_trip_ns.value_or(kInfinity);
     lowest_ns = std::max(lowest_ns, std::min(max_floor_ns, round_trip.value));
+    round_trips_ = {};
   }
-  const bool is_longer = round_trip.value - lowest_ns > round_trip.sigma + compute_slack_ns(window);
+  const bool is_longer =
+      round_trip.value - estimate_floor().value > round_trip.sigma + compute_slack_ns(window);
 
   for (const Direction direction : kDirections) {
     if (!filter_.has_excess(direction)) continue;

@@ -20,7 +20,10 @@ class EnvelopeTracker {
   explicit EnvelopeTracker(const LinkLimits& limits);
 
   void add_sample(Direction direction, DelaySample sample);
+  /// Predicts the state at `time_s` if samples have ceased, so that its deviations are current.
+  void advance_over_gap(double time_s);
   void set_path(const PathLimits& path) { path_ = path; }
+  void set_damped(bool is_damped) { filter_.set_damped(is_damped); }
   /// Sets the range in which fits search for the rate.
   void set_rate_range(Interval range_ppb) { rate_range_ppb_ = range_ppb; }
 
@@ -55,6 +58,11 @@ class EnvelopeTracker {
   /// Returns whether samples have reached both envelopes since either last changed.
   [[nodiscard]] bool is_confirmed() const;
   [[nodiscard]] bool matches_declared_floor(Measurement round_trip) const;
+  /// Returns whether queueing has hidden the floor so far, and `min_round_trip_ns` may be that
+  /// floor.
+  [[nodiscard]] bool is_floor_hidden() const;
+  /// Returns the round trip without queueing.
+  [[nodiscard]] Measurement estimate_floor() const;
 
   /// Returns the likely limit on timestamp noise plus the curvature of the phase within `window`.
   [[nodiscard]] double compute_slack_ns(const Window& window) const;
@@ -65,6 +73,9 @@ class EnvelopeTracker {
   [[nodiscard]] bool check_divergence(const Window& window);
   void check_envelope(Direction direction, const Window& window);
   void update_lowest_round_trip(const Window& window);
+  /// `round_trip_ns` is that of the window to which `envelopes` are fitted.
+  void remove_false_excess(const EnvelopePair& envelopes, double round_trip_ns,
+                           bool was_floor_hidden);
   void resolve_ramps();
   void resolve_excesses(const Window& window);
   void restart_delay_model(Direction direction, const Envelope& envelope, const Window& window);
@@ -83,7 +94,9 @@ class EnvelopeTracker {
   PerDirection<int> contact_counts_{};  ///< Since the last outlier or replaced envelope.
   double divergence_s_ = kInfinity;     ///< Since then, fits have contradicted the phase.
   double no_excess_s_ = 0;              ///< The last check that left no excess.
+  double two_way_ramp_s_ = -kInfinity;  ///< The last check that left equal ramps.
   Measurement lowest_round_trip_{kInfinity, 0};
+  LowestRoundTrips round_trips_;
   EnvelopeFilter filter_;
   PerDirection<DirectionState> directions_;
 };

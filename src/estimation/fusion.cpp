@@ -15,10 +15,32 @@ using estimation::square;
 constexpr double kMaxOffsetDeviations = 4;
 /// A node's typical RMS error over the radius of its set.
 constexpr double kErrorToRadiusRatio = 0.1;
+/// The typical error of the rate that a parent serves.
+constexpr double kParentRateSigmaPpb = 1;
 
 double compute_variance(const SourceEstimate& source) {
   return source.bias_variance + square(source.deviations.time_ns + estimation::kRoundingError);
 }
+
+double compute_rate_variance(const SourceEstimate& source) {
+  return square(kParentRateSigmaPpb) + square(source.deviations.rate_ppb);
+}
+
+/// A weighted mean of offsets from the active source, which has a weight of 1.
+class OffsetMean {
+ public:
+  /// `variance` is that of `offset`.
+  void add_offset(double offset, double weight, double variance) {
+    const double max_offset = kMaxOffsetDeviations * std::sqrt(variance);
+    weighted_sum_ += weight * std::clamp(offset, -max_offset, max_offset);
+    weight_sum_ += weight;
+  }
+  [[nodiscard]] double compute_mean() const { return weighted_sum_ / weight_sum_; }
+
+ private:
+  double weighted_sum_ = 0;
+  double weight_sum_ = 1;
+};
 
 }  // namespace
 
@@ -30,18 +52,24 @@ SourceEstimate fuse_estimates(SourceEstimate active,
                               std::span<const SourceEstimate* const> standbys) {
   const double active_variance = compute_variance(active);
   if (!std::isfinite(active_variance)) return active;
-  double weight_sum = 1 / active_variance;
-  double weighted_offset_sum = 0;
+  const double active_rate_variance = compute_rate_variance(active);
+  OffsetMean time_ns;
+  OffsetMean rate_ppb;
   for (const SourceEstimate* standby : standbys) {
     const double variance = compute_variance(*standby);
     if (!std::isfinite(variance)) continue;
-    const double offset_ns = to_nanoseconds(
-        standby->estimate.extrapolate(active.estimate.anchor).time - active.estimate.time);
-    const double max_offset_ns = kMaxOffsetDeviations * std::sqrt(variance + active_variance);
-    weight_sum += 1 / variance;
-    weighted_offset_sum += std::clamp(offset_ns, -max_offset_ns, max_offset_ns) / variance;
+    const TimeEstimate estimate = standby->estimate.extrapolate(active.estimate.anchor);
+    const double weight = active_variance / variance;
+    time_ns.add_offset(to_nanoseconds(estimate.time - active.estimate.time), weight,
+                       variance + active_variance);
+    // A young link can have a good time and a poor rate.
+    const double rate_variance = compute_rate_variance(*standby);
+    rate_ppb.add_offset(estimate.rate_ppb - active.estimate.rate_ppb,
+                        std::min(weight, active_rate_variance / rate_variance),
+                        rate_variance + active_rate_variance);
   }
-  active.estimate.time += round_to_duration(weighted_offset_sum / weight_sum);
+  active.estimate.time += round_to_duration(time_ns.compute_mean());
+  active.estimate.rate_ppb += rate_ppb.compute_mean();
   return active;
 }
 

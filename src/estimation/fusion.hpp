@@ -11,7 +11,8 @@ namespace synctree {
 /// `max_asymmetry_ns` limits its link's asymmetry; `parent_radius_ns` is of the parent's set.
 [[nodiscard]] double compute_bias_variance(double max_asymmetry_ns, double parent_radius_ns);
 
-/// Returns `active`, with its time moved to the inverse-variance mean of it and `standbys`.
+/// Returns `active`, with its time and rate moved to the inverse-variance mean of it and
+/// `standbys`.
 [[nodiscard]] SourceEstimate fuse_estimates(SourceEstimate active,
                                             std::span<const SourceEstimate* const> standbys);
 

@@ -34,6 +34,7 @@ LinkEstimate LinkEstimator::compute_estimate(const LinkSet& set) {
   const Duration elapsed = set.get_anchor() - origin_->local_time;
   const RemoteTime base_time = origin_->remote_time + elapsed;
   const double time_s = to_seconds(elapsed);
+  tracker_.advance_over_gap(time_s);
   const double phase_ns = compute_truncated_mean(
       filter->compute_phase(time_s), filter->get_phase_variance(), set.compute_error_ns(base_time));
   return {set.get_anchor(), base_time + round_to_duration(phase_ns),

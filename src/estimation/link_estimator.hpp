@@ -19,12 +19,14 @@ class LinkEstimator {
     limits_.path = path;
     tracker_.set_path(path);
   }
+  /// Raises the bandwidth if a `WobbleDamper` follows. A restart of the filter undoes that.
+  void set_damped(bool is_damped) { tracker_.set_damped(is_damped); }
   /// Discards all samples, because an oscillator may have jumped.
   void reset_phase() { *this = LinkEstimator(limits_); }
 
   /// Returns the estimate at the anchor of `set`, the link's guaranteed set, and inside it.
   [[nodiscard]] LinkEstimate compute_estimate(const LinkSet& set);
-  /// Returns the filter's deviations as of the last sample.
+  /// Returns the filter's deviations as of the last estimate.
   [[nodiscard]] Deviations compute_deviations() const;
   /// Returns how fast the estimate follows the parent, in radians per second.
   [[nodiscard]] double compute_bandwidth() const;

@@ -4,6 +4,7 @@ namespace synctree {
 
 TimeEstimate SourceEstimator::compute_estimate(const LinkSet& link_set, Duration asymmetry,
                                                const TimeEstimate& parent, bool is_parent_steered) {
+  link_.set_damped(is_parent_steered);
   LinkEstimate link = link_.compute_estimate(link_set.shift_time(-asymmetry));
   if (is_parent_steered) link = damper_.damp_estimate(link, link_.compute_bandwidth());
   link = link_set.clamp(link.time + asymmetry, link.rate_ppb);

@@ -16,6 +16,7 @@ constexpr Deviations kTolerances{.time_ns = 50, .rate_ppb = 2};
 
 constexpr double kOutlierSigmaCount = 3;
 constexpr double kMaxOutlierDurationS = 2;
+constexpr double kHandoverDurationS = 4;
 
 bool is_comparable(double source_sigma, double held_sigma, double tolerance) {
   return source_sigma <= 2 * held_sigma + tolerance;
@@ -48,12 +49,25 @@ TimeEstimate Steering::update_estimate(const TimeSet& set,
   const Interval range_ns = set.compute_error_ns(held.time);
   Measurement source_offset{to_nanoseconds(target.extrapolate(held.anchor).time - held.time),
                             deviations.time_ns};
+  // A long interval between updates is no evidence about the source.
+  const double step_s = std::min(elapsed_s, kMaxOutlierDurationS / 4);
+  // An unlocked clock follows the estimate at once, and keeps its error when it locks. So a
+  // handover begins with only the significant part of the source's offset.
+  if (!is_comparable(source_offset.sigma, deviations_.time_ns, kTolerances.time_ns)) {
+    held_share_ = 1;
+  } else if (held_share_ > 0 && range_ns.contains(0) && deviations_.time_ns < set.get_radius_ns()) {
+    const double margin_ns = kOutlierSigmaCount * source_offset.sigma * held_share_;
+    source_offset.value -= std::clamp(source_offset.value, -margin_ns, margin_ns);
+    held_share_ -= step_s / kHandoverDurationS;
+  } else {
+    held_share_ = 0;
+  }
   // A filter's first samples can make it confident and wrong, so an outlier must persist.
   const double outlier_sigma_ns =
       (std::abs(source_offset.value) - kTolerances.time_ns) / kOutlierSigmaCount;
   if (outlier_sigma_ns > deviations_.time_ns && range_ns.contains(0) &&
       is_comparable(source_offset.sigma, deviations_.time_ns, kTolerances.time_ns)) {
-    outlier_duration_s_ += std::min(elapsed_s, kMaxOutlierDurationS / 4);
+    outlier_duration_s_ += step_s;
     if (outlier_duration_s_ < kMaxOutlierDurationS) source_offset.sigma = Deviations{}.time_ns;
   } else {
     outlier_duration_s_ = 0;

@@ -39,6 +39,7 @@ class Steering {
   std::optional<TimeEstimate> estimate_;
   Deviations deviations_;
   double outlier_duration_s_ = 0;
+  double held_share_ = 0;  ///< Falls from 1 to 0 during a handover.
 };
 
 }  // namespace synctree

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include <array>
+#include <utility>
 
 namespace synctree {
 namespace {
@@ -28,6 +29,18 @@ TEST(Fusion, WeightsSourcesByInverseVariance) {
 
 TEST(Fusion, ExtrapolatesAnOlderStandbyEstimate) {
   EXPECT_EQ(compute_fused_offset(make_source(99s, 0ns, 40, 20)), 10ns);
+}
+
+TEST(Fusion, AveragesOnlyPreciseRatesAndClipsAFaultyOne) {
+  const auto compute_fused_rate = [](double rate_ppb, double sigma_ppb) {
+    SourceEstimate standby = make_source(100s, 0ns, 40, rate_ppb);
+    standby.deviations.rate_ppb = sigma_ppb;
+    return fuse_estimates(make_source(100s, 0ns, 40), std::array{&std::as_const(standby)})
+        .estimate.rate_ppb;
+  };
+  EXPECT_DOUBLE_EQ(compute_fused_rate(4, 1), 2);
+  EXPECT_NEAR(compute_fused_rate(100, 100), 0, 0.1);
+  EXPECT_DOUBLE_EQ(compute_fused_rate(1e5, 1), 4);
 }
 
 TEST(Fusion, ClipsTheOffsetOfAFaultyStandby) {

@@ -3,7 +3,10 @@
 #include <gtest/gtest.h>
 
 #include <functional>
+#include <numeric>
 #include <random>
+
+#include "estimation/source_estimator.hpp"
 
 namespace synctree {
 namespace {
@@ -32,6 +35,7 @@ struct LinkCase {
   double duration_s = 500;
   Interval outage_s{-100, -100};
   std::optional<double> floor_window_s;
+  bool is_parent_steered = false;
 };
 
 void PrintTo(const LinkCase& link_case, std::ostream* stream) { *stream << link_case.name; }
@@ -59,12 +63,13 @@ Sample make_sample(Direction direction, double time_s, double delay_ns) {
                                          compute_remote_time(time_s)};
 }
 
-double measure_max_error_ns(const LinkCase& link, std::uint64_t seed) {
+/// Returns the error at each exchange after the warm-up.
+std::vector<double> measure_errors_ns(const LinkCase& link, std::uint64_t seed) {
   LinkLimits limits = kLimits;
   limits.path.floor_window_s = link.floor_window_s;
-  LinkEstimator estimator(limits);
+  SourceEstimator estimator(limits);
   std::mt19937_64 generator(seed);
-  double max_error_ns = 0;
+  std::vector<double> errors_ns;
   for (int index = 0; index < link.duration_s * link.rate_hz; ++index) {
     const double time_s = index / link.rate_hz;
     if (link.outage_s.contains(time_s)) continue;
@@ -76,11 +81,13 @@ double measure_max_error_ns(const LinkCase& link, std::uint64_t seed) {
       estimator.add_sample(
           make_sample(direction, time_s, delay_ns + std::normal_distribution{0.0, 6.0}(generator)));
     }
+    const TimeEstimate estimate =
+        estimator.compute_estimate(make_wide_set(time_s), {}, {}, link.is_parent_steered);
     const Duration error =
-        estimator.compute_estimate(make_wide_set(time_s)).time - compute_remote_time(time_s);
-    if (time_s >= link.warmup_s) max_error_ns = std::max(max_error_ns, to_nanoseconds(abs(error)));
+        estimate.time.time_since_epoch() - compute_remote_time(time_s).time_since_epoch();
+    if (time_s >= link.warmup_s) errors_ns.push_back(to_nanoseconds(error));
   }
-  return max_error_ns;
+  return errors_ns;
 }
 
 /// Returns a queue of `downstream_ns` and `upstream_ns` that stands during `period_s`.
@@ -90,11 +97,26 @@ auto make_standing_queue(Interval period_s, double downstream_ns, double upstrea
   };
 }
 
+/// Returns the queueing of FIFO switches at 80% load downstream and 20% upstream, on a route that
+/// is `extra_delay_ns` longer each way than declared.
+auto make_loaded_switches(int switch_count, double extra_delay_ns = 0) {
+  return [=](Packet packet) {
+    std::minstd_rand generator(static_cast<std::uint32_t>(packet.uniform_draw * 0x1p31));
+    double delay_ns = extra_delay_ns;
+    for (int index = 0; index < switch_count; ++index) {
+      while (std::bernoulli_distribution{packet.is_upstream ? 0.2 : 0.8}(generator))
+        delay_ns += std::uniform_real_distribution{0.0, 8000.0}(generator);
+    }
+    return delay_ns;
+  };
+}
+
 class LinkAccuracy : public testing::TestWithParam<LinkCase> {};
 
 TEST_P(LinkAccuracy, ErrorStaysWithinLimit) {
   for (const std::uint64_t seed : {1, 2, 3}) {
-    EXPECT_LE(measure_max_error_ns(GetParam(), seed), GetParam().max_error_ns) << "seed " << seed;
+    const auto [min_ns, max_ns] = std::ranges::minmax(measure_errors_ns(GetParam(), seed));
+    EXPECT_LE(std::max(-min_ns, max_ns), GetParam().max_error_ns) << "seed " << seed;
   }
 }
 
@@ -143,6 +165,29 @@ const std::vector<LinkCase> kLinkCases{
      [](Packet packet) { return packet.is_upstream * std::max(packet.time_s - 150, 0.0) * 500; }},
     {"GrowingTwoWayQueue", 500,
      [](Packet packet) { return std::max(packet.time_s - 150, 0.0) * 1000; }},
+    {.name = "AfterATwoWayRamp",
+     .max_error_ns = 250,
+     .compute_queueing_ns =
+         [](Packet packet) {
+           const bool is_burst = packet.is_upstream && std::fmod(packet.time_s, 30) < 15;
+           return std::clamp(packet.time_s - 150, 0.0, 210.0) * 30 +
+                  is_burst * packet.uniform_draw * 2e6;
+         },
+     .jitter_ns = 100,
+     .warmup_s = 420},
+    {.name = "TenLoadedSwitches",
+     .max_error_ns = 200,
+     .compute_queueing_ns = make_loaded_switches(10),
+     .jitter_ns = 1,
+     .rate_hz = 64,
+     .warmup_s = 150},
+    {.name = "FiveLoadedSwitchesOverALooseFloor",
+     .max_error_ns = 1000,
+     .compute_queueing_ns = make_loaded_switches(5, 5000),
+     .jitter_ns = 1,
+     .rate_hz = 64,
+     .warmup_s = 400},
+    {.name = "DampedWobble", .max_error_ns = 30, .jitter_ns = 100, .is_parent_steered = true},
     {.name = "LoadedSwitch",
      .max_error_ns = 60,
      .compute_queueing_ns =
@@ -168,12 +213,42 @@ const std::vector<LinkCase> kLinkCases{
 INSTANTIATE_TEST_SUITE_P(LinkEstimator, LinkAccuracy, testing::ValuesIn(kLinkCases),
                          testing::PrintToStringParamName());
 
-TEST(LinkEstimator, ReturnsTheMidpointAfterAReset) {
+TEST(LinkEstimator, UnequalLoadAddsNoBias) {
+  const auto errors_ns = measure_errors_ns(
+      {.name = "",
+       .max_error_ns = 0,
+       .compute_queueing_ns =
+           [](Packet packet) {
+             return packet.is_upstream * std::max(packet.uniform_draw - 0.15, 0.0) * 5000;
+           },
+       .jitter_ns = 1,
+       .rate_hz = 64},
+      1);
+  EXPECT_NEAR(
+      std::reduce(errors_ns.begin(), errors_ns.end()) / static_cast<double>(errors_ns.size()), 0,
+      1.5);
+}
+
+/// Returns an estimator with `duration_s` of samples without queueing or noise.
+LinkEstimator make_settled_estimator(int duration_s) {
   LinkEstimator estimator(kLimits);
-  for (int index = 0; index < 160; ++index) {
+  for (int index = 0; index < 16 * duration_s; ++index) {
     for (const Direction direction : kDirections)
       estimator.add_sample(make_sample(direction, index / 16.0, kFloorNs));
   }
+  return estimator;
+}
+
+TEST(LinkEstimator, DeviationsGrowWithoutSamples) {
+  LinkEstimator estimator = make_settled_estimator(60);
+  EXPECT_LT(estimator.compute_deviations().time_ns, 10);
+  const Duration error =
+      estimator.compute_estimate(make_wide_set(130)).time - compute_remote_time(130);
+  EXPECT_GT(estimator.compute_deviations().time_ns, std::max(30.0, to_nanoseconds(abs(error)) / 3));
+}
+
+TEST(LinkEstimator, ReturnsTheMidpointAfterAReset) {
+  LinkEstimator estimator = make_settled_estimator(10);
   const LinkSet set = make_wide_set(10);
   EXPECT_NEAR(estimator.compute_estimate(set).rate_ppb, kRatePpb + 3, 1);
   estimator.reset_phase();
