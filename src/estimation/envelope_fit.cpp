@@ -103,10 +103,14 @@ double estimate_queueing_ns(const auto& sorted, double noise_ns, Projection get_
 
 }  // namespace
 
-void LowestRoundTrips::add_window(double round_trip_ns, double noise_ns) {
-  sorted_ns_.insert(std::ranges::upper_bound(sorted_ns_, round_trip_ns), round_trip_ns);
+void LowestRoundTrips::add_window(Measurement round_trip, double noise_ns) {
+  sorted_ns_.insert(std::ranges::upper_bound(sorted_ns_, round_trip.value), round_trip.value);
   if (sorted_ns_.size() == sorted_ns_.capacity()) sorted_ns_.pop_back();
-  if (sorted_ns_.size() >= kMinRank) sigma_ns_ = estimate_queueing_ns(sorted_ns_, noise_ns);
+  // On a link that has reached its floor, a spread of the windows is a change of the route.
+  has_sharp_window_ |= round_trip.sigma < noise_ns;
+  sigma_ns_ = has_sharp_window_ || sorted_ns_.size() < kMinRank
+                  ? 0
+                  : estimate_queueing_ns(sorted_ns_, noise_ns);
 }
 
 EnvelopePair fit_envelopes(const Window& window, const Trend& trend, double noise_ns) {

@@ -39,13 +39,14 @@ using EnvelopePair = PerDirection<Envelope>;
 /// The lowest round trips of many windows locate a floor that few of them reach.
 class LowestRoundTrips {
  public:
-  void add_window(double round_trip_ns, double noise_ns);
-  /// Returns the typical queueing in the lowest; 0 with too few windows.
+  void add_window(Measurement round_trip, double noise_ns);
+  /// Returns the typical queueing in the lowest; 0 with too few windows, or a sharp one.
   [[nodiscard]] double get_sigma_ns() const { return sigma_ns_; }
 
  private:
   boost::container::static_vector<double, 9> sorted_ns_;  ///< The last element is spare.
   double sigma_ns_ = 0;
+  bool has_sharp_window_ = false;
 };
 
 /// Fits an envelope with a known `trend`. `noise_ns` limits the error of one sample.

@@ -258,7 +258,7 @@ void EnvelopeTracker::update_lowest_round_trip(const Window& window) {
   }
   if (round_trip.value < lowest.value)
     lowest = {round_trip.value, lowest.sigma + lowest.value - round_trip.value};
-  round_trips_.add_window(round_trip.value, noise_ns_);
+  round_trips_.add_window(round_trip, noise_ns_);
   lowest.sigma = std::min(lowest.sigma, round_trip.sigma + round_trip.value - lowest.value);
 
   const EnvelopePair level = fit_envelopes(window, filter_.compute_trend(now_s_), noise_ns_);

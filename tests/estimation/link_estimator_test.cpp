@@ -175,6 +175,8 @@ const std::vector<LinkCase> kLinkCases{
          },
      .jitter_ns = 100,
      .warmup_s = 420},
+    {"ShorteningRamp", 500,
+     [](Packet packet) { return std::clamp(230 - packet.time_s, 0.0, 30.0) * 670 + 5000; }, 100},
     {.name = "TenLoadedSwitches",
      .max_error_ns = 200,
      .compute_queueing_ns = make_loaded_switches(10),
