@@ -67,6 +67,7 @@ class Settings:
     timestamp_slot_count: int = 0
     key_algorithm: str | None = None
     raw_frames: bool = False
+    raw_requests: bool = False
     random_intervals: bool = False
 
 
@@ -98,6 +99,7 @@ class Testbed:
             "max_clients": MAX_CLIENTS,
             "worker_count": self.settings.core_count,
             "raw_frames": self.settings.raw_frames,
+            "raw_requests": self.settings.raw_requests,
             **server_settings,
         }
         lines = "".join(f"{key} = {json.dumps(value)}\n" for key, value in table.items())

@@ -109,6 +109,7 @@ Json encode_counters(const NodeStatus& status, const RuntimeCounters& runtime) {
           {"reply_count", status.server.reply_count},
           {"shed_request_count", runtime.shed_request_count},
           {"raw_frame_count", runtime.raw_frame_count},
+          {"raw_request_count", runtime.raw_request_count},
           {"send_failure_count", runtime.send_failure_count},
           {"missing_receive_timestamp_count", runtime.missing_receive_timestamp_count},
           {"requested_transmit_timestamp_count", runtime.requested_transmit_timestamp_count},

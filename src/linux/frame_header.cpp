@@ -2,6 +2,7 @@
 
 #include <net/ethernet.h>
 #include <netinet/ip.h>
+#include <netinet/ip6.h>
 #include <netinet/udp.h>
 
 #include "linux/socket_address.hpp"
@@ -23,10 +24,10 @@ std::span<const std::uint8_t> get_wire_bytes(const IpAddress& address) {
 
 std::uint32_t sum_words(std::span<const std::uint8_t> bytes) {
   std::uint32_t sum = 0;
-  for (ByteReader reader(bytes); reader.get_remaining_size() > 0;) {
+  for (ByteReader reader(bytes); reader.get_remaining_size() > 1;) {
     sum += reader.read<std::uint16_t>();
   }
-  return sum;
+  return bytes.size() % 2 == 0 ? sum : sum + (bytes.back() << 8U);
 }
 
 /// Reduces `sum` to the one's complement sum of RFC 1071.
@@ -122,6 +123,31 @@ std::optional<FrameHeader> parse_frame_header(std::span<const std::uint8_t> fram
   header.source_port = reader.read<std::uint16_t>();
   header.destination_port = reader.read<std::uint16_t>();
   return reader.is_valid() ? std::optional{header} : std::nullopt;
+}
+
+std::span<const std::uint8_t> extract_udp_payload(std::span<const std::uint8_t> frame,
+                                                  const FrameHeader& header,
+                                                  bool is_udp_checksum_verified) {
+  constexpr std::uint16_t kValidSum = 0xFFFF;
+  using boost::endian::load_big_u16;
+  const bool is_ipv4 = load_big_u16(&frame[offsetof(ether_header, ether_type)]) == ETHERTYPE_IP;
+  const auto ip_header = frame.subspan(ETH_HLEN, is_ipv4 ? sizeof(iphdr) : sizeof(ip6_hdr));
+  const auto datagram = frame.subspan(ETH_HLEN + ip_header.size());
+  const std::size_t size = load_big_u16(&datagram[offsetof(udphdr, len)]);
+  const bool has_valid_ip_header =
+      is_ipv4 ? load_big_u16(&ip_header[offsetof(iphdr, tot_len)]) == sizeof(iphdr) + size &&
+                    fold_sum(sum_words(ip_header)) == kValidSum
+              : load_big_u16(&ip_header[offsetof(ip6_hdr, ip6_plen)]) == size &&
+                    get_address_family(header.source_address) == AF_INET6;
+  if (!has_valid_ip_header || size < sizeof(udphdr) || size > datagram.size()) return {};
+  const auto addresses = ip_header.last(2 * (is_ipv4 ? sizeof(in_addr) : sizeof(in6_addr)));
+  const bool has_checksum = !is_ipv4 || load_big_u16(&datagram[offsetof(udphdr, check)]) != 0;
+  if (has_checksum && !is_udp_checksum_verified &&
+      fold_sum(sum_words(addresses) + IPPROTO_UDP + size + sum_words(datagram.first(size))) !=
+          kValidSum) {
+    return {};
+  }
+  return datagram.first(size).subspan(sizeof(udphdr));
 }
 
 }  // namespace synctree

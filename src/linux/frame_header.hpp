@@ -33,4 +33,10 @@ void write_frame_header(ByteWriter& writer, const FrameHeader& header, std::size
 /// Returns nothing unless `frame` is UDP without a VLAN tag, IP options or extension headers.
 [[nodiscard]] std::optional<FrameHeader> parse_frame_header(std::span<const std::uint8_t> frame);
 
+/// Returns the payload of `frame`, which has `header`. It is empty if a length or a checksum is
+/// wrong.
+[[nodiscard]] std::span<const std::uint8_t> extract_udp_payload(std::span<const std::uint8_t> frame,
+                                                                const FrameHeader& header,
+                                                                bool is_udp_checksum_verified);
+
 }  // namespace synctree

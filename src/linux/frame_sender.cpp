@@ -1,8 +1,8 @@
 #include "linux/frame_sender.hpp"
 
-#include <linux/if_packet.h>
-#include <net/if.h>
 #include <netinet/udp.h>
+
+#include "linux/packet_ring.hpp"
 
 namespace synctree {
 namespace {
@@ -23,18 +23,10 @@ FrameSender::FrameSender(const RuntimeConfig& config)
 }
 
 FrameSender::PacketSocket FrameSender::open_socket(const RuntimeConfig& config, Channel channel) {
-  FileDescriptor descriptor(
-      check_system_call(::socket(AF_PACKET, SOCK_RAW | SOCK_NONBLOCK | SOCK_CLOEXEC, 0),
-                        "cannot create an AF_PACKET socket for raw_frames (needs CAP_NET_RAW)"));
+  FileDescriptor descriptor = create_packet_socket();
   set_socket_option(descriptor.get(), SOL_PACKET, PACKET_VNET_HDR, 1, "PACKET_VNET_HDR");
   set_server_buffer_sizes(descriptor.get());
-  sockaddr_ll link{
-      .sll_family = AF_PACKET,
-      .sll_ifindex = static_cast<int>(::if_nametoindex(config.interface_name.c_str()))};
-  auto* const address = reinterpret_cast<sockaddr*>(&link);
-  socklen_t address_size = sizeof(link);
-  check_system_call(::bind(descriptor.get(), address, address_size), "cannot bind AF_PACKET");
-  check_system_call(::getsockname(descriptor.get(), address, &address_size), "getsockname");
+  const sockaddr_ll link = bind_packet_socket(descriptor.get(), config.interface_name, 0);
 
   const bool is_event = channel == Channel::kEvent;
   FrameHeader header{.dscp = is_event ? config.event_dscp : config.general_dscp,

@@ -220,8 +220,9 @@ class NodeRuntime::Implementation final : public NodeOutput, public TransportHan
     std::vector<IpAddress> addresses;
     addresses.reserve(config.parents.size());
     for (const ParentConfig& parent : config.parents) addresses.push_back(parent.endpoint.address);
-    transport_.get_sockets().attach_steering_program(
-        build_steering_program(worker_count_, addresses));
+    const auto program = build_steering_program(worker_count_, addresses);
+    transport_.attach_steering_program(program);
+    for (const auto& worker : workers_) worker->attach_steering_program(program);
   }
 
   std::uint32_t worker_count_;

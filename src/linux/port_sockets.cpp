@@ -76,11 +76,9 @@ void PortSockets::set_general_fragmentation(bool is_allowed) {
                     is_allowed ? IP_PMTUDISC_WANT : IP_PMTUDISC_DO, "IP_MTU_DISCOVER");
 }
 
-void PortSockets::attach_steering_program(std::vector<sock_filter> instructions) {
-  const sock_fprog program{static_cast<std::uint16_t>(instructions.size()), instructions.data()};
+void PortSockets::attach_steering_program(const std::vector<sock_filter>& instructions) {
   for (const FileDescriptor* socket : {&event_socket_, &general_socket_}) {
-    set_socket_option(socket->get(), SOL_SOCKET, SO_ATTACH_REUSEPORT_CBPF, program,
-                      "SO_ATTACH_REUSEPORT_CBPF");
+    attach_socket_filter(socket->get(), SO_ATTACH_REUSEPORT_CBPF, instructions);
   }
 }
 

@@ -28,7 +28,7 @@ class PortSockets {
   void set_general_fragmentation(bool is_allowed);
 
   /// Distributes the packets of both channels by a classic BPF program that returns a worker index.
-  void attach_steering_program(std::vector<sock_filter> instructions);
+  void attach_steering_program(const std::vector<sock_filter>& instructions);
 
  private:
   FileDescriptor event_socket_;

@@ -45,6 +45,11 @@ struct RuntimeConfig {
   /// it on where a server is short of cores. It requires `interface_name` and a specific address in
   /// `bind_endpoint`. See journal/raw-frames.md.
   bool raw_frames = false;
+  /// Reads Delay_Req from an AF_PACKET ring, which serves about 1.2 times as many clients on a
+  /// core. It is off by default because it needs CAP_NET_RAW, and those requests then skip the
+  /// input firewall and cannot use IPsec or destination NAT. Turn it on where a server is short of
+  /// cores. It has the requirements of `raw_frames`. See journal/packet-rings.md.
+  bool raw_requests = false;
   /// A server reads its sockets at least this often, which limits the latency of its replies.
   /// Timestamps are taken at the port, so that latency does not affect accuracy.
   Duration poll_interval = 4ms;
@@ -75,6 +80,7 @@ struct RuntimeCounters {
   std::uint64_t send_failure_count = 0;
   std::uint64_t shed_request_count = 0;  ///< Delay_Req messages dropped in overload.
   std::uint64_t raw_frame_count = 0;     ///< Sends through AF_PACKET.
+  std::uint64_t raw_request_count = 0;   ///< Delay_Req messages read through AF_PACKET.
   std::uint64_t receive_timestamp_count = 0;
   std::uint64_t missing_receive_timestamp_count = 0;
   std::uint64_t requested_transmit_timestamp_count = 0;
@@ -84,6 +90,7 @@ struct RuntimeCounters {
     send_failure_count += other.send_failure_count;
     shed_request_count += other.shed_request_count;
     raw_frame_count += other.raw_frame_count;
+    raw_request_count += other.raw_request_count;
     receive_timestamp_count += other.receive_timestamp_count;
     missing_receive_timestamp_count += other.missing_receive_timestamp_count;
     requested_transmit_timestamp_count += other.requested_transmit_timestamp_count;

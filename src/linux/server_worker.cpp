@@ -61,6 +61,11 @@ void ServerWorker::reconfigure(const NodeConfig& node_config) {
   server_.reconfigure(node_config.server);
 }
 
+void ServerWorker::attach_steering_program(const std::vector<sock_filter>& program) {
+  const auto lock = lock_state();
+  transport_.attach_steering_program(program);
+}
+
 void ServerWorker::cancel_grants() {
   const auto lock = lock_state();
   server_.cancel_grants();

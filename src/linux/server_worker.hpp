@@ -36,6 +36,7 @@ class ServerWorker final : private TransportHandler {
   void set_adjustment_log(const AdjustmentLog& log) { oscillator_.set_adjustment_log(log); }
   void start_thread();
   void reconfigure(const NodeConfig& node_config);
+  void attach_steering_program(const std::vector<sock_filter>& program);
   void cancel_grants();
   /// Rethrows the exception that ended the thread, if any.
   void check_thread();

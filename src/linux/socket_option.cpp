@@ -19,6 +19,12 @@ void set_buffer_size(int socket, int privileged_option, int option, int size) {
 
 }  // namespace
 
+void attach_socket_filter(int socket, int option, std::span<const sock_filter> instructions) {
+  const sock_fprog program{static_cast<std::uint16_t>(instructions.size()),
+                           const_cast<sock_filter*>(instructions.data())};
+  set_socket_option(socket, SOL_SOCKET, option, program, "cannot attach a classic BPF program");
+}
+
 void set_server_buffer_sizes(int socket) {
   set_buffer_size(socket, SO_RCVBUFFORCE, SO_RCVBUF, kServerReceiveBufferSize);
   set_buffer_size(socket, SO_SNDBUFFORCE, SO_SNDBUF, kServerSendBufferSize);

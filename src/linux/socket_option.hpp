@@ -1,6 +1,7 @@
 // Socket options and ancillary messages.
 #pragma once
 
+#include <linux/filter.h>
 #include <sys/socket.h>
 
 #include <cstring>
@@ -16,6 +17,9 @@ void set_socket_option(int socket, int level, int option, const Value& value,
                        std::string_view description) {
   check_system_call(::setsockopt(socket, level, option, &value, sizeof(value)), description);
 }
+
+/// `option` is SO_ATTACH_FILTER or SO_ATTACH_REUSEPORT_CBPF.
+void attach_socket_filter(int socket, int option, std::span<const sock_filter> instructions);
 
 /// Without CAP_NET_ADMIN, the kernel limits the sizes to net.core.rmem_max and net.core.wmem_max.
 void set_server_buffer_sizes(int socket);

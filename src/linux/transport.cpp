@@ -37,7 +37,17 @@ Transport::Transport(const RuntimeConfig& config, Role role, std::uint32_t worke
       is_server_(role != Role::kRadio),
       poll_interval_(config.poll_interval),
       sender_(config, role, sockets_, local_addresses_, buffers, counters_),
-      load_meter_(config.max_cpu_percent / 100.0) {}
+      load_meter_(config.max_cpu_percent / 100.0) {
+  if (config.raw_requests) {
+    request_ring_ = std::make_unique<RequestRing>(config, worker_index,
+                                                  sockets_.get_descriptor(Channel::kEvent));
+  }
+}
+
+void Transport::attach_steering_program(const std::vector<sock_filter>& program) {
+  sockets_.attach_steering_program(program);
+  if (request_ring_) request_ring_->attach_steering_program(program);
+}
 
 void Transport::poll_sockets() {
   poll_time_ = read_monotonic_time();
@@ -65,10 +75,15 @@ bool Transport::receive_event_packets() {
     if (count > 0) complete_batch();
     const std::uint64_t previous_shed_count = counters_.shed_request_count;
     count = receive_packets(Channel::kEvent);
+    if (request_ring_) {
+      const std::size_t request_count = request_ring_->receive_requests();
+      counters_.raw_request_count += request_count;
+      count += handle_packets(*request_ring_, request_count, Channel::kEvent);
+    }
     const std::size_t shed_count = counters_.shed_request_count - previous_shed_count;
     cost += shed_count + (count - shed_count) * kHandledPacketCost;
-  } while (count == kBatchCapacity && cost < kMaxEventPacketCount * kHandledPacketCost);
-  has_event_backlog_ = count == kBatchCapacity;
+  } while (count >= kBatchCapacity && cost < kMaxEventPacketCount * kHandledPacketCost);
+  has_event_backlog_ = count >= kBatchCapacity;
   return cost > 0;
 }
 
@@ -114,7 +129,10 @@ void Transport::complete_batch() {
 
 std::size_t Transport::receive_packets(Channel channel) {
   ReceiveBatch& batch = buffers_.receive_batch;
-  const std::size_t count = batch.receive_messages(sockets_.get_descriptor(channel));
+  return handle_packets(batch, batch.receive_messages(sockets_.get_descriptor(channel)), channel);
+}
+
+std::size_t Transport::handle_packets(auto& batch, std::size_t count, Channel channel) {
   if (count == 0) return 0;
   load_meter_.record_work(count * kReceiveWork);
   for (std::size_t index = 0; index < count; ++index) {
@@ -130,7 +148,10 @@ std::size_t Transport::receive_packets(Channel channel) {
     IncomingPacket packet = batch.get_packet(index, channel);
     const auto local_address = batch.find_local_address(index);
     if (local_address && !local_addresses_.record_arrival(*local_address, packet.source)) continue;
-    if (channel == Channel::kEvent) packet.receive_time = read_receive_time(index, now.oscillator);
+    if (channel == Channel::kEvent) {
+      packet.receive_time =
+          convert_receive_time(batch.find_timestamp(index, timestamp_mode_), now.oscillator);
+    }
     if (has_event_backlog_ && is_stale_request(packet, now.oscillator)) {
       ++counters_.shed_request_count;
       load_meter_.record_shed_request();
@@ -141,8 +162,8 @@ std::size_t Transport::receive_packets(Channel channel) {
   return count;
 }
 
-std::optional<OscillatorTime> Transport::read_receive_time(std::size_t index, OscillatorTime now) {
-  const auto timestamp = buffers_.receive_batch.find_timestamp(index, timestamp_mode_);
+std::optional<OscillatorTime> Transport::convert_receive_time(std::optional<Duration> timestamp,
+                                                              OscillatorTime now) {
   const auto time = timestamp ? oscillator_.convert_timestamp(*timestamp, PacketDirection::kReceive)
                               : std::nullopt;
   ++(time ? counters_.receive_timestamp_count : counters_.missing_receive_timestamp_count);

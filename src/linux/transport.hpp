@@ -4,6 +4,7 @@
 #include "linux/load_meter.hpp"
 #include "linux/oscillator.hpp"
 #include "linux/packet_sender.hpp"
+#include "linux/request_ring.hpp"
 
 namespace synctree {
 
@@ -38,6 +39,9 @@ class Transport final : public PacketSink {
   void poll_sockets();
   [[nodiscard]] MonotonicTime get_next_poll_time() const;
 
+  /// Call on the transport of each worker, with a result of `build_steering_program`.
+  void attach_steering_program(const std::vector<sock_filter>& program);
+
   [[nodiscard]] PortSockets& get_sockets() { return sockets_; }
   [[nodiscard]] const RuntimeCounters& get_counters() const { return counters_; }
 
@@ -46,10 +50,12 @@ class Transport final : public PacketSink {
   bool receive_event_packets();
   /// Reads one batch and returns its size.
   std::size_t receive_packets(Channel channel);
+  /// `batch` is a `ReceiveBatch` or a `RequestRing` with `count` packets. Returns `count`.
+  std::size_t handle_packets(auto& batch, std::size_t count, Channel channel);
   [[nodiscard]] bool is_general_poll_due(bool has_event_packets) const;
   void receive_timestamps();
-  [[nodiscard]] std::optional<OscillatorTime> read_receive_time(std::size_t index,
-                                                                OscillatorTime now);
+  [[nodiscard]] std::optional<OscillatorTime> convert_receive_time(
+      std::optional<Duration> timestamp, OscillatorTime now);
   /// Returns true if the handler's timeout is still due.
   bool run_timeouts();
   void complete_batch();
@@ -70,6 +76,7 @@ class Transport final : public PacketSink {
   RuntimeCounters counters_;
   PacketSender sender_;
   LoadMeter load_meter_;
+  std::unique_ptr<RequestRing> request_ring_;
 };
 
 }  // namespace synctree

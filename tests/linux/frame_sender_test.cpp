@@ -1,42 +1,15 @@
 #include "linux/frame_sender.hpp"
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
-#include <fstream>
-
+#include "namespace_test.hpp"
 #include "recording_port.hpp"
 
 namespace synctree {
 namespace {
 
-constexpr int kEthernetMtu = 1500;
-
 RuntimeConfig make_raw_config(const Endpoint& endpoint) {
   return {.bind_endpoint = endpoint, .interface_name = "lo", .raw_frames = true};
-}
-
-/// Prints the failed expectations of `test`, and exits with their number.
-[[noreturn]] void run_and_exit(const std::function<void()>& test) {
-  testing::TestPartResultArray failures;
-  const testing::ScopedFakeTestPartResultReporter reporter(&failures);
-  test();
-  for (int index = 0; index < failures.size(); ++index)
-    std::cerr << failures.GetTestPartResult(index);
-  std::_Exit(std::min(failures.size(), 100));
-}
-
-/// Runs `test` in a child process that has CAP_NET_RAW over its own loopback interface.
-void expect_success_in_namespace(int mtu, const std::function<void()>& test) {
-  const auto run_test = [&] {
-    enter_network_namespace(mtu);
-    // A raw frame has no cached route, so the kernel validates its loopback addresses.
-    for (const std::string name : {"route_localnet", "accept_local"}) {
-      ASSERT_TRUE(std::ofstream("/proc/sys/net/ipv4/conf/lo/" + name) << 1 << std::flush) << name;
-    }
-    test();
-  };
-  EXPECT_EXIT(run_and_exit(run_test), testing::ExitedWithCode(0), "");
 }
 
 /// Sends `count` event packets, checks their timestamps, and returns how many were raw frames.

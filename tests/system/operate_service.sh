@@ -180,7 +180,8 @@ AmbientCapabilities=CAP_NET_RAW
 CapabilityBoundingSet=CAP_NET_RAW
 RestrictAddressFamilies=AF_PACKET
 END
-  sed -i 's/worker_count/raw_frames = true, &/; 1i network.address = "192.0.2.2"' "$config"
+  sed -i -e 's/worker_count/raw_frames = true, raw_requests = true, &/' \
+    -e '1i network.address = "192.0.2.2"' "$config"
   systemctl daemon-reload
   systemctl restart synctreed
   start_remote_node radio <<'END'
@@ -189,6 +190,7 @@ parent = [{ address = "192.0.2.2" }]
 END
   wait_until_locked --config /etc/synctree/radio.toml
   synctreectl status --json | grep '"raw_frame_count": [1-9]'
+  synctreectl status --json | grep '"raw_request_count": [1-9]'
 }
 
 check_purge_keeps_only_the_configuration() {

@@ -39,6 +39,7 @@ std::vector<Setting> list_restart_only_settings(const DaemonConfig& config) {
       {"server.worker_count", runtime.worker_count},
       {"server.max_cpu_percent", runtime.max_cpu_percent},
       {"server.raw_frames", runtime.raw_frames},
+      {"server.raw_requests", runtime.raw_requests},
       {"server.poll_interval_ms", runtime.poll_interval.count()},
       {"reference.source", fmt::underlying(config.reference.source)},
       {"reference.utc_offset_s", config.reference.utc_offset_s},

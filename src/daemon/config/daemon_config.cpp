@@ -250,6 +250,17 @@ void read_network(const TomlTable& table, DaemonConfig& config) {
       table.get_integer("transmit_timestamp_slot_count", 0U, {0, 1024});
 }
 
+bool read_raw_option(const TomlTable& table, std::string_view key, const RuntimeConfig& runtime) {
+  if (!table.get_boolean(key, false)) return false;
+  if (!runtime.extra_interface_names.empty()) {
+    table.throw_error(key, "cannot be combined with network.extra_interfaces");
+  }
+  if (runtime.interface_name.empty() || is_unspecified(runtime.bind_endpoint.address)) {
+    table.throw_error(key, "requires network.interface and a specific network.address");
+  }
+  return true;
+}
+
 void read_server(const TomlTable& table, DaemonConfig& config) {
   ServerConfig& server = config.node.server;
   for (const TomlValue& network : table.get_value("allowed_networks").to_array()) {
@@ -270,14 +281,8 @@ void read_server(const TomlTable& table, DaemonConfig& config) {
     table.throw_error("worker_count", "must be 1 if network.transmit_timestamp_slot_count is set");
   }
   runtime.max_cpu_percent = table.get_integer("max_cpu_percent", runtime.max_cpu_percent, {1, 100});
-  runtime.raw_frames = table.get_boolean("raw_frames", false);
-  if (runtime.raw_frames && !runtime.extra_interface_names.empty()) {
-    table.throw_error("raw_frames", "cannot be combined with network.extra_interfaces");
-  }
-  if (runtime.raw_frames &&
-      (runtime.interface_name.empty() || is_unspecified(runtime.bind_endpoint.address))) {
-    table.throw_error("raw_frames", "requires network.interface and a specific network.address");
-  }
+  runtime.raw_frames = read_raw_option(table, "raw_frames", runtime);
+  runtime.raw_requests = read_raw_option(table, "raw_requests", runtime);
   if (const auto interval_ms = table.find_number("poll_interval_ms", {0.1, 50})) {
     runtime.poll_interval = round_to_duration(*interval_ms * 1e6);
   }
