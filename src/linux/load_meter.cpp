@@ -22,7 +22,11 @@ constexpr double kPriorWorkRate = 320'000 * kPriorCpuShare;
 // 128 short exchange clients. Other work on the thread never makes it deny all service.
 constexpr double kMinWorkRate = 16'384;
 // A stall of any length affects two intervals at most, so a pause does not count as overload.
-constexpr int kOverloadIntervalCount = 3;
+constexpr int kOverloadShedIntervalCount = 3;
+// A backlog alone loses no request unless the receive buffer is full. So the thread first sheds
+// transmit timestamps, and has the difference of these counts to clear it that way.
+constexpr int kCongestionIntervalCount = 2;
+constexpr int kOverloadBacklogIntervalCount = 8;
 // The limit returns to the work rate of an overload after this time, and is 3.6 times that after 30
 // s.
 constexpr Duration kOverloadProbeTime = 10s;
@@ -32,7 +36,6 @@ constexpr Duration kOverloadProbeTime = 10s;
 ServerLoad LoadMeter::sample_load(MonotonicTime now, Duration cpu_time) {
   ServerLoad load;
   if (interval_.start_time) {
-    load.has_shed_request = interval_.has_shed_request;
     load.interval = now - *interval_.start_time;
     const double elapsed_s = to_seconds(load.interval);
     load.cpu_share = to_seconds(cpu_time - interval_.start_cpu_time) / elapsed_s;
@@ -41,9 +44,13 @@ ServerLoad LoadMeter::sample_load(MonotonicTime now, Duration cpu_time) {
     work_rate_ = std::lerp(work_rate_, load.work_rate, kSmoothingFactor);
     const bool has_served_all = interval_.has_cleared_backlog && !interval_.has_shed_request;
     backlog_interval_count_ = has_served_all ? 0 : backlog_interval_count_ + 1;
+    shed_interval_count_ = interval_.has_shed_request ? shed_interval_count_ + 1 : 0;
   }
   interval_ = {now, cpu_time};
-  load.is_overloaded = backlog_interval_count_ >= kOverloadIntervalCount;
+  load.is_congested =
+      shed_interval_count_ > 0 || backlog_interval_count_ >= kCongestionIntervalCount;
+  load.is_overloaded = shed_interval_count_ >= kOverloadShedIntervalCount ||
+                       backlog_interval_count_ >= kOverloadBacklogIntervalCount;
   if (load.is_overloaded) {
     overload_time_ = now;
     overload_work_rate_ =

@@ -52,6 +52,7 @@ class LoadMeter {
   double slow_rise_limit_ = std::numeric_limits<double>::infinity();
   MonotonicTime slow_rise_end_ = MonotonicTime::min();
   int backlog_interval_count_ = 0;
+  int shed_interval_count_ = 0;
 };
 
 }  // namespace synctree

@@ -25,6 +25,12 @@ double compute_survey_rate(const Candidate& source, bool is_needed) {
   return rate_hz > 0 ? std::min(std::exp2(std::ceil(std::log2(rate_hz))), kMaxSurveyRateHz) : 0;
 }
 
+bool has_survey(const Candidate& source) {
+  const auto& link = source.get_bound().get_link();
+  return link ? link->get_survey() != nullptr
+              : source.get_session().get_config().path.floor_window_s.has_value();
+}
+
 }  // namespace
 
 void RequestScheduler::send_requests(MonotonicTime now, Duration tick_period,
@@ -49,11 +55,15 @@ void RequestScheduler::send_requests(MonotonicTime now, Duration tick_period,
     rate_hz =
         std::max(rate_hz, compute_survey_rate(*source, is_primary || !primary.is_within_budget()));
     max_rate_hz_ = std::max(max_rate_hz_, rate_hz);
-    session.send_requests(now, tick_period,
-                          {.rate_hz = rate_hz,
-                           .grant_duration = config_.grant_duration,
-                           .session = {is_relay, is_standby,
-                                       !has_keyless_clocks && session.can_use_short_exchange()}});
+    session.set_acquiring(is_primary && source->get_condition() != SourceCondition::kUsable);
+    session.send_requests(
+        now, tick_period,
+        {.rate_hz = rate_hz,
+         .grant_duration = config_.grant_duration,
+         .session = {.is_relay = is_relay,
+                     .is_standby = is_standby,
+                     .short_exchange = !has_keyless_clocks && session.can_use_short_exchange(),
+                     .accepts_sparse_timestamps = !has_survey(*source)}});
     replacement_time_ = std::min(replacement_time_, session.get_replacement_time());
   }
 }

@@ -57,7 +57,7 @@ TEST_F(LoadMeterTest, ThreadWithATenthOfABusyCoreKeepsItsCapacity) {
 }
 
 TEST_F(LoadMeterTest, StarvedThreadIsLimitedToTheWorkThatItCompletes) {
-  run_intervals(3, 100'000, 0.1, true);
+  run_intervals(8, 100'000, 0.1, true);
   EXPECT_NEAR(get_max_work_rate(), 90'000, 1);
   run_intervals(36, 90'000, 0.09);
   EXPECT_LT(get_max_work_rate(), 100'000);
@@ -83,8 +83,12 @@ TEST_F(LoadMeterTest, OtherWorkOnTheThreadLeavesAMinimumCapacity) {
 
 TEST_F(LoadMeterTest, OnlyAPersistentBacklogIsOverload) {
   run_intervals(1, 0, 0, true, 60s);
-  EXPECT_FALSE(load.is_overloaded);
-  run_intervals(3, 400'000, 1, true);
+  EXPECT_FALSE(load.is_congested);
+  for (int index = 1; index < 8; ++index) {
+    EXPECT_FALSE(load.is_overloaded);
+    run_intervals(1, 400'000, 1, true);
+    EXPECT_TRUE(load.is_congested);
+  }
   EXPECT_TRUE(load.is_overloaded);
   run_intervals(1, 400'000, 1);
   EXPECT_FALSE(load.is_overloaded);
@@ -95,6 +99,7 @@ TEST_F(LoadMeterTest, RepeatedSheddingIsOverload) {
     EXPECT_FALSE(load.is_overloaded);
     meter.record_shed_request();
     run_intervals(1, 400'000, 0.95);
+    EXPECT_TRUE(load.is_congested);
   }
   EXPECT_TRUE(load.is_overloaded);
 }

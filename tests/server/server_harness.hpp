@@ -79,7 +79,8 @@ class ServerHarness : public PacketSink {
     const std::size_t sent_count = sent.size();
     deliver_message(client, {.type = MessageType::kDelayReq,
                              .sequence_id = sequence_id,
-                             .correction_scaled_ns = correction.count() * 65536});
+                             .correction_scaled_ns = correction.count() * 65536,
+                             .synchronization_uncertain = is_acquiring});
     return sent.size() == sent_count ? nullptr : &sent.back();
   }
 
@@ -115,6 +116,7 @@ class ServerHarness : public PacketSink {
   Duration now = 1000s;
   Duration queueing_time{};  ///< From the receive timestamp of a message to its delivery.
   Bytes request_payload = Bytes(kEventMessageSize);  ///< The server reads only its size.
+  bool is_acquiring = false;
   std::deque<SentMessage> sent;
   std::vector<TimestampToken> pending_tokens;
   std::uint16_t signaling_sequence_id = 0;

@@ -55,6 +55,17 @@ TEST(Codec, RoundTripsEverySample) {
   }
 }
 
+TEST(Codec, CarriesTheFlagsForTheTimestampShare) {
+  Message decoded;
+  ASSERT_TRUE(decode_message(
+      encode_bytes({.type = MessageType::kDelayReq, .synchronization_uncertain = true}), decoded));
+  EXPECT_TRUE(decoded.synchronization_uncertain);
+  const SessionTlv session{.accepts_sparse_timestamps = true};
+  ASSERT_TRUE(
+      decode_message(encode_bytes({.type = MessageType::kSignaling, .session = session}), decoded));
+  EXPECT_EQ(decoded.session, session);
+}
+
 /// Returns a message that ends with the status item.
 Bytes encode_status() {
   return encode_bytes({.type = MessageType::kDelayResp, .status = make_status()});

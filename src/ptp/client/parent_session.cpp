@@ -74,11 +74,14 @@ void ParentSession::send_request(MonotonicTime now) {
   losses_.add_request();
   matcher_.reserve_requests(static_cast<std::size_t>(rate_hz_ * to_seconds(kMaxRoundTrip)));
   matcher_.add_request(now, sequence_id_);
-  port_->send_message(config_.endpoint,
-                      {.type = MessageType::kDelayReq,
-                       .sequence_id = sequence_id_,
-                       .event_format = grant_client_.get_event_format()},
-                      token_prefix_ | sequence_id_);
+  const EventFormat format = grant_client_.get_event_format();
+  port_->send_message(
+      config_.endpoint,
+      {.type = MessageType::kDelayReq,
+       .sequence_id = sequence_id_,
+       .event_format = format,
+       .synchronization_uncertain = is_acquiring_ && format == EventFormat::kFixedSize},
+      token_prefix_ | sequence_id_);
 }
 
 bool ParentSession::try_reconfigure(const ParentConfig& config) {

@@ -59,6 +59,8 @@ class ParentSession {
   bool try_reconfigure(const ParentConfig& config);
   /// Makes the next `send_requests` send a Delay_Req.
   void request_probe() { request_credit_ = 1; }
+  /// A server that is short of transmit timestamps gives an acquiring client more of them.
+  void set_acquiring(bool is_acquiring) { is_acquiring_ = is_acquiring; }
   /// Discards unfinished exchanges, because the local oscillator may have jumped.
   void discard_exchanges() {
     matcher_ = {};
@@ -111,6 +113,7 @@ class ParentSession {
   /// A transparent clock on the path corrects Follow_Up and Delay_Resp, which the short exchange
   /// lacks.
   bool has_two_step_clock_ = false;
+  bool is_acquiring_ = false;
   std::uint64_t exchange_count_ = 0;
   std::uint32_t key_id_ = 0;
   MonotonicTime sync_expiry_ = MonotonicTime::min();

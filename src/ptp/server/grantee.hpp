@@ -41,6 +41,9 @@ struct Grantee {
   std::uint16_t event_port = 0;           ///< Of the newest Delay_Req if a NAT may set it, or zero.
   std::optional<SessionTlv> session;      ///< Absent for a standard client.
   std::uint16_t request_sequence_id = 0;  ///< Of the newest Delay_Req.
+  std::uint16_t timestamp_credit = 0;     ///< Maintained by `TimestampBudget`.
+  bool needs_follow_up = false;           ///< For the next stamped short-exchange reply.
+  bool is_acquiring = false;  ///< `Message::synchronization_uncertain` of the last Delay_Req.
   [[no_unique_address]] PortIdentity identity;
   std::uint16_t reply_sequence_id = 0;
   /// Part of each timestamp token. Changing it invalidates the timestamps that are in flight.
@@ -64,7 +67,6 @@ struct Grantee {
   [[no_unique_address]] Grant sync;
   std::int8_t sync_shift_count = 0;  ///< Net steps by which `align_sync` has moved the schedule.
   bool is_in_relay_network = false;
-  std::uint8_t timestamp_credit = 0;  ///< Maintained by `TimestampBudget`.
   std::chrono::duration<std::int32_t, std::nano> sync_dither{};  ///< Added to `next_sync_time`.
   std::uint32_t surplus_work_rate = 0;                           ///< Maintained by `GrantTable`.
   std::uint32_t slot_index = 0;                                  ///< Maintained by `GrantTable`.

@@ -1,6 +1,7 @@
 #include "ptp/server/server.hpp"
 
 #include <algorithm>
+#include <utility>
 
 #include "core/phase_walk.hpp"
 #include "ptp/server/sync_token.hpp"
@@ -98,6 +99,7 @@ void Server::handle_delay_req(Instant instant, const IncomingPacket& packet,
     send_aligned_sync(now, *grantee, request_age);
     return;
   }
+  grantee->is_acquiring = request.synchronization_uncertain;
   // Requests arrive at the start of a slotted link's upstream slot, so prompt replies would all
   // miss its downstream slot.
   const PendingReply reply{
@@ -118,11 +120,12 @@ void Server::send_short_reply(Instant now, const PendingReply& reply) {
       !grantee->uses_short_exchange() || now.oscillator - reply.receive_time > kMaxRoundTrip) {
     return;
   }
+  grantee->needs_follow_up |= reply.token.sequence_id % kShortFollowUpPeriod == 0;
   // Only the first reply with a sequenceId is stamped. The transmit time of a second one, paired
   // with the client's receive time of the first, would give a delay below the true delay.
   const bool is_stamped =
       grantee->advance_request_sequence(now.monotonic, reply.token.sequence_id) &&
-      timestamp_budget_.try_acquire(now.monotonic, *grantee, reply.token.sequence_id);
+      timestamp_budget_.try_acquire(now.monotonic, *grantee);
   transmitter_.send_short_reply(*grantee, reply, admission_.should_drain(now.monotonic, *grantee),
                                 is_stamped);
 }
@@ -147,7 +150,7 @@ void Server::handle_timestamp(TimestampToken token, OscillatorTime transmit_time
   const SyncToken sync = SyncToken::unpack(token);
   Grantee* grantee = table_.find_slot(sync.slot_index);
   if (!snapshot_.serving || grantee == nullptr || grantee->generation != sync.generation) return;
-  if (!grantee->uses_short_exchange() || sync.sequence_id % kShortFollowUpPeriod == 0) {
+  if (!grantee->uses_short_exchange() || std::exchange(grantee->needs_follow_up, false)) {
     transmitter_.send_follow_up(*grantee, sync.sequence_id, transmit_time);
   }
   if (!grantee->uses_short_exchange()) return;

@@ -28,9 +28,9 @@ struct ServerLoad {
   std::uint64_t max_work_rate = std::numeric_limits<std::uint64_t>::max();
   double cpu_share = 0;  ///< The thread's recent share of one core.
   double work_rate = 0;  ///< The work units per second that the thread has recently completed.
-  bool is_overloaded = false;     ///< The thread persistently fails to serve its grants.
-  bool has_shed_request = false;  ///< A backlog made it drop a request during `interval`.
-  Duration interval{};            ///< Since the previous sample.
+  bool is_overloaded = false;  ///< The thread persistently fails to serve its grants.
+  bool is_congested = false;   ///< It has dropped a request, or its backlog has lasted.
+  Duration interval{};         ///< Since the previous sample.
   /// The positive number of transmit timestamps per second that the NIC can give the server. Empty
   /// while no shortage is known.
   std::optional<double> max_timestamp_rate;

@@ -65,7 +65,8 @@ std::uint8_t read_grandmaster(ByteReader& reader, GrandmasterData& grandmaster) 
 
 void read_session(ByteReader& data, SessionTlv& session) {
   layout::unpack_flags(data.read<std::uint8_t>(), session.is_relay, session.is_standby,
-                       session.short_exchange, session.has_fixed_event_size);
+                       session.short_exchange, session.has_fixed_event_size,
+                       session.accepts_sparse_timestamps);
   data.read_bytes(1);
 }
 
@@ -228,8 +229,8 @@ void read_header(ByteReader& reader, Message& message) {
   const auto time_flags = reader.read<std::uint8_t>();
   if (message.type == MessageType::kAnnounce) {
     layout::unpack_time_flags(time_flags, message.grandmaster.time_properties);
-    message.synchronization_uncertain = (time_flags & layout::kSynchronizationUncertainFlag) != 0;
   }
+  message.synchronization_uncertain = (time_flags & layout::kSynchronizationUncertainFlag) != 0;
   message.correction_scaled_ns =
       read_in_range(reader, -kMaxCorrectionScaledNs, kMaxCorrectionScaledNs);
   reader.read_bytes(4);  // messageTypeSpecific

@@ -37,9 +37,10 @@ std::uint8_t pack_version(unsigned minor_version) {
   return static_cast<std::uint8_t>(minor_version << 4U | layout::kMajorVersion);
 }
 
-std::uint8_t pack_announce_flags(const Message& announce) {
-  return layout::pack_time_flags(announce.grandmaster.time_properties) |
-         (announce.synchronization_uncertain ? layout::kSynchronizationUncertainFlag : 0U);
+std::uint8_t pack_second_flag_octet(const Message& message) {
+  const bool is_announce = message.type == MessageType::kAnnounce;
+  return (is_announce ? layout::pack_time_flags(message.grandmaster.time_properties) : 0U) |
+         (message.synchronization_uncertain ? layout::kSynchronizationUncertainFlag : 0U);
 }
 
 void write_header(ByteWriter& writer, const Message& message) {
@@ -50,8 +51,7 @@ void write_header(ByteWriter& writer, const Message& message) {
   header.write(message.domain);
   header.write<std::uint8_t>(0);  // minorSdoId
   header.write<std::uint8_t>(layout::kUnicastFlag | (message.two_step ? layout::kTwoStepFlag : 0U));
-  header.write<std::uint8_t>(message.type == MessageType::kAnnounce ? pack_announce_flags(message)
-                                                                    : 0);
+  header.write(pack_second_flag_octet(message));
   header.write(message.correction_scaled_ns);
   header.write<std::uint32_t>(0);  // messageTypeSpecific
   layout::write_port_identity(header, message.source_port);
@@ -153,7 +153,7 @@ void write_management(ByteWriter& writer, const ManagementBody& management) {
 void write_session(ByteWriter& writer, const SessionTlv& session) {
   ByteWriter data = append_extension(writer, Extension::kSession, layout::kSessionSize);
   data.write(pack_flags(session.is_relay, session.is_standby, session.short_exchange,
-                        session.has_fixed_event_size));
+                        session.has_fixed_event_size, session.accepts_sparse_timestamps));
   data.write<std::uint8_t>(0);
 }
 

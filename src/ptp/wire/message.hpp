@@ -19,8 +19,8 @@ inline constexpr int kMinTimingLogInterval = -7;
 inline constexpr int kMinAnnounceLogInterval = -3;
 /// A client matches replies for at least this long, and a server answers no older request.
 inline constexpr Duration kMaxRoundTrip = 250ms;
-/// A short reply whose sequenceId is a multiple of this has a Follow_Up, whose correctionField
-/// reveals a two-step transparent clock. A client's first request has such a sequenceId.
+/// The first stamped short reply from each multiple of this sequenceId has a Follow_Up, whose
+/// correctionField reveals a two-step transparent clock. A client starts at such a multiple.
 inline constexpr std::uint16_t kShortFollowUpPeriod = 128;
 /// A Signaling message with more negotiation TLVs is malformed.
 inline constexpr std::size_t kMaxNegotiationCount = 8;
@@ -62,6 +62,8 @@ struct SessionTlv {
   bool short_exchange = false;
   /// The sender pads its event messages to `kEventMessageSize`. Version 0.4 sends false.
   bool has_fixed_event_size = true;
+  /// The link does not rely on a survey, so a gap between transmit timestamps only ages its bound.
+  bool accepts_sparse_timestamps = false;
 
   friend bool operator==(const SessionTlv&, const SessionTlv&) = default;
 };
@@ -131,8 +133,9 @@ struct Message {
   /// requestingPortIdentity of Delay_Resp; targetPortIdentity of Signaling and Management.
   PortIdentity target_port = kWildcardPort;
 
-  GrandmasterData grandmaster;                    ///< Announce.
-  bool synchronization_uncertain = false;         ///< Announce.
+  GrandmasterData grandmaster;  ///< Announce.
+  /// Announce. In a Delay_Req to a synctree server: the client cannot lock to this parent yet.
+  bool synchronization_uncertain = false;
   std::span<const std::uint8_t> path_trace;       ///< Announce: 8 bytes for each identity.
   std::span<const std::uint8_t> propagated_tlvs;  ///< Announce: whole TLVs that relays repeat.
 
