@@ -82,7 +82,7 @@ def simulate_text(lab: Path, text: str) -> dict[str, Any] | None:
 
 
 class Reducer:
-    """Accepts a change if `promise` is still violated and no further limit is broken."""
+    """Accepts a change if `promise` is violated as detectably, and no further limit is broken."""
 
     def __init__(self, lab: Path, scenario: Scenario, promise: str | None) -> None:
         self.lab = lab
@@ -97,6 +97,7 @@ class Reducer:
         if not violations:
             sys.exit(f"the scenario does not violate {promise or 'any promise'}")
         self.violation = violations[0]
+        self.detectability = report["detectability"].get(self.violation["promise"])
         self.broken_keys = {limit["key"] for limit in report["broken_limits"]}
 
     def try_scenario(self, candidate: Scenario) -> None:
@@ -105,6 +106,8 @@ class Reducer:
         self.tried_texts.add(text)
         report = simulate_text(self.lab, text)
         if report is None or {limit["key"] for limit in report["broken_limits"]} - self.broken_keys:
+            return
+        if report["detectability"].get(self.violation["promise"]) != self.detectability:
             return
         for violation in reversed(report["first_violations"]):
             if violation["promise"] == self.violation["promise"]:

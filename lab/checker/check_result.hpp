@@ -29,6 +29,25 @@ struct LivenessMiss {
   bool is_avoidable_by_centering = false;
 };
 
+/// A run has the highest value of its verdicts.
+enum class Detectability : std::uint8_t { kUndetectable, kUndecided, kDetectable };
+inline constexpr std::array kDetectabilityNames{"undetectable", "undecided", "detectable"};
+
+[[nodiscard]] constexpr const char* to_string(Detectability detectability) {
+  return kDetectabilityNames.at(static_cast<std::size_t>(detectability));
+}
+
+/// Covers all violations of one promise at one node.
+struct DetectabilityVerdict {
+  Promise promise = Promise::kBound;
+  NodeIndex node = 0;
+  ScenarioTime first_time{};
+  ScenarioTime last_time{};
+  Detectability detectability = Detectability::kUndecided;
+  /// From this time, no history within the declared limits fits the packets that reach the node.
+  ScenarioTime contradiction_time = kNever;
+};
+
 /// The most extreme value of a metric, and where it occurred.
 struct Extremum {
   double value = 0;
@@ -168,6 +187,8 @@ struct CheckResult {
   ScenarioTime end_time{};
   std::array<PromiseResult, kPromiseCount> promises;
   std::vector<LivenessMiss> liveness_misses;  ///< All that are not excused.
+  std::vector<Failure> wrong_reads;           ///< All violations of `bound` and `accuracy`.
+  std::vector<DetectabilityVerdict> detectability_verdicts;
   /// Active with a working path, and not locked, when the run ends.
   std::vector<NodeIndex> final_unlocked_nodes;
   Metrics metrics;
@@ -186,6 +207,14 @@ struct CheckResult {
 
   [[nodiscard]] const PromiseResult& get_promise(Promise promise) const {
     return promises.at(to_index(promise));
+  }
+  /// Returns nothing if no verdict concerns `promise`.
+  [[nodiscard]] std::optional<Detectability> find_detectability(Promise promise) const {
+    std::optional<Detectability> highest;
+    for (const DetectabilityVerdict& verdict : detectability_verdicts) {
+      if (verdict.promise == promise) highest = std::max(highest, {verdict.detectability});
+    }
+    return highest;
   }
   [[nodiscard]] bool has_violations() const {
     return std::ranges::any_of(

@@ -14,6 +14,7 @@ void FailureLog::merge_failure(Promise promise, ScenarioTime time, fmt::string_v
   });
   if (last != failures_.rend() && !has_excuse_boundary(*scenario_, last->time, time)) {
     ++last->count;
+    last->last_time = std::max(last->last_time, time);
     return;
   }
   failures_.push_back({promise, node_, time, fmt::vformat(format, arguments)});

@@ -12,6 +12,9 @@ void add_failure(const Failure& failure, CheckResult& result) {
     return;
   }
   promise.violation_count += failure.count;
+  if (failure.promise == Promise::kBound || failure.promise == Promise::kAccuracy) {
+    result.wrong_reads.push_back(failure);
+  }
   std::vector<Failure>& listed = promise.first_violations;
   listed.insert(std::ranges::upper_bound(listed, failure.time, {}, &Failure::time), failure);
   if (listed.size() > kMaxListedViolations) listed.pop_back();

@@ -63,6 +63,7 @@ struct Failure {
   std::string detail;   ///< The values of the first failed check.
   std::uint64_t count = 1;
   bool excused = false;
+  ScenarioTime last_time = time;  ///< Of the last failed check.
 };
 
 /// Returns the name of `node`, or an empty string for `kNoNode`.

@@ -31,6 +31,16 @@ std::vector<NodeIndex> list_with_ancestors(const Scenario& scenario, std::vector
   return {visited.begin(), visited.end()};
 }
 
+double compute_max_delay_ns(const Scenario& scenario, const MeasuredDelay& packet) {
+  const double delay_ns = to_nanoseconds(packet.delay);
+  if (packet.correction_ns == 0) return delay_ns;
+  const NodeIndex peer_index = scenario.count_peers_below(packet.sender, packet.receiver);
+  const ScenarioLink& link = scenario.links[scenario.nodes[packet.sender].links[peer_index]];
+  const double max_error_ppm =
+      scenario.link_classes[link.link_class].declared.max_correction_error_ppm;
+  return delay_ns + packet.correction_ns * max_error_ppm * 1e-6;
+}
+
 DelayRecord::DelayRecord(const Scenario& scenario, const std::vector<NodeIndex>& nodes)
     : scenario_(scenario) {
   const std::size_t second_count = to_second_index(scenario.duration) + 1;
@@ -42,12 +52,12 @@ DelayRecord::DelayRecord(const Scenario& scenario, const std::vector<NodeIndex>&
   }
 }
 
-void DelayRecord::record_delay(NodeIndex sender, NodeIndex receiver, ScenarioTime arrival_time,
-                               Duration delay) {
-  const auto entry = delays_ns_.find({sender, receiver});
-  if (entry == delays_ns_.end()) return;
-  double& lowest_ns = entry->second.at(to_second_index(arrival_time));
-  lowest_ns = std::min(lowest_ns, to_nanoseconds(delay));
+bool DelayRecord::record_delay(const MeasuredDelay& packet) {
+  const auto entry = delays_ns_.find({packet.sender, packet.receiver});
+  if (entry == delays_ns_.end()) return false;
+  double& lowest_ns = entry->second.at(to_second_index(packet.arrival_time));
+  lowest_ns = std::min(lowest_ns, compute_max_delay_ns(scenario_, packet));
+  return true;
 }
 
 std::vector<double> DelayRecord::list_lowest_delays_ns(LinkIndex link, NodeIndex sender) const {
@@ -65,8 +75,11 @@ std::vector<double> DelayRecord::list_lowest_delays_ns(LinkIndex link, NodeIndex
       idle_start = time;
     } else if (time - idle_start > kMaxIdleDuration) {
       const Transit transit = path.draw_transit(time, PacketClass::kTiming, 0, message_size);
-      if (transit.copy_count > 0)
-        delay_ns = to_nanoseconds(transit.delays[0]) - transit.corrections_ns[0];
+      const double correction_ns = transit.corrections_ns[0];
+      const MeasuredDelay packet{sender, receiver, time,
+                                 transit.delays[0] - round_to_duration(correction_ns),
+                                 correction_ns};
+      if (transit.copy_count > 0) delay_ns = compute_max_delay_ns(scenario_, packet);
     }
     time += 1s;
   }

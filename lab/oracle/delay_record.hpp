@@ -5,7 +5,7 @@
 #include <utility>
 #include <vector>
 
-#include "lab/model/scenario.hpp"
+#include "lab/model/measured_delay.hpp"
 
 namespace synctree::lab {
 
@@ -15,15 +15,18 @@ inline constexpr Duration kMaxIdleDuration = 10s;
 [[nodiscard]] std::vector<NodeIndex> list_with_ancestors(const Scenario& scenario,
                                                          std::vector<NodeIndex> nodes);
 
+/// Returns the delay of `packet` plus the limit on the error of its correction.
+[[nodiscard]] double compute_max_delay_ns(const Scenario& scenario, const MeasuredDelay& packet);
+
 class DelayRecord {
  public:
   /// Covers the links from `nodes` and their ancestors to their parents. `scenario` must outlive
   /// the record.
   DelayRecord(const Scenario& scenario, const std::vector<NodeIndex>& nodes);
 
-  /// Ignores a link that is not covered. Calls for different receivers may run concurrently.
-  void record_delay(NodeIndex sender, NodeIndex receiver, ScenarioTime arrival_time,
-                    Duration delay);
+  /// Returns false for a link that is not covered. Calls for different receivers may run
+  /// concurrently.
+  bool record_delay(const MeasuredDelay& packet);
 
   /// Element k covers the second that ends at k s. It is infinite if no packet arrived.
   ///

@@ -30,7 +30,7 @@ class LinkOracle {
   }
 
  private:
-  PhaseProgram program_;
+  mutable PhaseProgram program_;  ///< A solve changes only its basis.
   Knot query_knot_;
 };
 

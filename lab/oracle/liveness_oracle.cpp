@@ -1,6 +1,7 @@
 #include "lab/oracle/liveness_oracle.hpp"
 
 #include "lab/checker/liveness_miss.hpp"
+#include "lab/oracle/detectability.hpp"
 #include "lab/oracle/network_oracle.hpp"
 
 namespace synctree::lab {
@@ -49,9 +50,7 @@ void judge_misses(const Scenario& scenario, const DelayRecord& record, CheckResu
   }
 }
 
-}  // namespace
-
-CheckResult simulate_with_oracle(const Scenario& scenario, const SimulationOptions& options) {
+CheckResult simulate_and_judge_misses(const Scenario& scenario, const SimulationOptions& options) {
   if (scenario.links.size() <= kMaxEagerLinkCount) {
     DelayRecord record(scenario, scenario.match_nodes({"*"}));
     CheckResult result = simulate_with_record(scenario, options, record);
@@ -68,6 +67,14 @@ CheckResult simulate_with_oracle(const Scenario& scenario, const SimulationOptio
       scenario, {.thread_count = options.thread_count, .process_factory = options.process_factory},
       record);
   judge_misses(scenario, record, result);
+  return result;
+}
+
+}  // namespace
+
+CheckResult simulate_with_oracle(const Scenario& scenario, const SimulationOptions& options) {
+  CheckResult result = simulate_and_judge_misses(scenario, options);
+  result.detectability_verdicts = judge_detectability(scenario, options, result);
   return result;
 }
 

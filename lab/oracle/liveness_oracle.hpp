@@ -6,7 +6,8 @@
 namespace synctree::lab {
 
 /// Like `simulate_scenario`, but the liveness promises do not apply while the oracle's bound is
-/// over the phase budget. A large scenario with a miss is simulated twice.
+/// over the phase budget, and the result has detectability verdicts. A large scenario with a miss
+/// is simulated twice.
 [[nodiscard]] CheckResult simulate_with_oracle(const Scenario& scenario,
                                                const SimulationOptions& options = {});
 

@@ -7,6 +7,7 @@
 #include "lab/model/node_configuration.hpp"
 #include "lab/model/oscillator.hpp"
 #include "lab/model/timeline.hpp"
+#include "lab/oracle/declared_clock.hpp"
 #include "lab/oracle/link_slacks.hpp"
 
 namespace synctree::lab {
@@ -44,15 +45,14 @@ NetworkOracle::NetworkOracle(const Scenario& scenario, const DelayRecord& record
 NetworkOracle::Clock NetworkOracle::describe_clock(const Scenario& scenario, NodeIndex node) {
   const NodeConfig config = make_node_config(scenario, node, {});
   const NodeTimeline timeline = build_node_timeline(scenario, node);
-  const OscillatorDescription description = describe_oscillator(scenario, node);
   std::vector<TimeSpan> unlimited_spans = timeline.silent_faults;
   if (!config.has_local_reference)
     std::ranges::copy(timeline.reference_losses, std::back_inserter(unlimited_spans));
-  for (const PhaseTerm& term : description.event_terms) {
-    if (term.is_power_on) unlimited_spans.push_back({term.span.start, term.span.start});
+  for (const ScenarioTime time : list_reset_times(scenario, node)) {
+    unlimited_spans.push_back({time, time});
   }
 
-  Oscillator oscillator(description);
+  Oscillator oscillator(describe_oscillator(scenario, node));
   Clock clock{.limits = config.oscillator};
   int segment_number = 0;
   for (ScenarioTime time{}; time <= scenario.duration; time += 1s) {

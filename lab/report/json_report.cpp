@@ -11,6 +11,7 @@ namespace synctree::lab {
 namespace {
 
 constexpr int kReportVersion = 1;
+constexpr std::size_t kMaxListedVerdicts = 100;
 /// For each event in report.json. The page lists all.
 constexpr std::size_t kMaxListedOutageCount = 100;
 
@@ -24,6 +25,24 @@ std::size_t count_final_unlocked_nodes(const CheckResult& result) {
       nodes.erase(miss.failure.node);
   }
   return nodes.size();
+}
+
+void add_detectability(const Scenario& scenario, const CheckResult& result, Json& report) {
+  report["detectability"] = Json::object();
+  for (std::size_t index = 0; index < kPromiseCount; ++index) {
+    const auto detectability = result.find_detectability(static_cast<Promise>(index));
+    if (detectability) report["detectability"][kPromiseNames.at(index)] = to_string(*detectability);
+  }
+  Json& entries = report["detectability_by_node"] = Json::array();
+  for (const DetectabilityVerdict& verdict : result.detectability_verdicts) {
+    if (entries.size() == kMaxListedVerdicts) break;
+    entries.push_back({{"promise", kPromiseNames.at(to_index(verdict.promise))},
+                       {"node", scenario.nodes[verdict.node].name},
+                       {"verdict", to_string(verdict.detectability)},
+                       {"first_violation_s", to_json_seconds(verdict.first_time)},
+                       {"last_violation_s", to_json_seconds(verdict.last_time)},
+                       {"infeasible_s", to_json_seconds(verdict.contradiction_time)}});
+  }
 }
 
 void add_verdict(const Scenario& scenario, const CheckResult& result, Json& report) {
@@ -49,6 +68,7 @@ void add_verdict(const Scenario& scenario, const CheckResult& result, Json& repo
     count_miss(report["unavoidable"]);
     if (miss.is_avoidable_by_centering) count_miss(report["avoidable_by_centering"]);
   }
+  add_detectability(scenario, result, report);
   report["first_violations"] = std::move(first_violations);
   report["final_unlocked_count"] = count_final_unlocked_nodes(result);
   report["warnings"] = list_warnings(scenario, result);

@@ -31,6 +31,10 @@ void write_reports(const Scenario& scenario, const RunDescription& run, const Ch
 
 /// Returns one line with the promise, node, time and values.
 [[nodiscard]] std::string format_failure(const Scenario& scenario, const Failure& failure);
+/// Describes the first of the highest detectability verdicts on `promise`, if there is one.
+[[nodiscard]] std::optional<std::string> format_detectability(const Scenario& scenario,
+                                                              const CheckResult& result,
+                                                              Promise promise);
 
 /// Returns what the run left untested, which qualifies a pass.
 [[nodiscard]] std::vector<std::string> list_warnings(const Scenario& scenario,

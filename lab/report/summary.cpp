@@ -54,6 +54,9 @@ std::string format_promises(const Scenario& scenario, const CheckResult& result)
     for (const Failure& failure : std::span(promise.first_violations).first(count)) {
       text += fmt::format("  {}\n", format_failure(scenario, failure));
     }
+    if (const auto verdict = format_detectability(scenario, result, static_cast<Promise>(index))) {
+      text += fmt::format("  {}\n", *verdict);
+    }
   }
   return text;
 }
@@ -64,6 +67,23 @@ std::string format_failure(const Scenario& scenario, const Failure& failure) {
   return fmt::format("{} at {:.3f} s, {}: {}", kPromiseNames.at(to_index(failure.promise)),
                      to_seconds(failure.time), get_node_name(scenario, failure.node),
                      failure.detail);
+}
+
+std::optional<std::string> format_detectability(const Scenario& scenario, const CheckResult& result,
+                                                Promise promise) {
+  const std::optional<Detectability> highest = result.find_detectability(promise);
+  for (const DetectabilityVerdict& verdict : result.detectability_verdicts) {
+    if (verdict.promise != promise || verdict.detectability != highest) continue;
+    std::string text =
+        fmt::format("{} {} until {:.3f} s, {}", to_string(verdict.detectability),
+                    kPromiseNames.at(to_index(promise)), to_seconds(verdict.last_time),
+                    get_node_name(scenario, verdict.node));
+    if (verdict.contradiction_time != kNever) {
+      text += fmt::format(": infeasible from {:.3f} s", to_seconds(verdict.contradiction_time));
+    }
+    return text;
+  }
+  return std::nullopt;
 }
 
 std::vector<std::string> list_warnings(const Scenario& scenario, const CheckResult& result) {

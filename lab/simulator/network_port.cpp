@@ -173,9 +173,10 @@ void NetworkPort::deliver_datagram(Instant now, Datagram& datagram, NodeProcess&
     packet.receive_time = oscillator_.stamp_packet(datagram.arrival_time);
     if (context_.observe_delay) {
       context_.observe_delay(
-          datagram.sender, node_, datagram.arrival_time,
-          add_timestamp_error(oscillator_, datagram.arrival_time, TimestampKind::kReceive) -
-              round_to_duration(datagram.correction_ns) - datagram.stamped_egress_time);
+          {datagram.sender, node_, datagram.arrival_time,
+           add_timestamp_error(oscillator_, datagram.arrival_time, TimestampKind::kReceive) -
+               round_to_duration(datagram.correction_ns) - datagram.stamped_egress_time,
+           datagram.correction_ns});
     }
   }
   if (!datagram.is_duplicate && completes_exchange(packet.payload)) {

@@ -3,6 +3,7 @@
 
 #include "lab/checker/checker.hpp"
 #include "lab/model/addressing.hpp"
+#include "lab/model/measured_delay.hpp"
 #include "lab/simulator/network.hpp"
 #include "lab/simulator/node_log.hpp"
 #include "lab/simulator/node_process.hpp"
@@ -11,10 +12,8 @@ namespace synctree::lab {
 
 inline constexpr AddressPlan kSimulatedAddresses;
 
-/// Receives the delay of each delivered event message, including the errors of its two timestamps.
 /// Calls for different receivers may run concurrently.
-using DelayObserver = std::function<void(NodeIndex sender, NodeIndex receiver,
-                                         ScenarioTime arrival_time, Duration delay)>;
+using DelayObserver = std::function<void(const MeasuredDelay&)>;
 
 struct SimulationContext {
   const Scenario& scenario;

@@ -63,11 +63,17 @@ class Sweep {
     const std::filesystem::path path =
         options_.output_directory / fmt::format("sweep-{}-{}.toml", options_.seed, index);
     std::string comments;
-    for (const PromiseResult& promise : result.promises) {
-      if (promise.first_violations.empty()) continue;
-      const std::string description = format_failure(scenario, promise.first_violations.front());
+    const auto add_comment = [&](const std::string& description) {
       comments += fmt::format("# {}\n", description);
       options_.print_line(fmt::format("{}: {}", path.string(), description));
+    };
+    for (const PromiseResult& promise : result.promises) {
+      if (promise.first_violations.empty()) continue;
+      const Failure& failure = promise.first_violations.front();
+      add_comment(format_failure(scenario, failure));
+      if (const auto verdict = format_detectability(scenario, result, failure.promise)) {
+        add_comment(*verdict);
+      }
     }
     write_file(path, comments + text);
   }

@@ -16,6 +16,12 @@ Json describe_counts(const ScheduleCounts& counts) {
     if (!is_liveness_promise(static_cast<Promise>(index))) continue;
     json["misses"][kPromiseNames.at(index)] = counts.misses.at(index);
   }
+  for (const char* name : kDetectabilityNames) json[name] = Json::object();
+  for (std::size_t index = 0; index < kPromiseCount; ++index) {
+    for (const auto& [detectability, count] : counts.verdicts.at(index)) {
+      json[to_string(detectability)][kPromiseNames.at(index)] = count;
+    }
+  }
   json["avoidable_by_centering"] = counts.avoidable_by_centering;
   return json;
 }
@@ -24,11 +30,21 @@ std::string format_counts(const std::string& name, const ScheduleCounts& counts)
   std::string safety;
   std::string liveness;
   for (std::size_t index = 0; index < kPromiseCount; ++index) {
+    std::vector<std::string> details;
     if (counts.misses.at(index) > 0) {
-      liveness += fmt::format("; {} {} ({} avoidable)", kPromiseNames.at(index),
-                              counts.misses.at(index), counts.violations.at(index));
+      details.push_back(fmt::format("{} avoidable", counts.violations.at(index)));
+    }
+    for (const auto& [detectability, count] : counts.verdicts.at(index)) {
+      details.push_back(fmt::format("{} {}", count, to_string(detectability)));
+    }
+    const std::string suffix =
+        details.empty() ? "" : fmt::format(" ({})", fmt::join(details, ", "));
+    if (counts.misses.at(index) > 0) {
+      liveness +=
+          fmt::format("; {} {}{}", kPromiseNames.at(index), counts.misses.at(index), suffix);
     } else if (counts.violations.at(index) > 0) {
-      safety += fmt::format(", {} {}", kPromiseNames.at(index), counts.violations.at(index));
+      safety +=
+          fmt::format(", {} {}{}", kPromiseNames.at(index), counts.violations.at(index), suffix);
     }
   }
   if (counts.avoidable_by_centering > 0) {
@@ -50,6 +66,9 @@ void ScheduleCounts::add_result(const CheckResult& result) {
     if (std::ranges::any_of(result.liveness_misses, matches)) ++misses.at(index);
     if (result.get_promise(promise).violation_count == 0) continue;
     ++violations.at(index);
+    if (const auto detectability = result.find_detectability(promise)) {
+      ++verdicts.at(index)[*detectability];
+    }
     is_unsafe = is_unsafe || !is_liveness_promise(promise);
   }
   if (is_unsafe) ++unsafe;

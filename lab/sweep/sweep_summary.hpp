@@ -19,6 +19,7 @@ struct ScheduleCounts {
   std::array<std::uint64_t, kPromiseCount> violations{};
   std::array<std::uint64_t, kPromiseCount> misses{};  ///< Avoidable or not.
   std::uint64_t avoidable_by_centering = 0;
+  std::array<std::map<Detectability, std::uint64_t>, kPromiseCount> verdicts;
 
   void add_result(const CheckResult& result);
 };
