@@ -30,8 +30,9 @@ struct LivenessMiss {
 };
 
 /// A run has the highest value of its verdicts.
-enum class Detectability : std::uint8_t { kUndetectable, kUndecided, kDetectable };
-inline constexpr std::array kDetectabilityNames{"undetectable", "undecided", "detectable"};
+enum class Detectability : std::uint8_t { kUndetectable, kNoLock, kUndecided, kDetectable };
+inline constexpr std::array kDetectabilityNames{"undetectable", "no_lock", "undecided",
+                                                "detectable"};
 
 [[nodiscard]] constexpr const char* to_string(Detectability detectability) {
   return kDetectabilityNames.at(static_cast<std::size_t>(detectability));
@@ -46,6 +47,7 @@ struct DetectabilityVerdict {
   Detectability detectability = Detectability::kUndecided;
   /// From this time, no history within the declared limits fits the packets that reach the node.
   ScenarioTime contradiction_time = kNever;
+  bool lacks_lock = false;
 };
 
 /// The most extreme value of a metric, and where it occurred.

@@ -68,10 +68,8 @@ class ExcessProgram {
       inequality.max_sum_ns += error.tolerance_ns - sign * error.constant_ns;
     }
     if (packet.route_floor_ns) {
-      const auto [entry, is_new] = asymmetry_columns_.try_emplace(
-          {std::minmax(packet.sender, packet.receiver), *packet.route_floor_ns});
-      if (is_new) entry->second = program_.add_column();
-      inequality.terms.push_back({entry->second, packet.sender < packet.receiver ? 1.0 : -1.0});
+      inequality.terms.push_back(
+          program_.get_asymmetry_term(packet.sender, packet.receiver, *packet.route_floor_ns));
     }
     inequalities_.push_back(inequality);
   }
@@ -79,9 +77,7 @@ class ExcessProgram {
   /// Returns true if a history fits the packets that are reported by `end_time`.
   bool is_feasible(ScenarioTime end_time) {
     for (const auto& [packet, terms, max_sum_ns, row] : inequalities_) {
-      if (!row) continue;
-      program_.set_row_range(*row,
-                             {.high = packet->report_time <= end_time ? max_sum_ns : HUGE_VAL});
+      if (row) program_.enable_rows({&*row, 1}, packet->report_time <= end_time);
     }
     do {
       const std::optional<double> excess_ns = program_.minimize_term({excess_column_, 1});
@@ -119,8 +115,6 @@ class ExcessProgram {
   const Scenario& scenario_;
   KnotGrid grid_;
   PhaseProgram program_;
-  /// By the ends of the link, and by the round trip of the route.
-  std::map<std::pair<std::pair<NodeIndex, NodeIndex>, double>, int> asymmetry_columns_;
   std::map<NodeIndex, DeclaredClock> clocks_;
   int excess_column_ = 0;
   std::vector<Inequality> inequalities_;  ///< One for each packet so far.

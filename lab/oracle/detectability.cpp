@@ -30,9 +30,7 @@ std::vector<DetectabilityVerdict> list_violations(const CheckResult& result) {
   for (const Failure& failure : result.wrong_reads) add_violation(failure, failure.last_time);
   for (const LivenessMiss& miss : result.liveness_misses) {
     if (!miss.is_avoidable || miss.failure.promise != Promise::kRecovery) continue;
-    DetectabilityVerdict& verdict = add_violation(miss.failure, miss.wait.end);
-    // A node needs no contradiction to know that it has no lock.
-    if (!miss.exceeds_bound) verdict.detectability = Detectability::kDetectable;
+    add_violation(miss.failure, miss.wait.end).lacks_lock |= !miss.exceeds_bound;
   }
   std::vector<DetectabilityVerdict> verdicts;
   verdicts.reserve(verdicts_by_key.size());
@@ -60,9 +58,10 @@ void decide_verdict(DetectabilityVerdict& verdict, FeasibilityBracket bracket) {
   if (bracket.infeasible_from <= verdict.last_time) {
     verdict.contradiction_time = bracket.infeasible_from;
     verdict.detectability = Detectability::kDetectable;
-  } else if (bracket.feasible_until + kMaxBracketWidth >= verdict.last_time &&
-             verdict.detectability == Detectability::kUndecided) {
-    verdict.detectability = Detectability::kUndetectable;
+  } else if (bracket.feasible_until + kMaxBracketWidth >= verdict.last_time) {
+    // A node needs no contradiction to know that it has no lock.
+    verdict.detectability =
+        verdict.lacks_lock ? Detectability::kNoLock : Detectability::kUndetectable;
   }
 }
 

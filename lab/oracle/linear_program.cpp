@@ -9,6 +9,8 @@ namespace {
 
 /// Clp's default of 1e-7 is near the rounding error of a phase of 1e9 ns.
 constexpr double kFeasibilityTolerance = 1e-6;
+constexpr int kNoScaling = 0;
+constexpr int kGeometricScaling = 2;
 
 }  // namespace
 
@@ -18,7 +20,7 @@ LinearProgram::LinearProgram(double max_work)
       remaining_work_(max_work) {
   solver_->createEmptyMatrix();
   solver_->setLogLevel(0);
-  solver_->scaling(0);
+  solver_->scaling(kNoScaling);
   solver_->setPrimalTolerance(kFeasibilityTolerance);
 }
 
@@ -34,7 +36,12 @@ int LinearProgram::add_row(std::span<const Term> terms, ValueRange range) {
   }
   row_starts_.push_back(static_cast<int>(coefficients_.size()));
   row_ranges_.push_back(range);
+  enabled_rows_.push_back(true);
   return static_cast<int>(row_ranges_.size()) - 1;
+}
+
+void LinearProgram::enable_rows(std::span<const int> rows, bool is_enabled) {
+  for (const int row : rows) enabled_rows_[row] = is_enabled;
 }
 
 void LinearProgram::update_solver() {
@@ -49,18 +56,31 @@ void LinearProgram::update_solver() {
     solver_->setObjectiveCoefficient(column, 0);
   }
   for (int row = 0; row < solver_->numberRows(); ++row) {
-    solver_->setRowBounds(row, row_ranges_[row].low, row_ranges_[row].high);
+    const ValueRange range = enabled_rows_[row] ? row_ranges_[row] : ValueRange{};
+    solver_->setRowBounds(row, range.low, range.high);
   }
 }
 
-std::optional<double> LinearProgram::minimize_term(Term objective) {
-  update_solver();
-  solver_->setObjectiveCoefficient(objective.column, objective.coefficient);
+void LinearProgram::run_simplex() {
   const double row_count = std::max(solver_->numberRows(), 1);
   solver_->setMaximumIterations(
       static_cast<int>(std::clamp<double>(remaining_work_ / row_count, 0, INT_MAX)));
   solver_->primal();
   remaining_work_ -= row_count * solver_->numberIterations();
+}
+
+std::optional<double> LinearProgram::minimize_term(Term objective) {
+  update_solver();
+  solver_->setObjectiveCoefficient(objective.column, objective.coefficient);
+  run_simplex();
+  if (solver_->isAbandoned()) {
+    // The basis has become ill-conditioned. Scaling leads to another sequence of pivots.
+    solver_->allSlackBasis(true);
+    solver_->scaling(kGeometricScaling);
+    run_simplex();
+    solver_->scaling(kNoScaling);
+    run_simplex();
+  }
   if (solver_->isProvenPrimalInfeasible()) return std::nullopt;
   if (solver_->isProvenDualInfeasible()) return -std::numeric_limits<double>::infinity();
   if (!solver_->isProvenOptimal()) {

@@ -29,9 +29,12 @@ class SolverError : public std::runtime_error {
   using std::runtime_error::runtime_error;
 };
 
+/// About 10 s of one core.
+inline constexpr double kMaxSolverWork = 5e8;
+
 class LinearProgram {
  public:
-  /// `max_work` limits the sum of the row counts of all pivots. A core does about 1e8 a second.
+  /// `max_work` limits the sum of the row counts of all pivots.
   explicit LinearProgram(double max_work = std::numeric_limits<double>::infinity());
 
   [[nodiscard]] int add_column(ValueRange range = {});
@@ -41,7 +44,8 @@ class LinearProgram {
   int add_row(std::initializer_list<Term> terms, ValueRange range) {
     return add_row(std::span(terms), range);
   }
-  void set_row_range(int row, ValueRange range) { row_ranges_[row] = range; }
+  /// A disabled row limits nothing.
+  void enable_rows(std::span<const int> rows, bool is_enabled);
 
   // Both return nothing if the program is infeasible, and may throw `SolverError`.
   /// Returns the minimum of `objective`, which may be minus infinity.
@@ -54,11 +58,13 @@ class LinearProgram {
 
  private:
   void update_solver();
+  void run_simplex();
 
   std::unique_ptr<ClpSimplex, void (*)(ClpSimplex*)> solver_;
   double remaining_work_;
   std::vector<ValueRange> column_ranges_;
   std::vector<ValueRange> row_ranges_;
+  std::vector<bool> enabled_rows_;
   // The rows that `solver_` does not have yet, in compressed sparse row format.
   std::vector<int> row_starts_{0};
   std::vector<int> column_indices_;

@@ -4,15 +4,15 @@
 #include <cmath>
 
 #include "lab/model/oscillator.hpp"
+#include "lab/model/path.hpp"
 #include "lab/model/path_limits.hpp"
 #include "lab/oracle/ideal_survey.hpp"
 
 namespace synctree::lab {
 
-PerDirection<std::vector<double>> list_slacks_ns(const Scenario& scenario,
-                                                 const DelayRecord& record, NodeIndex child,
-                                                 ParentLink parent) {
-  PerDirection<std::vector<double>> values_ns{
+std::vector<LinkSlacks> list_slacks(const Scenario& scenario, const DelayRecord& record,
+                                    NodeIndex child, ParentLink parent) {
+  const PerDirection<std::vector<double>> delays_ns{
       record.list_lowest_delays_ns(parent.link, parent.node),
       record.list_lowest_delays_ns(parent.link, child)};
   const PathLimits limits = compute_path_limits(scenario, parent.link);
@@ -24,13 +24,29 @@ PerDirection<std::vector<double>> list_slacks_ns(const Scenario& scenario,
   };
   std::ranges::transform(floors_ns, round_trips_ns, floors_ns.begin(), apply_declaration);
   const double max_error_ns = 2 * compute_max_timestamp_error_ns(scenario);
-  const auto compute_slack_ns = [&](double delay_ns, double floor_ns) {
-    return std::max(0.0, delay_ns + max_error_ns - compute_min_delay_ns(limits, floor_ns));
+  const auto compute_slacks = [&](const auto& get_min_delay_ns) {
+    LinkSlacks slacks{delays_ns};
+    for (const Direction direction : kDirections) {
+      const auto compute_slack_ns = [&](double delay_ns, double floor_ns) {
+        return std::max(0.0, delay_ns + max_error_ns - get_min_delay_ns(direction, floor_ns));
+      };
+      std::ranges::transform(delays_ns[direction], floors_ns, slacks.values_ns[direction].begin(),
+                             compute_slack_ns);
+    }
+    return slacks;
   };
-  for (std::vector<double>& series_ns : values_ns) {
-    std::ranges::transform(series_ns, floors_ns, series_ns.begin(), compute_slack_ns);
-  }
-  return values_ns;
+  std::vector<LinkSlacks> slacks{compute_slacks([&](Direction /*direction*/, double floor_ns) {
+    return compute_min_delay_ns(limits, floor_ns);
+  })};
+  if (!limits.max_asymmetry_change_ns) return slacks;
+  const double difference_ns = describe_path(scenario, parent.link, parent.node).floor_ns -
+                               describe_path(scenario, parent.link, child).floor_ns;
+  slacks.push_back(compute_slacks([&, change_ns = *limits.max_asymmetry_change_ns](
+                                      Direction direction, double floor_ns) {
+    return (floor_ns - change_ns + (direction == kDownstream ? difference_ns : -difference_ns)) / 2;
+  }));
+  slacks.back().route_floors_ns = std::move(floors_ns);
+  return slacks;
 }
 
 }  // namespace synctree::lab

@@ -6,11 +6,19 @@
 
 namespace synctree::lab {
 
-/// Returns, for each second, how far the fastest packet's measured delay exceeds the lowest that
-/// the limits allow. A surveyed link has its true floor from the earliest time that a survey could
-/// end.
-[[nodiscard]] PerDirection<std::vector<double>> list_slacks_ns(const Scenario& scenario,
-                                                               const DelayRecord& record,
-                                                               NodeIndex child, ParentLink parent);
+/// For each second, how far the fastest packet's measured delay exceeds the lowest that a limit
+/// allows.
+struct LinkSlacks {
+  PerDirection<std::vector<double>> values_ns;
+  /// Empty unless the limit is `max_asymmetry_change_ns`. The values are then those for a known
+  /// asymmetry, and seconds with equal floors share one asymmetry.
+  std::vector<double> route_floors_ns;
+};
+
+/// Returns one element, and a second one for a link that can be calibrated. A surveyed link has its
+/// true floor from the earliest time that a survey could end.
+[[nodiscard]] std::vector<LinkSlacks> list_slacks(const Scenario& scenario,
+                                                  const DelayRecord& record, NodeIndex child,
+                                                  ParentLink parent);
 
 }  // namespace synctree::lab

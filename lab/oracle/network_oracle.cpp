@@ -4,11 +4,11 @@
 #include <bit>
 #include <cmath>
 
+#include "lab/model/gnss_receiver.hpp"
 #include "lab/model/node_configuration.hpp"
 #include "lab/model/oscillator.hpp"
 #include "lab/model/timeline.hpp"
 #include "lab/oracle/declared_clock.hpp"
-#include "lab/oracle/link_slacks.hpp"
 
 namespace synctree::lab {
 namespace {
@@ -17,6 +17,8 @@ namespace {
 constexpr double kSlackResolution = 0.05;
 /// A slack above this many budgets cannot bring the bound within the budget.
 constexpr double kMaxRelevantSlack = 2;
+/// A backward scan solves this many seconds from one basis, which saves most of the pivots.
+constexpr int kBatchSize = 30;
 
 double find_lowest(const std::vector<double>& values, int first_index, int last_index) {
   return *std::min_element(values.begin() + first_index, values.begin() + last_index + 1);
@@ -24,8 +26,9 @@ double find_lowest(const std::vector<double>& values, int first_index, int last_
 
 }  // namespace
 
-NetworkOracle::NetworkOracle(const Scenario& scenario, const DelayRecord& record, NodeIndex node)
-    : budget_ns_(scenario.phase_budget_ns) {
+NetworkOracle::NetworkOracle(const Scenario& scenario, const DelayRecord& record, NodeIndex node,
+                             double max_work)
+    : budget_ns_(scenario.phase_budget_ns), max_work_(max_work) {
   const std::vector<NodeIndex> nodes = list_with_ancestors(scenario, {node});
   const auto find_index = [&nodes](NodeIndex member) -> std::size_t {
     return std::ranges::lower_bound(nodes, member) - nodes.begin();
@@ -35,9 +38,9 @@ NetworkOracle::NetworkOracle(const Scenario& scenario, const DelayRecord& record
     clocks_.push_back(describe_clock(scenario, child));
     for (const ParentLink& parent : scenario.nodes[child].parents) {
       if (parent.node == node) continue;
-      auto [down_ns, up_ns] = list_slacks_ns(scenario, record, child, parent);
-      links_.push_back(
-          {find_index(parent.node), find_index(child), std::move(down_ns), std::move(up_ns)});
+      for (LinkSlacks& slacks : list_slacks(scenario, record, child, parent)) {
+        links_.push_back({find_index(parent.node), find_index(child), std::move(slacks)});
+      }
     }
   }
 }
@@ -46,8 +49,10 @@ NetworkOracle::Clock NetworkOracle::describe_clock(const Scenario& scenario, Nod
   const NodeConfig config = make_node_config(scenario, node, {});
   const NodeTimeline timeline = build_node_timeline(scenario, node);
   std::vector<TimeSpan> unlimited_spans = timeline.silent_faults;
-  if (!config.has_local_reference)
+  const bool is_grandmaster = config.role == Role::kGrandmaster;
+  if (is_grandmaster) {
     std::ranges::copy(timeline.reference_losses, std::back_inserter(unlimited_spans));
+  }
   for (const ScenarioTime time : list_reset_times(scenario, node)) {
     unlimited_spans.push_back({time, time});
   }
@@ -59,12 +64,15 @@ NetworkOracle::Clock NetworkOracle::describe_clock(const Scenario& scenario, Nod
     const bool is_unlimited = std::ranges::any_of(unlimited_spans, [time](const TimeSpan& span) {
       return span.start <= time && time - 1s < span.end;
     });
-    const bool has_reference =
-        !is_unlimited && (config.role == Role::kGrandmaster ||
-                          (config.has_local_reference && timeline.is_healthy(time)));
+    const bool has_pulse = config.has_local_reference && timeline.has_reference(time) &&
+                           timeline.is_running(time) && !timeline.is_paused(time);
+    const bool has_reference = is_grandmaster ? !is_unlimited : has_pulse;
     const double max_error_ns = has_reference ? config.max_reference_error_ns : HUGE_VAL;
     const double phase_ns = oscillator.compute_phase_ns(time);
-    const double error_ns = std::clamp(phase_ns, -max_error_ns, max_error_ns);
+    const double error_ns = std::clamp(
+        has_pulse ? to_nanoseconds(read_gnss_time(scenario, node, time) - to_reference_time(time))
+                  : phase_ns,
+        -max_error_ns, max_error_ns);
     clock.phases_ns.push_back(phase_ns);
     clock.segment_numbers.push_back(is_unlimited ? ++segment_number : segment_number);
     clock.reference_ranges_ns.push_back({-max_error_ns - error_ns, max_error_ns - error_ns});
@@ -79,6 +87,9 @@ bool NetworkOracle::is_over_budget(int time_s, SteeredTo target) {
   };
   if (!is_over(compute_static_error_ns(time_s, time_s))) return false;
   if (is_over(compute_static_error_ns(0, time_s))) return true;
+  if (!cached_errors_ns_.contains(time_s) && cached_errors_ns_.contains(time_s + 1)) {
+    cached_errors_ns_.merge(solve_program(0, std::max(0, time_s - kBatchSize + 1), time_s));
+  }
   const auto [entry, is_new] = cached_errors_ns_.try_emplace(time_s);
   if (is_new) entry->second = compute_error_ns(time_s);
   return is_over(entry->second);
@@ -95,7 +106,9 @@ ValueRange NetworkOracle::compute_static_error_ns(int start_s, int end_s) const 
   }
   // Bellman-Ford from parents to children only, because a server does not measure its links.
   for (std::size_t round = 1; round < clocks_.size(); ++round) {
-    for (const auto& [parent, child, down_ns, up_ns] : links_) {
+    for (const auto& [parent, child, slacks] : links_) {
+      if (start_s == end_s && !slacks.route_floors_ns.empty()) continue;
+      const auto& [down_ns, up_ns] = slacks.values_ns;
       ranges_ns[child] = {std::max(ranges_ns[child].low,
                                    ranges_ns[parent].low - find_lowest(up_ns, start_s, end_s)),
                           std::min(ranges_ns[child].high,
@@ -107,58 +120,105 @@ ValueRange NetworkOracle::compute_static_error_ns(int start_s, int end_s) const 
 
 ValueRange NetworkOracle::compute_error_ns(int time_s) const {
   for (int duration_s = time_s; duration_s > 0; duration_s /= 2) {
-    if (const auto error_ns = solve_program(time_s - duration_s, time_s)) return *error_ns;
+    const ErrorsByTime errors_ns = solve_program(time_s - duration_s, time_s, time_s);
+    if (!errors_ns.empty()) return errors_ns.at(time_s);
   }
   return compute_static_error_ns(time_s, time_s);
 }
 
 std::vector<int> NetworkOracle::list_knot_times(int start_s, int end_s) const {
-  std::vector<double> thresholds_ns(2 * links_.size(), kMaxRelevantSlack * budget_ns_);
+  std::vector<double> thresholds_ns(2 * links_.size() + clocks_.size(),
+                                    kMaxRelevantSlack * budget_ns_);
   std::vector<int> times_s;
   int rise_time_s = end_s;
   for (int time_s = end_s; time_s >= start_s; --time_s) {
-    for (std::size_t index = 0; index < thresholds_ns.size(); ++index) {
-      const Link& link = links_[index / 2];
-      const double slack_ns = (index % 2 == 0 ? link.down_slacks_ns : link.up_slacks_ns)[time_s];
-      if (slack_ns >= thresholds_ns[index]) continue;
-      thresholds_ns[index] = slack_ns - kSlackResolution * budget_ns_;
+    auto next_threshold = thresholds_ns.begin();
+    const auto observe_slack = [&](double slack_ns) {
+      double& threshold_ns = *next_threshold++;
+      if (slack_ns >= threshold_ns) return;
+      threshold_ns = slack_ns - kSlackResolution * budget_ns_;
       rise_time_s = time_s;
+    };
+    for (const Link& link : links_) {
+      for (const auto& slacks_ns : link.slacks.values_ns) observe_slack(slacks_ns[time_s]);
     }
+    for (const Clock& clock : clocks_) observe_slack(clock.reference_ranges_ns[time_s].high);
     if (std::has_single_bit<unsigned>(rise_time_s - time_s + 1)) times_s.push_back(time_s);
   }
   return times_s;
 }
 
-std::optional<ValueRange> NetworkOracle::solve_program(int start_s, int end_s) const {
-  const std::vector<int> times_s = list_knot_times(start_s, end_s);
-  // The variables are relative to the true phase at `end_s`, which keeps them small.
+NetworkOracle::ErrorsByTime NetworkOracle::solve_program(int start_s, int first_s,
+                                                         int last_s) const {
+  std::vector<int> times_s = list_knot_times(start_s, first_s);
+  for (int time_s = first_s + 1; time_s <= last_s; ++time_s)
+    times_s.insert(times_s.begin(), time_s);
+  PhaseProgram program(max_work_);
+  std::vector<Step> steps = build_program(start_s, times_s, program);
+  steps.resize(last_s - first_s + 1);
+  ErrorsByTime errors_ns;
+  try {
+    for (const auto& [end, sign] :
+         {std::pair{&ValueRange::low, 1.0}, std::pair{&ValueRange::high, -1.0}}) {
+      for (const Step& step : steps) program.enable_rows(step.measurement_rows, true);
+      for (const Step& step : steps) {
+        const std::optional<double> minimum = program.minimize_term({step.phase_column, sign});
+        if (!minimum) return {};
+        errors_ns[step.time_s].*end = sign * *minimum;
+        program.enable_rows(step.measurement_rows, false);
+      }
+    }
+  } catch (const SolverError&) {
+    for (const Step& step : steps) errors_ns[step.time_s] = compute_static_error_ns(0, step.time_s);
+  }
+  return errors_ns;
+}
+
+std::vector<NetworkOracle::Step> NetworkOracle::build_program(int start_s,
+                                                              const std::vector<int>& times_s,
+                                                              PhaseProgram& program) const {
+  // The variables are relative to the true phase at the last knot of their segment. A step of
+  // seconds would otherwise leave them less precise than the solver's tolerance.
+  std::vector<double> origins_ns(clocks_.size());
   const auto get_phase_ns = [&](std::size_t clock_index, int time_s) {
-    return clocks_[clock_index].phases_ns[time_s] - clocks_[clock_index].phases_ns[end_s];
+    return clocks_[clock_index].phases_ns[time_s] - origins_ns[clock_index];
   };
-  PhaseProgram program;
+  std::vector<Step> steps;
   std::vector<std::vector<Knot>> knots(clocks_.size());
   for (std::size_t step = 0; step < times_s.size(); ++step) {
     const int time_s = times_s[step];
+    std::vector<int> rows;
     for (std::size_t index = 0; index < clocks_.size(); ++index) {
       const Clock& clock = clocks_[index];
       const Knot knot = program.add_knot(time_s, clock.limits);
       if (step > 0 && clock.segment_numbers[time_s] == clock.segment_numbers[times_s[step - 1]]) {
         program.connect_distant_knots(knot, knots[index].back(), clock.limits);
+      } else {
+        origins_ns[index] = clock.phases_ns[time_s];
       }
       const ValueRange& reference_ns = clock.reference_ranges_ns[time_s];
       const double phase_ns = get_phase_ns(index, time_s);
-      program.limit_phase(knot, {phase_ns + reference_ns.low, phase_ns + reference_ns.high});
+      if (std::isfinite(reference_ns.low)) {
+        rows.push_back(program.add_row(
+            {{knot.phase_column, 1}}, {phase_ns + reference_ns.low, phase_ns + reference_ns.high}));
+      }
       knots[index].push_back(knot);
     }
     const int first_s = step + 1 < times_s.size() ? times_s[step + 1] + 1 : start_s;
-    for (const auto& [parent, child, down_ns, up_ns] : links_) {
+    for (const auto& [parent, child, slacks] : links_) {
+      const auto& [down_ns, up_ns] = slacks.values_ns;
       const double true_ns = get_phase_ns(child, time_s) - get_phase_ns(parent, time_s);
-      program.limit_difference(knots[child].back(), knots[parent].back(),
-                               {true_ns - find_lowest(up_ns, first_s, time_s),
-                                true_ns + find_lowest(down_ns, first_s, time_s)});
+      std::vector<Term> terms{{knots[child].back().phase_column, 1},
+                              {knots[parent].back().phase_column, -1}};
+      if (!slacks.route_floors_ns.empty()) {
+        terms.push_back(program.get_asymmetry_term(parent, child, slacks.route_floors_ns[time_s]));
+      }
+      rows.push_back(program.add_row(terms, {true_ns - find_lowest(up_ns, first_s, time_s),
+                                             true_ns + find_lowest(down_ns, first_s, time_s)}));
     }
+    steps.push_back({time_s, knots[node_index_].back().phase_column, std::move(rows)});
   }
-  return program.compute_range(knots[node_index_].front().phase_column);
+  return steps;
 }
 
 }  // namespace synctree::lab

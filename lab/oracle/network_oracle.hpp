@@ -2,10 +2,9 @@
 #pragma once
 
 #include <map>
-#include <optional>
 #include <vector>
 
-#include "lab/oracle/delay_record.hpp"
+#include "lab/oracle/link_slacks.hpp"
 #include "lab/oracle/phase_program.hpp"
 
 namespace synctree::lab {
@@ -19,11 +18,13 @@ enum class SteeredTo : std::uint8_t { kTrueTime, kMidpoint };
 /// dates the fastest packet between two knots at the later one.
 class NetworkOracle {
  public:
-  /// `record` must cover `node`.
-  NetworkOracle(const Scenario& scenario, const DelayRecord& record, NodeIndex node);
+  /// `record` must cover `node`. `max_work` applies to each program.
+  NetworkOracle(const Scenario& scenario, const DelayRecord& record, NodeIndex node,
+                double max_work = kMaxSolverWork);
 
   /// Returns the errors of a perfect clock at `time_s` that would fit the packets up to then. If a
-  /// broken limit makes the packets contradictory, it uses a recent part of them that is not.
+  /// broken limit makes the packets contradictory, it uses a recent part of them that is not. If
+  /// the solver fails, the result is too narrow, so that no miss is excused.
   [[nodiscard]] ValueRange compute_error_ns(int time_s) const;
   /// Solves a program only if simpler limits on the bound do not decide.
   [[nodiscard]] bool is_over_budget(int time_s, SteeredTo target);
@@ -34,7 +35,7 @@ class NetworkOracle {
     OscillatorLimits limits;
     std::vector<double> phases_ns;  ///< Oscillator time minus true time.
     /// The limits hold between two seconds with the same number. It changes at a power-on, and in
-    /// each second of a silent fault or a reference loss.
+    /// each second of a silent fault or a grandmaster's reference loss.
     std::vector<int> segment_numbers;
     /// The range of the phase, less its true value, that a local reference allows.
     std::vector<ValueRange> reference_ranges_ns;
@@ -43,22 +44,37 @@ class NetworkOracle {
   struct Link {
     std::size_t parent_index;  ///< Into `clocks_`.
     std::size_t child_index;
-    std::vector<double> down_slacks_ns;
-    std::vector<double> up_slacks_ns;
+    LinkSlacks slacks;
   };
 
+  /// The part of a program that belongs to one knot time.
+  struct Step {
+    int time_s = 0;
+    int phase_column = 0;  ///< Of the judged node.
+    std::vector<int> measurement_rows;
+  };
+
+  using ErrorsByTime = std::map<int, ValueRange>;
+
   [[nodiscard]] static Clock describe_clock(const Scenario& scenario, NodeIndex node);
-  /// Returns the errors if all phase errors were constant from `start_s` to `end_s`.
+  /// Returns the errors if all phase errors were constant from `start_s` to `end_s`. Unless those
+  /// are equal, every link is perfectly calibrated.
   [[nodiscard]] ValueRange compute_static_error_ns(int start_s, int end_s) const;
-  /// Returns descending times, which are dense before `end_s` and before each rise of a slack.
+  /// Returns descending times, which are dense before `end_s` and before each rise of a slack or
+  /// loss of a reference.
   [[nodiscard]] std::vector<int> list_knot_times(int start_s, int end_s) const;
-  [[nodiscard]] std::optional<ValueRange> solve_program(int start_s, int end_s) const;
+  /// Returns the errors at each second from `first_s` to `last_s`, given the packets since
+  /// `start_s`, or none if those are contradictory.
+  [[nodiscard]] ErrorsByTime solve_program(int start_s, int first_s, int last_s) const;
+  [[nodiscard]] std::vector<Step> build_program(int start_s, const std::vector<int>& times_s,
+                                                PhaseProgram& program) const;
 
   double budget_ns_;
+  double max_work_;
   std::size_t node_index_;  ///< Into `clocks_`.
   std::vector<Clock> clocks_;
   std::vector<Link> links_;
-  std::map<int, ValueRange> cached_errors_ns_;  ///< By time.
+  ErrorsByTime cached_errors_ns_;
 };
 
 }  // namespace synctree::lab

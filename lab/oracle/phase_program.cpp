@@ -1,5 +1,7 @@
 #include "lab/oracle/phase_program.hpp"
 
+#include <algorithm>
+
 namespace synctree::lab {
 
 Knot PhaseProgram::add_knot(double time_s, const OscillatorLimits& limits) {
@@ -40,16 +42,19 @@ void PhaseProgram::limit_advance(const Knot& earlier, const Knot& later,
                                  const OscillatorLimits& limits) {
   const double advance_ns =
       (limits.max_offset_ppb + limits.max_wander_ppb) * (later.time_s - earlier.time_s);
-  limit_difference(later, earlier, {-advance_ns, advance_ns});
+  add_row({{later.phase_column, 1}, {earlier.phase_column, -1}}, {-advance_ns, advance_ns});
 }
 
 void PhaseProgram::limit_phase(const Knot& knot, ValueRange phase_ns) {
   set_column_range(knot.phase_column, phase_ns);
 }
 
-void PhaseProgram::limit_difference(const Knot& minuend, const Knot& subtrahend,
-                                    ValueRange difference_ns) {
-  add_row({{minuend.phase_column, 1}, {subtrahend.phase_column, -1}}, difference_ns);
+Term PhaseProgram::get_asymmetry_term(std::size_t sender, std::size_t receiver,
+                                      double round_trip_ns) {
+  const auto [entry, is_new] =
+      asymmetry_columns_.try_emplace({std::minmax(sender, receiver), round_trip_ns});
+  if (is_new) entry->second = add_column();
+  return {entry->second, sender < receiver ? 1.0 : -1.0};
 }
 
 }  // namespace synctree::lab

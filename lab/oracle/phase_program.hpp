@@ -1,6 +1,8 @@
 // A linear program over the phases of clocks that keep their declared limits.
 #pragma once
 
+#include <map>
+
 #include "core/limits.hpp"
 #include "lab/oracle/linear_program.hpp"
 
@@ -29,8 +31,12 @@ class PhaseProgram : public LinearProgram {
   /// Limits only the mean rate between `earlier` and `later`.
   void limit_advance(const Knot& earlier, const Knot& later, const OscillatorLimits& limits);
   void limit_phase(const Knot& knot, ValueRange phase_ns);
-  /// Limits the phase of `minuend` minus the phase of `subtrahend`.
-  void limit_difference(const Knot& minuend, const Knot& subtrahend, ValueRange difference_ns);
+  /// Returns the unknown asymmetry from `sender` to `receiver` on the route with `round_trip_ns`.
+  [[nodiscard]] Term get_asymmetry_term(std::size_t sender, std::size_t receiver,
+                                        double round_trip_ns);
+
+ private:
+  std::map<std::pair<std::pair<std::size_t, std::size_t>, double>, int> asymmetry_columns_;
 };
 
 }  // namespace synctree::lab

@@ -73,10 +73,10 @@ TEST(DetectabilityTest, SolverFailureIsUndecided) {
   EXPECT_EQ(judge_read(scenario, kRadio, 99s, 0).detectability, kUndecided);
 }
 
-TEST(DetectabilityTest, MissingLockIsDetectableWithoutAContradiction) {
+TEST(DetectabilityTest, MissingLockIsNeverUndetectable) {
   CheckResult result{.liveness_misses = {{{Promise::kRecovery, kRelay, 50s}, {0s, 60s}}}};
   const Scenario scenario = make_chain(kRelayStep);
-  EXPECT_EQ(judge_detectability(scenario, {}, result).at(0).detectability, kDetectable);
+  EXPECT_EQ(judge_detectability(scenario, {}, result).at(0).detectability, kNoLock);
   result.liveness_misses.front().exceeds_bound = true;
   EXPECT_EQ(judge_detectability(scenario, {}, result).at(0).detectability, kUndetectable);
 }

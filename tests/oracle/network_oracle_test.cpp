@@ -14,11 +14,12 @@ constexpr double kToleranceNs = 10;
 constexpr const char* kTwoWayQueue =
     R"({ at_s = 100, action = "set_burst", nodes = ["relay"], burst_down = "queue", burst_up = "queue" })";
 
-NetworkOracle make_oracle(const Scenario& scenario, NodeIndex node) {
+NetworkOracle make_oracle(const Scenario& scenario, NodeIndex node,
+                          double max_work = kMaxSolverWork) {
   DelayRecord record(scenario, {node});
   std::ignore = simulate_scenario(
       scenario, {.observe_delay = std::bind_front(&DelayRecord::record_delay, &record)});
-  return {scenario, record, node};
+  return {scenario, record, node, max_work};
 }
 
 auto is_range(double low_ns, double high_ns) {
@@ -77,6 +78,35 @@ TEST(NetworkOracleTest, SurveyedFloorTakesOneWindowAtBootAndOnALongerRoute) {
   EXPECT_THAT(oracle.compute_error_ns(65), has_radius(240));
   EXPECT_THAT(oracle.compute_error_ns(155), has_radius(240 + 10 * 55));
   EXPECT_THAT(oracle.compute_error_ns(165), has_radius(240));
+}
+
+TEST(NetworkOracleTest, SolverFailureLeavesABoundThatExcusesNothing) {
+  const NetworkOracle oracle = make_oracle(make_chain(kTwoWayQueue), kRadio, 0);
+  EXPECT_THAT(oracle.compute_error_ns(200), has_radius(440));
+}
+
+TEST(NetworkOracleTest, BackwardScanAgreesWithSingleQueries) {
+  Scenario scenario = make_chain(kTwoWayQueue);
+  scenario.events.front().span.end = 150s;
+  NetworkOracle oracle = make_oracle(scenario, kRadio);
+  for (int time_s = 155; time_s > 120; --time_s) {
+    EXPECT_EQ(oracle.is_over_budget(time_s, SteeredTo::kTrueTime), time_s > 145 && time_s <= 150)
+        << time_s;
+  }
+}
+
+TEST(NetworkOracleTest, LocalReferenceNarrowsTheBoundAndCalibratesALink) {
+  Scenario scenario = make_chain("");
+  scenario.events.push_back(
+      {.action = EventAction::kReferenceLoss, .span = {100001ms}, .nodes = {kRelay}});
+  scenario.nodes[kRelay].events = {0};
+  scenario.nodes[kRelay].gnss_error_ns = 0;
+  PathLimits& declared = scenario.link_classes.front().declared;
+  declared.max_asymmetry_ns.reset();
+  EXPECT_THAT(make_oracle(scenario, kRelay).compute_error_ns(200), has_radius(10 * 100));
+  declared.max_asymmetry_change_ns = 100;
+  // The grandmaster's error counts when calibrating and in use.
+  EXPECT_THAT(make_oracle(scenario, kRelay).compute_error_ns(200), has_radius(100 + 2 * 40));
 }
 
 TEST(LivenessOracleTest, MissInAStandingQueueIsUnavoidable) {
