@@ -123,10 +123,17 @@ class ClockSet {
             assurance_};
   }
 
-  /// Returns whether this set has a higher assurance than `other`, and its times to within 1 ns.
+  /// Returns whether this set contains the times of `other` at its anchor, to within 1 ns.
+  [[nodiscard]] bool covers_times(const ClockSet& other) const {
+    return extrapolate(other.anchor_)
+        .compute_error_ns(other.origin_)
+        .widen(1)
+        .covers(other.error_ns_);
+  }
+
+  /// Returns whether this set has a higher assurance than `other`, and no other times.
   [[nodiscard]] bool supersedes(const ClockSet& other) const {
-    return assurance_ > other.assurance_ &&
-           other.extrapolate(anchor_).compute_error_ns(origin_).widen(1).covers(error_ns_);
+    return assurance_ > other.assurance_ && other.covers_times(*this);
   }
 
   /// Empty if the sets are disjoint. A set that narrows nothing does not lower the assurance.

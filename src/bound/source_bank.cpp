@@ -56,7 +56,7 @@ void SourceBank::process_source_events() {
       ++state_.withdrawal_count;
     }
     has_new_suspect |= is_newly_suspect;
-    has_suspect_ |= source->is_suspect();
+    has_suspect_ |= source->is_suspect() || (had_suspect && source->contradicted_set_);
   }
   for (SourceBound* source : sources_) {
     if (has_wrong_set && source->link_) source->link_->roll_back_calibration();
@@ -72,7 +72,9 @@ void SourceBank::process_source_events() {
 void SourceBank::compare_with_checkpoint(Instant now) {
   for (SourceBound* source : sources_) {
     if (!std::exchange(source->is_updated_, false) || !source->polygon_) continue;
-    if (!source->get_set().value().overlaps(history_.value().get_checkpoint().set)) {
+    const Checkpoint& checkpoint = history_.value().get_checkpoint();
+    if (source->floor_change_time_ < checkpoint.time) source->earlier_floors_ns_.reset();
+    if (!source->get_set().value().overlaps(checkpoint.set)) {
       source->mark_suspect(now.monotonic, FalsetickerReason::kMissedCheckpoint);
     } else if (source->get_falseticker_reason() == FalsetickerReason::kBrokenLimits &&
                now.monotonic >= source->set_start_ + kHorizon) {
@@ -117,12 +119,14 @@ int SourceBank::count_current(bool is_suspect) const {
   }));
 }
 
-bool SourceBank::has_vote(MonotonicTime now, const SourceBound& source) const {
-  const MonotonicTime checkpoint_time = history_.value().get_checkpoint().time;
-  return source.is_current() && source.is_suspect() &&
-         source.floor_change_time_ < checkpoint_time &&
-         (source.state_.steps_removed == 0 ||
-          now - std::chrono::seconds{source.served_.lock_age_s + 1LL} < checkpoint_time);
+// A change of route can move all links alike, but only as far as it changes their floors.
+bool SourceBank::may_be_rerouted(const SourceBound& suspect) const {
+  if (!suspect.earlier_floors_ns_) return false;
+  const double change_ns = suspect.earlier_floors_ns_->shift(-suspect.floor_ns_).get_magnitude();
+  const TimeSet& set = suspect.get_set().value();
+  const ReferenceTime origin = set.compute_midpoint().time;
+  return set.compute_error_ns(origin).widen(change_ns).overlaps(
+      compute_checkpoint(set.get_anchor()).value().compute_error_ns(origin));
 }
 
 // Rule 5, and the majority of first sets of rule 7.
@@ -135,10 +139,13 @@ void SourceBank::update_adoption(Instant now) {
   int voter_count = 0;
   bool spans_grandmasters = false;
   bool are_all_relays = true;
+  bool excludes_rerouting = false;
+  int witness_count = 0;
   bool is_confirmed = false;
   for (const SourceBound* source : sources_) {
     const SourceRecord& voter = source->state_;
-    if (!has_vote(now.monotonic, *source) || (truechimer_count > 0 && !voter.is_first_set))
+    if (!source->is_current() || !source->is_suspect() || source->has_refuted_floor_ ||
+        (truechimer_count > 0 && !voter.is_first_set))
       continue;
     const TimeSet set = voter.set.value().extrapolate(now.oscillator);
     if (voter_count++ == 0) {
@@ -149,18 +156,27 @@ void SourceBank::update_adoption(Instant now) {
     hull = hull.value_or(set).compute_hull(set);
     spans_grandmasters |= voter.grandmaster != grandmaster;
     are_all_relays &= voter.steps_removed > 0;
-    is_confirmed |= source->served_.is_confirmed;
     agreement_start_ = std::max(agreement_start_, source->set_start_);
+    if (may_be_rerouted(*source)) continue;
+    excludes_rerouting = true;
+    // A relay that first locked after the checkpoint only repeats its grandmaster.
+    if (now.monotonic - std::chrono::seconds{source->served_.lock_age_s + 1LL} <
+        history_.value().get_checkpoint().time) {
+      ++witness_count;
+      is_confirmed |= source->served_.is_confirmed;
+    }
   }
   const bool is_agreed =
-      common && (spans_grandmasters || are_all_relays) &&
+      common && excludes_rerouting &&
+      (spans_grandmasters || (are_all_relays && witness_count > 0)) &&
       (truechimer_count == 0 || 2 * voter_count > truechimer_count + suspect_count);
   const bool was_published = agreed_set_.has_value();
   agreed_set_ = is_agreed && spans_grandmasters && truechimer_count == 0 ? hull : std::nullopt;
   if (was_published && !agreed_set_) ++state_.withdrawal_count;
   update_timer(agreement_start_, now.monotonic, is_agreed);
   update_timer(timeout_start_, now.monotonic, truechimer_count == 0 && suspect_count > 0);
-  if (agreement_start_ <= now.monotonic - kHorizon && (is_confirmed || voter_count > 1)) {
+  if (agreement_start_ <= now.monotonic - kHorizon &&
+      (spans_grandmasters || is_confirmed || witness_count > 1)) {
     adopt_set(now.monotonic, hull.value());
   } else if (timeout_start_ <= now.monotonic - kAdoptionTimeout) {
     adopt_suspect(now);
@@ -182,6 +198,7 @@ void SourceBank::adopt_set(MonotonicTime now, const TimeSet& set) {
   ++adoption_count_;
   for (SourceBound* source : sources_) {
     source->state_.is_first_set = false;
+    source->contradicted_set_.reset();
     if (!source->is_answering_ || !source->polygon_) {
       // Its set is as old as the checkpoint that has just proved wrong.
       source->discard_set();
@@ -232,6 +249,7 @@ std::optional<TimeSet> SourceBank::find_cover(OscillatorTime now, SourceBound& o
   } else if (may_narrow(origin)) {
     cover = origin.inherited_cover_;
   }
+  if (!cover && origin.contradicted_set_) cover = origin.get_set();
   if (!cover || origin.is_cover_dismissed_) return std::nullopt;
   cover = cover->extrapolate(now);
   if (origin.is_suspect() && origin.state_.is_first_set && origin.is_current() &&
@@ -247,6 +265,19 @@ std::optional<TimeSet> SourceBank::find_cover(OscillatorTime now, SourceBound& o
     }
   }
   return cover;
+}
+
+// Agreement does not show which side of a contradiction was wrong. If it was the node, its earlier
+// sets are false, and can narrow later ones for minutes without emptying them. So the cover
+// outlasts its cause, until those sets have grown too wide to matter.
+void SourceBank::update_contradicted_set(SourceBound& origin, const TimeSet& own_set,
+                                         const std::optional<TimeSet>& cover) {
+  std::optional<TimeSet>& set = origin.contradicted_set_;
+  if (cover && (origin.is_suspect() || origin.served_.followed_time)) {
+    if (!set) set = own_set;
+  } else if (set && (!cover || set->covers_times(*cover))) {
+    set.reset();
+  }
 }
 
 // A link never calibrates itself, not even through a parent whose time came back over that link.
@@ -292,6 +323,7 @@ std::optional<TimeVerdict> SourceBank::decide_time(Instant now, const SourceBoun
 
   for (SourceBound* source : sources_) {
     const std::optional<TimeSet> cover = find_cover(now.oscillator, *source);
+    update_contradicted_set(*source, own_set, cover);
     if (!cover) continue;
     served.time = served.time.compute_hull(*cover);
     has_alarm_ |= !own_set.overlaps(*cover) || count_current(false) == 0;

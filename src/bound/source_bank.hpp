@@ -72,7 +72,7 @@ class SourceBank {
   void compare_with_checkpoint(Instant now);
   void update_adoption(Instant now);
   void adopt_set(MonotonicTime now, const TimeSet& set);
-  [[nodiscard]] bool has_vote(MonotonicTime now, const SourceBound& source) const;
+  [[nodiscard]] bool may_be_rerouted(const SourceBound& suspect) const;
   [[nodiscard]] int count_current(bool is_suspect) const;
 
   void describe_active_source(Instant now, const SourceBound* active, const TimeSet& own_set,
@@ -83,6 +83,8 @@ class SourceBank {
   [[nodiscard]] TimeSet intersect_truechimers(MonotonicTime now, TimeSet set,
                                               const SourceBound* active);
   [[nodiscard]] std::optional<TimeSet> find_cover(OscillatorTime now, SourceBound& origin) const;
+  static void update_contradicted_set(SourceBound& origin, const TimeSet& own_set,
+                                      const std::optional<TimeSet>& cover);
 
   bool is_relay_;
   bool has_majority_ = false;

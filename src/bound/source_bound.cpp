@@ -42,8 +42,13 @@ void SourceBound::update_set(Instant now, const ServedTime& served,
   }
   if (update_value(refutation_count_, link.get_refutation_count())) withdraw_set();
   const std::optional<LinkSet> link_cover = link.compute_cover(now.oscillator);
-  if (update_value(floor_change_count_, link.get_floor_change_count()) || link_cover)
+  if (update_value(floor_change_count_, link.get_floor_change_count()) || link_cover) {
     floor_change_time_ = now.monotonic;
+    const Interval floor_ns{floor_ns_, floor_ns_};
+    earlier_floors_ns_ = floor_ns.compute_hull(earlier_floors_ns_.value_or(floor_ns));
+  }
+  has_refuted_floor_ = link_cover.has_value();
+  if (!link_cover) floor_ns_ = link.get_floor_ns();
   if (state_.withdrawal_count && state_.withdrawal_count != served.withdrawal_count) withdraw_set();
   state_.withdrawal_count = served.withdrawal_count;
 
@@ -122,6 +127,7 @@ void SourceBound::discard_set() {
   state_.set.reset();
   inherited_cover_.reset();
   followed_set_.reset();
+  contradicted_set_.reset();
 }
 
 std::optional<TimeSet> SourceBound::compute_recent_set(OscillatorTime now) const {

@@ -93,6 +93,7 @@ class SourceBound {
   SourceRecord state_;
   bool is_answering_ = false;
   bool has_lease_ = false;
+  bool has_refuted_floor_ = false;
   // Events that the bank has not processed yet.
   bool is_updated_ = false;
   bool is_withdrawn_ = false;
@@ -106,10 +107,14 @@ class SourceBound {
   MonotonicTime suspicion_time_ = MonotonicTime::min();
   MonotonicTime break_time_ = MonotonicTime::min();
   MonotonicTime floor_change_time_ = MonotonicTime::min();
+  double floor_ns_ = 0;                        ///< At the last update without a refuted floor.
+  std::optional<Interval> earlier_floors_ns_;  ///< Those that changed since the checkpoint.
   /// What a node that uses this source must cover: the parent's suspects, and a refuted survey.
   std::optional<TimeSet> inherited_cover_;
   /// The time that the parent follows, while it serves a wider set.
   std::optional<TimeSet> followed_set_;
+  /// The node's set when this source or its parent reported a contradiction.
+  std::optional<TimeSet> contradicted_set_;
   ServedTime served_;
   OscillatorLimits local_limits_;
   std::optional<Interval> stored_survey_ns_;

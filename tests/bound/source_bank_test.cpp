@@ -246,6 +246,60 @@ TEST_F(SourceBankTest, LinkWhoseFloorChangedHasNoVote) {
   EXPECT_TRUE(covers_both(20us));
 }
 
+TEST_F(SourceBankTest, LinkVotesIfItsFloorChangedByLessThanItDisagrees) {
+  add_grandmaster();
+  add_grandmaster();
+  run_for(60s);
+  for (Parent& parent : parents) parent.delays = {kDelay - 400ns, kDelay - 400ns};
+  run_for(5s);
+  local_phase += kStep;
+  run_for(150s);
+  EXPECT_EQ(bank.get_adoption_count(), 1);
+  EXPECT_TRUE(is_narrow_and_true());
+}
+
+TEST_F(SourceBankTest, RelayThatLockedAfterTheCheckpointRepresentsItsGrandmaster) {
+  add_parent(2, 0);
+  add_relay().served.lock_age_s = 0;
+  run_for(60s);
+  local_phase += kStep;
+  run_for(kHorizon + 2s);
+  EXPECT_EQ(bank.get_adoption_count(), 1);
+  EXPECT_TRUE(is_narrow_and_true());
+}
+
+TEST_F(SourceBankTest, SetsOlderThanAClearedSuspicionNarrowNothing) {
+  Parent& parent = add_relay();
+  Parent& queued_parent = add_relay();
+  run_for(60s);
+  queued_parent.delays = {kDelay + 1ms, kDelay + 1ms};
+  // The upstream packets show the step. The downstream queue leaves the old time possible.
+  parent.delays[kDownstream] += 1ms;
+  local_phase += 20us;
+  run_for(2 * kPeriod);
+  parent.delays[kUpstream] += 1ms;
+  ++parent.served.withdrawal_count;
+  parent.bound.get_link().value().reset_phase();
+  run_for(kHorizon + 2s);
+  EXPECT_FALSE(parent.bound.is_suspect());
+  EXPECT_TRUE(get_error_ns().contains(0));
+}
+
+TEST_F(SourceBankTest, CheckpointOlderThanAParentsCoverNarrowsNothing) {
+  Parent& relay = add_relay();
+  relay.error = 20us;
+  run_for(60s);
+  relay.delays = {kDelay + 1ms, kDelay + 1ms};
+  relay.bound.get_link().value().reset_phase();
+  relay.suspect_error = 0s;
+  ++relay.served.withdrawal_count;
+  run_for(kHorizon);
+  relay.suspect_error.reset();
+  relay.error = 0s;
+  run_for(1s);
+  EXPECT_TRUE(get_error_ns().contains(0));
+}
+
 TEST_F(SourceBankTest, ShorterSymmetricRouteIsSurveyedWithinTheBound) {
   Parent& relay = add_relay();
   run_for(60s);
