@@ -158,22 +158,28 @@ TEST_P(OscillatorResetTest, FailsReadsUntilTheNextEpochLocks) {
   EXPECT_EQ(reading.epoch, 1);
 }
 
-TEST_P(OscillatorResetTest, FailsReadsOfAFreeRunningNodesParentUntilTheWriterDetectsIt) {
+TEST_P(OscillatorResetTest, FailsReadsOfAFreeRunningNodesParentUntilTheNextEpoch) {
   oscillator_kind = OscillatorKind::kRealtime;
   writer_clock_offset = -GetParam();
   PageWriter writer = open_writer();
-  for (int published_count = 0; published_count < 2;) {
-    ClockRecord record = make_locked_record();
-    record.has_locked = false;
-    record.parent = 1;
-    if (writer.publish_record(record)) ++published_count;
-    std::this_thread::sleep_for(2 * kActivationDelay);
-  }
+  const auto publish_free_running_records = [&](std::uint32_t epoch) {
+    for (int published_count = 0; published_count < 2;) {
+      ClockRecord record = make_locked_record();
+      record.has_locked = false;
+      record.parent = 1;
+      record.epoch = epoch;
+      if (writer.publish_record(record)) ++published_count;
+      std::this_thread::sleep_for(2 * kActivationDelay);
+    }
+  };
+  publish_free_running_records(0);
   EXPECT_FALSE(writer.detect_oscillator_reset());
   ASSERT_EQ(open_reader(), SYNCTREE_OK);
   EXPECT_EQ(read_page(), SYNCTREE_ERROR_OSCILLATOR_RESET);
   writer_clock_offset = 0s;
   EXPECT_TRUE(writer.detect_oscillator_reset());
+  EXPECT_EQ(read_page(), SYNCTREE_ERROR_OSCILLATOR_RESET);
+  publish_free_running_records(writer.get_record().epoch + 1);
   EXPECT_EQ(read_page(), SYNCTREE_OK);
 }
 
