@@ -162,12 +162,12 @@ TEST_P(OscillatorResetTest, FailsReadsOfAFreeRunningNodesParentUntilTheNextEpoch
   oscillator_kind = OscillatorKind::kRealtime;
   writer_clock_offset = -GetParam();
   PageWriter writer = open_writer();
-  const auto publish_free_running_records = [&](std::uint32_t epoch) {
+  const auto publish_free_running_records = [&](std::uint32_t record_epoch) {
     for (int published_count = 0; published_count < 2;) {
       ClockRecord record = make_locked_record();
       record.has_locked = false;
       record.parent = 1;
-      record.epoch = epoch;
+      record.epoch = record_epoch;
       if (writer.publish_record(record)) ++published_count;
       std::this_thread::sleep_for(2 * kActivationDelay);
     }
