@@ -55,3 +55,20 @@ Link-days of 8 with the truth outside the set, each change on top of the one abo
 With a crystal, the only blocks that held an unqueued packet of both directions were the skipped ones.
 The first version of the last row also counted single exchanges. After a link has broken, their bias
 rests on a rate limit of 1,000 ppm, and a route that was 16 µs longer was never followed.
+
+## Clusters above the floor
+
+The unexplained `frequency` violation (`simulate`, seed 880001, index 186851) had two parallel routes, 3.9 µs apart, and 0.5% of
+unqueued packets. Its survey followed a longer route that did not exist: a few equal gaps give a narrow margin, whichever route
+they took. A lower gap then widened the margin and the floor fell, so nothing refuted it. Constraints from the false floor
+were committed 27 s later. One of 12,000 other seeds failed too.
+
+A constant queue makes the same cluster. With one of 2 µs that stands 83% of the time, 1.4% of unqueued packets, and 16 links for 300 s:
+
+| Each change on top of the one above | Unsafe runs of 160 |
+|---|---|
+| 0.5.0 | 52 |
+| The lowest rank is 20, not 6; a gap below any earlier floor refutes; one packet commits | 54 |
+| A longer route needs four times the exchanges that first showed it | 5 |
+
+The rank costs lock where unqueued packets are rare: avoidable `availability` misses in 4,000 surveyed schedules rose from 40 to 54.

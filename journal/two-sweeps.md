@@ -100,8 +100,8 @@ of a truechimer, the direction of flow between relays, the first dropped contrad
 | | 1 `traceability` | A relay served a new grandmaster 15 ms before its page showed it, and the lab missed the page's last records at a power cycle | The identity waits for the page, and `simulate` reads the page just before a power cycle. `run` still can miss those records |
 | Seeds 880001 and 990001, stopped early | 12 `bound` | The same frame, in the standard exchange | Periodic Sync walks too |
 | | 2 `traceability`, 1 `loop` | The missed records: the relay had changed parent, and the checker still saw the old edge | All three pass with the extra read |
-| | 1 `frequency`, 59 ppb against 50 | A surveyed link through two switches at 93% load, just after a new survey. Probably a survey miss; not confirmed | Open (seed 880001, index 186851) |
-| Seed 660001, 1,000,000 | 1 `bound` | That frame, with a third party's Sync, whose phase the client cannot move | Open. A random walk of the granted rate is not possible; a new grant might restart the phase |
+| | 1 `frequency`, 59 ppb against 50 | A surveyed link through two switches at 93% load, just after a new survey. It followed a longer route that did not exist | [Fixed](survey-tails.md#clusters-above-the-floor) |
+| Seed 660001, 1,000,000 | 1 `bound` | That frame, with a third party's Sync, whose phase the client cannot move | [Fixed](slot-waits.md) |
 
 The new random draws also failed three tests that had passed by their seeds:
 

@@ -11,7 +11,8 @@ namespace {
 constexpr double kTailExponent = 4;
 /// The probability that the margin from one rank and block size is too small, at that exponent.
 constexpr double kMissProbability = 1e-6;
-constexpr std::size_t kMinRank = 6;
+/// Fewer equal gaps can all be from the longer of two parallel routes.
+constexpr std::size_t kMinRank = 20;
 constexpr std::size_t kMaxRank = 32;
 /// Equal gaps may differ by the timestamp resolution, taken as this share of a sample's error.
 constexpr double kResolutionShare = 0.25;
@@ -22,6 +23,8 @@ constexpr double kMaxSilentWindowShare = 0.01;
 /// A margin falls fastest until the highest rank is in the lowest third of the largest blocks.
 constexpr std::size_t kConvergedExchangeCount = 3 * kMaxRank * 256;
 constexpr std::size_t kCandidatesPerSurvey = 4;
+/// A link tests candidates all day, so a longer route needs this many times the evidence.
+constexpr std::size_t kRiseConfirmationFactor = 4;
 constexpr std::size_t kExchangesPerFloorUpdate = 16;
 
 // With x(k) the k-th lowest queueing delay, (x(1) / x(k))^exponent is Beta(1, k - 1) at any scale.
@@ -100,12 +103,17 @@ SurveyEvent FloorSurvey::add_exchange(const PerDirection<Sample>& samples, Durat
   if (block_.size() == kBlockSizes.back()) block_.clear();
   if (block_.empty()) block_origin_ = samples[kUpstream];
   block_.push_back(make_exchange(samples, block_origin_, path_));
+  // Delay_Resp meets the open slot of a link even if a periodic Sync never does.
+  const double response_time_ns = to_nanoseconds(samples[kDownstream].response_time);
+  visit_surveys([&](Survey& survey) {
+    survey.lowest_gap_ns = std::min(survey.lowest_gap_ns, response_time_ns);
+  });
 
   for (std::size_t index = 0; index < kBlockSizes.size(); ++index) {
     if (block_.size() % kBlockSizes[index] != 0) break;
     const std::span<const Exchange> block = std::span(block_).last(kBlockSizes[index]);
     const RoundTrip round_trip = fit_round_trip(block, limits);
-    if (floor_ns_ > 0 && round_trip.gap_ns + 2 * sample_error_ns_ < floor_ns_)
+    if (highest_floor_ns_ > 0 && round_trip.gap_ns + 2 * sample_error_ns_ < highest_floor_ns_)
       return SurveyEvent::kRefutedFloor;
     lowest_gap_ns_ = std::min(lowest_gap_ns_, round_trip.gap_ns);
     visit_surveys([&](Survey& survey) { survey.add_round_trip(index, round_trip); });
@@ -144,14 +152,22 @@ void FloorSurvey::count_exchange(OscillatorTime time, Duration period) {
 SurveyEvent FloorSurvey::update_floor() {
   SurveyEvent event = SurveyEvent::kNone;
   const double resolution_ns = kResolutionShare * sample_error_ns_;
-  while (!candidates_.empty() && candidates_[0].counted_exchange_count >= kSurveyExchangeCount) {
-    // A complete survey that lies above the current one has measured a longer route.
-    if (!current_ || (path_.floor_window_s &&
-                      std::min(candidates_[0].compute_floor_ns(resolution_ns),
-                               candidates_[0].lowest_unbiased_gap_ns) > current_->lowest_gap_ns)) {
-      if (current_) event = SurveyEvent::kLongerRoute;
-      current_ = std::move(candidates_[0]);
+  for (Survey& candidate : candidates_) {
+    // A survey that lies above the current one is measuring a longer route.
+    const bool is_above = current_ && path_.floor_window_s &&
+                          std::min(candidate.compute_floor_ns(resolution_ns),
+                                   candidate.lowest_unbiased_gap_ns) > current_->lowest_gap_ns;
+    if (!is_above) {
+      candidate.rise_count = 0;
+    } else if (candidate.rise_count == 0) {
+      candidate.rise_count = candidate.exchange_count;
     }
+  }
+  while (!candidates_.empty() && candidates_[0].counted_exchange_count >= kSurveyExchangeCount &&
+         candidates_[0].exchange_count >= kRiseConfirmationFactor * candidates_[0].rise_count &&
+         event == SurveyEvent::kNone) {
+    if (candidates_[0].rise_count > 0) event = SurveyEvent::kLongerRoute;
+    if (!current_ || event == SurveyEvent::kLongerRoute) current_ = std::move(candidates_[0]);
     candidates_.erase(candidates_.begin());
   }
   if (!candidates_.empty() &&
@@ -160,9 +176,12 @@ SurveyEvent FloorSurvey::update_floor() {
         candidates_[0].lowest_gap_ns - candidates_[0].compute_floor_ns(resolution_ns);
   }
   floor_ns_ = current_ ? current_->compute_floor_ns(resolution_ns) : 0;
-  if (stored_range_ns_ && stored_range_ns_->widen(2 * sample_error_ns_).contains(lowest_gap_ns_)) {
-    floor_ns_ = std::max(floor_ns_, std::min(stored_range_ns_->low, lowest_gap_ns_));
+  if (stored_range_ns_) {
+    const Interval near_ns{stored_range_ns_->low, stored_range_ns_->high + kNearFloorNs};
+    if (near_ns.widen(2 * sample_error_ns_).contains(lowest_gap_ns_))
+      floor_ns_ = std::max(floor_ns_, std::min(near_ns.low, lowest_gap_ns_));
   }
+  highest_floor_ns_ = std::max(highest_floor_ns_, floor_ns_);
   return event;
 }
 

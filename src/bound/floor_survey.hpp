@@ -35,6 +35,8 @@ class FloorSurvey {
     block_.clear();
     previous_time_.reset();
   }
+  /// Discards the incomplete surveys, because their packets could not reach the floor.
+  void discard_candidates() { candidates_.clear(); }
 
   [[nodiscard]] Duration get_window() const { return from_seconds(window_s_); }
   /// Returns 0 until a survey is complete.
@@ -49,7 +51,7 @@ class FloorSurvey {
 
   /// Returns the interval from the floor to the lowest gap; empty without a floor.
   [[nodiscard]] std::optional<Interval> export_range_ns() const;
-  /// Takes an exported range. Its floor applies while the lowest new gap is within the range.
+  /// Takes an exported range. Its floor applies while the lowest new gap is near the range.
   void restore_range(std::optional<Interval> range_ns) { stored_range_ns_ = range_ns; }
 
  private:
@@ -60,13 +62,13 @@ class FloorSurvey {
   struct Survey {
     double duration_s = 0;
     std::size_t exchange_count = 0;
+    std::size_t rise_count = 0;  ///< `exchange_count` when it rose above the current survey, or 0.
     double counted_exchange_count = 0;  ///< Those in runs of at least one window.
     double run_duration_s = 0;
     double uncounted_exchange_count = 0;  ///< Of the current run.
     double lowest_gap_ns = kInfinity;
     double lowest_unbiased_gap_ns = kInfinity;  ///< Each gap less its bias.
-                                                /// For each block size, in ascending order.
-    std::array<std::vector<RoundTrip>, kBlockSizes.size()> lowest_round_trips;
+    std::array<std::vector<RoundTrip>, kBlockSizes.size()> lowest_round_trips;  ///< Ascending.
 
     void count_exchange(double elapsed_s, bool continues_run, double window_s);
     void add_round_trip(std::size_t size_index, RoundTrip round_trip);
@@ -81,9 +83,9 @@ class FloorSurvey {
   double window_s_;
   double sample_error_ns_;
   double floor_ns_ = 0;
-  double candidate_margin_ns_ =
-      0;  ///< Of the oldest candidate, once it has a quarter of its exchanges.
-
+  double highest_floor_ns_ = 0;  ///< A floor can fall, but the set keeps its constraints.
+  /// Of the oldest candidate, once it has a quarter of its exchanges.
+  double candidate_margin_ns_ = 0;
   double lowest_gap_ns_ = kInfinity;  ///< Of all exchanges.
   double queued_duration_s_ = 0;      ///< Since the last round trip near the floor.
   std::optional<Interval> stored_range_ns_;

@@ -144,12 +144,14 @@ void LinkBound::process_exchange(std::span<const Sample> samples, AcceptedSample
     accepted.clear();
     break_link();
   }
-  if (!std::ranges::all_of(samples, [&](const Sample& sample) { return apply_sample(sample); })) {
+  if (!std::ranges::all_of(samples, [&](const Sample& sample) { return apply_sample(sample); }) ||
+      (surveyed_set_ && !surveyed_set_->commit_exchange())) {
     accepted.clear();
     return break_link();
   }
   accepted.insert(accepted.end(), samples.rbegin(), samples.rend());
   exchange_time_ = time;
+  if (survey_ && detect_slot_wait(samples.front())) survey_->discard_candidates();
   if (!round_trip_ns) return;
   lowest_round_trip_ns_ = std::min(lowest_round_trip_ns_.value_or(kUnlimitedNs), *round_trip_ns);
   if (is_recent_set_enabled_) update_recent_set(pair);
@@ -291,14 +293,20 @@ bool LinkBound::apply_sample(const Sample& sample) {
           .supersedes(surveyed_set_->get_set().compute_box(sample.local_time))) {
     surveyed_set_.reset();
   }
-  return !surveyed_set_ ||
-         surveyed_set_->add_constraints(proven, make_surveyed_constraint(sample), exchange_period_);
+  return !surveyed_set_ || surveyed_set_->add_constraints(proven, make_surveyed_constraint(sample));
 }
 
 void LinkBound::update_recent_set(const PerDirection<Sample>& samples) {
   if (!recent_set_) recent_set_ = std::make_unique<PhaseSet<RemoteTime>>(make_prior(samples[0]));
   for (const Sample& sample : samples)
     recent_set_->apply_constraint(make_surveyed_constraint(sample), Assurance::kSurveyed);
+}
+
+// The set's far edge gives a delay that no request's queueing affects.
+bool LinkBound::detect_slot_wait(const Sample& sample) {
+  return sample.transmit_jitter_ns &&
+         slot_waits_.add_sync(proven_set_.value().compute_slack_ns(make_constraint(sample, 0)).high,
+                              *sample.transmit_jitter_ns);
 }
 
 void LinkBound::survey_exchange(const PerDirection<Sample>& samples, double round_trip_ns) {

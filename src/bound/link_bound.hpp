@@ -5,6 +5,7 @@
 
 #include "bound/calibration.hpp"
 #include "bound/floor_survey.hpp"
+#include "bound/slot_wait_detector.hpp"
 #include "bound/surveyed_set.hpp"
 
 namespace synctree {
@@ -107,6 +108,7 @@ class LinkBound {
   void change_floor();
   [[nodiscard]] bool apply_sample(const Sample& sample);
   void update_recent_set(const PerDirection<Sample>& samples);
+  [[nodiscard]] bool detect_slot_wait(const Sample& sample);
   void survey_exchange(const PerDirection<Sample>& samples, double round_trip_ns);
 
   [[nodiscard]] PathLimits widen_correction_limit(PathLimits path) const;
@@ -143,6 +145,7 @@ class LinkBound {
   std::unique_ptr<RefutedFloor> refuted_floor_;
   std::unique_ptr<PhaseSet<RemoteTime>> recent_set_;
   std::optional<PhaseSet<RemoteTime>> proven_set_;
+  SlotWaitDetector slot_waits_;
 };
 
 }  // namespace synctree

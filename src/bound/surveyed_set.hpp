@@ -11,16 +11,18 @@ namespace synctree {
 using LinkConstraint = PhaseSet<RemoteTime>::Constraint;
 
 /// A shorter route that a queue in one direction hides would move the set. So a constraint is
-/// committed only once later packets of the other direction have come near the set's edge.
+/// committed only once a packet of the other direction, in the same exchange or a later one, has
+/// come near the set's edge.
 class SurveyedSet {
  public:
   SurveyedSet(PhaseSet<RemoteTime> proven_set, Duration window)
       : set_(std::move(proven_set)), snapshot_period_(window / kSnapshotsPerWindow) {}
 
-  /// Adds one packet's constraints on the declared and on the surveyed floor. `period` is the time
-  /// between requests. Returns false if the set contradicts a constraint.
-  [[nodiscard]] bool add_constraints(const LinkConstraint& proven, const LinkConstraint& surveyed,
-                                     Duration period);
+  /// Adds one packet's constraints on the declared and on the surveyed floor.
+  /// Returns false if the set contradicts the former.
+  [[nodiscard]] bool add_constraints(const LinkConstraint& proven, const LinkConstraint& surveyed);
+  /// Commits what the packets since the last call confirm. Returns false on a contradiction.
+  [[nodiscard]] bool commit_exchange();
 
   [[nodiscard]] const PhaseSet<RemoteTime>& get_set() const { return set_; }
   /// Returns the set of one window ago, before any change of route that a queue could have hidden.
@@ -30,13 +32,9 @@ class SurveyedSet {
  private:
   static constexpr int kSnapshotsPerWindow = 4;
 
-  struct PendingConstraint {
-    LinkConstraint constraint;
-    int confirmation_count = 0;
-  };
-
   PhaseSet<RemoteTime> set_;
-  PerDirection<std::vector<PendingConstraint>> pending_;
+  PerDirection<std::vector<LinkConstraint>> pending_;
+  PerDirection<bool> is_confirmed_{};
   Duration snapshot_period_;
   boost::circular_buffer<LinkSet> snapshots_{kSnapshotsPerWindow + 1};
 };

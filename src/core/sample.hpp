@@ -3,6 +3,7 @@
 
 #include <array>
 #include <cstdint>
+#include <optional>
 
 #include "core/time.hpp"
 
@@ -31,6 +32,9 @@ struct Sample {
   RemoteTime remote_time;  ///< Moved toward `local_time` by `residence_time`.
   /// The sum of the magnitudes of the packet's correctionField values.
   Duration residence_time{};
+  // Only a third party's Sync has the following, because its phase may be fixed.
+  Duration response_time = Duration::max();   ///< From a recent Delay_Req to its Delay_Resp.
+  std::optional<float> transmit_jitter_ns{};  ///< Positive if the Sync left late.
 };
 
 }  // namespace synctree

@@ -19,12 +19,12 @@ class TickSchedule {
       : random_engine_(random_seed), grid_time_(now + draw_delay(period)), tick_time_(grid_time_) {}
 
   void advance_tick(MonotonicTime now, Duration period) {
-    const Duration grid_step =
-        period + draw_phase_step(period, [this](Duration max) { return draw_delay(max); });
+    const auto draw = [this](Duration max) { return draw_delay(max); };
+    const Duration grid_step = period + draw_phase_step(period, draw);
     // A late wake-up keeps the mean rate; the ticks that a pause missed are skipped.
-    grid_time_ = std::max(grid_time_ + grid_step, now + period / 4);
-    // Intervals stay within the 30% of their mean that IEEE 1588 allows.
-    tick_time_ = grid_time_ + draw_delay(period / 4);
+    grid_time_ = std::max(grid_time_ + grid_step, now - abs(dither_) + period / 4);
+    dither_ = advance_dither(dither_, period, draw);
+    tick_time_ = grid_time_ + abs(dither_);
   }
 
   [[nodiscard]] MonotonicTime get_tick_time() const { return tick_time_; }
@@ -38,6 +38,7 @@ class TickSchedule {
   std::minstd_rand random_engine_;
   MonotonicTime grid_time_;
   MonotonicTime tick_time_;
+  Duration dither_{};
 };
 
 }  // namespace synctree

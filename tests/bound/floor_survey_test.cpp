@@ -168,5 +168,65 @@ TEST(FloorSurveyTest, StoredFloorSkipsTheWindowOnlyIfTheRoundTripMatches) {
   }
 }
 
+TEST(FloorSurveyTest, StoredFloorAppliesLongBeforeItsLowestGapRecurs) {
+  SurveyedLink previous(100);
+  SurveyedLink path(100, 2);
+  previous.draw_jitter_ns = path.draw_jitter_ns = [&](Direction /*direction*/) {
+    return path.random.draw_uniform({0, 10'000});
+  };
+  previous.run_exchanges(1000);
+  path.link.restore_survey(previous.link.get_survey()->export_range_ns());
+  path.run_exchanges(4);
+  EXPECT_TRUE(has_floor(path, kRoundTripNs));
+}
+
+TEST(FloorSurveyTest, SetIsNarrowIfOneDirectionIsRarelyUnqueued) {
+  SurveyedLink path(10);
+  int reply_count = 0;
+  path.draw_jitter_ns = [&](Direction direction) {
+    return direction == kUpstream || ++reply_count % 64 == 32 ? 0 : kQueueNs;
+  };
+  path.run_exchanges(140);
+  EXPECT_TRUE(has_floor(path, kRoundTripNs));
+  EXPECT_LT(path.compute_covered_set().value().get_radius_ns(), 500);
+}
+
+TEST(FloorSurveyTest, FewUnqueuedPacketsOnALongerParallelRouteAreNoFloor) {
+  SurveyedLink path(10);
+  int reply_count = 0;
+  path.draw_jitter_ns = [&](Direction direction) {
+    if (direction == kUpstream) return 0.0;
+    return ++reply_count % 100 == 0 ? 4000 : path.random.draw_uniform({1e4, 1e6});
+  };
+  path.run_exchanges(110);
+  EXPECT_TRUE(has_floor(path, kRoundTripNs, kRoundTripNs));
+}
+
+TEST(FloorSurveyTest, RoundTripBelowAnEarlierFloorRefutesIt) {
+  SurveyedLink path(10);
+  path.run_exchanges(110);
+  const double margin_ns = kRoundTripNs - path.link.get_floor_ns();
+  const auto run_one_exchange = [&](double shortening_ns) {
+    path.draw_jitter_ns = [](Direction /*direction*/) { return 0; };
+    path.run_exchanges(1.0 / 16, -shortening_ns);
+    path.run_exchanges(2, kQueueNs);
+  };
+  // A gap just above the floor widens the margin.
+  run_one_exchange(margin_ns);
+  ASSERT_LT(path.link.get_floor_ns(), kRoundTripNs - 2 * margin_ns);
+  ASSERT_EQ(path.link.get_refutation_count(), 0);
+  run_one_exchange(2 * margin_ns);
+  EXPECT_EQ(path.link.get_refutation_count(), 1);
+}
+
+TEST(FloorSurveyTest, ResponseTimeRevealsASyncThatAlwaysWaitsEquallyLong) {
+  for (const double wait_ns : {0.0, kQueueNs}) {
+    SurveyedLink path(10);
+    path.response_time = round_to_duration(kRoundTripNs + kQueueNs / 2);
+    path.run_exchanges(110, wait_ns);
+    EXPECT_TRUE(has_floor(path, kRoundTripNs, wait_ns > 0 ? kRoundTripNs : 500));
+  }
+}
+
 }  // namespace
 }  // namespace synctree

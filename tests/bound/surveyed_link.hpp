@@ -29,8 +29,10 @@ struct SurveyedLink {
       time_ns += kSecondNs / rate_hz;
       for (const Direction direction : {kUpstream, kDownstream}) {
         const Flight flight{kRoundTripNs / 2 + added_ns[direction] + draw_jitter_ns(direction)};
-        link.add_sample(world.make_sample(
-            direction, time_ns + (direction == kUpstream ? 0 : reply_delay_ns), flight));
+        Sample sample = world.make_sample(
+            direction, time_ns + (direction == kUpstream ? 0 : reply_delay_ns), flight);
+        sample.response_time = response_time;
+        link.add_sample(sample);
       }
       if (!world.is_within(compute_covered_set())) ++miss_count;
     }
@@ -52,6 +54,7 @@ struct SurveyedLink {
   };
   double rate_hz = 16;
   double reply_delay_ns = 1e6;
+  Duration response_time = Duration::max();
   ExactNs time_ns = 0;
   int miss_count = 0;  ///< Exchanges after which the set excluded the truth.
 };

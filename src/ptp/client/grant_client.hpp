@@ -47,6 +47,9 @@ class GrantClient {
   [[nodiscard]] Duration get_announce_period() const {
     return to_period(grants_.front().search.get_granted().value_or(0));
   }
+  [[nodiscard]] Duration get_sync_period() const {
+    return to_period(grants_[1].search.get_granted().value_or(0));
+  }
   /// Returns the format of Delay_Req that has the size of the Sync of this server.
   [[nodiscard]] EventFormat get_event_format() const { return event_format_; }
   /// Returns `rate_hz`, limited to the rate that a third-party server has granted.

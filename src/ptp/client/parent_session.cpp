@@ -16,6 +16,8 @@ constexpr std::size_t kMaxUnconfirmedSampleCount = 2048;
 constexpr Duration kSyncTimeout = 3500ms;
 /// Above this rate, a lease outlasts a chain of nine hops at any phase of the requests.
 constexpr double kMaxAlignedRateHz = 6;
+/// Linux corrects the frequency of the timer clock by up to 500 ppm.
+constexpr double kMaxTimerRatio = 1.0005;
 
 }  // namespace
 
@@ -145,12 +147,17 @@ SampleList ParentSession::handle_announce(MonotonicTime now, const Message& mess
 SampleList ParentSession::handle_sync(MonotonicTime now, const Message& message,
                                       std::optional<OscillatorTime> receive_time) {
   has_two_step_clock_ |= message.type == MessageType::kFollowUp && message.get_correction() > 0ns;
-  const SampleList samples = matcher_.add_sync(now, message, receive_time);
+  SampleList samples = matcher_.add_sync(now, message, receive_time);
   if (samples.empty()) return {};
   sync_expiry_ = now + kSyncTimeout;
   // Only a current reply shows which oscillator epoch the timestamp belongs to.
   if (!reply_ || now >= reply_->get_edge_expiry() || message.source_port != reply_->identity)
     return {};
+  if (reply_->is_third_party) {
+    samples[0].response_time = response_time_;
+    samples[0].transmit_jitter_ns =
+        sync_phase_.add_transmit_time(samples[0].remote_time, grant_client_.get_sync_period());
+  }
   return admit_samples(samples);
 }
 
@@ -181,6 +188,7 @@ MessageResult ParentSession::handle_reply(MonotonicTime now, const Message& mess
     reply_receive_time_ = get_request_receive_time(message);
     lease_age_ = std::chrono::milliseconds{reply.status.lease_age_ms};
   }
+  response_time_ = round_to_duration(to_nanoseconds(now - *request_time) * kMaxTimerRatio);
   losses_.add_reply(now);
   ++exchange_count_;
   return {is_newest, admit_samples(matcher_.add_reply(message, receive_time))};

@@ -10,6 +10,7 @@
 #include "ptp/client/loss_monitor.hpp"
 #include "ptp/client/parent_config.hpp"
 #include "ptp/client/replacement_schedule.hpp"
+#include "ptp/client/sync_phase.hpp"
 
 namespace synctree {
 
@@ -106,7 +107,8 @@ class ParentSession {
   TimestampToken token_prefix_;
   double rate_hz_ = 0;
   double request_credit_ = 1;
-  Duration lease_age_{};  ///< Of the newest reply, until `align_requests` has used it.
+  Duration lease_age_{};      ///< Of the newest reply, until `align_requests` has used it.
+  Duration response_time_{};  ///< Of the last reply; an upper limit on the round trip.
   LossMonitor losses_;
   std::uint16_t sequence_id_;
   std::uint16_t reply_sequence_id_ = 0;  ///< Of `reply_`.
@@ -117,6 +119,7 @@ class ParentSession {
   std::uint64_t exchange_count_ = 0;
   std::uint32_t key_id_ = 0;
   MonotonicTime sync_expiry_ = MonotonicTime::min();
+  SyncPhase sync_phase_;
   ReplacementSchedule replacements_;
   GrantClient grant_client_;
   std::optional<ParentReply> reply_;

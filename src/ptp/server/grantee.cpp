@@ -174,7 +174,7 @@ MonotonicTime Grantee::compute_deadline(MonotonicTime now) const {
   MonotonicTime deadline = compute_removal_time();
   if (receives_announce(now)) deadline = std::min(deadline, next_announce_time);
   if (receives_sync(now))
-    deadline = std::min({deadline, next_sync_time + sync_dither, sync.expiry});
+    deadline = std::min({deadline, next_sync_time + abs(sync_dither), sync.expiry});
   if (delay_resp.is_valid(now)) deadline = std::min(deadline, delay_resp.expiry);
   return deadline;
 }

@@ -67,7 +67,7 @@ struct Grantee {
   [[no_unique_address]] Grant sync;
   std::int8_t sync_shift_count = 0;  ///< Net steps by which `align_sync` has moved the schedule.
   bool is_in_relay_network = false;
-  std::chrono::duration<std::int32_t, std::nano> sync_dither{};  ///< Added to `next_sync_time`.
+  std::chrono::duration<std::int32_t, std::nano> sync_dither{};  ///< Its magnitude delays Sync.
   std::uint32_t surplus_work_rate = 0;                           ///< Maintained by `GrantTable`.
   std::uint32_t slot_index = 0;                                  ///< Maintained by `GrantTable`.
   MonotonicTime next_announce_time;

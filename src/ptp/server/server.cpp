@@ -184,13 +184,16 @@ void Server::handle_timeout(Instant now) {
 // The schedule also runs while the server is not serving, so no grant can outlive its timer.
 void Server::send_due_messages(Instant now, Grantee& grantee) {
   if (grantee.receives_sync(now.monotonic) &&
-      advance_schedule(grantee.next_sync_time, now.monotonic - grantee.sync_dither,
+      advance_schedule(grantee.next_sync_time, now.monotonic - abs(grantee.sync_dither),
                        grantee.compute_sync_period(now.monotonic))) {
-    // IEEE 1588 keeps 90% of the intervals within 30% of the period.
-    grantee.sync_dither = draw_dither(std::min(kDitherRange, grantee.sync.get_period() / 4));
+    const Duration period = grantee.sync.get_period();
+    const auto draw = [this](Duration max) { return draw_dither(max); };
     if (grantee.session) {
-      grantee.next_sync_time += draw_phase_step(grantee.sync.get_period(),
-                                                [this](Duration max) { return draw_dither(max); });
+      grantee.sync_dither = advance_dither(grantee.sync_dither, period, draw);
+      grantee.next_sync_time += draw_phase_step(period, draw);
+    } else {
+      // IEEE 1588 keeps 90% of the intervals within 30% of the period.
+      grantee.sync_dither = draw(std::min(kDitherRange, period / 4));
     }
     if (snapshot_.serving) send_sync(grantee);
   }
