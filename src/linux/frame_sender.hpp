@@ -1,8 +1,11 @@
 // Sends a server's packets as whole Ethernet frames, past the kernel's UDP and IP output.
 #pragma once
 
+#include <boost/container/static_vector.hpp>
+
 #include "linux/next_hop_cache.hpp"
 #include "linux/packet_buffers.hpp"
+#include "linux/packet_ring.hpp"
 #include "linux/transmit_timestamp_table.hpp"
 
 namespace synctree {
@@ -26,45 +29,27 @@ class FrameSender {
 
  private:
   struct PacketSocket {
+    PacketSocket(const RuntimeConfig& config, Channel channel);
+
+    /// Sends the first `count` frames of `ring`. Returns how many were sent.
+    std::size_t send_frames(std::size_t count, bool is_stamped);
+
     FileDescriptor descriptor;
+    PacketRing ring;
     FrameHeader header;        ///< Without the destination.
     MonotonicTime retry_time;  ///< After a failure, the socket is unused until this time.
   };
+  using IndexList = boost::container::static_vector<std::size_t, kBatchCapacity>;
 
-  /// The kernel's virtio_net_hdr, whose header file is not valid C++.
-  struct OffloadHeader {
-    std::uint8_t flags;
-    std::uint8_t segmentation_type;
-    std::uint16_t header_size;
-    std::uint16_t segment_size;
-    std::uint16_t checksum_start;
-    std::uint16_t checksum_offset;
-  };
-
-  struct Frame {
-    struct {
-      OffloadHeader offload;
-      std::array<std::uint8_t, FrameHeader::kMaxSize> header;
-    } prefix;
-    std::array<iovec, 1 + kMaxSegmentCount> parts;
-    std::size_t message_index;
-    alignas(cmsghdr) std::array<std::uint8_t, CMSG_SPACE(sizeof(std::uint32_t))> control;
-  };
-
-  [[nodiscard]] static PacketSocket open_socket(const RuntimeConfig& config, Channel channel);
-  /// Fills `frames_` and `headers_` for the messages that need no UDP socket. Returns their number.
-  [[nodiscard]] std::size_t build_frames(FrameHeader header, const SendBatch& batch,
-                                         MonotonicTime now);
-  void build_frame(std::size_t frame_index, const FrameHeader& header,
-                   std::span<const iovec> segments);
+  /// Writes a frame for each message that needs no UDP socket. Returns their indexes in `batch`.
+  [[nodiscard]] IndexList write_frames(const PacketSocket& socket, const SendBatch& batch,
+                                       MonotonicTime now) const;
 
   PacketSocket event_socket_;
   PacketSocket general_socket_;
   int timestamping_flags_;
   TransmitTimestampTable timestamp_table_{TransmitTimestampTable::kServerCapacity};
   NextHopCache next_hops_{std::random_device{}()};
-  std::array<Frame, kBatchCapacity> frames_{};
-  std::array<mmsghdr, kBatchCapacity> headers_{};
 };
 
 }  // namespace synctree

@@ -33,7 +33,7 @@ void wait_for_raw_batch(RecordingPort& sender, RecordingPort& receiver) {
 
 TEST(FrameSenderDeathTest, SendsStampedFramesAfterOneUdpPacket) {
   for (const Endpoint& endpoint : {make_loopback_endpoint(1), Endpoint{kIpv6Loopback, 2000}}) {
-    expect_success_in_namespace(kEthernetMtu, [&] {
+    expect_success_in_namespace([&] {
       RecordingPort sender(make_raw_config(endpoint));
       RecordingPort receiver({.bind_endpoint = {endpoint.address, 1500}});
       wait_for_receive_timestamps();
@@ -48,7 +48,7 @@ TEST(FrameSenderDeathTest, SendsStampedFramesAfterOneUdpPacket) {
 }
 
 TEST(FrameSenderDeathTest, MatchesTimestampsOfBatchThatUsesBothSockets) {
-  expect_success_in_namespace(kEthernetMtu, [] {
+  expect_success_in_namespace([] {
     RecordingPort sender(make_raw_config(make_loopback_endpoint(1)));
     RecordingPort known_client({make_loopback_endpoint(2)});
     RecordingPort new_client({make_loopback_endpoint(4)});
@@ -66,7 +66,7 @@ TEST(FrameSenderDeathTest, MatchesTimestampsOfBatchThatUsesBothSockets) {
 }
 
 TEST(FrameSenderDeathTest, DeliversJoinedMessagesAsSeparateDatagrams) {
-  expect_success_in_namespace(kEthernetMtu, [] {
+  expect_success_in_namespace([] {
     RecordingPort sender(make_raw_config(make_loopback_endpoint(1)));
     RecordingPort receiver({make_loopback_endpoint(2)});
     wait_for_receive_timestamps();
@@ -76,26 +76,26 @@ TEST(FrameSenderDeathTest, DeliversJoinedMessagesAsSeparateDatagrams) {
 }
 
 TEST(FrameSenderDeathTest, UsesUdpAfterFailedFrameAndThenResumes) {
-  expect_success_in_namespace(300, [] {
+  expect_success_in_namespace([] {
+    // The queueing discipline drops frames above `burst`, after the kernel has numbered them.
+    ASSERT_EQ(std::system("/sbin/tc qdisc add dev lo root tbf rate 100mbit burst 300 limit 1m"), 0);
     RecordingPort sender(make_raw_config(make_loopback_endpoint(1)));
     RecordingPort receiver({make_loopback_endpoint(2)});
     wait_for_receive_timestamps();
     wait_for_raw_batch(sender, receiver);
     const std::vector<std::uint8_t> long_payload(400, 1);
-    for (const Channel channel : {Channel::kEvent, Channel::kGeneral}) {
-      sender.transport.send_packet({receiver.endpoint, channel, long_payload});
-    }
-    sender.transport.flush_packets();
-    ASSERT_TRUE(receiver.poll_until([&] { return !receiver.packets.empty(); }));
-    EXPECT_EQ(receiver.packets.at(0).payload, long_payload);
-    EXPECT_EQ(sender.transport.get_counters().send_failure_count, 1);
+    sender.send_packet(receiver.endpoint, 1);
+    sender.transport.send_packet({receiver.endpoint, Channel::kEvent, long_payload, 9});
+    sender.send_packet(receiver.endpoint, 2);
+    expect_matched_timestamps(sender, receiver, 2);
+    sender.transmit_times.clear();
     receiver.packets.clear();
     wait_for_raw_batch(sender, receiver);
   });
 }
 
 TEST(FrameSenderDeathTest, SendsToParentsByUdp) {
-  expect_success_in_namespace(kEthernetMtu, [] {
+  expect_success_in_namespace([] {
     RecordingPort sender(make_raw_config(make_loopback_endpoint(1)));
     for (TimestampToken token = 1; token <= 3; ++token) {
       sender.send_packet(make_loopback_endpoint(2), token | kClientTokenFlag);

@@ -22,9 +22,12 @@ inline constexpr int kEthernetMtu = 1500;
 }
 
 /// Runs `test` in a child process that has CAP_NET_RAW over its own loopback interface.
-inline void expect_success_in_namespace(int mtu, const std::function<void()>& test) {
+inline void expect_success_in_namespace(const std::function<void()>& test) {
   const auto run_test = [&] {
-    enter_network_namespace(mtu);
+    const uid_t user_id = ::geteuid();
+    enter_network_namespace(kEthernetMtu);
+    // Only the namespace's root keeps its capabilities in the programs that it runs.
+    ASSERT_TRUE(std::ofstream("/proc/self/uid_map") << "0 " << user_id << " 1" << std::flush);
     // A raw frame has no cached route, so the kernel validates its loopback addresses.
     for (const std::string name : {"route_localnet", "accept_local"}) {
       ASSERT_TRUE(std::ofstream("/proc/sys/net/ipv4/conf/lo/" + name) << 1 << std::flush) << name;

@@ -47,7 +47,7 @@ std::uint64_t deliver_packets(RecordingPort& client, RecordingPort& server, cons
 
 TEST(RequestRingDeathTest, TakesOnlyTheRequestsThatFitASlot) {
   for (const Endpoint& endpoint : {make_loopback_endpoint(1), Endpoint{kIpv6Loopback, 2000}}) {
-    expect_success_in_namespace(kEthernetMtu, [&] {
+    expect_success_in_namespace([&] {
       RecordingPort server(make_ring_config(endpoint));
       RecordingPort client({.bind_endpoint = {endpoint.address, 1500}});
       wait_for_receive_timestamps();
@@ -63,7 +63,7 @@ TEST(RequestRingDeathTest, TakesOnlyTheRequestsThatFitASlot) {
 }
 
 TEST(RequestRingDeathTest, RequestReachesTheWorkerOfItsGeneralPackets) {
-  expect_success_in_namespace(kEthernetMtu, [] {
+  expect_success_in_namespace([] {
     RuntimeConfig config = make_ring_config(make_loopback_endpoint(1));
     config.worker_count = 3;
     const std::array parents{make_loopback_endpoint(4).address, make_loopback_endpoint(5).address};
@@ -99,7 +99,7 @@ TEST(RequestRingDeathTest, RequestReachesTheWorkerOfItsGeneralPackets) {
 }
 
 TEST(RequestRingDeathTest, GivesNoSoftwareTimeAsAHardwareTimestamp) {
-  expect_success_in_namespace(kEthernetMtu, [] {
+  expect_success_in_namespace([] {
     RecordingPort port({make_loopback_endpoint(1)});
     RuntimeConfig config = make_ring_config(port.endpoint);
     config.timestamp_mode = TimestampMode::kHardware;
