@@ -167,3 +167,25 @@ A surveying link asks for 64 Hz, so a quarter of a full relay's clients could ta
 a lower rate only to late clients still starves them, and a fixed share for surveys wastes it or is too small.
 Rates above the base rate are therefore granted from spare capacity and lowered on demand. A lost lower
 grant leaves that client at the higher rate until its next renewal.
+
+## A default of 90%
+
+On UDP an exchange costs 0.84 of chronyd's and [cannot get much cheaper](packet-rings.md), so a limit of 80% serves fewer
+clients than chronyd. Standbys are reserved at their full rate, so a failover needs no headroom beyond its grant requests.
+`./run bench capacity overload --clients 7000 --duration-s 3`, alternately at 90, 80 and 90%, completed every exchange and
+cancelled no grant. The worst p99 latencies were 8.7, 10.1 and 14.7 ms.
+
+The headroom is for a rise of the cost. Relays near a full core cancelled a tenth of their clients at a p99 latency of
+10 to 35 ms, because 0.75 s without an empty socket counted as overload, while timestamps were thinned only after a
+dropped request. A backlog now thins them after 0.5 s, and is overload after 2 s.
+
+That does not make up for the lost headroom. A full relay shared its core with a busy loop for 6 s:
+
+| The loop's scheduler share | 0.5.0 at 80%: cancelled of admitted | Now, at 90% |
+|---|---|---|
+| 14% | 0 of 4,647; 269 of 4,412 | 0 of 4,827; 1,653 of 5,993 |
+| 21% | 0 of 4,560; 443 of 4,540 | 2,782 of 6,643; 0 of 5,934 |
+| 29% | 736 of 4,437 | 3,283 of 6,373 |
+
+In four of its five trials the new version admitted about a third more, not an eighth, probably because the host was
+faster in those warm-ups. The default `max_clients` of 4,096 stops admission before either limit on this machine.

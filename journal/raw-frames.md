@@ -28,7 +28,7 @@ time minus the reported transmit time in the short exchange, from the lowest fir
   none.
 - **The receive ring** saves 3 to 16% more in the short exchange. Part of that is only moved: the
   copy now runs on the core that delivers the packet. It would also feed the daemon packets that the
-  input firewall has not seen. It does not ship.
+  input firewall has not seen. It shipped [later](packet-rings.md), as a separate setting.
 - **AF_PACKET sends** ship as `server.raw_frames`.
 
 ## Finding the next hop

@@ -98,6 +98,22 @@ does not know which of its clients survey. Radios that start together would all 
 so each grantee's credit has its own phase. The share follows the demand of the last 250 ms, and a token bucket
 covers a failover within that time.
 
+## More than 600 radios
+
+The limit was the minimum share, which only a survey needs. Each step below adds to the one before. `run` with
+1,730 radios, where a radio gets one timestamp in 20:
+
+| Version | Seeds | `usable_ratio` | `bound_p99_ns` | `all_locked_s` | `relock` violations |
+|---|---|---|---|---|---|
+| The session item says that a link has no survey, and its minimum is then 1/24. The periodic Follow_Up waits for a stamped reply, instead of taking 15% of the timestamps out of turn. The credit has 16 bits, because 8 lost up to 8% of the share | 1, 2 | 0.9958, 0.9956 | 1,321, 1,319 | 51.9, 46.9 | 0, 1 |
+| A radio that cannot lock yet says so in its Delay_Req, and gets more | 2, 3, 4 | 0.9955, 0.9963, 0.9972 | 1,318, 1,297, 1,241 | 26.8, 32.0, 41.5 | 0, 0, 0 |
+
+Only 16% of the replies on an access link pass without a queue. At 0.8 timestamps a second, a radio goes 30 s without such
+a sample 2% of the time, so among 1,730 some miss the re-lock deadline. That is the real limit. The flag is in the
+Delay_Req and reserves nothing: in the session item it would add a grant request to each lock, and with a reserved
+share, the loss of the grandmaster would cancel more than half of the radios. Acquiring radios get at most half of
+what the minimum shares leave, so those that can never lock do not push the others to the minimum.
+
 ## Software timestamps
 
 The kernel stamps packets on `CLOCK_REALTIME`, which the host may steer, and estimation needs an

@@ -39,7 +39,7 @@ struct RuntimeConfig {
   std::uint32_t worker_count = 1;
   /// A serving thread denies grants that would raise its CPU time above this share of one core. The
   /// rest absorbs grant requests and variation in the cost of a packet. See journal/admission.md.
-  std::uint32_t max_cpu_percent = 80;
+  std::uint32_t max_cpu_percent = 90;
   /// Sends to clients through AF_PACKET, which serves about 1.2 times as many on a core. It is off
   /// by default because it needs CAP_NET_RAW and most packets then skip the output firewall. Turn
   /// it on where a server is short of cores. It requires `interface_name` and a specific address in
