@@ -17,6 +17,9 @@ constexpr double kMaxOffsetDeviations = 4;
 constexpr double kErrorToRadiusRatio = 0.1;
 /// The typical error of the rate that a parent serves.
 constexpr double kParentRateSigmaPpb = 1;
+/// The last updates before holdover may lack a standby, so each has a small share.
+constexpr Duration kOffsetUpdatePeriod = 1s;
+constexpr double kOffsetGain = 0.05;
 
 double compute_variance(const SourceEstimate& source) {
   return source.bias_variance + square(source.deviations.time_ns + estimation::kRoundingError);
@@ -71,6 +74,18 @@ SourceEstimate fuse_estimates(SourceEstimate active,
   active.estimate.time += round_to_duration(time_ns.compute_mean());
   active.estimate.rate_ppb += rate_ppb.compute_mean();
   return active;
+}
+
+void FusionOffset::update_mean(const SourceEstimate& source, const SourceEstimate& fused) {
+  const OscillatorTime anchor = source.estimate.anchor;
+  if (anchor < next_update_time_) return;
+  next_update_time_ = anchor + kOffsetUpdatePeriod;
+  const double sigma_ns = std::sqrt(source.bias_variance);
+  if (std::max(source.deviations.time_ns, fused.deviations.time_ns) > sigma_ns) return;
+  const double offset_ns =
+      to_nanoseconds(fused.estimate.extrapolate(anchor).time - source.estimate.time);
+  mean_ns_ = std::lerp(mean_ns_, Interval{}.widen(kMaxOffsetDeviations * sigma_ns).clamp(offset_ns),
+                       kOffsetGain);
 }
 
 }  // namespace synctree

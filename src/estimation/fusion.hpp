@@ -16,4 +16,19 @@ namespace synctree {
 [[nodiscard]] SourceEstimate fuse_estimates(SourceEstimate active,
                                             std::span<const SourceEstimate* const> standbys);
 
+/// The mean of (fused time - one source's time). No standby has a weight in holdover, so this
+/// offset keeps the constant error of the active parent's path out of the clock meanwhile.
+class FusionOffset {
+ public:
+  void update_mean(const SourceEstimate& source, const SourceEstimate& fused);
+  [[nodiscard]] SourceEstimate correct_estimate(SourceEstimate source) const {
+    source.estimate.time += round_to_duration(mean_ns_);
+    return source;
+  }
+
+ private:
+  OscillatorTime next_update_time_ = OscillatorTime::min();
+  double mean_ns_ = 0;
+};
+
 }  // namespace synctree

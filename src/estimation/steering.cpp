@@ -17,6 +17,8 @@ constexpr Deviations kTolerances{.time_ns = 50, .rate_ppb = 2};
 constexpr double kOutlierSigmaCount = 3;
 constexpr double kMaxOutlierDurationS = 2;
 constexpr double kHandoverDurationS = 4;
+/// Holdover uses a low-passed rate, which lags by this much at the drift limit.
+constexpr double kRateLagPpb = 0.5;
 
 bool is_comparable(double source_sigma, double held_sigma, double tolerance) {
   return source_sigma <= 2 * held_sigma + tolerance;
@@ -74,10 +76,14 @@ TimeEstimate Steering::update_estimate(const TimeSet& set,
   }
   const Measurement offset =
       choose_value({0, deviations_.time_ns}, source_offset, range_ns, kTolerances.time_ns);
-  const Measurement rate =
-      choose_value({held.rate_ppb, deviations_.rate_ppb}, {target.rate_ppb, deviations.rate_ppb},
-                   set.get_rate_ppb(), kTolerances.rate_ppb);
+  const Measurement rate = choose_value({holdover_rate_ppb_, deviations_.rate_ppb},
+                                        {target.rate_ppb, deviations.rate_ppb}, set.get_rate_ppb(),
+                                        kTolerances.rate_ppb);
   deviations_ = {offset.sigma, rate.sigma};
+  const double max_change_ppb = set.get_limits().max_drift_ppb_per_s * elapsed_s;
+  const double lag_ppb = (holdover_rate_ppb_ - rate.value) / (1 + max_change_ppb / kRateLagPpb);
+  holdover_rate_ppb_ =
+      rate.value + std::clamp(lag_ppb, -kTolerances.rate_ppb, kTolerances.rate_ppb);
   return estimate_.emplace(set.clamp(held.time + round_to_duration(offset.value), rate.value));
 }
 

@@ -29,7 +29,9 @@ struct SourceEstimate {
 class Steering {
  public:
   explicit Steering(const std::optional<TimeEstimate>& estimate = {})
-      : estimate_(estimate), deviations_(estimate ? Deviations{0, 0} : Deviations{}) {}
+      : estimate_(estimate),
+        deviations_(estimate ? Deviations{0, 0} : Deviations{}),
+        holdover_rate_ppb_(estimate ? estimate->rate_ppb : 0) {}
 
   /// Returns the estimate at the anchor of the node's `set`, and inside it.
   [[nodiscard]] TimeEstimate update_estimate(const TimeSet& set,
@@ -38,6 +40,7 @@ class Steering {
  private:
   std::optional<TimeEstimate> estimate_;
   Deviations deviations_;
+  double holdover_rate_ppb_;
   double outlier_duration_s_ = 0;
   double held_share_ = 0;  ///< Falls from 1 to 0 during a handover.
 };

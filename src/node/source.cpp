@@ -6,7 +6,6 @@
 #include "core/endpoint_hash.hpp"
 #include "core/prefetch.hpp"
 #include "core/text_format.hpp"
-#include "estimation/fusion.hpp"
 
 namespace synctree {
 
@@ -138,6 +137,7 @@ void Source::export_calibrations(SavedState& state) const {
 
 void Source::discard_measurements() {
   session_.discard_exchanges();
+  fusion_offset_ = {};
   estimate_.reset();
   if (estimator_) estimator_->reset_phase();
 }

@@ -3,6 +3,7 @@
 
 #include <memory>
 
+#include "estimation/fusion.hpp"
 #include "estimation/source_estimator.hpp"
 #include "estimation/steering.hpp"
 #include "node/node_config.hpp"
@@ -35,6 +36,7 @@ class Source {
   [[nodiscard]] ParentSession& get_session() { return session_; }
   [[nodiscard]] SourceBound& get_bound() { return bound_; }
   [[nodiscard]] Candidate& get_candidate() { return candidate_; }
+  [[nodiscard]] FusionOffset& get_fusion_offset() { return fusion_offset_; }
   /// Empty while the link or the source has no set.
   [[nodiscard]] const std::optional<SourceEstimate>& get_estimate() const { return estimate_; }
   [[nodiscard]] ParentStatus get_status(Instant now, const ClockReading& clock) const;
@@ -60,6 +62,7 @@ class Source {
   OscillatorLimits local_limits_;
   double max_timestamp_error_ns_;
   std::optional<SourceEstimate> estimate_;
+  FusionOffset fusion_offset_;
   std::optional<LinkKey> link_key_;
   ParentSession session_;
   SourceBound bound_;

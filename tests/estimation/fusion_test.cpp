@@ -43,6 +43,19 @@ TEST(Fusion, AveragesOnlyPreciseRatesAndClipsAFaultyOne) {
   EXPECT_DOUBLE_EQ(compute_fused_rate(1e5, 1), 4);
 }
 
+TEST(FusionOffset, LearnsFromAPreciseSourceUpToTheClippingLimit) {
+  const auto compute_correction = [](Duration offset, double sigma_ns) {
+    FusionOffset fusion_offset;
+    for (Duration time = 100s; time < 300s; time += 125ms)
+      fusion_offset.update_mean(make_source(time, offset, sigma_ns), make_source(time, 0ns, 5));
+    return fusion_offset.correct_estimate(make_source(300s, 0ns, 5)).estimate.time -
+           ReferenceTime{300s};
+  };
+  EXPECT_EQ(compute_correction(70ns, 5), -70ns);
+  EXPECT_EQ(compute_correction(70ns, 200), 0ns);
+  EXPECT_EQ(compute_correction(1s, 5), -120ns);
+}
+
 TEST(Fusion, ClipsTheOffsetOfAFaultyStandby) {
   EXPECT_EQ(compute_fused_offset(make_source(100s, -1s, 40)), -141ns);
 }

@@ -41,6 +41,21 @@ TEST_F(SteeringTest, IgnoresAConfidentSourceFarOutsideTheSet) {
   EXPECT_EQ(offer_source(1000s, 50us, 10), 200ns) << "the midpoint replaces an old estimate";
 }
 
+TEST_F(SteeringTest, HoldoverUsesTheMeanOfANoisyRate) {
+  const auto offer_rate = [&](std::optional<double> rate_ppb) {
+    now += 125ms;
+    const TimeSet set{
+        OscillatorTime{now}, ReferenceTime{now}, {-1000, 1000}, {-40, 40}, {1000, 0.07, 0.1}};
+    std::optional<SourceEstimate> source;
+    if (rate_ppb) source = {{OscillatorTime{now}, ReferenceTime{now}, *rate_ppb}, set, {5, 1}};
+    return steering.update_estimate(set, source).rate_ppb;
+  };
+  for (int index = 0; index < 500; ++index) {
+    for (const double rate_ppb : {19, 21}) ASSERT_EQ(offer_rate(rate_ppb), rate_ppb);
+  }
+  EXPECT_NEAR(offer_rate(std::nullopt), 20, 0.1);
+}
+
 TEST_F(SteeringTest, FollowsASetThatJumps) {
   EXPECT_EQ(offer_source(125ms, 1s + 100ns, 400, {1e9 - 500, 1e9 + 500}), 1s + 100ns);
 }
