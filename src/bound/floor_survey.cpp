@@ -78,6 +78,10 @@ void FloorSurvey::Survey::add_round_trip(std::size_t size_index, RoundTrip round
                 round_trip);
 }
 
+bool FloorSurvey::Survey::is_complete() const {
+  return counted_exchange_count >= kSurveyExchangeCount;
+}
+
 double FloorSurvey::Survey::compute_floor_ns(double resolution_ns) const {
   double margin_ns = kInfinity;
   for (const std::vector<RoundTrip>& lowest : lowest_round_trips) {
@@ -163,13 +167,20 @@ SurveyEvent FloorSurvey::update_floor() {
       candidate.rise_count = candidate.exchange_count;
     }
   }
-  while (!candidates_.empty() && candidates_[0].counted_exchange_count >= kSurveyExchangeCount &&
-         candidates_[0].exchange_count >= kRiseConfirmationFactor * candidates_[0].rise_count &&
-         event == SurveyEvent::kNone) {
-    if (candidates_[0].rise_count > 0) event = SurveyEvent::kLongerRoute;
-    if (!current_ || event == SurveyEvent::kLongerRoute) current_ = std::move(candidates_[0]);
-    candidates_.erase(candidates_.begin());
+  const auto successor = std::ranges::find_if(candidates_, [&](const Survey& candidate) {
+    return candidate.is_complete() &&
+           (!current_ ||
+            (candidate.rise_count > 0 &&
+             candidate.exchange_count >= kRiseConfirmationFactor * candidate.rise_count));
+  });
+  if (successor != candidates_.end()) {
+    if (current_) event = SurveyEvent::kLongerRoute;
+    current_ = std::move(*successor);
+    candidates_.erase(candidates_.begin(), successor + 1);
   }
+  std::erase_if(candidates_, [](const Survey& candidate) {
+    return candidate.is_complete() && candidate.rise_count == 0;
+  });
   if (!candidates_.empty() &&
       candidates_[0].exchange_count >= kSurveyExchangeCount / kCandidatesPerSurvey) {
     candidate_margin_ns_ =

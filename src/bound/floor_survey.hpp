@@ -72,6 +72,7 @@ class FloorSurvey {
 
     void count_exchange(double elapsed_s, bool continues_run, double window_s);
     void add_round_trip(std::size_t size_index, RoundTrip round_trip);
+    [[nodiscard]] bool is_complete() const;
     [[nodiscard]] double compute_floor_ns(double resolution_ns) const;
   };
 

@@ -202,6 +202,21 @@ TEST(FloorSurveyTest, FewUnqueuedPacketsOnALongerParallelRouteAreNoFloor) {
   EXPECT_TRUE(has_floor(path, kRoundTripNs, kRoundTripNs));
 }
 
+TEST(FloorSurveyTest, LongerRouteNeedsMoreUnqueuedPacketsThanAFirstSurvey) {
+  SurveyedLink path(10);
+  path.run_exchanges(112);
+  int reply_count = 0;
+  path.draw_jitter_ns = [&](Direction direction) {
+    return direction == kUpstream || ++reply_count % 64 == 32
+               ? 0
+               : path.random.draw_uniform({1e4, 1e6});
+  };
+  path.run_exchanges(200, 2000, 2000);
+  EXPECT_TRUE(has_floor(path, kRoundTripNs));
+  path.run_exchanges(200, 2000, 2000);
+  EXPECT_TRUE(has_floor(path, kRoundTripNs + 4000));
+}
+
 TEST(FloorSurveyTest, RoundTripBelowAnEarlierFloorRefutesIt) {
   SurveyedLink path(10);
   path.run_exchanges(110);
