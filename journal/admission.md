@@ -185,7 +185,7 @@ That does not make up for the lost headroom. A full relay shared its core with a
 |---|---|---|
 | 14% | 0 of 4,647; 269 of 4,412 | 0 of 4,827; 1,653 of 5,993 |
 | 21% | 0 of 4,560; 443 of 4,540 | 2,782 of 6,643; 0 of 5,934 |
-| 29% | 736 of 4,437 | 3,283 of 6,373 |
+| 29% | 736 of 4,437; 1,192 of 5,530 | 3,283 of 6,373; 2,333 of 6,006 |
 
-In four of its five trials the new version admitted about a third more, not an eighth, probably because the host was
-faster in those warm-ups. The default `max_clients` of 4,096 stops admission before either limit on this machine.
+In four of the six pairs the new version admitted at least 30% more, not an eighth. The host may have been faster in
+those warm-ups; we did not find the cause. The default `max_clients` of 4,096 stops admission before either limit on this machine.
