@@ -189,3 +189,7 @@ That does not make up for the lost headroom. A full relay shared its core with a
 
 In four of the six pairs the new version admitted at least 30% more, not an eighth. The host may have been faster in
 those warm-ups; we did not find the cause. The default `max_clients` of 4,096 stops admission before either limit on this machine.
+
+We also tried 95%. In interleaved searches on five machines it served 0.85, 1.03, 1.08, 1.14 and 1.19 times chronyd's
+clients, against 0.83, 1.00, 1.06, 1.06 and 1.14 at 90%. But a full relay then completed under 93% of its exchanges in 6 of
+15 overload trials, and cancelled 1,060 clients in one, so the default stays at 90%.
