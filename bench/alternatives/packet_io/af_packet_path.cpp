@@ -93,7 +93,7 @@ class ReceiveRingPath final : public AfPacketPath {
 
  private:
   static constexpr unsigned kSlotCount = 4096;
-  static constexpr unsigned kSlotSize = 256;
+  static constexpr unsigned kSlotSize = 512;
   static constexpr auto kRequestType = static_cast<std::uint8_t>(MessageType::kDelayReq);
 
   tpacket2_hdr& get_slot(std::size_t index) {
