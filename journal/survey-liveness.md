@@ -23,9 +23,16 @@ recur. Within the limits a route never shortens, so the stored floor always hold
 broken limit. It now has the commit rule's tolerance of 2 µs. With both changes, restarts of surveyed chain-9 that take over 30 s
 fell from 74 of 96 to 6.
 
-## What gained nothing
+## Not taken
 
 | Option | Result |
 |---|---|
-| Ranks up to 128 | 53 `availability` misses instead of 54; chain-9's mean `bound_p99_ns` 3,872 instead of 3,979. It misses more often on thin tails |
+| Ranks up to 128 | 53 `availability` misses instead of 54; chain-9's mean `bound_p99_ns` 3,872 instead of 3,979. carrier-surveyed falls from 1,166 to 1,086 (one seed), but a quarter of evaluations would miss on two x⁴ directions (calculated) |
 | 64 Hz until the margin is two sample errors, not four | carrier-surveyed 1,187, with two confirmations |
+| Drop the longer route's check of each gap less its bias | With rare unqueued packets and a crystal, the floor was 1,039 ns too high instead of 4 |
+
+## The remaining misses
+
+Most of the 52 misses that were examined have several loaded switches. Their survey's margin is over the budget, because few packets came near
+the floor. The [stricter ranks](survey-tails.md#clusters-above-the-floor) took back most of what the commit rule gained there. Of 10,000 surveyed
+schedules (seed 40), avoidable or not, 675, 181 and 28 had an `availability`, `relock` or `recovery` miss in 0.5.0; now 673, 166 and 30 have.

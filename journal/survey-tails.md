@@ -72,3 +72,6 @@ A constant queue makes the same cluster. With one of 2 µs that stands 83% of th
 | A longer route needs four times the exchanges that first showed it | 5 |
 
 The rank costs lock where unqueued packets are rare: avoidable `availability` misses in 4,000 surveyed schedules rose from 40 to 54.
+
+The kind remains for a first survey: `known-failures/constant-queue-hides-rare-floor` fails on 12 of 12 seeds, as in 0.5.0. With a queue
+that stands 95% of the time, a probability of 10⁻⁶ needs 270 equal gaps, not 20 (calculated). That was not built.
