@@ -18,6 +18,17 @@ struct PromiseResult {
   std::vector<Failure> first_violations;  ///< The earliest few, in time order.
 };
 
+/// A serving parent on an unchanged route, and the grandmaster to which it is locked.
+struct LockedSource {
+  ParentLink parent;
+  NodeIndex grandmaster = 0;
+};
+
+[[nodiscard]] inline bool spans_two_grandmasters(const std::vector<LockedSource>& sources) {
+  return std::ranges::adjacent_find(sources, std::not_equal_to{}, &LockedSource::grandmaster) !=
+         sources.end();
+}
+
 /// A timeout of `availability`, `relock` or `recovery` that expired.
 struct LivenessMiss {
   Failure failure;
@@ -27,6 +38,9 @@ struct LivenessMiss {
   bool is_avoidable = true;    ///< If false, the miss is no violation.
   /// Unavoidable, except for a node that steers away from true time to the midpoint of its set.
   bool is_avoidable_by_centering = false;
+  /// `recovery` only: without these sources, `timeout` would include the adoption timeout.
+  std::vector<LockedSource> independent_sources;
+  double max_abs_error_ns = 0;  ///< During `wait`.
 };
 
 /// A run has the highest value of its verdicts.

@@ -44,18 +44,15 @@ SpanSet list_inherited_spans(const NetworkHistory& network, NodeIndex node, Node
   SpanSet inherited;
   const auto visit_chain = [&](std::span<const NodeIndex> chain, Span joined) {
     const TimeSpan window{joined.lower() - kTraceabilityWindow, joined.upper()};
+    const auto inherit_spans = [&](const SpanSet& traced) {
+      inherited += extend_by_traceability_window(traced) & Span(joined.lower(), kNever);
+    };
     // A relay or radio can select its own reference just as that fails.
-    if (std::ranges::count(chain, grandmaster) > 0 &&
-        network.get_scenario().nodes[grandmaster].role != Role::kGrandmaster)
-      inherited += extend_by_traceability_window(network.compute_healthy_spans(
-                       {chain.begin(), std::ranges::find(chain, grandmaster) + 1},
-                       Span(window.start, window.end))) &
-                   joined;
+    if (chain.back() == grandmaster && network.get_scenario().nodes[grandmaster].gnss_error_ns) {
+      inherit_spans(network.compute_healthy_spans(chain, Span(window.start, window.end)));
+    }
     for (const NodeIndex ancestor : chain.subspan(1)) {
-      for (const Span& traced : list_traced_spans(network, ancestor, grandmaster, window)) {
-        inherited +=
-            Span(std::max(joined.lower(), traced.lower()), traced.upper() + kTraceabilityWindow);
-      }
+      inherit_spans(list_traced_spans(network, ancestor, grandmaster, window));
       if (!contains(network.get_node(ancestor).active, joined)) break;
     }
   };

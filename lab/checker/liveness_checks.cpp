@@ -4,7 +4,6 @@
 
 #include <algorithm>
 #include <boost/icl/interval_map.hpp>
-#include <set>
 
 #include "lab/checker/event_lookup.hpp"
 #include "lab/checker/surveys.hpp"
@@ -145,18 +144,25 @@ void LivenessChecks::check_recovery(const RecoveryStart& start) {
                          .exceeds_bound = true});
       continue;
     }
-    if (start.follows_broken_limit && !has_independent_sources(deadline)) {
-      deadline += kAdoptionTimeout;
+    std::vector<LockedSource> sources;
+    if (start.follows_broken_limit && scenario_.nodes[node_].role != Role::kGrandmaster) {
+      sources = list_locked_sources(deadline);
+      if (!spans_two_grandmasters(sources)) {
+        sources.clear();
+        deadline += kAdoptionTimeout;
+      }
     }
     // An outage that has only just begun at the deadline has the timeout of `relock`.
     if (const auto outage = outages_.find(deadline); outage != outages_.end()) {
       const Span wait = *outage & span;
-      check_timeout(Promise::kRecovery, wait, std::max(deadline - wait.lower(), kRelockTimeout));
+      check_timeout(Promise::kRecovery, wait, std::max(deadline - wait.lower(), kRelockTimeout),
+                    sources);
     }
   }
 }
 
-void LivenessChecks::check_timeout(Promise promise, Span wait, Duration timeout) {
+void LivenessChecks::check_timeout(Promise promise, Span wait, Duration timeout,
+                                   const std::vector<LockedSource>& independent_sources) {
   if (get_length(wait) <= timeout) return;
   const SpanSet excuses = excuses_.get_excused_spans(promise);
   SpanSet counted(wait);
@@ -173,16 +179,23 @@ void LivenessChecks::check_timeout(Promise promise, Span wait, Duration timeout)
                   to_seconds(wait.upper()), to_seconds(timeout));
   misses_.push_back({.failure = {promise, node_, deadline, detail, 1, deadline >= wait.upper()},
                      .wait = {wait.lower(), wait.upper()},
-                     .timeout = deadline - wait.lower()});
+                     .timeout = deadline - wait.lower(),
+                     .independent_sources = independent_sources,
+                     .max_abs_error_ns = find_max_error_ns(wait)});
 }
 
-Duration LivenessChecks::compute_slew_duration(Span span) const {
+double LivenessChecks::find_max_error_ns(Span span) const {
   double error_ns = 0;
   history_.status_log->visit_segments({span.lower(), span.upper()},
                                       [&](const StatusSegment& segment, TimeSpan /*overlap*/) {
                                         error_ns = std::max(error_ns, segment.max_abs_error_ns);
                                       });
-  return round_to_duration(std::min(error_ns / kMaxSlewRatio, to_nanoseconds(kNever)));
+  return error_ns;
+}
+
+Duration LivenessChecks::compute_slew_duration(Span span) const {
+  return round_to_duration(
+      std::min(find_max_error_ns(span) / kMaxSlewRatio, to_nanoseconds(kNever)));
 }
 
 SpanSet LivenessChecks::list_undecidable_spans() const {
@@ -213,11 +226,11 @@ SpanSet LivenessChecks::list_undecidable_spans() const {
   return contested;
 }
 
-bool LivenessChecks::has_independent_sources(ScenarioTime time) const {
+std::vector<LockedSource> LivenessChecks::list_locked_sources(ScenarioTime time) const {
   constexpr Duration kCheckpointAge = 15s;
   const SpanSet locks = history_.locked & Span(-kNever, time);
   const ScenarioTime checkpoint_time = std::max(lower(locks), upper(locks) - kCheckpointAge);
-  std::set<NodeIndex> grandmasters;
+  std::vector<LockedSource> sources;
   for (const ParentLink& parent : scenario_.nodes[node_].parents) {
     // A relay whose first lock follows the checkpoint has no vote.
     if (scenario_.nodes[parent.node].role == Role::kRelay &&
@@ -227,10 +240,10 @@ bool LivenessChecks::has_independent_sources(ScenarioTime time) const {
     const PublishedStatus& status = network_.get_node(parent.node).status_log->find_status(time);
     if (status.is_locked() && contains(network_.list_service_spans(node_, parent), time) &&
         describe_path(scenario_, parent.link, node_).shifts.empty()) {
-      grandmasters.insert(status.grandmaster);
+      sources.push_back({parent, status.grandmaster});
     }
   }
-  return grandmasters.size() >= 2 || scenario_.nodes[node_].role == Role::kGrandmaster;
+  return sources;
 }
 
 }  // namespace synctree::lab

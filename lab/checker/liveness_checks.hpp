@@ -39,13 +39,14 @@ class LivenessChecks {
   void check_recovery(const RecoveryStart& start);
   /// Records a miss if `wait` is longer than `timeout`. An excuse suspends the timeout until the
   /// last fault or undo within it. A timeout that would expire within an excuse expires at its end.
-  void check_timeout(Promise promise, Span wait, Duration timeout);
+  void check_timeout(Promise promise, Span wait, Duration timeout,
+                     const std::vector<LockedSource>& independent_sources = {});
+  [[nodiscard]] double find_max_error_ns(Span span) const;
   /// Returns the node's largest error during `span`, divided by the slew limit.
   [[nodiscard]] Duration compute_slew_duration(Span span) const;
   /// Returns the times at which the node has no clock and its correct sources are no majority.
   [[nodiscard]] SpanSet list_undecidable_spans() const;
-  /// Returns true if parents on unchanged routes are locked to two grandmasters at `time`.
-  [[nodiscard]] bool has_independent_sources(ScenarioTime time) const;
+  [[nodiscard]] std::vector<LockedSource> list_locked_sources(ScenarioTime time) const;
 
   const NetworkHistory& network_;
   const Scenario& scenario_;

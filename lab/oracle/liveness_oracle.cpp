@@ -19,22 +19,53 @@ CheckResult simulate_with_record(const Scenario& scenario, SimulationOptions opt
 
 int floor_to_seconds(ScenarioTime time) { return static_cast<int>(time / 1s); }
 
-/// Returns the fewest over-budget instants that split `miss.wait` into parts within the timeout, or
+/// Prefers a late time. A bound stays over the budget for seconds, so a sparse scan comes first.
+std::optional<ScenarioTime> find_over_budget_time(NetworkOracle& oracle, TimeSpan span,
+                                                  SteeredTo target) {
+  for (const int stride_s : {6, 1}) {
+    for (int time_s = floor_to_seconds(span.end); time_s * 1s >= span.start; time_s -= stride_s) {
+      if (oracle.is_over_budget(time_s, target)) return time_s * 1s;
+    }
+  }
+  return std::nullopt;
+}
+
+/// Returns over-budget instants that split `miss.wait` into parts within the timeout, or
 /// none if that is impossible.
 std::vector<TimeSpan> split_wait(NetworkOracle& oracle, const LivenessMiss& miss,
                                  SteeredTo target) {
   std::vector<TimeSpan> instants;
   for (ScenarioTime start = miss.wait.start; start + miss.timeout < miss.wait.end;) {
-    int time_s = floor_to_seconds(start + miss.timeout);
-    while (time_s * 1s >= start && !oracle.is_over_budget(time_s, target)) --time_s;
-    if (time_s * 1s < start) return {};
-    start = time_s * 1s + 1ns;
-    instants.push_back({time_s * 1s, start});
+    const std::optional<ScenarioTime> time =
+        find_over_budget_time(oracle, {start, start + miss.timeout}, target);
+    if (!time) return {};
+    start = *time + 1ns;
+    instants.push_back({*time, start});
   }
   return instants;
 }
 
+/// A source confirms nothing if both ends of its set stay beyond the budget and the node's error.
+bool lacks_confirmation(const Scenario& scenario, const DelayRecord& record,
+                        const LivenessMiss& miss) {
+  const auto is_narrow = [&](const std::vector<double>& slacks_ns) {
+    return *std::min_element(slacks_ns.begin() + floor_to_seconds(miss.wait.start),
+                             slacks_ns.begin() + floor_to_seconds(miss.wait.end) + 1) <=
+           std::max(scenario.phase_budget_ns, miss.max_abs_error_ns);
+  };
+  std::vector<LockedSource> sources = miss.independent_sources;
+  const auto removed_count = std::erase_if(sources, [&](const LockedSource& source) {
+    return std::ranges::none_of(
+        list_slacks(scenario, record, miss.failure.node, source.parent),
+        [&](const LinkSlacks& slacks) { return std::ranges::any_of(slacks.values_ns, is_narrow); });
+  });
+  return removed_count > 0 && !spans_two_grandmasters(sources);
+}
+
 void judge_misses(const Scenario& scenario, const DelayRecord& record, CheckResult& result) {
+  for (LivenessMiss& miss : result.liveness_misses) {
+    if (lacks_confirmation(scenario, record, miss)) miss.timeout += kAdoptionTimeout;
+  }
   std::map<NodeIndex, NetworkOracle> oracles;
   const auto get_oracle = [&](NodeIndex node) -> NetworkOracle& {
     if (oracles.size() > kMaxCachedOracleCount) oracles.clear();
@@ -45,7 +76,7 @@ void judge_misses(const Scenario& scenario, const DelayRecord& record, CheckResu
   });
   for (LivenessMiss& miss : result.liveness_misses) {
     miss.is_avoidable_by_centering =
-        !miss.is_avoidable &&
+        !miss.is_avoidable && miss.wait.start + miss.timeout < miss.wait.end &&
         split_wait(get_oracle(miss.failure.node), miss, SteeredTo::kMidpoint).empty();
   }
 }

@@ -19,6 +19,8 @@ constexpr double kSlackResolution = 0.05;
 constexpr double kMaxRelevantSlack = 2;
 /// A backward scan solves this many seconds from one basis, which saves most of the pivots.
 constexpr int kBatchSize = 30;
+/// A history of this length is cheap, and usually enough to prove a bound within the budget.
+constexpr int kShortHistoryS = 200;
 
 double find_lowest(const std::vector<double>& values, int first_index, int last_index) {
   return *std::min_element(values.begin() + first_index, values.begin() + last_index + 1);
@@ -43,6 +45,29 @@ NetworkOracle::NetworkOracle(const Scenario& scenario, const DelayRecord& record
       }
     }
   }
+}
+
+NetworkOracle::NetworkOracle(const NetworkOracle& network, const Link& link)
+    : budget_ns_(network.budget_ns_),
+      max_work_(network.max_work_),
+      node_index_(1),
+      links_{{0, 1, link.slacks}} {
+  const Clock& parent = network.clocks_[link.parent_index];
+  const std::size_t second_count = parent.phases_ns.size();
+  Clock relative = network.clocks_[link.child_index];
+  relative.limits.max_offset_ppb += parent.limits.max_offset_ppb;
+  relative.limits.max_drift_ppb_per_s += parent.limits.max_drift_ppb_per_s;
+  relative.limits.max_wander_ppb += parent.limits.max_wander_ppb;
+  for (std::size_t index = 0; index < second_count; ++index) {
+    relative.phases_ns[index] -= parent.phases_ns[index];
+    relative.segment_numbers[index] += parent.segment_numbers[index];
+    relative.reference_ranges_ns[index] = {};
+  }
+  clocks_.push_back({{0, 0, 0},
+                     std::vector<double>(second_count),
+                     std::vector<int>(second_count),
+                     std::vector<ValueRange>(second_count, {0, 0})});
+  clocks_.push_back(std::move(relative));
 }
 
 NetworkOracle::Clock NetworkOracle::describe_clock(const Scenario& scenario, NodeIndex node) {
@@ -87,15 +112,43 @@ bool NetworkOracle::is_over_budget(int time_s, SteeredTo target) {
   };
   if (!is_over(compute_static_error_ns(time_s, time_s))) return false;
   if (is_over(compute_static_error_ns(0, time_s))) return true;
-  if (!cached_errors_ns_.contains(time_s) && cached_errors_ns_.contains(time_s + 1)) {
-    cached_errors_ns_.merge(solve_program(0, std::max(0, time_s - kBatchSize + 1), time_s));
+  if (!is_over(compute_composed_error_ns(time_s))) return false;
+  if (time_s > 2 * kShortHistoryS && !is_over(find_cached_error_ns(time_s, kShortHistoryS))) {
+    return false;
   }
-  const auto [entry, is_new] = cached_errors_ns_.try_emplace(time_s);
-  if (is_new) entry->second = compute_error_ns(time_s);
-  return is_over(entry->second);
+  return is_over(find_cached_error_ns(time_s, INT_MAX));
+}
+
+ValueRange NetworkOracle::find_cached_error_ns(int time_s, int history_s) {
+  ErrorsByTime& errors_ns = cached_errors_ns_[history_s];
+  if (!errors_ns.contains(time_s) && errors_ns.contains(time_s + 1)) {
+    errors_ns.merge(solve_program(std::max(0, time_s - history_s),
+                                  std::max(0, time_s - kBatchSize + 1), time_s));
+  }
+  const auto [entry, is_new] = errors_ns.try_emplace(time_s);
+  if (is_new) entry->second = compute_error_ns(time_s, history_s);
+  return entry->second;
 }
 
 ValueRange NetworkOracle::compute_static_error_ns(int start_s, int end_s) const {
+  return sum_link_errors_ns(start_s, end_s, [&](const Link& link) -> ValueRange {
+    if (start_s == end_s && !link.slacks.route_floors_ns.empty()) return {};
+    const auto& [down_ns, up_ns] = link.slacks.values_ns;
+    return {-find_lowest(up_ns, start_s, end_s), find_lowest(down_ns, start_s, end_s)};
+  });
+}
+
+ValueRange NetworkOracle::compute_composed_error_ns(int time_s) const {
+  return sum_link_errors_ns(time_s, time_s, [&](const Link& link) {
+    return NetworkOracle(*this, link).compute_error_ns(time_s, kShortHistoryS);
+  });
+}
+
+ValueRange NetworkOracle::sum_link_errors_ns(
+    int start_s, int end_s,
+    const std::function<ValueRange(const Link&)>& compute_link_error_ns) const {
+  std::vector<ValueRange> link_errors_ns(links_.size());
+  std::ranges::transform(links_, link_errors_ns.begin(), compute_link_error_ns);
   std::vector<ValueRange> ranges_ns(clocks_.size());
   for (std::size_t index = 0; index < clocks_.size(); ++index) {
     for (int time_s = start_s; time_s <= end_s; ++time_s) {
@@ -106,20 +159,18 @@ ValueRange NetworkOracle::compute_static_error_ns(int start_s, int end_s) const 
   }
   // Bellman-Ford from parents to children only, because a server does not measure its links.
   for (std::size_t round = 1; round < clocks_.size(); ++round) {
-    for (const auto& [parent, child, slacks] : links_) {
-      if (start_s == end_s && !slacks.route_floors_ns.empty()) continue;
-      const auto& [down_ns, up_ns] = slacks.values_ns;
-      ranges_ns[child] = {std::max(ranges_ns[child].low,
-                                   ranges_ns[parent].low - find_lowest(up_ns, start_s, end_s)),
-                          std::min(ranges_ns[child].high,
-                                   ranges_ns[parent].high + find_lowest(down_ns, start_s, end_s))};
+    for (std::size_t index = 0; index < links_.size(); ++index) {
+      const ValueRange& parent_ns = ranges_ns[links_[index].parent_index];
+      ValueRange& child_ns = ranges_ns[links_[index].child_index];
+      child_ns = {std::max(child_ns.low, parent_ns.low + link_errors_ns[index].low),
+                  std::min(child_ns.high, parent_ns.high + link_errors_ns[index].high)};
     }
   }
   return ranges_ns[node_index_];
 }
 
-ValueRange NetworkOracle::compute_error_ns(int time_s) const {
-  for (int duration_s = time_s; duration_s > 0; duration_s /= 2) {
+ValueRange NetworkOracle::compute_error_ns(int time_s, int history_s) const {
+  for (int duration_s = std::min(time_s, history_s); duration_s > 0; duration_s /= 2) {
     const ErrorsByTime errors_ns = solve_program(time_s - duration_s, time_s, time_s);
     if (!errors_ns.empty()) return errors_ns.at(time_s);
   }

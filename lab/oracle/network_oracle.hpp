@@ -1,6 +1,8 @@
 // The narrowest bound that the packets of a run and the declared limits allow at one node.
 #pragma once
 
+#include <climits>
+#include <functional>
 #include <map>
 #include <vector>
 
@@ -22,10 +24,10 @@ class NetworkOracle {
   NetworkOracle(const Scenario& scenario, const DelayRecord& record, NodeIndex node,
                 double max_work = kMaxSolverWork);
 
-  /// Returns the errors of a perfect clock at `time_s` that would fit the packets up to then. If a
+  /// Returns the errors of a perfect clock at `time_s` that would fit the last `history_s`. If a
   /// broken limit makes the packets contradictory, it uses a recent part of them that is not. If
   /// the solver fails, the result is too narrow, so that no miss is excused.
-  [[nodiscard]] ValueRange compute_error_ns(int time_s) const;
+  [[nodiscard]] ValueRange compute_error_ns(int time_s, int history_s = INT_MAX) const;
   /// Solves a program only if simpler limits on the bound do not decide.
   [[nodiscard]] bool is_over_budget(int time_s, SteeredTo target);
 
@@ -56,10 +58,20 @@ class NetworkOracle {
 
   using ErrorsByTime = std::map<int, ValueRange>;
 
+  /// Describes only `link` of `network`, with the oscillator of its parent as true time.
+  NetworkOracle(const NetworkOracle& network, const Link& link);
+
   [[nodiscard]] static Clock describe_clock(const Scenario& scenario, NodeIndex node);
   /// Returns the errors if all phase errors were constant from `start_s` to `end_s`. Unless those
   /// are equal, every link is perfectly calibrated.
   [[nodiscard]] ValueRange compute_static_error_ns(int start_s, int end_s) const;
+  [[nodiscard]] ValueRange find_cached_error_ns(int time_s, int history_s);
+  /// Returns an outer limit on the errors, from one small program for each link.
+  [[nodiscard]] ValueRange compute_composed_error_ns(int time_s) const;
+  /// Returns the narrowest sum along a path from a reference of any time from `start_s` to `end_s`.
+  [[nodiscard]] ValueRange sum_link_errors_ns(
+      int start_s, int end_s,
+      const std::function<ValueRange(const Link&)>& compute_link_error_ns) const;
   /// Returns descending times, which are dense before `end_s` and before each rise of a slack or
   /// loss of a reference.
   [[nodiscard]] std::vector<int> list_knot_times(int start_s, int end_s) const;
@@ -74,7 +86,7 @@ class NetworkOracle {
   std::size_t node_index_;  ///< Into `clocks_`.
   std::vector<Clock> clocks_;
   std::vector<Link> links_;
-  ErrorsByTime cached_errors_ns_;
+  std::map<int, ErrorsByTime> cached_errors_ns_;  ///< By the length of the history.
 };
 
 }  // namespace synctree::lab

@@ -46,6 +46,25 @@ TEST(Traceability, CountsTheTwoSecondsOfAJoinedChainFromItsBreak) {
   EXPECT_EQ(check_lock_until(52050ms), (Counts{{"traceability", 1}}));
 }
 
+TEST(Traceability, CountsTheTwoSecondsOfAJoinedReferenceFromItsLoss) {
+  Scenario scenario = make_test_scenario();
+  scenario.nodes[kRadio].gnss_error_ns = 100;
+  scenario.nodes[kRadio].events = {0};
+  scenario.events = {{.action = EventAction::kReferenceLoss, .span = {50s}, .nodes = {kRadio}}};
+  const auto check_lock = [&](NodeIndex parent, ScenarioTime end) {
+    return count_violations(run_script(scenario, [&](ScriptedRead& read) {
+      read.state = ClockState::kLocked;
+      if (!read.matches(kRadio, 50500ms, end)) return;
+      read.parent = parent;
+      read.grandmaster = kRadio;
+    }));
+  };
+  EXPECT_EQ(check_lock(kNoNode, 52s), Counts{});
+  EXPECT_EQ(check_lock(kNoNode, 52050ms), (Counts{{"traceability", 1}}));
+  // This chain has never ended at the reference.
+  EXPECT_EQ(check_lock(kRelayA, 51s), (Counts{{"traceability", 1}}));
+}
+
 TEST(Traceability, CountsFromABreakDuringTheNodesOwnPause) {
   const std::string events =
       format_event("pause", "relay-a", 1.9) +

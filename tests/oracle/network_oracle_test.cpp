@@ -135,13 +135,41 @@ class StallingProcess : public NodeProcess {
   MonotonicTime stall_time_;
 };
 
-TEST(LivenessOracleTest, NodeThatStopsPollingIsNotExcused) {
-  const auto create_process = [](NodeIndex node, auto&... arguments) {
-    return node == kRadio ? std::make_unique<StallingProcess>(arguments...)
-                          : std::make_unique<NodeProcess>(arguments...);
+CheckResult simulate_with_stall(const Scenario& scenario, NodeIndex stalled_node) {
+  const auto create_process = [stalled_node](NodeIndex node, auto&... arguments) {
+    return node == stalled_node ? std::make_unique<StallingProcess>(arguments...)
+                                : std::make_unique<NodeProcess>(arguments...);
   };
-  const CheckResult result =
-      simulate_with_oracle(make_chain(""), {.process_factory = create_process});
+  return simulate_with_oracle(scenario, {.process_factory = create_process});
+}
+
+TEST(LivenessOracleTest, SecondGrandmasterMustBeNarrowEnoughToConfirmTheTime) {
+  Scenario scenario = parse_scenario(R"(
+duration_s = 240
+radio_rate_hz = 4
+node = [
+  { name = "gm", count = 2, role = "grandmaster", oscillator = "reference" },
+  { name = "radio", role = "radio", oscillator = "radio", link = "fibre", parents = ["gm-0", "gm-1"] },
+]
+event = [
+  { at_s = 0, action = "set_burst", nodes = ["gm-1"], burst_down = "queue", burst_up = "queue" },
+  { at_s = 100, action = "phase_step", nodes = ["radio"], step_ns = 1, duration_s = 1 },
+]
+oscillator.reference.declared = { max_offset_ppb = 1, max_drift_ppb_per_s = 0, max_wander_ppb = 1, max_error_ns = 40 }
+oscillator.radio.declared = { max_offset_ppb = 10, max_drift_ppb_per_s = 1, max_wander_ppb = 9 }
+link.fibre = { floor_ns = 100 }
+burst.queue = { delay_ns = 30000 }
+)");
+  const auto count_violations = [&] {
+    return simulate_with_stall(scenario, kRadio).get_promise(Promise::kRecovery).violation_count;
+  };
+  EXPECT_EQ(count_violations(), 0);
+  scenario.burst_classes.front().parameters.delay_ns = {3000, 3000};
+  EXPECT_EQ(count_violations(), 1);
+}
+
+TEST(LivenessOracleTest, NodeThatStopsPollingIsNotExcused) {
+  const CheckResult result = simulate_with_stall(make_chain(""), kRadio);
   EXPECT_EQ(result.get_promise(Promise::kRelock).violation_count, 1);
 }
 
