@@ -77,7 +77,9 @@ class ExcessProgram {
   /// Returns true if a history fits the packets that are reported by `end_time`.
   bool is_feasible(ScenarioTime end_time) {
     for (const auto& [packet, terms, max_sum_ns, row] : inequalities_) {
-      if (row) program_.enable_rows({&*row, 1}, packet->report_time <= end_time);
+      if (!row) continue;
+      program_.set_row_range(*row,
+                             {.high = packet->report_time <= end_time ? max_sum_ns : HUGE_VAL});
     }
     do {
       const std::optional<double> excess_ns = program_.minimize_term({excess_column_, 1});

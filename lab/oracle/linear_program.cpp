@@ -17,7 +17,7 @@ constexpr int kGeometricScaling = 2;
 LinearProgram::LinearProgram(double max_work)
     : solver_(new ClpSimplex,
               [](ClpSimplex* solver) { std::default_delete<ClpSimplex>()(solver); }),
-      remaining_work_(max_work) {
+      max_work_(max_work) {
   solver_->createEmptyMatrix();
   solver_->setLogLevel(0);
   solver_->scaling(kNoScaling);
@@ -36,12 +36,7 @@ int LinearProgram::add_row(std::span<const Term> terms, ValueRange range) {
   }
   row_starts_.push_back(static_cast<int>(coefficients_.size()));
   row_ranges_.push_back(range);
-  enabled_rows_.push_back(true);
   return static_cast<int>(row_ranges_.size()) - 1;
-}
-
-void LinearProgram::enable_rows(std::span<const int> rows, bool is_enabled) {
-  for (const int row : rows) enabled_rows_[row] = is_enabled;
 }
 
 void LinearProgram::update_solver() {
@@ -56,17 +51,16 @@ void LinearProgram::update_solver() {
     solver_->setObjectiveCoefficient(column, 0);
   }
   for (int row = 0; row < solver_->numberRows(); ++row) {
-    const ValueRange range = enabled_rows_[row] ? row_ranges_[row] : ValueRange{};
-    solver_->setRowBounds(row, range.low, range.high);
+    solver_->setRowBounds(row, row_ranges_[row].low, row_ranges_[row].high);
   }
 }
 
 void LinearProgram::run_simplex() {
   const double row_count = std::max(solver_->numberRows(), 1);
   solver_->setMaximumIterations(
-      static_cast<int>(std::clamp<double>(remaining_work_ / row_count, 0, INT_MAX)));
+      static_cast<int>(std::clamp<double>((max_work_ - work_) / row_count, 0, INT_MAX)));
   solver_->primal();
-  remaining_work_ -= row_count * solver_->numberIterations();
+  work_ += row_count * solver_->numberIterations();
 }
 
 std::optional<double> LinearProgram::minimize_term(Term objective) {

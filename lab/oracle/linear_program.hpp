@@ -44,8 +44,7 @@ class LinearProgram {
   int add_row(std::initializer_list<Term> terms, ValueRange range) {
     return add_row(std::span(terms), range);
   }
-  /// A disabled row limits nothing.
-  void enable_rows(std::span<const int> rows, bool is_enabled);
+  void set_row_range(int row, ValueRange range) { row_ranges_[row] = range; }
 
   // Both return nothing if the program is infeasible, and may throw `SolverError`.
   /// Returns the minimum of `objective`, which may be minus infinity.
@@ -55,16 +54,17 @@ class LinearProgram {
 
   /// Returns the sum of `terms` in the last solution.
   [[nodiscard]] double evaluate_terms(std::span<const Term> terms) const;
+  [[nodiscard]] double get_work() const { return work_; }
 
  private:
   void update_solver();
   void run_simplex();
 
   std::unique_ptr<ClpSimplex, void (*)(ClpSimplex*)> solver_;
-  double remaining_work_;
+  double max_work_;
+  double work_ = 0;
   std::vector<ValueRange> column_ranges_;
   std::vector<ValueRange> row_ranges_;
-  std::vector<bool> enabled_rows_;
   // The rows that `solver_` does not have yet, in compressed sparse row format.
   std::vector<int> row_starts_{0};
   std::vector<int> column_indices_;

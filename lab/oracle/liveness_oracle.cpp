@@ -19,28 +19,17 @@ CheckResult simulate_with_record(const Scenario& scenario, SimulationOptions opt
 
 int floor_to_seconds(ScenarioTime time) { return static_cast<int>(time / 1s); }
 
-/// Prefers a late time. A bound stays over the budget for seconds, so a sparse scan comes first.
-std::optional<ScenarioTime> find_over_budget_time(NetworkOracle& oracle, TimeSpan span,
-                                                  SteeredTo target) {
-  for (const int stride_s : {6, 1}) {
-    for (int time_s = floor_to_seconds(span.end); time_s * 1s >= span.start; time_s -= stride_s) {
-      if (oracle.is_over_budget(time_s, target)) return time_s * 1s;
-    }
-  }
-  return std::nullopt;
-}
-
 /// Returns over-budget instants that split `miss.wait` into parts within the timeout, or
 /// none if that is impossible.
 std::vector<TimeSpan> split_wait(NetworkOracle& oracle, const LivenessMiss& miss,
                                  SteeredTo target) {
   std::vector<TimeSpan> instants;
   for (ScenarioTime start = miss.wait.start; start + miss.timeout < miss.wait.end;) {
-    const std::optional<ScenarioTime> time =
-        find_over_budget_time(oracle, {start, start + miss.timeout}, target);
-    if (!time) return {};
-    start = *time + 1ns;
-    instants.push_back({*time, start});
+    const std::optional<int> time_s = oracle.find_over_budget_time(
+        floor_to_seconds(start + 1s - 1ns), floor_to_seconds(start + miss.timeout), target);
+    if (!time_s) return {};
+    start = *time_s * 1s + 1ns;
+    instants.push_back({*time_s * 1s, start});
   }
   return instants;
 }

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 #include <cmath>
+#include <set>
 
 #include "lab/model/gnss_receiver.hpp"
 #include "lab/model/node_configuration.hpp"
@@ -17,10 +18,15 @@ namespace {
 constexpr double kSlackResolution = 0.05;
 /// A slack above this many budgets cannot bring the bound within the budget.
 constexpr double kMaxRelevantSlack = 2;
-/// A backward scan solves this many seconds from one basis, which saves most of the pivots.
-constexpr int kBatchSize = 30;
-/// A history of this length is cheap, and usually enough to prove a bound within the budget.
+/// A history of this length is cheap, and gives a bound that is only a few percent too wide.
 constexpr int kShortHistoryS = 200;
+/// About 2 s of one core. It is enough for every second of a timeout in a network of a few clocks.
+constexpr double kMaxSearchWork = 1e8;
+
+double compute_bound_ns(ValueRange error_ns, SteeredTo target) {
+  return target == SteeredTo::kMidpoint ? (error_ns.high - error_ns.low) / 2
+                                        : std::max(-error_ns.low, error_ns.high);
+}
 
 double find_lowest(const std::vector<double>& values, int first_index, int last_index) {
   return *std::min_element(values.begin() + first_index, values.begin() + last_index + 1);
@@ -105,29 +111,29 @@ NetworkOracle::Clock NetworkOracle::describe_clock(const Scenario& scenario, Nod
   return clock;
 }
 
-bool NetworkOracle::is_over_budget(int time_s, SteeredTo target) {
+std::optional<int> NetworkOracle::find_over_budget_time(int first_s, int last_s, SteeredTo target) {
   const auto is_over = [&](ValueRange error_ns) {
-    return target == SteeredTo::kMidpoint ? error_ns.high - error_ns.low > 2 * budget_ns_
-                                          : std::max(-error_ns.low, error_ns.high) > budget_ns_;
+    return compute_bound_ns(error_ns, target) > budget_ns_;
   };
-  if (!is_over(compute_static_error_ns(time_s, time_s))) return false;
-  if (is_over(compute_static_error_ns(0, time_s))) return true;
-  if (!is_over(compute_composed_error_ns(time_s))) return false;
-  if (time_s > 2 * kShortHistoryS && !is_over(find_cached_error_ns(time_s, kShortHistoryS))) {
-    return false;
+  // Only the seconds whose outer limit is over the budget need a program. The highest come first,
+  // and of similar ones the latest.
+  std::set<std::pair<double, int>, std::greater<>> candidates;
+  for (int time_s = last_s; time_s >= first_s; --time_s) {
+    if (!is_over(compute_static_error_ns(time_s, time_s))) continue;
+    if (is_over(compute_static_error_ns(0, time_s))) return time_s;
+    const double ratio = compute_bound_ns(compute_composed_error_ns(time_s), target) / budget_ns_;
+    if (ratio > kMaxRelevantSlack && candidates.empty() && is_over(compute_error_ns(time_s))) {
+      return time_s;
+    }
+    if (ratio > 1) candidates.emplace(std::round(ratio / kSlackResolution), time_s);
   }
-  return is_over(find_cached_error_ns(time_s, INT_MAX));
-}
-
-ValueRange NetworkOracle::find_cached_error_ns(int time_s, int history_s) {
-  ErrorsByTime& errors_ns = cached_errors_ns_[history_s];
-  if (!errors_ns.contains(time_s) && errors_ns.contains(time_s + 1)) {
-    errors_ns.merge(solve_program(std::max(0, time_s - history_s),
-                                  std::max(0, time_s - kBatchSize + 1), time_s));
+  const double max_total_work = total_work_ + kMaxSearchWork;
+  for (const auto& [rank, time_s] : candidates) {
+    if (total_work_ > max_total_work) break;
+    if (time_s > 2 * kShortHistoryS && !is_over(compute_error_ns(time_s, kShortHistoryS))) continue;
+    if (is_over(compute_error_ns(time_s))) return time_s;
   }
-  const auto [entry, is_new] = errors_ns.try_emplace(time_s);
-  if (is_new) entry->second = compute_error_ns(time_s, history_s);
-  return entry->second;
+  return std::nullopt;
 }
 
 ValueRange NetworkOracle::compute_static_error_ns(int start_s, int end_s) const {
@@ -171,8 +177,7 @@ ValueRange NetworkOracle::sum_link_errors_ns(
 
 ValueRange NetworkOracle::compute_error_ns(int time_s, int history_s) const {
   for (int duration_s = std::min(time_s, history_s); duration_s > 0; duration_s /= 2) {
-    const ErrorsByTime errors_ns = solve_program(time_s - duration_s, time_s, time_s);
-    if (!errors_ns.empty()) return errors_ns.at(time_s);
+    if (const auto error_ns = solve_program(time_s - duration_s, time_s)) return *error_ns;
   }
   return compute_static_error_ns(time_s, time_s);
 }
@@ -199,46 +204,29 @@ std::vector<int> NetworkOracle::list_knot_times(int start_s, int end_s) const {
   return times_s;
 }
 
-NetworkOracle::ErrorsByTime NetworkOracle::solve_program(int start_s, int first_s,
-                                                         int last_s) const {
-  std::vector<int> times_s = list_knot_times(start_s, first_s);
-  for (int time_s = first_s + 1; time_s <= last_s; ++time_s)
-    times_s.insert(times_s.begin(), time_s);
+std::optional<ValueRange> NetworkOracle::solve_program(int start_s, int end_s) const {
   PhaseProgram program(max_work_);
-  std::vector<Step> steps = build_program(start_s, times_s, program);
-  steps.resize(last_s - first_s + 1);
-  ErrorsByTime errors_ns;
+  std::optional<ValueRange> error_ns;
   try {
-    for (const auto& [end, sign] :
-         {std::pair{&ValueRange::low, 1.0}, std::pair{&ValueRange::high, -1.0}}) {
-      for (const Step& step : steps) program.enable_rows(step.measurement_rows, true);
-      for (const Step& step : steps) {
-        const std::optional<double> minimum = program.minimize_term({step.phase_column, sign});
-        if (!minimum) return {};
-        errors_ns[step.time_s].*end = sign * *minimum;
-        program.enable_rows(step.measurement_rows, false);
-      }
-    }
+    error_ns = program.compute_range(build_program(start_s, end_s, program).phase_column);
   } catch (const SolverError&) {
-    for (const Step& step : steps) errors_ns[step.time_s] = compute_static_error_ns(0, step.time_s);
+    error_ns = compute_static_error_ns(0, end_s);
   }
-  return errors_ns;
+  total_work_ += program.get_work();
+  return error_ns;
 }
 
-std::vector<NetworkOracle::Step> NetworkOracle::build_program(int start_s,
-                                                              const std::vector<int>& times_s,
-                                                              PhaseProgram& program) const {
+Knot NetworkOracle::build_program(int start_s, int end_s, PhaseProgram& program) const {
+  const std::vector<int> times_s = list_knot_times(start_s, end_s);
   // The variables are relative to the true phase at the last knot of their segment. A step of
   // seconds would otherwise leave them less precise than the solver's tolerance.
   std::vector<double> origins_ns(clocks_.size());
   const auto get_phase_ns = [&](std::size_t clock_index, int time_s) {
     return clocks_[clock_index].phases_ns[time_s] - origins_ns[clock_index];
   };
-  std::vector<Step> steps;
   std::vector<std::vector<Knot>> knots(clocks_.size());
   for (std::size_t step = 0; step < times_s.size(); ++step) {
     const int time_s = times_s[step];
-    std::vector<int> rows;
     for (std::size_t index = 0; index < clocks_.size(); ++index) {
       const Clock& clock = clocks_[index];
       const Knot knot = program.add_knot(time_s, clock.limits);
@@ -249,10 +237,7 @@ std::vector<NetworkOracle::Step> NetworkOracle::build_program(int start_s,
       }
       const ValueRange& reference_ns = clock.reference_ranges_ns[time_s];
       const double phase_ns = get_phase_ns(index, time_s);
-      if (std::isfinite(reference_ns.low)) {
-        rows.push_back(program.add_row(
-            {{knot.phase_column, 1}}, {phase_ns + reference_ns.low, phase_ns + reference_ns.high}));
-      }
+      program.limit_phase(knot, {phase_ns + reference_ns.low, phase_ns + reference_ns.high});
       knots[index].push_back(knot);
     }
     const int first_s = step + 1 < times_s.size() ? times_s[step + 1] + 1 : start_s;
@@ -264,12 +249,11 @@ std::vector<NetworkOracle::Step> NetworkOracle::build_program(int start_s,
       if (!slacks.route_floors_ns.empty()) {
         terms.push_back(program.get_asymmetry_term(parent, child, slacks.route_floors_ns[time_s]));
       }
-      rows.push_back(program.add_row(terms, {true_ns - find_lowest(up_ns, first_s, time_s),
-                                             true_ns + find_lowest(down_ns, first_s, time_s)}));
+      program.add_row(terms, {true_ns - find_lowest(up_ns, first_s, time_s),
+                              true_ns + find_lowest(down_ns, first_s, time_s)});
     }
-    steps.push_back({time_s, knots[node_index_].back().phase_column, std::move(rows)});
   }
-  return steps;
+  return knots[node_index_].front();
 }
 
 }  // namespace synctree::lab

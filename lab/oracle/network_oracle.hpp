@@ -3,7 +3,7 @@
 
 #include <climits>
 #include <functional>
-#include <map>
+#include <optional>
 #include <vector>
 
 #include "lab/oracle/link_slacks.hpp"
@@ -28,8 +28,9 @@ class NetworkOracle {
   /// broken limit makes the packets contradictory, it uses a recent part of them that is not. If
   /// the solver fails, the result is too narrow, so that no miss is excused.
   [[nodiscard]] ValueRange compute_error_ns(int time_s, int history_s = INT_MAX) const;
-  /// Solves a program only if simpler limits on the bound do not decide.
-  [[nodiscard]] bool is_over_budget(int time_s, SteeredTo target);
+  /// Returns a second from `first_s` to `last_s` whose bound is over the budget. The search has a
+  /// limit on work, so it can miss one that is marginally over in a large network.
+  [[nodiscard]] std::optional<int> find_over_budget_time(int first_s, int last_s, SteeredTo target);
 
  private:
   // The vectors of both structures have an element for each second of the run.
@@ -49,15 +50,6 @@ class NetworkOracle {
     LinkSlacks slacks;
   };
 
-  /// The part of a program that belongs to one knot time.
-  struct Step {
-    int time_s = 0;
-    int phase_column = 0;  ///< Of the judged node.
-    std::vector<int> measurement_rows;
-  };
-
-  using ErrorsByTime = std::map<int, ValueRange>;
-
   /// Describes only `link` of `network`, with the oscillator of its parent as true time.
   NetworkOracle(const NetworkOracle& network, const Link& link);
 
@@ -65,7 +57,6 @@ class NetworkOracle {
   /// Returns the errors if all phase errors were constant from `start_s` to `end_s`. Unless those
   /// are equal, every link is perfectly calibrated.
   [[nodiscard]] ValueRange compute_static_error_ns(int start_s, int end_s) const;
-  [[nodiscard]] ValueRange find_cached_error_ns(int time_s, int history_s);
   /// Returns an outer limit on the errors, from one small program for each link.
   [[nodiscard]] ValueRange compute_composed_error_ns(int time_s) const;
   /// Returns the narrowest sum along a path from a reference of any time from `start_s` to `end_s`.
@@ -75,18 +66,16 @@ class NetworkOracle {
   /// Returns descending times, which are dense before `end_s` and before each rise of a slack or
   /// loss of a reference.
   [[nodiscard]] std::vector<int> list_knot_times(int start_s, int end_s) const;
-  /// Returns the errors at each second from `first_s` to `last_s`, given the packets since
-  /// `start_s`, or none if those are contradictory.
-  [[nodiscard]] ErrorsByTime solve_program(int start_s, int first_s, int last_s) const;
-  [[nodiscard]] std::vector<Step> build_program(int start_s, const std::vector<int>& times_s,
-                                                PhaseProgram& program) const;
+  [[nodiscard]] std::optional<ValueRange> solve_program(int start_s, int end_s) const;
+  /// Returns the knot of the judged node at `end_s`.
+  [[nodiscard]] Knot build_program(int start_s, int end_s, PhaseProgram& program) const;
 
   double budget_ns_;
   double max_work_;
   std::size_t node_index_;  ///< Into `clocks_`.
   std::vector<Clock> clocks_;
   std::vector<Link> links_;
-  std::map<int, ErrorsByTime> cached_errors_ns_;  ///< By the length of the history.
+  mutable double total_work_ = 0;
 };
 
 }  // namespace synctree::lab

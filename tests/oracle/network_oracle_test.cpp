@@ -38,8 +38,8 @@ TEST(NetworkOracleTest, HopsAdd) {
 TEST(NetworkOracleTest, TwoWayQueueLeavesHoldover) {
   NetworkOracle oracle = make_oracle(make_chain(kTwoWayQueue), kRadio);
   EXPECT_THAT(oracle.compute_error_ns(200), has_radius(440 + 100 * 100));
-  EXPECT_FALSE(oracle.is_over_budget(145, SteeredTo::kTrueTime));
-  EXPECT_TRUE(oracle.is_over_budget(146, SteeredTo::kTrueTime));
+  EXPECT_FALSE(oracle.find_over_budget_time(145, 145, SteeredTo::kTrueTime));
+  EXPECT_TRUE(oracle.find_over_budget_time(146, 146, SteeredTo::kTrueTime));
 }
 
 TEST(NetworkOracleTest, OneWayQueueOpensOneEnd) {
@@ -47,8 +47,8 @@ TEST(NetworkOracleTest, OneWayQueueOpensOneEnd) {
       make_chain(R"({ at_s = 100, action = "set_burst", nodes = ["relay"], burst_up = "queue" })");
   NetworkOracle oracle = make_oracle(scenario, kRadio);
   EXPECT_THAT(oracle.compute_error_ns(200), is_range(-440 - 100 * 100, 440));
-  EXPECT_TRUE(oracle.is_over_budget(170, SteeredTo::kTrueTime));
-  EXPECT_FALSE(oracle.is_over_budget(170, SteeredTo::kMidpoint));
+  EXPECT_TRUE(oracle.find_over_budget_time(170, 170, SteeredTo::kTrueTime));
+  EXPECT_FALSE(oracle.find_over_budget_time(170, 170, SteeredTo::kMidpoint));
 }
 
 TEST(NetworkOracleTest, RadioSharesTheHoldoverOfItsRelay) {
@@ -85,14 +85,17 @@ TEST(NetworkOracleTest, SolverFailureLeavesABoundThatExcusesNothing) {
   EXPECT_THAT(oracle.compute_error_ns(200), has_radius(440));
 }
 
-TEST(NetworkOracleTest, BackwardScanAgreesWithSingleQueries) {
+TEST(NetworkOracleTest, FindsABriefExcessWithinASpan) {
   Scenario scenario = make_chain(kTwoWayQueue);
   scenario.events.front().span.end = 150s;
+  OscillatorClass& oscillator =
+      scenario.oscillator_classes[scenario.nodes[kRelay].oscillator_class];
+  oscillator.constant_offset_ppb = oscillator.declared.max_offset_ppb = 4000;
   NetworkOracle oracle = make_oracle(scenario, kRadio);
-  for (int time_s = 155; time_s > 120; --time_s) {
-    EXPECT_EQ(oracle.is_over_budget(time_s, SteeredTo::kTrueTime), time_s > 145 && time_s <= 150)
-        << time_s;
-  }
+  EXPECT_THAT(oracle.find_over_budget_time(120, 170, SteeredTo::kTrueTime),
+              testing::Optional(testing::AllOf(testing::Gt(145), testing::Le(150))));
+  EXPECT_FALSE(oracle.find_over_budget_time(100, 145, SteeredTo::kTrueTime));
+  EXPECT_FALSE(oracle.find_over_budget_time(151, 200, SteeredTo::kTrueTime));
 }
 
 TEST(NetworkOracleTest, LocalReferenceNarrowsTheBoundAndCalibratesALink) {
