@@ -154,6 +154,10 @@ void LinkBound::process_exchange(std::span<const Sample> samples, AcceptedSample
   if (survey_ && detect_slot_wait(samples.front())) survey_->discard_candidates();
   if (!round_trip_ns) return;
   lowest_round_trip_ns_ = std::min(lowest_round_trip_ns_.value_or(kUnlimitedNs), *round_trip_ns);
+  if (is_floor_lowered() &&
+      *round_trip_ns < std::max(*lowest_round_trip_ns_ + kNearFloorNs,
+                                (*lowest_round_trip_ns_ + path_.min_round_trip_ns.value()) / 2))
+    short_exchange_time_ = time;
   if (is_recent_set_enabled_) update_recent_set(pair);
   if (survey_) survey_exchange(pair, *round_trip_ns);
   if (!calibration_ || !lowest_round_trip_ns_ || get_floor_ns() <= 0) return;
@@ -350,7 +354,8 @@ std::optional<LinkSet> LinkBound::compute_cover(OscillatorTime time) const {
   if (!refuted_floor_) {
     // A route that shortened in one direction moved the set. Its return looks like a queue.
     const std::optional<LinkSet> set =
-        is_floor_lowered() && !is_confirmed(time) ? compute_set(time) : std::nullopt;
+        is_floor_lowered() && !is_within_horizon(time, short_exchange_time_) ? compute_set(time)
+                                                                             : std::nullopt;
     if (!set) return std::nullopt;
     return set->cover_jump(std::max(path_.min_round_trip_ns.value_or(0) - get_floor_ns(), 0.0) / 2);
   }

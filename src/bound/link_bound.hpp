@@ -113,6 +113,7 @@ class LinkBound {
 
   [[nodiscard]] PathLimits widen_correction_limit(PathLimits path) const;
   [[nodiscard]] double compute_max_round_trip_ns(double gap_ns) const;
+  [[nodiscard]] double compute_floor_fall_ns() const;
   [[nodiscard]] bool check_sample(const Sample& sample);
   [[nodiscard]] LinkConstraint make_constraint(const Sample& sample, double min_delay_ns) const;
   [[nodiscard]] LinkConstraint make_surveyed_constraint(const Sample& sample) const;
@@ -129,6 +130,8 @@ class LinkBound {
   double max_floor_ns_ = std::numeric_limits<double>::infinity();
   PerDirection<EdgeContact> edge_contacts_;  ///< The newest packets near the edges.
   OscillatorTime exchange_time_;
+  /// Of the newest round trip that was near the lowest one, while the floor is lowered.
+  OscillatorTime short_exchange_time_;
   Duration exchange_period_ = Duration{1s} / 16;
   std::uint32_t break_count_ = 0;
   std::uint32_t refutation_count_ = 0;

@@ -271,10 +271,13 @@ std::optional<TimeSet> SourceBank::find_cover(OscillatorTime now, SourceBound& o
 // sets are false, and can narrow later ones for minutes without emptying them. So the cover
 // outlasts its cause, until those sets have grown too wide to matter.
 void SourceBank::update_contradicted_set(SourceBound& origin, const TimeSet& own_set,
-                                         const std::optional<TimeSet>& cover) {
+                                         const std::optional<TimeSet>& cover) const {
   std::optional<TimeSet>& set = origin.contradicted_set_;
   if (cover && (origin.is_suspect() || origin.served_.followed_time)) {
-    if (!set) set = own_set;
+    set = own_set;
+    for (const SourceBound* source : sources_) {
+      if (source->is_truechimer()) set = set->intersect(source->get_set().value()).value_or(*set);
+    }
   } else if (set && (!cover || set->covers_times(*cover))) {
     set.reset();
   }

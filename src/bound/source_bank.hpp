@@ -83,8 +83,8 @@ class SourceBank {
   [[nodiscard]] TimeSet intersect_truechimers(MonotonicTime now, TimeSet set,
                                               const SourceBound* active);
   [[nodiscard]] std::optional<TimeSet> find_cover(OscillatorTime now, SourceBound& origin) const;
-  static void update_contradicted_set(SourceBound& origin, const TimeSet& own_set,
-                                      const std::optional<TimeSet>& cover);
+  void update_contradicted_set(SourceBound& origin, const TimeSet& own_set,
+                               const std::optional<TimeSet>& cover) const;
 
   bool is_relay_;
   bool has_majority_ = false;

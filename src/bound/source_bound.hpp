@@ -113,7 +113,7 @@ class SourceBound {
   std::optional<TimeSet> inherited_cover_;
   /// The time that the parent follows, while it serves a wider set.
   std::optional<TimeSet> followed_set_;
-  /// The node's set when this source or its parent reported a contradiction.
+  /// What the node knew when this source or its parent last had an open contradiction.
   std::optional<TimeSet> contradicted_set_;
   ServedTime served_;
   OscillatorLimits local_limits_;
