@@ -7,9 +7,9 @@
 #include <string>
 #include <vector>
 
+#include "core/working_set.hpp"
 #include "lab/checker/check_result.hpp"
 #include "lab/checker/observations.hpp"
-#include "lab/model/working_set.hpp"
 
 namespace synctree::lab {
 

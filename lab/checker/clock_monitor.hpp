@@ -5,13 +5,13 @@
 #include <optional>
 #include <vector>
 
+#include "core/working_set.hpp"
 #include "lab/checker/check_result.hpp"
 #include "lab/checker/failure_log.hpp"
 #include "lab/checker/observations.hpp"
 #include "lab/checker/span_set.hpp"
 #include "lab/checker/status_log.hpp"
 #include "lab/model/oscillator.hpp"
-#include "lab/model/working_set.hpp"
 
 namespace synctree::lab {
 

@@ -1,6 +1,9 @@
 // synctree-lab: runs scenarios and checks the promises against true time.
 
+#include <unistd.h>
+
 #include <CLI/CLI.hpp>
+#include <cstdlib>
 #include <map>
 
 #include "daemon/config/command_line.hpp"
@@ -89,6 +92,19 @@ void add_simulate_options(CLI::App& command, SimulateArguments& arguments) {
       ->transform(make_range_validator(0.0, 1e6));
 }
 
+/// Restarts the program with transparent huge pages for malloc, which save a tenth of a large
+/// simulation's time. glibc reads that setting only from the environment, at the start.
+void restart_with_huge_pages(char** argument_values) {
+  // A thread's heap gets huge pages only for its initial size, and holds at most 64 MiB.
+  constexpr const char* kTunables = "glibc.malloc.hugetlb=1:glibc.malloc.top_pad=0x4000000";
+  if (std::getenv("GLIBC_TUNABLES") != nullptr) return;
+  std::error_code error;
+  const std::filesystem::path program_path = std::filesystem::read_symlink("/proc/self/exe", error);
+  if (!error && ::setenv("GLIBC_TUNABLES", kTunables, 0) == 0) {
+    ::execv(program_path.c_str(), argument_values);
+  }
+}
+
 int execute_command(int argument_count, char** argument_values) {
   CLI::App app("Runs a synctree network through a scenario and checks its promises.",
                "synctree-lab");
@@ -111,8 +127,10 @@ int execute_command(int argument_count, char** argument_values) {
   CLI::App& simulate = *app.add_subcommand("simulate", "Run a scenario in virtual time");
   add_scenario_options(simulate, scenario_arguments);
   add_simulate_options(simulate, simulate_arguments);
-  simulate.callback(
-      [&] { exit_status = execute_simulate(scenario_arguments, simulate_arguments); });
+  simulate.callback([&] {
+    restart_with_huge_pages(argument_values);
+    exit_status = execute_simulate(scenario_arguments, simulate_arguments);
+  });
 
   SweepOptions sweep_options;
   CLI::App& sweep = *app.add_subcommand("sweep", "Simulate random networks with random faults");

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <functional>
 
 #include "lab/model/random_stream.hpp"
 
@@ -11,6 +12,8 @@ namespace {
 constexpr double kTimestampTruncationSigmas = 4;
 /// White FM is drawn as an integer, in units of 1 / `kWhiteFmUnitsPerSigma` sigma.
 constexpr double kWhiteFmUnitsPerSigma = 1 << 20;
+/// Over one second, the polynomial of a slower sine is within 2e-10 ns for each ppb of amplitude.
+constexpr double kMaxSlowRadiansPerS = 0.1;
 
 // Added to the noise seed.
 enum NoiseStream : std::uint8_t { kWalkStream, kWhiteFmStream, kTimestampStream };
@@ -110,7 +113,8 @@ Oscillator::Oscillator(OscillatorDescription description)
     : parameters_(description.parameters),
       event_terms_(std::move(description.event_terms)),
       sine_integral_at_start_ns_(integrate_sine_ns(parameters_.wobble, 0) +
-                                 integrate_sine_ns(parameters_.ambient, 0)) {
+                                 integrate_sine_ns(parameters_.ambient, 0)),
+      has_slow_wobble_(std::abs(parameters_.wobble.radians_per_s) < kMaxSlowRadiansPerS) {
   seek_noise(0);
 }
 
@@ -138,8 +142,13 @@ void Oscillator::seek_noise(std::int64_t second) {
   noise_.frequency_ppb =
       to_walk_ppb(level) + to_white_fm_ppb(draw_white_fm_units(parameters_, second));
   noise_.drift_ppb_per_s = to_walk_ppb(next_level - level);
-  noise_.ambient_ns =
-      expand_sine_integral<kAmbientTermCount>(parameters_.ambient, static_cast<double>(second));
+  noise_.sines_ns =
+      expand_sine_integral<kSineTermCount>(parameters_.ambient, static_cast<double>(second));
+  if (!has_slow_wobble_) return;
+  std::ranges::transform(
+      noise_.sines_ns,
+      expand_sine_integral<kSineTermCount>(parameters_.wobble, static_cast<double>(second)),
+      noise_.sines_ns.begin(), std::plus{});
 }
 
 double Oscillator::compute_fault_free_phase_ns(ScenarioTime time) {
@@ -150,10 +159,10 @@ double Oscillator::compute_fault_free_phase_ns(ScenarioTime time) {
                                                           fraction_s * noise_.drift_ppb_per_s / 2);
   const double time_s = to_seconds(time);
   double sines_ns = 0;
-  for (std::size_t order = kAmbientTermCount; order-- > 0;) {
-    sines_ns = sines_ns * fraction_s + noise_.ambient_ns[order];
+  for (std::size_t order = kSineTermCount; order-- > 0;) {
+    sines_ns = sines_ns * fraction_s + noise_.sines_ns[order];
   }
-  sines_ns += integrate_sine_ns(parameters_.wobble, time_s);
+  if (!has_slow_wobble_) sines_ns += integrate_sine_ns(parameters_.wobble, time_s);
   return time_s * (parameters_.offset_ppb + time_s * parameters_.ageing_ppb_per_s / 2) + noise_ns +
          (sines_ns - sine_integral_at_start_ns_) +
          integrate_square_wave_twice(parameters_.drift_ppb_per_s, time_s) +
@@ -181,13 +190,14 @@ double Oscillator::compute_frequency_ppb(ScenarioTime time) {
   const double fraction_s = to_seconds(time - second);
   const double time_s = to_seconds(time);
   double frequency_ppb = 0;
-  for (std::size_t order = kAmbientTermCount - 1; order > 0; --order) {
-    frequency_ppb = frequency_ppb * fraction_s + order * noise_.ambient_ns[order];
+  for (std::size_t order = kSineTermCount - 1; order > 0; --order) {
+    frequency_ppb = frequency_ppb * fraction_s + order * noise_.sines_ns[order];
   }
   frequency_ppb += parameters_.offset_ppb + time_s * parameters_.ageing_ppb_per_s +
                    noise_.frequency_ppb + fraction_s * noise_.drift_ppb_per_s +
                    integrate_square_wave(parameters_.drift_ppb_per_s, time_s);
-  if (const FrequencySine& wobble = parameters_.wobble; wobble.amplitude_ppb != 0) {
+  if (const FrequencySine& wobble = parameters_.wobble;
+      !has_slow_wobble_ && wobble.amplitude_ppb != 0) {
     frequency_ppb +=
         wobble.amplitude_ppb * std::sin(wobble.radians_per_s * time_s + wobble.phase_radians);
   }

@@ -95,9 +95,7 @@ class Oscillator {
   [[nodiscard]] Duration to_true_duration(ScenarioTime time, Duration monotonic_duration) const;
 
  private:
-  /// Over one second of `kAmbientPeriodS`, the remainder is under 1e-12 ns for each ppb of
-  /// amplitude.
-  static constexpr std::size_t kAmbientTermCount = 6;
+  static constexpr std::size_t kSineTermCount = 7;
 
   /// The noise during one second. The sums are integers, so that seeking backward is exact.
   struct NoiseCursor {
@@ -108,8 +106,8 @@ class Oscillator {
     double phase_ns = 0;
     double frequency_ppb = 0;
     double drift_ppb_per_s = 0;
-    /// The phase from the ambient temperature, as a polynomial in the fraction of the second.
-    std::array<double, kAmbientTermCount> ambient_ns{};
+    /// The phase from the slow sines, as a polynomial in the fraction of the second.
+    std::array<double, kSineTermCount> sines_ns{};
   };
 
   void seek_noise(std::int64_t second);
@@ -119,6 +117,7 @@ class Oscillator {
   OscillatorParameters parameters_;
   std::vector<PhaseTerm> event_terms_;
   double sine_integral_at_start_ns_;
+  bool has_slow_wobble_;
   NoiseCursor noise_;
 };
 

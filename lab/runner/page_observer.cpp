@@ -90,7 +90,7 @@ void PageObserver::prefetch_inputs() {
   if (!parents_.empty()) prefetch_object(*parents_.front().exchange_count);
   WorkingSet working_set;
   context_.checker.describe_working_set(node_, working_set);
-  for (const LineRange range : working_set.get_ranges()) prefetch_lines(range);
+  for (const LineRange range : working_set.get_ranges()) range.prefetch_lines();
 }
 
 void PageObserver::remove_page(SamplingStatistics& statistics) {

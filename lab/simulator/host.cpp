@@ -41,13 +41,21 @@ Host::Host(const SimulationContext& context, NodeIndex node, Outbox& outbox, Pre
 }
 
 void Host::update_working_set() {
-  working_set_.clear();
+  working_set_ = {};
   if (!is_runnable()) return;
+  const Node& node = process_->get_node();
   const Duration horizon = role_ == Role::kRadio ? kMaxIdleTime : kServerPrefetchHorizon;
-  if (page_.get_sample_time() < time_ + horizon) {
-    context_.checker.describe_working_set(node_, working_set_);
-  }
-  working_set_.add_object(*process_);
+  const bool is_sample_due = page_.get_sample_time() < time_ + horizon;
+  const std::uint32_t key =
+      2 * node.compute_working_set_key(now_.monotonic + horizon) + (is_sample_due ? 1 : 0);
+  working_set_ = working_sets_.find_ranges(time_, key, [&](WorkingSet& working_set) {
+    working_set.add_range(this, &page_);
+    page_.describe_working_set(working_set);
+    if (is_sample_due) context_.checker.describe_working_set(node_, working_set);
+    working_set.add_object(*process_);
+    node.describe_working_set(now_.monotonic + horizon, working_set);
+    if (role_ == Role::kRadio) port_.describe_busiest_route(working_set);
+  });
 }
 
 ScenarioTime Host::run_window(TimeSpan window) {

@@ -8,6 +8,7 @@
 #include "lab/simulator/network_port.hpp"
 #include "lab/simulator/simulated_disk.hpp"
 #include "lab/simulator/simulated_page.hpp"
+#include "lab/simulator/working_set_cache.hpp"
 #include "node/reset_recovery.hpp"
 
 namespace synctree::lab {
@@ -21,13 +22,18 @@ class Host final : public NodeOutput {
   Host& operator=(const Host&) = delete;
 
   [[nodiscard]] NetworkPort& get_port() { return port_; }
+  /// Starts loading what `NetworkPort::enqueue_datagram` and `get_working_set` read.
+  void prefetch_queue() const {
+    port_.prefetch_queue();
+    prefetch_object(working_set_);
+  }
   /// Does all that is due within `window`. Returns a time before which nothing more is due.
   [[nodiscard]] ScenarioTime run_window(TimeSpan window);
   /// Takes the remaining samples and ends the process.
   void finish_run(ScenarioTime end_time);
 
-  [[nodiscard]] const WorkingSet& get_working_set() const { return working_set_; }
-  /// Lists the memory of the process and of its checker that the next `run_window` will read.
+  [[nodiscard]] std::span<const LineRange> get_working_set() const { return working_set_; }
+  /// Lists the memory that the next `run_window` will read.
   void update_working_set();
 
   void send_packet(const OutgoingPacket& packet) override;
@@ -57,6 +63,7 @@ class Host final : public NodeOutput {
   bool is_paused_ = false;
   bool has_reference_ = true;
   bool has_served_ = false;
+  std::span<const LineRange> working_set_;
   ScenarioTime time_{};
   Instant now_;  ///< The clocks at `time_`.
   ScenarioTime wake_time_{};
@@ -68,12 +75,12 @@ class Host final : public NodeOutput {
   std::vector<Transition> transitions_;  ///< The next one is last.
   Oscillator oscillator_;
   NetworkPort port_;
-  SimulatedPage page_;
+  std::unique_ptr<NodeProcess> process_;
   ResetRecovery reset_recovery_;
+  WorkingSetCache working_sets_;
+  SimulatedPage page_;
   SaveSchedule save_schedule_;
   SimulatedDisk disk_;
-  std::unique_ptr<NodeProcess> process_;
-  WorkingSet working_set_;
 };
 
 }  // namespace synctree::lab

@@ -1,7 +1,9 @@
 #include "lab/simulator/network_port.hpp"
 
 #include <algorithm>
+#include <array>
 #include <tuple>
+#include <utility>
 
 #include "lab/checker/wire_observation.hpp"
 #include "ptp/wire/codec.hpp"
@@ -20,6 +22,13 @@ constexpr Interval kKernelPathDelayNs{240, 540};
 constexpr std::size_t kPrefetchDistance = 3;
 /// Prefetching a client reads its hash bucket. Those cache misses overlap only within a batch.
 constexpr std::size_t kClientPrefetchCount = 16;
+
+/// Returns the index of the route to `peer` at the server that last received from it on this
+/// thread, unless another peer has overwritten it. A search of all routes would miss the cache.
+std::uint32_t& get_route_hint(NodeIndex peer) {
+  thread_local std::array<std::uint32_t, 512> route_indices{};
+  return route_indices[peer % route_indices.size()];
+}
 
 /// Returns `time` plus the error of a timestamp that `oscillator` takes at `time`.
 ScenarioTime add_timestamp_error(Oscillator& oscillator, ScenarioTime time, TimestampKind kind) {
@@ -48,7 +57,8 @@ NetworkPort::NetworkPort(const SimulationContext& context, NodeIndex node, Oscil
       socket_capacity_(context.scenario.nodes[node].role == Role::kRadio ? kRadioSocketCapacity
                                                                          : kServerSocketCapacity),
       is_third_party_(context.scenario.nodes[node].third_party),
-      random_(context.scenario.derive_node_seed(node, "port")) {
+      random_(context.scenario.derive_node_seed(node, "port")),
+      is_server_(context.scenario.nodes[node].role != Role::kRadio) {
   const Scenario& scenario = context.scenario;
   routes_.reserve(scenario.nodes[node].links.size());
   for (const LinkIndex link : scenario.nodes[node].links) {
@@ -58,22 +68,25 @@ NetworkPort::NetworkPort(const SimulationContext& context, NodeIndex node, Oscil
     const auto& clock = scenario.link_classes[scenario.links[link].link_class].transparent_clock;
     if (clock && clock->two_step) {
       routes_.back().two_step_clock = std::make_unique<TwoStepTransparentClock>();
+      has_two_step_clocks_ = true;
     }
   }
+}
+
+void NetworkPort::describe_busiest_route(WorkingSet& working_set) const {
+  if (busiest_route_ == nullptr) return;
+  working_set.add_object(*busiest_route_);
+  working_set.add_elements(busiest_route_->path.get_description().bursts);
 }
 
 void NetworkPort::prefetch_datagrams() const {
   for (std::size_t index = 0; index < 2 * kPrefetchDistance; ++index) prefetch_datagram(index);
 }
 
-void NetworkPort::prefetch_peers() const {
-  for (std::size_t index = 0; index < kPrefetchDistance; ++index) prefetch_peer(index);
-}
-
 void NetworkPort::prefetch_datagram(std::size_t index) const {
   if (index >= datagrams_.size()) return;
   prefetch_object(*datagrams_[index]);
-  prefetch_object(routes_[datagrams_[index]->reply_route_index]);
+  if (is_server_) prefetch_object(routes_[datagrams_[index]->reply_route_index]);
 }
 
 void NetworkPort::prefetch_peer(std::size_t index) const {
@@ -92,11 +105,13 @@ void NetworkPort::prefetch_clients(std::size_t first_index, const Node& node) co
 void NetworkPort::send_packet(ScenarioTime time, const OutgoingPacket& packet) {
   const ScenarioTime egress_time = std::max(time, last_egress_time_) + kSerializationTime;
   last_egress_time_ = egress_time;
+  Route* const route = find_route(kSimulatedAddresses.to_node_index(packet.destination.address));
+  if (route != nullptr) prefetch_object(*route);
   if (packet.token != 0) queue_timestamp(egress_time, packet.token);
 
   prefetcher_.load_portion();
-  Route* const route = find_route(kSimulatedAddresses.to_node_index(packet.destination.address));
   if (route == nullptr) return;
+  if (std::exchange(last_route_, route) == route) busiest_route_ = route;
   Transit transit = route->path.draw_transit(egress_time, packet.payload);
   if (transit.copy_count == 2 && transit.delays[1] < transit.delays[0]) {
     std::swap(transit.delays[0], transit.delays[1]);
@@ -131,8 +146,10 @@ void NetworkPort::send_packet(ScenarioTime time, const OutgoingPacket& packet) {
 }
 
 NetworkPort::Route* NetworkPort::find_route(NodeIndex receiver) {
-  if (reply_route_ != nullptr && reply_route_->path.get_description().receiver == receiver) {
-    return reply_route_;
+  if (is_server_) {
+    const std::uint32_t index = get_route_hint(receiver);
+    if (index < routes_.size() && routes_[index].path.get_description().receiver == receiver)
+      return &routes_[index];
   }
   const auto peer = std::lower_bound(peers_.begin(), peers_.end(), receiver);
   return peer == peers_.end() || *peer != receiver ? nullptr : &routes_[peers_.index_of(peer)];
@@ -162,9 +179,10 @@ void NetworkPort::deliver_timestamps(ScenarioTime time, NodeProcess& process) {
 }
 
 void NetworkPort::deliver_datagram(Instant now, Datagram& datagram, NodeProcess& process) {
-  reply_route_ = &routes_[datagram.reply_route_index];
-  if (reply_route_->two_step_clock && !datagram.is_duplicate) {
-    reply_route_->two_step_clock->record_request(datagram.get_payload(), datagram.correction_ns);
+  if (is_server_) get_route_hint(datagram.sender) = datagram.reply_route_index;
+  const Route& route = routes_[datagram.reply_route_index];
+  if (has_two_step_clocks_ && route.two_step_clock && !datagram.is_duplicate) {
+    route.two_step_clock->record_request(datagram.get_payload(), datagram.correction_ns);
   }
   if (is_third_party_) remove_session_tlv(datagram);
   IncomingPacket packet{kSimulatedAddresses.make_endpoint(datagram.sender), datagram.channel,
@@ -187,12 +205,14 @@ void NetworkPort::deliver_datagram(Instant now, Datagram& datagram, NodeProcess&
 }
 
 void NetworkPort::deliver_input(ScenarioTime time, Instant now, NodeProcess& process) {
-  const std::size_t arrived_count = drop_arrived(time, socket_capacity_);
+  const std::size_t arrived_count = datagrams_.empty() ? 0 : drop_arrived(time, socket_capacity_);
   deliver_timestamps(time, process);
   for (std::size_t index = 0; index < arrived_count; ++index) {
-    if (index % kClientPrefetchCount == 0) prefetch_clients(index, process.get_node());
-    prefetch_datagram(index + 2 * kPrefetchDistance);
-    prefetch_peer(index + kPrefetchDistance);
+    if (is_server_) {
+      if (index % kClientPrefetchCount == 0) prefetch_clients(index, process.get_node());
+      prefetch_datagram(index + 2 * kPrefetchDistance);
+      prefetch_peer(index);
+    }
     deliver_datagram(now, *datagrams_[index], process);
     release_datagram(std::move(datagrams_[index]));
   }

@@ -33,15 +33,14 @@ class NetworkPort {
   [[nodiscard]] ScenarioTime find_next_arrival_time() const;
   [[nodiscard]] ScenarioTime find_next_timestamp_time() const;
 
-  // Each of these three reads only memory that the previous one has loaded.
   void prefetch_queue() const {
-    prefetch_object(routes_);
+    prefetch_object(is_server_);
     prefetch_object(datagrams_);
   }
-  /// Starts loading the first queued datagrams and their reply routes.
+  /// Starts loading the first queued datagrams and, on a server, their reply routes.
   void prefetch_datagrams() const;
-  /// Starts loading what those routes point to.
-  void prefetch_peers() const;
+  /// Adds the last route that carried two packets in a row.
+  void describe_busiest_route(WorkingSet& working_set) const;
 
  private:
   struct Route {
@@ -76,10 +75,13 @@ class NetworkPort {
   NodeIndex node_;
   std::uint32_t socket_capacity_;
   bool is_third_party_;
-  Route* reply_route_ = nullptr;  ///< To the sender of the last datagram delivered.
+  bool has_two_step_clocks_ = false;
+  const Route* last_route_ = nullptr;
+  const Route* busiest_route_ = nullptr;
   RandomStream random_;
   std::uint64_t sent_count_ = 0;
   ScenarioTime last_egress_time_{};
+  bool is_server_;
   std::vector<Route> routes_;  ///< In the order of `peers_`.
   boost::container::small_vector<DatagramPointer, 4> datagrams_;
   boost::container::small_vector<PendingTimestamp, 3> timestamps_;

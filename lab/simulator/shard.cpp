@@ -8,13 +8,13 @@ constexpr std::size_t kMinPrefetchNodeCount = 200;
 
 }  // namespace
 
-Shard::Shard(const SimulationContext& context, const ShardPlan& plan)
+Shard::Shard(const SimulationContext& context, std::span<const NodeIndex> nodes)
     : network_(context.network),
-      kind_(plan.kind),
+      has_servers_(context.scenario.nodes[nodes.front()].role != Role::kRadio),
       uses_prefetch_(context.scenario.nodes.size() >= kMinPrefetchNodeCount),
-      due_times_(plan.nodes.size()) {
-  members_.reserve(plan.nodes.size());
-  for (const NodeIndex node : plan.nodes) {
+      due_times_(nodes.size()) {
+  members_.reserve(nodes.size());
+  for (const NodeIndex node : nodes) {
     members_.push_back({node, std::make_unique<Host>(context, node, outbox_, prefetcher_)});
   }
 }
@@ -23,8 +23,7 @@ void Shard::run_window(TimeSpan window) {
   ScratchVector<std::uint32_t> indices(members_.size(), boost::container::default_init);
   std::size_t due_count = 0;
   for (std::uint32_t index = 0; index < indices.size(); ++index) {
-    const bool has_input =
-        kind_ == ShardKind::kServers && network_.has_datagrams(members_[index].node);
+    const bool has_input = has_servers_ && network_.has_datagrams(members_[index].node);
     indices[due_count] = index;
     // A branch would be mispredicted for every radio that is due.
     due_count += static_cast<std::size_t>(has_input || due_times_[index] < window.end);
@@ -38,7 +37,7 @@ void Shard::run_window(TimeSpan window) {
 void Shard::collect_datagrams(std::span<const std::uint32_t> member_indices) {
   for (const std::uint32_t index : member_indices) {
     network_.prefetch_mailbox(members_[index].node);
-    members_[index].host->get_port().prefetch_queue();
+    members_[index].host->prefetch_queue();
   }
   // Traverses all lists breadth first, so that their cache misses overlap.
   ScratchVector<std::pair<Host*, Datagram*>> entries;
@@ -57,21 +56,8 @@ void Shard::collect_datagrams(std::span<const std::uint32_t> member_indices) {
   }
 }
 
-// A host's state has left the cache since it last ran. Its object is loaded two hosts ahead, and
-// the memory that the object points to one host ahead.
-void Shard::prefetch_hosts(std::span<const std::uint32_t> member_indices) {
-  if (member_indices.empty()) return;
-  LineRange second_range;
-  if (member_indices.size() > 1) {
-    Host& second = *members_[member_indices[1]].host;
-    second.get_port().prefetch_datagrams();
-    second_range = LineRange::from_addresses(&second, &second + 1);
-  }
-  Host& first = *members_[member_indices[0]].host;
-  first.get_port().prefetch_peers();
-  prefetcher_.set_ranges(second_range, first.get_working_set().get_ranges());
-}
-
+// A host's state has left the cache since it last ran, so it is loaded during the previous host's
+// run.
 void Shard::run_hosts(std::span<const std::uint32_t> member_indices, TimeSpan window) {
   if (!uses_prefetch_) {
     for (const std::uint32_t index : member_indices) {
@@ -79,13 +65,23 @@ void Shard::run_hosts(std::span<const std::uint32_t> member_indices, TimeSpan wi
     }
     return;
   }
-  Host& first = *members_[member_indices[0]].host;
-  prefetch_object(first);
-  first.get_port().prefetch_datagrams();
-  prefetch_hosts(member_indices);
+  const auto prefetch_list = [&](std::size_t position) {
+    if (position >= member_indices.size()) return;
+    const auto ranges = members_[member_indices[position]].host->get_working_set();
+    if (!ranges.empty()) prefetch_bytes(std::as_bytes(ranges));
+  };
+  const auto schedule_prefetch = [&](std::size_t position) {
+    if (position == member_indices.size()) return;
+    Host& host = *members_[member_indices[position]].host;
+    prefetch_list(position + 1);
+    host.get_port().prefetch_datagrams();
+    prefetcher_.set_ranges(host.get_working_set());
+  };
+  prefetch_list(0);
+  schedule_prefetch(0);
   for (std::size_t position = 0; position < member_indices.size(); ++position) {
     prefetcher_.load_remainder();
-    prefetch_hosts(member_indices.subspan(position + 1));
+    schedule_prefetch(position + 1);
     Host& host = *members_[member_indices[position]].host;
     due_times_[member_indices[position]] = host.run_window(window);
     host.update_working_set();

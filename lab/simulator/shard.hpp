@@ -5,13 +5,13 @@
 #include <vector>
 
 #include "lab/simulator/host.hpp"
-#include "lab/simulator/shard_plan.hpp"
 
 namespace synctree::lab {
 
 class alignas(kCacheLineSize) Shard {
  public:
-  Shard(const SimulationContext& context, const ShardPlan& plan);
+  /// `nodes` are all radios or all servers, and not empty.
+  Shard(const SimulationContext& context, std::span<const NodeIndex> nodes);
 
   void run_window(TimeSpan window);
   void finish_run(ScenarioTime end_time);
@@ -27,12 +27,10 @@ class alignas(kCacheLineSize) Shard {
   using ScratchVector = boost::container::small_vector<Value, 512>;
 
   void collect_datagrams(std::span<const std::uint32_t> member_indices);
-  /// Call before running the host that precedes `member_indices`.
-  void prefetch_hosts(std::span<const std::uint32_t> member_indices);
   void run_hosts(std::span<const std::uint32_t> member_indices, TimeSpan window);
 
   Network& network_;
-  ShardKind kind_;
+  bool has_servers_;
   bool uses_prefetch_;
   Outbox outbox_;
   Prefetcher prefetcher_;

@@ -10,8 +10,8 @@ namespace {
 constexpr double kServerCostRatio = 0.25;
 /// A relay also measures its standbys at the full rate, and evaluates each reply at once.
 constexpr double kRelayCostRatio = 3;
-/// Every shard waits for the slowest server shard, so those are smaller.
-constexpr double kServerShardRatio = 0.5;
+/// Spare shards let idle threads even out the load of each window.
+constexpr std::size_t kRadioShardsPerThread = 4;
 /// The rate of the exchanges with all standbys, relative to that with the active parent.
 constexpr double kStandbyRateRatio = 0.25;
 
@@ -31,18 +31,17 @@ std::vector<double> estimate_node_loads(const Scenario& scenario) {
   return loads;
 }
 
-/// Cuts `nodes` into consecutive shards, each ending with the node that reaches `shard_load`.
-std::vector<ShardPlan> split_nodes(ShardKind kind, const std::vector<NodeIndex>& nodes,
-                                   const std::vector<double>& loads, double shard_load) {
-  std::vector<ShardPlan> shards;
-  double load = shard_load;
-  for (const NodeIndex node : nodes) {
-    if (load >= shard_load) {
-      shards.push_back({kind});
-      load = 0;
-    }
-    shards.back().nodes.push_back(node);
-    load += loads[node];
+/// Assigns each of `servers`, the busiest first, to the shard with the lowest load.
+std::vector<std::vector<NodeIndex>> balance_servers(std::vector<NodeIndex> servers,
+                                                    const std::vector<double>& loads,
+                                                    std::size_t max_shard_count) {
+  std::ranges::stable_sort(servers, std::greater{}, [&](NodeIndex node) { return loads[node]; });
+  std::vector<std::vector<NodeIndex>> shards(std::min(servers.size(), max_shard_count));
+  std::vector<double> shard_loads(shards.size());
+  for (const NodeIndex node : servers) {
+    const auto lowest_load = std::ranges::min_element(shard_loads);
+    *lowest_load += loads[node];
+    shards[lowest_load - shard_loads.begin()].push_back(node);
   }
   return shards;
 }
@@ -54,23 +53,22 @@ double estimate_total_load(const Scenario& scenario) {
   return std::accumulate(loads.begin(), loads.end(), 0.0);
 }
 
-std::vector<ShardPlan> plan_shards(const Scenario& scenario, std::size_t shard_count) {
+ShardPlan plan_shards(const Scenario& scenario, std::size_t thread_count) {
   std::vector<NodeIndex> radios;
   std::vector<NodeIndex> servers;
   for (NodeIndex node = 0; node < scenario.nodes.size(); ++node) {
     (scenario.nodes[node].role == Role::kRadio ? radios : servers).push_back(node);
   }
-  const std::vector<double> loads = estimate_node_loads(scenario);
-  // The busiest server takes longest, so it starts first.
-  std::ranges::stable_sort(servers, std::greater{}, [&](NodeIndex node) { return loads[node]; });
-
-  const double shard_load = estimate_total_load(scenario) / static_cast<double>(shard_count);
-  std::vector<ShardPlan> shards = split_nodes(ShardKind::kRadios, radios, loads, shard_load);
-  const std::vector<ShardPlan> server_shards =
-      split_nodes(ShardKind::kServers, servers, loads, shard_load * kServerShardRatio);
-  shards.insert(shards.begin() + std::ssize(shards) / 2, server_shards.begin(),
-                server_shards.end());
-  return shards;
+  ShardPlan plan{balance_servers(std::move(servers), estimate_node_loads(scenario), thread_count)};
+  plan.server_shard_count = plan.shards.size();
+  const std::size_t radio_shard_count =
+      std::min(radios.size(), thread_count == 1 ? 1 : thread_count * kRadioShardsPerThread);
+  plan.shards.resize(plan.server_shard_count + radio_shard_count);
+  for (std::size_t index = 0; index < radios.size(); ++index) {
+    plan.shards[plan.server_shard_count + index * radio_shard_count / radios.size()].push_back(
+        radios[index]);
+  }
+  return plan;
 }
 
 }  // namespace synctree::lab

@@ -8,20 +8,16 @@
 
 namespace synctree::lab {
 
-/// A server is a grandmaster or a relay.
-enum class ShardKind : std::uint8_t { kRadios, kServers };
-
 struct ShardPlan {
-  ShardKind kind = ShardKind::kRadios;
-  std::vector<NodeIndex> nodes;
+  std::vector<std::vector<NodeIndex>> shards;
+  /// The first shards have the grandmasters and relays, and the others the radios.
+  std::size_t server_shard_count = 0;
 };
 
 /// Returns the estimated cost of one simulated second, in units of one client exchange.
 [[nodiscard]] double estimate_total_load(const Scenario& scenario);
 
-/// Returns about `shard_count` shards of similar load, in the order in which a window runs them.
-/// The servers are in the middle, so no shard depends on one that starts just before it; see
-/// `WindowScheduler`.
-[[nodiscard]] std::vector<ShardPlan> plan_shards(const Scenario& scenario, std::size_t shard_count);
+/// Returns, for each thread, at most one server shard and a few radio shards.
+[[nodiscard]] ShardPlan plan_shards(const Scenario& scenario, std::size_t thread_count);
 
 }  // namespace synctree::lab

@@ -78,6 +78,14 @@ void SimulatedPage::take_sample(ScenarioTime time, Oscillator& oscillator) {
   checker_.observe_sample(node_, {time, now, reading, power_cycle_count_});
 }
 
+void SimulatedPage::describe_working_set(WorkingSet& working_set) const {
+  working_set.add_range(this, &checkpoint_);
+  if (page_ && page_->unreported_records.capacity() > 0) {
+    const ClockRecord* const record = page_->unreported_records.data();
+    working_set.add_range(record, record + 1);
+  }
+}
+
 void SimulatedPage::schedule_sample() {
   sample_time_ = period_end_ +
                  Duration{static_cast<Duration::rep>(random_.draw_bits() % kSamplePeriod.count())};

@@ -20,9 +20,7 @@ struct PageContents {
   /// The newest records, which wait for a read to show that no reset has hidden them.
   std::vector<ClockRecord> unreported_records;
 
-  [[nodiscard]] ClockRecord get_newest_record() const {
-    return records.read_record(records.get_generation()).value_or(ClockRecord{});
-  }
+  [[nodiscard]] const ClockRecord& get_newest_record() const { return records.get_newest_record(); }
 };
 
 /// The page changes only while its host runs, so reads are deferred until then. The caller takes
@@ -46,6 +44,7 @@ class SimulatedPage {
   [[nodiscard]] const std::optional<CheckpointRecord>& get_checkpoint() const {
     return checkpoint_;
   }
+  void describe_working_set(WorkingSet& working_set) const;
 
  private:
   /// Empty if the read fails.

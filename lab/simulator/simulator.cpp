@@ -18,8 +18,6 @@ constexpr Duration kMaxWindow = 4ms;
 constexpr double kMinWindowsPerExchange = 8;
 /// With fewer exchanges in a window, a thread costs more in synchronization than it saves.
 constexpr double kMinExchangesPerThread = 16;
-/// Spare shards let idle threads even out the load of each window.
-constexpr std::size_t kShardsPerThread = 4;
 constexpr Duration kProgressInterval = 1s;
 
 Duration compute_window(const Scenario& scenario) {
@@ -38,18 +36,18 @@ int choose_thread_count(const Scenario& scenario, unsigned max_thread_count) {
 
 CheckResult simulate_scenario(const Scenario& scenario, const SimulationOptions& options) {
   const int thread_count = choose_thread_count(scenario, options.thread_count);
-  const std::vector<ShardPlan> plans =
-      plan_shards(scenario, thread_count == 1 ? 1 : thread_count * kShardsPerThread);
-  WindowScheduler scheduler(thread_count, plans);
+  const ShardPlan plan = plan_shards(scenario, thread_count);
+  WindowScheduler scheduler(thread_count, plan);
   Network network(scenario.nodes.size());
   Checker checker(scenario, {options.trace_patterns, options.trace_path});
   NodeLog log(scenario, options.node_log);
   const SimulationContext context{scenario, options.process_factory, network, checker,
                                   log,      options.observe_delay};
 
-  std::vector<std::unique_ptr<Shard>> shards(plans.size());
-  scheduler.visit_shards(
-      [&](std::size_t index) { shards[index] = std::make_unique<Shard>(context, plans[index]); });
+  std::vector<std::unique_ptr<Shard>> shards(plan.shards.size());
+  scheduler.visit_shards([&](std::size_t index) {
+    shards[index] = std::make_unique<Shard>(context, plan.shards[index]);
+  });
   const Duration window_duration = compute_window(scenario);
   for (ScenarioTime time{}; time < scenario.duration;) {
     const Duration batch_duration = std::min(kProgressInterval, scenario.duration - time);

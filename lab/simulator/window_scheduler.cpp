@@ -13,60 +13,32 @@
 namespace synctree::lab {
 namespace {
 
-/// About 10 µs. A longer spin gains nothing on idle cores, and on busy ones it takes the core that
-/// a preempted task needs.
+/// Tens of microseconds. A longer spin gains nothing on idle cores, and on busy ones it takes the
+/// core that a preempted task needs.
 constexpr unsigned kSpinCount = 500;
 constexpr Duration kSleepDuration = 50us;
 
 struct alignas(kCacheLineSize) Counter : std::atomic<std::size_t> {};
 
-/// Hands out the (window, shard) pairs in order. A thread claims only a task that is ready, so a
-/// waiting thread that sleeps or is preempted delays no other.
+/// A thread claims only a task that is ready, so a waiting thread that sleeps or is preempted
+/// delays no other.
 class TaskQueue {
  public:
-  TaskQueue(const std::vector<ShardKind>& kinds, std::size_t window_count)
-      : kinds_(kinds),
-        server_shard_count_(std::ranges::count(kinds, ShardKind::kServers)),
-        task_count_(kinds.size() * window_count),
-        finished_window_counts_(kinds.size()),
+  TaskQueue(const ShardPlan& plan, std::size_t window_count, const WindowScheduler::Task& task)
+      : task_(task),
+        server_shard_count_(plan.server_shard_count),
+        radio_shard_count_(plan.shards.size() - server_shard_count_),
+        shards_(plan.shards.size()),
         windows_(window_count) {}
 
-  void run_tasks(const WindowScheduler::Task& task) {
-    for (std::size_t index = next_task_index_; index < task_count_; index = next_task_index_) {
-      const std::size_t shard_index = index % kinds_.size();
-      const std::size_t window_index = index / kinds_.size();
-      wait_until_ready(shard_index, window_index);
-      if (!next_task_index_.compare_exchange_strong(index, index + 1)) continue;
-      try {
-        task(shard_index, window_index);
-      } catch (...) {
-        next_task_index_.store(task_count_);
-        finish_task(shard_index, window_index);
-        throw;
-      }
-      finish_task(shard_index, window_index);
-    }
-  }
-
- private:
-  /// The shards that have finished one window.
-  struct WindowProgress {
-    Counter radio_shard_count;
-    Counter server_shard_count;
-  };
-
-  [[nodiscard]] bool is_ready(std::size_t shard_index, std::size_t window_index) const {
-    if (window_index == 0) return true;
-    const WindowProgress& previous = windows_[window_index - 1];
-    if (previous.server_shard_count < server_shard_count_) return false;
-    return kinds_[shard_index] == ShardKind::kServers
-               ? previous.radio_shard_count == kinds_.size() - server_shard_count_
-               : finished_window_counts_[shard_index] >= window_index;
-  }
-
-  void wait_until_ready(std::size_t shard_index, std::size_t window_index) const {
-    for (unsigned attempt_count = 0; !is_ready(shard_index, window_index); ++attempt_count) {
-      if (attempt_count < kSpinCount) {
+  /// A server runs in almost every window, so it stays in the cache if one thread keeps it.
+  void run_tasks(std::size_t thread_index) {
+    unsigned idle_count = 0;
+    while (!has_failed_ && !is_finished(windows_.size())) {
+      if ((thread_index < server_shard_count_ && try_server_shard(thread_index)) ||
+          try_radio_shard() || try_any_server_shard()) {
+        idle_count = 0;
+      } else if (++idle_count < kSpinCount) {
         boost::atomics::detail::pause();
       } else {
         std::this_thread::sleep_for(kSleepDuration);
@@ -74,43 +46,97 @@ class TaskQueue {
     }
   }
 
-  void finish_task(std::size_t shard_index, std::size_t window_index) {
-    WindowProgress& progress = windows_[window_index];
-    finished_window_counts_[shard_index].store(window_index + 1, std::memory_order_release);
-    ++(kinds_[shard_index] == ShardKind::kServers ? progress.server_shard_count
-                                                  : progress.radio_shard_count);
+ private:
+  struct ShardProgress {
+    Counter claimed_window_count;   ///< Only of a server shard.
+    Counter finished_window_count;  ///< Only of a radio shard.
+  };
+
+  /// The shards that have finished one window.
+  struct WindowProgress {
+    Counter radio_shard_count;
+    Counter server_shard_count;
+  };
+
+  [[nodiscard]] bool have_servers_finished(std::size_t window_count) const {
+    return window_count == 0 ||
+           windows_[window_count - 1].server_shard_count == server_shard_count_;
   }
 
-  Counter next_task_index_;
-  const std::vector<ShardKind>& kinds_;
+  [[nodiscard]] bool is_finished(std::size_t window_count) const {
+    return window_count == 0 ||
+           (have_servers_finished(window_count) &&
+            windows_[window_count - 1].radio_shard_count == radio_shard_count_);
+  }
+
+  // Each `try_` method returns false if its task was not ready.
+  bool try_server_shard(std::size_t shard_index) {
+    Counter& claimed_count = shards_[shard_index].claimed_window_count;
+    std::size_t window_index = claimed_count;
+    if (window_index == windows_.size() || !is_finished(window_index)) return false;
+    if (claimed_count.compare_exchange_strong(window_index, window_index + 1)) {
+      run_task(shard_index, window_index);
+      ++windows_[window_index].server_shard_count;
+    }
+    return true;
+  }
+
+  bool try_any_server_shard() {
+    for (std::size_t index = 0; index < server_shard_count_; ++index) {
+      if (try_server_shard(index)) return true;
+    }
+    return false;
+  }
+
+  bool try_radio_shard() {
+    std::size_t task_index = next_radio_task_index_;
+    if (task_index == radio_shard_count_ * windows_.size()) return false;
+    const std::size_t shard_index = server_shard_count_ + task_index % radio_shard_count_;
+    const std::size_t window_index = task_index / radio_shard_count_;
+    if (!have_servers_finished(window_index) ||
+        shards_[shard_index].finished_window_count < window_index)
+      return false;
+    if (next_radio_task_index_.compare_exchange_strong(task_index, task_index + 1)) {
+      run_task(shard_index, window_index);
+      shards_[shard_index].finished_window_count.store(window_index + 1, std::memory_order_release);
+      ++windows_[window_index].radio_shard_count;
+    }
+    return true;
+  }
+
+  void run_task(std::size_t shard_index, std::size_t window_index) try {
+    task_(shard_index, window_index);
+  } catch (...) {
+    has_failed_ = true;
+    throw;
+  }
+
+  Counter next_radio_task_index_;
+  const WindowScheduler::Task& task_;
   std::size_t server_shard_count_;
-  std::size_t task_count_;
-  std::vector<Counter> finished_window_counts_;  ///< By shard.
+  std::size_t radio_shard_count_;
+  std::vector<ShardProgress> shards_;
   std::vector<WindowProgress> windows_;
+  std::atomic<bool> has_failed_ = false;
 };
 
 }  // namespace
 
-WindowScheduler::WindowScheduler(int thread_count, const std::vector<ShardPlan>& shards)
-    : kinds_(shards.size()), thread_count_(thread_count), arena_(thread_count) {
-  std::ranges::transform(shards, kinds_.begin(), &ShardPlan::kind);
-}
-
 void WindowScheduler::visit_shards(const std::function<void(std::size_t)>& visit) {
-  arena_.execute([&] { tbb::parallel_for(std::size_t{0}, kinds_.size(), visit); });
+  arena_.execute([&] { tbb::parallel_for(std::size_t{0}, plan_.shards.size(), visit); });
 }
 
 void WindowScheduler::run_windows(std::size_t window_count, const Task& task) {
   // The windows of a small network are so short that the queue's atomic operations would count.
   if (thread_count_ == 1) {
     for (std::size_t window_index = 0; window_index < window_count; ++window_index) {
-      for (std::size_t index = 0; index < kinds_.size(); ++index) task(index, window_index);
+      for (std::size_t index = 0; index < plan_.shards.size(); ++index) task(index, window_index);
     }
     return;
   }
-  TaskQueue queue(kinds_, window_count);
+  TaskQueue queue(plan_, window_count, task);
   arena_.execute(
-      [&] { tbb::parallel_for(0, thread_count_, [&](int /*unused*/) { queue.run_tasks(task); }); });
+      [&] { tbb::parallel_for(0, thread_count_, [&](int index) { queue.run_tasks(index); }); });
 }
 
 }  // namespace synctree::lab

@@ -17,7 +17,9 @@ class WindowScheduler {
  public:
   using Task = std::function<void(std::size_t shard_index, std::size_t window_index)>;
 
-  WindowScheduler(int thread_count, const std::vector<ShardPlan>& shards);
+  /// `plan` must outlive the scheduler.
+  WindowScheduler(int thread_count, const ShardPlan& plan)
+      : plan_(plan), thread_count_(thread_count), arena_(thread_count) {}
 
   /// Calls `visit` once for each shard index, in parallel.
   void visit_shards(const std::function<void(std::size_t)>& visit);
@@ -26,7 +28,7 @@ class WindowScheduler {
   void run_windows(std::size_t window_count, const Task& task);
 
  private:
-  std::vector<ShardKind> kinds_;
+  const ShardPlan& plan_;
   int thread_count_;
   tbb::task_arena arena_;
 };

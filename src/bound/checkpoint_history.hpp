@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "bound/clock_set.hpp"
+#include "core/working_set.hpp"
 
 namespace synctree {
 
@@ -38,6 +39,11 @@ class CheckpointHistory {
   }
 
   void roll_back() { pending_.clear(); }
+  void describe_working_set(WorkingSet& working_set) const {
+    if (pending_.empty()) return;
+    working_set.add_object(pending_.front().time);
+    working_set.add_object(pending_.back().time);
+  }
 
  private:
   static constexpr Duration kPeriod = 1s;

@@ -7,6 +7,7 @@
 #include "bound/floor_survey.hpp"
 #include "bound/slot_wait_detector.hpp"
 #include "bound/surveyed_set.hpp"
+#include "core/working_set.hpp"
 
 namespace synctree {
 
@@ -83,6 +84,9 @@ class LinkBound {
   [[nodiscard]] bool is_confirmed(OscillatorTime now) const;
   /// Null without `floor_window_s`, until the declared floor is refuted.
   [[nodiscard]] const FloorSurvey* get_survey() const { return survey_.get(); }
+  void describe_working_set(WorkingSet& working_set) const {
+    working_set.add_range(&survey_, &calibration_ + 1);
+  }
 
  private:
   struct EdgeContact {

@@ -78,6 +78,10 @@ class SourceBound {
   [[nodiscard]] bool is_current() const {
     return is_answering_ && has_lease_ && owns_lease() && polygon_;
   }
+  void describe_working_set(bool has_reply, WorkingSet& working_set) const {
+    working_set.add_range(this, &stored_survey_ns_);
+    has_reply ? working_set.add_object(polygon_) : working_set.add_last_line(polygon_);
+  }
 
  private:
   friend class SourceBank;

@@ -96,6 +96,11 @@ class RecordRing {
     return generation_.load(std::memory_order_acquire);
   }
 
+  /// Only for the writer, which cannot see a torn record.
+  [[nodiscard]] const ClockRecord& get_newest_record() const {
+    return slots_[get_generation() % kSlotCount];
+  }
+
   /// Returns a committed record; empty if `generation` is overwritten or not yet committed.
   /// Generations g - 1 and g, at the activation time of g, are the two sides of an update.
   [[nodiscard]] std::optional<ClockRecord> read_record(std::uint64_t generation) const {

@@ -33,6 +33,13 @@ class EnvelopeTracker {
   [[nodiscard]] const EnvelopeFilter* get_filter() const {
     return has_filter_ ? &filter_ : nullptr;
   }
+  void describe_working_set(WorkingSet& working_set) const {
+    working_set.add_range(this, &directions_);
+    for (const DirectionState& state : directions_) {
+      working_set.add_range(&state, &state.history);
+      state.history.describe_working_set(working_set);
+    }
+  }
 
  private:
   static constexpr double kInfinity = std::numeric_limits<double>::infinity();

@@ -30,6 +30,10 @@ class LinkEstimator {
   [[nodiscard]] Deviations compute_deviations() const;
   /// Returns how fast the estimate follows the parent, in radians per second.
   [[nodiscard]] double compute_bandwidth() const;
+  void describe_working_set(WorkingSet& working_set) const {
+    working_set.add_object(origin_);
+    tracker_.describe_working_set(working_set);
+  }
 
  private:
   std::optional<Sample> origin_;  ///< The first sample. The tracker works on differences from it.

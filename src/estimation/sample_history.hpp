@@ -6,6 +6,7 @@
 #include <limits>
 #include <optional>
 
+#include "core/working_set.hpp"
 #include "estimation/envelope_fit.hpp"
 
 namespace synctree::estimation {
@@ -50,6 +51,11 @@ class SampleHistory {
     const std::span<const DelaySample> all{samples_.data(), samples_.size()};
     const auto older = all.first(all.size() - std::min(all.size(), 2 * kMinWindowSize));
     return {std::ranges::lower_bound(older, now_s - kWindowS, {}, &DelaySample::time_s), all.end()};
+  }
+
+  void describe_working_set(WorkingSet& working_set) const {
+    working_set.add_range(this, &samples_);
+    working_set.add_last_line(samples_);
   }
 
  private:

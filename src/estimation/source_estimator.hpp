@@ -25,6 +25,10 @@ class SourceEstimator {
   [[nodiscard]] TimeEstimate compute_estimate(const LinkSet& link_set, Duration asymmetry,
                                               const TimeEstimate& parent, bool is_parent_steered);
   [[nodiscard]] Deviations compute_deviations() const { return link_.compute_deviations(); }
+  void describe_working_set(WorkingSet& working_set) const {
+    working_set.add_object(damper_);
+    link_.describe_working_set(working_set);
+  }
 
  private:
   WobbleDamper damper_;

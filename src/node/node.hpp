@@ -4,6 +4,7 @@
 #include <memory>
 #include <optional>
 
+#include "core/working_set.hpp"
 #include "node/checkpoint_record.hpp"
 #include "node/local_reference.hpp"
 #include "node/node_config.hpp"
@@ -41,6 +42,10 @@ class Node {
   void handle_packet(Instant now, const IncomingPacket& packet);
   /// Optional. Starts to load the state that `handle_packet` needs for the client at `source`.
   void prefetch_client(const Endpoint& source) const;
+  /// Optional. Adds the memory that the calls until `end_time` are likely to read.
+  void describe_working_set(MonotonicTime end_time, WorkingSet& working_set) const;
+  /// Returns a number that changes with that working set, unless memory is reallocated.
+  [[nodiscard]] std::uint32_t compute_working_set_key(MonotonicTime end_time) const;
   void handle_timestamp(TimestampToken token, OscillatorTime transmit_time);
   /// Sends requests, selects the source and updates the clock. Pass all queued timestamps and
   /// packets first, then read `now`. A radio needs no wake-up other than this timeout.

@@ -4,7 +4,6 @@
 
 #include "bound/compose.hpp"
 #include "core/endpoint_hash.hpp"
-#include "core/prefetch.hpp"
 #include "core/text_format.hpp"
 
 namespace synctree {
@@ -37,7 +36,6 @@ bool Source::handle_message(MonotonicTime now, const Message& message,
 }
 
 void Source::handle_timestamp(TimestampToken token, OscillatorTime transmit_time) {
-  if (session_.owns_token(token)) prefetch_object(*this);  // The reply follows.
   add_samples(session_.handle_timestamp(token, transmit_time));
 }
 
@@ -86,10 +84,23 @@ void Source::add_samples(const SampleList& samples) {
   }
 }
 
+Source::FaultState Source::get_fault_state() const {
+  const LinkBound& link = bound_.get_link().value();
+  const SourceStatus& status = session_.get_reply().value().status;
+  return {link.get_break_count(), link.get_refutation_count(), status.served.withdrawal_count,
+          status.served.followed_time.has_value(), status.draining};
+}
+
+bool Source::has_urgent_input() const {
+  return session_.get_unanswered_count() > 0 ||
+         (has_new_reply_ && get_fault_state() != fault_state_);
+}
+
 void Source::update_time(Instant now) {
   const bool is_answering = candidate_.update_service(now.monotonic);
   bound_.set_answering(is_answering);
   if (!std::exchange(has_new_reply_, false) || !is_answering) return;
+  fault_state_ = get_fault_state();
   const ParentReply& reply = candidate_.get_reply();
   bound_.update_set(now, reply.status.served, reply.status.grandmaster,
                     reply.chain_expiry > reply.request_time);
@@ -140,6 +151,25 @@ void Source::discard_measurements() {
   fusion_offset_ = {};
   estimate_.reset();
   if (estimator_) estimator_->reset_phase();
+}
+
+void Source::describe_working_set(bool decides, WorkingSet& working_set) const {
+  const bool expects_reply = session_.get_unanswered_count() > 0;
+  working_set.add_object(candidate_);
+  session_.describe_working_set(working_set);
+  if (decides || expects_reply) {
+    working_set.add_range(&has_new_reply_, &session_);
+    working_set.add_object(session_.get_reply());
+    working_set.add_object(session_.get_config().rejected_clock_classes);
+  }
+  if (decides) bound_.describe_working_set(expects_reply, working_set);
+  const std::optional<LinkBound>& link = bound_.get_link();
+  working_set.add_last_line(link);
+  if (!link) return;
+  if (!expects_reply) return link->describe_working_set(working_set);
+  working_set.add_object(*link);
+  working_set.add_last_line(estimator_);
+  if (estimator_) estimator_->describe_working_set(working_set);
 }
 
 ParentStatus Source::get_status(Instant now, const ClockReading& clock) const {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <memory>
+#include <tuple>
 
 #include "estimation/fusion.hpp"
 #include "estimation/source_estimator.hpp"
@@ -27,6 +28,8 @@ class Source {
   void handle_timestamp(TimestampToken token, OscillatorTime transmit_time);
   /// Composes the newest reply with the link.
   void update_time(Instant now);
+  /// Returns whether a reply is missing, or has shown a fault that `update_time` has not seen.
+  [[nodiscard]] bool has_urgent_input() const;
   /// Discards unfinished exchanges and the estimate, because the local oscillator may have jumped.
   void discard_measurements();
 
@@ -40,6 +43,8 @@ class Source {
   /// Empty while the link or the source has no set.
   [[nodiscard]] const std::optional<SourceEstimate>& get_estimate() const { return estimate_; }
   [[nodiscard]] ParentStatus get_status(Instant now, const ClockReading& clock) const;
+  /// Adds what a tick reads and, if a reply is expected, what its handling reads.
+  void describe_working_set(bool decides, WorkingSet& working_set) const;
 
  private:
   /// Another parent or other limits need a new link.
@@ -51,6 +56,10 @@ class Source {
     friend bool operator==(const LinkKey&, const LinkKey&) = default;
   };
 
+  /// The link's breaks and refutations, and the parent's withdrawals, wider set and draining.
+  using FaultState = std::tuple<std::uint32_t, std::uint32_t, std::uint8_t, bool, bool>;
+
+  [[nodiscard]] FaultState get_fault_state() const;
   /// Returns the middle of the asymmetries that the calibration and the declared limit allow.
   [[nodiscard]] Duration estimate_asymmetry() const;
   void prepare_link(const ParentReply& reply);
@@ -59,6 +68,7 @@ class Source {
   Candidate candidate_{session_, bound_};
   bool has_new_reply_ = false;
   std::uint32_t oscillator_epoch_ = 0;
+  FaultState fault_state_;  ///< At the last `update_time` with a new reply.
   OscillatorLimits local_limits_;
   double max_timestamp_error_ns_;
   std::optional<SourceEstimate> estimate_;

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "core/sample.hpp"
+#include "core/working_set.hpp"
 #include "ptp/wire/message.hpp"
 
 namespace synctree {
@@ -34,6 +35,10 @@ class ExchangeMatcher {
 
   /// Discards the parent's unpaired timestamps, because its oscillator may have jumped.
   void discard_remote_times();
+  void describe_working_set(WorkingSet& working_set) const {
+    working_set.add_object(requests_);
+    working_set.add_elements(requests_);
+  }
 
  private:
   struct PendingSample {

@@ -199,6 +199,7 @@ double GrantClient::limit_rate(double rate_hz) const {
   if (!log_interval) return rate_hz;
   // A synctree server has reserved the base rate, so a promoted standby need not wait for a grant.
   const double reserved_rate_hz = is_third_party_ ? 0 : get_base_rate_hz(demand_.session);
+  if (rate_hz <= reserved_rate_hz) return rate_hz;
   return std::min(rate_hz, std::max(std::exp2(-*log_interval), reserved_rate_hz));
 }
 

@@ -101,6 +101,15 @@ bool ParentSession::owns_token(TimestampToken token) const {
   return token >> kSequenceBitCount == token_prefix_ >> kSequenceBitCount;
 }
 
+void ParentSession::describe_working_set(WorkingSet& working_set) const {
+  working_set.add_range(this, &reply_);
+  working_set.add_object(config_.short_exchange);
+  if (get_unanswered_count() == 0) return;
+  working_set.add_range(&config_.endpoint, &config_.short_exchange);
+  matcher_.describe_working_set(working_set);
+  working_set.add_object(reply_receive_time_);
+}
+
 SampleList ParentSession::handle_timestamp(TimestampToken token, OscillatorTime transmit_time) {
   if (!owns_token(token)) return {};
   return admit_samples(

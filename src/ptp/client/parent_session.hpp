@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <optional>
 
+#include "core/working_set.hpp"
 #include "ptp/client/announce_record.hpp"
 #include "ptp/client/exchange_matcher.hpp"
 #include "ptp/client/grant_client.hpp"
@@ -89,6 +90,7 @@ class ParentSession {
   [[nodiscard]] int get_unanswered_count() const { return losses_.get_unanswered_count(); }
   [[nodiscard]] bool is_silent() const { return losses_.is_silent(); }
   [[nodiscard]] bool owns_token(TimestampToken token) const;
+  void describe_working_set(WorkingSet& working_set) const;
 
  private:
   void send_request(MonotonicTime now);
