@@ -168,3 +168,56 @@ vCPUs, in user CPU seconds of three rounds. Version 0.4.0 took 161, 151 and 148.
 
 A node now prefetches its own object and the source of the timestamp. That needs no interface and no member order.
 The standbys' first members were left out, and that variant was not measured by itself.
+
+## The working set again
+
+Release 0.5.0 ran all of carrier at 4.0 to 4.3 times real time on 32 vCPUs of EPYC family 25. The changes below give
+5.1 to 5.6. **The required 6 is missed.** All figures are of `simulate`.
+
+| Limit | Measurement | Times real time (calculated) |
+|---|---|---|
+| Processor, family 25 | Callgrind counts about 27,000 instructions an exchange, without prefetching; it was 17,200. No function has over 5% | 8, scaled from the first roofline |
+| Processor, family 26 | 39 radios in the cache, with the oracle's delay record: 6.0 µs an exchange with eight such runs at once | 9 |
+| Memory | A radio's tick loads about 320 cache lines, and its server about 50, before the skipped decision. Many are only read | 5, if every line is written back |
+
+So 15 times real time needs half the instructions as well as a smaller state.
+
+Carrier with `radio_scale=0.25` on an 8-vCPU machine of family 26, in CPU seconds of two rounds. Series 10 has
+`radio_scale=0.5`, 40 s and 8 threads, in turn. The others ran all variants at once, on one thread each. Series 13 also
+rotated them over the vCPUs every 0.4 s. Two copies of one binary then agreed within 2%; series 11 and 12 are much noisier.
+
+| Series | Variant | CPU seconds | Kept |
+|---|---|---|---|
+| 10 | 0.5.0 | 104, 115 | |
+| 10 | + The node lists its working set, by member | 95, 97 | yes |
+| 10 | + Each thread keeps one shard of servers | 86, 93 | yes |
+| 10 | + `glibc.malloc.hugetlb=1` alone | 86, 90 | see below |
+| 11 | Link-time optimization | 55, 57 | |
+| 11 | That with `-O2` | 54, 56 | no |
+| 11 | That with `-mstringop-strategy=libcall` | 51, 49 | no |
+| 11 | Both, and profile-guided optimization | 52, 55 | no |
+| 12 | The kept changes of series 10 | 60, 65 | |
+| 12 | + Cached lists, ranges of four lines without a branch, wobble as a polynomial, no copy of the newest record | 59, 60 | yes; not timed apart |
+| 12 | Those with the two flags of series 11 | 53, 61 | |
+| 12 | The same, but whole sources are listed, so that `src/bound` and `src/estimation` list nothing | 60, 64 | no |
+| 12 | The same, but four radios run each stage together, for the instruction cache | 56, 67 | no |
+| 13 | 0.5.0 | 154, 129 | |
+| 13 | The kept changes above, one list for each kind of tick, route hints, and the two flags | 116, 94 | yes, without the flags |
+| 13 | + A locked radio skips the decision between two publications | 109, 89 | yes |
+| 13 | + Huge pages from glibc | 98, 81 | yes |
+| 13 | jemalloc with huge pages instead | 101, 84 | no |
+| 13 | No huge pages and no flags | 116, 96 | |
+| 13 | That with `-mtune=znver3` | 114, 94 | no |
+
+- **Huge pages** seemed useless in series 5 and 10. With several threads only 66 MB got them, because a thread's heap
+  grows in small steps. With `glibc.malloc.top_pad` at 64 MiB, 95% of the memory does.
+- **The two flags** gain 6%. One is for GCC on x86 only, and both would change the daemon's build. They were not tested
+  there.
+- **A wrong guess.** Prefetching gained only 10% on family 25. Its loop and the listing cost 3,800 instructions an
+  exchange, which led to the cache. Two shards for each thread were slower there; a longer spin and larger portions
+  changed nothing.
+- **The skipped decision** is the only change that alters reports. Skipping without any condition gained 13 to 20%, but
+  would delay first locks and faults. Sweeps of seed 31 with and without it: 800 schedules have 0 unsafe in both, and 17
+  and 16 fail. With broken limits, 85 are unsafe in both, and 129 and 128 fail; schedule 63 is the difference.
+- **What remains.** `GrantTable::prefetch_grantee` has 3% of the profile, on the hash bucket. The final checks and the
+  reports use one thread, for about 0.7 s with 12,000 radios. A decision reads about 30 cache lines of each standby.
