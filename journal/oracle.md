@@ -9,7 +9,7 @@ could have locked.
 ## Solver
 
 Clp, because GLPK's licence would extend to `synctree-lab`. Its dual simplex called feasible programs
-with free columns infeasible, so the primal simplex confirms each such result.
+with free columns infeasible, and was slower, so only the primal simplex runs.
 
 ## One link
 
@@ -46,6 +46,67 @@ Wrong guesses, each of which made unavoidable misses violations:
 - That half the width is the relevant bound. A node does not steer away from its estimate to get a
   lock, so the bound is measured from true time. The difference decided 2 of 400 schedules
   (`simulate`), and is reported as `avoidable_by_centering`.
+
+## Solver failures and cost
+
+All figures below are `simulate`. Independent seed 3400456 no longer reproduces its failure, because the node's
+packets have changed. A broken-limits sweep hit status 4 in 1 of 16,000 schedules, and ended. Phases are now
+relative to their own segment, an abandoned solve restarts with scaling, and a failure leaves the miss a violation.
+The same 16,000 schedules and 24,000 within limits then had no status 4.
+
+A marginal miss needs a program for each second of its timeout. chain-9 with kernel timestamps is the worst known case:
+
+| Option | CPU time |
+|---|---|
+| Before | Over 150 s |
+| Histories of 16 and 64 s first | No gain: their bounds were over the budget |
+| One basis for 30 seconds, small programs for single links, and a history of 200 s | 180 s |
+| Those small programs rank the seconds, and each timeout has a limit on work | Chosen, but still 160 s, so this case is open. A sweep schedule of 8 relays fell from 22 to 3 s with them |
+
+The shared basis was also wrong. It measured every second from the true phase of the last one, and excused two thirds
+of the avoidable re-locks. Its test had oscillators without an offset. Only the rate of a sweep showed it.
+
+Two other errors were lenient too: a GNSS receiver's error was taken from the oscillator's phase, and a calibrated link
+counted as undeclared.
+
+## Audit of avoidable misses
+
+Model-labelled, by rules over the node's log: one miss from each of 374 schedules of seeds 51 and 53.
+
+| Symptom | Proven | Surveyed |
+|---|---|---|
+| The oracle's bound is over 75% of the budget | 73 | 9 |
+| A stale chain at 1 or 2 Hz | 25 | 12 |
+| A stale chain at higher rates, in the samples below a parent at the edge of its budget | 25 | 6 |
+| Over the budget with several parents or after a crash; often a narrow source is not intersected | 51 | 23 |
+| Over the budget with one parent, or at 1 or 2 Hz | 21 | 17 |
+| No first lock | 27 | 49 |
+| A link that needs calibration | 22 | 5 |
+| Other | 7 | 2 |
+
+170 of the proven schedules still failed on a later node. For 41 of them, the exact program below found a history that is over the
+budget near the miss: the liveness oracle dates packets too late, and draws packets for idle links. They stay violations.
+
+A survey margin for the oracle was proposed and rejected: the judge would then depend on one survey's statistics.
+
+## Detectability
+
+| Option | Outcome |
+|---|---|
+| A knot each second, one program, bisection over all packets | 1 to 20 s for a schedule |
+| The same, grown by 10 s at a time | Over 10 minutes for 10 clocks and 1,100 s |
+| Knots every 16, 4 and 1 s; outer limits prove infeasibility, and inner ones feasibility | Chosen: 11 s for that schedule, and under 0.2 s for most |
+
+Only violated packets become rows. A version that forgot the other packets of earlier batches was up to 110 s late; inner
+and outer results disagreed, which showed it.
+
+`sweep --broken-limits --seed 660002 --count 16000`, on the node of 863331a. The shared basis may have hidden a missing lock:
+
+| Schedules that violate | Detectable | Undetectable | Undecided |
+|---|---|---|---|
+| `recovery` | 12 | 1 | 0 |
+| `accuracy` | 187 | 324 | 0 |
+| `bound` | 686 | 994 | 1 |
 
 ## Mutation
 

@@ -95,3 +95,34 @@ The 9 all have silent faults: `own-ramp-end-in-bursts`, `restart-below-endless-r
 `suspected-links-outvote`, `sweep-2-6`, `sweep-2-237`, `sweep-3-1261`, `sweep-3-2221` and `sweep-3-2820`.
 
 Not reviewed: the deleted known failures, and the tests of the estimator, selection, server, wire format and Linux layer.
+
+## Allowances of 0.5.0 without a review
+
+| Edit | Verdict |
+|---|---|
+| `traceability` allows 2 s for a node that joins its own reference (e2399e1) | Accepted in principle: the node cannot know of the loss yet, and the 2 s run from the loss. **Tightened.** It also covered a chain that passed through that node and ended elsewhere. The chain must now end there, and a test checks both sides |
+| A calibrated interval under 550 ns, not 500 | **Reverted.** The node meets 500 again |
+| A step that bursts hide may leave a false bound for 25 s, or 46 s on seed 20017 | **Unjustified.** The oracle's program is infeasible 4.75 s after that step, with no survey margin, and the bound is false until 34 s. The test now also requires a true bound 10 s after that instant. Seed 20017 is an expected failure |
+
+## Changes after 0.5.0
+
+Read up to 62b790b.
+
+| Edit | Verdict |
+|---|---|
+| `third-party-sync-misses-slot` was rewritten as a regression test | Accepted. The original file passes, and 0.5.0 fails the new one with 9,540 reads (`simulate`) |
+| `phc-steps-back-before-first-lock` became a regression test | Accepted: only its comment changed |
+| A free-running page fails reads until the next epoch | Accepted: stricter, and reads must still resume |
+| `LinkAccuracy` runs through `SourceEstimator` | Accepted: the same cases, seeds and limits |
+| The grant model expects a denial of a standard request from a synctree client's address | Accepted: a deliberate change, asserted both ways. A new test covers the replacement after the idle timeout |
+| An ungranted Delay_Req has 44 bytes | Accepted: a new test covers the padded one |
+| Overload takes 8 intervals of backlog, not 3 | Weaker, required by the [measured change](admission.md) to 2 s. Both sides are asserted. The test of the first idle interval now checks `is_congested` |
+| The timestamp budget reacts to `is_congested` | Accepted: the meter's test shows that shedding sets it |
+| `UsesUdpAfterFailedFrameAndThenResumes` drops the frame in a queueing discipline | **Weaker.** It gains a check of timestamps around the lost frame. It no longer checks that a packet then arrives by UDP, nor `send_failure_count`, nor a frame over the MTU |
+| The capacity test and the service test add `raw_requests` | Accepted, but neither now runs `raw_frames` alone |
+| The exchange matcher's test ignores two new fields of a sample | As strict for the old fields |
+| Radio hosts hold 500 radios, not 250 | Accepted: exact values, and faulted radios stay apart |
+| The scheduler's tests use the new shard plan | Accepted: the same dependencies, and a server's shard still throws |
+| `stored_floor_check` follows a renamed variable | Accepted: the same mutation |
+
+The other edits only add tests. The reviewer wrote the changes to `tests/oracle` and `tests/checker`, so those have no second review.

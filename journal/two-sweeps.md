@@ -111,4 +111,5 @@ The new random draws also failed three tests that had passed by their seeds:
 | A calibrated interval under 500 ns | 500.6 ns. The limit is now 550 |
 | A step that bursts hide, seed 20017 | The burst hides it for 45 s in both builds. The earlier survey margin was 50 ns wider and covered it by chance. That case now allows 46 s |
 
-The oracle's solver failed on one of 20,000 independent scenarios (seed 3400456), which makes that run void.
+The oracle's solver failed on one of 20,000 independent scenarios (seed 3400456), which made that run void.
+[oracle.md](oracle.md#solver-failures-and-cost) has the fix.

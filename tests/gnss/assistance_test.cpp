@@ -42,7 +42,7 @@ TEST(AssistanceTest, RelayContinuesOnTheCalibratedLinkAndReturnsToItsReference) 
   expect_lock(run, 460, "site");
   const Interval asymmetry_ns = run.get_status("site", 140).parents.at(0).asymmetry_ns.value();
   EXPECT_TRUE(asymmetry_ns.contains(8000));
-  EXPECT_LT(asymmetry_ns.get_width(), 550);
+  EXPECT_LT(asymmetry_ns.get_width(), 500);
 }
 
 TEST(AssistanceTest, ReferenceThatFailsAsItIsSelectedIsTraceable) {
