@@ -1,4 +1,76 @@
 # The CPU time of a full-size live run
 
-**Problem.** Release 0.5.0 needed 25.5 of 32 cores for carrier, and the target was 22. All figures are `run`, on
-EPYC (Zen 5) VMs whose hosts have other tenants.
+**Problem.** Release 0.5.0 needed 25.5 of 32 cores for carrier. The target was 22, and the goal 16, with the same
+node code, sockets and rates. All figures are `run`, on EPYC VMs whose hosts have other tenants.
+
+## Method
+
+The host matters more than any change: within one hour, one binary took from 1.84 to 3.30 cores for the same
+eighth of carrier (51 relays, 3,698 radios) on the same VM. So variants ran at the same time. Either two such
+networks shared 8 vCPUs, where equal variants agree within 0.5%, or all processes of one run switched variants
+about once a second through a shared flag. CPU time is from `/proc/PID/schedstat`, after the radios had locked.
+
+## Profile
+
+Cores at full size after start-up, from `perf record -a` on one 32-vCPU machine:
+
+| | 0.5.0 | With the first five changes below |
+|---|---|---|
+| Radio hosts: kernel | 7.4 | 7.2 |
+| Radio hosts: node and runtime | 6.5 | 5.7, of which 0.7 is the prefetch |
+| Radio hosts: device | 2.5 | 1.6 |
+| Servers: kernel | 5.9 | 6.3 |
+| Servers: node and runtime | 1.1 | 1.1 |
+| Servers: device | 1.1 | 1.0 |
+| Sampler and checker | 0.7 | 0.4 |
+| libc, libm, vDSO and the rest | 1.8 | 1.4 |
+
+## Roofline
+
+carrier has 585,000 exchanges a second. Each is two datagrams of 376 bytes through loopback.
+
+| Cost of an exchange | µs | Cores |
+|---|---|---|
+| Two sends and two receives, in a loop on one core with two sockets | 11 | 6.4 |
+| The same over 20,000 sockets | 13 | 7.7 |
+| The kernel in the live run, with wake-ups and all cores busy | 23 | 13.4 |
+
+A send takes 4 µs with warm caches, under retpolines and the Safe RET mitigation. A radio already makes only
+two system calls in a usual tick, and 16 cores would leave 2.6 for all user code.
+
+A dependent load from cold memory takes 490 to 670 ns in these VMs, or 330 to 400 ns on huge pages. A radio has
+44 KB, all of it cold at each tick. Prefetching 40 KB takes 1 to 1.4 µs, the time of three misses.
+
+## Options
+
+Each gain is a share of the whole run's CPU time, on 8 vCPUs (Zen 5).
+
+| Change, by itself | Gain | Kept |
+|---|---|---|
+| Prefetch a radio's arena before its tick | 6 to 7% | Yes |
+| That arena on huge pages, and a scan of deadlines in place of the timer heap | About 2%, by subtraction | Yes |
+| The sampler prefetches two nodes ahead | 1.9% | Yes |
+| Device: prefetch a batch's link models; then ranges of peers, reused payloads, one mutex, a monotonic read without the oscillator, and `sendto` for one datagram | 1%; then 3.2% | Yes |
+| 500 radios in a host instead of 250. A wake-up costs a host about 170 µs of cold code and page tables | 2.7% | Yes |
+| Link-time optimization of the device | 1.1% | Yes |
+| A host rereads the clock after each radio, which halves the worst lateness | A loss of about 1%; `exchange_ratio` no better on 3 saturated vCPUs | No |
+| Link-time optimization of everything | 2.1%, the device's included | No: every test would link slowly |
+| 1,000 radios in a host | 4.3%, against 250 | No: it needs over 4,096 descriptors and half a core |
+| Hosts wake 4 times a tick instead of 6 | 1.6% | No: requests would be up to a quarter period late |
+| Servers poll every 20.8 ms instead of 15.6 | 2.9% | No: a relay's tick can then be too late to keep its rate |
+| No periodic read of a radio's general port, and no descriptors in 7 of 8 `ppoll` calls | 1.8% | No: the daemon would react later |
+| Prefetch only the lines that the node lists for its next tick | A loss of 1 to 3% | No |
+| Loads instead of prefetches; `prefetchw`; the next radio instead of this one | None, or a loss of up to 3% | No |
+| Each relay pinned to the vCPU of its radios' hosts | 2.8% | No: a failover moves the load |
+| `SCHED_BATCH`; huge pages for the relays' heaps; no address randomization | Within the noise | No |
+
+At full size on a Zen 3 host, which was saturated at 29 cores and void, 20 such variants were within 5% of each
+other. They included groups of 1 to 16 vCPUs, and servers that all wake on one grid, which more than doubled the waiting.
+
+The kept changes save 17 to 19% on 8 vCPUs, but the first five saved only 11.5% at full size: 26.4 to 27.2 cores
+became 23.6 to 24.5, in three alternated runs each. The guess had been 25%, from removing nearly all of a radio's
+misses. [An earlier trial](live-capacity.md#an-arena-for-each-radio) found no gain in an arena, on a machine that was close to saturation too.
+
+**Not built.** One kernel socket for all radios of a host, with UDP segmentation between it and each relay, should
+remove much of the kernel's share, and is the only way to 16 cores that we see. A radio would then have no socket of its
+own, and a packet no pass of its own through the kernel.

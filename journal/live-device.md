@@ -26,6 +26,8 @@ would exceed the next link's floor. At full size 0.7% of packets still arrive la
 - The first void rule counted sampling lag from time 0. Creating and mapping 30,000 pages delays the
   first pass by 0.6 to 1.1 s, against a limit of 1 s, so a healthy run could be void by chance. After
   the first 3 s the worst lag of a full-size run is under 50 ms, and the rule now starts there.
+- The observer dropped a page at a power cycle without reporting the records since its last sample, up to 60 ms
+  of them. It now reads the ring as it was 1 ns before the scheduled time, whether the sampler or the removal comes first.
 - All nodes first shared one log, whose lines did not say which node wrote them.
 
 ## The void verdict

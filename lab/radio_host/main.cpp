@@ -51,14 +51,10 @@ class RadioHost {
   }
 
   void run_due_radios() {
-    MonotonicTime now = read_monotonic_time();
+    const MonotonicTime now = read_monotonic_time();
     MonotonicTime next_deadline = MonotonicTime::max();
     for (HostedRadio& radio : radios_) {
-      if (radio.get_next_deadline() <= now) {
-        radio.dispatch_timers(now);
-        // A radio that falls due during a long pass must not wait for the next one.
-        now = read_monotonic_time();
-      }
+      if (radio.get_next_deadline() <= now) radio.dispatch_timers(now);
       next_deadline = std::min(next_deadline, radio.get_next_deadline());
     }
     timer_.set_deadline(next_deadline);
