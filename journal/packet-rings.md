@@ -59,3 +59,6 @@ Shares of the core, from `perf`:
 Beside the relay, chronyd took 1.19 times its time on UDP, and 1.74 times its time with both rings. Free user-space code
 would give 1.31 and 2.0. chronyd makes the same passes through UDP, and 86% of its time is in the kernel. So 1.5 times
 chronyd is out of reach for a default that keeps the firewall, and twice chronyd is the roofline of the rings.
+
+The searches gave less than the CPU times: over eight runs, medians of 1.56 times chronyd with both rings and 1.00 at
+the defaults. chronyd's exchange gets cheaper once its core is full, and it has no latency limit.
