@@ -117,7 +117,6 @@ class LinkBound {
 
   [[nodiscard]] PathLimits widen_correction_limit(PathLimits path) const;
   [[nodiscard]] double compute_max_round_trip_ns(double gap_ns) const;
-  [[nodiscard]] double compute_floor_fall_ns() const;
   [[nodiscard]] bool check_sample(const Sample& sample);
   [[nodiscard]] LinkConstraint make_constraint(const Sample& sample, double min_delay_ns) const;
   [[nodiscard]] LinkConstraint make_surveyed_constraint(const Sample& sample) const;
