@@ -80,6 +80,14 @@ TEST_F(TimestampBudgetTest, LimitsASurgeBeforeTheNextLoadSample) {
   EXPECT_LE(max_round_timestamp_count, 150);
 }
 
+TEST_F(TimestampBudgetTest, FastNicStampsAWholeBatch) {
+  max_timestamp_rate = 60'000;
+  offer_clients(200, kActiveRadio);
+  run_load_samples(1);
+  for (std::uint32_t client = 1; client <= client_count; ++client) send_delay_req(client, 1000);
+  EXPECT_EQ(pending_tokens.size(), client_count);
+}
+
 TEST_F(TimestampBudgetTest, StampsTheMinimumShareDuringACpuBacklog) {
   max_timestamp_rate.reset();
   offer_clients(80, kActiveRadio);

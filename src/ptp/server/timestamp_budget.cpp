@@ -9,7 +9,8 @@ namespace {
 constexpr std::uint32_t kCreditPerTimestamp = 65'536;
 /// `kCreditPerTimestamp` over the golden ratio. It spreads the phases of consecutive grantees.
 constexpr std::uint32_t kCreditPhaseStep = 40'503;
-constexpr int kMaxRadioBurstCount = 48;
+/// A burst of replies may occupy the NIC for this time, which is longer than a poll interval.
+constexpr double kMaxBurstDurationS = 0.03;
 /// Of the timestamps above the minimum shares. Radios that never lock cannot take the rest.
 constexpr double kAcquisitionSpareRatio = 0.5;
 // A stall of any length affects two samples at most.
@@ -36,7 +37,7 @@ bool TimestampBudget::try_acquire(MonotonicTime now, Grantee& grantee) {
   const std::uint32_t phase =
       (grantee.timestamp_credit + grantee.slot_index * kCreditPhaseStep) % kCreditPerTimestamp;
   return phase < increment &&
-         radio_limiter_.try_acquire(now, min_radio_interval_, kMaxRadioBurstCount);
+         radio_limiter_.try_acquire(now, min_radio_interval_, max_radio_burst_count_);
 }
 
 void TimestampBudget::limit_load(ServerLoad& load) {
@@ -72,6 +73,7 @@ void TimestampBudget::apply_nic_limit(ServerLoad& load) {
       std::min(kAcquisitionSpareRatio * spare_count / std::max(demand.acquiring_count, 1.0),
                1 - demand.compute_share(planned_count));
   radio_share_ = demand.compute_share(planned_count - acquisition_share_ * demand.acquiring_count);
+  max_radio_burst_count_ = 1 + static_cast<int>(kMaxBurstDurationS * max_rate);
   min_radio_interval_ =
       from_seconds(1 / (max_rate - std::min(demand.required_count / interval_s, planned_rate)));
 

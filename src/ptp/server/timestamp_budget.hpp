@@ -53,6 +53,7 @@ class TimestampBudget {
   double acquisition_share_ = 0;  ///< Added for `Grantee::is_acquiring`.
   /// Limits a rise of the radios' demand until the next `limit_load`. Zero is no limit.
   Duration min_radio_interval_{};
+  int max_radio_burst_count_ = 1;
   RateLimiter radio_limiter_;
   int overload_sample_count_ = 0;
   Demand demand_;  ///< Since the last `limit_load`.
