@@ -219,5 +219,7 @@ rotated them over the vCPUs every 0.4 s. Two copies of one binary then agreed wi
 - **The skipped decision** is the only change that alters reports. Skipping without any condition gained 13 to 20%, but
   would delay first locks and faults. Sweeps of seed 31 with and without it: 800 schedules have 0 unsafe in both, and 17
   and 16 fail. With broken limits, 85 are unsafe in both, and 129 and 128 fail; schedule 63 is the difference.
+  Its radio has an oscillator reset, and steps at its next lock. That comes after 10.2 s instead of 7.4 s, so it
+  counts as a slew violation. The radio skips no decision between the reset and that lock.
 - **What remains.** `GrantTable::prefetch_grantee` has 3% of the profile, on the hash bucket. The final checks and the
   reports use one thread, for about 0.7 s with 12,000 radios. A decision reads about 30 cache lines of each standby.
