@@ -86,6 +86,9 @@ class SourceBound {
  private:
   friend class SourceBank;
 
+  [[nodiscard]] bool can_vote() const {
+    return is_current() && is_suspect() && !has_refuted_floor_;
+  }
   void narrow_set(Instant now, const TimeSet& set);
   void mark_suspect(MonotonicTime now, FalsetickerReason reason);
   void withdraw_set();
