@@ -144,7 +144,7 @@ void SourceBank::update_adoption(Instant now) {
   bool is_confirmed = false;
   for (const SourceBound* source : sources_) {
     const SourceRecord& voter = source->state_;
-    if (!source->can_vote() || (truechimer_count > 0 && !voter.is_first_set)) continue;
+    if (!source->can_vote(truechimer_count > 0)) continue;
     const TimeSet set = voter.set.value().extrapolate(now.oscillator);
     if (voter_count++ == 0) {
       common = set;

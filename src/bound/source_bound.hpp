@@ -86,8 +86,9 @@ class SourceBound {
  private:
   friend class SourceBank;
 
-  [[nodiscard]] bool can_vote() const {
-    return is_current() && is_suspect() && !has_refuted_floor_;
+  [[nodiscard]] bool can_vote(bool has_truechimer) const {
+    return is_current() && is_suspect() && !has_refuted_floor_ &&
+           (!has_truechimer || state_.is_first_set);
   }
   void narrow_set(Instant now, const TimeSet& set);
   void mark_suspect(MonotonicTime now, FalsetickerReason reason);
