@@ -23,8 +23,8 @@ from `sweep --broken-limits --seed 41`. The reduced schedules showed four kinds:
 | That, and widen a squeezed set | 48,000 | 37 | 4,968 | 1,618 | 3,131 | Rejected, see below |
 | The kept ones, with the older sets taken at the end of the contradiction, and the cover for a returned route | 40,000 | 16 | 4,216 | 1,358 | 2,548 | Kept |
 
-The rows add several changes each; none was swept alone. The last also has a new survey and new verdicts of
-the oracle, which excuse more: its `recovery` misses, avoidable or not, are 45 of 40,000 against 88 of 48,000.
+The rows add several changes each; none was swept alone. The last also has a new survey and a defect of
+the oracle, since fixed, which excused too many missing locks. Its `recovery` misses, avoidable or not, are 45 of 40,000 against 88 of 48,000.
 
 - **Votes.** A route moves a set by at most half of the change of its floor, so a link that disagrees by more
   than the whole change votes. Floors have margins of tens of µs after a fault, so that alone left five such
@@ -49,3 +49,12 @@ Of the last row's 16, the oracle calls 15 detectable.
 
 Only a finite memory ends every false set. That would give up the lock in each standing queue that outlasts it,
 within the limits too, so we did not build it.
+
+## The release's sweeps
+
+With the corrected oracle, 11 of 16,000 new schedules (seed 550002) violate `recovery`, 9 of them detectably.
+So the gain on new seeds is smaller than on the seed that we worked with.
+
+Within limits, 3 of 1,000,000 schedules (seed 550001) violate `bound`. Release 0.5.0 passes those three files, but its
+request times differ, so that does not show a regression. For the proven one our unconfirmed guess is a Sync that was
+timestamped after the reference loss, and applied under the status from before it.
