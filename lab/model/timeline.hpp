@@ -29,10 +29,15 @@ struct NodeTimeline {
   [[nodiscard]] bool has_reference(ScenarioTime time) const {
     return !is_within_any(reference_losses, time);
   }
+  [[nodiscard]] bool is_active(ScenarioTime time) const {
+    return is_running(time) && !is_paused(time);
+  }
+  [[nodiscard]] bool reads_reference(ScenarioTime time) const {
+    return is_active(time) && has_reference(time);
+  }
   /// For a grandmaster: running, unpaused, on its reference and without a silent fault.
   [[nodiscard]] bool is_healthy(ScenarioTime time) const {
-    return is_running(time) && !is_paused(time) && has_reference(time) &&
-           !is_within_any(silent_faults, time);
+    return reads_reference(time) && !is_within_any(silent_faults, time);
   }
 };
 

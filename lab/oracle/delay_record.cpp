@@ -14,10 +14,6 @@ std::size_t to_second_index(ScenarioTime time) {
   return std::chrono::ceil<std::chrono::seconds>(time).count();
 }
 
-bool is_active(const NodeTimeline& timeline, ScenarioTime time) {
-  return timeline.is_running(time) && !timeline.is_paused(time);
-}
-
 }  // namespace
 
 std::vector<NodeIndex> list_with_ancestors(const Scenario& scenario, std::vector<NodeIndex> nodes) {
@@ -70,8 +66,8 @@ std::vector<double> DelayRecord::list_lowest_delays_ns(LinkIndex link, NodeIndex
   ScenarioTime time{};
   ScenarioTime idle_start{};
   for (double& delay_ns : delays_ns) {
-    if (std::isfinite(delay_ns) || !is_active(sender_timeline, time) ||
-        !is_active(receiver_timeline, time)) {
+    if (std::isfinite(delay_ns) || !sender_timeline.is_active(time) ||
+        !receiver_timeline.is_active(time)) {
       idle_start = time;
     } else if (time - idle_start > kMaxIdleDuration) {
       const Transit transit = path.draw_transit(time, PacketClass::kTiming, 0, message_size);

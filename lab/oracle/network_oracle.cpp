@@ -95,8 +95,7 @@ NetworkOracle::Clock NetworkOracle::describe_clock(const Scenario& scenario, Nod
     const bool is_unlimited = std::ranges::any_of(unlimited_spans, [time](const TimeSpan& span) {
       return span.start <= time && time - 1s < span.end;
     });
-    const bool has_pulse = config.has_local_reference && timeline.has_reference(time) &&
-                           timeline.is_running(time) && !timeline.is_paused(time);
+    const bool has_pulse = config.has_local_reference && timeline.reads_reference(time);
     const bool has_reference = is_grandmaster ? !is_unlimited : has_pulse;
     const double max_error_ns = has_reference ? config.max_reference_error_ns : HUGE_VAL;
     const double phase_ns = oscillator.compute_phase_ns(time);

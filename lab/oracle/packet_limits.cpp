@@ -70,9 +70,7 @@ std::vector<MeasuredDelay> list_reference_pulses(const Scenario& scenario, NodeI
   const NodeTimeline timeline = build_node_timeline(scenario, node);
   std::vector<MeasuredDelay> pulses;
   for (ScenarioTime time{}; time < scenario.duration; time += 1s) {
-    if (!timeline.is_running(time) || timeline.is_paused(time) || !timeline.has_reference(time)) {
-      continue;
-    }
+    if (!timeline.reads_reference(time)) continue;
     pulses.push_back({kTrueTimeNode, node, time,
                       to_reference_time(time) - read_gnss_time(scenario, node, time)});
   }
