@@ -89,10 +89,10 @@ class ParentSession {
   [[nodiscard]] MonotonicTime get_replacement_time() const { return replacements_.get_due_time(); }
   [[nodiscard]] int get_unanswered_count() const { return losses_.get_unanswered_count(); }
   [[nodiscard]] bool is_silent() const { return losses_.is_silent(); }
-  [[nodiscard]] bool owns_token(TimestampToken token) const;
   void describe_working_set(WorkingSet& working_set) const;
 
  private:
+  [[nodiscard]] bool owns_token(TimestampToken token) const;
   void send_request(MonotonicTime now);
   SampleList handle_announce(MonotonicTime now, const Message& message);
   SampleList handle_sync(MonotonicTime now, const Message& message,
