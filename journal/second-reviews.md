@@ -126,3 +126,5 @@ Read up to 62b790b.
 | `stored_floor_check` follows a renamed variable | Accepted: the same mutation |
 
 The other edits only add tests. The reviewer wrote the changes to `tests/oracle` and `tests/checker`, so those have no second review.
+
+The frame test now asserts the UDP delivery again, and the capacity test runs `raw_frames` alone again.

@@ -84,10 +84,13 @@ TEST(FrameSenderDeathTest, UsesUdpAfterFailedFrameAndThenResumes) {
     wait_for_receive_timestamps();
     wait_for_raw_batch(sender, receiver);
     const std::vector<std::uint8_t> long_payload(400, 1);
+    const std::uint64_t frame_count = sender.transport.get_counters().raw_frame_count;
     sender.send_packet(receiver.endpoint, 1);
     sender.transport.send_packet({receiver.endpoint, Channel::kEvent, long_payload, 9});
     sender.send_packet(receiver.endpoint, 2);
     expect_matched_timestamps(sender, receiver, 2);
+    // The packet after the failed frame arrived by UDP.
+    EXPECT_LE(sender.transport.get_counters().raw_frame_count, frame_count + 1);
     sender.transmit_times.clear();
     receiver.packets.clear();
     wait_for_raw_batch(sender, receiver);

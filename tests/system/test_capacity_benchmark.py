@@ -7,7 +7,9 @@ import pytest
 
 
 @pytest.mark.parametrize(
-    "path_options", [[], ["--raw-frames", "--raw-requests"]], ids=["udp", "raw"]
+    "path_options",
+    [[], ["--raw-frames"], ["--raw-frames", "--raw-requests"]],
+    ids=["udp", "raw_frames", "raw_frames_and_requests"],
 )
 def test_full_relay_denies_excess_clients_and_serves_its_grantees(source_directory, path_options):
     command = [source_directory / "bench/capacity/run", "overload", *path_options]
