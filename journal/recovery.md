@@ -56,5 +56,6 @@ With the corrected oracle, 11 of 16,000 new schedules (seed 550002) violate `rec
 So the gain on new seeds is smaller than on the seed that we worked with.
 
 Within limits, 3 of 1,000,000 schedules (seed 550001) violate `bound`. Release 0.5.0 passes those three files, but its
-request times differ, so that does not show a regression. For the proven one our unconfirmed guess is a Sync that was
+request times differ, so that does not show a regression. The proven one fails on 34 of 1,000 seeds
+in 0.5.0, and on 40 now. Our unconfirmed guess is a Sync that was
 timestamped after the reference loss, and applied under the status from before it.
