@@ -1,8 +1,13 @@
 #include "daemon/management_socket.hpp"
 
+#include <linux/sockios.h>
+#include <sys/ioctl.h>
+
+#include <nlohmann/json.hpp>
+
 #include "daemon/control/unix_socket.hpp"
+#include "daemon/event_log.hpp"
 #include "linux/posix_clock.hpp"
-#include "ptp/management/responder.hpp"
 #include "ptp/wire/codec.hpp"
 
 namespace synctree {
@@ -10,53 +15,123 @@ namespace {
 
 /// The port state is polled, because the deviation of a steered PHC changes it without an event.
 constexpr Duration kPortStatePollInterval = 100ms;
-/// A further subscription gets no response.
-constexpr std::size_t kMaxSubscriberCount = 64;
+
+/// `address` holds the bytes of a `sockaddr_un`.
+bool has_bound_socket(const std::string& address) {
+  const FileDescriptor probe(socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+  const auto* const target = reinterpret_cast<const sockaddr*>(address.data());
+  return connect(probe.get(), target, address.size()) == 0 ||
+         (errno != ENOENT && errno != ECONNREFUSED);
+}
+
+bool is_send_buffer_full(const FileDescriptor& sender) {
+  int used_size = 0;
+  int capacity = 0;
+  socklen_t option_size = sizeof capacity;
+  return ioctl(sender.get(), SIOCOUTQ, &used_size) == 0 &&
+         getsockopt(sender.get(), SOL_SOCKET, SO_SNDBUF, &capacity, &option_size) == 0 &&
+         used_size >= capacity;
+}
+
+void log_failure(const std::exception& error) {
+  log_event(LogLevel::kWarning, "management_socket_failed", {{"cause", error.what()}});
+}
 
 }  // namespace
 
 ManagementSocket::ManagementSocket(EventLoop& loop, std::string path, NodeReader read_node)
     : loop_(loop),
       path_(std::move(path)),
+      subscriber_file_path_(path_ + ".subscribers"),
       read_node_(std::move(read_node)),
-      socket_(bind_unix_socket(SOCK_DGRAM, path_, "cannot create the management socket " + path_)),
-      notification_timer_(loop, [this] { notify_subscribers(); }) {
-  loop_.watch_descriptor(socket_.get(), [this] { answer_request(); });
+      node_config_(read_node_().config),
+      subscribers_(load_subscribers(subscriber_file_path_)),
+      notification_timer_(loop, [this] { poll_port_state(); }) {
+  bind_socket();
+  notification_timer_.set_period(kPortStatePollInterval);
 }
 
 ManagementSocket::~ManagementSocket() {
+  notify_subscribers({node_config_});  // A node without a status has no parent and does not serve.
   loop_.unwatch_descriptor(socket_.get());
   unlink(path_.c_str());
 }
 
-void ManagementSocket::answer_request() {
+FileDescriptor ManagementSocket::bind_socket() {
+  FileDescriptor previous = std::exchange(
+      socket_, bind_unix_socket(SOCK_DGRAM, path_, "cannot create the management socket " + path_));
+  if (previous.is_open()) loop_.unwatch_descriptor(previous.get());
+  loop_.watch_descriptor(socket_.get(), [this] {
+    answer_request(socket_);
+    replace_full_socket();
+  });
+  return previous;
+}
+
+// The kernel charges each unread datagram to its sender, so a client that does not read can block
+// the sends to all others. A second socket cannot send instead: a connected client rejects it.
+void ManagementSocket::replace_full_socket() {
+  if (!is_send_buffer_full(socket_)) return;
+  try {
+    unlink(path_.c_str());
+    const FileDescriptor previous = bind_socket();
+    shutdown(previous.get(), SHUT_RD);
+    while (answer_request(previous)) {
+    }
+  } catch (const std::system_error& error) {
+    log_failure(error);
+  }
+}
+
+bool ManagementSocket::answer_request(const FileDescriptor& receiver) {
   MessageBuffer request;
   sockaddr_un source{};
   socklen_t source_size = sizeof source;
-  const ssize_t size = recvfrom(socket_.get(), request.data(), request.size(), 0,
+  const ssize_t size = recvfrom(receiver.get(), request.data(), request.size(), 0,
                                 reinterpret_cast<sockaddr*>(&source), &source_size);
-  if (size < 0) return;
+  if (size < 0) return false;
   const std::string address(reinterpret_cast<const char*>(&source),
                             std::min<std::size_t>(source_size, sizeof source));
-  const ManagedNode node = read_node_();
-  const ManagementResponse response =
-      answer_management_request(std::span(request).first(size), node);
-  if (const auto& subscription = response.subscription) {
-    if (subscribers_.size() == kMaxSubscriberCount && !subscribers_.contains(address)) return;
+  const std::vector<std::uint8_t> response = answer_management_request(
+      std::span(request).first(size), read_node_(), [&](const PortSubscription& subscription) {
+        return update_subscription(address, subscription);
+      });
+  if (!response.empty()) send_datagram(address, response);
+  return true;
+}
+
+bool ManagementSocket::update_subscription(const std::string& address,
+                                           const PortSubscription& subscription) {
+  if (subscription.duration == 0s) {
+    subscribers_.erase(address);
+  } else {
+    if (subscribers_.size() >= kMaxSubscriberCount && !subscribers_.contains(address)) {
+      std::erase_if(subscribers_, [](const auto& entry) { return !has_bound_socket(entry.first); });
+      if (subscribers_.size() >= kMaxSubscriberCount) return false;
+    }
     if (subscribers_.empty()) notification_timer_.set_period(kPortStatePollInterval);
     // A new subscriber is notified once, because it may hold the state of an earlier process.
     Subscriber& subscriber = subscribers_[address];
-    subscriber.identity = subscription->identity;
-    subscriber.expiry = read_monotonic_time() + subscription->duration;
+    subscriber.identity = subscription.identity;
+    subscriber.expiry = read_monotonic_time() + subscription.duration;
   }
-  if (!response.payload.empty()) send_datagram(address, response.payload);
+  try {
+    store_subscribers(subscriber_file_path_, subscribers_);
+  } catch (const std::system_error& error) {
+    log_failure(error);
+  }
+  return true;
 }
 
-void ManagementSocket::notify_subscribers() {
+void ManagementSocket::poll_port_state() {
+  notify_subscribers(read_node_());
+  replace_full_socket();
+  if (subscribers_.empty()) notification_timer_.cancel();
+}
+
+void ManagementSocket::notify_subscribers(const ManagedNode& node) {
   const MonotonicTime now = read_monotonic_time();
   std::erase_if(subscribers_, [now](const auto& entry) { return entry.second.expiry <= now; });
-  if (subscribers_.empty()) return notification_timer_.cancel();
-  const ManagedNode node = read_node_();
   const PortState state = node.get_port_state();
   for (auto& [address, subscriber] : subscribers_) {
     if (subscriber.notified_state != state &&

@@ -2,11 +2,11 @@
 #pragma once
 
 #include <functional>
-#include <map>
 #include <string>
 
+#include "daemon/subscriber_file.hpp"
 #include "linux/event_loop.hpp"
-#include "ptp/management/data_set_writer.hpp"
+#include "ptp/management/responder.hpp"
 #include "util/file_descriptor.hpp"
 
 namespace synctree {
@@ -15,29 +15,33 @@ class ManagementSocket {
  public:
   using NodeReader = std::function<ManagedNode()>;
 
-  /// `loop` must outlive the socket.
+  /// `loop` and the node's configuration must outlive the socket.
   ManagementSocket(EventLoop& loop, std::string path, NodeReader read_node);
   ManagementSocket(const ManagementSocket&) = delete;
   ManagementSocket& operator=(const ManagementSocket&) = delete;
+  /// Notifies the subscribers of `PortState::kListening`.
   ~ManagementSocket();
 
  private:
-  struct Subscriber {
-    PortIdentity identity;
-    MonotonicTime expiry;
-    PortState notified_state{};
-  };
-
-  void answer_request();
-  void notify_subscribers();
+  /// Makes a new socket at `path_` the current one, and returns the previous one.
+  FileDescriptor bind_socket();
+  void replace_full_socket();
+  /// Returns false if `receiver` has no request.
+  bool answer_request(const FileDescriptor& receiver);
+  [[nodiscard]] bool update_subscription(const std::string& address,
+                                         const PortSubscription& subscription);
+  void poll_port_state();
+  void notify_subscribers(const ManagedNode& node);
   /// `address` holds the bytes of a `sockaddr_un`. Returns whether the datagram was queued.
   bool send_datagram(const std::string& address, std::span<const std::uint8_t> payload);
 
   EventLoop& loop_;
   std::string path_;
+  std::string subscriber_file_path_;
   NodeReader read_node_;
+  const NodeConfig& node_config_;
   FileDescriptor socket_;
-  std::map<std::string, Subscriber> subscribers_;  ///< By address.
+  SubscriberTable subscribers_;
   Timer notification_timer_;
 };
 

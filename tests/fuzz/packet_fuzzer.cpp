@@ -33,7 +33,8 @@ void fuzz_packet(std::span<const std::uint8_t> payload) {
   if (port.receive_message({make_endpoint(1), Channel::kEvent, payload}, message)) std::abort();
 
   const NodeConfig config;
-  const Bytes response = answer_management_request(payload, {config}).payload;
+  const Bytes response =
+      answer_management_request(payload, {config}, [](const PortSubscription&) { return true; });
   Message decoded_response;
   if (!response.empty() && !decode_message(response, decoded_response)) std::abort();
 }

@@ -14,9 +14,14 @@ class Responder : public testing::Test {
   std::optional<ManagementBody> send_request(ManagementAction action, std::uint16_t management_id,
                                              const Bytes& data = {}) {
     request.management = {.action = action, .management_id = management_id, .data = data};
-    answer = answer_management_request(encode_bytes(request), node);
+    subscription.reset();
+    answer = answer_management_request(encode_bytes(request), node,
+                                       [this](const PortSubscription& requested) {
+                                         subscription = requested;
+                                         return true;
+                                       });
     Message response;
-    if (!decode_message(answer.payload, response)) return std::nullopt;
+    if (!decode_message(answer, response)) return std::nullopt;
     EXPECT_EQ(response.sequence_id, request.sequence_id);
     EXPECT_EQ(response.target_port, request.source_port);
     return response.management;
@@ -26,7 +31,8 @@ class Responder : public testing::Test {
   ManagedNode node{config};
   NodeStatus& status = node.status;
   Message request{.type = MessageType::kManagement, .source_port = kClientPort, .sequence_id = 9};
-  ManagementResponse answer;
+  Bytes answer;
+  std::optional<PortSubscription> subscription;
 };
 
 TEST_F(Responder, DataSetsHaveTheirStandardSizes) {
@@ -64,13 +70,13 @@ TEST_F(Responder, SubscribesOnlyToThePortStateAndOnlyWithTheRightSize) {
   Bytes data(66);
   data[1] = 30;
   EXPECT_EQ(send_request(ManagementAction::kSet, 0xC003, data).value().error_id, 0);
-  EXPECT_EQ(answer.subscription.value().duration, 0s);
+  EXPECT_EQ(subscription.value().duration, 0s);
   data[2] = 1;
   EXPECT_EQ(send_request(ManagementAction::kSet, 0xC003, data).value().data.size(), data.size());
-  EXPECT_EQ(answer.subscription.value().duration, 30s);
+  EXPECT_EQ(subscription.value().duration, 30s);
   data.resize(1000);
   EXPECT_EQ(send_request(ManagementAction::kSet, 0xC003, data).value().error_id, 6);
-  EXPECT_FALSE(answer.subscription);
+  EXPECT_FALSE(subscription);
 }
 
 TEST_F(Responder, RefusesChangesAndUnknownIdentifiers) {

@@ -5,6 +5,7 @@ import struct
 
 SYNC, DELAY_REQ, FOLLOW_UP, DELAY_RESP, ANNOUNCE, SIGNALING = 0x0, 0x1, 0x8, 0x9, 0xB, 0xC
 REQUEST_TLV, GRANT_TLV, CANCEL_TLV = 0x0004, 0x0005, 0x0006
+MANAGEMENT, MANAGEMENT_TLV, MANAGEMENT_ERROR_TLV = 0xD, 0x0001, 0x0002
 UNICAST_FLAG, DOMAIN = 0x04, 44
 # Bits of the second flag octet.
 LEAP61_FLAG, UTC_OFFSET_VALID_FLAG, PTP_TIMESCALE_FLAG = 0x01, 0x04, 0x08
@@ -34,6 +35,11 @@ def encode_signaling(identity: bytes, tlv: bytes) -> bytes:
     header = struct.pack("!BB2xBxBx12x", SIGNALING, 2, DOMAIN, UNICAST_FLAG)
     header += struct.pack("!8sHHBB", identity, 1, 0, 5, 0x7F)
     return update_message_length(header + b"\xff" * 10 + tlv)
+
+
+def encode_management(action: int, management_id: int, data: bytes = b"") -> bytes:
+    tlv = encode_tlv(MANAGEMENT_TLV, struct.pack("!H", management_id) + data)
+    return bytes([MANAGEMENT]) + encode_signaling(b"client-1", bytes([0, 0, action, 0]) + tlv)[1:]
 
 
 def encode_grant_request(client_address: str, message_type: int, duration_s: int) -> bytes:

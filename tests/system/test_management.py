@@ -1,8 +1,19 @@
 """linuxptp's pmc reads the data sets of running daemons."""
 
+import contextlib
 import signal
+import socket
+import struct
+
+import pytest
 
 from harness import run_command, wait_until
+from ptp_messages import MANAGEMENT_ERROR_TLV, MANAGEMENT_TLV, encode_management
+
+GET, SET = 0, 1
+PARENT_DATA_SET, SUBSCRIBE_EVENTS = 0x2002, 0xC003
+LISTENING_STATE, CLIENT_STATE = 4, 9
+TLV_OFFSET, PORT_STATE_OFFSET = 48, 64
 
 
 def start_daemon(network, name, role, parents=()):
@@ -66,3 +77,70 @@ def test_set_is_refused_and_the_socket_survives_a_crash(network):
     grandmaster.start()
     assert "MANAGEMENT_ERROR_STATUS" in run_pmc(grandmaster, "SET PRIORITY2 1")
     assert run_pmc(grandmaster, "GET PRIORITY2")["priority2"] == "128"
+
+
+@pytest.fixture
+def bind_client(network):
+    with contextlib.ExitStack() as stack:
+
+        def bind_socket(name):
+            client = stack.enter_context(socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM))
+            client.bind(str(network.directory / f"{name}.sock"))
+            client.settimeout(30)
+            return client
+
+        yield bind_socket
+
+
+def send_subscription(client, daemon):
+    """Subscribes to the port state for an hour. Returns the type of the response's TLV."""
+    request = encode_management(SET, SUBSCRIBE_EVENTS, struct.pack("!HB63x", 3600, 1))
+    client.sendto(request, str(daemon.directory / "management.sock"))
+    return struct.unpack_from("!H", client.recv(2048), TLV_OFFSET)[0]
+
+
+def wait_for_port_state(client, expected_state):
+    while client.recv(2048)[PORT_STATE_OFFSET] != expected_state:
+        pass
+
+
+def test_subscriber_is_notified_of_an_exit(network, grandmaster, bind_client):
+    radio = start_daemon(network, "radio", "radio", [grandmaster.start()])
+    client = bind_client("subscriber")
+    send_subscription(client, radio)
+    wait_for_port_state(client, CLIENT_STATE)
+    radio.stop()
+    wait_for_port_state(client, LISTENING_STATE)
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGTERM, signal.SIGKILL])
+def test_subscription_outlasts_a_restart(network, grandmaster, bind_client, signal_number):
+    radio = start_daemon(network, "radio", "radio", [grandmaster])
+    client = bind_client("subscriber")
+    send_subscription(client, radio)
+    radio.stop(signal_number)
+    radio.start()
+    grandmaster.start()
+    wait_for_port_state(client, CLIENT_STATE)
+    grandmaster.stop()
+    wait_for_port_state(client, LISTENING_STATE)
+
+
+def test_only_live_subscribers_count_toward_the_limit(network, bind_client):
+    server = start_daemon(network, "server", "grandmaster")
+    clients = [bind_client(index) for index in range(65)]
+    responses = [send_subscription(client, server) for client in clients]
+    assert responses == 64 * [MANAGEMENT_TLV] + [MANAGEMENT_ERROR_TLV]
+    clients[0].close()
+    assert send_subscription(clients[-1], server) == MANAGEMENT_TLV
+
+
+def test_unread_responses_do_not_block_other_clients(network, bind_client):
+    server = start_daemon(network, "server", "grandmaster")
+    client = bind_client("slow")
+    # net.unix.max_dgram_qlen does not limit the unread datagrams of a connected socket.
+    client.connect(str(server.directory / "management.sock"))
+    with contextlib.suppress(ConnectionError):
+        for _ in range(5000):
+            client.send(encode_management(GET, PARENT_DATA_SET))
+    assert run_pmc(server, "GET DOMAIN")["domainNumber"] == "44"

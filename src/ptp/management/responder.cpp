@@ -12,6 +12,7 @@ constexpr std::size_t kSubscriptionSize = 66;  // A duration and 512 event flags
 constexpr std::uint8_t kPortStateEventFlag = 0x01;
 constexpr std::uint16_t kNotSettableError = 0x0005;
 constexpr std::uint16_t kNotSupportedError = 0x0006;
+constexpr std::uint16_t kGeneralError = 0xFFFE;
 
 bool is_request(ManagementAction action) {
   return action == ManagementAction::kGet || action == ManagementAction::kSet ||
@@ -39,8 +40,9 @@ std::vector<std::uint8_t> encode_response(const PortConfig& port, PortIdentity t
 
 }  // namespace
 
-ManagementResponse answer_management_request(std::span<const std::uint8_t> payload,
-                                             const ManagedNode& node) {
+std::vector<std::uint8_t> answer_management_request(
+    std::span<const std::uint8_t> payload, const ManagedNode& node,
+    const SubscriptionHandler& handle_subscription) {
   const NodeConfig& config = node.config;
   const PortIdentity port{config.port.identity, 1};
   Message request;
@@ -55,7 +57,6 @@ ManagementResponse answer_management_request(std::span<const std::uint8_t> paylo
       static_cast<std::uint8_t>(std::max(query.starting_boundary_hops - query.boundary_hops, 0));
   ManagementBody answer{hop_count, hop_count, ManagementAction::kResponse, query.management_id};
   const ManagementId management_id{query.management_id};
-  ManagementResponse response;
   MessageBuffer data_buffer;
   ByteWriter data(data_buffer);
   if (query.action == ManagementAction::kCommand) {
@@ -64,16 +65,18 @@ ManagementResponse answer_management_request(std::span<const std::uint8_t> paylo
   } else if (query.action == ManagementAction::kSet &&
              management_id == ManagementId::kSubscribeEvents &&
              query.data.size() == kSubscriptionSize) {
-    response.subscription = read_subscription(request.source_port, ByteReader(query.data));
-    data.write_bytes(query.data);
+    if (handle_subscription(read_subscription(request.source_port, ByteReader(query.data)))) {
+      data.write_bytes(query.data);
+    } else {
+      answer.error_id = kGeneralError;
+    }
   } else if (!write_data_set(data, management_id, node)) {
     answer.error_id = kNotSupportedError;
   } else if (query.action == ManagementAction::kSet) {
     answer.error_id = kNotSettableError;
   }
   answer.data = data.get_written_bytes();
-  response.payload = encode_response(config.port, request.source_port, request.sequence_id, answer);
-  return response;
+  return encode_response(config.port, request.source_port, request.sequence_id, answer);
 }
 
 std::vector<std::uint8_t> encode_port_notification(const ManagedNode& node,

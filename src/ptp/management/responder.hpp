@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <span>
 #include <vector>
 
@@ -15,15 +16,14 @@ struct PortSubscription {
   Duration duration{};  ///< Zero ends the subscription.
 };
 
-struct ManagementResponse {
-  /// Empty if the request is malformed, is not a management request, or is for another domain or
-  /// port.
-  std::vector<std::uint8_t> payload;
-  std::optional<PortSubscription> subscription;
-};
+/// Returns whether the subscription is accepted.
+using SubscriptionHandler = std::function<bool(const PortSubscription&)>;
 
-[[nodiscard]] ManagementResponse answer_management_request(std::span<const std::uint8_t> payload,
-                                                           const ManagedNode& node);
+/// Returns the response. It is empty if the request is malformed, is not a management request, or
+/// is for another domain or port.
+[[nodiscard]] std::vector<std::uint8_t> answer_management_request(
+    std::span<const std::uint8_t> payload, const ManagedNode& node,
+    const SubscriptionHandler& handle_subscription);
 [[nodiscard]] std::vector<std::uint8_t> encode_port_notification(const ManagedNode& node,
                                                                  PortIdentity subscriber);
 

@@ -1,0 +1,28 @@
+// Carries the subscribers of the management socket across a restart or a crash. phc2sys keeps the
+// last notified port state, and subscribes again only once a minute.
+#pragma once
+
+#include <map>
+#include <string>
+
+#include "ptp/management/data_set_writer.hpp"
+
+namespace synctree {
+
+inline constexpr std::size_t kMaxSubscriberCount = 64;
+
+struct Subscriber {
+  PortIdentity identity;
+  MonotonicTime expiry;
+  PortState notified_state{};  ///< Not stored, so that each process notifies at least once.
+};
+
+/// The key holds the bytes of a `sockaddr_un`.
+using SubscriberTable = std::map<std::string, Subscriber>;
+
+/// Returns no subscriber if the file is absent or damaged.
+[[nodiscard]] SubscriberTable load_subscribers(const std::string& path);
+/// Replaces the file atomically. Throws std::system_error on failure.
+void store_subscribers(const std::string& path, const SubscriberTable& subscribers);
+
+}  // namespace synctree
