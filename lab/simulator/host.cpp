@@ -143,7 +143,6 @@ void Host::record_lifecycle_event(LifecycleEvent event, const char* description)
 void Host::start_process() {
   port_.discard_input(time_);
   has_served_ = false;
-  save_schedule_ = {};
   save_time_ = time_ + SaveSchedule::kPollInterval;
   const NodeConfig config = make_node_config(context_.scenario, node_, kSimulatedAddresses);
   const NodeStartup startup{.now = now_,
@@ -151,6 +150,7 @@ void Host::start_process() {
                             .previous_record = page_.open_page(),
                             .saved_state = disk_.load_state(config.oscillator),
                             .checkpoint = page_.get_checkpoint()};
+  save_schedule_ = SaveSchedule{startup.saved_state};
   process_ = context_.process_factory ? context_.process_factory(node_, config, startup, *this)
                                       : std::make_unique<NodeProcess>(config, startup, *this);
 }
@@ -188,9 +188,12 @@ void Host::renew_reference_lease() {
 }
 
 void Host::update_state_file() {
-  const std::optional<SavedState> state = process_->get_node().export_state(now_);
-  if (state) disk_.save_state(*state);
-  save_time_ = time_ + save_schedule_.record_attempt(state.has_value());
+  save_time_ = time_ + SaveSchedule::kPollInterval;
+  const std::optional<SavedState> state =
+      save_schedule_.select_state(now_.monotonic, process_->get_node().export_state(now_));
+  if (!state) return;
+  disk_.save_state(*state);
+  save_schedule_.record_result(true);
 }
 
 void Host::schedule_wake_up() {

@@ -2,6 +2,7 @@
 // docs/error-bound.md has the proof.
 #pragma once
 
+#include <set>
 #include <vector>
 
 #include "bound/clock_set.hpp"
@@ -11,9 +12,14 @@ namespace synctree {
 
 inline constexpr std::size_t kMaxCalibratedRouteCount = 4;
 
+using SourceKeys = std::set<std::uint64_t>;
+
 struct RouteCalibration {
   Interval round_trip_ns;  ///< From the floor to the lowest round trip. It identifies the route.
   PerDirection<double> min_delay_ns{};
+  /// The sources that it was measured against. Releases up to 0.6.0 did not store them.
+  SourceKeys source_keys;
+  bool is_current = false;  ///< The link was on this route, and no other has been noticed since.
 
   /// Returns the range of half of (downstream - upstream delay), if the round trip is the floor.
   [[nodiscard]] Interval compute_asymmetry_ns() const {
@@ -22,7 +28,9 @@ struct RouteCalibration {
   }
   [[nodiscard]] RouteCalibration add_asymmetry(double asymmetry_ns) const {
     return {round_trip_ns,
-            {min_delay_ns[kDownstream] + asymmetry_ns, min_delay_ns[kUpstream] - asymmetry_ns}};
+            {min_delay_ns[kDownstream] + asymmetry_ns, min_delay_ns[kUpstream] - asymmetry_ns},
+            source_keys,
+            is_current};
   }
 
   friend bool operator==(const RouteCalibration&, const RouteCalibration&) = default;
@@ -31,34 +39,46 @@ struct RouteCalibration {
 /// The most recently used route first.
 using RouteCalibrations = std::vector<RouteCalibration>;
 
+/// Erases the routes that may have been measured against `source_key`, or all without it.
+void erase_dependent_routes(RouteCalibrations& routes, std::optional<std::uint64_t> source_key);
+
 class Calibration {
  public:
   Calibration(double max_asymmetry_change_ns, RouteCalibrations routes)
       : max_asymmetry_change_ns_(max_asymmetry_change_ns), routes_(std::move(routes)) {}
 
   /// Takes the link's floor and lowest round trip, and selects the stored route that they match.
-  void set_round_trip(Interval round_trip_ns, double tolerance_ns);
+  void set_round_trip(Interval round_trip_ns, double tolerance_ns, bool is_surveyed = false);
   /// Deselects the route, because the floor has changed.
   void leave_route();
-  /// Takes an upper limit on the delay of one packet.
-  void add_delay(Direction direction, double max_delay_ns);
+  /// Takes an upper limit on the delay of one packet, from the sources with `source_keys`.
+  void add_delay(Direction direction, double max_delay_ns, const SourceKeys& source_keys = {});
   /// Applies the packets that are at least a horizon old, unless neither direction's limit would
   /// be above `declared_delay_ns`.
   void promote_pending(OscillatorTime now, double declared_delay_ns);
-  void roll_back() { pending_ns_ = {}; }
+  void roll_back() { pending_ = {}; }
+  /// See `erase_dependent_routes`. Returns whether the selected route was erased.
+  bool discard_routes(std::optional<std::uint64_t> source_key);
 
   /// Returns the calibration of the present route, at the present floor.
   [[nodiscard]] std::optional<RouteCalibration> find_current() const;
   [[nodiscard]] const RouteCalibrations& get_routes() const { return routes_; }
 
  private:
+  struct Measurement {
+    PerDirection<double> min_delay_ns{};
+    SourceKeys source_keys;
+  };
+
+  void select_first_route(bool is_selected);
+
   double max_asymmetry_change_ns_;
   RouteCalibrations routes_;
   bool is_on_first_route_ = false;
   Interval round_trip_ns_;
   OscillatorTime promotion_time_;
   /// The limits from the previous horizon and from the present one.
-  std::array<PerDirection<double>, 2> pending_ns_{};
+  std::array<Measurement, 2> pending_;
 };
 
 }  // namespace synctree

@@ -161,15 +161,23 @@ void LinkBound::process_exchange(std::span<const Sample> samples, AcceptedSample
   if (is_recent_set_enabled_) update_recent_set(pair);
   if (survey_) survey_exchange(pair, *round_trip_ns);
   if (!calibration_ || !lowest_round_trip_ns_ || get_floor_ns() <= 0) return;
-  const double lowest_ns = survey_ && survey_->get_floor_ns() > 0
-                               ? survey_->export_range_ns().value().high
-                               : *lowest_round_trip_ns_;
+  const bool is_surveyed = survey_ && survey_->get_floor_ns() > 0;
+  const double lowest_ns =
+      is_surveyed ? survey_->export_range_ns().value().high : *lowest_round_trip_ns_;
   calibration_->set_round_trip({get_floor_ns(), std::max(get_floor_ns(), lowest_ns)},
-                               2 * sample_error_ns_);
+                               2 * sample_error_ns_, is_surveyed);
   uncalibrated_samples_.assign(samples.begin(), samples.end());
 }
 
-void LinkBound::calibrate(const TimeSet& parent, const TimeSet& independent) {
+bool LinkBound::discard_calibrations(std::optional<std::uint64_t> source_key) {
+  if (!calibration_ || !calibration_->discard_routes(source_key)) return false;
+  surveyed_set_.reset();
+  recent_set_.reset();
+  return true;
+}
+
+void LinkBound::calibrate(const TimeSet& parent, const TimeSet& independent,
+                          const SourceKeys& source_keys) {
   for (const Sample& sample : uncalibrated_samples_) {
     const TimeSet local = independent.extrapolate(sample.local_time);
     const TimeSet remote =
@@ -177,8 +185,10 @@ void LinkBound::calibrate(const TimeSet& parent, const TimeSet& independent) {
     const ReferenceTime origin = local.compute_midpoint().time;
     const Interval difference_ns =
         remote.compute_error_ns(origin) + local.compute_error_ns(origin).scale(-1);
-    calibration_->add_delay(sample.direction, difference_ns.scale(get_sign(sample.direction)).high +
-                                                  make_constraint(sample, 0).limit_ns);
+    calibration_->add_delay(
+        sample.direction,
+        difference_ns.scale(get_sign(sample.direction)).high + make_constraint(sample, 0).limit_ns,
+        source_keys);
     calibration_->promote_pending(sample.local_time, compute_min_delay_ns(get_floor_ns()));
   }
   uncalibrated_samples_.clear();

@@ -42,8 +42,11 @@ class LinkBound {
   void restart_recent_set(bool is_enabled);
 
   /// Measures the newest packets against `parent`, the set that the parent serves, and against
-  /// `independent`, which another source gave. It needs `max_asymmetry_change_ns`.
-  void calibrate(const TimeSet& parent, const TimeSet& independent);
+  /// `independent`, which the sources with `source_keys` gave. It needs `max_asymmetry_change_ns`.
+  void calibrate(const TimeSet& parent, const TimeSet& independent,
+                 const SourceKeys& source_keys = {});
+  /// See `erase_dependent_routes`. Returns whether the set rested on a discarded calibration.
+  bool discard_calibrations(std::optional<std::uint64_t> source_key);
   void roll_back_calibration() {
     if (calibration_) calibration_->roll_back();
   }

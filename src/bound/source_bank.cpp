@@ -200,10 +200,12 @@ void SourceBank::adopt_set(MonotonicTime now, const TimeSet& set) {
     if (!source->is_answering_ || !source->polygon_) {
       // Its set is as old as the checkpoint that has just proved wrong.
       source->discard_set();
+      source->discard_calibrations();
     } else if (set.overlaps(source->get_set().value())) {
       source->state_.falseticker_reason = FalsetickerReason::kNone;
     } else {
       source->mark_suspect(now, FalsetickerReason::kMissedCheckpoint);
+      source->discard_calibrations();
     }
   }
 }
@@ -290,7 +292,8 @@ void SourceBank::calibrate_links(const SourceBound* active) {
         active->link_ ? is_relay_ && source->state_.steps_removed > active->state_.steps_removed + 1
                       : source->state_.grandmaster == active->state_.grandmaster;
     if (source != active && !may_be_descendant && source->is_answering_ && source->is_truechimer())
-      source->link_->calibrate(source->served_.time, active->get_set().value());
+      source->link_->calibrate(source->served_.time, active->get_set().value(),
+                               active->list_source_keys());
   }
 }
 

@@ -31,6 +31,21 @@ RouteCalibrations SourceBound::export_calibrations() const {
   return calibration != nullptr ? calibration->get_routes() : stored_calibrations_;
 }
 
+bool SourceBound::discard_calibrations(std::optional<std::uint64_t> source_key) {
+  erase_dependent_routes(stored_calibrations_, source_key);
+  if (!link_ || !link_->discard_calibrations(source_key)) return false;
+  withdraw_set();
+  return true;
+}
+
+SourceKeys SourceBound::list_source_keys() const {
+  SourceKeys keys;
+  if (link_ && link_->find_route_calibration())
+    keys = link_->get_calibration()->get_routes().front().source_keys;
+  keys.insert(state_.key);
+  return keys;
+}
+
 void SourceBound::update_set(Instant now, const ServedTime& served,
                              const GrandmasterData& grandmaster, bool has_lease) {
   const LinkBound& link = link_.value();

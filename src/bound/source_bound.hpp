@@ -43,10 +43,13 @@ class SourceBound {
 
   /// Replaces the link, and keeps its survey and its calibrations.
   void start_link(const LinkLimits& limits);
-  void restore_survey(Interval range_ns) { stored_survey_ns_ = range_ns; }
+  void restore_survey(std::optional<Interval> range_ns) { stored_survey_ns_ = range_ns; }
   [[nodiscard]] std::optional<Interval> export_survey_ns() const;
   void restore_calibrations(RouteCalibrations routes) { stored_calibrations_ = std::move(routes); }
   [[nodiscard]] RouteCalibrations export_calibrations() const;
+  /// Discards the calibrations that depend on `source_key`, or all without it. Returns true, and
+  /// withdraws the set, if that rested on one.
+  bool discard_calibrations(std::optional<std::uint64_t> source_key = std::nullopt);
 
   /// Takes the parent's newest reply. `has_lease` is false if its lease had expired.
   void update_set(Instant now, const ServedTime& served, const GrandmasterData& grandmaster,
@@ -94,6 +97,8 @@ class SourceBound {
   void mark_suspect(MonotonicTime now, FalsetickerReason reason);
   void withdraw_set();
   void discard_set();
+  /// Returns its key, and those of the sources that calibrated its present route.
+  [[nodiscard]] SourceKeys list_source_keys() const;
   /// Returns what the link's recent set shows by itself.
   [[nodiscard]] std::optional<TimeSet> compute_recent_set(OscillatorTime now) const;
   [[nodiscard]] TimeSet compose_link(const LinkSet& link) const;

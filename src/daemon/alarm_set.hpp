@@ -14,10 +14,12 @@ enum class Alarm : std::uint8_t {
   kClientsPreempted,
   kClockPageLost,
   kDuplicateIdentity,
-  kFloorLowered
+  kFloorLowered,
+  kStateFileOutdated
 };
-inline constexpr std::array kAlarmNames{"cannot_lock", "clients_preempted", "clock_page_lost",
-                                        "duplicate_identity", "floor_lowered"};
+inline constexpr std::array kAlarmNames{"cannot_lock",     "clients_preempted",
+                                        "clock_page_lost", "duplicate_identity",
+                                        "floor_lowered",   "state_file_outdated"};
 
 class AlarmSet {
  public:

@@ -33,6 +33,10 @@ ReplyGenerator make_error_reply(const std::exception& error) {
   return make_reply(reply);
 }
 
+ReplyGenerator make_deferred_reply(const std::shared_ptr<ReplyGenerator>& reply) {
+  return [reply] { return *reply ? (*reply)() : std::nullopt; };
+}
+
 ReplyGenerator make_clients_reply(std::vector<ClientStatus> clients) {
   if (clients.empty()) return make_reply({{"result", Json::array()}});
   return [clients = std::move(clients), index = std::size_t{0}]() mutable {
@@ -80,13 +84,14 @@ void log_warning(std::string_view event_name, std::string_view cause) {
 Daemon::Daemon(EventLoop& loop, std::string config_path)
     : config_path_(std::move(config_path)),
       config_(load_config(config_path_)),
+      stored_state_(load_saved_state(config_)),
       loop_(loop),
       signal_watcher_(loop_, [this](int signal_number) { handle_signal(signal_number); }),
-      runtime_(loop_, config_.runtime, config_.node, log_node_event, load_saved_state(config_),
-               log_warning),
+      runtime_(loop_, config_.runtime, config_.node, log_node_event,
+               stored_state_.restrict_to(make_declarations(config_)), log_warning),
       config_reloader_(loop_, config_path_),
       health_monitor_(loop_, runtime_, alarms_),
-      state_saver_(loop_, runtime_, config_.state_file_path),
+      state_saver_(loop_, runtime_, config_, alarms_, stored_state_),
       control_server_(loop_, config_.control_socket_path,
                       [this](std::string_view line) { return handle_request(line); }) {
   for (const std::string& name : config_.runtime.list_interface_names()) {
@@ -119,6 +124,7 @@ void Daemon::run() {
   const ServiceNotifier notifier(loop_);
   loop_.run();
   runtime_.cancel_grants();
+  state_saver_.flush_state();
   log_event(LogLevel::kInfo, "stopped", Json::object());
 }
 
@@ -137,6 +143,12 @@ ReplyGenerator Daemon::handle_request(std::string_view request_line) {
     const std::string command = request.at("command");
     if (command == "clients") return make_clients_reply(runtime_.list_clients());
     if (command == "reload") return reload_config();
+    if (command == "reset-clock" || command == "adopt") {
+      command == "adopt" ? adopt_suspect() : reset_clock();
+      const auto reply = std::make_shared<ReplyGenerator>();
+      confirm_after_save(reply);
+      return make_deferred_reply(reply);
+    }
     return make_reply({{"result", execute_command(command, request)}});
   } catch (const std::exception& error) {
     return make_error_reply(error);
@@ -146,11 +158,7 @@ ReplyGenerator Daemon::handle_request(std::string_view request_line) {
 Json Daemon::execute_command(const std::string& command, const Json& request) {
   if (command == "status") return get_status();
   if (command == "monotonic-time") return read_monotonic_time().time_since_epoch().count();
-  if (command == "reset-clock") {
-    reset_clock();
-  } else if (command == "adopt") {
-    adopt_suspect();
-  } else if (command == "drain" || command == "undrain") {
+  if (command == "drain" || command == "undrain") {
     set_draining(command == "drain");
   } else if (command == "renew-reference") {
     renew_reference(request);
@@ -193,14 +201,21 @@ ReplyGenerator Daemon::reload_config() {
   config_reloader_.request_config([this, reply](std::future<DaemonConfig> config) {
     try {
       apply_config(config.get());
-      *reply = make_reply({{"result", Json::object()}});
+      confirm_after_save(reply);
     } catch (const std::exception& error) {
       log_event(LogLevel::kWarning, "reload_failed", {{"error", error.what()}});
       *reply = make_error_reply(error);
     }
     control_server_.resume_replies();
   });
-  return [reply] { return *reply ? (*reply)() : std::nullopt; };
+  return make_deferred_reply(reply);
+}
+
+void Daemon::confirm_after_save(const std::shared_ptr<ReplyGenerator>& reply) {
+  state_saver_.request_update([this, reply] {
+    *reply = make_reply({{"result", Json::object()}});
+    control_server_.resume_replies();
+  });
 }
 
 void Daemon::apply_config(DaemonConfig loaded) {
@@ -213,7 +228,10 @@ void Daemon::apply_config(DaemonConfig loaded) {
 
 void Daemon::reset_clock() {
   log_event(LogLevel::kWarning, "clock_reset", Json::object());
-  runtime_.call_node([](Node& node, Instant now) { node.reset_clock(now); });
+  runtime_.call_node([](Node& node, Instant now) {
+    node.discard_calibrations();
+    node.reset_clock(now);
+  });
 }
 
 void Daemon::adopt_suspect() {

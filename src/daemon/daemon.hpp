@@ -39,6 +39,8 @@ class Daemon {
   [[nodiscard]] Json get_status();
   /// The reply is ready once the file has been read and applied.
   ReplyGenerator reload_config();
+  /// Sets `reply` to success once the state file holds nothing that the node has discarded.
+  void confirm_after_save(const std::shared_ptr<ReplyGenerator>& reply);
   void apply_config(DaemonConfig loaded);
   void reset_clock();
   void adopt_suspect();
@@ -48,6 +50,7 @@ class Daemon {
 
   std::string config_path_;
   DaemonConfig config_;
+  SavedState stored_state_;  ///< The state file at the start.
   EventLoop& loop_;
   SignalWatcher signal_watcher_;
   NodeRuntime runtime_;

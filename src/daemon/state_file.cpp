@@ -9,7 +9,29 @@
 #include "util/file_writer.hpp"
 #include "util/input_file.hpp"
 
+template <typename Value>
+struct nlohmann::adl_serializer<std::optional<Value>> {
+  static void to_json(json& output, const std::optional<Value>& value) {
+    output = value ? json(*value) : json();
+  }
+  static void from_json(const json& input, std::optional<Value>& value) {
+    value = input.is_null() ? std::nullopt : std::optional{input.get<Value>()};
+  }
+};
+
 namespace synctree {
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(OscillatorLimits, max_offset_ppb, max_drift_ppb_per_s,
+                                   max_wander_ppb)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PathLimits, max_asymmetry_ns, min_round_trip_ns, floor_window_s,
+                                   max_correction_error_ppm, max_asymmetry_change_ns)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ThirdPartyLimits, max_error_ns, no_synctree_ancestor,
+                                   tai_offset_s, clock, holdover_budget_ns, max_steering_ppb)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ParentDeclarations, source_key, interface_name, path,
+                                   delay_asymmetry_ns, third_party)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Declarations, port, oscillator, max_timestamp_error_ns,
+                                   max_reference_error_ns, parents)
+
 namespace {
 
 constexpr int kStateFileVersion = 1;
@@ -45,7 +67,9 @@ RouteCalibrations parse_calibrations(const nlohmann::json& json) {
     const Interval range_ns{-kMaxDelayNs, kMaxDelayNs};
     routes.push_back({parse_survey(route),
                       {read_number<double>(route, "min_downstream_delay_ns", range_ns),
-                       read_number<double>(route, "min_upstream_delay_ns", range_ns)}});
+                       read_number<double>(route, "min_upstream_delay_ns", range_ns)},
+                      route.value("source_keys", SourceKeys{}),
+                      route.value("is_current", false)});
     if (routes.back().compute_asymmetry_ns().get_width() < -1)
       throw InputError("the delays of a calibration must add up to at most its floor_ns");
   }
@@ -66,12 +90,15 @@ std::string format_state_file(const SavedState& state) {
           json["calibrations"][endpoint].emplace_back(format_survey(route.round_trip_ns));
       entry["min_downstream_delay_ns"] = route.min_delay_ns[kDownstream];
       entry["min_upstream_delay_ns"] = route.min_delay_ns[kUpstream];
+      entry["source_keys"] = route.source_keys;
+      entry["is_current"] = route.is_current;
     }
   }
+  json["declarations"] = state.declarations;
   return json.dump() + '\n';
 }
 
-SavedState parse_state_file(std::string_view text, double max_offset_ppb) {
+SavedState parse_state_file(std::string_view text, double max_offset_ppb) try {
   auto json = nlohmann::json::parse(text, nullptr, false);
   if (!json.is_object()) throw InputError("the file is not a JSON object");
   if (json["version"] != kStateFileVersion) {
@@ -84,7 +111,10 @@ SavedState parse_state_file(std::string_view text, double max_offset_ppb) {
     state.surveys_ns[survey.key()] = parse_survey(survey.value());
   for (const auto& routes : json["calibrations"].items())
     state.calibrations[routes.key()] = parse_calibrations(routes.value());
+  json["declarations"].get_to(state.declarations);
   return state;
+} catch (const nlohmann::json::exception& error) {
+  throw InputError(error.what());
 }
 
 std::optional<SavedState> load_state_file(const std::string& path, double max_offset_ppb) {

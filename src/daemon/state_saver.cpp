@@ -1,7 +1,10 @@
 #include "daemon/state_saver.hpp"
 
+#include <fmt/format.h>
+
 #include <nlohmann/json.hpp>
 
+#include "core/text_format.hpp"
 #include "daemon/event_log.hpp"
 #include "daemon/state_file.hpp"
 #include "util/path_lock.hpp"
@@ -10,10 +13,7 @@ namespace synctree {
 namespace {
 
 constexpr std::string_view kDescription = "state file";
-
-void log_save_failure(const std::string& path, const std::runtime_error& error) {
-  log_event(LogLevel::kWarning, "state_file_not_saved", {{"path", path}, {"error", error.what()}});
-}
+constexpr Duration kCompletionPollInterval = 10ms;
 
 }  // namespace
 
@@ -29,38 +29,97 @@ SavedState load_saved_state(const DaemonConfig& config) {
   }
 }
 
-StateSaver::StateSaver(EventLoop& loop, NodeRuntime& runtime, const std::string& path)
-    : runtime_(runtime), path_(resolve_path(path)), timer_(loop, [this] { save_if_locked(); }) {
+Declarations make_declarations(const DaemonConfig& config) {
+  const bool is_hardware = config.runtime.timestamp_mode == TimestampMode::kHardware;
+  return make_declarations(
+      config.node,
+      fmt::format("{} {} {}", format_identity(config.node.port.identity),
+                  is_hardware ? "hardware" : "software", config.runtime.interface_name));
+}
+
+StateSaver::StateSaver(EventLoop& loop, NodeRuntime& runtime, const DaemonConfig& config,
+                       AlarmSet& alarms, SavedState stored_state)
+    : runtime_(runtime),
+      config_(config),
+      alarms_(alarms),
+      path_(resolve_path(config.state_file_path)),
+      schedule_(std::move(stored_state)),
+      timer_(loop, [this] { poll_state(); }) {
   try {
     lock_ = lock_path(path_, kDescription);
   } catch (const std::system_error&) {
     // Each save tries again, and logs the cause.
   }
-  timer_.set_period(SaveSchedule::kPollInterval);
+  // The configuration may have withdrawn the premises of a stored measurement.
+  timer_.set_period(kCompletionPollInterval);
 }
 
-void StateSaver::save_or_log_failure(const SavedState& state) {
+void StateSaver::request_update(std::function<void()> callback) {
+  callbacks_.push_back(std::move(callback));
+  start_save_if_due();
+  timer_.set_period(kCompletionPollInterval);
+}
+
+void StateSaver::flush_state() {
+  if (save_.valid()) finish_save();
+  start_save_if_due();
+  if (save_.valid()) finish_save();
+}
+
+void StateSaver::poll_state() {
+  const bool has_failed =
+      save_.valid() && save_.wait_for(0s) != std::future_status::timeout && !finish_save();
+  if (!has_failed) start_save_if_due();
+  timer_.set_period(save_.valid() ? kCompletionPollInterval : SaveSchedule::kPollInterval);
+  if (save_.valid() && schedule_.is_file_outdated()) return;
+  for (const auto& callback : std::exchange(callbacks_, {})) callback();
+}
+
+void StateSaver::start_save_if_due() {
+  ExportedState exported;
+  runtime_.call_node([&](Node& node, Instant now) { exported = node.export_state(now); });
+  exported.state.declarations = make_declarations(config_);
+  if (auto state = schedule_.select_state(read_monotonic_time(), std::move(exported))) {
+    save_ = std::async(&StateSaver::replace_file, this, *std::move(state),
+                       schedule_.is_file_outdated());
+  }
+}
+
+bool StateSaver::finish_save() {
+  const bool has_replaced = save_.get();
+  schedule_.record_result(has_replaced);
+  std::optional<std::string> message;
+  if (!has_replaced && schedule_.is_file_outdated()) {
+    message = fmt::format(
+        "{} is outdated and cannot be replaced; repair the disk, or delete it before the next "
+        "start",
+        path_);
+  }
+  alarms_.update_alarm(Alarm::kStateFileOutdated, message);
+  return has_replaced;
+}
+
+bool StateSaver::replace_file(const SavedState& state, bool is_file_outdated) {
+  if (save_or_log_failure(state)) return true;
+  if (!is_file_outdated) return false;
+  // A full disk still allows a deletion, which also makes room.
+  std::error_code error;
+  if (lock_.is_open() && std::filesystem::remove(path_, error) && save_or_log_failure(state))
+    return true;
+  return !std::filesystem::exists(path_, error) && !error;
+}
+
+bool StateSaver::save_or_log_failure(const SavedState& state) {
   try {
     if (!lock_.is_open()) lock_ = lock_path(path_, kDescription);
     save_state_file(path_, state);
+    last_error_.clear();
+    return true;
   } catch (const std::runtime_error& error) {
-    log_save_failure(path_, error);
-  }
-}
-
-void StateSaver::save_if_locked() {
-  const bool is_saving = last_save_.valid() && last_save_.wait_for(0s) != std::future_status::ready;
-  std::optional<SavedState> state;
-  if (!is_saving) {
-    runtime_.call_node([&](Node& node, Instant now) { state = node.export_state(now); });
-  }
-  timer_.set_period(schedule_.record_attempt(state.has_value()));
-  if (!state) return;
-  try {
-    last_save_ =
-        std::async(std::launch::async, &StateSaver::save_or_log_failure, this, *std::move(state));
-  } catch (const std::system_error& error) {
-    log_save_failure(path_, error);
+    if (std::exchange(last_error_, error.what()) != error.what())
+      log_event(LogLevel::kWarning, "state_file_not_saved",
+                {{"path", path_}, {"error", last_error_}});
+    return false;
   }
 }
 

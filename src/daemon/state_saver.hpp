@@ -1,33 +1,54 @@
-// Connects the state file to a running node. A failure is logged and has no other effect.
+// Connects the state file to a running node. A failure does not stop the node.
 #pragma once
 
+#include <functional>
 #include <future>
 #include <string>
+#include <vector>
 
+#include "daemon/alarm_set.hpp"
 #include "daemon/config/daemon_config.hpp"
 #include "linux/node_runtime.hpp"
 
 namespace synctree {
 
-/// Returns the default state without a usable state file.
+/// Returns the whole state file, or the default state without a usable one.
 [[nodiscard]] SavedState load_saved_state(const DaemonConfig& config);
+[[nodiscard]] Declarations make_declarations(const DaemonConfig& config);
 
-/// Saves the state soon after the first lock, and then periodically while locked. Each save runs on
-/// a thread of its own, so that a slow disk does not delay the event loop.
+/// Saves the state as `SaveSchedule` requires. Each save runs on a thread of its own, so that a
+/// slow disk does not delay the event loop.
 class StateSaver {
  public:
-  /// Throws if another daemon saves its state to the file at `path`.
-  StateSaver(EventLoop& loop, NodeRuntime& runtime, const std::string& path);
+  /// `config` must outlive the saver, and `stored_state` is what the file holds. Throws if another
+  /// daemon saves its state to that file.
+  StateSaver(EventLoop& loop, NodeRuntime& runtime, const DaemonConfig& config, AlarmSet& alarms,
+             SavedState stored_state);
+
+  /// Calls `callback` once the file holds nothing that the node has discarded, or a save has
+  /// failed.
+  void request_update(std::function<void()> callback);
+  /// Does the same without the event loop, and blocks meanwhile.
+  void flush_state();
 
  private:
-  void save_if_locked();
-  void save_or_log_failure(const SavedState& state);
+  void poll_state();
+  void start_save_if_due();
+  /// Waits for the save, and returns whether it succeeded.
+  bool finish_save();
+  /// Runs on the save's thread. Returns false if the old file remains.
+  bool replace_file(const SavedState& state, bool is_file_outdated);
+  bool save_or_log_failure(const SavedState& state);
 
   NodeRuntime& runtime_;
+  const DaemonConfig& config_;
+  AlarmSet& alarms_;
   std::string path_;
   FileDescriptor lock_;
+  std::string last_error_;
   SaveSchedule schedule_;
-  std::future<void> last_save_;  ///< Its destructor waits for a save in progress.
+  std::vector<std::function<void()>> callbacks_;
+  std::future<bool> save_;  ///< Valid until `finish_save`. Its destructor waits for the thread.
   Timer timer_;
 };
 

@@ -7,7 +7,6 @@
 namespace synctree {
 namespace {
 
-constexpr std::uint64_t kSourceKey = 0;
 /// Outlasts one missing pulse at 1 Hz.
 constexpr Duration kPulseTimeout = 2500ms;
 /// The pulses of this time give a first rate, and keep a flapping receiver from moving the root.

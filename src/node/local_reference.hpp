@@ -19,6 +19,8 @@ struct ReferencePulse {
 
 class LocalReference {
  public:
+  static constexpr std::uint64_t kSourceKey = 0;
+
   /// `config` must outlive the reference.
   explicit LocalReference(const NodeConfig& config);
 

@@ -66,14 +66,16 @@ class Node {
   bool adopt_suspect(Instant now);
   /// Discards the knowledge of time and starts a new, free-running page epoch.
   void reset_clock(Instant now);
+  /// Discards every calibration, because the time that they were measured against was wrong.
+  void discard_calibrations();
   /// Reports that the oscillator may have jumped by up to `max_jump_ns` in either direction.
   void handle_oscillator_jump(Instant now, double max_jump_ns);
   /// Cancels the grants that this node holds and gives, before an orderly exit.
   void cancel_grants();
 
-  /// Returns what the next start can use. Empty unless the node is locked, or has a local reference
-  /// and was locked.
-  [[nodiscard]] std::optional<SavedState> export_state(Instant now) const;
+  /// Returns what the next start can use. The frequency counts as measured if the node is locked,
+  /// or has a local reference and was locked.
+  [[nodiscard]] ExportedState export_state(Instant now) const;
   [[nodiscard]] NodeStatus get_status(Instant now) const;
   [[nodiscard]] std::vector<ClientStatus> list_clients(Instant now) const;
 

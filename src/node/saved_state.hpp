@@ -1,7 +1,6 @@
 // What a node saves in its state file, and when.
 #pragma once
 
-#include <algorithm>
 #include <map>
 #include <string>
 #include <utility>
@@ -10,6 +9,7 @@
 #include "core/interval.hpp"
 #include "core/limits.hpp"
 #include "core/time.hpp"
+#include "node/declarations.hpp"
 
 namespace synctree {
 
@@ -20,6 +20,15 @@ struct SavedState {
   std::map<std::string, Interval> surveys_ns;
   /// Likewise. The delays are not corrected by `delay_asymmetry_ns`, which may change.
   std::map<std::string, RouteCalibrations> calibrations;
+  /// Empty in a file of release 0.6.0 or earlier, which is taken to match the configuration.
+  std::optional<Declarations> declarations;
+
+  /// Returns whether a start from this state would restore something that `state` has discarded.
+  [[nodiscard]] bool is_outdated_by(const SavedState& state) const;
+  /// Returns the part whose premises follow from `declared`.
+  [[nodiscard]] SavedState restrict_to(const Declarations& declared) const;
+  /// Returns the state for a node that has lost its time, and so cannot notice another route.
+  [[nodiscard]] SavedState forget_current_routes() const;
 
   friend bool operator==(const SavedState&, const SavedState&) = default;
 };
@@ -29,21 +38,34 @@ struct SavedState {
   return limits.max_offset_ppb + limits.max_wander_ppb;
 }
 
-/// Saves are frequent while the floors still improve, and then rare to spare a radio's flash.
+struct ExportedState {
+  SavedState state;
+  bool is_frequency_measured = false;
+};
+
+/// An outdated file is replaced at once. Other saves need a measured frequency. They are frequent
+/// while the floors still improve, and then rare to spare a radio's flash.
 class SaveSchedule {
  public:
-  /// The delay until the first attempt, and between attempts while the node is not locked.
+  /// The time between calls of `select_state`.
   static constexpr Duration kPollInterval = 2s;
 
-  /// Returns the delay from an attempt to the next one.
-  [[nodiscard]] Duration record_attempt(bool has_saved) {
-    if (!has_saved) return kPollInterval;
-    return std::exchange(save_interval_, std::min(2 * save_interval_, kMaxSaveInterval));
-  }
+  explicit SaveSchedule(SavedState stored_state = {}) : stored_state_(std::move(stored_state)) {}
+
+  /// Returns the state to write, if a save is due and none is in progress.
+  [[nodiscard]] std::optional<SavedState> select_state(MonotonicTime now, ExportedState exported);
+  /// Ends the save of the selected state.
+  void record_result(bool has_saved);
+  [[nodiscard]] bool is_file_outdated() const { return is_file_outdated_; }
 
  private:
   static constexpr Duration kMaxSaveInterval = 1h;
 
+  SavedState stored_state_;
+  std::optional<SavedState> pending_state_;
+  bool is_file_outdated_ = false;
+  bool is_pending_outdated_ = false;
+  MonotonicTime save_time_ = MonotonicTime::min();
   Duration save_interval_ = 1min;
 };
 

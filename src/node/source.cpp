@@ -4,6 +4,7 @@
 
 #include "bound/compose.hpp"
 #include "core/endpoint_hash.hpp"
+#include "core/limit_implication.hpp"
 #include "core/text_format.hpp"
 
 namespace synctree {
@@ -18,8 +19,14 @@ Source::Source(ParentSession session, const NodeConfig& config)
 
 bool Source::try_reconfigure(const ParentConfig& config) {
   std::optional<LinkBound>& link = bound_.get_link();
-  if (!link || config.path == session_.get_config().path) return session_.try_reconfigure(config);
-  if (!link->can_declare_path(config.path) || !session_.try_reconfigure(config)) return false;
+  const PathLimits earlier = session_.get_config().path;
+  if (config.path == earlier) return session_.try_reconfigure(config);
+  // Without a link, the source may still hold the measurements of the state file.
+  if (!(link ? link->can_declare_path(config.path) : implies_limits(config.path, earlier)) ||
+      !session_.try_reconfigure(config))
+    return false;
+  if (!config.path.floor_window_s) bound_.restore_survey(std::nullopt);
+  if (!link) return true;
   link->declare_path(config.path);
   estimator_.value().set_path(config.path);
   link_key_.value().limits.path = config.path;
@@ -129,8 +136,11 @@ Duration Source::estimate_asymmetry() const {
   return round_to_duration(declared_ns.clamp(route->compute_asymmetry_ns()).get_midpoint());
 }
 
-void Source::restore_calibrations(const SavedState& state) {
+void Source::restore_measurements(const SavedState& state) {
   const ParentConfig& config = session_.get_config();
+  const auto survey = state.surveys_ns.find(format_endpoint(config.endpoint));
+  if (survey != state.surveys_ns.end() && config.path.floor_window_s)
+    bound_.restore_survey(survey->second);
   const auto saved = state.calibrations.find(format_endpoint(config.endpoint));
   if (saved == state.calibrations.end() || !config.path.max_asymmetry_change_ns) return;
   RouteCalibrations routes = saved->second;
@@ -138,8 +148,12 @@ void Source::restore_calibrations(const SavedState& state) {
   bound_.restore_calibrations(std::move(routes));
 }
 
-void Source::export_calibrations(SavedState& state) const {
+void Source::export_measurements(SavedState& state) const {
   const ParentConfig& config = session_.get_config();
+  // The survey that follows a refuted `min_round_trip_ns` has no declared window.
+  if (const std::optional<Interval> range_ns = bound_.export_survey_ns();
+      range_ns && config.path.floor_window_s)
+    state.surveys_ns[format_endpoint(config.endpoint)] = *range_ns;
   for (const RouteCalibration& route : bound_.export_calibrations()) {
     state.calibrations[format_endpoint(config.endpoint)].push_back(
         route.add_asymmetry(config.delay_asymmetry_ns));

@@ -33,8 +33,9 @@ class Source {
   /// Discards unfinished exchanges and the estimate, because the local oscillator may have jumped.
   void discard_measurements();
 
-  void restore_calibrations(const SavedState& state);
-  void export_calibrations(SavedState& state) const;
+  /// These take and give the survey and the calibrations.
+  void restore_measurements(const SavedState& state);
+  void export_measurements(SavedState& state) const;
 
   [[nodiscard]] ParentSession& get_session() { return session_; }
   [[nodiscard]] SourceBound& get_bound() { return bound_; }

@@ -80,6 +80,25 @@ TEST_F(RouteTest, LowerFloorLowersBothDelays) {
   EXPECT_EQ(calibration_.find_current().value().min_delay_ns, (PerDirection<double>{6400, 2400}));
 }
 
+TEST_F(RouteTest, QueuedExchangeDoesNotSelectALongerRoute) {
+  measure_route(17'000, 5000);
+  calibration_.leave_route();
+  calibration_.set_round_trip({10'000, 22'000}, 10);
+  EXPECT_FALSE(calibration_.find_current());
+  calibration_.set_round_trip({21'900, 22'000}, 10, true);
+  EXPECT_TRUE(calibration_.find_current());
+}
+
+TEST_F(RouteTest, OnlyTheCurrentRouteIsSelectedAboveItsLowestRoundTrip) {
+  measure_route(7000, 3000);
+  for (const bool is_current : {true, false}) {
+    Calibration restarted{0, calibration_.get_routes()};
+    restarted.set_round_trip({10'000, 11'000}, 10);
+    EXPECT_EQ(restarted.find_current().has_value(), is_current);
+    calibration_.leave_route();
+  }
+}
+
 TEST_F(RouteTest, RollbackDiscardsTheLastHorizon) {
   measure_route(8000, 2000, 1);
   EXPECT_FALSE(calibration_.find_current());

@@ -1,0 +1,79 @@
+#include "node/saved_state.hpp"
+
+#include <algorithm>
+
+#include "node/local_reference.hpp"
+
+namespace synctree {
+
+bool SavedState::is_outdated_by(const SavedState& state) const {
+  const auto is_survey_discarded = [&](const auto& entry) {
+    return !state.surveys_ns.contains(entry.first);
+  };
+  const auto is_route_discarded = [&](const auto& entry) {
+    const auto routes = state.calibrations.find(entry.first);
+    return routes == state.calibrations.end() ||
+           !std::ranges::equal(entry.second, routes->second, {}, &RouteCalibration::is_current,
+                               &RouteCalibration::is_current);
+  };
+  return std::ranges::any_of(surveys_ns, is_survey_discarded) ||
+         std::ranges::any_of(calibrations, is_route_discarded);
+}
+
+SavedState SavedState::restrict_to(const Declarations& declared) const {
+  if (!declarations) return *this;
+  const Declarations& earlier = *declarations;
+  const auto is_link_withdrawn = [&](const auto& entry) {
+    return !declared.implies_link(earlier, entry.first);
+  };
+  SavedState state = *this;
+  std::erase_if(state.surveys_ns, is_link_withdrawn);
+  std::erase_if(state.calibrations, is_link_withdrawn);
+  for (auto& entry : state.calibrations) {
+    const auto discard_if_withdrawn = [&](std::uint64_t source_key) {
+      if (!declared.implies_source(earlier, source_key))
+        erase_dependent_routes(entry.second, source_key);
+    };
+    if (earlier.max_reference_error_ns) discard_if_withdrawn(LocalReference::kSourceKey);
+    for (const auto& [endpoint, parent] : earlier.parents) {
+      if (endpoint != entry.first) discard_if_withdrawn(parent.source_key);
+    }
+  }
+  return state;
+}
+
+SavedState SavedState::forget_current_routes() const {
+  SavedState state = *this;
+  for (auto& entry : state.calibrations) {
+    for (RouteCalibration& route : entry.second) route.is_current = false;
+  }
+  return state;
+}
+
+std::optional<SavedState> SaveSchedule::select_state(MonotonicTime now, ExportedState exported) {
+  is_file_outdated_ |= stored_state_.is_outdated_by(exported.state);
+  if (pending_state_) {
+    is_pending_outdated_ |= pending_state_->is_outdated_by(exported.state);
+    is_file_outdated_ |= is_pending_outdated_;
+    return std::nullopt;
+  }
+  if (exported.is_frequency_measured && now >= save_time_) {
+    save_time_ = now + save_interval_;
+    save_interval_ = std::min(2 * save_interval_, kMaxSaveInterval);
+  } else if (!is_file_outdated_) {
+    return std::nullopt;
+  }
+  if (!exported.is_frequency_measured) exported.state.frequency_ppb = stored_state_.frequency_ppb;
+  return pending_state_ = std::move(exported.state);
+}
+
+void SaveSchedule::record_result(bool has_saved) {
+  if (has_saved) {
+    stored_state_ = pending_state_.value();
+    is_file_outdated_ = is_pending_outdated_;
+  }
+  pending_state_.reset();
+  is_pending_outdated_ = false;
+}
+
+}  // namespace synctree

@@ -1,0 +1,76 @@
+"""The state file holds no survey or calibration that a command or the configuration discarded."""
+
+import json
+import signal
+
+import pytest
+
+from harness import wait_until
+
+SURVEY = {"floor_ns": 10**9, "lowest_round_trip_ns": 10**9}
+ROUTE = SURVEY | {"min_downstream_delay_ns": 10**8, "min_upstream_delay_ns": 10**8}
+
+
+def get_state_path(daemon):
+    return daemon.directory / "clock.state"
+
+
+def list_stored_kinds(daemon):
+    state = json.loads(get_state_path(daemon).read_text())
+    return [kind for kind in ("surveys", "calibrations") if state.get(kind)]
+
+
+@pytest.fixture
+def measured_radio(grandmaster, radio):
+    """A stopped radio without a running parent, whose state file has both measurements."""
+    radio.config["parent"][0] |= {"floor_window_s": 100, "max_asymmetry_change_ns": 100}
+    grandmaster.start()
+    wait_until(get_state_path(radio.start()).exists, "the state is saved")
+    for daemon in (radio, grandmaster):
+        daemon.stop()
+    state = json.loads(get_state_path(radio).read_text())
+    (endpoint,) = state["declarations"]["parents"]
+    state |= {"surveys": {endpoint: SURVEY}, "calibrations": {endpoint: [ROUTE]}}
+    get_state_path(radio).write_text(json.dumps(state))
+    return radio
+
+
+def test_unchanged_configuration_keeps_both(measured_radio):
+    measured_radio.start().reload_config()
+    measured_radio.stop()
+    assert list_stored_kinds(measured_radio) == ["surveys", "calibrations"]
+
+
+def test_reload_has_saved_its_discard_when_it_returns(measured_radio):
+    measured_radio.start().config["parent"][0]["floor_window_s"] = 3600
+    measured_radio.reload_config()
+    measured_radio.stop(signal.SIGKILL)
+    assert list_stored_kinds(measured_radio) == []
+
+
+def test_start_with_another_window_discards_both(measured_radio):
+    measured_radio.config["parent"][0]["floor_window_s"] = 3600
+    measured_radio.start().stop()
+    assert list_stored_kinds(measured_radio) == []
+
+
+def test_reset_clock_discards_the_calibration(measured_radio):
+    measured_radio.start().run_ctl("reset-clock")
+    assert list_stored_kinds(measured_radio) == ["surveys"]
+
+
+def test_outdated_file_that_cannot_be_written_is_deleted(measured_radio):
+    (measured_radio.directory / "clock.state.new").mkdir()
+    measured_radio.start().run_ctl("reset-clock")
+    assert not get_state_path(measured_radio).exists()
+
+
+def test_outdated_file_that_remains_raises_an_alarm_until_it_is_replaced(measured_radio):
+    state_path = get_state_path(measured_radio.start())
+    state_path.unlink()
+    (state_path / "entry").mkdir(parents=True)
+    measured_radio.run_ctl("reset-clock")
+    assert str(state_path) in measured_radio.get_status()["alarms"]["state_file_outdated"]
+    (state_path / "entry").rmdir()
+    wait_until(lambda: "state_file_outdated" not in measured_radio.get_status()["alarms"], "a save")
+    assert list_stored_kinds(measured_radio) == ["surveys"]
