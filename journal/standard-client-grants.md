@@ -33,10 +33,3 @@ ungranted Delay_Req as a request, so the two cases need not be told apart.
 Answering requests for the old identity is not enough: by its source, ptp4l 3.1 stores the identity only from the
 first grant after a CANCEL or denial. With a CANCEL before the grant, it resumes after a stop and after a crash
 (`run`); with 0.4.0 it did not within 60 s.
-
-## An open defect of implicit grants
-
-`test_ptp4l_has_unbroken_service_at_every_query_interval` fails in 4 of 16 runs on 0.5.0 and 8 of 16 on 0.6.0 (`run`, loaded
-machine). The client at `logQueryInterval 4` lacks about 8, 16, 24 or 32 Sync messages. That fits `renew_implicit_grants`, which
-rounds the measured rate down to a power of two: ptp4l's random intervals give fewer than 16 requests in about half of all seconds,
-and Sync stays at 8 Hz until one has 16. A threshold near 12 requests should mend it; that is not tested.

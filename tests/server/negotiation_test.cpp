@@ -211,6 +211,33 @@ TEST_F(Negotiation, UngrantedDelayReqStartsServiceAtItsRateUntilItStops) {
   EXPECT_EQ(count_sent(MessageType::kSync, 1), 0);
 }
 
+// ptp4l draws each interval uniformly from zero to twice its mean.
+TEST(ImplicitGrant, HasTheMeanRateOfRandomRequests) {
+  for (const auto& [rate_hz, warmup] : {std::pair{16, 1s}, {8, 20s}, {32, 10s}, {128, 10s}}) {
+    for (int trial = 0; trial < 20; ++trial) {
+      std::mt19937 random_engine(trial);
+      ServerHarness harness;
+      harness.request_payload.resize(44);
+      Message request = make_probe(1);
+      request.negotiations[0].log_interval = static_cast<std::int8_t>(-(trial % 4));
+      harness.deliver_message(1, request);
+      const auto send_requests = [&](Duration duration) {
+        std::uniform_real_distribution interval_s{0.0, 2.0 / rate_hz};
+        const Duration start_time = harness.now;
+        while (harness.now < start_time + duration) {
+          harness.send_delay_req(1, 0);
+          harness.run_for(from_seconds(interval_s(random_engine)));
+        }
+        return to_seconds(harness.now - start_time);
+      };
+      send_requests(warmup + 70ms);
+      harness.sent.clear();
+      const double expected_count = rate_hz * send_requests(15s);
+      ASSERT_NEAR(harness.count_sent(MessageType::kSync), expected_count, 2) << rate_hz;
+    }
+  }
+}
+
 TEST_F(Admission, PreemptsOnlyForAHigherRank) {
   set_max_clients(1);
   for (std::size_t holder = 0; holder < kSessionsByRank.size(); ++holder) {

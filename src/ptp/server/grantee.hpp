@@ -6,6 +6,7 @@
 
 #include "core/packet.hpp"
 #include "core/rate_limiter.hpp"
+#include "ptp/server/request_rate_meter.hpp"
 #include "ptp/wire/message.hpp"
 
 namespace synctree {
@@ -62,7 +63,6 @@ struct Grantee {
   [[no_unique_address]] Grant announce;
   bool in_table = false;             ///< Maintained by `GrantTable`.
   bool has_implicit_grants = false;  ///< See `Negotiator::renew_implicit_grants`.
-  std::uint8_t request_count = 0;    ///< Delay_Req of a standard client since the last Announce.
   std::uint16_t signaling_sequence_id = 0;
   [[no_unique_address]] Grant sync;
   std::int8_t sync_shift_count = 0;  ///< Net steps by which `align_sync` has moved the schedule.
@@ -75,6 +75,7 @@ struct Grantee {
   MonotonicTime admission_time;
   MonotonicTime signaling_time = MonotonicTime::min();
   RateLimiter signaling_limiter;
+  RequestRateMeter request_rate;  ///< Since the client last negotiated Sync or Delay_Resp.
   std::uint32_t key_id = 0;  ///< `Message::key_id` of the last message while the port had keys.
 
   [[nodiscard]] bool uses_short_exchange() const { return session && session->short_exchange; }

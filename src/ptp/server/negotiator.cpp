@@ -1,7 +1,6 @@
 #include "ptp/server/negotiator.hpp"
 
 #include <algorithm>
-#include <cmath>
 #include <utility>
 
 #include "ptp/server/sync_token.hpp"
@@ -145,15 +144,11 @@ void Negotiator::handle_signaling(MonotonicTime now, const Endpoint& source,
 }
 
 void Negotiator::renew_implicit_grants(MonotonicTime now, Grantee& grantee) {
-  const int request_count = std::exchange(grantee.request_count, 0);
+  const bool has_new_request = grantee.request_rate.take_new_request();
   const bool is_new = grantee.is_standby(now);
-  if (is_new ? request_count == 0 : !grantee.has_implicit_grants || grantee.is_idle(now)) return;
+  if (is_new ? !has_new_request : !grantee.has_implicit_grants || grantee.is_idle(now)) return;
   const Duration period = grantee.announce.get_period();
-  // The rate only rises, because the first count covers part of a period.
-  const std::int8_t previous = is_new ? std::int8_t{} : grantee.delay_resp.log_interval;
-  const auto log_interval = static_cast<std::int8_t>(
-      std::clamp<int>(-std::ilogb(std::max(request_count, 1) / to_seconds(period)),
-                      kMinTimingLogInterval, previous));
+  const std::int8_t log_interval = grantee.request_rate.estimate_log_interval();
   Message request;
   for (const MessageType type : {MessageType::kSync, MessageType::kDelayResp}) {
     request.negotiations.push_back(
@@ -162,7 +157,9 @@ void Negotiator::renew_implicit_grants(MonotonicTime now, Grantee& grantee) {
   }
   Message response;
   const MonotonicTime request_time = grantee.request_time;
+  const RequestRateMeter request_rate = grantee.request_rate;
   handle_grantee(now, request, grantee, response);
+  grantee.request_rate = request_rate;
   grantee.request_time = request_time;  // Only the client restarts its idle timeout.
   grantee.has_implicit_grants = response.negotiations.back().duration_s != 0;
 }
@@ -242,7 +239,7 @@ void Negotiator::negotiate(MonotonicTime now, const Message& message, Grantee& g
   for (NegotiationTlv negotiation : message.negotiations) {
     if (negotiation.message_type != MessageType::kAnnounce) {
       grantee.has_implicit_grants = false;
-      grantee.request_count = 0;
+      grantee.request_rate = {};
     }
     if (negotiation.action == NegotiationAction::kRequest) {
       if (snapshot_.serving) grantee.set_session(response.session);

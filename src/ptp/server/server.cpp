@@ -81,7 +81,7 @@ void Server::handle_delay_req(Instant instant, const IncomingPacket& packet,
   if (!grantee->session) {
     // A synctree client whose probe alone has arrived must not get unpadded Sync implicitly.
     const bool is_padded = !is_undersized(EventFormat::kFixedSize, packet.payload.size());
-    if (!is_padded && grantee->request_count < UINT8_MAX) ++grantee->request_count;
+    if (!is_padded) grantee->request_rate.add_request(now, grantee->request_time);
     const bool was_idle = grantee->is_idle(now);
     grantee->request_time = now;
     if (was_idle) {
