@@ -11,6 +11,7 @@
 #include "daemon/config/lock_feasibility.hpp"
 #include "daemon/control/reference_client.hpp"
 #include "daemon/event_log.hpp"
+#include "daemon/limits_json.hpp"
 #include "daemon/service_manager.hpp"
 #include "daemon/status_json.hpp"
 #include "daemon/steered_status.hpp"
@@ -190,6 +191,7 @@ Json Daemon::get_status() {
   status["authentication"] = !keys ? "off" : keys->enforce ? "enforced" : "permissive";
   status["active_key_id"] = keys ? Json(keys->active_key_id) : Json();
   status["system_clock"] = encode_system_clocks(measure_system_clock(runtime_));
+  status["limits"] = encode_limits(config_);
   status["alarms"] = alarms_.get_messages();
   status["counters"]["dropped_log_line_count"] = get_dropped_log_line_count();
   status["version"] = SYNCTREE_VERSION;
