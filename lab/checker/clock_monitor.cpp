@@ -133,9 +133,21 @@ void ClockMonitor::apply_updates(const SampleInterval& interval) {
   pending_updates_.erase(pending_updates_.begin(), end);
 }
 
+ScenarioTime ClockMonitor::correct_interpolation(const SampleInterval& interval,
+                                                 ScenarioTime time) {
+  const ScenarioTime start = interval.start.time;
+  const ScenarioTime end = interval.end.time;
+  if (time == end) return time;
+  const double start_ns = oscillator_.compute_phase_ns(start);
+  const double phase_ns = oscillator_.compute_phase_ns(time);
+  const double linear_ns = std::lerp(start_ns, oscillator_.compute_phase_ns(end),
+                                     to_nanoseconds(time - start) / to_nanoseconds(end - start));
+  return std::clamp(time - round_to_duration(phase_ns - linear_ns), start, end);
+}
+
 void ClockMonitor::apply_update(const SampleInterval& interval, const PendingUpdate& update) {
   const OscillatorTime activation_time = update.record.activation_time;
-  const std::optional<ScenarioTime> time = interval.to_true_time(activation_time);
+  std::optional<ScenarioTime> time = interval.to_true_time(activation_time);
   if (!time) return;
   const ClockReading after = update.record.compute_reading(activation_time);
   // The time of a steered PHC is known only from samples.
@@ -143,6 +155,7 @@ void ClockMonitor::apply_update(const SampleInterval& interval, const PendingUpd
     log_status(*time, to_status(after));
     return;
   }
+  time = correct_interpolation(interval, *time);
   if (record_ && update.follows_previous) {
     const ClockReading before = record_->compute_reading(activation_time);
     if (to_status(before) != status_log_.get_current()) {

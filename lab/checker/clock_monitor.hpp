@@ -70,6 +70,9 @@ class ClockMonitor {
       const ClockObservation& sample) const;
   [[nodiscard]] PublishedStatus to_status(const ClockReading& reading) const;
   void apply_updates(const SampleInterval& interval);
+  /// Corrects a result of `to_true_time` for the changes of frequency within `interval`.
+  [[nodiscard]] ScenarioTime correct_interpolation(const SampleInterval& interval,
+                                                   ScenarioTime time);
   void apply_update(const SampleInterval& interval, const PendingUpdate& update);
   /// Logs the status changes that `record` makes by itself up to `end`, each at its exact time.
   void log_expiries(const ClockRecord& record, const SampleInterval& interval, OscillatorTime end);
