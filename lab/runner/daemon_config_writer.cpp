@@ -33,15 +33,19 @@ toml::array build_parent_tables(const std::vector<ParentConfig>& parents) {
 }
 
 /// A peer relay's error limit is the declared `max_error_ns` of its oscillator class.
-void declare_third_party_relays(const Scenario& scenario, NodeIndex node, const PeerPlan& peers,
-                                toml::array& tables) {
+void declare_third_parties(const Scenario& scenario, NodeIndex node, const PeerPlan& peers,
+                           toml::array& tables) {
   for (std::size_t index = 0; index < tables.size(); ++index) {
     const NodeIndex parent = scenario.nodes[node].parents[index].node;
     const ScenarioNode& entry = scenario.nodes[parent];
     const auto limit = scenario.oscillator_classes[entry.oscillator_class].declared_max_error_ns;
-    if (!peers.contains(parent) || entry.role != Role::kRelay || !limit) continue;
-    tables[index].as_table()->insert(
-        "third_party", toml::table{{"max_error_ns", *limit}, {"no_synctree_ancestor", true}});
+    if (!peers.contains(parent)) continue;
+    toml::table limits{{"tai_offset_s", 0}};  // ptp4l does not set currentUtcOffsetValid.
+    if (entry.role == Role::kRelay && limit) {
+      limits.insert("max_error_ns", *limit);
+      limits.insert("no_synctree_ancestor", true);
+    }
+    tables[index].as_table()->insert("third_party", std::move(limits));
   }
 }
 
@@ -98,7 +102,7 @@ std::string format_daemon_config(const Scenario& scenario, NodeIndex node,
                                 {"holdover_budget_ns", config.holdover_budget_ns.value()}});
   } else {
     toml::array parents = build_parent_tables(config.parents);
-    declare_third_party_relays(scenario, node, peers, parents);
+    declare_third_parties(scenario, node, peers, parents);
     document.insert("parent", std::move(parents));
     if (config.has_local_reference) {
       document.insert("reference", toml::table{{"source", "pulses"},

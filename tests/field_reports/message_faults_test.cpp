@@ -59,8 +59,8 @@ TEST_P(TimescaleFlags, RadioHasTaiAndTheUtcOffsetAcrossFailover) {
   auto& third_party = network.add_host(Role::kGrandmaster);
   const auto& alternate = network.add_host(Role::kGrandmaster);
   auto& relay = network.add_host(Role::kRelay, {0, 1});
-  if (!announced.ptp_timescale && !announced.current_utc_offset_valid) {
-    relay.config.parents.at(0).third_party.tai_offset_s = 38;
+  if (!announced.current_utc_offset_valid) {
+    relay.config.parents.at(0).third_party.tai_offset_s = announced.ptp_timescale ? 0 : 38;
     relay.start_node();
   }
   auto& radio = network.add_host(Role::kRadio, {2});

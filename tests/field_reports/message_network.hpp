@@ -29,6 +29,9 @@ class MessageNetwork : public TestNetwork {
       EXPECT_TRUE(decode_message(packet.payload, message));
       if (message.session) message.session->short_exchange &= mode == ExchangeMode::kShort;
       if (mode == ExchangeMode::kThirdParty) message.session.reset();
+      // A third party needs this flag, and the hosts' references report no UTC offset.
+      message.grandmaster.time_properties.current_utc_offset_valid |=
+          message.type == MessageType::kAnnounce;
       const bool is_delivered = message_filter(packet, message);
       const std::size_t sent_size = packet.payload.size();
       packet.payload = samples::encode_bytes(message);

@@ -7,7 +7,8 @@ namespace {
 using ThirdPartyTime = ThirdPartyTest;
 
 /// Returns a response filter for a parent whose timestamps are TAI + `shift`.
-auto make_shifted_parent(Duration shift, TimeProperties properties = {}) {
+auto make_shifted_parent(Duration shift,
+                         TimeProperties properties = {.current_utc_offset_valid = true}) {
   return [=](const InFlightPacket&, Message& message) {
     message.timestamp += shift;
     message.grandmaster.time_properties = properties;
@@ -16,9 +17,11 @@ auto make_shifted_parent(Duration shift, TimeProperties properties = {}) {
 }
 
 TEST_F(ThirdPartyTime, AmbiguousTimescaleNeedsADeclaration) {
-  // The defaults of ptpd, those of ptp4l on software timestamps, and a wrong offset that is valid.
+  // The defaults of ptpd, those of ptp4l on software timestamps, ptpd with `utc_offset` or with
+  // `time_traceable`, and a wrong offset that is valid.
   for (const TimeProperties properties :
        {TimeProperties{.current_utc_offset = 0}, TimeProperties{.ptp_timescale = false},
+        TimeProperties{}, TimeProperties{.time_traceable = true},
         TimeProperties{
             .current_utc_offset = 18, .current_utc_offset_valid = true, .ptp_timescale = false}}) {
     edit_response = make_shifted_parent(-37s, properties);
@@ -29,8 +32,29 @@ TEST_F(ThirdPartyTime, AmbiguousTimescaleNeedsADeclaration) {
     client.start_node();
     network.run_for(kRelockTimeout);
     EXPECT_TRUE(network.holds_lock(client, server));
-    EXPECT_EQ(client.record.value().time_properties, TimeProperties{});
+    EXPECT_EQ(client.record.value().time_properties,
+              TimeProperties{.time_traceable = properties.time_traceable});
   }
+}
+
+TEST_F(ThirdPartyTime, LockSurvivesTheExpiryOfTheParentsLeapSecondData) {
+  const auto& client = network.add_host(Role::kRadio, {0});
+  network.run_for(kRelockTimeout);
+  edit_response = make_shifted_parent(0s, {});
+  EXPECT_TRUE(network.holds_lock(client, server));
+}
+
+TEST_F(ThirdPartyTime, RepeatedAnnounceDoesNotRenewTheLease) {
+  const auto& client = network.add_host(Role::kRadio, {0});
+  std::uint16_t sequence_id = 0;
+  edit_announces([&](const Message& announce) { sequence_id = announce.sequence_id; });
+  network.run_for(kRelockTimeout);
+  ASSERT_TRUE(client.is_locked());
+  edit_announces([&](Message& announce) { announce.sequence_id = sequence_id; });
+  network.run_for(2s);
+  EXPECT_FALSE(network.run_until([&] { return client.is_locked(); }, kRelockTimeout));
+  edit_announces([](const Message&) {});
+  EXPECT_TRUE(network.wait_for_lock(client, server, kRelockTimeout));
 }
 
 TEST_F(ThirdPartyTime, ParentThatIsAWeekRolloverBehindIsRefused) {

@@ -283,6 +283,27 @@ TEST(ReplayProtection, RequiresIncreasingTimestampsFromThirdParties) {
   EXPECT_FALSE(is_accepted(1, -1s));
 }
 
+TEST(ReplayProtection, AnnounceOfAThirdPartyMustAdvanceUnlessItsSyncHasRestarted) {
+  Host client(1);
+  Duration time{};
+  const auto is_accepted = [&](MessageType type, int sequence_id) {
+    client.port->expire_peers(MonotonicTime{time += 1s});
+    return client.receive_packet(sign_as_third_party(
+        {.type = type,
+         .sequence_id = static_cast<std::uint16_t>(sequence_id),
+         .timestamp = type == MessageType::kAnnounce ? ReferenceTime{} : kTimestamp + time}));
+  };
+  for (const int sequence_id : {65'535, 0, 500})
+    EXPECT_TRUE(is_accepted(MessageType::kAnnounce, sequence_id));
+  for (int sequence_id = 300; sequence_id <= 500; ++sequence_id) {
+    ASSERT_TRUE(is_accepted(MessageType::kFollowUp, sequence_id));
+    ASSERT_FALSE(is_accepted(MessageType::kAnnounce, sequence_id)) << sequence_id;
+  }
+  EXPECT_TRUE(is_accepted(MessageType::kFollowUp, 0));
+  EXPECT_TRUE(is_accepted(MessageType::kAnnounce, 0));
+  EXPECT_FALSE(is_accepted(MessageType::kAnnounce, 0));
+}
+
 RC_GTEST_PROP(ReplayProtection, AcceptsNoPacketTwiceAcrossRestartsAndRecovers, ()) {
   std::array<Host, 2> hosts{Host(1), Host(2)};
   hosts[0].peer = hosts[1].endpoint;

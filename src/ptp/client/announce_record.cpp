@@ -27,7 +27,7 @@ std::optional<double> find_announced_error_ns(std::uint8_t clock_accuracy) {
 
 bool AnnounceRecord::store_announce(MonotonicTime now, const Message& announce, Duration period) {
   const auto lag = static_cast<std::uint16_t>(sequence_id_ - announce.sequence_id);
-  if (now < expiry_ && lag > 0 && lag <= kReorderWindowSize) return false;
+  if (epoch_ != 0 && lag <= (now < expiry_ ? kReorderWindowSize : 0)) return false;
 
   // A clock may step when it changes any of these.
   const auto get_clock_state = [this] {
@@ -44,6 +44,8 @@ bool AnnounceRecord::store_announce(MonotonicTime now, const Message& announce, 
   if (is_new_epoch || now >= expiry_ + kLeaseDuration || find_max_error_ns() < previous_error_ns)
     disciplined_start_ = now;
 
+  has_valid_offset_ = grandmaster_.time_properties.current_utc_offset_valid ||
+                      (has_valid_offset_ && now < expiry_ && static_cast<std::int16_t>(lag) < 0);
   sequence_id_ = announce.sequence_id;
   path_trace_.assign(announce.path_trace.begin(), announce.path_trace.end());
   propagated_tlvs_.assign(announce.propagated_tlvs.begin(), announce.propagated_tlvs.end());
@@ -64,11 +66,12 @@ TimeWarning AnnounceRecord::find_warning(RemoteTime receive_time) const {
   const TimeProperties& properties = grandmaster_.time_properties;
   const bool has_possible_offset = is_possible_utc_offset(
       properties.current_utc_offset, ReferenceTime{receive_time.time_since_epoch()});
-  // ptp4l and ptp4u serve TAI with neither timeTraceable nor currentUtcOffsetValid. A server that
-  // has no possible offset either, such as ptpd by default, cannot have converted UTC to TAI.
-  const bool is_known = properties.ptp_timescale
-                            ? has_possible_offset || properties.time_traceable
-                            : has_possible_offset && properties.current_utc_offset_valid;
+  // Without currentUtcOffsetValid, ptpd stamps UTC under the flags with which ptp4l stamps TAI.
+  const bool is_known =
+      properties.ptp_timescale
+          ? has_valid_offset_ && (has_possible_offset ||
+                                  (properties.time_traceable && properties.current_utc_offset != 0))
+          : has_possible_offset && properties.current_utc_offset_valid;
   return is_known || limits_.tai_offset_s ? TimeWarning::kNone : TimeWarning::kAmbiguousTimescale;
 }
 

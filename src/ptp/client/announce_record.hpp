@@ -23,7 +23,7 @@ class AnnounceRecord {
   explicit AnnounceRecord(const ThirdPartyLimits& limits) : limits_(limits) {}
 
   /// `period` is the granted interval between Announce messages. Returns false, and ignores
-  /// `announce`, if a later one has overtaken it.
+  /// `announce`, if it is a duplicate or a later one has overtaken it.
   bool store_announce(MonotonicTime now, const Message& announce, Duration period);
 
   /// Takes a result of `derive_status`, from which a later holdover starts.
@@ -63,6 +63,7 @@ class AnnounceRecord {
   std::uint32_t epoch_ = 0;
   std::uint16_t sequence_id_ = 0;
   bool is_uncertain_ = false;
+  bool has_valid_offset_ = false;  ///< In any Announce since the last gap or restart.
 };
 
 }  // namespace synctree

@@ -128,7 +128,8 @@ MessageResult ParentSession::handle_message(MonotonicTime now, const Message& me
         return message.status ? handle_reply(now, message, receive_time) : MessageResult{};
       [[fallthrough]];
     case MessageType::kFollowUp:
-      return {false, handle_sync(now, message, receive_time)};
+      handle_sync(now, message, receive_time);
+      return {};
     case MessageType::kAnnounce:
       return {false, handle_announce(now, message)};
     case MessageType::kSignaling:
@@ -150,24 +151,25 @@ SampleList ParentSession::handle_announce(MonotonicTime now, const Message& mess
   if (!reply_->has_grandmaster_in_holdover())
     reply_->chain_expiry = std::min(reply_->get_edge_expiry(), announce_.get_expiry());
   confirmed_time_ = reply_receive_time_;
-  return std::exchange(unconfirmed_samples_, {});
+  return release_samples(RemoteTime::max());
 }
 
-SampleList ParentSession::handle_sync(MonotonicTime now, const Message& message,
-                                      std::optional<OscillatorTime> receive_time) {
+void ParentSession::handle_sync(MonotonicTime now, const Message& message,
+                                std::optional<OscillatorTime> receive_time) {
   has_two_step_clock_ |= message.type == MessageType::kFollowUp && message.get_correction() > 0ns;
   SampleList samples = matcher_.add_sync(now, message, receive_time);
-  if (samples.empty()) return {};
+  if (samples.empty()) return;
   sync_expiry_ = now + kSyncTimeout;
   // Only a current reply shows which oscillator epoch the timestamp belongs to.
   if (!reply_ || now >= reply_->get_edge_expiry() || message.source_port != reply_->identity)
-    return {};
+    return;
   if (reply_->is_third_party) {
     samples[0].response_time = response_time_;
     samples[0].transmit_jitter_ns =
         sync_phase_.add_transmit_time(samples[0].remote_time, grant_client_.get_sync_period());
   }
-  return admit_samples(samples);
+  // The last reply does not show that the parent was still on its reference when the Sync left.
+  if (samples[0].remote_time >= epoch_start_time_) hold_samples(samples);
 }
 
 MessageResult ParentSession::handle_reply(MonotonicTime now, const Message& message,
@@ -188,13 +190,14 @@ MessageResult ParentSession::handle_reply(MonotonicTime now, const Message& mess
     if (!is_newest) return {};
     matcher_.discard_remote_times();
     unconfirmed_samples_.clear();
-    confirmed_time_ = get_request_receive_time(message);
+    confirmed_time_ = epoch_start_time_ = get_request_receive_time(message);
   }
   if (is_newest) {
     reply_sequence_id_ = message.sequence_id;
     reply_ = reply;
     if (reply.is_third_party) announce_.store_status(reply.status);
     reply_receive_time_ = get_request_receive_time(message);
+    epoch_start_time_ = std::min(epoch_start_time_, reply_receive_time_);
     lease_age_ = std::chrono::milliseconds{reply.status.lease_age_ms};
   }
   response_time_ = round_to_duration(to_nanoseconds(now - *request_time) * kMaxTimerRatio);
@@ -229,14 +232,41 @@ ParentReply ParentSession::read_reply(MonotonicTime now, const Message& message,
 }
 
 SampleList ParentSession::admit_samples(SampleList samples) {
-  if (!reply_ || reply_->has_lost_reference() || reply_->warning != TimeWarning::kNone) return {};
-  for (Sample& sample : samples)
-    sample.remote_time += round_to_duration(config_.delay_asymmetry_ns);
-  if (!reply_->is_third_party) return samples;
-  if (unconfirmed_samples_.size() < kMaxUnconfirmedSampleCount) {
-    unconfirmed_samples_.insert(unconfirmed_samples_.end(), samples.begin(), samples.end());
+  if (!has_usable_reply()) {
+    unconfirmed_samples_.clear();
+    return {};
   }
-  return {};
+  if (reply_->is_third_party) {
+    hold_samples(samples);
+    return {};
+  }
+  for (Sample& sample : samples) sample = correct_asymmetry(sample);
+  if (unconfirmed_samples_.empty()) return samples;
+  const SampleList released = release_samples(reply_receive_time_);
+  samples.insert(samples.begin(), released.begin(), released.end());
+  return samples;
+}
+
+void ParentSession::hold_samples(const SampleList& samples) {
+  if (has_usable_reply() && unconfirmed_samples_.size() < kMaxUnconfirmedSampleCount)
+    unconfirmed_samples_.insert(unconfirmed_samples_.end(), samples.begin(), samples.end());
+}
+
+SampleList ParentSession::release_samples(RemoteTime end_time) {
+  SampleList released;
+  for (const Sample& sample : std::exchange(unconfirmed_samples_, {})) {
+    if (sample.remote_time <= end_time) {
+      released.push_back(correct_asymmetry(sample));
+    } else if (sample.remote_time < end_time + kLeaseDuration) {  // Else the clock stepped back.
+      unconfirmed_samples_.push_back(sample);
+    }
+  }
+  return released;
+}
+
+Sample ParentSession::correct_asymmetry(Sample sample) const {
+  sample.remote_time += round_to_duration(config_.delay_asymmetry_ns);
+  return sample;
 }
 
 }  // namespace synctree

@@ -95,8 +95,8 @@ class ParentSession {
   [[nodiscard]] bool owns_token(TimestampToken token) const;
   void send_request(MonotonicTime now);
   SampleList handle_announce(MonotonicTime now, const Message& message);
-  SampleList handle_sync(MonotonicTime now, const Message& message,
-                         std::optional<OscillatorTime> receive_time);
+  void handle_sync(MonotonicTime now, const Message& message,
+                   std::optional<OscillatorTime> receive_time);
   MessageResult handle_reply(MonotonicTime now, const Message& message,
                              std::optional<OscillatorTime> receive_time);
   [[nodiscard]] ParentReply read_reply(MonotonicTime now, const Message& message,
@@ -104,6 +104,13 @@ class ParentSession {
   void advance_slow_request(MonotonicTime now, Duration tick_period);
   /// Corrects `samples` for the known asymmetry, and returns those that are usable now.
   [[nodiscard]] SampleList admit_samples(SampleList samples);
+  [[nodiscard]] bool has_usable_reply() const {
+    return reply_ && !reply_->has_lost_reference() && reply_->warning == TimeWarning::kNone;
+  }
+  void hold_samples(const SampleList& samples);
+  /// Returns the held samples that the parent stamped until `end_time`.
+  [[nodiscard]] SampleList release_samples(RemoteTime end_time);
+  [[nodiscard]] Sample correct_asymmetry(Sample sample) const;
 
   MessagePort* port_;
   TimestampToken token_prefix_;
@@ -128,8 +135,10 @@ class ParentSession {
   ExchangeMatcher matcher_;
   ParentConfig config_;
   AnnounceRecord announce_{config_.third_party};
-  /// A third party's samples, until a later Announce shows that it was still on its reference.
+  /// Samples wait here until a later message shows that the parent was still on its reference: a
+  /// third party's for an Announce, and a synctree parent's Sync for a reply.
   SampleList unconfirmed_samples_;
+  RemoteTime epoch_start_time_;    ///< Of the earliest reply with the oscillator epoch of `reply_`.
   RemoteTime reply_receive_time_;  ///< Of `reply_`.
   RemoteTime confirmed_time_;      ///< The same, at the last Announce.
 };

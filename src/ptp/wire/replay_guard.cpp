@@ -81,14 +81,28 @@ ReplayVerdict ReplayGuard::check_freshness(const Endpoint& source, const Freshne
 // A third party sends no counter, and its sequenceId wraps and restarts. Its timestamps do neither.
 ReplayVerdict ReplayGuard::check_third_party(const Endpoint& source, const Message& message) {
   if (has_peer(source)) return ReplayVerdict::kReplayed;
-  if (!has_precise_timestamp(message)) return ReplayVerdict::kFresh;
+  const bool is_announce = message.type == MessageType::kAnnounce;
+  if (!is_announce && !has_precise_timestamp(message)) return ReplayVerdict::kFresh;
   const std::pair key{message.source_port, message.type};
   if (third_party_streams_.size() >= kMaxEntryCount && !third_party_streams_.contains(key)) {
     return ReplayVerdict::kReplayed;
   }
-  ThirdPartyStream& stream = third_party_streams_[key];
-  if (message.timestamp <= stream.timestamp) return ReplayVerdict::kReplayed;
-  stream = {message.timestamp};
+  const auto [entry, is_new] = third_party_streams_.try_emplace(key);
+  const ThirdPartyStream previous = entry->second;
+  // The timestamp of an Announce may be coarse or zero.
+  const bool is_later = message.timestamp > previous.timestamp ||
+                        (is_announce && message.timestamp == previous.timestamp &&
+                         static_cast<std::int16_t>(message.sequence_id - previous.sequence_id) > 0);
+  if (!is_new && !is_later) return ReplayVerdict::kReplayed;
+  entry->second = {message.timestamp, message.sequence_id};
+  if (is_announce || message.type == MessageType::kDelayResp) return ReplayVerdict::kFresh;
+
+  // Only a fresh Sync or Follow_Up can prove that the sender's counters have restarted.
+  const auto announce = third_party_streams_.find({message.source_port, MessageType::kAnnounce});
+  if (announce != third_party_streams_.end()) {
+    announce->second.recently_used = true;
+    if (message.sequence_id < previous.sequence_id) third_party_streams_.erase(announce);
+  }
   return ReplayVerdict::kFresh;
 }
 

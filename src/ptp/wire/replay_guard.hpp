@@ -63,6 +63,7 @@ class ReplayGuard {
 
   struct ThirdPartyStream {
     ReferenceTime timestamp;
+    std::uint16_t sequence_id = 0;
     bool recently_used = true;
   };
 
