@@ -11,7 +11,10 @@ PathLimits compute_path_limits(const Scenario& scenario, LinkIndex link) {
   PathLimits limits = scenario.link_classes[entry.link_class].declared;
   const bool lacks_floor =
       limits.max_asymmetry_change_ns && !limits.floor_window_s && !limits.min_round_trip_ns;
-  if (scenario.commissioned && (limits.max_asymmetry_ns || lacks_floor)) {
+  const Commissioning commissioning = scenario.commissioned
+                                          ? scenario.link_classes[entry.link_class].commissioning
+                                          : Commissioning::kNone;
+  if (commissioning != Commissioning::kNone && (limits.max_asymmetry_ns || lacks_floor)) {
     const FloorVertex shortest =
         std::ranges::min(list_floor_vertices({scenario, link}, scenario.duration), {},
                          &FloorVertex::get_round_trip_ns);
@@ -19,7 +22,7 @@ PathLimits compute_path_limits(const Scenario& scenario, LinkIndex link) {
         std::max(shortest.get_round_trip_ns() * (1 - scenario.round_trip_slack_ppm * 1e-6) -
                      scenario.round_trip_slack_ns,
                  0.0);
-    limits.floor_window_s.reset();
+    if (commissioning == Commissioning::kFixedRoute) limits.floor_window_s.reset();
   }
   if (limits.floor_window_s && entry.mutual && scenario.peer_floor_window_s) {
     limits.floor_window_s = scenario.peer_floor_window_s;

@@ -107,6 +107,9 @@ struct TransparentClock {
   Interval frequency_error_ppm;
 };
 
+/// What the scenario key `commissioned` does to the links of a class.
+enum class Commissioning : std::uint8_t { kFixedRoute, kChangingRoute, kNone };
+
 struct LinkClass {
   std::string name;
   Interval floor_ns;
@@ -119,6 +122,7 @@ struct LinkClass {
   EcmpRoutes ecmp;
   std::optional<TransparentClock> transparent_clock;
   PathLimits declared;  ///< `compute_path_limits` returns what a node is told.
+  Commissioning commissioning = Commissioning::kFixedRoute;
 };
 
 enum class PeriodModel : std::uint8_t { kExponential, kPareto };

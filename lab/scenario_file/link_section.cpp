@@ -155,7 +155,16 @@ LinkClass read_link_class(const std::string& name, const TomlTable& table, Scena
   if (const auto clock = table.find_value("transparent_clock")) {
     model.transparent_clock = read_transparent_clock(clock->to_table());
   }
-  model.declared = read_path_limits(table.get_table("declared"), scenario.commissioned);
+  if (const auto commissioning = table.find_value("commissioning")) {
+    model.commissioning = commissioning->to_choice<Commissioning>({
+        {"fixed_route", Commissioning::kFixedRoute},
+        {"changing_route", Commissioning::kChangingRoute},
+        {"none", Commissioning::kNone},
+    });
+  }
+  model.declared =
+      read_path_limits(table.get_table("declared"),
+                       scenario.commissioned && model.commissioning != Commissioning::kNone);
   return model;
 }
 
