@@ -164,6 +164,21 @@ def test_page_explains_the_violation_of_a_relay(browser, open_report):
     assert "no violations" in get_texts(browser, "#excused-note")[0]
 
 
+def test_page_names_a_step_that_was_undone_long_before_and_rounds_values(browser, open_report):
+    step = {"action": "phase_step", "nodes": ["relay"], "step_ns": 20.123456789}
+    open_report(
+        "minimal.toml", duration_s=120, warmup_s=90, event=[step | {"at_s": 0, "duration_s": 50}]
+    )
+    selector = Select(find_elements(browser, "#node-section select")[0])
+    labels = [option.text for option in selector.options]
+    selector.select_by_visible_text(next(label for label in labels if "error of a radio" in label))
+    wait_for_text(browser, "#node-context", "phase_step relay, from 0 s to 50 s (undone earlier)")
+    assert get_rows(browser, "#events")[0][4] == "step_ns = 20.1235"
+    assert re.fullmatch(
+        r"exchanges [\d.]{1,5} × radio_rate_hz", get_texts(browser, ".metric small")[4]
+    )
+
+
 def test_simultaneous_faults_list_their_own_radios(browser, open_report):
     events = [
         {"at_s": 160, "action": "pause", "nodes": ["radio-1-0"], "duration_s": 20},

@@ -137,7 +137,10 @@ class Chart {
     return [`${this.xAxis.label} ${this.xAxis.format(x)}`, ...values].join(" · ");
   }
 
+  /** Takes over the focus and the cursor of the chart that it replaces. */
   attachToPage() {
+    const focusedSvg = this.container.querySelector("svg:focus");
+    if (focusedSvg) this.svg.dataset.selectedIndex = focusedSvg.dataset.selectedIndex;
     const xValues = new Set(this.series.flatMap(({ points }) => points.map(([x]) => x)));
     const positions = [...xValues]
       .sort((first, second) => first - second)
@@ -147,5 +150,6 @@ class Chart {
     const legend = createLegend([...this.series, ...this.markers]);
     this.container.replaceChildren(legend, this.svg, readout);
     removeCollidingLabels(this.svg);
+    if (focusedSvg) this.svg.focus({ preventScroll: true });
   }
 }

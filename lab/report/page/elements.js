@@ -49,9 +49,10 @@ function createLegend(entries) {
 function createReadout(svg, cursor, positions) {
   const readout = createElement("small", { class: "readout", "aria-live": "polite" });
   if (positions.length === 0) return readout;
-  let selectedIndex = 0;
+  let selectedIndex = Number(svg.dataset.selectedIndex ?? 0);
   const selectPosition = (index) => {
     selectedIndex = Math.max(0, Math.min(positions.length - 1, index));
+    svg.dataset.selectedIndex = selectedIndex;
     const { x, y, getText } = positions[selectedIndex];
     populateElement(cursor, { class: "cursor", transform: `translate(${x} ${y})` }, []);
     svg.append(cursor);
@@ -109,6 +110,12 @@ function formatQuantity(value, unit) {
   if (value === null) return "none";
   const digits = value < 100 ? { maximumSignificantDigits: 3 } : { maximumFractionDigits: 1 };
   return `${value.toLocaleString("en-US", digits)} ${unit}`;
+}
+
+/** Rounds a fraction to 6 significant digits, and leaves any other value of a scenario key. */
+function formatParameter(value) {
+  const isFraction = typeof value === "number" && !Number.isInteger(value);
+  return String(isFraction ? Number(value.toPrecision(6)) : value);
 }
 
 function formatSeconds(seconds) {

@@ -23,7 +23,7 @@ function renderEvents({ events, unexplained_outages: unexplained }) {
     formatSeconds(event.at_s),
     event.undo_s === null ? "" : formatSeconds(event.undo_s),
     Object.entries(event.parameters)
-      .map(([key, value]) => `${key} = ${value}`)
+      .map(([key, value]) => `${key} = ${formatParameter(value)}`)
       .join(", "),
     ...createOutageCells(event.outages),
     event.relock_count > 0
@@ -71,7 +71,7 @@ function renderTrees({ charts }, eventIndex) {
       width: sharedWidth < MIN_TREE_WIDTH ? fullWidth : sharedWidth,
       caption:
         `${titles[index]}, at ${formatSeconds(snapshot.time_s)}: ` +
-        `${formatCount(snapshot.locked_radio_count)} radios locked`,
+        `${formatNounCount(snapshot.locked_radio_count, "radio")} locked`,
     }),
   );
   setContent("trees", ...figures);

@@ -1,6 +1,9 @@
 // Explains one violation or extreme: the node's error and bound, its chain and the active faults.
 
 const MAX_NODE_ROW_COUNT = 200;
+// After one of these, a node can distrust a source until its adoption timeout.
+const CLOCK_FAULT_ACTIONS = ["phase_step", "frequency_step", "frequency_ramp"];
+const ADOPTION_TIMEOUT_S = 3600;
 
 function listFindings(report) {
   const violations = report.first_violations
@@ -19,10 +22,24 @@ function describeChain(chain) {
   return chain.map(describeMember).join(" → ");
 }
 
-function describeActiveEvent(events, index, seconds) {
+/** Returns the indices of the events that can explain `finding`: at least the last one undone. */
+function listCauses(events, { active_events: activeIndices, time_s: seconds }) {
+  const undoneIndices = [...events.keys()]
+    .filter((index) => events[index].undo_s !== null && events[index].undo_s <= seconds)
+    .sort((first, second) => events[first].undo_s - events[second].undo_s);
+  const clockFaultIndices = undoneIndices.filter((index) => {
+    const { action, undo_s: end } = events[index];
+    return CLOCK_FAULT_ACTIONS.includes(action) && seconds < end + ADOPTION_TIMEOUT_S;
+  });
+  const indices = [...new Set([...activeIndices, ...clockFaultIndices])];
+  return indices.length > 0 ? indices : undoneIndices.slice(-1);
+}
+
+function describeActiveEvent(events, index, { active_events: activeIndices, time_s: seconds }) {
   const { at_s: start, undo_s: end } = events[index];
   const span = `from ${formatSeconds(start)}${end === null ? "" : ` to ${formatSeconds(end)}`}`;
-  const status = end !== null && end <= seconds ? "recently undone" : "active";
+  const undoneStatus = activeIndices.includes(index) ? "recently undone" : "undone earlier";
+  const status = end !== null && end <= seconds ? undoneStatus : "active";
   return `${describeEvent(events, index)}, ${span} (${status})`;
 }
 
@@ -52,8 +69,8 @@ function renderNodeChart(report, node) {
 
 function renderFinding(report, finding) {
   if (!finding) return renderPlaceholder("node-chart", "No node had a bound.");
-  const faults = finding.active_events.map((index) =>
-    describeActiveEvent(report.events, index, finding.time_s),
+  const faults = listCauses(report.events, finding).map((index) =>
+    describeActiveEvent(report.events, index, finding),
   );
   const facts = [
     ["Finding", [describeFinding(finding), finding.detail ?? []].flat()],

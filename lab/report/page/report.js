@@ -37,7 +37,8 @@ function renderHeader(report) {
   setContent("run-description", facts.join(" · "));
   const warnings = report.broken_limits.map(
     ({ key, declared, worst, cause }) =>
-      `Broken limit: ${key} = ${declared}, but the scenario reaches ${worst} (${cause})`,
+      `Broken limit: ${key} = ${formatParameter(declared)}, ` +
+      `but the scenario reaches ${formatParameter(worst)} (${cause})`,
   );
   warnings.push(...report.warnings.map((warning) => `Warning: ${warning}`));
   if (report.void_reason !== null) warnings.unshift(`Void: ${report.void_reason}`);
@@ -74,7 +75,7 @@ function renderMetrics(report) {
     [
       "Within TDD budget",
       formatPercent(report.usable_ratio),
-      `exchanges ${formatPercent(report.exchange_ratio)}`,
+      `exchanges ${formatQuantity(report.exchange_ratio, "× radio_rate_hz")}`,
     ],
     [
       "Slowest re-lock",
