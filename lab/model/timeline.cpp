@@ -145,4 +145,14 @@ std::vector<Transition> list_transitions(const Scenario& scenario) {
   return transitions;
 }
 
+Duration compute_confirmed_duration(const std::vector<Transition>& transitions, NodeIndex node,
+                                    ScenarioTime now, Duration limit) {
+  for (const Transition& transition : transitions) {
+    if (transition.type == TransitionType::kReferenceLost && transition.node == node &&
+        transition.time >= now)
+      limit = std::min(limit, transition.time - now);
+  }
+  return limit;
+}
+
 }  // namespace synctree::lab

@@ -75,4 +75,9 @@ struct Transition {
 /// Returns the transitions of all nodes in order.
 [[nodiscard]] std::vector<Transition> list_transitions(const Scenario& scenario);
 
+/// Returns the time from `now` until `transitions` next take the reference of `node`, at most
+/// `limit`. Like a receiver's pulse, the lab's lease confirms only a time in which no loss begins.
+[[nodiscard]] Duration compute_confirmed_duration(const std::vector<Transition>& transitions,
+                                                  NodeIndex node, ScenarioTime now, Duration limit);
+
 }  // namespace synctree::lab

@@ -43,9 +43,14 @@ FaultInjector::FaultInjector(const RunContext& context, ProcessTable& processes,
   for (NodeIndex node = 0; node < context.scenario.nodes.size(); ++node) {
     const ScenarioNode& entry = context.scenario.nodes[node];
     if (entry.role != Role::kGrandmaster && !entry.gnss_error_ns) continue;
-    lease_renewers_.try_emplace(node,
-                                context.directory.get_node_directory(node) / kControlSocketName,
-                                entry.gnss_error_ns ? make_pulse_source(context, node) : nullptr);
+    const auto confirm_lease =
+        [context, node, transitions = list_transitions(context.scenario, node)](Duration limit) {
+          return compute_confirmed_duration(
+              transitions, node, std::max(read_true_time(context.state), ScenarioTime{}), limit);
+        };
+    lease_renewers_.try_emplace(
+        node, context.directory.get_node_directory(node) / kControlSocketName, confirm_lease,
+        entry.gnss_error_ns ? make_pulse_source(context, node) : nullptr);
   }
 }
 

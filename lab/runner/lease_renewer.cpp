@@ -14,8 +14,10 @@ constexpr LeaseRequest kLease{.duration = 5s, .utc_offset_s = kUtcOffset / 1s};
 
 }  // namespace
 
-LeaseRenewer::LeaseRenewer(std::string control_socket_path, PulseSource read_pulse)
+LeaseRenewer::LeaseRenewer(std::string control_socket_path, ConfirmationSource confirm_lease,
+                           PulseSource read_pulse)
     : client_(std::move(control_socket_path), kRequestTimeout),
+      confirm_lease_(std::move(confirm_lease)),
       read_pulse_(std::move(read_pulse)),
       thread_([this](const std::stop_token& stop_token) { renew_lease(stop_token); }) {}
 
@@ -49,7 +51,9 @@ bool LeaseRenewer::send_state(bool has_reference) const try {
   if (has_reference && read_pulse_) {
     send_reference_pulse(client_, read_pulse_());
   } else if (has_reference) {
-    renew_reference_lease(client_, kLease);
+    LeaseRequest lease = kLease;
+    lease.confirmed_duration = confirm_lease_(lease.duration);
+    renew_reference_lease(client_, lease);
   } else {
     revoke_reference_lease(client_);
   }

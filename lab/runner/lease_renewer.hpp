@@ -14,9 +14,12 @@ namespace synctree::lab {
 class LeaseRenewer {
  public:
   using PulseSource = std::function<PulseReport()>;
+  /// Returns the `confirmed_duration` of a lease with the given duration.
+  using ConfirmationSource = std::function<Duration(Duration)>;
 
   /// With `read_pulse`, it sends pulses instead of leases.
-  explicit LeaseRenewer(std::string control_socket_path, PulseSource read_pulse = {});
+  LeaseRenewer(std::string control_socket_path, ConfirmationSource confirm_lease,
+               PulseSource read_pulse = {});
 
   void set_reference(bool has_reference);
   /// Repeats the current state at once, for a daemon that has just started or resumed.
@@ -28,6 +31,7 @@ class LeaseRenewer {
   [[nodiscard]] bool send_state(bool has_reference) const;
 
   ControlClient client_;
+  ConfirmationSource confirm_lease_;
   PulseSource read_pulse_;
   std::mutex mutex_;
   std::condition_variable_any condition_;

@@ -125,6 +125,8 @@ void Host::apply_transition(const Transition& transition) {
       return record_lifecycle_event(LifecycleEvent::kPaused, "paused");
     case TransitionType::kResume:
       is_paused_ = false;
+      // A daemon handles its queued packets and its timeouts before its control socket.
+      lease_renewal_time_ += 1ns;
       return record_lifecycle_event(LifecycleEvent::kResumed, "resumed");
     case TransitionType::kReferenceLost:
       has_reference_ = false;
@@ -183,7 +185,9 @@ void Host::renew_reference_lease() {
                .time_properties = kGnssTimeProperties});
   }
   process_->set_reference_lease(now_, {.duration = has_reference_ ? kLeaseDuration : 0s,
-                                       .time_properties = kGnssTimeProperties});
+                                       .time_properties = kGnssTimeProperties,
+                                       .confirmed_duration = compute_confirmed_duration(
+                                           transitions_, node_, time_, kLeaseDuration)});
   lease_renewal_time_ = time_ + kLeaseRenewalInterval;
 }
 

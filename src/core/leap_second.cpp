@@ -29,10 +29,7 @@ bool is_possible_utc_offset(int utc_offset_s, ReferenceTime time) {
 }
 
 bool can_end_with_leap_second(Duration utc_time) {
-  const std::chrono::year_month_day date{
-      std::chrono::sys_days{std::chrono::floor<std::chrono::days>(utc_time)}};
-  const std::chrono::month_day day = date.month() / date.day();
-  return day == std::chrono::June / 30 || day == std::chrono::December / 31;
+  return find_next_leap_time(utc_time) <= utc_time + 24h;
 }
 
 TimeProperties vote_on_utc(TimeProperties preferred, std::span<const TimeProperties> reports,
@@ -72,7 +69,9 @@ bool LeapSecondTracker::Announcement::overrides_report(const TimeProperties& rep
           std::abs(report.current_utc_offset - properties.current_utc_offset) <= 1);
 }
 
-TimeProperties LeapSecondTracker::update_properties(TimeProperties report, ReferenceTime time) {
+TimeProperties LeapSecondTracker::update_properties(TimeProperties report, ReferenceTime time,
+                                                    bool is_current) {
+  if (is_current || !report_time_) report_time_ = time;
   if (announcement_ && !announcement_->overrides_report(report, time)) announcement_.reset();
   if (!announcement_ && !is_possible_utc_offset(report.current_utc_offset, time)) {
     copy_utc_fields({.current_utc_offset = utc_offset_s_}, report);
@@ -92,7 +91,12 @@ TimeProperties LeapSecondTracker::update_properties(TimeProperties report, Refer
   if (announcement_) {
     copy_utc_fields(
         apply_leap_second(announcement_->properties, announcement_->midnight - 1h, time), report);
+    if (time >= announcement_->midnight - kMaxUpdateSkew)
+      report_time_ = std::max(*report_time_, announcement_->midnight + kMaxUpdateSkew);
   }
+  // A reader takes the time of a record for that of the report, so the record must expire early.
+  if (is_utc_report_expired(report.current_utc_offset, *report_time_, time + kMinLeapNotice))
+    report.current_utc_offset_valid = false;
   utc_offset_s_ = report.current_utc_offset;
   return report;
 }

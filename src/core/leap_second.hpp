@@ -12,6 +12,10 @@ namespace synctree {
 /// TAI - UTC was `kKnownUtcOffsetS` on this date, which precedes this version.
 inline constexpr std::chrono::sys_days kKnownUtcDate{std::chrono::year{2026} / 1 / 1};
 inline constexpr std::int16_t kKnownUtcOffsetS = 37;
+/// Covers a GNSS receiver's message interval, or the way down the tree.
+inline constexpr Duration kMaxUtcReportAge = 10s;
+/// A report without a leap flag rules out a leap second that is at most this far ahead.
+inline constexpr Duration kMinLeapNotice = 1s;
 
 /// Rejects an unset clock, and a GPS receiver that is behind by a rollover of 1,024 weeks.
 [[nodiscard]] constexpr bool is_possible_date(ReferenceTime time) {
@@ -24,6 +28,28 @@ inline constexpr std::int16_t kKnownUtcOffsetS = 37;
 /// Returns whether `utc_time` is on 30 June or 31 December, the only days that have had one.
 [[nodiscard]] bool can_end_with_leap_second(Duration utc_time);
 
+/// Returns the first end of such a day after `utc_time`.
+[[nodiscard]] constexpr Duration find_next_leap_time(Duration utc_time) {
+  const std::chrono::year_month_day date{
+      std::chrono::sys_days{std::chrono::floor<std::chrono::days>(utc_time)}};
+  const std::chrono::year_month_day next = date.month() < std::chrono::July
+                                               ? date.year() / 7 / 1
+                                               : (date.year() + std::chrono::years{1}) / 1 / 1;
+  return std::chrono::sys_days{next}.time_since_epoch();
+}
+
+[[nodiscard]] constexpr bool is_near_leap_time(Duration utc_time, Duration margin) {
+  return find_next_leap_time(utc_time - margin) <= utc_time + margin;
+}
+
+/// Returns whether a leap second can have occurred by `time` that a report did not announce.
+[[nodiscard]] constexpr bool is_utc_report_expired(int utc_offset_s, ReferenceTime report_time,
+                                                   ReferenceTime time) {
+  const ReferenceTime utc_epoch{std::chrono::seconds{utc_offset_s}};
+  return time - report_time > kMinLeapNotice &&
+         find_next_leap_time(report_time - utc_epoch + kMinLeapNotice) <= time - utc_epoch;
+}
+
 /// Returns `preferred` with the UTC fields that most of the valid and possible `reports` have. If
 /// no offset has a majority of them, the result's offset is not valid.
 [[nodiscard]] TimeProperties vote_on_utc(TimeProperties preferred,
@@ -35,6 +61,9 @@ inline constexpr std::int16_t kKnownUtcOffsetS = 37;
                                                          ReferenceTime report_time,
                                                          ReferenceTime time) {
   const int leap_s = properties.get_leap_s();
+  if (is_utc_report_expired(properties.current_utc_offset, report_time + (leap_s == 0 ? 0h : 24h),
+                            time))
+    properties.current_utc_offset_valid = false;
   if (leap_s == 0) return properties;
   const std::chrono::seconds utc_offset{properties.current_utc_offset};
   const Duration midnight =
@@ -51,8 +80,10 @@ inline constexpr std::int16_t kKnownUtcOffsetS = 37;
 /// A source may stop reporting, and may change its offset and its flag at different times.
 class LeapSecondTracker {
  public:
-  /// Returns the properties at `time`, given the source's last `report`.
-  [[nodiscard]] TimeProperties update_properties(TimeProperties report, ReferenceTime time);
+  /// Returns the properties at `time`, given the source's last `report`. Unless that `is_current`,
+  /// its offset is valid only until the next possible leap second that it has not announced.
+  [[nodiscard]] TimeProperties update_properties(TimeProperties report, ReferenceTime time,
+                                                 bool is_current = true);
 
  private:
   struct Announcement {
@@ -63,6 +94,7 @@ class LeapSecondTracker {
   };
 
   std::optional<Announcement> announcement_;
+  std::optional<ReferenceTime> report_time_;      ///< All leap seconds until then are known.
   std::int16_t utc_offset_s_ = kKnownUtcOffsetS;  ///< The last result.
 };
 

@@ -15,11 +15,12 @@ enum class Alarm : std::uint8_t {
   kClockPageLost,
   kDuplicateIdentity,
   kFloorLowered,
-  kStateFileOutdated
+  kStateFileOutdated,
+  kUtcOffsetUnknown
 };
-inline constexpr std::array kAlarmNames{"cannot_lock",     "clients_preempted",
-                                        "clock_page_lost", "duplicate_identity",
-                                        "floor_lowered",   "state_file_outdated"};
+inline constexpr std::array kAlarmNames{
+    "cannot_lock",   "clients_preempted",   "clock_page_lost",   "duplicate_identity",
+    "floor_lowered", "state_file_outdated", "utc_offset_unknown"};
 
 class AlarmSet {
  public:

@@ -2,14 +2,19 @@
 
 #include <nlohmann/json.hpp>
 
+#include "core/leap_second.hpp"
 #include "daemon/event_log.hpp"
 #include "daemon/system_clock_status.hpp"
-#include "daemon/system_timescale.hpp"
 
 namespace synctree {
 namespace {
 
 constexpr Duration kSampleInterval = 250ms;
+
+/// Returns whether a UTC offset may belong to the other side of a leap second.
+bool is_near_midnight(Duration utc_time) {
+  return (utc_time + kMaxUtcReportAge) % 24h < 2 * kMaxUtcReportAge;
+}
 
 }  // namespace
 
@@ -42,9 +47,11 @@ void ChronyOutput::send_sample() {
   if (!clocks) return;
   const ClockRecord& record = clocks->sample.record;
   // A steered PHC's deviation is not part of the sample, so it is left out of the bound.
-  const auto sample = make_chrony_sample(clocks->get_midpoint(),
-                                         record.compute_reading(clocks->sample.oscillator_time),
-                                         record.time_properties, record.phase_budget_ns);
+  const ClockReading reading = record.compute_reading(clocks->sample.oscillator_time);
+  const auto sample =
+      make_chrony_sample(clocks->get_midpoint(), reading,
+                         apply_leap_second(record.time_properties, record.base_time, reading.time),
+                         record.phase_budget_ns);
   if (!sample) return;
   const ssize_t size = sendto(socket_.get(), &*sample, sizeof *sample, 0,
                               UnixAddress(socket_path_).get(), UnixAddress::kSize);

@@ -71,9 +71,19 @@ UtcReport read_utc_report(const Json& request) {
 
 PulseReport read_pulse(const Json& request) {
   const UtcReport report = read_utc_report(request);
-  return {Duration{get_integer(request, "clock_time_ns", 0, kMaxPulseTime.count())},
-          Duration{get_integer(request, "true_time_ns", 0, kMaxPulseTime.count())},
-          request.at("is_phc").get<bool>(), report.utc_offset_s, report.leap_s};
+  PulseReport pulse{Duration{get_integer(request, "clock_time_ns", 0, kMaxPulseTime.count())},
+                    Duration{get_integer(request, "true_time_ns", 0, kMaxPulseTime.count())},
+                    request.at("is_phc").get<bool>(), report.utc_offset_s, report.leap_s};
+  if (request.contains("phc_index"))
+    pulse.phc_index = get_integer(request, "phc_index", 0, INT_MAX);
+  pulse.is_receiver_offset = request.value("is_receiver_offset", false);
+  return pulse;
+}
+
+std::optional<Duration> find_duration(const Json& request, const char* key,
+                                      Duration max_magnitude) {
+  if (!request.contains(key)) return std::nullopt;
+  return Duration{get_integer(request, key, -max_magnitude.count(), max_magnitude.count())};
 }
 
 void log_warning(std::string_view event_name, std::string_view cause) {
@@ -118,7 +128,7 @@ Daemon::Daemon(EventLoop& loop, std::string config_path)
              {"state", to_string(runtime_.get_status().clock.state)}});
   alarms_.update_alarm(Alarm::kCannotLock, check_lock_feasibility(config_).error);
   if (config_.node.role == Role::kGrandmaster || config_.node.has_local_reference)
-    reference_monitor_.emplace(loop_, runtime_, config_);
+    reference_monitor_.emplace(loop_, runtime_, config_, alarms_);
 }
 
 void Daemon::run() {
@@ -166,7 +176,7 @@ Json Daemon::execute_command(const std::string& command, const Json& request) {
   } else if (command == "reference-pulse") {
     get_leased_reference().add_pulse(read_pulse(request));
   } else if (command == "revoke-reference") {
-    get_leased_reference().revoke_lease();
+    get_leased_reference().revoke_lease(find_duration(request, "offset_ns", kMaxPulseTime));
   } else {
     throw ControlError(fmt::format("unknown command {:?}", command));
   }
@@ -254,9 +264,15 @@ void Daemon::renew_reference(const Json& request) {
   if (config_.node.has_local_reference)
     throw ControlError("a local reference takes pulses, and no lease");
   ReferenceMonitor& reference = get_leased_reference();
-  const Duration max_expiry = read_monotonic_time().time_since_epoch() + kMaxLeaseDuration;
+  const Duration now = read_monotonic_time().time_since_epoch();
+  const Duration max_expiry = now + kMaxLeaseDuration;
   const Duration expiry{get_integer(request, "expiry_ns", 0, max_expiry.count())};
-  reference.renew_lease(MonotonicTime{expiry}, read_utc_report(request));
+  const Duration issue_time = find_duration(request, "issue_time_ns", max_expiry).value_or(now);
+  const Duration confirmed_expiry =
+      find_duration(request, "confirmed_expiry_ns", max_expiry).value_or(issue_time);
+  reference.renew_lease(
+      {MonotonicTime{issue_time}, MonotonicTime{confirmed_expiry}, MonotonicTime{expiry}},
+      read_utc_report(request));
 }
 
 ReferenceMonitor& Daemon::get_leased_reference() {

@@ -1,8 +1,11 @@
 #include "daemon/reference_monitor.hpp"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <utility>
 
+#include "core/leap_second.hpp"
 #include "linux/posix_clock.hpp"
 
 namespace synctree {
@@ -16,6 +19,24 @@ constexpr int kMinUtcOffsetS = 10;
 constexpr int kMinAgreeingPulseCount = 4;
 /// The share of `max_error_ns` for the measured offset. The rest is for the receiver and its cable.
 constexpr double kServoErrorShare = 0.5;
+/// A reference of pulses cannot be lost before the next one is due. The kernel's `maxerror` has a
+/// margin for as long.
+constexpr Duration kPulsePeriod = 1s;
+constexpr const char* kUnknownOffsetMessage =
+    "TAI - UTC is unknown, because a leap second may have been missed; pass the present offset, "
+    "without --leap-s, as `synctreectl reference renew --utc-offset-s N` or in FEED_OPTIONS, or "
+    "delete the state file's .utc file and restart with the present reference.utc_offset_s";
+
+UtcState load_utc_state(UtcOffsetStore& store, ReferenceSource source) {
+  const UtcState state = store.load_state();
+  // A clock that is declared to be true time has no reference that could confirm the offset.
+  const bool never_expires = source == ReferenceSource::kSystemClock;
+  return never_expires ? UtcState{state.offset_s} : state;
+}
+
+UtcReport get_utc_report(const PulseReport& pulse) {
+  return {pulse.utc_offset_s, pulse.leap_s, pulse.is_receiver_offset};
+}
 
 }  // namespace
 
@@ -24,8 +45,12 @@ std::optional<UtcReport> interpret_kernel_status(int clock_state, const timex& s
   // chronyd maintains maxerror, but leaves STA_UNSYNC set unless it has `rtcsync`. ntpd, which uses
   // the kernel's PLL, starts with STA_UNSYNC and a small maxerror that means nothing.
   const auto has_flags = [&](int flags) { return (status.status & flags) == flags; };
+  // systemd-timesyncd resets maxerror while the PLL still has to remove `offset`.
+  const double pending_offset_ns =
+      std::abs(static_cast<double>(status.offset)) * (has_flags(STA_NANO) ? 1 : 1e3);
   if (clock_state < 0 || has_flags(STA_CLOCKERR) || has_flags(STA_UNSYNC | STA_PLL) ||
-      static_cast<double>(status.maxerror) * 1e3 + kKernelErrorStepNs > max_error_ns) {
+      static_cast<double>(status.maxerror) * 1e3 + pending_offset_ns + kKernelErrorStepNs >
+          max_error_ns) {
     return std::nullopt;
   }
   UtcReport report;
@@ -37,86 +62,120 @@ std::optional<UtcReport> interpret_kernel_status(int clock_state, const timex& s
 }
 
 ReferenceMonitor::ReferenceMonitor(EventLoop& loop, NodeRuntime& runtime,
-                                   const DaemonConfig& config)
+                                   const DaemonConfig& config, AlarmSet& alarms)
     : runtime_(runtime),
+      alarms_(alarms),
       config_(config.reference),
       node_config_(config.node),
+      has_phc_(config.runtime.timestamp_mode == TimestampMode::kHardware),
       utc_offset_store_(config.state_file_path + ".utc", config_.utc_offset_s),
+      utc_offset_tracker_(load_utc_state(utc_offset_store_, config_.source)),
       poll_timer_(loop, [this] { poll_reference(); }) {
-  const bool is_polled = config_.is_polled();
-  lease_.time_properties.current_utc_offset = config_.utc_offset_s;
-  lease_.time_properties.time_source = is_polled ? kTimeSourceOther : kTimeSourceGnss;
-  if (config.runtime.timestamp_mode == TimestampMode::kSoftware) {
-    system_timescale_.emplace(utc_offset_store_.load_offset(read_clock(CLOCK_REALTIME)));
-  }
-  if (is_polled || (node_config_.has_local_reference && system_timescale_)) {
-    poll_timer_.set_period(kPollInterval);
-    poll_reference();
-  }
+  poll_timer_.set_period(kPollInterval);
+  poll_reference();
 }
 
-void ReferenceMonitor::renew_lease(MonotonicTime expiry, const UtcReport& report) {
-  TimeProperties& properties = lease_.time_properties;
-  properties.current_utc_offset = report.utc_offset_s.value_or(properties.current_utc_offset);
-  if (system_timescale_) {
-    const Duration realtime = read_clock(CLOCK_REALTIME);
-    system_timescale_->add_sample({realtime, read_realtime_offset()}, report.utc_offset_s);
-    properties.current_utc_offset = system_timescale_->get_utc_offset_s();
-    lease_.tai_offset = system_timescale_->get_tai_offset();
-    utc_offset_store_.store_offset(realtime, properties.current_utc_offset, report.leap_s);
+TimeProperties ReferenceMonitor::resolve_utc(Duration time, std::optional<Duration> realtime_offset,
+                                             const UtcReport& report, MonotonicTime expiry) {
+  const UtcState& state = utc_offset_tracker_.get_state();
+  // The node rejects these, and they must not outlast their report.
+  if (!is_possible_date(ReferenceTime{time}) ||
+      (report.utc_offset_s && !is_possible_utc_offset(*report.utc_offset_s, ReferenceTime{time}))) {
+    return {.current_utc_offset = report.utc_offset_s.value_or(state.offset_s)};
   }
-  properties.current_utc_offset_valid =
-      report.utc_offset_s || config_.source == ReferenceSource::kSystemClock;
-  properties.leap61 = report.leap_s > 0;
-  properties.leap59 = report.leap_s < 0;
-  properties.time_traceable = true;
-  properties.frequency_traceable = true;
-  apply_lease(expiry);
+  const bool is_continuous =
+      read_monotonic_time() < std::exchange(report_expiry_, expiry) + kMaxUtcReportAge;
+  const std::optional<TimeProperties> properties =
+      utc_offset_tracker_.add_sample({realtime_offset ? time : time - state.offset_s * 1s,
+                                      realtime_offset, report, is_continuous});
+  utc_offset_store_.store_state(state);
+  const bool needs_offset = !properties && (realtime_offset || report.utc_offset_s);
+  alarms_.update_alarm(
+      Alarm::kUtcOffsetUnknown,
+      needs_offset ? std::optional<std::string>{kUnknownOffsetMessage} : std::nullopt);
+  if (!properties && realtime_offset) {
+    revoke_lease();
+    throw ControlError(kUnknownOffsetMessage);
+  }
+  return properties.value_or(TimeProperties{.current_utc_offset = state.offset_s});
 }
 
-void ReferenceMonitor::revoke_lease() {
-  lease_.time_properties.time_traceable = false;
-  lease_.time_properties.frequency_traceable = false;
-  apply_lease(read_monotonic_time());
+void ReferenceMonitor::renew_lease(const LeaseTimes& times, const UtcReport& report) {
+  const MonotonicTime expiry = times.expiry;
+  ReferenceLease lease{.issue_time = times.issue_time};
+  TimeProperties& properties = lease.time_properties;
+  if (has_phc_) {
+    properties = resolve_utc(read_clock(runtime_.get_clock_id()), std::nullopt, report, expiry);
+  } else {
+    // One reading of CLOCK_REALTIME gives both values, so that a step cannot separate them.
+    const Duration offset = read_realtime_offset();
+    properties = resolve_utc(read_clock(CLOCK_MONOTONIC) + offset, offset, report, expiry);
+    lease.tai_offset = offset + properties.current_utc_offset * 1s;
+  }
+  properties.current_utc_offset_valid |= config_.source == ReferenceSource::kSystemClock;
+  properties.time_traceable = properties.frequency_traceable = true;
+  properties.time_source = config_.is_polled() ? kTimeSourceOther : kTimeSourceGnss;
+  runtime_.call_node([&](Node& node, Instant now) {
+    lease.duration = std::max(expiry, now.monotonic) - now.monotonic;
+    lease.confirmed_duration = times.confirmed_expiry - now.monotonic;
+    node.set_reference_lease(now, lease);
+  });
+}
+
+void ReferenceMonitor::revoke_lease(std::optional<Duration> measured_offset) {
+  agreeing_pulse_count_ = 0;
+  report_expiry_ = std::min(report_expiry_, read_monotonic_time());
+  runtime_.call_node([&](Node& node, Instant now) {
+    node.set_reference_lease(now, {.measured_offset = measured_offset});
+  });
 }
 
 void ReferenceMonitor::add_pulse(const PulseReport& pulse) {
-  if (pulse.is_phc == system_timescale_.has_value()) {
+  if (pulse.is_phc != has_phc_) {
     throw ControlError(
         R"(network.timestamping must be "hardware" for the pulses of ts2phc, and "software" for those of gpsd)");
+  }
+  if (const std::optional<int> index = runtime_.find_phc_index();
+      pulse.phc_index && index && pulse.phc_index != index) {
+    throw ControlError(fmt::format(
+        "the pulses are from /dev/ptp{}, but /dev/ptp{} stamps the packets; correct ts2phc.conf",
+        *pulse.phc_index, *index));
   }
   node_config_.has_local_reference ? forward_pulse(pulse) : check_steered_clock(pulse);
 }
 
 void ReferenceMonitor::check_steered_clock(const PulseReport& pulse) {
   const MonotonicTime now = read_monotonic_time();
-  const Duration age =
-      read_clock(pulse.is_phc ? runtime_.get_clock_id() : CLOCK_REALTIME) - pulse.clock_time;
-  if (age < 0s || age >= kPolledLeaseDuration)
-    throw ControlError("the pulse is not from the last 2 s of the daemon's clock");
-  if (pulse.clock_time - std::exchange(previous_pulse_time_, pulse.clock_time) >
-      2 * kPolledLeaseDuration)
-    agreeing_pulse_count_ = 0;
-  if (std::abs(to_nanoseconds(pulse.clock_time - pulse.true_time)) >
-      kServoErrorShare * node_config_.max_reference_error_ns) {
-    agreeing_pulse_count_ = 0;
-    revoke_lease();
+  Duration age = read_clock(has_phc_ ? runtime_.get_clock_id() : CLOCK_REALTIME) - pulse.clock_time;
+  Duration offset = pulse.clock_time - pulse.true_time;
+  // The kernel and gpsd apply a leap second at different pulses.
+  if (!has_phc_ && is_near_leap_time(pulse.clock_time + kPulsePeriod / 2, kLeapStepMargin) &&
+      abs(offset) < 1500ms) {
+    offset -= std::chrono::round<std::chrono::seconds>(offset);
+    if (age < 0s) age += 1s;
+  }
+  if (std::abs(to_nanoseconds(offset)) > kServoErrorShare * node_config_.max_reference_error_ns) {
+    revoke_lease(offset);
     throw ControlError("the clock's offset from the pulse is above half of reference.max_error_ns");
   }
+  if (age < 0s || age >= kPolledLeaseDuration)
+    throw ControlError("the pulse is not from the last 2 s of the daemon's clock");
+  const MonotonicTime time = now - age;
+  if (time < previous_pulse_time_ + kPulsePeriod / 2) return;  // gpsd reports it for each device.
+  if (time > std::exchange(previous_pulse_time_, time) + 2 * kPolledLeaseDuration)
+    agreeing_pulse_count_ = 0;
   agreeing_pulse_count_ = std::min(agreeing_pulse_count_ + 1, kMinAgreeingPulseCount);
-  if (agreeing_pulse_count_ == kMinAgreeingPulseCount)
-    renew_lease(now - age + kPolledLeaseDuration, {pulse.utc_offset_s, pulse.leap_s});
+  if (agreeing_pulse_count_ < kMinAgreeingPulseCount) return;
+  // A jump of the clock since the pulse would falsify `age`, so the issue time assumes its limit.
+  renew_lease({now - kPolledLeaseDuration, time + kPulsePeriod, time + kPolledLeaseDuration},
+              get_utc_report(pulse));
 }
 
 void ReferenceMonitor::forward_pulse(const PulseReport& report) {
-  ReferencePulse pulse{
-      .local_time = OscillatorTime{report.clock_time},
-      .time = ReferenceTime{report.true_time},
-      .time_properties = {.current_utc_offset = report.utc_offset_s.value_or(config_.utc_offset_s),
-                          .leap61 = report.leap_s > 0,
-                          .leap59 = report.leap_s < 0,
-                          .current_utc_offset_valid = report.utc_offset_s.has_value()}};
-  if (!report.is_phc) {
+  ReferencePulse pulse{.local_time = OscillatorTime{report.clock_time},
+                       .time = ReferenceTime{report.true_time}};
+  std::optional<Duration> realtime_offset;
+  if (!has_phc_) {
     if (!report.utc_offset_s)
       throw ControlError("the receiver reports no UTC offset, so --utc-offset-s is required");
     converter_.add_sample(read_cross_timestamp());
@@ -124,14 +183,19 @@ void ReferenceMonitor::forward_pulse(const PulseReport& report) {
     if (!converted) throw ControlError("the pulse is not from the recent past of the system clock");
     pulse.local_time = converted->raw_time;
     pulse.conversion_error_ns = to_nanoseconds(converted->uncertainty);
-    pulse.time += *report.utc_offset_s * 1s;
+    realtime_offset = report.true_time - pulse.local_time.time_since_epoch();
   }
+  pulse.time_properties = resolve_utc(report.true_time, realtime_offset, get_utc_report(report),
+                                      read_monotonic_time() + kPolledLeaseDuration);
+  if (!has_phc_) pulse.time += pulse.time_properties.current_utc_offset * 1s;
   runtime_.call_node([&](Node& node, Instant now) { node.add_reference_pulse(now, pulse); });
 }
 
-void ReferenceMonitor::poll_reference() {
-  if (node_config_.has_local_reference) return converter_.add_sample(read_cross_timestamp());
-  const MonotonicTime expiry = read_monotonic_time() + kPolledLeaseDuration;
+void ReferenceMonitor::poll_reference() try {
+  utc_offset_store_.flush_state();
+  if (node_config_.has_local_reference && !has_phc_) converter_.add_sample(read_cross_timestamp());
+  if (!config_.is_polled()) return;
+  const MonotonicTime now = read_monotonic_time();
   std::optional<UtcReport> report = UtcReport{};
   if (config_.source == ReferenceSource::kKernel) {
     timex status{};  // With no mode bits set, adjtimex only reads.
@@ -139,17 +203,12 @@ void ReferenceMonitor::poll_reference() {
     report = interpret_kernel_status(clock_state, status, node_config_.max_reference_error_ns);
   }
   if (report) {
-    renew_lease(expiry, *report);
+    renew_lease({now, now + kPulsePeriod, now + kPolledLeaseDuration}, *report);
   } else {
     revoke_lease();
   }
-}
-
-void ReferenceMonitor::apply_lease(MonotonicTime expiry) {
-  runtime_.call_node([&](Node& node, Instant now) {
-    lease_.duration = std::max(expiry, now.monotonic) - now.monotonic;
-    node.set_reference_lease(now, lease_);
-  });
+} catch (const ControlError&) {
+  return;  // The lease is revoked, and an alarm has the cause.
 }
 
 }  // namespace synctree

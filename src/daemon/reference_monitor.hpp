@@ -5,34 +5,36 @@
 
 #include <optional>
 
+#include "daemon/alarm_set.hpp"
 #include "daemon/config/daemon_config.hpp"
 #include "daemon/control/reference_client.hpp"
-#include "daemon/system_timescale.hpp"
-#include "daemon/utc_offset_store.hpp"
+#include "daemon/utc_offset_tracker.hpp"
 #include "linux/node_runtime.hpp"
 #include "linux/realtime_converter.hpp"
 
 namespace synctree {
-
-/// What a healthy reference says about UTC.
-struct UtcReport {
-  std::optional<std::int16_t> utc_offset_s;  ///< Absent if unknown.
-  int leap_s = 0;
-
-  friend bool operator==(const UtcReport&, const UtcReport&) = default;
-};
 
 /// Interprets the result `clock_state` and the output `status` of adjtimex(2). Empty unless the
 /// kernel's limit on the error of the system clock is within `max_error_ns`.
 [[nodiscard]] std::optional<UtcReport> interpret_kernel_status(int clock_state, const timex& status,
                                                                double max_error_ns);
 
+/// The times of a `LeaseRequest`, on the daemon's clock.
+struct LeaseTimes {
+  MonotonicTime issue_time;
+  MonotonicTime confirmed_expiry;
+  MonotonicTime expiry;
+};
+
 class ReferenceMonitor {
  public:
-  ReferenceMonitor(EventLoop& loop, NodeRuntime& runtime, const DaemonConfig& config);
+  ReferenceMonitor(EventLoop& loop, NodeRuntime& runtime, const DaemonConfig& config,
+                   AlarmSet& alarms);
 
-  void renew_lease(MonotonicTime expiry, const UtcReport& report);
-  void revoke_lease();
+  /// Throws `ControlError`, and revokes the lease, if TAI is unknown.
+  void renew_lease(const LeaseTimes& times, const UtcReport& report);
+  /// `measured_offset` is as in `ReferenceLease`.
+  void revoke_lease(std::optional<Duration> measured_offset = {});
   /// On a grandmaster, pulses that agree with its clock renew the lease. Throws `ControlError`.
   void add_pulse(const PulseReport& pulse);
 
@@ -40,17 +42,22 @@ class ReferenceMonitor {
   void poll_reference();
   void check_steered_clock(const PulseReport& pulse);
   void forward_pulse(const PulseReport& report);
-  void apply_lease(MonotonicTime expiry);
+  /// Returns the UTC fields at `time`, which is UTC if it has a `realtime_offset`, and else TAI.
+  /// Throws like `renew_lease`.
+  [[nodiscard]] TimeProperties resolve_utc(Duration time, std::optional<Duration> realtime_offset,
+                                           const UtcReport& report, MonotonicTime expiry);
 
   NodeRuntime& runtime_;
+  AlarmSet& alarms_;
   ReferenceConfig config_;
-  const NodeConfig& node_config_;                    ///< A reload changes it.
-  std::optional<SystemTimescale> system_timescale_;  ///< Absent for a PHC, which keeps TAI.
+  const NodeConfig& node_config_;  ///< A reload changes it.
+  bool has_phc_;                   ///< A PHC keeps TAI, and the system clock UTC.
   UtcOffsetStore utc_offset_store_;
-  ReferenceLease lease_;
+  UtcOffsetTracker utc_offset_tracker_;
+  MonotonicTime report_expiry_ = MonotonicTime::min();  ///< The reference was healthy until then.
   RealtimeConverter converter_;
   int agreeing_pulse_count_ = 0;
-  Duration previous_pulse_time_{};
+  MonotonicTime previous_pulse_time_ = MonotonicTime::min();
   Timer poll_timer_;
 };
 

@@ -6,10 +6,10 @@
 #include <nlohmann/json.hpp>
 #include <sstream>
 
-#include "core/leap_second.hpp"
+#include "daemon/control/reference_client.hpp"
 #include "daemon/event_log.hpp"
-#include "daemon/system_timescale.hpp"
 #include "util/file_writer.hpp"
+#include "util/input_file.hpp"
 
 namespace synctree {
 namespace {
@@ -17,63 +17,107 @@ namespace {
 constexpr std::int64_t kUnixEpochNtpS = 2'208'988'800;
 /// 1 January 2017. Earlier entries are skipped, because a deleted second would repeat their offset.
 constexpr std::int64_t kFirstEntryNtpS = 3'692'217'600;
+constexpr std::string_view kExpiryPrefix = "#@";
+constexpr std::string_view kStatePrefix = "#state";
+constexpr std::size_t kMaxFileSize = 4096;
 
 std::int64_t to_ntp_seconds(Duration utc_time) { return utc_time / 1s + kUnixEpochNtpS; }
 
-/// Returns the table's offset at `utc_time` if the table lists `utc_offset_s` by then. Otherwise
-/// the table is missing or older than `utc_offset_s`, which is returned.
-std::int16_t apply_table(const std::filesystem::path& path, std::int16_t utc_offset_s,
-                         Duration utc_time) {
-  std::ifstream file(path);
-  bool is_listed = false;
-  for (std::string line; std::getline(file, line);) {
-    std::int64_t start_ntp_s = 0;
-    std::int16_t entry_offset_s = 0;
-    if (!(std::istringstream(line) >> start_ntp_s >> entry_offset_s)) continue;
-    if (start_ntp_s < kFirstEntryNtpS || start_ntp_s > to_ntp_seconds(utc_time)) continue;
-    is_listed |= entry_offset_s == utc_offset_s;
-    if (is_listed) utc_offset_s = entry_offset_s;
+LeapTable parse_leap_table(std::istream&& stream) {
+  LeapTable table;
+  for (std::string line; std::getline(stream, line);) {
+    const bool is_expiry = line.starts_with(kExpiryPrefix);
+    std::istringstream fields(line.substr(is_expiry ? kExpiryPrefix.size() : 0));
+    std::int64_t ntp_s = 0;
+    if (!(fields >> ntp_s) || ntp_s < kFirstEntryNtpS || ntp_s > to_ntp_seconds(kMaxPulseTime))
+      continue;
+    const Duration time = (ntp_s - kUnixEpochNtpS) * 1s;
+    if (is_expiry) table.expiry = time;
+    if (std::int16_t offset_s = 0; fields >> offset_s) table.entries.emplace_back(time, offset_s);
   }
-  return utc_offset_s;
+  return table;
 }
 
-void write_table(const std::filesystem::path& path, const std::string& contents) {
-  try {
-    replace_file_durably(path, contents);
-  } catch (const std::system_error& error) {
-    log_event(LogLevel::kWarning, "state_file_not_saved",
-              {{"path", path.string()}, {"error", error.what()}});
+UtcState parse_state(const std::string& text, std::int16_t configured_offset_s) {
+  const LeapTable table = parse_leap_table(std::istringstream(text));
+  if (table.entries.size() < 2) throw InputError("the file must list two UTC offsets");
+  UtcState state{.offset_s = table.entries[1].second, .expiry = table.expiry};
+  if (configured_offset_s != table.entries[0].second) {
+    if (configured_offset_s != state.offset_s) return {configured_offset_s};
+    state.expiry = {};
   }
+  if (table.entries.size() > 2) {
+    state.expiry = table.entries[2].first;
+    state.announced_leap_s = table.entries[2].second - state.offset_s;
+  }
+  // Releases up to 0.6.0 wrote neither this line nor the expiry.
+  if (const std::size_t index = text.find(kStatePrefix);
+      index != std::string::npos &&
+      !(std::istringstream(text.substr(index + kStatePrefix.size())) >> state.last_leap_s >>
+        state.stale_leap_s >> state.is_last_leap_confirmed >> state.is_known)) {
+    throw InputError(fmt::format("the line {} must have four numbers", kStatePrefix));
+  }
+  return state;
 }
 
 }  // namespace
 
-UtcOffsetStore::UtcOffsetStore(std::filesystem::path path, std::int16_t configured_offset_s,
-                               std::filesystem::path system_table_path)
-    : path_(std::move(path)),
-      system_table_path_(std::move(system_table_path)),
-      configured_offset_s_(configured_offset_s) {}
-
-std::int16_t UtcOffsetStore::load_offset(Duration utc_time) const {
-  return apply_table(system_table_path_, apply_table(path_, configured_offset_s_, utc_time),
-                     utc_time);
+std::optional<int> LeapTable::find_leap_s(Duration time) const {
+  for (std::size_t index = 1; index < entries.size(); ++index) {
+    if (entries[index].first == time) return entries[index].second - entries[index - 1].second;
+  }
+  return time <= expiry ? std::optional{0} : std::nullopt;
 }
 
-void UtcOffsetStore::store_offset(Duration utc_time, std::int16_t utc_offset_s, int leap_s) {
-  if (path_.empty() || !is_possible_utc_offset(utc_offset_s, ReferenceTime{utc_time})) return;
-  // `utc_offset_s` may include `leap_s` already.
-  if (leap_s != 0 && is_near_midnight(utc_time)) return;
-  std::string contents =
-      fmt::format("{0} {1}\n{0} {2}\n", kFirstEntryNtpS, configured_offset_s_, utc_offset_s);
-  if (leap_s != 0 && can_end_with_leap_second(utc_time)) {
-    const Duration midnight = std::chrono::floor<std::chrono::days>(utc_time) + 24h;
-    contents += fmt::format("{} {}\n", to_ntp_seconds(midnight), utc_offset_s + leap_s);
+LeapTable read_leap_table(const std::filesystem::path& path) {
+  return parse_leap_table(std::ifstream(path));
+}
+
+UtcOffsetStore::~UtcOffsetStore() {
+  if (last_write_.valid()) last_write_.wait();
+  flush_state();
+}
+
+UtcState UtcOffsetStore::load_state() try {
+  if (!std::filesystem::exists(path_)) return {configured_offset_s_};
+  reject_special_file(path_);
+  return parse_state(read_input_file(path_, kMaxFileSize), configured_offset_s_);
+} catch (const std::runtime_error& error) {
+  log_event(LogLevel::kWarning, "state_file_ignored",
+            {{"path", path_.string()}, {"error", error.what()}});
+  is_file_unusable_ = true;
+  return {.offset_s = configured_offset_s_, .is_known = false};
+}
+
+void UtcOffsetStore::store_state(const UtcState& state) {
+  is_file_unusable_ &= !state.is_known;
+  if (is_file_unusable_) return;
+  contents_ =
+      fmt::format("{} {}\n{} {} {} {:d} {:d}\n", kExpiryPrefix, to_ntp_seconds(state.expiry),
+                  kStatePrefix, state.last_leap_s, state.stale_leap_s, state.is_last_leap_confirmed,
+                  state.is_known) +
+      fmt::format("{0} {1}\n{0} {2}\n", kFirstEntryNtpS, configured_offset_s_, state.offset_s);
+  if (state.announced_leap_s != 0) {
+    contents_ += fmt::format("{} {}\n", to_ntp_seconds(state.expiry),
+                             state.offset_s + state.announced_leap_s);
   }
-  const bool is_writing =
-      last_write_.valid() && last_write_.wait_for(0s) != std::future_status::ready;
-  if (contents == contents_ || is_writing) return;
-  contents_ = contents;
-  last_write_ = std::async(std::launch::async, write_table, path_, std::move(contents));
+  flush_state();
+}
+
+void UtcOffsetStore::flush_state() try {
+  if (last_write_.valid()) {
+    if (last_write_.wait_for(0s) != std::future_status::ready) return;
+    last_write_.get();
+    has_failed_ = false;
+  }
+  if (contents_ == written_contents_) return;
+  written_contents_ = contents_;
+  last_write_ = std::async(std::launch::async, replace_file_durably, path_, contents_);
+} catch (const std::system_error& error) {
+  written_contents_.clear();
+  if (std::exchange(has_failed_, true)) return;
+  log_event(LogLevel::kWarning, "state_file_not_saved",
+            {{"path", path_.string()}, {"error", error.what()}});
 }
 
 }  // namespace synctree

@@ -1,32 +1,66 @@
-// Keeps TAI - UTC across a reboot, for a grandmaster whose reference does not report it.
+// Keeps TAI - UTC across a reboot, and reads tzdata's table of it.
 #pragma once
 
 #include <cstdint>
 #include <filesystem>
 #include <future>
+#include <optional>
 #include <string>
+#include <vector>
 
 #include "core/time.hpp"
 
 namespace synctree {
 
-/// The file has the format of tzdata's leap-seconds.list: an NTP time and the offset from then on.
+/// A file in the format of tzdata's leap-seconds.list, from 2017 on. All times are UTC.
+struct LeapTable {
+  std::vector<std::pair<Duration, std::int16_t>> entries;  ///< A time, and the offset from then on.
+  Duration expiry{};
+
+  /// Returns the change of the offset at `time`. Empty if the table does not cover it.
+  [[nodiscard]] std::optional<int> find_leap_s(Duration time) const;
+};
+
+/// An unreadable file gives an empty table.
+[[nodiscard]] LeapTable read_leap_table(const std::filesystem::path& path);
+
+struct UtcState {
+  std::int16_t offset_s = 0;
+  Duration expiry{};  ///< The next possible leap second, in UTC. Zero before any date is known.
+  int announced_leap_s = 0;  ///< For `expiry`.
+  int last_leap_s = 0;       ///< The one that led to `offset_s`.
+  int stale_leap_s = 0;      ///< The same, for as long as every report still announces it.
+  bool is_last_leap_confirmed = false;  ///< By a step of UTC, or by tzdata.
+  bool is_known = true;
+
+  friend bool operator==(const UtcState&, const UtcState&) = default;
+};
+
+/// The file is a `LeapTable` of the configured offset, the present one and an announced one.
 class UtcOffsetStore {
  public:
-  /// An empty `path` stores nothing.
-  UtcOffsetStore(std::filesystem::path path, std::int16_t configured_offset_s,
-                 std::filesystem::path system_table_path = "/usr/share/zoneinfo/leap-seconds.list");
+  UtcOffsetStore(std::filesystem::path path, std::int16_t configured_offset_s)
+      : path_(std::move(path)), configured_offset_s_(configured_offset_s) {}
+  UtcOffsetStore(const UtcOffsetStore&) = delete;
+  UtcOffsetStore& operator=(const UtcOffsetStore&) = delete;
+  ~UtcOffsetStore();
 
-  /// Returns the configured offset, plus the later leap seconds that either file has by `utc_time`.
-  [[nodiscard]] std::int16_t load_offset(Duration utc_time) const;
-  /// Writes the file, on another thread, if its contents change. A failure is logged.
-  void store_offset(Duration utc_time, std::int16_t utc_offset_s, int leap_s);
+  /// Returns the configured offset if there is no file, or the configuration has changed. A file
+  /// that is unreadable or damaged is logged, and gives an unknown offset.
+  [[nodiscard]] UtcState load_state();
+  void store_state(const UtcState& state);
+  /// Starts to write a changed state on another thread, and repeats a failed write. Call it
+  /// periodically.
+  void flush_state();
 
  private:
   std::filesystem::path path_;
-  std::filesystem::path system_table_path_;
   std::int16_t configured_offset_s_;
+  bool is_file_unusable_ =
+      false;  ///< It may still be repaired, so only a known offset replaces it.
+  bool has_failed_ = false;
   std::string contents_;
+  std::string written_contents_;
   std::future<void> last_write_;
 };
 

@@ -28,6 +28,12 @@ void LocalReference::add_pulse(Instant now, const ReferencePulse& pulse) {
   const TimeSet set = make_pulse_set(pulse.local_time, pulse.time,
                                      config_.max_reference_error_ns + pulse.conversion_error_ns,
                                      config_.oscillator);
+  // Rule 1 of docs/error-bound.md.
+  if (is_healthy && bound_.is_truechimer() && !set.overlaps(bound_.get_set().value()) &&
+      now.monotonic >= drop_time_ + kHorizon) {
+    drop_time_ = now.monotonic;
+    return;
+  }
   bound_.add_pulse(now, set, config_.port.identity);
   if (!is_healthy || bound_.get_suspicion_time() == now.monotonic) {
     filter_.emplace(set);
@@ -51,9 +57,7 @@ SourceEstimate LocalReference::compute_estimate(OscillatorTime now) const {
 
 void LocalReference::describe_route(Instant now, const ClockRecord& record,
                                     GrandmasterData& grandmaster, TimeState& state) {
-  // Without UTC data from the receiver, the last data of a parent stays.
-  TimeProperties properties =
-      time_properties_.current_utc_offset_valid ? time_properties_ : grandmaster.time_properties;
+  TimeProperties properties = time_properties_;
   properties.time_traceable = properties.frequency_traceable = true;
   properties.time_source = kTimeSourceGnss;
   // The node can take a parent again, so the reference counts as a step and the loop rule applies.

@@ -51,6 +51,7 @@ class LocalReference {
   TimeProperties time_properties_;
   MonotonicTime healthy_start_;
   MonotonicTime expiry_ = MonotonicTime::min();
+  MonotonicTime drop_time_ = MonotonicTime::min();  ///< Of the last contradicting pulse.
   MonotonicTime root_start_;  ///< The page has named this node as the root since then.
   LeaseIssuer lease_issuer_;
 };

@@ -8,16 +8,37 @@
 #include "core/leap_second.hpp"
 
 namespace synctree {
+namespace {
+
+/// A decision is served until the next tick, so it allows for a loss this early.
+constexpr Duration kDecisionLifetime = 100ms;
+/// After a longer time without a confirmation, the reference may have been lost and have returned.
+constexpr Duration kMaxUnconfirmedDuration = 2s;
+
+Interval compute_rate_limits_ppb(double max_frequency_error_ppb) {
+  return Interval{}.widen(compute_relative_limits({max_frequency_error_ppb}).max_offset_ppb);
+}
+
+TimeSet widen_set(const TimeSet& set, double error_ns, Interval rate_ppb) {
+  const ReferenceTime origin = set.compute_midpoint().time;
+  return {set.get_anchor(), origin, set.compute_error_ns(origin).widen(error_ns),
+          set.get_rate_ppb().compute_hull(rate_ppb), set.get_limits()};
+}
+
+}  // namespace
 
 LeaseChange ReferenceFollower::set_lease(Instant now, const ReferenceLease& lease) {
+  if (lease.issue_time < jump_time_) return LeaseChange::kNone;
   const ReferenceTime time{now.oscillator.time_since_epoch() + lease.tai_offset};
   const int utc_offset_s = lease.time_properties.current_utc_offset;
-  is_date_impossible_ = lease.duration > 0s &&
-                        !(is_possible_date(time) && is_possible_utc_offset(utc_offset_s, time));
-  if (lease.duration > 0s) may_have_stepped_ = is_date_impossible_;
-  const bool was_healthy = now.monotonic < expiry_;
-  expiry_ = now.monotonic + (is_date_impossible_ ? 0s : lease.duration);
+  if (lease.duration > 0s)
+    may_have_stepped_ = !is_possible_date(time) || !is_possible_utc_offset(utc_offset_s, time);
+  measured_offset_ = lease.measured_offset;
+  const bool was_healthy =
+      now.monotonic < std::min(expiry_, confirmed_expiry_ + kMaxUnconfirmedDuration);
+  expiry_ = now.monotonic + (may_have_stepped_ ? 0s : lease.duration);
   if (expiry_ <= now.monotonic) return LeaseChange::kNone;
+  confirmed_expiry_ = now.monotonic + std::min(lease.confirmed_duration, lease.duration);
 
   const ReferenceLease previous = std::exchange(lease_, lease);
   const Duration step = lease.tai_offset - previous.tai_offset;
@@ -25,7 +46,9 @@ LeaseChange ReferenceFollower::set_lease(Instant now, const ReferenceLease& leas
   healthy_start_ = now.monotonic;
   // At a leap second, the UTC offset changes and TAI does not step.
   const Duration offset_change = (utc_offset_s - previous.time_properties.current_utc_offset) * 1s;
-  if (!last_healthy_time_ || step == 0s || step != offset_change) return LeaseChange::kRestart;
+  if (!last_healthy_time_ || offset_change == 0s ||
+      std::chrono::round<std::chrono::seconds>(step) != offset_change)
+    return LeaseChange::kRestart;
   ++withdrawal_count_;
   return LeaseChange::kCorrection;
 }
@@ -39,9 +62,7 @@ TimeState ReferenceFollower::decide_state(Instant now, const NodeConfig& config)
   state.status.served.withdrawal_count = withdrawal_count_;
 
   if (now.monotonic < expiry_) {
-    const DisciplinedClock clock{config.oscillator, config.max_reference_error_ns,
-                                 lease_.tai_offset};
-    last_healthy_time_ = clock.compute_set(now.oscillator, now.monotonic - healthy_start_);
+    last_healthy_time_ = compute_healthy_time(now, config);
     grandmaster.quality = make_locked_quality(config.max_reference_error_ns);
     state.condition = SourceCondition::kUsable;
     state.target.lock_expiry = now.oscillator + kLeaseDuration;
@@ -51,10 +72,50 @@ TimeState ReferenceFollower::decide_state(Instant now, const NodeConfig& config)
     state.condition = SourceCondition::kGrandmasterHoldover;
   } else {
     state.condition =
-        is_date_impossible_ ? SourceCondition::kImpossibleDate : SourceCondition::kReferenceLost;
+        may_have_stepped_ ? SourceCondition::kImpossibleDate : SourceCondition::kReferenceLost;
   }
+  cover_measured_offset(now, config);
   if (last_healthy_time_) describe_time(now, config, state);
   return state;
+}
+
+bool ReferenceFollower::is_confirmed(MonotonicTime now) const {
+  return now + kDecisionLifetime <= confirmed_expiry_;
+}
+
+TimeSet ReferenceFollower::compute_healthy_time(Instant now, const NodeConfig& config) const {
+  const DisciplinedClock clock{config.oscillator, config.max_reference_error_ns, lease_.tai_offset};
+  const TimeSet set = clock.compute_set(now.oscillator, now.monotonic - healthy_start_);
+  if (is_confirmed(now.monotonic)) return set;
+  const double max_holdover_ppb = config.holdover_budget_ns ? config.oscillator.max_offset_ppb +
+                                                                  config.oscillator.max_wander_ppb
+                                                            : HUGE_VAL;
+  const double growth_ppb =
+      compute_rate_limits_ppb(std::min(config.max_steering_ppb, max_holdover_ppb)).high;
+  const double unconfirmed_s = std::max(to_seconds(now.monotonic - confirmed_expiry_), 0.0);
+  return widen_set(set, growth_ppb * unconfirmed_s,
+                   compute_rate_limits_ppb(config.max_steering_ppb));
+}
+
+// If the pulse is right, the error is its offset. If not, steering adds that offset to the error.
+void ReferenceFollower::cover_measured_offset(Instant now, const NodeConfig& config) {
+  const std::optional<Duration> offset = std::exchange(measured_offset_, {});
+  if (!offset || !last_healthy_time_) return;
+  const TimeSet set =
+      compute_holdover_set(*last_healthy_time_, config.oscillator).extrapolate(now.oscillator);
+  const double offset_ns = std::abs(to_nanoseconds(*offset));
+  if (offset_ns + config.max_reference_error_ns / 2 > set.get_radius_ns())
+    last_healthy_time_ = widen_set(set, offset_ns, {});
+}
+
+std::pair<OscillatorTime, OscillatorTime> ReferenceFollower::compute_validity(Instant now) const {
+  if (now.monotonic >= expiry_) return {OscillatorTime::min(), OscillatorTime::max()};
+  // After a pause, a report of the loss may be queued behind the requests.
+  const MonotonicTime end = is_confirmed(now.monotonic)
+                                ? confirmed_expiry_
+                                : std::min(expiry_, now.monotonic + kMaxUnnoticedPause);
+  return {now.oscillator - std::min(now.monotonic - healthy_start_, kLeaseDuration),
+          now.oscillator + (end - now.monotonic)};
 }
 
 void ReferenceFollower::describe_time(Instant now, const NodeConfig& config,
@@ -72,23 +133,26 @@ void ReferenceFollower::describe_time(Instant now, const NodeConfig& config,
   // A loss of the reference is published late, or never if the daemon has stopped. So even a
   // healthy page allows for it.
   const double max_offset_ppb = now.monotonic < expiry_ ? 0 : config.oscillator.max_offset_ppb;
-  const double max_rate_ppb =
-      compute_relative_limits({std::max(max_offset_ppb, config.max_steering_ppb)}).max_offset_ppb;
   state.target.time = {
-      {time.get_anchor(), estimate.time, time.compute_error_ns(estimate.time),
-       time.get_rate_ppb().compute_hull({-max_rate_ppb, max_rate_ppb}), time.get_limits()},
+      widen_set(time, 0,
+                compute_rate_limits_ppb(std::max(max_offset_ppb, config.max_steering_ppb))),
       estimate};
 }
 
 void ReferenceFollower::restore_time(const ClockRecord& record, const NodeConfig& config) {
-  if (!config.holdover_budget_ns || record.grandmaster != config.port.identity) return;
+  // Each correction starts an epoch, so the count differs from every one before the last
+  // correction.
+  withdrawal_count_ = static_cast<std::uint8_t>(record.epoch);
+  if (!record.has_locked || record.grandmaster != config.port.identity) return;
+  may_have_stepped_ = record.unlock_reason == to_unlock_reason(SourceCondition::kImpossibleDate);
   last_healthy_time_ = compute_holdover_set(record.get_time_set(), config.oscillator);
   lease_.time_properties = record.time_properties;
   const TimeEstimate midpoint = last_healthy_time_->compute_midpoint();
   lease_.tai_offset = midpoint.time.time_since_epoch() - midpoint.anchor.time_since_epoch();
 }
 
-void ReferenceFollower::handle_oscillator_jump(double max_jump_ns) {
+void ReferenceFollower::handle_oscillator_jump(MonotonicTime now, double max_jump_ns) {
+  jump_time_ = now;
   if (last_healthy_time_) last_healthy_time_ = last_healthy_time_->cover_jump(max_jump_ns);
 }
 

@@ -11,9 +11,14 @@ namespace synctree {
 
 /// A grandmaster's reference, as the GNSS side or the kernel reports it.
 struct ReferenceLease {
-  Duration duration{};    ///< The reference is healthy for this long; zero reports its loss.
+  Duration duration{};    ///< The reference counts as healthy for this long; zero reports its loss.
   Duration tai_offset{};  ///< TAI minus oscillator time.
   TimeProperties time_properties;
+  /// After this part of `duration`, which may be negative, the reference may be lost unreported.
+  Duration confirmed_duration = Duration::max();
+  MonotonicTime issue_time = MonotonicTime::max();  ///< A later oscillator jump voids the lease.
+  /// With a loss: the clock minus a pulse. Either may be wrong, and the clock may be steered by it.
+  std::optional<Duration> measured_offset;
 };
 
 enum class LeaseChange : std::uint8_t {
@@ -29,18 +34,25 @@ class ReferenceFollower {
   LeaseChange set_lease(Instant now, const ReferenceLease& lease);
   /// Continues from the `record` that an earlier process of this grandmaster published.
   void restore_time(const ClockRecord& record, const NodeConfig& config);
-  void handle_oscillator_jump(double max_jump_ns);
+  void handle_oscillator_jump(MonotonicTime now, double max_jump_ns);
   [[nodiscard]] TimeState decide_state(Instant now, const NodeConfig& config);
+  /// Returns the start and the end of the timestamps to which the state decided at `now` applies.
+  [[nodiscard]] std::pair<OscillatorTime, OscillatorTime> compute_validity(Instant now) const;
 
  private:
+  [[nodiscard]] bool is_confirmed(MonotonicTime now) const;
+  [[nodiscard]] TimeSet compute_healthy_time(Instant now, const NodeConfig& config) const;
+  void cover_measured_offset(Instant now, const NodeConfig& config);
   void describe_time(Instant now, const NodeConfig& config, TimeState& state) const;
 
   ReferenceLease lease_;
-  bool is_date_impossible_ = false;
   bool may_have_stepped_ = false;  ///< A lease since the last valid one had an impossible date.
+  std::optional<Duration> measured_offset_;  ///< Until the next decision.
   std::uint8_t withdrawal_count_ = 0;
+  MonotonicTime jump_time_ = MonotonicTime::min();
   MonotonicTime healthy_start_;
   MonotonicTime expiry_ = MonotonicTime::min();
+  MonotonicTime confirmed_expiry_ = MonotonicTime::min();
   std::optional<TimeSet> last_healthy_time_;
   LeaseIssuer lease_issuer_;
 };

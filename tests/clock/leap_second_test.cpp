@@ -93,5 +93,33 @@ TEST(UtcVote, NeedsAMajorityOfTheValidAndPossibleReports) {
   EXPECT_EQ(run_vote({kInsertion}), kInsertion);
 }
 
+TEST(LeapSecond, OldRecordIsValidOnlyUntilALeapSecondThatItDoesNotAnnounce) {
+  const auto is_valid = [](int leap_s, Duration report_time, Duration time) {
+    return apply_leap_second(make_valid_report(37, leap_s), kMidnight + report_time,
+                             kMidnight + time)
+        .current_utc_offset_valid;
+  };
+  EXPECT_TRUE(is_valid(0, -48h, -1s));
+  EXPECT_FALSE(is_valid(0, -5s, 0s));
+  EXPECT_TRUE(is_valid(0, -100ms, 1h));
+  for (const int leap_s : {1, -1}) {
+    EXPECT_TRUE(is_valid(leap_s, -24h, 183 * 24h));
+    EXPECT_FALSE(is_valid(leap_s, -24h, 185 * 24h));
+  }
+}
+
+TEST(LeapSecondTracker, ReportExpiresInHoldoverUnlessItAnnouncedTheLeap) {
+  for (const int leap_s : {0, 1, -1}) {
+    LeapSecondTracker tracker;
+    const TimeProperties report = make_valid_report(37, leap_s);
+    const TimeProperties later = make_valid_report(37 + leap_s);
+    EXPECT_EQ(tracker.update_properties(report, kMidnight - 2h), report);
+    EXPECT_EQ(tracker.update_properties(report, kMidnight - 5s, false), report);
+    EXPECT_EQ(tracker.update_properties(later, kMidnight + 1h, false).current_utc_offset_valid,
+              leap_s != 0);
+    EXPECT_EQ(tracker.update_properties(later, kMidnight + 2h), later);
+  }
+}
+
 }  // namespace
 }  // namespace synctree

@@ -160,5 +160,15 @@ TEST(DaemonConfig, NamesTheChangeThatNeedsARestart) {
   }
 }
 
+TEST(DaemonConfig, GrandmasterOnTheSystemClockCannotFeedChronyd) {
+  const std::string text = kGrandmaster + "output.chrony_socket = 'chrony'\n";
+  EXPECT_THROW(parse_text(text + "reference = {source = 'kernel', max_error_ns = 3e6}"),
+               InputError);
+  EXPECT_THROW(parse_text(text + "reference.source = 'lease'"), InputError);
+  EXPECT_NO_THROW(parse_text(
+      text +
+      "reference.source = 'lease'\nnetwork = {interface = 'eth0', timestamping = 'hardware'}"));
+}
+
 }  // namespace
 }  // namespace synctree

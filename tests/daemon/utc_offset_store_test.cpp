@@ -1,56 +1,216 @@
-#include "daemon/utc_offset_store.hpp"
-
+// The UTC offset of a node's own reference, across leap seconds and reboots.
 #include <gtest/gtest.h>
 #include <unistd.h>
 
+#include <thread>
+
+#include "daemon/utc_offset_tracker.hpp"
 #include "util/file_writer.hpp"
+#include "util/input_file.hpp"
 
 namespace synctree {
 namespace {
 
 constexpr Duration kMidnight = std::chrono::sys_days{2027y / 7 / 1}.time_since_epoch();
+constexpr Duration kHalfYear = 184 * 24h;
+constexpr int kUnknown = -1;
 
-class UtcOffsetAfterReboot : public testing::Test {
+UtcReport make_report(int utc_offset_s, int leap_s = 0) {
+  return {static_cast<std::int16_t>(utc_offset_s), leap_s};
+}
+
+/// The parameter is the leap second at `kMidnight`, which tzdata lacks by default.
+class UtcOffset : public testing::TestWithParam<int> {
  protected:
   void SetUp() override {
     std::filesystem::create_directory(directory);
     write_file(directory / "table", "#@ 3991593600\n3644697600 36\n3692217600 37 # 1 Jan 2017\n");
+    load_state();
   }
   void TearDown() override { std::filesystem::remove_all(directory); }
 
-  [[nodiscard]] UtcOffsetStore open_store(std::int16_t configured_offset_s = 37) const {
-    return {directory / "store", configured_offset_s, directory / "table"};
+  void load_state(std::int16_t configured_offset_s = 37) {
+    tracker = UtcOffsetTracker(UtcOffsetStore(path, configured_offset_s).load_state(),
+                               directory / "table");
+  }
+  void reboot_host(std::int16_t configured_offset_s = 37) {
+    UtcOffsetStore(path, 37).store_state(tracker.get_state());
+    load_state(configured_offset_s);
+  }
+  /// Returns the offset at `elapsed` after `kMidnight`, when the clock has stepped back by `step`.
+  int add_sample(Duration elapsed, const UtcReport& report = {}, bool is_continuous = true) {
+    properties =
+        tracker
+            .add_sample({kMidnight + elapsed - step, has_phc ? std::nullopt : std::optional{-step},
+                         report, is_continuous})
+            .value_or(TimeProperties{kUnknown});
+    return properties.current_utc_offset;
   }
 
   std::filesystem::path directory = testing::TempDir() + "utc-offset-" + std::to_string(getpid());
+  std::filesystem::path path = directory / "store";
+  UtcOffsetTracker tracker{{}};
+  TimeProperties properties;
+  Duration step{};
+  bool has_phc = false;
+  int leap_s = GetParam();
 };
 
-TEST_F(UtcOffsetAfterReboot, IncludesACountedLeapSecond) {
-  EXPECT_EQ(open_store().load_offset(kMidnight), 37);
-  for (const std::int16_t utc_offset_s : std::array<std::int16_t, 2>{36, 38}) {
-    open_store().store_offset(kMidnight, utc_offset_s, 0);
-    EXPECT_EQ(open_store().load_offset(kMidnight + 1h), utc_offset_s);
+INSTANTIATE_TEST_SUITE_P(Leap, UtcOffset, testing::Values(1, -1));
+
+TEST_P(UtcOffset, ChangesWithTheStepWhenTheReportIsEarlyOrLate) {
+  for (const Duration lag : {-2s, 0s, 5s, 1000s}) {
+    for (const Duration period : {125ms, 40'000ms}) {
+      load_state();
+      for (Duration time = -100s; time < 100s; time += period) {
+        step = time >= 0s ? leap_s * 1s : 0s;
+        ASSERT_EQ(add_sample(time, make_report(time >= lag ? 37 + leap_s : 37)), 37 + step / 1s)
+            << to_seconds(time);
+      }
+    }
   }
 }
 
-TEST_F(UtcOffsetAfterReboot, IncludesALeapSecondThatWasAnnouncedBeforeAnOutage) {
-  open_store().store_offset(kMidnight - 1h, 37, 1);
-  open_store().store_offset(kMidnight - 1s, 38, 1);
-  EXPECT_EQ(open_store().load_offset(kMidnight - 1min), 37);
-  EXPECT_EQ(open_store().load_offset(kMidnight + 1min), 38);
+TEST_P(UtcOffset, CountsAStepWithoutAReportAndKeepsItAcrossAReboot) {
+  add_sample(-30s);
+  step = leap_s * 1s;
+  EXPECT_EQ(add_sample(30s), 37 + leap_s);
+  reboot_host();
+  EXPECT_EQ(add_sample(1h), 37 + leap_s);
 }
 
-TEST_F(UtcOffsetAfterReboot, ComesFromTheSystemTableWithoutAStore) {
-  write_file(directory / "table", "3692217600 37\r\n\r\n4023388800 38 # 1 Jul 2027\r\n");
-  EXPECT_EQ(open_store().load_offset(kMidnight - 1s), 37);
-  EXPECT_EQ(open_store().load_offset(kMidnight), 38);
+TEST_P(UtcOffset, AStepAtAnotherTimeIsNotALeap) {
+  for (const Duration time : {-24h, -12h, 12h}) {
+    add_sample(time - 1s);
+    step += leap_s * 1s;
+    EXPECT_EQ(add_sample(time), 37);
+  }
 }
 
-TEST_F(UtcOffsetAfterReboot, IgnoresAnImpossibleOffsetAndAnOlderConfiguration) {
-  open_store().store_offset(kMidnight, 38, 0);
-  open_store().store_offset(kMidnight, 51, 0);
-  EXPECT_EQ(open_store().load_offset(kMidnight), 38);
-  EXPECT_EQ(open_store(39).load_offset(kMidnight), 39);
+TEST_P(UtcOffset, OptionsThatNobodyChangesCountOnce) {
+  for (const bool is_phc : {false, true}) {
+    std::filesystem::remove(path);
+    load_state();
+    has_phc = is_phc;
+    step = 0s;
+    EXPECT_EQ(add_sample(-1h, make_report(37, leap_s)), 37);
+    EXPECT_EQ(properties.get_leap_s(), leap_s);
+    step = leap_s * 1s;
+    for (const Duration time : {Duration{30s}, Duration{48h}, kHalfYear - 1h}) {
+      EXPECT_EQ(add_sample(time, make_report(37, leap_s)), 37 + leap_s);
+      EXPECT_EQ(properties.get_leap_s(), 0);
+      reboot_host();
+    }
+  }
+}
+
+TEST_P(UtcOffset, CountsALateAndInexactStep) {
+  add_sample(-20s, {.leap_s = leap_s});
+  EXPECT_EQ(add_sample(5s, {.leap_s = leap_s}), 37);
+  EXPECT_EQ(add_sample(14s, {.leap_s = leap_s}), kUnknown);
+  step = leap_s * 1s + 700ns;
+  EXPECT_EQ(add_sample(16s, {.leap_s = leap_s}), 37 + leap_s);
+}
+
+TEST_P(UtcOffset, CountsAnAnnouncedLeapThatWasSlewedDuringAnOutage) {
+  add_sample(-20s, {.leap_s = leap_s});
+  EXPECT_EQ(add_sample(20s, {.leap_s = leap_s}, false), 37 + leap_s);
+}
+
+TEST_P(UtcOffset, FalseAnnouncementNeedsAReportWithoutIt) {
+  add_sample(-20s, make_report(37, leap_s));
+  EXPECT_EQ(add_sample(20s, make_report(37, leap_s)), kUnknown);
+  reboot_host();
+  EXPECT_EQ(add_sample(1h, make_report(37, leap_s)), kUnknown);
+  EXPECT_EQ(add_sample(2h, make_report(37)), 37);
+}
+
+TEST_P(UtcOffset, IncludesALeapSecondThatWasAnnouncedBeforeAnOutage) {
+  add_sample(-1h, {.leap_s = leap_s});
+  reboot_host();
+  EXPECT_EQ(add_sample(-1min), 37);
+  load_state();
+  EXPECT_EQ(add_sample(-500ms), kUnknown);
+  EXPECT_EQ(add_sample(1min), 37 + leap_s);
+}
+
+TEST_P(UtcOffset, IsUnknownAfterAnOutageAcrossAPossibleLeapSecond) {
+  add_sample(-1h, make_report(37));
+  reboot_host();
+  EXPECT_EQ(add_sample(1h), kUnknown);
+  reboot_host();
+  EXPECT_EQ(add_sample(2h), kUnknown);
+  EXPECT_EQ(add_sample(3h, make_report(37 + leap_s)), 37 + leap_s);
+  EXPECT_EQ(add_sample(4h), 37 + leap_s);
+
+  load_state();
+  EXPECT_EQ(add_sample(5h), kUnknown);
+  write_file(directory / "table", "#@\t4038940800\n3692217600 37\n");
+  EXPECT_EQ(add_sample(6h), 37);
+}
+
+TEST_P(UtcOffset, StaysKnownWhileTheClockIsObserved) {
+  for (Duration time = -20s; time < 20s; time += 1s) EXPECT_EQ(add_sample(time), 37);
+}
+
+TEST_P(UtcOffset, FirstReportWithAFlagAfterTheLeapIsAmbiguous) {
+  EXPECT_EQ(add_sample(1h, make_report(37, leap_s)), kUnknown);
+  EXPECT_EQ(add_sample(2h, make_report(37 + leap_s)), 37 + leap_s);
+}
+
+TEST_P(UtcOffset, ComesFromTheSystemTableWithoutAStore) {
+  write_file(directory / "table", "3692217600 37\r\n\r\n4023388800 " + std::to_string(37 + leap_s) +
+                                      " # 1 Jul 2027\r\n");
+  EXPECT_EQ(add_sample(-5s), 37);
+  load_state();
+  EXPECT_EQ(add_sample(5s), 37 + leap_s);
+  load_state();
+  EXPECT_EQ(add_sample(1h, make_report(37)), 37 + leap_s);
+  EXPECT_EQ(add_sample(2h, {.utc_offset_s = 37, .is_receiver_offset = true}), kUnknown);
+}
+
+TEST_P(UtcOffset, NewConfigurationReplacesTheStore) {
+  add_sample(1h, make_report(37 + leap_s));
+  reboot_host(39);
+  EXPECT_EQ(add_sample(2h), 39);
+}
+
+TEST_P(UtcOffset, ReadsTheFilesOfReleasesUpTo060) {
+  write_file(path, "3692217600 37\n3692217600 " + std::to_string(37 + leap_s) + "\n");
+  load_state();
+  EXPECT_EQ(add_sample(1h), 37 + leap_s);
+  write_file(path,
+             "3692217600 37\n3692217600 37\n4023388800 " + std::to_string(37 + leap_s) + "\n");
+  load_state();
+  EXPECT_EQ(add_sample(1h), 37 + leap_s);
+}
+
+TEST_P(UtcOffset, DamagedFileIsKeptAndGivesNoOffset) {
+  write_file(path, "3692217600 37\n");
+  {
+    UtcOffsetStore store(path, 37);
+    store.store_state(store.load_state());
+  }
+  EXPECT_EQ(read_input_file(path, 100), "3692217600 37\n");
+  load_state();
+  EXPECT_EQ(add_sample(1h), kUnknown);
+  EXPECT_EQ(add_sample(2h, make_report(37 + leap_s)), 37 + leap_s);
+}
+
+TEST_P(UtcOffset, FailedWriteIsRepeated) {
+  add_sample(1h, make_report(37 + leap_s));
+  std::filesystem::create_directory(path);
+  {
+    UtcOffsetStore store(path, 37);
+    store.store_state(tracker.get_state());
+    std::this_thread::sleep_for(100ms);
+    std::filesystem::remove(path);
+    for (int poll_count = 0; poll_count < 6000 && !std::filesystem::exists(path); ++poll_count) {
+      store.flush_state();
+      std::this_thread::sleep_for(10ms);
+    }
+  }
+  EXPECT_EQ(UtcOffsetStore(path, 37).load_state(), tracker.get_state());
 }
 
 }  // namespace

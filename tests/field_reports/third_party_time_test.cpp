@@ -44,6 +44,19 @@ TEST_F(ThirdPartyTime, LockSurvivesTheExpiryOfTheParentsLeapSecondData) {
   EXPECT_TRUE(network.holds_lock(client, server));
 }
 
+TEST_F(ThirdPartyTime, ParentOnUtcIsRefusedWhileItKeepsTheFlagOfAPastLeapSecond) {
+  TimeProperties properties{
+      .leap61 = true, .current_utc_offset_valid = true, .ptp_timescale = false};
+  edit_response = make_shifted_parent(-38s, properties);
+  const auto& client = network.add_host(Role::kRadio, {0});
+  expect_refusal(client, "ambiguous_timescale");
+  properties.leap61 = false;
+  properties.current_utc_offset = 38;
+  edit_response = make_shifted_parent(-38s, properties);
+  network.run_for(kRelockTimeout);
+  EXPECT_TRUE(network.holds_lock(client, server));
+}
+
 TEST_F(ThirdPartyTime, RepeatedAnnounceDoesNotRenewTheLease) {
   const auto& client = network.add_host(Role::kRadio, {0});
   std::uint16_t sequence_id = 0;

@@ -41,9 +41,10 @@ class GnssReceiver:
             utc = time.gmtime(tai_s - UTC_OFFSET_S)
             status = "A" if self.has_fix else "V"
             body = f"GPRMC,%H%M%S.00,{status},4807.038,N,01131.000,E,0.0,0.0,%d%m%y,,"
-            os.write(self.controller, format_sentence(time.strftime(body, utc)))
             # struct ptp_extts_event
             os.write(self.fifo, struct.pack("qI20x", tai_s, self.phc_error_ns))
+            time.sleep(0.2)  # A receiver names each second after its pulse.
+            os.write(self.controller, format_sentence(time.strftime(body, utc)))
 
     def close(self) -> None:
         self.stop_event.set()

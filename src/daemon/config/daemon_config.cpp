@@ -359,6 +359,12 @@ void read_output(const TomlTable& table, const std::filesystem::path& config_pat
   config.chrony_socket_path = read_path(table, "chrony_socket", "", config_path.parent_path());
   check_length(table, "chrony_socket", config.chrony_socket_path, UnixAddress::kMaxPathLength);
   RuntimeConfig& runtime = config.runtime;
+  if (!config.chrony_socket_path.empty() && config.node.role == Role::kGrandmaster &&
+      runtime.timestamp_mode == TimestampMode::kSoftware) {
+    table.throw_error(
+        "chrony_socket",
+        "would make the system clock its own reference on a grandmaster with software timestamps");
+  }
   runtime.steer_phc = table.get_boolean("steer_phc", false);
   if (runtime.steer_phc && (runtime.timestamp_mode != TimestampMode::kHardware ||
                             config.node.role == Role::kGrandmaster)) {

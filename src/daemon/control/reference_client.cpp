@@ -10,7 +10,10 @@ void renew_reference_lease(const ControlClient& client, const LeaseRequest& requ
   const auto call_time = std::chrono::steady_clock::now();
   const Duration daemon_time{client.send_request("monotonic-time").get<std::int64_t>()};
   const Duration elapsed = std::chrono::steady_clock::now() - call_time;
-  Json arguments{{"expiry_ns", (daemon_time - elapsed + request.duration).count()},
+  const Duration issue_time = daemon_time - elapsed;
+  Json arguments{{"issue_time_ns", issue_time.count()},
+                 {"expiry_ns", (issue_time + request.duration).count()},
+                 {"confirmed_expiry_ns", (issue_time + request.confirmed_duration).count()},
                  {"leap_s", request.leap_s}};
   if (request.utc_offset_s) arguments["utc_offset_s"] = *request.utc_offset_s;
   client.send_request("renew-reference", std::move(arguments));
@@ -20,13 +23,17 @@ void send_reference_pulse(const ControlClient& client, const PulseReport& pulse)
   Json arguments{{"clock_time_ns", pulse.clock_time.count()},
                  {"true_time_ns", pulse.true_time.count()},
                  {"is_phc", pulse.is_phc},
+                 {"is_receiver_offset", pulse.is_receiver_offset},
                  {"leap_s", pulse.leap_s}};
   if (pulse.utc_offset_s) arguments["utc_offset_s"] = *pulse.utc_offset_s;
+  if (pulse.phc_index) arguments["phc_index"] = *pulse.phc_index;
   client.send_request("reference-pulse", std::move(arguments));
 }
 
-void revoke_reference_lease(const ControlClient& client) {
-  client.send_request("revoke-reference");
+void revoke_reference_lease(const ControlClient& client, std::optional<Duration> measured_offset) {
+  Json arguments = Json::object();
+  if (measured_offset) arguments["offset_ns"] = measured_offset->count();
+  client.send_request("revoke-reference", std::move(arguments));
 }
 
 }  // namespace synctree

@@ -17,6 +17,9 @@ struct LeaseRequest {
   std::optional<std::int16_t> utc_offset_s;
   /// 1 or -1 if a second is inserted or deleted at the end of the current UTC day.
   int leap_s = 0;
+  /// The clock is known to stay within its declared error for this long. For the rest of the lease,
+  /// the reference may be lost already.
+  Duration confirmed_duration{};
 };
 
 /// The year 2100. Differences of such times do not overflow.
@@ -29,11 +32,15 @@ struct PulseReport {
   bool is_phc = false;  ///< The times are those of the PHC and TAI, or else CLOCK_REALTIME and UTC.
   std::optional<std::int16_t> utc_offset_s;  ///< As in `LeaseRequest`.
   int leap_s = 0;
+  std::optional<int> phc_index;     ///< Of the PHC that stamped the pulse.
+  bool is_receiver_offset = false;  ///< The receiver derived `true_time` with `utc_offset_s`.
 };
 
 void send_reference_pulse(const ControlClient& client, const PulseReport& pulse);
 /// A restarted daemon holds no lease, so renew periodically, not only on a change.
 void renew_reference_lease(const ControlClient& client, const LeaseRequest& request);
-void revoke_reference_lease(const ControlClient& client);
+/// `measured_offset` is that of a pulse that cannot be trusted, but may steer the clock.
+void revoke_reference_lease(const ControlClient& client,
+                            std::optional<Duration> measured_offset = {});
 
 }  // namespace synctree

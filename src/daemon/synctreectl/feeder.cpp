@@ -3,18 +3,34 @@
 #include <fmt/format.h>
 
 #include <iostream>
+#include <set>
 
 namespace synctree {
 namespace {
 
+/// A receiver derives UTC from its own offset, which is its firmware's default after a cold start.
+/// That is never ahead, so an offset that is one leap second ahead of the option is accepted.
+bool is_consistent_offset(int receiver_offset_s, const LeaseRequest& utc_data) {
+  const int difference_s = receiver_offset_s - utc_data.utc_offset_s.value_or(receiver_offset_s);
+  return difference_s == 0 || difference_s == (utc_data.leap_s < 0 ? -1 : 1);
+}
+
 /// Returns a description of the outcome.
 std::string send_event(const ControlClient& client, const LeaseRequest& utc_data,
-                       std::optional<PulseReport> pulse) try {
-  if (!pulse) {
-    revoke_reference_lease(client);
-    return "the receiver has no fix, or the leap second table of ts2phc has expired";
+                       FeederEvent event) try {
+  std::optional<PulseReport>& pulse = event.pulse;
+  if (pulse && pulse->utc_offset_s && !is_consistent_offset(*pulse->utc_offset_s, utc_data)) {
+    event.loss_reason = fmt::format(
+        "the receiver's UTC offset is {} s, but --utc-offset-s is {}; wait for its almanac, or "
+        "correct the option",
+        *pulse->utc_offset_s, utc_data.utc_offset_s.value());
   }
-  if (utc_data.utc_offset_s) pulse->utc_offset_s = utc_data.utc_offset_s;
+  if (!pulse || !event.loss_reason.empty()) {
+    revoke_reference_lease(
+        client, pulse ? std::optional{pulse->clock_time - pulse->true_time} : std::nullopt);
+    return event.loss_reason;
+  }
+  if (!pulse->utc_offset_s) pulse->utc_offset_s = utc_data.utc_offset_s;
   pulse->leap_s = utc_data.leap_s;
   send_reference_pulse(client, *pulse);
   return "the daemon receives pulses";
@@ -22,15 +38,26 @@ std::string send_event(const ControlClient& client, const LeaseRequest& utc_data
   return error.what();
 }
 
+/// Prints `text` unless `printed_texts` has it already, with any numbers.
+void print_new_text(const std::string& text, std::set<std::string>& printed_texts) {
+  constexpr std::size_t kMaxTextCount = 1000;
+  std::string key = text;
+  std::erase_if(key, [](unsigned char character) { return std::isalpha(character) == 0; });
+  if (printed_texts.size() < kMaxTextCount && printed_texts.insert(key).second)
+    fmt::print(stderr, "{}\n", text);
+}
+
 }  // namespace
 
 void feed_pulses(const ControlClient& client, const LeaseRequest& utc_data,
                  const std::function<FeederEvent(const std::string&)>& parse_line) {
   std::string previous_outcome;
+  std::set<std::string> printed_texts;
   for (std::string line; std::getline(std::cin, line);) {
     const FeederEvent event = parse_line(line);
-    if (!event.pulse && !event.is_loss) continue;
-    const std::string outcome = send_event(client, utc_data, event.pulse);
+    if (!event.unknown_text.empty()) print_new_text(event.unknown_text, printed_texts);
+    if (!event.pulse && event.loss_reason.empty()) continue;
+    const std::string outcome = send_event(client, utc_data, event);
     if (outcome != previous_outcome) fmt::print(stderr, "synctreectl: {}\n", outcome);
     previous_outcome = outcome;
   }

@@ -8,7 +8,7 @@
 namespace synctree {
 
 /// Reads standard input, and throws at its end. It outlasts restarts of the daemon.
-/// `utc_data` supplies the leap second, and replaces the UTC offset of the pulses if it has one.
+/// `utc_data` supplies the leap second, and the UTC offset of pulses that have none.
 [[noreturn]] void feed_pulses(const ControlClient& client, const LeaseRequest& utc_data,
                               const std::function<FeederEvent(const std::string&)>& parse_line);
 

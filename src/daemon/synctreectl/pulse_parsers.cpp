@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <filesystem>
 #include <nlohmann/json.hpp>
 #include <regex>
 #include <utility>
@@ -12,61 +13,162 @@ namespace synctree {
 namespace {
 
 constexpr int kTaiMinusGpsS = 19;
+constexpr int kUnknownMode = 0;
 constexpr int kMinFixMode = 2;
 /// Values of a fix's `status` whose time is not from satellites.
 constexpr int kDeadReckoningStatus = 5;
 constexpr int kSimulatedStatus = 8;
 constexpr int kPulsesPerFix = 2;
+constexpr const char* kNoFixReason = "the receiver has no fix";
+/// ts2phc before 4.4 takes the nearest second. The rest covers the resolution of the log's times.
+constexpr Duration kMaxNmeaDelay = 495ms;
+/// With a wider pulse, the order of the edges does not show which one starts the second.
+constexpr Duration kMaxPulseWidth = 450ms;
 
 Duration read_time(const Json& report, const std::string& prefix) {
   return report.at(prefix + "_sec").get<std::uint32_t>() * 1s +
          report.at(prefix + "_nsec").get<std::uint32_t>() * 1ns;
 }
 
+/// Saturates beyond `kMaxPulseTime`, so that sums and differences of two results do not overflow.
+Duration parse_duration(const std::string& text, Duration unit) {
+  const std::int64_t limit = kMaxPulseTime / unit + 1;
+  return std::clamp<std::int64_t>(std::strtoll(text.c_str(), nullptr, 10), -limit, limit) * unit;
+}
+
+Duration compute_fraction(Duration time) {
+  return time - std::chrono::floor<std::chrono::seconds>(time);
+}
+
+/// Converts `log_time`, which is on CLOCK_MONOTONIC, to CLOCK_REALTIME.
+Duration to_system_time(Duration log_time) {
+  return log_time + std::chrono::system_clock::now().time_since_epoch() -
+         std::chrono::steady_clock::now().time_since_epoch();
+}
+
 }  // namespace
 
 FeederEvent Ts2phcParser::parse_line(const std::string& line) {
-  static const std::regex kNoFix(
-      "nmea: (no valid rmc fix|rmc time stamp stale|unable to find|utc time stamp is|failed)");
-  static const std::regex kPulse(
-      R"(\]: (\S+) extts index \d+ at \S+ corr \S+ src (\d{1,10})\.\d+ diff (-?\d{1,19})\s*$)");
+  static const std::regex kLoss(
+      "nmea: (no valid rmc fix|rmc time stamp stale|unable to find|utc time|(file status "
+      ")?failed).*|"
+      "source ts not valid|invalid master time stamp");
+  static const std::regex kClockIndex(R"((\S+) has ptp index (\d{1,4})\s*$)");
+  static const std::regex kSkippedEdge(R"( SKIP extts index \d+ at (\d+)\.(\d{9}) )");
+  static const std::regex kNmeaDelay(R"(\[(\d{1,9})\.(\d{3})\]: .*nmea delay: (-?\d+) ns)");
+  // The fraction of "src" is a count of nanoseconds without leading zeros.
+  static const std::regex kVersion3Pulse(
+      R"( (\S+) extts index \d+ at \S+ corr \S+ src (\d+)\.(\d{1,9}) diff (-?\d+)\s*$)");
+  static const std::regex kVersion4Time(R"(adding tstamp (\d+)\.(\d{9}) to clock )");
+  static const std::regex kVersion4Offset(R"( (\S+) offset +(-?\d+)( s\d freq +\S+)?\s*$)");
+  static const std::regex kRoutine(R"(config item | master offset | holdover\s*$|^\s*$)");
   constexpr std::size_t kMaxLineLength = 1024;
-  if (line.size() > kMaxLineLength) return {};
-  if (std::regex_search(line, kNoFix)) {
-    lacks_fix_ = true;
-    return {.is_loss = true};
-  }
   std::smatch match;
-  if (!std::regex_search(line, match, kPulse) || std::exchange(lacks_fix_, false)) return {};
-  if (clock_name_.empty()) clock_name_ = match[1];
-  if (clock_name_ != match[1]) {
-    throw InputError(
-        fmt::format("ts2phc must handle one clock, got {:?} and {:?}", clock_name_, match.str(1)));
+  const auto matches = [&](const std::regex& pattern) {
+    return std::regex_search(line, match, pattern);
+  };
+  const auto get_time = [&](Duration fraction_unit) {
+    return parse_duration(match[1], 1s) + parse_duration(match[2], fraction_unit);
+  };
+  if (line.size() > kMaxLineLength || matches(kRoutine)) return {};
+  if (matches(kLoss)) {
+    // A general message follows the one with the cause. After it, no offset is logged.
+    const bool has_cause = match[1].matched;
+    clock_time_.reset();
+    if (!has_cause) return {};
+    loss_reason_ =
+        match[1] == "no valid rmc fix"
+            ? kNoFixReason
+            : "ts2phc has no time of day; check the receiver and the leapfile: " + match.str();
+    return {.loss_reason = loss_reason_};
   }
-  if (std::stod(match[2]) * 1e9 + std::abs(std::stod(match[3])) > to_nanoseconds(kMaxPulseTime))
-    return {};
-  const Duration time = std::stoll(match[2]) * 1s;
-  return {.pulse = PulseReport{
-              .clock_time = time + std::stoll(match[3]) * 1ns, .true_time = time, .is_phc = true}};
+  if (matches(kClockIndex)) {
+    phc_indices_[match[1]] = std::stoi(match[2]);
+  } else if (matches(kSkippedEdge)) {
+    skipped_edge_time_ = get_time(1ns);
+  } else if (matches(kNmeaDelay)) {
+    nmea_phase_ = compute_fraction(compute_fraction(to_system_time(get_time(1ms))) -
+                                   parse_duration(match[3], 1ns));
+  } else if (matches(kVersion4Time)) {
+    clock_time_ = get_time(1ns);
+    loss_reason_.clear();
+  } else if (matches(kVersion3Pulse)) {
+    nmea_phase_ = parse_duration(match[3], 1ns);
+    const Duration time = parse_duration(match[2], 1s);
+    return make_event(match[1], time + parse_duration(match[4], 1ns), time);
+  } else if (matches(kVersion4Offset)) {
+    if (const std::optional<Duration> time = std::exchange(clock_time_, {}))
+      return make_event(match[1], *time, *time - parse_duration(match[2], 1ns));
+  } else {
+    return {.unknown_text = line};
+  }
+  return {};
+}
+
+FeederEvent Ts2phcParser::make_event(const std::string& clock_name, Duration clock_time,
+                                     Duration true_time) {
+  const Duration nmea_delay = 1s - std::exchange(nmea_phase_, {}).value_or(0s);
+  if (!loss_reason_.empty()) return {.loss_reason = std::exchange(loss_reason_, {})};
+  if (clock_name_.empty()) clock_name_ = clock_name;
+  if (clock_name_ != clock_name) {
+    throw InputError(
+        fmt::format("ts2phc must handle one clock, got {:?} and {:?}", clock_name_, clock_name));
+  }
+  if (std::min(clock_time, true_time) < 0s || std::max(clock_time, true_time) > kMaxPulseTime)
+    return {.loss_reason = "the times of a pulse must be between the years 1970 and 2100"};
+
+  const PulseReport pulse{.clock_time = clock_time,
+                          .true_time = true_time,
+                          .is_phc = true,
+                          .phc_index = find_phc_index()};
+  if (!pulse.phc_index) {
+    return {pulse, fmt::format("the PHC of {:?} is unknown; name it as /dev/ptpN in ts2phc.conf",
+                               clock_name_)};
+  }
+  if (skipped_edge_time_ && compute_fraction(*skipped_edge_time_ - clock_time) > kMaxPulseWidth) {
+    return {pulse,
+            fmt::format("ts2phc may use the wrong edge: the skipped one must follow within {} ms; "
+                        "check ts2phc.pulsewidth and the receiver's pulse",
+                        kMaxPulseWidth / 1ms)};
+  }
+  if (nmea_delay > kMaxNmeaDelay) {
+    return {pulse,
+            fmt::format(
+                "ts2phc may be 1 s off: the RMC sentence must arrive within {} ms after its pulse; "
+                "raise the baud rate or disable other sentences",
+                kMaxNmeaDelay / 1ms)};
+  }
+  return {pulse};
+}
+
+std::optional<int> Ts2phcParser::find_phc_index() const {
+  static const std::regex kDevicePath(R"(/dev/ptp(\d{1,4}))");
+  std::error_code error;
+  const std::string path = std::filesystem::weakly_canonical(clock_name_, error);
+  if (std::smatch match; std::regex_match(path, match, kDevicePath)) return std::stoi(match[1]);
+  const auto entry = phc_indices_.find(clock_name_);
+  return entry != phc_indices_.end() ? std::optional{entry->second} : std::nullopt;
 }
 
 FeederEvent GpsdParser::parse_line(const std::string& line) try {
   if (line.find_first_not_of(" \t\r") == std::string::npos) return {};
   const Json report = Json::parse(line);
   if (report.at("class") == "TPV") {
+    if (report.at("mode") == kUnknownMode) return {};
     const int status = report.value("status", 0);
     const bool has_fix = report.at("mode") >= kMinFixMode && status != kDeadReckoningStatus &&
                          status != kSimulatedStatus;
     remaining_pulse_count_ = has_fix ? kPulsesPerFix : 0;
     if (report.contains("leapseconds"))
       utc_offset_s_ = report["leapseconds"].get<std::uint8_t>() + kTaiMinusGpsS;
-    return {.is_loss = !has_fix};
+    return {.loss_reason = has_fix ? "" : kNoFixReason};
   }
   if (report["class"] != "PPS" || remaining_pulse_count_ == 0) return {};
   --remaining_pulse_count_;
   return {.pulse = PulseReport{.clock_time = read_time(report, "clock"),
                                .true_time = read_time(report, "real"),
-                               .utc_offset_s = utc_offset_s_}};
+                               .utc_offset_s = utc_offset_s_,
+                               .is_receiver_offset = utc_offset_s_.has_value()}};
 } catch (const Json::exception& error) {
   throw InputError(fmt::format("the input must be gpsd's JSON reports: {}", error.what()));
 }

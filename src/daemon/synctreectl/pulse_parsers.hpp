@@ -1,6 +1,7 @@
 // Reads pulses from the output of ts2phc and gpsd.
 #pragma once
 
+#include <map>
 #include <string>
 
 #include "daemon/control/reference_client.hpp"
@@ -10,17 +11,28 @@ namespace synctree {
 /// What one line says. Most lines say nothing.
 struct FeederEvent {
   std::optional<PulseReport> pulse;
-  bool is_loss = false;
+  /// If not empty, the reference is lost, and `pulse` only shows how the clock may be steered.
+  std::string loss_reason;
+  std::string unknown_text;  ///< A message of the program that may be an error.
 };
 
-/// Parses the debug log of a ts2phc that handles one PHC.
+/// Parses the debug log of a ts2phc 3.1 or 4.x that handles one PHC.
 class Ts2phcParser {
  public:
   [[nodiscard]] FeederEvent parse_line(const std::string& line);
 
  private:
+  [[nodiscard]] FeederEvent make_event(const std::string& clock_name, Duration clock_time,
+                                       Duration true_time);
+  [[nodiscard]] std::optional<int> find_phc_index() const;
+
   std::string clock_name_;
-  bool lacks_fix_ = false;  ///< The next pulse has no valid time of day.
+  std::map<std::string, int> phc_indices_;  ///< By the clock names that the log has resolved.
+  std::optional<Duration> clock_time_;      ///< Version 4 logs it before the offset.
+  /// The fraction of a second in the NMEA time at the next pulse: 1 s less the sentence's delay.
+  std::optional<Duration> nmea_phase_;
+  std::optional<Duration> skipped_edge_time_;
+  std::string loss_reason_;  ///< Why the next pulse has no valid time of day.
 };
 
 /// Parses the JSON reports of a gpsd that handles one receiver.

@@ -16,6 +16,8 @@ constexpr std::uint16_t kReorderWindowSize = 64;
 /// The clockAccuracy for an error of more than 10 s, and the limit that stands for it.
 constexpr std::uint8_t kUnboundedClockAccuracy = 0x31;
 constexpr double kUnboundedErrorNs = 1e16;
+/// NTP announces a leap second from the start of its month.
+constexpr Duration kMaxLeapNotice = 31 * 24h;
 
 std::optional<double> find_announced_error_ns(std::uint8_t clock_accuracy) {
   if (clock_accuracy > kCoarsestClockAccuracy && clock_accuracy <= kUnboundedClockAccuracy)
@@ -66,12 +68,16 @@ TimeWarning AnnounceRecord::find_warning(RemoteTime receive_time) const {
   const TimeProperties& properties = grandmaster_.time_properties;
   const bool has_possible_offset = is_possible_utc_offset(
       properties.current_utc_offset, ReferenceTime{receive_time.time_since_epoch()});
+  // ptp4l keeps its flag and its old offset after a leap second, until an operator changes them.
+  const Duration time = receive_time.time_since_epoch();
+  const bool has_stale_flag =
+      properties.get_leap_s() != 0 && find_next_leap_time(time) > time + kMaxLeapNotice;
   // Without currentUtcOffsetValid, ptpd stamps UTC under the flags with which ptp4l stamps TAI.
   const bool is_known =
       properties.ptp_timescale
           ? has_valid_offset_ && (has_possible_offset ||
                                   (properties.time_traceable && properties.current_utc_offset != 0))
-          : has_possible_offset && properties.current_utc_offset_valid;
+          : has_possible_offset && properties.current_utc_offset_valid && !has_stale_flag;
   return is_known || limits_.tai_offset_s ? TimeWarning::kNone : TimeWarning::kAmbiguousTimescale;
 }
 

@@ -89,7 +89,7 @@ void Server::handle_delay_req(Instant instant, const IncomingPacket& packet,
       table_.reindex_grantee(*grantee, now);
     }
   }
-  if (!snapshot_.serving || !packet.receive_time) return;
+  if (!packet.receive_time || !snapshot_.can_serve(*packet.receive_time)) return;
   const Duration request_age = instant.oscillator - *packet.receive_time;
   if (request_age > kMaxRoundTrip || !grantee->try_acquire_reply(now)) return;
   ++reply_count_;
@@ -149,7 +149,9 @@ void Server::send_aligned_sync(MonotonicTime now, Grantee& grantee, Duration req
 void Server::handle_timestamp(TimestampToken token, OscillatorTime transmit_time) {
   const SyncToken sync = SyncToken::unpack(token);
   Grantee* grantee = table_.find_slot(sync.slot_index);
-  if (!snapshot_.serving || grantee == nullptr || grantee->generation != sync.generation) return;
+  if (!snapshot_.can_serve(transmit_time) || grantee == nullptr ||
+      grantee->generation != sync.generation)
+    return;
   if (!grantee->uses_short_exchange() || std::exchange(grantee->needs_follow_up, false)) {
     transmitter_.send_follow_up(*grantee, sync.sequence_id, transmit_time);
   }
@@ -195,7 +197,7 @@ void Server::send_due_messages(Instant now, Grantee& grantee) {
       // IEEE 1588 keeps 90% of the intervals within 30% of the period.
       grantee.sync_dither = draw(std::min(kDitherRange, period / 4));
     }
-    if (snapshot_.serving) send_sync(grantee);
+    if (snapshot_.can_serve(now.oscillator)) send_sync(grantee);
   }
   if (grantee.receives_announce(now.monotonic) &&
       advance_schedule(grantee.next_announce_time, now.monotonic, grantee.announce.get_period()) &&

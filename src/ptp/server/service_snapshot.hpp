@@ -18,6 +18,13 @@ struct ServiceSnapshot {
   SourceStatus status;
   std::vector<std::uint8_t> path_trace;  ///< Ends with this node's identity.
   std::vector<std::uint8_t> propagated_tlvs;
+  /// A grandmaster's `status` describes only the timestamps between these two.
+  OscillatorTime start_time = OscillatorTime::min();
+  OscillatorTime end_time = OscillatorTime::max();
+
+  [[nodiscard]] bool can_serve(OscillatorTime timestamp) const {
+    return serving && timestamp >= start_time && timestamp < end_time;
+  }
 };
 
 }  // namespace synctree

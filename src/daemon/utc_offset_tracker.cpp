@@ -1,0 +1,122 @@
+#include "daemon/utc_offset_tracker.hpp"
+
+#include "core/leap_second.hpp"
+
+namespace synctree {
+namespace {
+
+/// A time daemon's step also removes the drift since the leap second.
+constexpr Duration kStepTolerance = 100ms;
+/// After a longer time, a step of about 1 s may be a correction of drift alone.
+constexpr Duration kMaxStepDelay = 1h;
+
+}  // namespace
+
+std::optional<TimeProperties> UtcOffsetTracker::add_sample(const UtcSample& sample) {
+  const Duration time = sample.utc_time;
+  const UtcReport& report = sample.report;
+  // If the date has gone back, the offset may include later leap seconds.
+  if (find_next_leap_time(time + kMaxUtcReportAge) < state_.expiry)
+    state_ = {.offset_s = state_.offset_s, .is_known = false};
+  if (state_.expiry == 0s) start_tracking(sample);
+
+  is_observed_ = time < state_.expiry - kLeapStepMargin || (is_observed_ && sample.is_continuous);
+  if (sample.realtime_offset && !is_observed_ && is_near_leap_time(time, kLeapStepMargin))
+    return std::nullopt;
+  if (const int step_s = detect_step(sample); step_s != 0) {
+    state_.is_known |= step_s == state_.announced_leap_s;
+    apply_leap(step_s, true);
+  }
+  while (time >= state_.expiry && try_pass_expiry(sample)) {
+  }
+  const bool is_near_leap = is_near_leap_time(time, kMaxUtcReportAge);
+  if (!is_near_leap || (!previous_ && time < state_.expiry)) apply_reported_offset(sample);
+  previous_ = sample;
+
+  const bool is_outdated = report.utc_offset_s && report.utc_offset_s != state_.offset_s;
+  // The receiver's UTC is wrong too after a cold start, but not if only its report lags.
+  if (!is_offset_known(time) || (is_outdated && report.is_receiver_offset && !is_near_leap))
+    return std::nullopt;
+  if (report.leap_s != state_.stale_leap_s && !is_near_leap) state_.stale_leap_s = 0;
+  const int leap_s = report.leap_s == state_.stale_leap_s ? 0 : report.leap_s;
+  if (leap_s != 0 || !is_near_leap) state_.announced_leap_s = leap_s;
+  const bool is_last_day = time < state_.expiry && time >= state_.expiry - 24h;
+  return TimeProperties{.current_utc_offset = state_.offset_s,
+                        .leap61 = is_last_day && state_.announced_leap_s > 0,
+                        .leap59 = is_last_day && state_.announced_leap_s < 0,
+                        .current_utc_offset_valid = report.utc_offset_s.has_value()};
+}
+
+void UtcOffsetTracker::start_tracking(const UtcSample& sample) {
+  const Duration start_time = sample.utc_time - kMaxUtcReportAge;
+  const LeapTable table = read_leap_table(table_path_);
+  // A table that does not list the offset is older than it.
+  bool is_listed = false;
+  for (const auto& [time, offset_s] : table.entries) {
+    if (time > start_time) break;
+    if (is_listed) apply_leap(offset_s - state_.offset_s, true);
+    is_listed |= offset_s == state_.offset_s;
+  }
+  state_.expiry = find_next_leap_time(start_time);
+  // On the next day, a report with a leap second may have the old offset or the new one.
+  const Duration leap_time = find_next_leap_time(start_time - 24h);
+  if (sample.report.leap_s != 0 && leap_time < state_.expiry && !table.find_leap_s(leap_time))
+    state_.is_known = false;
+}
+
+int UtcOffsetTracker::detect_step(const UtcSample& sample) const {
+  if (!previous_ || !previous_->realtime_offset || !sample.realtime_offset ||
+      sample.utc_time < state_.expiry - kMaxUtcReportAge ||
+      previous_->utc_time > state_.expiry + kMaxStepDelay) {
+    return 0;
+  }
+  const Duration step = *previous_->realtime_offset - *sample.realtime_offset;
+  const Duration tolerance =
+      sample.utc_time - previous_->utc_time < kMaxStepDelay ? kStepTolerance : 0s;
+  if (abs(abs(step) - 1s) > tolerance) return 0;
+  return step > 0s ? 1 : -1;
+}
+
+bool UtcOffsetTracker::try_pass_expiry(const UtcSample& sample) {
+  if (!state_.is_known) return false;
+  const std::optional<int> listed_s = read_leap_table(table_path_).find_leap_s(state_.expiry);
+  const int leap_s = state_.announced_leap_s != 0 ? state_.announced_leap_s : listed_s.value_or(0);
+  if (is_observed_ && sample.realtime_offset) {
+    if (sample.utc_time < state_.expiry + kMaxUtcReportAge) return false;
+    // Without a step, either the announcement or the clock is wrong.
+    state_.is_known = leap_s == 0;
+  }
+  if (!state_.is_known || (!is_observed_ && !listed_s && leap_s == 0)) return false;
+  apply_leap(leap_s, listed_s == leap_s);
+  return true;
+}
+
+void UtcOffsetTracker::apply_leap(int leap_s, bool is_confirmed) {
+  state_.expiry = find_next_leap_time(state_.expiry);
+  state_.announced_leap_s = 0;
+  if (leap_s == 0) return;
+  state_.offset_s = static_cast<std::int16_t>(state_.offset_s + leap_s);
+  state_.last_leap_s = state_.stale_leap_s = leap_s;
+  state_.is_last_leap_confirmed = is_confirmed;
+}
+
+void UtcOffsetTracker::apply_reported_offset(const UtcSample& sample) {
+  const UtcReport& report = sample.report;
+  const bool is_known = is_offset_known(sample.utc_time);
+  if (!report.utc_offset_s || (!is_known && report.leap_s != 0)) return;
+  if (*report.utc_offset_s != state_.offset_s) {
+    const bool precedes_last_leap = *report.utc_offset_s + state_.last_leap_s == state_.offset_s;
+    if (precedes_last_leap && (state_.is_last_leap_confirmed || report.leap_s != 0)) return;
+    state_.offset_s = *report.utc_offset_s;
+    state_.last_leap_s = 0;
+  }
+  if (is_known) return;
+  state_.is_known = true;
+  state_.expiry = find_next_leap_time(sample.utc_time);
+}
+
+bool UtcOffsetTracker::is_offset_known(Duration utc_time) const {
+  return state_.is_known && utc_time < state_.expiry + (is_observed_ ? kMaxUtcReportAge : 0s);
+}
+
+}  // namespace synctree

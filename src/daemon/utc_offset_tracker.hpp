@@ -1,0 +1,63 @@
+// Follows TAI - UTC of a node's own reference across leap seconds.
+#pragma once
+
+#include <filesystem>
+#include <optional>
+
+#include "core/data_sets.hpp"
+#include "daemon/utc_offset_store.hpp"
+
+namespace synctree {
+
+/// This close to a leap second, a clock or a receiver may be on either side of it.
+inline constexpr Duration kLeapStepMargin = 3500ms;
+
+/// What a healthy reference says about UTC.
+struct UtcReport {
+  std::optional<std::int16_t> utc_offset_s;  ///< Absent if unknown.
+  int leap_s = 0;
+  bool is_receiver_offset = false;  ///< As in `PulseReport`.
+
+  friend bool operator==(const UtcReport&, const UtcReport&) = default;
+};
+
+struct UtcSample {
+  Duration utc_time{};
+  /// `utc_time` minus a clock that never steps. Absent if the reference keeps TAI.
+  std::optional<Duration> realtime_offset;
+  UtcReport report;
+  /// The reference has been healthy since the last sample, so no slew can have hidden a leap
+  /// second.
+  bool is_continuous = true;
+};
+
+/// At a leap second, UTC steps and the reported offset changes, but at different times. A fixed
+/// option never changes. This class changes the offset with the step, so that TAI stays continuous.
+class UtcOffsetTracker {
+ public:
+  explicit UtcOffsetTracker(const UtcState& state, std::filesystem::path table_path =
+                                                       "/usr/share/zoneinfo/leap-seconds.list")
+      : state_(state), table_path_(std::move(table_path)) {}
+
+  /// Returns the UTC fields at `sample`, whose date and offset must be possible. Empty if the
+  /// offset is unknown; a report with an offset and without a leap second ends that.
+  [[nodiscard]] std::optional<TimeProperties> add_sample(const UtcSample& sample);
+  [[nodiscard]] const UtcState& get_state() const { return state_; }
+
+ private:
+  void start_tracking(const UtcSample& sample);
+  /// Returns the leap second that UTC has stepped by since the last sample, or 0.
+  [[nodiscard]] int detect_step(const UtcSample& sample) const;
+  /// Moves `state_` past its expiry, if the leap second of that time is known.
+  [[nodiscard]] bool try_pass_expiry(const UtcSample& sample);
+  void apply_leap(int leap_s, bool is_confirmed);
+  void apply_reported_offset(const UtcSample& sample);
+  [[nodiscard]] bool is_offset_known(Duration utc_time) const;
+
+  UtcState state_;
+  std::filesystem::path table_path_;
+  std::optional<UtcSample> previous_;
+  bool is_observed_ = false;  ///< The samples have been continuous since before the expiry.
+};
+
+}  // namespace synctree
