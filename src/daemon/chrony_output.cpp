@@ -19,11 +19,12 @@ bool is_near_midnight(Duration utc_time) {
 }  // namespace
 
 std::optional<ChronySample> make_chrony_sample(Duration system_time, const ClockReading& reading,
-                                               const TimeProperties& properties,
-                                               double phase_budget_ns) {
+                                               const ClockRecord& record) {
+  const TimeProperties properties =
+      apply_leap_second(record.time_properties, record.base_time, reading.time);
   const Duration utc_time =
       reading.time.time_since_epoch() - std::chrono::seconds(properties.current_utc_offset);
-  if (reading.bound_ns > phase_budget_ns || !properties.current_utc_offset_valid ||
+  if (reading.bound_ns > record.phase_budget_ns || !properties.current_utc_offset_valid ||
       is_near_midnight(utc_time)) {
     return std::nullopt;
   }
@@ -48,10 +49,7 @@ void ChronyOutput::send_sample() {
   const ClockRecord& record = clocks->sample.record;
   // A steered PHC's deviation is not part of the sample, so it is left out of the bound.
   const ClockReading reading = record.compute_reading(clocks->sample.oscillator_time);
-  const auto sample =
-      make_chrony_sample(clocks->get_midpoint(), reading,
-                         apply_leap_second(record.time_properties, record.base_time, reading.time),
-                         record.phase_budget_ns);
+  const auto sample = make_chrony_sample(clocks->get_midpoint(), reading, record);
   if (!sample) return;
   const ssize_t size = sendto(socket_.get(), &*sample, sizeof *sample, 0,
                               UnixAddress(socket_path_).get(), UnixAddress::kSize);

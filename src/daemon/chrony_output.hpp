@@ -25,8 +25,7 @@ struct ChronySample {
 /// UTC is known.
 [[nodiscard]] std::optional<ChronySample> make_chrony_sample(Duration system_time,
                                                              const ClockReading& reading,
-                                                             const TimeProperties& properties,
-                                                             double phase_budget_ns);
+                                                             const ClockRecord& record);
 
 /// chronyd creates the socket. Either program may start first or restart.
 class ChronyOutput {

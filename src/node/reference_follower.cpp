@@ -143,7 +143,8 @@ void ReferenceFollower::restore_time(const ClockRecord& record, const NodeConfig
   // Each correction starts an epoch, so the count differs from every one before the last
   // correction.
   withdrawal_count_ = static_cast<std::uint8_t>(record.epoch);
-  if (!record.has_locked || record.grandmaster != config.port.identity) return;
+  // The identity may have changed. Only a grandmaster publishes exactly its oscillator's rate.
+  if (!record.has_locked || record.parent != 0 || record.rate_ppb != 0) return;
   may_have_stepped_ = record.unlock_reason == to_unlock_reason(SourceCondition::kImpossibleDate);
   last_healthy_time_ = compute_holdover_set(record.get_time_set(), config.oscillator);
   lease_.time_properties = record.time_properties;

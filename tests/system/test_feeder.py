@@ -86,22 +86,32 @@ def check_outage_and_restart(daemon, receiver, command):
     daemon.start(command).wait_for_status(state="locked")
 
 
-def test_ts2phc(network, daemon, receiver, namespace_prefix, start_pipeline):
+def start_on_mock_phc(network, daemon, namespace_prefix):
+    """Returns the daemon's command."""
     daemon.config["network"].update(interface="eth0", timestamping="hardware")
     command = [*namespace_prefix, *MockKernel(network.directory).command_prefix, SYNCTREED]
     daemon.start(command)
+    return command
+
+
+def make_ts2phc_command(daemon, receiver, table_expiry_ntp_s=5_990_000_000):
     environment = [f"LD_PRELOAD={BUILD_DIRECTORY}/test-bin/libmock_pulse_input.so"]
     environment += [f"MOCK_PULSE_FIFO={receiver.fifo_path}"]
-    # ts2phc has no time of day once its leap second table has expired. This one lasts until 2089.
-    leap_path = network.directory / "leap-seconds.list"
-    leap_path.write_text(f"#@\t5990000000\n3692217600\t{UTC_OFFSET_S}\n")
-    config_path = network.directory / "ts2phc.conf"
+    leap_path = daemon.directory / "leap-seconds.list"
+    leap_path.write_text(f"#@\t{table_expiry_ntp_s}\n3692217600\t{UTC_OFFSET_S}\n")
+    config_path = daemon.directory / "ts2phc.conf"
     config_path.write_text(
         f"[global]\nts2phc.nmea_serialport {receiver.device_path}\nleapfile {leap_path}\n"
         f"free_running {int(daemon.name == 'radio')}\n[/dev/ptp0]\n"
     )
-    ts2phc = [*namespace_prefix, "env", *environment, *read_packaged_command("ts2phc")]
-    start_pipeline([*ts2phc, "-f", config_path], make_feed_command(daemon, "ts2phc"))
+    words = ["exec", "env", *environment, *read_packaged_command("ts2phc"), f"-f {config_path}"]
+    return ["sh", "-c", " ".join(words)]
+
+
+def test_ts2phc(network, daemon, receiver, namespace_prefix, start_pipeline):
+    command = start_on_mock_phc(network, daemon, namespace_prefix)
+    ts2phc = [*namespace_prefix, *make_ts2phc_command(daemon, receiver)]
+    start_pipeline(ts2phc, make_feed_command(daemon, "ts2phc"))
     check_outage_and_restart(daemon, receiver, command)
 
     receiver.phc_error_ns = 300_000
@@ -144,3 +154,106 @@ def test_feeder_reports_stale_pulses_and_the_end_of_its_input(grandmaster):
 def test_feeder_rejects_input_that_is_not_from_gpsd(grandmaster):
     result = grandmaster.run_ctl("reference", "feed", "gpsd", input="$GPRMC\n", expected_status=2)
     assert "must be gpsd's JSON reports" in result.stderr
+
+
+def test_ts2phc_with_an_expired_table_gives_no_lock(network, radio, receiver, namespace_prefix):
+    radio.config["reference"] = {"source": "pulses", "max_error_ns": 10_000}
+    start_on_mock_phc(network, radio, namespace_prefix)
+    command = make_ts2phc_command(radio, receiver, table_expiry_ntp_s=3_900_000_000)
+    ts2phc = network.start_process(*namespace_prefix, *command, stdout=subprocess.PIPE)
+    log_path = network.directory / "feeder.log"
+    with log_path.open("w") as log, ts2phc.stdout:
+        network.start_process(*make_feed_command(radio, "ts2phc"), stdin=ts2phc.stdout, stderr=log)
+    wait_until(lambda: "leap second table" in log_path.read_text(), "the feeder names the table")
+    time.sleep(3)
+    assert "receives pulses" not in log_path.read_text()
+    assert radio.get_status()["local_reference"]["condition"] != "checking_frequency"
+
+
+@pytest.fixture
+def feed_ts2phc_log(network, radio, namespace_prefix):
+    """Gives a function that passes messages of ts2phc to a radio, and returns the feeder's log."""
+    radio.config["reference"] = {"source": "pulses", "max_error_ns": 10_000}
+    start_on_mock_phc(network, radio, namespace_prefix)
+
+    def feed_messages(messages):
+        # The log's CLOCK_MONOTONIC time, at a whole second of the system clock.
+        log_time_s = time.monotonic() - time.time() % 1
+        text = "".join(f"ts2phc[{log_time_s:.3f}]: {message}\n" for message in messages)
+        return radio.run_ctl("reference", "feed", "ts2phc", input=text, expected_status=1).stderr
+
+    return feed_messages
+
+
+def make_version_3_log(clock="/dev/ptp0", delay_ms=100, time_s=1_900_000_000, offset_ns=7):
+    source_time = f"{time_s}.{(1000 - delay_ms) * 10**6}"
+    return [f"{clock} extts index 0 at 0.0 corr 0 src {source_time} diff {offset_ns}"]
+
+
+def make_version_4_log(delay_ms=250, suffix=""):
+    return [
+        "adding tstamp 1900000000.000000007 to clock /dev/ptp0",
+        f"nmea delay: {delay_ms * 10**6} ns",
+        f"/dev/ptp0 offset          7 s2 freq      +3{suffix}",
+    ]
+
+
+def test_feeder_reads_each_log_format_of_ts2phc(feed_ts2phc_log):
+    for messages in (
+        make_version_3_log(clock="[ts2phc.0.config] /dev/ptp0"),
+        make_version_3_log(time_s=2_100_000_000, offset_ns=-2_099_999_940 * 10**9),
+        ["PHC slave eth0 has ptp index 0", *make_version_3_log(clock="eth0")],
+        ["/dev/ptp0 SKIP extts index 0 at 1899999999.100000000 src 0.0", *make_version_3_log()],
+        make_version_4_log(),
+    ):
+        assert "receives pulses" in feed_ts2phc_log(messages), messages
+
+
+def test_feeder_refuses_a_doubtful_pulse_of_ts2phc(feed_ts2phc_log):
+    skipped_edge = "/dev/ptp0 SKIP extts index 0 at 1899999999.900000000 src 0.0"
+    for messages, expected_text in (
+        (make_version_3_log(clock="/dev/ptp1"), "from /dev/ptp1, but /dev/ptp0"),
+        (make_version_3_log(clock="eth7"), 'PHC of "eth7" is unknown'),
+        (make_version_3_log(delay_ms=600), "RMC"),
+        (make_version_3_log(delay_ms=910), "RMC"),
+        (make_version_4_log(delay_ms=750), "RMC"),
+        (make_version_4_log(suffix=" holdover"), "standard input has ended"),
+        ([skipped_edge, *make_version_3_log()], "wrong edge"),
+        (["failed to open nmea source /dev/gnss0"] * 2, "failed to open"),
+    ):
+        log = feed_ts2phc_log(messages)
+        assert log.count(expected_text) == 1
+        assert "receives pulses" not in log
+
+
+def make_gpsd_pulse():
+    seconds, nanoseconds = divmod(time.time_ns(), 10**9)
+    times = dict(real_sec=seconds, real_nsec=nanoseconds, clock_sec=seconds, clock_nsec=nanoseconds)
+    return {"class": "PPS", **times}
+
+
+def feed_gpsd_reports(daemon, *reports):
+    """Returns the feeder's log."""
+    text = "".join(json.dumps(report) + "\n" for report in reports)
+    return run_command(*make_feed_command(daemon, "gpsd"), input=text, expected_status=1).stderr
+
+
+def test_feeder_refuses_a_receiver_with_a_default_leap_count(daemon):
+    fix = {"class": "TPV", "mode": 3, "leapseconds": 16}
+    log = feed_gpsd_reports(daemon.start(), fix, make_gpsd_pulse())
+    assert "UTC offset is 35 s, but --utc-offset-s is 37" in log
+    assert "receives pulses" not in log
+
+
+def test_gpsd_pulses_count_once_despite_unknown_modes(grandmaster):
+    grandmaster.config["reference"] = {"source": "lease"}
+    fixes = [{"class": "TPV", "mode": mode} for mode in (3, 0)]
+    feed_gpsd_reports(grandmaster.start(), *[fixes[0], make_gpsd_pulse()] * 8)
+    time.sleep(0.5)
+    assert grandmaster.get_status()["state"] == "free-running"
+
+    def is_locked_after_pulse():
+        feed_gpsd_reports(grandmaster, *fixes, make_gpsd_pulse())
+        return grandmaster.get_status()["state"] == "locked"
+
+    wait_until(is_locked_after_pulse, "four distinct pulses give a lease")

@@ -35,3 +35,21 @@ def test_tree_locks_once_the_reference_has_corrected_its_offset(grandmaster, rad
     renew_reference(grandmaster, "--utc-offset-s", UTC_OFFSET_S)
     radio.run_ctl("wait-locked")
     assert read_checked_page(radio).utc_offset_s == UTC_OFFSET_S
+
+
+def test_impossible_offset_does_not_outlast_its_report(grandmaster):
+    renew_reference(grandmaster, "--utc-offset-s", 18)
+    grandmaster.wait_for_status(reason="impossible_date")
+    renew_reference(grandmaster)
+    grandmaster.wait_for_status(state="locked", utc_offset_s=UTC_OFFSET_S)
+
+
+def test_unknown_offset_raises_an_alarm_until_it_is_reported(grandmaster):
+    grandmaster.stop()
+    (grandmaster.directory / "state.json.utc").write_text("damaged")
+    result = grandmaster.start().run_ctl("reference", "renew", expected_status=1)
+    assert grandmaster.wait_for_alarm("utc_offset_unknown") in result.stderr
+    assert "state.json.utc" in grandmaster.wait_for_events("state_file_ignored")[0]["path"]
+    assert grandmaster.get_status()["state"] == "free-running"
+    renew_reference(grandmaster, "--utc-offset-s", UTC_OFFSET_S)
+    grandmaster.wait_for_status(state="locked", alarms={})

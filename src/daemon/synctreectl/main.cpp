@@ -53,7 +53,8 @@ void add_control_commands(CLI::App& app, CommandOptions& options) {
 void add_reference_commands(CLI::App& app, CommandOptions& options, LeaseRequest& request) {
   auto* reference = app.add_subcommand("reference", "Report the health of the reference");
   require_command(*reference);
-  auto* renew = reference->add_subcommand("renew", "Declare the reference healthy for a duration");
+  auto* renew =
+      reference->add_subcommand("renew", "Declare the reference healthy now, and renew its lease");
   renew->callback([&] { renew_reference(options, request); });
   renew
       ->add_option_function<double>(

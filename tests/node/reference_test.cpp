@@ -1,0 +1,232 @@
+// A grandmaster's lease, and the receiver of a relay or radio.
+#include <gtest/gtest.h>
+
+#include "node/reset_recovery.hpp"
+#include "tests/node/test_network.hpp"
+
+namespace synctree::test {
+namespace {
+
+class GrandmasterLease : public testing::Test {
+ protected:
+  GrandmasterLease() { grandmaster.has_reference = false; }
+
+  void set_lease(const ReferenceLease& lease) {
+    grandmaster.node->set_reference_lease(grandmaster.read_clocks(), lease);
+  }
+  /// Renews the lease of a clock that keeps UTC.
+  void report_offset(std::int16_t utc_offset_s, Duration duration) {
+    set_lease({duration + 1s,
+               (utc_offset_s - 37) * 1s,
+               {.current_utc_offset = utc_offset_s, .current_utc_offset_valid = true}});
+    network.run_for(duration);
+  }
+  void enable_holdover() {
+    grandmaster.config.holdover_budget_ns = 400;
+    grandmaster.config.oscillator = {1, 0, 1};
+    grandmaster.start_node();
+  }
+  [[nodiscard]] bool has_false_bound() const {
+    return std::ranges::any_of(std::array{&grandmaster, &radio}, [](const auto* host) {
+      return std::abs(host->get_error_ns()) > host->read_page().bound_ns;
+    });
+  }
+  [[nodiscard]] int get_clock_class() const {
+    return grandmaster.get_status().grandmaster.quality.clock_class;
+  }
+
+  TestNetwork network;
+  TestNetwork::Host& grandmaster = network.add_host(Role::kGrandmaster);
+  TestNetwork::Host& radio = network.add_host(Role::kRadio, {0});
+};
+
+TEST_F(GrandmasterLease, BoundCoversDriftSinceTheLastConfirmation) {
+  for (const double drift_ppb : {30, -90}) {
+    for (int renewal_count = 0; renewal_count < 60; ++renewal_count) {
+      network.run_for(1s);
+      set_lease({.duration = 20s, .confirmed_duration = 0s});
+    }
+    ASSERT_TRUE(radio.is_locked());
+    EXPECT_LT(radio.read_page().bound_ns, 600);
+    const OscillatorTime loss_time = grandmaster.read_clocks().oscillator;
+    grandmaster.frequency_ppb = drift_ppb;
+    grandmaster.phase = loss_time - grandmaster.read_clocks().oscillator;
+    EXPECT_FALSE(network.run_until([&] { return has_false_bound(); }, 30s));
+    grandmaster.frequency_ppb = 0;
+    grandmaster.phase = 0s;
+  }
+}
+
+TEST_F(GrandmasterLease, PulsesKeepATightBudget) {
+  grandmaster.config.phase_budget_ns = 500;
+  grandmaster.start_node();
+  for (int pulse_count = 0; pulse_count < 60; ++pulse_count) {
+    set_lease({.duration = 1990ms, .confirmed_duration = 990ms});
+    const auto has_failed = [&] {
+      return pulse_count >= 30 &&
+             (get_clock_class() != 6 || !radio.is_locked() || radio.read_page().bound_ns > 300);
+    };
+    ASSERT_FALSE(network.run_until(has_failed, 1s));
+  }
+}
+
+TEST_F(GrandmasterLease, HoldoverCoversAMeasuredOffset) {
+  enable_holdover();
+  report_offset(37, 30s);
+  network.run_for(50s);
+  set_lease({.measured_offset = 60ns});
+  network.run_for(200ms);
+  EXPECT_EQ(get_clock_class(), 7);
+  set_lease({.measured_offset = 200us});
+  grandmaster.phase = -200us;
+  network.run_for(200ms);
+  EXPECT_EQ(get_clock_class(), 160);
+  EXPECT_FALSE(network.run_until([&] { return has_false_bound(); }, 5s));
+  grandmaster.phase = 0s;
+  report_offset(37, 5s);
+  EXPECT_EQ(get_clock_class(), 6);
+}
+
+TEST_F(GrandmasterLease, LeaseFromBeforeAnOscillatorResetIsVoid) {
+  report_offset(37, 5s);
+  const MonotonicTime issue_time = grandmaster.read_clocks().monotonic;
+  network.run_for(100ms);
+  ResetRecovery{}.reset_node(*grandmaster.node, grandmaster.read_clocks());
+  set_lease({.duration = 2s, .issue_time = issue_time});
+  network.run_for(1s);
+  EXPECT_FALSE(grandmaster.is_locked());
+  set_lease({.duration = 2s, .issue_time = grandmaster.read_clocks().monotonic});
+  network.run_for(1s);
+  EXPECT_TRUE(grandmaster.is_locked());
+}
+
+TEST_F(GrandmasterLease, RestartKeepsTheUtcOffsetAndRecognizesItsCorrection) {
+  report_offset(38, 30s);
+  ASSERT_TRUE(radio.is_locked());
+  grandmaster.start_node();
+  network.run_for(1s);
+  EXPECT_EQ(grandmaster.record.value().time_properties.current_utc_offset, 38);
+  report_offset(37, 10s);
+  EXPECT_TRUE(grandmaster.is_locked());
+  EXPECT_FALSE(has_false_bound());
+}
+
+TEST_F(GrandmasterLease, WithdrawalCountSurvivesARestart) {
+  report_offset(38, 2s);
+  report_offset(37, 2s);
+  ReferenceFollower follower;
+  follower.restore_time(grandmaster.record.value(), grandmaster.config);
+  EXPECT_EQ(follower.decide_state(grandmaster.read_clocks(), grandmaster.config)
+                .status.served.withdrawal_count,
+            1);
+}
+
+TEST_F(GrandmasterLease, RestartDoesNotResumeHoldoverAfterAnImpossibleDate) {
+  enable_holdover();
+  report_offset(37, 5s);
+  set_lease({.duration = 2s, .tai_offset = -1024 * 7 * 24h});
+  set_lease({});
+  for (int restart_count = 0; restart_count < 2; ++restart_count) {
+    network.run_for(1s);
+    grandmaster.start_node();
+    network.run_for(1s);
+    EXPECT_FALSE(grandmaster.get_status().serving);
+  }
+  report_offset(37, 2s);
+  EXPECT_EQ(get_clock_class(), 6);
+}
+
+TEST_F(GrandmasterLease, HoldoverContinuesUnderANewIdentityButNotFromThePageOfARadio) {
+  enable_holdover();
+  report_offset(37, 30s);
+  grandmaster.config.port.identity = 99;
+  radio.config = grandmaster.config;
+  grandmaster.start_node();
+  radio.start_node();
+  network.run_for(1s);
+  EXPECT_TRUE(grandmaster.get_status().serving);
+  EXPECT_EQ(get_clock_class(), 7);
+  EXPECT_FALSE(radio.get_status().serving);
+}
+
+class LocalReceiver : public GrandmasterLease {
+ protected:
+  LocalReceiver() {
+    radio.config.has_local_reference = true;
+    radio.start_node();
+  }
+
+  void send_pulses(int pulse_count, Duration delay = 0s) {
+    for (int index = 0; index < pulse_count; ++index) {
+      const Instant now = radio.read_clocks();
+      const ReferenceTime time{grandmaster.read_clocks().oscillator.time_since_epoch()};
+      radio.node->add_reference_pulse(now, {now.oscillator, time - delay});
+      network.run_for(1s);
+    }
+  }
+};
+
+TEST_F(LocalReceiver, DropsOneWrongPulseButNotTwo) {
+  for (const int wrong_pulse_count : {1, 1, 2}) {
+    send_pulses(30);
+    ASSERT_TRUE(radio.is_locked());
+    send_pulses(wrong_pulse_count, 50us);
+    EXPECT_EQ(radio.is_locked(), wrong_pulse_count == 1);
+  }
+}
+
+TEST_F(LocalReceiver, UtcOffsetOfAParentDoesNotStayValid) {
+  report_offset(37, 30s);
+  ASSERT_TRUE(radio.record.value().time_properties.current_utc_offset_valid);
+  send_pulses(10);
+  ASSERT_TRUE(radio.is_locked());
+  EXPECT_FALSE(radio.record.value().time_properties.current_utc_offset_valid);
+}
+
+/// The first of three grandmasters reports a wrong UTC offset.
+class UtcMinority : public testing::Test {
+ protected:
+  UtcMinority() {
+    for (const std::int16_t offset_s : std::array<std::int16_t, 3>{38, 37, 37}) {
+      auto& host = network.add_host(Role::kGrandmaster);
+      host.has_reference = false;
+      host.node->set_reference_lease(
+          host.read_clocks(),
+          {1h, 0s, {.current_utc_offset = offset_s, .current_utc_offset_valid = true}});
+    }
+  }
+
+  [[nodiscard]] bool publishes_wrong_offset(const TestNetwork::Host& host, Duration duration) {
+    return network.run_until(
+        [&] {
+          const TimeProperties& properties = host.record.value().time_properties;
+          return properties.current_utc_offset_valid && properties.current_utc_offset != 37;
+        },
+        duration);
+  }
+
+  TestNetwork network;
+};
+
+TEST_F(UtcMinority, StaysOutvotedWhileAllParentsTimeOut) {
+  const auto& radio = network.add_host(Role::kRadio, {0, 1, 2});
+  for (Duration phase{}; phase < 500ms; phase += 70ms) {
+    network.packet_filter = [](const InFlightPacket&) { return true; };
+    network.run_for(60s + phase);
+    ASSERT_TRUE(radio.is_locked());
+    network.packet_filter = [](const InFlightPacket&) { return false; };
+    EXPECT_FALSE(publishes_wrong_offset(radio, 20s));
+  }
+}
+
+TEST_F(UtcMinority, IsNotValidIfRelaysOfAnotherGrandmasterDisagree) {
+  network.add_host(Role::kRelay, {1});
+  network.add_host(Role::kRelay, {1});
+  const auto& relay = network.add_host(Role::kRelay, {0, 3, 4});
+  network.run_for(60s);
+  ASSERT_EQ(relay.read_page().parent, 1);
+  EXPECT_FALSE(publishes_wrong_offset(relay, 20s));
+}
+
+}  // namespace
+}  // namespace synctree::test
