@@ -17,13 +17,8 @@ then restarts the counter. Packets in flight keep their old identifiers, for up 
 wait for ARP, so an identifier that two pending packets share is matched to neither.
 
 That alone is not enough. One unroutable parent would restart the counter several times a second,
-and each lost timestamp would then disable one of the few identifiers in use. A route error precedes
-the numbering, so it needs no restart. `sendmmsg` discards the error of a partial send, so a
-`MSG_PROBE` send repeats the look-up.
-
-Two cases remain open. A route could vanish in the microseconds between a failure of another kind
-and the probe. And an ambiguous identifier is released 4 s after its first use, not its last, so a
-second restart and a packet delayed across that moment could still meet.
+and each lost timestamp would then disable one of the few identifiers in use. So packets to a failing
+destination request no timestamp; see [failed sends](bugs/failed-sends-mismatch-timestamps.md).
 
 ## One slot
 

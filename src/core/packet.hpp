@@ -15,6 +15,11 @@ namespace synctree {
 /// An IPv6 address, or an IPv4-mapped one (::ffff:a.b.c.d), in network byte order.
 using IpAddress = std::array<std::uint8_t, 16>;
 
+/// Such an address identifies a host only together with an interface.
+[[nodiscard]] inline bool is_link_local(const IpAddress& address) {
+  return address[0] == 0xFE && (address[1] & 0xC0U) == 0x80;
+}
+
 /// `prefix_length` counts bits of the 128-bit form, so an IPv4 /24 is 120.
 struct IpNetwork {
   IpAddress address{};
@@ -31,6 +36,11 @@ struct Endpoint {
   // packet arrived. Zero is unspecified, and compares equal to any value.
   std::uint16_t local_address_index = 0;
   std::uint32_t interface_index = 0;
+
+  /// Returns `interface_index` if it is part of the address, and otherwise 0.
+  [[nodiscard]] std::uint32_t get_scope_id() const {
+    return is_link_local(address) ? interface_index : 0;
+  }
 
   friend auto operator<=>(const Endpoint&, const Endpoint&) = default;
   /// GCC expands this inline, but calls the library for the default comparison.

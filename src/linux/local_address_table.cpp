@@ -27,7 +27,7 @@ bool LocalAddressTable::record_arrival(const LocalAddress& local, Endpoint& sour
 }
 
 std::optional<LocalAddress> LocalAddressTable::find_origin(const Endpoint& destination) const {
-  if (!is_enabled_) return std::nullopt;
+  if (!is_enabled_ && destination.interface_index == 0) return std::nullopt;
   LocalAddress origin{bound_address_, destination.interface_index};
   if (origin.interface_index == 0 && !interface_indices_.empty()) {
     origin.interface_index = interface_indices_.front();

@@ -85,7 +85,8 @@ void SendBatch::append_message(const SocketAddress& destination,
                                const std::optional<LocalAddress>& origin) {
   Entry& entry = entries_[size_];
   tokens_[size_] = token;
-  entry = {{copy_payload(payload, padding_size)}, destination, origin};
+  entry = {{copy_payload(payload, padding_size)}, destination};
+  origins_[size_] = origin;
   msghdr& header = get_header(size_++);
   header = {.msg_name = &entry.destination,
             .msg_namelen = destination.get_size(),
@@ -103,7 +104,7 @@ bool SendBatch::append_segment(const SocketAddress& destination,
     Entry& entry = entries_[index];
     const std::size_t first_size = entry.segments[0].iov_len;
     if (get_segments(index).size() == kMaxSegmentCount || first_size < payload.size() ||
-        first_size + payload.size() > kMaxDatagramSize || entry.origin != origin ||
+        first_size + payload.size() > kMaxDatagramSize || origins_[index] != origin ||
         std::memcmp(&entry.destination, &destination, destination.get_size()) != 0) {
       continue;
     }
@@ -139,6 +140,7 @@ void SendBatch::erase_messages(MessageSet messages) {
   for (std::size_t index = 0; index < previous_size; ++index) {
     if (messages[index]) continue;
     headers_[size_] = headers_[index];
+    origins_[size_] = origins_[index];
     tokens_[size_++] = tokens_[index];
   }
 }

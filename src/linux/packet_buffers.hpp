@@ -30,7 +30,7 @@ struct LocalAddress {
   IpAddress address{};
   std::uint32_t interface_index = 0;
 
-  friend bool operator==(const LocalAddress&, const LocalAddress&) = default;
+  friend auto operator<=>(const LocalAddress&, const LocalAddress&) = default;
 };
 
 /// Payload memory is left uninitialized, so only the pages in use become resident.
@@ -106,6 +106,11 @@ class SendBatch {
   [[nodiscard]] bool append_segment(const SocketAddress& destination,
                                     std::span<const std::uint8_t> payload,
                                     const std::optional<LocalAddress>& origin = {});
+  /// Withdraws the request for a timestamp of message `index`, which must not have been sent.
+  void suppress_timestamp(std::size_t index) {
+    tokens_[index] = 0;
+    suppress_transmit_timestamp(get_header(index));
+  }
   /// Sends each datagram of message `index` with its own call. Returns false if one fails.
   [[nodiscard]] bool send_unsegmented(int descriptor, std::size_t index) const;
   /// Sends from `first_index` on. Returns the result of sendmmsg.
@@ -120,6 +125,9 @@ class SendBatch {
   [[nodiscard]] const SocketAddress& get_destination(std::size_t index) const {
     return *static_cast<const SocketAddress*>(headers_[index].msg_hdr.msg_name);
   }
+  [[nodiscard]] LocalAddress get_origin(std::size_t index) const {
+    return origins_[index].value_or(LocalAddress{});
+  }
   [[nodiscard]] std::span<const iovec> get_segments(std::size_t index) const {
     return {headers_[index].msg_hdr.msg_iov, headers_[index].msg_hdr.msg_iovlen};
   }
@@ -129,7 +137,6 @@ class SendBatch {
   struct Entry {
     std::array<iovec, kMaxSegmentCount> segments;
     SocketAddress destination;
-    std::optional<LocalAddress> origin;
     /// The packet information, then the segment size or the timestamping flags.
     alignas(cmsghdr) std::array<std::uint8_t, CMSG_SPACE(sizeof(in6_pktinfo)) +
                                                   CMSG_SPACE(sizeof(std::uint32_t))> control;
@@ -144,6 +151,7 @@ class SendBatch {
   std::array<mmsghdr, kBatchCapacity> headers_{};
   std::array<Entry, kBatchCapacity> entries_{};
   std::array<TimestampToken, kBatchCapacity> tokens_{};
+  std::array<std::optional<LocalAddress>, kBatchCapacity> origins_{};
   std::array<std::uint8_t, kBatchCapacity * kMaxDatagramSize> payloads_;
 };
 

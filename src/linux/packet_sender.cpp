@@ -12,12 +12,6 @@ constexpr Duration kSegmentationRetryInterval = 1s;
 // The measurement of a NIC's slots starts from this count.
 constexpr std::size_t kMaxSlotCount = 128;
 
-/// Returns true for the errors of the route look-up, which precedes the numbering of a packet.
-bool is_route_error(int error_number) {
-  return error_number == ENETUNREACH || error_number == EHOSTUNREACH || error_number == EACCES ||
-         error_number == EINVAL || error_number == EADDRNOTAVAIL;
-}
-
 }  // namespace
 
 PacketSender::PacketSender(const RuntimeConfig& config, Role role, PortSockets& sockets,
@@ -68,8 +62,12 @@ void PacketSender::append_packet(const OutgoingPacket& packet) {
   batch.append_message(SocketAddress::create(family_, packet.destination, packet.channel),
                        packet.payload, packet.token, is_padded ? kIpv6PaddingSize : 0,
                        local_addresses_.find_origin(packet.destination));
-  if (packet.channel == Channel::kEvent && packet.token == 0) {
-    suppress_transmit_timestamp(batch.get_header(batch.size() - 1));
+  // A packet without a timestamp is not numbered, so its failure does not restart the counter.
+  if (const std::size_t index = batch.size() - 1;
+      packet.channel == Channel::kEvent &&
+      (packet.token == 0 || failed_routes_.has_route(batch, index))) {
+    batch.suppress_timestamp(index);
+    if (pacer_) pacer_->cancel_slot(packet.token);
   }
 }
 
@@ -87,11 +85,11 @@ void PacketSender::flush_packets(Channel channel, MonotonicTime now) {
   for (std::size_t index = 0; index < batch.size(); ++index) {
     const auto sent_count =
         static_cast<std::size_t>(std::max(batch.send_messages(descriptor, index), 0));
-    if (is_event) record_sends(index, sent_count, now);
+    if (is_event) record_sends(index, sent_count);
     index += sent_count;
     if (index == batch.size()) break;
     if (is_event) {
-      handle_event_failure(index);
+      handle_event_failure(index, now);
     } else {
       handle_general_failure(index, now);
     }
@@ -111,8 +109,11 @@ void PacketSender::send_raw_frames(Channel channel, MonotonicTime now) {
   batch.erase_messages(sent_messages);
 }
 
-void PacketSender::record_sends(std::size_t first_index, std::size_t count, MonotonicTime now) {
+void PacketSender::record_sends(std::size_t first_index, std::size_t count) {
+  // An entry must not expire early, and the process may have paused since the start of the poll.
+  const MonotonicTime now = read_monotonic_time();
   for (std::size_t index = first_index; index < first_index + count; ++index) {
+    failed_routes_.add_success(buffers_.event_batch, index);
     const TimestampToken token = buffers_.event_batch.get_token(index);
     if (token == 0) continue;
     timestamp_table_.record_send(token, now);
@@ -120,17 +121,19 @@ void PacketSender::record_sends(std::size_t first_index, std::size_t count, Mono
   }
 }
 
-void PacketSender::handle_event_failure(std::size_t index) {
+void PacketSender::handle_event_failure(std::size_t index, MonotonicTime now) {
   ++counters_.send_failure_count;
-  if (buffers_.event_batch.get_token(index) == 0) return;
-  // The packet may have consumed a timestamp identifier unless it has no route. sendmmsg discards
-  // the error of a partial send, so MSG_PROXY, which the kernel names MSG_PROBE, repeats the route
-  // look-up without sending.
-  const msghdr& header = buffers_.event_batch.get_header(index);
-  const int descriptor = sockets_.get_descriptor(Channel::kEvent);
-  if (::sendmsg(descriptor, &header, MSG_PROXY) < 0 && is_route_error(errno)) return;
+  const TimestampToken token = buffers_.event_batch.get_token(index);
+  if (token == 0) return;
+  failed_routes_.add_failure(buffers_.event_batch, index);
+  if (pacer_) pacer_->cancel_slot(token);
+  // The packet may or may not have consumed a timestamp identifier.
   sockets_.restart_timestamp_counter();
   timestamp_table_.restart_counter();
+  // Takes the available timestamps before their identifiers are reused.
+  if (!restart_batch_) restart_batch_ = std::make_unique<ReceiveBatch>();
+  read_error_queue(sockets_.get_descriptor(Channel::kEvent), *restart_batch_, timestamp_table_,
+                   now);
 }
 
 void PacketSender::handle_general_failure(std::size_t index, MonotonicTime now) {
@@ -147,31 +150,31 @@ void PacketSender::handle_general_failure(std::size_t index, MonotonicTime now) 
 }
 
 std::span<const TransmitTimestamp> PacketSender::receive_timestamps(MonotonicTime now) {
-  buffers_.transmit_timestamps.clear();
-  read_error_queue(sockets_.get_descriptor(Channel::kEvent), timestamp_table_, now);
+  ReceiveBatch& batch = buffers_.receive_batch;
+  read_error_queue(sockets_.get_descriptor(Channel::kEvent), batch, timestamp_table_, now);
   if (frame_sender_) {
-    read_error_queue(frame_sender_->get_event_descriptor(), frame_sender_->get_timestamp_table(),
-                     now);
+    read_error_queue(frame_sender_->get_event_descriptor(), batch,
+                     frame_sender_->get_timestamp_table(), now);
   }
+  buffers_.transmit_timestamps.clear();
+  buffers_.transmit_timestamps.swap(matched_timestamps_);
   return buffers_.transmit_timestamps;
 }
 
-void PacketSender::read_error_queue(int descriptor, TransmitTimestampTable& table,
-                                    MonotonicTime now) {
-  if (!table.is_newest_pending()) return;
-  ReceiveBatch& batch = buffers_.receive_batch;
+void PacketSender::read_error_queue(int descriptor, ReceiveBatch& batch,
+                                    TransmitTimestampTable& table, MonotonicTime now) {
+  if (!table.expects_reports()) return;
   for (std::size_t count = kBatchCapacity; count == kBatchCapacity;) {
     count = batch.receive_messages(descriptor, MSG_ERRQUEUE);
     if (pacer_ && count > 0) now = read_monotonic_time();
     for (std::size_t index = 0; index < count; ++index) {
-      handle_report(index, table, now);
+      handle_report(batch, index, table, now);
     }
   }
 }
 
-void PacketSender::handle_report(std::size_t index, TransmitTimestampTable& table,
-                                 MonotonicTime now) {
-  ReceiveBatch& batch = buffers_.receive_batch;
+void PacketSender::handle_report(ReceiveBatch& batch, std::size_t index,
+                                 TransmitTimestampTable& table, MonotonicTime now) {
   const auto id = batch.find_timestamp_id(index);
   if (!id) return;
   const auto timestamp = batch.find_timestamp(index, timestamp_mode_);
@@ -189,7 +192,7 @@ void PacketSender::handle_report(std::size_t index, TransmitTimestampTable& tabl
   if (frame_sender_ && (token & kClientTokenFlag) == 0) {
     frame_sender_->learn_next_hop(batch.get_payload(index), now);
   }
-  buffers_.transmit_timestamps.push_back({token, *timestamp});
+  matched_timestamps_.push_back({token, *timestamp});
 }
 
 void PacketSender::handle_refusal(TimestampToken token, MonotonicTime now) {

@@ -4,6 +4,7 @@
 #include <memory>
 #include <span>
 
+#include "linux/failed_route_set.hpp"
 #include "linux/frame_sender.hpp"
 #include "linux/local_address_table.hpp"
 #include "linux/packet_buffers.hpp"
@@ -43,12 +44,14 @@ class PacketSender {
   [[nodiscard]] bool append_segment(const OutgoingPacket& packet, MonotonicTime now);
   void append_packet(const OutgoingPacket& packet);
   void send_raw_frames(Channel channel, MonotonicTime now);
-  void record_sends(std::size_t first_index, std::size_t count, MonotonicTime now);
-  void handle_event_failure(std::size_t index);
+  void record_sends(std::size_t first_index, std::size_t count);
+  void handle_event_failure(std::size_t index, MonotonicTime now);
   void handle_general_failure(std::size_t index, MonotonicTime now);
-  void read_error_queue(int descriptor, TransmitTimestampTable& table, MonotonicTime now);
-  /// `index` is that of an error queue message in the receive batch.
-  void handle_report(std::size_t index, TransmitTimestampTable& table, MonotonicTime now);
+  void read_error_queue(int descriptor, ReceiveBatch& batch, TransmitTimestampTable& table,
+                        MonotonicTime now);
+  /// `index` is that of an error queue message in `batch`.
+  void handle_report(ReceiveBatch& batch, std::size_t index, TransmitTimestampTable& table,
+                     MonotonicTime now);
   void handle_refusal(TimestampToken token, MonotonicTime now);
   [[nodiscard]] SendBatch& get_batch(Channel channel) {
     return channel == Channel::kEvent ? buffers_.event_batch : buffers_.general_batch;
@@ -62,6 +65,10 @@ class PacketSender {
   TimestampMode timestamp_mode_;
   MonotonicTime segmentation_retry_time_;
   TransmitTimestampTable timestamp_table_;
+  std::vector<TransmitTimestamp> matched_timestamps_;  ///< For the next `receive_timestamps`.
+  FailedRouteSet failed_routes_;
+  /// Null until a send fails, which can happen while the shared batch holds received packets.
+  std::unique_ptr<ReceiveBatch> restart_batch_;
   bool has_configured_slot_count_;
   /// False once the driver has stamped a packet that the kernel had reported without a timestamp.
   bool reports_refusals_ = true;

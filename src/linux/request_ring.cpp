@@ -17,10 +17,6 @@ constexpr unsigned kSlotCount = 16'384;
 // The kernel aligns the IP header to 16 bytes.
 static_assert(TPACKET2_HDRLEN + 16 + FrameHeader::kMaxSize + kMaxRawRequestSize <= kSlotSize);
 
-bool is_link_local(const IpAddress& address) {
-  return address[0] == 0xFE && (address[1] & 0xC0U) == 0x80;
-}
-
 }  // namespace
 
 RequestRing::RequestRing(const RuntimeConfig& config, std::uint32_t worker_index, int event_socket)

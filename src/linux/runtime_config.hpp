@@ -21,6 +21,8 @@ enum class TimestampMode : std::uint8_t {
 };
 
 inline constexpr std::uint32_t kMaxWorkerCount = 64;
+/// Below the shortest Sync period. With a longer interval, a server also wakes for its schedule.
+inline constexpr Duration kDefaultPollInterval = 4ms;
 
 struct RuntimeConfig {
   /// The default address, ::, accepts IPv4 and IPv6.
@@ -39,7 +41,7 @@ struct RuntimeConfig {
   std::uint32_t worker_count = 1;
   /// A serving thread denies grants that would raise its CPU time above this share of one core. The
   /// rest absorbs grant requests and variation in the cost of a packet. See journal/admission.md.
-  std::uint32_t max_cpu_percent = 90;
+  std::uint32_t max_cpu_percent = 80;
   /// Sends to clients through AF_PACKET, which serves about 1.2 times as many on a core. It is off
   /// by default because it needs CAP_NET_RAW and most packets then skip the output firewall. Turn
   /// it on where a server is short of cores. It requires `interface_name` and a specific address in
@@ -52,7 +54,7 @@ struct RuntimeConfig {
   bool raw_requests = false;
   /// A server reads its sockets at least this often, which limits the latency of its replies.
   /// Timestamps are taken at the port, so that latency does not affect accuracy.
-  Duration poll_interval = 4ms;
+  Duration poll_interval = kDefaultPollInterval;
   /// Limit on pending transmit timestamps, which requires `worker_count` 1. With 0, the limit is
   /// measured. See journal/transmit-timestamps.md.
   std::uint32_t transmit_timestamp_slot_count = 0;

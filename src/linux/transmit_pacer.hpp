@@ -2,7 +2,10 @@
 // number of those slots and their throughput. See journal/transmit-timestamps.md.
 #pragma once
 
+#include <algorithm>
 #include <array>
+#include <deque>
+#include <map>
 #include <optional>
 #include <vector>
 
@@ -18,19 +21,19 @@ class TransmitPacer {
   static constexpr Duration kProbeInterval = 16s;
   /// Packets to clients beyond this backlog are dropped, which limits the latency in overload.
   static constexpr std::size_t kMaxReplyBacklog = 256;
-  /// The rest is for requests to parents, so that an overloaded relay stays locked.
-  static constexpr std::size_t kQueueCapacity = kMaxReplyBacklog + 64;
 
   explicit TransmitPacer(std::size_t max_slot_count)
       : max_slot_count_(max_slot_count), slot_count_(max_slot_count) {}
 
   /// Copies `packet`. Returns false if the queue is full.
   [[nodiscard]] bool enqueue_packet(const OutgoingPacket& packet);
-  /// Returns the oldest packet if a slot is free, and occupies that slot. The payload is valid
+  /// Returns the next packet if a slot is free, and occupies that slot. The payload is valid
   /// until the next `enqueue_packet`.
   [[nodiscard]] std::optional<OutgoingPacket> dequeue_packet(MonotonicTime now);
   /// Call when the timestamp of `token` has arrived.
   void release_slot(TimestampToken token, MonotonicTime now);
+  /// Call when the packet of `token` was not sent, or was sent without a request for a timestamp.
+  void cancel_slot(TimestampToken token);
   /// Call when the driver has sent the packet of `token` without giving it a slot.
   void record_refusal(TimestampToken token, MonotonicTime now);
 
@@ -38,7 +41,9 @@ class TransmitPacer {
   /// throughput is measured. `interval` is the time since the previous call.
   [[nodiscard]] std::optional<double> sample_server_rate(Duration interval);
 
-  [[nodiscard]] bool has_backlog() const { return read_count_ != write_count_; }
+  [[nodiscard]] bool has_backlog() const {
+    return std::ranges::any_of(queues_, &Queue::has_packets);
+  }
   [[nodiscard]] bool can_dequeue() const {
     return has_backlog() && occupied_slots_.size() < slot_count_;
   }
@@ -52,25 +57,42 @@ class TransmitPacer {
     std::vector<std::uint8_t> payload;  ///< Keeps its allocation for the next packet.
   };
 
+  struct Queue {
+    std::array<QueuedPacket, kMaxReplyBacklog> packets;
+    std::size_t read_count = 0;
+    std::size_t write_count = 0;
+
+    [[nodiscard]] bool has_packets() const { return read_count != write_count; }
+  };
+
   struct Slot {
     TimestampToken token = 0;
     MonotonicTime send_time;
     std::size_t predecessor_count = 0;  ///< Packets that could hold a slot at `send_time`.
+    Endpoint destination;
   };
+
+  [[nodiscard]] bool is_unreachable(const Endpoint& destination) const;
+  void expire_slots(MonotonicTime now);
 
   std::size_t max_slot_count_;
   std::size_t slot_count_;
   MonotonicTime probe_time_;
   MonotonicTime release_time_;
   std::vector<Slot> occupied_slots_;
-  std::array<QueuedPacket, kQueueCapacity> queue_;
-  std::size_t read_count_ = 0;
-  std::size_t write_count_ = 0;
+  /// By falling priority: requests to parents, so that an overloaded relay stays locked; replies;
+  /// and replies to unreachable clients, each of which holds a slot until its timeout.
+  std::array<Queue, 3> queues_;
+  /// Consecutive slot timeouts, as of packets that wait for address resolution.
+  std::map<Endpoint, std::size_t> timeout_counts_;
+  std::deque<Slot> expired_slots_;  ///< The newest, whose timestamps may still arrive.
 
   // The throughput is measured only while packets wait for a slot.
   std::optional<MonotonicTime> wait_start_;
   Duration wait_duration_{};
   int wait_count_ = 0;
+  /// Sum of `timeout_counts_` over the slots that have expired since the last timestamp.
+  std::size_t wait_timeout_count_ = 0;
   Duration timestamp_interval_{};  ///< Zero until it is measured.
 
   std::size_t request_count_ = 0;  ///< Since the last `sample_server_rate`.

@@ -18,7 +18,7 @@ void TransmitTimestampTable::record_send(TimestampToken token, MonotonicTime now
     }
   }
   if (entry.pending_count > 0 && now < entry.expiry) {
-    // The expiry stays, or one lost timestamp would disable a frequently reused id forever.
+    entry.expiry = now + kTimestampTimeout;
     ++entry.pending_count;
     entry.token = 0;
     entry.is_unstamped = false;

@@ -22,7 +22,10 @@ class TransmitTimestampTable {
   explicit TransmitTimestampTable(std::size_t capacity) : entries_(capacity) {}
 
   void record_send(TimestampToken token, MonotonicTime now);
-  void restart_counter() { next_id_ = 0; }
+  void restart_counter() {
+    next_id_ = 0;
+    has_restarted_ = true;
+  }
 
   /// Returns the token of the packet with `id`, or zero if it is unknown or ambiguous.
   [[nodiscard]] TimestampToken take_token(std::uint32_t id);
@@ -32,8 +35,11 @@ class TransmitTimestampTable {
   [[nodiscard]] TimestampToken mark_unstamped(std::uint32_t id);
   [[nodiscard]] bool is_marked_unstamped(std::uint32_t id);
 
-  /// Returns true until the timestamp of the newest packet has been taken.
-  [[nodiscard]] bool is_newest_pending() const { return entries_[newest_index_].pending_count > 0; }
+  /// Returns whether to read the error queue: until the timestamp of the newest packet is taken,
+  /// and always after a restart, because an unread timestamp must not outlast its entry.
+  [[nodiscard]] bool expects_reports() const {
+    return has_restarted_ || entries_[newest_index_].pending_count > 0;
+  }
 
  private:
   struct Entry {
@@ -48,6 +54,7 @@ class TransmitTimestampTable {
 
   std::vector<Entry> entries_;
   std::uint32_t next_id_ = 0;
+  bool has_restarted_ = false;
   std::size_t newest_index_ = 0;
   /// Entries whose index was reused while they were pending. Empty unless timestamps are lost.
   std::unordered_map<std::uint32_t, Entry> overflow_entries_;

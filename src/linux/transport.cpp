@@ -112,8 +112,10 @@ bool Transport::run_timeouts() {
 MonotonicTime Transport::get_next_poll_time() const {
   if (has_backlog_) return poll_time_;
   if (const auto interval = sender_.get_paced_poll_interval()) return poll_time_ + *interval;
-  // A server's timeouts wait for its next poll, which keeps its sends in batches.
-  return is_server_ ? poll_time_ + poll_interval_ : handler_.get_next_timeout();
+  if (!is_server_) return handler_.get_next_timeout();
+  // A server's timeouts wait for a short time, which keeps its sends in batches.
+  return std::min(std::max(handler_.get_next_timeout(), poll_time_ + kDefaultPollInterval),
+                  poll_time_ + poll_interval_);
 }
 
 void Transport::complete_batch() {

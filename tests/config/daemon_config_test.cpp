@@ -90,6 +90,10 @@ TEST(DaemonConfig, ErrorsNameTheLineAndKey) {
       {kRadio + "clock_identity = '12'", "3: clock_identity must be 16 hexadecimal digits"},
       {kRadio + "network.port = 65535", "3: network.port must be <= 65534"},
       {kRadio + "network.timestamping = 'hardware'", "3: network.interface is required"},
+      {"role = 'radio'\nparent = [{address = 'fe80::1'}]", "2: parent[0].interface is required"},
+      {"role = 'radio'\nparent = [{address = 'fd00::1', interface = 'eth1'}]\n"
+       "network.address = 'fd00::2'",
+       "2: parent[0].interface cannot be enforced"},
       {kRadio + "server.max_clients = 1", "3: server is not allowed"},
       {kRadio + "paths.state_file = 'a.toml'", "3: paths.state_file must be a file of its own"},
       {kRadio + "paths.state_file = '/proc/self/cwd/etc/a.toml'",

@@ -50,6 +50,7 @@ class RecordingPort final : private TransportHandler {
   Transport transport;
   std::function<void()> packet_callback = [] {};
   std::function<void()> timestamp_callback = [] {};
+  MonotonicTime next_timeout = MonotonicTime::max();
   std::vector<Packet> packets;
   std::map<TimestampToken, OscillatorTime> transmit_times;
 
@@ -66,7 +67,7 @@ class RecordingPort final : private TransportHandler {
     timestamp_callback();
   }
   void handle_timeout(Instant /*now*/) override {}
-  [[nodiscard]] MonotonicTime get_next_timeout() const override { return MonotonicTime::max(); }
+  [[nodiscard]] MonotonicTime get_next_timeout() const override { return next_timeout; }
 };
 
 /// The kernel enables receive timestamps asynchronously.

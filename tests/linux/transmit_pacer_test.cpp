@@ -63,5 +63,43 @@ TEST(TransmitPacer, ReportsTheMeasuredRateLessTheRequestsToParents) {
   EXPECT_NEAR(pacer.sample_server_rate(250ms).value(), 2000 - 4, 0.1);
 }
 
+TEST(TransmitPacer, SendsRequestsFirstAndPacketsToUnreachableClientsLast) {
+  TransmitPacer pacer(1);
+  const Endpoint unreachable{.event_port = 1};
+  for (const TimestampToken token : {1, 2}) {
+    ASSERT_TRUE(pacer.enqueue_packet({.destination = unreachable, .token = token}));
+    EXPECT_EQ(dequeue_token(pacer, 10ms * token), token);
+    EXPECT_EQ(dequeue_token(pacer, 10ms * token + TransmitPacer::kSlotTimeout), 0);
+  }
+  const auto expect_order = [&](const std::vector<TimestampToken>& tokens) {
+    ASSERT_TRUE(pacer.enqueue_packet({.destination = unreachable, .token = 3}));
+    ASSERT_TRUE(pacer.enqueue_packet({.token = 4}));
+    ASSERT_TRUE(pacer.enqueue_packet({.token = kClientTokenFlag}));
+    for (const TimestampToken token : tokens) {
+      EXPECT_EQ(dequeue_token(pacer, 1s), token);
+      pacer.release_slot(token, MonotonicTime{1s});
+    }
+  };
+  expect_order({kClientTokenFlag, 4, 3});
+  expect_order({kClientTokenFlag, 3, 4});
+}
+
+TEST(TransmitPacer, UnreachableClientsDoNotLowerTheMeasuredRate) {
+  TransmitPacer pacer(1);
+  MonotonicTime now;
+  for (int round = 0; round < 100; ++round) {
+    for (std::uint16_t token = 1; token <= 20; ++token) {
+      ASSERT_TRUE(pacer.enqueue_packet({.destination = {.event_port = token}, .token = token}));
+    }
+    while (const auto packet = pacer.dequeue_packet(now)) {
+      ASSERT_FALSE(pacer.dequeue_packet(now));
+      const bool is_reachable = packet->token > 10;
+      now += is_reachable ? 100us : TransmitPacer::kSlotTimeout;
+      if (is_reachable) pacer.release_slot(packet->token, now);
+    }
+  }
+  EXPECT_NEAR(pacer.sample_server_rate(250ms).value(), 10'000, 1);
+}
+
 }  // namespace
 }  // namespace synctree

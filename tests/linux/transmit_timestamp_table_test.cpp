@@ -26,7 +26,10 @@ TEST(TransmitTimestampTable, ReusesIdOfLostTimestampOnlyAfterTimeout) {
   EXPECT_EQ(table.take_token(0), 0);
   table.restart_counter();
   table.record_send(3, kNow + TransmitTimestampTable::kTimestampTimeout);
-  EXPECT_EQ(table.take_token(0), 3);
+  EXPECT_EQ(table.take_token(0), 0) << "packet 2 may still be in flight";
+  table.restart_counter();
+  table.record_send(4, kNow + 2 * TransmitTimestampTable::kTimestampTimeout);
+  EXPECT_EQ(table.take_token(0), 4);
 }
 
 RC_GTEST_PROP(TransmitTimestampTable, NeverReturnsTokenOfAnotherPacket, ()) {

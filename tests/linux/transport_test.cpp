@@ -63,6 +63,48 @@ TEST_F(TransportTest, MatchesTimestampsAfterFailureThatConsumesAnId) {
   expect_matched_timestamps(sender, receiver, 5);
 }
 
+TEST_F(TransportTest, MatchesTimestampsBesideSendsOnADeletedInterface) {
+  Endpoint unreachable = receiver.endpoint;
+  unreachable.interface_index = INT32_MAX;
+  const auto event_port = static_cast<std::uint16_t>(sender.endpoint.event_port + 2);
+  RecordingPort wildcard({.bind_endpoint = {kIpv4AnyAddress, event_port}});
+  for (RecordingPort* port : {&wildcard, &sender}) {
+    receiver.packets.clear();
+    for (TimestampToken token = 1; token <= 50; ++token) {
+      port->send_packet(unreachable, 1000 + token);
+      port->send_packet(receiver.endpoint, token);
+    }
+    expect_matched_timestamps(*port, receiver, 50);
+    EXPECT_EQ(port->transport.get_counters().send_failure_count, 50);
+  }
+}
+
+TEST_F(TransportTest, StampsNoPacketToAFailedDestinationUntilOneIsSent) {
+  const int socket = sender.transport.get_sockets().get_descriptor(Channel::kEvent);
+  set_socket_option(socket, SOL_SOCKET, SO_NO_CHECK, 1, "SO_NO_CHECK");
+  for (TimestampToken token = 1; token <= 5; ++token) {
+    set_socket_option(socket, SOL_UDP, UDP_SEGMENT, token <= 3 ? 1 : 0, "UDP_SEGMENT");
+    sender.transport.send_packet(
+        {receiver.endpoint, Channel::kEvent, std::array<std::uint8_t, 4>{}, token});
+    sender.transport.flush_packets();
+  }
+  ASSERT_TRUE(sender.poll_until([&] { return sender.transmit_times.contains(5); }));
+  EXPECT_EQ(sender.transmit_times.size(), 1);
+}
+
+TEST_F(TransportTest, FailedSendReleasesItsTimestampSlot) {
+  RecordingPort port(
+      {.bind_endpoint = make_loopback_endpoint(4), .transmit_timestamp_slot_count = 1});
+  Endpoint broadcast = receiver.endpoint;
+  std::fill_n(&broadcast.address[13], 3, 255);
+  for (TimestampToken token = 1; token <= 20; ++token) {
+    port.send_packet(broadcast, 1000 + token);
+    port.send_packet(receiver.endpoint, token);
+  }
+  port.transport.poll_sockets();
+  EXPECT_EQ(port.transport.get_counters().requested_transmit_timestamp_count, 20);
+}
+
 TEST_F(TransportTest, JoinsFollowUpToTheDelayRespOfItsClient) {
   expect_separate_general_datagrams(sender, receiver);
 }
@@ -166,6 +208,13 @@ TEST_F(TransportTest, SecondWorkerGroupCannotBindTheSamePort) {
   EXPECT_THAT(
       [&] { return PortSockets(config, Role::kRelay); },
       testing::ThrowsMessage<std::system_error>(testing::HasSubstr("cannot bind UDP port")));
+}
+
+TEST_F(TransportTest, WakesForATimeoutWithinALongPollInterval) {
+  RecordingPort port({.bind_endpoint = make_loopback_endpoint(4), .poll_interval = 50ms});
+  port.transport.poll_sockets();
+  port.next_timeout = port.transport.get_next_poll_time() - 50ms + to_period(kMinTimingLogInterval);
+  EXPECT_EQ(port.transport.get_next_poll_time(), port.next_timeout);
 }
 
 }  // namespace

@@ -18,6 +18,13 @@ class ClientIdentity : public ServerTest {
     deliver_message(make_source(udp_port, get_channel(message.type)), message);
   }
 
+  void deliver_on_interface(std::uint32_t interface_index, Message message,
+                            Endpoint source = make_endpoint(1)) {
+    message.source_port = kClientPort;
+    source.interface_index = interface_index;
+    deliver_message(source, message);
+  }
+
   void expect_destination_ports(std::uint16_t event_port, std::uint16_t general_port) const {
     EXPECT_GT(count_sent(MessageType::kSync), 0);
     for (const SentMessage& record : sent) {
@@ -45,11 +52,13 @@ TEST_F(ClientIdentity, StandardClientOnItsOwnPortPairIsServedThere) {
 }
 
 TEST_F(ClientIdentity, SynctreeClientIsServedOnItsTranslatedPorts) {
+  std::uint16_t sequence_id = 0;
   for (const SessionTlv session : {kActiveRadio, SessionTlv{}}) {
     for (const std::uint16_t general_port : {50'000, 52'000}) {
       sent.clear();
       deliver_from_port(general_port, make_signaling(NegotiationAction::kRequest, session));
-      deliver_from_port(general_port + 77, {.type = MessageType::kDelayReq});
+      deliver_from_port(general_port + 77,
+                        {.type = MessageType::kDelayReq, .sequence_id = ++sequence_id});
       run_for(1s);
       expect_destination_ports(general_port + 77, general_port);
       EXPECT_EQ(get_client_count(), 1);
@@ -106,6 +115,55 @@ TEST_F(ClientIdentity, RequestForAPreviousServerIdentityIsCancelledAndGranted) {
   ASSERT_EQ(sent.size(), 2);
   EXPECT_EQ(sent[0].message.negotiations.at(0).action, NegotiationAction::kCancel);
   EXPECT_EQ(sent[1].message.negotiations, make_signaling(NegotiationAction::kGrant).negotiations);
+}
+
+TEST_F(ClientIdentity, CopiesOnTwoInterfacesBelongToOneClient) {
+  for (const std::uint32_t interface_index : {1, 2}) {
+    deliver_on_interface(interface_index,
+                         make_signaling(NegotiationAction::kRequest, kActiveRadio));
+    deliver_on_interface(interface_index, {.type = MessageType::kDelayReq, .sequence_id = 1});
+  }
+  EXPECT_EQ(get_client_count(), 1);
+  EXPECT_EQ(count_sent(MessageType::kSync), 1);
+}
+
+TEST_F(ClientIdentity, TimingMessagesLeaveOnTheInterfaceOfDelayReq) {
+  for (const auto& session : {{kActiveRadio}, {SessionTlv{}}, kStandardClient}) {
+    server.cancel_grants();
+    const Message request = make_signaling(NegotiationAction::kRequest, session);
+    deliver_on_interface(1, request);
+    sent.clear();
+    deliver_on_interface(2, {.type = MessageType::kDelayReq});
+    deliver_on_interface(1, request);
+    run_for(1s);
+    EXPECT_GT(count_sent(MessageType::kSync), 0);
+    for (const SentMessage& record : sent) {
+      ASSERT_EQ(record.destination.interface_index,
+                record.message.type == MessageType::kSignaling ? 1 : 2);
+    }
+  }
+}
+
+TEST_F(ClientIdentity, LinkLocalAddressIsAnotherClientOnEachInterface) {
+  config.max_clients_per_address = 1;
+  config.allowed_networks = {{.prefix_length = 0}};
+  server.reconfigure(config);
+  for (const std::uint32_t interface_index : {1, 2}) {
+    deliver_on_interface(interface_index, make_signaling(NegotiationAction::kRequest),
+                         {{0xFE, 0x80}});
+  }
+  EXPECT_EQ(get_client_count(), 2);
+}
+
+TEST_F(ClientIdentity, AddressLimitCoversAllAddressesOfTheServer) {
+  config.max_clients_per_address = 2;
+  server.reconfigure(config);
+  Endpoint source = make_endpoint(1);
+  for (source.local_address_index = 1; source.local_address_index <= 3;
+       ++source.local_address_index) {
+    deliver_on_interface(1, make_signaling(NegotiationAction::kRequest), source);
+  }
+  EXPECT_EQ(get_client_count(), 2);
 }
 
 }  // namespace

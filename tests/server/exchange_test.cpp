@@ -139,14 +139,31 @@ TEST_F(ShortExchange, ReplyCarriesThePreviousTransmitTime) {
   EXPECT_EQ(reply.status, snapshot.status);
 }
 
-TEST_F(ShortExchange, StampsOnlyTheFirstReplyToADuplicatedRequest) {
+// A second reply could overtake the first, whose transmit time the client then pairs with it.
+TEST_F(ShortExchange, AnswersADuplicatedRequestOnce) {
+  request_grants(1, kActiveRadio);
+  EXPECT_NE(send_delay_req(1, 0xFFFF)->token, 0);
+  EXPECT_EQ(send_delay_req(1, 0xFFFF), nullptr);
+  EXPECT_NE(send_delay_req(1, 1)->token, 0);
+  EXPECT_EQ(send_delay_req(1, 0xFFFF), nullptr);
+  EXPECT_EQ(send_delay_req(1, 0)->token, 0) << "reordered";
+  EXPECT_EQ(send_delay_req(1, 0), nullptr);
+  EXPECT_NE(send_delay_req(1, 200)->token, 0);
+  EXPECT_EQ(send_delay_req(1, 1), nullptr);
+}
+
+TEST_F(ShortExchange, StampsALateDuplicateOnlyAfterTheClientHasRestarted) {
   request_grants(1, kActiveRadio);
   EXPECT_NE(send_delay_req(1, 5)->token, 0);
-  EXPECT_EQ(send_delay_req(1, 5)->token, 0);
   EXPECT_NE(send_delay_req(1, 6)->token, 0);
-  EXPECT_EQ(send_delay_req(1, 5)->token, 0);
-  run_for(2s);
-  EXPECT_NE(send_delay_req(1, 0)->token, 0) << "the client restarted";
+  for (const std::uint16_t sequence_id : {6, 5, 6}) {
+    run_for(3s);
+    request_grants(1, kActiveRadio);
+    EXPECT_EQ(send_delay_req(1, sequence_id)->token, 0);
+  }
+  signaling_sequence_id += 5000;
+  request_grants(1, kActiveRadio);
+  EXPECT_NE(send_delay_req(1, 0)->token, 0);
 }
 
 TEST_F(ShortExchange, ServesAPromotedClientBeforeItsRequestArrives) {

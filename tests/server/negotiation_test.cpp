@@ -221,8 +221,8 @@ TEST(ImplicitGrant, HasTheMeanRateOfRandomRequests) {
       Message request = make_probe(1);
       request.negotiations[0].log_interval = static_cast<std::int8_t>(-(trial % 4));
       harness.deliver_message(1, request);
+      std::uniform_real_distribution interval_s{0.0, 2.0 / rate_hz};
       const auto send_requests = [&](Duration duration) {
-        std::uniform_real_distribution interval_s{0.0, 2.0 / rate_hz};
         const Duration start_time = harness.now;
         while (harness.now < start_time + duration) {
           harness.send_delay_req(1, 0);

@@ -171,9 +171,21 @@ void check_reachable(const TomlTable& table, const Endpoint& parent, const Endpo
   }
 }
 
-void check_interface(const TomlTable& table, const std::string& name,
+void check_interface(const TomlTable& table, const ParentConfig& parent,
                      const RuntimeConfig& runtime) {
   const auto names = runtime.list_interface_names();
+  const std::string& name = parent.interface_name;
+  const IpAddress& source = runtime.bind_endpoint.address;
+  if (is_link_local(parent.endpoint.address)) {
+    if (name.empty()) table.throw_error("interface", "is required with a link-local address");
+  } else if ((names.empty() ? !name.empty() : names.size() > 1) && !is_unspecified(source) &&
+             get_address_family(source) == AF_INET6) {
+    // With a source address, Linux takes the interface of IPV6_PKTINFO as a mere preference.
+    table.throw_error(
+        "interface",
+        "cannot be enforced with a specific IPv6 network.address; set that to \"::\", "
+        "or set network.interface without network.extra_interfaces");
+  }
   if (name.empty() || names.empty() || std::ranges::count(names, name) > 0) return;
   table.throw_error(
       "interface",
@@ -192,7 +204,9 @@ std::vector<ParentConfig> read_parents(const TomlTable& root, const RuntimeConfi
     ParentConfig parent = read_parent(table);
     parent.rejected_clock_classes = read_rejected_clock_classes(root);
     check_reachable(table, parent.endpoint, runtime.bind_endpoint);
-    check_interface(table, parent.interface_name, runtime);
+    if (parent.interface_name.empty() && is_link_local(parent.endpoint.address))
+      parent.interface_name = runtime.interface_name;
+    check_interface(table, parent, runtime);
     for (std::size_t index = 0; index < parents.size(); ++index) {
       const std::string predicate = fmt::format("duplicates parent[{}]", index);
       if (parents[index].endpoint == parent.endpoint) table.throw_error("address", predicate);
@@ -287,7 +301,7 @@ void read_server(const TomlTable& table, DaemonConfig& config) {
     runtime.poll_interval = round_to_duration(*interval_ms * 1e6);
   }
   server.event_port = runtime.bind_endpoint.event_port;
-  server.max_reply_dither = std::max(kDitherRange - runtime.poll_interval, 0ns);
+  server.max_reply_dither = kDitherRange - std::min(runtime.poll_interval, kDefaultPollInterval);
 }
 
 void read_reference(const TomlTable& table, DaemonConfig& config) {

@@ -21,6 +21,7 @@ Grantee* GrantTable::find_grantee(const Endpoint& endpoint, ClockIdentity identi
   const auto end = by_endpoint_.end(bucket_index);
   const auto match = std::find_if(by_endpoint_.begin(bucket_index), end, [&](const Slot& slot) {
     return slot.grantee.identity.clock_identity == identity &&
+           slot.grantee.endpoint.local_address_index == endpoint.local_address_index &&
            AddressEqual{}(slot.grantee.endpoint, endpoint);
   });
   return match == end ? nullptr : &match->grantee;

@@ -21,6 +21,7 @@ class GrantTable {
   explicit GrantTable(std::uint64_t hash_seed);
 
   /// A client is an address and a clock identity. Its UDP ports may be ephemeral or translated.
+  /// It has separate grants at each address of the server, which it may list as separate parents.
   [[nodiscard]] Grantee* find_grantee(const Endpoint& endpoint, ClockIdentity identity);
   [[nodiscard]] std::size_t count_at_address(const Endpoint& endpoint) const {
     return by_endpoint_.count(endpoint);
@@ -87,17 +88,17 @@ class GrantTable {
   };
   // NOLINTEND(readability-identifier-naming)
 
-  static Endpoint remove_port(Endpoint endpoint) {
-    endpoint.event_port = 0;
-    return endpoint;
+  static Endpoint get_host(const Endpoint& endpoint) {
+    return {
+        .address = endpoint.address, .event_port = 0, .interface_index = endpoint.get_scope_id()};
   }
   struct AddressHash {
     EndpointHash hash;
-    std::uint64_t operator()(const Endpoint& endpoint) const { return hash(remove_port(endpoint)); }
+    std::uint64_t operator()(const Endpoint& endpoint) const { return hash(get_host(endpoint)); }
   };
   struct AddressEqual {
     bool operator()(const Endpoint& left, const Endpoint& right) const {
-      return remove_port(left) == remove_port(right);
+      return get_host(left) == get_host(right);
     }
   };
 

@@ -72,17 +72,6 @@ bool Grantee::try_acquire_reply(MonotonicTime now) {
          request_limiter.try_acquire(now, period / kRateTolerance, kBurstCount);
 }
 
-bool Grantee::advance_request_sequence(MonotonicTime now, std::uint16_t sequence_id) {
-  // A client matches replies for up to 2 s, which is 256 requests at the highest rate.
-  constexpr std::uint16_t kDuplicateWindowSize = 256;
-  constexpr Duration kDuplicateTimeout = 2s;
-  const auto lag = static_cast<std::uint16_t>(request_sequence_id - sequence_id);
-  if (lag <= kDuplicateWindowSize && now < request_time + kDuplicateTimeout) return false;
-  request_sequence_id = sequence_id;
-  request_time = now;
-  return true;
-}
-
 bool Grantee::align_sync(MonotonicTime now) {
   // IEEE 1588 keeps 90% of the intervals within 30% of the period. Here, a Sync is at most 8/32 of
   // a period early, and a request moves the schedule by 1/32.

@@ -7,6 +7,7 @@
 #include "core/packet.hpp"
 #include "core/rate_limiter.hpp"
 #include "ptp/server/request_rate_meter.hpp"
+#include "ptp/server/request_window.hpp"
 #include "ptp/wire/message.hpp"
 
 namespace synctree {
@@ -39,11 +40,11 @@ struct Grantee {
   static constexpr RemoteTime kNoTransmitTime = RemoteTime::min();
 
   Endpoint endpoint;
-  std::uint16_t event_port = 0;           ///< Of the newest Delay_Req if a NAT may set it, or zero.
-  std::optional<SessionTlv> session;      ///< Absent for a standard client.
-  std::uint16_t request_sequence_id = 0;  ///< Of the newest Delay_Req.
-  std::uint16_t timestamp_credit = 0;     ///< Maintained by `TimestampBudget`.
-  bool needs_follow_up = false;           ///< For the next stamped short-exchange reply.
+  std::uint16_t event_port = 0;       ///< Of the newest Delay_Req if a NAT may set it, or zero.
+  std::optional<SessionTlv> session;  ///< Absent for a standard client.
+  [[no_unique_address]] RequestWindow request_window;
+  std::uint16_t timestamp_credit = 0;  ///< Maintained by `TimestampBudget`.
+  bool needs_follow_up = false;        ///< For the next stamped short-exchange reply.
   bool is_acquiring = false;  ///< `Message::synchronization_uncertain` of the last Delay_Req.
   [[no_unique_address]] PortIdentity identity;
   std::uint16_t reply_sequence_id = 0;
@@ -102,8 +103,6 @@ struct Grantee {
   [[nodiscard]] Duration compute_sync_period(MonotonicTime now) const;
   /// Returns whether the Delay_Resp grant and its rate limit allow another reply.
   [[nodiscard]] bool try_acquire_reply(MonotonicTime now);
-  /// Records the newest Delay_Req. Returns false for a repeated or reordered `sequence_id`.
-  [[nodiscard]] bool advance_request_sequence(MonotonicTime now, std::uint16_t sequence_id);
   /// Call on a Delay_Req. Moves the Sync schedule one step towards the phase of the requests.
   /// Returns true, and advances the schedule, if the next Sync is to be sent now.
   [[nodiscard]] bool align_sync(MonotonicTime now);

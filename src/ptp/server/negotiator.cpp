@@ -30,6 +30,9 @@ constexpr std::chrono::seconds kFirstGrantDuration = 300s;
 constexpr std::chrono::seconds kFirstOneWayGrantDuration = 60s;
 /// Implicit grants last this much longer than an Announce period.
 constexpr Duration kImplicitGrantMargin = 2s;
+/// With ECMP, Signaling can arrive on another interface than Delay_Req. It redirects the timing
+/// messages only after this time without a Delay_Req.
+constexpr Duration kEventInterfaceTimeout = 4s;
 /// Where the ephemeral range of Linux starts. That of Windows and BSD lies within it or above it.
 constexpr std::uint16_t kFirstEphemeralPort = 32'768;
 
@@ -48,6 +51,12 @@ bool is_reordered(MonotonicTime now, const Grantee& grantee, const Message& mess
   const auto lag = static_cast<std::uint16_t>(grantee.signaling_sequence_id - message.sequence_id);
   return grantee.session && lag > 0 && lag <= kReorderWindowSize &&
          now < grantee.signaling_time + kReorderTimeout;
+}
+
+/// A synctree client draws its first sequenceId at random.
+bool has_restarted(const Grantee& grantee, const Message& message) {
+  return std::abs(static_cast<std::int16_t>(message.sequence_id - grantee.signaling_sequence_id)) >
+         kReorderWindowSize;
 }
 
 bool has_action(const Message& message, NegotiationAction action) {
@@ -136,7 +145,10 @@ void Negotiator::handle_signaling(MonotonicTime now, const Endpoint& source,
   if (grantee == nullptr) {
     handle_new_client(now, client, message, response);
   } else {
-    grantee->endpoint = client;
+    const Endpoint previous = std::exchange(grantee->endpoint, client);
+    if (now < grantee->request_time + kEventInterfaceTimeout) {
+      grantee->endpoint.interface_index = previous.interface_index;
+    }
     grantee->identity = message.source_port;
     handle_grantee(now, message, *grantee, response);
   }
@@ -235,6 +247,7 @@ void Negotiator::negotiate(MonotonicTime now, const Message& message, Grantee& g
       contains_address(admission_.get_config().relay_networks, grantee.endpoint.address);
   grantee.receive_time = now;
   grantee.signaling_time = now;
+  if (has_restarted(grantee, message)) grantee.request_window = {};
   grantee.signaling_sequence_id = message.sequence_id;
   for (NegotiationTlv negotiation : message.negotiations) {
     if (negotiation.message_type != MessageType::kAnnounce) {

@@ -15,6 +15,7 @@ struct PendingReply {
   OscillatorTime receive_time;
   Duration correction{};  ///< The correctionField of the request.
   SyncToken token;
+  bool may_be_stamped = false;
 
   friend bool operator>(const PendingReply& left, const PendingReply& right) {
     return left.due_time > right.due_time;

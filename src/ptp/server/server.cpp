@@ -92,6 +92,15 @@ void Server::handle_delay_req(Instant instant, const IncomingPacket& packet,
   if (!packet.receive_time || !snapshot_.can_serve(*packet.receive_time)) return;
   const Duration request_age = instant.oscillator - *packet.receive_time;
   if (request_age > kMaxRoundTrip || !grantee->try_acquire_reply(now)) return;
+  const RequestOrder order =
+      grantee->uses_short_exchange()
+          ? grantee->request_window.add_request(now, request.sequence_id, grantee->request_time)
+          : RequestOrder::kNewest;
+  if (order == RequestOrder::kDuplicate) return;
+  if (order == RequestOrder::kNewest) {
+    grantee->request_time = now;
+    grantee->endpoint.interface_index = packet.source.interface_index;
+  }
   ++reply_count_;
   if (!grantee->uses_short_exchange()) {
     transmitter_.send_delay_resp(*grantee, request, *packet.receive_time,
@@ -106,7 +115,8 @@ void Server::handle_delay_req(Instant instant, const IncomingPacket& packet,
       now - request_age + draw_dither(admission_.get_config().max_reply_dither),
       *packet.receive_time,
       request.get_correction(),
-      {grantee->slot_index, grantee->generation, request.sequence_id}};
+      {grantee->slot_index, grantee->generation, request.sequence_id},
+      order == RequestOrder::kNewest};
   if (reply.due_time <= now) {
     send_short_reply(instant, reply);
   } else {
@@ -121,11 +131,8 @@ void Server::send_short_reply(Instant now, const PendingReply& reply) {
     return;
   }
   grantee->needs_follow_up |= reply.token.sequence_id % kShortFollowUpPeriod == 0;
-  // Only the first reply with a sequenceId is stamped. The transmit time of a second one, paired
-  // with the client's receive time of the first, would give a delay below the true delay.
   const bool is_stamped =
-      grantee->advance_request_sequence(now.monotonic, reply.token.sequence_id) &&
-      timestamp_budget_.try_acquire(now.monotonic, *grantee);
+      reply.may_be_stamped && timestamp_budget_.try_acquire(now.monotonic, *grantee);
   transmitter_.send_short_reply(*grantee, reply, admission_.should_drain(now.monotonic, *grantee),
                                 is_stamped);
 }
