@@ -10,15 +10,21 @@ groups:
         annotations:
           summary: "{{ $labels.node }} is the cause of an incident; {{ $value }} radios are not locked"
       - alert: SynctreeLinkUnusable
-        expr: max by (node) (synctree_fleet_incident_radios{severity="warning"})
+        expr: max by (node) (synctree_fleet_incident_radios{cause="source_unusable"})
         for: 15m
         labels: { severity: warning }
         annotations: { summary: "{{ $labels.node }} cannot use a parent that is healthy" }
+      - alert: SynctreeNodeWarning
+        expr: >-
+          max by (node, cause) (synctree_fleet_incident_radios{cause=~"reference_unusable|unplanned"})
+        for: 15m
+        labels: { severity: warning }
+        annotations: { summary: "{{ $labels.node }}: {{ $labels.cause }}; see synctree-fleet status" }
       - alert: SynctreeNodesUnmonitored
         expr: sum(synctree_fleet_nodes{state="unmonitored"}) > 0
         for: 2m
         labels: { severity: warning }
-        annotations: { summary: "{{ $value }} planned nodes are not scrape targets" }
+        annotations: { summary: "{{ $value }} planned nodes have no recent scrape" }
       - alert: SynctreeFleetDown
         expr: absent(synctree_fleet_nodes)
         for: 1m

@@ -22,7 +22,7 @@ from synctree_fleet.installation import DATA_DIRECTORY
 from synctree_fleet.lab_fleet import run_lab_fleet, run_process, wait_for_log
 from synctree_fleet.plan import Plan, create_plan
 from synctree_fleet.plan_output import write_plan
-from synctree_fleet.prometheus_config import SCRAPE_INTERVAL_S, write_prometheus_config
+from synctree_fleet.prometheus_config import SCRAPE_INTERVAL_S, format_prometheus_config
 
 from make_inventory import format_inventory
 
@@ -166,10 +166,9 @@ def run_benchmark(directory: Path, radio_scale: float) -> None:
     fleet = MockFleet(plan, record_series(directory / "sample"))
     address = f"127.{random.randint(128, 254)}.{random.randint(0, 255)}.1"
     page_endpoint, prometheus_endpoint = f"{address}:9320", f"{address}:9321"
-    write_prometheus_config(plan, page_endpoint)
     (directory / "prometheus/targets.json").write_text(json.dumps(fleet.start_server(address)))
     config_path = directory / "prometheus/prometheus.yml"
-    config = yaml.safe_load(config_path.read_text())
+    config = yaml.safe_load(format_prometheus_config(page_endpoint))
     config["scrape_configs"][0]["honor_labels"] = True
     config_path.write_text(yaml.safe_dump(config))
     command = [

@@ -1,7 +1,12 @@
-// The fleet page. The URL's fragment holds the view: `time`, `node` and `search`.
+// The fleet page. The URL's fragment holds the view: `time`, `node`, `search` and `limit`.
 "use strict";
 
 const REFRESH_INTERVAL_MS = 3000;
+// Without a reply for this long, the page is marked as outdated while the request continues.
+const REPLY_TIMEOUT_MS = 8000;
+const REQUEST_TIMEOUT_MS = 100000;
+const LIMIT_FACTOR = 10;
+const MAX_LIMIT = 1000000;
 const INPUT_DELAY_MS = 150;
 const HISTORY_DURATION_S = 3600;
 const STATE_COLORS = { down: "stopped", unmonitored: "free-running" };
@@ -9,7 +14,10 @@ const STATE_COLORS = { down: "stopped", unmonitored: "free-running" };
 const slider = document.getElementById("time-slider");
 const searchInput = document.getElementById("search");
 let refreshTimer;
+let replyTimer;
 let requestController;
+let historyRequest;
+let shownSeconds;
 let presentSeconds = Date.now() / 1000; // The server's, from its first reply on.
 
 function getView() {
@@ -49,6 +57,15 @@ function createOmissionNote(totalCount, shownCount) {
   return createElement("small", {}, `and ${formatCount(totalCount - shownCount)} more`);
 }
 
+/** Returns a link that lengthens the lists, if this one is incomplete. */
+function createLimitLink(totalCount, shownCount) {
+  if (totalCount <= shownCount) return "";
+  const limit = Math.min(LIMIT_FACTOR * shownCount, MAX_LIMIT);
+  const count = limit < totalCount ? `${formatCount(limit)} of` : "all";
+  const attributes = { href: formatView({ limit }), class: "limit-link", "data-key": "limit" };
+  return createElement("a", attributes, `Show ${count} ${formatCount(totalCount)}`);
+}
+
 /** Replaces content, and keeps the focus, scroll position and open state by `data-key`. */
 function updateContent(id, ...children) {
   const container = document.getElementById(id);
@@ -75,8 +92,14 @@ function showVerdict(className, text, warnings) {
   updateContent("warnings", ...warnings.map((warning) => createElement("li", {}, warning)));
 }
 
+function showFailure(verdict, ...description) {
+  showVerdict("void", verdict, [createElement("span", {}, ...description)]);
+  setContent("snapshot-time", shownSeconds ? `Last data: ${formatUtc(shownSeconds)}` : "");
+  document.querySelector("main").className = "outdated";
+}
+
 function renderSummary(status) {
-  const warnings = [];
+  const warnings = [...status.notices, ...status.draining.map((name) => `${name} is draining.`)];
   if (status.unmonitored_count > 0) {
     const nodes = formatNounCount(status.unmonitored_count, "node");
     warnings.push(`Prometheus has no data for ${nodes} at this time.`);
@@ -84,7 +107,7 @@ function renderSummary(status) {
   if (status.incident_count > 0) {
     showVerdict("fail", formatNounCount(status.incident_count, "incident"), warnings);
   } else {
-    showVerdict(...(warnings.length > 0 ? ["void", "No data"] : ["pass", "Healthy"]), warnings);
+    showVerdict(...(status.unmonitored_count > 0 ? ["void", "No data"] : ["pass", "Healthy"]), warnings);
   }
   const mode = getView().has("time") ? "Past" : "Live";
   setContent("snapshot-time", `${mode}: ${formatUtc(status.time_s)}`);
@@ -114,7 +137,7 @@ function createRadioList(incident, kind, description) {
     { "data-key": `${kind} ${incident.node}` },
     createElement("summary", { "data-key": "summary" }, text),
     ...names.map((name) => createNodeLink(name)),
-    createOmissionNote(count, names.length),
+    createLimitLink(count, names.length),
   );
 }
 
@@ -128,12 +151,16 @@ function renderIncidents({ incidents, incident_count: incidentCount }) {
       createRadioList(incident, "degraded", "locked, with a path lost"),
     ),
   );
-  const note = incidentCount === 0 ? "None." : createOmissionNote(incidentCount, items.length);
+  const note = incidentCount === 0 ? "None." : createLimitLink(incidentCount, items.length);
   updateContent("incidents", ...items, note);
 }
 
 function createNodeRow(node) {
-  const details = [node.role, node.reason];
+  const details = [node.role, node.reason, ...node.alarms, node.draining && "draining"];
+  if (!node.parent_in_plan) details.push(`follows ${node.parent}, not in the plan`);
+  if (node.parent === null && node.role !== "grandmaster") {
+    details.push(node.state === "locked" ? "on its own receiver" : "listed by its planned parent");
+  }
   if (node.bound_ns !== null) details.push(`bound ${formatNanoseconds(node.bound_ns)}`);
   if (node.child_count > 0) details.push(formatNounCount(node.child_count, "client"));
   return createElement(
@@ -150,7 +177,7 @@ function createNodeList({ nodes, count }, key) {
     "ul",
     { class: "scrollable", "data-key": key },
     ...nodes.map((node) => createElement("li", {}, createNodeRow(node))),
-    createElement("li", {}, createOmissionNote(count, nodes.length)),
+    createElement("li", {}, createLimitLink(count, nodes.length)),
   );
 }
 
@@ -189,26 +216,50 @@ function renderRadios({ radios, phase_budget_ns: phaseBudget }) {
   updateContent("radios", table, createOmissionNote(radios.count, rows.length));
 }
 
-function renderHistory(history, shownSeconds) {
-  const toPoints = (series) => series.map(([seconds, value]) => [seconds - history.start_s, value]);
-  const formatAge = (seconds) => `${Math.round((seconds - HISTORY_DURATION_S) / 6) / 10} min`;
-  const xAxis = createLinearAxis("time", HISTORY_DURATION_S, formatAge, 1200);
-  const values = [...history.unlocked_radios, ...history.incidents].map(([, value]) => value);
-  const yAxis = createLinearAxis("count", Math.max(1, ...values), formatCount, 1);
-  const chart = new Chart("history-chart", 160, xAxis, yAxis);
-  const radioPoints = toPoints(history.unlocked_radios);
-  chart.drawSeries({ label: "radios not locked", color: "holdover", points: radioPoints });
-  chart.drawSeries({ label: "incidents", color: "fail", points: toPoints(history.incidents) });
-  chart.drawVerticalLine(chart.toX(Math.max(0, shownSeconds - history.start_s)), "event-start");
-  if (values.length === 0) setContent("history-chart", "Prometheus has not scraped this server.");
-  else if (!chart.container.matches(":focus-within")) chart.attachToPage();
+/** Returns a point for each step. One without data has no value, which interrupts the line. */
+function listHistoryPoints(history, key) {
+  const values = new Map(history[key]);
+  return Array.from({ length: HISTORY_DURATION_S / history.step_s + 1 }, (_, index) => [
+    index * history.step_s,
+    values.get(history.start_s + index * history.step_s),
+  ]);
 }
 
-async function fetchJson(url, signal) {
+function renderHistory(history) {
+  const series = [
+    ["unmonitored_nodes", "nodes without data", "free-running"],
+    ["unlocked_radios", "radios not locked", "holdover"],
+    ["incidents", "incidents", "fail"],
+  ];
+  const formatAge = (seconds) => `${Math.round((seconds - HISTORY_DURATION_S) / 6) / 10} min`;
+  const xAxis = createLinearAxis("time", HISTORY_DURATION_S, formatAge, 1200);
+  const values = series.flatMap(([key]) => history[key]).map(([, value]) => value);
+  const yAxis = createLinearAxis("count", Math.max(1, ...values), formatCount, 1);
+  const chart = new Chart("history-chart", 160, xAxis, yAxis);
+  for (const [key, label, color] of series) {
+    chart.drawSeries({ label, color, points: listHistoryPoints(history, key) });
+  }
+  chart.drawVerticalLine(chart.toX(Math.max(0, shownSeconds - history.start_s)), "event-start");
+  if (values.length === 0) setContent("history-chart", "Prometheus has not scraped this server.");
+  else chart.attachToPage();
+}
+
+/** The `cause` of an error from the server is its HTTP status. */
+async function fetchJson(url, ...signals) {
+  const signal = AbortSignal.any([...signals, AbortSignal.timeout(REQUEST_TIMEOUT_MS)]);
   const response = await fetch(url, { signal });
-  const body = await response.json();
-  if (!response.ok) throw new Error(body.error);
-  return body;
+  if (response.ok) return response.json();
+  // A reverse proxy does not answer in JSON.
+  const body = await response.json().catch(() => ({ error: `HTTP status ${response.status}` }));
+  throw new Error(body.error, { cause: response.status });
+}
+
+/** The status does not wait for the history, which the server cannot answer from its cache. */
+function refreshHistory() {
+  historyRequest ??= fetchJson("api/history")
+    .then(renderHistory)
+    .catch((error) => setContent("history-chart", `No history: ${error.message}`))
+    .finally(() => (historyRequest = undefined));
 }
 
 function scheduleRefresh(delayMs) {
@@ -223,21 +274,29 @@ async function refreshPage() {
   const view = getView();
   searchInput.value = view.get("search") ?? "";
   document.getElementById("live-button").disabled = !view.has("time");
+  replyTimer ??= setTimeout(
+    () => showFailure("No data", "The page is out of date: the server does not answer."),
+    REPLY_TIMEOUT_MS,
+  );
   try {
-    const urls = [`api/status?${view}`, "api/history"];
-    const [status, history] = await Promise.all(urls.map((url) => fetchJson(url, signal)));
-    presentSeconds = status.present_s;
-    if (!view.has("time")) slider.value = 0;
-    else if (document.activeElement !== slider) slider.value = status.time_s - presentSeconds;
+    const status = await fetchJson(`api/status?${view}`, signal);
+    [presentSeconds, shownSeconds] = [status.present_s, status.time_s];
+    slider.value = view.has("time") ? view.get("time") - presentSeconds : 0;
     slider.setAttribute("aria-valuetext", formatUtc(status.time_s));
     for (const render of [renderSummary, renderIncidents, renderTree, renderRadios]) render(status);
-    renderHistory(history, status.time_s);
     document.querySelector("main").className = "";
+    refreshHistory();
   } catch (error) {
     if (signal.aborted) return;
-    showVerdict("void", "No data", [`The page is out of date: ${error.message}`]);
-    document.querySelector("main").className = "outdated";
+    if (error.cause === 400 || error.cause === 404) {
+      const link = createElement("a", { href: "#", "data-key": "reset" }, "Show the live fleet");
+      showFailure("Bad link", `The link is not valid: ${error.message}. `, link);
+    } else {
+      showFailure("No data", `The page is out of date: ${error.message}`);
+    }
   }
+  clearTimeout(replyTimer);
+  replyTimer = undefined;
   scheduleRefresh(REFRESH_INTERVAL_MS);
 }
 
@@ -258,7 +317,7 @@ document.getElementById("live-button").addEventListener("click", () => {
   slider.focus();
 });
 document.querySelector("main").addEventListener("click", (event) => {
-  if (event.target.matches("a")) document.getElementById("tree-heading").focus();
+  if (event.target.matches("a:not(.limit-link)")) document.getElementById("tree-heading").focus();
 });
 window.addEventListener("hashchange", () => scheduleRefresh(0));
 window.addEventListener("resize", () => scheduleRefresh(INPUT_DELAY_MS));

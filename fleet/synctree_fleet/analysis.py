@@ -66,7 +66,7 @@ class Analysis:
         return (
             route is not None
             and route.path[0] == radio.parents[0]
-            and self.router.is_preferred(route)
+            and self.router.has_best_rank(route)
         )
 
     def add_to_cohort(self, group: RadioGroup) -> None:
@@ -149,7 +149,7 @@ class Analysis:
     def describe_path(self, radio: Node, parent_name: str) -> Table:
         key = parent_name, radio.class_key
         if key not in self.path_descriptions:
-            path, _, bound_ns = self.router.extend_route(radio, parent_name, self.router.routes)
+            path, _, bound_ns, _ = self.router.extend_route(radio, parent_name, self.router.routes)
             self.path_descriptions[key] = {"path": path, "bound_ns": math.ceil(bound_ns)}
         return self.path_descriptions[key]
 
@@ -216,7 +216,7 @@ class Analysis:
 
     def build_report(self) -> Table:
         report: Table = {"version": 1, "findings": self.findings, "rollout": self.compute_rollout()}
-        report |= {"grandmasters": {}, "relays": {}, "radios": {}}
+        report |= {"notices": [], "grandmasters": {}, "relays": {}, "radios": {}}
         for name, node in self.router.servers.items():
             report[node.role + "s"][name] = self.describe_server(node)
         for cohort in self.cohorts.values():

@@ -3,6 +3,7 @@
 import functools
 import math
 import operator
+import statistics
 from pathlib import Path
 from typing import NamedTuple
 
@@ -13,10 +14,21 @@ from .inventory import Node
 # A typical distance of a survey's result from the true round trip; see docs/fleet.md.
 SURVEY_SLACK_NS = 120
 FIBRE_DELAY_PPM_PER_KELVIN = 8
+MAX_COOLING_KELVIN = 200
 # Candidate numbers of exchanges between two packets that narrow the bound.
 EXCHANGE_COUNTS = sorted({round(2 ** (exponent / 2)) for exponent in range(2, 33)})
 # The bound peaks in the longest gap, not in the mean one. This share of gaps exceeds the predicted.
 GAP_EXCEEDANCE_PROBABILITY = 1e-5
+# This share of bursts lasts longer than the predicted one.
+BURST_EXCEEDANCE_PROBABILITY = 1e-3
+# The bytes of an event message to which `ns_per_byte` applies.
+EVENT_PADDING_SIZE = 368 - 44
+MAX_KERNEL_LATENCY_NS = 540
+# Stands for the delay of a lost packet.
+MAX_DELAY_NS = 1e12
+
+# The extra delay of each route, and the share of sent packets that arrive with at most that.
+RouteMix = list[tuple[float, float]]
 
 
 class Budget(NamedTuple):
@@ -34,7 +46,8 @@ class Budget(NamedTuple):
 
 @functools.cache
 def read_trace(path: str) -> list[float]:
-    delays_ns = list(map(float, read_text_file(Path(path)).split()))
+    lines = map(str.strip, read_text_file(Path(path)).split("\n"))
+    delays_ns = [float(line) for line in lines if line and not line.startswith("#")]
     floor_ns = min(delays_ns)
     return [delay_ns - floor_ns for delay_ns in delays_ns]
 
@@ -82,7 +95,8 @@ def compute_jitter_quantile_ns(jitter: Table, probability: float) -> float:
             log_quantile = (math.log(probability) + math.lgamma(shape + 1)) / shape
             return jitter["scale_ns"] * math.exp(log_quantile)
         case "uniform":
-            return get_upper_end(jitter["range_ns"]) * probability
+            low_ns, high_ns = get_lower_end(jitter["range_ns"]), get_upper_end(jitter["range_ns"])
+            return low_ns + (high_ns - low_ns) * probability
         case "priority" | "fifo":
             return compute_switch_quantile_ns(jitter, probability)
         case "slotted":
@@ -93,10 +107,24 @@ def compute_jitter_quantile_ns(jitter: Table, probability: float) -> float:
     return 0
 
 
-def compute_peak_delays_ns(jitter: Table, rate_hz: float) -> list[float]:
+def compute_delay_quantile_ns(jitter: Table, routes: RouteMix, probability: float) -> float:
+    """Adds `ecmp_ns` and loss to the jitter: only the packets of the shortest routes count."""
+    return min(
+        (
+            extra_ns + compute_jitter_quantile_ns(jitter, probability / share)
+            for extra_ns, share in routes
+            if probability < share
+        ),
+        default=MAX_DELAY_NS,
+    )
+
+
+def compute_peak_delays_ns(jitter: Table, routes: RouteMix, rate_hz: float) -> list[float]:
     """For each of EXCHANGE_COUNTS, returns the peak of the lowest delay in that many exchanges."""
     delays_ns = [
-        compute_jitter_quantile_ns(jitter, 1 - GAP_EXCEEDANCE_PROBABILITY ** (1 / exchange_count))
+        compute_delay_quantile_ns(
+            jitter, routes, 1 - GAP_EXCEEDANCE_PROBABILITY ** (1 / exchange_count)
+        )
         for exchange_count in EXCHANGE_COUNTS
     ]
     if jitter.get("model") != "trace":
@@ -107,20 +135,50 @@ def compute_peak_delays_ns(jitter: Table, rate_hz: float) -> list[float]:
     return [max(delay_ns, 2 * minimum_ns) for delay_ns, minimum_ns in zip(delays_ns, minima_ns)]
 
 
+def get_lower_end(value: float | list[float]) -> float:
+    return value[0] if isinstance(value, list) else value
+
+
 def get_upper_end(value: float | list[float]) -> float:
     return value[-1] if isinstance(value, list) else value
 
 
-def compute_burst_duration_s(burst: Table) -> float:
-    """Returns the 99.9th percentile of the time for which the burst is on."""
-    period = burst.get("on_s")
-    if period is None:
-        return math.inf
+def compute_period_s(period: Table, exceedance_probability: float) -> float:
+    """Returns a quantile of a burst's `on_s` or `off_s`."""
     if period["model"] == "pareto":
-        duration_s = period["min"] * 1000 ** min(1 / period["shape"], 10)
+        duration_s = period["min"] / exceedance_probability ** min(1 / period["shape"], 10)
     else:
-        duration_s = period.get("min", 0) + period["mean"] * math.log(1000)
+        duration_s = period.get("min", 0) - period["mean"] * math.log(exceedance_probability)
     return min(duration_s, period.get("max", math.inf))
+
+
+def compute_burst_duration_s(burst: Table, gap_s: float) -> float:
+    """Returns the longest time for which the burst delays every packet that narrows the bound.
+
+    `gap_s` is the mean time between such packets. A pause without one does not end the burst.
+    """
+    if "on_s" not in burst:
+        return math.inf
+    probabilities = [(index + 0.5) / 200 for index in range(200)]
+    bursts_s = [compute_period_s(burst["on_s"], probability) for probability in probabilities]
+    pauses_s = [compute_period_s(burst["off_s"], probability) for probability in probabilities]
+    miss_ratios = [math.exp(-pause_s / gap_s) for pause_s in pauses_s]
+    miss_ratio = statistics.fmean(miss_ratios)
+    longest_s = compute_period_s(burst["on_s"], BURST_EXCEEDANCE_PROBABILITY)
+    if miss_ratio <= BURST_EXCEEDANCE_PROBABILITY:
+        return longest_s
+    if miss_ratio == 1:
+        return math.inf
+    further_count = math.log(BURST_EXCEEDANCE_PROBABILITY, miss_ratio) - 1
+    cycle_s = statistics.fmean(bursts_s) + statistics.fmean(pauses_s, miss_ratios)
+    # The longest burst and the longest series of bursts seldom coincide.
+    return math.hypot(longest_s, further_count * cycle_s)
+
+
+def list_burst_names(node: Node, parent: Node) -> tuple[str, ...]:
+    """The link between two nodes that list each other has the bursts of both."""
+    names = parent.burst_down, parent.burst_up
+    return (*names, node.burst_down, node.burst_up) if node.name in parent.parents else names
 
 
 class BudgetModel:
@@ -140,20 +198,28 @@ class BudgetModel:
         return link._replace(asymmetry_ns=min(link.asymmetry_ns, limit_ns))
 
     def get_link_budget(self, node: Node, parent: Node) -> Budget:
-        key = (node.class_key, parent.oscillator, parent.burst_down, parent.burst_up)
+        key = (node.class_key, parent.oscillator, list_burst_names(node, parent))
         if key not in self.link_budgets:
             self.link_budgets[key] = self.compute_link_budget(node, parent)
         return self.link_budgets[key]
 
-    def compute_path_terms_ns(self, link: Table) -> tuple[float, float]:
-        """Returns the asymmetry and half the slack, for the longest link of the class."""
+    def get_min_link_bound_ns(self, node: Node) -> float:
+        """Returns a lower estimate of what the shortest link of the class adds, without queues."""
+        link = self.classes.document["link"][node.link]
+        if node.gnss_error_ns and "max_asymmetry_change_ns" in link.get("declared", {}):
+            return 0
+        return sum(self.compute_path_terms_ns(link, get_lower_end(link.get("floor_ns", 0))))
+
+    def compute_path_terms_ns(self, link: Table, floor_ns: float) -> tuple[float, float]:
+        """Returns the asymmetry and half the slack of a link of the class."""
         declared = link.get("declared", {})
-        round_trip_ns = 2 * get_upper_end(link.get("floor_ns", 0))
+        round_trip_ns = 2 * (floor_ns + EVENT_PADDING_SIZE * link.get("ns_per_byte", 0))
         if "max_asymmetry_ns" not in declared:
             return max(round_trip_ns, declared.get("min_round_trip_ns", 0)) / 2, 0
         if "floor_window_s" in declared:
             slack_ns = self.classes.document.get("round_trip_slack_ns", SURVEY_SLACK_NS)
-            slack_ns += self.cooling_ratio * round_trip_ns
+            slack_ratio = self.classes.document.get("round_trip_slack_ppm", 0) * 1e-6
+            slack_ns += max(self.cooling_ratio, slack_ratio) * round_trip_ns
         else:
             slack_ns = max(0, round_trip_ns - declared["min_round_trip_ns"])
         return declared["max_asymmetry_ns"], slack_ns / 2
@@ -161,7 +227,10 @@ class BudgetModel:
     def compute_link_budget(self, node: Node, parent: Node) -> Budget:
         classes = self.classes
         link = classes.document["link"][node.link]
-        asymmetry_ns, slack_ns = self.compute_path_terms_ns(link)
+        floor_ns = get_upper_end(link.get("floor_ns", 0))
+        if classes.document["timestamping"] == "kernel":
+            floor_ns += MAX_KERNEL_LATENCY_NS
+        asymmetry_ns, slack_ns = self.compute_path_terms_ns(link, floor_ns)
         timestamp_ns = 2 * classes.max_timestamp_error_ns
         oscillators = [classes.get_oscillator_limits(end.oscillator) for end in (node, parent)]
         drift_ppb_per_s = sum(limits["max_drift_ppb_per_s"] for limits in oscillators)
@@ -175,16 +244,30 @@ class BudgetModel:
 
         rate_hz = classes.get_rate_hz(node.role)
         growths_ns = [compute_growth_ns(count / rate_hz) for count in EXCHANGE_COUNTS]
+        extra_delays_ns = sorted([0, *link.get("ecmp_ns", [])])
+        # An exchange needs a packet and its transmit timestamp in each direction.
+        timestamp_loss = classes.document.get("transmit_timestamp_loss", 0)
+        share = ((1 - link.get("loss", 0)) * (1 - timestamp_loss)) ** 2 / len(extra_delays_ns)
+        routes = [(extra_ns, count * share) for count, extra_ns in enumerate(extra_delays_ns, 1)]
         jitter_ns = peak_ns = 0.0
+        max_delays_ns = [0.0] * len(EXCHANGE_COUNTS)
         for jitter in (link.get("jitter_down", {}), link.get("jitter_up", {})):
-            delays_ns = [compute_jitter_quantile_ns(jitter, 1 / count) for count in EXCHANGE_COUNTS]
+            delays_ns = [
+                compute_delay_quantile_ns(jitter, routes, 1 / count) for count in EXCHANGE_COUNTS
+            ]
+            max_delays_ns = [max(pair) for pair in zip(max_delays_ns, delays_ns)]
             jitter_ns = max(jitter_ns, min(map(operator.add, delays_ns, growths_ns)))
-            peak_delays_ns = compute_peak_delays_ns(jitter, rate_hz)
+            peak_delays_ns = compute_peak_delays_ns(jitter, routes, rate_hz)
             peak_ns = max(peak_ns, min(map(operator.add, peak_delays_ns, growths_ns)))
         # The longest gap acts as a burst: it counts once in a chain.
         burst_ns = peak_ns - jitter_ns
-        for name in filter(None, (parent.burst_down, parent.burst_up)):
+        for name in filter(None, list_burst_names(node, parent)):
             burst = classes.document["burst"][name]
-            growth_ns = compute_growth_ns(min(compute_burst_duration_s(burst), 1e9))
+            # A more delayed packet ends the burst sooner, but narrows the bound less.
+            growth_ns = min(
+                compute_growth_ns(min(compute_burst_duration_s(burst, count / rate_hz), 1e9))
+                + max(0, delay_ns - jitter_ns)
+                for count, delay_ns in zip(EXCHANGE_COUNTS, max_delays_ns)
+            )
             burst_ns = max(burst_ns, min(growth_ns, get_upper_end(burst["delay_ns"])))
         return Budget(0, asymmetry_ns, timestamp_ns, slack_ns, jitter_ns, burst_ns)

@@ -1,5 +1,6 @@
 """The classes file: a scenario's oscillator, link and burst tables, and its top-level settings."""
 
+import functools
 import subprocess
 import tempfile
 import tomllib
@@ -39,10 +40,16 @@ class Classes:
     def phase_budget_ns(self) -> float:
         return self.document["phase_budget_ns"]
 
-    @property
+    @functools.cached_property
     def max_timestamp_error_ns(self) -> float:
         document = self.document
-        return document["timestamp_quantum_ns"] / 2 + 4 * document["timestamp_noise_ns"] + 1
+        biases_ns = [
+            abs(bias_ns)
+            for oscillator in document["oscillator"].values()
+            for bias_ns in oscillator.get("timestamp_bias_ns", {}).values()
+        ]
+        error_ns = document["timestamp_quantum_ns"] / 2 + 4 * document["timestamp_noise_ns"] + 1
+        return max(biases_ns, default=0) + error_ns
 
     def get_rate_hz(self, role: str) -> float:
         return self.document["radio_rate_hz" if role == "radio" else "relay_rate_hz"]
@@ -80,27 +87,37 @@ def validate_with_lab(path: Path) -> None:
         raise InputError(result.stderr.strip().removeprefix("synctree-lab: "))
 
 
+def list_trace_tables(document: Table) -> list[Table]:
+    """Returns the jitter tables that name a `file`."""
+    links = document.get("link", {}).values()
+    tables = [link.get(key, {}) for link in links for key in ("jitter_down", "jitter_up")]
+    return [table for table in tables if "file" in table]
+
+
 def read_document(path: Path) -> Table:
     """Resolves `extends` and the paths of delay traces."""
     try:
         document = tomllib.loads(read_text_file(path))
     except tomllib.TOMLDecodeError as error:
         raise InputError(f"{path}: {error}") from None
-    for link in document.get("link", {}).values():
-        for jitter in (link.get("jitter_down", {}), link.get("jitter_up", {})):
-            if "file" in jitter:
-                jitter["file"] = str(path.absolute().parent / jitter["file"])
+    for jitter in list_trace_tables(document):
+        jitter["file"] = str(path.absolute().parent / jitter["file"])
     base = read_document(path.parent / document.pop("extends")) if "extends" in document else {}
     tables = {name: base.get(name, {}) | document.get(name, {}) for name in CLASS_TABLE_NAMES}
     return base | document | tables
+
+
+def read_classes(path: Path) -> Classes:
+    """The file must be valid, but its delay traces need not exist."""
+    document = read_document(path)
+    if document.get("timestamping") == "kernel":
+        document.setdefault("timestamp_noise_ns", DEFAULT_KERNEL_TIMESTAMP_NOISE_NS)
+    kept_keys = {key: value for key, value in document.items() if key not in IGNORED_KEYS}
+    return Classes(DEFAULT_SETTINGS | kept_keys)
 
 
 def load_classes(path: Path) -> Classes:
     if not path.is_file():
         raise InputError(f"{path}: the classes file does not exist or is not a regular file")
     validate_with_lab(path)
-    document = read_document(path)
-    if document.get("timestamping") == "kernel":
-        document.setdefault("timestamp_noise_ns", DEFAULT_KERNEL_TIMESTAMP_NOISE_NS)
-    kept_keys = {key: value for key, value in document.items() if key not in IGNORED_KEYS}
-    return Classes(DEFAULT_SETTINGS | kept_keys)
+    return read_classes(path)

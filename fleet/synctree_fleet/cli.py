@@ -9,31 +9,43 @@ import time
 from collections.abc import Callable
 from pathlib import Path
 
+from .budget import MAX_COOLING_KELVIN
 from .commission import commission_fleet
+from .commissioning_state import load_state
 from .files import InputError
 from .incidents import IncidentFinder
 from .plan import create_plan, load_plan
 from .plan_output import format_plan_summary, write_plan
+from .premises import reconcile_records
 from .prometheus_api import PrometheusClient
 from .prometheus_config import DEFAULT_LISTEN_ADDRESS
 from .snapshot import fetch_snapshot
 from .status import FleetStatus
+from .transaction import lock_directory
 
 EXIT_BAD_INPUT = 2
 
 
 def execute_plan(arguments: argparse.Namespace) -> int:
     plan = create_plan(arguments.inventory, arguments.classes, arguments.output)
-    if arguments.cooling_kelvin is not None:
-        plan.state.cooling_kelvin = arguments.cooling_kelvin
-    report = write_plan(plan)
-    print(format_plan_summary(report))
+    plan.directory.mkdir(parents=True, exist_ok=True)
+    with lock_directory(plan.directory):
+        plan.state = load_state(plan.directory)
+        notices = reconcile_records(plan)
+        if arguments.cooling_kelvin is not None:
+            plan.state.cooling_kelvin = arguments.cooling_kelvin
+        plan.requested_key_id = arguments.active_key_id
+        report = write_plan(plan)
+    print(*notices, format_plan_summary(report), sep="\n")
     return 1 if report["findings"] else 0
 
 
 def execute_commission(arguments: argparse.Namespace) -> int:
-    plan, client = load_plan(arguments.directory), PrometheusClient(arguments.prometheus)
-    is_complete = commission_fleet(plan, client, arguments.apply, arguments.accept_longer_routes)
+    client = PrometheusClient(arguments.prometheus)
+    with lock_directory(arguments.directory):
+        is_complete = commission_fleet(
+            load_plan(arguments.directory), client, arguments.apply, arguments.accept_longer_routes
+        )
     return 0 if is_complete else 1
 
 
@@ -93,9 +105,15 @@ def create_parser() -> argparse.ArgumentParser:
     plan.add_argument("--output", type=Path, required=True, metavar="DIR")
     plan.add_argument(
         "--cooling-kelvin",
-        type=make_integer_parser(0, 200),
+        type=make_integer_parser(0, MAX_COOLING_KELVIN),
         metavar="N",
         help="how far a fibre can cool after its survey (default: 20, or the last plan's)",
+    )
+    plan.add_argument(
+        "--active-key-id",
+        type=make_integer_parser(1, 2**32 - 1),
+        metavar="ID",
+        help="the key of sa.cfg that signs (default: the only key, or the last plan's)",
     )
     commission = add_command("commission", execute_commission, "Declare the surveyed round trips")
     commission.add_argument(

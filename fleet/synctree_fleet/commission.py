@@ -1,153 +1,197 @@
 """Turns the running nodes' surveys into declarations, and finds links whose route has changed."""
 
 import math
-import os
 import statistics
-import subprocess
-import time
 from collections import defaultdict
-from concurrent.futures import ThreadPoolExecutor
 
+from .budget import FIBRE_DELAY_PPM_PER_KELVIN, MAX_COOLING_KELVIN
+from .commissioning_state import make_link_key
+from .declarations import Declarations
 from .files import InputError
-from .inventory import Node, can_route_change
-from .plan import Plan, make_link_key
+from .inventory import Node, can_route_change, collect_descendants, iterate_links
+from .plan import Plan
 from .plan_output import write_plan
+from .premises import (
+    CALIBRATION_KEYS,
+    compute_premises,
+    get_link_premises,
+    list_survey_changes,
+    reconcile_records,
+)
 from .prometheus_api import PrometheusClient
+from .rollout import Rollout
+from .running_fleet import Measurement, RunningFleet, RunningLink, fetch_running_fleet
 from .text_format import format_count, truncate_lines
 
-APPLY_JOB_COUNT = 16
 # Two surveys of one route differ by less than this, plus the change of temperature.
 ROUTE_TOLERANCE_NS = 1000
-# A link without a window shows a longer route only as a bound that stays wide for this long.
-BOUND_RANGE = "5m"
-
-LINK_QUERIES = {
-    "surveyed_ns": "synctree_source_round_trip_to_declare_seconds * 1e9",
-    "lowest_ns": "synctree_source_round_trip_floor_seconds * 1e9",
-    "window_s": "synctree_source_floor_window_seconds",
-    "floor_lowered": "synctree_source_floor_lowered",
-    "asymmetry_ns": "synctree_source_asymmetry_to_declare_seconds * 1e9",
-    # Declaring an asymmetry restarts the link, so the node must be on its own reference meanwhile.
-    "max_asymmetry_ns": "synctree_source_max_asymmetry_to_declare_seconds * 1e9 "
-    "and on (node) synctree_local_reference_active == 1",
-    "assumed_ns": "synctree_source_assumed_round_trip_seconds * 1e9",
-    "min_bound_ns": f"min_over_time(synctree_source_bound_seconds[{BOUND_RANGE}]) * 1e9",
-}
-OTHER_QUERIES = {
-    "addresses": "group by (node, name, address) (synctree_source_info)",
-    "max_bounds_ns": f"max_over_time(synctree_bound_seconds[{BOUND_RANGE}]) * 1e9",
-}
-
-# The keys of LINK_QUERIES that have a value, and `max_parent_bound_ns`.
-Measurement = dict[str, float]
-
-
-def fetch_measurements(plan: Plan, client: PrometheusClient) -> dict[tuple[str, str], Measurement]:
-    """Returns the links, by node and parent name, that run with the plan's parent address."""
-    vectors = client.query_vectors(LINK_QUERIES | OTHER_QUERIES, time.time())
-    max_bounds_ns = {labels.get("node"): value for labels, value in vectors["max_bounds_ns"]}
-    measurements = {}
-    for labels, _ in vectors["addresses"]:
-        parent = plan.inventory.get(labels["name"])
-        if parent and labels["address"].rpartition(":")[0].strip("[]") == parent.address:
-            measurements[labels.get("node", ""), parent.name] = {
-                "max_parent_bound_ns": max_bounds_ns.get(parent.name, math.inf)
-            }
-    if not any(name in plan.inventory for name, _ in measurements):
-        raise InputError(
-            f"Prometheus at {client.url} has no link of this plan; "
-            f"it must scrape {plan.directory}/prometheus/targets.json"
-        )
-    for key in LINK_QUERIES:
-        for labels, value in vectors[key]:
-            measurements.get((labels.get("node", ""), labels["name"]), {})[key] = value
-    return measurements
+TIMESTAMPS_PER_ROUND_TRIP = 4
 
 
 class Commissioner:
-    def __init__(self, plan: Plan, accepts_longer_routes: bool) -> None:
-        self.plan = plan
+    def __init__(self, plan: Plan, fleet: RunningFleet, accepts_longer_routes: bool) -> None:
+        self.plan, self.state, self.fleet = plan, plan.state, fleet
         self.accepts_longer_routes = accepts_longer_routes
-        self.model = plan.create_budget_model()
+        self.declarations = Declarations(plan)
+        self.model = self.declarations.model
+        self.withdrawn_keys = {
+            name: set(running.list_withdrawn_keys(plan.inventory[name], self.declarations))
+            for name, running in fleet.items()
+        }
         self.route_changes: list[str] = []
         self.missing_surveys: list[str] = []
         self.calibration_count = 0
         self.margins_ns: list[float] = []
         self.link_counts: dict[bool, int] = defaultdict(int)  # By whether it is commissioned.
 
-    def find_lengthening_ns(
-        self, node: Node, parent: Node, recorded_ns: float, measurement: Measurement
-    ) -> float:
+    def find_link(self, node: Node, parent: Node) -> RunningLink | None:
+        running = self.fleet.get(node.name)
+        return None if not running or running.precedes_reload else running.links.get(parent.address)
+
+    def resume_survey(self, key: str, link: RunningLink) -> None:
+        """Declares a suspended survey again if the node has kept it, and has not refuted it."""
+        premises = get_link_premises(self.state.premises, key)
+        if list_survey_changes(self.state.suspended_links[key], premises) - {"name"}:
+            return
+        surveyed_ns = self.state.surveyed_round_trips_ns[key]
+        declared_ns = link.get_limits({}).get("min_round_trip_ns", 0)
+        max_allowance_ns = 1 + surveyed_ns * MAX_COOLING_KELVIN * FIBRE_DELAY_PPM_PER_KELVIN * 1e-6
+        if 0 <= surveyed_ns - declared_ns <= max_allowance_ns:
+            if link.supports_round_trip(declared_ns):
+                del self.state.suspended_links[key]
+
+    def find_lengthening_ns(self, node: Node, parent: Node, measurement: Measurement) -> float:
         """Returns a lower estimate of the rise of the round trip, or 0 within the tolerance."""
-        rise_ns = measurement.get("surveyed_ns", 0) - recorded_ns
+        key = make_link_key(node, parent)
+        recorded_ns = self.state.surveyed_round_trips_ns[key]
+        # The true round trip was between the survey and this value.
+        lowest_ns = self.state.lowest_round_trips_ns.get(key, recorded_ns)
+        rise_ns = measurement.get("surveyed_ns", 0) - lowest_ns
         if "window_s" not in measurement:
-            link_bound_ns = measurement.get("min_bound_ns", 0) - measurement["max_parent_bound_ns"]
-            rise_ns = 2 * (link_bound_ns - sum(self.model.get_link_budget(node, parent)))
+            if parent.name not in self.fleet:
+                return 0
+            limits = self.declarations.get_path_limits(node, parent)
+            budget = self.model.get_link_budget(node, parent)
+            slack_ns = (lowest_ns - limits["min_round_trip_ns"]) / 2
+            budget = budget._replace(
+                asymmetry_ns=limits.get("max_asymmetry_ns", recorded_ns / 2),
+                round_trip_slack_ns=max(budget.round_trip_slack_ns, slack_ns),
+            )
+            parent_bound_ns = self.fleet[parent.name].measurement.get("max_bound_ns", math.inf)
+            rise_ns = 2 * (measurement.get("min_bound_ns", 0) - parent_bound_ns - sum(budget))
         tolerance_ns = ROUTE_TOLERANCE_NS + 2 * self.model.cooling_ratio * recorded_ns
         return rise_ns if rise_ns > tolerance_ns else 0
 
-    def select_round_trip_ns(
-        self, node: Node, parent: Node, recorded_ns: int | None, measurement: Measurement
-    ) -> int | None:
-        """Returns the round trip to record. None makes the link survey again."""
-        description = f"{node.name} to {parent.name}"
-        if measurement.get("floor_lowered"):
+    def verify_record(self, node: Node, parent: Node, link: RunningLink) -> bool:
+        """Returns whether the link keeps its survey, and lists a change of route."""
+        description, measurement = f"{node.name} to {parent.name}", link.measurement
+        declared_ns = self.declarations.get_path_limits(node, parent)["min_round_trip_ns"]
+        error_ns = TIMESTAMPS_PER_ROUND_TRIP * self.declarations.max_timestamp_error_ns
+        # A node cannot refute a declaration that it does not have yet.
+        if measurement.get("lowest_ns", math.inf) + error_ns < declared_ns:
             self.route_changes.append(f"{description}: shorter; min_round_trip_ns was false")
-        elif recorded_ns is not None:
-            rise_ns = self.find_lengthening_ns(node, parent, recorded_ns, measurement)
-            if rise_ns:
-                self.route_changes.append(f"{description}: longer by about {rise_ns:,.0f} ns")
-            if not rise_ns or not self.accepts_longer_routes:
-                return recorded_ns
+            return False
+        if (
+            "window_s" in measurement
+            and measurement.get("surveyed_ns", math.inf) + 1 <= declared_ns
+        ):
+            return False
+        if rise_ns := self.find_lengthening_ns(node, parent, measurement):
+            self.route_changes.append(f"{description}: longer by about {rise_ns:,.0f} ns")
+        return not rise_ns or not self.accepts_longer_routes
+
+    def find_survey_defect(self, node: Node, parent: Node, link: RunningLink) -> str | None:
+        """Returns the reason why the link's present survey must not be declared, if any."""
+        measurement = link.measurement
         # A refuted link surveys without a window too, but no declared limit supports that result.
-        if "window_s" not in measurement or "surveyed_ns" not in measurement:
-            return None
-        self.margins_ns.append(measurement["lowest_ns"] - measurement["surveyed_ns"])
-        return round(measurement["surveyed_ns"])
+        if not measurement.keys() >= {"window_s", "surveyed_ns", "lowest_ns"}:
+            return "no complete survey"
+        class_limits = self.declarations.get_class_limits(node, parent)
+        keys = self.withdrawn_keys[node.name] | self.withdrawn_keys.get(parent.name, set())
+        keys |= set(link.list_withdrawn_keys(class_limits))
+        # The value to declare is the higher of the survey and the running declaration.
+        running_ns = link.get_limits(class_limits).get("min_round_trip_ns", 0)
+        if "min_round_trip_ns" in keys and abs(measurement["surveyed_ns"] - running_ns) < 1:
+            return "its survey rests on a withdrawn min_round_trip_ns"
+        if keys := keys - CALIBRATION_KEYS:
+            return f"its survey rests on a withdrawn {', '.join(sorted(keys))}"
+        return None
 
-    def update_calibration(self, node: Node, parent: Node, measurement: Measurement) -> bool:
-        """Records the first calibration of a commissioned fixed route that narrows its class."""
-        state, key = self.plan.state, make_link_key(node, parent)
-        round_trip_ns = state.surveyed_round_trips_ns.get(key)
-        if round_trip_ns is None or key in state.calibrations or can_route_change(node, parent):
-            return False
-        class_limit_ns = self.plan.classes.get_path_limits(node.link).get(
-            "max_asymmetry_ns", math.inf
-        )
-        if measurement.get("max_asymmetry_ns", math.inf) >= class_limit_ns:
-            return False
-        # The calibration holds for any min_round_trip_ns up to the round trip that it assumes.
-        if round(measurement["assumed_ns"]) < self.model.subtract_cooling(round_trip_ns):
-            return False
-        limit_ns = round(measurement["max_asymmetry_ns"]) + 1  # Covers the rounding of both.
-        state.calibrations[key] = [round(measurement["asymmetry_ns"]), limit_ns]
-        self.calibration_count += 1
-        return True
+    def update_survey(self, node: Node, parent: Node, link: RunningLink) -> str | None:
+        """Returns the reason why the link is not commissioned, if any."""
+        key, measurement = make_link_key(node, parent), link.measurement
+        if key in self.state.suspended_links:
+            self.resume_survey(key, link)
+        if measurement.get("floor_lowered"):
+            self.route_changes.append(
+                f"{node.name} to {parent.name}: shorter; min_round_trip_ns was false"
+            )
+            self.state.remove_link(key)
+        elif self.state.get_round_trip_ns(key) is not None:
+            if self.verify_record(node, parent, link):
+                return None
+            self.state.remove_link(key)
+        if defect := self.find_survey_defect(node, parent, link):
+            return defect
+        self.state.remove_link(key)
+        self.state.surveyed_round_trips_ns[key] = round(measurement["surveyed_ns"])
+        lowest_ns = max(measurement["lowest_ns"], measurement["surveyed_ns"])
+        self.state.lowest_round_trips_ns[key] = math.ceil(lowest_ns)
+        self.margins_ns.append(lowest_ns - measurement["surveyed_ns"])
+        return None
 
-    def update_link(self, node: Node, parent: Node, measurement: Measurement | None) -> bool:
-        """Returns whether the link's declaration has changed."""
+    def update_link(self, node: Node, parent: Node) -> None:
+        link = self.find_link(node, parent)
         if "floor_window_s" not in self.plan.classes.get_path_limits(node.link):
-            if measurement and measurement.get("floor_lowered"):
+            if link and link.measurement.get("floor_lowered"):
                 self.route_changes.append(
                     f"{node.name} to {parent.name}: shorter than the min_round_trip_ns of the "
                     f"class {node.link}; correct the class"
                 )
-            return False
-        records_ns, key = self.plan.state.surveyed_round_trips_ns, make_link_key(node, parent)
-        previous_ns = round_trip_ns = records_ns.get(key)
-        if measurement:
-            round_trip_ns = self.select_round_trip_ns(node, parent, previous_ns, measurement)
-        if round_trip_ns is None:
-            records_ns.pop(key, None)
-            cause = "no complete survey" if measurement else "no metrics"
-            self.missing_surveys.append(f"{node.name} to {parent.name}: {cause}")
+            return
+        if link:
+            defect = self.update_survey(node, parent, link)
+        elif node.name not in self.fleet or not self.fleet[node.name].precedes_reload:
+            defect = "no metrics"
         else:
-            records_ns[key] = round_trip_ns
-        self.link_counts[round_trip_ns is not None] += 1
-        if round_trip_ns != previous_ns:
-            self.plan.state.calibrations.pop(key, None)
-        is_calibrated = self.update_calibration(node, parent, measurement or {})
-        return is_calibrated or round_trip_ns != previous_ns
+            is_recorded = self.state.get_round_trip_ns(make_link_key(node, parent)) is not None
+            defect = None if is_recorded else "no scrape since its reload"
+        self.link_counts[defect is None] += 1
+        if defect:
+            self.missing_surveys.append(f"{node.name} to {parent.name}: {defect}")
+
+    def update_calibration(self, node: Node, parent: Node, measurement: Measurement) -> None:
+        """Records the first calibration of a commissioned fixed route that narrows its class."""
+        state, key = self.state, make_link_key(node, parent)
+        if state.get_round_trip_ns(key) is None or key in state.calibrations:
+            return
+        limits = self.declarations.get_surveyed_limits(node, parent)
+        if measurement["max_asymmetry_ns"] >= limits.get("max_asymmetry_ns", math.inf):
+            return
+        # The calibration holds for any min_round_trip_ns up to the round trip that it assumes.
+        assumed_ns = round(measurement.get("assumed_ns", 0))
+        if can_route_change(node, parent) or assumed_ns < limits["min_round_trip_ns"]:
+            return
+        limit_ns = round(measurement["max_asymmetry_ns"]) + 1  # Covers the rounding of both.
+        state.calibrations[key] = [round(measurement["asymmetry_ns"]), limit_ns]
+        state.calibrated_round_trips_ns[key] = assumed_ns
+        self.calibration_count += 1
+
+    def update_calibrations(self) -> None:
+        """Skips the nodes whose time can still rest on a withdrawn or refuted limit."""
+        outdated_names = {name for name, keys in self.withdrawn_keys.items() if keys}
+        candidates = []
+        for node, parent in iterate_links(self.plan.inventory):
+            if link := self.find_link(node, parent):
+                limits = self.declarations.get_path_limits(node, parent)
+                if link.list_withdrawn_keys(limits) or link.measurement.get("floor_lowered"):
+                    outdated_names.add(node.name)
+                if link.measurement.keys() >= {"asymmetry_ns", "max_asymmetry_ns"}:
+                    candidates.append((node, parent, link.measurement))
+        outdated_names = collect_descendants(self.plan.inventory, outdated_names)
+        for node, parent, measurement in candidates:
+            if self.fleet[node.name].follows_reference and node.name not in outdated_names:
+                self.update_calibration(node, parent, measurement)
 
     def format_summary(self) -> str:
         total = format_count(sum(self.link_counts.values()), "surveyed link")
@@ -165,52 +209,27 @@ class Commissioner:
         return "\n".join(lines)
 
 
-def apply_configs(plan: Plan, rollout: list[list[str]], command: str) -> bool:
-    """Runs `command` for each pending node. Returns false after the first wave with a failure."""
-
-    def apply_config(name: str) -> int:
-        environment = os.environ | {
-            "SYNCTREE_NODE": name,
-            "SYNCTREE_ADDRESS": plan.inventory[name].address,
-            "SYNCTREE_CONFIG": os.path.abspath(plan.get_config_path(name)),
-        }
-        return subprocess.call(command, shell=True, env=environment, stdin=subprocess.DEVNULL)
-
-    pending_names = set(plan.state.pending_nodes)
-    for wave in rollout:
-        names = [name for name in wave if name in pending_names]
-        with ThreadPoolExecutor(APPLY_JOB_COUNT) as executor:
-            statuses = dict(zip(names, executor.map(apply_config, names)))
-        pending_names -= {name for name, status in statuses.items() if status == 0}
-        plan.state.pending_nodes = sorted(pending_names)
-        plan.save_state()
-        if failures := [
-            f"--apply exited with status {status} for {name}"
-            for name, status in statuses.items()
-            if status != 0
-        ]:
-            print("\n".join(truncate_lines(failures)))
-            return False
-    return True
-
-
 def commission_fleet(
     plan: Plan, client: PrometheusClient, apply_command: str | None, accepts_longer_routes: bool
 ) -> bool:
-    """Returns true if every link is commissioned, no route has changed and no command failed."""
-    measurements = fetch_measurements(plan, client)
-    commissioner = Commissioner(plan, accepts_longer_routes)
-    pending_names = set(plan.state.pending_nodes) & plan.inventory.keys()
-    for node in plan.inventory.values():
-        for name in node.parents:
-            measurement = measurements.get((node.name, name))
-            if commissioner.update_link(node, plan.inventory[name], measurement):
-                pending_names.add(node.name)
-    plan.state.pending_nodes = sorted(pending_names)
-    rollout = write_plan(plan)["rollout"]
-    print(commissioner.format_summary(), flush=True)
-    has_succeeded = apply_command is None or apply_configs(plan, rollout, apply_command)
-    pending_count = len(plan.state.pending_nodes)
-    applied = format_count(len(pending_names) - pending_count, "configuration")
-    print(f"Applied {applied}; {pending_count:,} pending for --apply.")
-    return has_succeeded and not commissioner.route_changes and not commissioner.missing_surveys
+    """Returns true if every link is commissioned, no route has changed and no node is behind."""
+    fleet = fetch_running_fleet(plan, client)
+    if not any(node.links for node in fleet.values()):
+        raise InputError(
+            f"Prometheus at {client.url} has no link of this plan in a recent scrape; "
+            f"it must scrape {plan.directory}/prometheus/targets.json"
+        )
+    notices = reconcile_records(plan)
+    plan.state.premises = plan.state.premises or compute_premises(plan)
+    commissioner = Commissioner(plan, fleet, accepts_longer_routes)
+    for node, parent in iterate_links(plan.inventory):
+        commissioner.update_link(node, parent)
+    commissioner.update_calibrations()
+    waves = write_plan(plan)["rollout"]
+    print(*notices, commissioner.format_summary(), sep="\n", flush=True)
+    rollout = Rollout(plan, client, fleet)
+    if apply_command is not None:
+        rollout.apply_waves(waves, apply_command)
+    print(rollout.format_summary())
+    needs_attention = rollout.has_withdrawals if apply_command is None else bool(rollout.pending)
+    return not (needs_attention or commissioner.route_changes or commissioner.missing_surveys)

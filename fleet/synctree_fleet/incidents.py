@@ -1,6 +1,7 @@
 """Reduces the impaired nodes of a snapshot to one incident for each upstream cause."""
 
 from collections import Counter
+from collections.abc import Iterator
 from dataclasses import dataclass, field
 
 from .analysis import group_radios
@@ -8,6 +9,9 @@ from .inventory import index_clients
 from .plan import Plan
 from .routing import Router
 from .snapshot import Snapshot
+
+# A parent passes these conditions on from above, and its own scrape may not show that yet.
+UPSTREAM_CONDITIONS = ("stale_chain", "reference_lost", "grandmaster_holdover")
 
 
 @dataclass
@@ -80,9 +84,11 @@ class IncidentFinder:
             return bool(parents) and all(snapshot[parent].state == "down" for parent in parents)
         if node.state == "locked":
             return node.parent in impairments
-        # A silent parent does not explain why the node contradicts a healthy one.
-        disputed = [key for key, value in node.unusable_sources.items() if value == "disputed"]
-        return any(parent in impairments for parent in disputed or parents)
+        # An impaired parent does not explain why the node cannot use a healthy one.
+        return any(parent in impairments for parent in parents) and all(
+            parent in impairments or condition in UPSTREAM_CONDITIONS
+            for parent, condition in node.unusable_sources.items()
+        )
 
     def collect_members(self, root_name: str, symptom_names: set[str]) -> set[str]:
         members, stack = {root_name}, [root_name]
@@ -120,6 +126,21 @@ class IncidentFinder:
                 incidents.append(Incident(name, "source_unusable", summary, "warning"))
         return incidents
 
+    def find_local_faults(self, snapshot: Snapshot) -> Iterator[Incident]:
+        """Yields the warnings that need not affect a node's state or its sources."""
+        for name, node in snapshot.items():
+            planned = self.inventory[name]
+            if node.alarms:
+                yield Incident(name, "alarm", f"raises {', '.join(node.alarms)}", "warning")
+            if node.is_reference_unusable:
+                yield Incident(name, "reference_unusable", "cannot use its receiver", "warning")
+            if node.role and node.role != planned.role:
+                summary = f"runs as a {node.role}, which is not in the plan"
+                yield Incident(name, "unplanned", summary, "warning")
+            elif node.parent and node.parent not in planned.parents:
+                summary = f"follows {node.parent}, which is not in the plan for it"
+                yield Incident(name, "unplanned", summary, "warning")
+
     def find_incidents(self, snapshot: Snapshot) -> list[Incident]:
         """The incident with the most unlocked radios comes first."""
         impairments = self.find_impairments(snapshot)
@@ -139,6 +160,7 @@ class IncidentFinder:
                 self.list_radios(impairments[name], members, snapshot)
                 incidents.append(impairments[name])
         incidents += self.find_warnings(snapshot, impairments)
+        incidents += self.find_local_faults(snapshot)
         return sorted(
             incidents,
             key=lambda item: (

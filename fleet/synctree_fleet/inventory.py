@@ -6,7 +6,7 @@ import io
 import itertools
 import re
 import socket
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -24,6 +24,7 @@ OPTIONAL_COLUMNS = (
 )
 COLUMNS = REQUIRED_COLUMNS + OPTIONAL_COLUMNS
 ROLES = ("grandmaster", "relay", "radio")
+ADDRESS_PATTERN = re.compile(r"(\d+\.){3}\d+|[0-9a-f]{4}:[0-9a-f:]+")
 # The lab's rule. It also makes a name safe as a file name, and in TOML without escapes.
 NAME_PATTERN = re.compile(r"[A-Za-z0-9][A-Za-z0-9_.-]{0,63}")
 INTERFACE_PATTERN = re.compile(r"[A-Za-z0-9_][A-Za-z0-9_.@-]{0,14}")
@@ -59,16 +60,22 @@ class Node:
 Inventory = dict[str, Node]
 
 
-def iterate_rows(
-    text: str, delimiter: str, path: Path, is_strict: bool
-) -> Iterator[tuple[int, list[str]]]:
-    """Yields the first line number and the stripped cells of each row that is not empty."""
-    reader = csv.reader(
-        io.StringIO(text, newline=""), delimiter=delimiter, skipinitialspace=True, strict=is_strict
+def contains_row(cell: str, delimiter: str) -> bool:
+    """A quote that is meant as text, such as a ditto mark, makes later rows part of its cell."""
+    parts = [part.strip(' "').lower() for part in re.split(f"[\r\n{delimiter}]", cell)]
+    return cell.count(delimiter) >= len(REQUIRED_COLUMNS) - 2 and any(
+        part in ROLES or ADDRESS_PATTERN.fullmatch(part) for part in parts
     )
+
+
+def iterate_rows(text: str, delimiter: str, path: Path) -> Iterator[tuple[int, list[str]]]:
+    """Yields the first line number and the stripped cells of each row that is not empty."""
+    reader = csv.reader(io.StringIO(text, newline=""), delimiter=delimiter, skipinitialspace=True)
     line_number = 1
     try:
         for row in reader:
+            if reader.line_num > line_number and any(contains_row(cell, delimiter) for cell in row):
+                raise csv.Error(f"a cell contains the rows up to line {reader.line_num}")
             cells = [cell.strip() for cell in row]
             if any(cells):
                 yield line_number, cells
@@ -81,14 +88,13 @@ def find_header(text: str, path: Path) -> tuple[list[str], Iterator[tuple[int, l
     """Returns the column names and the rows below them. Title rows above them are skipped."""
     missing_columns, best_line_number = list(REQUIRED_COLUMNS), 1
     for delimiter in ",;\t":
-        rows = iterate_rows(text, delimiter, path, is_strict=False)
-        for index, (line_number, cells) in zip(range(MAX_HEADER_ROW), rows):
+        rows = iterate_rows(text, delimiter, path)
+        for line_number, cells in itertools.islice(rows, MAX_HEADER_ROW):
             header = [re.sub(r"[\s-]+", "_", cell.lower()) for cell in cells]
             missing = [column for column in REQUIRED_COLUMNS if column not in header]
             if not missing:
                 check_header(header, f"{path}:{line_number}")
-                rows = iterate_rows(text, delimiter, path, is_strict=True)
-                return header, itertools.islice(rows, index + 1, None)
+                return header, rows
             if len(missing) < len(missing_columns):
                 missing_columns, best_line_number = missing, line_number
     raise InputError(f"{path}:{best_line_number}: the header lacks {', '.join(missing_columns)}")
@@ -100,7 +106,11 @@ def check_header(header: list[str], location: str) -> None:
         if column in COLUMNS:
             if header.count(column) > 1:
                 raise InputError(f"{location}: the header has the column {column} twice")
-        elif matches := difflib.get_close_matches(column, absent_columns, cutoff=0.9):
+            continue
+        # A heading such as "Route can change (y/n)" must not count as an ignored column.
+        bare_name = "_".join(re.findall("[a-z0-9]+", re.sub(r"[(\[].*?[)\]]", "", column)))
+        matches = [name for name in absent_columns if name == f"{bare_name}_ns"]
+        if matches := matches or difflib.get_close_matches(bare_name, absent_columns, cutoff=0.9):
             raise InputError(f"{location}: unknown column {column!r}; did you mean {matches[0]}?")
 
 
@@ -131,9 +141,11 @@ def check_class_name(column: str, table_name: str, name: str, classes: Classes) 
 def parse_integer(row: dict[str, str], column: str) -> int | None:
     if not (text := row.get(column)):
         return None
-    if not re.fullmatch(r"[1-9][0-9]{0,6}", text) or int(text) > MAX_INTEGER:
+    # Three zeros after the point could be a group of thousands.
+    match = re.fullmatch(r"([1-9][0-9]{0,6})(\.00?)?", text)
+    if not match or int(match[1]) > MAX_INTEGER:
         raise ValueError(f"{column} must be 1 to {MAX_INTEGER}, in digits only, got {text!r}")
-    return int(text)
+    return int(match[1])
 
 
 def parse_route_can_change(text: str) -> bool:
@@ -244,6 +256,23 @@ def index_clients(inventory: Inventory) -> dict[str, list[Node]]:
         for parent_name in node.parents:
             clients[parent_name].append(node)
     return clients
+
+
+def collect_descendants(inventory: Inventory, root_names: Iterable[str]) -> set[str]:
+    """Returns `root_names`, and every node that can take time through one of them."""
+    clients, names = index_clients(inventory), set(root_names)
+    stack = list(names)
+    while stack:
+        for client in clients.get(stack.pop(), ()):
+            if client.name not in names:
+                names.add(client.name)
+                stack.append(client.name)
+    return names
+
+
+def iterate_links(inventory: Inventory) -> Iterator[tuple[Node, Node]]:
+    """Yields each node with each of its parents."""
+    return ((node, inventory[name]) for node in inventory.values() for name in node.parents)
 
 
 def can_route_change(node: Node, parent: Node) -> bool:

@@ -19,7 +19,7 @@ from .inventory import COLUMNS
 from .plan import Plan
 from .plan_output import write_plan
 from .prometheus_api import PrometheusClient
-from .prometheus_config import format_endpoint, write_prometheus_config
+from .prometheus_config import PROMETHEUS_CONFIG_PATH, format_endpoint, format_prometheus_config
 
 PROMETHEUS_PORT = 9321
 STARTUP_TIMEOUT_S = 120
@@ -54,13 +54,13 @@ def wait_for_log(process: subprocess.Popen[bytes], log_path: Path, pattern: str)
 
 
 def adopt_lab_addresses(plan: Plan, run_directory: Path) -> None:
-    """Rewrites the plan with the loopback addresses that the lab has assigned."""
+    """Rewrites the plan with the loopback addresses and interfaces that the lab has assigned."""
     text = io.StringIO()
     writer = csv.DictWriter(text, COLUMNS)
     writer.writeheader()
     for name, node in plan.inventory.items():
         config = tomllib.loads((run_directory / name / "synctreed.toml").read_text())
-        node.address = config["network"]["address"]
+        node.address, node.interface = config["network"]["address"], config["network"]["interface"]
         row = {column: getattr(node, column) for column in COLUMNS}
         writer.writerow(row | {"parents": " ".join(node.parents)})
     plan.inventory_text = text.getvalue()
@@ -81,10 +81,11 @@ def run_lab_fleet(
         run_directory = Path(wait_for_log(lab, directory / "lab.log", "Run directory: (.*)\n")[1])
         adopt_lab_addresses(plan, run_directory)
         nodes = plan.inventory.values()
-        write_prometheus_config(plan, fleet_endpoint, scrape_interval_s)
+        config_path = directory / PROMETHEUS_CONFIG_PATH
+        config_path.write_text(format_prometheus_config(fleet_endpoint, scrape_interval_s))
         # The lab has reserved its addresses, so no other fleet listens here.
         endpoint = format_endpoint(next(iter(nodes)).address, PROMETHEUS_PORT)
-        command = ["prometheus", f"--config.file={directory}/prometheus/prometheus.yml"]
+        command = ["prometheus", f"--config.file={config_path}"]
         command += [f"--storage.tsdb.path={directory}/metrics", f"--web.listen-address={endpoint}"]
         with run_process(command, directory / "prometheus.log") as prometheus:
             wait_for_log(prometheus, directory / "prometheus.log", "Server is ready")

@@ -1,18 +1,18 @@
 """Formats synctreed configurations. The inventory admits no text that TOML would have to escape."""
 
 import ipaddress
-import math
-import secrets
 from typing import Any
 
-from .classes import Classes, Table
-from .inventory import Node, can_route_change, index_clients
-from .plan import Plan, make_link_key
+from .classes import Table
+from .declarations import Declarations
+from .files import InputError
+from .inventory import Node, index_clients
+from .plan import Plan
 
 SA_FILE_NAME = "sa.cfg"
 CONFIG_HEADER = "# Written by synctree-fleet, which replaces any edit.\n"
-DEFAULT_INTERFACE = "eth0"
-# More addresses are merged into prefixes, because a configuration has at most 1 MiB.
+MAX_CONFIG_SIZE = 1 << 20  # The limit of synctreed.
+# More addresses are merged into prefixes, to stay within MAX_CONFIG_SIZE.
 MAX_LISTED_ADDRESS_COUNT = 20_000
 
 
@@ -28,52 +28,20 @@ def format_addresses(nodes: list[Node]) -> str:
     return "[" + "".join([f'\n  "{network}",' for network in networks]) + "\n]"
 
 
-def generate_sa_file(classes: Classes) -> str:
-    links = classes.document["link"].values()
-    return (
-        "[security_association]\nspp 0\nseqid_window 0\n"
-        f"allow_mutable {any('transparent_clock' in link for link in links):d}\n"
-        f"1 SHA256-128 HEX:{secrets.token_hex(32)}\n"
-    )
-
-
 class ConfigFormatter:
     def __init__(self, plan: Plan) -> None:
         self.plan = plan
         self.clients = index_clients(plan.inventory)
-        self.model = plan.create_budget_model()
+        self.declarations = Declarations(plan)
         classes = plan.classes
         self.oscillator_texts = {
             name: format_numbers(classes.get_oscillator_limits(name))
             for name in classes.document["oscillator"]
         }
-        self.path_texts = {
-            name: format_numbers(classes.get_path_limits(name)) for name in classes.document["link"]
-        }
-        is_hardware = classes.document["timestamping"] == "hardware"
-        self.default_interface = DEFAULT_INTERFACE if is_hardware else ""
         self.timestamping_text = (
-            f'timestamping = "{"hardware" if is_hardware else "software"}"\n'
-            f"max_timestamp_error_ns = {math.ceil(classes.max_timestamp_error_ns)}\n"
+            f'timestamping = "{self.declarations.timestamping}"\n'
+            f"max_timestamp_error_ns = {self.declarations.max_timestamp_error_ns}\n"
         )
-
-    def format_path_limits(self, node: Node, parent: Node) -> str:
-        key = make_link_key(node, parent)
-        surveyed_ns = self.plan.state.surveyed_round_trips_ns.get(key)
-        is_mutual = node.name in parent.parents
-        limits = self.plan.classes.get_path_limits(node.link)
-        if "floor_window_s" not in limits or (surveyed_ns is None and not is_mutual):
-            return self.path_texts[node.link]
-        limits = limits.copy()
-        if is_mutual and (window_s := self.plan.classes.document.get("peer_floor_window_s")):
-            limits["floor_window_s"] = window_s
-        if surveyed_ns is not None:
-            limits["min_round_trip_ns"] = self.model.subtract_cooling(surveyed_ns)
-            if not can_route_change(node, parent):
-                del limits["floor_window_s"]
-                if calibration := self.plan.state.calibrations.get(key):
-                    limits["delay_asymmetry_ns"], limits["max_asymmetry_ns"] = calibration
-        return format_numbers(limits)
 
     def format_server_table(self, node: Node) -> str:
         clients = self.clients[node.name]
@@ -84,19 +52,20 @@ class ConfigFormatter:
             text += f"relay_networks = {format_addresses(relays)}\n"
         return text
 
-    def format_config(self, node: Node) -> str:
+    def format_config(self, node: Node, path_limits: dict[str, Table]) -> str:
+        """`path_limits` has the table of each parent, by name."""
         classes = self.plan.classes
         text = f'{CONFIG_HEADER}role = "{node.role}"\nphase_budget_ns = {classes.phase_budget_ns}\n'
         if node.parents:
             text += f"rate_hz = {classes.get_rate_hz(node.role)}\n"
         text += f'\n[network]\naddress = "{node.address}"\n'
-        if interface := node.interface or self.default_interface:
+        if interface := self.declarations.get_interface(node):
             text += f'interface = "{interface}"\n'
         text += f"{self.timestamping_text}\n[oscillator]\n{self.oscillator_texts[node.oscillator]}"
         for name in node.parents:
             parent = self.plan.inventory[name]
             text += f'\n[[parent]]\nname = "{name}"\naddress = "{parent.address}"\n'
-            text += self.format_path_limits(node, parent)
+            text += format_numbers(path_limits[name])
         if node.role == "grandmaster":
             error_ns = classes.get_reference_error_ns(node.oscillator)
             text += f'\n[reference]\nsource = "lease"\nmax_error_ns = {error_ns}\n'
@@ -105,5 +74,13 @@ class ConfigFormatter:
         if node.role != "radio":
             text += self.format_server_table(node)
         if classes.document["authentication"]:
-            text += f'\n[authentication]\nsa_file = "{SA_FILE_NAME}"\nspp = 0\nactive_key_id = 1\n'
-        return f'{text}\n[metrics]\naddress = "{node.address}"\nport = {self.plan.metrics_port}\n'
+            text += f'\n[authentication]\nsa_file = "{SA_FILE_NAME}"\nspp = 0\n'
+            text += f"active_key_id = {self.plan.state.active_key_id}\n"
+        text += f'\n[metrics]\naddress = "{node.address}"\nport = {self.plan.metrics_port}\n'
+        if len(text) > MAX_CONFIG_SIZE:
+            raise InputError(
+                f"the addresses of the {len(self.clients[node.name]):,} clients of {node.name} "
+                f"(line {node.line_number}) make its configuration {len(text):,} bytes long, and "
+                f"synctreed reads at most {MAX_CONFIG_SIZE:,}; give some of them other parents"
+            )
+        return text

@@ -1,13 +1,16 @@
 """Writes the Prometheus configuration, scrape targets and alert rules of a fleet."""
 
 import json
+import os
 
 import yaml
 
-from .files import write_text_file
 from .installation import DATA_DIRECTORY
+from .node_config import CONFIG_HEADER
 from .plan import Plan
+from .transaction import Transaction
 
+PROMETHEUS_CONFIG_PATH = "prometheus/prometheus.yml"
 DEFAULT_LISTEN_ADDRESS = "127.0.0.1:9320"
 SCRAPE_INTERVAL_S = 10
 # The single-node rules read many series of every node, which delays the page's queries.
@@ -40,16 +43,12 @@ def format_rules() -> str:
         group["rules"] = [
             rule for rule in group["rules"] if rule["alert"] not in SYMPTOM_ALERT_NAMES
         ]
-    return yaml.safe_dump({"groups": fleet_groups + node_groups}, sort_keys=False)
+    return CONFIG_HEADER + yaml.safe_dump({"groups": fleet_groups + node_groups}, sort_keys=False)
 
 
-def write_prometheus_config(
-    plan: Plan,
-    fleet_endpoint: str | None = DEFAULT_LISTEN_ADDRESS,
-    scrape_interval_s: int = SCRAPE_INTERVAL_S,
-) -> None:
-    directory = plan.directory / "prometheus"
-    directory.mkdir(exist_ok=True)
+def format_prometheus_config(
+    fleet_endpoint: str | None = DEFAULT_LISTEN_ADDRESS, scrape_interval_s: int = SCRAPE_INTERVAL_S
+) -> str:
     half_interval = f"{scrape_interval_s * 500}ms"
     node_job = {
         "job_name": "synctree",
@@ -67,6 +66,10 @@ def write_prometheus_config(
         "rule_files": ["alerts.yml"],
         "scrape_configs": [node_job, fleet_job] if fleet_endpoint else [node_job],
     }
+    return yaml.safe_dump(config, sort_keys=False)
+
+
+def write_prometheus_files(plan: Plan, transaction: Transaction) -> None:
     targets = [
         {
             "targets": [format_endpoint(node.address, plan.metrics_port)],
@@ -74,6 +77,9 @@ def write_prometheus_config(
         }
         for name, node in plan.inventory.items()
     ]
-    write_text_file(directory / "targets.json", json.dumps(targets))
-    write_text_file(directory / "alerts.yml", format_rules())
-    write_text_file(directory / "prometheus.yml", yaml.safe_dump(config, sort_keys=False))
+    transaction.write_file("prometheus/targets.json", json.dumps(targets))
+    transaction.write_file("prometheus/alerts.yml", format_rules())
+    # This file does not depend on the plan, and an operator adds `alerting` to it.
+    config_path = plan.directory / PROMETHEUS_CONFIG_PATH
+    if not os.path.lexists(config_path) or config_path.lstat().st_size == 0:
+        transaction.write_file(PROMETHEUS_CONFIG_PATH, format_prometheus_config())

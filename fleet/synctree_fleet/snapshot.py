@@ -4,32 +4,47 @@ import math
 from dataclasses import dataclass, field
 
 from .inventory import Inventory
-from .prometheus_api import PrometheusClient, Vector
+from .prometheus_api import Labels, PrometheusClient
+from .scrapes import (
+    SCRAPE_TIME_QUERY,
+    fetch_max_age_s,
+    get_endpoint_address,
+    select_planned_series,
+)
 
+SERVER_MATCHER = 'planned_role=~"grandmaster|relay"'
 # A query's cost grows with the series that it selects, even if a comparison then drops them.
-# Only the first two select a series of every node.
 QUERIES = {
-    "info": "group by (node, parent, reason) (synctree_info)",
-    "bounds": "max by (node) (synctree_bound_seconds)",
-    "sources": "group by (node, name, condition) "
-    '(synctree_source_info{condition=~".+", condition!~"usable|loop_rule|checking_frequency"})',
-    "recoveries": 'min_over_time(up{planned_role=~"grandmaster|relay"}[1m]) == 0 '
-    'or changes(synctree_state{planned_role=~"grandmaster|relay"}[1m]) > 0',
+    # The labels of these change, so only a sample's time shows whether it is of the last scrape.
+    # They are one query, because a scrape can end between two.
+    "info": "max by (node, instance, role, parent, reason) (timestamp(synctree_info)) "
+    "or max by (node, instance, name, address, condition) (timestamp("
+    'synctree_source_info{condition=~".+", condition!~"usable|loop_rule|checking_frequency"}))',
+    "scrapes": SCRAPE_TIME_QUERY,
+    "bounds": "max by (node, instance) (synctree_bound_seconds)",
+    "alarms": "synctree_alarm == 1",
+    "drains": f"synctree_draining{{{SERVER_MATCHER}}} == 1",
+    "references": "synctree_local_reference_active == 0",
+    "recoveries": f"min_over_time(up{{{SERVER_MATCHER}}}[1m]) == 0 "
+    f"or changes(synctree_state{{{SERVER_MATCHER}}}[1m]) > 0",
 }
 # Beyond this count, matching the names saves little over selecting every node.
 MAX_MATCHED_NAME_COUNT = 10_000
-STATE_NAMES = {0: "free-running", 2: "holdover"}
 
 
 @dataclass(slots=True)
 class NodeState:
-    # Also "down" if the scrape failed, and "unmonitored" if Prometheus has no series.
+    # Also "down" if the last scrape failed, and "unmonitored" if Prometheus has no recent one.
     state: str = "unmonitored"
-    parent: str | None = None
+    parent: str | None = None  # The planned name, if the plan has the parent's address.
     reason: str | None = None
     bound_ns: int | None = None
     unusable_sources: dict[str, str] = field(default_factory=dict)  # Conditions by parent name.
     was_recently_impaired: bool = False  # Servers only.
+    role: str | None = None
+    alarms: tuple[str, ...] = ()
+    is_draining: bool = False
+    is_reference_unusable: bool = False
 
     @property
     def is_reporting(self) -> bool:
@@ -47,42 +62,89 @@ def format_node_matcher(names: list[str]) -> str:
     return "node=~`" + "|".join(names).replace(".", r"\.") + "`"
 
 
-def build_exception_queries(snapshot: Snapshot) -> dict[str, str]:
-    """A node that exports synctree_info without a reason is locked, and needs no further query."""
-    queries = {}
-    if names := [name for name, node in snapshot.items() if node.reason]:
-        queries["states"] = f"max by (node) (synctree_state{{{format_node_matcher(names)}}} != 1)"
-    if names := [name for name, node in snapshot.items() if not node.is_reporting]:
-        matcher = format_node_matcher(names)
-        failures = f'up{{job="synctree", {matcher}}} == 0 or synctree_up{{{matcher}}} == 0'
-        queries["targets"] = f"group by (node) ({failures})"
-    return queries
+class SnapshotReader:
+    def __init__(self, client: PrometheusClient, inventory: Inventory, time_s: float) -> None:
+        self.client, self.inventory, self.time_s = client, inventory, time_s
+        self.snapshot = {name: NodeState() for name in inventory}
+        self.names_by_address = {node.address: name for name, node in inventory.items()}
+        # The time of each node's newest `synctree_info`, or else the oldest time that counts.
+        self.info_times_s = dict.fromkeys(inventory, time_s - fetch_max_age_s(client, time_s))
+        self.unanswered_names: list[str] = []
 
+    def get_source_name(self, labels: Labels) -> str:
+        address = get_endpoint_address(labels.get("address", ""))
+        return self.names_by_address.get(address, labels.get("address", labels["name"]))
 
-def update_snapshot(snapshot: Snapshot, vectors: dict[str, Vector]) -> None:
-    for key, vector in vectors.items():
-        for labels, value in vector:
-            node = snapshot.get(labels.get("node", ""))
-            if node is None:
-                continue
+    def add_info_series(self, name: str, labels: Labels, sample_time_s: float) -> None:
+        """A node's series must come in time order, and its own before its sources'."""
+        if sample_time_s < self.info_times_s[name]:
+            return
+        if "condition" in labels:
+            self.snapshot[name].unusable_sources[self.get_source_name(labels)] = labels["condition"]
+        else:
+            self.info_times_s[name] = sample_time_s
+            state = "holdover" if "reason" in labels else "locked"
+            self.snapshot[name] = NodeState(
+                state, labels.get("parent"), labels.get("reason"), role=labels.get("role")
+            )
+
+    def add_series(self, key: str, name: str, labels: Labels, value: float) -> None:
+        node = self.snapshot[name]
+        if key == "info":
+            self.add_info_series(name, labels, value)
+        elif key == "scrapes" and value > self.info_times_s[name]:
+            self.unanswered_names.append(name)
+        elif key == "failures" and value > self.info_times_s[name]:
+            self.snapshot[name] = NodeState("down")
+        elif not node.is_reporting:
+            return
+        elif key == "bounds":
+            node.bound_ns = round(value * 1e9) if math.isfinite(value) else None
+        elif key == "alarms":
+            node.alarms = tuple(sorted({*node.alarms, labels["alarm"]}))
+        elif key == "drains":
+            node.is_draining = True
+        elif key == "references":
+            node.is_reference_unusable = self.inventory[name].gnss_error_ns is not None
+        elif key == "recoveries":
+            node.was_recently_impaired = True
+        elif key == "free_running" and node.reason:
+            node.state, node.bound_ns = "free-running", None
+        elif (
+            key == "parents" and labels["name"] == node.parent and value >= self.info_times_s[name]
+        ):
+            node.parent = self.get_source_name(labels)
+
+    def run_queries(self, queries: dict[str, str]) -> None:
+        for key, vector in self.client.query_vectors(queries, self.time_s).items():
             if key == "info":
-                node.state = "locked"
-                node.parent, node.reason = labels.get("parent"), labels.get("reason")
-            elif key == "bounds":
-                node.bound_ns = round(value * 1e9) if math.isfinite(value) else None
-            elif key == "states":
-                node.state = STATE_NAMES[int(value)]
-            elif key == "targets":
-                node.state = "down"
-            elif key == "recoveries":
-                node.was_recently_impaired = True
-            else:
-                node.unusable_sources[labels["name"]] = labels["condition"]
+                vector.sort(key=lambda series: (series[1], "condition" in series[0]))
+            for series in select_planned_series(self.inventory, vector):
+                self.add_series(key, *series)
+
+    def build_exception_queries(self) -> dict[str, str]:
+        """A locked node that follows a planned parent needs no further query."""
+        queries, nodes = {}, self.snapshot.items()
+        if names := [name for name, node in nodes if node.reason]:
+            queries["free_running"] = f"synctree_state{{{format_node_matcher(names)}}} == 0"
+        if names := [
+            name
+            for name, node in nodes
+            if node.parent and node.parent not in self.inventory[name].parents
+        ]:
+            queries["parents"] = f"timestamp(synctree_source_info{{{format_node_matcher(names)}}})"
+        if self.unanswered_names:
+            # A successful scrape may have ended between the two queries, so one query confirms it.
+            matcher = format_node_matcher(self.unanswered_names)
+            scrape = f'max by (node, instance) (timestamp(up{{job="synctree", {matcher}}}))'
+            answer = f"max by (node, instance) (timestamp(synctree_info{{{matcher}}}))"
+            queries["failures"] = f"{scrape} unless {scrape} <= {answer}"
+        return queries
 
 
 def fetch_snapshot(client: PrometheusClient, inventory: Inventory, time_s: float) -> Snapshot:
-    snapshot = {name: NodeState() for name in inventory}
-    update_snapshot(snapshot, client.query_vectors(QUERIES, time_s))
-    if queries := build_exception_queries(snapshot):
-        update_snapshot(snapshot, client.query_vectors(queries, time_s))
-    return snapshot
+    reader = SnapshotReader(client, inventory, time_s)
+    reader.run_queries(QUERIES)
+    if queries := reader.build_exception_queries():
+        reader.run_queries(queries)
+    return reader.snapshot

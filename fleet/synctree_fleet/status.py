@@ -1,12 +1,15 @@
 """The views of one snapshot: the summary, the tree, search results, metrics and terminal text."""
 
+import contextlib
 import heapq
 import math
 from collections import Counter, defaultdict
+from collections.abc import Container
 from datetime import datetime, timezone
 
 from .classes import Table
 from .incidents import IncidentFinder
+from .inventory import parse_address
 from .plan import Plan
 from .snapshot import Snapshot
 from .text_format import format_count, format_names, truncate_lines
@@ -25,6 +28,7 @@ class FleetStatus:
         self.incidents = finder.find_incidents(snapshot)
         self.state_counts: dict[str, Counter[str]] = defaultdict(Counter)
         self.children = defaultdict(list)
+        self.client_counts = Counter(node.parent for node in snapshot.values())
         for name, node in self.inventory.items():
             self.state_counts[node.role][snapshot[name].state] += 1
             self.children[self.get_tree_parent(name)].append(name)
@@ -33,11 +37,14 @@ class FleetStatus:
     def unmonitored_count(self) -> int:
         return sum(counts["unmonitored"] for counts in self.state_counts.values())
 
+    def list_draining_names(self) -> list[str]:
+        return [name for name, node in self.snapshot.items() if node.is_draining]
+
     def get_tree_parent(self, name: str) -> str | None:
-        """Returns the active parent or, without one, the planned parent."""
-        parent = self.snapshot[name].parent
-        if parent in self.inventory:
-            return parent
+        """Returns the active parent. A node without any source is listed below its planned one."""
+        node = self.snapshot[name]
+        if node.parent or node.state == "locked":
+            return node.parent if node.parent in self.inventory else None
         return next(iter(self.planned_paths.get(name, ())), None)
 
     def rank_node(self, name: str) -> tuple[bool, float]:
@@ -55,25 +62,35 @@ class FleetStatus:
             "parent": node.parent,
             "bound_ns": node.bound_ns,
             "margin_ns": None if node.bound_ns is None else self.phase_budget_ns - node.bound_ns,
-            "child_count": len(self.children.get(name, ())),
+            "child_count": self.client_counts[name],
+            "alarms": node.alarms,
+            "draining": node.is_draining,
+            "parent_in_plan": node.parent is None or node.parent in self.inventory[name].parents,
         }
 
-    def describe_nodes(self, names: list[str], limit: int | None) -> Table:
-        """Returns the count of `names`, and the first `limit` of them: servers, then by rank."""
+    def describe_nodes(
+        self, names: list[str], limit: int | None, exact_names: Container[str] = ()
+    ) -> Table:
+        """Returns the count of `names`, and the first `limit`: `exact_names`, servers, by rank."""
         first_names = heapq.nsmallest(
             len(names) if limit is None else limit,
             names,
-            key=lambda name: (self.inventory[name].role == "radio", self.rank_node(name)),
+            key=lambda name: (
+                name not in exact_names,
+                self.inventory[name].role == "radio",
+                self.rank_node(name),
+            ),
         )
         return {"count": len(names), "nodes": list(map(self.describe_node, first_names))}
 
     def search_nodes(self, text: str, limit: int) -> Table:
         text = text.strip().lower()
         nodes = self.inventory.values()
-        return self.describe_nodes(
-            [node.name for node in nodes if text in node.name.lower() or text in node.address],
-            limit,
-        )
+        with contextlib.suppress(ValueError):
+            text = parse_address(text)
+        matches = [node for node in nodes if text in node.name.lower() or text in node.address]
+        exact_names = {node.name for node in matches if text in (node.name.lower(), node.address)}
+        return self.describe_nodes([node.name for node in matches], limit, exact_names)
 
     def describe_branch(self, name: str | None, limit: int) -> Table:
         """Describes a node with its ancestors, candidate parents and children; None is the root."""
@@ -104,6 +121,7 @@ class FleetStatus:
             "phase_budget_ns": self.phase_budget_ns,
             "state_counts": self.state_counts,
             "unmonitored_count": self.unmonitored_count,
+            "draining": self.list_draining_names(),
             "incident_count": len(self.incidents),
             "incidents": [
                 vars(incident)
@@ -119,6 +137,7 @@ class FleetStatus:
         }
 
     def format_metrics(self) -> str:
+        radio_counts = self.state_counts.get("radio", Counter())
         families = {
             "incident_radios": (
                 "Radios that are not locked because of each cause.",
@@ -128,6 +147,11 @@ class FleetStatus:
                     )
                     for item in self.incidents
                 },
+            ),
+            "incidents": ("Incidents of any severity.", {"": len(self.incidents)}),
+            "unlocked_radios": (
+                "Radios that are down or not locked.",
+                {"": radio_counts.total() - radio_counts["locked"] - radio_counts["unmonitored"]},
             ),
             "nodes": (
                 "Planned nodes by role and state.",
@@ -150,6 +174,8 @@ class FleetStatus:
         for role, counts in self.state_counts.items():
             texts = [f"{counts[state]:,} {state}" for state in STATES if counts[state]]
             lines.append(f"{role.capitalize()}s: {', '.join(texts)}")
+        if names := self.list_draining_names():
+            lines.append(f"Draining: {format_names(names)}")
         lines += ["", format_count(len(self.incidents), "incident")]
         descriptions = []
         for incident in self.incidents:

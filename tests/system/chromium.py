@@ -6,6 +6,8 @@ import shutil
 from selenium import webdriver
 from selenium.webdriver.chrome.service import Service
 
+from harness import wait_until
+
 CHROMIUM_ARGUMENTS = [
     "--headless",
     "--disable-gpu",
@@ -29,3 +31,15 @@ def start_chromium() -> webdriver.Chrome:
     return webdriver.Chrome(
         service=Service(shutil.which("chromedriver") or "chromedriver"), options=options
     )
+
+
+def get_text(browser, selector):
+    """Reads in one step, because each refresh can replace the element."""
+    return (
+        browser.execute_script("return document.querySelector(arguments[0])?.innerText", selector)
+        or ""
+    )
+
+
+def wait_for_text(browser, selector, text, timeout_s=30):
+    wait_until(lambda: text in get_text(browser, selector), f"{selector} shows {text}", timeout_s)

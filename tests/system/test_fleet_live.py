@@ -1,14 +1,20 @@
 """synctree-fleet with real daemons, Prometheus and Chromium."""
 
 import json
+import os
+import re
+import signal
+import socket
+import struct
 import subprocess
 import urllib.parse
+from pathlib import Path
 
 import pytest
 from selenium.webdriver import ActionChains, Keys
 from selenium.webdriver.common.by import By
 
-from chromium import start_chromium
+from chromium import get_text, start_chromium, wait_for_text
 from fleet_commands import HEADER, SYNCTREE_FLEET, run_plan
 from harness import (
     SOURCE_DIRECTORY,
@@ -48,18 +54,6 @@ def test_commissioning_a_live_tree_ends_proven_without_a_loss_of_lock(tmp_path):
 def browser():
     with start_chromium() as driver:
         yield driver
-
-
-def get_text(browser, selector):
-    """Reads in one step, because each refresh can replace the element."""
-    return (
-        browser.execute_script("return document.querySelector(arguments[0])?.innerText", selector)
-        or ""
-    )
-
-
-def wait_for_text(browser, selector, text, timeout_s=30):
-    wait_until(lambda: text in get_text(browser, selector), f"{selector} shows {text}", timeout_s)
 
 
 def test_demo_page_names_one_cause_and_works_by_keyboard_at_390_px(network, browser):
@@ -109,3 +103,23 @@ def test_demo_page_names_one_cause_and_works_by_keyboard_at_390_px(network, brow
     demo.terminate()
     demo.wait()
     wait_for_text(browser, "#warnings", "The page is out of date")
+
+
+def test_demo_says_that_a_killed_daemon_ends_it_and_keeps_the_log(network, browser):
+    command = [SYNCTREE_FLEET, "demo", "--listen", f"{allocate_address()}:19320"]
+    environment = os.environ | {"TMPDIR": str(network.directory)}
+    demo = network.start_process(*command, stdout=subprocess.PIPE, env=environment)
+    browser.get(demo.stdout.readline().split()[-1])
+    wait_for_text(browser, "#warnings", "Killing one of its daemons ends it")
+    (log_path,) = network.directory.glob("*/lab.log")
+    (run_directory,) = re.findall("Run directory: (.*)", log_path.read_text())
+    with socket.socket(socket.AF_UNIX) as client:
+        socket_path = f"{run_directory}/hill/control"
+        wait_until(lambda: client.connect_ex(socket_path) == 0, "hill opens its control socket")
+        (pid,) = struct.unpack_from(
+            "i", client.getsockopt(socket.SOL_SOCKET, socket.SO_PEERCRED, 12)
+        )
+    os.kill(pid, signal.SIGKILL)
+    assert demo.wait(120) != 0
+    paths = re.findall(r"/\S+/hill\S*\w", demo.stdout.read())
+    assert paths and all(Path(path).exists() for path in paths)

@@ -1,110 +1,21 @@
 """synctree-fleet status and commission, on a real Prometheus that holds prepared series."""
 
 import json
-import subprocess
 import time
 
 import pytest
 
-from fleet_commands import SAMPLE_INVENTORY, SYNCTREE_FLEET, read_config, read_plan, run_plan
-from harness import allocate_address, run_command, wait_until
+from fleet_commands import SAMPLE_INVENTORY, read_config, run_plan
+from harness import wait_until
 from monitoring import fetch_http
+from recorded_fleet import CALIBRATED_SOURCE, HILL_RADIOS, PAGE_PORT, SURVEYED_SOURCE, RecordedFleet
 
-PROMETHEUS_PORT = 19090
-SURVEYED_SOURCE = {
-    "floor_window_seconds": 60,
-    "round_trip_to_declare_seconds": 500_000e-9,
-    "round_trip_floor_seconds": 500_100e-9,
-    "floor_lowered": 0,
-    "bound_seconds": 700e-9,
-}
 COMMISSIONED_SOURCE = {"floor_lowered": 0, "bound_seconds": 700e-9}
-HILL_RADIOS = ["hill-radio-1", "hill-radio-2", "hill-radio-3"]
-
-
-class RecordedFleet:
-    """The sample fleet. It is healthy and surveyed until a test edits the members."""
-
-    def __init__(self, network):
-        self.network, self.directory = network, network.directory
-        run_plan(self.directory, SAMPLE_INVENTORY.read_text(), expected_status=1)
-        names = [name for wave in read_plan(self.directory)["rollout"] for name in wave]
-        self.configs = {name: read_config(self.directory, name) for name in names}
-        self.sources = {
-            (name, parent["name"]): SURVEYED_SOURCE
-            for name, config in self.configs.items()
-            for parent in config.get("parent", [])
-        }
-        self.down_nodes, self.returned_nodes, self.reasons, self.conditions = [], [], {}, {}
-
-    def reject_parent(self, name, condition):
-        self.conditions |= {link: condition for link in self.sources if link[1] == name}
-
-    def iterate_series(self, name):
-        """Yields the name, further labels and value of each series of one node."""
-        yield "up", "", int(name not in self.down_nodes)
-        if name in self.down_nodes:
-            return
-        parents, reason = self.configs[name].get("parent", []), self.reasons.get(name, "")
-        active = parents[0]["name"] if parents else ""
-        yield "synctree_info", f',parent="{active}",reason="{reason}"', 1
-        yield "synctree_local_reference_active", "", int(name in ("hill", "town-a"))
-        yield "synctree_state", "", 2 if reason else 1
-        yield "synctree_bound_seconds", "", 900e-9 if name == "town-radio-7" else 500e-9
-        for parent in parents:
-            link, label = (name, parent["name"]), f',name="{parent["name"]}"'
-            condition = self.conditions.get(link, "usable")
-            labels = f'{label},address="{parent["address"]}:319",condition="{condition}"'
-            yield "synctree_source_info", labels, 1
-            for suffix, value in self.sources[link].items():
-                yield f"synctree_source_{suffix}", label, value
-
-    def start_prometheus(self):
-        """Loads the series into a new Prometheus, which scrapes nothing."""
-        time_s, address, lines = int(time.time()) - 5, allocate_address(), []
-        for name, config in self.configs.items():
-            target = f'job="synctree",node="{name}",planned_role="{config["role"]}"'
-            if name in self.returned_nodes:
-                lines.append(f"up{{{target}}} 0 {time_s - 10}\n")
-            for metric, labels, value in self.iterate_series(name):
-                lines.append(f"{metric}{{{target}{labels}}} {value} {time_s}\n")
-        (self.directory / "series").write_text("".join(lines) + "# EOF\n")
-        command = ["promtool", "tsdb", "create-blocks-from", "openmetrics", "series", address]
-        run_command(*command, cwd=self.directory)
-        endpoint = f"{address}:{PROMETHEUS_PORT}"
-        options = [f"--storage.tsdb.path={address}", f"--web.listen-address={endpoint}"]
-        self.prometheus = self.network.start_process(
-            "prometheus", "--config.file=/dev/null", *options, cwd=self.directory
-        )
-
-        def is_ready():
-            try:
-                return fetch_http(address, PROMETHEUS_PORT, "/-/ready")
-            except ConnectionError:
-                return False
-
-        wait_until(is_ready, "Prometheus is ready")
-        self.url = f"http://{endpoint}"
-
-    def run_fleet(self, command, *options, expected_status=1):
-        arguments = [SYNCTREE_FLEET, command, "plan", "--prometheus", self.url, *options]
-        result = run_command(*arguments, cwd=self.directory, expected_status=expected_status)
-        assert "Traceback" not in result.stderr
-        return result.stdout + result.stderr
-
-    def fetch_incidents(self):
-        self.start_prometheus()
-        incidents = json.loads(self.run_fleet("status", "--json"))["incidents"]
-        return [(item["node"], item["cause"], item["unlocked_radios"]) for item in incidents]
-
-    def read_limits(self, name):
-        parents = read_config(self.directory, name)["parent"]
-        return [(item.get("min_round_trip_ns"), item.get("floor_window_s")) for item in parents]
 
 
 @pytest.fixture
 def fleet(network):
-    return RecordedFleet(network)
+    return RecordedFleet(network, exports_limits=False)
 
 
 def test_status_ranks_radios_and_never_calls_missing_data_healthy(fleet):
@@ -120,13 +31,10 @@ def test_page_answers_for_a_cached_moment_without_prometheus(fleet):
     fleet.down_nodes, fleet.reasons = ["hill"], dict.fromkeys(HILL_RADIOS, "no_response")
     fleet.reject_parent("hill", "no_response")
     fleet.start_prometheus()
-    address = allocate_address()
-    options = [fleet.directory / "plan", "--prometheus", fleet.url, "--listen", f"{address}:19320"]
-    server = fleet.network.start_process(SYNCTREE_FLEET, "serve", *options, stdout=subprocess.PIPE)
-    assert server.stdout.readline().startswith("Page: ")
+    address = fleet.start_server()
 
     def fetch_status(query=""):
-        return json.loads(fetch_http(address, 19320, f"/api/status?node=hill-radio-1&{query}"))
+        return json.loads(fetch_http(address, PAGE_PORT, f"/api/status?node=hill-radio-1&{query}"))
 
     expected = fetch_status()
     assert expected["state_counts"]["radio"] == {"holdover": 3, "locked": 9}
@@ -180,6 +88,46 @@ def test_site_outage_does_not_hide_independent_faults(fleet):
     ]
 
 
+def test_nodes_that_die_during_a_restart_of_prometheus_are_down(fleet):
+    fleet.record_scrapes([-10])
+    fleet.down_nodes = ["hill", *HILL_RADIOS]
+    assert fleet.fetch_incidents() == [("hill", "down", HILL_RADIOS)]
+
+
+def test_fault_that_ends_during_a_restart_of_prometheus_is_no_incident(fleet):
+    fleet.reject_parent("hill", "no_response")
+    fleet.reasons = dict.fromkeys(HILL_RADIOS, "no_response")
+    fleet.record_scrapes([-10])
+    fleet.reasons, fleet.conditions = {}, {}
+    fleet.start_prometheus()
+    assert "Radios: 12 locked" in fleet.run_fleet("status", expected_status=0)
+
+
+def test_scrape_is_outdated_after_three_intervals(fleet):
+    fleet.start_prometheus([-51, -41, -31])
+    assert "Radios: 12 unmonitored" in fleet.run_fleet("status")
+    assert "in a recent scrape" in fleet.run_fleet("commission", expected_status=2)
+    fleet.start_prometheus([-151, -91, -31])
+    fleet.run_fleet("status", expected_status=0)
+
+
+def test_series_of_another_address_do_not_describe_a_node(fleet):
+    fleet.configs["hill-radio-1"]["network"]["address"] = "203.0.113.99"
+    fleet.start_prometheus()
+    assert "Radios: 11 locked, 1 unmonitored" in fleet.run_fleet("status")
+    assert "hill-radio-1 to hill: no metrics" in fleet.run_fleet("commission")
+    assert fleet.read_limits("hill-radio-1") == [(None, 60)]
+
+
+def test_dead_standby_does_not_explain_the_loss_of_a_healthy_parent(fleet):
+    fleet.down_nodes = ["core-b"]
+    fleet.reject_parent("core-b", "no_response")
+    fleet.reject_parent("hill", "stale_chain")
+    fleet.reasons = dict.fromkeys(HILL_RADIOS, "stale_chain")
+    fleet.reasons["hill"] = fleet.conditions["hill", "core-a"] = "no_response"
+    assert fleet.fetch_incidents() == [("hill", "no_response", HILL_RADIOS), ("core-b", "down", [])]
+
+
 def test_commission_allows_for_cooling_once_and_resumes_a_failed_rollout(fleet):
     fleet.sources["town-a", "core-b"] = {"floor_window_seconds": 60}
     fleet.start_prometheus()
@@ -189,6 +137,8 @@ def test_commission_allows_for_cooling_once_and_resumes_a_failed_rollout(fleet):
     )
     assert "town-a to core-b: no complete survey" in output
     assert "--apply exited with status 1 for core-b" in output
+    fleet.sources |= {("core-a", name): COMMISSIONED_SOURCE for name in ("gm-a", "gm-b")}
+    fleet.start_prometheus()
     fleet.run_fleet("commission", "--apply", log_command)
     applied = (fleet.directory / "applied").read_text().split()
     assert sorted(applied) == sorted(fleet.configs.keys() - {"gm-a", "gm-b"})
@@ -200,13 +150,10 @@ def test_commission_allows_for_cooling_once_and_resumes_a_failed_rollout(fleet):
 
 
 def test_commission_declares_narrower_calibrations_of_fixed_routes_on_gnss(fleet):
-    calibrated = SURVEYED_SOURCE | {
-        "assumed_round_trip_seconds": 500_000e-9,
-        "asymmetry_to_declare_seconds": -7e-9,
-        "max_asymmetry_to_declare_seconds": 20e-9,
+    fleet.sources = dict.fromkeys(fleet.sources, CALIBRATED_SOURCE)
+    fleet.sources["town-a", "core-b"] = CALIBRATED_SOURCE | {
+        "max_asymmetry_to_declare_seconds": 900e-9
     }
-    fleet.sources = dict.fromkeys(fleet.sources, calibrated)
-    fleet.sources["town-a", "core-b"] = calibrated | {"max_asymmetry_to_declare_seconds": 900e-9}
     fleet.start_prometheus()
     assert "\n1 new calibration." in fleet.run_fleet("commission", expected_status=0)
     parent = read_config(fleet.directory, "town-a")["parent"][0]

@@ -5,11 +5,9 @@ import random
 
 import pytest
 
-from fleet_commands import HEADER, SAMPLE_INVENTORY, read_config, read_plan, run_plan
+from fleet_commands import HEADER, SAMPLE_TEXT, read_config, read_plan, run_plan
 from harness import SYNCTREE_LAB, SYNCTREECTL, run_command
 from lab_commands import read_report
-
-SAMPLE_TEXT = SAMPLE_INVENTORY.read_text()
 
 
 def format_inventory(parents_by_name, links=None, max_clients=""):
@@ -61,7 +59,33 @@ def test_prediction_covers_the_longest_gap_between_undelayed_packets(tmp_path, j
     classes += "declared = { max_asymmetry_ns = 100, min_round_trip_ns = 99900 }"
     rows = [f"radio-{index},radio,192.0.2.{index},gm,tcxo,gaps" for index in range(2, 10)]
     run_plan(tmp_path, "\n".join([HEADER, "gm,grandmaster,192.0.2.1,,gnss,", *rows]), classes, 1)
-    options = ["--output", tmp_path, "--threads", 1, "--trace", "radio*"]
+    assert_prediction_covers_peak(tmp_path)
+
+
+@pytest.mark.parametrize(
+    "link_keys, pause_s",
+    [
+        ("ns_per_byte = 8", None),
+        (f"ecmp_ns = {list(range(20_000, 90_000, 10_000))}", None),
+        ("", 0.1),
+    ],
+    ids=["ns_per_byte", "ecmp_ns", "off_s"],
+)
+def test_prediction_models_each_key_that_widens_the_bound(tmp_path, link_keys, pause_s):
+    jitter = '{ model = "fifo", switches = 2, frame_ns = 12000, load = 0.6 }'
+    classes = f"[link.keys]\nfloor_ns = 50000\njitter_down = {jitter}\n{link_keys}\n"
+    classes += "declared = { max_asymmetry_ns = 100, min_round_trip_ns = 99900 }\n"
+    classes += f"[burst.load]\ndelay_ns = {2_000_000 if pause_s else 0}\n"
+    classes += 'on_s = { model = "exponential", mean = 2, max = 5 }\n'
+    classes += f'off_s = {{ model = "exponential", mean = {pause_s or 1} }}'
+    rows = [HEADER + ",burst_down", "gm,grandmaster,192.0.2.1,,gnss,,load"]
+    rows += [f"radio-{index},radio,192.0.2.{index},gm,tcxo,keys" for index in range(2, 30)]
+    run_plan(tmp_path, "\n".join(rows), classes, 1)
+    assert_prediction_covers_peak(tmp_path, "--duration-s", 600)
+
+
+def assert_prediction_covers_peak(tmp_path, *options):
+    options += ("--output", tmp_path, "--threads", 1, "--trace", "radio*")
     run_command(SYNCTREE_LAB, "simulate", tmp_path / "plan/scenario.toml", *options)
     with (tmp_path / "trace.csv").open() as trace:
         samples = list(csv.DictReader(trace))
@@ -98,6 +122,59 @@ def test_gnss_brings_a_link_of_unknown_asymmetry_within_the_budget(tmp_path):
     scenario_path = tmp_path / "plan/scenario.toml"
     run_command(SYNCTREE_LAB, "simulate", scenario_path, "--output", tmp_path, expected_status=None)
     assert read_report(tmp_path)["locked_ratio"] == pytest.approx(0.5, abs=0.01)
+
+
+def test_clock_accuracy_ranks_above_the_order_of_the_parents(tmp_path):
+    inventory = format_inventory({"g1": "", "g2": "", "r1": "g1", "r2": "g2", "u": "r1 r2"})
+    inventory = inventory.replace("::1,,ocxo", "::1,,first")
+    for error_ns, expected_path in ((101, ["r2", "g2"]), (100, ["r1", "g1"]), (26, ["r1", "g1"])):
+        classes = f"[oscillator.first]\ndeclared = {{ max_error_ns = {error_ns} }}"
+        run_plan(tmp_path, inventory, classes)
+        assert read_plan(tmp_path)["radios"]["u"]["path"] == expected_path
+
+
+@pytest.mark.parametrize("longest_ns", [203_900, 300_000])
+def test_prediction_covers_a_first_parent_that_only_a_long_link_would_demote(tmp_path, longest_ns):
+    tree = {"g1": "", "g2": "", "r1": "g1", "r2": "g2", "u": "r1 r2"}
+    classes = f"[link.leased]\nfloor_ns = [200000, {longest_ns}]\n"
+    classes += "declared = { max_asymmetry_ns = 30, min_round_trip_ns = 399950 }"
+    run_plan(tmp_path, format_inventory(tree, {"r1": "leased"}), classes, None)
+    radio = read_plan(tmp_path)["radios"]["u"]
+    assert radio["path"] == ["r1", "g1"]
+    assert 4000 <= radio["bound_ns"] <= 5000
+
+
+def test_scenario_commissions_only_what_commission_does(tmp_path):
+    rows = [HEADER + ",route_can_change", "gm,grandmaster,192.0.2.1,,gnss,"]
+    rows += ["fixed,radio,192.0.2.2,gm,tcxo,access", "changing,radio,192.0.2.3,gm,tcxo,access,yes"]
+    rows += ["leased,radio,192.0.2.4,gm,tcxo,leased"]
+    classes = "[link.leased]\nfloor_ns = 100000\n"
+    classes += "declared = { max_asymmetry_ns = 100, min_round_trip_ns = 180000 }"
+    run_plan(tmp_path, "\n".join(rows), classes, 1)
+    event = '{ at_s = 30, action = "shift_delay", nodes = ["fixed", "changing"], '
+    event += "down_ns = 20000, up_ns = 20000 }"
+    options = ["--output", tmp_path, "--threads", 1, "--trace", "*", f"--set=event=[{event}]"]
+    options += ["--duration-s", 400]
+    run_command(
+        SYNCTREE_LAB, "simulate", tmp_path / "plan/scenario.toml", *options, expected_status=None
+    )
+    with (tmp_path / "trace.csv").open() as trace:
+        states = {row["node"]: row["state"] for row in csv.DictReader(trace)}
+    assert {name for name, state in states.items() if state == "locked"} == {"gm", "changing"}
+
+
+def test_configuration_above_the_size_limit_of_the_daemon_is_refused(tmp_path):
+    rows = [HEADER, "gm,grandmaster,2001:db8::1,,gnss,"]
+    prefix = "2001:db8:1111:2222:3333:4444"
+    rows += [f"u{index},radio,{prefix}:{index:x}:5555,gm,tcxo,access" for index in range(26_000)]
+    assert "26,000 clients of gm (line 2)" in run_plan(tmp_path, "\n".join(rows), "", 2).stderr
+    assert list(tmp_path.glob("plan/configs/*")) == []
+
+
+def test_whole_number_may_have_a_decimal_point_but_no_thousands_point(tmp_path):
+    run_plan(tmp_path, format_inventory({"g": ""}, max_clients="1500.0"))
+    assert read_config(tmp_path, "g")["server"]["max_clients"] == 1500
+    run_plan(tmp_path, format_inventory({"g": ""}, max_clients="15.000"), expected_status=2)
 
 
 def test_standby_over_the_budget_gives_no_redundancy(tmp_path):
@@ -146,8 +223,10 @@ def test_failure_analysis_of_a_random_mesh_equals_a_plain_search(tmp_path, seed)
         "Sync inventory;;\n;;\n" + SAMPLE_TEXT.replace(",", ";"),
         SAMPLE_TEXT.replace(",", " \t ").replace("route_can_change", "Route can change"),
         '"' + SAMPLE_TEXT.strip().replace(",", '";"').replace("\n", '"\n"') + '"',
+        SAMPLE_TEXT.replace(",", "\t").replace("Hill", '"Old Mill" roof'),
+        SAMPLE_TEXT.replace("Hill", '"Hill,\nradio, mast 2"'),
     ],
-    ids=["bom-crlf", "title-semicolons", "tabs", "quotes"],
+    ids=["bom-crlf", "title-semicolons", "tabs", "quotes", "quote-in-text", "two-line-cell"],
 )
 def test_spreadsheet_variant_gives_the_same_plan(tmp_path, text):
     run_plan(tmp_path, SAMPLE_TEXT, expected_status=1)
@@ -186,6 +265,9 @@ def test_every_bad_row_is_named_and_nothing_is_written(tmp_path):
         ("South", "S\udcfcd", "", "inventory.csv:3: the text is not UTF-8"),
         ("address", "ip", "", "inventory.csv:1: the header lacks address"),
         ("route_can_change", "route_can_chnge", "", "did you mean route_can_change?"),
+        ("route_can_change", "Route can change (y/n)", "", "did you mean route_can_change?"),
+        ("site", "GNSS error [ns]", "", "did you mean gnss_error_ns?"),
+        (",Hill", ',"', "", "inventory.csv:8: a cell contains the rows up to line 17"),
         ("", "", "[link.fibre]\nflor_ns = 1", "classes.toml:3: "),
         ("", "", "[link.fibre]\ndeclared = { max_asymmetry_ns = 1 }", "needs floor_window_s"),
     ],

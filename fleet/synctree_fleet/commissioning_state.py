@@ -1,0 +1,106 @@
+"""commissioning.json: the measurements and options that a later `plan` keeps."""
+
+import json
+import os
+from dataclasses import dataclass, field
+from pathlib import Path
+
+from .classes import Table
+from .files import InputError
+from .inventory import Node
+from .transaction import Transaction, get_committed_path
+
+STATE_NAME = "commissioning.json"
+STATE_VERSION = 2
+TEXT_PREMISE_KEYS = ("name", "timestamping", "interface")
+
+
+@dataclass
+class CommissioningState:
+    # A file without this key has version 1, and no premises.
+    version: int = STATE_VERSION
+    cooling_kelvin: float = 20
+    active_key_id: int = 1
+
+    # By `make_link_key`.
+    surveyed_round_trips_ns: dict[str, int] = field(default_factory=dict)
+    # The lowest measured round trip at the time of the survey.
+    lowest_round_trips_ns: dict[str, int] = field(default_factory=dict)
+    # `delay_asymmetry_ns` and `max_asymmetry_ns`.
+    calibrations: dict[str, list[int]] = field(default_factory=dict)
+    # The highest `min_round_trip_ns` for which the calibration holds.
+    calibrated_round_trips_ns: dict[str, float] = field(default_factory=dict)
+    # Surveys that are kept but not declared, with the premises of their node and their parent.
+    suspended_links: dict[str, list[Table]] = field(default_factory=dict)
+
+    # By address. The premises under which every other record holds.
+    premises: dict[str, Table] = field(default_factory=dict)
+    # The time of the last successful --apply, and the digest of the limits that it installed.
+    applied_configs: dict[str, tuple[float, str]] = field(default_factory=dict)
+
+    def remove_calibration(self, key: str) -> None:
+        self.calibrations.pop(key, None)
+        self.calibrated_round_trips_ns.pop(key, None)
+
+    def remove_link(self, key: str) -> None:
+        self.remove_calibration(key)
+        self.surveyed_round_trips_ns.pop(key, None)
+        self.lowest_round_trips_ns.pop(key, None)
+        self.suspended_links.pop(key, None)
+
+    def get_round_trip_ns(self, key: str) -> int | None:
+        """Returns the survey to declare, if any."""
+        return None if key in self.suspended_links else self.surveyed_round_trips_ns.get(key)
+
+    def write_file(self, transaction: Transaction) -> None:
+        # One line for each record. `indent` would select the encoder that is many times slower.
+        members = []
+        for name, value in vars(self).items():
+            if value and isinstance(value, dict):
+                lines = [json.dumps({key: record})[1:-1] for key, record in value.items()]
+                members.append(f' "{name}": {{\n  ' + ",\n  ".join(lines) + "\n }")
+            else:
+                members.append(f' "{name}": {json.dumps(value)}')
+        transaction.write_file(STATE_NAME, "{\n" + ",\n".join(members) + "\n}\n")
+
+
+def make_link_key(node: Node, parent: Node) -> str:
+    return f"{node.address} {parent.address} {node.link}"
+
+
+def validate_state(state: CommissioningState) -> None:
+    """Raises ValueError, TypeError or AttributeError for a member of the wrong type or range."""
+    numbers = [state.cooling_kelvin, *state.calibrated_round_trips_ns.values()]
+    numbers += [*state.surveyed_round_trips_ns.values(), *state.lowest_round_trips_ns.values()]
+    for asymmetry_ns, limit_ns in state.calibrations.values():
+        numbers += [abs(asymmetry_ns), limit_ns]
+    tables = list(state.premises.values())
+    for node_premises, parent_premises in state.suspended_links.values():
+        tables += [node_premises, parent_premises]
+    for table in tables:
+        numbers += [value for key, value in table.items() if key not in TEXT_PREMISE_KEYS]
+    if not all(0 <= number <= 1e9 for number in numbers):
+        raise ValueError("a number is outside 0 to 1e9")
+    if not all(key.count(" ") >= 2 for key in state.surveyed_round_trips_ns):
+        raise ValueError("a link lacks an address or its class")
+    if not all(time_s >= 0 for time_s, _ in state.applied_configs.values()):
+        raise ValueError("a time is negative")
+
+
+def load_state(directory: Path) -> CommissioningState:
+    path = get_committed_path(directory, STATE_NAME)
+    if not os.path.lexists(path):
+        return CommissioningState()
+    try:
+        document: Table = {"version": 1} | json.loads(path.read_bytes())
+        if document["version"] > STATE_VERSION:
+            raise InputError(f"{path}: version {document['version']} needs a later synctree-fleet")
+        document.pop("pending_nodes", None)  # Version 1. The running nodes show what is pending.
+        state = CommissioningState(**document)
+        validate_state(state)
+        return state
+    except (ValueError, TypeError, AttributeError) as error:
+        raise InputError(
+            f"{path}: the file is damaged ({error}); restore it, or delete it to survey every "
+            "link again"
+        ) from None

@@ -1,0 +1,88 @@
+"""The limits that a plan declares to each node, by the names of the configuration keys."""
+
+import math
+
+from .classes import Table
+from .commissioning_state import make_link_key
+from .inventory import Node, can_route_change
+from .plan import Plan
+
+DEFAULT_INTERFACE = "eth0"
+# The values of synctreed for a `[[parent]]` without these keys.
+DEFAULT_PATH_LIMITS = {"max_correction_error_ppm": 200, "delay_asymmetry_ns": 0}
+
+
+def list_withdrawn_keys(old_limits: Table, new_limits: Table) -> list[str]:
+    """Returns the keys of `old_limits` whose values do not follow from `new_limits`."""
+
+    def is_withdrawn(key: str) -> bool:
+        if key.startswith("min_"):
+            return new_limits.get(key, 0) < old_limits[key]
+        if key.startswith("max_") or key.endswith("window_s"):
+            return new_limits.get(key, math.inf) > old_limits[key]
+        return new_limits.get(key) != old_limits[key]
+
+    return [] if old_limits == new_limits else list(filter(is_withdrawn, old_limits))
+
+
+class Declarations:
+    """Follows changes of the plan's commissioning records."""
+
+    def __init__(self, plan: Plan) -> None:
+        self.inventory, self.classes, self.state = plan.inventory, plan.classes, plan.state
+        self.model = plan.create_budget_model()
+        is_hardware = plan.classes.document["timestamping"] == "hardware"
+        self.timestamping = "hardware" if is_hardware else "software"
+        self.default_interface = DEFAULT_INTERFACE if is_hardware else ""
+        self.max_timestamp_error_ns = math.ceil(plan.classes.max_timestamp_error_ns)
+
+    def get_interface(self, node: Node) -> str:
+        return node.interface or self.default_interface
+
+    def get_node_limits(self, node: Node) -> Table:
+        limits = self.classes.get_oscillator_limits(node.oscillator) | {
+            "timestamping": self.timestamping,
+            "interface": self.get_interface(node),
+            "max_timestamp_error_ns": self.max_timestamp_error_ns,
+        }
+        if node.role == "grandmaster":
+            limits["max_error_ns"] = self.classes.get_reference_error_ns(node.oscillator)
+        elif node.gnss_error_ns:
+            limits["max_error_ns"] = node.gnss_error_ns
+        return limits
+
+    def get_class_limits(self, node: Node, parent: Node) -> Table:
+        """Returns the path limits of a link that is not commissioned."""
+        limits = self.classes.get_path_limits(node.link).copy()
+        window_s = self.classes.document.get("peer_floor_window_s")
+        if window_s and "floor_window_s" in limits and node.name in parent.parents:
+            limits["floor_window_s"] = window_s
+        return limits
+
+    def get_surveyed_limits(self, node: Node, parent: Node) -> Table:
+        """Returns the path limits with the link's survey, but without its calibration."""
+        limits = self.get_class_limits(node, parent)
+        surveyed_ns = self.state.get_round_trip_ns(make_link_key(node, parent))
+        if surveyed_ns is None or "floor_window_s" not in limits:
+            return limits
+        class_minimum_ns = limits.get("min_round_trip_ns", 0)
+        limits["min_round_trip_ns"] = self.model.subtract_cooling(surveyed_ns)
+        # A node's survey is below its declared minimum only if round trips have refuted that.
+        if math.floor(class_minimum_ns) <= surveyed_ns:
+            limits["min_round_trip_ns"] = max(limits["min_round_trip_ns"], class_minimum_ns)
+        if not can_route_change(node, parent):
+            del limits["floor_window_s"]
+        return limits
+
+    def get_path_limits(self, node: Node, parent: Node) -> Table:
+        limits, key = self.get_surveyed_limits(node, parent), make_link_key(node, parent)
+        calibration = self.state.calibrations.get(key)
+        if calibration and self.state.get_round_trip_ns(key) and "floor_window_s" not in limits:
+            limits["delay_asymmetry_ns"], limits["max_asymmetry_ns"] = calibration
+            limits["min_round_trip_ns"] = min(
+                limits["min_round_trip_ns"], self.state.calibrated_round_trips_ns.get(key, 0)
+            )
+        return limits
+
+    def get_parent_limits(self, node: Node) -> dict[str, Table]:
+        return {name: self.get_path_limits(node, self.inventory[name]) for name in node.parents}

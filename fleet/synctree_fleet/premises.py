@@ -1,0 +1,125 @@
+"""Keeps a measurement declared only while the plan has the premises that it was made under."""
+
+import contextlib
+from collections import defaultdict
+
+from .classes import Table, read_classes
+from .commissioning_state import STATE_VERSION, make_link_key
+from .declarations import DEFAULT_PATH_LIMITS, Declarations, list_withdrawn_keys
+from .files import InputError, read_text_file
+from .inventory import collect_descendants, iterate_links, parse_inventory
+from .plan import CLASSES_NAME, INVENTORY_NAME, Plan
+from .text_format import format_count, format_names
+
+# A calibration rests on every premise of its node and of the nodes above. A survey rests on those
+# of its two ends, except these.
+CALIBRATION_KEYS = {
+    "max_error_ns",
+    "max_asymmetry_ns",
+    "max_asymmetry_change_ns",
+    "min_round_trip_ns",
+}
+# These describe only the links to a node's parents.
+PATH_KEYS = {"floor_window_s", "peer_floor_window_s", "max_correction_error_ppm"}
+
+
+def compute_premises(plan: Plan) -> dict[str, Table]:
+    """Returns the name, the limits and the link class's limits of each node, by address."""
+    declarations, premises = Declarations(plan), {}
+    for name, node in plan.inventory.items():
+        premises[node.address] = {"name": name} | declarations.get_node_limits(node)
+        if node.parents:
+            premises[node.address] |= DEFAULT_PATH_LIMITS | plan.classes.get_path_limits(node.link)
+    for node, parent in iterate_links(plan.inventory):
+        if node.name in parent.parents and "floor_window_s" in premises[node.address]:
+            window_s = declarations.get_class_limits(node, parent)["floor_window_s"]
+            premises[node.address]["peer_floor_window_s"] = window_s
+    return premises
+
+
+def get_link_premises(premises: dict[str, Table], key: str) -> list[Table]:
+    """Returns the premises of the node and the parent of the link `key`. No node has no name."""
+    return [premises.get(address, {"name": ""}) for address in key.split(" ")[:2]]
+
+
+def list_survey_changes(old_premises: list[Table], new_premises: list[Table]) -> set[str]:
+    """Returns the keys that a link's survey rests on and that no longer hold."""
+    node_keys, parent_keys = map(list_withdrawn_keys, old_premises, new_premises)
+    return (set(node_keys) | (set(parent_keys) - PATH_KEYS)) - CALIBRATION_KEYS
+
+
+def migrate_records(plan: Plan) -> None:
+    """Gives the records of version 1 the premises of the stored plan, which has declared them."""
+    state, path = plan.state, plan.directory / INVENTORY_NAME
+    # Without a stored plan, every survey is suspended until its node confirms it.
+    with contextlib.suppress(InputError, FileNotFoundError):
+        classes = read_classes(plan.directory / CLASSES_NAME)
+        inventory = parse_inventory(read_text_file(path), path, classes)
+        state.premises = compute_premises(Plan(plan.directory, "", inventory, classes))
+    model = plan.create_budget_model()
+    for key, (_, limit_ns) in list(state.calibrations.items()):
+        round_trip_ns = state.surveyed_round_trips_ns.get(key, 0)
+        state.calibrated_round_trips_ns[key] = model.subtract_cooling(round_trip_ns)
+        # Version 1 kept a calibration after a change of the two limits that it includes.
+        limits = get_link_premises(state.premises, key)[0]
+        terms_ns = [limits.get(name) for name in ("max_error_ns", "max_asymmetry_change_ns")]
+        if any(term_ns is None or term_ns > limit_ns for term_ns in terms_ns):
+            state.remove_calibration(key)
+    state.version = STATE_VERSION
+
+
+def find_loosened_nodes(plan: Plan, premises: dict[str, Table]) -> set[str]:
+    """Returns the nodes whose time has rested on a limit that `premises` withdraws."""
+    old_premises = plan.state.premises
+    old_premises_by_name = {table.get("name"): table for table in old_premises.values()}
+    names = [
+        table["name"]
+        for address, table in premises.items()
+        for old_table in (old_premises.get(address), old_premises_by_name.get(table["name"]))
+        if set(list_withdrawn_keys(old_table or {}, table)) - {"name"}
+    ]
+    return collect_descendants(plan.inventory, names)
+
+
+def reconcile_records(plan: Plan) -> list[str]:
+    """Suspends the surveys, and removes the calibrations, whose premises `plan` has changed.
+
+    Returns the notices for the operator.
+    """
+    state = plan.state
+    if state.version < STATE_VERSION:
+        migrate_records(plan)
+    if not state.surveyed_round_trips_ns:
+        state.premises = {}
+        return []
+    premises = compute_premises(plan)
+    loosened_names = find_loosened_nodes(plan, premises) if state.calibrations else set()
+    nodes = {
+        make_link_key(node, parent): node
+        for node, parent in iterate_links(plan.inventory)
+        if "floor_window_s" in plan.classes.get_path_limits(node.link)
+    }
+    suspended_names, uncalibrated_names = defaultdict(list), []
+    for key in state.surveyed_round_trips_ns:
+        node, old_premises = nodes.get(key), get_link_premises(state.premises, key)
+        changes = list_survey_changes(old_premises, get_link_premises(premises, key))
+        if key not in state.suspended_links and (node is None or changes):
+            state.suspended_links[key] = old_premises
+            cause = ", ".join(sorted(changes)) if node else "address, parent or link class"
+            suspended_names[cause].append(node.name if node else old_premises[0]["name"] or key)
+        if key in state.calibrations and (node is None or node.name in loosened_names):
+            state.remove_calibration(key)
+            uncalibrated_names += [node.name] if node else []
+    state.premises = premises
+    notices = [
+        f"No longer declared after a change of {cause}: {format_count(len(names), 'survey')}, of "
+        f"{format_names(list(dict.fromkeys(names)))}."
+        for cause, names in suspended_names.items()
+    ]
+    if "name" in suspended_names:
+        notices.append("To keep a renamed node's surveys, run commission before any installation.")
+    if uncalibrated_names:
+        count = format_count(len(uncalibrated_names), "calibration")
+        names = format_names(list(dict.fromkeys(uncalibrated_names)))
+        notices.append(f"Discarded with a withdrawn limit: {count}, of {names}.")
+    return notices

@@ -1,0 +1,163 @@
+"""Compares a node's running declarations with the planned ones, and selects its next reload."""
+
+import hashlib
+import json
+import math
+from dataclasses import dataclass
+
+from .classes import Table
+from .commissioning_state import make_link_key
+from .declarations import DEFAULT_PATH_LIMITS, Declarations
+from .inventory import Node
+from .running_fleet import RunningLink, RunningNode
+
+
+@dataclass
+class ReloadStep:
+    path_limits: dict[str, Table] | None  # To install, by parent name. None defers the reload.
+    deferral: str | None = None  # Why the node will not have its planned configuration yet.
+    is_withdrawal: bool = False  # The node runs with a limit that the plan has withdrawn.
+    restarts_link: bool = False
+
+
+def compute_digest(declarations: Declarations, node: Node, path_limits: dict[str, Table]) -> str:
+    text = json.dumps([declarations.get_node_limits(node), path_limits], sort_keys=True)
+    return hashlib.sha256(text.encode()).hexdigest()[:16]
+
+
+def has_limits(link: RunningLink, limits: Table) -> bool:
+    return link.get_limits(limits) == DEFAULT_PATH_LIMITS | limits
+
+
+def restarts_link(link: RunningLink, new_limits: Table) -> bool:
+    """Returns whether a reload discards the link's measurements; see docs/configuration.md."""
+    old, new = link.get_limits(new_limits), DEFAULT_PATH_LIMITS | new_limits
+    changed_keys = {key for key in old.keys() | new.keys() if old.get(key) != new.get(key)}
+    if link.measurement.get("floor_lowered"):
+        return bool(changed_keys)
+    if new.get("min_round_trip_ns", -1) >= old.get("min_round_trip_ns", -1):
+        changed_keys.discard("min_round_trip_ns")
+    if "floor_window_s" not in old.keys() & new.keys():
+        changed_keys.discard("floor_window_s")
+    return bool(changed_keys)
+
+
+class StepSelector:
+    def __init__(self, declarations: Declarations, node: Node, running: RunningNode) -> None:
+        self.declarations, self.node, self.running = declarations, node, running
+        self.parents = {name: declarations.inventory[name] for name in node.parents}
+        self.links = {
+            name: running.links[parent.address]
+            for name, parent in self.parents.items()
+            if parent.address in running.links
+        }
+        self.path_limits = declarations.get_parent_limits(node)
+        self.deferral: str | None = None
+
+    def was_applied(self) -> bool:
+        _, digest = self.declarations.state.applied_configs.get(self.node.address, (0, ""))
+        return digest == compute_digest(self.declarations, self.node, self.path_limits)
+
+    def needs_reload(self) -> bool:
+        if self.running.list_withdrawn_keys(self.node, self.declarations):
+            return True
+        for name, link in self.links.items():
+            if link.parent_name != name or not has_limits(link, self.path_limits[name]):
+                return True
+        if self.running.limits is not None:
+            return False
+        # This node exports only some of its limits, so only an --apply can confirm the rest.
+        state = self.declarations.state
+        keys = {make_link_key(self.node, parent) for parent in self.parents.values()}
+        is_recorded = any(key in state.surveyed_round_trips_ns for key in keys)
+        return (
+            is_recorded or self.node.address in state.applied_configs
+        ) and not self.was_applied()
+
+    def can_give_lock(self, link: RunningLink) -> bool:
+        bound_ns = link.measurement.get("bound_ns", math.inf)
+        return link.condition == "usable" and bound_ns <= self.declarations.classes.phase_budget_ns
+
+    def find_conflict(self) -> str | None:
+        """Returns the reason why the planned configuration would disconnect the node, if any."""
+        planned_key_id = self.declarations.state.active_key_id
+        key_id = self.running.measurement.get("key_id", planned_key_id)
+        if key_id != planned_key_id:
+            return (
+                f"it signs with key {key_id:.0f} and the plan with key {planned_key_id}; update "
+                "sa.cfg and run plan --active-key-id, or install its configuration yourself"
+            )
+        usable_links = [link for link in self.running.links.values() if link.condition == "usable"]
+        if usable_links and not any(link in usable_links for link in self.links.values()):
+            return "it can use only parents outside the plan; install its configuration yourself"
+        return None
+
+    def defer_unverified_limits(self, name: str, link: RunningLink | None) -> None:
+        """Omits a survey that the link cannot confirm, and a calibration without the receiver."""
+        planned = self.path_limits[name]
+        running = (link.limits if link else None) or {}
+        class_limits = self.declarations.get_class_limits(self.node, self.parents[name])
+        surveyed_limits = self.declarations.get_surveyed_limits(self.node, self.parents[name])
+        planned_ns, *known_values_ns = (
+            limits.get("min_round_trip_ns", 0) for limits in (planned, running, class_limits)
+        )
+        if planned_ns > max(known_values_ns) and not (
+            link and link.supports_round_trip(planned_ns)
+        ):
+            is_valid = link and running and not link.list_withdrawn_keys(planned)
+            self.path_limits[name] = running if is_valid else class_limits
+            self.deferral = f"its link to {name} has not confirmed the recorded survey"
+        elif planned != surveyed_limits and not self.running.follows_reference:
+            keys = ("delay_asymmetry_ns", "max_asymmetry_ns")
+            if any(running.get(key) != planned[key] for key in keys):
+                self.path_limits[name] = surveyed_limits
+                self.deferral = f"the calibration of its link to {name} needs its receiver"
+
+    def list_restarts(self) -> list[str]:
+        links = self.links.items()
+        return [name for name, link in links if restarts_link(link, self.path_limits[name])]
+
+    def defer_last_restart(self) -> None:
+        """Keeps one usable link as it is, if the other links can replace it afterwards."""
+        restarts = self.list_restarts()
+        others = [link for name, link in self.links.items() if name not in restarts]
+        usable_names = [name for name in restarts if self.links[name].condition == "usable"]
+        if not usable_names or not self.running.is_locked or self.running.follows_reference:
+            return
+        if any(map(self.can_give_lock, others)):
+            return
+        if len(restarts) > 1 or any(
+            link.condition == "checking_frequency"
+            or (link.is_surveying and link.condition in ("usable", "bound_over_budget"))
+            for link in others
+        ):
+            name = min(
+                usable_names,
+                key=lambda name: self.links[name].measurement.get("bound_ns", math.inf),
+            )
+            self.path_limits[name] = self.links[name].get_limits(self.path_limits[name])
+            self.deferral = f"its link to {name} keeps the lock until another link is usable"
+
+    def select_step(self) -> ReloadStep | None:
+        """Returns None if the node runs with its planned declarations."""
+        if self.running.precedes_reload:
+            return None if self.was_applied() else ReloadStep(None, "no scrape since its reload")
+        if not self.needs_reload():
+            return None
+        withdraws_node_limit = bool(self.running.list_withdrawn_keys(self.node, self.declarations))
+        is_withdrawal = withdraws_node_limit or any(
+            link.list_withdrawn_keys(self.path_limits[name])
+            or link.measurement.get("floor_lowered")
+            for name, link in self.links.items()
+        )
+        if conflict := self.find_conflict():
+            return ReloadStep(None, conflict, is_withdrawal)
+        for name in self.parents:
+            self.defer_unverified_limits(name, self.links.get(name))
+        # A node that does not export its limits may already have the omitted ones.
+        if self.deferral and self.running.limits is None and not is_withdrawal:
+            return ReloadStep(None, self.deferral)
+        self.defer_last_restart()
+        path_limits = self.path_limits if self.needs_reload() else None
+        has_restart = withdraws_node_limit or bool(self.list_restarts())
+        return ReloadStep(path_limits, self.deferral, is_withdrawal, has_restart)

@@ -1,0 +1,132 @@
+"""Runs --apply, wave by wave, for the nodes that lack their planned declarations."""
+
+import contextlib
+import itertools
+import os
+import subprocess
+import tempfile
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from .node_config import SA_FILE_NAME, ConfigFormatter
+from .plan import Plan
+from .prometheus_api import PrometheusClient
+from .reload_step import ReloadStep, StepSelector, compute_digest
+from .running_fleet import RunningFleet, fetch_running_fleet
+from .scrapes import fetch_max_age_s
+from .text_format import format_count, truncate_lines
+from .transaction import Transaction
+
+APPLY_JOB_COUNT = 16
+# Between two batches of a wave, metrics above this age are fetched again.
+BATCH_SIZE = 16 * APPLY_JOB_COUNT
+MAX_METRICS_AGE_S = 30
+LOCK_POLL_INTERVAL_S = 1
+
+
+class Rollout:
+    def __init__(self, plan: Plan, client: PrometheusClient, fleet: RunningFleet) -> None:
+        self.plan, self.client = plan, client
+        self.fleet, self.fetch_time_s = fleet, time.monotonic()
+        self.formatter = ConfigFormatter(plan)
+        self.declarations = self.formatter.declarations
+        self.pending = {name: step for name in plan.inventory if (step := self.select_step(name))}
+        self.applied_count = 0
+        self.failures: list[str] = []
+
+    @property
+    def has_withdrawals(self) -> bool:
+        return any(step.is_withdrawal for step in self.pending.values())
+
+    def select_step(self, name: str) -> ReloadStep | None:
+        if name not in self.fleet:
+            return ReloadStep(None, "no metrics, so its declarations are unknown")
+        node = self.plan.inventory[name]
+        return StepSelector(self.declarations, node, self.fleet[name]).select_step()
+
+    def refresh_metrics(self) -> None:
+        self.fleet = fetch_running_fleet(self.plan, self.client)
+        self.fetch_time_s = time.monotonic()
+
+    def run_command(self, name: str, step: ReloadStep, command: str) -> int:
+        """Returns the exit status of `command`. A partial step gets a temporary configuration."""
+        assert step.path_limits is not None
+        node, path = self.plan.inventory[name], Path(self.plan.get_config_path(name)).absolute()
+        with contextlib.ExitStack() as stack:
+            if step.deferral:
+                directory = Path(stack.enter_context(tempfile.TemporaryDirectory()))
+                (directory / SA_FILE_NAME).symlink_to(path.with_name(SA_FILE_NAME))
+                path = directory / path.name
+                path.write_text(self.formatter.format_config(node, step.path_limits))
+            environment = os.environ | {
+                "SYNCTREE_NODE": name,
+                "SYNCTREE_ADDRESS": node.address,
+                "SYNCTREE_CONFIG": os.fspath(path),
+            }
+            status = subprocess.call(command, shell=True, env=environment, stdin=subprocess.DEVNULL)
+        if status == 0:
+            digest = compute_digest(self.declarations, node, step.path_limits)
+            self.plan.state.applied_configs[node.address] = time.time(), digest
+        return status
+
+    def apply_batch(self, names: list[str], command: str) -> list[str]:
+        """Returns the locked nodes on which it has restarted a link."""
+        if time.monotonic() - self.fetch_time_s > MAX_METRICS_AGE_S:
+            self.refresh_metrics()
+        steps = {}
+        for name in names:
+            del self.pending[name]
+            if step := self.select_step(name):
+                self.pending[name] = step
+                if step.path_limits is not None:
+                    steps[name] = step
+        with ThreadPoolExecutor(APPLY_JOB_COUNT) as executor:
+            statuses = list(
+                executor.map(lambda name: self.run_command(name, steps[name], command), steps)
+            )
+        for (name, step), status in zip(steps.items(), statuses):
+            self.applied_count += status == 0
+            if status != 0:
+                self.failures.append(f"--apply exited with status {status} for {name}")
+            elif not step.deferral:
+                del self.pending[name]
+        return [name for name in steps if steps[name].restarts_link and self.fleet[name].is_locked]
+
+    def wait_for_locks(self, names: list[str]) -> None:
+        """Waits for scrapes that show the servers `names` locked. The next wave needs them."""
+        deadline_s = time.monotonic() + fetch_max_age_s(self.client, time.time())
+        while names and time.monotonic() < deadline_s:
+            time.sleep(LOCK_POLL_INTERVAL_S)
+            self.refresh_metrics()
+            names = [
+                name
+                for name in names
+                if not (node := self.fleet.get(name)) or node.precedes_reload or not node.is_locked
+            ]
+        self.failures += [f"{name} has not locked since its reload" for name in names]
+
+    def apply_waves(self, waves: list[list[str]], command: str) -> None:
+        """Ends after the first wave with a failure."""
+        for wave_index, wave in enumerate(waves):
+            names, restarted_names = [name for name in wave if name in self.pending], []
+            if not names:
+                continue
+            try:
+                for index in range(0, len(names), BATCH_SIZE):
+                    restarted_names += self.apply_batch(names[index : index + BATCH_SIZE], command)
+            finally:
+                with Transaction(self.plan.directory) as transaction:
+                    self.plan.state.write_file(transaction)
+            later_names = itertools.chain(*waves[wave_index + 1 :])
+            if restarted_names and not self.failures and self.pending.keys() & later_names:
+                self.wait_for_locks(restarted_names)
+            if self.failures:
+                return
+
+    def format_summary(self) -> str:
+        steps = self.pending.items()
+        deferrals = [f"Deferred: {name}: {step.deferral}" for name, step in steps if step.deferral]
+        applied = format_count(self.applied_count, "configuration")
+        total = f"Applied {applied}; {len(self.pending):,} pending for --apply."
+        return "\n".join([*truncate_lines(self.failures), *truncate_lines(deferrals), total])

@@ -1,0 +1,120 @@
+"""Changes a plan directory durably, and either completely or not at all.
+
+Each new file is first written beside its destination. Creating the commit marker then makes these
+staged files the directory's content, and they are renamed. The next writer completes or discards
+an interrupted transaction.
+"""
+
+import contextlib
+import fcntl
+import os
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from .files import InputError
+
+STAGED_SUFFIX = ".staged~"
+COMMIT_MARKER_NAME = "plan-commit~"
+SUBDIRECTORY_NAMES = ("configs", "prometheus", ".")
+# Concurrent calls of fsync share one commit of the file system's journal.
+SYNC_THREAD_COUNT = 16
+
+
+def sync_paths(paths: list[str]) -> None:
+    for path in paths:
+        descriptor = os.open(path, os.O_RDONLY)
+        try:
+            os.fsync(descriptor)
+        finally:
+            os.close(descriptor)
+
+
+def list_subdirectories(directory: Path) -> list[str]:
+    return [os.fspath(directory / name) for name in SUBDIRECTORY_NAMES]
+
+
+def finish_transaction(directory: Path) -> None:
+    """Renames the staged files if they are committed, and otherwise removes them."""
+    marker_path, subdirectories = directory / COMMIT_MARKER_NAME, list_subdirectories(directory)
+    is_committed = marker_path.exists()
+    for subdirectory in subdirectories:
+        for name in os.listdir(subdirectory):
+            if name.endswith(STAGED_SUFFIX):
+                path = f"{subdirectory}/{name}"
+                if is_committed:
+                    os.replace(path, path.removesuffix(STAGED_SUFFIX))
+                else:
+                    os.remove(path)
+    if is_committed:
+        sync_paths(subdirectories)
+        marker_path.unlink()
+        sync_paths([os.fspath(directory)])
+
+
+@contextlib.contextmanager
+def lock_directory(directory: Path) -> Iterator[None]:
+    """Excludes other writers, which must not change the directory between a read and a write."""
+    descriptor = os.open(directory, os.O_RDONLY | os.O_DIRECTORY)
+    try:
+        try:
+            fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except BlockingIOError:
+            raise InputError(
+                f"another plan or commission is using {directory}; repeat the command after it"
+            ) from None
+        if (directory / COMMIT_MARKER_NAME).exists():
+            finish_transaction(directory)
+        yield
+    finally:
+        os.close(descriptor)
+
+
+def get_committed_path(directory: Path, name: str) -> Path:
+    """Returns the path at which a reader without the lock finds the content of the file `name`."""
+    staged_path = directory / (name + STAGED_SUFFIX)
+    is_staged = (directory / COMMIT_MARKER_NAME).exists() and staged_path.exists()
+    return staged_path if is_staged else directory / name
+
+
+class Transaction:
+    """A context manager that commits unless its block raises an exception."""
+
+    def __init__(self, directory: Path) -> None:
+        self.directory = directory
+        self.staged_paths: list[str] = []
+
+    def __enter__(self) -> "Transaction":
+        for subdirectory in list_subdirectories(self.directory):
+            os.makedirs(subdirectory, exist_ok=True)
+        finish_transaction(self.directory)
+        return self
+
+    def write_file(self, name: str, text: str, mode: int = 0o666) -> None:
+        """Replaces a symbolic link instead of its target. Skips a file that already has `text`."""
+        path, content = f"{self.directory}/{name}", text.encode()
+        with contextlib.suppress(FileNotFoundError), open(path, "rb") as existing_file:
+            if existing_file.read() == content:
+                return
+        descriptor = os.open(path + STAGED_SUFFIX, os.O_WRONLY | os.O_CREAT | os.O_EXCL, mode)
+        try:
+            with open(descriptor, "wb") as file:
+                file.write(content)
+        except OSError as error:
+            raise InputError(f"cannot write {path}: {error.strerror}") from None
+        self.staged_paths.append(path + STAGED_SUFFIX)
+
+    def commit_files(self) -> None:
+        shares = [self.staged_paths[index::SYNC_THREAD_COUNT] for index in range(SYNC_THREAD_COUNT)]
+        with ThreadPoolExecutor(SYNC_THREAD_COUNT) as executor:
+            list(executor.map(sync_paths, filter(None, shares)))
+        sync_paths(list_subdirectories(self.directory))
+        (self.directory / COMMIT_MARKER_NAME).touch()
+        sync_paths([os.fspath(self.directory)])
+
+    def __exit__(self, exception_type: object, *_: object) -> None:
+        try:
+            if exception_type is None and self.staged_paths:
+                self.commit_files()
+        finally:
+            finish_transaction(self.directory)

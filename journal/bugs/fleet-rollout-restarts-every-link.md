@@ -1,0 +1,13 @@
+# One reload restarted every link of a node
+
+- **Found by:** Independent test of the fleet tool.
+- **Symptom:** `fleet/commission_restarts_all_links_at_once`: a radio with two parents held over for a survey. Waves
+  did not wait for a lock either.
+- **Cause:** A node always got its final configuration.
+- **Fix:** If a reload would restart every usable link, a temporary configuration keeps one as it is until another has
+  surveyed. After restarting a server's link, the roll-out waits for a scrape that shows it locked.
+- **Test:** In tests/system/test_fleet_commission.py, `test_refuted_links_of_one_node_survey_again_in_turn` and
+  `test_rollout_ends_if_a_restarted_server_does_not_lock`.
+- **Cost:** Such a node needs a further run, and has the withdrawn limit on one link meanwhile; the exit status is 1.
+- **Rejected or wrong:** Withdrawing one record in each run: it leaves a false value in the directory, and misses
+  changes that `plan` makes.

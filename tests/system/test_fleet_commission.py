@@ -1,0 +1,271 @@
+"""What synctree-fleet declares and applies after a change of the plan or the network."""
+
+import json
+import shutil
+import subprocess
+import tomllib
+
+import pytest
+
+from fleet_commands import HEADER, SAMPLE_CLASSES, SYNCTREE_FLEET, read_config
+from harness import SOURCE_DIRECTORY, wait_until
+from recorded_fleet import CALIBRATED_SOURCE, SURVEYED_SOURCE, RecordedFleet, list_limits
+
+INVENTORY = f"""{HEADER},gnss_error_ns,route_can_change,interface
+gm-a,grandmaster,192.0.2.1,,gnss,
+gm-b,grandmaster,192.0.2.2,,gnss,
+dual,radio,192.0.2.3,gm-a gm-b,tcxo,access
+assisted,radio,192.0.2.4,gm-a,tcxo,access,10,no,eth1
+changing,radio,192.0.2.5,gm-a,tcxo,access,,yes
+"""
+CLASSES = SAMPLE_CLASSES.read_text().replace(
+    "= 100, floor", "= 100, max_asymmetry_change_ns = 5, floor"
+)
+DECLARED, SURVEYING = (499_920, None), (None, 60)
+SHORTER_SOURCE = SURVEYED_SOURCE | {
+    "round_trip_to_declare_seconds": 400_000e-9,
+    "round_trip_floor_seconds": 400_100e-9,
+}
+# Written from INVENTORY and CLASSES. Release 0.5.0 has the same synctree-fleet.
+RELEASED_PLAN = SOURCE_DIRECTORY / "tests/system/fixtures/0.6.0-plan"
+
+
+@pytest.fixture
+def fleet(network):
+    fleet = RecordedFleet(network, INVENTORY, CLASSES)
+    fleet.sources["assisted", "gm-a"], fleet.referenced_nodes = CALIBRATED_SOURCE, ["assisted"]
+    return fleet
+
+
+def get_asymmetry_limit_ns(config):
+    return config["parent"][0]["max_asymmetry_ns"]
+
+
+def test_rollout_applies_exactly_the_nodes_that_lack_their_declarations(fleet):
+    restored_config = fleet.configs["changing"]
+    fleet.roll_out()
+    assert fleet.applied_names == {"dual", "assisted", "changing"}
+    assert "Applied 0 configurations; 0 pending" in fleet.roll_out()
+    fleet.configs["changing"] = restored_config
+    fleet.roll_out()
+    assert fleet.applied_names == {"changing"}
+
+
+def test_node_does_not_inherit_the_survey_of_its_address(fleet):
+    fleet.roll_out()
+    inventory = INVENTORY.replace("2.3,", "2.9,").replace("2.5,", "2.3,")
+    assert "No longer declared" in fleet.run_plan(inventory, CLASSES)
+    assert fleet.read_limits("changing") == [SURVEYING]
+    fleet.run_plan(inventory + "new,radio,192.0.2.5,gm-a,tcxo,access", CLASSES)
+    assert fleet.read_limits("new") == [SURVEYING]
+    fleet.configs |= {
+        name: read_config(fleet.directory, name) for name in ("dual", "changing", "new")
+    }
+    fleet.sources["new", "gm-a"] = SHORTER_SOURCE
+    fleet.roll_out()
+    assert list_limits(fleet.configs["new"]) == [(399_936, None)]
+
+
+@pytest.mark.parametrize("condition", ["true", "false"], ids=["applied", "pending"])
+def test_renamed_node_keeps_or_gets_its_declarations(fleet, condition):
+    fleet.roll_out(condition=condition, expected_status=None)
+    fleet.run_plan(INVENTORY.replace("assisted", "renamed"), CLASSES)
+    fleet.configs["renamed"], fleet.referenced_nodes = fleet.configs.pop("assisted"), ["renamed"]
+    if condition == "false":
+        fleet.sources["renamed", "gm-a"] = CALIBRATED_SOURCE
+    fleet.roll_out()
+    assert list_limits(fleet.configs["renamed"]) == fleet.read_limits("renamed") == [DECLARED]
+    assert get_asymmetry_limit_ns(fleet.configs["renamed"]) == 21
+
+
+@pytest.mark.parametrize(
+    "old, new",
+    [
+        ("# Example", 'timestamping = "kernel"\ntimestamp_noise_ns = 1\n#'),
+        ("# Example", "timestamp_noise_ns = 20\n#"),
+        ("eth1", "eth2"),
+        ("floor_window_s = 60", "floor_window_s = 600"),
+        ("max_wander_ppb = 2.5", "max_wander_ppb = 25"),
+    ],
+)
+def test_survey_ends_with_a_premise_and_returns_if_the_change_is_undone(fleet, old, new):
+    fleet.roll_out()
+    fleet.run_plan(INVENTORY.replace(old, new), CLASSES.replace(old, new))
+    assert fleet.read_limits("assisted")[0][0] is None
+    fleet.run_plan(INVENTORY, CLASSES)
+    fleet.roll_out()
+    assert fleet.read_limits("assisted") == [DECLARED]
+    assert fleet.applied_names == {"assisted"}  # Only its calibration is measured again.
+
+
+def test_tighter_limit_keeps_the_records(fleet):
+    fleet.roll_out()
+    fleet.run_plan(INVENTORY, CLASSES.replace("max_wander_ppb = 2.5", "max_wander_ppb = 2"))
+    assert read_config(fleet.directory, "assisted") == fleet.configs["assisted"]
+
+
+def test_survey_of_a_node_that_still_has_software_timestamps_is_not_recorded(fleet):
+    fleet.configs["gm-b"]["network"]["timestamping"] = "software"
+    output = fleet.roll_out(expected_status=1)
+    assert "dual to gm-b: its survey rests on a withdrawn timestamping" in output
+    assert fleet.read_limits("dual") == [DECLARED, SURVEYING]
+    fleet.roll_out()
+    assert list_limits(fleet.configs["dual"]) == [DECLARED] * 2
+
+
+@pytest.mark.parametrize(
+    "old, new",
+    [
+        ("access,10", "access,15"),
+        ("change_ns = 5", "change_ns = 9"),
+        ("max_asymmetry_change_ns = 5, ", ""),
+        ("max_error_ns = 40", "max_error_ns = 50"),
+    ],
+)
+def test_calibration_is_withdrawn_with_a_limit_that_it_includes(fleet, old, new):
+    fleet.roll_out()
+    fleet.run_plan(INVENTORY.replace(old, new), CLASSES.replace(old, new))
+    # The node still reports the calibration that it has made under the old limit.
+    fleet.roll_out(expected_status=None)
+    assert get_asymmetry_limit_ns(fleet.configs["assisted"]) == 100
+    assert list_limits(fleet.configs["assisted"]) == [DECLARED]
+
+
+def test_pending_declaration_is_verified_before_it_is_applied(fleet):
+    fleet.roll_out(condition="false", expected_status=1)
+    fleet.sources["dual", "gm-a"] = SHORTER_SOURCE
+    fleet.sources["dual", "gm-b"] = {"floor_window_seconds": 60}
+    output = fleet.roll_out(expected_status=1)
+    assert "dual to gm-a: shorter" in output and "gm-b has not confirmed" in output
+    assert list_limits(fleet.configs["dual"]) == [(399_936, None), SURVEYING]
+
+
+def test_pending_calibration_waits_for_the_receiver(fleet):
+    fleet.roll_out(condition="false", expected_status=1)
+    fleet.referenced_nodes = []
+    assert "needs its receiver" in fleet.roll_out(expected_status=1)
+    assert get_asymmetry_limit_ns(fleet.configs["assisted"]) == 100
+    assert fleet.fetch_incidents() == [("assisted", "reference_unusable", [])]
+    fleet.referenced_nodes = ["assisted"]
+    fleet.roll_out()
+    assert get_asymmetry_limit_ns(fleet.configs["assisted"]) == 21
+
+
+def test_more_cooling_is_applied_to_one_link_of_a_node_at_a_time(fleet):
+    fleet.roll_out()
+    fleet.run_plan(INVENTORY, CLASSES, "--cooling-kelvin", 60)
+    fleet.start_prometheus()
+    assert "3 pending" in fleet.run_fleet("commission")
+    assert "1 pending" in fleet.roll_out(expected_status=1)
+    assert list_limits(fleet.configs["changing"]) == [(499_760, 60)]
+    assert list_limits(fleet.configs["dual"]) == [DECLARED, (499_760, None)]
+    fleet.roll_out()
+    assert list_limits(fleet.configs["dual"]) == [(499_760, None)] * 2
+
+
+@pytest.mark.parametrize("keeps_records", [True, False])
+def test_refuted_links_of_one_node_survey_again_in_turn(fleet, keeps_records):
+    fleet.roll_out()
+    if not keeps_records:
+        (fleet.directory / "plan/commissioning.json").unlink()
+    for name in ("gm-a", "gm-b"):
+        fleet.sources["dual", name] = SHORTER_SOURCE | {"floor_lowered": 1}
+    for _ in range(2):
+        assert "its link to gm-a keeps the lock" in fleet.roll_out(expected_status=1)
+        assert list_limits(fleet.configs["dual"]) == [DECLARED, SURVEYING]
+        fleet.sources["dual", "gm-b"] = {"floor_window_seconds": 60, "bound_seconds": 1e-4}
+    fleet.sources["dual", "gm-b"] = SHORTER_SOURCE
+    fleet.roll_out(expected_status=1)
+    assert list_limits(fleet.configs["dual"]) == [SURVEYING, (399_936, None)]
+
+
+@pytest.mark.parametrize("stays_locked", [False, True])
+def test_rollout_ends_if_a_restarted_server_does_not_lock(network, stays_locked):
+    inventory = (
+        INVENTORY + "relay,relay,192.0.2.6,gm-a,ocxo,fibre\nleaf,radio,192.0.2.7,relay,tcxo,access"
+    )
+    fleet = RecordedFleet(network, inventory, CLASSES)
+    fleet.roll_out()
+    fleet.run_plan(inventory, CLASSES, "--cooling-kelvin", 60)
+    fleet.start_prometheus()
+    command = "touch $SYNCTREE_NODE; until [ -e released ]; do sleep 0.1; done"
+    arguments = ["commission", "plan", "--prometheus", fleet.url, "--apply", command]
+    process = network.start_process(
+        SYNCTREE_FLEET, *arguments, cwd=fleet.directory, stdout=subprocess.PIPE
+    )
+    try:
+        wait_until((fleet.directory / "relay").exists, "--apply runs for the relay")
+        fleet.prometheus.terminate()
+        fleet.prometheus.wait()
+        fleet.reasons["relay"] = "" if stays_locked else "bound_over_budget"
+        fleet.start_prometheus(address=fleet.address)
+    finally:
+        (fleet.directory / "released").touch()
+    output = process.stdout.read()
+    assert ("relay has not locked since its reload" in output) != stays_locked
+    assert (fleet.directory / "leaf").exists() == stays_locked
+
+
+def test_declaration_is_not_below_the_minimum_of_the_class_until_that_is_refuted(network):
+    classes = CLASSES.replace("= 5, floor", "= 5, min_round_trip_ns = 499990, floor")
+    fleet = RecordedFleet(network, INVENTORY, classes)
+    fleet.sources["dual", "gm-b"] = SHORTER_SOURCE | {"floor_lowered": 1}
+    fleet.roll_out(expected_status=1)
+    assert list_limits(fleet.configs["dual"]) == [(499_990, None), (399_936, None)]
+
+
+def test_wide_margin_of_a_survey_is_no_longer_route(fleet):
+    fleet.sources["dual", "gm-a"] = SURVEYED_SOURCE | {
+        "round_trip_floor_seconds": 506_000e-9,
+        "bound_seconds": 3_600e-9,
+    }
+    fleet.roll_out()
+    assert "Changed route" not in fleet.roll_out()
+
+
+def test_longer_route_of_a_calibrated_link_is_listed(network):
+    fleet = RecordedFleet(network, INVENTORY, CLASSES.replace("max_asymmetry_ns = 100, ", ""))
+    fleet.sources["assisted", "gm-a"], fleet.referenced_nodes = CALIBRATED_SOURCE, ["assisted"]
+    fleet.roll_out()
+    fleet.sources["assisted", "gm-a"] = SURVEYED_SOURCE | {"bound_seconds": 20_000e-9}
+    output = fleet.roll_out("--accept-longer-routes", expected_status=1)
+    assert "assisted to gm-a: longer" in output
+    assert list_limits(fleet.configs["assisted"]) == [SURVEYING]
+
+
+def test_rollout_skips_a_node_that_its_configuration_would_disconnect(fleet):
+    fleet.configs["dual"]["authentication"]["active_key_id"] = 2
+    fleet.configs["changing"]["parent"].append({"name": "other", "address": "192.0.2.99"})
+    fleet.conditions["changing", "gm-a"] = "denied"
+    output = fleet.roll_out(expected_status=1)
+    assert "dual: it signs with key 2" in output and "only parents outside the plan" in output
+    assert fleet.applied_names == {"assisted"}
+
+
+@pytest.mark.parametrize("exports_limits", [True, False])
+def test_released_plan_directory_opens_whole_and_its_records_are_verified(fleet, exports_limits):
+    directory = fleet.directory / "plan"
+    shutil.rmtree(directory)
+    shutil.copytree(RELEASED_PLAN, directory)
+    fleet.exports_limits = exports_limits
+    fleet.start_prometheus()
+    fleet.run_fleet("status", expected_status=0)
+    fleet.run_plan(INVENTORY, CLASSES)
+    for path in RELEASED_PLAN.glob("configs/*"):
+        assert (directory / "configs" / path.name).read_text() == path.read_text()
+    old, new = (
+        json.loads((path / "commissioning.json").read_text()) for path in (RELEASED_PLAN, directory)
+    )
+    for key in ("cooling_kelvin", "surveyed_round_trips_ns", "calibrations"):
+        assert old[key] and new[key] == old[key]
+
+    fleet.sources["dual", "gm-a"], fleet.down_nodes = SHORTER_SOURCE, ["changing"]
+    fleet.roll_out(expected_status=1)
+    assert fleet.applied_names == {"dual", "assisted"}
+    assert list_limits(fleet.configs["dual"]) == [(399_904, None), (499_880, None)]
+    released_text = (RELEASED_PLAN / "configs/assisted.toml").read_text()
+    assert fleet.configs["assisted"] == tomllib.loads(released_text)
+    # The directory also has the record of a node that had left the plan.
+    assert "192.0.2.6 192.0.2.1 access" in old["surveyed_round_trips_ns"]
+    fleet.run_plan(INVENTORY + "new,radio,192.0.2.6,gm-a,tcxo,access", CLASSES)
+    assert fleet.read_limits("new") == [SURVEYING]
