@@ -28,6 +28,7 @@ TimeSet widen_set(const TimeSet& set, double error_ns, Interval rate_ppb) {
 }  // namespace
 
 LeaseChange ReferenceFollower::set_lease(Instant now, const ReferenceLease& lease) {
+  subtract_suspended_time(now);
   if (lease.issue_time < jump_time_) return LeaseChange::kNone;
   const ReferenceTime time{now.oscillator.time_since_epoch() + lease.tai_offset};
   const int utc_offset_s = lease.time_properties.current_utc_offset;
@@ -54,6 +55,7 @@ LeaseChange ReferenceFollower::set_lease(Instant now, const ReferenceLease& leas
 }
 
 TimeState ReferenceFollower::decide_state(Instant now, const NodeConfig& config) {
+  subtract_suspended_time(now);
   TimeState state;
   GrandmasterData& grandmaster = state.status.grandmaster;
   grandmaster.identity = config.port.identity;
@@ -77,6 +79,16 @@ TimeState ReferenceFollower::decide_state(Instant now, const NodeConfig& config)
   cover_measured_offset(now, config);
   if (last_healthy_time_) describe_time(now, config, state);
   return state;
+}
+
+// A PHC can run through a suspend, in which the timer clock stops.
+void ReferenceFollower::subtract_suspended_time(Instant now) {
+  const Instant previous = std::exchange(update_time_, now);
+  if (now.monotonic >= expiry_) return;
+  const Duration suspended = (now.oscillator - previous.oscillator) - (now.monotonic - previous.monotonic);
+  if (suspended <= kMaxUnnoticedPause) return;
+  expiry_ -= suspended;
+  confirmed_expiry_ -= suspended;
 }
 
 bool ReferenceFollower::is_confirmed(MonotonicTime now) const {

@@ -40,6 +40,7 @@ class ReferenceFollower {
   [[nodiscard]] std::pair<OscillatorTime, OscillatorTime> compute_validity(Instant now) const;
 
  private:
+  void subtract_suspended_time(Instant now);
   [[nodiscard]] bool is_confirmed(MonotonicTime now) const;
   [[nodiscard]] TimeSet compute_healthy_time(Instant now, const NodeConfig& config) const;
   void cover_measured_offset(Instant now, const NodeConfig& config);
@@ -50,6 +51,7 @@ class ReferenceFollower {
   std::optional<Duration> measured_offset_;  ///< Until the next decision.
   std::uint8_t withdrawal_count_ = 0;
   MonotonicTime jump_time_ = MonotonicTime::min();
+  Instant update_time_;
   MonotonicTime healthy_start_;
   MonotonicTime expiry_ = MonotonicTime::min();
   MonotonicTime confirmed_expiry_ = MonotonicTime::min();

@@ -57,6 +57,45 @@ TEST_F(ThirdPartyTime, ParentOnUtcIsRefusedWhileItKeepsTheFlagOfAPastLeapSecond)
   EXPECT_TRUE(network.holds_lock(client, server));
 }
 
+TEST_F(ThirdPartyTime, OneStepSyncIsNotConfirmedByAnAnnounceThatWasQueuedBeforeIt) {
+  const auto& client = network.add_host(Role::kRadio, {0});
+  Duration error{};
+  bool is_announce_queued = false;
+  edit_response = [&](const InFlightPacket&, Message& message) {
+    if (message.type == MessageType::kSync) {
+      message.two_step = false;
+      message.timestamp = ReferenceTime{server.read_clocks().oscillator.time_since_epoch() + error};
+      return true;
+    }
+    if (error == 0s) return message.type != MessageType::kFollowUp;
+    return message.type == MessageType::kAnnounce && std::exchange(is_announce_queued, false);
+  };
+  network.run_for(kRelockTimeout);
+  ASSERT_TRUE(client.is_locked());
+  // After a pause, a client reads its whole event socket before its general socket.
+  error = 20us;
+  network.run_for(500ms);
+  is_announce_queued = true;
+  network.run_for(500ms);
+  EXPECT_EQ(client.get_status().parents.at(0).oscillator_fault_count, 0);
+}
+
+TEST_F(ThirdPartyTime, HoldoverDoesNotStartFromAReplyThatNoAnnounceConfirmed) {
+  auto& client = network.add_host(Role::kRadio, {0});
+  client.config.parents.at(0).third_party.holdover_budget_ns = 3000;
+  client.config.parents.at(0).third_party.clock = {1, 0, 1};
+  client.start_node();
+  bool has_replied = false;
+  int announce_count = 0;
+  edit_response = [&](const InFlightPacket&, Message& message) {
+    has_replied |= client.get_status().parents.at(0).exchange_count > 0;
+    if (has_replied) message.grandmaster.quality.clock_class = kClassGrandmasterHoldover;
+    return message.type != MessageType::kAnnounce || announce_count++ == 0 || has_replied;
+  };
+  network.run_for(10s);
+  EXPECT_GT(client.get_status().parents.at(0).bound_ns, 3000);
+}
+
 TEST_F(ThirdPartyTime, RepeatedAnnounceDoesNotRenewTheLease) {
   const auto& client = network.add_host(Role::kRadio, {0});
   std::uint16_t sequence_id = 0;

@@ -100,6 +100,16 @@ TEST_F(GrandmasterLease, LeaseFromBeforeAnOscillatorResetIsVoid) {
   EXPECT_TRUE(grandmaster.is_locked());
 }
 
+TEST_F(GrandmasterLease, ExpiresDuringASuspendThatOnlyThePhcCounts) {
+  ReferenceFollower follower;
+  Instant now = grandmaster.read_clocks();
+  follower.set_lease(now, {.duration = 2s});
+  now.oscillator += 1h;
+  EXPECT_EQ(follower.decide_state(now, grandmaster.config).condition, SourceCondition::kReferenceLost);
+  follower.set_lease(now, {.duration = 2s});
+  EXPECT_EQ(follower.decide_state(now, grandmaster.config).condition, SourceCondition::kUsable);
+}
+
 TEST_F(GrandmasterLease, RestartKeepsTheUtcOffsetAndRecognizesItsCorrection) {
   report_offset(38, 30s);
   ASSERT_TRUE(radio.is_locked());

@@ -61,7 +61,7 @@ FeederEvent Ts2phcParser::parse_line(const std::string& line) {
       R"( (\S+) extts index \d+ at \S+ corr \S+ src (\d+)\.(\d{1,9}) diff (-?\d+)\s*$)");
   static const std::regex kVersion4Time(R"(adding tstamp (\d+)\.(\d{9}) to clock )");
   static const std::regex kVersion4Offset(R"( (\S+) offset +(-?\d+)( s\d freq +\S+)?\s*$)");
-  static const std::regex kRoutine(R"(config item | master offset | holdover\s*$|^\s*$)");
+  static const std::regex kRoutine(R"(config item |nmea sentence: | master offset | holdover\s*$|^\s*$)");
   constexpr std::size_t kMaxLineLength = 1024;
   std::smatch match;
   const auto matches = [&](const std::regex& pattern) {
@@ -144,7 +144,8 @@ FeederEvent Ts2phcParser::make_event(const std::string& clock_name, Duration clo
 std::optional<int> Ts2phcParser::find_phc_index() const {
   static const std::regex kDevicePath(R"(/dev/ptp(\d{1,4}))");
   std::error_code error;
-  const std::string path = std::filesystem::weakly_canonical(clock_name_, error);
+  const std::string target = std::filesystem::canonical(clock_name_, error);
+  const std::string& path = error ? clock_name_ : target;
   if (std::smatch match; std::regex_match(path, match, kDevicePath)) return std::stoi(match[1]);
   const auto entry = phc_indices_.find(clock_name_);
   return entry != phc_indices_.end() ? std::optional{entry->second} : std::nullopt;

@@ -151,7 +151,8 @@ SampleList ParentSession::handle_announce(MonotonicTime now, const Message& mess
   if (!reply_->has_grandmaster_in_holdover())
     reply_->chain_expiry = std::min(reply_->get_edge_expiry(), announce_.get_expiry());
   confirmed_time_ = reply_receive_time_;
-  return release_samples(RemoteTime::max());
+  // A later one-step Sync may have overtaken this Announce, because it has another socket.
+  return release_samples(confirmed_time_);
 }
 
 void ParentSession::handle_sync(MonotonicTime now, const Message& message,
@@ -195,7 +196,7 @@ MessageResult ParentSession::handle_reply(MonotonicTime now, const Message& mess
   if (is_newest) {
     reply_sequence_id_ = message.sequence_id;
     reply_ = reply;
-    if (reply.is_third_party) announce_.store_status(reply.status);
+    if (reply.is_third_party && confirmed_time_ > epoch_start_time_) announce_.store_status(reply.status);
     reply_receive_time_ = get_request_receive_time(message);
     epoch_start_time_ = std::min(epoch_start_time_, reply_receive_time_);
     lease_age_ = std::chrono::milliseconds{reply.status.lease_age_ms};
