@@ -84,7 +84,8 @@ TimeProperties ReferenceMonitor::resolve_utc(Duration time, std::optional<Durati
     return {.current_utc_offset = report.utc_offset_s.value_or(state.offset_s)};
   }
   const bool is_continuous =
-      read_monotonic_time() < std::exchange(report_expiry_, expiry) + kMaxUtcReportAge || config_.source == ReferenceSource::kSystemClock;
+      read_monotonic_time() < std::exchange(report_expiry_, expiry) + kMaxUtcReportAge ||
+      config_.source == ReferenceSource::kSystemClock;
   const std::optional<TimeProperties> properties =
       utc_offset_tracker_.add_sample({realtime_offset ? time : time - state.offset_s * 1s,
                                       realtime_offset, report, is_continuous});

@@ -85,7 +85,8 @@ TimeState ReferenceFollower::decide_state(Instant now, const NodeConfig& config)
 void ReferenceFollower::subtract_suspended_time(Instant now) {
   const Instant previous = std::exchange(update_time_, now);
   if (now.monotonic >= expiry_) return;
-  const Duration suspended = (now.oscillator - previous.oscillator) - (now.monotonic - previous.monotonic);
+  const Duration suspended =
+      (now.oscillator - previous.oscillator) - (now.monotonic - previous.monotonic);
   if (suspended <= kMaxUnnoticedPause) return;
   expiry_ -= suspended;
   confirmed_expiry_ -= suspended;

@@ -105,7 +105,8 @@ TEST_F(GrandmasterLease, ExpiresDuringASuspendThatOnlyThePhcCounts) {
   Instant now = grandmaster.read_clocks();
   follower.set_lease(now, {.duration = 2s});
   now.oscillator += 1h;
-  EXPECT_EQ(follower.decide_state(now, grandmaster.config).condition, SourceCondition::kReferenceLost);
+  EXPECT_EQ(follower.decide_state(now, grandmaster.config).condition,
+            SourceCondition::kReferenceLost);
   follower.set_lease(now, {.duration = 2s});
   EXPECT_EQ(follower.decide_state(now, grandmaster.config).condition, SourceCondition::kUsable);
 }

@@ -61,7 +61,8 @@ FeederEvent Ts2phcParser::parse_line(const std::string& line) {
       R"( (\S+) extts index \d+ at \S+ corr \S+ src (\d+)\.(\d{1,9}) diff (-?\d+)\s*$)");
   static const std::regex kVersion4Time(R"(adding tstamp (\d+)\.(\d{9}) to clock )");
   static const std::regex kVersion4Offset(R"( (\S+) offset +(-?\d+)( s\d freq +\S+)?\s*$)");
-  static const std::regex kRoutine(R"(config item |nmea sentence: | master offset | holdover\s*$|^\s*$)");
+  static const std::regex kRoutine(
+      R"(config item |nmea sentence: | master offset | holdover\s*$|^\s*$)");
   constexpr std::size_t kMaxLineLength = 1024;
   std::smatch match;
   const auto matches = [&](const std::regex& pattern) {

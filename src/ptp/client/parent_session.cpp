@@ -196,7 +196,8 @@ MessageResult ParentSession::handle_reply(MonotonicTime now, const Message& mess
   if (is_newest) {
     reply_sequence_id_ = message.sequence_id;
     reply_ = reply;
-    if (reply.is_third_party && confirmed_time_ > epoch_start_time_) announce_.store_status(reply.status);
+    if (reply.is_third_party && confirmed_time_ > epoch_start_time_)
+      announce_.store_status(reply.status);
     reply_receive_time_ = get_request_receive_time(message);
     epoch_start_time_ = std::min(epoch_start_time_, reply_receive_time_);
     lease_age_ = std::chrono::milliseconds{reply.status.lease_age_ms};
