@@ -6,7 +6,7 @@ Found by the independent test of the core: `core/calibration_of_wrong_route`. Ra
 route on its way down, and the first match was kept.
 
 **Fix.** A route is selected only if a survey is in force, or if the link's declared floor is no lower than the route's.
-Then no shorter route can exist, so the running minimum cannot leave the range again.
+[A shorter route within that range](calibration-matches-shorter-route.md) was a second bug.
 
 **Rejected.** The first plan was to check the route at each exchange and deselect it. That leaves the bound false for as long
 as a queue stands, and the checkpoint false afterwards. Requiring a survey everywhere would never select a route on a link without a window.

@@ -12,4 +12,5 @@ the line was about 4 ns off. An exact pulse had just left 3 ns of slack.
 
 **Fix.** The checker corrects the line with the oscillator's model. It adds no tolerance, and the old error could equally hide a violation.
 
-**Test.** scenarios/regressions/wander-reverses-between-samples.toml. **Cost.** Three evaluations of the model for each record, in the lab only.
+**Test.** `ClockUpdateTest.KnowsTheTrueTimeOfARecordAtAFrequencyStepBetweenSamples`. Eight small scenarios with a larger wander were tried first, and
+all passed without the fix. **Cost.** Three evaluations of the model for each record, in the lab only.

@@ -12,24 +12,44 @@ void erase_dependent_routes(RouteCalibrations& routes, std::optional<std::uint64
   });
 }
 
-void Calibration::set_round_trip(Interval round_trip_ns, double tolerance_ns, bool is_surveyed) {
+bool Calibration::set_round_trip(Interval round_trip_ns, double tolerance_ns, bool is_surveyed) {
   round_trip_ns_ = round_trip_ns;
-  if (is_on_first_route_) return;
+  const auto is_longer_than = [&](const RouteCalibration& route, double lowest_ns) {
+    return route.round_trip_ns.high > lowest_ns + tolerance_ns + kNearFloorNs;
+  };
+  if (is_on_first_route_) {
+    if (is_longer_than(routes_.front(), round_trip_ns.high)) leave_route();
+    return is_on_first_route_;
+  }
   const auto match = std::ranges::find_if(routes_, [&](const RouteCalibration& route) {
     Interval range_ns = route.round_trip_ns.widen(tolerance_ns);
-    // A running process keeps its route at any round trip, so a restart need not repeat the lowest.
-    if (route.is_current && !is_surveyed) range_ns.high += kNearFloorNs;
-    // A queue imitates every longer route, unless a survey or the floor rules out a shorter one.
-    return range_ns.contains(round_trip_ns.high) &&
-           (is_surveyed || range_ns.low <= round_trip_ns.low);
+    if (is_longer_than(route, round_trip_ns.high)) return false;
+    if (is_surveyed) return range_ns.contains(round_trip_ns.high);
+    // A running process keeps its route under a queue, so a restart need not repeat the lowest.
+    if (route.is_current) range_ns.high += kNearFloorNs;
+    // A queue imitates every longer route, unless the floor rules out a shorter one.
+    return range_ns.covers(round_trip_ns) &&
+           (route.is_current || !is_longer_than(route, round_trip_ns.low));
   });
-  if (match == routes_.end()) return;
-  std::rotate(routes_.begin(), match, match + 1);
-  select_first_route(true);
+  if (match != routes_.end()) {
+    std::rotate(routes_.begin(), match, match + 1);
+    select_first_route(true);
+  }
+  return true;
+}
+
+void Calibration::suspend_route() {
+  is_suspended_ = is_on_first_route_;
+  roll_back();
+}
+
+void Calibration::resume_route(double round_trip_ns) {
+  if (round_trip_ns <= round_trip_ns_.high + kNearFloorNs) is_suspended_ = false;
 }
 
 void Calibration::select_first_route(bool is_selected) {
   is_on_first_route_ = is_selected;
+  is_suspended_ = false;
   for (RouteCalibration& route : routes_) route.is_current = std::exchange(is_selected, false);
 }
 
@@ -48,6 +68,7 @@ bool Calibration::discard_routes(std::optional<std::uint64_t> source_key) {
 
 void Calibration::add_delay(Direction direction, double max_delay_ns,
                             const SourceKeys& source_keys) {
+  if (is_suspended_ && is_on_first_route_) return;
   pending_.back().source_keys.insert(source_keys.begin(), source_keys.end());
   double& min_delay_ns = pending_.back().min_delay_ns[get_opposite(direction)];
   min_delay_ns =
@@ -59,8 +80,10 @@ void Calibration::promote_pending(OscillatorTime now, double declared_delay_ns) 
   promotion_time_ = now;
   auto [measured_ns, source_keys] =
       std::exchange(pending_.front(), std::exchange(pending_.back(), {}));
-  if (std::ranges::max(measured_ns) <= declared_delay_ns) return;
-  RouteCalibration route = find_current().value_or(RouteCalibration{round_trip_ns_});
+  if (std::ranges::max(measured_ns) <= declared_delay_ns ||
+      std::isinf(std::ranges::min(measured_ns)))
+    return;
+  RouteCalibration route = find_current().value_or(RouteCalibration{round_trip_ns_, measured_ns});
   for (const Direction direction : kDirections)
     route.min_delay_ns[direction] = std::max(route.min_delay_ns[direction], measured_ns[direction]);
   // Within the limits it is never empty. Beyond them, the older packets are kept.
@@ -74,7 +97,7 @@ void Calibration::promote_pending(OscillatorTime now, double declared_delay_ns) 
 }
 
 std::optional<RouteCalibration> Calibration::find_current() const {
-  if (!is_on_first_route_) return std::nullopt;
+  if (!is_on_first_route_ || is_suspended_) return std::nullopt;
   const auto& [stored_ns, min_delay_ns, source_keys, is_current] = routes_.front();
   const double shortening_ns = std::max(stored_ns.low - round_trip_ns_.low, 0.0) / 2;
   return RouteCalibration{

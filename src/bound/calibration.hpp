@@ -48,7 +48,12 @@ class Calibration {
       : max_asymmetry_change_ns_(max_asymmetry_change_ns), routes_(std::move(routes)) {}
 
   /// Takes the link's floor and lowest round trip, and selects the stored route that they match.
-  void set_round_trip(Interval round_trip_ns, double tolerance_ns, bool is_surveyed = false);
+  /// Returns false, and leaves the route, if they show a shorter one.
+  bool set_round_trip(Interval round_trip_ns, double tolerance_ns, bool is_surveyed = false);
+  /// Stops using and measuring the route, because the link's set could not show another one.
+  void suspend_route();
+  /// Ends a suspension if `round_trip_ns`, that of one exchange, is near the route's.
+  void resume_route(double round_trip_ns);
   /// Deselects the route, because the floor has changed.
   void leave_route();
   /// Takes an upper limit on the delay of one packet, from the sources with `source_keys`.
@@ -66,7 +71,7 @@ class Calibration {
 
  private:
   struct Measurement {
-    PerDirection<double> min_delay_ns{};
+    PerDirection<double> min_delay_ns{-HUGE_VAL, -HUGE_VAL};
     SourceKeys source_keys;
   };
 
@@ -75,6 +80,7 @@ class Calibration {
   double max_asymmetry_change_ns_;
   RouteCalibrations routes_;
   bool is_on_first_route_ = false;
+  bool is_suspended_ = false;
   Interval round_trip_ns_;
   OscillatorTime promotion_time_;
   /// The limits from the previous horizon and from the present one.

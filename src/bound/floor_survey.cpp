@@ -174,7 +174,9 @@ SurveyEvent FloorSurvey::update_floor() {
              candidate.exchange_count >= kRiseConfirmationFactor * candidate.rise_count));
   });
   if (successor != candidates_.end()) {
-    if (current_) event = SurveyEvent::kLongerRoute;
+    if (current_ || (stored_range_ns_ && successor->compute_floor_ns(resolution_ns) >
+                                             stored_range_ns_->high + 2 * sample_error_ns_))
+      event = SurveyEvent::kLongerRoute;
     current_ = std::move(*successor);
     candidates_.erase(candidates_.begin(), successor + 1);
   }

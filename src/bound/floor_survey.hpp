@@ -41,6 +41,12 @@ class FloorSurvey {
   [[nodiscard]] Duration get_window() const { return from_seconds(window_s_); }
   /// Returns 0 until a survey is complete.
   [[nodiscard]] double get_floor_ns() const { return floor_ns_; }
+  /// Returns whether a complete survey, and not only a restored range, gives a floor.
+  [[nodiscard]] bool has_measured_floor() const { return current_ && floor_ns_ > 0; }
+  /// Returns the lowest gap that was measured on the present route.
+  [[nodiscard]] double get_lowest_gap_ns() const {
+    return current_ ? current_->lowest_gap_ns : lowest_gap_ns_;
+  }
   /// Returns the floor of the oldest incomplete survey, or 0. No bound may rest on it.
   [[nodiscard]] double compute_candidate_floor_ns() const;
 

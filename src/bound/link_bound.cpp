@@ -50,6 +50,8 @@ void LinkBound::set_limits(const LinkLimits& limits) {
       1 -
       (limits.remote_oscillator.max_offset_ppb + limits.remote_oscillator.max_wander_ppb) * 1e-9;
   path_ = widen_correction_limit(limits.path);
+  lowest_delay_ns_[kDownstream] = std::min(-limits.delay_asymmetry_ns, 0.0) / duration_scale_;
+  lowest_delay_ns_[kUpstream] = std::min(limits.delay_asymmetry_ns, 0.0) / duration_scale_;
   reset_phase();
 }
 
@@ -78,14 +80,16 @@ void LinkBound::declare_path(const PathLimits& path) {
   }
 }
 
-double LinkBound::compute_min_delay_ns(double floor_ns) const {
-  return std::max(floor_ns / 2 - path_.max_asymmetry_ns.value_or(floor_ns), 0.0);
+double LinkBound::compute_min_delay_ns(Direction direction, double floor_ns) const {
+  return std::max(floor_ns / 2 - path_.max_asymmetry_ns.value_or(HUGE_VAL),
+                  lowest_delay_ns_[direction]);
 }
 
 LinkConstraint LinkBound::make_surveyed_constraint(const Sample& sample) const {
-  const std::optional<RouteCalibration> route = find_route_calibration();
-  return make_constraint(sample, std::max(compute_min_delay_ns(get_floor_ns()),
-                                          route ? route->min_delay_ns[sample.direction] : 0));
+  double min_delay_ns = compute_min_delay_ns(sample.direction, get_floor_ns());
+  if (const std::optional<RouteCalibration> route = find_route_calibration())
+    min_delay_ns = std::max(min_delay_ns, route->min_delay_ns[sample.direction]);
+  return make_constraint(sample, min_delay_ns);
 }
 
 LinkConstraint LinkBound::make_constraint(const Sample& sample, double min_delay_ns) const {
@@ -131,6 +135,7 @@ LinkBound::AcceptedSamples LinkBound::add_sample(const Sample& sample) {
 void LinkBound::process_exchange(std::span<const Sample> samples, AcceptedSamples& accepted) {
   const OscillatorTime time = samples.front().local_time;
   const PerDirection<Sample> pair{samples.front(), samples.back()};
+  if (calibration_ && !is_within_horizon(time, exchange_time_)) calibration_->suspend_route();
   std::optional<double> round_trip_ns;
   if (samples.size() == pair.size()) {
     const Exchange exchange = make_exchange(pair, pair[0], path_);
@@ -161,11 +166,14 @@ void LinkBound::process_exchange(std::span<const Sample> samples, AcceptedSample
   if (is_recent_set_enabled_) update_recent_set(pair);
   if (survey_) survey_exchange(pair, *round_trip_ns);
   if (!calibration_ || !lowest_round_trip_ns_ || get_floor_ns() <= 0) return;
-  const bool is_surveyed = survey_ && survey_->get_floor_ns() > 0;
-  const double lowest_ns =
-      is_surveyed ? survey_->export_range_ns().value().high : *lowest_round_trip_ns_;
-  calibration_->set_round_trip({get_floor_ns(), std::max(get_floor_ns(), lowest_ns)},
-                               2 * sample_error_ns_, is_surveyed);
+  const double lowest_ns = survey_ ? survey_->get_lowest_gap_ns() : *lowest_round_trip_ns_;
+  if (!calibration_->set_round_trip({get_floor_ns(), std::max(get_floor_ns(), lowest_ns)},
+                                    2 * sample_error_ns_,
+                                    survey_ && survey_->has_measured_floor())) {
+    ++refutation_count_;
+    return change_floor();
+  }
+  calibration_->resume_route(*round_trip_ns - 2 * sample_error_ns_);
   uncalibrated_samples_.assign(samples.begin(), samples.end());
 }
 
@@ -189,7 +197,8 @@ void LinkBound::calibrate(const TimeSet& parent, const TimeSet& independent,
         sample.direction,
         difference_ns.scale(get_sign(sample.direction)).high + make_constraint(sample, 0).limit_ns,
         source_keys);
-    calibration_->promote_pending(sample.local_time, compute_min_delay_ns(get_floor_ns()));
+    calibration_->promote_pending(
+        sample.local_time, std::max(compute_min_delay_ns(sample.direction, get_floor_ns()), 0.0));
   }
   uncalibrated_samples_.clear();
 }
@@ -292,10 +301,12 @@ void LinkBound::reset_phase() {
   refuted_floor_.reset();
   recent_set_.reset();
   if (survey_) survey_->end_run();
+  if (calibration_) calibration_->suspend_route();
 }
 
 bool LinkBound::apply_sample(const Sample& sample) {
-  const LinkConstraint proven = make_constraint(sample, compute_min_delay_ns(declared_floor_ns_));
+  const LinkConstraint proven =
+      make_constraint(sample, compute_min_delay_ns(sample.direction, declared_floor_ns_));
   if (!proven_set_) proven_set_ = make_prior(sample);
   if (!proven_set_->apply_constraint(proven, Assurance::kProven)) return false;
   if (!surveyed_set_ && (get_floor_ns() > declared_floor_ns_ || find_route_calibration())) {
@@ -330,12 +341,15 @@ void LinkBound::survey_exchange(const PerDirection<Sample>& samples, double roun
   if (event == SurveyEvent::kRefutedFloor) refute_floor(reply.local_time, get_floor_ns());
   if (survey_->compute_progress() == 1) refuted_floor_.reset();
   if (!refuted_floor_ || round_trip_ns > refuted_floor_->lowest_round_trip_ns) return;
-  const double min_delay_ns = -make_constraint(reply, compute_min_delay_ns(round_trip_ns)).limit_ns;
+  const auto compute_limit_ns = [&](Direction direction) {
+    return -make_constraint(reply, compute_min_delay_ns(direction, round_trip_ns)).limit_ns;
+  };
+  const double min_delay_ns = compute_limit_ns(kDownstream);
   refuted_floor_->lowest_round_trip_ns = round_trip_ns;
   refuted_floor_->lower_set = {
       reply.local_time,
       reply.remote_time,
-      {min_delay_ns, std::max(round_trip_ns - min_delay_ns, min_delay_ns)},
+      {min_delay_ns, std::max(round_trip_ns - compute_limit_ns(kUpstream), min_delay_ns)},
       refuted_floor_->earlier_set.extrapolate(reply.local_time).get_rate_ppb(),
       limits_};
 }

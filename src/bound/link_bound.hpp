@@ -123,7 +123,7 @@ class LinkBound {
   [[nodiscard]] bool check_sample(const Sample& sample);
   [[nodiscard]] LinkConstraint make_constraint(const Sample& sample, double min_delay_ns) const;
   [[nodiscard]] LinkConstraint make_surveyed_constraint(const Sample& sample) const;
-  [[nodiscard]] double compute_min_delay_ns(double floor_ns) const;
+  [[nodiscard]] double compute_min_delay_ns(Direction direction, double floor_ns) const;
   [[nodiscard]] PhaseSet<RemoteTime> make_prior(const Sample& sample) const;
 
   PathLimits path_;
@@ -133,6 +133,8 @@ class LinkBound {
   /// Converts a duration between true time and the parent's clock, either way, to a lower limit.
   double duration_scale_ = 1;
   double declared_floor_ns_ = 0;
+  /// A delay that is corrected by `delay_asymmetry_ns` can be negative.
+  PerDirection<double> lowest_delay_ns_{};
   double max_floor_ns_ = std::numeric_limits<double>::infinity();
   PerDirection<EdgeContact> edge_contacts_;  ///< The newest packets near the edges.
   OscillatorTime exchange_time_;

@@ -37,6 +37,8 @@ struct LinkLimits {
   OscillatorLimits local_oscillator;
   OscillatorLimits remote_oscillator;
   double max_sample_error_ns = 0;  ///< Sum of both ends' limits on the error of one timestamp.
+  /// Has been subtracted from each downstream delay, and added to each upstream one.
+  double delay_asymmetry_ns = 0;
 
   friend bool operator==(const LinkLimits&, const LinkLimits&) = default;
 };

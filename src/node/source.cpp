@@ -55,7 +55,8 @@ void Source::prepare_link(const ParentReply& reply) {
                     {.path = session_.get_config().path,
                      .local_oscillator = local_limits_,
                      .remote_oscillator = status.served.time.get_limits(),
-                     .max_sample_error_ns = max_timestamp_error_ns_ + remote_error_ns},
+                     .max_sample_error_ns = max_timestamp_error_ns_ + remote_error_ns,
+                     .delay_asymmetry_ns = session_.get_config().delay_asymmetry_ns},
                     status.served.max_steering_ppb};
   const bool has_jumped =
       std::exchange(oscillator_epoch_, status.oscillator_epoch) != status.oscillator_epoch;

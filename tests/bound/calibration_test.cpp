@@ -99,6 +99,22 @@ TEST_F(RouteTest, OnlyTheCurrentRouteIsSelectedAboveItsLowestRoundTrip) {
   }
 }
 
+TEST_F(RouteTest, ShorterRouteAboveTheDeclaredFloorIsAnotherRoute) {
+  const RouteCalibration longer_route{{10'000, 15'000}, {2000, 3000}};
+  Calibration booted{0, {longer_route}};
+  for (const double lowest_ns : {15'000.0, 10'000.0}) {
+    booted.set_round_trip({10'000, lowest_ns}, 10);
+    EXPECT_FALSE(booted.find_current());
+  }
+  RouteCalibration current_route = longer_route;
+  current_route.is_current = true;
+  Calibration restarted{0, {current_route}};
+  for (const double lowest_ns : {15'000.0, 10'000.0}) {
+    restarted.set_round_trip({10'000, lowest_ns}, 10);
+    EXPECT_EQ(restarted.find_current().has_value(), lowest_ns == 15'000);
+  }
+}
+
 TEST_F(RouteTest, RollbackDiscardsTheLastHorizon) {
   measure_route(8000, 2000, 1);
   EXPECT_FALSE(calibration_.find_current());

@@ -1,6 +1,7 @@
 // monotonic, slew, bound and accuracy, at samples and at clock updates.
 #include <gtest/gtest.h>
 
+#include "lab/checker/clock_monitor.hpp"
 #include "tests/checker/scripted_network.hpp"
 
 namespace synctree::lab {
@@ -153,6 +154,22 @@ TEST_F(ClockUpdateTest, FindsAStepThatIsUndoneBeforeTheNextSample) {
   checker.observe_record(kRadio, stepped);
   checker.observe_record(kRadio, make_record(100s + 20ms, kRelayA, kGrandmasterA));
   EXPECT_EQ(finish_run(), (Counts{{"monotonic", 1}, {"slew", 2}}));
+}
+
+TEST_F(ClockUpdateTest, KnowsTheTrueTimeOfARecordAtAFrequencyStepBetweenSamples) {
+  for (OscillatorClass& oscillator_class : scenario.oscillator_classes) {
+    oscillator_class.square_wander_ppb = 1000;
+    oscillator_class.square_wander_period_s = {4, 4};
+  }
+  Oscillator oscillator(describe_oscillator(scenario, kRadio));
+  ClockMonitor monitor(scenario, kRadio);
+  ClockRecord record = make_record(2s, kRelayA, kGrandmasterA);
+  record.activation_time = oscillator.read_time(2s);
+  monitor.observe_sample({1950ms, oscillator.read_time(1950ms)});
+  monitor.observe_record(record, false);
+  monitor.observe_sample({2050ms, oscillator.read_time(2050ms)});
+  EXPECT_NEAR(monitor.get_min_bound_slack_ns().value().value,
+              record.compute_bound_ns(record.activation_time), 1);
 }
 
 TEST_F(ClockUpdateTest, DoesNotExtrapolateARecordOverAMissedOne) {

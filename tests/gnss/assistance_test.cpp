@@ -63,6 +63,36 @@ TEST(AssistanceTest, ReferenceAloneLocksTheRelayAndItsClients) {
   expect_lock(run, 30, "site");
 }
 
+TEST(AssistanceTest, StoredSurveyDoesNotSelectTheCalibrationOnASlightlyLongerRoute) {
+  const ObservedRun run = simulate_site(std::string{kLossAt150} + R"(
+{ at_s = 0, duration_s = 202, action = "shift_delay", nodes = ["site"], up_ns = 6000 },
+{ at_s = 200, duration_s = 5, action = "crash", nodes = ["site"], power_cycle = true },
+{ at_s = 202, action = "shift_delay", nodes = ["site"], down_ns = 7500 })");
+  EXPECT_TRUE(run.get_status("site", 190).parents.at(0).asymmetry_ns);
+  for (const int time_s : {210, 400})
+    EXPECT_FALSE(run.get_status("site", time_s).parents.at(0).asymmetry_ns) << time_s;
+}
+
+TEST(AssistanceTest, RouteWithOneShorterDirectionEndsTheCalibration) {
+  for (const char* partition :
+       {"", R"({ at_s = 160, duration_s = 240, action = "partition", nodes = ["gm"] },)"}) {
+    const ObservedRun run = simulate_site(std::string{kLossAt150} + partition + R"(
+{ at_s = 0, duration_s = 200, action = "shift_delay", nodes = ["site"], up_ns = 3000 },
+{ at_s = 200, action = "shift_delay", nodes = ["site"], down_ns = 5500 })");
+    EXPECT_GT(run.result.metrics.min_bound_slack_ns.value().value, 0) << partition;
+    EXPECT_FALSE(run.get_status("site", *partition == 0 ? 205 : 405).parents.at(0).asymmetry_ns);
+  }
+}
+
+TEST(AssistanceTest, CalibrationReturnsAfterAStepOrAPartition) {
+  for (const char* event :
+       {R"({ at_s = 200, action = "phase_step", nodes = ["site"], step_ns = 9000 })",
+        R"({ at_s = 160, duration_s = 40, action = "partition", nodes = ["gm"] })"}) {
+    const ObservedRun run = simulate_site(std::string{kLossAt150} + event);
+    EXPECT_TRUE(run.get_status("site", 210).parents.at(0).asymmetry_ns) << event;
+  }
+}
+
 TEST(AssistanceTest, CalibrationSurvivesAPowerCycleWithTheDisk) {
   for (const std::string_view disk : {"kept", "empty"}) {
     const ObservedRun run = simulate_site(fmt::format(

@@ -83,6 +83,20 @@ TEST_F(CommissioningTest, WeakerDeclarationDiscardsTheLink) {
   EXPECT_GT(radio.get_status().parents[0].round_trip_floor_ns, 100'900);
 }
 
+TEST(DeclaredAsymmetryTest, LimitAboveHalfOfTheRoundTripCoversANegativeCorrectedDelay) {
+  for (const double asymmetry_ns : {-200'000.0, 200'000.0}) {
+    TestNetwork network;
+    network.add_host(Role::kGrandmaster);
+    TestNetwork::Host& radio = network.add_host(Role::kRadio, {0});
+    radio.config.phase_budget_ns = 1e6;
+    radio.config.parents[0].delay_asymmetry_ns = asymmetry_ns;
+    radio.config.parents[0].path.max_asymmetry_ns = 250'000;
+    radio.start_node();
+    ASSERT_TRUE(network.run_until([&] { return radio.is_locked(); }, 60s));
+    EXPECT_LE(std::abs(radio.get_error_ns()), radio.read_page().bound_ns);
+  }
+}
+
 TEST_F(CommissioningTest, FalseDeclarationIsRefuted) {
   declare_paths({.max_asymmetry_ns = 20, .min_round_trip_ns = 110'000});
   network.run_for(5s);
