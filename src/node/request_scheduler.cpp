@@ -34,7 +34,8 @@ bool has_survey(const Candidate& source) {
 }  // namespace
 
 void RequestScheduler::send_requests(MonotonicTime now, Duration tick_period,
-                                     const Candidate& primary, bool has_working_parent) {
+                                     const Candidate& primary, bool has_working_parent,
+                                     bool follows_reference) {
   if (primary.get_session().get_unanswered_count() >= 2) probe_standbys(now, primary);
 
   max_rate_hz_ = 0;
@@ -49,8 +50,9 @@ void RequestScheduler::send_requests(MonotonicTime now, Duration tick_period,
     // A full server admits an active client in place of a standby. So a node without a working
     // parent asks as an active client wherever it has no grant, and stays one for a trial.
     const bool is_standby =
-        !is_primary &&
-        (has_working_parent || session.get_grant_client().get_grant_age(now) > kTrialDuration);
+        follows_reference ||
+        (!is_primary &&
+         (has_working_parent || session.get_grant_client().get_grant_age(now) > kTrialDuration));
     double rate_hz = is_primary ? config_.rate_hz : compute_standby_rate(*source, primary);
     rate_hz =
         std::max(rate_hz, compute_survey_rate(*source, is_primary || !primary.is_within_budget()));

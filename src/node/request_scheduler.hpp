@@ -13,8 +13,9 @@ class RequestScheduler {
       : config_(config), sources_(sources) {}
 
   /// Sends the requests that are due: at the full rate to `primary`, and to the rest as standbys.
+  /// With `follows_reference`, the node is a standby client of `primary` too, at the full rate.
   void send_requests(MonotonicTime now, Duration tick_period, const Candidate& primary,
-                     bool has_working_parent);
+                     bool has_working_parent, bool follows_reference);
   void send_replacements(MonotonicTime now);
 
   [[nodiscard]] MonotonicTime get_replacement_time() const { return replacement_time_; }

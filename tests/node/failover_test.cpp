@@ -24,6 +24,14 @@ class FailoverTest : public testing::Test {
     return !network.run_until([&] { return !radio.is_locked(); }, duration);
   }
 
+  void reboot_radio_without_standby_limits() {
+    radio.config.parents[1].path = {};
+    radio.record.reset();
+    radio.checkpoint.reset();
+    radio.start_node();
+    network.run_for(40s);
+  }
+
   TestNetwork network;
   TestNetwork::Host& first_grandmaster = network.add_host(Role::kGrandmaster);
   TestNetwork::Host& second_grandmaster = network.add_host(Role::kGrandmaster);
@@ -124,6 +132,34 @@ TEST_F(FailoverTest, DrainMovesClientsWithoutLossOfLock) {
   first_relay.node->set_draining(true);
   EXPECT_TRUE(keeps_radio_locked(3s));
   EXPECT_EQ(radio.read_page().parent, second_relay.config.port.identity);
+}
+
+TEST_F(FailoverTest, DrainKeepsAClientUntilItsAlternateIsWithinTheBudget) {
+  const PathLimits path = radio.config.parents[1].path;
+  reboot_radio_without_standby_limits();
+  EXPECT_EQ(radio.get_status().parents[1].condition, SourceCondition::kBoundOverBudget);
+  first_relay.node->set_draining(true);
+  EXPECT_FALSE(network.run_until(
+      [&] { return !radio.is_locked() || !radio.get_status().parents[0].active; }, 20s));
+
+  radio.config.parents[1].path = path;
+  radio.node->reconfigure(radio.read_clocks(), radio.config);
+  EXPECT_TRUE(keeps_radio_locked(10s));
+  EXPECT_EQ(first_relay.get_status().server.active_client_count, 0);
+  first_relay.node.reset();
+  EXPECT_TRUE(keeps_radio_locked(60s));
+}
+
+TEST_F(FailoverTest, DrainDuringABurstKeepsAClientWhoseAlternateIsOverTheBudget) {
+  reboot_radio_without_standby_limits();
+  network.packet_filter = [&](InFlightPacket& packet) {
+    if (packet.destination == make_endpoint(radio.index)) packet.delay += 40us;
+    return true;
+  };
+  ASSERT_TRUE(network.run_until(
+      [&] { return radio.get_status().parents[0].condition != SourceCondition::kUsable; }, 300s));
+  first_relay.node->set_draining(true);
+  EXPECT_FALSE(network.run_until([&] { return !radio.get_status().parents[0].active; }, 60s));
 }
 
 TEST_F(FailoverTest, RemovingTheActiveParentKeepsTheLock) {

@@ -1,0 +1,26 @@
+// How a parent counts a client that has a local reference. `drain` waits only for active clients.
+#include "tests/gnss/observed_run.hpp"
+
+namespace synctree::lab {
+namespace {
+
+TEST(ClientRankTest, NodeIsAnActiveClientOnlyWithoutItsReference) {
+  const ObservedRun run{R"(
+duration_s = 150
+node = [
+  { name = "gm", role = "grandmaster", oscillator = "rubidium" },
+  { name = "site", role = "relay", oscillator = "tcxo", link = "fibre", parents = ["gm"], gnss_error_ns = 100 },
+  { name = "radio", role = "radio", oscillator = "tcxo", link = "fibre", parents = ["site"] },
+]
+event = [{ at_s = 60, duration_s = 40, action = "reference_loss", nodes = ["site"] }])"};
+  run.expect_no_violation();
+  for (const auto& [time_s, active_count] : {std::pair{55, 0}, {65, 1}, {140, 0}}) {
+    SCOPED_TRACE(time_s);
+    EXPECT_EQ(run.get_status("gm", time_s).server.active_client_count, active_count);
+    EXPECT_EQ(run.get_status("gm", time_s).server.standby_client_count, 1 - active_count);
+    EXPECT_GE(run.get_status("site", time_s).parents.at(0).rate_hz, 16);
+  }
+}
+
+}  // namespace
+}  // namespace synctree::lab
