@@ -72,6 +72,11 @@ class ClockSet {
     return error_ns_.shift(to_nanoseconds(origin_ - time));
   }
 
+  /// Returns the differences between a time of this set and one of `other`, at the anchor.
+  [[nodiscard]] Interval compute_offset_ns(const ClockSet& other) const {
+    return error_ns_ + other.extrapolate(anchor_).compute_error_ns(origin_).scale(-1);
+  }
+
   [[nodiscard]] ClockEstimate<TargetTime> compute_midpoint() const {
     return {anchor_, origin_ + round_to_duration(error_ns_.get_midpoint()),
             rate_ppb_.get_midpoint()};
@@ -110,6 +115,26 @@ class ClockSet {
             error_ns_.widen(max_jump_ns + ageing_ns),
             rate_ppb_.widen(limits_.max_drift_ppb_per_s * jump_s),
             limits_,
+            assurance_};
+  }
+
+  /// Returns what remains of a set whose time may be wrong by `error_ns`, and whose rate is
+  /// unknown.
+  [[nodiscard]] ClockSet cover_error(double error_ns) const {
+    ClockSet set = cover_jump(error_ns);
+    set.rate_ppb_ = set.rate_ppb_.compute_hull(Interval{}.widen(limits_.max_offset_ppb));
+    return set;
+  }
+
+  /// Returns a set with `limits` that, from `time` on, allows for the present limits until `time`.
+  [[nodiscard]] ClockSet change_limits(const OscillatorLimits& limits, OscillatorTime time) const {
+    const double elapsed_s = std::abs(to_seconds(time - anchor_));
+    return {anchor_,
+            origin_,
+            error_ns_.widen(std::fdim(limits_.max_wander_ppb, limits.max_wander_ppb) * elapsed_s),
+            rate_ppb_.widen(std::fdim(limits_.max_drift_ppb_per_s, limits.max_drift_ppb_per_s) *
+                            elapsed_s),
+            limits,
             assurance_};
   }
 

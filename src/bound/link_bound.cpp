@@ -67,7 +67,7 @@ bool LinkBound::can_declare_path(const PathLimits& path) const {
   if (!path.floor_window_s || !path_.floor_window_s)
     remainder.floor_window_s = path_.floor_window_s;
   return remainder == path_ && path.min_round_trip_ns >= path_.min_round_trip_ns &&
-         !is_floor_lowered() && !refuted_floor_;
+         !is_floor_lowered() && !has_open_refutation_;
 }
 
 void LinkBound::declare_path(const PathLimits& path) {
@@ -262,18 +262,45 @@ void LinkBound::refute_floor(OscillatorTime time, double max_round_trip_ns) {
   const std::optional<LinkSet> earlier_set =
       surveyed_set_ ? surveyed_set_->get_earlier_set() : compute_set(time);
   change_floor();
+  restart_survey(max_round_trip_ns);
+  if (!earlier_set) return;
+  has_open_refutation_ = true;
+  refuted_floor_ =
+      std::make_unique<RefutedFloor>(RefutedFloor{*earlier_set, *earlier_set, kUnlimitedNs});
+}
+
+void LinkBound::restart_survey(double max_round_trip_ns) {
   if (max_round_trip_ns < declared_floor_ns_) {
     declared_floor_ns_ = 0;
     reset_phase();
   }
+  if (max_round_trip_ns < path_.min_round_trip_ns.value_or(0))
+    lowered_floor_ = {path_.min_round_trip_ns.value_or(0), max_round_trip_ns};
   // Without a window, no higher round trip can show that the floor has risen again.
   if (!path_.floor_window_s) max_floor_ns_ = max_round_trip_ns - 4 * sample_error_ns_;
   survey_ = std::make_unique<FloorSurvey>(path_, sample_error_ns_);
   surveyed_set_.reset();
   recent_set_.reset();
-  if (earlier_set)
-    refuted_floor_ =
-        std::make_unique<RefutedFloor>(RefutedFloor{*earlier_set, *earlier_set, kUnlimitedNs});
+}
+
+void LinkBound::restore_refutation(const std::optional<LoweredFloor>& lowered_floor, bool is_open) {
+  if (lowered_floor && lowered_floor->min_round_trip_ns == path_.min_round_trip_ns)
+    restart_survey(lowered_floor->max_round_trip_ns);
+  has_open_refutation_ = is_open && survey_;
+}
+
+void LinkBound::clear_refutation() {
+  declared_floor_ns_ = path_.min_round_trip_ns.value_or(0);
+  max_floor_ns_ = std::numeric_limits<double>::infinity();
+  lowered_floor_.reset();
+  has_open_refutation_ = false;
+  if (!path_.floor_window_s) survey_.reset();
+  reset_phase();
+}
+
+double LinkBound::compute_margin_ns() const {
+  return make_surveyed_constraint({.direction = kDownstream}).limit_ns +
+         make_surveyed_constraint({.direction = kUpstream}).limit_ns;
 }
 
 void LinkBound::change_floor() {
@@ -288,6 +315,7 @@ void LinkBound::change_floor() {
 // Rule 2.
 void LinkBound::break_link() {
   ++break_count_;
+  has_open_refutation_ = false;  // The source becomes a suspect, which is covered as a whole.
   limits_ = drop_offset_limit(limits_);
   reset_phase();
 }
@@ -339,7 +367,10 @@ void LinkBound::survey_exchange(const PerDirection<Sample>& samples, double roun
   const SurveyEvent event = survey_->add_exchange(samples, exchange_period_, limits_);
   if (event == SurveyEvent::kLongerRoute) change_floor();
   if (event == SurveyEvent::kRefutedFloor) refute_floor(reply.local_time, get_floor_ns());
-  if (survey_->compute_progress() == 1) refuted_floor_.reset();
+  if (survey_->compute_progress() == 1) {
+    refuted_floor_.reset();
+    has_open_refutation_ = false;
+  }
   if (!refuted_floor_ || round_trip_ns > refuted_floor_->lowest_round_trip_ns) return;
   const auto compute_limit_ns = [&](Direction direction) {
     return -make_constraint(reply, compute_min_delay_ns(direction, round_trip_ns)).limit_ns;
@@ -380,7 +411,8 @@ std::optional<LinkSet> LinkBound::compute_cover(OscillatorTime time) const {
     const std::optional<LinkSet> set =
         is_floor_lowered() && !is_within_horizon(time, short_exchange_time_) ? compute_set(time)
                                                                              : std::nullopt;
-    if (!set) return std::nullopt;
+    // After a jump or a restart, only the whole set is known to contain both sides of a refutation.
+    if (!set) return has_open_refutation_ ? compute_set(time) : std::nullopt;
     return set->cover_jump(std::max(path_.min_round_trip_ns.value_or(0) - get_floor_ns(), 0.0) / 2);
   }
   const LinkSet cover =

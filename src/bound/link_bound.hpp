@@ -6,6 +6,7 @@
 #include "bound/calibration.hpp"
 #include "bound/floor_survey.hpp"
 #include "bound/slot_wait_detector.hpp"
+#include "bound/source_record.hpp"
 #include "bound/surveyed_set.hpp"
 #include "core/working_set.hpp"
 
@@ -38,6 +39,11 @@ class LinkBound {
   void set_exchange_period(Duration period) { exchange_period_ = period; }
   /// Takes the result of `FloorSurvey::export_range_ns` on the same path.
   void restore_survey(std::optional<Interval> range_ns);
+  /// Takes the refutations of an earlier link on the same path, before the first sample. It ignores
+  /// a `lowered_floor` of another `min_round_trip_ns`.
+  void restore_refutation(const std::optional<LoweredFloor>& lowered_floor, bool is_open);
+  /// Trusts `min_round_trip_ns` again, and discards phase and rate.
+  void clear_refutation();
   /// Discards the recent set. If `is_enabled`, a new one holds the exchanges from now on.
   void restart_recent_set(bool is_enabled);
 
@@ -82,6 +88,13 @@ class LinkBound {
   [[nodiscard]] bool is_floor_lowered() const {
     return declared_floor_ns_ < path_.min_round_trip_ns.value_or(0);
   }
+  [[nodiscard]] const std::optional<LoweredFloor>& get_lowered_floor() const {
+    return lowered_floor_;
+  }
+  /// Returns whether a floor was refuted, and the next survey has not ended.
+  [[nodiscard]] bool has_open_refutation() const { return has_open_refutation_; }
+  /// Returns the width of one exchange's set, less its round trip.
+  [[nodiscard]] double compute_margin_ns() const;
   /// Returns whether each direction recently had a packet near the set's edge. If not, a queue
   /// could hide a phase step.
   [[nodiscard]] bool is_confirmed(OscillatorTime now) const;
@@ -111,6 +124,7 @@ class LinkBound {
   /// Returns whether the exchange is dropped.
   bool handle_low_round_trip(const LowExchange& exchange);
   void refute_floor(OscillatorTime time, double max_round_trip_ns);
+  void restart_survey(double max_round_trip_ns);
   void break_link();
   void change_floor();
   [[nodiscard]] bool apply_sample(const Sample& sample);
@@ -145,6 +159,8 @@ class LinkBound {
   std::uint32_t refutation_count_ = 0;
   std::uint32_t floor_change_count_ = 0;
   bool is_recent_set_enabled_ = false;
+  bool has_open_refutation_ = false;
+  std::optional<LoweredFloor> lowered_floor_;
   std::optional<double> lowest_round_trip_ns_;
   std::optional<OscillatorTime> drop_time_;
   std::unique_ptr<LowExchange> low_exchange_;

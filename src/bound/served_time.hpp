@@ -18,6 +18,8 @@ struct ServedTime {
   bool is_confirmed = false;
   /// Changes whenever sets that the node served earlier may have been wrong.
   std::uint8_t withdrawal_count = 0;
+  /// Changes whenever earlier sets of any age rested on a limit that is no longer declared.
+  std::uint8_t revocation_count = 0;
   std::uint32_t lock_age_s = 0;  ///< The time since the node's first lock, rounded down.
   /// Above 0 only for a grandmaster in holdover: the limit on the steering that may resume.
   std::uint32_t max_steering_ppb = 0;

@@ -5,6 +5,11 @@
 namespace synctree {
 namespace {
 
+/// A node assesses its sources many times a second, so a longer gap is a pause of its process.
+constexpr Duration kMaxAssessmentInterval = 1s;
+/// While a source narrows the node's set, the checkpoint is at most this much older than a horizon.
+constexpr Duration kMaxCheckpointDelay = 3s;
+
 /// Returns the hull of the times that more than half of `intervals` contain.
 std::optional<Interval> find_majority(const std::vector<Interval>& intervals) {
   std::optional<Interval> majority;
@@ -28,15 +33,41 @@ void update_timer(MonotonicTime& start, MonotonicTime now, bool is_running) {
 }  // namespace
 
 void SourceBank::assess_sources(Instant now) {
-  if (history_) {
-    compare_with_checkpoint(now);
-  } else {
-    apply_majority(now);
+  const Duration elapsed = skip_unobserved_time(now.monotonic);
+  process_revocations(now.monotonic);
+  if (!history_) apply_majority(now);
+  for (SourceBound* source : sources_) {
+    source->is_updated_ &= source->polygon_.has_value();
+    if (source->is_updated_ && history_) compare_with_checkpoint(now.monotonic, *source);
+  }
+  for (SourceBound* source : sources_) {
+    if (std::exchange(source->is_updated_, false)) compare_with_truechimers(now.monotonic, *source);
   }
   process_source_events();
-  if (!history_) return;
-  history_->promote_pending(now.monotonic);
+  if (history_ && std::ranges::any_of(sources_, [&](const SourceBound* source) {
+        return source->is_answering_ && may_narrow(*source);
+      })) {
+    history_->promote_pending(elapsed);
+  }
   update_adoption(now);
+}
+
+// A horizon counts only time in which a contradiction could have shown.
+Duration SourceBank::skip_unobserved_time(MonotonicTime now) {
+  const Duration elapsed = now - std::exchange(assessment_time_, now);
+  const bool was_paused = elapsed > kMaxAssessmentInterval;
+  const auto delay_timer = [&](MonotonicTime& start) {
+    if (start < now) start = std::min(start + elapsed, now);
+  };
+  for (SourceBound* source : sources_) {
+    if (source->is_answering_ && !was_paused) continue;
+    delay_timer(source->set_start_);
+    delay_timer(source->agreement_start_);
+  }
+  if (!was_paused) return elapsed;
+  delay_timer(agreement_start_);
+  delay_timer(timeout_start_);
+  return {};
 }
 
 // Rule 2.
@@ -56,7 +87,7 @@ void SourceBank::process_source_events() {
       ++state_.withdrawal_count;
     }
     has_new_suspect |= is_newly_suspect;
-    has_suspect_ |= source->is_suspect() || (had_suspect && source->contradicted_set_);
+    has_suspect_ |= source->is_suspect() || (had_suspect && source->state_.contradicted_set);
   }
   for (SourceBound* source : sources_) {
     if (has_wrong_set && source->link_) source->link_->roll_back_calibration();
@@ -69,18 +100,48 @@ void SourceBank::process_source_events() {
 }
 
 // Rule 3.
-void SourceBank::compare_with_checkpoint(Instant now) {
-  for (SourceBound* source : sources_) {
-    if (!std::exchange(source->is_updated_, false) || !source->polygon_) continue;
-    const Checkpoint& checkpoint = history_.value().get_checkpoint();
-    if (source->floor_change_time_ < checkpoint.time) source->earlier_floors_ns_.reset();
-    if (!source->get_set().value().overlaps(checkpoint.set)) {
-      source->mark_suspect(now.monotonic, FalsetickerReason::kMissedCheckpoint);
-    } else if (source->get_falseticker_reason() == FalsetickerReason::kBrokenLimits &&
-               now.monotonic >= source->set_start_ + kHorizon) {
-      source->state_.falseticker_reason = FalsetickerReason::kNone;
-    }
+void SourceBank::compare_with_checkpoint(MonotonicTime now, SourceBound& source) const {
+  const Checkpoint& checkpoint = history_.value().get_checkpoint();
+  SourceRecord& record = source.state_;
+  if (record.floor_change_time < checkpoint.time) record.earlier_floors_ns.reset();
+  const TimeSet& set = record.set.value();
+  if (!set.overlaps(checkpoint.set)) {
+    source.refuse_set(now, FalsetickerReason::kMissedCheckpoint, checkpoint.set);
+  } else if (record.expected_set && !set.overlaps(*record.expected_set) &&
+             checkpoint.set.get_anchor() + kMaxCheckpointDelay <
+                 record.expected_set->get_anchor()) {
+    // After an outage or a dispute, the checkpoint stays too wide to show a step for a horizon.
+    source.refuse_set(now, FalsetickerReason::kMissedCheckpoint, record.expected_set);
+  } else if (record.evidence.refusal &&
+             record.evidence.refusal->is_refuted_by(set, checkpoint.set)) {
+    source.end_refusal();
+    source.set_start_ = now;
+  } else if (record.falseticker_reason == FalsetickerReason::kBrokenLimits &&
+             now >= source.set_start_ + kHorizon) {
+    source.clear_suspicion();
   }
+  if (std::optional<Refusal>& refusal = record.evidence.refusal) {
+    refusal->is_adoptable = record.steps_removed > 0 && is_witness(now, source) &&
+                            !source.has_refuted_floor_ && !may_be_rerouted(source);
+  }
+}
+
+// Rule 3. Unlike the checkpoint, a current truechimer's set has not grown since the refusal.
+void SourceBank::compare_with_truechimers(MonotonicTime now, SourceBound& source) const {
+  std::optional<Refusal>& refusal = source.state_.evidence.refusal;
+  if (!refusal) return;
+  const TimeSet& set = source.get_set().value();
+  bool is_refuted = false;
+  bool is_contradicted = false;
+  for (const SourceBound* other : sources_) {
+    if (!other->is_current() || other->is_suspect()) continue;
+    const TimeSet& trusted = other->get_set().value();
+    refusal->record_offset(set, source.compute_margin_ns(), trusted);
+    is_refuted |= refusal->is_refuted_by(set, trusted) || refusal->is_outweighed_by(set, trusted);
+    is_contradicted |= !set.overlaps(trusted);
+  }
+  update_timer(source.agreement_start_, now, is_refuted && !is_contradicted);
+  if (source.agreement_start_ <= now - kHorizon) source.clear_suspicion();
 }
 
 // Rule 7.
@@ -106,9 +167,10 @@ void SourceBank::apply_majority(Instant now) {
     SourceBound& voter = *voters[index];
 
     if (majority_ns && majority_ns->overlaps(intervals_ns[index])) {
-      voter.state_.falseticker_reason = FalsetickerReason::kNone;
+      // A lone source is its own majority, which is no evidence against its refusal.
+      if (!voter.has_missed_checkpoint()) voter.clear_suspicion();
     } else {
-      voter.mark_suspect(now.monotonic, FalsetickerReason::kOutvoted);
+      voter.refuse_set(now.monotonic, FalsetickerReason::kOutvoted, std::nullopt);
     }
   }
 }
@@ -121,12 +183,37 @@ int SourceBank::count_current(bool is_suspect) const {
 
 // A change of route can move all links alike, but only as far as it changes their floors.
 bool SourceBank::may_be_rerouted(const SourceBound& suspect) const {
-  if (!suspect.earlier_floors_ns_) return false;
-  const double change_ns = suspect.earlier_floors_ns_->shift(-suspect.floor_ns_).get_magnitude();
-  const TimeSet& set = suspect.get_set().value();
-  const ReferenceTime origin = set.compute_midpoint().time;
-  return set.compute_error_ns(origin).widen(change_ns).overlaps(
-      compute_checkpoint(set.get_anchor()).value().compute_error_ns(origin));
+  if (!suspect.state_.earlier_floors_ns || !history_) return false;
+  const double change_ns =
+      suspect.state_.earlier_floors_ns->shift(-suspect.state_.floor_ns).get_magnitude();
+  return suspect.get_set()
+      .value()
+      .compute_offset_ns(history_->get_checkpoint().set)
+      .widen(change_ns)
+      .contains(0);
+}
+
+// A relay that first locked after the checkpoint only repeats its grandmaster.
+bool SourceBank::is_witness(MonotonicTime now, const SourceBound& source) const {
+  return history_ && now - std::chrono::seconds{source.served_.lock_age_s + 1LL} <
+                         history_->get_checkpoint().time;
+}
+
+const SourceBound* SourceBank::find_adoptable_suspect() const {
+  const auto suspect = std::ranges::find_if(sources_, [&](const SourceBound* source) {
+    return source->is_current() &&
+           (history_ ? source->is_suspect() : source->has_missed_checkpoint());
+  });
+  return suspect != sources_.end() ? *suspect : nullptr;
+}
+
+bool SourceBank::is_adoption_timeout_running() const {
+  const SourceBound* const suspect = find_adoptable_suspect();
+  // Before the first lock, a truechimer may be too wide either to lock the node or to clear anyone.
+  return suspect != nullptr && std::ranges::none_of(sources_, [&](const SourceBound* source) {
+           return source->is_current() && !source->is_suspect() &&
+                  (history_ || !source->get_set().value().overlaps(suspect->get_set().value()));
+         });
 }
 
 // Rule 5, and the majority of first sets of rule 7.
@@ -144,7 +231,8 @@ void SourceBank::update_adoption(Instant now) {
   bool is_confirmed = false;
   for (const SourceBound* source : sources_) {
     const SourceRecord& voter = source->state_;
-    if (!source->can_vote(truechimer_count > 0)) continue;
+    if (!source->can_vote(truechimer_count > 0) || !(history_ || source->has_missed_checkpoint()))
+      continue;
     const TimeSet set = voter.set.value().extrapolate(now.oscillator);
     if (voter_count++ == 0) {
       common = set;
@@ -157,9 +245,7 @@ void SourceBank::update_adoption(Instant now) {
     agreement_start_ = std::max(agreement_start_, source->set_start_);
     if (may_be_rerouted(*source)) continue;
     excludes_rerouting = true;
-    // A relay that first locked after the checkpoint only repeats its grandmaster.
-    if (now.monotonic - std::chrono::seconds{source->served_.lock_age_s + 1LL} <
-        history_.value().get_checkpoint().time) {
+    if (is_witness(now.monotonic, *source)) {
       ++witness_count;
       is_confirmed |= source->served_.is_confirmed;
     }
@@ -172,7 +258,7 @@ void SourceBank::update_adoption(Instant now) {
   agreed_set_ = is_agreed && spans_grandmasters && truechimer_count == 0 ? hull : std::nullopt;
   if (was_published && !agreed_set_) ++state_.withdrawal_count;
   update_timer(agreement_start_, now.monotonic, is_agreed);
-  update_timer(timeout_start_, now.monotonic, truechimer_count == 0 && suspect_count > 0);
+  update_timer(timeout_start_, now.monotonic, is_adoption_timeout_running());
   if (agreement_start_ <= now.monotonic - kHorizon &&
       (spans_grandmasters || is_confirmed || witness_count > 1)) {
     adopt_set(now.monotonic, hull.value());
@@ -182,37 +268,39 @@ void SourceBank::update_adoption(Instant now) {
 }
 
 bool SourceBank::adopt_suspect(Instant now) {
-  const auto suspect = std::ranges::find_if(sources_, [](const SourceBound* source) {
-    return source->is_current() && source->is_suspect();
-  });
-  if (!history_ || suspect == sources_.end()) return false;
-  adopt_set(now.monotonic, (*suspect)->get_set().value().extrapolate(now.oscillator));
+  const SourceBound* const suspect = find_adoptable_suspect();
+  if (suspect == nullptr) return false;
+  adopt_set(now.monotonic, suspect->get_set().value().extrapolate(now.oscillator));
   return true;
 }
 
 void SourceBank::adopt_set(MonotonicTime now, const TimeSet& set) {
+  if (!history_) state_.first_lock_time = now;
   history_.emplace(Checkpoint{set, now});
   agreed_set_.reset();
   ++adoption_count_;
   for (SourceBound* source : sources_) {
     source->state_.is_first_set = false;
-    source->contradicted_set_.reset();
+    source->state_.contradicted_set.reset();
     if (!source->is_answering_ || !source->polygon_) {
       // Its set is as old as the checkpoint that has just proved wrong.
       source->discard_set();
       source->discard_calibrations();
+      if (source->is_suspect()) source->end_refusal();
     } else if (set.overlaps(source->get_set().value())) {
-      source->state_.falseticker_reason = FalsetickerReason::kNone;
+      source->clear_suspicion();
+      source->state_.is_used = true;
     } else {
-      source->mark_suspect(now, FalsetickerReason::kMissedCheckpoint);
+      source->state_.evidence.refusal.reset();
+      source->refuse_set(now, FalsetickerReason::kMissedCheckpoint, set);
       source->discard_calibrations();
     }
   }
 }
 
 // Between relays, sets flow only away from the grandmaster, so none returns to its origin.
-bool SourceBank::may_narrow(const SourceBound& source) const {
-  return source.is_truechimer() && source.state_.grandmaster == state_.grandmaster &&
+bool SourceBank::is_upstream(const SourceBound& source) const {
+  return source.state_.grandmaster == state_.grandmaster &&
          (!is_relay_ || source.state_.steps_removed <= state_.steps_removed);
 }
 
@@ -223,7 +311,10 @@ TimeSet SourceBank::intersect_truechimers(MonotonicTime now, TimeSet set,
     for (SourceBound* source : sources_) {
       if ((source == active) != is_active || !may_narrow(*source)) continue;
       const TimeSet common = set.intersect(source->get_set().value()).value_or(set);
-      if (is_active || common != set) source->use_time_ = now;
+      if (is_active || common != set) {
+        source->use_time_ = now;
+        source->state_.is_used = true;
+      }
       set = common;
     }
   }
@@ -246,10 +337,10 @@ std::optional<TimeSet> SourceBank::find_cover(OscillatorTime now, SourceBound& o
   std::optional<TimeSet> cover;
   if (origin.is_suspect()) {
     cover = origin.get_set();
-  } else if (may_narrow(origin)) {
-    cover = origin.inherited_cover_;
+  } else if (is_upstream(origin)) {
+    cover = origin.state_.inherited_cover;
   }
-  if (!cover && origin.contradicted_set_) cover = origin.get_set();
+  if (!cover && origin.state_.contradicted_set) cover = origin.get_set();
   if (!cover || origin.is_cover_dismissed_) return std::nullopt;
   cover = cover->extrapolate(now);
   if (origin.is_suspect() && origin.state_.is_first_set && origin.is_current() &&
@@ -272,7 +363,7 @@ std::optional<TimeSet> SourceBank::find_cover(OscillatorTime now, SourceBound& o
 // outlasts its cause, until those sets have grown too wide to matter.
 void SourceBank::update_contradicted_set(SourceBound& origin, const TimeSet& own_set,
                                          const std::optional<TimeSet>& cover) const {
-  std::optional<TimeSet>& set = origin.contradicted_set_;
+  std::optional<TimeSet>& set = origin.state_.contradicted_set;
   if (cover && (origin.is_suspect() || origin.served_.followed_time)) {
     set = own_set;
     for (const SourceBound* source : sources_) {
@@ -310,16 +401,21 @@ std::optional<TimeVerdict> SourceBank::decide_time(Instant now, const SourceBoun
   if (!base) return std::nullopt;
 
   const TimeSet own_set = agreed_set_ ? *base : compute_own_set(now, *base, active);
-  ServedTime served{.time = own_set, .withdrawal_count = state_.withdrawal_count};
+  ServedTime served{.time = own_set,
+                    .withdrawal_count = state_.withdrawal_count,
+                    .revocation_count = state_.revocation_count};
   for (const SourceBound* source : sources_) {
     if (!source->is_truechimer()) continue;
-    const TimeSet set = source->followed_set_.value_or(source->get_set().value());
+    const TimeSet set = source->state_.followed_set.value_or(source->get_set().value());
     if (own_set.overlaps(set)) continue;
     served.time = served.time.compute_hull(set);
     has_alarm_ = true;
   }
   if (history_ && !agreed_set_) {
-    history_->add_pending({served.time, now.monotonic});
+    // Until a source has answered, a revoked checkpoint detects more than its widened form would.
+    if (!is_checkpoint_revoked() ||
+        (active != nullptr && active->is_truechimer() && active->polygon_))
+      history_->add_pending({served.time, now.monotonic});
   } else if (!history_ && has_locked) {
     history_.emplace(Checkpoint{served.time, now.monotonic});
     state_.first_lock_time = now.monotonic;
@@ -345,7 +441,8 @@ void SourceBank::describe_active_source(Instant now, const SourceBound* active,
   if (active != nullptr && active->is_suspect()) {
     served.followed_time = active->get_set().value_or(served.time).extrapolate(now.oscillator);
     served.follows_suspect = true;
-  } else if (served.time != own_set) {
+  } else if (served.time != own_set || is_checkpoint_revoked()) {
+    // Clients of releases up to 0.6.0 know no revocation, but then cover all of `served.time`.
     served.followed_time = own_set;
   }
   if (history_)
@@ -354,53 +451,9 @@ void SourceBank::describe_active_source(Instant now, const SourceBound* active,
 
 std::optional<TimeSet> SourceBank::compute_checkpoint(OscillatorTime time) const {
   if (!history_) return std::nullopt;
-  return history_->get_checkpoint().set.extrapolate(time);
-}
-
-void SourceBank::handle_oscillator_jump(double max_jump_ns) {
-  if (history_) {
-    const auto [set, time] = history_->get_checkpoint();
-    history_.emplace(Checkpoint{set.cover_jump(max_jump_ns), time});
-  }
-  for (SourceBound* source : sources_) {
-    if (source->link_) source->link_->reset_phase();
-    for (std::optional<TimeSet>* set :
-         {&source->state_.set, &source->inherited_cover_, &source->followed_set_}) {
-      if (*set) *set = (*set)->cover_jump(max_jump_ns);
-    }
-    if (source->polygon_) source->polygon_.emplace(source->get_set().value());
-  }
-}
-
-void SourceBank::reset_time() {
-  history_.reset();
-  agreed_set_.reset();
-  agreement_start_ = timeout_start_ = MonotonicTime::max();
-  ++state_.withdrawal_count;
-  for (SourceBound* source : sources_) {
-    if (source->link_) source->link_->reset_phase();
-    source->discard_set();
-  }
-}
-
-std::optional<BankRecord> SourceBank::export_record() const {
-  if (!history_) return std::nullopt;
-  BankRecord record{history_->get_checkpoint(), state_};
-  record.sources.reserve(sources_.size());
-  for (const SourceBound* source : sources_) record.sources.push_back(source->state_);
-  return record;
-}
-
-void SourceBank::restore_record(MonotonicTime now, const BankRecord& record) {
-  history_.emplace(record.checkpoint);
-  state_ = record.state;
-  for (SourceBound* source : sources_) {
-    const auto saved = std::ranges::find(record.sources, source->state_.key, &SourceRecord::key);
-    if (saved == record.sources.end()) continue;
-    source->state_ = *saved;
-    if (saved->set) source->polygon_.emplace(*saved->set);
-    source->set_start_ = source->use_time_ = now;
-  }
+  const TimeSet& set = history_->get_checkpoint().set;
+  return (is_checkpoint_revoked() ? set.cover_error(state_.revoked_error_ns) : set)
+      .extrapolate(time);
 }
 
 }  // namespace synctree

@@ -4,31 +4,13 @@
 
 #include <vector>
 
-#include "bound/checkpoint_history.hpp"
+#include "bound/bank_record.hpp"
 #include "bound/source_bound.hpp"
 
 namespace synctree {
 
 /// Without a current truechimer for this long, a node adopts its first current suspect.
 inline constexpr Duration kAdoptionTimeout = 1h;
-
-/// The state of a bank that survives a restart of the process, apart from its sources.
-struct BankState {
-  MonotonicTime first_lock_time;
-  ClockIdentity grandmaster = 0;    ///< Of the truechimer that the node followed last.
-  std::uint16_t steps_removed = 0;  ///< Likewise.
-  std::uint8_t withdrawal_count = 0;
-
-  friend bool operator==(const BankState&, const BankState&) = default;
-};
-
-struct BankRecord {
-  Checkpoint checkpoint;
-  BankState state;
-  std::vector<SourceRecord> sources;
-
-  friend bool operator==(const BankRecord&, const BankRecord&) = default;
-};
 
 struct TimeVerdict {
   TimeSet own_set;    ///< Without the cover for other sources. The node steers within it.
@@ -39,8 +21,9 @@ class SourceBank {
  public:
   explicit SourceBank(bool is_relay) : is_relay_(is_relay) {}
 
-  /// The sources, the most preferred first, must outlive their use.
-  void set_sources(std::vector<SourceBound*> sources) { sources_ = std::move(sources); }
+  /// The sources, the most preferred first, must outlive their use, and the previous ones this
+  /// call. A new source takes over the record of an earlier one with its key.
+  void set_sources(std::vector<SourceBound*> sources);
 
   /// Decides which sources are suspects. Call it after their `update_set`.
   void assess_sources(Instant now);
@@ -50,17 +33,21 @@ class SourceBank {
                                                        bool has_locked);
 
   /// Replaces the checkpoint with the first current suspect. Returns false if there is none.
+  /// Before the first lock, only a suspect that missed an earlier checkpoint counts.
   bool adopt_suspect(Instant now);
   /// Widens all knowledge of time, because the oscillator may have jumped by `max_jump_ns`.
   void handle_oscillator_jump(double max_jump_ns);
-  /// Discards all knowledge of time.
+  /// Discards all knowledge of time, but not the evidence against sources.
   void reset_time();
+  /// Ends every suspicion and refutation. Call `reset_time` next.
+  void clear_evidence();
 
-  /// Empty before the first lock.
-  [[nodiscard]] std::optional<BankRecord> export_record() const;
+  [[nodiscard]] BankRecord export_record() const;
   void restore_record(MonotonicTime now, const BankRecord& record);
+  /// Returns whether the record has a change since the last call that must be stored at once.
+  [[nodiscard]] bool take_record_change();
 
-  /// Empty before the first lock.
+  /// Returns what the checkpoint proves under the present limits. Empty before the first lock.
   [[nodiscard]] std::optional<TimeSet> compute_checkpoint(OscillatorTime time) const;
   /// Returns whether the last decision left a contradiction open.
   [[nodiscard]] bool has_alarm() const { return has_alarm_; }
@@ -71,9 +58,26 @@ class SourceBank {
   }
 
  private:
+  void restore_source(SourceBound& source);
+  void process_revocations(MonotonicTime now);
+  void process_removals(MonotonicTime now);
+  void revoke_checkpoint(MonotonicTime now, SourceRecord& source, Revocation revocation);
+  /// Widens a revoked checkpoint until it contains the times of `set`.
+  void extend_revocation(const std::optional<TimeSet>& set);
+  void revoke_calibrations(std::uint64_t source_key);
+  [[nodiscard]] bool is_checkpoint_revoked() const {
+    return history_ && history_->get_checkpoint().time < state_.revocation_time;
+  }
+
+  /// Returns the time since the last call, or zero after a pause.
+  Duration skip_unobserved_time(MonotonicTime now);
   void process_source_events();
   void apply_majority(Instant now);
-  void compare_with_checkpoint(Instant now);
+  void compare_with_checkpoint(MonotonicTime now, SourceBound& source) const;
+  void compare_with_truechimers(MonotonicTime now, SourceBound& source) const;
+  [[nodiscard]] bool is_witness(MonotonicTime now, const SourceBound& source) const;
+  [[nodiscard]] const SourceBound* find_adoptable_suspect() const;
+  [[nodiscard]] bool is_adoption_timeout_running() const;
   void update_adoption(Instant now);
   void adopt_set(MonotonicTime now, const TimeSet& set);
   [[nodiscard]] bool may_be_rerouted(const SourceBound& suspect) const;
@@ -82,7 +86,10 @@ class SourceBank {
   void describe_active_source(Instant now, const SourceBound* active, const TimeSet& own_set,
                               ServedTime& served) const;
   void calibrate_links(const SourceBound* active);
-  [[nodiscard]] bool may_narrow(const SourceBound& source) const;
+  [[nodiscard]] bool is_upstream(const SourceBound& source) const;
+  [[nodiscard]] bool may_narrow(const SourceBound& source) const {
+    return source.is_truechimer() && is_upstream(source);
+  }
   TimeSet compute_own_set(Instant now, const TimeSet& base, const SourceBound* active);
   [[nodiscard]] TimeSet intersect_truechimers(MonotonicTime now, TimeSet set,
                                               const SourceBound* active);
@@ -94,9 +101,12 @@ class SourceBank {
   bool has_majority_ = false;
   bool has_alarm_ = false;
   bool has_suspect_ = false;
+  bool had_checkpoint_ = false;  ///< At the last `take_record_change`.
   std::uint32_t adoption_count_ = 0;
   std::vector<SourceBound*> sources_;
+  std::vector<SourceRecord> removed_sources_;  ///< The oldest first.
   BankState state_;
+  MonotonicTime assessment_time_;
   std::optional<CheckpointHistory> history_;
   std::optional<TimeSet> agreed_set_;  ///< Suspects of two grandmasters, before their adoption.
   MonotonicTime agreement_start_ = MonotonicTime::max();

@@ -15,9 +15,16 @@ bool update_value(Value& variable, Value value) {
 
 }  // namespace
 
+void SourceBound::declare_limits(const SourceLimits& limits) {
+  const SourceLimits earlier = std::exchange(state_.evidence.limits, limits).value_or(limits);
+  if (const auto revocation = find_revocation(limits, earlier, state_.floor_ns))
+    revoke_set(*revocation);
+}
+
 void SourceBound::start_link(const LinkLimits& limits) {
   stored_survey_ns_ = export_survey_ns();
   link_.emplace(limits, export_calibrations()).restore_survey(stored_survey_ns_);
+  link_->restore_refutation(state_.evidence.lowered_floor, state_.has_open_refutation);
   break_count_ = refutation_count_ = floor_change_count_ = 0;
 }
 
@@ -42,30 +49,52 @@ SourceKeys SourceBound::list_source_keys() const {
   SourceKeys keys;
   if (link_ && link_->find_route_calibration())
     keys = link_->get_calibration()->get_routes().front().source_keys;
-  keys.insert(state_.key);
+  keys.insert(state_.evidence.key);
   return keys;
+}
+
+// Rule 2.
+void SourceBound::process_link_events(Instant now, bool has_link_cover) {
+  const LinkBound& link = link_.value();
+  if (update_value(break_count_, link.get_break_count())) {
+    break_time_ = now.monotonic;
+    handle_empty_set(now.monotonic);
+  }
+  if (update_value(refutation_count_, link.get_refutation_count())) withdraw_set();
+  const bool has_new_floor = update_value(floor_change_count_, link.get_floor_change_count());
+  if (has_new_floor && state_.evidence.refusal) state_.evidence.refusal->has_new_margin = true;
+  state_.evidence.lowered_floor = link.get_lowered_floor();
+  state_.has_open_refutation = link.has_open_refutation();
+  has_refuted_floor_ = has_link_cover || state_.has_open_refutation;
+  if (has_new_floor || has_refuted_floor_) {
+    state_.floor_change_time = now.monotonic;
+    const Interval floor_ns{state_.floor_ns, state_.floor_ns};
+    state_.earlier_floors_ns = floor_ns.compute_hull(state_.earlier_floors_ns.value_or(floor_ns));
+  }
+  if (!has_refuted_floor_) state_.floor_ns = link.get_floor_ns();
+}
+
+// Rules 2 and 8.
+void SourceBound::process_parent_events(const ServedTime& served) {
+  const auto update_count = [](std::optional<std::uint8_t>& count, std::uint8_t value) {
+    return std::exchange(count, value).value_or(value) != value;
+  };
+  if (update_count(state_.withdrawal_count, served.withdrawal_count)) {
+    withdraw_set();
+    state_.expected_set.reset();
+  }
+  if (update_count(state_.evidence.revocation_count, served.revocation_count)) {
+    discard_calibrations();
+    revoke_set({served.time.get_radius_ns()});
+  }
 }
 
 void SourceBound::update_set(Instant now, const ServedTime& served,
                              const GrandmasterData& grandmaster, bool has_lease) {
   const LinkBound& link = link_.value();
-  // Rule 2.
-  if (update_value(break_count_, link.get_break_count())) {
-    break_time_ = now.monotonic;
-    mark_suspect(now.monotonic, FalsetickerReason::kBrokenLimits);
-    withdraw_set();
-  }
-  if (update_value(refutation_count_, link.get_refutation_count())) withdraw_set();
   const std::optional<LinkSet> link_cover = link.compute_cover(now.oscillator);
-  if (update_value(floor_change_count_, link.get_floor_change_count()) || link_cover) {
-    floor_change_time_ = now.monotonic;
-    const Interval floor_ns{floor_ns_, floor_ns_};
-    earlier_floors_ns_ = floor_ns.compute_hull(earlier_floors_ns_.value_or(floor_ns));
-  }
-  has_refuted_floor_ = link_cover.has_value();
-  if (!link_cover) floor_ns_ = link.get_floor_ns();
-  if (state_.withdrawal_count && state_.withdrawal_count != served.withdrawal_count) withdraw_set();
-  state_.withdrawal_count = served.withdrawal_count;
+  process_link_events(now, link_cover.has_value());
+  process_parent_events(served);
 
   // Rule 6: if the parent's links broke together with this one, its own oscillator has jumped.
   const bool used_parent_suspect = state_.trusts_parent_suspect;
@@ -84,69 +113,173 @@ void SourceBound::update_set(Instant now, const ServedTime& served,
   if (!link_set) return;
   const TimeSet composed = compose_link(*link_set);
   // One set never mixes two grandmasters.
-  if (update_value(state_.grandmaster, grandmaster.identity)) polygon_.reset();
+  if (update_value(state_.grandmaster, grandmaster.identity)) restart_set();
   state_.steps_removed = grandmaster.steps_removed;
   narrow_set(now, composed);
 
-  inherited_cover_.reset();
-  followed_set_.reset();
+  state_.inherited_cover.reset();
+  state_.followed_set.reset();
   if (link_cover) {
-    inherited_cover_ = compose_link(*link_cover);
+    state_.inherited_cover = compose_link(*link_cover);
   } else if (served.followed_time && !uses_parent_suspect()) {
-    inherited_cover_ = composed;
+    state_.inherited_cover = composed;
     if (!served.follows_suspect)
-      followed_set_ = compose_sets(*link_set, *served.followed_time, local_limits_);
+      state_.followed_set = compose_sets(*link_set, *served.followed_time, local_limits_);
   }
 }
 
 void SourceBound::add_pulse(Instant now, const TimeSet& pulse, ClockIdentity identity) {
-  // A receiver that acquires the signal again gives a newer set, which can clear a suspicion.
+  // A receiver that acquires the signal again may give another time.
   if (!is_answering_ && is_suspect()) withdraw_set();
   state_.grandmaster = identity;
   served_.time = pulse;
+  if (!has_recent_pulse_ || !recent_pulses_->apply_box(pulse))
+    recent_pulses_ = std::make_unique<PhaseSet<ReferenceTime>>(pulse);
   has_lease_ = has_recent_pulse_ = true;
   narrow_set(now, pulse);
 }
 
 void SourceBound::narrow_set(Instant now, const TimeSet& set) {
-  if (polygon_ && !polygon_->apply_box(set)) {
-    mark_suspect(now.monotonic, FalsetickerReason::kBrokenLimits);
-    withdraw_set();
-  }
-  if (!polygon_) {
-    set_start_ = now.monotonic;
-    if (is_suspect()) state_.falseticker_reason = FalsetickerReason::kBrokenLimits;
-  }
+  if (polygon_ && !polygon_->apply_box(set)) handle_empty_set(now.monotonic);
+  if (!polygon_) set_start_ = now.monotonic;
   // A polygon keeps the lowest assurance of its history, so a higher one replaces that history.
   if (!polygon_ || set.get_assurance() > state_.set.value().get_assurance()) polygon_.emplace(set);
   state_.set = polygon_->compute_box(now.oscillator);
   is_updated_ = true;
-  is_cover_dismissed_ = false;
+  is_cover_dismissed_ = state_.is_revoked = false;
+  if (!review_refusal()) return;
+  // The polygon may hold constraints of the margin that has proved false.
+  polygon_.emplace(set);
+  state_.set = polygon_->compute_box(now.oscillator);
+  set_start_ = now.monotonic;
+}
+
+// Rule 3.
+bool SourceBound::review_refusal() {
+  if (!state_.evidence.refusal) return false;
+  Refusal& refusal = *state_.evidence.refusal;
+  const TimeSet& set = state_.set.value();
+  const FloorSurvey* const survey = link_ ? link_->get_survey() : nullptr;
+  // A survey in progress and a parent in holdover widen the margin only for a while.
+  const bool is_margin_settled =
+      has_lease_ && (survey == nullptr || survey->compute_progress() == 1);
+  if (is_margin_settled && std::exchange(refusal.has_new_margin, false) &&
+      refusal.is_explained_by(compute_margin_ns())) {
+    end_refusal();
+    return true;
+  }
+  const std::optional<TimeSet>& refused_set = state_.refused_set;
+  if ((refused_set && !set.overlaps(*refused_set) && !refusal.is_increased_by(*refused_set, set)) ||
+      (expected_rate_ppb_ && expected_rate_ppb_->covers(set.get_rate_ppb()))) {
+    end_refusal();
+  }
+  return false;
+}
+
+double SourceBound::compute_margin_ns() const {
+  return 2 * served_.time.get_radius_ns() + (link_ ? link_->compute_margin_ns() : 0);
+}
+
+void SourceBound::handle_empty_set(MonotonicTime now) {
+  const bool is_refused = state_.evidence.refusal.has_value();
+  if (!is_refused && !state_.expected_set && polygon_) {
+    const TimeSet& set = state_.set.value();
+    state_.expected_set = set.extrapolate(set.get_anchor() - kHorizon);
+  }
+  mark_suspect(now, is_refused ? get_falseticker_reason() : FalsetickerReason::kBrokenLimits);
+  withdraw_set();
 }
 
 void SourceBound::mark_suspect(MonotonicTime now, FalsetickerReason reason) {
   is_newly_suspect_ |= !is_suspect();
   state_.falseticker_reason = reason;
   suspicion_time_ = now;
+  agreement_start_ = MonotonicTime::max();
+}
+
+void SourceBound::refuse_set(MonotonicTime now, FalsetickerReason reason,
+                             const std::optional<TimeSet>& trusted) {
+  mark_suspect(now, has_missed_checkpoint() ? FalsetickerReason::kMissedCheckpoint : reason);
+  Refusal& refusal = state_.evidence.refusal.emplace(state_.evidence.refusal.value_or(Refusal{}));
+  refusal.is_inherited = false;
+  if (trusted) refusal.record_offset(state_.set.value(), compute_margin_ns(), *trusted);
+  state_.expected_set.reset();
+}
+
+void SourceBound::end_refusal() {
+  clear_suspicion();
+  state_.falseticker_reason = FalsetickerReason::kBrokenLimits;
+}
+
+void SourceBound::clear_suspicion() {
+  state_.falseticker_reason = FalsetickerReason::kNone;
+  state_.evidence.refusal.reset();
+  expected_rate_ppb_.reset();
+  state_.refused_set.reset();
+  state_.expected_set.reset();
+}
+
+void SourceBound::restart_set() {
+  if (polygon_ && state_.evidence.refusal) {
+    const TimeSet& set = state_.set.value();
+    state_.refused_set = set.intersect(state_.refused_set.value_or(set)).value_or(set);
+  }
+  polygon_.reset();
 }
 
 void SourceBound::withdraw_set() {
-  polygon_.reset();
+  restart_set();
   state_.is_first_set = false;
   is_withdrawn_ = true;
   if (!is_suspect()) state_.set.reset();
 }
 
+// Rule 8. The sets stay, widened, because the node may have to cover them while it has no reply.
+void SourceBound::revoke_set(Revocation revocation) {
+  restart_set();
+  for (std::optional<TimeSet>* set : {&state_.set, &state_.inherited_cover, &state_.followed_set}) {
+    if (*set) *set = (*set)->cover_error(revocation.error_ns + revocation.shift_ns);
+  }
+  state_.expected_set.reset();
+  state_.is_revoked = true;
+  has_recent_pulse_ = false;
+  if (state_.evidence.refusal) state_.evidence.refusal->has_new_margin = true;
+  const Revocation pending = revocation_.value_or(Revocation{});
+  revocation_ = {pending.error_ns + revocation.error_ns, pending.shift_ns + revocation.shift_ns};
+}
+
 void SourceBound::discard_set() {
-  polygon_.reset();
-  state_.set.reset();
-  inherited_cover_.reset();
-  followed_set_.reset();
-  contradicted_set_.reset();
+  restart_set();
+  for (std::optional<TimeSet>* set : state_.list_sets()) {
+    if (set != &state_.refused_set) set->reset();
+  }
+}
+
+void SourceBound::reset_time(const std::optional<TimeSet>& checkpoint) {
+  if (checkpoint && state_.set && state_.evidence.refusal) {
+    const Interval rate_ppb = checkpoint->extrapolate(state_.set->get_anchor()).get_rate_ppb();
+    if (!rate_ppb.overlaps(state_.set->get_rate_ppb())) expected_rate_ppb_ = rate_ppb;
+  }
+  break_time_ = MonotonicTime::min();
+  if (link_) link_->reset_phase();
+  discard_set();
+  state_.refused_set.reset();
+  has_recent_pulse_ = false;
+  if (!state_.evidence.refusal) return;
+  state_.evidence.refusal->is_inherited = true;
+  if (!state_.export_evidence().refusal) end_refusal();
+}
+
+bool SourceBound::take_record_change() {
+  return update_value(
+      stored_fields_,
+      {state_.falseticker_reason, state_.is_used, state_.is_revoked, state_.has_open_refutation,
+       state_.inherited_cover.has_value(), state_.contradicted_set.has_value()});
 }
 
 std::optional<TimeSet> SourceBound::compute_recent_set(OscillatorTime now) const {
-  if (!link_) return has_recent_pulse_ ? std::optional{served_.time} : std::nullopt;
+  if (!link_)
+    return has_recent_pulse_ ? std::optional{recent_pulses_->compute_box(now)} : std::nullopt;
   const std::optional<LinkSet> link_set = link_->compute_recent_set(now);
   return link_set ? std::optional{compose_link(*link_set)} : std::nullopt;
 }

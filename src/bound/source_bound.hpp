@@ -2,46 +2,22 @@
 // The rule numbers are those of docs/error-bound.md.
 #pragma once
 
+#include <tuple>
+
 #include "bound/link_bound.hpp"
 #include "bound/served_time.hpp"
-#include "core/data_sets.hpp"
+#include "bound/source_record.hpp"
 
 namespace synctree {
-
-/// Why a source is a suspect.
-enum class FalsetickerReason : std::uint8_t {
-  kNone,
-  kBrokenLimits,      ///< Its set became empty.
-  kMissedCheckpoint,  ///< Its set was disjoint from the checkpoint; only a newer one can clear it.
-  kOutvoted,          ///< Its set was disjoint from the majority before the first lock; likewise.
-};
-
-[[nodiscard]] constexpr const char* to_string(FalsetickerReason reason) {
-  constexpr std::array kNames{"none", "broken_limits", "missed_checkpoint", "outvoted"};
-  return kNames.at(static_cast<std::size_t>(reason));
-}
-
-/// The state of a source that survives a restart of the process.
-struct SourceRecord {
-  std::uint64_t key = 0;  ///< Identifies the parent's address.
-  std::optional<TimeSet>
-      set;  ///< After a restart of the set, the old one until there is a new one.
-  ClockIdentity grandmaster = 0;
-  std::uint16_t steps_removed = 0;
-  std::optional<std::uint8_t> withdrawal_count;
-  FalsetickerReason falseticker_reason = FalsetickerReason::kNone;
-  bool is_first_set = true;
-  bool trusts_parent_suspect = false;  ///< Rule 6.
-
-  friend bool operator==(const SourceRecord&, const SourceRecord&) = default;
-};
 
 class SourceBound {
  public:
   SourceBound(std::uint64_t key, const OscillatorLimits& local_limits)
-      : state_{.key = key}, local_limits_(local_limits) {}
+      : state_{.evidence = {.key = key}}, local_limits_(local_limits) {}
 
-  /// Replaces the link, and keeps its survey and its calibrations.
+  /// Revokes the set unless `limits` imply those that it rests on. The caller replaces the link.
+  void declare_limits(const SourceLimits& limits);
+  /// Replaces the link, and keeps its survey, its calibrations and its refutations.
   void start_link(const LinkLimits& limits);
   void restore_survey(std::optional<Interval> range_ns) { stored_survey_ns_ = range_ns; }
   [[nodiscard]] std::optional<Interval> export_survey_ns() const;
@@ -89,14 +65,37 @@ class SourceBound {
  private:
   friend class SourceBank;
 
+  using UrgentFields = std::tuple<FalsetickerReason, bool, bool, bool, bool, bool>;
+
   [[nodiscard]] bool can_vote(bool has_truechimer) const {
     return is_current() && is_suspect() && !has_refuted_floor_ &&
            (!has_truechimer || state_.is_first_set);
   }
+  [[nodiscard]] bool has_missed_checkpoint() const {
+    return get_falseticker_reason() == FalsetickerReason::kMissedCheckpoint;
+  }
+  /// Returns whether an urgent part of the record has changed since the last call.
+  bool take_record_change();
+  void process_link_events(Instant now, bool has_link_cover);
+  void process_parent_events(const ServedTime& served);
   void narrow_set(Instant now, const TimeSet& set);
+  void handle_empty_set(MonotonicTime now);
   void mark_suspect(MonotonicTime now, FalsetickerReason reason);
+  /// `trusted` is what the set contradicts, if one set stands for that.
+  void refuse_set(MonotonicTime now, FalsetickerReason reason,
+                  const std::optional<TimeSet>& trusted);
+  /// Ends a refusal if the source has left the refused time, or a new margin explains that time.
+  /// Returns true in the second case.
+  [[nodiscard]] bool review_refusal();
+  /// Leaves a suspect that a horizon of agreement with the checkpoint clears.
+  void end_refusal();
+  void clear_suspicion();
+  void restart_set();
   void withdraw_set();
+  void revoke_set(Revocation revocation);
   void discard_set();
+  void reset_time(const std::optional<TimeSet>& checkpoint);
+  [[nodiscard]] double compute_margin_ns() const;
   /// Returns its key, and those of the sources that calibrated its present route.
   [[nodiscard]] SourceKeys list_source_keys() const;
   /// Returns what the link's recent set shows by itself.
@@ -111,6 +110,9 @@ class SourceBound {
   bool is_updated_ = false;
   bool is_withdrawn_ = false;
   bool is_newly_suspect_ = false;
+  bool extends_revocation_ = false;  ///< Its next set shows how wrong the checkpoint may be.
+  std::optional<Revocation> revocation_;
+  UrgentFields stored_fields_;
   bool is_cover_dismissed_ = false;  ///< It is silent, and truechimers have been measured since.
   std::uint32_t break_count_ = 0;
   std::uint32_t refutation_count_ = 0;
@@ -119,20 +121,17 @@ class SourceBound {
   MonotonicTime use_time_ = MonotonicTime::min();  ///< When it last narrowed the node's set.
   MonotonicTime suspicion_time_ = MonotonicTime::min();
   MonotonicTime break_time_ = MonotonicTime::min();
-  MonotonicTime floor_change_time_ = MonotonicTime::min();
-  double floor_ns_ = 0;                        ///< At the last update without a refuted floor.
-  std::optional<Interval> earlier_floors_ns_;  ///< Those that changed since the checkpoint.
-  /// What a node that uses this source must cover: the parent's suspects, and a refuted survey.
-  std::optional<TimeSet> inherited_cover_;
-  /// The time that the parent follows, while it serves a wider set.
-  std::optional<TimeSet> followed_set_;
-  /// What the node knew when this source or its parent last had an open contradiction.
-  std::optional<TimeSet> contradicted_set_;
+  /// Since then, a truechimer has refuted the refusal.
+  MonotonicTime agreement_start_ = MonotonicTime::max();
+  /// The rates of a lost checkpoint, if the refused set had none of them.
+  std::optional<Interval> expected_rate_ppb_;
   ServedTime served_;
   OscillatorLimits local_limits_;
   std::optional<Interval> stored_survey_ns_;
   RouteCalibrations stored_calibrations_;
   bool has_recent_pulse_ = false;  ///< The pulse in `served_` is newer than every suspicion.
+  /// Of all such pulses. One alone says nothing of the rate.
+  std::unique_ptr<PhaseSet<ReferenceTime>> recent_pulses_;
   /// True time moves against only the local oscillator, so earlier compositions narrow later ones.
   std::optional<PhaseSet<ReferenceTime>> polygon_;
   std::optional<LinkBound> link_;

@@ -241,6 +241,7 @@ void Daemon::apply_config(DaemonConfig loaded) {
 void Daemon::reset_clock() {
   log_event(LogLevel::kWarning, "clock_reset", Json::object());
   runtime_.call_node([](Node& node, Instant now) {
+    node.clear_evidence();
     node.discard_calibrations();
     node.reset_clock(now);
   });

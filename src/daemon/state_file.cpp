@@ -31,6 +31,15 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ParentDeclarations, source_key, interface_nam
                                    delay_asymmetry_ns, third_party)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Declarations, port, oscillator, max_timestamp_error_ns,
                                    max_reference_error_ns, parents)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Interval, low, high)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SourceLimits, oscillator, max_timestamp_error_ns, path,
+                                   delay_asymmetry_ns, max_error_ns, max_steering_ppb,
+                                   allows_holdover, tai_offset_s, remote_clock)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Refusal, offset_ns, margin_ns, has_new_margin)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LoweredFloor, min_round_trip_ns, max_round_trip_ns)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SourceEvidence, key, limits, revocation_count, refusal,
+                                   lowered_floor)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(BankEvidence, withdrawal_count, revocation_count, sources)
 
 namespace {
 
@@ -95,6 +104,7 @@ std::string format_state_file(const SavedState& state) {
     }
   }
   json["declarations"] = state.declarations;
+  json["evidence"] = state.evidence;
   return json.dump() + '\n';
 }
 
@@ -112,6 +122,7 @@ SavedState parse_state_file(std::string_view text, double max_offset_ppb) try {
   for (const auto& routes : json["calibrations"].items())
     state.calibrations[routes.key()] = parse_calibrations(routes.value());
   json["declarations"].get_to(state.declarations);
+  json["evidence"].get_to(state.evidence);
   return state;
 } catch (const nlohmann::json::exception& error) {
   throw InputError(error.what());

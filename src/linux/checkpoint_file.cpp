@@ -2,63 +2,123 @@
 
 #include <boost/crc.hpp>
 #include <cstddef>
-#include <tuple>
+#include <span>
+
+#include "util/file_descriptor.hpp"
 
 namespace synctree {
 namespace {
 
-constexpr std::uint32_t kCheckpointFileVersion = 1;
+constexpr int kOpenFlags = O_RDWR | O_CREAT | O_NOFOLLOW | O_CLOEXEC;
+constexpr mode_t kFileMode = 0600;
 
 /// The file ends after `source_count` sources.
-struct FileContent {
+template <std::uint32_t kVersion, typename Bank, typename Source, std::size_t kMaxSourceCount>
+struct FileLayout {
   std::uint32_t checksum = 0;  ///< Of the rest.
-  std::uint32_t version = kCheckpointFileVersion;
+  std::uint32_t version = kVersion;
   std::uint32_t page_epoch = 0;
   std::uint32_t oscillator_epoch = 0;
   std::uint64_t source_count = 0;
-  Checkpoint checkpoint;
-  BankState state;
-  std::array<SourceRecord, kMaxParentCount> sources;
+  Bank bank;
+  std::array<Source, kMaxSourceCount> sources;
 
   [[nodiscard]] std::size_t get_size() const {
-    return sizeof(FileContent) - (sources.size() - source_count) * sizeof(SourceRecord);
+    return sizeof(FileLayout) - (sources.size() - source_count) * sizeof(Source);
   }
   [[nodiscard]] std::uint32_t compute_checksum() const {
     boost::crc_32_type crc;
     crc.process_block(&version, sources.data() + source_count);
     return crc.checksum();
   }
+  /// Returns whether `file` is intact and has this layout.
+  [[nodiscard]] bool read_file(const FileDescriptor& file) {
+    static_assert(std::is_trivially_copyable_v<FileLayout>);
+    return ::pread(file.get(), this, sizeof *this, 0) > 0 && version == kVersion &&
+           source_count <= kMaxSourceCount && checksum == compute_checksum();
+  }
 };
 
-static_assert(std::is_trivially_copyable_v<FileContent>);
-static_assert(sizeof(FileContent) == 1928, "a layout change needs a new kCheckpointFileVersion");
+struct BankVersion1 {
+  Checkpoint checkpoint;
+  MonotonicTime first_lock_time;
+  ClockIdentity grandmaster = 0;
+  std::uint16_t steps_removed = 0;
+  std::uint8_t withdrawal_count = 0;
+};
+
+struct SourceVersion1 {
+  std::uint64_t key = 0;
+  std::optional<TimeSet> set;
+  ClockIdentity grandmaster = 0;
+  std::uint16_t steps_removed = 0;
+  std::optional<std::uint8_t> withdrawal_count;
+  FalsetickerReason falseticker_reason = FalsetickerReason::kNone;
+  bool is_first_set = true;
+  bool trusts_parent_suspect = false;
+};
+
+struct BankVersion2 {
+  std::optional<Checkpoint> checkpoint;
+  BankState state;
+};
+
+/// Of releases 0.5.0 and 0.6.0.
+using FileVersion1 = FileLayout<1, BankVersion1, SourceVersion1, 16>;
+using FileVersion2 =
+    FileLayout<2, BankVersion2, SourceRecord, 1 + kMaxParentCount + kMaxRemovedSourceCount>;
+
+static_assert(sizeof(FileVersion1) == 1928 && sizeof(FileVersion2) == 28144,
+              "a layout change needs a new version");
+
+CheckpointRecord migrate_record(const FileVersion1& content) {
+  BankRecord bank{content.bank.checkpoint,
+                  {content.bank.first_lock_time, content.bank.grandmaster,
+                   content.bank.steps_removed, content.bank.withdrawal_count}};
+  for (const SourceVersion1& source : std::span{content.sources}.first(content.source_count)) {
+    const bool is_refused = source.falseticker_reason > FalsetickerReason::kBrokenLimits;
+    bank.sources.push_back(
+        {.evidence = {.key = source.key,
+                      .refusal = is_refused ? std::optional{Refusal{}} : std::nullopt},
+         .set = source.set,
+         .grandmaster = source.grandmaster,
+         .steps_removed = source.steps_removed,
+         .withdrawal_count = source.withdrawal_count,
+         .falseticker_reason = source.falseticker_reason,
+         .is_first_set = source.is_first_set,
+         .trusts_parent_suspect = source.trusts_parent_suspect,
+         .is_used = true});
+  }
+  return {content.page_epoch, content.oscillator_epoch, std::move(bank)};
+}
 
 }  // namespace
 
+CheckpointFile::CheckpointFile(const std::string& page_path) : path_(page_path + ".checkpoint") {}
+
 std::optional<CheckpointRecord> CheckpointFile::load_record() const {
-  FileContent content;
-  if (::pread(file_.get(), &content, sizeof content, 0) <= 0 ||
-      content.version != kCheckpointFileVersion || content.source_count > kMaxParentCount ||
-      content.checksum != content.compute_checksum()) {
-    return std::nullopt;
-  }
+  const FileDescriptor file = open_file(path_, kOpenFlags, kFileMode);
+  if (FileVersion1 content; content.read_file(file)) return migrate_record(content);
+  FileVersion2 content;
+  if (!content.read_file(file)) return std::nullopt;
   return CheckpointRecord{
       content.page_epoch,
       content.oscillator_epoch,
-      {content.checkpoint,
-       content.state,
+      {content.bank.checkpoint,
+       content.bank.state,
        {content.sources.data(), content.sources.data() + content.source_count}}};
 }
 
 void CheckpointFile::store_record(const CheckpointRecord& record) const {
-  FileContent content{.page_epoch = record.page_epoch,
-                      .oscillator_epoch = record.oscillator_epoch,
-                      .source_count = std::min(record.bank.sources.size(), kMaxParentCount),
-                      .checkpoint = record.bank.checkpoint,
-                      .state = record.bank.state};
+  FileVersion2 content{.page_epoch = record.page_epoch,
+                       .oscillator_epoch = record.oscillator_epoch,
+                       .bank = {record.bank.checkpoint, record.bank.state}};
+  content.source_count = std::min(record.bank.sources.size(), content.sources.size());
   std::copy_n(record.bank.sources.begin(), content.source_count, content.sources.begin());
   content.checksum = content.compute_checksum();
-  std::ignore = ::pwrite(file_.get(), &content, content.get_size(), 0);
+  const FileDescriptor file{::open(path_.c_str(), kOpenFlags, kFileMode)};
+  // A start would trust an outdated record.
+  if (::pwrite(file.get(), &content, content.get_size(), 0) < 0) ::unlink(path_.c_str());
 }
 
 }  // namespace synctree

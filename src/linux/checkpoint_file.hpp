@@ -1,8 +1,9 @@
 // The file beside the clock page that carries the checkpoint and the suspects across a restart.
 #pragma once
 
+#include <string>
+
 #include "node/checkpoint_record.hpp"
-#include "util/file_descriptor.hpp"
 
 namespace synctree {
 
@@ -10,16 +11,17 @@ namespace synctree {
 /// restarted node takes its published set as its checkpoint, so no failure is fatal.
 class CheckpointFile {
  public:
-  /// Opens or creates `page_path`.checkpoint. Throws `std::system_error` on failure.
-  explicit CheckpointFile(const std::string& page_path)
-      : file_(open_file(page_path + ".checkpoint", O_RDWR | O_CREAT | O_NOFOLLOW, 0600)) {}
+  /// The file is `page_path`.checkpoint.
+  explicit CheckpointFile(const std::string& page_path);
 
-  /// Empty if the file is empty, damaged or of another version.
+  /// Empty if the file is empty, damaged or of an unknown version. Throws `std::system_error` if it
+  /// can be neither opened nor created.
   [[nodiscard]] std::optional<CheckpointRecord> load_record() const;
+  /// Creates the file again if it was deleted.
   void store_record(const CheckpointRecord& record) const;
 
  private:
-  FileDescriptor file_;
+  std::string path_;
 };
 
 }  // namespace synctree

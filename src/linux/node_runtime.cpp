@@ -212,6 +212,8 @@ class NodeRuntime::Implementation final : public NodeOutput, public TransportHan
       if (parent.interface_name.empty()) continue;
       parent.endpoint.interface_index = find_interface_index(parent.interface_name);
     }
+    config.declared_wander_ppb = config.oscillator.max_wander_ppb;
+    config.declared_timestamp_error_ns = config.max_timestamp_error_ns;
     return runtime_config_.steer_phc ? add_steering_errors(config, phc_limits_) : config;
   }
 

@@ -1,32 +1,74 @@
 #include "node/checkpoint_record.hpp"
 
+#include "node/local_reference.hpp"
 #include "node/source.hpp"
 
 namespace synctree {
+namespace {
 
-BankRecord recover_bank(MonotonicTime now, const ClockRecord& page,
-                        const std::optional<CheckpointRecord>& stored, const NodeConfig& config) {
-  const OscillatorLimits limits = compute_relative_limits(config.oscillator);
-  if (stored && stored->page_epoch == page.epoch &&
-      stored->oscillator_epoch == page.oscillator_epoch &&
-      stored->bank.checkpoint.set.get_limits() == limits && stored->bank.checkpoint.time <= now) {
-    return stored->bank;
+/// A jump is stored before it is published, so a crash can leave the record ahead of the page.
+constexpr std::uint32_t kMaxUnpublishedJumpCount = 255;
+
+/// Gives the sets of `bank` the limits of `published`, the page's set.
+BankRecord convert_sets(BankRecord bank, const TimeSet& published, OscillatorTime now) {
+  const OscillatorLimits& limits = published.get_limits();
+  TimeSet& checkpoint = bank.checkpoint.value().set;
+  checkpoint = checkpoint.change_limits(limits, now);
+  for (SourceRecord& source : bank.sources) {
+    for (std::optional<TimeSet>* set : source.list_sets()) {
+      if (*set) *set = (*set)->change_limits(limits, now);
+    }
+    // Releases up to 0.6.0 stored neither limits nor covers.
+    if (!source.evidence.limits && source.set && !checkpoint.covers_times(published))
+      source.inherited_cover = published;
   }
+  return bank;
+}
+
+void mark_suspect(BankRecord& bank, std::uint64_t key, const TimeSet& set, bool is_refused) {
+  auto source = std::ranges::find(bank.sources, key, &SourceRecord::get_key);
+  if (source == bank.sources.end())
+    source = bank.sources.insert(source, {.evidence = {.key = key}});
+  std::optional<Refusal>& refusal = source->evidence.refusal;
+  if (is_refused) refusal = refusal.value_or(Refusal{});
+  source->set = set;
+  source->falseticker_reason =
+      refusal ? FalsetickerReason::kMissedCheckpoint : FalsetickerReason::kBrokenLimits;
+  source->is_first_set = false;
+}
+
+}  // namespace
+
+bool CheckpointRecord::belongs_to(const ClockRecord& page) const {
+  return page.has_locked && bank.checkpoint && page_epoch == page.epoch &&
+         oscillator_epoch - page.oscillator_epoch <= kMaxUnpublishedJumpCount;
+}
+
+BankRecord recover_bank(Instant now, const ClockRecord& page,
+                        const std::optional<CheckpointRecord>& stored, const BankEvidence& evidence,
+                        const NodeConfig& config) {
+  const OscillatorLimits limits = compute_relative_limits(config.oscillator);
+  BankRecord bank = BankRecord::from_evidence(stored ? stored->bank.export_evidence() : evidence);
+  if (!page.has_locked) return bank;
   const auto make_set = [&](Interval error_ns, Interval rate_ppb) {
     return TimeSet{page.activation_time, page.base_time, error_ns, rate_ppb, limits,
                    page.get_assurance()};
   };
   const TimeSet published = make_set(page.error_ns, page.slow_rate_ppb);
-  if (!page.has_legacy_dispute()) return {{published, now}};
-  // Any source may have been the suspect.
-  BankRecord bank{
-      {make_set(page.legacy_checkpoint_error_ns, page.legacy_checkpoint_rate_ppb), now}};
-  for (const ParentConfig& parent : config.parents) {
-    bank.sources.push_back({.key = compute_source_key(parent.endpoint),
-                            .set = published,
-                            .falseticker_reason = FalsetickerReason::kBrokenLimits,
-                            .is_first_set = false});
-  }
+  if (stored && stored->belongs_to(page) && stored->bank.checkpoint.value().time <= now.monotonic)
+    return convert_sets(stored->bank, published, now.oscillator);
+  const bool has_checkpoint = page.has_legacy_dispute();
+  bank.checkpoint = {
+      has_checkpoint ? make_set(page.legacy_checkpoint_error_ns, page.legacy_checkpoint_rate_ppb)
+                     : published,
+      now.monotonic};
+  if (!has_checkpoint && page.unlock_reason != UnlockReason::kDisputed) return bank;
+  // Any source may have been the suspect. The published set covers it, so agreement with that set
+  // is no evidence.
+  for (const ParentConfig& parent : config.parents)
+    mark_suspect(bank, compute_source_key(parent.endpoint), published, !has_checkpoint);
+  if (config.has_local_reference)
+    mark_suspect(bank, LocalReference::kSourceKey, published, !has_checkpoint);
   return bank;
 }
 

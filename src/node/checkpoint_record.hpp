@@ -1,25 +1,27 @@
-// What a restarted process recovers, beside its clock page, without a disk.
+// What a restarted process recovers from its clock page, its checkpoint file and its state file.
 #pragma once
 
-#include "bound/source_bank.hpp"
+#include "bound/bank_record.hpp"
 #include "clock/clock_record.hpp"
 #include "node/node_config.hpp"
 
 namespace synctree {
 
-/// It belongs to the clock page that has the same two epochs.
 struct CheckpointRecord {
   std::uint32_t page_epoch = 0;
   std::uint32_t oscillator_epoch = 0;
   BankRecord bank;
 
+  /// Returns whether its sets are on the oscillator of `page`, and as recent as that page.
+  [[nodiscard]] bool belongs_to(const ClockRecord& page) const;
+
   friend bool operator==(const CheckpointRecord&, const CheckpointRecord&) = default;
 };
 
-/// Returns the bank of `stored` if that belongs to `page`, or else what `page` alone says.
-/// `page` must have locked.
-[[nodiscard]] BankRecord recover_bank(MonotonicTime now, const ClockRecord& page,
+/// Returns the bank of `stored` if that belongs to `page`. Otherwise it has the evidence of
+/// `stored` or else `evidence`, and the time of `page` if that has locked.
+[[nodiscard]] BankRecord recover_bank(Instant now, const ClockRecord& page,
                                       const std::optional<CheckpointRecord>& stored,
-                                      const NodeConfig& config);
+                                      const BankEvidence& evidence, const NodeConfig& config);
 
 }  // namespace synctree

@@ -66,6 +66,8 @@ class Node {
   bool adopt_suspect(Instant now);
   /// Discards the knowledge of time and starts a new, free-running page epoch.
   void reset_clock(Instant now);
+  /// Ends every suspicion and refutation on the operator's word. Call `reset_clock` next.
+  void clear_evidence();
   /// Discards every calibration, because the time that they were measured against was wrong.
   void discard_calibrations();
   /// Reports that the oscillator may have jumped by up to `max_jump_ns` in either direction.

@@ -17,6 +17,10 @@ struct NodeConfig {
   PortConfig port;
   OscillatorLimits oscillator;
   double max_timestamp_error_ns = 24;  ///< Limit on the error of one local timestamp.
+  /// The two limits as configured, if the errors of steering a PHC were added to those above. Each
+  /// start measures these errors anew, which revokes nothing.
+  std::optional<double> declared_wander_ppb;
+  std::optional<double> declared_timestamp_error_ns;
   double phase_budget_ns = 5000;
   /// Exchanges per second with the active parent, from 1 to 128. All standbys together add at
   /// most 25% for a radio and 100% for a relay.

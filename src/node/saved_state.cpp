@@ -17,7 +17,8 @@ bool SavedState::is_outdated_by(const SavedState& state) const {
                                &RouteCalibration::is_current);
   };
   return std::ranges::any_of(surveys_ns, is_survey_discarded) ||
-         std::ranges::any_of(calibrations, is_route_discarded);
+         std::ranges::any_of(calibrations, is_route_discarded) ||
+         (state.evidence && state.evidence->outdates(evidence));
 }
 
 SavedState SavedState::restrict_to(const Declarations& declared) const {

@@ -5,6 +5,7 @@
 #include <string>
 #include <utility>
 
+#include "bound/bank_record.hpp"
 #include "bound/calibration.hpp"
 #include "core/interval.hpp"
 #include "core/limits.hpp"
@@ -22,6 +23,7 @@ struct SavedState {
   std::map<std::string, RouteCalibrations> calibrations;
   /// Empty in a file of release 0.6.0 or earlier, which is taken to match the configuration.
   std::optional<Declarations> declarations;
+  std::optional<BankEvidence> evidence;  ///< Empty in such a file too.
 
   /// Returns whether a start from this state would restore something that `state` has discarded.
   [[nodiscard]] bool is_outdated_by(const SavedState& state) const;

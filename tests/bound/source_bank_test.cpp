@@ -276,7 +276,11 @@ TEST_F(SourceBankTest, SetsOlderThanAClearedSuspicionNarrowNothing) {
   // The upstream packets show the step. The downstream queue leaves the old time possible.
   parent.delays[kDownstream] += 1ms;
   local_phase += 20us;
-  run_for(2 * kPeriod);
+  for (int index = 0; index < 2; ++index) {
+    true_time += kPeriod;
+    exchange_packets(parent);
+  }
+  ASSERT_TRUE(parent.bound.is_suspect());
   parent.delays[kUpstream] += 1ms;
   ++parent.served.withdrawal_count;
   parent.bound.get_link().value().reset_phase();
@@ -355,7 +359,7 @@ TEST_F(SourceBankTest, SuspectSurvivesARestartAfterTheCheckpointHasGrownOverIt) 
   run_for(60s);
   parents[0].step_clock(2us);
   run_for(600s);
-  const BankRecord record = bank.export_record().value();
+  const BankRecord record = bank.export_record();
   parents.clear();
   bank = SourceBank{true};
   add_grandmaster().step_clock(2us);
@@ -363,6 +367,117 @@ TEST_F(SourceBankTest, SuspectSurvivesARestartAfterTheCheckpointHasGrownOverIt) 
   run_for(60s);
   EXPECT_TRUE(parents[0].bound.is_suspect());
   EXPECT_TRUE(covers_both(2us));
+}
+
+TEST_F(SourceBankTest, PauseAndSilenceDoNotCountTowardAHorizon) {
+  Parent& parent = add_relay();
+  for (const bool is_paused : {true, false}) {
+    run_for(60s);
+    const MonotonicTime last_reply_time = read_clocks().monotonic;
+    parent.is_answering = false;
+    if (is_paused) true_time += 1min;
+    run_for(is_paused ? kPeriod : Duration{1min});
+    parent.is_answering = true;
+    ++parent.served.withdrawal_count;
+    run_for(kPeriod);
+    EXPECT_LE(bank.export_record().checkpoint.value().time, last_reply_time - kHorizon);
+  }
+}
+
+TEST_F(SourceBankTest, PauseNeitherAdoptsNorClearsASuspect) {
+  Parent& relay = add_relay();
+  run_for(60s);
+  relay.step_clock(kStep);
+  run_for(1s);
+  true_time += 2h;
+  run_for(1s);
+  EXPECT_EQ(bank.get_adoption_count(), 0);
+  relay.step_clock(-kStep);
+  run_for(1s);
+  true_time += 1min;
+  run_for(1s);
+  EXPECT_TRUE(relay.bound.is_suspect());
+}
+
+TEST_F(SourceBankTest, TruechimerClearsASuspectThatWasRepairedDuringAnOutage) {
+  add_grandmaster();
+  Parent& repaired = add_grandmaster();
+  run_for(60s);
+  repaired.step_clock(2us);
+  run_for(5s);
+  repaired.is_answering = false;
+  run_for(10min);
+  repaired.step_clock(-2us);
+  repaired.is_answering = true;
+  run_for(kHorizon - 1s);
+  EXPECT_TRUE(repaired.bound.is_suspect());
+  run_for(2s);
+  EXPECT_FALSE(repaired.bound.is_suspect());
+}
+
+TEST_F(SourceBankTest, WideSetAfterAWithdrawalEndsNoRefusal) {
+  Parent& parent = add_grandmaster();
+  run_for(60s);
+  parent.step_clock(20us);
+  run_for(1s);
+  parent.delays = {kDelay + 1ms, kDelay + 1ms};
+  ++parent.served.withdrawal_count;
+  parent.bound.get_link().value().reset_phase();
+  run_for(1min);
+  EXPECT_TRUE(parent.bound.is_suspect());
+  EXPECT_TRUE(covers_both(20us));
+}
+
+TEST_F(SourceBankTest, WideTruechimerClearsNoSuspect) {
+  Parent& queued = add_grandmaster();
+  Parent& stepped = add_grandmaster();
+  run_for(60s);
+  stepped.step_clock(2us);
+  run_for(5s);
+  queued.delays = {kDelay + 1ms, kDelay + 1ms};
+  run_for(20min);
+  EXPECT_TRUE(stepped.bound.is_suspect());
+}
+
+TEST_F(SourceBankTest, GapInThePulsesClearsNoSuspectReference) {
+  SourceBound reference{0, kLimits};
+  bank.set_sources({&reference});
+  const auto add_pulses = [&](int count, Duration error) {
+    for (int index = 0; index < count; ++index) {
+      true_time += 1s;
+      const Instant now = read_clocks();
+      reference.add_pulse(
+          now, make_pulse_set(now.oscillator, ReferenceTime{true_time + error}, 100, kLimits), 1);
+      reference.set_answering(true);
+      bank.assess_sources(now);
+      verdict = bank.decide_time(now, &reference, true);
+    }
+  };
+  add_pulses(60, 0s);
+  add_pulses(600, 2us);
+  reference.set_answering(false);
+  add_pulses(60, 2us);
+  EXPECT_TRUE(covers_both(2us));
+  add_pulses(20, 0s);
+  EXPECT_TRUE(is_narrow_and_true());
+}
+
+TEST_F(SourceBankTest, RefusalEndsWithTheCalibrationThatCausedIt) {
+  add_grandmaster();
+  Parent& backup = add_grandmaster();
+  backup.bound.start_link(
+      {{.min_round_trip_ns = 100'000, .floor_window_s = 10, .max_asymmetry_change_ns = 20},
+       kLimits,
+       kLimits,
+       20});
+  run_for(300s);
+  backup.delays[kDownstream] -= 8us;
+  backup.delays[kUpstream] += 20us;
+  run_for(5s);
+  ASSERT_EQ(backup.bound.get_falseticker_reason(), FalsetickerReason::kMissedCheckpoint);
+  run_for(300s);
+  EXPECT_FALSE(backup.bound.is_suspect());
+  EXPECT_TRUE(is_narrow_and_true());
 }
 
 }  // namespace

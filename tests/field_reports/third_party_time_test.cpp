@@ -314,6 +314,7 @@ TEST_F(ReferenceOffset, CorrectionOfAPossibleOffsetWithdrawsTheTime) {
   }
   // A step saves 10,000 s of slewing.
   for (auto* host : {&relay, &radio}) {
+    host->node->clear_evidence();
     host->node->reset_clock(host->read_clocks());
     report_offset(37, kRelockTimeout);
   }

@@ -65,13 +65,11 @@ TEST_F(WrongSourceTest, EndOfAnUndetectedRampIsNotTakenForANewFault) {
   EXPECT_LE(std::abs(radio.get_error_ns()), radio.read_page().bound_ns);
 }
 
-TEST_F(WrongSourceTest, StepIsRefusedOnceACheckpointFollowsARevertedStep) {
+TEST_F(WrongSourceTest, StepSoonAfterARevertedStepIsRefused) {
   grandmaster.phase = -8us;
   network.run_for(30s);
   grandmaster.phase = {};
-  network.run_for(kHorizon + 2s);
-  ASSERT_TRUE(radio.is_locked());
-  network.run_for(kHorizon);
+  ASSERT_TRUE(network.run_until([&] { return radio.is_locked(); }, kHorizon + 2s));
   grandmaster.phase = 2us;
   network.run_for(5s);
   EXPECT_FALSE(network.run_until([&] { return radio.is_locked(); }, 60s));

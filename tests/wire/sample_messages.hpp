@@ -85,6 +85,7 @@ inline SourceStatus make_status() {
                               {11.3, 14.9},
                               {1100, 0.1, 0.5}},
                      .withdrawal_count = 3,
+                     .revocation_count = 2,
                      .lock_age_s = 480},
           .estimate = {OscillatorTime{1000s}, kTimestamp, 12.5},
           .max_timestamp_error_ns = 24,

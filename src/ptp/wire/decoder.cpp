@@ -113,7 +113,7 @@ void read_status(ByteReader& data, SourceStatus& status) {
     served.lock_age_s = data.read<std::uint32_t>();
     status.lease_age_ms = data.read<std::uint16_t>();
     assurance = read_in_range(data, Assurance::kUnknown, Assurance::kProven);
-    data.read_bytes(1);
+    served.revocation_count = data.read<std::uint8_t>();
   }
   if (!data.is_valid()) return;
   served.time = {anchor, origin, error_ns, rate_ppb, limits, assurance};

@@ -202,7 +202,7 @@ void write_status(ByteWriter& writer, const SourceStatus& status) {
   data.write(served.lock_age_s);
   data.write(status.lease_age_ms);
   data.write(time.get_assurance());
-  data.write(std::uint8_t{0});
+  data.write(served.revocation_count);
 }
 
 void write_freshness(ByteWriter& writer, const FreshnessTlv& freshness) {

@@ -1,0 +1,150 @@
+// What a source bank keeps and revokes at a reload, a restart and a loss of time.
+#include <utility>
+
+#include "bound/source_bank.hpp"
+
+namespace synctree {
+
+void SourceBank::set_sources(std::vector<SourceBound*> sources) {
+  const std::vector<SourceBound*> previous = std::exchange(sources_, std::move(sources));
+  for (const SourceBound* source : previous) {
+    if (std::ranges::count(sources_, source) == 0) removed_sources_.push_back(source->state_);
+  }
+  for (SourceBound* source : sources_) {
+    if (std::ranges::count(previous, source) == 0) restore_source(*source);
+  }
+}
+
+void SourceBank::restore_source(SourceBound& source) {
+  const auto record =
+      std::ranges::find(removed_sources_, source.state_.evidence.key, &SourceRecord::get_key);
+  if (record == removed_sources_.end()) return;
+  source.state_ = *record;
+  if (record->set && !record->is_revoked) source.polygon_.emplace(*record->set);
+  source.set_start_ = source.use_time_ = assessment_time_;
+  removed_sources_.erase(record);
+}
+
+void SourceBank::restore_record(MonotonicTime now, const BankRecord& record) {
+  if (record.checkpoint) history_.emplace(*record.checkpoint);
+  state_ = record.state;
+  assessment_time_ = now;
+  removed_sources_ = record.sources;
+  for (SourceBound* source : sources_) restore_source(*source);
+}
+
+BankRecord SourceBank::export_record() const {
+  BankRecord record{.state = state_};
+  if (history_) record.checkpoint = history_->get_checkpoint();
+  record.sources.reserve(sources_.size() + removed_sources_.size());
+  for (const SourceBound* source : sources_) record.sources.push_back(source->state_);
+  record.sources.insert(record.sources.end(), removed_sources_.begin(), removed_sources_.end());
+  return record;
+}
+
+bool SourceBank::take_record_change() {
+  bool has_changed = std::exchange(had_checkpoint_, history_.has_value()) != history_.has_value();
+  for (SourceBound* source : sources_) has_changed |= source->take_record_change();
+  return has_changed;
+}
+
+// Rule 8. A source counts a revocation once for each use, so none circles in a ring of relays.
+void SourceBank::revoke_checkpoint(MonotonicTime now, SourceRecord& source, Revocation revocation) {
+  const bool was_used = std::exchange(source.is_used, false);
+  if (!is_checkpoint_revoked()) {
+    if (!was_used) return;
+    state_.revoked_error_ns = 0;
+  }
+  if (was_used) state_.count_revocation(now);
+  if (!history_) return;
+  state_.revoked_error_ns += revocation.error_ns;
+  const auto [set, time] = history_->get_checkpoint();
+  // A checkpoint that a start has just made from the page is revoked too.
+  history_.emplace(Checkpoint{set.cover_jump(revocation.shift_ns), std::min(time, now - 1ns)});
+}
+
+void SourceBank::extend_revocation(const std::optional<TimeSet>& set) {
+  if (!set || !is_checkpoint_revoked()) return;
+  state_.revoked_error_ns =
+      std::max(state_.revoked_error_ns,
+               set->compute_offset_ns(history_.value().get_checkpoint().set).get_magnitude());
+}
+
+void SourceBank::revoke_calibrations(std::uint64_t source_key) {
+  for (SourceBound* source : sources_) {
+    if (source->discard_calibrations(source_key)) source->revoke_set({source->state_.floor_ns});
+  }
+}
+
+// A removed parent's limits are no longer declared. Its refusal waits for its return.
+void SourceBank::process_removals(MonotonicTime now) {
+  for (SourceRecord& source : removed_sources_) {
+    if (source.is_used) {
+      revoke_calibrations(source.evidence.key);
+      revoke_checkpoint(now, source, {source.floor_ns});
+      extend_revocation(source.set);
+      extend_revocation(source.inherited_cover);
+    }
+    source = SourceRecord::from_evidence(source.export_evidence());
+    source.is_used = source.is_first_set = false;
+  }
+  std::erase_if(removed_sources_,
+                [](const SourceRecord& source) { return !source.evidence.refusal; });
+  while (removed_sources_.size() > kMaxRemovedSourceCount)
+    removed_sources_.erase(removed_sources_.begin());
+}
+
+void SourceBank::process_revocations(MonotonicTime now) {
+  process_removals(now);
+  const auto find_revoked = [&] {
+    return std::ranges::find_if(
+        sources_, [](const SourceBound* source) { return source->revocation_.has_value(); });
+  };
+  for (auto revoked = find_revoked(); revoked != sources_.end(); revoked = find_revoked()) {
+    SourceBound& source = **revoked;
+    source.extends_revocation_ |= source.state_.is_used;
+    revoke_checkpoint(now, source.state_, std::exchange(source.revocation_, {}).value());
+    revoke_calibrations(source.state_.evidence.key);
+  }
+  // A parent does not say how wrong it may have been, but its next set shows that.
+  for (SourceBound* source : sources_) {
+    if (!source->state_.is_revoked && std::exchange(source->extends_revocation_, false))
+      extend_revocation(source->get_set());
+  }
+}
+
+void SourceBank::handle_oscillator_jump(double max_jump_ns) {
+  if (history_) {
+    const auto [set, time] = history_->get_checkpoint();
+    history_.emplace(Checkpoint{set.cover_jump(max_jump_ns), time});
+  }
+  for (SourceBound* source : sources_) {
+    if (source->link_) source->link_->reset_phase();
+    source->has_recent_pulse_ = false;
+    for (std::optional<TimeSet>* set : source->state_.list_sets()) {
+      if (*set) *set = (*set)->cover_jump(max_jump_ns);
+    }
+    if (source->polygon_) source->polygon_.emplace(source->get_set().value());
+  }
+}
+
+void SourceBank::reset_time() {
+  for (SourceBound* source : sources_)
+    source->reset_time(history_ ? std::optional{history_->get_checkpoint().set} : std::nullopt);
+  history_.reset();
+  agreed_set_.reset();
+  agreement_start_ = timeout_start_ = MonotonicTime::max();
+  ++state_.withdrawal_count;
+}
+
+void SourceBank::clear_evidence() {
+  removed_sources_.clear();
+  for (SourceBound* source : sources_) {
+    source->clear_suspicion();
+    source->state_.evidence.lowered_floor.reset();
+    source->state_.has_open_refutation = false;
+    if (source->link_) source->link_->clear_refutation();
+  }
+}
+
+}  // namespace synctree

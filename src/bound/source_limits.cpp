@@ -1,0 +1,60 @@
+#include "bound/source_limits.hpp"
+
+#include "bound/clock_set.hpp"
+#include "core/limit_implication.hpp"
+
+namespace synctree {
+namespace {
+
+/// Without `tai_offset_s`, the offset is 0 or the UTC offset, which is below this value.
+constexpr double kMaxImpliedOffsetS = 64;
+
+double compute_offset_change_ns(std::optional<std::int16_t> first_s,
+                                std::optional<std::int16_t> second_s) {
+  if (first_s == second_s) return 0;
+  return 1e9 * (std::abs(first_s.value_or(0) - second_s.value_or(0)) +
+                (first_s && second_s ? 0 : kMaxImpliedOffsetS));
+}
+
+/// Returns how much farther a phase can move in a horizon under `declared`.
+double compute_added_growth_ns(const OscillatorLimits& declared, const OscillatorLimits& earlier) {
+  return compute_growth_ns(
+      {.max_drift_ppb_per_s = std::fdim(declared.max_drift_ppb_per_s, earlier.max_drift_ppb_per_s),
+       .max_wander_ppb = std::fdim(declared.max_wander_ppb, earlier.max_wander_ppb) +
+                         std::fdim(declared.max_offset_ppb, earlier.max_offset_ppb)},
+      to_seconds(kHorizon));
+}
+
+/// Declaring a measured asymmetry only narrows the range that was declared before.
+double compute_asymmetry_change_ns(const SourceLimits& declared, const SourceLimits& earlier) {
+  const double change_ns = std::abs(declared.delay_asymmetry_ns - earlier.delay_asymmetry_ns);
+  const std::optional<double> limit_ns = declared.path.max_asymmetry_ns;
+  return limit_ns && change_ns + *limit_ns <= earlier.path.max_asymmetry_ns.value_or(HUGE_VAL)
+             ? 0
+             : change_ns;
+}
+
+}  // namespace
+
+std::optional<Revocation> find_revocation(const SourceLimits& declared, const SourceLimits& earlier,
+                                          double floor_ns) {
+  const bool implies_path = implies_limits(declared.path, earlier.path);
+  // The node's timestamp limit also stands for that of a third party.
+  const Revocation revocation{
+      .error_ns =
+          (implies_path ? 0 : floor_ns) +
+          2 * std::fdim(declared.max_timestamp_error_ns, earlier.max_timestamp_error_ns) +
+          std::fdim(declared.max_error_ns, earlier.max_error_ns) +
+          std::fdim(declared.max_steering_ppb, earlier.max_steering_ppb) * to_seconds(kHorizon) +
+          compute_added_growth_ns(declared.oscillator, earlier.oscillator) +
+          compute_added_growth_ns(declared.remote_clock, earlier.remote_clock),
+      .shift_ns = compute_asymmetry_change_ns(declared, earlier) +
+                  compute_offset_change_ns(declared.tai_offset_s, earlier.tai_offset_s)};
+  if (implies_path && (declared.allows_holdover || !earlier.allows_holdover) &&
+      revocation.error_ns == 0 && revocation.shift_ns == 0) {
+    return std::nullopt;
+  }
+  return revocation;
+}
+
+}  // namespace synctree

@@ -1,0 +1,35 @@
+// The declarations that one source's set rests on, and what a change of them revokes.
+#pragma once
+
+#include "core/limits.hpp"
+
+namespace synctree {
+
+struct SourceLimits {
+  OscillatorLimits oscillator;
+  double max_timestamp_error_ns = 0;
+  PathLimits path;
+  double delay_asymmetry_ns = 0;
+  // Of a reference, or of a third-party parent.
+  double max_error_ns = 0;
+  double max_steering_ppb = 0;
+  bool allows_holdover = false;
+  // Of a third-party parent.
+  std::optional<std::int16_t> tai_offset_s;
+  OscillatorLimits remote_clock;
+
+  friend bool operator==(const SourceLimits&, const SourceLimits&) = default;
+};
+
+/// States that earlier sets do not follow from the present limits. Their rates count as unknown.
+struct Revocation {
+  double error_ns = 0;  ///< How far true time may have been outside them, apart from `shift_ns`.
+  double shift_ns = 0;  ///< How far a corrected offset moves the source's time.
+};
+
+/// Empty if `declared` implies `earlier`. `floor_ns` is the round trip that the sets rested on.
+[[nodiscard]] std::optional<Revocation> find_revocation(const SourceLimits& declared,
+                                                        const SourceLimits& earlier,
+                                                        double floor_ns);
+
+}  // namespace synctree

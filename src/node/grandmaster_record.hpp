@@ -1,0 +1,47 @@
+// What a grandmaster has withdrawn and revoked, across restarts.
+#pragma once
+
+#include <utility>
+
+#include "bound/bank_record.hpp"
+#include "bound/served_time.hpp"
+
+namespace synctree {
+
+class GrandmasterRecord {
+ public:
+  GrandmasterRecord() = default;
+  explicit GrandmasterRecord(const BankRecord& record) : state_(record.state) {
+    if (!record.sources.empty()) limits_ = record.sources.front().evidence.limits;
+  }
+
+  /// Revokes the time served so far unless `limits` imply the earlier ones. Returns how far that
+  /// time may have been outside its set.
+  double declare_limits(MonotonicTime now, const SourceLimits& limits) {
+    const auto revocation =
+        find_revocation(limits, std::exchange(limits_, limits).value_or(limits), 0);
+    if (revocation) state_.count_revocation(now);
+    return revocation.value_or(Revocation{}).error_ns;
+  }
+
+  /// `served` has the number of this process's withdrawals, and receives the lasting counts.
+  void update_counts(MonotonicTime now, ServedTime& served) {
+    state_.withdrawal_count +=
+        served.withdrawal_count - std::exchange(process_withdrawal_count_, served.withdrawal_count);
+    served.withdrawal_count = state_.withdrawal_count;
+    served.revocation_count = state_.revocation_count;
+    // As a relay does for clients of releases up to 0.6.0.
+    if (now < state_.revocation_time + kHorizon) served.followed_time = served.time;
+  }
+
+  [[nodiscard]] BankRecord export_record() const {
+    return {.state = state_, .sources = {{.evidence = {.limits = limits_}}}};
+  }
+
+ private:
+  BankState state_;
+  std::optional<SourceLimits> limits_;
+  std::uint8_t process_withdrawal_count_ = 0;
+};
+
+}  // namespace synctree

@@ -1,0 +1,236 @@
+// Only evidence, an adoption or the operator ends a suspicion, a cover or a refutation.
+#include "node/reset_recovery.hpp"
+#include "tests/node/lifecycle_test.hpp"
+
+namespace synctree::test {
+namespace {
+
+class LastingEvidenceTest : public LifecycleTest {
+ protected:
+  void SetUp() override {
+    network.run_for(60s);
+    ASSERT_TRUE(radio.is_locked());
+  }
+
+  Host& grandmaster = network.add_host(Role::kGrandmaster);
+  Host& relay = network.add_host(Role::kRelay, {0});
+  Host& radio = network.add_host(Role::kRadio, {1});
+};
+
+/// The relay has refused its only grandmaster, and its checkpoint has grown over the step.
+class RefusedGrandmasterTest : public LastingEvidenceTest {
+ protected:
+  void SetUp() override {
+    LastingEvidenceTest::SetUp();
+    grandmaster.phase = 3us;
+    network.run_for(300s);
+    ASSERT_TRUE(is_suspect(relay));
+  }
+
+  void expect_refusal_until_repair() {
+    EXPECT_FALSE(wait_for_lock(relay, 60s));
+    EXPECT_TRUE(relay.get_status().disputed);
+    EXPECT_TRUE(is_within_bound(radio));
+    grandmaster.phase = {};
+    EXPECT_TRUE(wait_for_lock(relay));
+    EXPECT_TRUE(wait_for_lock(radio));
+    EXPECT_TRUE(stays_within_bound(radio, 10s));
+  }
+};
+
+TEST_F(RefusedGrandmasterTest, RefusalOutlivesARestartWithOtherOscillatorLimits) {
+  relay.config.oscillator.max_wander_ppb += 1;
+  relay.start_node();
+  expect_refusal_until_repair();
+}
+
+TEST_F(RefusedGrandmasterTest, RefusalOutlivesARestartWithoutTheCheckpointFile) {
+  relay.checkpoint.reset();
+  relay.start_node();
+  expect_refusal_until_repair();
+}
+
+TEST_F(RefusedGrandmasterTest, RefusalOutlivesARestartWithoutThePage) {
+  relay.record.reset();
+  relay.start_node();
+  expect_refusal_until_repair();
+}
+
+TEST_F(RefusedGrandmasterTest, RefusalOutlivesAPowerCycle) {
+  cycle_power(relay);
+  expect_refusal_until_repair();
+}
+
+TEST_F(RefusedGrandmasterTest, RefusalOutlivesAnOscillatorReset) {
+  ResetRecovery{}.reset_node(*relay.node, relay.read_clocks());
+  expect_refusal_until_repair();
+}
+
+TEST_F(RefusedGrandmasterTest, CheckpointOutlivesACrashAfterAJump) {
+  const auto get_checkpoint_time = [&] {
+    return relay.checkpoint.value().bank.checkpoint.value().time;
+  };
+  const MonotonicTime checkpoint_time = get_checkpoint_time();
+  for (const Duration delay : {0ms, 100ms}) {
+    // The second jump finds the page busy.
+    for (int index = 0; index < 2; ++index)
+      relay.node->handle_oscillator_jump(relay.read_clocks(), 10);
+    network.run_for(delay);
+    relay.start_node();
+    network.run_for(2s);
+    EXPECT_EQ(get_checkpoint_time(), checkpoint_time);
+  }
+  expect_refusal_until_repair();
+}
+
+TEST_F(RefusedGrandmasterTest, RefusalOutlivesAReloadOfTheParentsLimits) {
+  relay.config.parents[0].path.max_asymmetry_ns = 50;
+  reload_config(relay);
+  expect_refusal_until_repair();
+}
+
+TEST_F(RefusedGrandmasterTest, RefusalOutlivesTheRemovalOfTheParent) {
+  relay.config.parents[0].endpoint = make_endpoint(9);
+  reload_config(relay);
+  network.run_for(5s);
+  relay.config.parents[0].endpoint = make_endpoint(0);
+  relay.start_node();
+  expect_refusal_until_repair();
+}
+
+TEST_F(RefusedGrandmasterTest, RefusalOutlivesANewEpochAndAWithdrawalOfTheParent) {
+  ++grandmaster.checkpoint.value().bank.state.withdrawal_count;
+  grandmaster.record.reset();
+  grandmaster.start_node();
+  expect_refusal_until_repair();
+}
+
+TEST_F(RefusedGrandmasterTest, RefusalOutlivesAFurtherStepInTheSameDirection) {
+  grandmaster.phase += 3us;
+  expect_refusal_until_repair();
+}
+
+TEST_F(RefusedGrandmasterTest, LimitThatExplainsTheOffsetEndsTheRefusal) {
+  grandmaster.config.max_reference_error_ns = 3500;
+  reload_config(grandmaster);
+  EXPECT_TRUE(wait_for_lock(radio));
+  EXPECT_TRUE(stays_within_bound(radio, 60s));
+}
+
+TEST_F(RefusedGrandmasterTest, AdoptCommandWorksAfterAPowerCycle) {
+  cycle_power(relay);
+  network.run_for(5s);
+  ASSERT_TRUE(relay.node->adopt_suspect(relay.read_clocks()));
+  EXPECT_TRUE(wait_for_lock(relay));
+  cycle_power(relay);
+  EXPECT_TRUE(wait_for_lock(relay));
+}
+
+TEST_F(RefusedGrandmasterTest, AdoptionTimeoutWorksAfterAPowerCycle) {
+  cycle_power(relay);
+  EXPECT_FALSE(wait_for_lock(relay, 59min));
+  EXPECT_TRUE(wait_for_lock(relay, 90s));
+}
+
+TEST_F(RefusedGrandmasterTest, ResetClockCommandEndsTheRefusal) {
+  relay.node->clear_evidence();
+  relay.node->reset_clock(relay.read_clocks());
+  EXPECT_TRUE(wait_for_lock(relay));
+}
+
+TEST_F(LastingEvidenceTest, CoverOfASilentSuspectOutlivesAReload) {
+  grandmaster.phase = 1s;
+  network.run_for(2s);
+  grandmaster.node.reset();
+  relay.config.parents[0].path.max_asymmetry_ns = 10;
+  reload_config(relay);
+  EXPECT_FALSE(network.run_until([&] { return relay.read_page().bound_ns < 1e9; }, 30s));
+}
+
+TEST_F(LastingEvidenceTest, InheritedCoverOutlivesARestartAndTheRemovalOfTheParent) {
+  grandmaster.phase = 1s;
+  network.run_for(500ms);
+  relay.node.reset();
+  radio.start_node();
+  const auto is_cover_lost = [&] { return radio.read_page().bound_ns < 1e9; };
+  EXPECT_FALSE(network.run_until(is_cover_lost, 30s));
+  radio.config.parents[0].endpoint = make_endpoint(9);
+  reload_config(radio);
+  EXPECT_FALSE(network.run_until(is_cover_lost, 30s));
+}
+
+/// `min_round_trip_ns` is 8 us too high. An upstream queue hides that, except for 2 s.
+class RefutedFloorTest : public LastingEvidenceTest {
+ protected:
+  void SetUp() override {
+    shift_delays(grandmaster, -4us, 4us);
+    LastingEvidenceTest::SetUp();
+    ASSERT_FALSE(is_within_bound(relay));
+    shift_delays(grandmaster, -4us, -4us);
+    network.run_for(2s);
+    shift_delays(grandmaster, -4us, 4us);
+    ASSERT_TRUE(is_within_bound(relay));
+  }
+};
+
+TEST_F(RefutedFloorTest, CoverOutlivesARestart) {
+  relay.start_node();
+  EXPECT_TRUE(stays_within_bound(relay, 20s));
+}
+
+TEST_F(RefutedFloorTest, CoverOutlivesAJumpOfEitherEnd) {
+  for (Host* host : {&grandmaster, &relay}) {
+    host->node->handle_oscillator_jump(host->read_clocks(), 10);
+    EXPECT_TRUE(stays_within_bound(relay, 5s));
+  }
+}
+
+TEST_F(RefutedFloorTest, LoweredFloorOutlivesAPowerCycleButNotResetClock) {
+  cycle_power(relay);
+  EXPECT_TRUE(stays_within_bound(relay, 20s));
+  EXPECT_TRUE(relay.get_status().parents[0].floor_lowered);
+  shift_delays(grandmaster, 0us, 0us);
+  relay.node->clear_evidence();
+  relay.node->reset_clock(relay.read_clocks());
+  network.run_for(1s);
+  EXPECT_TRUE(wait_for_lock(relay));
+  EXPECT_FALSE(relay.get_status().parents[0].floor_lowered);
+}
+
+TEST_F(LastingEvidenceTest, WithdrawalCountsOutliveARestartAndAPowerCycle) {
+  for (Host* host : {&relay, &grandmaster}) {
+    const std::uint8_t count = ++host->checkpoint.value().bank.state.withdrawal_count;
+    const Host& client = host == &relay ? radio : relay;
+    host->start_node();
+    network.run_for(10s);
+    EXPECT_EQ(client.checkpoint.value().bank.sources[0].withdrawal_count, count);
+    cycle_power(*host);
+    network.run_for(10s);
+    EXPECT_EQ(client.checkpoint.value().bank.sources[0].withdrawal_count, count);
+  }
+}
+
+TEST_F(LastingEvidenceTest, StateFileIsOutdatedByANewRefusalAndByItsEnd) {
+  const auto export_state = [&] { return relay.node->export_state(relay.read_clocks()).state; };
+  for (const Duration phase : {3us, 0us}) {
+    const SavedState stored = export_state();
+    network.run_for(20s);
+    EXPECT_FALSE(stored.is_outdated_by(export_state()));
+    grandmaster.phase = phase;
+    network.run_for(1s);
+    EXPECT_TRUE(stored.is_outdated_by(export_state()));
+  }
+}
+
+TEST_F(LastingEvidenceTest, StepSoonAfterAnOutageIsRefused) {
+  grandmaster.node.reset();
+  network.run_for(300s);
+  grandmaster.start_node();
+  ASSERT_TRUE(wait_for_lock(relay));
+  network.run_for(10s);
+  grandmaster.phase = 5us;
+  EXPECT_TRUE(stays_within_bound(relay, 60s));
+}
+
+}  // namespace
+}  // namespace synctree::test

@@ -1,0 +1,126 @@
+// A bound rests only on limits that are declared now, along the whole chain.
+#include "tests/node/lifecycle_test.hpp"
+
+namespace synctree::test {
+namespace {
+
+/// The relay and the radio are 2 us wrong, because a limit of the upper link is false.
+class RevocationTest : public LifecycleTest {
+ protected:
+  void SetUp() override {
+    shift_delays(grandmaster, 2us, -2us);
+    network.run_for(60s);
+    ASSERT_FALSE(is_within_bound(radio));
+  }
+
+  void expect_true_bounds_after(Duration delay) {
+    network.run_for(delay);
+    EXPECT_FALSE(
+        network.run_until([&] { return !is_within_bound(relay) || !is_within_bound(radio); }, 40s));
+    EXPECT_TRUE(radio.is_locked());
+    EXPECT_FALSE(radio.get_status().disputed);
+  }
+  static int get_revocation_count(const Host& host) {
+    return host.checkpoint.value().bank.state.revocation_count;
+  }
+
+  Host& grandmaster = network.add_host(Role::kGrandmaster);
+  Host& relay = network.add_host(Role::kRelay, {0});
+  Host& radio = network.add_host(Role::kRadio, {1});
+  ParentConfig& parent = relay.config.parents[0];
+};
+
+TEST_F(RevocationTest, ReloadWithAWiderPathLimit) {
+  parent.path.max_asymmetry_ns = 2100;
+  reload_config(relay);
+  expect_true_bounds_after(200ms);
+}
+
+TEST_F(RevocationTest, RestartWithAWiderPathLimit) {
+  parent.path.max_asymmetry_ns = 2100;
+  relay.start_node();
+  expect_true_bounds_after(20s);
+}
+
+TEST_F(RevocationTest, PowerCycleWithAWiderPathLimit) {
+  parent.path.max_asymmetry_ns = 2100;
+  cycle_power(relay);
+  network.run_for(1s);
+  EXPECT_EQ(get_revocation_count(relay), 1);
+  ASSERT_TRUE(wait_for_lock(relay));
+  expect_true_bounds_after(2s);
+}
+
+TEST_F(RevocationTest, ReloadWithACorrectedAsymmetry) {
+  parent.delay_asymmetry_ns = 2000;
+  reload_config(relay);
+  expect_true_bounds_after(200ms);
+  EXPECT_LT(std::abs(radio.get_error_ns()), 200);
+}
+
+TEST_F(RevocationTest, ReloadWithAWiderReferenceError) {
+  grandmaster.config.max_reference_error_ns = 2100;
+  reload_config(grandmaster);
+  expect_true_bounds_after(300ms);
+}
+
+TEST_F(RevocationTest, RestartOfTheParentWithAWiderTimestampLimit) {
+  grandmaster.config.max_timestamp_error_ns = 2100;
+  grandmaster.start_node();
+  expect_true_bounds_after(2s);
+}
+
+TEST_F(RevocationTest, BoundWidensWhileTheParentIsSilent) {
+  grandmaster.node.reset();
+  parent.path.max_asymmetry_ns = 2100;
+  reload_config(relay);
+  network.run_for(200ms);
+  EXPECT_TRUE(stays_within_bound(radio, 5s));
+  relay.start_node();
+  EXPECT_TRUE(stays_within_bound(relay, 30s));
+  grandmaster.start_node();
+  expect_true_bounds_after(0s);
+}
+
+TEST_F(RevocationTest, RemovedParentNoLongerNarrowsTheBound) {
+  parent.endpoint = make_endpoint(9);
+  reload_config(relay);
+  network.run_for(200ms);
+  EXPECT_TRUE(stays_within_bound(radio, 30s));
+}
+
+TEST_F(RevocationTest, RevokedCheckpointStillRefusesAStep) {
+  grandmaster.node.reset();
+  parent.path.max_asymmetry_ns = 2100;
+  reload_config(relay);
+  network.run_for(30s);
+  grandmaster.phase = 20us;
+  grandmaster.start_node();
+  EXPECT_FALSE(wait_for_lock(relay, 60s));
+}
+
+TEST_F(RevocationTest, TighterLimitsAndMeasuredSteeringErrorsRevokeNothing) {
+  parent.path.max_asymmetry_ns = 10;
+  parent.delay_asymmetry_ns = 10;
+  reload_config(relay);
+  relay.config.declared_wander_ppb = relay.config.oscillator.max_wander_ppb++;
+  relay.config.declared_timestamp_error_ns = relay.config.max_timestamp_error_ns++;
+  relay.start_node();
+  network.run_for(5s);
+  EXPECT_EQ(get_revocation_count(relay), 0);
+}
+
+TEST_F(RevocationTest, SmallRevocationKeepsTheLockAndEndsInARing) {
+  const Host& first_peer = network.add_host(Role::kRelay, {1, 4});
+  const Host& second_peer = network.add_host(Role::kRelay, {3, 1});
+  network.run_for(60s);
+  grandmaster.config.max_reference_error_ns += 10;
+  reload_config(grandmaster);
+  EXPECT_FALSE(
+      network.run_until([&] { return !radio.is_locked() || !second_peer.is_locked(); }, 60s));
+  EXPECT_EQ(get_revocation_count(first_peer), 1);
+  EXPECT_LE(get_revocation_count(second_peer), 2);
+}
+
+}  // namespace
+}  // namespace synctree::test
