@@ -72,7 +72,8 @@ void HealthMonitor::check_identities(const NodeStatus& status) {
     duplicate_client_message_ = find_duplicate_identity(status.identity, clients);
     next_client_check_time_ = now + kCheckIntervalPerClient * std::ssize(clients);
   }
-  const auto message = find_duplicate_identity(status.identity, status.parents);
+  auto message = find_duplicate_identity(status.identity, status.parents);
+  if (!message) message = find_duplicate_identity(status.identity, status.port);
   alarms_.update_alarm(Alarm::kDuplicateIdentity, message ? message : duplicate_client_message_);
 }
 

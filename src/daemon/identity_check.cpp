@@ -47,4 +47,11 @@ std::optional<std::string> find_duplicate_identity(ClockIdentity own_identity,
   return find_duplicate(own_identity, clients, "client");
 }
 
+std::optional<std::string> find_duplicate_identity(ClockIdentity own_identity,
+                                                   const PortCounters& counters) {
+  if (!counters.duplicate_identity_source) return std::nullopt;
+  const ClientStatus peer{*counters.duplicate_identity_source, {own_identity}};
+  return find_duplicate(own_identity, std::vector{peer}, "peer");
+}
+
 }  // namespace synctree

@@ -15,5 +15,7 @@ namespace synctree {
     ClockIdentity own_identity, const std::vector<ParentStatus>& parents);
 [[nodiscard]] std::optional<std::string> find_duplicate_identity(
     ClockIdentity own_identity, const std::vector<ClientStatus>& clients);
+[[nodiscard]] std::optional<std::string> find_duplicate_identity(ClockIdentity own_identity,
+                                                                 const PortCounters& counters);
 
 }  // namespace synctree

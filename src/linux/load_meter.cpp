@@ -27,9 +27,10 @@ constexpr int kOverloadShedIntervalCount = 3;
 // transmit timestamps, and has the difference of these counts to clear it that way.
 constexpr int kCongestionIntervalCount = 2;
 constexpr int kOverloadBacklogIntervalCount = 8;
-// The limit returns to the work rate of an overload after this time, and is 3.6 times that after 30
-// s.
+// The limit returns to the work rate of an overload after this time.
 constexpr Duration kOverloadProbeTime = 10s;
+// Without another overload by this time, its cause has ended, and the limit doubles each second.
+constexpr Duration kOverloadEndTime = 15s;
 
 }  // namespace
 
@@ -66,7 +67,9 @@ ServerLoad LoadMeter::sample_load(MonotonicTime now, Duration cpu_time) {
 double LoadMeter::compute_overload_limit(MonotonicTime now) const {
   if (!overload_time_) return std::numeric_limits<double>::infinity();
   const double age_ratio = to_seconds(now - *overload_time_) / to_seconds(kOverloadProbeTime);
-  return overload_work_rate_ * std::lerp(kKeptWorkShare, 1.0, std::pow(age_ratio, 3));
+  const double doubling_count = std::max(to_seconds(now - *overload_time_ - kOverloadEndTime), 0.0);
+  return std::max(overload_work_rate_, kMinWorkRate) *
+         std::lerp(kKeptWorkShare, 1.0, std::pow(age_ratio, 3)) * std::exp2(doubling_count);
 }
 
 double LoadMeter::update_cpu_limit(MonotonicTime now) {

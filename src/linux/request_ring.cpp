@@ -1,7 +1,9 @@
 #include "linux/request_ring.hpp"
 
+#include <fmt/format.h>
 #include <linux/if_ether.h>
 #include <linux/net_tstamp.h>
+#include <net/if_arp.h>
 
 #include "core/prefetch.hpp"
 #include "linux/frame_header.hpp"
@@ -31,8 +33,19 @@ RequestRing::RequestRing(const RuntimeConfig& config, std::uint32_t worker_index
   }
   attach_steering_program(build_steering_program(config.worker_count, {}));
   attach_socket_filter(event_socket, SO_ATTACH_FILTER, build_udp_filter(endpoint_));
-  bind_packet_socket(socket_.get(), config.interface_name,
-                     get_address_family(endpoint_.address) == AF_INET ? ETH_P_IP : ETH_P_IPV6);
+  link_ =
+      bind_packet_socket(socket_.get(), config.interface_name,
+                         get_address_family(endpoint_.address) == AF_INET ? ETH_P_IP : ETH_P_IPV6);
+  if (link_.sll_hatype != ARPHRD_ETHER && link_.sll_hatype != ARPHRD_LOOPBACK) {
+    throw std::runtime_error(
+        fmt::format("server.raw_requests requires an Ethernet interface, but {:?} has link type {}",
+                    config.interface_name, link_.sll_hatype));
+  }
+}
+
+void RequestRing::restore_binding() {
+  // This has no effect while the socket is bound, and fails while the interface is absent.
+  std::ignore = ::bind(socket_.get(), reinterpret_cast<const sockaddr*>(&link_), sizeof(link_));
 }
 
 void RequestRing::attach_steering_program(std::span<const sock_filter> program) {
@@ -61,7 +74,9 @@ IncomingPacket RequestRing::parse_slot(std::size_t index) const {
            .event_port = header->source_port,
            .interface_index = is_link_local(header->source_address) ? interface_index_ : 0},
           Channel::kEvent,
-          extract_udp_payload(frame, *header, is_verified)};
+          extract_udp_payload(frame, *header, is_verified),
+          std::nullopt,
+          true};
 }
 
 std::optional<Duration> RequestRing::find_timestamp(std::size_t index, TimestampMode mode) const {

@@ -9,7 +9,8 @@
 namespace synctree {
 
 /// Takes each Delay_Req for the event port that fits a slot and has no IP option or extension
-/// header, before the input firewall. It has the accessors of `ReceiveBatch`.
+/// header, before the input firewall, except one in `kFilteredRequestPeriod`. It has the accessors
+/// of `ReceiveBatch`.
 class RequestRing {
  public:
   /// Makes the UDP socket `event_socket` drop its copies of those requests.
@@ -17,6 +18,8 @@ class RequestRing {
 
   /// Takes only the requests for which `program` returns this worker's index.
   void attach_steering_program(std::span<const sock_filter> program);
+  /// Call periodically. The kernel unbinds the socket when its interface leaves the namespace.
+  void restore_binding();
   /// Releases the previous batch, and returns the size of the next.
   std::size_t receive_requests();
 
@@ -37,6 +40,7 @@ class RequestRing {
   std::uint32_t worker_index_;
   FileDescriptor socket_;
   PacketRing ring_;
+  sockaddr_ll link_{};
   std::size_t size_ = 0;
   std::array<IncomingPacket, kBatchCapacity> packets_;
 };

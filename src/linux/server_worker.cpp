@@ -67,6 +67,7 @@ void ServerWorker::attach_steering_program(const std::vector<sock_filter>& progr
 }
 
 void ServerWorker::cancel_grants() {
+  thread_ = {};  // Otherwise it could admit a client that then gets no CANCEL.
   const auto lock = lock_state();
   server_.cancel_grants();
   transport_.flush_packets();
@@ -86,6 +87,12 @@ void ServerWorker::accumulate_counters(RuntimeCounters& counters) const {
 std::vector<ClientStatus> ServerWorker::list_clients() const {
   const auto lock = lock_state();
   return server_.list_clients(oscillator_.read_instant());
+}
+
+void ServerWorker::append_standard_clients(std::vector<ClientContact>& contacts) {
+  const auto lock = lock_state();
+  append_contacts(server_.list_clients(oscillator_.read_instant()),
+                  transport_.get_local_addresses(), contacts);
 }
 
 void ServerWorker::handle_packet(Instant now, const IncomingPacket& packet) {

@@ -6,6 +6,7 @@
 #include <mutex>
 #include <thread>
 
+#include "linux/client_contact.hpp"
 #include "linux/transport.hpp"
 #include "node/node_config.hpp"
 #include "node/node_status.hpp"
@@ -37,6 +38,7 @@ class ServerWorker final : private TransportHandler {
   void start_thread();
   void reconfigure(const NodeConfig& node_config);
   void attach_steering_program(const std::vector<sock_filter>& program);
+  /// Also stops the thread, for good.
   void cancel_grants();
   /// Rethrows the exception that ended the thread, if any.
   void check_thread();
@@ -44,6 +46,7 @@ class ServerWorker final : private TransportHandler {
   void accumulate_counters(NodeStatus& status) const;
   void accumulate_counters(RuntimeCounters& counters) const;
   [[nodiscard]] std::vector<ClientStatus> list_clients() const;
+  void append_standard_clients(std::vector<ClientContact>& contacts);
 
  private:
   void run_thread(const std::stop_token& stop_token);

@@ -101,6 +101,14 @@ Program build_request_match(const Endpoint& endpoint, sock_filter mismatch_actio
                  {BPF_STMT(BPF_LD | BPF_H | BPF_ABS, size_offset),
                   BPF_JUMP(BPF_JMP | BPF_JGT | BPF_K, sizeof(udphdr) + kMaxRawRequestSize, 0, 1),
                   mismatch_action});
+  // Leaves one sequenceId in `kFilteredRequestPeriod` to the UDP socket, and so to the firewall.
+  constexpr std::uint32_t kSequenceIdOffset = sizeof(udphdr) + 30;
+  program.insert(
+      program.end(),
+      {BPF_JUMP(BPF_JMP | BPF_JGE | BPF_K, kSequenceIdOffset + 2, 0, 4),
+       BPF_STMT(BPF_LD | BPF_H | BPF_ABS, kIpHeaderOffset + udp_offset + kSequenceIdOffset),
+       BPF_STMT(BPF_ALU | BPF_MOD | BPF_K, kFilteredRequestPeriod),
+       BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, kFilteredRequestPeriod - 1, 0, 1), mismatch_action});
   return program;
 }
 

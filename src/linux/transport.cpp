@@ -55,6 +55,7 @@ void Transport::poll_sockets() {
     ServerLoad load = load_meter_.sample_load(poll_time_, read_clock(CLOCK_THREAD_CPUTIME_ID));
     load.max_timestamp_rate = sender_.sample_timestamp_rate(load.interval);
     handler_.handle_load(load);
+    if (request_ring_) request_ring_->restore_binding();
   }
   receive_timestamps();
   const bool has_event_packets = receive_event_packets();

@@ -43,6 +43,7 @@ class Transport final : public PacketSink {
   void attach_steering_program(const std::vector<sock_filter>& program);
 
   [[nodiscard]] PortSockets& get_sockets() { return sockets_; }
+  [[nodiscard]] LocalAddressTable& get_local_addresses() { return local_addresses_; }
   [[nodiscard]] const RuntimeCounters& get_counters() const { return counters_; }
 
  private:

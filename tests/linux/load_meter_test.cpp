@@ -65,6 +65,14 @@ TEST_F(LoadMeterTest, StarvedThreadIsLimitedToTheWorkThatItCompletes) {
   EXPECT_GT(get_max_work_rate(), 600'000);
 }
 
+TEST_F(LoadMeterTest, LimitReturnsInTwentyFiveSecondsFromAnyStarvation) {
+  run_intervals(8, 2000, 0.002, true);
+  for (int index = 0; index < 100; ++index) {
+    run_intervals(1, get_max_work_rate(), get_max_work_rate() * 1e-6);
+  }
+  EXPECT_GT(get_max_work_rate(), 700'000);
+}
+
 TEST_F(LoadMeterTest, FullThreadReadmitsItsClientsSoonAfterALinkOutage) {
   constexpr double kFullWorkRate = 740'000;
   run_intervals(80, kFullWorkRate, 0.76);

@@ -55,6 +55,13 @@ TEST(RequestRingDeathTest, TakesOnlyTheRequestsThatFitASlot) {
       EXPECT_EQ(deliver_packets(client, client, request, 1), 0);
       EXPECT_EQ(deliver_packets(client, server, make_request(request.size() + 1), 1), 0);
       EXPECT_EQ(deliver_packets(client, server, Bytes(request.size()), 1), 0);
+      Bytes numbered_request = request;
+      std::uint64_t ring_count = 0;
+      for (int index = 0; index < kFilteredRequestPeriod; ++index) {
+        numbered_request[31] += 2;
+        ring_count += deliver_packets(client, server, numbered_request, 1);
+      }
+      EXPECT_EQ(ring_count, kFilteredRequestPeriod - 1) << "one must pass the input firewall";
       for (int round = 0; round < 40; ++round) {  // More than the ring has slots.
         ASSERT_EQ(deliver_packets(client, server, request, 500), 500);
       }

@@ -166,5 +166,31 @@ TEST_F(ClientIdentity, AddressLimitCoversAllAddressesOfTheServer) {
   EXPECT_EQ(get_client_count(), 2);
 }
 
+TEST_F(ClientIdentity, CancelOfAStandardClientNeedsItsPortAndACurrentSequenceId) {
+  for (const std::uint16_t udp_port : {320, 50'000}) {
+    Message request = make_signaling(NegotiationAction::kRequest);
+    request.sequence_id = 3;
+    deliver_from_port(udp_port, request);
+    Message cancel = make_signaling(NegotiationAction::kCancel);
+    cancel.sequence_id = 2;
+    deliver_from_port(udp_port, cancel);
+    EXPECT_EQ(get_client_count(), 1);
+    deliver_from_port(udp_port, request);
+    cancel.sequence_id = 4000;
+    deliver_from_port(40'000, cancel);
+    EXPECT_EQ(get_client_count(), 1);
+    deliver_from_port(udp_port, cancel);
+    EXPECT_EQ(get_client_count(), 0);
+  }
+}
+
+TEST_F(ClientIdentity, CancelFromTheServerOfARelayLeavesTheGrantsOfThatRelay) {
+  deliver_from_port(320, make_signaling(NegotiationAction::kRequest, kActiveRelay));
+  Message cancel = make_signaling(NegotiationAction::kCancel, kStandbyRelay);
+  cancel.target_port = kServerPort;
+  deliver_from_port(320, cancel);
+  EXPECT_EQ(get_client_count(), 1);
+}
+
 }  // namespace
 }  // namespace synctree::samples

@@ -70,6 +70,22 @@ TEST_F(StandardExchange, AddsTlvsOnlyForSynctreeClients) {
   }
 }
 
+TEST_F(StandardExchange, PermissiveServerSignsSyncOnlyForAClientThatSigns) {
+  PortConfig port_config{.identity = kServerPort.clock_identity,
+                         .authentication = make_authentication()};
+  request_grants(1, kStandardClient);
+  for (const auto& [enforce, key_id] : {std::pair{false, 0U}, {false, 1U}, {true, 0U}}) {
+    port_config.authentication->enforce = enforce;
+    port.reconfigure(port_config);
+    deliver_message(1, {.type = MessageType::kDelayReq, .key_id = key_id});
+    sent.clear();
+    run_for(1s);
+    const auto sync = std::ranges::find_if(sent, &SentMessage::token);
+    ASSERT_NE(sync, sent.end());
+    EXPECT_EQ(sync->payload.size(), enforce || key_id != 0 ? 70 : 44);
+  }
+}
+
 TEST_F(StandardExchange, DelayRespEchoesTheRequest) {
   request_grants(1, kStandardClient);
   const Message& response = send_delay_req(1, 7, -300ns)->message;
@@ -194,6 +210,17 @@ TEST_F(ShortExchange, LateTimestampDoesNotReachTheNextUserOfASlot) {
   request_grants(2, kActiveRelay);
   deliver_timestamps();
   EXPECT_FALSE(send_delay_req(2, 2)->message.reply->previous_transmit_time);
+}
+
+TEST_F(ShortExchange, AnswersRawRequestsOnlyWhileOthersPassTheFirewall) {
+  request_grants(1, kActiveRadio);
+  bypasses_firewall = true;
+  for (std::uint16_t index = 0; index < 200; ++index, run_for(60ms)) send_delay_req(1, index);
+  EXPECT_NEAR(count_sent(MessageType::kSync), 120, 8);
+  bypasses_firewall = false;
+  EXPECT_NE(send_delay_req(1, 200), nullptr);
+  bypasses_firewall = true;
+  EXPECT_NE(send_delay_req(1, 201), nullptr);
 }
 
 }  // namespace

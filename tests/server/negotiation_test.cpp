@@ -43,7 +43,9 @@ TEST_F(Negotiation, IgnoresOtherNetworks) {
 
 TEST_F(Negotiation, AcknowledgesCancelAndFreesTheSlot) {
   request_grants(1, kStandardClient);
-  deliver_message(1, make_signaling(NegotiationAction::kCancel));
+  Message cancel = make_signaling(NegotiationAction::kCancel);
+  cancel.sequence_id = ++signaling_sequence_id;
+  deliver_message(1, cancel);
   EXPECT_EQ(sent.back().message.negotiations,
             make_signaling(NegotiationAction::kAcknowledgeCancel).negotiations);
   EXPECT_EQ(get_client_count(), 0);
@@ -82,6 +84,36 @@ TEST_F(Negotiation, OneWayClientGetsTheLeastGrantOfTheProfileInFull) {
   EXPECT_EQ(sent.back().message.negotiations.at(0).duration_s, 60);
   run_for(300s);
   EXPECT_NEAR(count_sent(MessageType::kSync), 60 * 16, 1);
+}
+
+TEST_F(Negotiation, NoRequestForDelayRespProlongsSyncAtTheFullRate) {
+  using enum NegotiationAction;
+  constexpr MessageType kType = MessageType::kDelayResp;
+  for (const auto& [tlv, max_duration] : {std::pair{NegotiationTlv{kRequest, kType, -7, 1}, 60s},
+                                          {{kRequest, kType, -8, 300}, 60s},
+                                          {{kRequest, kType, 10, 300}, 10s},
+                                          {{kCancel, kType}, 60s}}) {
+    server.cancel_grants();
+    Message request = make_signaling(kRequest, kStandardClient, -7, 300);
+    if (tlv.action == kRequest) request.negotiations.pop_back();
+    request.negotiations.push_back(tlv);
+    deliver_message(1, request);
+    run_for(max_duration + 10ms);
+    sent.clear();
+    run_for(10s);
+    EXPECT_LE(count_sent(MessageType::kSync), 11) << int{tlv.log_interval};
+  }
+}
+
+TEST_F(Negotiation, StandardClientGetsNoDenialOfItsRateFromAServerThatIsNotServing) {
+  set_serving(false);
+  request_grants(1, kStandardClient);
+  EXPECT_EQ(sent.at(0).message.negotiations,
+            make_signaling(NegotiationAction::kCancel).negotiations);
+  request_grants(2, kActiveRadio);
+  EXPECT_EQ(sent.at(1).message.negotiations,
+            make_signaling(NegotiationAction::kGrant, {}, -4, 0).negotiations);
+  EXPECT_EQ(server.get_counters().denial_count, 2);
 }
 
 // ptp4l requests Sync one query interval after Announce. It renews at the first query after 75% of
@@ -327,6 +359,16 @@ TEST_F(Admission, ReconfigurationCancelsExcludedClientsAndTheLowestRanks) {
   sent.clear();
   set_max_clients(1);
   EXPECT_EQ(count_sent(MessageType::kSignaling), 2);
+  EXPECT_EQ(server.list_clients(get_instant()).at(0).endpoint, make_endpoint(2));
+}
+
+TEST_F(Admission, ReconfigurationAppliesRelayNetworksToGrantees) {
+  const auto relay_networks = std::exchange(config.relay_networks, {});
+  server.reconfigure(config);
+  request_grants(1, kActiveRadio);
+  request_grants(2, kActiveRelay);
+  config.relay_networks = relay_networks;
+  set_max_clients(1);
   EXPECT_EQ(server.list_clients(get_instant()).at(0).endpoint, make_endpoint(2));
 }
 

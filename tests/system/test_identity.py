@@ -3,6 +3,7 @@
 import pytest
 
 from harness import SYNCTREED, UTC_OFFSET_S, run_command
+from keys import configure_keys
 
 SHARED_IDENTITY = "021122.fffe.334455"
 
@@ -58,6 +59,15 @@ def test_client_with_the_identity_of_its_parent_is_named(grandmaster, radio):
     assert f"this node and parent {grandmaster.address}" in radio.wait_for_alarm(
         "duplicate_identity"
     )
+
+
+def test_authenticated_client_with_the_identity_of_its_parent_is_named(grandmaster, radio):
+    for daemon in (grandmaster, radio):
+        daemon.config["clock_identity"] = SHARED_IDENTITY
+        configure_keys(daemon, [1], 1).start()
+    assert radio.address in grandmaster.wait_for_alarm("duplicate_identity")
+    radio.stop()
+    grandmaster.wait_for_status(alarms={})
 
 
 def test_clone_with_a_wrong_time_is_not_taken_for_the_same_grandmaster(network, grandmaster):

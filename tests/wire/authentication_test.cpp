@@ -264,6 +264,73 @@ TEST(ReplayProtection, AcceptsAPeerFromATranslatedPortOnce) {
   EXPECT_FALSE(server.receive_packet(packet));
 }
 
+/// Connects `server` and `client` by a pair of addresses, as each of them sees the other.
+struct Association {
+  Host& client;
+  Endpoint client_endpoint;
+  Endpoint server_endpoint;
+
+  void select_endpoints(Host& server) const {
+    client.endpoint = client_endpoint;
+    server.endpoint = server_endpoint;
+  }
+};
+
+void expect_concurrent_associations(Host& server, std::initializer_list<Association> associations) {
+  for (const Association& association : associations) {
+    association.select_endpoints(server);
+    ASSERT_TRUE(connect_hosts(association.client, server));
+  }
+  Bytes recorded;
+  for (int round = 0; round < 3; ++round) {
+    for (const Association& association : associations) {
+      association.select_endpoints(server);
+      EXPECT_TRUE(deliver_message(server, association.client));
+      EXPECT_FALSE(server.receive_packet(recorded));
+      recorded = association.client.make_packet();
+      EXPECT_TRUE(server.receive_packet(recorded));
+    }
+  }
+}
+
+TEST(ReplayProtection, PeerUsesTwoAddressesOfOneHost) {
+  Host server(1);
+  Host client(2);
+  const IpAddress address = client.endpoint.address;
+  expect_concurrent_associations(
+      server, {{client, {.address = address, .local_address_index = 1}, make_endpoint(1)},
+               {client, {.address = address, .local_address_index = 2}, make_endpoint(7)}});
+  const Bytes recorded = client.make_packet();
+  ASSERT_TRUE(server.receive_packet(recorded));
+  Association{client, {.address = address, .local_address_index = 1}, make_endpoint(1)}
+      .select_endpoints(server);
+  for (Duration time = 0s; time <= 64s; time += 1s) {
+    server.port->expire_peers(MonotonicTime{time});
+    ASSERT_TRUE(deliver_message(client, server));
+  }
+  EXPECT_FALSE(server.receive_packet(recorded)) << "after the eviction of its nonce";
+}
+
+TEST(ReplayProtection, PeersHaveOneLinkLocalAddress) {
+  Host server(1);
+  Host first(2);
+  Host second(3);
+  expect_concurrent_associations(
+      server, {{first, {.address = {0xFE, 0x80}, .interface_index = 1}, server.endpoint},
+               {second, {.address = {0xFE, 0x80}, .interface_index = 2}, server.endpoint}});
+}
+
+TEST(ReplayProtection, AcceptsACancelOfAThirdPartyOnce) {
+  Host server(1);
+  const Bytes request = sign_as_third_party(make_signaling(NegotiationAction::kRequest));
+  const Bytes cancel = sign_as_third_party(make_signaling(NegotiationAction::kCancel));
+  for (const Duration time : {0h, 1h, 2h}) {
+    server.port->expire_peers(MonotonicTime{time});
+    EXPECT_TRUE(server.receive_packet(request)) << "a restarted client repeats its sequenceId";
+    EXPECT_EQ(server.receive_packet(cancel), time == 0h);
+  }
+}
+
 TEST(MessageSigner, RefusesOpenSslBefore303) {
   EXPECT_THROW(check_openssl_version(0x30000020), std::runtime_error);
   EXPECT_NO_THROW(check_openssl_version(0x30000030));

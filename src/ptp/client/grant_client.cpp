@@ -15,6 +15,8 @@ constexpr int kMaxRetryExponent = 5;
 
 /// Slower replies could not renew the edge to the parent within `kLeaseDuration`.
 constexpr int kMaxTimingLogInterval = 0;
+/// A synctree server derives its idle timeout from the granted interval, up to this one.
+constexpr int kMaxStandbyLogInterval = 4;
 constexpr int kMaxAnnounceLogInterval = 3;
 
 /// A silent server gets a single request for Announce with one in this many attempts.
@@ -60,7 +62,7 @@ void GrantClient::update_preferred_rates() {
   sync.search.set_range(static_cast<int>(std::ceil(exact)), kMinTimingLogInterval,
                         kMaxTimingLogInterval);
   delay_resp.search.set_range(static_cast<int>(std::floor(exact)), kMinTimingLogInterval,
-                              kMaxTimingLogInterval);
+                              is_third_party_ ? kMaxTimingLogInterval : kMaxStandbyLogInterval);
 }
 
 void GrantClient::send_requests(MonotonicTime now, bool is_starved) {
@@ -120,12 +122,16 @@ bool GrantClient::is_from_server(const Endpoint& source, const Message& message)
 void GrantClient::handle_signaling(MonotonicTime now, const Message& message) {
   Message acknowledgement{.type = MessageType::kSignaling, .sequence_id = message.sequence_id};
   acknowledgement.target_port = message.source_port;
+  // A synctree server names its target. Without one, it cancels its own grants as this node's
+  // client.
+  const bool is_from_client =
+      demand_.session.is_relay && !is_third_party_ && message.target_port == kWildcardPort;
   for (const NegotiationTlv& tlv : message.negotiations) {
     auto* const grant = std::ranges::find(grants_, tlv.message_type, &Grant::message_type);
     if (grant == grants_.end()) continue;
     if (tlv.action == NegotiationAction::kGrant) {
       handle_answer(now, message, tlv, *grant);
-    } else if (tlv.action == NegotiationAction::kCancel) {
+    } else if (tlv.action == NegotiationAction::kCancel && !is_from_client) {
       grant->revoke();
       acknowledgement.negotiations.push_back(
           {NegotiationAction::kAcknowledgeCancel, tlv.message_type});

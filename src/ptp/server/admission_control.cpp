@@ -38,13 +38,20 @@ Message make_signaling(const Grantee& grantee, std::uint16_t sequence_id) {
 AdmissionControl::AdmissionControl(ServerConfig config, MessagePort& port, GrantTable& table)
     : config_(std::move(config)), port_(port), table_(table) {}
 
-void AdmissionControl::reconfigure(const ServerConfig& config) {
-  config_ = config;
-  std::vector<Grantee*> excluded;
-  table_.visit_grantees([&](Grantee& grantee) {
-    if (!is_allowed(grantee.endpoint.address)) excluded.push_back(&grantee);
-  });
-  for (Grantee* grantee : excluded) cancel_grantee(*grantee);
+void AdmissionControl::reconfigure(MonotonicTime now, const ServerConfig& config) {
+  const ServerConfig previous = std::exchange(config_, config);
+  std::vector<Grantee*> grantees;
+  table_.visit_grantees([&](Grantee& grantee) { grantees.push_back(&grantee); });
+  for (Grantee* grantee : grantees) {
+    const IpAddress& address = grantee->endpoint.address;
+    if (!is_allowed(address) || previous.steered_addresses.contains(address) !=
+                                    config_.steered_addresses.contains(address)) {
+      cancel_grantee(*grantee);
+    } else if (grantee->is_in_relay_network != contains_address(config_.relay_networks, address)) {
+      grantee->is_in_relay_network = !grantee->is_in_relay_network;
+      table_.reindex_grantee(*grantee, now);
+    }
+  }
   while (table_.get_size() > config_.max_clients) cancel_grantee(table_.get_lowest_grantee());
 }
 
@@ -174,9 +181,7 @@ void AdmissionControl::preempt_lowest_grantee() {
 
 void AdmissionControl::cancel_grantee(Grantee& grantee) {
   Message message = make_signaling(grantee, cancel_sequence_id_++);
-  for (const auto type : {MessageType::kAnnounce, MessageType::kSync, MessageType::kDelayResp}) {
-    message.negotiations.push_back({NegotiationAction::kCancel, type});
-  }
+  message.add_cancellations();
   port_.send_message(grantee.endpoint, message);
   table_.remove_grantee(grantee);
 }

@@ -17,8 +17,8 @@ class AdmissionControl {
   /// `port` and `table` must outlive this object.
   AdmissionControl(ServerConfig config, MessagePort& port, GrantTable& table);
 
-  /// Cancels the grantees that `config` excludes.
-  void reconfigure(const ServerConfig& config);
+  /// Cancels the grantees that `config` excludes or may move to another worker, and ranks the rest.
+  void reconfigure(MonotonicTime now, const ServerConfig& config);
   /// In overload, lowers surplus rates and then cancels the lowest grantees, until the thread can
   /// serve the rest.
   void set_load(MonotonicTime now, const ServerLoad& load);

@@ -52,10 +52,14 @@ void Grantee::pause_announce(MonotonicTime now) {
   has_implicit_grants = false;
 }
 
+Duration Grantee::compute_idle_timeout() const {
+  const bool is_confirmed = session ? receive_time != admission_time : has_sent_request;
+  return std::clamp(delay_resp.get_period() * kIdlePeriodCount, kMinIdleTimeout,
+                    is_confirmed ? kMaxIdleTimeout : kMinIdleTimeout);
+}
+
 bool Grantee::is_idle(MonotonicTime now) const {
-  return !session && delay_resp.is_valid(now) &&
-         now >=
-             request_time + std::max(delay_resp.get_period() * kIdlePeriodCount, kMinIdleTimeout);
+  return !session && delay_resp.is_valid(now) && now >= request_time + compute_idle_timeout();
 }
 
 Duration Grantee::compute_sync_period(MonotonicTime now) const {
@@ -152,11 +156,7 @@ void Grantee::limit_work_rate(MonotonicTime now, std::uint64_t max_work_rate) {
 MonotonicTime Grantee::compute_removal_time() const {
   const MonotonicTime expiry = get_last_expiry();
   if (!session) return expiry;
-  const bool sent_one_message = receive_time == admission_time;
-  const Duration idle_timeout =
-      std::clamp(delay_resp.get_period() * kIdlePeriodCount, kMinIdleTimeout,
-                 sent_one_message ? kMinIdleTimeout : kMaxIdleTimeout);
-  return std::min(expiry, receive_time + idle_timeout);
+  return std::min(expiry, receive_time + compute_idle_timeout());
 }
 
 MonotonicTime Grantee::compute_deadline(MonotonicTime now) const {

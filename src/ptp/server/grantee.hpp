@@ -46,6 +46,9 @@ struct Grantee {
   std::uint16_t timestamp_credit = 0;  ///< Maintained by `TimestampBudget`.
   bool needs_follow_up = false;        ///< For the next stamped short-exchange reply.
   bool is_acquiring = false;  ///< `Message::synchronization_uncertain` of the last Delay_Req.
+  bool has_sent_request = false;
+  /// Consecutive requests with `IncomingPacket::bypassed_firewall`.
+  std::uint8_t unfiltered_request_count = 0;
   [[no_unique_address]] PortIdentity identity;
   std::uint16_t reply_sequence_id = 0;
   /// Part of each timestamp token. Changing it invalidates the timestamps that are in flight.
@@ -65,6 +68,7 @@ struct Grantee {
   bool in_table = false;             ///< Maintained by `GrantTable`.
   bool has_implicit_grants = false;  ///< See `Negotiator::renew_implicit_grants`.
   std::uint16_t signaling_sequence_id = 0;
+  std::uint16_t signaling_port = 0;  ///< `Endpoint::event_port` of the last Signaling's source.
   [[no_unique_address]] Grant sync;
   std::int8_t sync_shift_count = 0;  ///< Net steps by which `align_sync` has moved the schedule.
   bool is_in_relay_network = false;
@@ -96,6 +100,8 @@ struct Grantee {
   void restore_grants(const Grantee& previous);
   /// Stops Announce until a ptp4l client has timed out and restarted its selection.
   void pause_announce(MonotonicTime now);
+  /// Returns for how long this client may be silent.
+  [[nodiscard]] Duration compute_idle_timeout() const;
   /// Returns whether a standard client has stopped using its Delay_Resp grant. Its request was
   /// forged, it has failed, or it has changed its parent without CANCEL, as ptp4l 3.1 does.
   [[nodiscard]] bool is_idle(MonotonicTime now) const;

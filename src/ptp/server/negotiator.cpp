@@ -59,22 +59,21 @@ bool has_restarted(const Grantee& grantee, const Message& message) {
          kReorderWindowSize;
 }
 
-bool has_action(const Message& message, NegotiationAction action) {
-  return std::ranges::count(message.negotiations, action, &NegotiationTlv::action) > 0;
-}
-
 /// A synctree client sends requests without the session item until it has recognized the server, so
 /// one can arrive after its grant, in or out of order. It must not change the size of Sync.
 bool is_probe(const Grantee& grantee, const Message& message) {
-  return grantee.session && !message.session && has_action(message, NegotiationAction::kRequest);
+  return grantee.session && !message.session && message.has_action(NegotiationAction::kRequest);
 }
 
-bool is_unmatched_cancel(const Endpoint& client, const Grantee& grantee, const Message& message) {
-  const auto lead = static_cast<std::uint16_t>(message.sequence_id - grantee.signaling_sequence_id);
-  const bool matches_session = client == grantee.endpoint &&
-                               message.source_port == grantee.identity &&
-                               (!grantee.session || lead <= kCancelWindowSize);
-  return !matches_session && has_action(message, NegotiationAction::kCancel);
+/// A synctree client names no target. The server of a relay does, when it cancels this node's
+/// grants.
+bool is_unmatched_cancel(const Endpoint& source, const Grantee& grantee, const Message& message) {
+  const auto lead = static_cast<std::int16_t>(message.sequence_id - grantee.signaling_sequence_id);
+  const bool matches_session =
+      source.event_port == grantee.signaling_port && message.source_port == grantee.identity &&
+      lead >= 0 &&
+      (!grantee.session || (lead <= kCancelWindowSize && message.target_port == kWildcardPort));
+  return !matches_session && message.has_action(NegotiationAction::kCancel);
 }
 
 bool has_request(const Message& message, MessageType type) {
@@ -92,15 +91,34 @@ std::optional<SessionTlv> accept_session(std::optional<SessionTlv> session,
 }
 
 /// A standard client may hold a grant in silence, so its grants grow with the time for which it has
-/// renewed them. Sync without Delay_Resp starts shorter, because `Grantee::is_idle` cannot end it.
+/// renewed them.
 std::chrono::seconds compute_max_duration(MonotonicTime now, const Grantee& grantee,
-                                          const Message& message, MessageType type) {
+                                          std::chrono::seconds first_duration) {
   if (grantee.session) return kMaxGrantedDuration;
-  const bool is_one_way = type == MessageType::kSync && !grantee.delay_resp.is_valid(now) &&
-                          !has_request(message, MessageType::kDelayResp);
   const auto age = std::chrono::floor<std::chrono::seconds>(now - grantee.admission_time);
-  return std::min((is_one_way ? kFirstOneWayGrantDuration : kFirstGrantDuration) + 2 * age,
-                  kMaxGrantedDuration);
+  return std::min(first_duration + 2 * age, kMaxGrantedDuration);
+}
+
+/// `Grantee::is_idle` cannot slow Sync that outlasts the Delay_Resp grant, so that starts shorter.
+void limit_one_way_sync(MonotonicTime now, Grantee& grantee, Message& response) {
+  const auto max_duration = std::max(
+      compute_max_duration(now, grantee, kFirstOneWayGrantDuration),
+      std::chrono::ceil<std::chrono::seconds>(std::max(grantee.delay_resp.expiry, now) - now));
+  for (NegotiationTlv& answer : response.negotiations) {
+    if (answer.message_type != MessageType::kSync || answer.duration_s <= max_duration.count())
+      continue;
+    answer.duration_s = static_cast<std::uint32_t>(max_duration.count());
+    grantee.sync.expiry = std::min(grantee.sync.expiry, now + max_duration);
+  }
+}
+
+/// ptpd halves its rate at each denial, for good, and ptp4l does not repeat an unanswered renewal.
+/// After a CANCEL, both repeat their request unchanged.
+void replace_denials_with_cancels(Message& response) {
+  for (NegotiationTlv& answer : response.negotiations) {
+    if (answer.action == NegotiationAction::kGrant)
+      answer = {NegotiationAction::kCancel, answer.message_type};
+  }
 }
 
 /// Admission may have lowered the rates that `response` grants.
@@ -132,7 +150,7 @@ void Negotiator::handle_signaling(MonotonicTime now, const Endpoint& source,
   Grantee* grantee = table_.find_grantee(client, message.source_port.clock_identity);
   if (grantee != nullptr &&
       (is_probe(*grantee, message) || is_reordered(now, *grantee, message) ||
-       is_unmatched_cancel(client, *grantee, message) ||
+       is_unmatched_cancel(source, *grantee, message) ||
        !grantee->signaling_limiter.try_acquire(now, kSignalingPeriod, kSignalingBurstCount))) {
     return;
   }
@@ -143,13 +161,20 @@ void Negotiator::handle_signaling(MonotonicTime now, const Endpoint& source,
   response.target_port = message.source_port;
   response.session = accept_session(message.session, admission_.get_config());
   if (grantee == nullptr) {
-    handle_new_client(now, client, message, response);
+    handle_new_client(now,
+                      {.endpoint = client,
+                       .identity = message.source_port,
+                       .signaling_port = source.event_port,
+                       .admission_time = now},
+                      message, response);
   } else {
     const Endpoint previous = std::exchange(grantee->endpoint, client);
     if (now < grantee->request_time + kEventInterfaceTimeout) {
       grantee->endpoint.interface_index = previous.interface_index;
     }
     grantee->identity = message.source_port;
+    grantee->signaling_port = source.event_port;
+    grantee->unfiltered_request_count = 0;
     handle_grantee(now, message, *grantee, response);
   }
   send_response(now, client, message, response, grantee != nullptr);
@@ -208,9 +233,8 @@ void Negotiator::cancel_previous_identity(const Endpoint& client, const Message&
                       .negotiations = {{NegotiationAction::kCancel, MessageType::kAnnounce}}});
 }
 
-void Negotiator::handle_new_client(MonotonicTime now, const Endpoint& source,
-                                   const Message& message, Message& response) {
-  Grantee candidate{.endpoint = source, .identity = message.source_port, .admission_time = now};
+void Negotiator::handle_new_client(MonotonicTime now, Grantee candidate, const Message& message,
+                                   Message& response) {
   negotiate(now, message, candidate, response);
   if (candidate.compute_removal_time() > now && admission_.admit_client(now, candidate)) {
     update_granted_intervals(candidate, response);
@@ -257,8 +281,7 @@ void Negotiator::negotiate(MonotonicTime now, const Message& message, Grantee& g
     if (negotiation.action == NegotiationAction::kRequest) {
       if (snapshot_.serving) grantee.set_session(response.session);
       negotiation.duration_s = std::min<std::uint32_t>(
-          negotiation.duration_s,
-          compute_max_duration(now, grantee, message, negotiation.message_type).count());
+          negotiation.duration_s, compute_max_duration(now, grantee, kFirstGrantDuration).count());
       const auto duration = handle_request(now, negotiation, grantee);
       response.negotiations.push_back({NegotiationAction::kGrant, negotiation.message_type,
                                        negotiation.log_interval,
@@ -269,6 +292,7 @@ void Negotiator::negotiate(MonotonicTime now, const Message& message, Grantee& g
           {NegotiationAction::kAcknowledgeCancel, negotiation.message_type});
     }
   }
+  limit_one_way_sync(now, grantee, response);
 }
 
 std::chrono::seconds Negotiator::handle_request(MonotonicTime now, const NegotiationTlv& request,
@@ -294,7 +318,7 @@ std::chrono::seconds Negotiator::handle_request(MonotonicTime now, const Negotia
 }
 
 void Negotiator::send_response(MonotonicTime now, const Endpoint& destination,
-                               const Message& message, const Message& response, bool is_grantee) {
+                               const Message& message, Message& response, bool is_grantee) {
   bool has_grant = false;
   bool has_denial = false;
   for (const NegotiationTlv& answer : response.negotiations) {
@@ -307,6 +331,7 @@ void Negotiator::send_response(MonotonicTime now, const Endpoint& destination,
   if (is_grantee || has_grant ||
       denial_limiter_.try_acquire(now, kDenialPeriod * divisor, kDenialBurstCount / divisor)) {
     if (has_grant) cancel_previous_identity(destination, message);
+    if (!snapshot_.serving && !message.session) replace_denials_with_cancels(response);
     port_.send_message(destination, response);
   }
 }

@@ -35,7 +35,7 @@ class Negotiator {
  private:
   [[nodiscard]] Endpoint select_client_endpoint(Endpoint source, const Message& message) const;
   void cancel_previous_identity(const Endpoint& client, const Message& message);
-  void handle_new_client(MonotonicTime now, const Endpoint& source, const Message& message,
+  void handle_new_client(MonotonicTime now, Grantee candidate, const Message& message,
                          Message& response);
   void handle_grantee(MonotonicTime now, const Message& message, Grantee& grantee,
                       Message& response);
@@ -45,7 +45,7 @@ class Negotiator {
   std::chrono::seconds handle_request(MonotonicTime now, const NegotiationTlv& request,
                                       Grantee& grantee);
   void send_response(MonotonicTime now, const Endpoint& destination, const Message& message,
-                     const Message& response, bool is_grantee);
+                     Message& response, bool is_grantee);
   Duration draw_phase(Duration period);
 
   AdmissionControl& admission_;

@@ -14,6 +14,8 @@ constexpr int kMaxBatchSize = 128;
 /// Above a third of its capacity, a server sends Sync when the client's Delay_Req arrives. The
 /// Follow_Up and the Delay_Resp then share one pass through the kernel. See journal/packet-io.md.
 constexpr std::uint64_t kAlignmentLoadDivisor = 3;
+/// Seven of these requests should have passed the input firewall, so that blocks the client.
+constexpr std::uint8_t kMaxUnfilteredRequestCount = 7 * kFilteredRequestPeriod;
 
 /// Returns whether `next_time` is due, and if so advances it past `now`. After a stall, the
 /// missed messages are skipped and the phase is kept.
@@ -33,7 +35,9 @@ Server::Server(const ServerConfig& config, MessagePort& port, std::uint64_t rand
       admission_(config, port, table_),
       negotiator_(admission_, port, table_, snapshot_, random_seed) {}
 
-void Server::reconfigure(const ServerConfig& config) { admission_.reconfigure(config); }
+void Server::reconfigure(const ServerConfig& config) {
+  admission_.reconfigure(last_message_time_, config);
+}
 
 void Server::set_snapshot(const ServiceSnapshot& snapshot) {
   if (snapshot.status.oscillator_epoch != snapshot_.status.oscillator_epoch) {
@@ -72,6 +76,13 @@ void Server::handle_delay_req(Instant instant, const IncomingPacket& packet,
   if (grantee == nullptr) return;
   // The client has missed the grant, or a standard client has replaced it and needs it to time out.
   if (is_undersized(select_event_format(grantee->session), packet.payload.size())) return;
+  if (!packet.bypassed_firewall) {
+    grantee->unfiltered_request_count = 0;
+  } else if (grantee->unfiltered_request_count == kMaxUnfilteredRequestCount) {
+    return;
+  } else {
+    ++grantee->unfiltered_request_count;
+  }
   grantee->receive_time = now;
   // `key_id` is outside the cache lines that an exchange uses.
   if (port_.has_keys()) grantee->key_id = request.key_id;
@@ -83,6 +94,7 @@ void Server::handle_delay_req(Instant instant, const IncomingPacket& packet,
     const bool is_padded = !is_undersized(EventFormat::kFixedSize, packet.payload.size());
     if (!is_padded) grantee->request_rate.add_request(now, grantee->request_time);
     const bool was_idle = grantee->is_idle(now);
+    grantee->has_sent_request = true;
     grantee->request_time = now;
     if (was_idle) {
       grantee->next_sync_time = now;

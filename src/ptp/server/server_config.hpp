@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <set>
 #include <vector>
 
 #include "core/packet.hpp"
@@ -22,6 +23,8 @@ struct ServerConfig {
   /// Limit on the random delay of a short-exchange reply. A caller that polls its sockets subtracts
   /// its poll interval, which already spreads the replies.
   Duration max_reply_dither = kDitherRange;
+  /// With several workers: the addresses that are steered to the first, whatever their hash.
+  std::set<IpAddress> steered_addresses;
 };
 
 }  // namespace synctree

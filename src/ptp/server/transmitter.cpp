@@ -54,6 +54,8 @@ void Transmitter::send_sync(Grantee& grantee) {
   message.type = MessageType::kSync;
   message.two_step = true;
   message.event_format = select_event_format(grantee.session);
+  // ptp4l 3.1 rejects a Sync that has a TLV.
+  message.prefers_no_signature = !grantee.session && grantee.key_id == 0;
   message.sequence_id = grantee.sync.next_sequence_id++;
   port_.send_message(grantee.endpoint, message, make_token(grantee, message.sequence_id),
                      grantee.event_port);

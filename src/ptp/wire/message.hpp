@@ -1,6 +1,7 @@
 // Decoded IEEE 1588 messages and the TLVs that synctree understands.
 #pragma once
 
+#include <algorithm>
 #include <boost/container/static_vector.hpp>
 #include <cstdint>
 #include <optional>
@@ -155,6 +156,25 @@ struct Message {
   std::span<const std::uint8_t> authentication;
   /// Set by `MessagePort::receive_message`: the key that authenticated the message, or 0.
   std::uint32_t key_id = 0;
+  /// Read by `MessagePort::send_message`: a port that does not enforce authentication omits it.
+  bool prefers_no_signature = false;
+
+  [[nodiscard]] bool has_action(NegotiationAction action) const {
+    return std::ranges::count(negotiations, action, &NegotiationTlv::action) > 0;
+  }
+
+  /// Appends a CANCEL for each message type that can be granted.
+  void add_cancellations() {
+    for (const auto granted_type :
+         {MessageType::kAnnounce, MessageType::kSync, MessageType::kDelayResp}) {
+      negotiations.push_back({NegotiationAction::kCancel, granted_type});
+    }
+  }
+
+  /// See `ReplayGuard::make_challenge`.
+  [[nodiscard]] bool is_challenge() const {
+    return type == MessageType::kSignaling && negotiations.empty();
+  }
 
   [[nodiscard]] Duration get_correction() const { return Duration{correction_scaled_ns >> 16}; }
 

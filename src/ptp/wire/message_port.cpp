@@ -14,6 +14,8 @@ namespace {
 constexpr std::size_t kItemOverhead = layout::kTlvHeaderSize + layout::kExtensionHeaderSize;
 constexpr std::size_t kFreshnessTlvSize = kItemOverhead + layout::kFreshnessSize;
 constexpr std::size_t kMaxAuthenticationOverhead = kFreshnessTlvSize + MessageSigner::kMaxTlvSize;
+/// More than twice the longest interval between the grant requests of a synctree client.
+constexpr Duration kDuplicateTimeout = 10s;
 constexpr std::size_t kStandardEventSize = 44;
 constexpr std::size_t kLegacyShortReplySize = 236;  // Unsigned.
 static_assert(kStandardEventSize + 2 * kItemOverhead + layout::kReplySize + layout::kStatusSize +
@@ -33,10 +35,6 @@ void pad_event_message(ByteWriter& writer, EventFormat format, std::size_t signa
   ByteWriter value = layout::append_tlv(writer, layout::kPadTlv, value_size);
   std::ranges::fill(value.reserve_bytes(value_size), 0);
   layout::set_message_length(writer.get_written_bytes());
-}
-
-bool is_challenge(const Message& message) {
-  return message.type == MessageType::kSignaling && message.negotiations.empty();
 }
 
 }  // namespace
@@ -90,6 +88,8 @@ void MessagePort::send_message(const Endpoint& destination, const Message& messa
 
 void MessagePort::expire_peers(MonotonicTime now) {
   if (signer_) replay_guard_->evict_idle_entries(now);
+  if (std::exchange(has_new_duplicate_, false)) duplicate_expiry_ = now + kDuplicateTimeout;
+  if (now >= duplicate_expiry_) counters_.duplicate_identity_source.reset();
 }
 
 bool MessagePort::authenticate_message(const IncomingPacket& packet, Message& message) {
@@ -104,10 +104,15 @@ bool MessagePort::authenticate_message(const IncomingPacket& packet, Message& me
     return !enforces_authentication_;
   }
   const bool is_reflected = message.source_port.clock_identity == identity_;
+  if (is_reflected && packet.channel == Channel::kGeneral &&
+      !replay_guard_->has_own_nonce(packet.source, message)) {
+    counters_.duplicate_identity_source = packet.source;
+    has_new_duplicate_ = true;
+  }
   const ReplayVerdict verdict = is_reflected ? ReplayVerdict::kReplayed
                                              : replay_guard_->check_message(packet.source, message);
   if (verdict == ReplayVerdict::kReplayed) ++counters_.replay_count;
-  if (is_challenge(message)) return false;
+  if (message.is_challenge()) return false;
   if (verdict == ReplayVerdict::kUnproven) {
     Message challenge{.type = MessageType::kSignaling, .target_port = message.source_port};
     challenge.freshness = replay_guard_->make_challenge(packet.source, message);
@@ -124,6 +129,7 @@ bool MessagePort::authenticate_message(const IncomingPacket& packet, Message& me
 
 void MessagePort::transmit_message(const Endpoint& destination, const Message& message,
                                    TimestampToken token) {
+  const bool is_signed = signer_ && (enforces_authentication_ || !message.prefers_no_signature);
   MessageBuffer buffer;
   const std::size_t max_size = buffer.size() - (signer_ ? kMaxAuthenticationOverhead : 0);
   const auto encoded = encode_message(message, std::span(buffer).first(max_size));
@@ -131,9 +137,9 @@ void MessagePort::transmit_message(const Endpoint& destination, const Message& m
   ByteWriter writer(buffer);
   writer.reserve_bytes(encoded.size());
   if (get_channel(message.type) == Channel::kEvent) {
-    pad_event_message(writer, message.event_format, signer_ ? signer_->get_tlv_size() : 0);
+    pad_event_message(writer, message.event_format, is_signed ? signer_->get_tlv_size() : 0);
   }
-  if (signer_) signer_->sign_message(writer);
+  if (is_signed) signer_->sign_message(writer);
   ++counters_.sent_count;
   sink_.send_packet({destination, get_channel(message.type), writer.get_written_bytes(), token});
 }

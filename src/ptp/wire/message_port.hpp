@@ -32,6 +32,8 @@ struct PortCounters {
   std::uint64_t authentication_failure_count = 0;
   std::uint64_t unsigned_count = 0;  ///< Accepted only because `enforce` is false.
   std::uint64_t replay_count = 0;    ///< Authentic messages that were duplicated or replayed.
+  /// Has recently sent authentic messages with this port's identity, which are dropped.
+  std::optional<Endpoint> duplicate_identity_source;
 
   PortCounters& operator+=(const PortCounters& other) {
     received_count += other.received_count;
@@ -41,6 +43,7 @@ struct PortCounters {
     authentication_failure_count += other.authentication_failure_count;
     unsigned_count += other.unsigned_count;
     replay_count += other.replay_count;
+    if (!duplicate_identity_source) duplicate_identity_source = other.duplicate_identity_source;
     return *this;
   }
 };
@@ -78,6 +81,8 @@ class MessagePort {
   std::uint8_t domain_ = 0;
   std::uint8_t minor_version_ = 0;
   bool enforces_authentication_ = true;
+  bool has_new_duplicate_ = false;
+  MonotonicTime duplicate_expiry_;
   PacketSink& sink_;
   std::unique_ptr<MessageSigner> signer_;  ///< Null without authentication.
   PortCounters counters_;

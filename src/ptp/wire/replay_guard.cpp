@@ -14,26 +14,29 @@ bool has_precise_timestamp(const Message& message) {
          (message.type == MessageType::kSync && !message.two_step);
 }
 
-/// Erases the entries that were not used since the last call, and returns their count.
-template <typename Map>
-std::size_t erase_unused(Map& entries) {
-  const std::size_t erased_count =
-      std::erase_if(entries, [](const auto& entry) { return !entry.second.recently_used; });
-  for (auto& entry : entries) entry.second.recently_used = false;
-  return erased_count;
-}
-
 }  // namespace
 
-ReplayGuard::ReplayGuard(std::uint64_t random_seed) : compute_nonce_{random_seed} {}
+ReplayGuard::ReplayGuard(std::uint64_t random_seed) : random_seed_(random_seed) {}
+
+std::uint64_t ReplayGuard::compute_nonce(const Endpoint& endpoint) const {
+  return EndpointHash{random_seed_}(endpoint) + endpoint.get_scope_id();
+}
+
+bool ReplayGuard::has_own_nonce(const Endpoint& source, const Message& message) const {
+  return message.freshness && (message.freshness->nonce == compute_nonce(source) ||
+                               peers_.contains(message.freshness->nonce));
+}
 
 FreshnessTlv ReplayGuard::make_tlv(const Endpoint& destination) {
   ++send_counter_;
-  const std::uint64_t nonce = compute_nonce_(destination);
+  const std::uint64_t nonce = compute_nonce(destination);
   const auto entry = peers_.find(nonce);
   if (entry == peers_.end()) return {nonce, send_counter_};
   Peer& peer = entry->second;
-  return {nonce, ++peer.send_counter, peer.nonce, peer.receive_counter};
+  auto echo = std::ranges::find(peer.nonces, destination.local_address_index,
+                                &PeerNonce::local_address_index);
+  if (echo == peer.nonces.end()) echo = peer.nonces.begin();
+  return {nonce, ++peer.send_counter, echo->nonce, echo->receive_counter};
 }
 
 std::optional<FreshnessTlv> ReplayGuard::make_challenge(const Endpoint& destination,
@@ -52,35 +55,61 @@ std::optional<FreshnessTlv> ReplayGuard::make_challenge(const Endpoint& destinat
 }
 
 ReplayVerdict ReplayGuard::check_message(const Endpoint& source, const Message& message) {
-  return message.freshness ? check_freshness(source, *message.freshness)
+  return message.freshness ? check_freshness(source, *message.freshness, message.is_challenge())
                            : check_third_party(source, message);
 }
 
-ReplayVerdict ReplayGuard::check_freshness(const Endpoint& source, const FreshnessTlv& freshness) {
+ReplayVerdict ReplayGuard::check_freshness(const Endpoint& source, const FreshnessTlv& freshness,
+                                           bool is_challenge) {
   const auto entry = peers_.find(freshness.echoed_nonce);
   Peer* peer = entry == peers_.end() ? nullptr : &entry->second;
-  if (peer != nullptr && peer->address == source.address && peer->nonce == freshness.nonce) {
-    if (!peer->record_counter(freshness.counter)) return ReplayVerdict::kReplayed;
-    peer->recently_used = true;
+  const auto accept_nonce = [&](PeerNonce& nonce) {
+    nonce.recently_used = true;
+    if (is_challenge) std::swap(nonce, peer->nonces.front());
     return ReplayVerdict::kFresh;
+  };
+  if (peer != nullptr && peer->address == source.address &&
+      peer->scope_id == source.get_scope_id()) {
+    const auto nonce = std::ranges::find(peer->nonces, freshness.nonce, &PeerNonce::nonce);
+    if (nonce != peer->nonces.end()) {
+      return nonce->record_counter(freshness.counter) ? accept_nonce(*nonce)
+                                                      : ReplayVerdict::kReplayed;
+    }
   }
-  if (freshness.echoed_nonce != compute_nonce_(source) ||
+  if (freshness.echoed_nonce != compute_nonce(source) ||
       freshness.echoed_counter <= (peer != nullptr ? peer->adoption_counter : eviction_counter_) ||
       (peer == nullptr && peers_.size() >= kMaxEntryCount)) {
     return ReplayVerdict::kUnproven;
   }
-  peers_[freshness.echoed_nonce] = {.address = source.address,
-                                    .send_counter = send_counter_,
-                                    .adoption_counter = send_counter_,
-                                    .nonce = freshness.nonce,
-                                    .receive_counter = freshness.counter,
-                                    .receive_window = ~std::uint64_t{0}};
-  return ReplayVerdict::kFresh;
+  peer = &peers_[freshness.echoed_nonce];
+  peer->address = source.address;
+  peer->scope_id = source.get_scope_id();
+  peer->send_counter = peer->adoption_counter = send_counter_;
+  auto nonce =
+      std::ranges::find(peer->nonces, source.local_address_index, &PeerNonce::local_address_index);
+  if (nonce == peer->nonces.end()) nonce = peer->nonces.emplace(nonce);
+  *nonce = {.nonce = freshness.nonce,
+            .receive_counter = freshness.counter,
+            .receive_window = ~std::uint64_t{0},
+            .local_address_index = source.local_address_index};
+  return accept_nonce(*nonce);
+}
+
+// A restarted client may repeat a CANCEL exactly. Its grant then becomes idle instead.
+ReplayVerdict ReplayGuard::check_cancel(const Message& message) {
+  if (cancel_hashes_.size() == kMaxEntryCount)
+    previous_cancel_hashes_ = std::exchange(cancel_hashes_, {});
+  const std::size_t hash =
+      boost::hash_range(message.authentication.begin(), message.authentication.end());
+  return cancel_hashes_.insert(hash).second && !previous_cancel_hashes_.contains(hash)
+             ? ReplayVerdict::kFresh
+             : ReplayVerdict::kReplayed;
 }
 
 // A third party sends no counter, and its sequenceId wraps and restarts. Its timestamps do neither.
 ReplayVerdict ReplayGuard::check_third_party(const Endpoint& source, const Message& message) {
   if (has_peer(source)) return ReplayVerdict::kReplayed;
+  if (message.has_action(NegotiationAction::kCancel)) return check_cancel(message);
   const bool is_announce = message.type == MessageType::kAnnounce;
   if (!is_announce && !has_precise_timestamp(message)) return ReplayVerdict::kFresh;
   const std::pair key{message.source_port, message.type};
@@ -108,11 +137,21 @@ ReplayVerdict ReplayGuard::check_third_party(const Endpoint& source, const Messa
 
 void ReplayGuard::evict_idle_entries(MonotonicTime now) {
   if (!eviction_limiter_.try_acquire(now, kEvictionInterval, 1)) return;
-  if (erase_unused(peers_) > 0) eviction_counter_ = send_counter_;
-  erase_unused(third_party_streams_);
+  for (auto& [own_nonce, peer] : peers_) {
+    const auto unused = std::remove_if(peer.nonces.begin(), peer.nonces.end(),
+                                       [](const PeerNonce& nonce) { return !nonce.recently_used; });
+    if (unused != peer.nonces.end()) peer.adoption_counter = peer.send_counter;
+    peer.nonces.erase(unused, peer.nonces.end());
+    for (PeerNonce& nonce : peer.nonces) nonce.recently_used = false;
+  }
+  if (std::erase_if(peers_, [](const auto& entry) { return entry.second.nonces.empty(); }) > 0)
+    eviction_counter_ = send_counter_;
+  std::erase_if(third_party_streams_,
+                [](const auto& entry) { return !entry.second.recently_used; });
+  for (auto& entry : third_party_streams_) entry.second.recently_used = false;
 }
 
-bool ReplayGuard::Peer::record_counter(std::uint64_t counter) {
+bool ReplayGuard::PeerNonce::record_counter(std::uint64_t counter) {
   if (counter > receive_counter) {
     const std::uint64_t advance = counter - receive_counter;
     receive_window = advance < kWindowSize ? receive_window << advance : 0;

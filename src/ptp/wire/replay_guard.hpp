@@ -1,9 +1,11 @@
 // Rejects authentic messages that were recorded and sent again. See docs/security.md.
 #pragma once
 
+#include <boost/container/small_vector.hpp>
 #include <cstdint>
 #include <map>
 #include <unordered_map>
+#include <unordered_set>
 #include <utility>
 #include <vector>
 
@@ -43,22 +45,33 @@ class ReplayGuard {
   [[nodiscard]] ReplayVerdict check_message(const Endpoint& source, const Message& message);
   /// Returns whether `endpoint` has sent a fresh message with a `FreshnessTlv`.
   [[nodiscard]] bool has_peer(const Endpoint& endpoint) const {
-    return peers_.contains(compute_nonce_(endpoint));
+    return peers_.contains(compute_nonce(endpoint));
   }
+  /// Returns whether `message` has this side's nonce for `source` or for a current peer.
+  [[nodiscard]] bool has_own_nonce(const Endpoint& source, const Message& message) const;
   void evict_idle_entries(MonotonicTime now);
 
  private:
-  struct Peer {
-    IpAddress address{};
-    std::uint64_t send_counter = 0;
-    std::uint64_t adoption_counter = 0;  ///< `send_counter` when `nonce` was adopted.
+  /// A peer has one nonce for each address of this host that it uses.
+  struct PeerNonce {
     std::uint64_t nonce = 0;
     std::uint64_t receive_counter = 0;
     std::uint64_t receive_window = 0;  ///< Bit n is set if `receive_counter` - n was received.
+    std::uint16_t local_address_index = 0;
     bool recently_used = true;
 
     /// Returns false if `counter` was already received or is behind the window.
     bool record_counter(std::uint64_t counter);
+  };
+
+  struct Peer {
+    IpAddress address{};
+    std::uint32_t scope_id = 0;
+    std::uint64_t send_counter = 0;
+    std::uint64_t adoption_counter = 0;  ///< `send_counter` when `nonces` last changed.
+    /// Never empty. The first is that of the peer's last challenge, so it belongs to the source
+    /// address that the kernel selects.
+    boost::container::small_vector<PeerNonce, 1> nonces;
   };
 
   struct ThirdPartyStream {
@@ -67,10 +80,13 @@ class ReplayGuard {
     bool recently_used = true;
   };
 
-  ReplayVerdict check_freshness(const Endpoint& source, const FreshnessTlv& freshness);
+  [[nodiscard]] std::uint64_t compute_nonce(const Endpoint& endpoint) const;
+  ReplayVerdict check_freshness(const Endpoint& source, const FreshnessTlv& freshness,
+                                bool is_challenge);
+  ReplayVerdict check_cancel(const Message& message);
   ReplayVerdict check_third_party(const Endpoint& source, const Message& message);
 
-  EndpointHash compute_nonce_;
+  std::uint64_t random_seed_;
   /// At least every `Peer::send_counter`. Numbers the messages to endpoints that have no entry.
   std::uint64_t send_counter_ = 0;
   /// `send_counter_` at the last eviction: the `adoption_counter` of endpoints that have no entry.
@@ -80,6 +96,9 @@ class ReplayGuard {
   std::unordered_map<std::uint64_t, Peer> peers_;
   std::vector<std::uint64_t> challenged_hashes_;  ///< A direct-mapped cache.
   std::map<std::pair<PortIdentity, MessageType>, ThirdPartyStream> third_party_streams_;
+  /// Two generations of the signatures of third parties' CANCEL messages.
+  std::unordered_set<std::size_t> cancel_hashes_;
+  std::unordered_set<std::size_t> previous_cancel_hashes_;
 };
 
 }  // namespace synctree

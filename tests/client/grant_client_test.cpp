@@ -1,0 +1,53 @@
+#include "ptp/client/grant_client.hpp"
+
+#include <gtest/gtest.h>
+
+#include "tests/wire/sample_messages.hpp"
+
+namespace synctree::samples {
+namespace {
+
+class GrantClientTest : public testing::Test {
+ protected:
+  /// Grants what the client requests for `rate_hz`. Returns the interval of Delay_Resp.
+  Duration negotiate_rate(double rate_hz, std::optional<SessionTlv> session) {
+    for (int index = 0; index < 2; ++index) {
+      client.maintain_grants(now += 1s, {rate_hz, 60s, {.is_relay = true, .is_standby = true}},
+                             false);
+    }
+    Message message;
+    EXPECT_TRUE(decode_message(sink.payload, message));
+    message.session = session;
+    for (NegotiationTlv& tlv : message.negotiations) tlv.action = NegotiationAction::kGrant;
+    client.handle_signaling(now, message);
+    return to_period(message.negotiations.at(2).log_interval);
+  }
+
+  MonotonicTime now;
+  LastPacketSink sink;
+  MessagePort port{{.identity = kClientPort.clock_identity}, sink};
+  GrantClient client{make_endpoint(1), port, 1};
+};
+
+TEST_F(GrantClientTest, StatesTheIntervalOfASlowStandbyToASynctreeServer) {
+  negotiate_rate(0.09, SessionTlv{});
+  EXPECT_EQ(negotiate_rate(0.09, SessionTlv{}), 8s);
+}
+
+TEST_F(GrantClientTest, RequestsTheLeastRateOfTheProfileFromAThirdParty) {
+  negotiate_rate(0.09, std::nullopt);
+  EXPECT_EQ(negotiate_rate(0.09, std::nullopt), 1s);
+}
+
+TEST_F(GrantClientTest, IgnoresTheCancelThatItsServerSendsAsAClient) {
+  negotiate_rate(16, SessionTlv{});
+  Message cancel = make_signaling(NegotiationAction::kCancel);
+  client.handle_signaling(now, cancel);
+  EXPECT_TRUE(client.is_granted(now));
+  cancel.target_port = kClientPort;
+  client.handle_signaling(now, cancel);
+  EXPECT_FALSE(client.is_granted(now));
+}
+
+}  // namespace
+}  // namespace synctree::samples
