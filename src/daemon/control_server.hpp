@@ -1,24 +1,26 @@
 // The daemon's side of the control socket. A request is one line.
 #pragma once
 
-#include "daemon/control/unix_socket.hpp"
+#include <sys/socket.h>
+
 #include "daemon/request_server.hpp"
+#include "daemon/socket_file.hpp"
 
 namespace synctree {
 
-class ControlServer : public RequestServer {
+class ControlServer {
  public:
   /// Replaces a socket at `path` that nobody listens on. Throws if anything else is there.
-  ControlServer(EventLoop& loop, const std::string& path, RequestHandler handler)
-      // Nobody can connect before listen(), so the umask's mode is never exposed.
-      : RequestServer(
-            loop, bind_unix_socket(SOCK_STREAM, path, "cannot create the control socket " + path),
-            "\n", std::move(handler)),
-        path_(path) {}
-  ~ControlServer() { unlink(path_.c_str()); }
+  ControlServer(EventLoop& loop, const std::string& path, RequestServer::RequestHandler handler)
+      : file_(loop, SOCK_STREAM, path, "control socket",
+              [this] { server_.replace_listener(file_.bind_socket()); }),
+        server_(loop, file_.bind_socket(), "\n", std::move(handler)) {}
+
+  void resume_replies() { server_.resume_replies(); }
 
  private:
-  std::string path_;
+  SocketFile file_;
+  RequestServer server_;
 };
 
 }  // namespace synctree

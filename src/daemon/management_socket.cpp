@@ -41,8 +41,12 @@ void log_failure(const std::exception& error) {
 
 ManagementSocket::ManagementSocket(EventLoop& loop, std::string path, NodeReader read_node)
     : loop_(loop),
-      path_(std::move(path)),
-      subscriber_file_path_(path_ + ".subscribers"),
+      subscriber_file_path_(path + ".subscribers"),
+      file_(loop, SOCK_DGRAM, std::move(path), "management socket",
+            [this] {
+              bind_socket();
+              save_subscribers();
+            }),
       read_node_(std::move(read_node)),
       node_config_(read_node_().config),
       subscribers_(load_subscribers(subscriber_file_path_)),
@@ -54,12 +58,10 @@ ManagementSocket::ManagementSocket(EventLoop& loop, std::string path, NodeReader
 ManagementSocket::~ManagementSocket() {
   notify_subscribers({node_config_});  // A node without a status has no parent and does not serve.
   loop_.unwatch_descriptor(socket_.get());
-  unlink(path_.c_str());
 }
 
 FileDescriptor ManagementSocket::bind_socket() {
-  FileDescriptor previous = std::exchange(
-      socket_, bind_unix_socket(SOCK_DGRAM, path_, "cannot create the management socket " + path_));
+  FileDescriptor previous = std::exchange(socket_, file_.bind_socket());
   if (previous.is_open()) loop_.unwatch_descriptor(previous.get());
   loop_.watch_descriptor(socket_.get(), [this] {
     answer_request(socket_);
@@ -73,7 +75,6 @@ FileDescriptor ManagementSocket::bind_socket() {
 void ManagementSocket::replace_full_socket() {
   if (!is_send_buffer_full(socket_)) return;
   try {
-    unlink(path_.c_str());
     const FileDescriptor previous = bind_socket();
     shutdown(previous.get(), SHUT_RD);
     while (answer_request(previous)) {
@@ -115,12 +116,16 @@ bool ManagementSocket::update_subscription(const std::string& address,
     subscriber.identity = subscription.identity;
     subscriber.expiry = read_monotonic_time() + subscription.duration;
   }
+  save_subscribers();
+  return true;
+}
+
+void ManagementSocket::save_subscribers() const {
   try {
     store_subscribers(subscriber_file_path_, subscribers_);
   } catch (const std::system_error& error) {
     log_failure(error);
   }
-  return true;
 }
 
 void ManagementSocket::poll_port_state() {

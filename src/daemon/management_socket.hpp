@@ -4,6 +4,7 @@
 #include <functional>
 #include <string>
 
+#include "daemon/socket_file.hpp"
 #include "daemon/subscriber_file.hpp"
 #include "linux/event_loop.hpp"
 #include "ptp/management/responder.hpp"
@@ -30,14 +31,15 @@ class ManagementSocket {
   bool answer_request(const FileDescriptor& receiver);
   [[nodiscard]] bool update_subscription(const std::string& address,
                                          const PortSubscription& subscription);
+  void save_subscribers() const;
   void poll_port_state();
   void notify_subscribers(const ManagedNode& node);
   /// `address` holds the bytes of a `sockaddr_un`. Returns whether the datagram was queued.
   bool send_datagram(const std::string& address, std::span<const std::uint8_t> payload);
 
   EventLoop& loop_;
-  std::string path_;
   std::string subscriber_file_path_;
+  SocketFile file_;
   NodeReader read_node_;
   const NodeConfig& node_config_;
   FileDescriptor socket_;

@@ -13,17 +13,22 @@ ReplyGenerator make_reply_generator(std::string reply) {
 RequestServer::RequestServer(EventLoop& loop, FileDescriptor bound_socket, std::string terminator,
                              RequestHandler handler)
     : loop_(loop),
-      listener_(std::move(bound_socket)),
       terminator_(std::move(terminator)),
       handler_(std::move(handler)),
       accept_retry_timer_(loop, [this] { retry_accept(); }) {
-  check_system_call(listen(listener_.get(), SOMAXCONN), "listen");
-  watch_listener();
+  replace_listener(std::move(bound_socket));
 }
 
 RequestServer::~RequestServer() {
   while (!connections_.empty()) close_connection(connections_.begin());
   loop_.unwatch_descriptor(listener_.get());
+}
+
+void RequestServer::replace_listener(FileDescriptor bound_socket) {
+  check_system_call(listen(bound_socket.get(), SOMAXCONN), "listen");
+  if (listener_.is_open()) loop_.unwatch_descriptor(listener_.get());
+  listener_ = std::move(bound_socket);
+  watch_listener();
 }
 
 void RequestServer::resume_replies() {

@@ -36,6 +36,8 @@ class RequestServer {
   RequestServer& operator=(const RequestServer&) = delete;
   ~RequestServer();
 
+  /// Listens on `bound_socket` instead. Accepted connections stay open.
+  void replace_listener(FileDescriptor bound_socket);
   /// Calls the generators whose chunks were not ready again.
   void resume_replies();
 

@@ -1,6 +1,7 @@
 #include "daemon/service_manager.hpp"
 
 #include <cstdlib>
+#include <cstring>
 #include <string_view>
 
 #include "daemon/control/unix_socket.hpp"
@@ -24,6 +25,13 @@ ServiceNotifier::ServiceNotifier(EventLoop& loop)
 void ServiceNotifier::send_message(std::string_view message) const {
   sendto(socket_.get(), message.data(), message.size(), 0, UnixAddress(socket_path_).get(),
          UnixAddress::kSize);
+}
+
+void require_runtime_directory() {
+  const char* const paths = secure_getenv("RUNTIME_DIRECTORY");
+  if (paths == nullptr) return;
+  const std::string path(paths, std::strcspn(paths, ":"));  // A drop-in file can append paths.
+  check_system_call(access(path.c_str(), W_OK), "cannot write to the runtime directory " + path);
 }
 
 }  // namespace synctree

@@ -23,4 +23,8 @@ class ServiceNotifier {
   Timer watchdog_timer_;
 };
 
+/// Throws std::system_error if the unit's RuntimeDirectory was deleted. Only systemd can create it,
+/// and make it writable in the unit's mount namespace, which takes a restart.
+void require_runtime_directory();
+
 }  // namespace synctree

@@ -111,7 +111,7 @@ bool StateSaver::replace_file(const SavedState& state, bool is_file_outdated) {
 
 bool StateSaver::save_or_log_failure(const SavedState& state) {
   try {
-    if (!lock_.is_open()) lock_ = lock_path(path_, kDescription);
+    renew_path_lock(lock_, path_, kDescription);
     save_state_file(path_, state);
     last_error_.clear();
     return true;

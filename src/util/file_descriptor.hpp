@@ -2,6 +2,7 @@
 #pragma once
 
 #include <fcntl.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <cerrno>
@@ -45,6 +46,15 @@ class FileDescriptor {
 inline FileDescriptor open_file(const std::string& path, int flags, mode_t mode = 0666) {
   return FileDescriptor(
       check_system_call(::open(path.c_str(), flags | O_CLOEXEC, mode), "cannot open " + path));
+}
+
+/// Returns whether `file` is open and `path` still names it.
+[[nodiscard]] inline bool is_same_file(const FileDescriptor& file, const std::string& path) {
+  struct stat by_descriptor {};
+  struct stat by_path {};
+  return file.is_open() && fstat(file.get(), &by_descriptor) == 0 &&
+         stat(path.c_str(), &by_path) == 0 && by_descriptor.st_dev == by_path.st_dev &&
+         by_descriptor.st_ino == by_path.st_ino;
 }
 
 }  // namespace synctree

@@ -34,4 +34,11 @@ FileDescriptor lock_path(const std::filesystem::path& resolved_path, std::string
   return lock;
 }
 
+void renew_path_lock(FileDescriptor& lock, const std::filesystem::path& resolved_path,
+                     std::string_view description) {
+  if (is_same_file(lock, get_lock_file_path(resolved_path))) return;
+  lock = {};
+  lock = lock_path(resolved_path, description);
+}
+
 }  // namespace synctree

@@ -21,4 +21,9 @@ namespace synctree {
 [[nodiscard]] FileDescriptor lock_path(const std::filesystem::path& resolved_path,
                                        std::string_view description);
 
+/// Replaces `lock` with the result of `lock_path`, unless it still refers to the lock file. `lock`
+/// is closed if that throws.
+void renew_path_lock(FileDescriptor& lock, const std::filesystem::path& resolved_path,
+                     std::string_view description);
+
 }  // namespace synctree

@@ -1,18 +1,21 @@
 """The clock page and the state file, when other processes share, delete or damage them."""
 
 import contextlib
+import fcntl
 import json
 import os
 import shutil
 import signal
+import socket
 import sys
 from pathlib import Path
 from typing import Callable
 
 import pytest
 
-from harness import run_command, wait_until
+from harness import UTC_OFFSET_S, run_command, wait_until
 from page_reader import STALE_PAGE_RESULT, PageReader, read_checked_page
+from ptp_messages import DOMAIN
 
 
 @pytest.mark.parametrize("create_link", [os.symlink, os.link])
@@ -86,6 +89,51 @@ def test_page_that_cannot_be_published_raises_an_alarm(grandmaster):
     grandmaster.page_path.unlink()
     assert grandmaster.get_status()["alarms"] == {}
     wait_until(lambda: read_checked_page(grandmaster).state == "locked", "the page is readable")
+
+
+def test_sockets_return_after_their_directory_is_emptied(grandmaster):
+    grandmaster.config["reference"] = {"source": "lease"}
+    grandmaster.config["paths"]["management_socket"] = "management.sock"
+    grandmaster.start()
+    for path in set(grandmaster.directory.iterdir()) - {grandmaster.log_path}:
+        path.unlink(missing_ok=True)
+    wait_until(lambda: len(grandmaster.read_events("socket_restored")) == 2, "both sockets return")
+    grandmaster.run_ctl("reference", "renew", "--duration-s", 600, "--utc-offset-s", UTC_OFFSET_S)
+    grandmaster.wait_for_status(state="locked")
+    paths = ["-s", grandmaster.directory / "management.sock", "-i", grandmaster.directory / "pmc"]
+    result = run_command("pmc", "-u", "-b", 0, "-d", DOMAIN, *paths, "GET DEFAULT_DATA_SET")
+    assert "RESPONSE" in result.stdout
+    assert grandmaster.stop() == 0 and not grandmaster.socket_path.exists()
+
+
+def test_socket_of_another_daemon_is_neither_replaced_nor_deleted(grandmaster):
+    other_path = grandmaster.start().directory / "other.sock"
+    with socket.socket(socket.AF_UNIX) as listener:
+        listener.bind(str(other_path))
+        listener.listen()
+        inode = other_path.rename(grandmaster.socket_path).stat().st_ino
+        assert "in use" in grandmaster.wait_for_events("socket_lost")[0]["error"]
+        assert grandmaster.stop() == 0 and grandmaster.socket_path.stat().st_ino == inode
+
+
+def test_daemon_exits_for_systemd_to_create_its_runtime_directory(grandmaster):
+    directory = grandmaster.directory / "run"
+    directory.mkdir()
+    grandmaster.socket_path = grandmaster.config["paths"]["control_socket"] = directory / "control"
+    grandmaster.start(env=os.environ | {"RUNTIME_DIRECTORY": str(directory)})
+    directory.rename(grandmaster.directory / "deleted")
+    assert grandmaster.process.wait(timeout=60) == 1
+    assert f"cannot write to the runtime directory {directory}" in grandmaster.log_path.read_text()
+
+
+def test_state_file_is_not_written_after_another_process_took_its_lock(grandmaster, radio):
+    lock_path = radio.start().directory / "clock.state.lock"
+    with (radio.directory / "other.lock").open("w") as lock:
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        os.rename(lock.name, lock_path)
+        grandmaster.start()
+        assert "in use" in radio.wait_for_events("state_file_not_saved")[0]["error"]
+    wait_until((radio.directory / "clock.state").exists, "the state is saved")
 
 
 def run_application(page_path, statements, expected_status):

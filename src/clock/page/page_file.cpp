@@ -23,14 +23,6 @@ constexpr std::string_view kDescription = "clock page";
   throw fmt::system_error(error, "cannot {} clock page {}", action, path.string());
 }
 
-bool is_same_file(const FileDescriptor& file, const fs::path& path) {
-  struct stat by_descriptor {};
-  struct stat by_path {};
-  return file.is_open() && fstat(file.get(), &by_descriptor) == 0 &&
-         stat(path.c_str(), &by_path) == 0 && by_descriptor.st_dev == by_path.st_dev &&
-         by_descriptor.st_ino == by_path.st_ino;
-}
-
 /// Returns whether `path` is absent, or a page that is possibly truncated or zeroed.
 bool is_replaceable(const fs::path& path) {
   if (!fs::exists(path)) return true;
@@ -83,9 +75,7 @@ bool PageFile::is_published() const {
 }
 
 void PageFile::publish_contents(const ClockPage& contents) {
-  if (!is_same_file(path_lock_, get_lock_file_path(path_))) {
-    path_lock_ = lock_path(path_, kDescription);
-  }
+  renew_path_lock(path_lock_, path_, kDescription);
   if (!is_replaceable(path_)) {
     throw std::runtime_error(fmt::format(
         "{} exists and is not a clock page; remove it or use another path", path_.string()));
