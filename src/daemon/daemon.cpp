@@ -108,6 +108,9 @@ Daemon::Daemon(EventLoop& loop, std::string config_path)
   for (const std::string& name : config_.runtime.list_interface_names()) {
     interface_monitors_.emplace_back(loop_, name);
   }
+  monitor_parent_interfaces();
+  if (config_.node.role != Role::kRadio)
+    lost_grant_canceller_.emplace(loop_, runtime_, config_.state_file_path + ".clients");
   if (!config_.management_socket_path.empty()) {
     management_socket_.emplace(loop_, config_.management_socket_path, [this] {
       return ManagedNode{config_.node, get_node_status(), config_.runtime.interface_name,
@@ -234,8 +237,17 @@ void Daemon::apply_config(DaemonConfig loaded) {
   DaemonConfig next = prepare_reload(config_, std::move(loaded), config_path_);
   runtime_.reconfigure(next.node);
   config_ = std::move(next);
+  monitor_parent_interfaces();
   log_event(LogLevel::kInfo, "reloaded", {{"path", config_path_}});
   alarms_.update_alarm(Alarm::kCannotLock, check_lock_feasibility(config_).error);
+}
+
+void Daemon::monitor_parent_interfaces() {
+  parent_interface_monitors_.clear();
+  for (const ParentConfig& parent : config_.node.parents) {
+    if (!parent.interface_name.empty())
+      parent_interface_monitors_.emplace_back(loop_, parent.interface_name);
+  }
 }
 
 void Daemon::reset_clock() {

@@ -11,6 +11,7 @@
 #include "daemon/control_server.hpp"
 #include "daemon/health_monitor.hpp"
 #include "daemon/interface_monitor.hpp"
+#include "daemon/lost_grant_canceller.hpp"
 #include "daemon/management_socket.hpp"
 #include "daemon/metrics_exporter.hpp"
 #include "daemon/reference_monitor.hpp"
@@ -42,6 +43,7 @@ class Daemon {
   /// Sets `reply` to success once the state file holds nothing that the node has discarded.
   void confirm_after_save(const std::shared_ptr<ReplyGenerator>& reply);
   void apply_config(DaemonConfig loaded);
+  void monitor_parent_interfaces();
   void reset_clock();
   void adopt_suspect();
   void set_draining(bool draining);
@@ -59,6 +61,8 @@ class Daemon {
   HealthMonitor health_monitor_;
   StateSaver state_saver_;
   std::list<InterfaceMonitor> interface_monitors_;
+  std::list<InterfaceMonitor> parent_interface_monitors_;
+  std::optional<LostGrantCanceller> lost_grant_canceller_;
   std::optional<ReferenceMonitor> reference_monitor_;
   std::optional<ManagementSocket> management_socket_;
   std::optional<ChronyOutput> chrony_output_;

@@ -91,12 +91,32 @@ class NodeRuntime::Implementation final : public NodeOutput, public TransportHan
   }
 
   void reconfigure(const NodeConfig& config) {
-    call_node(
-        [&](Node& node, Instant now) { node.reconfigure(now, make_worker_config(config, 0)); });
+    const NodeConfig node_config = make_worker_config(config, 0);
+    // First, so that a client that is cancelled for its steering asks its new worker.
+    update_steering_program(config);
+    call_node([&](Node& node, Instant now) { node.reconfigure(now, node_config); });
     for (std::uint32_t index = 1; index < worker_count_; ++index) {
       workers_[index - 1]->reconfigure(make_worker_config(config, index));
     }
-    update_steering_program(config);
+  }
+
+  void cancel_lost_grants(const PortConfig& config, const std::vector<ClientContact>& contacts) {
+    MessagePort port(config, transport_, draw_random_seed());
+    Message message{.type = MessageType::kSignaling};
+    message.add_cancellations();
+    for (const ClientContact& contact : contacts) {
+      if (const auto endpoint = resolve_contact(contact, transport_.get_local_addresses()))
+        port.send_message(*endpoint, message);
+    }
+    complete_call();
+  }
+
+  [[nodiscard]] std::vector<ClientContact> list_standard_clients() {
+    std::vector<ClientContact> contacts;
+    append_contacts(node_.list_clients(oscillator_.read_instant()),
+                    transport_.get_local_addresses(), contacts);
+    for (const auto& worker : workers_) worker->append_standard_clients(contacts);
+    return contacts;
   }
 
   void cancel_grants() {
@@ -209,6 +229,7 @@ class NodeRuntime::Implementation final : public NodeOutput, public TransportHan
     config.server.max_clients = total / worker_count_ + (index < total % worker_count_ ? 1 : 0);
     config.server.allows_short_exchange = oscillator_.get_driver_traits().stamps_one_step_sync;
     for (ParentConfig& parent : config.parents) {
+      if (worker_count_ > 1) config.server.steered_addresses.insert(parent.endpoint.address);
       if (parent.interface_name.empty()) continue;
       parent.endpoint.interface_index = find_interface_index(parent.interface_name);
     }
@@ -285,6 +306,14 @@ void NodeRuntime::reconfigure(const NodeConfig& node_config) {
 }
 
 void NodeRuntime::cancel_grants() { implementation_->cancel_grants(); }
+
+void NodeRuntime::cancel_lost_grants(const std::vector<ClientContact>& contacts) {
+  implementation_->cancel_lost_grants(node_config_.port, contacts);
+}
+
+std::vector<ClientContact> NodeRuntime::list_standard_clients() const {
+  return implementation_->list_standard_clients();
+}
 
 NodeStatus NodeRuntime::get_status() const { return implementation_->get_status(); }
 

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "clock/record_ring.hpp"
+#include "linux/client_contact.hpp"
 #include "linux/event_loop.hpp"
 #include "linux/nic_monitor.hpp"
 #include "linux/runtime_config.hpp"
@@ -41,7 +42,11 @@ class NodeRuntime {
   void call_node(const NodeCall& call);
 
   void reconfigure(const NodeConfig& node_config);
+  /// Call only before destruction: it stops the worker threads.
   void cancel_grants();
+  /// Sends CANCEL to the clients of an earlier process.
+  void cancel_lost_grants(const std::vector<ClientContact>& contacts);
+  [[nodiscard]] std::vector<ClientContact> list_standard_clients() const;
   [[nodiscard]] NodeStatus get_status() const;
   [[nodiscard]] std::vector<ClientStatus> list_clients() const;
   [[nodiscard]] RuntimeCounters get_counters() const;

@@ -102,6 +102,21 @@ TEST_F(NodeRuntimeTest, RadiosOnOneLoopLockThroughWorkerThreads) {
   EXPECT_THAT(relay.list_clients(), testing::IsEmpty());
 }
 
+TEST_F(NodeRuntimeTest, ClientThatBecomesAParentLeavesItsWorker) {
+  NodeConfig config = make_node_config(Role::kRelay, kRelayHost);
+  NodeRuntime relay(loop, make_runtime_config(kRelayHost, 3), config);
+  start_radios(4, kRelayHost);
+  const auto has_all_clients = [&] { return relay.list_clients().size() == 4; };
+  ASSERT_TRUE(wait_until_radios_lock());
+  for (const int index : {0, 1, 2}) {
+    config.parents.push_back(
+        {std::to_string(index), make_loopback_endpoint(kFirstRadioHost + index)});
+  }
+  relay.reconfigure(config);
+  EXPECT_EQ(relay.list_clients().size(), 1);
+  EXPECT_TRUE(wait_until(loop, has_all_clients));
+}
+
 TEST_F(NodeRuntimeTest, EachWorkerDeniesGrantsAboveItsCpuLimit) {
   RuntimeConfig config = make_runtime_config(kRelayHost, 2);
   config.max_cpu_percent = 0;  // Leaves the minimum capacity: 50 radios in the standard exchange.

@@ -85,3 +85,20 @@ def test_ptp4l_resumes_after_the_server_changes_its_identity(
         lambda: "master offset" in client.read_log().partition("clock 020000.fffe.000002")[2],
         "ptp4l measures an offset from the new identity",
     )
+
+
+@pytest.mark.parametrize("hosts", ["UDPv4"], indirect=True)
+def test_ptp4l_resumes_after_a_crash_of_the_server(network, hosts, grandmaster):
+    server, host = hosts
+    state_path = grandmaster.directory / "state.json"
+    grandmaster.config["paths"]["state_file"] = str(state_path)
+    client_file = state_path.with_suffix(".json.clients")
+    client_file.write_text("damaged")
+    start_server(grandmaster, hosts)
+    assert "line 1" in grandmaster.wait_for_events("client_file_ignored")[0]["error"]
+    client = Ptp4lClient(network, host, server.address)
+    wait_until(lambda: "master offset" in client.read_log(), "ptp4l measures an offset")
+    wait_until(lambda: host.address in client_file.read_text(), "the client is saved")
+    grandmaster.stop(signal.SIGKILL)
+    start_server(grandmaster, hosts)
+    grandmaster.wait_for_counter("reply_count", SYNC_RATE_HZ)
