@@ -13,6 +13,8 @@ struct Refusal {
   bool has_new_margin = false;  ///< A limit was revoked or a floor has changed.
   bool is_adoptable = false;    ///< Rule 5 would adopt this source alone.
   bool is_inherited = false;    ///< The node has lost the time that the source contradicted.
+  /// A truechimer's later packets contradicted the source too, so the node did not jump itself.
+  bool is_corroborated = false;
 
   /// Notes how `set`, whose margin is `set_margin_ns`, differs from `trusted`.
   void record_offset(const TimeSet& set, double set_margin_ns, const TimeSet& trusted) {

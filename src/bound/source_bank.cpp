@@ -43,7 +43,9 @@ void SourceBank::assess_sources(Instant now) {
   for (SourceBound* source : sources_) {
     if (std::exchange(source->is_updated_, false)) compare_with_truechimers(now.monotonic, *source);
   }
+  if (history_ && has_disagreement_) assess_disagreement(now.monotonic);
   process_source_events();
+  if (has_suspect_) corroborate_refusals(now.oscillator);
   if (history_ && std::ranges::any_of(sources_, [&](const SourceBound* source) {
         return source->is_answering_ && may_narrow(*source);
       })) {
@@ -85,6 +87,7 @@ void SourceBank::process_source_events() {
       // The fault may have been this node's own, which a wide set absorbs without emptying.
       for (SourceBound* other : sources_) other->state_.is_first_set &= !other->is_truechimer();
       ++state_.withdrawal_count;
+      withdrawal_time_ = assessment_time_;
     }
     has_new_suspect |= is_newly_suspect;
     has_suspect_ |= source->is_suspect() || (had_suspect && source->state_.contradicted_set);
@@ -95,6 +98,9 @@ void SourceBank::process_source_events() {
   if (!has_new_suspect && has_suspect_ == had_suspect) return;
   for (SourceBound* source : sources_) {
     source->has_recent_pulse_ = false;
+    // The new suspect may be the truechimer that corroborated a refusal.
+    if (has_new_suspect && source->state_.evidence.refusal)
+      source->state_.evidence.refusal->is_corroborated = false;
     if (source->link_) source->link_->restart_recent_set(has_suspect_);
   }
 }
@@ -121,8 +127,9 @@ void SourceBank::compare_with_checkpoint(MonotonicTime now, SourceBound& source)
     source.clear_suspicion();
   }
   if (std::optional<Refusal>& refusal = record.evidence.refusal) {
-    refusal->is_adoptable = record.steps_removed > 0 && is_witness(now, source) &&
-                            !source.has_refuted_floor_ && !may_be_rerouted(source);
+    refusal->is_adoptable = !refusal->is_corroborated && record.steps_removed > 0 &&
+                            is_witness(now, source) && !source.has_refuted_floor_ &&
+                            !may_be_rerouted(source);
   }
 }
 
@@ -142,6 +149,47 @@ void SourceBank::compare_with_truechimers(MonotonicTime now, SourceBound& source
   }
   update_timer(source.agreement_start_, now, is_refuted && !is_contradicted);
   if (source.agreement_start_ <= now - kHorizon) source.clear_suspicion();
+}
+
+// Rule 5. A truechimer in holdover has no lease, but its set is as true as any.
+void SourceBank::corroborate_refusals(OscillatorTime now) {
+  for (const SourceBound* other : sources_) {
+    if (!other->is_answering_ || !other->is_truechimer()) continue;
+    const std::optional<TimeSet> recent_set = other->compute_recent_set(now);
+    for (SourceBound* source : sources_) {
+      SourceRecord& record = source->state_;
+      if (recent_set && record.evidence.refusal && record.set)
+        record.evidence.refusal->is_corroborated |= !recent_set->overlaps(*record.set);
+    }
+  }
+}
+
+// Rule 4. Two grandmasters outvote a truechimer. If one side of a disagreement falls silent, its
+// set would grow until it agrees, so both sides are refused.
+void SourceBank::assess_disagreement(MonotonicTime now) {
+  has_disagreement_ = false;
+  const auto get_time = [](const SourceBound* source) {
+    return source->state_.followed_set.value_or(source->get_set().value());
+  };
+  std::vector<std::pair<SourceBound*, TimeSet>> refusals;
+  for (SourceBound* source : sources_) {
+    if (!source->is_truechimer()) continue;
+    const SourceBound* opponent = nullptr;
+    for (const SourceBound* other : sources_) {
+      if (!other->is_truechimer() || get_time(source).overlaps(get_time(other))) continue;
+      const bool are_current = source->is_current() && other->is_current();
+      if (!are_current && !(source->state_.is_disagreeing && other->state_.is_disagreeing))
+        continue;
+      if (!are_current ||
+          (opponent != nullptr && opponent->state_.grandmaster != other->state_.grandmaster))
+        refusals.emplace_back(source, get_time(other));
+      opponent = other;
+    }
+    source->state_.is_disagreeing = opponent != nullptr;
+    has_disagreement_ |= opponent != nullptr;
+  }
+  for (const auto& [source, trusted] : refusals)
+    source->refuse_set(now, FalsetickerReason::kMissedCheckpoint, trusted);
 }
 
 // Rule 7.
@@ -168,7 +216,10 @@ void SourceBank::apply_majority(Instant now) {
 
     if (majority_ns && majority_ns->overlaps(intervals_ns[index])) {
       // A lone source is its own majority, which is no evidence against its refusal.
-      if (!voter.has_missed_checkpoint()) voter.clear_suspicion();
+      // An opponent that was reloaded or restarted has a horizon to vote again.
+      const bool awaits_opponent = voters.size() == 1 && voter.state_.evidence.refusal &&
+                                   voter.suspicion_time_ > now.monotonic - kHorizon;
+      if (!voter.has_missed_checkpoint() && !awaits_opponent) voter.clear_suspicion();
     } else {
       voter.refuse_set(now.monotonic, FalsetickerReason::kOutvoted, std::nullopt);
     }
@@ -245,9 +296,11 @@ void SourceBank::update_adoption(Instant now) {
     agreement_start_ = std::max(agreement_start_, source->set_start_);
     if (may_be_rerouted(*source)) continue;
     excludes_rerouting = true;
-    if (is_witness(now.monotonic, *source)) {
+    // Only a majority of first sets outweighs a truechimer that contradicted them.
+    const bool is_corroborated = voter.evidence.refusal && voter.evidence.refusal->is_corroborated;
+    if (is_witness(now.monotonic, *source) && (!is_corroborated || voter.is_first_set)) {
       ++witness_count;
-      is_confirmed |= source->served_.is_confirmed;
+      is_confirmed |= source->served_.is_confirmed && !is_corroborated;
     }
   }
   const bool is_agreed =
@@ -276,6 +329,8 @@ bool SourceBank::adopt_suspect(Instant now) {
 
 void SourceBank::adopt_set(MonotonicTime now, const TimeSet& set) {
   if (!history_) state_.first_lock_time = now;
+  // A second withdrawal would only restart the clients' horizons.
+  if (history_ && withdrawal_time_ < history_->get_checkpoint().time) ++state_.withdrawal_count;
   history_.emplace(Checkpoint{set, now});
   agreed_set_.reset();
   ++adoption_count_;
@@ -352,7 +407,10 @@ std::optional<TimeSet> SourceBank::find_cover(OscillatorTime now, SourceBound& o
     if (const std::optional<TimeSet> recent_set = source->compute_recent_set(now)) {
       cover = recent_set->intersect(*cover);
       if (cover) cover = cover->extrapolate(now);
-      origin.is_cover_dismissed_ = !origin.is_answering_;
+      // A truechimer that allows both times decides nothing.
+      origin.is_cover_dismissed_ =
+          !origin.is_answering_ &&
+          (!cover || (history_ && history_->get_checkpoint().set.covers_times(*cover)));
     }
   }
   return cover;
@@ -409,7 +467,7 @@ std::optional<TimeVerdict> SourceBank::decide_time(Instant now, const SourceBoun
     const TimeSet set = source->state_.followed_set.value_or(source->get_set().value());
     if (own_set.overlaps(set)) continue;
     served.time = served.time.compute_hull(set);
-    has_alarm_ = true;
+    has_alarm_ = has_disagreement_ = true;
   }
   if (history_ && !agreed_set_) {
     // Until a source has answered, a revoked checkpoint detects more than its widened form would.

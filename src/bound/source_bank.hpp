@@ -75,6 +75,8 @@ class SourceBank {
   void apply_majority(Instant now);
   void compare_with_checkpoint(MonotonicTime now, SourceBound& source) const;
   void compare_with_truechimers(MonotonicTime now, SourceBound& source) const;
+  void corroborate_refusals(OscillatorTime now);
+  void assess_disagreement(MonotonicTime now);
   [[nodiscard]] bool is_witness(MonotonicTime now, const SourceBound& source) const;
   [[nodiscard]] const SourceBound* find_adoptable_suspect() const;
   [[nodiscard]] bool is_adoption_timeout_running() const;
@@ -101,12 +103,14 @@ class SourceBank {
   bool has_majority_ = false;
   bool has_alarm_ = false;
   bool has_suspect_ = false;
-  bool had_checkpoint_ = false;  ///< At the last `take_record_change`.
+  bool has_disagreement_ = true;  ///< Truechimers may disagree.
+  bool had_checkpoint_ = false;   ///< At the last `take_record_change`.
   std::uint32_t adoption_count_ = 0;
   std::vector<SourceBound*> sources_;
   std::vector<SourceRecord> removed_sources_;  ///< The oldest first.
   BankState state_;
   MonotonicTime assessment_time_;
+  MonotonicTime withdrawal_time_ = MonotonicTime::min();
   std::optional<CheckpointHistory> history_;
   std::optional<TimeSet> agreed_set_;  ///< Suspects of two grandmasters, before their adoption.
   MonotonicTime agreement_start_ = MonotonicTime::max();

@@ -170,7 +170,8 @@ bool SourceBound::review_refusal() {
   }
   const std::optional<TimeSet>& refused_set = state_.refused_set;
   if ((refused_set && !set.overlaps(*refused_set) && !refusal.is_increased_by(*refused_set, set)) ||
-      (expected_rate_ppb_ && expected_rate_ppb_->covers(set.get_rate_ppb()))) {
+      (disputed_rates_ppb_ && disputed_rates_ppb_->first.overlaps(set.get_rate_ppb()) &&
+       !disputed_rates_ppb_->second.overlaps(set.get_rate_ppb()))) {
     end_refusal();
   }
   return false;
@@ -193,6 +194,7 @@ void SourceBound::handle_empty_set(MonotonicTime now) {
 void SourceBound::mark_suspect(MonotonicTime now, FalsetickerReason reason) {
   is_newly_suspect_ |= !is_suspect();
   state_.falseticker_reason = reason;
+  state_.is_disagreeing = false;
   suspicion_time_ = now;
   agreement_start_ = MonotonicTime::max();
 }
@@ -214,7 +216,7 @@ void SourceBound::end_refusal() {
 void SourceBound::clear_suspicion() {
   state_.falseticker_reason = FalsetickerReason::kNone;
   state_.evidence.refusal.reset();
-  expected_rate_ppb_.reset();
+  disputed_rates_ppb_.reset();
   state_.refused_set.reset();
   state_.expected_set.reset();
 }
@@ -258,7 +260,8 @@ void SourceBound::discard_set() {
 void SourceBound::reset_time(const std::optional<TimeSet>& checkpoint) {
   if (checkpoint && state_.set && state_.evidence.refusal) {
     const Interval rate_ppb = checkpoint->extrapolate(state_.set->get_anchor()).get_rate_ppb();
-    if (!rate_ppb.overlaps(state_.set->get_rate_ppb())) expected_rate_ppb_ = rate_ppb;
+    if (!rate_ppb.overlaps(state_.set->get_rate_ppb()))
+      disputed_rates_ppb_.emplace(rate_ppb, state_.set->get_rate_ppb());
   }
   break_time_ = MonotonicTime::min();
   if (link_) link_->reset_phase();
@@ -271,10 +274,10 @@ void SourceBound::reset_time(const std::optional<TimeSet>& checkpoint) {
 }
 
 bool SourceBound::take_record_change() {
-  return update_value(
-      stored_fields_,
-      {state_.falseticker_reason, state_.is_used, state_.is_revoked, state_.has_open_refutation,
-       state_.inherited_cover.has_value(), state_.contradicted_set.has_value()});
+  return update_value(stored_fields_,
+                      {state_.falseticker_reason, state_.is_used, state_.is_revoked,
+                       state_.is_disagreeing, state_.has_open_refutation,
+                       state_.inherited_cover.has_value(), state_.contradicted_set.has_value()});
 }
 
 std::optional<TimeSet> SourceBound::compute_recent_set(OscillatorTime now) const {

@@ -65,7 +65,7 @@ class SourceBound {
  private:
   friend class SourceBank;
 
-  using UrgentFields = std::tuple<FalsetickerReason, bool, bool, bool, bool, bool>;
+  using UrgentFields = std::tuple<FalsetickerReason, bool, bool, bool, bool, bool, bool>;
 
   [[nodiscard]] bool can_vote(bool has_truechimer) const {
     return is_current() && is_suspect() && !has_refuted_floor_ &&
@@ -123,8 +123,8 @@ class SourceBound {
   MonotonicTime break_time_ = MonotonicTime::min();
   /// Since then, a truechimer has refuted the refusal.
   MonotonicTime agreement_start_ = MonotonicTime::max();
-  /// The rates of a lost checkpoint, if the refused set had none of them.
-  std::optional<Interval> expected_rate_ppb_;
+  /// The rates of a lost checkpoint and of the refused set, if they were disjoint.
+  std::optional<std::pair<Interval, Interval>> disputed_rates_ppb_;
   ServedTime served_;
   OscillatorLimits local_limits_;
   std::optional<Interval> stored_survey_ns_;

@@ -11,7 +11,7 @@ namespace synctree {
 enum class FalsetickerReason : std::uint8_t {
   kNone,
   kBrokenLimits,      ///< Its set became empty.
-  kMissedCheckpoint,  ///< Its set was disjoint from the checkpoint.
+  kMissedCheckpoint,  ///< Its set was disjoint from the checkpoint, or from truechimers.
   kOutvoted,          ///< Its set was disjoint from the majority before the first lock.
 };
 
@@ -52,6 +52,7 @@ struct SourceRecord {
   bool is_used = false;              ///< It has narrowed the node's set since its last revocation.
   bool is_revoked = false;           ///< It has no set from after its last revocation.
   bool has_open_refutation = false;  ///< As in `LinkBound`.
+  bool is_disagreeing = false;       ///< With another truechimer, when it was last current.
   MonotonicTime floor_change_time = MonotonicTime::min();
   double floor_ns = 0;                        ///< At the last update without a refuted floor.
   std::optional<Interval> earlier_floors_ns;  ///< Those that changed since the checkpoint.
@@ -83,7 +84,7 @@ struct SourceRecord {
   }
 
   [[nodiscard]] static SourceRecord from_evidence(SourceEvidence saved) {
-    if (saved.refusal) saved.refusal->is_inherited = true;
+    if (saved.refusal) saved.refusal->is_inherited = saved.refusal->is_corroborated = true;
     return {.evidence = saved,
             .falseticker_reason =
                 saved.refusal ? FalsetickerReason::kMissedCheckpoint : FalsetickerReason::kNone,

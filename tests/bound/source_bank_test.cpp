@@ -39,6 +39,7 @@ struct Parent {
   std::optional<Duration> suspect_error;
   PerDirection<Duration> delays{kDelay, kDelay};
   bool is_answering = true;
+  bool has_lease = true;
 };
 
 class SourceBankTest : public testing::Test {
@@ -71,7 +72,7 @@ class SourceBankTest : public testing::Test {
           served.time.compute_hull(served.followed_time.emplace(make_set(*parent.suspect_error)));
       served.follows_suspect = true;
     }
-    parent.bound.update_set(now, served, parent.grandmaster, true);
+    parent.bound.update_set(now, served, parent.grandmaster, parent.has_lease);
   }
 
   /// Follows the first current truechimer, or else the first parent.
@@ -462,7 +463,7 @@ TEST_F(SourceBankTest, GapInThePulsesClearsNoSuspectReference) {
   EXPECT_TRUE(is_narrow_and_true());
 }
 
-TEST_F(SourceBankTest, RefusalEndsWithTheCalibrationThatCausedIt) {
+TEST_F(SourceBankTest, SuspicionEndsWithTheCalibrationThatCausedIt) {
   add_grandmaster();
   Parent& backup = add_grandmaster();
   backup.bound.start_link(
@@ -474,9 +475,92 @@ TEST_F(SourceBankTest, RefusalEndsWithTheCalibrationThatCausedIt) {
   backup.delays[kDownstream] -= 8us;
   backup.delays[kUpstream] += 20us;
   run_for(5s);
-  ASSERT_EQ(backup.bound.get_falseticker_reason(), FalsetickerReason::kMissedCheckpoint);
+  ASSERT_TRUE(backup.bound.is_suspect());
   run_for(300s);
   EXPECT_FALSE(backup.bound.is_suspect());
+  EXPECT_TRUE(is_narrow_and_true());
+}
+
+TEST_F(SourceBankTest, RelayThatATruechimerContradictedIsNotAdoptedAfterAFailover) {
+  Parent& healthy = add_relay();
+  Parent& wrong = add_parent(2, 1);
+  run_for(60s);
+  wrong.error = kStep;
+  run_for(30s);
+  healthy.is_answering = false;
+  run_for(60s);
+  EXPECT_TRUE(covers_both(kStep));
+}
+
+TEST_F(SourceBankTest, RelayIsNotAdoptedAgainstATruechimerInHoldover) {
+  Parent& healthy = add_relay();
+  Parent& wrong = add_parent(2, 1);
+  run_for(60s);
+  healthy.has_lease = false;
+  wrong.error = kStep;
+  run_for(60s);
+  EXPECT_TRUE(covers_both(kStep));
+}
+
+TEST_F(SourceBankTest, WideTruechimerDoesNotEndTheCoverOfASilentSuspect) {
+  Parent& narrow = add_grandmaster();
+  add_grandmaster().bound.start_link({{}, kLimits, kLimits, 20});
+  run_for(60s);
+  local_phase += 20us;
+  run_for(5s);
+  narrow.is_answering = false;
+  run_for(60s);
+  EXPECT_TRUE(covers_both(20us));
+}
+
+TEST_F(SourceBankTest, AdoptionWithdrawsSetsThatNoSuspicionHasWithdrawn) {
+  Parent& wrong = add_grandmaster();
+  wrong.error = kStep;
+  run_for(60s);
+  add_grandmaster();
+  run_for(5s);
+  wrong.is_answering = false;
+  run_for(1s);
+  ASSERT_TRUE(bank.adopt_suspect(read_clocks()));
+  run_for(kPeriod);
+  EXPECT_EQ(verdict.value().served.withdrawal_count, 1);
+}
+
+TEST_F(SourceBankTest, BriefSilenceDoesNotDecideAFirstLock) {
+  add_grandmaster().error = 1s;
+  Parent& correct = add_grandmaster();
+  run_for(10s);
+  correct.is_answering = false;
+  run_for(kHorizon - 1s);
+  EXPECT_FALSE(verdict);
+}
+
+/// The first parent steps during an outage, by less than the checkpoint grows.
+class DisagreementTest : public SourceBankTest {
+ protected:
+  void start_disagreement(int parent_count) {
+    for (int index = 0; index < parent_count; ++index) add_grandmaster();
+    run_for(60s);
+    for (Parent& parent : parents) parent.is_answering = false;
+    run_for(10min);
+    parents[0].step_clock(2us);
+    for (Parent& parent : parents) parent.is_answering = true;
+    run_for(25s);
+  }
+};
+
+TEST_F(DisagreementTest, TwoGrandmastersOutvoteATruechimer) {
+  start_disagreement(3);
+  EXPECT_TRUE(is_narrow_and_true());
+}
+
+TEST_F(DisagreementTest, SilenceOfOneSideDecidesNothing) {
+  start_disagreement(2);
+  parents[1].is_answering = false;
+  run_for(10min);
+  EXPECT_TRUE(covers_both(2us));
+  parents[0].step_clock(-2us);
+  run_for(kHorizon + 2s);
   EXPECT_TRUE(is_narrow_and_true());
 }
 
