@@ -1,5 +1,6 @@
 #include "linux/transmit_timestamp_table.hpp"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 #include <rapidcheck/gtest.h>
 
@@ -30,6 +31,19 @@ TEST(TransmitTimestampTable, ReusesIdOfLostTimestampOnlyAfterTimeout) {
   table.restart_counter();
   table.record_send(4, kNow + 2 * TransmitTimestampTable::kTimestampTimeout);
   EXPECT_EQ(table.take_token(0), 4);
+}
+
+// A known failure: see journal/bugs/failed-sends-mismatch-timestamps.md.
+TEST(TransmitTimestampTable, KnownFailureLostTimestampDisablesItsIdWhileRestartsContinue) {
+  TransmitTimestampTable table(4);
+  table.record_send(1, kNow);
+  TimestampToken matched = 0;
+  for (Duration time = 1s; time <= 60s; time += 1s) {
+    table.restart_counter();
+    table.record_send(2, kNow + time);
+    matched = table.take_token(0);
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(matched, 2), "matched");
 }
 
 RC_GTEST_PROP(TransmitTimestampTable, NeverReturnsTokenOfAnotherPacket, ()) {

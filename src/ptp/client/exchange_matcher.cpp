@@ -91,6 +91,14 @@ SampleList ExchangeMatcher::add_reply(const Message& reply,
   return samples;
 }
 
+void ExchangeMatcher::check_repeated_reply(const Message& reply) {
+  Request* request = find_request(reply.sequence_id);
+  if (reply.reply && request != nullptr && request->upstream.has_remote_time &&
+      request->upstream.remote_time != reply.reply->request_receive_time) {
+    request->downstream = {};
+  }
+}
+
 SampleList ExchangeMatcher::add_sync(MonotonicTime now, const Message& message,
                                      std::optional<OscillatorTime> receive_time) {
   // Some servers share one sequenceId counter among clients, so it cannot index the array.

@@ -29,6 +29,9 @@ class ExchangeMatcher {
   /// Adds the Delay_Resp or short-exchange Sync for an unanswered request.
   [[nodiscard]] SampleList add_reply(const Message& reply,
                                      std::optional<OscillatorTime> receive_time);
+  /// Call for every reply. If the server has answered two copies of a request, as after it has lost
+  /// its state, the transmit time that it reports may be of either reply, and is not used.
+  void check_repeated_reply(const Message& reply);
   /// Adds a periodic Sync or a Follow_Up, in either order.
   [[nodiscard]] SampleList add_sync(MonotonicTime now, const Message& message,
                                     std::optional<OscillatorTime> receive_time);

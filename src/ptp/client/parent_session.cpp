@@ -175,6 +175,7 @@ void ParentSession::handle_sync(MonotonicTime now, const Message& message,
 
 MessageResult ParentSession::handle_reply(MonotonicTime now, const Message& message,
                                           std::optional<OscillatorTime> receive_time) {
+  matcher_.check_repeated_reply(message);
   const auto request_time = matcher_.find_unanswered_request(message.sequence_id);
   if (!request_time || now >= *request_time + kLeaseDuration) return {};
   // G.8275.2 signal fail: a parent that omits one of its message streams counts as silent.
