@@ -13,3 +13,5 @@
   `GrantClientTest.IgnoresTheCancelThatItsServerSendsAsAClient`.
 - **Cost:** a restarted client's identical CANCEL is dropped, and its grant becomes idle instead. The signatures do not
   outlast the process.
+- **Failed attempt:** the first version compared with the last Signaling message, not the last request, so it ignored
+  one of two reordered CANCEL messages. `ThirdPartyNegotiation.ServerAnswersOnlyTheFirstTlv` caught that.

@@ -271,8 +271,10 @@ void Negotiator::negotiate(MonotonicTime now, const Message& message, Grantee& g
       contains_address(admission_.get_config().relay_networks, grantee.endpoint.address);
   grantee.receive_time = now;
   grantee.signaling_time = now;
-  if (has_restarted(grantee, message)) grantee.request_window = {};
-  grantee.signaling_sequence_id = message.sequence_id;
+  if (message.has_action(NegotiationAction::kRequest)) {
+    if (has_restarted(grantee, message)) grantee.request_window = {};
+    grantee.signaling_sequence_id = message.sequence_id;
+  }
   for (NegotiationTlv negotiation : message.negotiations) {
     if (negotiation.message_type != MessageType::kAnnounce) {
       grantee.has_implicit_grants = false;
