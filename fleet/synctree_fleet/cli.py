@@ -24,6 +24,8 @@ from .status import FleetStatus
 from .transaction import lock_directory
 
 EXIT_BAD_INPUT = 2
+# The default limit of Prometheus. These queries select several series of every link.
+COMMISSION_QUERY_TIMEOUT_S = 120
 
 
 def execute_plan(arguments: argparse.Namespace) -> int:
@@ -41,7 +43,7 @@ def execute_plan(arguments: argparse.Namespace) -> int:
 
 
 def execute_commission(arguments: argparse.Namespace) -> int:
-    client = PrometheusClient(arguments.prometheus)
+    client = PrometheusClient(arguments.prometheus, COMMISSION_QUERY_TIMEOUT_S)
     with lock_directory(arguments.directory):
         is_complete = commission_fleet(
             load_plan(arguments.directory), client, arguments.apply, arguments.accept_longer_routes

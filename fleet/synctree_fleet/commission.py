@@ -72,10 +72,12 @@ class Commissioner:
                 return 0
             limits = self.declarations.get_path_limits(node, parent)
             budget = self.model.get_link_budget(node, parent)
-            slack_ns = (lowest_ns - limits["min_round_trip_ns"]) / 2
+            slack_ns = budget.round_trip_slack_ns
+            if key in self.state.lowest_round_trips_ns:
+                slack_ns = (lowest_ns - limits["min_round_trip_ns"]) / 2
             budget = budget._replace(
                 asymmetry_ns=limits.get("max_asymmetry_ns", recorded_ns / 2),
-                round_trip_slack_ns=max(budget.round_trip_slack_ns, slack_ns),
+                round_trip_slack_ns=slack_ns,
             )
             parent_bound_ns = self.fleet[parent.name].measurement.get("max_bound_ns", math.inf)
             rise_ns = 2 * (measurement.get("min_bound_ns", 0) - parent_bound_ns - sum(budget))
@@ -180,6 +182,7 @@ class Commissioner:
     def update_calibrations(self) -> None:
         """Skips the nodes whose time can still rest on a withdrawn or refuted limit."""
         outdated_names = {name for name, keys in self.withdrawn_keys.items() if keys}
+        outdated_names |= {name for name, node in self.fleet.items() if node.precedes_reload}
         candidates = []
         for node, parent in iterate_links(self.plan.inventory):
             if link := self.find_link(node, parent):

@@ -78,7 +78,8 @@ def validate_state(state: CommissioningState) -> None:
     for node_premises, parent_premises in state.suspended_links.values():
         tables += [node_premises, parent_premises]
     for table in tables:
-        numbers += [value for key, value in table.items() if key not in TEXT_PREMISE_KEYS]
+        if not all(key in TEXT_PREMISE_KEYS or value >= 0 for key, value in table.items()):
+            raise ValueError("a limit is negative")
     if not all(0 <= number <= 1e9 for number in numbers):
         raise ValueError("a number is outside 0 to 1e9")
     if not all(key.count(" ") >= 2 for key in state.surveyed_round_trips_ns):

@@ -17,15 +17,15 @@ Vector = list[tuple[Labels, float]]
 
 
 class PrometheusClient:
-    def __init__(self, url: str) -> None:
+    def __init__(self, url: str, timeout_s: float = QUERY_TIMEOUT_S) -> None:
         if not url.startswith(("http://", "https://")):
             raise InputError(f"--prometheus must start with http:// or https://, got {url!r}")
-        self.url = url.rstrip("/")
+        self.url, self.timeout_s = url.rstrip("/"), timeout_s
 
     def fetch_result(self, endpoint: str, **parameters: object) -> list[Table]:
         url, body = f"{self.url}/api/v1/{endpoint}", urllib.parse.urlencode(parameters).encode()
         try:
-            with urllib.request.urlopen(url, body, QUERY_TIMEOUT_S) as response:
+            with urllib.request.urlopen(url, body, self.timeout_s) as response:
                 return json.load(response)["data"]["result"]
         except urllib.error.HTTPError as error:
             cause = f"{error}: {error.read(300).decode(errors='replace').strip()}"

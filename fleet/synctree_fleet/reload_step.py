@@ -11,6 +11,9 @@ from .declarations import DEFAULT_PATH_LIMITS, Declarations
 from .inventory import Node
 from .running_fleet import RunningLink, RunningNode
 
+# A link that had one of these at the last scrape can be what locks its node now.
+MEASURING_CONDITIONS = ("usable", "bound_over_budget", "checking_frequency")
+
 
 @dataclass
 class ReloadStep:
@@ -121,14 +124,16 @@ class StepSelector:
         """Keeps one usable link as it is, if the other links can replace it afterwards."""
         restarts = self.list_restarts()
         others = [link for name, link in self.links.items() if name not in restarts]
-        usable_names = [name for name in restarts if self.links[name].condition == "usable"]
-        if not usable_names or not self.running.is_locked or self.running.follows_reference:
+        usable_names = [
+            name for name in restarts if self.links[name].condition in MEASURING_CONDITIONS
+        ]
+        if not usable_names or self.running.follows_reference:
             return
         if any(map(self.can_give_lock, others)):
             return
         if len(restarts) > 1 or any(
             link.condition == "checking_frequency"
-            or (link.is_surveying and link.condition in ("usable", "bound_over_budget"))
+            or (link.is_surveying and link.condition in MEASURING_CONDITIONS)
             for link in others
         ):
             name = min(

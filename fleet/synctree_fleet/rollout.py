@@ -21,7 +21,7 @@ from .transaction import Transaction
 APPLY_JOB_COUNT = 16
 # Between two batches of a wave, metrics above this age are fetched again.
 BATCH_SIZE = 16 * APPLY_JOB_COUNT
-MAX_METRICS_AGE_S = 30
+MAX_METRICS_AGE_S = 60
 LOCK_POLL_INTERVAL_S = 1
 
 
@@ -96,8 +96,10 @@ class Rollout:
     def wait_for_locks(self, names: list[str]) -> None:
         """Waits for scrapes that show the servers `names` locked. The next wave needs them."""
         deadline_s = time.monotonic() + fetch_max_age_s(self.client, time.time())
-        while names and time.monotonic() < deadline_s:
+        is_last_poll = False
+        while names and not is_last_poll:
             time.sleep(LOCK_POLL_INTERVAL_S)
+            is_last_poll = time.monotonic() >= deadline_s
             self.refresh_metrics()
             names = [
                 name

@@ -4,7 +4,7 @@ import math
 from dataclasses import dataclass, field
 
 from .inventory import Inventory
-from .prometheus_api import Labels, PrometheusClient
+from .prometheus_api import Labels, PrometheusClient, Vector
 from .scrapes import (
     SCRAPE_TIME_QUERY,
     fetch_max_age_s,
@@ -13,6 +13,7 @@ from .scrapes import (
 )
 
 SERVER_MATCHER = 'planned_role=~"grandmaster|relay"'
+ALARM_QUERY = "synctree_alarm == 1"
 # A query's cost grows with the series that it selects, even if a comparison then drops them.
 QUERIES = {
     # The labels of these change, so only a sample's time shows whether it is of the last scrape.
@@ -22,7 +23,6 @@ QUERIES = {
     'synctree_source_info{condition=~".+", condition!~"usable|loop_rule|checking_frequency"}))',
     "scrapes": SCRAPE_TIME_QUERY,
     "bounds": "max by (node, instance) (synctree_bound_seconds)",
-    "alarms": "synctree_alarm == 1",
     "drains": f"synctree_draining{{{SERVER_MATCHER}}} == 1",
     "references": "synctree_local_reference_active == 0",
     "recoveries": f"min_over_time(up{{{SERVER_MATCHER}}}[1m]) == 0 "
@@ -63,12 +63,12 @@ def format_node_matcher(names: list[str]) -> str:
 
 
 class SnapshotReader:
-    def __init__(self, client: PrometheusClient, inventory: Inventory, time_s: float) -> None:
-        self.client, self.inventory, self.time_s = client, inventory, time_s
+    def __init__(self, inventory: Inventory, oldest_time_s: float) -> None:
+        self.inventory = inventory
         self.snapshot = {name: NodeState() for name in inventory}
         self.names_by_address = {node.address: name for name, node in inventory.items()}
         # The time of each node's newest `synctree_info`, or else the oldest time that counts.
-        self.info_times_s = dict.fromkeys(inventory, time_s - fetch_max_age_s(client, time_s))
+        self.info_times_s = dict.fromkeys(inventory, oldest_time_s)
         self.unanswered_names: list[str] = []
 
     def get_source_name(self, labels: Labels) -> str:
@@ -115,8 +115,8 @@ class SnapshotReader:
         ):
             node.parent = self.get_source_name(labels)
 
-    def run_queries(self, queries: dict[str, str]) -> None:
-        for key, vector in self.client.query_vectors(queries, self.time_s).items():
+    def add_vectors(self, vectors: dict[str, Vector]) -> None:
+        for key, vector in vectors.items():
             if key == "info":
                 vector.sort(key=lambda series: (series[1], "condition" in series[0]))
             for series in select_planned_series(self.inventory, vector):
@@ -142,9 +142,15 @@ class SnapshotReader:
         return queries
 
 
-def fetch_snapshot(client: PrometheusClient, inventory: Inventory, time_s: float) -> Snapshot:
-    reader = SnapshotReader(client, inventory, time_s)
-    reader.run_queries(QUERIES)
+def fetch_snapshot(
+    client: PrometheusClient, inventory: Inventory, time_s: float, alarms: Vector | None = None
+) -> Snapshot:
+    """`alarms` is a recent result of ALARM_QUERY, if the caller has one."""
+    reader = SnapshotReader(inventory, time_s - fetch_max_age_s(client, time_s))
+    if alarms is None:
+        reader.add_vectors(client.query_vectors(QUERIES | {"alarms": ALARM_QUERY}, time_s))
+    else:
+        reader.add_vectors(client.query_vectors(QUERIES, time_s) | {"alarms": alarms})
     if queries := reader.build_exception_queries():
-        reader.run_queries(queries)
+        reader.add_vectors(client.query_vectors(queries, time_s))
     return reader.snapshot

@@ -13,6 +13,7 @@ import flask
 import waitress.server
 from werkzeug.exceptions import HTTPException
 
+from .alarm_cache import AlarmCache
 from .classes import Table
 from .files import InputError
 from .incidents import IncidentFinder
@@ -51,6 +52,7 @@ class StatusCache:
         self.lock = threading.Lock()
         self.snapshots = SnapshotCache(list(plan.inventory), HISTORY_DURATION_S + MAX_AGE_S)
         self.get_past_status = functools.lru_cache(maxsize=4)(self.load_past_status)
+        self.alarms = AlarmCache(client)
         self.executor = ThreadPoolExecutor(1)
         self.latest_status: FleetStatus | None = None
         self.refresh = self.executor.submit(self.refresh_status)
@@ -73,8 +75,8 @@ class StatusCache:
 
     def refresh_status(self) -> FleetStatus:
         plan, finder, snapshots = self.load_current_plan()
-        time_s = time.time()
-        snapshot = fetch_snapshot(self.client, plan.inventory, time_s)
+        alarms, time_s = self.alarms.get_vector(), time.time()
+        snapshot = fetch_snapshot(self.client, plan.inventory, time_s, alarms)
         snapshots.add_snapshot(snapshot, time_s)
         self.latest_status = FleetStatus(plan, finder, snapshot, time_s)
         return self.latest_status

@@ -8,3 +8,4 @@
 - **Test:** In tests/system/test_fleet_commission.py, `test_longer_route_of_a_calibrated_link_is_listed` and
   `test_wide_margin_of_a_survey_is_no_longer_route`.
 - **Cost:** None.
+- **Rejected or wrong:** Keeping the class's predicted slack as a minimum: a generous one hid the longer route again.

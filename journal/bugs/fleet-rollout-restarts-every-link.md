@@ -11,3 +11,5 @@
 - **Cost:** Such a node needs a further run, and has the withdrawn limit on one link meanwhile; the exit status is 1.
 - **Rejected or wrong:** Withdrawing one record in each run: it leaves a false value in the directory, and misses
   changes that `plan` makes.
+  The first fix deferred a link only on a node that its last scrape showed locked. The script still failed in about
+  one run of five, when the node had locked since.

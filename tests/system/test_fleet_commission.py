@@ -170,6 +170,7 @@ def test_refuted_links_of_one_node_survey_again_in_turn(fleet, keeps_records):
         (fleet.directory / "plan/commissioning.json").unlink()
     for name in ("gm-a", "gm-b"):
         fleet.sources["dual", name] = SHORTER_SOURCE | {"floor_lowered": 1}
+    fleet.reasons["dual"] = "bound_over_budget"  # It can have locked since that scrape.
     for _ in range(2):
         assert "its link to gm-a keeps the lock" in fleet.roll_out(expected_status=1)
         assert list_limits(fleet.configs["dual"]) == [DECLARED, SURVEYING]
@@ -224,7 +225,11 @@ def test_wide_margin_of_a_survey_is_no_longer_route(fleet):
 
 
 def test_longer_route_of_a_calibrated_link_is_listed(network):
-    fleet = RecordedFleet(network, INVENTORY, CLASSES.replace("max_asymmetry_ns = 100, ", ""))
+    fleet = RecordedFleet(
+        network,
+        INVENTORY,
+        "round_trip_slack_ns = 50000\n" + CLASSES.replace("max_asymmetry_ns = 100, ", ""),
+    )
     fleet.sources["assisted", "gm-a"], fleet.referenced_nodes = CALIBRATED_SOURCE, ["assisted"]
     fleet.roll_out()
     fleet.sources["assisted", "gm-a"] = SURVEYED_SOURCE | {"bound_seconds": 20_000e-9}
