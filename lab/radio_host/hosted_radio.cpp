@@ -12,7 +12,8 @@ HostedRadio::HostedRadio(const EventLoop& host_loop, const DaemonConfig& config)
 }
 
 void HostedRadio::dispatch_timers(MonotonicTime now) {
-  // Every tick checks the page for an oscillator reset, which reads these two parts.
+  // Every tick checks the page for an oscillator reset, which reads these parts.
+  prefetch_object(page_->forecasts);
   prefetch_object(page_->reset_detector);
   prefetch_bytes(std::as_bytes(std::span(&page_->adjustments, 1)).first(2 * kCacheLineSize));
   prefetch_bytes(used_bytes_);

@@ -110,7 +110,10 @@ std::string format_daemon_config(const Scenario& scenario, NodeIndex node,
     }
     toml::table output{{"steer_phc", scenario.steer_phc}};
     // The ideal PHC applies an adjustment exactly, and is no driver that the daemon knows.
-    if (scenario.nic == NicModel::kIdeal) output.insert("phc_resolution_ppb", 0);
+    if (scenario.nic == NicModel::kIdeal) {
+      output.insert("phc_resolution_ppb", 0);
+      output.insert("phc_keeps_adjustment", true);
+    }
     document.insert("output", std::move(output));
   }
   if (config.role != Role::kRadio) {

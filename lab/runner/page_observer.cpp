@@ -24,6 +24,7 @@ ScenarioTime PageObserver::sample_page(SamplingStatistics& statistics) {
   if (context_.peers.contains(node_)) return sample_peer_clock(statistics);
   ClockObservation sample{.power_cycle_count = power_cycle_count_};
   if (!page_) map_page();
+  if (page_) forecast_ = page_->forecasts.load_forecast().value_or(OffsetForecast{});
   const auto read_oscillator = [&] {
     sample.time = read_true_time(context_.state);
     return sample.oscillator_time = oscillator_.read_time(sample.time);
@@ -57,6 +58,8 @@ ScenarioTime PageObserver::sample_page(SamplingStatistics& statistics) {
       sample.reading = phc.compute_reading(page_sample.record);
       sample.reading->time = ReferenceTime{phc.time.time_since_epoch()};
     }
+    page_sample.record.widen_reading(check_oscillator(sample.time, page_sample).max_jump_ns,
+                                     *sample.reading);
   }
   report_sample(sample, statistics);
   return sample.time;
@@ -157,10 +160,14 @@ std::optional<NodeIndex> PageObserver::report_exchanges() {
   return active_parent;
 }
 
+OscillatorCheck PageObserver::check_oscillator(ScenarioTime time, const ClockSample& sample) const {
+  return check_reading(page_->reset_detector, forecast_,
+                       compute_host_offset(time, sample.oscillator_time), sample.record);
+}
+
 bool PageObserver::report_records(ScenarioTime time, const ClockSample& sample,
                                   SamplingStatistics& statistics) {
-  if (!page_->reset_detector.accepts_reading(compute_host_offset(time, sample.oscillator_time),
-                                             sample.record)) {
+  if (check_oscillator(time, sample).is_reset) {
     // No reader sees the records between a reset and the next lock.
     reported_generation_ = sample.generation;
     has_record_gap_ = true;

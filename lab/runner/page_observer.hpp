@@ -49,6 +49,8 @@ class PageObserver {
   void report_sample(const ClockObservation& sample, SamplingStatistics& statistics);
   /// Returns a parent that completed an exchange since the last call.
   std::optional<NodeIndex> report_exchanges();
+  [[nodiscard]] OscillatorCheck check_oscillator(ScenarioTime time,
+                                                 const ClockSample& sample) const;
   /// Reports the records up to that of `sample`. Returns false, and skips them, if a read at `time`
   /// fails because of an oscillator reset.
   [[nodiscard]] bool report_records(ScenarioTime time, const ClockSample& sample,
@@ -60,6 +62,7 @@ class PageObserver {
   std::uint32_t power_cycle_count_ = 0;
   ScenarioTime last_sample_time_{};
   PageMapping page_;
+  OffsetForecast forecast_;  ///< Of the page, before the last sample.
   std::uint64_t reported_generation_ = 0;
   bool has_record_gap_ = false;  ///< The checker was not given `reported_generation_`.
   boost::container::small_vector<ParentCounter, 3> parents_;

@@ -40,7 +40,7 @@ void read_partition(const TomlTable& table, const Scenario& scenario, ScenarioEv
 }
 
 void read_link_flap(const TomlTable& table, const Scenario& scenario, ScenarioEvent& event) {
-  constexpr double kMinStepNs = 1e6;
+  constexpr double kMinStepNs = 1e4;
   // The driver sets the PHC, which had TAI, to the system's UTC.
   const double default_step_ns = get_nic_profile(scenario.nic).link_flap_resets_phc ? -37e9 : 0;
   event.step_ns = table.get_number("step_ns", default_step_ns, kPhaseRange);

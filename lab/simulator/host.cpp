@@ -158,9 +158,13 @@ void Host::start_process() {
 }
 
 void Host::run_process() {
-  if (page_.detect_oscillator_reset(time_, now_.oscillator)) {
+  const OscillatorCheck check = page_.check_oscillator(time_, now_.oscillator);
+  if (check.is_reset) {
     if (is_logged_) context_.log.add_line(time_, node_, "oscillator_reset");
     reset_recovery_.reset_node(process_->get_node(), now_);
+  } else if (check.max_jump_ns > 0) {
+    if (is_logged_) context_.log.add_line(time_, node_, "oscillator_jump");
+    reset_recovery_.cover_jump(process_->get_node(), now_, check.max_jump_ns);
   }
   if (!reset_recovery_.accepts_timestamps(now_.monotonic)) port_.discard_input(time_);
   if ((role_ == Role::kGrandmaster || has_receiver_) && time_ >= lease_renewal_time_)

@@ -13,12 +13,14 @@ constexpr Duration kSamplePeriod = Duration{1s} / 16;
 SimulatedPage::SimulatedPage(const SimulationContext& context, NodeIndex node)
     : checker_(context.checker),
       node_(node),
+      thresholds_(select_jump_thresholds(context.scenario.nodes[node].role, false)),
       random_(context.scenario.derive_node_seed(node, "sample")) {
   schedule_sample();
 }
 
 std::optional<ClockRecord> SimulatedPage::open_page() {
   if (!page_) page_.emplace();
+  page_->monitor = {thresholds_, page_->monitor.get_forecast()};
   if (page_->records.get_generation() == 0) return std::nullopt;
   return page_->get_newest_record();
 }
@@ -30,9 +32,10 @@ void SimulatedPage::remove_page() {
 }
 
 bool SimulatedPage::publish_record(const ClockRecord& record, OscillatorTime now) {
-  if (!page_) return false;
+  if (!page_ || !page_->monitor.accepts_record(record)) return false;
   page_->reset_detector.confirm_record(page_->get_newest_record());
   if (!page_->records.publish_record(record, [now] { return now; })) return false;
+  page_->monitor.count_publication(record);
   page_->unreported_records.push_back(record);
   if (!page_->reset_detector.accepts_record(record)) page_->unreported_records.clear();
   return true;
@@ -44,24 +47,34 @@ void SimulatedPage::report_records(std::uint64_t active_generation) {
   std::uint64_t generation = page_->records.get_generation() + 1 - records.size();
   auto record = records.begin();
   for (; generation <= active_generation; ++generation) {
-    checker_.observe_record(node_, *record++, generation == page_->reported_generation + 1);
+    checker_.observe_record(
+        node_, *record++,
+        generation == page_->reported_generation + 1 && generation > page_->jump_generation);
     page_->reported_generation = generation;
   }
   records.erase(records.begin(), record);
 }
 
-bool SimulatedPage::detect_oscillator_reset(ScenarioTime time, OscillatorTime now) {
-  return page_ && page_->reset_detector.update_offset(compute_host_offset(time, now),
-                                                      page_->get_newest_record());
+OscillatorCheck SimulatedPage::check_oscillator(ScenarioTime time, OscillatorTime now) {
+  if (!page_) return {};
+  const HostOffset offset = compute_host_offset(time, now);
+  const ClockRecord& record = page_->get_newest_record();
+  const OscillatorCheck check =
+      page_->monitor.update_offset(offset, record, page_->reset_detector.is_jump(offset));
+  page_->reset_detector.update_offset(offset, record, check.is_reset);
+  if (check.max_jump_ns > 0) page_->jump_generation = page_->records.get_generation() + 1;
+  return check;
 }
 
-std::optional<ClockSample> SimulatedPage::read_sample(ScenarioTime time, OscillatorTime now) const {
-  ClockSample sample;
-  if (!page_ || page_->records.read_sample([now] { return now; }, sample) != ReadStatus::kOk ||
-      !page_->reset_detector.accepts_reading(compute_host_offset(time, now), sample.record)) {
+std::optional<PageSample> SimulatedPage::read_sample(ScenarioTime time, OscillatorTime now) const {
+  PageSample sample;
+  if (!page_ || page_->records.read_sample([now] { return now; }, sample) != ReadStatus::kOk) {
     return std::nullopt;
   }
-  return sample;
+  const OscillatorCheck check = check_reading(page_->reset_detector, page_->monitor.get_forecast(),
+                                              compute_host_offset(time, now), sample.record);
+  sample.jump_error_ns = check.max_jump_ns;
+  return check.is_reset ? std::nullopt : std::optional{sample};
 }
 
 void SimulatedPage::take_samples(ScenarioTime end_time, Oscillator& oscillator) {

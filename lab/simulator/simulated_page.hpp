@@ -4,8 +4,8 @@
 #include <optional>
 #include <vector>
 
-#include "clock/record_ring.hpp"
-#include "clock/reset_detector.hpp"
+#include "clock/oscillator_monitor.hpp"
+#include "clock/page_sample.hpp"
 #include "lab/model/oscillator.hpp"
 #include "lab/model/random_stream.hpp"
 #include "lab/simulator/simulation_context.hpp"
@@ -15,7 +15,10 @@ namespace synctree::lab {
 
 struct PageContents {
   ResetDetector reset_detector;
+  OscillatorMonitor monitor{{}, {}};
   RecordRing<3> records;
+  /// Readers add a jump to the bound of the records before this one.
+  std::uint64_t jump_generation = 0;
   std::uint64_t reported_generation = 0;  ///< The newest one that the checker was given.
   /// The newest records, which wait for a read to show that no reset has hidden them.
   std::vector<ClockRecord> unreported_records;
@@ -34,8 +37,8 @@ class SimulatedPage {
   void remove_page();
   void take_sample(ScenarioTime time, Oscillator& oscillator);
   [[nodiscard]] bool publish_record(const ClockRecord& record, OscillatorTime now);
-  /// As `PageWriter::detect_oscillator_reset`. The oscillator reads `now` at `time`.
-  [[nodiscard]] bool detect_oscillator_reset(ScenarioTime time, OscillatorTime now);
+  /// As `PageWriter::check_oscillator`. The oscillator reads `now` at `time`.
+  [[nodiscard]] OscillatorCheck check_oscillator(ScenarioTime time, OscillatorTime now);
   /// Passes the checker every read that is due before `end_time`.
   void take_samples(ScenarioTime end_time, Oscillator& oscillator);
   [[nodiscard]] ScenarioTime get_sample_time() const { return sample_time_; }
@@ -48,12 +51,13 @@ class SimulatedPage {
 
  private:
   /// Empty if the read fails.
-  [[nodiscard]] std::optional<ClockSample> read_sample(ScenarioTime time, OscillatorTime now) const;
+  [[nodiscard]] std::optional<PageSample> read_sample(ScenarioTime time, OscillatorTime now) const;
   void report_records(std::uint64_t active_generation);
   void schedule_sample();
 
   Checker& checker_;
   NodeIndex node_;
+  JumpThresholds thresholds_;
   std::uint32_t power_cycle_count_ = 0;
   RandomStream random_;
   ScenarioTime period_end_{};

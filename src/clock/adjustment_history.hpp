@@ -10,6 +10,18 @@ namespace synctree {
 
 class AdjustmentHistory {
  public:
+  /// `newest` is the last segment of an earlier process, or the default one.
+  explicit AdjustmentHistory(const PhcSegment& newest = {}) {
+    if (newest.spread_exponent == 0) return;
+    // The two extremes of the spread stand for the segments that the log has lost.
+    for (const double sign : {-1.0, 1.0}) {
+      segments_.push_back(
+          {.start = newest.start - kMaxTimestampAge,
+           .adjustment_ppb = newest.adjustment_ppb + std::ldexp(sign, newest.spread_exponent)});
+    }
+    segments_.push_back(newest);
+  }
+
   /// Returns `segment`, the successor of the last one added, with its `spread_exponent`.
   [[nodiscard]] PhcSegment add_segment(PhcSegment segment) {
     if (segment.rejects_timestamps || segment.jump_error_ns > 0) {
@@ -18,8 +30,11 @@ class AdjustmentHistory {
     }
     segments_.push_back(segment);
     const PhcTime window_start = segment.start - kMaxTimestampAge;
-    while (segments_.size() > 1 && segments_[1].start <= window_start) segments_.pop_front();
-    if (segments_.front().start > window_start) return segment;
+    const auto first_inside = std::ranges::find_if(
+        segments_, [&](const PhcSegment& item) { return item.start > window_start; });
+    if (first_inside == segments_.begin()) return segment;
+    const PhcTime oldest_start = std::prev(first_inside)->start;
+    while (segments_.front().start != oldest_start) segments_.pop_front();
 
     double spread_ppb = 0;
     for (const PhcSegment& earlier : segments_) {

@@ -38,8 +38,17 @@ struct PhcSegment {
   /// 2^`spread_exponent` ppb of `adjustment_ppb`. 0 if that is not known.
   std::uint8_t spread_exponent = 0;
   AdjustmentLifetime lifetime = AdjustmentLifetime::kLasting;
-  /// In a planned segment, the log's sequence number during that adjustment. Otherwise even.
+  /// In a planned segment, the log's sequence number during that adjustment. Otherwise even, and
+  /// the segment's checksum on a page that `has_checksums`.
   std::uint32_t plan_sequence = 0;
+
+  [[nodiscard]] std::uint32_t compute_checksum() const {
+    return static_cast<std::uint32_t>(
+        2 * compute_field_checksum(start, raw_start, raw_fraction_ns, adjustment_ppb, jump_error_ns,
+                                   last_unaware_activation, rejects_timestamps, spread_exponent,
+                                   lifetime));
+  }
+  [[nodiscard]] bool is_intact() const { return plan_sequence == compute_checksum(); }
 
   [[nodiscard]] double compute_correction_ns(PhcTime time) const {
     return raw_fraction_ns -
@@ -69,19 +78,16 @@ struct PhcSample {
   [[nodiscard]] ClockReading compute_reading(const ClockRecord& record) const {
     ClockReading reading = record.compute_reading(compute_raw_time());
     const Duration deviation = abs(reading.time.time_since_epoch() - time.time_since_epoch());
-    reading.bound_ns +=
-        to_nanoseconds(deviation) + segment.get_jump_error_ns(record) + pending_error_ns;
+    record.widen_reading(
+        to_nanoseconds(deviation) + segment.get_jump_error_ns(record) + pending_error_ns, reading);
     const bool is_clearable = segment.lifetime == AdjustmentLifetime::kClearable;
-    if (is_clearable) reading.bound_ns += segment.compute_clearing_error_ns(time);
+    if (is_clearable) record.widen_reading(segment.compute_clearing_error_ns(time), reading);
     for (const double change_ppb :
          {0.0, pending_change_ppb, is_clearable ? -segment.adjustment_ppb : 0}) {
       reading.frequency_bound_ppb =
           std::max(reading.frequency_bound_ppb,
                    record.compute_frequency_bound_ppb(compute_raw_time(),
                                                       segment.adjustment_ppb + change_ppb));
-    }
-    if (reading.state == ClockState::kLocked && reading.bound_ns > record.phase_budget_ns) {
-      reading.state = ClockState::kHoldover;
     }
     return reading;
   }
@@ -104,7 +110,7 @@ class AdjustmentLog {
   }
   void commit_adjustment(const PhcSegment& segment) {
     const std::uint64_t next = sequence_.load(std::memory_order_relaxed) + 1;
-    segments_[next / 2 % kSlotCount] = segment;
+    (segments_[next / 2 % kSlotCount] = segment).plan_sequence = segment.compute_checksum();
     sequence_.store(next, std::memory_order_release);
   }
 
@@ -165,6 +171,11 @@ class AdjustmentLog {
     for (PhcSegment& segment : segments_) segment.spread_exponent = 0;
   }
 
+  /// For the segments of a writer that set no checksums.
+  void add_checksums() {
+    for (PhcSegment& segment : segments_) segment.plan_sequence = segment.compute_checksum();
+  }
+
  private:
   static constexpr std::uint64_t kSlotCount = 8;
   /// Below the duration of a PHC read, so the end of an adjustment cannot make time go back.
@@ -187,6 +198,33 @@ class AdjustmentLog {
 
   std::atomic<std::uint64_t> sequence_{0};  ///< Twice the segment count; odd during an adjustment.
   std::array<PhcSegment, kSlotCount> segments_{};
+};
+
+/// Changes a log and its copy on the shared page. It never reads that copy, which others can
+/// damage.
+class AdjustmentWriter {
+ public:
+  // NOLINTNEXTLINE(google-explicit-constructor): a log without a copy is its own writer.
+  AdjustmentWriter(AdjustmentLog& log, AdjustmentLog* copy = nullptr) : log_(&log), copy_(copy) {}
+
+  [[nodiscard]] PhcSegment get_newest_segment() const { return log_->get_newest_segment(); }
+  void begin_adjustment() const { apply_change(&AdjustmentLog::begin_adjustment); }
+  void begin_frequency_change(PhcTime earliest, double adjustment_ppb) const {
+    apply_change(&AdjustmentLog::begin_frequency_change, earliest, adjustment_ppb);
+  }
+  void commit_adjustment(const PhcSegment& segment) const {
+    apply_change(&AdjustmentLog::commit_adjustment, segment);
+  }
+
+ private:
+  template <typename Change, typename... Arguments>
+  void apply_change(Change change, const Arguments&... arguments) const {
+    if (copy_ != nullptr) (copy_->*change)(arguments...);
+    (log_->*change)(arguments...);
+  }
+
+  AdjustmentLog* log_;
+  AdjustmentLog* copy_;
 };
 
 }  // namespace synctree

@@ -12,9 +12,20 @@ struct PageSample : ClockSample {
   PageSample() {}
 
   std::optional<PhcSample> phc;  ///< Set if the PHC is steered.
+  double jump_error_ns = 0;      ///< Limit on a jump of the oscillator that `record` may lack.
+
+  [[gnu::always_inline]] [[nodiscard]] ClockReading cover_jump(ClockReading reading) const {
+    record.widen_reading(jump_error_ns, reading);
+    return reading;
+  }
 
   [[gnu::always_inline]] [[nodiscard]] ClockReading compute_reading() const {
-    return phc ? phc->compute_reading(record) : record.compute_reading(oscillator_time);
+    return cover_jump(phc ? phc->compute_reading(record) : record.compute_reading(oscillator_time));
+  }
+
+  [[nodiscard]] bool matches_checksums() const {
+    return record.checksum == record.compute_checksum(generation) &&
+           (!phc || phc->segment.is_intact());
   }
 
   /// Returns the reading of the clock itself, with any adjustments.
@@ -24,11 +35,11 @@ struct PageSample : ClockSample {
 
   /// Returns the reading `delay` of device time later, if the page is not updated.
   [[nodiscard]] ClockReading predict_reading(Duration delay) const {
-    if (!phc) return record.compute_reading(oscillator_time + delay);
+    if (!phc) return cover_jump(record.compute_reading(oscillator_time + delay));
     PhcSample later = *phc;
     later.time += delay;
     later.pending_error_ns += std::abs(later.pending_change_ppb * to_seconds(delay));
-    return later.compute_reading(record);
+    return cover_jump(later.compute_reading(record));
   }
 
   /// Returns how long the bound stays within `budget_ns` if the page is not updated, rounded down

@@ -12,8 +12,6 @@ namespace {
 constexpr double kUpdateIntervalS = to_seconds(PhcSteering::kUpdateInterval);
 // Slewing this far takes about 3 s, which is less than measuring again after a step.
 constexpr double kStepThresholdNs = 200'000;
-// An Ethernet link takes longer than this to go down and up again.
-constexpr Duration kMinLinkFlapDuration = 250ms;
 // The node reads its sockets at least once in this many updates.
 constexpr int kSettlingUpdateCount = 4;
 // At the first lock, the PHC must stay aligned for this long even if the next update is late.
@@ -42,10 +40,12 @@ double PhcSteering::compute_error_burst_ns(const PhcLimits& limits) {
   return std::max(kErrorBurstNs, kCoveredSlewPpb * to_seconds(limits.adjustment_latency));
 }
 
-PhcSteering::PhcSteering(PhcDevice& device, AdjustmentLog& log, const OscillatorLimits& oscillator,
-                         const ClockRecord& published, const PhcLimits& limits)
+PhcSteering::PhcSteering(PhcDevice& device, AdjustmentWriter log,
+                         const OscillatorLimits& oscillator, const ClockRecord& published,
+                         const PhcLimits& limits)
     : device_(device),
       log_(log),
+      history_(log.get_newest_segment()),
       oscillator_(oscillator),
       lifetime_(limits.lifetime),
       max_adjustment_ppb_(limits.max_adjustment_ppb - PhcDevice::kFrequencyUnitPpb),
@@ -163,7 +163,7 @@ SteeringResult PhcSteering::apply_adjustment(const ClockRecord& published, doubl
     segment.rejects_timestamps = true;
   }
   log_.commit_adjustment(history_.add_segment(segment));
-  result.max_jump_ns = segment.jump_error_ns - previous.get_jump_error_ns(published);
+  result.max_jump_ns = segment.get_jump_error_ns(published) - previous.get_jump_error_ns(published);
   return result;
 }
 
@@ -179,12 +179,18 @@ PhcSegment PhcSteering::build_segment(const ClockRecord& published, double adjus
   }
   const bool is_jump = error_ns > error_allowance_ns_;
   if (!is_jump) error_allowance_ns_ -= error_ns;
+  // Until `published` is active, readers use its predecessor, which may lack an earlier jump.
+  const PhcSegment& previous = midpoint.segment;
+  const double earlier_error_ns = midpoint.compute_raw_time() < published.activation_time
+                                      ? previous.jump_error_ns
+                                      : previous.get_jump_error_ns(published);
   return {.start = midpoint.time,
           .raw_start = midpoint.compute_raw_time(),
           .raw_fraction_ns = compute_raw_fraction_ns(midpoint),
           .adjustment_ppb = adjustment_ppb,
-          .jump_error_ns = midpoint.segment.get_jump_error_ns(published) + (is_jump ? error_ns : 0),
-          .last_unaware_activation = published.activation_time,
+          .jump_error_ns = earlier_error_ns + (is_jump ? error_ns : 0),
+          .last_unaware_activation =
+              is_jump ? published.activation_time : previous.last_unaware_activation,
           .rejects_timestamps = is_jump || settling_update_count_ > 0,
           .lifetime = lifetime_};
 }

@@ -41,6 +41,8 @@ struct SteeringResult {
 class PhcSteering {
  public:
   static constexpr Duration kUpdateInterval = to_period(-4);
+  /// An Ethernet link takes longer than this to go down and up again.
+  static constexpr Duration kMinLinkFlapDuration = 250ms;
   // An adjustment takes effect at an unknown instant between two clock reads. Over any T seconds,
   // the resulting errors add up to at most one burst plus one for each `kErrorRefillS` in T, or
   // else a jump is reported. The node's timestamp error and wander limits must include these two.
@@ -50,7 +52,7 @@ class PhcSteering {
 
   /// `published` is always the newest record of the page that holds `log`. Afterwards, the log's
   /// newest segment has the jump error of any adjustment that a previous process did not log.
-  PhcSteering(PhcDevice& device, AdjustmentLog& log, const OscillatorLimits& oscillator,
+  PhcSteering(PhcDevice& device, AdjustmentWriter log, const OscillatorLimits& oscillator,
               const ClockRecord& published, const PhcLimits& limits = {});
 
   /// Returns whether `candidate` may be published. The first lock has to wait until the PHC has
@@ -74,7 +76,7 @@ class PhcSteering {
                                          PhcTime earliest, PhcTime latest);
 
   PhcDevice& device_;
-  AdjustmentLog& log_;
+  AdjustmentWriter log_;
   AdjustmentHistory history_;
   OscillatorLimits oscillator_;
   std::optional<ClockRecord> first_lock_;  ///< The newest record offered as the first lock.

@@ -62,6 +62,21 @@ class RecordRing {
   /// A writer that takes over from a dead one calls this first.
   void clear_pending_update() { pending_activation_.store(kNoUpdate, std::memory_order_release); }
 
+  /// Returns false if the generation or the pending mark has a value that no writer stores.
+  [[nodiscard]] bool has_possible_header() const {
+    constexpr std::uint64_t kMaxGeneration = std::uint64_t{1} << 40U;
+    return pending_activation_.load() != OscillatorTime{} && get_generation() < kMaxGeneration;
+  }
+
+  /// For the records of a writer that set no checksums.
+  void add_checksums() {
+    for (std::uint64_t age = 0; age < kSlotCount; ++age) {
+      const std::uint64_t generation = get_generation() - age;
+      ClockRecord& record = slots_[generation % kSlotCount];
+      record.checksum = record.compute_checksum(generation);
+    }
+  }
+
   /// Makes every later read return `kRetired`.
   void retire() { pending_activation_.store(kRetiredMarker); }
   [[nodiscard]] bool is_retired() const { return pending_activation_.load() == kRetiredMarker; }

@@ -14,12 +14,18 @@ struct HostOffset {
   Duration low{};
   Duration high{};
   Duration host_time{};
+
+  [[nodiscard]] Duration get_midpoint() const { return low + (high - low) / 2; }
+  [[nodiscard]] double get_radius_ns() const {
+    constexpr double kClockResolutionNs = 100;
+    return to_nanoseconds(high - low) / 2 + kClockResolutionNs;
+  }
 };
 
 /// One writer, any number of readers. It only invalidates records, and never narrows a bound.
 class ResetDetector {
  public:
-  /// A larger jump is a reset. A smaller one is an oscillator fault, which slews away in 5 s.
+  /// A larger jump is a reset. `OffsetForecast` shows smaller ones.
   static constexpr Duration kThreshold = 500us;
   /// The oscillator and the host clock are each within 100 ppm of the true rate.
   static constexpr double kMaxDivergenceRatio = 200e-6;
@@ -41,10 +47,15 @@ class ResetDetector {
                                   (record.has_locked || (awaited_epoch & kNeverLockedFlag) != 0));
   }
 
-  /// Returns true if the oscillator was reset since the last call. The caller then starts an epoch
-  /// after that of `newest`, the page's newest record.
-  [[nodiscard]] bool update_offset(const HostOffset& offset, const ClockRecord& newest) {
-    const bool is_reset = is_jump(offset);
+  /// Returns false for a state that no writer leaves with the record `newest` by `host_time`.
+  [[nodiscard]] bool is_possible(const ClockRecord& newest, Duration host_time) const {
+    return (awaited_epoch_.load() & ~kNeverLockedFlag) <= newest.epoch + std::uint64_t{1} &&
+           host_time_.load() >= Duration{} && host_time_.load() <= host_time;
+  }
+
+  /// With `is_reset`, the caller then starts an epoch after that of `newest`, the page's newest
+  /// record.
+  void update_offset(const HostOffset& offset, const ClockRecord& newest, bool is_reset) {
     const std::uint64_t next_epoch = newest.epoch + std::uint64_t{1};
     if (is_reset && newest.has_locked) {
       awaited_epoch_ = next_epoch;
@@ -54,17 +65,12 @@ class ResetDetector {
     low_.store(offset.low, std::memory_order_release);
     high_.store(offset.high, std::memory_order_release);
     host_time_.store(offset.host_time, std::memory_order_release);
-    return is_reset;
   }
 
   /// Call with the record in force before its successor is published.
   void confirm_record(const ClockRecord& record) {
     if (accepts_record(record)) awaited_epoch_.store(0, std::memory_order_release);
   }
-
- private:
-  /// In `awaited_epoch_`: only a parent's expiry was invalidated, so no lock is awaited.
-  static constexpr std::uint64_t kNeverLockedFlag = std::uint64_t{1} << 63U;
 
   [[nodiscard]] bool is_jump(const HostOffset& offset) const {
     if (!has_offset()) return false;
@@ -74,6 +80,10 @@ class ResetDetector {
         kThreshold + round_to_duration(kMaxDivergenceRatio * to_nanoseconds(age));
     return offset.high < low_.load() - tolerance || offset.low > high_.load() + tolerance;
   }
+
+ private:
+  /// In `awaited_epoch_`: only a parent's expiry was invalidated, so no lock is awaited.
+  static constexpr std::uint64_t kNeverLockedFlag = std::uint64_t{1} << 63U;
 
   std::atomic<Duration> low_{};
   std::atomic<Duration> high_{};

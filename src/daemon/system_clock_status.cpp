@@ -7,11 +7,11 @@
 namespace synctree {
 
 std::optional<SystemClockBracket> measure_system_clock(NodeRuntime& runtime) {
-  PageWriter& writer = runtime.get_page_writer();
+  const PageWriter& writer = runtime.get_page_writer();
   SystemClockBracket sample;
   const synctree_result result =
       read_system_clock_bracket({writer.get_page(), runtime.get_clock_id()}, sample);
-  return result == SYNCTREE_OK && !writer.repair_memory() ? std::optional{sample} : std::nullopt;
+  return result == SYNCTREE_OK ? std::optional{sample} : std::nullopt;
 }
 
 Json encode_system_clocks(const std::optional<SystemClockBracket>& sample) {

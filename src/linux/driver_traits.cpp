@@ -24,15 +24,19 @@ std::string read_driver_name(int phc_index) {
 
 }  // namespace
 
-DriverTraits find_driver_traits(int phc_index, std::int32_t max_adjustment_ppb) {
+DriverTraits get_driver_traits(std::string_view name, std::int32_t max_adjustment_ppb) {
   // igb reports this for all of its devices but the 82576, whose multiplier has 23 bits.
   constexpr std::int32_t kFineIgbMaxAdjustmentPpb = 62'499'999;
-  const std::string name = read_driver_name(phc_index);
   if (name == "ice" || (name == "igb" && max_adjustment_ppb == kFineIgbMaxAdjustmentPpb)) {
-    return {.resolution_ppb = 1};
+    return {.resolution_ppb = 1, .keeps_adjustment = true};
   }
-  if (name == "i40e") return {.resolution_ppb = 1, .link_change_clears_adjustment = true};
-  return {.stamps_one_step_sync = name != "macb"};
+  if (name == "i40e") return {.resolution_ppb = 1};
+  return {.stamps_one_step_sync = name != "macb",
+          .keeps_adjustment = name == "mlx5_core" || name == "bnxt_en" || name == "macb"};
+}
+
+DriverTraits find_driver_traits(int phc_index, std::int32_t max_adjustment_ppb) {
+  return get_driver_traits(read_driver_name(phc_index), max_adjustment_ppb);
 }
 
 }  // namespace synctree

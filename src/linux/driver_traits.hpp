@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <string_view>
 
 namespace synctree {
 
@@ -11,8 +12,12 @@ struct DriverTraits {
   /// after a truncation to whole ppb, as in mlx5.
   double resolution_ppb = 121;
   bool stamps_one_step_sync = true;
-  bool link_change_clears_adjustment = false;
+  /// No link change clears the frequency adjustment without also resetting the time.
+  bool keeps_adjustment = false;
 };
+
+[[nodiscard]] DriverTraits get_driver_traits(std::string_view name,
+                                             std::int32_t max_adjustment_ppb);
 
 /// Identifies the driver through the PHC, because a VLAN or bond hides that of its port.
 [[nodiscard]] DriverTraits find_driver_traits(int phc_index, std::int32_t max_adjustment_ppb);

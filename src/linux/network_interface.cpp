@@ -40,7 +40,7 @@ int call_driver(const std::string& interface_name, unsigned command, void* argum
   return send_request(interface_name, command, request);
 }
 
-PhcAttachment enable_interface_timestamps(const std::string& name) {
+PhcAttachment enable_interface_timestamps(const std::string& name, bool repeats_request) {
   ethtool_ts_info capabilities{.cmd = ETHTOOL_GET_TS_INFO};
   const auto query_description = fmt::format("cannot query interface '{}'", name);
   check_system_call(call_driver(name, SIOCETHTOOL, &capabilities), query_description);
@@ -55,9 +55,12 @@ PhcAttachment enable_interface_timestamps(const std::string& name) {
   }
 
   hwtstamp_config config{};
-  if (call_driver(name, SIOCGHWTSTAMP, &config) < 0 || !covers_event_messages(config)) {
+  const bool is_enabled =
+      call_driver(name, SIOCGHWTSTAMP, &config) == 0 && covers_event_messages(config);
+  if (!is_enabled || repeats_request) {
     // A bond reports HWTSTAMP_FLAG_BONDED_PHC_INDEX, and requires it in a change.
-    config = {.flags = config.flags, .tx_type = HWTSTAMP_TX_ON, .rx_filter = *filter};
+    if (!is_enabled)
+      config = {.flags = config.flags, .tx_type = HWTSTAMP_TX_ON, .rx_filter = *filter};
     if (call_driver(name, SIOCSHWTSTAMP, &config) < 0) {
       const int error_number = errno;
       throw fmt::system_error(error_number, "cannot enable hardware timestamps on interface '{}'{}",
@@ -86,10 +89,11 @@ int find_phc_index(const std::string& interface_name) {
   return call_driver(interface_name, SIOCETHTOOL, &capabilities) < 0 ? -1 : capabilities.phc_index;
 }
 
-PhcAttachment enable_hardware_timestamps(std::span<const std::string> interface_names) {
+PhcAttachment enable_hardware_timestamps(std::span<const std::string> interface_names,
+                                         bool repeats_request) {
   PhcAttachment result;
   for (const std::string& name : interface_names) {
-    const PhcAttachment attachment = enable_interface_timestamps(name);
+    const PhcAttachment attachment = enable_interface_timestamps(name, repeats_request);
     if (result.phc_index >= 0 && attachment.phc_index != result.phc_index) {
       throw std::runtime_error(fmt::format(
           "interfaces must share one PHC, but '{}' has /dev/ptp{} and '{}' has /dev/ptp{}",

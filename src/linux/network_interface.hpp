@@ -20,6 +20,8 @@ struct PhcAttachment {
 
 /// Makes each interface timestamp PTP event messages, unless it does already, which needs
 /// CAP_NET_ADMIN. Throws if that cannot be done, or if the interfaces have different PHCs.
-PhcAttachment enable_hardware_timestamps(std::span<const std::string> interface_names);
+/// With `repeats_request`, it does not trust a driver that reports timestamps as enabled.
+PhcAttachment enable_hardware_timestamps(std::span<const std::string> interface_names,
+                                         bool repeats_request = false);
 
 }  // namespace synctree

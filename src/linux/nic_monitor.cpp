@@ -12,12 +12,22 @@ constexpr Duration kBondCheckInterval = 30ms;
 constexpr Duration kCounterCheckInterval = 2s;
 // Fewer missing timestamps in an interval may be in flight, or lost to a step of the PHC.
 constexpr std::uint64_t kMinMissingCount = 8;
-
-bool is_mostly_missing(std::uint64_t stamped_count, std::uint64_t total_count) {
-  return total_count >= 2 * stamped_count + kMinMissingCount;
-}
+// Some drivers interrupt the link, or reset the PHC, at each request to enable timestamps.
+constexpr Duration kMinRequestInterval = 16s;
 
 }  // namespace
+
+NicMonitor::MessageCounts NicMonitor::MessageCounts::add_interval(MessageCounts increase) {
+  const MessageCounts sum{stamped_count + increase.stamped_count,
+                          total_count + increase.total_count};
+  const bool is_undecided = sum.total_count > 2 * sum.stamped_count && !sum.is_mostly_missing();
+  *this = is_undecided ? sum : MessageCounts{};
+  return sum;
+}
+
+bool NicMonitor::MessageCounts::is_mostly_missing() const {
+  return total_count >= 2 * stamped_count + kMinMissingCount;
+}
 
 NicMonitor::NicMonitor(EventLoop& loop, std::vector<std::string> interface_names,
                        PhcAttachment attachment, Callbacks callbacks)
@@ -30,7 +40,7 @@ NicMonitor::NicMonitor(EventLoop& loop, std::vector<std::string> interface_names
   counter_timer_.set_period(kCounterCheckInterval);
 }
 
-std::string NicMonitor::check_interfaces() {
+std::string NicMonitor::check_interfaces(bool repeats_request) {
   const auto has_other_phc = [this](const std::string& name) {
     const int phc_index = find_phc_index(name);
     return phc_index >= 0 && phc_index != attachment_.phc_index;
@@ -43,7 +53,7 @@ std::string NicMonitor::check_interfaces() {
   }
   try {
     // A new active port, a driver reset or another program may have left timestamps off.
-    enable_hardware_timestamps(interface_names_);
+    enable_hardware_timestamps(interface_names_, repeats_request);
   } catch (const std::runtime_error& error) {
     return error.what();
   }
@@ -53,27 +63,35 @@ std::string NicMonitor::check_interfaces() {
 void NicMonitor::check_counters() {
   const RuntimeCounters previous = std::exchange(counters_, callbacks_.get_counters());
   const auto get_increase = [&](auto counter) { return counters_.*counter - previous.*counter; };
-  const auto sent_count = get_increase(&RuntimeCounters::requested_transmit_timestamp_count);
-  const auto matched_count = get_increase(&RuntimeCounters::matched_transmit_timestamp_count);
+  const MessageCounts sent =
+      sent_.add_interval({get_increase(&RuntimeCounters::matched_transmit_timestamp_count),
+                          get_increase(&RuntimeCounters::requested_transmit_timestamp_count)});
   const auto stamped_count = get_increase(&RuntimeCounters::receive_timestamp_count);
-  const auto received_count =
-      stamped_count + get_increase(&RuntimeCounters::missing_receive_timestamp_count);
-  if (!is_mostly_missing(matched_count, sent_count) &&
-      !is_mostly_missing(stamped_count, received_count)) {
-    has_warned_ = false;
+  const MessageCounts received = received_.add_interval(
+      {stamped_count,
+       stamped_count + get_increase(&RuntimeCounters::missing_receive_timestamp_count)});
+  if (!sent.is_mostly_missing() && !received.is_mostly_missing()) {
+    if (sent_.total_count + received_.total_count == 0) has_warned_ = false;
     return;
   }
-  std::string cause = check_interfaces();
+  const bool has_carriers = std::ranges::all_of(interface_names_, has_carrier);
+  const MonotonicTime now = read_monotonic_time();
+  // stmmac and ice can lose the setting, and still report it.
+  const bool repeats_request = now >= next_request_time_ &&
+                               (sent.stamped_count == 0 || received.stamped_count == 0) &&
+                               (has_carriers || received.is_mostly_missing());
+  if (repeats_request) next_request_time_ = now + kMinRequestInterval;
+  std::string cause = check_interfaces(repeats_request);
   if (std::exchange(has_warned_, true)) return;
   if (cause.empty()) {
-    cause = std::ranges::all_of(interface_names_, has_carrier)
-                ? "the driver does not deliver them, or the next hop is unreachable"
-                : "an interface has no carrier";
+    cause = has_carriers ? "the driver does not deliver them, or the next hop is unreachable"
+                         : "an interface has no carrier";
   }
   callbacks_.report_warning(
       "timestamps_missing",
       fmt::format("{} of {} sent and {} of {} received event messages have a timestamp: {}",
-                  matched_count, sent_count, stamped_count, received_count, cause));
+                  sent.stamped_count, sent.total_count, received.stamped_count,
+                  received.total_count, cause));
 }
 
 }  // namespace synctree

@@ -5,6 +5,7 @@
 
 #include <stdexcept>
 
+#include "clock/page/page_reader.hpp"
 #include "clock/page/page_writer.hpp"
 #include "linux/checkpoint_file.hpp"
 #include "linux/phc_output.hpp"
@@ -53,10 +54,11 @@ class NodeRuntime::Implementation final : public NodeOutput, public TransportHan
         event_callback_(std::move(event_callback)),
         warning_callback_(std::move(warning_callback)),
         oscillator_(runtime_config, node_config.role),
-        page_writer_(runtime_config.page_path,
-                     get_oscillator_kind(runtime_config, oscillator_.get_clock_id()),
-                     oscillator_.get_device_path(),
-                     [this] { return oscillator_.read_device_time(); }),
+        page_writer_(
+            runtime_config.page_path,
+            get_oscillator_kind(runtime_config, oscillator_.get_clock_id()),
+            oscillator_.get_device_path(), [this] { return oscillator_.read_device_time(); },
+            select_jump_thresholds(node_config.role, runtime_config.steer_phc)),
         checkpoint_file_(runtime_config.page_path),
         phc_limits_(runtime_config.steer_phc ? measure_phc_limits(oscillator_, runtime_config)
                                              : PhcLimits{}),
@@ -74,8 +76,20 @@ class NodeRuntime::Implementation final : public NodeOutput, public TransportHan
                                                         index, draw_random_seed(), *snapshots_));
     }
     update_steering_program(node_config);
-    if (runtime_config.steer_phc) start_phc_output(loop, make_worker_config(node_config, 0));
-    for (const auto& worker : workers_) worker->start_thread();
+    if (runtime_config.steer_phc) {
+      start_phc_output(loop, make_worker_config(node_config, 0));
+    } else if (node_config.role != Role::kGrandmaster && !oscillator_.get_device_path().empty()) {
+      clear_leftover_adjustment(
+          oscillator_,
+          [this] {
+            page_writer_.report_reset();
+            reset_recovery_.reset_node(node_, oscillator_.read_instant());
+          },
+          warning_callback_);
+    }
+    for (const auto& worker : workers_) {
+      worker->start_thread([this] { return is_oscillator_continuous(); });
+    }
     complete_call();
   }
 
@@ -155,6 +169,10 @@ class NodeRuntime::Implementation final : public NodeOutput, public TransportHan
   bool publish_record(const ClockRecord& record) override {
     return phc_output_ ? phc_output_->publish_record(record) : page_writer_.publish_record(record);
   }
+  [[nodiscard]] bool is_output_locked(const ClockRecord& record,
+                                      OscillatorTime now) const override {
+    return !phc_output_ || phc_output_->is_locked(record, now);
+  }
   void store_checkpoint(const CheckpointRecord& record) override {
     checkpoint_file_.store_record(record);
   }
@@ -179,27 +197,27 @@ class NodeRuntime::Implementation final : public NodeOutput, public TransportHan
 
   void start_phc_output(EventLoop& loop, const NodeConfig& config) {
     const auto report_result = [this](const SteeringResult& result) {
-      page_writer_.repair_memory();  // Also backs up the new adjustment.
       if (result.max_jump_ns > 0) {
         node_.handle_oscillator_jump(oscillator_.read_instant(), result.max_jump_ns);
       }
-      if (result.needs_clock_reset) node_.reset_clock(oscillator_.read_instant());
+      if (result.needs_clock_reset) node_.handle_phc_step(oscillator_.read_instant());
     };
-    phc_output_ =
-        std::make_unique<PhcOutput>(loop, page_writer_,
-                                    PhcOutput::Settings{oscillator_, runtime_config_.interface_name,
-                                                        config.oscillator, phc_limits_},
-                                    report_result, warning_callback_);
-    const AdjustmentLog& log = page_writer_.get_adjustment_log();
+    phc_output_ = std::make_unique<PhcOutput>(
+        loop, page_writer_,
+        PhcOutput::Settings{oscillator_, runtime_config_.list_interface_names(), config.oscillator,
+                            phc_limits_},
+        report_result, warning_callback_);
+    const AdjustmentLog& log = page_writer_.get_page().adjustments;
     oscillator_.set_adjustment_log(log);
     for (const auto& worker : workers_) worker->set_adjustment_log(log);
+    check_oscillator();
     report_result(
         {.max_jump_ns = log.get_newest_segment().get_jump_error_ns(page_writer_.get_record())});
   }
 
   void check_oscillator() {
-    if (phc_output_) page_writer_.repair_memory();  // Oscillator time is rebuilt from the page.
-    if (page_writer_.detect_oscillator_reset()) {
+    const OscillatorCheck check = page_writer_.check_oscillator();
+    if (check.is_reset) {
       // A PHC that has stopped counts as reset at every check.
       if (accepts_timestamps_) {
         warning_callback_("oscillator_reset",
@@ -207,8 +225,26 @@ class NodeRuntime::Implementation final : public NodeOutput, public TransportHan
       }
       reset_recovery_.reset_node(node_, oscillator_.read_instant());
       complete_call();
+    } else if (check.max_jump_ns > 0) {
+      if (accepts_timestamps_) {
+        warning_callback_(
+            "oscillator_jump",
+            fmt::format("the oscillator moved by up to {:.0f} ns against the host clock",
+                        check.max_jump_ns));
+      }
+      reset_recovery_.cover_jump(node_, oscillator_.read_instant(), check.max_jump_ns);
+      complete_call();
     }
+    if (phc_output_ && phc_output_->may_have_lost_adjustment()) phc_output_->update_steering();
     accepts_timestamps_ = reset_recovery_.accepts_timestamps(read_monotonic_time());
+  }
+
+  /// Returns false if the oscillator may have changed since the node's last snapshot. Thread-safe.
+  [[nodiscard]] bool is_oscillator_continuous() const {
+    PageSample sample;
+    const PageReader reader{page_writer_.get_page(), oscillator_.get_clock_id()};
+    return reader.read_sample(sample) != SYNCTREE_ERROR_OSCILLATOR_RESET &&
+           sample.jump_error_ns == 0 && !(phc_output_ && phc_output_->may_have_lost_adjustment());
   }
 
   void poll_sockets() {

@@ -1,10 +1,13 @@
 #include "linux/phc_output.hpp"
 
+#include <fmt/format.h>
 #include <sys/timex.h>
 
 #include <algorithm>
 #include <array>
 
+#include "clock/page/oscillator_check.hpp"
+#include "clock/slew_policy.hpp"
 #include "linux/posix_clock.hpp"
 
 namespace synctree {
@@ -13,6 +16,22 @@ namespace {
 // One second of updates. The next update repairs a single failure.
 constexpr int kReportedFailureCount = 16;
 
+double read_frequency_ppb(clockid_t clock_id) {
+  timex query{};
+  check_system_call(clock_adjtime(clock_id, &query), "cannot read the PHC's frequency");
+  return static_cast<double>(query.freq) * PhcDevice::kFrequencyUnitPpb;
+}
+
+timex make_frequency_request(double adjustment_ppb) {
+  return {.modes = ADJ_FREQUENCY,
+          .freq = std::lrint(adjustment_ppb / PhcDevice::kFrequencyUnitPpb)};
+}
+
+void set_frequency(clockid_t clock_id, double adjustment_ppb) {
+  timex request = make_frequency_request(adjustment_ppb);
+  check_system_call(clock_adjtime(clock_id, &request), "cannot set the PHC's frequency");
+}
+
 }  // namespace
 
 PhcLimits measure_phc_limits(const Oscillator& phc, const RuntimeConfig& config) {
@@ -20,11 +39,10 @@ PhcLimits measure_phc_limits(const Oscillator& phc, const RuntimeConfig& config)
     throw std::runtime_error("steer_phc needs an adjustable PHC, but max_adj is 0 for " +
                              phc.get_device_path());
   }
-  timex query{};
-  check_system_call(clock_adjtime(phc.get_clock_id(), &query), "cannot read the PHC's frequency");
+  const double adjustment_ppb = read_frequency_ppb(phc.get_clock_id());
   std::array<Duration, 5> latencies{};
   for (Duration& latency : latencies) {
-    timex request{.modes = ADJ_FREQUENCY, .freq = query.freq};
+    timex request = make_frequency_request(adjustment_ppb);
     const OscillatorTime start_time = phc.read_device_time();
     clock_adjtime(phc.get_clock_id(), &request);
     latency = phc.read_device_time() - start_time;
@@ -34,9 +52,28 @@ PhcLimits measure_phc_limits(const Oscillator& phc, const RuntimeConfig& config)
       .max_adjustment_ppb = static_cast<double>(phc.get_max_adjustment_ppb()),
       .resolution_ppb = config.phc_resolution_ppb.value_or(phc.get_driver_traits().resolution_ppb),
       .adjustment_latency = latencies[latencies.size() / 2],
-      .lifetime = phc.get_driver_traits().link_change_clears_adjustment
-                      ? AdjustmentLifetime::kClearable
-                      : AdjustmentLifetime::kLasting};
+      .lifetime = config.phc_keeps_adjustment.value_or(phc.get_driver_traits().keeps_adjustment)
+                      ? AdjustmentLifetime::kLasting
+                      : AdjustmentLifetime::kClearable};
+}
+
+void clear_leftover_adjustment(const Oscillator& phc, const std::function<void()>& discard_time,
+                               const WarningCallback& report_warning) {
+  FileDescriptor device;
+  double adjustment_ppb = 0;
+  try {
+    device = open_file(phc.get_device_path(), O_RDWR);  // Even the query needs write access.
+    adjustment_ppb = read_frequency_ppb(make_dynamic_clock_id(device.get()));
+  } catch (const std::system_error& error) {
+    report_warning("phc_adjustment_unknown", error.what());
+  }
+  if (adjustment_ppb == 0) return;
+  discard_time();
+  set_frequency(make_dynamic_clock_id(device.get()), 0);
+  report_warning(
+      "oscillator_reset",
+      fmt::format("a frequency adjustment of {:.0f} ppb was left in the PHC, and is now cleared",
+                  adjustment_ppb));
 }
 
 NodeConfig add_steering_errors(NodeConfig config, const PhcLimits& limits) {
@@ -50,24 +87,57 @@ PhcOutput::PhcOutput(EventLoop& loop, PageWriter& page, const Settings& settings
                      ResultCallback report_result, WarningCallback report_warning)
     : clock_id_(settings.phc.get_clock_id()),
       page_(page),
-      steering_(*this, page.get_adjustment_log(), settings.oscillator, page.get_record(),
+      steering_(*this, page.get_adjustment_writer(), settings.oscillator, page.get_record(),
                 settings.limits),
       report_result_(std::move(report_result)),
       report_warning_(std::move(report_warning)),
       timer_(loop, [this] { update_steering(); }) {
-  if (settings.phc.get_driver_traits().link_change_clears_adjustment) {
-    watched_interface_name_ = settings.interface_name;
+  if (settings.limits.lifetime == AdjustmentLifetime::kClearable) {
+    watched_interface_names_ = settings.interface_names;
+  }
+  carrier_mask_ = read_carrier_mask();
+  if (!watched_interface_names_.empty() ||
+      !can_transmit({.frequency_bound_ppb = settings.limits.resolution_ppb})) {
+    report_warning_(
+        "phc_frequency_bound_wide",
+        "the driver may clear or coarsely round an adjustment, which keeps the transmit gate "
+        "closed; "
+        "if it does neither, set output.phc_keeps_adjustment and output.phc_resolution_ppb");
   }
   timer_.set_period(PhcSteering::kUpdateInterval);
 }
 
-void PhcOutput::update_steering() {
-  if (!watched_interface_name_.empty() && has_carrier(watched_interface_name_) != has_carrier_) {
-    has_carrier_ = !has_carrier_;
-    steering_.invalidate_adjustment();
+bool PhcOutput::is_locked(const ClockRecord& record, OscillatorTime now) const {
+  const PhcSegment segment = page_.get_page().adjustments.get_newest_segment();
+  const Duration elapsed = now - segment.raw_start;
+  const PhcSample sample{
+      segment.start + elapsed + round_to_duration(segment.adjustment_ppb * to_seconds(elapsed)),
+      segment};
+  return sample.compute_reading(record).bound_ns <= record.phase_budget_ns;
+}
+
+std::uint64_t PhcOutput::read_carrier_mask() const {
+  std::uint64_t mask = 0;
+  for (std::size_t index = 0; index < watched_interface_names_.size(); ++index) {
+    if (has_carrier(watched_interface_names_[index])) mask ^= std::uint64_t{1} << index % 64;
   }
+  return mask;
+}
+
+bool PhcOutput::may_have_lost_adjustment() const {
+  return !watched_interface_names_.empty() &&
+         (read_carrier_mask() != carrier_mask_ ||
+          read_monotonic_time() - update_time_.load() > PhcSteering::kMinLinkFlapDuration);
+}
+
+void PhcOutput::update_steering() {
+  const MonotonicTime now = read_monotonic_time();
+  const std::uint64_t carrier_mask = read_carrier_mask();
+  if (carrier_mask != carrier_mask_) steering_.invalidate_adjustment();
   const SteeringResult result = steering_.update(page_.get_record());
   report_result_(result);
+  carrier_mask_ = carrier_mask;
+  update_time_ = now;
   failure_count_ = result.error ? std::min(failure_count_, kReportedFailureCount) + 1 : 0;
   if (failure_count_ != kReportedFailureCount) return;
   report_warning_("phc_adjustment_failed",
@@ -90,16 +160,9 @@ bool PhcOutput::publish_record(const ClockRecord& record) {
 
 PhcTime PhcOutput::read_time() { return PhcTime{read_clock(clock_id_)}; }
 
-double PhcOutput::read_adjustment_ppb() {
-  timex query{};
-  check_system_call(clock_adjtime(clock_id_, &query), "cannot read the PHC's frequency");
-  return static_cast<double>(query.freq) * kFrequencyUnitPpb;
-}
+double PhcOutput::read_adjustment_ppb() { return read_frequency_ppb(clock_id_); }
 
-void PhcOutput::set_adjustment(double adjustment_ppb) {
-  timex request{.modes = ADJ_FREQUENCY, .freq = std::lrint(adjustment_ppb / kFrequencyUnitPpb)};
-  check_system_call(clock_adjtime(clock_id_, &request), "cannot set the PHC's frequency");
-}
+void PhcOutput::set_adjustment(double adjustment_ppb) { set_frequency(clock_id_, adjustment_ppb); }
 
 void PhcOutput::step_time(Duration step) {
   const timespec offset = to_timespec(step);

@@ -1,6 +1,7 @@
 // Runs the physical output stage on a Linux PHC.
 #pragma once
 
+#include <atomic>
 #include <ctime>
 #include <functional>
 
@@ -18,13 +19,18 @@ namespace synctree {
 /// Returns `config` with limits that also cover the errors of rebuilding raw time.
 [[nodiscard]] NodeConfig add_steering_errors(NodeConfig config, const PhcLimits& limits);
 
+/// Removes an adjustment that an earlier program left in `phc`, because the driver could otherwise
+/// remove it unnoticed. Calls `discard_time` first, and only if there is one.
+void clear_leftover_adjustment(const Oscillator& phc, const std::function<void()>& discard_time,
+                               const WarningCallback& report_warning);
+
 class PhcOutput final : private PhcDevice, public ClockPublisher {
  public:
   using ResultCallback = std::function<void(const SteeringResult&)>;
 
   struct Settings {
     const Oscillator& phc;  ///< Open for writing.
-    std::string interface_name;
+    std::vector<std::string> interface_names;
     OscillatorLimits oscillator;
     PhcLimits limits;
   };
@@ -34,21 +40,32 @@ class PhcOutput final : private PhcDevice, public ClockPublisher {
   ~PhcOutput() override;
 
   [[nodiscard]] bool publish_record(const ClockRecord& record) override;
+  /// Returns whether readers see `record` as locked at `now`, which follows the last adjustment.
+  [[nodiscard]] bool is_locked(const ClockRecord& record, OscillatorTime now) const;
+  /// Returns whether the driver may have cleared the adjustment since `update_steering`.
+  /// Thread-safe.
+  [[nodiscard]] bool may_have_lost_adjustment() const;
+  /// A timer also calls it.
+  void update_steering();
 
  private:
   PhcTime read_time() override;
   double read_adjustment_ppb() override;
   void set_adjustment(double adjustment_ppb) override;
   void step_time(Duration step) override;
-  void update_steering();
+  /// Bit i modulo 64 depends on the carrier of watched interface i.
+  [[nodiscard]] std::uint64_t read_carrier_mask() const;
 
   clockid_t clock_id_;
   PageWriter& page_;
   PhcSteering steering_;
   ResultCallback report_result_;
   WarningCallback report_warning_;
-  std::string watched_interface_name_;  ///< Empty unless a link change clears the adjustment.
-  bool has_carrier_ = true;
+  /// Empty unless a link change may clear the adjustment.
+  std::vector<std::string> watched_interface_names_;
+  // At the last update whose result the node has.
+  std::atomic<std::uint64_t> carrier_mask_;
+  std::atomic<MonotonicTime> update_time_ = read_monotonic_time();
   int failure_count_ = 0;  ///< Of consecutive updates.
   Timer timer_;
 };

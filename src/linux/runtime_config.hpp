@@ -64,6 +64,7 @@ struct RuntimeConfig {
   bool steer_phc = false;
   /// Limit on the driver's rounding of a frequency adjustment. The default is in `DriverTraits`.
   std::optional<double> phc_resolution_ppb;
+  std::optional<bool> phc_keeps_adjustment;  ///< Overrides `DriverTraits::keeps_adjustment`.
 
   /// Empty if every interface is used.
   [[nodiscard]] std::vector<std::string> list_interface_names() const {

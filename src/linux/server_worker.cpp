@@ -26,7 +26,8 @@ ServerWorker::ServerWorker(const RuntimeConfig& runtime_config, const NodeConfig
       port_(node_config.port, transport_, random_seed),
       server_(node_config.server, port_, random_seed) {}
 
-void ServerWorker::start_thread() {
+void ServerWorker::start_thread(std::function<bool()> is_oscillator_continuous) {
+  is_oscillator_continuous_ = std::move(is_oscillator_continuous);
   std::packaged_task<void(std::stop_token)> task(
       [this](const std::stop_token& stop_token) { run_thread(stop_token); });
   result_ = task.get_future();
@@ -36,6 +37,7 @@ void ServerWorker::start_thread() {
 void ServerWorker::run_thread(const std::stop_token& stop_token) {
   while (!stop_token.stop_requested()) {
     auto lock = lock_state();
+    accepts_timestamps_ = is_oscillator_continuous_();
     snapshots_.update_server(server_, snapshot_version_);
     port_.expire_peers(read_monotonic_time());
     transport_.poll_sockets();
@@ -96,6 +98,7 @@ void ServerWorker::append_standard_clients(std::vector<ClientContact>& contacts)
 }
 
 void ServerWorker::handle_packet(Instant now, const IncomingPacket& packet) {
+  if (packet.channel == Channel::kEvent && !accepts_timestamps_) return;
   // The loop rule requires that the snapshot in a reply was current after its request was sent.
   snapshots_.update_server(server_, snapshot_version_);
   Message message;
@@ -103,7 +106,7 @@ void ServerWorker::handle_packet(Instant now, const IncomingPacket& packet) {
 }
 
 void ServerWorker::handle_timestamp(TimestampToken token, OscillatorTime transmit_time) {
-  server_.handle_timestamp(token, transmit_time);
+  if (accepts_timestamps_) server_.handle_timestamp(token, transmit_time);
 }
 
 void ServerWorker::handle_timeout(Instant now) { server_.handle_timeout(now); }

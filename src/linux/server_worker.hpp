@@ -2,6 +2,7 @@
 #pragma once
 
 #include <atomic>
+#include <functional>
 #include <future>
 #include <mutex>
 #include <thread>
@@ -35,7 +36,9 @@ class ServerWorker final : private TransportHandler {
 
   /// Call before `start_thread`.
   void set_adjustment_log(const AdjustmentLog& log) { oscillator_.set_adjustment_log(log); }
-  void start_thread();
+  /// The thread uses timestamps only while `is_oscillator_continuous` returns true, because it can
+  /// run before the node has noticed a reset.
+  void start_thread(std::function<bool()> is_oscillator_continuous);
   void reconfigure(const NodeConfig& node_config);
   void attach_steering_program(const std::vector<sock_filter>& program);
   /// Also stops the thread, for good.
@@ -61,6 +64,8 @@ class ServerWorker final : private TransportHandler {
 
   const SnapshotChannel& snapshots_;
   std::uint64_t snapshot_version_ = 0;
+  std::function<bool()> is_oscillator_continuous_;
+  bool accepts_timestamps_ = true;
   PacketBuffers buffers_;
   Oscillator oscillator_;
   Transport transport_;

@@ -20,6 +20,11 @@ class NodeOutput : public PacketSink, public ClockPublisher {
   virtual void report_event(const NodeEvent& event) = 0;
   /// Keeps `record` for `NodeStartup` for as long as the clock page exists.
   virtual void store_checkpoint(const CheckpointRecord& /*record*/) {}
+  /// `record` is locked at `now`. Returns false if a steered PHC's deviation exceeds its budget.
+  [[nodiscard]] virtual bool is_output_locked(const ClockRecord& /*record*/,
+                                              OscillatorTime /*now*/) const {
+    return true;
+  }
   /// Reports each new snapshot, for servers on other threads.
   virtual void share_snapshot(const ServiceSnapshot& /*snapshot*/) {}
 };
@@ -70,6 +75,9 @@ class Node {
   void clear_evidence();
   /// Discards every calibration, because the time that they were measured against was wrong.
   void discard_calibrations();
+  /// As `reset_clock`, after the step that aligns a steered PHC for the first lock. The wait for a
+  /// majority does not start again.
+  void handle_phc_step(Instant now);
   /// Reports that the oscillator may have jumped by up to `max_jump_ns` in either direction.
   void handle_oscillator_jump(Instant now, double max_jump_ns);
   /// Cancels the grants that this node holds and gives, before an orderly exit.

@@ -1,4 +1,4 @@
-// What the daemon and the simulator do to a node whose oscillator was reset.
+// What the daemon and the simulator do to a node whose oscillator was reset or jumped.
 #pragma once
 
 #include "node/node.hpp"
@@ -12,7 +12,12 @@ class ResetRecovery {
     node.reset_clock(now);
     // A grandmaster's lease vouched for the oscillator as it was before the reset.
     node.set_reference_lease(now, {});
-    node.handle_oscillator_jump(now, 0);
+    cover_jump(node, now, 0);
+  }
+
+  /// Widens the node's bound by `max_jump_ns`, and tells its clients the same.
+  void cover_jump(Node& node, Instant now, double max_jump_ns) {
+    node.handle_oscillator_jump(now, max_jump_ns);
     timestamp_start_ = now.monotonic + kMaxTimestampLatency;
   }
 

@@ -24,6 +24,7 @@ using synctree::PageSample;
 synctree_result synctree_convert_timestamp(const synctree_reader* reader, int64_t oscillator_ns,
                                            synctree_timestamp* timestamp) {
   if (reader == nullptr || timestamp == nullptr) return SYNCTREE_ERROR_INVALID_ARGUMENT;
+  const synctree::BusErrorScope scope;
   PageSample sample;
   synctree_result result = reader->clock.read_sample(sample);
   if (result == SYNCTREE_OK) result = reader->clock.rewind_sample(Duration{oscillator_ns}, sample);
@@ -39,6 +40,7 @@ synctree_result synctree_convert_system_timestamp(const synctree_reader* reader,
       !synctree::Interval{0, synctree::kMaxSystemRateErrorPpb}.contains(max_rate_error_ppb)) {
     return SYNCTREE_ERROR_INVALID_ARGUMENT;
   }
+  const synctree::BusErrorScope scope;
   synctree::SystemClockBracket now;
   const synctree_result result = read_system_clock_bracket(reader->clock, now);
   if (result != SYNCTREE_OK) return result;
@@ -59,6 +61,7 @@ synctree_result synctree_convert_system_timestamp(const synctree_reader* reader,
 synctree_result synctree_compute_deadline(const synctree_reader* reader, int64_t time_ns,
                                           synctree_deadline* deadline) {
   if (reader == nullptr || deadline == nullptr) return SYNCTREE_ERROR_INVALID_ARGUMENT;
+  const synctree::BusErrorScope scope;
   // In this order, a preemption makes the deadline early, which a second call corrects.
   const Duration monotonic_time = synctree::read_posix_clock(CLOCK_MONOTONIC);
   PageSample sample;
@@ -89,6 +92,7 @@ synctree_result synctree_compute_time_to_budget(const synctree_reader* reader, i
   if (reader == nullptr || remaining_ns == nullptr || budget_ns < 0) {
     return SYNCTREE_ERROR_INVALID_ARGUMENT;
   }
+  const synctree::BusErrorScope scope;
   PageSample sample;
   const synctree_result result = reader->clock.read_sample(sample);
   if (result != SYNCTREE_OK) return result;

@@ -97,6 +97,7 @@ synctree_result synctree_read_monitor(synctree_monitor* monitor, synctree_status
   std::array<char, 16 * sizeof(inotify_event)> events{};
   while (read(monitor->watch_descriptor, events.data(), events.size()) > 0) {
   }
+  const synctree::BusErrorScope scope;
   synctree::PageSample sample;
   *status = {.read_result = monitor->reader->clock.read_sample(sample)};
   synctree::Duration timeout = synctree::kMonitorInterval;

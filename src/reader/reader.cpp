@@ -4,6 +4,8 @@
 #include <fcntl.h>
 #include <unistd.h>
 
+#include "reader/boot_check.hpp"
+
 namespace synctree {
 namespace {
 
@@ -19,13 +21,7 @@ synctree_result open_page(const char* path, PageMapping& page) {
     if (errno == EBADMSG) return SYNCTREE_ERROR_INVALID_PAGE;
     return errno == EPROTONOSUPPORT ? SYNCTREE_ERROR_UNSUPPORTED_VERSION : SYNCTREE_ERROR_SYSTEM;
   }
-  OscillatorIdentity current;
-  if (!read_boot_id(current) || !read_namespace_offsets(current)) return SYNCTREE_ERROR_SYSTEM;
-  if (current.boot_id != page->oscillator.boot_id) return SYNCTREE_ERROR_STALE_PAGE;
-  // A page of release 0.4.0 does not record the offsets.
-  const bool has_other_offsets = page->reset_detector.has_offset() &&
-                                 current.namespace_offsets != page->oscillator.namespace_offsets;
-  return has_other_offsets ? SYNCTREE_ERROR_TIME_NAMESPACE : SYNCTREE_OK;
+  return check_page_origin(path, *page);
 }
 
 synctree_result open_oscillator(const OscillatorIdentity& identity, clockid_t& clock_id,
@@ -53,6 +49,7 @@ synctree_result open_oscillator(const OscillatorIdentity& identity, clockid_t& c
                                                                    synctree_reading* reading,
                                                                    double& frequency_bound_ppb) {
   if (reader == nullptr || reading == nullptr) return SYNCTREE_ERROR_INVALID_ARGUMENT;
+  const BusErrorScope scope;
   PageSample sample;
   const synctree_result result = reader->clock.read_sample(sample);
   if (result != SYNCTREE_OK) return result;
@@ -76,6 +73,7 @@ synctree_reason compute_reason(const synctree_reader& reader, PageSample sample,
 synctree_result synctree_open(const char* page_path, synctree_reader** reader) {
   if (reader == nullptr) return SYNCTREE_ERROR_INVALID_ARGUMENT;
   *reader = nullptr;
+  const synctree::BusErrorScope scope;
   synctree::PageMapping page;
   clockid_t clock_id{};
   int descriptor = -1;
@@ -111,6 +109,7 @@ synctree_result synctree_read_with_reason(const synctree_reader* reader, synctre
   if (reader == nullptr || reading == nullptr || reason == nullptr) {
     return SYNCTREE_ERROR_INVALID_ARGUMENT;
   }
+  const synctree::BusErrorScope scope;
   synctree::PageSample sample;
   const synctree_result result = reader->clock.read_sample(sample);
   if (result != SYNCTREE_OK) return result;
@@ -127,6 +126,7 @@ synctree_result synctree_read_system_clock(const synctree_reader* reader,
       (clock != SYNCTREE_CLOCK_REALTIME && clock != SYNCTREE_CLOCK_TAI)) {
     return SYNCTREE_ERROR_INVALID_ARGUMENT;
   }
+  const synctree::BusErrorScope scope;
   synctree::SystemClockBracket sample;
   const synctree_result result = read_system_clock_bracket(reader->clock, sample);
   if (result == SYNCTREE_OK) *reading = sample.compute_reading(clock);
@@ -155,7 +155,8 @@ const char* synctree_describe_result(synctree_result result) {
     case SYNCTREE_ERROR_OSCILLATOR_ACCESS:
       return "the clock device that the page names cannot be read";
     case SYNCTREE_ERROR_STALE_PAGE:
-      return "the clock page is from an earlier boot or was replaced";
+      return "the clock page was replaced or damaged, or neither its boot id nor a running daemon "
+             "shows that it is of this boot";
     case SYNCTREE_ERROR_UNAVAILABLE:
       return "the daemon stopped during an update of the clock page";
     case SYNCTREE_ERROR_OSCILLATOR_RESET:

@@ -6,15 +6,16 @@
 #include <memory>
 
 #include "clock/page/page_mapping.hpp"
+#include "clock/page/step_detector.hpp"
 #include "clock/page/system_clock.hpp"
+#include "clock/page/truncation_guard.hpp"
 #include "core/leap_second.hpp"
-#include "reader/step_detector.hpp"
 
 struct synctree_reader {  // NOLINT(readability-identifier-naming): the C API names it.
   synctree::PageReader clock;
   synctree::PageMapping page;
   int device_descriptor = -1;
-  synctree::StepDetector step_detector{synctree::StepDetector::Reading{}};
+  synctree::StepDetector step_detector{synctree::StepDetector::Reading{}, *page};
 };
 
 namespace synctree {

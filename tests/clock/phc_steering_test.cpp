@@ -268,5 +268,34 @@ TEST_F(PhcSteeringTest, AdjustmentThatTheDriverClearedIsReportedAsAJump) {
   check_bound_covers_both_clocks();
 }
 
+TEST_F(PhcSteeringTest, JumpErrorStaysUntilTheRecordThatCoversItIsActive) {
+  reach_first_lock();
+  run_updates(16);
+  adjustment_ppb = 0;
+  steering->invalidate_adjustment();
+  ASSERT_GT(run_updates(1).max_jump_ns, 180);
+  ClockRecord covering_record = published;
+  covering_record.activation_time = OscillatorTime{raw_time + 15ms};
+  covering_record.base_time = published.compute_time(covering_record.activation_time);
+  EXPECT_EQ(steering->update(covering_record).max_jump_ns, 0);
+  check_bound_covers_both_clocks();
+  published = covering_record;
+  EXPECT_EQ(log.get_newest_segment().get_jump_error_ns(published), 0);
+}
+
+TEST_F(PhcSteeringTest, RestartKeepsOldTimestampsConvertible) {
+  reach_first_lock();
+  run_updates(32);
+  const PhcTime timestamp = read_time();
+  const OscillatorTime expected{raw_time};
+  published.rate_ppb += 500;
+  run_updates(8);
+  steering.emplace(*this, log, kLimits, published);
+  run_updates(12);
+  PhcSample sample = read_sample().value();
+  ASSERT_TRUE(log.rewind_sample(timestamp, sample));
+  EXPECT_LE(to_nanoseconds(abs(sample.compute_raw_time() - expected)), sample.pending_error_ns + 1);
+}
+
 }  // namespace
 }  // namespace synctree

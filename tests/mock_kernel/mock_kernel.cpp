@@ -1,5 +1,6 @@
 // A preloaded library that adds suspend, PHCs and a bond to the real kernel's clocks and sockets.
-// An interface whose name ends in the digit N has /dev/ptpN. bond0 has that of its active port.
+// An interface whose name ends in the digit N has /dev/ptpN. bond0 has that of its active port,
+// and lo has /dev/ptp0.
 #include <ctime>
 // <linux/errqueue.h> needs timespec from <ctime>.
 #include <linux/errqueue.h>
@@ -8,8 +9,10 @@
 #include <linux/ptp_clock.h>
 #include <linux/sockios.h>
 #include <net/if.h>
+#include <poll.h>
 #include <sys/ioctl.h>
 #include <sys/mman.h>
+#include <sys/timex.h>
 
 #include <atomic>
 #include <cstdarg>
@@ -27,24 +30,41 @@ namespace {
 struct MockState {
   std::atomic<Duration> suspended_time;
   std::atomic<int> active_phc_index;  ///< This PHC stamps all packets.
+  std::atomic<Duration> phc_offset;
+  std::atomic<std::int64_t> frequency;      ///< As in `timex`.
+  std::atomic<bool> has_lost_timestamping;  ///< SIOCGHWTSTAMP does not show it.
+  std::atomic<bool> blocks_main_thread;     ///< In its wait for events.
+  std::atomic<bool> is_main_thread_blocked;
 };
 
-const MockState& get_state() {
-  static const void* const kAddress =
-      ::mmap(nullptr, sizeof(MockState), PROT_READ, MAP_SHARED,
-             SYNCTREE_HOST(open)(std::getenv("MOCK_KERNEL_STATE"), O_RDONLY), 0);
-  return *static_cast<const MockState*>(kAddress);
+MockState& get_state() {
+  static void* const kAddress =
+      ::mmap(nullptr, sizeof(MockState), PROT_READ | PROT_WRITE, MAP_SHARED,
+             SYNCTREE_HOST(open)(std::getenv("MOCK_KERNEL_STATE"), O_RDWR), 0);
+  return *static_cast<MockState*>(kAddress);
 }
 
 std::map<clockid_t, int> phc_indices;
 std::map<int, hwtstamp_config> timestamp_configs;  // By PHC index.
 
+/// The CLOCK_REALTIME of this process's last adjustment. Until then, `frequency` has no effect.
+std::optional<Duration> adjustment_time;
+
+Duration compute_adjustment_gain(Duration realtime) {
+  constexpr double kScaledPpmPerPpb = 65.536;
+  const double elapsed_s = to_seconds(realtime - adjustment_time.value_or(realtime));
+  return round_to_duration(static_cast<double>(get_state().frequency) / kScaledPpmPerPpb *
+                           elapsed_s);
+}
+
 timespec to_phc_time(const timespec& realtime, int phc_index) {
-  return to_timespec(to_duration(realtime) + (phc_index + 1) * 400ms);
+  return to_timespec(to_duration(realtime) + (phc_index + 1) * 400ms +
+                     get_state().phc_offset.load() +
+                     compute_adjustment_gain(to_duration(realtime)));
 }
 
 int handle_interface_request(std::uint64_t command, const ifreq& request) {
-  const std::string_view name = request.ifr_name;
+  const std::string_view name = request.ifr_name == std::string_view("lo") ? "0" : request.ifr_name;
   const bool is_bond = name == "bond0";
   const int phc_index = is_bond ? get_state().active_phc_index.load() : name.back() - '0';
   if (command == SIOCETHTOOL) {
@@ -59,6 +79,7 @@ int handle_interface_request(std::uint64_t command, const ifreq& request) {
   if (command == SIOCSHWTSTAMP) {
     if (config.flags != flags) return lab::fail_with_errno(EOPNOTSUPP);
     timestamp_configs[phc_index] = config;
+    get_state().has_lost_timestamping = false;
   }
   config = timestamp_configs[phc_index];
   config.flags = flags;
@@ -81,6 +102,35 @@ SYNCTREE_INTERPOSE int clock_gettime(clockid_t clock_id, timespec* result) noexc
   return status;
 }
 
+SYNCTREE_INTERPOSE int clock_adjtime(clockid_t clock_id, timex* request) noexcept {
+  if (!phc_indices.contains(clock_id)) {
+    return request->modes == 0 ? SYNCTREE_HOST(clock_adjtime)(clock_id, request)
+                               : lab::fail_with_errno(EPERM);
+  }
+  MockState& state = get_state();
+  if (request->modes != 0) {
+    const Duration now = read_posix_clock(CLOCK_REALTIME);
+    const Duration change =
+        compute_adjustment_gain(now) + to_duration({request->time.tv_sec, request->time.tv_usec});
+    // The test may set the offset at the same time.
+    for (Duration offset{}; !state.phc_offset.compare_exchange_weak(offset, offset + change);) {
+    }
+    adjustment_time = now;
+  }
+  if ((request->modes & ADJ_FREQUENCY) != 0) state.frequency = request->freq;
+  request->freq = state.frequency;
+  return 0;
+}
+
+SYNCTREE_INTERPOSE int ppoll(pollfd* descriptors, nfds_t count, const timespec* timeout,
+                             const sigset_t* mask) {
+  while (get_state().blocks_main_thread && gettid() == getpid()) {
+    get_state().is_main_thread_blocked = true;
+    usleep(1000);
+  }
+  return SYNCTREE_HOST(ppoll)(descriptors, count, timeout, mask);
+}
+
 SYNCTREE_INTERPOSE int open(const char* path, int flags, ...) {
   va_list arguments;
   va_start(arguments, flags);
@@ -98,7 +148,10 @@ SYNCTREE_INTERPOSE int ioctl(int descriptor, unsigned long command, ...) noexcep
   va_start(arguments, command);
   void* const argument = va_arg(arguments, void*);
   va_end(arguments);
-  if (command == PTP_CLOCK_GETCAPS) return 0;
+  if (command == PTP_CLOCK_GETCAPS) {
+    static_cast<ptp_clock_caps*>(argument)->max_adj = 1'000'000;
+    return 0;
+  }
   if (command == SIOCETHTOOL || command == SIOCGHWTSTAMP || command == SIOCSHWTSTAMP) {
     return handle_interface_request(command, *static_cast<ifreq*>(argument));
   }
@@ -119,7 +172,9 @@ SYNCTREE_INTERPOSE int recvmmsg(int descriptor, mmsghdr* messages, unsigned capa
                                 timespec* timeout) {
   const int count = SYNCTREE_HOST(recvmmsg)(descriptor, messages, capacity, flags, timeout);
   const int phc_index = get_state().active_phc_index;
-  if (count < 0 || timestamp_configs[phc_index].tx_type != HWTSTAMP_TX_ON) return count;
+  if (count < 0 || get_state().has_lost_timestamping ||
+      timestamp_configs[phc_index].tx_type != HWTSTAMP_TX_ON)
+    return count;
   for (mmsghdr& message : std::span(messages, count)) {
     for (cmsghdr* control = CMSG_FIRSTHDR(&message.msg_hdr); control != nullptr;
          control = CMSG_NXTHDR(&message.msg_hdr, control)) {

@@ -44,6 +44,10 @@ class TestNetwork {
       return true;
     }
     void store_checkpoint(const CheckpointRecord& stored) override { checkpoint = stored; }
+    [[nodiscard]] bool is_output_locked(const ClockRecord& /*record*/,
+                                        OscillatorTime /*now*/) const override {
+      return is_phc_within_budget;
+    }
     void report_event(const NodeEvent& event) override { events.push_back(event); }
 
     [[nodiscard]] Instant read_clocks(Duration time) const {
@@ -75,6 +79,7 @@ class TestNetwork {
     Duration phase{};
     double frequency_ppb = 0;
     bool has_reference = false;
+    bool is_phc_within_budget = true;
     std::unique_ptr<Node> node;
     std::optional<ClockRecord> record;
     ClockRecord previous_record;  ///< In force until `record` activates.

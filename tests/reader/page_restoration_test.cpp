@@ -7,7 +7,7 @@ using PageRestoration = PageFixture;
 
 TEST_F(PageRestoration, AdjustmentLogKeepsItsAddressAndContentsThroughATruncation) {
   PageWriter writer = open_writer();
-  AdjustmentLog& log = writer.get_adjustment_log();
+  const AdjustmentWriter log = writer.get_adjustment_writer();
   log.begin_adjustment();
   log.commit_adjustment({.raw_start = OscillatorTime{5s}, .adjustment_ppb = 250});
   EXPECT_FALSE(writer.restore_file());
@@ -19,6 +19,20 @@ TEST_F(PageRestoration, AdjustmentLogKeepsItsAddressAndContentsThroughATruncatio
     ASSERT_TRUE(page);
     EXPECT_EQ(page->adjustments.get_newest_segment().raw_start, OscillatorTime{5s});
   }
+}
+
+TEST_F(PageRestoration, DamagedAdjustmentLogDoesNotReachTheWriter) {
+  oscillator_kind = OscillatorKind::kRealtime;
+  PageWriter writer = open_writer();
+  {
+    const WritablePageMapping page = map_writable_clock_page(page_path.c_str());
+    page->adjustments.begin_adjustment();
+    page->adjustments.commit_adjustment({.raw_start = OscillatorTime{5s}, .adjustment_ppb = 250});
+  }
+  EXPECT_EQ(writer.get_adjustment_writer().get_newest_segment().adjustment_ppb, 0);
+  EXPECT_FALSE(writer.check_oscillator().is_reset);
+  EXPECT_TRUE(writer.restore_file());
+  EXPECT_EQ(map_clock_page(page_path.c_str())->adjustments.get_newest_segment().adjustment_ppb, 0);
 }
 
 }  // namespace

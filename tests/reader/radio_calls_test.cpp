@@ -3,8 +3,8 @@
 
 #include <thread>
 
+#include "clock/page/step_detector.hpp"
 #include "clock/published_clock.hpp"
-#include "reader/step_detector.hpp"
 #include "tests/reader/page_fixture.hpp"
 
 namespace synctree {
@@ -127,6 +127,16 @@ TEST(StepDetector, ExcludesEveryTimestampThatMayPrecedeAStep) {
   EXPECT_EQ(detector.check_clock({1ns, 120s}), 120s);
   EXPECT_EQ(detector.check_clock({1ns - 1s, 130s}), 131s);  // A leap second repeats 130 s.
   EXPECT_EQ(detector.check_clock({1ns - 1s, 140s}), 131s);
+  EXPECT_EQ(detector.check_clock({1ns - 38s, 150s}), 187s);
+}
+
+TEST(StepDetector, ExcludesTheValuesThatAStepBeforeItsConstructionRepeats) {
+  ClockPage page{.realtime_offset = Duration{5s}, .checksum_generation_end = 1};
+  const StepDetector::Reading now{4s, 100s};
+  EXPECT_EQ(StepDetector(now, page).check_clock(now), 101s);
+  page.realtime_offset = now.offset;
+  page.realtime_continuous_since = 100'900ms;
+  EXPECT_EQ(StepDetector(now, page).check_clock(now), 100'900ms);
 }
 
 TEST_F(RadioCallsTest, DeadlineInvertsTheClockAcrossTheEndOfASlew) {
@@ -234,6 +244,12 @@ TEST_F(RadioCallsTest, MonitorOfAMissingPageSetsErrno) {
             SYNCTREE_ERROR_SYSTEM);
   EXPECT_EQ(errno, ENOENT);
   EXPECT_EQ(synctree_get_monitor_descriptor(monitor), -1);
+}
+
+TEST_F(RadioCallsTest, TimestampBeforeAFirstLockThatLeftTheRingIsRefused) {
+  const OscillatorTime time = read_oscillator();
+  for (std::size_t count = 0; count < kClockPageSlotCount; ++count) activate_record();
+  EXPECT_EQ(convert_timestamp(time), SYNCTREE_ERROR_OUT_OF_RANGE);
 }
 
 }  // namespace

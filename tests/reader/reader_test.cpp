@@ -83,7 +83,7 @@ TEST_F(ReaderTest, MissingPageSetsErrno) {
 
 TEST_F(ReaderTest, TruncatedPageIsRejectedAndReplaced) {
   create_locked_page();
-  for (const std::size_t size : {std::size_t{0}, std::size_t{10}, sizeof(ClockPage) - 1}) {
+  for (const std::size_t size : {std::size_t{0}, std::size_t{10}, kMinClockPageSize - 1}) {
     std::filesystem::resize_file(page_path, size);
     EXPECT_EQ(open_reader(), SYNCTREE_ERROR_INVALID_PAGE) << size;
     EXPECT_FALSE(open_writer().get_record().has_locked);
@@ -141,10 +141,10 @@ TEST_P(OscillatorResetTest, FailsReadsUntilTheNextEpochLocks) {
     lock_page(writer);
     lock_page(writer);  // After a backward jump, a reader uses the record before the newest.
     ASSERT_EQ(open_reader(), SYNCTREE_OK);
-    EXPECT_FALSE(writer.detect_oscillator_reset());
+    EXPECT_FALSE(writer.check_oscillator().is_reset);
     EXPECT_EQ(read_page(), SYNCTREE_ERROR_OSCILLATOR_RESET);
     writer_clock_offset = 0s;
-    EXPECT_TRUE(writer.detect_oscillator_reset());
+    EXPECT_TRUE(writer.check_oscillator().is_reset);
   }
   EXPECT_EQ(read_page(), SYNCTREE_ERROR_OSCILLATOR_RESET);
 
@@ -173,11 +173,11 @@ TEST_P(OscillatorResetTest, FailsReadsOfAFreeRunningNodesParentUntilTheNextEpoch
     }
   };
   publish_free_running_records(0);
-  EXPECT_FALSE(writer.detect_oscillator_reset());
+  EXPECT_FALSE(writer.check_oscillator().is_reset);
   ASSERT_EQ(open_reader(), SYNCTREE_OK);
   EXPECT_EQ(read_page(), SYNCTREE_ERROR_OSCILLATOR_RESET);
   writer_clock_offset = 0s;
-  EXPECT_TRUE(writer.detect_oscillator_reset());
+  EXPECT_TRUE(writer.check_oscillator().is_reset);
   EXPECT_EQ(read_page(), SYNCTREE_ERROR_OSCILLATOR_RESET);
   publish_free_running_records(writer.get_record().epoch + 1);
   EXPECT_EQ(read_page(), SYNCTREE_OK);
@@ -207,7 +207,7 @@ TEST_F(ReaderTest, WriterPausedBeforeAnUpdateDetectsNoReset) {
   ClockRecord late_record = make_locked_record();
   late_record.activation_time -= 10s;
   EXPECT_FALSE(writer.publish_record(late_record));
-  EXPECT_FALSE(writer.detect_oscillator_reset());
+  EXPECT_FALSE(writer.check_oscillator().is_reset);
 }
 
 TEST_F(ReaderTest, SecondWriterIsRefused) {
@@ -242,6 +242,35 @@ TEST_F(ReaderTest, FrequencyBoundIncludesTheSlew) {
   std::this_thread::sleep_for(2 * kActivationDelay);
   ASSERT_EQ(synctree_read_with_frequency_bound(reader, &reading, &bound_ppb), SYNCTREE_OK);
   EXPECT_NEAR(bound_ppb, 35, 1e-3);
+}
+
+TEST_F(ReaderTest, PartialTruncationGivesNoOtherReading) {
+  create_locked_page();
+  ASSERT_EQ(open_reader(), SYNCTREE_OK);
+  for (std::size_t size = kMinClockPageSize; size > 0; --size) {
+    std::filesystem::resize_file(page_path, size);
+    ASSERT_EQ(read_page(), SYNCTREE_ERROR_STALE_PAGE) << size;
+  }
+}
+
+TEST_F(ReaderTest, DamagedRecordFailsReadsAndIsNotContinued) {
+  create_locked_page();
+  ASSERT_EQ(open_reader(), SYNCTREE_OK);
+  const WritablePageMapping page = map_writable_clock_page(page_path.c_str());
+  const_cast<ClockRecord&>(page->records.get_newest_record()).base_time += 1ms;
+  EXPECT_EQ(read_page(), SYNCTREE_ERROR_STALE_PAGE);
+  EXPECT_FALSE(open_writer().get_record().has_locked);
+}
+
+TEST_F(ReaderTest, PageThatAnEarlierReleaseContinuedIsRead) {
+  create_locked_page();
+  const WritablePageMapping page = map_writable_clock_page(page_path.c_str());
+  ASSERT_TRUE(page->records.publish_record(make_locked_record(), [] { return OscillatorTime{}; }));
+  std::this_thread::sleep_for(2 * kActivationDelay);
+  ASSERT_EQ(open_reader(), SYNCTREE_OK);
+  EXPECT_EQ(read_page(), SYNCTREE_OK);
+  EXPECT_TRUE(open_writer().get_record().has_locked);
+  EXPECT_EQ(read_page(), SYNCTREE_OK);
 }
 
 }  // namespace

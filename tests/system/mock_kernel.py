@@ -1,16 +1,32 @@
 """Controls tests/mock_kernel, which adds suspend, PHCs and a bond to the real kernel."""
 
+import ctypes
+import mmap
 import struct
 from pathlib import Path
 
 from harness import BUILD_DIRECTORY
 
+HOST_STATE_FORMAT = "qi4x"
+
+
+class DriverState(ctypes.Structure):
+    _fields_ = [
+        ("phc_offset_ns", ctypes.c_int64),
+        ("frequency", ctypes.c_int64),
+        ("has_lost_timestamping", ctypes.c_bool),
+        ("blocks_main_thread", ctypes.c_bool),
+        ("is_main_thread_blocked", ctypes.c_bool),
+    ]
+
 
 class MockKernel:
     def __init__(self, directory: Path) -> None:
         self.state_path = directory / "mock-kernel-state"
-        self.state_path.touch()
-        self.set_state()
+        self.state_path.write_bytes(bytes(mmap.PAGESIZE))
+        with self.state_path.open("r+b") as file:
+            memory = mmap.mmap(file.fileno(), 0)
+        self.driver = DriverState.from_buffer(memory, struct.calcsize(HOST_STATE_FORMAT))
         library_path = BUILD_DIRECTORY / "test-bin/libmock_kernel.so"
         self.command_prefix = ["env", f"LD_PRELOAD={library_path}"]
         self.command_prefix += [f"MOCK_KERNEL_STATE={self.state_path}"]
@@ -18,4 +34,4 @@ class MockKernel:
     def set_state(self, suspended_ns: int = 0, active_phc_index: int = 0) -> None:
         # The file is mapped, so it must not be truncated.
         with self.state_path.open("r+b") as file:
-            file.write(struct.pack("qi4x", suspended_ns, active_phc_index))
+            file.write(struct.pack(HOST_STATE_FORMAT, suspended_ns, active_phc_index))

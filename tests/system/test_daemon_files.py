@@ -136,8 +136,8 @@ def test_state_file_is_not_written_after_another_process_took_its_lock(grandmast
     wait_until((radio.directory / "clock.state").exists, "the state is saved")
 
 
-def run_application(page_path, statements, expected_status):
-    script = f"import mmap, os, page_reader; path = {bytes(page_path)!r}\n"
+def run_application(page_path, statements, expected_status, setup=""):
+    script = f"import mmap, os, page_reader; path = {bytes(page_path)!r}\n{setup}\n"
     script += f"reader = page_reader.PageReader(path)\n{statements}"
     environment = os.environ | {"PYTHONPATH": os.path.dirname(__file__)}
     options = {"env": environment, "cwd": page_path.parent, "expected_status": expected_status}

@@ -6,8 +6,6 @@ from harness import format_toml
 from lab_commands import SCENARIO_DIRECTORY, read_report, read_trace, run_lab, simulate_scenario
 
 SCENARIO_PATH = SCENARIO_DIRECTORY / "nic-failover.toml"
-# The reset check tolerates 0.5 ms, plus 200 ppm of the 4 s for which a test stops a daemon.
-STOPPED_DAEMON_TOLERANCE_NS = 1.3e6
 
 
 def write_scenario(directory, **settings):
@@ -40,13 +38,10 @@ def test_failover_and_link_flaps_keep_the_promises(tmp_path, nic, steer_phc):
 def test_phc_reset_gives_no_wrong_time(tmp_path, mode, step_ns):
     nodes = ["relay-a", "radio-[0-2]"]
     events = [
-        {"at_s": 20, "action": "link_flap", "nodes": nodes, "step_ns": step_ns, "duration_s": 0}
+        {"at_s": 20, "action": "link_flap", "nodes": nodes, "step_ns": step_ns, "duration_s": 0},
+        {"at_s": 19, "action": "pause", "nodes": ["radio-1"], "duration_s": 4},
+        {"at_s": 19, "action": "crash", "nodes": ["radio-2"], "duration_s": 4},
     ]
-    if abs(step_ns) > STOPPED_DAEMON_TOLERANCE_NS:
-        events += [
-            {"at_s": 19, "action": "pause", "nodes": ["radio-1"], "duration_s": 4},
-            {"at_s": 19, "action": "crash", "nodes": ["radio-2"], "duration_s": 4},
-        ]
     path = write_scenario(tmp_path, duration_s=40, warmup_s=15, event=events)
     run_lab(mode, path, tmp_path, "--trace", "r*")
     assert_final_lock(tmp_path)

@@ -149,8 +149,8 @@ def test_markup_in_a_scenario_stays_text(browser, open_report):
 
 
 def test_page_explains_the_violation_of_a_relay(browser, open_report):
-    report = open_report("known-failures/own-ramp-ends-during-pause.toml")
-    assert report["max_any_node_error_ns"] > 100 * report["max_abs_error_ns"]
+    report = open_report("known-failures/small-own-ramp-ends-during-pause.toml")
+    assert report["max_any_node_error_ns"] > 40 * report["max_abs_error_ns"]
     assert get_texts(browser, ".metric strong")[0].endswith(" µs")
     assert get_texts(browser, ".metric small")[0] == "relay-0-b"
     finding, _, chain, *faults = get_texts(browser, "#node-context dd")
@@ -160,7 +160,7 @@ def test_page_explains_the_violation_of_a_relay(browser, open_report):
         "1: frequency_ramp relay-0-b, from 158.7 s to 218.7 s (recently undone)",
         "2: pause relay-0-b, from 213.9 s to 228.9 s (active)",
     ]
-    assert "100 µs" in get_texts(browser, "#node-chart text")
+    assert "10 µs" in get_texts(browser, "#node-chart text")
     assert "no violations" in get_texts(browser, "#excused-note")[0]
 
 
@@ -206,7 +206,7 @@ def test_page_names_the_relay_below_which_no_radio_locked(browser, open_report):
 
 
 def test_conformance_finds_the_one_bad_radio_among_many(browser, open_report):
-    step = {"at_s": 300, "action": "phase_step", "nodes": ["radio-0-0"], "step_ns": 50_000}
+    step = {"at_s": 300, "action": "frequency_step", "nodes": ["radio-0-0"], "step_ppb": 20_000}
     report = open_report("metro.toml", duration_s=350, radio_scale=4, event=[step])
     assert max(point["mtie_ns"] for point in report["stability"]) < 5000, "it is not sampled"
     error, filtered, packet_selected, mtie = get_rows(browser, "#conformance")

@@ -12,7 +12,7 @@ namespace synctree {
 
 bool read_boot_id(OscillatorIdentity& identity) {
   constexpr std::size_t kUuidLength = 36;
-  const int descriptor = open("/proc/sys/kernel/random/boot_id", O_RDONLY | O_CLOEXEC);
+  const int descriptor = open(kBootIdPath, O_RDONLY | O_CLOEXEC);
   if (descriptor < 0) return false;
   identity.boot_id = {};
   const ssize_t size = read(descriptor, identity.boot_id.data(), kUuidLength);

@@ -7,6 +7,8 @@
 
 namespace synctree {
 
+inline constexpr const char* kBootIdPath = "/proc/sys/kernel/random/boot_id";
+
 /// Sets `identity.boot_id` to the running kernel's. On failure, returns false and sets errno.
 [[nodiscard]] bool read_boot_id(OscillatorIdentity& identity);
 
@@ -35,6 +37,18 @@ namespace synctree {
 /// Returns CLOCK_REALTIME minus CLOCK_MONOTONIC, which is exact unless a timer tick interrupts.
 [[nodiscard]] inline Duration read_coarse_realtime_offset() {
   return read_posix_clock(CLOCK_REALTIME_COARSE) - read_posix_clock(CLOCK_MONOTONIC_COARSE);
+}
+
+/// Returns CLOCK_REALTIME minus CLOCK_MONOTONIC, which only a step changes.
+[[nodiscard]] inline Duration read_exact_realtime_offset() {
+  constexpr int kMaxAttemptCount = 8;
+  for (int attempt = 1;; ++attempt) {
+    const Duration tick_time = read_posix_clock(CLOCK_MONOTONIC_COARSE);
+    const Duration offset = read_posix_clock(CLOCK_REALTIME_COARSE) - tick_time;
+    if (read_posix_clock(CLOCK_MONOTONIC_COARSE) == tick_time || attempt == kMaxAttemptCount) {
+      return offset;
+    }
+  }
 }
 
 /// A wider measurement was preempted, and could hide a jump.

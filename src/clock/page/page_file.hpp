@@ -20,6 +20,12 @@ class PageFile {
   /// Returns whether the path leads to the mapped page, at its full size.
   [[nodiscard]] bool is_published() const;
 
+  /// Gives the mapped file of an earlier release the size of `ClockPage`.
+  void extend_file() const;
+  /// Limits the file's lock to the page's bytes. That tells a reader without the kernel's boot id
+  /// that a running daemon has found the page to be of this boot.
+  void confirm_boot() const;
+
   /// Atomically puts a new file with `contents` at the path, maps it, and retires the previous one.
   void publish_contents(const ClockPage& contents);
   /// Maps private memory with `contents` in place of a damaged file, and retires that file.

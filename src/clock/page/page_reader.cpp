@@ -3,6 +3,7 @@
 namespace synctree {
 
 synctree_result PageReader::rewind_sample(Duration device_time, PageSample& sample) const {
+  const bool has_checksums = page_.has_checksums() && sample.matches_checksums();
   const Duration now = sample.get_device_time();
   if (device_time > now || device_time < now - kMaxTimestampAge) return SYNCTREE_ERROR_OUT_OF_RANGE;
   sample.oscillator_time = OscillatorTime{device_time};
@@ -16,7 +17,13 @@ synctree_result PageReader::rewind_sample(Duration device_time, PageSample& samp
   }
   while (sample.oscillator_time < sample.record.activation_time && sample.generation > 0) {
     const std::optional<ClockRecord> previous = page_.records.read_record(sample.generation - 1);
-    if (!previous) break;  // The bound of the oldest record also grows backward.
+    if (!previous) {
+      if (has_checksums && sample.record.has_locked &&
+          sample.oscillator_time < page_.first_lock_time.load()) {
+        return SYNCTREE_ERROR_OUT_OF_RANGE;
+      }
+      break;  // The bound of the oldest record also grows backward.
+    }
     if (previous->epoch != sample.record.epoch ||
         previous->has_locked != sample.record.has_locked) {
       return SYNCTREE_ERROR_OUT_OF_RANGE;
@@ -24,7 +31,8 @@ synctree_result PageReader::rewind_sample(Duration device_time, PageSample& samp
     sample.record = *previous;
     --sample.generation;
   }
-  return is_erased() ? SYNCTREE_ERROR_STALE_PAGE : SYNCTREE_OK;
+  return is_erased() || (has_checksums && !sample.matches_checksums()) ? SYNCTREE_ERROR_STALE_PAGE
+                                                                       : SYNCTREE_OK;
 }
 
 void PageReader::measure_suspended_time(Duration realtime_offset) const {

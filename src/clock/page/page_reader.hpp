@@ -25,7 +25,11 @@ class PageReader {
   /// `read_device` returns a fresh reading of the oscillator, or zero. `sample` uses the last one.
   [[gnu::always_inline]] [[nodiscard]] synctree_result read_sample(auto&& read_device,
                                                                    PageSample& sample) const {
-    const ReadStatus status = read_checked_sample(sample, [&] {
+    const bool has_checksums = page_.has_checksums();
+    const std::optional<OffsetForecast> forecast =
+        has_checksums ? page_.forecasts.load_forecast() : OffsetForecast{};
+    if (!forecast) return SYNCTREE_ERROR_STALE_PAGE;
+    const ReadStatus status = read_checked_sample(*forecast, sample, [&] {
       if (page_.oscillator.kind != OscillatorKind::kSteeredPhc) {
         return page_.records.read_sample([&] { return OscillatorTime{read_device()}; }, sample);
       }
@@ -33,6 +37,9 @@ class PageReader {
                                        sample.phc.emplace());
     });
     if (is_erased() || status == ReadStatus::kRetired) return SYNCTREE_ERROR_STALE_PAGE;
+    if (has_checksums && status != ReadStatus::kUndecidedUpdate && !sample.matches_checksums()) {
+      return SYNCTREE_ERROR_STALE_PAGE;
+    }
     if (sample.get_device_time() == Duration{}) return SYNCTREE_ERROR_OSCILLATOR_ACCESS;
     if (status == ReadStatus::kOk) return SYNCTREE_OK;
     return status == ReadStatus::kOscillatorReset ? SYNCTREE_ERROR_OSCILLATOR_RESET
@@ -46,7 +53,8 @@ class PageReader {
   /// Call it after a read: the file may be zeroed or truncated at any instant.
   [[nodiscard]] bool is_erased() const {
     return std::bit_cast<std::uint64_t>(page_.magic) !=
-           std::bit_cast<std::uint64_t>(kClockPageMagic);
+               std::bit_cast<std::uint64_t>(kClockPageMagic) ||
+           !page_.records.has_possible_header();
   }
 
   /// Returns true only if the host has not been suspended since it booted.
@@ -59,9 +67,15 @@ class PageReader {
 
   /// Calls `read_unchecked`, which fills `sample`, and checks that the oscillator was not reset.
   /// The first two branches accept most reads at a fraction of the cost of the full measurement.
-  [[gnu::always_inline]] ReadStatus read_checked_sample(const ClockSample& sample,
+  [[gnu::always_inline]] ReadStatus read_checked_sample(const OffsetForecast& forecast,
+                                                        PageSample& sample,
                                                         auto&& read_unchecked) const {
     const ResetDetector& detector = page_.reset_detector;
+    const auto accepts_offset = [&](const HostOffset& offset) {
+      const OscillatorCheck check = check_reading(detector, forecast, offset, sample.record);
+      sample.jump_error_ns = check.max_jump_ns;
+      return !check.is_reset;
+    };
     ReadStatus status{};
     if (is_monotonic(page_.oscillator.kind)) {
       status = read_unchecked();
@@ -75,7 +89,7 @@ class PageReader {
       const Duration after = read_posix_clock(CLOCK_MONOTONIC_RAW);
       const Duration reading = sample.oscillator_time.time_since_epoch();
       if (after - before <= kMaxHostOffsetWidth && excludes_suspend() &&
-          detector.accepts_reading({reading - after, reading - before, after}, sample.record)) {
+          accepts_offset({reading - after, reading - before, after})) {
         return status;
       }
     }
@@ -85,7 +99,7 @@ class PageReader {
     });
     if (status != ReadStatus::kOk) return status;
     const bool is_reset = detector.has_offset()
-                              ? !detector.accepts_reading(offset, sample.record)
+                              ? !accepts_offset(offset)
                               : detect_legacy_reset(page_, sample.record, sample.oscillator_time);
     return is_reset ? ReadStatus::kOscillatorReset : status;
   }

@@ -6,8 +6,10 @@
 #include <cstring>
 #include <stdexcept>
 #include <system_error>
+#include <utility>
 
 #include "clock/page/oscillator_check.hpp"
+#include "clock/page/step_detector.hpp"
 #include "clock/page_sample.hpp"
 #include "clock/published_clock.hpp"
 
@@ -42,44 +44,81 @@ void copy_bytes(const Object& source, Object& target) {
   std::memcpy(static_cast<void*>(&target), &source, sizeof source);
 }
 
+/// For a new page, or one that a release up to 0.6.0 wrote last.
+void add_checksums(ClockPage& page) {
+  if (!page.reset_detector.has_offset()) page.adjustments.clear_spreads();
+  page.records.add_checksums();
+  page.adjustments.add_checksums();
+  page.forecasts.store_forecast({});
+  page.first_lock_time = OscillatorTime::min();
+  page.checksum_generation_end = page.records.get_generation() + 1;
+}
+
+bool is_intact(const ClockPage& page) {
+  const ClockRecord& record = page.records.get_newest_record();
+  return page.records.has_possible_header() &&
+         page.reset_detector.is_possible(record, read_posix_clock(CLOCK_MONOTONIC_RAW)) &&
+         (!page.has_checksums() ||
+          (record.checksum == record.compute_checksum(page.records.get_generation()) &&
+           page.adjustments.get_newest_segment().is_intact() && page.forecasts.load_forecast()));
+}
+
 }  // namespace
 
 PageWriter::PageWriter(const fs::path& path, OscillatorKind kind, std::string_view device_path,
-                       const std::function<OscillatorTime()>& read_clock)
-    : read_oscillator_([this, read_clock] {
-        const PhcTime time{read_clock().time_since_epoch()};
-        return page_->adjustments.get_newest_segment().compute_raw_time(time);
-      }),
-      file_(path),
-      page_(file_.get_page()) {
+                       const std::function<OscillatorTime()>& read_clock, JumpThresholds thresholds)
+    : read_clock_(read_clock), monitor_(thresholds, {}), file_(path), page_(file_.get_page()) {
   const OscillatorIdentity identity = make_identity(kind, device_path);
-  if (page_ == nullptr || page_->oscillator != identity || page_->records.is_retired()) {
-    ClockPage contents{.oscillator = identity};
-    std::ignore = contents.reset_detector.update_offset(measure_host_offset(kind, read_clock), {});
-    file_.publish_contents(contents);
+  if (page_ == nullptr || !continue_page(identity)) {
+    backup_ = std::make_unique<ClockPage>();
+    backup_->oscillator = identity;
+    add_checksums(*backup_);
+    backup_->reset_detector.update_offset(measure_host_offset(kind, read_clock), {}, false);
+    backup_->realtime_offset = read_exact_realtime_offset();
+    file_.publish_contents(*backup_);
     page_ = file_.get_page();
   }
-  page_->records.clear_pending_update();
-  if (!page_->reset_detector.has_offset()) page_->adjustments.clear_spreads();
-  copy_bytes(*page_, *backup_);
-  const bool is_legacy_reset = !page_->reset_detector.has_offset() &&
-                               detect_legacy_reset(*page_, get_record(), read_oscillator_());
-  if (is_legacy_reset || detect_oscillator_reset() ||
-      !page_->reset_detector.accepts_record(get_record())) {
+  monitor_ = {thresholds, backup_->forecasts.load_forecast().value_or(OffsetForecast{})};
+  const bool is_legacy_reset = !backup_->reset_detector.has_offset() &&
+                               detect_legacy_reset(*backup_, get_record(), read_oscillator());
+  const OscillatorCheck check = check_oscillator();
+  if (is_legacy_reset || check.is_reset || !backup_->reset_detector.accepts_record(get_record())) {
     start_next_epoch();
+  } else {
+    unreported_jump_ns_ = check.max_jump_ns;
   }
 }
 
+bool PageWriter::continue_page(const OscillatorIdentity& identity) {
+  copy_bytes(*page_, *backup_);
+  if (backup_->oscillator != identity || backup_->records.is_retired() || !is_intact(*backup_)) {
+    return false;
+  }
+  file_.extend_file();
+  const bool has_checksums = backup_->has_checksums();
+  for (ClockPage* page : {page_, backup_.get()}) {
+    page->records.clear_pending_update();
+    if (!has_checksums) add_checksums(*page);
+  }
+  file_.confirm_boot();
+  return true;
+}
+
 bool PageWriter::publish_record(const ClockRecord& record) {
-  if (repair_memory()) return false;  // The record may rest on an oscillator time from the damage.
+  repair_memory();
+  if (!monitor_.accepts_record(record)) return false;
   // Accurate to the activation delay if the commit succeeds, and it costs no oscillator read.
   const Duration monotonic_offset =
       record.activation_time.time_since_epoch() - read_posix_clock(CLOCK_MONOTONIC_COARSE);
   const ClockRecord previous = get_record();
   for (ClockPage* page : {page_, backup_.get()}) page->reset_detector.confirm_record(previous);
-  // Readers need the offset from the commit of the first lock on.
-  if (!previous.has_locked && record.has_locked) page_->monotonic_offset = monotonic_offset;
+  if (!previous.has_locked && record.has_locked) {
+    // Readers need both from the commit of the first lock on.
+    page_->monotonic_offset = backup_->monotonic_offset = monotonic_offset;
+    page_->first_lock_time = backup_->first_lock_time = record.activation_time;
+  }
   if (!commit_record(record)) return false;
+  monitor_.count_publication(record);
   if (record.has_locked) page_->monotonic_offset = backup_->monotonic_offset = monotonic_offset;
   if (needs_notification(previous, record)) file_.notify_monitors();
   return true;
@@ -89,30 +128,23 @@ ClockRecord PageWriter::get_record() const {
   return backup_->records.read_record(backup_->records.get_generation()).value_or(ClockRecord{});
 }
 
-bool PageWriter::commit_record(const ClockRecord& record) {
+OscillatorTime PageWriter::read_oscillator() const {
+  const PhcTime time{read_clock_().time_since_epoch()};
+  return backup_->adjustments.get_newest_segment().compute_raw_time(time);
+}
+
+bool PageWriter::commit_record(ClockRecord record) {
+  const std::uint64_t generation = backup_->records.get_generation() + 1;
+  record.checksum = record.compute_checksum(generation);
+  page_->checksum_generation_end = backup_->checksum_generation_end = generation + 1;
   OscillatorTime commit_time;
   std::ignore =
-      page_->records.publish_record(record, [&] { return commit_time = read_oscillator_(); });
+      page_->records.publish_record(record, [&] { return commit_time = read_oscillator(); });
   return backup_->records.publish_record(record, [&] { return commit_time; });
 }
 
-bool PageWriter::repair_memory() {
-  // Others write the log, so its copy counts only if the rest of the page is intact afterwards.
-  AdjustmentLog adjustments;
-  copy_bytes(page_->adjustments, adjustments);
-  std::atomic_thread_fence(std::memory_order_acquire);
-  const auto has_segment = [](const AdjustmentLog& log) {
-    return log.get_newest_segment().raw_start != OscillatorTime{};
-  };
-  const bool is_log_erased = has_segment(backup_->adjustments) && !has_segment(adjustments);
-  if (!is_log_erased && page_->magic == backup_->magic && page_->version == backup_->version &&
-      page_->oscillator == backup_->oscillator &&
-      has_equal_bytes(page_->records, backup_->records)) {
-    copy_bytes(adjustments, backup_->adjustments);
-    return false;
-  }
-  file_.detach_file(*backup_);
-  return true;
+void PageWriter::repair_memory() {
+  if (!has_equal_bytes(*page_, *backup_)) file_.detach_file(*backup_);
 }
 
 bool PageWriter::restore_file() {
@@ -125,18 +157,50 @@ bool PageWriter::restore_file() {
 void PageWriter::start_next_epoch() {
   ClockRecord record{.epoch = get_record().epoch + 1};
   do {
-    record.activation_time = read_oscillator_() + kActivationDelay;
+    record.activation_time = read_oscillator() + kActivationDelay;
     record.base_time = ReferenceTime{record.activation_time.time_since_epoch()};
   } while (!publish_record(record));
 }
 
-bool PageWriter::detect_oscillator_reset() {
+OscillatorCheck PageWriter::check_oscillator() {
+  OscillatorCheck check = update_offset(false);
+  check.max_jump_ns += std::exchange(unreported_jump_ns_, 0);
+  if (check.is_reset && backup_->oscillator.kind == OscillatorKind::kSteeredPhc) {
+    // Raw time follows a reset but not the step that undoes it, so it would leave its range.
+    const AdjustmentWriter log = get_adjustment_writer();
+    const PhcSegment previous = log.get_newest_segment();
+    log.begin_adjustment();
+    const OscillatorTime now = read_clock_();
+    log.commit_adjustment({.start = PhcTime{now.time_since_epoch()},
+                           .raw_start = now,
+                           .adjustment_ppb = previous.adjustment_ppb,
+                           .rejects_timestamps = true,
+                           .lifetime = previous.lifetime});
+    report_reset();
+  }
+  return check;
+}
+
+void PageWriter::report_reset() { update_offset(true); }
+
+OscillatorCheck PageWriter::update_offset(bool is_reset) {
   const Duration realtime_offset = read_coarse_realtime_offset();
-  const HostOffset offset = measure_host_offset(backup_->oscillator.kind, read_oscillator_);
-  const ClockRecord record = get_record();
-  std::ignore = page_->reset_detector.update_offset(offset, record);
-  page_->realtime_offset = backup_->realtime_offset = realtime_offset;
-  return backup_->reset_detector.update_offset(offset, record);
+  if (realtime_offset != backup_->realtime_offset.load()) {
+    const StepDetector::Reading now{realtime_offset};
+    page_->realtime_continuous_since = backup_->realtime_continuous_since =
+        StepDetector(now, *backup_).check_clock(now);
+  }
+  const HostOffset offset =
+      measure_host_offset(backup_->oscillator.kind, [this] { return read_oscillator(); });
+  const ClockRecord& record = backup_->records.get_newest_record();
+  const OscillatorCheck check =
+      monitor_.update_offset(offset, record, is_reset || backup_->reset_detector.is_jump(offset));
+  for (ClockPage* page : {page_, backup_.get()}) {
+    page->reset_detector.update_offset(offset, record, check.is_reset);
+    page->forecasts.store_forecast(monitor_.get_forecast());
+    page->realtime_offset = realtime_offset;
+  }
+  return check;
 }
 
 }  // namespace synctree

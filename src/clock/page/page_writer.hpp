@@ -6,43 +6,56 @@
 #include <memory>
 #include <string_view>
 
+#include "clock/oscillator_monitor.hpp"
 #include "clock/page/page_file.hpp"
 
 namespace synctree {
 
+/// Other processes can damage the file, so only the constructor takes any state from it.
 class PageWriter final : public ClockPublisher {
  public:
-  /// Continues the page at `path` if it is of this boot and oscillator, or else replaces it
-  /// atomically. Excludes every other writer of the page. `device_path` is empty unless the clock
-  /// is a PHC. `read_clock` reads the clock itself, with any adjustments. Throws
+  /// Continues the page at `path` if it is intact and of this boot and oscillator, or else replaces
+  /// it atomically. Excludes every other writer of the page. `device_path` is empty unless the
+  /// clock is a PHC. `read_clock` reads the clock itself, with any adjustments. Throws
   /// `std::runtime_error` on failure. The file outlives the writer.
   PageWriter(const std::filesystem::path& path, OscillatorKind kind, std::string_view device_path,
-             const std::function<OscillatorTime()>& read_clock);
+             const std::function<OscillatorTime()>& read_clock, JumpThresholds thresholds = {});
 
   [[nodiscard]] bool publish_record(const ClockRecord& record) override;
 
   /// Returns the newest committed record, which is free-running on a new page.
   [[nodiscard]] ClockRecord get_record() const;
 
-  /// Returns true if the oscillator was reset since the last call. The caller must then reset the
-  /// clock. Reads fail until it has locked again.
-  [[nodiscard]] bool detect_oscillator_reset();
+  /// Reports a reset or jump since the last call. After a reset, the caller must reset the clock,
+  /// and reads fail until it has locked again. After a jump, its next record must cover that.
+  [[nodiscard]] OscillatorCheck check_oscillator();
+  /// Has the effects of a detected reset, for a change that the caller is about to make.
+  void report_reset();
 
-  [[nodiscard]] AdjustmentLog& get_adjustment_log() { return page_->adjustments; }
-  [[nodiscard]] const ClockPage& get_page() const { return *page_; }
+  [[nodiscard]] AdjustmentWriter get_adjustment_writer() {
+    return {backup_->adjustments, &page_->adjustments};
+  }
+  /// Returns the private copy of the page.
+  [[nodiscard]] const ClockPage& get_page() const { return *backup_; }
 
-  /// If another process has overwritten or truncated the page, continues it in private memory and
-  /// returns true. Readers then fail until `restore_file`.
-  bool repair_memory();
   /// If the file is deleted, replaced or damaged, publishes the page in a new one and returns true.
   /// The clock continues without a step. Throws `std::runtime_error` on failure.
   bool restore_file();
 
  private:
-  [[nodiscard]] bool commit_record(const ClockRecord& record);
+  /// Returns false if the mapped page cannot be continued.
+  [[nodiscard]] bool continue_page(const OscillatorIdentity& identity);
+  /// If another process has overwritten or truncated the page, continues it in private memory.
+  /// Readers then fail until `restore_file`.
+  void repair_memory();
+  [[nodiscard]] OscillatorTime read_oscillator() const;
+  OscillatorCheck update_offset(bool is_reset);
+  [[nodiscard]] bool commit_record(ClockRecord record);
   void start_next_epoch();
 
-  std::function<OscillatorTime()> read_oscillator_;
+  std::function<OscillatorTime()> read_clock_;
+  OscillatorMonitor monitor_;
+  double unreported_jump_ns_ = 0;  ///< What the constructor found.
   PageFile file_;
   ClockPage* page_;
   /// What the page must contain. No other process can change it.

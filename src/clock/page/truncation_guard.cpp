@@ -29,15 +29,34 @@ bool map_zeros_over_guarded_page(const void* fault_address) {
   return false;
 }
 
+/// `operation` is SIG_BLOCK or SIG_UNBLOCK. Returns whether SIGBUS was blocked.
+bool change_bus_error_mask(int operation) {
+  sigset_t signals;
+  sigset_t previous_signals;
+  sigemptyset(&signals);
+  sigaddset(&signals, SIGBUS);
+  return pthread_sigmask(operation, &signals, &previous_signals) == 0 &&
+         sigismember(&previous_signals, SIGBUS) == 1;
+}
+
 void handle_bus_error(int signal_number, siginfo_t* info, void* context) {
   if (info->si_code == BUS_ADRERR && map_zeros_over_guarded_page(info->si_addr)) return;
-  if (previous_action.sa_handler == SIG_DFL || previous_action.sa_handler == SIG_IGN) {
-    sigaction(SIGBUS, &previous_action, nullptr);
+  const struct sigaction action = previous_action;
+  const bool is_fault = info->si_code > 0;
+  if (action.sa_handler == SIG_IGN && !is_fault) return;
+  if (action.sa_handler == SIG_DFL || action.sa_handler == SIG_IGN) {
+    sigaction(SIGBUS, &action, nullptr);
     raise(SIGBUS);
-  } else if ((previous_action.sa_flags & SA_SIGINFO) != 0) {
-    previous_action.sa_sigaction(signal_number, info, context);
+    return;
+  }
+  // This repeats what the kernel does for `action`. The return from this handler restores the mask.
+  if ((action.sa_flags & SA_RESETHAND) != 0) previous_action.sa_handler = SIG_DFL;
+  if ((action.sa_flags & SA_NODEFER) != 0) change_bus_error_mask(SIG_UNBLOCK);
+  pthread_sigmask(SIG_BLOCK, &action.sa_mask, nullptr);
+  if ((action.sa_flags & SA_SIGINFO) != 0) {
+    action.sa_sigaction(signal_number, info, context);
   } else {
-    previous_action.sa_handler(signal_number);
+    action.sa_handler(signal_number);
   }
 }
 
@@ -49,6 +68,12 @@ void install_handler() {
 }
 
 }  // namespace
+
+BusErrorScope::BusErrorScope() : was_blocked_(change_bus_error_mask(SIG_UNBLOCK)) {}
+
+BusErrorScope::~BusErrorScope() {
+  if (was_blocked_) change_bus_error_mask(SIG_BLOCK);
+}
 
 void guard_mapping(ClockPage* page) {
   static pthread_once_t once = PTHREAD_ONCE_INIT;

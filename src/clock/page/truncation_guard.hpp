@@ -10,4 +10,17 @@ namespace synctree {
 void guard_mapping(ClockPage* page);
 void unguard_mapping(ClockPage* page);
 
+/// Unblocks SIGBUS in its thread, because the kernel kills a process that faults with it blocked.
+/// Async-signal-safe.
+class BusErrorScope {
+ public:
+  BusErrorScope();
+  BusErrorScope(const BusErrorScope&) = delete;
+  BusErrorScope& operator=(const BusErrorScope&) = delete;
+  ~BusErrorScope();
+
+ private:
+  bool was_blocked_;
+};
+
 }  // namespace synctree

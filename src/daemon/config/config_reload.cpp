@@ -50,6 +50,8 @@ std::vector<Setting> list_restart_only_settings(const DaemonConfig& config) {
       {"output.chrony_socket", config.chrony_socket_path},
       {"output.steer_phc", runtime.steer_phc},
       {"output.phc_resolution_ppb", runtime.phc_resolution_ppb.value_or(-1)},
+      {"output.phc_keeps_adjustment",
+       runtime.phc_keeps_adjustment ? fmt::to_string(*runtime.phc_keeps_adjustment) : "by driver"},
       {"[metrics]", config.metrics_endpoint ? format_endpoint(*config.metrics_endpoint) : ""},
   };
 }

@@ -387,6 +387,8 @@ void read_output(const TomlTable& table, const std::filesystem::path& config_pat
   if (runtime.steer_phc && config.node.has_local_reference)
     table.throw_error("steer_phc", "cannot be combined with [reference]");
   runtime.phc_resolution_ppb = table.find_number("phc_resolution_ppb", {0, 10'000});
+  if (const auto value = table.find_value("phc_keeps_adjustment"))
+    runtime.phc_keeps_adjustment = value->to_boolean();
 }
 
 std::optional<Endpoint> read_metrics(const TomlTable& root) {

@@ -11,36 +11,33 @@ namespace synctree {
 class StepDetector {
  public:
   struct Reading {
-    Duration offset = read_offset();
+    Duration offset = read_exact_realtime_offset();
     Duration realtime = read_posix_clock(CLOCK_REALTIME);
   };
 
   explicit StepDetector(const Reading& now)
       : offset_(now.offset), continuous_since_(now.realtime) {}
 
-  /// Returns a time such that every later timestamp, up to `kMaxTimestampAge` old, was taken after
+  /// Also takes over the steps that the writer of `page` has seen, or has yet to see.
+  StepDetector(const Reading& now, const ClockPage& page)
+      : StepDetector({page.realtime_offset, now.realtime}) {
+    const Duration stored = page.has_checksums() ? page.realtime_continuous_since.load() : 0ns;
+    continuous_since_ = std::clamp(stored, check_clock(now), now.realtime + kMaxRepeatedRange);
+  }
+
+  /// Returns a time such that every later timestamp was taken after
   /// the last step and after the construction of this object.
   [[nodiscard]] Duration check_clock(const Reading& now) const {
     if (const Duration step = now.offset - offset_.load(); step != 0ns) {
-      // A larger backward step leaves earlier timestamps in the future until they are too old.
-      continuous_since_ = now.realtime + std::clamp(-step, 0ns, kMaxTimestampAge);
+      continuous_since_ = now.realtime + std::clamp(-step, 0ns, kMaxRepeatedRange);
       offset_ = now.offset;
     }
     return continuous_since_.load();
   }
 
  private:
-  /// Returns CLOCK_REALTIME minus CLOCK_MONOTONIC, which only a step changes.
-  static Duration read_offset() {
-    constexpr int kMaxAttemptCount = 8;
-    for (int attempt = 1;; ++attempt) {
-      const Duration tick_time = read_posix_clock(CLOCK_MONOTONIC_COARSE);
-      const Duration offset = read_posix_clock(CLOCK_REALTIME_COARSE) - tick_time;
-      if (read_posix_clock(CLOCK_MONOTONIC_COARSE) == tick_time || attempt == kMaxAttemptCount) {
-        return offset;
-      }
-    }
-  }
+  /// A backward step repeats values. No caller is expected to keep a timestamp for this long.
+  static constexpr Duration kMaxRepeatedRange = 1min;
 
   mutable std::atomic<Duration> offset_;
   mutable std::atomic<Duration> continuous_since_;

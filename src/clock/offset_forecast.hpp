@@ -1,0 +1,108 @@
+// The expected offset of the oscillator from the host clock. It is part of the clock page, and
+// shows jumps that are too small, or too old, for `ResetDetector`. It never narrows a bound.
+#pragma once
+
+#include <optional>
+
+#include "clock/reset_detector.hpp"
+
+namespace synctree {
+
+struct OscillatorCheck {
+  bool is_reset = false;
+  double max_jump_ns = 0;  ///< If positive, the bound must grow by this much.
+};
+
+/// The least deviations from the forecast that count as a jump, and as a reset.
+struct JumpThresholds {
+  std::uint16_t jump_us = 5;
+  std::uint16_t reset_us = 5;
+};
+
+/// A driver's reset moves a PHC that runs on TAI by seconds, and a free one only by its drift.
+/// A smaller jump of a steered PHC is the effect of a lost adjustment, and leaves the raw rate.
+/// Another program steers the PHC of a grandmaster, and its reference checks the phase.
+[[nodiscard]] constexpr JumpThresholds select_jump_thresholds(Role role, bool is_phc_steered) {
+  constexpr std::uint16_t kCoarseUs = ResetDetector::kThreshold / 1us;
+  if (role == Role::kGrandmaster) return {kCoarseUs, kCoarseUs};
+  return is_phc_steered ? JumpThresholds{.reset_us = kCoarseUs} : JumpThresholds{};
+}
+
+struct OffsetForecast {
+  /// How two uncompensated crystals of one host can diverge from their measured rate.
+  static constexpr OscillatorLimits kRateLimits{.max_drift_ppb_per_s = 40, .max_wander_ppb = 1000};
+
+  Duration host_time{};  ///< Of the measurement of `offset`. Zero if there is no forecast.
+  Duration offset{};
+  float offset_error_ns = 0;
+  float rate_ppb = 0;
+  float rate_error_ppb = 0;
+  JumpThresholds thresholds;
+
+  [[nodiscard]] Duration predict_offset(Duration time) const {
+    return offset + round_to_duration(rate_ppb * to_seconds(time - host_time));
+  }
+
+  /// `record` is in force. A deviation that no drift explains is a reset. Any other may be a jump
+  /// at every age, so it joins the bound unless that has grown by as much.
+  [[nodiscard]] OscillatorCheck check_offset(const HostOffset& measured,
+                                             const ClockRecord& record) const {
+    if (host_time == Duration{}) return {};
+    constexpr double kMaxCheckIntervalS = 1;  // Of a running daemon.
+    const double age_s = std::abs(to_seconds(measured.host_time - host_time));
+    const double deviation_ns =
+        to_nanoseconds(abs(measured.get_midpoint() - predict_offset(measured.host_time)));
+    const double error_ns = measured.get_radius_ns() + offset_error_ns +
+                            rate_error_ppb * std::min(age_s, kMaxCheckIntervalS);
+    const double excess_ns =
+        deviation_ns - error_ns - compute_growth_ns(record.get_limits(), age_s);
+    if (excess_ns <= thresholds.jump_us * 1e3) return {};
+    const double drift_ns = compute_growth_ns(kRateLimits, age_s) +
+                            (rate_error_ppb + record.slow_rate_ppb.get_width()) * age_s +
+                            compute_growth_ns(record.get_limits(), age_s);
+    if (excess_ns > thresholds.reset_us * 1e3 + drift_ns) return {.is_reset = true};
+    return {.max_jump_ns = deviation_ns + error_ns};
+  }
+
+  [[nodiscard]] std::uint64_t compute_checksum() const {
+    return compute_field_checksum(host_time, offset, offset_error_ns, rate_ppb, rate_error_ppb,
+                                  thresholds);
+  }
+};
+
+/// A reader's check of `record`. `forecast` was loaded before that record.
+[[nodiscard]] inline OscillatorCheck check_reading(const ResetDetector& detector,
+                                                   const OffsetForecast& forecast,
+                                                   const HostOffset& offset,
+                                                   const ClockRecord& record) {
+  if (!detector.accepts_reading(offset, record)) return {.is_reset = true};
+  return record.has_locked ? forecast.check_offset(offset, record) : OscillatorCheck{};
+}
+
+/// One writer, and any number of readers that do not wait for it.
+class ForecastBuffer {
+ public:
+  void store_forecast(const OffsetForecast& forecast) {
+    const std::uint64_t index = ~selector_.load(std::memory_order_relaxed) % 2;
+    std::atomic_thread_fence(std::memory_order_release);
+    slots_[index] = forecast;
+    selector_.store(2 * forecast.compute_checksum() + index, std::memory_order_release);
+  }
+
+  /// Empty if the buffer is damaged.
+  [[nodiscard]] std::optional<OffsetForecast> load_forecast() const {
+    while (true) {
+      const std::uint64_t selector = selector_.load(std::memory_order_acquire);
+      const OffsetForecast forecast = slots_[selector % 2];
+      if (selector == 2 * forecast.compute_checksum() + selector % 2) return forecast;
+      std::atomic_thread_fence(std::memory_order_acquire);
+      if (selector == selector_.load(std::memory_order_relaxed)) return std::nullopt;
+    }
+  }
+
+ private:
+  std::array<OffsetForecast, 2> slots_{};
+  std::atomic<std::uint64_t> selector_{0};  ///< Twice the current slot's checksum, plus its index.
+};
+
+}  // namespace synctree

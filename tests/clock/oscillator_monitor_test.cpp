@@ -1,0 +1,93 @@
+#include "clock/oscillator_monitor.hpp"
+
+#include <gtest/gtest.h>
+
+#include <random>
+
+namespace synctree {
+namespace {
+
+/// An oscillator that is 60 ppm from the host clock, and has been measured for 20 s.
+class OscillatorMonitorTest : public testing::Test {
+ protected:
+  void SetUp() override { expect_no_jump(20s); }
+
+  /// The reading falls at a random instant of a measurement that takes `width`.
+  HostOffset measure_offset(Duration delay, Duration width = 2us) {
+    host_time += delay;
+    offset_ns += rate_ppb * to_seconds(delay);
+    rate_ppb += drift_ppb_per_s * to_seconds(delay);
+    const Duration low = round_to_duration(offset_ns) - Duration{random_engine()} % width;
+    return {low, low + width, host_time};
+  }
+
+  OscillatorCheck run_check(Duration width = 2us) {
+    return monitor.update_offset(measure_offset(62'500us, width), record, false);
+  }
+
+  OscillatorCheck check_as_reader(Duration delay = 1ms) {
+    return monitor.get_forecast().check_offset(measure_offset(delay), record);
+  }
+
+  void expect_no_jump(Duration duration) {
+    for (const Duration end = host_time + duration; host_time < end;) {
+      const OscillatorCheck check = run_check(random_engine() % 16 == 0 ? 300us : 2us);
+      ASSERT_FALSE(check.is_reset);
+      ASSERT_EQ(check.max_jump_ns, 0);
+    }
+  }
+
+  std::minstd_rand random_engine;  // NOLINT(cert-msc32-c,cert-msc51-cpp): tests are repeatable.
+  Duration host_time = 100s;
+  double offset_ns = 0;
+  double rate_ppb = 60'000;
+  double drift_ppb_per_s = 0;
+  ClockRecord record{.has_locked = true};
+  OscillatorMonitor monitor{{}, {}};
+};
+
+TEST_F(OscillatorMonitorTest, DriftOfTwoCrystalsIsNoJump) {
+  for (const double drift : {40, -40}) {
+    drift_ppb_per_s = drift;
+    expect_no_jump(1h);
+  }
+}
+
+TEST_F(OscillatorMonitorTest, JumpUnderAStoppedDaemonFailsReadsOrIsCoveredAtEveryAge) {
+  offset_ns -= 1e6;
+  EXPECT_TRUE(check_as_reader(60s).is_reset);
+  for (int age_s = 60; age_s < 1000; ++age_s) {
+    const OscillatorCheck check = check_as_reader(1s);
+    const double rate_error_ns = double{monitor.get_forecast().rate_error_ppb} * age_s;
+    ASSERT_TRUE(check.is_reset || check.max_jump_ns >= 1e6 - rate_error_ns) << age_s;
+  }
+}
+
+TEST_F(OscillatorMonitorTest, ReadersCoverAPossibleJumpUntilARecordWithItIsInForce) {
+  measure_offset(30s);
+  offset_ns += 30'000;
+  EXPECT_GE(run_check().max_jump_ns, 20'000);
+  for (int publication_count = 0; publication_count < 2; ++publication_count) {
+    expect_no_jump(1s);
+    EXPECT_GE(check_as_reader().max_jump_ns, 20'000);
+    monitor.count_publication(record);
+  }
+  EXPECT_EQ(check_as_reader().max_jump_ns, 0);
+}
+
+TEST_F(OscillatorMonitorTest, PreemptedMeasurementDoesNotHideAReset) {
+  offset_ns += 100'000;
+  EXPECT_FALSE(run_check(10ms).is_reset);
+  EXPECT_TRUE(run_check().is_reset);
+  expect_no_jump(20s);
+}
+
+TEST_F(OscillatorMonitorTest, ChangedRateIsMeasuredAgain) {
+  rate_ppb += 300'000;
+  const OscillatorCheck check = run_check();
+  EXPECT_TRUE(check.is_reset || check.max_jump_ns >= 18'750);
+  expect_no_jump(20s);
+}
+
+}  // namespace
+}  // namespace synctree

@@ -1,0 +1,90 @@
+"""A driver changes the PHC, or its timestamping, without telling the daemon."""
+
+import signal
+import time
+
+import pytest
+
+from harness import SYNCTREED, wait_until
+from mock_kernel import MockKernel
+
+
+@pytest.fixture
+def kernel(network):
+    return MockKernel(network.directory)
+
+
+@pytest.fixture
+def relay(network, grandmaster):
+    return network.add_daemon("relay", "relay", [grandmaster.start()])
+
+
+def start_on_phc(kernel, daemon, **output):
+    daemon.config["network"].update(interface="lo", timestamping="hardware")
+    daemon.config["output"] = output
+    return daemon.start([*kernel.command_prefix, SYNCTREED])
+
+
+def test_leftover_adjustment_is_cleared_in_a_new_epoch(kernel, grandmaster, relay):
+    start_on_phc(kernel, relay).wait_for_status(state="locked")
+    relay.stop()
+    grandmaster.stop()
+    kernel.driver.frequency = 20 << 16
+    assert start_on_phc(kernel, relay).get_status()["state"] == "free-running"
+    assert kernel.driver.frequency == 0
+    grandmaster.start()
+    relay.wait_for_status(state="locked")
+
+
+@pytest.mark.parametrize("rate_hz", [16, 2])
+def test_timestamping_that_is_only_reported_as_on_is_enabled(kernel, relay, rate_hz):
+    relay.config["rate_hz"] = rate_hz
+    start_on_phc(kernel, relay).wait_for_status(state="locked")
+    kernel.driver.has_lost_timestamping = True
+    wait_until(lambda: not kernel.driver.has_lost_timestamping, "the daemon repeats its request")
+    relay.wait_for_events("timestamps_missing")
+    relay.wait_for_exchanges(2)
+
+
+def test_relay_serves_after_its_steered_phc_restarts_at_zero(network, kernel, relay):
+    radio = network.add_daemon("radio", "radio", [relay])
+    kernel.driver.phc_offset_ns = -time.time_ns()
+    start_on_phc(kernel, relay, steer_phc=True).wait_for_status(state="locked")
+    kernel.driver.phc_offset_ns = -time.time_ns()
+    relay.wait_for_events("oscillator_reset")
+    radio.start().wait_for_status(state="locked")
+    assert radio.get_counter("malformed_count") == 0
+
+
+def test_unknown_driver_names_the_settings_that_open_the_transmit_gate(kernel, relay):
+    (event,) = start_on_phc(kernel, relay, steer_phc=True).wait_for_events(
+        "phc_frequency_bound_wide"
+    )
+    settings = {"phc_keeps_adjustment": True, "phc_resolution_ppb": 1}
+    assert all(key in event["cause"] for key in settings)
+    relay.stop()
+    start_on_phc(kernel, relay, steer_phc=True, **settings).stop()
+    assert len(relay.read_events("phc_frequency_bound_wide")) == 1
+
+
+def test_workers_send_no_timestamp_of_a_reset_phc(network, kernel, relay):
+    relay.config["server"]["worker_count"] = 4
+    start_on_phc(kernel, relay)
+    radios = [network.add_daemon(f"radio{index}", "radio", [relay]).start() for index in range(8)]
+    for radio in radios:
+        radio.wait_for_status(state="locked")
+    kernel.driver.blocks_main_thread = True
+    wait_until(lambda: kernel.driver.is_main_thread_blocked, "only the workers run")
+    # The radios pause, so that no request is in progress at the instant of the reset.
+    for offset_ns, signal_number in [(0, signal.SIGSTOP), (10**8, signal.SIGCONT)]:
+        kernel.driver.phc_offset_ns = offset_ns
+        time.sleep(0.3)
+        for radio in radios:
+            radio.send_signal(signal_number)
+        time.sleep(0.3)
+    sources = [radio.query_json("sources")[0] for radio in radios]
+    kernel.driver.blocks_main_thread = False
+    assert not any(source["falseticker_reason"] for source in sources)
+    relay.wait_for_events("oscillator_reset")
+    for radio in radios:
+        radio.wait_for_exchanges(1)
