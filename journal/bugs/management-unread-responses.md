@@ -9,3 +9,5 @@
 - **Cost.** Connected clients then get an error and have to connect again, as after a restart.
 - **Rejected.** A separate socket for each response: a connected client accepts datagrams only from its peer. A limit for
   each peer: the kernel does not tell the sender which peer holds the datagrams.
+- **Failed attempt.** Unlinking the path before the new bind failed a request with `ENOENT` in one of six runs. The new
+  socket is now renamed over the old one.

@@ -76,8 +76,8 @@ void ManagementSocket::replace_full_socket() {
   if (!is_send_buffer_full(socket_)) return;
   try {
     const FileDescriptor previous = bind_socket();
-    shutdown(previous.get(), SHUT_RD);
-    while (answer_request(previous)) {
+    constexpr int kMaxQueuedRequestCount = 512;  // A connected client can add more without end.
+    for (int count = 0; count < kMaxQueuedRequestCount && answer_request(previous); ++count) {
     }
   } catch (const std::system_error& error) {
     log_failure(error);

@@ -22,8 +22,11 @@ SocketFile::SocketFile(EventLoop& loop, int type, std::string path, std::string_
 }
 
 FileDescriptor SocketFile::bind_socket() {
-  remove_file();
-  FileDescriptor socket = bind_unix_socket(type_, path_, failure_message_);
+  // A rename leaves no instant without a socket. A longer path could exceed an address's limit.
+  std::string bind_path = path_;
+  if (is_same_file(file_, path_)) bind_path.back() = path_.back() == '~' ? '#' : '~';
+  FileDescriptor socket = bind_unix_socket(type_, bind_path, failure_message_);
+  std::filesystem::rename(bind_path, path_);
   file_ = open_file(path_, O_PATH);
   return socket;
 }
