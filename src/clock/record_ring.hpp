@@ -68,6 +68,9 @@ class RecordRing {
     return pending_activation_.load() != OscillatorTime{} && get_generation() < kMaxGeneration;
   }
 
+  /// Sets the epoch of generation 0. Call it before the ring is visible.
+  void set_initial_epoch(std::uint32_t epoch) { slots_[0].epoch = epoch; }
+
   /// For the records of a writer that set no checksums.
   void add_checksums() {
     for (std::uint64_t age = 0; age < kSlotCount; ++age) {

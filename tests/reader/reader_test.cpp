@@ -129,6 +129,7 @@ TEST_F(ReaderTest, WriterOnAnotherOscillatorRetiresThePage) {
   EXPECT_EQ(read_page(), SYNCTREE_ERROR_STALE_PAGE);
   ASSERT_EQ(open_reader(), SYNCTREE_OK);
   EXPECT_EQ(read_page(), SYNCTREE_OK);
+  EXPECT_EQ(reading.epoch, 1);
 }
 
 class OscillatorResetTest : public ReaderTest, public testing::WithParamInterface<Duration> {};

@@ -70,7 +70,12 @@ PageWriter::PageWriter(const fs::path& path, OscillatorKind kind, std::string_vi
     : read_clock_(read_clock), monitor_(thresholds, {}), file_(path), page_(file_.get_page()) {
   const OscillatorIdentity identity = make_identity(kind, device_path);
   if (page_ == nullptr || !continue_page(identity)) {
+    // An application that reopens the page must not take the new time for that of the old epoch.
+    const bool has_predecessor =
+        backup_->oscillator.boot_id == identity.boot_id && is_intact(*backup_);
+    const std::uint32_t epoch = has_predecessor ? get_record().epoch + 1 : 0;
     backup_ = std::make_unique<ClockPage>();
+    backup_->records.set_initial_epoch(epoch);
     backup_->oscillator = identity;
     add_checksums(*backup_);
     backup_->reset_detector.update_offset(measure_host_offset(kind, read_clock), {}, false);
