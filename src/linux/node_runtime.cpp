@@ -66,8 +66,11 @@ class NodeRuntime::Implementation final : public NodeOutput, public TransportHan
                    *this),
         snapshots_(worker_count_ > 1 ? std::make_unique<SnapshotChannel>() : nullptr),
         node_(make_worker_config(node_config, 0),
-              {oscillator_.read_instant(), draw_random_seed(), page_writer_.get_record(),
-               saved_state, checkpoint_file_.load_record()},
+              {{page_writer_.read_oscillator(), read_monotonic_time()},
+               draw_random_seed(),
+               page_writer_.get_record(),
+               saved_state,
+               checkpoint_file_.load_record()},
               *this),
         timer_(loop, [this] { poll_sockets(); }) {
     for (std::uint32_t index = 1; index < worker_count_; ++index) {

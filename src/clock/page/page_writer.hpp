@@ -26,6 +26,8 @@ class PageWriter final : public ClockPublisher {
   /// Returns the newest committed record, which is free-running on a new page.
   [[nodiscard]] ClockRecord get_record() const;
 
+  /// Reads the clock, and removes its adjustments.
+  [[nodiscard]] OscillatorTime read_oscillator() const;
   /// Reports a reset or jump since the last call. After a reset, the caller must reset the clock,
   /// and reads fail until it has locked again. After a jump, its next record must cover that.
   [[nodiscard]] OscillatorCheck check_oscillator();
@@ -48,7 +50,6 @@ class PageWriter final : public ClockPublisher {
   /// If another process has overwritten or truncated the page, continues it in private memory.
   /// Readers then fail until `restore_file`.
   void repair_memory();
-  [[nodiscard]] OscillatorTime read_oscillator() const;
   OscillatorCheck update_offset(bool is_reset);
   [[nodiscard]] bool commit_record(ClockRecord record);
   void start_next_epoch();
