@@ -5,7 +5,7 @@ import statistics
 from collections import defaultdict
 
 from .budget import FIBRE_DELAY_PPM_PER_KELVIN, MAX_COOLING_KELVIN
-from .commissioning_state import make_link_key
+from .commissioning_state import make_address_key, make_link_key
 from .declarations import Declarations
 from .files import InputError
 from .inventory import Node, can_route_change, collect_descendants, iterate_links
@@ -189,12 +189,20 @@ class Commissioner:
                 limits = self.declarations.get_path_limits(node, parent)
                 if link.list_withdrawn_keys(limits) or link.measurement.get("floor_lowered"):
                     outdated_names.add(node.name)
-                if link.measurement.keys() >= {"asymmetry_ns", "max_asymmetry_ns"}:
-                    candidates.append((node, parent, link.measurement))
+                candidates.append((node, parent, link))
         outdated_names = collect_descendants(self.plan.inventory, outdated_names)
-        for node, parent, measurement in candidates:
-            if self.fleet[node.name].follows_reference and node.name not in outdated_names:
-                self.update_calibration(node, parent, measurement)
+        for node, parent, link in candidates:
+            if node.name in outdated_names:
+                continue
+            key = make_address_key(node, parent)
+            if not link.has_calibration:
+                if "max_asymmetry_change_ns" not in (link.limits or {}):
+                    self.state.outdated_calibrations.pop(key, None)
+            elif (
+                self.fleet[node.name].follows_reference
+                and key not in self.state.outdated_calibrations
+            ):
+                self.update_calibration(node, parent, link.measurement)
 
     def format_summary(self) -> str:
         total = format_count(sum(self.link_counts.values()), "surveyed link")

@@ -32,6 +32,10 @@ class CommissioningState:
     calibrated_round_trips_ns: dict[str, float] = field(default_factory=dict)
     # Surveys that are kept but not declared, with the premises of their node and their parent.
     suspended_links: dict[str, list[Table]] = field(default_factory=dict)
+    # The same premises of each declared survey that was made under looser limits than the plan's.
+    survey_premises: dict[str, list[Table]] = field(default_factory=dict)
+    # The addresses of each link on which the daemon may hold a calibration from a withdrawn limit.
+    outdated_calibrations: dict[str, bool] = field(default_factory=dict)
 
     # By address. The premises under which every other record holds.
     premises: dict[str, Table] = field(default_factory=dict)
@@ -47,6 +51,7 @@ class CommissioningState:
         self.surveyed_round_trips_ns.pop(key, None)
         self.lowest_round_trips_ns.pop(key, None)
         self.suspended_links.pop(key, None)
+        self.survey_premises.pop(key, None)
 
     def get_round_trip_ns(self, key: str) -> int | None:
         """Returns the survey to declare, if any."""
@@ -64,8 +69,12 @@ class CommissioningState:
         transaction.write_file(STATE_NAME, "{\n" + ",\n".join(members) + "\n}\n")
 
 
+def make_address_key(node: Node, parent: Node) -> str:
+    return f"{node.address} {parent.address}"
+
+
 def make_link_key(node: Node, parent: Node) -> str:
-    return f"{node.address} {parent.address} {node.link}"
+    return f"{make_address_key(node, parent)} {node.link}"
 
 
 def validate_state(state: CommissioningState) -> None:
@@ -75,7 +84,7 @@ def validate_state(state: CommissioningState) -> None:
     for asymmetry_ns, limit_ns in state.calibrations.values():
         numbers += [abs(asymmetry_ns), limit_ns]
     tables = list(state.premises.values())
-    for node_premises, parent_premises in state.suspended_links.values():
+    for node_premises, parent_premises in (state.suspended_links | state.survey_premises).values():
         tables += [node_premises, parent_premises]
     for table in tables:
         if not all(key in TEXT_PREMISE_KEYS or value >= 0 for key, value in table.items()):

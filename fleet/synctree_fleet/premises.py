@@ -4,10 +4,10 @@ import contextlib
 from collections import defaultdict
 
 from .classes import Table, read_classes
-from .commissioning_state import STATE_VERSION, make_link_key
+from .commissioning_state import STATE_VERSION, make_address_key, make_link_key
 from .declarations import DEFAULT_PATH_LIMITS, Declarations, list_withdrawn_keys
 from .files import InputError, read_text_file
-from .inventory import collect_descendants, iterate_links, parse_inventory
+from .inventory import can_route_change, collect_descendants, iterate_links, parse_inventory
 from .plan import CLASSES_NAME, INVENTORY_NAME, Plan
 from .text_format import format_count, format_names
 
@@ -89,11 +89,27 @@ def reconcile_records(plan: Plan) -> list[str]:
     state = plan.state
     if state.version < STATE_VERSION:
         migrate_records(plan)
-    if not state.surveyed_round_trips_ns:
+    calibrated_links = [
+        (node, parent)
+        for node, parent in iterate_links(plan.inventory)
+        if node.gnss_error_ns
+        and not can_route_change(node, parent)
+        and plan.classes.get_path_limits(node.link).keys()
+        >= {"floor_window_s", "max_asymmetry_change_ns"}
+    ]
+    if not state.surveyed_round_trips_ns and not calibrated_links:
         state.premises = {}
         return []
     premises = compute_premises(plan)
-    loosened_names = find_loosened_nodes(plan, premises) if state.calibrations else set()
+    loosened_names = (
+        find_loosened_nodes(plan, premises) if state.calibrations or calibrated_links else set()
+    )
+    state.outdated_calibrations = {
+        make_address_key(node, parent): True
+        for node, parent in calibrated_links
+        if node.name in loosened_names
+        or make_address_key(node, parent) in state.outdated_calibrations
+    }
     nodes = {
         make_link_key(node, parent): node
         for node, parent in iterate_links(plan.inventory)
@@ -101,12 +117,17 @@ def reconcile_records(plan: Plan) -> list[str]:
     }
     suspended_names, uncalibrated_names = defaultdict(list), []
     for key in state.surveyed_round_trips_ns:
-        node, old_premises = nodes.get(key), get_link_premises(state.premises, key)
-        changes = list_survey_changes(old_premises, get_link_premises(premises, key))
+        node, new_premises = nodes.get(key), get_link_premises(premises, key)
+        old_premises = state.survey_premises.pop(key, None) or get_link_premises(
+            state.premises, key
+        )
+        changes = list_survey_changes(old_premises, new_premises)
         if key not in state.suspended_links and (node is None or changes):
             state.suspended_links[key] = old_premises
             cause = ", ".join(sorted(changes)) if node else "address, parent or link class"
             suspended_names[cause].append(node.name if node else old_premises[0]["name"] or key)
+        elif key not in state.suspended_links and list_survey_changes(new_premises, old_premises):
+            state.survey_premises[key] = old_premises
         if key in state.calibrations and (node is None or node.name in loosened_names):
             state.remove_calibration(key)
             uncalibrated_names += [node.name] if node else []

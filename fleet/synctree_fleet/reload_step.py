@@ -6,7 +6,7 @@ import math
 from dataclasses import dataclass
 
 from .classes import Table
-from .commissioning_state import make_link_key
+from .commissioning_state import make_address_key, make_link_key
 from .declarations import DEFAULT_PATH_LIMITS, Declarations
 from .inventory import Node
 from .running_fleet import RunningLink, RunningNode
@@ -62,6 +62,8 @@ class StepSelector:
         return digest == compute_digest(self.declarations, self.node, self.path_limits)
 
     def needs_reload(self) -> bool:
+        if len(self.links) < len(self.parents):
+            return True
         if self.running.list_withdrawn_keys(self.node, self.declarations):
             return True
         for name, link in self.links.items():
@@ -116,6 +118,25 @@ class StepSelector:
                 self.path_limits[name] = surveyed_limits
                 self.deferral = f"the calibration of its link to {name} needs its receiver"
 
+    def list_outdated_calibrations(self) -> list[str]:
+        keys = self.declarations.state.outdated_calibrations
+        return [
+            name
+            for name, link in self.links.items()
+            if link.has_calibration and make_address_key(self.node, self.parents[name]) in keys
+        ]
+
+    def discard_calibration(self, name: str) -> None:
+        self.deferral = (
+            f"its calibration of the link to {name} may rest on a withdrawn limit; the next "
+            "commission must find it reloaded without max_asymmetry_change_ns"
+        )
+        if self.running.follows_reference:
+            self.path_limits[name] = self.path_limits[name].copy()
+            self.path_limits[name].pop("max_asymmetry_change_ns", None)
+        else:
+            self.deferral += ", which needs its receiver"
+
     def list_restarts(self) -> list[str]:
         links = self.links.items()
         return [name for name, link in links if restarts_link(link, self.path_limits[name])]
@@ -147,7 +168,7 @@ class StepSelector:
         """Returns None if the node runs with its planned declarations."""
         if self.running.precedes_reload:
             return None if self.was_applied() else ReloadStep(None, "no scrape since its reload")
-        if not self.needs_reload():
+        if not self.needs_reload() and not self.list_outdated_calibrations():
             return None
         withdraws_node_limit = bool(self.running.list_withdrawn_keys(self.node, self.declarations))
         is_withdrawal = withdraws_node_limit or any(
@@ -155,10 +176,13 @@ class StepSelector:
             or link.measurement.get("floor_lowered")
             for name, link in self.links.items()
         )
+        is_withdrawal |= bool(self.list_outdated_calibrations())
         if conflict := self.find_conflict():
             return ReloadStep(None, conflict, is_withdrawal)
         for name in self.parents:
             self.defer_unverified_limits(name, self.links.get(name))
+        for name in self.list_outdated_calibrations():
+            self.discard_calibration(name)
         # A node that does not export its limits may already have the omitted ones.
         if self.deferral and self.running.limits is None and not is_withdrawal:
             return ReloadStep(None, self.deferral)

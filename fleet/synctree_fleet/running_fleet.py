@@ -66,6 +66,10 @@ class RunningLink:
     def is_surveying(self) -> bool:
         return "window_s" in self.measurement and "surveyed_ns" not in self.measurement
 
+    @property
+    def has_calibration(self) -> bool:
+        return self.measurement.keys() >= {"asymmetry_ns", "max_asymmetry_ns"}
+
     def supports_round_trip(self, round_trip_ns: float) -> bool:
         """Returns whether the link has measured, and found nothing below `round_trip_ns`."""
         return not self.is_surveying and self.measurement.get("lowest_ns", -1) >= round_trip_ns

@@ -93,7 +93,7 @@ def test_survey_ends_with_a_premise_and_returns_if_the_change_is_undone(fleet, o
     fleet.run_plan(INVENTORY.replace(old, new), CLASSES.replace(old, new))
     assert fleet.read_limits("assisted")[0][0] is None
     fleet.run_plan(INVENTORY, CLASSES)
-    fleet.roll_out()
+    fleet.roll_out(expected_status=1)
     assert fleet.read_limits("assisted") == [DECLARED]
     assert fleet.applied_names == {"assisted"}  # Only its calibration is measured again.
 
@@ -102,6 +102,30 @@ def test_tighter_limit_keeps_the_records(fleet):
     fleet.roll_out()
     fleet.run_plan(INVENTORY, CLASSES.replace("max_wander_ppb = 2.5", "max_wander_ppb = 2"))
     assert read_config(fleet.directory, "assisted") == fleet.configs["assisted"]
+    fleet.run_plan(INVENTORY, CLASSES)
+    assert read_config(fleet.directory, "dual") == fleet.configs["dual"]
+    fleet.run_plan(INVENTORY, CLASSES.replace("max_wander_ppb = 2.5", "max_wander_ppb = 3"))
+    assert fleet.read_limits("dual") == [SURVEYING] * 2
+
+
+def test_node_that_lacks_a_planned_parent_is_pending(fleet):
+    fleet.roll_out()
+    del fleet.configs["dual"]["parent"][1]
+    fleet.roll_out(expected_status=1)
+    assert list_limits(fleet.configs["dual"]) == [DECLARED, SURVEYING]
+
+
+def test_link_calibrates_from_the_start_after_a_limit_above_it_is_withdrawn(fleet):
+    fleet.run_plan(INVENTORY, CLASSES.replace("max_error_ns = 40", "max_error_ns = 50"))
+    fleet.configs = {name: read_config(fleet.directory, name) for name in fleet.configs}
+    assert "without max_asymmetry_change_ns" in fleet.roll_out(expected_status=1)
+    assert "max_asymmetry_change_ns" not in fleet.configs["assisted"]["parent"][0]
+    assert get_asymmetry_limit_ns(read_config(fleet.directory, "assisted")) == 100
+    fleet.sources["assisted", "gm-a"] = SURVEYED_SOURCE
+    fleet.roll_out()
+    fleet.sources["assisted", "gm-a"] = CALIBRATED_SOURCE
+    fleet.roll_out()
+    assert get_asymmetry_limit_ns(fleet.configs["assisted"]) == 21
 
 
 def test_survey_of_a_node_that_still_has_software_timestamps_is_not_recorded(fleet):
