@@ -36,7 +36,8 @@ Result = dict[str, Any]
 @contextmanager
 def start_daemon(command_prefix: list[str], config: Path) -> Iterator[Process]:
     """Start synctreed with a new clock page, and wait until it is locked."""
-    config.with_suffix(".page").unlink(missing_ok=True)
+    for suffix in (".page", ".page.state.clients"):
+        config.with_suffix(suffix).unlink(missing_ok=True)
     log_path = config.with_suffix(".log")
     command = [*command_prefix, BIN_DIRECTORY / "synctreed", f"--config={config}"]
     with log_path.open("w") as log, start_process(command, stderr=log) as process:

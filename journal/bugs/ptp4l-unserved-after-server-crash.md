@@ -9,3 +9,6 @@
 - **Test:** `test_ptp4l_resumes_after_a_crash_of_the_server`.
 - **Cost:** one durable write for each second in which the standard clients change. A client that was admitted within
   about a second of the crash, or 1 ms for each client of the server, is not listed yet.
+- **Failed attempt:** the first version ignored synctree clients, so it kept cancelling one that had
+  replaced a standard client. `test_capacity_benchmark.py` caught that. Naming the client's clock with a wildcard port
+  made ptp4l ignore the CANCEL.

@@ -20,15 +20,15 @@ constexpr Duration kMinUpdateInterval = 1s;
 constexpr Duration kUpdateIntervalPerClient = 1ms;
 constexpr std::size_t kMaxFileSize = 64 << 20;
 
-/// Each line has the address, event port, clock identity, local address and interface of a client.
+/// Each line has the address, event port, local address and interface of a client.
 std::string format_clients(const std::vector<ClientContact>& clients) {
   std::string text;
   for (const ClientContact& client : clients) {
     // An interface index may change at a boot. No interface has the name "/".
     std::array<char, IF_NAMESIZE> name{'/'};
     if (client.interface_index != 0) ::if_indextoname(client.interface_index, name.data());
-    text += fmt::format("{} {} {:x} {} {}\n", format_address(client.address), client.event_port,
-                        client.clock_identity, format_address(client.local_address), name.data());
+    text += fmt::format("{} {} {} {}\n", format_address(client.address), client.event_port,
+                        format_address(client.local_address), name.data());
   }
   return text;
 }
@@ -42,8 +42,7 @@ std::vector<ClientContact> load_clients(const std::string& path) try {
     ClientContact& client = clients.emplace_back();
     std::string local_address_text;
     std::string name;
-    stream >> std::dec >> client.event_port >> std::hex >> client.clock_identity >>
-        local_address_text >> name;
+    stream >> client.event_port >> local_address_text >> name;
     const auto address = parse_address(address_text);
     const auto local_address = parse_address(local_address_text);
     if (!stream || !address || !local_address)
@@ -77,10 +76,11 @@ void LostGrantCanceller::update_clients() {
       status.server.active_client_count + status.server.standby_client_count;
   timer_.set_period(std::max(kMinUpdateInterval, kUpdateIntervalPerClient * client_count));
 
-  std::vector<ClientContact> clients = runtime_.list_standard_clients();
+  std::vector<ClientContact> clients = runtime_.list_contacts();
   std::ranges::sort(clients);
+  // Another client on the same port has replaced a lost one.
   const auto get_key = [](const ClientContact& client) {
-    return std::tie(client.address, client.event_port, client.clock_identity, client.local_address);
+    return std::tie(client.address, client.event_port, client.local_address);
   };
   std::erase_if(lost_clients_, [&](const ClientContact& client) {
     return now >= lost_grant_expiry_ ||
@@ -90,6 +90,7 @@ void LostGrantCanceller::update_clients() {
     runtime_.cancel_lost_grants(lost_clients_);
     next_cancel_time_ = now + std::exchange(cancel_interval_, 2 * cancel_interval_);
   }
+  std::erase_if(clients, [](const ClientContact& client) { return !client.is_standard; });
   clients.insert(clients.end(), lost_clients_.begin(), lost_clients_.end());
   save_clients(std::move(clients));
 }

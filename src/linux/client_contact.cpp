@@ -9,11 +9,10 @@ void append_contacts(const std::vector<ClientStatus>& clients,
                      const LocalAddressTable& local_addresses,
                      std::vector<ClientContact>& contacts) {
   for (const ClientStatus& client : clients) {
-    if (client.session) continue;
     const Endpoint& endpoint = client.endpoint;
-    contacts.push_back({endpoint.address, endpoint.event_port, client.identity.clock_identity,
+    contacts.push_back({endpoint.address, endpoint.event_port,
                         local_addresses.find_origin(endpoint).value_or(LocalAddress{}).address,
-                        endpoint.interface_index});
+                        endpoint.interface_index, !client.session});
   }
 }
 

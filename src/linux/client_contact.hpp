@@ -1,9 +1,8 @@
-// What a later process needs to reach a standard client.
+// What a later process needs to reach a client.
 #pragma once
 
 #include <vector>
 
-#include "core/data_sets.hpp"
 #include "core/packet.hpp"
 
 namespace synctree {
@@ -14,14 +13,14 @@ class LocalAddressTable;
 struct ClientContact {
   IpAddress address{};
   std::uint16_t event_port = 0;
-  ClockIdentity clock_identity = 0;
   IpAddress local_address{};  ///< Zero if the sockets have only one.
   std::uint32_t interface_index = 0;
+  bool is_standard = true;
 
   friend auto operator<=>(const ClientContact&, const ClientContact&) = default;
 };
 
-/// Appends the standard clients among `clients`, whose endpoints refer to `local_addresses`.
+/// Appends `clients`, whose endpoints refer to `local_addresses`.
 void append_contacts(const std::vector<ClientStatus>& clients,
                      const LocalAddressTable& local_addresses,
                      std::vector<ClientContact>& contacts);

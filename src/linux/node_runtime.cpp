@@ -128,11 +128,11 @@ class NodeRuntime::Implementation final : public NodeOutput, public TransportHan
     complete_call();
   }
 
-  [[nodiscard]] std::vector<ClientContact> list_standard_clients() {
+  [[nodiscard]] std::vector<ClientContact> list_contacts() {
     std::vector<ClientContact> contacts;
     append_contacts(node_.list_clients(oscillator_.read_instant()),
                     transport_.get_local_addresses(), contacts);
-    for (const auto& worker : workers_) worker->append_standard_clients(contacts);
+    for (const auto& worker : workers_) worker->append_client_contacts(contacts);
     return contacts;
   }
 
@@ -350,8 +350,8 @@ void NodeRuntime::cancel_lost_grants(const std::vector<ClientContact>& contacts)
   implementation_->cancel_lost_grants(node_config_.port, contacts);
 }
 
-std::vector<ClientContact> NodeRuntime::list_standard_clients() const {
-  return implementation_->list_standard_clients();
+std::vector<ClientContact> NodeRuntime::list_contacts() const {
+  return implementation_->list_contacts();
 }
 
 NodeStatus NodeRuntime::get_status() const { return implementation_->get_status(); }

@@ -46,7 +46,7 @@ class NodeRuntime {
   void cancel_grants();
   /// Sends CANCEL to the clients of an earlier process.
   void cancel_lost_grants(const std::vector<ClientContact>& contacts);
-  [[nodiscard]] std::vector<ClientContact> list_standard_clients() const;
+  [[nodiscard]] std::vector<ClientContact> list_contacts() const;
   [[nodiscard]] NodeStatus get_status() const;
   [[nodiscard]] std::vector<ClientStatus> list_clients() const;
   [[nodiscard]] RuntimeCounters get_counters() const;

@@ -91,7 +91,7 @@ std::vector<ClientStatus> ServerWorker::list_clients() const {
   return server_.list_clients(oscillator_.read_instant());
 }
 
-void ServerWorker::append_standard_clients(std::vector<ClientContact>& contacts) {
+void ServerWorker::append_client_contacts(std::vector<ClientContact>& contacts) {
   const auto lock = lock_state();
   append_contacts(server_.list_clients(oscillator_.read_instant()),
                   transport_.get_local_addresses(), contacts);

@@ -49,7 +49,7 @@ class ServerWorker final : private TransportHandler {
   void accumulate_counters(NodeStatus& status) const;
   void accumulate_counters(RuntimeCounters& counters) const;
   [[nodiscard]] std::vector<ClientStatus> list_clients() const;
-  void append_standard_clients(std::vector<ClientContact>& contacts);
+  void append_client_contacts(std::vector<ClientContact>& contacts);
 
  private:
   void run_thread(const std::stop_token& stop_token);
