@@ -12,6 +12,7 @@ if(builds_daemon)
   install(TARGETS synctreed synctreectl COMPONENT daemon)
   install(FILES synctreed.service synctree-gpsd.service synctree-ts2phc.service
     DESTINATION lib/systemd/system COMPONENT daemon)
+  install(FILES 80-synctree.preset DESTINATION lib/systemd/system-preset COMPONENT daemon)
   install(FILES 60-synctree.rules DESTINATION lib/udev/rules.d COMPONENT daemon)
   install(DIRECTORY prometheus samples DESTINATION ${data_directory} COMPONENT daemon)
   install(DIRECTORY ../docs/ TYPE DOC COMPONENT daemon)

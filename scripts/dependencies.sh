@@ -16,14 +16,19 @@ run_apt_get() {
   run_as_root env DEBIAN_FRONTEND=noninteractive apt-get -qq -o DPkg::Lock::Timeout=300 "$@"
 }
 
+# $1 is NAME:ARCHITECTURE, or NAME for a native package. dpkg-query matches NAME in any architecture.
+is_package_installed() {
+  local names=("$1")
+  [[ $1 == *:* ]] || names=("$1:$(dpkg --print-architecture)" "$1:all")
+  [[ $(dpkg-query -W -f ' ${db:Status-Status}' "${names[@]}" 2>/dev/null) == *' installed'* ]]
+}
+
 # Arguments: names of lists in packaging/dependencies/.
 install_dependencies() {
   local list package missing_packages=()
   for list in "$@"; do
     while read -r package; do
-      if [[ $(dpkg-query -W -f '${db:Status-Status}' "$package" 2>/dev/null) != installed* ]]; then
-        missing_packages+=("$package")
-      fi
+      is_package_installed "$package" || missing_packages+=("$package")
     done <"packaging/dependencies/$list.txt"
   done
   ((${#missing_packages[@]})) || return 0

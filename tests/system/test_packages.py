@@ -6,6 +6,7 @@ To test an upgrade from a release, set SYNCTREE_PREVIOUS_PACKAGES to the directo
 import os
 import platform
 import shutil
+import stat
 
 import pytest
 
@@ -33,7 +34,8 @@ def package_directory(tmp_path_factory):
     directory = tmp_path_factory.mktemp("build")
     clone = clone_working_tree(directory)
     environment = os.environ | {"CCACHE_BASEDIR": str(clone)}
-    run_command("nice", "-n", 19, clone / "run", "package", env=environment, timeout_s=3600)
+    command = ["nice", "-n", 19, clone / "run", "package"]
+    run_command(*command, env=environment, umask=0o027, timeout_s=3600)
     shutil.move(clone / "build/packages", directory)
     shutil.rmtree(clone)
     return directory / "packages"
@@ -65,6 +67,10 @@ def test_every_package_is_built(package_directory):
         "libsynctree0",
         "libsynctree-dev",
     }
+
+
+def test_every_user_can_read_the_packaged_files(root):
+    assert [path for path in root.glob("usr/**/*") if not path.stat().st_mode & stat.S_IROTH] == []
 
 
 def test_systemd_unit_is_valid_and_hardened(root):

@@ -195,7 +195,7 @@ void check_sa_file_mode(const std::string& path) {
   if (error || (mode & forbidden) == perms::none) return;
   throw InputError(
       fmt::format("{}: the key file must not be writable by its group or accessible to others (use "
-                  "mode 0640), got mode {:04o}",
+                  "mode 0640 and the daemon's group), got mode {:04o}",
                   path, fmt::underlying(mode)));
 }
 
