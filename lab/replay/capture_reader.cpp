@@ -131,29 +131,45 @@ LinkLayer get_link_layer(int link_type) {
                                pcap_datalink_val_to_description_or_dlt(link_type)));
 }
 
-std::vector<RecordedExchange> read_packets(const Capture& capture) {
-  const LinkLayer link_layer = get_link_layer(pcap_datalink(capture.get()));
-  LinkAssembler assembler;
+struct Frame {
+  Duration time;
+  std::vector<std::uint8_t> bytes;
+};
+
+std::vector<Frame> read_ptp_frames(const Capture& capture, LinkLayer link_layer) {
+  std::vector<Frame> frames;
   pcap_pkthdr* header = nullptr;
   const std::uint8_t* bytes = nullptr;
   for (std::size_t frame_number = 1;; ++frame_number) {
     const int status = pcap_next_ex(capture.get(), &header, &bytes);
-    if (status == PCAP_ERROR_BREAK) return assembler.pair_samples();
+    if (status == PCAP_ERROR_BREAK) return frames;
     if (status != 1) {
       throw InputError(fmt::format("frame {}: {}", frame_number, pcap_geterr(capture.get())));
     }
-    auto message = find_ptp_message({bytes, header->caplen}, link_layer);
-    if (!message) continue;
+    if (!find_ptp_message({bytes, header->caplen}, link_layer)) continue;
     if (header->ts.tv_sec < 0 || header->ts.tv_sec >= kMaxWireTime / 1s) {
       throw InputError(fmt::format("frame {}: the time must be 0 to {} s, got {}", frame_number,
                                    kMaxWireTime / 1s, header->ts.tv_sec));
     }
     // `tv_usec` holds nanoseconds at the precision that `open_capture` requests.
     const Duration time = header->ts.tv_sec * 1s + Duration{header->ts.tv_usec};
-    for (; !message->payload.empty(); message->skip_message()) {
-      assembler.add_message(*message, time);
+    frames.push_back({time, {bytes, bytes + header->caplen}});
+  }
+}
+
+std::vector<RecordedExchange> read_packets(const Capture& capture) {
+  const LinkLayer link_layer = get_link_layer(pcap_datalink(capture.get()));
+  std::vector<Frame> frames = read_ptp_frames(capture, link_layer);
+  // A capture of several interfaces holds each one's frames in batches.
+  std::ranges::stable_sort(frames, {}, &Frame::time);
+  LinkAssembler assembler;
+  for (const Frame& frame : frames) {
+    for (CapturedMessage message = find_ptp_message(frame.bytes, link_layer).value();
+         !message.payload.empty(); message.skip_message()) {
+      assembler.add_message(message, frame.time);
     }
   }
+  return assembler.pair_samples();
 }
 
 }  // namespace

@@ -76,9 +76,15 @@ std::vector<RecordedExchange> read_timestamp_csv(const std::string& path) {
   std::vector<RecordedExchange> exchanges;
   std::array<Column, kTimestampCount> columns;
   std::size_t field_count = 0;
+  bool is_tab_separated = false;
   read_text_lines(path, kMaxFileSize, [&](std::string_view line) {
-    const std::vector<std::string> fields = split_fields(line);
+    if (field_count == 0)
+      is_tab_separated = trim_whitespace(line).find('\t') != std::string_view::npos;
+    if (!is_tab_separated) line = trim_whitespace(line);
+    std::vector<std::string> fields = split_fields(line);
     if (std::ranges::all_of(fields, &std::string::empty)) return;
+    while (is_tab_separated && fields.size() > field_count && fields.back().empty())
+      fields.pop_back();
     if (field_count == 0) {
       field_count = fields.size();
       columns = {find_column(line, "t1"), find_column(line, "t2"), find_column(line, "t3"),

@@ -30,9 +30,30 @@ bool have_common_packet(const RecordedExchange& left, const RecordedExchange& ri
          left[kUpstream].local_time == right[kUpstream].local_time;
 }
 
-Duration compute_round_trip(const RecordedExchange& exchange) {
+/// Returns the parent's frequency relative to the client's, minus 1. It is the median over pairs of
+/// samples an eighth of the recording apart, so that queues and steps barely affect it.
+double estimate_frequency_offset(const std::vector<RecordedExchange>& exchanges) {
+  const std::size_t distance = exchanges.size() / 8;
+  std::vector<double> offsets;
+  for (std::size_t index = 0; index + distance < exchanges.size(); ++index) {
+    for (const Sample& first : exchanges[index]) {
+      const Sample& second = exchanges[index + distance][first.direction];
+      const Duration interval = std::max(second.local_time - first.local_time, 1ns);
+      offsets.push_back(to_seconds(second.remote_time - first.remote_time) / to_seconds(interval) -
+                        1);
+    }
+  }
+  // No oscillator is this far off, so a larger value comes from wrong timestamps.
+  constexpr double kMaxOffset = 2e-3;
+  const double offset = compute_quantile(std::move(offsets), 0.5);
+  return std::abs(offset) <= kMaxOffset ? offset : 0;
+}
+
+Duration compute_round_trip(const RecordedExchange& exchange, double frequency_offset) {
   const auto& [down, up] = exchange;
-  return (up.remote_time - down.remote_time) - (up.local_time - down.local_time);
+  const Duration turnaround = up.local_time - down.local_time;
+  return (up.remote_time - down.remote_time) - turnaround -
+         round_to_duration(to_nanoseconds(turnaround) * frequency_offset);
 }
 
 template <typename Time>
@@ -58,10 +79,11 @@ Recording load_recording(const std::string& path, const std::string& capture_fil
     throw InputError(fmt::format("{}: the file has {} complete exchanges; replay needs at least {}",
                                  path, exchanges.size(), kMinExchangeCount));
   }
+  const double frequency_offset = estimate_frequency_offset(exchanges);
   std::vector<Duration> periods;
   std::vector<Duration> round_trips;
   for (std::size_t index = 0; index < exchanges.size(); ++index) {
-    round_trips.push_back(compute_round_trip(exchanges[index]));
+    round_trips.push_back(compute_round_trip(exchanges[index], frequency_offset));
     if (index == 0) continue;
     periods.push_back(get_end_time(exchanges[index]) - get_end_time(exchanges[index - 1]));
   }

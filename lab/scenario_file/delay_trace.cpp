@@ -12,6 +12,7 @@ std::vector<double> load_delay_trace(const std::string& path) {
   constexpr Interval kRangeNs{-kMaxDelayNs, kMaxDelayNs};
   std::vector<double> delays_ns;
   read_text_lines(path, kMaxFileSize, [&](std::string_view line) {
+    line = trim_whitespace(line);
     double& delay_ns = delays_ns.emplace_back();
     const auto [end, error] = std::from_chars(line.begin(), line.end(), delay_ns);
     if (error != std::errc{} || end != line.end() || !kRangeNs.contains(delay_ns)) {

@@ -28,7 +28,7 @@ void read_text_lines(const std::string& path, std::size_t max_size,
     const std::string_view line = trim_whitespace(raw_line);
     if (line.empty() || line.starts_with('#')) continue;
     try {
-      handle_line(line);
+      handle_line(raw_line);
     } catch (const InputError& error) {
       throw InputError(fmt::format("{}:{}: {}", path, line_number, error.what()));
     }

@@ -10,7 +10,7 @@ namespace synctree::lab {
 /// Returns `text` without leading and trailing spaces, tabs and carriage returns.
 [[nodiscard]] std::string_view trim_whitespace(std::string_view text);
 
-/// Passes `handle_line` each trimmed line of the file at `path`, except blank lines and comments,
+/// Passes `handle_line` each line of the file at `path`, except blank lines and comments,
 /// which start with '#'. Adds the path and line number to an `InputError` that it throws.
 void read_text_lines(const std::string& path, std::size_t max_size,
                      const std::function<void(std::string_view)>& handle_line);

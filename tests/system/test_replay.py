@@ -112,6 +112,27 @@ def test_csv_forms_read_alike(tmp_path):
     assert replay_file(tmp_path / "other.csv") == replay_file(write_csv(tmp_path, exchanges))
 
 
+def test_tab_separates_an_empty_first_or_last_field(tmp_path):
+    exchanges = generate_exchanges(5)
+    exchanges[9][3] = ""
+    rows = [[index, *exchange] for index, exchange in enumerate(exchanges)]
+    path = write_csv(tmp_path, rows, ",t1,t2,t3,t4")
+    expected, text = replay_file(path), path.read_text()
+    for separator, line_end in (("\t", "\n"), ("\t", "\t\n"), (",", "\t\n")):
+        path.write_text(text.replace(",", separator).replace("\n", line_end))
+        assert replay_file(path) == expected
+
+
+@pytest.mark.parametrize("offset_ppm", [-90, 90])
+def test_median_round_trip_is_independent_of_the_frequency_offset(offset_ppm, tmp_path):
+    rows = []
+    for t1 in range(0, 100 * 10**9, 10**9):
+        t2, t3 = (round((t1 + delay_ns) * (1 + offset_ppm / 1e6)) for delay_ns in (600, 4e8))
+        rows.append([t1, t2, t3, t1 + 400_000_600])
+    report = replay_file(write_csv(tmp_path, rows))
+    assert report["median_round_trip_ns"] == pytest.approx(1200, abs=2)
+
+
 @pytest.mark.parametrize(
     "text, expected_error",
     [
@@ -217,6 +238,13 @@ def test_frame_before_segmentation_has_two_messages(
         frames += [sync, request, (time_ns, response + follow_up)]
     frames = [(time_ns, encode_frame(payload)) for time_ns, payload in frames]
     assert replay_file(write_capture(tmp_path, frames, link_type))["exchange_count"] == 32
+
+
+def test_frames_of_a_capture_may_have_any_order(tmp_path):
+    frames = list_frames(generate_exchanges(5), encode_vlan_ipv4)
+    expected = replay_file(write_capture(tmp_path, frames))
+    random.Random(1).shuffle(frames)
+    assert replay_file(write_capture(tmp_path, frames)) == expected
 
 
 def test_capture_of_two_links_needs_a_filter(tmp_path):
