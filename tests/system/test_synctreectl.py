@@ -234,7 +234,9 @@ def test_bad_argument_is_named(radio, arguments, expected_error):
 @pytest.mark.parametrize(
     "declaration, expected_status, expected_text",
     [
-        ({"max_asymmetry_ns": 6000, "floor_window_s": 60}, 2, "parent[0].max_asymmetry_ns (6000)"),
+        ({"max_asymmetry_ns": 6000, "min_round_trip_ns": 1e5}, 2, "[0].max_asymmetry_ns (6000)"),
+        ({"max_asymmetry_ns": 6000, "floor_window_s": 60}, 0, "[0].max_asymmetry_ns (6000)"),
+        ({"max_asymmetry_change_ns": 6000, "floor_window_s": 60}, 0, "is below 10000 ns"),
         ({"min_round_trip_ns": 100_000}, 2, "parent[0].min_round_trip_ns / 2 (50000)"),
         ({"min_round_trip_ns": 1000}, 0, "unless the round trip is below 10000 ns"),
     ],
@@ -248,3 +250,15 @@ def test_check_config_says_that_the_node_cannot_lock(
     error = radio.run_ctl("check-config", radio.config_path, expected_status=expected_status).stderr
     assert "cannot lock" in error and expected_text in error
     assert ("cannot_lock" in radio.get_status()["alarms"]) == (expected_status != 0)
+
+
+@pytest.mark.parametrize("role", ["grandmaster", "radio"])
+@pytest.mark.parametrize("max_wander_ppb, expected_status", [(500_000, 2), (100_000, 0)])
+def test_check_config_counts_the_growth_between_updates(
+    request, role, max_wander_ppb, expected_status
+):
+    daemon = request.getfixturevalue(role)
+    daemon.config |= {"phase_budget_ns": 5000, "oscillator": {"max_wander_ppb": max_wander_ppb}}
+    daemon.write_config()
+    result = daemon.run_ctl("check-config", daemon.config_path, expected_status=expected_status)
+    assert "oscillator.max_wander_ppb" in result.stderr

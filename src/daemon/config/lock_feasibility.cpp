@@ -2,8 +2,12 @@
 
 #include <fmt/format.h>
 
+#include "clock/published_clock.hpp"
+
 namespace synctree {
 namespace {
+
+constexpr Duration kMaxRecordAge = kActivationDelay + kPublicationInterval;
 
 /// A lower limit on the bound, with the declarations that add up to it.
 class LeastBound {
@@ -24,29 +28,59 @@ class LeastBound {
   double sum_ns_ = 0;
 };
 
-LeastBound compute_least_bound(const NodeConfig& node, std::size_t parent_index) {
+/// Adds the growth of the bound in `duration` at `rate_ppb`, which is the value of `key`.
+void add_growth(LeastBound& bound, const char* key, double rate_ppb, Duration duration) {
+  const double growth_ns = std::floor(rate_ppb * to_seconds(duration));
+  if (growth_ns > 0) bound.add_term(fmt::format("{} for {} ms", key, duration / 1ms), growth_ns);
+}
+
+/// Returns the least bound on a path of `round_trip_ns`, at `age` after an update.
+LeastBound compute_least_bound(const NodeConfig& node, std::size_t parent_index,
+                               double round_trip_ns, Duration age) {
   const ParentConfig& parent = node.parents[parent_index];
-  const PathLimits& path = parent.path;
   const std::string prefix = fmt::format("parent[{}].", parent_index);
   LeastBound bound;
   // No delay is negative, so half the round trip limits the asymmetry too.
-  if (path.max_asymmetry_change_ns &&
-      *path.max_asymmetry_change_ns < path.max_asymmetry_ns.value_or(HUGE_VAL)) {
-    bound.add_term(prefix + "max_asymmetry_change_ns", *path.max_asymmetry_change_ns);
-  } else if (path.min_round_trip_ns &&
-             (!path.max_asymmetry_ns || *path.min_round_trip_ns / 2 < *path.max_asymmetry_ns)) {
-    bound.add_term(prefix + "min_round_trip_ns / 2", *path.min_round_trip_ns / 2);
-  } else if (path.max_asymmetry_ns) {
-    bound.add_term(prefix + "max_asymmetry_ns", *path.max_asymmetry_ns);
-  }
+  using Term = std::pair<double, std::string>;
+  const auto [asymmetry_ns, name] = std::min(
+      {Term{parent.path.max_asymmetry_change_ns.value_or(HUGE_VAL), "max_asymmetry_change_ns"},
+       Term{parent.path.max_asymmetry_ns.value_or(HUGE_VAL), "max_asymmetry_ns"},
+       Term{round_trip_ns / 2, "min_round_trip_ns / 2"}});
+  if (asymmetry_ns > 0 && std::isfinite(asymmetry_ns)) bound.add_term(prefix + name, asymmetry_ns);
   if (const auto error_ns = parent.third_party.max_error_ns) {
     bound.add_term(prefix + "third_party.max_error_ns", *error_ns);
   }
   bound.add_term("network.max_timestamp_error_ns", node.max_timestamp_error_ns);
+  add_growth(bound, "oscillator.max_wander_ppb", node.oscillator.max_wander_ppb, age);
   return bound;
 }
 
-std::optional<std::string> check_reference(const DaemonConfig& config) {
+std::optional<std::string> check_parent(const NodeConfig& node, std::size_t index, Duration age) {
+  const double round_trip_ns = node.parents[index].path.min_round_trip_ns.value_or(0);
+  return compute_least_bound(node, index, round_trip_ns, age).describe_excess(node.phase_budget_ns);
+}
+
+/// Returns why a parent that passes `check_parent` may still give no steady lock.
+std::optional<std::string> find_parent_warning(const NodeConfig& node, std::size_t index) {
+  const PathLimits& path = node.parents[index].path;
+  if (!path.max_asymmetry_ns && !path.max_asymmetry_change_ns && path.min_round_trip_ns) {
+    return fmt::format(
+        "parent[{}].min_round_trip_ns has no effect without max_asymmetry_ns, so the node cannot "
+        "lock to this parent unless the round trip is below {} ns",
+        index, 2 * node.phase_budget_ns);
+  }
+  if (const auto cause = compute_least_bound(node, index, HUGE_VAL, kActivationDelay)
+                             .describe_excess(node.phase_budget_ns)) {
+    return fmt::format(
+        "the node cannot lock to parent[{}] unless the round trip is below {} ns: {}", index,
+        2 * node.phase_budget_ns, *cause);
+  }
+  if (const auto cause = check_parent(node, index, kMaxRecordAge))
+    return fmt::format("a lock to parent[{}] may end between updates: {}", index, *cause);
+  return std::nullopt;
+}
+
+std::optional<std::string> check_reference(const DaemonConfig& config, Duration age) {
   const double max_error_ns = config.node.max_reference_error_ns;
   if (config.reference.source == ReferenceSource::kKernel &&
       max_error_ns <= 2 * kKernelErrorStepNs) {
@@ -57,6 +91,9 @@ std::optional<std::string> check_reference(const DaemonConfig& config) {
   }
   LeastBound bound;
   bound.add_term("reference.max_error_ns", max_error_ns);
+  add_growth(bound, "oscillator.max_wander_ppb", config.node.oscillator.max_wander_ppb, age);
+  if (config.node.role == Role::kGrandmaster)
+    add_growth(bound, "reference.max_steering_ppb", config.node.max_steering_ppb, age);
   return bound.describe_excess(config.node.phase_budget_ns);
 }
 
@@ -66,25 +103,24 @@ LockFeasibility check_lock_feasibility(const DaemonConfig& config) {
   const NodeConfig& node = config.node;
   LockFeasibility result;
   if (node.role == Role::kGrandmaster) {
-    if (const auto cause = check_reference(config))
+    if (const auto cause = check_reference(config, kActivationDelay))
       result.error = "the node cannot lock: " + *cause;
+    if (const auto cause = check_reference(config, kMaxRecordAge))
+      result.warnings.push_back("the lock may end between updates: " + *cause);
     return result;
   }
   std::vector<std::string> causes;
   for (std::size_t index = 0; index < node.parents.size(); ++index) {
-    const PathLimits& path = node.parents[index].path;
-    if (const auto cause = compute_least_bound(node, index).describe_excess(node.phase_budget_ns)) {
+    if (const auto cause = check_parent(node, index, kActivationDelay)) {
       causes.push_back(*cause);
       result.warnings.push_back(
           fmt::format("the node cannot lock to parent[{}]: {}", index, *cause));
-    } else if (!path.max_asymmetry_ns && !path.max_asymmetry_change_ns && path.min_round_trip_ns) {
-      result.warnings.push_back(fmt::format(
-          "parent[{}].min_round_trip_ns has no effect without max_asymmetry_ns, so the node cannot "
-          "lock to this parent unless the round trip is below {} ns",
-          index, 2 * node.phase_budget_ns));
+    } else if (const auto warning = find_parent_warning(node, index)) {
+      result.warnings.push_back(*warning);
     }
   }
-  if (causes.size() < node.parents.size() || (node.has_local_reference && !check_reference(config)))
+  if (causes.size() < node.parents.size() ||
+      (node.has_local_reference && !check_reference(config, kActivationDelay)))
     return result;
   return {.error = fmt::format("the node cannot lock: {}", fmt::join(causes, "; "))};
 }
