@@ -17,18 +17,30 @@ groups:
         labels: { severity: critical }
         annotations: { summary: "The time error may exceed the phase budget" }
       - alert: SynctreeReferenceLost
-        expr: max by (job, instance) (synctree_info{role="grandmaster", reason="reference_lost"})
+        expr: >-
+          max by (job, instance) (synctree_info{role="grandmaster",
+          reason=~"reference_lost|grandmaster_holdover|impossible_date"})
         labels: { severity: critical }
         annotations: { summary: "A grandmaster has lost its reference" }
+      - alert: SynctreeReferenceLost
+        expr: synctree_local_reference_active == 0
+        for: 1m
+        labels: { severity: warning }
+        annotations: { summary: "A relay or radio cannot use its local reference" }
       - alert: SynctreeDisputed
-        expr: synctree_disputed == 1
+        expr: >-
+          synctree_disputed == 1
+          or max without (name, address, condition) (synctree_source_info{condition="disputed"})
         labels: { severity: critical }
         annotations: { summary: "Sources or the local oscillator contradict each other" }
+      # Clients inherit an unknown offset, so only the affected nodes nearest to a grandmaster fire.
       - alert: SynctreeUtcOffsetUnknown
         expr: >-
-          synctree_utc_offset_valid == 0 and synctree_state == 1 and synctree_steps_removed == 0
+          (synctree_steps_removed and synctree_utc_offset_valid == 0 and synctree_state == 1)
+          == on (job) group_left () min by (job)
+          (synctree_steps_removed and synctree_utc_offset_valid == 0 and synctree_state == 1)
         labels: { severity: warning }
-        annotations: { summary: "A grandmaster serves TAI but does not know UTC" }
+        annotations: { summary: "The node has TAI, but its sources give no UTC offset or disagree on it" }
       - alert: SynctreeSourceUnusable
         expr: max without (condition) (synctree_source_info{condition!~"usable|loop_rule"})
         for: 15m
@@ -63,10 +75,14 @@ groups:
         labels: { severity: warning }
         annotations: { summary: "Transmit timestamps are lost; see docs/nics.md" }
       - alert: SynctreeAlarm
-        expr: synctree_alarm{alarm!="floor_lowered"} == 1
+        expr: synctree_alarm{alarm!~"clients_preempted|floor_lowered"} == 1
         for: 2m
         labels: { severity: warning }
         annotations: { summary: "{{ $labels.alarm }} is raised; synctreectl status gives the cause" }
+      - alert: SynctreeClientsPreempted
+        expr: synctree_alarm{alarm="clients_preempted"} == 1
+        labels: { severity: warning }
+        annotations: { summary: "A full or overloaded server has cancelled grants" }
       - alert: SynctreeLogLinesDropped
         expr: increase(synctree_dropped_log_lines_total[10m]) > 0
         labels: { severity: warning }

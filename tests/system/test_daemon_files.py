@@ -133,7 +133,9 @@ def test_state_file_is_not_written_after_another_process_took_its_lock(grandmast
         os.rename(lock.name, lock_path)
         grandmaster.start()
         assert "in use" in radio.wait_for_events("state_file_not_saved")[0]["error"]
-    wait_until((radio.directory / "clock.state").exists, "the state is saved")
+        assert not (radio.directory / "clock.state").exists()
+    # A failed routine save is repeated after 1 minute.
+    wait_until((radio.directory / "clock.state").exists, "the state is saved", timeout_s=180)
 
 
 def run_application(page_path, statements, expected_status, setup=""):

@@ -3,44 +3,12 @@
 import json
 import re
 import sys
-import urllib.parse
 
 import pytest
 
-from harness import SOURCE_DIRECTORY, SYNCTREED, allocate_address, run_command, wait_until
+from harness import SOURCE_DIRECTORY, SYNCTREED, run_command, wait_until
 from monitoring import METRICS_PORT, enable_metrics, fetch_http
-
-RULES_PATH = SOURCE_DIRECTORY / "packaging/prometheus/synctree-alerts.yml"
-PROMETHEUS_PORT = 19090
-
-
-def start_prometheus(network, daemons):
-    """Returns a function that evaluates a query and returns the labels of each series."""
-    address = allocate_address()
-    targets = [f"{daemon.address}:{METRICS_PORT}" for daemon in daemons]
-    config = {
-        "global": {"scrape_interval": "1s", "evaluation_interval": "1s"},
-        "rule_files": [str(RULES_PATH)],
-        "scrape_configs": [{"job_name": "synctree", "static_configs": [{"targets": targets}]}],
-    }
-    (network.directory / "prometheus.yml").write_text(json.dumps(config))
-    network.start_process(
-        "prometheus",
-        "--config.file=prometheus.yml",
-        "--storage.tsdb.path=data",
-        f"--web.listen-address={address}:{PROMETHEUS_PORT}",
-        cwd=network.directory,
-    )
-
-    def query_series(expression):
-        path = "/api/v1/query?" + urllib.parse.urlencode({"query": expression})
-        try:
-            reply = json.loads(fetch_http(address, PROMETHEUS_PORT, path))
-        except ConnectionError:
-            return None
-        return [series["metric"] for series in reply["data"]["result"]]
-
-    return query_series
+from prometheus_server import RULES_PATH, start_prometheus
 
 
 def test_alert_fires_and_resolves_on_a_running_tree(network, grandmaster, radio):
@@ -60,7 +28,9 @@ def test_alert_fires_and_resolves_on_a_running_tree(network, grandmaster, radio)
     wait_until(lambda: query_series("ALERTS") == [], "every alert resolves")
     assert query_series("synctree_source_active == 1")[0]["name"] == parent_name
 
-    for metric_name in set(re.findall(r"synctree_\w+", RULES_PATH.read_text())):
+    metric_names = set(re.findall(r"synctree_\w+", RULES_PATH.read_text()))
+    # Only a node with a local reference exports this one; test_alerts.py has such a node.
+    for metric_name in metric_names - {"synctree_local_reference_active"}:
         assert query_series(metric_name), f"the rules use {metric_name}, which is not exported"
     text = fetch_http(radio.address, METRICS_PORT, "/metrics")
     run_command("promtool", "check", "metrics", input=text)
@@ -106,12 +76,13 @@ def test_each_rule_fires_on_its_condition_alone(tmp_path):
         },
         "TimestampsLost": {"synctree_matched_transmit_timestamps_total": "0+90x70"},
         "Alarm": {'synctree_alarm{alarm="duplicate_identity"}': "1+0x70"},
+        "ClientsPreempted": {'synctree_alarm{alarm="clients_preempted"}': "0+0x69 1"},
         "LogLinesDropped": {"synctree_dropped_log_lines_total": "0+1x70"},
         "FloorLowered": {"synctree_source_floor_lowered": "1+0x70"},
         "SurveyIncomplete": {"synctree_source_survey_progress_ratio": "0.5+0x70"},
         "AssuranceUnknown": {'synctree_assurance_info{assurance="unknown"}': "1+0x70"},
     }
-    assert list(faults) == re.findall(r"alert: Synctree(\w+)", RULES_PATH.read_text())
+    assert set(faults) == set(re.findall(r"alert: Synctree(\w+)", RULES_PATH.read_text()))
 
     def make_case(series, alert_names):
         samples = [
@@ -126,6 +97,8 @@ def test_each_rule_fires_on_its_condition_alone(tmp_path):
 
     cases = [make_case(healthy | fault, [name]) for name, fault in faults.items()]
     cases.append(make_case(healthy | {"synctree_granted_capacity_ratio": "1+0x70"}, ["NearlyFull"]))
+    radio = healthy | {"synctree_steps_removed": "2+0x70"}
+    cases.append(make_case(radio | faults["UtcOffsetUnknown"], ["UtcOffsetUnknown"]))
     suite = {"rule_files": [str(RULES_PATH)], "tests": [make_case(healthy, []), *cases]}
     (tmp_path / "suite.yml").write_text(json.dumps(suite))
     run_command("promtool", "test", "rules", tmp_path / "suite.yml")
