@@ -15,18 +15,13 @@ constexpr Duration kMaxStepDelay = 1h;
 std::optional<TimeProperties> UtcOffsetTracker::add_sample(const UtcSample& sample) {
   const Duration time = sample.utc_time;
   const UtcReport& report = sample.report;
-  // If the date has gone back, the offset may include later leap seconds.
-  if (find_next_leap_time(time + kMaxUtcReportAge) < state_.expiry)
-    state_ = {.offset_s = state_.offset_s, .is_known = false};
+  handle_date_change(time);
   if (state_.expiry == 0s) start_tracking(sample);
 
   is_observed_ = time < state_.expiry - kLeapStepMargin || (is_observed_ && sample.is_continuous);
   if (sample.realtime_offset && !is_observed_ && is_near_leap_time(time, kLeapStepMargin))
     return std::nullopt;
-  if (const int step_s = detect_step(sample); step_s != 0) {
-    state_.is_known |= step_s == state_.announced_leap_s;
-    apply_leap(step_s, true);
-  }
+  if (const int step_s = detect_step(sample); step_s != 0) apply_step(step_s, time);
   while (time >= state_.expiry && try_pass_expiry(sample)) {
   }
   const bool is_near_leap = is_near_leap_time(time, kMaxUtcReportAge);
@@ -47,6 +42,23 @@ std::optional<TimeProperties> UtcOffsetTracker::add_sample(const UtcSample& samp
                         .current_utc_offset_valid = report.utc_offset_s.has_value()};
 }
 
+void UtcOffsetTracker::handle_date_change(Duration utc_time) {
+  if (previous_ && abs(utc_time - previous_->utc_time) > kMaxStepDelay) {
+    const Snapshot present{state_, *previous_};
+    const bool is_known = is_offset_known(present.sample.utc_time);
+    if (snapshot_ && utc_time >= snapshot_->sample.utc_time &&
+        utc_time - snapshot_->sample.utc_time < abs(utc_time - present.sample.utc_time)) {
+      state_ = snapshot_->state;
+      previous_ = snapshot_->sample;
+      is_observed_ = false;
+    }
+    if (is_known) snapshot_ = present;
+  }
+  // If the date has gone back, the offset may include later leap seconds.
+  if (find_next_leap_time(utc_time + kMaxUtcReportAge) < state_.expiry)
+    state_ = {.offset_s = state_.offset_s, .is_known = false};
+}
+
 void UtcOffsetTracker::start_tracking(const UtcSample& sample) {
   const Duration start_time = sample.utc_time - kMaxUtcReportAge;
   const LeapTable table = read_leap_table(table_path_);
@@ -58,6 +70,7 @@ void UtcOffsetTracker::start_tracking(const UtcSample& sample) {
     is_listed |= offset_s == state_.offset_s;
   }
   state_.expiry = find_next_leap_time(start_time);
+  is_observed_ = sample.is_continuous && table.find_leap_s(state_.expiry).value_or(0) == 0;
   // On the next day, a report with a leap second may have the old offset or the new one.
   const Duration leap_time = find_next_leap_time(start_time - 24h);
   if (sample.report.leap_s != 0 && leap_time < state_.expiry && !table.find_leap_s(leap_time))
@@ -65,16 +78,27 @@ void UtcOffsetTracker::start_tracking(const UtcSample& sample) {
 }
 
 int UtcOffsetTracker::detect_step(const UtcSample& sample) const {
-  if (!previous_ || !previous_->realtime_offset || !sample.realtime_offset ||
-      sample.utc_time < state_.expiry - kMaxUtcReportAge ||
-      previous_->utc_time > state_.expiry + kMaxStepDelay) {
-    return 0;
-  }
+  if (!previous_ || !previous_->realtime_offset || !sample.realtime_offset) return 0;
   const Duration step = *previous_->realtime_offset - *sample.realtime_offset;
   const Duration tolerance =
       sample.utc_time - previous_->utc_time < kMaxStepDelay ? kStepTolerance : 0s;
   if (abs(abs(step) - 1s) > tolerance) return 0;
   return step > 0s ? 1 : -1;
+}
+
+void UtcOffsetTracker::apply_step(int step_s, Duration utc_time) {
+  const LeapTable table = read_leap_table(table_path_);
+  if (utc_time >= state_.expiry - kMaxUtcReportAge &&
+      previous_.value().utc_time <= state_.expiry + kMaxStepDelay) {
+    state_.is_known |= step_s == state_.announced_leap_s;
+    return apply_leap(step_s, table.find_leap_s(state_.expiry).value_or(step_s) == step_s);
+  }
+  // A step back undoes a false leap second. If that step was the wrong one, the next undoes it.
+  const bool is_listed = !table.entries.empty() && table.entries.back().second == state_.offset_s;
+  if (step_s != undone_leap_s_ && (step_s != -state_.last_leap_s || is_listed)) return;
+  undone_leap_s_ = state_.last_leap_s;
+  state_.last_leap_s += step_s;
+  state_.offset_s = static_cast<std::int16_t>(state_.offset_s + step_s);
 }
 
 bool UtcOffsetTracker::try_pass_expiry(const UtcSample& sample) {
@@ -98,6 +122,7 @@ void UtcOffsetTracker::apply_leap(int leap_s, bool is_confirmed) {
   state_.offset_s = static_cast<std::int16_t>(state_.offset_s + leap_s);
   state_.last_leap_s = state_.stale_leap_s = leap_s;
   state_.is_last_leap_confirmed = is_confirmed;
+  undone_leap_s_ = 0;
 }
 
 void UtcOffsetTracker::apply_reported_offset(const UtcSample& sample) {
@@ -108,7 +133,7 @@ void UtcOffsetTracker::apply_reported_offset(const UtcSample& sample) {
     const bool precedes_last_leap = *report.utc_offset_s + state_.last_leap_s == state_.offset_s;
     if (precedes_last_leap && (state_.is_last_leap_confirmed || report.leap_s != 0)) return;
     state_.offset_s = *report.utc_offset_s;
-    state_.last_leap_s = 0;
+    state_.last_leap_s = undone_leap_s_ = 0;
   }
   if (is_known) return;
   state_.is_known = true;

@@ -45,9 +45,17 @@ class UtcOffsetTracker {
   [[nodiscard]] const UtcState& get_state() const { return state_; }
 
  private:
+  struct Snapshot {
+    UtcState state;
+    UtcSample sample;
+  };
+
+  /// Restores `snapshot_` if `utc_time` returns to its date, so that a wrong date leaves no trace.
+  void handle_date_change(Duration utc_time);
   void start_tracking(const UtcSample& sample);
   /// Returns the leap second that UTC has stepped by since the last sample, or 0.
   [[nodiscard]] int detect_step(const UtcSample& sample) const;
+  void apply_step(int step_s, Duration utc_time);
   /// Moves `state_` past its expiry, if the leap second of that time is known.
   [[nodiscard]] bool try_pass_expiry(const UtcSample& sample);
   void apply_leap(int leap_s, bool is_confirmed);
@@ -57,7 +65,9 @@ class UtcOffsetTracker {
   UtcState state_;
   std::filesystem::path table_path_;
   std::optional<UtcSample> previous_;
-  bool is_observed_ = false;  ///< The samples have been continuous since before the expiry.
+  std::optional<Snapshot> snapshot_;  ///< From before the last jump of the date.
+  int undone_leap_s_ = 0;             ///< The last leap second, while a step back has undone it.
+  bool is_observed_ = false;          ///< The samples have been continuous since before the expiry.
 };
 
 }  // namespace synctree

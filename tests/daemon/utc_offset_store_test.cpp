@@ -87,6 +87,57 @@ TEST_P(UtcOffset, AStepAtAnotherTimeIsNotALeap) {
   }
 }
 
+TEST_P(UtcOffset, FalseLeapEndsWhenTheClockStepsBack) {
+  for (const UtcReport& report : {UtcReport{}, make_report(37)}) {
+    for (const Duration delay : {2s, 20s, 7200s}) {
+      std::filesystem::remove(path);
+      load_state();
+      for (Duration time = -20s; time < delay + 20s; time += 1s) {
+        step = time >= 0s && time < delay ? leap_s * 1s : 0s;
+        ASSERT_EQ(add_sample(time, report), 37 + step / 1s) << to_seconds(time);
+      }
+      reboot_host();
+      EXPECT_EQ(add_sample(3h, report), 37);
+    }
+  }
+}
+
+TEST_P(UtcOffset, TrueLeapSurvivesALaterWrongSecond) {
+  for (Duration time = -20s; time < 60s; time += 1s) {
+    step = time >= 0s && time != 30s ? leap_s * 1s : 0s;
+    ASSERT_EQ(add_sample(time, make_report(37, leap_s)), 37 + step / 1s) << to_seconds(time);
+  }
+}
+
+TEST_P(UtcOffset, ReportCorrectsAStepThatTheSystemTableRefutes) {
+  write_file(directory / "table", "#@\t4038940800\n3692217600 37\n");
+  add_sample(-20s, make_report(37));
+  step = leap_s * 1s;
+  add_sample(2s, make_report(37));
+  reboot_host();
+  EXPECT_EQ(add_sample(1h, make_report(37)), 37);
+}
+
+TEST_P(UtcOffset, WrongDatesLeaveNoTrace) {
+  const UtcReport report = make_report(37, leap_s);
+  Duration time = -240h;
+  add_sample(time, report);
+  for (const Duration error : {-2 * kHalfYear, kHalfYear, 4 * kHalfYear}) {
+    const UtcState expected = tracker.get_state();
+    add_sample((time += 1s) + error, report);
+    add_sample((time += 1s) + error, report);
+    EXPECT_EQ(add_sample(time += 1s, report), 37);
+    EXPECT_EQ(tracker.get_state(), expected);
+  }
+}
+
+TEST_P(UtcOffset, ContinuousClockThatStartsNearMidnightKeepsTheConfiguredOffset) {
+  for (const Duration start : {-2s, 4s}) {
+    load_state();
+    for (Duration time = start; time < 20s; time += 1s) ASSERT_EQ(add_sample(time), 37);
+  }
+}
+
 TEST_P(UtcOffset, OptionsThatNobodyChangesCountOnce) {
   for (const bool is_phc : {false, true}) {
     std::filesystem::remove(path);
@@ -183,6 +234,14 @@ TEST_P(UtcOffset, ReadsTheFilesOfReleasesUpTo060) {
              "3692217600 37\n3692217600 37\n4023388800 " + std::to_string(37 + leap_s) + "\n");
   load_state();
   EXPECT_EQ(add_sample(1h), 37 + leap_s);
+}
+
+TEST_P(UtcOffset, ReadsAnAnnouncementThatRelease060Wrote) {
+  write_file(path, "3692217600 37\n3692217600 37\n3991852800 38\n");
+  for (const Duration time : {-1h, 1h}) {
+    load_state();
+    EXPECT_EQ(add_sample(time - 365 * 24h), time < 0s ? 37 : 38);
+  }
 }
 
 TEST_P(UtcOffset, DamagedFileIsKeptAndGivesNoOffset) {

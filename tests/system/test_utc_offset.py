@@ -1,5 +1,8 @@
 """A grandmaster on the system clock takes its TAI from the UTC offset."""
 
+import shutil
+from pathlib import Path
+
 import pytest
 
 from harness import UTC_OFFSET_S
@@ -53,3 +56,14 @@ def test_unknown_offset_raises_an_alarm_until_it_is_reported(grandmaster):
     assert grandmaster.get_status()["state"] == "free-running"
     renew_reference(grandmaster, "--utc-offset-s", UTC_OFFSET_S)
     grandmaster.wait_for_status(state="locked", alarms={})
+
+
+@pytest.mark.parametrize("name, expected_offset_s", [("plain", 37), ("changed", 38)])
+def test_file_of_release_060_gives_its_offset(grandmaster, name, expected_offset_s):
+    """A file with a leap second needs a fixed date, so a unit test has it."""
+    grandmaster.stop()
+    path = Path(__file__).parent / f"fixtures/0.6.0-utc/{name}.utc"
+    shutil.copy(path, grandmaster.directory / "state.json.utc")
+    renew_reference(grandmaster.start())
+    grandmaster.wait_for_status(state="locked", utc_offset_s=expected_offset_s)
+    assert grandmaster.read_events("state_file_ignored") == []
