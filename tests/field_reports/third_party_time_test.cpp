@@ -109,6 +109,32 @@ TEST_F(ThirdPartyTime, RepeatedAnnounceDoesNotRenewTheLease) {
   EXPECT_TRUE(network.wait_for_lock(client, server, kRelockTimeout));
 }
 
+TEST_F(ThirdPartyTime, RelocksIfOnlyTheCounterOfSignedAnnouncesRestarts) {
+  auto& client = network.add_host(Role::kRadio, {0});
+  client.config.port.authentication = samples::make_authentication();
+  client.start_node();
+  // As in ptp4l, a counter starts at 0 with its grant.
+  std::map<MessageType, std::uint16_t> sequence_ids;
+  edit_request = [&](const Message& request) {
+    if (request.has_action(NegotiationAction::kCancel)) sequence_ids.clear();
+    return true;
+  };
+  network.packet_filter = [&, filter = network.packet_filter](InFlightPacket& packet) {
+    Message message;
+    if (!filter(packet) || !decode_message(packet.payload, message)) return false;
+    if (packet.source != make_endpoint(0)) return true;
+    if (message.type != MessageType::kDelayResp && message.type != MessageType::kSignaling)
+      message.sequence_id = sequence_ids[message.type]++;
+    packet.payload = samples::sign_as_third_party(message);
+    return true;
+  };
+  network.run_for(kFirstLockTimeout);
+  ASSERT_TRUE(network.holds_lock(client, server));
+  sequence_ids[MessageType::kAnnounce] = 0;
+  network.run_for(kRelockTimeout);
+  EXPECT_TRUE(network.holds_lock(client, server));
+}
+
 TEST_F(ThirdPartyTime, ParentThatIsAWeekRolloverBehindIsRefused) {
   edit_response = make_shifted_parent(-1024 * 7 * 24h);
   const auto& client = network.add_host(Role::kRadio, {0});

@@ -63,14 +63,6 @@ bool connect_hosts(Host& first, Host& second) {
 }
 
 /// Signs `message` without a freshness TLV, as ptp4l does.
-Bytes sign_as_third_party(const Message& message) {
-  MessageBuffer buffer;
-  ByteWriter writer(buffer);
-  writer.write_bytes(encode_bytes(message));
-  MessageSigner(make_authentication()).sign_message(writer);
-  return {writer.get_written_bytes().begin(), writer.get_written_bytes().end()};
-}
-
 class Authentication : public testing::TestWithParam<std::uint32_t> {
  protected:
   void SetUp() override {

@@ -8,6 +8,7 @@
 
 #include "ptp/wire/codec.hpp"
 #include "ptp/wire/message_port.hpp"
+#include "ptp/wire/message_signer.hpp"
 
 namespace synctree::samples {
 
@@ -150,6 +151,14 @@ inline std::map<std::string, Message> make_messages() {
     message.sequence_id = 4660;
   }
   return messages;
+}
+
+inline Bytes sign_as_third_party(const Message& message) {
+  MessageBuffer buffer;
+  ByteWriter writer(buffer);
+  writer.write_bytes(encode_bytes(message));
+  MessageSigner(make_authentication()).sign_message(writer);
+  return {writer.get_written_bytes().begin(), writer.get_written_bytes().end()};
 }
 
 }  // namespace synctree::samples

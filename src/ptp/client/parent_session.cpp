@@ -180,7 +180,11 @@ MessageResult ParentSession::handle_reply(MonotonicTime now, const Message& mess
   if (!request_time || now >= *request_time + kLeaseDuration) return {};
   // G.8275.2 signal fail: a parent that omits one of its message streams counts as silent.
   if (!message.reply && now >= sync_expiry_) return {};
-  if (!message.status && now >= announce_.get_expiry()) return {};
+  if (!message.status && now >= announce_.get_expiry()) {
+    if (!message.authentication.empty()) restart_message_counters(now);
+    return {};
+  }
+  if (!message.status) counter_restart_time_.reset();
 
   const bool is_newest = !reply_ || *request_time >= reply_->request_time;
   if (reply_) {
@@ -207,6 +211,16 @@ MessageResult ParentSession::handle_reply(MonotonicTime now, const Message& mess
   losses_.add_reply(now);
   ++exchange_count_;
   return {is_newest, admit_samples(matcher_.add_reply(message, receive_time))};
+}
+
+// ptp4l restarts the sequenceId of Announce with each new grant or rate, but replay protection
+// accepts that only together with a restart of Sync's. New grants of both restart both.
+void ParentSession::restart_message_counters(MonotonicTime now) {
+  if (!counter_restart_time_)
+    counter_restart_time_ = now + 1s + 2 * grant_client_.get_announce_period();
+  if (now < *counter_restart_time_) return;
+  counter_restart_time_.reset();
+  grant_client_.cancel_grants();
 }
 
 ParentReply ParentSession::read_reply(MonotonicTime now, const Message& message,

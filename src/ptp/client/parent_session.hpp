@@ -95,6 +95,8 @@ class ParentSession {
   [[nodiscard]] bool owns_token(TimestampToken token) const;
   void send_request(MonotonicTime now);
   SampleList handle_announce(MonotonicTime now, const Message& message);
+  /// Cancels the grants if signed replies keep arriving without an Announce.
+  void restart_message_counters(MonotonicTime now);
   void handle_sync(MonotonicTime now, const Message& message,
                    std::optional<OscillatorTime> receive_time);
   MessageResult handle_reply(MonotonicTime now, const Message& message,
@@ -141,6 +143,7 @@ class ParentSession {
   RemoteTime epoch_start_time_;    ///< Of the earliest reply with the oscillator epoch of `reply_`.
   RemoteTime reply_receive_time_;  ///< Of `reply_`.
   RemoteTime confirmed_time_;      ///< The same, at the last Announce.
+  std::optional<MonotonicTime> counter_restart_time_;  ///< Set while only Announce is missing.
 };
 
 }  // namespace synctree
