@@ -9,6 +9,8 @@ namespace {
 
 /// Outlasts one missing pulse at 1 Hz.
 constexpr Duration kPulseTimeout = 2500ms;
+/// One period at 1 Hz, and the delay of a pulse's report.
+constexpr Duration kPulseDueInterval = 1500ms;
 /// The pulses of this time give a first rate, and keep a flapping receiver from moving the root.
 constexpr Duration kQualificationDuration = 4s;
 
@@ -46,7 +48,9 @@ void LocalReference::add_pulse(Instant now, const ReferencePulse& pulse) {
 }
 
 bool LocalReference::is_usable(MonotonicTime now) const {
-  return get_healthy_duration(now) >= kQualificationDuration;
+  // Only the time up to the next due pulse counts, so that a stopped receiver does not qualify.
+  return get_healthy_duration(now) >= kQualificationDuration &&
+         expiry_ > healthy_start_ + kQualificationDuration - kPulseDueInterval + kPulseTimeout;
 }
 
 SourceEstimate LocalReference::compute_estimate(OscillatorTime now) const {

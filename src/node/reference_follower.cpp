@@ -14,6 +14,10 @@ namespace {
 constexpr Duration kDecisionLifetime = 100ms;
 /// After a longer time without a confirmation, the reference may have been lost and have returned.
 constexpr Duration kMaxUnconfirmedDuration = 2s;
+/// After two late renewals in a row, this many prompt ones restore the declared limits.
+constexpr int kMinPromptRenewalCount = 60;
+/// As large as a declared frequency limit can be.
+constexpr double kMaxServoErrorPpb = 1e6;
 
 Interval compute_rate_limits_ppb(double max_frequency_error_ppb) {
   return Interval{}.widen(compute_relative_limits({max_frequency_error_ppb}).max_offset_ppb);
@@ -35,11 +39,12 @@ LeaseChange ReferenceFollower::set_lease(Instant now, const ReferenceLease& leas
   if (lease.duration > 0s)
     may_have_stepped_ = !is_possible_date(time) || !is_possible_utc_offset(utc_offset_s, time);
   measured_offset_ = lease.measured_offset;
-  const bool was_healthy =
-      now.monotonic < std::min(expiry_, confirmed_expiry_ + kMaxUnconfirmedDuration);
+  const bool was_healthy = lease.duration > 0s && record_renewal(now.monotonic);
   expiry_ = now.monotonic + (may_have_stepped_ ? 0s : lease.duration);
   if (expiry_ <= now.monotonic) return LeaseChange::kNone;
   confirmed_expiry_ = now.monotonic + std::min(lease.confirmed_duration, lease.duration);
+  offset_sum_ns_ = {};
+  servo_error_ppb_ = 0;
 
   const ReferenceLease previous = std::exchange(lease_, lease);
   const Duration step = lease.tai_offset - previous.tai_offset;
@@ -92,12 +97,25 @@ void ReferenceFollower::subtract_suspended_time(Instant now) {
   confirmed_expiry_ -= suspended;
 }
 
+// Clients restart their links at each change, so regular late renewals get limits that allow for
+// steering at any time.
+bool ReferenceFollower::record_renewal(MonotonicTime now) {
+  const bool is_late = now < expiry_ && now >= confirmed_expiry_ + kMaxUnconfirmedDuration;
+  const bool was_late = std::exchange(was_renewal_late_, is_late);
+  if (now >= expiry_) return false;
+  const bool covers_steering = remaining_prompt_renewal_count_ > 0;
+  if (!is_late) return !covers_steering || --remaining_prompt_renewal_count_ > 0;
+  if (was_late || covers_steering) remaining_prompt_renewal_count_ = kMinPromptRenewalCount;
+  return covers_steering;
+}
+
 bool ReferenceFollower::is_confirmed(MonotonicTime now) const {
   return now + kDecisionLifetime <= confirmed_expiry_;
 }
 
 TimeSet ReferenceFollower::compute_healthy_time(Instant now, const NodeConfig& config) const {
-  const DisciplinedClock clock{config.oscillator, config.max_reference_error_ns, lease_.tai_offset};
+  DisciplinedClock clock{config.oscillator, config.max_reference_error_ns, lease_.tai_offset};
+  if (remaining_prompt_renewal_count_ > 0) clock.limits.max_wander_ppb += config.max_steering_ppb;
   const TimeSet set = clock.compute_set(now.oscillator, now.monotonic - healthy_start_);
   if (is_confirmed(now.monotonic)) return set;
   const double max_holdover_ppb = config.holdover_budget_ns ? config.oscillator.max_offset_ppb +
@@ -110,15 +128,24 @@ TimeSet ReferenceFollower::compute_healthy_time(Instant now, const NodeConfig& c
                    compute_rate_limits_ppb(config.max_steering_ppb));
 }
 
+TimeSet ReferenceFollower::compute_holdover_time(Instant now, const NodeConfig& config) const {
+  const TimeSet set = compute_holdover_set(last_healthy_time_.value(), config.oscillator);
+  return widen_set(set, 0, set.get_rate_ppb() + compute_rate_limits_ppb(servo_error_ppb_))
+      .extrapolate(now.oscillator);
+}
+
 // If the pulse is right, the error is its offset. If not, steering adds that offset to the error.
 void ReferenceFollower::cover_measured_offset(Instant now, const NodeConfig& config) {
   const std::optional<Duration> offset = std::exchange(measured_offset_, {});
   if (!offset || !last_healthy_time_) return;
-  const TimeSet set =
-      compute_holdover_set(*last_healthy_time_, config.oscillator).extrapolate(now.oscillator);
+  const TimeSet set = compute_holdover_time(now, config);
   const double offset_ns = std::abs(to_nanoseconds(*offset));
-  if (offset_ns + config.max_reference_error_ns / 2 > set.get_radius_ns())
-    last_healthy_time_ = widen_set(set, offset_ns, {});
+  const bool is_covered = offset_ns + config.max_reference_error_ns / 2 <= set.get_radius_ns();
+  last_healthy_time_ = widen_set(set, is_covered ? 0 : offset_ns, {});
+  // A PI servo whose gains add up to at most 1 keeps this frequency if no further pulse arrives.
+  offset_sum_ns_ = offset_sum_ns_.shift(to_nanoseconds(*offset));
+  servo_error_ppb_ =
+      std::min(std::max(offset_ns, offset_sum_ns_.get_magnitude()), kMaxServoErrorPpb);
 }
 
 std::pair<OscillatorTime, OscillatorTime> ReferenceFollower::compute_validity(Instant now) const {
@@ -135,7 +162,7 @@ void ReferenceFollower::describe_time(Instant now, const NodeConfig& config,
                                       TimeState& state) const {
   TimeSet& time = state.status.served.time = last_healthy_time_.value();
   if (state.condition == SourceCondition::kGrandmasterHoldover) {
-    time = compute_holdover_set(time, config.oscillator).extrapolate(now.oscillator);
+    time = compute_holdover_time(now, config);
     state.status.served.max_steering_ppb = round_steering_ppb(config.max_steering_ppb);
     state.status.grandmaster.quality = {time.get_radius_ns() <= config.holdover_budget_ns
                                             ? kClassGrandmasterHoldover
@@ -146,8 +173,12 @@ void ReferenceFollower::describe_time(Instant now, const NodeConfig& config,
   // A loss of the reference is published late, or never if the daemon has stopped. So even a
   // healthy page allows for it.
   const double max_offset_ppb = now.monotonic < expiry_ ? 0 : config.oscillator.max_offset_ppb;
+  // The page has the servo's error as wander, from which `restore_time` recovers it.
+  OscillatorLimits limits = compute_relative_limits(config.oscillator);
+  limits.max_drift_ppb_per_s = time.get_limits().max_drift_ppb_per_s;
+  limits.max_wander_ppb += servo_error_ppb_;
   state.target.time = {
-      widen_set(time, 0,
+      widen_set(time.change_limits(limits, time.get_anchor()), 0,
                 compute_rate_limits_ppb(std::max(max_offset_ppb, config.max_steering_ppb))),
       estimate};
 }
@@ -160,6 +191,10 @@ void ReferenceFollower::restore_time(const ClockRecord& record, const NodeConfig
   if (!record.has_locked || record.parent != 0 || record.rate_ppb != 0) return;
   may_have_stepped_ = record.unlock_reason == to_unlock_reason(SourceCondition::kImpossibleDate);
   last_healthy_time_ = compute_holdover_set(record.get_time_set(), config.oscillator);
+  servo_error_ppb_ =
+      std::min(std::fdim(record.max_wander_ppb, last_healthy_time_->get_limits().max_wander_ppb),
+               kMaxServoErrorPpb);
+  offset_sum_ns_ = Interval{}.widen(servo_error_ppb_);
   lease_.time_properties = record.time_properties;
   const TimeEstimate midpoint = last_healthy_time_->compute_midpoint();
   lease_.tai_offset = midpoint.time.time_since_epoch() - midpoint.anchor.time_since_epoch();

@@ -41,14 +41,22 @@ class ReferenceFollower {
 
  private:
   void subtract_suspended_time(Instant now);
+  /// Returns whether the served limits have held since the last renewal, and stay the same.
+  [[nodiscard]] bool record_renewal(MonotonicTime now);
   [[nodiscard]] bool is_confirmed(MonotonicTime now) const;
   [[nodiscard]] TimeSet compute_healthy_time(Instant now, const NodeConfig& config) const;
+  [[nodiscard]] TimeSet compute_holdover_time(Instant now, const NodeConfig& config) const;
   void cover_measured_offset(Instant now, const NodeConfig& config);
   void describe_time(Instant now, const NodeConfig& config, TimeState& state) const;
 
   ReferenceLease lease_;
   bool may_have_stepped_ = false;  ///< A lease since the last valid one had an impossible date.
   std::optional<Duration> measured_offset_;  ///< Until the next decision.
+  Interval offset_sum_ns_{};                 ///< Of the measured offsets since the last lease.
+  double servo_error_ppb_ = 0;  ///< Limits the frequency that those offsets have left in the clock.
+  bool was_renewal_late_ = false;
+  /// While this is positive, the served wander includes `max_steering_ppb`.
+  int remaining_prompt_renewal_count_ = 0;
   std::uint8_t withdrawal_count_ = 0;
   MonotonicTime jump_time_ = MonotonicTime::min();
   Instant update_time_;

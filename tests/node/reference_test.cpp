@@ -87,6 +87,49 @@ TEST_F(GrandmasterLease, HoldoverCoversAMeasuredOffset) {
   EXPECT_EQ(get_clock_class(), 6);
 }
 
+TEST_F(GrandmasterLease, HoldoverCoversTheFrequencyThatTheLastPulseLeaves) {
+  enable_holdover();
+  report_offset(37, 30s);
+  set_lease({.measured_offset = 300ns});
+  const OscillatorTime loss_time = grandmaster.read_clocks().oscillator;
+  grandmaster.frequency_ppb = -300;
+  grandmaster.phase = loss_time - grandmaster.read_clocks().oscillator;
+  EXPECT_FALSE(network.run_until([&] { return has_false_bound(); }, 30s));
+  grandmaster.start_node();
+  EXPECT_FALSE(network.run_until([&] { return has_false_bound(); }, 30s));
+  EXPECT_EQ(get_clock_class(), 160);
+
+  grandmaster.frequency_ppb = 0;
+  grandmaster.phase = 0s;
+  report_offset(37, 5s);
+  network.run_for(30s);
+  EXPECT_EQ(get_clock_class(), 7);
+}
+
+TEST_F(GrandmasterLease, InfrequentRenewalsWidenTheLimitsInsteadOfRestarting) {
+  ReferenceFollower follower;
+  Instant now = grandmaster.read_clocks();
+  const auto count_restarts = [&](Duration period) {
+    int restart_count = 0;
+    for (int index = 0; index < 100; ++index) {
+      now.monotonic += period;
+      now.oscillator += period;
+      if (follower.set_lease(now, {.duration = 10s, .confirmed_duration = 0s}) !=
+          LeaseChange::kNone)
+        ++restart_count;
+    }
+    return restart_count;
+  };
+  const auto get_wander_ppb = [&] {
+    const TimeState state = follower.decide_state(now, grandmaster.config);
+    return state.status.served.time.get_limits().max_wander_ppb;
+  };
+  EXPECT_EQ(count_restarts(3s), 3);
+  EXPECT_GT(get_wander_ppb(), grandmaster.config.max_steering_ppb);
+  EXPECT_EQ(count_restarts(1s), 1);
+  EXPECT_LT(get_wander_ppb(), grandmaster.config.max_steering_ppb);
+}
+
 TEST_F(GrandmasterLease, LeaseFromBeforeAnOscillatorResetIsVoid) {
   report_offset(37, 5s);
   const MonotonicTime issue_time = grandmaster.read_clocks().monotonic;
@@ -184,6 +227,15 @@ TEST_F(LocalReceiver, DropsOneWrongPulseButNotTwo) {
     send_pulses(wrong_pulse_count, 50us);
     EXPECT_EQ(radio.is_locked(), wrong_pulse_count == 1);
   }
+}
+
+TEST_F(LocalReceiver, StoppedReceiverDoesNotQualify) {
+  report_offset(37, 30s);
+  set_lease({.duration = 1h});
+  send_pulses(3);
+  EXPECT_FALSE(network.run_until([&] { return radio.read_page().parent == 0; }, 5s));
+  send_pulses(6);
+  EXPECT_EQ(radio.read_page().parent, 0);
 }
 
 TEST_F(LocalReceiver, UtcOffsetOfAParentDoesNotStayValid) {
