@@ -1,6 +1,7 @@
 // Sources that are alive but wrong.
 #include <gtest/gtest.h>
 
+#include "bound/source_bank.hpp"
 #include "tests/node/test_network.hpp"
 
 namespace synctree::test {
@@ -65,6 +66,31 @@ TEST_F(WrongSourceTest, EndOfAnUndetectedRampIsNotTakenForANewFault) {
   EXPECT_LE(std::abs(radio.get_error_ns()), radio.read_page().bound_ns);
 }
 
+// Expected failure: the radio should lock within 30 s. The next test shows why it cannot.
+TEST_F(WrongSourceTest, EndOfAFasterUndetectedRampWaitsForTheAdoptionTimeout) {
+  ramp_frequency(grandmaster, 0.4, 100s, [&](double) { ASSERT_TRUE(radio.is_locked()); });
+  grandmaster.phase = {};
+  network.run_for(30s);
+  EXPECT_FALSE(radio.is_locked()) << "the known failure is fixed";
+  EXPECT_TRUE(keeps_radio_within_bound(kAdoptionTimeout));
+  EXPECT_TRUE(radio.is_locked());
+}
+
+// The clocks differ exactly as in the previous test, but here the grandmaster ends 2 us wrong.
+TEST_F(WrongSourceTest, StepThatCancelsTheDriftOfEveryOscillatorIsRefused) {
+  const std::array hosts{&upper_relay, &lower_relay, &radio};
+  Duration drift{};
+  for (int step = 0; step < 10'000; ++step) {
+    const Duration change = round_to_duration(-0.4 * std::pow(step / 100.0, 2) / 2) - drift;
+    drift += change;
+    for (TestNetwork::Host* host : hosts) host->phase += change;
+    network.run_for(10ms);
+  }
+  grandmaster.phase = drift;
+  network.run_for(1s);
+  EXPECT_TRUE(keeps_radio_within_bound(120s));
+}
+
 TEST_F(WrongSourceTest, StepSoonAfterARevertedStepIsRefused) {
   grandmaster.phase = -8us;
   network.run_for(30s);
@@ -115,6 +141,15 @@ TEST_F(WrongSourceTest, RadioStaysWithinItsBoundBelowARampingRelay) {
     if (elapsed_s < 10 || HasFailure()) return;
     EXPECT_LE(std::abs(radio.get_error_ns()), radio.read_page().bound_ns) << elapsed_s;
   });
+}
+
+// Expected failure: the radio should stay locked. Its only link breaks the declared drift limit.
+TEST_F(WrongSourceTest, RadioLocksOnlyAfterTheRampOfItsRelay) {
+  bool stays_locked = true;
+  ramp_frequency(lower_relay, 50, 150s,
+                 [&](double elapsed_s) { stays_locked &= elapsed_s < 60 || radio.is_locked(); });
+  EXPECT_FALSE(stays_locked) << "the known failure is fixed";
+  EXPECT_TRUE(network.run_until([&] { return radio.is_locked(); }, 30s));
 }
 
 TEST_F(WrongSourceTest, RelayRecoversFromAStepOfItsOwnOscillator) {
