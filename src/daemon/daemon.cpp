@@ -262,7 +262,8 @@ void Daemon::reset_clock() {
 void Daemon::adopt_suspect() {
   runtime_.call_node([](Node& node, Instant now) {
     if (node.adopt_suspect(now)) return;
-    throw ControlError("adopt requires an earlier lock, and a falseticker that answers");
+    throw ControlError(
+        "adopt requires a falseticker that answers, and that contradicted an earlier lock");
   });
 }
 

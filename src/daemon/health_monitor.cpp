@@ -25,7 +25,8 @@ std::optional<std::string> describe_lowered_floors(const std::vector<ParentStatu
                     parent.name, parent.assumed_round_trip_ns.value_or(0)));
   }
   if (messages.empty()) return std::nullopt;
-  return fmt::to_string(fmt::join(messages, "; "));
+  return fmt::format("{}; correct the key, or run synctreectl reset-clock if it is true again",
+                     fmt::join(messages, "; "));
 }
 
 }  // namespace

@@ -23,6 +23,13 @@ TEST(StateFile, KeepsSurveys) {
   EXPECT_EQ(parse_state_file(format_state_file(state), kMaxOffsetPpb), state);
 }
 
+TEST(StateFile, KeepsTheEvidenceAgainstSources) {
+  const SourceEvidence source{UINT64_MAX, SourceLimits{.delay_asymmetry_ns = 5, .tai_offset_s = 37},
+                              3, Refusal{Interval{2000, 4000}, -7, true}, LoweredFloor{100, 90}};
+  const SavedState state{.evidence = BankEvidence{1, 255, {source, {}}}};
+  EXPECT_EQ(parse_state_file(format_state_file(state), kMaxOffsetPpb), state);
+}
+
 TEST(StateFile, ReadsAFileWithOnlyAFrequency) {
   EXPECT_EQ(parse_state_file(R"({"version": 1, "frequency_ppb": 7})", kMaxOffsetPpb),
             SavedState{7});

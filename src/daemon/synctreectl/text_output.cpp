@@ -107,7 +107,9 @@ std::string format_status(const Json& status) {
   if (const Json reference = status.value("local_reference", Json()); !reference.empty())
     rows.push_back({"Local reference", format_member(reference, "condition")});
   if (status.at("disputed") == true) {
-    rows.push_back({"Alarm", "sources or the checkpoint contradict each other"});
+    rows.push_back({"Alarm",
+                    "sources or the checkpoint contradict each other; if a falseticker is right, "
+                    "run synctreectl adopt"});
   }
   const Json alarms = status.value("alarms", Json::object());
   for (const auto& alarm : alarms.items()) {
