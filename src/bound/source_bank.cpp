@@ -246,14 +246,16 @@ bool SourceBank::may_be_rerouted(const SourceBound& suspect) const {
 
 // A relay that first locked after the checkpoint only repeats its grandmaster.
 bool SourceBank::is_witness(MonotonicTime now, const SourceBound& source) const {
+  // Only a majority of first sets outweighs a truechimer that contradicted them.
+  const std::optional<Refusal>& refusal = source.state_.evidence.refusal;
+  if (refusal && refusal->is_corroborated && !source.state_.is_first_set) return false;
   return history_ && now - std::chrono::seconds{source.served_.lock_age_s + 1LL} <
                          history_->get_checkpoint().time;
 }
 
 const SourceBound* SourceBank::find_adoptable_suspect() const {
   const auto suspect = std::ranges::find_if(sources_, [&](const SourceBound* source) {
-    return source->is_current() &&
-           (history_ ? source->is_suspect() : source->has_missed_checkpoint());
+    return source->is_current() && may_adopt(*source);
   });
   return suspect != sources_.end() ? *suspect : nullptr;
 }
@@ -282,8 +284,7 @@ void SourceBank::update_adoption(Instant now) {
   bool is_confirmed = false;
   for (const SourceBound* source : sources_) {
     const SourceRecord& voter = source->state_;
-    if (!source->can_vote(truechimer_count > 0) || !(history_ || source->has_missed_checkpoint()))
-      continue;
+    if (!source->can_vote(truechimer_count > 0) || !may_adopt(*source)) continue;
     const TimeSet set = voter.set.value().extrapolate(now.oscillator);
     if (voter_count++ == 0) {
       common = set;
@@ -296,9 +297,8 @@ void SourceBank::update_adoption(Instant now) {
     agreement_start_ = std::max(agreement_start_, source->set_start_);
     if (may_be_rerouted(*source)) continue;
     excludes_rerouting = true;
-    // Only a majority of first sets outweighs a truechimer that contradicted them.
-    const bool is_corroborated = voter.evidence.refusal && voter.evidence.refusal->is_corroborated;
-    if (is_witness(now.monotonic, *source) && (!is_corroborated || voter.is_first_set)) {
+    const bool is_corroborated = voter.evidence.refusal.value_or(Refusal{}).is_corroborated;
+    if (is_witness(now.monotonic, *source)) {
       ++witness_count;
       is_confirmed |= source->served_.is_confirmed && !is_corroborated;
     }
@@ -446,6 +446,13 @@ void SourceBank::calibrate_links(const SourceBound* active) {
   }
 }
 
+// Until a source has answered, a revoked checkpoint detects more than its widened form would.
+void SourceBank::add_pending(const Checkpoint& pending, const SourceBound* active) {
+  if (!is_checkpoint_revoked() ||
+      (active != nullptr && active->is_truechimer() && active->polygon_))
+    history_.value().add_pending(pending);
+}
+
 std::optional<TimeVerdict> SourceBank::decide_time(Instant now, const SourceBound* active,
                                                    bool has_locked) {
   std::optional<TimeSet> base = agreed_set_ ? agreed_set_ : compute_checkpoint(now.oscillator);
@@ -470,10 +477,7 @@ std::optional<TimeVerdict> SourceBank::decide_time(Instant now, const SourceBoun
     has_alarm_ = has_disagreement_ = true;
   }
   if (history_ && !agreed_set_) {
-    // Until a source has answered, a revoked checkpoint detects more than its widened form would.
-    if (!is_checkpoint_revoked() ||
-        (active != nullptr && active->is_truechimer() && active->polygon_))
-      history_->add_pending({served.time, now.monotonic});
+    add_pending({served.time, now.monotonic}, active);
   } else if (!history_ && has_locked) {
     history_.emplace(Checkpoint{served.time, now.monotonic});
     state_.first_lock_time = now.monotonic;

@@ -78,6 +78,9 @@ class SourceBank {
   void corroborate_refusals(OscillatorTime now);
   void assess_disagreement(MonotonicTime now);
   [[nodiscard]] bool is_witness(MonotonicTime now, const SourceBound& source) const;
+  [[nodiscard]] bool may_adopt(const SourceBound& source) const {
+    return history_ ? source.is_suspect() : source.has_missed_checkpoint();
+  }
   [[nodiscard]] const SourceBound* find_adoptable_suspect() const;
   [[nodiscard]] bool is_adoption_timeout_running() const;
   void update_adoption(Instant now);
@@ -87,6 +90,7 @@ class SourceBank {
 
   void describe_active_source(Instant now, const SourceBound* active, const TimeSet& own_set,
                               ServedTime& served) const;
+  void add_pending(const Checkpoint& pending, const SourceBound* active);
   void calibrate_links(const SourceBound* active);
   [[nodiscard]] bool is_upstream(const SourceBound& source) const;
   [[nodiscard]] bool may_narrow(const SourceBound& source) const {

@@ -110,6 +110,14 @@ TEST_F(RefusedGrandmasterTest, RefusalOutlivesAFurtherStepInTheSameDirection) {
   expect_refusal_until_repair();
 }
 
+// Expected failure: the bound should hold. The checkpoint has grown over the remaining offset.
+TEST_F(RefusedGrandmasterTest, PartialReturnEndsTheRefusal) {
+  grandmaster.phase = 1500ns;
+  EXPECT_FALSE(stays_within_bound(relay, 60s)) << "the known failure is fixed";
+  network.run_for(30s);
+  EXPECT_LT(std::abs(relay.get_error_ns()), 1500 + relay.read_page().bound_ns);
+}
+
 TEST_F(RefusedGrandmasterTest, LimitThatExplainsTheOffsetEndsTheRefusal) {
   grandmaster.config.max_reference_error_ns = 3500;
   reload_config(grandmaster);
