@@ -9,7 +9,7 @@
   polls. `output.phc_keeps_adjustment` is the way back, and the log names it and `output.phc_resolution_ppb`, without
   which an unknown driver never opened the transmit gate.
 - **Tests.** `OnlyAKnownDriverKeepsItsAdjustment` and
-  `test_unknown_driver_names_the_settings_that_open_the_transmit_gate`. The earlier check of the carrier has no test
-  of its own.
+  `test_unknown_driver_names_the_settings_that_open_the_transmit_gate`.
+  For the carrier, `test_workers_send_no_timestamp_after_a_link_change_that_the_node_has_not_seen`.
 - **Cost.** On such a driver, a wider bound and one more system call for each poll. The kernel can report a carrier
   change late, so clients can still be told late.

@@ -35,6 +35,7 @@ struct MockState {
   std::atomic<bool> has_lost_timestamping;  ///< SIOCGHWTSTAMP does not show it.
   std::atomic<bool> blocks_main_thread;     ///< In its wait for events.
   std::atomic<bool> is_main_thread_blocked;
+  std::atomic<bool> has_lost_carrier;  ///< Packets still pass.
 };
 
 MockState& get_state() {
@@ -150,6 +151,10 @@ SYNCTREE_INTERPOSE int ioctl(int descriptor, unsigned long command, ...) noexcep
   va_end(arguments);
   if (command == PTP_CLOCK_GETCAPS) {
     static_cast<ptp_clock_caps*>(argument)->max_adj = 1'000'000;
+    return 0;
+  }
+  if (command == SIOCGIFFLAGS && get_state().has_lost_carrier) {
+    static_cast<ifreq*>(argument)->ifr_flags = IFF_UP;
     return 0;
   }
   if (command == SIOCETHTOOL || command == SIOCGHWTSTAMP || command == SIOCSHWTSTAMP) {

@@ -17,6 +17,7 @@ class DriverState(ctypes.Structure):
         ("has_lost_timestamping", ctypes.c_bool),
         ("blocks_main_thread", ctypes.c_bool),
         ("is_main_thread_blocked", ctypes.c_bool),
+        ("has_lost_carrier", ctypes.c_bool),
     ]
 
 

@@ -67,14 +67,45 @@ def test_unknown_driver_names_the_settings_that_open_the_transmit_gate(kernel, r
     assert len(relay.read_events("phc_frequency_bound_wide")) == 1
 
 
-def test_workers_send_no_timestamp_of_a_reset_phc(network, kernel, relay):
+def test_steered_restart_with_a_finer_resolution_keeps_its_bound(kernel, grandmaster, relay):
+    kernel.driver.phc_offset_ns = -time.time_ns()
+    start_on_phc(kernel, relay, steer_phc=True).wait_for_status(state="locked")
+    relay.wait_for_exchanges(48)
+    relay.stop()
+    grandmaster.stop()
+    start_on_phc(kernel, relay, steer_phc=True, phc_resolution_ppb=1)
+    time.sleep(1)
+    assert relay.wait_for_status(state="holdover")["bound_ns"] < 1e8
+
+
+def start_workers_alone(network, kernel, relay, **output):
+    """Returns the radios of `relay`, whose main thread is blocked."""
     relay.config["server"]["worker_count"] = 4
-    start_on_phc(kernel, relay)
+    start_on_phc(kernel, relay, **output)
     radios = [network.add_daemon(f"radio{index}", "radio", [relay]).start() for index in range(8)]
     for radio in radios:
         radio.wait_for_status(state="locked")
     kernel.driver.blocks_main_thread = True
     wait_until(lambda: kernel.driver.is_main_thread_blocked, "only the workers run")
+    return radios
+
+
+def test_workers_send_no_timestamp_after_a_link_change_that_the_node_has_not_seen(
+    network, kernel, relay
+):
+    radios = start_workers_alone(network, kernel, relay, steer_phc=True)
+    kernel.driver.has_lost_carrier = True
+    counts = [radio.get_counter("exchange_count") for radio in radios]
+    time.sleep(0.7)
+    for radio, count in zip(radios, counts):
+        assert radio.get_counter("exchange_count") <= count + 3, "only earlier replies may count"
+    kernel.driver.blocks_main_thread = False
+    for radio in radios:
+        radio.wait_for_exchanges()
+
+
+def test_workers_send_no_timestamp_of_a_reset_phc(network, kernel, relay):
+    radios = start_workers_alone(network, kernel, relay)
     # The radios pause, so that no request is in progress at the instant of the reset.
     for offset_ns, signal_number in [(0, signal.SIGSTOP), (10**8, signal.SIGCONT)]:
         kernel.driver.phc_offset_ns = offset_ns
