@@ -20,7 +20,7 @@ SimulatedPage::SimulatedPage(const SimulationContext& context, NodeIndex node)
 
 std::optional<ClockRecord> SimulatedPage::open_page() {
   if (!page_) page_.emplace();
-  page_->monitor = {thresholds_, page_->monitor.get_forecast()};
+  page_->monitor = {thresholds_, page_->monitor.get_forecast(), page_->monitor.get_lost_clock()};
   if (page_->records.get_generation() == 0) return std::nullopt;
   return page_->get_newest_record();
 }

@@ -13,6 +13,12 @@ struct OscillatorCheck {
   double max_jump_ns = 0;  ///< If positive, the bound must grow by this much.
 };
 
+/// The locked clock that a reset ended, until the next lock.
+struct LostClock {
+  Duration host_time{};  ///< No read of that clock succeeded later. Zero if there is none.
+  double bound_ns = 0;
+};
+
 /// The least deviations from the forecast that count as a jump, and as a reset.
 struct JumpThresholds {
   std::uint16_t jump_us = 5;

@@ -12,8 +12,9 @@ constexpr Duration kMaxLockDelay = 20s;
 
 }  // namespace
 
-OscillatorMonitor::OscillatorMonitor(JumpThresholds thresholds, const OffsetForecast& forecast)
-    : forecast_(forecast) {
+OscillatorMonitor::OscillatorMonitor(JumpThresholds thresholds, const OffsetForecast& forecast,
+                                     LostClock lost_clock)
+    : forecast_(forecast), lost_clock_(lost_clock) {
   forecast_.thresholds = thresholds;
 }
 
@@ -70,18 +71,19 @@ void OscillatorMonitor::update_forecast(const HostOffset& offset) {
 }
 
 bool OscillatorMonitor::accepts_record(const ClockRecord& record) const {
-  if (!lost_clock_ || !record.has_locked) return true;
+  if (lost_clock_.host_time == Duration{} || !record.has_locked) return true;
   const Duration host_time =
       record.activation_time.time_since_epoch() -
       (forecast_.host_time != Duration{} ? forecast_.offset : window_start_.get_midpoint());
-  const Duration delay = host_time - lost_clock_->host_time;
-  return delay >= kMaxLockDelay ||
-         lost_clock_->bound_ns + record.compute_bound_ns(record.activation_time) <=
+  const Duration delay = host_time - lost_clock_.host_time;
+  // `lost_clock_` has no checksum on the page, so its time may be in the future.
+  return abs(delay) >= kMaxLockDelay ||
+         lost_clock_.bound_ns + record.compute_bound_ns(record.activation_time) <=
              kMaxSlewPpb * to_seconds(delay);
 }
 
 void OscillatorMonitor::count_publication(const ClockRecord& record) {
-  if (record.has_locked) lost_clock_.reset();
+  if (record.has_locked) lost_clock_ = {};
   if (awaited_publication_count_ > 0) --awaited_publication_count_;
 }
 

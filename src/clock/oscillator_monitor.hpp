@@ -7,8 +7,9 @@ namespace synctree {
 
 class OscillatorMonitor {
  public:
-  /// `forecast` is that of the page, which may have none.
-  OscillatorMonitor(JumpThresholds thresholds, const OffsetForecast& forecast);
+  /// `forecast` and `lost_clock` are those of the page, which may have neither.
+  OscillatorMonitor(JumpThresholds thresholds, const OffsetForecast& forecast,
+                    LostClock lost_clock = {});
 
   /// Reports what happened since the last call. `newest` is the page's newest record, and
   /// `is_reset` says that a reset is known by other means. After a jump, the caller's next record
@@ -25,20 +26,16 @@ class OscillatorMonitor {
   [[nodiscard]] const OffsetForecast& get_forecast() const {
     return awaited_publication_count_ > 0 ? forecast_before_jump_ : forecast_;
   }
+  [[nodiscard]] LostClock get_lost_clock() const { return lost_clock_; }
 
  private:
-  struct LostClock {
-    Duration host_time;  ///< No read of that clock succeeded later.
-    double bound_ns;
-  };
-
   void update_forecast(const HostOffset& offset);
 
   OffsetForecast forecast_;
   HostOffset window_start_;  ///< The rate is measured from here.
   int awaited_publication_count_ = 0;
   OffsetForecast forecast_before_jump_;
-  std::optional<LostClock> lost_clock_;
+  LostClock lost_clock_;
 };
 
 }  // namespace synctree

@@ -104,12 +104,19 @@ def wait_for_port_state(client, expected_state):
         pass
 
 
-def test_subscriber_is_notified_of_an_exit(network, grandmaster, bind_client):
+CRASH_MARK = pytest.mark.xfail(strict=True, reason="only the next process can report a crash")
+
+
+@pytest.mark.parametrize(
+    "signal_number", [signal.SIGTERM, pytest.param(signal.SIGKILL, marks=CRASH_MARK)]
+)
+def test_subscriber_is_notified_of_an_exit(network, grandmaster, bind_client, signal_number):
     radio = start_daemon(network, "radio", "radio", [grandmaster.start()])
     client = bind_client("subscriber")
     send_subscription(client, radio)
     wait_for_port_state(client, CLIENT_STATE)
-    radio.stop()
+    radio.stop(signal_number)
+    client.settimeout(1)
     wait_for_port_state(client, LISTENING_STATE)
 
 

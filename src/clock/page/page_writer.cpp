@@ -50,6 +50,7 @@ void add_checksums(ClockPage& page) {
   page.records.add_checksums();
   page.adjustments.add_checksums();
   page.forecasts.store_forecast({});
+  page.lost_clock = {};
   page.first_lock_time = OscillatorTime::min();
   page.checksum_generation_end = page.records.get_generation() + 1;
 }
@@ -83,7 +84,8 @@ PageWriter::PageWriter(const fs::path& path, OscillatorKind kind, std::string_vi
     file_.publish_contents(*backup_);
     page_ = file_.get_page();
   }
-  monitor_ = {thresholds, backup_->forecasts.load_forecast().value_or(OffsetForecast{})};
+  monitor_ = {thresholds, backup_->forecasts.load_forecast().value_or(OffsetForecast{}),
+              backup_->lost_clock};
   const bool is_legacy_reset = !backup_->reset_detector.has_offset() &&
                                detect_legacy_reset(*backup_, get_record(), read_oscillator());
   const OscillatorCheck check = check_oscillator();
@@ -124,6 +126,7 @@ bool PageWriter::publish_record(const ClockRecord& record) {
   }
   if (!commit_record(record)) return false;
   monitor_.count_publication(record);
+  page_->lost_clock = backup_->lost_clock = monitor_.get_lost_clock();
   if (record.has_locked) page_->monotonic_offset = backup_->monotonic_offset = monotonic_offset;
   if (needs_notification(previous, record)) file_.notify_monitors();
   return true;
@@ -203,6 +206,7 @@ OscillatorCheck PageWriter::update_offset(bool is_reset) {
   for (ClockPage* page : {page_, backup_.get()}) {
     page->reset_detector.update_offset(offset, record, check.is_reset);
     page->forecasts.store_forecast(monitor_.get_forecast());
+    page->lost_clock = monitor_.get_lost_clock();
     page->realtime_offset = realtime_offset;
   }
   return check;
