@@ -146,7 +146,10 @@ class StepSelector:
         restarts = self.list_restarts()
         others = [link for name, link in self.links.items() if name not in restarts]
         usable_names = [
-            name for name in restarts if self.links[name].condition in MEASURING_CONDITIONS
+            name
+            for name in restarts
+            if self.links[name].condition in MEASURING_CONDITIONS
+            and self.links[name].shows_declaration
         ]
         if not usable_names or self.running.follows_reference:
             return

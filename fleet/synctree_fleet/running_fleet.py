@@ -70,6 +70,12 @@ class RunningLink:
     def has_calibration(self) -> bool:
         return self.measurement.keys() >= {"asymmetry_ns", "max_asymmetry_ns"}
 
+    @property
+    def shows_declaration(self) -> bool:
+        """Whether `get_limits` can know the running min_round_trip_ns of a fixed route."""
+        is_assumed = "assumed_ns" in self.measurement and not self.measurement.get("floor_lowered")
+        return self.limits is not None or is_assumed
+
     def supports_round_trip(self, round_trip_ns: float) -> bool:
         """Returns whether the link has measured, and found nothing below `round_trip_ns`."""
         return not self.is_surveying and self.measurement.get("lowest_ns", -1) >= round_trip_ns

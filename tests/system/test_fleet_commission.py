@@ -298,3 +298,29 @@ def test_released_plan_directory_opens_whole_and_its_records_are_verified(fleet,
     assert "192.0.2.6 192.0.2.1 access" in old["surveyed_round_trips_ns"]
     fleet.run_plan(INVENTORY + "new,radio,192.0.2.6,gm-a,tcxo,access", CLASSES)
     assert fleet.read_limits("new") == [SURVEYING]
+
+
+def refute_links_of_released_daemon(fleet):
+    fleet.exports_limits = False
+    fleet.roll_out()
+    for name in ("gm-a", "gm-b"):
+        fleet.sources["dual", name] = {"floor_lowered": 1, "bound_seconds": 700e-9}
+    fleet.roll_out(expected_status=1)
+    return list_limits(fleet.configs["dual"])
+
+
+def test_refuted_link_of_a_released_daemon_keeps_a_minimum_or_gets_a_window(fleet):
+    assert set(refute_links_of_released_daemon(fleet)) <= {DECLARED, SURVEYING}
+
+
+@pytest.mark.xfail(strict=True, reason="a node of 0.6.0 does not export its refuted declaration")
+def test_refuted_links_of_a_released_daemon_survey_again_in_turn(fleet):
+    assert refute_links_of_released_daemon(fleet) == [DECLARED, SURVEYING]
+
+
+@pytest.mark.xfail(strict=True, reason="a node of 0.6.0 does not export its timestamping")
+def test_survey_of_a_released_daemon_with_software_timestamps_is_not_recorded(fleet):
+    fleet.exports_limits = False
+    fleet.configs["gm-b"]["network"]["timestamping"] = "software"
+    fleet.roll_out(expected_status=None)
+    assert fleet.read_limits("dual") == [DECLARED, SURVEYING]
