@@ -10,7 +10,8 @@
   other standby the condition `bound_over_budget`, which the alert rules and the fleet tool already report.
 - **Tests.** `FailoverTest.DrainKeepsAClientUntilItsAlternateIsWithinTheBudget` and
   `FailoverTest.DrainDuringABurstKeepsAClientWhoseAlternateIsOverTheBudget`.
-- **Cost.** `drain` waits for a client whose standby is congested or not surveyed yet.
+- **Cost.** `drain` waits for a client whose standby is congested or not surveyed yet. `sweep --count 2000 --seed 771203`
+  has 44 missed locks and no unsafe schedule, both with and without the change.
 - **Rejected.** Only swapping the two criteria: during a burst neither parent is within the budget, so the client would
   still move to the useless one. Changing `Candidate`'s own condition: the checkpoint must keep the lock after a failover
   while the new parent's set narrows.

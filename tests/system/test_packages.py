@@ -70,7 +70,7 @@ def test_every_package_is_built(package_directory):
 
 
 def test_every_user_can_read_the_packaged_files(root):
-    assert [path for path in root.glob("usr/**/*") if not path.stat().st_mode & stat.S_IROTH] == []
+    assert [path for path in root.glob("usr/**/*") if not path.lstat().st_mode & stat.S_IROTH] == []
 
 
 def test_systemd_unit_is_valid_and_hardened(root):
