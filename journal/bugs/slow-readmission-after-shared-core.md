@@ -8,4 +8,6 @@
 - **Fix:** after 15 s without another overload, the limit doubles each second. Ending it when the thread is idle was
   rejected, because a thread under a CPU quota looks idle too. The default is 80% again.
 - **Test:** `LoadMeterTest.LimitReturnsInTwentyFiveSecondsFromAnyStarvation`.
-- **Cost:** a ninth of the CPU that grants may use by default.
+- **Cost:** a ninth of the CPU that grants may use by default. Alternating runs of
+  `./run bench capacity defaults --duration-s 2` (`run`) gave 5,875, 5,875 and 6,250 synctree clients for 0.6.0, and
+  5,375, 4,875 and 5,750 with all fixes. Standard clients: 3,000, 3,125 and 1,968 against 2,562, 2,312 and 2,875.
