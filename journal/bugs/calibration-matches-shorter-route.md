@@ -15,3 +15,5 @@ After a power cycle without a survey, it must also be within 2 µs of the declar
 **Test.** `RouteTest.ShorterRouteAboveTheDeclaredFloorIsAnotherRoute`.
 
 **Cost.** A link without a window whose `min_round_trip_ns` is over 2 µs too low must be calibrated again after a power cycle.
+A link that was calibrated under a standing queue of over 2 µs loses its calibration when the queue ends, because a shorter route gives the same
+round trips (`verify-links/ended_queue_discards_calibration`).

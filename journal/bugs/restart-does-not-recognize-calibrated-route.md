@@ -5,7 +5,8 @@ window, half of the radios stayed in holdover after a restart in a GNSS outage.
 
 **Cause.** The new process had to repeat the lowest round trip of the whole earlier uptime.
 
-**Fix.** The state file marks the current route. A process that continues its clock page resumes that route up to 2 µs above its range.
+**Fix.** The state file marks the current route. A process that continues its clock page resumes that route at a round trip
+that one exchange in 16 had on it, at most 2 µs above the lowest.
 That is stricter than a running daemon, which keeps its route at any round trip, and the checkpoint guards both in the same way.
 
 **Rejected.** A tolerance of 2 µs for every stored route, or after a power cycle. A node without a checkpoint cannot tell

@@ -13,6 +13,8 @@ with a bound under 200 µs. The design review's case 10 is the same mistake: cal
   until that succeeds. So no code that discards has to remember to save. Commands reply after the write, and an exit waits for it.
 - If the write fails, the file is deleted. If that fails too, `state_file_outdated` is raised.
 - `reset-clock` discards all calibrations. An adoption discards those of links that are silent or disagree with the adopted time.
+- A revoked source discards the calibrations measured against it. Until that was connected, a reload stored them under the new
+  declarations (`verify-links/reload_relabels_withdrawn_calibration`).
 
 **Rejected.** Restoring only on equal limits would discard every survey at commissioning. Discarding all calibrations at
 every adoption or oscillator reset would unlock a node for a whole GNSS outage after a fault of its own oscillator,

@@ -5,6 +5,18 @@
 #include "bound/floor_survey.hpp"
 
 namespace synctree {
+namespace {
+
+constexpr std::size_t kBlockExchangeCount = 256;
+constexpr std::size_t kFrequentRank = 16;
+
+/// Returns the highest round trip that counts as a return to `route`, without timestamp errors.
+double compute_resumption_limit_ns(const RouteCalibration& route) {
+  const double lowest_ns = route.round_trip_ns.high;
+  return std::clamp(route.frequent_round_trip_ns.value_or(0), lowest_ns, lowest_ns + kNearFloorNs);
+}
+
+}  // namespace
 
 void erase_dependent_routes(RouteCalibrations& routes, std::optional<std::uint64_t> source_key) {
   std::erase_if(routes, [&](const RouteCalibration& route) {
@@ -26,7 +38,7 @@ bool Calibration::set_round_trip(Interval round_trip_ns, double tolerance_ns, bo
     if (is_longer_than(route, round_trip_ns.high)) return false;
     if (is_surveyed) return range_ns.contains(round_trip_ns.high);
     // A running process keeps its route under a queue, so a restart need not repeat the lowest.
-    if (route.is_current) range_ns.high += kNearFloorNs;
+    if (route.is_current) range_ns.high = compute_resumption_limit_ns(route) + tolerance_ns;
     // A queue imitates every longer route, unless the floor rules out a shorter one.
     return range_ns.covers(round_trip_ns) &&
            (route.is_current || !is_longer_than(route, round_trip_ns.low));
@@ -40,11 +52,27 @@ bool Calibration::set_round_trip(Interval round_trip_ns, double tolerance_ns, bo
 
 void Calibration::suspend_route() {
   is_suspended_ = is_on_first_route_;
+  exchange_count_ = 0;
+  lowest_round_trips_ns_.clear();
   roll_back();
 }
 
-void Calibration::resume_route(double round_trip_ns) {
-  if (round_trip_ns <= round_trip_ns_.high + kNearFloorNs) is_suspended_ = false;
+void Calibration::add_round_trip(double round_trip_ns, double tolerance_ns) {
+  if (!is_on_first_route_) return;
+  RouteCalibration& route = routes_.front();
+  std::vector<double>& lowest_ns = lowest_round_trips_ns_;
+  if (exchange_count_++ % kBlockExchangeCount == 0) lowest_ns.clear();
+  if (round_trip_ns <= compute_resumption_limit_ns(route) + tolerance_ns) is_suspended_ = false;
+  if (is_suspended_) return;
+  lowest_ns.insert(std::ranges::upper_bound(lowest_ns, round_trip_ns), round_trip_ns);
+  if (lowest_ns.size() < kFrequentRank) return;
+  lowest_ns.resize(kFrequentRank);
+  route.frequent_round_trip_ns =
+      std::min(route.frequent_round_trip_ns.value_or(lowest_ns.back()), lowest_ns.back());
+}
+
+bool Calibration::is_route_missing() const {
+  return is_on_first_route_ && is_suspended_ && exchange_count_ >= kBlockExchangeCount / 4;
 }
 
 void Calibration::select_first_route(bool is_selected) {
@@ -56,7 +84,7 @@ void Calibration::select_first_route(bool is_selected) {
 void Calibration::leave_route() {
   select_first_route(false);
   round_trip_ns_ = {};
-  roll_back();
+  suspend_route();
 }
 
 bool Calibration::discard_routes(std::optional<std::uint64_t> source_key) {
@@ -98,7 +126,8 @@ void Calibration::promote_pending(OscillatorTime now, double declared_delay_ns) 
 
 std::optional<RouteCalibration> Calibration::find_current() const {
   if (!is_on_first_route_ || is_suspended_) return std::nullopt;
-  const auto& [stored_ns, min_delay_ns, source_keys, is_current] = routes_.front();
+  const Interval stored_ns = routes_.front().round_trip_ns;
+  const PerDirection<double>& min_delay_ns = routes_.front().min_delay_ns;
   const double shortening_ns = std::max(stored_ns.low - round_trip_ns_.low, 0.0) / 2;
   return RouteCalibration{
       round_trip_ns_,

@@ -20,6 +20,8 @@ struct RouteCalibration {
   /// The sources that it was measured against. Releases up to 0.6.0 did not store them.
   SourceKeys source_keys;
   bool is_current = false;  ///< The link was on this route, and no other has been noticed since.
+  /// One exchange in 16 has reached this round trip, in the route's best block of exchanges.
+  std::optional<double> frequent_round_trip_ns;
 
   /// Returns the range of half of (downstream - upstream delay), if the round trip is the floor.
   [[nodiscard]] Interval compute_asymmetry_ns() const {
@@ -30,7 +32,8 @@ struct RouteCalibration {
     return {round_trip_ns,
             {min_delay_ns[kDownstream] + asymmetry_ns, min_delay_ns[kUpstream] - asymmetry_ns},
             source_keys,
-            is_current};
+            is_current,
+            frequent_round_trip_ns};
   }
 
   friend bool operator==(const RouteCalibration&, const RouteCalibration&) = default;
@@ -52,8 +55,11 @@ class Calibration {
   bool set_round_trip(Interval round_trip_ns, double tolerance_ns, bool is_surveyed = false);
   /// Stops using and measuring the route, because the link's set could not show another one.
   void suspend_route();
-  /// Ends a suspension if `round_trip_ns`, that of one exchange, is near the route's.
-  void resume_route(double round_trip_ns);
+  /// Takes the round trip of one exchange. One that is frequent on the route ends a suspension.
+  void add_round_trip(double round_trip_ns, double tolerance_ns);
+  /// Returns whether a suspension has outlasted so many exchanges that the route has probably
+  /// changed.
+  [[nodiscard]] bool is_route_missing() const;
   /// Deselects the route, because the floor has changed.
   void leave_route();
   /// Takes an upper limit on the delay of one packet, from the sources with `source_keys`.
@@ -81,6 +87,8 @@ class Calibration {
   RouteCalibrations routes_;
   bool is_on_first_route_ = false;
   bool is_suspended_ = false;
+  std::size_t exchange_count_ = 0;             ///< Of the present block, or of the suspension.
+  std::vector<double> lowest_round_trips_ns_;  ///< Of the present block; ascending.
   Interval round_trip_ns_;
   OscillatorTime promotion_time_;
   /// The limits from the previous horizon and from the present one.

@@ -173,7 +173,7 @@ void LinkBound::process_exchange(std::span<const Sample> samples, AcceptedSample
     ++refutation_count_;
     return change_floor();
   }
-  calibration_->resume_route(*round_trip_ns - 2 * sample_error_ns_);
+  calibration_->add_round_trip(*round_trip_ns, 2 * sample_error_ns_);
   uncalibrated_samples_.assign(samples.begin(), samples.end());
 }
 
@@ -186,6 +186,11 @@ bool LinkBound::discard_calibrations(std::optional<std::uint64_t> source_key) {
 
 void LinkBound::calibrate(const TimeSet& parent, const TimeSet& independent,
                           const SourceKeys& source_keys) {
+  // Without a survey, nothing else would let a longer route be measured.
+  if (!survey_ && calibration_->is_route_missing()) {
+    change_floor();
+    uncalibrated_samples_.clear();
+  }
   for (const Sample& sample : uncalibrated_samples_) {
     const TimeSet local = independent.extrapolate(sample.local_time);
     const TimeSet remote =

@@ -78,7 +78,8 @@ RouteCalibrations parse_calibrations(const nlohmann::json& json) {
                       {read_number<double>(route, "min_downstream_delay_ns", range_ns),
                        read_number<double>(route, "min_upstream_delay_ns", range_ns)},
                       route.value("source_keys", SourceKeys{}),
-                      route.value("is_current", false)});
+                      route.value("is_current", false),
+                      route.value("frequent_round_trip_ns", std::optional<double>{})});
     if (routes.back().compute_asymmetry_ns().get_width() < -1)
       throw InputError("the delays of a calibration must add up to at most its floor_ns");
   }
@@ -101,6 +102,7 @@ std::string format_state_file(const SavedState& state) {
       entry["min_upstream_delay_ns"] = route.min_delay_ns[kUpstream];
       entry["source_keys"] = route.source_keys;
       entry["is_current"] = route.is_current;
+      entry["frequent_round_trip_ns"] = route.frequent_round_trip_ns;
     }
   }
   json["declarations"] = state.declarations;

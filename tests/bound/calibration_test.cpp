@@ -44,6 +44,23 @@ TEST(CalibrationTest, SetReachesTheTruthWithEveryErrorAtItsLimit) {
   }
 }
 
+TEST(CalibrationTest, LinkWithoutAWindowCalibratesALongerRouteAfterASilence) {
+  LinkBound link({.path = {.min_round_trip_ns = 100'000, .max_asymmetry_change_ns = 20},
+                  .local_oscillator = kOscillator,
+                  .remote_oscillator = kOscillator});
+  for (const auto& [start, delay] : {std::pair{100s, 50us}, {200s, 52us}}) {
+    for (Duration time = start; time < start + 60s; time += 100ms) {
+      link.add_sample({kUpstream, OscillatorTime{time}, RemoteTime{time + delay}});
+      link.add_sample({kDownstream, OscillatorTime{time}, RemoteTime{time - delay}});
+      const TimeSet set =
+          make_pulse_set(OscillatorTime{time}, ReferenceTime{time}, 100, kOscillator);
+      link.calibrate(set, set);
+    }
+    EXPECT_NEAR(link.find_route_calibration().value().round_trip_ns.high, to_nanoseconds(2 * delay),
+                1);
+  }
+}
+
 class RouteTest : public testing::Test {
  protected:
   void measure_route(double downstream_ns, double upstream_ns, int horizon_count = 2) {
@@ -53,6 +70,10 @@ class RouteTest : public testing::Test {
       calibration_.add_delay(kUpstream, upstream_ns + 100);
       calibration_.promote_pending(now_ += kHorizon, 0);
     }
+  }
+  void add_round_trips(double lowest_ns, double step_ns) {
+    for (int index = 0; index < 256; ++index)
+      calibration_.add_round_trip(lowest_ns + index * step_ns, 10);
   }
   [[nodiscard]] Interval get_asymmetry_ns() const {
     return calibration_.find_current().value().compute_asymmetry_ns();
@@ -91,6 +112,7 @@ TEST_F(RouteTest, QueuedExchangeDoesNotSelectALongerRoute) {
 
 TEST_F(RouteTest, OnlyTheCurrentRouteIsSelectedAboveItsLowestRoundTrip) {
   measure_route(7000, 3000);
+  add_round_trips(10'000, 100);
   for (const bool is_current : {true, false}) {
     Calibration restarted{0, calibration_.get_routes()};
     restarted.set_round_trip({10'000, 11'000}, 10);
@@ -113,6 +135,16 @@ TEST_F(RouteTest, ShorterRouteAboveTheDeclaredFloorIsAnotherRoute) {
     restarted.set_round_trip({10'000, lowest_ns}, 10);
     EXPECT_EQ(restarted.find_current().has_value(), lowest_ns == 15'000);
   }
+}
+
+TEST_F(RouteTest, SuspendedRouteResumesOnlyWithinItsOwnJitter) {
+  measure_route(7000, 3000);
+  add_round_trips(10'000, 10);
+  calibration_.suspend_route();
+  add_round_trips(10'500, 10);
+  EXPECT_FALSE(calibration_.find_current());
+  add_round_trips(10'100, 10);
+  EXPECT_TRUE(calibration_.find_current());
 }
 
 TEST_F(RouteTest, RollbackDiscardsTheLastHorizon) {
