@@ -11,7 +11,7 @@
 - **Cost.** `reference renew` adds 2 µs for each second since the last call to the grandmaster's own bound, by default.
   Clients keep the narrow set from just after each call. One long lease no longer holds a lock.
 - **Measured** in the tests' virtual network, with one radio on a grandmaster and renewals at 1 Hz. Its widest bound is 246 ns
-  with a wholly confirmed lease, as the lab gives, 260 ns with pulses, and 532 ns with `reference renew`. The grandmaster's
+  with a wholly confirmed lease, 260 ns with pulses, and 532 ns with `reference renew`. The grandmaster's
   is 422, 428 and 2,410 ns.
 - **Rejected.** Declaring that a lease means health throughout: no feeder can know that. Holding a client's samples until the
   next renewal: a long lease would give no lock at all. Growth from the pulse itself: a healthy grandmaster would exceed a

@@ -145,14 +145,14 @@ std::vector<Transition> list_transitions(const Scenario& scenario) {
   return transitions;
 }
 
-Duration compute_confirmed_duration(const std::vector<Transition>& transitions, NodeIndex node,
-                                    ScenarioTime now, Duration limit) {
+Duration compute_pulse_delay(const std::vector<Transition>& transitions, ScenarioTime now) {
+  ScenarioTime loss_time = kNever;
   for (const Transition& transition : transitions) {
-    if (transition.type == TransitionType::kReferenceLost && transition.node == node &&
-        transition.time >= now)
-      limit = std::min(limit, transition.time - now);
+    if (transition.type == TransitionType::kReferenceLost && transition.time > now)
+      loss_time = std::min(loss_time, transition.time);
   }
-  return limit;
+  const Duration phase = loss_time == kNever ? 0s : loss_time % 1s;
+  return 1s - (now + 1s - phase) % 1s;
 }
 
 }  // namespace synctree::lab

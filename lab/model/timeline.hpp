@@ -75,9 +75,9 @@ struct Transition {
 /// Returns the transitions of all nodes in order.
 [[nodiscard]] std::vector<Transition> list_transitions(const Scenario& scenario);
 
-/// Returns the time from `now` until `transitions` next take the reference of `node`, at most
-/// `limit`. Like a receiver's pulse, the lab's lease confirms only a time in which no loss begins.
-[[nodiscard]] Duration compute_confirmed_duration(const std::vector<Transition>& transitions,
-                                                  NodeIndex node, ScenarioTime now, Duration limit);
+/// Returns the time from `now` until the next pulse is due, given one node's `transitions`. Pulses
+/// have a period of 1 s. A loss of the reference is a missing pulse, which sets their phase.
+[[nodiscard]] Duration compute_pulse_delay(const std::vector<Transition>& transitions,
+                                           ScenarioTime now);
 
 }  // namespace synctree::lab

@@ -43,13 +43,13 @@ FaultInjector::FaultInjector(const RunContext& context, ProcessTable& processes,
   for (NodeIndex node = 0; node < context.scenario.nodes.size(); ++node) {
     const ScenarioNode& entry = context.scenario.nodes[node];
     if (entry.role != Role::kGrandmaster && !entry.gnss_error_ns) continue;
-    const auto confirm_lease =
-        [context, node, transitions = list_transitions(context.scenario, node)](Duration limit) {
-          return compute_confirmed_duration(
-              transitions, node, std::max(read_true_time(context.state), ScenarioTime{}), limit);
-        };
+    const auto read_pulse_delay = [context,
+                                   transitions = list_transitions(context.scenario, node)] {
+      return compute_pulse_delay(transitions,
+                                 std::max(read_true_time(context.state), ScenarioTime{}));
+    };
     lease_renewers_.try_emplace(
-        node, context.directory.get_node_directory(node) / kControlSocketName, confirm_lease,
+        node, context.directory.get_node_directory(node) / kControlSocketName, read_pulse_delay,
         entry.gnss_error_ns ? make_pulse_source(context, node) : nullptr);
   }
 }

@@ -7,17 +7,16 @@ namespace synctree::lab {
 namespace {
 
 constexpr Duration kRequestTimeout = 500ms;
-constexpr Duration kRenewalInterval = 500ms;
 constexpr Duration kRetryInterval = 10ms;
 /// Outlasts any stall of the lab that does not void the run. A loss is reported by revocation.
 constexpr LeaseRequest kLease{.duration = 5s, .utc_offset_s = kUtcOffset / 1s};
 
 }  // namespace
 
-LeaseRenewer::LeaseRenewer(std::string control_socket_path, ConfirmationSource confirm_lease,
+LeaseRenewer::LeaseRenewer(std::string control_socket_path, PulseDelayReader read_pulse_delay,
                            PulseSource read_pulse)
     : client_(std::move(control_socket_path), kRequestTimeout),
-      confirm_lease_(std::move(confirm_lease)),
+      read_pulse_delay_(std::move(read_pulse_delay)),
       read_pulse_(std::move(read_pulse)),
       thread_([this](const std::stop_token& stop_token) { renew_lease(stop_token); }) {}
 
@@ -41,7 +40,7 @@ void LeaseRenewer::renew_lease(const std::stop_token& stop_token) {
     const bool has_reference = has_reference_;
     is_send_due_ = false;
     lock.unlock();
-    const Duration interval = send_state(has_reference) ? kRenewalInterval : kRetryInterval;
+    const Duration interval = send_state(has_reference) ? read_pulse_delay_() : kRetryInterval;
     lock.lock();
     condition_.wait_for(lock, stop_token, interval, [this] { return is_send_due_; });
   }
@@ -52,7 +51,7 @@ bool LeaseRenewer::send_state(bool has_reference) const try {
     send_reference_pulse(client_, read_pulse_());
   } else if (has_reference) {
     LeaseRequest lease = kLease;
-    lease.confirmed_duration = confirm_lease_(lease.duration);
+    lease.confirmed_duration = read_pulse_delay_();
     renew_reference_lease(client_, lease);
   } else {
     revoke_reference_lease(client_);

@@ -14,11 +14,11 @@ namespace synctree::lab {
 class LeaseRenewer {
  public:
   using PulseSource = std::function<PulseReport()>;
-  /// Returns the `confirmed_duration` of a lease with the given duration.
-  using ConfirmationSource = std::function<Duration(Duration)>;
+  /// Returns the time until the next pulse. As with the feeder, a lease is confirmed for that long.
+  using PulseDelayReader = std::function<Duration()>;
 
   /// With `read_pulse`, it sends pulses instead of leases.
-  LeaseRenewer(std::string control_socket_path, ConfirmationSource confirm_lease,
+  LeaseRenewer(std::string control_socket_path, PulseDelayReader read_pulse_delay,
                PulseSource read_pulse = {});
 
   void set_reference(bool has_reference);
@@ -31,7 +31,7 @@ class LeaseRenewer {
   [[nodiscard]] bool send_state(bool has_reference) const;
 
   ControlClient client_;
-  ConfirmationSource confirm_lease_;
+  PulseDelayReader read_pulse_delay_;
   PulseSource read_pulse_;
   std::mutex mutex_;
   std::condition_variable_any condition_;

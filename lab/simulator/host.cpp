@@ -15,8 +15,8 @@ constexpr Interval kWakeLatencyNs{10e3, 100e3};
 constexpr Duration kMaxIdleTime = 250ms;
 /// A server usually runs again within this time.
 constexpr Duration kServerPrefetchHorizon = 8ms;
-constexpr Duration kLeaseRenewalInterval = 1s;
-constexpr Duration kLeaseDuration = 3s;
+/// As with the feeder, a lease ends this long after the next pulse was due.
+constexpr Duration kLeaseMargin = 1s;
 constexpr TimeProperties kGnssTimeProperties{.current_utc_offset_valid = true,
                                              .time_traceable = true,
                                              .frequency_traceable = true,
@@ -188,11 +188,11 @@ void Host::renew_reference_lease() {
                .time = read_gnss_time(context_.scenario, node_, time_),
                .time_properties = kGnssTimeProperties});
   }
-  process_->set_reference_lease(now_, {.duration = has_reference_ ? kLeaseDuration : 0s,
+  const Duration pulse_delay = compute_pulse_delay(transitions_, time_);
+  process_->set_reference_lease(now_, {.duration = has_reference_ ? pulse_delay + kLeaseMargin : 0s,
                                        .time_properties = kGnssTimeProperties,
-                                       .confirmed_duration = compute_confirmed_duration(
-                                           transitions_, node_, time_, kLeaseDuration)});
-  lease_renewal_time_ = time_ + kLeaseRenewalInterval;
+                                       .confirmed_duration = pulse_delay});
+  lease_renewal_time_ = time_ + pulse_delay;
 }
 
 void Host::update_state_file() {
