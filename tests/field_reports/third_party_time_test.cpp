@@ -135,6 +135,29 @@ TEST_F(ThirdPartyTime, RelocksIfOnlyTheCounterOfSignedAnnouncesRestarts) {
   EXPECT_TRUE(network.holds_lock(client, server));
 }
 
+TEST_F(ThirdPartyTime, StepOfASingleRelayNeedsTheAdoptCommand) {
+  auto& client = network.add_host(Role::kRadio, {0});
+  ThirdPartyLimits& limits = client.config.parents.at(0).third_party;
+  limits.max_error_ns = 100;
+  limits.no_synctree_ancestor = true;
+  limits.tai_offset_s = 0;
+  client.start_node();
+  Duration shift{};
+  edit_response = [&](const InFlightPacket&, Message& message) {
+    message.timestamp += shift;
+    message.grandmaster.steps_removed = 1;
+    return true;
+  };
+  network.run_for(kFirstLockTimeout);
+  ASSERT_TRUE(network.holds_lock(client, server));
+  shift = 1ms;
+  network.run_for(5s);
+  EXPECT_FALSE(network.run_until(
+      [&] { return std::abs(client.get_error_ns()) > client.read_page().bound_ns; }, 120s));
+  EXPECT_TRUE(client.node->adopt_suspect(client.read_clocks()));
+  EXPECT_TRUE(network.wait_for_lock(client, server, kFirstLockTimeout));
+}
+
 TEST_F(ThirdPartyTime, ParentThatIsAWeekRolloverBehindIsRefused) {
   edit_response = make_shifted_parent(-1024 * 7 * 24h);
   const auto& client = network.add_host(Role::kRadio, {0});

@@ -1,4 +1,5 @@
 // A grandmaster's lease, and the receiver of a relay or radio.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "node/reset_recovery.hpp"
@@ -175,6 +176,26 @@ TEST_F(GrandmasterLease, WithdrawalCountSurvivesARestart) {
             1);
 }
 
+TEST_F(GrandmasterLease, CorrectionAcrossARebootLeavesNoFalseBound) {
+  report_offset(38, 60s);
+  ASSERT_TRUE(radio.is_locked());
+  grandmaster.record.reset();
+  grandmaster.start_node();
+  report_offset(37, 10s);
+  EXPECT_FALSE(has_false_bound());
+}
+
+TEST_F(GrandmasterLease, ClientRelocksAfterARebootResetsTheWithdrawalCount) {
+  report_offset(38, 0s);
+  report_offset(37, 60s);
+  ASSERT_TRUE(radio.is_locked());
+  grandmaster.record.reset();
+  grandmaster.start_node();
+  report_offset(37, 30s);
+  EXPECT_TRUE(radio.is_locked());
+  EXPECT_FALSE(has_false_bound());
+}
+
 TEST_F(GrandmasterLease, RestartDoesNotResumeHoldoverAfterAnImpossibleDate) {
   enable_holdover();
   report_offset(37, 5s);
@@ -236,6 +257,21 @@ TEST_F(LocalReceiver, StoppedReceiverDoesNotQualify) {
   EXPECT_FALSE(network.run_until([&] { return radio.read_page().parent == 0; }, 5s));
   send_pulses(6);
   EXPECT_EQ(radio.read_page().parent, 0);
+}
+
+TEST_F(LocalReceiver, KnownFailureClientIsLockedTwoSecondsAfterTheFirstMissingPulse) {
+  radio.config = network.add_host(Role::kRelay, {0}).config;
+  radio.config.port.identity = 99;
+  radio.config.has_local_reference = true;
+  radio.start_node();
+  const auto& client = network.add_host(Role::kRadio, {1});
+  send_pulses(60);
+  ASSERT_TRUE(client.is_locked());
+  network.run_for(2s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(client.is_locked()), "is_locked");
+  EXPECT_LE(std::abs(client.get_error_ns()), client.read_page().bound_ns);
+  network.run_for(1250ms);
+  EXPECT_FALSE(client.is_locked());
 }
 
 TEST_F(LocalReceiver, UtcOffsetOfAParentDoesNotStayValid) {

@@ -4,6 +4,7 @@ Both run in a user namespace, where no process can adjust the host's clock.
 """
 
 import re
+from dataclasses import replace
 
 import pytest
 
@@ -11,6 +12,7 @@ from harness import PHASE_BUDGET_NS, SYNCTREED, UTC_OFFSET_S, run_command, wait_
 from keys import configure_keys
 from manual import find_example
 from page_reader import read_checked_page
+from veth_host import VethHost
 
 PTP4L_PROFILE = """dataset_comparison G.8275.x
 domainNumber 44
@@ -111,3 +113,26 @@ def test_ptp4l_configuration_in_the_manual_works(network, hosts, grandmaster):
     start_server(grandmaster, hosts)
     example = find_example("interoperation.md", "ini").replace("eth0", client.interface)
     wait_for_small_offset(start_ptp4l(network, client, example, profile=""))
+
+
+@pytest.mark.parametrize("hosts", ["UDPv4"], indirect=True)
+def test_ptp4l_relay_on_software_timestamps_needs_tai_offset_s(network, hosts, grandmaster, radio):
+    server, upstream = hosts
+    downstream = replace(upstream, interface="server1", address="198.51.100.1")
+    pid, prefix = network.create_namespace(*upstream.command_prefix, "unshare")
+    downstream.connect_to(VethHost(pid, prefix, "client1", "198.51.100.2", "UDPv4"))
+    start_server(grandmaster, hosts)
+    settings = (
+        f"[unicast_master_table]\ntable_id 1\nUDPv4 {server.address}\n"
+        f"[{upstream.interface}]\nunicast_master_table 1\n"
+        f"[{downstream.interface}]\nunicast_listen 1\nmasterOnly 1\n"
+    )
+    wait_for_small_offset(start_ptp4l(network, upstream, settings))
+    limits = {"max_error_ns": 10_000, "no_synctree_ancestor": True}
+    radio.config["network"] = {}
+    radio.config["parent"] = [{"address": downstream.address, "third_party": limits}]
+    radio.start([*prefix, SYNCTREED]).wait_for_status(reason="ambiguous_timescale")
+    limits["tai_offset_s"] = UTC_OFFSET_S
+    radio.reload_config()
+    radio.run_ctl("wait-locked")
+    assert read_checked_page(radio).bound_ns <= PHASE_BUDGET_NS

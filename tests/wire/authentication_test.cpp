@@ -1,3 +1,4 @@
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 #include <rapidcheck/gtest.h>
 
@@ -361,6 +362,17 @@ TEST(ReplayProtection, AnnounceOfAThirdPartyMustAdvanceUnlessItsSyncHasRestarted
   EXPECT_TRUE(is_accepted(MessageType::kFollowUp, 0));
   EXPECT_TRUE(is_accepted(MessageType::kAnnounce, 0));
   EXPECT_FALSE(is_accepted(MessageType::kAnnounce, 0));
+}
+
+TEST(ReplayProtection, KnownFailureRecordedAnnouncePassesAfterHalfAWrapOfItsCounter) {
+  Host client(1);
+  const auto is_accepted = [&](int sequence_id) {
+    return client.receive_packet(sign_as_third_party(
+        {.type = MessageType::kAnnounce, .sequence_id = static_cast<std::uint16_t>(sequence_id)}));
+  };
+  for (int sequence_id = 0; sequence_id < 33'000; ++sequence_id)
+    ASSERT_TRUE(is_accepted(sequence_id));
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_accepted(0)), "is_accepted");
 }
 
 RC_GTEST_PROP(ReplayProtection, AcceptsNoPacketTwiceAcrossRestartsAndRecovers, ()) {

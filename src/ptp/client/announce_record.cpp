@@ -78,7 +78,10 @@ TimeWarning AnnounceRecord::find_warning(RemoteTime receive_time) const {
           ? has_valid_offset_ && (has_possible_offset ||
                                   (properties.time_traceable && properties.current_utc_offset != 0))
           : has_possible_offset && properties.current_utc_offset_valid && !has_stale_flag;
-  return is_known || limits_.tai_offset_s ? TimeWarning::kNone : TimeWarning::kAmbiguousTimescale;
+  // A relay repeats its grandmaster's flags, although ptp4l on software timestamps stamps UTC.
+  const bool may_stamp_utc = properties.ptp_timescale && grandmaster_.steps_removed > 0;
+  return (is_known && !may_stamp_utc) || limits_.tai_offset_s ? TimeWarning::kNone
+                                                              : TimeWarning::kAmbiguousTimescale;
 }
 
 bool AnnounceRecord::has_in_path(ClockIdentity identity) const {
@@ -122,7 +125,9 @@ SourceStatus AnnounceRecord::derive_status(MonotonicTime now, RemoteTime receive
     status.served.max_steering_ppb = round_steering_ppb(limits_.max_steering_ppb);
   }
   status.served.is_confirmed = true;
-  status.served.lock_age_s = static_cast<std::uint32_t>((now - disciplined_start_) / 1s);
+  // A third-party relay follows any step of its grandmaster, so it is no independent witness.
+  if (grandmaster_.steps_removed == 0)
+    status.served.lock_age_s = static_cast<std::uint32_t>((now - disciplined_start_) / 1s);
   status.estimate = status.served.time.compute_midpoint();
   status.label = {status.estimate.time, grandmaster_.steps_removed};
   status.grandmaster = grandmaster_;
