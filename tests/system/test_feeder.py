@@ -121,6 +121,22 @@ def test_ts2phc(network, daemon, receiver, namespace_prefix, start_pipeline):
         assert status["bound_ns"] > 300_000
 
 
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="the log is that of a correct receiver"
+)
+@pytest.mark.parametrize("error_s", [-1, 2], ids=["late_sentence", "default_leap_count"])
+@pytest.mark.parametrize("daemon", ["radio"], indirect=True)
+def test_sentence_with_a_wrong_second_gives_no_lock(
+    network, daemon, receiver, namespace_prefix, start_pipeline, error_s
+):
+    receiver.sentence_error_s = error_s
+    start_on_mock_phc(network, daemon, namespace_prefix)
+    ts2phc = [*namespace_prefix, *make_ts2phc_command(daemon, receiver)]
+    start_pipeline(ts2phc, make_feed_command(daemon, "ts2phc"))
+    if daemon.run_ctl("wait-locked", "--timeout-s", 90, expected_status=None).returncode == 0:
+        pytest.fail(f"the radio is locked {error_s} s off")
+
+
 def test_gpsd(network, daemon, receiver, namespace_prefix, start_pipeline):
     daemon.start()
     # As root, gpsd would change to a user that the namespace lacks.
