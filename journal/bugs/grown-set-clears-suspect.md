@@ -10,6 +10,6 @@
 
 **Test.** tests/bound/source_bank_test.cpp; tests/node/lasting_evidence_test.cpp.
 
-**Cost.** Measured together with the other fixes of that day, against 0.6.0 (`simulate`, 1,500 schedules each). `--broken-limits --seed 77001`: 198 unsafe against 203, and 125 with an avoidable `relock` miss against 118. Within limits, `--seed 77002`: none unsafe, and 29 failures in both.
+**Cost.** Measured together with the other fixes of that day, against 0.6.0 (`simulate`, 1,500 schedules each). `--broken-limits --seed 77001`: 201 unsafe against 203, and 117 with an avoidable `relock` miss against 118. Within limits, `--seed 77002`: none unsafe, and 29 failures in both.
 
 **Failed attempts.** Judging the direction of a second step by the first new set failed, because a broken link's first set is tens of microseconds wide. Exclusion of the refused set alone was too little: a set refused after two exchanges grows at 1,000 ppm. The measured offset does not grow.

@@ -12,8 +12,12 @@ bool BankEvidence::outdates(const std::optional<BankEvidence>& stored) const {
   }
   // The offset of a refusal can change with every exchange, which would wear out a flash memory.
   const auto get_stable_fields = [](const SourceEvidence& source) {
-    return std::tuple{source.key, source.limits, source.revocation_count.value_or(0),
-                      source.refusal.has_value(), source.lowered_floor.has_value()};
+    return std::tuple{source.key,
+                      source.has_answered,
+                      source.limits,
+                      source.revocation_count.value_or(0),
+                      source.refusal.has_value(),
+                      source.lowered_floor.has_value()};
   };
   return withdrawal_count != stored->withdrawal_count ||
          revocation_count != stored->revocation_count ||

@@ -28,10 +28,12 @@ struct Refusal {
   /// Returns the offset of the least magnitude, or 0 if it is unknown.
   [[nodiscard]] double get_gap_ns() const { return offset_ns.value_or(Interval{}).clamp(0); }
 
-  /// Returns whether `set` differs from `earlier` only by a step that made the offset larger.
-  [[nodiscard]] bool is_increased_by(const TimeSet& earlier, const TimeSet& set) const {
-    return set.get_rate_ppb().overlaps(earlier.extrapolate(set.get_anchor()).get_rate_ppb()) &&
-           set.compute_offset_ns(earlier).clamp(0) * get_gap_ns() > 0;
+  /// Returns whether `set` has another rate than `refused`, or is at least half of the gap nearer
+  /// to true time.
+  [[nodiscard]] bool is_reverted_by(const TimeSet& refused, const TimeSet& set) const {
+    const double step_ns = set.compute_offset_ns(refused).clamp(0);
+    return !set.get_rate_ppb().overlaps(refused.extrapolate(set.get_anchor()).get_rate_ppb()) ||
+           (step_ns != 0 && (step_ns + get_gap_ns() / 2) * get_gap_ns() <= 0);
   }
 
   /// Returns whether `set` agrees with `trusted`, and cannot have any value of `offset_ns`.

@@ -49,7 +49,9 @@ void SourceBank::assess_sources(Instant now) {
   if (history_ && std::ranges::any_of(sources_, [&](const SourceBound* source) {
         return source->is_answering_ && may_narrow(*source);
       })) {
+    const bool was_revoked = is_checkpoint_revoked();
     history_->promote_pending(elapsed);
+    if (was_revoked && !is_checkpoint_revoked()) end_revoked_refusals(now.monotonic);
   }
   update_adoption(now);
 }
@@ -257,16 +259,19 @@ const SourceBound* SourceBank::find_adoptable_suspect() const {
   const auto suspect = std::ranges::find_if(sources_, [&](const SourceBound* source) {
     return source->is_current() && may_adopt(*source);
   });
-  return suspect != sources_.end() ? *suspect : nullptr;
+  if (suspect == sources_.end()) return nullptr;
+  // Without a checkpoint, nothing speaks for a refused source against one that was not refused.
+  const bool has_opponent =
+      !history_ && std::ranges::any_of(sources_, [&](const SourceBound* source) {
+        return source->is_current() && !source->has_missed_checkpoint() &&
+               !source->get_set().value().overlaps((*suspect)->get_set().value());
+      });
+  return has_opponent ? nullptr : *suspect;
 }
 
+// Before the first lock, a truechimer may be too wide either to lock the node or to clear anyone.
 bool SourceBank::is_adoption_timeout_running() const {
-  const SourceBound* const suspect = find_adoptable_suspect();
-  // Before the first lock, a truechimer may be too wide either to lock the node or to clear anyone.
-  return suspect != nullptr && std::ranges::none_of(sources_, [&](const SourceBound* source) {
-           return source->is_current() && !source->is_suspect() &&
-                  (history_ || !source->get_set().value().overlaps(suspect->get_set().value()));
-         });
+  return find_adoptable_suspect() != nullptr && (!history_ || count_current(false) == 0);
 }
 
 // Rule 5, and the majority of first sets of rule 7.
@@ -359,6 +364,13 @@ bool SourceBank::is_upstream(const SourceBound& source) const {
          (!is_relay_ || source.state_.steps_removed <= state_.steps_removed);
 }
 
+// Rule 8. A relay that is cut off from its grandmaster may still rest on a revoked limit.
+bool SourceBank::may_narrow(const SourceBound& source) const {
+  return source.is_truechimer() && is_upstream(source) &&
+         (source.state_.steps_removed == 0 || (source.is_answering_ && source.has_chain_) ||
+          source.state_.chain_time >= state_.revocation_time);
+}
+
 // Rule 4.
 TimeSet SourceBank::intersect_truechimers(MonotonicTime now, TimeSet set,
                                           const SourceBound* active) {
@@ -379,7 +391,7 @@ TimeSet SourceBank::intersect_truechimers(MonotonicTime now, TimeSet set,
 // Each checkpoint passes its assurance on to the next, so sources with a higher one replace it.
 TimeSet SourceBank::compute_own_set(Instant now, const TimeSet& base, const SourceBound* active) {
   const TimeSet set = intersect_truechimers(now.monotonic, base, active);
-  if (active == nullptr || !active->is_truechimer()) return set;
+  if (active == nullptr || !may_narrow(*active)) return set;
   const TimeSet& active_set = active->get_set().value();
   if (active_set.get_assurance() <= set.get_assurance()) return set;
   const TimeSet replacement =
@@ -448,8 +460,7 @@ void SourceBank::calibrate_links(const SourceBound* active) {
 
 // Until a source has answered, a revoked checkpoint detects more than its widened form would.
 void SourceBank::add_pending(const Checkpoint& pending, const SourceBound* active) {
-  if (!is_checkpoint_revoked() ||
-      (active != nullptr && active->is_truechimer() && active->polygon_))
+  if (!is_checkpoint_revoked() || (active != nullptr && may_narrow(*active) && active->polygon_))
     history_.value().add_pending(pending);
 }
 
@@ -499,11 +510,14 @@ void SourceBank::describe_active_source(Instant now, const SourceBound* active,
                                         const TimeSet& own_set, ServedTime& served) const {
   served.is_confirmed =
       active != nullptr && (!active->link_ || active->link_->is_confirmed(now.oscillator));
+  const bool has_revoked =
+      is_checkpoint_revoked() || (state_.revocation_time != MonotonicTime::min() &&
+                                  now.monotonic < state_.first_lock_time + kHorizon);
   // Rule 6.
   if (active != nullptr && active->is_suspect()) {
     served.followed_time = active->get_set().value_or(served.time).extrapolate(now.oscillator);
     served.follows_suspect = true;
-  } else if (served.time != own_set || is_checkpoint_revoked()) {
+  } else if (served.time != own_set || has_revoked) {
     // Clients of releases up to 0.6.0 know no revocation, but then cover all of `served.time`.
     served.followed_time = own_set;
   }

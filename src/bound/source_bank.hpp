@@ -39,7 +39,7 @@ class SourceBank {
   void handle_oscillator_jump(double max_jump_ns);
   /// Discards all knowledge of time, but not the evidence against sources.
   void reset_time();
-  /// Ends every suspicion and refutation. Call `reset_time` next.
+  /// Ends every suspicion and refutation, and revokes every calibration. Call `reset_time` next.
   void clear_evidence();
 
   [[nodiscard]] BankRecord export_record() const;
@@ -64,6 +64,8 @@ class SourceBank {
   void revoke_checkpoint(MonotonicTime now, SourceRecord& source, Revocation revocation);
   /// Widens a revoked checkpoint until it contains the times of `set`.
   void extend_revocation(const std::optional<TimeSet>& set);
+  /// Call it when a newer checkpoint has replaced a revoked one.
+  void end_revoked_refusals(MonotonicTime now);
   void revoke_calibrations(std::uint64_t source_key);
   [[nodiscard]] bool is_checkpoint_revoked() const {
     return history_ && history_->get_checkpoint().time < state_.revocation_time;
@@ -93,9 +95,7 @@ class SourceBank {
   void add_pending(const Checkpoint& pending, const SourceBound* active);
   void calibrate_links(const SourceBound* active);
   [[nodiscard]] bool is_upstream(const SourceBound& source) const;
-  [[nodiscard]] bool may_narrow(const SourceBound& source) const {
-    return source.is_truechimer() && is_upstream(source);
-  }
+  [[nodiscard]] bool may_narrow(const SourceBound& source) const;
   TimeSet compute_own_set(Instant now, const TimeSet& base, const SourceBound* active);
   [[nodiscard]] TimeSet intersect_truechimers(MonotonicTime now, TimeSet set,
                                               const SourceBound* active);

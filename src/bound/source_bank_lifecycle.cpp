@@ -102,6 +102,7 @@ void SourceBank::process_revocations(MonotonicTime now) {
   };
   for (auto revoked = find_revoked(); revoked != sources_.end(); revoked = find_revoked()) {
     SourceBound& source = **revoked;
+    source.state_.chain_time = now;
     source.extends_revocation_ |= source.state_.is_used;
     revoke_checkpoint(now, source.state_, std::exchange(source.revocation_, {}).value());
     revoke_calibrations(source.state_.evidence.key);
@@ -110,6 +111,19 @@ void SourceBank::process_revocations(MonotonicTime now) {
   for (SourceBound* source : sources_) {
     if (!source->state_.is_revoked && std::exchange(source->extends_revocation_, false))
       extend_revocation(source->get_set());
+  }
+}
+
+// A source that was never seen to jump may have been right, and the revoked checkpoint wrong.
+void SourceBank::end_revoked_refusals(MonotonicTime now) {
+  for (SourceBound* source : sources_) {
+    const std::optional<Refusal>& refusal = source->state_.evidence.refusal;
+    if (refusal && source->state_.is_first_set && source->is_current() &&
+        std::abs(refusal->get_gap_ns()) <= state_.revoked_error_ns &&
+        source->get_set().value().overlaps(history_.value().get_checkpoint().set)) {
+      source->end_refusal();
+      source->set_start_ = now;
+    }
   }
 }
 
@@ -141,6 +155,7 @@ void SourceBank::clear_evidence() {
   removed_sources_.clear();
   for (SourceBound* source : sources_) {
     source->clear_suspicion();
+    if (source->discard_calibrations()) source->revoke_set({source->state_.floor_ns});
     source->state_.evidence.lowered_floor.reset();
     source->state_.has_open_refutation = false;
     if (source->link_) source->link_->clear_refutation();

@@ -7,6 +7,9 @@
 namespace synctree {
 namespace {
 
+/// A lease outlasts a break in its chain by less than this.
+constexpr Duration kMaxChainDelay = 2s;
+
 /// Assigns `value`, and returns whether that changed `variable`.
 template <typename Value>
 bool update_value(Value& variable, Value value) {
@@ -106,6 +109,8 @@ void SourceBound::update_set(Instant now, const ServedTime& served,
   if (state_.trusts_parent_suspect && !used_parent_suspect) withdraw_set();
   served_ = served;
   has_lease_ = has_lease;
+  has_chain_ = has_lease || grandmaster.quality.clock_class == kClassGrandmasterHoldover;
+  if (has_chain_) state_.chain_time = std::max(state_.chain_time, now.monotonic - kMaxChainDelay);
 
   // A link to a steered clock ages much faster than the polygon, so it is composed before it ages.
   const std::optional<LinkSet> link_set =
@@ -145,7 +150,7 @@ void SourceBound::narrow_set(Instant now, const TimeSet& set) {
   // A polygon keeps the lowest assurance of its history, so a higher one replaces that history.
   if (!polygon_ || set.get_assurance() > state_.set.value().get_assurance()) polygon_.emplace(set);
   state_.set = polygon_->compute_box(now.oscillator);
-  is_updated_ = true;
+  is_updated_ = state_.evidence.has_answered = true;
   is_cover_dismissed_ = state_.is_revoked = false;
   if (!review_refusal()) return;
   // The polygon may hold constraints of the margin that has proved false.
@@ -169,7 +174,7 @@ bool SourceBound::review_refusal() {
     return true;
   }
   const std::optional<TimeSet>& refused_set = state_.refused_set;
-  if ((refused_set && !set.overlaps(*refused_set) && !refusal.is_increased_by(*refused_set, set)) ||
+  if ((refused_set && refusal.is_reverted_by(*refused_set, set)) ||
       (disputed_rates_ppb_ && disputed_rates_ppb_->first.overlaps(set.get_rate_ppb()) &&
        !disputed_rates_ppb_->second.overlaps(set.get_rate_ppb()))) {
     end_refusal();

@@ -105,6 +105,7 @@ class SourceBound {
   SourceRecord state_;
   bool is_answering_ = false;
   bool has_lease_ = false;
+  bool has_chain_ = false;  ///< To a grandmaster, which may be in holdover.
   bool has_refuted_floor_ = false;
   // Events that the bank has not processed yet.
   bool is_updated_ = false;

@@ -35,6 +35,7 @@ struct SourceEvidence {
   std::optional<std::uint8_t> revocation_count;
   std::optional<Refusal> refusal;
   std::optional<LoweredFloor> lowered_floor;
+  bool has_answered = false;
 
   friend bool operator==(const SourceEvidence&, const SourceEvidence&) = default;
 };
@@ -53,6 +54,8 @@ struct SourceRecord {
   bool is_revoked = false;           ///< It has no set from after its last revocation.
   bool has_open_refutation = false;  ///< As in `LinkBound`.
   bool is_disagreeing = false;       ///< With another truechimer, when it was last current.
+  /// Its sets reflect every revocation above it until this time.
+  MonotonicTime chain_time = MonotonicTime::min();
   MonotonicTime floor_change_time = MonotonicTime::min();
   double floor_ns = 0;                        ///< At the last update without a refuted floor.
   std::optional<Interval> earlier_floors_ns;  ///< Those that changed since the checkpoint.
@@ -88,7 +91,7 @@ struct SourceRecord {
     return {.evidence = saved,
             .falseticker_reason =
                 saved.refusal ? FalsetickerReason::kMissedCheckpoint : FalsetickerReason::kNone,
-            .is_used = true};
+            .is_used = saved.has_answered};
   }
 
   friend bool operator==(const SourceRecord&, const SourceRecord&) = default;

@@ -38,7 +38,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SourceLimits, oscillator, max_timestamp_error
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Refusal, offset_ns, margin_ns, has_new_margin)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LoweredFloor, min_round_trip_ns, max_round_trip_ns)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SourceEvidence, key, limits, revocation_count, refusal,
-                                   lowered_floor)
+                                   lowered_floor, has_answered)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(BankEvidence, withdrawal_count, revocation_count, sources)
 
 namespace {

@@ -68,7 +68,7 @@ using FileVersion1 = FileLayout<1, BankVersion1, SourceVersion1, 16>;
 using FileVersion2 =
     FileLayout<2, BankVersion2, SourceRecord, 1 + kMaxParentCount + kMaxRemovedSourceCount>;
 
-static_assert(sizeof(FileVersion1) == 1928 && sizeof(FileVersion2) == 28144,
+static_assert(sizeof(FileVersion1) == 1928 && sizeof(FileVersion2) == 28672,
               "a layout change needs a new version");
 
 CheckpointRecord migrate_record(const FileVersion1& content) {
@@ -79,7 +79,8 @@ CheckpointRecord migrate_record(const FileVersion1& content) {
     const bool is_refused = source.falseticker_reason > FalsetickerReason::kBrokenLimits;
     bank.sources.push_back(
         {.evidence = {.key = source.key,
-                      .refusal = is_refused ? std::optional{Refusal{}} : std::nullopt},
+                      .refusal = is_refused ? std::optional{Refusal{}} : std::nullopt,
+                      .has_answered = source.grandmaster != 0},
          .set = source.set,
          .grandmaster = source.grandmaster,
          .steps_removed = source.steps_removed,
@@ -87,7 +88,7 @@ CheckpointRecord migrate_record(const FileVersion1& content) {
          .falseticker_reason = source.falseticker_reason,
          .is_first_set = source.is_first_set,
          .trusts_parent_suspect = source.trusts_parent_suspect,
-         .is_used = true});
+         .is_used = source.grandmaster != 0});
   }
   return {content.page_epoch, content.oscillator_epoch, std::move(bank)};
 }

@@ -19,8 +19,10 @@ BankRecord convert_sets(BankRecord bank, const TimeSet& published, OscillatorTim
       if (*set) *set = (*set)->change_limits(limits, now);
     }
     // Releases up to 0.6.0 stored neither limits nor covers.
-    if (!source.evidence.limits && source.set && !checkpoint.covers_times(published))
+    if (!source.evidence.limits && source.set && !checkpoint.covers_times(published)) {
       source.inherited_cover = published;
+      source.contradicted_set = checkpoint;
+    }
   }
   return bank;
 }

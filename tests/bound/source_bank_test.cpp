@@ -479,6 +479,14 @@ TEST_F(SourceBankTest, SuspicionEndsWithTheCalibrationThatCausedIt) {
   run_for(300s);
   EXPECT_FALSE(backup.bound.is_suspect());
   EXPECT_TRUE(is_narrow_and_true());
+
+  // The node uses the new calibration, until the operator discards it.
+  parents[0].is_answering = false;
+  run_for(1s);
+  bank.clear_evidence();
+  bank.reset_time();
+  run_for(1s);
+  EXPECT_EQ(verdict.value().served.revocation_count, 1);
 }
 
 TEST_F(SourceBankTest, RelayThatATruechimerContradictedIsNotAdoptedAfterAFailover) {

@@ -112,10 +112,25 @@ TEST_F(RefusedGrandmasterTest, RefusalOutlivesAFurtherStepInTheSameDirection) {
 
 // Expected failure: the bound should hold. The checkpoint has grown over the remaining offset.
 TEST_F(RefusedGrandmasterTest, PartialReturnEndsTheRefusal) {
-  grandmaster.phase = 1500ns;
+  grandmaster.phase = 500ns;
   EXPECT_FALSE(stays_within_bound(relay, 60s)) << "the known failure is fixed";
   network.run_for(30s);
-  EXPECT_LT(std::abs(relay.get_error_ns()), 1500 + relay.read_page().bound_ns);
+  EXPECT_LT(std::abs(relay.get_error_ns()), 500 + relay.read_page().bound_ns);
+}
+
+TEST_F(RefusedGrandmasterTest, RefusalOutlivesASmallStepBack) {
+  grandmaster.phase -= 700ns;
+  expect_refusal_until_repair();
+}
+
+TEST_F(RefusedGrandmasterTest, IsNotAdoptedAgainstAnotherSourceAfterAPowerCycle) {
+  relay.config.parents.push_back(relay.config.parents[0]);
+  relay.config.parents[1].endpoint = make_endpoint(network.add_host(Role::kGrandmaster).index);
+  cycle_power(relay);
+  EXPECT_TRUE(stays_within_bound(relay, 61min));
+  EXPECT_FALSE(relay.node->adopt_suspect(relay.read_clocks()));
+  grandmaster.node.reset();
+  EXPECT_TRUE(wait_for_lock(relay));
 }
 
 TEST_F(RefusedGrandmasterTest, LimitThatExplainsTheOffsetEndsTheRefusal) {

@@ -48,7 +48,9 @@ TEST_F(RevocationTest, PowerCycleWithAWiderPathLimit) {
   network.run_for(1s);
   EXPECT_EQ(get_revocation_count(relay), 1);
   ASSERT_TRUE(wait_for_lock(relay));
-  expect_true_bounds_after(2s);
+  network.run_for(2s);
+  EXPECT_TRUE(radio.checkpoint.value().bank.sources[0].followed_set) << "0.6.0 clients need it";
+  expect_true_bounds_after(0s);
 }
 
 TEST_F(RevocationTest, ReloadWithACorrectedAsymmetry) {
@@ -87,6 +89,54 @@ TEST_F(RevocationTest, RemovedParentNoLongerNarrowsTheBound) {
   reload_config(relay);
   network.run_for(200ms);
   EXPECT_TRUE(stays_within_bound(radio, 30s));
+}
+
+TEST_F(RevocationTest, RelayThatMissedTheRevocationNarrowsNothing) {
+  Host& standby = network.add_host(Role::kRelay, {0});
+  const Host& client = network.add_host(Role::kRadio, {1, standby.index});
+  network.run_for(60s);
+  standby.node.reset();
+  network.run_for(5s);
+  grandmaster.config.max_reference_error_ns = 2100;
+  reload_config(grandmaster);
+  network.run_for(300ms);
+  EXPECT_TRUE(stays_within_bound(client, 30s));
+}
+
+TEST_F(RevocationTest, SourceThatTheRevokedCheckpointRefusedIsCleared) {
+  ParentConfig correct = parent;
+  correct.endpoint = make_endpoint(network.add_host(Role::kGrandmaster).index);
+  relay.config.parents.push_back(correct);
+  reload_config(relay);
+  network.run_for(10s);
+  ASSERT_TRUE(is_suspect(relay, 1));
+  relay.config.parents[0].path.max_asymmetry_ns = 9000;
+  reload_config(relay);
+  network.run_for(45s);
+  EXPECT_TRUE(radio.is_locked());
+  EXPECT_TRUE(is_within_bound(radio));
+}
+
+TEST_F(RevocationTest, RemovalOfAParentThatNeverAnsweredRevokesNothing) {
+  relay.config.parents.push_back({.endpoint = make_endpoint(9)});
+  reload_config(relay);
+  cycle_power(relay);
+  ASSERT_TRUE(wait_for_lock(relay));
+  relay.config.parents.pop_back();
+  reload_config(relay);
+  EXPECT_EQ(get_revocation_count(relay), 0);
+}
+
+TEST_F(RevocationTest, CoverOfRelease060OutlivesTheUpgrade) {
+  // That release keeps the false checkpoint, stores no limits, and covers the parent's wider set.
+  CheckpointRecord record = radio.checkpoint.value();
+  record.bank.sources[0].evidence = {.key = record.bank.sources[0].get_key()};
+  parent.path.max_asymmetry_ns = 2100;
+  reload_config(relay);
+  network.run_for(18s);
+  radio.checkpoint = record;
+  radio.start_node();
+  expect_true_bounds_after(0s);
 }
 
 TEST_F(RevocationTest, RevokedCheckpointStillRefusesAStep) {
