@@ -4,8 +4,8 @@
 
 | How it showed (verify-evidence/) | Cause | Fix |
 |---|---|---|
-| refused_source_outvotes_after_reboot | Only refused sources could be adopted without a checkpoint, and the healthy one, being outvoted, did not stop the timeout | Any unrefused source that disagrees prevents the adoption |
-| small_step_ends_inherited_refusal | Any step back was evidence | It must be at least half of the measured gap |
+| refused_source_outvotes_after_reboot, refused-grandmaster-adopted-after-power-cycle | Only refused sources could be adopted without a checkpoint, and the healthy one, being outvoted, did not stop the timeout | Any unrefused source that disagrees prevents the adoption |
+| small_step_ends_inherited_refusal, small-step-ends-inherited-refusal | Any step back was evidence | It must be at least half of the measured gap |
 | silent_standby_keeps_revoked_time | A cut-off relay cannot pass on a revocation | It narrows nothing until it has a chain again |
 | rebooted_relay_revokes_nothing_for_old_radio | The followed set needed a revoked checkpoint | It is also served for a horizon after the first lock |
 | upgrade_drops_cover_of_revocation | The migrated cover ended at the first reply | It lasts until the checkpoint has grown over it |
