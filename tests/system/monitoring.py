@@ -8,9 +8,12 @@ from dataclasses import dataclass, field
 from harness import GENERAL_PORT, Daemon, allocate_address
 from ptp_messages import (
     ANNOUNCE,
+    CANCEL_TLV,
+    GRANT_TLV,
     LEAP61_FLAG,
     UTC_OFFSET_VALID_FLAG,
     encode_grant_request,
+    encode_tlv,
     get_message_type,
 )
 
@@ -58,12 +61,14 @@ def send_grant_request(server: Daemon, address: str, message_type: int) -> socke
 
 
 def request_announce(server: Daemon) -> Announce | None:
-    """Negotiates as a new standard client. Returns None if the server denies the grant."""
+    """Negotiates as a new standard client. Returns None if the server is not serving."""
+    cancel_tlv = encode_tlv(CANCEL_TLV, bytes([ANNOUNCE << 4, 0]))
     with send_grant_request(server, allocate_address(), ANNOUNCE) as client:
         while get_message_type(message := client.recv(1500)) != ANNOUNCE:
-            (granted_duration_s,) = struct.unpack_from("!I", message, 50)
-            if granted_duration_s == 0:
+            if message[44:] == cancel_tlv:
                 return None
+            tlv_type, granted_duration_s = struct.unpack_from("!H4xI", message, 44)
+            assert tlv_type == GRANT_TLV and granted_duration_s > 0, message.hex()
     flags, utc_offset_s, clock_class = struct.unpack_from("!7xB36xh2xB", message)
     return Announce(
         clock_class,
