@@ -96,6 +96,31 @@ TEST_F(ThirdPartyNegotiation, ServerHasTheDefaultRatesOfPtpd) {
   expect_lasting_lock();
 }
 
+// ptpd can miss a timer signal. It then sends the Announce after the next message that it receives.
+TEST_F(ThirdPartyNegotiation, ServerDefersAnnounceUntilItReceivesAMessage) {
+  limit_rates({1, 4}, {0, 4}, {0, 4});
+  network.run_for(kRelockTimeout);
+  std::optional<InFlightPacket> deferred_packet;
+  int announce_count = 0;
+  edit_response = [&](const InFlightPacket& packet, const Message& message) {
+    if (message.type != MessageType::kAnnounce || ++announce_count % 4 != 0) return true;
+    deferred_packet = packet;
+    deferred_packet->payload = samples::encode_bytes(message);
+    return false;
+  };
+  // The next Delay_Req can be a second away, which is too late, so only Signaling counts here.
+  edit_request = [&, apply_rate_limits = edit_request](Message& message) {
+    if (message.type == MessageType::kSignaling && deferred_packet) {
+      network.inject_packet(*deferred_packet);
+      deferred_packet.reset();
+    }
+    return apply_rate_limits(message);
+  };
+  expect_lasting_lock();
+  EXPECT_EQ(granted_rates[MessageType::kAnnounce], 1);
+  EXPECT_LE(request_count, announce_count / 2);
+}
+
 TEST_F(ThirdPartyNegotiation, RouterGrantsOnlySlowAnnounceAndFastSync) {
   client.config.rate_hz = 2;
   client.start_node();

@@ -14,6 +14,8 @@ constexpr int kSequenceBitCount = 16;
 constexpr std::size_t kMaxUnconfirmedSampleCount = 2048;
 /// Three missed messages at the slowest rate of the profile.
 constexpr Duration kSyncTimeout = 3500ms;
+/// With this much of its lease left, the next Announce is at least 250 ms late.
+constexpr Duration kOverdueAnnounceMargin = 500ms;
 /// Above this rate, a lease outlasts a chain of nine hops at any phase of the requests.
 constexpr double kMaxAlignedRateHz = 6;
 /// Linux corrects the frequency of the timer clock by up to 500 ppm.
@@ -31,7 +33,11 @@ ParentSession::ParentSession(ParentConfig config, MessagePort& port, std::uint32
 
 void ParentSession::send_requests(MonotonicTime now, Duration tick_period,
                                   const ServiceDemand& demand) {
-  grant_client_.maintain_grants(now, demand, losses_.is_starved(now));
+  // When ptpd misses a timer signal, it sends the Announce only after it receives a message.
+  const bool is_announce_overdue = reply_ && reply_->is_third_party &&
+                                   now < announce_.get_expiry() &&
+                                   now + kOverdueAnnounceMargin >= announce_.get_expiry();
+  grant_client_.maintain_grants(now, demand, losses_.is_starved(now) || is_announce_overdue);
   if (!grant_client_.is_granted(now)) {
     rate_hz_ = 0;
     request_credit_ = 1;
