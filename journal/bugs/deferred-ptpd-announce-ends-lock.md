@@ -5,7 +5,7 @@
   messages, where the period is 2 s and the lease 2.75 s.
 - **Cause.** ptpd 2.3.1 waits in `select` without a timeout, so it overlooks a timer signal that arrives just before the call.
   The Announce leaves at the next message or timer, up to 1 s later. Captures of 24 runs of 32 s had three late Announce
-  messages, each sent when a Delay_Req was due. The lock ends if that request comes more than 0.75 s after the timer.
+  messages, two of them sent just after a Delay_Resp. The lock ends if nothing wakes ptpd within 0.75 s.
 - **Fix.** In the last 0.5 s of a third party's Announce lease, the client repeats its grant requests, as it does for missing
   replies. The lease is unchanged.
 - **Test.** `ThirdPartyNegotiation.ServerDefersAnnounceUntilItReceivesAMessage`.
