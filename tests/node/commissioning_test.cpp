@@ -1,4 +1,5 @@
 // Reloads that change the declared limits of a running link.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "tests/node/test_network.hpp"
@@ -95,6 +96,25 @@ TEST(DeclaredAsymmetryTest, LimitAboveHalfOfTheRoundTripCoversANegativeCorrected
     ASSERT_TRUE(network.run_until([&] { return radio.is_locked(); }, 60s));
     EXPECT_LE(std::abs(radio.get_error_ns()), radio.read_page().bound_ns);
   }
+}
+
+TEST_F(CommissioningTest, KnownFailureFibreCoolingDiscardsTheSurvey) {
+  network.packet_filter = [](InFlightPacket& packet) {
+    packet.delay -= 150ns;
+    return true;
+  };
+  network.run_for(15s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(radio.get_status().parents[0].survey_progress, 1), "");
+  network.run_for(200s);
+  EXPECT_TRUE(radio.is_locked());
+}
+
+TEST_F(CommissioningTest, KnownFailureTighterAsymmetryLimitDiscardsTheSurvey) {
+  declare_paths({.max_asymmetry_ns = 10, .floor_window_s = 30});
+  network.run_for(5s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(radio.get_status().parents[0].survey_progress, 1), "");
+  network.run_for(200s);
+  EXPECT_TRUE(radio.is_locked());
 }
 
 TEST_F(CommissioningTest, FalseDeclarationIsRefuted) {

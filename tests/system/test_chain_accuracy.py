@@ -9,6 +9,10 @@ from harness import SOURCE_DIRECTORY, SYNCTREE_LAB, format_toml, run_command
 from lab_commands import SCENARIO_DIRECTORY, read_trace, simulate_scenario
 
 CHAIN_SCENARIO = SCENARIO_DIRECTORY / "chain-9.toml"
+SEEDS_WITH_A_FALSE_BOUND = {20017}
+on_both_link_kinds = pytest.mark.parametrize(
+    "commissioned", [True, False], ids=["commissioned", "surveyed"]
+)
 
 
 def write_chain(directory, event, commissioned=False):
@@ -44,12 +48,17 @@ def test_young_chain_keeps_its_lock(seed, tmp_path):
     assert report["all_locked_s"] < report["warmup_s"]
 
 
+@on_both_link_kinds
 @pytest.mark.parametrize("node", ["gm", "relay-2", "relay-7"])
 @pytest.mark.parametrize("disk, outage_s", [("kept", 20), ("kept", 120), ("empty", 5)])
-def test_commissioned_chain_relocks_after_a_restart(node, disk, outage_s, tmp_path):
+def test_chain_relocks_after_a_restart(node, disk, outage_s, commissioned, tmp_path):
     event = dict(at_s=1900, action="crash", nodes=[node], disk=disk, duration_s=outage_s)
-    scenario_path = write_chain(tmp_path, event, commissioned=True)
-    assert simulate_scenario(scenario_path, tmp_path)["max_relock_s"] <= 30
+    scenario_path = write_chain(tmp_path, event, commissioned)
+    relock_s = simulate_scenario(scenario_path, tmp_path)["max_relock_s"]
+    if (node, disk, commissioned) == ("relay-7", "empty", False):
+        assert 30 < relock_s <= 60
+        pytest.xfail("a deep relay without its state file must survey its link again")
+    assert relock_s <= 30
 
 
 @pytest.mark.parametrize(
@@ -60,8 +69,9 @@ def test_commissioned_chain_relocks_after_a_restart(node, disk, outage_s, tmp_pa
         (5262, dict(at_s=1895, action="phase_step", nodes=["relay-2"], step_ns=8812)),
     ],
 )
-def test_chain_relocks_after_a_relay_steps(seed, event, tmp_path):
-    scenario_path = write_chain(tmp_path, event | {"duration_s": 100}, commissioned=True)
+@on_both_link_kinds
+def test_chain_relocks_after_a_relay_steps(seed, event, commissioned, tmp_path):
+    scenario_path = write_chain(tmp_path, event | {"duration_s": 100}, commissioned)
     assert simulate_scenario(scenario_path, tmp_path, "--seed", seed)["violations"]["relock"] == 0
 
 
@@ -77,7 +87,7 @@ def test_chain_relocks_after_a_relay_steps(seed, event, tmp_path):
     ],
 )
 def test_bound_covers_a_step_that_bursts_hide(seed, event, tmp_path):
-    # A burst that outlasts the excuse of 10 s can hide the step from a node until it ends.
+    # The assertions are the ceiling of an expected failure: any false bound beyond the excuse.
     scenario_path = write_chain(tmp_path, event | {"duration_s": 100})
     options = ["--seed", seed, "--trace", "r*"]
     report = simulate_scenario(scenario_path, tmp_path, *options, expected_status=None)
@@ -95,17 +105,27 @@ def test_bound_covers_a_step_that_bursts_hide(seed, event, tmp_path):
         if entry["verdict"] != "undetectable"
         and entry["last_violation_s"] > (entry["infeasible_s"] or 0) + 10
     ]
-    if late_verdicts and seed == 20017:
-        pytest.xfail("the oracle detects this step 30 s before relay-1 does")
-    assert late_verdicts == []
+    assert late_verdicts == [] or seed == 20017
+    if not violated_promises <= {"relock", "traceability"}:
+        assert seed in SEEDS_WITH_A_FALSE_BOUND
+        pytest.xfail("a burst hides the step for longer than the excuse of 10 s")
+    assert seed not in SEEDS_WITH_A_FALSE_BOUND and late_verdicts == []
 
 
+# A measured round trip includes the kernel's least delay of 240 ns each way.
+@pytest.mark.parametrize("declaration", ["min_round_trip_ns = 100430", "floor_window_s = 120"])
 @pytest.mark.parametrize("seed", [1, 2, 3])
-def test_chain_stays_locked_with_kernel_timestamps(seed, tmp_path):
-    # A measured round trip includes the kernel's least delay of 240 ns each way.
-    text = CHAIN_SCENARIO.read_text().replace("floor_window_s = 120", "min_round_trip_ns = 100430")
+def test_chain_stays_locked_with_kernel_timestamps(seed, declaration, tmp_path):
+    text = CHAIN_SCENARIO.read_text().replace("floor_window_s = 120", declaration)
+    is_surveyed = "floor_window_s" in declaration
     (tmp_path / "chain.toml").write_text('timestamping = "kernel"\n' + text)
-    report = simulate_scenario(tmp_path / "chain.toml", tmp_path, "--seed", seed)
+    report = simulate_scenario(
+        tmp_path / "chain.toml", tmp_path, "--seed", seed, expected_status=int(is_surveyed)
+    )
+    if is_surveyed:
+        assert sum(report["violations"].values()) == report["violations"]["relock"] <= 16
+        assert 0.08 < report["locked_ratio"] <= 0.95
+        pytest.xfail("nine surveyed links with kernel timestamps exceed the budget")
     assert report["locked_ratio"] > 0.95
 
 

@@ -42,7 +42,13 @@ def test_case_has_no_violation_and_ends_locked(name, seed, tmp_path):
 @pytest.mark.parametrize("path", KNOWN_FAILURES, ids=lambda path: path.stem)
 def test_known_failure_violates_the_promise_that_it_names(path, tmp_path):
     (promise,) = re.findall(r"^# Violates (\w+):", path.read_text())
-    assert simulate_scenario(path, tmp_path, expected_status=1)["violations"][promise] > 0
+    (ceilings,) = re.findall(r"^# At most: (.*)", path.read_text(), re.MULTILINE)
+    max_counts = {name: int(count) for name, count in map(str.split, ceilings.split(","))}
+    violations = simulate_scenario(path, tmp_path, expected_status=1)["violations"]
+    assert violations[promise] > 0
+    assert {
+        name: count for name, count in violations.items() if count > max_counts.get(name, 0)
+    } == {}
 
 
 @pytest.mark.parametrize("short_exchange", ["true", "false"])

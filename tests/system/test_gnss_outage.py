@@ -28,6 +28,8 @@ def test_radio_stays_usable_for_four_hours_below_rubidium_grandmasters(tmp_path)
 
 
 def test_synctreectl_shows_a_stored_calibration_as_keys_to_declare(grandmaster, radio):
+    # The timestamp errors cover any round trip of the loopback interface, so the route matches.
+    radio.config["network"]["max_timestamp_error_ns"] = 400_000
     radio.config["parent"][0].update(
         min_round_trip_ns=100, max_asymmetry_change_ns=1, delay_asymmetry_ns=5
     )
@@ -36,7 +38,7 @@ def test_synctreectl_shows_a_stored_calibration_as_keys_to_declare(grandmaster, 
     assert "not calibrated" in radio.run_ctl("calibration").stdout
     address = radio.get_status()["sources"][0]["address"]
     radio.stop()
-    route = dict(floor_ns=100, lowest_round_trip_ns=1e9)
+    route = dict(floor_ns=100, lowest_round_trip_ns=100)
     route |= dict(min_downstream_delay_ns=60, min_upstream_delay_ns=20)
     state = dict(version=1, frequency_ppb=0, calibrations={address: [route]})
     radio.page_path.with_suffix(".state").write_text(json.dumps(state))

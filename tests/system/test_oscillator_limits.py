@@ -80,9 +80,8 @@ def test_two_grandmasters_restore_the_lock_after_excess_drift(tmp_path):
     assert report["violations"]["monotonic"] == report["violations"]["slew"] == 0
     rows = read_final_rows(tmp_path)
     assert {row.state for row in rows} == {"locked"}
-    # A small excess never empties the set, so the set only returns to the truth gradually.
     assert report["violations"]["accuracy"] == 0
-    assert all(is_within_bound(row) for row in rows if row.time_s >= rows[0].time_s + 30)
+    assert all(map(is_within_bound, rows))
 
 
 def test_only_grandmaster_is_disputed_with_a_true_bound_after_excess_drift(tmp_path):

@@ -59,6 +59,16 @@ def test_reset_clock_discards_the_calibration(measured_radio):
     assert list_stored_kinds(measured_radio) == ["surveys"]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a backup looks like the newest file")
+def test_restored_backup_does_not_return_a_discarded_calibration(measured_radio):
+    backup = get_state_path(measured_radio).read_text()
+    measured_radio.start().run_ctl("reset-clock")
+    measured_radio.stop()
+    get_state_path(measured_radio).write_text(backup)
+    measured_radio.start().stop()
+    assert list_stored_kinds(measured_radio) == ["surveys"]
+
+
 def test_outdated_file_that_cannot_be_written_is_deleted(measured_radio):
     (measured_radio.directory / "clock.state.new").mkdir()
     measured_radio.start().run_ctl("reset-clock")

@@ -40,6 +40,7 @@ def test_short_sweep_within_limits_finds_no_safety_violation(tmp_path):
     run_sweep(tmp_path, "--count=100")
     totals = json.loads((tmp_path / "summary-1-0.json").read_text())["total"]
     assert (totals["schedules"], totals["unsafe"]) == (100, 0)
+    assert totals["failed"] <= 1, "the ceiling of the known late locks"
 
 
 @pytest.mark.parametrize(
