@@ -12,6 +12,6 @@
 - **Rejected or wrong:** Withdrawing one record in each run: it leaves a false value in the directory, and misses
   changes that `plan` makes.
   The first fix deferred a link only on a node that its last scrape showed locked. The script still failed in about
-  one run of five, when the node had locked since.
+  one run of five, when the node had locked since (`verify-links/rollout_restarts_all_links_after_recent_lock`).
   It also kept a refuted link of a 0.6.0 node, whose declaration is unknown, and so wrote neither a minimum nor a
   window. Such a node's refuted links still restart together.

@@ -1,0 +1,7 @@
+# One short stall unlocks a chain (open)
+
+- **Found by** the independent test of the PHC fixes: `verify-phc/one_short_stall_unlocks_chain`.
+- **Symptom.** Eight relays stall together for 190 ms, and the radio's state flaps for seconds. 0.6.0 passes.
+- **Cause.** Each hop deducts the stall from every lease for 3.35 to 6.7 s.
+- **Fix.** Not attempted.
+- **Test.** None.
