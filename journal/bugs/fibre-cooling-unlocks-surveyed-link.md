@@ -5,4 +5,4 @@
 - **Cause.** A gap two timestamp errors below an earlier floor refutes the survey as a new route would, and the link has no
   floor until the next survey is complete.
 - **Fix.** Not attempted.
-- **Test.** None.
+- **Test.** `CommissioningTest.KnownFailureFibreCoolingDiscardsTheSurvey`.

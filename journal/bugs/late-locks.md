@@ -6,4 +6,4 @@
 - **Cause.** Several. Six trial changes together left 33 of those 4,000 failing, but raised the unsafe schedules of
   `sweep --broken-limits --seed 910002 --count 1500` from 193 to 201.
 - **Fix.** Not attempted beyond that trial.
-- **Test.** None.
+- **Test.** Both scenarios are in scenarios/known-failures/, and tests/system/test_chain_accuracy.py has the chain's expected failures.

@@ -5,4 +5,4 @@
   earlier measurement still holds.
 - **Cause.** A running link accepts no change of `max_asymmetry_ns`, so the reload replaces it.
 - **Fix.** Not attempted.
-- **Test.** None.
+- **Test.** `CommissioningTest.KnownFailureTighterAsymmetryLimitDiscardsTheSurvey`.
