@@ -26,6 +26,7 @@ class GnssReceiver:
         self.has_fix = True
         self.phc_error_ns = 7
         self.sentence_error_s = 0
+        self.leap_tai_s = float("inf")  # The start of an inserted second.
         self.fifo_path = directory / "pulses"
         os.mkfifo(self.fifo_path)
         self.fifo = os.open(self.fifo_path, os.O_RDWR)
@@ -39,7 +40,8 @@ class GnssReceiver:
     def send_reports(self) -> None:
         while not self.stop_event.wait(1 - (time.time() + PHC_OFFSET_S) % 1):
             tai_s = round(time.time() + PHC_OFFSET_S)
-            utc = time.gmtime(tai_s - UTC_OFFSET_S + self.sentence_error_s)
+            utc_offset_s = UTC_OFFSET_S + (tai_s > self.leap_tai_s)
+            utc = time.gmtime(tai_s - utc_offset_s + self.sentence_error_s)
             status = "A" if self.has_fix else "V"
             body = f"GPRMC,%H%M%S.00,{status},4807.038,N,01131.000,E,0.0,0.0,%d%m%y,,"
             # struct ptp_extts_event

@@ -137,6 +137,28 @@ def test_sentence_with_a_wrong_second_gives_no_lock(
         pytest.fail(f"the radio is locked {error_s} s off")
 
 
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="ts2phc 3.1.1 mislabels one pulse"
+)
+@pytest.mark.parametrize("daemon", ["grandmaster"], indirect=True)
+def test_ts2phc_keeps_the_lock_across_a_leap_second(
+    network, daemon, receiver, namespace_prefix, start_pipeline
+):
+    if not run_command("ts2phc", "-v").stdout.startswith("3."):
+        pytest.skip("the defect is known only for ts2phc 3")
+    start_on_mock_phc(network, daemon, namespace_prefix)
+    ts2phc = [*namespace_prefix, *make_ts2phc_command(daemon, receiver)]
+    receiver.leap_tai_s = leap_time_s = int(time.time()) + 30
+    with (daemon.directory / "leap-seconds.list").open("a") as table:
+        print(receiver.leap_tai_s - UTC_OFFSET_S + 2_208_988_800, UTC_OFFSET_S + 1, file=table)
+    start_pipeline(ts2phc, make_feed_command(daemon, "ts2phc"))
+    daemon.wait_for_status(state="locked")
+    time.sleep(leap_time_s + 5 - time.time())
+    daemon.wait_for_status(state="locked")
+    if daemon.read_state_changes() != ["locked"]:
+        pytest.fail("the grandmaster lost its lock")
+
+
 def test_gpsd(network, daemon, receiver, namespace_prefix, start_pipeline):
     daemon.start()
     # As root, gpsd would change to a user that the namespace lacks.
