@@ -76,10 +76,12 @@ void NicMonitor::check_counters() {
   }
   const bool has_carriers = std::ranges::all_of(interface_names_, has_carrier);
   const MonotonicTime now = read_monotonic_time();
-  // stmmac and ice can lose the setting, and still report it.
-  const bool repeats_request = now >= next_request_time_ &&
-                               (sent.stamped_count == 0 || received.stamped_count == 0) &&
-                               (has_carriers || received.is_mostly_missing());
+  // stmmac and ice can lose the setting, and still report it. Sent messages show that only while a
+  // peer's messages arrive: those for an unresolved next hop never reach the driver.
+  const bool has_lost_setting = received.is_mostly_missing()
+                                    ? sent.stamped_count == 0 || received.stamped_count == 0
+                                    : sent.stamped_count == 0 && stamped_count > 0 && has_carriers;
+  const bool repeats_request = has_lost_setting && now >= next_request_time_;
   if (repeats_request) next_request_time_ = now + kMinRequestInterval;
   std::string cause = check_interfaces(repeats_request);
   if (std::exchange(has_warned_, true)) return;

@@ -46,6 +46,20 @@ def test_timestamping_that_is_only_reported_as_on_is_enabled(kernel, relay, rate
     relay.wait_for_exchanges(2)
 
 
+def test_timestamping_request_is_not_repeated_without_received_messages(kernel, grandmaster, relay):
+    start_on_phc(kernel, relay).wait_for_status(state="locked")
+    grandmaster.send_signal(signal.SIGSTOP)
+    time.sleep(0.2)
+    kernel.driver.has_lost_timestamping = True
+    relay.wait_for_events("timestamps_missing")
+    time.sleep(4.5)  # Two more checks of the counters.
+    has_repeated_request = not kernel.driver.has_lost_timestamping
+    grandmaster.send_signal(signal.SIGCONT)
+    assert not has_repeated_request
+    wait_until(lambda: not kernel.driver.has_lost_timestamping, "the daemon repeats its request")
+    relay.wait_for_exchanges(2)
+
+
 def test_relay_serves_after_its_steered_phc_restarts_at_zero(network, kernel, relay):
     radio = network.add_daemon("radio", "radio", [relay])
     kernel.driver.phc_offset_ns = -time.time_ns()
