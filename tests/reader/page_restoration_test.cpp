@@ -1,3 +1,5 @@
+#include <span>
+
 #include "tests/reader/page_fixture.hpp"
 
 namespace synctree {
@@ -19,6 +21,15 @@ TEST_F(PageRestoration, AdjustmentLogKeepsItsAddressAndContentsThroughATruncatio
     ASSERT_TRUE(page);
     EXPECT_EQ(page->adjustments.get_newest_segment().raw_start, OscillatorTime{5s});
   }
+}
+
+TEST_F(PageRestoration, PageWithADamagedForecastIsReplacedInTheNextEpoch) {
+  const std::uint32_t epoch = open_writer().get_record().epoch;
+  {
+    const WritablePageMapping page = map_writable_clock_page(page_path.c_str());
+    std::as_writable_bytes(std::span{&page->forecasts, 1}).back() ^= std::byte{2};
+  }
+  EXPECT_EQ(open_writer().get_record().epoch, epoch + 1);
 }
 
 TEST_F(PageRestoration, DamagedAdjustmentLogDoesNotReachTheWriter) {

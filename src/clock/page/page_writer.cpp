@@ -73,7 +73,7 @@ PageWriter::PageWriter(const fs::path& path, OscillatorKind kind, std::string_vi
   if (page_ == nullptr || !continue_page(identity)) {
     // An application that reopens the page must not take the new time for that of the old epoch.
     const bool has_predecessor =
-        backup_->oscillator.boot_id == identity.boot_id && is_intact(*backup_);
+        backup_->oscillator.boot_id == identity.boot_id && backup_->records.has_possible_header();
     const std::uint32_t epoch = has_predecessor ? get_record().epoch + 1 : 0;
     backup_ = std::make_unique<ClockPage>();
     backup_->records.set_initial_epoch(epoch);
