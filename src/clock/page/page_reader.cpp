@@ -15,6 +15,7 @@ synctree_result PageReader::rewind_sample(Duration device_time, PageSample& samp
     }
     sample.oscillator_time = sample.phc->compute_raw_time();
   }
+  double min_bound_ns = 0;
   while (sample.oscillator_time < sample.record.activation_time && sample.generation > 0) {
     const std::optional<ClockRecord> previous = page_.records.read_record(sample.generation - 1);
     if (!previous) {
@@ -28,9 +29,17 @@ synctree_result PageReader::rewind_sample(Duration device_time, PageSample& samp
         previous->has_locked != sample.record.has_locked) {
       return SYNCTREE_ERROR_OUT_OF_RANGE;
     }
+    // A record that widens the bound may cover a jump, and that jump may precede `device_time`.
+    const OscillatorTime activation_time = sample.record.activation_time;
+    if (sample.record.compute_bound_ns(activation_time) >
+        previous->compute_bound_ns(activation_time) + JumpThresholds{}.jump_us * 1e3) {
+      min_bound_ns = std::max(min_bound_ns, sample.record.compute_bound_ns(sample.oscillator_time));
+    }
     sample.record = *previous;
     --sample.generation;
   }
+  sample.jump_error_ns +=
+      std::max(0.0, min_bound_ns - sample.record.compute_bound_ns(sample.oscillator_time));
   return is_erased() || (has_checksums && !sample.matches_checksums()) ? SYNCTREE_ERROR_STALE_PAGE
                                                                        : SYNCTREE_OK;
 }
