@@ -1,3 +1,4 @@
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "tests/node/test_network.hpp"
@@ -5,13 +6,41 @@
 namespace synctree::test {
 namespace {
 
+/// Returns a grandmaster, followed by `relay_count` relays.
+std::vector<TestNetwork::Host*> add_chain(TestNetwork& network, std::size_t relay_count) {
+  std::vector<TestNetwork::Host*> chain{&network.add_host(Role::kGrandmaster)};
+  for (std::size_t index = 0; index < relay_count; ++index) {
+    chain.push_back(&network.add_host(Role::kRelay, {index}));
+  }
+  return chain;
+}
+
+// Expected failure: the radio should stay locked. Each relay deducts the same pause from the lease.
+TEST(PauseTest, SimultaneousShortPauseOfAChainKeepsTheLock) {
+  constexpr std::size_t kRelayCount = 8;
+  TestNetwork network;
+  const auto chain = add_chain(network, kRelayCount);
+  const TestNetwork::Host& radio = network.add_host(Role::kRadio, {kRelayCount});
+  network.run_for(60s);
+  ASSERT_TRUE(radio.is_locked());
+
+  std::array<std::unique_ptr<Node>, kRelayCount> paused_nodes;
+  const auto toggle_pause = [&] {
+    for (std::size_t index = 0; index < kRelayCount; ++index) {
+      paused_nodes[index].swap(chain[index + 1]->node);
+    }
+  };
+  toggle_pause();
+  network.run_for(190ms);
+  toggle_pause();
+  const bool has_unlocked = network.run_until([&] { return !radio.is_locked(); }, 10s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_unlocked), "has_unlocked");
+}
+
 TEST(PauseTest, ShortPausesAlongAChainDoNotExtendItsLease) {
   constexpr std::size_t kRelayCount = 6;
   TestNetwork network;
-  std::vector<TestNetwork::Host*> chain{&network.add_host(Role::kGrandmaster)};
-  for (std::size_t index = 0; index < kRelayCount; ++index) {
-    chain.push_back(&network.add_host(Role::kRelay, {index}));
-  }
+  const auto chain = add_chain(network, kRelayCount);
   const TestNetwork::Host& radio = network.add_host(Role::kRadio, {kRelayCount});
   network.run_for(60s);
   ASSERT_TRUE(radio.is_locked());
