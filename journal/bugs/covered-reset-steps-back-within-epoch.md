@@ -5,4 +5,4 @@
   stopped daemon decreases it too. The bound holds.
 - **Cause.** A negative jump joins the bound without a new epoch or a failed read.
 - **Fix.** Not attempted.
-- **Test.** None.
+- **Test.** `BackwardJumpOfASteeredPhcIsAReset`, an expected failure.
