@@ -47,9 +47,18 @@ void OscillatorMonitor::update_forecast(const HostOffset& offset) {
   double rate_error_ppb = std::numeric_limits<double>::infinity();
   if (forecast_.host_time != Duration{}) {
     const double age_s = to_seconds(offset.host_time - forecast_.host_time);
-    // A preempted measurement would hide a jump from all later ones.
-    if (radius_ns > forecast_.offset_error_ns + compute_growth_ns(kLimits, age_s)) return;
+    const double predicted_error_ns = forecast_.offset_error_ns + forecast_.rate_error_ppb * age_s +
+                                      compute_growth_ns(kLimits, age_s);
     rate_error_ppb = forecast_.rate_error_ppb + kLimits.max_drift_ppb_per_s * age_s;
+    // A preempted measurement would hide a jump from all later ones. The prediction replaces it,
+    // because `check_offset` allows for the rate error of only one check interval.
+    if (radius_ns > predicted_error_ns) {
+      forecast_.offset = forecast_.predict_offset(offset.host_time);
+      forecast_.host_time = offset.host_time;
+      forecast_.offset_error_ns = static_cast<float>(predicted_error_ns);
+      forecast_.rate_error_ppb = static_cast<float>(rate_error_ppb);
+      return;
+    }
   }
   const Duration window = offset.host_time - window_start_.host_time;
   if (window >= kMinRateWindow) {

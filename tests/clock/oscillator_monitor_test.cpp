@@ -82,6 +82,28 @@ TEST_F(OscillatorMonitorTest, PreemptedMeasurementDoesNotHideAReset) {
   expect_no_jump(20s);
 }
 
+TEST_F(OscillatorMonitorTest, SlowReadsAfterAFastReadAreNoJump) {
+  for (int trial = 0; trial < 100; ++trial) {
+    monitor = {{}, {}};
+    for (int index = 0; index < 320; ++index) {
+      const OscillatorCheck check = run_check(index == 1 ? 1us : 60us);
+      ASSERT_FALSE(check.is_reset);
+      ASSERT_EQ(check.max_jump_ns, 0);
+      ASSERT_EQ(check_as_reader().max_jump_ns, 0);
+    }
+  }
+}
+
+TEST_F(OscillatorMonitorTest, SlowReadsAfterAResetDoNotHideTheNextReset) {
+  for (int trial = 0; trial < 100; ++trial) {
+    offset_ns += 20'000;
+    ASSERT_TRUE(run_check(6us).is_reset) << trial;
+    for (int index = 0; index < 20; ++index) {
+      ASSERT_FALSE(run_check(index == 0 ? 1us : 6us).is_reset);
+    }
+  }
+}
+
 TEST_F(OscillatorMonitorTest, ChangedRateIsMeasuredAgain) {
   rate_ppb += 300'000;
   const OscillatorCheck check = run_check();
