@@ -57,6 +57,10 @@ struct PhcSegment {
   [[nodiscard]] OscillatorTime compute_raw_time(PhcTime time) const {
     return raw_start + (time - start) + round_to_duration(compute_correction_ns(time));
   }
+  /// Returns by how much the driver can change the rate of `compute_raw_time`.
+  [[nodiscard]] double get_clearable_ppb() const {
+    return lifetime == AdjustmentLifetime::kClearable ? std::abs(adjustment_ppb) : 0;
+  }
   /// Returns the error of `compute_raw_time` if the driver cleared the adjustment at `start`.
   [[nodiscard]] double compute_clearing_error_ns(PhcTime time) const {
     return std::abs(adjustment_ppb * to_seconds(time - start));

@@ -51,8 +51,9 @@ struct OffsetForecast {
 
   /// `record` is in force. A deviation that no drift explains is a reset. Any other may be a jump
   /// at every age, so it joins the bound unless that has grown by as much.
-  [[nodiscard]] OscillatorCheck check_offset(const HostOffset& measured,
-                                             const ClockRecord& record) const {
+  /// `clearable_ppb` is the adjustment that a driver may have cleared, which is drift too.
+  [[nodiscard]] OscillatorCheck check_offset(const HostOffset& measured, const ClockRecord& record,
+                                             double clearable_ppb = 0) const {
     if (host_time == Duration{}) return {};
     constexpr double kMaxCheckIntervalS = 1;  // Of a running daemon.
     const double age_s = std::abs(to_seconds(measured.host_time - host_time));
@@ -63,7 +64,7 @@ struct OffsetForecast {
     const double excess_ns =
         deviation_ns - error_ns - compute_growth_ns(record.get_limits(), age_s);
     if (excess_ns <= thresholds.jump_us * 1e3) return {};
-    const double drift_ns = compute_growth_ns(kRateLimits, age_s) +
+    const double drift_ns = compute_growth_ns(kRateLimits, age_s) + clearable_ppb * age_s +
                             (rate_error_ppb + record.slow_rate_ppb.get_width()) * age_s +
                             compute_growth_ns(record.get_limits(), age_s);
     if (excess_ns > thresholds.reset_us * 1e3 + drift_ns) return {.is_reset = true};
@@ -80,9 +81,11 @@ struct OffsetForecast {
 [[nodiscard]] inline OscillatorCheck check_reading(const ResetDetector& detector,
                                                    const OffsetForecast& forecast,
                                                    const HostOffset& offset,
-                                                   const ClockRecord& record) {
+                                                   const ClockRecord& record,
+                                                   double clearable_ppb = 0) {
   if (!detector.accepts_reading(offset, record)) return {.is_reset = true};
-  return record.has_locked ? forecast.check_offset(offset, record) : OscillatorCheck{};
+  return record.has_locked ? forecast.check_offset(offset, record, clearable_ppb)
+                           : OscillatorCheck{};
 }
 
 /// One writer, and any number of readers that do not wait for it.

@@ -19,14 +19,16 @@ OscillatorMonitor::OscillatorMonitor(JumpThresholds thresholds, const OffsetFore
 }
 
 OscillatorCheck OscillatorMonitor::update_offset(const HostOffset& offset,
-                                                 const ClockRecord& newest, bool is_reset) {
-  const OscillatorCheck check =
-      is_reset ? OscillatorCheck{.is_reset = true} : forecast_.check_offset(offset, newest);
+                                                 const ClockRecord& newest, bool is_reset,
+                                                 double clearable_ppb) {
+  const OscillatorCheck check = is_reset ? OscillatorCheck{.is_reset = true}
+                                         : forecast_.check_offset(offset, newest, clearable_ppb);
   if (check.is_reset) {
     awaited_publication_count_ = 0;
     if (newest.has_locked && forecast_.host_time != Duration{}) {
       const OscillatorTime expected{offset.host_time + forecast_.predict_offset(offset.host_time)};
-      lost_clock_ = {offset.host_time, newest.compute_bound_ns(expected)};
+      const double age_s = to_seconds(abs(offset.host_time - forecast_.host_time));
+      lost_clock_ = {offset.host_time, newest.compute_bound_ns(expected) + clearable_ppb * age_s};
     }
   } else if (check.max_jump_ns > 0) {
     forecast_before_jump_ = get_forecast();

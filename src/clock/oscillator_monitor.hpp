@@ -13,9 +13,9 @@ class OscillatorMonitor {
 
   /// Reports what happened since the last call. `newest` is the page's newest record, and
   /// `is_reset` says that a reset is known by other means. After a jump, the caller's next record
-  /// must cover it.
+  /// must cover it. `clearable_ppb` is as in `OffsetForecast::check_offset`.
   [[nodiscard]] OscillatorCheck update_offset(const HostOffset& offset, const ClockRecord& newest,
-                                              bool is_reset);
+                                              bool is_reset, double clearable_ppb = 0);
 
   /// Returns false for a first lock that follows a reset so soon that the time error could have
   /// changed by more than 100 ppm.

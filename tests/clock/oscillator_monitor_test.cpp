@@ -1,8 +1,12 @@
 #include "clock/oscillator_monitor.hpp"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <random>
+#include <thread>
+
+#include "clock/page/oscillator_check.hpp"
 
 namespace synctree {
 namespace {
@@ -104,11 +108,51 @@ TEST_F(OscillatorMonitorTest, SlowReadsAfterAResetDoNotHideTheNextReset) {
   }
 }
 
+TEST_F(OscillatorMonitorTest, ClearedAdjustmentUnderAStoppedDaemonIsNoReset) {
+  rate_ppb += 40'000;
+  const OscillatorCheck check = monitor.update_offset(measure_offset(30s), record, false, 40'000);
+  EXPECT_FALSE(check.is_reset);
+  EXPECT_NEAR(check.max_jump_ns, 1.2e6, 30'000);
+}
+
+TEST_F(OscillatorMonitorTest, LockAfterAResetWaitsForTheErrorOfAClearedAdjustment) {
+  const HostOffset offset = measure_offset(30s);
+  ASSERT_TRUE(monitor.update_offset(offset, record, true, 40'000).is_reset);
+  record.activation_time = OscillatorTime{host_time + offset.get_midpoint() + 11s};
+  EXPECT_FALSE(monitor.accepts_record(record));
+  record.activation_time += 2s;
+  EXPECT_TRUE(monitor.accepts_record(record));
+}
+
+// Expected failure: see the known issues in README.md.
+TEST_F(OscillatorMonitorTest, SlowReadOfAReaderCoversAJump) {
+  offset_ns -= 22'000;
+  HostOffset offset = measure_offset(1ms);
+  offset.high += 40us;
+  const OscillatorCheck check = monitor.get_forecast().check_offset(offset, record);
+  const bool is_covered = check.is_reset || check.max_jump_ns >= 22'000;
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_covered), "is_covered");
+}
+
 TEST_F(OscillatorMonitorTest, ChangedRateIsMeasuredAgain) {
   rate_ppb += 300'000;
   const OscillatorCheck check = run_check();
   EXPECT_TRUE(check.is_reset || check.max_jump_ns >= 18'750);
   expect_no_jump(20s);
+}
+
+TEST(HostOffsetTest, WidthCountsTheOscillatorReadOnce) {
+  Duration previous_end{};
+  Duration end = read_posix_clock(CLOCK_MONOTONIC_RAW);
+  const HostOffset offset = measure_host_offset(OscillatorKind::kSteeredPhc, [&] {
+    std::this_thread::sleep_for(10ms);
+    previous_end = end;
+    end = read_posix_clock(CLOCK_MONOTONIC_RAW);
+    return OscillatorTime{end};
+  });
+  const Duration last_attempt = read_posix_clock(CLOCK_MONOTONIC_RAW) - previous_end;
+  // The margin covers the steering of CLOCK_MONOTONIC.
+  EXPECT_LE(offset.high - offset.low, last_attempt * 5 / 4);
 }
 
 }  // namespace

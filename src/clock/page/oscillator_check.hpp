@@ -70,11 +70,12 @@ inline constexpr Duration kMaxHostOffsetWidth = 50us;
   constexpr int kMaxAttemptCount = 3;
   for (int attempt = 1;; ++attempt) {
     const Duration raw_before = read_posix_clock(CLOCK_MONOTONIC_RAW);
-    const Duration monotonic_before = read_posix_clock(CLOCK_MONOTONIC);
     const Duration reading = read_oscillator().time_since_epoch();
+    const Duration raw_after = read_posix_clock(CLOCK_MONOTONIC_RAW);
+    // The widths of both intervals add up, so the second excludes the slow oscillator read.
+    const Duration monotonic_before = read_posix_clock(CLOCK_MONOTONIC);
     const Duration boot_offset = reading - read_posix_clock(CLOCK_BOOTTIME);
     const Duration monotonic_after = read_posix_clock(CLOCK_MONOTONIC);
-    const Duration raw_after = read_posix_clock(CLOCK_MONOTONIC_RAW);
     const HostOffset offset{boot_offset + monotonic_before - raw_after,
                             boot_offset + monotonic_after - raw_before, raw_after};
     if (offset.high - offset.low <= kMaxHostOffsetWidth || attempt == kMaxAttemptCount)

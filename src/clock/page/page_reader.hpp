@@ -72,7 +72,9 @@ class PageReader {
                                                         auto&& read_unchecked) const {
     const ResetDetector& detector = page_.reset_detector;
     const auto accepts_offset = [&](const HostOffset& offset) {
-      const OscillatorCheck check = check_reading(detector, forecast, offset, sample.record);
+      const OscillatorCheck check =
+          check_reading(detector, forecast, offset, sample.record,
+                        sample.phc ? sample.phc->segment.get_clearable_ppb() : 0);
       sample.jump_error_ns = check.max_jump_ns;
       return !check.is_reset;
     };

@@ -202,7 +202,8 @@ OscillatorCheck PageWriter::update_offset(bool is_reset) {
       measure_host_offset(backup_->oscillator.kind, [this] { return read_oscillator(); });
   const ClockRecord& record = backup_->records.get_newest_record();
   const OscillatorCheck check =
-      monitor_.update_offset(offset, record, is_reset || backup_->reset_detector.is_jump(offset));
+      monitor_.update_offset(offset, record, is_reset || backup_->reset_detector.is_jump(offset),
+                             backup_->adjustments.get_newest_segment().get_clearable_ppb());
   for (ClockPage* page : {page_, backup_.get()}) {
     page->reset_detector.update_offset(offset, record, check.is_reset);
     page->forecasts.store_forecast(monitor_.get_forecast());
