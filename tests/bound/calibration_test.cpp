@@ -1,6 +1,7 @@
 // A link is calibrated with every error at one limit, and then used with each at the other.
 #include "bound/calibration.hpp"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "bound/compose.hpp"
@@ -145,6 +146,30 @@ TEST_F(RouteTest, SuspendedRouteResumesOnlyWithinItsOwnJitter) {
   EXPECT_FALSE(calibration_.find_current());
   add_round_trips(10'100, 10);
   EXPECT_TRUE(calibration_.find_current());
+}
+
+TEST_F(RouteTest, KnownFailureRouteWithinTheJitterCountsAsTheSame) {
+  measure_route(7000, 3000);
+  add_round_trips(10'000, 100);
+  calibration_.suspend_route();
+  add_round_trips(11'000, 100);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(calibration_.find_current()), "");
+}
+
+TEST_F(RouteTest, KnownFailurePowerCycleWaitsForTheLowestRoundTrip) {
+  Calibration booted{0, {{{10'000, 10'100}, {6900, 2900}}}};
+  booted.set_round_trip({10'000, 10'300}, 10);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(booted.find_current()), "");
+  booted.set_round_trip({10'000, 10'100}, 10);
+  EXPECT_TRUE(booted.find_current());
+}
+
+TEST_F(RouteTest, KnownFailureEndOfAStandingQueueLeavesTheRoute) {
+  Calibration queued{0, {{{10'000, 12'500}, {6900, 400}, {}, true}}};
+  queued.set_round_trip({10'000, 12'500}, 10);
+  ASSERT_TRUE(queued.find_current());
+  queued.set_round_trip({10'000, 10'000}, 10);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(queued.find_current()), "");
 }
 
 TEST_F(RouteTest, RollbackDiscardsTheLastHorizon) {
