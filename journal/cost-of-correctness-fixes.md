@@ -1,0 +1,14 @@
+# What the fixes after 0.6.0 cost together
+
+Each file in [bugs/](bugs) has its own cost. These are single `simulate` runs on each scenario's seed, e2e8799 against 6aca7ec.
+Every promise held in all eight.
+
+| Scenario | Worst error, ns | Bound p99, ns | Locked ratio | All locked, s | Slowest re-lock, s |
+|---|---|---|---|---|---|
+| carrier, 1% of its radios | 104, 101 | 995, 994 | 1, 1 | 45.7, 46.4 | |
+| carrier-failover, likewise | 106, 103 | 1,009, 1,008 | 1, 1 | 45.7, 46.4 | 0.32, 0.32 |
+| chain-9 | 347, 347 | 3,783, 3,783 | 1, 1 | 1,243, 1,243 | |
+| demo | 120, 120 | 500, 500 | 1, 1 | 16.2, 16.2 | 0.14, 0.14 |
+
+`sweep --count 12000 --seed 2701091` on ad9db48 has no unsafe schedule, and 131 with an avoidable `relock` miss (1.1%; 0.6.0 had 1.0% on
+another seed). The generator draws no reload and no PHC reset, so that result says nothing about most of the fixes.
