@@ -8,6 +8,7 @@
 #include <sstream>
 
 #include "core/text_format.hpp"
+#include "daemon/cancel_backoff.hpp"
 #include "daemon/event_log.hpp"
 #include "util/file_writer.hpp"
 #include "util/input_file.hpp"
@@ -88,7 +89,8 @@ void LostGrantCanceller::update_clients() {
   });
   if (!lost_clients_.empty() && status.serving && now >= next_cancel_time_) {
     runtime_.cancel_lost_grants(lost_clients_);
-    next_cancel_time_ = now + std::exchange(cancel_interval_, 2 * cancel_interval_);
+    next_cancel_time_ = now + cancel_interval_;
+    cancel_interval_ = compute_next_cancel_interval(cancel_interval_);
   }
   std::erase_if(clients, [](const ClientContact& client) { return !client.is_standard; });
   clients.insert(clients.end(), lost_clients_.begin(), lost_clients_.end());

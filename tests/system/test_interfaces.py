@@ -1,6 +1,7 @@
 """Bonds, several interfaces and several addresses, on the kernel's own network stack."""
 
 import os
+import subprocess
 
 import pytest
 
@@ -106,6 +107,28 @@ def test_daemon_exits_when_the_interface_of_a_parent_is_created_again(site, radi
     run_command(*site.prefix, *"ip link delete port0".split())
     run_command(*create_link)
     assert radio.process.wait(timeout=30) == 1
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.fail.Exception,
+    reason="journal/bugs/standby-interface-stops-relay.md",
+)
+def test_daemon_continues_when_the_interface_of_a_standby_is_recreated(site, grandmaster, radio):
+    create_link = [*site.prefix, *"ip link add name port0 type veth peer name port1".split()]
+    run_command(*create_link)
+    site.start_neighbour(grandmaster, "uplink0", "192.0.2.")
+    radio.config["network"]["address"] = "::"
+    active_parent = radio.config["parent"][0]
+    active_parent["address"] = "192.0.2.2"
+    radio.config["parent"].append(
+        {**active_parent, "name": "standby", "address": "192.0.2.3", "interface": "port0"}
+    )
+    radio.start([*site.prefix, SYNCTREED]).wait_for_status(state="locked")
+    run_command(*site.prefix, *"ip link delete port0".split())
+    run_command(*create_link)
+    with pytest.raises(subprocess.TimeoutExpired):
+        radio.process.wait(timeout=30)
 
 
 def test_raw_requests_resume_when_their_interface_returns(site, network, grandmaster, radio):

@@ -108,8 +108,9 @@ void limit_one_way_sync(MonotonicTime now, Grantee& grantee, Message& response) 
     if (answer.message_type != MessageType::kSync || answer.duration_s <= max_duration.count())
       continue;
     answer.duration_s = static_cast<std::uint32_t>(max_duration.count());
-    grantee.sync.expiry = std::min(grantee.sync.expiry, now + max_duration);
   }
+  // Also applies to an earlier Sync grant, if Delay_Resp was shortened or cancelled.
+  grantee.sync.expiry = std::min(grantee.sync.expiry, now + max_duration);
 }
 
 /// ptpd halves its rate at each denial, for good, and ptp4l does not repeat an unanswered renewal.
@@ -261,6 +262,7 @@ void Negotiator::handle_grantee(MonotonicTime now, const Message& message, Grant
     Grant* grant = grantee.find_grant(answer.message_type);
     if (grant != nullptr && answer.action == NegotiationAction::kAcknowledgeCancel) grant->cancel();
   }
+  limit_one_way_sync(now, grantee, response);
   if (!grantee.session && grantee.is_standby(now)) grantee.pause_announce(now);
   table_.reindex_grantee(grantee, now);
 }
