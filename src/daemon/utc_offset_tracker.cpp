@@ -1,5 +1,7 @@
 #include "daemon/utc_offset_tracker.hpp"
 
+#include <utility>
+
 #include "core/leap_second.hpp"
 
 namespace synctree {
@@ -91,11 +93,23 @@ void UtcOffsetTracker::apply_step(int step_s, Duration utc_time) {
   if (utc_time >= state_.expiry - kMaxUtcReportAge &&
       previous_.value().utc_time <= state_.expiry + kMaxStepDelay) {
     state_.is_known |= step_s == state_.announced_leap_s;
-    return apply_leap(step_s, table.find_leap_s(state_.expiry).value_or(step_s) == step_s);
+    apply_leap(step_s, table.find_leap_s(state_.expiry).value_or(step_s) == step_s);
+    has_observed_leap_step_ = true;
+    return;
   }
   // A step back undoes a false leap second. If that step was the wrong one, the next undoes it.
   const bool is_listed = !table.entries.empty() && table.entries.back().second == state_.offset_s;
-  if (step_s != undone_leap_s_ && (step_s != -state_.last_leap_s || is_listed)) return;
+  const bool reverses_leap =
+      unapplied_step_s_ == 0 &&
+      (step_s == undone_leap_s_ || (step_s == -state_.last_leap_s && !is_listed));
+  if (!reverses_leap || !has_observed_leap_step_) {
+    unapplied_step_s_ += step_s;
+    // The step either undoes a false leap second, or corrects a clock that was wrong at startup.
+    if (reverses_leap) is_step_ambiguous_ = std::exchange(state_.is_known, false);
+    if (unapplied_step_s_ == 0 && std::exchange(is_step_ambiguous_, false))
+      state_.is_known |= step_s == state_.last_leap_s;
+    return;
+  }
   undone_leap_s_ = state_.last_leap_s;
   state_.last_leap_s += step_s;
   state_.offset_s = static_cast<std::int16_t>(state_.offset_s + step_s);
@@ -122,7 +136,8 @@ void UtcOffsetTracker::apply_leap(int leap_s, bool is_confirmed) {
   state_.offset_s = static_cast<std::int16_t>(state_.offset_s + leap_s);
   state_.last_leap_s = state_.stale_leap_s = leap_s;
   state_.is_last_leap_confirmed = is_confirmed;
-  undone_leap_s_ = 0;
+  undone_leap_s_ = unapplied_step_s_ = 0;
+  has_observed_leap_step_ = is_step_ambiguous_ = false;
 }
 
 void UtcOffsetTracker::apply_reported_offset(const UtcSample& sample) {
@@ -137,6 +152,7 @@ void UtcOffsetTracker::apply_reported_offset(const UtcSample& sample) {
   }
   if (is_known) return;
   state_.is_known = true;
+  is_step_ambiguous_ = false;
   state_.expiry = find_next_leap_time(sample.utc_time);
 }
 

@@ -68,6 +68,9 @@ class UtcOffsetTracker {
   std::optional<Snapshot> snapshot_;  ///< From before the last jump of the date.
   int undone_leap_s_ = 0;             ///< The last leap second, while a step back has undone it.
   bool is_observed_ = false;          ///< The samples have been continuous since before the expiry.
+  int unapplied_step_s_ = 0;  ///< Sum of the steps since the last leap that kept `offset_s`.
+  bool has_observed_leap_step_ = false;  ///< This instance detected the last leap second's step.
+  bool is_step_ambiguous_ = false;       ///< `unapplied_step_s_` is the only cause of `!is_known`.
 };
 
 }  // namespace synctree

@@ -109,6 +109,33 @@ TEST_P(UtcOffset, TrueLeapSurvivesALaterWrongSecond) {
   }
 }
 
+TEST_P(UtcOffset, TrueLeapSurvivesAWrongStepInTheSameDirection) {
+  for (Duration time = -20s; time < 60s; time += 1s) {
+    step = time >= 0s ? leap_s * 1s : 0s;
+    if (time == 30s) step *= 2;
+    ASSERT_EQ(add_sample(time, make_report(37)), time >= 0s ? 37 + leap_s : 37) << to_seconds(time);
+  }
+}
+
+TEST_P(UtcOffset, StepBackAfterARebootMakesTheOffsetUnknown) {
+  add_sample(-20s, make_report(37));
+  step = leap_s * 1s;
+  add_sample(20s, make_report(37));
+  reboot_host();
+  for (const Duration time : {1h, 2h}) {
+    step = leap_s * 2s;  // The second iteration reverses the step back.
+    EXPECT_EQ(add_sample(time, make_report(37)), 37 + leap_s);
+    step = leap_s * 1s;
+    EXPECT_EQ(add_sample(time + 5s, make_report(37)), kUnknown);
+  }
+  reboot_host();
+  EXPECT_EQ(add_sample(3h, make_report(37)), kUnknown);
+  EXPECT_EQ(add_sample(4h, make_report(37 + leap_s)), 37 + leap_s);
+  std::filesystem::remove(path);  // The recovery procedure for a false leap second.
+  load_state();
+  EXPECT_EQ(add_sample(5h, make_report(37)), 37);
+}
+
 TEST_P(UtcOffset, ReportCorrectsAStepThatTheSystemTableRefutes) {
   write_file(directory / "table", "#@\t4038940800\n3692217600 37\n");
   add_sample(-20s, make_report(37));
