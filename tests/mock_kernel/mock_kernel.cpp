@@ -36,6 +36,7 @@ struct MockState {
   std::atomic<bool> blocks_main_thread;     ///< In its wait for events.
   std::atomic<bool> is_main_thread_blocked;
   std::atomic<bool> has_lost_carrier;  ///< Packets still pass.
+  std::atomic<int> timestamping_request_count;
 };
 
 MockState& get_state() {
@@ -81,6 +82,7 @@ int handle_interface_request(std::uint64_t command, const ifreq& request) {
     if (config.flags != flags) return lab::fail_with_errno(EOPNOTSUPP);
     timestamp_configs[phc_index] = config;
     get_state().has_lost_timestamping = false;
+    ++get_state().timestamping_request_count;
   }
   config = timestamp_configs[phc_index];
   config.flags = flags;

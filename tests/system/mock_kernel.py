@@ -18,6 +18,7 @@ class DriverState(ctypes.Structure):
         ("blocks_main_thread", ctypes.c_bool),
         ("is_main_thread_blocked", ctypes.c_bool),
         ("has_lost_carrier", ctypes.c_bool),
+        ("timestamping_request_count", ctypes.c_int),
     ]
 
 

@@ -5,7 +5,7 @@ import time
 
 import pytest
 
-from harness import SYNCTREED, wait_until
+from harness import SYNCTREED, run_command, wait_until
 from mock_kernel import MockKernel
 
 
@@ -133,3 +133,43 @@ def test_workers_send_no_timestamp_of_a_reset_phc(network, kernel, relay):
     relay.wait_for_events("oscillator_reset")
     for radio in radios:
         radio.wait_for_exchanges(1)
+
+
+@pytest.mark.parametrize("hosts", ["UDPv4"], indirect=True)
+def test_one_way_failure_does_not_repeat_the_timestamping_request(
+    request, network, kernel, grandmaster, hosts
+):
+    server, client = hosts
+    grandmaster.address = grandmaster.config["network"]["address"] = client.address
+    relay = network.add_daemon("relay", "relay", [grandmaster])
+    relay.address = relay.config["network"]["address"] = server.address
+    relay.config["network"].update(interface=server.interface, timestamping="hardware")
+    radio = network.add_daemon("radio", "radio", [relay])
+    radio.config["network"]["address"] = "192.0.2.3"
+    run_command(
+        *client.command_prefix, "ip", "address", "add", "192.0.2.3/24", "dev", client.interface
+    )
+    for daemon in (grandmaster, relay):
+        daemon.config["server"]["allowed_networks"] = ["192.0.2.0/24"]
+    mac_address = "02:00:00:00:00:01"
+    run_command(
+        *server.command_prefix, "ip", "link", "set", server.interface, "address", mac_address
+    )
+    neighbor = [server.address, "lladdr", mac_address, "dev", client.interface]
+    grandmaster.start([*client.command_prefix, SYNCTREED])
+    relay.start([*server.command_prefix, *kernel.command_prefix, SYNCTREED])
+    relay.wait_for_status(state="locked")
+    radio.start([*client.command_prefix, SYNCTREED]).wait_for_exchanges(2)
+    expected_count = kernel.driver.timestamping_request_count
+    assert expected_count > 0
+    run_command(*client.command_prefix, "ip", "link", "set", client.interface, "arp", "off")
+    run_command(*client.command_prefix, "ip", "neigh", "replace", *neighbor)
+    run_command(*server.command_prefix, "ip", "neigh", "flush", "dev", server.interface)
+    relay.wait_for_events("timestamps_missing")
+    deadline = time.monotonic() + 30
+    request.applymarker(
+        pytest.mark.xfail(strict=True, reason="packets that wait for ARP count as a lost setting")
+    )
+    while time.monotonic() < deadline:
+        assert kernel.driver.timestamping_request_count == expected_count
+        time.sleep(0.1)
