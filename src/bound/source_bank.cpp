@@ -147,7 +147,9 @@ void SourceBank::compare_with_truechimers(MonotonicTime now, SourceBound& source
     const TimeSet& trusted = other->get_set().value();
     refusal->record_offset(set, source.compute_margin_ns(), trusted);
     is_refuted |= refusal->is_refuted_by(set, trusted) || refusal->is_outweighed_by(set, trusted);
-    is_contradicted |= !set.overlaps(trusted);
+    if (set.overlaps(trusted)) continue;
+    is_contradicted = true;
+    source.opponent_keys_.insert(other->state_.evidence.key);
   }
   update_timer(source.agreement_start_, now, is_refuted && !is_contradicted);
   if (source.agreement_start_ <= now - kHorizon) source.clear_suspicion();

@@ -76,9 +76,14 @@ void SourceBank::revoke_calibrations(std::uint64_t source_key) {
   }
 }
 
+void SourceBank::erase_opponent(std::uint64_t source_key) {
+  for (SourceBound* source : sources_) source->opponent_keys_.erase(source_key);
+}
+
 // A removed parent's limits are no longer declared. Its refusal waits for its return.
 void SourceBank::process_removals(MonotonicTime now) {
   for (SourceRecord& source : removed_sources_) {
+    erase_opponent(source.evidence.key);
     if (source.is_used) {
       revoke_calibrations(source.evidence.key);
       revoke_checkpoint(now, source, {source.floor_ns});
@@ -102,7 +107,9 @@ void SourceBank::process_revocations(MonotonicTime now) {
   };
   for (auto revoked = find_revoked(); revoked != sources_.end(); revoked = find_revoked()) {
     SourceBound& source = **revoked;
-    source.state_.chain_time = now;
+    // Its own revocation does not make up for an earlier one that it missed.
+    if (source.state_.chain_time >= state_.revocation_time) source.state_.chain_time = now;
+    erase_opponent(source.state_.evidence.key);
     source.extends_revocation_ |= source.state_.is_used;
     revoke_checkpoint(now, source.state_, std::exchange(source.revocation_, {}).value());
     revoke_calibrations(source.state_.evidence.key);
@@ -119,6 +126,7 @@ void SourceBank::end_revoked_refusals(MonotonicTime now) {
   for (SourceBound* source : sources_) {
     const std::optional<Refusal>& refusal = source->state_.evidence.refusal;
     if (refusal && source->state_.is_first_set && source->is_current() &&
+        source->opponent_keys_.empty() &&
         std::abs(refusal->get_gap_ns()) <= state_.revoked_error_ns &&
         source->get_set().value().overlaps(history_.value().get_checkpoint().set)) {
       source->end_refusal();

@@ -221,6 +221,7 @@ void SourceBound::end_refusal() {
 void SourceBound::clear_suspicion() {
   state_.falseticker_reason = FalsetickerReason::kNone;
   state_.evidence.refusal.reset();
+  opponent_keys_.clear();
   disputed_rates_ppb_.reset();
   state_.refused_set.reset();
   state_.expected_set.reset();

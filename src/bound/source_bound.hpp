@@ -2,6 +2,7 @@
 // The rule numbers are those of docs/error-bound.md.
 #pragma once
 
+#include <set>
 #include <tuple>
 
 #include "bound/link_bound.hpp"
@@ -107,6 +108,8 @@ class SourceBound {
   bool has_lease_ = false;
   bool has_chain_ = false;  ///< To a grandmaster, which may be in holdover.
   bool has_refuted_floor_ = false;
+  /// The truechimers that contradicted it during its refusal, and were not revoked since.
+  std::set<std::uint64_t> opponent_keys_;
   // Events that the bank has not processed yet.
   bool is_updated_ = false;
   bool is_withdrawn_ = false;

@@ -1,4 +1,6 @@
 // A bound rests only on limits that are declared now, along the whole chain.
+#include <gtest/gtest-spi.h>
+
 #include "tests/node/lifecycle_test.hpp"
 
 namespace synctree::test {
@@ -103,6 +105,21 @@ TEST_F(RevocationTest, RelayThatMissedTheRevocationNarrowsNothing) {
   EXPECT_TRUE(stays_within_bound(client, 30s));
 }
 
+TEST_F(RevocationTest, SecondRevocationDoesNotRestoreARelayThatMissedTheFirst) {
+  Host& upper = network.add_host(Role::kRelay, {0});
+  const Host& standby = network.add_host(Role::kRelay, {upper.index});
+  Host& client = network.add_host(Role::kRadio, {1, standby.index});
+  network.run_for(60s);
+  upper.node.reset();
+  network.run_for(5s);
+  grandmaster.config.max_reference_error_ns = 2100;
+  reload_config(grandmaster);
+  network.run_for(8s);
+  client.config.parents[1].delay_asymmetry_ns = 10;
+  reload_config(client);
+  EXPECT_TRUE(stays_within_bound(client, 30s));
+}
+
 TEST_F(RevocationTest, SourceThatTheRevokedCheckpointRefusedIsCleared) {
   ParentConfig correct = parent;
   correct.endpoint = make_endpoint(network.add_host(Role::kGrandmaster).index);
@@ -170,6 +187,55 @@ TEST_F(RevocationTest, SmallRevocationKeepsTheLockAndEndsInARing) {
       network.run_until([&] { return !radio.is_locked() || !second_peer.is_locked(); }, 60s));
   EXPECT_EQ(get_revocation_count(first_peer), 1);
   EXPECT_LE(get_revocation_count(second_peer), 2);
+}
+
+using UnrelatedRevocationTest = LifecycleTest;
+
+TEST_F(UnrelatedRevocationTest, RefusalOutlivesTheRevocationOfASourceThatAgreed) {
+  Host& correct = network.add_host(Role::kGrandmaster);
+  Host& wide = network.add_host(Role::kGrandmaster);
+  Host& wrong = network.add_host(Role::kGrandmaster);
+  wide.config.max_reference_error_ns = 5000;
+  reload_config(wide);
+  wrong.node.reset();
+  const Host& radio = network.add_host(Role::kRadio, {0, 1, 2});
+  network.run_for(60s);
+  wide.config.max_reference_error_ns = 3000;
+  reload_config(wide);
+  wrong.phase = 2us;
+  wrong.start_node();
+  network.run_for(20s);
+  ASSERT_TRUE(is_suspect(radio, 2));
+  correct.node.reset();
+  network.run_for(8s);
+  wide.config.max_reference_error_ns = 4000;
+  reload_config(wide);
+  network.run_for(90s);
+  EXPECT_TRUE(is_suspect(radio, 2));
+
+  wrong.phase = 0us;
+  network.run_for(90s);
+  EXPECT_FALSE(is_suspect(radio, 2));
+}
+
+TEST_F(UnrelatedRevocationTest, KnownFailureParentRemovalIgnoresARelayInHoldover) {
+  Host& grandmaster = network.add_host(Role::kGrandmaster);
+  Host& removed = network.add_host(Role::kRelay, {0});
+  const Host& standby = network.add_host(Role::kRelay, {0});
+  Host& radio = network.add_host(Role::kRadio, {1, 2});
+  network.run_for(60s);
+  removed.node.reset();
+  network.run_for(5s);
+  grandmaster.node.reset();
+  network.run_for(5s);
+  radio.config.parents.erase(radio.config.parents.begin());
+  reload_config(radio);
+  network.run_for(70s);
+  EXPECT_NONFATAL_FAILURE(
+      EXPECT_LT(radio.read_page().bound_ns, standby.read_page().bound_ns + 3000), "");
+  EXPECT_TRUE(is_within_bound(radio));
+  grandmaster.start_node();
+  EXPECT_TRUE(wait_for_lock(radio));
 }
 
 }  // namespace
