@@ -4,5 +4,5 @@
 - **Symptom:** operator/recreated_parent_interface_is_lost: holdover for good, with no log line.
 - **Cause:** only the interfaces of `[network]` were monitored.
 - **Fix:** those of the parents are too, from the start and after each reload.
-- **Test:** `test_daemon_exits_when_the_interface_of_a_parent_is_created_again`.
-- **Cost:** the daemon restarts, as for any other configured interface.
+- **Test:** `test_parent_is_used_again_after_its_interface_is_recreated`.
+- **Cost:** none. The first fix [restarted the daemon](standby-interface-stops-relay.md).

@@ -106,7 +106,7 @@ Daemon::Daemon(EventLoop& loop, std::string config_path)
       control_server_(loop_, config_.control_socket_path,
                       [this](std::string_view line) { return handle_request(line); }) {
   for (const std::string& name : config_.runtime.list_interface_names()) {
-    interface_monitors_.emplace_back(loop_, name);
+    interface_monitors_.emplace_back(loop_, runtime_, name);
   }
   monitor_parent_interfaces();
   if (config_.node.role != Role::kRadio)
@@ -246,7 +246,7 @@ void Daemon::monitor_parent_interfaces() {
   parent_interface_monitors_.clear();
   for (const ParentConfig& parent : config_.node.parents) {
     if (!parent.interface_name.empty())
-      parent_interface_monitors_.emplace_back(loop_, parent.interface_name);
+      parent_interface_monitors_.emplace_back(loop_, runtime_, parent.interface_name);
   }
 }
 

@@ -1,21 +1,21 @@
-// Detects that the bound interface was deleted and created again, as a VLAN is by ifup.
+// Detects that an interface was deleted and created again, as a VLAN is by ifup.
 #pragma once
 
 #include <string>
 
-#include "linux/event_loop.hpp"
+#include "linux/node_runtime.hpp"
 
 namespace synctree {
 
-/// The sockets stay bound to the old interface index, so the event loop then throws
-/// std::runtime_error. The service manager's restart binds them again and continues the clock.
+/// Calls `NodeRuntime::replace_interface`, whose exceptions end the event loop.
 class InterfaceMonitor {
  public:
-  InterfaceMonitor(EventLoop& loop, std::string interface_name);
+  InterfaceMonitor(EventLoop& loop, NodeRuntime& runtime, std::string interface_name);
 
  private:
-  void check_index() const;
+  void check_index();
 
+  NodeRuntime& runtime_;
   std::string interface_name_;
   unsigned interface_index_;
   Timer timer_;

@@ -5,10 +5,17 @@
 namespace synctree {
 
 LocalAddressTable::LocalAddressTable(const RuntimeConfig& config)
-    : is_enabled_(needs_packet_info(config)), bound_address_(config.bind_endpoint.address) {
-  for (const std::string& name : config.list_interface_names()) {
+    : is_enabled_(needs_packet_info(config)),
+      bound_address_(config.bind_endpoint.address),
+      interface_names_(config.list_interface_names()) {
+  for (const std::string& name : interface_names_) {
     interface_indices_.push_back(find_interface_index(name));
   }
+}
+
+void LocalAddressTable::replace_interface(const std::string& name, std::uint32_t index) {
+  const auto entry = std::ranges::find(interface_names_, name);
+  if (entry != interface_names_.end()) interface_indices_[entry - interface_names_.begin()] = index;
 }
 
 bool LocalAddressTable::record_arrival(const LocalAddress& local, Endpoint& source) {

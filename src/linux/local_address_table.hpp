@@ -17,6 +17,9 @@ class LocalAddressTable {
   /// Throws std::system_error if an interface of `config` does not exist.
   explicit LocalAddressTable(const RuntimeConfig& config);
 
+  /// Has no effect unless `name` is configured.
+  void replace_interface(const std::string& name, std::uint32_t index);
+
   /// Notes in `source` that its packet arrived at `local`. Returns false if that interface is not
   /// configured, because its timestamps may be from another PHC.
   [[nodiscard]] bool record_arrival(const LocalAddress& local, Endpoint& source);
@@ -26,6 +29,7 @@ class LocalAddressTable {
  private:
   bool is_enabled_;
   IpAddress bound_address_;
+  std::vector<std::string> interface_names_;
   std::vector<std::uint32_t> interface_indices_;  ///< Empty accepts every interface.
   std::vector<IpAddress> addresses_;              ///< By `Endpoint::local_address_index` - 1.
   std::map<IpAddress, std::uint16_t> address_indices_;

@@ -76,11 +76,15 @@ void NicMonitor::check_counters() {
   }
   const bool has_carriers = std::ranges::all_of(interface_names_, has_carrier);
   const MonotonicTime now = read_monotonic_time();
-  // stmmac and ice can lose the setting, and still report it. Sent messages show that only while a
-  // peer's messages arrive: those for an unresolved next hop never reach the driver.
+  // stmmac and ice can lose the setting, and still report it. A sent message shows that only if the
+  // driver reports it: one that waits for ARP, or that a queue drops, never reaches the driver.
+  // Without a peer, the request would risk the holdover for no measurement.
+  const bool has_lost_transmit_setting =
+      sent.stamped_count == 0 && has_carriers &&
+      get_increase(&RuntimeCounters::refused_transmit_timestamp_count) > 0;
   const bool has_lost_setting = received.is_mostly_missing()
-                                    ? sent.stamped_count == 0 || received.stamped_count == 0
-                                    : sent.stamped_count == 0 && stamped_count > 0 && has_carriers;
+                                    ? has_lost_transmit_setting || received.stamped_count == 0
+                                    : has_lost_transmit_setting && stamped_count > 0;
   const bool repeats_request = has_lost_setting && now >= next_request_time_;
   if (repeats_request) next_request_time_ = now + kMinRequestInterval;
   std::string cause = check_interfaces(repeats_request);

@@ -117,6 +117,17 @@ class NodeRuntime::Implementation final : public NodeOutput, public TransportHan
     }
   }
 
+  void replace_interface(const std::string& name, std::uint32_t index) {
+    if (name == runtime_config_.interface_name) {
+      throw std::runtime_error(fmt::format(
+          "the index of interface {:?} changed to {}, which requires a restart", name, index));
+    }
+    if (runtime_config_.timestamp_mode == TimestampMode::kHardware)
+      enable_hardware_timestamps(std::array{runtime_config_.interface_name, name});
+    transport_.get_local_addresses().replace_interface(name, index);
+    for (const auto& worker : workers_) worker->replace_interface(name, index);
+  }
+
   void cancel_lost_grants(const PortConfig& config, const std::vector<ClientContact>& contacts) {
     MessagePort port(config, transport_, draw_random_seed());
     Message message{.type = MessageType::kSignaling};
@@ -262,15 +273,25 @@ class NodeRuntime::Implementation final : public NodeOutput, public TransportHan
     timer_.set_deadline(transport_.get_next_poll_time());
   }
 
+  /// An interface that was deleted keeps its last index, so that the other parents can change.
+  std::uint32_t resolve_parent_interface(const std::string& name) {
+    try {
+      parent_interface_indices_[name] = find_interface_index(name);
+    } catch (const std::system_error&) {
+      if (!parent_interface_indices_.contains(name)) throw;
+    }
+    return parent_interface_indices_[name];
+  }
+
   /// The workers' values of `max_clients` add up to that of `config`.
-  [[nodiscard]] NodeConfig make_worker_config(NodeConfig config, std::uint32_t index) const {
+  [[nodiscard]] NodeConfig make_worker_config(NodeConfig config, std::uint32_t index) {
     const std::uint32_t total = config.server.max_clients;
     config.server.max_clients = total / worker_count_ + (index < total % worker_count_ ? 1 : 0);
     config.server.allows_short_exchange = oscillator_.get_driver_traits().stamps_one_step_sync;
     for (ParentConfig& parent : config.parents) {
       if (worker_count_ > 1) config.server.steered_addresses.insert(parent.endpoint.address);
       if (parent.interface_name.empty()) continue;
-      parent.endpoint.interface_index = find_interface_index(parent.interface_name);
+      parent.endpoint.interface_index = resolve_parent_interface(parent.interface_name);
     }
     config.declared_wander_ppb = config.oscillator.max_wander_ppb;
     config.declared_timestamp_error_ns = config.max_timestamp_error_ns;
@@ -289,6 +310,7 @@ class NodeRuntime::Implementation final : public NodeOutput, public TransportHan
 
   std::uint32_t worker_count_;
   RuntimeConfig runtime_config_;
+  std::map<std::string, std::uint32_t> parent_interface_indices_;
   EventCallback event_callback_;
   WarningCallback warning_callback_;
   Oscillator oscillator_;
@@ -342,6 +364,11 @@ void NodeRuntime::call_node(const NodeCall& call) { implementation_->call_node(c
 void NodeRuntime::reconfigure(const NodeConfig& node_config) {
   implementation_->reconfigure(node_config);
   node_config_ = node_config;
+}
+
+void NodeRuntime::replace_interface(const std::string& name, std::uint32_t index) {
+  implementation_->replace_interface(name, index);
+  implementation_->reconfigure(node_config_);
 }
 
 void NodeRuntime::cancel_grants() { implementation_->cancel_grants(); }

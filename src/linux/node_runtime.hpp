@@ -42,6 +42,9 @@ class NodeRuntime {
   void call_node(const NodeCall& call);
 
   void reconfigure(const NodeConfig& node_config);
+  /// Continues on an interface that was created again with `index`. Throws if the sockets are bound
+  /// to it, which requires a restart, or if it has another PHC.
+  void replace_interface(const std::string& name, std::uint32_t index);
   /// Call only before destruction: it stops the worker threads.
   void cancel_grants();
   /// Sends CANCEL to the clients of an earlier process.

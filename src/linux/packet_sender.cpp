@@ -179,6 +179,7 @@ void PacketSender::handle_report(ReceiveBatch& batch, std::size_t index,
   if (!id) return;
   const auto timestamp = batch.find_timestamp(index, timestamp_mode_);
   if (!timestamp) {
+    ++counters_.refused_transmit_timestamp_count;
     handle_refusal(table.mark_unstamped(*id), now);
     return;
   }

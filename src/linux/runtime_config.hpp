@@ -88,6 +88,8 @@ struct RuntimeCounters {
   std::uint64_t missing_receive_timestamp_count = 0;
   std::uint64_t requested_transmit_timestamp_count = 0;
   std::uint64_t matched_transmit_timestamp_count = 0;
+  /// Packets that reached the driver, which sent them without a timestamp.
+  std::uint64_t refused_transmit_timestamp_count = 0;
 
   RuntimeCounters& operator+=(const RuntimeCounters& other) {
     send_failure_count += other.send_failure_count;
@@ -98,6 +100,7 @@ struct RuntimeCounters {
     missing_receive_timestamp_count += other.missing_receive_timestamp_count;
     requested_transmit_timestamp_count += other.requested_transmit_timestamp_count;
     matched_transmit_timestamp_count += other.matched_transmit_timestamp_count;
+    refused_transmit_timestamp_count += other.refused_transmit_timestamp_count;
     return *this;
   }
 };

@@ -63,6 +63,11 @@ void ServerWorker::reconfigure(const NodeConfig& node_config) {
   server_.reconfigure(node_config.server);
 }
 
+void ServerWorker::replace_interface(const std::string& name, std::uint32_t index) {
+  const auto lock = lock_state();
+  transport_.get_local_addresses().replace_interface(name, index);
+}
+
 void ServerWorker::attach_steering_program(const std::vector<sock_filter>& program) {
   const auto lock = lock_state();
   transport_.attach_steering_program(program);

@@ -40,6 +40,7 @@ class ServerWorker final : private TransportHandler {
   /// run before the node has noticed a reset.
   void start_thread(std::function<bool()> is_oscillator_continuous);
   void reconfigure(const NodeConfig& node_config);
+  void replace_interface(const std::string& name, std::uint32_t index);
   void attach_steering_program(const std::vector<sock_filter>& program);
   /// Also stops the thread, for good.
   void cancel_grants();

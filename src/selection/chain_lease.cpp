@@ -18,7 +18,10 @@ void ChainLease::renew(MonotonicTime publication_time, const ParentReply& reply,
   if (origin < std::max(edge_start_, grandmaster_start_)) return;
   if (origin >= edge_start_ + kMaxUnnoticedPause) proven_expiry_ = reply.chain_expiry;
   // One pause may cover all of a younger edge, so its leases only bridge the wait for a proven one.
-  expiry_ = std::max(expiry_, std::min(reply.chain_expiry, proven_expiry_ + kMaxUnnoticedPause));
+  const MonotonicTime expiry = std::min(reply.chain_expiry, proven_expiry_ + kMaxUnnoticedPause);
+  if (expiry <= expiry_) return;
+  expiry_ = expiry;
+  pause_ = reply.status.chain_pause;
 }
 
 void ChainLease::check_publication(ClockIdentity parent, ClockIdentity grandmaster) {

@@ -24,6 +24,8 @@ class ChainLease {
   void check_publication(ClockIdentity parent, ClockIdentity grandmaster);
 
   [[nodiscard]] MonotonicTime get_expiry(MonotonicTime now) const { return std::max(expiry_, now); }
+  /// Returns the `SourceStatus::chain_pause` that came with that lease.
+  [[nodiscard]] Duration get_pause() const { return pause_; }
   /// Returns the last proven end of the chain or, without a lease, the parent's grandmaster.
   [[nodiscard]] ClockIdentity get_grandmaster() const { return grandmaster_; }
 
@@ -37,6 +39,7 @@ class ChainLease {
   MonotonicTime edge_start_;
   MonotonicTime edge_expiry_ = MonotonicTime::min();
   MonotonicTime expiry_ = MonotonicTime::min();
+  Duration pause_{};
   MonotonicTime proven_expiry_ = MonotonicTime::min();  ///< Of the last lease with the invariant.
 };
 

@@ -37,6 +37,7 @@ struct MockState {
   std::atomic<bool> is_main_thread_blocked;
   std::atomic<bool> has_lost_carrier;  ///< Packets still pass.
   std::atomic<int> timestamping_request_count;
+  std::atomic<bool> keeps_receive_timestamping;  ///< Despite `has_lost_timestamping`.
 };
 
 MockState& get_state() {
@@ -179,7 +180,8 @@ SYNCTREE_INTERPOSE int recvmmsg(int descriptor, mmsghdr* messages, unsigned capa
                                 timespec* timeout) {
   const int count = SYNCTREE_HOST(recvmmsg)(descriptor, messages, capacity, flags, timeout);
   const int phc_index = get_state().active_phc_index;
-  if (count < 0 || get_state().has_lost_timestamping ||
+  const bool is_exempt = get_state().keeps_receive_timestamping && (flags & MSG_ERRQUEUE) == 0;
+  if (count < 0 || (get_state().has_lost_timestamping && !is_exempt) ||
       timestamp_configs[phc_index].tx_type != HWTSTAMP_TX_ON)
     return count;
   for (mmsghdr& message : std::span(messages, count)) {

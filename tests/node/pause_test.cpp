@@ -1,4 +1,3 @@
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "tests/node/test_network.hpp"
@@ -15,7 +14,14 @@ std::vector<TestNetwork::Host*> add_chain(TestNetwork& network, std::size_t rela
   return chain;
 }
 
-// Expected failure: the radio should stay locked. Each relay deducts the same pause from the lease.
+constexpr Duration kPause = 120ms;
+
+void pause_host(TestNetwork& network, TestNetwork::Host& host) {
+  std::unique_ptr<Node> paused_node = std::move(host.node);
+  network.run_for(kPause);
+  host.node = std::move(paused_node);
+}
+
 TEST(PauseTest, SimultaneousShortPauseOfAChainKeepsTheLock) {
   constexpr std::size_t kRelayCount = 8;
   TestNetwork network;
@@ -34,7 +40,7 @@ TEST(PauseTest, SimultaneousShortPauseOfAChainKeepsTheLock) {
   network.run_for(190ms);
   toggle_pause();
   const bool has_unlocked = network.run_until([&] { return !radio.is_locked(); }, 10s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_unlocked), "has_unlocked");
+  EXPECT_FALSE(has_unlocked);
 }
 
 TEST(PauseTest, ShortPausesAlongAChainDoNotExtendItsLease) {
@@ -45,12 +51,21 @@ TEST(PauseTest, ShortPausesAlongAChainDoNotExtendItsLease) {
   network.run_for(60s);
   ASSERT_TRUE(radio.is_locked());
 
-  constexpr Duration kPause = 120ms;
-  for (std::size_t index = kRelayCount; index > 0; --index) {
-    std::unique_ptr<Node> paused_node = std::move(chain[index]->node);
-    network.run_for(kPause);
-    chain[index]->node = std::move(paused_node);
-  }
+  for (std::size_t index = kRelayCount; index > 0; --index) pause_host(network, *chain[index]);
+  chain[0]->node.reset();
+  network.run_for(2s - kRelayCount * kPause);
+  EXPECT_FALSE(network.run_until([&] { return radio.is_locked(); }, 2s));
+}
+
+TEST(PauseTest, ShortPausesDownAChainDoNotExtendItsLease) {
+  constexpr std::size_t kRelayCount = 6;
+  TestNetwork network;
+  const auto chain = add_chain(network, kRelayCount);
+  const TestNetwork::Host& radio = network.add_host(Role::kRadio, {kRelayCount});
+  network.run_for(60s);
+  ASSERT_TRUE(radio.is_locked());
+
+  for (std::size_t index = 1; index <= kRelayCount; ++index) pause_host(network, *chain[index]);
   chain[0]->node.reset();
   network.run_for(2s - kRelayCount * kPause);
   EXPECT_FALSE(network.run_until([&] { return radio.is_locked(); }, 2s));

@@ -19,6 +19,7 @@ class DriverState(ctypes.Structure):
         ("is_main_thread_blocked", ctypes.c_bool),
         ("has_lost_carrier", ctypes.c_bool),
         ("timestamping_request_count", ctypes.c_int),
+        ("keeps_receive_timestamping", ctypes.c_bool),
     ]
 
 

@@ -46,6 +46,14 @@ def test_timestamping_that_is_only_reported_as_on_is_enabled(kernel, relay, rate
     relay.wait_for_exchanges(2)
 
 
+def test_lost_transmit_timestamping_is_enabled(kernel, relay):
+    start_on_phc(kernel, relay).wait_for_status(state="locked")
+    kernel.driver.keeps_receive_timestamping = True
+    kernel.driver.has_lost_timestamping = True
+    wait_until(lambda: not kernel.driver.has_lost_timestamping, "the daemon repeats its request")
+    relay.wait_for_exchanges(2)
+
+
 def test_timestamping_request_is_not_repeated_without_received_messages(kernel, grandmaster, relay):
     start_on_phc(kernel, relay).wait_for_status(state="locked")
     grandmaster.send_signal(signal.SIGSTOP)
@@ -137,7 +145,7 @@ def test_workers_send_no_timestamp_of_a_reset_phc(network, kernel, relay):
 
 @pytest.mark.parametrize("hosts", ["UDPv4"], indirect=True)
 def test_one_way_failure_does_not_repeat_the_timestamping_request(
-    request, network, kernel, grandmaster, hosts
+    network, kernel, grandmaster, hosts
 ):
     server, client = hosts
     grandmaster.address = grandmaster.config["network"]["address"] = client.address
@@ -167,9 +175,6 @@ def test_one_way_failure_does_not_repeat_the_timestamping_request(
     run_command(*server.command_prefix, "ip", "neigh", "flush", "dev", server.interface)
     relay.wait_for_events("timestamps_missing")
     deadline = time.monotonic() + 30
-    request.applymarker(
-        pytest.mark.xfail(strict=True, reason="packets that wait for ARP count as a lost setting")
-    )
     while time.monotonic() < deadline:
         assert kernel.driver.timestamping_request_count == expected_count
         time.sleep(0.1)

@@ -96,24 +96,36 @@ def test_link_local_clients_with_one_address_on_two_links(site, network, grandma
     assert len(grandmaster.query_json("clients")) == 2
 
 
-def test_daemon_exits_when_the_interface_of_a_parent_is_created_again(site, radio):
-    create_link = [*site.prefix, *"ip link add name port0 type veth peer name port1".split()]
-    run_command(*create_link)
+@pytest.mark.parametrize("has_extra_interface", [False, True])
+def test_parent_is_used_again_after_its_interface_is_recreated(
+    site, grandmaster, radio, has_extra_interface
+):
+    run_command(*site.prefix, *"ip link add name port0 type veth peer name port1".split())
+    run_command(*site.prefix, *"ip link add name spare0 type veth peer name spare1".split())
+    site.start_neighbour(grandmaster, "uplink0", "192.0.2.")
     radio.config["network"]["address"] = "::"
-    radio.start([*site.prefix, SYNCTREED])
-    radio.config["parent"][0]["interface"] = "port0"
+    if has_extra_interface:
+        radio.config["network"].update(
+            interface="port0", extra_interfaces=["uplink0", "spare0"], timestamping="hardware"
+        )
+    parent = radio.config["parent"][0]
+    parent["address"] = "192.0.2.2"
+    radio.config["parent"].append(
+        {**parent, "name": "standby", "address": "192.0.2.3", "interface": "spare0"}
+    )
+    radio.start(site.daemon_command)
+    parent["interface"] = "uplink0"
     radio.write_config()
     radio.run_ctl("reload")
-    run_command(*site.prefix, *"ip link delete port0".split())
-    run_command(*create_link)
-    assert radio.process.wait(timeout=30) == 1
+    radio.wait_for_status(state="locked")
+    grandmaster.stop()
+    for name in ("spare0", "uplink0"):
+        run_command(*site.prefix, "ip", "link", "delete", name)
+    radio.wait_for_status(state="holdover")
+    site.start_neighbour(grandmaster, "uplink0", "192.0.2.")
+    radio.wait_for_status(state="locked")
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=pytest.fail.Exception,
-    reason="journal/bugs/standby-interface-stops-relay.md",
-)
 def test_daemon_continues_when_the_interface_of_a_standby_is_recreated(site, grandmaster, radio):
     create_link = [*site.prefix, *"ip link add name port0 type veth peer name port1".split()]
     run_command(*create_link)

@@ -33,6 +33,7 @@ class GrantClient {
   void maintain_grants(MonotonicTime now, const ServiceDemand& demand, bool is_starved);
   void handle_signaling(MonotonicTime now, const Message& message);
   void cancel_grants();
+  void set_interface_index(std::uint32_t index) { server_.interface_index = index; }
 
   /// Returns whether `message` is the server's, although its UDP source port may be ephemeral.
   [[nodiscard]] bool is_from_server(const Endpoint& source, const Message& message) const;

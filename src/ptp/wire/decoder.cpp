@@ -84,8 +84,9 @@ void read_status(ByteReader& data, SourceStatus& status) {
   ServedTime& served = status.served;
   bool has_legacy_dispute = false;
   bool has_followed_time = false;
+  bool has_pause = false;
   layout::unpack_flags(data.read<std::uint8_t>(), status.draining, has_legacy_dispute,
-                       has_followed_time, served.follows_suspect, served.is_confirmed);
+                       has_followed_time, served.follows_suspect, served.is_confirmed, has_pause);
   served.withdrawal_count = data.read<std::uint8_t>();
   status.oscillator_epoch = data.read<std::uint32_t>();
   status.label.origin_time = read_time<ReferenceTime>(data);
@@ -93,6 +94,9 @@ void read_status(ByteReader& data, SourceStatus& status) {
   const std::uint8_t time_flags = read_grandmaster(data, status.grandmaster);
   layout::unpack_time_flags(time_flags, status.grandmaster.time_properties);
   status.chain_expiry = read_time<OscillatorTime>(data);
+  const auto pause_count =
+      static_cast<std::uint8_t>(status.chain_expiry.time_since_epoch().count());
+  status.chain_pause = has_pause ? pause_count * layout::kChainPauseUnit : 0s;
   const auto anchor = read_time<OscillatorTime>(data);
   const auto origin = read_time<ReferenceTime>(data);
   status.estimate = {anchor, origin, read_in_range(data, -kMaxRatePpb, kMaxRatePpb)};

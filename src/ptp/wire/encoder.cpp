@@ -174,8 +174,13 @@ void write_raw_timestamp(ByteWriter& writer, RemoteTime time) {
 void write_status(ByteWriter& writer, const SourceStatus& status) {
   ByteWriter data = append_extension(writer, Extension::kStatus, layout::kStatusSize);
   const ServedTime& served = status.served;
+  const Duration::rep pause_count = std::min<Duration::rep>(
+      (status.chain_pause + layout::kChainPauseUnit - 1ns) / layout::kChainPauseUnit, 0xFF);
+  const OscillatorTime expiry_with_pause{
+      Duration{(status.chain_expiry.time_since_epoch().count() & ~0xFF) | pause_count}};
+  const bool has_pause = pause_count > 0 && clamp_time(expiry_with_pause) == expiry_with_pause;
   data.write(pack_flags(status.draining, false, served.followed_time.has_value(),
-                        served.follows_suspect, served.is_confirmed));
+                        served.follows_suspect, served.is_confirmed, has_pause));
   data.write(served.withdrawal_count);
   data.write(status.oscillator_epoch);
   write_time(data, clamp_time(status.label.origin_time));
@@ -183,7 +188,7 @@ void write_status(ByteWriter& writer, const SourceStatus& status) {
   write_grandmaster(data, status.grandmaster,
                     layout::pack_time_flags(status.grandmaster.time_properties));
   // The extreme values of the type stand for "always" and "never".
-  write_time(data, clamp_time(status.chain_expiry));
+  write_time(data, has_pause ? expiry_with_pause : clamp_time(status.chain_expiry));
   const ReferenceTime origin = clamp_time(status.estimate.time);
   const TimeSet& time = served.time;
   write_time(data, time.get_anchor());

@@ -34,6 +34,8 @@ struct SourceStatus {
   GrandmasterData grandmaster;
   /// The chain to a healthy grandmaster is fresh until this time.
   OscillatorTime chain_expiry = OscillatorTime::min();
+  /// Recent pauses along the chain that `chain_expiry` does not account for. See `PauseTracker`.
+  Duration chain_pause{};
   /// The time since the server renewed that lease, saturated; 0 on a grandmaster.
   std::uint16_t lease_age_ms = 0;
   ServedTime served;
