@@ -81,6 +81,10 @@ def simulate_text(lab: Path, text: str) -> dict[str, Any] | None:
         return json.loads(Path(directory, "report.json").read_text())
 
 
+def list_broken_limits(report: dict[str, Any]) -> set[tuple[str, str]]:
+    return {(limit["key"], limit["cause"].split()[0]) for limit in report["broken_limits"]}
+
+
 class Reducer:
     """Accepts a change if `promise` is violated as detectably, and no further limit is broken."""
 
@@ -98,14 +102,14 @@ class Reducer:
             sys.exit(f"the scenario does not violate {promise or 'any promise'}")
         self.violation = violations[0]
         self.detectability = report["detectability"].get(self.violation["promise"])
-        self.broken_keys = {limit["key"] for limit in report["broken_limits"]}
+        self.broken_limits = list_broken_limits(report)
 
     def try_scenario(self, candidate: Scenario) -> None:
         if "node" not in candidate or (text := format_scenario(candidate)) in self.tried_texts:
             return
         self.tried_texts.add(text)
         report = simulate_text(self.lab, text)
-        if report is None or {limit["key"] for limit in report["broken_limits"]} - self.broken_keys:
+        if report is None or list_broken_limits(report) - self.broken_limits:
             return
         if report["detectability"].get(self.violation["promise"]) != self.detectability:
             return

@@ -82,9 +82,11 @@ class Checker::Implementation {
     // After a node's last sample its status is unknown, so the history ends at the earliest one.
     ScenarioTime history_end = end_time;
     std::vector<const StatusLog*> status_logs;
+    std::vector<const ExchangeSeconds*> exchanges;
     std::optional<Extremum> max_error_ns;
     for (const NodeMonitor& monitor : monitors_) {
       status_logs.push_back(&monitor.clock.get_status_log());
+      exchanges.push_back(&monitor.exchanges.get_exchange_seconds());
       result.nodes.push_back(monitor.clock.make_record(end_time));
       update_maximum(max_error_ns, result.nodes.back().max_abs_error_ns);
       result.sample_count += monitor.clock.get_sample_count();
@@ -93,7 +95,8 @@ class Checker::Implementation {
         history_end = std::min(history_end, monitor.clock.get_last_sample_time());
       }
     }
-    const NetworkHistory history(scenario_, status_logs, std::move(lifecycle_), history_end);
+    const NetworkHistory history(scenario_, status_logs, exchanges, std::move(lifecycle_),
+                                 history_end);
     const std::vector<Recovery> recoveries = check_nodes(history, result);
     result.metrics = compute_metrics(history, monitors_, recoveries);
     result.metrics.max_any_node_error_ns = max_error_ns;

@@ -16,4 +16,8 @@ namespace synctree::lab {
   return kNever;
 }
 
+[[nodiscard]] inline bool has_config_edits(const Scenario& scenario) {
+  return std::ranges::count(scenario.events, EventAction::kReconfigure, &ScenarioEvent::action) > 0;
+}
+
 }  // namespace synctree::lab

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <numeric>
 
+#include "lab/checker/event_lookup.hpp"
 #include "lab/checker/surveys.hpp"
 
 namespace synctree::lab {
@@ -36,6 +37,7 @@ ExchangeMonitor::ExchangeMonitor(const Scenario& scenario, NodeIndex node)
   for (const ParentLink& parent : scenario.nodes[node].parents) {
     candidates_.push_back({.node = parent.node});
   }
+  if (has_config_edits(scenario)) exchange_seconds_.resize(candidates_.size());
 }
 
 std::uint32_t ExchangeMonitor::observe_sample(ScenarioTime time, const PublishedStatus& status,
@@ -46,6 +48,10 @@ std::uint32_t ExchangeMonitor::observe_sample(ScenarioTime time, const Published
     Candidate& candidate = candidates_[index];
     const std::uint32_t count = std::exchange(candidate.new_exchange_count, 0);
     if (count > 0) candidate.last_exchange_time = time;
+    if (count > 0 && !exchange_seconds_.empty()) {
+      const ScenarioTime second = std::chrono::floor<std::chrono::seconds>(time);
+      exchange_seconds_[index] += Span(second, second + 1s);
+    }
     total_counts_.front() += count;
     if (candidate.node == status.parent) {
       active_count = count;

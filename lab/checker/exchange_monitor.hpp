@@ -30,6 +30,8 @@ class ExchangeMonitor {
   /// The highest rate with all candidates together in any 10 s, over the configured rate.
   /// Up to `kSurveyRateHz` for each link that needs a survey is left out.
   [[nodiscard]] std::optional<Extremum> find_max_rate_share(const NetworkHistory& history) const;
+  /// Empty in a scenario without a `reconfigure` event.
+  [[nodiscard]] const ExchangeSeconds& get_exchange_seconds() const { return exchange_seconds_; }
 
  private:
   static constexpr std::chrono::seconds kMinRateWindow{5};
@@ -64,6 +66,7 @@ class ExchangeMonitor {
   std::optional<Extremum> min_share_;
   std::optional<Extremum> max_share_;  ///< Outside `peaks_`.
   std::vector<RatePeak> peaks_;
+  ExchangeSeconds exchange_seconds_;
 };
 
 }  // namespace synctree::lab

@@ -25,6 +25,7 @@ bool is_descendant(const NetworkHistory& history, NodeIndex node, const Scenario
 
 bool has_excuse_boundary(const Scenario& scenario, ScenarioTime earlier, ScenarioTime later) {
   for (const ScenarioEvent& event : scenario.events) {
+    if (event.action == EventAction::kReconfigure && earlier / 1s != later / 1s) return true;
     if (!is_silent_fault(event.action)) continue;
     for (const ScenarioTime time : {event.span.start, event.span.start + kExcuseDuration,
                                     event.span.end, event.span.end + kExcuseDuration}) {
@@ -43,7 +44,8 @@ SpanSet list_own_fault_spans(const Scenario& scenario, NodeIndex node) {
 }
 
 Excuses::Excuses(const NetworkHistory& history, NodeIndex node)
-    : own_faults_(list_own_fault_spans(history.get_scenario(), node)) {
+    : own_faults_(list_own_fault_spans(history.get_scenario(), node)),
+      false_limits_(history.get_node(node).false_limit) {
   for (const ScenarioEvent& event : history.get_scenario().events) {
     if (!is_silent_fault(event.action)) continue;
     if (!is_descendant(history, node, event)) continue;
@@ -61,9 +63,14 @@ SpanSet Excuses::get_excused_spans(Promise promise) const {
       return {};
     case Promise::kBound:
     case Promise::kFrequency:
-    case Promise::kTraceability:
     case Promise::kRelock:
+      return own_faults_ + ancestor_faults_ + false_limits_;
+    case Promise::kTraceability:
       return own_faults_ + ancestor_faults_;
+    case Promise::kAccuracy:
+    case Promise::kAvailability:
+    case Promise::kRecovery:
+      return own_faults_ + false_limits_;
     default:
       return own_faults_;
   }

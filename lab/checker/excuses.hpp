@@ -1,4 +1,4 @@
-// The failures that a silent oscillator fault excuses.
+// The failures that a silent oscillator fault or a false edit of a limit excuses.
 #pragma once
 
 #include "lab/checker/network_history.hpp"
@@ -23,6 +23,7 @@ class Excuses {
  private:
   SpanSet own_faults_;
   SpanSet ancestor_faults_;
+  SpanSet false_limits_;
 };
 
 }  // namespace synctree::lab

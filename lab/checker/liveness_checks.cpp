@@ -14,15 +14,6 @@
 namespace synctree::lab {
 namespace {
 
-/// Returns the time at which the total length of `spans` exceeds `timeout`, or `kNever`.
-ScenarioTime find_deadline(const SpanSet& spans, Duration timeout) {
-  for (const Span& span : spans) {
-    if (get_length(span) > timeout) return span.lower() + timeout;
-    timeout -= get_length(span);
-  }
-  return kNever;
-}
-
 /// An event without an undo ends once its change is complete. A silent fault without an undo never
 /// ends, except for a phase step of an oscillator whose phase is arbitrary.
 ScenarioTime find_event_end(const Scenario& scenario, const ScenarioEvent& event) {

@@ -4,6 +4,7 @@
 #include <deque>
 #include <map>
 
+#include "lab/checker/false_edits.hpp"
 #include "lab/checker/surveys.hpp"
 #include "lab/model/path.hpp"
 #include "lab/model/timeline.hpp"
@@ -49,6 +50,7 @@ SpanSet list_link_outages(const Scenario& scenario, LinkIndex link) {
 
 NetworkHistory::NetworkHistory(const Scenario& scenario,
                                const std::vector<const StatusLog*>& status_logs,
+                               std::span<const ExchangeSeconds* const> exchanges,
                                std::vector<LifecycleRecord> lifecycle, ScenarioTime end_time)
     : scenario_(scenario), end_time_(end_time), nodes_(scenario.nodes.size()) {
   for (NodeIndex node = 0; node < nodes_.size(); ++node) {
@@ -75,12 +77,20 @@ NetworkHistory::NetworkHistory(const Scenario& scenario,
     link_outages_.push_back(list_link_outages(scenario, link));
   }
   for (NodeIndex node = 0; node < nodes_.size(); ++node) compute_service(node);
-  compute_paths(&NodeHistory::working_path,
-                [&](NodeIndex /*node*/, ParentLink parent) { return link_outages_[parent.link]; });
+  compute_paths(&NodeHistory::working_path, [&](NodeIndex node, ParentLink parent) {
+    return list_parent_outages(node, parent);
+  });
   compute_paths(&NodeHistory::surveyed_path, [&](NodeIndex node, ParentLink parent) {
-    return link_outages_[parent.link] +
+    return list_parent_outages(node, parent) +
            list_survey_spans(scenario, node, parent, list_service_spans(node, parent));
   });
+  const std::vector<SpanSet> false_limits = list_false_limit_spans(*this, exchanges);
+  for (NodeIndex node = 0; node < nodes_.size(); ++node)
+    nodes_[node].false_limit = false_limits[node];
+}
+
+SpanSet NetworkHistory::list_parent_outages(NodeIndex node, ParentLink parent) const {
+  return link_outages_[parent.link] + to_span_set(list_removals(scenario_, node, parent.node));
 }
 
 void NetworkHistory::apply_lifecycle_record(const LifecycleRecord& record) {
@@ -167,7 +177,7 @@ void NetworkHistory::compute_paths(
 }
 
 SpanSet NetworkHistory::list_service_spans(NodeIndex node, ParentLink parent) const {
-  return (nodes_[node].active & nodes_[parent.node].serving) - link_outages_[parent.link];
+  return (nodes_[node].active & nodes_[parent.node].serving) - list_parent_outages(node, parent);
 }
 
 void NetworkHistory::visit_chains(NodeIndex node, TimeSpan span, const ChainVisitor& visit) const {

@@ -19,6 +19,9 @@ struct ProcessRun {
   std::optional<ScenarioTime> first_service;
 };
 
+/// For each parent of a node, the whole seconds in which an exchange with it completed.
+using ExchangeSeconds = std::vector<SpanSet>;
+
 struct NodeHistory {
   const StatusLog* status_log = nullptr;
   std::vector<ProcessRun> runs;
@@ -30,7 +33,8 @@ struct NodeHistory {
   SpanSet outside_bound;
   /// For each parent in the scenario, the times at which it is active or a weighted standby.
   std::vector<SpanSet> steering_spans;
-  SpanSet healthy;  ///< Active, on its own reference and without a silent fault.
+  SpanSet healthy;      ///< Active, on its own reference and without a silent fault.
+  SpanSet false_limit;  ///< See `list_false_limit_spans`.
 };
 
 /// Returns the times at which `link` delivers no packet in at least one direction.
@@ -42,8 +46,9 @@ class NetworkHistory {
   /// The last node has no parent, or closes a cycle and thus occurs twice.
   using ChainVisitor = std::function<void(std::span<const NodeIndex> chain, Span span)>;
 
-  /// `status_logs` has one entry for each node. The logs must outlive the history.
+  /// `status_logs` and `exchanges` have one entry for each node. The logs must outlive the history.
   NetworkHistory(const Scenario& scenario, const std::vector<const StatusLog*>& status_logs,
+                 std::span<const ExchangeSeconds* const> exchanges,
                  std::vector<LifecycleRecord> lifecycle, ScenarioTime end_time);
 
   [[nodiscard]] const Scenario& get_scenario() const { return scenario_; }
@@ -66,6 +71,7 @@ class NetworkHistory {
 
  private:
   void apply_lifecycle_record(const LifecycleRecord& record);
+  [[nodiscard]] SpanSet list_parent_outages(NodeIndex node, ParentLink parent) const;
   void compute_locks(NodeHistory& history) const;
   void compute_service(NodeIndex node);
   /// Fills `path` of every node. `list_outages` returns the times at which a link is no part of it.

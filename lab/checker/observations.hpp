@@ -14,7 +14,7 @@ struct ClockObservation {
   ScenarioTime time{};
   OscillatorTime oscillator_time;       ///< The node's oscillator at `time`, as the read used it.
   std::optional<ClockReading> reading;  ///< Absent if the read failed or there is no page.
-  /// Must change with each power cycle, before the first read of the new page.
+  /// Must change with each power cycle or replaced page, before the first read of the new page.
   std::uint32_t power_cycle_count = 0;
   /// The true rate of a steered PHC against the oscillator.
   std::optional<double> phc_adjustment_ppb;

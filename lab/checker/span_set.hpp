@@ -20,4 +20,13 @@ using SpanSet = boost::icl::interval_set<ScenarioTime, std::less, Span>;
   return result;
 }
 
+/// Returns the time at which the total length of `spans` exceeds `timeout`, or `kNever`.
+[[nodiscard]] inline ScenarioTime find_deadline(const SpanSet& spans, Duration timeout) {
+  for (const Span& span : spans) {
+    if (get_length(span) > timeout) return span.lower() + timeout;
+    timeout -= get_length(span);
+  }
+  return kNever;
+}
+
 }  // namespace synctree::lab

@@ -46,13 +46,22 @@ SpanSet list_survey_spans(const Scenario& scenario, NodeIndex node, ParentLink p
       spans += Span(edge, find_survey_end(service, edge + shift.ramp, duration));
     }
   }
-  bool is_boot = true;
+  const auto add_survey = [&](ScenarioTime time) {
+    if (time >= floor_expiry) spans += Span(time, find_survey_end(service, time, duration));
+  };
+  for (const ScenarioEvent& event : scenario.list_events(scenario.nodes[node])) {
+    if (event.action != EventAction::kReconfigure || !event.has_peer(parent.node)) continue;
+    add_survey(event.span.start);
+    add_survey(event.span.end);
+  }
+  bool has_no_state = true;
   for (const Transition& transition : list_transitions(scenario, node)) {
+    has_no_state |=
+        transition.type == TransitionType::kReplaceFiles &&
+        std::ranges::count(scenario.events[transition.event_index].files, NodeFile::kState) > 0;
     if (transition.type != TransitionType::kStart) continue;
-    const bool has_no_state = std::exchange(is_boot, false) || transition.disk != DiskState::kKept;
-    if (has_no_state && transition.time >= floor_expiry) {
-      spans += Span(transition.time, find_survey_end(service, transition.time, duration));
-    }
+    if (std::exchange(has_no_state, false) || transition.disk != DiskState::kKept)
+      add_survey(transition.time);
   }
   return spans;
 }

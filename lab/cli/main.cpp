@@ -70,6 +70,8 @@ void add_sweep_options(CLI::App& command, SweepOptions& options) {
       .add_flag("--basic-keys", options.generator.uses_basic_keys,
                 "Use only proven links and the scenario keys that release 0.4.0 reads")
       ->excludes(links);
+  command.add_flag("--no-operations", options.generator.omits_operations,
+                   "Draw the schedules of release 0.6.0: no reloads, lost files or PHC resets");
   command.add_flag("--save-all", options.save_all, "Also save the scenarios that pass");
   command
       .add_option("--output", options.output_directory,

@@ -7,6 +7,7 @@
 #include <cmath>
 #include <map>
 
+#include "lab/model/config_edits.hpp"
 #include "lab/model/limit_log.hpp"
 #include "lab/model/link_limit_checks.hpp"
 #include "lab/model/oscillator.hpp"
@@ -82,10 +83,9 @@ OscillatorLimits compute_required_limits(const OscillatorParameters& drawn,
 }
 
 void check_frequency(const Scenario& scenario, const ScenarioNode& node,
-                     const OscillatorParameters& drawn, TemperatureExtremes temperature,
-                     std::string_view cause, LimitLog& log) {
+                     const OscillatorLimits& declared, const OscillatorParameters& drawn,
+                     TemperatureExtremes temperature, std::string_view cause, LimitLog& log) {
   const OscillatorClass& model = scenario.oscillator_classes[node.oscillator_class];
-  const OscillatorLimits& declared = model.declared;
   const OscillatorLimits required = compute_required_limits(
       drawn, declared.max_wander_ppb, to_seconds(scenario.duration), temperature);
   const LimitLog::Scope scope{"oscillator", model.name, cause};
@@ -98,9 +98,9 @@ void check_frequency(const Scenario& scenario, const ScenarioNode& node,
 }
 
 /// Evaluates the drawn oscillator once for each second in which the grandmaster is healthy.
-void check_grandmaster_error(const Scenario& scenario, NodeIndex node, LimitLog& log) {
+void check_grandmaster_error(const Scenario& scenario, NodeIndex node, double max_error_ns,
+                             LimitLog& log) {
   const OscillatorClass& model = scenario.oscillator_classes[scenario.nodes[node].oscillator_class];
-  if (!model.declared_max_error_ns) return;
   Oscillator oscillator(describe_oscillator(scenario, node));
   const NodeTimeline timeline = build_node_timeline(scenario, node);
   double worst_error_ns = 0;
@@ -108,8 +108,8 @@ void check_grandmaster_error(const Scenario& scenario, NodeIndex node, LimitLog&
     if (!timeline.is_healthy(time)) continue;
     worst_error_ns = std::max(worst_error_ns, std::abs(oscillator.compute_phase_ns(time)));
   }
-  log.check_maximum({"oscillator", model.name, kClassCause}, "declared.max_error_ns",
-                    *model.declared_max_error_ns, worst_error_ns);
+  log.check_maximum({"oscillator", model.name, kClassCause}, "declared.max_error_ns", max_error_ns,
+                    worst_error_ns);
 }
 
 /// Overlapping losses add up, and so does the return from one during another.
@@ -129,37 +129,104 @@ double compute_unreferenced_offset_ppb(const Scenario& scenario, NodeIndex node,
   return is_drifting ? offset_ppb : 0;
 }
 
-void check_reference_loss(const Scenario& scenario, const ScenarioEvent& event, LimitLog& log) {
+void check_reference_loss(const Scenario& scenario, const ScenarioEvent& event, NodeIndex node,
+                          double max_offset_ppb, LimitLog& log) {
+  if (event.action != EventAction::kReferenceLoss || scenario.nodes[node].gnss_error_ns) return;
   const std::string cause = fmt::format("reference_loss at {:g} s", to_seconds(event.span.start));
-  for (const NodeIndex node : event.nodes) {
-    if (scenario.nodes[node].gnss_error_ns) continue;
-    const OscillatorClass& model =
-        scenario.oscillator_classes[scenario.nodes[node].oscillator_class];
-    for (const ScenarioTime edge :
-         {event.span.start, event.span.end, compute_reference_return(event)}) {
-      log.check_maximum({"oscillator", model.name, cause, compute_reference_return(event)},
-                        "declared.max_offset_ppb", model.get_max_unreferenced_offset_ppb(),
-                        std::abs(compute_unreferenced_offset_ppb(scenario, node, edge)));
-    }
+  const OscillatorClass& model = scenario.oscillator_classes[scenario.nodes[node].oscillator_class];
+  for (const ScenarioTime edge :
+       {event.span.start, event.span.end, compute_reference_return(event)}) {
+    log.check_maximum({"oscillator", model.name, cause, compute_reference_return(event)},
+                      "declared.max_offset_ppb", max_offset_ppb,
+                      std::abs(compute_unreferenced_offset_ppb(scenario, node, edge)));
   }
+}
+
+void check_oscillator(const Scenario& scenario, NodeIndex node, const OscillatorLimits& declared,
+                      std::optional<double> max_error_ns, LimitLog& log) {
+  const ScenarioNode& entry = scenario.nodes[node];
+  const OscillatorParameters drawn = describe_oscillator(scenario, node).parameters;
+  check_frequency(scenario, entry, declared, drawn, {}, kClassCause, log);
+  check_frequency(scenario, entry, declared, drawn, find_temperature_extremes(scenario, entry),
+                  to_string(EventAction::kTemperatureRamp), log);
+  if (entry.role == Role::kGrandmaster && max_error_ns)
+    check_grandmaster_error(scenario, node, *max_error_ns, log);
+}
+
+std::vector<BrokenLimit> check_config(const Scenario& scenario, NodeIndex node,
+                                      const NodeConfig& config) {
+  const ScenarioNode& entry = scenario.nodes[node];
+  LimitLog log;
+  check_oscillator(scenario, node, config.oscillator, config.max_reference_error_ns, log);
+  const LimitLog::Scope scope{"node", entry.name, kClassCause};
+  log.check_maximum(scope, "max_timestamp_error_ns", config.max_timestamp_error_ns,
+                    compute_max_timestamp_error_ns(scenario));
+  log.check_maximum(scope, "gnss_error_ns", config.max_reference_error_ns,
+                    entry.gnss_error_ns.value_or(0));
+  if (entry.role == Role::kGrandmaster) {
+    for (const ScenarioEvent& event : scenario.list_events(entry))
+      check_reference_loss(scenario, event, node, config.oscillator.max_offset_ppb, log);
+  }
+  for (const ParentConfig& parent : config.parents) {
+    check_parent_limits(scenario, node, parent, log);
+    if (const std::optional<double> limit_ns = parent.third_party.max_error_ns)
+      check_grandmaster_error(scenario, AddressPlan{}.to_node_index(parent.endpoint.address),
+                              *limit_ns, log);
+  }
+  return log.list_limits();
+}
+
+struct FalseEdit {
+  TimeSpan span;
+  std::vector<BrokenLimit> limits;  ///< Those that hold without the edit.
+};
+
+std::vector<FalseEdit> list_false_edits(const Scenario& scenario, NodeIndex node) {
+  std::vector<FalseEdit> edits;
+  for (const auto& [span, config] : list_config_periods(scenario, node)) {
+    std::vector<BrokenLimit> limits = check_config(scenario, node, config);
+    if (limits.empty()) continue;
+    for (const BrokenLimit& unedited :
+         check_config(scenario, node, make_node_config(scenario, node, {}))) {
+      std::erase_if(limits, [&](const BrokenLimit& limit) { return limit.key == unedited.key; });
+    }
+    if (!limits.empty()) edits.push_back({span, std::move(limits)});
+  }
+  return edits;
 }
 
 }  // namespace
 
+std::vector<TimeSpan> list_false_edit_spans(const Scenario& scenario, NodeIndex node) {
+  std::vector<TimeSpan> spans;
+  for (const FalseEdit& edit : list_false_edits(scenario, node)) spans.push_back(edit.span);
+  return spans;
+}
+
 std::vector<BrokenLimit> find_broken_limits(const Scenario& scenario) {
   LimitLog log;
   for (NodeIndex node = 0; node < scenario.nodes.size(); ++node) {
-    const ScenarioNode& entry = scenario.nodes[node];
-    const OscillatorParameters drawn = describe_oscillator(scenario, node).parameters;
-    check_frequency(scenario, entry, drawn, {}, kClassCause, log);
-    check_frequency(scenario, entry, drawn, find_temperature_extremes(scenario, entry),
-                    to_string(EventAction::kTemperatureRamp), log);
-    if (entry.role == Role::kGrandmaster) check_grandmaster_error(scenario, node, log);
+    const OscillatorClass& model =
+        scenario.oscillator_classes[scenario.nodes[node].oscillator_class];
+    check_oscillator(scenario, node, model.declared, model.declared_max_error_ns, log);
   }
   for (const ScenarioEvent& event : scenario.events) {
-    if (event.action == EventAction::kReferenceLoss) check_reference_loss(scenario, event, log);
+    for (const NodeIndex node : event.nodes) {
+      const OscillatorClass& model =
+          scenario.oscillator_classes[scenario.nodes[node].oscillator_class];
+      check_reference_loss(scenario, event, node, model.get_max_unreferenced_offset_ppb(), log);
+    }
   }
   check_link_limits(scenario, log);
+  for (NodeIndex node = 0; node < scenario.nodes.size(); ++node) {
+    for (auto& [span, limits] : list_false_edits(scenario, node)) {
+      for (BrokenLimit& limit : limits) {
+        limit.cause = fmt::format("reconfigure at {:g} s", to_seconds(span.start));
+        limit.end_time = span.end;
+        log.add_limit(limit);
+      }
+    }
+  }
   return log.list_limits();
 }
 

@@ -19,4 +19,7 @@ struct BrokenLimit {
 /// Returns at most one entry for each key. Silent oscillator faults are not listed.
 [[nodiscard]] std::vector<BrokenLimit> find_broken_limits(const Scenario& scenario);
 
+/// Returns the ascending spans in which a `reconfigure` event makes a limit of `node` false.
+[[nodiscard]] std::vector<TimeSpan> list_false_edit_spans(const Scenario& scenario, NodeIndex node);
+
 }  // namespace synctree::lab

@@ -15,14 +15,17 @@ std::vector<BrokenLimit> LimitLog::list_limits() const {
 
 void LimitLog::record_excess(const Scope& scope, std::string_view name, double declared,
                              double value) {
-  const std::string key = fmt::format("{}.{}.{}", scope.table, scope.class_name, name);
-  const BrokenLimit excess{key, declared, value, std::string(scope.cause),
-                           std::min(scope.end_time, kNever)};
-  BrokenLimit& limit = limits_.try_emplace(key, excess).first->second;
+  add_limit({fmt::format("{}.{}.{}", scope.table, scope.class_name, name), declared, value,
+             std::string(scope.cause), std::min(scope.end_time, kNever)});
+}
+
+void LimitLog::add_limit(const BrokenLimit& excess) {
+  BrokenLimit& limit = limits_.try_emplace(excess.key, excess).first->second;
   limit.end_time = std::max(limit.end_time, excess.end_time);
-  if (std::abs(value - declared) > std::abs(limit.worst_value - limit.declared_value)) {
-    limit.declared_value = declared;
-    limit.worst_value = value;
+  if (std::abs(excess.worst_value - excess.declared_value) >
+      std::abs(limit.worst_value - limit.declared_value)) {
+    limit.declared_value = excess.declared_value;
+    limit.worst_value = excess.worst_value;
   }
 }
 

@@ -28,6 +28,7 @@ class LimitLog {
   void check_minimum(const Scope& scope, std::string_view name, double declared, double value) {
     if (declared - value > kRoundingTolerance) record_excess(scope, name, declared, value);
   }
+  void add_limit(const BrokenLimit& excess);
   [[nodiscard]] std::vector<BrokenLimit> list_limits() const;
 
  private:

@@ -7,6 +7,7 @@
 #include <span>
 #include <tuple>
 
+#include "lab/model/addressing.hpp"
 #include "lab/model/jitter_tail.hpp"
 #include "lab/model/path_limits.hpp"
 #include "lab/model/standing_queues.hpp"
@@ -24,11 +25,13 @@ struct SurveyCache {
 
 class LinkChecker {
  public:
-  LinkChecker(const Scenario& scenario, LinkIndex link, LimitLog& log)
+  LinkChecker(const Scenario& scenario, LinkIndex link, const PathLimits& limits,
+              double delay_asymmetry_ns, LimitLog& log)
       : scenario_(scenario),
         entry_(scenario.links[link]),
         link_(scenario, link),
-        limits_(compute_path_limits(scenario, link)),
+        limits_(limits),
+        delay_asymmetry_ns_(delay_asymmetry_ns),
         log_(log) {}
 
   void check_limits(SurveyCache& cache) {
@@ -85,8 +88,8 @@ class LinkChecker {
   }
 
   void check_floors(FloorVertex floors, const LimitLog::Scope& scope) {
-    floors.down_ns += compute_min_jitter_ns(link_.down);
-    floors.up_ns += compute_min_jitter_ns(link_.up);
+    floors.down_ns += compute_min_jitter_ns(link_.down) - delay_asymmetry_ns_;
+    floors.up_ns += compute_min_jitter_ns(link_.up) + delay_asymmetry_ns_;
     if (limits_.min_round_trip_ns) {
       log_.check_minimum(scope, "declared.min_round_trip_ns", *limits_.min_round_trip_ns,
                          floors.get_round_trip_ns());
@@ -168,6 +171,7 @@ class LinkChecker {
   const ScenarioLink& entry_;
   LinkDescription link_;
   PathLimits limits_;
+  double delay_asymmetry_ns_;  ///< As seen from the client end.
   LimitLog& log_;
 };
 
@@ -176,8 +180,20 @@ class LinkChecker {
 void check_link_limits(const Scenario& scenario, LimitLog& log) {
   SurveyCache cache;
   for (LinkIndex link = 0; link < scenario.links.size(); ++link) {
-    LinkChecker(scenario, link, log).check_limits(cache);
+    LinkChecker(scenario, link, compute_path_limits(scenario, link),
+                get_delay_asymmetry_ns(scenario, link, scenario.links[link].server), log)
+        .check_limits(cache);
   }
+}
+
+void check_parent_limits(const Scenario& scenario, NodeIndex node, const ParentConfig& parent,
+                         LimitLog& log) {
+  const LinkIndex link =
+      scenario.find_link(node, AddressPlan{}.to_node_index(parent.endpoint.address)).value();
+  const double sign = scenario.links[link].client == node ? 1 : -1;
+  SurveyCache cache;
+  LinkChecker(scenario, link, parent.path, sign * parent.delay_asymmetry_ns, log)
+      .check_limits(cache);
 }
 
 }  // namespace synctree::lab

@@ -2,9 +2,12 @@
 #pragma once
 
 #include "lab/model/limit_log.hpp"
+#include "ptp/client/parent_config.hpp"
 
 namespace synctree::lab {
 
 void check_link_limits(const Scenario& scenario, LimitLog& log);
+void check_parent_limits(const Scenario& scenario, NodeIndex node, const ParentConfig& parent,
+                         LimitLog& log);
 
 }  // namespace synctree::lab

@@ -68,14 +68,16 @@ OscillatorParameters draw_parameters(const Scenario& scenario, const ScenarioNod
   return parameters;
 }
 
-void append_event_terms(const ScenarioEvent& event, double temperature_ppb_per_c,
+void append_event_terms(const ScenarioEvent& event, Role role, double temperature_ppb_per_c,
                         std::vector<PhaseTerm>& terms) {
   const double duration_s = to_seconds(event.span.end - event.span.start);
   const bool is_undone = event.span.end != kNever;
   if (is_silent_fault(event.action)) {
     terms.push_back({event.span, event.step_ns, event.step_ppb, event.ppb_per_s});
   } else if (event.action == EventAction::kLinkFlap) {
-    terms.push_back({{event.span.start}, event.step_ns});
+    // The program that steers a grandmaster's PHC steps it back.
+    terms.push_back(
+        {role == Role::kGrandmaster ? event.span : TimeSpan{event.span.start}, event.step_ns});
     terms.push_back({.span = event.span, .is_link_down = true});
   } else if (event.action == EventAction::kTemperatureRamp) {
     const double drift_ppb_per_s = temperature_ppb_per_c * event.c_per_min / to_seconds(1min);
@@ -120,7 +122,7 @@ OscillatorDescription describe_oscillator(const Scenario& scenario, NodeIndex no
     // A local reference does not steer the oscillator.
     if (event.spoofs_gnss || (entry.gnss_error_ns && event.action == EventAction::kReferenceLoss))
       continue;
-    append_event_terms(event, temperature_ppb_per_c, description.event_terms);
+    append_event_terms(event, entry.role, temperature_ppb_per_c, description.event_terms);
   }
   if (entry.role != Role::kGrandmaster) append_power_on_terms(scenario, node, random, description);
   return description;

@@ -67,6 +67,7 @@ Transit Path::draw_transit(ScenarioTime egress_time, PacketClass packet_class,
         random.draw_bernoulli(faults.control_delay_probability)) {
       delay_ns += random.draw_uniform(faults.control_delay_s) * 1e9;
     }
+    if (copy_index > 0) delay_ns += random.draw_uniform(faults.duplicate_delay_s) * 1e9;
     transit.delays[copy_index] = round_to_duration(delay_ns);
     transit.corrections_ns[copy_index] = queueing_ns * description_.correction_scale;
   }

@@ -6,12 +6,12 @@
 
 namespace synctree::lab {
 
-PathLimits compute_path_limits(const Scenario& scenario, LinkIndex link) {
+PathLimits compute_path_limits(const Scenario& scenario, LinkIndex link, bool is_commissioned) {
   const ScenarioLink& entry = scenario.links[link];
   PathLimits limits = scenario.link_classes[entry.link_class].declared;
   const bool lacks_floor =
       limits.max_asymmetry_change_ns && !limits.floor_window_s && !limits.min_round_trip_ns;
-  const Commissioning commissioning = scenario.commissioned
+  const Commissioning commissioning = scenario.commissioned || is_commissioned
                                           ? scenario.link_classes[entry.link_class].commissioning
                                           : Commissioning::kNone;
   if (commissioning != Commissioning::kNone && (limits.max_asymmetry_ns || lacks_floor)) {
@@ -28,6 +28,12 @@ PathLimits compute_path_limits(const Scenario& scenario, LinkIndex link) {
     limits.floor_window_s = scenario.peer_floor_window_s;
   }
   return limits;
+}
+
+double get_delay_asymmetry_ns(const Scenario& scenario, LinkIndex link, NodeIndex parent) {
+  const ScenarioLink& entry = scenario.links[link];
+  const double asymmetry_ns = scenario.link_classes[entry.link_class].declared_delay_asymmetry_ns;
+  return parent == entry.server ? asymmetry_ns : 0 - asymmetry_ns;
 }
 
 }  // namespace synctree::lab

@@ -13,13 +13,19 @@ const char* to_string(EventAction action) {
   constexpr std::array kNames{
       "crash",          "pause",          "partition",        "link_flap",
       "set_link",       "set_burst",      "shift_delay",      "phase_step",
-      "frequency_step", "frequency_ramp", "temperature_ramp", "reference_loss"};
+      "frequency_step", "frequency_ramp", "temperature_ramp", "reference_loss",
+      "reconfigure",    "delete_files",   "restore_files"};
   return kNames.at(static_cast<std::size_t>(action));
 }
 
 const char* to_string(DiskState disk) {
   constexpr std::array kNames{"kept", "stale", "corrupt", "empty"};
   return kNames.at(static_cast<std::size_t>(disk));
+}
+
+const char* to_string(NodeFile file) {
+  constexpr std::array kNames{"state", "checkpoint", "page"};
+  return kNames.at(static_cast<std::size_t>(file));
 }
 
 const char* to_string(PartitionDirection direction) {

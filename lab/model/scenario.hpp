@@ -1,6 +1,7 @@
 // A scenario with every `count`, name and pattern resolved. docs/scenarios.md defines the keys.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <boost/range/adaptor/transformed.hpp>
 #include <cstdint>
@@ -94,6 +95,7 @@ struct PacketFaults {
   double signaling_loss = 0;
   double control_delay_probability = 0;
   Interval control_delay_s;
+  Interval duplicate_delay_s;  ///< The further delay of the second copy.
 };
 
 /// The routes besides the shortest. Each packet takes any route with equal probability.
@@ -121,7 +123,8 @@ struct LinkClass {
   double ns_per_byte = 0;
   EcmpRoutes ecmp;
   std::optional<TransparentClock> transparent_clock;
-  PathLimits declared;  ///< `compute_path_limits` returns what a node is told.
+  PathLimits declared;                     ///< `compute_path_limits` returns what a node is told.
+  double declared_delay_asymmetry_ns = 0;  ///< As the client end is told.
   Commissioning commissioning = Commissioning::kFixedRoute;
 };
 
@@ -200,15 +203,20 @@ enum class EventAction : std::uint8_t {
   kFrequencyRamp,
   kTemperatureRamp,
   kReferenceLoss,
+  kReconfigure,
+  kDeleteFiles,
+  kRestoreFiles,
 };
 
 enum class DiskState : std::uint8_t { kKept, kStale, kCorrupt, kEmpty };
+enum class NodeFile : std::uint8_t { kState, kCheckpoint, kPage };
 enum class PartitionDirection : std::uint8_t { kBoth, kIn, kOut };
 enum class Timestamping : std::uint8_t { kHardware, kKernel };
 
 /// Each returns the value's spelling in a scenario file.
 [[nodiscard]] const char* to_string(EventAction action);
 [[nodiscard]] const char* to_string(DiskState disk);
+[[nodiscard]] const char* to_string(NodeFile file);
 [[nodiscard]] const char* to_string(PartitionDirection direction);
 [[nodiscard]] const char* to_string(Timestamping timestamping);
 using synctree::to_string;
@@ -217,6 +225,25 @@ using synctree::to_string;
   return action == EventAction::kPhaseStep || action == EventAction::kFrequencyStep ||
          action == EventAction::kFrequencyRamp;
 }
+
+/// What a `reconfigure` event changes in a node's configuration.
+struct ConfigEdit {
+  // For the parents in the event's `peers`. The numbers are added.
+  bool removes_parents = false;
+  bool is_commissioned = false;
+  double max_asymmetry_ns = 0;
+  double max_asymmetry_change_ns = 0;
+  double min_round_trip_ns = 0;
+  double floor_window_s = 0;
+  double delay_asymmetry_ns = 0;
+  double local_priority = 0;
+
+  double max_error_ns = 0;  ///< Added for the node's reference, and for third parties in `peers`.
+
+  // A reload cannot change these.
+  double max_timestamp_error_ns = 0;           ///< Added.
+  OscillatorLimits oscillator_scale{1, 1, 1};  ///< Factors.
+};
 
 /// Members that `action` does not use keep their defaults.
 struct ScenarioEvent {
@@ -227,6 +254,7 @@ struct ScenarioEvent {
 
   DiskState disk = DiskState::kKept;
   bool power_cycle = false;
+  bool is_orderly = false;                      ///< The daemon exits on SIGTERM.
   std::optional<std::vector<NodeIndex>> peers;  ///< Ascending; absent means all.
   PartitionDirection direction = PartitionDirection::kBoth;
   ClassIndex link_class = 0;
@@ -240,6 +268,13 @@ struct ScenarioEvent {
   double ppb_per_s = 0;
   double c_per_min = 0;
   bool spoofs_gnss = false;  ///< The silent fault is in the local reference, not the oscillator.
+  ConfigEdit edit;
+  std::vector<NodeFile> files;
+  ScenarioTime backup_time{};
+
+  [[nodiscard]] bool has_peer(NodeIndex peer) const {
+    return !peers || std::ranges::binary_search(*peers, peer);
+  }
 };
 
 /// Holds no draws, so `seed` may be changed after loading.

@@ -45,6 +45,35 @@ DiskState find_disk_state(const Scenario& scenario, NodeIndex node, ScenarioTime
   return disk;
 }
 
+bool is_orderly_exit(const Scenario& scenario, NodeIndex node, const NodeTimeline& timeline,
+                     ScenarioTime time) {
+  for (const ScenarioEvent& event : scenario.list_events(scenario.nodes[node])) {
+    if (event.is_orderly && event.span.start == time) return timeline.is_active(time - 1ns);
+  }
+  return false;
+}
+
+void append_operations(const Scenario& scenario, NodeIndex node, const NodeTimeline& timeline,
+                       std::vector<Transition>& transitions) {
+  for (const std::uint32_t index : scenario.nodes[node].events) {
+    const ScenarioEvent& event = scenario.events[index];
+    const auto append_transition = [&](ScenarioTime time, TransitionType type) {
+      transitions.push_back({.time = time, .node = node, .type = type, .event_index = index});
+    };
+    if (event.action == EventAction::kRestoreFiles)
+      append_transition(event.backup_time, TransitionType::kBackUpFiles);
+    if (!event.files.empty()) append_transition(event.span.start, TransitionType::kReplaceFiles);
+    if (event.action != EventAction::kReconfigure) continue;
+    for (ScenarioTime time : {event.span.start, event.span.end}) {
+      for (const TimeSpan& pause : timeline.pauses) {
+        if (pause.contains(time)) time = pause.end;
+      }
+      if (timeline.is_active(time) && timeline.is_running(time - 1ns))
+        append_transition(time, TransitionType::kReload);
+    }
+  }
+}
+
 void sort_transitions(std::vector<Transition>& transitions) {
   std::ranges::sort(transitions, {}, [](const Transition& transition) {
     return std::tuple(transition.time, transition.node, transition.type);
@@ -73,6 +102,12 @@ NodeTimeline build_node_timeline(const Scenario& scenario, NodeIndex node) {
     if (event.action == EventAction::kReferenceLoss) {
       timeline.reference_losses.push_back({event.span.start, compute_reference_return(event)});
     }
+    if (event.action == EventAction::kLinkFlap && event.step_ns != 0 &&
+        entry.role == Role::kGrandmaster) {
+      // Only the pulse after the step back can confirm it.
+      timeline.reference_losses.push_back(
+          {event.span.start, std::min(event.span.end + 1s, kNever)});
+    }
   }
 
   RandomStream random(scenario.derive_node_seed(node, "boot"));
@@ -98,12 +133,19 @@ std::vector<TimeSpan> list_partitions(const Scenario& scenario, NodeIndex sender
         continue;
       if (event.span.start == event.span.end) continue;
       if (event.direction != PartitionDirection::kBoth && event.direction != direction) continue;
-      if (event.peers && !std::ranges::binary_search(*event.peers, peer)) continue;
-      spans.push_back(event.span);
+      if (event.has_peer(peer)) spans.push_back(event.span);
     }
   };
   append_spans(sender, receiver, PartitionDirection::kOut);
   append_spans(receiver, sender, PartitionDirection::kIn);
+  return merge_spans(std::move(spans));
+}
+
+std::vector<TimeSpan> list_removals(const Scenario& scenario, NodeIndex node, NodeIndex parent) {
+  std::vector<TimeSpan> spans;
+  for (const ScenarioEvent& event : scenario.list_events(scenario.nodes[node])) {
+    if (event.edit.removes_parents && event.has_peer(parent)) spans.push_back(event.span);
+  }
   return merge_spans(std::move(spans));
 }
 
@@ -118,6 +160,7 @@ std::vector<Transition> list_transitions(const Scenario& scenario, NodeIndex nod
     transitions.push_back({run.start, node, TransitionType::kStart,
                            find_disk_state(scenario, node, crash_time, run.start)});
     append_transition(run.end, TransitionType::kCrash);
+    transitions.back().is_orderly = is_orderly_exit(scenario, node, timeline, run.end);
     crash_time = run.end;
     for (const TimeSpan& pause : timeline.pauses) {
       if (pause.end <= run.start || pause.start >= run.end) continue;
@@ -132,6 +175,7 @@ std::vector<Transition> list_transitions(const Scenario& scenario, NodeIndex nod
   for (const ScenarioTime time : timeline.power_cycles) {
     append_transition(time, TransitionType::kPowerCycle);
   }
+  append_operations(scenario, node, timeline, transitions);
   sort_transitions(transitions);
   return transitions;
 }

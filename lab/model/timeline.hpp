@@ -17,7 +17,7 @@ struct NodeTimeline {
   std::vector<TimeSpan> runs;
   /// Each lies within one run: a crash ends a pause, and pausing a crashed node has no effect.
   std::vector<TimeSpan> pauses;
-  /// Each lasts until the lab has slewed the grandmaster back.
+  /// Each lasts until the lab has slewed or stepped the grandmaster back.
   std::vector<TimeSpan> reference_losses;
   std::vector<TimeSpan> silent_faults;
   /// The times at which the clock page is removed. The phase is redrawn at the next start.
@@ -47,17 +47,24 @@ struct NodeTimeline {
 [[nodiscard]] std::vector<TimeSpan> list_partitions(const Scenario& scenario, NodeIndex sender,
                                                     NodeIndex receiver);
 
+/// Returns the ascending, disjoint spans in which the configuration file of `node` omits `parent`.
+[[nodiscard]] std::vector<TimeSpan> list_removals(const Scenario& scenario, NodeIndex node,
+                                                  NodeIndex parent);
+
 /// Returns the time at which the grandmaster is told that the `reference_loss` `event` has ended.
 [[nodiscard]] ScenarioTime compute_reference_return(const ScenarioEvent& event);
 
 /// Transitions of one node at one time are applied in this order.
 enum class TransitionType : std::uint8_t {
+  kBackUpFiles,
   kCrash,
-  kPowerCycle,  ///< Remove the clock page. The node is not running.
+  kPowerCycle,    ///< Remove the clock page. The node is not running.
+  kReplaceFiles,  ///< With their backup, or without one by nothing.
   kReferenceLost,
   kReferenceRestored,
   kStart,  ///< The boot or a restart.
   kResume,
+  kReload,  ///< The node is running and not paused.
   kPause,
 };
 
@@ -68,6 +75,8 @@ struct Transition {
   NodeIndex node = 0;
   TransitionType type = TransitionType::kStart;
   DiskState disk = DiskState::kKept;  ///< `kStart` only.
+  bool is_orderly = false;            ///< `kCrash` only.
+  std::uint32_t event_index = 0;      ///< `kBackUpFiles` and `kReplaceFiles` only.
 };
 
 /// Returns the transitions of `node` in order, including those after the scenario's end.

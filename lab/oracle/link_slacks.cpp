@@ -3,9 +3,8 @@
 #include <algorithm>
 #include <cmath>
 
-#include "lab/model/oscillator.hpp"
+#include "lab/model/config_edits.hpp"
 #include "lab/model/path.hpp"
-#include "lab/model/path_limits.hpp"
 #include "lab/oracle/ideal_survey.hpp"
 
 namespace synctree::lab {
@@ -15,7 +14,10 @@ std::vector<LinkSlacks> list_slacks(const Scenario& scenario, const DelayRecord&
   const PerDirection<std::vector<double>> delays_ns{
       record.list_lowest_delays_ns(parent.link, parent.node),
       record.list_lowest_delays_ns(parent.link, child)};
-  const PathLimits limits = compute_path_limits(scenario, parent.link);
+  const NodeConfig config = make_widest_config(scenario, child);
+  const ParentConfig& declared =
+      *std::ranges::find(config.parents, scenario.nodes[parent.node].name, &ParentConfig::name);
+  const PathLimits& limits = declared.path;
   const std::vector<double> round_trips_ns = list_round_trips_ns(scenario, parent.link);
   std::vector<double> floors_ns =
       list_surveyed_floors_ns(scenario, record, child, parent, round_trips_ns);
@@ -23,7 +25,8 @@ std::vector<LinkSlacks> list_slacks(const Scenario& scenario, const DelayRecord&
     return std::max(surveyed_ns, std::min(round_trip_ns, limits.min_round_trip_ns.value_or(0)));
   };
   std::ranges::transform(floors_ns, round_trips_ns, floors_ns.begin(), apply_declaration);
-  const double max_error_ns = 2 * compute_max_timestamp_error_ns(scenario);
+  const double max_error_ns = config.max_timestamp_error_ns +
+                              make_widest_config(scenario, parent.node).max_timestamp_error_ns;
   const auto compute_slacks = [&](const auto& get_min_delay_ns) {
     LinkSlacks slacks{delays_ns};
     for (const Direction direction : kDirections) {
@@ -35,8 +38,9 @@ std::vector<LinkSlacks> list_slacks(const Scenario& scenario, const DelayRecord&
     }
     return slacks;
   };
-  std::vector<LinkSlacks> slacks{compute_slacks([&](Direction /*direction*/, double floor_ns) {
-    return compute_min_delay_ns(limits, floor_ns);
+  std::vector<LinkSlacks> slacks{compute_slacks([&](Direction direction, double floor_ns) {
+    const double sign = direction == kDownstream ? 1 : -1;
+    return compute_min_delay_ns(limits, floor_ns + 2 * sign * declared.delay_asymmetry_ns);
   })};
   if (!limits.max_asymmetry_change_ns) return slacks;
   const double difference_ns = describe_path(scenario, parent.link, parent.node).floor_ns -

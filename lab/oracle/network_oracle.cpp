@@ -5,8 +5,8 @@
 #include <cmath>
 #include <set>
 
+#include "lab/model/config_edits.hpp"
 #include "lab/model/gnss_receiver.hpp"
-#include "lab/model/node_configuration.hpp"
 #include "lab/model/oscillator.hpp"
 #include "lab/model/timeline.hpp"
 #include "lab/oracle/declared_clock.hpp"
@@ -77,7 +77,7 @@ NetworkOracle::NetworkOracle(const NetworkOracle& network, const Link& link)
 }
 
 NetworkOracle::Clock NetworkOracle::describe_clock(const Scenario& scenario, NodeIndex node) {
-  const NodeConfig config = make_node_config(scenario, node, {});
+  const NodeConfig config = make_widest_config(scenario, node);
   const NodeTimeline timeline = build_node_timeline(scenario, node);
   std::vector<TimeSpan> unlimited_spans = timeline.silent_faults;
   const bool is_grandmaster = config.role == Role::kGrandmaster;

@@ -52,11 +52,15 @@ std::vector<double> list_floors_ns(const Scenario& scenario, const DelayRecord& 
 struct DeclaredLink {
   PathLimits limits;
   std::vector<double> floors_ns;
+  NodeIndex parent = 0;
+  double delay_asymmetry_ns = 0;
 
   /// `limit` must be that of a link whose delay may be 0.
   void append_limits(const PacketLimit& limit, std::vector<PacketLimit>& output) const {
     const double floor_ns = floors_ns.at(limit.arrival_time / 1s);
-    output.emplace_back(limit).slack_ns -= compute_min_delay_ns(limits, floor_ns);
+    const double asymmetry_ns = limit.sender == parent ? delay_asymmetry_ns : -delay_asymmetry_ns;
+    output.emplace_back(limit).slack_ns -=
+        compute_min_delay_ns(limits, floor_ns + 2 * asymmetry_ns);
     if (!limits.max_asymmetry_change_ns || floor_ns == 0) return;
     output.emplace_back(limit).slack_ns -= (floor_ns - *limits.max_asymmetry_change_ns) / 2;
     output.back().route_floor_ns = floor_ns;
@@ -84,7 +88,8 @@ std::vector<PacketLimit> list_packet_limits(const Scenario& scenario, const Dela
   for (const NodeIndex child : list_with_ancestors(scenario, {node})) {
     for (const ParentLink& parent : scenario.nodes[child].parents) {
       links[{parent.node, child}] = {compute_path_limits(scenario, parent.link),
-                                     list_floors_ns(scenario, record, child, parent)};
+                                     list_floors_ns(scenario, record, child, parent), parent.node,
+                                     get_delay_asymmetry_ns(scenario, parent.link, parent.node)};
     }
   }
   const double max_error_ns = 2 * compute_max_timestamp_error_ns(scenario);

@@ -113,11 +113,15 @@ void add_metrics(const Scenario& scenario, const Metrics& metrics, Json& report)
   report["worst"] = std::move(worst);
 }
 
-/// Returns the keys that are specific to the action of `event`, except `peers` and zeros.
+/// Returns the keys that are specific to the action of `event`, except `peers`, zeros and
+/// changes of limits.
 Json describe_parameters(const Scenario& scenario, const ScenarioEvent& event) {
   Json parameters = Json::object();
   if (event.action == EventAction::kCrash) parameters["disk"] = to_string(event.disk);
   if (event.power_cycle) parameters["power_cycle"] = true;
+  if (event.is_orderly) parameters["orderly"] = true;
+  if (event.edit.removes_parents) parameters["remove"] = true;
+  for (const NodeFile file : event.files) parameters["files"].push_back(to_string(file));
   if (event.action == EventAction::kPartition) parameters["direction"] = to_string(event.direction);
   if (event.action == EventAction::kSetLink) {
     parameters["link"] = scenario.link_classes[event.link_class].name;

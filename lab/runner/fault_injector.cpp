@@ -109,6 +109,10 @@ void FaultInjector::apply_transition(const Transition& transition, ScenarioTime 
     case TransitionType::kPause:
       processes_.signal_node(node, SIGSTOP);
       return record_event(LifecycleEvent::kPaused);
+    case TransitionType::kBackUpFiles:
+    case TransitionType::kReplaceFiles:
+    case TransitionType::kReload:
+      throw std::logic_error("check_live_limits must reject the event of this transition");
   }
 }
 

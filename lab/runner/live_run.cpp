@@ -121,6 +121,13 @@ void check_live_limits(const Scenario& scenario) {
         fmt::format("a live run has at most {} nodes, but {} has {}; lower radio_scale or simulate",
                     kMaxLiveNodeCount, scenario.name, scenario.nodes.size()));
   }
+  for (const ScenarioEvent& event : scenario.events) {
+    if (event.action != EventAction::kReconfigure && event.files.empty() && !event.is_orderly)
+      continue;
+    throw InputError(fmt::format("the {}{} event at {:g} s requires `simulate`",
+                                 event.is_orderly ? "orderly " : "", to_string(event.action),
+                                 to_seconds(event.span.start)));
+  }
 }
 
 LiveRunResult run_live_scenario(const Scenario& scenario, const LiveRunOptions& options) {

@@ -1,4 +1,5 @@
 // Reads the `event` array and resolves its patterns.
+#include "lab/model/timeline.hpp"
 #include "lab/scenario_file/sections.hpp"
 
 namespace synctree::lab {
@@ -28,12 +29,17 @@ std::vector<NodeIndex> resolve_patterns(const TomlValue& value, const Scenario& 
 void read_crash(const TomlTable& table, ScenarioEvent& event) {
   if (const auto disk = table.find_value("disk")) event.disk = read_enum(*disk, DiskState::kEmpty);
   event.power_cycle = table.get_boolean("power_cycle", false);
+  event.is_orderly = table.get_boolean("orderly", false);
 }
 
-void read_partition(const TomlTable& table, const Scenario& scenario, ScenarioEvent& event) {
+void read_peers(const TomlTable& table, const Scenario& scenario, ScenarioEvent& event) {
   if (const auto peers = table.find_value("peers")) {
     event.peers = resolve_patterns(*peers, scenario);
   }
+}
+
+void read_partition(const TomlTable& table, const Scenario& scenario, ScenarioEvent& event) {
+  read_peers(table, scenario, event);
   if (const auto direction = table.find_value("direction")) {
     event.direction = read_enum(*direction, PartitionDirection::kOut);
   }
@@ -41,6 +47,7 @@ void read_partition(const TomlTable& table, const Scenario& scenario, ScenarioEv
 
 void read_link_flap(const TomlTable& table, const Scenario& scenario, ScenarioEvent& event) {
   constexpr double kMinStepNs = 1e4;
+  constexpr double kMinGrandmasterStepNs = 1e6;
   // The driver sets the PHC, which had TAI, to the system's UTC.
   const double default_step_ns = get_nic_profile(scenario.nic).link_flap_resets_phc ? -37e9 : 0;
   event.step_ns = table.get_number("step_ns", default_step_ns, kPhaseRange);
@@ -50,10 +57,13 @@ void read_link_flap(const TomlTable& table, const Scenario& scenario, ScenarioEv
                                              "a smaller step is a phase_step",
                                              kMinStepNs));
   }
+  if (std::abs(event.step_ns) >= kMinGrandmasterStepNs) return;
   for (const NodeIndex node : event.nodes) {
     if (scenario.nodes[node].role != Role::kGrandmaster) continue;
-    table.throw_error("step_ns", fmt::format("must be 0 for a link_flap of the grandmaster {:?}",
-                                             scenario.nodes[node].name));
+    table.throw_error(
+        "step_ns",
+        fmt::format("must be 0 or at least {} in magnitude for a link_flap of the grandmaster {:?}",
+                    kMinGrandmasterStepNs, scenario.nodes[node].name));
   }
 }
 
@@ -73,6 +83,54 @@ void read_reference_loss(const TomlTable& table, const Scenario& scenario, Scena
     table.throw_error("nodes", fmt::format("must match only grandmasters and nodes with "
                                            "gnss_error_ns for reference_loss, got {:?}",
                                            scenario.nodes[node].name));
+  }
+}
+
+void read_reconfigure(const TomlTable& table, const Scenario& scenario, ScenarioEvent& event) {
+  constexpr NumberRange kChangeRange{-1e9, 1e9};
+  constexpr NumberRange kScaleRange{0, 10};
+  read_peers(table, scenario, event);
+  const TomlTable added = table.get_table("add");
+  const TomlTable scale = table.get_table("scale");
+  event.edit = {
+      .removes_parents = table.get_boolean("remove", false),
+      .is_commissioned = table.get_boolean("commissioned", false),
+      .max_asymmetry_ns = added.get_number("max_asymmetry_ns", 0, kChangeRange),
+      .max_asymmetry_change_ns = added.get_number("max_asymmetry_change_ns", 0, kChangeRange),
+      .min_round_trip_ns = added.get_number("min_round_trip_ns", 0, kChangeRange),
+      .floor_window_s = added.get_number("floor_window_s", 0, {-1e6, 1e6}),
+      .delay_asymmetry_ns = added.get_number("delay_asymmetry_ns", 0, kChangeRange),
+      .local_priority = added.get_number("local_priority", 0, {-127, 127}),
+      .max_error_ns = added.get_number("max_error_ns", 0, kChangeRange),
+      .max_timestamp_error_ns = added.get_number("max_timestamp_error_ns", 0, kChangeRange),
+      .oscillator_scale = {scale.get_number("max_offset_ppb", 1, kScaleRange),
+                           scale.get_number("max_drift_ppb_per_s", 1, kScaleRange),
+                           scale.get_number("max_wander_ppb", 1, kScaleRange)}};
+}
+
+void read_file_operation(const TomlTable& table, ScenarioEvent& event) {
+  if (event.span.end != kNever)
+    table.throw_error("duration_s", fmt::format("is not allowed for {}", to_string(event.action)));
+  event.span.end = event.span.start;
+  for (const TomlValue& value : table.get_value("files").to_array())
+    event.files.push_back(read_enum(value, NodeFile::kPage));
+  if (event.files.empty()) table.throw_error("files", "must name at least one file");
+  if (event.action != EventAction::kRestoreFiles) return;
+  const double backup_s =
+      table.get_value("backup_s").to_number({0, table.get_value("at_s").to_number(kTimeRange)});
+  event.backup_time = from_seconds(backup_s);
+}
+
+void check_remaining_parents(const TomlTable& root, const Scenario& scenario,
+                             const ScenarioEvent& removal) {
+  for (const NodeIndex node : removal.nodes) {
+    if (std::ranges::all_of(scenario.nodes[node].parents, [&](const ParentLink& parent) {
+          return is_within_any(list_removals(scenario, node, parent.node), removal.span.start);
+        })) {
+      root.throw_error("event",
+                       fmt::format("with remove = true leaves {:?} no parent at {:g} s",
+                                   scenario.nodes[node].name, to_seconds(removal.span.start)));
+    }
   }
 }
 
@@ -110,12 +168,17 @@ void read_action_keys(const TomlTable& table, const Scenario& scenario, Scenario
       return;
     case EventAction::kReferenceLoss:
       return read_reference_loss(table, scenario, event);
+    case EventAction::kReconfigure:
+      return read_reconfigure(table, scenario, event);
+    case EventAction::kDeleteFiles:
+    case EventAction::kRestoreFiles:
+      return read_file_operation(table, event);
   }
 }
 
 ScenarioEvent read_event(const TomlTable& table, const Scenario& scenario) {
   ScenarioEvent event;
-  event.action = read_enum(table.get_value("action"), EventAction::kReferenceLoss);
+  event.action = read_enum(table.get_value("action"), EventAction::kRestoreFiles);
   event.span.start = from_seconds(table.get_value("at_s").to_number(kTimeRange));
   if (const auto duration_s = table.find_number("duration_s", kTimeRange)) {
     event.span.end = event.span.start + from_seconds(*duration_s);
@@ -158,6 +221,9 @@ void read_events(const TomlTable& root, Scenario& scenario) {
     for (const NodeIndex node : scenario.events[index].nodes) {
       scenario.nodes[node].events.push_back(index);
     }
+  }
+  for (const ScenarioEvent& event : scenario.events) {
+    if (event.edit.removes_parents) check_remaining_parents(root, scenario, event);
   }
 }
 

@@ -92,6 +92,7 @@ PacketFaults read_packet_faults(const TomlTable& table) {
   faults.loss = table.get_number("loss", 0, kProbabilityRange);
   faults.duplicate = table.get_number("duplicate", 0, kProbabilityRange);
   faults.signaling_loss = table.get_number("signaling_loss", 0, kProbabilityRange);
+  faults.duplicate_delay_s = get_interval(table, "duplicate_delay_s", {}, kTimeRange);
   if (const auto value = table.find_value("control_delay")) {
     const TomlTable delay = value->to_table();
     faults.control_delay_probability = delay.get_value("probability").to_number(kProbabilityRange);
@@ -165,6 +166,8 @@ LinkClass read_link_class(const std::string& name, const TomlTable& table, Scena
   model.declared =
       read_path_limits(table.get_table("declared"),
                        scenario.commissioned && model.commissioning != Commissioning::kNone);
+  model.declared_delay_asymmetry_ns =
+      table.get_table("declared").get_number("delay_asymmetry_ns", 0, {-1e9, 1e9});
   return model;
 }
 

@@ -1,10 +1,11 @@
 #include "lab/simulator/host.hpp"
 
 #include <algorithm>
+#include <utility>
 
 #include "lab/checker/wire_observation.hpp"
+#include "lab/model/config_edits.hpp"
 #include "lab/model/gnss_receiver.hpp"
-#include "lab/model/node_configuration.hpp"
 
 namespace synctree::lab {
 namespace {
@@ -17,6 +18,9 @@ constexpr Duration kMaxIdleTime = 250ms;
 constexpr Duration kServerPrefetchHorizon = 8ms;
 /// As with the feeder, a lease ends this long after the next pulse was due.
 constexpr Duration kLeaseMargin = 1s;
+/// As in the daemon's `StateSaver` and `HealthMonitor`.
+constexpr Duration kFirstSaveDelay = 10ms;
+constexpr Duration kPageCheckInterval = 1s;
 constexpr TimeProperties kGnssTimeProperties{.current_utc_offset_valid = true,
                                              .time_traceable = true,
                                              .frequency_traceable = true,
@@ -88,10 +92,12 @@ ScenarioTime Host::find_next_arrival_time() const {
 
 void Host::advance_time(ScenarioTime time) {
   page_.take_samples(time, oscillator_);
-  // The checker must see the last records of a page before a power cycle removes it.
+  // The checker must see the last records of a page before it is removed or replaced.
   if (time > time_ && time == transition_time_ &&
-      std::ranges::any_of(transitions_, [time](const Transition& transition) {
-        return transition.time == time && transition.type == TransitionType::kPowerCycle;
+      std::ranges::any_of(transitions_, [&](const Transition& transition) {
+        return transition.time == time &&
+               (transition.type == TransitionType::kPowerCycle ||
+                (transition.type == TransitionType::kStart && page_check_time_ != kNever));
       })) {
     page_.take_sample(time - 1ns, oscillator_);
   }
@@ -108,15 +114,23 @@ void Host::apply_transitions() {
 }
 
 void Host::apply_transition(const Transition& transition) {
-  lease_renewal_time_ = time_;
   switch (transition.type) {
+    case TransitionType::kBackUpFiles:
+      backups_.emplace(transition.event_index,
+                       FileBackup{disk_.get_file(), page_.get_checkpoint(), page_.copy_file()});
+      return;
+    case TransitionType::kReplaceFiles:
+      return replace_files(transition.event_index);
+    case TransitionType::kReload:
+      is_reload_due_ = true;
+      return;
     case TransitionType::kStart:
+      lease_renewal_time_ = time_;
       record_lifecycle_event(LifecycleEvent::kStarted, "started");
       disk_.apply_disk_state(transition.disk);
       return start_process();
     case TransitionType::kCrash:
-      process_.reset();
-      is_paused_ = false;
+      stop_process(transition.is_orderly);
       return record_lifecycle_event(LifecycleEvent::kCrashed, "crashed");
     case TransitionType::kPowerCycle:
       return page_.remove_page();
@@ -126,13 +140,15 @@ void Host::apply_transition(const Transition& transition) {
     case TransitionType::kResume:
       is_paused_ = false;
       // A daemon handles its queued packets and its timeouts before its control socket.
-      lease_renewal_time_ += 1ns;
+      lease_renewal_time_ = time_ + 1ns;
       return record_lifecycle_event(LifecycleEvent::kResumed, "resumed");
     case TransitionType::kReferenceLost:
       has_reference_ = false;
+      lease_renewal_time_ = time_;
       return record_lifecycle_event(LifecycleEvent::kReferenceLost, "reference_lost");
     case TransitionType::kReferenceRestored:
       has_reference_ = true;
+      lease_renewal_time_ = time_;
       return record_lifecycle_event(LifecycleEvent::kReferenceRestored, "reference_restored");
   }
 }
@@ -145,19 +161,70 @@ void Host::record_lifecycle_event(LifecycleEvent event, const char* description)
 void Host::start_process() {
   port_.discard_input(time_);
   has_served_ = false;
-  save_time_ = time_ + SaveSchedule::kPollInterval;
-  const NodeConfig config = make_node_config(context_.scenario, node_, kSimulatedAddresses);
+  start_time_ = time_;
+  save_time_ = time_ + kFirstSaveDelay;
+  page_check_time_ = kNever;
+  reset_recovery_ = {};
+  const NodeConfig config = load_config();
+  const SavedState stored_state = disk_.load_state(config.oscillator);
   const NodeStartup startup{.now = now_,
                             .random_seed = random_.draw_bits(),
-                            .previous_record = page_.open_page(),
-                            .saved_state = disk_.load_state(config.oscillator),
+                            .previous_record = page_.open_page(time_, now_.oscillator),
+                            .saved_state = stored_state.restrict_to(declarations_),
                             .checkpoint = page_.get_checkpoint()};
-  save_schedule_ = SaveSchedule{startup.saved_state};
+  save_schedule_ = SaveSchedule{stored_state};
   process_ = context_.process_factory ? context_.process_factory(node_, config, startup, *this)
                                       : std::make_unique<NodeProcess>(config, startup, *this);
 }
 
-void Host::run_process() {
+void Host::stop_process(bool is_orderly) {
+  if (is_orderly) {
+    check_oscillator();
+    process_->get_node().cancel_grants();
+    update_state_file();
+  }
+  process_.reset();
+  is_paused_ = is_reload_due_ = false;
+}
+
+NodeConfig Host::load_config() {
+  NodeConfig config = make_edited_config(context_.scenario, node_, start_time_, time_);
+  declarations_ = make_declarations(config, context_.scenario.nodes[node_].name);
+  const std::vector<ParentLink>& parents = context_.scenario.nodes[node_].parents;
+  has_all_parents_ = config.parents.size() == parents.size();
+  parent_indices_.clear();
+  for (const ParentConfig& parent : config.parents) {
+    const NodeIndex node = kSimulatedAddresses.to_node_index(parent.endpoint.address);
+    parent_indices_.push_back(std::ranges::find(parents, node, &ParentLink::node) -
+                              parents.begin());
+  }
+  return config;
+}
+
+void Host::reload_config() {
+  if (is_logged_) context_.log.add_line(time_, node_, "reloaded");
+  process_->get_node().reconfigure(now_, load_config());
+  update_state_file();
+}
+
+void Host::replace_files(std::uint32_t event_index) {
+  const ScenarioEvent& event = context_.scenario.events[event_index];
+  if (is_logged_) context_.log.add_line(time_, node_, to_string(event.action));
+  const FileBackup& backup = backups_[event_index];
+  for (const NodeFile file : event.files) {
+    if (file == NodeFile::kState) {
+      disk_.replace_file(backup.state);
+    } else if (file == NodeFile::kCheckpoint) {
+      page_.store_checkpoint(backup.checkpoint);
+    } else {
+      page_.replace_file(backup.page);
+      page_check_time_ = time_ + kPageCheckInterval - (time_ - start_time_) % kPageCheckInterval;
+    }
+  }
+  backups_.erase(event_index);
+}
+
+void Host::check_oscillator() {
   const OscillatorCheck check = page_.check_oscillator(time_, now_.oscillator);
   if (check.is_reset) {
     if (is_logged_) context_.log.add_line(time_, node_, "oscillator_reset");
@@ -166,13 +233,22 @@ void Host::run_process() {
     if (is_logged_) context_.log.add_line(time_, node_, "oscillator_jump");
     reset_recovery_.cover_jump(process_->get_node(), now_, check.max_jump_ns);
   }
+}
+
+void Host::run_process() {
+  check_oscillator();
   if (!reset_recovery_.accepts_timestamps(now_.monotonic)) port_.discard_input(time_);
   if ((role_ == Role::kGrandmaster || has_receiver_) && time_ >= lease_renewal_time_)
     renew_reference_lease();
   port_.deliver_input(time_, now_, *process_);
   prefetcher_.load_portion();
   if (now_.monotonic >= process_->get_next_timeout()) process_->handle_timeout(now_);
+  if (std::exchange(is_reload_due_, false)) reload_config();
   if (time_ >= save_time_) update_state_file();
+  if (time_ >= page_check_time_) {
+    page_.restore_file();
+    page_check_time_ = kNever;
+  }
 
   if (!is_logged_ || time_ < status_log_time_) return;
   const Duration interval = context_.log.get_status_interval();
@@ -197,8 +273,10 @@ void Host::renew_reference_lease() {
 
 void Host::update_state_file() {
   save_time_ = time_ + SaveSchedule::kPollInterval;
+  ExportedState exported = process_->get_node().export_state(now_);
+  exported.state.declarations = declarations_;
   const std::optional<SavedState> state =
-      save_schedule_.select_state(now_.monotonic, process_->get_node().export_state(now_));
+      save_schedule_.select_state(now_.monotonic, std::move(exported));
   if (!state) return;
   disk_.save_state(*state);
   save_schedule_.record_result(true);
@@ -225,7 +303,14 @@ void Host::send_packet(const OutgoingPacket& packet) {
 
 bool Host::publish_record(const ClockRecord& record) {
   prefetcher_.load_portion();
-  return page_.publish_record(record, now_.oscillator);
+  if (has_all_parents_) return page_.publish_record(record, now_.oscillator);
+  // The checker numbers the parents as the scenario does.
+  ClockRecord renumbered = record;
+  renumbered.weighted_standbys = 0;
+  for (std::size_t index = 0; index < parent_indices_.size(); ++index)
+    renumbered.weighted_standbys |= (record.weighted_standbys >> index & 1U)
+                                    << parent_indices_[index];
+  return page_.publish_record(renumbered, now_.oscillator);
 }
 
 void Host::report_event(const NodeEvent& event) {

@@ -1,6 +1,7 @@
 // One simulated machine: its oscillator, network port, clock page and node process.
 #pragma once
 
+#include <map>
 #include <memory>
 #include <vector>
 
@@ -42,6 +43,12 @@ class Host final : public NodeOutput {
   void report_event(const NodeEvent& event) override;
 
  private:
+  struct FileBackup {
+    SavedState state;
+    std::optional<CheckpointRecord> checkpoint;
+    PageFile page;
+  };
+
   [[nodiscard]] bool is_runnable() const { return process_ != nullptr && !is_paused_; }
   [[nodiscard]] ScenarioTime find_next_arrival_time() const;
   void advance_time(ScenarioTime time);
@@ -49,6 +56,12 @@ class Host final : public NodeOutput {
   void apply_transition(const Transition& transition);
   void record_lifecycle_event(LifecycleEvent event, const char* description);
   void start_process();
+  void stop_process(bool is_orderly);
+  /// Reads the configuration file.
+  [[nodiscard]] NodeConfig load_config();
+  void reload_config();
+  void replace_files(std::uint32_t event_index);
+  void check_oscillator();
   void run_process();
   void renew_reference_lease();
   void update_state_file();
@@ -63,6 +76,8 @@ class Host final : public NodeOutput {
   bool is_paused_ = false;
   bool has_reference_ = true;
   bool has_served_ = false;
+  bool is_reload_due_ = false;
+  bool has_all_parents_ = true;
   std::span<const LineRange> working_set_;
   ScenarioTime time_{};
   Instant now_;  ///< The clocks at `time_`.
@@ -70,6 +85,7 @@ class Host final : public NodeOutput {
   ScenarioTime transition_time_ = kNever;
   ScenarioTime lease_renewal_time_{};
   ScenarioTime save_time_{};
+  ScenarioTime page_check_time_ = kNever;
   ScenarioTime status_log_time_{};
   RandomStream random_;
   std::vector<Transition> transitions_;  ///< The next one is last.
@@ -81,6 +97,10 @@ class Host final : public NodeOutput {
   SimulatedPage page_;
   SaveSchedule save_schedule_;
   SimulatedDisk disk_;
+  ScenarioTime start_time_{};
+  Declarations declarations_;
+  std::vector<std::size_t> parent_indices_;      ///< Of each configured parent, in the scenario.
+  std::map<std::uint32_t, FileBackup> backups_;  ///< By event index.
 };
 
 }  // namespace synctree::lab

@@ -16,6 +16,10 @@ class SimulatedDisk {
     if (!first_state_) first_state_ = state;
   }
 
+  /// The default state stands for an absent file.
+  [[nodiscard]] const SavedState& get_file() const { return state_; }
+  void replace_file(const SavedState& state) { state_ = state; }
+
   /// Applies the `disk` key of a crash. The daemon treats a corrupt file as an absent one.
   void apply_disk_state(DiskState disk) {
     if (disk == DiskState::kKept) return;

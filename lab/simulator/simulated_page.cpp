@@ -1,5 +1,9 @@
 #include "lab/simulator/simulated_page.hpp"
 
+#include <cstring>
+#include <utility>
+
+#include "clock/published_clock.hpp"
 #include "lab/model/host_clock.hpp"
 
 namespace synctree::lab {
@@ -10,6 +14,13 @@ constexpr Duration kSamplePeriod = Duration{1s} / 16;
 
 }  // namespace
 
+PageContents::PageContents(const PageContents& other)
+    : monitor(other.monitor), reported_generation(other.records.get_generation()) {
+  // As a copy of the file does, this copies the atomic members as bytes.
+  std::memcpy(static_cast<void*>(&reset_detector), &other.reset_detector, sizeof reset_detector);
+  std::memcpy(static_cast<void*>(&records), &other.records, sizeof records);
+}
+
 SimulatedPage::SimulatedPage(const SimulationContext& context, NodeIndex node)
     : checker_(context.checker),
       node_(node),
@@ -18,9 +29,24 @@ SimulatedPage::SimulatedPage(const SimulationContext& context, NodeIndex node)
   schedule_sample();
 }
 
-std::optional<ClockRecord> SimulatedPage::open_page() {
+std::optional<ClockRecord> SimulatedPage::open_page(ScenarioTime time, OscillatorTime now) {
+  if (const std::unique_ptr<PageFile> file = std::move(replacement_)) {
+    page_.reset();
+    ++replacement_count_;
+    if (file->contents && file->boot_count == boot_count_) page_.emplace(*file->contents);
+  }
   if (!page_) page_.emplace();
   page_->monitor = {thresholds_, page_->monitor.get_forecast(), page_->monitor.get_lost_clock()};
+  unreported_jump_ns_ = 0;
+  const OscillatorCheck check = check_oscillator(time, now);
+  if (check.is_reset || !page_->reset_detector.accepts_record(page_->get_newest_record())) {
+    ClockRecord record{.activation_time = now + kActivationDelay,
+                       .epoch = page_->get_newest_record().epoch + 1};
+    record.base_time = ReferenceTime{record.activation_time.time_since_epoch()};
+    std::ignore = publish_record(record, now);
+  } else {
+    unreported_jump_ns_ = check.max_jump_ns;
+  }
   if (page_->records.get_generation() == 0) return std::nullopt;
   return page_->get_newest_record();
 }
@@ -28,7 +54,8 @@ std::optional<ClockRecord> SimulatedPage::open_page() {
 void SimulatedPage::remove_page() {
   page_.reset();
   checkpoint_.reset();
-  ++power_cycle_count_;
+  replacement_.reset();
+  ++boot_count_;
 }
 
 bool SimulatedPage::publish_record(const ClockRecord& record, OscillatorTime now) {
@@ -59,10 +86,11 @@ OscillatorCheck SimulatedPage::check_oscillator(ScenarioTime time, OscillatorTim
   if (!page_) return {};
   const HostOffset offset = compute_host_offset(time, now);
   const ClockRecord& record = page_->get_newest_record();
-  const OscillatorCheck check =
+  OscillatorCheck check =
       page_->monitor.update_offset(offset, record, page_->reset_detector.is_jump(offset));
   page_->reset_detector.update_offset(offset, record, check.is_reset);
   if (check.max_jump_ns > 0) page_->jump_generation = page_->records.get_generation() + 1;
+  check.max_jump_ns += std::exchange(unreported_jump_ns_, 0);
   return check;
 }
 
@@ -88,7 +116,7 @@ void SimulatedPage::take_sample(ScenarioTime time, Oscillator& oscillator) {
     report_records(sample->generation);
     reading = sample->compute_reading();
   }
-  checker_.observe_sample(node_, {time, now, reading, power_cycle_count_});
+  checker_.observe_sample(node_, {time, now, reading, boot_count_ + replacement_count_});
 }
 
 void SimulatedPage::describe_working_set(WorkingSet& working_set) const {

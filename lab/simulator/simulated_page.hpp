@@ -1,6 +1,7 @@
 // A simulated host's clock page, and the checker's reads of it.
 #pragma once
 
+#include <memory>
 #include <optional>
 #include <vector>
 
@@ -14,6 +15,11 @@
 namespace synctree::lab {
 
 struct PageContents {
+  PageContents() = default;
+  /// Copies what the file holds.
+  PageContents(const PageContents& other);
+  PageContents& operator=(const PageContents&) = delete;
+
   ResetDetector reset_detector;
   OscillatorMonitor monitor{{}, {}};
   RecordRing<3> records;
@@ -26,15 +32,28 @@ struct PageContents {
   [[nodiscard]] const ClockRecord& get_newest_record() const { return records.get_newest_record(); }
 };
 
+struct PageFile {
+  std::optional<PageContents> contents;  ///< Empty if the file is absent.
+  std::uint32_t boot_count = 0;
+};
+
 /// The page changes only while its host runs, so reads are deferred until then. The caller takes
 /// the samples up to the time of each change before making it.
 class SimulatedPage {
  public:
   SimulatedPage(const SimulationContext& context, NodeIndex node);
 
-  /// Creates the page if it is absent. Returns its newest record, if it has one.
-  [[nodiscard]] std::optional<ClockRecord> open_page();
+  /// As the constructor of `PageWriter`. Returns the newest record, if the page has one.
+  [[nodiscard]] std::optional<ClockRecord> open_page(ScenarioTime time, OscillatorTime now);
+  /// Ends the boot.
   void remove_page();
+  [[nodiscard]] PageFile copy_file() const {
+    return replacement_ ? *replacement_ : PageFile{page_, boot_count_};
+  }
+  /// Readers and a running daemon keep the page that they have mapped, until the next start.
+  void replace_file(const PageFile& file) { replacement_ = std::make_unique<PageFile>(file); }
+  /// As `PageWriter::restore_file`.
+  void restore_file() { replacement_.reset(); }
   void take_sample(ScenarioTime time, Oscillator& oscillator);
   [[nodiscard]] bool publish_record(const ClockRecord& record, OscillatorTime now);
   /// As `PageWriter::check_oscillator`. The oscillator reads `now` at `time`.
@@ -42,8 +61,8 @@ class SimulatedPage {
   /// Passes the checker every read that is due before `end_time`.
   void take_samples(ScenarioTime end_time, Oscillator& oscillator);
   [[nodiscard]] ScenarioTime get_sample_time() const { return sample_time_; }
-  /// The checkpoint file lasts as long as the page.
-  void store_checkpoint(const CheckpointRecord& record) { checkpoint_ = record; }
+  /// The checkpoint file lasts until the end of the boot.
+  void store_checkpoint(std::optional<CheckpointRecord> record) { checkpoint_ = std::move(record); }
   [[nodiscard]] const std::optional<CheckpointRecord>& get_checkpoint() const {
     return checkpoint_;
   }
@@ -58,12 +77,15 @@ class SimulatedPage {
   Checker& checker_;
   NodeIndex node_;
   JumpThresholds thresholds_;
-  std::uint32_t power_cycle_count_ = 0;
+  std::uint32_t boot_count_ = 0;
+  std::uint32_t replacement_count_ = 0;
+  double unreported_jump_ns_ = 0;
   RandomStream random_;
   ScenarioTime period_end_{};
   ScenarioTime sample_time_{};
   std::optional<PageContents> page_;
   std::optional<CheckpointRecord> checkpoint_;
+  std::unique_ptr<PageFile> replacement_;  ///< Null while the file is `page_`.
 };
 
 }  // namespace synctree::lab

@@ -10,6 +10,7 @@
 #include "lab/sweep/random_classes.hpp"
 #include "lab/sweep/random_events.hpp"
 #include "lab/sweep/random_faults.hpp"
+#include "lab/sweep/random_operations.hpp"
 #include "lab/sweep/random_topology.hpp"
 
 namespace synctree::lab {
@@ -117,6 +118,19 @@ void redraw_until(bool expected, Schedule& schedule, const std::function<void(Sc
   } while (keeps_limits(schedule) != expected);
 }
 
+/// The longer run can break a limit that no edit changes, and so needs another draw.
+Schedule draw_correction(RandomChoices& random, const Schedule& schedule) {
+  const auto is_edited = [](const BrokenLimit& limit) {
+    return limit.cause.starts_with(to_string(EventAction::kReconfigure));
+  };
+  while (true) {
+    Schedule candidate = schedule;
+    add_corrected_limit(random, candidate);
+    const auto limits = find_broken_limits(parse_scenario(format_schedule(candidate)));
+    if (std::ranges::all_of(limits, is_edited)) return candidate;
+  }
+}
+
 }  // namespace
 
 GeneratedScenario generate_scenario(std::uint64_t seed, std::uint64_t index,
@@ -155,6 +169,13 @@ GeneratedScenario generate_scenario(std::uint64_t seed, std::uint64_t index,
       }
     });
     result.text = fmt::format("# fault: {}\n", result.fault_kind);
+  }
+  if (!options.uses_basic_keys && !options.omits_operations) {
+    RandomChoices operation_random(derive_seed(derive_seed(seed, index), 2));
+    redraw_until(!options.breaks_limits, schedule,
+                 [&](Schedule& candidate) { add_operations(operation_random, candidate); });
+    if (!options.breaks_limits && operation_random.draw_bernoulli(0.25))
+      schedule = draw_correction(operation_random, schedule);
   }
   result.text += format_schedule(schedule);
   return result;

@@ -11,7 +11,8 @@ enum class LinkSelection : std::uint8_t { kAlternating, kProven, kSurveyed };
 struct GeneratorOptions {
   bool breaks_limits = false;
   LinkSelection links = LinkSelection::kAlternating;
-  bool uses_basic_keys = false;  ///< Only the keys of release 0.4.0, and thus proven links.
+  bool uses_basic_keys = false;   ///< Only the keys of release 0.4.0, and thus proven links.
+  bool omits_operations = false;  ///< The schedules of release 0.6.0. `uses_basic_keys` implies it.
 };
 
 struct GeneratedScenario {
@@ -21,7 +22,8 @@ struct GeneratedScenario {
 };
 
 /// The result depends only on the arguments, so a longer sweep repeats a shorter one. It has a
-/// silent fault or a broken limit if and only if `options.breaks_limits` is set.
+/// silent fault or a broken limit if and only if `options.breaks_limits` is set, apart from a false
+/// edit of a limit and its correction.
 [[nodiscard]] GeneratedScenario generate_scenario(std::uint64_t seed, std::uint64_t index,
                                                   const GeneratorOptions& options = {});
 

@@ -6,6 +6,7 @@
 #include <sstream>
 
 #include "lab/model/declared_limits.hpp"
+#include "lab/model/timeline.hpp"
 #include "lab/simulator/simulator.hpp"
 #include "tests/checker/broken_node.hpp"
 #include "tests/checker/scripted_network.hpp"
@@ -28,7 +29,8 @@ TEST(Sweep, CoversEveryActionAndModelWithinTheDeclaredLimits) {
   for (const LinkSelection links : {LinkSelection::kProven, LinkSelection::kSurveyed}) {
     std::string texts;
     for (std::uint64_t index = 0; index < 200; ++index) {
-      const std::string text = generate_scenario(1, index, {.links = links}).text;
+      const std::string text =
+          generate_scenario(1, index, {.links = links, .omits_operations = true}).text;
       EXPECT_FALSE(breaks_a_limit(parse_scenario(text))) << text;
       texts += text;
     }
@@ -40,6 +42,33 @@ TEST(Sweep, CoversEveryActionAndModelWithinTheDeclaredLimits) {
     for (std::string word; words >> word;) EXPECT_NE(texts.find(word), std::string::npos) << word;
     EXPECT_EQ(texts.find("floor_window_s") == std::string::npos, links == LinkSelection::kProven);
   }
+}
+
+TEST(Sweep, CoversEveryOperationAndBreaksALimitOnlyByAnEdit) {
+  std::string texts;
+  int false_edit_count = 0;
+  std::set<std::pair<bool, bool>> reset_states;
+  for (std::uint64_t index = 0; index < 200; ++index) {
+    const std::string text = generate_scenario(1, index).text;
+    texts += text;
+    const Scenario scenario = parse_scenario(text);
+    for (const BrokenLimit& limit : find_broken_limits(scenario)) {
+      EXPECT_THAT(limit.cause, testing::StartsWith("reconfigure")) << text;
+      ++false_edit_count;
+    }
+    for (const ScenarioEvent& event : scenario.events) {
+      if (event.action != EventAction::kLinkFlap) continue;
+      const NodeTimeline timeline = build_node_timeline(scenario, event.nodes.front());
+      reset_states.emplace(timeline.is_running(event.span.start),
+                           timeline.is_paused(event.span.start));
+    }
+  }
+  EXPECT_GT(false_edit_count, 20);
+  EXPECT_EQ(reset_states.size(), 3) << "running, paused and down";
+  std::istringstream words(
+      "remove orderly delete_files restore_files checkpoint page local_priority scale "
+      "max_timestamp_error_ns delay_asymmetry_ns shared_asymmetry_ns duplicate_delay_s");
+  for (std::string word; words >> word;) EXPECT_NE(texts.find(word), std::string::npos) << word;
 }
 
 TEST(Sweep, BreaksALimitInEveryScheduleOnRequest) {

@@ -12,7 +12,7 @@ using testing::FieldsAre;
 using enum TransitionType;
 
 auto match_transition(ScenarioTime time, TransitionType type, DiskState disk = DiskState::kKept) {
-  return FieldsAre(time, kGrandmasterNode, type, disk);
+  return FieldsAre(time, kGrandmasterNode, type, disk, false, 0);
 }
 
 std::vector<Transition> list_grandmaster_transitions(const std::string& events) {

@@ -186,6 +186,13 @@ TEST(ScenarioFileErrors, Events) {
   expect_error({.events = "{ at_s = -1, action = 'pause', nodes = ['gm'] }"}, "event[0].at_s");
   expect_error({.events = "{ at_s = 1, action = 'phase_step', nodes = ['gm'] }"},
                "event[0].step_ns");
+  expect_error({.events = "{ at_s = 1, action = 'reconfigure', nodes = ['first'], remove = true }"},
+               R"(leaves "first" no parent at 1 s)");
+  expect_error({.events = "{ at_s = 1, action = 'delete_files', nodes = ['gm'], files = [] }"},
+               "event[0].files");
+  expect_error({.events = "{ at_s = 1, action = 'restore_files', nodes = ['gm'], files = ['page'], "
+                          "backup_s = 2 }"},
+               "event[0].backup_s");
   expect_error({.events = "{ at_s = 1, action = 'reference_loss', nodes = ['*'] }"},
                "must match only grandmasters");
 }

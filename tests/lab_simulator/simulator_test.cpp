@@ -97,6 +97,50 @@ TEST(Simulator, StampsPacketsAtTheExactLinkDelayAndDeliversThemWithinTwoWindows)
   }
 }
 
+TEST(Simulator, ReloadRemovesAndAddsAParent) {
+  const Recording recording = record_simulation({.events = R"(
+    { at_s = 20, action = "reconfigure", nodes = ["radio-0"], peers = ["first"], remove = true, duration_s = 20 })"});
+  ASSERT_EQ(recording[kRadioNode].size(), 1);
+  std::vector<ScenarioTime> times;
+  for (const ProcessInput::Packet& packet : recording[kRadioNode][0].event_packets) {
+    if (packet.sender == kFirstRelayNode) times.push_back(packet.receive_time);
+  }
+  EXPECT_GT(count_within(times, {0s, 20s}), 0);
+  EXPECT_EQ(count_within(times, {21s, 40s}), 0);
+  EXPECT_GT(count_within(times, {40s, 60s}), 0);
+}
+
+NodeStartup restart_radio_after(const std::string& event_keys) {
+  const std::string events = fmt::format(R"({{ {}, nodes = ["radio-0"] }},
+    {{ at_s = 40, action = "crash", nodes = ["radio-0"], duration_s = 2, orderly = true }})",
+                                         event_keys);
+  return record_simulation({.events = events})[kRadioNode].at(1).startup;
+}
+
+TEST(Simulator, StartLacksOnlyTheDeletedFile) {
+  for (const std::string file : {"state", "checkpoint", "page"}) {
+    const NodeStartup startup = restart_radio_after(
+        fmt::format("at_s = 41, action = 'delete_files', files = ['{}']", file));
+    EXPECT_EQ(startup.saved_state.declarations.has_value(), file != "state");
+    EXPECT_EQ(startup.checkpoint.has_value(), file != "checkpoint");
+    EXPECT_EQ(startup.previous_record.value_or(ClockRecord{}).has_locked, file != "page");
+  }
+}
+
+TEST(Simulator, RunningProcessRecreatesItsPageAndCheckpointFile) {
+  const NodeStartup startup =
+      restart_radio_after("at_s = 37, action = 'delete_files', files = ['checkpoint', 'page']");
+  EXPECT_TRUE(startup.checkpoint);
+  EXPECT_TRUE(startup.previous_record.value().has_locked);
+}
+
+TEST(Simulator, StartGetsTheRestoredPage) {
+  const NodeStartup startup =
+      restart_radio_after("at_s = 41, action = 'restore_files', files = ['page'], backup_s = 20");
+  EXPECT_NEAR(to_seconds(to_scenario_time(startup.previous_record.value().activation_time)), 20,
+              0.2);
+}
+
 TEST(Simulator, RadioReceivesPacketsOnlyAtItsTimeouts) {
   const ProcessInput radio = record_simulation({})[kRadioNode].at(0);
   EXPECT_GT(radio.event_packets.size(), 300);

@@ -23,8 +23,8 @@ void expect_bound_holds(std::string_view mutant) {
   std::atomic<std::size_t> bounded_count = 0;
   tbb::parallel_for(std::size_t{0}, schedule_count, [&](std::size_t index) {
     call_count = 0;
-    const lab::CheckResult result =
-        lab::simulate_scenario(lab::parse_scenario(lab::generate_scenario(1, index, {}).text));
+    const lab::CheckResult result = lab::simulate_scenario(
+        lab::parse_scenario(lab::generate_scenario(1, index, {.omits_operations = true}).text));
     for (const lab::Failure& failure : result.get_promise(lab::Promise::kBound).first_violations) {
       ADD_FAILURE() << "schedule " << index << " of seed 1: " << failure.detail;
     }

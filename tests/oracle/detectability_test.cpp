@@ -92,7 +92,8 @@ TEST(DetectabilityTest, VerdictCoversEveryWrongReadAndLeavesItAViolation) {
 
 TEST(DetectabilityTest, SchedulesWithinLimitsHaveNoContradiction) {
   for (std::uint64_t index = 0; index < 12; ++index) {
-    Scenario scenario = parse_scenario(generate_scenario(5, index, {}).text);
+    Scenario scenario =
+        parse_scenario(generate_scenario(5, index, {.omits_operations = true}).text);
     // Only a scenario with a fault is judged. This one names no node.
     scenario.events.push_back({.action = EventAction::kPhaseStep, .span = {scenario.duration}});
     const NodeIndex radio = scenario.nodes.size() - 1;

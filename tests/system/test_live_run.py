@@ -214,6 +214,21 @@ def test_observer_compares_a_page_with_true_time(network, tmp_path):
     assert 0 < time_ns / 1e9 - SCENARIO_EPOCH_S < 600
 
 
+@pytest.mark.parametrize(
+    "action, keys",
+    [
+        ("reconfigure", {}),
+        ("delete_files", {"files": ["page"]}),
+        ("restore_files", {"files": ["state"], "backup_s": 1}),
+        ("crash", {"orderly": True}),
+    ],
+)
+def test_event_that_only_the_simulator_applies_is_bad_input(tmp_path, action, keys):
+    scenario = write_scenario(tmp_path, event=[make_event(5, action, "radio-1", **keys)])
+    result = run_lab("run", scenario, tmp_path, expected_status=2)
+    assert f"{action} event at 5 s requires `simulate`" in result.stderr
+
+
 def test_too_many_nodes_is_bad_input(tmp_path):
     scenario = write_scenario(tmp_path, radio_scale=8000)
     result = run_lab("run", scenario, tmp_path, expected_status=2)

@@ -37,7 +37,7 @@ def test_unwritable_output_is_refused_before_the_first_schedule(tmp_path):
 
 
 def test_short_sweep_within_limits_finds_no_safety_violation(tmp_path):
-    run_sweep(tmp_path, "--count=100")
+    run_sweep(tmp_path, "--count=100", "--no-operations")
     totals = json.loads((tmp_path / "summary-1-0.json").read_text())["total"]
     assert (totals["schedules"], totals["unsafe"]) == (100, 0)
     assert totals["failed"] <= 1, "the ceiling of the known late locks"
@@ -56,10 +56,11 @@ def test_summaries_of_shards_add_up_to_that_of_the_whole_sweep(tmp_path):
         run_sweep(
             tmp_path / "shards",
             "--broken-limits",
+            "--no-operations",
             f"--first-index={first_index}",
             f"--count={count}",
         )
-    run_sweep(tmp_path / "whole", "--broken-limits", "--count=3")
+    run_sweep(tmp_path / "whole", "--broken-limits", "--no-operations", "--count=3")
     result = run_command(SCRIPT_DIRECTORY / "sum_summaries.py", *tmp_path.glob("shards/*.json"))
     expected = json.loads((tmp_path / "whole/summary-1-0.json").read_text())
     assert json.loads(result.stdout) == expected

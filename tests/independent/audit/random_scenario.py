@@ -83,7 +83,6 @@ class Schedule:
             direction = generator.choice(("both", "in", "out"))
             self.add_event(at_s, action, nodes, peers=self.draw_subset(names), direction=direction)
         elif action == "link_flap":
-            # A step within 200 ppm of a daemon's downtime is a silent fault; see docs/nics.md.
             step_ns = generator.choice((0, 1, -1, -37)) * 1_000_000_000
             self.add_event(at_s, action, clients, step_ns=step_ns)
         else:
@@ -91,6 +90,14 @@ class Schedule:
             shift_ns = generator.draw_ns(20, 20_000)
             shift = {"down_ns": shift_ns, "up_ns": shift_ns, "ramp_s": generator.choice((0, 100))}
             self.events.append({"at_s": at_s, "action": action, "nodes": clients, **shift})
+
+    def add_reset_under_stopped_daemon(self, at_s: float) -> None:
+        generator = self.generator
+        nodes = self.draw_subset(self.list_names("relay", "radio"))
+        self.add_event(at_s, generator.choice(("crash", "pause")), nodes)
+        reset_s = at_s + self.events[-1]["duration_s"] * generator.random()
+        step_ns = generator.draw_sign() * generator.draw_ns(10_000, 40_000_000_000)
+        self.add_event(reset_s, "link_flap", nodes, step_ns=step_ns)
 
     def add_group(self, at_s: float) -> float:
         """Adds a queue, and faults near its start, its end and each other. Returns its end."""
@@ -122,6 +129,8 @@ def draw_scenario(seed: int) -> Table:
     time_s = generator.choice((0, generator.uniform(0, 40), window_s + 65))
     for _ in range(generator.randint(1, 4)):
         time_s = schedule.add_group(time_s) + generator.uniform(0.06 * window_s, 60 * time_scale)
+    if generator.draw_flag(0.3):
+        schedule.add_reset_under_stopped_daemon(generator.uniform(0.001, time_s))
     end_s = max(
         [time_s] + [event["at_s"] + event.get("duration_s", 0) for event in schedule.events]
     )

@@ -1,0 +1,71 @@
+#include <gmock/gmock.h>
+
+#include "lab/model/declared_limits.hpp"
+#include "lab/simulator/simulator.hpp"
+#include "tests/lab_model/test_scenario.hpp"
+
+namespace synctree::lab {
+namespace {
+
+/// The grandmaster is 400 ns off. Until 40 s, its limit of 500 ns is changed by `change_ns`.
+Scenario make_scenario(double change_ns, const std::string& other_events = "") {
+  Scenario scenario =
+      TestScenario{
+          .events =
+              fmt::format("{{ at_s = 0, action = 'reconfigure', nodes = ['gm'], duration_s = 40, "
+                          "add.max_error_ns = {} }}, {}",
+                          change_ns, other_events),
+          .reference =
+              "phase_offset_ns = 400\ndeclared = { max_error_ns = 500, max_offset_ppb = 1, "
+              "max_drift_ppb_per_s = 0, max_wander_ppb = 1 }",
+          .oscillator = "declared = { max_drift_ppb_per_s = 0, max_wander_ppb = 1 }",
+          .link =
+              "floor_ns = 50000\nasymmetry_ns = 3000\ndeclared = { delay_asymmetry_ns = 3000, "
+              "max_asymmetry_ns = 10, min_round_trip_ns = 100000 }"}
+          .parse_text();
+  scenario.duration = 80s;
+  return scenario;
+}
+
+TEST(FalseEdits, OnlyAnEditBelowTheTrueValueIsABrokenLimit) {
+  EXPECT_THAT(find_broken_limits(make_scenario(-100)), testing::IsEmpty());
+  EXPECT_THAT(find_broken_limits(make_scenario(-490)),
+              testing::ElementsAre(testing::FieldsAre("oscillator.reference.declared.max_error_ns",
+                                                      10, 400, "reconfigure at 0 s", 40s)));
+}
+
+TEST(FalseEdits, ExcuseACutOffClientUntilTheCorrectionReachesIt) {
+  const CheckResult result = simulate_scenario(make_scenario(
+      -490, "{ at_s = 39, action = 'partition', nodes = ['radio-0'], duration_s = 20 }"));
+  EXPECT_GT(result.get_promise(Promise::kBound).excused_count, 0);
+  EXPECT_EQ(result.get_promise(Promise::kBound).violation_count, 0);
+}
+
+/// Returns the first unexcused false bound of each node, if the grandmaster always declares 10 ns.
+std::vector<ScenarioTime> list_first_false_bounds(double change_ns) {
+  const Scenario scenario =
+      make_scenario(change_ns, "{ at_s = 39.5, action = 'crash', nodes = ['gm'], duration_s = 1 }");
+  const auto create_process = [](NodeIndex /*node*/, NodeConfig config, const NodeStartup& startup,
+                                 NodeOutput& output) {
+    config.max_reference_error_ns = 10;
+    return std::make_unique<NodeProcess>(config, startup, output);
+  };
+  std::vector<ScenarioTime> times(scenario.nodes.size(), kNever);
+  for (const Failure& failure :
+       simulate_scenario(scenario, {.process_factory = create_process}).wrong_reads)
+    times[failure.node] = std::min(times[failure.node], failure.time);
+  return times;
+}
+
+TEST(FalseEdits, ExcuseNoNodeAfterTheCorrection) {
+  const std::vector<ScenarioTime> times = list_first_false_bounds(-490);
+  EXPECT_THAT(times, testing::Each(testing::AllOf(testing::Ge(41s), testing::Lt(55s))));
+  EXPECT_LT(times[kGrandmasterNode], 41100ms);
+}
+
+TEST(FalseEdits, TrueEditExcusesNothing) {
+  EXPECT_THAT(list_first_false_bounds(-100), testing::Each(testing::Lt(30s)));
+}
+
+}  // namespace
+}  // namespace synctree::lab
