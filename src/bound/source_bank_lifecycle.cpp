@@ -86,7 +86,8 @@ void SourceBank::process_removals(MonotonicTime now) {
     erase_opponent(source.evidence.key);
     if (source.is_used) {
       revoke_calibrations(source.evidence.key);
-      revoke_checkpoint(now, source, {source.floor_ns});
+      const SourceLimits limits = source.evidence.limits.value_or(SourceLimits{});
+      revoke_checkpoint(now, source, {limits.compute_max_path_error_ns(source.floor_ns)});
       extend_revocation(source.set);
       extend_revocation(source.inherited_cover);
     }

@@ -42,7 +42,7 @@ std::optional<Revocation> find_revocation(const SourceLimits& declared, const So
   // The node's timestamp limit also stands for that of a third party.
   const Revocation revocation{
       .error_ns =
-          (implies_path ? 0 : floor_ns) +
+          (implies_path ? 0 : earlier.compute_max_path_error_ns(floor_ns)) +
           2 * std::fdim(declared.max_timestamp_error_ns, earlier.max_timestamp_error_ns) +
           std::fdim(declared.max_error_ns, earlier.max_error_ns) +
           std::fdim(declared.max_steering_ppb, earlier.max_steering_ppb) * to_seconds(kHorizon) +

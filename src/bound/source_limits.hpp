@@ -1,6 +1,8 @@
 // The declarations that one source's set rests on, and what a change of them revokes.
 #pragma once
 
+#include <cmath>
+
 #include "core/limits.hpp"
 
 namespace synctree {
@@ -17,6 +19,12 @@ struct SourceLimits {
   // Of a third-party parent.
   std::optional<std::int16_t> tai_offset_s;
   OscillatorLimits remote_clock;
+
+  /// Returns how wrong a false limit of the path can make a set that rests on the round trip
+  /// `floor_ns`.
+  [[nodiscard]] double compute_max_path_error_ns(double floor_ns) const {
+    return floor_ns + std::abs(delay_asymmetry_ns);
+  }
 
   friend bool operator==(const SourceLimits&, const SourceLimits&) = default;
 };

@@ -62,6 +62,18 @@ TEST_F(RevocationTest, ReloadWithACorrectedAsymmetry) {
   EXPECT_LT(std::abs(radio.get_error_ns()), 200);
 }
 
+TEST_F(RevocationTest, BoundCoversAFalseAsymmetryAboveTheRoundTrip) {
+  parent.delay_asymmetry_ns = 2e6;
+  reload_config(relay);
+  network.run_for(60s);
+  ASSERT_TRUE(relay.is_locked());
+  grandmaster.node.reset();
+  parent.path.max_asymmetry_ns = 2.1e6;
+  reload_config(relay);
+  network.run_for(200ms);
+  EXPECT_TRUE(stays_within_bound(relay, 5s));
+}
+
 TEST_F(RevocationTest, ReloadWithAWiderReferenceError) {
   grandmaster.config.max_reference_error_ns = 2100;
   reload_config(grandmaster);

@@ -30,6 +30,12 @@ std::optional<double> find_announced_error_ns(std::uint8_t clock_accuracy) {
 bool AnnounceRecord::store_announce(MonotonicTime now, const Message& announce, Duration period) {
   const auto lag = static_cast<std::uint16_t>(sequence_id_ - announce.sequence_id);
   if (epoch_ != 0 && lag <= (now < expiry_ ? kReorderWindowSize : 0)) return false;
+  // Beyond that window, a late copy looks like a restart of the parent's counter.
+  if (now<expiry_&& static_cast<std::int16_t>(lag)> 0 &&
+      (announce.grandmaster.quality.clock_class < grandmaster_.quality.clock_class ||
+       (is_uncertain_ && !announce.synchronization_uncertain))) {
+    return false;
+  }
 
   // A clock may step when it changes any of these.
   const auto get_clock_state = [this] {
@@ -51,8 +57,14 @@ bool AnnounceRecord::store_announce(MonotonicTime now, const Message& announce, 
   sequence_id_ = announce.sequence_id;
   path_trace_.assign(announce.path_trace.begin(), announce.path_trace.end());
   propagated_tlvs_.assign(announce.propagated_tlvs.begin(), announce.propagated_tlvs.end());
+  // A parent that resumes from a pause may not have noticed a loss of its reference yet. The lease
+  // of a late Announce therefore starts when it was overdue, but lasts until the next one is.
+  const MonotonicTime lease_start =
+      now < expiry_ ? std::min(now, std::max(receive_time_, now - kLeaseDuration) + period * 3 / 2)
+                    : now;
   // Below 1 Hz, the lease keeps the margin beyond the period that it has at 1 Hz.
-  expiry_ = now + kLeaseDuration + std::max<Duration>(period - 1s, 0s);
+  expiry_ = lease_start + kLeaseDuration + std::max<Duration>(period - 1s, 0s);
+  receive_time_ = now;
   return true;
 }
 

@@ -57,6 +57,7 @@ class AnnounceRecord {
   GrandmasterData grandmaster_;
   std::vector<std::uint8_t> path_trace_;
   std::vector<std::uint8_t> propagated_tlvs_;
+  MonotonicTime receive_time_;
   MonotonicTime expiry_ = MonotonicTime::min();
   MonotonicTime disciplined_start_;    ///< The error has been within its present limit since then.
   std::optional<TimeSet> locked_set_;  ///< The last one at class 6, until any class but 7.
