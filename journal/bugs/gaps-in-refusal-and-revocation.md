@@ -15,4 +15,4 @@
 
 **Test.** tests/node/lasting_evidence_test.cpp, tests/node/revocation_test.cpp and tests/bound/source_bank_test.cpp.
 
-**Still open.** A source that returns more than half of the way, or overshoots, is accepted once the checkpoint has grown over it or is lost (`PartialReturnEndsTheRefusal`). The gap is only a lower limit of the offset and the step is uncertain too, so a stricter share would refuse true repairs. Removing a parent that was used still discards the clients' calibrations.
+**A limit.** Removing a parent that was used discards the clients' calibrations. In one world the parent was right. In another it was wrong by less than the remaining parents' sets can show, and is removed for that reason; the calibrations have then absorbed its error for good. Packets and reload are the same in both, so keeping them gives a false bound in the second. Remove a parent while the clients' references work.

@@ -6,6 +6,6 @@
 
 **Cause.** A removal is a revocation, and a relay without a chain counts as having missed it.
 
-**Fix.** None yet. Exempting removals is unsound: the remaining relay's time may have come through the removed one.
+**Fix.** A radio's removal exempts its other parents: their sets rest only on limits that their own chains still declare. A relay's does not. Its remaining parent may have taken time from this relay, through nodes that are down now, and its replies are the same either way.
 
-**Test.** `KnownFailureParentRemovalIgnoresARelayInHoldover` in tests/node/revocation_test.cpp, which also shows the recovery.
+**Test.** `RelayInHoldoverStillNarrowsAfterTheRemovalOfAnother` in tests/node/revocation_test.cpp.

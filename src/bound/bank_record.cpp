@@ -6,9 +6,10 @@ namespace synctree {
 
 bool BankEvidence::outdates(const std::optional<BankEvidence>& stored) const {
   if (!stored) {
-    return revocation_count != 0 || std::ranges::any_of(sources, [](const SourceEvidence& source) {
-             return source.refusal || source.lowered_floor;
-           });
+    // The counts matter only from the first lock on, which is saved anyway.
+    return std::ranges::any_of(sources, [](const SourceEvidence& source) {
+      return source.refusal || source.lowered_floor;
+    });
   }
   // The offset of a refusal can change with every exchange, which would wear out a flash memory.
   const auto get_stable_fields = [](const SourceEvidence& source) {

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "bound/checkpoint_history.hpp"
+#include "bound/served_time.hpp"
 #include "bound/source_record.hpp"
 
 namespace synctree {
@@ -22,8 +23,8 @@ struct BankState {
   double revoked_error_ns = 0;
 
   /// Also withdraws, for clients of releases up to 0.6.0.
-  void count_revocation(MonotonicTime now) {
-    ++revocation_count;
+  void count_revocation(MonotonicTime now, bool is_presumed = false) {
+    revocation_count = advance_revocation_count(revocation_count, is_presumed);
     ++withdrawal_count;
     revocation_time = now;
   }

@@ -28,12 +28,19 @@ struct Refusal {
   /// Returns the offset of the least magnitude, or 0 if it is unknown.
   [[nodiscard]] double get_gap_ns() const { return offset_ns.value_or(Interval{}).clamp(0); }
 
-  /// Returns whether `set` has another rate than `refused`, or is at least half of the gap nearer
-  /// to true time.
-  [[nodiscard]] bool is_reverted_by(const TimeSet& refused, const TimeSet& set) const {
-    const double step_ns = set.compute_offset_ns(refused).clamp(0);
-    return !set.get_rate_ppb().overlaps(refused.extrapolate(set.get_anchor()).get_rate_ppb()) ||
-           (step_ns != 0 && (step_ns + get_gap_ns() / 2) * get_gap_ns() <= 0);
+  /// Returns whether a step of at least `step_ns` removes half of the gap or more.
+  [[nodiscard]] bool is_reverted_by(double step_ns) const {
+    return step_ns != 0 && (step_ns + get_gap_ns() / 2) * get_gap_ns() <= 0;
+  }
+
+  /// Returns `refused` less the offset: what the source would give after a complete repair.
+  [[nodiscard]] std::optional<TimeSet> compute_repaired_set(const TimeSet& refused,
+                                                            double floor_ns) const {
+    if (!offset_ns) return std::nullopt;
+    // The offset and `refused` include the same asymmetry and reference error, which cancel.
+    const double common_ns = std::clamp(margin_ns + floor_ns, 0.0, 2 * refused.get_radius_ns());
+    return refused.shift_time(round_to_duration(-offset_ns->get_midpoint()))
+        .cover_jump(std::fdim(offset_ns->get_width() / 2, common_ns));
   }
 
   /// Returns whether `set` agrees with `trusted`, and cannot have any value of `offset_ns`.

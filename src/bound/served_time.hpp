@@ -27,6 +27,17 @@ struct ServedTime {
   friend bool operator==(const ServedTime&, const ServedTime&) = default;
 };
 
+/// The counts from this one on follow a presumed revocation: a node above has lost its record of
+/// earlier limits. Releases up to 0.6.0 send 0.
+inline constexpr int kFirstPresumedCount = 128;
+
+[[nodiscard]] constexpr std::uint8_t advance_revocation_count(std::uint8_t count,
+                                                              bool is_presumed) {
+  return static_cast<std::uint8_t>(is_presumed
+                                       ? kFirstPresumedCount + (count + 1) % kFirstPresumedCount
+                                       : 1 + count % (kFirstPresumedCount - 1));
+}
+
 /// Rounds up to a value of `ServedTime::max_steering_ppb` that indicates holdover.
 [[nodiscard]] inline std::uint32_t round_steering_ppb(double max_steering_ppb) {
   return static_cast<std::uint32_t>(max_steering_ppb) + 1;

@@ -66,7 +66,9 @@ class SourceBank {
   void extend_revocation(const std::optional<TimeSet>& set);
   /// Call it when a newer checkpoint has replaced a revoked one.
   void end_revoked_refusals(MonotonicTime now);
-  void erase_opponent(std::uint64_t source_key);
+  /// Notes that `source` does not miss a revocation at `now`, unless it has missed an earlier one.
+  void exempt_from_revocation(MonotonicTime now, SourceRecord& source) const;
+  void erase_opponent(std::uint64_t source_key, bool is_removed);
   void revoke_calibrations(std::uint64_t source_key);
   [[nodiscard]] bool is_checkpoint_revoked() const {
     return history_ && history_->get_checkpoint().time < state_.revocation_time;

@@ -23,6 +23,15 @@ void SourceBank::restore_source(SourceBound& source) {
   if (record->set && !record->is_revoked) source.polygon_.emplace(*record->set);
   source.set_start_ = source.use_time_ = assessment_time_;
   removed_sources_.erase(record);
+  if (!source.state_.evidence.refusal) return;
+  // The opponents are not stored, so any other source may be one.
+  for (const SourceBound* other : sources_) {
+    if (other != &source && other->state_.evidence.has_answered)
+      source.add_opponent(other->state_.get_key());
+  }
+  for (const SourceRecord& other : removed_sources_) {
+    if (other.evidence.has_answered) source.add_opponent(other.get_key());
+  }
 }
 
 void SourceBank::restore_record(MonotonicTime now, const BankRecord& record) {
@@ -55,12 +64,16 @@ void SourceBank::revoke_checkpoint(MonotonicTime now, SourceRecord& source, Revo
     if (!was_used) return;
     state_.revoked_error_ns = 0;
   }
-  if (was_used) state_.count_revocation(now);
+  if (was_used) state_.count_revocation(now, revocation.is_presumed);
   if (!history_) return;
   state_.revoked_error_ns += revocation.error_ns;
   const auto [set, time] = history_->get_checkpoint();
   // A checkpoint that a start has just made from the page is revoked too.
   history_.emplace(Checkpoint{set.cover_jump(revocation.shift_ns), std::min(time, now - 1ns)});
+}
+
+void SourceBank::exempt_from_revocation(MonotonicTime now, SourceRecord& source) const {
+  if (source.chain_time >= state_.revocation_time) source.chain_time = now;
 }
 
 void SourceBank::extend_revocation(const std::optional<TimeSet>& set) {
@@ -76,15 +89,24 @@ void SourceBank::revoke_calibrations(std::uint64_t source_key) {
   }
 }
 
-void SourceBank::erase_opponent(std::uint64_t source_key) {
-  for (SourceBound* source : sources_) source->opponent_keys_.erase(source_key);
+// A parent is also removed when it is right, so a source that it contradicted loses the benefit of
+// its first set.
+void SourceBank::erase_opponent(std::uint64_t source_key, bool is_removed) {
+  for (SourceBound* source : sources_) {
+    if (source->opponent_keys_ && source->opponent_keys_->erase(source_key) > 0 && is_removed)
+      source->state_.is_first_set = false;
+  }
 }
 
 // A removed parent's limits are no longer declared. Its refusal waits for its return.
 void SourceBank::process_removals(MonotonicTime now) {
   for (SourceRecord& source : removed_sources_) {
-    erase_opponent(source.evidence.key);
+    erase_opponent(source.evidence.key, true);
     if (source.is_used) {
+      // No parent has time from a radio, so none has missed a removal of that radio.
+      for (SourceBound* other : sources_) {
+        if (!is_relay_) exempt_from_revocation(now, other->state_);
+      }
       revoke_calibrations(source.evidence.key);
       const SourceLimits limits = source.evidence.limits.value_or(SourceLimits{});
       revoke_checkpoint(now, source, {limits.compute_max_path_error_ns(source.floor_ns)});
@@ -108,12 +130,12 @@ void SourceBank::process_revocations(MonotonicTime now) {
   };
   for (auto revoked = find_revoked(); revoked != sources_.end(); revoked = find_revoked()) {
     SourceBound& source = **revoked;
-    // Its own revocation does not make up for an earlier one that it missed.
-    if (source.state_.chain_time >= state_.revocation_time) source.state_.chain_time = now;
-    erase_opponent(source.state_.evidence.key);
+    exempt_from_revocation(now, source.state_);
+    erase_opponent(source.state_.evidence.key, false);
     source.extends_revocation_ |= source.state_.is_used;
-    revoke_checkpoint(now, source.state_, std::exchange(source.revocation_, {}).value());
-    revoke_calibrations(source.state_.evidence.key);
+    const Revocation revocation = std::exchange(source.revocation_, {}).value();
+    revoke_checkpoint(now, source.state_, revocation);
+    if (!revocation.is_presumed) revoke_calibrations(source.state_.evidence.key);
   }
   // A parent does not say how wrong it may have been, but its next set shows that.
   for (SourceBound* source : sources_) {
@@ -126,8 +148,8 @@ void SourceBank::process_revocations(MonotonicTime now) {
 void SourceBank::end_revoked_refusals(MonotonicTime now) {
   for (SourceBound* source : sources_) {
     const std::optional<Refusal>& refusal = source->state_.evidence.refusal;
-    if (refusal && source->state_.is_first_set && source->is_current() &&
-        source->opponent_keys_.empty() &&
+    if (refusal && source->state_.is_first_set && source->is_current() && source->opponent_keys_ &&
+        source->opponent_keys_->empty() &&
         std::abs(refusal->get_gap_ns()) <= state_.revoked_error_ns &&
         source->get_set().value().overlaps(history_.value().get_checkpoint().set)) {
       source->end_refusal();

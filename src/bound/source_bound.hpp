@@ -2,7 +2,6 @@
 // The rule numbers are those of docs/error-bound.md.
 #pragma once
 
-#include <set>
 #include <tuple>
 
 #include "bound/link_bound.hpp"
@@ -85,9 +84,11 @@ class SourceBound {
   /// `trusted` is what the set contradicts, if one set stands for that.
   void refuse_set(MonotonicTime now, FalsetickerReason reason,
                   const std::optional<TimeSet>& trusted);
-  /// Ends a refusal if the source has left the refused time, or a new margin explains that time.
-  /// Returns true in the second case.
-  [[nodiscard]] bool review_refusal();
+  void add_opponent(std::uint64_t source_key);
+  /// Ends a refusal if the source has returned from the refused time, and measures other steps.
+  void review_repair(MonotonicTime now);
+  /// Ends a refusal, and returns true, if a new margin explains the refused time.
+  [[nodiscard]] bool review_margin();
   /// Leaves a suspect that a horizon of agreement with the checkpoint clears.
   void end_refusal();
   void clear_suspicion();
@@ -109,7 +110,8 @@ class SourceBound {
   bool has_chain_ = false;  ///< To a grandmaster, which may be in holdover.
   bool has_refuted_floor_ = false;
   /// The truechimers that contradicted it during its refusal, and were not revoked since.
-  std::set<std::uint64_t> opponent_keys_;
+  /// It has no value if none is known to have contradicted it.
+  std::optional<SourceKeys> opponent_keys_;
   // Events that the bank has not processed yet.
   bool is_updated_ = false;
   bool is_withdrawn_ = false;
@@ -133,6 +135,8 @@ class SourceBound {
   OscillatorLimits local_limits_;
   std::optional<Interval> stored_survey_ns_;
   RouteCalibrations stored_calibrations_;
+  /// Returns if the set misses `expected_set` before the suspicion is cleared.
+  std::optional<Refusal> reverted_refusal_;
   bool has_recent_pulse_ = false;  ///< The pulse in `served_` is newer than every suspicion.
   /// Of all such pulses. One alone says nothing of the rate.
   std::unique_ptr<PhaseSet<ReferenceTime>> recent_pulses_;

@@ -67,7 +67,8 @@ struct SourceRecord {
   std::optional<TimeSet> contradicted_set;
   /// The refused time, from before the set restarted.
   std::optional<TimeSet> refused_set;
-  /// What the set that became empty implied for one horizon earlier.
+  /// What the set that became empty implied for one horizon earlier. After a step of a refused
+  /// source, the refused time less its measured offset.
   std::optional<TimeSet> expected_set;
 
   [[nodiscard]] std::uint64_t get_key() const { return evidence.key; }

@@ -52,7 +52,13 @@ StateSaver::StateSaver(EventLoop& loop, NodeRuntime& runtime, const DaemonConfig
   }
   // The configuration may have withdrawn the premises of a stored measurement.
   timer_.set_period(kCompletionPollInterval);
+  runtime_.set_checkpoint_callback([this](const CheckpointRecord& record) {
+    const BankEvidence evidence = record.bank.export_evidence();
+    if (evidence.outdates(std::exchange(evidence_, evidence))) timer_.set_deadline({});
+  });
 }
+
+StateSaver::~StateSaver() { runtime_.set_checkpoint_callback({}); }
 
 void StateSaver::request_update(std::function<void()> callback) {
   callbacks_.push_back(std::move(callback));

@@ -24,6 +24,9 @@ class StateSaver {
   /// daemon saves its state to that file.
   StateSaver(EventLoop& loop, NodeRuntime& runtime, const DaemonConfig& config, AlarmSet& alarms,
              SavedState stored_state);
+  StateSaver(const StateSaver&) = delete;
+  StateSaver& operator=(const StateSaver&) = delete;
+  ~StateSaver();
 
   /// Calls `callback` once the file holds nothing that the node has discarded, or a save has
   /// failed.
@@ -47,6 +50,7 @@ class StateSaver {
   FileDescriptor lock_;
   std::string last_error_;
   SaveSchedule schedule_;
+  BankEvidence evidence_;  ///< Of the newest checkpoint record.
   std::vector<std::function<void()>> callbacks_;
   std::future<bool> save_;  ///< Valid until `finish_save`. Its destructor waits for the thread.
   Timer timer_;

@@ -48,11 +48,13 @@ class NodeRuntime::Implementation final : public NodeOutput, public TransportHan
  public:
   Implementation(EventLoop& loop, const RuntimeConfig& runtime_config,
                  const NodeConfig& node_config, EventCallback event_callback,
-                 const SavedState& saved_state, WarningCallback warning_callback)
+                 const SavedState& saved_state, WarningCallback warning_callback,
+                 const CheckpointCallback& checkpoint_callback)
       : worker_count_(validate_worker_count(runtime_config, node_config.role)),
         runtime_config_(runtime_config),
         event_callback_(std::move(event_callback)),
         warning_callback_(std::move(warning_callback)),
+        checkpoint_callback_(checkpoint_callback),
         oscillator_(runtime_config, node_config.role),
         page_writer_(
             runtime_config.page_path,
@@ -189,6 +191,7 @@ class NodeRuntime::Implementation final : public NodeOutput, public TransportHan
   }
   void store_checkpoint(const CheckpointRecord& record) override {
     checkpoint_file_.store_record(record);
+    if (checkpoint_callback_) checkpoint_callback_(record);
   }
   void report_event(const NodeEvent& event) override {
     if (event_callback_) event_callback_(event);
@@ -313,6 +316,7 @@ class NodeRuntime::Implementation final : public NodeOutput, public TransportHan
   std::map<std::string, std::uint32_t> parent_interface_indices_;
   EventCallback event_callback_;
   WarningCallback warning_callback_;
+  const CheckpointCallback& checkpoint_callback_;
   Oscillator oscillator_;
   PageWriter page_writer_;
   CheckpointFile checkpoint_file_;
@@ -335,7 +339,8 @@ NodeRuntime::NodeRuntime(EventLoop& loop, const RuntimeConfig& runtime_config,
       create_implementation_([this, &loop, runtime_config,
                               event_callback = std::move(event_callback), warning_callback] {
         return std::make_unique<Implementation>(loop, runtime_config, node_config_, event_callback,
-                                                saved_state_, warning_callback);
+                                                saved_state_, warning_callback,
+                                                checkpoint_callback_);
       }),
       implementation_(create_implementation_()) {
   if (runtime_config.timestamp_mode != TimestampMode::kHardware) return;

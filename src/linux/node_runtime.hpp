@@ -23,6 +23,8 @@ class NodeRuntime {
  public:
   /// Must not call back into the runtime or the node.
   using EventCallback = std::function<void(const NodeEvent&)>;
+  /// Likewise.
+  using CheckpointCallback = std::function<void(const CheckpointRecord&)>;
   using NodeCall = std::function<void(Node&, Instant)>;
 
   /// Starts the node, which runs while `loop` does. Throws an exception that names the cause if a
@@ -40,6 +42,11 @@ class NodeRuntime {
   /// Runs `call` with the node and the current time, then sends the node's packets and updates
   /// its timer. Prefer the methods below where they exist: they include the worker threads.
   void call_node(const NodeCall& call);
+
+  /// `callback` receives each record that the node stores from now on.
+  void set_checkpoint_callback(CheckpointCallback callback) {
+    checkpoint_callback_ = std::move(callback);
+  }
 
   void reconfigure(const NodeConfig& node_config);
   /// Continues on an interface that was created again with `index`. Throws if the sockets are bound
@@ -65,6 +72,7 @@ class NodeRuntime {
 
   PhcAttachment restart_node();
 
+  CheckpointCallback checkpoint_callback_;
   NodeConfig node_config_;
   SavedState saved_state_;
   std::function<std::unique_ptr<Implementation>()> create_implementation_;

@@ -41,6 +41,16 @@ void mark_suspect(BankRecord& bank, std::uint64_t key, const TimeSet& set, bool 
 
 }  // namespace
 
+BankEvidence recover_evidence(const SavedState& state, std::uint64_t random_seed) {
+  // Clients must not take a lost count for an unchanged one.
+  const auto random_count = static_cast<std::uint8_t>(random_seed);
+  BankEvidence evidence{.withdrawal_count = random_count};
+  // The state file of a release up to 0.6.0 has no evidence, and stands for a count of 0.
+  if (state == SavedState{})
+    evidence.revocation_count = advance_revocation_count(random_count, true);
+  return state.evidence.value_or(evidence);
+}
+
 bool CheckpointRecord::belongs_to(const ClockRecord& page) const {
   return page.has_locked && bank.checkpoint && page_epoch == page.epoch &&
          oscillator_epoch - page.oscillator_epoch <= kMaxUnpublishedJumpCount;

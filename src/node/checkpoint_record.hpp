@@ -4,6 +4,7 @@
 #include "bound/bank_record.hpp"
 #include "clock/clock_record.hpp"
 #include "node/node_config.hpp"
+#include "node/saved_state.hpp"
 
 namespace synctree {
 
@@ -17,6 +18,10 @@ struct CheckpointRecord {
 
   friend bool operator==(const CheckpointRecord&, const CheckpointRecord&) = default;
 };
+
+/// Returns the evidence of `state`. Without a state file, any limit may have changed, so the counts
+/// indicate a presumed revocation.
+[[nodiscard]] BankEvidence recover_evidence(const SavedState& state, std::uint64_t random_seed);
 
 /// Returns the bank of `stored` if that belongs to `page`. Otherwise it has the evidence of
 /// `stored` or else `evidence`, and the time of `page` if that has locked.

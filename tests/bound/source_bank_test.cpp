@@ -53,6 +53,15 @@ class SourceBankTest : public testing::Test {
     return parents.back();
   }
   Parent& add_grandmaster() { return add_parent(parents.size() + 1, 0); }
+  Parent& add_calibrated_grandmaster() {
+    Parent& parent = add_grandmaster();
+    parent.bound.start_link(
+        {{.min_round_trip_ns = 100'000, .floor_window_s = 10, .max_asymmetry_change_ns = 20},
+         kLimits,
+         kLimits,
+         20});
+    return parent;
+  }
   Parent& add_relay() { return add_parent(1, 1); }
 
   void exchange_packets(Parent& parent) const {
@@ -465,17 +474,18 @@ TEST_F(SourceBankTest, GapInThePulsesClearsNoSuspectReference) {
 
 TEST_F(SourceBankTest, SuspicionEndsWithTheCalibrationThatCausedIt) {
   add_grandmaster();
-  Parent& backup = add_grandmaster();
-  backup.bound.start_link(
-      {{.min_round_trip_ns = 100'000, .floor_window_s = 10, .max_asymmetry_change_ns = 20},
-       kLimits,
-       kLimits,
-       20});
+  Parent& backup = add_calibrated_grandmaster();
   run_for(300s);
   backup.delays[kDownstream] -= 8us;
   backup.delays[kUpstream] += 20us;
   run_for(5s);
-  ASSERT_TRUE(backup.bound.is_suspect());
+  // The longer round trip keeps the calibration suspended, so only the earlier one gives a refusal.
+  ASSERT_EQ(backup.bound.get_falseticker_reason(), FalsetickerReason::kBrokenLimits);
+  backup.delays[kUpstream] -= 12us;
+  run_for(5s);
+  backup.delays[kUpstream] += 12us;
+  run_for(5s);
+  ASSERT_EQ(backup.bound.get_falseticker_reason(), FalsetickerReason::kMissedCheckpoint);
   run_for(300s);
   EXPECT_FALSE(backup.bound.is_suspect());
   EXPECT_TRUE(is_narrow_and_true());
@@ -487,6 +497,20 @@ TEST_F(SourceBankTest, SuspicionEndsWithTheCalibrationThatCausedIt) {
   bank.reset_time();
   run_for(1s);
   EXPECT_EQ(verdict.value().served.revocation_count, 1);
+}
+
+TEST_F(SourceBankTest, OnlyAKnownRevocationDiscardsACalibration) {
+  Parent& active = add_grandmaster();
+  Parent& backup = add_calibrated_grandmaster();
+  active.served.revocation_count = backup.served.revocation_count = 1;
+  run_for(300s);
+  // A rollback to release 0.6.0, a start without files, and an edit.
+  for (const std::uint8_t count : {0, 200, 2}) {
+    active.served.revocation_count = backup.served.revocation_count = count;
+    run_for(1s);
+    EXPECT_EQ(backup.bound.export_calibrations().empty(), count == 2);
+    EXPECT_EQ(verdict.value().served.revocation_count >= kFirstPresumedCount, count == 200);
+  }
 }
 
 TEST_F(SourceBankTest, RelayThatATruechimerContradictedIsNotAdoptedAfterAFailover) {

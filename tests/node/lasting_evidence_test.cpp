@@ -110,12 +110,32 @@ TEST_F(RefusedGrandmasterTest, RefusalOutlivesAFurtherStepInTheSameDirection) {
   expect_refusal_until_repair();
 }
 
-// Expected failure: the bound should hold. The checkpoint has grown over the remaining offset.
-TEST_F(RefusedGrandmasterTest, PartialReturnEndsTheRefusal) {
+TEST_F(RefusedGrandmasterTest, RefusalOutlivesAPartialReturn) {
+  grandmaster.phase = 1us;
+  EXPECT_TRUE(stays_within_bound(relay, 60s));
+  expect_refusal_until_repair();
+}
+
+// Expected failure: the bound should hold. A step of this size would not be refused either.
+TEST_F(RefusedGrandmasterTest, RemainderWithinTheCheckpointEndsTheRefusal) {
   grandmaster.phase = 500ns;
   EXPECT_FALSE(stays_within_bound(relay, 60s)) << "the known failure is fixed";
   network.run_for(30s);
   EXPECT_LT(std::abs(relay.get_error_ns()), 500 + relay.read_page().bound_ns);
+}
+
+TEST_F(RefusedGrandmasterTest, RefusalOutlivesAStepPastTrueTime) {
+  grandmaster.phase = -3us;
+  expect_refusal_until_repair();
+}
+
+TEST_F(RefusedGrandmasterTest, RefusalOutlivesWrongCorrectionsAfterAPowerCycle) {
+  cycle_power(relay);
+  for (const Duration phase : {-1000ms, -100ms, 37'000ms}) {
+    EXPECT_FALSE(wait_for_lock(relay, 60s));
+    grandmaster.phase = phase;
+  }
+  expect_refusal_until_repair();
 }
 
 TEST_F(RefusedGrandmasterTest, RefusalOutlivesASmallStepBack) {

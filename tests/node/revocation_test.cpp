@@ -1,6 +1,4 @@
 // A bound rests only on limits that are declared now, along the whole chain.
-#include <gtest/gtest-spi.h>
-
 #include "tests/node/lifecycle_test.hpp"
 
 namespace synctree::test {
@@ -13,6 +11,7 @@ class RevocationTest : public LifecycleTest {
     shift_delays(grandmaster, 2us, -2us);
     network.run_for(60s);
     ASSERT_FALSE(is_within_bound(radio));
+    record_initial_counts({&relay, &radio});
   }
 
   void expect_true_bounds_after(Duration delay) {
@@ -22,14 +21,25 @@ class RevocationTest : public LifecycleTest {
     EXPECT_TRUE(radio.is_locked());
     EXPECT_FALSE(radio.get_status().disputed);
   }
-  static int get_revocation_count(const Host& host) {
+  static std::uint8_t get_served_count(const Host& host) {
     return host.checkpoint.value().bank.state.revocation_count;
+  }
+  void record_initial_counts(std::initializer_list<const Host*> hosts) {
+    for (const Host* host : hosts) initial_counts[host->index] = get_served_count(*host);
+  }
+  [[nodiscard]] int get_revocation_count(const Host& host) const {
+    std::uint8_t count = initial_counts.at(host.index);
+    int step_count = 0;
+    for (; count != get_served_count(host) && step_count < kFirstPresumedCount; ++step_count)
+      count = advance_revocation_count(count, false);
+    return step_count;
   }
 
   Host& grandmaster = network.add_host(Role::kGrandmaster);
   Host& relay = network.add_host(Role::kRelay, {0});
   Host& radio = network.add_host(Role::kRadio, {1});
   ParentConfig& parent = relay.config.parents[0];
+  std::map<std::size_t, std::uint8_t> initial_counts;
 };
 
 TEST_F(RevocationTest, ReloadWithAWiderPathLimit) {
@@ -53,6 +63,15 @@ TEST_F(RevocationTest, PowerCycleWithAWiderPathLimit) {
   network.run_for(2s);
   EXPECT_TRUE(radio.checkpoint.value().bank.sources[0].followed_set) << "0.6.0 clients need it";
   expect_true_bounds_after(0s);
+}
+
+TEST_F(RevocationTest, LossOfAllFilesWithAWiderPathLimit) {
+  parent.path.max_asymmetry_ns = 2100;
+  relay.record.reset();
+  relay.checkpoint.reset();
+  relay.start_node();
+  ASSERT_TRUE(wait_for_lock(relay));
+  expect_true_bounds_after(3s);
 }
 
 TEST_F(RevocationTest, ReloadWithACorrectedAsymmetry) {
@@ -193,6 +212,7 @@ TEST_F(RevocationTest, SmallRevocationKeepsTheLockAndEndsInARing) {
   const Host& first_peer = network.add_host(Role::kRelay, {1, 4});
   const Host& second_peer = network.add_host(Role::kRelay, {3, 1});
   network.run_for(60s);
+  record_initial_counts({&first_peer, &second_peer});
   grandmaster.config.max_reference_error_ns += 10;
   reload_config(grandmaster);
   EXPECT_FALSE(
@@ -201,36 +221,75 @@ TEST_F(RevocationTest, SmallRevocationKeepsTheLockAndEndsInARing) {
   EXPECT_LE(get_revocation_count(second_peer), 2);
 }
 
-using UnrelatedRevocationTest = LifecycleTest;
+/// The radio has refused `wrong` against `correct`, which is silent now. `wide` agrees with both.
+class SilentOpponentTest : public LifecycleTest {
+ protected:
+  void SetUp() override {
+    wide.config.max_reference_error_ns = 5000;
+    reload_config(wide);
+    wrong.node.reset();
+    network.run_for(60s);
+    wide.config.max_reference_error_ns = 3000;
+    reload_config(wide);
+    wrong.phase = 2us;
+    wrong.start_node();
+    network.run_for(20s);
+    ASSERT_TRUE(is_suspect(radio, 2));
+    correct.node.reset();
+    network.run_for(8s);
+  }
 
-TEST_F(UnrelatedRevocationTest, RefusalOutlivesTheRevocationOfASourceThatAgreed) {
+  void revoke_wide_source() {
+    wide.config.max_reference_error_ns = 4000;
+    reload_config(wide);
+  }
+  void remove_correct_source() {
+    radio.config.parents.erase(radio.config.parents.begin());
+    reload_config(radio);
+  }
+  void expect_refusal_until_repair() {
+    const std::size_t wrong_index = radio.config.parents.size() - 1;
+    network.run_for(90s);
+    EXPECT_TRUE(is_suspect(radio, wrong_index));
+    wrong.phase = 0us;
+    network.run_for(90s);
+    EXPECT_FALSE(is_suspect(radio, wrong_index));
+  }
+
   Host& correct = network.add_host(Role::kGrandmaster);
   Host& wide = network.add_host(Role::kGrandmaster);
   Host& wrong = network.add_host(Role::kGrandmaster);
-  wide.config.max_reference_error_ns = 5000;
-  reload_config(wide);
-  wrong.node.reset();
-  const Host& radio = network.add_host(Role::kRadio, {0, 1, 2});
-  network.run_for(60s);
-  wide.config.max_reference_error_ns = 3000;
-  reload_config(wide);
-  wrong.phase = 2us;
-  wrong.start_node();
-  network.run_for(20s);
-  ASSERT_TRUE(is_suspect(radio, 2));
-  correct.node.reset();
-  network.run_for(8s);
-  wide.config.max_reference_error_ns = 4000;
-  reload_config(wide);
-  network.run_for(90s);
-  EXPECT_TRUE(is_suspect(radio, 2));
+  Host& radio = network.add_host(Role::kRadio, {0, 1, 2});
+};
 
-  wrong.phase = 0us;
-  network.run_for(90s);
-  EXPECT_FALSE(is_suspect(radio, 2));
+TEST_F(SilentOpponentTest, RefusalOutlivesTheRevocationOfASourceThatAgreed) {
+  revoke_wide_source();
+  expect_refusal_until_repair();
 }
 
-TEST_F(UnrelatedRevocationTest, KnownFailureParentRemovalIgnoresARelayInHoldover) {
+TEST_F(SilentOpponentTest, RefusalOutlivesThatRevocationAfterARestart) {
+  radio.start_node();
+  network.run_for(5s);
+  revoke_wide_source();
+  expect_refusal_until_repair();
+}
+
+TEST_F(SilentOpponentTest, RefusalOutlivesTheRemovalOfTheOpponent) {
+  remove_correct_source();
+  expect_refusal_until_repair();
+}
+
+TEST_F(SilentOpponentTest, RefusalOutlivesTheRemovalARestartAndARevocation) {
+  remove_correct_source();
+  radio.start_node();
+  network.run_for(5s);
+  revoke_wide_source();
+  expect_refusal_until_repair();
+}
+
+using UnrelatedRevocationTest = LifecycleTest;
+
+TEST_F(UnrelatedRevocationTest, RelayInHoldoverStillNarrowsAfterTheRemovalOfAnother) {
   Host& grandmaster = network.add_host(Role::kGrandmaster);
   Host& removed = network.add_host(Role::kRelay, {0});
   const Host& standby = network.add_host(Role::kRelay, {0});
@@ -243,8 +302,7 @@ TEST_F(UnrelatedRevocationTest, KnownFailureParentRemovalIgnoresARelayInHoldover
   radio.config.parents.erase(radio.config.parents.begin());
   reload_config(radio);
   network.run_for(70s);
-  EXPECT_NONFATAL_FAILURE(
-      EXPECT_LT(radio.read_page().bound_ns, standby.read_page().bound_ns + 3000), "");
+  EXPECT_LT(radio.read_page().bound_ns, standby.read_page().bound_ns + 3000);
   EXPECT_TRUE(is_within_bound(radio));
   grandmaster.start_node();
   EXPECT_TRUE(wait_for_lock(radio));
