@@ -18,12 +18,15 @@ class SimulatedDisk {
 
   /// The default state stands for an absent file.
   [[nodiscard]] const SavedState& get_file() const { return state_; }
-  void replace_file(const SavedState& state) { state_ = state; }
+  void replace_file(const SavedState& state) {
+    state_ = state;
+    state_.is_copy = true;
+  }
 
   /// Applies the `disk` key of a crash. The daemon treats a corrupt file as an absent one.
   void apply_disk_state(DiskState disk) {
     if (disk == DiskState::kKept) return;
-    state_ = disk == DiskState::kStale ? first_state_.value_or(SavedState{}) : SavedState{};
+    replace_file(disk == DiskState::kStale ? first_state_.value_or(SavedState{}) : SavedState{});
   }
 
   /// Returns the default state without a usable file.

@@ -6,6 +6,7 @@
 #include <filesystem>
 #include <nlohmann/json.hpp>
 
+#include "util/file_descriptor.hpp"
 #include "util/file_writer.hpp"
 #include "util/input_file.hpp"
 
@@ -86,9 +87,19 @@ RouteCalibrations parse_calibrations(const nlohmann::json& json) {
   return routes;
 }
 
+/// Each save creates an inode, and no copy keeps both its number and its creation time. The device
+/// number is left out, because it can change at a boot.
+std::string read_file_id(const std::string& path) {
+  struct statx status {};
+  check_system_call(statx(AT_FDCWD, path.c_str(), 0, STATX_INO | STATX_BTIME, &status),
+                    "cannot stat " + path);
+  return fmt::format("{}:{}.{:09}", status.stx_ino, status.stx_btime.tv_sec,
+                     status.stx_btime.tv_nsec);
+}
+
 }  // namespace
 
-std::string format_state_file(const SavedState& state) {
+std::string format_state_file(const SavedState& state, const std::string& file_id) {
   nlohmann::json surveys = nlohmann::json::object();
   for (const auto& [endpoint, range_ns] : state.surveys_ns)
     surveys[endpoint] = format_survey(range_ns);
@@ -107,10 +118,12 @@ std::string format_state_file(const SavedState& state) {
   }
   json["declarations"] = state.declarations;
   json["evidence"] = state.evidence;
+  json["file_id"] = file_id;
   return json.dump() + '\n';
 }
 
-SavedState parse_state_file(std::string_view text, double max_offset_ppb) try {
+SavedState parse_state_file(std::string_view text, double max_offset_ppb,
+                            const std::string& file_id) try {
   auto json = nlohmann::json::parse(text, nullptr, false);
   if (!json.is_object()) throw InputError("the file is not a JSON object");
   if (json["version"] != kStateFileVersion) {
@@ -125,6 +138,7 @@ SavedState parse_state_file(std::string_view text, double max_offset_ppb) try {
     state.calibrations[routes.key()] = parse_calibrations(routes.value());
   json["declarations"].get_to(state.declarations);
   json["evidence"].get_to(state.evidence);
+  state.is_copy = json.value("file_id", file_id) != file_id;
   return state;
 } catch (const nlohmann::json::exception& error) {
   throw InputError(error.what());
@@ -133,11 +147,14 @@ SavedState parse_state_file(std::string_view text, double max_offset_ppb) try {
 std::optional<SavedState> load_state_file(const std::string& path, double max_offset_ppb) {
   if (std::error_code error; !std::filesystem::exists(path, error) && !error) return std::nullopt;
   reject_special_file(path);
-  return parse_state_file(read_input_file(path, kMaxStateFileSize), max_offset_ppb);
+  const std::string text = read_input_file(path, kMaxStateFileSize);
+  return parse_state_file(text, max_offset_ppb, read_file_id(path));
 }
 
 void save_state_file(const std::string& path, const SavedState& state) {
-  replace_file_durably(path, format_state_file(state));
+  generate_file_durably(path, [&](const std::filesystem::path& new_path) {
+    return format_state_file(state, read_file_id(new_path));
+  });
 }
 
 }  // namespace synctree

@@ -9,9 +9,12 @@
 
 namespace synctree {
 
-[[nodiscard]] std::string format_state_file(const SavedState& state);
+/// `file_id` identifies the file that holds the text.
+[[nodiscard]] std::string format_state_file(const SavedState& state,
+                                            const std::string& file_id = {});
 /// Throws `InputError` unless `text` is of this version, with a frequency within `max_offset_ppb`.
-[[nodiscard]] SavedState parse_state_file(std::string_view text, double max_offset_ppb);
+[[nodiscard]] SavedState parse_state_file(std::string_view text, double max_offset_ppb,
+                                          const std::string& file_id = {});
 
 /// Empty if the file does not exist. Throws `InputError` if it is unusable.
 [[nodiscard]] std::optional<SavedState> load_state_file(const std::string& path,

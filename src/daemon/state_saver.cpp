@@ -19,9 +19,17 @@ constexpr Duration kCompletionPollInterval = 10ms;
 
 SavedState load_saved_state(const DaemonConfig& config) {
   try {
-    return load_state_file(config.state_file_path,
-                           compute_max_saved_frequency(config.node.oscillator))
-        .value_or(SavedState{});
+    SavedState state =
+        load_state_file(config.state_file_path, compute_max_saved_frequency(config.node.oscillator))
+            .value_or(SavedState{});
+    if (state.is_copy) {
+      log_event(LogLevel::kWarning, "state_file_copied",
+                {{"path", config.state_file_path},
+                 {"message",
+                  "its surveys and calibrations may be outdated, and are discarded; to use those "
+                  "of a current copy, delete its file_id key before the start"}});
+    }
+    return state;
   } catch (const InputError& error) {
     log_event(LogLevel::kWarning, "state_file_ignored",
               {{"path", config.state_file_path}, {"error", error.what()}});

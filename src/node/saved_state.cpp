@@ -8,7 +8,8 @@ namespace synctree {
 
 bool SavedState::is_outdated_by(const SavedState& state) const {
   const auto is_survey_discarded = [&](const auto& entry) {
-    return !state.surveys_ns.contains(entry.first);
+    const auto survey = state.surveys_ns.find(entry.first);
+    return survey == state.surveys_ns.end() || survey->second.high < entry.second.low;
   };
   const auto is_route_discarded = [&](const auto& entry) {
     const auto routes = state.calibrations.find(entry.first);
@@ -22,6 +23,8 @@ bool SavedState::is_outdated_by(const SavedState& state) const {
 }
 
 SavedState SavedState::restrict_to(const Declarations& declared) const {
+  if (is_copy)
+    return {.frequency_ppb = frequency_ppb, .declarations = declarations, .evidence = evidence};
   if (!declarations) return *this;
   const Declarations& earlier = *declarations;
   const auto is_link_withdrawn = [&](const auto& entry) {

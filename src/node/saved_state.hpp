@@ -24,10 +24,12 @@ struct SavedState {
   /// Empty in a file of release 0.6.0 or earlier, which is taken to match the configuration.
   std::optional<Declarations> declarations;
   std::optional<BankEvidence> evidence;  ///< Empty in such a file too.
+  /// The file is not the one that the daemon wrote, so it may predate a discard.
+  bool is_copy = false;
 
   /// Returns whether a start from this state would restore something that `state` has discarded.
   [[nodiscard]] bool is_outdated_by(const SavedState& state) const;
-  /// Returns the part whose premises follow from `declared`.
+  /// Returns the part whose premises follow from `declared`. A copy keeps no measurement.
   [[nodiscard]] SavedState restrict_to(const Declarations& declared) const;
   /// Returns the state for a node that has lost its time, and so cannot notice another route.
   [[nodiscard]] SavedState forget_current_routes() const;

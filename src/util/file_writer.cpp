@@ -23,8 +23,15 @@ void write_file(const std::filesystem::path& path, std::string_view contents) {
 }
 
 void replace_file_durably(const std::filesystem::path& path, std::string_view contents) {
+  generate_file_durably(path, [&](const std::filesystem::path&) { return std::string(contents); });
+}
+
+void generate_file_durably(
+    const std::filesystem::path& path,
+    const std::function<std::string(const std::filesystem::path&)>& make_contents) {
   const std::filesystem::path temporary_path = path.string() + ".new";
-  write_file(temporary_path, contents);
+  stream_to_file(temporary_path,
+                 [&](std::ostream& file) { file << make_contents(temporary_path); });
   flush_to_disk(temporary_path);
   rename(temporary_path, path);
   flush_to_disk(absolute(path).parent_path());

@@ -12,6 +12,10 @@ void write_file(const std::filesystem::path& path, std::string_view contents);
 
 /// Blocks until the contents are on the disk. A power cut leaves the old or the new file, complete.
 void replace_file_durably(const std::filesystem::path& path, std::string_view contents);
+/// Likewise, for contents that depend on the new file. `make_contents` takes its temporary path.
+void generate_file_durably(
+    const std::filesystem::path& path,
+    const std::function<std::string(const std::filesystem::path&)>& make_contents);
 
 /// For contents that do not fit in memory.
 void stream_to_file(const std::filesystem::path& path,

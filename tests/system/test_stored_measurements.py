@@ -59,14 +59,28 @@ def test_reset_clock_discards_the_calibration(measured_radio):
     assert list_stored_kinds(measured_radio) == ["surveys"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a backup looks like the newest file")
-def test_restored_backup_does_not_return_a_discarded_calibration(measured_radio):
+@pytest.mark.parametrize("is_deleted", [False, True], ids=["overwritten", "recreated"])
+def test_restored_backup_does_not_return_a_discarded_calibration(measured_radio, is_deleted):
     backup = get_state_path(measured_radio).read_text()
     measured_radio.start().run_ctl("reset-clock")
     measured_radio.stop()
+    if is_deleted:
+        get_state_path(measured_radio).unlink()
     get_state_path(measured_radio).write_text(backup)
+    measured_radio.start().wait_for_events("state_file_copied")
+    measured_radio.stop()
+    assert list_stored_kinds(measured_radio) == []
+    state = json.loads(get_state_path(measured_radio).read_text())
+    assert state["frequency_ppb"] == json.loads(backup)["frequency_ppb"]
+
+
+def test_restored_backup_without_its_file_id_keeps_both(measured_radio):
+    backup = json.loads(get_state_path(measured_radio).read_text())
+    get_state_path(measured_radio).unlink()
+    del backup["file_id"]
+    get_state_path(measured_radio).write_text(json.dumps(backup))
     measured_radio.start().stop()
-    assert list_stored_kinds(measured_radio) == ["surveys"]
+    assert list_stored_kinds(measured_radio) == ["surveys", "calibrations"]
 
 
 def test_outdated_file_that_cannot_be_written_is_deleted(measured_radio):
