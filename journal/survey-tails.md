@@ -73,5 +73,4 @@ A constant queue makes the same cluster. With one of 2 µs that stands 83% of th
 
 The rank costs lock where unqueued packets are rare: avoidable `availability` misses in 4,000 surveyed schedules rose from 40 to 54.
 
-The kind remains for a first survey: `known-failures/constant-queue-hides-rare-floor` fails on 12 of 12 seeds, as in 0.5.0. With a queue
-that stands 95% of the time, a probability of 10⁻⁶ needs 270 equal gaps, not 20 (calculated). That was not built.
+A first survey had [the same fault](bugs/survey-takes-queue-for-floor.md).

@@ -1,8 +1,18 @@
-# A cooling fibre unlocks a surveyed link (open)
+# A cooling fibre unlocked a surveyed link
 
-- **Found by** the independent test of the core: `core/fibre_cooling_unlocks_surveyed_link`.
-- **Symptom.** Both directions shorten by 100 ns, and the node holds over for a whole `floor_window_s`. A relay's subtree does too.
-- **Cause.** A gap two timestamp errors below an earlier floor refutes the survey as a new route would, and the link has no
-  floor until the next survey is complete.
-- **Fix.** Not attempted.
-- **Test.** `CommissioningTest.KnownFailureFibreCoolingDiscardsTheSurvey`.
+Found by the independent test of the core: `core/fibre_cooling_unlocks_surveyed_link`. Both directions shortened by 100 ns, and
+the node held over for a whole `floor_window_s`, with its subtree.
+
+**Cause.** A gap two timestamp errors below any earlier floor refuted the survey, as a new route would.
+
+**Fix.** While the falls of the last window add up to at most 500 ns beyond the timestamp errors, the survey takes the gap as one more sample.
+Its margin grows to a multiple of the fall until enough such gaps follow. The link's set restarts on the new floor, and the node covers
+the sum of the falls for a window, because they may have revealed a surveyed queue. The state file is replaced once its floor is above the lowest gap.
+
+**Rejected.** A withdrawal at each fall would restart the sets of a whole subtree every night. A sum that ends only after a window without
+a fall never ends while a fibre cools steadily.
+
+**Tests.** `FloorSurveyTest.FloorFollowsACoolingFibre` and `SmallFallsThatAddUpWithinAWindowRefuteTheFloor`;
+`CommissioningTest.FibreCoolingKeepsTheSurveyAndTheLock`.
+
+**Cost.** The bound is wider by the fall for one window. A sudden fall can still empty the link's set, which costs a horizon.

@@ -1,25 +1,56 @@
-# A first survey takes a constant queue for the floor (open)
+# A survey took a queue for the floor
 
-Found by a search for false floors: scenarios/known-failures/constant-queue-hides-rare-floor.toml, on 12 of 12 seeds.
+Found by a search for false floors. All figures are `simulate` or `survey-benchmark`.
 
-**Cause.** The margin comes from the 32 lowest gaps. If a constant queue stands for 95% of the window and unqueued packets are rare,
-all 32 can lie behind that queue.
+| Trigger | How it showed | State |
+|---|---|---|
+| A constant queue and rare unqueued packets | scenarios/regressions/constant-queue-hides-rare-floor.toml, on 12 of 12 seeds | Fixed |
+| Ten saturated switches | The set excluded the truth in 63 of 100 link-days | Fixed |
+| A third party's Sync that always waits for a slot | By reading | No fix is possible |
 
-**Two worlds.** In one, the floor is F and a queue of 2 µs pauses for 96 exchanges, none of which is unqueued. In the other, the floor is
-F + 2 µs and no queue stands. Both give the same samples, so only a wider margin or more samples can help. A queue of q stays hidden
-with probability 0.95ⁿ, where n packets have less jitter than q. For 10⁻⁶, n is 270, so the margin must reach the 270th lowest gap.
+## A constant queue
 
-**Attempt.** Each block size's margin was at least the spread of its 270 lowest gaps (`simulate`):
+**Cause.** The margin came from the 32 lowest gaps. If a queue stands for 95% of the window, all 32 can lie behind it.
+A queue of q stays hidden with probability 0.95ⁿ, where n packets have less jitter than q. For 10⁻⁶, n is 270.
+
+**Failed attempt.** A margin that reached the 270th lowest *block* left chain-9 locked for 73% of the time. Its links need
+blocks of 256, and 270 of those take 72 minutes at 16 Hz.
+
+**Fix.** The margin reaches the 270th lowest *packet* of each direction, measured from its block's line (`DelayTail`).
+Alone, that would withhold the floor from a quiet link with only 80 packets outside a long queue. So 28 of 64 consecutive packets
+also suffice: at a share of 270 in 1,600, that many occur with a probability below 10⁻⁶.
+
+**Wrong guess.** With the new margin in the test for a longer route, a candidate was dropped before it had 270 such packets, and the
+route was never followed. The old margin now keeps a candidate, and the new one promotes it.
+
+## Saturated switches
+
+**Cause.** Behind n saturated switches, P(queueing < x) ∝ xⁿ, and the margin covered n = 4. An exponent of 8 for every link
+had cost chain-9 its lock, and [the shape of the lowest gaps](../survey-tails.md) hides exactly the surveys that miss.
+
+**Fix.** The shape is taken from each direction's packets, at ranks 4, 16 and 64 of every block of 256, which hardly depend on
+the lowest gap. The lower two take 0.18 of the whole distance with exponential delays and 0.42 behind ten switches. The threshold of 0.29 is
+four standard deviations from both after the six blocks of a first survey (calculated). Above it, that direction adds the margin for an exponent of
+10 at rank 270, which is 2.9 times the spread. Ten switches are the longest path of ITU-T G.8261.
+
+**Limit.** No exponent covers every path. A hundred saturated switches give a nearly normal delay of 60 ± 3.5 µs. A route that is 15 µs longer each way,
+with a normal delay of 30 ± 3.5 µs in one direction and a clock that is 15 µs off, gives the same samples.
+
+## A third party's slot wait
+
+In one world, each direction takes F, and every Sync waits W for a slot whose frame divides its period. The grandmaster sends without jitter,
+and takes at least W to answer a Delay_Req. In the other, each direction takes F + W/2 with no slot, the grandmaster's clock differs by W/2, and it
+answers from a polling loop with the frame's period. Both have no asymmetry, and every timestamp and arrival time is equal.
+A survey that gives the second world a floor gives it to the first. Withholding it from both would end every survey below a hardware grandmaster.
+
+## Tests and cost
+
+That scenario, `FloorSurveyTest.ConstantQueueCannotHideRareUnqueuedPackets` and `MarginCoversTenSaturatedSwitches`.
+Two older tests expected a floor from 35 and 100 unqueued packets, which is this bug; they now run until there are 270.
 
 | | Before | After |
 |---|---|---|
-| That scenario for 300 s: `bound` violations | 7,311 | 0 |
-| carrier-surveyed at 0.1% of its radios: bound p50 / p99 in ns | 822 / 1,157 | 851 / 1,221 |
-| chain-9, seeds 1 and 2: locked ratio | 1, 1 | 0.74, 0.72 |
-| The same: `relock` violations | 0, 0 | 6, 8 |
-| The same: first lock in s | 1,243, 1,181 | 1,977, 2,080 |
-
-So samples can exclude it, but this form breaks the re-lock promise on congested chains in plain use, and it was not merged.
-The likely reason is that those links need large blocks, and 270 blocks of 256 take 72 minutes at 16 Hz.
-
-**Not tried.** Counting 270 packets in each direction, by their distance from a block's lines, instead of 270 blocks.
+| chain-9, seeds 1 to 6: locked ratio; mean bound p99 | 1; 3,976 ns | 1; 3,977 ns |
+| carrier-surveyed at 0.1% of its radios, seeds 1 to 3: bound p99 in ns | 1,163, 1,167, 1,161 | 1,156, 1,167, 1,163 |
+| `sweep --no-operations --links surveyed --count 1000 --seed 4101`: `availability` misses (avoidable) | 87 (17) | 96 (29) |
+| The same: `relock` misses (avoidable) | 22 (14) | 25 (16) |

@@ -50,6 +50,10 @@ class Calibration {
   Calibration(double max_asymmetry_change_ns, RouteCalibrations routes)
       : max_asymmetry_change_ns_(max_asymmetry_change_ns), routes_(std::move(routes)) {}
 
+  /// A lower limit applies to later measurements.
+  void declare_change_limit(double max_asymmetry_change_ns) {
+    max_asymmetry_change_ns_ = max_asymmetry_change_ns;
+  }
   /// Takes the link's floor and lowest round trip, and selects the stored route that they match.
   /// Returns false, and leaves the route, if they show a shorter one.
   bool set_round_trip(Interval round_trip_ns, double tolerance_ns, bool is_surveyed = false);

@@ -26,6 +26,8 @@ constexpr std::size_t kCandidatesPerSurvey = 4;
 /// A link tests candidates all day, so a longer route needs this many times the evidence.
 constexpr std::size_t kRiseConfirmationFactor = 4;
 constexpr std::size_t kExchangesPerFloorUpdate = 16;
+/// The round trip that 300 km of fibre lose over 20 K. A larger fall is another route or a queue.
+constexpr double kMaxRecentFallNs = 500;
 
 // With x(k) the k-th lowest queueing delay, (x(1) / x(k))^exponent is Beta(1, k - 1) at any scale.
 // So P(x(1) > factor * (x(k) - x(1))) = (1 - (factor / (1 + factor))^exponent)^(k - 1).
@@ -83,14 +85,24 @@ bool FloorSurvey::Survey::is_complete() const {
 }
 
 double FloorSurvey::Survey::compute_floor_ns(double resolution_ns) const {
+  const auto& [down, up] = tails;
+  return compute_floor_ns(
+      resolution_ns,
+      std::max({down.compute_spread_ns(lowest_gap_ns), up.compute_spread_ns(lowest_gap_ns),
+                down.compute_thin_tail_margin_ns(lowest_gap_ns) +
+                    up.compute_thin_tail_margin_ns(lowest_gap_ns)}));
+}
+
+double FloorSurvey::Survey::compute_floor_ns(double resolution_ns, double tail_margin_ns) const {
   double margin_ns = kInfinity;
   for (const std::vector<RoundTrip>& lowest : lowest_round_trips) {
     double bias_ns = 0;
     for (std::size_t rank = 1; rank <= lowest.size(); ++rank) {
       bias_ns = std::max(bias_ns, lowest[rank - 1].bias_ns);
       const double spread_ns = std::max(lowest[rank - 1].gap_ns - lowest_gap_ns, resolution_ns);
-      if (rank >= kMinRank)
-        margin_ns = std::min(margin_ns, compute_margin_ns(rank, spread_ns) + bias_ns);
+      if (rank < kMinRank) continue;
+      margin_ns = std::min(margin_ns,
+                           std::max(compute_margin_ns(rank, spread_ns), tail_margin_ns) + bias_ns);
     }
   }
   return std::max(lowest_gap_ns - margin_ns, 0.0);
@@ -101,30 +113,69 @@ void FloorSurvey::visit_surveys(auto visit) {
   std::ranges::for_each(candidates_, visit);
 }
 
+void FloorSurvey::limit_lowest_gaps(double gap_ns) {
+  visit_surveys(
+      [&](Survey& survey) { survey.lowest_gap_ns = std::min(survey.lowest_gap_ns, gap_ns); });
+}
+
 SurveyEvent FloorSurvey::add_exchange(const PerDirection<Sample>& samples, Duration period,
                                       const OscillatorLimits& limits) {
   count_exchange(samples[kUpstream].local_time, period);
-  if (block_.size() == kBlockSizes.back()) block_.clear();
-  if (block_.empty()) block_origin_ = samples[kUpstream];
-  block_.push_back(make_exchange(samples, block_origin_, path_));
+  const ExchangeBlocks::RoundTrips round_trips = blocks_.add_exchange(samples, path_, limits);
   // Delay_Resp meets the open slot of a link even if a periodic Sync never does.
-  const double response_time_ns = to_nanoseconds(samples[kDownstream].response_time);
-  visit_surveys([&](Survey& survey) {
-    survey.lowest_gap_ns = std::min(survey.lowest_gap_ns, response_time_ns);
-  });
+  limit_lowest_gaps(to_nanoseconds(samples[kDownstream].response_time));
 
-  for (std::size_t index = 0; index < kBlockSizes.size(); ++index) {
-    if (block_.size() % kBlockSizes[index] != 0) break;
-    const std::span<const Exchange> block = std::span(block_).last(kBlockSizes[index]);
-    const RoundTrip round_trip = fit_round_trip(block, limits);
-    if (highest_floor_ns_ > 0 && round_trip.gap_ns + 2 * sample_error_ns_ < highest_floor_ns_)
-      return SurveyEvent::kRefutedFloor;
+  bool is_lowered = false;
+  for (std::size_t index = 0; index < round_trips.size(); ++index) {
+    const RoundTrip round_trip = round_trips[index];
+    const double limit_ns = get_gap_limit_ns();
+    if (limit_ns > 0 && round_trip.gap_ns + 2 * sample_error_ns_ < limit_ns) {
+      if (!try_lower_floor(round_trip.gap_ns)) return SurveyEvent::kRefutedFloor;
+      is_lowered = true;
+    }
     lowest_gap_ns_ = std::min(lowest_gap_ns_, round_trip.gap_ns);
     visit_surveys([&](Survey& survey) { survey.add_round_trip(index, round_trip); });
     const std::optional<Interval> range_ns = export_range_ns();
     if (range_ns && round_trip.gap_ns < range_ns->high + kNearFloorNs) queued_duration_s_ = 0;
   }
-  return block_.size() % kExchangesPerFloorUpdate == 0 ? update_floor() : SurveyEvent::kNone;
+  if (round_trips.size() == kBlockSizes.size()) update_tails();
+  if (is_lowered) return SurveyEvent::kLoweredFloor;
+  return blocks_.get_exchange_count() % kExchangesPerFloorUpdate == 0 ? update_floor()
+                                                                      : SurveyEvent::kNone;
+}
+
+// The wide margin after a fall must not hide the next ones from their sum.
+double FloorSurvey::get_gap_limit_ns() const {
+  return std::max(highest_floor_ns_, recent_falls_.empty() ? 0 : recent_falls_.back().gap_ns);
+}
+
+// The gap counts as one more sample, so the margin is a multiple of the fall until enough follow.
+bool FloorSurvey::try_lower_floor(double gap_ns) {
+  const double limit_ns = get_gap_limit_ns();
+  const double first_floor_ns = recent_falls_.empty() ? limit_ns : recent_falls_.front().floor_ns;
+  if (gap_ns >= limit_ns ||
+      gap_ns + 2 * sample_error_ns_ < std::max(first_floor_ns, limit_ns) - kMaxRecentFallNs)
+    return false;
+  recent_falls_.push_back({limit_ns, gap_ns});
+  lowest_gap_ns_ = std::min(lowest_gap_ns_, gap_ns);
+  limit_lowest_gaps(gap_ns);
+  if (stored_range_ns_ && gap_ns < stored_range_ns_->low)
+    stored_range_ns_ =
+        current_
+            ? std::nullopt
+            : std::optional{Interval{std::fdim(gap_ns, stored_range_ns_->get_width()), gap_ns}};
+  highest_floor_ns_ = floor_ns_ = compute_floor_ns();
+  return true;
+}
+
+void FloorSurvey::update_tails() {
+  for (const Direction direction : kDirections) {
+    const DelayTail tail(blocks_.get_packet_gaps_ns(direction),
+                         kResolutionShare * sample_error_ns_);
+    visit_surveys([&](Survey& survey) {
+      if (survey.exchange_count >= kBlockSizes.back()) survey.tails[direction].merge(tail);
+    });
+  }
 }
 
 void FloorSurvey::count_exchange(OscillatorTime time, Duration period) {
@@ -149,6 +200,8 @@ void FloorSurvey::count_exchange(OscillatorTime time, Duration period) {
     candidates_.emplace_back();
   }
   queued_duration_s_ += elapsed_s;
+  for (Fall& fall : recent_falls_) fall.age_s += continues_run ? elapsed_s : 0;
+  std::erase_if(recent_falls_, [&](const Fall& fall) { return fall.age_s >= window_s_; });
   visit_surveys(
       [&](Survey& survey) { survey.count_exchange(elapsed_s, continues_run, window_s_); });
 }
@@ -157,9 +210,10 @@ SurveyEvent FloorSurvey::update_floor() {
   SurveyEvent event = SurveyEvent::kNone;
   const double resolution_ns = kResolutionShare * sample_error_ns_;
   for (Survey& candidate : candidates_) {
-    // A survey that lies above the current one is measuring a longer route.
+    // A survey that lies above the current one is measuring a longer route. It is kept until its
+    // tails have enough packets to confirm that.
     const bool is_above = current_ && path_.floor_window_s &&
-                          std::min(candidate.compute_floor_ns(resolution_ns),
+                          std::min(candidate.compute_floor_ns(resolution_ns, 0),
                                    candidate.lowest_unbiased_gap_ns) > current_->lowest_gap_ns;
     if (!is_above) {
       candidate.rise_count = 0;
@@ -171,12 +225,14 @@ SurveyEvent FloorSurvey::update_floor() {
     return candidate.is_complete() &&
            (!current_ ||
             (candidate.rise_count > 0 &&
-             candidate.exchange_count >= kRiseConfirmationFactor * candidate.rise_count));
+             candidate.exchange_count >= kRiseConfirmationFactor * candidate.rise_count &&
+             candidate.compute_floor_ns(resolution_ns) > current_->lowest_gap_ns));
   });
   if (successor != candidates_.end()) {
     if (current_ || (stored_range_ns_ && successor->compute_floor_ns(resolution_ns) >
                                              stored_range_ns_->high + 2 * sample_error_ns_))
       event = SurveyEvent::kLongerRoute;
+    if (event == SurveyEvent::kLongerRoute) recent_falls_.clear();
     current_ = std::move(*successor);
     candidates_.erase(candidates_.begin(), successor + 1);
   }
@@ -188,14 +244,19 @@ SurveyEvent FloorSurvey::update_floor() {
     candidate_margin_ns_ =
         candidates_[0].lowest_gap_ns - candidates_[0].compute_floor_ns(resolution_ns);
   }
-  floor_ns_ = current_ ? current_->compute_floor_ns(resolution_ns) : 0;
-  if (stored_range_ns_) {
-    const Interval near_ns{stored_range_ns_->low, stored_range_ns_->high + kNearFloorNs};
-    if (near_ns.widen(2 * sample_error_ns_).contains(lowest_gap_ns_))
-      floor_ns_ = std::max(floor_ns_, std::min(near_ns.low, lowest_gap_ns_));
-  }
+  floor_ns_ = compute_floor_ns();
   highest_floor_ns_ = std::max(highest_floor_ns_, floor_ns_);
   return event;
+}
+
+double FloorSurvey::compute_floor_ns() const {
+  const double floor_ns =
+      current_ ? current_->compute_floor_ns(kResolutionShare * sample_error_ns_) : 0;
+  if (!stored_range_ns_) return floor_ns;
+  const Interval near_ns{stored_range_ns_->low, stored_range_ns_->high + kNearFloorNs};
+  return near_ns.widen(2 * sample_error_ns_).contains(lowest_gap_ns_)
+             ? std::max(floor_ns, std::min(near_ns.low, lowest_gap_ns_))
+             : floor_ns;
 }
 
 double FloorSurvey::compute_candidate_floor_ns() const {

@@ -7,7 +7,8 @@
 #include <vector>
 
 #include "bound/clock_set.hpp"
-#include "bound/round_trip.hpp"
+#include "bound/delay_tail.hpp"
+#include "bound/exchange_blocks.hpp"
 
 namespace synctree {
 
@@ -16,7 +17,7 @@ inline constexpr std::size_t kSurveyExchangeCount = 1600;
 /// A packet within this distance of the lowest delay counts as free of a standing queue.
 inline constexpr double kNearFloorNs = 2000;
 
-enum class SurveyEvent : std::uint8_t { kNone, kLongerRoute, kRefutedFloor };
+enum class SurveyEvent : std::uint8_t { kNone, kLongerRoute, kLoweredFloor, kRefutedFloor };
 
 class FloorSurvey {
  public:
@@ -30,9 +31,12 @@ class FloorSurvey {
   /// `period` is the time between requests, and `limits` are those of the link's rate.
   [[nodiscard]] SurveyEvent add_exchange(const PerDirection<Sample>& samples, Duration period,
                                          const OscillatorLimits& limits);
+  /// Takes a gap below the floor, as of a cooling fibre. Returns false, and changes nothing, if the
+  /// recent falls add up to more than that explains.
+  [[nodiscard]] bool try_lower_floor(double gap_ns);
   /// Ends the current run, because the phase may have jumped.
   void end_run() {
-    block_.clear();
+    blocks_.clear();
     previous_time_.reset();
   }
   /// Discards the incomplete surveys, because their packets could not reach the floor.
@@ -41,6 +45,10 @@ class FloorSurvey {
   [[nodiscard]] Duration get_window() const { return from_seconds(window_s_); }
   /// Returns 0 until a survey is complete.
   [[nodiscard]] double get_floor_ns() const { return floor_ns_; }
+  /// Returns by how much the floors of the last window may have been too high.
+  [[nodiscard]] double get_recent_fall_ns() const {
+    return recent_falls_.empty() ? 0 : recent_falls_.front().floor_ns - recent_falls_.back().gap_ns;
+  }
   /// Returns whether a complete survey, and not only a restored range, gives a floor.
   [[nodiscard]] bool has_measured_floor() const { return current_ && floor_ns_ > 0; }
   /// Returns the lowest gap that was measured on the present route.
@@ -62,7 +70,12 @@ class FloorSurvey {
 
  private:
   static constexpr double kInfinity = std::numeric_limits<double>::infinity();
-  static constexpr std::array<std::size_t, 5> kBlockSizes{1, 4, 16, 64, 256};
+
+  struct Fall {
+    double floor_ns = 0;
+    double gap_ns = 0;
+    double age_s = 0;  ///< Counts only the time in runs.
+  };
 
   /// The round trips since one start time.
   struct Survey {
@@ -75,22 +88,30 @@ class FloorSurvey {
     double lowest_gap_ns = kInfinity;
     double lowest_unbiased_gap_ns = kInfinity;  ///< Each gap less its bias.
     std::array<std::vector<RoundTrip>, kBlockSizes.size()> lowest_round_trips;  ///< Ascending.
+    PerDirection<DelayTail> tails;
 
     void count_exchange(double elapsed_s, bool continues_run, double window_s);
     void add_round_trip(std::size_t size_index, RoundTrip round_trip);
     [[nodiscard]] bool is_complete() const;
     [[nodiscard]] double compute_floor_ns(double resolution_ns) const;
+    [[nodiscard]] double compute_floor_ns(double resolution_ns, double tail_margin_ns) const;
   };
 
   void visit_surveys(auto visit);
   void count_exchange(OscillatorTime time, Duration period);
+  void limit_lowest_gaps(double gap_ns);
+  /// Returns the round trip that no gap may be below.
+  [[nodiscard]] double get_gap_limit_ns() const;
+  void update_tails();
   SurveyEvent update_floor();
+  [[nodiscard]] double compute_floor_ns() const;
 
   PathLimits path_;
   double window_s_;
   double sample_error_ns_;
   double floor_ns_ = 0;
-  double highest_floor_ns_ = 0;  ///< A floor can fall, but the set keeps its constraints.
+  double highest_floor_ns_ = 0;     ///< A floor can fall, but the set keeps its constraints.
+  std::vector<Fall> recent_falls_;  ///< Of the last window, and the oldest first.
   /// Of the oldest candidate, once it has a quarter of its exchanges.
   double candidate_margin_ns_ = 0;
   double lowest_gap_ns_ = kInfinity;  ///< Of all exchanges.
@@ -101,8 +122,7 @@ class FloorSurvey {
   std::optional<OscillatorTime> previous_time_;
   double run_max_silence_s_ = 0;
   Duration run_min_period_{};
-  Sample block_origin_;
-  std::vector<Exchange> block_;
+  ExchangeBlocks blocks_;
 };
 
 }  // namespace synctree

@@ -22,7 +22,7 @@ DelaySum find_lowest_sum(std::span<const Exchange> block, double rate_ppb) {
   for (const Direction direction : kDirections) {
     const double sign = get_sign(direction);
     const DelaySample lowest = std::ranges::min(block, {}, [&](const Exchange& exchange) {
-      return exchange[direction].delay_ns - sign * rate_ppb * exchange[direction].time_s;
+      return compute_delay_ns(exchange, direction, rate_ppb);
     })[direction];
     sum.intercept_ns += lowest.delay_ns;
     sum.slope_s -= sign * lowest.time_s;
@@ -79,7 +79,8 @@ RoundTrip fit_round_trip(std::span<const Exchange> block, const OscillatorLimits
   const double rate_error_ns = block.size() == 1 ? max_rate_ppb * std::abs(rising.slope_s) : 0;
   return {.gap_ns = std::min(rising.evaluate_at(rate_ppb), falling.evaluate_at(rate_ppb)) + bend_ns,
           .bias_ns = 2 * (bend_ns + rate_error_ns +
-                          std::max(rising.correction_error_ns, falling.correction_error_ns))};
+                          std::max(rising.correction_error_ns, falling.correction_error_ns)),
+          .rate_ppb = rate_ppb};
 }
 
 }  // namespace synctree

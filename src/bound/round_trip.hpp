@@ -18,11 +18,18 @@ struct DelaySample {
 
 using Exchange = PerDirection<DelaySample>;
 
+/// Returns the delay of one packet, apart from the phase, if the link's rate is `rate_ppb`.
+[[nodiscard]] inline double compute_delay_ns(const Exchange& exchange, Direction direction,
+                                             double rate_ppb) {
+  return exchange[direction].delay_ns - get_sign(direction) * rate_ppb * exchange[direction].time_s;
+}
+
 struct RoundTrip {
   /// At least the path's floor, apart from the timestamp errors.
   double gap_ns = 0;
   /// Limit on the part of (`gap_ns` - floor) that is neither queueing nor a timestamp error.
   double bias_ns = 0;
+  double rate_ppb = 0;  ///< The slope of the lines.
 };
 
 /// Returns the limit on the error of the residence time of `sample`.

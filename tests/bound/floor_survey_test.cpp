@@ -91,6 +91,7 @@ TEST(FloorSurveyTest, DriftAndWanderAtTheirLimitsNeitherRaiseNorRefuteTheFloor) 
     const double sign = index % 2 == 0 ? 1 : -1;
     path.world.local.change_frequency(path.time_ns + 40e6, sign * 20, sign * 100);
     path.run_exchanges(1.5);
+    EXPECT_FALSE(path.link.compute_cover({}));
   }
   EXPECT_TRUE(has_floor(path, kRoundTripNs));
   EXPECT_EQ(path.link.get_refutation_count(), 0);
@@ -104,6 +105,39 @@ TEST(FloorSurveyTest, MarginCoversJitterThatThinsAsTheFourthPower) {
     };
     path.run_exchanges(110);
     EXPECT_TRUE(has_floor(path, kRoundTripNs, 4e4));
+  }
+}
+
+TEST(FloorSurveyTest, ConstantQueueCannotHideRareUnqueuedPackets) {
+  for (std::uint64_t seed = 0; seed < 100; ++seed) {
+    SurveyedLink path(100, seed);
+    path.draw_jitter_ns = [&](Direction direction) {
+      const bool is_unqueued =
+          direction == kDirections[seed % 2] || path.random.draw_bernoulli(0.03);
+      return is_unqueued ? 0 : path.random.draw_uniform({0, 1e5});
+    };
+    path.run_exchanges(5);
+    path.run_exchanges(95, 2000, 2000);
+    EXPECT_TRUE(has_floor(path, kRoundTripNs, kRoundTripNs));
+  }
+}
+
+TEST(FloorSurveyTest, MarginCoversTenSaturatedSwitches) {
+  for (std::uint64_t seed = 0; seed < 60; ++seed) {
+    SurveyedLink path(100, seed);
+    double burst_ns = seed % 3 == 0 ? 2e6 : 0;
+    path.draw_jitter_ns = [&](Direction direction) {
+      if (direction == kUpstream && seed % 2 == 0) return 0.0;
+      double delay_ns = path.random.draw_uniform({0, burst_ns});
+      for (int index = 0; index < 10; ++index) delay_ns += path.random.draw_uniform({0, 1200});
+      return delay_ns;
+    };
+    path.run_exchanges(70);
+    burst_ns = 0;
+    for (int part = 0; part < 5; ++part) {
+      path.run_exchanges(32);
+      EXPECT_TRUE(has_floor(path, kRoundTripNs, 5e4));
+    }
   }
 }
 
@@ -132,8 +166,8 @@ TEST(FloorSurveyTest, TwoLowerRoundTripsVoidTheSurveyUntilANewOneEnds) {
 }
 
 TEST(FloorSurveyTest, CoverContainsTheTruthAfterAQueueHidAShorterRoute) {
-  // The first case needs the earlier set, and the second the set on the lower floor.
-  for (const auto& [duration_s, remaining_queue_ns] : {std::pair(80, 200), {2000, 0}}) {
+  // The cases need the cover of a small fall, the earlier set, and the set on the lower floor.
+  for (const auto& [duration_s, remaining_queue_ns] : {std::pair(80, 200), {80, -600}, {2000, 0}}) {
     SurveyedLink path(100);
     path.run_exchanges(250);
     // The route shortens by 2 ns a second, and a queue upstream keeps the round trip.
@@ -186,7 +220,7 @@ TEST(FloorSurveyTest, SetIsNarrowIfOneDirectionIsRarelyUnqueued) {
   path.draw_jitter_ns = [&](Direction direction) {
     return direction == kUpstream || ++reply_count % 64 == 32 ? 0 : kQueueNs;
   };
-  path.run_exchanges(140);
+  path.run_exchanges(1100);  // A survey needs 270 unqueued packets.
   EXPECT_TRUE(has_floor(path, kRoundTripNs));
   EXPECT_LT(path.compute_covered_set().value().get_radius_ns(), 500);
 }
@@ -213,25 +247,54 @@ TEST(FloorSurveyTest, LongerRouteNeedsMoreUnqueuedPacketsThanAFirstSurvey) {
   };
   path.run_exchanges(200, 2000, 2000);
   EXPECT_TRUE(has_floor(path, kRoundTripNs));
-  path.run_exchanges(200, 2000, 2000);
+  path.run_exchanges(1000, 2000, 2000);
   EXPECT_TRUE(has_floor(path, kRoundTripNs + 4000));
 }
 
-TEST(FloorSurveyTest, RoundTripBelowAnEarlierFloorRefutesIt) {
-  SurveyedLink path(10);
+TEST(FloorSurveyTest, RoundTripBelowAnEarlierFloorRefutesItOrIsCovered) {
+  for (const bool is_fall_small : {true, false}) {
+    SurveyedLink path(10);
+    if (!is_fall_small)
+      path.draw_jitter_ns = [&](Direction /*direction*/) {
+        return path.random.draw_uniform({0, 1e4});
+      };
+    path.run_exchanges(110);
+    const double margin_ns = kRoundTripNs - path.link.get_floor_ns();
+    const auto run_one_exchange = [&](double shortening_ns) {
+      path.draw_jitter_ns = [](Direction /*direction*/) { return 0; };
+      path.run_exchanges(1.0 / 16, -shortening_ns);
+      path.run_exchanges(2, kQueueNs);
+    };
+    // A gap just above the floor widens the margin.
+    run_one_exchange(margin_ns);
+    ASSERT_LT(path.link.get_floor_ns(), kRoundTripNs - 2 * margin_ns);
+    ASSERT_EQ(path.link.get_refutation_count(), 0);
+    ASSERT_FALSE(path.link.compute_cover({}));
+    run_one_exchange(2 * margin_ns);
+    EXPECT_EQ(path.link.get_refutation_count(), is_fall_small ? 0 : 1);
+    const OscillatorTime time = path.link.get_exchange_time();
+    const double cover_radius_ns = path.link.compute_cover(time).value().get_radius_ns();
+    if (!is_fall_small) continue;
+    EXPECT_GT(cover_radius_ns, path.link.compute_set(time).value().get_radius_ns() + margin_ns / 2);
+  }
+}
+
+TEST(FloorSurveyTest, FloorFollowsACoolingFibre) {
+  SurveyedLink path(100);
   path.run_exchanges(110);
-  const double margin_ns = kRoundTripNs - path.link.get_floor_ns();
-  const auto run_one_exchange = [&](double shortening_ns) {
-    path.draw_jitter_ns = [](Direction /*direction*/) { return 0; };
-    path.run_exchanges(1.0 / 16, -shortening_ns);
-    path.run_exchanges(2, kQueueNs);
-  };
-  // A gap just above the floor widens the margin.
-  run_one_exchange(margin_ns);
-  ASSERT_LT(path.link.get_floor_ns(), kRoundTripNs - 2 * margin_ns);
-  ASSERT_EQ(path.link.get_refutation_count(), 0);
-  run_one_exchange(2 * margin_ns);
+  for (int step = 1; step <= 1000; ++step) {
+    path.run_exchanges(20, -step, -step);
+    ASSERT_GT(path.link.get_floor_ns(), kRoundTripNs - 2 * step - 500) << step;
+  }
+  EXPECT_TRUE(has_floor(path, kRoundTripNs - 2000));
+}
+
+TEST(FloorSurveyTest, SmallFallsThatAddUpWithinAWindowRefuteTheFloor) {
+  SurveyedLink path(100);
+  path.run_exchanges(110, 1000);
+  for (int queue_ns = 1000; queue_ns >= 0; queue_ns -= 20) path.run_exchanges(1, queue_ns);
   EXPECT_EQ(path.link.get_refutation_count(), 1);
+  EXPECT_EQ(path.link.get_floor_ns(), 0);
 }
 
 TEST(FloorSurveyTest, ResponseTimeRevealsASyncThatAlwaysWaitsEquallyLong) {

@@ -1,5 +1,4 @@
 // Reloads that change the declared limits of a running link.
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "tests/node/test_network.hpp"
@@ -98,23 +97,33 @@ TEST(DeclaredAsymmetryTest, LimitAboveHalfOfTheRoundTripCoversANegativeCorrected
   }
 }
 
-TEST_F(CommissioningTest, KnownFailureFibreCoolingDiscardsTheSurvey) {
+TEST_F(CommissioningTest, FibreCoolingKeepsTheSurveyAndTheLock) {
+  Duration shortening{};
+  network.packet_filter = [&](InFlightPacket& packet) {
+    packet.delay -= shortening;
+    return true;
+  };
+  for (; shortening < 150ns; shortening += 10ns) ASSERT_TRUE(keeps_radio_locked(1s));
+  EXPECT_EQ(radio.get_status().parents[0].survey_progress, 1);
+  EXPECT_TRUE(keeps_radio_locked(200s));
+}
+
+TEST_F(CommissioningTest, SmallStepOfTheRoundTripKeepsTheSurvey) {
   network.packet_filter = [](InFlightPacket& packet) {
     packet.delay -= 150ns;
     return true;
   };
   network.run_for(15s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(radio.get_status().parents[0].survey_progress, 1), "");
-  network.run_for(200s);
-  EXPECT_TRUE(radio.is_locked());
+  EXPECT_EQ(radio.get_status().parents[0].survey_progress, 1);
+  network.run_for(15s);
+  EXPECT_TRUE(keeps_radio_locked(200s));
 }
 
-TEST_F(CommissioningTest, KnownFailureTighterAsymmetryLimitDiscardsTheSurvey) {
+TEST_F(CommissioningTest, TighterAsymmetryLimitKeepsTheSurveyAndTheLock) {
   declare_paths({.max_asymmetry_ns = 10, .floor_window_s = 30});
-  network.run_for(5s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(radio.get_status().parents[0].survey_progress, 1), "");
-  network.run_for(200s);
-  EXPECT_TRUE(radio.is_locked());
+  EXPECT_TRUE(keeps_radio_locked(5s));
+  EXPECT_EQ(radio.get_status().parents[0].survey_progress, 1);
+  EXPECT_TRUE(keeps_radio_locked(200s));
 }
 
 TEST_F(CommissioningTest, FalseDeclarationIsRefuted) {
