@@ -45,9 +45,8 @@ void add_control_commands(CLI::App& app, CommandOptions& options) {
       ->callback([&] { send_command(options, "reset-clock", "Clock reset."); });
   auto* drain = app.add_subcommand("drain", "Move the clients to other parents, and wait for them");
   add_timeout_option(*drain->callback([&] { drain_clients(options); }), options);
-  app.add_subcommand("undrain", "End a drain and accept clients again")->callback([&] {
-    send_command(options, "undrain", "Accepting clients.");
-  });
+  app.add_subcommand("undrain", "End a drain, so that clients may choose this node again")
+      ->callback([&] { send_command(options, "undrain", "Accepting clients."); });
 }
 
 void add_reference_commands(CLI::App& app, CommandOptions& options, LeaseRequest& request) {
