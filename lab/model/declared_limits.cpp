@@ -97,17 +97,20 @@ void check_frequency(const Scenario& scenario, const ScenarioNode& node,
                     required.max_wander_ppb);
 }
 
-/// Evaluates the drawn oscillator once for each second in which the grandmaster is healthy.
+/// Evaluates the drawn oscillator at each second and each transition at which the grandmaster is
+/// healthy.
 void check_grandmaster_error(const Scenario& scenario, NodeIndex node, double max_error_ns,
                              LimitLog& log) {
   const OscillatorClass& model = scenario.oscillator_classes[scenario.nodes[node].oscillator_class];
   Oscillator oscillator(describe_oscillator(scenario, node));
   const NodeTimeline timeline = build_node_timeline(scenario, node);
   double worst_error_ns = 0;
-  for (ScenarioTime time = 0s; time <= scenario.duration; time += 1s) {
-    if (!timeline.is_healthy(time)) continue;
+  const auto check_time = [&](ScenarioTime time) {
+    if (time > scenario.duration || !timeline.is_healthy(time)) return;
     worst_error_ns = std::max(worst_error_ns, std::abs(oscillator.compute_phase_ns(time)));
-  }
+  };
+  for (ScenarioTime time = 0s; time <= scenario.duration; time += 1s) check_time(time);
+  for (const Transition& transition : list_transitions(scenario, node)) check_time(transition.time);
   log.check_maximum({"oscillator", model.name, kClassCause}, "declared.max_error_ns", max_error_ns,
                     worst_error_ns);
 }

@@ -34,6 +34,13 @@ TEST(FalseEdits, OnlyAnEditBelowTheTrueValueIsABrokenLimit) {
                                                       10, 400, "reconfigure at 0 s", 40s)));
 }
 
+TEST(FalseEdits, CountForAGrandmasterThatRunsForLessThanASecond) {
+  EXPECT_THAT(find_broken_limits(make_scenario(-490, R"(
+    { at_s = 0, action = "crash", nodes = ["gm"], duration_s = 0.2 },
+    { at_s = 0.8, action = "crash", nodes = ["gm"] })")),
+              testing::SizeIs(1));
+}
+
 TEST(FalseEdits, ExcuseACutOffClientUntilTheCorrectionReachesIt) {
   const CheckResult result = simulate_scenario(make_scenario(
       -490, "{ at_s = 39, action = 'partition', nodes = ['radio-0'], duration_s = 20 }"));
