@@ -16,7 +16,7 @@ from .files import InputError
 from .incidents import IncidentFinder
 from .plan import create_plan, load_plan
 from .plan_output import format_plan_summary, write_plan
-from .premises import reconcile_records
+from .premises import migrate_records, reconcile_records
 from .prometheus_api import PrometheusClient
 from .prometheus_config import DEFAULT_LISTEN_ADDRESS
 from .snapshot import fetch_snapshot
@@ -33,9 +33,10 @@ def execute_plan(arguments: argparse.Namespace) -> int:
     plan.directory.mkdir(parents=True, exist_ok=True)
     with lock_directory(plan.directory):
         plan.state = load_state(plan.directory)
-        notices = reconcile_records(plan)
+        migrate_records(plan)
         if arguments.cooling_kelvin is not None:
             plan.state.cooling_kelvin = arguments.cooling_kelvin
+        notices = reconcile_records(plan)
         plan.requested_key_id = arguments.active_key_id
         report = write_plan(plan)
     print(*notices, format_plan_summary(report), sep="\n")

@@ -16,12 +16,14 @@ from .premises import (
     compute_premises,
     get_link_premises,
     list_survey_changes,
+    migrate_records,
+    reconcile_calibrations,
     reconcile_records,
 )
 from .prometheus_api import PrometheusClient
 from .rollout import Rollout
 from .running_fleet import Measurement, RunningFleet, RunningLink, fetch_running_fleet
-from .text_format import format_count, truncate_lines
+from .text_format import format_count, format_names, truncate_lines
 
 # Two surveys of one route differ by less than this, plus the change of temperature.
 ROUTE_TOLERANCE_NS = 1000
@@ -41,6 +43,7 @@ class Commissioner:
         self.route_changes: list[str] = []
         self.missing_surveys: list[str] = []
         self.calibration_count = 0
+        self.unverified_calibration_names: set[str] = set()
         self.margins_ns: list[float] = []
         self.link_counts: dict[bool, int] = defaultdict(int)  # By whether it is commissioned.
 
@@ -162,7 +165,9 @@ class Commissioner:
         if defect:
             self.missing_surveys.append(f"{node.name} to {parent.name}: {defect}")
 
-    def update_calibration(self, node: Node, parent: Node, measurement: Measurement) -> None:
+    def update_calibration(
+        self, node: Node, parent: Node, measurement: Measurement, is_verified: bool
+    ) -> None:
         """Records the first calibration of a commissioned fixed route that narrows its class."""
         state, key = self.state, make_link_key(node, parent)
         if state.get_round_trip_ns(key) is None or key in state.calibrations:
@@ -174,35 +179,47 @@ class Commissioner:
         assumed_ns = round(measurement.get("assumed_ns", 0))
         if can_route_change(node, parent) or assumed_ns < limits["min_round_trip_ns"]:
             return
+        if not is_verified:
+            self.unverified_calibration_names.add(node.name)
+            return
         limit_ns = round(measurement["max_asymmetry_ns"]) + 1  # Covers the rounding of both.
         state.calibrations[key] = [round(measurement["asymmetry_ns"]), limit_ns]
         state.calibrated_round_trips_ns[key] = assumed_ns
         self.calibration_count += 1
 
+    def has_verified_limits(self, node: Node) -> bool:
+        """Returns whether the plan supports every limit and parent that the node runs with."""
+        running = self.fleet.get(node.name)
+        if not running or running.precedes_reload or running.has_refuted_link:
+            return False
+        parents = {
+            parent.address: parent for parent in map(self.plan.inventory.__getitem__, node.parents)
+        }
+        return not self.withdrawn_keys[node.name] and all(
+            address in parents
+            and not link.list_withdrawn_keys(
+                self.declarations.get_path_limits(node, parents[address])
+            )
+            for address, link in running.links.items()
+        )
+
     def update_calibrations(self) -> None:
-        """Skips the nodes whose time can still rest on a withdrawn or refuted limit."""
-        outdated_names = {name for name, keys in self.withdrawn_keys.items() if keys}
-        outdated_names |= {name for name, node in self.fleet.items() if node.precedes_reload}
-        candidates = []
-        for node, parent in iterate_links(self.plan.inventory):
-            if link := self.find_link(node, parent):
-                limits = self.declarations.get_path_limits(node, parent)
-                if link.list_withdrawn_keys(limits) or link.measurement.get("floor_lowered"):
-                    outdated_names.add(node.name)
-                candidates.append((node, parent, link))
-        outdated_names = collect_descendants(self.plan.inventory, outdated_names)
-        for node, parent, link in candidates:
-            if node.name in outdated_names:
+        """Skips the nodes whose time can rest on a withdrawn, refuted or unknown limit."""
+        inventory = self.plan.inventory
+        names = [name for name, node in inventory.items() if not self.has_verified_limits(node)]
+        unverified_names = collect_descendants(inventory, names)
+        for node, parent in iterate_links(inventory):
+            if not (link := self.find_link(node, parent)):
                 continue
-            key = make_address_key(node, parent)
+            key, is_verified = make_address_key(node, parent), node.name not in unverified_names
             if not link.has_calibration:
-                if "max_asymmetry_change_ns" not in (link.limits or {}):
+                if is_verified and "max_asymmetry_change_ns" not in (link.limits or {}):
                     self.state.outdated_calibrations.pop(key, None)
             elif (
                 self.fleet[node.name].follows_reference
                 and key not in self.state.outdated_calibrations
             ):
-                self.update_calibration(node, parent, link.measurement)
+                self.update_calibration(node, parent, link.measurement, is_verified)
 
     def format_summary(self) -> str:
         total = format_count(sum(self.link_counts.values()), "surveyed link")
@@ -215,6 +232,11 @@ class Commissioner:
             )
         if self.calibration_count:
             lines.append(f"{format_count(self.calibration_count, 'new calibration')}.")
+        if names := sorted(self.unverified_calibration_names):
+            lines.append(
+                f"Not recorded: the calibrations of {format_names(names)}. At or above each, a "
+                "node has unknown limits, a withdrawn limit or a parent outside the plan."
+            )
         lines += [f"Changed route: {line}" for line in self.route_changes]
         lines += truncate_lines([f"Not commissioned: {line}" for line in self.missing_surveys])
         return "\n".join(lines)
@@ -230,11 +252,14 @@ def commission_fleet(
             f"Prometheus at {client.url} has no link of this plan in a recent scrape; "
             f"it must scrape {plan.directory}/prometheus/targets.json"
         )
+    migrate_records(plan)
     notices = reconcile_records(plan)
     plan.state.premises = plan.state.premises or compute_premises(plan)
     commissioner = Commissioner(plan, fleet, accepts_longer_routes)
     for node, parent in iterate_links(plan.inventory):
         commissioner.update_link(node, parent)
+    refuted_names = {name for name, node in fleet.items() if node.has_refuted_link}
+    notices += reconcile_calibrations(plan, refuted_names)
     commissioner.update_calibrations()
     waves = write_plan(plan)["rollout"]
     print(*notices, commissioner.format_summary(), sep="\n", flush=True)
@@ -243,4 +268,9 @@ def commission_fleet(
         rollout.apply_waves(waves, apply_command)
     print(rollout.format_summary())
     needs_attention = rollout.has_withdrawals if apply_command is None else bool(rollout.pending)
-    return not (needs_attention or commissioner.route_changes or commissioner.missing_surveys)
+    return not (
+        needs_attention
+        or commissioner.route_changes
+        or commissioner.missing_surveys
+        or commissioner.unverified_calibration_names
+    )

@@ -11,7 +11,7 @@ from .inventory import Node
 from .transaction import Transaction, get_committed_path
 
 STATE_NAME = "commissioning.json"
-STATE_VERSION = 2
+STATE_VERSION = 3
 TEXT_PREMISE_KEYS = ("name", "timestamping", "interface")
 
 
@@ -34,6 +34,8 @@ class CommissioningState:
     suspended_links: dict[str, list[Table]] = field(default_factory=dict)
     # The same premises of each declared survey that was made under looser limits than the plan's.
     survey_premises: dict[str, list[Table]] = field(default_factory=dict)
+    # Since version 3. Each link that a calibration can rest on, with its survey less cooling, or 0.
+    upstream_round_trips_ns: dict[str, float] = field(default_factory=dict)
     # The addresses of each link on which the daemon may hold a calibration from a withdrawn limit.
     outdated_calibrations: dict[str, bool] = field(default_factory=dict)
 
@@ -81,6 +83,7 @@ def validate_state(state: CommissioningState) -> None:
     """Raises ValueError, TypeError or AttributeError for a member of the wrong type or range."""
     numbers = [state.cooling_kelvin, *state.calibrated_round_trips_ns.values()]
     numbers += [*state.surveyed_round_trips_ns.values(), *state.lowest_round_trips_ns.values()]
+    numbers += state.upstream_round_trips_ns.values()
     for asymmetry_ns, limit_ns in state.calibrations.values():
         numbers += [abs(asymmetry_ns), limit_ns]
     tables = list(state.premises.values())

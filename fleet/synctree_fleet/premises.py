@@ -1,13 +1,12 @@
 """Keeps a measurement declared only while the plan has the premises that it was made under."""
 
-import contextlib
 from collections import defaultdict
 
 from .classes import Table, read_classes
 from .commissioning_state import STATE_VERSION, make_address_key, make_link_key
 from .declarations import DEFAULT_PATH_LIMITS, Declarations, list_withdrawn_keys
 from .files import InputError, read_text_file
-from .inventory import can_route_change, collect_descendants, iterate_links, parse_inventory
+from .inventory import Node, can_route_change, collect_descendants, iterate_links, parse_inventory
 from .plan import CLASSES_NAME, INVENTORY_NAME, Plan
 from .text_format import format_count, format_names
 
@@ -48,14 +47,32 @@ def list_survey_changes(old_premises: list[Table], new_premises: list[Table]) ->
     return (set(node_keys) | (set(parent_keys) - PATH_KEYS)) - CALIBRATION_KEYS
 
 
-def migrate_records(plan: Plan) -> None:
-    """Gives the records of version 1 the premises of the stored plan, which has declared them."""
-    state, path = plan.state, plan.directory / INVENTORY_NAME
-    # Without a stored plan, every survey is suspended until its node confirms it.
-    with contextlib.suppress(InputError, FileNotFoundError):
-        classes = read_classes(plan.directory / CLASSES_NAME)
-        inventory = parse_inventory(read_text_file(path), path, classes)
-        state.premises = compute_premises(Plan(plan.directory, "", inventory, classes))
+def list_calibrated_links(plan: Plan) -> list[tuple[Node, Node]]:
+    """Returns the links for which `commission` can record a calibration."""
+    return [
+        (node, parent)
+        for node, parent in iterate_links(plan.inventory)
+        if node.gnss_error_ns
+        and not can_route_change(node, parent)
+        and plan.classes.get_path_limits(node.link).keys()
+        >= {"floor_window_s", "max_asymmetry_change_ns"}
+    ]
+
+
+def compute_upstream_round_trips_ns(plan: Plan) -> dict[str, float]:
+    """Covers each link whose time can enter the calibration of another link."""
+    model, surveys_ns = plan.create_budget_model(), plan.state.surveyed_round_trips_ns
+    keys = [
+        make_link_key(node, parent)
+        for node, parent in iterate_links(plan.inventory)
+        if node.role == "relay" or (node.gnss_error_ns and len(node.parents) > 1)
+    ]
+    return {key: model.subtract_cooling(surveys_ns.get(key, 0)) for key in keys}
+
+
+def migrate_calibrations(plan: Plan) -> None:
+    """Completes the calibrations of version 1."""
+    state = plan.state
     model = plan.create_budget_model()
     for key, (_, limit_ns) in list(state.calibrations.items()):
         round_trip_ns = state.surveyed_round_trips_ns.get(key, 0)
@@ -65,57 +82,91 @@ def migrate_records(plan: Plan) -> None:
         terms_ns = [limits.get(name) for name in ("max_error_ns", "max_asymmetry_change_ns")]
         if any(term_ns is None or term_ns > limit_ns for term_ns in terms_ns):
             state.remove_calibration(key)
+
+
+def migrate_records(plan: Plan) -> None:
+    """Gives earlier versions' records the premises of the stored plan, which has declared them."""
+    state, path = plan.state, plan.directory / INVENTORY_NAME
+    if state.version == STATE_VERSION:
+        return
+    try:
+        classes = read_classes(plan.directory / CLASSES_NAME)
+        inventory = parse_inventory(read_text_file(path), path, classes)
+    except (InputError, FileNotFoundError):
+        # A survey without premises is suspended until its node confirms it.
+        for key in list(state.calibrations):
+            state.remove_calibration(key)
+    else:
+        stored_plan = Plan(plan.directory, "", inventory, classes, state)
+        state.upstream_round_trips_ns = compute_upstream_round_trips_ns(stored_plan)
+        if state.version == 1:
+            state.premises = compute_premises(stored_plan)
+            migrate_calibrations(plan)
     state.version = STATE_VERSION
 
 
-def find_loosened_nodes(plan: Plan, premises: dict[str, Table]) -> set[str]:
-    """Returns the nodes whose time has rested on a limit that `premises` withdraws."""
-    old_premises = plan.state.premises
+def find_loosened_nodes(old_premises: dict[str, Table], premises: dict[str, Table]) -> set[str]:
+    """Returns the nodes that had a limit which `premises` withdraws."""
     old_premises_by_name = {table.get("name"): table for table in old_premises.values()}
-    names = [
+    return {
         table["name"]
         for address, table in premises.items()
         for old_table in (old_premises.get(address), old_premises_by_name.get(table["name"]))
         if set(list_withdrawn_keys(old_table or {}, table)) - {"name"}
-    ]
-    return collect_descendants(plan.inventory, names)
+    }
+
+
+def reconcile_calibrations(plan: Plan, loosened_names: set[str]) -> list[str]:
+    """Removes the calibrations at and below each node whose time has rested on a withdrawn limit.
+
+    Those are `loosened_names`, and the nodes with a link that has left the plan, or whose
+    min_round_trip_ns has fallen, since the last call. Returns the notices for the operator.
+    """
+    state, links = plan.state, list_calibrated_links(plan)
+    round_trips_ns = compute_upstream_round_trips_ns(plan) if links else {}
+    addresses = {
+        key.partition(" ")[0]
+        for key, old_ns in state.upstream_round_trips_ns.items()
+        if round_trips_ns.get(key, -1) < old_ns
+    }
+    state.upstream_round_trips_ns = round_trips_ns
+    names = {name for name, node in plan.inventory.items() if node.address in addresses}
+    names = collect_descendants(plan.inventory, names | loosened_names)
+    state.outdated_calibrations = {
+        make_address_key(node, parent): True
+        for node, parent in links
+        if node.name in names or make_address_key(node, parent) in state.outdated_calibrations
+    }
+    names_by_key = {make_link_key(node, parent): node.name for node, parent in links}
+    discarded_names = []
+    for key in list(state.calibrations):
+        if key not in names_by_key or names_by_key[key] in names:
+            state.remove_calibration(key)
+            discarded_names.append(get_link_premises(state.premises, key)[0]["name"] or key)
+    if not discarded_names:
+        return []
+    count = format_count(len(discarded_names), "calibration")
+    text = format_names(list(dict.fromkeys(discarded_names)))
+    return [f"Discarded with a withdrawn limit or parent: {count}, of {text}."]
 
 
 def reconcile_records(plan: Plan) -> list[str]:
     """Suspends the surveys, and removes the calibrations, whose premises `plan` has changed.
 
-    Returns the notices for the operator.
+    Call `migrate_records` first. Returns the notices for the operator.
     """
     state = plan.state
-    if state.version < STATE_VERSION:
-        migrate_records(plan)
-    calibrated_links = [
-        (node, parent)
-        for node, parent in iterate_links(plan.inventory)
-        if node.gnss_error_ns
-        and not can_route_change(node, parent)
-        and plan.classes.get_path_limits(node.link).keys()
-        >= {"floor_window_s", "max_asymmetry_change_ns"}
-    ]
-    if not state.surveyed_round_trips_ns and not calibrated_links:
+    if not state.surveyed_round_trips_ns and not list_calibrated_links(plan):
         state.premises = {}
         return []
     premises = compute_premises(plan)
-    loosened_names = (
-        find_loosened_nodes(plan, premises) if state.calibrations or calibrated_links else set()
-    )
-    state.outdated_calibrations = {
-        make_address_key(node, parent): True
-        for node, parent in calibrated_links
-        if node.name in loosened_names
-        or make_address_key(node, parent) in state.outdated_calibrations
-    }
+    loosened_names = find_loosened_nodes(state.premises, premises)
     nodes = {
         make_link_key(node, parent): node
         for node, parent in iterate_links(plan.inventory)
         if "floor_window_s" in plan.classes.get_path_limits(node.link)
     }
-    suspended_names, uncalibrated_names = defaultdict(list), []
+    suspended_names = defaultdict(list)
     for key in state.surveyed_round_trips_ns:
         node, new_premises = nodes.get(key), get_link_premises(premises, key)
         old_premises = state.survey_premises.pop(key, None) or get_link_premises(
@@ -128,9 +179,6 @@ def reconcile_records(plan: Plan) -> list[str]:
             suspended_names[cause].append(node.name if node else old_premises[0]["name"] or key)
         elif key not in state.suspended_links and list_survey_changes(new_premises, old_premises):
             state.survey_premises[key] = old_premises
-        if key in state.calibrations and (node is None or node.name in loosened_names):
-            state.remove_calibration(key)
-            uncalibrated_names += [node.name] if node else []
     state.premises = premises
     notices = [
         f"No longer declared after a change of {cause}: {format_count(len(names), 'survey')}, of "
@@ -139,8 +187,4 @@ def reconcile_records(plan: Plan) -> list[str]:
     ]
     if "name" in suspended_names:
         notices.append("To keep a renamed node's surveys, run commission before any installation.")
-    if uncalibrated_names:
-        count = format_count(len(uncalibrated_names), "calibration")
-        names = format_names(list(dict.fromkeys(uncalibrated_names)))
-        notices.append(f"Discarded with a withdrawn limit: {count}, of {names}.")
-    return notices
+    return notices + reconcile_calibrations(plan, loosened_names)

@@ -54,6 +54,7 @@ class StepSelector:
             for name, parent in self.parents.items()
             if parent.address in running.links
         }
+        self.removes_parent = len(self.links) < len(running.links)
         self.path_limits = declarations.get_parent_limits(node)
         self.deferral: str | None = None
 
@@ -62,7 +63,7 @@ class StepSelector:
         return digest == compute_digest(self.declarations, self.node, self.path_limits)
 
     def needs_reload(self) -> bool:
-        if len(self.links) < len(self.parents):
+        if len(self.links) < len(self.parents) or self.removes_parent:
             return True
         if self.running.list_withdrawn_keys(self.node, self.declarations):
             return True
@@ -173,11 +174,11 @@ class StepSelector:
             return None if self.was_applied() else ReloadStep(None, "no scrape since its reload")
         if not self.needs_reload() and not self.list_outdated_calibrations():
             return None
-        withdraws_node_limit = bool(self.running.list_withdrawn_keys(self.node, self.declarations))
-        is_withdrawal = withdraws_node_limit or any(
-            link.list_withdrawn_keys(self.path_limits[name])
-            or link.measurement.get("floor_lowered")
-            for name, link in self.links.items()
+        withdrawn_keys = self.running.list_withdrawn_keys(self.node, self.declarations)
+        revokes_time = self.removes_parent or bool(withdrawn_keys)
+        is_withdrawal = revokes_time or self.running.has_refuted_link
+        is_withdrawal |= any(
+            link.list_withdrawn_keys(self.path_limits[name]) for name, link in self.links.items()
         )
         is_withdrawal |= bool(self.list_outdated_calibrations())
         if conflict := self.find_conflict():
@@ -191,5 +192,5 @@ class StepSelector:
             return ReloadStep(None, self.deferral)
         self.defer_last_restart()
         path_limits = self.path_limits if self.needs_reload() else None
-        has_restart = withdraws_node_limit or bool(self.list_restarts())
+        has_restart = revokes_time or bool(self.list_restarts())
         return ReloadStep(path_limits, self.deferral, is_withdrawal, has_restart)

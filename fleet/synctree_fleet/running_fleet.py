@@ -118,6 +118,10 @@ class RunningNode:
     def follows_reference(self) -> bool:
         return self.measurement.get("reference_active") == 1
 
+    @property
+    def has_refuted_link(self) -> bool:
+        return any(link.measurement.get("floor_lowered") for link in self.links.values())
+
     def list_withdrawn_keys(self, node: Node, declarations: Declarations) -> list[str]:
         """Returns the running limits, other than path limits, that the plan no longer supports."""
         if self.limits is None:

@@ -155,6 +155,90 @@ def test_calibration_is_withdrawn_with_a_limit_that_it_includes(fleet, old, new)
     assert list_limits(fleet.configs["assisted"]) == [DECLARED]
 
 
+CHAIN_INVENTORY = f"""{HEADER},gnss_error_ns
+gm,grandmaster,192.0.2.1,,gnss,
+relay,relay,192.0.2.3,core,ocxo,fibre
+assisted,radio,192.0.2.4,relay,tcxo,access,10
+other,radio,192.0.2.5,gm,tcxo,access,10
+core,relay,192.0.2.2,gm,ocxo,fibre
+"""
+MOVED_INVENTORY = CHAIN_INVENTORY.replace(",core,", ",gm,")
+
+
+@pytest.fixture
+def calibrated_chain(network):
+    fleet = RecordedFleet(network, CHAIN_INVENTORY, CLASSES)
+    fleet.sources["assisted", "relay"] = fleet.sources["other", "gm"] = CALIBRATED_SOURCE
+    fleet.referenced_nodes = ["assisted", "other"]
+    assert "2 new calibrations" in fleet.roll_out()
+    return fleet
+
+
+def list_calibrated_nodes(fleet):
+    configs = {name: read_config(fleet.directory, name) for name in ("assisted", "other")}
+    return [name for name, config in configs.items() if get_asymmetry_limit_ns(config) == 21]
+
+
+@pytest.mark.parametrize(
+    "inventory, options, expected_names",
+    [
+        (MOVED_INVENTORY, [], ["other"]),
+        (MOVED_INVENTORY.partition("core,")[0], [], ["other"]),
+        (CHAIN_INVENTORY, ["--cooling-kelvin", 60], ["other"]),
+        (CHAIN_INVENTORY.replace(",core,", ",core gm,"), [], ["assisted", "other"]),
+        (CHAIN_INVENTORY.replace("core", "renamed"), [], ["assisted", "other"]),
+    ],
+    ids=["moved", "removed", "cooled", "added", "renamed"],
+)
+def test_calibration_ends_with_a_link_above_it(
+    calibrated_chain, inventory, options, expected_names
+):
+    calibrated_chain.run_plan(inventory, CLASSES, *options)
+    assert list_calibrated_nodes(calibrated_chain) == expected_names
+
+
+def test_records_of_version_2_take_their_upstream_links_from_the_stored_plan(calibrated_chain):
+    path = calibrated_chain.directory / "plan/commissioning.json"
+    state = json.loads(path.read_text()) | {"version": 2}
+    del state["upstream_round_trips_ns"]
+    path.write_text(json.dumps(state))
+    calibrated_chain.run_plan(MOVED_INVENTORY, CLASSES)
+    assert list_calibrated_nodes(calibrated_chain) == ["other"]
+
+
+@pytest.mark.parametrize("floor_lowered", [0, 1])
+def test_link_calibrates_again_after_a_survey_above_it_is_refuted(calibrated_chain, floor_lowered):
+    fleet = calibrated_chain
+    fleet.sources["core", "gm"] = SHORTER_SOURCE | {"floor_lowered": floor_lowered}
+    assert "1 calibration, of assisted" in fleet.roll_out(expected_status=1)
+    assert list_calibrated_nodes(fleet) == ["other"]
+    fleet.sources["core", "gm"] = SHORTER_SOURCE
+    fleet.roll_out(expected_status=1)  # The node still reports its old calibration.
+    assert get_asymmetry_limit_ns(fleet.configs["assisted"]) == 100
+    for source in (SURVEYED_SOURCE, CALIBRATED_SOURCE):
+        fleet.sources["assisted", "relay"] = source
+        fleet.roll_out()
+    assert list_calibrated_nodes(fleet) == ["assisted", "other"]
+
+
+@pytest.mark.parametrize("is_down", [False, True], ids=["unplanned_parent", "down"])
+def test_calibration_below_unknown_limits_is_not_recorded(calibrated_chain, is_down):
+    fleet = calibrated_chain
+    path = fleet.directory / "plan/commissioning.json"
+    path.write_text(json.dumps(json.loads(path.read_text()) | {"calibrations": {}}))
+    for name in ("assisted", "other"):
+        fleet.configs[name]["parent"][0] |= {"max_asymmetry_ns": 100, "delay_asymmetry_ns": 0}
+    if is_down:
+        fleet.down_nodes = ["core"]
+    else:
+        fleet.configs["core"]["parent"].append({"name": "old", "address": "192.0.2.99"})
+    assert "Not recorded: the calibrations of assisted" in fleet.roll_out(expected_status=1)
+    assert list_calibrated_nodes(fleet) == ["other"]
+    fleet.down_nodes = []
+    fleet.roll_out()
+    assert list_calibrated_nodes(fleet) == ["assisted", "other"]
+
+
 def test_pending_declaration_is_verified_before_it_is_applied(fleet):
     fleet.roll_out(condition="false", expected_status=1)
     fleet.sources["dual", "gm-a"] = SHORTER_SOURCE
