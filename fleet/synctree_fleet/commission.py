@@ -54,9 +54,9 @@ class Commissioner:
     def resume_survey(self, key: str, link: RunningLink) -> None:
         """Declares a suspended survey again if the node has kept it, and has not refuted it."""
         premises = get_link_premises(self.state.premises, key)
-        if list_survey_changes(self.state.suspended_links[key], premises) - {"name"}:
-            return
         surveyed_ns = self.state.surveyed_round_trips_ns[key]
+        if list_survey_changes(self.state.suspended_links[key], premises, surveyed_ns) - {"name"}:
+            return
         declared_ns = link.get_limits({}).get("min_round_trip_ns", 0)
         max_allowance_ns = 1 + surveyed_ns * MAX_COOLING_KELVIN * FIBRE_DELAY_PPM_PER_KELVIN * 1e-6
         if 0 <= surveyed_ns - declared_ns <= max_allowance_ns:
@@ -111,6 +111,13 @@ class Commissioner:
         # A refuted link surveys without a window too, but no declared limit supports that result.
         if not measurement.keys() >= {"window_s", "surveyed_ns", "lowest_ns"}:
             return "no complete survey"
+        if link.is_silent:
+            return f"its condition is {link.condition}"
+        if parent.name not in self.fleet:
+            return f"{parent.name} has no metrics, so its limits are unknown"
+        for name in (node.name, parent.name):
+            if self.fleet[name].limits is None:
+                return f"{name} does not export its limits; upgrade its synctreed"
         class_limits = self.declarations.get_class_limits(node, parent)
         keys = self.withdrawn_keys[node.name] | self.withdrawn_keys.get(parent.name, set())
         keys |= set(link.list_withdrawn_keys(class_limits))
@@ -190,7 +197,9 @@ class Commissioner:
     def has_verified_limits(self, node: Node) -> bool:
         """Returns whether the plan supports every limit and parent that the node runs with."""
         running = self.fleet.get(node.name)
-        if not running or running.precedes_reload or running.has_refuted_link:
+        if not running or running.limits is None:
+            return False
+        if running.precedes_reload or running.has_refuted_link:
             return False
         parents = {
             parent.address: parent for parent in map(self.plan.inventory.__getitem__, node.parents)

@@ -43,6 +43,8 @@ class CommissioningState:
     premises: dict[str, Table] = field(default_factory=dict)
     # The time of the last successful --apply, and the digest of the limits that it installed.
     applied_configs: dict[str, tuple[float, str]] = field(default_factory=dict)
+    # By `make_address_key`. The min_round_trip_ns that it installed, if the node exports no limits.
+    applied_round_trips_ns: dict[str, float] = field(default_factory=dict)
 
     def remove_calibration(self, key: str) -> None:
         self.calibrations.pop(key, None)
@@ -83,7 +85,7 @@ def validate_state(state: CommissioningState) -> None:
     """Raises ValueError, TypeError or AttributeError for a member of the wrong type or range."""
     numbers = [state.cooling_kelvin, *state.calibrated_round_trips_ns.values()]
     numbers += [*state.surveyed_round_trips_ns.values(), *state.lowest_round_trips_ns.values()]
-    numbers += state.upstream_round_trips_ns.values()
+    numbers += [*state.upstream_round_trips_ns.values(), *state.applied_round_trips_ns.values()]
     for asymmetry_ns, limit_ns in state.calibrations.values():
         numbers += [abs(asymmetry_ns), limit_ns]
     tables = list(state.premises.values())

@@ -1,6 +1,7 @@
 """Formats synctreed configurations. The inventory admits no text that TOML would have to escape."""
 
 import ipaddress
+from collections.abc import Sequence
 from typing import Any
 
 from .classes import Table
@@ -43,8 +44,7 @@ class ConfigFormatter:
             f"max_timestamp_error_ns = {self.declarations.max_timestamp_error_ns}\n"
         )
 
-    def format_server_table(self, node: Node) -> str:
-        clients = self.clients[node.name]
+    def format_server_table(self, node: Node, clients: list[Node]) -> str:
         # The list must not be empty, so a server without clients allows only its own address.
         text = f"\n[server]\nmax_clients = {node.max_clients}\n"
         text += f"allowed_networks = {format_addresses(clients or [node])}\n"
@@ -52,7 +52,9 @@ class ConfigFormatter:
             text += f"relay_networks = {format_addresses(relays)}\n"
         return text
 
-    def format_config(self, node: Node, path_limits: dict[str, Table]) -> str:
+    def format_config(
+        self, node: Node, path_limits: dict[str, Table], extra_clients: Sequence[Node] = ()
+    ) -> str:
         """`path_limits` has the table of each parent, by name."""
         classes = self.plan.classes
         text = f'{CONFIG_HEADER}role = "{node.role}"\nphase_budget_ns = {classes.phase_budget_ns}\n'
@@ -72,7 +74,7 @@ class ConfigFormatter:
         elif node.gnss_error_ns:
             text += f'\n[reference]\nsource = "pulses"\nmax_error_ns = {node.gnss_error_ns}\n'
         if node.role != "radio":
-            text += self.format_server_table(node)
+            text += self.format_server_table(node, [*self.clients[node.name], *extra_clients])
         if classes.document["authentication"]:
             text += f'\n[authentication]\nsa_file = "{SA_FILE_NAME}"\nspp = 0\n'
             text += f"active_key_id = {self.plan.state.active_key_id}\n"

@@ -41,10 +41,17 @@ def get_link_premises(premises: dict[str, Table], key: str) -> list[Table]:
     return [premises.get(address, {"name": ""}) for address in key.split(" ")[:2]]
 
 
-def list_survey_changes(old_premises: list[Table], new_premises: list[Table]) -> set[str]:
+def list_survey_changes(
+    old_premises: list[Table], new_premises: list[Table], surveyed_ns: float
+) -> set[str]:
     """Returns the keys that a link's survey rests on and that no longer hold."""
     node_keys, parent_keys = map(list_withdrawn_keys, old_premises, new_premises)
-    return (set(node_keys) | (set(parent_keys) - PATH_KEYS)) - CALIBRATION_KEYS
+    keys = (set(node_keys) | (set(parent_keys) - PATH_KEYS)) - CALIBRATION_KEYS
+    # A node reports the higher of its survey and the minimum of its class.
+    key = "min_round_trip_ns"
+    if new_premises[0].get(key, 0) < surveyed_ns <= old_premises[0].get(key, 0):
+        keys.add(key)
+    return keys
 
 
 def list_calibrated_links(plan: Plan) -> list[tuple[Node, Node]]:
@@ -167,17 +174,19 @@ def reconcile_records(plan: Plan) -> list[str]:
         if "floor_window_s" in plan.classes.get_path_limits(node.link)
     }
     suspended_names = defaultdict(list)
-    for key in state.surveyed_round_trips_ns:
+    for key, surveyed_ns in state.surveyed_round_trips_ns.items():
         node, new_premises = nodes.get(key), get_link_premises(premises, key)
         old_premises = state.survey_premises.pop(key, None) or get_link_premises(
             state.premises, key
         )
-        changes = list_survey_changes(old_premises, new_premises)
+        changes = list_survey_changes(old_premises, new_premises, surveyed_ns)
         if key not in state.suspended_links and (node is None or changes):
             state.suspended_links[key] = old_premises
             cause = ", ".join(sorted(changes)) if node else "address, parent or link class"
             suspended_names[cause].append(node.name if node else old_premises[0]["name"] or key)
-        elif key not in state.suspended_links and list_survey_changes(new_premises, old_premises):
+        elif key not in state.suspended_links and list_survey_changes(
+            new_premises, old_premises, surveyed_ns
+        ):
             state.survey_premises[key] = old_premises
     state.premises = premises
     notices = [

@@ -3,7 +3,7 @@
 import hashlib
 import json
 import math
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from .classes import Table
 from .commissioning_state import make_address_key, make_link_key
@@ -21,6 +21,8 @@ class ReloadStep:
     deferral: str | None = None  # Why the node will not have its planned configuration yet.
     is_withdrawal: bool = False  # The node runs with a limit that the plan has withdrawn.
     restarts_link: bool = False
+    restart_keys: list[str] = field(default_factory=list)  # A reload cannot change these.
+    retained_clients: list[Node] = field(default_factory=list)  # To allow beyond the plan.
 
 
 def compute_digest(declarations: Declarations, node: Node, path_limits: dict[str, Table]) -> str:
@@ -86,6 +88,12 @@ class StepSelector:
 
     def find_conflict(self) -> str | None:
         """Returns the reason why the planned configuration would disconnect the node, if any."""
+        planned_mode = "enforced" if self.declarations.classes.document["authentication"] else "off"
+        if self.running.authentication_mode != planned_mode:
+            return (
+                f"its authentication is {self.running.authentication_mode} and that of the plan is "
+                f"{planned_mode}; change the mode of the whole tree yourself first"
+            )
         planned_key_id = self.declarations.state.active_key_id
         key_id = self.running.measurement.get("key_id", planned_key_id)
         if key_id != planned_key_id:
@@ -142,31 +150,30 @@ class StepSelector:
         links = self.links.items()
         return [name for name, link in links if restarts_link(link, self.path_limits[name])]
 
-    def defer_last_restart(self) -> None:
-        """Keeps one usable link as it is, if the other links can replace it afterwards."""
+    def select_retained_link(self) -> str | None:
+        """Returns a usable link to keep as it is, if the other links can replace it afterwards."""
         restarts = self.list_restarts()
         others = [link for name, link in self.links.items() if name not in restarts]
         usable_names = [
-            name
-            for name in restarts
-            if self.links[name].condition in MEASURING_CONDITIONS
-            and self.links[name].shows_declaration
+            name for name in restarts if self.links[name].condition in MEASURING_CONDITIONS
         ]
         if not usable_names or self.running.follows_reference:
-            return
+            return None
         if any(map(self.can_give_lock, others)):
-            return
+            return None
         if len(restarts) > 1 or any(
             link.condition == "checking_frequency"
             or (link.is_surveying and link.condition in MEASURING_CONDITIONS)
             for link in others
         ):
-            name = min(
+            return min(
                 usable_names,
-                key=lambda name: self.links[name].measurement.get("bound_ns", math.inf),
+                key=lambda name: (
+                    not self.links[name].shows_declaration,
+                    self.links[name].measurement.get("bound_ns", math.inf),
+                ),
             )
-            self.path_limits[name] = self.links[name].get_limits(self.path_limits[name])
-            self.deferral = f"its link to {name} keeps the lock until another link is usable"
+        return None
 
     def select_step(self) -> ReloadStep | None:
         """Returns None if the node runs with its planned declarations."""
@@ -190,7 +197,19 @@ class StepSelector:
         # A node that does not export its limits may already have the omitted ones.
         if self.deferral and self.running.limits is None and not is_withdrawal:
             return ReloadStep(None, self.deferral)
-        self.defer_last_restart()
+        if retained_name := self.select_retained_link():
+            link = self.links[retained_name]
+            if not link.shows_declaration:
+                deferral = (
+                    "it does not export the refuted limits, so its links would restart "
+                    "together; upgrade its synctreed, or install its configuration yourself"
+                )
+                return ReloadStep(None, deferral, is_withdrawal)
+            self.path_limits[retained_name] = link.get_limits(self.path_limits[retained_name])
+            self.deferral = (
+                f"its link to {retained_name} keeps the lock until another link is usable"
+            )
         path_limits = self.path_limits if self.needs_reload() else None
-        has_restart = revokes_time or bool(self.list_restarts())
-        return ReloadStep(path_limits, self.deferral, is_withdrawal, has_restart)
+        restart_keys = self.running.list_restart_keys(self.declarations.get_node_limits(self.node))
+        has_restart = revokes_time or bool(restart_keys or self.list_restarts())
+        return ReloadStep(path_limits, self.deferral, is_withdrawal, has_restart, restart_keys)

@@ -6,16 +6,20 @@ import os
 import subprocess
 import tempfile
 import time
+from collections import defaultdict
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+from .classes import Table
+from .commissioning_state import make_address_key
+from .inventory import Inventory, Node
 from .node_config import SA_FILE_NAME, ConfigFormatter
 from .plan import Plan
 from .prometheus_api import PrometheusClient
 from .reload_step import ReloadStep, StepSelector, compute_digest
 from .running_fleet import RunningFleet, fetch_running_fleet
 from .scrapes import fetch_max_age_s
-from .text_format import format_count, truncate_lines
+from .text_format import format_count, format_names, truncate_lines
 from .transaction import Transaction
 
 APPLY_JOB_COUNT = 16
@@ -25,15 +29,31 @@ MAX_METRICS_AGE_S = 60
 LOCK_POLL_INTERVAL_S = 1
 
 
+def index_dependent_clients(inventory: Inventory, fleet: RunningFleet) -> dict[str, list[Node]]:
+    """Returns the nodes without a usable planned parent, by each unplanned parent's address."""
+    clients = defaultdict(list)
+    for name, running in fleet.items():
+        addresses = {inventory[parent_name].address for parent_name in inventory[name].parents}
+        links = running.links
+        if all(links[address].condition != "usable" for address in links.keys() & addresses):
+            for address in links.keys() - addresses:
+                clients[address].append(inventory[name])
+    return clients
+
+
 class Rollout:
     def __init__(self, plan: Plan, client: PrometheusClient, fleet: RunningFleet) -> None:
         self.plan, self.client = plan, client
-        self.fleet, self.fetch_time_s = fleet, time.monotonic()
+        self.set_fleet(fleet)
         self.formatter = ConfigFormatter(plan)
         self.declarations = self.formatter.declarations
         self.pending = {name: step for name in plan.inventory if (step := self.select_step(name))}
         self.applied_count = 0
         self.failures: list[str] = []
+
+    def set_fleet(self, fleet: RunningFleet) -> None:
+        self.fleet, self.fetch_time_s = fleet, time.monotonic()
+        self.dependent_clients = index_dependent_clients(self.plan.inventory, fleet)
 
     @property
     def has_withdrawals(self) -> bool:
@@ -43,11 +63,29 @@ class Rollout:
         if name not in self.fleet:
             return ReloadStep(None, "no metrics, so its declarations are unknown")
         node = self.plan.inventory[name]
-        return StepSelector(self.declarations, node, self.fleet[name]).select_step()
+        step = StepSelector(self.declarations, node, self.fleet[name]).select_step()
+        clients = self.dependent_clients.get(node.address)
+        if step and step.path_limits is not None and clients:
+            names = format_names([client.name for client in clients])
+            deferral = (
+                f"it also allows {names}, which can use no planned parent yet; install those "
+                "configurations yourself, and then its own"
+            )
+            step.deferral = "; ".join(filter(None, [step.deferral, deferral]))
+            step.retained_clients = clients
+        return step
 
     def refresh_metrics(self) -> None:
-        self.fleet = fetch_running_fleet(self.plan, self.client)
-        self.fetch_time_s = time.monotonic()
+        self.set_fleet(fetch_running_fleet(self.plan, self.client))
+
+    def record_application(self, node: Node, path_limits: dict[str, Table]) -> None:
+        state, digest = self.plan.state, compute_digest(self.declarations, node, path_limits)
+        state.applied_configs[node.address] = time.time(), digest
+        for name, limits in path_limits.items():
+            key = make_address_key(node, self.plan.inventory[name])
+            state.applied_round_trips_ns.pop(key, None)
+            if self.fleet[node.name].limits is None and "min_round_trip_ns" in limits:
+                state.applied_round_trips_ns[key] = limits["min_round_trip_ns"]
 
     def run_command(self, name: str, step: ReloadStep, command: str) -> int:
         """Returns the exit status of `command`. A partial step gets a temporary configuration."""
@@ -58,16 +96,18 @@ class Rollout:
                 directory = Path(stack.enter_context(tempfile.TemporaryDirectory()))
                 (directory / SA_FILE_NAME).symlink_to(path.with_name(SA_FILE_NAME))
                 path = directory / path.name
-                path.write_text(self.formatter.format_config(node, step.path_limits))
+                path.write_text(
+                    self.formatter.format_config(node, step.path_limits, step.retained_clients)
+                )
             environment = os.environ | {
                 "SYNCTREE_NODE": name,
                 "SYNCTREE_ADDRESS": node.address,
                 "SYNCTREE_CONFIG": os.fspath(path),
+                "SYNCTREE_ACTION": "restart" if step.restart_keys else "reload",
             }
             status = subprocess.call(command, shell=True, env=environment, stdin=subprocess.DEVNULL)
         if status == 0:
-            digest = compute_digest(self.declarations, node, step.path_limits)
-            self.plan.state.applied_configs[node.address] = time.time(), digest
+            self.record_application(node, step.path_limits)
         return status
 
     def apply_batch(self, names: list[str], command: str) -> list[str]:
@@ -88,7 +128,10 @@ class Rollout:
         for (name, step), status in zip(steps.items(), statuses):
             self.applied_count += status == 0
             if status != 0:
-                self.failures.append(f"--apply exited with status {status} for {name}")
+                failure = f"--apply exited with status {status} for {name}"
+                if step.restart_keys:
+                    failure += f", which needs a restart to change {', '.join(step.restart_keys)}"
+                self.failures.append(failure)
             elif not step.deferral:
                 del self.pending[name]
         return [name for name in steps if steps[name].restarts_link and self.fleet[name].is_locked]

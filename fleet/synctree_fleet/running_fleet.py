@@ -5,9 +5,9 @@ import time
 from dataclasses import dataclass, field
 
 from .classes import Table
-from .commissioning_state import TEXT_PREMISE_KEYS
+from .commissioning_state import TEXT_PREMISE_KEYS, make_address_key
 from .declarations import DEFAULT_PATH_LIMITS, Declarations, list_withdrawn_keys
-from .inventory import Node
+from .inventory import Node, iterate_links
 from .plan import Plan
 from .prometheus_api import Labels, PrometheusClient
 from .scrapes import (
@@ -27,6 +27,7 @@ NODE_METRICS = {
     "state": "synctree_state",
     "reference_active": "synctree_local_reference_active",
     "key_id": "synctree_active_key_id",
+    "is_permissive": 'synctree_authentication_info{authentication="permissive"}',
 }
 LINK_METRICS = {
     "surveyed_ns": "synctree_source_round_trip_to_declare_seconds",
@@ -50,6 +51,8 @@ NUMERIC_LIMIT_KEYS = (
     *("max_offset_ppb", "max_drift_ppb_per_s", "max_wander_ppb"),
     *("max_timestamp_error_ns", "max_error_ns"),
 )
+# With these, a link's round trips can be of any age.
+SILENT_CONDITIONS = ("no_response", "denied")
 
 # The keys of the metrics above that have a value.
 Measurement = dict[str, float]
@@ -61,6 +64,11 @@ class RunningLink:
     condition: str
     limits: Table | None = None  # Releases up to 0.6.0 do not export their limits.
     measurement: Measurement = field(default_factory=dict)
+    applied_round_trip_ns: float | None = None  # From `applied_round_trips_ns` of the state.
+
+    @property
+    def is_silent(self) -> bool:
+        return self.condition in SILENT_CONDITIONS
 
     @property
     def is_surveying(self) -> bool:
@@ -73,12 +81,18 @@ class RunningLink:
     @property
     def shows_declaration(self) -> bool:
         """Whether `get_limits` can know the running min_round_trip_ns of a fixed route."""
-        is_assumed = "assumed_ns" in self.measurement and not self.measurement.get("floor_lowered")
-        return self.limits is not None or is_assumed
+        return self.limits is not None or self.infer_round_trip_ns() is not None
+
+    def infer_round_trip_ns(self) -> float | None:
+        """Returns the min_round_trip_ns of a fixed route whose node does not export its limits."""
+        if self.measurement.get("floor_lowered"):
+            return self.applied_round_trip_ns
+        return self.measurement.get("assumed_ns")
 
     def supports_round_trip(self, round_trip_ns: float) -> bool:
         """Returns whether the link has measured, and found nothing below `round_trip_ns`."""
-        return not self.is_surveying and self.measurement.get("lowest_ns", -1) >= round_trip_ns
+        is_measured = not self.is_surveying and not self.is_silent
+        return is_measured and self.measurement.get("lowest_ns", -1) >= round_trip_ns
 
     def get_limits(self, planned_limits: Table) -> Table:
         """Takes a limit that the node does not show from `planned_limits`."""
@@ -88,10 +102,9 @@ class RunningLink:
         if "window_s" in self.measurement:
             return limits | {"floor_window_s": self.measurement["window_s"]}
         limits.pop("floor_window_s", None)
-        planned_ns = limits.get("min_round_trip_ns", 0)
-        assumed_ns = self.measurement.get("assumed_ns", planned_ns)
-        if abs(assumed_ns - planned_ns) > 0.5 and not self.measurement.get("floor_lowered"):
-            limits["min_round_trip_ns"] = round(assumed_ns)
+        running_ns = self.infer_round_trip_ns()
+        if running_ns is not None and abs(running_ns - limits.get("min_round_trip_ns", 0)) > 0.5:
+            limits["min_round_trip_ns"] = round(running_ns)
         return limits
 
     def list_withdrawn_keys(self, planned_limits: Table) -> list[str]:
@@ -119,6 +132,12 @@ class RunningNode:
         return self.measurement.get("reference_active") == 1
 
     @property
+    def authentication_mode(self) -> str:
+        if "key_id" not in self.measurement:
+            return "off"
+        return "permissive" if "is_permissive" in self.measurement else "enforced"
+
+    @property
     def has_refuted_link(self) -> bool:
         return any(link.measurement.get("floor_lowered") for link in self.links.values())
 
@@ -126,14 +145,20 @@ class RunningNode:
         """Returns the running limits, other than path limits, that the plan no longer supports."""
         if self.limits is None:
             return []
-        limits = {"interface": ""} | self.limits
-        limits["max_timestamp_error_ns"] = math.ceil(self.limits["max_timestamp_error_ns"])
+        limits = self.limits.copy()
         # Hardware timestamps measure the shorter round trip, which holds for software ones too.
         if limits["timestamping"] == "hardware":
             del limits["timestamping"]
-        if not node.interface:
-            del limits["interface"]
         return list_withdrawn_keys(limits, declarations.get_node_limits(node))
+
+    def list_restart_keys(self, planned_limits: Table) -> list[str]:
+        """Returns the keys that differ from `planned_limits`, and that a reload cannot change."""
+        if self.limits is None:
+            return []
+        keys = {key for key, _ in self.limits.items() ^ planned_limits.items()}
+        if "max_error_ns" in self.limits.keys() & planned_limits.keys():
+            keys.discard("max_error_ns")
+        return sorted(keys)
 
 
 # The nodes that have answered a recent scrape at their planned address, by name.
@@ -147,7 +172,11 @@ def format_last_scrape_queries(metrics: dict[str, str]) -> dict[str, str]:
 
 def parse_limits(labels: Labels) -> Table:
     texts = {key: labels[key] for key in TEXT_PREMISE_KEYS if key in labels and key != "name"}
-    return texts | {key: float(labels[key]) for key in NUMERIC_LIMIT_KEYS if key in labels}
+    limits: Table = texts | {key: float(labels[key]) for key in NUMERIC_LIMIT_KEYS if key in labels}
+    if "timestamping" in limits:
+        limits.setdefault("interface", "")  # Prometheus drops an empty label.
+        limits["max_timestamp_error_ns"] = math.ceil(limits["max_timestamp_error_ns"])
+    return limits
 
 
 def fetch_running_fleet(plan: Plan, client: PrometheusClient) -> RunningFleet:
@@ -177,4 +206,8 @@ def fetch_running_fleet(plan: Plan, client: PrometheusClient) -> RunningFleet:
                 owner.limits = parse_limits(labels)
             elif owner:
                 owner.measurement[key] = round(value * 1e9, 3) if key.endswith("_ns") else value
+    applied_ns = plan.state.applied_round_trips_ns
+    for node, parent in iterate_links(plan.inventory):
+        if node.name in fleet and (running := fleet[node.name].links.get(parent.address)):
+            running.applied_round_trip_ns = applied_ns.get(make_address_key(node, parent))
     return {name: node for name, node in fleet.items() if "state" in node.measurement}

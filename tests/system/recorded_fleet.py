@@ -38,6 +38,7 @@ class RecordedFleet:
     def __init__(self, network, inventory=SAMPLE_TEXT, classes="", exports_limits=True):
         self.network, self.directory = network, network.directory
         self.exports_limits = exports_limits  # False gives the metrics of release 0.6.0.
+        self.released_nodes = []  # The same for single nodes.
         self.run_plan(inventory, classes)
         names = [name for wave in read_plan(self.directory)["rollout"] for name in wave]
         self.configs = {name: read_config(self.directory, name) for name in names}
@@ -65,7 +66,7 @@ class RecordedFleet:
         labels += f',condition="{self.conditions.get(link, "usable")}"'
         yield "synctree_source_info", labels, 1
         values = self.sources.get(link, SURVEYED_SOURCE).copy()
-        if self.exports_limits:
+        if self.exports_limits and name not in self.released_nodes:
             defaults = {"delay_asymmetry_ns": 0, "max_correction_error_ppm": 200}
             yield "synctree_source_limits_info", format_labels(defaults | parent), 1
             if "floor_window_s" not in parent:
@@ -86,8 +87,12 @@ class RecordedFleet:
         yield "synctree_local_reference_active", "", int(name in self.referenced_nodes)
         yield "synctree_state", "", 2 if reason else 1
         yield "synctree_bound_seconds", "", 900e-9 if name == "town-radio-7" else 500e-9
-        yield "synctree_active_key_id", "", config["authentication"]["active_key_id"]
-        if self.exports_limits:
+        mode = "off"
+        if authentication := config.get("authentication"):
+            yield "synctree_active_key_id", "", authentication["active_key_id"]
+            mode = "enforced" if authentication.get("enforce", True) else "permissive"
+        yield "synctree_authentication_info", f',authentication="{mode}"', 1
+        if self.exports_limits and name not in self.released_nodes:
             limits = config["network"] | config["oscillator"] | config.get("reference", {})
             yield "synctree_limits_info", format_labels(limits), 1
         for parent in parents:

@@ -221,20 +221,22 @@ def test_link_calibrates_again_after_a_survey_above_it_is_refuted(calibrated_cha
     assert list_calibrated_nodes(fleet) == ["assisted", "other"]
 
 
-@pytest.mark.parametrize("is_down", [False, True], ids=["unplanned_parent", "down"])
-def test_calibration_below_unknown_limits_is_not_recorded(calibrated_chain, is_down):
+@pytest.mark.parametrize("cause", ["unplanned_parent", "down", "released_daemon"])
+def test_calibration_below_unknown_limits_is_not_recorded(calibrated_chain, cause):
     fleet = calibrated_chain
     path = fleet.directory / "plan/commissioning.json"
     path.write_text(json.dumps(json.loads(path.read_text()) | {"calibrations": {}}))
     for name in ("assisted", "other"):
         fleet.configs[name]["parent"][0] |= {"max_asymmetry_ns": 100, "delay_asymmetry_ns": 0}
-    if is_down:
+    if cause == "down":
         fleet.down_nodes = ["core"]
+    elif cause == "released_daemon":
+        fleet.released_nodes = ["core"]
     else:
         fleet.configs["core"]["parent"].append({"name": "old", "address": "192.0.2.99"})
     assert "Not recorded: the calibrations of assisted" in fleet.roll_out(expected_status=1)
     assert list_calibrated_nodes(fleet) == ["other"]
-    fleet.down_nodes = []
+    fleet.down_nodes, fleet.released_nodes = [], []
     fleet.roll_out()
     assert list_calibrated_nodes(fleet) == ["assisted", "other"]
 
@@ -323,6 +325,39 @@ def test_declaration_is_not_below_the_minimum_of_the_class_until_that_is_refuted
     assert list_limits(fleet.configs["dual"]) == [(499_990, None), (399_936, None)]
 
 
+def test_minimum_of_the_class_is_no_survey_after_its_correction(network):
+    classes = CLASSES.replace("= 5, floor", "= 5, min_round_trip_ns = 500000, floor")
+    fleet = RecordedFleet(network, INVENTORY, classes)
+    fleet.sources["dual", "gm-b"] = SURVEYED_SOURCE | {"round_trip_to_declare_seconds": 500_050e-9}
+    fleet.roll_out()
+    fleet.run_plan(INVENTORY, classes.replace("trip_ns = 500000", "trip_ns = 200"))
+    fleet.roll_out(expected_status=1)
+    assert fleet.read_limits("dual") == [(200, 60), (499_969, None)]
+
+
+def test_survey_of_another_interface_is_not_declared_for_the_default_one(fleet):
+    fleet.run_plan(INVENTORY.replace("eth1", ""), CLASSES)
+    assert "rests on a withdrawn interface" in fleet.roll_out(expected_status=1)
+    assert fleet.read_limits("assisted") == [SURVEYING]
+
+
+@pytest.mark.parametrize("down_nodes, condition", [(["gm-b"], "usable"), ([], "no_response")])
+def test_survey_waits_for_the_metrics_and_replies_of_its_parent(fleet, down_nodes, condition):
+    fleet.down_nodes, fleet.conditions["dual", "gm-b"] = down_nodes, condition
+    fleet.roll_out(expected_status=1)
+    assert fleet.read_limits("dual") == [DECLARED, SURVEYING]
+    fleet.down_nodes, fleet.conditions = [], {}
+    fleet.roll_out()
+    assert list_limits(fleet.configs["dual"]) == [DECLARED] * 2
+
+
+def test_silent_link_does_not_confirm_a_pending_declaration(fleet):
+    fleet.roll_out(condition="false", expected_status=1)
+    fleet.conditions["dual", "gm-b"] = "no_response"
+    fleet.roll_out(expected_status=1)
+    assert list_limits(fleet.configs["dual"]) == [DECLARED, SURVEYING]
+
+
 def test_wide_margin_of_a_survey_is_no_longer_route(fleet):
     fleet.sources["dual", "gm-a"] = SURVEYED_SOURCE | {
         "round_trip_floor_seconds": 506_000e-9,
@@ -355,6 +390,44 @@ def test_rollout_skips_a_node_that_its_configuration_would_disconnect(fleet):
     assert fleet.applied_names == {"assisted"}
 
 
+@pytest.mark.parametrize("running_mode", ["off", "permissive", "enforced"])
+def test_rollout_does_not_change_the_authentication_mode(fleet, running_mode):
+    for config in fleet.configs.values():
+        config["authentication"]["enforce"] = running_mode == "enforced"
+        if running_mode == "off":
+            del config["authentication"]
+    if running_mode == "enforced":
+        fleet.run_plan(INVENTORY, "authentication = false\n" + CLASSES)
+    assert f"its authentication is {running_mode}" in fleet.roll_out(expected_status=1)
+    assert not fleet.applied_names
+    fleet.configs = {name: read_config(fleet.directory, name) for name in fleet.configs}
+    fleet.roll_out()
+
+
+def test_server_keeps_a_running_client_that_has_no_planned_parent_yet(network):
+    inventory = CHAIN_INVENTORY + "spare,radio,192.0.2.6,relay gm,tcxo,access"
+    fleet = RecordedFleet(network, inventory, CLASSES)
+    fleet.run_plan(inventory.replace("4,relay", "4,core").replace("relay gm", "gm"), CLASSES)
+    assert "relay: it also allows assisted" in fleet.roll_out(expected_status=1)
+    assert fleet.configs["relay"]["server"]["allowed_networks"] == ["192.0.2.4"]
+    assert list_limits(fleet.configs["relay"]) == list_limits(fleet.configs["spare"]) == [DECLARED]
+
+
+@pytest.mark.parametrize(
+    "old, new, expected_action",
+    [
+        ("max_wander_ppb = 1.9", "max_wander_ppb = 3", "restart"),
+        ("max_wander_ppb = 1.9", "max_wander_ppb = 1.8", "restart"),
+        ("access,10", "access,", "restart"),
+        ("access,10", "access,15", "reload"),
+    ],
+)
+def test_apply_is_told_if_the_change_needs_a_restart(fleet, old, new, expected_action):
+    fleet.run_plan(INVENTORY.replace(old, new), CLASSES.replace(old, new))
+    fleet.roll_out(condition='printf "$SYNCTREE_ACTION" >$SYNCTREE_NODE', expected_status=None)
+    assert (fleet.directory / "assisted").read_text() == expected_action
+
+
 @pytest.mark.parametrize("exports_limits", [True, False])
 def test_released_plan_directory_opens_whole_and_its_records_are_verified(fleet, exports_limits):
     directory = fleet.directory / "plan"
@@ -375,6 +448,10 @@ def test_released_plan_directory_opens_whole_and_its_records_are_verified(fleet,
     fleet.sources["dual", "gm-a"], fleet.down_nodes = SHORTER_SOURCE, ["changing"]
     fleet.roll_out(expected_status=1)
     assert fleet.applied_names == {"dual", "assisted"}
+    if not exports_limits:
+        assert list_limits(fleet.configs["dual"]) == [SURVEYING, (499_880, None)]
+        fleet.exports_limits = True
+        fleet.roll_out(expected_status=1)
     assert list_limits(fleet.configs["dual"]) == [(399_904, None), (499_880, None)]
     released_text = (RELEASED_PLAN / "configs/assisted.toml").read_text()
     assert fleet.configs["assisted"] == tomllib.loads(released_text)
@@ -386,25 +463,36 @@ def test_released_plan_directory_opens_whole_and_its_records_are_verified(fleet,
 
 def refute_links_of_released_daemon(fleet):
     fleet.exports_limits = False
-    fleet.roll_out()
     for name in ("gm-a", "gm-b"):
         fleet.sources["dual", name] = {"floor_lowered": 1, "bound_seconds": 700e-9}
-    fleet.roll_out(expected_status=1)
-    return list_limits(fleet.configs["dual"])
+    return fleet.roll_out(expected_status=1)
 
 
-def test_refuted_link_of_a_released_daemon_keeps_a_minimum_or_gets_a_window(fleet):
-    assert set(refute_links_of_released_daemon(fleet)) <= {DECLARED, SURVEYING}
+def test_released_daemon_with_unknown_refuted_declarations_is_deferred(fleet):
+    fleet.roll_out()
+    assert "dual: it does not export the refuted" in refute_links_of_released_daemon(fleet)
+    assert list_limits(fleet.configs["dual"]) == [DECLARED] * 2
+    assert fleet.read_limits("dual") == [SURVEYING] * 2
 
 
-@pytest.mark.xfail(strict=True, reason="a node of 0.6.0 does not export its refuted declaration")
 def test_refuted_links_of_a_released_daemon_survey_again_in_turn(fleet):
-    assert refute_links_of_released_daemon(fleet) == [DECLARED, SURVEYING]
-
-
-@pytest.mark.xfail(strict=True, reason="a node of 0.6.0 does not export its timestamping")
-def test_survey_of_a_released_daemon_with_software_timestamps_is_not_recorded(fleet):
+    fleet.roll_out(condition="false", expected_status=1)
     fleet.exports_limits = False
-    fleet.configs["gm-b"]["network"]["timestamping"] = "software"
-    fleet.roll_out(expected_status=None)
-    assert fleet.read_limits("dual") == [DECLARED, SURVEYING]
+    fleet.roll_out()
+    refute_links_of_released_daemon(fleet)
+    assert list_limits(fleet.configs["dual"]) == [DECLARED, SURVEYING]
+    fleet.sources["dual", "gm-b"] = SHORTER_SOURCE
+    fleet.roll_out(expected_status=1)
+    assert list_limits(fleet.configs["dual"]) == [SURVEYING] * 2
+
+
+@pytest.mark.parametrize("name", ["gm-a", "assisted"])
+def test_measurement_with_a_released_daemon_is_recorded_only_after_its_upgrade(fleet, name):
+    fleet.released_nodes = [name]
+    output = fleet.roll_out(expected_status=1)
+    assert f"assisted to gm-a: {name} does not export its limits; upgrade" in output
+    assert fleet.read_limits("assisted") == [SURVEYING]
+    assert fleet.read_limits("dual")[1] == DECLARED
+    fleet.released_nodes = []
+    fleet.roll_out()
+    assert list_limits(fleet.configs["assisted"]) == [DECLARED]

@@ -112,6 +112,7 @@ def test_scrape_is_outdated_after_three_intervals(fleet):
 
 
 def test_series_of_another_address_do_not_describe_a_node(fleet):
+    fleet.exports_limits = True
     fleet.configs["hill-radio-1"]["network"]["address"] = "203.0.113.99"
     fleet.start_prometheus()
     assert "Radios: 11 locked, 1 unmonitored" in fleet.run_fleet("status")
@@ -129,6 +130,7 @@ def test_dead_standby_does_not_explain_the_loss_of_a_healthy_parent(fleet):
 
 
 def test_commission_allows_for_cooling_once_and_resumes_a_failed_rollout(fleet):
+    fleet.exports_limits = True
     fleet.sources["town-a", "core-b"] = {"floor_window_seconds": 60}
     fleet.start_prometheus()
     log_command = "echo $SYNCTREE_NODE >> applied"
@@ -137,6 +139,7 @@ def test_commission_allows_for_cooling_once_and_resumes_a_failed_rollout(fleet):
     )
     assert "town-a to core-b: no complete survey" in output
     assert "--apply exited with status 1 for core-b" in output
+    fleet.configs["core-a"] = read_config(fleet.directory, "core-a")
     fleet.sources |= {("core-a", name): COMMISSIONED_SOURCE for name in ("gm-a", "gm-b")}
     fleet.start_prometheus()
     fleet.run_fleet("commission", "--apply", log_command)
@@ -150,6 +153,7 @@ def test_commission_allows_for_cooling_once_and_resumes_a_failed_rollout(fleet):
 
 
 def test_commission_declares_narrower_calibrations_of_fixed_routes_on_gnss(fleet):
+    fleet.exports_limits = True
     fleet.sources = dict.fromkeys(fleet.sources, CALIBRATED_SOURCE)
     fleet.sources["town-a", "core-b"] = CALIBRATED_SOURCE | {
         "max_asymmetry_to_declare_seconds": 900e-9
@@ -161,8 +165,10 @@ def test_commission_declares_narrower_calibrations_of_fixed_routes_on_gnss(fleet
 
 
 def test_commission_lists_changed_routes(fleet):
+    fleet.exports_limits = True
     fleet.start_prometheus()
     fleet.run_fleet("commission", expected_status=0)
+    fleet.configs = {name: read_config(fleet.directory, name) for name in fleet.configs}
     fleet.sources |= {link: COMMISSIONED_SOURCE for link in fleet.sources if link[0] != "hill"}
     refuted = {"floor_lowered": 1, "round_trip_to_declare_seconds": 400_000e-9}
     fleet.sources |= {
