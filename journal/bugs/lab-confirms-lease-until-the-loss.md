@@ -6,7 +6,7 @@
 - **Fix.** `simulate` and `run` renew at each pulse, and confirm until the next one is due.
 - **Test.** `regressions/reference-loss-during-pause` has a third grandmaster, whose 2 s lease outlasts its pause.
 - **Failed attempt.** Pulses at whole seconds. A drift then began between two pulses, which a servo that acts only on pulses
-  cannot cause, and a pause of 0.7 s around it gave an error of 615 ns with a bound of 72 ns. Each loss is now a missing pulse.
+  cannot cause, and a pause of 0.7 s around it gave an error of 615 ns with a bound of 72 ns. That was a bug of the node: see `drift-between-pulses`.
 - **Cost.** `bound_p99_ns` in `simulate`, seeds 1 to 3:
 
 | Scenario | Before | After |

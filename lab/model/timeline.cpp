@@ -189,14 +189,4 @@ std::vector<Transition> list_transitions(const Scenario& scenario) {
   return transitions;
 }
 
-Duration compute_pulse_delay(const std::vector<Transition>& transitions, ScenarioTime now) {
-  ScenarioTime loss_time = kNever;
-  for (const Transition& transition : transitions) {
-    if (transition.type == TransitionType::kReferenceLost && transition.time > now)
-      loss_time = std::min(loss_time, transition.time);
-  }
-  const Duration phase = loss_time == kNever ? 0s : loss_time % 1s;
-  return 1s - (now + 1s - phase) % 1s;
-}
-
 }  // namespace synctree::lab

@@ -84,9 +84,7 @@ struct Transition {
 /// Returns the transitions of all nodes in order.
 [[nodiscard]] std::vector<Transition> list_transitions(const Scenario& scenario);
 
-/// Returns the time from `now` until the next pulse is due, given one node's `transitions`. Pulses
-/// have a period of 1 s. A loss of the reference is a missing pulse, which sets their phase.
-[[nodiscard]] Duration compute_pulse_delay(const std::vector<Transition>& transitions,
-                                           ScenarioTime now);
+/// Returns the time from `now` until the next pulse, which is due at each whole second.
+[[nodiscard]] constexpr Duration compute_pulse_delay(ScenarioTime now) { return 1s - now % 1s; }
 
 }  // namespace synctree::lab

@@ -43,10 +43,8 @@ FaultInjector::FaultInjector(const RunContext& context, ProcessTable& processes,
   for (NodeIndex node = 0; node < context.scenario.nodes.size(); ++node) {
     const ScenarioNode& entry = context.scenario.nodes[node];
     if (entry.role != Role::kGrandmaster && !entry.gnss_error_ns) continue;
-    const auto read_pulse_delay = [context,
-                                   transitions = list_transitions(context.scenario, node)] {
-      return compute_pulse_delay(transitions,
-                                 std::max(read_true_time(context.state), ScenarioTime{}));
+    const auto read_pulse_delay = [context] {
+      return compute_pulse_delay(std::max(read_true_time(context.state), ScenarioTime{}));
     };
     lease_renewers_.try_emplace(
         node, context.directory.get_node_directory(node) / kControlSocketName, read_pulse_delay,

@@ -264,10 +264,11 @@ void Host::renew_reference_lease() {
                .time = read_gnss_time(context_.scenario, node_, time_),
                .time_properties = kGnssTimeProperties});
   }
-  const Duration pulse_delay = compute_pulse_delay(transitions_, time_);
+  const Duration pulse_delay = compute_pulse_delay(time_);
   process_->set_reference_lease(now_, {.duration = has_reference_ ? pulse_delay + kLeaseMargin : 0s,
                                        .time_properties = kGnssTimeProperties,
-                                       .confirmed_duration = pulse_delay});
+                                       .confirmed_duration = pulse_delay,
+                                       .measurement_time = now_.monotonic});
   lease_renewal_time_ = time_ + pulse_delay;
 }
 

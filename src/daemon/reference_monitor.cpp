@@ -3,9 +3,11 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <nlohmann/json.hpp>
 #include <utility>
 
 #include "core/leap_second.hpp"
+#include "daemon/event_log.hpp"
 #include "linux/posix_clock.hpp"
 
 namespace synctree {
@@ -70,6 +72,7 @@ ReferenceMonitor::ReferenceMonitor(EventLoop& loop, NodeRuntime& runtime,
       has_phc_(config.runtime.timestamp_mode == TimestampMode::kHardware),
       utc_offset_store_(config.state_file_path + ".utc", config_.utc_offset_s),
       utc_offset_tracker_(load_utc_state(utc_offset_store_, config_.source)),
+      missed_pulse_file_(config.control_socket_path),
       poll_timer_(loop, [this] { poll_reference(); }) {
   poll_timer_.set_period(kPollInterval);
   poll_reference();
@@ -103,7 +106,7 @@ TimeProperties ReferenceMonitor::resolve_utc(Duration time, std::optional<Durati
 
 void ReferenceMonitor::renew_lease(const LeaseTimes& times, const UtcReport& report) {
   const MonotonicTime expiry = times.expiry;
-  ReferenceLease lease{.issue_time = times.issue_time};
+  ReferenceLease lease{.issue_time = times.issue_time, .measurement_time = times.measurement_time};
   TimeProperties& properties = lease.time_properties;
   if (has_phc_) {
     properties = resolve_utc(read_clock(runtime_.get_clock_id()), std::nullopt, report, expiry);
@@ -121,14 +124,35 @@ void ReferenceMonitor::renew_lease(const LeaseTimes& times, const UtcReport& rep
     lease.confirmed_duration = times.confirmed_expiry - now.monotonic;
     node.set_reference_lease(now, lease);
   });
+  if (missed_pulses_ && missed_pulse_file_.try_delete()) missed_pulses_.reset();
 }
 
-void ReferenceMonitor::revoke_lease(std::optional<Duration> measured_offset) {
+void ReferenceMonitor::revoke_lease(std::optional<Duration> measured_offset,
+                                    Duration missed_offset) {
   agreeing_pulse_count_ = 0;
   report_expiry_ = std::min(report_expiry_, read_monotonic_time());
   runtime_.call_node([&](Node& node, Instant now) {
-    node.set_reference_lease(now, {.measured_offset = measured_offset});
+    node.set_reference_lease(now,
+                             {.measured_offset = measured_offset, .missed_offset = missed_offset});
   });
+}
+
+bool ReferenceMonitor::is_excessive_offset(Duration offset) const {
+  return std::abs(to_nanoseconds(offset)) > kServoErrorShare * node_config_.max_reference_error_ns;
+}
+
+void ReferenceMonitor::check_missed_pulses() {
+  std::optional<MissedPulses> pulses;
+  try {
+    pulses = missed_pulse_file_.read_summary();
+  } catch (const std::runtime_error& error) {
+    pulses = {round_to_duration(node_config_.max_steering_ppb * to_seconds(kPulsePeriod))};
+    if (pulses != missed_pulses_)
+      log_event(LogLevel::kWarning, "state_file_ignored", {{"error", error.what()}});
+  }
+  if (std::exchange(missed_pulses_, pulses) != pulses && pulses &&
+      is_excessive_offset(pulses->max_offset))
+    revoke_lease({}, std::max(pulses->max_offset, pulses->max_offset_sum));
 }
 
 void ReferenceMonitor::add_pulse(const PulseReport& pulse) {
@@ -155,7 +179,8 @@ void ReferenceMonitor::check_steered_clock(const PulseReport& pulse) {
     offset -= std::chrono::round<std::chrono::seconds>(offset);
     if (age < 0s) age += 1s;
   }
-  if (std::abs(to_nanoseconds(offset)) > kServoErrorShare * node_config_.max_reference_error_ns) {
+  check_missed_pulses();
+  if (is_excessive_offset(offset)) {
     revoke_lease(offset);
     throw ControlError("the clock's offset from the pulse is above half of reference.max_error_ns");
   }
@@ -168,7 +193,7 @@ void ReferenceMonitor::check_steered_clock(const PulseReport& pulse) {
   agreeing_pulse_count_ = std::min(agreeing_pulse_count_ + 1, kMinAgreeingPulseCount);
   if (agreeing_pulse_count_ < kMinAgreeingPulseCount) return;
   // A jump of the clock since the pulse would falsify `age`, so the issue time assumes its limit.
-  renew_lease({now - kPolledLeaseDuration, time + kPulsePeriod, time + kPolledLeaseDuration},
+  renew_lease({now - kPolledLeaseDuration, time + kPulsePeriod, time + kPolledLeaseDuration, time},
               get_utc_report(pulse));
 }
 
@@ -195,6 +220,7 @@ void ReferenceMonitor::forward_pulse(const PulseReport& report) {
 void ReferenceMonitor::poll_reference() try {
   utc_offset_store_.flush_state();
   if (node_config_.has_local_reference && !has_phc_) converter_.add_sample(read_cross_timestamp());
+  if (!config_.is_polled() && !node_config_.has_local_reference) check_missed_pulses();
   if (!config_.is_polled()) return;
   const MonotonicTime now = read_monotonic_time();
   std::optional<UtcReport> report = UtcReport{};
@@ -204,7 +230,7 @@ void ReferenceMonitor::poll_reference() try {
     report = interpret_kernel_status(clock_state, status, node_config_.max_reference_error_ns);
   }
   if (report) {
-    renew_lease({now, now + kPulsePeriod, now + kPolledLeaseDuration}, *report);
+    renew_lease({now, now + kPulsePeriod, now + kPolledLeaseDuration, now + kPulsePeriod}, *report);
   } else {
     revoke_lease();
   }

@@ -7,6 +7,7 @@
 
 #include "daemon/alarm_set.hpp"
 #include "daemon/config/daemon_config.hpp"
+#include "daemon/control/missed_pulses.hpp"
 #include "daemon/control/reference_client.hpp"
 #include "daemon/utc_offset_tracker.hpp"
 #include "linux/node_runtime.hpp"
@@ -24,6 +25,7 @@ struct LeaseTimes {
   MonotonicTime issue_time;
   MonotonicTime confirmed_expiry;
   MonotonicTime expiry;
+  MonotonicTime measurement_time = issue_time;  ///< As in `ReferenceLease`.
 };
 
 class ReferenceMonitor {
@@ -33,13 +35,16 @@ class ReferenceMonitor {
 
   /// Throws `ControlError`, and revokes the lease, if TAI is unknown.
   void renew_lease(const LeaseTimes& times, const UtcReport& report);
-  /// `measured_offset` is as in `ReferenceLease`.
-  void revoke_lease(std::optional<Duration> measured_offset = {});
+  /// The offsets are as in `ReferenceLease`.
+  void revoke_lease(std::optional<Duration> measured_offset = {}, Duration missed_offset = {});
   /// On a grandmaster, pulses that agree with its clock renew the lease. Throws `ControlError`.
   void add_pulse(const PulseReport& pulse);
 
  private:
   void poll_reference();
+  /// Revokes the lease if a pulse that the feeder could not deliver had an excessive offset.
+  void check_missed_pulses();
+  [[nodiscard]] bool is_excessive_offset(Duration offset) const;
   void check_steered_clock(const PulseReport& pulse);
   void forward_pulse(const PulseReport& report);
   /// Returns the UTC fields at `time`, which is UTC if it has a `realtime_offset`, and else TAI.
@@ -56,6 +61,8 @@ class ReferenceMonitor {
   UtcOffsetTracker utc_offset_tracker_;
   MonotonicTime report_expiry_ = MonotonicTime::min();  ///< The reference was healthy until then.
   RealtimeConverter converter_;
+  MissedPulseFile missed_pulse_file_;
+  std::optional<MissedPulses> missed_pulses_;  ///< As last read.
   int agreeing_pulse_count_ = 0;
   MonotonicTime previous_pulse_time_ = MonotonicTime::min();
   Timer poll_timer_;

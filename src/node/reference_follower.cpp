@@ -12,6 +12,12 @@ namespace {
 
 /// A decision is served until the next tick, so it allows for a loss this early.
 constexpr Duration kDecisionLifetime = 100ms;
+/// A tick is 31 ms, and up to a quarter late. A longer time between decisions is a pause.
+constexpr Duration kMaxDecisionInterval = 45ms;
+/// After a pause, the daemon reads the queued reports of its reference within this time.
+constexpr Duration kReportDelay = 50ms;
+/// Assumption 1 of docs/error-bound.md. A higher rate leaves no lock within 1,500 ns at 1 Hz.
+constexpr double kMaxGrowthBetweenPulsesPpb = 1000;
 /// After a longer time without a confirmation, the reference may have been lost and have returned.
 constexpr Duration kMaxUnconfirmedDuration = 2s;
 /// After two late renewals in a row, this many prompt ones restore the declared limits.
@@ -23,6 +29,13 @@ Interval compute_rate_limits_ppb(double max_frequency_error_ppb) {
   return Interval{}.widen(compute_relative_limits({max_frequency_error_ppb}).max_offset_ppb);
 }
 
+/// Returns the limit on the frequency error after a loss of the reference.
+double compute_growth_ppb(const NodeConfig& config) {
+  if (!config.holdover_budget_ns) return config.max_steering_ppb;
+  return std::min(config.max_steering_ppb,
+                  config.oscillator.max_offset_ppb + config.oscillator.max_wander_ppb);
+}
+
 TimeSet widen_set(const TimeSet& set, double error_ns, Interval rate_ppb) {
   const ReferenceTime origin = set.compute_midpoint().time;
   return {set.get_anchor(), origin, set.compute_error_ns(origin).widen(error_ns),
@@ -32,19 +45,22 @@ TimeSet widen_set(const TimeSet& set, double error_ns, Interval rate_ppb) {
 }  // namespace
 
 LeaseChange ReferenceFollower::set_lease(Instant now, const ReferenceLease& lease) {
-  subtract_suspended_time(now);
+  advance_time(now);
   if (lease.issue_time < jump_time_) return LeaseChange::kNone;
   const ReferenceTime time{now.oscillator.time_since_epoch() + lease.tai_offset};
   const int utc_offset_s = lease.time_properties.current_utc_offset;
   if (lease.duration > 0s)
     may_have_stepped_ = !is_possible_date(time) || !is_possible_utc_offset(utc_offset_s, time);
   measured_offset_ = lease.measured_offset;
+  missed_offset_ = lease.missed_offset;
   const bool was_healthy = lease.duration > 0s && record_renewal(now.monotonic);
   expiry_ = now.monotonic + (may_have_stepped_ ? 0s : lease.duration);
   if (expiry_ <= now.monotonic) return LeaseChange::kNone;
   confirmed_expiry_ = now.monotonic + std::min(lease.confirmed_duration, lease.duration);
   offset_sum_ns_ = {};
   servo_error_ppb_ = 0;
+  pause_start_ = std::max(pause_start_, std::min(lease.measurement_time, now.monotonic));
+  unobserved_duration_ = now.monotonic < report_deadline_ ? report_deadline_ - pause_start_ : 0s;
 
   const ReferenceLease previous = std::exchange(lease_, lease);
   const Duration step = lease.tai_offset - previous.tai_offset;
@@ -60,7 +76,7 @@ LeaseChange ReferenceFollower::set_lease(Instant now, const ReferenceLease& leas
 }
 
 TimeState ReferenceFollower::decide_state(Instant now, const NodeConfig& config) {
-  subtract_suspended_time(now);
+  advance_time(now);
   TimeState state;
   GrandmasterData& grandmaster = state.status.grandmaster;
   grandmaster.identity = config.port.identity;
@@ -86,15 +102,29 @@ TimeState ReferenceFollower::decide_state(Instant now, const NodeConfig& config)
   return state;
 }
 
-// A PHC can run through a suspend, in which the timer clock stops.
-void ReferenceFollower::subtract_suspended_time(Instant now) {
-  const Instant previous = std::exchange(update_time_, now);
-  if (now.monotonic >= expiry_) return;
-  const Duration suspended =
-      (now.oscillator - previous.oscillator) - (now.monotonic - previous.monotonic);
-  if (suspended <= kMaxUnnoticedPause) return;
-  expiry_ -= suspended;
-  confirmed_expiry_ -= suspended;
+bool ReferenceFollower::was_paused(MonotonicTime now) const {
+  return update_time_ && now - update_time_->monotonic > kMaxDecisionInterval;
+}
+
+void ReferenceFollower::advance_time(Instant now) {
+  const std::optional<Instant> previous = std::exchange(update_time_, now);
+  Duration interval{};
+  if (previous) {
+    interval = now.monotonic - previous->monotonic;
+    // A PHC can run through a suspend, in which the timer clock stops.
+    const Duration suspended = now.oscillator - previous->oscillator - interval;
+    if (now.monotonic < expiry_ && suspended > kMaxUnnoticedPause) {
+      expiry_ -= suspended;
+      confirmed_expiry_ -= suspended;
+    }
+  } else if (last_healthy_time_) {
+    interval = now.oscillator - last_healthy_time_->get_anchor();
+  }
+  if (interval <= kMaxDecisionInterval) return;
+  const MonotonicTime start = now.monotonic - interval;
+  if (start >= report_deadline_) pause_start_ = start;
+  report_deadline_ = now.monotonic + kReportDelay;
+  unobserved_duration_ += interval + kReportDelay;
 }
 
 // Clients restart their links at each change, so regular late renewals get limits that allow for
@@ -117,14 +147,26 @@ TimeSet ReferenceFollower::compute_healthy_time(Instant now, const NodeConfig& c
   DisciplinedClock clock{config.oscillator, config.max_reference_error_ns, lease_.tai_offset};
   if (remaining_prompt_renewal_count_ > 0) clock.limits.max_wander_ppb += config.max_steering_ppb;
   const TimeSet set = clock.compute_set(now.oscillator, now.monotonic - healthy_start_);
-  if (is_confirmed(now.monotonic)) return set;
-  const double max_holdover_ppb = config.holdover_budget_ns ? config.oscillator.max_offset_ppb +
-                                                                  config.oscillator.max_wander_ppb
-                                                            : HUGE_VAL;
-  const double growth_ppb =
-      compute_rate_limits_ppb(std::min(config.max_steering_ppb, max_holdover_ppb)).high;
-  const double unconfirmed_s = std::max(to_seconds(now.monotonic - confirmed_expiry_), 0.0);
-  return widen_set(set, growth_ppb * unconfirmed_s,
+  const double growth_ppb = compute_growth_ppb(config);
+  MonotonicTime drift_start = std::min(now.monotonic, confirmed_expiry_);
+  double max_rate_ppb = 0;
+  if (growth_ppb <= kMaxGrowthBetweenPulsesPpb && lease_.measurement_time < confirmed_expiry_) {
+    drift_start = std::min(drift_start, lease_.measurement_time);
+    max_rate_ppb = growth_ppb;
+  }
+  const bool has_unread_reports = now.monotonic < report_deadline_;
+  if (has_unread_reports) drift_start = std::min(drift_start, pause_start_);
+  if (has_unread_reports || !is_confirmed(now.monotonic)) max_rate_ppb = config.max_steering_ppb;
+  const double error_ns =
+      compute_rate_limits_ppb(growth_ppb).high * to_seconds(now.monotonic - drift_start);
+  return widen_set(set, error_ns, compute_rate_limits_ppb(max_rate_ppb));
+}
+
+TimeSet ReferenceFollower::cover_unread_reports(MonotonicTime now, const TimeSet& set,
+                                                const NodeConfig& config) const {
+  if (now >= report_deadline_) return set;
+  const double excess_ppb = config.max_steering_ppb - compute_growth_ppb(config);
+  return widen_set(set, compute_rate_limits_ppb(excess_ppb).high * to_seconds(now - pause_start_),
                    compute_rate_limits_ppb(config.max_steering_ppb));
 }
 
@@ -137,23 +179,36 @@ TimeSet ReferenceFollower::compute_holdover_time(Instant now, const NodeConfig& 
 // If the pulse is right, the error is its offset. If not, steering adds that offset to the error.
 void ReferenceFollower::cover_measured_offset(Instant now, const NodeConfig& config) {
   const std::optional<Duration> offset = std::exchange(measured_offset_, {});
-  if (!offset || !last_healthy_time_) return;
+  const double missed_ns = to_nanoseconds(std::exchange(missed_offset_, {}));
+  if ((!offset && missed_ns == 0) || !last_healthy_time_) return;
   const TimeSet set = compute_holdover_time(now, config);
-  const double offset_ns = std::abs(to_nanoseconds(*offset));
+  const double signed_offset_ns = to_nanoseconds(offset.value_or(0s));
+  const double offset_ns = std::max(std::abs(signed_offset_ns), missed_ns);
   const bool is_covered = offset_ns + config.max_reference_error_ns / 2 <= set.get_radius_ns();
-  last_healthy_time_ = widen_set(set, is_covered ? 0 : offset_ns, {});
   // A PI servo whose gains add up to at most 1 keeps this frequency if no further pulse arrives.
-  offset_sum_ns_ = offset_sum_ns_.shift(to_nanoseconds(*offset));
-  servo_error_ppb_ =
-      std::min(std::max(offset_ns, offset_sum_ns_.get_magnitude()), kMaxServoErrorPpb);
+  offset_sum_ns_ = offset_sum_ns_.shift(signed_offset_ns).widen(missed_ns);
+  const double previous_error_ppb = std::exchange(
+      servo_error_ppb_,
+      std::min(std::max(offset_ns, offset_sum_ns_.get_magnitude()), kMaxServoErrorPpb));
+  const bool is_late = missed_ns > 0 || now.monotonic < report_deadline_ + kMaxUnconfirmedDuration;
+  const double late_error_ns =
+      is_late ? std::fdim(servo_error_ppb_, previous_error_ppb) * to_seconds(unobserved_duration_)
+              : 0;
+  last_healthy_time_ = widen_set(set, late_error_ns + (is_covered ? 0 : offset_ns), {});
 }
 
 std::pair<OscillatorTime, OscillatorTime> ReferenceFollower::compute_validity(Instant now) const {
-  if (now.monotonic >= expiry_) return {OscillatorTime::min(), OscillatorTime::max()};
-  // After a pause, a report of the loss may be queued behind the requests.
-  const MonotonicTime end = is_confirmed(now.monotonic)
-                                ? confirmed_expiry_
-                                : std::min(expiry_, now.monotonic + kMaxUnnoticedPause);
+  if (!last_healthy_time_) return {OscillatorTime::min(), OscillatorTime::max()};
+  // After a pause, a report of a loss or of a wrong pulse may be queued behind the requests.
+  if (now.monotonic >= expiry_) {
+    // Until then the set is so wide that clients would prefer their own holdover.
+    const bool awaits_reports =
+        now.monotonic < report_deadline_ && now.monotonic > pause_start_ + kMaxUnnoticedPause;
+    return {awaits_reports ? OscillatorTime::max() : OscillatorTime::min(),
+            now.oscillator + kMaxUnnoticedPause};
+  }
+  const MonotonicTime end = std::min(is_confirmed(now.monotonic) ? confirmed_expiry_ : expiry_,
+                                     now.monotonic + kMaxUnnoticedPause);
   return {now.oscillator - std::min(now.monotonic - healthy_start_, kLeaseDuration),
           now.oscillator + (end - now.monotonic)};
 }
@@ -168,6 +223,7 @@ void ReferenceFollower::describe_time(Instant now, const NodeConfig& config,
                                             ? kClassGrandmasterHoldover
                                             : kClassGrandmasterOutOfSpecification};
   }
+  time = cover_unread_reports(now.monotonic, time, config);
   const TimeEstimate& estimate = state.status.estimate = time.compute_midpoint();
   state.status.label = {estimate.time, 0};
   // A loss of the reference is published late, or never if the daemon has stopped. So even a

@@ -19,6 +19,10 @@ struct ReferenceLease {
   MonotonicTime issue_time = MonotonicTime::max();  ///< A later oscillator jump voids the lease.
   /// With a loss: the clock minus a pulse. Either may be wrong, and the clock may be steered by it.
   std::optional<Duration> measured_offset;
+  /// With a loss: limits each offset, and their sum, while the daemon was stopped or paused.
+  Duration missed_offset{};
+  /// When the clock was last compared with its reference. It may have begun to drift at once.
+  MonotonicTime measurement_time = MonotonicTime::max();
 };
 
 enum class LeaseChange : std::uint8_t {
@@ -36,22 +40,29 @@ class ReferenceFollower {
   void restore_time(const ClockRecord& record, const NodeConfig& config);
   void handle_oscillator_jump(MonotonicTime now, double max_jump_ns);
   [[nodiscard]] TimeState decide_state(Instant now, const NodeConfig& config);
+  /// Returns whether a pause has outdated the last decision.
+  [[nodiscard]] bool was_paused(MonotonicTime now) const;
   /// Returns the start and the end of the timestamps to which the state decided at `now` applies.
   [[nodiscard]] std::pair<OscillatorTime, OscillatorTime> compute_validity(Instant now) const;
 
  private:
-  void subtract_suspended_time(Instant now);
+  /// Accounts for a suspend or pause since the previous call.
+  void advance_time(Instant now);
   /// Returns whether the served limits have held since the last renewal, and stay the same.
   [[nodiscard]] bool record_renewal(MonotonicTime now);
   [[nodiscard]] bool is_confirmed(MonotonicTime now) const;
   [[nodiscard]] TimeSet compute_healthy_time(Instant now, const NodeConfig& config) const;
   [[nodiscard]] TimeSet compute_holdover_time(Instant now, const NodeConfig& config) const;
+  /// Widens `set` by the steering of a pause, until the reports of that pause have been read.
+  [[nodiscard]] TimeSet cover_unread_reports(MonotonicTime now, const TimeSet& set,
+                                             const NodeConfig& config) const;
   void cover_measured_offset(Instant now, const NodeConfig& config);
   void describe_time(Instant now, const NodeConfig& config, TimeState& state) const;
 
   ReferenceLease lease_;
   bool may_have_stepped_ = false;  ///< A lease since the last valid one had an impossible date.
   std::optional<Duration> measured_offset_;  ///< Until the next decision.
+  Duration missed_offset_{};                 ///< Likewise.
   Interval offset_sum_ns_{};                 ///< Of the measured offsets since the last lease.
   double servo_error_ppb_ = 0;  ///< Limits the frequency that those offsets have left in the clock.
   bool was_renewal_late_ = false;
@@ -59,7 +70,11 @@ class ReferenceFollower {
   int remaining_prompt_renewal_count_ = 0;
   std::uint8_t withdrawal_count_ = 0;
   MonotonicTime jump_time_ = MonotonicTime::min();
-  Instant update_time_;
+  std::optional<Instant> update_time_;
+  /// The reports that were queued in the last pause or restart have been read by then.
+  MonotonicTime report_deadline_ = MonotonicTime::min();
+  MonotonicTime pause_start_;
+  Duration unobserved_duration_{};  ///< Of the pauses and restarts since the last lease.
   MonotonicTime healthy_start_;
   MonotonicTime expiry_ = MonotonicTime::min();
   MonotonicTime confirmed_expiry_ = MonotonicTime::min();

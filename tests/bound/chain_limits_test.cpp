@@ -20,7 +20,9 @@ node = [
   { name = "radio", role = "radio", oscillator = "local", link = "fibre", parents = ["relay"] },
 ]
 oscillator.reference.timestamp_bias_ns = { transmit = 50, receive = -50 }
-oscillator.reference.declared = { max_offset_ppb = 501, max_drift_ppb_per_s = 0, max_wander_ppb = 0.01, max_error_ns = 400 }
+oscillator.reference.declared.max_drift_ppb_per_s = 0
+oscillator.reference.declared.max_wander_ppb = 0.01
+oscillator.reference.declared.max_error_ns = 400
 oscillator.local.timestamp_bias_ns = { transmit = 50, receive = -50 }
 oscillator.local.offset_ppb = 1000
 oscillator.local.declared = { max_offset_ppb = 1000, max_drift_ppb_per_s = 0.001, max_wander_ppb = 0.01 }
@@ -28,22 +30,25 @@ link.fibre.floor_ns = 25000
 link.fibre.declared = { max_asymmetry_ns = 300, min_round_trip_ns = 50000 }
 )";
 
-void expect_bound_is_reached(const std::string& settings) {
+/// `max_offset_ppb` limits the drift of the grandmaster, which can begin just after a pulse.
+void expect_bound_is_reached(const std::string& settings, double max_offset_ppb = 501,
+                             double max_slack_ns = 10) {
   for (const int sign : {-1, 1}) {
     const Scenario scenario = parse_scenario(fmt::format(
-        "{}\n{}oscillator.reference.phase_offset_ns = {}\nlink.fibre.asymmetry_ns = {}\n", settings,
-        kChain, sign * -400, sign * 300));
+        "{}\n{}oscillator.reference.phase_offset_ns = {}\nlink.fibre.asymmetry_ns = {}\n"
+        "oscillator.reference.declared.max_offset_ppb = {}\n",
+        settings, kChain, sign * -400, sign * 300, max_offset_ppb));
     EXPECT_TRUE(find_broken_limits(scenario).empty());
     const CheckResult result = simulate_scenario(scenario);
     EXPECT_FALSE(result.has_violations());
     EXPECT_TRUE(result.metrics.all_locked_s);
-    EXPECT_LT(result.metrics.min_bound_slack_ns.value_or(Extremum{HUGE_VAL}).value, 10);
+    EXPECT_LT(result.metrics.min_bound_slack_ns.value_or(Extremum{HUGE_VAL}).value, max_slack_ns);
   }
 }
 
-TEST(ChainLimitsTest, ShortExchange) { expect_bound_is_reached(""); }
+TEST(ChainLimitsTest, ShortExchange) { expect_bound_is_reached("", 0.01); }
 
-TEST(ChainLimitsTest, StandardExchange) { expect_bound_is_reached("short_exchange = false"); }
+TEST(ChainLimitsTest, StandardExchange) { expect_bound_is_reached("short_exchange = false", 0.01); }
 
 TEST(ChainLimitsTest, PausedGrandmasterLosesItsReference) {
   expect_bound_is_reached(R"(event = [
@@ -52,11 +57,14 @@ TEST(ChainLimitsTest, PausedGrandmasterLosesItsReference) {
 ])");
 }
 
+// The slack includes the possible drift from a pulse until the next exchange.
 TEST(ChainLimitsTest, GrandmasterDriftsAtItsLimitAndIsSteeredBack) {
   for (const char* step_ppb : {"-501", "501"}) {
-    expect_bound_is_reached(fmt::format(
-        R"(event = [{{ at_s = 22, duration_s = 6, action = "reference_loss", nodes = ["gm"], step_ppb = {} }}])",
-        step_ppb));
+    expect_bound_is_reached(
+        fmt::format(
+            R"(event = [{{ at_s = 22, duration_s = 6, action = "reference_loss", nodes = ["gm"], step_ppb = {} }}])",
+            step_ppb),
+        501, 15);
   }
 }
 

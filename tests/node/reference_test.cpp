@@ -27,6 +27,11 @@ class GrandmasterLease : public testing::Test {
     grandmaster.config.oscillator = {1, 0, 1};
     grandmaster.start_node();
   }
+  void start_drift(double drift_ppb) {
+    const OscillatorTime start_time = grandmaster.read_clocks().oscillator;
+    grandmaster.frequency_ppb = drift_ppb;
+    grandmaster.phase = start_time - grandmaster.read_clocks().oscillator;
+  }
   [[nodiscard]] bool has_false_bound() const {
     return std::ranges::any_of(std::array{&grandmaster, &radio}, [](const auto* host) {
       return std::abs(host->get_error_ns()) > host->read_page().bound_ns;
@@ -49,9 +54,7 @@ TEST_F(GrandmasterLease, BoundCoversDriftSinceTheLastConfirmation) {
     }
     ASSERT_TRUE(radio.is_locked());
     EXPECT_LT(radio.read_page().bound_ns, 600);
-    const OscillatorTime loss_time = grandmaster.read_clocks().oscillator;
-    grandmaster.frequency_ppb = drift_ppb;
-    grandmaster.phase = loss_time - grandmaster.read_clocks().oscillator;
+    start_drift(drift_ppb);
     EXPECT_FALSE(network.run_until([&] { return has_false_bound(); }, 30s));
     grandmaster.frequency_ppb = 0;
     grandmaster.phase = 0s;
@@ -69,6 +72,35 @@ TEST_F(GrandmasterLease, PulsesKeepATightBudget) {
     };
     ASSERT_FALSE(network.run_until(has_failed, 1s));
   }
+}
+
+TEST_F(GrandmasterLease, BoundCoversADriftThatBeginsBetweenPulses) {
+  enable_holdover();
+  grandmaster.config.oscillator.max_offset_ppb = 900;
+  grandmaster.start_node();
+  for (int pulse_count = 0; pulse_count < 60; ++pulse_count) {
+    network.run_for(1s);
+    set_lease({.duration = 2s,
+               .confirmed_duration = 1s,
+               .measurement_time = grandmaster.read_clocks().monotonic});
+  }
+  network.run_for(100ms);
+  ASSERT_TRUE(radio.is_locked());
+  start_drift(-900);
+  EXPECT_FALSE(network.run_until([&] { return has_false_bound(); }, 5s));
+}
+
+TEST_F(GrandmasterLease, HoldoverCoversPulsesThatAStoppedDaemonMissed) {
+  enable_holdover();
+  report_offset(37, 30s);
+  grandmaster.node.reset();
+  start_drift(-300);
+  network.run_for(20s);
+  grandmaster.start_node();
+  EXPECT_FALSE(network.run_until([&] { return has_false_bound(); }, 40ms));
+  set_lease({.missed_offset = 300ns});
+  EXPECT_FALSE(network.run_until([&] { return has_false_bound(); }, 30s));
+  EXPECT_EQ(get_clock_class(), 160);
 }
 
 TEST_F(GrandmasterLease, HoldoverCoversAMeasuredOffset) {
@@ -92,9 +124,7 @@ TEST_F(GrandmasterLease, HoldoverCoversTheFrequencyThatTheLastPulseLeaves) {
   enable_holdover();
   report_offset(37, 30s);
   set_lease({.measured_offset = 300ns});
-  const OscillatorTime loss_time = grandmaster.read_clocks().oscillator;
-  grandmaster.frequency_ppb = -300;
-  grandmaster.phase = loss_time - grandmaster.read_clocks().oscillator;
+  start_drift(-300);
   EXPECT_FALSE(network.run_until([&] { return has_false_bound(); }, 30s));
   grandmaster.start_node();
   EXPECT_FALSE(network.run_until([&] { return has_false_bound(); }, 30s));

@@ -2,6 +2,7 @@
 
 import json
 import re
+import signal
 import subprocess
 import sys
 import time
@@ -13,6 +14,7 @@ from harness import BUILD_DIRECTORY, SOURCE_DIRECTORY, SYNCTREECTL, SYNCTREED, U
 from harness import run_command, wait_until
 from mock_kernel import MockKernel
 
+GPSD_FIX = {"class": "TPV", "mode": 3}
 # gpsd has no PPS input on a pseudo-terminal, so this filter adds a pulse after each position.
 ADD_PULSES = """
 import json, sys, time
@@ -264,9 +266,10 @@ def test_feeder_refuses_a_doubtful_pulse_of_ts2phc(feed_ts2phc_log):
         assert "receives pulses" not in log
 
 
-def make_gpsd_pulse():
-    seconds, nanoseconds = divmod(time.time_ns(), 10**9)
-    times = dict(real_sec=seconds, real_nsec=nanoseconds, clock_sec=seconds, clock_nsec=nanoseconds)
+def make_gpsd_pulse(offset_ns=0):
+    time_ns = time.time_ns()
+    values = *divmod(time_ns - offset_ns, 10**9), *divmod(time_ns, 10**9)
+    times = dict(zip(("real_sec", "real_nsec", "clock_sec", "clock_nsec"), values))
     return {"class": "PPS", **times}
 
 
@@ -274,6 +277,14 @@ def feed_gpsd_reports(daemon, *reports):
     """Returns the feeder's log."""
     text = "".join(json.dumps(report) + "\n" for report in reports)
     return run_command(*make_feed_command(daemon, "gpsd"), input=text, expected_status=1).stderr
+
+
+def feed_until_locked(daemon, *fixes):
+    def is_locked_after_pulse():
+        feed_gpsd_reports(daemon, *fixes, make_gpsd_pulse())
+        return daemon.get_status()["state"] == "locked"
+
+    wait_until(is_locked_after_pulse, "the pulses give a lock")
 
 
 def test_feeder_refuses_a_receiver_with_a_default_leap_count(daemon):
@@ -289,9 +300,21 @@ def test_gpsd_pulses_count_once_despite_unknown_modes(grandmaster):
     feed_gpsd_reports(grandmaster.start(), *[fixes[0], make_gpsd_pulse()] * 8)
     time.sleep(0.5)
     assert grandmaster.get_status()["state"] == "free-running"
+    feed_until_locked(grandmaster, *fixes)
 
-    def is_locked_after_pulse():
-        feed_gpsd_reports(grandmaster, *fixes, make_gpsd_pulse())
-        return grandmaster.get_status()["state"] == "locked"
 
-    wait_until(is_locked_after_pulse, "four distinct pulses give a lease")
+@pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGSTOP], ids=["crash", "pause"])
+def test_holdover_covers_a_wrong_pulse_that_the_daemon_missed(grandmaster, signal_number):
+    grandmaster.config["reference"] = {"source": "lease", "holdover_budget_ns": 400}
+    grandmaster.config["oscillator"] = {"max_offset_ppb": 0.05, "max_wander_ppb": 0.02}
+    for offset_ns, expected_class in ((300, 160), (7, 7)):
+        feed_until_locked(grandmaster.start(), GPSD_FIX)
+        grandmaster.send_signal(signal_number)
+        feed_gpsd_reports(grandmaster, GPSD_FIX, make_gpsd_pulse(offset_ns))
+        if signal_number == signal.SIGKILL:
+            grandmaster.stop()
+            grandmaster.start()
+        grandmaster.send_signal(signal.SIGCONT)
+        time.sleep(2)
+        grandmaster.wait_for_status(clock_class=expected_class)
+        grandmaster.stop()

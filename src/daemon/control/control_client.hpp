@@ -28,6 +28,7 @@ class ControlClient {
   /// std::system_error if the daemon is absent or does not answer.
   Json send_request(const std::string& command, Json arguments) const;
   Json send_request(const std::string& command) const;
+  [[nodiscard]] const std::string& get_socket_path() const { return socket_path_; }
 
  private:
   std::string socket_path_;

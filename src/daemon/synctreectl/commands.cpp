@@ -136,7 +136,9 @@ void feed_reference(const CommandOptions& options, const std::string& program,
                     const LeaseRequest& utc_data) {
   Ts2phcParser ts2phc;
   GpsdParser gpsd;
-  feed_pulses(create_client(options), utc_data, [&](const std::string& line) {
+  // While the daemon is paused, later pulses must not wait in the pipe.
+  const ControlClient client(create_client(options).get_socket_path(), kMinReplyTimeout);
+  feed_pulses(client, utc_data, [&](const std::string& line) {
     return program == "gpsd" ? gpsd.parse_line(line) : ts2phc.parse_line(line);
   });
 }

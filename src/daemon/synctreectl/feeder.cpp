@@ -5,6 +5,8 @@
 #include <iostream>
 #include <set>
 
+#include "daemon/control/missed_pulses.hpp"
+
 namespace synctree {
 namespace {
 
@@ -13,6 +15,14 @@ namespace {
 bool is_consistent_offset(int receiver_offset_s, const LeaseRequest& utc_data) {
   const int difference_s = receiver_offset_s - utc_data.utc_offset_s.value_or(receiver_offset_s);
   return difference_s == 0 || difference_s == (utc_data.leap_s < 0 ? -1 : 1);
+}
+
+/// Returns the description of a failure, as a suffix, or an empty string.
+std::string store_missed_pulse(const ControlClient& client, const PulseReport& pulse) try {
+  MissedPulseFile(client.get_socket_path()).add_offset(pulse.clock_time - pulse.true_time);
+  return {};
+} catch (const std::runtime_error& error) {
+  return fmt::format("; a grandmaster's holdover will not cover this pulse: {}", error.what());
 }
 
 /// Returns a description of the outcome.
@@ -34,8 +44,10 @@ std::string send_event(const ControlClient& client, const LeaseRequest& utc_data
   pulse->leap_s = utc_data.leap_s;
   send_reference_pulse(client, *pulse);
   return "the daemon receives pulses";
-} catch (const std::runtime_error& error) {
+} catch (const ControlError& error) {
   return error.what();
+} catch (const std::runtime_error& error) {
+  return error.what() + (event.pulse ? store_missed_pulse(client, *event.pulse) : "");
 }
 
 /// Prints `text` unless `printed_texts` has it already, with any numbers.
