@@ -8,4 +8,3 @@
   refutes is not confirmed, so a reported offset corrects it.
 - **Tests.** `UtcOffset.FalseLeapEndsWhenTheClockStepsBack`, `TrueLeapSurvivesALaterWrongSecond`, `ReportCorrectsAStepThatTheSystemTableRefutes`.
 - **Rejected.** Letting the option win over an unannounced step: a true leap second would then put TAI 1 s off.
-- **Limit.** With expired tzdata, a step back while the daemon is down leaves the same inputs as a true leap second.

@@ -10,4 +10,3 @@
 - **Rejected.** Accepting a report of the old offset in that state: an unchanged `--utc-offset-s` would put TAI 1 s off.
 - **Cost.** A node with a fixed `--utc-offset-s` has no lock until the option is updated. A false leap second that is
   stepped back after a restart needs the `.utc` file deleted.
-- **Limit.** Without a restart, a clock that drifts by 1 s and is then stepped still undoes an unlisted leap second.

@@ -76,11 +76,18 @@ TimeProperties LeapSecondTracker::update_properties(TimeProperties report, Refer
   if (!announcement_ && !is_possible_utc_offset(report.current_utc_offset, time)) {
     copy_utc_fields({.current_utc_offset = utc_offset_s_}, report);
   }
+  const std::chrono::seconds utc_offset{report.current_utc_offset};
+  const Duration utc_time = time.time_since_epoch() - utc_offset;
+  if (is_current && report.current_utc_offset_valid && report.get_leap_s() == 0) {
+    unflagged_offset_s_ = report.current_utc_offset;
+    if (utc_time >= unflagged_expiry_) unflagged_expiry_ = find_next_leap_time(utc_time);
+  }
   if (!announcement_ && (report.leap61 || report.leap59)) {
-    const std::chrono::seconds utc_offset{report.current_utc_offset};
-    const Duration utc_time = time.time_since_epoch() - utc_offset;
     // From the leap second on, a report with a flag may have the old offset or the new one.
-    const bool is_ambiguous = can_end_with_leap_second(utc_time + 1s - 24h);
+    const bool is_ambiguous =
+        can_end_with_leap_second(utc_time + 1s - 24h) ||
+        ((utc_time >= unflagged_expiry_ || report.current_utc_offset != unflagged_offset_s_) &&
+         is_leap_flag_stale(utc_time));
     if (report.get_leap_s() != 0 && can_end_with_leap_second(utc_time) && !is_ambiguous) {
       announcement_ = {report, ReferenceTime{std::chrono::floor<std::chrono::days>(utc_time) + 24h +
                                              utc_offset}};
@@ -94,8 +101,10 @@ TimeProperties LeapSecondTracker::update_properties(TimeProperties report, Refer
     if (time >= announcement_->midnight - kMaxUpdateSkew)
       report_time_ = std::max(*report_time_, announcement_->midnight + kMaxUpdateSkew);
   }
+  // A source counts as current for some time after its last report.
+  const ReferenceTime report_time = *report_time_ - (is_current ? 0s : kMaxUtcReportAge);
   // A reader takes the time of a record for that of the report, so the record must expire early.
-  if (is_utc_report_expired(report.current_utc_offset, *report_time_, time + kMinLeapNotice))
+  if (is_utc_report_expired(report.current_utc_offset, report_time, time + kMinLeapNotice))
     report.current_utc_offset_valid = false;
   utc_offset_s_ = report.current_utc_offset;
   return report;

@@ -38,6 +38,12 @@ inline constexpr Duration kMinLeapNotice = 1s;
   return std::chrono::sys_days{next}.time_since_epoch();
 }
 
+/// Returns whether a leap flag at `utc_time` may be that of a past leap second. NTP announces
+/// one from the start of its month.
+[[nodiscard]] constexpr bool is_leap_flag_stale(Duration utc_time) {
+  return find_next_leap_time(utc_time) > utc_time + std::chrono::days{31};
+}
+
 [[nodiscard]] constexpr bool is_near_leap_time(Duration utc_time, Duration margin) {
   return find_next_leap_time(utc_time - margin) <= utc_time + margin;
 }
@@ -94,6 +100,9 @@ class LeapSecondTracker {
   };
 
   std::optional<Announcement> announcement_;
+  /// The next possible leap second after the last valid report without a flag, in UTC.
+  Duration unflagged_expiry_{};
+  std::int16_t unflagged_offset_s_ = 0;           ///< Of that report.
   std::optional<ReferenceTime> report_time_;      ///< All leap seconds until then are known.
   std::int16_t utc_offset_s_ = kKnownUtcOffsetS;  ///< The last result.
 };

@@ -24,9 +24,12 @@ constexpr double kServoErrorShare = 0.5;
 /// A reference of pulses cannot be lost before the next one is due. The kernel's `maxerror` has a
 /// margin for as long.
 constexpr Duration kPulsePeriod = 1s;
+/// The largest error of a system clock that can check the second of a pulse.
+constexpr Duration kMaxSystemClockError = 250ms;
 constexpr const char* kUnknownOffsetMessage =
     "TAI - UTC is unknown, because a leap second may have been missed; pass the present offset, "
-    "without --leap-s, as `synctreectl reference renew --utc-offset-s N` or in FEED_OPTIONS, or "
+    "without --leap-s, in FEED_OPTIONS or else as `synctreectl reference renew --utc-offset-s N`, "
+    "or "
     "delete the state file's .utc file and restart with the present reference.utc_offset_s";
 
 UtcState load_utc_state(UtcOffsetStore& store, ReferenceSource source) {
@@ -34,6 +37,12 @@ UtcState load_utc_state(UtcOffsetStore& store, ReferenceSource source) {
   // A clock that is declared to be true time has no reference that could confirm the offset.
   const bool never_expires = source == ReferenceSource::kSystemClock;
   return never_expires ? UtcState{state.offset_s} : state;
+}
+
+std::optional<UtcReport> read_kernel_status(double max_error_ns) {
+  timex status{};  // With no mode bits set, adjtimex only reads.
+  const int clock_state = adjtimex(&status);
+  return interpret_kernel_status(clock_state, status, max_error_ns);
 }
 
 UtcReport get_utc_report(const PulseReport& pulse) {
@@ -70,6 +79,7 @@ ReferenceMonitor::ReferenceMonitor(EventLoop& loop, NodeRuntime& runtime,
       config_(config.reference),
       node_config_(config.node),
       has_phc_(config.runtime.timestamp_mode == TimestampMode::kHardware),
+      steers_system_clock_(!config.chrony_socket_path.empty()),
       utc_offset_store_(config.state_file_path + ".utc", config_.utc_offset_s),
       utc_offset_tracker_(load_utc_state(utc_offset_store_, config_.source)),
       missed_pulse_file_(config.control_socket_path),
@@ -89,6 +99,7 @@ TimeProperties ReferenceMonitor::resolve_utc(Duration time, std::optional<Durati
   const bool is_continuous =
       read_monotonic_time() < std::exchange(report_expiry_, expiry) + kMaxUtcReportAge ||
       config_.source == ReferenceSource::kSystemClock;
+  if (!is_continuous) confirmed_tai_offset_.reset();
   const std::optional<TimeProperties> properties =
       utc_offset_tracker_.add_sample({realtime_offset ? time : time - state.offset_s * 1s,
                                       realtime_offset, report, is_continuous});
@@ -192,6 +203,10 @@ void ReferenceMonitor::check_steered_clock(const PulseReport& pulse) {
     agreeing_pulse_count_ = 0;
   agreeing_pulse_count_ = std::min(agreeing_pulse_count_ + 1, kMinAgreeingPulseCount);
   if (agreeing_pulse_count_ < kMinAgreeingPulseCount) return;
+  if (has_phc_) {
+    check_system_clock(pulse.true_time + age, resolve_utc(pulse.true_time + age, std::nullopt,
+                                                          get_utc_report(pulse), now));
+  }
   // A jump of the clock since the pulse would falsify `age`, so the issue time assumes its limit.
   renew_lease({now - kPolledLeaseDuration, time + kPulsePeriod, time + kPolledLeaseDuration, time},
               get_utc_report(pulse));
@@ -214,7 +229,35 @@ void ReferenceMonitor::forward_pulse(const PulseReport& report) {
   pulse.time_properties = resolve_utc(report.true_time, realtime_offset, get_utc_report(report),
                                       read_monotonic_time() + kPolledLeaseDuration);
   if (!has_phc_) pulse.time += pulse.time_properties.current_utc_offset * 1s;
+  const Duration age = read_clock(runtime_.get_clock_id()) - pulse.local_time.time_since_epoch();
+  if (age >= 0s) check_system_clock(pulse.time.time_since_epoch() + age, pulse.time_properties);
   runtime_.call_node([&](Node& node, Instant now) { node.add_reference_pulse(now, pulse); });
+}
+
+void ReferenceMonitor::check_system_clock(Duration tai_time, const TimeProperties& properties) {
+  const Duration tai_offset = tai_time - read_clock(CLOCK_MONOTONIC_RAW);
+  if (confirmed_tai_offset_ && abs(tai_offset - *confirmed_tai_offset_) < kPulsePeriod / 2) {
+    confirmed_tai_offset_ = tai_offset;
+    return;
+  }
+  const Duration utc_time = tai_time - properties.current_utc_offset * 1s;
+  if (steers_system_clock_ || !properties.current_utc_offset_valid ||
+      is_near_leap_time(utc_time, kMaxUtcReportAge) ||
+      !read_kernel_status(to_nanoseconds(kMaxSystemClockError)))
+    return;
+  const Duration offset = utc_time - read_clock(CLOCK_REALTIME);
+  const auto whole_offset = std::chrono::round<std::chrono::seconds>(offset);
+  // A pulse is wrong only by whole seconds, so any other offset is the system clock's error.
+  if (abs(offset - whole_offset) > kMaxSystemClockError) return;
+  if (whole_offset == 0s) {
+    confirmed_tai_offset_ = tai_offset;
+    return;
+  }
+  revoke_lease(whole_offset);
+  throw ControlError(fmt::format(
+      "the receiver's UTC is {:+} s from the synchronized system clock; wait for its almanac, or "
+      "correct the delay of RMC, --utc-offset-s or the system clock",
+      whole_offset.count()));
 }
 
 void ReferenceMonitor::poll_reference() try {
@@ -223,12 +266,10 @@ void ReferenceMonitor::poll_reference() try {
   if (!config_.is_polled() && !node_config_.has_local_reference) check_missed_pulses();
   if (!config_.is_polled()) return;
   const MonotonicTime now = read_monotonic_time();
-  std::optional<UtcReport> report = UtcReport{};
-  if (config_.source == ReferenceSource::kKernel) {
-    timex status{};  // With no mode bits set, adjtimex only reads.
-    const int clock_state = adjtimex(&status);
-    report = interpret_kernel_status(clock_state, status, node_config_.max_reference_error_ns);
-  }
+  const std::optional<UtcReport> report =
+      config_.source == ReferenceSource::kKernel
+          ? read_kernel_status(node_config_.max_reference_error_ns)
+          : UtcReport{};
   if (report) {
     renew_lease({now, now + kPulsePeriod, now + kPolledLeaseDuration, now + kPulsePeriod}, *report);
   } else {

@@ -46,6 +46,9 @@ class ReferenceMonitor {
   void check_missed_pulses();
   [[nodiscard]] bool is_excessive_offset(Duration offset) const;
   void check_steered_clock(const PulseReport& pulse);
+  /// Throws `ControlError`, and revokes the lease, if the present `tai_time` is whole seconds from
+  /// a synchronized system clock. After one agreement, a continuous reference outranks that clock.
+  void check_system_clock(Duration tai_time, const TimeProperties& properties);
   void forward_pulse(const PulseReport& report);
   /// Returns the UTC fields at `time`, which is UTC if it has a `realtime_offset`, and else TAI.
   /// Throws like `renew_lease`.
@@ -57,6 +60,10 @@ class ReferenceMonitor {
   ReferenceConfig config_;
   const NodeConfig& node_config_;  ///< A reload changes it.
   bool has_phc_;                   ///< A PHC keeps TAI, and the system clock UTC.
+  bool steers_system_clock_;
+  /// TAI minus CLOCK_MONOTONIC_RAW, when the system clock last confirmed a reference that is still
+  /// healthy.
+  std::optional<Duration> confirmed_tai_offset_;
   UtcOffsetStore utc_offset_store_;
   UtcOffsetTracker utc_offset_tracker_;
   MonotonicTime report_expiry_ = MonotonicTime::min();  ///< The reference was healthy until then.

@@ -19,6 +19,7 @@ constexpr std::int64_t kUnixEpochNtpS = 2'208'988'800;
 constexpr std::int64_t kFirstEntryNtpS = 3'692'217'600;
 constexpr std::string_view kExpiryPrefix = "#@";
 constexpr std::string_view kStatePrefix = "#state";
+constexpr std::string_view kStepPrefix = "#step";
 constexpr std::size_t kMaxFileSize = 4096;
 
 std::int64_t to_ntp_seconds(Duration utc_time) { return utc_time / 1s + kUnixEpochNtpS; }
@@ -56,6 +57,14 @@ UtcState parse_state(const std::string& text, std::int16_t configured_offset_s) 
       !(std::istringstream(text.substr(index + kStatePrefix.size())) >> state.last_leap_s >>
         state.stale_leap_s >> state.is_last_leap_confirmed >> state.is_known)) {
     throw InputError(fmt::format("the line {} must have four numbers", kStatePrefix));
+  }
+  const bool is_newly_configured = configured_offset_s != table.entries[0].second;
+  if (const std::size_t index = text.find(kStepPrefix);
+      index != std::string::npos && !is_newly_configured) {
+    std::int64_t offset_ns = 0;
+    if (!(std::istringstream(text.substr(index + kStepPrefix.size())) >> offset_ns))
+      throw InputError(fmt::format("the line {} must have a number", kStepPrefix));
+    state.stepped_realtime_offset = std::clamp(Duration{offset_ns}, -kMaxPulseTime, kMaxPulseTime);
   }
   return state;
 }
@@ -97,6 +106,8 @@ void UtcOffsetStore::store_state(const UtcState& state) {
                   kStatePrefix, state.last_leap_s, state.stale_leap_s, state.is_last_leap_confirmed,
                   state.is_known) +
       fmt::format("{0} {1}\n{0} {2}\n", kFirstEntryNtpS, configured_offset_s_, state.offset_s);
+  if (state.stepped_realtime_offset)
+    contents_ += fmt::format("{} {}\n", kStepPrefix, state.stepped_realtime_offset->count());
   if (state.announced_leap_s != 0) {
     contents_ += fmt::format("{} {}\n", to_ntp_seconds(state.expiry),
                              state.offset_s + state.announced_leap_s);

@@ -19,6 +19,9 @@ struct LeapTable {
 
   /// Returns the change of the offset at `time`. Empty if the table does not cover it.
   [[nodiscard]] std::optional<int> find_leap_s(Duration time) const;
+  [[nodiscard]] bool ends_with_offset(int offset_s) const {
+    return !entries.empty() && entries.back().second == offset_s;
+  }
 };
 
 /// An unreadable file gives an empty table.
@@ -32,6 +35,8 @@ struct UtcState {
   int stale_leap_s = 0;      ///< The same, for as long as every report still announces it.
   bool is_last_leap_confirmed = false;  ///< By a step of UTC, or by tzdata.
   bool is_known = true;
+  /// The last `UtcSample::realtime_offset`, while only a step supports `last_leap_s`.
+  std::optional<Duration> stepped_realtime_offset;
 
   friend bool operator==(const UtcState&, const UtcState&) = default;
 };

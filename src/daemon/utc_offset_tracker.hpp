@@ -53,13 +53,19 @@ class UtcOffsetTracker {
   /// Restores `snapshot_` if `utc_time` returns to its date, so that a wrong date leaves no trace.
   void handle_date_change(Duration utc_time);
   void start_tracking(const UtcSample& sample);
+  /// Returns false if the last leap second may have been false, and stepped back unobserved.
+  [[nodiscard]] bool verify_leap_step(const UtcSample& sample);
   /// Returns the leap second that UTC has stepped by since the last sample, or 0.
   [[nodiscard]] int detect_step(const UtcSample& sample) const;
-  void apply_step(int step_s, Duration utc_time);
+  void apply_step(int step_s, const UtcSample& sample);
   /// Moves `state_` past its expiry, if the leap second of that time is known.
   [[nodiscard]] bool try_pass_expiry(const UtcSample& sample);
   void apply_leap(int leap_s, bool is_confirmed);
-  void apply_reported_offset(const UtcSample& sample);
+  /// Returns false if the report may or may not be from before the last leap second.
+  [[nodiscard]] bool apply_reported_offset(const UtcSample& sample);
+  /// Returns the result of `add_sample`.
+  [[nodiscard]] std::optional<TimeProperties> apply_reported_leap(const UtcSample& sample,
+                                                                  bool is_near_leap);
   [[nodiscard]] bool is_offset_known(Duration utc_time) const;
 
   UtcState state_;
@@ -70,6 +76,7 @@ class UtcOffsetTracker {
   bool is_observed_ = false;          ///< The samples have been continuous since before the expiry.
   int unapplied_step_s_ = 0;  ///< Sum of the steps since the last leap that kept `offset_s`.
   bool has_observed_leap_step_ = false;  ///< This instance detected the last leap second's step.
+  Duration outage_duration_{};           ///< Of the reference, since that step.
   bool is_step_ambiguous_ = false;       ///< `unapplied_step_s_` is the only cause of `!is_known`.
 };
 

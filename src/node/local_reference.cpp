@@ -9,6 +9,8 @@ namespace {
 
 /// Outlasts one missing pulse at 1 Hz.
 constexpr Duration kPulseTimeout = 2500ms;
+/// No lease lasts until 2 s after the first missing pulse.
+constexpr Duration kMaxLeaseAfterPulse = 2950ms;
 /// One period at 1 Hz, and the delay of a pulse's report.
 constexpr Duration kPulseDueInterval = 1500ms;
 /// The pulses of this time give a first rate, and keep a flapping receiver from moving the root.
@@ -22,7 +24,8 @@ LocalReference::LocalReference(const NodeConfig& config)
 void LocalReference::add_pulse(Instant now, const ReferencePulse& pulse) {
   const Duration age = now.oscillator - pulse.local_time;
   const bool is_healthy = now.monotonic < expiry_;
-  if (age < 0s || age >= kPulseTimeout || !is_possible_date(pulse.time) ||
+  if (now.monotonic < pulse_start_ || age < 0s || age >= kPulseTimeout ||
+      !is_possible_date(pulse.time) ||
       !is_possible_utc_offset(pulse.time_properties.current_utc_offset, pulse.time) ||
       (is_healthy && pulse.local_time <= filter_.value().get_estimate().anchor)) {
     return;
@@ -45,6 +48,11 @@ void LocalReference::add_pulse(Instant now, const ReferencePulse& pulse) {
   }
   expiry_ = now.monotonic - age + kPulseTimeout;
   time_properties_ = pulse.time_properties;
+}
+
+void LocalReference::update_health(MonotonicTime now) {
+  pulse_start_ = std::min(pulse_start_, now + kPulseTimeout);
+  bound_.set_answering(now < expiry_);
 }
 
 bool LocalReference::is_usable(MonotonicTime now) const {
@@ -73,9 +81,11 @@ void LocalReference::describe_route(Instant now, const ClockRecord& record,
   if (record.parent != 0 || record.grandmaster != grandmaster.identity)
     root_start_ = now.monotonic + kActivationDelay;
   state.condition = SourceCondition::kUsable;
-  state.target.lock_expiry = now.oscillator + kLeaseDuration;
+  const Duration max_duration = expiry_ - kPulseTimeout + kMaxLeaseAfterPulse - now.monotonic;
+  state.target.lock_expiry = now.oscillator + std::min(kLeaseDuration, max_duration);
   state.status.chain_expiry =
-      now.oscillator + lease_issuer_.issue_lease(now.monotonic, root_start_);
+      now.oscillator +
+      std::min(lease_issuer_.issue_lease(now.monotonic, root_start_), max_duration);
 }
 
 ReferenceStatus LocalReference::get_status(Instant now, const ClockReading& clock) const {

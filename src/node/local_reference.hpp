@@ -28,7 +28,12 @@ class LocalReference {
   void add_pulse(Instant now, const ReferencePulse& pulse);
   /// Ends the reference's health until the next pulses.
   void report_loss() { expiry_ = MonotonicTime::min(); }
-  void update_health(MonotonicTime now) { bound_.set_answering(now < expiry_); }
+  /// Also ignores the pulses that may have been stamped before the jump.
+  void handle_oscillator_jump() {
+    report_loss();
+    pulse_start_ = MonotonicTime::max();
+  }
+  void update_health(MonotonicTime now);
 
   /// Returns for how long the reference has been a current truechimer's source of pulses.
   [[nodiscard]] Duration get_healthy_duration(MonotonicTime now) const {
@@ -52,6 +57,8 @@ class LocalReference {
   MonotonicTime healthy_start_;
   MonotonicTime expiry_ = MonotonicTime::min();
   MonotonicTime drop_time_ = MonotonicTime::min();  ///< Of the last contradicting pulse.
+  /// Earlier reports are ignored. The maximum from a jump until `update_health`.
+  MonotonicTime pulse_start_ = MonotonicTime::min();
   MonotonicTime root_start_;  ///< The page has named this node as the root since then.
   LeaseIssuer lease_issuer_;
 };

@@ -63,6 +63,10 @@ TEST(LeapSecondTracker, FirstReportWithAFlagAfterTheLeapIsNotValid) {
 
 TEST(LeapSecondTracker, EarlyFlagCountsOnlyOnTheLastDayOfTheHalfYear) {
   LeapSecondTracker tracker;
+  const ReferenceTime start = kMidnight - 171 * 24h;
+  EXPECT_FALSE(tracker.update_properties(make_valid_report(37, 1), start).current_utc_offset_valid)
+      << "the flag may be that of the last leap second";
+  EXPECT_EQ(tracker.update_properties(make_valid_report(37), start), make_valid_report(37));
   for (ReferenceTime time = kMidnight - 170 * 24h; time < kMidnight; time += 6h) {
     ASSERT_EQ(tracker.update_properties(make_valid_report(37, 1), time),
               make_valid_report(37, time < kMidnight - 24h ? 0 : 1));
@@ -105,6 +109,16 @@ TEST(LeapSecond, OldRecordIsValidOnlyUntilALeapSecondThatItDoesNotAnnounce) {
   for (const int leap_s : {1, -1}) {
     EXPECT_TRUE(is_valid(leap_s, -24h, 183 * 24h));
     EXPECT_FALSE(is_valid(leap_s, -24h, 185 * 24h));
+  }
+}
+
+TEST(LeapSecondTracker, SourceThatTimesOutJustAfterMidnightMayHaveMissedALeap) {
+  for (const Duration delay : {3s, 30s}) {
+    LeapSecondTracker tracker;
+    const TimeProperties report = make_valid_report(37);
+    EXPECT_EQ(tracker.update_properties(report, kMidnight + delay), report);
+    EXPECT_EQ(tracker.update_properties(report, kMidnight + 1h, false).current_utc_offset_valid,
+              delay == 30s);
   }
 }
 

@@ -122,7 +122,9 @@ TEST_P(UtcOffset, StepBackAfterARebootMakesTheOffsetUnknown) {
   step = leap_s * 1s;
   add_sample(20s, make_report(37));
   reboot_host();
-  for (const Duration time : {1h, 2h}) {
+  step = leap_s * 2s;
+  add_sample(59min, make_report(37, leap_s));
+  for (const Duration time : {60min, 61min}) {
     step = leap_s * 2s;  // The second iteration reverses the step back.
     EXPECT_EQ(add_sample(time, make_report(37)), 37 + leap_s);
     step = leap_s * 1s;
@@ -134,6 +136,51 @@ TEST_P(UtcOffset, StepBackAfterARebootMakesTheOffsetUnknown) {
   std::filesystem::remove(path);  // The recovery procedure for a false leap second.
   load_state();
   EXPECT_EQ(add_sample(5h, make_report(37)), 37);
+}
+
+TEST_P(UtcOffset, StepThatMayCorrectDriftDoesNotUndoALeap) {
+  add_sample(-20s);
+  step = leap_s * 1s;
+  add_sample(20s);
+  EXPECT_EQ(add_sample(24h, {}, false), 37 + leap_s);
+  step = 0s;
+  EXPECT_EQ(add_sample(24h + 5s), kUnknown);
+  EXPECT_EQ(add_sample(25h, make_report(37 + leap_s)), 37 + leap_s);
+}
+
+TEST_P(UtcOffset, LeapThatMayHaveBeenSteppedBackUnobservedNeedsAnotherWitness) {
+  add_sample(-20s);
+  step = leap_s * 1s;
+  add_sample(20s);
+  step = 0s;
+  EXPECT_EQ(add_sample(2h, {}, false), kUnknown);
+  reboot_host();
+  EXPECT_EQ(add_sample(3h), kUnknown);
+  EXPECT_EQ(add_sample(3h + 1s, make_report(37)), kUnknown);
+  for (const UtcReport& report : {make_report(37 + leap_s), make_report(37, leap_s)}) {
+    load_state();
+    EXPECT_EQ(add_sample(4h, report), 37 + leap_s);
+    EXPECT_EQ(add_sample(5h), 37 + leap_s);
+  }
+  load_state(static_cast<std::int16_t>(37 + leap_s));
+  EXPECT_EQ(add_sample(6h), 37 + leap_s);
+  write_file(directory / "table", "3692217600 37\n4023388800 " + std::to_string(37 + leap_s));
+  load_state();
+  EXPECT_EQ(add_sample(7h), 37 + leap_s);
+}
+
+TEST_P(UtcOffset, OldOptionsDoNotUndoAReportedOffset) {
+  EXPECT_EQ(add_sample(1h, make_report(37 + leap_s)), 37 + leap_s);
+  EXPECT_EQ(add_sample(2h, make_report(37, leap_s)), kUnknown);
+  EXPECT_EQ(add_sample(3h, make_report(37 + leap_s)), 37 + leap_s);
+}
+
+TEST_P(UtcOffset, OldOptionsAnnounceNoSecondLeapAfterAnotherReport) {
+  has_phc = true;
+  add_sample(-1h, make_report(37, leap_s));
+  add_sample(1h, make_report(37 + leap_s));
+  for (const Duration time : {-3600s, -5s, 60s})
+    EXPECT_EQ(add_sample(kHalfYear + time, make_report(37, leap_s)), 37 + leap_s);
 }
 
 TEST_P(UtcOffset, ReportCorrectsAStepThatTheSystemTableRefutes) {

@@ -1,5 +1,4 @@
 // A grandmaster's lease, and the receiver of a relay or radio.
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "node/reset_recovery.hpp"
@@ -289,19 +288,33 @@ TEST_F(LocalReceiver, StoppedReceiverDoesNotQualify) {
   EXPECT_EQ(radio.read_page().parent, 0);
 }
 
-TEST_F(LocalReceiver, KnownFailureClientIsLockedTwoSecondsAfterTheFirstMissingPulse) {
+TEST_F(LocalReceiver, ClientIsUnlockedTwoSecondsAfterTheFirstMissingPulse) {
   radio.config = network.add_host(Role::kRelay, {0}).config;
   radio.config.port.identity = 99;
   radio.config.has_local_reference = true;
   radio.start_node();
   const auto& client = network.add_host(Role::kRadio, {1});
   send_pulses(60);
+  EXPECT_FALSE(network.run_until([&] { return !client.is_locked(); }, 1s)) << "one missing pulse";
+  send_pulses(1);
   ASSERT_TRUE(client.is_locked());
   network.run_for(2s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(client.is_locked()), "is_locked");
-  EXPECT_LE(std::abs(client.get_error_ns()), client.read_page().bound_ns);
-  network.run_for(1250ms);
   EXPECT_FALSE(client.is_locked());
+  EXPECT_LE(std::abs(client.get_error_ns()), client.read_page().bound_ns);
+}
+
+TEST_F(LocalReceiver, IgnoresAQueuedPulseFromBeforeAnOscillatorJump) {
+  send_pulses(30);
+  const ReferencePulse pulse{
+      radio.read_clocks().oscillator,
+      ReferenceTime{grandmaster.read_clocks().oscillator.time_since_epoch()}};
+  radio.phase += 10us;
+  radio.node->handle_oscillator_jump(radio.read_clocks(), 10'100);
+  radio.node->add_reference_pulse(radio.read_clocks(), pulse);
+  network.run_for(200ms);
+  EXPECT_FALSE(network.run_until([&] { return has_false_bound(); }, 800ms));
+  send_pulses(12);
+  EXPECT_TRUE(radio.is_locked());
 }
 
 TEST_F(LocalReceiver, UtcOffsetOfAParentDoesNotStayValid) {

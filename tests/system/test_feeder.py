@@ -9,10 +9,10 @@ import time
 
 import pytest
 
-from gnss_receiver import GnssReceiver
+from gnss_receiver import PHC_OFFSET_S, GnssReceiver
 from harness import BUILD_DIRECTORY, SOURCE_DIRECTORY, SYNCTREECTL, SYNCTREED, UTC_OFFSET_S
 from harness import run_command, wait_until
-from mock_kernel import MockKernel
+from mock_kernel import MockKernel, make_adjtimex_prefix
 
 GPSD_FIX = {"class": "TPV", "mode": 3}
 # gpsd has no PPS input on a pseudo-terminal, so this filter adds a pulse after each position.
@@ -73,9 +73,9 @@ def daemon(request):
     return node
 
 
-def make_feed_command(daemon, program):
+def make_feed_command(daemon, program, utc_offset_s=UTC_OFFSET_S):
     command = [SYNCTREECTL, "--socket", daemon.socket_path, "reference", "feed", program]
-    return [*command, "--utc-offset-s", UTC_OFFSET_S]
+    return [*command, "--utc-offset-s", utc_offset_s]
 
 
 def check_outage_and_restart(daemon, receiver, command):
@@ -101,6 +101,9 @@ def make_ts2phc_command(daemon, receiver, table_expiry_ntp_s=5_990_000_000):
     environment += [f"MOCK_PULSE_FIFO={receiver.fifo_path}"]
     leap_path = daemon.directory / "leap-seconds.list"
     leap_path.write_text(f"#@\t{table_expiry_ntp_s}\n3692217600\t{UTC_OFFSET_S}\n")
+    if receiver.leap_tai_s != float("inf"):
+        with leap_path.open("a") as table:
+            print(receiver.leap_tai_s - UTC_OFFSET_S + 2_208_988_800, UTC_OFFSET_S + 1, file=table)
     config_path = daemon.directory / "ts2phc.conf"
     config_path.write_text(
         f"[global]\nts2phc.nmea_serialport {receiver.device_path}\nleapfile {leap_path}\n"
@@ -108,6 +111,16 @@ def make_ts2phc_command(daemon, receiver, table_expiry_ntp_s=5_990_000_000):
     )
     words = ["exec", "env", *environment, *read_packaged_command("ts2phc"), f"-f {config_path}"]
     return ["sh", "-c", " ".join(words)]
+
+
+def start_logged_ts2phc(network, daemon, receiver, namespace_prefix, **options):
+    """Returns the path of the feeder's log. `options` go to `make_ts2phc_command`."""
+    command = make_ts2phc_command(daemon, receiver, **options)
+    ts2phc = network.start_process(*namespace_prefix, *command, stdout=subprocess.PIPE)
+    log_path = network.directory / "feeder.log"
+    with log_path.open("w") as log, ts2phc.stdout:
+        network.start_process(*make_feed_command(daemon, "ts2phc"), stdin=ts2phc.stdout, stderr=log)
+    return log_path
 
 
 def test_ts2phc(network, daemon, receiver, namespace_prefix, start_pipeline):
@@ -123,42 +136,34 @@ def test_ts2phc(network, daemon, receiver, namespace_prefix, start_pipeline):
         assert status["bound_ns"] > 300_000
 
 
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="the log is that of a correct receiver"
-)
 @pytest.mark.parametrize("error_s", [-1, 2], ids=["late_sentence", "default_leap_count"])
-@pytest.mark.parametrize("daemon", ["radio"], indirect=True)
-def test_sentence_with_a_wrong_second_gives_no_lock(
-    network, daemon, receiver, namespace_prefix, start_pipeline, error_s
+def test_synchronized_system_clock_refuses_a_wrong_second(
+    network, daemon, receiver, namespace_prefix, error_s
 ):
-    receiver.sentence_error_s = error_s
-    start_on_mock_phc(network, daemon, namespace_prefix)
-    ts2phc = [*namespace_prefix, *make_ts2phc_command(daemon, receiver)]
-    start_pipeline(ts2phc, make_feed_command(daemon, "ts2phc"))
-    if daemon.run_ctl("wait-locked", "--timeout-s", 90, expected_status=None).returncode == 0:
-        pytest.fail(f"the radio is locked {error_s} s off")
+    kernel = MockKernel(network.directory)
+    daemon.config["network"].update(interface="eth0", timestamping="hardware")
+    receiver.phc_offset_s = UTC_OFFSET_S + error_s
+    kernel.driver.phc_offset_ns = round((receiver.phc_offset_s - PHC_OFFSET_S) * 1e9)
+    daemon.start([*namespace_prefix, *make_adjtimex_prefix(), *kernel.command_prefix, SYNCTREED])
+    log_path = start_logged_ts2phc(network, daemon, receiver, namespace_prefix)
+    expected_text = f"{error_s:+} s from the synchronized system clock"
+    wait_until(lambda: expected_text in log_path.read_text(), "the feeder logs the refusal")
+    assert daemon.run_ctl("wait-locked", "--timeout-s", 20, expected_status=None).returncode != 0
+
+    receiver.phc_offset_s = UTC_OFFSET_S
+    kernel.driver.phc_offset_ns -= error_s * 10**9
+    daemon.wait_for_status(state="locked")
 
 
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="ts2phc 3.1.1 mislabels one pulse"
-)
 @pytest.mark.parametrize("daemon", ["grandmaster"], indirect=True)
-def test_ts2phc_keeps_the_lock_across_a_leap_second(
-    network, daemon, receiver, namespace_prefix, start_pipeline
-):
-    if not run_command("ts2phc", "-v").stdout.startswith("3."):
-        pytest.skip("the defect is known only for ts2phc 3")
+def test_ts2phc_keeps_the_lock_across_a_leap_second(network, daemon, receiver, namespace_prefix):
     start_on_mock_phc(network, daemon, namespace_prefix)
-    ts2phc = [*namespace_prefix, *make_ts2phc_command(daemon, receiver)]
     receiver.leap_tai_s = leap_time_s = int(time.time()) + 30
-    with (daemon.directory / "leap-seconds.list").open("a") as table:
-        print(receiver.leap_tai_s - UTC_OFFSET_S + 2_208_988_800, UTC_OFFSET_S + 1, file=table)
-    start_pipeline(ts2phc, make_feed_command(daemon, "ts2phc"))
+    start_logged_ts2phc(network, daemon, receiver, namespace_prefix)
     daemon.wait_for_status(state="locked")
     time.sleep(leap_time_s + 5 - time.time())
     daemon.wait_for_status(state="locked")
-    if daemon.read_state_changes() != ["locked"]:
-        pytest.fail("the grandmaster lost its lock")
+    assert daemon.read_state_changes() == ["locked"]
 
 
 def test_gpsd(network, daemon, receiver, namespace_prefix, start_pipeline):
@@ -199,11 +204,9 @@ def test_feeder_rejects_input_that_is_not_from_gpsd(grandmaster):
 def test_ts2phc_with_an_expired_table_gives_no_lock(network, radio, receiver, namespace_prefix):
     radio.config["reference"] = {"source": "pulses", "max_error_ns": 10_000}
     start_on_mock_phc(network, radio, namespace_prefix)
-    command = make_ts2phc_command(radio, receiver, table_expiry_ntp_s=3_900_000_000)
-    ts2phc = network.start_process(*namespace_prefix, *command, stdout=subprocess.PIPE)
-    log_path = network.directory / "feeder.log"
-    with log_path.open("w") as log, ts2phc.stdout:
-        network.start_process(*make_feed_command(radio, "ts2phc"), stdin=ts2phc.stdout, stderr=log)
+    log_path = start_logged_ts2phc(
+        network, radio, receiver, namespace_prefix, table_expiry_ntp_s=3_900_000_000
+    )
     wait_until(lambda: "leap second table" in log_path.read_text(), "the feeder names the table")
     time.sleep(3)
     assert "receives pulses" not in log_path.read_text()
@@ -216,10 +219,14 @@ def feed_ts2phc_log(network, radio, namespace_prefix):
     radio.config["reference"] = {"source": "pulses", "max_error_ns": 10_000}
     start_on_mock_phc(network, radio, namespace_prefix)
 
-    def feed_messages(messages):
+    def feed_messages(*messages_by_second):
         # The log's CLOCK_MONOTONIC time, at a whole second of the system clock.
         log_time_s = time.monotonic() - time.time() % 1
-        text = "".join(f"ts2phc[{log_time_s:.3f}]: {message}\n" for message in messages)
+        text = "".join(
+            f"ts2phc[{log_time_s + index:.3f}]: {message}\n"
+            for index, messages in enumerate(messages_by_second)
+            for message in messages
+        )
         return radio.run_ctl("reference", "feed", "ts2phc", input=text, expected_status=1).stderr
 
     return feed_messages
@@ -266,6 +273,26 @@ def test_feeder_refuses_a_doubtful_pulse_of_ts2phc(feed_ts2phc_log):
         assert "receives pulses" not in log
 
 
+def test_feeder_counts_the_seconds_of_doubtful_pulses(feed_ts2phc_log):
+    def list_outcomes(*pulses):
+        """Each pulse is the apparent delay of RMC, its error in seconds and the servo state."""
+        messages = [
+            make_version_3_log(
+                "/dev/ptp0", delay_ms, 1_900_000_000 + index + error_s, -error_s * 10**9
+            )
+            + [f"/dev/ptp0 master offset 0 s{state} freq +0"]
+            for index, (delay_ms, error_s, state) in enumerate(pulses)
+        ]
+        return re.findall("receives|must arrive|over 1 s late", feed_ts2phc_log(*messages))
+
+    prompt, delayed = (100, 0, 2), (950, 0, 2)
+    assert list_outcomes(prompt, delayed, delayed, prompt, (600, -1, 0), prompt) == ["receives"]
+    assert list_outcomes(prompt, *[delayed] * 3) == ["receives", "must arrive"]
+    assert list_outcomes(prompt, *[(600, -1, 0)] * 2) == ["receives", "must arrive"]
+    outcomes = list_outcomes(prompt, (900, -1, 2), *[(100, -1, 2)] * 20, prompt)
+    assert outcomes == ["receives", "must arrive", "over 1 s late", "receives"]
+
+
 def make_gpsd_pulse(offset_ns=0):
     time_ns = time.time_ns()
     values = *divmod(time_ns - offset_ns, 10**9), *divmod(time_ns, 10**9)
@@ -273,10 +300,12 @@ def make_gpsd_pulse(offset_ns=0):
     return {"class": "PPS", **times}
 
 
-def feed_gpsd_reports(daemon, *reports):
+def feed_gpsd_reports(daemon, *reports, **options):
     """Returns the feeder's log."""
     text = "".join(json.dumps(report) + "\n" for report in reports)
-    return run_command(*make_feed_command(daemon, "gpsd"), input=text, expected_status=1).stderr
+    return run_command(
+        *make_feed_command(daemon, "gpsd", **options), input=text, expected_status=1
+    ).stderr
 
 
 def feed_until_locked(daemon, *fixes):
@@ -285,6 +314,12 @@ def feed_until_locked(daemon, *fixes):
         return daemon.get_status()["state"] == "locked"
 
     wait_until(is_locked_after_pulse, "the pulses give a lock")
+
+
+def test_feeder_refuses_a_default_leap_count_after_a_negative_leap_second(daemon):
+    reports = GPSD_FIX | {"leapseconds": 18}, make_gpsd_pulse()
+    log = feed_gpsd_reports(daemon.start(), *reports, utc_offset_s=36)
+    assert "UTC offset is 37 s, but --utc-offset-s is 36" in log
 
 
 def test_feeder_refuses_a_receiver_with_a_default_leap_count(daemon):

@@ -1,11 +1,11 @@
 """A grandmaster on the system clock."""
 
-import struct
 import time
 
 import pytest
 
 from harness import SYNCTREED
+from mock_kernel import make_adjtimex_prefix
 
 STA_PLL, STA_UNSYNC = 0x1, 0x40
 TIME_OK, TIME_ERROR = 0, 5
@@ -22,13 +22,10 @@ TIME_OK, TIME_ERROR = 0, 5
     ids=["synchronized", "chronyd_without_rtcsync", "above_max_error_ns", "starting_ntpd"],
 )
 def test_kernel_source_follows_maxerror(grandmaster, status, max_error_us, expected_state):
-    # strace supplies the result of adjtimex: modes, offset, freq, maxerror, esterror, status.
-    timex = struct.pack("Illlli", 0, 0, 0, max_error_us, 0, status).hex()
     result = TIME_ERROR if status & STA_UNSYNC else TIME_OK
-    injection = f"--inject=clock_adjtime:retval={result}:poke_exit=@arg2={timex}"
     grandmaster.config["reference"] = {"source": "kernel", "max_error_ns": 2_000_000}
     grandmaster.config["phase_budget_ns"] = 10_000_000
-    grandmaster.start(["strace", "--daemonize", "--output=/dev/null", injection, SYNCTREED])
+    grandmaster.start([*make_adjtimex_prefix(max_error_us, status, result), SYNCTREED])
     time.sleep(1)  # The daemon polls the kernel eight times a second.
     grandmaster.wait_for_status(state=expected_state)
 

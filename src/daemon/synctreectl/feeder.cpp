@@ -5,16 +5,19 @@
 #include <iostream>
 #include <set>
 
+#include "core/leap_second.hpp"
 #include "daemon/control/missed_pulses.hpp"
 
 namespace synctree {
 namespace {
 
 /// A receiver derives UTC from its own offset, which is its firmware's default after a cold start.
-/// That is never ahead, so an offset that is one leap second ahead of the option is accepted.
+/// That is at most `kKnownUtcOffsetS`, so a higher offset may be one leap second ahead of the
+/// option.
 bool is_consistent_offset(int receiver_offset_s, const LeaseRequest& utc_data) {
   const int difference_s = receiver_offset_s - utc_data.utc_offset_s.value_or(receiver_offset_s);
-  return difference_s == 0 || difference_s == (utc_data.leap_s < 0 ? -1 : 1);
+  return difference_s == 0 || difference_s == utc_data.leap_s ||
+         (difference_s == 1 && utc_data.leap_s == 0 && receiver_offset_s > kKnownUtcOffsetS);
 }
 
 /// Returns the description of a failure, as a suffix, or an empty string.

@@ -55,14 +55,17 @@ FeederEvent Ts2phcParser::parse_line(const std::string& line) {
       "source ts not valid|invalid master time stamp");
   static const std::regex kClockIndex(R"((\S+) has ptp index (\d{1,4})\s*$)");
   static const std::regex kSkippedEdge(R"( SKIP extts index \d+ at (\d+)\.(\d{9}) )");
-  static const std::regex kNmeaDelay(R"(\[(\d{1,9})\.(\d{3})\]: .*nmea delay: (-?\d+) ns)");
+  static const std::regex kLogTime(R"(\[(\d{1,9})\.(\d{3})\]: )");
+  static const std::regex kNmeaDelay(R"(nmea delay: (-?\d+) ns)");
+  static const std::regex kAmbiguousTime("nmea: utc time stamp is ambiguous");
+  static const std::regex kVersion3Offset(" master offset ");
+  static const std::regex kSteering(" s[1-9] freq ");
   // The fraction of "src" is a count of nanoseconds without leading zeros.
   static const std::regex kVersion3Pulse(
       R"( (\S+) extts index \d+ at \S+ corr \S+ src (\d+)\.(\d{1,9}) diff (-?\d+)\s*$)");
   static const std::regex kVersion4Time(R"(adding tstamp (\d+)\.(\d{9}) to clock )");
   static const std::regex kVersion4Offset(R"( (\S+) offset +(-?\d+)( s\d freq +\S+)?\s*$)");
-  static const std::regex kRoutine(
-      R"(config item |nmea sentence: | master offset | holdover\s*$|^\s*$)");
+  static const std::regex kRoutine(R"(config item |nmea sentence: | holdover\s*$|^\s*$)");
   constexpr std::size_t kMaxLineLength = 1024;
   std::smatch match;
   const auto matches = [&](const std::regex& pattern) {
@@ -72,11 +75,15 @@ FeederEvent Ts2phcParser::parse_line(const std::string& line) {
     return parse_duration(match[1], 1s) + parse_duration(match[2], fraction_unit);
   };
   if (line.size() > kMaxLineLength || matches(kRoutine)) return {};
+  if (matches(kLogTime)) log_time_ = get_time(1ms);
+  if (matches(kVersion3Offset)) return release_mislabelled_pulse(matches(kSteering));
+  if (matches(kAmbiguousTime)) return handle_ambiguous_time();
   if (matches(kLoss)) {
     // A general message follows the one with the cause. After it, no offset is logged.
     const bool has_cause = match[1].matched;
     clock_time_.reset();
     if (!has_cause) return {};
+    is_ambiguous_ = false;
     loss_reason_ =
         match[1] == "no valid rmc fix"
             ? kNoFixReason
@@ -88,28 +95,47 @@ FeederEvent Ts2phcParser::parse_line(const std::string& line) {
   } else if (matches(kSkippedEdge)) {
     skipped_edge_time_ = get_time(1ns);
   } else if (matches(kNmeaDelay)) {
-    nmea_phase_ = compute_fraction(compute_fraction(to_system_time(get_time(1ms))) -
-                                   parse_duration(match[3], 1ns));
+    nmea_phase_ = compute_fraction(compute_fraction(to_system_time(log_time_)) -
+                                   parse_duration(match[1], 1ns));
   } else if (matches(kVersion4Time)) {
     clock_time_ = get_time(1ns);
     loss_reason_.clear();
+    is_ambiguous_ = false;
   } else if (matches(kVersion3Pulse)) {
     nmea_phase_ = parse_duration(match[3], 1ns);
     const Duration time = parse_duration(match[2], 1s);
     return make_event(match[1], time + parse_duration(match[4], 1ns), time);
   } else if (matches(kVersion4Offset)) {
-    if (const std::optional<Duration> time = std::exchange(clock_time_, {}))
-      return make_event(match[1], *time, *time - parse_duration(match[2], 1ns));
+    const std::optional<Duration> time = std::exchange(clock_time_, {});
+    if (!time) return {};
+    const FeederEvent event = make_event(match[1], *time, *time - parse_duration(match[2], 1ns));
+    return mislabelled_pulse_ ? release_mislabelled_pulse(matches(kSteering)) : event;
   } else {
     return {.unknown_text = line};
   }
   return {};
 }
 
+FeederEvent Ts2phcParser::handle_ambiguous_time() {
+  is_ambiguous_ = true;
+  loss_reason_ = "ts2phc has no time of day during a leap second";
+  // Version 3 logs the pulse after this message. Version 4 logs it before, and no offset.
+  const std::optional<Duration> time = std::exchange(clock_time_, {});
+  return time ? make_event(clock_name_, *time, *time) : FeederEvent{};
+}
+
 FeederEvent Ts2phcParser::make_event(const std::string& clock_name, Duration clock_time,
                                      Duration true_time) {
   const Duration nmea_delay = 1s - std::exchange(nmea_phase_, {}).value_or(0s);
-  if (!loss_reason_.empty()) return {.loss_reason = std::exchange(loss_reason_, {})};
+  const std::optional<Duration> counted_time = counter_.find_true_time(clock_time, log_time_);
+  const bool is_ambiguous = std::exchange(is_ambiguous_, false);
+  const std::string loss_reason = std::exchange(loss_reason_, {});
+  mislabelled_pulse_.reset();
+  if (is_ambiguous && counted_time) {
+    true_time = *counted_time;
+  } else if (!loss_reason.empty()) {
+    return {.loss_reason = loss_reason};
+  }
   if (clock_name_.empty()) clock_name_ = clock_name;
   if (clock_name_ != clock_name) {
     throw InputError(
@@ -132,14 +158,38 @@ FeederEvent Ts2phcParser::make_event(const std::string& clock_name, Duration clo
                         "check ts2phc.pulsewidth and the receiver's pulse",
                         kMaxPulseWidth / 1ms)};
   }
+  if (counted_time && counted_time != true_time) {
+    mislabelled_pulse_ = {pulse, nmea_delay, *counted_time};
+    return {};
+  }
+  if (counted_time && (is_ambiguous || nmea_delay > kMaxNmeaDelay)) return {pulse};
+  return check_second(pulse, nmea_delay);
+}
+
+FeederEvent Ts2phcParser::release_mislabelled_pulse(bool has_steered) {
+  std::optional<MislabelledPulse> held = std::exchange(mislabelled_pulse_, {});
+  if (!held) return {};
+  // The servo has restarted, and would estimate its frequency from a further wrong pulse.
+  counter_.stop_counting();
+  if (has_steered) return check_second(held->pulse, held->nmea_delay);
+  if (held->nmea_delay > kMaxNmeaDelay) counter_.add_late_pulse(held->pulse, log_time_);
+  held->pulse.true_time = held->counted_time;
+  return {held->pulse};
+}
+
+FeederEvent Ts2phcParser::check_second(const PulseReport& pulse, Duration nmea_delay) {
   if (nmea_delay > kMaxNmeaDelay) {
+    counter_.add_late_pulse(pulse, log_time_);
     return {pulse,
             fmt::format(
                 "ts2phc may be 1 s off: the RMC sentence must arrive within {} ms after its pulse; "
                 "raise the baud rate or disable other sentences",
                 kMaxNmeaDelay / 1ms)};
   }
-  return {pulse};
+  if (counter_.add_prompt_pulse(pulse, log_time_)) return {pulse};
+  return {pulse,
+          "the RMC sentence has become over 1 s late; raise the baud rate or disable other "
+          "sentences, or restart the feeder if the earlier time was wrong"};
 }
 
 std::optional<int> Ts2phcParser::find_phc_index() const {

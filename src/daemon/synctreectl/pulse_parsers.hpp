@@ -4,7 +4,7 @@
 #include <map>
 #include <string>
 
-#include "daemon/control/reference_client.hpp"
+#include "daemon/synctreectl/pulse_counter.hpp"
 
 namespace synctree {
 
@@ -24,8 +24,24 @@ class Ts2phcParser {
  private:
   [[nodiscard]] FeederEvent make_event(const std::string& clock_name, Duration clock_time,
                                        Duration true_time);
+  /// Checks the second of `pulse`, whose RMC seems to have been `nmea_delay` late.
+  [[nodiscard]] FeederEvent check_second(const PulseReport& pulse, Duration nmea_delay);
+  /// Returns the event of `mislabelled_pulse_`, if any, once the log shows whether it
+  /// `has_steered`.
+  [[nodiscard]] FeederEvent release_mislabelled_pulse(bool has_steered);
+  [[nodiscard]] FeederEvent handle_ambiguous_time();
   [[nodiscard]] std::optional<int> find_phc_index() const;
 
+  struct MislabelledPulse {
+    PulseReport pulse;
+    Duration nmea_delay;
+    Duration counted_time;
+  };
+
+  PulseCounter counter_;
+  std::optional<MislabelledPulse> mislabelled_pulse_;
+  Duration log_time_{};
+  bool is_ambiguous_ = false;  ///< `loss_reason_` is a leap second, and ts2phc ignores the pulse.
   std::string clock_name_;
   std::map<std::string, int> phc_indices_;  ///< By the clock names that the log has resolved.
   std::optional<Duration> clock_time_;      ///< Version 4 logs it before the offset.
