@@ -10,7 +10,7 @@ operator's tools (`operator/state_file_of_another_node`, `operator/restart_keeps
 **Fix.** A route whose lowest round trip is more than 2 µs above the measured one is not selected, and is left with a withdrawal.
 After a power cycle without a survey, it must also be within 2 µs of the declared floor, because a queue imitates a longer route.
 
-**Limit.** Routes within that 2 µs count as one. Jitter puts the lowest round trip an unknown distance above the floor, so no exact match exists.
+**Limit.** Routes within that 2 µs counted as one, which was [another bug](routes-within-jitter-count-as-one.md).
 
 **Test.** `RouteTest.ShorterRouteAboveTheDeclaredFloorIsAnotherRoute`.
 

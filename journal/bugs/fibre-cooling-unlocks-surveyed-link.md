@@ -16,3 +16,7 @@ a fall never ends while a fibre cools steadily.
 `CommissioningTest.FibreCoolingKeepsTheSurveyAndTheLock`.
 
 **Cost.** The bound is wider by the fall for one window. A sudden fall can still empty the link's set, which costs a horizon.
+
+**Regression.** The refutation had also ended a calibration, so a reroute that was shorter by a small fall kept it
+(`verify-survey/small_fall_keeps_calibration_after_reroute`, from an independent test of this fix).
+The [route's own range](routes-within-jitter-count-as-one.md) now decides that: `RouteRecognitionTest.RouteThatIsShorterByASmallFallIsAnotherRoute`.

@@ -7,13 +7,13 @@
 namespace synctree {
 namespace {
 
-constexpr std::size_t kBlockExchangeCount = 256;
-constexpr std::size_t kFrequentRank = 16;
+/// How far the range of a route follows higher gaps in one exchange: faster than a fibre warms.
+constexpr double kMaxRangeRiseNs = 1;
 
-/// Returns the highest round trip that counts as a return to `route`, without timestamp errors.
-double compute_resumption_limit_ns(const RouteCalibration& route) {
-  const double lowest_ns = route.round_trip_ns.high;
-  return std::clamp(route.frequent_round_trip_ns.value_or(0), lowest_ns, lowest_ns + kNearFloorNs);
+Interval get_gap_range_ns(const RouteCalibration& route) {
+  const auto [floor_ns, lowest_ns] = route.round_trip_ns;
+  return route.gap_range_ns.value_or(
+      Interval{std::max(floor_ns, lowest_ns - kNearFloorNs), lowest_ns});
 }
 
 }  // namespace
@@ -24,114 +24,167 @@ void erase_dependent_routes(RouteCalibrations& routes, std::optional<std::uint64
   });
 }
 
-bool Calibration::set_round_trip(Interval round_trip_ns, double tolerance_ns, bool is_surveyed) {
-  round_trip_ns_ = round_trip_ns;
-  const auto is_longer_than = [&](const RouteCalibration& route, double lowest_ns) {
-    return route.round_trip_ns.high > lowest_ns + tolerance_ns + kNearFloorNs;
-  };
-  if (is_on_first_route_) {
-    if (is_longer_than(routes_.front(), round_trip_ns.high)) leave_route();
-    return is_on_first_route_;
+bool Calibration::add_exchange(const ExchangeBlocks::RoundTrips& round_trips,
+                               const LinkFloor& floor) {
+  floor_ = floor;
+  for (GapHistory* gaps : {&gaps_, &pending_.back().gaps})
+    gaps->add_exchange(round_trips, floor.tolerance_ns);
+  if (!is_on_first_route_) {
+    if (floor.floor_ns > 0) recognize_route();
+    return true;
   }
-  const auto match = std::ranges::find_if(routes_, [&](const RouteCalibration& route) {
-    Interval range_ns = route.round_trip_ns.widen(tolerance_ns);
-    if (is_longer_than(route, round_trip_ns.high)) return false;
-    if (is_surveyed) return range_ns.contains(round_trip_ns.high);
-    // A running process keeps its route under a queue, so a restart need not repeat the lowest.
-    if (route.is_current) range_ns.high = compute_resumption_limit_ns(route) + tolerance_ns;
-    // A queue imitates every longer route, unless the floor rules out a shorter one.
-    return range_ns.covers(round_trip_ns) &&
-           (route.is_current || !is_longer_than(route, round_trip_ns.low));
-  });
-  if (match != routes_.end()) {
-    std::rotate(routes_.begin(), match, match + 1);
-    select_first_route(true);
+  if (gaps_.get_lowest_ns() + floor.tolerance_ns < get_gap_range_ns(routes_.front()).low) {
+    suspend_route();
+    return false;
   }
+  update_gap_range(routes_.front(), gaps_);
   return true;
 }
 
+bool Calibration::matches_route(const RouteCalibration& route, const GapHistory& gaps) const {
+  return get_gap_range_ns(route).widen(floor_.tolerance_ns).contains(gaps.get_lowest_ns());
+}
+
+// A queue imitates every longer route, unless the link's floor rules out a shorter one.
+bool Calibration::may_select_route(const RouteCalibration& route) const {
+  const double low_ns = get_gap_range_ns(route).low - floor_.tolerance_ns;
+  if (!matches_route(route, gaps_) || (!gaps_.is_settled() && low_ns > floor_.declared_floor_ns))
+    return false;
+  if (route.is_current) return true;
+  return floor_.surveyed_gap_ns
+             ? low_ns <= *floor_.surveyed_gap_ns
+             : route.round_trip_ns.high <= floor_.floor_ns + floor_.tolerance_ns + kNearFloorNs;
+}
+
+// The range follows a drift of the round trip, and leaves room for gaps that jitter has hidden.
+void Calibration::update_gap_range(RouteCalibration& route, const GapHistory& gaps) const {
+  const double lowest_ns = std::min(route.round_trip_ns.high, gaps.get_lowest_ns());
+  route.round_trip_ns.high = std::max(lowest_ns, route.round_trip_ns.low);
+  const std::optional<Interval> recent_ns = gaps.compute_recent_range_ns();
+  if (!recent_ns || (route.gap_range_ns && recent_ns->high > lowest_ns + kNearFloorNs)) return;
+  const double hidden_ns =
+      std::min({recent_ns->get_width(), std::fdim(lowest_ns, floor_.floor_ns), kNearFloorNs});
+  const Interval range_ns{lowest_ns - hidden_ns,
+                          std::min(recent_ns->high, lowest_ns + kNearFloorNs)};
+  const Interval earlier_ns = route.gap_range_ns.value_or(range_ns);
+  route.gap_range_ns = {std::min(range_ns.low, earlier_ns.low),
+                        std::min(range_ns.high, earlier_ns.high + kMaxRangeRiseNs)};
+}
+
+void Calibration::recognize_route() {
+  if (new_route_ && matches_route(*new_route_, gaps_)) return store_new_route();
+  const auto match = std::ranges::find_if(
+      routes_, [&](const RouteCalibration& route) { return may_select_route(route); });
+  if (match == routes_.end()) return;
+  std::rotate(routes_.begin(), match, match + 1);
+  select_first_route(true);
+  // The link may be on any route that the gaps match.
+  for (const RouteCalibration& other : std::span(routes_).subspan(1)) {
+    if (!matches_route(other, gaps_)) continue;
+    PerDirection<double>& min_delay_ns = routes_.front().min_delay_ns;
+    std::ranges::transform(min_delay_ns, compute_min_delays_ns(other), min_delay_ns.begin(),
+                           std::ranges::min);
+  }
+}
+
+void Calibration::store_new_route() {
+  const Interval asymmetry_ns = new_route_.value().compute_asymmetry_ns();
+  // These are the same route, measured earlier or under a queue.
+  std::erase_if(routes_, [&](const RouteCalibration& route) {
+    return matches_route(route, gaps_)
+               ? route.compute_asymmetry_ns().overlaps(asymmetry_ns)
+               : route.is_current && route.compute_asymmetry_ns().covers(asymmetry_ns);
+  });
+  routes_.insert(routes_.begin(), new_route_.value());
+  if (routes_.size() > kMaxCalibratedRouteCount) routes_.pop_back();
+  select_first_route(true);
+}
+
 void Calibration::suspend_route() {
-  is_suspended_ = is_on_first_route_;
-  exchange_count_ = 0;
-  lowest_round_trips_ns_.clear();
+  is_on_first_route_ = false;
+  gaps_ = {};
   roll_back();
 }
 
-void Calibration::add_round_trip(double round_trip_ns, double tolerance_ns) {
-  if (!is_on_first_route_) return;
-  RouteCalibration& route = routes_.front();
-  std::vector<double>& lowest_ns = lowest_round_trips_ns_;
-  if (exchange_count_++ % kBlockExchangeCount == 0) lowest_ns.clear();
-  if (round_trip_ns <= compute_resumption_limit_ns(route) + tolerance_ns) is_suspended_ = false;
-  if (is_suspended_) return;
-  lowest_ns.insert(std::ranges::upper_bound(lowest_ns, round_trip_ns), round_trip_ns);
-  if (lowest_ns.size() < kFrequentRank) return;
-  lowest_ns.resize(kFrequentRank);
-  route.frequent_round_trip_ns =
-      std::min(route.frequent_round_trip_ns.value_or(lowest_ns.back()), lowest_ns.back());
-}
-
-bool Calibration::is_route_missing() const {
-  return is_on_first_route_ && is_suspended_ && exchange_count_ >= kBlockExchangeCount / 4;
+bool Calibration::is_above_route() const {
+  return is_on_first_route_ &&
+         gaps_.has_risen_above(get_gap_range_ns(routes_.front()).high + floor_.tolerance_ns);
 }
 
 void Calibration::select_first_route(bool is_selected) {
   is_on_first_route_ = is_selected;
-  is_suspended_ = false;
+  new_route_.reset();
   for (RouteCalibration& route : routes_) route.is_current = std::exchange(is_selected, false);
 }
 
 void Calibration::leave_route() {
   select_first_route(false);
-  round_trip_ns_ = {};
   suspend_route();
 }
 
 bool Calibration::discard_routes(std::optional<std::uint64_t> source_key) {
   roll_back();
+  const auto has_current_route = [&] { return !routes_.empty() && routes_.front().is_current; };
+  const bool had_current_route = has_current_route();
   erase_dependent_routes(routes_, source_key);
-  return (routes_.empty() || !routes_.front().is_current) &&
-         std::exchange(is_on_first_route_, false);
+  is_on_first_route_ &= has_current_route();
+  return had_current_route && !has_current_route();
 }
 
 void Calibration::add_delay(Direction direction, double max_delay_ns,
                             const SourceKeys& source_keys) {
-  if (is_suspended_ && is_on_first_route_) return;
   pending_.back().source_keys.insert(source_keys.begin(), source_keys.end());
   double& min_delay_ns = pending_.back().min_delay_ns[get_opposite(direction)];
-  min_delay_ns =
-      std::max(min_delay_ns, round_trip_ns_.low - max_delay_ns - max_asymmetry_change_ns_);
+  min_delay_ns = std::max(min_delay_ns, floor_.floor_ns - max_delay_ns - max_asymmetry_change_ns_);
 }
 
 void Calibration::promote_pending(OscillatorTime now, double declared_delay_ns) {
   if (std::chrono::abs(now - promotion_time_) < kHorizon) return;
   promotion_time_ = now;
-  auto [measured_ns, source_keys] =
+  auto [measured_ns, source_keys, gaps] =
       std::exchange(pending_.front(), std::exchange(pending_.back(), {}));
   if (std::ranges::max(measured_ns) <= declared_delay_ns ||
       std::isinf(std::ranges::min(measured_ns)))
     return;
-  RouteCalibration route = find_current().value_or(RouteCalibration{round_trip_ns_, measured_ns});
-  for (const Direction direction : kDirections)
-    route.min_delay_ns[direction] = std::max(route.min_delay_ns[direction], measured_ns[direction]);
+  // A measurement belongs to the route that its own exchanges show.
+  RouteCalibration route{{floor_.floor_ns, HUGE_VAL}, measured_ns};
+  if (is_on_first_route_) {
+    if (!matches_route(routes_.front(), gaps)) return;
+    route = routes_.front();
+    std::ranges::transform(measured_ns, compute_min_delays_ns(route), route.min_delay_ns.begin(),
+                           std::ranges::max);
+    route.round_trip_ns = {floor_.floor_ns, std::max(floor_.floor_ns, route.round_trip_ns.high)};
+  } else {
+    // Its gaps also cover times without a source, so the next horizon must agree with it.
+    const RouteCalibration next{route.round_trip_ns, pending_.front().min_delay_ns};
+    if (std::isinf(std::ranges::min(next.min_delay_ns)) ||
+        !next.compute_asymmetry_ns().overlaps(route.compute_asymmetry_ns()))
+      return;
+    update_gap_range(route, gaps);
+  }
   // Within the limits it is never empty. Beyond them, the older packets are kept.
   if (route.compute_asymmetry_ns().get_width() < 0) return;
-  if (!is_on_first_route_) routes_.emplace(routes_.begin());
-  source_keys.merge(routes_.front().source_keys);
-  route.source_keys = std::move(source_keys);
-  routes_.front() = std::move(route);
-  select_first_route(true);
-  if (routes_.size() > kMaxCalibratedRouteCount) routes_.pop_back();
+  route.source_keys.merge(source_keys);
+  if (is_on_first_route_) {
+    routes_.front() = std::move(route);
+  } else if (get_gap_range_ns(route).low <
+             floor_.surveyed_gap_ns.value_or(HUGE_VAL) + floor_.tolerance_ns + kNearFloorNs) {
+    new_route_ = std::move(route);
+    gaps_ = {};
+  }
+}
+
+PerDirection<double> Calibration::compute_min_delays_ns(const RouteCalibration& route) const {
+  const double shortening_ns = std::fdim(route.round_trip_ns.low, floor_.floor_ns) / 2;
+  return {route.min_delay_ns[kDownstream] - shortening_ns,
+          route.min_delay_ns[kUpstream] - shortening_ns};
 }
 
 std::optional<RouteCalibration> Calibration::find_current() const {
-  if (!is_on_first_route_ || is_suspended_) return std::nullopt;
-  const Interval stored_ns = routes_.front().round_trip_ns;
-  const PerDirection<double>& min_delay_ns = routes_.front().min_delay_ns;
-  const double shortening_ns = std::max(stored_ns.low - round_trip_ns_.low, 0.0) / 2;
+  if (!is_on_first_route_) return std::nullopt;
   return RouteCalibration{
-      round_trip_ns_,
-      {min_delay_ns[kDownstream] - shortening_ns, min_delay_ns[kUpstream] - shortening_ns}};
+      {floor_.floor_ns, std::max(floor_.floor_ns, routes_.front().round_trip_ns.high)},
+      compute_min_delays_ns(routes_.front())};
 }
 
 }  // namespace synctree

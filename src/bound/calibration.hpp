@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "bound/clock_set.hpp"
+#include "bound/gap_history.hpp"
 #include "core/sample.hpp"
 
 namespace synctree {
@@ -15,13 +16,13 @@ inline constexpr std::size_t kMaxCalibratedRouteCount = 4;
 using SourceKeys = std::set<std::uint64_t>;
 
 struct RouteCalibration {
-  Interval round_trip_ns;  ///< From the floor to the lowest round trip. It identifies the route.
+  Interval round_trip_ns;  ///< From the floor to the lowest gap.
   PerDirection<double> min_delay_ns{};
   /// The sources that it was measured against. Releases up to 0.6.0 did not store them.
   SourceKeys source_keys;
   bool is_current = false;  ///< The link was on this route, and no other has been noticed since.
-  /// One exchange in 16 has reached this round trip, in the route's best block of exchanges.
-  std::optional<double> frequent_round_trip_ns;
+  /// The lowest gaps that identify the route. Empty until it has enough exchanges.
+  std::optional<Interval> gap_range_ns;
 
   /// Returns the range of half of (downstream - upstream delay), if the round trip is the floor.
   [[nodiscard]] Interval compute_asymmetry_ns() const {
@@ -33,7 +34,7 @@ struct RouteCalibration {
             {min_delay_ns[kDownstream] + asymmetry_ns, min_delay_ns[kUpstream] - asymmetry_ns},
             source_keys,
             is_current,
-            frequent_round_trip_ns};
+            gap_range_ns};
   }
 
   friend bool operator==(const RouteCalibration&, const RouteCalibration&) = default;
@@ -45,6 +46,14 @@ using RouteCalibrations = std::vector<RouteCalibration>;
 /// Erases the routes that may have been measured against `source_key`, or all without it.
 void erase_dependent_routes(RouteCalibrations& routes, std::optional<std::uint64_t> source_key);
 
+/// What a link knows about its floor, apart from its newest exchanges.
+struct LinkFloor {
+  double floor_ns = 0;
+  double declared_floor_ns = 0;
+  std::optional<double> surveyed_gap_ns;  ///< The lowest of the survey in force.
+  double tolerance_ns = 0;                ///< The timestamp errors of a round trip.
+};
+
 class Calibration {
  public:
   Calibration(double max_asymmetry_change_ns, RouteCalibrations routes)
@@ -54,16 +63,13 @@ class Calibration {
   void declare_change_limit(double max_asymmetry_change_ns) {
     max_asymmetry_change_ns_ = max_asymmetry_change_ns;
   }
-  /// Takes the link's floor and lowest round trip, and selects the stored route that they match.
-  /// Returns false, and leaves the route, if they show a shorter one.
-  bool set_round_trip(Interval round_trip_ns, double tolerance_ns, bool is_surveyed = false);
-  /// Stops using and measuring the route, because the link's set could not show another one.
+  /// Takes the result of `ExchangeBlocks::add_exchange`, and selects the route that the gaps since
+  /// the last suspension match. Returns false, and suspends the route, if a gap is too low for it.
+  bool add_exchange(const ExchangeBlocks::RoundTrips& round_trips, const LinkFloor& floor);
+  /// Deselects the route until new gaps match it, because the link may have taken another one.
   void suspend_route();
-  /// Takes the round trip of one exchange. One that is frequent on the route ends a suspension.
-  void add_round_trip(double round_trip_ns, double tolerance_ns);
-  /// Returns whether a suspension has outlasted so many exchanges that the route has probably
-  /// changed.
-  [[nodiscard]] bool is_route_missing() const;
+  /// Returns whether the newest gaps are too high for the selected route, as under a queue.
+  [[nodiscard]] bool is_above_route() const;
   /// Deselects the route, because the floor has changed.
   void leave_route();
   /// Takes an upper limit on the delay of one packet, from the sources with `source_keys`.
@@ -71,8 +77,11 @@ class Calibration {
   /// Applies the packets that are at least a horizon old, unless neither direction's limit would
   /// be above `declared_delay_ns`.
   void promote_pending(OscillatorTime now, double declared_delay_ns);
-  void roll_back() { pending_ = {}; }
-  /// See `erase_dependent_routes`. Returns whether the selected route was erased.
+  void roll_back() {
+    pending_ = {};
+    new_route_.reset();
+  }
+  /// See `erase_dependent_routes`. Returns whether the current route was erased.
   bool discard_routes(std::optional<std::uint64_t> source_key);
 
   /// Returns the calibration of the present route, at the present floor.
@@ -83,17 +92,24 @@ class Calibration {
   struct Measurement {
     PerDirection<double> min_delay_ns{-HUGE_VAL, -HUGE_VAL};
     SourceKeys source_keys;
+    GapHistory gaps;
   };
 
+  [[nodiscard]] bool matches_route(const RouteCalibration& route, const GapHistory& gaps) const;
+  [[nodiscard]] bool may_select_route(const RouteCalibration& route) const;
+  [[nodiscard]] PerDirection<double> compute_min_delays_ns(const RouteCalibration& route) const;
+  void update_gap_range(RouteCalibration& route, const GapHistory& gaps) const;
+  void recognize_route();
+  void store_new_route();
   void select_first_route(bool is_selected);
 
   double max_asymmetry_change_ns_;
   RouteCalibrations routes_;
+  /// A first measurement, until an exchange shows that the link is still on its route.
+  std::optional<RouteCalibration> new_route_;
   bool is_on_first_route_ = false;
-  bool is_suspended_ = false;
-  std::size_t exchange_count_ = 0;             ///< Of the present block, or of the suspension.
-  std::vector<double> lowest_round_trips_ns_;  ///< Of the present block; ascending.
-  Interval round_trip_ns_;
+  GapHistory gaps_;  ///< Since the last suspension, or since `new_route_` was measured.
+  LinkFloor floor_;
   OscillatorTime promotion_time_;
   /// The limits from the previous horizon and from the present one.
   std::array<Measurement, 2> pending_;

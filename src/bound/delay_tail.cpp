@@ -5,9 +5,6 @@
 namespace synctree {
 namespace {
 
-/// This many packets all miss the 5% of the time without a standing queue with a probability of
-/// 1e-6.
-constexpr std::size_t kTailRank = 270;
 // If this many packets of one group stay below a delay, their share of all packets is at least
 // `kTailRank` / `kSurveyExchangeCount`, with the same probability of error.
 constexpr std::size_t kGroupSize = 64;
@@ -18,9 +15,6 @@ constexpr std::size_t kLowRank = 4;
 constexpr std::size_t kMiddleRank = 16;
 constexpr std::size_t kHighRank = 64;
 constexpr double kThinTailShare = 0.29;
-/// The survey's margin factor for `kTailRank` and an exponent of 10, the number of switches in
-/// the reference network of ITU-T G.8261.
-constexpr double kThinTailFactor = 2.9;
 
 }  // namespace
 
@@ -50,10 +44,6 @@ void DelayTail::merge(const DelayTail& other) {
 double DelayTail::compute_spread_ns(double lowest_gap_ns) const {
   const double rank_gap_ns = lowest_gaps_ns_.size() < kTailRank ? HUGE_VAL : lowest_gaps_ns_.back();
   return std::min(rank_gap_ns, frequent_gap_ns_) - lowest_gap_ns;
-}
-
-double DelayTail::compute_thin_tail_margin_ns(double lowest_gap_ns) const {
-  return thinning_score_ > 0 ? kThinTailFactor * compute_spread_ns(lowest_gap_ns) : 0;
 }
 
 }  // namespace synctree

@@ -8,6 +8,10 @@
 
 namespace synctree {
 
+/// This many packets all miss the 5% of the time without a standing queue with a probability of
+/// 1e-6.
+inline constexpr std::size_t kTailRank = 270;
+
 class DelayTail {
  public:
   DelayTail() = default;
@@ -19,9 +23,8 @@ class DelayTail {
   /// Returns a queueing delay that so many packets stayed below, that one of them was sent while
   /// no queue stood. It is infinite without enough packets.
   [[nodiscard]] double compute_spread_ns(double lowest_gap_ns) const;
-  /// Returns how far the floor can be below `lowest_gap_ns` if the delays thin out toward it, as
-  /// behind saturated switches. Returns 0 if they do not.
-  [[nodiscard]] double compute_thin_tail_margin_ns(double lowest_gap_ns) const;
+  /// Returns whether the delays thin out toward the floor, as behind saturated switches.
+  [[nodiscard]] bool is_thin() const { return thinning_score_ > 0; }
 
  private:
   std::vector<double> lowest_gaps_ns_;  ///< Ascending.

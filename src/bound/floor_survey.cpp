@@ -9,6 +9,8 @@ namespace {
 
 /// P(queueing < x) may fall as fast as x to this power.
 constexpr double kTailExponent = 4;
+/// That of each direction with a thin tail: the switches in the reference network of ITU-T G.8261.
+constexpr double kThinTailExponent = 10;
 /// The probability that the margin from one rank and block size is too small, at that exponent.
 constexpr double kMissProbability = 1e-6;
 /// Fewer equal gaps can all be from the longer of two parallel routes.
@@ -31,9 +33,9 @@ constexpr double kMaxRecentFallNs = 500;
 
 // With x(k) the k-th lowest queueing delay, (x(1) / x(k))^exponent is Beta(1, k - 1) at any scale.
 // So P(x(1) > factor * (x(k) - x(1))) = (1 - (factor / (1 + factor))^exponent)^(k - 1).
-std::array<double, kMaxRank + 1> compute_margin_factors(double exponent) {
-  std::array<double, kMaxRank + 1> factors{};
-  for (std::size_t rank = kMinRank; rank <= kMaxRank; ++rank) {
+std::array<double, kTailRank + 1> compute_margin_factors(double exponent) {
+  std::array<double, kTailRank + 1> factors{};
+  for (std::size_t rank = kMinRank; rank <= kTailRank; ++rank) {
     const double quantile = 1 - std::pow(kMissProbability, 1 / static_cast<double>(rank - 1));
     factors[rank] = 1 / (std::pow(quantile, -1 / exponent) - 1);
   }
@@ -45,6 +47,12 @@ double compute_margin_ns(std::size_t rank, double spread_ns) {
   static const std::array factors{compute_margin_factors(kTailExponent),
                                   compute_margin_factors(2 * kTailExponent)};
   return std::max(factors[0][rank] * spread_ns, factors[1][rank] * spread_ns - kNearFloorNs);
+}
+
+double get_thin_tail_factor(std::size_t rank, std::ptrdiff_t direction_count) {
+  static const std::array factors{compute_margin_factors(kThinTailExponent),
+                                  compute_margin_factors(2 * kThinTailExponent)};
+  return direction_count > 0 ? factors[direction_count - 1][rank] : 0;
 }
 
 }  // namespace
@@ -84,16 +92,15 @@ bool FloorSurvey::Survey::is_complete() const {
   return counted_exchange_count >= kSurveyExchangeCount;
 }
 
-double FloorSurvey::Survey::compute_floor_ns(double resolution_ns) const {
-  const auto& [down, up] = tails;
-  return compute_floor_ns(
-      resolution_ns,
-      std::max({down.compute_spread_ns(lowest_gap_ns), up.compute_spread_ns(lowest_gap_ns),
-                down.compute_thin_tail_margin_ns(lowest_gap_ns) +
-                    up.compute_thin_tail_margin_ns(lowest_gap_ns)}));
-}
-
-double FloorSurvey::Survey::compute_floor_ns(double resolution_ns, double tail_margin_ns) const {
+double FloorSurvey::Survey::compute_floor_ns(double resolution_ns, bool covers_hidden_queue) const {
+  double tail_spread_ns = 0;
+  double thin_spread_ns = 0;
+  for (const DelayTail& tail : tails) {
+    const double spread_ns = tail.compute_spread_ns(lowest_gap_ns);
+    tail_spread_ns = std::max(tail_spread_ns, spread_ns);
+    if (tail.is_thin()) thin_spread_ns = std::max(thin_spread_ns, spread_ns);
+  }
+  const auto thin_count = std::ranges::count_if(tails, &DelayTail::is_thin);
   double margin_ns = kInfinity;
   for (const std::vector<RoundTrip>& lowest : lowest_round_trips) {
     double bias_ns = 0;
@@ -101,8 +108,12 @@ double FloorSurvey::Survey::compute_floor_ns(double resolution_ns, double tail_m
       bias_ns = std::max(bias_ns, lowest[rank - 1].bias_ns);
       const double spread_ns = std::max(lowest[rank - 1].gap_ns - lowest_gap_ns, resolution_ns);
       if (rank < kMinRank) continue;
-      margin_ns = std::min(margin_ns,
-                           std::max(compute_margin_ns(rank, spread_ns), tail_margin_ns) + bias_ns);
+      const double thin_margin_ns =
+          std::min(get_thin_tail_factor(rank, thin_count) * spread_ns,
+                   get_thin_tail_factor(kTailRank, thin_count) * thin_spread_ns);
+      margin_ns = std::min(margin_ns, std::max({compute_margin_ns(rank, spread_ns), thin_margin_ns,
+                                                covers_hidden_queue ? tail_spread_ns : 0}) +
+                                          bias_ns);
     }
   }
   return std::max(lowest_gap_ns - margin_ns, 0.0);
@@ -213,7 +224,7 @@ SurveyEvent FloorSurvey::update_floor() {
     // A survey that lies above the current one is measuring a longer route. It is kept until its
     // tails have enough packets to confirm that.
     const bool is_above = current_ && path_.floor_window_s &&
-                          std::min(candidate.compute_floor_ns(resolution_ns, 0),
+                          std::min(candidate.compute_floor_ns(resolution_ns, false),
                                    candidate.lowest_unbiased_gap_ns) > current_->lowest_gap_ns;
     if (!is_above) {
       candidate.rise_count = 0;

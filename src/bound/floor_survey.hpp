@@ -49,12 +49,6 @@ class FloorSurvey {
   [[nodiscard]] double get_recent_fall_ns() const {
     return recent_falls_.empty() ? 0 : recent_falls_.front().floor_ns - recent_falls_.back().gap_ns;
   }
-  /// Returns whether a complete survey, and not only a restored range, gives a floor.
-  [[nodiscard]] bool has_measured_floor() const { return current_ && floor_ns_ > 0; }
-  /// Returns the lowest gap that was measured on the present route.
-  [[nodiscard]] double get_lowest_gap_ns() const {
-    return current_ ? current_->lowest_gap_ns : lowest_gap_ns_;
-  }
   /// Returns the floor of the oldest incomplete survey, or 0. No bound may rest on it.
   [[nodiscard]] double compute_candidate_floor_ns() const;
 
@@ -93,8 +87,8 @@ class FloorSurvey {
     void count_exchange(double elapsed_s, bool continues_run, double window_s);
     void add_round_trip(std::size_t size_index, RoundTrip round_trip);
     [[nodiscard]] bool is_complete() const;
-    [[nodiscard]] double compute_floor_ns(double resolution_ns) const;
-    [[nodiscard]] double compute_floor_ns(double resolution_ns, double tail_margin_ns) const;
+    [[nodiscard]] double compute_floor_ns(double resolution_ns,
+                                          bool covers_hidden_queue = true) const;
   };
 
   void visit_surveys(auto visit);

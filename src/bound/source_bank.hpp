@@ -96,6 +96,7 @@ class SourceBank {
   void describe_active_source(Instant now, const SourceBound* active, const TimeSet& own_set,
                               ServedTime& served) const;
   void add_pending(const Checkpoint& pending, const SourceBound* active);
+  void dispute_calibrations();
   void calibrate_links(const SourceBound* active);
   [[nodiscard]] bool is_upstream(const SourceBound& source) const;
   [[nodiscard]] bool may_narrow(const SourceBound& source) const;

@@ -79,8 +79,8 @@ RouteCalibrations parse_calibrations(const nlohmann::json& json) {
                       {read_number<double>(route, "min_downstream_delay_ns", range_ns),
                        read_number<double>(route, "min_upstream_delay_ns", range_ns)},
                       route.value("source_keys", SourceKeys{}),
-                      route.value("is_current", false),
-                      route.value("frequent_round_trip_ns", std::optional<double>{})});
+                      route.value("is_current", routes.empty()),
+                      route.value("gap_range_ns", std::optional<Interval>{})});
     if (routes.back().compute_asymmetry_ns().get_width() < -1)
       throw InputError("the delays of a calibration must add up to at most its floor_ns");
   }
@@ -113,7 +113,7 @@ std::string format_state_file(const SavedState& state, const std::string& file_i
       entry["min_upstream_delay_ns"] = route.min_delay_ns[kUpstream];
       entry["source_keys"] = route.source_keys;
       entry["is_current"] = route.is_current;
-      entry["frequent_round_trip_ns"] = route.frequent_round_trip_ns;
+      entry["gap_range_ns"] = route.gap_range_ns;
     }
   }
   json["declarations"] = state.declarations;

@@ -65,22 +65,31 @@ TEST(CalibrationTest, LinkWithoutAWindowCalibratesALongerRouteAfterASilence) {
 class RouteTest : public testing::Test {
  protected:
   void measure_route(double downstream_ns, double upstream_ns, int horizon_count = 2) {
-    calibration_.set_round_trip({downstream_ns + upstream_ns, downstream_ns + upstream_ns}, 10);
+    const double round_trip_ns = downstream_ns + upstream_ns;
+    floor_.floor_ns = floor_.declared_floor_ns = round_trip_ns - slack_ns_;
     for (int index = 0; index < horizon_count; ++index) {
+      add_gaps(round_trip_ns);
       calibration_.add_delay(kDownstream, downstream_ns + 100);
       calibration_.add_delay(kUpstream, upstream_ns + 100);
       calibration_.promote_pending(now_ += kHorizon, 0);
     }
+    add_gaps(round_trip_ns);
   }
-  void add_round_trips(double lowest_ns, double step_ns) {
-    for (int index = 0; index < 256; ++index)
-      calibration_.add_round_trip(lowest_ns + index * step_ns, 10);
+  /// Each 16 gaps rise from `lowest_ns` in steps of `step_ns`.
+  void add_gaps(double lowest_ns, double step_ns = 0, int count = 256) {
+    for (int index = 0; index < count; ++index) {
+      ExchangeBlocks::RoundTrips round_trips{RoundTrip{lowest_ns + index % 16 * step_ns}};
+      if (index % 4 == 3) round_trips.push_back({round_trips[0].gap_ns - 3 * step_ns});
+      calibration_.add_exchange(round_trips, floor_);
+    }
   }
   [[nodiscard]] Interval get_asymmetry_ns() const {
     return calibration_.find_current().value().compute_asymmetry_ns();
   }
 
   Calibration calibration_{0, {}};
+  LinkFloor floor_{10'000, 10'000, std::nullopt, 10};
+  double slack_ns_ = 0;
   OscillatorTime now_;
 };
 
@@ -98,78 +107,81 @@ TEST_F(RouteTest, EachRouteKeepsItsOwnCalibration) {
 
 TEST_F(RouteTest, LowerFloorLowersBothDelays) {
   measure_route(7000, 3000);
-  calibration_.set_round_trip({9000, 10'000}, 10);
+  floor_.floor_ns = 9000;
+  add_gaps(10'000);
   EXPECT_EQ(calibration_.find_current().value().min_delay_ns, (PerDirection<double>{6400, 2400}));
 }
 
 TEST_F(RouteTest, QueuedExchangeDoesNotSelectALongerRoute) {
   measure_route(17'000, 5000);
   calibration_.leave_route();
-  calibration_.set_round_trip({10'000, 22'000}, 10);
+  floor_.floor_ns = floor_.declared_floor_ns = 10'000;
+  add_gaps(22'000);
   EXPECT_FALSE(calibration_.find_current());
-  calibration_.set_round_trip({21'900, 22'000}, 10, true);
+  floor_ = {21'900, 10'000, 22'000, 10};
+  add_gaps(22'000);
   EXPECT_TRUE(calibration_.find_current());
-}
-
-TEST_F(RouteTest, OnlyTheCurrentRouteIsSelectedAboveItsLowestRoundTrip) {
-  measure_route(7000, 3000);
-  add_round_trips(10'000, 100);
-  for (const bool is_current : {true, false}) {
-    Calibration restarted{0, calibration_.get_routes()};
-    restarted.set_round_trip({10'000, 11'000}, 10);
-    EXPECT_EQ(restarted.find_current().has_value(), is_current);
-    calibration_.leave_route();
-  }
 }
 
 TEST_F(RouteTest, ShorterRouteAboveTheDeclaredFloorIsAnotherRoute) {
-  const RouteCalibration longer_route{{10'000, 15'000}, {2000, 3000}};
-  Calibration booted{0, {longer_route}};
-  for (const double lowest_ns : {15'000.0, 10'000.0}) {
-    booted.set_round_trip({10'000, lowest_ns}, 10);
-    EXPECT_FALSE(booted.find_current());
-  }
-  RouteCalibration current_route = longer_route;
-  current_route.is_current = true;
-  Calibration restarted{0, {current_route}};
-  for (const double lowest_ns : {15'000.0, 10'000.0}) {
-    restarted.set_round_trip({10'000, lowest_ns}, 10);
-    EXPECT_EQ(restarted.find_current().has_value(), lowest_ns == 15'000);
+  for (const bool is_current : {false, true}) {
+    calibration_ = {0, {{{10'000, 15'000}, {2000, 3000}, {}, is_current}}};
+    for (const double lowest_ns : {15'000.0, 10'000.0}) {
+      add_gaps(lowest_ns);
+      EXPECT_EQ(calibration_.find_current().has_value(), is_current && lowest_ns == 15'000);
+    }
   }
 }
 
-TEST_F(RouteTest, SuspendedRouteResumesOnlyWithinItsOwnJitter) {
+TEST_F(RouteTest, LongerRouteWithinTheJitterIsAnotherRoute) {
   measure_route(7000, 3000);
-  add_round_trips(10'000, 10);
+  add_gaps(10'000, 100);
   calibration_.suspend_route();
-  add_round_trips(10'500, 10);
+  add_gaps(10'100, 100);
   EXPECT_FALSE(calibration_.find_current());
-  add_round_trips(10'100, 10);
+  add_gaps(10'000, 100);
   EXPECT_TRUE(calibration_.find_current());
 }
 
-TEST_F(RouteTest, KnownFailureRouteWithinTheJitterCountsAsTheSame) {
+TEST_F(RouteTest, ShorterRouteWithinTheSlackIsAnotherRoute) {
+  slack_ns_ = 1000;
   measure_route(7000, 3000);
-  add_round_trips(10'000, 100);
+  add_gaps(9500);
+  EXPECT_FALSE(calibration_.find_current());
   calibration_.suspend_route();
-  add_round_trips(11'000, 100);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(calibration_.find_current()), "");
+  for (const double gap_ns : {10'000, 9500}) {
+    add_gaps(gap_ns, 100, 4);
+    EXPECT_FALSE(calibration_.find_current());
+  }
 }
 
-TEST_F(RouteTest, KnownFailurePowerCycleWaitsForTheLowestRoundTrip) {
-  Calibration booted{0, {{{10'000, 10'100}, {6900, 2900}}}};
-  booted.set_round_trip({10'000, 10'300}, 10);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(booted.find_current()), "");
-  booted.set_round_trip({10'000, 10'100}, 10);
-  EXPECT_TRUE(booted.find_current());
+TEST_F(RouteTest, RoutesWithEqualRoundTripsAreBothCovered) {
+  measure_route(7000, 3000);
+  RouteCalibrations routes = calibration_.get_routes();
+  routes.push_back({{10'000, 10'000}, {3900, 5900}});
+  calibration_ = {0, routes};
+  add_gaps(10'000);
+  EXPECT_EQ(get_asymmetry_ns(), (Interval{-1100, 2100}));
+}
+
+TEST_F(RouteTest, RouteIsRecognizedAfterItsRoundTripHasDrifted) {
+  for (const int sign : {-1, 1}) {
+    calibration_ = {0, {}};
+    slack_ns_ = 500;
+    measure_route(7000, 3000);
+    for (int change_ns = 0; change_ns <= 300; ++change_ns) add_gaps(10'000 + sign * change_ns);
+    calibration_.suspend_route();
+    add_gaps(10'000 + sign * 300);
+    EXPECT_TRUE(calibration_.find_current());
+  }
 }
 
 TEST_F(RouteTest, KnownFailureEndOfAStandingQueueLeavesTheRoute) {
-  Calibration queued{0, {{{10'000, 12'500}, {6900, 400}, {}, true}}};
-  queued.set_round_trip({10'000, 12'500}, 10);
-  ASSERT_TRUE(queued.find_current());
-  queued.set_round_trip({10'000, 10'000}, 10);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(queued.find_current()), "");
+  calibration_ = {0, {{{10'000, 12'500}, {6900, 400}, {}, true}}};
+  add_gaps(12'500);
+  ASSERT_TRUE(calibration_.find_current());
+  add_gaps(10'000);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(calibration_.find_current()), "");
 }
 
 TEST_F(RouteTest, RollbackDiscardsTheLastHorizon) {

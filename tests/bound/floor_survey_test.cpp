@@ -117,7 +117,7 @@ TEST(FloorSurveyTest, ConstantQueueCannotHideRareUnqueuedPackets) {
       return is_unqueued ? 0 : path.random.draw_uniform({0, 1e5});
     };
     path.run_exchanges(5);
-    path.run_exchanges(95, 2000, 2000);
+    path.run_exchanges(95, seed % 2 == 0 ? 2000 : 0, seed % 2 == 0 ? 0 : 2000);
     EXPECT_TRUE(has_floor(path, kRoundTripNs, kRoundTripNs));
   }
 }

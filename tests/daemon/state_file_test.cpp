@@ -35,6 +35,16 @@ TEST(StateFile, ReadsAFileWithOnlyAFrequency) {
             SavedState{7});
 }
 
+TEST(StateFile, FirstRouteOfAnEarlierReleaseIsTheCurrentOne) {
+  const std::string route = R"({"floor_ns": 100, "lowest_round_trip_ns": 3100,
+                                "min_downstream_delay_ns": 10, "min_upstream_delay_ns": 20})";
+  const std::string text =
+      R"({"version": 1, "frequency_ppb": 7, "calibrations": {"a": [)" + route + "," + route + "]}}";
+  const RouteCalibrations routes = parse_state_file(text, kMaxOffsetPpb).calibrations.at("a");
+  EXPECT_TRUE(routes.at(0).is_current);
+  EXPECT_FALSE(routes.at(1).is_current);
+}
+
 TEST(StateFile, IgnoresTheEpochOfAnEarlierRelease) {
   const std::string text = R"({"version": 1, "frequency_ppb": 7,
                                "epoch": {"number": 7, "oscillator_ns": 5000, "time_ns": 9000}})";

@@ -1,0 +1,39 @@
+#include "bound/gap_history.hpp"
+
+#include <algorithm>
+#include <utility>
+
+namespace synctree {
+
+void GapHistory::add_exchange(const ExchangeBlocks::RoundTrips& round_trips, double tolerance_ns) {
+  ++exchange_count_;
+  for (std::size_t index = 0; index < round_trips.size() && kBlockSizes[index] <= exchange_count_;
+       ++index) {
+    const double gap_ns = round_trips[index].gap_ns;
+    const std::size_t size = kBlockSizes[index];
+    if (gap_ns + tolerance_ns < lowest_ns_) {
+      fall_count_ = exchange_count_;
+      fall_block_size_ = size;
+    }
+    if (size > fall_block_size_ || size == kBlockSizes.back()) fall_block_size_ = 0;
+    lowest_ns_ = std::min(lowest_ns_, gap_ns);
+    segment_lowest_ns_ = std::min(segment_lowest_ns_, gap_ns);
+  }
+  if (exchange_count_ % kSegmentSize == 0)
+    segments_ns_.push_back(std::exchange(segment_lowest_ns_, HUGE_VAL));
+}
+
+std::optional<Interval> GapHistory::compute_recent_range_ns() const {
+  if (segments_ns_.size() < 2) return std::nullopt;
+  std::array<double, 3> lowest_ns{};
+  std::ranges::partial_sort_copy(segments_ns_, lowest_ns);
+  return Interval{lowest_ns[0], lowest_ns[segments_ns_.full() ? 2 : 1]};
+}
+
+bool GapHistory::has_risen_above(double gap_ns) const {
+  constexpr std::ptrdiff_t kSegmentCount = 4;
+  return std::ssize(segments_ns_) >= kSegmentCount &&
+         *std::min_element(segments_ns_.end() - kSegmentCount, segments_ns_.end()) > gap_ns;
+}
+
+}  // namespace synctree

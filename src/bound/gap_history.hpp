@@ -1,0 +1,40 @@
+// The gaps of a link's blocks since one start time, by which a calibration identifies its route.
+#pragma once
+
+#include <boost/circular_buffer.hpp>
+#include <cmath>
+#include <optional>
+
+#include "bound/exchange_blocks.hpp"
+#include "core/interval.hpp"
+
+namespace synctree {
+
+class GapHistory {
+ public:
+  /// Takes the result of `ExchangeBlocks::add_exchange`, and ignores blocks from before the start.
+  void add_exchange(const ExchangeBlocks::RoundTrips& round_trips, double tolerance_ns);
+
+  [[nodiscard]] double get_lowest_ns() const { return lowest_ns_; }
+  /// Returns whether the lowest gap has stopped falling. Until then it imitates longer routes.
+  [[nodiscard]] bool is_settled() const {
+    return fall_block_size_ == 0 && exchange_count_ >= fall_count_ + kSegmentSize;
+  }
+  /// Returns the interval from the lowest recent gap to one that recurs in most of the largest
+  /// blocks.
+  [[nodiscard]] std::optional<Interval> compute_recent_range_ns() const;
+  /// Returns whether each of the newest 64 exchanges ended only blocks with a gap above `gap_ns`.
+  [[nodiscard]] bool has_risen_above(double gap_ns) const;
+
+ private:
+  static constexpr std::size_t kSegmentSize = 16;
+
+  std::size_t exchange_count_ = 0;
+  std::size_t fall_count_ = 0;       ///< `exchange_count_` when the lowest gap last fell.
+  std::size_t fall_block_size_ = 0;  ///< Of that fall, until a larger block has ended.
+  double lowest_ns_ = HUGE_VAL;
+  double segment_lowest_ns_ = HUGE_VAL;
+  boost::circular_buffer<double> segments_ns_{kBlockSizes.back() / kSegmentSize};
+};
+
+}  // namespace synctree

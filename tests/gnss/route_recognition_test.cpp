@@ -1,0 +1,122 @@
+// A radio's calibrated link across reroutes, with and without its local reference.
+#include <fmt/format.h>
+
+#include "tests/gnss/observed_run.hpp"
+
+namespace synctree::lab {
+namespace {
+
+constexpr const char* kDeclaredFloor = "min_round_trip_ns = 105950";
+constexpr const char* kLoadedSwitches =
+    R"({ model = "fifo", switches = 4, frame_ns = 1200, load = 0.7 })";
+
+struct RouteScenario {
+  std::string floor = kDeclaredFloor;
+  std::string jitter = R"({ model = "exponential", mean_ns = 20 })";
+  std::string oscillator = "tcxo";
+  int seed = 1;
+  std::string events;
+
+  void add_event(double time_s, const std::string& action, const std::string& keys = "") {
+    events += fmt::format(R"({{ at_s = {}, {} action = "{}", nodes = ["radio"] }},)", time_s, keys,
+                          action);
+  }
+  void add_route(double start_s, double end_s, int down_ns, int up_ns) {
+    add_event(
+        start_s, "shift_delay",
+        fmt::format("duration_s = {}, down_ns = {}, up_ns = {},", end_s - start_s, down_ns, up_ns));
+  }
+  [[nodiscard]] ObservedRun simulate() const {
+    return ObservedRun{fmt::format(R"(
+duration_s = 400
+warmup_s = 100
+seed = {4}
+node = [
+  {{ name = "gm", role = "grandmaster", oscillator = "rubidium" }},
+  {{ name = "relay", role = "relay", oscillator = "tcxo", link = "fibre", parents = ["gm"] }},
+  {{ name = "radio", role = "radio", oscillator = "{3}", link = "leased", parents = ["relay"], gnss_error_ns = 100 }},
+]
+event = [{0}]
+oscillator.crystal = {{ offset_ppb = 4600, declared = {{ max_offset_ppb = 100000, max_drift_ppb_per_s = 20, max_wander_ppb = 100 }} }}
+link.leased = {{ floor_ns = 50000, jitter_down = {1}, jitter_up = {1}, declared = {{ max_asymmetry_change_ns = 20, {2} }} }}
+)",
+                                   events, jitter, floor, oscillator, seed)};
+  }
+};
+
+std::optional<Interval> get_asymmetry_ns(const ObservedRun& run, int time_s) {
+  return run.get_status("radio", time_s).parents.at(0).asymmetry_ns;
+}
+
+double get_min_slack_ns(const ObservedRun& run) {
+  return run.result.metrics.min_bound_slack_ns.value().value;
+}
+
+TEST(RouteRecognitionTest, FlapDoesNotStoreACalibrationUnderTheShorterRoute) {
+  RouteScenario scenario;
+  scenario.add_route(0, 60, 0, 12'000);
+  scenario.add_route(60, 62, 6000, 0);
+  scenario.add_route(62, 210, 0, 12'000);
+  scenario.add_event(200, "reference_loss");
+  scenario.add_route(210, 500, 6000, 0);
+  const ObservedRun run = scenario.simulate();
+  EXPECT_TRUE(get_asymmetry_ns(run, 199));
+  EXPECT_FALSE(get_asymmetry_ns(run, 390));
+  EXPECT_GT(get_min_slack_ns(run), 0);
+}
+
+TEST(RouteRecognitionTest, RouteWithinTheJitterOfALoadedLinkIsAnotherRoute) {
+  for (int seed = 1; seed <= 10; ++seed) {
+    SCOPED_TRACE(seed);
+    RouteScenario scenario{.jitter = kLoadedSwitches, .seed = seed};
+    scenario.add_route(0, 160, 0, 6000);
+    scenario.add_event(150, "reference_loss");
+    scenario.add_route(160, 500, 7500, 0);
+    const ObservedRun run = scenario.simulate();
+    EXPECT_TRUE(get_asymmetry_ns(run, 155));
+    EXPECT_GT(get_min_slack_ns(run), 0);
+  }
+}
+
+TEST(RouteRecognitionTest, RouteThatIsShorterByASmallFallIsAnotherRoute) {
+  RouteScenario scenario{.floor = "floor_window_s = 30", .oscillator = "crystal"};
+  scenario.add_route(0, 160, 0, 8000);
+  scenario.add_event(150, "reference_loss");
+  scenario.add_route(160, 500, 7600, 0);
+  const ObservedRun run = scenario.simulate();
+  EXPECT_TRUE(get_asymmetry_ns(run, 155));
+  EXPECT_FALSE(get_asymmetry_ns(run, 390));
+  EXPECT_GT(get_min_slack_ns(run), 0);
+}
+
+TEST(RouteRecognitionTest, LoadedLinkRecognizesItsRouteSoonAfterAPowerCycle) {
+  for (int seed = 1; seed <= 20; ++seed) {
+    SCOPED_TRACE(seed);
+    RouteScenario scenario{.floor = seed % 2 == 0 ? kDeclaredFloor : "floor_window_s = 30",
+                           .jitter = kLoadedSwitches,
+                           .seed = seed};
+    scenario.add_route(0, 500, 0, 6000);
+    scenario.add_event(290, "reference_loss");
+    scenario.add_event(300, "crash", "duration_s = 5, power_cycle = true,");
+    EXPECT_TRUE(get_asymmetry_ns(scenario.simulate(), 330));
+  }
+}
+
+TEST(RouteRecognitionTest, ReferenceEndsTheCalibrationAfterARerouteThatTheLinkAbsorbed) {
+  for (const auto& [floor, loss_s] :
+       {std::pair{kDeclaredFloor, 300}, {"floor_window_s = 60", 173}}) {
+    SCOPED_TRACE(floor);
+    RouteScenario scenario{.floor = floor, .oscillator = "crystal"};
+    scenario.add_route(0, 155, 2000, 4000);
+    scenario.add_event(150, "partition", "duration_s = 12,");
+    scenario.add_route(155, 500, 9000, 0);
+    scenario.add_event(loss_s, "reference_loss", "duration_s = 40,");
+    const ObservedRun run = scenario.simulate();
+    EXPECT_TRUE(get_asymmetry_ns(run, 149));
+    EXPECT_GT(get_min_slack_ns(run), 0);
+    EXPECT_EQ(run.get_status("radio", 395).clock.state, ClockState::kLocked);
+  }
+}
+
+}  // namespace
+}  // namespace synctree::lab
