@@ -44,6 +44,68 @@ TEST_F(ThirdPartyTime, LockSurvivesTheExpiryOfTheParentsLeapSecondData) {
   EXPECT_TRUE(network.holds_lock(client, server));
 }
 
+TEST_F(ThirdPartyTime, ParentThatClearsTheValidFlagAndStampsUtcIsRefused) {
+  auto& client = network.add_host(Role::kRadio, {0});
+  for (const bool resets_clock : {false, true}) {
+    network.run_for(kFirstLockTimeout);
+    edit_response = make_shifted_parent(-37s, {});
+    network.run_for(2s);
+    if (resets_clock) {
+      client.node->clear_evidence();
+      client.node->reset_clock(client.read_clocks());
+    }
+    expect_refusal(client, "ambiguous_timescale");
+    edit_response = make_shifted_parent(0s);
+    network.run_for(kRelockTimeout);
+    EXPECT_TRUE(network.holds_lock(client, server));
+  }
+}
+
+TEST_F(ThirdPartyTime, ValidFlagBeforeTheFirstReplyDoesNotProveTai) {
+  const auto& client = network.add_host(Role::kRadio, {0});
+  bool is_valid = true;
+  edit_response = [&](const InFlightPacket&, Message& message) {
+    message.timestamp -= 37s;
+    if (message.type == MessageType::kAnnounce)
+      message.grandmaster.time_properties.current_utc_offset_valid = std::exchange(is_valid, false);
+    return true;
+  };
+  expect_refusal(client, "ambiguous_timescale");
+}
+
+TEST_F(ThirdPartyTime, DeclaredUtcOffsetThatAnnounceContradictsIsRefusedUntilItIsCorrected) {
+  // After a leap second: a new offset, valid or not, and a leftover flag. Then ptpd with UTC data.
+  for (const auto& [tai_offset_s, properties] : std::vector<std::pair<std::int16_t, TimeProperties>>{
+           {38, {.current_utc_offset = 38, .current_utc_offset_valid = true, .ptp_timescale = false}},
+           {36, {.current_utc_offset = 36, .current_utc_offset_valid = true, .ptp_timescale = false}},
+           {38, {.current_utc_offset = 38, .ptp_timescale = false}},
+           {38, {.leap61 = true, .ptp_timescale = false}},
+           {0, {.current_utc_offset_valid = true}}}) {
+    edit_response = make_shifted_parent(tai_offset_s * -1s, properties);
+    auto& client = network.add_host(Role::kRadio, {0});
+    client.config.parents.at(0).third_party.tai_offset_s = 37;
+    client.start_node();
+    expect_refusal(client, "ambiguous_timescale");
+
+    client.config.parents.at(0).third_party.tai_offset_s = tai_offset_s;
+    client.start_node();
+    network.run_for(kRelockTimeout);
+    EXPECT_TRUE(network.holds_lock(client, server));
+  }
+}
+
+TEST_F(ThirdPartyTime, DeclaredOffsetOverridesADefaultOffsetAndAllowsGpsTime) {
+  for (const std::int16_t tai_offset_s : std::array<std::int16_t, 2>{38, 19}) {
+    edit_response = make_shifted_parent(
+        tai_offset_s * -1s, {.current_utc_offset_valid = tai_offset_s == 19, .ptp_timescale = false});
+    auto& client = network.add_host(Role::kRadio, {0});
+    client.config.parents.at(0).third_party.tai_offset_s = tai_offset_s;
+    client.start_node();
+    network.run_for(kRelockTimeout);
+    EXPECT_TRUE(network.holds_lock(client, server));
+  }
+}
+
 TEST_F(ThirdPartyTime, ParentOnUtcIsRefusedWhileItKeepsTheFlagOfAPastLeapSecond) {
   TimeProperties properties{
       .leap61 = true, .current_utc_offset_valid = true, .ptp_timescale = false};

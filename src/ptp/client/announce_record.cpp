@@ -18,6 +18,8 @@ constexpr std::uint8_t kUnboundedClockAccuracy = 0x31;
 constexpr double kUnboundedErrorNs = 1e16;
 /// NTP announces a leap second from the start of its month.
 constexpr Duration kMaxLeapNotice = 31 * 24h;
+/// A smaller offset from TAI declares a timescale without leap seconds, as of GPS or BeiDou.
+constexpr int kMinUtcOffsetS = 34;
 
 std::optional<double> find_announced_error_ns(std::uint8_t clock_accuracy) {
   if (clock_accuracy > kCoarsestClockAccuracy && clock_accuracy <= kUnboundedClockAccuracy)
@@ -43,6 +45,8 @@ bool AnnounceRecord::store_announce(MonotonicTime now, const Message& announce, 
   };
   const auto previous_state = get_clock_state();
   const std::optional<double> previous_error_ns = find_max_error_ns();
+  has_cleared_valid_flag_ = grandmaster_.time_properties.current_utc_offset_valid &&
+                            !announce.grandmaster.time_properties.current_utc_offset_valid;
   grandmaster_ = announce.grandmaster;
   is_uncertain_ = announce.synchronization_uncertain;
   const bool is_new_epoch = epoch_ == 0 || get_clock_state() != previous_state;
@@ -52,8 +56,13 @@ bool AnnounceRecord::store_announce(MonotonicTime now, const Message& announce, 
   if (is_new_epoch || now >= expiry_ + kLeaseDuration || find_max_error_ns() < previous_error_ns)
     disciplined_start_ = now;
 
-  has_valid_offset_ = grandmaster_.time_properties.current_utc_offset_valid ||
-                      (has_valid_offset_ && now < expiry_ && static_cast<std::int16_t>(lag) < 0);
+  if (now >= expiry_ || static_cast<std::int16_t>(lag) >= 0) {
+    confirmed_clock_offset_ = reply_clock_offset_ = std::nullopt;
+  } else if (has_cleared_valid_flag_) {
+    reply_clock_offset_ = confirmed_clock_offset_;
+  } else {
+    confirmed_clock_offset_ = reply_clock_offset_;
+  }
   sequence_id_ = announce.sequence_id;
   path_trace_.assign(announce.path_trace.begin(), announce.path_trace.end());
   propagated_tlvs_.assign(announce.propagated_tlvs.begin(), announce.propagated_tlvs.end());
@@ -75,25 +84,42 @@ Duration AnnounceRecord::get_tai_offset() const {
       limits_.tai_offset_s.value_or(properties.ptp_timescale ? 0 : properties.current_utc_offset)};
 }
 
-TimeWarning AnnounceRecord::find_warning(RemoteTime receive_time) const {
-  if (is_uncertain_) return TimeWarning::kSynchronizationUncertain;
-  const TimeProperties& properties = grandmaster_.time_properties;
-  const bool has_possible_offset = is_possible_utc_offset(
-      properties.current_utc_offset, ReferenceTime{receive_time.time_since_epoch()});
-  // ptp4l keeps its flag and its old offset after a leap second, until an operator changes them.
-  const Duration time = receive_time.time_since_epoch();
-  const bool has_stale_flag =
-      properties.get_leap_s() != 0 && find_next_leap_time(time) > time + kMaxLeapNotice;
+TimeWarning AnnounceRecord::check_reply(MonotonicTime request_time, RemoteTime receive_time) {
+  const Duration clock_offset = receive_time.time_since_epoch() - request_time.time_since_epoch();
   // Without currentUtcOffsetValid, ptpd stamps UTC under the flags with which ptp4l stamps TAI.
-  const bool is_known =
-      properties.ptp_timescale
-          ? has_valid_offset_ && (has_possible_offset ||
-                                  (properties.time_traceable && properties.current_utc_offset != 0))
-          : has_possible_offset && properties.current_utc_offset_valid && !has_stale_flag;
+  // Only the absence of a step shows that a parent has kept TAI since it cleared that flag.
+  const bool has_valid_offset =
+      grandmaster_.time_properties.current_utc_offset_valid ||
+      (confirmed_clock_offset_ && abs(clock_offset - *confirmed_clock_offset_) < kMinUtcOffsetS * 1s / 2);
+  reply_clock_offset_ = has_valid_offset ? std::optional{clock_offset} : std::nullopt;
+  if (is_uncertain_) return TimeWarning::kSynchronizationUncertain;
+  return is_timescale_known(receive_time.time_since_epoch(), has_valid_offset)
+             ? TimeWarning::kNone
+             : TimeWarning::kAmbiguousTimescale;
+}
+
+bool AnnounceRecord::is_timescale_known(Duration time, bool has_valid_offset) const {
+  const TimeProperties& properties = grandmaster_.time_properties;
+  const int announced_s = properties.current_utc_offset;
+  const bool has_possible_offset = is_possible_utc_offset(announced_s, ReferenceTime{time});
+  // ptp4l keeps its flag and its old offset after a leap second, until an operator changes them.
+  const int past_leap_s =
+      find_next_leap_time(time) > time + kMaxLeapNotice ? properties.get_leap_s() : 0;
   // A relay repeats its grandmaster's flags, although ptp4l on software timestamps stamps UTC.
-  const bool may_stamp_utc = properties.ptp_timescale && grandmaster_.steps_removed > 0;
-  return (is_known && !may_stamp_utc) || limits_.tai_offset_s ? TimeWarning::kNone
-                                                              : TimeWarning::kAmbiguousTimescale;
+  if (properties.ptp_timescale && grandmaster_.steps_removed == 0 && has_valid_offset &&
+      (has_possible_offset || (properties.time_traceable && announced_s != 0))) {
+    return limits_.tai_offset_s.value_or(0) < kMinUtcOffsetS;
+  }
+  if (!limits_.tai_offset_s) {
+    return !properties.ptp_timescale && has_possible_offset &&
+           properties.current_utc_offset_valid && past_leap_s == 0;
+  }
+  const int declared_s = *limits_.tai_offset_s;
+  if (declared_s < kMinUtcOffsetS || !has_possible_offset) return true;
+  // An offset that is not valid may be an outdated default, so only a larger one is news.
+  return properties.current_utc_offset_valid || past_leap_s != 0
+             ? announced_s + past_leap_s == declared_s
+             : announced_s <= std::max<int>(declared_s, kKnownUtcOffsetS);
 }
 
 bool AnnounceRecord::has_in_path(ClockIdentity identity) const {

@@ -36,8 +36,11 @@ class AnnounceRecord {
   [[nodiscard]] bool has_in_path(ClockIdentity identity) const;
   /// Returns the limit on a third-party parent's time error; empty if it lacks a declaration.
   [[nodiscard]] std::optional<double> find_max_error_ns() const;
-  /// `receive_time` is a recent timestamp of the third-party parent.
-  [[nodiscard]] TimeWarning find_warning(RemoteTime receive_time) const;
+  /// Call for each reply of a third party, whose request it received at `receive_time`.
+  [[nodiscard]] TimeWarning check_reply(MonotonicTime request_time, RemoteTime receive_time);
+  /// Returns whether the stored Announce is the first without currentUtcOffsetValid. Timestamps
+  /// since the previous one may then be on another timescale.
+  [[nodiscard]] bool has_cleared_valid_flag() const { return has_cleared_valid_flag_; }
   /// Returns the status of a third-party parent that received a request at `receive_time`, and sent
   /// the stored Announce after `confirmed_time`.
   [[nodiscard]] SourceStatus derive_status(MonotonicTime now, RemoteTime receive_time,
@@ -50,6 +53,8 @@ class AnnounceRecord {
 
  private:
   [[nodiscard]] Duration get_tai_offset() const;
+  /// Returns whether Announce or the declaration gives the timescale at `time`, without conflict.
+  [[nodiscard]] bool is_timescale_known(Duration time, bool has_valid_offset) const;
   /// Returns whether the parent announces class 7, and has declared limits for it.
   [[nodiscard]] bool is_in_holdover() const;
 
@@ -61,10 +66,14 @@ class AnnounceRecord {
   MonotonicTime expiry_ = MonotonicTime::min();
   MonotonicTime disciplined_start_;    ///< The error has been within its present limit since then.
   std::optional<TimeSet> locked_set_;  ///< The last one at class 6, until any class but 7.
+  /// The parent's clock minus the timer clock, at the last reply and at the last one that an
+  /// Announce confirmed. Empty if the timescale may have changed since currentUtcOffsetValid.
+  std::optional<Duration> reply_clock_offset_;
+  std::optional<Duration> confirmed_clock_offset_;
   std::uint32_t epoch_ = 0;
   std::uint16_t sequence_id_ = 0;
   bool is_uncertain_ = false;
-  bool has_valid_offset_ = false;  ///< In any Announce since the last gap or restart.
+  bool has_cleared_valid_flag_ = false;
 };
 
 }  // namespace synctree

@@ -102,7 +102,7 @@ class ParentSession {
   MessageResult handle_reply(MonotonicTime now, const Message& message,
                              std::optional<OscillatorTime> receive_time);
   [[nodiscard]] ParentReply read_reply(MonotonicTime now, const Message& message,
-                                       MonotonicTime request_time) const;
+                                       MonotonicTime request_time);
   void advance_slow_request(MonotonicTime now, Duration tick_period);
   /// Corrects `samples` for the known asymmetry, and returns those that are usable now.
   [[nodiscard]] SampleList admit_samples(SampleList samples);
