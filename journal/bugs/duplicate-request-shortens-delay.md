@@ -13,4 +13,4 @@
 - **Cost:** a request that 32 later ones have overtaken gets no reply.
 - **The client:** a server of 0.6.0, or one that has lost the grant in between, still answers both copies. A client that
   receives two different replies therefore uses no transmit time for them
-  (`ParentSession.UsesNoTransmitTimeOfARequestWithTwoDifferentReplies`). It cannot tell if the second is lost too.
+  (`ParentSession.UsesNoTransmitTimeOfARequestWithTwoDifferentReplies`). [A generation](request-copy-outlasts-grant.md) covers the loss of the second.

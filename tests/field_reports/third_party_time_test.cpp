@@ -75,9 +75,12 @@ TEST_F(ThirdPartyTime, ValidFlagBeforeTheFirstReplyDoesNotProveTai) {
 
 TEST_F(ThirdPartyTime, DeclaredUtcOffsetThatAnnounceContradictsIsRefusedUntilItIsCorrected) {
   // After a leap second: a new offset, valid or not, and a leftover flag. Then ptpd with UTC data.
-  for (const auto& [tai_offset_s, properties] : std::vector<std::pair<std::int16_t, TimeProperties>>{
-           {38, {.current_utc_offset = 38, .current_utc_offset_valid = true, .ptp_timescale = false}},
-           {36, {.current_utc_offset = 36, .current_utc_offset_valid = true, .ptp_timescale = false}},
+  for (const auto& [tai_offset_s, properties] :
+       std::vector<std::pair<std::int16_t, TimeProperties>>{
+           {38,
+            {.current_utc_offset = 38, .current_utc_offset_valid = true, .ptp_timescale = false}},
+           {36,
+            {.current_utc_offset = 36, .current_utc_offset_valid = true, .ptp_timescale = false}},
            {38, {.current_utc_offset = 38, .ptp_timescale = false}},
            {38, {.leap61 = true, .ptp_timescale = false}},
            {0, {.current_utc_offset_valid = true}}}) {
@@ -97,7 +100,8 @@ TEST_F(ThirdPartyTime, DeclaredUtcOffsetThatAnnounceContradictsIsRefusedUntilItI
 TEST_F(ThirdPartyTime, DeclaredOffsetOverridesADefaultOffsetAndAllowsGpsTime) {
   for (const std::int16_t tai_offset_s : std::array<std::int16_t, 2>{38, 19}) {
     edit_response = make_shifted_parent(
-        tai_offset_s * -1s, {.current_utc_offset_valid = tai_offset_s == 19, .ptp_timescale = false});
+        tai_offset_s * -1s,
+        {.current_utc_offset_valid = tai_offset_s == 19, .ptp_timescale = false});
     auto& client = network.add_host(Role::kRadio, {0});
     client.config.parents.at(0).third_party.tai_offset_s = tai_offset_s;
     client.start_node();

@@ -1,1 +1,1 @@
-synctree_add_test(server synctree_server)
+synctree_add_test(server synctree_server synctree_client)

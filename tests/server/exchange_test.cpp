@@ -1,3 +1,4 @@
+#include "ptp/client/exchange_matcher.hpp"
 #include "tests/server/server_harness.hpp"
 
 namespace synctree::samples {
@@ -145,13 +146,14 @@ TEST_F(ShortExchange, SendsNoStreamExceptAnnounceToRelays) {
 TEST_F(ShortExchange, ReplyCarriesThePreviousTransmitTime) {
   EXPECT_EQ(send_delay_req(1, 0xFFFE), nullptr);
   request_grants(1, kActiveRadio);
-  EXPECT_FALSE(send_delay_req(1, 0xFFFF)->message.reply->previous_transmit_time);
+  const ReplyTlv first = send_delay_req(1, 0xFFFF)->message.reply.value();
+  EXPECT_FALSE(first.previous_transmit_time);
   run_for(60ms);
   const Message& reply = send_delay_req(1, 0, 300ns)->message;
   EXPECT_EQ(reply.type, MessageType::kSync);
   EXPECT_EQ(reply.sequence_id, 0);
-  EXPECT_EQ(reply.reply,
-            (ReplyTlv{RemoteTime{now - 300ns}, RemoteTime{now - 60ms}, 0xFFFF, 320ns}));
+  EXPECT_EQ(reply.reply, (ReplyTlv{RemoteTime{now - 300ns}, RemoteTime{now - 60ms}, 0xFFFF, 320ns,
+                                   first.generation}));
   EXPECT_EQ(reply.status, snapshot.status);
 }
 
@@ -180,6 +182,33 @@ TEST_F(ShortExchange, StampsALateDuplicateOnlyAfterTheClientHasRestarted) {
   signaling_sequence_id += 5000;
   request_grants(1, kActiveRadio);
   EXPECT_NE(send_delay_req(1, 0)->token, 0);
+}
+
+TEST(DuplicatedRequest, ClientNeverPairsTheTransmitTimeOfALostSecondReply) {
+  const std::vector<std::function<void(ServerHarness&)>> history_losses{
+      [](ServerHarness& harness) { harness.server.cancel_grants(); },
+      [](ServerHarness& harness) { harness.signaling_sequence_id -= 100; },
+      [](ServerHarness& harness) { harness.send_delay_req(1, 1); }};
+  for (const auto& lose_history : history_losses) {
+    ServerHarness harness;
+    ExchangeMatcher matcher;
+    const auto count_downstream_samples = [&](std::uint16_t sequence_id) {
+      matcher.add_request(MonotonicTime{harness.now}, sequence_id);
+      const Message reply = harness.send_delay_req(1, sequence_id)->message;
+      return matcher.add_reply(reply, OscillatorTime{harness.now}).size();
+    };
+    harness.request_grants(1, kActiveRadio);
+    EXPECT_EQ(count_downstream_samples(1000), 0);
+    harness.pending_tokens.clear();
+    lose_history(harness);
+    harness.request_grants(1, kActiveRadio);
+    harness.run_for(10ms);
+    ASSERT_NE(harness.send_delay_req(1, 1000), nullptr);
+    harness.run_for(10ms);
+    EXPECT_EQ(count_downstream_samples(1001), 0);
+    harness.run_for(10ms);
+    EXPECT_EQ(count_downstream_samples(1002), 1);
+  }
 }
 
 TEST_F(ShortExchange, ServesAPromotedClientBeforeItsRequestArrives) {

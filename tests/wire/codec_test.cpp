@@ -123,6 +123,7 @@ RC_GTEST_PROP(Codec, PreservesTimesAndIntervalsExactly, (bool draining, bool has
   };
   status.served.time = draw_set();
   ReplyTlv reply{RemoteTime{draw_time()}, {}, *rc::gen::arbitrary<std::uint16_t>()};
+  reply.generation = *rc::gen::arbitrary<std::uint32_t>();
   if (has_optional_fields) {
     status.served.followed_time = draw_set();
     status.served.follows_suspect = true;

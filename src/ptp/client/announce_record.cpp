@@ -16,8 +16,6 @@ constexpr std::uint16_t kReorderWindowSize = 64;
 /// The clockAccuracy for an error of more than 10 s, and the limit that stands for it.
 constexpr std::uint8_t kUnboundedClockAccuracy = 0x31;
 constexpr double kUnboundedErrorNs = 1e16;
-/// NTP announces a leap second from the start of its month.
-constexpr Duration kMaxLeapNotice = 31 * 24h;
 /// A smaller offset from TAI declares a timescale without leap seconds, as of GPS or BeiDou.
 constexpr int kMinUtcOffsetS = 34;
 
@@ -90,7 +88,8 @@ TimeWarning AnnounceRecord::check_reply(MonotonicTime request_time, RemoteTime r
   // Only the absence of a step shows that a parent has kept TAI since it cleared that flag.
   const bool has_valid_offset =
       grandmaster_.time_properties.current_utc_offset_valid ||
-      (confirmed_clock_offset_ && abs(clock_offset - *confirmed_clock_offset_) < kMinUtcOffsetS * 1s / 2);
+      (confirmed_clock_offset_ &&
+       abs(clock_offset - *confirmed_clock_offset_) < kMinUtcOffsetS * 1s / 2);
   reply_clock_offset_ = has_valid_offset ? std::optional{clock_offset} : std::nullopt;
   if (is_uncertain_) return TimeWarning::kSynchronizationUncertain;
   return is_timescale_known(receive_time.time_since_epoch(), has_valid_offset)
@@ -103,8 +102,7 @@ bool AnnounceRecord::is_timescale_known(Duration time, bool has_valid_offset) co
   const int announced_s = properties.current_utc_offset;
   const bool has_possible_offset = is_possible_utc_offset(announced_s, ReferenceTime{time});
   // ptp4l keeps its flag and its old offset after a leap second, until an operator changes them.
-  const int past_leap_s =
-      find_next_leap_time(time) > time + kMaxLeapNotice ? properties.get_leap_s() : 0;
+  const int past_leap_s = is_leap_flag_stale(time) ? properties.get_leap_s() : 0;
   // A relay repeats its grandmaster's flags, although ptp4l on software timestamps stamps UTC.
   if (properties.ptp_timescale && grandmaster_.steps_removed == 0 && has_valid_offset &&
       (has_possible_offset || (properties.time_traceable && announced_s != 0))) {

@@ -78,13 +78,15 @@ SampleList ExchangeMatcher::add_reply(const Message& reply,
                                     Direction::kUpstream, samples);
   if (!reply.reply) return samples;
 
+  request->reply_generation = reply.reply->generation;
   if (receive_time) {
     request->downstream.add_local_time(*receive_time, reply.get_correction(),
                                        Direction::kDownstream, samples);
   }
   Request* previous = find_request(reply.reply->previous_sequence_id);
   if (reply.reply->previous_transmit_time && previous != nullptr && previous != request &&
-      previous->downstream.has_local_time) {
+      previous->downstream.has_local_time &&
+      previous->reply_generation == request->reply_generation) {
     previous->downstream.add_remote_time(*reply.reply->previous_transmit_time, {},
                                          Direction::kDownstream, samples);
   }

@@ -29,8 +29,8 @@ class ExchangeMatcher {
   /// Adds the Delay_Resp or short-exchange Sync for an unanswered request.
   [[nodiscard]] SampleList add_reply(const Message& reply,
                                      std::optional<OscillatorTime> receive_time);
-  /// Call for every reply. If the server has answered two copies of a request, as after it has lost
-  /// its state, the transmit time that it reports may be of either reply, and is not used.
+  /// Call for every reply. If a server of 0.6.0 has answered two copies of a request,
+  /// the transmit time that it reports may be of either reply, and is not used.
   void check_repeated_reply(const Message& reply);
   /// Adds a periodic Sync or a Follow_Up, in either order.
   [[nodiscard]] SampleList add_sync(MonotonicTime now, const Message& message,
@@ -62,6 +62,7 @@ class ExchangeMatcher {
     PendingSample upstream;
     PendingSample downstream;
     std::optional<std::uint16_t> sequence_id;
+    std::uint32_t reply_generation = 0;
   };
   struct Sync {
     MonotonicTime expiry = MonotonicTime::min();

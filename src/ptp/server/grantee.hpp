@@ -51,7 +51,8 @@ struct Grantee {
   std::uint8_t unfiltered_request_count = 0;
   [[no_unique_address]] PortIdentity identity;
   std::uint16_t reply_sequence_id = 0;
-  /// Part of each timestamp token. Changing it invalidates the timestamps that are in flight.
+  /// Part of each timestamp token and `ReplyTlv`. Changing it invalidates the timestamps that are
+  /// in flight.
   std::uint32_t generation = 0;
   /// Of the newest Delay_Req, or of a standard client's later Delay_Resp grant.
   MonotonicTime request_time = MonotonicTime::min();

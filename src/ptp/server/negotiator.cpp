@@ -138,7 +138,8 @@ Negotiator::Negotiator(AdmissionControl& admission, MessagePort& port, GrantTabl
       port_(port),
       table_(table),
       snapshot_(snapshot),
-      random_(random_seed) {}
+      random_(random_seed),
+      generation_(static_cast<std::uint32_t>(random_seed)) {}
 
 void Negotiator::handle_signaling(MonotonicTime now, const Endpoint& source,
                                   const Message& message) {

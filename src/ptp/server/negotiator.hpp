@@ -54,7 +54,7 @@ class Negotiator {
   const ServiceSnapshot& snapshot_;
   std::minstd_rand random_;
   RateLimiter denial_limiter_;
-  std::uint32_t generation_ = 0;
+  std::uint32_t generation_;  ///< Starts at random, so that it differs after a restart.
   std::uint64_t grant_count_ = 0;
   std::uint64_t denial_count_ = 0;
 };

@@ -11,6 +11,7 @@ namespace synctree {
 /// A client pairs the receive time of the first reply that arrives with the transmit time that is
 /// reported for its sequenceId. So it must not accept two replies, and two must not be stamped.
 enum class RequestOrder : std::uint8_t {
+  kFirst,      ///< As `kNewest`, but the history starts with it, so it may be a copy.
   kNewest,     ///< Its reply may be stamped.
   kEarlier,    ///< Its reply must not be stamped.
   kDuplicate,  ///< It must not be answered.
@@ -24,9 +25,10 @@ class RequestWindow {
     const auto lag = static_cast<std::uint16_t>(newest_id_ - sequence_id);
     if (received_mask_ == 0 || lag > kMaxLag) {
       const auto lead = static_cast<std::uint16_t>(-lag);
+      const bool is_first = received_mask_ == 0 || lead > kMaxLag;
       received_mask_ = (lead < kMaskSize ? received_mask_ << lead : 0) | 1U;
       newest_id_ = sequence_id;
-      return RequestOrder::kNewest;
+      return is_first ? RequestOrder::kFirst : RequestOrder::kNewest;
     }
     // The sender of a copy ignores this reply. A client whose restart went unnoticed needs it.
     if (now >= newest_time + kReplyTimeout) return RequestOrder::kEarlier;

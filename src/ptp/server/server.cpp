@@ -41,12 +41,14 @@ void Server::reconfigure(const ServerConfig& config) {
 
 void Server::set_snapshot(const ServiceSnapshot& snapshot) {
   if (snapshot.status.oscillator_epoch != snapshot_.status.oscillator_epoch) {
-    table_.visit_grantees([&](Grantee& grantee) {
-      grantee.reply_transmit_time = Grantee::kNoTransmitTime;
-      grantee.generation = negotiator_.allocate_generation();
-    });
+    table_.visit_grantees([&](Grantee& grantee) { start_generation(grantee); });
   }
   snapshot_ = snapshot;
+}
+
+void Server::start_generation(Grantee& grantee) {
+  grantee.reply_transmit_time = Grantee::kNoTransmitTime;
+  grantee.generation = negotiator_.allocate_generation();
 }
 
 void Server::set_load(ServerLoad load) {
@@ -109,7 +111,8 @@ void Server::handle_delay_req(Instant instant, const IncomingPacket& packet,
           ? grantee->request_window.add_request(now, request.sequence_id, grantee->request_time)
           : RequestOrder::kNewest;
   if (order == RequestOrder::kDuplicate) return;
-  if (order == RequestOrder::kNewest) {
+  if (order == RequestOrder::kFirst) start_generation(*grantee);
+  if (order != RequestOrder::kEarlier) {
     grantee->request_time = now;
     grantee->endpoint.interface_index = packet.source.interface_index;
   }
@@ -128,7 +131,7 @@ void Server::handle_delay_req(Instant instant, const IncomingPacket& packet,
       *packet.receive_time,
       request.get_correction(),
       {grantee->slot_index, grantee->generation, request.sequence_id},
-      order == RequestOrder::kNewest};
+      order != RequestOrder::kEarlier};
   if (reply.due_time <= now) {
     send_short_reply(instant, reply);
   } else {

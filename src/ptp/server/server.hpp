@@ -82,6 +82,8 @@ class Server {
   void send_due_replies(Instant now);
   void send_short_reply(Instant now, const PendingReply& reply);
   [[nodiscard]] Duration draw_dither(Duration max_dither);
+  /// Discards the pending replies and transmit timestamps of `grantee`.
+  void start_generation(Grantee& grantee);
   void send_sync(Grantee& grantee);
   void send_aligned_sync(MonotonicTime now, Grantee& grantee, Duration request_age);
   void send_due_messages(Instant now, Grantee& grantee);

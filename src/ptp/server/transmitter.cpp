@@ -95,7 +95,7 @@ void Transmitter::send_short_reply(Grantee& grantee, const PendingReply& reply, 
   message.sequence_id = reply.token.sequence_id;
   message.reply =
       ReplyTlv{to_remote_time(reply.receive_time - reply.correction), grantee.take_transmit_time(),
-               grantee.reply_sequence_id, abs(reply.correction)};
+               grantee.reply_sequence_id, abs(reply.correction), grantee.generation};
   message.status = snapshot_.status;
   message.status->draining |= should_drain;
   port_.send_message(grantee.endpoint, message, is_stamped ? reply.token.pack() : 0,

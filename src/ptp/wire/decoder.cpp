@@ -78,6 +78,7 @@ void read_reply(ByteReader& data, ReplyTlv& reply) {
   reply.request_receive_time = read_time<RemoteTime>(data);
   const auto previous_transmit_time = read_time<RemoteTime>(data);
   if (has_previous) reply.previous_transmit_time = previous_transmit_time;
+  if (data.get_remaining_size() > 0) reply.generation = data.read<std::uint32_t>();
 }
 
 void read_status(ByteReader& data, SourceStatus& status) {

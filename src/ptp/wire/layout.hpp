@@ -51,7 +51,7 @@ enum class Extension : std::uint16_t {
 };
 
 inline constexpr std::size_t kSessionSize = 2;
-inline constexpr std::size_t kReplySize = 20;
+inline constexpr std::size_t kReplySize = 24;
 inline constexpr std::size_t kRawTimestampSize = 8;
 inline constexpr std::size_t kStatusSize = 176;
 /// The status item has no free octet, so the chain's pause replaces the last one of its expiry.

@@ -91,6 +91,9 @@ struct ReplyTlv {
   /// The magnitude of the correctionField that was subtracted from `request_receive_time`. Encoding
   /// rounds it up, by less than a quarter.
   Duration request_residence_time{};
+  /// Replies with the same value have at most one transmit time for each sequenceId. Releases up to
+  /// 0.6.0 omit it.
+  std::uint32_t generation = 0;
 
   friend bool operator==(const ReplyTlv&, const ReplyTlv&) = default;
 };
