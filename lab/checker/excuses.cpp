@@ -9,6 +9,14 @@ Span extend_fault_span(const ScenarioEvent& fault) {
   return {fault.span.start, fault.span.end + kExcuseDuration};
 }
 
+SpanSet list_edge_spans(const ScenarioEvent& fault) {
+  SpanSet spans;
+  for (const ScenarioTime time : {fault.span.start, fault.span.end}) {
+    spans += Span(time, time + kExcuseDuration);
+  }
+  return spans;
+}
+
 bool is_descendant(const NetworkHistory& history, NodeIndex node, const ScenarioEvent& fault) {
   bool found = false;
   const auto is_faulted = [&](NodeIndex ancestor) {
@@ -38,7 +46,13 @@ bool has_excuse_boundary(const Scenario& scenario, ScenarioTime earlier, Scenari
 SpanSet list_own_fault_spans(const Scenario& scenario, NodeIndex node) {
   SpanSet spans;
   for (const ScenarioEvent& event : scenario.list_events(scenario.nodes[node])) {
-    if (is_silent_fault(event.action)) spans += extend_fault_span(event);
+    if (!is_silent_fault(event.action)) continue;
+    // A grandmaster has no other time to compare with, and a ramp breaks a limit at every instant.
+    if (scenario.nodes[node].role == Role::kGrandmaster ||
+        event.action == EventAction::kFrequencyRamp) {
+      spans += extend_fault_span(event);
+    }
+    spans += list_edge_spans(event);
   }
   return spans;
 }
@@ -48,12 +62,18 @@ Excuses::Excuses(const NetworkHistory& history, NodeIndex node)
       false_limits_(history.get_node(node).false_limit) {
   for (const ScenarioEvent& event : history.get_scenario().events) {
     if (!is_silent_fault(event.action)) continue;
+    if (std::ranges::binary_search(event.nodes, node))
+      whole_own_faults_ += extend_fault_span(event);
     if (!is_descendant(history, node, event)) continue;
-    if (event.action == EventAction::kFrequencyRamp) ancestor_faults_ += extend_fault_span(event);
-    for (const ScenarioTime time : {event.span.start, event.span.end}) {
-      ancestor_faults_ += Span(time, time + kExcuseDuration);
-    }
+    ancestor_faults_ += list_edge_spans(event);
+    if (event.action == EventAction::kFrequencyRamp) ancestor_ramps_ += extend_fault_span(event);
   }
+  ancestor_ramps_ -= get_excused_spans(Promise::kTraceability);
+  ancestor_faults_ += ancestor_ramps_;
+}
+
+bool Excuses::is_only_below_ramp(ScenarioTime time) const {
+  return contains(ancestor_ramps_, time) && !contains(false_limits_, time);
 }
 
 SpanSet Excuses::get_excused_spans(Promise promise) const {

@@ -9,7 +9,7 @@ namespace synctree::lab {
 [[nodiscard]] bool has_excuse_boundary(const Scenario& scenario, ScenarioTime earlier,
                                        ScenarioTime later);
 
-/// Returns the silent faults of `node` itself, each with the 10 s after it.
+/// Returns the time that `node` has to notice the silent faults of its own oscillator.
 [[nodiscard]] SpanSet list_own_fault_spans(const Scenario& scenario, NodeIndex node);
 
 /// The excuses of one node. It is a descendant of a faulted node if its chain of published parents
@@ -19,10 +19,16 @@ class Excuses {
   Excuses(const NetworkHistory& history, NodeIndex node);
 
   [[nodiscard]] SpanSet get_excused_spans(Promise promise) const;
+  /// Returns the silent faults of the node itself, each with the 10 s after it.
+  [[nodiscard]] const SpanSet& get_whole_own_faults() const { return whole_own_faults_; }
+  /// Returns whether an ancestor's frequency ramp is the only excuse for a false bound at `time`.
+  [[nodiscard]] bool is_only_below_ramp(ScenarioTime time) const;
 
  private:
   SpanSet own_faults_;
+  SpanSet whole_own_faults_;
   SpanSet ancestor_faults_;
+  SpanSet ancestor_ramps_;  ///< The part of `ancestor_faults_` that no other fault excuses.
   SpanSet false_limits_;
 };
 

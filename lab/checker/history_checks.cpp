@@ -145,6 +145,8 @@ std::vector<Failure> HistoryChecks::list_failures(std::vector<Failure> read_fail
   std::vector<Failure> failures = std::move(read_failures);
   for (Failure& failure : failures) {
     failure.excused = contains(excuses_.get_excused_spans(failure.promise), failure.time);
+    failure.is_below_ramp =
+        failure.promise == Promise::kBound && excuses_.is_only_below_ramp(failure.time);
   }
   failures.insert(failures.end(), loops_.begin(), loops_.end());
   check_traceability(failures);

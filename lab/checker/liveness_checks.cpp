@@ -97,16 +97,8 @@ void LivenessChecks::check_availability() {
 }
 
 void LivenessChecks::check_relock() {
-  // On surveyed links, the first lock after a power cycle falls under `availability` alone.
-  const bool is_surveyed = std::ranges::any_of(
-      scenario_.nodes[node_].parents,
-      [&](const ParentLink& parent) { return needs_first_survey(scenario_, parent.link); });
-  SpanSet after_locks;
-  for (const Span& lock : history_.locked) {
-    after_locks += Span(
-        lock.upper(), is_surveyed ? find_next_power_cycle(scenario_, node_, lock.lower()) : kNever);
-  }
-  for (const Span& wait : SpanSet(outages_ & after_locks)) {
+  if (history_.locked.empty()) return;
+  for (const Span& wait : SpanSet(outages_ & Span(history_.locked.begin()->upper(), kNever))) {
     check_timeout(Promise::kRelock, wait, kRelockTimeout + compute_slew_duration(wait));
   }
 }
@@ -123,8 +115,7 @@ void LivenessChecks::check_recovery(const RecoveryStart& start) {
     ScenarioTime deadline =
         span.lower() + kRecoveryTimeout + compute_slew_duration({start.time, span.upper()});
     if (deadline >= span.upper()) continue;
-    if (const SpanSet excess = (history_.outside_bound & Span(deadline, span.upper())) -
-                               excuses_.get_excused_spans(Promise::kRecovery);
+    if (const SpanSet excess = history_.outside_bound & Span(deadline, span.upper());
         !excess.empty()) {
       const TimeSpan wait{lower(excess), upper(excess)};
       const std::string detail =
@@ -155,7 +146,12 @@ void LivenessChecks::check_recovery(const RecoveryStart& start) {
 void LivenessChecks::check_timeout(Promise promise, Span wait, Duration timeout,
                                    const std::vector<LockedSource>& independent_sources) {
   if (get_length(wait) <= timeout) return;
-  const SpanSet excuses = excuses_.get_excused_spans(promise);
+  SpanSet excuses = excuses_.get_excused_spans(promise);
+  // Only a second grandmaster tells a fault of the node's oscillator from one of the first.
+  if (promise != Promise::kRecovery &&
+      !spans_two_grandmasters(list_locked_sources(wait.lower() + timeout))) {
+    excuses += excuses_.get_whole_own_faults();
+  }
   SpanSet counted(wait);
   for (const Span& excuse : excuses) {
     counted -= Span(excuse.lower(), excuse.upper() - kExcuseDuration);
@@ -218,16 +214,8 @@ SpanSet LivenessChecks::list_undecidable_spans() const {
 }
 
 std::vector<LockedSource> LivenessChecks::list_locked_sources(ScenarioTime time) const {
-  constexpr Duration kCheckpointAge = 15s;
-  const SpanSet locks = history_.locked & Span(-kNever, time);
-  const ScenarioTime checkpoint_time = std::max(lower(locks), upper(locks) - kCheckpointAge);
   std::vector<LockedSource> sources;
   for (const ParentLink& parent : scenario_.nodes[node_].parents) {
-    // A relay whose first lock follows the checkpoint has no vote.
-    if (scenario_.nodes[parent.node].role == Role::kRelay &&
-        !intersects(network_.get_node(parent.node).locked, Span(-kNever, checkpoint_time))) {
-      continue;
-    }
     const PublishedStatus& status = network_.get_node(parent.node).status_log->find_status(time);
     if (status.is_locked() && contains(network_.list_service_spans(node_, parent), time) &&
         describe_path(scenario_, parent.link, node_).shifts.empty()) {

@@ -9,6 +9,7 @@ void add_failure(const Failure& failure, CheckResult& result) {
   PromiseResult& promise = result.promises.at(to_index(failure.promise));
   if (failure.excused) {
     promise.excused_count += failure.count;
+    if (failure.is_below_ramp) result.reads_below_ramps.push_back(failure);
     return;
   }
   promise.violation_count += failure.count;

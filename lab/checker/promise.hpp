@@ -64,6 +64,7 @@ struct Failure {
   std::uint64_t count = 1;
   bool excused = false;
   ScenarioTime last_time = time;  ///< Of the last failed check.
+  bool is_below_ramp = false;     ///< Excused only until packets show an ancestor's frequency ramp.
 };
 
 /// Returns the name of `node`, or an empty string for `kNoNode`.

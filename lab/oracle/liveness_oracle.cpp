@@ -3,6 +3,7 @@
 #include "lab/checker/liveness_miss.hpp"
 #include "lab/oracle/detectability.hpp"
 #include "lab/oracle/network_oracle.hpp"
+#include "lab/oracle/ramp_excuses.hpp"
 
 namespace synctree::lab {
 namespace {
@@ -94,6 +95,7 @@ CheckResult simulate_and_judge_misses(const Scenario& scenario, const Simulation
 
 CheckResult simulate_with_oracle(const Scenario& scenario, const SimulationOptions& options) {
   CheckResult result = simulate_and_judge_misses(scenario, options);
+  judge_ramp_excuses(scenario, options, result);
   result.detectability_verdicts = judge_detectability(scenario, options, result);
   return result;
 }

@@ -208,11 +208,22 @@ std::uint64_t count_excused_seconds(const std::string& fault, NodeIndex node) {
 TEST(Excuses, CoverTheFaultedNodeAndItsDescendantsForTheirOwnWindows) {
   const std::string step = format_event("phase_step", "relay-a", 40, ", step_ns = 1e5");
   const std::string ramp = format_event("frequency_ramp", "relay-a", 40, ", ppb_per_s = 9");
-  EXPECT_EQ(count_excused_seconds(step, kRelayA), 50);
+  EXPECT_EQ(count_excused_seconds(step, kRelayA), 20);
+  EXPECT_EQ(count_excused_seconds(ramp, kRelayA), 50);
   EXPECT_EQ(count_excused_seconds(step, kRadio), 20);
   EXPECT_EQ(count_excused_seconds(ramp, kRadio), 50);
   EXPECT_EQ(count_excused_seconds(step, kRelayB), 0);
   EXPECT_EQ(count_excused_seconds(format_event("pause", "relay-a", 40), kRelayA), 0);
+}
+
+TEST(Excuses, LeaveTheMiddleOfAnAncestorsRampToTheOracle) {
+  const std::string ramp = format_event("frequency_ramp", "relay-a", 40, ", ppb_per_s = 9");
+  const CheckResult result = run_script(make_test_scenario(ramp), [](ScriptedRead& read) {
+    if (read.matches(kRadio, 50s, 100s) || read.matches(kRelayA, 50s, 100s)) read.error = 2us;
+  });
+  ASSERT_EQ(result.reads_below_ramps.size(), 1);
+  EXPECT_EQ(result.reads_below_ramps[0].node, kRadio);
+  EXPECT_EQ(result.reads_below_ramps[0].count, 30s / kScriptPeriod);
 }
 
 TEST(Excuses, NeverCoverADescendantsAccuracyOrALoop) {
@@ -239,8 +250,8 @@ TEST(Excuses, CoverABackwardStepLongerThanTheExcuseButNoLaterStep) {
                           if (read.matches(kRadio, 50s, time)) read.error = 37s;
                         });
   };
-  EXPECT_EQ(check_step_back_at(99s), Counts{});
-  EXPECT_TRUE(check_step_back_at(100s).contains("monotonic"));
+  EXPECT_EQ(check_step_back_at(59s), Counts{});
+  EXPECT_TRUE(check_step_back_at(60s).contains("monotonic"));
 }
 
 TEST(Excuses, KeepTheReadsFromBeforeTheFault) {

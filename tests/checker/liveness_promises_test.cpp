@@ -50,6 +50,15 @@ TEST(Recovery, AllowsHoldoverUntilAdoptionOnlyWithoutAnIndependentSource) {
   EXPECT_TRUE(check_holdover(scenario, 50s, 3772s).contains("recovery"));
 }
 
+TEST(Relock, AppliesDuringAnOwnFaultOnlyWithTwoGrandmasters) {
+  const std::string step =
+      R"({ at_s = 50, action = "phase_step", nodes = ["radio"], step_ns = 1e5 })";
+  const std::string isolated =
+      step + R"(, { at_s = 40, action = "partition", nodes = ["radio"], peers = ["relay-b"] })";
+  EXPECT_TRUE(check_holdover(make_test_scenario(step), 50s, 90s).contains("relock"));
+  EXPECT_FALSE(check_holdover(make_test_scenario(isolated), 50s, 90s).contains("relock"));
+}
+
 TEST(Recovery, DoesNotApplyWhileALimitStaysBroken) {
   const Scenario scenario = make_test_scenario(
       R"({ at_s = 50, action = "shift_delay", nodes = ["relay-b"], down_ns = -9000 })");
@@ -94,12 +103,12 @@ TEST(Surveys, MayUse64HzUntilTheyEnd) {
   EXPECT_NEAR(measure_share(150s), 3, 1e-9);
 }
 
-TEST(Relock, CoversAPowerCycleOnProvenLinksOnly) {
+TEST(Relock, CoversAPowerCycle) {
   constexpr const char* kEvent =
       R"({ at_s = 50, action = "crash", nodes = ["radio"], duration_s = 1, power_cycle = true })";
   EXPECT_EQ(check_holdover(make_test_scenario(kEvent), 50s, 81s), Counts{});
   EXPECT_EQ(check_holdover(make_test_scenario(kEvent), 50s, 82s), (Counts{{"relock", 1}}));
-  EXPECT_EQ(check_holdover(make_surveyed_scenario(kEvent, 10), 50s, 82s), Counts{});
+  EXPECT_EQ(check_holdover(make_surveyed_scenario(kEvent, 10), 50s, 82s), (Counts{{"relock", 1}}));
 }
 
 TEST(Availability, DoesNotApplyWhileTheSourcesHaveNoMajority) {

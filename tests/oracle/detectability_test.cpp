@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "lab/oracle/liveness_oracle.hpp"
+#include "lab/oracle/ramp_excuses.hpp"
 #include "lab/sweep/generator.hpp"
 #include "tests/oracle/chain_scenario.hpp"
 
@@ -42,6 +43,21 @@ TEST(DetectabilityTest, SlowFaultIsDetectableOnceItHasUsedUpEveryLimit) {
   const Scenario scenario =
       make_chain(R"({ at_s = 100, action = "frequency_step", nodes = ["relay"], step_ppb = 20 })");
   EXPECT_THAT(judge_read(scenario, kRelay, 240s), is_detectable_from(148s));
+}
+
+TEST(DetectabilityTest, RampExcusesADescendantOnlyUntilPacketsShowIt) {
+  const Scenario scenario =
+      make_chain(R"({ at_s = 50, action = "frequency_ramp", nodes = ["relay"], ppb_per_s = 2 })");
+  const ScenarioTime contradiction_time = judge_read(scenario, kRadio, 240s).contradiction_time;
+  ASSERT_GT(contradiction_time, 60s);
+  const auto count_violations = [&](Duration delay) {
+    CheckResult result{
+        .reads_below_ramps = {{Promise::kBound, kRadio, contradiction_time + delay}}};
+    judge_ramp_excuses(scenario, {}, result);
+    return result.get_promise(Promise::kBound).violation_count;
+  };
+  EXPECT_EQ(count_violations(8s), 0);
+  EXPECT_EQ(count_violations(12s), 1);
 }
 
 TEST(DetectabilityTest, FalseAsymmetryNeedsASecondSource) {

@@ -122,19 +122,32 @@ def find_descendants(history: History, fault: Fault) -> set[int]:
     return descendants
 
 
-def get_own_excuse(fault: Fault) -> Excuse:
+def list_detection_times_ns(fault: Fault, action: str) -> list[tuple[int, int]]:
+    if action == "frequency_ramp" or fault.end_ns <= fault.start_ns + EXCUSE_NS:
+        return [(fault.start_ns, fault.end_ns + EXCUSE_NS)]
+    return [(time_ns, time_ns + EXCUSE_NS) for time_ns in (fault.start_ns, fault.end_ns)]
+
+
+def list_own_excuses(history: History, fault: Fault, action: str) -> list[Excuse]:
     promises = set(PROMISES) - {"loop", "early_service"}
-    return Excuse(fault.start_ns, fault.end_ns + EXCUSE_NS, fault.nodes, promises)
+    grandmasters = {node for node in fault.nodes if history.nodes[node].role == "grandmaster"}
+    end_ns = fault.end_ns + EXCUSE_NS
+    return [
+        Excuse(fault.start_ns, end_ns, grandmasters, promises),
+        Excuse(fault.start_ns, end_ns, fault.nodes, ("availability", "relock")),
+    ] + [
+        Excuse(start, end, set(fault.nodes) - grandmasters, promises)
+        for start, end in list_detection_times_ns(fault, action)
+    ]
 
 
 def list_descendant_excuses(history: History, fault: Fault, action: str) -> list[Excuse]:
-    if action == "frequency_ramp" or fault.end_ns <= fault.start_ns + EXCUSE_NS:
-        times_ns = [(fault.start_ns, fault.end_ns)]
-    else:
-        times_ns = [(fault.start_ns, fault.start_ns), (fault.end_ns, fault.end_ns)]
     descendants = find_descendants(history, fault)
     promises = "bound", "traceability", "relock"
-    return [Excuse(start, end + EXCUSE_NS, descendants, promises) for start, end in times_ns]
+    return [
+        Excuse(start, end, descendants, promises)
+        for start, end in list_detection_times_ns(fault, action)
+    ]
 
 
 def remove_excused(history: History) -> None:
@@ -170,7 +183,8 @@ def check_trace(scenario_path: Path, trace_path: Path) -> History:
         for fault, event in zip(faults, events)
         if event["action"] in SILENT_ACTIONS
     ]
-    history.excuses = [get_own_excuse(fault) for fault, _ in silent_faults]
+    for fault, action in silent_faults:
+        history.excuses += list_own_excuses(history, fault, action)
     phase_budget_ns = scenario.get("phase_budget_ns", DEFAULT_PHASE_BUDGET_NS)
     for index, node_samples in samples.items():
         for segment in split_at_power_cycles(node_samples, index, faults):
