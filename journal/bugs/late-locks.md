@@ -1,9 +1,56 @@
 # A lock can take over 30 s (open)
 
 - **Found by** independent simulation and the sweeps: `scenarios/restarts-in-queue` and `scenarios/chain-at-1-hz`.
-- **Symptom.** On 0.6.0, 47 schedules of `sweep --count 4000 --seed 910001 --links proven` have an avoidable miss. Of 600 restarts
-  in chain-9, 4 are late on commissioned links and 42 on surveyed ones. With kernel timestamps, the surveyed chain is mostly unlocked.
-- **Cause.** Several. Six trial changes together left 33 of those 4,000 failing, but raised the unsafe schedules of
-  `sweep --broken-limits --seed 910002 --count 1500` from 193 to 201.
-- **Fix.** Not attempted beyond that trial.
-- **Test.** Both scenarios are in scenarios/known-failures/, and tests/system/test_chain_accuracy.py has the chain's expected failures.
+- **Symptom.** 94 schedules of `sweep --no-operations --count 8000 --seed 910001` had an avoidable `relock` miss (`simulate`). On 0.6.0, of 600
+  restarts in chain-9, 4 are late on commissioned links and 42 on surveyed ones.
+
+## Fixed: the lease on slow links
+
+Every node of a chain holds the same expiry. At 1 Hz, a renewal has 0.75 s to pass all hops, and one lost exchange was repeated only
+after 250 ms. The nodes below had asked already, and asked again a whole period later. Now a client at 6 Hz or less asks at each tick
+in the last 0.5 s of its lease, which replaces the repetition. Eight hops, mean of four seeds; the start-up takes 6% of the run:
+
+| Rate; loss | Locked ratio before | After | The radio's exchanges over its configured ones |
+|---|---|---|---|
+| 1 Hz; 0 | 0.84 | 0.93 | 2.5 |
+| 1 Hz; 2% | 0.46 | 0.93 | 2.9 |
+| 1 Hz; 8% | 0.02 | 0.89 | 3.6 |
+| 2 Hz; 0 | 0.94 | 0.94 | 1.0 |
+| 2 Hz; 8% | 0.43 | 0.93 | 2.2 |
+| 4 Hz; 8% | 0.87 | 0.94 | 1.2 |
+
+The tests are `chain-at-1-hz` and `lossy-chain-at-2-hz` in scenarios/regressions/.
+
+## Attempts at the rest
+
+Each change ran alone on 94 failing scenarios: the two above, and 92 of those schedules. Unsafe schedules are of
+`sweep --broken-limits --no-operations --seed 910002 --count 1200`, which has 156 without a change.
+
+| Change | Passes | Unsafe | Decision |
+|---|---|---|---|
+| The lease, as above | 5 | Not run | Taken |
+| Limit a composed set's rate by the node's declared offset | 11 | 162 | Rejected: it costs safety when that limit is false |
+| Intersect with the newest own set, not only the checkpoint | 7 | 156 | Rejected: after a failover it narrows by two grandmasters at once, without the horizon in which a ramp shows |
+| The same with a polygon | 6 | Not run | As above |
+| Promote a calibration while its own link is the active one | 7 | Not run | Left to the calibration's rules: the receiver that gave it may have been failing |
+| Tick at 32 Hz on slow links | 6 | Not run | Not needed beside the lease. It lowers 2.5 to 1.7 above |
+| Count a grandmaster in holdover toward a first lock | 0 | Not run | No effect |
+| No hysteresis after the first lock | 3 | Not run | Rejected: up to 51 changes of state in one miss |
+| No confirmation of a narrow set | 6 | Not run | A safety rule, dropped for diagnosis |
+| The oracle draws no packets for an idle link | 6 | | For diagnosis |
+| All together | 40 | Not run | |
+
+So even the unsound changes leave more than half, against a goal of a tenth. In 53 schedules that remain, the node is over its budget where the oracle is not:
+
+| Cause | Example index |
+|---|---|
+| The bound stays within about 15% of the budget, mostly on surveyed links. The oracle needs no survey margin, and measures from true time | 1319, 2759, 7817 |
+| A standing queue or a longer route lets the set grow faster than the oracle's. A hop passes on a box of time and rate, where the oracle solves the whole chain at once | 1482, 1526, 4656 |
+| A first lock after a power cycle waits for its frequency check on a wide link | 4534 |
+| A link without path limits has no calibration when the receiver is lost. The oracle calibrates from the first pulse, and forgets nothing | 1840, 5071 |
+
+These causes are read from each node's log, and only the switches above were confirmed by a change. Steering toward the middle of the
+set would shorten the first two, but the estimate is documented to stay, and it would add microseconds of real error.
+
+**Tests.** `restarts-in-queue`, `bound-near-budget`, `slow-frequency-check` and `receiver-lost-before-calibration` in
+scenarios/known-failures/, and the expected failures of tests/system/test_chain_accuracy.py.
