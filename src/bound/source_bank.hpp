@@ -9,9 +9,6 @@
 
 namespace synctree {
 
-/// Without a current truechimer for this long, a node adopts its first current suspect.
-inline constexpr Duration kAdoptionTimeout = 1h;
-
 struct TimeVerdict {
   TimeSet own_set;    ///< Without the cover for other sources. The node steers within it.
   ServedTime served;  ///< Its `time` is what the node publishes.
@@ -89,7 +86,8 @@ class SourceBank {
   [[nodiscard]] const SourceBound* find_adoptable_suspect() const;
   [[nodiscard]] bool is_adoption_timeout_running() const;
   void update_adoption(Instant now);
-  void adopt_set(MonotonicTime now, const TimeSet& set);
+  /// `is_revocation` is true if the node may have been wrong since before its checkpoint.
+  void adopt_set(MonotonicTime now, const TimeSet& set, bool is_revocation);
   [[nodiscard]] bool may_be_rerouted(const SourceBound& suspect) const;
   [[nodiscard]] int count_current(bool is_suspect) const;
 
@@ -103,6 +101,8 @@ class SourceBank {
   TimeSet compute_own_set(Instant now, const TimeSet& base, const SourceBound* active);
   [[nodiscard]] TimeSet intersect_truechimers(MonotonicTime now, TimeSet set,
                                               const SourceBound* active);
+  /// Widens a set that is narrower than any source's margin.
+  [[nodiscard]] TimeSet restore_width(const TimeSet& set);
   [[nodiscard]] std::optional<TimeSet> find_cover(OscillatorTime now, SourceBound& origin) const;
   void update_contradicted_set(SourceBound& origin, const TimeSet& own_set,
                                const std::optional<TimeSet>& cover) const;
@@ -114,6 +114,7 @@ class SourceBank {
   bool has_disagreement_ = true;  ///< Truechimers may disagree.
   bool had_checkpoint_ = false;   ///< At the last `take_record_change`.
   std::uint32_t adoption_count_ = 0;
+  double min_width_ns_ = 0;  ///< Rule 10.
   std::vector<SourceBound*> sources_;
   std::vector<SourceRecord> removed_sources_;  ///< The oldest first.
   BankState state_;

@@ -66,6 +66,7 @@ void SourceBank::revoke_checkpoint(MonotonicTime now, SourceRecord& source, Revo
   }
   if (was_used) state_.count_revocation(now, revocation.is_presumed);
   if (!history_) return;
+  for (SourceBound* other : sources_) other->disagreement_ns_.reset();
   state_.revoked_error_ns += revocation.error_ns;
   const auto [set, time] = history_->get_checkpoint();
   // A checkpoint that a start has just made from the page is revoked too.
@@ -166,6 +167,7 @@ void SourceBank::handle_oscillator_jump(double max_jump_ns) {
   for (SourceBound* source : sources_) {
     if (source->link_) source->link_->reset_phase();
     source->has_recent_pulse_ = false;
+    source->step_tracker_.reset();
     for (std::optional<TimeSet>* set : source->state_.list_sets()) {
       if (*set) *set = (*set)->cover_jump(max_jump_ns);
     }
@@ -186,6 +188,7 @@ void SourceBank::clear_evidence() {
   removed_sources_.clear();
   for (SourceBound* source : sources_) {
     source->clear_suspicion();
+    source->discard_step();
     if (source->discard_calibrations()) source->revoke_set({source->state_.floor_ns});
     source->state_.evidence.lowered_floor.reset();
     source->state_.has_open_refutation = false;

@@ -7,8 +7,12 @@
 #include "bound/link_bound.hpp"
 #include "bound/served_time.hpp"
 #include "bound/source_record.hpp"
+#include "bound/step_tracker.hpp"
 
 namespace synctree {
+
+/// Without a usable truechimer for this long, a node adopts its first current suspect.
+inline constexpr Duration kAdoptionTimeout = 1h;
 
 class SourceBound {
  public:
@@ -33,6 +37,8 @@ class SourceBound {
   /// Takes the set of one pulse, if this source is the local reference of the node `identity`.
   void add_pulse(Instant now, const TimeSet& pulse, ClockIdentity identity);
   void set_answering(bool is_answering) { is_answering_ = is_answering; }
+  /// A truechimer that cannot lock the node does not stop the adoption timeout.
+  void set_usable(bool is_usable) { is_usable_ = is_usable; }
 
   /// The link exists from the first `start_link` on.
   [[nodiscard]] std::optional<LinkBound>& get_link() { return link_; }
@@ -97,6 +103,16 @@ class SourceBound {
   void revoke_set(Revocation revocation);
   void discard_set();
   void reset_time(const std::optional<TimeSet>& checkpoint);
+  /// Compares the sets that follow a link's fault with the `checkpoint` of that time.
+  void measure_step(MonotonicTime now, const TimeSet& checkpoint);
+  void discard_step();
+  /// Returns the set, widened to the time that the source would give without its step.
+  [[nodiscard]] TimeSet cover_step() const;
+  /// Returns what the node must cover of a truechimer that disagrees with `own_set`, or did so.
+  [[nodiscard]] std::optional<TimeSet> update_disagreement(const TimeSet& own_set);
+  [[nodiscard]] bool is_surveying() const;
+  /// Returns the round trip without queueing, as far as a floor or a survey shows it.
+  [[nodiscard]] double estimate_round_trip_ns() const;
   [[nodiscard]] double compute_margin_ns() const;
   /// Returns its key, and those of the sources that calibrated its present route.
   [[nodiscard]] SourceKeys list_source_keys() const;
@@ -106,6 +122,7 @@ class SourceBound {
 
   SourceRecord state_;
   bool is_answering_ = false;
+  bool is_usable_ = true;
   bool has_lease_ = false;
   bool has_chain_ = false;  ///< To a grandmaster, which may be in holdover.
   bool has_refuted_floor_ = false;
@@ -116,6 +133,7 @@ class SourceBound {
   bool is_updated_ = false;
   bool is_withdrawn_ = false;
   bool is_newly_suspect_ = false;
+  bool has_link_fault_ = false;      ///< A break or a refutation.
   bool extends_revocation_ = false;  ///< Its next set shows how wrong the checkpoint may be.
   std::optional<Revocation> revocation_;
   UrgentFields stored_fields_;
@@ -131,6 +149,12 @@ class SourceBound {
   MonotonicTime agreement_start_ = MonotonicTime::max();
   /// The rates of a lost checkpoint and of the refused set, if they were disjoint.
   std::optional<std::pair<Interval, Interval>> disputed_rates_ppb_;
+  /// The least width that an unqueued exchange or a pulse has had since the polygon started.
+  double min_width_ns_ = HUGE_VAL;
+  double width_deficit_ns_ = 0;  ///< How much narrower than such an exchange the link's set is.
+  std::unique_ptr<StepTracker> step_tracker_;
+  /// Its time minus the node's, when the two last were disjoint.
+  std::optional<Interval> disagreement_ns_;
   ServedTime served_;
   OscillatorLimits local_limits_;
   std::optional<Interval> stored_survey_ns_;

@@ -70,6 +70,9 @@ struct SourceRecord {
   /// What the set that became empty implied for one horizon earlier. After a step of a refused
   /// source, the refused time less its measured offset.
   std::optional<TimeSet> expected_set;
+  /// Rule 9: how far its time probably moved at `step_time`, if that was too little for a refusal.
+  double step_ns = 0;
+  MonotonicTime step_time = MonotonicTime::min();
 
   [[nodiscard]] std::uint64_t get_key() const { return evidence.key; }
   [[nodiscard]] auto list_sets() {

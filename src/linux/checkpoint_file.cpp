@@ -2,6 +2,7 @@
 
 #include <boost/crc.hpp>
 #include <cstddef>
+#include <cstring>
 #include <span>
 
 #include "util/file_descriptor.hpp"
@@ -65,10 +66,14 @@ struct BankVersion2 {
 
 /// Of releases 0.5.0 and 0.6.0.
 using FileVersion1 = FileLayout<1, BankVersion1, SourceVersion1, 16>;
-using FileVersion2 =
-    FileLayout<2, BankVersion2, SourceRecord, 1 + kMaxParentCount + kMaxRemovedSourceCount>;
+constexpr std::size_t kMaxRecordCount = 1 + kMaxParentCount + kMaxRemovedSourceCount;
+/// A source of version 2 ends before `step_ns`.
+using SourceVersion2 = std::array<std::byte, offsetof(SourceRecord, step_ns)>;
+using FileVersion2 = FileLayout<2, BankVersion2, SourceVersion2, kMaxRecordCount>;
+using FileVersion3 = FileLayout<3, BankVersion2, SourceRecord, kMaxRecordCount>;
 
-static_assert(sizeof(FileVersion1) == 1928 && sizeof(FileVersion2) == 28672,
+static_assert(sizeof(FileVersion1) == 1928 && sizeof(FileVersion2) == 28672 &&
+                  sizeof(FileVersion3) == 29200,
               "a layout change needs a new version");
 
 CheckpointRecord migrate_record(const FileVersion1& content) {
@@ -93,6 +98,14 @@ CheckpointRecord migrate_record(const FileVersion1& content) {
   return {content.page_epoch, content.oscillator_epoch, std::move(bank)};
 }
 
+std::optional<CheckpointRecord> read_record(auto content, const FileDescriptor& file) {
+  if (!content.read_file(file)) return std::nullopt;
+  BankRecord bank{content.bank.checkpoint, content.bank.state};
+  for (const auto& source : std::span{content.sources}.first(content.source_count))
+    std::memcpy(static_cast<void*>(&bank.sources.emplace_back()), &source, sizeof source);
+  return CheckpointRecord{content.page_epoch, content.oscillator_epoch, std::move(bank)};
+}
+
 }  // namespace
 
 CheckpointFile::CheckpointFile(const std::string& page_path) : path_(page_path + ".checkpoint") {}
@@ -100,18 +113,12 @@ CheckpointFile::CheckpointFile(const std::string& page_path) : path_(page_path +
 std::optional<CheckpointRecord> CheckpointFile::load_record() const {
   const FileDescriptor file = open_file(path_, kOpenFlags, kFileMode);
   if (FileVersion1 content; content.read_file(file)) return migrate_record(content);
-  FileVersion2 content;
-  if (!content.read_file(file)) return std::nullopt;
-  return CheckpointRecord{
-      content.page_epoch,
-      content.oscillator_epoch,
-      {content.bank.checkpoint,
-       content.bank.state,
-       {content.sources.data(), content.sources.data() + content.source_count}}};
+  if (auto record = read_record(FileVersion2{}, file)) return record;
+  return read_record(FileVersion3{}, file);
 }
 
 void CheckpointFile::store_record(const CheckpointRecord& record) const {
-  FileVersion2 content{.page_epoch = record.page_epoch,
+  FileVersion3 content{.page_epoch = record.page_epoch,
                        .oscillator_epoch = record.oscillator_epoch,
                        .bank = {record.bank.checkpoint, record.bank.state}};
   content.source_count = std::min(record.bank.sources.size(), content.sources.size());

@@ -107,6 +107,7 @@ bool Source::has_urgent_input() const {
 void Source::update_time(Instant now) {
   const bool is_answering = candidate_.update_service(now.monotonic);
   bound_.set_answering(is_answering);
+  bound_.set_usable(candidate_.get_condition() == SourceCondition::kUsable);
   if (!std::exchange(has_new_reply_, false) || !is_answering) return;
   fault_state_ = get_fault_state();
   const ParentReply& reply = candidate_.get_reply();

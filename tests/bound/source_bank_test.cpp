@@ -131,6 +131,17 @@ TEST_F(SourceBankTest, OneWrongTimestampCostsNothing) {
   EXPECT_TRUE(is_narrow_and_true());
 }
 
+TEST_F(SourceBankTest, DroppedContradictionCountsIfAQueueHidesItsDirection) {
+  Parent& parent = add_grandmaster();
+  run_for(60s);
+  parent.step_clock(10us);
+  run_for(kPeriod);
+  parent.delays[kDownstream] += kStep;
+  run_for(6s);
+  EXPECT_TRUE(parent.bound.is_suspect());
+  EXPECT_TRUE(covers_both(10us));
+}
+
 TEST_F(SourceBankTest, WithdrawalPropagatesOnlyFromASourceThatWasUsed) {
   Parent& used = add_relay();
   Parent& unused = add_parent(2, 1);
@@ -326,6 +337,71 @@ TEST_F(SourceBankTest, ShorterSymmetricRouteIsSurveyedWithinTheBound) {
   EXPECT_TRUE(is_narrow_and_true());
   EXPECT_TRUE(relay.bound.get_link().value().is_floor_lowered());
   EXPECT_EQ(verdict.value().served.time.get_assurance(), Assurance::kSurveyed);
+}
+
+TEST_F(SourceBankTest, OneWayShorteningIsRefusedAlthoughTheCheckpointGrowsDuringTheSurvey) {
+  Parent& parent = add_grandmaster();
+  run_for(60s);
+  parent.delays[kDownstream] -= 1400ns;
+  run_for(400s);
+  EXPECT_EQ(parent.bound.get_falseticker_reason(), FalsetickerReason::kMissedCheckpoint);
+  EXPECT_TRUE(covers_both(700ns));
+  ASSERT_TRUE(bank.adopt_suspect(read_clocks()));
+  run_for(60s);
+  EXPECT_FALSE(parent.bound.is_suspect());
+  EXPECT_LT(get_error_ns().get_width(), kNarrowNs);
+}
+
+TEST_F(SourceBankTest, StepThatOnlyCompressesTheSetIsCovered) {
+  Parent& parent = add_grandmaster();
+  parent.bound.start_link(
+      {{.max_asymmetry_ns = 1000, .min_round_trip_ns = 100'000}, kLimits, kLimits, 20});
+  run_for(60s);
+  local_phase = 1800ns;
+  run_for(5s);
+  EXPECT_FALSE(parent.bound.is_suspect());
+  EXPECT_TRUE(get_error_ns().contains(0));
+}
+
+TEST_F(SourceBankTest, FirstSetOfARelayInHoldoverStaysCovered) {
+  add_grandmaster();
+  run_for(60s);
+  Parent& relay = add_parent(2, 1);
+  relay.error = kStep;
+  run_for(5s);
+  relay.has_lease = false;
+  run_for(60s);
+  EXPECT_TRUE(covers_both(kStep));
+}
+
+TEST_F(SourceBankTest, DisagreementEndsOnEvidenceAndNotOnAQueue) {
+  add_grandmaster();
+  Parent& other = add_grandmaster();
+  run_for(60s);
+  const auto move_clock = [&](Duration step) {
+    for (int index = 0; index < 250; ++index) {
+      other.step_clock(step);
+      run_for(1s);
+    }
+  };
+  move_clock(1ns);
+  ASSERT_TRUE(bank.has_alarm() && other.bound.is_truechimer());
+  other.delays[kDownstream] += 1us;
+  run_for(60s);
+  EXPECT_TRUE(covers_both(250ns));
+  other.delays[kDownstream] = kDelay;
+  move_clock(-1ns);
+  EXPECT_FALSE(bank.has_alarm());
+}
+
+TEST_F(SourceBankTest, AdoptionByTheOperatorRevokes) {
+  Parent& parent = add_grandmaster();
+  run_for(60s);
+  parent.step_clock(kStep);
+  run_for(30s);
+  ASSERT_TRUE(bank.adopt_suspect(read_clocks()));
+  run_for(1s);
+  EXPECT_EQ(verdict.value().served.revocation_count, 1);
 }
 
 TEST_F(SourceBankTest, ChildUsesItsParentsSuspectOnlyIfTheirLinkBroke) {

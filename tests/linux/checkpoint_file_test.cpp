@@ -35,6 +35,14 @@ TEST_F(CheckpointFileTest, LoadsVersion1) {
   EXPECT_TRUE(healthy.set.value().overlaps(checkpoint));
 }
 
+// The code that introduced version 2 wrote this file, from the record of the other one.
+TEST_F(CheckpointFileTest, LoadsVersion2) {
+  const CheckpointRecord expected = file.load_record().value();
+  std::filesystem::copy_file(FIXTURE_DIRECTORY "/version-2.checkpoint", path,
+                             std::filesystem::copy_options::overwrite_existing);
+  EXPECT_TRUE(file.load_record() == expected);
+}
+
 TEST_F(CheckpointFileTest, CreatesADeletedFileAgain) {
   CheckpointRecord record = file.load_record().value();
   record.bank.sources.resize(1 + kMaxParentCount + kMaxRemovedSourceCount, record.bank.sources[0]);

@@ -116,12 +116,10 @@ TEST_F(RefusedGrandmasterTest, RefusalOutlivesAPartialReturn) {
   expect_refusal_until_repair();
 }
 
-// Expected failure: the bound should hold. A step of this size would not be refused either.
-TEST_F(RefusedGrandmasterTest, RemainderWithinTheCheckpointEndsTheRefusal) {
+TEST_F(RefusedGrandmasterTest, RemainderThatIsTooSmallForARefusalIsCovered) {
   grandmaster.phase = 500ns;
-  EXPECT_FALSE(stays_within_bound(relay, 60s)) << "the known failure is fixed";
-  network.run_for(30s);
-  EXPECT_LT(std::abs(relay.get_error_ns()), 500 + relay.read_page().bound_ns);
+  EXPECT_TRUE(stays_within_bound(relay, 300s));
+  EXPECT_TRUE(relay.is_locked());
 }
 
 TEST_F(RefusedGrandmasterTest, RefusalOutlivesAStepPastTrueTime) {
@@ -179,6 +177,28 @@ TEST_F(RefusedGrandmasterTest, ResetClockCommandEndsTheRefusal) {
   relay.node->clear_evidence();
   relay.node->reset_clock(relay.read_clocks());
   EXPECT_TRUE(wait_for_lock(relay));
+}
+
+TEST_F(LastingEvidenceTest, StepWithinTheCheckpointIsCoveredForAnHour) {
+  grandmaster.phase = 600ns;
+  network.run_for(10s);
+  EXPECT_TRUE(stays_within_bound(radio, 300s));
+  EXPECT_TRUE(radio.is_locked());
+  relay.start_node();
+  EXPECT_TRUE(stays_within_bound(relay, 50min));
+  network.run_for(10min);
+  EXPECT_LT(relay.read_page().bound_ns, 400);
+}
+
+TEST_F(LastingEvidenceTest, WideStandbyDoesNotStopTheAdoptionTimeout) {
+  relay.config.parents.push_back(
+      {.endpoint = make_endpoint(network.add_host(Role::kGrandmaster).index)});
+  reload_config(relay);
+  network.run_for(30s);
+  relay.phase += 3us;
+  network.run_for(5min);
+  EXPECT_FALSE(wait_for_lock(relay, 54min));
+  EXPECT_TRUE(wait_for_lock(relay, 6min));
 }
 
 TEST_F(LastingEvidenceTest, CoverOfASilentSuspectOutlivesAReload) {

@@ -289,6 +289,17 @@ TEST_F(SilentOpponentTest, RefusalOutlivesTheRemovalARestartAndARevocation) {
 
 using UnrelatedRevocationTest = LifecycleTest;
 
+TEST_F(UnrelatedRevocationTest, SilenceAfterARevocationIsNoDispute) {
+  Host& grandmaster = network.add_host(Role::kGrandmaster);
+  const Host& radio = network.add_host(Role::kRadio, {0});
+  network.run_for(60s);
+  grandmaster.config.max_reference_error_ns += 10;
+  reload_config(grandmaster);
+  network.run_for(5s);
+  grandmaster.node.reset();
+  EXPECT_FALSE(network.run_until([&] { return radio.get_status().disputed; }, 30s));
+}
+
 TEST_F(UnrelatedRevocationTest, RelayInHoldoverStillNarrowsAfterTheRemovalOfAnother) {
   Host& grandmaster = network.add_host(Role::kGrandmaster);
   Host& removed = network.add_host(Role::kRelay, {0});

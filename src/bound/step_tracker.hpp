@@ -1,0 +1,44 @@
+// How far a source's time moved when its link contradicted the limits. Rule 9 of
+// docs/error-bound.md.
+#pragma once
+
+#include "bound/clock_set.hpp"
+
+namespace synctree {
+
+/// The earlier time grows faster than a new floor is surveyed. So each set is compared with it at
+/// once, without the link's margin, and the margin that applies later is added to the result.
+class StepTracker {
+ public:
+  explicit StepTracker(const TimeSet& earlier_set) : earlier_set_(earlier_set) {}
+
+  /// `margin_ns` is the width that the link's limits and floor add to `set`.
+  void add_set(const TimeSet& set, double margin_ns) {
+    const Interval step_ns = add_margin(set.compute_offset_ns(earlier_set_), -margin_ns);
+    step_ns_ = {std::max(step_ns_.low, step_ns.low), std::min(step_ns_.high, step_ns.high)};
+  }
+
+  /// Empty before the first set, or if the sets were on a shorter route than `margin_ns` implies.
+  [[nodiscard]] std::optional<Interval> compute_step_ns(double margin_ns) const {
+    const Interval step_ns = add_margin(step_ns_, margin_ns);
+    const double width_ns = step_ns.get_width();
+    return width_ns >= 0 && std::isfinite(width_ns) ? std::optional{step_ns} : std::nullopt;
+  }
+
+  /// Returns the likeliest value of `step_ns`. A midpoint far beyond the earlier set comes from a
+  /// queue or an asymmetry, or else it will lead to a refusal.
+  [[nodiscard]] double estimate_step_ns(Interval step_ns) const {
+    return Interval{}.widen(2 * earlier_set_.get_radius_ns()).clamp(step_ns.get_midpoint());
+  }
+
+ private:
+  /// `margin_ns` may be negative, and the ends may cross.
+  static Interval add_margin(Interval step_ns, double margin_ns) {
+    return {step_ns.low - margin_ns / 2, step_ns.high + margin_ns / 2};
+  }
+
+  TimeSet earlier_set_;
+  Interval step_ns_{-HUGE_VAL, HUGE_VAL};
+};
+
+}  // namespace synctree
