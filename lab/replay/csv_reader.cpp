@@ -16,23 +16,32 @@ namespace {
 constexpr std::size_t kMaxFileSize = std::size_t{1} << 30;
 constexpr std::size_t kTimestampCount = 4;
 constexpr std::size_t kNanosecondDigitCount = 9;
+/// No timestamp error or frequency offset explains a lower value.
+constexpr Duration kMinRoundTrip = -1s;
 
 struct Column {
   std::size_t index = 0;
   std::string name;  ///< In lower case.
 };
 
-std::vector<std::string> split_fields(std::string_view line) {
+std::vector<std::string> split_fields(std::string_view line, char separator) {
   using Separator = boost::escaped_list_separator<char>;
-  const boost::tokenizer<Separator, std::string_view::iterator> tokens(line,
-                                                                       Separator("", ",;\t", "\""));
+  const boost::tokenizer<Separator, std::string_view::iterator> tokens(
+      line, Separator("", std::string(1, separator), "\""));
   std::vector<std::string> fields;
   for (const std::string& token : tokens) fields.emplace_back(trim_whitespace(token));
   return fields;
 }
 
+char find_separator(std::string_view header) {
+  return std::ranges::max(std::array{'\t', ';', ','}, {}, [&](char separator) {
+    return split_fields(trim_whitespace(header), separator).size();
+  });
+}
+
 Column find_column(std::string_view header, const std::string& name) {
-  const std::vector<std::string> fields = split_fields(boost::to_lower_copy(std::string(header)));
+  const std::vector<std::string> fields =
+      split_fields(boost::to_lower_copy(std::string(header)), find_separator(header));
   std::vector<Column> matches;
   for (std::size_t index = 0; index < fields.size(); ++index) {
     const std::string& field = fields[index];
@@ -76,12 +85,12 @@ std::vector<RecordedExchange> read_timestamp_csv(const std::string& path) {
   std::vector<RecordedExchange> exchanges;
   std::array<Column, kTimestampCount> columns;
   std::size_t field_count = 0;
-  bool is_tab_separated = false;
+  char separator = 0;
   read_text_lines(path, kMaxFileSize, [&](std::string_view line) {
-    if (field_count == 0)
-      is_tab_separated = trim_whitespace(line).find('\t') != std::string_view::npos;
+    if (field_count == 0) separator = find_separator(line);
+    const bool is_tab_separated = separator == '\t';
     if (!is_tab_separated) line = trim_whitespace(line);
-    std::vector<std::string> fields = split_fields(line);
+    std::vector<std::string> fields = split_fields(line, separator);
     if (std::ranges::all_of(fields, &std::string::empty)) return;
     while (is_tab_separated && fields.size() > field_count && fields.back().empty())
       fields.pop_back();
@@ -100,6 +109,13 @@ std::vector<RecordedExchange> read_timestamp_csv(const std::string& path) {
       const std::string& field = fields[columns[index].index];
       if (field.empty()) return;
       times[index] = parse_timestamp(field, columns[index]);
+    }
+    if (const Duration round_trip = (times[1] - times[0]) + (times[3] - times[2]);
+        round_trip < kMinRoundTrip) {
+      throw InputError(
+          fmt::format("the round trip (t2 - t1) + (t4 - t3) is {:.3g} s, so a timestamp is "
+                      "truncated or wrong; delete the row",
+                      to_seconds(round_trip)));
     }
     exchanges.push_back({Sample{kDownstream, OscillatorTime{times[1]}, RemoteTime{times[0]}},
                          Sample{kUpstream, OscillatorTime{times[2]}, RemoteTime{times[3]}}});

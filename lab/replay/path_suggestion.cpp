@@ -39,14 +39,30 @@ std::vector<double> list_block_round_trips_ns(const Recording& recording, const 
   return round_trips_ns;
 }
 
-/// `free_counts[i]` is the number of queue-free blocks before block i.
-bool has_queue_free_time(std::span<const double> free_counts, double window_block_count) {
-  const auto size = static_cast<std::size_t>(std::ceil(window_block_count));
-  for (std::size_t start = 0; start + size < free_counts.size(); ++start) {
-    const double free_count = free_counts[start + size] - free_counts[start];
-    if (free_count < kMinQueueFreeRatio * window_block_count) return false;
+struct BlockBoundary {
+  double elapsed_s = 0;
+  double queue_free_s = 0;  ///< The duration of the queue-free blocks before it.
+};
+
+bool has_queue_free_time(std::span<const BlockBoundary> boundaries, double window_s) {
+  for (const BlockBoundary& start : boundaries) {
+    const double end_s = start.elapsed_s + window_s;
+    const auto next = std::ranges::lower_bound(boundaries, end_s, {}, &BlockBoundary::elapsed_s);
+    if (next == boundaries.end()) break;
+    const double queue_free_s =
+        std::max(std::prev(next)->queue_free_s, next->queue_free_s - (next->elapsed_s - end_s));
+    if (queue_free_s - start.queue_free_s < kMinQueueFreeRatio * window_s) return false;
   }
-  return size < free_counts.size() && window_block_count >= 1;
+  return true;
+}
+
+/// Returns the duration of a block at its median period, which omits an outage.
+double compute_observed_duration_s(std::span<const RecordedExchange> block) {
+  std::vector<Duration> periods;
+  for (std::size_t index = 1; index < block.size(); ++index) {
+    periods.push_back(get_end_time(block[index]) - get_end_time(block[index - 1]));
+  }
+  return to_seconds(compute_quantile(std::move(periods), 0.5)) * kBlockSize;
 }
 
 double compute_queue_free_limit_ns(const std::vector<double>& round_trips_ns) {
@@ -64,14 +80,20 @@ double compute_queue_free_limit_ns(const std::vector<double>& round_trips_ns) {
 std::optional<double> find_floor_window_s(const Recording& recording,
                                           const std::vector<double>& round_trips_ns) {
   const double limit_ns = compute_queue_free_limit_ns(round_trips_ns);
-  std::vector<double> free_counts{0};
-  for (const double round_trip_ns : round_trips_ns) {
-    free_counts.push_back(free_counts.back() + (round_trip_ns <= limit_ns ? 1 : 0));
+  std::vector<BlockBoundary> boundaries(1);
+  double max_block_s = 0;  // A block can hide a queue of this duration.
+  for (std::size_t index = 0; index < round_trips_ns.size(); ++index) {
+    const auto block = std::span(recording.exchanges).subspan(index * kBlockSize, kBlockSize);
+    const auto [start_s, queue_free_s] = boundaries.back();
+    const double end_s = recording.get_elapsed_s(block.back());
+    boundaries.push_back(
+        {end_s, queue_free_s + (round_trips_ns[index] <= limit_ns ? end_s - start_s : 0)});
+    max_block_s = std::max(max_block_s, compute_observed_duration_s(block));
   }
-  const double block_s = to_seconds(recording.exchange_period) * kBlockSize;
   double window_s = kMinWindowS;
   while (kWindowSafetyFactor * window_s <= recording.get_duration_s()) {
-    if (has_queue_free_time(free_counts, window_s / block_s)) return kWindowSafetyFactor * window_s;
+    if (window_s >= max_block_s && has_queue_free_time(boundaries, window_s))
+      return kWindowSafetyFactor * window_s;
     window_s *= 2;
   }
   return std::nullopt;

@@ -91,6 +91,13 @@ def test_queue_for_almost_the_whole_recording_gives_no_window(tmp_path):
     assert replay_file(write_csv(tmp_path, exchanges))["floor_window_s"] is None
 
 
+@pytest.mark.parametrize("period_factor", [4, 16])
+def test_window_covers_a_queue_with_fewer_exchanges(period_factor, tmp_path):
+    exchanges = generate_exchanges(400, lambda time_s: (1e6 * (100 <= time_s < 170), 0))
+    rows = exchanges[:1600] + exchanges[1600:2720:period_factor] + exchanges[2720:]
+    assert replay_file(write_csv(tmp_path, rows))["floor_window_s"] == 160
+
+
 def test_outage_counts_as_unlocked(tmp_path):
     exchanges = generate_exchanges(400)
     report = replay_file(write_csv(tmp_path, exchanges[:1600] + exchanges[4800:]))
@@ -110,6 +117,15 @@ def test_csv_forms_read_alike(tmp_path):
         lines.append(f'{t4};"a;b";{seconds}; {t2} ;"{t3}"')
     (tmp_path / "other.csv").write_bytes("\r\n".join(lines).encode())
     assert replay_file(tmp_path / "other.csv") == replay_file(write_csv(tmp_path, exchanges))
+
+
+@pytest.mark.parametrize("separator, note", [(";", "21,5"), ("\t", "a,b;c"), (",", "a;b\tc")])
+def test_only_the_separator_of_the_header_splits_a_row(separator, note, tmp_path):
+    exchanges = generate_exchanges(5)
+    path = write_csv(tmp_path, [["NOTE", *row] for row in exchanges], "note,t1,t2,t3,t4")
+    expected = replay_file(path)
+    path.write_text(path.read_text().replace(",", separator).replace("NOTE", note))
+    assert replay_file(path) == expected
 
 
 def test_tab_separates_an_empty_first_or_last_field(tmp_path):
@@ -141,6 +157,7 @@ def test_median_round_trip_is_independent_of_the_frequency_offset(offset_ppm, tm
         ("t1,t2,t3,t4\n1,2,3", ":2: the row has 3 fields and the header has 4"),
         ("t1,t2,t3,t4\n\n1,2.5,3,4", ":3: t2 must be an integer of 0 to 4e+18 ns (name the"),
         ("t1_s,t2,t3,t4\n1.8E+9,2,3,4", ":2: t1_s must be 0 to 4e+09 seconds"),
+        ("t1,t2,t3,t4\n9000000000,2,3,90000", ":2: the round trip (t2 - t1) + (t4 - t3) is -9 s"),
         ("t\0", ": the file must be UTF-8 text"),
     ],
 )
