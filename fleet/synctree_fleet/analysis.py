@@ -10,6 +10,10 @@ from .budget import BudgetModel
 from .classes import Table
 from .inventory import Inventory, Node, index_clients
 from .routing import Route, Router, Routes
+from .text_format import format_count
+
+# The interval of `synctreectl reference renew`, plus the age of a record of the clock page.
+RENEWAL_GROWTH_DURATION_S = 1.125
 
 
 @dataclass(eq=False)
@@ -214,6 +218,24 @@ class Analysis:
         radio_names = [radio.name for group in self.groups for radio in group.radios]
         return list(filter(None, [*(waves[index] for index in sorted(waves)), radio_names]))
 
+    def add_renewal_growth(self, report: Table) -> None:
+        """Adds what the prediction omits for a grandmaster without a feeder."""
+        for name, entry in report["grandmasters"].items():
+            class_name = self.router.servers[name].oscillator
+            steering_ppb = self.router.model.classes.get_max_steering_ppb(class_name)
+            entry["renewal_growth_ns"] = math.ceil(steering_ppb * RENEWAL_GROWTH_DURATION_S)
+        growths_ns = [entry["renewal_growth_ns"] for entry in report["grandmasters"].values()]
+        if not (growth_ns := max(growths_ns, default=0)):
+            return
+        notice = (
+            "The prediction assumes a feeder. With `synctreectl reference renew` every second, "
+            f"bounds are up to {growth_ns:,} ns wider"
+        )
+        margins_ns = [radio["margin_ns"] for radio in report["radios"].values() if radio["path"]]
+        if radio_count := sum(0 <= margin_ns < growth_ns for margin_ns in margins_ns):
+            notice += f", which puts {format_count(radio_count, 'radio')} over budget"
+        report["notices"].append(notice + ".")
+
     def build_report(self) -> Table:
         report: Table = {"version": 1, "findings": self.findings, "rollout": self.compute_rollout()}
         report |= {"notices": [], "grandmasters": {}, "relays": {}, "radios": {}}
@@ -223,4 +245,5 @@ class Analysis:
             for group in cohort.groups:
                 names = (radio.name for radio in group.radios)
                 report["radios"].update(dict.fromkeys(names, self.describe_group(group, cohort)))
+        self.add_renewal_growth(report)
         return report

@@ -27,6 +27,7 @@ DEFAULT_SETTINGS = {
 }
 # Gives synctreed's default for software timestamps, 500.
 DEFAULT_KERNEL_TIMESTAMP_NOISE_NS = 123.75
+DEFAULT_MAX_STEERING_PPB = 2000
 CLASS_TABLE_NAMES = ("oscillator", "link", "burst")
 # These describe the network and the run of a scenario that serves as a classes file.
 IGNORED_KEYS = ("node", "event", "radio_scale", "duration_s", "warmup_s")
@@ -61,6 +62,10 @@ class Classes:
 
     def get_reference_error_ns(self, class_name: str) -> float:
         return self.document["oscillator"][class_name].get("declared", {}).get("max_error_ns", 100)
+
+    def get_max_steering_ppb(self, class_name: str) -> float:
+        declared = self.document["oscillator"][class_name].get("declared", {})
+        return declared.get("max_steering_ppb", DEFAULT_MAX_STEERING_PPB)
 
     def get_path_limits(self, class_name: str) -> Table:
         return self.document["link"][class_name].get("declared", {})

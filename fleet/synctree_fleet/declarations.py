@@ -47,6 +47,7 @@ class Declarations:
         }
         if node.role == "grandmaster":
             limits["max_error_ns"] = self.classes.get_reference_error_ns(node.oscillator)
+            limits["max_steering_ppb"] = self.classes.get_max_steering_ppb(node.oscillator)
         elif node.gnss_error_ns:
             limits["max_error_ns"] = node.gnss_error_ns
         return limits

@@ -140,6 +140,9 @@ class IncidentFinder:
             elif node.parent and node.parent not in planned.parents:
                 summary = f"follows {node.parent}, which is not in the plan for it"
                 yield Incident(name, "unplanned", summary, "warning")
+            elif node.missing_parents:
+                summary = f"lacks the planned parent {', '.join(node.missing_parents)}"
+                yield Incident(name, "unplanned", summary, "warning")
 
     def find_incidents(self, snapshot: Snapshot) -> list[Incident]:
         """The incident with the most unlocked radios comes first."""

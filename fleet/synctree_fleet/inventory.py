@@ -186,6 +186,8 @@ def parse_row(line_number: int, row: dict[str, str], classes: Classes) -> Node:
             raise ValueError(f"parents must be empty for a grandmaster, got {row['parents']!r}")
     elif not 1 <= len(node.parents) <= MAX_PARENT_COUNT:
         raise ValueError(f"parents must have 1 to {MAX_PARENT_COUNT} names, got {row['parents']!r}")
+    elif node.gnss_error_ns and len(node.parents) == MAX_PARENT_COUNT:
+        raise ValueError(f"parents must have 1 to {MAX_PARENT_COUNT - 1} names with gnss_error_ns")
     else:
         check_class_name("link", "link", node.link, classes)
     for column in ("burst_down", "burst_up"):

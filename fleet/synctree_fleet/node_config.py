@@ -4,7 +4,7 @@ import ipaddress
 from collections.abc import Sequence
 from typing import Any
 
-from .classes import Table
+from .classes import DEFAULT_MAX_STEERING_PPB, Table
 from .declarations import Declarations
 from .files import InputError
 from .inventory import Node, index_clients
@@ -71,6 +71,9 @@ class ConfigFormatter:
         if node.role == "grandmaster":
             error_ns = classes.get_reference_error_ns(node.oscillator)
             text += f'\n[reference]\nsource = "lease"\nmax_error_ns = {error_ns}\n'
+            steering_ppb = classes.get_max_steering_ppb(node.oscillator)
+            if steering_ppb != DEFAULT_MAX_STEERING_PPB:
+                text += format_numbers({"max_steering_ppb": steering_ppb})
         elif node.gnss_error_ns:
             text += f'\n[reference]\nsource = "pulses"\nmax_error_ns = {node.gnss_error_ns}\n'
         if node.role != "radio":

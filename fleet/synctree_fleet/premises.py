@@ -14,6 +14,7 @@ from .text_format import format_count, format_names
 # of its two ends, except these.
 CALIBRATION_KEYS = {
     "max_error_ns",
+    "max_steering_ppb",
     "max_asymmetry_ns",
     "max_asymmetry_change_ns",
     "min_round_trip_ns",
@@ -106,8 +107,11 @@ def migrate_records(plan: Plan) -> None:
     else:
         stored_plan = Plan(plan.directory, "", inventory, classes, state)
         state.upstream_round_trips_ns = compute_upstream_round_trips_ns(stored_plan)
+        state.premises = {
+            address: table | state.premises.get(address, {})
+            for address, table in (state.premises | compute_premises(stored_plan)).items()
+        }
         if state.version == 1:
-            state.premises = compute_premises(stored_plan)
             migrate_calibrations(plan)
     state.version = STATE_VERSION
 

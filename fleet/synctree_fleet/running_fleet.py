@@ -49,7 +49,7 @@ NUMERIC_LIMIT_KEYS = (
     *DEFAULT_PATH_LIMITS,
     *("max_asymmetry_ns", "max_asymmetry_change_ns", "min_round_trip_ns", "floor_window_s"),
     *("max_offset_ppb", "max_drift_ppb_per_s", "max_wander_ppb"),
-    *("max_timestamp_error_ns", "max_error_ns"),
+    *("max_timestamp_error_ns", "max_error_ns", "max_steering_ppb"),
 )
 # With these, a link's round trips can be of any age.
 SILENT_CONDITIONS = ("no_response", "denied")
@@ -158,7 +158,7 @@ class RunningNode:
         keys = {key for key, _ in self.limits.items() ^ planned_limits.items()}
         if "max_error_ns" in self.limits.keys() & planned_limits.keys():
             keys.discard("max_error_ns")
-        return sorted(keys)
+        return sorted(keys - {"max_steering_ppb"})
 
 
 # The nodes that have answered a recent scrape at their planned address, by name.

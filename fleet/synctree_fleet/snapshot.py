@@ -13,7 +13,8 @@ from .scrapes import (
 )
 
 SERVER_MATCHER = 'planned_role=~"grandmaster|relay"'
-ALARM_QUERY = "synctree_alarm == 1"
+# Also selects the configured parents, whose series are as numerous and change as seldom.
+ALARM_QUERY = "synctree_alarm == 1 or max by (node, instance, name, address) (synctree_source_info)"
 # A query's cost grows with the series that it selects, even if a comparison then drops them.
 QUERIES = {
     # The labels of these change, so only a sample's time shows whether it is of the last scrape.
@@ -45,6 +46,7 @@ class NodeState:
     alarms: tuple[str, ...] = ()
     is_draining: bool = False
     is_reference_unusable: bool = False
+    missing_parents: tuple[str, ...] | None = None  # Planned but not configured, if that is known.
 
     @property
     def is_reporting(self) -> bool:
@@ -100,8 +102,15 @@ class SnapshotReader:
             return
         elif key == "bounds":
             node.bound_ns = round(value * 1e9) if math.isfinite(value) else None
-        elif key == "alarms":
+        elif key == "alarms" and "alarm" in labels:
             node.alarms = tuple(sorted({*node.alarms, labels["alarm"]}))
+        elif key == "alarms":
+            if node.missing_parents is None:
+                node.missing_parents = self.inventory[name].parents
+            source_name = self.get_source_name(labels)
+            node.missing_parents = tuple(
+                item for item in node.missing_parents if item != source_name
+            )
         elif key == "drains":
             node.is_draining = True
         elif key == "references":

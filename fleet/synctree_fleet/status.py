@@ -105,7 +105,9 @@ class FleetStatus:
             "children": self.describe_nodes(self.children.get(name, []), limit),
         }
         if name is not None:
-            conditions = self.snapshot[name].unusable_sources
+            node = self.snapshot[name]
+            conditions = dict.fromkeys(node.missing_parents or (), "not_configured")
+            conditions |= node.unusable_sources
             branch["address"] = self.inventory[name].address
             branch["sources"] = [
                 {"name": parent, "problem": conditions.get(parent)}

@@ -48,11 +48,12 @@ struct OscillatorClass {
   TimestampBias timestamp_bias;
   OscillatorLimits declared;
   std::optional<double> declared_max_error_ns;
+  std::optional<double> declared_max_steering_ppb;
 
   /// A grandmaster's page must allow for this frequency error between two updates, so a larger
   /// one would leave no lock.
   [[nodiscard]] double get_max_unreferenced_offset_ppb() const {
-    return std::min(declared.max_offset_ppb, 20'000.0);
+    return std::min(declared.max_offset_ppb, declared_max_steering_ppb.value_or(20'000.0));
   }
 };
 

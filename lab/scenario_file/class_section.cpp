@@ -53,6 +53,7 @@ void read_declared_oscillator(const TomlTable& table, OscillatorClass& model) {
   limits.max_wander_ppb =
       table.get_number("max_wander_ppb", limits.max_wander_ppb, kFrequencyRange);
   model.declared_max_error_ns = table.find_number("max_error_ns", {0, 1e9});
+  model.declared_max_steering_ppb = table.find_number("max_steering_ppb", kFrequencyRange);
 }
 
 OscillatorClass read_oscillator_class(const std::string& name, const TomlTable& table) {

@@ -33,6 +33,7 @@ Json encode_limits(const DaemonConfig& config) {
   if (node.role == Role::kGrandmaster || node.has_local_reference) {
     limits["max_error_ns"] = node.max_reference_error_ns;
   }
+  if (node.role == Role::kGrandmaster) limits["max_steering_ppb"] = node.max_steering_ppb;
   Json parents = Json::array();
   for (const ParentConfig& parent : node.parents) parents.push_back(encode_parent_limits(parent));
   return {{"node", std::move(limits)}, {"parents", std::move(parents)}};

@@ -144,6 +144,7 @@ def test_survey_of_a_node_that_still_has_software_timestamps_is_not_recorded(fle
         ("change_ns = 5", "change_ns = 9"),
         ("max_asymmetry_change_ns = 5, ", ""),
         ("max_error_ns = 40", "max_error_ns = 50"),
+        ("max_error_ns = 40", "max_error_ns = 40, max_steering_ppb = 3000"),
     ],
 )
 def test_calibration_is_withdrawn_with_a_limit_that_it_includes(fleet, old, new):

@@ -129,6 +129,13 @@ def test_dead_standby_does_not_explain_the_loss_of_a_healthy_parent(fleet):
     assert fleet.fetch_incidents() == [("hill", "no_response", HILL_RADIOS), ("core-b", "down", [])]
 
 
+def test_missing_standby_is_an_incident(fleet):
+    name = fleet.configs["town-radio-1"]["parent"].pop()["name"]
+    assert fleet.fetch_incidents() == [("town-radio-1", "unplanned", [])]
+    reply = fetch_http(fleet.start_server(), PAGE_PORT, "/api/status?node=town-radio-1")
+    assert json.loads(reply)["branch"]["sources"][1] == {"name": name, "problem": "not_configured"}
+
+
 def test_commission_allows_for_cooling_once_and_resumes_a_failed_rollout(fleet):
     fleet.exports_limits = True
     fleet.sources["town-a", "core-b"] = {"floor_window_seconds": 60}

@@ -235,6 +235,29 @@ def test_spreadsheet_variant_gives_the_same_plan(tmp_path, text):
     assert read_plan(tmp_path) == expected
 
 
+@pytest.mark.parametrize("parent_count", [15, 16])
+def test_receiver_counts_towards_the_parent_limit(tmp_path, parent_count):
+    names = [f"gm-{index}" for index in range(parent_count)]
+    rows = [f"{name},grandmaster,192.0.2.{index},,gnss," for index, name in enumerate(names, 1)]
+    rows.append(f"radio,radio,192.0.2.99,{' '.join(names)},tcxo,access,100")
+    result = run_plan(tmp_path, "\n".join([HEADER + ",gnss_error_ns", *rows]), "", None)
+    if parent_count == 16:
+        assert result.returncode == 2 and "1 to 15 names with gnss_error_ns" in result.stderr
+    else:
+        run_command(SYNCTREECTL, "check-config", tmp_path / "plan/configs/radio.toml")
+
+
+def test_plan_reports_the_growth_between_renewals_and_declares_its_limit(tmp_path):
+    inventory = format_inventory({"g1": "", "g2": "", "u": "g1 g2"})
+    output = run_plan(tmp_path, inventory, "phase_budget_ns = 1500").stdout
+    assert "up to 2,250 ns wider, which puts 1 radio over budget" in output
+    classes = "phase_budget_ns = 1500\n[oscillator.ocxo.declared]\nmax_steering_ppb = 80\n"
+    classes += "max_drift_ppb_per_s = 0.1\nmax_wander_ppb = 1"
+    assert "up to 90 ns wider." in run_plan(tmp_path, inventory, classes).stdout
+    assert read_plan(tmp_path)["grandmasters"]["g1"]["renewal_growth_ns"] == 90
+    assert read_config(tmp_path, "g1")["reference"]["max_steering_ppb"] == 80
+
+
 def test_every_bad_row_is_named_and_nothing_is_written(tmp_path):
     causes = {
         "../escape,radio,192.0.2.2,gm,tcxo,access": "name must be",

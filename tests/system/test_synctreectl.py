@@ -252,8 +252,17 @@ def test_check_config_says_that_the_node_cannot_lock(
     assert ("cannot_lock" in radio.get_status()["alarms"]) == (expected_status != 0)
 
 
-@pytest.mark.parametrize("role", ["grandmaster", "radio"])
-@pytest.mark.parametrize("max_wander_ppb, expected_status", [(500_000, 2), (100_000, 0)])
+@pytest.mark.parametrize(
+    "role, max_wander_ppb, expected_status",
+    [
+        ("grandmaster", 500_000, 2),
+        ("grandmaster", 100_000, 0),
+        ("radio", 500_000, 2),
+        ("radio", 100_000, 2),
+        ("radio", 50_000, 2),
+        ("radio", 20_000, 0),
+    ],
+)
 def test_check_config_counts_the_growth_between_updates(
     request, role, max_wander_ppb, expected_status
 ):

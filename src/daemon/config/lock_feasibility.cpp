@@ -34,9 +34,18 @@ void add_growth(LeastBound& bound, const char* key, double rate_ppb, Duration du
   if (growth_ns > 0) bound.add_term(fmt::format("{} for {} ms", key, duration / 1ms), growth_ns);
 }
 
-/// Returns the least bound on a path of `round_trip_ns`, at `age` after an update.
+/// The time since the last measurement that a published bound includes.
+struct BoundAge {
+  int exchange_count = 0;  ///< Exchange periods before the update.
+  Duration record_age;
+};
+constexpr BoundAge kLeastPeakAge{1, kActivationDelay};
+/// A short exchange ends one period late.
+constexpr BoundAge kTypicalPeakAge{2, kMaxRecordAge};
+
+/// Returns the least bound on a path of `round_trip_ns`.
 LeastBound compute_least_bound(const NodeConfig& node, std::size_t parent_index,
-                               double round_trip_ns, Duration age) {
+                               double round_trip_ns, BoundAge age) {
   const ParentConfig& parent = node.parents[parent_index];
   const std::string prefix = fmt::format("parent[{}].", parent_index);
   LeastBound bound;
@@ -51,11 +60,13 @@ LeastBound compute_least_bound(const NodeConfig& node, std::size_t parent_index,
     bound.add_term(prefix + "third_party.max_error_ns", *error_ns);
   }
   bound.add_term("network.max_timestamp_error_ns", node.max_timestamp_error_ns);
-  add_growth(bound, "oscillator.max_wander_ppb", node.oscillator.max_wander_ppb, age);
+  // A measured rate includes the wander, which can then change its sign.
+  add_growth(bound, "2 x oscillator.max_wander_ppb", 2 * node.oscillator.max_wander_ppb,
+             from_seconds(age.exchange_count / node.rate_hz) + age.record_age);
   return bound;
 }
 
-std::optional<std::string> check_parent(const NodeConfig& node, std::size_t index, Duration age) {
+std::optional<std::string> check_parent(const NodeConfig& node, std::size_t index, BoundAge age) {
   const double round_trip_ns = node.parents[index].path.min_round_trip_ns.value_or(0);
   return compute_least_bound(node, index, round_trip_ns, age).describe_excess(node.phase_budget_ns);
 }
@@ -69,13 +80,13 @@ std::optional<std::string> find_parent_warning(const NodeConfig& node, std::size
         "lock to this parent unless the round trip is below {} ns",
         index, 2 * node.phase_budget_ns);
   }
-  if (const auto cause = compute_least_bound(node, index, HUGE_VAL, kActivationDelay)
+  if (const auto cause = compute_least_bound(node, index, HUGE_VAL, kLeastPeakAge)
                              .describe_excess(node.phase_budget_ns)) {
     return fmt::format(
         "the node cannot lock to parent[{}] unless the round trip is below {} ns: {}", index,
         2 * node.phase_budget_ns, *cause);
   }
-  if (const auto cause = check_parent(node, index, kMaxRecordAge))
+  if (const auto cause = check_parent(node, index, kTypicalPeakAge))
     return fmt::format("a lock to parent[{}] may end between updates: {}", index, *cause);
   return std::nullopt;
 }
@@ -111,7 +122,7 @@ LockFeasibility check_lock_feasibility(const DaemonConfig& config) {
   }
   std::vector<std::string> causes;
   for (std::size_t index = 0; index < node.parents.size(); ++index) {
-    if (const auto cause = check_parent(node, index, kActivationDelay)) {
+    if (const auto cause = check_parent(node, index, kLeastPeakAge)) {
       causes.push_back(*cause);
       result.warnings.push_back(
           fmt::format("the node cannot lock to parent[{}]: {}", index, *cause));
