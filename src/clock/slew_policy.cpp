@@ -47,9 +47,13 @@ Interval compute_safe_rates_ppb(Interval slow_rate_ppb, const OscillatorLimits& 
   const Interval declared_ppb = Interval{}.widen(oscillator.max_offset_ppb);
   const double margin_ppb =
       compute_rate_margin_ppb(offset_ns) + oscillator.max_drift_ppb_per_s * kMaxSlewDurationS;
-  const Interval true_rate_ppb =
-      declared_ppb.clamp(declared_ppb.clamp(slow_rate_ppb).widen(margin_ppb))
-          .widen(oscillator.max_wander_ppb);
+  Interval true_rate_ppb = declared_ppb.clamp(declared_ppb.clamp(slow_rate_ppb).widen(margin_ppb));
+  // Either the source or the oscillator has then left its limits.
+  if (!declared_ppb.overlaps(slow_rate_ppb)) {
+    true_rate_ppb =
+        true_rate_ppb.compute_hull(declared_ppb.widen(kMaxRateMarginPpb).clamp(slow_rate_ppb));
+  }
+  true_rate_ppb = true_rate_ppb.widen(oscillator.max_wander_ppb);
   const double center_ppb = true_rate_ppb.get_midpoint();
   return Interval{center_ppb, center_ppb}.widen(
       std::max(0.0, kMaxErrorRatePpb - true_rate_ppb.get_width() / 2));

@@ -62,6 +62,12 @@ class SourceBankTest : public testing::Test {
          20});
     return parent;
   }
+  Parent& add_wide_grandmaster() {
+    Parent& parent = add_grandmaster();
+    parent.bound.start_link(
+        {{.max_asymmetry_ns = 1000, .min_round_trip_ns = 100'000}, kLimits, kLimits, 20});
+    return parent;
+  }
   Parent& add_relay() { return add_parent(1, 1); }
 
   void exchange_packets(Parent& parent) const {
@@ -353,14 +359,23 @@ TEST_F(SourceBankTest, OneWayShorteningIsRefusedAlthoughTheCheckpointGrowsDuring
 }
 
 TEST_F(SourceBankTest, StepThatOnlyCompressesTheSetIsCovered) {
-  Parent& parent = add_grandmaster();
-  parent.bound.start_link(
-      {{.max_asymmetry_ns = 1000, .min_round_trip_ns = 100'000}, kLimits, kLimits, 20});
+  Parent& parent = add_wide_grandmaster();
   run_for(60s);
   local_phase = 1800ns;
   run_for(5s);
   EXPECT_FALSE(parent.bound.is_suspect());
   EXPECT_TRUE(get_error_ns().contains(0));
+}
+
+TEST_F(SourceBankTest, CoverOfASuspectHoldsBetweenTheBreaksOfARamp) {
+  Parent& parent = add_wide_grandmaster();
+  run_for(60s);
+  for (Duration elapsed{}; elapsed < 60s; elapsed += kPeriod) {
+    local_phase = round_to_duration(100 * std::pow(to_seconds(elapsed), 2));
+    run_for(kPeriod);
+    ASSERT_TRUE(get_error_ns().contains(0)) << to_seconds(elapsed);
+  }
+  EXPECT_TRUE(parent.bound.is_suspect());
 }
 
 TEST_F(SourceBankTest, FirstSetOfARelayInHoldoverStaysCovered) {
