@@ -81,11 +81,12 @@ void LocalReference::describe_route(Instant now, const ClockRecord& record,
   if (record.parent != 0 || record.grandmaster != grandmaster.identity)
     root_start_ = now.monotonic + kActivationDelay;
   state.condition = SourceCondition::kUsable;
-  const Duration max_duration = expiry_ - kPulseTimeout + kMaxLeaseAfterPulse - now.monotonic;
-  state.target.lock_expiry = now.oscillator + std::min(kLeaseDuration, max_duration);
-  state.status.chain_expiry =
-      now.oscillator +
-      std::min(lease_issuer_.issue_lease(now.monotonic, root_start_), max_duration);
+  const Duration pulse_age = now.monotonic - (expiry_ - kPulseTimeout);
+  const Duration lease = std::min(lease_issuer_.issue_lease(now.monotonic, root_start_),
+                                  kMaxLeaseAfterPulse - pulse_age);
+  state.status.chain_expiry = now.oscillator + lease;
+  // Just after a pause, a loss may be unread, so only a pulse extends the lock.
+  state.target.lock_expiry = now.oscillator + std::max(lease, kLeaseDuration - pulse_age);
 }
 
 ReferenceStatus LocalReference::get_status(Instant now, const ClockReading& clock) const {

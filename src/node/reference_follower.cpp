@@ -88,7 +88,9 @@ TimeState ReferenceFollower::decide_state(Instant now, const NodeConfig& config)
     last_healthy_time_ = compute_healthy_time(now, config);
     grandmaster.quality = make_locked_quality(config.max_reference_error_ns);
     state.condition = SourceCondition::kUsable;
-    state.target.lock_expiry = now.oscillator + kLeaseDuration;
+    state.target.lock_expiry =
+        now.oscillator + kLeaseDuration -
+        (now.monotonic < report_deadline_ ? now.monotonic - pause_start_ : 0s);
     state.status.chain_expiry =
         now.oscillator + lease_issuer_.issue_lease(now.monotonic, healthy_start_);
   } else if (config.holdover_budget_ns && last_healthy_time_ && !may_have_stepped_) {

@@ -329,6 +329,11 @@ def test_feeder_refuses_a_receiver_with_a_default_leap_count(daemon):
     assert "receives pulses" not in log
 
 
+def test_feeder_names_a_gpsd_that_reports_no_pulses(daemon):
+    log = feed_gpsd_reports(daemon.start(), *[GPSD_FIX] * 60, make_gpsd_pulse(), GPSD_FIX)
+    assert log.count("restart gpsd") == 1
+
+
 def test_gpsd_pulses_count_once_despite_unknown_modes(grandmaster):
     grandmaster.config["reference"] = {"source": "lease"}
     fixes = [{"class": "TPV", "mode": mode} for mode in (3, 0)]

@@ -19,6 +19,8 @@ constexpr int kMinFixMode = 2;
 constexpr int kDeadReckoningStatus = 5;
 constexpr int kSimulatedStatus = 8;
 constexpr int kPulsesPerFix = 2;
+/// Two seconds at 25 Hz.
+constexpr int kMaxFixesPerPulse = 50;
 constexpr const char* kNoFixReason = "the receiver has no fix";
 /// ts2phc before 4.4 takes the nearest second. The rest covers the resolution of the log's times.
 constexpr Duration kMaxNmeaDelay = 495ms;
@@ -213,9 +215,17 @@ FeederEvent GpsdParser::parse_line(const std::string& line) try {
     remaining_pulse_count_ = has_fix ? kPulsesPerFix : 0;
     if (report.contains("leapseconds"))
       utc_offset_s_ = report["leapseconds"].get<std::uint8_t>() + kTaiMinusGpsS;
+    fix_count_ = has_fix ? std::min(fix_count_, kMaxFixesPerPulse) + 1 : 0;
+    if (fix_count_ > kMaxFixesPerPulse) {
+      return {.loss_reason =
+                  "gpsd reports a fix but no pulse; check its PPS device, or restart gpsd if the "
+                  "receiver has sent a date in the future"};
+    }
     return {.loss_reason = has_fix ? "" : kNoFixReason};
   }
-  if (report["class"] != "PPS" || remaining_pulse_count_ == 0) return {};
+  if (report["class"] != "PPS") return {};
+  fix_count_ = 0;
+  if (remaining_pulse_count_ == 0) return {};
   --remaining_pulse_count_;
   return {.pulse = PulseReport{.clock_time = read_time(report, "clock"),
                                .true_time = read_time(report, "real"),

@@ -58,6 +58,7 @@ class GpsdParser {
 
  private:
   int remaining_pulse_count_ = 0;  ///< That the last fix vouches for.
+  int fix_count_ = 0;              ///< Consecutive ones since the last pulse.
   std::optional<std::int16_t> utc_offset_s_;
 };
 
