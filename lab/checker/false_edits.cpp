@@ -10,21 +10,42 @@ namespace {
 /// A running node publishes a decision within this time.
 constexpr Duration kPublicationDelay = 250ms;
 
-/// Returns the whole seconds from `start` until a node has published what it knew at `time`.
-Span extend_to_publication(const NodeHistory& node, ScenarioTime start, ScenarioTime time) {
+/// Returns the whole seconds from the start of `span` until a node has published what it knew at
+/// its end.
+Span extend_to_publication(const NodeHistory& node, TimeSpan span) {
   ScenarioTime end = kNever;
-  for (const Span& active : SpanSet(node.active & Span(time, kNever))) {
+  for (const Span& active : SpanSet(node.active & Span(span.end, kNever))) {
     if (get_length(active) < kPublicationDelay) continue;
     end = std::chrono::ceil<std::chrono::seconds>(active.lower() + kPublicationDelay);
     break;
   }
-  return {std::chrono::floor<std::chrono::seconds>(start), end};
+  return {std::chrono::floor<std::chrono::seconds>(span.start), end};
 }
 
 /// Returns a time by which a reply that left after `time` has arrived. The replies of the first
 /// second with an exchange may have waited in a socket.
 ScenarioTime find_reply_time(const SpanSet& exchange_seconds, ScenarioTime time) {
   return std::min(find_deadline(exchange_seconds & Span(time, kNever), 1s) + 1s, kNever);
+}
+
+/// Returns `span`, as extended by `extend_span`. A restored page from that time brings the false
+/// time back, so the next start counts as another such span.
+SpanSet include_restored_pages(const NetworkHistory& history, NodeIndex node, TimeSpan span,
+                               const std::function<Span(TimeSpan)>& extend_span) {
+  const Scenario& scenario = history.get_scenario();
+  const std::vector<ProcessRun>& runs = history.get_node(node).runs;
+  SpanSet spans(extend_span(span));
+  for (const ScenarioEvent& event : scenario.list_events(scenario.nodes[node])) {
+    if (event.action != EventAction::kRestoreFiles || !contains(spans, event.backup_time) ||
+        std::ranges::count(event.files, NodeFile::kPage) == 0) {
+      continue;
+    }
+    const auto run = std::ranges::find_if(runs, [&](const ProcessRun& candidate) {
+      return candidate.span.start >= event.span.start;
+    });
+    if (run != runs.end()) spans += extend_span({run->span.start, run->span.start});
+  }
+  return spans;
 }
 
 }  // namespace
@@ -35,7 +56,9 @@ std::vector<SpanSet> list_false_limit_spans(const NetworkHistory& history,
   std::vector<SpanSet> spans(scenario.nodes.size());
   for (NodeIndex node = 0; node < spans.size(); ++node) {
     for (const TimeSpan& span : list_false_edit_spans(scenario, node))
-      spans[node] += extend_to_publication(history.get_node(node), span.start, span.end);
+      spans[node] += include_restored_pages(
+          history, node, span,
+          std::bind_front(extend_to_publication, std::cref(history.get_node(node))));
   }
   // Each round adds one hop, and no chain visits a relay twice.
   std::vector<SpanSet> previous;
@@ -45,11 +68,14 @@ std::vector<SpanSet> list_false_limit_spans(const NetworkHistory& history,
     for (NodeIndex node = 0; node < spans.size(); ++node) {
       const std::vector<ParentLink>& parents = scenario.nodes[node].parents;
       for (std::size_t index = 0; index < parents.size(); ++index) {
-        for (const Span& span : previous[parents[index].node]) {
+        const auto extend_span = [&](TimeSpan span) {
+          return extend_to_publication(
+              history.get_node(node),
+              {span.start, find_reply_time(exchanges[node]->at(index), span.end)});
+        };
+        for (const Span& span : previous[parents[index].node])
           spans[node] +=
-              extend_to_publication(history.get_node(node), span.lower(),
-                                    find_reply_time(exchanges[node]->at(index), span.upper()));
-        }
+              include_restored_pages(history, node, {span.lower(), span.upper()}, extend_span);
       }
     }
   }

@@ -20,7 +20,7 @@ class SimulatedDisk {
   [[nodiscard]] const SavedState& get_file() const { return state_; }
   void replace_file(const SavedState& state) {
     state_ = state;
-    state_.is_copy = true;
+    state_.is_copy = state != SavedState{};
   }
 
   /// Applies the `disk` key of a crash. The daemon treats a corrupt file as an absent one.

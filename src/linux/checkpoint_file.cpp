@@ -64,16 +64,22 @@ struct BankVersion2 {
   BankState state;
 };
 
+struct BankVersion3 {
+  std::optional<Checkpoint> checkpoint;
+  BankState state;
+  std::optional<OscillatorTime> store_time;
+};
+
 /// Of releases 0.5.0 and 0.6.0.
 using FileVersion1 = FileLayout<1, BankVersion1, SourceVersion1, 16>;
 constexpr std::size_t kMaxRecordCount = 1 + kMaxParentCount + kMaxRemovedSourceCount;
 /// A source of version 2 ends before `step_ns`.
 using SourceVersion2 = std::array<std::byte, offsetof(SourceRecord, step_ns)>;
 using FileVersion2 = FileLayout<2, BankVersion2, SourceVersion2, kMaxRecordCount>;
-using FileVersion3 = FileLayout<3, BankVersion2, SourceRecord, kMaxRecordCount>;
+using FileVersion3 = FileLayout<3, BankVersion3, SourceRecord, kMaxRecordCount>;
 
 static_assert(sizeof(FileVersion1) == 1928 && sizeof(FileVersion2) == 28672 &&
-                  sizeof(FileVersion3) == 29200,
+                  sizeof(FileVersion3) == 29216,
               "a layout change needs a new version");
 
 CheckpointRecord migrate_record(const FileVersion1& content) {
@@ -103,7 +109,9 @@ std::optional<CheckpointRecord> read_record(auto content, const FileDescriptor& 
   BankRecord bank{content.bank.checkpoint, content.bank.state};
   for (const auto& source : std::span{content.sources}.first(content.source_count))
     std::memcpy(static_cast<void*>(&bank.sources.emplace_back()), &source, sizeof source);
-  return CheckpointRecord{content.page_epoch, content.oscillator_epoch, std::move(bank)};
+  CheckpointRecord record{content.page_epoch, content.oscillator_epoch, std::move(bank)};
+  if constexpr (requires { content.bank.store_time; }) record.store_time = content.bank.store_time;
+  return record;
 }
 
 }  // namespace
@@ -120,7 +128,7 @@ std::optional<CheckpointRecord> CheckpointFile::load_record() const {
 void CheckpointFile::store_record(const CheckpointRecord& record) const {
   FileVersion3 content{.page_epoch = record.page_epoch,
                        .oscillator_epoch = record.oscillator_epoch,
-                       .bank = {record.bank.checkpoint, record.bank.state}};
+                       .bank = {record.bank.checkpoint, record.bank.state, record.store_time}};
   content.source_count = std::min(record.bank.sources.size(), content.sources.size());
   std::copy_n(record.bank.sources.begin(), content.source_count, content.sources.begin());
   content.checksum = content.compute_checksum();

@@ -8,7 +8,7 @@
 namespace synctree {
 
 /// Like the page, it is in native byte order and matters only until the next boot. Without it, a
-/// restarted node takes its published set as its checkpoint, so no failure is fatal.
+/// restarted node takes its published set as a revoked checkpoint, so no failure is fatal.
 class CheckpointFile {
  public:
   /// The file is `page_path`.checkpoint.

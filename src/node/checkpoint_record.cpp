@@ -8,6 +8,10 @@ namespace {
 
 /// A jump is stored before it is published, so a crash can leave the record ahead of the page.
 constexpr std::uint32_t kMaxUnpublishedJumpCount = 255;
+/// A node stores its record every second, and before it publishes. An older one is a restored copy.
+constexpr Duration kMaxRecordAge = 2s;
+/// No false declaration moves the time by more than the largest `tai_offset_s`.
+constexpr double kMaxDeclarationErrorNs = 256e9;
 
 /// Gives the sets of `bank` the limits of `published`, the page's set.
 BankRecord convert_sets(BankRecord bank, const TimeSet& published, OscillatorTime now) {
@@ -44,15 +48,17 @@ void mark_suspect(BankRecord& bank, std::uint64_t key, const TimeSet& set, bool 
 BankEvidence recover_evidence(const SavedState& state, std::uint64_t random_seed) {
   // Clients must not take a lost count for an unchanged one.
   const auto random_count = static_cast<std::uint8_t>(random_seed);
-  BankEvidence evidence{.withdrawal_count = random_count};
+  BankEvidence evidence = state.evidence.value_or(BankEvidence{});
+  if (!state.evidence || state.is_copy) evidence.withdrawal_count = random_count;
   // The state file of a release up to 0.6.0 has no evidence, and stands for a count of 0.
-  if (state == SavedState{})
+  if (state == SavedState{} || state.is_copy)
     evidence.revocation_count = advance_revocation_count(random_count, true);
-  return state.evidence.value_or(evidence);
+  return evidence;
 }
 
 bool CheckpointRecord::belongs_to(const ClockRecord& page) const {
   return page.has_locked && bank.checkpoint && page_epoch == page.epoch &&
+         compute_age(page) <= kMaxRecordAge &&
          oscillator_epoch - page.oscillator_epoch <= kMaxUnpublishedJumpCount;
 }
 
@@ -60,8 +66,18 @@ BankRecord recover_bank(Instant now, const ClockRecord& page,
                         const std::optional<CheckpointRecord>& stored, const BankEvidence& evidence,
                         const NodeConfig& config) {
   const OscillatorLimits limits = compute_relative_limits(config.oscillator);
-  BankRecord bank = BankRecord::from_evidence(stored ? stored->bank.export_evidence() : evidence);
+  const bool has_record =
+      stored && (!page.has_locked || stored->compute_age(page) <= kMaxRecordAge);
+  BankRecord bank =
+      BankRecord::from_evidence(has_record ? stored->bank.export_evidence() : evidence);
   if (!page.has_locked) return bank;
+  if (config.role == Role::kGrandmaster) {
+    // A grandmaster of a release up to 0.6.0 stored no record, and has a count of 0.
+    if (stored ? abs(stored->compute_age(page)) > kMaxRecordAge
+               : evidence.revocation_count >= kFirstPresumedCount)
+      bank.state.revoked_error_ns = kMaxDeclarationErrorNs;
+    return bank;
+  }
   const auto make_set = [&](Interval error_ns, Interval rate_ppb) {
     return TimeSet{page.activation_time, page.base_time, error_ns, rate_ppb, limits,
                    page.get_assurance()};
@@ -73,7 +89,9 @@ BankRecord recover_bank(Instant now, const ClockRecord& page,
   bank.checkpoint = {
       has_checkpoint ? make_set(page.legacy_checkpoint_error_ns, page.legacy_checkpoint_rate_ppb)
                      : published,
-      now.monotonic};
+      now.monotonic - 1ns};
+  bank.state.count_revocation(now.monotonic, true);
+  bank.state.revoked_error_ns = kMaxDeclarationErrorNs;
   if (!has_checkpoint && page.unlock_reason != UnlockReason::kDisputed) return bank;
   // Any source may have been the suspect. The published set covers it, so agreement with that set
   // is no evidence.

@@ -46,6 +46,7 @@ TEST_F(CheckpointFileTest, LoadsVersion2) {
 TEST_F(CheckpointFileTest, CreatesADeletedFileAgain) {
   CheckpointRecord record = file.load_record().value();
   record.bank.sources.resize(1 + kMaxParentCount + kMaxRemovedSourceCount, record.bank.sources[0]);
+  record.store_time = OscillatorTime{5s};
   std::filesystem::remove(path);
   file.store_record(record);
   EXPECT_TRUE(CheckpointFile{page_path}.load_record() == record);

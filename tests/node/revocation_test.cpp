@@ -93,6 +93,48 @@ TEST_F(RevocationTest, BoundCoversAFalseAsymmetryAboveTheRoundTrip) {
   EXPECT_TRUE(stays_within_bound(relay, 5s));
 }
 
+TEST_F(RevocationTest, PageWithoutItsCheckpointFileProvesNoBound) {
+  grandmaster.node.reset();
+  parent.path.max_asymmetry_ns = 2100;
+  relay.checkpoint.reset();
+  relay.start_node();
+  network.run_for(200ms);
+  EXPECT_TRUE(stays_within_bound(relay, 5s));
+  grandmaster.start_node();
+  expect_true_bounds_after(20s);
+}
+
+TEST_F(RevocationTest, GrandmasterPageWithoutOtherFilesProvesNoBound) {
+  grandmaster.checkpoint.reset();
+  grandmaster.has_reference = false;
+  grandmaster.start_node();
+  network.run_for(200ms);
+  EXPECT_GT(grandmaster.read_page().bound_ns, 1e9);
+  grandmaster.has_reference = true;
+  network.run_for(5s);
+  EXPECT_TRUE(grandmaster.is_locked());
+}
+
+TEST_F(RevocationTest, RestoredCheckpointFileDoesNotNarrowTheBound) {
+  const CheckpointRecord backup = radio.checkpoint.value();
+  parent.path.max_asymmetry_ns = 2100;
+  reload_config(relay);
+  network.run_for(5s);
+  relay.node.reset();
+  radio.checkpoint = backup;
+  radio.start_node();
+  EXPECT_TRUE(stays_within_bound(radio, 5s));
+}
+
+TEST_F(RevocationTest, CopiedStateFileIsAPresumedRevocation) {
+  SavedState state = relay.node->export_state(relay.read_clocks()).state;
+  state.evidence.value().revocation_count = 1;
+  EXPECT_EQ(recover_evidence(state, 7).revocation_count, 1);
+  state.is_copy = true;
+  EXPECT_GE(recover_evidence(state, 7).revocation_count, kFirstPresumedCount);
+  EXPECT_EQ(recover_evidence(state, 7).sources, state.evidence.value().sources);
+}
+
 TEST_F(RevocationTest, ReloadWithAWiderReferenceError) {
   grandmaster.config.max_reference_error_ns = 2100;
   reload_config(grandmaster);
@@ -179,6 +221,7 @@ TEST_F(RevocationTest, CoverOfRelease060OutlivesTheUpgrade) {
   // That release keeps the false checkpoint, stores no limits, and covers the parent's wider set.
   CheckpointRecord record = radio.checkpoint.value();
   record.bank.sources[0].evidence = {.key = record.bank.sources[0].get_key()};
+  record.store_time.reset();
   parent.path.max_asymmetry_ns = 2100;
   reload_config(relay);
   network.run_for(18s);
