@@ -5,4 +5,4 @@
 - **Cause.** The writer continued the epoch count only from a wholly intact page.
 - **Fix.** It continues the count from any page of this boot whose record header is possible.
 - **Test.** `PageWithADamagedForecastIsReplacedInTheNextEpoch`.
-- **Cost.** None. Damage to the header or to the epoch itself can still repeat an epoch.
+- **Cost.** None. Other damage has [its own fix](lost-page-repeats-epoch.md).

@@ -8,6 +8,5 @@
 - **Fix.** The daemon notifies `LISTENING` at its exit. It writes each subscription to a file before it responds, and a
   new process notifies every stored subscriber of its state.
 - **Tests.** `test_subscriber_is_notified_of_an_exit` and `test_subscription_outlasts_a_restart`.
-- **Cost.** One small file, written once a minute for each phc2sys. Between a crash and the restart, phc2sys still follows
-  the PHC, which keeps its last frequency.
+- **Cost.** One small file, written once a minute for each phc2sys. A crash has [its own fix](phc2sys-follows-after-crash.md).
 - **Rejected.** A notification at the exit alone misses a crash, and leaves phc2sys idle for up to 60 s after each restart.

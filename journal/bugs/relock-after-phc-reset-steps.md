@@ -6,9 +6,12 @@
 - **Cause.** Nothing related the first lock of an epoch to the last time of the previous one.
 - **Fix.** The page refuses that lock until 100 ppm of the time since the reset covers the sum of both bounds.
 - **Test.** `regressions/relock-after-phc-reset` and `regressions/restart-after-phc-reset`.
-- **Cost.** At most 0.1 s for a locked node at a budget of 5 µs, which its new measurement takes anyway. The wait ends
-  after 20 s, because the bound of a long holdover would otherwise prevent a lock for many minutes. `known-failures/wide-relock-after-phc-reset`
-  shows what remains.
-- **Rejected.** Carrying the old time across on the host clock would shorten the wait, but rests on a crystal without
-  declared limits.
-- **Failed attempt.** The first version kept the old bound only in memory, so a restart ended the wait.
+- **Second fix.** That wait ended after 20 s, so wider bounds still stepped (`regressions/wide-relock-after-phc-reset`). The host
+  clock now carries the old time, the wait covers only the distance from it, and after 20 s the lock starts there and slews.
+  The bound never rests on that clock. The wait also covers a jump that readers may have seen under a stopped daemon
+  (`LockAfterAResetWaitsForAJumpThatReadersMayHaveCovered`).
+- **Cost.** At most 0.1 s for a locked node at a budget of 5 µs, and the file `clock.reset` beside the page.
+- **Limit.** The wait covers at most 2 ms of what happened under a stopped daemon. A PHC that kept time and one that drifted to its
+  limit leave the same page, and the same PHC after a reset. Covering the second after a day's stop at 1 ppb/s would take 10 hours.
+- **Failed attempts.** Twice, the state of the wait was only in memory, so a restart ended or prolonged it. A wait without an end
+  turned the `slew` violation into a `relock` violation.

@@ -18,7 +18,6 @@ and counting the read once left none in 190.
 **Tests.** `OscillatorMonitorTest.SlowReadsAfterAFastReadAreNoJump` and `SlowReadsAfterAResetDoNotHideTheNextReset`;
 `HostOffsetTest.WidthCountsTheOscillatorReadOnce`.
 
-**Open.** In one of those trials, one read had a false bound before the daemon's check, probably because the read itself
-was slow. `SlowReadOfAReaderCoversAJump` shows that as an expected failure.
+One read in those trials still had a false bound, because [it was slow itself](slow-read-hides-jump.md).
 
 **Cost.** None known.

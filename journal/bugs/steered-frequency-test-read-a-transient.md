@@ -2,8 +2,8 @@
 
 - **Found by** one failure of `test_reader_reports_the_frequency_of_a_steered_phc_after_holdover` in a full test run.
 - **Symptom.** The first locked reading had a `frequency_ppb` of 1,440, against the test's limit of 1,000.
-- **Cause.** The test was wrong. The PHC's last coarse correction lasts into the first lock, and the reading includes it, as it
-  must. The first reading exceeded the limit in 7 of 36 starts, and in 6 of 36 with 0.6.0.
-- **Fix and test.** The test takes the median magnitude of 21 readings over 2 s, with a limit of 100 ppb. A rate against the
-  raw oscillator would be 4,000 ppb.
-- **Cost.** None.
+- **Cause.** One more coarse correction of the PHC followed the first lock, although that lock had found it aligned.
+- **Fix.** The first lock ends the coarse corrections.
+- **Tests.** That test, as in 0.6.0, and `NoCoarseCorrectionFollowsTheFirstLock`.
+- **Cost.** Up to 250 ns of the PHC's deviation is removed at the tracking rate, and is in the bound until then.
+- **Wrong guess.** The first reading exceeded the limit in 6 of 36 starts of 0.6.0 too, so the test was first blamed, and given a median.

@@ -187,8 +187,10 @@ void Checker::observe_sample(NodeIndex node, const ClockObservation& sample) {
   implementation_->observe_sample(node, sample);
 }
 
-void Checker::observe_record(NodeIndex node, const ClockRecord& record, bool follows_previous) {
-  implementation_->get_monitor(node).clock.observe_record(record, follows_previous);
+void Checker::observe_record(NodeIndex node, const ClockRecord& record, bool follows_previous,
+                             double previous_jump_ns) {
+  implementation_->get_monitor(node).clock.observe_record(record, follows_previous,
+                                                          previous_jump_ns);
 }
 
 void Checker::observe_exchanges(NodeIndex node, NodeIndex server, std::uint32_t count) {

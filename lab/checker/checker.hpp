@@ -43,7 +43,9 @@ class Checker {
   /// Reports each committed record, in order, and before the first sample whose read uses it.
   /// The checker evaluates both sides of the update when a sample passes its activation time.
   /// `follows_previous` is false if the caller missed the record before this one.
-  void observe_record(NodeIndex node, const ClockRecord& record, bool follows_previous = true);
+  /// Readers add `previous_jump_ns` to the bound of that record.
+  void observe_record(NodeIndex node, const ClockRecord& record, bool follows_previous = true,
+                      double previous_jump_ns = 0);
 
   /// Reports that `count` packets for which `completes_exchange` holds have reached `node` from
   /// the node `server` since the last call, not counting the link's duplicates. Call before the

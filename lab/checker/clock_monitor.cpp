@@ -157,10 +157,11 @@ void ClockMonitor::apply_update(const SampleInterval& interval, const PendingUpd
   }
   time = correct_interpolation(interval, *time);
   if (record_ && update.follows_previous) {
-    const ClockReading before = record_->compute_reading(activation_time);
+    ClockReading before = record_->compute_reading(activation_time);
     if (to_status(before) != status_log_.get_current()) {
       log_expiries(*record_, interval, activation_time);
     }
+    record_->widen_reading(update.previous_jump_ns, before);
     check_reading(*time, before);
   }
   log_status(*time, to_status(after));

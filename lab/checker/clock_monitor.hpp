@@ -23,8 +23,9 @@ class ClockMonitor {
  public:
   ClockMonitor(const Scenario& scenario, NodeIndex node);
 
-  void observe_record(const ClockRecord& record, bool follows_previous) {
-    pending_updates_.push_back({record, follows_previous});
+  void observe_record(const ClockRecord& record, bool follows_previous,
+                      double previous_jump_ns = 0) {
+    pending_updates_.push_back({record, follows_previous, previous_jump_ns});
   }
   void observe_sample(const ClockObservation& sample);
   /// Adds the memory outside this object that those two use.
@@ -47,6 +48,7 @@ class ClockMonitor {
   struct PendingUpdate {
     ClockRecord record;
     bool follows_previous = true;
+    double previous_jump_ns = 0;
   };
 
   /// One instant on both timescales.

@@ -39,6 +39,10 @@ class Host final : public NodeOutput {
 
   void send_packet(const OutgoingPacket& packet) override;
   [[nodiscard]] bool publish_record(const ClockRecord& record) override;
+  [[nodiscard]] ReferenceTime select_first_time(OscillatorTime activation_time,
+                                                ReferenceTime estimate) const override {
+    return page_.select_first_time(activation_time, estimate);
+  }
   void store_checkpoint(const CheckpointRecord& record) override { page_.store_checkpoint(record); }
   void report_event(const NodeEvent& event) override;
 

@@ -36,7 +36,8 @@ std::optional<ClockRecord> SimulatedPage::open_page(ScenarioTime time, Oscillato
     if (file->contents && file->boot_count == boot_count_) page_.emplace(*file->contents);
   }
   if (!page_) page_.emplace();
-  page_->monitor = {thresholds_, page_->monitor.get_forecast(), page_->monitor.get_lost_clock()};
+  page_->monitor = {thresholds_, page_->monitor.get_forecast(), page_->monitor.get_lost_clock(),
+                    page_->monitor.get_lost_time()};
   unreported_jump_ns_ = 0;
   const OscillatorCheck check = check_oscillator(time, now);
   if (check.is_reset || !page_->reset_detector.accepts_record(page_->get_newest_record())) {
@@ -74,9 +75,8 @@ void SimulatedPage::report_records(std::uint64_t active_generation) {
   std::uint64_t generation = page_->records.get_generation() + 1 - records.size();
   auto record = records.begin();
   for (; generation <= active_generation; ++generation) {
-    checker_.observe_record(
-        node_, *record++,
-        generation == page_->reported_generation + 1 && generation > page_->jump_generation);
+    checker_.observe_record(node_, *record++, generation == page_->reported_generation + 1,
+                            generation == page_->jump_generation ? page_->jump_ns : 0);
     page_->reported_generation = generation;
   }
   records.erase(records.begin(), record);
@@ -89,7 +89,11 @@ OscillatorCheck SimulatedPage::check_oscillator(ScenarioTime time, OscillatorTim
   OscillatorCheck check =
       page_->monitor.update_offset(offset, record, page_->reset_detector.is_jump(offset));
   page_->reset_detector.update_offset(offset, record, check.is_reset);
-  if (check.max_jump_ns > 0) page_->jump_generation = page_->records.get_generation() + 1;
+  if (check.max_jump_ns > 0) {
+    const std::uint64_t generation = page_->records.get_generation() + 1;
+    if (std::exchange(page_->jump_generation, generation) != generation) page_->jump_ns = 0;
+    page_->jump_ns += check.max_jump_ns;
+  }
   check.max_jump_ns += std::exchange(unreported_jump_ns_, 0);
   return check;
 }
@@ -99,10 +103,16 @@ std::optional<PageSample> SimulatedPage::read_sample(ScenarioTime time, Oscillat
   if (!page_ || page_->records.read_sample([now] { return now; }, sample) != ReadStatus::kOk) {
     return std::nullopt;
   }
-  const OscillatorCheck check = check_reading(page_->reset_detector, page_->monitor.get_forecast(),
-                                              compute_host_offset(time, now), sample.record);
+  const OffsetForecast& forecast = page_->monitor.get_forecast();
+  const HostOffset offset = compute_host_offset(time, now);
+  const OscillatorCheck check =
+      check_reading(page_->reset_detector, forecast, offset, sample.record);
   sample.jump_error_ns = check.max_jump_ns;
-  return check.is_reset ? std::nullopt : std::optional{sample};
+  if (check.is_reset ||
+      page_->guard.check_read(forecast, offset, sample.record) == JumpGuard::Verdict::kReject) {
+    return std::nullopt;
+  }
+  return sample;
 }
 
 void SimulatedPage::take_samples(ScenarioTime end_time, Oscillator& oscillator) {

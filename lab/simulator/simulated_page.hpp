@@ -5,6 +5,7 @@
 #include <optional>
 #include <vector>
 
+#include "clock/jump_guard.hpp"
 #include "clock/oscillator_monitor.hpp"
 #include "clock/page_sample.hpp"
 #include "lab/model/oscillator.hpp"
@@ -23,8 +24,10 @@ struct PageContents {
   ResetDetector reset_detector;
   OscillatorMonitor monitor{{}, {}};
   RecordRing<3> records;
-  /// Readers add a jump to the bound of the records before this one.
+  /// Readers add `jump_ns` to the bound of the records before this one.
   std::uint64_t jump_generation = 0;
+  double jump_ns = 0;
+  mutable JumpGuard guard;  ///< Of the checker's reader, which reopens a replaced page.
   std::uint64_t reported_generation = 0;  ///< The newest one that the checker was given.
   /// The newest records, which wait for a read to show that no reset has hidden them.
   std::vector<ClockRecord> unreported_records;
@@ -56,6 +59,10 @@ class SimulatedPage {
   void restore_file() { replacement_.reset(); }
   void take_sample(ScenarioTime time, Oscillator& oscillator);
   [[nodiscard]] bool publish_record(const ClockRecord& record, OscillatorTime now);
+  [[nodiscard]] ReferenceTime select_first_time(OscillatorTime activation_time,
+                                                ReferenceTime estimate) const {
+    return page_.value().monitor.select_first_time(activation_time, estimate);
+  }
   /// As `PageWriter::check_oscillator`. The oscillator reads `now` at `time`.
   [[nodiscard]] OscillatorCheck check_oscillator(ScenarioTime time, OscillatorTime now);
   /// Passes the checker every read that is due before `end_time`.

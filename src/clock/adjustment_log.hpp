@@ -122,6 +122,11 @@ class AdjustmentLog {
     return segments_[sequence_.load(std::memory_order_acquire) / 2 % kSlotCount];
   }
 
+  /// Returns a nonzero number that changes with each committed adjustment.
+  [[nodiscard]] std::uint16_t get_tag() const {
+    return static_cast<std::uint16_t>(sequence_.load() | 1U);
+  }
+
   /// Returns false if the writer stopped inside an adjustment. `read_phc` returns a `PhcTime`.
   [[nodiscard]] bool read_sample(auto&& read_phc, PhcSample& sample) const {
     for (int attempt = 0; attempt < kMaxReadAttempts; ++attempt) {
@@ -208,8 +213,12 @@ class AdjustmentLog {
 /// damage.
 class AdjustmentWriter {
  public:
+  /// Each is null, or receives `AdjustmentLog::get_tag` after a commit.
+  using Tags = std::array<std::atomic<std::uint16_t>*, 2>;
+
   // NOLINTNEXTLINE(google-explicit-constructor): a log without a copy is its own writer.
-  AdjustmentWriter(AdjustmentLog& log, AdjustmentLog* copy = nullptr) : log_(&log), copy_(copy) {}
+  AdjustmentWriter(AdjustmentLog& log, AdjustmentLog* copy = nullptr, Tags tags = {})
+      : log_(&log), copy_(copy), tags_(tags) {}
 
   [[nodiscard]] PhcSegment get_newest_segment() const { return log_->get_newest_segment(); }
   void begin_adjustment() const { apply_change(&AdjustmentLog::begin_adjustment); }
@@ -218,6 +227,9 @@ class AdjustmentWriter {
   }
   void commit_adjustment(const PhcSegment& segment) const {
     apply_change(&AdjustmentLog::commit_adjustment, segment);
+    for (auto* const tag : tags_) {
+      if (tag != nullptr) *tag = log_->get_tag();
+    }
   }
 
  private:
@@ -229,6 +241,7 @@ class AdjustmentWriter {
 
   AdjustmentLog* log_;
   AdjustmentLog* copy_;
+  Tags tags_;
 };
 
 }  // namespace synctree

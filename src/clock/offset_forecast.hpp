@@ -11,6 +11,8 @@ namespace synctree {
 struct OscillatorCheck {
   bool is_reset = false;
   double max_jump_ns = 0;  ///< If positive, the bound must grow by this much.
+  /// The measurement was so slow that it could hide a jump, and should be repeated.
+  bool is_inconclusive = false;
 };
 
 /// The locked clock that a reset ended, until the next lock.
@@ -19,24 +21,25 @@ struct LostClock {
   double bound_ns = 0;
 };
 
-/// The least deviations from the forecast that count as a jump, and as a reset.
+/// The deviations from the forecast that always count as a jump, and beyond all drift as a reset.
 struct JumpThresholds {
   std::uint16_t jump_us = 5;
   std::uint16_t reset_us = 5;
 };
 
 /// A driver's reset moves a PHC that runs on TAI by seconds, and a free one only by its drift.
-/// A smaller jump of a steered PHC is the effect of a lost adjustment, and leaves the raw rate.
-/// Another program steers the PHC of a grandmaster, and its reference checks the phase.
+/// The rate of a steered PHC can change unseen, so a smaller deviation need not be a step. The PHC
+/// of a grandmaster follows its reference, so its resets are left to `ResetDetector`.
 [[nodiscard]] constexpr JumpThresholds select_jump_thresholds(Role role, bool is_phc_steered) {
   constexpr std::uint16_t kCoarseUs = ResetDetector::kThreshold / 1us;
-  if (role == Role::kGrandmaster) return {kCoarseUs, kCoarseUs};
+  if (role == Role::kGrandmaster) return {.reset_us = 2 * kCoarseUs};
   return is_phc_steered ? JumpThresholds{.reset_us = kCoarseUs} : JumpThresholds{};
 }
 
 struct OffsetForecast {
   /// How two uncompensated crystals of one host can diverge from their measured rate.
   static constexpr OscillatorLimits kRateLimits{.max_drift_ppb_per_s = 40, .max_wander_ppb = 1000};
+  static constexpr double kMaxCheckIntervalS = 1;  ///< Of a running daemon.
 
   Duration host_time{};  ///< Of the measurement of `offset`. Zero if there is no forecast.
   Duration offset{};
@@ -49,26 +52,71 @@ struct OffsetForecast {
     return offset + round_to_duration(rate_ppb * to_seconds(time - host_time));
   }
 
+  [[nodiscard]] double compute_deviation_ns(const HostOffset& measured) const {
+    return to_nanoseconds(abs(measured.get_midpoint() - predict_offset(measured.host_time)));
+  }
+
+  /// Covers the skew of the host clock between processors.
+  [[nodiscard]] double get_noise_ns() const { return thresholds.jump_us * 1e3 / 10; }
+
+  void set_offset(const HostOffset& measured) {
+    host_time = measured.host_time;
+    offset = measured.get_midpoint();
+    offset_error_ns = static_cast<float>(measured.get_radius_ns());
+  }
+
+  /// Returns whether `measured` took much longer than the measurements behind this forecast.
+  [[nodiscard]] bool is_slow(const HostOffset& measured) const {
+    return host_time != Duration{} &&
+           measured.get_radius_ns() > 2 * offset_error_ns + thresholds.jump_us * 1e3 / 2;
+  }
+
+  /// Returns the largest deviation at `time` that an exact measurement would not call a reset.
+  [[nodiscard]] double compute_max_deviation_ns(Duration time, const ClockRecord& record,
+                                                double clearable_ppb) const {
+    const double age_s = std::abs(to_seconds(time - host_time));
+    double margin_ns = thresholds.reset_us * 1e3;
+    // Before the first lock, the PHC can be stepped, and slewed at any rate.
+    if (record.has_locked && thresholds.reset_us * 1us <= ResetDetector::kThreshold) {
+      const double jump_ns = thresholds.jump_us * 1e3;
+      margin_ns = (age_s <= kMaxCheckIntervalS ? get_noise_ns() : jump_ns) +
+                  std::min(margin_ns - jump_ns, ResetDetector::kMaxDivergenceRatio * 1e9 * age_s);
+    }
+    return compute_error_ns(age_s) + compute_growth_ns(record.get_limits(), age_s) +
+           compute_drift_ns(age_s, record, clearable_ppb) + margin_ns;
+  }
+
   /// `record` is in force. A deviation that no drift explains is a reset. Any other may be a jump
-  /// at every age, so it joins the bound unless that has grown by as much.
+  /// at every age, so it joins the bound, and the daemon measures no rate across it.
   /// `clearable_ppb` is the adjustment that a driver may have cleared, which is drift too.
   [[nodiscard]] OscillatorCheck check_offset(const HostOffset& measured, const ClockRecord& record,
                                              double clearable_ppb = 0) const {
     if (host_time == Duration{}) return {};
-    constexpr double kMaxCheckIntervalS = 1;  // Of a running daemon.
     const double age_s = std::abs(to_seconds(measured.host_time - host_time));
-    const double deviation_ns =
-        to_nanoseconds(abs(measured.get_midpoint() - predict_offset(measured.host_time)));
-    const double error_ns = measured.get_radius_ns() + offset_error_ns +
-                            rate_error_ppb * std::min(age_s, kMaxCheckIntervalS);
-    const double excess_ns =
-        deviation_ns - error_ns - compute_growth_ns(record.get_limits(), age_s);
-    if (excess_ns <= thresholds.jump_us * 1e3) return {};
-    const double drift_ns = compute_growth_ns(kRateLimits, age_s) + clearable_ppb * age_s +
-                            (rate_error_ppb + record.slow_rate_ppb.get_width()) * age_s +
-                            compute_growth_ns(record.get_limits(), age_s);
-    if (excess_ns > thresholds.reset_us * 1e3 + drift_ns) return {.is_reset = true};
+    const double deviation_ns = compute_deviation_ns(measured);
+    const double error_ns = measured.get_radius_ns() + compute_error_ns(age_s);
+    if (deviation_ns - error_ns <=
+        std::min(thresholds.jump_us * 1e3,
+                 get_noise_ns() + compute_drift_ns(age_s, record, clearable_ppb))) {
+      if (!is_slow(measured)) return {};
+      return {.max_jump_ns = deviation_ns + error_ns, .is_inconclusive = true};
+    }
+    if (deviation_ns - measured.get_radius_ns() >
+        compute_max_deviation_ns(measured.host_time, record, clearable_ppb)) {
+      return {.is_reset = true};
+    }
     return {.max_jump_ns = deviation_ns + error_ns};
+  }
+
+  [[nodiscard]] double compute_error_ns(double age_s) const {
+    return offset_error_ns + rate_error_ppb * std::min(age_s, kMaxCheckIntervalS);
+  }
+
+  /// Returns how far both clocks can drift apart from the forecast.
+  [[nodiscard]] double compute_drift_ns(double age_s, const ClockRecord& record,
+                                        double clearable_ppb) const {
+    return compute_growth_ns(kRateLimits, age_s) + compute_growth_ns(record.get_limits(), age_s) +
+           (clearable_ppb + rate_error_ppb + record.slow_rate_ppb.get_width()) * age_s;
   }
 
   [[nodiscard]] std::uint64_t compute_checksum() const {

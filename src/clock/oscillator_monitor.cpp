@@ -7,14 +7,17 @@ constexpr Duration kMinRateWindow = 20ms;
 // With reads of 1 us, the errors of a rate from the reads and from drift are equal here.
 constexpr Duration kMaxRateWindow = 8s;
 constexpr double kMaxSlewPpb = 100'000;
-// Leaves time to lock within 30 s, and covers two bounds of 1 ms.
-constexpr Duration kMaxLockDelay = 20s;
+// After this wait, the lock continues the lost time and slews, so that reads succeed meanwhile.
+constexpr Duration kMaxStepDelay = 20s;
+// What can happen under a stopped daemon grows with the square of its absence, and would delay the
+// lock by hours after a day. This much delays it by 20 s, which leaves time to lock within 30 s.
+constexpr double kMaxUnobservedErrorNs = 2e6;
 
 }  // namespace
 
 OscillatorMonitor::OscillatorMonitor(JumpThresholds thresholds, const OffsetForecast& forecast,
-                                     LostClock lost_clock)
-    : forecast_(forecast), lost_clock_(lost_clock) {
+                                     LostClock lost_clock, const std::optional<LostTime>& lost_time)
+    : forecast_(forecast), lost_clock_(lost_clock), lost_time_(lost_time) {
   forecast_.thresholds = thresholds;
 }
 
@@ -24,18 +27,18 @@ OscillatorCheck OscillatorMonitor::update_offset(const HostOffset& offset,
   const OscillatorCheck check = is_reset ? OscillatorCheck{.is_reset = true}
                                          : forecast_.check_offset(offset, newest, clearable_ppb);
   if (check.is_reset) {
-    awaited_publication_count_ = 0;
-    if (newest.has_locked && forecast_.host_time != Duration{}) {
-      const OscillatorTime expected{offset.host_time + forecast_.predict_offset(offset.host_time)};
-      const double age_s = to_seconds(abs(offset.host_time - forecast_.host_time));
-      lost_clock_ = {offset.host_time, newest.compute_bound_ns(expected) + clearable_ppb * age_s};
+    if (newest.has_locked && get_forecast().host_time != Duration{} &&
+        lost_clock_.host_time == Duration{}) {
+      record_lost_clock(offset.host_time, {newest, get_forecast(), clearable_ppb});
     }
-  } else if (check.max_jump_ns > 0) {
+    awaited_publication_count_ = 0;
+    forecast_before_jump_ = {.thresholds = forecast_.thresholds};
+  } else if (check.max_jump_ns > 0 && !check.is_inconclusive) {
     forecast_before_jump_ = get_forecast();
     awaited_publication_count_ = 2;  // A record is in force when its successor is published.
   } else {
     update_forecast(offset);
-    return check;
+    return {.is_inconclusive = check.is_inconclusive};
   }
   forecast_ = {.thresholds = forecast_.thresholds};  // The rate may have changed too.
   window_start_ = offset;
@@ -75,26 +78,71 @@ void OscillatorMonitor::update_forecast(const HostOffset& offset) {
   }
   if (window >= kMaxRateWindow) window_start_ = offset;
   if (std::isinf(rate_error_ppb)) return;
-  forecast_.host_time = offset.host_time;
-  forecast_.offset = offset.get_midpoint();
-  forecast_.offset_error_ns = static_cast<float>(radius_ns);
+  forecast_.set_offset(offset);
   forecast_.rate_error_ppb = static_cast<float>(rate_error_ppb);
 }
 
 bool OscillatorMonitor::accepts_record(const ClockRecord& record) const {
   if (lost_clock_.host_time == Duration{} || !record.has_locked) return true;
-  const Duration host_time =
-      record.activation_time.time_since_epoch() -
-      (forecast_.host_time != Duration{} ? forecast_.offset : window_start_.get_midpoint());
+  const Duration host_time = to_host_time(record.activation_time);
   const Duration delay = host_time - lost_clock_.host_time;
-  // `lost_clock_` has no checksum on the page, so its time may be in the future.
-  return abs(delay) >= kMaxLockDelay ||
-         lost_clock_.bound_ns + record.compute_bound_ns(record.activation_time) <=
-             kMaxSlewPpb * to_seconds(delay);
+  double change_ns = lost_clock_.bound_ns + record.compute_bound_ns(record.activation_time);
+  if (lost_time_) {
+    change_ns = std::min(
+        change_ns, to_nanoseconds(abs(record.base_time - lost_time_->compute_time(host_time))) +
+                       lost_time_->compute_error_ns(host_time));
+  }
+  // `lost_clock_` has no checksum on the page, so it can hold any value.
+  return delay < -1s || !(change_ns > kMaxSlewPpb * to_seconds(delay));
+}
+
+ReferenceTime OscillatorMonitor::select_first_time(OscillatorTime activation_time,
+                                                   ReferenceTime estimate) const {
+  if (!lost_time_) return estimate;
+  const Duration host_time = to_host_time(activation_time);
+  const Duration delay = host_time - lost_clock_.host_time;
+  const double max_step_ns =
+      kMaxSlewPpb * to_seconds(delay) - lost_time_->compute_error_ns(host_time);
+  const ReferenceTime time = lost_time_->compute_time(host_time);
+  const bool must_slew = delay >= kMaxStepDelay && max_step_ns >= 0 &&
+                         to_nanoseconds(abs(estimate - time)) > max_step_ns;
+  return must_slew ? time : estimate;
+}
+
+Duration OscillatorMonitor::to_host_time(OscillatorTime time) const {
+  return time.time_since_epoch() -
+         (forecast_.host_time != Duration{} ? forecast_.offset : window_start_.get_midpoint());
+}
+
+ReferenceTime LostTime::compute_time(Duration host_time) const {
+  return record.compute_time(OscillatorTime{host_time + forecast.predict_offset(host_time)});
+}
+
+// The host clock's error counts once for the last read, and once for the true time since then.
+double LostTime::compute_error_ns(Duration host_time) const {
+  return 2 * forecast.compute_max_deviation_ns(host_time, record, clearable_ppb) +
+         std::abs(record.compute_slew_ns(record.slew_duration_s));
+}
+
+void OscillatorMonitor::record_lost_clock(Duration host_time, const LostTime& lost) {
+  const OscillatorTime expected{host_time + lost.forecast.predict_offset(host_time)};
+  // Readers may have covered a jump that this process has not seen. `JumpGuard` limits its rate.
+  const double max_jump_ns = std::min(
+      lost.forecast.compute_max_deviation_ns(host_time, lost.record, lost.clearable_ppb),
+      (kMaxSlewPpb / 2 + lost.clearable_ppb) * to_seconds(host_time - lost.forecast.host_time));
+  lost_clock_ = {host_time, std::min(lost.record.compute_bound_ns(expected) + max_jump_ns,
+                                     lost.record.compute_bound_ns(lost.record.activation_time) +
+                                         kMaxUnobservedErrorNs)};
+  lost_time_ = lost;
+}
+
+void OscillatorMonitor::discard_lost_clock() {
+  lost_clock_ = {};
+  lost_time_.reset();
 }
 
 void OscillatorMonitor::count_publication(const ClockRecord& record) {
-  if (record.has_locked) lost_clock_ = {};
+  if (record.has_locked) discard_lost_clock();
   if (awaited_publication_count_ > 0) --awaited_publication_count_;
 }
 

@@ -23,11 +23,6 @@ struct PageSample : ClockSample {
     return cover_jump(phc ? phc->compute_reading(record) : record.compute_reading(oscillator_time));
   }
 
-  [[nodiscard]] bool matches_checksums() const {
-    return record.checksum == record.compute_checksum(generation) &&
-           (!phc || phc->segment.is_intact());
-  }
-
   /// Returns the reading of the clock itself, with any adjustments.
   [[nodiscard]] Duration get_device_time() const {
     return phc ? phc->time.time_since_epoch() : oscillator_time.time_since_epoch();

@@ -72,7 +72,10 @@ bool PhcSteering::accept_record(const ClockRecord& published, const ClockRecord&
 SteeringResult PhcSteering::update(const ClockRecord& published) {
   error_allowance_ns_ = std::min(
       error_burst_ns_, error_allowance_ns_ + error_burst_ns_ * kUpdateIntervalS / kErrorRefillS);
-  if (published.has_locked) first_lock_.reset();
+  if (published.has_locked && first_lock_) {
+    first_lock_.reset();
+    was_coarse_ = false;  // `accept_record` has found the PHC aligned, and a radio may transmit.
+  }
   const ClockRecord& target = first_lock_ ? *first_lock_ : published;
 
   bool needs_clock_reset = false;

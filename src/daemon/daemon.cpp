@@ -95,9 +95,9 @@ void log_warning(std::string_view event_name, std::string_view cause) {
 Daemon::Daemon(EventLoop& loop, std::string config_path)
     : config_path_(std::move(config_path)),
       config_(load_config(config_path_)),
-      stored_state_(load_saved_state(config_)),
       loop_(loop),
       signal_watcher_(loop_, [this](int signal_number) { handle_signal(signal_number); }),
+      stored_state_(load_saved_state(config_)),
       runtime_(loop_, config_.runtime, config_.node, log_node_event,
                stored_state_.restrict_to(make_declarations(config_)), log_warning),
       config_reloader_(loop_, config_path_),
@@ -257,6 +257,7 @@ void Daemon::reset_clock() {
     node.discard_calibrations();
     node.reset_clock(now);
   });
+  runtime_.get_page_writer().allow_step();
 }
 
 void Daemon::adopt_suspect() {

@@ -52,9 +52,10 @@ class Daemon {
 
   std::string config_path_;
   DaemonConfig config_;
-  SavedState stored_state_;  ///< The state file at the start.
   EventLoop& loop_;
+  /// Precedes all that logs or starts a thread, because each thread must inherit its signal mask.
   SignalWatcher signal_watcher_;
+  SavedState stored_state_;  ///< The state file at the start.
   NodeRuntime runtime_;
   ConfigReloader config_reloader_;
   AlarmSet alarms_;

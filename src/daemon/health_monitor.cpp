@@ -54,6 +54,13 @@ void HealthMonitor::check_page() {
     failure = error.what();
   }
   alarms_.update_alarm(Alarm::kClockPageLost, failure);
+  std::optional<std::string> delay;
+  if (runtime_.get_page_writer().is_lock_delayed()) {
+    delay =
+        "a lock could step the time that was published before the oscillator's reset; wait, or run "
+        "synctreectl reset-clock to allow the step";
+  }
+  alarms_.update_alarm(Alarm::kLockDelayed, delay);
 }
 
 void HealthMonitor::check_preemptions(const ServerCounters& counters) {

@@ -4,6 +4,7 @@
 #include <sys/ioctl.h>
 
 #include <nlohmann/json.hpp>
+#include <thread>
 
 #include "daemon/control/unix_socket.hpp"
 #include "daemon/event_log.hpp"
@@ -39,10 +40,10 @@ void log_failure(const std::exception& error) {
 
 }  // namespace
 
-ManagementSocket::ManagementSocket(EventLoop& loop, std::string path, NodeReader read_node)
+ManagementSocket::ManagementSocket(EventLoop& loop, const std::string& path, NodeReader read_node)
     : loop_(loop),
       subscriber_file_path_(path + ".subscribers"),
-      file_(loop, SOCK_DGRAM, std::move(path), "management socket",
+      file_(loop, SOCK_DGRAM, path, "management socket",
             [this] {
               bind_socket();
               save_subscribers();
@@ -51,6 +52,13 @@ ManagementSocket::ManagementSocket(EventLoop& loop, std::string path, NodeReader
       node_config_(read_node_().config),
       subscribers_(load_subscribers(subscriber_file_path_)),
       notification_timer_(loop, [this] { poll_port_state(); }) {
+  // The watchdog of a process that has just died may still hold the socket.
+  const UnixAddress address(path);
+  const std::string address_bytes(reinterpret_cast<const char*>(address.get()), UnixAddress::kSize);
+  const MonotonicTime deadline = read_monotonic_time() + kLeaseDuration;
+  while (!subscribers_.empty() && has_bound_socket(address_bytes) &&
+         read_monotonic_time() < deadline)
+    std::this_thread::sleep_for(10ms);
   bind_socket();
   notification_timer_.set_period(kPortStatePollInterval);
 }
@@ -62,6 +70,7 @@ ManagementSocket::~ManagementSocket() {
 
 FileDescriptor ManagementSocket::bind_socket() {
   FileDescriptor previous = std::exchange(socket_, file_.bind_socket());
+  watchdog_.reset();
   if (previous.is_open()) loop_.unwatch_descriptor(previous.get());
   loop_.watch_descriptor(socket_.get(), [this] {
     answer_request(socket_);
@@ -129,9 +138,29 @@ void ManagementSocket::save_subscribers() const {
 }
 
 void ManagementSocket::poll_port_state() {
+  update_watchdog();
   notify_subscribers(read_node_());
   replace_full_socket();
-  if (subscribers_.empty()) notification_timer_.cancel();
+  if (!subscribers_.empty()) return;
+  notification_timer_.cancel();
+  watchdog_.reset();
+}
+
+void ManagementSocket::update_watchdog() {
+  if (subscribers_.empty()) return;
+  std::vector<SubscriberWatchdog::Notification> notifications;
+  for (const auto& [address, subscriber] : subscribers_) {
+    notifications.emplace_back(address,
+                               encode_port_notification({node_config_}, subscriber.identity));
+  }
+  if (watchdog_ && watchdog_->set_notifications(notifications)) return;
+  // The previous watchdog may have notified another state.
+  for (auto& [address, subscriber] : subscribers_) subscriber.notified_state = {};
+  try {
+    std::ignore = watchdog_.emplace(socket_).set_notifications(notifications);
+  } catch (const std::system_error& error) {
+    log_failure(error);
+  }
 }
 
 void ManagementSocket::notify_subscribers(const ManagedNode& node) {

@@ -6,6 +6,7 @@
 
 #include "daemon/socket_file.hpp"
 #include "daemon/subscriber_file.hpp"
+#include "daemon/subscriber_watchdog.hpp"
 #include "linux/event_loop.hpp"
 #include "ptp/management/responder.hpp"
 #include "util/file_descriptor.hpp"
@@ -17,7 +18,7 @@ class ManagementSocket {
   using NodeReader = std::function<ManagedNode()>;
 
   /// `loop` and the node's configuration must outlive the socket.
-  ManagementSocket(EventLoop& loop, std::string path, NodeReader read_node);
+  ManagementSocket(EventLoop& loop, const std::string& path, NodeReader read_node);
   ManagementSocket(const ManagementSocket&) = delete;
   ManagementSocket& operator=(const ManagementSocket&) = delete;
   /// Notifies the subscribers of `PortState::kListening`.
@@ -33,6 +34,7 @@ class ManagementSocket {
                                          const PortSubscription& subscription);
   void save_subscribers() const;
   void poll_port_state();
+  void update_watchdog();
   void notify_subscribers(const ManagedNode& node);
   /// `address` holds the bytes of a `sockaddr_un`. Returns whether the datagram was queued.
   bool send_datagram(const std::string& address, std::span<const std::uint8_t> payload);
@@ -44,6 +46,7 @@ class ManagementSocket {
   const NodeConfig& node_config_;
   FileDescriptor socket_;
   SubscriberTable subscribers_;
+  std::optional<SubscriberWatchdog> watchdog_;
   Timer notification_timer_;
 };
 

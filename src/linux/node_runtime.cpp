@@ -60,7 +60,8 @@ class NodeRuntime::Implementation final : public NodeOutput, public TransportHan
             runtime_config.page_path,
             get_oscillator_kind(runtime_config, oscillator_.get_clock_id()),
             oscillator_.get_device_path(), [this] { return oscillator_.read_device_time(); },
-            select_jump_thresholds(node_config.role, runtime_config.steer_phc)),
+            select_jump_thresholds(node_config.role, runtime_config.steer_phc),
+            saved_state.evidence.has_value()),
         checkpoint_file_(runtime_config.page_path),
         phc_limits_(runtime_config.steer_phc ? measure_phc_limits(oscillator_, runtime_config)
                                              : PhcLimits{}),
@@ -185,6 +186,10 @@ class NodeRuntime::Implementation final : public NodeOutput, public TransportHan
   bool publish_record(const ClockRecord& record) override {
     return phc_output_ ? phc_output_->publish_record(record) : page_writer_.publish_record(record);
   }
+  [[nodiscard]] ReferenceTime select_first_time(OscillatorTime activation_time,
+                                                ReferenceTime estimate) const override {
+    return page_writer_.select_first_time(activation_time, estimate);
+  }
   [[nodiscard]] bool is_output_locked(const ClockRecord& record,
                                       OscillatorTime now) const override {
     return !phc_output_ || phc_output_->is_locked(record, now);
@@ -202,11 +207,14 @@ class NodeRuntime::Implementation final : public NodeOutput, public TransportHan
 
   void prefetch_source(const Endpoint& source) const override { node_.prefetch_client(source); }
   void handle_packet(Instant now, const IncomingPacket& packet) override {
-    if (packet.channel == Channel::kGeneral || accepts_timestamps_)
-      node_.handle_packet(now, packet);
+    node_.handle_packet(now, packet);
   }
   void handle_timestamp(TimestampToken token, OscillatorTime transmit_time) override {
-    if (accepts_timestamps_) node_.handle_timestamp(token, transmit_time);
+    node_.handle_timestamp(token, transmit_time);
+  }
+  bool check_timestamps() override {
+    check_oscillator();
+    return accepts_timestamps_ && is_check_conclusive_;
   }
   void handle_timeout(Instant now) override { node_.handle_timeout(now); }
   void handle_load(const ServerLoad& load) override { node_.set_server_load(load); }
@@ -234,6 +242,8 @@ class NodeRuntime::Implementation final : public NodeOutput, public TransportHan
 
   void check_oscillator() {
     const OscillatorCheck check = page_writer_.check_oscillator();
+    is_check_conclusive_ = !check.is_inconclusive;
+    if (check.is_reset || check.max_jump_ns > 0) transport_.discard_queued_timestamps();
     if (check.is_reset) {
       // A PHC that has stopped counts as reset at every check.
       if (accepts_timestamps_) {
@@ -323,6 +333,7 @@ class NodeRuntime::Implementation final : public NodeOutput, public TransportHan
   PhcLimits phc_limits_;
   ResetRecovery reset_recovery_;
   bool accepts_timestamps_ = true;
+  bool is_check_conclusive_ = true;
   Transport transport_;
   std::unique_ptr<SnapshotChannel> snapshots_;
   Node node_;

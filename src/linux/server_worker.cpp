@@ -10,11 +10,13 @@ void SnapshotChannel::store_snapshot(const ServiceSnapshot& snapshot) {
   ++version_;
 }
 
-void SnapshotChannel::update_server(Server& server, std::uint64_t& version) const {
+void SnapshotChannel::update_server(Server& server, std::uint64_t& version,
+                                    std::uint32_t& oscillator_epoch) const {
   if (version == version_) return;
   const std::scoped_lock lock(mutex_);
   server.set_snapshot(snapshot_);
   version = version_;
+  oscillator_epoch = snapshot_.status.oscillator_epoch;
 }
 
 ServerWorker::ServerWorker(const RuntimeConfig& runtime_config, const NodeConfig& node_config,
@@ -37,8 +39,7 @@ void ServerWorker::start_thread(std::function<bool()> is_oscillator_continuous) 
 void ServerWorker::run_thread(const std::stop_token& stop_token) {
   while (!stop_token.stop_requested()) {
     auto lock = lock_state();
-    accepts_timestamps_ = is_oscillator_continuous_();
-    snapshots_.update_server(server_, snapshot_version_);
+    update_snapshot();
     port_.expire_peers(read_monotonic_time());
     transport_.poll_sockets();
     const MonotonicTime poll_time = transport_.get_next_poll_time();
@@ -102,16 +103,25 @@ void ServerWorker::append_client_contacts(std::vector<ClientContact>& contacts) 
                   transport_.get_local_addresses(), contacts);
 }
 
+bool ServerWorker::update_snapshot() {
+  const std::uint32_t previous_epoch = oscillator_epoch_;
+  snapshots_.update_server(server_, snapshot_version_, oscillator_epoch_);
+  if (oscillator_epoch_ != previous_epoch) transport_.discard_queued_timestamps();
+  return oscillator_epoch_ == previous_epoch;
+}
+
+// In this order: the node shares a new epoch before its page shows a continuous oscillator again.
+bool ServerWorker::check_timestamps() { return is_oscillator_continuous_() && update_snapshot(); }
+
 void ServerWorker::handle_packet(Instant now, const IncomingPacket& packet) {
-  if (packet.channel == Channel::kEvent && !accepts_timestamps_) return;
   // The loop rule requires that the snapshot in a reply was current after its request was sent.
-  snapshots_.update_server(server_, snapshot_version_);
+  if (!update_snapshot() && packet.channel == Channel::kEvent) return;
   Message message;
   if (port_.receive_message(packet, message)) server_.handle_message(now, packet, message);
 }
 
 void ServerWorker::handle_timestamp(TimestampToken token, OscillatorTime transmit_time) {
-  if (accepts_timestamps_) server_.handle_timestamp(token, transmit_time);
+  server_.handle_timestamp(token, transmit_time);
 }
 
 void ServerWorker::handle_timeout(Instant now) { server_.handle_timeout(now); }

@@ -18,8 +18,9 @@ namespace synctree {
 class SnapshotChannel {
  public:
   void store_snapshot(const ServiceSnapshot& snapshot);
-  /// Gives `server` the snapshot, unless `version` is current. Updates `version`.
-  void update_server(Server& server, std::uint64_t& version) const;
+  /// Gives `server` the snapshot, unless `version` is current. Updates `version` and
+  /// `oscillator_epoch`.
+  void update_server(Server& server, std::uint64_t& version, std::uint32_t& oscillator_epoch) const;
 
  private:
   mutable std::mutex mutex_;
@@ -55,8 +56,11 @@ class ServerWorker final : private TransportHandler {
  private:
   void run_thread(const std::stop_token& stop_token);
   [[nodiscard]] std::unique_lock<std::mutex> lock_state() const;
+  /// Returns false if the oscillator epoch has changed, which outdates the queued timestamps.
+  bool update_snapshot();
 
   void prefetch_source(const Endpoint& source) const override { server_.prefetch_client(source); }
+  bool check_timestamps() override;
   void handle_packet(Instant now, const IncomingPacket& packet) override;
   void handle_timestamp(TimestampToken token, OscillatorTime transmit_time) override;
   void handle_timeout(Instant now) override;
@@ -66,7 +70,7 @@ class ServerWorker final : private TransportHandler {
   const SnapshotChannel& snapshots_;
   std::uint64_t snapshot_version_ = 0;
   std::function<bool()> is_oscillator_continuous_;
-  bool accepts_timestamps_ = true;
+  std::uint32_t oscillator_epoch_ = 0;  ///< Of the snapshot that `server_` has.
   PacketBuffers buffers_;
   Oscillator oscillator_;
   Transport transport_;

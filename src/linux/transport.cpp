@@ -60,6 +60,7 @@ void Transport::poll_sockets() {
   receive_timestamps();
   const bool has_event_packets = receive_event_packets();
   has_backlog_ = has_event_backlog_;
+  if (is_discarding() && !has_event_backlog_) --discarded_poll_count_;
   if (is_general_poll_due(has_event_packets)) {
     general_poll_time_ = poll_time_;
     has_backlog_ |= receive_packets(Channel::kGeneral) == kBatchCapacity;
@@ -147,6 +148,7 @@ std::size_t Transport::handle_packets(auto& batch, std::size_t count, Channel ch
     general_packet_time_ = poll_time_;
   }
   const Instant now = oscillator_.read_instant();
+  const bool is_valid = channel == Channel::kGeneral || handler_.check_timestamps();
   for (std::size_t index = 0; index < count; ++index) {
     IncomingPacket packet = batch.get_packet(index, channel);
     const auto local_address = batch.find_local_address(index);
@@ -154,6 +156,7 @@ std::size_t Transport::handle_packets(auto& batch, std::size_t count, Channel ch
     if (channel == Channel::kEvent) {
       packet.receive_time =
           convert_receive_time(batch.find_timestamp(index, timestamp_mode_), now.oscillator);
+      if (!is_valid || is_discarding()) continue;
     }
     if (has_event_backlog_ && is_stale_request(packet, now.oscillator)) {
       ++counters_.shed_request_count;
@@ -178,10 +181,11 @@ void Transport::receive_timestamps() {
   if (timestamps.empty()) return;
   load_meter_.record_work(timestamps.size() * kTimestampWork);
   oscillator_.prepare_conversion();
+  const bool is_valid = handler_.check_timestamps() && !is_discarding();
   for (const auto& [token, timestamp] : timestamps) {
     if (const auto time = oscillator_.convert_timestamp(timestamp, PacketDirection::kTransmit)) {
       ++counters_.matched_transmit_timestamp_count;
-      handler_.handle_timestamp(token, *time);
+      if (is_valid) handler_.handle_timestamp(token, *time);
     }
   }
 }

@@ -14,6 +14,9 @@ class TransportHandler {
   virtual ~TransportHandler() = default;
   /// Called for every packet of a batch before the first of them is handled.
   virtual void prefetch_source(const Endpoint& /*source*/) const {}
+  /// Called after each batch of timestamps or event packets has been read, so that it covers all of
+  /// them. If the oscillator may have jumped, it returns false, and the batch is dropped.
+  virtual bool check_timestamps() { return true; }
   virtual void handle_packet(Instant now, const IncomingPacket& packet) = 0;
   virtual void handle_timestamp(TimestampToken token, OscillatorTime transmit_time) = 0;
   virtual void handle_timeout(Instant now) = 0;
@@ -39,6 +42,10 @@ class Transport final : public PacketSink {
   void poll_sockets();
   [[nodiscard]] MonotonicTime get_next_poll_time() const;
 
+  /// Drops timestamps and event packets until a later poll has emptied the sockets' queues, however
+  /// long the thread pauses.
+  void discard_queued_timestamps() { discarded_poll_count_ = 2; }
+
   /// Call on the transport of each worker, with a result of `build_steering_program`.
   void attach_steering_program(const std::vector<sock_filter>& program);
 
@@ -55,6 +62,7 @@ class Transport final : public PacketSink {
   std::size_t handle_packets(auto& batch, std::size_t count, Channel channel);
   [[nodiscard]] bool is_general_poll_due(bool has_event_packets) const;
   void receive_timestamps();
+  [[nodiscard]] bool is_discarding() const { return discarded_poll_count_ > 0; }
   [[nodiscard]] std::optional<OscillatorTime> convert_receive_time(
       std::optional<Duration> timestamp, OscillatorTime now);
   /// Returns true if the handler's timeout is still due.
@@ -70,6 +78,7 @@ class Transport final : public PacketSink {
   bool is_server_;
   bool has_backlog_ = false;  ///< The last poll left packets or a timeout unhandled.
   bool has_event_backlog_ = false;
+  int discarded_poll_count_ = 0;  ///< Includes the poll in progress.
   Duration poll_interval_;
   MonotonicTime poll_time_;
   MonotonicTime general_poll_time_;

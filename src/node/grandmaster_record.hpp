@@ -11,7 +11,9 @@ namespace synctree {
 class GrandmasterRecord {
  public:
   GrandmasterRecord() = default;
-  explicit GrandmasterRecord(const BankRecord& record) : state_(record.state) {
+  /// `record` includes the first `included_count` withdrawals that `update_counts` receives.
+  GrandmasterRecord(const BankRecord& record, std::uint8_t included_count)
+      : state_(record.state), process_withdrawal_count_(included_count) {
     if (!record.sources.empty()) limits_ = record.sources.front().evidence.limits;
   }
 

@@ -58,6 +58,7 @@ LeaseChange ReferenceFollower::set_lease(Instant now, const ReferenceLease& leas
   if (expiry_ <= now.monotonic) return LeaseChange::kNone;
   confirmed_expiry_ = now.monotonic + std::min(lease.confirmed_duration, lease.duration);
   offset_sum_ns_ = {};
+  unconfirmed_jump_ns_ = 0;
   servo_error_ppb_ = 0;
   pause_start_ = std::max(pause_start_, std::min(lease.measurement_time, now.monotonic));
   unobserved_duration_ = now.monotonic < report_deadline_ ? report_deadline_ - pause_start_ : 0s;
@@ -146,7 +147,8 @@ bool ReferenceFollower::is_confirmed(MonotonicTime now) const {
 }
 
 TimeSet ReferenceFollower::compute_healthy_time(Instant now, const NodeConfig& config) const {
-  DisciplinedClock clock{config.oscillator, config.max_reference_error_ns, lease_.tai_offset};
+  DisciplinedClock clock{config.oscillator, unconfirmed_jump_ns_ + config.max_reference_error_ns,
+                         lease_.tai_offset};
   if (remaining_prompt_renewal_count_ > 0) clock.limits.max_wander_ppb += config.max_steering_ppb;
   const TimeSet set = clock.compute_set(now.oscillator, now.monotonic - healthy_start_);
   const double growth_ppb = compute_growth_ppb(config);

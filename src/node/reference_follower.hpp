@@ -39,6 +39,8 @@ class ReferenceFollower {
   /// Continues from the `record` that an earlier process of this grandmaster published.
   void restore_time(const ClockRecord& record, const NodeConfig& config);
   void handle_oscillator_jump(MonotonicTime now, double max_jump_ns);
+  /// The lease vouched for the oscillator before a jump, so its time includes that until a renewal.
+  void widen_lease(double max_jump_ns) { unconfirmed_jump_ns_ += max_jump_ns; }
   [[nodiscard]] TimeState decide_state(Instant now, const NodeConfig& config);
   /// Returns whether a pause has outdated the last decision.
   [[nodiscard]] bool was_paused(MonotonicTime now) const;
@@ -60,6 +62,7 @@ class ReferenceFollower {
   void describe_time(Instant now, const NodeConfig& config, TimeState& state) const;
 
   ReferenceLease lease_;
+  double unconfirmed_jump_ns_ = 0;
   bool may_have_stepped_ = false;  ///< A lease since the last valid one had an impossible date.
   std::optional<Duration> measured_offset_;  ///< Until the next decision.
   Duration missed_offset_{};                 ///< Likewise.

@@ -1,6 +1,5 @@
 #include "clock/oscillator_monitor.hpp"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <random>
@@ -31,6 +30,15 @@ class OscillatorMonitorTest : public testing::Test {
 
   OscillatorCheck check_as_reader(Duration delay = 1ms) {
     return monitor.get_forecast().check_offset(measure_offset(delay), record);
+  }
+
+  /// The lock follows the last measurement by `delay`, and is `step` ahead of `record`.
+  [[nodiscard]] bool accepts_lock(Duration delay, Duration step) const {
+    const OscillatorTime time{host_time + delay + round_to_duration(offset_ns)};
+    const Duration gain = round_to_duration(rate_ppb * to_seconds(delay));
+    return monitor.accepts_record({.activation_time = time,
+                                   .base_time = record.compute_time(time) + gain + step,
+                                   .has_locked = true});
   }
 
   void expect_no_jump(Duration duration) {
@@ -124,14 +132,49 @@ TEST_F(OscillatorMonitorTest, LockAfterAResetWaitsForTheErrorOfAClearedAdjustmen
   EXPECT_TRUE(monitor.accepts_record(record));
 }
 
-// Expected failure: see the known issues in README.md.
+TEST_F(OscillatorMonitorTest, LockAfterAResetWaitsForAJumpThatReadersMayHaveCovered) {
+  offset_ns += 100'000;
+  ASSERT_GT(check_as_reader(60s).max_jump_ns, 0);
+  ASSERT_TRUE(monitor.update_offset(measure_offset(1ms), record, true).is_reset);
+  EXPECT_FALSE(accepts_lock(900ms, 0s));
+  EXPECT_TRUE(accepts_lock(2s, 0s));
+}
+
+TEST_F(OscillatorMonitorTest, LockAfterAResetWaitsForItsStepAndNotForAWideBound) {
+  record.error_ns = {-1e9, 1e9};
+  ASSERT_TRUE(monitor.update_offset(measure_offset(1ms), record, true).is_reset);
+  EXPECT_TRUE(accepts_lock(1s, 10us));
+  EXPECT_FALSE(accepts_lock(39s, 4ms));
+  EXPECT_TRUE(accepts_lock(45s, 4ms));
+  monitor.discard_lost_clock();
+  EXPECT_TRUE(accepts_lock(1s, 4ms));
+}
+
+TEST_F(OscillatorMonitorTest, ResetDuringALongStopDelaysTheLockByAbout20Seconds) {
+  record.activation_time = OscillatorTime{host_time};
+  record.max_drift_ppb_per_s = 1;
+  ASSERT_TRUE(monitor.update_offset(measure_offset(24h), record, true).is_reset);
+  EXPECT_FALSE(accepts_lock(19s, 0s));
+  EXPECT_TRUE(accepts_lock(21s, 0s));
+}
+
+TEST_F(OscillatorMonitorTest, JumpThatTheHostClockProvesIsNoticedInEveryRole) {
+  for (const Role role : {Role::kGrandmaster, Role::kRelay}) {
+    monitor = {select_jump_thresholds(role, false), {}};
+    for (int index = 0; index < 320; ++index) ASSERT_EQ(run_check(100ns).max_jump_ns, 0);
+    offset_ns += 1200;
+    const OscillatorCheck check = run_check(100ns);
+    EXPECT_TRUE(role == Role::kRelay ? check.is_reset : check.max_jump_ns >= 1200);
+  }
+}
+
 TEST_F(OscillatorMonitorTest, SlowReadOfAReaderCoversAJump) {
   offset_ns -= 22'000;
   HostOffset offset = measure_offset(1ms);
   offset.high += 40us;
   const OscillatorCheck check = monitor.get_forecast().check_offset(offset, record);
   const bool is_covered = check.is_reset || check.max_jump_ns >= 22'000;
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_covered), "is_covered");
+  EXPECT_TRUE(is_covered);
 }
 
 TEST_F(OscillatorMonitorTest, ChangedRateIsMeasuredAgain) {

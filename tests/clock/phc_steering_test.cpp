@@ -113,6 +113,15 @@ class PhcSteeringTest : public testing::Test, public PhcDevice {
   std::optional<PhcSteering> steering{std::in_place, *this, log, kLimits, published};
 };
 
+TEST_F(PhcSteeringTest, NoCoarseCorrectionFollowsTheFirstLock) {
+  reach_first_lock();
+  published.base_time += 200ns;
+  for (int index = 0; index < 4; ++index) {
+    run_updates(1);
+    EXPECT_NEAR(adjustment_ppb, kTrueRatePpb, 50);
+  }
+}
+
 TEST_F(PhcSteeringTest, TracksForAnHourWithoutAccumulatingErrorOrFrequencyNoise) {
   reach_first_lock();
   run_updates(16);

@@ -38,6 +38,9 @@ struct MockState {
   std::atomic<bool> has_lost_carrier;  ///< Packets still pass.
   std::atomic<int> timestamping_request_count;
   std::atomic<bool> keeps_receive_timestamping;  ///< Despite `has_lost_timestamping`.
+  std::atomic<bool> blocks_workers;  ///< Between their polls.
+  std::atomic<Duration> phc_offset_start;  ///< Packets before this system time lack `phc_offset`.
+  std::atomic<Duration> next_phc_offset;  ///< If nonzero, the offset from the next Delay_Req on.
 };
 
 MockState& get_state() {
@@ -135,6 +138,11 @@ SYNCTREE_INTERPOSE int ppoll(pollfd* descriptors, nfds_t count, const timespec* 
   return SYNCTREE_HOST(ppoll)(descriptors, count, timeout, mask);
 }
 
+SYNCTREE_INTERPOSE int nanosleep(const timespec* duration, timespec* remainder) {
+  while (get_state().blocks_workers && gettid() != getpid()) usleep(1000);
+  return SYNCTREE_HOST(nanosleep)(duration, remainder);
+}
+
 SYNCTREE_INTERPOSE int open(const char* path, int flags, ...) {
   va_list arguments;
   va_start(arguments, flags);
@@ -189,7 +197,15 @@ SYNCTREE_INTERPOSE int recvmmsg(int descriptor, mmsghdr* messages, unsigned capa
          control = CMSG_NXTHDR(&message.msg_hdr, control)) {
       if (control->cmsg_level != SOL_SOCKET || control->cmsg_type != SCM_TIMESTAMPING) continue;
       auto& timestamps = *reinterpret_cast<scm_timestamping*>(CMSG_DATA(control));
+      MockState& state = get_state();
+      const bool is_request =
+          (flags & MSG_ERRQUEUE) == 0 && message.msg_len > 0 &&
+          (*static_cast<const std::uint8_t*>(message.msg_hdr.msg_iov->iov_base) & 0xFU) == 1;
+      if (is_request && state.next_phc_offset.load() != 0s)
+        state.phc_offset = state.next_phc_offset.load();
       timestamps.ts[2] = to_phc_time(timestamps.ts[0], phc_index);
+      if (to_duration(timestamps.ts[0]) < state.phc_offset_start.load())
+        timestamps.ts[2] = to_timespec(to_duration(timestamps.ts[2]) - state.phc_offset.load());
     }
   }
   return count;

@@ -1,6 +1,4 @@
 // Jumps of the oscillator that widen the bound and keep the epoch.
-#include <gtest/gtest-spi.h>
-
 #include "clock/page/page_reader.hpp"
 #include "tests/reader/page_fixture.hpp"
 
@@ -27,13 +25,72 @@ TEST(CoveredJumpTest, TimestampFromBeforeTheCoveringRecordHasItsBound) {
   }
 }
 
-// Expected failure: a backward jump decreases the published time, so it should end the epoch.
 TEST(CoveredJumpTest, BackwardJumpOfASteeredPhcIsAReset) {
   OscillatorMonitor monitor{select_jump_thresholds(Role::kRadio, true), {.host_time = 100s}};
   const OscillatorCheck check =
       monitor.update_offset({-401us, -400us, 100s + 10ms}, {.has_locked = true}, false);
-  EXPECT_GE(check.max_jump_ns, 400'000);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(check.is_reset), "is_reset");
+  EXPECT_TRUE(check.is_reset);
+}
+
+/// A PHC at the host clock's rate, whose daemon stopped so long ago that drift explains 400 us.
+class StoppedDaemonTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    const Duration stop_time = read_posix_clock(CLOCK_MONOTONIC_RAW) - 10s;
+    ClockRecord record{.activation_time = OscillatorTime{stop_time}, .has_locked = true};
+    record.checksum = record.compute_checksum(1);
+    ASSERT_TRUE(page.records.publish_record(record, [] { return OscillatorTime{}; }));
+    page.oscillator.kind = OscillatorKind::kPhc;
+    page.checksum_generation_end = 2;
+    page.reset_detector.update_offset({.host_time = stop_time}, record, false);
+    page.forecasts.store_forecast(
+        {.host_time = stop_time, .offset_error_ns = 200, .rate_error_ppb = 50'000});
+  }
+
+  synctree_result read_page(const PageReader& reader) {
+    return reader.read_sample([&] { return read_posix_clock(CLOCK_MONOTONIC_RAW) + step; }, sample);
+  }
+
+  ClockPage page;
+  Duration step{};
+  PageSample sample;
+};
+
+TEST_F(StoppedDaemonTest, TimeOfANewReaderDoesNotPrecedeAReadBeforeABackwardJump) {
+  for (int trial = 0; trial < 20; ++trial) {
+    step = 0us;
+    ASSERT_EQ(read_page({page, CLOCK_MONOTONIC_RAW}), SYNCTREE_OK);
+    const ReferenceTime earlier_time = sample.compute_reading().time;
+    step = -400us;
+    ASSERT_EQ(read_page({page, CLOCK_MONOTONIC_RAW}), SYNCTREE_OK);
+    EXPECT_GE(sample.compute_reading().time, earlier_time);
+    EXPECT_GE(sample.compute_reading().bound_ns, 400'000);
+  }
+}
+
+TEST_F(StoppedDaemonTest, OpenReaderFailsAtAJump) {
+  for (const Duration jump : {-400us, 400us}) {
+    const PageReader reader{page, CLOCK_MONOTONIC_RAW};
+    step = 0us;
+    ASSERT_EQ(read_page(reader), SYNCTREE_OK);
+    step = jump;
+    EXPECT_EQ(read_page(reader), SYNCTREE_ERROR_OSCILLATOR_RESET);
+  }
+}
+
+TEST(JumpGuardTest, ReadsResumeOnceTheSlewLimitCoversAStepOrInANewEpoch) {
+  JumpGuard guard;
+  const auto is_accepted = [&](Duration host_time, Duration offset, std::uint32_t epoch = 0) {
+    return guard.check_read({.host_time = 1s}, {offset, offset, host_time},
+                            {.epoch = epoch, .has_locked = true}) == JumpGuard::Verdict::kAccept;
+  };
+  EXPECT_TRUE(is_accepted(100s, -200us));
+  EXPECT_TRUE(is_accepted(200s, -400us));
+  EXPECT_FALSE(is_accepted(200'010ms, -300us));
+  EXPECT_FALSE(is_accepted(201s, -300us));
+  EXPECT_TRUE(is_accepted(203s, -300us));
+  EXPECT_FALSE(is_accepted(204s, 5ms));
+  EXPECT_TRUE(is_accepted(205s, 37s, 1));
 }
 
 }  // namespace

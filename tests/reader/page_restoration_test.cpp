@@ -1,5 +1,8 @@
+#include <set>
 #include <span>
+#include <thread>
 
+#include "clock/page/page_reader.hpp"
 #include "tests/reader/page_fixture.hpp"
 
 namespace synctree {
@@ -30,6 +33,45 @@ TEST_F(PageRestoration, PageWithADamagedForecastIsReplacedInTheNextEpoch) {
     std::as_writable_bytes(std::span{&page->forecasts, 1}).back() ^= std::byte{2};
   }
   EXPECT_EQ(open_writer().get_record().epoch, epoch + 1);
+}
+
+TEST_F(PageRestoration, SuccessorOfALostPageHasAnUnusedEpoch) {
+  const auto map_page = [&] { return map_writable_clock_page(page_path.c_str()); };
+  const std::vector<std::function<void()>> faults{
+      [&] { std::filesystem::remove(page_path); },
+      [&] { std::filesystem::resize_file(page_path, 0); },
+      [&] { map_page()->oscillator.boot_id[0] = 'x'; },
+      [&] { --const_cast<ClockRecord&>(map_page()->records.get_newest_record()).epoch; }};
+  std::set epochs{open_writer().get_record().epoch};
+  for (const auto& apply_fault : faults) {
+    apply_fault();
+    std::this_thread::sleep_for(15ms);  // No process can lock sooner.
+    EXPECT_TRUE(epochs.insert(open_writer().get_record().epoch).second) << epochs.size();
+  }
+}
+
+TEST_F(PageRestoration, OnlyAnAdjustmentOfAnEarlierReleaseMayLackItsChecksum) {
+  oscillator_kind = OscillatorKind::kSteeredPhc;
+  const OscillatorTime now = read_oscillator();
+  const PhcSegment segment{.start = PhcTime{now.time_since_epoch()}, .raw_start = now};
+  {
+    PageWriter writer = open_writer();
+    writer.get_adjustment_writer().begin_adjustment();
+    writer.get_adjustment_writer().commit_adjustment(segment);
+  }
+  const WritablePageMapping page = map_writable_clock_page(page_path.c_str());
+  const auto read_without_checksum = [&] {
+    const std::span words{reinterpret_cast<std::uint32_t*>(&page->adjustments),
+                          sizeof(AdjustmentLog) / sizeof(std::uint32_t)};
+    std::ranges::replace(words, segment.compute_checksum(), 0U);
+    PageSample sample;
+    return PageReader{*page, CLOCK_MONOTONIC_RAW}.read_sample(sample);
+  };
+  EXPECT_EQ(read_without_checksum(), SYNCTREE_ERROR_STALE_PAGE);
+  page->adjustments.begin_adjustment();
+  page->adjustments.commit_adjustment(segment);
+  EXPECT_EQ(read_without_checksum(), SYNCTREE_OK);
+  EXPECT_EQ(open_writer().get_record().epoch, 0);
 }
 
 TEST_F(PageRestoration, DamagedAdjustmentLogDoesNotReachTheWriter) {

@@ -28,6 +28,9 @@ class DriverState(ctypes.Structure):
         ("has_lost_carrier", ctypes.c_bool),
         ("timestamping_request_count", ctypes.c_int),
         ("keeps_receive_timestamping", ctypes.c_bool),
+        ("blocks_workers", ctypes.c_bool),
+        ("phc_offset_start_ns", ctypes.c_int64),
+        ("next_phc_offset_ns", ctypes.c_int64),
     ]
 
 

@@ -45,6 +45,23 @@ def test_state_is_kept_by_default(grandmaster, radio):
     radio.start().wait_for_status(state="free-running", frequency_ppb=frequency_ppb)
 
 
+def test_signals_are_handled_after_an_ignored_state_file(radio):
+    (radio.directory / "clock.state").write_text("not JSON")
+    radio.start().wait_for_events("state_file_ignored")
+    assert radio.stop() == 0
+
+
+def test_page_that_is_deleted_with_its_lock_file_gets_another_epoch(grandmaster, radio):
+    grandmaster.start()
+    wait_until((radio.start().directory / "clock.state").exists, "the state is saved")
+    radio.wait_for_status(state="locked")
+    radio.stop()
+    epoch = read_checked_page(radio).epoch
+    PAGE_FAULTS["deleted_with_lock_file"](radio.page_path)
+    radio.start().wait_for_status(state="locked")
+    assert read_checked_page(radio).epoch != epoch
+
+
 def overwrite_file(path, byte):
     with path.open("r+b") as file:
         file.write(byte * path.stat().st_size)

@@ -1,12 +1,24 @@
 """A driver changes the PHC, or its timestamping, without telling the daemon."""
 
+import contextlib
+import select
 import signal
+import socket
+import struct
 import time
 
 import pytest
 
-from harness import SYNCTREED, run_command, wait_until
+from harness import EVENT_PORT, SYNCTREED, allocate_address, run_command, wait_until
 from mock_kernel import MockKernel
+from ptp_messages import (
+    DELAY_REQ,
+    DELAY_RESP,
+    TIMESTAMP_SECONDS,
+    encode_grant_request,
+    get_message_type,
+    update_message_length,
+)
 
 
 @pytest.fixture
@@ -78,6 +90,23 @@ def test_relay_serves_after_its_steered_phc_restarts_at_zero(network, kernel, re
     assert radio.get_counter("malformed_count") == 0
 
 
+def test_reset_clock_ends_a_long_wait_after_a_reset(kernel, grandmaster, relay):
+    start_on_phc(kernel, relay).wait_for_status(state="locked")
+    grandmaster.stop()
+    kernel.driver.phc_offset_ns = 10**9
+    relay.wait_for_events("oscillator_reset")
+    relay.stop()
+    (relay.directory / "clock.reset").unlink()
+    # The page ends with the bound of the lost clock.
+    relay.page_path.write_bytes(relay.page_path.read_bytes()[:-8] + struct.pack("d", 1e9))
+    grandmaster.start()
+    start_on_phc(kernel, relay)
+    time.sleep(28)
+    wait_until(lambda: "lock_delayed" in relay.get_status()["alarms"], "the alarm is raised")
+    relay.run_ctl("reset-clock")
+    assert "lock_delayed" not in relay.wait_for_status(state="locked")["alarms"]
+
+
 def test_unknown_driver_names_the_settings_that_open_the_transmit_gate(kernel, relay):
     (event,) = start_on_phc(kernel, relay, steer_phc=True).wait_for_events(
         "phc_frequency_bound_wide"
@@ -141,6 +170,70 @@ def test_workers_send_no_timestamp_of_a_reset_phc(network, kernel, relay):
     relay.wait_for_events("oscillator_reset")
     for radio in radios:
         radio.wait_for_exchanges(1)
+
+
+@pytest.fixture
+def request_times(relay):
+    """Eight standard clients ask `relay` once. Returns the seconds of each Delay_Resp."""
+    with contextlib.ExitStack() as stack:
+        clients = [
+            [stack.enter_context(socket.socket(type=socket.SOCK_DGRAM)) for _ in range(2)]
+            for _ in range(8)
+        ]
+        for event_socket, general_socket in clients:
+            address = allocate_address()
+            event_socket.bind((address, EVENT_PORT))
+            general_socket.bind((address, EVENT_PORT + 1))
+        sequence_ids = iter(range(1, 1 << 16))
+
+        def exchange_messages():
+            for event_socket, general_socket in clients:
+                message = bytearray(
+                    encode_grant_request(event_socket.getsockname()[0], DELAY_RESP, 60)
+                )
+                message[30:32] = next(sequence_ids).to_bytes(2, "big")
+                general_socket.sendto(message, (relay.address, EVENT_PORT + 1))
+                delay_request = bytes([DELAY_REQ]) + message[1:34] + bytes(10)
+                event_socket.sendto(
+                    update_message_length(delay_request), (relay.address, EVENT_PORT)
+                )
+            replies = []
+            while ready := select.select([client[1] for client in clients], [], [], 0.2)[0]:
+                replies += [receiver.recv(2048) for receiver in ready]
+            return [
+                int.from_bytes(reply[TIMESTAMP_SECONDS], "big")
+                for reply in replies
+                if get_message_type(reply) == DELAY_RESP
+            ]
+
+        yield exchange_messages
+
+
+@pytest.mark.parametrize("worker_count", [1, 4])
+def test_reset_during_a_poll_gives_no_wrong_timestamp(kernel, relay, request_times, worker_count):
+    relay.config["server"]["worker_count"] = worker_count
+    start_on_phc(kernel, relay).wait_for_status(state="locked")
+    times_s = wait_until(request_times, "the relay answers")
+    kernel.driver.next_phc_offset_ns = -1000 * 10**9
+    times_s += wait_until(request_times, "the relay answers again")
+    relay.wait_for_events("oscillator_reset")
+    assert max(times_s) - min(times_s) < 500
+
+
+def test_worker_that_pauses_through_a_reset_sends_no_old_timestamp(kernel, relay, request_times):
+    relay.config["server"]["worker_count"] = 4
+    start_on_phc(kernel, relay).wait_for_status(state="locked")
+    times_s = wait_until(request_times, "the relay answers")
+    kernel.driver.blocks_workers = True
+    time.sleep(0.2)
+    request_times()
+    kernel.driver.phc_offset_start_ns = time.time_ns()
+    kernel.driver.phc_offset_ns = 1000 * 10**9
+    relay.wait_for_events("oscillator_reset")
+    relay.wait_for_status(state="locked", serving=True)
+    kernel.driver.blocks_workers = False
+    times_s += wait_until(request_times, "the relay answers again")
+    assert max(times_s) - min(times_s) < 500
 
 
 @pytest.mark.parametrize("hosts", ["UDPv4"], indirect=True)

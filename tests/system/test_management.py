@@ -104,12 +104,19 @@ def wait_for_port_state(client, expected_state):
         pass
 
 
-CRASH_MARK = pytest.mark.xfail(strict=True, reason="only the next process can report a crash")
+def test_subscriber_is_notified_of_a_pause_and_of_its_end(network, grandmaster, bind_client):
+    radio = start_daemon(network, "radio", "radio", [grandmaster.start()])
+    client = bind_client("subscriber")
+    client.connect(str(radio.directory / "management.sock"))
+    send_subscription(client, radio)
+    for _ in range(2):
+        wait_for_port_state(client, CLIENT_STATE)
+        radio.send_signal(signal.SIGSTOP)
+        wait_for_port_state(client, LISTENING_STATE)
+        radio.send_signal(signal.SIGCONT)
 
 
-@pytest.mark.parametrize(
-    "signal_number", [signal.SIGTERM, pytest.param(signal.SIGKILL, marks=CRASH_MARK)]
-)
+@pytest.mark.parametrize("signal_number", [signal.SIGTERM, signal.SIGKILL])
 def test_subscriber_is_notified_of_an_exit(network, grandmaster, bind_client, signal_number):
     radio = start_daemon(network, "radio", "radio", [grandmaster.start()])
     client = bind_client("subscriber")

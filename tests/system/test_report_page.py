@@ -206,7 +206,7 @@ def test_page_names_the_relay_below_which_no_radio_locked(browser, open_report):
 
 
 def test_conformance_finds_the_one_bad_radio_among_many(browser, open_report):
-    step = {"at_s": 300, "action": "frequency_step", "nodes": ["radio-0-0"], "step_ppb": 20_000}
+    step = {"at_s": 300, "action": "frequency_step", "nodes": ["radio-0-0"], "step_ppb": 6000}
     report = open_report("metro.toml", duration_s=350, radio_scale=4, event=[step])
     assert max(point["mtie_ns"] for point in report["stability"]) < 5000, "it is not sampled"
     error, filtered, packet_selected, mtie = get_rows(browser, "#conformance")

@@ -53,12 +53,15 @@ inline constexpr const char* kBootIdPath = "/proc/sys/kernel/random/boot_id";
 
 /// A wider measurement was preempted, and could hide a jump.
 inline constexpr Duration kMaxHostOffsetWidth = 50us;
+/// A measurement that is slow for its forecast is repeated for this long.
+inline constexpr Duration kMaxRepeatDuration = 4ms;
 
 /// Calls `read_oscillator` at least once, and returns the offset of its last reading. The host
 /// clock is CLOCK_MONOTONIC_RAW, which nothing steers, plus the time that the host has been
 /// suspended.
 [[nodiscard]] HostOffset measure_host_offset(OscillatorKind kind,
-                                             OscillatorReader auto&& read_oscillator) {
+                                             OscillatorReader auto&& read_oscillator,
+                                             const OffsetForecast& forecast = {}) {
   if (is_monotonic(kind)) {
     // These have no drift against the host clock and jump only by a suspend, so `host_time` is
     // constant.
@@ -67,7 +70,8 @@ inline constexpr Duration kMaxHostOffsetWidth = 50us;
     const Duration boot_time = read_posix_clock(CLOCK_BOOTTIME);
     return {earliest - boot_time, read_posix_clock(CLOCK_MONOTONIC) - boot_time, 1ns};
   }
-  constexpr int kMaxAttemptCount = 3;
+  constexpr int kMinAttemptCount = 3;  // For a wide measurement.
+  Duration deadline{};
   for (int attempt = 1;; ++attempt) {
     const Duration raw_before = read_posix_clock(CLOCK_MONOTONIC_RAW);
     const Duration reading = read_oscillator().time_since_epoch();
@@ -78,8 +82,11 @@ inline constexpr Duration kMaxHostOffsetWidth = 50us;
     const Duration monotonic_after = read_posix_clock(CLOCK_MONOTONIC);
     const HostOffset offset{boot_offset + monotonic_before - raw_after,
                             boot_offset + monotonic_after - raw_before, raw_after};
-    if (offset.high - offset.low <= kMaxHostOffsetWidth || attempt == kMaxAttemptCount)
-      return offset;
+    if (attempt <= kMinAttemptCount) deadline = raw_after + kMaxRepeatDuration;
+    const bool is_wide =
+        offset.high - offset.low > kMaxHostOffsetWidth && attempt < kMinAttemptCount;
+    // The last attempt starts after the deadline, so that one preemption does not end the repeats.
+    if (!is_wide && (!forecast.is_slow(offset) || raw_before > deadline)) return offset;
   }
 }
 

@@ -60,6 +60,7 @@ void* map_memory(int descriptor, const fs::path& path) {
 
 PageFile::PageFile(const fs::path& path)
     : path_(resolve_path(path)),
+      had_writer_(access(get_lock_file_path(path_).c_str(), F_OK) == 0),
       path_lock_(lock_path(path_, kDescription)),
       page_(map_writable_clock_page(path_.c_str())) {
   if (page_) {

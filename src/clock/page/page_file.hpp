@@ -17,6 +17,8 @@ class PageFile {
 
   /// Null if the constructor found no page and none has been published.
   [[nodiscard]] ClockPage* get_page() const { return page_.get(); }
+  /// Returns whether the constructor found the lock file of an earlier writer.
+  [[nodiscard]] bool had_writer() const { return had_writer_; }
   /// Returns whether the path leads to the mapped page, at its full size.
   [[nodiscard]] bool is_published() const;
 
@@ -37,6 +39,7 @@ class PageFile {
   void replace_mapping(void* address, FileDescriptor file);
 
   std::filesystem::path path_;
+  bool had_writer_;
   FileDescriptor path_lock_;
   FileDescriptor file_;  ///< The file behind `page_`, if any.
   WritablePageMapping page_;

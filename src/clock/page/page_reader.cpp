@@ -3,7 +3,7 @@
 namespace synctree {
 
 synctree_result PageReader::rewind_sample(Duration device_time, PageSample& sample) const {
-  const bool has_checksums = page_.has_checksums() && sample.matches_checksums();
+  const bool has_checksums = page_.has_checksums() && is_intact(sample);
   const Duration now = sample.get_device_time();
   if (device_time > now || device_time < now - kMaxTimestampAge) return SYNCTREE_ERROR_OUT_OF_RANGE;
   sample.oscillator_time = OscillatorTime{device_time};
@@ -29,10 +29,12 @@ synctree_result PageReader::rewind_sample(Duration device_time, PageSample& samp
         previous->has_locked != sample.record.has_locked) {
       return SYNCTREE_ERROR_OUT_OF_RANGE;
     }
-    // A record that widens the bound may cover a jump, and that jump may precede `device_time`.
+    // A record that widens the bound, or has a new oscillator epoch, may cover a jump, and that
+    // jump may precede `device_time`.
     const OscillatorTime activation_time = sample.record.activation_time;
-    if (sample.record.compute_bound_ns(activation_time) >
-        previous->compute_bound_ns(activation_time) + JumpThresholds{}.jump_us * 1e3) {
+    if (sample.record.oscillator_epoch != previous->oscillator_epoch ||
+        sample.record.compute_bound_ns(activation_time) >
+            previous->compute_bound_ns(activation_time) + JumpThresholds{}.jump_us * 1e3) {
       min_bound_ns = std::max(min_bound_ns, sample.record.compute_bound_ns(sample.oscillator_time));
     }
     sample.record = *previous;
@@ -40,8 +42,8 @@ synctree_result PageReader::rewind_sample(Duration device_time, PageSample& samp
   }
   sample.jump_error_ns +=
       std::max(0.0, min_bound_ns - sample.record.compute_bound_ns(sample.oscillator_time));
-  return is_erased() || (has_checksums && !sample.matches_checksums()) ? SYNCTREE_ERROR_STALE_PAGE
-                                                                       : SYNCTREE_OK;
+  return is_erased() || (has_checksums && !is_intact(sample)) ? SYNCTREE_ERROR_STALE_PAGE
+                                                              : SYNCTREE_OK;
 }
 
 void PageReader::measure_suspended_time(Duration realtime_offset) const {

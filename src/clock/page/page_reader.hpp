@@ -3,6 +3,7 @@
 
 #include <bit>
 
+#include "clock/jump_guard.hpp"
 #include "clock/page/oscillator_check.hpp"
 #include "clock/page_sample.hpp"
 #include "synctree/synctree.h"
@@ -37,7 +38,8 @@ class PageReader {
                                        sample.phc.emplace());
     });
     if (is_erased() || status == ReadStatus::kRetired) return SYNCTREE_ERROR_STALE_PAGE;
-    if (has_checksums && status != ReadStatus::kUndecidedUpdate && !sample.matches_checksums()) {
+    if (has_checksums && status != ReadStatus::kUndecidedUpdate && !is_intact(sample) &&
+        page_.has_checksums()) {
       return SYNCTREE_ERROR_STALE_PAGE;
     }
     if (sample.get_device_time() == Duration{}) return SYNCTREE_ERROR_OSCILLATOR_ACCESS;
@@ -50,11 +52,18 @@ class PageReader {
   [[nodiscard]] synctree_result rewind_sample(Duration device_time, PageSample& sample) const;
 
  private:
+  using Verdict = JumpGuard::Verdict;
+
   /// Call it after a read: the file may be zeroed or truncated at any instant.
   [[nodiscard]] bool is_erased() const {
     return std::bit_cast<std::uint64_t>(page_.magic) !=
                std::bit_cast<std::uint64_t>(kClockPageMagic) ||
            !page_.records.has_possible_header();
+  }
+
+  [[nodiscard]] bool is_intact(const PageSample& sample) const {
+    return sample.record.checksum == sample.record.compute_checksum(sample.generation) &&
+           (!sample.phc || page_.is_intact(sample.phc->segment));
   }
 
   /// Returns true only if the host has not been suspended since it booted.
@@ -71,12 +80,16 @@ class PageReader {
                                                         PageSample& sample,
                                                         auto&& read_unchecked) const {
     const ResetDetector& detector = page_.reset_detector;
-    const auto accepts_offset = [&](const HostOffset& offset) {
+    std::optional<Duration> first_host_time;
+    const auto check_offset = [&](const HostOffset& offset) {
+      const double clearable_ppb = sample.phc ? sample.phc->segment.get_clearable_ppb() : 0;
       const OscillatorCheck check =
-          check_reading(detector, forecast, offset, sample.record,
-                        sample.phc ? sample.phc->segment.get_clearable_ppb() : 0);
+          check_reading(detector, forecast, offset, sample.record, clearable_ppb);
       sample.jump_error_ns = check.max_jump_ns;
-      return !check.is_reset;
+      if (check.is_reset) return Verdict::kReject;
+      if (!first_host_time) first_host_time = offset.host_time;
+      return guard_.check_read(forecast, offset, sample.record, clearable_ppb,
+                               offset.host_time - (offset.high - offset.low) - *first_host_time);
     };
     ReadStatus status{};
     if (is_monotonic(page_.oscillator.kind)) {
@@ -90,24 +103,40 @@ class PageReader {
       status = read_unchecked();
       const Duration after = read_posix_clock(CLOCK_MONOTONIC_RAW);
       const Duration reading = sample.oscillator_time.time_since_epoch();
-      if (after - before <= kMaxHostOffsetWidth && excludes_suspend() &&
-          accepts_offset({reading - after, reading - before, after})) {
+      const HostOffset offset{reading - after, reading - before, after};
+      if (status == ReadStatus::kOk && after - before <= kMaxHostOffsetWidth &&
+          !forecast.is_slow(offset) && excludes_suspend() &&
+          check_offset(offset) == Verdict::kAccept) {
         return status;
       }
     }
-    const HostOffset offset = measure_host_offset(page_.oscillator.kind, [&] {
+    return read_measured_sample(forecast, sample, read_unchecked, check_offset);
+  }
+
+  /// Repeats the full measurement until `check_offset` accepts or rejects one.
+  ReadStatus read_measured_sample(const OffsetForecast& forecast, PageSample& sample,
+                                  auto&& read_unchecked, auto&& check_offset) const {
+    ReadStatus status{};
+    const auto read_oscillator = [&] {
       status = read_unchecked();
       return sample.oscillator_time;
-    });
-    if (status != ReadStatus::kOk) return status;
-    const bool is_reset = detector.has_offset()
-                              ? !accepts_offset(offset)
-                              : detect_legacy_reset(page_, sample.record, sample.oscillator_time);
-    return is_reset ? ReadStatus::kOscillatorReset : status;
+    };
+    while (true) {
+      const HostOffset offset =
+          measure_host_offset(page_.oscillator.kind, read_oscillator, forecast);
+      if (status != ReadStatus::kOk) return status;
+      if (!page_.reset_detector.has_offset()) {
+        const bool is_reset = detect_legacy_reset(page_, sample.record, sample.oscillator_time);
+        return is_reset ? ReadStatus::kOscillatorReset : status;
+      }
+      if (const Verdict verdict = check_offset(offset); verdict != Verdict::kRepeat)
+        return verdict == Verdict::kReject ? ReadStatus::kOscillatorReset : status;
+    }
   }
 
   const ClockPage& page_;
   clockid_t clock_id_;
+  mutable JumpGuard guard_;
   // Values of `read_coarse_realtime_offset`, which every suspend changes: the last at which the
   // suspended time was measured, and the last at which it was zero.
   mutable std::atomic<Duration> measured_offset_{Duration::min()};

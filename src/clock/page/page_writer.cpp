@@ -8,6 +8,7 @@
 #include <system_error>
 #include <utility>
 
+#include "clock/page/lost_time_file.hpp"
 #include "clock/page/oscillator_check.hpp"
 #include "clock/page/step_detector.hpp"
 #include "clock/page_sample.hpp"
@@ -55,26 +56,47 @@ void add_checksums(ClockPage& page) {
   page.checksum_generation_end = page.records.get_generation() + 1;
 }
 
-bool is_intact(const ClockPage& page) {
+/// Returns whether the page's newest record is certain to be the last one that was committed.
+bool has_verified_record(const ClockPage& page) {
   const ClockRecord& record = page.records.get_newest_record();
+  const std::uint64_t generation = page.records.get_generation();
+  return page.has_checksums() && record.checksum == record.compute_checksum(generation) &&
+         page.checksum_generation_end - static_cast<std::uint32_t>(generation) <= 2;
+}
+
+bool is_intact(const ClockPage& page) {
   return page.records.has_possible_header() &&
-         page.reset_detector.is_possible(record, read_posix_clock(CLOCK_MONOTONIC_RAW)) &&
+         page.reset_detector.is_possible(page.records.get_newest_record(),
+                                         read_posix_clock(CLOCK_MONOTONIC_RAW)) &&
          (!page.has_checksums() ||
-          (record.checksum == record.compute_checksum(page.records.get_generation()) &&
-           page.adjustments.get_newest_segment().is_intact() && page.forecasts.load_forecast()));
+          (has_verified_record(page) && page.is_intact(page.adjustments.get_newest_segment()) &&
+           page.forecasts.load_forecast()));
+}
+
+/// Returns an epoch that no lost page of this boot has reached: it counts the time since the boot
+/// faster than a page can start epochs. It wraps after 248 days, which leaves room to count on.
+std::uint32_t compute_unused_epoch() {
+  constexpr Duration kEpochPeriod = 10ms;
+  static_assert(kEpochPeriod < kActivationDelay);
+  return read_posix_clock(CLOCK_BOOTTIME) / kEpochPeriod % (1U << 31U);
 }
 
 }  // namespace
 
 PageWriter::PageWriter(const fs::path& path, OscillatorKind kind, std::string_view device_path,
-                       const std::function<OscillatorTime()>& read_clock, JumpThresholds thresholds)
-    : read_clock_(read_clock), monitor_(thresholds, {}), file_(path), page_(file_.get_page()) {
+                       const std::function<OscillatorTime()>& read_clock, JumpThresholds thresholds,
+                       bool has_run_before)
+    : read_clock_(read_clock),
+      lost_time_path_(path.string() + ".reset"),
+      monitor_(thresholds, {}),
+      file_(path),
+      page_(file_.get_page()) {
   const OscillatorIdentity identity = make_identity(kind, device_path);
   if (page_ == nullptr || !continue_page(identity)) {
     // An application that reopens the page must not take the new time for that of the old epoch.
-    const bool has_predecessor =
-        backup_->oscillator.boot_id == identity.boot_id && backup_->records.has_possible_header();
-    const std::uint32_t epoch = has_predecessor ? get_record().epoch + 1 : 0;
+    std::uint32_t epoch = has_run_before || file_.had_writer() ? compute_unused_epoch() : 0;
+    if (backup_->oscillator.boot_id == identity.boot_id && has_verified_record(*backup_))
+      epoch = get_record().epoch + 1;
     backup_ = std::make_unique<ClockPage>();
     backup_->records.set_initial_epoch(epoch);
     backup_->oscillator = identity;
@@ -85,7 +107,8 @@ PageWriter::PageWriter(const fs::path& path, OscillatorKind kind, std::string_vi
     page_ = file_.get_page();
   }
   monitor_ = {thresholds, backup_->forecasts.load_forecast().value_or(OffsetForecast{}),
-              backup_->lost_clock};
+              backup_->lost_clock, load_lost_time(lost_time_path_, backup_->lost_clock)};
+  if (get_record().has_locked && backup_->reset_detector.accepts_record(get_record())) allow_step();
   const bool is_legacy_reset = !backup_->reset_detector.has_offset() &&
                                detect_legacy_reset(*backup_, get_record(), read_oscillator());
   const OscillatorCheck check = check_oscillator();
@@ -102,7 +125,8 @@ bool PageWriter::continue_page(const OscillatorIdentity& identity) {
     return false;
   }
   file_.extend_file();
-  const bool has_checksums = backup_->has_checksums();
+  const bool has_checksums =
+      backup_->has_checksums() && backup_->adjustments.get_newest_segment().is_intact();
   for (ClockPage* page : {page_, backup_.get()}) {
     page->records.clear_pending_update();
     if (!has_checksums) add_checksums(*page);
@@ -113,7 +137,8 @@ bool PageWriter::continue_page(const OscillatorIdentity& identity) {
 
 bool PageWriter::publish_record(const ClockRecord& record) {
   repair_memory();
-  if (!monitor_.accepts_record(record)) return false;
+  has_refused_lock_ = !monitor_.accepts_record(record);
+  if (has_refused_lock_) return false;
   // Accurate to the activation delay if the commit succeeds, and it costs no oscillator read.
   const Duration monotonic_offset =
       record.activation_time.time_since_epoch() - read_posix_clock(CLOCK_MONOTONIC_COARSE);
@@ -191,6 +216,18 @@ OscillatorCheck PageWriter::check_oscillator() {
 
 void PageWriter::report_reset() { update_offset(true); }
 
+bool PageWriter::is_lock_delayed() const {
+  constexpr Duration kMaxUsualDelay = 30s;
+  return has_refused_lock_ && read_posix_clock(CLOCK_MONOTONIC_RAW) >
+                                  monitor_.get_lost_clock().host_time + kMaxUsualDelay;
+}
+
+void PageWriter::allow_step() {
+  monitor_.discard_lost_clock();
+  page_->lost_clock = backup_->lost_clock = {};
+  has_refused_lock_ = false;
+}
+
 OscillatorCheck PageWriter::update_offset(bool is_reset) {
   const Duration realtime_offset = read_coarse_realtime_offset();
   if (realtime_offset != backup_->realtime_offset.load()) {
@@ -198,12 +235,14 @@ OscillatorCheck PageWriter::update_offset(bool is_reset) {
     page_->realtime_continuous_since = backup_->realtime_continuous_since =
         StepDetector(now, *backup_).check_clock(now);
   }
-  const HostOffset offset =
-      measure_host_offset(backup_->oscillator.kind, [this] { return read_oscillator(); });
+  const HostOffset offset = measure_host_offset(
+      backup_->oscillator.kind, [this] { return read_oscillator(); }, monitor_.get_forecast());
   const ClockRecord& record = backup_->records.get_newest_record();
   const OscillatorCheck check =
       monitor_.update_offset(offset, record, is_reset || backup_->reset_detector.is_jump(offset),
                              backup_->adjustments.get_newest_segment().get_clearable_ppb());
+  if (const auto& time = monitor_.get_lost_time(); time && check.is_reset)
+    store_lost_time(lost_time_path_, monitor_.get_lost_clock(), *time);
   for (ClockPage* page : {page_, backup_.get()}) {
     page->reset_detector.update_offset(offset, record, check.is_reset);
     page->forecasts.store_forecast(monitor_.get_forecast());

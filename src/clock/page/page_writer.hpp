@@ -17,11 +17,17 @@ class PageWriter final : public ClockPublisher {
   /// Continues the page at `path` if it is intact and of this boot and oscillator, or else replaces
   /// it atomically. Excludes every other writer of the page. `device_path` is empty unless the
   /// clock is a PHC. `read_clock` reads the clock itself, with any adjustments. Throws
-  /// `std::runtime_error` on failure. The file outlives the writer.
+  /// `std::runtime_error` on failure. The file outlives the writer. `has_run_before` says that
+  /// there may have been a page, even if its directory shows no trace of one.
   PageWriter(const std::filesystem::path& path, OscillatorKind kind, std::string_view device_path,
-             const std::function<OscillatorTime()>& read_clock, JumpThresholds thresholds = {});
+             const std::function<OscillatorTime()>& read_clock, JumpThresholds thresholds = {},
+             bool has_run_before = false);
 
   [[nodiscard]] bool publish_record(const ClockRecord& record) override;
+  [[nodiscard]] ReferenceTime select_first_time(OscillatorTime activation_time,
+                                                ReferenceTime estimate) const override {
+    return monitor_.select_first_time(activation_time, estimate);
+  }
 
   /// Returns the newest committed record, which is free-running on a new page.
   [[nodiscard]] ClockRecord get_record() const;
@@ -33,9 +39,15 @@ class PageWriter final : public ClockPublisher {
   [[nodiscard]] OscillatorCheck check_oscillator();
   /// Has the effects of a detected reset, for a change that the caller is about to make.
   void report_reset();
+  /// Returns whether a lock still waits, long after a reset, because it would step the time.
+  [[nodiscard]] bool is_lock_delayed() const;
+  /// Ends that wait.
+  void allow_step();
 
   [[nodiscard]] AdjustmentWriter get_adjustment_writer() {
-    return {backup_->adjustments, &page_->adjustments};
+    return {backup_->adjustments,
+            &page_->adjustments,
+            {&page_->checksum_adjustment_tag, &backup_->checksum_adjustment_tag}};
   }
   /// Returns the private copy of the page.
   [[nodiscard]] const ClockPage& get_page() const { return *backup_; }
@@ -55,8 +67,10 @@ class PageWriter final : public ClockPublisher {
   void start_next_epoch();
 
   std::function<OscillatorTime()> read_clock_;
+  std::filesystem::path lost_time_path_;
   OscillatorMonitor monitor_;
   double unreported_jump_ns_ = 0;  ///< What the constructor found.
+  bool has_refused_lock_ = false;
   PageFile file_;
   ClockPage* page_;
   /// What the page must contain. No other process can change it.

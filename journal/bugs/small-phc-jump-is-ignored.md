@@ -1,0 +1,17 @@
+# A PHC jump that the host clock proved was ignored
+
+- **Found by** the review of the fix for [small resets](small-phc-reset-is-missed.md).
+- **Symptom.** A jump under 5 µs, or 0.5 ms on a grandmaster, left a false bound.
+- **Cause.** Those thresholds were fixed, whatever the precision of the comparison.
+- **Fix.** The threshold is the drift of both clocks since the last check, plus 0.5 µs for skew between processors. A relay or
+  radio then starts an epoch. A grandmaster widens its time until a later renewal of its lease.
+- **Same mistake.** The sweep found a reset of 11 µs that the growth of the bound covered after a stop of 131 s. The sets on its two
+  sides proved a false rate. Every deviation over 5 µs now counts as a jump (`regressions/reset-hidden-by-growth`).
+- **Tests.** `JumpThatTheHostClockProvesIsNoticedInEveryRole`, `regressions/small-own-step-ends`.
+- **Cost.** A jump of the host clock by about 1 µs costs an epoch. A restarted grandmaster's holdover includes its host's drift, if that exceeds 5 µs.
+- **Failed attempts.** Only widening a relay's phase hid the change of rate that came with the jump: 8 `frequency` violations in
+  `faults/small-oscillator-faults`. A new oscillator epoch on a grandmaster erased the broken link by which its clients refuse a
+  wrong reference.
+- **Limit.** In one world the PHC jumps by 4 µs during a pause of 15 s. In the other the host's crystal changes by 0.27 ppm.
+  All later readings of both clocks differ by the same amount (`known-failures/small-own-ramp-ends-during-pause`). Likewise, a jump
+  shorter than a read looks like another instant within that read.
