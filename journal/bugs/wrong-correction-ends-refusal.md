@@ -10,6 +10,6 @@
 
 **Test.** `RefusalOutlivesAPartialReturn`, `RefusalOutlivesAStepPastTrueTime` and `RefusalOutlivesWrongCorrectionsAfterAPowerCycle` in tests/node/lasting_evidence_test.cpp.
 
-**Cost.** None in 1,500 broken-limits schedules. A frequency fault keeps adding to the offset, so its end looks like an overshoot; a changed rate therefore still ends the refusal, and only the checkpoint judges the new time.
+**Cost.** None in 1,500 broken-limits schedules. A frequency fault keeps adding to the offset, so its end looks like an overshoot; a rate that moves toward the checkpoint's therefore still ends the refusal, and only the checkpoint judges the new time. Any change of rate had done so, which accepted a source in the middle of its slew back (`RefusalLastsUntilTheEndOfASlewBack`).
 
 **Failed attempt.** Trusting the measured offset over a narrower checkpoint refused a repaired source for good, after a frequency fault of 0.2 s (seed 88101, index 107).

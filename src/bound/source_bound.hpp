@@ -147,6 +147,8 @@ class SourceBound {
   MonotonicTime break_time_ = MonotonicTime::min();
   /// Since then, a truechimer has refuted the refusal.
   MonotonicTime agreement_start_ = MonotonicTime::max();
+  /// The middle of the last checkpoint's rates. A repair moves the rate toward it.
+  std::optional<double> checkpoint_rate_ppb_;
   /// The rates of a lost checkpoint and of the refused set, if they were disjoint.
   std::optional<std::pair<Interval, Interval>> disputed_rates_ppb_;
   /// The least width that an unqueued exchange or a pulse has had since the polygon started.

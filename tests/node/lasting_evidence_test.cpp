@@ -122,6 +122,15 @@ TEST_F(RefusedGrandmasterTest, RemainderThatIsTooSmallForARefusalIsCovered) {
   EXPECT_TRUE(relay.is_locked());
 }
 
+TEST_F(RefusedGrandmasterTest, RefusalLastsUntilTheEndOfASlewBack) {
+  for (; grandmaster.phase > 0ns; grandmaster.phase -= 1ns) {
+    network.run_for(20ms);
+    ASSERT_TRUE(is_suspect(relay)) << grandmaster.phase.count();
+  }
+  EXPECT_TRUE(wait_for_lock(relay, 60s));
+  EXPECT_TRUE(stays_within_bound(relay, 10s));
+}
+
 TEST_F(RefusedGrandmasterTest, RefusalOutlivesAStepPastTrueTime) {
   grandmaster.phase = -3us;
   expect_refusal_until_repair();

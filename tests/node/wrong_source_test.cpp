@@ -215,6 +215,27 @@ TEST(FirstLockTest, WaitsWhileTwoGrandmastersDisagree) {
   EXPECT_LT(std::abs(relay.get_error_ns()), 1000);
 }
 
+// Only the difference of the grandmasters shows in the packets, and it is the same in both cases.
+TEST(FirstLockTest, IsDisputedByALaterGrandmasterWhicheverIsWrong) {
+  for (const bool is_first_wrong : {true, false}) {
+    TestNetwork network;
+    TestNetwork::Host& first = network.add_host(Role::kGrandmaster);
+    TestNetwork::Host& second = network.add_host(Role::kGrandmaster);
+    const TestNetwork::Host& radio = network.add_host(Role::kRadio, {0, 1});
+    first.phase = is_first_wrong ? -1s : 0s;
+    second.phase = first.phase + 1s;
+    second.node.reset();
+    network.run_for(60s);
+    second.start_node();
+    network.run_for(120s);
+    EXPECT_TRUE(radio.get_status().disputed);
+    EXPECT_LE(std::abs(radio.get_error_ns()), radio.read_page().bound_ns);
+    if (is_first_wrong) continue;
+    second.node.reset();
+    EXPECT_TRUE(network.run_until([&] { return radio.is_locked(); }, 30s));
+  }
+}
+
 TEST(FirstLockTest, LockedRelayDecidesASmallDisagreementOfTwoGrandmasters) {
   TestNetwork network;
   TestNetwork::Host& wrong_grandmaster = network.add_host(Role::kGrandmaster);
