@@ -37,9 +37,8 @@ class ResetDetector {
   /// After a reset, none does until the next lock, so a reader that has seen bounded time is never
   /// given arbitrary time.
   [[nodiscard]] bool accepts_reading(const HostOffset& offset, const ClockRecord& record) const {
-    // A record with a source has an expiry, or may precede a lock that a backward jump has hidden.
-    const bool has_source = record.has_locked || record.parent != 0 || record.grandmaster != 0;
-    return !(has_source && is_jump(offset)) && accepts_record(record);
+    // A free-running record may precede a lock that a backward jump has hidden.
+    return !is_jump(offset) && accepts_record(record);
   }
 
   [[nodiscard]] bool accepts_record(const ClockRecord& record) const {
