@@ -272,6 +272,7 @@ struct ScenarioEvent {
   ConfigEdit edit;
   std::vector<NodeFile> files;
   ScenarioTime backup_time{};
+  bool is_snapshot = false;  ///< The restored state file is not recognizable as a copy.
 
   [[nodiscard]] bool has_peer(NodeIndex peer) const {
     return !peers || std::ranges::binary_search(*peers, peer);

@@ -119,6 +119,7 @@ void read_file_operation(const TomlTable& table, ScenarioEvent& event) {
   const double backup_s =
       table.get_value("backup_s").to_number({0, table.get_value("at_s").to_number(kTimeRange)});
   event.backup_time = from_seconds(backup_s);
+  event.is_snapshot = table.get_boolean("snapshot", false);
 }
 
 void check_remaining_parents(const TomlTable& root, const Scenario& scenario,

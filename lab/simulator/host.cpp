@@ -213,7 +213,7 @@ void Host::replace_files(std::uint32_t event_index) {
   const FileBackup& backup = backups_[event_index];
   for (const NodeFile file : event.files) {
     if (file == NodeFile::kState) {
-      disk_.replace_file(backup.state);
+      disk_.replace_file(backup.state, event.is_snapshot);
     } else if (file == NodeFile::kCheckpoint) {
       page_.store_checkpoint(backup.checkpoint);
     } else {

@@ -18,9 +18,9 @@ class SimulatedDisk {
 
   /// The default state stands for an absent file.
   [[nodiscard]] const SavedState& get_file() const { return state_; }
-  void replace_file(const SavedState& state) {
+  void replace_file(const SavedState& state, bool is_snapshot = false) {
     state_ = state;
-    state_.is_copy = state != SavedState{};
+    state_.is_copy |= !is_snapshot && state != SavedState{};
   }
 
   /// Applies the `disk` key of a crash. The daemon treats a corrupt file as an absent one.

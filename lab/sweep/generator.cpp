@@ -174,8 +174,11 @@ GeneratedScenario generate_scenario(std::uint64_t seed, std::uint64_t index,
     RandomChoices operation_random(derive_seed(derive_seed(seed, index), 2));
     redraw_until(!options.breaks_limits, schedule,
                  [&](Schedule& candidate) { add_operations(operation_random, candidate); });
-    if (!options.breaks_limits && operation_random.draw_bernoulli(0.25))
+    if (!options.breaks_limits && operation_random.draw_bernoulli(0.25)) {
       schedule = draw_correction(operation_random, schedule);
+    } else {
+      draw_snapshots(operation_random, schedule);
+    }
   }
   result.text += format_schedule(schedule);
   return result;

@@ -286,4 +286,11 @@ void add_corrected_limit(RandomChoices& random, Schedule& schedule) {
   generator.add_corrected_limit();
 }
 
+void draw_snapshots(RandomChoices& random, Schedule& schedule) {
+  for (ScheduleEvent& event : schedule.events) {
+    if (event.action == kRestoreFiles && random.draw_bernoulli(0.5))
+      event.keys += ", snapshot = true";
+  }
+}
+
 }  // namespace synctree::lab

@@ -13,4 +13,8 @@ void add_operations(RandomChoices& random, Schedule& schedule);
 /// Adds an edit that usually makes one limit of one node false, and its correction.
 void add_corrected_limit(RandomChoices& random, Schedule& schedule);
 
+/// Makes half of the restored files snapshots. No node can tell that a snapshot predates a
+/// correction, so `schedule` must have no false edit.
+void draw_snapshots(RandomChoices& random, Schedule& schedule);
+
 }  // namespace synctree::lab

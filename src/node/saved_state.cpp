@@ -24,7 +24,10 @@ bool SavedState::is_outdated_by(const SavedState& state) const {
 
 SavedState SavedState::restrict_to(const Declarations& declared) const {
   if (is_copy)
-    return {.frequency_ppb = frequency_ppb, .declarations = declarations, .evidence = evidence};
+    return {.frequency_ppb = frequency_ppb,
+            .declarations = declarations,
+            .evidence = evidence,
+            .is_copy = true};
   if (!declarations) return *this;
   const Declarations& earlier = *declarations;
   const auto is_link_withdrawn = [&](const auto& entry) {

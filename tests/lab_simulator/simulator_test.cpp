@@ -134,6 +134,15 @@ TEST(Simulator, RunningProcessRecreatesItsPageAndCheckpointFile) {
   EXPECT_TRUE(startup.previous_record.value().has_locked);
 }
 
+TEST(Simulator, RestoredStateFileIsACopyUnlessItIsASnapshot) {
+  for (const bool is_snapshot : {false, true}) {
+    const NodeStartup startup = restart_radio_after(fmt::format(
+        "at_s = 41, action = 'restore_files', files = ['state'], backup_s = 20, snapshot = {}",
+        is_snapshot));
+    EXPECT_EQ(startup.saved_state.is_copy, !is_snapshot);
+  }
+}
+
 TEST(Simulator, StartGetsTheRestoredPage) {
   const NodeStartup startup =
       restart_radio_after("at_s = 41, action = 'restore_files', files = ['page'], backup_s = 20");
