@@ -1,5 +1,6 @@
 #include "clock/phc_steering.hpp"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <functional>
@@ -275,6 +276,30 @@ TEST_F(PhcSteeringTest, AdjustmentThatTheDriverClearedIsReportedAsAJump) {
   EXPECT_GT(measure_raw_error_ns(), 180);
   EXPECT_LE(measure_raw_error_ns(), max_jump_ns + 1);
   check_bound_covers_both_clocks();
+}
+
+TEST_F(PhcSteeringTest, ClearableAdjustmentClosesTheGateBecauseAReadCannotShowItsLoss) {
+  steering.emplace(*this, log, kLimits, published,
+                   PhcLimits{.lifetime = AdjustmentLifetime::kClearable});
+  reach_first_lock();
+  run_updates(16);
+  const auto state = std::pair{raw_time, gain_ns};
+  const PhcSample intact = read_sample().value();
+  std::tie(raw_time, gain_ns) = state;
+  adjustment_ppb = 0;
+  EXPECT_LE(abs(read_sample()->time - intact.time), 1ns);
+  EXPECT_FALSE(can_transmit(intact.compute_reading(published)));
+}
+
+// Expected failure: see journal/bugs/unreported-link-change.md.
+TEST_F(PhcSteeringTest, AdjustmentThatIsClearedWithoutALinkChangeIsReportedAsAJump) {
+  steering.emplace(*this, log, kLimits, published,
+                   PhcLimits{.lifetime = AdjustmentLifetime::kClearable});
+  reach_first_lock();
+  run_updates(16);
+  adjustment_ppb = 0;
+  const double max_jump_ns = run_updates(1).max_jump_ns;
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(measure_raw_error_ns(), max_jump_ns + 1), "max_jump_ns");
 }
 
 TEST_F(PhcSteeringTest, JumpErrorStaysUntilTheRecordThatCoversItIsActive) {
