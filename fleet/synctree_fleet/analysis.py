@@ -6,14 +6,13 @@ from collections import Counter, defaultdict
 from collections.abc import Iterator
 from dataclasses import dataclass, field
 
-from .budget import BudgetModel
+from .budget import MAX_RECORD_AGE_S, BudgetModel
 from .classes import Table
 from .inventory import Inventory, Node, index_clients
 from .routing import Route, Router, Routes
 from .text_format import format_count
 
-# The interval of `synctreectl reference renew`, plus the age of a record of the clock page.
-RENEWAL_GROWTH_DURATION_S = 1.125
+RENEWAL_INTERVAL_S = 1
 
 
 @dataclass(eq=False)
@@ -223,7 +222,9 @@ class Analysis:
         for name, entry in report["grandmasters"].items():
             class_name = self.router.servers[name].oscillator
             steering_ppb = self.router.model.classes.get_max_steering_ppb(class_name)
-            entry["renewal_growth_ns"] = math.ceil(steering_ppb * RENEWAL_GROWTH_DURATION_S)
+            entry["renewal_growth_ns"] = math.ceil(
+                steering_ppb * (RENEWAL_INTERVAL_S + MAX_RECORD_AGE_S)
+            )
         growths_ns = [entry["renewal_growth_ns"] for entry in report["grandmasters"].values()]
         if not (growth_ns := max(growths_ns, default=0)):
             return

@@ -24,6 +24,10 @@ BURST_EXCEEDANCE_PROBABILITY = 1e-3
 # The bytes of an event message to which `ns_per_byte` applies.
 EVENT_PADDING_SIZE = 368 - 44
 MAX_KERNEL_LATENCY_NS = 540
+# The periods until a short exchange has narrowed the bound: its timestamps arrive with the next.
+EXCHANGE_LATENCY_COUNT = 2
+# The age of a record of the clock page at its replacement.
+MAX_RECORD_AGE_S = 0.125
 # Stands for the delay of a lost packet.
 MAX_DELAY_NS = 1e12
 
@@ -235,15 +239,20 @@ class BudgetModel:
         oscillators = [classes.get_oscillator_limits(end.oscillator) for end in (node, parent)]
         drift_ppb_per_s = sum(limits["max_drift_ppb_per_s"] for limits in oscillators)
         wander_ppb = sum(limits["max_wander_ppb"] for limits in oscillators)
+        rate_hz = classes.get_rate_hz(node.role)
+        # The published rate can be at either end of its limits, so a record's age counts twice.
+        latency_s = EXCHANGE_LATENCY_COUNT / rate_hz + 2 * MAX_RECORD_AGE_S
 
         def compute_growth_ns(gap_s: float) -> float:
             """The formula of docs/declared-limits.md."""
-            bound_ns = asymmetry_ns + slack_ns + timestamp_ns
+            bound_ns = asymmetry_ns + slack_ns + timestamp_ns + 2 * wander_ppb * latency_s
             rate_ppb = math.sqrt(4 * drift_ppb_per_s * bound_ns) + 2 * wander_ppb
             return rate_ppb * gap_s + drift_ppb_per_s * gap_s**2 / 2
 
-        rate_hz = classes.get_rate_hz(node.role)
         growths_ns = [compute_growth_ns(count / rate_hz) for count in EXCHANGE_COUNTS]
+        peak_growths_ns = [
+            compute_growth_ns(count / rate_hz + latency_s) for count in EXCHANGE_COUNTS
+        ]
         extra_delays_ns = sorted([0, *link.get("ecmp_ns", [])])
         # An exchange needs a packet and its transmit timestamp in each direction.
         timestamp_loss = classes.document.get("transmit_timestamp_loss", 0)
@@ -258,7 +267,7 @@ class BudgetModel:
             max_delays_ns = [max(pair) for pair in zip(max_delays_ns, delays_ns)]
             jitter_ns = max(jitter_ns, min(map(operator.add, delays_ns, growths_ns)))
             peak_delays_ns = compute_peak_delays_ns(jitter, routes, rate_hz)
-            peak_ns = max(peak_ns, min(map(operator.add, peak_delays_ns, growths_ns)))
+            peak_ns = max(peak_ns, min(map(operator.add, peak_delays_ns, peak_growths_ns)))
         # The longest gap acts as a burst: it counts once in a chain.
         burst_ns = peak_ns - jitter_ns
         for name in filter(None, list_burst_names(node, parent)):

@@ -35,6 +35,11 @@ class Declarations:
         self.timestamping = "hardware" if is_hardware else "software"
         self.default_interface = DEFAULT_INTERFACE if is_hardware else ""
         self.max_timestamp_error_ns = math.ceil(plan.classes.max_timestamp_error_ns)
+        self.suspended_interfaces = {
+            (address, premises.get("interface"))
+            for key, link_premises in plan.state.suspended_links.items()
+            for address, premises in zip(key.split(" "), link_premises)
+        }
 
     def get_interface(self, node: Node) -> str:
         return node.interface or self.default_interface

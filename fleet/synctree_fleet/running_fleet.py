@@ -149,6 +149,10 @@ class RunningNode:
         # Hardware timestamps measure the shorter round trip, which holds for software ones too.
         if limits["timestamping"] == "hardware":
             del limits["timestamping"]
+        # A plan without an interface accepts any that it has not withdrawn.
+        is_suspended = (node.address, limits["interface"]) in declarations.suspended_interfaces
+        if not declarations.get_interface(node) and not is_suspended:
+            del limits["interface"]
         return list_withdrawn_keys(limits, declarations.get_node_limits(node))
 
     def list_restart_keys(self, planned_limits: Table) -> list[str]:

@@ -342,6 +342,18 @@ def test_survey_of_another_interface_is_not_declared_for_the_default_one(fleet):
     assert fleet.read_limits("assisted") == [SURVEYING]
 
 
+def test_suspended_survey_is_not_recorded_again_before_its_interface_is_unbound(network):
+    classes = 'timestamping = "kernel"\n' + CLASSES
+    fleet = RecordedFleet(network, INVENTORY, classes)
+    fleet.configs["dual"]["network"]["interface"] = "eth3"
+    fleet.roll_out(condition="false", expected_status=1)
+    assert fleet.read_limits("dual") == [DECLARED] * 2
+    fleet.run_plan(INVENTORY.replace("eth1", ""), classes)
+    assert "rests on a withdrawn interface" in fleet.roll_out(expected_status=1)
+    assert fleet.read_limits("assisted") == [SURVEYING]
+    fleet.roll_out()
+
+
 @pytest.mark.parametrize("down_nodes, condition", [(["gm-b"], "usable"), ([], "no_response")])
 def test_survey_waits_for_the_metrics_and_replies_of_its_parent(fleet, down_nodes, condition):
     fleet.down_nodes, fleet.conditions["dual", "gm-b"] = down_nodes, condition

@@ -84,13 +84,24 @@ def test_prediction_models_each_key_that_widens_the_bound(tmp_path, link_keys, p
     assert_prediction_covers_peak(tmp_path, "--duration-s", 600)
 
 
-def assert_prediction_covers_peak(tmp_path, *options):
+@pytest.mark.parametrize("rate_hz", [16, 128])
+@pytest.mark.parametrize("max_wander_ppb", [100, 2000])
+def test_prediction_covers_the_growth_of_a_crystal(tmp_path, rate_hz, max_wander_ppb):
+    classes = f"radio_rate_hz = {rate_hz}\n[link.ideal]\nfloor_ns = 50000\n"
+    classes += "declared = { max_asymmetry_ns = 30, min_round_trip_ns = 99900 }\n"
+    classes += f"[oscillator.crystal.declared]\nmax_wander_ppb = {max_wander_ppb}"
+    rows = "gm,grandmaster,192.0.2.1,,gnss,\nradio-2,radio,192.0.2.2,gm,crystal,ideal"
+    run_plan(tmp_path, f"{HEADER}\n{rows}", classes, 1)
+    assert_prediction_covers_peak(tmp_path, max_ratio=1.04)  # As in docs/fleet.md.
+
+
+def assert_prediction_covers_peak(tmp_path, *options, max_ratio=1):
     options += ("--output", tmp_path, "--threads", 1, "--trace", "radio*")
     run_command(SYNCTREE_LAB, "simulate", tmp_path / "plan/scenario.toml", *options)
     with (tmp_path / "trace.csv").open() as trace:
         samples = list(csv.DictReader(trace))
     peak_ns = max(float(sample["bound_ns"]) for sample in samples[len(samples) // 2 :])
-    assert peak_ns <= read_plan(tmp_path)["radios"]["radio-2"]["bound_ns"] < 3 * peak_ns
+    assert peak_ns / max_ratio <= read_plan(tmp_path)["radios"]["radio-2"]["bound_ns"] < 3 * peak_ns
 
 
 def test_each_kind_of_finding_names_its_nodes(tmp_path):
