@@ -16,6 +16,6 @@
   more identifiers are ambiguous than before (by analysis).
 - **Failed attempt:** acting on the first failure cost a timestamp after each transient one, which an existing test
   caught.
-- **Open:** with an output rule that drops a tenth of the packets to 250 clients at random, 150 others get 100% of their
+- **Fixed [later](failed-sends-starve-healthy-radio.md):** with an output rule that drops a tenth of the packets to 250 clients at random, 150 others get 100% of their
   Follow_Up messages (0.6.0: 68%). If a full queue also loses timestamps, they get 24% (0.6.0: 19%), because a lost
   timestamp disables its identifier for as long as restarts reuse it (`run`, once each).

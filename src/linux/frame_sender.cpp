@@ -123,12 +123,15 @@ MessageSet FrameSender::send_messages(const SendBatch& batch, Channel channel, M
     for (std::size_t count = socket.send_frames(last - first, is_run_stamped); count > 0;
          --count, ++first) {
       sent_messages.set(*first);
-      if (is_run_stamped) timestamp_table_.record_send(batch.get_token(*first), now);
+      if (is_run_stamped)
+        timestamp_table_.record_send(batch.get_token(*first), now, batch.get_payload(*first));
     }
     if (first == last) continue;
     socket.retry_time = now + kRetryInterval;
     if (is_run_stamped) {  // The failed frame may have consumed a timestamp identifier.
-      restart_timestamp_counter(get_event_descriptor(), timestamping_flags_);
+      restart_timestamp_counter(
+          get_event_descriptor(),
+          select_report_flags(timestamping_flags_, timestamp_table_.needs_frames()));
       timestamp_table_.restart_counter();
     }
     break;

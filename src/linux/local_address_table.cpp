@@ -47,4 +47,15 @@ std::optional<LocalAddress> LocalAddressTable::find_origin(const Endpoint& desti
   return origin;
 }
 
+std::optional<LocalAddress> LocalAddressTable::select_packet_info(
+    const Endpoint& destination) const {
+  std::optional<LocalAddress> origin = find_origin(destination);
+  if (origin && interface_indices_.size() > 1 && destination.local_address_index != 0 &&
+      get_address_family(destination.address) == AF_INET6 && !is_link_local(destination.address) &&
+      source_addresses_.should_omit_address(*origin, destination.address)) {
+    origin->address = {};
+  }
+  return origin;
+}
+
 }  // namespace synctree

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "linux/packet_buffers.hpp"
+#include "linux/source_address_cache.hpp"
 
 namespace synctree {
 
@@ -25,6 +26,8 @@ class LocalAddressTable {
   [[nodiscard]] bool record_arrival(const LocalAddress& local, Endpoint& source);
   /// Returns where a packet to `destination` must leave, or nothing if the kernel selects that.
   [[nodiscard]] std::optional<LocalAddress> find_origin(const Endpoint& destination) const;
+  /// Returns the packet information that makes a packet leave at `find_origin`.
+  [[nodiscard]] std::optional<LocalAddress> select_packet_info(const Endpoint& destination) const;
 
  private:
   bool is_enabled_;
@@ -33,6 +36,7 @@ class LocalAddressTable {
   std::vector<std::uint32_t> interface_indices_;  ///< Empty accepts every interface.
   std::vector<IpAddress> addresses_;              ///< By `Endpoint::local_address_index` - 1.
   std::map<IpAddress, std::uint16_t> address_indices_;
+  mutable SourceAddressCache source_addresses_;
 };
 
 }  // namespace synctree

@@ -131,6 +131,11 @@ class SendBatch {
   [[nodiscard]] std::span<const iovec> get_segments(std::size_t index) const {
     return {headers_[index].msg_hdr.msg_iov, headers_[index].msg_hdr.msg_iovlen};
   }
+  /// Returns the first datagram of message `index`, with its padding.
+  [[nodiscard]] std::span<const std::uint8_t> get_payload(std::size_t index) const {
+    const iovec& segment = get_segments(index).front();
+    return {static_cast<const std::uint8_t*>(segment.iov_base), segment.iov_len};
+  }
   [[nodiscard]] msghdr& get_header(std::size_t index) { return headers_[index].msg_hdr; }
 
  private:

@@ -52,7 +52,7 @@ bool PacketSender::append_segment(const OutgoingPacket& packet, MonotonicTime no
          now >= segmentation_retry_time_ &&
          buffers_.general_batch.append_segment(
              SocketAddress::create(family_, packet.destination, packet.channel), packet.payload,
-             local_addresses_.find_origin(packet.destination));
+             local_addresses_.select_packet_info(packet.destination));
 }
 
 void PacketSender::append_packet(const OutgoingPacket& packet) {
@@ -61,7 +61,7 @@ void PacketSender::append_packet(const OutgoingPacket& packet) {
   SendBatch& batch = get_batch(packet.channel);
   batch.append_message(SocketAddress::create(family_, packet.destination, packet.channel),
                        packet.payload, packet.token, is_padded ? kIpv6PaddingSize : 0,
-                       local_addresses_.find_origin(packet.destination));
+                       local_addresses_.select_packet_info(packet.destination));
   // A packet without a timestamp is not numbered, so its failure does not restart the counter.
   if (const std::size_t index = batch.size() - 1;
       packet.channel == Channel::kEvent &&
@@ -83,6 +83,7 @@ void PacketSender::flush_packets(Channel channel, MonotonicTime now) {
   if (frame_sender_) send_raw_frames(channel, now);
   const int descriptor = sockets_.get_descriptor(channel);
   for (std::size_t index = 0; index < batch.size(); ++index) {
+    if (is_event) sockets_.set_frame_reports(timestamp_table_.needs_frames());
     const auto sent_count =
         static_cast<std::size_t>(std::max(batch.send_messages(descriptor, index), 0));
     if (is_event) record_sends(index, sent_count);
@@ -116,7 +117,7 @@ void PacketSender::record_sends(std::size_t first_index, std::size_t count) {
     failed_routes_.add_success(buffers_.event_batch, index);
     const TimestampToken token = buffers_.event_batch.get_token(index);
     if (token == 0) continue;
-    timestamp_table_.record_send(token, now);
+    timestamp_table_.record_send(token, now, buffers_.event_batch.get_payload(index));
     ++counters_.requested_transmit_timestamp_count;
   }
 }
@@ -187,10 +188,10 @@ void PacketSender::handle_report(ReceiveBatch& batch, std::size_t index,
     reports_refusals_ = false;
     if (!has_configured_slot_count_) pacer_.reset();
   }
-  const TimestampToken token = table.take_token(*id);
+  const TimestampToken token = table.take_token(*id, batch.get_payload(index));
   if (pacer_) pacer_->release_slot(token, now);
   if (token == 0) return;
-  if (frame_sender_ && (token & kClientTokenFlag) == 0) {
+  if (frame_sender_ && &table == &timestamp_table_ && (token & kClientTokenFlag) == 0) {
     frame_sender_->learn_next_hop(batch.get_payload(index), now);
   }
   matched_timestamps_.push_back({token, *timestamp});

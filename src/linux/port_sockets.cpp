@@ -68,7 +68,14 @@ PortSockets::PortSockets(const RuntimeConfig& config, Role role, std::uint32_t w
 }
 
 void PortSockets::restart_timestamp_counter() {
-  synctree::restart_timestamp_counter(event_socket_.get(), timestamping_flags_);
+  synctree::restart_timestamp_counter(event_socket_.get(),
+                                      select_report_flags(timestamping_flags_, has_frame_reports_));
+}
+
+void PortSockets::set_frame_reports(bool is_enabled) {
+  if (std::exchange(has_frame_reports_, is_enabled) != is_enabled)
+    set_timestamping_flags(event_socket_.get(),
+                           select_report_flags(timestamping_flags_, is_enabled));
 }
 
 void PortSockets::set_general_fragmentation(bool is_allowed) {

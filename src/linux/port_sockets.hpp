@@ -23,6 +23,8 @@ class PortSockets {
 
   /// Makes the kernel number transmit timestamps from zero again.
   void restart_timestamp_counter();
+  /// While `is_enabled`, each transmit timestamp comes with a copy of its frame.
+  void set_frame_reports(bool is_enabled);
 
   /// While this is off, as it is initially, a general IPv4 packet above the path MTU fails.
   void set_general_fragmentation(bool is_allowed);
@@ -34,6 +36,7 @@ class PortSockets {
   FileDescriptor event_socket_;
   FileDescriptor general_socket_;
   int timestamping_flags_;
+  bool has_frame_reports_ = false;
 };
 
 }  // namespace synctree

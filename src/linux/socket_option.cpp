@@ -47,6 +47,10 @@ int compute_timestamping_flags(TimestampMode mode, bool returns_frame) {
          SOF_TIMESTAMPING_OPT_ID | (returns_frame ? 0 : SOF_TIMESTAMPING_OPT_TSONLY);
 }
 
+int select_report_flags(int flags, bool needs_frame) {
+  return needs_frame ? flags & ~SOF_TIMESTAMPING_OPT_TSONLY : flags;
+}
+
 void set_timestamping_flags(int socket, int flags) {
   set_socket_option(socket, SOL_SOCKET, SO_TIMESTAMPING, flags, "SO_TIMESTAMPING");
 }

@@ -29,6 +29,8 @@ void set_server_buffer_sizes(int socket);
 
 /// Returns SO_TIMESTAMPING flags. With `returns_frame`, a transmit timestamp comes with its packet.
 [[nodiscard]] int compute_timestamping_flags(TimestampMode mode, bool returns_frame);
+/// Returns `flags`, changed to return each stamped frame if `needs_frame`.
+[[nodiscard]] int select_report_flags(int flags, bool needs_frame);
 void set_timestamping_flags(int socket, int flags);
 /// Makes the kernel number transmit timestamps from zero again. `flags` are those of `socket`.
 void restart_timestamp_counter(int socket, int flags);

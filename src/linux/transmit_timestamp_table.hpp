@@ -6,11 +6,12 @@
 #include <vector>
 
 #include "core/packet.hpp"
+#include "linux/reused_id_table.hpp"
 
 namespace synctree {
 
 /// Mirrors a socket's SOF_TIMESTAMPING_OPT_ID counter. After the counter restarts, one identifier
-/// can belong to two packets in flight; neither of them is matched.
+/// can belong to several packets in flight, which only their payloads distinguish.
 class TransmitTimestampTable {
  public:
   /// A packet waits at most 3 s for address resolution, so no timestamp arrives later than this.
@@ -21,14 +22,19 @@ class TransmitTimestampTable {
   /// `capacity` must be a power of two.
   explicit TransmitTimestampTable(std::size_t capacity) : entries_(capacity) {}
 
-  void record_send(TimestampToken token, MonotonicTime now);
+  void record_send(TimestampToken token, MonotonicTime now,
+                   std::span<const std::uint8_t> payload = {});
   void restart_counter() {
     next_id_ = 0;
     has_restarted_ = true;
   }
 
-  /// Returns the token of the packet with `id`, or zero if it is unknown or ambiguous.
-  [[nodiscard]] TimestampToken take_token(std::uint32_t id);
+  /// Returns the token of the packet with `id`, or zero if it is unknown or ambiguous. `frame` is
+  /// the copy that came with the timestamp, if any.
+  [[nodiscard]] TimestampToken take_token(std::uint32_t id,
+                                          std::span<const std::uint8_t> frame = {});
+  /// Returns whether some timestamps can be matched only with their frames.
+  [[nodiscard]] bool needs_frames() const { return reused_ids_.is_active(); }
 
   /// Notes that the kernel reported the packet with `id` without a hardware timestamp, which may
   /// still follow. Returns its token, as `take_token` would.
@@ -45,8 +51,9 @@ class TransmitTimestampTable {
   struct Entry {
     std::uint32_t id = 0;
     std::uint32_t pending_count = 0;
-    TimestampToken token = 0;
+    TimestampToken token = 0;  ///< Zero once the packets with `id` are in `reused_ids_`.
     MonotonicTime expiry;
+    PayloadDigest digest;
     bool is_unstamped = false;
   };
 
@@ -58,6 +65,7 @@ class TransmitTimestampTable {
   std::size_t newest_index_ = 0;
   /// Entries whose index was reused while they were pending. Empty unless timestamps are lost.
   std::unordered_map<std::uint32_t, Entry> overflow_entries_;
+  ReusedIdTable reused_ids_;
   MonotonicTime next_purge_time_;
 };
 

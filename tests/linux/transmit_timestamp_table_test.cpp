@@ -1,11 +1,12 @@
 #include "linux/transmit_timestamp_table.hpp"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 #include <rapidcheck/gtest.h>
 
 namespace synctree {
 namespace {
+
+using Bytes = std::vector<std::uint8_t>;
 
 constexpr MonotonicTime kNow{100s};
 
@@ -33,34 +34,39 @@ TEST(TransmitTimestampTable, ReusesIdOfLostTimestampOnlyAfterTimeout) {
   EXPECT_EQ(table.take_token(0), 4);
 }
 
-// A known failure: see journal/bugs/failed-sends-mismatch-timestamps.md.
-TEST(TransmitTimestampTable, KnownFailureLostTimestampDisablesItsIdWhileRestartsContinue) {
+TEST(TransmitTimestampTable, IdOfLostTimestampStaysUsableWhileRestartsContinue) {
   TransmitTimestampTable table(4);
-  table.record_send(1, kNow);
-  TimestampToken matched = 0;
-  for (Duration time = 1s; time <= 60s; time += 1s) {
+  table.record_send(100, kNow, Bytes{100});
+  for (std::uint8_t token = 1; token <= 60; ++token) {
     table.restart_counter();
-    table.record_send(2, kNow + time);
-    matched = table.take_token(0);
+    table.record_send(token, kNow + token * 1s, Bytes{token});
+    EXPECT_TRUE(table.needs_frames());
+    EXPECT_EQ(table.take_token(0, Bytes{0xFF, token}), token);
+    EXPECT_TRUE(table.needs_frames()) << "the next packet may reuse the identifier";
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(matched, 2), "matched");
+  table.record_send(101, kNow + 60s + 2 * TransmitTimestampTable::kTimestampTimeout);
+  EXPECT_FALSE(table.needs_frames());
 }
 
 RC_GTEST_PROP(TransmitTimestampTable, NeverReturnsTokenOfAnotherPacket, ()) {
   TransmitTimestampTable table(4);
   std::vector<std::pair<std::uint32_t, TimestampToken>> in_flight;
   std::uint32_t kernel_id = 0;
+  const auto make_payload = [](TimestampToken token) {
+    return Bytes{static_cast<std::uint8_t>(token % 3)};
+  };
   for (TimestampToken token = 1; token < 200; ++token) {
     const int action = *rc::gen::resize(100, rc::gen::inRange(0, 20));
     if (action == 0) {
       kernel_id = 0;
       table.restart_counter();
     } else if (action < 11) {
-      table.record_send(token, kNow);
+      table.record_send(token, kNow, make_payload(token));
       in_flight.emplace_back(kernel_id++, token);
     } else if (!in_flight.empty()) {
       std::swap(in_flight[*rc::gen::inRange<std::size_t>(0, in_flight.size())], in_flight.back());
-      const TimestampToken matched = table.take_token(in_flight.back().first);
+      const TimestampToken matched = table.take_token(
+          in_flight.back().first, action < 18 ? make_payload(in_flight.back().second) : Bytes{});
       RC_ASSERT(matched == 0U || matched == in_flight.back().second);
       in_flight.pop_back();
     }

@@ -4,7 +4,10 @@
 #include <gtest/gtest.h>
 #include <netinet/udp.h>
 
+#include "core/text_format.hpp"
+#include "linux/network_interface.hpp"
 #include "linux/socket_option.hpp"
+#include "namespace_test.hpp"
 #include "ptp/wire/message.hpp"
 #include "recording_port.hpp"
 
@@ -90,6 +93,76 @@ TEST_F(TransportTest, StampsNoPacketToAFailedDestinationUntilOneIsSent) {
   }
   ASSERT_TRUE(sender.poll_until([&] { return sender.transmit_times.contains(5); }));
   EXPECT_EQ(sender.transmit_times.size(), 1);
+}
+
+TEST(TransportDeathTest, MatchesTimestampsWhileSendsFailAndOtherTimestampsAreLost) {
+  expect_success_in_namespace([] {
+    // The queue drops a packet above its burst size, after the send has succeeded.
+    ASSERT_EQ(std::system("/sbin/tc qdisc add dev lo root tbf rate 10gbit burst 1300 limit 1m"), 0);
+    wait_for_receive_timestamps();
+    RecordingPort sender({make_loopback_endpoint(1)});
+    RecordingPort receiver({make_loopback_endpoint(2)});
+    Endpoint unreachable = receiver.endpoint;
+    unreachable.interface_index = INT32_MAX;
+    const auto restart_counter = [&] {
+      ++unreachable.event_port;
+      sender.send_packet(unreachable, 1000);
+    };
+    for (TimestampToken token = 1; token <= 50; ++token) {
+      for (int index = 0; index < 2; ++index) {
+        sender.transport.send_packet(
+            {receiver.endpoint, Channel::kEvent, std::array<std::uint8_t, 1450>{}, 1001});
+        restart_counter();
+      }
+      sender.send_packet(receiver.endpoint, token);
+      restart_counter();
+    }
+    expect_matched_timestamps(sender, receiver, 50);
+  });
+}
+
+/// Returns whether the reply to a request for `address` on `interface_name` leaves on a1. Both a0
+/// and a1 lead to fd09::/64, and a0 is preferred. Only a1 leads to fd08::/64.
+bool is_reply_sent_on_a1(const char* client, const char* address, const char* interface_name) {
+  // The queue of a0 drops everything, so only a packet that leaves on a1 gets a timestamp.
+  EXPECT_EQ(std::system(R"(set -e
+      for n in 0 1; do
+        ip link add name a$n type veth peer name b$n
+        ip link set dev b$n up
+        ip link set dev a$n up
+        ip address add fd0$n::1/64 dev a$n nodad
+        ip route add fd09::/64 via fd0$n::2 metric 1$n
+        ip neighbour add fd0$n::2 lladdr 02:00:00:00:00:01 dev a$n
+      done
+      ip address add fd02::1/128 dev lo
+      ip route add fd08::/64 via fd01::2
+      /sbin/tc qdisc add dev a0 root tbf rate 1mbit burst 32 limit 1m)"),
+            0);
+  RecordingPort server(
+      {.bind_endpoint = {}, .interface_name = "a0", .extra_interface_names = {"a1"}});
+  Endpoint source{parse_address(client).value()};
+  EXPECT_TRUE(server.transport.get_local_addresses().record_arrival(
+      {parse_address(address).value(), find_interface_index(interface_name)}, source));
+  return server.poll_until([&] {
+    server.send_packet(source, 1);
+    return !server.transmit_times.empty();
+  });
+}
+
+TEST(TransportDeathTest, Ipv6ReplyLeavesOnItsInterfaceAlthoughAnotherRouteIsPreferred) {
+  expect_success_in_namespace([] { EXPECT_TRUE(is_reply_sent_on_a1("fd09::5", "fd01::1", "a1")); });
+}
+
+TEST(TransportDeathTest, Ipv6ReplyTakesAnotherInterfaceIfItsOwnHasNoRoute) {
+  expect_success_in_namespace([] { EXPECT_TRUE(is_reply_sent_on_a1("fd08::5", "fd00::1", "a0")); });
+}
+
+// See journal/bugs/ipv6-reply-follows-preferred-route.md.
+TEST(TransportDeathTest, KnownFailureIpv6ReplyFromAnAddressOnLoopbackTakesThePreferredRoute) {
+  expect_success_in_namespace([] {
+    const bool is_sent_on_a1 = is_reply_sent_on_a1("fd09::5", "fd02::1", "a1");
+    EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_sent_on_a1), "is_sent_on_a1");
+  });
 }
 
 TEST_F(TransportTest, FailedSendReleasesItsTimestampSlot) {
