@@ -184,6 +184,54 @@ TEST_F(ClientIdentity, CancelOfAStandardClientNeedsItsPortAndACurrentSequenceId)
   }
 }
 
+/// Returns a message as a third party signs it: without proof that it is fresh.
+Message make_signed_signaling(NegotiationAction action) {
+  Message message = make_signaling(action);
+  message.key_id = 1;
+  return message;
+}
+
+TEST_F(ClientIdentity, RecordedCancelDoesNotEvictAClientThatKeepsSendingRequests) {
+  deliver_from_port(320, make_signed_signaling(NegotiationAction::kRequest));
+  deliver_from_port(320, make_signed_signaling(NegotiationAction::kCancel));
+  for (int index = 0; index < 10; ++index) {
+    run_for(1s);
+    deliver_from_port(319, {.type = MessageType::kDelayReq});
+  }
+  EXPECT_EQ(count_sent(MessageType::kDelayResp), 10);
+  EXPECT_NEAR(count_sent(MessageType::kSync), 160, 1);
+}
+
+TEST_F(ClientIdentity, SignedCancelEndsTheGrantsOfASilentClientAndNotifiesIt) {
+  deliver_from_port(320, make_signed_signaling(NegotiationAction::kRequest));
+  deliver_from_port(320, make_signed_signaling(NegotiationAction::kCancel));
+  EXPECT_TRUE(sent.back().message.has_action(NegotiationAction::kAcknowledgeCancel));
+  run_for(2s);
+  EXPECT_EQ(get_client_count(), 0);
+  EXPECT_EQ(sent.back().message.negotiations,
+            make_signaling(NegotiationAction::kCancel).negotiations);
+}
+
+TEST_F(ClientIdentity, RequestOverridesAnEarlierSignedCancel) {
+  for (const auto action :
+       {NegotiationAction::kRequest, NegotiationAction::kCancel, NegotiationAction::kRequest})
+    deliver_from_port(320, make_signed_signaling(action));
+  run_for(5s);
+  EXPECT_NEAR(count_sent(MessageType::kSync), 80, 1);
+}
+
+TEST_F(ClientIdentity, RecordedRequestFromAnotherPortMovesOnlyAnIdleClient) {
+  const Message request = make_signed_signaling(NegotiationAction::kRequest);
+  deliver_from_port(320, request);
+  deliver_from_port(5001, request);
+  run_for(11s);
+  expect_destination_ports(319, 320);
+  sent.clear();
+  deliver_from_port(5001, request);
+  run_for(2s);
+  expect_destination_ports(5000, 5001);
+}
+
 TEST_F(ClientIdentity, CancelFromTheServerOfARelayLeavesTheGrantsOfThatRelay) {
   deliver_from_port(320, make_signaling(NegotiationAction::kRequest, kActiveRelay));
   Message cancel = make_signaling(NegotiationAction::kCancel, kStandbyRelay);

@@ -14,6 +14,7 @@ namespace {
 constexpr int kIdlePeriodCount = 4;
 constexpr Duration kMinIdleTimeout = 10s;
 constexpr Duration kMaxIdleTimeout = 64s;
+constexpr Duration kMinCancelDelay = 2s;
 constexpr Duration kIdleSyncPeriod = 1s;
 
 }  // namespace
@@ -153,6 +154,12 @@ void Grantee::limit_work_rate(MonotonicTime now, std::uint64_t max_work_rate) {
   }
 }
 
+MonotonicTime Grantee::compute_cancel_time() const {
+  if (deferred_cancel_mask == 0) return MonotonicTime::max();
+  return signaling_time +
+         std::clamp(delay_resp.get_period() * kIdlePeriodCount, kMinCancelDelay, kMaxIdleTimeout);
+}
+
 MonotonicTime Grantee::compute_removal_time() const {
   const MonotonicTime expiry = get_last_expiry();
   if (!session) return expiry;
@@ -160,7 +167,7 @@ MonotonicTime Grantee::compute_removal_time() const {
 }
 
 MonotonicTime Grantee::compute_deadline(MonotonicTime now) const {
-  MonotonicTime deadline = compute_removal_time();
+  MonotonicTime deadline = std::min(compute_removal_time(), compute_cancel_time());
   if (receives_announce(now)) deadline = std::min(deadline, next_announce_time);
   if (receives_sync(now))
     deadline = std::min({deadline, next_sync_time + abs(sync_dither), sync.expiry});

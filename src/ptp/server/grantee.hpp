@@ -82,6 +82,8 @@ struct Grantee {
   MonotonicTime signaling_time = MonotonicTime::min();
   RateLimiter signaling_limiter;
   RequestRateMeter request_rate;  ///< Since the client last negotiated Sync or Delay_Resp.
+  /// Bit n is set while a CANCEL of message type n waits for `compute_cancel_time`.
+  std::uint16_t deferred_cancel_mask = 0;
   std::uint32_t key_id = 0;  ///< `Message::key_id` of the last message while the port had keys.
 
   [[nodiscard]] bool uses_short_exchange() const { return session && session->short_exchange; }
@@ -124,6 +126,8 @@ struct Grantee {
   /// Halves the granted rates until they fit `max_work_rate`, but not below `get_base_rate_hz`.
   /// Standard clients and version 0.4 keep their rates, because they do not follow such a grant.
   void limit_work_rate(MonotonicTime now, std::uint64_t max_work_rate);
+  /// Returns when the absence of a Delay_Req confirms the deferred CANCEL; never if there is none.
+  [[nodiscard]] MonotonicTime compute_cancel_time() const;
   /// Returns when the server removes this grantee, unless it receives another message from it.
   [[nodiscard]] MonotonicTime compute_removal_time() const;
   /// Returns the time of the next transmission, expiry or removal.

@@ -76,6 +76,11 @@ bool is_unmatched_cancel(const Endpoint& source, const Grantee& grantee, const M
   return !matches_session && message.has_action(NegotiationAction::kCancel);
 }
 
+/// A third party's signed message may be a recording, because it has no nonce.
+bool may_be_replayed(const Message& message) { return message.key_id != 0 && !message.freshness; }
+
+unsigned to_cancel_bit(MessageType type) { return 1U << static_cast<unsigned>(type); }
+
 bool has_request(const Message& message, MessageType type) {
   return std::ranges::any_of(message.negotiations, [type](const NegotiationTlv& negotiation) {
     return negotiation.action == NegotiationAction::kRequest && negotiation.message_type == type;
@@ -153,6 +158,7 @@ void Negotiator::handle_signaling(MonotonicTime now, const Endpoint& source,
   if (grantee != nullptr &&
       (is_probe(*grantee, message) || is_reordered(now, *grantee, message) ||
        is_unmatched_cancel(source, *grantee, message) ||
+       is_unproven_move(now, client, *grantee, message) ||
        !grantee->signaling_limiter.try_acquire(now, kSignalingPeriod, kSignalingBurstCount))) {
     return;
   }
@@ -203,8 +209,33 @@ void Negotiator::renew_implicit_grants(MonotonicTime now, Grantee& grantee) {
   grantee.has_implicit_grants = response.negotiations.back().duration_s != 0;
 }
 
+void Negotiator::apply_deferred_cancel(MonotonicTime now, Grantee& grantee) {
+  Message notice{.type = MessageType::kSignaling,
+                 .sequence_id = grantee.signaling_sequence_id,
+                 .target_port = grantee.identity};
+  notice.add_cancellations();
+  for (const NegotiationTlv& cancel : std::exchange(notice.negotiations, {})) {
+    if ((grantee.deferred_cancel_mask & to_cancel_bit(cancel.message_type)) == 0) continue;
+    grantee.find_grant(cancel.message_type)->cancel();
+    notice.negotiations.push_back(cancel);
+  }
+  grantee.deferred_cancel_mask = 0;
+  limit_one_way_sync(now, grantee, notice);
+  // A client that did not cancel then requests again. With Announce, it gets implicit grants.
+  if (!grantee.announce.is_valid(now) || !grantee.has_sent_request)
+    port_.send_message(grantee.endpoint, notice);
+}
+
 std::uint32_t Negotiator::allocate_generation() {
   return ++generation_ & SyncToken::kGenerationMask;
+}
+
+/// The signature does not cover the UDP source port. Only a client behind a NAT needs to move.
+bool Negotiator::is_unproven_move(MonotonicTime now, const Endpoint& client, const Grantee& grantee,
+                                  const Message& message) const {
+  const std::uint16_t own_port = admission_.get_config().event_port;
+  return may_be_replayed(message) && grantee.endpoint.event_port == own_port &&
+         client.event_port != own_port && !grantee.is_idle(now);
 }
 
 /// A standard client may send from an ephemeral port, but it receives on the PTP ports.
@@ -279,11 +310,18 @@ void Negotiator::negotiate(MonotonicTime now, const Message& message, Grantee& g
     grantee.signaling_sequence_id = message.sequence_id;
   }
   for (NegotiationTlv negotiation : message.negotiations) {
+    if (negotiation.action == NegotiationAction::kCancel && may_be_replayed(message)) {
+      grantee.deferred_cancel_mask |= to_cancel_bit(negotiation.message_type);
+      response.negotiations.push_back(
+          {NegotiationAction::kAcknowledgeCancel, negotiation.message_type});
+      continue;
+    }
     if (negotiation.message_type != MessageType::kAnnounce) {
       grantee.has_implicit_grants = false;
       grantee.request_rate = {};
     }
     if (negotiation.action == NegotiationAction::kRequest) {
+      grantee.deferred_cancel_mask &= ~to_cancel_bit(negotiation.message_type);
       if (snapshot_.serving) grantee.set_session(response.session);
       negotiation.duration_s = std::min<std::uint32_t>(
           negotiation.duration_s, compute_max_duration(now, grantee, kFirstGrantDuration).count());

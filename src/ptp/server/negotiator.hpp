@@ -26,6 +26,8 @@ class Negotiator {
   /// nothing from a new parent that has the same grandmaster, or that it selects while
   /// UNCALIBRATED.
   void renew_implicit_grants(MonotonicTime now, Grantee& grantee);
+  /// Call at `Grantee::compute_cancel_time`.
+  void apply_deferred_cancel(MonotonicTime now, Grantee& grantee);
   /// Returns a value for `Grantee::generation` that no recent token has.
   std::uint32_t allocate_generation();
 
@@ -34,6 +36,8 @@ class Negotiator {
 
  private:
   [[nodiscard]] Endpoint select_client_endpoint(Endpoint source, const Message& message) const;
+  [[nodiscard]] bool is_unproven_move(MonotonicTime now, const Endpoint& client,
+                                      const Grantee& grantee, const Message& message) const;
   void cancel_previous_identity(const Endpoint& client, const Message& message);
   void handle_new_client(MonotonicTime now, Grantee candidate, const Message& message,
                          Message& response);

@@ -97,6 +97,7 @@ void Server::handle_delay_req(Instant instant, const IncomingPacket& packet,
     if (!is_padded) grantee->request_rate.add_request(now, grantee->request_time);
     const bool was_idle = grantee->is_idle(now);
     grantee->has_sent_request = true;
+    grantee->deferred_cancel_mask = 0;
     grantee->request_time = now;
     if (was_idle) {
       grantee->next_sync_time = now;
@@ -207,6 +208,8 @@ void Server::handle_timeout(Instant now) {
 
 // The schedule also runs while the server is not serving, so no grant can outlive its timer.
 void Server::send_due_messages(Instant now, Grantee& grantee) {
+  if (now.monotonic >= grantee.compute_cancel_time())
+    negotiator_.apply_deferred_cancel(now.monotonic, grantee);
   if (grantee.receives_sync(now.monotonic) &&
       advance_schedule(grantee.next_sync_time, now.monotonic - abs(grantee.sync_dither),
                        grantee.compute_sync_period(now.monotonic))) {
