@@ -6,7 +6,8 @@
   a very late Signaling message or Delay_Req erases it too.
 - **Fix.** Each history has a generation, which every reply carries. A client pairs timestamps only within one generation.
 - **Test.** `DuplicatedRequest.ClientNeverPairsTheTransmitTimeOfALostSecondReply`.
-- **Cost.** The reply item grows by 4 bytes, taken from the padding. Both ends must be newer than 0.6.0.
+- **Cost.** A new item takes 14 bytes of the padding. Both ends must be newer than 0.6.0.
 - **Rejected.** Discarding exchanges at each grant: the grant can be lost too. Not stamping a new grantee's first replies:
   no count is enough for every delay, and a slow standby would wait.
-- **Failed attempt.** A test on whole nodes passed without the fix: their lock and bound survived one wrong sample.
+- **Failed attempt.** A test on whole nodes passed without the fix: their lock and bound survived one wrong sample. The first
+  version lengthened the reply item, which broke a checker that expects its exact size.

@@ -174,12 +174,7 @@ TEST(TruncationFaults, EveryTlvIsCheckedAtEveryConsistentLength) {
         ByteWriter{std::span{truncated}.last(size + 2)}.write(static_cast<std::uint16_t>(size));
         layout::set_message_length(truncated);
         Message decoded;
-        // The reply item of releases up to 0.6.0 ends before the generation.
-        const bool is_old_reply =
-            value.size() == layout::kExtensionHeaderSize + layout::kReplySize &&
-            size == value.size() - sizeof(ReplyTlv::generation);
-        EXPECT_EQ(decode_message(truncated, decoded),
-                  is_old_reply || allows_shorter_value(type, size))
+        EXPECT_EQ(decode_message(truncated, decoded), allows_shorter_value(type, size))
             << name << ", TLV type " << type << ", size " << size;
       }
     }

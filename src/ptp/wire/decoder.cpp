@@ -78,7 +78,6 @@ void read_reply(ByteReader& data, ReplyTlv& reply) {
   reply.request_receive_time = read_time<RemoteTime>(data);
   const auto previous_transmit_time = read_time<RemoteTime>(data);
   if (has_previous) reply.previous_transmit_time = previous_transmit_time;
-  if (data.get_remaining_size() > 0) reply.generation = data.read<std::uint32_t>();
 }
 
 void read_status(ByteReader& data, SourceStatus& status) {
@@ -143,6 +142,9 @@ void read_extension(ByteReader& value, Message& message) {
       break;
     case Extension::kReply:
       read_reply(value, message.reply.emplace());
+      break;
+    case Extension::kGeneration:
+      if (message.reply) message.reply->generation = value.read<std::uint32_t>();
       break;
     case Extension::kRawTimestamp:
       message.raw_timestamp = read_time<RemoteTime>(value);

@@ -164,7 +164,9 @@ void write_reply(ByteWriter& writer, const ReplyTlv& reply) {
   data.write(reply.previous_sequence_id);
   write_time(data, reply.request_receive_time);
   write_time(data, reply.previous_transmit_time.value_or(RemoteTime{}));
-  data.write(reply.generation);
+  if (reply.generation != 0)
+    append_extension(writer, Extension::kGeneration, layout::kGenerationSize)
+        .write(reply.generation);
 }
 
 void write_raw_timestamp(ByteWriter& writer, RemoteTime time) {

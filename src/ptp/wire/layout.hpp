@@ -48,10 +48,12 @@ enum class Extension : std::uint16_t {
   kRawTimestamp = 3,
   kStatus = 4,
   kFreshness = 5,
+  kGeneration = 6,
 };
 
 inline constexpr std::size_t kSessionSize = 2;
-inline constexpr std::size_t kReplySize = 24;
+inline constexpr std::size_t kReplySize = 20;
+inline constexpr std::size_t kGenerationSize = 4;
 inline constexpr std::size_t kRawTimestampSize = 8;
 inline constexpr std::size_t kStatusSize = 176;
 /// The status item has no free octet, so the chain's pause replaces the last one of its expiry.

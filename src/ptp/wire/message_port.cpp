@@ -18,8 +18,9 @@ constexpr std::size_t kMaxAuthenticationOverhead = kFreshnessTlvSize + MessageSi
 constexpr Duration kDuplicateTimeout = 10s;
 constexpr std::size_t kStandardEventSize = 44;
 constexpr std::size_t kLegacyShortReplySize = 236;  // Unsigned.
-static_assert(kStandardEventSize + 2 * kItemOverhead + layout::kReplySize + layout::kStatusSize +
-                  layout::kTlvHeaderSize + kMaxAuthenticationOverhead <=
+static_assert(kStandardEventSize + 3 * kItemOverhead + layout::kReplySize +
+                  layout::kGenerationSize + layout::kStatusSize + layout::kTlvHeaderSize +
+                  kMaxAuthenticationOverhead <=
               kEventMessageSize);
 
 /// Appends a PAD TLV to the event message in `writer`, if `format` needs one. `signature_size` is
