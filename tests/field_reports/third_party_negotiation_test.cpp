@@ -57,6 +57,31 @@ TEST_F(ThirdPartyNegotiation, ServerRejectsUnknownTlvsAndSendsFromEphemeralPorts
   expect_lasting_lock();
 }
 
+TEST_F(ThirdPartyNegotiation, LateGrantsOfTheInitialAnnounceRateDoNotReplaceThePreferredRate) {
+  limit_rates({-3, 3}, {-7, 0}, {-7, 0});
+  network.run_for(10s);
+  granted_rates[MessageType::kAnnounce] = 0;
+  for (int index = 0; index < 2; ++index) {
+    network.inject_message(
+        server, client,
+        {.type = MessageType::kSignaling,
+         .negotiations = {{NegotiationAction::kGrant, MessageType::kAnnounce, 0, 60}}});
+  }
+  network.run_for(1s);
+  EXPECT_EQ(granted_rates[MessageType::kAnnounce], -3);
+}
+
+TEST_F(ThirdPartyNegotiation, RequestsForOverdueAnnouncesDoNotPostponeThePreferredRate) {
+  limit_rates({0, 3}, {-7, 0}, {-7, 0});
+  edit_response = [](const InFlightPacket&, const Message& message) {
+    return message.type != MessageType::kAnnounce || message.sequence_id % 4 != 0;
+  };
+  network.run_for(kRelockTimeout);
+  limit_rates({-3, 3}, {-7, 0}, {-7, 0});
+  network.run_for(client.config.grant_duration);
+  EXPECT_EQ(granted_rates[MessageType::kAnnounce], -3);
+}
+
 TEST_F(ThirdPartyNegotiation, OtherClockOnTheAddressOfTheServerIsIgnored) {
   ASSERT_TRUE(network.wait_for_lock(client, server, kFirstLockTimeout));
   edit_response = [&](InFlightPacket packet, Message message) {

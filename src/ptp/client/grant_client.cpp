@@ -18,6 +18,8 @@ constexpr int kMaxTimingLogInterval = 0;
 /// A synctree server derives its idle timeout from the granted interval, up to this one.
 constexpr int kMaxStandbyLogInterval = 4;
 constexpr int kMaxAnnounceLogInterval = 3;
+/// A third party may police its grant. This one covers a slow client's retries before a lease ends.
+constexpr int kRetryLogInterval = -3;
 
 /// A silent server gets a single request for Announce with one in this many attempts.
 constexpr std::uint32_t kAttemptsPerProbe = 4;
@@ -61,7 +63,10 @@ void GrantClient::update_preferred_rates() {
   const double exact = -std::log2(demand_.rate_hz);
   sync.search.set_range(static_cast<int>(std::ceil(exact)), kMinTimingLogInterval,
                         kMaxTimingLogInterval);
-  delay_resp.search.set_range(static_cast<int>(std::floor(exact)), kMinTimingLogInterval,
+  int request_log_interval = static_cast<int>(std::floor(exact));
+  if (is_third_party_ && !demand_.session.is_standby)
+    request_log_interval = std::min(request_log_interval, kRetryLogInterval);
+  delay_resp.search.set_range(request_log_interval, kMinTimingLogInterval,
                               is_third_party_ ? kMaxTimingLogInterval : kMaxStandbyLogInterval);
 }
 
@@ -177,14 +182,22 @@ void GrantClient::handle_answer(MonotonicTime now, const Message& message,
     grant.is_denied = true;
     return;
   }
+  accept_grant(now, tlv, grant);
+  if (tlv.message_type == MessageType::kDelayResp)
+    event_format_ = select_event_format(message.session);
+}
+
+void GrantClient::accept_grant(MonotonicTime now, const NegotiationTlv& tlv, Grant& grant) {
   if (!is_granted(now)) admission_time_ = now;
   const Duration duration = std::chrono::seconds{tlv.duration_s};
   grant.expiry = now + duration;
-  grant.renewal_time = now + draw_fraction(duration, 0.5, 0.75);
+  const MonotonicTime previous_renewal_time =
+      std::exchange(grant.renewal_time, now + draw_fraction(duration, 0.5, 0.75));
   grant.is_denied = false;
   if (!grant.search.add_grant(tlv.log_interval) && is_third_party_) grant.renewal_time = now;
-  if (tlv.message_type == MessageType::kDelayResp)
-    event_format_ = select_event_format(message.session);
+  // The requests of a starved client must not postpone its next attempt at the preferred rate.
+  if (is_third_party_ && !grant.search.has_preferred_rate() && now < previous_renewal_time)
+    grant.renewal_time = std::min(grant.renewal_time, previous_renewal_time);
 }
 
 void GrantClient::cancel_grants() {
@@ -199,6 +212,10 @@ void GrantClient::cancel_grants() {
 }
 
 bool GrantClient::is_denied() const { return std::ranges::any_of(grants_, &Grant::is_denied); }
+
+bool GrantClient::allows_retries() const {
+  return !is_third_party_ || grants_.back().search.get_granted().value_or(0) <= kRetryLogInterval;
+}
 
 double GrantClient::limit_rate(double rate_hz) const {
   const auto log_interval = grants_.back().search.get_granted();

@@ -53,6 +53,8 @@ class GrantClient {
   }
   /// Returns the format of Delay_Req that has the size of the Sync of this server.
   [[nodiscard]] EventFormat get_event_format() const { return event_format_; }
+  /// Returns whether a slow client may send a Delay_Req at each tick while its lease is ending.
+  [[nodiscard]] bool allows_retries() const;
   /// Returns `rate_hz`, limited to the rate that a third-party server has granted.
   [[nodiscard]] double limit_rate(double rate_hz) const;
 
@@ -73,6 +75,7 @@ class GrantClient {
   void send_signaling(Message message);
   void handle_answer(MonotonicTime now, const Message& message, const NegotiationTlv& tlv,
                      Grant& grant);
+  void accept_grant(MonotonicTime now, const NegotiationTlv& tlv, Grant& grant);
   void classify_server(const Message& answer, const Grant& grant);
   [[nodiscard]] bool needs_single_requests() const;
   [[nodiscard]] bool should_probe() const;

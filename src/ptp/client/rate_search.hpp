@@ -21,15 +21,17 @@ class RateSearch {
     end_search();
   }
 
-  /// Returns the rate to request. Unless `is_due`, the request only extends the current grant.
+  /// Returns the rate to request. Unless `is_due`, it risks no further denial.
   [[nodiscard]] std::int8_t start_request(bool is_due) {
     is_outdated_ = false;
-    requested_ = is_due ? candidate_.value_or(preferred_) : granted_.value_or(preferred_);
+    requested_ =
+        is_due || !has_denial_ ? candidate_.value_or(preferred_) : granted_.value_or(preferred_);
     return requested_;
   }
 
   void add_denial() {
     if (is_outdated_) return;
+    has_denial_ = true;
     if (!candidate_) {
       origin_ = cursor_ = requested_;
       if (is_changing_rate()) {
@@ -48,11 +50,13 @@ class RateSearch {
   [[nodiscard]] bool add_grant(std::int8_t log_interval) {
     const auto previous = std::exchange(granted_, std::clamp(log_interval, fastest_, slowest_));
     end_search();
-    return !is_outdated_ && (granted_ == preferred_ || granted_ == previous);
+    is_outdated_ |= granted_ != preferred_ && granted_ != previous;
+    return !is_outdated_;
   }
 
   void end_search() { candidate_.reset(); }
 
+  [[nodiscard]] bool has_preferred_rate() const { return granted_ == preferred_; }
   [[nodiscard]] bool is_searching() const { return candidate_.has_value(); }
   [[nodiscard]] bool is_changing_rate() const { return granted_ && granted_ != requested_; }
   [[nodiscard]] std::optional<std::int8_t> get_granted() const { return granted_; }
@@ -66,7 +70,8 @@ class RateSearch {
   std::int8_t cursor_ = 0;
   std::optional<std::int8_t> candidate_;  ///< Set during a search.
   std::optional<std::int8_t> granted_;
-  bool is_outdated_ = false;
+  bool is_outdated_ = false;  ///< The preferred rate is to be requested.
+  bool has_denial_ = false;
 };
 
 }  // namespace synctree
