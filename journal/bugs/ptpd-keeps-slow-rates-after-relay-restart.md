@@ -6,4 +6,8 @@
 - **Fix:** a server that is not serving answers a standard client with CANCEL. Silence was rejected, because ptp4l 3.1
   may not repeat an unanswered renewal.
 - **Test:** `Negotiation.StandardClientGetsNoDenialOfItsRateFromAServerThatIsNotServing`.
-- **Cost:** IEEE 1588 expects a denial here. A full server still denies, and ptpd then slows down.
+- **Cost:** IEEE 1588 expects a denial here.
+- **Limit:** a full server still denies, because other clients need that to choose another server, and a denial has no
+  field for its cause. After 3.5 s of denials, the real ptpd kept 16 Sync a second, and one Announce in 8 s instead of each
+  second; with `log_announce_interval_max=1`, one in 2 s. Granting more than a client requests would overrule every
+  client that wants the slower rate.

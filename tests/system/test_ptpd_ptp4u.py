@@ -8,7 +8,7 @@ from subprocess import STDOUT
 
 import pytest
 
-from harness import PHASE_BUDGET_NS, SYNCTREED, UTC_OFFSET_S, wait_until
+from harness import PHASE_BUDGET_NS, SYNCTREED, UTC_OFFSET_S, run_command, wait_until
 from page_reader import read_checked_page
 from test_ptp4l_network import start_server
 
@@ -69,6 +69,10 @@ def test_ptpd_without_utc_data_needs_a_declared_timescale(network, hosts, radio)
 def test_ptpd_measures_utc_from_a_synctree_grandmaster(network, hosts, grandmaster):
     server, client = hosts
     start_server(grandmaster, hosts)
+    # ptpd hangs in its timer signal if it draws a Delay_Req interval of a few microseconds. The MAC
+    # address seeds those draws, and with this one the first 500 exceed 3 ms.
+    arguments = f"link set dev {client.interface} address 02:00:00:00:01:01".split()
+    run_command(*client.command_prefix, "ip", *arguments)
     log_path = start_ptpd(network, client, preset="slaveonly", unicast_destinations=server.address)
 
     def has_small_offset():
