@@ -13,10 +13,12 @@ range withdraws. If several stored routes match, the link covers all of them.
 
 **Wrong guesses.** A range that followed each block's gaps at once matched the longer route in 1 of 10 seeds, so it now rises slowly.
 Waiting 192 exchanges after every fall took 30 s on a loaded link, although a fall by the largest block needs no wait.
+With the scatter of only the three lowest gaps below the range, one lucky gap lost a young calibration; it is now the median's.
 
 **Limit.** A route with the same round trip and another asymmetry gives the packets of a phase step on the old route.
 The resolution is the timestamp errors plus the scatter of the blocks.
 
 **Tests.** `RouteRecognitionTest.RouteWithinTheJitterOfALoadedLinkIsAnotherRoute` and `LoadedLinkRecognizesItsRouteSoonAfterAPowerCycle`; `RouteTest`.
 
-**Cost.** With slack in the floor, recognition takes at least 16 exchanges. A sudden fall of the round trip beyond that resolution now ends the calibration; it took 2 µs before.
+**Cost.** With slack in the floor, recognition takes at least 16 exchanges. Under microseconds of jitter, it takes about 10 s instead of 2 s after a restart, and a first
+calibration 4 to 8 s longer (`simulate`), so that one is saved at once. A sudden fall of the round trip beyond that resolution now ends the calibration; it took 2 µs before.

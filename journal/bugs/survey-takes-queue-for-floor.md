@@ -30,8 +30,8 @@ had cost chain-9 its lock, and [the shape of the lowest gaps](../survey-tails.md
 
 **Fix.** The shape is taken from each direction's packets, at ranks 4, 16 and 64 of every block of 256, which hardly depend on
 the lowest gap. The lower two take 0.18 of the whole distance with exponential delays and 0.42 behind ten switches. The threshold of 0.29 is
-four standard deviations from both after the six blocks of a first survey (calculated). Above it, that direction adds the margin for an exponent of
-10 at rank 270, which is 2.9 times the spread. Ten switches are the longest path of ITU-T G.8261.
+four standard deviations from both after the six blocks of a first survey (calculated). Above it, the margin covers an exponent of
+10 for each such direction, at rank 270 or at the ranks of the lowest gaps. Ten switches are the longest path of ITU-T G.8261.
 
 **Limit.** No exponent covers every path. A hundred saturated switches give a nearly normal delay of 60 ± 3.5 µs. A route that is 15 µs longer each way,
 with a normal delay of 30 ± 3.5 µs in one direction and a clock that is 15 µs off, gives the same samples.

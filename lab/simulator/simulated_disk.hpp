@@ -26,7 +26,8 @@ class SimulatedDisk {
   /// Applies the `disk` key of a crash. The daemon treats a corrupt file as an absent one.
   void apply_disk_state(DiskState disk) {
     if (disk == DiskState::kKept) return;
-    replace_file(disk == DiskState::kStale ? first_state_.value_or(SavedState{}) : SavedState{});
+    // A stale disk is a snapshot, which the daemon cannot recognize.
+    state_ = disk == DiskState::kStale ? first_state_.value_or(SavedState{}) : SavedState{};
   }
 
   /// Returns the default state without a usable file.

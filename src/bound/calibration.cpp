@@ -12,8 +12,13 @@ constexpr double kMaxRangeRiseNs = 1;
 
 Interval get_gap_range_ns(const RouteCalibration& route) {
   const auto [floor_ns, lowest_ns] = route.round_trip_ns;
-  return route.gap_range_ns.value_or(
-      Interval{std::max(floor_ns, lowest_ns - kNearFloorNs), lowest_ns});
+  const Interval range_ns = route.gap_range_ns.value_or(Interval{lowest_ns - kNearFloorNs, lowest_ns});
+  return {std::max(range_ns.low, floor_ns), range_ns.high};
+}
+
+PerDirection<double> compute_min_delays_ns(const RouteCalibration& route, double floor_ns) {
+  const double shortening_ns = std::fdim(route.round_trip_ns.low, floor_ns) / 2;
+  return {route.min_delay_ns[kDownstream] - shortening_ns, route.min_delay_ns[kUpstream] - shortening_ns};
 }
 
 }  // namespace
@@ -59,16 +64,20 @@ bool Calibration::may_select_route(const RouteCalibration& route) const {
 // The range follows a drift of the round trip, and leaves room for gaps that jitter has hidden.
 void Calibration::update_gap_range(RouteCalibration& route, const GapHistory& gaps) const {
   const double lowest_ns = std::min(route.round_trip_ns.high, gaps.get_lowest_ns());
-  route.round_trip_ns.high = std::max(lowest_ns, route.round_trip_ns.low);
-  const std::optional<Interval> recent_ns = gaps.compute_recent_range_ns();
-  if (!recent_ns || (route.gap_range_ns && recent_ns->high > lowest_ns + kNearFloorNs)) return;
-  const double hidden_ns =
-      std::min({recent_ns->get_width(), std::fdim(lowest_ns, floor_.floor_ns), kNearFloorNs});
-  const Interval range_ns{lowest_ns - hidden_ns,
-                          std::min(recent_ns->high, lowest_ns + kNearFloorNs)};
-  const Interval earlier_ns = route.gap_range_ns.value_or(range_ns);
-  route.gap_range_ns = {std::min(range_ns.low, earlier_ns.low),
-                        std::min(range_ns.high, earlier_ns.high + kMaxRangeRiseNs)};
+  const std::optional<double> frequent_ns = gaps.compute_frequent_gap_ns();
+  if (route.gap_range_ns && !frequent_ns) return;
+  if (frequent_ns) {
+    Interval range_ns{lowest_ns - kNearFloorNs, std::min(*frequent_ns, lowest_ns + kNearFloorNs)};
+    if (const std::optional<Interval> earlier_ns = route.gap_range_ns) {
+      range_ns.low = lowest_ns - std::min(route.round_trip_ns.high - earlier_ns->low, gaps.compute_scatter_ns());
+      const bool is_queued = *frequent_ns > range_ns.high;
+      range_ns.high = std::min(range_ns.high, earlier_ns->high + (is_queued ? 0 : kMaxRangeRiseNs));
+    }
+    route.gap_range_ns = range_ns;
+  }
+  const double floor_ns = std::clamp(lowest_ns, 0.0, route.round_trip_ns.low);
+  route.min_delay_ns = compute_min_delays_ns(route, floor_ns);
+  route.round_trip_ns = {floor_ns, std::max(floor_ns, lowest_ns)};
 }
 
 void Calibration::recognize_route() {
@@ -82,7 +91,7 @@ void Calibration::recognize_route() {
   for (const RouteCalibration& other : std::span(routes_).subspan(1)) {
     if (!matches_route(other, gaps_)) continue;
     PerDirection<double>& min_delay_ns = routes_.front().min_delay_ns;
-    std::ranges::transform(min_delay_ns, compute_min_delays_ns(other), min_delay_ns.begin(),
+    std::ranges::transform(min_delay_ns, compute_min_delays_ns(other, floor_.floor_ns), min_delay_ns.begin(),
                            std::ranges::min);
   }
 }
@@ -151,7 +160,7 @@ void Calibration::promote_pending(OscillatorTime now, double declared_delay_ns) 
   if (is_on_first_route_) {
     if (!matches_route(routes_.front(), gaps)) return;
     route = routes_.front();
-    std::ranges::transform(measured_ns, compute_min_delays_ns(route), route.min_delay_ns.begin(),
+    std::ranges::transform(measured_ns, compute_min_delays_ns(route, floor_.floor_ns), route.min_delay_ns.begin(),
                            std::ranges::max);
     route.round_trip_ns = {floor_.floor_ns, std::max(floor_.floor_ns, route.round_trip_ns.high)};
   } else {
@@ -174,17 +183,11 @@ void Calibration::promote_pending(OscillatorTime now, double declared_delay_ns) 
   }
 }
 
-PerDirection<double> Calibration::compute_min_delays_ns(const RouteCalibration& route) const {
-  const double shortening_ns = std::fdim(route.round_trip_ns.low, floor_.floor_ns) / 2;
-  return {route.min_delay_ns[kDownstream] - shortening_ns,
-          route.min_delay_ns[kUpstream] - shortening_ns};
-}
-
 std::optional<RouteCalibration> Calibration::find_current() const {
   if (!is_on_first_route_) return std::nullopt;
   return RouteCalibration{
       {floor_.floor_ns, std::max(floor_.floor_ns, routes_.front().round_trip_ns.high)},
-      compute_min_delays_ns(routes_.front())};
+      compute_min_delays_ns(routes_.front(), floor_.floor_ns)};
 }
 
 }  // namespace synctree

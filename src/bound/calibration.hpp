@@ -97,7 +97,6 @@ class Calibration {
 
   [[nodiscard]] bool matches_route(const RouteCalibration& route, const GapHistory& gaps) const;
   [[nodiscard]] bool may_select_route(const RouteCalibration& route) const;
-  [[nodiscard]] PerDirection<double> compute_min_delays_ns(const RouteCalibration& route) const;
   void update_gap_range(RouteCalibration& route, const GapHistory& gaps) const;
   void recognize_route();
   void store_new_route();

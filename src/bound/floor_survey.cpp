@@ -30,6 +30,8 @@ constexpr std::size_t kRiseConfirmationFactor = 4;
 constexpr std::size_t kExchangesPerFloorUpdate = 16;
 /// The round trip that 300 km of fibre lose over 20 K. A larger fall is another route or a queue.
 constexpr double kMaxRecentFallNs = 500;
+/// No fibre cools that much in a shorter time, but a queue can drain so slowly.
+constexpr double kMinFallDurationS = 600;
 
 // With x(k) the k-th lowest queueing delay, (x(1) / x(k))^exponent is Beta(1, k - 1) at any scale.
 // So P(x(1) > factor * (x(k) - x(1))) = (1 - (factor / (1 + factor))^exponent)^(k - 1).
@@ -141,8 +143,15 @@ SurveyEvent FloorSurvey::add_exchange(const PerDirection<Sample>& samples, Durat
     const RoundTrip round_trip = round_trips[index];
     const double limit_ns = get_gap_limit_ns();
     if (limit_ns > 0 && round_trip.gap_ns + 2 * sample_error_ns_ < limit_ns) {
-      if (!try_lower_floor(round_trip.gap_ns)) return SurveyEvent::kRefutedFloor;
-      is_lowered = true;
+      if (try_lower_floor(round_trip.gap_ns)) {
+        is_lowered = true;
+      } else if (highest_floor_ns_ > 0 || current_) {
+        return SurveyEvent::kRefutedFloor;
+      } else {
+        // Nothing has rested on the stored floor yet.
+        stored_range_ns_.reset();
+        recent_falls_.clear();
+      }
     }
     lowest_gap_ns_ = std::min(lowest_gap_ns_, round_trip.gap_ns);
     visit_surveys([&](Survey& survey) { survey.add_round_trip(index, round_trip); });
@@ -157,25 +166,23 @@ SurveyEvent FloorSurvey::add_exchange(const PerDirection<Sample>& samples, Durat
 
 // The wide margin after a fall must not hide the next ones from their sum.
 double FloorSurvey::get_gap_limit_ns() const {
-  return std::max(highest_floor_ns_, recent_falls_.empty() ? 0 : recent_falls_.back().gap_ns);
+  const double stored_floor_ns = stored_range_ns_ && !current_ ? stored_range_ns_->low : 0;
+  return std::max({highest_floor_ns_, stored_floor_ns, recent_falls_.empty() ? 0 : recent_falls_.back().gap_ns});
 }
 
 // The gap counts as one more sample, so the margin is a multiple of the fall until enough follow.
 bool FloorSurvey::try_lower_floor(double gap_ns) {
   const double limit_ns = get_gap_limit_ns();
   const double first_floor_ns = recent_falls_.empty() ? limit_ns : recent_falls_.front().floor_ns;
-  if (gap_ns >= limit_ns ||
-      gap_ns + 2 * sample_error_ns_ < std::max(first_floor_ns, limit_ns) - kMaxRecentFallNs)
-    return false;
+  const double min_gap_ns = std::max(first_floor_ns, limit_ns) - kMaxRecentFallNs - 2 * sample_error_ns_;
+  if (gap_ns >= limit_ns || gap_ns < min_gap_ns) return false;
   recent_falls_.push_back({limit_ns, gap_ns});
   lowest_gap_ns_ = std::min(lowest_gap_ns_, gap_ns);
   limit_lowest_gaps(gap_ns);
+  // A stored floor has no samples that would give the fall a margin.
   if (stored_range_ns_ && gap_ns < stored_range_ns_->low)
-    stored_range_ns_ =
-        current_
-            ? std::nullopt
-            : std::optional{Interval{std::fdim(gap_ns, stored_range_ns_->get_width()), gap_ns}};
-  highest_floor_ns_ = floor_ns_ = compute_floor_ns();
+    stored_range_ns_ = current_ ? std::nullopt : std::optional{Interval{std::max(min_gap_ns, 0.0), std::max(gap_ns, 0.0)}};
+  if (highest_floor_ns_ > 0) highest_floor_ns_ = floor_ns_ = compute_floor_ns();
   return true;
 }
 
@@ -212,7 +219,7 @@ void FloorSurvey::count_exchange(OscillatorTime time, Duration period) {
   }
   queued_duration_s_ += elapsed_s;
   for (Fall& fall : recent_falls_) fall.age_s += continues_run ? elapsed_s : 0;
-  std::erase_if(recent_falls_, [&](const Fall& fall) { return fall.age_s >= window_s_; });
+  std::erase_if(recent_falls_, [&](const Fall& fall) { return fall.age_s >= std::max(window_s_, kMinFallDurationS); });
   visit_surveys(
       [&](Survey& survey) { survey.count_exchange(elapsed_s, continues_run, window_s_); });
 }

@@ -45,7 +45,7 @@ class FloorSurvey {
   [[nodiscard]] Duration get_window() const { return from_seconds(window_s_); }
   /// Returns 0 until a survey is complete.
   [[nodiscard]] double get_floor_ns() const { return floor_ns_; }
-  /// Returns by how much the floors of the last window may have been too high.
+  /// Returns by how much recent floors may have been too high.
   [[nodiscard]] double get_recent_fall_ns() const {
     return recent_falls_.empty() ? 0 : recent_falls_.front().floor_ns - recent_falls_.back().gap_ns;
   }
@@ -105,7 +105,7 @@ class FloorSurvey {
   double sample_error_ns_;
   double floor_ns_ = 0;
   double highest_floor_ns_ = 0;     ///< A floor can fall, but the set keeps its constraints.
-  std::vector<Fall> recent_falls_;  ///< Of the last window, and the oldest first.
+  std::vector<Fall> recent_falls_;  ///< The oldest first.
   /// Of the oldest candidate, once it has a quarter of its exchanges.
   double candidate_margin_ns_ = 0;
   double lowest_gap_ns_ = kInfinity;  ///< Of all exchanges.

@@ -23,11 +23,19 @@ void GapHistory::add_exchange(const ExchangeBlocks::RoundTrips& round_trips, dou
     segments_ns_.push_back(std::exchange(segment_lowest_ns_, HUGE_VAL));
 }
 
-std::optional<Interval> GapHistory::compute_recent_range_ns() const {
+std::array<double, GapHistory::kMaxSegmentCount> GapHistory::sort_segments_ns() const {
+  std::array<double, kMaxSegmentCount> gaps_ns{};
+  std::ranges::partial_sort_copy(segments_ns_, gaps_ns);
+  return gaps_ns;
+}
+
+std::optional<double> GapHistory::compute_frequent_gap_ns() const {
   if (segments_ns_.size() < 2) return std::nullopt;
-  std::array<double, 3> lowest_ns{};
-  std::ranges::partial_sort_copy(segments_ns_, lowest_ns);
-  return Interval{lowest_ns[0], lowest_ns[segments_ns_.full() ? 2 : 1]};
+  return sort_segments_ns()[std::min<std::size_t>(segments_ns_.size() - 1, 2)];
+}
+
+double GapHistory::compute_scatter_ns() const {
+  return segments_ns_.full() ? sort_segments_ns()[kMaxSegmentCount / 2] - lowest_ns_ : HUGE_VAL;
 }
 
 bool GapHistory::has_risen_above(double gap_ns) const {

@@ -6,7 +6,6 @@
 #include <optional>
 
 #include "bound/exchange_blocks.hpp"
-#include "core/interval.hpp"
 
 namespace synctree {
 
@@ -20,21 +19,25 @@ class GapHistory {
   [[nodiscard]] bool is_settled() const {
     return fall_block_size_ == 0 && exchange_count_ >= fall_count_ + kSegmentSize;
   }
-  /// Returns the interval from the lowest recent gap to one that recurs in most of the largest
-  /// blocks.
-  [[nodiscard]] std::optional<Interval> compute_recent_range_ns() const;
+  /// Returns a recent gap that recurs in most of the largest blocks.
+  [[nodiscard]] std::optional<double> compute_frequent_gap_ns() const;
+  /// Returns how far the median of the recent gaps is above the lowest; infinite without enough.
+  [[nodiscard]] double compute_scatter_ns() const;
   /// Returns whether each of the newest 64 exchanges ended only blocks with a gap above `gap_ns`.
   [[nodiscard]] bool has_risen_above(double gap_ns) const;
 
  private:
   static constexpr std::size_t kSegmentSize = 16;
+  static constexpr std::size_t kMaxSegmentCount = kBlockSizes.back() / kSegmentSize;
+
+  [[nodiscard]] std::array<double, kMaxSegmentCount> sort_segments_ns() const;
 
   std::size_t exchange_count_ = 0;
   std::size_t fall_count_ = 0;       ///< `exchange_count_` when the lowest gap last fell.
   std::size_t fall_block_size_ = 0;  ///< Of that fall, until a larger block has ended.
   double lowest_ns_ = HUGE_VAL;
   double segment_lowest_ns_ = HUGE_VAL;
-  boost::circular_buffer<double> segments_ns_{kBlockSizes.back() / kSegmentSize};
+  boost::circular_buffer<double> segments_ns_{kMaxSegmentCount};
 };
 
 }  // namespace synctree

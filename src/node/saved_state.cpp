@@ -67,7 +67,7 @@ std::optional<SavedState> SaveSchedule::select_state(MonotonicTime now, Exported
   if (exported.is_frequency_measured && now >= save_time_) {
     save_time_ = now + save_interval_;
     save_interval_ = std::min(2 * save_interval_, kMaxSaveInterval);
-  } else if (!is_file_outdated_) {
+  } else if (!is_file_outdated_ && exported.state.calibrations.size() <= stored_state_.calibrations.size()) {
     return std::nullopt;
   }
   if (!exported.is_frequency_measured) exported.state.frequency_ppb = stored_state_.frequency_ppb;

@@ -47,7 +47,7 @@ struct ExportedState {
   bool is_frequency_measured = false;
 };
 
-/// An outdated file is replaced at once. Other saves need a measured frequency. They are frequent
+/// An outdated file is replaced at once, and so is one without a link's first calibration. Other saves need a measured frequency. They are frequent
 /// while the floors still improve, and then rare to spare a radio's flash.
 class SaveSchedule {
  public:

@@ -289,8 +289,32 @@ TEST(FloorSurveyTest, FloorFollowsACoolingFibre) {
   EXPECT_TRUE(has_floor(path, kRoundTripNs - 2000));
 }
 
-TEST(FloorSurveyTest, SmallFallsThatAddUpWithinAWindowRefuteTheFloor) {
-  SurveyedLink path(100);
+TEST(FloorSurveyTest, StoredFloorFollowsAFibreThatHasCooledSince) {
+  SurveyedLink previous(100);
+  previous.run_exchanges(110);
+  SurveyedLink path(100, 2);
+  path.link.restore_survey(previous.link.get_survey()->export_range_ns());
+  path.run_exchanges(5, -150, -150);
+  EXPECT_TRUE(has_floor(path, kRoundTripNs - 300));
+}
+
+TEST(FloorSurveyTest, FallThatNoSingleExchangeShowsDoesNotBreakTheLinkForEver) {
+  for (const double fall_ns : {150, 1000}) {
+    SurveyedLink path(10, 1, {});
+    path.reply_delay_ns = 30e6;
+    path.draw_jitter_ns = [](Direction /*direction*/) { return 0; };
+    path.run_exchanges(110.1);
+    path.run_exchanges(2, -fall_ns, -fall_ns);
+    const std::uint32_t break_count = path.link.get_break_count();
+    path.miss_count = 0;
+    path.run_exchanges(110, -fall_ns, -fall_ns);
+    EXPECT_EQ(path.link.get_break_count(), break_count);
+    EXPECT_TRUE(has_floor(path, kRoundTripNs - 2 * fall_ns));
+  }
+}
+
+TEST(FloorSurveyTest, SmallFallsThatAddUpRefuteTheFloor) {
+  SurveyedLink path(10);
   path.run_exchanges(110, 1000);
   for (int queue_ns = 1000; queue_ns >= 0; queue_ns -= 20) path.run_exchanges(1, queue_ns);
   EXPECT_EQ(path.link.get_refutation_count(), 1);

@@ -90,6 +90,16 @@ TEST_F(SavedStateTest, DiscardIsSavedWithoutALockAndUntilItSucceeds) {
   EXPECT_FALSE(select_state());
 }
 
+TEST(SaveScheduleTest, FirstCalibrationIsSavedAtOnce) {
+  SaveSchedule schedule;
+  const ExportedState calibrated{{.calibrations = {{"parent", {RouteCalibration{}}}}}, true};
+  for (const ExportedState& exported : {ExportedState{{}, true}, calibrated}) {
+    ASSERT_TRUE(schedule.select_state({}, exported));
+    schedule.record_result(true);
+    EXPECT_FALSE(schedule.select_state({}, exported));
+  }
+}
+
 TEST(SaveScheduleTest, DiscardDuringASaveCausesAnother) {
   SaveSchedule schedule;
   ASSERT_TRUE(schedule.select_state({}, {{.surveys_ns = {{"parent", {1, 2}}}}, true}));
