@@ -15,6 +15,9 @@ range withdraws. If several stored routes match, the link covers all of them.
 Waiting 192 exchanges after every fall took 30 s on a loaded link, although a fall by the largest block needs no wait.
 With the scatter of only the three lowest gaps below the range, one lucky gap lost a young calibration; it is now the median's.
 
+An independent test found that the range spanned all earlier warming, and any small queue (`verify-survey/warming_widens_route_range`).
+Both ends now follow a drift, and neither a sudden rise. A drift also saves the state (`verify-survey/restart_after_warming_loses_calibration`).
+
 **Limit.** A route with the same round trip and another asymmetry gives the packets of a phase step on the old route.
 The resolution is the timestamp errors plus the scatter of the blocks.
 

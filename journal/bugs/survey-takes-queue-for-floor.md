@@ -33,6 +33,9 @@ the lowest gap. The lower two take 0.18 of the whole distance with exponential d
 four standard deviations from both after the six blocks of a first survey (calculated). Above it, the margin covers an exponent of
 10 for each such direction, at rank 270 or at the ranks of the lowest gaps. Ten switches are the longest path of ITU-T G.8261.
 
+**Wrong guess.** That left 17 of 100 link-days false: a day has thousands of candidates for a longer route, and a few miss the shape.
+A candidate with fewer thin tails than the current survey now needs four times the exchanges.
+
 **Limit.** No exponent covers every path. A hundred saturated switches give a nearly normal delay of 60 ± 3.5 µs. A route that is 15 µs longer each way,
 with a normal delay of 30 ± 3.5 µs in one direction and a clock that is 15 µs off, gives the same samples.
 
@@ -54,3 +57,7 @@ Two older tests expected a floor from 35 and 100 unqueued packets, which is this
 | carrier-surveyed at 0.1% of its radios, seeds 1 to 3: bound p99 in ns | 1,163, 1,167, 1,161 | 1,156, 1,167, 1,163 |
 | `sweep --no-operations --links surveyed --count 1000 --seed 4101`: `availability` misses (avoidable) | 87 (17) | 96 (29) |
 | The same: `relock` misses (avoidable) | 22 (14) | 25 (16) |
+
+Five priority switches at 80% load have nearly the shape of ten saturated ones, and get the same margin. Four such surveyed hops
+locked after 439 s, and now never do (scenarios/known-failures/surveys-behind-loaded-switches.toml). A graded exponent would not help:
+the share is 0.38 behind three saturated switches, and 0.42 behind ten (calculated).

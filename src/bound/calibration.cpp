@@ -12,13 +12,15 @@ constexpr double kMaxRangeRiseNs = 1;
 
 Interval get_gap_range_ns(const RouteCalibration& route) {
   const auto [floor_ns, lowest_ns] = route.round_trip_ns;
-  const Interval range_ns = route.gap_range_ns.value_or(Interval{lowest_ns - kNearFloorNs, lowest_ns});
+  const Interval range_ns =
+      route.gap_range_ns.value_or(Interval{lowest_ns - kNearFloorNs, lowest_ns});
   return {std::max(range_ns.low, floor_ns), range_ns.high};
 }
 
 PerDirection<double> compute_min_delays_ns(const RouteCalibration& route, double floor_ns) {
   const double shortening_ns = std::fdim(route.round_trip_ns.low, floor_ns) / 2;
-  return {route.min_delay_ns[kDownstream] - shortening_ns, route.min_delay_ns[kUpstream] - shortening_ns};
+  return {route.min_delay_ns[kDownstream] - shortening_ns,
+          route.min_delay_ns[kUpstream] - shortening_ns};
 }
 
 }  // namespace
@@ -38,7 +40,8 @@ bool Calibration::add_exchange(const ExchangeBlocks::RoundTrips& round_trips,
     if (floor.floor_ns > 0) recognize_route();
     return true;
   }
-  if (gaps_.get_lowest_ns() + floor.tolerance_ns < get_gap_range_ns(routes_.front()).low) {
+  if (gaps_.compute_recent_lowest_ns() + floor.tolerance_ns <
+      get_gap_range_ns(routes_.front()).low) {
     suspend_route();
     return false;
   }
@@ -64,14 +67,16 @@ bool Calibration::may_select_route(const RouteCalibration& route) const {
 // The range follows a drift of the round trip, and leaves room for gaps that jitter has hidden.
 void Calibration::update_gap_range(RouteCalibration& route, const GapHistory& gaps) const {
   const double lowest_ns = std::min(route.round_trip_ns.high, gaps.get_lowest_ns());
-  const std::optional<double> frequent_ns = gaps.compute_frequent_gap_ns();
-  if (route.gap_range_ns && !frequent_ns) return;
-  if (frequent_ns) {
-    Interval range_ns{lowest_ns - kNearFloorNs, std::min(*frequent_ns, lowest_ns + kNearFloorNs)};
-    if (const std::optional<Interval> earlier_ns = route.gap_range_ns) {
-      range_ns.low = lowest_ns - std::min(route.round_trip_ns.high - earlier_ns->low, gaps.compute_scatter_ns());
-      const bool is_queued = *frequent_ns > range_ns.high;
-      range_ns.high = std::min(range_ns.high, earlier_ns->high + (is_queued ? 0 : kMaxRangeRiseNs));
+  const double recent_ns = gaps.compute_recent_lowest_ns();
+  if (const std::optional<double> frequent_ns = gaps.compute_frequent_gap_ns()) {
+    const double high_ns = std::min(*frequent_ns, recent_ns + kNearFloorNs);
+    Interval range_ns = route.gap_range_ns.value_or(
+        Interval{lowest_ns - kNearFloorNs, std::min(high_ns, lowest_ns + kNearFloorNs)});
+    // A sudden rise is a queue or another route.
+    if (recent_ns <= range_ns.high + floor_.tolerance_ns) {
+      range_ns.high = std::min(high_ns, range_ns.high + kMaxRangeRiseNs);
+      range_ns.low = std::min(
+          {std::max(range_ns.low, gaps.compute_unreachable_gap_ns()), recent_ns, range_ns.high});
     }
     route.gap_range_ns = range_ns;
   }
@@ -91,8 +96,8 @@ void Calibration::recognize_route() {
   for (const RouteCalibration& other : std::span(routes_).subspan(1)) {
     if (!matches_route(other, gaps_)) continue;
     PerDirection<double>& min_delay_ns = routes_.front().min_delay_ns;
-    std::ranges::transform(min_delay_ns, compute_min_delays_ns(other, floor_.floor_ns), min_delay_ns.begin(),
-                           std::ranges::min);
+    std::ranges::transform(min_delay_ns, compute_min_delays_ns(other, floor_.floor_ns),
+                           min_delay_ns.begin(), std::ranges::min);
   }
 }
 
@@ -160,8 +165,8 @@ void Calibration::promote_pending(OscillatorTime now, double declared_delay_ns) 
   if (is_on_first_route_) {
     if (!matches_route(routes_.front(), gaps)) return;
     route = routes_.front();
-    std::ranges::transform(measured_ns, compute_min_delays_ns(route, floor_.floor_ns), route.min_delay_ns.begin(),
-                           std::ranges::max);
+    std::ranges::transform(measured_ns, compute_min_delays_ns(route, floor_.floor_ns),
+                           route.min_delay_ns.begin(), std::ranges::max);
     route.round_trip_ns = {floor_.floor_ns, std::max(floor_.floor_ns, route.round_trip_ns.high)};
   } else {
     // Its gaps also cover times without a source, so the next horizon must agree with it.

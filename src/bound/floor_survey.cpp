@@ -102,7 +102,7 @@ double FloorSurvey::Survey::compute_floor_ns(double resolution_ns, bool covers_h
     tail_spread_ns = std::max(tail_spread_ns, spread_ns);
     if (tail.is_thin()) thin_spread_ns = std::max(thin_spread_ns, spread_ns);
   }
-  const auto thin_count = std::ranges::count_if(tails, &DelayTail::is_thin);
+  const auto thin_count = count_thin_tails();
   double margin_ns = kInfinity;
   for (const std::vector<RoundTrip>& lowest : lowest_round_trips) {
     double bias_ns = 0;
@@ -167,21 +167,25 @@ SurveyEvent FloorSurvey::add_exchange(const PerDirection<Sample>& samples, Durat
 // The wide margin after a fall must not hide the next ones from their sum.
 double FloorSurvey::get_gap_limit_ns() const {
   const double stored_floor_ns = stored_range_ns_ && !current_ ? stored_range_ns_->low : 0;
-  return std::max({highest_floor_ns_, stored_floor_ns, recent_falls_.empty() ? 0 : recent_falls_.back().gap_ns});
+  return std::max({highest_floor_ns_, stored_floor_ns,
+                   recent_falls_.empty() ? 0 : recent_falls_.back().gap_ns});
 }
 
 // The gap counts as one more sample, so the margin is a multiple of the fall until enough follow.
 bool FloorSurvey::try_lower_floor(double gap_ns) {
   const double limit_ns = get_gap_limit_ns();
   const double first_floor_ns = recent_falls_.empty() ? limit_ns : recent_falls_.front().floor_ns;
-  const double min_gap_ns = std::max(first_floor_ns, limit_ns) - kMaxRecentFallNs - 2 * sample_error_ns_;
+  const double min_gap_ns =
+      std::max(first_floor_ns, limit_ns) - kMaxRecentFallNs - 2 * sample_error_ns_;
   if (gap_ns >= limit_ns || gap_ns < min_gap_ns) return false;
   recent_falls_.push_back({limit_ns, gap_ns});
   lowest_gap_ns_ = std::min(lowest_gap_ns_, gap_ns);
   limit_lowest_gaps(gap_ns);
   // A stored floor has no samples that would give the fall a margin.
   if (stored_range_ns_ && gap_ns < stored_range_ns_->low)
-    stored_range_ns_ = current_ ? std::nullopt : std::optional{Interval{std::max(min_gap_ns, 0.0), std::max(gap_ns, 0.0)}};
+    stored_range_ns_ =
+        current_ ? std::nullopt
+                 : std::optional{Interval{std::max(min_gap_ns, 0.0), std::max(gap_ns, 0.0)}};
   if (highest_floor_ns_ > 0) highest_floor_ns_ = floor_ns_ = compute_floor_ns();
   return true;
 }
@@ -219,7 +223,9 @@ void FloorSurvey::count_exchange(OscillatorTime time, Duration period) {
   }
   queued_duration_s_ += elapsed_s;
   for (Fall& fall : recent_falls_) fall.age_s += continues_run ? elapsed_s : 0;
-  std::erase_if(recent_falls_, [&](const Fall& fall) { return fall.age_s >= std::max(window_s_, kMinFallDurationS); });
+  std::erase_if(recent_falls_, [&](const Fall& fall) {
+    return fall.age_s >= std::max(window_s_, kMinFallDurationS);
+  });
   visit_surveys(
       [&](Survey& survey) { survey.count_exchange(elapsed_s, continues_run, window_s_); });
 }
@@ -240,11 +246,14 @@ SurveyEvent FloorSurvey::update_floor() {
     }
   }
   const auto successor = std::ranges::find_if(candidates_, [&](const Survey& candidate) {
-    return candidate.is_complete() &&
-           (!current_ ||
-            (candidate.rise_count > 0 &&
-             candidate.exchange_count >= kRiseConfirmationFactor * candidate.rise_count &&
-             candidate.compute_floor_ns(resolution_ns) > current_->lowest_gap_ns));
+    if (!candidate.is_complete() || !current_) return candidate.is_complete();
+    // One of a day's many candidates can miss a thin tail by chance.
+    const std::size_t first_count = candidate.count_thin_tails() < current_->count_thin_tails()
+                                        ? std::max(candidate.rise_count, kSurveyExchangeCount)
+                                        : candidate.rise_count;
+    return candidate.rise_count > 0 &&
+           candidate.exchange_count >= kRiseConfirmationFactor * first_count &&
+           candidate.compute_floor_ns(resolution_ns) > current_->lowest_gap_ns;
   });
   if (successor != candidates_.end()) {
     if (current_ || (stored_range_ns_ && successor->compute_floor_ns(resolution_ns) >

@@ -87,6 +87,9 @@ class FloorSurvey {
     void count_exchange(double elapsed_s, bool continues_run, double window_s);
     void add_round_trip(std::size_t size_index, RoundTrip round_trip);
     [[nodiscard]] bool is_complete() const;
+    [[nodiscard]] std::ptrdiff_t count_thin_tails() const {
+      return std::ranges::count_if(tails, &DelayTail::is_thin);
+    }
     [[nodiscard]] double compute_floor_ns(double resolution_ns,
                                           bool covers_hidden_queue = true) const;
   };

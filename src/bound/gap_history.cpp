@@ -34,8 +34,15 @@ std::optional<double> GapHistory::compute_frequent_gap_ns() const {
   return sort_segments_ns()[std::min<std::size_t>(segments_ns_.size() - 1, 2)];
 }
 
-double GapHistory::compute_scatter_ns() const {
-  return segments_ns_.full() ? sort_segments_ns()[kMaxSegmentCount / 2] - lowest_ns_ : HUGE_VAL;
+double GapHistory::compute_recent_lowest_ns() const {
+  return segments_ns_.empty() ? lowest_ns_
+                              : std::min(std::ranges::min(segments_ns_), segment_lowest_ns_);
+}
+
+double GapHistory::compute_unreachable_gap_ns() const {
+  if (!segments_ns_.full()) return 0;
+  const std::array gaps_ns = sort_segments_ns();
+  return gaps_ns[0] - 2 * (gaps_ns[kMaxSegmentCount / 2] - gaps_ns[0]);
 }
 
 bool GapHistory::has_risen_above(double gap_ns) const {

@@ -21,8 +21,10 @@ class GapHistory {
   }
   /// Returns a recent gap that recurs in most of the largest blocks.
   [[nodiscard]] std::optional<double> compute_frequent_gap_ns() const;
-  /// Returns how far the median of the recent gaps is above the lowest; infinite without enough.
-  [[nodiscard]] double compute_scatter_ns() const;
+  /// Returns the lowest gap of about the last 256 exchanges.
+  [[nodiscard]] double compute_recent_lowest_ns() const;
+  /// Returns a gap that the recent ones' scatter puts out of reach; 0 without enough of them.
+  [[nodiscard]] double compute_unreachable_gap_ns() const;
   /// Returns whether each of the newest 64 exchanges ended only blocks with a gap above `gap_ns`.
   [[nodiscard]] bool has_risen_above(double gap_ns) const;
 

@@ -22,6 +22,20 @@ bool SavedState::is_outdated_by(const SavedState& state) const {
          (state.evidence && state.evidence->outdates(evidence));
 }
 
+bool SavedState::lacks_route_of(const SavedState& state) const {
+  const double tolerance_ns = state.declarations ? state.declarations->max_timestamp_error_ns : 0;
+  return std::ranges::any_of(state.calibrations, [&](const auto& entry) {
+    const auto stored = calibrations.find(entry.first);
+    if (stored == calibrations.end() || stored->second.empty()) return true;
+    const std::optional<Interval>& range_ns = entry.second.front().gap_range_ns;
+    const std::optional<Interval>& stored_range_ns = stored->second.front().gap_range_ns;
+    return range_ns &&
+           !(stored_range_ns &&
+             stored_range_ns->widen(tolerance_ns + range_ns->get_width()).covers(*range_ns) &&
+             range_ns->widen(tolerance_ns + range_ns->get_width()).covers(*stored_range_ns));
+  });
+}
+
 SavedState SavedState::restrict_to(const Declarations& declared) const {
   if (is_copy)
     return {.frequency_ppb = frequency_ppb,
@@ -67,7 +81,7 @@ std::optional<SavedState> SaveSchedule::select_state(MonotonicTime now, Exported
   if (exported.is_frequency_measured && now >= save_time_) {
     save_time_ = now + save_interval_;
     save_interval_ = std::min(2 * save_interval_, kMaxSaveInterval);
-  } else if (!is_file_outdated_ && exported.state.calibrations.size() <= stored_state_.calibrations.size()) {
+  } else if (!is_file_outdated_ && !stored_state_.lacks_route_of(exported.state)) {
     return std::nullopt;
   }
   if (!exported.is_frequency_measured) exported.state.frequency_ppb = stored_state_.frequency_ppb;

@@ -29,6 +29,8 @@ struct SavedState {
 
   /// Returns whether a start from this state would restore something that `state` has discarded.
   [[nodiscard]] bool is_outdated_by(const SavedState& state) const;
+  /// Returns whether a start from this state could fail to recognize a link's route in `state`.
+  [[nodiscard]] bool lacks_route_of(const SavedState& state) const;
   /// Returns the part whose premises follow from `declared`. A copy keeps no measurement.
   [[nodiscard]] SavedState restrict_to(const Declarations& declared) const;
   /// Returns the state for a node that has lost its time, and so cannot notice another route.
@@ -47,8 +49,9 @@ struct ExportedState {
   bool is_frequency_measured = false;
 };
 
-/// An outdated file is replaced at once, and so is one without a link's first calibration. Other saves need a measured frequency. They are frequent
-/// while the floors still improve, and then rare to spare a radio's flash.
+/// A file that is outdated or lacks a route is replaced at once. Other saves need a measured
+/// frequency. They are frequent while the floors still improve, and then rare to spare a radio's
+/// flash.
 class SaveSchedule {
  public:
   /// The time between calls of `select_state`.

@@ -176,6 +176,18 @@ TEST_F(RouteTest, RouteIsRecognizedAfterItsRoundTripHasDrifted) {
   }
 }
 
+TEST_F(RouteTest, NeitherWarmingNorAQueueWidensTheRangeOfARoute) {
+  slack_ns_ = 500;
+  measure_route(7000, 3000);
+  for (int change_ns = 0; change_ns <= 300; ++change_ns) add_gaps(10'000 + change_ns);
+  add_gaps(11'100, 0, 10'000);
+  for (const double gap_ns : {10'000, 10'700, 10'300}) {
+    calibration_.suspend_route();
+    add_gaps(gap_ns);
+    EXPECT_EQ(calibration_.find_current().has_value(), gap_ns == 10'300) << gap_ns;
+  }
+}
+
 TEST_F(RouteTest, KnownFailureEndOfAStandingQueueLeavesTheRoute) {
   calibration_ = {0, {{{10'000, 12'500}, {6900, 400}, {}, true}}};
   add_gaps(12'500);

@@ -109,15 +109,18 @@ TEST(FloorSurveyTest, MarginCoversJitterThatThinsAsTheFourthPower) {
 }
 
 TEST(FloorSurveyTest, ConstantQueueCannotHideRareUnqueuedPackets) {
-  for (std::uint64_t seed = 0; seed < 100; ++seed) {
-    SurveyedLink path(100, seed);
+  for (const Direction loaded_direction : kDirections) {
+    SurveyedLink path(100);
+    int packet_count = 0;
+    // None of the first 81 packets, which meet no standing queue, is unqueued.
     path.draw_jitter_ns = [&](Direction direction) {
-      const bool is_unqueued =
-          direction == kDirections[seed % 2] || path.random.draw_bernoulli(0.03);
-      return is_unqueued ? 0 : path.random.draw_uniform({0, 1e5});
+      if (direction != loaded_direction) return 0.0;
+      const double queue_ns = ++packet_count > 81 ? 2000 : 0;
+      return queue_ns +
+             (queue_ns > 0 && packet_count % 16 == 8 ? 0 : path.random.draw_uniform({3000, 1e5}));
     };
-    path.run_exchanges(5);
-    path.run_exchanges(95, seed % 2 == 0 ? 2000 : 0, seed % 2 == 0 ? 0 : 2000);
+    path.run_exchanges(102);
+    ASSERT_EQ(path.link.get_survey()->compute_progress(), 1);
     EXPECT_TRUE(has_floor(path, kRoundTripNs, kRoundTripNs));
   }
 }

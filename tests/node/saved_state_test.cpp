@@ -90,10 +90,13 @@ TEST_F(SavedStateTest, DiscardIsSavedWithoutALockAndUntilItSucceeds) {
   EXPECT_FALSE(select_state());
 }
 
-TEST(SaveScheduleTest, FirstCalibrationIsSavedAtOnce) {
+TEST(SaveScheduleTest, NewOrDriftedCalibrationIsSavedAtOnce) {
   SaveSchedule schedule;
-  const ExportedState calibrated{{.calibrations = {{"parent", {RouteCalibration{}}}}}, true};
-  for (const ExportedState& exported : {ExportedState{{}, true}, calibrated}) {
+  const auto make_state = [](Interval range_ns) {
+    return ExportedState{{.calibrations = {{"parent", {{.gap_range_ns = range_ns}}}}}, true};
+  };
+  for (const ExportedState& exported :
+       {ExportedState{{}, true}, make_state({1000, 1010}), make_state({1100, 1110})}) {
     ASSERT_TRUE(schedule.select_state({}, exported));
     schedule.record_result(true);
     EXPECT_FALSE(schedule.select_state({}, exported));
