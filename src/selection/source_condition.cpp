@@ -19,8 +19,8 @@ constexpr std::array<ConditionText, static_cast<std::size_t>(SourceCondition::kU
     {"undeclared_third_party",
      "the third-party parent needs max_error_ns and, if it is a relay, no_synctree_ancestor"},
     {"ambiguous_timescale",
-     "the parent announces neither TAI nor UTC with a valid offset; correct it, or declare "
-     "third_party.tai_offset_s"},
+     "the parent announces neither TAI nor UTC with a valid offset, or contradicts "
+     "third_party.tai_offset_s; correct the parent or that key"},
     {"impossible_date", "the source's date precedes this version, or its UTC offset is impossible"},
     {"synchronization_uncertain", "the parent sets synchronizationUncertain"},
     {"reference_lost", "the grandmaster is not on its reference"},
