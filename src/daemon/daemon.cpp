@@ -77,6 +77,8 @@ PulseReport read_pulse(const Json& request) {
   if (request.contains("phc_index"))
     pulse.phc_index = get_integer(request, "phc_index", 0, INT_MAX);
   pulse.is_receiver_offset = request.value("is_receiver_offset", false);
+  pulse.has_changed_second = request.value("has_changed_second", false);
+  pulse.has_late_sentence = request.value("has_late_sentence", false);
   return pulse;
 }
 
@@ -179,7 +181,8 @@ Json Daemon::execute_command(const std::string& command, const Json& request) {
   } else if (command == "reference-pulse") {
     get_leased_reference().add_pulse(read_pulse(request));
   } else if (command == "revoke-reference") {
-    get_leased_reference().revoke_lease(find_duration(request, "offset_ns", kMaxPulseTime));
+    get_leased_reference().refuse_pulse(find_duration(request, "offset_ns", kMaxPulseTime),
+                                        find_duration(request, "clock_time_ns", kMaxPulseTime));
   } else {
     throw ControlError(fmt::format("unknown command {:?}", command));
   }

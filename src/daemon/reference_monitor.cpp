@@ -26,6 +26,8 @@ constexpr double kServoErrorShare = 0.5;
 constexpr Duration kPulsePeriod = 1s;
 /// The largest error of a system clock that can check the second of a pulse.
 constexpr Duration kMaxSystemClockError = 250ms;
+/// Below the 16 s that the kernel reports for a clock that is not synchronized.
+constexpr Duration kMaxKernelError = 8s;
 constexpr const char* kUnknownOffsetMessage =
     "TAI - UTC is unknown, because a leap second may have been missed; pass the present offset, "
     "without --leap-s, in FEED_OPTIONS or else as `synctreectl reference renew --utc-offset-s N`, "
@@ -99,7 +101,6 @@ TimeProperties ReferenceMonitor::resolve_utc(Duration time, std::optional<Durati
   const bool is_continuous =
       read_monotonic_time() < std::exchange(report_expiry_, expiry) + kMaxUtcReportAge ||
       config_.source == ReferenceSource::kSystemClock;
-  if (!is_continuous) confirmed_tai_offset_.reset();
   const std::optional<TimeProperties> properties =
       utc_offset_tracker_.add_sample({realtime_offset ? time : time - state.offset_s * 1s,
                                       realtime_offset, report, is_continuous});
@@ -138,14 +139,21 @@ void ReferenceMonitor::renew_lease(const LeaseTimes& times, const UtcReport& rep
   if (missed_pulses_ && missed_pulse_file_.try_delete()) missed_pulses_.reset();
 }
 
-void ReferenceMonitor::revoke_lease(std::optional<Duration> measured_offset,
-                                    Duration missed_offset) {
+void ReferenceMonitor::revoke_lease(const ReferenceLease& loss) {
   agreeing_pulse_count_ = 0;
   report_expiry_ = std::min(report_expiry_, read_monotonic_time());
-  runtime_.call_node([&](Node& node, Instant now) {
-    node.set_reference_lease(now,
-                             {.measured_offset = measured_offset, .missed_offset = missed_offset});
-  });
+  runtime_.call_node([&](Node& node, Instant now) { node.set_reference_lease(now, loss); });
+}
+
+void ReferenceMonitor::refuse_pulse(std::optional<Duration> offset,
+                                    std::optional<Duration> clock_time) {
+  const MonotonicTime now = read_monotonic_time();
+  const Duration age = clock_time ? std::min(measure_age(*clock_time), now.time_since_epoch()) : 0s;
+  revoke_lease({.measured_offset = offset, .measurement_time = now - age});
+}
+
+Duration ReferenceMonitor::measure_age(Duration clock_time) const {
+  return read_clock(has_phc_ ? runtime_.get_clock_id() : CLOCK_REALTIME) - clock_time;
 }
 
 bool ReferenceMonitor::is_excessive_offset(Duration offset) const {
@@ -163,7 +171,7 @@ void ReferenceMonitor::check_missed_pulses() {
   }
   if (std::exchange(missed_pulses_, pulses) != pulses && pulses &&
       is_excessive_offset(pulses->max_offset))
-    revoke_lease({}, std::max(pulses->max_offset, pulses->max_offset_sum));
+    revoke_lease({.missed_offset = std::max(pulses->max_offset, pulses->max_offset_sum)});
 }
 
 void ReferenceMonitor::add_pulse(const PulseReport& pulse) {
@@ -182,7 +190,7 @@ void ReferenceMonitor::add_pulse(const PulseReport& pulse) {
 
 void ReferenceMonitor::check_steered_clock(const PulseReport& pulse) {
   const MonotonicTime now = read_monotonic_time();
-  Duration age = read_clock(has_phc_ ? runtime_.get_clock_id() : CLOCK_REALTIME) - pulse.clock_time;
+  Duration age = measure_age(pulse.clock_time);
   Duration offset = pulse.clock_time - pulse.true_time;
   // The kernel and gpsd apply a leap second at different pulses.
   if (!has_phc_ && is_near_leap_time(pulse.clock_time + kPulsePeriod / 2, kLeapStepMargin) &&
@@ -192,7 +200,7 @@ void ReferenceMonitor::check_steered_clock(const PulseReport& pulse) {
   }
   check_missed_pulses();
   if (is_excessive_offset(offset)) {
-    revoke_lease(offset);
+    refuse_pulse(offset, pulse.clock_time);
     throw ControlError("the clock's offset from the pulse is above half of reference.max_error_ns");
   }
   if (age < 0s || age >= kPolledLeaseDuration)
@@ -204,8 +212,9 @@ void ReferenceMonitor::check_steered_clock(const PulseReport& pulse) {
   agreeing_pulse_count_ = std::min(agreeing_pulse_count_ + 1, kMinAgreeingPulseCount);
   if (agreeing_pulse_count_ < kMinAgreeingPulseCount) return;
   if (has_phc_) {
-    check_system_clock(pulse.true_time + age, resolve_utc(pulse.true_time + age, std::nullopt,
-                                                          get_utc_report(pulse), now));
+    const Duration tai_time = pulse.true_time + age;
+    check_second(tai_time, resolve_utc(tai_time, std::nullopt, get_utc_report(pulse), now),
+                 pulse.has_changed_second || pulse.has_late_sentence);
   }
   // A jump of the clock since the pulse would falsify `age`, so the issue time assumes its limit.
   renew_lease({now - kPolledLeaseDuration, time + kPulsePeriod, time + kPolledLeaseDuration, time},
@@ -230,34 +239,45 @@ void ReferenceMonitor::forward_pulse(const PulseReport& report) {
                                       read_monotonic_time() + kPolledLeaseDuration);
   if (!has_phc_) pulse.time += pulse.time_properties.current_utc_offset * 1s;
   const Duration age = read_clock(runtime_.get_clock_id()) - pulse.local_time.time_since_epoch();
-  if (age >= 0s) check_system_clock(pulse.time.time_since_epoch() + age, pulse.time_properties);
+  if (age >= 0s)
+    check_second(pulse.time.time_since_epoch() + age, pulse.time_properties,
+                 report.has_late_sentence);
   runtime_.call_node([&](Node& node, Instant now) { node.add_reference_pulse(now, pulse); });
 }
 
-void ReferenceMonitor::check_system_clock(Duration tai_time, const TimeProperties& properties) {
-  const Duration tai_offset = tai_time - read_clock(CLOCK_MONOTONIC_RAW);
-  if (confirmed_tai_offset_ && abs(tai_offset - *confirmed_tai_offset_) < kPulsePeriod / 2) {
-    confirmed_tai_offset_ = tai_offset;
-    return;
-  }
+void ReferenceMonitor::update_system_offset(Duration tai_time, const TimeProperties& properties) {
+  const Duration raw_offset = tai_time - read_clock(CLOCK_MONOTONIC_RAW);
+  if (abs(raw_offset - std::exchange(raw_tai_offset_, raw_offset)) >= kPulsePeriod / 2)
+    system_offset_.reset();
   const Duration utc_time = tai_time - properties.current_utc_offset * 1s;
-  if (steers_system_clock_ || !properties.current_utc_offset_valid ||
-      is_near_leap_time(utc_time, kMaxUtcReportAge) ||
-      !read_kernel_status(to_nanoseconds(kMaxSystemClockError)))
+  if (system_offset_ == 0s || steers_system_clock_ || !properties.current_utc_offset_valid ||
+      is_near_leap_time(utc_time, kMaxUtcReportAge))
     return;
   const Duration offset = utc_time - read_clock(CLOCK_REALTIME);
   const auto whole_offset = std::chrono::round<std::chrono::seconds>(offset);
+  const Duration max_error = std::max(abs(whole_offset), 1s) - kMaxSystemClockError;
   // A pulse is wrong only by whole seconds, so any other offset is the system clock's error.
-  if (abs(offset - whole_offset) > kMaxSystemClockError) return;
-  if (whole_offset == 0s) {
-    confirmed_tai_offset_ = tai_offset;
-    return;
+  if (abs(offset - whole_offset) <= kMaxSystemClockError &&
+      read_kernel_status(to_nanoseconds(std::min(max_error, kMaxKernelError))))
+    system_offset_ = whole_offset;
+}
+
+void ReferenceMonitor::check_second(Duration tai_time, const TimeProperties& properties,
+                                    bool is_doubtful) {
+  update_system_offset(tai_time, properties);
+  if (const auto offset = system_offset_.value_or(0s); offset != 0s) {
+    revoke_lease({.measured_offset = offset});
+    throw ControlError(fmt::format(
+        "the receiver's UTC is {:+} s from the synchronized system clock; wait for its almanac, or "
+        "correct the delay of RMC, --utc-offset-s or the system clock",
+        offset.count()));
   }
-  revoke_lease(whole_offset);
-  throw ControlError(fmt::format(
-      "the receiver's UTC is {:+} s from the synchronized system clock; wait for its almanac, or "
-      "correct the delay of RMC, --utc-offset-s or the system clock",
-      whole_offset.count()));
+  if (!is_doubtful || system_offset_) return;
+  revoke_lease();
+  throw ControlError(
+      "the receiver's time has changed by whole seconds, and no synchronized system clock confirms "
+      "it; "
+      "wait for its almanac, correct a late RMC, or restart the feeder to accept the new time");
 }
 
 void ReferenceMonitor::poll_reference() try {

@@ -35,8 +35,8 @@ class ReferenceMonitor {
 
   /// Throws `ControlError`, and revokes the lease, if TAI is unknown.
   void renew_lease(const LeaseTimes& times, const UtcReport& report);
-  /// The offsets are as in `ReferenceLease`.
-  void revoke_lease(std::optional<Duration> measured_offset = {}, Duration missed_offset = {});
+  /// Revokes the lease. A pulse that was stamped at `clock_time` may have steered by `offset`.
+  void refuse_pulse(std::optional<Duration> offset, std::optional<Duration> clock_time);
   /// On a grandmaster, pulses that agree with its clock renew the lease. Throws `ControlError`.
   void add_pulse(const PulseReport& pulse);
 
@@ -46,9 +46,12 @@ class ReferenceMonitor {
   void check_missed_pulses();
   [[nodiscard]] bool is_excessive_offset(Duration offset) const;
   void check_steered_clock(const PulseReport& pulse);
-  /// Throws `ControlError`, and revokes the lease, if the present `tai_time` is whole seconds from
-  /// a synchronized system clock. After one agreement, a continuous reference outranks that clock.
-  void check_system_clock(Duration tai_time, const TimeProperties& properties);
+  /// Throws `ControlError`, and revokes the lease, if the system clock refutes the second of the
+  /// present `tai_time`, or if that `is_doubtful` and unconfirmed.
+  void check_second(Duration tai_time, const TimeProperties& properties, bool is_doubtful);
+  void update_system_offset(Duration tai_time, const TimeProperties& properties);
+  void revoke_lease(const ReferenceLease& loss = {});
+  [[nodiscard]] Duration measure_age(Duration clock_time) const;
   void forward_pulse(const PulseReport& report);
   /// Returns the UTC fields at `time`, which is UTC if it has a `realtime_offset`, and else TAI.
   /// Throws like `renew_lease`.
@@ -61,9 +64,10 @@ class ReferenceMonitor {
   const NodeConfig& node_config_;  ///< A reload changes it.
   bool has_phc_;                   ///< A PHC keeps TAI, and the system clock UTC.
   bool steers_system_clock_;
-  /// TAI minus CLOCK_MONOTONIC_RAW, when the system clock last confirmed a reference that is still
-  /// healthy.
-  std::optional<Duration> confirmed_tai_offset_;
+  Duration raw_tai_offset_{};  ///< TAI minus CLOCK_MONOTONIC_RAW, by the last pulse.
+  /// The pulses' UTC minus a synchronized system clock, since `raw_tai_offset_` last stepped. Zero
+  /// is final, so that one wrong NTP server cannot end the lock of every grandmaster.
+  std::optional<std::chrono::seconds> system_offset_;
   UtcOffsetStore utc_offset_store_;
   UtcOffsetTracker utc_offset_tracker_;
   MonotonicTime report_expiry_ = MonotonicTime::min();  ///< The reference was healthy until then.

@@ -53,6 +53,7 @@ LeaseChange ReferenceFollower::set_lease(Instant now, const ReferenceLease& leas
     may_have_stepped_ = !is_possible_date(time) || !is_possible_utc_offset(utc_offset_s, time);
   measured_offset_ = lease.measured_offset;
   missed_offset_ = lease.missed_offset;
+  offset_time_ = std::min(now.monotonic, lease.measurement_time);
   const bool was_healthy = lease.duration > 0s && record_renewal(now.monotonic);
   expiry_ = now.monotonic + (may_have_stepped_ ? 0s : lease.duration);
   if (expiry_ <= now.monotonic) return LeaseChange::kNone;
@@ -125,7 +126,10 @@ void ReferenceFollower::advance_time(Instant now) {
   }
   if (interval <= kMaxDecisionInterval) return;
   const MonotonicTime start = now.monotonic - interval;
-  if (start >= report_deadline_) pause_start_ = start;
+  // Under a CPU quota the pauses never end, but two periods suffice to read a report.
+  const MonotonicTime previous_start = std::exchange(last_pause_start_, start);
+  pause_start_ = start >= report_deadline_ ? start : std::max(pause_start_, previous_start);
+  if (interval > kMaxUnnoticedPause) holdover_start_ = now.monotonic + kReportDelay;
   report_deadline_ = now.monotonic + kReportDelay;
   unobserved_duration_ += interval + kReportDelay;
 }
@@ -195,9 +199,8 @@ void ReferenceFollower::cover_measured_offset(Instant now, const NodeConfig& con
       servo_error_ppb_,
       std::min(std::max(offset_ns, offset_sum_ns_.get_magnitude()), kMaxServoErrorPpb));
   const bool is_late = missed_ns > 0 || now.monotonic < report_deadline_ + kMaxUnconfirmedDuration;
-  const double late_error_ns =
-      is_late ? std::fdim(servo_error_ppb_, previous_error_ppb) * to_seconds(unobserved_duration_)
-              : 0;
+  const Duration age = std::max(now.monotonic - offset_time_, is_late ? unobserved_duration_ : 0s);
+  const double late_error_ns = std::fdim(servo_error_ppb_, previous_error_ppb) * to_seconds(age);
   last_healthy_time_ = widen_set(set, late_error_ns + (is_covered ? 0 : offset_ns), {});
 }
 
@@ -206,9 +209,7 @@ std::pair<OscillatorTime, OscillatorTime> ReferenceFollower::compute_validity(In
   // After a pause, a report of a loss or of a wrong pulse may be queued behind the requests.
   if (now.monotonic >= expiry_) {
     // Until then the set is so wide that clients would prefer their own holdover.
-    const bool awaits_reports =
-        now.monotonic < report_deadline_ && now.monotonic > pause_start_ + kMaxUnnoticedPause;
-    return {awaits_reports ? OscillatorTime::max() : OscillatorTime::min(),
+    return {now.monotonic < holdover_start_ ? OscillatorTime::max() : OscillatorTime::min(),
             now.oscillator + kMaxUnnoticedPause};
   }
   const MonotonicTime end = std::min(is_confirmed(now.monotonic) ? confirmed_expiry_ : expiry_,

@@ -76,7 +76,10 @@ class ReferenceFollower {
   std::optional<Instant> update_time_;
   /// The reports that were queued in the last pause or restart have been read by then.
   MonotonicTime report_deadline_ = MonotonicTime::min();
-  MonotonicTime pause_start_;
+  MonotonicTime pause_start_;  ///< Earlier reports have been read.
+  MonotonicTime last_pause_start_;
+  MonotonicTime holdover_start_ = MonotonicTime::min();  ///< No holdover is served before it.
+  MonotonicTime offset_time_;                            ///< When `measured_offset_` was measured.
   Duration unobserved_duration_{};  ///< Of the pauses and restarts since the last lease.
   MonotonicTime healthy_start_;
   MonotonicTime expiry_ = MonotonicTime::min();

@@ -73,6 +73,19 @@ TEST_F(GrandmasterLease, PulsesKeepATightBudget) {
   }
 }
 
+TEST_F(GrandmasterLease, RenewalDoesNotDelayTheNextPublication) {
+  // The page reaches the budget 47 ms after a publication.
+  grandmaster.config.phase_budget_ns = 1500;
+  grandmaster.config.max_reference_error_ns = 250;
+  grandmaster.config.max_steering_ppb = 20'000;
+  grandmaster.start_node();
+  for (int pulse_count = 0; pulse_count < 600; ++pulse_count) {
+    set_lease({.duration = 2s, .confirmed_duration = 1s});
+    ASSERT_FALSE(
+        network.run_until([&] { return pulse_count > 1 && !grandmaster.is_locked(); }, 1s));
+  }
+}
+
 TEST_F(GrandmasterLease, BoundCoversADriftThatBeginsBetweenPulses) {
   enable_holdover();
   grandmaster.config.oscillator.max_offset_ppb = 900;
@@ -100,6 +113,31 @@ TEST_F(GrandmasterLease, HoldoverCoversPulsesThatAStoppedDaemonMissed) {
   set_lease({.missed_offset = 300ns});
   EXPECT_FALSE(network.run_until([&] { return has_false_bound(); }, 30s));
   EXPECT_EQ(get_clock_class(), 160);
+}
+
+TEST_F(GrandmasterLease, HoldoverCoversAWrongPulseThatIsReportedLate) {
+  enable_holdover();
+  report_offset(37, 30s);
+  const MonotonicTime pulse_time = grandmaster.read_clocks().monotonic;
+  start_drift(-1000);
+  network.run_for(20s);
+  set_lease({.measured_offset = 1us, .measurement_time = pulse_time});
+  network.run_for(1s);
+  EXPECT_LE(std::abs(grandmaster.get_error_ns()), grandmaster.read_page().bound_ns);
+}
+
+TEST_F(GrandmasterLease, HoldoverIsServedUnderACpuQuota) {
+  enable_holdover();
+  ReferenceFollower follower;
+  Instant now = grandmaster.read_clocks();
+  follower.set_lease(now, {.duration = 2s});
+  for (int index = 0; index < 200; ++index) {
+    const Duration interval = index % 2 == 0 ? 70ms : 30ms;
+    now = {now.oscillator + interval, now.monotonic + interval};
+    ASSERT_LT(follower.decide_state(now, grandmaster.config).status.served.time.get_radius_ns(),
+              600);
+    ASSERT_LE(follower.compute_validity(now).first, now.oscillator);
+  }
 }
 
 TEST_F(GrandmasterLease, HoldoverCoversAMeasuredOffset) {

@@ -24,6 +24,8 @@ class GnssReceiver:
 
     def __init__(self, directory: Path) -> None:
         self.has_fix = True
+        self.delay_s = 0.2
+        self.sentence_error_s = 0
         self.phc_error_ns = 7
         self.phc_offset_s = PHC_OFFSET_S
         self.leap_tai_s = float("inf")  # The start of an inserted second.
@@ -41,12 +43,12 @@ class GnssReceiver:
         while not self.stop_event.wait(1 - (time.time() + self.phc_offset_s) % 1):
             tai_s = round(time.time() + self.phc_offset_s)
             utc_offset_s = UTC_OFFSET_S + (tai_s > self.leap_tai_s)
-            utc = time.gmtime(tai_s - utc_offset_s)
+            utc = time.gmtime(tai_s - utc_offset_s + self.sentence_error_s)
             status = "A" if self.has_fix else "V"
             body = f"GPRMC,%H%M%S.00,{status},4807.038,N,01131.000,E,0.0,0.0,%d%m%y,,"
             # struct ptp_extts_event
             os.write(self.fifo, struct.pack("qI20x", tai_s, self.phc_error_ns))
-            time.sleep(0.2)  # A receiver names each second after its pulse.
+            time.sleep(self.delay_s)  # A receiver names each second after its pulse.
             os.write(self.controller, format_sentence(time.strftime(body, utc)))
             # ts2phc 3.1.1 discards the sentence that follows an RMC.
             os.write(self.controller, format_sentence("GPVTG,0.0,T,,M,0.0,N,0.0,K"))

@@ -30,7 +30,7 @@ for line in sys.stdin:
 
 def read_packaged_command(program):
     unit = (SOURCE_DIRECTORY / f"packaging/synctree-{program}.service").read_text()
-    return re.findall(r"-c '/usr/s?bin/(.*) \|", unit)[0].split()
+    return re.findall(r"-c '/usr/s?bin/(.*) \|", unit)[0].replace("$$", "$").split()
 
 
 @pytest.fixture
@@ -110,7 +110,8 @@ def make_ts2phc_command(daemon, receiver, table_expiry_ntp_s=5_990_000_000):
         f"free_running {int(daemon.name == 'radio')}\n[/dev/ptp0]\n"
     )
     words = ["exec", "env", *environment, *read_packaged_command("ts2phc"), f"-f {config_path}"]
-    return ["sh", "-c", " ".join(words)]
+    options = "" if receiver.leap_tai_s == float("inf") else "--leap-s 1"
+    return ["env", f"FEED_OPTIONS={options}", "sh", "-c", " ".join(words)]
 
 
 def start_logged_ts2phc(network, daemon, receiver, namespace_prefix, **options):
@@ -144,13 +145,60 @@ def test_synchronized_system_clock_refuses_a_wrong_second(
     daemon.config["network"].update(interface="eth0", timestamping="hardware")
     receiver.phc_offset_s = UTC_OFFSET_S + error_s
     kernel.driver.phc_offset_ns = round((receiver.phc_offset_s - PHC_OFFSET_S) * 1e9)
-    daemon.start([*namespace_prefix, *make_adjtimex_prefix(), *kernel.command_prefix, SYNCTREED])
+    daemon.start(
+        [*namespace_prefix, *make_adjtimex_prefix(500_000), *kernel.command_prefix, SYNCTREED]
+    )
     log_path = start_logged_ts2phc(network, daemon, receiver, namespace_prefix)
     expected_text = f"{error_s:+} s from the synchronized system clock"
     wait_until(lambda: expected_text in log_path.read_text(), "the feeder logs the refusal")
     assert daemon.run_ctl("wait-locked", "--timeout-s", 20, expected_status=None).returncode != 0
 
     receiver.phc_offset_s = UTC_OFFSET_S
+    kernel.driver.phc_offset_ns -= error_s * 10**9
+    daemon.wait_for_status(state="locked")
+
+
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="the log is that of a correct receiver"
+)
+@pytest.mark.parametrize("daemon", ["radio"], indirect=True)
+def test_wrong_second_without_another_source_gives_no_lock(
+    network, daemon, receiver, namespace_prefix
+):
+    receiver.sentence_error_s = 2
+    start_on_mock_phc(network, daemon, namespace_prefix)
+    start_logged_ts2phc(network, daemon, receiver, namespace_prefix)
+    if daemon.run_ctl("wait-locked", "--timeout-s", 90, expected_status=None).returncode == 0:
+        pytest.fail("the radio is locked 2 s off")
+
+
+def test_unit_lets_ts2phc_step_only_for_a_leap_second():
+    command = " ".join(["echo", *read_packaged_command("ts2phc")])
+    for options in ("--utc-offset-s 37", "--leap-s -1", "--leap-s 1", "--leap-s=1"):
+        output = run_command("env", f"FEED_OPTIONS={options}", "sh", "-c", command).stdout
+        assert ("step_threshold" in output) == (options in ("--leap-s 1", "--leap-s=1"))
+
+
+@pytest.mark.parametrize(
+    "daemon, error_s, delay_s", [("grandmaster", 2, 0.2), ("radio", -1, 0.8)], indirect=["daemon"]
+)
+def test_changed_second_is_refused_until_it_returns(
+    network, daemon, receiver, namespace_prefix, error_s, delay_s
+):
+    kernel = MockKernel(network.directory)
+    start_on_mock_phc(network, daemon, namespace_prefix)
+    log_path = start_logged_ts2phc(network, daemon, receiver, namespace_prefix)
+    daemon.wait_for_status(state="locked")
+    receiver.delay_s = delay_s
+    time.sleep(4)
+    # ts2phc steps the PHC of a grandmaster to the wrong second.
+    receiver.phc_offset_s += error_s
+    kernel.driver.phc_offset_ns += error_s * 10**9
+    receiver.delay_s = 0.2
+    wait_until(lambda: "changed by whole seconds" in log_path.read_text(), "the pulses are refused")
+    assert daemon.run_ctl("wait-locked", "--timeout-s", 10, expected_status=None).returncode != 0
+
+    receiver.phc_offset_s -= error_s
     kernel.driver.phc_offset_ns -= error_s * 10**9
     daemon.wait_for_status(state="locked")
 
@@ -283,14 +331,12 @@ def test_feeder_counts_the_seconds_of_doubtful_pulses(feed_ts2phc_log):
             + [f"/dev/ptp0 master offset 0 s{state} freq +0"]
             for index, (delay_ms, error_s, state) in enumerate(pulses)
         ]
-        return re.findall("receives|must arrive|over 1 s late", feed_ts2phc_log(*messages))
+        return re.findall("receives|must arrive", feed_ts2phc_log(*messages))
 
     prompt, delayed = (100, 0, 2), (950, 0, 2)
     assert list_outcomes(prompt, delayed, delayed, prompt, (600, -1, 0), prompt) == ["receives"]
     assert list_outcomes(prompt, *[delayed] * 3) == ["receives", "must arrive"]
     assert list_outcomes(prompt, *[(600, -1, 0)] * 2) == ["receives", "must arrive"]
-    outcomes = list_outcomes(prompt, (900, -1, 2), *[(100, -1, 2)] * 20, prompt)
-    assert outcomes == ["receives", "must arrive", "over 1 s late", "receives"]
 
 
 def make_gpsd_pulse(offset_ns=0):

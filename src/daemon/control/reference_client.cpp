@@ -24,15 +24,20 @@ void send_reference_pulse(const ControlClient& client, const PulseReport& pulse)
                  {"true_time_ns", pulse.true_time.count()},
                  {"is_phc", pulse.is_phc},
                  {"is_receiver_offset", pulse.is_receiver_offset},
+                 {"has_changed_second", pulse.has_changed_second},
+                 {"has_late_sentence", pulse.has_late_sentence},
                  {"leap_s", pulse.leap_s}};
   if (pulse.utc_offset_s) arguments["utc_offset_s"] = *pulse.utc_offset_s;
   if (pulse.phc_index) arguments["phc_index"] = *pulse.phc_index;
   client.send_request("reference-pulse", std::move(arguments));
 }
 
-void revoke_reference_lease(const ControlClient& client, std::optional<Duration> measured_offset) {
+void revoke_reference_lease(const ControlClient& client, const std::optional<PulseReport>& pulse) {
   Json arguments = Json::object();
-  if (measured_offset) arguments["offset_ns"] = measured_offset->count();
+  if (pulse) {
+    arguments = {{"offset_ns", (pulse->clock_time - pulse->true_time).count()},
+                 {"clock_time_ns", pulse->clock_time.count()}};
+  }
   client.send_request("revoke-reference", std::move(arguments));
 }
 

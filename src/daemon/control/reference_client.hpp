@@ -34,13 +34,15 @@ struct PulseReport {
   int leap_s = 0;
   std::optional<int> phc_index;     ///< Of the PHC that stamped the pulse.
   bool is_receiver_offset = false;  ///< The receiver derived `true_time` with `utc_offset_s`.
+  bool has_changed_second = false;  ///< `true_time` is whole seconds from that of earlier pulses.
+  bool has_late_sentence = false;   ///< It fell behind them at a late RMC.
 };
 
 void send_reference_pulse(const ControlClient& client, const PulseReport& pulse);
 /// A restarted daemon holds no lease, so renew periodically, not only on a change.
 void renew_reference_lease(const ControlClient& client, const LeaseRequest& request);
-/// `measured_offset` is that of a pulse that cannot be trusted, but may steer the clock.
+/// `pulse` cannot be trusted, but may steer the clock.
 void revoke_reference_lease(const ControlClient& client,
-                            std::optional<Duration> measured_offset = {});
+                            const std::optional<PulseReport>& pulse = {});
 
 }  // namespace synctree

@@ -39,8 +39,7 @@ std::string send_event(const ControlClient& client, const LeaseRequest& utc_data
         *pulse->utc_offset_s, utc_data.utc_offset_s.value());
   }
   if (!pulse || !event.loss_reason.empty()) {
-    revoke_reference_lease(
-        client, pulse ? std::optional{pulse->clock_time - pulse->true_time} : std::nullopt);
+    revoke_reference_lease(client, pulse);
     return event.loss_reason;
   }
   if (!pulse->utc_offset_s) pulse->utc_offset_s = utc_data.utc_offset_s;

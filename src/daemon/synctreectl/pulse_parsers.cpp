@@ -129,12 +129,12 @@ FeederEvent Ts2phcParser::handle_ambiguous_time() {
 FeederEvent Ts2phcParser::make_event(const std::string& clock_name, Duration clock_time,
                                      Duration true_time) {
   const Duration nmea_delay = 1s - std::exchange(nmea_phase_, {}).value_or(0s);
-  const std::optional<Duration> counted_time = counter_.find_true_time(clock_time, log_time_);
+  const std::optional<PulseReport> counted = counter_.count_pulse(clock_time, log_time_);
   const bool is_ambiguous = std::exchange(is_ambiguous_, false);
   const std::string loss_reason = std::exchange(loss_reason_, {});
   mislabelled_pulse_.reset();
-  if (is_ambiguous && counted_time) {
-    true_time = *counted_time;
+  if (is_ambiguous && counted) {
+    true_time = counted->true_time;
   } else if (!loss_reason.empty()) {
     return {.loss_reason = loss_reason};
   }
@@ -160,11 +160,11 @@ FeederEvent Ts2phcParser::make_event(const std::string& clock_name, Duration clo
                         "check ts2phc.pulsewidth and the receiver's pulse",
                         kMaxPulseWidth / 1ms)};
   }
-  if (counted_time && counted_time != true_time) {
-    mislabelled_pulse_ = {pulse, nmea_delay, *counted_time};
+  if (counted && counted->true_time != true_time) {
+    mislabelled_pulse_ = {pulse, nmea_delay, *counted};
     return {};
   }
-  if (counted_time && (is_ambiguous || nmea_delay > kMaxNmeaDelay)) return {pulse};
+  if (counted && (is_ambiguous || nmea_delay > kMaxNmeaDelay)) return {counted};
   return check_second(pulse, nmea_delay);
 }
 
@@ -175,8 +175,7 @@ FeederEvent Ts2phcParser::release_mislabelled_pulse(bool has_steered) {
   counter_.stop_counting();
   if (has_steered) return check_second(held->pulse, held->nmea_delay);
   if (held->nmea_delay > kMaxNmeaDelay) counter_.add_late_pulse(held->pulse, log_time_);
-  held->pulse.true_time = held->counted_time;
-  return {held->pulse};
+  return {held->counted_pulse};
 }
 
 FeederEvent Ts2phcParser::check_second(const PulseReport& pulse, Duration nmea_delay) {
@@ -188,10 +187,7 @@ FeederEvent Ts2phcParser::check_second(const PulseReport& pulse, Duration nmea_d
                 "raise the baud rate or disable other sentences",
                 kMaxNmeaDelay / 1ms)};
   }
-  if (counter_.add_prompt_pulse(pulse, log_time_)) return {pulse};
-  return {pulse,
-          "the RMC sentence has become over 1 s late; raise the baud rate or disable other "
-          "sentences, or restart the feeder if the earlier time was wrong"};
+  return {counter_.add_prompt_pulse(pulse, log_time_)};
 }
 
 std::optional<int> Ts2phcParser::find_phc_index() const {

@@ -35,7 +35,7 @@ class Ts2phcParser {
   struct MislabelledPulse {
     PulseReport pulse;
     Duration nmea_delay;
-    Duration counted_time;
+    PulseReport counted_pulse;
   };
 
   PulseCounter counter_;
