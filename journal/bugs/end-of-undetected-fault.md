@@ -10,4 +10,6 @@
 
 **Test.** Expected failures with ceilings, and the twin `StepThatCancelsTheDriftOfEveryOscillatorIsRefused`, in tests/node/wrong_source_test.cpp; scenarios/regressions/radio-below-ramping-relay.toml.
 
+**Two grandmasters.** Two that disagree cost the lock for the same reason, because the packets show only their difference. A second one that first answers 1 s ahead looks like a first one that was always 1 s behind (`IsDisputedByALaterGrandmasterWhicheverIsWrong`). One that ramps within the relays' drift limits looks like the other ramping the opposite way (known-failures/grandmasters-drift-apart). Stop or repair the wrong one, or add a third.
+
 **Rejected options.** An older checkpoint agrees with the end of the ramp, but also with every step of that size.

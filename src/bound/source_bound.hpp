@@ -90,6 +90,7 @@ class SourceBound {
   /// `trusted` is what the set contradicts, if one set stands for that.
   void refuse_set(MonotonicTime now, FalsetickerReason reason,
                   const std::optional<TimeSet>& trusted);
+  [[nodiscard]] bool has_repaired_rate() const;
   void add_opponent(std::uint64_t source_key);
   /// Ends a refusal if the source has returned from the refused time, and measures other steps.
   void review_repair(MonotonicTime now);
