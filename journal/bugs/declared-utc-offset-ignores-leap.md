@@ -8,5 +8,7 @@
 - **Tests.** `DeclaredUtcOffsetThatAnnounceContradictsIsRefusedUntilItIsCorrected`,
   `DeclaredOffsetOverridesADefaultOffsetAndAllowsGpsTime`.
 - **Cost.** A grandmaster that announces valid TAI and stamps UTC can no longer be used; it must clear ptpTimescale.
+- **Follow-up.** `verify-reference/ptpd_sets_valid_flag` showed that the contradicting Announce still confirmed the samples
+  before it, which gave a dispute and a true bound of 37 s. It now confirms none (`AnnounceThatContradictsADeclarationConfirmsNoSample`).
 - **Rejected.** Following the Announce: the operator may have declared the value because the Announce is wrong.
 - **Limit.** A parent that announces nothing about a leap second sends the packets of one that had none, a second earlier.

@@ -97,6 +97,26 @@ TEST_F(ThirdPartyTime, DeclaredUtcOffsetThatAnnounceContradictsIsRefusedUntilItI
   }
 }
 
+TEST_F(ThirdPartyTime, AnnounceThatContradictsADeclarationConfirmsNoSample) {
+  auto& client = network.add_host(Role::kRadio, {0});
+  client.config.parents.at(0).third_party.tai_offset_s = 37;
+  client.start_node();
+  for (const auto& [shift, properties] : std::vector<std::pair<Duration, TimeProperties>>{
+           {0s, {.current_utc_offset_valid = true}}, {-38s, {.current_utc_offset = 38}}}) {
+    edit_response = make_shifted_parent(-37s, {});
+    network.run_for(kRelockTimeout);
+    ASSERT_TRUE(network.holds_lock(client, server));
+    edit_response = [edit = make_shifted_parent(shift)](auto& packet, Message& message) {
+      return edit(packet, message) && message.type != MessageType::kAnnounce;
+    };
+    network.run_for(500ms);
+    edit_response = make_shifted_parent(shift, properties);
+    network.run_for(1s);
+    expect_refusal(client, "ambiguous_timescale");
+    EXPECT_LT(client.read_page().bound_ns, 1e6);
+  }
+}
+
 TEST_F(ThirdPartyTime, DeclaredOffsetOverridesADefaultOffsetAndAllowsGpsTime) {
   for (const std::int16_t tai_offset_s : std::array<std::int16_t, 2>{38, 19}) {
     edit_response = make_shifted_parent(

@@ -43,8 +43,12 @@ bool AnnounceRecord::store_announce(MonotonicTime now, const Message& announce, 
   };
   const auto previous_state = get_clock_state();
   const std::optional<double> previous_error_ns = find_max_error_ns();
-  has_cleared_valid_flag_ = grandmaster_.time_properties.current_utc_offset_valid &&
-                            !announce.grandmaster.time_properties.current_utc_offset_valid;
+  const auto get_timescale = [this](const TimeProperties& properties) {
+    return std::tuple{properties.current_utc_offset_valid, properties.ptp_timescale,
+                      limits_.tai_offset_s >= kMinUtcOffsetS ? properties.current_utc_offset : 0};
+  };
+  has_changed_timescale_ = get_timescale(grandmaster_.time_properties) !=
+                           get_timescale(announce.grandmaster.time_properties);
   grandmaster_ = announce.grandmaster;
   is_uncertain_ = announce.synchronization_uncertain;
   const bool is_new_epoch = epoch_ == 0 || get_clock_state() != previous_state;
@@ -56,7 +60,7 @@ bool AnnounceRecord::store_announce(MonotonicTime now, const Message& announce, 
 
   if (now >= expiry_ || static_cast<std::int16_t>(lag) >= 0) {
     confirmed_clock_offset_ = reply_clock_offset_ = std::nullopt;
-  } else if (has_cleared_valid_flag_) {
+  } else if (has_changed_timescale_) {
     reply_clock_offset_ = confirmed_clock_offset_;
   } else {
     confirmed_clock_offset_ = reply_clock_offset_;

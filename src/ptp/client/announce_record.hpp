@@ -38,9 +38,9 @@ class AnnounceRecord {
   [[nodiscard]] std::optional<double> find_max_error_ns() const;
   /// Call for each reply of a third party, whose request it received at `receive_time`.
   [[nodiscard]] TimeWarning check_reply(MonotonicTime request_time, RemoteTime receive_time);
-  /// Returns whether the stored Announce is the first without currentUtcOffsetValid. Timestamps
+  /// Returns whether the stored Announce describes the timescale differently. Timestamps
   /// since the previous one may then be on another timescale.
-  [[nodiscard]] bool has_cleared_valid_flag() const { return has_cleared_valid_flag_; }
+  [[nodiscard]] bool has_changed_timescale() const { return has_changed_timescale_; }
   /// Returns the status of a third-party parent that received a request at `receive_time`, and sent
   /// the stored Announce after `confirmed_time`.
   [[nodiscard]] SourceStatus derive_status(MonotonicTime now, RemoteTime receive_time,
@@ -73,7 +73,7 @@ class AnnounceRecord {
   std::uint32_t epoch_ = 0;
   std::uint16_t sequence_id_ = 0;
   bool is_uncertain_ = false;
-  bool has_cleared_valid_flag_ = false;
+  bool has_changed_timescale_ = false;
 };
 
 }  // namespace synctree
