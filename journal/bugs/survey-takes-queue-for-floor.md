@@ -33,8 +33,9 @@ the lowest gap. The lower two take 0.18 of the whole distance with exponential d
 four standard deviations from both after the six blocks of a first survey (calculated). Above it, the margin covers an exponent of
 10 for each such direction, at rank 270 or at the ranks of the lowest gaps. Ten switches are the longest path of ITU-T G.8261.
 
-**Wrong guess.** That left 17 of 100 link-days false: a day has thousands of candidates for a longer route, and a few miss the shape.
-A candidate with fewer thin tails than the current survey now needs four times the exchanges.
+**A slip.** The first version left 17 of 100 link-days false: each block's first packet inherited the gap of the block before, and so was counted
+again and again (`FloorSurveyTest.PacketGapOfOneBlockDoesNotCountInTheNext`). The first guess was that one of a day's thousands of candidates for a
+longer route had missed the shape. That changed none of the 17, but remains possible, so a candidate with fewer thin tails than the current survey needs four times the exchanges.
 
 **Limit.** No exponent covers every path. A hundred saturated switches give a nearly normal delay of 60 ± 3.5 µs. A route that is 15 µs longer each way,
 with a normal delay of 30 ± 3.5 µs in one direction and a clock that is 15 µs off, gives the same samples.

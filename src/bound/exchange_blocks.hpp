@@ -18,7 +18,10 @@ class ExchangeBlocks {
   /// `limits` are those of the link's rate.
   [[nodiscard]] RoundTrips add_exchange(const PerDirection<Sample>& samples, const PathLimits& path,
                                         const OscillatorLimits& limits);
-  void clear() { exchanges_.clear(); }
+  void clear() {
+    exchanges_.clear();
+    for (std::vector<double>& gaps_ns : packet_gaps_ns_) gaps_ns.clear();
+  }
 
   /// Returns how many exchanges the largest block has so far.
   [[nodiscard]] std::size_t get_exchange_count() const { return exchanges_.size(); }

@@ -125,6 +125,19 @@ TEST(FloorSurveyTest, ConstantQueueCannotHideRareUnqueuedPackets) {
   }
 }
 
+TEST(FloorSurveyTest, PacketGapOfOneBlockDoesNotCountInTheNext) {
+  ExchangeBlocks blocks;
+  for (int index = 0; index <= 256; ++index) {
+    const Duration time = index * 1s;
+    const Duration delay = index == 0 ? 1us : 5us;
+    std::ignore =
+        blocks.add_exchange({Sample{kDownstream, OscillatorTime{time}, RemoteTime{time - delay}},
+                             Sample{kUpstream, OscillatorTime{time}, RemoteTime{time + delay}}},
+                            {}, {0, 0, 0});
+  }
+  EXPECT_EQ(blocks.get_packet_gaps_ns(kDownstream).front(), 10'000);
+}
+
 TEST(FloorSurveyTest, MarginCoversTenSaturatedSwitches) {
   for (std::uint64_t seed = 0; seed < 60; ++seed) {
     SurveyedLink path(100, seed);
