@@ -11,6 +11,8 @@
   The bound never rests on that clock. The wait also covers a jump that readers may have seen under a stopped daemon
   (`LockAfterAResetWaitsForAJumpThatReadersMayHaveCovered`).
 - **Cost.** At most 0.1 s for a locked node at a budget of 5 µs, and the file `clock.reset` beside the page.
+- **Regression.** A grandmaster with a bound of 1 s, whose reference then stepped its PHC, waited for hours. A grandmaster waits
+  for at most 2 ms of its old bound, and then steps (`GrandmasterWithAWideBoundLocks20SecondsAfterAReset`).
 - **Limit.** The wait covers at most 2 ms of what happened under a stopped daemon. A PHC that kept time and one that drifted to its
   limit leave the same page, and the same PHC after a reset. Covering the second after a day's stop at 1 ppb/s would take 10 hours.
 - **Failed attempts.** Twice, the state of the wait was only in memory, so a restart ended or prolonged it. A wait without an end

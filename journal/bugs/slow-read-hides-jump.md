@@ -7,5 +7,7 @@
   adds all that it cannot exclude to the bound, and the daemon drops the batch of timestamps.
 - **Test.** `SlowReadOfAReaderCoversAJump`.
 - **Cost.** More PHC reads where their duration varies.
+- **Regression.** Reads that slowed for good made a relay drop timestamps for 4 s (`verify-phc/slower_phc_reads_drop_lock`).
+  Three slow checks in a row now widen the forecast (`ReadsThatStaySlowerAreConclusive`).
 - **Limit.** If every read is slow, a jump gives the same values as a read whose instant is later within the call. Covering that
   at each read would keep such a node from ever locking.

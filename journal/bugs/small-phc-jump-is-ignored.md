@@ -7,6 +7,8 @@
   radio then starts an epoch. A grandmaster widens its time until a later renewal of its lease.
 - **Same mistake.** The sweep found a reset of 11 µs that the growth of the bound covered after a stop of 131 s. The sets on its two
   sides proved a false rate. Every deviation over 5 µs now counts as a jump (`regressions/reset-hidden-by-growth`).
+- **No forecast.** The sweep also found a page that had locked before its first forecast. Until a rate is measured, the page now
+  has one for 200 ppm (`regressions/reset-before-first-forecast`).
 - **Tests.** `JumpThatTheHostClockProvesIsNoticedInEveryRole`, `regressions/small-own-step-ends`.
 - **Cost.** A jump of the host clock by about 1 µs costs an epoch. A restarted grandmaster's holdover includes its host's drift, if that exceeds 5 µs.
 - **Failed attempts.** Only widening a relay's phase hid the change of rate that came with the jump: 8 `frequency` violations in

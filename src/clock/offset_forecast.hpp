@@ -25,6 +25,10 @@ struct LostClock {
 struct JumpThresholds {
   std::uint16_t jump_us = 5;
   std::uint16_t reset_us = 5;
+
+  [[nodiscard]] bool is_for_grandmaster() const {
+    return reset_us * 1us > ResetDetector::kThreshold;
+  }
 };
 
 /// A driver's reset moves a PHC that runs on TAI by seconds, and a free one only by its drift.
@@ -77,7 +81,7 @@ struct OffsetForecast {
     const double age_s = std::abs(to_seconds(time - host_time));
     double margin_ns = thresholds.reset_us * 1e3;
     // Before the first lock, the PHC can be stepped, and slewed at any rate.
-    if (record.has_locked && thresholds.reset_us * 1us <= ResetDetector::kThreshold) {
+    if (record.has_locked && !thresholds.is_for_grandmaster()) {
       const double jump_ns = thresholds.jump_us * 1e3;
       margin_ns = (age_s <= kMaxCheckIntervalS ? get_noise_ns() : jump_ns) +
                   std::min(margin_ns - jump_ns, ResetDetector::kMaxDivergenceRatio * 1e9 * age_s);

@@ -6,6 +6,8 @@ namespace {
 constexpr Duration kMinRateWindow = 20ms;
 // With reads of 1 us, the errors of a rate from the reads and from drift are equal here.
 constexpr Duration kMaxRateWindow = 8s;
+// After this many slow checks in a row, the reads themselves have become slower.
+constexpr int kMaxSlowCheckCount = 3;
 constexpr double kMaxSlewPpb = 100'000;
 // After this wait, the lock continues the lost time and slews, so that reads succeed meanwhile.
 constexpr Duration kMaxStepDelay = 20s;
@@ -38,6 +40,9 @@ OscillatorCheck OscillatorMonitor::update_offset(const HostOffset& offset,
     awaited_publication_count_ = 2;  // A record is in force when its successor is published.
   } else {
     update_forecast(offset);
+    slow_check_count_ = check.is_inconclusive ? slow_check_count_ + 1 : 0;
+    if (slow_check_count_ >= kMaxSlowCheckCount)
+      forecast_.offset_error_ns = static_cast<float>(offset.get_radius_ns() / 2);
     return {.is_inconclusive = check.is_inconclusive};
   }
   forecast_ = {.thresholds = forecast_.thresholds};  // The rate may have changed too.
@@ -77,7 +82,14 @@ void OscillatorMonitor::update_forecast(const HostOffset& offset) {
     }
   }
   if (window >= kMaxRateWindow) window_start_ = offset;
-  if (std::isinf(rate_error_ppb)) return;
+  if (std::isinf(rate_error_ppb)) {
+    // A grandmaster can lock before any rate is measured. A monotonic clock has no host time.
+    if (forecast_before_jump_.host_time != Duration{} || offset.host_time == 1ns) return;
+    forecast_before_jump_ = {.rate_error_ppb = ResetDetector::kMaxDivergenceRatio * 1e9,
+                             .thresholds = forecast_.thresholds};
+    forecast_before_jump_.set_offset(offset);
+    return;
+  }
   forecast_.set_offset(offset);
   forecast_.rate_error_ppb = static_cast<float>(rate_error_ppb);
 }
@@ -101,6 +113,8 @@ ReferenceTime OscillatorMonitor::select_first_time(OscillatorTime activation_tim
   if (!lost_time_) return estimate;
   const Duration host_time = to_host_time(activation_time);
   const Duration delay = host_time - lost_clock_.host_time;
+  if (lost_clock_.bound_ns + lost_time_->record.phase_budget_ns <= kMaxSlewPpb * to_seconds(delay))
+    return estimate;
   const double max_step_ns =
       kMaxSlewPpb * to_seconds(delay) - lost_time_->compute_error_ns(host_time);
   const ReferenceTime time = lost_time_->compute_time(host_time);
@@ -133,7 +147,12 @@ void OscillatorMonitor::record_lost_clock(Duration host_time, const LostTime& lo
   lost_clock_ = {host_time, std::min(lost.record.compute_bound_ns(expected) + max_jump_ns,
                                      lost.record.compute_bound_ns(lost.record.activation_time) +
                                          kMaxUnobservedErrorNs)};
-  lost_time_ = lost;
+  if (forecast_.thresholds.is_for_grandmaster()) {
+    // Its reference has corrected the PHC. A slew would keep its whole tree unlocked for hours.
+    lost_clock_.bound_ns = std::min(lost_clock_.bound_ns, kMaxSlewPpb * to_seconds(kMaxStepDelay));
+  } else {
+    lost_time_ = lost;
+  }
 }
 
 void OscillatorMonitor::discard_lost_clock() {

@@ -56,7 +56,8 @@ class OscillatorMonitor {
   OffsetForecast forecast_;
   HostOffset window_start_;  ///< The rate is measured from here.
   int awaited_publication_count_ = 0;
-  OffsetForecast forecast_before_jump_;
+  int slow_check_count_ = 0;
+  OffsetForecast forecast_before_jump_;  ///< Or one without a rate, until that is measured.
   LostClock lost_clock_;
   std::optional<LostTime> lost_time_;
 };

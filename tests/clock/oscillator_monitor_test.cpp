@@ -177,6 +177,18 @@ TEST_F(OscillatorMonitorTest, SlowReadOfAReaderCoversAJump) {
   EXPECT_TRUE(is_covered);
 }
 
+TEST_F(OscillatorMonitorTest, ReadsThatStaySlowerAreConclusive) {
+  for (int index = 0; index < 3; ++index) EXPECT_TRUE(run_check(30us).is_inconclusive);
+  for (int index = 0; index < 100; ++index) ASSERT_FALSE(run_check(30us).is_inconclusive);
+}
+
+TEST_F(OscillatorMonitorTest, GrandmasterWithAWideBoundLocks20SecondsAfterAReset) {
+  monitor = {select_jump_thresholds(Role::kGrandmaster, false), monitor.get_forecast()};
+  record.error_ns = {-1e9, 1e9};
+  ASSERT_TRUE(monitor.update_offset(measure_offset(1ms), record, true).is_reset);
+  EXPECT_TRUE(accepts_lock(21s, 1s));
+}
+
 TEST_F(OscillatorMonitorTest, ChangedRateIsMeasuredAgain) {
   rate_ppb += 300'000;
   const OscillatorCheck check = run_check();

@@ -43,7 +43,7 @@ TEST(PauseTest, SimultaneousShortPauseOfAChainKeepsTheLock) {
   EXPECT_FALSE(has_unlocked);
 }
 
-TEST(PauseTest, ShortPausesAlongAChainDoNotExtendItsLease) {
+void expect_lease_ends_after_pauses(std::initializer_list<std::size_t> relay_indices) {
   constexpr std::size_t kRelayCount = 6;
   TestNetwork network;
   const auto chain = add_chain(network, kRelayCount);
@@ -51,24 +51,18 @@ TEST(PauseTest, ShortPausesAlongAChainDoNotExtendItsLease) {
   network.run_for(60s);
   ASSERT_TRUE(radio.is_locked());
 
-  for (std::size_t index = kRelayCount; index > 0; --index) pause_host(network, *chain[index]);
+  for (const std::size_t index : relay_indices) pause_host(network, *chain[index]);
   chain[0]->node.reset();
   network.run_for(2s - kRelayCount * kPause);
   EXPECT_FALSE(network.run_until([&] { return radio.is_locked(); }, 2s));
 }
 
-TEST(PauseTest, ShortPausesDownAChainDoNotExtendItsLease) {
-  constexpr std::size_t kRelayCount = 6;
-  TestNetwork network;
-  const auto chain = add_chain(network, kRelayCount);
-  const TestNetwork::Host& radio = network.add_host(Role::kRadio, {kRelayCount});
-  network.run_for(60s);
-  ASSERT_TRUE(radio.is_locked());
+TEST(PauseTest, ShortPausesAlongAChainDoNotExtendItsLease) {
+  expect_lease_ends_after_pauses({6, 5, 4, 3, 2, 1});
+}
 
-  for (std::size_t index = 1; index <= kRelayCount; ++index) pause_host(network, *chain[index]);
-  chain[0]->node.reset();
-  network.run_for(2s - kRelayCount * kPause);
-  EXPECT_FALSE(network.run_until([&] { return radio.is_locked(); }, 2s));
+TEST(PauseTest, ShortPausesDownAChainDoNotExtendItsLease) {
+  expect_lease_ends_after_pauses({1, 2, 3, 4, 5, 6});
 }
 
 }  // namespace
