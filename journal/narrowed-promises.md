@@ -13,7 +13,7 @@ only a limit of the **lab**. A row with several parts has several results.
 | N5 | The bound rests on declared limits | Impossible | Timestamps depend only on (downstream delay − offset) and (upstream delay + offset). The defaults declare nothing about a path |
 | N6 | Rare defects within the limits | Fixed; open | [The wider sweep](bugs/sweep-omits-operations.md) found others; those still open are in scenarios/known-failures/. [The constant queue](bugs/survey-takes-queue-for-floor.md) is a regression test |
 | N7 | A surveyed bound is statistical | Fixed; impossible | [The survey's journal](bugs/survey-takes-queue-for-floor.md) has the three triggers, and the two worlds of a queue that outlasts the window |
-| N8 | The checker's excuses | Fixed; lab | [Each is removed, narrowed or argued](bugs/checker-excuses.md) |
+| N8 | The checker's excuses | Fixed in part; open | [Nine are removed or narrowed, and several are still too wide](bugs/checker-excuses.md) |
 | N9 | Reads succeed again after a PHC reset under a stopped daemon | Fixed | The reader fails or covers the offset, at any age of the page. See [small jumps](bugs/small-phc-jump-is-ignored.md) |
 | N10 | The 5 µs are configurable; false declarations | Lab; impossible | The default is 5 µs. The rest is N5 |
 | N11 | A node may leave `locked` | Impossible | A one-way queue and a clock that drifts at its limit give the same packets. Staying locked is wrong in the second world |

@@ -1,7 +1,7 @@
-# The checker excused failures that a node could avoid
+# The checker excused failures that a node could avoid (open in part)
 
-Found by a review of eased tests. Each excuse is now removed, narrowed or argued. `--broken-limits --no-operations --seed 910002 --count 600`
-(`simulate`) showed what they hid: with the first four rows below, unsafe schedules rose from 79 to 82, and avoidable `relock` misses from 52 to at most 58.
+Found by a review of eased tests. `--broken-limits --no-operations --seed 910002 --count 600`
+(`simulate`) showed what the excuses hid: with the first four rows below, unsafe schedules rose from 79 to 82, and avoidable `relock` misses from 52 to at most 58.
 
 ## Removed or narrowed
 
@@ -31,5 +31,23 @@ packets that fit a history within the limits throughout.
 | A miss while the oracle's bound is over the budget | A history within the limits fits the packets and lies more than the budget from true time. Only steering away from the best estimate could lock sooner, which is counted as `avoidable_by_centering` |
 | A source whose set is wider than the budget and the error confirms nothing | It contains both candidate times |
 | A limit that an edit made false, until the correction has reached the node | A false declaration gives the packets of a correct network at another time, and a node learns of a correction only from its parent |
+
+## What an independent review found
+
+The review added one irrelevant event to failing scenarios. Three such events no longer excuse anything: a false edit of a parent that
+sent the client no reply, an edit of `local_priority` on a surveyed link, and a route change after the timeout. These excuses are still
+wider than their arguments:
+
+| Excuse | Excess |
+|---|---|
+| A false edit | It excuses an error of any size, even beside a second grandmaster, and for ever if the parent falls silent before its correction |
+| The ramping node | It also covers `accuracy`, and a ramp within the declared drift |
+| A faulted grandmaster, or a node below one | The host's clock or a receiver could show a large step. The hour of `recovery` applies to unrelated nodes too |
+| 10 s after a step | A convention, not an argument |
+| Descendants of a ramp | `relock` is suspended beside a healthy grandmaster too. An undecided program leaves the excuse |
+| The oracle | It takes the widest limits of a run's edits for the whole run, so it can know less than the node |
+
+These have no argument yet: a replaced page counts as a power cycle; `lock_required = false` holds for all radios of a limited server in a sweep;
+any event on a chain makes a short lock stable; a gap in the working path restarts a timeout; and one endless fault disables `recovery` for all nodes.
 
 **Tests.** The `Excuses` and `Relock` tests of tests/checker, and `RampExcusesADescendantOnlyUntilPacketsShowIt`.

@@ -73,9 +73,14 @@ std::vector<SpanSet> list_false_limit_spans(const NetworkHistory& history,
               history.get_node(node),
               {span.start, find_reply_time(exchanges[node]->at(index), span.end)});
         };
-        for (const Span& span : previous[parents[index].node])
+        for (const Span& span : previous[parents[index].node]) {
+          // A reply can arrive in the second after it left.
+          const SpanSet used =
+              exchanges[node]->at(index) & Span(span.lower(), std::min(span.upper() + 1s, kNever));
+          if (used.empty()) continue;
           spans[node] +=
-              include_restored_pages(history, node, {span.lower(), span.upper()}, extend_span);
+              include_restored_pages(history, node, {lower(used), span.upper()}, extend_span);
+        }
       }
     }
   }

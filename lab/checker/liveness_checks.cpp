@@ -218,7 +218,8 @@ std::vector<LockedSource> LivenessChecks::list_locked_sources(ScenarioTime time)
   for (const ParentLink& parent : scenario_.nodes[node_].parents) {
     const PublishedStatus& status = network_.get_node(parent.node).status_log->find_status(time);
     if (status.is_locked() && contains(network_.list_service_spans(node_, parent), time) &&
-        describe_path(scenario_, parent.link, node_).shifts.empty()) {
+        std::ranges::none_of(describe_path(scenario_, parent.link, node_).shifts,
+                             [&](const DelayShift& shift) { return shift.span.start <= time; })) {
       sources.push_back({parent, status.grandmaster});
     }
   }

@@ -8,13 +8,13 @@ namespace synctree::lab {
 namespace {
 
 /// The grandmaster is 400 ns off. Until 40 s, its limit of 500 ns is changed by `change_ns`.
-Scenario make_scenario(double change_ns, const std::string& other_events = "") {
+Scenario make_scenario(double change_ns, const std::string& other_events = "", int start_s = 0) {
   Scenario scenario =
       TestScenario{
           .events =
-              fmt::format("{{ at_s = 0, action = 'reconfigure', nodes = ['gm'], duration_s = 40, "
+              fmt::format("{{ at_s = {}, action = 'reconfigure', nodes = ['gm'], duration_s = {}, "
                           "add.max_error_ns = {} }}, {}",
-                          change_ns, other_events),
+                          start_s, 40 - start_s, change_ns, other_events),
           .reference =
               "phase_offset_ns = 400\ndeclared = { max_error_ns = 500, max_offset_ppb = 1, "
               "max_drift_ppb_per_s = 0, max_wander_ppb = 1 }",
@@ -46,6 +46,18 @@ TEST(FalseEdits, ExcuseACutOffClientUntilTheCorrectionReachesIt) {
       -490, "{ at_s = 39, action = 'partition', nodes = ['radio-0'], duration_s = 20 }"));
   EXPECT_GT(result.get_promise(Promise::kBound).excused_count, 0);
   EXPECT_EQ(result.get_promise(Promise::kBound).violation_count, 0);
+}
+
+TEST(FalseEdits, ExcuseNoClientThatGotNoReplyMeanwhile) {
+  Scenario scenario =
+      make_scenario(-490, "{ at_s = 30, action = 'partition', nodes = ['radio-0'] }", 35);
+  scenario.link_classes.front().asymmetry_ns = {20000, 20000};
+  ScenarioTime last_time{};
+  for (const Failure& failure : simulate_scenario(scenario).wrong_reads) {
+    if (scenario.nodes[failure.node].name == "radio-0")
+      last_time = std::max(last_time, failure.last_time);
+  }
+  EXPECT_GT(last_time, 79s);
 }
 
 /// Returns the first unexcused false bound of each node, if the grandmaster always declares 10 ns.

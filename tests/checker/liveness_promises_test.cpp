@@ -56,6 +56,10 @@ TEST(Relock, AppliesDuringAnOwnFaultOnlyWithTwoGrandmasters) {
   const std::string isolated =
       step + R"(, { at_s = 40, action = "partition", nodes = ["radio"], peers = ["relay-b"] })";
   EXPECT_TRUE(check_holdover(make_test_scenario(step), 50s, 90s).contains("relock"));
+  const std::string later_shift =
+      step +
+      R"(, { at_s = 95, action = "shift_delay", nodes = ["radio"], down_ns = 1, up_ns = 1 })";
+  EXPECT_TRUE(check_holdover(make_test_scenario(later_shift), 50s, 90s).contains("relock"));
   EXPECT_FALSE(check_holdover(make_test_scenario(isolated), 50s, 90s).contains("relock"));
 }
 
@@ -81,6 +85,7 @@ TEST(Surveys, AreRepeatedAfterARouteChangeOrALostDiskOnly) {
   const std::initializer_list<std::pair<const char*, ScenarioTime>> cases{
       {R"("shift_delay", nodes = ["relay-?"], down_ns = 9000, up_ns = 9000)", 105s},
       {R"("crash", nodes = ["radio"], duration_s = 1, disk = "empty")", 106s},
+      {R"("reconfigure", nodes = ["radio"], add.local_priority = 1)", 80s},
       {R"("crash", nodes = ["radio"], duration_s = 1)", 81s}};
   for (const auto& [keys, deadline] : cases) {
     const Scenario scenario =
