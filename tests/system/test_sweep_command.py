@@ -43,6 +43,12 @@ def test_short_sweep_within_limits_finds_no_safety_violation(tmp_path):
     assert totals["failed"] <= 1, "the ceiling of the known late locks"
 
 
+def test_short_sweep_with_operations_finds_no_safety_violation(tmp_path):
+    run_sweep(tmp_path, "--count=100")
+    totals = json.loads((tmp_path / "summary-1-0.json").read_text())["total"]
+    assert (totals["schedules"], totals["unsafe"]) == (100, 0)
+
+
 @pytest.mark.parametrize(
     "option", ["--count=0", "--count=-1", "--count=ten", "--seed=-1", "--links=all"]
 )
