@@ -4,7 +4,7 @@
   `refused_second_locks_between_ntp_polls` and `corrected_receiver_stays_refused`.
 - **Symptom.** Class 6, 2 s off, after the receiver changed its second, or 500 s after an NTP update. A corrected receiver
   stayed refused after one late RMC.
-- **Cause.** The new `--step_threshold` steps the PHC to a lasting wrong second, despite `max_frequency`. The check of the
+- **Cause.** A `--step_threshold`, since removed, stepped the PHC to a lasting wrong second, despite `max_frequency`. The check of the
   system clock needed a `maxerror` under 250 ms at each pulse, and could not end the feeder's refusal.
 - **Fix.** The feeder marks a changed second, and the daemon decides. It keeps the verdict of the system clock, which counts
   while its `maxerror` is below the difference.

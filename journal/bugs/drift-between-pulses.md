@@ -10,6 +10,10 @@
 - **Tests.** `regressions/drift-between-pulses` (1,142 violations before), `GrandmasterLease.BoundCoversADriftThatBeginsBetweenPulses`.
 - **Cost.** `bound_p99_ns` in `simulate`: 994 to 998 on `carrier` with 1% of its radios, 3,783 to 3,787 on `chain-9`.
   At 501 ppb, a radio's least slack is 13 ns.
+- **Follow-up.** The sweep then found drifts in shorter pauses, and a class 6 Announce on resuming:
+  `regressions/drift-begins-in-unnoticed-pause` and `third-party-drifts-in-pause`. With holdover limits over 1,000 ppb, the
+  served rate now covers them, and so does the phase at a late tick; 50 instead of 47 of 1,000 schedules fail, by late
+  locks. The main thread's server waits 2 ms after a pause. A real third party that announces first breaks assumption 9.
 - **Failed attempt.** Growth of up to 1,000 ppb for higher limits too. In 21 of 1,500 schedules, a grandmaster then had no
   stable lock within 1,500 ns.
 - **Limit.** Until the next pulse, a clock that drifts and one that does not give the same inputs. At the default

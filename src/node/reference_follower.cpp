@@ -14,8 +14,12 @@ namespace {
 constexpr Duration kDecisionLifetime = 100ms;
 /// A tick is 31 ms, and up to a quarter late. A longer time between decisions is a pause.
 constexpr Duration kMaxDecisionInterval = 45ms;
+/// The timer slack and the wake-up of a process that is not paused.
+constexpr Duration kMaxTickLatency = 150us;
 /// After a pause, the daemon reads the queued reports of its reference within this time.
 constexpr Duration kReportDelay = 50ms;
+/// The first of them usually takes less.
+constexpr Duration kServiceDelay = 2ms;
 /// Assumption 1 of docs/error-bound.md. A higher rate leaves no lock within 1,500 ns at 1 Hz.
 constexpr double kMaxGrowthBetweenPulsesPpb = 1000;
 /// After a longer time without a confirmation, the reference may have been lost and have returned.
@@ -77,7 +81,8 @@ LeaseChange ReferenceFollower::set_lease(Instant now, const ReferenceLease& leas
   return LeaseChange::kCorrection;
 }
 
-TimeState ReferenceFollower::decide_state(Instant now, const NodeConfig& config) {
+TimeState ReferenceFollower::decide_state(Instant now, const NodeConfig& config,
+                                          MonotonicTime tick_time) {
   advance_time(now);
   TimeState state;
   GrandmasterData& grandmaster = state.status.grandmaster;
@@ -87,7 +92,7 @@ TimeState ReferenceFollower::decide_state(Instant now, const NodeConfig& config)
   state.status.served.withdrawal_count = withdrawal_count_;
 
   if (now.monotonic < expiry_) {
-    last_healthy_time_ = compute_healthy_time(now, config);
+    last_healthy_time_ = compute_healthy_time(now, config, tick_time);
     grandmaster.quality = make_locked_quality(config.max_reference_error_ns);
     state.condition = SourceCondition::kUsable;
     state.target.lock_expiry =
@@ -130,6 +135,7 @@ void ReferenceFollower::advance_time(Instant now) {
   const MonotonicTime previous_start = std::exchange(last_pause_start_, start);
   pause_start_ = start >= report_deadline_ ? start : std::max(pause_start_, previous_start);
   if (interval > kMaxUnnoticedPause) holdover_start_ = now.monotonic + kReportDelay;
+  service_time_ = now.monotonic + kServiceDelay;
   report_deadline_ = now.monotonic + kReportDelay;
   unobserved_duration_ += interval + kReportDelay;
 }
@@ -150,7 +156,8 @@ bool ReferenceFollower::is_confirmed(MonotonicTime now) const {
   return now + kDecisionLifetime <= confirmed_expiry_;
 }
 
-TimeSet ReferenceFollower::compute_healthy_time(Instant now, const NodeConfig& config) const {
+TimeSet ReferenceFollower::compute_healthy_time(Instant now, const NodeConfig& config,
+                                                MonotonicTime tick_time) const {
   DisciplinedClock clock{config.oscillator, unconfirmed_jump_ns_ + config.max_reference_error_ns,
                          lease_.tai_offset};
   if (remaining_prompt_renewal_count_ > 0) clock.limits.max_wander_ppb += config.max_steering_ppb;
@@ -160,6 +167,11 @@ TimeSet ReferenceFollower::compute_healthy_time(Instant now, const NodeConfig& c
   double max_rate_ppb = 0;
   if (growth_ppb <= kMaxGrowthBetweenPulsesPpb && lease_.measurement_time < confirmed_expiry_) {
     drift_start = std::min(drift_start, lease_.measurement_time);
+    max_rate_ppb = growth_ppb;
+  } else if (config.holdover_budget_ns && lease_.measurement_time < confirmed_expiry_) {
+    // At such a rate, even a pause within `kMaxDecisionInterval` must not hide a reported loss.
+    if (now.monotonic - kMaxTickLatency > tick_time)
+      drift_start = std::min(drift_start, tick_time - kMaxDecisionInterval);
     max_rate_ppb = growth_ppb;
   }
   const bool has_unread_reports = now.monotonic < report_deadline_;

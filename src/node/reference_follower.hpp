@@ -41,9 +41,13 @@ class ReferenceFollower {
   void handle_oscillator_jump(MonotonicTime now, double max_jump_ns);
   /// The lease vouched for the oscillator before a jump, so its time includes that until a renewal.
   void widen_lease(double max_jump_ns) { unconfirmed_jump_ns_ += max_jump_ns; }
-  [[nodiscard]] TimeState decide_state(Instant now, const NodeConfig& config);
+  /// `tick_time` is when the next tick is or was due.
+  [[nodiscard]] TimeState decide_state(Instant now, const NodeConfig& config,
+                                       MonotonicTime tick_time = MonotonicTime::max());
   /// Returns whether a pause has outdated the last decision.
   [[nodiscard]] bool was_paused(MonotonicTime now) const;
+  /// Returns when the server may send again after a pause. Announce cannot carry a wider set.
+  [[nodiscard]] MonotonicTime get_service_time() const { return service_time_; }
   /// Returns the start and the end of the timestamps to which the state decided at `now` applies.
   [[nodiscard]] std::pair<OscillatorTime, OscillatorTime> compute_validity(Instant now) const;
 
@@ -53,7 +57,8 @@ class ReferenceFollower {
   /// Returns whether the served limits have held since the last renewal, and stay the same.
   [[nodiscard]] bool record_renewal(MonotonicTime now);
   [[nodiscard]] bool is_confirmed(MonotonicTime now) const;
-  [[nodiscard]] TimeSet compute_healthy_time(Instant now, const NodeConfig& config) const;
+  [[nodiscard]] TimeSet compute_healthy_time(Instant now, const NodeConfig& config,
+                                             MonotonicTime tick_time) const;
   [[nodiscard]] TimeSet compute_holdover_time(Instant now, const NodeConfig& config) const;
   /// Widens `set` by the steering of a pause, until the reports of that pause have been read.
   [[nodiscard]] TimeSet cover_unread_reports(MonotonicTime now, const TimeSet& set,
@@ -78,6 +83,7 @@ class ReferenceFollower {
   MonotonicTime report_deadline_ = MonotonicTime::min();
   MonotonicTime pause_start_;  ///< Earlier reports have been read.
   MonotonicTime last_pause_start_;
+  MonotonicTime service_time_ = MonotonicTime::min();
   MonotonicTime holdover_start_ = MonotonicTime::min();  ///< No holdover is served before it.
   MonotonicTime offset_time_;                            ///< When `measured_offset_` was measured.
   Duration unobserved_duration_{};  ///< Of the pauses and restarts since the last lease.

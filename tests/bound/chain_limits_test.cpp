@@ -46,9 +46,12 @@ void expect_bound_is_reached(const std::string& settings, double max_offset_ppb 
   }
 }
 
-TEST(ChainLimitsTest, ShortExchange) { expect_bound_is_reached("", 0.01); }
+TEST(ChainLimitsTest, ShortExchange) { expect_bound_is_reached(""); }
 
-TEST(ChainLimitsTest, StandardExchange) { expect_bound_is_reached("short_exchange = false", 0.01); }
+TEST(ChainLimitsTest, StandardExchange) {
+  expect_bound_is_reached("short_exchange = false", 0.01);
+  expect_bound_is_reached("short_exchange = false", 501, 11);
+}
 
 TEST(ChainLimitsTest, PausedGrandmasterLosesItsReference) {
   expect_bound_is_reached(R"(event = [
@@ -64,7 +67,7 @@ TEST(ChainLimitsTest, GrandmasterDriftsAtItsLimitAndIsSteeredBack) {
         fmt::format(
             R"(event = [{{ at_s = 22, duration_s = 6, action = "reference_loss", nodes = ["gm"], step_ppb = {} }}])",
             step_ppb),
-        501, 15);
+        501, 14);
   }
 }
 

@@ -30,7 +30,7 @@ for line in sys.stdin:
 
 def read_packaged_command(program):
     unit = (SOURCE_DIRECTORY / f"packaging/synctree-{program}.service").read_text()
-    return re.findall(r"-c '/usr/s?bin/(.*) \|", unit)[0].replace("$$", "$").split()
+    return re.findall(r"-c '/usr/s?bin/(.*) \|", unit)[0].split()
 
 
 @pytest.fixture
@@ -96,22 +96,22 @@ def start_on_mock_phc(network, daemon, namespace_prefix):
     return command
 
 
-def make_ts2phc_command(daemon, receiver, table_expiry_ntp_s=5_990_000_000):
+def make_ts2phc_command(daemon, receiver, table_expiry_ntp_s=5_990_000_000, entry_delay_s=0):
     environment = [f"LD_PRELOAD={BUILD_DIRECTORY}/test-bin/libmock_pulse_input.so"]
     environment += [f"MOCK_PULSE_FIFO={receiver.fifo_path}"]
     leap_path = daemon.directory / "leap-seconds.list"
     leap_path.write_text(f"#@\t{table_expiry_ntp_s}\n3692217600\t{UTC_OFFSET_S}\n")
     if receiver.leap_tai_s != float("inf"):
         with leap_path.open("a") as table:
-            print(receiver.leap_tai_s - UTC_OFFSET_S + 2_208_988_800, UTC_OFFSET_S + 1, file=table)
+            utc_s = receiver.leap_tai_s - UTC_OFFSET_S + entry_delay_s
+            print(utc_s + 2_208_988_800, UTC_OFFSET_S + 1, file=table)
     config_path = daemon.directory / "ts2phc.conf"
     config_path.write_text(
         f"[global]\nts2phc.nmea_serialport {receiver.device_path}\nleapfile {leap_path}\n"
         f"free_running {int(daemon.name == 'radio')}\n[/dev/ptp0]\n"
     )
     words = ["exec", "env", *environment, *read_packaged_command("ts2phc"), f"-f {config_path}"]
-    options = "" if receiver.leap_tai_s == float("inf") else "--leap-s 1"
-    return ["env", f"FEED_OPTIONS={options}", "sh", "-c", " ".join(words)]
+    return ["sh", "-c", " ".join(words)]
 
 
 def start_logged_ts2phc(network, daemon, receiver, namespace_prefix, **options):
@@ -172,13 +172,6 @@ def test_wrong_second_without_another_source_gives_no_lock(
         pytest.fail("the radio is locked 2 s off")
 
 
-def test_unit_lets_ts2phc_step_only_for_a_leap_second():
-    command = " ".join(["echo", *read_packaged_command("ts2phc")])
-    for options in ("--utc-offset-s 37", "--leap-s -1", "--leap-s 1", "--leap-s=1"):
-        output = run_command("env", f"FEED_OPTIONS={options}", "sh", "-c", command).stdout
-        assert ("step_threshold" in output) == (options in ("--leap-s 1", "--leap-s=1"))
-
-
 @pytest.mark.parametrize(
     "daemon, error_s, delay_s", [("grandmaster", 2, 0.2), ("radio", -1, 0.8)], indirect=["daemon"]
 )
@@ -203,15 +196,26 @@ def test_changed_second_is_refused_until_it_returns(
     daemon.wait_for_status(state="locked")
 
 
+MISLABEL_MARK = pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="ts2phc 3.1.1 steers by a mislabelled pulse"
+)
+
+
+@pytest.mark.parametrize("entry_delay_s", [pytest.param(0, marks=MISLABEL_MARK), 1])
 @pytest.mark.parametrize("daemon", ["grandmaster"], indirect=True)
-def test_ts2phc_keeps_the_lock_across_a_leap_second(network, daemon, receiver, namespace_prefix):
+def test_ts2phc_keeps_the_lock_across_a_leap_second(
+    network, daemon, receiver, namespace_prefix, entry_delay_s
+):
+    if not run_command("ts2phc", "-v").stdout.startswith("3."):
+        pytest.skip("the defect is known only for ts2phc 3")
     start_on_mock_phc(network, daemon, namespace_prefix)
     receiver.leap_tai_s = leap_time_s = int(time.time()) + 30
-    start_logged_ts2phc(network, daemon, receiver, namespace_prefix)
+    start_logged_ts2phc(network, daemon, receiver, namespace_prefix, entry_delay_s=entry_delay_s)
     daemon.wait_for_status(state="locked")
     time.sleep(leap_time_s + 5 - time.time())
     daemon.wait_for_status(state="locked")
-    assert daemon.read_state_changes() == ["locked"]
+    if daemon.read_state_changes() != ["locked"]:
+        pytest.fail("the grandmaster lost its lock")
 
 
 def test_gpsd(network, daemon, receiver, namespace_prefix, start_pipeline):
@@ -337,6 +341,14 @@ def test_feeder_counts_the_seconds_of_doubtful_pulses(feed_ts2phc_log):
     assert list_outcomes(prompt, delayed, delayed, prompt, (600, -1, 0), prompt) == ["receives"]
     assert list_outcomes(prompt, *[delayed] * 3) == ["receives", "must arrive"]
     assert list_outcomes(prompt, *[(600, -1, 0)] * 2) == ["receives", "must arrive"]
+
+
+def test_feeder_counts_the_two_ambiguous_pulses_of_version_4(feed_ts2phc_log):
+    seconds = [make_version_4_log()]
+    for index in (1, 2, 3):
+        timestamp = f"adding tstamp {1_900_000_000 + index}.000000007 to clock /dev/ptp0"
+        seconds.append([timestamp, "nmea: utc time stamp is ambiguous", "source ts not valid"])
+        assert ("during a leap second" in feed_ts2phc_log(*seconds)) == (index == 3)
 
 
 def make_gpsd_pulse(offset_ns=0):
