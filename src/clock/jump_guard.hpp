@@ -33,7 +33,9 @@ class JumpGuard {
     }
     // Another reader may have read the time just before a backward jump. Once the call has lasted
     // as long as the oscillator lags, the time has passed that reading.
-    const Duration lag = newest.predict_offset(offset.host_time) - offset.high;
+    const Duration lag =
+        newest.predict_offset(offset.host_time) - offset.high +
+        compute_unseen_lead(forecast, newest.host_time, offset.host_time, record, clearable_ppb);
     const Duration lag_error = round_to_duration(newest.offset_error_ns);
     if (lag > lag_error) {
       needs_store = true;
@@ -53,11 +55,24 @@ class JumpGuard {
     std::uint32_t epoch = 0;
   };
 
-  static constexpr Duration kMaxWait = 10ms;
+  static constexpr Duration kMaxWait = 250ms;
+  static constexpr Duration kMaxUnseenLead = 10ms;
   /// Keeps the threads that share a reader from writing its cache line at each read.
   static constexpr Duration kStoreInterval = 1ms;
   /// Half of the limit of 100 ppm, which leaves the rest for drift and slews.
   static constexpr double kMaxRatePpb = 50'000;
+
+  /// Returns how far the oscillator can have drifted ahead from `start` to `end`, before a jump
+  /// back.
+  static Duration compute_unseen_lead(const OffsetForecast& forecast, Duration start, Duration end,
+                                      const ClockRecord& record, double clearable_ppb) {
+    const double age_s = to_seconds(end - forecast.host_time);
+    if (age_s <= OffsetForecast::kMaxCheckIntervalS) return {};
+    const double lead_ns =
+        forecast.compute_drift_ns(age_s, record, clearable_ppb) -
+        forecast.compute_drift_ns(to_seconds(start - forecast.host_time), record, clearable_ppb);
+    return round_to_duration(std::min(lead_ns, to_nanoseconds(kMaxUnseenLead)));
+  }
 
   /// `last` has the offset of the last read. Returns true if the oscillator has stepped since.
   bool check_step(const OffsetForecast& last, const HostOffset& offset, double clearable_ppb) {

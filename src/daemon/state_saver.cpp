@@ -19,9 +19,10 @@ constexpr Duration kCompletionPollInterval = 10ms;
 
 SavedState load_saved_state(const DaemonConfig& config) {
   try {
-    SavedState state =
-        load_state_file(config.state_file_path, compute_max_saved_frequency(config.node.oscillator))
-            .value_or(SavedState{});
+    const std::optional<SavedState> stored = load_state_file(
+        config.state_file_path, compute_max_saved_frequency(config.node.oscillator));
+    SavedState state = stored.value_or(SavedState{});
+    state.is_legacy_file = stored && !stored->evidence;
     if (state.is_copy) {
       log_event(LogLevel::kWarning, "state_file_copied",
                 {{"path", config.state_file_path},

@@ -26,6 +26,8 @@ struct SavedState {
   std::optional<BankEvidence> evidence;  ///< Empty in such a file too.
   /// The file is not the one that the daemon wrote, so it may predate a discard.
   bool is_copy = false;
+  /// A grandmaster's file of release 0.6.0 or earlier has only default values, but is not lost.
+  bool is_legacy_file = false;
 
   /// Returns whether a start from this state would restore something that `state` has discarded.
   [[nodiscard]] bool is_outdated_by(const SavedState& state) const;

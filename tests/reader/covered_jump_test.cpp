@@ -68,6 +68,15 @@ TEST_F(StoppedDaemonTest, TimeOfANewReaderDoesNotPrecedeAReadBeforeABackwardJump
   }
 }
 
+TEST_F(StoppedDaemonTest, NewReaderAllowsForAJumpThatUndoesADrift) {
+  step = 400us;
+  ASSERT_EQ(read_page({page, CLOCK_MONOTONIC_RAW}), SYNCTREE_OK);
+  const ReferenceTime earlier_time = sample.compute_reading().time;
+  step = 0us;
+  ASSERT_EQ(read_page({page, CLOCK_MONOTONIC_RAW}), SYNCTREE_OK);
+  EXPECT_GE(sample.compute_reading().time, earlier_time);
+}
+
 TEST_F(StoppedDaemonTest, OpenReaderFailsAtAJump) {
   for (const Duration jump : {-400us, 400us}) {
     const PageReader reader{page, CLOCK_MONOTONIC_RAW};

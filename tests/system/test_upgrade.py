@@ -60,6 +60,14 @@ def test_old_state_file_sets_the_frequency(radio):
     radio.start().wait_for_status(frequency_ppb=json.loads(Path(path).read_text())["frequency_ppb"])
 
 
+def test_upgraded_grandmaster_keeps_its_holdover_bound(grandmaster):
+    install_old_files(grandmaster, time.CLOCK_MONOTONIC)
+    grandmaster.config["reference"] = {"source": "lease"}
+    grandmaster.start()
+    time.sleep(0.5)
+    assert grandmaster.wait_for_status(state="holdover")["bound_ns"] < 1e9
+
+
 def test_old_clock_pages_are_continued_in_place(grandmaster, radio):
     install_old_files(radio, time.CLOCK_MONOTONIC_RAW)
     install_old_files(grandmaster, time.CLOCK_MONOTONIC)
