@@ -55,7 +55,7 @@ Two older tests expected a floor from 35 and 100 unqueued packets, which is this
 | | Before | After |
 |---|---|---|
 | chain-9, seeds 1 to 6: locked ratio; mean bound p99 | 1; 3,976 ns | 1; 3,980 ns |
-| carrier-surveyed at 0.1% of its radios, seeds 1 to 3: bound p99 in ns | 1,163, 1,167, 1,161 | 1,156, 1,167, 1,163 |
+| carrier-surveyed at 0.1% of its radios, seeds 1 to 3: bound p99 in ns | 1,163, 1,167, 1,161 | 1,161, 1,167, 1,166 |
 | `sweep --no-operations --links surveyed --count 1000 --seed 4101`: `availability` misses (avoidable) | 87 (17) | 94 (24) |
 | The same: `relock` misses (avoidable) | 22 (14) | 26 (17) |
 | Link-days of 100 with the truth outside the set: ten saturated switches downstream; both ways | 63; 13 | 0; 0 |
