@@ -45,7 +45,7 @@ Five sweeps of 10,000, seeds 260001 to 260005, had 44 to 64 unsafe schedules eac
 | A resumed root renews its lock before it reads a loss | 15,000 | Fixed |
 | A reset just after the first lock reads as free-running | 20,000 | Fixed |
 | A reset within the drift of a long stop gives a false rate | 50,000 | Fixed |
-| A reset before the first forecast; a restored page from before a reset | Seen once each | Known failures `reset-before-first-forecast` and `restored-page-predates-reset` |
+| A reset before the first forecast; a restored page from before a reset | Seen once each | Fixed since: regressions `reset-before-first-forecast` and `restored-page-predates-reset` |
 
 ## Mistakes of the lab
 

@@ -109,7 +109,9 @@ struct OffsetForecast {
         compute_max_deviation_ns(measured.host_time, record, clearable_ppb)) {
       return {.is_reset = true};
     }
-    return {.max_jump_ns = deviation_ns + error_ns};
+    // The oscillator's drift, and its wander within the measured rate, can hide a part of the jump.
+    return {.max_jump_ns = deviation_ns + error_ns + rate_error_ppb * age_s +
+                           2 * compute_growth_ns(record.get_limits(), age_s)};
   }
 
   [[nodiscard]] double compute_error_ns(double age_s) const {

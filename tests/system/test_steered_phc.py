@@ -1,6 +1,8 @@
 """The lab compares the steered PHCs with true time."""
 
+import time
 from pathlib import Path
+from statistics import median
 from subprocess import PIPE
 from typing import cast
 
@@ -42,6 +44,12 @@ def test_reader_reports_the_frequency_of_a_steered_phc_after_holdover(network, t
 
     reading = wait_until(read_locked_clock, "the radio locks")
     assert abs(float(reading["frequency_ppb"])) < 1000, "the rate is against the steered PHC"
+    magnitudes_ppb = []
+    for _ in range(21):
+        reading = wait_until(read_locked_clock, "the radio is locked")
+        magnitudes_ppb.append(abs(float(reading["frequency_ppb"])))
+        time.sleep(0.1)
+    assert median(magnitudes_ppb) < 100
     errors = lab.communicate(timeout=120)[1]
     assert lab.returncode == 0, errors
     assert read_report(tmp_path)["max_abs_error_ns"] > 1500, "the return must need a fast slew"
