@@ -12,3 +12,19 @@ Every promise held in all eight.
 
 `sweep --count 12000 --seed 2701091` on ad9db48 has no unsafe schedule, and 131 with an avoidable `relock` miss (1.1%; 0.6.0 had 1.0% on
 another seed). The generator draws no reload and no PHC reset, so that result says nothing about most of the fixes.
+
+## After the survey's wider margin
+
+e2e8799 against a45b19e on the same seeds (`simulate`), each with its own checker; the later one excuses less. The sweeps are
+`--no-operations --count 5000` with seeds 271101 to 271103, and neither has an unsafe schedule. The restarts are
+`bench/sweep/chain_restarts.py --first-seed 27200`.
+
+| | Proven or commissioned | Surveyed |
+|---|---|---|
+| Avoidable `relock` misses of 7,500 schedules | 60, 67 | 101, 127 |
+| Avoidable `availability` misses | 14, 14 | 112, 161 |
+| chain-9 restarts over 30 s, of 600 | 9, 7 | 40, 44 |
+| Avoidable ones | 1, 1 | 4, 6 |
+| The slowest, s | 46, 61 | 54, 54 |
+
+So late locks rose by a fifth, where the goal was a tenth of 0.6.0's.
