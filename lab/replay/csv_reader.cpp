@@ -86,7 +86,10 @@ std::vector<RecordedExchange> read_timestamp_csv(const std::string& path) {
   std::array<Column, kTimestampCount> columns;
   std::size_t field_count = 0;
   char separator = 0;
-  read_text_lines(path, kMaxFileSize, [&](std::string_view line) {
+  std::size_t max_last_field_size = 0;
+  bool ends_in_short_timestamp = false;
+  const bool has_line_end = read_text_lines(path, kMaxFileSize, [&](std::string_view line) {
+    ends_in_short_timestamp = false;
     if (field_count == 0) separator = find_separator(line);
     const bool is_tab_separated = separator == '\t';
     if (!is_tab_separated) line = trim_whitespace(line);
@@ -119,7 +122,12 @@ std::vector<RecordedExchange> read_timestamp_csv(const std::string& path) {
     }
     exchanges.push_back({Sample{kDownstream, OscillatorTime{times[1]}, RemoteTime{times[0]}},
                          Sample{kUpstream, OscillatorTime{times[2]}, RemoteTime{times[3]}}});
+    max_last_field_size = std::max(max_last_field_size, fields.back().size());
+    ends_in_short_timestamp = fields.back().size() < max_last_field_size &&
+                              std::ranges::count(columns, field_count - 1, &Column::index) > 0;
   });
+  // Truncated decimals are a valid timestamp, and cannot be told from omitted zeros.
+  if (ends_in_short_timestamp && !has_line_end) exchanges.pop_back();
   return exchanges;
 }
 

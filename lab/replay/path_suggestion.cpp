@@ -80,15 +80,22 @@ double compute_queue_free_limit_ns(const std::vector<double>& round_trips_ns) {
 std::optional<double> find_floor_window_s(const Recording& recording,
                                           const std::vector<double>& round_trips_ns) {
   const double limit_ns = compute_queue_free_limit_ns(round_trips_ns);
+  const auto is_queued = [&](std::size_t index) {
+    return index < round_trips_ns.size() && round_trips_ns[index] > limit_ns;
+  };
   std::vector<BlockBoundary> boundaries(1);
   double max_block_s = 0;  // A block can hide a queue of this duration.
   for (std::size_t index = 0; index < round_trips_ns.size(); ++index) {
     const auto block = std::span(recording.exchanges).subspan(index * kBlockSize, kBlockSize);
     const auto [start_s, queue_free_s] = boundaries.back();
     const double end_s = recording.get_elapsed_s(block.back());
-    boundaries.push_back(
-        {end_s, queue_free_s + (round_trips_ns[index] <= limit_ns ? end_s - start_s : 0)});
-    max_block_s = std::max(max_block_s, compute_observed_duration_s(block));
+    const double observed_s = compute_observed_duration_s(block);
+    // An outage next to a queue can be that queue's overflow.
+    const bool adjoins_queue = (index > 0 && is_queued(index - 1)) || is_queued(index + 1);
+    const double duration_s =
+        adjoins_queue ? std::min(end_s - start_s, observed_s) : end_s - start_s;
+    boundaries.push_back({end_s, queue_free_s + (is_queued(index) ? 0 : duration_s)});
+    max_block_s = std::max(max_block_s, observed_s);
   }
   double window_s = kMinWindowS;
   while (kWindowSafetyFactor * window_s <= recording.get_duration_s()) {

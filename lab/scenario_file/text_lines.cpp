@@ -12,7 +12,7 @@ std::string_view trim_whitespace(std::string_view text) {
   return text.substr(0, text.find_last_not_of(kWhitespace) + 1);
 }
 
-void read_text_lines(const std::string& path, std::size_t max_size,
+bool read_text_lines(const std::string& path, std::size_t max_size,
                      const std::function<void(std::string_view)>& handle_line) {
   constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
   reject_special_file(path);
@@ -22,17 +22,20 @@ void read_text_lines(const std::string& path, std::size_t max_size,
   if (text.find('\0') != std::string_view::npos) {
     throw InputError(path + ": the file must be UTF-8 text, but contains a NUL byte");
   }
+  bool has_line_end = true;
   for (std::size_t line_number = 1; !text.empty(); ++line_number) {
     const std::string_view raw_line = text.substr(0, text.find('\n'));
     text.remove_prefix(std::min(raw_line.size() + 1, text.size()));
     const std::string_view line = trim_whitespace(raw_line);
     if (line.empty() || line.starts_with('#')) continue;
+    has_line_end = raw_line.data() + raw_line.size() != text.data();
     try {
       handle_line(raw_line);
     } catch (const InputError& error) {
       throw InputError(fmt::format("{}:{}: {}", path, line_number, error.what()));
     }
   }
+  return has_line_end;
 }
 
 std::string quote_excerpt(std::string_view text) {

@@ -12,7 +12,8 @@ namespace synctree::lab {
 
 /// Passes `handle_line` each line of the file at `path`, except blank lines and comments,
 /// which start with '#'. Adds the path and line number to an `InputError` that it throws.
-void read_text_lines(const std::string& path, std::size_t max_size,
+/// Returns whether the last such line has a line end.
+bool read_text_lines(const std::string& path, std::size_t max_size,
                      const std::function<void(std::string_view)>& handle_line);
 
 /// Returns the start of `text` in quotes, for an error message.

@@ -98,6 +98,15 @@ def test_window_covers_a_queue_with_fewer_exchanges(period_factor, tmp_path):
     assert replay_file(write_csv(tmp_path, rows))["floor_window_s"] == 160
 
 
+def test_outage_within_a_queue_is_not_queue_free(tmp_path):
+    def is_queued(time_s):
+        return 300 <= time_s < 580 and not 35 <= time_s % 70 < 36
+
+    exchanges = generate_exchanges(1000, lambda time_s: (1e6 * is_queued(time_s), 0))
+    rows = [row for index, row in enumerate(exchanges) if not 30 <= index / 16 % 70 < 35]
+    assert replay_file(write_csv(tmp_path, rows))["floor_window_s"] == 640
+
+
 def test_outage_counts_as_unlocked(tmp_path):
     exchanges = generate_exchanges(400)
     report = replay_file(write_csv(tmp_path, exchanges[:1600] + exchanges[4800:]))
@@ -126,6 +135,14 @@ def test_only_the_separator_of_the_header_splits_a_row(separator, note, tmp_path
     expected = replay_file(path)
     path.write_text(path.read_text().replace(",", separator).replace("NOTE", note))
     assert replay_file(path) == expected
+
+
+@pytest.mark.parametrize("cut_count, line_end, is_read", [(8, "", 0), (0, "", 1), (1, "\n", 1)])
+def test_last_row_with_truncated_decimals_is_skipped(cut_count, line_end, is_read, tmp_path):
+    rows = [[*row[:3], "%d.%09d" % divmod(row[3], 10**9)] for row in generate_exchanges(5)]
+    path = write_csv(tmp_path, rows, "t1,t2,t3,t4_s")
+    path.write_text(path.read_text()[: -cut_count or None] + line_end)
+    assert replay_file(path)["exchange_count"] == len(rows) - 1 + is_read
 
 
 def test_tab_separates_an_empty_first_or_last_field(tmp_path):
