@@ -15,6 +15,7 @@ from .commissioning_state import load_state
 from .files import InputError
 from .incidents import IncidentFinder
 from .plan import create_plan, load_plan
+from .plan_history import record_plan_change
 from .plan_output import format_plan_summary, write_plan
 from .premises import migrate_records, reconcile_records
 from .prometheus_api import PrometheusClient
@@ -34,6 +35,7 @@ def execute_plan(arguments: argparse.Namespace) -> int:
     with lock_directory(plan.directory):
         plan.state = load_state(plan.directory)
         migrate_records(plan)
+        record_plan_change(plan)
         if arguments.cooling_kelvin is not None:
             plan.state.cooling_kelvin = arguments.cooling_kelvin
         notices = reconcile_records(plan)

@@ -10,6 +10,7 @@ from .declarations import Declarations
 from .files import InputError
 from .inventory import Node, can_route_change, collect_descendants, iterate_links
 from .plan import Plan
+from .plan_history import adopt_interfaces, prune_removed_links
 from .plan_output import write_plan
 from .premises import (
     CALIBRATION_KEYS,
@@ -44,6 +45,7 @@ class Commissioner:
         self.missing_surveys: list[str] = []
         self.calibration_count = 0
         self.unverified_calibration_names: set[str] = set()
+        self.calibration_resets: dict[str, list[str]] = defaultdict(list)
         self.margins_ns: list[float] = []
         self.link_counts: dict[bool, int] = defaultdict(int)  # By whether it is commissioned.
 
@@ -224,11 +226,11 @@ class Commissioner:
             if not link.has_calibration:
                 if is_verified and "max_asymmetry_change_ns" not in (link.limits or {}):
                     self.state.outdated_calibrations.pop(key, None)
-            elif (
-                self.fleet[node.name].follows_reference
-                and key not in self.state.outdated_calibrations
-            ):
-                self.update_calibration(node, parent, link.measurement, is_verified)
+            elif self.fleet[node.name].follows_reference:
+                if key in self.state.outdated_calibrations:
+                    self.calibration_resets[node.name].append(parent.name)
+                else:
+                    self.update_calibration(node, parent, link.measurement, is_verified)
 
     def format_summary(self) -> str:
         total = format_count(sum(self.link_counts.values()), "surveyed link")
@@ -262,7 +264,9 @@ def commission_fleet(
             f"it must scrape {plan.directory}/prometheus/targets.json"
         )
     migrate_records(plan)
-    notices = reconcile_records(plan)
+    prune_removed_links(plan, fleet)
+    notices = adopt_interfaces(plan, fleet)
+    notices += reconcile_records(plan)
     plan.state.premises = plan.state.premises or compute_premises(plan)
     commissioner = Commissioner(plan, fleet, accepts_longer_routes)
     for node, parent in iterate_links(plan.inventory):
@@ -270,7 +274,7 @@ def commission_fleet(
     refuted_names = {name for name, node in fleet.items() if node.has_refuted_link}
     notices += reconcile_calibrations(plan, refuted_names)
     commissioner.update_calibrations()
-    waves = write_plan(plan)["rollout"]
+    waves = write_plan(plan, commissioner.calibration_resets)["rollout"]
     print(*notices, commissioner.format_summary(), sep="\n", flush=True)
     rollout = Rollout(plan, client, fleet)
     if apply_command is not None:

@@ -46,6 +46,13 @@ class CommissioningState:
     # By `make_address_key`. The min_round_trip_ns that it installed, if the node exports no limits.
     applied_round_trips_ns: dict[str, float] = field(default_factory=dict)
 
+    # Each address for which an inventory has named an interface.
+    bound_addresses: dict[str, bool] = field(default_factory=dict)
+    # The running interface at each other address, unless it is the default.
+    adopted_interfaces: dict[str, str] = field(default_factory=dict)
+    # By `make_address_key`. The name of each node that may still use a link of an earlier plan.
+    removed_links: dict[str, str] = field(default_factory=dict)
+
     def remove_calibration(self, key: str) -> None:
         self.calibrations.pop(key, None)
         self.calibrated_round_trips_ns.pop(key, None)
@@ -98,6 +105,9 @@ def validate_state(state: CommissioningState) -> None:
         raise ValueError("a number is outside 0 to 1e9")
     if not all(key.count(" ") >= 2 for key in state.surveyed_round_trips_ns):
         raise ValueError("a link lacks an address or its class")
+    names = [*state.adopted_interfaces.values(), *state.removed_links.values()]
+    if not all(isinstance(name, str) for name in (*names, *state.bound_addresses.keys())):
+        raise ValueError("a name is not a string")
     if not all(time_s >= 0 for time_s, _ in state.applied_configs.values()):
         raise ValueError("a time is negative")
 

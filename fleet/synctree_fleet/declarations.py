@@ -12,6 +12,10 @@ DEFAULT_INTERFACE = "eth0"
 DEFAULT_PATH_LIMITS = {"max_correction_error_ppm": 200, "delay_asymmetry_ns": 0}
 
 
+def get_default_interface(timestamping: str) -> str:
+    return DEFAULT_INTERFACE if timestamping == "hardware" else ""
+
+
 def list_withdrawn_keys(old_limits: Table, new_limits: Table) -> list[str]:
     """Returns the keys of `old_limits` whose values do not follow from `new_limits`."""
 
@@ -25,6 +29,11 @@ def list_withdrawn_keys(old_limits: Table, new_limits: Table) -> list[str]:
     return [] if old_limits == new_limits else list(filter(is_withdrawn, old_limits))
 
 
+def disable_calibration(path_limits: Table) -> Table:
+    """Returns limits with which a reload discards the calibration that the link has made."""
+    return {key: value for key, value in path_limits.items() if key != "max_asymmetry_change_ns"}
+
+
 class Declarations:
     """Follows changes of the plan's commissioning records."""
 
@@ -33,16 +42,21 @@ class Declarations:
         self.model = plan.create_budget_model()
         is_hardware = plan.classes.document["timestamping"] == "hardware"
         self.timestamping = "hardware" if is_hardware else "software"
-        self.default_interface = DEFAULT_INTERFACE if is_hardware else ""
+        self.default_interface = get_default_interface(self.timestamping)
         self.max_timestamp_error_ns = math.ceil(plan.classes.max_timestamp_error_ns)
-        self.suspended_interfaces = {
-            (address, premises.get("interface"))
-            for key, link_premises in plan.state.suspended_links.items()
-            for address, premises in zip(key.split(" "), link_premises)
-        }
 
     def get_interface(self, node: Node) -> str:
-        return node.interface or self.default_interface
+        return node.interface or self.state.adopted_interfaces.get(
+            node.address, self.default_interface
+        )
+
+    def has_changed_interface(self, node: Node, parent: Node) -> bool:
+        """Returns whether the link's suspended survey had another interface at either end."""
+        premises = self.state.suspended_links.get(make_link_key(node, parent), [])
+        return any(
+            table.get("interface") not in (None, self.get_interface(end))
+            for table, end in zip(premises, (node, parent))
+        )
 
     def get_node_limits(self, node: Node) -> Table:
         limits = self.classes.get_oscillator_limits(node.oscillator) | {

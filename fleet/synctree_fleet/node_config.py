@@ -4,6 +4,8 @@ import ipaddress
 from collections.abc import Sequence
 from typing import Any
 
+import tomli_w
+
 from .classes import DEFAULT_MAX_STEERING_PPB, Table
 from .declarations import Declarations
 from .files import InputError
@@ -22,7 +24,7 @@ def format_numbers(table: Table) -> str:
 
 
 def format_addresses(nodes: list[Node]) -> str:
-    networks = [node.address for node in nodes]
+    networks = list(dict.fromkeys(node.address for node in nodes))
     if len(networks) > MAX_LISTED_ADDRESS_COUNT:
         hosts: list[Any] = list(map(ipaddress.ip_address, networks))
         networks = list(map(str, ipaddress.collapse_addresses(hosts)))
@@ -62,7 +64,8 @@ class ConfigFormatter:
             text += f"rate_hz = {classes.get_rate_hz(node.role)}\n"
         text += f'\n[network]\naddress = "{node.address}"\n'
         if interface := self.declarations.get_interface(node):
-            text += f'interface = "{interface}"\n'
+            # An adopted interface is a label of the metrics, so it can have any character.
+            text += tomli_w.dumps({"interface": interface})
         text += f"{self.timestamping_text}\n[oscillator]\n{self.oscillator_texts[node.oscillator]}"
         for name in node.parents:
             parent = self.plan.inventory[name]

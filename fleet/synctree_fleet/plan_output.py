@@ -12,6 +12,7 @@ import tomli_w
 
 from .analysis import Analysis
 from .classes import Table, list_trace_tables
+from .declarations import disable_calibration
 from .files import read_text_file
 from .key_file import SA_FILE_PATH, check_key_file, generate_key_file, read_key_file
 from .node_config import CONFIG_HEADER, ConfigFormatter
@@ -67,8 +68,11 @@ def remove_obsolete_files(plan: Plan, document: Table) -> None:
             trace_path.unlink()
 
 
-def write_plan(plan: Plan) -> Table:
-    """Returns the content of plan.json."""
+def write_plan(plan: Plan, calibration_resets: dict[str, list[str]] | None = None) -> Table:
+    """Returns the content of plan.json.
+
+    `calibration_resets` has, by node name, the parents whose links must discard their calibration.
+    """
     report = Analysis(plan.inventory, plan.create_budget_model()).build_report()
     entries = [*report["relays"].values(), *report["radios"].values()]
     depth = max((len(entry["path"] or ()) for entry in entries), default=0)
@@ -77,7 +81,10 @@ def write_plan(plan: Plan) -> Table:
         if document["authentication"]:
             prepare_key_file(plan, transaction, report)
         for name, node in plan.inventory.items():
-            text = formatter.format_config(node, formatter.declarations.get_parent_limits(node))
+            path_limits = formatter.declarations.get_parent_limits(node)
+            for parent_name in (calibration_resets or {}).get(name, ()):
+                path_limits[parent_name] = disable_calibration(path_limits[parent_name])
+            text = formatter.format_config(node, path_limits)
             transaction.write_file(f"configs/{name}.toml", text)
         plan.state.write_file(transaction)
         transaction.write_file(INVENTORY_NAME, plan.inventory_text)

@@ -2,12 +2,12 @@
 
 from collections import defaultdict
 
-from .classes import Table, read_classes
+from .classes import Table
 from .commissioning_state import STATE_VERSION, make_address_key, make_link_key
 from .declarations import DEFAULT_PATH_LIMITS, Declarations, list_withdrawn_keys
-from .files import InputError, read_text_file
-from .inventory import Node, can_route_change, collect_descendants, iterate_links, parse_inventory
-from .plan import CLASSES_NAME, INVENTORY_NAME, Plan
+from .inventory import Node, can_route_change, collect_descendants, iterate_links
+from .plan import Plan
+from .plan_history import load_stored_plan
 from .text_format import format_count, format_names
 
 # A calibration rests on every premise of its node and of the nodes above. A survey rests on those
@@ -94,18 +94,14 @@ def migrate_calibrations(plan: Plan) -> None:
 
 def migrate_records(plan: Plan) -> None:
     """Gives earlier versions' records the premises of the stored plan, which has declared them."""
-    state, path = plan.state, plan.directory / INVENTORY_NAME
+    state = plan.state
     if state.version == STATE_VERSION:
         return
-    try:
-        classes = read_classes(plan.directory / CLASSES_NAME)
-        inventory = parse_inventory(read_text_file(path), path, classes)
-    except (InputError, FileNotFoundError):
+    if not (stored_plan := load_stored_plan(plan)):
         # A survey without premises is suspended until its node confirms it.
         for key in list(state.calibrations):
             state.remove_calibration(key)
     else:
-        stored_plan = Plan(plan.directory, "", inventory, classes, state)
         state.upstream_round_trips_ns = compute_upstream_round_trips_ns(stored_plan)
         state.premises = {
             address: table | state.premises.get(address, {})

@@ -7,7 +7,7 @@ from dataclasses import dataclass, field
 
 from .classes import Table
 from .commissioning_state import make_address_key, make_link_key
-from .declarations import DEFAULT_PATH_LIMITS, Declarations
+from .declarations import DEFAULT_PATH_LIMITS, Declarations, disable_calibration
 from .inventory import Node
 from .running_fleet import RunningLink, RunningNode
 
@@ -141,8 +141,7 @@ class StepSelector:
             "commission must find it reloaded without max_asymmetry_change_ns"
         )
         if self.running.follows_reference:
-            self.path_limits[name] = self.path_limits[name].copy()
-            self.path_limits[name].pop("max_asymmetry_change_ns", None)
+            self.path_limits[name] = disable_calibration(self.path_limits[name])
         else:
             self.deferral += ", which needs its receiver"
 
@@ -155,7 +154,10 @@ class StepSelector:
         restarts = self.list_restarts()
         others = [link for name, link in self.links.items() if name not in restarts]
         usable_names = [
-            name for name in restarts if self.links[name].condition in MEASURING_CONDITIONS
+            name
+            for name in restarts
+            if self.links[name].condition in MEASURING_CONDITIONS
+            and not self.declarations.has_changed_interface(self.node, self.parents[name])
         ]
         if not usable_names or self.running.follows_reference:
             return None
@@ -197,7 +199,9 @@ class StepSelector:
         # A node that does not export its limits may already have the omitted ones.
         if self.deferral and self.running.limits is None and not is_withdrawal:
             return ReloadStep(None, self.deferral)
-        if retained_name := self.select_retained_link():
+        restart_keys = self.running.list_restart_keys(self.node, self.declarations)
+        # No link keeps the lock across a restart of the daemon.
+        if not restart_keys and (retained_name := self.select_retained_link()):
             link = self.links[retained_name]
             if not link.shows_declaration:
                 deferral = (
@@ -210,6 +214,5 @@ class StepSelector:
                 f"its link to {retained_name} keeps the lock until another link is usable"
             )
         path_limits = self.path_limits if self.needs_reload() else None
-        restart_keys = self.running.list_restart_keys(self.declarations.get_node_limits(self.node))
         has_restart = revokes_time or bool(restart_keys or self.list_restarts())
         return ReloadStep(path_limits, self.deferral, is_withdrawal, has_restart, restart_keys)

@@ -1,6 +1,7 @@
 """Runs --apply, wave by wave, for the nodes that lack their planned declarations."""
 
 import contextlib
+import dataclasses
 import itertools
 import os
 import subprocess
@@ -12,7 +13,7 @@ from pathlib import Path
 
 from .classes import Table
 from .commissioning_state import make_address_key
-from .inventory import Inventory, Node
+from .inventory import Node
 from .node_config import SA_FILE_NAME, ConfigFormatter
 from .plan import Plan
 from .prometheus_api import PrometheusClient
@@ -29,9 +30,13 @@ MAX_METRICS_AGE_S = 60
 LOCK_POLL_INTERVAL_S = 1
 
 
-def index_dependent_clients(inventory: Inventory, fleet: RunningFleet) -> dict[str, list[Node]]:
-    """Returns the nodes without a usable planned parent, by each unplanned parent's address."""
-    clients = defaultdict(list)
+def index_dependent_clients(plan: Plan, fleet: RunningFleet) -> dict[str, list[Node]]:
+    """Returns the nodes that show no usable planned parent, by each unplanned parent's address."""
+    inventory, clients = plan.inventory, defaultdict(list)
+    for key, name in plan.state.removed_links.items():
+        if name in inventory and name not in fleet:
+            address, _, parent_address = key.partition(" ")
+            clients[parent_address].append(dataclasses.replace(inventory[name], address=address))
     for name, running in fleet.items():
         addresses = {inventory[parent_name].address for parent_name in inventory[name].parents}
         links = running.links
@@ -53,7 +58,7 @@ class Rollout:
 
     def set_fleet(self, fleet: RunningFleet) -> None:
         self.fleet, self.fetch_time_s = fleet, time.monotonic()
-        self.dependent_clients = index_dependent_clients(self.plan.inventory, fleet)
+        self.dependent_clients = index_dependent_clients(self.plan, fleet)
 
     @property
     def has_withdrawals(self) -> bool:

@@ -25,6 +25,7 @@ DECLARATION_METRICS = {
 }
 NODE_METRICS = {
     "state": "synctree_state",
+    "role": "synctree_info",
     "reference_active": "synctree_local_reference_active",
     "key_id": "synctree_active_key_id",
     "is_permissive": 'synctree_authentication_info{authentication="permissive"}',
@@ -119,6 +120,7 @@ class RunningLink:
 @dataclass(slots=True)
 class RunningNode:
     precedes_reload: bool  # The scrape is older than the node's last --apply.
+    role: str | None = None
     limits: Table | None = None
     measurement: Measurement = field(default_factory=dict)
     links: dict[str, RunningLink] = field(default_factory=dict)  # By the parent's address.
@@ -149,17 +151,15 @@ class RunningNode:
         # Hardware timestamps measure the shorter round trip, which holds for software ones too.
         if limits["timestamping"] == "hardware":
             del limits["timestamping"]
-        # A plan without an interface accepts any that it has not withdrawn.
-        is_suspended = (node.address, limits["interface"]) in declarations.suspended_interfaces
-        if not declarations.get_interface(node) and not is_suspended:
-            del limits["interface"]
         return list_withdrawn_keys(limits, declarations.get_node_limits(node))
 
-    def list_restart_keys(self, planned_limits: Table) -> list[str]:
-        """Returns the keys that differ from `planned_limits`, and that a reload cannot change."""
+    def list_restart_keys(self, node: Node, declarations: Declarations) -> list[str]:
+        """Returns the keys that differ from the plan, and that a reload cannot change."""
+        keys = set() if self.role in (None, node.role) else {"role"}
         if self.limits is None:
-            return []
-        keys = {key for key, _ in self.limits.items() ^ planned_limits.items()}
+            return sorted(keys)
+        planned_limits = declarations.get_node_limits(node)
+        keys |= {key for key, _ in self.limits.items() ^ planned_limits.items()}
         if "max_error_ns" in self.limits.keys() & planned_limits.keys():
             keys.discard("max_error_ns")
         return sorted(keys - {"max_steering_ppb"})
@@ -203,6 +203,9 @@ def fetch_running_fleet(plan: Plan, client: PrometheusClient) -> RunningFleet:
                 link = RunningLink(labels["name"], labels["condition"])
                 links[name, link.parent_name] = link
                 fleet[name].links[get_endpoint_address(labels["address"])] = link
+                continue
+            if key == "role":
+                fleet[name].role = labels.get("role")
                 continue
             is_node_series = key in NODE_METRICS or key in ("node_limits", "max_bound_ns")
             owner = fleet[name] if is_node_series else links.get((name, labels["name"]))

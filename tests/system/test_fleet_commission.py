@@ -128,6 +128,19 @@ def test_link_calibrates_from_the_start_after_a_limit_above_it_is_withdrawn(flee
     assert get_asymmetry_limit_ns(fleet.configs["assisted"]) == 21
 
 
+def test_outdated_calibration_is_replaced_without_apply(fleet):
+    fleet.run_plan(INVENTORY.replace("access,10", "access,15"), CLASSES)
+    fleet.configs["assisted"] = read_config(fleet.directory, "assisted")
+    for expected_limits_ns in [(None, 100), (5, 100), (5, 21)]:
+        is_calibrating = "max_asymmetry_change_ns" in fleet.configs["assisted"]["parent"][0]
+        fleet.sources["assisted", "gm-a"] = CALIBRATED_SOURCE if is_calibrating else SURVEYED_SOURCE
+        fleet.start_prometheus()
+        fleet.run_fleet("commission", expected_status=None)
+        fleet.configs["assisted"] = read_config(fleet.directory, "assisted")
+        link = fleet.configs["assisted"]["parent"][0]
+        assert (link.get("max_asymmetry_change_ns"), link["max_asymmetry_ns"]) == expected_limits_ns
+
+
 def test_survey_of_a_node_that_still_has_software_timestamps_is_not_recorded(fleet):
     fleet.configs["gm-b"]["network"]["timestamping"] = "software"
     output = fleet.roll_out(expected_status=1)
@@ -354,6 +367,47 @@ def test_suspended_survey_is_not_recorded_again_before_its_interface_is_unbound(
     fleet.roll_out()
 
 
+def test_removed_interface_has_no_first_survey_declared(network):
+    classes = 'timestamping = "kernel"\n' + CLASSES
+    fleet = RecordedFleet(network, INVENTORY, classes)
+    for _ in range(2):
+        fleet.run_plan(INVENTORY.replace("eth1", ""), classes)
+    assert "rests on a withdrawn interface" in fleet.roll_out(expected_status=1)
+    assert fleet.read_limits("assisted") == [SURVEYING]
+    fleet.roll_out()
+    assert "interface" not in fleet.configs["assisted"]["network"]
+    assert list_limits(fleet.configs["assisted"]) == [DECLARED]
+
+
+@pytest.mark.parametrize("name, mode", [("dual", "software"), ("gm-b", "hardware")])
+def test_survey_of_an_unplanned_interface_is_declared_only_with_that_interface(network, name, mode):
+    classes = 'timestamping = "kernel"\n' + CLASSES
+    fleet = RecordedFleet(network, INVENTORY, classes)
+    fleet.configs[name]["network"] |= {"interface": "eth3", "timestamping": mode}
+    fleet.roll_out()
+    fleet.run_plan(INVENTORY, classes)
+    assert read_config(fleet.directory, name)["network"].get("interface") == "eth3"
+    assert fleet.read_limits("dual") == [DECLARED] * 2
+    del fleet.configs[name]["network"]["interface"]
+    fleet.roll_out(expected_status=1)
+    assert "interface" not in read_config(fleet.directory, name)["network"]
+    assert list_limits(fleet.configs["dual"])[1] == SURVEYING
+
+
+@pytest.mark.parametrize(
+    "old, new",
+    [("gm-b,tcxo,access", "gm-b,tcxo,access,,,eth2"), (",gnss,\n", ",gnss,,,,eth2\n")],
+    ids=["node", "parents"],
+)
+def test_no_link_retains_the_survey_of_another_interface(fleet, old, new):
+    fleet.roll_out()
+    fleet.run_plan(INVENTORY.replace(old, new), CLASSES)
+    fleet.roll_out(expected_status=1)
+    assert list_limits(fleet.configs["dual"]) == [SURVEYING] * 2
+    fleet.roll_out(expected_status=None)
+    assert list_limits(fleet.configs["dual"]) == [DECLARED] * 2
+
+
 @pytest.mark.parametrize("down_nodes, condition", [(["gm-b"], "usable"), ([], "no_response")])
 def test_survey_waits_for_the_metrics_and_replies_of_its_parent(fleet, down_nodes, condition):
     fleet.down_nodes, fleet.conditions["dual", "gm-b"] = down_nodes, condition
@@ -426,12 +480,30 @@ def test_server_keeps_a_running_client_that_has_no_planned_parent_yet(network):
     assert list_limits(fleet.configs["relay"]) == list_limits(fleet.configs["spare"]) == [DECLARED]
 
 
+@pytest.mark.parametrize("new", ["9,relay", "4,core"], ids=["readdressed", "moved"])
+def test_server_keeps_a_former_client_until_that_is_scraped(network, new):
+    fleet = RecordedFleet(network, CHAIN_INVENTORY, CLASSES)
+    relay_config, fleet.down_nodes = fleet.configs["relay"], ["assisted"]
+    for _ in range(2):
+        fleet.run_plan(CHAIN_INVENTORY.replace("4,relay", new), CLASSES)
+    fleet.roll_out(expected_status=1)
+    assert "192.0.2.4" in fleet.configs["relay"]["server"]["allowed_networks"]
+    assert list_limits(fleet.configs["relay"]) == [DECLARED]
+    fleet.configs |= {"relay": relay_config, "assisted": read_config(fleet.directory, "assisted")}
+    fleet.down_nodes = []
+    fleet.roll_out(condition="false", expected_status=1)
+    fleet.down_nodes = ["assisted"]
+    fleet.roll_out(expected_status=1)
+    assert "192.0.2.4" not in fleet.configs["relay"]["server"]["allowed_networks"]
+
+
 @pytest.mark.parametrize(
     "old, new, expected_action",
     [
         ("max_wander_ppb = 1.9", "max_wander_ppb = 3", "restart"),
         ("max_wander_ppb = 1.9", "max_wander_ppb = 1.8", "restart"),
         ("access,10", "access,", "restart"),
+        ("assisted,radio", "assisted,relay", "restart"),
         ("access,10", "access,15", "reload"),
     ],
 )
