@@ -276,9 +276,9 @@ def commission_fleet(
     commissioner.update_calibrations()
     waves = write_plan(plan, commissioner.calibration_resets)["rollout"]
     print(*notices, commissioner.format_summary(), sep="\n", flush=True)
-    rollout = Rollout(plan, client, fleet)
+    rollout = Rollout(plan, client, fleet, waves)
     if apply_command is not None:
-        rollout.apply_waves(waves, apply_command)
+        rollout.apply_waves(apply_command)
     print(rollout.format_summary())
     needs_attention = rollout.has_withdrawals if apply_command is None else bool(rollout.pending)
     return not (

@@ -47,8 +47,11 @@ def index_dependent_clients(plan: Plan, fleet: RunningFleet) -> dict[str, list[N
 
 
 class Rollout:
-    def __init__(self, plan: Plan, client: PrometheusClient, fleet: RunningFleet) -> None:
-        self.plan, self.client = plan, client
+    def __init__(
+        self, plan: Plan, client: PrometheusClient, fleet: RunningFleet, waves: list[list[str]]
+    ) -> None:
+        self.plan, self.client, self.waves = plan, client, waves
+        self.node_indices = {name: index for index, name in enumerate(itertools.chain(*waves))}
         self.set_fleet(fleet)
         self.formatter = ConfigFormatter(plan)
         self.declarations = self.formatter.declarations
@@ -64,11 +67,30 @@ class Rollout:
     def has_withdrawals(self) -> bool:
         return any(step.is_withdrawal for step in self.pending.values())
 
+    def list_surveyed_clients(self, node: Node) -> list[str]:
+        """Returns the clients that run with a withdrawn min_round_trip_ns of a link to `node`.
+
+        It omits those that precede `node` in the roll-out, because a ring would deadlock.
+        """
+        return [
+            client.name
+            for client in self.formatter.clients.get(node.name, ())
+            if self.node_indices[client.name] > self.node_indices[node.name]
+            and client.name in self.fleet
+            and (link := self.fleet[client.name].links.get(node.address))
+            and "min_round_trip_ns"
+            in link.list_withdrawn_keys(self.declarations.get_path_limits(client, node))
+        ]
+
     def select_step(self, name: str) -> ReloadStep | None:
         if name not in self.fleet:
             return ReloadStep(None, "no metrics, so its declarations are unknown")
         node = self.plan.inventory[name]
         step = StepSelector(self.declarations, node, self.fleet[name]).select_step()
+        if step and "interface" in step.restart_keys:
+            if client_names := self.list_surveyed_clients(node):
+                deferral = f"a survey of its interface is declared by {format_names(client_names)}"
+                return ReloadStep(None, deferral, step.is_withdrawal)
         clients = self.dependent_clients.get(node.address)
         if step and step.path_limits is not None and clients:
             names = format_names([client.name for client in clients])
@@ -156,9 +178,9 @@ class Rollout:
             ]
         self.failures += [f"{name} has not locked since its reload" for name in names]
 
-    def apply_waves(self, waves: list[list[str]], command: str) -> None:
+    def apply_waves(self, command: str) -> None:
         """Ends after the first wave with a failure."""
-        for wave_index, wave in enumerate(waves):
+        for wave_index, wave in enumerate(self.waves):
             names, restarted_names = [name for name in wave if name in self.pending], []
             if not names:
                 continue
@@ -168,7 +190,7 @@ class Rollout:
             finally:
                 with Transaction(self.plan.directory) as transaction:
                     self.plan.state.write_file(transaction)
-            later_names = itertools.chain(*waves[wave_index + 1 :])
+            later_names = itertools.chain(*self.waves[wave_index + 1 :])
             if restarted_names and not self.failures and self.pending.keys() & later_names:
                 self.wait_for_locks(restarted_names)
             if self.failures:

@@ -405,7 +405,39 @@ def test_no_link_retains_the_survey_of_another_interface(fleet, old, new):
     fleet.roll_out(expected_status=1)
     assert list_limits(fleet.configs["dual"]) == [SURVEYING] * 2
     fleet.roll_out(expected_status=None)
+    fleet.roll_out(expected_status=None)
     assert list_limits(fleet.configs["dual"]) == [DECLARED] * 2
+
+
+@pytest.fixture
+def rebound_ring(network):
+    inventory = f"""{HEADER},interface
+gm,grandmaster,192.0.2.1,,gnss,
+east,relay,192.0.2.2,gm west,ocxo,fibre,eth1
+west,relay,192.0.2.3,gm east,ocxo,fibre,eth1
+radio,radio,192.0.2.4,east,tcxo,access
+"""
+    fleet = RecordedFleet(network, inventory, CLASSES)
+    fleet.roll_out()
+    fleet.run_plan(inventory.replace("eth1", "eth2"), CLASSES)
+    return fleet
+
+
+@pytest.mark.xfail(strict=True, reason="A ring's peers cannot wait for each other's restart.")
+def test_ring_peer_withdraws_its_survey_before_the_interface_changes(rebound_ring):
+    rebound_ring.roll_out(expected_status=1)
+    round_trip_ns, _ = list_limits(rebound_ring.configs["east"])[1]
+    assert round_trip_ns is None or rebound_ring.configs["west"]["network"]["interface"] == "eth1"
+
+
+def test_server_changes_its_interface_after_its_clients_withdraw_their_surveys(rebound_ring):
+    fleet = rebound_ring
+    output = fleet.roll_out(condition="[ $SYNCTREE_NODE != radio ]", expected_status=1)
+    assert "east" not in fleet.applied_names and "east: a survey of its interface" in output
+    for _ in range(2):
+        fleet.roll_out(expected_status=1)
+    fleet.roll_out()
+    assert {fleet.configs[name]["network"]["interface"] for name in ("east", "west")} == {"eth2"}
 
 
 @pytest.mark.parametrize("down_nodes, condition", [(["gm-b"], "usable"), ([], "no_response")])
