@@ -95,6 +95,17 @@ def test_prediction_covers_the_growth_of_a_crystal(tmp_path, rate_hz, max_wander
     assert_prediction_covers_peak(tmp_path, max_ratio=1.04)  # As in docs/fleet.md.
 
 
+@pytest.mark.xfail(strict=True, reason="The peak is about 8% above the prediction.")
+def test_prediction_covers_a_deep_chain_with_a_high_drift(tmp_path):
+    classes = "relay_rate_hz = 16\n[link.ideal]\nfloor_ns = 50000\n"
+    classes += "declared = { max_asymmetry_ns = 30, min_round_trip_ns = 99900 }\n"
+    classes += "[oscillator.crystal.declared]\nmax_wander_ppb = 10\nmax_drift_ppb_per_s = 200"
+    rows = [HEADER, "n1,grandmaster,192.0.2.1,,gnss,", "radio-2,radio,192.0.2.9,n8,crystal,ideal"]
+    rows += [f"n{index},relay,192.0.2.{index},n{index - 1},crystal,ideal" for index in range(2, 9)]
+    run_plan(tmp_path, "\n".join(rows), classes, 1)
+    assert_prediction_covers_peak(tmp_path, max_ratio=1.04)
+
+
 def assert_prediction_covers_peak(tmp_path, *options, max_ratio=1):
     options += ("--output", tmp_path, "--threads", 1, "--trace", "radio*")
     run_command(SYNCTREE_LAB, "simulate", tmp_path / "plan/scenario.toml", *options)
