@@ -37,6 +37,11 @@ tests/node/lasting_evidence_test.cpp: `StepWithinTheCheckpointIsCoveredForAnHour
 
 **Cost.** The `relock` row. Within limits, the median bound of demo, metro and cold-front rises by at most 1%.
 
+An independent test found gaps in rule 9. A later fault discarded the cover (second_fault_discards_step_cover; `CoverOfAStepOutlivesABriefFault`).
+A slow repair still keeps it (step_cover_outlasts_repair; the expected failure `CoverOfAStepOutlastsASlowRepair`). A step during the parent's restart broke no link, so nothing measured it
+(verify-evidence/step_during_restart_is_not_covered; `StepDuringARestartOfTheParentIsCovered`). A queue after a break counted as a
+step for an hour (queue_becomes_step_cover; `QueueAfterABreakIsNoStep`); the measurement now outlasts the queue.
+
 ## What remains
 
 These classes are model-labelled, from one node's log in each schedule of seed 88101.

@@ -12,4 +12,6 @@
 
 **Cost.** None in 1,500 broken-limits schedules. A frequency fault keeps adding to the offset, so its end looks like an overshoot; a rate that moves toward the checkpoint's therefore still ends the refusal, and only the checkpoint judges the new time. Any change of rate had done so, which accepted a source in the middle of its slew back (`RefusalLastsUntilTheEndOfASlewBack`).
 
+The end of a slew that led away from true time, or past it, is no repair (verify-evidence/ended_slew_ends_refusal; `RefusalOutlivesTheEndOfASlew*`). After a power cycle there is no such rate, so no change of rate counts (verify-evidence/rate_change_ends_inherited_refusal; `RefusalOutlivesAChangeOfRateAfterAPowerCycle`). A frequency fault that ends then needs `adopt`, or an hour.
+
 **Failed attempt.** Trusting the measured offset over a narrower checkpoint refused a repaired source for good, after a frequency fault of 0.2 s (seed 88101, index 107).

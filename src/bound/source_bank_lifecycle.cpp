@@ -64,13 +64,27 @@ void SourceBank::revoke_checkpoint(MonotonicTime now, SourceRecord& source, Revo
     if (!was_used) return;
     state_.revoked_error_ns = 0;
   }
-  if (was_used) state_.count_revocation(now, revocation.is_presumed);
+  if (was_used) state_.count_revocation(now);
   if (!history_) return;
   for (SourceBound* other : sources_) other->disagreement_ns_.reset();
   state_.revoked_error_ns += revocation.error_ns;
   const auto [set, time] = history_->get_checkpoint();
   // A checkpoint that a start has just made from the page is revoked too.
   history_.emplace(Checkpoint{set.cover_jump(revocation.shift_ns), std::min(time, now - 1ns)});
+}
+
+// No limit is known to have changed, so the checkpoint keeps its rate, and with it the holdover.
+void SourceBank::presume_revocation(SourceRecord& source, double error_ns) {
+  if (!std::exchange(source.is_used, false)) return;
+  state_.revocation_count = advance_revocation_count(state_.revocation_count, true);
+  ++state_.withdrawal_count;
+  widen_checkpoint(error_ns);
+}
+
+void SourceBank::widen_checkpoint(double error_ns) {
+  if (!history_) return;
+  const auto [set, time] = history_->get_checkpoint();
+  history_.emplace(Checkpoint{set.cover_jump(error_ns), time});
 }
 
 void SourceBank::exempt_from_revocation(MonotonicTime now, SourceRecord& source) const {
@@ -131,12 +145,16 @@ void SourceBank::process_revocations(MonotonicTime now) {
   };
   for (auto revoked = find_revoked(); revoked != sources_.end(); revoked = find_revoked()) {
     SourceBound& source = **revoked;
+    const Revocation revocation = std::exchange(source.revocation_, {}).value();
+    if (revocation.is_presumed) {
+      presume_revocation(source.state_, revocation.error_ns);
+      continue;
+    }
     exempt_from_revocation(now, source.state_);
     erase_opponent(source.state_.evidence.key, false);
     source.extends_revocation_ |= source.state_.is_used;
-    const Revocation revocation = std::exchange(source.revocation_, {}).value();
     revoke_checkpoint(now, source.state_, revocation);
-    if (!revocation.is_presumed) revoke_calibrations(source.state_.evidence.key);
+    revoke_calibrations(source.state_.evidence.key);
   }
   // A parent does not say how wrong it may have been, but its next set shows that.
   for (SourceBound* source : sources_) {
@@ -160,10 +178,7 @@ void SourceBank::end_revoked_refusals(MonotonicTime now) {
 }
 
 void SourceBank::handle_oscillator_jump(double max_jump_ns) {
-  if (history_) {
-    const auto [set, time] = history_->get_checkpoint();
-    history_.emplace(Checkpoint{set.cover_jump(max_jump_ns), time});
-  }
+  widen_checkpoint(max_jump_ns);
   for (SourceBound* source : sources_) {
     if (source->link_) source->link_->reset_phase();
     source->has_recent_pulse_ = false;

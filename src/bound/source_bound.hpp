@@ -91,6 +91,10 @@ class SourceBound {
   void refuse_set(MonotonicTime now, FalsetickerReason reason,
                   const std::optional<TimeSet>& trusted);
   [[nodiscard]] bool has_repaired_rate() const;
+  /// Returns whether a slew that has ended led away from true time, or stopped short of it.
+  [[nodiscard]] bool has_remaining_offset() const;
+  [[nodiscard]] bool has_expected_rate(const TimeSet& set) const;
+  void handle_repaired_rate();
   void add_opponent(std::uint64_t source_key);
   /// Ends a refusal if the source has returned from the refused time, and measures other steps.
   void review_repair(MonotonicTime now);
@@ -106,6 +110,8 @@ class SourceBound {
   void reset_time(const std::optional<TimeSet>& checkpoint);
   /// Compares the sets that follow a link's fault with the `checkpoint` of that time.
   void measure_step(MonotonicTime now, const TimeSet& checkpoint);
+  /// Returns to the step from before an unfinished `measure_step`.
+  void cancel_measurement();
   void discard_step();
   /// Returns the set, widened to the time that the source would give without its step.
   [[nodiscard]] TimeSet cover_step() const;
@@ -134,7 +140,7 @@ class SourceBound {
   bool is_updated_ = false;
   bool is_withdrawn_ = false;
   bool is_newly_suspect_ = false;
-  bool has_link_fault_ = false;      ///< A break or a refutation.
+  bool has_link_fault_ = false;      ///< An empty set or a refutation.
   bool extends_revocation_ = false;  ///< Its next set shows how wrong the checkpoint may be.
   std::optional<Revocation> revocation_;
   UrgentFields stored_fields_;
@@ -162,6 +168,7 @@ class SourceBound {
   OscillatorLimits local_limits_;
   std::optional<Interval> stored_survey_ns_;
   RouteCalibrations stored_calibrations_;
+  std::optional<TimeSet> emptied_set_;  ///< The last one before the newest contradiction.
   /// Returns if the set misses `expected_set` before the suspicion is cleared.
   std::optional<Refusal> reverted_refusal_;
   bool has_recent_pulse_ = false;  ///< The pulse in `served_` is newer than every suspicion.

@@ -9,31 +9,39 @@ namespace synctree {
 void SourceBound::measure_step(MonotonicTime now, const TimeSet& checkpoint) {
   const TimeSet& set = state_.set.value();
   const auto start_tracker = [&](const TimeSet& earlier_set) {
-    step_tracker_ = std::make_unique<StepTracker>(earlier_set.extrapolate(set.get_anchor()));
+    step_tracker_ =
+        std::make_unique<StepTracker>(earlier_set.extrapolate(set.get_anchor()), state_.step_ns);
     state_.step_time = now;
   };
   // The midpoint of an older checkpoint is too uncertain.
   if (std::exchange(has_link_fault_, false)) {
-    discard_step();
+    cancel_measurement();
     if (set.get_anchor() < checkpoint.get_anchor() + 2 * kHorizon) start_tracker(checkpoint);
   }
   if (!step_tracker_ && reverted_refusal_ && state_.expected_set)
     start_tracker(*state_.expected_set);
   // The margin of a calibration differs between the directions, and belongs to one route.
   const bool is_calibrated = link_ && link_->get_calibration() != nullptr;
-  if (state_.step_time <= now - kAdoptionTimeout || (is_calibrated && is_surveying()))
-    discard_step();
+  if (is_calibrated && is_surveying()) cancel_measurement();
+  if (state_.step_time <= now - kAdoptionTimeout) discard_step();
   if (!step_tracker_) return;
 
   const double margin_ns = link_ && !is_calibrated ? link_->compute_margin_ns() : 0;
   step_tracker_->add_set(set, margin_ns);
+  const bool is_queued = !is_surveying() && 2 * set.get_radius_ns() > min_width_ns_ + kNearFloorNs;
+  if (is_queued && now >= set_start_ + kConfirmationDuration) step_tracker_->note_queue();
   const Interval step_ns = step_tracker_->compute_step_ns(margin_ns).value_or(Interval{});
-  state_.step_ns = step_ns.contains(0) ? step_tracker_->estimate_step_ns(step_ns) : 0;
-  if (!step_ns.contains(0) || (now >= set_start_ + kHorizon && !is_surveying()))
+  state_.step_ns = step_ns.contains(0) ? step_tracker_->estimate_step_ns(step_ns)
+                                       : step_tracker_->get_earlier_step_ns();
+  if (!step_ns.contains(0) || (now >= set_start_ + kHorizon && !is_surveying() && !is_queued))
     step_tracker_.reset();
   if (step_ns.contains(0) || state_.evidence.refusal) return;
   refuse_set(now, FalsetickerReason::kMissedCheckpoint, std::nullopt);
   state_.evidence.refusal = {.offset_ns = step_ns, .margin_ns = compute_margin_ns()};
+}
+
+void SourceBound::cancel_measurement() {
+  if (step_tracker_) state_.step_ns = std::exchange(step_tracker_, {})->get_earlier_step_ns();
 }
 
 void SourceBound::discard_step() {

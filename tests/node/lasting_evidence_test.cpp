@@ -131,6 +131,23 @@ TEST_F(RefusedGrandmasterTest, RefusalLastsUntilTheEndOfASlewBack) {
   EXPECT_TRUE(stays_within_bound(relay, 10s));
 }
 
+TEST_F(RefusedGrandmasterTest, RefusalOutlivesAChangeOfRateAfterAPowerCycle) {
+  cycle_power(relay);
+  network.run_for(60s);
+  for (int index = 0; index < 3000; ++index, grandmaster.phase += 2ns)
+    ASSERT_FALSE(wait_for_lock(relay, 20ms));
+}
+
+TEST_F(RefusedGrandmasterTest, RefusalOutlivesTheEndOfASlewAway) {
+  for (; grandmaster.phase < 13us; grandmaster.phase += 10ns) network.run_for(20ms);
+  EXPECT_FALSE(wait_for_lock(relay, 60s));
+}
+
+TEST_F(RefusedGrandmasterTest, RefusalOutlivesTheEndOfASlewPastTrueTime) {
+  for (; grandmaster.phase > -7us; grandmaster.phase -= 10ns) network.run_for(20ms);
+  expect_refusal_until_repair();
+}
+
 TEST_F(RefusedGrandmasterTest, RefusalOutlivesAStepPastTrueTime) {
   grandmaster.phase = -3us;
   expect_refusal_until_repair();
@@ -197,6 +214,60 @@ TEST_F(LastingEvidenceTest, StepWithinTheCheckpointIsCoveredForAnHour) {
   EXPECT_TRUE(stays_within_bound(relay, 50min));
   network.run_for(10min);
   EXPECT_LT(relay.read_page().bound_ns, 400);
+}
+
+TEST_F(LastingEvidenceTest, StepDuringARestartOfTheParentIsCovered) {
+  grandmaster.phase = 600ns;
+  grandmaster.record.reset();
+  grandmaster.start_node();
+  network.run_for(10s);
+  EXPECT_TRUE(stays_within_bound(relay, 300s));
+}
+
+TEST_F(LastingEvidenceTest, CoverOfAStepOutlivesABriefFault) {
+  grandmaster.phase = 600ns;
+  network.run_for(90s);
+  grandmaster.phase += 1ms;
+  network.run_for(1s);
+  grandmaster.phase -= 1ms;
+  EXPECT_TRUE(stays_within_bound(relay, 300s));
+  EXPECT_TRUE(relay.is_locked());
+}
+
+// Expected failure: the cover should end with the repair, which no packet contradicts.
+TEST_F(LastingEvidenceTest, CoverOfAStepOutlastsASlowRepair) {
+  for (grandmaster.phase = 600ns; grandmaster.phase > 0ns; grandmaster.phase -= 1ns)
+    network.run_for(1s);
+  EXPECT_GT(relay.read_page().bound_ns, 400) << "the known failure is fixed";
+  EXPECT_LT(relay.read_page().bound_ns, 1000);
+}
+
+TEST_F(LastingEvidenceTest, QueueAfterABreakIsNoStep) {
+  grandmaster.phase = 10ms;
+  network.run_for(1s);
+  grandmaster.phase = {};
+  shift_delays(grandmaster, 500us, 0us);
+  network.run_for(60s);
+  shift_delays(grandmaster, 0us, 0us);
+  network.run_for(120s);
+  EXPECT_GT(relay.get_status().parents[0].oscillator_fault_count, 0);
+  EXPECT_LT(relay.read_page().bound_ns, 450);
+}
+
+TEST_F(LastingEvidenceTest, ParentWithoutFilesCostsNoHoldoverInAQueue) {
+  shift_delays(grandmaster, 500us, 0us);
+  restart_without_files(grandmaster);
+  EXPECT_FALSE(network.run_until([&] { return relay.read_page().bound_ns > 5000; }, 60s));
+}
+
+TEST_F(LastingEvidenceTest, ParentWithoutFilesIsRefusedAfterAQueueHidItsStep) {
+  shift_delays(grandmaster, 500us, 0us);
+  grandmaster.phase = 50us;
+  restart_without_files(grandmaster);
+  network.run_for(60s);
+  shift_delays(grandmaster, 0us, 0us);
+  EXPECT_TRUE(stays_within_bound(relay, 60s));
+  EXPECT_TRUE(is_suspect(relay));
 }
 
 TEST_F(LastingEvidenceTest, WideStandbyDoesNotStopTheAdoptionTimeout) {

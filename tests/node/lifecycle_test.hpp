@@ -19,6 +19,11 @@ class LifecycleTest : public testing::Test {
            FalsetickerReason::kNone;
   }
   static void reload_config(Host& host) { host.node->reconfigure(host.read_clocks(), host.config); }
+  static void restart_without_files(Host& host) {
+    host.record.reset();
+    host.checkpoint.reset();
+    host.start_node();
+  }
   /// Keeps only the state file.
   static void cycle_power(Host& host) {
     const SavedState state = host.node->export_state(host.read_clocks()).state;

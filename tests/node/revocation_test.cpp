@@ -67,9 +67,7 @@ TEST_F(RevocationTest, PowerCycleWithAWiderPathLimit) {
 
 TEST_F(RevocationTest, LossOfAllFilesWithAWiderPathLimit) {
   parent.path.max_asymmetry_ns = 2100;
-  relay.record.reset();
-  relay.checkpoint.reset();
-  relay.start_node();
+  restart_without_files(relay);
   ASSERT_TRUE(wait_for_lock(relay));
   expect_true_bounds_after(3s);
 }
