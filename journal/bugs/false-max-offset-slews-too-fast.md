@@ -1,10 +1,17 @@
-# A false `max_offset_ppb` lets a slew exceed 100 ppm (open)
+# A very low or high `max_offset_ppb` let a slew exceed 100 ppm
 
-Found by the wider sweep: `--seed 260007` index 6379, and `--seed 260008` index 7013. In both, an edit had made the limit 8 to 22 times
-too low, and it was still in force. The checker excuses no `slew` for a false edit.
+Found by the wider sweep: `--seed 260007` index 6379, `--seed 260008` index 7013, `--seed 260009` index 7787, and `--seed 4402` index 1908.
 
-**Cause.** `compute_safe_rates_ppb` takes the true rate to be within the declared offset. If the measured rate contradicts that, it allows
-for only 30 ppm more, so that a wrong source cannot move the clock's rate far. If the measured interval still overlaps the declared one,
-as just after a restart, it allows for nothing more.
+**Cause.** `compute_safe_rates_ppb` limits the true rate by the declared offset.
 
-**Fix.** Not attempted. **Test.** scenarios/known-failures/false-max-offset-slews-too-fast.toml.
+- In the first three, an edit had made that limit 5 to 22 times too low. The function allowed for a measured rate only 30 ppm beyond
+  it, and for none while the set's rate was still wide, as after a restart.
+- In the last, a true limit of 288 ppm left no rate that was safe for every possible one. The function then returned the middle of them, and
+  the clock moved its rate there.
+
+**Fix.** The clock's present rate, an earlier measurement, counts as a possible true rate if it is outside the limit. If no rate is safe,
+the clock keeps its own. The cost is a slower slew in the first case, and none until the next measurement in the second.
+
+**Wrong guess.** The first three were at first listed as a mere consequence of a false declaration.
+
+**Tests.** scenarios/controls/false-max-offset-slews-too-fast.toml and scenarios/regressions/no-safe-rate-after-restart.toml.

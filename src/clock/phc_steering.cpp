@@ -129,8 +129,7 @@ double PhcSteering::compute_adjustment_ppb(const ClockRecord& target, const PhcS
 
   const double remaining_ns = deviation_ns + compute_slew_ahead_ns(target.slew_duration_s);
   const TimeSet time = target.get_time_set().extrapolate(sample.compute_raw_time());
-  return compute_safe_rates_ppb(time.get_rate_ppb(), oscillator_, remaining_ns)
-      .compute_hull({target.rate_ppb, target.rate_ppb})
+  return compute_safe_rates_ppb(time.get_rate_ppb(), oscillator_, remaining_ns, target.rate_ppb)
       .clamp(target.rate_ppb + slew_ppb + correction_ppb);
 }
 

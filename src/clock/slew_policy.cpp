@@ -43,7 +43,7 @@ double compute_rate_margin_ppb(double offset_ns) {
 }  // namespace
 
 Interval compute_safe_rates_ppb(Interval slow_rate_ppb, const OscillatorLimits& oscillator,
-                                double offset_ns) {
+                                double offset_ns, double present_rate_ppb) {
   const Interval declared_ppb = Interval{}.widen(oscillator.max_offset_ppb);
   const double margin_ppb =
       compute_rate_margin_ppb(offset_ns) + oscillator.max_drift_ppb_per_s * kMaxSlewDurationS;
@@ -53,10 +53,17 @@ Interval compute_safe_rates_ppb(Interval slow_rate_ppb, const OscillatorLimits& 
     true_rate_ppb =
         true_rate_ppb.compute_hull(declared_ppb.widen(kMaxRateMarginPpb).clamp(slow_rate_ppb));
   }
+  // The present rate is an earlier measurement, which shows the same after the set has lost it.
+  const Interval present_ppb{present_rate_ppb, present_rate_ppb};
+  if (!declared_ppb.contains(present_rate_ppb))
+    true_rate_ppb = true_rate_ppb.compute_hull(present_ppb);
   true_rate_ppb = true_rate_ppb.widen(oscillator.max_wander_ppb);
+  // Holding the present rate is no slew: a stopped daemon does that too.
+  if (true_rate_ppb.get_width() > 2 * kMaxErrorRatePpb) return present_ppb;
   const double center_ppb = true_rate_ppb.get_midpoint();
-  return Interval{center_ppb, center_ppb}.widen(
-      std::max(0.0, kMaxErrorRatePpb - true_rate_ppb.get_width() / 2));
+  return Interval{center_ppb, center_ppb}
+      .widen(kMaxErrorRatePpb - true_rate_ppb.get_width() / 2)
+      .compute_hull(present_ppb);
 }
 
 bool can_transmit(const ClockReading& reading) {

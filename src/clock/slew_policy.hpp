@@ -10,9 +10,10 @@ inline constexpr double kMaxSlewDurationS = 16;
 
 /// Returns the rates against the oscillator that change the time error by less than 100 ppm for
 /// that long. `slow_rate_ppb` contains the true slow rate. `offset_ns` is the target minus the
-/// published time.
+/// published time. The result contains `present_rate_ppb`, and nothing else if no rate is safe.
 [[nodiscard]] Interval compute_safe_rates_ppb(Interval slow_rate_ppb,
-                                              const OscillatorLimits& oscillator, double offset_ns);
+                                              const OscillatorLimits& oscillator, double offset_ns,
+                                              double present_rate_ppb);
 
 /// Returns whether `reading` lets a TDD radio transmit: within 1.5 us and 100 ppb.
 [[nodiscard]] bool can_transmit(const ClockReading& reading);

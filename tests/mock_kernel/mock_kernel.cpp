@@ -38,9 +38,9 @@ struct MockState {
   std::atomic<bool> has_lost_carrier;  ///< Packets still pass.
   std::atomic<int> timestamping_request_count;
   std::atomic<bool> keeps_receive_timestamping;  ///< Despite `has_lost_timestamping`.
-  std::atomic<bool> blocks_workers;  ///< Between their polls.
+  std::atomic<bool> blocks_workers;              ///< Between their polls.
   std::atomic<Duration> phc_offset_start;  ///< Packets before this system time lack `phc_offset`.
-  std::atomic<Duration> next_phc_offset;  ///< If nonzero, the offset from the next Delay_Req on.
+  std::atomic<Duration> next_phc_offset;   ///< If nonzero, the offset from the next Delay_Req on.
 };
 
 MockState& get_state() {

@@ -89,3 +89,8 @@ def test_only_grandmaster_is_disputed_with_a_true_bound_after_excess_drift(tmp_p
     rows = read_final_rows(tmp_path)
     assert "holdover" in {row.state for row in rows}
     assert all(map(is_within_bound, rows))
+
+
+def test_slew_allows_for_a_measured_rate_beyond_the_declared_offset(tmp_path):
+    report = simulate_scenario("controls/false-max-offset-slews-too-fast.toml", tmp_path)
+    assert report["broken_limits"] and not any(report["violations"].values())
