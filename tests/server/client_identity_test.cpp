@@ -212,6 +212,61 @@ TEST_F(ClientIdentity, SignedCancelEndsTheGrantsOfASilentClientAndNotifiesIt) {
             make_signaling(NegotiationAction::kCancel).negotiations);
 }
 
+class PartialCancel : public ClientIdentity {
+ protected:
+  void deliver_signaling(NegotiationAction action, MessageType type) {
+    Message message = make_signed_signaling(action);
+    for (const NegotiationTlv& negotiation : std::exchange(message.negotiations, {})) {
+      if (negotiation.message_type == type) message.negotiations.push_back(negotiation);
+    }
+    deliver_from_port(320, message);
+  }
+
+  /// Clears `sent`, and sends 16 Delay_Req in 4 s.
+  void run_exchanges() {
+    sent.clear();
+    for (int index = 0; index < 16; ++index) {
+      run_for(250ms);
+      deliver_from_port(319, {.type = MessageType::kDelayReq});
+    }
+  }
+
+  void expect_cancel_and_recovery(MessageType cancelled_type, MessageType retained_type) {
+    deliver_from_port(320, make_signed_signaling(NegotiationAction::kRequest));
+    deliver_signaling(NegotiationAction::kCancel, cancelled_type);
+    run_exchanges();
+    EXPECT_TRUE(std::ranges::any_of(sent, [](const auto& packet) {
+      return packet.message.has_action(NegotiationAction::kCancel);
+    })) << "after a replayed CANCEL, the client must learn that it has to request again";
+    run_exchanges();
+    EXPECT_EQ(count_sent(cancelled_type), 0);
+    EXPECT_GT(count_sent(retained_type), 0);
+    EXPECT_EQ(count_sent(MessageType::kDelayResp), 16);
+    deliver_signaling(NegotiationAction::kRequest, cancelled_type);
+    run_exchanges();
+    EXPECT_GT(count_sent(cancelled_type), 0);
+  }
+};
+
+TEST_F(PartialCancel, EndsSyncWhileDelayReqContinues) {
+  expect_cancel_and_recovery(MessageType::kSync, MessageType::kAnnounce);
+}
+
+TEST_F(PartialCancel, EndsAnnounceWhileDelayReqContinues) {
+  expect_cancel_and_recovery(MessageType::kAnnounce, MessageType::kSync);
+}
+
+TEST_F(PartialCancel, IsNotPostponedByImplicitGrants) {
+  request_payload.resize(44);
+  deliver_signaling(NegotiationAction::kRequest, MessageType::kAnnounce);
+  run_exchanges();
+  ASSERT_GT(count_sent(MessageType::kDelayResp), 0);
+  deliver_signaling(NegotiationAction::kCancel, MessageType::kAnnounce);
+  run_exchanges();
+  run_exchanges();
+  EXPECT_EQ(count_sent(MessageType::kAnnounce), 0);
+}
+
 TEST_F(ClientIdentity, RequestOverridesAnEarlierSignedCancel) {
   for (const auto action :
        {NegotiationAction::kRequest, NegotiationAction::kCancel, NegotiationAction::kRequest})

@@ -21,6 +21,9 @@ enum class AdmissionRank : std::uint8_t {
 };
 inline constexpr std::size_t kAdmissionRankCount = 4;
 
+/// Returns the bit of `type` in `Grantee::deferred_cancel_mask`.
+constexpr unsigned to_cancel_bit(MessageType type) { return 1U << static_cast<unsigned>(type); }
+
 struct Grant {
   MonotonicTime expiry = MonotonicTime::min();
   std::uint16_t next_sequence_id = 0;
@@ -86,6 +89,11 @@ struct Grantee {
   std::uint16_t deferred_cancel_mask = 0;
   std::uint32_t key_id = 0;  ///< `Message::key_id` of the last message while the port had keys.
 
+  /// Call this for each Delay_Req. It contradicts only a CANCEL that includes Delay_Resp.
+  void discard_contradicted_cancel() {
+    if ((deferred_cancel_mask & to_cancel_bit(MessageType::kDelayResp)) != 0)
+      deferred_cancel_mask = 0;
+  }
   [[nodiscard]] bool uses_short_exchange() const { return session && session->short_exchange; }
   [[nodiscard]] bool receives_sync(MonotonicTime now) const {
     return sync.is_valid(now) && !uses_short_exchange();

@@ -79,8 +79,6 @@ bool is_unmatched_cancel(const Endpoint& source, const Grantee& grantee, const M
 /// A third party's signed message may be a recording, because it has no nonce.
 bool may_be_replayed(const Message& message) { return message.key_id != 0 && !message.freshness; }
 
-unsigned to_cancel_bit(MessageType type) { return 1U << static_cast<unsigned>(type); }
-
 bool has_request(const Message& message, MessageType type) {
   return std::ranges::any_of(message.negotiations, [type](const NegotiationTlv& negotiation) {
     return negotiation.action == NegotiationAction::kRequest && negotiation.message_type == type;
@@ -189,6 +187,8 @@ void Negotiator::handle_signaling(MonotonicTime now, const Endpoint& source,
 }
 
 void Negotiator::renew_implicit_grants(MonotonicTime now, Grantee& grantee) {
+  // A renewal would override or postpone the CANCEL.
+  if (grantee.deferred_cancel_mask != 0) return;
   const bool has_new_request = grantee.request_rate.take_new_request();
   const bool is_new = grantee.is_standby(now);
   if (is_new ? !has_new_request : !grantee.has_implicit_grants || grantee.is_idle(now)) return;
@@ -217,12 +217,13 @@ void Negotiator::apply_deferred_cancel(MonotonicTime now, Grantee& grantee) {
   for (const NegotiationTlv& cancel : std::exchange(notice.negotiations, {})) {
     if ((grantee.deferred_cancel_mask & to_cancel_bit(cancel.message_type)) == 0) continue;
     grantee.find_grant(cancel.message_type)->cancel();
+    if (cancel.message_type != MessageType::kAnnounce) grantee.has_implicit_grants = false;
     notice.negotiations.push_back(cancel);
   }
   grantee.deferred_cancel_mask = 0;
   limit_one_way_sync(now, grantee, notice);
-  // A client that did not cancel then requests again. With Announce, it gets implicit grants.
-  if (!grantee.announce.is_valid(now) || !grantee.has_sent_request)
+  // A client that did not cancel then requests again. With only Announce, it gets implicit grants.
+  if (!grantee.announce.is_valid(now) || !grantee.is_standby(now) || !grantee.has_sent_request)
     port_.send_message(grantee.endpoint, notice);
 }
 

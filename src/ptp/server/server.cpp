@@ -97,7 +97,7 @@ void Server::handle_delay_req(Instant instant, const IncomingPacket& packet,
     if (!is_padded) grantee->request_rate.add_request(now, grantee->request_time);
     const bool was_idle = grantee->is_idle(now);
     grantee->has_sent_request = true;
-    grantee->deferred_cancel_mask = 0;
+    grantee->discard_contradicted_cancel();
     grantee->request_time = now;
     if (was_idle) {
       grantee->next_sync_time = now;
