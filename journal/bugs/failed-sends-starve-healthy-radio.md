@@ -9,6 +9,6 @@
 - **Tests.** `TransportDeathTest.MatchesTimestampsWhileSendsFailAndOtherTimestampsAreLost`, and
   `IdOfLostTimestampStaysUsableWhileRestartsContinue`, which restores the check of recovery under continued reuse.
 - **Cost.** One hash for each stamped packet. A frame that does not end in the payload, as with IPsec, stays ambiguous. With
-  `net.core.tstamp_allow_data = 0`, the kernel reports nothing until up to 8 s after the last collision.
+  `net.core.tstamp_allow_data = 0`, the kernel [reported nothing](frame-reports-lose-all-timestamps.md).
 - **Rejected.** The expiry of 0.6.0 gave a wrong timestamp. `SCM_TS_OPT_ID` needs Linux 6.13. Inferring whether the failure
   consumed an identifier fails when the next timestamp is lost.

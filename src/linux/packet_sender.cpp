@@ -83,7 +83,7 @@ void PacketSender::flush_packets(Channel channel, MonotonicTime now) {
   if (frame_sender_) send_raw_frames(channel, now);
   const int descriptor = sockets_.get_descriptor(channel);
   for (std::size_t index = 0; index < batch.size(); ++index) {
-    if (is_event) sockets_.set_frame_reports(timestamp_table_.needs_frames());
+    if (is_event) sockets_.set_frame_reports(timestamp_table_.needs_frames(), now);
     const auto sent_count =
         static_cast<std::size_t>(std::max(batch.send_messages(descriptor, index), 0));
     if (is_event) record_sends(index, sent_count);

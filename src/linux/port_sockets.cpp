@@ -3,12 +3,22 @@
 #include <fmt/format.h>
 #include <sys/socket.h>
 
+#include <fstream>
+
 #include "core/text_format.hpp"
 #include "linux/socket_address.hpp"
 #include "linux/socket_option.hpp"
 
 namespace synctree {
 namespace {
+
+constexpr Duration kSysctlReadInterval = 1s;
+
+/// With net.core.tstamp_allow_data = 0, an unprivileged socket that requests frames gets no
+/// transmit timestamp at all.
+bool read_frame_report_permission() {
+  return std::ifstream("/proc/sys/net/core/tstamp_allow_data").get() != '0';
+}
 
 FileDescriptor create_socket(const RuntimeConfig& config, Role role, int dscp) {
   const int family = get_address_family(config.bind_endpoint.address);
@@ -72,7 +82,12 @@ void PortSockets::restart_timestamp_counter() {
                                       select_report_flags(timestamping_flags_, has_frame_reports_));
 }
 
-void PortSockets::set_frame_reports(bool is_enabled) {
+void PortSockets::set_frame_reports(bool is_needed, MonotonicTime now) {
+  if (is_needed && now >= next_sysctl_read_time_) {
+    allows_frame_reports_ = read_frame_report_permission();
+    next_sysctl_read_time_ = now + kSysctlReadInterval;
+  }
+  const bool is_enabled = is_needed && allows_frame_reports_;
   if (std::exchange(has_frame_reports_, is_enabled) != is_enabled)
     set_timestamping_flags(event_socket_.get(),
                            select_report_flags(timestamping_flags_, is_enabled));

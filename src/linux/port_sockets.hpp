@@ -23,8 +23,9 @@ class PortSockets {
 
   /// Makes the kernel number transmit timestamps from zero again.
   void restart_timestamp_counter();
-  /// While `is_enabled`, each transmit timestamp comes with a copy of its frame.
-  void set_frame_reports(bool is_enabled);
+  /// While `is_needed`, each transmit timestamp comes with a copy of its frame, if
+  /// net.core.tstamp_allow_data permits that.
+  void set_frame_reports(bool is_needed, MonotonicTime now);
 
   /// While this is off, as it is initially, a general IPv4 packet above the path MTU fails.
   void set_general_fragmentation(bool is_allowed);
@@ -37,6 +38,8 @@ class PortSockets {
   FileDescriptor general_socket_;
   int timestamping_flags_;
   bool has_frame_reports_ = false;
+  bool allows_frame_reports_ = false;
+  MonotonicTime next_sysctl_read_time_;
 };
 
 }  // namespace synctree

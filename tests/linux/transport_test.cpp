@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 #include <netinet/udp.h>
+#include <sys/utsname.h>
 
 #include "core/text_format.hpp"
 #include "linux/network_interface.hpp"
@@ -118,6 +119,48 @@ TEST(TransportDeathTest, MatchesTimestampsWhileSendsFailAndOtherTimestampsAreLos
       restart_counter();
     }
     expect_matched_timestamps(sender, receiver, 50);
+  });
+}
+
+class FrameReportDeathTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    utsname system{};
+    ASSERT_EQ(::uname(&system), 0);
+    if (::strverscmp(system.release, "6.13") < 0)
+      GTEST_SKIP() << "net.core.tstamp_allow_data is not private to a network namespace";
+  }
+
+  /// Sends 10 packets with net.core.tstamp_allow_data = 0. The first one reuses the identifier of a
+  /// lost timestamp.
+  static std::size_t count_timestamps_without_frames() {
+    EXPECT_EQ(std::system("/sbin/tc qdisc add dev lo root tbf rate 10gbit burst 1300 limit 1m"), 0);
+    EXPECT_TRUE(std::ofstream("/proc/sys/net/core/tstamp_allow_data") << 0 << std::flush);
+    RecordingPort sender({make_loopback_endpoint(1)});
+    const RecordingPort receiver({make_loopback_endpoint(2)});
+    sender.transport.send_packet(
+        {receiver.endpoint, Channel::kEvent, std::array<std::uint8_t, 1450>{}, 1001});
+    Endpoint unreachable = receiver.endpoint;
+    unreachable.interface_index = INT32_MAX;
+    sender.send_packet(unreachable, 1000);
+    for (TimestampToken token = 1; token <= 10; ++token) {
+      sender.send_packet(receiver.endpoint, token);
+      sender.transport.flush_packets();
+    }
+    EXPECT_TRUE(sender.poll_until([&] { return sender.transmit_times.size() >= 9; }));
+    return sender.transmit_times.size();
+  }
+};
+
+TEST_F(FrameReportDeathTest, UniqueIdsKeepTheirTimestampsIfTheKernelWithholdsFrames) {
+  expect_success_in_namespace([] { EXPECT_GE(count_timestamps_without_frames(), 9); });
+}
+
+// See journal/bugs/frame-reports-lose-all-timestamps.md.
+TEST_F(FrameReportDeathTest, KnownFailureReusedIdLosesItsTimestampIfTheKernelWithholdsFrames) {
+  expect_success_in_namespace([] {
+    const std::size_t timestamp_count = count_timestamps_without_frames();
+    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(timestamp_count, 10), "timestamp_count");
   });
 }
 
