@@ -125,6 +125,20 @@ TEST(FloorSurveyTest, ConstantQueueCannotHideRareUnqueuedPackets) {
   }
 }
 
+TEST(FloorSurveyTest, ConstantQueueCannotHideRandomUnqueuedPackets) {
+  for (std::uint64_t seed = 0; seed < 100; ++seed) {
+    SurveyedLink path(100, seed);
+    path.draw_jitter_ns = [&](Direction direction) {
+      const bool is_unqueued =
+          direction == kDirections[seed % 2] || path.random.draw_bernoulli(0.03);
+      return is_unqueued ? 0 : path.random.draw_uniform({0, 1e5});
+    };
+    path.run_exchanges(5);
+    path.run_exchanges(95, 2000, 2000);
+    EXPECT_TRUE(has_floor(path, kRoundTripNs, kRoundTripNs));
+  }
+}
+
 TEST(FloorSurveyTest, PacketGapOfOneBlockDoesNotCountInTheNext) {
   ExchangeBlocks blocks;
   for (int index = 0; index <= 256; ++index) {
