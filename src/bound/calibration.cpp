@@ -9,6 +9,7 @@ namespace {
 
 /// How far the range of a route follows higher gaps in one exchange: faster than a fibre warms.
 constexpr double kMaxRangeRiseNs = 1;
+constexpr double kMaxThermalDriftNsPerS = kMaxRecentFallNs / kMinFallDurationS;
 
 Interval get_gap_range_ns(const RouteCalibration& route) {
   const auto [floor_ns, lowest_ns] = route.round_trip_ns;
@@ -31,9 +32,10 @@ void erase_dependent_routes(RouteCalibrations& routes, std::optional<std::uint64
   });
 }
 
-bool Calibration::add_exchange(const ExchangeBlocks::RoundTrips& round_trips,
+bool Calibration::add_exchange(OscillatorTime time, const ExchangeBlocks::RoundTrips& round_trips,
                                const LinkFloor& floor) {
   floor_ = floor;
+  const double elapsed_s = to_seconds(time - std::exchange(exchange_time_, time));
   for (GapHistory* gaps : {&gaps_, &pending_.back().gaps})
     gaps->add_exchange(round_trips, floor.tolerance_ns);
   if (!is_on_first_route_) {
@@ -46,7 +48,36 @@ bool Calibration::add_exchange(const ExchangeBlocks::RoundTrips& round_trips,
     return false;
   }
   update_gap_range(routes_.front(), gaps_);
+  track_rise(elapsed_s);
   return true;
+}
+
+void Calibration::track_rise(double elapsed_s) {
+  const std::optional<Interval>& range_ns = routes_.front().gap_range_ns;
+  // Until the scatter is known, the low end of a range is up to `kNearFloorNs` too low.
+  if (!range_ns || gaps_.compute_unreachable_gap_ns() == 0) return;
+  if (!baseline_ || range_ns->high - baseline_->range_ns.high <=
+                        kMaxThermalDriftNsPerS * to_seconds(exchange_time_ - baseline_->time))
+    baseline_ = Baseline{*range_ns, exchange_time_};
+
+  const double high_ns = range_ns->high + floor_.tolerance_ns;
+  if (gaps_.compute_recent_lowest_ns() <= high_ns) {
+    rise_duration_s_ = 0;
+  } else if (gaps_.compute_unreachable_gap_ns() > high_ns) {
+    rise_duration_s_ += elapsed_s;
+  } else {
+    // The scatter is a noisy estimate, so one wide value must not reset the duration.
+    rise_duration_s_ = std::fdim(rise_duration_s_, elapsed_s);
+  }
+}
+
+// The range follows a queue that grows gradually, and the gaps return to the baseline at its end.
+void Calibration::restore_baseline() {
+  if (!baseline_ || routes_.empty() || !routes_.front().is_current || !gaps_.is_settled()) return;
+  const double lowest_ns = gaps_.get_lowest_ns();
+  if (lowest_ns + floor_.tolerance_ns < get_gap_range_ns(routes_.front()).low &&
+      baseline_->range_ns.widen(floor_.tolerance_ns).contains(lowest_ns))
+    routes_.front().gap_range_ns = baseline_->range_ns;
 }
 
 bool Calibration::matches_route(const RouteCalibration& route, const GapHistory& gaps) const {
@@ -58,10 +89,22 @@ bool Calibration::may_select_route(const RouteCalibration& route) const {
   const double low_ns = get_gap_range_ns(route).low - floor_.tolerance_ns;
   if (!matches_route(route, gaps_) || (!gaps_.is_settled() && low_ns > floor_.declared_floor_ns))
     return false;
-  if (route.is_current) return true;
+  return route.is_current || is_near_floor(route);
+}
+
+bool Calibration::is_near_floor(const RouteCalibration& route) const {
   return floor_.surveyed_gap_ns
-             ? low_ns <= *floor_.surveyed_gap_ns
+             ? get_gap_range_ns(route).low - floor_.tolerance_ns <= *floor_.surveyed_gap_ns
              : route.round_trip_ns.high <= floor_.floor_ns + floor_.tolerance_ns + kNearFloorNs;
+}
+
+// A rise of the size of thermal drift can be permanent. If it is a queue, the current route must be
+// selectable again at its end.
+bool Calibration::may_supersede_current(const RouteCalibration& route) const {
+  const RouteCalibration& current = routes_.front();
+  return is_near_floor(current) && matches_route(route, pending_.front().gaps) &&
+         route.round_trip_ns.high <= get_gap_range_ns(current).high + kMaxRecentFallNs &&
+         route.compute_asymmetry_ns().overlaps(current.compute_asymmetry_ns());
 }
 
 // The range follows a drift of the round trip, and leaves room for gaps that jitter has hidden.
@@ -87,6 +130,7 @@ void Calibration::update_gap_range(RouteCalibration& route, const GapHistory& ga
 
 void Calibration::recognize_route() {
   if (new_route_ && matches_route(*new_route_, gaps_)) return store_new_route();
+  restore_baseline();
   const auto match = std::ranges::find_if(
       routes_, [&](const RouteCalibration& route) { return may_select_route(route); });
   if (match == routes_.end()) return;
@@ -116,6 +160,7 @@ void Calibration::store_new_route() {
 
 void Calibration::suspend_route() {
   is_on_first_route_ = false;
+  rise_duration_s_ = 0;
   gaps_ = {};
   roll_back();
 }
@@ -126,7 +171,9 @@ bool Calibration::is_above_route() const {
 }
 
 void Calibration::select_first_route(bool is_selected) {
+  if (!is_selected || !routes_.front().is_current) baseline_.reset();
   is_on_first_route_ = is_selected;
+  rise_duration_s_ = 0;
   new_route_.reset();
   for (RouteCalibration& route : routes_) route.is_current = std::exchange(is_selected, false);
 }
@@ -162,8 +209,8 @@ void Calibration::promote_pending(OscillatorTime now, double declared_delay_ns) 
     return;
   // A measurement belongs to the route that its own exchanges show.
   RouteCalibration route{{floor_.floor_ns, HUGE_VAL}, measured_ns};
-  if (is_on_first_route_) {
-    if (!matches_route(routes_.front(), gaps)) return;
+  const bool is_of_first_route = is_on_first_route_ && matches_route(routes_.front(), gaps);
+  if (is_of_first_route) {
     route = routes_.front();
     std::ranges::transform(measured_ns, compute_min_delays_ns(route, floor_.floor_ns),
                            route.min_delay_ns.begin(), std::ranges::max);
@@ -179,8 +226,14 @@ void Calibration::promote_pending(OscillatorTime now, double declared_delay_ns) 
   // Within the limits it is never empty. Beyond them, the older packets are kept.
   if (route.compute_asymmetry_ns().get_width() < 0) return;
   route.source_keys.merge(source_keys);
-  if (is_on_first_route_) {
+  if (is_of_first_route) {
     routes_.front() = std::move(route);
+  } else if (is_on_first_route_) {
+    if (rise_duration_s_ < to_seconds(kHorizon) || !may_supersede_current(route)) return;
+    select_first_route(false);
+    new_route_ = std::move(route);
+    gaps_ = pending_.front().gaps;
+    store_new_route();
   } else if (get_gap_range_ns(route).low <
              floor_.surveyed_gap_ns.value_or(HUGE_VAL) + floor_.tolerance_ns + kNearFloorNs) {
     new_route_ = std::move(route);

@@ -65,11 +65,14 @@ class Calibration {
   }
   /// Takes the result of `ExchangeBlocks::add_exchange`, and selects the route that the gaps since
   /// the last suspension match. Returns false, and suspends the route, if a gap is too low for it.
-  bool add_exchange(const ExchangeBlocks::RoundTrips& round_trips, const LinkFloor& floor);
+  bool add_exchange(OscillatorTime time, const ExchangeBlocks::RoundTrips& round_trips,
+                    const LinkFloor& floor);
   /// Deselects the route until new gaps match it, because the link may have taken another one.
   void suspend_route();
   /// Returns whether the newest gaps are too high for the selected route, as under a queue.
   [[nodiscard]] bool is_above_route() const;
+  /// Returns for how long the gaps have exceeded the selected route by more than their scatter.
+  [[nodiscard]] double get_rise_duration_s() const { return rise_duration_s_; }
   /// Deselects the route, because the floor has changed.
   void leave_route();
   /// Takes an upper limit on the delay of one packet, from the sources with `source_keys`.
@@ -94,10 +97,19 @@ class Calibration {
     SourceKeys source_keys;
     GapHistory gaps;
   };
+  /// The range of the current route before a rise that is too fast for thermal drift.
+  struct Baseline {
+    Interval range_ns;
+    OscillatorTime time;
+  };
 
   [[nodiscard]] bool matches_route(const RouteCalibration& route, const GapHistory& gaps) const;
   [[nodiscard]] bool may_select_route(const RouteCalibration& route) const;
   void update_gap_range(RouteCalibration& route, const GapHistory& gaps) const;
+  [[nodiscard]] bool is_near_floor(const RouteCalibration& route) const;
+  [[nodiscard]] bool may_supersede_current(const RouteCalibration& route) const;
+  void track_rise(double elapsed_s);
+  void restore_baseline();
   void recognize_route();
   void store_new_route();
   void select_first_route(bool is_selected);
@@ -109,6 +121,9 @@ class Calibration {
   bool is_on_first_route_ = false;
   GapHistory gaps_;  ///< Since the last suspension, or since `new_route_` was measured.
   LinkFloor floor_;
+  std::optional<Baseline> baseline_;
+  double rise_duration_s_ = 0;
+  OscillatorTime exchange_time_;
   OscillatorTime promotion_time_;
   /// The limits from the previous horizon and from the present one.
   std::array<Measurement, 2> pending_;

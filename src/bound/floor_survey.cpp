@@ -28,10 +28,6 @@ constexpr std::size_t kCandidatesPerSurvey = 4;
 /// A link tests candidates all day, so a longer route needs this many times the evidence.
 constexpr std::size_t kRiseConfirmationFactor = 4;
 constexpr std::size_t kExchangesPerFloorUpdate = 16;
-/// The round trip that 300 km of fibre lose over 20 K. A larger fall is another route or a queue.
-constexpr double kMaxRecentFallNs = 500;
-/// No fibre cools that much in a shorter time, but a queue can drain so slowly.
-constexpr double kMinFallDurationS = 600;
 
 // With x(k) the k-th lowest queueing delay, (x(1) / x(k))^exponent is Beta(1, k - 1) at any scale.
 // So P(x(1) > factor * (x(k) - x(1))) = (1 - (factor / (1 + factor))^exponent)^(k - 1).

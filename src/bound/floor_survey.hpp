@@ -16,6 +16,10 @@ namespace synctree {
 inline constexpr std::size_t kSurveyExchangeCount = 1600;
 /// A packet within this distance of the lowest delay counts as free of a standing queue.
 inline constexpr double kNearFloorNs = 2000;
+/// The round trip that 300 km of fibre lose over 20 K. A larger fall is another route or a queue.
+inline constexpr double kMaxRecentFallNs = 500;
+/// No fibre cools that much in a shorter time, but a queue can drain so slowly.
+inline constexpr double kMinFallDurationS = 600;
 
 enum class SurveyEvent : std::uint8_t { kNone, kLongerRoute, kLoweredFloor, kRefutedFloor };
 

@@ -80,7 +80,7 @@ class RouteTest : public testing::Test {
     for (int index = 0; index < count; ++index) {
       ExchangeBlocks::RoundTrips round_trips{RoundTrip{lowest_ns + index % 16 * step_ns}};
       if (index % 4 == 3) round_trips.push_back({round_trips[0].gap_ns - 3 * step_ns});
-      calibration_.add_exchange(round_trips, floor_);
+      calibration_.add_exchange(exchange_time_ += Duration{1s} / 16, round_trips, floor_);
     }
   }
   [[nodiscard]] Interval get_asymmetry_ns() const {
@@ -90,6 +90,7 @@ class RouteTest : public testing::Test {
   Calibration calibration_{0, {}};
   LinkFloor floor_{10'000, 10'000, std::nullopt, 10};
   double slack_ns_ = 0;
+  OscillatorTime exchange_time_;
   OscillatorTime now_;
 };
 
@@ -185,6 +186,16 @@ TEST_F(RouteTest, NeitherWarmingNorAQueueWidensTheRangeOfARoute) {
     calibration_.suspend_route();
     add_gaps(gap_ns);
     EXPECT_EQ(calibration_.find_current().has_value(), gap_ns == 10'300) << gap_ns;
+  }
+}
+
+TEST_F(RouteTest, OnlyTheOriginalRoundTripMatchesAfterAGradualQueue) {
+  slack_ns_ = 500;
+  measure_route(7000, 3000);
+  for (int queue_ns = 0; queue_ns <= 400; queue_ns += 4) add_gaps(10'000 + queue_ns, 0, 16);
+  for (const double gap_ns : {10'400, 10'200, 10'000}) {
+    add_gaps(gap_ns);
+    EXPECT_EQ(calibration_.find_current().has_value(), gap_ns != 10'200) << gap_ns;
   }
 }
 

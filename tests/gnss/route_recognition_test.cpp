@@ -1,5 +1,6 @@
 // A radio's calibrated link across reroutes, with and without its local reference.
 #include <fmt/format.h>
+#include <gtest/gtest-spi.h>
 
 #include "tests/gnss/observed_run.hpp"
 
@@ -9,6 +10,9 @@ namespace {
 constexpr const char* kDeclaredFloor = "min_round_trip_ns = 105950";
 constexpr const char* kLoadedSwitches =
     R"({ model = "fifo", switches = 4, frame_ns = 1200, load = 0.7 })";
+constexpr const char* kSaturatedSwitches =
+    R"({ model = "fifo", switches = 5, frame_ns = 1200, load = 0.95 })";
+constexpr const char* kFloorWithSlack = "min_round_trip_ns = 99700";
 
 struct RouteScenario {
   std::string floor = kDeclaredFloor;
@@ -26,6 +30,10 @@ struct RouteScenario {
         start_s, "shift_delay",
         fmt::format("duration_s = {}, down_ns = {}, up_ns = {},", end_s - start_s, down_ns, up_ns));
   }
+  void add_load(double start_s, double end_s) {
+    add_event(start_s, "set_link",
+              fmt::format(R"(duration_s = {}, link = "saturated",)", end_s - start_s));
+  }
   [[nodiscard]] ObservedRun simulate() const {
     return ObservedRun{fmt::format(R"(
 duration_s = 400
@@ -39,8 +47,9 @@ node = [
 event = [{0}]
 oscillator.crystal = {{ offset_ppb = 4600, declared = {{ max_offset_ppb = 100000, max_drift_ppb_per_s = 20, max_wander_ppb = 100 }} }}
 link.leased = {{ floor_ns = 50000, jitter_down = {1}, jitter_up = {1}, declared = {{ max_asymmetry_change_ns = 20, {2} }} }}
+link.saturated = {{ floor_ns = 50000, jitter_down = {5}, jitter_up = {5}, declared = {{ max_asymmetry_change_ns = 20, {2} }} }}
 )",
-                                   events, jitter, floor, oscillator, seed)};
+                                   events, jitter, floor, oscillator, seed, kSaturatedSwitches)};
   }
 };
 
@@ -116,6 +125,77 @@ TEST(RouteRecognitionTest, ReferenceEndsTheCalibrationAfterARerouteThatTheLinkAb
     EXPECT_GT(get_min_slack_ns(run), 0);
     EXPECT_EQ(run.get_status("radio", 395).clock.state, ClockState::kLocked);
   }
+}
+
+TEST(RouteRecognitionTest, LongerRouteWithinTheSurveyMarginSuspendsTheCalibration) {
+  RouteScenario scenario{.floor = "floor_window_s = 25", .oscillator = "crystal"};
+  scenario.add_event(110, "reference_loss");
+  scenario.add_load(115, 205);
+  scenario.add_route(205, 330, -8000, 8300);
+  const ObservedRun run = scenario.simulate();
+  EXPECT_TRUE(get_asymmetry_ns(run, 204));
+  EXPECT_FALSE(get_asymmetry_ns(run, 250));
+  EXPECT_EQ(run.get_status("radio", 320).clock.state, ClockState::kHoldover);
+  EXPECT_EQ(run.get_status("radio", 395).clock.state, ClockState::kLocked);
+}
+
+TEST(RouteRecognitionTest, CalibrationResumesAfterAGradualQueueEnds) {
+  RouteScenario scenario{.floor = kFloorWithSlack, .oscillator = "crystal"};
+  scenario.add_event(110, "reference_loss");
+  scenario.add_event(120, "shift_delay", "down_ns = 400, up_ns = 0, ramp_s = 100,");
+  scenario.add_event(240, "shift_delay", "down_ns = -400, up_ns = 0,");
+  const ObservedRun run = scenario.simulate();
+  EXPECT_EQ(run.get_status("radio", 270).clock.state, ClockState::kLocked);
+  EXPECT_GT(get_min_slack_ns(run), 0);
+}
+
+TEST(RouteRecognitionTest, ReferenceCalibratesAgainAfterWarmingUnderLoad) {
+  RouteScenario scenario{.floor = kFloorWithSlack, .oscillator = "crystal"};
+  scenario.add_load(100, 160);
+  scenario.add_event(100, "shift_delay", "down_ns = 100, up_ns = 100, ramp_s = 60,");
+  scenario.add_event(240, "reference_loss");
+  scenario.add_event(245, "partition", "duration_s = 20,");
+  scenario.add_event(330, "shift_delay", "down_ns = -100, up_ns = -100,");
+  const ObservedRun run = scenario.simulate();
+  for (const int time_s : {300, 395})
+    EXPECT_EQ(run.get_status("radio", time_s).clock.state, ClockState::kLocked) << time_s;
+  EXPECT_GT(get_min_slack_ns(run), 0);
+}
+
+TEST(RouteRecognitionTest, KnownFailureCoolingUnderLoadSuspendsTheCalibration) {
+  RouteScenario scenario{.floor = kFloorWithSlack, .oscillator = "crystal"};
+  scenario.add_event(110, "reference_loss");
+  scenario.add_load(120, 180);
+  scenario.add_event(120, "shift_delay", "down_ns = -80, up_ns = -80, ramp_s = 60,");
+  const ObservedRun run = scenario.simulate();
+  ASSERT_TRUE(get_asymmetry_ns(run, 119));
+  EXPECT_GT(get_min_slack_ns(run), 0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(get_asymmetry_ns(run, 395)), "get_asymmetry_ns");
+}
+
+TEST(RouteRecognitionTest, KnownFailureWarmingWithinTheScatterIsNotCalibratedAgain) {
+  RouteScenario scenario{
+      .floor = kFloorWithSlack,
+      .jitter = R"({ model = "fifo", switches = 2, frame_ns = 1200, load = 0.6 })",
+      .oscillator = "crystal"};
+  scenario.add_load(100, 160);
+  scenario.add_event(100, "shift_delay", "down_ns = 100, up_ns = 100, ramp_s = 60,");
+  scenario.add_event(300, "reference_loss");
+  scenario.add_event(305, "partition", "duration_s = 20,");
+  int uncalibrated_count = 0;
+  for (; scenario.seed <= 6; ++scenario.seed)
+    uncalibrated_count += get_asymmetry_ns(scenario.simulate(), 395) ? 0 : 1;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(uncalibrated_count, 0), "uncalibrated_count");
+}
+
+TEST(RouteRecognitionTest, KnownFailureLoadHidesALongerRouteWithoutASurvey) {
+  RouteScenario scenario{.floor = kFloorWithSlack, .oscillator = "crystal"};
+  scenario.add_event(110, "reference_loss");
+  scenario.add_load(115, 205);
+  scenario.add_route(205, 500, -8000, 8300);
+  const ObservedRun run = scenario.simulate();
+  ASSERT_TRUE(get_asymmetry_ns(run, 204));
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(get_asymmetry_ns(run, 395)), "get_asymmetry_ns");
 }
 
 }  // namespace

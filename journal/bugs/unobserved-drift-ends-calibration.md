@@ -1,0 +1,11 @@
+# Drift that load or a partition hides ends a calibration (open)
+
+Found by an independent test of [an earlier fix](routes-within-jitter-count-as-one.md), which caused it: `verify-links/cooling_under_load_loses_calibration`.
+In a GNSS outage, a fibre cooled by 80 ns each way under load. The radio held over, with a true bound.
+
+**Cause.** The range allows for no drift while no packet is near the floor, so the lower round trip counts as another route.
+
+**Rejected, by reasoning.** Widening the range with the unobserved time. It would also accept a reroute by −8,080 and +7,920 ns, which has the same
+round trip, and whose phase step [the load hides](survey-misses-slightly-longer-route.md). That trades holdover for wrong time.
+
+**Test.** `RouteRecognitionTest.KnownFailureCoolingUnderLoadSuspendsTheCalibration`.
