@@ -30,8 +30,10 @@ std::optional<double> find_announced_error_ns(std::uint8_t clock_accuracy) {
 bool AnnounceRecord::store_announce(MonotonicTime now, const Message& announce, Duration period) {
   const auto lag = static_cast<std::uint16_t>(sequence_id_ - announce.sequence_id);
   if (epoch_ != 0 && lag <= (now < expiry_ ? kReorderWindowSize : 0)) return false;
-  // Beyond that window, a late copy looks like a restart of the parent's counter.
-  if (now<expiry_&& static_cast<std::int16_t>(lag)> 0 &&
+  // Beyond that window, a late copy looks like a restart of the parent's counter. A copy from
+  // before such a restart is far ahead instead.
+  const auto increment = static_cast<std::uint16_t>(announce.sequence_id - sequence_id_);
+  if (now < expiry_ && kReorderWindowSize < increment &&
       (announce.grandmaster.quality.clock_class < grandmaster_.quality.clock_class ||
        (is_uncertain_ && !announce.synchronization_uncertain))) {
     return false;
