@@ -162,7 +162,7 @@ std::optional<NodeIndex> PageObserver::report_exchanges() {
 
 OscillatorCheck PageObserver::check_oscillator(ScenarioTime time, const ClockSample& sample) const {
   return check_reading(page_->reset_detector, forecast_,
-                       compute_host_offset(time, sample.oscillator_time), sample.record);
+                       compute_host_offset(time, sample.oscillator_time), sample);
 }
 
 bool PageObserver::report_records(ScenarioTime time, const ClockSample& sample,

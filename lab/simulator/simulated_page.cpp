@@ -105,8 +105,7 @@ std::optional<PageSample> SimulatedPage::read_sample(ScenarioTime time, Oscillat
   }
   const OffsetForecast& forecast = page_->monitor.get_forecast();
   const HostOffset offset = compute_host_offset(time, now);
-  const OscillatorCheck check =
-      check_reading(page_->reset_detector, forecast, offset, sample.record);
+  const OscillatorCheck check = check_reading(page_->reset_detector, forecast, offset, sample);
   sample.jump_error_ns = check.max_jump_ns;
   if (check.is_reset ||
       page_->guard.check_read(forecast, offset, sample.record) == JumpGuard::Verdict::kReject) {

@@ -131,15 +131,15 @@ struct OffsetForecast {
   }
 };
 
-/// A reader's check of `record`. `forecast` was loaded before that record.
+/// A reader's check of `sample`. `forecast` was loaded before its record.
 [[nodiscard]] inline OscillatorCheck check_reading(const ResetDetector& detector,
                                                    const OffsetForecast& forecast,
                                                    const HostOffset& offset,
-                                                   const ClockRecord& record,
+                                                   const ClockSample& sample,
                                                    double clearable_ppb = 0) {
-  if (!detector.accepts_reading(offset, record)) return {.is_reset = true};
-  return record.has_locked ? forecast.check_offset(offset, record, clearable_ppb)
-                           : OscillatorCheck{};
+  if (!detector.accepts_reading(offset, sample)) return {.is_reset = true};
+  return sample.record.has_locked ? forecast.check_offset(offset, sample.record, clearable_ppb)
+                                  : OscillatorCheck{};
 }
 
 /// One writer, and any number of readers that do not wait for it.

@@ -28,6 +28,7 @@ struct ClockSample {
   OscillatorTime oscillator_time;
   std::uint64_t generation = 0;  ///< Generation of `record`.
   ClockRecord record;
+  bool has_locked_successor = false;  ///< The next record is committed, and `has_locked`.
 
   [[nodiscard]] ClockReading compute_reading() const {
     return record.compute_reading(oscillator_time);
@@ -94,6 +95,7 @@ class RecordRing {
       const bool active = newest == 0 || now >= slots_[newest % kSlotCount].activation_time;
       sample.oscillator_time = now;
       sample.generation = active ? newest : newest - 1;
+      sample.has_locked_successor = !active && slots_[newest % kSlotCount].has_locked;
       // As in a sequence lock, a torn copy is discarded by the generation check.
       sample.record = slots_[sample.generation % kSlotCount];
       std::atomic_thread_fence(std::memory_order_acquire);

@@ -5,7 +5,7 @@
 #include <atomic>
 #include <cstdint>
 
-#include "clock/clock_record.hpp"
+#include "clock/record_ring.hpp"
 
 namespace synctree {
 
@@ -33,12 +33,15 @@ class ResetDetector {
   /// False until the first `update_offset`, and so on a page that release 0.4.0 wrote.
   [[nodiscard]] bool has_offset() const { return host_time_.load() != Duration{}; }
 
-  /// Returns whether `record` applies to the oscillator reading from which `offset` was measured.
+  /// Returns whether `sample.record` applies to the reading from which `offset` was measured.
   /// After a reset, none does until the next lock, so a reader that has seen bounded time is never
   /// given arbitrary time.
-  [[nodiscard]] bool accepts_reading(const HostOffset& offset, const ClockRecord& record) const {
-    // A free-running record may precede a lock that a backward jump has hidden.
-    return !is_jump(offset) && accepts_record(record);
+  [[nodiscard]] bool accepts_reading(const HostOffset& offset, const ClockSample& sample) const {
+    // After a backward jump, an active lock can appear as the successor. A jump invalidates nothing
+    // on a page without a lock or a parent, which thus stays readable with a stopped oscillator.
+    const bool has_expiry =
+        sample.record.has_locked || sample.record.parent != 0 || sample.has_locked_successor;
+    return !(has_expiry && is_jump(offset)) && accepts_record(sample.record);
   }
 
   [[nodiscard]] bool accepts_record(const ClockRecord& record) const {

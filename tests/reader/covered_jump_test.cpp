@@ -1,4 +1,6 @@
 // Jumps of the oscillator that widen the bound and keep the epoch.
+#include <thread>
+
 #include "clock/page/page_reader.hpp"
 #include "tests/reader/page_fixture.hpp"
 
@@ -30,6 +32,22 @@ TEST(CoveredJumpTest, BackwardJumpOfASteeredPhcIsAReset) {
   const OscillatorCheck check =
       monitor.update_offset({-401us, -400us, 100s + 10ms}, {.has_locked = true}, false);
   EXPECT_TRUE(check.is_reset);
+}
+
+TEST(CoveredJumpTest, DriftDuringAPreemptedReadIsNotAReset) {
+  const Duration start_time = read_posix_clock(CLOCK_MONOTONIC_RAW);
+  const auto read_phc = [&] {
+    const Duration now = read_posix_clock(CLOCK_MONOTONIC_RAW);
+    return OscillatorTime{now + (now - start_time) / 5000};
+  };
+  OffsetForecast forecast{.rate_ppb = 200'000};
+  forecast.set_offset(measure_host_offset(OscillatorKind::kPhc, read_phc));
+  const HostOffset offset = measure_host_offset(OscillatorKind::kPhc, [&] {
+    const OscillatorTime reading = read_phc();
+    std::this_thread::sleep_for(200ms);
+    return reading;
+  });
+  EXPECT_FALSE(forecast.check_offset(offset, {.has_locked = true}).is_reset);
 }
 
 /// A PHC at the host clock's rate, whose daemon stopped so long ago that drift explains 400 us.
@@ -85,6 +103,38 @@ TEST_F(StoppedDaemonTest, OpenReaderFailsAtAJump) {
     step = jump;
     EXPECT_EQ(read_page(reader), SYNCTREE_ERROR_OSCILLATOR_RESET);
   }
+}
+
+/// A PHC that stopped at `kStopTime`, one second of host time before the read.
+class StoppedPhcTest : public testing::Test {
+ protected:
+  static constexpr OscillatorTime kStopTime{100s};
+
+  synctree_result publish_and_read(const ClockRecord& record) {
+    EXPECT_TRUE(page.records.publish_record(record, [] { return OscillatorTime{}; }));
+    page.records.add_checksums();
+    page.forecasts.store_forecast({});
+    page.oscillator.kind = OscillatorKind::kPhc;
+    page.checksum_generation_end = 2;
+    const Duration host_time = read_posix_clock(CLOCK_MONOTONIC_RAW) - 1s;
+    const Duration offset = kStopTime.time_since_epoch() - host_time;
+    page.reset_detector.update_offset({offset, offset, host_time}, record, false);
+    const PageReader reader{page, CLOCK_MONOTONIC_RAW};
+    return reader.read_sample([] { return kStopTime.time_since_epoch(); }, sample);
+  }
+
+  ClockPage page;
+  PageSample sample;
+};
+
+TEST_F(StoppedPhcTest, PageThatNeverLockedReadsAsFreeRunning) {
+  ASSERT_EQ(publish_and_read({.activation_time = kStopTime + 1s}), SYNCTREE_OK);
+  EXPECT_EQ(sample.compute_reading().state, ClockState::kFreeRunning);
+}
+
+TEST_F(StoppedPhcTest, ReadFailsIfTheNextRecordHasLocked) {
+  EXPECT_EQ(publish_and_read({.activation_time = kStopTime + 1s, .has_locked = true}),
+            SYNCTREE_ERROR_OSCILLATOR_RESET);
 }
 
 TEST(JumpGuardTest, ReadsResumeOnceTheSlewLimitCoversAStepOrInANewEpoch) {

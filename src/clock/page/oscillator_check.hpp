@@ -80,8 +80,11 @@ inline constexpr Duration kMaxRepeatDuration = 4ms;
     const Duration monotonic_before = read_posix_clock(CLOCK_MONOTONIC);
     const Duration boot_offset = reading - read_posix_clock(CLOCK_BOOTTIME);
     const Duration monotonic_after = read_posix_clock(CLOCK_MONOTONIC);
-    const HostOffset offset{boot_offset + monotonic_before - raw_after,
-                            boot_offset + monotonic_after - raw_before, raw_after};
+    // The offset must hold at `raw_after`, and the clocks diverge during a preempted read.
+    const Duration drift = round_to_duration(ResetDetector::kMaxDivergenceRatio *
+                                             to_nanoseconds(raw_after - raw_before));
+    const HostOffset offset{boot_offset + monotonic_before - raw_after - drift,
+                            boot_offset + monotonic_after - raw_before + drift, raw_after};
     if (attempt <= kMinAttemptCount) deadline = raw_after + kMaxRepeatDuration;
     const bool is_wide =
         offset.high - offset.low > kMaxHostOffsetWidth && attempt < kMinAttemptCount;

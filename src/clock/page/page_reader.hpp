@@ -84,7 +84,7 @@ class PageReader {
     const auto check_offset = [&](const HostOffset& offset) {
       const double clearable_ppb = sample.phc ? sample.phc->segment.get_clearable_ppb() : 0;
       const OscillatorCheck check =
-          check_reading(detector, forecast, offset, sample.record, clearable_ppb);
+          check_reading(detector, forecast, offset, sample, clearable_ppb);
       sample.jump_error_ns = check.max_jump_ns;
       if (check.is_reset) return Verdict::kReject;
       if (!first_host_time) first_host_time = offset.host_time;
