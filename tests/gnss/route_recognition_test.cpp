@@ -136,6 +136,8 @@ TEST(RouteRecognitionTest, LongerRouteWithinTheSurveyMarginSuspendsTheCalibratio
   EXPECT_TRUE(get_asymmetry_ns(run, 204));
   EXPECT_FALSE(get_asymmetry_ns(run, 250));
   EXPECT_EQ(run.get_status("radio", 320).clock.state, ClockState::kHoldover);
+  // Known failure: the bound is false until after the suspension.
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(get_min_slack_ns(run), 0), "get_min_slack_ns");
   EXPECT_EQ(run.get_status("radio", 395).clock.state, ClockState::kLocked);
 }
 
@@ -196,6 +198,19 @@ TEST(RouteRecognitionTest, KnownFailureLoadHidesALongerRouteWithoutASurvey) {
   const ObservedRun run = scenario.simulate();
   ASSERT_TRUE(get_asymmetry_ns(run, 204));
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(get_asymmetry_ns(run, 395)), "get_asymmetry_ns");
+}
+
+TEST(RouteRecognitionTest, KnownFailureLoadedSurveyedHopHasNoLockInAnOutage) {
+  RouteScenario scenario{
+      .floor = "floor_window_s = 100", .jitter = kLoadedSwitches, .oscillator = "crystal"};
+  scenario.add_event(200, "reference_loss");
+  int unlocked_count = 0;
+  for (; scenario.seed <= 6; ++scenario.seed) {
+    const ObservedRun run = scenario.simulate();
+    ASSERT_TRUE(get_asymmetry_ns(run, 199));
+    unlocked_count += run.get_status("radio", 395).clock.state == ClockState::kLocked ? 0 : 1;
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(unlocked_count, 0), "unlocked_count");
 }
 
 }  // namespace
