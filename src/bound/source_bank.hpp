@@ -87,6 +87,7 @@ class SourceBank {
   }
   [[nodiscard]] const SourceBound* find_adoptable_suspect() const;
   [[nodiscard]] bool is_adoption_timeout_running() const;
+  [[nodiscard]] bool has_agreed_for_horizon(MonotonicTime now) const;
   void update_adoption(Instant now);
   /// `is_revocation` is true if the node may have been wrong since before its checkpoint.
   void adopt_set(MonotonicTime now, const TimeSet& set, bool is_revocation);

@@ -151,6 +151,7 @@ class SourceBound {
   MonotonicTime set_start_;
   MonotonicTime use_time_ = MonotonicTime::min();  ///< When it last narrowed the node's set.
   MonotonicTime suspicion_time_ = MonotonicTime::min();
+  MonotonicTime clear_time_ = MonotonicTime::min();  ///< When a horizon last cleared it.
   MonotonicTime break_time_ = MonotonicTime::min();
   /// Since then, a truechimer has refuted the refusal.
   MonotonicTime agreement_start_ = MonotonicTime::max();
