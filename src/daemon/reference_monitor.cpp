@@ -47,6 +47,18 @@ std::optional<UtcReport> read_kernel_status(double max_error_ns) {
   return interpret_kernel_status(clock_state, status, max_error_ns);
 }
 
+/// Rounds `offset`, a pulse's UTC minus the system clock. Empty if the system clock's error may
+/// explain the result.
+std::optional<std::chrono::seconds> verify_system_offset(Duration offset) {
+  const auto whole_offset = std::chrono::round<std::chrono::seconds>(offset);
+  const Duration max_error = std::max(abs(whole_offset), 1s) - kMaxSystemClockError;
+  // A pulse is wrong only by whole seconds, so any other offset is the system clock's error.
+  if (abs(offset - whole_offset) > kMaxSystemClockError ||
+      !read_kernel_status(to_nanoseconds(std::min(max_error, kMaxKernelError))))
+    return std::nullopt;
+  return whole_offset;
+}
+
 UtcReport get_utc_report(const PulseReport& pulse) {
   return {pulse.utc_offset_s, pulse.leap_s, pulse.is_receiver_offset};
 }
@@ -185,6 +197,8 @@ void ReferenceMonitor::add_pulse(const PulseReport& pulse) {
         "the pulses are from /dev/ptp{}, but /dev/ptp{} stamps the packets; correct ts2phc.conf",
         *pulse.phc_index, *index));
   }
+  // A refusal depends on the UTC offset, so it ends if the operator withdraws that.
+  if (!pulse.utc_offset_s && system_offset_ != 0s && has_phc_) system_offset_.reset();
   node_config_.has_local_reference ? forward_pulse(pulse) : check_steered_clock(pulse);
 }
 
@@ -201,6 +215,12 @@ void ReferenceMonitor::check_steered_clock(const PulseReport& pulse) {
   check_missed_pulses();
   if (is_excessive_offset(offset)) {
     refuse_pulse(offset, pulse.clock_time);
+    if (has_phc_ && abs(offset) >= kMinStepOffset) {
+      if (can_step_clock(pulse, age)) throw ControlError(kStepRequiredMessage);
+      throw ControlError(
+          "the PHC is 0.5 s or more from the pulse; if that persists and the receiver's time is "
+          "correct, restart synctree-ts2phc, which steps the PHC");
+    }
     throw ControlError("the clock's offset from the pulse is above half of reference.max_error_ns");
   }
   if (age < 0s || age >= kPolledLeaseDuration)
@@ -249,17 +269,21 @@ void ReferenceMonitor::update_system_offset(Duration tai_time, const TimePropert
   const Duration raw_offset = tai_time - read_clock(CLOCK_MONOTONIC_RAW);
   if (abs(raw_offset - std::exchange(raw_tai_offset_, raw_offset)) >= kPulsePeriod / 2)
     system_offset_.reset();
+  if (system_offset_ == 0s || steers_system_clock_ || !properties.current_utc_offset_valid) return;
   const Duration utc_time = tai_time - properties.current_utc_offset * 1s;
-  if (system_offset_ == 0s || steers_system_clock_ || !properties.current_utc_offset_valid ||
-      is_near_leap_time(utc_time, kMaxUtcReportAge))
-    return;
+  if (is_near_leap_time(utc_time, kMaxUtcReportAge)) return;
   const Duration offset = utc_time - read_clock(CLOCK_REALTIME);
-  const auto whole_offset = std::chrono::round<std::chrono::seconds>(offset);
-  const Duration max_error = std::max(abs(whole_offset), 1s) - kMaxSystemClockError;
-  // A pulse is wrong only by whole seconds, so any other offset is the system clock's error.
-  if (abs(offset - whole_offset) <= kMaxSystemClockError &&
-      read_kernel_status(to_nanoseconds(std::min(max_error, kMaxKernelError))))
-    system_offset_ = whole_offset;
+  // An unsynchronized system clock confirms nothing, but its agreement ends its own refusal.
+  if (const auto verified = verify_system_offset(offset);
+      verified || abs(offset) < kPulsePeriod / 2)
+    system_offset_ = verified;
+}
+
+bool ReferenceMonitor::can_step_clock(const PulseReport& pulse, Duration age) const {
+  return pulse.utc_offset_s && !steers_system_clock_ &&
+         verify_system_offset(pulse.true_time + age - *pulse.utc_offset_s * 1s -
+                              read_clock(CLOCK_REALTIME)) == 0s &&
+         runtime_.get_status().clock.state == ClockState::kFreeRunning;
 }
 
 void ReferenceMonitor::check_second(Duration tai_time, const TimeProperties& properties,

@@ -50,6 +50,8 @@ class ReferenceMonitor {
   /// present `tai_time`, or if that `is_doubtful` and unconfirmed.
   void check_second(Duration tai_time, const TimeProperties& properties, bool is_doubtful);
   void update_system_offset(Duration tai_time, const TimeProperties& properties);
+  /// Whether the node serves no time, and a synchronized system clock confirms `pulse`.
+  [[nodiscard]] bool can_step_clock(const PulseReport& pulse, Duration age) const;
   void revoke_lease(const ReferenceLease& loss = {});
   [[nodiscard]] Duration measure_age(Duration clock_time) const;
   void forward_pulse(const PulseReport& report);

@@ -75,7 +75,7 @@ def daemon(request):
 
 def make_feed_command(daemon, program, utc_offset_s=UTC_OFFSET_S):
     command = [SYNCTREECTL, "--socket", daemon.socket_path, "reference", "feed", program]
-    return [*command, "--utc-offset-s", utc_offset_s]
+    return command if utc_offset_s is None else [*command, "--utc-offset-s", utc_offset_s]
 
 
 def check_outage_and_restart(daemon, receiver, command):
@@ -137,17 +137,23 @@ def test_ts2phc(network, daemon, receiver, namespace_prefix, start_pipeline):
         assert status["bound_ns"] > 300_000
 
 
-@pytest.mark.parametrize("error_s", [-1, 2], ids=["late_sentence", "default_leap_count"])
-def test_synchronized_system_clock_refuses_a_wrong_second(
-    network, daemon, receiver, namespace_prefix, error_s
-):
+def start_with_ntp(network, daemon, receiver, namespace_prefix, error_s, max_error_us=500_000):
+    """The receiver and the PHC are `error_s` ahead of the system clock. Returns the mock kernel."""
     kernel = MockKernel(network.directory)
     daemon.config["network"].update(interface="eth0", timestamping="hardware")
     receiver.phc_offset_s = UTC_OFFSET_S + error_s
     kernel.driver.phc_offset_ns = round((receiver.phc_offset_s - PHC_OFFSET_S) * 1e9)
     daemon.start(
-        [*namespace_prefix, *make_adjtimex_prefix(500_000), *kernel.command_prefix, SYNCTREED]
+        [*namespace_prefix, *make_adjtimex_prefix(max_error_us), *kernel.command_prefix, SYNCTREED]
     )
+    return kernel
+
+
+@pytest.mark.parametrize("error_s", [-1, 2], ids=["late_sentence", "default_leap_count"])
+def test_synchronized_system_clock_refuses_a_wrong_second(
+    network, daemon, receiver, namespace_prefix, error_s
+):
+    kernel = start_with_ntp(network, daemon, receiver, namespace_prefix, error_s)
     log_path = start_logged_ts2phc(network, daemon, receiver, namespace_prefix)
     expected_text = f"{error_s:+} s from the synchronized system clock"
     wait_until(lambda: expected_text in log_path.read_text(), "the feeder logs the refusal")
@@ -156,6 +162,64 @@ def test_synchronized_system_clock_refuses_a_wrong_second(
     receiver.phc_offset_s = UTC_OFFSET_S
     kernel.driver.phc_offset_ns -= error_s * 10**9
     daemon.wait_for_status(state="locked")
+
+
+@pytest.mark.parametrize("utc_offset_s", [UTC_OFFSET_S, None], ids=["corrected", "removed"])
+def test_refusal_by_the_system_clock_ends_with_its_cause(
+    network, daemon, receiver, namespace_prefix, utc_offset_s
+):
+    # A maxerror of 1.5 s refutes an offset of 2 s, but cannot confirm one of 0 s.
+    start_with_ntp(network, daemon, receiver, namespace_prefix, 0, max_error_us=1_500_000)
+    command = make_ts2phc_command(daemon, receiver)
+    ts2phc = network.start_process(*namespace_prefix, *command, stdout=subprocess.PIPE)
+    log_path = network.directory / "feeder.log"
+    with log_path.open("w") as log, ts2phc.stdout:
+        command = make_feed_command(daemon, "ts2phc", UTC_OFFSET_S + 2)
+        feeder = network.start_process(*command, stdin=ts2phc.stdout, stderr=log)
+        wait_until(lambda: "-2 s from the" in log_path.read_text(), "the feeder logs the refusal")
+        feeder.kill()
+        feeder.wait()
+        command = make_feed_command(daemon, "ts2phc", utc_offset_s)
+        network.start_process(*command, stdin=ts2phc.stdout)
+    daemon.wait_for_status(state="locked")
+
+
+@pytest.mark.parametrize(
+    "has_locked, errors_s, max_error_us, expected_text",
+    [
+        (False, [2, 0], 500_000, "ts2phc must restart"),
+        (False, [0, 0], 500_000, "input has ended"),
+        (False, [2, 5], 500_000, "input has ended"),
+        (False, [2, 0], 16_000_000, "input has ended"),
+        (True, [2, 0], 500_000, "input has ended"),
+    ],
+    ids=["almanac", "pending_first_step", "wrong_second", "no_ntp", "holdover"],
+)
+@pytest.mark.parametrize("daemon", ["grandmaster"], indirect=True)
+def test_feeder_exits_only_for_a_safe_step(
+    network, daemon, receiver, namespace_prefix, has_locked, errors_s, max_error_us, expected_text
+):
+    daemon.config["reference"]["holdover_budget_ns"] = 100_000
+    start_with_ntp(network, daemon, receiver, namespace_prefix, 2, max_error_us)
+    if has_locked:
+
+        def is_serving_after_renewal():
+            daemon.run_ctl("reference", "renew")
+            return daemon.get_status()["state"] != "free-running"
+
+        wait_until(is_serving_after_renewal, "the lease gives a lock")
+    errors_s = [errors_s[0], *[errors_s[1]] * 3]  # The feeder counts two seconds itself.
+    phc_time_s = int(time.time()) + UTC_OFFSET_S + 2 - len(errors_s)
+    text = "".join(
+        f"ts2phc[{time.monotonic() - time.time() % 1 + index:.3f}]: {message}\n"
+        for index, error_s in enumerate(errors_s)
+        for message in make_version_3_log(
+            time_s=phc_time_s + index + error_s - 2, offset_ns=(2 - error_s) * 10**9
+        )
+    )
+    log = run_command(*make_feed_command(daemon, "ts2phc"), input=text, expected_status=1).stderr
+    assert "restart" in log
+    assert expected_text in log.splitlines()[-1]
 
 
 @pytest.mark.xfail(

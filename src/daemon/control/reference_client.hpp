@@ -38,6 +38,13 @@ struct PulseReport {
   bool has_late_sentence = false;   ///< It fell behind them at a late RMC.
 };
 
+/// A PHC with this offset from a pulse is in another second, and takes days to slew back.
+inline constexpr Duration kMinStepOffset = 500ms;
+/// The error for such a pulse if a step is safe. Feeders compare this text, so it must not change.
+inline constexpr const char* kStepRequiredMessage =
+    "the system clock confirms the receiver's second, but the PHC is in another; ts2phc must "
+    "restart to step the PHC";
+
 void send_reference_pulse(const ControlClient& client, const PulseReport& pulse);
 /// A restarted daemon holds no lease, so renew periodically, not only on a change.
 void renew_reference_lease(const ControlClient& client, const LeaseRequest& request);

@@ -67,11 +67,16 @@ void feed_pulses(const ControlClient& client, const LeaseRequest& utc_data,
                  const std::function<FeederEvent(const std::string&)>& parse_line) {
   std::string previous_outcome;
   std::set<std::string> printed_texts;
+  bool has_clock_agreed = false;
   for (std::string line; std::getline(std::cin, line);) {
     const FeederEvent event = parse_line(line);
     if (!event.unknown_text.empty()) print_new_text(event.unknown_text, printed_texts);
     if (!event.pulse && event.loss_reason.empty()) continue;
     const std::string outcome = send_event(client, utc_data, event);
+    // ts2phc steps only at its start. If that step is pending or disabled, a restart cannot help.
+    if (has_clock_agreed && outcome == kStepRequiredMessage) throw std::runtime_error(outcome);
+    has_clock_agreed |=
+        event.pulse && abs(event.pulse->clock_time - event.pulse->true_time) < kMinStepOffset;
     if (outcome != previous_outcome) fmt::print(stderr, "synctreectl: {}\n", outcome);
     previous_outcome = outcome;
   }
