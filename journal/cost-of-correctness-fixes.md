@@ -28,3 +28,6 @@ e2e8799 against a45b19e on the same seeds (`simulate`), each with its own checke
 | The slowest, s | 46, 61 | 54, 54 |
 
 So late locks rose by a fifth, where the goal was a tenth of 0.6.0's.
+
+On 6506292, the four scenarios above keep every promise, with a locked ratio of 1. Their p99 bounds are 999, 1,012, 3,787 and 501 ns.
+The last first lock of carrier is at 48.8 s, and that of the demo at 19.0 s.

@@ -15,3 +15,7 @@ the clock keeps its own. The cost is a slower slew in the first case, and none u
 **Wrong guess.** The first three were at first listed as a mere consequence of a false declaration.
 
 **Tests.** scenarios/controls/false-max-offset-slews-too-fast.toml and scenarios/regressions/no-safe-rate-after-restart.toml.
+
+**Open.** With a wander limit of 100 ppm no rate is ever safe, so the clock keeps its first rate and loses its lock. An independent test found
+that (`first_lock_keeps_wrong_rate`); the earlier code lost the lock too, more slowly. Leaving the wander out of the test did not help.
+The known failure is `wander-limit-of-100-ppm`.
