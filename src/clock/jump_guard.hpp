@@ -31,22 +31,37 @@ class JumpGuard {
         return Verdict::kReject;
       }
     }
-    // Another reader may have read the time just before a backward jump. Once the call has lasted
-    // as long as the oscillator lags, the time has passed that reading.
-    const Duration lag =
-        newest.predict_offset(offset.host_time) - offset.high +
-        compute_unseen_lead(forecast, newest.host_time, offset.host_time, record, clearable_ppb);
-    const Duration lag_error = round_to_duration(newest.offset_error_ns);
-    if (lag > lag_error) {
+    if (offset.low - forecast.predict_offset(offset.host_time) > kMaxLead) return Verdict::kReject;
+    if (const Duration wait = compute_wait(forecast, newest, offset, record, clearable_ppb);
+        wait > 0ns) {
       needs_store = true;
-      if (lag + lag_error > kMaxWait) {
-        reject_until(offset.host_time + lag + lag_error);
-      } else if (lag + lag_error > call_duration) {
+      if (wait > kMaxWait) {
+        reject_until(offset.host_time + wait);
+      } else if (wait > call_duration) {
         return Verdict::kRepeat;
       }
     }
     if (needs_store) store_read({offset, record.epoch});
     return offset.host_time < resume_time_.load() ? Verdict::kReject : Verdict::kAccept;
+  }
+
+  /// Another reader may have read the time just before a backward jump, which may have undone a
+  /// drift since `newest`. Returns how long after `offset` the time has passed every such reading.
+  [[nodiscard]] static Duration compute_wait(const OffsetForecast& forecast,
+                                             const OffsetForecast& newest, const HostOffset& offset,
+                                             const ClockRecord& record, double clearable_ppb) {
+    Duration max_offset = newest.predict_offset(offset.host_time);
+    if (const double age_s = to_seconds(offset.host_time - forecast.host_time);
+        age_s > OffsetForecast::kMaxCheckIntervalS) {
+      const double newest_age_s = to_seconds(newest.host_time - forecast.host_time);
+      const double drift_ns = forecast.compute_drift_ns(age_s, record, clearable_ppb) -
+                              forecast.compute_drift_ns(newest_age_s, record, clearable_ppb);
+      const Duration max_drift = forecast.predict_offset(offset.host_time) + kMaxLead - max_offset;
+      max_offset += round_to_duration(std::min(drift_ns, to_nanoseconds(max_drift)));
+    }
+    const Duration lag = max_offset - offset.high;
+    const Duration lag_error = round_to_duration(newest.offset_error_ns);
+    return lag > lag_error ? lag + lag_error : Duration{};
   }
 
  private:
@@ -55,24 +70,13 @@ class JumpGuard {
     std::uint32_t epoch = 0;
   };
 
-  static constexpr Duration kMaxWait = 250ms;
-  static constexpr Duration kMaxUnseenLead = 10ms;
+  /// No read succeeds further ahead of the forecast, which limits the wait of every other reader.
+  static constexpr Duration kMaxLead = 250ms;
+  static constexpr Duration kMaxWait = 2 * kMaxLead;
   /// Keeps the threads that share a reader from writing its cache line at each read.
   static constexpr Duration kStoreInterval = 1ms;
   /// Half of the limit of 100 ppm, which leaves the rest for drift and slews.
   static constexpr double kMaxRatePpb = 50'000;
-
-  /// Returns how far the oscillator can have drifted ahead from `start` to `end`, before a jump
-  /// back.
-  static Duration compute_unseen_lead(const OffsetForecast& forecast, Duration start, Duration end,
-                                      const ClockRecord& record, double clearable_ppb) {
-    const double age_s = to_seconds(end - forecast.host_time);
-    if (age_s <= OffsetForecast::kMaxCheckIntervalS) return {};
-    const double lead_ns =
-        forecast.compute_drift_ns(age_s, record, clearable_ppb) -
-        forecast.compute_drift_ns(to_seconds(start - forecast.host_time), record, clearable_ppb);
-    return round_to_duration(std::min(lead_ns, to_nanoseconds(kMaxUnseenLead)));
-  }
 
   /// `last` has the offset of the last read. Returns true if the oscillator has stepped since.
   bool check_step(const OffsetForecast& last, const HostOffset& offset, double clearable_ppb) {

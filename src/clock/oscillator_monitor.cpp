@@ -1,5 +1,7 @@
 #include "clock/oscillator_monitor.hpp"
 
+#include "clock/jump_guard.hpp"
+
 namespace synctree {
 namespace {
 
@@ -19,7 +21,10 @@ constexpr double kMaxUnobservedErrorNs = 2e6;
 
 OscillatorMonitor::OscillatorMonitor(JumpThresholds thresholds, const OffsetForecast& forecast,
                                      LostClock lost_clock, const std::optional<LostTime>& lost_time)
-    : forecast_(forecast), lost_clock_(lost_clock), lost_time_(lost_time) {
+    : forecast_(forecast),
+      check_time_(forecast.host_time),
+      lost_clock_(lost_clock),
+      lost_time_(lost_time) {
   forecast_.thresholds = thresholds;
 }
 
@@ -28,12 +33,14 @@ OscillatorCheck OscillatorMonitor::update_offset(const HostOffset& offset,
                                                  double clearable_ppb) {
   const OscillatorCheck check = is_reset ? OscillatorCheck{.is_reset = true}
                                          : forecast_.check_offset(offset, newest, clearable_ppb);
+  if (!check.is_reset) retain_forecast(offset, newest, clearable_ppb);
   if (check.is_reset) {
     if (newest.has_locked && get_forecast().host_time != Duration{} &&
         lost_clock_.host_time == Duration{}) {
       record_lost_clock(offset.host_time, {newest, get_forecast(), clearable_ppb});
     }
     awaited_publication_count_ = 0;
+    check_time_ = retention_end_ = offset.host_time;
     forecast_before_jump_ = {.thresholds = forecast_.thresholds};
   } else if (check.max_jump_ns > 0 && !check.is_inconclusive) {
     forecast_before_jump_ = get_forecast();
@@ -48,6 +55,18 @@ OscillatorCheck OscillatorMonitor::update_offset(const HostOffset& offset,
   forecast_ = {.thresholds = forecast_.thresholds};  // The rate may have changed too.
   window_start_ = offset;
   return check;
+}
+
+void OscillatorMonitor::retain_forecast(const HostOffset& offset, const ClockRecord& newest,
+                                        double clearable_ppb) {
+  if (newest.has_locked && get_forecast().host_time != Duration{} &&
+      to_seconds(offset.host_time - check_time_) > OffsetForecast::kMaxCheckIntervalS) {
+    forecast_before_jump_ = get_forecast();
+    retention_end_ =
+        offset.host_time + JumpGuard::compute_wait(forecast_before_jump_, forecast_before_jump_,
+                                                   offset, newest, clearable_ppb);
+  }
+  check_time_ = offset.host_time;
 }
 
 void OscillatorMonitor::update_forecast(const HostOffset& offset) {

@@ -41,7 +41,8 @@ class OscillatorMonitor {
 
   /// Returns what readers get. They keep seeing a jump until a record that covers it is in force.
   [[nodiscard]] const OffsetForecast& get_forecast() const {
-    return awaited_publication_count_ > 0 || forecast_.host_time == Duration{}
+    return awaited_publication_count_ > 0 || check_time_ < retention_end_ ||
+                   forecast_.host_time == Duration{}
                ? forecast_before_jump_
                : forecast_;
   }
@@ -51,9 +52,13 @@ class OscillatorMonitor {
  private:
   [[nodiscard]] Duration to_host_time(OscillatorTime time) const;
   void record_lost_clock(Duration host_time, const LostTime& lost);
+  /// After a stop, readers keep the old forecast for as long as it makes them wait.
+  void retain_forecast(const HostOffset& offset, const ClockRecord& newest, double clearable_ppb);
   void update_forecast(const HostOffset& offset);
 
   OffsetForecast forecast_;
+  Duration check_time_;  ///< The host time of the last `update_offset`.
+  Duration retention_end_{};
   HostOffset window_start_;  ///< The rate is measured from here.
   int awaited_publication_count_ = 0;
   int slow_check_count_ = 0;

@@ -1,10 +1,12 @@
 #include "clock/oscillator_monitor.hpp"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <random>
 #include <thread>
 
+#include "clock/jump_guard.hpp"
 #include "clock/page/oscillator_check.hpp"
 
 namespace synctree {
@@ -85,6 +87,35 @@ TEST_F(OscillatorMonitorTest, ReadersCoverAPossibleJumpUntilARecordWithItIsInFor
     monitor.count_publication(record);
   }
   EXPECT_EQ(check_as_reader().max_jump_ns, 0);
+}
+
+TEST_F(OscillatorMonitorTest, ResumedDaemonLetsReadersWaitForADriftThatAResetUndid) {
+  const auto check_first_read = [&](Duration delay, Duration call_duration) {
+    return JumpGuard{}.check_read(monitor.get_forecast(), measure_offset(delay), record, 0,
+                                  call_duration);
+  };
+  offset_ns += 200e6;
+  ASSERT_EQ(check_first_read(2h, 1s), JumpGuard::Verdict::kAccept);
+  offset_ns -= 200e6;
+  for (int index = 0; index < 3; ++index) {
+    ASSERT_FALSE(run_check().is_reset);
+    monitor.count_publication(record);
+    EXPECT_EQ(check_first_read(0s, 11ms), JumpGuard::Verdict::kRepeat) << index;
+  }
+  expect_no_jump(250ms);
+  EXPECT_EQ(check_first_read(0s, 10us), JumpGuard::Verdict::kAccept);
+}
+
+// See journal/bugs/relock-after-phc-reset-steps.md.
+TEST_F(OscillatorMonitorTest, KnownFailureLockAfterAResetStepsByUnobservedDriftOver2Milliseconds) {
+  record.activation_time = OscillatorTime{host_time};
+  record.max_drift_ppb_per_s = 1;
+  offset_ns += 4e6;
+  ASSERT_FALSE(check_as_reader(1h).is_reset);
+  offset_ns -= 4e6;
+  ASSERT_TRUE(monitor.update_offset(measure_offset(1ms), record, true).is_reset);
+  EXPECT_FALSE(accepts_lock(19s, 0s));
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(accepts_lock(39s, 0s)), "accepts_lock");
 }
 
 TEST_F(OscillatorMonitorTest, PreemptedMeasurementDoesNotHideAReset) {

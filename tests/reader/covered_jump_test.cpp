@@ -137,10 +137,28 @@ TEST_F(StoppedPhcTest, ReadFailsIfTheNextRecordHasLocked) {
             SYNCTREE_ERROR_OSCILLATOR_RESET);
 }
 
+TEST(JumpGuardTest, ResetThatUndoesADriftNeverDecreasesTimeBetweenTwoReaders) {
+  // Returns the oscillator time of a new reader's first read, unless that fails.
+  const auto read_time = [](Duration start_time, Duration offset) -> std::optional<Duration> {
+    JumpGuard guard;
+    for (Duration time = start_time;; time += 100us) {
+      const JumpGuard::Verdict verdict = guard.check_read(
+          {.host_time = 1s}, {offset, offset, time}, {.has_locked = true}, 0, time - start_time);
+      if (verdict == JumpGuard::Verdict::kAccept) return time + offset;
+      if (verdict == JumpGuard::Verdict::kReject) return std::nullopt;
+    }
+  };
+  for (const Duration drift : {-240ms, 5ms, 20ms, 240ms, 400ms, 3000ms}) {
+    const std::optional<Duration> earlier_time = read_time(24h, drift);
+    EXPECT_TRUE(earlier_time || drift > 250ms) << drift.count();
+    EXPECT_GE(read_time(24h + 1us, 0s).value(), earlier_time) << drift.count();
+  }
+}
+
 TEST(JumpGuardTest, ReadsResumeOnceTheSlewLimitCoversAStepOrInANewEpoch) {
   JumpGuard guard;
   const auto is_accepted = [&](Duration host_time, Duration offset, std::uint32_t epoch = 0) {
-    return guard.check_read({.host_time = 1s}, {offset, offset, host_time},
+    return guard.check_read({.host_time = 1s, .offset = epoch * 37s}, {offset, offset, host_time},
                             {.epoch = epoch, .has_locked = true}) == JumpGuard::Verdict::kAccept;
   };
   EXPECT_TRUE(is_accepted(100s, -200us));
