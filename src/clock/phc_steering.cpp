@@ -176,9 +176,15 @@ PhcSegment PhcSteering::build_segment(const ClockRecord& published, double adjus
                              to_seconds(latest - midpoint.time));
   const bool may_have_missed_flap = lifetime_ == AdjustmentLifetime::kClearable &&
                                     latest - midpoint.segment.start > kMinLinkFlapDuration;
-  if (std::exchange(is_adjustment_uncertain_, false) || may_have_missed_flap) {
-    error_ns += midpoint.segment.compute_clearing_error_ns(latest);
+  const bool has_link_change = std::exchange(is_adjustment_uncertain_, false);
+  if (has_link_change) error_ns += uncovered_error_ns_;
+  uncovered_error_ns_ = midpoint.segment.compute_clearing_error_ns(latest);
+  if (has_link_change || may_have_missed_flap || uncertain_duration_ > 0ns) {
+    error_ns += std::exchange(uncovered_error_ns_, 0);
   }
+  uncertain_duration_ =
+      has_link_change ? kUpdateInterval / 2
+                      : std::max(0ns, uncertain_duration_ - abs(latest - midpoint.segment.start));
   const bool is_jump = error_ns > error_allowance_ns_;
   if (!is_jump) error_allowance_ns_ -= error_ns;
   // Until `published` is active, readers use its predecessor, which may lack an earlier jump.

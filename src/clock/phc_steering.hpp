@@ -61,7 +61,8 @@ class PhcSteering {
 
   /// Call every `kUpdateInterval`.
   SteeringResult update(const ClockRecord& published);
-  /// Reports that the driver may have cleared the adjustment since the last update.
+  /// Reports a link change since the last update. A driver clears the adjustment shortly before or
+  /// after it reports that, so the neighbouring update intervals are covered too.
   void invalidate_adjustment() { is_adjustment_uncertain_ = true; }
   /// Ends any slew, which the PHC would otherwise continue after the process exits.
   void hold_frequency(const ClockRecord& published);
@@ -85,6 +86,8 @@ class PhcSteering {
   double error_burst_ns_;
   double error_allowance_ns_;
   bool is_adjustment_uncertain_ = false;
+  Duration uncertain_duration_{};  ///< For this long after the last update, a clearing can follow.
+  double uncovered_error_ns_ = 0;  ///< Of a clearing in the interval before the last update.
   bool was_coarse_ = false;
   int settling_update_count_ = 0;  ///< Updates left until timestamps are used again.
 };

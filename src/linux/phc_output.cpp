@@ -93,11 +93,10 @@ PhcOutput::PhcOutput(EventLoop& loop, PageWriter& page, const Settings& settings
       report_warning_(std::move(report_warning)),
       timer_(loop, [this] { update_steering(); }) {
   if (settings.limits.lifetime == AdjustmentLifetime::kClearable) {
-    watched_interface_names_ = settings.interface_names;
+    links_.emplace(settings.interface_names, settings.phc.get_attachment().phc_index);
+    link_state_hash_ = links_->read_state_hash();
   }
-  carrier_mask_ = read_carrier_mask();
-  if (!watched_interface_names_.empty() ||
-      !can_transmit({.frequency_bound_ppb = settings.limits.resolution_ppb})) {
+  if (links_ || !can_transmit({.frequency_bound_ppb = settings.limits.resolution_ppb})) {
     report_warning_(
         "phc_frequency_bound_wide",
         "the driver may clear or coarsely round an adjustment, which keeps the transmit gate "
@@ -116,27 +115,19 @@ bool PhcOutput::is_locked(const ClockRecord& record, OscillatorTime now) const {
   return sample.compute_reading(record).bound_ns <= record.phase_budget_ns;
 }
 
-std::uint64_t PhcOutput::read_carrier_mask() const {
-  std::uint64_t mask = 0;
-  for (std::size_t index = 0; index < watched_interface_names_.size(); ++index) {
-    if (has_carrier(watched_interface_names_[index])) mask ^= std::uint64_t{1} << index % 64;
-  }
-  return mask;
-}
-
 bool PhcOutput::may_have_lost_adjustment() const {
-  return !watched_interface_names_.empty() &&
-         (read_carrier_mask() != carrier_mask_ ||
+  return links_ &&
+         (links_->read_state_hash() != link_state_hash_ ||
           read_monotonic_time() - update_time_.load() > PhcSteering::kMinLinkFlapDuration);
 }
 
 void PhcOutput::update_steering() {
   const MonotonicTime now = read_monotonic_time();
-  const std::uint64_t carrier_mask = read_carrier_mask();
-  if (carrier_mask != carrier_mask_) steering_.invalidate_adjustment();
+  const std::size_t link_state_hash = links_ ? links_->read_state_hash() : 0;
+  if (link_state_hash != link_state_hash_) steering_.invalidate_adjustment();
   const SteeringResult result = steering_.update(page_.get_record());
   report_result_(result);
-  carrier_mask_ = carrier_mask;
+  link_state_hash_ = link_state_hash;
   update_time_ = now;
   failure_count_ = result.error ? std::min(failure_count_, kReportedFailureCount) + 1 : 0;
   if (failure_count_ != kReportedFailureCount) return;

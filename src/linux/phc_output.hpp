@@ -8,6 +8,7 @@
 #include "clock/page/page_writer.hpp"
 #include "clock/phc_steering.hpp"
 #include "linux/event_loop.hpp"
+#include "linux/link_monitor.hpp"
 #include "linux/oscillator.hpp"
 #include "node/node_config.hpp"
 
@@ -53,8 +54,6 @@ class PhcOutput final : private PhcDevice, public ClockPublisher {
   double read_adjustment_ppb() override;
   void set_adjustment(double adjustment_ppb) override;
   void step_time(Duration step) override;
-  /// Bit i modulo 64 depends on the carrier of watched interface i.
-  [[nodiscard]] std::uint64_t read_carrier_mask() const;
 
   clockid_t clock_id_;
   PageWriter& page_;
@@ -62,9 +61,9 @@ class PhcOutput final : private PhcDevice, public ClockPublisher {
   ResultCallback report_result_;
   WarningCallback report_warning_;
   /// Empty unless a link change may clear the adjustment.
-  std::vector<std::string> watched_interface_names_;
+  std::optional<LinkMonitor> links_;
   // At the last update whose result the node has.
-  std::atomic<std::uint64_t> carrier_mask_;
+  std::atomic<std::size_t> link_state_hash_ = 0;
   std::atomic<MonotonicTime> update_time_ = read_monotonic_time();
   int failure_count_ = 0;  ///< Of consecutive updates.
   Timer timer_;

@@ -278,6 +278,29 @@ TEST_F(PhcSteeringTest, AdjustmentThatTheDriverClearedIsReportedAsAJump) {
   check_bound_covers_both_clocks();
 }
 
+TEST_F(PhcSteeringTest, ClearingJustBeforeOrAfterTheReportOfItsLinkChangeIsCovered) {
+  reach_first_lock();
+  double max_jump_ns = 0;
+  const auto report_link_change = [&] {
+    steering->invalidate_adjustment();
+    max_jump_ns += steering->update(published).max_jump_ns;
+  };
+  run_updates(16);
+  adjustment_ppb = 0;
+  run_updates(1);
+  report_link_change();
+  EXPECT_LE(measure_raw_error_ns(), max_jump_ns + 1);
+
+  run_updates(16);
+  max_jump_ns = measure_raw_error_ns();
+  report_link_change();
+  adjustment_ppb = 0;
+  const double later_jump_ns = run_updates(1).max_jump_ns;
+  EXPECT_GT(later_jump_ns, 180);
+  EXPECT_LE(measure_raw_error_ns(), max_jump_ns + later_jump_ns + 1);
+  EXPECT_EQ(run_updates(16).max_jump_ns, 0);
+}
+
 TEST_F(PhcSteeringTest, ClearableAdjustmentClosesTheGateBecauseAReadCannotShowItsLoss) {
   steering.emplace(*this, log, kLimits, published,
                    PhcLimits{.lifetime = AdjustmentLifetime::kClearable});

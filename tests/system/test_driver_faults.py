@@ -155,6 +155,29 @@ def test_workers_send_no_timestamp_after_a_link_change_that_the_node_has_not_see
         radio.wait_for_exchanges()
 
 
+def test_link_change_that_the_interface_flags_omit_counts_as_a_jump(network, kernel, relay):
+    sysfs_directory = network.directory / "net"
+    (sysfs_directory / "port0/device").mkdir(parents=True)  # It has the PHC of the interface.
+    counter_path = sysfs_directory / "port0/carrier_changes"
+    counter_path.write_text("100")
+    script = 'mount --bind "$0" /sys/class/net && exec "$@"'
+    kernel.command_prefix[:0] = ["unshare", "-rm", "sh", "-c", script, str(sysfs_directory)]
+    start_on_phc(kernel, relay, steer_phc=True).wait_for_status(state="locked")
+
+    def read_oscillator_epoch():
+        return struct.unpack_from("I", (relay.directory / "clock.checkpoint").read_bytes(), 12)[0]
+
+    def change_link_and_count_jumps():
+        counter_path.write_text(str(int(counter_path.read_text()) + 1))
+        return (read_oscillator_epoch() - first_epoch) % 2**32
+
+    first_epoch = read_oscillator_epoch()
+    # A preempted adjustment also counts as a jump, but not this often.
+    wait_until(lambda: change_link_and_count_jumps() >= 30, "each link change is covered")
+    relay.wait_for_exchanges(2)
+    relay.wait_for_status(state="locked")
+
+
 def test_workers_send_no_timestamp_of_a_reset_phc(network, kernel, relay):
     radios = start_workers_alone(network, kernel, relay)
     # The radios pause, so that no request is in progress at the instant of the reset.
