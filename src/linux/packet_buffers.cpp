@@ -2,6 +2,7 @@
 
 #include <linux/errqueue.h>
 #include <linux/if_packet.h>
+#include <linux/net_tstamp.h>
 #include <netinet/udp.h>
 
 #include <bit>
@@ -66,12 +67,15 @@ std::optional<LocalAddress> ReceiveBatch::find_local_address(std::size_t index) 
   return LocalAddress{local.get_ip_address(), static_cast<std::uint32_t>(info->ipi_ifindex)};
 }
 
-std::optional<std::uint32_t> ReceiveBatch::find_timestamp_id(std::size_t index) {
+std::optional<std::uint32_t> ReceiveBatch::find_timestamp_id(std::size_t index, bool is_probe) {
   for (const auto& [level, type] : {std::pair{SOL_IP, IP_RECVERR},
                                     {SOL_IPV6, IPV6_RECVERR},
                                     {SOL_PACKET, PACKET_TX_TIMESTAMP}}) {
     const auto* error = find_control_message<sock_extended_err>(index, level, type);
-    if (error != nullptr && error->ee_origin == SO_EE_ORIGIN_TIMESTAMPING) return error->ee_data;
+    if (error != nullptr && error->ee_origin == SO_EE_ORIGIN_TIMESTAMPING &&
+        (error->ee_info == SCM_TSTAMP_SCHED) == is_probe) {
+      return error->ee_data;
+    }
   }
   return std::nullopt;
 }
@@ -147,6 +151,22 @@ void SendBatch::erase_messages(MessageSet messages) {
 
 int SendBatch::send_messages(int descriptor, std::size_t first_index) {
   return ::sendmmsg(descriptor, &headers_[first_index], size_ - first_index, MSG_DONTWAIT);
+}
+
+bool send_counter_probe(int descriptor, SocketAddress destination) {
+  constexpr std::uint32_t kLoopbackIndex = 1;
+  alignas(cmsghdr) SendControlBuffer control{};
+  msghdr header{.msg_name = &destination,
+                .msg_namelen = destination.get_size(),
+                .msg_control = control.data()};
+  if (const IpAddress address = destination.get_ip_address();
+      get_address_family(address) == AF_INET) {
+    // Overrides SO_BINDTODEVICE, which IPv6 does not allow.
+    append_packet_info(header, destination.generic.sa_family, {address, kLoopbackIndex});
+  }
+  append_control_message(header, SOL_SOCKET, SO_TIMESTAMPING,
+                         std::uint32_t{SOF_TIMESTAMPING_TX_SCHED});
+  return ::sendmsg(descriptor, &header, MSG_DONTWAIT) == 0;
 }
 
 }  // namespace synctree

@@ -62,7 +62,9 @@ class ReceiveBatch {
   /// Empty unless the socket reports packet information.
   [[nodiscard]] std::optional<LocalAddress> find_local_address(std::size_t index);
   /// Returns the SOF_TIMESTAMPING_OPT_ID value of a transmit timestamp from the error queue.
-  [[nodiscard]] std::optional<std::uint32_t> find_timestamp_id(std::size_t index);
+  /// With `is_probe`, it returns only that of a `send_counter_probe`, and otherwise any other.
+  [[nodiscard]] std::optional<std::uint32_t> find_timestamp_id(std::size_t index,
+                                                               bool is_probe = false);
 
   template <typename Value>
   [[nodiscard]] const Value* find_control_message(std::size_t index, int level, int type) {
@@ -89,6 +91,10 @@ class ReceiveBatch {
   std::array<Entry, kBatchCapacity> entries_{};
   std::array<std::array<std::uint8_t, kMaxDatagramSize>, kBatchCapacity> payloads_;
 };
+
+/// The packet information, then the segment size or the timestamping flags.
+using SendControlBuffer =
+    std::array<std::uint8_t, CMSG_SPACE(sizeof(in6_pktinfo)) + CMSG_SPACE(sizeof(std::uint32_t))>;
 
 class SendBatch {
  public:
@@ -142,9 +148,7 @@ class SendBatch {
   struct Entry {
     std::array<iovec, kMaxSegmentCount> segments;
     SocketAddress destination;
-    /// The packet information, then the segment size or the timestamping flags.
-    alignas(cmsghdr) std::array<std::uint8_t, CMSG_SPACE(sizeof(in6_pktinfo)) +
-                                                  CMSG_SPACE(sizeof(std::uint32_t))> control;
+    alignas(cmsghdr) SendControlBuffer control;
   };
 
   iovec copy_payload(std::span<const std::uint8_t> payload, std::size_t padding_size);
@@ -159,6 +163,10 @@ class SendBatch {
   std::array<std::optional<LocalAddress>, kBatchCapacity> origins_{};
   std::array<std::uint8_t, kBatchCapacity * kMaxDatagramSize> payloads_;
 };
+
+/// Sends an empty datagram to `destination`, an address of this host. It consumes one timestamp
+/// identifier, which the kernel reports before the call returns. Returns false if the send fails.
+[[nodiscard]] bool send_counter_probe(int descriptor, SocketAddress destination);
 
 struct TransmitTimestamp {
   TimestampToken token = 0;

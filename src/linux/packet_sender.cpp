@@ -12,6 +12,14 @@ constexpr Duration kSegmentationRetryInterval = 1s;
 // The measurement of a NIC's slots starts from this count.
 constexpr std::size_t kMaxSlotCount = 128;
 
+/// Returns where a socket that is bound to `endpoint` reaches itself.
+Endpoint select_probe_endpoint(Endpoint endpoint) {
+  if (endpoint.address == IpAddress{} || endpoint.address == kIpv4AnyAddress) {
+    endpoint.address = {0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0xFF, 0xFF, 127, 0, 0, 1};
+  }
+  return endpoint;
+}
+
 }  // namespace
 
 PacketSender::PacketSender(const RuntimeConfig& config, Role role, PortSockets& sockets,
@@ -22,6 +30,7 @@ PacketSender::PacketSender(const RuntimeConfig& config, Role role, PortSockets& 
       buffers_(buffers),
       counters_(counters),
       family_(get_address_family(config.bind_endpoint.address)),
+      probe_endpoint_(select_probe_endpoint(config.bind_endpoint)),
       timestamp_mode_(config.timestamp_mode),
       timestamp_table_(role == Role::kRadio ? TransmitTimestampTable::kRadioCapacity
                                             : TransmitTimestampTable::kServerCapacity),
@@ -128,13 +137,30 @@ void PacketSender::handle_event_failure(std::size_t index, MonotonicTime now) {
   if (token == 0) return;
   failed_routes_.add_failure(buffers_.event_batch, index);
   if (pacer_) pacer_->cancel_slot(token);
+  if (!restart_batch_) restart_batch_ = std::make_unique<ReceiveBatch>();
   // The packet may or may not have consumed a timestamp identifier.
+  if (const auto next_id = probe_counter()) return timestamp_table_.set_next_id(*next_id);
   sockets_.restart_timestamp_counter();
   timestamp_table_.restart_counter();
   // Takes the available timestamps before their identifiers are reused.
-  if (!restart_batch_) restart_batch_ = std::make_unique<ReceiveBatch>();
   read_error_queue(sockets_.get_descriptor(Channel::kEvent), *restart_batch_, timestamp_table_,
                    now);
+}
+
+std::optional<std::uint32_t> PacketSender::probe_counter() {
+  const int descriptor = sockets_.get_descriptor(Channel::kEvent);
+  const MonotonicTime now = read_monotonic_time();
+  if (now < probe_retry_time_ ||
+      !send_counter_probe(descriptor,
+                          SocketAddress::create(family_, probe_endpoint_, Channel::kEvent))) {
+    return std::nullopt;
+  }
+  probe_id_.reset();
+  drain_error_queue(descriptor, *restart_batch_, timestamp_table_, now);
+  if (probe_id_) return *probe_id_ + 1;
+  // A late report must not count as that of the next probe.
+  probe_retry_time_ = read_monotonic_time() + TransmitTimestampTable::kTimestampTimeout;
+  return std::nullopt;
 }
 
 void PacketSender::handle_general_failure(std::size_t index, MonotonicTime now) {
@@ -164,7 +190,11 @@ std::span<const TransmitTimestamp> PacketSender::receive_timestamps(MonotonicTim
 
 void PacketSender::read_error_queue(int descriptor, ReceiveBatch& batch,
                                     TransmitTimestampTable& table, MonotonicTime now) {
-  if (!table.expects_reports()) return;
+  if (table.expects_reports()) drain_error_queue(descriptor, batch, table, now);
+}
+
+void PacketSender::drain_error_queue(int descriptor, ReceiveBatch& batch,
+                                     TransmitTimestampTable& table, MonotonicTime now) {
   for (std::size_t count = kBatchCapacity; count == kBatchCapacity;) {
     count = batch.receive_messages(descriptor, MSG_ERRQUEUE);
     if (pacer_ && count > 0) now = read_monotonic_time();
@@ -177,7 +207,10 @@ void PacketSender::read_error_queue(int descriptor, ReceiveBatch& batch,
 void PacketSender::handle_report(ReceiveBatch& batch, std::size_t index,
                                  TransmitTimestampTable& table, MonotonicTime now) {
   const auto id = batch.find_timestamp_id(index);
-  if (!id) return;
+  if (!id) {
+    probe_id_ = batch.find_timestamp_id(index, /*is_probe=*/true);
+    return;
+  }
   const auto timestamp = batch.find_timestamp(index, timestamp_mode_);
   if (!timestamp) {
     ++counters_.refused_transmit_timestamp_count;

@@ -38,6 +38,10 @@ class PacketSender {
     return pacer_ ? pacer_->sample_server_rate(interval) : std::nullopt;
   }
   [[nodiscard]] bool can_send_paced_packet() const { return pacer_ && pacer_->can_dequeue(); }
+  /// Returns whether `packet` is one that the event socket sent to itself.
+  [[nodiscard]] bool is_counter_probe(const IncomingPacket& packet) const {
+    return packet.payload.empty() && packet.source.address == probe_endpoint_.address;
+  }
 
  private:
   /// Returns true if `packet` is a Follow_Up that was joined to a queued message for its client.
@@ -46,7 +50,12 @@ class PacketSender {
   void send_raw_frames(Channel channel, MonotonicTime now);
   void record_sends(std::size_t first_index, std::size_t count);
   void handle_event_failure(std::size_t index, MonotonicTime now);
+  /// Returns the kernel's next timestamp identifier, or nothing if the probe fails.
+  [[nodiscard]] std::optional<std::uint32_t> probe_counter();
   void handle_general_failure(std::size_t index, MonotonicTime now);
+  void drain_error_queue(int descriptor, ReceiveBatch& batch, TransmitTimestampTable& table,
+                         MonotonicTime now);
+  /// Calls `drain_error_queue` if `table` expects reports.
   void read_error_queue(int descriptor, ReceiveBatch& batch, TransmitTimestampTable& table,
                         MonotonicTime now);
   /// `index` is that of an error queue message in `batch`.
@@ -62,6 +71,9 @@ class PacketSender {
   PacketBuffers& buffers_;
   RuntimeCounters& counters_;
   sa_family_t family_;
+  Endpoint probe_endpoint_;
+  MonotonicTime probe_retry_time_;
+  std::optional<std::uint32_t> probe_id_;  ///< Of the last probe that the kernel reported.
   TimestampMode timestamp_mode_;
   MonotonicTime segmentation_retry_time_;
   TransmitTimestampTable timestamp_table_;

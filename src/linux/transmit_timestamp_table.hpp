@@ -24,6 +24,7 @@ class TransmitTimestampTable {
 
   void record_send(TimestampToken token, MonotonicTime now,
                    std::span<const std::uint8_t> payload = {});
+  void set_next_id(std::uint32_t id) { next_id_ = id; }
   void restart_counter() {
     next_id_ = 0;
     has_restarted_ = true;

@@ -151,6 +151,7 @@ std::size_t Transport::handle_packets(auto& batch, std::size_t count, Channel ch
   const bool is_valid = channel == Channel::kGeneral || handler_.check_timestamps();
   for (std::size_t index = 0; index < count; ++index) {
     IncomingPacket packet = batch.get_packet(index, channel);
+    if (sender_.is_counter_probe(packet)) continue;
     const auto local_address = batch.find_local_address(index);
     if (local_address && !local_addresses_.record_arrival(*local_address, packet.source)) continue;
     if (channel == Channel::kEvent) {

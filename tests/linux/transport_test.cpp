@@ -96,29 +96,44 @@ TEST_F(TransportTest, StampsNoPacketToAFailedDestinationUntilOneIsSent) {
   EXPECT_EQ(sender.transmit_times.size(), 1);
 }
 
-TEST(TransportDeathTest, MatchesTimestampsWhileSendsFailAndOtherTimestampsAreLost) {
-  expect_success_in_namespace([] {
-    // The queue drops a packet above its burst size, after the send has succeeded.
-    ASSERT_EQ(std::system("/sbin/tc qdisc add dev lo root tbf rate 10gbit burst 1300 limit 1m"), 0);
-    wait_for_receive_timestamps();
-    RecordingPort sender({make_loopback_endpoint(1)});
-    RecordingPort receiver({make_loopback_endpoint(2)});
-    Endpoint unreachable = receiver.endpoint;
-    unreachable.interface_index = INT32_MAX;
-    const auto restart_counter = [&] {
-      ++unreachable.event_port;
-      sender.send_packet(unreachable, 1000);
-    };
-    for (TimestampToken token = 1; token <= 50; ++token) {
-      for (int index = 0; index < 2; ++index) {
-        sender.transport.send_packet(
-            {receiver.endpoint, Channel::kEvent, std::array<std::uint8_t, 1450>{}, 1001});
-        restart_counter();
-      }
-      sender.send_packet(receiver.endpoint, token);
+/// Makes the first port's probes of its timestamp counter fail, so that it restarts the counter.
+void block_counter_probes() {
+  const std::string command =
+      "ip rule add priority 9 lookup local && ip rule del priority 0 && "
+      "ip rule add priority 1 prohibit ipproto udp to " +
+      format_address(make_loopback_endpoint(1).address);
+  ASSERT_EQ(std::system(command.c_str()), 0);
+}
+
+void expect_timestamps_beside_failures_and_losses() {
+  // The queue drops a packet above its burst size, after the send has succeeded.
+  ASSERT_EQ(std::system("/sbin/tc qdisc add dev lo root tbf rate 10gbit burst 1300 limit 1m"), 0);
+  wait_for_receive_timestamps();
+  RecordingPort sender({make_loopback_endpoint(1)});
+  RecordingPort receiver({make_loopback_endpoint(2)});
+  Endpoint unreachable = receiver.endpoint;
+  unreachable.interface_index = INT32_MAX;
+  const auto restart_counter = [&] {
+    ++unreachable.event_port;
+    sender.send_packet(unreachable, 1000);
+  };
+  for (TimestampToken token = 1; token <= 50; ++token) {
+    for (int index = 0; index < 2; ++index) {
+      sender.transport.send_packet(
+          {receiver.endpoint, Channel::kEvent, std::array<std::uint8_t, 1450>{}, 1001});
       restart_counter();
     }
-    expect_matched_timestamps(sender, receiver, 50);
+    sender.send_packet(receiver.endpoint, token);
+    restart_counter();
+  }
+  expect_matched_timestamps(sender, receiver, 50);
+}
+
+TEST(TransportDeathTest, MatchesTimestampsWhileSendsFailAndOtherTimestampsAreLost) {
+  expect_success_in_namespace(expect_timestamps_beside_failures_and_losses);
+  expect_success_in_namespace([] {
+    block_counter_probes();
+    expect_timestamps_beside_failures_and_losses();
   });
 }
 
@@ -131,8 +146,8 @@ class FrameReportDeathTest : public testing::Test {
       GTEST_SKIP() << "net.core.tstamp_allow_data is not private to a network namespace";
   }
 
-  /// Sends 10 packets with net.core.tstamp_allow_data = 0. The first one reuses the identifier of a
-  /// lost timestamp.
+  /// Sends 10 packets with net.core.tstamp_allow_data = 0. They follow a lost timestamp and a
+  /// failed send.
   static std::size_t count_timestamps_without_frames() {
     EXPECT_EQ(std::system("/sbin/tc qdisc add dev lo root tbf rate 10gbit burst 1300 limit 1m"), 0);
     EXPECT_TRUE(std::ofstream("/proc/sys/net/core/tstamp_allow_data") << 0 << std::flush);
@@ -153,15 +168,53 @@ class FrameReportDeathTest : public testing::Test {
 };
 
 TEST_F(FrameReportDeathTest, UniqueIdsKeepTheirTimestampsIfTheKernelWithholdsFrames) {
-  expect_success_in_namespace([] { EXPECT_GE(count_timestamps_without_frames(), 9); });
+  expect_success_in_namespace([] {
+    block_counter_probes();
+    EXPECT_GE(count_timestamps_without_frames(), 9);
+  });
 }
 
-// See journal/bugs/frame-reports-lose-all-timestamps.md.
-TEST_F(FrameReportDeathTest, KnownFailureReusedIdLosesItsTimestampIfTheKernelWithholdsFrames) {
-  expect_success_in_namespace([] {
-    const std::size_t timestamp_count = count_timestamps_without_frames();
-    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(timestamp_count, 10), "timestamp_count");
-  });
+TEST_F(FrameReportDeathTest, FailedSendReusesNoIdIfTheKernelWithholdsFrames) {
+  expect_success_in_namespace([] { EXPECT_EQ(count_timestamps_without_frames(), 10); });
+}
+
+TEST_F(FrameReportDeathTest, FailedReplyReusesNoIdOnASocketThatIsBoundToAnInterface) {
+  for (const auto& addresses : {std::pair{"192.0.2.", "0.0.0.0"},
+                                {"192.0.2.", "192.0.2.1"},
+                                {"fd00::", "fd00::1"},
+                                {"fe80::", "::"}}) {
+    const std::string prefix = addresses.first;
+    expect_success_in_namespace([&] {
+      // Host 2 is reachable, and packets to host 3 wait for address resolution.
+      ASSERT_EQ(std::system(R"(set -e
+          echo 0 > /proc/sys/net/core/tstamp_allow_data
+          ip link add name a0 type veth peer name b0
+          ip link set dev b0 up
+          ip link set dev a0 up
+          for prefix in 192.0.2. fd00:: fe80::; do
+            ip address add ${prefix}1/24 dev a0 nodad
+            ip neighbour add ${prefix}2 lladdr 02:00:00:00:00:01 dev a0
+          done)"),
+                0);
+      RecordingPort server(
+          {.bind_endpoint = {parse_address(addresses.second).value()}, .interface_name = "a0"});
+      const auto send_reply = [&](const char* host, TimestampToken token, bool should_fail) {
+        Endpoint client{parse_address(prefix + host).value()};
+        if (should_fail) client.event_port = 0;
+        EXPECT_TRUE(server.transport.get_local_addresses().record_arrival(
+            {parse_address(prefix + "1").value(), find_interface_index("a0")}, client));
+        server.send_packet(client, token);
+      };
+      send_reply("3", 1001, false);
+      for (TimestampToken token = 1; token <= 2; ++token) {
+        send_reply("4", 1000, true);
+        send_reply("2", token, false);
+      }
+      EXPECT_TRUE(server.poll_until([&] { return server.transmit_times.size() == 2; }))
+          << addresses.second;
+      EXPECT_TRUE(server.packets.empty());
+    });
+  }
 }
 
 /// Returns whether the reply to a request for `address` on `interface_name` leaves on a1. Both a0
