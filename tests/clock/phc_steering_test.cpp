@@ -340,6 +340,25 @@ TEST_F(PhcSteeringTest, JumpErrorStaysUntilTheRecordThatCoversItIsActive) {
   EXPECT_EQ(log.get_newest_segment().get_jump_error_ns(published), 0);
 }
 
+// See journal/bugs/steered-jump-refuses-later-timestamps.md.
+TEST_F(PhcSteeringTest, KnownFailureTimestampFromAfterAJumpIsRefusedOnceItLeavesTheLog) {
+  reach_first_lock();
+  run_updates(32);
+  steering->invalidate_adjustment();
+  ASSERT_GT(run_updates(2).max_jump_ns, 0);
+  published = make_exact_record();
+  run_updates(1);
+  const PhcTime timestamp = read_time();
+  const auto is_converted_after = [&](int update_count) {
+    run_updates(update_count);
+    PhcSample sample = read_sample().value();
+    return log.rewind_sample(std::max(timestamp, sample.time - 1s), sample);
+  };
+  EXPECT_TRUE(is_converted_after(6));
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_converted_after(1)), "is_converted_after");
+  EXPECT_TRUE(is_converted_after(24));
+}
+
 TEST_F(PhcSteeringTest, RestartKeepsOldTimestampsConvertible) {
   reach_first_lock();
   run_updates(32);

@@ -4,7 +4,8 @@ All run in a user namespace, where no process can adjust the host's clock.
 """
 
 import shutil
-from subprocess import STDOUT
+import sys
+from subprocess import PIPE, STDOUT
 
 import pytest
 
@@ -13,6 +14,16 @@ from page_reader import read_checked_page
 from test_ptp4l_network import start_server
 
 ipv4_only = pytest.mark.parametrize("hosts", ["UDPv4"], indirect=True)
+# Prints the logInterMessagePeriod of the first Announce grant with a nonzero duration.
+PRINT_ANNOUNCE_GRANT = r"""
+import re, signal, socket
+signal.alarm(90)
+capture = socket.socket(type=socket.SOCK_RAW, proto=socket.IPPROTO_UDP)
+print("ready")
+while not (grant := re.search(rb"\x00\x05\x00\x08\xb0(.)(?!\x00{4})", capture.recv(2048))):
+    pass
+print(grant[1][0])
+"""
 
 
 def start_ptpd(network, host, **settings):
@@ -85,6 +96,31 @@ def test_ptpd_measures_utc_from_a_synctree_grandmaster(network, hosts, grandmast
         )
 
     wait_until(has_small_offset, "ptpd measures a delay, and an offset within the phase budget")
+
+
+@ipv4_only
+def test_ptpd_keeps_its_announce_rate_after_a_denial(network, hosts, grandmaster, radio):
+    server, client = hosts
+    grandmaster.config["network"] = {}
+    grandmaster.config["server"] = {"allowed_networks": ["192.0.2.0/24"], "max_clients": 1}
+    grandmaster.start([*server.command_prefix, SYNCTREED])
+    run_command(
+        *client.command_prefix, "ip", "address", "add", "192.0.2.3/24", "dev", client.interface
+    )
+    radio.config["network"] = {"address": "192.0.2.3"}
+    radio.config["parent"] = [{"address": server.address}]
+    radio.start([*client.command_prefix, SYNCTREED]).wait_for_status(state="locked")
+    start_ptpd(network, client, preset="slaveonly", unicast_destinations=server.address)
+    wait_until(lambda: grandmaster.get_counter("denial_count"), "the full server denies ptpd")
+    capture = network.start_process(
+        *client.command_prefix, sys.executable, "-uc", PRINT_ANNOUNCE_GRANT, stdout=PIPE
+    )
+    with capture.stdout as output:
+        assert output.readline() == "ready\n"
+        radio.stop()
+        log_interval = int(output.readline())
+    assert 0 < log_interval <= 5, "ptpd first requests 0, and at most 5"
+    pytest.xfail("ptpd halves its rate at each denial")
 
 
 @pytest.mark.skipif(not shutil.which("ptp4u"), reason="requires ptp4u, which has no package")
