@@ -10,6 +10,6 @@
 - **Tests.** `BackwardJumpOfASteeredPhcIsAReset`, `StoppedDaemonTest`, `JumpGuardTest`, `regressions/phc-step-under-stopped-daemon`.
 - **Cost.** Under a stopped daemon, a reader's first read can take up to 250 ms, or fail for the length of a longer lag.
 - **Failed attempts.** With a limit of 10 ms, drift alone failed new readers after 135 s (`verify-phc/drift_fails_new_readers`). A jump
-  that undid a drift showed no lag (`verify-phc/second_reader_steps_back_after_drift`), so the wait includes up to 10 ms of unseen drift.
+  that undid a drift showed no lag (`verify-phc/second_reader_steps_back_after_drift`), so the wait includes [unseen drift](undone-drift-decreases-time.md).
 - **Rejected.** Calling each backward deviation a reset: half of all healthy hosts would lose a stopped daemon's holdover.
   Publishing the later of the PHC and the forecast: the frequency bound would rest on the host's crystal.

@@ -11,3 +11,4 @@
   field for its cause. After 3.5 s of denials, the real ptpd kept 16 Sync a second, and one Announce in 8 s instead of each
   second; with `log_announce_interval_max=1`, one in 2 s. Granting more than a client requests would overrule every
   client that wants the slower rate.
+- **Expected failure:** `test_ptpd_keeps_its_announce_rate_after_a_denial`.

@@ -15,5 +15,11 @@
   for at most 2 ms of its old bound, and then steps (`GrandmasterWithAWideBoundLocks20SecondsAfterAReset`).
 - **Limit.** The wait covers at most 2 ms of what happened under a stopped daemon. A PHC that kept time and one that drifted to its
   limit leave the same page, and the same PHC after a reset. Covering the second after a day's stop at 1 ppb/s would take 10 hours.
+  Readers cannot write to the page, so the daemon cannot learn what they saw. One of three must go: reads under a stopped daemon,
+  the lock within 30 s, or the limit on this step.
+- **Rejected, by analysis.** Failing every read whose bound has grown by 2 ms ends the step, but also each stopped daemon's holdover:
+  within 33 minutes at 1 ppb/s, and 8 minutes at the default of 20 ppb/s. Failing only at a deviation of 2 ms makes the lock continue the
+  host clock's time, which is a slew of 14 minutes after a day at 1 ppm. A reader that applies the limit across epochs fails for as long.
+- **Expected failure.** `KnownFailureLockAfterAResetStepsByUnobservedDriftOver2Milliseconds`.
 - **Failed attempts.** Twice, the state of the wait was only in memory, so a restart ended or prolonged it. A wait without an end
   turned the `slew` violation into a `relock` violation.
