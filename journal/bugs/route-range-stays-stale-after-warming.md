@@ -8,7 +8,7 @@ A partition in a later outage ended the lock.
 **Fix.** If a rise of up to 500 ns has lasted a horizon, a measurement that agrees with the calibration is stored and selected as a route of its own.
 The earlier route stays stored, and must be selectable again, in case the rise was a queue.
 
-**Open.** A rise within the scatter of the gaps is not measured again (`KnownFailureWarmingWithinTheScatterIsNotCalibratedAgain`).
+**Second fix.** A rise within the scatter of the gaps was not measured again. It now suffices that none of the last 256 exchanges matched (`WarmingWithinTheScatterIsCalibratedAgain`).
 
 **Test.** `RouteRecognitionTest.ReferenceCalibratesAgainAfterWarmingUnderLoad`.
 

@@ -12,8 +12,7 @@ long, by more than their scatter. Load alone raises the scatter too, so it keeps
 **Failed attempt.** Counting the suspension as a refutation made rule 9 cover a step. `AssistanceTest.EarlierRouteReturnsDuringTheOutage`
 then had a bound of 1,218 ns. It now counts as a change of the floor, like a longer route that the survey finds.
 
-**Open.** The bound is false until the suspension, a window and at least 256 exchanges after the reroute, and then until the holdover bound
-has grown over the error. Without `floor_window_s`, nothing limits a queue, and the calibration stays (`KnownFailureLoadHidesALongerRouteWithoutASurvey`).
+**Remainder.** The bound was false until the suspension, which is [another bug](load-hides-reroute.md).
 
 **Test.** `RouteRecognitionTest.LongerRouteWithinTheSurveyMarginSuspendsTheCalibration`.
 

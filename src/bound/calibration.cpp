@@ -117,7 +117,9 @@ void Calibration::update_gap_range(RouteCalibration& route, const GapHistory& ga
         Interval{lowest_ns - kNearFloorNs, std::min(high_ns, lowest_ns + kNearFloorNs)});
     // A sudden rise is a queue or another route.
     if (recent_ns <= range_ns.high + floor_.tolerance_ns) {
-      range_ns.high = std::min(high_ns, range_ns.high + kMaxRangeRiseNs);
+      // A lone low gap can be from before a load.
+      const double rise_ns = *frequent_ns <= high_ns ? kMaxRangeRiseNs : 0;
+      range_ns.high = std::min(high_ns, range_ns.high + rise_ns);
       range_ns.low = std::min(
           {std::max(range_ns.low, gaps.compute_unreachable_gap_ns()), recent_ns, range_ns.high});
     }
@@ -165,9 +167,19 @@ void Calibration::suspend_route() {
   roll_back();
 }
 
+std::optional<double> Calibration::find_max_gap_ns() const {
+  if (!is_on_first_route_) return std::nullopt;
+  return get_gap_range_ns(routes_.front()).high + floor_.tolerance_ns;
+}
+
+double Calibration::compute_rise_ns(double next_gap_ns) const {
+  if (!is_on_first_route_) return 0;
+  return std::fdim(std::min(gaps_.compute_recent_lowest_ns(), next_gap_ns),
+                   get_gap_range_ns(routes_.front()).high);
+}
+
 bool Calibration::is_above_route() const {
-  return is_on_first_route_ &&
-         gaps_.has_risen_above(get_gap_range_ns(routes_.front()).high + floor_.tolerance_ns);
+  return gaps_.has_risen_above(find_max_gap_ns().value_or(HUGE_VAL));
 }
 
 void Calibration::select_first_route(bool is_selected) {
@@ -229,7 +241,8 @@ void Calibration::promote_pending(OscillatorTime now, double declared_delay_ns) 
   if (is_of_first_route) {
     routes_.front() = std::move(route);
   } else if (is_on_first_route_) {
-    if (rise_duration_s_ < to_seconds(kHorizon) || !may_supersede_current(route)) return;
+    if (gaps_.compute_recent_lowest_ns() <= find_max_gap_ns() || !may_supersede_current(route))
+      return;
     select_first_route(false);
     new_route_ = std::move(route);
     gaps_ = pending_.front().gaps;

@@ -71,6 +71,9 @@ class Calibration {
   void suspend_route();
   /// Returns whether the newest gaps are too high for the selected route, as under a queue.
   [[nodiscard]] bool is_above_route() const;
+  /// Returns by how much the recent gaps and `next_gap_ns` all exceed the range of the selected
+  /// route.
+  [[nodiscard]] double compute_rise_ns(double next_gap_ns = HUGE_VAL) const;
   /// Returns for how long the gaps have exceeded the selected route by more than their scatter.
   [[nodiscard]] double get_rise_duration_s() const { return rise_duration_s_; }
   /// Deselects the route, because the floor has changed.
@@ -89,6 +92,8 @@ class Calibration {
 
   /// Returns the calibration of the present route, at the present floor.
   [[nodiscard]] std::optional<RouteCalibration> find_current() const;
+  /// Returns the highest gap that matches the selected route; empty without one.
+  [[nodiscard]] std::optional<double> find_max_gap_ns() const;
   [[nodiscard]] const RouteCalibrations& get_routes() const { return routes_; }
 
  private:

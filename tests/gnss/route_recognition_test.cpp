@@ -136,8 +136,7 @@ TEST(RouteRecognitionTest, LongerRouteWithinTheSurveyMarginSuspendsTheCalibratio
   EXPECT_TRUE(get_asymmetry_ns(run, 204));
   EXPECT_FALSE(get_asymmetry_ns(run, 250));
   EXPECT_EQ(run.get_status("radio", 320).clock.state, ClockState::kHoldover);
-  // Known failure: the bound is false until after the suspension.
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(get_min_slack_ns(run), 0), "get_min_slack_ns");
+  EXPECT_GT(get_min_slack_ns(run), 0);
   EXPECT_EQ(run.get_status("radio", 395).clock.state, ClockState::kLocked);
 }
 
@@ -175,7 +174,7 @@ TEST(RouteRecognitionTest, KnownFailureCoolingUnderLoadSuspendsTheCalibration) {
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(get_asymmetry_ns(run, 395)), "get_asymmetry_ns");
 }
 
-TEST(RouteRecognitionTest, KnownFailureWarmingWithinTheScatterIsNotCalibratedAgain) {
+TEST(RouteRecognitionTest, WarmingWithinTheScatterIsCalibratedAgain) {
   RouteScenario scenario{
       .floor = kFloorWithSlack,
       .jitter = R"({ model = "fifo", switches = 2, frame_ns = 1200, load = 0.6 })",
@@ -187,17 +186,69 @@ TEST(RouteRecognitionTest, KnownFailureWarmingWithinTheScatterIsNotCalibratedAga
   int uncalibrated_count = 0;
   for (; scenario.seed <= 6; ++scenario.seed)
     uncalibrated_count += get_asymmetry_ns(scenario.simulate(), 395) ? 0 : 1;
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(uncalibrated_count, 0), "uncalibrated_count");
+  EXPECT_EQ(uncalibrated_count, 0);
 }
 
-TEST(RouteRecognitionTest, KnownFailureLoadHidesALongerRouteWithoutASurvey) {
+TEST(RouteRecognitionTest, BoundHoldsIfLoadHidesALongerRoute) {
+  for (const char* oscillator : {"tcxo", "crystal"}) {
+    for (const int shortening_ns : {800, 3000, 8000}) {
+      for (const int load_end_s : {205, 260}) {
+        SCOPED_TRACE(fmt::format("{} {} {}", oscillator, shortening_ns, load_end_s));
+        RouteScenario scenario{.floor = kFloorWithSlack, .oscillator = oscillator};
+        scenario.add_event(110, "reference_loss");
+        scenario.add_load(115, load_end_s);
+        scenario.add_route(205, 500, -shortening_ns, shortening_ns + 300);
+        const ObservedRun run = scenario.simulate();
+        ASSERT_TRUE(get_asymmetry_ns(run, 204));
+        EXPECT_GT(get_min_slack_ns(run), 0);
+        EXPECT_EQ(run.get_status("radio", 395).clock.state, ClockState::kHoldover);
+      }
+    }
+  }
+}
+
+TEST(RouteRecognitionTest, LockReturnsAfterLoadOnTheSameRoute) {
   RouteScenario scenario{.floor = kFloorWithSlack, .oscillator = "crystal"};
   scenario.add_event(110, "reference_loss");
   scenario.add_load(115, 205);
-  scenario.add_route(205, 500, -8000, 8300);
   const ObservedRun run = scenario.simulate();
-  ASSERT_TRUE(get_asymmetry_ns(run, 204));
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(get_asymmetry_ns(run, 395)), "get_asymmetry_ns");
+  EXPECT_EQ(run.get_status("radio", 208).clock.state, ClockState::kLocked);
+  EXPECT_GT(get_min_slack_ns(run), 0);
+}
+
+TEST(RouteRecognitionTest, ReferenceCalibratesTheRouteThatFollowsALoad) {
+  for (const auto& [down_ns, up_ns] : {std::pair{-8000, 8300}, {400, 400}, {1500, 1500}}) {
+    SCOPED_TRACE(down_ns);
+    RouteScenario scenario{.floor = kFloorWithSlack, .oscillator = "crystal"};
+    scenario.add_event(110, "reference_loss", "duration_s = 120,");
+    scenario.add_load(115, 205);
+    scenario.add_route(205, 500, down_ns, up_ns);
+    scenario.add_event(310, "reference_loss");
+    const ObservedRun run = scenario.simulate();
+    EXPECT_EQ(run.get_status("radio", 395).clock.state, ClockState::kLocked);
+    EXPECT_GT(get_min_slack_ns(run), 0);
+  }
+}
+
+TEST(RouteRecognitionTest, BoundHoldsIfTheEndOfAStandingQueueHidesALongerRoute) {
+  RouteScenario scenario{.floor = kFloorWithSlack, .oscillator = "crystal"};
+  scenario.add_route(100, 250, 3000, 3000);
+  scenario.add_event(200, "reference_loss");
+  scenario.add_route(250, 500, -2500, 2800);
+  const ObservedRun run = scenario.simulate();
+  EXPECT_EQ(run.get_status("radio", 245).clock.state, ClockState::kLocked);
+  EXPECT_GT(get_min_slack_ns(run), 0);
+}
+
+TEST(RouteRecognitionTest, KnownFailureEndOfASlowlyGrowingQueueSuspendsTheCalibration) {
+  RouteScenario scenario{.floor = kFloorWithSlack, .oscillator = "crystal"};
+  scenario.add_event(60, "shift_delay", "down_ns = 200, up_ns = 0, ramp_s = 290,");
+  scenario.add_event(110, "reference_loss");
+  scenario.add_event(355, "shift_delay", "down_ns = -200, up_ns = 0,");
+  const ObservedRun run = scenario.simulate();
+  ASSERT_TRUE(get_asymmetry_ns(run, 354));
+  EXPECT_GT(get_min_slack_ns(run), 0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(get_asymmetry_ns(run, 395)), "get_asymmetry_ns");
 }
 
 TEST(RouteRecognitionTest, KnownFailureLoadedSurveyedHopHasNoLockInAnOutage) {
