@@ -10,5 +10,4 @@
   while its `maxerror` is below the difference.
 - **Tests.** `test_changed_second_is_refused_until_it_returns`, `test_synchronized_system_clock_refuses_a_wrong_second`.
 - **Cost.** Without NTP, a grandmaster whose receiver corrects its second needs a restart of the feeder, or an hour.
-- **Not changed.** `verify-reference/wrong_system_clock_ends_holdover`: after a restart below an NTP server that is 1 s off,
-  the holdover covers both times. The page rests on the same receiver, and does not record that NTP once agreed.
+- **Remainder.** [A restart below a wrong NTP server](restart-under-wrong-ntp.md).

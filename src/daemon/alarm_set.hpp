@@ -17,11 +17,13 @@ enum class Alarm : std::uint8_t {
   kFloorLowered,
   kLockDelayed,
   kStateFileOutdated,
+  kUtcFileOutdated,
   kUtcOffsetUnknown
 };
 inline constexpr std::array kAlarmNames{
-    "cannot_lock",   "clients_preempted", "clock_page_lost",     "duplicate_identity",
-    "floor_lowered", "lock_delayed",      "state_file_outdated", "utc_offset_unknown"};
+    "cannot_lock",         "clients_preempted", "clock_page_lost",
+    "duplicate_identity",  "floor_lowered",     "lock_delayed",
+    "state_file_outdated", "utc_file_outdated", "utc_offset_unknown"};
 
 class AlarmSet {
  public:

@@ -33,6 +33,9 @@ constexpr const char* kUnknownOffsetMessage =
     "without --leap-s, in FEED_OPTIONS or else as `synctreectl reference renew --utc-offset-s N`, "
     "or "
     "delete the state file's .utc file and restart with the present reference.utc_offset_s";
+constexpr const char* kOutdatedFileMessage =
+    "the state file's .utc file cannot be written, so a start would take an outdated TAI - UTC; "
+    "repair the disk before the next start";
 
 UtcState load_utc_state(UtcOffsetStore& store, ReferenceSource source) {
   const UtcState state = store.load_state();
@@ -96,6 +99,7 @@ ReferenceMonitor::ReferenceMonitor(EventLoop& loop, NodeRuntime& runtime,
       steers_system_clock_(!config.chrony_socket_path.empty()),
       utc_offset_store_(config.state_file_path + ".utc", config_.utc_offset_s),
       utc_offset_tracker_(load_utc_state(utc_offset_store_, config_.source)),
+      confirmed_second_file_(config.control_socket_path),
       missed_pulse_file_(config.control_socket_path),
       poll_timer_(loop, [this] { poll_reference(); }) {
   poll_timer_.set_period(kPollInterval);
@@ -268,7 +272,10 @@ void ReferenceMonitor::forward_pulse(const PulseReport& report) {
 void ReferenceMonitor::update_system_offset(Duration tai_time, const TimeProperties& properties) {
   const Duration raw_offset = tai_time - read_clock(CLOCK_MONOTONIC_RAW);
   if (abs(raw_offset - std::exchange(raw_tai_offset_, raw_offset)) >= kPulsePeriod / 2)
-    system_offset_.reset();
+    system_offset_ =
+        confirmed_second_file_.take_confirmation(raw_offset, properties.current_utc_offset)
+            ? std::optional{0s}
+            : std::nullopt;
   if (system_offset_ == 0s || steers_system_clock_ || !properties.current_utc_offset_valid) return;
   const Duration utc_time = tai_time - properties.current_utc_offset * 1s;
   if (is_near_leap_time(utc_time, kMaxUtcReportAge)) return;
@@ -286,10 +293,24 @@ bool ReferenceMonitor::can_step_clock(const PulseReport& pulse, Duration age) co
          runtime_.get_status().clock.state == ClockState::kFreeRunning;
 }
 
+// The node is still right if its receiver has only now changed to the wrong second.
+void ReferenceMonitor::check_node_second(Duration pulse_offset) {
+  const Duration start = read_clock(CLOCK_MONOTONIC_RAW);
+  const ClockReading clock = runtime_.get_status().clock;
+  const auto offset = std::chrono::round<std::chrono::seconds>(
+      clock.time.time_since_epoch() - (start + raw_tai_offset_ - pulse_offset));
+  if (clock.state != ClockState::kFreeRunning && offset != 0s)
+    revoke_lease({.measured_offset = offset, .is_time_refuted = true});
+}
+
 void ReferenceMonitor::check_second(Duration tai_time, const TimeProperties& properties,
                                     bool is_doubtful) {
+  const auto previous_offset = system_offset_;
   update_system_offset(tai_time, properties);
+  if (system_offset_ == 0s)
+    confirmed_second_file_.store_confirmation(raw_tai_offset_, properties.current_utc_offset);
   if (const auto offset = system_offset_.value_or(0s); offset != 0s) {
+    if (system_offset_ != previous_offset) check_node_second(offset);
     revoke_lease({.measured_offset = offset});
     throw ControlError(fmt::format(
         "the receiver's UTC is {:+} s from the synchronized system clock; wait for its almanac, or "
@@ -306,6 +327,10 @@ void ReferenceMonitor::check_second(Duration tai_time, const TimeProperties& pro
 
 void ReferenceMonitor::poll_reference() try {
   utc_offset_store_.flush_state();
+  alarms_.update_alarm(Alarm::kUtcFileOutdated,
+                       utc_offset_store_.is_file_outdated()
+                           ? std::optional<std::string>{kOutdatedFileMessage}
+                           : std::nullopt);
   if (node_config_.has_local_reference && !has_phc_) converter_.add_sample(read_cross_timestamp());
   if (!config_.is_polled() && !node_config_.has_local_reference) check_missed_pulses();
   if (!config_.is_polled()) return;

@@ -7,6 +7,7 @@
 
 #include "daemon/alarm_set.hpp"
 #include "daemon/config/daemon_config.hpp"
+#include "daemon/confirmed_second_file.hpp"
 #include "daemon/control/missed_pulses.hpp"
 #include "daemon/control/reference_client.hpp"
 #include "daemon/utc_offset_tracker.hpp"
@@ -49,6 +50,9 @@ class ReferenceMonitor {
   /// Throws `ControlError`, and revokes the lease, if the system clock refutes the second of the
   /// present `tai_time`, or if that `is_doubtful` and unconfirmed.
   void check_second(Duration tai_time, const TimeProperties& properties, bool is_doubtful);
+  /// Revokes the node's time if it is whole seconds from the system clock. `pulse_offset` is the
+  /// last pulse minus that clock.
+  void check_node_second(Duration pulse_offset);
   void update_system_offset(Duration tai_time, const TimeProperties& properties);
   /// Whether the node serves no time, and a synchronized system clock confirms `pulse`.
   [[nodiscard]] bool can_step_clock(const PulseReport& pulse, Duration age) const;
@@ -74,6 +78,7 @@ class ReferenceMonitor {
   UtcOffsetTracker utc_offset_tracker_;
   MonotonicTime report_expiry_ = MonotonicTime::min();  ///< The reference was healthy until then.
   RealtimeConverter converter_;
+  ConfirmedSecondFile confirmed_second_file_;
   MissedPulseFile missed_pulse_file_;
   std::optional<MissedPulses> missed_pulses_;  ///< As last read.
   int agreeing_pulse_count_ = 0;

@@ -69,6 +69,13 @@ UtcState parse_state(const std::string& text, std::int16_t configured_offset_s) 
   return state;
 }
 
+/// Throws `std::runtime_error` if the file is unreadable or damaged.
+UtcState read_state(const std::filesystem::path& path, std::int16_t configured_offset_s) {
+  if (!std::filesystem::exists(path)) return {configured_offset_s};
+  reject_special_file(path);
+  return parse_state(read_input_file(path, kMaxFileSize), configured_offset_s);
+}
+
 }  // namespace
 
 std::optional<int> LeapTable::find_leap_s(Duration time) const {
@@ -88,9 +95,7 @@ UtcOffsetStore::~UtcOffsetStore() {
 }
 
 UtcState UtcOffsetStore::load_state() try {
-  if (!std::filesystem::exists(path_)) return {configured_offset_s_};
-  reject_special_file(path_);
-  return parse_state(read_input_file(path_, kMaxFileSize), configured_offset_s_);
+  return read_state(path_, configured_offset_s_);
 } catch (const std::runtime_error& error) {
   log_event(LogLevel::kWarning, "state_file_ignored",
             {{"path", path_.string()}, {"error", error.what()}});
@@ -115,6 +120,24 @@ void UtcOffsetStore::store_state(const UtcState& state) {
   flush_state();
 }
 
+bool UtcOffsetStore::contradicts_file(const std::string& contents) const try {
+  const UtcState stored = read_state(path_, configured_offset_s_);
+  const UtcState state = parse_state(contents, configured_offset_s_);
+  return stored.is_known && (stored.offset_s != state.offset_s || !state.is_known);
+} catch (const std::runtime_error&) {
+  return false;  // A start would take the offset as unknown.
+}
+
+void UtcOffsetStore::replace_file(const std::string& contents) try {
+  replace_file_durably(path_, contents);
+  is_file_outdated_ = false;
+} catch (const std::system_error&) {
+  // A full disk still allows a truncation, and an empty file gives an unknown offset.
+  if (contradicts_file(contents)) std::ofstream(path_) << contents;
+  is_file_outdated_ = contradicts_file(contents);
+  throw;
+}
+
 void UtcOffsetStore::flush_state() try {
   if (last_write_.valid()) {
     if (last_write_.wait_for(0s) != std::future_status::ready) return;
@@ -123,7 +146,7 @@ void UtcOffsetStore::flush_state() try {
   }
   if (contents_ == written_contents_) return;
   written_contents_ = contents_;
-  last_write_ = std::async(std::launch::async, replace_file_durably, path_, contents_);
+  last_write_ = std::async(std::launch::async, &UtcOffsetStore::replace_file, this, contents_);
 } catch (const std::system_error& error) {
   written_contents_.clear();
   if (std::exchange(has_failed_, true)) return;

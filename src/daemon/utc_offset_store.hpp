@@ -1,6 +1,7 @@
 // Keeps TAI - UTC across a reboot, and reads tzdata's table of it.
 #pragma once
 
+#include <atomic>
 #include <cstdint>
 #include <filesystem>
 #include <future>
@@ -57,13 +58,20 @@ class UtcOffsetStore {
   /// Starts to write a changed state on another thread, and repeats a failed write. Call it
   /// periodically.
   void flush_state();
+  /// Returns whether a start would take an offset that has since been corrected.
+  [[nodiscard]] bool is_file_outdated() const { return is_file_outdated_; }
 
  private:
+  [[nodiscard]] bool contradicts_file(const std::string& contents) const;
+  /// Runs on another thread. Throws `std::system_error` unless `contents` are durable.
+  void replace_file(const std::string& contents);
+
   std::filesystem::path path_;
   std::int16_t configured_offset_s_;
   bool is_file_unusable_ =
       false;  ///< It may still be repaired, so only a known offset replaces it.
   bool has_failed_ = false;
+  std::atomic<bool> is_file_outdated_ = false;
   std::string contents_;
   std::string written_contents_;
   std::future<void> last_write_;

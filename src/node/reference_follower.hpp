@@ -23,6 +23,8 @@ struct ReferenceLease {
   Duration missed_offset{};
   /// When the clock was last compared with its reference. It may have begun to drift at once.
   MonotonicTime measurement_time = MonotonicTime::max();
+  /// With a loss: the time that the reference gave so far may be wrong by `measured_offset`.
+  bool is_time_refuted = false;
 };
 
 enum class LeaseChange : std::uint8_t {

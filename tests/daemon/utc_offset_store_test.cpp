@@ -346,5 +346,14 @@ TEST_P(UtcOffset, FailedWriteIsRepeated) {
   EXPECT_EQ(UtcOffsetStore(path, 37).load_state(), tracker.get_state());
 }
 
+TEST_P(UtcOffset, CorrectedOffsetReplacesTheFileWithoutRoomForACopy) {
+  UtcOffsetStore(path, 37).store_state({.offset_s = 39});
+  const std::filesystem::path temporary_path = std::string(path) + ".new";
+  std::filesystem::create_directory(temporary_path);
+  UtcOffsetStore(path, 37).store_state({.offset_s = static_cast<std::int16_t>(37 + leap_s)});
+  std::filesystem::remove(temporary_path);
+  EXPECT_EQ(UtcOffsetStore(path, 37).load_state().offset_s, 37 + leap_s);
+}
+
 }  // namespace
 }  // namespace synctree

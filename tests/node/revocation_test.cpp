@@ -262,6 +262,54 @@ TEST_F(RevocationTest, SmallRevocationKeepsTheLockAndEndsInARing) {
   EXPECT_LE(get_revocation_count(second_peer), 2);
 }
 
+class RefutedSecondTest : public LifecycleTest {
+ protected:
+  /// The reference of `server` has been right, so the bounds must also cover a time that is 2 s
+  /// off.
+  void expect_cover_after_refutation(Host& server, const Host& client) {
+    ASSERT_TRUE(client.is_locked());
+    server.has_reference = false;
+    server.node->set_reference_lease(server.read_clocks(),
+                                     {.measured_offset = 2s, .is_time_refuted = true});
+    network.run_for(300ms);
+    EXPECT_FALSE(network.run_until(
+        [&] { return std::min(server.read_page().bound_ns, client.read_page().bound_ns) < 2e9; },
+        40s));
+  }
+};
+
+TEST_F(RefutedSecondTest, GrandmasterRevokesItsTree) {
+  Host& grandmaster = network.add_host(Role::kGrandmaster);
+  grandmaster.config.holdover_budget_ns = 1000;
+  grandmaster.start_node();
+  network.add_host(Role::kRelay, {0});
+  const Host& radio = network.add_host(Role::kRadio, {1});
+  network.run_for(60s);
+  expect_cover_after_refutation(grandmaster, radio);
+  grandmaster.has_reference = true;
+  EXPECT_TRUE(wait_for_lock(radio));
+}
+
+TEST_F(RefutedSecondTest, RelayRevokesItsLocalReference) {
+  Host& relay = network.add_host(Role::kRelay, {9});
+  relay.config.has_local_reference = true;
+  relay.start_node();
+  const Host& radio = network.add_host(Role::kRadio, {0});
+  const auto feed_pulses = [&](int pulse_count) {
+    for (int index = 0; index < pulse_count; ++index) {
+      const Instant now = relay.read_clocks();
+      relay.node->add_reference_pulse(
+          now, {.local_time = now.oscillator,
+                .time = relay.read_page().time - round_to_duration(relay.get_error_ns())});
+      network.run_for(1s);
+    }
+  };
+  feed_pulses(60);
+  expect_cover_after_refutation(relay, radio);
+  feed_pulses(30);
+  EXPECT_TRUE(radio.is_locked());
+}
+
 /// The radio has refused `wrong` against `correct`, which is silent now. `wide` agrees with both.
 class SilentOpponentTest : public LifecycleTest {
  protected:

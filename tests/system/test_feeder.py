@@ -6,6 +6,7 @@ import signal
 import subprocess
 import sys
 import time
+from pathlib import Path
 
 import pytest
 
@@ -164,6 +165,50 @@ def test_synchronized_system_clock_refuses_a_wrong_second(
     daemon.wait_for_status(state="locked")
 
 
+@pytest.mark.parametrize("is_same_second", [True, False], ids=["wrong_ntp", "wrong_receiver"])
+@pytest.mark.parametrize("daemon", ["grandmaster"], indirect=True)
+def test_only_a_confirmed_second_outlasts_a_restart(
+    network, daemon, receiver, namespace_prefix, is_same_second
+):
+    start_with_ntp(network, daemon, receiver, namespace_prefix, 0)
+    command = make_ts2phc_command(daemon, receiver)
+    ts2phc = network.start_process(*namespace_prefix, *command, stdout=subprocess.PIPE)
+    with ts2phc.stdout:
+        feeder = network.start_process(*make_feed_command(daemon, "ts2phc"), stdin=ts2phc.stdout)
+    daemon.wait_for_status(state="locked")
+    ts2phc.kill()
+    feeder.wait()
+    daemon.stop()
+    if is_same_second:
+        # The system clock cannot move back, so the receiver, the PHC and the stored offset advance.
+        path = Path(f"{daemon.socket_path}.second")
+        time_ns, offset_ns, utc_offset_s = map(int, path.read_text().split())
+        path.write_text(f"{time_ns} {offset_ns + 2 * 10**9} {utc_offset_s}\n")
+    start_with_ntp(network, daemon, receiver, namespace_prefix, 2)
+    log_path = start_logged_ts2phc(network, daemon, receiver, namespace_prefix)
+    if is_same_second:
+        daemon.wait_for_status(state="locked", clock_class=6)
+    else:
+        wait_until(lambda: "+2 s from the" in log_path.read_text(), "the feeder logs the refusal")
+        assert daemon.get_status()["state"] != "locked"
+
+
+@pytest.mark.parametrize("daemon", ["radio"], indirect=True)
+def test_holdover_covers_a_system_clock_that_refutes_the_locked_second(
+    network, daemon, receiver, namespace_prefix
+):
+    start_with_ntp(network, daemon, receiver, namespace_prefix, 2, max_error_us=16_000_000)
+    log_path = start_logged_ts2phc(network, daemon, receiver, namespace_prefix)
+    daemon.wait_for_status(state="locked")
+    checkpoint_path = Path(f"{daemon.page_path}.checkpoint")
+    contents = checkpoint_path.read_bytes()
+    wait_until(lambda: checkpoint_path.read_bytes() != contents, "the lock is stored")
+    daemon.stop()
+    start_with_ntp(network, daemon, receiver, namespace_prefix, 2)
+    wait_until(lambda: "+2 s from the" in log_path.read_text(), "the feeder logs the refusal")
+    wait_until(lambda: 2e9 < daemon.get_status()["bound_ns"] < 3e9, "the bound covers both times")
+
+
 @pytest.mark.parametrize("utc_offset_s", [UTC_OFFSET_S, None], ids=["corrected", "removed"])
 def test_refusal_by_the_system_clock_ends_with_its_cause(
     network, daemon, receiver, namespace_prefix, utc_offset_s
@@ -282,12 +327,16 @@ def test_ts2phc_keeps_the_lock_across_a_leap_second(
         pytest.fail("the grandmaster lost its lock")
 
 
-def test_gpsd(network, daemon, receiver, namespace_prefix, start_pipeline):
-    daemon.start()
+def start_gpsd(network, receiver, namespace_prefix):
     # As root, gpsd would change to a user that the namespace lacks.
     gpsd = [*namespace_prefix, "unshare", "--ipc", "--map-user=1", "--map-group=1", "gpsd"]
     network.start_process(*gpsd, "--foreground", "--nowait", "--readonly", receiver.device_path)
     wait_until(lambda: "2947" in run_command(*namespace_prefix, "ss", "-ltn").stdout, "gpsd starts")
+
+
+def test_gpsd(network, daemon, receiver, namespace_prefix, start_pipeline):
+    daemon.start()
+    start_gpsd(network, receiver, namespace_prefix)
     start_pipeline(
         [*namespace_prefix, *read_packaged_command("gpsd")],
         [sys.executable, "-c", ADD_PULSES],

@@ -68,6 +68,21 @@ def test_upgraded_grandmaster_keeps_its_holdover_bound(grandmaster):
     assert grandmaster.wait_for_status(state="holdover")["bound_ns"] < 1e9
 
 
+def test_grandmaster_keeps_its_holdover_bound_through_a_second_upgrade(grandmaster):
+    install_old_files(grandmaster, time.CLOCK_MONOTONIC)
+    old_page = grandmaster.page_path.read_bytes()
+    grandmaster.config["reference"] = {"source": "lease"}
+    grandmaster.start().wait_for_status(state="holdover")
+    time.sleep(0.5)
+    grandmaster.stop()
+    # In holdover, the old release updates only the page.
+    time.sleep(5)
+    grandmaster.page_path.write_bytes(move_page_to_this_boot(old_page, time.CLOCK_MONOTONIC))
+    grandmaster.start()
+    time.sleep(0.5)
+    assert grandmaster.wait_for_status(state="holdover")["bound_ns"] < 1e9
+
+
 def test_old_clock_pages_are_continued_in_place(grandmaster, radio):
     install_old_files(radio, time.CLOCK_MONOTONIC_RAW)
     install_old_files(grandmaster, time.CLOCK_MONOTONIC)

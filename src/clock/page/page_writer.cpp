@@ -125,6 +125,7 @@ bool PageWriter::continue_page(const OscillatorIdentity& identity) {
     return false;
   }
   file_.extend_file();
+  continues_legacy_page_ = !backup_->has_checksums();
   const bool has_checksums =
       backup_->has_checksums() && backup_->adjustments.get_newest_segment().is_intact();
   for (ClockPage* page : {page_, backup_.get()}) {

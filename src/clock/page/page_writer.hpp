@@ -31,6 +31,8 @@ class PageWriter final : public ClockPublisher {
 
   /// Returns the newest committed record, which is free-running on a new page.
   [[nodiscard]] ClockRecord get_record() const;
+  /// Returns whether the constructor continued a page that a release up to 0.6.0 wrote last.
+  [[nodiscard]] bool continues_legacy_page() const { return continues_legacy_page_; }
 
   /// Reads the clock, and removes its adjustments.
   [[nodiscard]] OscillatorTime read_oscillator() const;
@@ -71,6 +73,7 @@ class PageWriter final : public ClockPublisher {
   OscillatorMonitor monitor_;
   double unreported_jump_ns_ = 0;  ///< What the constructor found.
   bool has_refused_lock_ = false;
+  bool continues_legacy_page_ = false;
   PageFile file_;
   ClockPage* page_;
   /// What the page must contain. No other process can change it.
