@@ -12,6 +12,10 @@ Found by the wider sweep: `--seed 260007` index 6379, `--seed 260008` index 7013
 **Fix.** The clock's present rate, an earlier measurement, counts as a possible true rate if it is outside the limit. If no rate is safe,
 the clock keeps its own. The cost is a slower slew in the first case, and none until the next measurement in the second.
 
+**Again**, at `--seed 260017` index 8663: the false limit had also cut off the set's rate and the present rate, so nothing lay outside it.
+While the set's rate reaches the limit, the margin of 30 ppm now extends beyond it, and a slew is that much slower
+(scenarios/controls/false-max-offset-hides-rate.toml).
+
 **Wrong guess.** The first three were at first listed as a mere consequence of a false declaration.
 
 **Tests.** scenarios/controls/false-max-offset-slews-too-fast.toml and scenarios/regressions/no-safe-rate-after-restart.toml.

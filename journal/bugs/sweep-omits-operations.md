@@ -52,5 +52,5 @@ Five sweeps of 10,000, seeds 260001 to 260005, had 44 to 64 unsafe schedules eac
 - A grandmaster that ran for less than a second was never compared with its edited `max_error_ns`.
 - A grandmaster's reference returned at the instant of its PHC's step back, which no feeder can report.
 - The reducer turned a corrected limit into a permanently false one, because both have the same key. It now compares causes too.
-- Open: the checker misses a lock that a PHC reset ends within 80 ms, and reports `early_service` (`--seed 260010` index 3893; the relay's
-  log has the lock). It is the known failure `checker-misses-lock-before-reset`.
+- The checker missed a lock that a PHC reset ended before the next sample, and reported `early_service`. The simulator now adds a
+  checked read just before each reset (`regressions/reset-ends-first-lock`).

@@ -26,6 +26,10 @@ SimulatedPage::SimulatedPage(const SimulationContext& context, NodeIndex node)
       node_(node),
       thresholds_(select_jump_thresholds(context.scenario.nodes[node].role, false)),
       random_(context.scenario.derive_node_seed(node, "sample")) {
+  for (const ScenarioEvent& event : context.scenario.list_events(context.scenario.nodes[node])) {
+    if (event.action == EventAction::kLinkFlap && event.span.start > 0s)
+      reset_sample_times_.insert(event.span.start - 1ns);
+  }
   schedule_sample();
 }
 
@@ -115,7 +119,13 @@ std::optional<PageSample> SimulatedPage::read_sample(ScenarioTime time, Oscillat
 }
 
 void SimulatedPage::take_samples(ScenarioTime end_time, Oscillator& oscillator) {
-  for (; sample_time_ < end_time; schedule_sample()) take_sample(sample_time_, oscillator);
+  while (true) {
+    const ScenarioTime time = std::min(sample_time_, *reset_sample_times_.begin());
+    if (time >= end_time) return;
+    take_sample(time, oscillator);
+    reset_sample_times_.erase(time);
+    if (time == sample_time_) schedule_sample();
+  }
 }
 
 void SimulatedPage::take_sample(ScenarioTime time, Oscillator& oscillator) {

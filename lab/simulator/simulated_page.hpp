@@ -3,6 +3,7 @@
 
 #include <memory>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "clock/jump_guard.hpp"
@@ -90,6 +91,8 @@ class SimulatedPage {
   RandomStream random_;
   ScenarioTime period_end_{};
   ScenarioTime sample_time_{};
+  /// A read just before each reset shows the checker the records that the reset hides.
+  std::set<ScenarioTime> reset_sample_times_{kNever};
   std::optional<PageContents> page_;
   std::optional<CheckpointRecord> checkpoint_;
   std::unique_ptr<PageFile> replacement_;  ///< Null while the file is `page_`.

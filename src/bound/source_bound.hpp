@@ -30,6 +30,12 @@ class SourceBound {
   /// Discards the calibrations that depend on `source_key`, or all without it. Returns true, and
   /// withdraws the set, if that rested on one.
   bool discard_calibrations(std::optional<std::uint64_t> source_key = std::nullopt);
+  /// Rule 8: revokes what the parent served before `served`.
+  void revoke_parent_time(const ServedTime& served, bool is_presumed);
+  /// Returns the count of the parent's last reply.
+  [[nodiscard]] std::optional<std::uint8_t> get_revocation_count() const {
+    return state_.evidence.revocation_count;
+  }
 
   /// Takes the parent's newest reply. `has_lease` is false if its lease had expired.
   void update_set(Instant now, const ServedTime& served, const GrandmasterData& grandmaster,

@@ -16,13 +16,14 @@ double compute_offset_change_ns(std::optional<std::int16_t> first_s,
                 (first_s && second_s ? 0 : kMaxImpliedOffsetS));
 }
 
-/// Returns how much farther a phase can move in a horizon under `declared`.
-double compute_added_growth_ns(const OscillatorLimits& declared, const OscillatorLimits& earlier) {
+/// Returns how much farther a phase can move in `duration` under `declared`.
+double compute_added_growth_ns(const OscillatorLimits& declared, const OscillatorLimits& earlier,
+                               Duration duration) {
   return compute_growth_ns(
       {.max_drift_ppb_per_s = std::fdim(declared.max_drift_ppb_per_s, earlier.max_drift_ppb_per_s),
        .max_wander_ppb = std::fdim(declared.max_wander_ppb, earlier.max_wander_ppb) +
                          std::fdim(declared.max_offset_ppb, earlier.max_offset_ppb)},
-      to_seconds(kHorizon));
+      to_seconds(duration));
 }
 
 /// Declaring a measured asymmetry only narrows the range that was declared before.
@@ -37,7 +38,8 @@ double compute_asymmetry_change_ns(const SourceLimits& declared, const SourceLim
 }  // namespace
 
 std::optional<Revocation> find_revocation(const SourceLimits& declared, const SourceLimits& earlier,
-                                          double floor_ns) {
+                                          double floor_ns, Duration holdover_duration) {
+  const Duration duration = kHorizon + holdover_duration;
   const bool implies_path = implies_limits(declared.path, earlier.path);
   // The node's timestamp limit also stands for that of a third party.
   const Revocation revocation{
@@ -45,9 +47,9 @@ std::optional<Revocation> find_revocation(const SourceLimits& declared, const So
           (implies_path ? 0 : earlier.compute_max_path_error_ns(floor_ns)) +
           2 * std::fdim(declared.max_timestamp_error_ns, earlier.max_timestamp_error_ns) +
           std::fdim(declared.max_error_ns, earlier.max_error_ns) +
-          std::fdim(declared.max_steering_ppb, earlier.max_steering_ppb) * to_seconds(kHorizon) +
-          compute_added_growth_ns(declared.oscillator, earlier.oscillator) +
-          compute_added_growth_ns(declared.remote_clock, earlier.remote_clock),
+          std::fdim(declared.max_steering_ppb, earlier.max_steering_ppb) * to_seconds(duration) +
+          compute_added_growth_ns(declared.oscillator, earlier.oscillator, duration) +
+          compute_added_growth_ns(declared.remote_clock, earlier.remote_clock, duration),
       .shift_ns = compute_asymmetry_change_ns(declared, earlier) +
                   compute_offset_change_ns(declared.tai_offset_s, earlier.tai_offset_s)};
   if (implies_path && (declared.allows_holdover || !earlier.allows_holdover) &&

@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "core/limits.hpp"
+#include "core/time.hpp"
 
 namespace synctree {
 
@@ -37,8 +38,10 @@ struct Revocation {
 };
 
 /// Empty if `declared` implies `earlier`. `floor_ns` is the round trip that the sets rested on.
+/// For `holdover_duration`, only the frequency limits of `earlier` have bounded the time.
 [[nodiscard]] std::optional<Revocation> find_revocation(const SourceLimits& declared,
                                                         const SourceLimits& earlier,
-                                                        double floor_ns);
+                                                        double floor_ns,
+                                                        Duration holdover_duration = {});
 
 }  // namespace synctree

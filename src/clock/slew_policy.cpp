@@ -47,7 +47,9 @@ Interval compute_safe_rates_ppb(Interval slow_rate_ppb, const OscillatorLimits& 
   const Interval declared_ppb = Interval{}.widen(oscillator.max_offset_ppb);
   const double margin_ppb =
       compute_rate_margin_ppb(offset_ns) + oscillator.max_drift_ppb_per_s * kMaxSlewDurationS;
-  Interval true_rate_ppb = declared_ppb.clamp(declared_ppb.clamp(slow_rate_ppb).widen(margin_ppb));
+  Interval true_rate_ppb = declared_ppb.clamp(slow_rate_ppb).widen(margin_ppb);
+  // A set that reaches the declared limit may have been cut off by a false one.
+  if (declared_ppb.covers(slow_rate_ppb)) true_rate_ppb = declared_ppb.clamp(true_rate_ppb);
   // Either the source or the oscillator has then left its limits.
   if (!declared_ppb.overlaps(slow_rate_ppb)) {
     true_rate_ppb =

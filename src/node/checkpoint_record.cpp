@@ -56,6 +56,25 @@ BankEvidence recover_evidence(const SavedState& state, std::uint64_t random_seed
   return evidence;
 }
 
+void merge_saved_evidence(const BankEvidence& saved, BankRecord& bank) {
+  // Each revocation adds 1 or 2 to the count, modulo the first presumed one.
+  const int lead = static_cast<std::uint8_t>(saved.revocation_count - bank.state.revocation_count) %
+                   kFirstPresumedCount;
+  if (lead >= kFirstPresumedCount / 2) return;
+  if (lead > 0) {
+    bank.state.revocation_count = saved.revocation_count;
+    bank.state.withdrawal_count = saved.withdrawal_count;
+  }
+  for (SourceRecord& source : bank.sources) {
+    std::optional<SourceLimits>& limits = source.evidence.limits;
+    const auto evidence = std::ranges::find(saved.sources, source.get_key(), &SourceEvidence::key);
+    // Clients may have used limits that were tightened after the record was stored.
+    if (evidence != saved.sources.end() && evidence->limits && limits &&
+        !find_revocation(*evidence->limits, *limits, 0))
+      limits = evidence->limits;
+  }
+}
+
 bool CheckpointRecord::belongs_to(const ClockRecord& page) const {
   return page.has_locked && bank.checkpoint && page_epoch == page.epoch &&
          compute_age(page) <= kMaxRecordAge &&
@@ -76,6 +95,7 @@ BankRecord recover_bank(Instant now, const ClockRecord& page,
     if (stored ? abs(stored->compute_age(page)) > kMaxRecordAge
                : evidence.revocation_count >= kFirstPresumedCount)
       bank.state.revoked_error_ns = kMaxDeclarationErrorNs;
+    if (has_record) bank.sources = stored->bank.sources;
     return bank;
   }
   const auto make_set = [&](Interval error_ns, Interval rate_ppb) {
@@ -83,7 +103,10 @@ BankRecord recover_bank(Instant now, const ClockRecord& page,
                    page.get_assurance()};
   };
   const TimeSet published = make_set(page.error_ns, page.slow_rate_ppb);
-  if (stored && stored->belongs_to(page) && stored->bank.checkpoint.value().time <= now.monotonic)
+  // A restored page measures the oscillator's jumps from its own time, not from that of a newer
+  // record.
+  if (stored && stored->belongs_to(page) && stored->compute_age(page) >= -kMaxRecordAge &&
+      stored->bank.checkpoint.value().time <= now.monotonic)
     return convert_sets(stored->bank, published, now.oscillator);
   const bool has_checkpoint = page.has_legacy_dispute();
   bank.checkpoint = {

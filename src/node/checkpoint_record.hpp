@@ -28,6 +28,10 @@ struct CheckpointRecord {
 /// changed, so the counts indicate a presumed revocation.
 [[nodiscard]] BankEvidence recover_evidence(const SavedState& state, std::uint64_t random_seed);
 
+/// Adds to `bank` what a newer state file shows, as after a restore of the page and its checkpoint
+/// file. Otherwise the node would repeat a count that its clients have seen.
+void merge_saved_evidence(const BankEvidence& saved, BankRecord& bank);
+
 /// Returns the bank of `stored` if that belongs to `page`. Otherwise it has the evidence of
 /// `stored` or else `evidence`, and the time of `page` if that has locked. That time is revoked,
 /// because nothing says on which limits it rests.

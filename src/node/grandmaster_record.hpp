@@ -14,17 +14,21 @@ class GrandmasterRecord {
   /// `record` includes the first `included_count` withdrawals that `update_counts` receives.
   GrandmasterRecord(const BankRecord& record, std::uint8_t included_count)
       : state_(record.state), process_withdrawal_count_(included_count) {
-    if (!record.sources.empty()) limits_ = record.sources.front().evidence.limits;
+    if (record.sources.empty()) return;
+    limits_ = record.sources.front().evidence.limits;
+    healthy_time_ = std::max(healthy_time_, record.sources.front().chain_time);
   }
 
   /// Revokes the time served so far unless `limits` imply the earlier ones. Returns how far that
   /// time may have been outside its set.
   double declare_limits(MonotonicTime now, const SourceLimits& limits) {
-    const auto revocation =
-        find_revocation(limits, std::exchange(limits_, limits).value_or(limits), 0);
+    const auto revocation = find_revocation(limits, std::exchange(limits_, limits).value_or(limits),
+                                            0, std::max<Duration>(now - healthy_time_, 0s));
     if (revocation) state_.count_revocation(now);
     return revocation.value_or(Revocation{}).error_ns;
   }
+
+  void record_health(MonotonicTime now) { healthy_time_ = now; }
 
   /// `served` has the number of this process's withdrawals, and receives the lasting counts.
   void update_counts(MonotonicTime now, ServedTime& served) {
@@ -40,12 +44,15 @@ class GrandmasterRecord {
   void presume_revocation(MonotonicTime now) { state_.count_revocation(now, true); }
 
   [[nodiscard]] BankRecord export_record() const {
-    return {.state = state_, .sources = {{.evidence = {.limits = limits_}}}};
+    return {.state = state_,
+            .sources = {{.evidence = {.limits = limits_}, .chain_time = healthy_time_}}};
   }
 
  private:
   BankState state_;
   std::optional<SourceLimits> limits_;
+  /// When the reference was last healthy. Without a record, the start of the boot.
+  MonotonicTime healthy_time_;
   std::uint8_t process_withdrawal_count_ = 0;
 };
 

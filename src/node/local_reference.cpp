@@ -78,13 +78,16 @@ void LocalReference::describe_route(Instant now, const ClockRecord& record,
                  .priority2 = config_.priority2,
                  .steps_removed = 1,
                  .time_properties = properties};
-  if (record.parent != 0 || record.grandmaster != grandmaster.identity)
+  if (record.parent != 0 || record.grandmaster != grandmaster.identity) {
     root_start_ = now.monotonic + kActivationDelay;
+    // Clients are still told the page's grandmaster, for which an earlier lease proves nothing.
+    lease_issuer_ = {};
+  }
   state.condition = SourceCondition::kUsable;
   const Duration pulse_age = now.monotonic - (expiry_ - kPulseTimeout);
   const Duration lease = std::min(lease_issuer_.issue_lease(now.monotonic, root_start_),
                                   kMaxLeaseAfterPulse - pulse_age);
-  state.status.chain_expiry = now.oscillator + lease;
+  if (lease > 0s) state.status.chain_expiry = now.oscillator + lease;
   // Just after a pause, a loss may be unread, so only a pulse extends the lock.
   state.target.lock_expiry = now.oscillator + std::max(lease, kLeaseDuration - pulse_age);
 }

@@ -6,6 +6,7 @@
 #include "core/endpoint_hash.hpp"
 #include "core/limit_implication.hpp"
 #include "core/text_format.hpp"
+#include "node/limit_digest.hpp"
 
 namespace synctree {
 
@@ -35,6 +36,7 @@ bool Source::try_reconfigure(const ParentConfig& config) {
 
 bool Source::handle_message(MonotonicTime now, const Message& message,
                             std::optional<OscillatorTime> receive_time) {
+  if (message.type == MessageType::kAnnounce) session_.set_has_time(bound_.get_set().has_value());
   const auto [is_newest_reply, samples] = session_.handle_message(now, message, receive_time);
   if (is_newest_reply) prepare_link(session_.get_reply().value());
   add_samples(samples);
@@ -111,6 +113,10 @@ void Source::update_time(Instant now) {
   if (!std::exchange(has_new_reply_, false) || !is_answering) return;
   fault_state_ = get_fault_state();
   const ParentReply& reply = candidate_.get_reply();
+  if (has_uncounted_revocation(reply.status,
+                               std::exchange(limit_summary_, reply.status.limit_summary),
+                               bound_.get_revocation_count()))
+    bound_.revoke_parent_time(reply.status.served, false);
   bound_.update_set(now, reply.status.served, reply.status.grandmaster,
                     reply.chain_expiry > reply.request_time);
 

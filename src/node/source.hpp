@@ -69,7 +69,8 @@ class Source {
   Candidate candidate_{session_, bound_};
   bool has_new_reply_ = false;
   std::uint32_t oscillator_epoch_ = 0;
-  FaultState fault_state_;  ///< At the last `update_time` with a new reply.
+  FaultState fault_state_;                     ///< At the last `update_time` with a new reply.
+  std::optional<LimitSummary> limit_summary_;  ///< Likewise.
   OscillatorLimits local_limits_;
   double max_timestamp_error_ns_;
   std::optional<SourceEstimate> estimate_;

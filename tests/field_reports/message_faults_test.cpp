@@ -154,11 +154,13 @@ bool allows_shorter_value(std::uint16_t type, std::size_t value_size) {
   // The status item of version 0.1 is longer than every other item, and that of 0.4 has 4 bytes
   // more.
   constexpr std::size_t kMinStatusValueSize = layout::kExtensionHeaderSize + 148;
+  constexpr std::size_t kRelease060StatusValueSize = layout::kExtensionHeaderSize + 176;
   if (type == layout::kPathTraceTlv) return value_size % sizeof(ClockIdentity) == 0;
   return value_size % 2 == 0 &&
          (type == layout::kFirstPropagatedTlv ||
           (type == layout::kExtensionTlv && value_size >= kMinStatusValueSize &&
            value_size <= kMinStatusValueSize + 4) ||
+          (type == layout::kExtensionTlv && value_size == kRelease060StatusValueSize) ||
           (type == layout::kManagementTlv && value_size >= 2));
 }
 

@@ -198,6 +198,18 @@ TEST_F(GrandmasterLease, InfrequentRenewalsWidenTheLimitsInsteadOfRestarting) {
   EXPECT_LT(get_wander_ppb(), grandmaster.config.max_steering_ppb);
 }
 
+TEST_F(GrandmasterLease, CorrectedOffsetLimitCoversTheWholeHoldover) {
+  enable_holdover();
+  report_offset(37, 300s);
+  start_drift(1000);
+  network.run_for(60s);
+  grandmaster.config.oscillator.max_offset_ppb = 1000;
+  grandmaster.start_node();
+  network.run_for(5s);
+  EXPECT_FALSE(network.run_until([&] { return has_false_bound(); }, 10s));
+  EXPECT_LT(grandmaster.read_page().bound_ns, 100e3);
+}
+
 TEST_F(GrandmasterLease, LeaseFromBeforeAnOscillatorResetIsVoid) {
   report_offset(37, 5s);
   const MonotonicTime issue_time = grandmaster.read_clocks().monotonic;

@@ -72,6 +72,43 @@ TEST_F(RevocationTest, LossOfAllFilesWithAWiderPathLimit) {
   expect_true_bounds_after(3s);
 }
 
+TEST_F(RevocationTest, LossOfAllFilesRevokesInFullOnlyWithAnEdit) {
+  restart_without_files(relay);
+  network.run_for(30s);
+  EXPECT_GE(get_served_count(radio), kFirstPresumedCount);
+  parent.path.max_asymmetry_ns = 2100;
+  restart_without_files(relay);
+  network.run_for(60s);
+  EXPECT_LT(get_served_count(radio), kFirstPresumedCount);
+  expect_true_bounds_after(0s);
+}
+
+TEST_F(RevocationTest, LossOfAllFilesWithAnEditAndAnEqualCount) {
+  const std::uint8_t count = get_served_count(relay);
+  parent.path.max_asymmetry_ns = 2100;
+  relay.record.reset();
+  relay.previous_record = {};
+  relay.node = std::make_unique<Node>(
+      relay.config, NodeStartup{.now = relay.read_clocks(), .random_seed = count - 1U}, relay);
+  ASSERT_TRUE(wait_for_lock(relay));
+  ASSERT_EQ(get_served_count(relay), count);
+  expect_true_bounds_after(3s);
+}
+
+TEST_F(RevocationTest, RestoredPageAndCheckpointRepeatNoCount) {
+  const auto backup = std::pair{relay.record, relay.checkpoint};
+  parent.path.max_asymmetry_ns.value() += 1;
+  reload_config(relay);
+  network.run_for(30s);
+  parent.path.max_asymmetry_ns = 2100;
+  const SavedState state = relay.node->export_state(relay.read_clocks()).state;
+  relay.node = std::make_unique<Node>(
+      relay.config, NodeStartup{relay.read_clocks(), 7, backup.first, state, backup.second}, relay);
+  network.run_for(1s);
+  EXPECT_EQ(get_revocation_count(relay), 2);
+  expect_true_bounds_after(20s);
+}
+
 TEST_F(RevocationTest, ReloadWithACorrectedAsymmetry) {
   parent.delay_asymmetry_ns = 2000;
   reload_config(relay);

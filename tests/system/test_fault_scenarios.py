@@ -58,6 +58,20 @@ def test_every_radio_locks_when_the_frame_equals_the_request_period(short_exchan
     assert report["all_locked_s"] is not None
 
 
+@pytest.mark.parametrize(
+    "name",
+    [
+        "revoked-time-returns-through-ring",
+        "restored-page-hides-reset",
+        "lost-file-hides-unheard-revocation",
+        "restored-checkpoint-repeats-count",
+    ],
+)
+def test_every_promise_holds_after_a_false_limit_is_corrected(name, tmp_path):
+    report = simulate_scenario(f"controls/{name}.toml", tmp_path)
+    assert report["broken_limits"] and not any(report["violations"].values())
+
+
 def test_cold_front_stays_locked_with_a_bound_near_the_tdd_budget(tmp_path):
     report = simulate_scenario("cold-front.toml", tmp_path, "--trace", "*")
     assert report["broken_limits"] == []

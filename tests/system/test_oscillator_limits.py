@@ -91,6 +91,7 @@ def test_only_grandmaster_is_disputed_with_a_true_bound_after_excess_drift(tmp_p
     assert all(map(is_within_bound, rows))
 
 
-def test_slew_allows_for_a_measured_rate_beyond_the_declared_offset(tmp_path):
-    report = simulate_scenario("controls/false-max-offset-slews-too-fast.toml", tmp_path)
+@pytest.mark.parametrize("name", ["slews-too-fast", "hides-rate"])
+def test_slew_allows_for_a_measured_rate_beyond_the_declared_offset(name, tmp_path):
+    report = simulate_scenario(f"controls/false-max-offset-{name}.toml", tmp_path)
     assert report["broken_limits"] and not any(report["violations"].values())

@@ -98,6 +98,12 @@ TEST(Codec, ReadsTheShorterStatusOfEarlierReleases) {
   }
 }
 
+TEST(Codec, ReadsAStatusWithoutALimitSummary) {
+  SourceStatus expected = make_status();
+  expected.limit_summary = {};
+  EXPECT_EQ(decode_shortened_status(encode_status(), 176), expected);
+}
+
 TEST(Codec, CoversBothSidesOfTheDisputeOfAnEarlierRelease) {
   Bytes bytes = set_status_real(set_status_real(encode_status(), 132, 7000), 140, 7500);
   bytes.at(bytes.size() - layout::kStatusSize) = layout::pack_flags(false, true);

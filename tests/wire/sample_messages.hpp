@@ -90,7 +90,8 @@ inline SourceStatus make_status() {
                      .lock_age_s = 480},
           .estimate = {OscillatorTime{1000s}, kTimestamp, 12.5},
           .max_timestamp_error_ns = 24,
-          .oscillator_epoch = 0xDEADBEEF};
+          .oscillator_epoch = 0xDEADBEEF,
+          .limit_summary = {0x01020304, 0x0506, true}};
 }
 
 /// Returns a Signaling message with `action` for Announce, Sync and Delay_Resp.

@@ -11,8 +11,6 @@
 namespace synctree {
 namespace {
 
-/// An Announce that is at most this far behind the stored one was delayed on its way.
-constexpr std::uint16_t kReorderWindowSize = 64;
 /// The clockAccuracy for an error of more than 10 s, and the limit that stands for it.
 constexpr std::uint8_t kUnboundedClockAccuracy = 0x31;
 constexpr double kUnboundedErrorNs = 1e16;
@@ -27,18 +25,7 @@ std::optional<double> find_announced_error_ns(std::uint8_t clock_accuracy) {
 
 }  // namespace
 
-bool AnnounceRecord::store_announce(MonotonicTime now, const Message& announce, Duration period) {
-  const auto lag = static_cast<std::uint16_t>(sequence_id_ - announce.sequence_id);
-  if (epoch_ != 0 && lag <= (now < expiry_ ? kReorderWindowSize : 0)) return false;
-  // Beyond that window, a late copy looks like a restart of the parent's counter. A copy from
-  // before such a restart is far ahead instead.
-  const auto increment = static_cast<std::uint16_t>(announce.sequence_id - sequence_id_);
-  if (now < expiry_ && kReorderWindowSize < increment &&
-      (announce.grandmaster.quality.clock_class < grandmaster_.quality.clock_class ||
-       (is_uncertain_ && !announce.synchronization_uncertain))) {
-    return false;
-  }
-
+void AnnounceRecord::store_announce(MonotonicTime now, const Message& announce, Duration period) {
   // A clock may step when it changes any of these.
   const auto get_clock_state = [this] {
     return std::tuple{grandmaster_.quality.clock_class, is_uncertain_, get_tai_offset()};
@@ -60,7 +47,7 @@ bool AnnounceRecord::store_announce(MonotonicTime now, const Message& announce, 
   if (is_new_epoch || now >= expiry_ + kLeaseDuration || find_max_error_ns() < previous_error_ns)
     disciplined_start_ = now;
 
-  if (now >= expiry_ || static_cast<std::int16_t>(lag) >= 0) {
+  if (now >= expiry_ || static_cast<std::int16_t>(sequence_id_ - announce.sequence_id) >= 0) {
     confirmed_clock_offset_ = reply_clock_offset_ = std::nullopt;
   } else if (has_changed_timescale_) {
     reply_clock_offset_ = confirmed_clock_offset_;
@@ -78,7 +65,6 @@ bool AnnounceRecord::store_announce(MonotonicTime now, const Message& announce, 
   // Below 1 Hz, the lease keeps the margin beyond the period that it has at 1 Hz.
   expiry_ = lease_start + kLeaseDuration + std::max<Duration>(period - 1s, 0s);
   receive_time_ = now;
-  return true;
 }
 
 /// A parent that does not announce the PTP timescale stamps with UTC.

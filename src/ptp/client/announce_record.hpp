@@ -22,9 +22,8 @@ class AnnounceRecord {
  public:
   explicit AnnounceRecord(const ThirdPartyLimits& limits) : limits_(limits) {}
 
-  /// `period` is the granted interval between Announce messages. Returns false, and ignores
-  /// `announce`, if it is a duplicate or a later one has overtaken it.
-  bool store_announce(MonotonicTime now, const Message& announce, Duration period);
+  /// `period` is the granted interval between Announce messages.
+  void store_announce(MonotonicTime now, const Message& announce, Duration period);
 
   /// Takes a result of `derive_status`, from which a later holdover starts.
   void store_status(const SourceStatus& status);

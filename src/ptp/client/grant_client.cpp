@@ -107,8 +107,7 @@ bool GrantClient::needs_single_requests() const {
 
 bool GrantClient::should_probe() const {
   if (announce_only_count_ > 0) return true;
-  const bool is_synctree =
-      server_identity_ && !is_third_party_ && unanswered_count_ < kMinReplacedAttemptCount;
+  const bool is_synctree = is_synctree_server() && unanswered_count_ < kMinReplacedAttemptCount;
   return !is_synctree && unanswered_count_ % kAttemptsPerProbe == 0;
 }
 

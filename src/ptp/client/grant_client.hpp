@@ -45,6 +45,7 @@ class GrantClient {
   }
   /// Returns whether the server has denied a message type and not granted it since.
   [[nodiscard]] bool is_denied() const;
+  [[nodiscard]] bool is_synctree_server() const { return server_identity_ && !is_third_party_; }
   [[nodiscard]] Duration get_announce_period() const {
     return to_period(grants_.front().search.get_granted().value_or(0));
   }

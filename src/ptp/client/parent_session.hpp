@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "core/working_set.hpp"
+#include "ptp/client/announce_filter.hpp"
 #include "ptp/client/announce_record.hpp"
 #include "ptp/client/exchange_matcher.hpp"
 #include "ptp/client/grant_client.hpp"
@@ -63,6 +64,8 @@ class ParentSession {
   void request_probe() { request_credit_ = 1; }
   /// A server that is short of transmit timestamps gives an acquiring client more of them.
   void set_acquiring(bool is_acquiring) { is_acquiring_ = is_acquiring; }
+  /// States whether the node has a set from this parent, which may stem from an earlier process.
+  void set_has_time(bool has_time) { has_time_ = has_time; }
   /// Discards unfinished exchanges, because the local oscillator may have jumped.
   void discard_exchanges() {
     matcher_ = {};
@@ -127,6 +130,7 @@ class ParentSession {
   /// lacks.
   bool has_two_step_clock_ = false;
   bool is_acquiring_ = false;
+  bool has_time_ = true;
   std::uint64_t exchange_count_ = 0;
   std::uint32_t key_id_ = 0;
   MonotonicTime sync_expiry_ = MonotonicTime::min();
@@ -136,6 +140,7 @@ class ParentSession {
   std::optional<ParentReply> reply_;
   ExchangeMatcher matcher_;
   ParentConfig config_;
+  AnnounceFilter announce_filter_;
   AnnounceRecord announce_{config_.third_party};
   /// Samples wait here until a later message shows that the parent was still on its reference: a
   /// third party's for an Announce, and a synctree parent's Sync for a reply.

@@ -118,6 +118,11 @@ void read_status(ByteReader& data, SourceStatus& status) {
     status.lease_age_ms = data.read<std::uint16_t>();
     assurance = read_in_range(data, Assurance::kUnknown, Assurance::kProven);
     served.revocation_count = data.read<std::uint8_t>();
+    if (data.get_remaining_size() > 0) {
+      const auto digest = data.read<std::uint32_t>();
+      const auto process = data.read<std::uint16_t>();
+      status.limit_summary = {digest, static_cast<std::uint16_t>(process / 2), process % 2 != 0};
+    }
   }
   if (!data.is_valid()) return;
   served.time = {anchor, origin, error_ns, rate_ppb, limits, assurance};

@@ -211,6 +211,9 @@ void write_status(ByteWriter& writer, const SourceStatus& status) {
   data.write(status.lease_age_ms);
   data.write(time.get_assurance());
   data.write(served.revocation_count);
+  data.write(status.limit_summary.digest);
+  data.write(static_cast<std::uint16_t>(2 * status.limit_summary.process_id +
+                                        (status.limit_summary.lacks_record ? 1 : 0)));
 }
 
 void write_freshness(ByteWriter& writer, const FreshnessTlv& freshness) {

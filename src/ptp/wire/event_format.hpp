@@ -8,7 +8,7 @@
 namespace synctree {
 
 /// The messageLength of every event message between synctree nodes, signed or not. A change moves
-/// the round-trip floor of every link, so it leaves 24 bytes for later fields.
+/// the round-trip floor of every link.
 inline constexpr std::size_t kEventMessageSize = 368;
 
 /// Selects the encoding whose size equals that of the peer's event messages.

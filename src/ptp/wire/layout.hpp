@@ -55,7 +55,7 @@ inline constexpr std::size_t kSessionSize = 2;
 inline constexpr std::size_t kReplySize = 20;
 inline constexpr std::size_t kGenerationSize = 4;
 inline constexpr std::size_t kRawTimestampSize = 8;
-inline constexpr std::size_t kStatusSize = 176;
+inline constexpr std::size_t kStatusSize = 182;
 /// The status item has no free octet, so the chain's pause replaces the last one of its expiry.
 inline constexpr Duration kChainPauseUnit = 8ms;
 inline constexpr std::size_t kFreshnessSize = 32;
