@@ -6,6 +6,6 @@
 - **Cause.** gpsd sends no more PPS reports until it is restarted.
 - **Not fixable here.** Its reports are then those of a receiver without a PPS cable, and the feeder has neither the PPS
   device nor the right to restart gpsd. After 50 fixes without a pulse, it now names both remedies.
-- **Test.** `test_feeder_names_a_gpsd_that_reports_no_pulses`.
+- **Test.** `test_feeder_names_a_gpsd_that_reports_no_pulses`. `test_gpsd_times_seconds_again_after_a_future_date` is an expected failure.
 - **The same at a leap second.** gpsd omits up to two PPS reports, for either sign and for NMEA and UBX. A grandmaster holds
   over for 1 s, and a relay for up to 5.5 s.

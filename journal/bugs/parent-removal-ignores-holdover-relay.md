@@ -9,3 +9,5 @@
 **Fix.** A radio's removal exempts its other parents: their sets rest only on limits that their own chains still declare. A relay's does not. Its remaining parent may have taken time from this relay, through nodes that are down now, and its replies are the same either way.
 
 **Test.** `RelayInHoldoverStillNarrowsAfterTheRemovalOfAnother` in tests/node/revocation_test.cpp.
+
+**Open.** The relay's case is `KnownFailureRelayIgnoresAParentInHoldoverAfterARemoval`. Its clients also discard their calibrations (`KnownFailureRemovalOfAHealthyParentDiscardsTheCalibrationOfAClient`), because nothing says whether the parent was removed for being wrong.

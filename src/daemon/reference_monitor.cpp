@@ -99,7 +99,7 @@ ReferenceMonitor::ReferenceMonitor(EventLoop& loop, NodeRuntime& runtime,
       steers_system_clock_(!config.chrony_socket_path.empty()),
       utc_offset_store_(config.state_file_path + ".utc", config_.utc_offset_s),
       utc_offset_tracker_(load_utc_state(utc_offset_store_, config_.source)),
-      confirmed_second_file_(config.control_socket_path),
+      second_verdict_file_(config.control_socket_path),
       missed_pulse_file_(config.control_socket_path),
       poll_timer_(loop, [this] { poll_reference(); }) {
   poll_timer_.set_period(kPollInterval);
@@ -272,11 +272,11 @@ void ReferenceMonitor::forward_pulse(const PulseReport& report) {
 void ReferenceMonitor::update_system_offset(Duration tai_time, const TimeProperties& properties) {
   const Duration raw_offset = tai_time - read_clock(CLOCK_MONOTONIC_RAW);
   if (abs(raw_offset - std::exchange(raw_tai_offset_, raw_offset)) >= kPulsePeriod / 2)
-    system_offset_ =
-        confirmed_second_file_.take_confirmation(raw_offset, properties.current_utc_offset)
-            ? std::optional{0s}
-            : std::nullopt;
-  if (system_offset_ == 0s || steers_system_clock_ || !properties.current_utc_offset_valid) return;
+    system_offset_.reset();
+  const auto stored = second_verdict_file_.take_verdict(raw_offset, properties.current_utc_offset);
+  if (steers_system_clock_ || !properties.current_utc_offset_valid) return;
+  if (stored) system_offset_ = stored;
+  if (system_offset_ == 0s) return;
   const Duration utc_time = tai_time - properties.current_utc_offset * 1s;
   if (is_near_leap_time(utc_time, kMaxUtcReportAge)) return;
   const Duration offset = utc_time - read_clock(CLOCK_REALTIME);
@@ -307,8 +307,8 @@ void ReferenceMonitor::check_second(Duration tai_time, const TimeProperties& pro
                                     bool is_doubtful) {
   const auto previous_offset = system_offset_;
   update_system_offset(tai_time, properties);
-  if (system_offset_ == 0s)
-    confirmed_second_file_.store_confirmation(raw_tai_offset_, properties.current_utc_offset);
+  second_verdict_file_.store_verdict(system_offset_, raw_tai_offset_,
+                                     properties.current_utc_offset);
   if (const auto offset = system_offset_.value_or(0s); offset != 0s) {
     if (system_offset_ != previous_offset) check_node_second(offset);
     revoke_lease({.measured_offset = offset});

@@ -7,9 +7,9 @@
 
 #include "daemon/alarm_set.hpp"
 #include "daemon/config/daemon_config.hpp"
-#include "daemon/confirmed_second_file.hpp"
 #include "daemon/control/missed_pulses.hpp"
 #include "daemon/control/reference_client.hpp"
+#include "daemon/second_verdict_file.hpp"
 #include "daemon/utc_offset_tracker.hpp"
 #include "linux/node_runtime.hpp"
 #include "linux/realtime_converter.hpp"
@@ -78,7 +78,7 @@ class ReferenceMonitor {
   UtcOffsetTracker utc_offset_tracker_;
   MonotonicTime report_expiry_ = MonotonicTime::min();  ///< The reference was healthy until then.
   RealtimeConverter converter_;
-  ConfirmedSecondFile confirmed_second_file_;
+  SecondVerdictFile second_verdict_file_;
   MissedPulseFile missed_pulse_file_;
   std::optional<MissedPulses> missed_pulses_;  ///< As last read.
   int agreeing_pulse_count_ = 0;

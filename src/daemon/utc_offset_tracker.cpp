@@ -1,5 +1,6 @@
 #include "daemon/utc_offset_tracker.hpp"
 
+#include <algorithm>
 #include <utility>
 
 #include "core/leap_second.hpp"
@@ -85,6 +86,10 @@ void UtcOffsetTracker::start_tracking(const UtcSample& sample) {
     is_listed |= offset_s == state_.offset_s;
   }
   state_.expiry = find_next_leap_time(start_time);
+  // The offset may include a leap second of the last seconds. An inserted one precedes its entry.
+  if (sample.utc_time + 1s >= state_.expiry &&
+      std::ranges::count(table.entries, std::pair{state_.expiry, state_.offset_s}) > 0)
+    state_.expiry = find_next_leap_time(state_.expiry);
   is_observed_ = sample.is_continuous && table.find_leap_s(state_.expiry).value_or(0) == 0;
   // On the next day, a report with a leap second may have the old offset or the new one.
   const Duration leap_time = find_next_leap_time(start_time - 24h);

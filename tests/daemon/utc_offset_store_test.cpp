@@ -330,6 +330,18 @@ TEST_P(UtcOffset, DamagedFileIsKeptAndGivesNoOffset) {
   EXPECT_EQ(add_sample(2h, make_report(37 + leap_s)), 37 + leap_s);
 }
 
+TEST_P(UtcOffset, StartWithTheNewOffsetDoesNotRepeatAListedLeapSecond) {
+  write_file(directory / "table", "#@ 4100000000\n3692217600 37\n" +
+                                      std::to_string(kMidnight / 1s + 2'208'988'800) + " " +
+                                      std::to_string(37 + leap_s) + "\n");
+  step = leap_s * 1s;
+  for (const Duration start : {200ms, 2000ms, 5000ms, 12'000ms}) {
+    load_state(static_cast<std::int16_t>(37 + leap_s));
+    for (Duration elapsed = start; elapsed < 30s; elapsed += 1s) add_sample(elapsed);
+    EXPECT_EQ(add_sample(30s), 37 + leap_s) << to_seconds(start);
+  }
+}
+
 TEST_P(UtcOffset, FailedWriteIsRepeated) {
   add_sample(1h, make_report(37 + leap_s));
   std::filesystem::create_directory(path);

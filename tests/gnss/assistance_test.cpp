@@ -1,5 +1,6 @@
 // Relays and radios with a local reference, and the links that they calibrate.
 #include <fmt/format.h>
+#include <gtest/gtest-spi.h>
 
 #include "tests/gnss/observed_run.hpp"
 
@@ -155,6 +156,26 @@ event = [{ at_s = 150, action = "crash", nodes = ["a"] }])") +
                         kLeasedLink};
   run.expect_no_violation();
   expect_lock(run, 390, "gm-1");
+}
+
+TEST(AssistanceTest, KnownFailureRemovalOfAHealthyParentDiscardsTheCalibrationOfAClient) {
+  const ObservedRun run{std::string(R"(
+duration_s = 300
+node = [
+  { name = "gm", count = 2, role = "grandmaster", oscillator = "rubidium" },
+  { name = "relay", role = "relay", oscillator = "tcxo", link = "fibre", parents = ["gm-0", "gm-1"] },
+  { name = "radio", role = "radio", oscillator = "tcxo", link = "leased", parents = ["relay"], gnss_error_ns = 100 },
+]
+event = [
+  { at_s = 40, duration_s = 20, action = "crash", nodes = ["gm-1"] },
+  { at_s = 150, duration_s = 100, action = "reference_loss", nodes = ["radio"] },
+  { at_s = 160, action = "reconfigure", nodes = ["relay"], peers = ["gm-0"], remove = true },
+])") + kLeasedLink};
+  ASSERT_TRUE(run.get_status("radio", 155).parents.at(0).asymmetry_ns);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(run.get_status("radio", 245).parents.at(0).asymmetry_ns),
+                          "asymmetry_ns");
+  EXPECT_GT(run.result.metrics.min_bound_slack_ns.value().value, 0);
+  EXPECT_EQ(run.get_status("radio", 280).clock.state, ClockState::kLocked);
 }
 
 TEST(AssistanceTest, GrandmastersBackEachOtherUpWithoutALoop) {

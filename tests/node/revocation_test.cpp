@@ -1,4 +1,6 @@
 // A bound rests only on limits that are declared now, along the whole chain.
+#include <gtest/gtest-spi.h>
+
 #include "tests/node/lifecycle_test.hpp"
 
 namespace synctree::test {
@@ -424,6 +426,27 @@ TEST_F(UnrelatedRevocationTest, SilenceAfterARevocationIsNoDispute) {
   network.run_for(5s);
   grandmaster.node.reset();
   EXPECT_FALSE(network.run_until([&] { return radio.get_status().disputed; }, 30s));
+}
+
+TEST_F(UnrelatedRevocationTest, KnownFailureRelayIgnoresAParentInHoldoverAfterARemoval) {
+  Host& grandmaster = network.add_host(Role::kGrandmaster);
+  Host& removed = network.add_host(Role::kRelay, {0});
+  const Host& standby = network.add_host(Role::kRelay, {0});
+  Host& relay = network.add_host(Role::kRelay, {1, 2});
+  network.run_for(60s);
+  removed.node.reset();
+  network.run_for(5s);
+  grandmaster.node.reset();
+  network.run_for(5s);
+  relay.config.parents.erase(relay.config.parents.begin());
+  reload_config(relay);
+  network.run_for(70s);
+  EXPECT_NONFATAL_FAILURE(
+      EXPECT_LT(relay.read_page().bound_ns, standby.read_page().bound_ns + 3000), "bound_ns");
+  EXPECT_LT(relay.read_page().bound_ns, 1e6);
+  EXPECT_TRUE(is_within_bound(relay));
+  grandmaster.start_node();
+  EXPECT_TRUE(wait_for_lock(relay));
 }
 
 TEST_F(UnrelatedRevocationTest, RelayInHoldoverStillNarrowsAfterTheRemovalOfAnother) {

@@ -24,6 +24,7 @@ class GnssReceiver:
 
     def __init__(self, directory: Path) -> None:
         self.has_fix = True
+        self.sends_fix_details = False
         self.delay_s = 0.2
         self.sentence_error_s = 0
         self.phc_error_ns = 7
@@ -52,6 +53,10 @@ class GnssReceiver:
             os.write(self.controller, format_sentence(time.strftime(body, utc)))
             # ts2phc 3.1.1 discards the sentence that follows an RMC.
             os.write(self.controller, format_sentence("GPVTG,0.0,T,,M,0.0,N,0.0,K"))
+            if self.sends_fix_details:
+                body = "GPGGA,%H%M%S.00,4807.038,N,01131.000,E,1,05,1.0,50.0,M,2.0,M,,"
+                for text in (time.strftime(body, utc), "GPGSA,A,3,1,2,3,4,5,,,,,,,,2.0,1.0,1.7"):
+                    os.write(self.controller, format_sentence(text))
 
     def close(self) -> None:
         self.stop_event.set()

@@ -182,8 +182,8 @@ def test_only_a_confirmed_second_outlasts_a_restart(
     if is_same_second:
         # The system clock cannot move back, so the receiver, the PHC and the stored offset advance.
         path = Path(f"{daemon.socket_path}.second")
-        time_ns, offset_ns, utc_offset_s = map(int, path.read_text().split())
-        path.write_text(f"{time_ns} {offset_ns + 2 * 10**9} {utc_offset_s}\n")
+        time_ns, offset_ns, other_fields = path.read_text().split(maxsplit=2)
+        path.write_text(f"{time_ns} {int(offset_ns) + 2 * 10**9} {other_fields}")
     start_with_ntp(network, daemon, receiver, namespace_prefix, 2)
     log_path = start_logged_ts2phc(network, daemon, receiver, namespace_prefix)
     if is_same_second:
@@ -207,6 +207,21 @@ def test_holdover_covers_a_system_clock_that_refutes_the_locked_second(
     start_with_ntp(network, daemon, receiver, namespace_prefix, 2)
     wait_until(lambda: "+2 s from the" in log_path.read_text(), "the feeder logs the refusal")
     wait_until(lambda: 2e9 < daemon.get_status()["bound_ns"] < 3e9, "the bound covers both times")
+
+
+def test_refused_second_outlasts_a_restart_without_ntp(network, daemon, receiver, namespace_prefix):
+    start_with_ntp(network, daemon, receiver, namespace_prefix, 2)
+    log_path = start_logged_ts2phc(network, daemon, receiver, namespace_prefix)
+    wait_until(lambda: "+2 s from the" in log_path.read_text(), "the feeder logs the refusal")
+    daemon.stop()
+    kernel = start_with_ntp(network, daemon, receiver, namespace_prefix, 2, max_error_us=16_000_000)
+    assert daemon.run_ctl("wait-locked", "--timeout-s", 25, expected_status=None).returncode != 0
+
+    # Without NTP, a grandmaster refuses every change of the second.
+    if daemon.name == "radio":
+        receiver.phc_offset_s = UTC_OFFSET_S
+        kernel.driver.phc_offset_ns -= 2 * 10**9
+        daemon.wait_for_status(state="locked")
 
 
 @pytest.mark.parametrize("utc_offset_s", [UTC_OFFSET_S, None], ids=["corrected", "removed"])
@@ -332,6 +347,35 @@ def start_gpsd(network, receiver, namespace_prefix):
     gpsd = [*namespace_prefix, "unshare", "--ipc", "--map-user=1", "--map-group=1", "gpsd"]
     network.start_process(*gpsd, "--foreground", "--nowait", "--readonly", receiver.device_path)
     wait_until(lambda: "2947" in run_command(*namespace_prefix, "ss", "-ltn").stdout, "gpsd starts")
+
+
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="gpsd 3.22 waits for the future date"
+)
+def test_gpsd_times_seconds_again_after_a_future_date(network, receiver, namespace_prefix):
+    receiver.sends_fix_details = True
+    start_gpsd(network, receiver, namespace_prefix)
+    log_path = network.directory / "reports.json"
+    with log_path.open("w") as log:
+        network.start_process(*namespace_prefix, *read_packaged_command("gpsd"), stdout=log)
+
+    def count_reports(name):
+        return log_path.read_text().count(f'"class":"{name}"')
+
+    def wait_for_reports(name, report_count):
+        total_count = count_reports(name) + report_count
+        wait_until(lambda: count_reports(name) >= total_count, f"gpsd reports {name}")
+
+    # Without a PPS input, TOFF shows the seconds that gpsd would give its pulses.
+    wait_for_reports("TOFF", 2)
+    receiver.sentence_error_s = 365 * 86_400
+    wait_for_reports("TOFF", 3)
+    receiver.sentence_error_s = 0
+    wait_for_reports("TPV", 8)
+    report_count = count_reports("TOFF")
+    wait_for_reports("TPV", 12)
+    if count_reports("TOFF") == report_count:
+        pytest.fail("gpsd has fixes, but reports no TOFF")
 
 
 def test_gpsd(network, daemon, receiver, namespace_prefix, start_pipeline):

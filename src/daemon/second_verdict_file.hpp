@@ -1,0 +1,35 @@
+// Keeps, across a restart, whether a synchronized system clock confirmed or refuted the pulses.
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "core/time.hpp"
+
+namespace synctree {
+
+/// A missing, damaged or unwritable file makes the next process repeat the check.
+class SecondVerdictFile {
+ public:
+  /// The pulses' UTC minus the system clock; empty if unknown.
+  using Verdict = std::optional<std::chrono::seconds>;
+
+  explicit SecondVerdictFile(const std::string& socket_path);
+
+  /// Returns a refusal of the previous process, or its recent confirmation of both offsets, once.
+  /// `raw_tai_offset` is TAI minus CLOCK_MONOTONIC_RAW, so none of an earlier boot matches.
+  [[nodiscard]] Verdict take_verdict(Duration raw_tai_offset, int utc_offset_s);
+  void store_verdict(Verdict verdict, Duration raw_tai_offset, int utc_offset_s);
+
+ private:
+  std::string path_;
+  bool is_writable_ = true;
+  Verdict loaded_verdict_;
+  Duration loaded_offset_{};
+  int loaded_utc_offset_s_ = 0;
+  Duration loaded_time_{};
+  Verdict stored_verdict_;
+  Duration next_store_time_{};
+};
+
+}  // namespace synctree
