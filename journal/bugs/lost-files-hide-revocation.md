@@ -16,6 +16,8 @@
 
 **The radius was too little.** Sweeps found false bounds of 19 and 42 µs (`--seed 260015` index 8811). A presumed count also hid a known revocation that a client had not heard yet, and 1 in 128 equalled the old count. The status item now has a digest of the server's limits and a random process ID. A client revokes in full if the digest changes across a loss of the record. The client compares with the last digest that it heard, so earlier commissioning does not matter. The tests are `LossOfAllFiles*` and `controls/lost-file-hides-unheard-revocation`.
 
+**A presumed revocation disabled the next one.** It marked the source as unused, so a correction before the next use widened nothing: 49 µs off in a sweep. It now has its own flag (`controls/correction-follows-presumed-revocation`).
+
 **Cost.** The last six spare bytes of a signed Sync. No file stores the digest, so a client that restarts while its parent loses its files revokes in full.
 
 **Still open.** Equal counts (1 in 128) together with such a restart of the client, and a parent of 0.6.0, which sends no count.

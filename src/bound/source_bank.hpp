@@ -59,7 +59,7 @@ class SourceBank {
   void process_revocations(MonotonicTime now);
   void process_removals(MonotonicTime now);
   void revoke_checkpoint(MonotonicTime now, SourceRecord& source, Revocation revocation);
-  void presume_revocation(SourceRecord& source, double error_ns);
+  void presume_revocation(SourceBound& source, double error_ns);
   void widen_checkpoint(double error_ns);
   /// Widens a revoked checkpoint until it contains the times of `set`.
   void extend_revocation(const std::optional<TimeSet>& set);

@@ -74,8 +74,9 @@ void SourceBank::revoke_checkpoint(MonotonicTime now, SourceRecord& source, Revo
 }
 
 // No limit is known to have changed, so the checkpoint keeps its rate, and with it the holdover.
-void SourceBank::presume_revocation(SourceRecord& source, double error_ns) {
-  if (!std::exchange(source.is_used, false)) return;
+void SourceBank::presume_revocation(SourceBound& source, double error_ns) {
+  // The checkpoint still rests on the source, so `is_used` stays set for a later revocation.
+  if (!source.state_.is_used || std::exchange(source.has_presumed_revocation_, true)) return;
   state_.revocation_count = advance_revocation_count(state_.revocation_count, true);
   ++state_.withdrawal_count;
   widen_checkpoint(error_ns);
@@ -147,7 +148,7 @@ void SourceBank::process_revocations(MonotonicTime now) {
     SourceBound& source = **revoked;
     const Revocation revocation = std::exchange(source.revocation_, {}).value();
     if (revocation.is_presumed) {
-      presume_revocation(source.state_, revocation.error_ns);
+      presume_revocation(source, revocation.error_ns);
       continue;
     }
     exempt_from_revocation(now, source.state_);

@@ -149,8 +149,9 @@ class SourceBound {
   bool is_updated_ = false;
   bool is_withdrawn_ = false;
   bool is_newly_suspect_ = false;
-  bool has_link_fault_ = false;      ///< An empty set or a refutation.
-  bool extends_revocation_ = false;  ///< Its next set shows how wrong the checkpoint may be.
+  bool has_link_fault_ = false;           ///< An empty set or a refutation.
+  bool has_presumed_revocation_ = false;  ///< Since it last narrowed the node's set.
+  bool extends_revocation_ = false;       ///< Its next set shows how wrong the checkpoint may be.
   std::optional<Revocation> revocation_;
   UrgentFields stored_fields_;
   bool is_cover_dismissed_ = false;  ///< It is silent, and truechimers have been measured since.

@@ -65,6 +65,7 @@ def test_every_radio_locks_when_the_frame_equals_the_request_period(short_exchan
         "restored-page-hides-reset",
         "lost-file-hides-unheard-revocation",
         "restored-checkpoint-repeats-count",
+        "correction-follows-presumed-revocation",
     ],
 )
 def test_every_promise_holds_after_a_false_limit_is_corrected(name, tmp_path):
