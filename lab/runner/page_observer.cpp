@@ -46,6 +46,7 @@ ScenarioTime PageObserver::sample_page(SamplingStatistics& statistics) {
   } else {
     read_oscillator();
   }
+  clearable_ppb_ = phc.segment.get_clearable_ppb();
   if (status == ReadStatus::kRetired) page_.reset();
 
   // The oscillator follows the schedule, even if the runner is late in removing the page.
@@ -162,7 +163,7 @@ std::optional<NodeIndex> PageObserver::report_exchanges() {
 
 OscillatorCheck PageObserver::check_oscillator(ScenarioTime time, const ClockSample& sample) const {
   return check_reading(page_->reset_detector, forecast_,
-                       compute_host_offset(time, sample.oscillator_time), sample);
+                       compute_host_offset(time, sample.oscillator_time), sample, clearable_ppb_);
 }
 
 bool PageObserver::report_records(ScenarioTime time, const ClockSample& sample,

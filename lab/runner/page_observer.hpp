@@ -62,7 +62,8 @@ class PageObserver {
   std::uint32_t power_cycle_count_ = 0;
   ScenarioTime last_sample_time_{};
   PageMapping page_;
-  OffsetForecast forecast_;  ///< Of the page, before the last sample.
+  OffsetForecast forecast_;   ///< Of the page, before the last sample.
+  double clearable_ppb_ = 0;  ///< Of the last sample.
   std::uint64_t reported_generation_ = 0;
   bool has_record_gap_ = false;  ///< The checker was not given `reported_generation_`.
   boost::container::small_vector<ParentCounter, 3> parents_;

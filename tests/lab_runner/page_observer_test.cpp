@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "lab/model/host_clock.hpp"
 #include "linux/posix_clock.hpp"
 #include "tests/lab_model/test_scenario.hpp"
 #include "util/file_writer.hpp"
@@ -37,11 +38,26 @@ class PowerCycleTest : public testing::Test {
     observer_.sample_page(statistics_);
   }
 
+  /// From `time` on, the page has an adjustment that the PHC lacks.
+  void log_cleared_adjustment(ScenarioTime time, double adjustment_ppb) {
+    const OscillatorTime now = oscillator_.read_time(time);
+    page_->oscillator.kind = OscillatorKind::kSteeredPhc;
+    page_->adjustments.begin_adjustment();
+    page_->adjustments.commit_adjustment({.start = PhcTime{now.time_since_epoch()},
+                                          .raw_start = now,
+                                          .adjustment_ppb = adjustment_ppb,
+                                          .lifetime = AdjustmentLifetime::kClearable});
+    OffsetForecast forecast{.rate_error_ppb = 20'000};
+    forecast.set_offset(compute_host_offset(time, now));
+    page_->forecasts.store_forecast(forecast);
+  }
+
   void remove_page() { observer_.remove_page(statistics_); }
 
   [[nodiscard]] std::uint64_t get_failure_count() const {
     return checker_.get_progress().failure_count;
   }
+  [[nodiscard]] std::uint64_t get_record_count() const { return statistics_.record_count; }
   [[nodiscard]] std::uint64_t get_missed_record_count() const {
     return statistics_.missed_record_count;
   }
@@ -86,6 +102,13 @@ TEST_F(PowerCycleTest, IgnoresRecordsThatActivateAfterThePowerCycle) {
   remove_page();
   sample_page(101s);
   EXPECT_EQ(get_failure_count(), 0);
+}
+
+TEST_F(PowerCycleTest, KeepsCheckingAPageWhoseAdjustmentWasCleared) {
+  log_cleared_adjustment(10s, 95'000);
+  publish_record(11s, 0ns);
+  sample_page(60s);
+  EXPECT_EQ(get_record_count(), 2);
 }
 
 TEST_F(PowerCycleTest, CountsOverwrittenRecordsAsMissed) {
