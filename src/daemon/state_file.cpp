@@ -157,4 +157,11 @@ void save_state_file(const std::string& path, const SavedState& state) {
   });
 }
 
+bool overwrite_state_file(const std::string& path, const SavedState& state) try {
+  overwrite_file_durably(path, format_state_file(state, read_file_id(path)));
+  return true;
+} catch (const std::system_error&) {
+  return false;
+}
+
 }  // namespace synctree

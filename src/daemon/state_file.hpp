@@ -21,5 +21,7 @@ namespace synctree {
                                                         double max_offset_ppb);
 /// Replaces the file atomically and waits for the disk. Throws std::system_error on failure.
 void save_state_file(const std::string& path, const SavedState& state);
+/// Rewrites the existing file in place. Returns false on failure, which can leave it damaged.
+[[nodiscard]] bool overwrite_state_file(const std::string& path, const SavedState& state);
 
 }  // namespace synctree

@@ -106,9 +106,7 @@ bool StateSaver::finish_save() {
   std::optional<std::string> message;
   if (!has_replaced && schedule_.is_file_outdated()) {
     message = fmt::format(
-        "{} is outdated and cannot be replaced; repair the disk, or delete it before the next "
-        "start",
-        path_);
+        "{} must change and cannot be saved; repair the disk before the next start", path_);
   }
   alarms_.update_alarm(Alarm::kStateFileOutdated, message);
   return has_replaced;
@@ -116,18 +114,25 @@ bool StateSaver::finish_save() {
 
 bool StateSaver::replace_file(const SavedState& state, bool is_file_outdated) {
   if (save_or_log_failure(state)) return true;
-  if (!is_file_outdated) return false;
+  if (!is_file_outdated || !lock_.is_open()) return false;
+  if (state.evidence && state.evidence->outdates(std::nullopt)) {  // A deletion would lose it.
+    if (overwritten_state_ && !overwritten_state_->is_outdated_by(state)) return false;
+    if (overwrite_state_file(path_, state)) {
+      overwritten_state_ = state;
+      return false;  // A backup has the same file_id until a save succeeds.
+    }
+  }
+  overwritten_state_.reset();
   // A full disk still allows a deletion, which also makes room.
   std::error_code error;
-  if (lock_.is_open() && std::filesystem::remove(path_, error) && save_or_log_failure(state))
-    return true;
-  return !std::filesystem::exists(path_, error) && !error;
+  return std::filesystem::remove(path_, error) && save_or_log_failure(state);
 }
 
 bool StateSaver::save_or_log_failure(const SavedState& state) {
   try {
     renew_path_lock(lock_, path_, kDescription);
     save_state_file(path_, state);
+    overwritten_state_.reset();
     last_error_.clear();
     return true;
   } catch (const std::runtime_error& error) {

@@ -39,7 +39,7 @@ class StateSaver {
   void start_save_if_due();
   /// Waits for the save, and returns whether it succeeded.
   bool finish_save();
-  /// Runs on the save's thread. Returns false if the old file remains.
+  /// Runs on the save's thread. Returns false if the save must be repeated.
   bool replace_file(const SavedState& state, bool is_file_outdated);
   bool save_or_log_failure(const SavedState& state);
 
@@ -49,6 +49,7 @@ class StateSaver {
   std::string path_;
   FileDescriptor lock_;
   std::string last_error_;
+  std::optional<SavedState> overwritten_state_;  ///< The file, if it was last written in place.
   SaveSchedule schedule_;
   BankEvidence evidence_;  ///< Of the newest checkpoint record.
   std::vector<std::function<void()>> callbacks_;

@@ -37,6 +37,15 @@ void generate_file_durably(
   flush_to_disk(absolute(path).parent_path());
 }
 
+void overwrite_file_durably(const std::filesystem::path& path, std::string_view contents) {
+  const FileDescriptor file = open_file(path, O_WRONLY | O_NONBLOCK | O_NOFOLLOW);
+  errno = ENOSPC;  // A short write sets none.
+  if (pwrite(file.get(), contents.data(), contents.size(), 0) != std::ssize(contents) ||
+      ftruncate(file.get(), std::ssize(contents)) != 0 || fsync(file.get()) != 0) {
+    throw fmt::system_error(errno, "cannot overwrite {}", path.string());
+  }
+}
+
 void stream_to_file(const std::filesystem::path& path,
                     const std::function<void(std::ostream&)>& write_contents) {
   std::ofstream file(path, std::ios::binary);

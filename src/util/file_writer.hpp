@@ -17,6 +17,9 @@ void generate_file_durably(
     const std::filesystem::path& path,
     const std::function<std::string(const std::filesystem::path&)>& make_contents);
 
+/// Reuses the blocks of the existing file, so it can succeed on a full disk. It is not atomic.
+void overwrite_file_durably(const std::filesystem::path& path, std::string_view contents);
+
 /// For contents that do not fit in memory.
 void stream_to_file(const std::filesystem::path& path,
                     const std::function<void(std::ostream&)>& write_contents);

@@ -89,6 +89,36 @@ def test_outdated_file_that_cannot_be_written_is_deleted(measured_radio):
     assert not get_state_path(measured_radio).exists()
 
 
+def test_deleted_file_raises_an_alarm_until_it_is_saved_again(measured_radio):
+    blocked_path = measured_radio.directory / "clock.state.new"
+    blocked_path.mkdir()
+    measured_radio.start().run_ctl("reset-clock")
+    assert "state_file_outdated" in measured_radio.get_status()["alarms"]
+    blocked_path.rmdir()
+    wait_until(lambda: "state_file_outdated" not in measured_radio.get_status()["alarms"], "a save")
+    assert list_stored_kinds(measured_radio) == ["surveys"]
+
+
+def test_outdated_file_with_evidence_is_overwritten_if_no_file_can_be_created(grandmaster, radio):
+    def has_lowered_floor():
+        path = get_state_path(radio)
+        sources = json.loads(path.read_text())["evidence"]["sources"] if path.exists() else []
+        return any(source["lowered_floor"] for source in sources)
+
+    grandmaster.start()
+    radio.config["parent"][0] |= {"max_asymmetry_ns": 100, "min_round_trip_ns": 10**8}
+    radio.start()
+    wait_until(has_lowered_floor, "the refutation is saved")
+    for daemon in (radio, grandmaster):
+        daemon.stop()
+    outdated_text = get_state_path(radio).read_text()
+    (radio.directory / "clock.state.new").mkdir()
+    radio.config["parent"][0]["max_asymmetry_ns"] = 50
+    radio.start().stop()
+    assert has_lowered_floor() and get_state_path(radio).read_text() != outdated_text
+    assert not radio.start().read_events("state_file_copied")
+
+
 def test_outdated_file_that_remains_raises_an_alarm_until_it_is_replaced(measured_radio):
     state_path = get_state_path(measured_radio.start())
     state_path.unlink()
