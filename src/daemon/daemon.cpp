@@ -100,8 +100,21 @@ Daemon::Daemon(EventLoop& loop, std::string config_path)
       loop_(loop),
       signal_watcher_(loop_, [this](int signal_number) { handle_signal(signal_number); }),
       stored_state_(load_saved_state(config_)),
-      runtime_(loop_, config_.runtime, config_.node, log_node_event,
-               stored_state_.restrict_to(make_declarations(config_)), log_warning),
+      port_state_timer_(loop_,
+                        [this] {
+                          if (management_socket_) management_socket_->poll_port_state();
+                        }),
+      runtime_(
+          loop_, config_.runtime, config_.node,
+          [this](const NodeEvent& event) {
+            log_node_event(event);
+            port_state_timer_.set_deadline({});
+          },
+          stored_state_.restrict_to(make_declarations(config_)),
+          [this](std::string_view event_name, std::string_view cause) {
+            log_warning(event_name, cause);
+            port_state_timer_.set_deadline({});
+          }),
       config_reloader_(loop_, config_path_),
       health_monitor_(loop_, runtime_, alarms_),
       state_saver_(loop_, runtime_, config_, alarms_, stored_state_),

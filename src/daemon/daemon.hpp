@@ -56,6 +56,7 @@ class Daemon {
   /// Precedes all that logs or starts a thread, because each thread must inherit its signal mask.
   SignalWatcher signal_watcher_;
   SavedState stored_state_;  ///< The state file at the start.
+  Timer port_state_timer_;   ///< Expires after each event of `runtime_`, even of its constructor.
   NodeRuntime runtime_;
   ConfigReloader config_reloader_;
   AlarmSet alarms_;

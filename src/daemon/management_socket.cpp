@@ -14,7 +14,7 @@
 namespace synctree {
 namespace {
 
-/// The port state is polled, because the deviation of a steered PHC changes it without an event.
+/// The port state is also polled: the deviation of a steered PHC changes it without an event.
 constexpr Duration kPortStatePollInterval = 100ms;
 
 /// `address` holds the bytes of a `sockaddr_un`.
@@ -102,8 +102,12 @@ bool ManagementSocket::answer_request(const FileDescriptor& receiver) {
   if (size < 0) return false;
   const std::string address(reinterpret_cast<const char*>(&source),
                             std::min<std::size_t>(source_size, sizeof source));
+  // phc2sys stores the state of a response without acting on it, and then ignores its notification.
+  update_watchdog();
+  const ManagedNode node = read_node_();
+  notify_subscribers(node);
   const std::vector<std::uint8_t> response = answer_management_request(
-      std::span(request).first(size), read_node_(), [&](const PortSubscription& subscription) {
+      std::span(request).first(size), node, [&](const PortSubscription& subscription) {
         return update_subscription(address, subscription);
       });
   if (!response.empty()) send_datagram(address, response);

@@ -24,6 +24,9 @@ class ManagementSocket {
   /// Notifies the subscribers of `PortState::kListening`.
   ~ManagementSocket();
 
+  /// Notifies the subscribers of any change. It reads the node, so the node must not call it.
+  void poll_port_state();
+
  private:
   /// Makes a new socket at `path_` the current one, and returns the previous one.
   FileDescriptor bind_socket();
@@ -33,7 +36,6 @@ class ManagementSocket {
   [[nodiscard]] bool update_subscription(const std::string& address,
                                          const PortSubscription& subscription);
   void save_subscribers() const;
-  void poll_port_state();
   void update_watchdog();
   void notify_subscribers(const ManagedNode& node);
   /// `address` holds the bytes of a `sockaddr_un`. Returns whether the datagram was queued.

@@ -4,16 +4,18 @@ import contextlib
 import signal
 import socket
 import struct
+import time
 
 import pytest
 
-from harness import run_command, wait_until
+from harness import SYNCTREED, run_command, wait_until
+from mock_kernel import MockKernel
 from ptp_messages import MANAGEMENT_ERROR_TLV, MANAGEMENT_TLV, encode_management
 
 GET, SET = 0, 1
-PARENT_DATA_SET, SUBSCRIBE_EVENTS = 0x2002, 0xC003
+PARENT_DATA_SET, SUBSCRIBE_EVENTS, PORT_PROPERTIES = 0x2002, 0xC003, 0xC004
 LISTENING_STATE, CLIENT_STATE = 4, 9
-TLV_OFFSET, PORT_STATE_OFFSET = 48, 64
+TLV_OFFSET, MANAGEMENT_ID_OFFSET, PORT_STATE_OFFSET = 48, 52, 64
 
 
 def start_daemon(network, name, role, parents=()):
@@ -102,6 +104,47 @@ def send_subscription(client, daemon):
 def wait_for_port_state(client, expected_state):
     while client.recv(2048)[PORT_STATE_OFFSET] != expected_state:
         pass
+
+
+def test_subscriber_is_notified_of_a_state_before_a_response_has_it(
+    network, grandmaster, bind_client
+):
+    radio = start_daemon(network, "radio", "radio", [grandmaster])
+    client = bind_client("subscriber")
+    client.connect(str(radio.directory / "management.sock"))
+    send_subscription(client, radio)
+    wait_for_port_state(client, notified_state := LISTENING_STATE)
+    grandmaster.start()
+    deadline = time.monotonic() + 60
+    client.send(request := encode_management(GET, PORT_PROPERTIES))
+    while notified_state != CLIENT_STATE:
+        assert time.monotonic() < deadline
+        message = client.recv(2048)
+        if struct.unpack_from("!H", message, MANAGEMENT_ID_OFFSET)[0] == PORT_PROPERTIES:
+            assert message[PORT_STATE_OFFSET] == notified_state
+            client.send(request)
+        else:
+            notified_state = message[PORT_STATE_OFFSET]
+
+
+def test_notification_of_a_phc_reset_does_not_wait_for_a_poll(
+    network, grandmaster, radio, bind_client
+):
+    kernel = MockKernel(network.directory)
+    grandmaster.start()
+    radio.config["paths"]["management_socket"] = "management.sock"
+    radio.config["network"].update(interface="lo", timestamping="hardware")
+    radio.config["output"] = {"steer_phc": True}
+    client = bind_client("subscriber")
+    send_subscription(client, radio.start([*kernel.command_prefix, SYNCTREED]))
+    for _ in range(3):
+        client.settimeout(60)
+        wait_for_port_state(client, CLIENT_STATE)
+        kernel.driver.phc_offset_ns = 0
+        wait_until(lambda: radio.get_status()["state"] == "free-running", "the reset is noticed")
+        radio.get_status()  # The timers that were due have run by now.
+        client.setblocking(False)
+        assert client.recv(2048)[PORT_STATE_OFFSET] != CLIENT_STATE
 
 
 def test_subscriber_is_notified_of_a_pause_and_of_its_end(network, grandmaster, bind_client):
