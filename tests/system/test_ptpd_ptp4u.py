@@ -44,6 +44,24 @@ def start_ptpd_grandmaster(network, host, **settings):
     )
 
 
+def start_ptpd_client(network, hosts, **settings):
+    server, client = hosts
+    # ptpd hangs in its timer signal if it draws a Delay_Req interval of a few microseconds. The MAC
+    # address seeds those draws, and with this one the first 500 exceed 3 ms.
+    arguments = f"link set dev {client.interface} address 02:00:00:00:01:01".split()
+    run_command(*client.command_prefix, "ip", *arguments)
+    return start_ptpd(
+        network, client, preset="slaveonly", unicast_destinations=server.address, **settings
+    )
+
+
+def read_offsets_s(log_path):
+    """Returns the offsets that ptpd has logged with a measured delay."""
+    rows = [line.split(",") for line in log_path.read_text().splitlines()[:-1]]
+    # The columns are time, state, parent, one-way delay and offset, in seconds.
+    return [float(row[4]) for row in rows if row[1:2] == [" slv"] and float(row[3]) > 0]
+
+
 def start_client(radio, hosts):
     server, client = hosts
     radio.config |= {"network": {}, "parent": [{"address": server.address}]}
@@ -78,24 +96,38 @@ def test_ptpd_without_utc_data_needs_a_declared_timescale(network, hosts, radio)
 
 @ipv4_only
 def test_ptpd_measures_utc_from_a_synctree_grandmaster(network, hosts, grandmaster):
-    server, client = hosts
     start_server(grandmaster, hosts)
-    # ptpd hangs in its timer signal if it draws a Delay_Req interval of a few microseconds. The MAC
-    # address seeds those draws, and with this one the first 500 exceed 3 ms.
-    arguments = f"link set dev {client.interface} address 02:00:00:00:01:01".split()
-    run_command(*client.command_prefix, "ip", *arguments)
-    log_path = start_ptpd(network, client, preset="slaveonly", unicast_destinations=server.address)
+    log_path = start_ptpd_client(network, hosts)
 
     def has_small_offset():
-        rows = [line.split(",") for line in log_path.read_text().splitlines()[:-1]]
-        # The columns are time, state, parent, one-way delay and offset, in seconds.
-        return any(
-            float(row[3]) > 0 and abs(float(row[4])) * 1e9 < PHASE_BUDGET_NS
-            for row in rows
-            if row[1:2] == [" slv"]
-        )
+        return any(abs(offset_s) * 1e9 < PHASE_BUDGET_NS for offset_s in read_offsets_s(log_path))
 
     wait_until(has_small_offset, "ptpd measures a delay, and an offset within the phase budget")
+
+
+@ipv4_only
+@pytest.mark.parametrize("respects_offset", ["y", "n"])
+def test_ptpd_keeps_utc_when_the_offset_becomes_invalid(
+    network, hosts, grandmaster, respects_offset
+):
+    grandmaster.config["reference"] = {"source": "lease"}
+    start_server(grandmaster, hosts)
+    log_path = start_ptpd_client(network, hosts, always_respect_utc_offset=respects_offset)
+
+    def measure_offset_s(*options):
+        expected_count = len(read_offsets_s(log_path)) + 12
+
+        def renew_and_count_offsets():
+            grandmaster.run_ctl("reference", "renew", *options)
+            return len(read_offsets_s(log_path))
+
+        wait_until(lambda: renew_and_count_offsets() >= expected_count, "ptpd measures its offset")
+        return round(read_offsets_s(log_path)[-1])
+
+    assert measure_offset_s("--utc-offset-s", UTC_OFFSET_S) == 0
+    assert measure_offset_s() == (0 if respects_offset == "y" else -UTC_OFFSET_S)
+    if respects_offset == "n":
+        pytest.xfail("by default, ptpd takes TAI for UTC without currentUtcOffsetValid")
 
 
 @ipv4_only
@@ -110,7 +142,7 @@ def test_ptpd_keeps_its_announce_rate_after_a_denial(network, hosts, grandmaster
     radio.config["network"] = {"address": "192.0.2.3"}
     radio.config["parent"] = [{"address": server.address}]
     radio.start([*client.command_prefix, SYNCTREED]).wait_for_status(state="locked")
-    start_ptpd(network, client, preset="slaveonly", unicast_destinations=server.address)
+    start_ptpd_client(network, hosts)
     wait_until(lambda: grandmaster.get_counter("denial_count"), "the full server denies ptpd")
     capture = network.start_process(
         *client.command_prefix, sys.executable, "-uc", PRINT_ANNOUNCE_GRANT, stdout=PIPE
