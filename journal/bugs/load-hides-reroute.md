@@ -21,3 +21,4 @@ changed by only 150 ns.
 
 **Cost.** In an outage, a node holds over if a quiet link gains more than about 2 µs of round trip or the load of five switches at 80%
 (four at 70% with a crystal). It stayed locked before. With a crystal and heavy jitter, the lock after a restart or a load takes up to 30 s longer.
+At 1 Hz with jitter, a matching gap can take minutes (`KnownFailureLockReturnsLateAfterLoadAtOneHertz`).

@@ -19,6 +19,7 @@ struct RouteScenario {
   std::string jitter = R"({ model = "exponential", mean_ns = 20 })";
   std::string oscillator = "tcxo";
   int seed = 1;
+  std::string top_level_keys;
   std::string events;
 
   void add_event(double time_s, const std::string& action, const std::string& keys = "") {
@@ -39,6 +40,7 @@ struct RouteScenario {
 duration_s = 400
 warmup_s = 100
 seed = {4}
+{6}
 node = [
   {{ name = "gm", role = "grandmaster", oscillator = "rubidium" }},
   {{ name = "relay", role = "relay", oscillator = "tcxo", link = "fibre", parents = ["gm"] }},
@@ -49,7 +51,8 @@ oscillator.crystal = {{ offset_ppb = 4600, declared = {{ max_offset_ppb = 100000
 link.leased = {{ floor_ns = 50000, jitter_down = {1}, jitter_up = {1}, declared = {{ max_asymmetry_change_ns = 20, {2} }} }}
 link.saturated = {{ floor_ns = 50000, jitter_down = {5}, jitter_up = {5}, declared = {{ max_asymmetry_change_ns = 20, {2} }} }}
 )",
-                                   events, jitter, floor, oscillator, seed, kSaturatedSwitches)};
+                                   events, jitter, floor, oscillator, seed, kSaturatedSwitches,
+                                   top_level_keys)};
   }
 };
 
@@ -214,6 +217,25 @@ TEST(RouteRecognitionTest, LockReturnsAfterLoadOnTheSameRoute) {
   const ObservedRun run = scenario.simulate();
   EXPECT_EQ(run.get_status("radio", 208).clock.state, ClockState::kLocked);
   EXPECT_GT(get_min_slack_ns(run), 0);
+}
+
+TEST(RouteRecognitionTest, KnownFailureLockReturnsLateAfterLoadAtOneHertz) {
+  RouteScenario scenario{.floor = "floor_window_s = 60",
+                         .jitter = R"({ model = "exponential", mean_ns = 300 })",
+                         .oscillator = "crystal",
+                         .top_level_keys = "radio_rate_hz = 1"};
+  scenario.add_event(150, "reference_loss");
+  scenario.add_load(160, 190);
+  int late_count = 0;
+  for (; scenario.seed <= 6; ++scenario.seed) {
+    SCOPED_TRACE(scenario.seed);
+    const ObservedRun run = scenario.simulate();
+    late_count += run.get_status("radio", 220).clock.state == ClockState::kLocked ? 0 : 1;
+    EXPECT_EQ(run.get_status("radio", 395).clock.state, ClockState::kLocked);
+    EXPECT_GT(get_min_slack_ns(run), 0);
+  }
+  EXPECT_LE(late_count, 1);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(late_count, 0), "late_count");
 }
 
 TEST(RouteRecognitionTest, ReferenceCalibratesTheRouteThatFollowsALoad) {
