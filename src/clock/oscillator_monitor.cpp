@@ -46,7 +46,7 @@ OscillatorCheck OscillatorMonitor::update_offset(const HostOffset& offset,
     forecast_before_jump_ = get_forecast();
     awaited_publication_count_ = 2;  // A record is in force when its successor is published.
   } else {
-    update_forecast(offset);
+    update_forecast(offset, clearable_ppb);
     slow_check_count_ = check.is_inconclusive ? slow_check_count_ + 1 : 0;
     if (slow_check_count_ >= kMaxSlowCheckCount)
       forecast_.offset_error_ns = static_cast<float>(offset.get_radius_ns() / 2);
@@ -69,14 +69,15 @@ void OscillatorMonitor::retain_forecast(const HostOffset& offset, const ClockRec
   check_time_ = offset.host_time;
 }
 
-void OscillatorMonitor::update_forecast(const HostOffset& offset) {
+void OscillatorMonitor::update_forecast(const HostOffset& offset, double clearable_ppb) {
   constexpr OscillatorLimits kLimits = OffsetForecast::kRateLimits;
   if (window_start_.host_time == Duration{}) window_start_ = offset;
   const double radius_ns = offset.get_radius_ns();
   double rate_error_ppb = std::numeric_limits<double>::infinity();
   if (forecast_.host_time != Duration{}) {
     const double age_s = to_seconds(offset.host_time - forecast_.host_time);
-    const double predicted_error_ns = forecast_.offset_error_ns + forecast_.rate_error_ppb * age_s +
+    const double predicted_error_ns = forecast_.offset_error_ns +
+                                      (forecast_.rate_error_ppb + clearable_ppb) * age_s +
                                       compute_growth_ns(kLimits, age_s);
     rate_error_ppb = forecast_.rate_error_ppb + kLimits.max_drift_ppb_per_s * age_s;
     // A preempted measurement would hide a jump from all later ones. The prediction replaces it,

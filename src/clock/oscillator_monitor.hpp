@@ -54,7 +54,7 @@ class OscillatorMonitor {
   void record_lost_clock(Duration host_time, const LostTime& lost);
   /// After a stop, readers keep the old forecast for as long as it makes them wait.
   void retain_forecast(const HostOffset& offset, const ClockRecord& newest, double clearable_ppb);
-  void update_forecast(const HostOffset& offset);
+  void update_forecast(const HostOffset& offset, double clearable_ppb);
 
   OffsetForecast forecast_;
   Duration check_time_;  ///< The host time of the last `update_offset`.

@@ -186,6 +186,11 @@ class NodeRuntime::Implementation final : public NodeOutput, public TransportHan
   bool publish_record(const ClockRecord& record) override {
     return phc_output_ ? phc_output_->publish_record(record) : page_writer_.publish_record(record);
   }
+  [[nodiscard]] double compute_output_error_ns(double rate_ppb) const override {
+    // The clearing error grows until the next update, whose timer can be a few milliseconds late.
+    const PhcSegment segment{.adjustment_ppb = rate_ppb, .lifetime = phc_limits_.lifetime};
+    return segment.get_clearable_ppb() * to_seconds(PhcSteering::kUpdateInterval + 7500us);
+  }
   [[nodiscard]] ReferenceTime select_first_time(OscillatorTime activation_time,
                                                 ReferenceTime estimate) const override {
     return page_writer_.select_first_time(activation_time, estimate);

@@ -12,6 +12,9 @@ struct ClockHarness : ClockPublisher {
   static constexpr OscillatorTime kStartTime{1000s};
 
   bool publish_record(const ClockRecord& /*record*/) override { return accepts_records; }
+  [[nodiscard]] double compute_output_error_ns(double /*rate_ppb*/) const override {
+    return output_error_ns;
+  }
 
   [[nodiscard]] ReferenceTime compute_true_time(OscillatorTime time) const {
     const Duration elapsed = time - kStartTime;
@@ -62,6 +65,7 @@ struct ClockHarness : ClockPublisher {
   OscillatorTime now = kStartTime;
   Duration true_offset{};
   double true_rate_ppb = 3210.5;
+  double output_error_ns = 0;
   bool accepts_records = true;
   PublishedClock clock{kBudgetNs, limits, std::nullopt, *this};
 };

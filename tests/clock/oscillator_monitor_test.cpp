@@ -147,6 +147,22 @@ TEST_F(OscillatorMonitorTest, SlowReadsAfterAResetDoNotHideTheNextReset) {
   }
 }
 
+TEST_F(OscillatorMonitorTest, ClearedAdjustmentBeforeASlowerReadIsNoReset) {
+  for (const double clearable_ppb : {30'000, -60'000, 95'000}) {
+    const auto is_reset = [&](Duration delay, Duration width) {
+      return monitor
+          .update_offset(measure_offset(delay, width), record, false, std::abs(clearable_ppb))
+          .is_reset;
+    };
+    for (int trial = 0; trial < 200; ++trial) {
+      for (int index = 0; index <= trial; ++index) ASSERT_FALSE(is_reset(62'500us, 100ns)) << trial;
+      offset_ns += clearable_ppb / 16;
+      ASSERT_FALSE(is_reset(62'500us, 100ns + trial * 20ns)) << trial;
+      ASSERT_FALSE(is_reset(10us, 100ns)) << trial;
+    }
+  }
+}
+
 TEST_F(OscillatorMonitorTest, ClearedAdjustmentUnderAStoppedDaemonIsNoReset) {
   rate_ppb += 40'000;
   const OscillatorCheck check = monitor.update_offset(measure_offset(30s), record, false, 40'000);

@@ -140,6 +140,15 @@ TEST_F(PublishedClockTest, SteadyBoundNearTheBudgetLocks) {
   EXPECT_LE(run_until_locked(60s, 4990), 11s);
 }
 
+TEST_F(PublishedClockTest, LockNeedsRoomForThePeakOfTheOutputError) {
+  output_error_ns = 3000;
+  EXPECT_EQ(run_until_locked(60s, 2500), 60s);
+  EXPECT_EQ(read_clock().state, ClockState::kHoldover);
+  EXPECT_NEAR(to_seconds(run_until_locked(60s, 1990)), 10, 1);
+  apply_target(make_target(2010));
+  EXPECT_EQ(read_clock().state, ClockState::kHoldover);
+}
+
 TEST_F(PublishedClockTest, RestartContinuesTheSlewInHoldover) {
   apply_target(make_target());
   true_offset = 100us;
