@@ -35,6 +35,11 @@ std::optional<ChronySample> make_chrony_sample(Duration system_time, const Clock
   return sample;
 }
 
+std::optional<ChronySample> make_chrony_sample(Duration system_time, const PageSample& sample) {
+  const ClockReading reading = sample.record.compute_reading(sample.oscillator_time);
+  return make_chrony_sample(system_time, sample.cover_jump(reading), sample.record);
+}
+
 ChronyOutput::ChronyOutput(EventLoop& loop, NodeRuntime& runtime, std::string socket_path)
     : runtime_(runtime),
       socket_path_(std::move(socket_path)),
@@ -46,10 +51,7 @@ ChronyOutput::ChronyOutput(EventLoop& loop, NodeRuntime& runtime, std::string so
 void ChronyOutput::send_sample() {
   const std::optional<SystemClockBracket> clocks = measure_system_clock(runtime_);
   if (!clocks) return;
-  const ClockRecord& record = clocks->sample.record;
-  // A steered PHC's deviation is not part of the sample, so it is left out of the bound.
-  const ClockReading reading = record.compute_reading(clocks->sample.oscillator_time);
-  const auto sample = make_chrony_sample(clocks->get_midpoint(), reading, record);
+  const auto sample = make_chrony_sample(clocks->get_midpoint(), clocks->sample);
   if (!sample) return;
   const ssize_t size = sendto(socket_.get(), &*sample, sizeof *sample, 0,
                               UnixAddress(socket_path_).get(), UnixAddress::kSize);

@@ -6,6 +6,7 @@
 #include <optional>
 #include <string>
 
+#include "clock/page_sample.hpp"
 #include "daemon/control/unix_socket.hpp"
 #include "linux/node_runtime.hpp"
 
@@ -26,6 +27,11 @@ struct ChronySample {
 [[nodiscard]] std::optional<ChronySample> make_chrony_sample(Duration system_time,
                                                              const ClockReading& reading,
                                                              const ClockRecord& record);
+
+/// The bound covers a possible jump of the oscillator, but not a steered PHC's deviation, which is
+/// no part of the sample.
+[[nodiscard]] std::optional<ChronySample> make_chrony_sample(Duration system_time,
+                                                             const PageSample& sample);
 
 /// chronyd creates the socket. Either program may start first or restart.
 class ChronyOutput {

@@ -32,6 +32,17 @@ TEST(ChronySample, IsSentInHoldoverOnlyWithinTheBudget) {
   EXPECT_FALSE(make_chrony_sample(kNoon, reading, kRecord));
 }
 
+TEST(ChronySample, IsWithheldIfAPossibleJumpExceedsTheBudget) {
+  PageSample sample;
+  sample.record = kRecord;
+  sample.record.has_locked = true;
+  sample.oscillator_time = kRecord.activation_time;
+  sample.jump_error_ns = kBudgetNs / 2;
+  EXPECT_TRUE(make_chrony_sample(kNoon, sample));
+  sample.jump_error_ns = kBudgetNs + 1;
+  EXPECT_FALSE(make_chrony_sample(kNoon, sample));
+}
+
 TEST(ChronySample, IsWithheldWithUnknownUtcAndAroundMidnight) {
   EXPECT_FALSE(make_chrony_sample(kNoon, make_reading(kNoon),
                                   {.base_time = kRecord.base_time, .phase_budget_ns = kBudgetNs}));
