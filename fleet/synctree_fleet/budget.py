@@ -26,6 +26,8 @@ EVENT_PADDING_SIZE = 368 - 44
 MAX_KERNEL_LATENCY_NS = 540
 # The periods until a short exchange has narrowed the bound: its timestamps arrive with the next.
 EXCHANGE_LATENCY_COUNT = 2
+# The periods of that latency that are in every set that a relay serves, and so count at each hop.
+SERVING_LATENCY_COUNT = 1
 # The age of a record of the clock page at its replacement.
 MAX_RECORD_AGE_S = 0.125
 # Stands for the delay of a lost packet.
@@ -249,7 +251,10 @@ class BudgetModel:
             rate_ppb = math.sqrt(4 * drift_ppb_per_s * bound_ns) + 2 * wander_ppb
             return rate_ppb * gap_s + drift_ppb_per_s * gap_s**2 / 2
 
-        growths_ns = [compute_growth_ns(count / rate_hz) for count in EXCHANGE_COUNTS]
+        serving_latency_s = SERVING_LATENCY_COUNT / rate_hz if node.role == "relay" else 0
+        growths_ns = [
+            compute_growth_ns(count / rate_hz + serving_latency_s) for count in EXCHANGE_COUNTS
+        ]
         peak_growths_ns = [
             compute_growth_ns(count / rate_hz + latency_s) for count in EXCHANGE_COUNTS
         ]

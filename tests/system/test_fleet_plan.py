@@ -95,11 +95,12 @@ def test_prediction_covers_the_growth_of_a_crystal(tmp_path, rate_hz, max_wander
     assert_prediction_covers_peak(tmp_path, max_ratio=1.04)  # As in docs/fleet.md.
 
 
-@pytest.mark.xfail(strict=True, reason="The peak is about 8% above the prediction.")
-def test_prediction_covers_a_deep_chain_with_a_high_drift(tmp_path):
+@pytest.mark.parametrize("drift_ppb_per_s", [200, 1000])
+def test_prediction_covers_a_deep_chain_with_a_high_drift(tmp_path, drift_ppb_per_s):
     classes = "relay_rate_hz = 16\n[link.ideal]\nfloor_ns = 50000\n"
     classes += "declared = { max_asymmetry_ns = 30, min_round_trip_ns = 99900 }\n"
-    classes += "[oscillator.crystal.declared]\nmax_wander_ppb = 10\nmax_drift_ppb_per_s = 200"
+    classes += "[oscillator.crystal.declared]\nmax_wander_ppb = 10\n"
+    classes += f"max_drift_ppb_per_s = {drift_ppb_per_s}"
     rows = [HEADER, "n1,grandmaster,192.0.2.1,,gnss,", "radio-2,radio,192.0.2.9,n8,crystal,ideal"]
     rows += [f"n{index},relay,192.0.2.{index},n{index - 1},crystal,ideal" for index in range(2, 9)]
     run_plan(tmp_path, "\n".join(rows), classes, 1)
