@@ -58,12 +58,15 @@ class Declarations:
             for table, end in zip(premises, (node, parent))
         )
 
-    def get_node_limits(self, node: Node) -> Table:
-        limits = self.classes.get_oscillator_limits(node.oscillator) | {
+    def get_network_limits(self, node: Node) -> Table:
+        return {
             "timestamping": self.timestamping,
             "interface": self.get_interface(node),
             "max_timestamp_error_ns": self.max_timestamp_error_ns,
         }
+
+    def get_node_limits(self, node: Node) -> Table:
+        limits = self.classes.get_oscillator_limits(node.oscillator) | self.get_network_limits(node)
         if node.role == "grandmaster":
             limits["max_error_ns"] = self.classes.get_reference_error_ns(node.oscillator)
             limits["max_steering_ppb"] = self.classes.get_max_steering_ppb(node.oscillator)

@@ -41,10 +41,6 @@ class ConfigFormatter:
             name: format_numbers(classes.get_oscillator_limits(name))
             for name in classes.document["oscillator"]
         }
-        self.timestamping_text = (
-            f'timestamping = "{self.declarations.timestamping}"\n'
-            f"max_timestamp_error_ns = {self.declarations.max_timestamp_error_ns}\n"
-        )
 
     def format_server_table(self, node: Node, clients: list[Node]) -> str:
         # The list must not be empty, so a server without clients allows only its own address.
@@ -55,18 +51,28 @@ class ConfigFormatter:
         return text
 
     def format_config(
-        self, node: Node, path_limits: dict[str, Table], extra_clients: Sequence[Node] = ()
+        self,
+        node: Node,
+        path_limits: dict[str, Table],
+        extra_clients: Sequence[Node] = (),
+        network_limits: Table | None = None,
     ) -> str:
-        """`path_limits` has the table of each parent, by name."""
+        """`path_limits` has the table of each parent, by name.
+
+        `network_limits` replaces the planned interface, timestamping and max_timestamp_error_ns.
+        """
         classes = self.plan.classes
+        network = network_limits or self.declarations.get_network_limits(node)
         text = f'{CONFIG_HEADER}role = "{node.role}"\nphase_budget_ns = {classes.phase_budget_ns}\n'
         if node.parents:
             text += f"rate_hz = {classes.get_rate_hz(node.role)}\n"
         text += f'\n[network]\naddress = "{node.address}"\n'
-        if interface := self.declarations.get_interface(node):
+        if interface := network["interface"]:
             # An adopted interface is a label of the metrics, so it can have any character.
             text += tomli_w.dumps({"interface": interface})
-        text += f"{self.timestamping_text}\n[oscillator]\n{self.oscillator_texts[node.oscillator]}"
+        text += f'timestamping = "{network["timestamping"]}"\n'
+        text += f"max_timestamp_error_ns = {network['max_timestamp_error_ns']}\n"
+        text += f"\n[oscillator]\n{self.oscillator_texts[node.oscillator]}"
         for name in node.parents:
             parent = self.plan.inventory[name]
             text += f'\n[[parent]]\nname = "{name}"\naddress = "{parent.address}"\n'

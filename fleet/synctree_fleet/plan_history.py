@@ -2,7 +2,7 @@
 
 from .classes import read_classes
 from .commissioning_state import make_address_key
-from .declarations import get_default_interface
+from .declarations import Declarations, get_default_interface
 from .files import InputError, read_text_file
 from .inventory import iterate_links, parse_inventory
 from .plan import CLASSES_NAME, INVENTORY_NAME, Plan
@@ -57,15 +57,18 @@ def adopt_interfaces(plan: Plan, fleet: RunningFleet) -> list[str]:
 
     Its surveys hold only on that interface. Returns the notices for the operator.
     """
-    state, names = plan.state, []
+    state, declarations, names = plan.state, Declarations(plan), []
     for name, running in fleet.items():
         address = plan.inventory[name].address
         if not running.limits or running.precedes_reload or address in state.bound_addresses:
             continue
+        if plan.inventory[name].interface:
+            continue  # A state of release 0.6.0 has no `bound_addresses`.
         interface = running.limits["interface"]
         if interface == get_default_interface(running.limits["timestamping"]):
             state.adopted_interfaces.pop(address, None)
         elif state.adopted_interfaces.get(address) != interface:
+            if interface != declarations.get_interface(plan.inventory[name]):
+                names.append(name)
             state.adopted_interfaces[address] = interface
-            names.append(name)
     return [f"Planned the running interface of {format_names(sorted(names))}."] if names else []

@@ -23,6 +23,8 @@ class ReloadStep:
     restarts_link: bool = False
     restart_keys: list[str] = field(default_factory=list)  # A reload cannot change these.
     retained_clients: list[Node] = field(default_factory=list)  # To allow beyond the plan.
+    network_limits: Table | None = None  # The running ones, to keep instead of the planned ones.
+    may_lose_lock: bool = False
 
 
 def compute_digest(declarations: Declarations, node: Node, path_limits: dict[str, Table]) -> str:
@@ -215,4 +217,9 @@ class StepSelector:
             )
         path_limits = self.path_limits if self.needs_reload() else None
         has_restart = revokes_time or bool(restart_keys or self.list_restarts())
-        return ReloadStep(path_limits, self.deferral, is_withdrawal, has_restart, restart_keys)
+        step = ReloadStep(path_limits, self.deferral, is_withdrawal, has_restart, restart_keys)
+        restarts_measuring_link = any(
+            self.links[name].condition in MEASURING_CONDITIONS for name in self.list_restarts()
+        )
+        step.may_lose_lock = revokes_time or bool(restart_keys) or restarts_measuring_link
+        return step

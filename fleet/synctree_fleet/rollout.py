@@ -51,7 +51,7 @@ class Rollout:
         self, plan: Plan, client: PrometheusClient, fleet: RunningFleet, waves: list[list[str]]
     ) -> None:
         self.plan, self.client, self.waves = plan, client, waves
-        self.node_indices = {name: index for index, name in enumerate(itertools.chain(*waves))}
+        self.wave_indices = {name: index for index, wave in enumerate(waves) for name in wave}
         self.set_fleet(fleet)
         self.formatter = ConfigFormatter(plan)
         self.declarations = self.formatter.declarations
@@ -67,20 +67,94 @@ class Rollout:
     def has_withdrawals(self) -> bool:
         return any(step.is_withdrawal for step in self.pending.values())
 
-    def list_surveyed_clients(self, node: Node) -> list[str]:
-        """Returns the clients that run with a withdrawn min_round_trip_ns of a link to `node`.
+    def may_declare_survey(self, client: Node, server: Node) -> bool:
+        """Returns false if a scrape shows no withdrawn min_round_trip_ns of the link."""
+        running = self.fleet.get(client.name)
+        if not running or running.precedes_reload:
+            return True
+        if not (link := running.links.get(server.address)):
+            return False
+        if link.limits is None:
+            return StepSelector(self.declarations, client, running).needs_reload()
+        limits = self.declarations.get_path_limits(client, server)
+        return "min_round_trip_ns" in link.list_withdrawn_keys(limits)
 
-        It omits those that precede `node` in the roll-out, because a ring would deadlock.
+    def list_surveyed_clients(self, node: Node) -> list[str]:
+        """Returns the planned and the retained clients that may declare a survey of `node`."""
+        clients = itertools.chain(
+            self.formatter.clients.get(node.name, ()), self.dependent_clients.get(node.address, ())
+        )
+        return [client.name for client in clients if self.may_declare_survey(client, node)]
+
+    def defer_interface(self, node: Node, step: ReloadStep, client_names: list[str]) -> ReloadStep:
+        """Keeps of `step` only the withdrawals for which a later server of the roll-out waits.
+
+        Every ring has such a link, so its servers do not deadlock.
         """
-        return [
-            client.name
-            for client in self.formatter.clients.get(node.name, ())
-            if self.node_indices[client.name] > self.node_indices[node.name]
-            and client.name in self.fleet
-            and (link := self.fleet[client.name].links.get(node.address))
-            and "min_round_trip_ns"
-            in link.list_withdrawn_keys(self.declarations.get_path_limits(client, node))
+        deferral = f"a survey of its interface may be declared by {format_names(client_names)}"
+        if names := [name for name in client_names if name not in self.fleet]:
+            deferral += (
+                f"; restore the metrics of {format_names(names)}, or install those configurations "
+                "yourself, and then its own"
+            )
+        running = self.fleet[node.name]
+        links = {
+            name: link
+            for name in node.parents
+            if (link := running.links.get(self.plan.inventory[name].address))
+        }
+        waiting_names = [
+            name
+            for name in links
+            if self.wave_indices[name] >= self.wave_indices[node.name]
+            and self.changes_interface(self.plan.inventory[name])
+            and self.may_declare_survey(node, self.plan.inventory[name])
         ]
+        if not waiting_names or step.path_limits is None or running.limits is None:
+            return ReloadStep(None, deferral, step.is_withdrawal)
+        for name in links.keys() - waiting_names:
+            step.path_limits[name] = links[name].get_limits(step.path_limits[name])
+        keys = self.declarations.get_network_limits(node).keys()
+        step.network_limits = {key: running.limits[key] for key in keys}
+        step.restart_keys = [key for key in step.restart_keys if key not in keys]
+        step.deferral = deferral
+        return step
+
+    def changes_interface(self, node: Node) -> bool:
+        running = self.fleet.get(node.name)
+        return bool(running and "interface" in running.list_restart_keys(node, self.declarations))
+
+    def has_confirmed_lock(self, name: str) -> bool:
+        running = self.fleet.get(name)
+        return bool(running and running.is_locked and not running.precedes_reload)
+
+    def list_unlocked_alternates(self, name: str) -> list[str]:
+        """Returns the parents in earlier waves of clients whose only locked parent is `name`."""
+        parent_lists = {tuple(client.parents) for client in self.formatter.clients.get(name, ())}
+        alternates = {
+            alternate
+            for parents in parent_lists
+            if list(filter(self.has_confirmed_lock, parents)) == [name]
+            for alternate in parents
+            if self.wave_indices[alternate] < self.wave_indices[name]
+        }
+        return sorted(alternates)
+
+    def defer_for_alternates(self, name: str, step: ReloadStep) -> ReloadStep:
+        """Returns `step`, unless it can leave a client without a locked parent."""
+        if step.path_limits is None or not step.may_lose_lock:
+            return step
+        if not (names := self.list_unlocked_alternates(name)):
+            return step
+        # A later wave could restart the clients' last usable links before such a server returns.
+        for failure in (f"{item} has not locked" for item in names if item in self.fleet):
+            if failure not in self.failures:
+                self.failures.append(failure)
+        deferral = (
+            f"its clients need it until {format_names(names)} has locked; repeat the command then, "
+            "or install its configuration yourself"
+        )
+        return ReloadStep(None, deferral, step.is_withdrawal)
 
     def select_step(self, name: str) -> ReloadStep | None:
         if name not in self.fleet:
@@ -89,8 +163,7 @@ class Rollout:
         step = StepSelector(self.declarations, node, self.fleet[name]).select_step()
         if step and "interface" in step.restart_keys:
             if client_names := self.list_surveyed_clients(node):
-                deferral = f"a survey of its interface is declared by {format_names(client_names)}"
-                return ReloadStep(None, deferral, step.is_withdrawal)
+                step = self.defer_interface(node, step, client_names)
         clients = self.dependent_clients.get(node.address)
         if step and step.path_limits is not None and clients:
             names = format_names([client.name for client in clients])
@@ -123,9 +196,10 @@ class Rollout:
                 directory = Path(stack.enter_context(tempfile.TemporaryDirectory()))
                 (directory / SA_FILE_NAME).symlink_to(path.with_name(SA_FILE_NAME))
                 path = directory / path.name
-                path.write_text(
-                    self.formatter.format_config(node, step.path_limits, step.retained_clients)
+                text = self.formatter.format_config(
+                    node, step.path_limits, step.retained_clients, step.network_limits
                 )
+                path.write_text(text)
             environment = os.environ | {
                 "SYNCTREE_NODE": name,
                 "SYNCTREE_ADDRESS": node.address,
@@ -145,7 +219,7 @@ class Rollout:
         for name in names:
             del self.pending[name]
             if step := self.select_step(name):
-                self.pending[name] = step
+                self.pending[name] = step = self.defer_for_alternates(name, step)
                 if step.path_limits is not None:
                     steps[name] = step
         with ThreadPoolExecutor(APPLY_JOB_COUNT) as executor:
@@ -171,11 +245,7 @@ class Rollout:
             time.sleep(LOCK_POLL_INTERVAL_S)
             is_last_poll = time.monotonic() >= deadline_s
             self.refresh_metrics()
-            names = [
-                name
-                for name in names
-                if not (node := self.fleet.get(name)) or node.precedes_reload or not node.is_locked
-            ]
+            names = [name for name in names if not self.has_confirmed_lock(name)]
         self.failures += [f"{name} has not locked since its reload" for name in names]
 
     def apply_waves(self, command: str) -> None:

@@ -423,17 +423,74 @@ radio,radio,192.0.2.4,east,tcxo,access
     return fleet
 
 
-@pytest.mark.xfail(strict=True, reason="A ring's peers cannot wait for each other's restart.")
 def test_ring_peer_withdraws_its_survey_before_the_interface_changes(rebound_ring):
     rebound_ring.roll_out(expected_status=1)
     round_trip_ns, _ = list_limits(rebound_ring.configs["east"])[1]
     assert round_trip_ns is None or rebound_ring.configs["west"]["network"]["interface"] == "eth1"
 
 
+def test_ring_changes_its_interfaces_without_a_survey_of_an_old_one(rebound_ring):
+    fleet = rebound_ring
+    fleet.roll_out(condition='printf "$SYNCTREE_ACTION" >$SYNCTREE_NODE', expected_status=1)
+    assert (fleet.directory / "east").read_text() == "reload"
+    assert fleet.configs["east"]["network"]["interface"] == "eth1"
+    assert list_limits(fleet.configs["east"]) == [DECLARED, SURVEYING]
+    fleet.roll_out(expected_status=1)
+    for name in ("west", "east"):
+        assert fleet.configs[name]["network"]["interface"] == "eth2"
+        assert list_limits(fleet.configs[name]) == [SURVEYING] * 2
+    fleet.roll_out()
+
+
+@pytest.mark.parametrize("cause", ["unscraped", "moved", "released_daemon"])
+def test_server_keeps_its_interface_while_a_client_may_declare_its_survey(fleet, cause):
+    fleet.roll_out()
+    inventory = INVENTORY.replace("2.1,,gnss,", "2.1,,gnss,,,,eth2")
+    if cause == "moved":
+        inventory = inventory.replace("2.5,gm-a", "2.5,gm-b")
+    fleet.run_plan(inventory, CLASSES)
+    fleet.configs |= {name: read_config(fleet.directory, name) for name in ("dual", "assisted")}
+    fleet.down_nodes = ["changing"] if cause == "unscraped" else []
+    fleet.released_nodes = ["changing"] if cause == "released_daemon" else []
+    output = fleet.roll_out(expected_status=1)
+    assert "gm-a" not in fleet.applied_names and "declared by changing" in output
+    fleet.down_nodes, fleet.configs["changing"] = [], read_config(fleet.directory, "changing")
+    fleet.roll_out(expected_status=1)
+    assert fleet.configs["gm-a"]["network"]["interface"] == "eth2"
+
+
+@pytest.mark.parametrize("is_scraped", [True, False])
+def test_resumed_rollout_restarts_a_second_parent_after_the_first_has_locked(network, is_scraped):
+    inventory = f"""{HEADER}
+gm,grandmaster,192.0.2.1,,gnss,
+first,relay,192.0.2.2,gm,ocxo,fibre
+second,relay,192.0.2.3,gm,ocxo,fibre
+radio,radio,192.0.2.4,first second,tcxo,access
+"""
+    fleet = RecordedFleet(network, inventory, CLASSES)
+    fleet.roll_out()
+    fleet.run_plan(inventory, CLASSES, "--cooling-kelvin", 60)
+    fleet.roll_out(condition="[ $SYNCTREE_NODE = first ]", expected_status=1)
+    fleet.reasons["first"], fleet.down_nodes = "bound_over_budget", [] if is_scraped else ["first"]
+    output = fleet.roll_out(expected_status=1)
+    assert fleet.applied_names == (set() if is_scraped else {"radio"})
+    assert "second: its clients need it until first has locked" in output
+    fleet.reasons, fleet.down_nodes = {}, []
+    fleet.roll_out(expected_status=None)
+    assert "second" in fleet.applied_names
+
+
+def test_interface_of_the_inventory_is_not_reported_as_adopted(fleet):
+    shutil.rmtree(fleet.directory / "plan")
+    shutil.copytree(RELEASED_PLAN, fleet.directory / "plan")
+    assert "Planned the running interface" not in fleet.roll_out(expected_status=None)
+
+
 def test_server_changes_its_interface_after_its_clients_withdraw_their_surveys(rebound_ring):
     fleet = rebound_ring
     output = fleet.roll_out(condition="[ $SYNCTREE_NODE != radio ]", expected_status=1)
-    assert "east" not in fleet.applied_names and "east: a survey of its interface" in output
+    assert fleet.configs["east"]["network"]["interface"] == "eth1"
+    assert "east: a survey of its interface" in output
     for _ in range(2):
         fleet.roll_out(expected_status=1)
     fleet.roll_out()
