@@ -30,3 +30,12 @@ groups:
         for: 1m
         labels: { severity: critical }
         annotations: { summary: "synctree-fleet serve does not answer, so no incident can alert" }
+  # This reads a range of every node's series. One parent can make all of its clients flap.
+  - name: synctree-fleet-flapping
+    interval: 1m
+    rules:
+      - alert: SynctreeNodesFlapping
+        expr: count(increase(synctree_parent_changes_total[10m]) > 4)
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $value }} nodes change their parent repeatedly; see synctree_parent_changes_total"

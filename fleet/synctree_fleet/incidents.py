@@ -127,12 +127,16 @@ class IncidentFinder:
         return incidents
 
     def find_local_faults(self, snapshot: Snapshot) -> Iterator[Incident]:
-        """Yields the warnings that need not affect a node's state or its sources."""
+        """Yields the faults that need not affect a node's state or its sources."""
         for name, node in snapshot.items():
             planned = self.inventory[name]
             if node.alarms:
                 yield Incident(name, "alarm", f"raises {', '.join(node.alarms)}", "warning")
-            if node.is_reference_unusable:
+            # Otherwise the node already has an incident of its own or of its parents.
+            is_only_dispute = not node.reason and "disputed" not in node.unusable_sources.values()
+            if node.is_reference_disputed and is_only_dispute:
+                yield Incident(name, "disputed", "disputes its receiver")
+            elif node.is_reference_unusable:
                 yield Incident(name, "reference_unusable", "cannot use its receiver", "warning")
             if node.role and node.role != planned.role:
                 summary = f"runs as a {node.role}, which is not in the plan"

@@ -15,17 +15,23 @@ from .scrapes import (
 SERVER_MATCHER = 'planned_role=~"grandmaster|relay"'
 # Also selects the configured parents, whose series are as numerous and change as seldom.
 ALARM_QUERY = "synctree_alarm == 1 or max by (node, instance, name, address) (synctree_source_info)"
+FREQUENCY_CHECK_SELECTOR = 'synctree_source_info{condition="checking_frequency"}'
 # A query's cost grows with the series that it selects, even if a comparison then drops them.
 QUERIES = {
     # The labels of these change, so only a sample's time shows whether it is of the last scrape.
     # They are one query, because a scrape can end between two.
     "info": "max by (node, instance, role, parent, reason) (timestamp(synctree_info)) "
     "or max by (node, instance, name, address, condition) (timestamp("
-    'synctree_source_info{condition=~".+", condition!~"usable|loop_rule|checking_frequency"}))',
+    'synctree_source_info{condition=~".+", condition!~"usable|loop_rule|checking_frequency"}))'
+    # Every new link checks its frequency, so that counts only if it has lasted for minutes.
+    f" or max by (node, instance, name, address, condition) (timestamp({FREQUENCY_CHECK_SELECTOR})"
+    + "".join(f" and {FREQUENCY_CHECK_SELECTOR} offset {minutes}m" for minutes in (1, 3, 5))
+    + ")",
     "scrapes": SCRAPE_TIME_QUERY,
     "bounds": "max by (node, instance) (synctree_bound_seconds)",
     "drains": f"synctree_draining{{{SERVER_MATCHER}}} == 1",
     "references": "synctree_local_reference_active == 0",
+    "reference_disputes": "synctree_local_reference_disputed == 1",
     "recoveries": f"min_over_time(up{{{SERVER_MATCHER}}}[1m]) == 0 "
     f"or changes(synctree_state{{{SERVER_MATCHER}}}[1m]) > 0",
 }
@@ -46,6 +52,7 @@ class NodeState:
     alarms: tuple[str, ...] = ()
     is_draining: bool = False
     is_reference_unusable: bool = False
+    is_reference_disputed: bool = False
     missing_parents: tuple[str, ...] | None = None  # Planned but not configured, if that is known.
 
     @property
@@ -115,6 +122,8 @@ class SnapshotReader:
             node.is_draining = True
         elif key == "references":
             node.is_reference_unusable = self.inventory[name].gnss_error_ns is not None
+        elif key == "reference_disputes":
+            node.is_reference_disputed = True
         elif key == "recoveries":
             node.was_recently_impaired = True
         elif key == "free_running" and node.reason:

@@ -29,7 +29,7 @@ groups:
         annotations: { summary: "A relay or radio cannot use its local reference" }
       - alert: SynctreeDisputed
         expr: >-
-          synctree_disputed == 1
+          synctree_disputed == 1 or synctree_local_reference_disputed == 1
           or max without (name, address, condition) (synctree_source_info{condition="disputed"})
         labels: { severity: critical }
         annotations: { summary: "Sources or the local oscillator contradict each other" }

@@ -162,6 +162,11 @@ void add_node_families(std::vector<MetricFamily>& families, const Json& status) 
   for (const MetricDefinition& definition : kNodeMetrics) {
     add_json_sample(add_family(families, definition.name, definition.help), definition, status);
   }
+  if (const Json& reference = status.at("local_reference"); !reference.empty()) {
+    add_sample(add_family(families, "local_reference_disputed",
+                          "1 while the local reference is a falseticker that delivers pulses."),
+               reference.at("condition") == "disputed" ? 1 : 0);
+  }
 }
 
 void add_source_families(std::vector<MetricFamily>& families, const Json& sources) {

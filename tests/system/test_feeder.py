@@ -14,6 +14,7 @@ from gnss_receiver import PHC_OFFSET_S, GnssReceiver
 from harness import BUILD_DIRECTORY, SOURCE_DIRECTORY, SYNCTREECTL, SYNCTREED, UTC_OFFSET_S
 from harness import run_command, wait_until
 from mock_kernel import MockKernel, make_adjtimex_prefix
+from monitoring import METRICS_PORT, enable_metrics, fetch_http
 
 GPSD_FIX = {"class": "TPV", "mode": 3}
 # gpsd has no PPS input on a pseudo-terminal, so this filter adds a pulse after each position.
@@ -529,6 +530,24 @@ def feed_until_locked(daemon, *fixes):
         return daemon.get_status()["state"] == "locked"
 
     wait_until(is_locked_after_pulse, "the pulses give a lock")
+
+
+def test_metrics_show_a_disputed_receiver(grandmaster, radio):
+    radio.config["reference"] = {"source": "pulses", "max_error_ns": 10_000}
+    enable_metrics(radio)
+    grandmaster.start()
+    radio.start().wait_for_status(state="locked")
+
+    def has_metric_value(value):
+        text = fetch_http(radio.address, METRICS_PORT, "/metrics")
+        return f"\nsynctree_local_reference_disputed {value}\n" in text
+
+    def is_disputed_after_pulse():
+        feed_gpsd_reports(radio, GPSD_FIX, make_gpsd_pulse(offset_ns=100_000_000))
+        return has_metric_value(1)
+
+    assert has_metric_value(0)
+    wait_until(is_disputed_after_pulse, "the receiver is disputed")
 
 
 def test_feeder_refuses_a_default_leap_count_after_a_negative_leap_second(daemon):

@@ -6,7 +6,7 @@ import time
 import pytest
 
 from fleet_commands import SAMPLE_INVENTORY, read_config, run_plan
-from harness import wait_until
+from harness import run_command, wait_until
 from monitoring import fetch_http
 from recorded_fleet import CALIBRATED_SOURCE, HILL_RADIOS, PAGE_PORT, SURVEYED_SOURCE, RecordedFleet
 
@@ -127,6 +127,37 @@ def test_dead_standby_does_not_explain_the_loss_of_a_healthy_parent(fleet):
     fleet.reasons = dict.fromkeys(HILL_RADIOS, "stale_chain")
     fleet.reasons["hill"] = fleet.conditions["hill", "core-a"] = "no_response"
     assert fleet.fetch_incidents() == [("hill", "no_response", HILL_RADIOS), ("core-b", "down", [])]
+
+
+def test_disputed_receiver_is_a_critical_incident(fleet):
+    fleet.referenced_nodes = ["town-a"]
+    fleet.further_series["hill"] = [("synctree_local_reference_disputed", "", 1)]
+    assert fleet.fetch_incidents() == [("hill", "disputed", [])]
+
+
+def test_frequency_check_is_an_incident_only_if_it_lasts(fleet):
+    fleet.conditions["town-radio-1", "town-b"] = "checking_frequency"
+    fleet.record_scrapes(range(-70, -5, 10))
+    fleet.start_prometheus()
+    fleet.run_fleet("status", expected_status=0)
+    fleet.record_scrapes(range(-310, -5, 10))
+    assert fleet.fetch_incidents() == [("town-radio-1", "source_unusable", [])]
+
+
+def test_flapping_nodes_raise_one_alert(fleet):
+    series = [
+        {"series": f'synctree_parent_changes_total{{node="n{step}"}}', "values": f"0+{step}x10"}
+        for step in range(3)
+    ]
+    query = 'count(ALERTS{alertname="SynctreeNodesFlapping", alertstate="firing"})'
+    checks = [
+        {"expr": query, "eval_time": "1m", "exp_samples": []},
+        {"expr": query, "eval_time": "10m", "exp_samples": [{"labels": "{}", "value": 1}]},
+    ]
+    case = {"interval": "1m", "input_series": series, "promql_expr_test": checks}
+    path = fleet.directory / "suite.yml"
+    path.write_text(json.dumps({"rule_files": ["plan/prometheus/alerts.yml"], "tests": [case]}))
+    run_command("promtool", "test", "rules", path)
 
 
 def test_missing_standby_is_an_incident(fleet):
