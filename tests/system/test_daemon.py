@@ -118,6 +118,19 @@ def test_state_file_and_its_directory_are_flushed_in_order(grandmaster, radio):
     assert calls[-3:] == [("fsync", "state.new"), ("rename", "state"), ("fsync", radio.name)]
 
 
+def test_reload_that_times_out_on_a_stalled_disk_is_reported_as_unconfirmed(grandmaster, radio):
+    grandmaster.start()
+    trace_path = start_with_state_file_trace(radio, "--inject=fsync:delay_enter=12s:when=1")
+    wait_until(lambda: "fsync" in trace_path.read_text(), "the save starts")
+    radio.config["parent"][0]["max_correction_error_ppm"] = 300
+    radio.write_config()
+    result = radio.run_ctl("reload", expected_status=1)
+    assert radio.get_status()["limits"]["parents"][0]["max_correction_error_ppm"] == 300
+    radio.process.kill()
+    radio.process.wait()
+    assert "may have taken effect" in result.stderr
+
+
 def test_daemon_answers_while_the_disk_stalls(grandmaster, radio):
     grandmaster.start()
     trace_path = start_with_state_file_trace(radio, "--inject=fsync:delay_enter=8s:when=1")

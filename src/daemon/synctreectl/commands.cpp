@@ -150,7 +150,14 @@ void renew_reference(const CommandOptions& options, const LeaseRequest& request)
 
 void send_command(const CommandOptions& options, const std::string& command,
                   const std::string& confirmation) {
-  create_client(options).send_request(command);
+  try {
+    create_client(options).send_request(command);
+  } catch (const std::system_error& error) {
+    if (error.code() != std::errc::timed_out) throw;
+    // The daemon applies a command before the save that its reply awaits, or after a pause.
+    throw std::runtime_error(fmt::format(
+        "{}; {} may have taken effect, or may later, so check the status", error.what(), command));
+  }
   print_confirmation(options, confirmation);
 }
 
