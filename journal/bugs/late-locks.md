@@ -54,3 +54,37 @@ set would shorten the first two, but the estimate is documented to stay, and it 
 
 **Tests.** `restarts-in-queue`, `bound-near-budget`, `slow-frequency-check` and `receiver-lost-before-calibration` in
 scenarios/known-failures/, and the expected failures of tests/system/test_chain_accuracy.py.
+
+## With reloads, lost files and resets
+
+`sweep --seed 260008 --count 4000` has 106 schedules with an avoidable miss. The causes are read from the nodes' logs.
+
+| Further cause | Example index | Expected failure |
+|---|---|---|
+| A wider limit discards a calibration in a GNSS outage | 147, 801, 1301 | `widened-limit-discards-calibration` |
+| A wider limit revokes the time in a standing queue | 6 | `widened-limit-in-queue` |
+| The page is lost in a standing queue. The oracle forgets nothing | 1506, 3150, 3928 | `lost-page-in-queue` |
+| A client, or a standby without a lease, has the narrower set | 356, 909, 2681, 3098 | `standby-has-better-holdover` |
+| A refusal outlasts a corrected declaration | 882, 2048 | `corrected-asymmetry-stays-disputed` |
+| A late grant of 16 Hz replaces that of a survey's 64 Hz, and postpones the renewal | 2075, 2161 | `LateGrantOfAnEarlierRateDoesNotPostponeTheNewRate` |
+| A first lock's frequency check takes 50 s at the budget, and the wait for a majority starts only after it | 487, 1495 | `slow-frequency-check` |
+
+In the first two, the node has the same inputs if the earlier limit was false.
+
+Any change of timing redraws the delays, so a saved set of failures overstates a gain. The first change below passed 17 of the 106,
+and gave 26 others a miss. Unsafe schedules are of `sweep --broken-limits --seed 910002 --count 1500`.
+
+| Change | Misses | Unsafe | Decision |
+|---|---|---|---|
+| None | 106 | 196 | |
+| A first lock's fill time of 10 s, not 25 s | 111 | 195 | Rejected: no gain |
+| The frequency check and the wait for a majority both end after a horizon within the budget | 102 | 197 | Not merged: relay-7 of chain-9 without its state file takes 75 s, against a ceiling of 74 s |
+| That, and a new request after a late grant of another rate | 97 | 194 | Not merged: `suspected-links-outvote` has 8 misses, against a ceiling of 6. Other seeds have 6 to 8 without it |
+| A survey's tail counts as thin only if ranks 17, 68 and 270 of all its packets also thin out | Not run | Not run | Rejected: `surveys-behind-loaded-switches` still never locks |
+
+**An error of the oracle.** It took 0 for the least measured delay, although `delay_asymmetry_ns`
+[may stand for a timestamp latency](wide-asymmetry-limit-is-clamped.md). That made 5 of the 97 misses avoidable.
+The test is `NetworkOracleTest.DeclaredAsymmetryMayBeATimestampLatency`.
+
+**A wander limit of 100 ppm is a limit.** 0.6.0 has the same locked ratio, 0.004, on `wander-limit-of-100-ppm`. Two oscillators give the same
+packets until a slew starts. Then one moves by 100 ppm in the direction of the slew, which breaks promise 1, and the other does not.

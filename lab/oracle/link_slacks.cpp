@@ -8,6 +8,20 @@
 #include "lab/oracle/ideal_survey.hpp"
 
 namespace synctree::lab {
+namespace {
+
+/// Returns what `reconfigure` events add at `time` to the `delay_asymmetry_ns` of `parent`.
+double sum_asymmetry_edits_ns(const Scenario& scenario, NodeIndex child, NodeIndex parent,
+                              ScenarioTime time) {
+  double sum_ns = 0;
+  for (const ScenarioEvent& event : scenario.list_events(scenario.nodes[child])) {
+    if (event.span.contains(time) && event.has_peer(parent))
+      sum_ns += event.edit.delay_asymmetry_ns;
+  }
+  return sum_ns;
+}
+
+}  // namespace
 
 std::vector<LinkSlacks> list_slacks(const Scenario& scenario, const DelayRecord& record,
                                     NodeIndex child, ParentLink parent) {
@@ -30,25 +44,33 @@ std::vector<LinkSlacks> list_slacks(const Scenario& scenario, const DelayRecord&
   const auto compute_slacks = [&](const auto& get_min_delay_ns) {
     LinkSlacks slacks{delays_ns};
     for (const Direction direction : kDirections) {
-      const auto compute_slack_ns = [&](double delay_ns, double floor_ns) {
-        return std::max(0.0, delay_ns + max_error_ns - get_min_delay_ns(direction, floor_ns));
-      };
-      std::ranges::transform(delays_ns[direction], floors_ns, slacks.values_ns[direction].begin(),
-                             compute_slack_ns);
+      for (std::size_t time_s = 0; time_s < delays_ns[direction].size(); ++time_s) {
+        double& slack_ns = slacks.values_ns[direction][time_s];
+        slack_ns = std::max(0.0, slack_ns + max_error_ns - get_min_delay_ns(direction, time_s));
+      }
     }
     return slacks;
   };
-  std::vector<LinkSlacks> slacks{compute_slacks([&](Direction direction, double floor_ns) {
+  std::vector<LinkSlacks> slacks{compute_slacks([&](Direction direction, std::size_t time_s) {
     const double sign = direction == kDownstream ? 1 : -1;
-    return compute_min_delay_ns(limits, floor_ns + 2 * sign * declared.delay_asymmetry_ns);
+    // `delay_asymmetry_ns` may stand for a timestamp latency, which makes a measured delay
+    // negative.
+    const double latency_ns =
+        declared.delay_asymmetry_ns +
+        sum_asymmetry_edits_ns(scenario, child, parent.node, std::chrono::seconds(time_s));
+    return std::max(floors_ns[time_s] / 2 + sign * declared.delay_asymmetry_ns -
+                        limits.max_asymmetry_ns.value_or(HUGE_VAL),
+                    std::min(sign * latency_ns, 0.0));
   })};
   if (!limits.max_asymmetry_change_ns) return slacks;
   const double difference_ns = describe_path(scenario, parent.link, parent.node).floor_ns -
                                describe_path(scenario, parent.link, child).floor_ns;
-  slacks.push_back(compute_slacks([&, change_ns = *limits.max_asymmetry_change_ns](
-                                      Direction direction, double floor_ns) {
-    return (floor_ns - change_ns + (direction == kDownstream ? difference_ns : -difference_ns)) / 2;
-  }));
+  slacks.push_back(compute_slacks(
+      [&, change_ns = *limits.max_asymmetry_change_ns](Direction direction, std::size_t time_s) {
+        return (floors_ns[time_s] - change_ns +
+                (direction == kDownstream ? difference_ns : -difference_ns)) /
+               2;
+      }));
   slacks.back().route_floors_ns = std::move(floors_ns);
   return slacks;
 }

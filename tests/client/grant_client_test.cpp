@@ -1,5 +1,6 @@
 #include "ptp/client/grant_client.hpp"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "tests/wire/sample_messages.hpp"
@@ -37,6 +38,20 @@ TEST_F(GrantClientTest, StatesTheIntervalOfASlowStandbyToASynctreeServer) {
 TEST_F(GrantClientTest, RequestsTheLeastRateOfTheProfileFromAThirdParty) {
   negotiate_rate(0.09, std::nullopt);
   EXPECT_EQ(negotiate_rate(0.09, std::nullopt), 1s);
+}
+
+TEST_F(GrantClientTest, LateGrantOfAnEarlierRateDoesNotPostponeTheNewRate) {
+  negotiate_rate(16, SessionTlv{});
+  Message late_grant;
+  ASSERT_TRUE(decode_message(sink.payload, late_grant));
+  for (NegotiationTlv& tlv : late_grant.negotiations) tlv.action = NegotiationAction::kGrant;
+  negotiate_rate(64, SessionTlv{});
+  client.handle_signaling(now, late_grant);
+
+  sink.payload = {};
+  client.maintain_grants(now += 1s, {64, 60s, {.is_relay = true, .is_standby = true}}, false);
+  // Expected failure: journal/bugs/late-locks.md.
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(sink.payload.empty()), "payload");
 }
 
 TEST_F(GrantClientTest, IgnoresTheCancelThatItsServerSendsAsAClient) {

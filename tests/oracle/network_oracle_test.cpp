@@ -80,6 +80,12 @@ TEST(NetworkOracleTest, SurveyedFloorTakesOneWindowAtBootAndOnALongerRoute) {
   EXPECT_THAT(oracle.compute_error_ns(165), has_radius(240));
 }
 
+TEST(NetworkOracleTest, DeclaredAsymmetryMayBeATimestampLatency) {
+  const Scenario scenario = make_chain(
+      R"({ at_s = 0, action = "reconfigure", nodes = ["relay"], add = { max_asymmetry_ns = 80000, delay_asymmetry_ns = -20000 } })");
+  EXPECT_THAT(make_oracle(scenario, kRelay).compute_error_ns(200), is_range(-50'040, 70'040));
+}
+
 TEST(NetworkOracleTest, SolverFailureLeavesABoundThatExcusesNothing) {
   const NetworkOracle oracle = make_oracle(make_chain(kTwoWayQueue), kRadio, 0);
   EXPECT_THAT(oracle.compute_error_ns(200), has_radius(440));
