@@ -54,6 +54,22 @@ TEST_F(GrantClientTest, LateGrantOfAnEarlierRateDoesNotPostponeTheNewRate) {
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(sink.payload.empty()), "payload");
 }
 
+TEST_F(GrantClientTest, LateGrantOfAResumeRequestKeepsTheAnnouncePeriod) {
+  Message answer;
+  for (int index = 0; index < 10; ++index) {
+    client.maintain_grants(now += 1s, {16, 60s}, true);
+    if (index == 0) continue;  // The first request has a random delay.
+    answer = {};
+    ASSERT_TRUE(decode_message(sink.payload, answer));
+    answer.session.reset();
+    for (NegotiationTlv& tlv : answer.negotiations) tlv.action = NegotiationAction::kGrant;
+    client.handle_signaling(now, answer);
+  }
+  answer.negotiations = {{NegotiationAction::kGrant, MessageType::kAnnounce, 3, 60}};
+  client.handle_signaling(now, answer);
+  EXPECT_EQ(client.get_announce_period(), 125ms);
+}
+
 TEST_F(GrantClientTest, IgnoresTheCancelThatItsServerSendsAsAClient) {
   negotiate_rate(16, SessionTlv{});
   Message cancel = make_signaling(NegotiationAction::kCancel);

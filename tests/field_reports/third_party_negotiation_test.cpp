@@ -1,4 +1,6 @@
 // Negotiation with servers that behave as ptp4u, ptpd and routers do.
+#include <set>
+
 #include "tests/field_reports/third_party_network.hpp"
 
 namespace synctree::test {
@@ -55,6 +57,29 @@ TEST_F(ThirdPartyNegotiation, ServerRejectsUnknownTlvsAndSendsFromEphemeralPorts
     return true;
   };
   expect_lasting_lock();
+}
+
+// After its FAULTY state, ptp4l restarts its service timer only for an interval that it lacks.
+TEST_F(ThirdPartyNegotiation, ServerResumesOnlyAtARequestForAnUnusedInterval) {
+  std::set<int> used_intervals{3};  // Of another client.
+  bool is_timer_running = true;
+  edit_request = [&](const Message& message) {
+    for (const NegotiationTlv& request : message.negotiations) {
+      if (request.action != NegotiationAction::kRequest) continue;
+      granted_rates[request.message_type] = request.log_interval;
+      is_timer_running |= used_intervals.insert(request.log_interval).second;
+    }
+    return true;
+  };
+  edit_response = [&](const InFlightPacket&, const Message& message) {
+    return is_timer_running || message.type == MessageType::kSignaling ||
+           message.type == MessageType::kDelayResp;
+  };
+  expect_lasting_lock();
+  const auto expected_rates = granted_rates;
+  is_timer_running = false;
+  expect_lasting_lock();
+  EXPECT_EQ(granted_rates, expected_rates);
 }
 
 TEST_F(ThirdPartyNegotiation, LateGrantsOfTheInitialAnnounceRateDoNotReplaceThePreferredRate) {

@@ -28,6 +28,10 @@ constexpr std::uint32_t kMinReplacedAttemptCount = 64;
 /// A synctree server also answers a probe. It is taken for a third party, until the next renewal,
 /// only if this many combined requests in a row are lost.
 constexpr int kMinAnnounceOnlyCount = 4;
+/// A third party's service has stalled if a granted Announce is overdue by this long.
+constexpr Duration kStallTimeout = 2s;
+/// The grant of a resume request is expected within this time.
+constexpr Duration kMaxResumeGrantDelay = 1min;
 
 }  // namespace
 
@@ -71,6 +75,7 @@ void GrantClient::update_preferred_rates() {
 }
 
 void GrantClient::send_requests(MonotonicTime now, bool is_starved) {
+  if (is_starved) resume_stalled_service(now);
   ++unanswered_count_;
   Message combined{.session = demand_.session};
   for (Grant& grant : grants_) {
@@ -93,6 +98,28 @@ void GrantClient::send_requests(MonotonicTime now, bool is_starved) {
                demand_.session.is_standby ? kMaxStandbyBackoff : kMaxActiveBackoff);
   next_request_time_ = now + draw_fraction(backoff, 0.5, 1);
   retry_count_ = std::min(retry_count_ + 1, kMaxRetryExponent);
+}
+
+// After its FAULTY state, ptp4l grants each request, but restarts its service timer only for an
+// interval that no client has. The regular request that follows restores the rate.
+void GrantClient::resume_stalled_service(MonotonicTime now) {
+  if (!is_third_party_ || unanswered_count_ > 0 || now >= grants_.front().expiry) return;
+  stall_start_ = std::min(stall_start_, now);
+  if (now < stall_start_ + get_announce_period() + kStallTimeout) return;
+  stall_start_ = resume_request_time_ = now;
+  const auto log_interval = static_cast<std::int8_t>(kMaxAnnounceLogInterval - resume_index_);
+  resume_index_ = (resume_index_ + 1) % (kMaxAnnounceLogInterval - kMinAnnounceLogInterval);
+  send_signaling(
+      {.negotiations = {{NegotiationAction::kRequest, MessageType::kAnnounce, log_interval,
+                         static_cast<std::uint32_t>(demand_.grant_duration / 1s)}}});
+}
+
+// Its interval must not lengthen the lease of an Announce.
+bool GrantClient::is_resume_grant(MonotonicTime now, const NegotiationTlv& tlv) const {
+  const RateSearch& search = grants_.front().search;
+  return tlv.message_type == MessageType::kAnnounce &&
+         now < resume_request_time_ + kMaxResumeGrantDelay &&
+         tlv.log_interval > search.get_requested() && tlv.log_interval > search.get_granted();
 }
 
 void GrantClient::send_signaling(Message message) {
@@ -134,7 +161,7 @@ void GrantClient::handle_signaling(MonotonicTime now, const Message& message) {
     auto* const grant = std::ranges::find(grants_, tlv.message_type, &Grant::message_type);
     if (grant == grants_.end()) continue;
     if (tlv.action == NegotiationAction::kGrant) {
-      handle_answer(now, message, tlv, *grant);
+      if (!is_resume_grant(now, tlv)) handle_answer(now, message, tlv, *grant);
     } else if (tlv.action == NegotiationAction::kCancel && !is_from_client) {
       grant->revoke();
       acknowledgement.negotiations.push_back(

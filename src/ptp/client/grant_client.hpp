@@ -32,6 +32,7 @@ class GrantClient {
   /// Sends a request if one is due. `is_starved` reports that granted packets do not arrive.
   void maintain_grants(MonotonicTime now, const ServiceDemand& demand, bool is_starved);
   void handle_signaling(MonotonicTime now, const Message& message);
+  void record_announce() { stall_start_ = MonotonicTime::max(); }
   void cancel_grants();
   void set_interface_index(std::uint32_t index) { server_.interface_index = index; }
 
@@ -73,6 +74,8 @@ class GrantClient {
 
   void update_preferred_rates();
   void send_requests(MonotonicTime now, bool is_starved);
+  void resume_stalled_service(MonotonicTime now);
+  [[nodiscard]] bool is_resume_grant(MonotonicTime now, const NegotiationTlv& tlv) const;
   void send_signaling(Message message);
   void handle_answer(MonotonicTime now, const Message& message, const NegotiationTlv& tlv,
                      Grant& grant);
@@ -90,6 +93,10 @@ class GrantClient {
   ServiceDemand demand_;
   MonotonicTime next_request_time_ = MonotonicTime::min();
   MonotonicTime admission_time_;
+  /// The first starved attempt since the last Announce, or the last resume request.
+  MonotonicTime stall_start_ = MonotonicTime::max();
+  MonotonicTime resume_request_time_ = MonotonicTime::min();
+  int resume_index_ = 0;  ///< Selects the interval of the next resume request.
   std::optional<PortIdentity> server_identity_;  ///< Of the last answer.
   int retry_count_ = 0;
   std::uint32_t unanswered_count_ = 0;  ///< Attempts since the last answer.

@@ -59,6 +59,7 @@ class RateSearch {
   [[nodiscard]] bool has_preferred_rate() const { return granted_ == preferred_; }
   [[nodiscard]] bool is_searching() const { return candidate_.has_value(); }
   [[nodiscard]] bool is_changing_rate() const { return granted_ && granted_ != requested_; }
+  [[nodiscard]] std::int8_t get_requested() const { return requested_; }
   [[nodiscard]] std::optional<std::int8_t> get_granted() const { return granted_; }
 
  private:
