@@ -1,7 +1,6 @@
 // A simulated host's state file.
 #pragma once
 
-#include <cmath>
 #include <optional>
 
 #include "lab/model/scenario.hpp"
@@ -32,8 +31,7 @@ class SimulatedDisk {
 
   /// Returns the default state without a usable file.
   [[nodiscard]] SavedState load_state(const OscillatorLimits& limits) const {
-    return std::abs(state_.frequency_ppb) <= compute_max_saved_frequency(limits) ? state_
-                                                                                 : SavedState{};
+    return restrict_frequency(state_, limits);
   }
 
  private:

@@ -13,15 +13,17 @@ namespace synctree {
 namespace {
 
 constexpr std::string_view kDescription = "state file";
+/// No configuration allows a larger frequency, so a file that has one is damaged.
+constexpr double kMaxFrequencyPpb = 1e7;
 constexpr Duration kCompletionPollInterval = 10ms;
 
 }  // namespace
 
 SavedState load_saved_state(const DaemonConfig& config) {
   try {
-    const std::optional<SavedState> stored = load_state_file(
-        config.state_file_path, compute_max_saved_frequency(config.node.oscillator));
-    SavedState state = stored.value_or(SavedState{});
+    const std::optional<SavedState> stored =
+        load_state_file(config.state_file_path, kMaxFrequencyPpb);
+    SavedState state = restrict_frequency(stored.value_or(SavedState{}), config.node.oscillator);
     state.is_legacy_file = stored && !stored->evidence;
     if (state.is_copy) {
       log_event(LogLevel::kWarning, "state_file_copied",

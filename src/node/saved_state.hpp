@@ -1,6 +1,7 @@
 // What a node saves in its state file, and when.
 #pragma once
 
+#include <cmath>
 #include <map>
 #include <string>
 #include <utility>
@@ -41,9 +42,12 @@ struct SavedState {
   friend bool operator==(const SavedState&, const SavedState&) = default;
 };
 
-/// A starting node ignores a state whose frequency has a larger magnitude.
-[[nodiscard]] inline double compute_max_saved_frequency(const OscillatorLimits& limits) {
-  return limits.max_offset_ppb + limits.max_wander_ppb;
+/// Returns `state` without a frequency that `limits` exclude. Its evidence outlasts any limit.
+[[nodiscard]] inline SavedState restrict_frequency(SavedState state,
+                                                   const OscillatorLimits& limits) {
+  if (std::abs(state.frequency_ppb) > limits.max_offset_ppb + limits.max_wander_ppb)
+    state.frequency_ppb = 0;
+  return state;
 }
 
 struct ExportedState {

@@ -4,6 +4,7 @@
 
 #include <filesystem>
 
+#include "daemon/state_file.hpp"
 #include "linux/posix_clock.hpp"
 #include "tests/linux/loopback.hpp"
 
@@ -37,6 +38,16 @@ TEST(StateSaverTest, NewEvidenceDoesNotWaitForTheNextPoll) {
   EXPECT_EQ(load_saved_state(config).evidence.value().sources.at(0).limits.value().max_error_ns,
             12'345);
   std::filesystem::remove_all(directory);
+}
+
+TEST(StateSaverTest, TighterOscillatorLimitDiscardsOnlyTheFrequency) {
+  const DaemonConfig config{.node = {.oscillator = {.max_offset_ppb = 100, .max_wander_ppb = 1}},
+                            .state_file_path = std::filesystem::temp_directory_path() /
+                                               ("state-limit-" + std::to_string(::getpid()))};
+  const BankEvidence evidence{1, 2, {{.key = 3, .refusal = Refusal{}}}};
+  save_state_file(config.state_file_path, {.frequency_ppb = 5000, .evidence = evidence});
+  EXPECT_EQ(load_saved_state(config), SavedState{.evidence = evidence});
+  std::filesystem::remove(config.state_file_path);
 }
 
 }  // namespace
