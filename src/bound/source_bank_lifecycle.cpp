@@ -201,8 +201,11 @@ void SourceBank::reset_time() {
 }
 
 void SourceBank::clear_evidence() {
+  // As at an adoption, the time served so far may have been wrong for longer than a horizon.
+  if (is_relay_) state_.count_revocation(assessment_time_);
   removed_sources_.clear();
   for (SourceBound* source : sources_) {
+    if (is_relay_) source->state_.is_used = false;  // Its use is revoked once.
     source->clear_suspicion();
     source->discard_step();
     if (source->discard_calibrations()) source->revoke_set({source->state_.floor_ns});

@@ -44,6 +44,18 @@ class RevocationTest : public LifecycleTest {
   std::map<std::size_t, std::uint8_t> initial_counts;
 };
 
+TEST_F(RevocationTest, ResetByTheOperatorRevokes) {
+  shift_delays(grandmaster, 0us, 0us);
+  relay.node->clear_evidence();
+  relay.node->reset_clock(relay.read_clocks());
+  network.run_for(60s);
+  EXPECT_EQ(get_revocation_count(relay), 1);
+  EXPECT_EQ(get_revocation_count(radio), 1);
+  EXPECT_TRUE(stays_within_bound(radio, 20s));
+  ASSERT_TRUE(radio.node->adopt_suspect(radio.read_clocks()));  // Its only source has stepped.
+  expect_true_bounds_after(1s);
+}
+
 TEST_F(RevocationTest, ReloadWithAWiderPathLimit) {
   parent.path.max_asymmetry_ns = 2100;
   reload_config(relay);
