@@ -1,5 +1,7 @@
 #include "linux/server_worker.hpp"
 
+#include <algorithm>
+
 #include "linux/posix_clock.hpp"
 
 namespace synctree {
@@ -115,7 +117,8 @@ bool ServerWorker::check_timestamps() { return is_oscillator_continuous_() && up
 
 void ServerWorker::handle_packet(Instant now, const IncomingPacket& packet) {
   // The loop rule requires that the snapshot in a reply was current after its request was sent.
-  if (!update_snapshot() && packet.channel == Channel::kEvent) return;
+  // The transport has checked the oscillator only for event packets.
+  if (!(packet.channel == Channel::kEvent ? update_snapshot() : check_timestamps())) return;
   Message message;
   if (port_.receive_message(packet, message)) server_.handle_message(now, packet, message);
 }
@@ -124,8 +127,16 @@ void ServerWorker::handle_timestamp(TimestampToken token, OscillatorTime transmi
   server_.handle_timestamp(token, transmit_time);
 }
 
-void ServerWorker::handle_timeout(Instant now) { server_.handle_timeout(now); }
+void ServerWorker::handle_timeout(Instant now) {
+  if (check_timestamps()) {
+    server_.handle_timeout(now);
+  } else {
+    retry_time_ = now.monotonic + kDefaultPollInterval;
+  }
+}
 
-MonotonicTime ServerWorker::get_next_timeout() const { return server_.get_next_timeout(); }
+MonotonicTime ServerWorker::get_next_timeout() const {
+  return std::max(server_.get_next_timeout(), retry_time_);
+}
 
 }  // namespace synctree

@@ -37,7 +37,7 @@ class ServerWorker final : private TransportHandler {
 
   /// Call before `start_thread`.
   void set_adjustment_log(const AdjustmentLog& log) { oscillator_.set_adjustment_log(log); }
-  /// The thread uses timestamps only while `is_oscillator_continuous` returns true, because it can
+  /// The thread serves only while `is_oscillator_continuous` returns true, because it can
   /// run before the node has noticed a reset.
   void start_thread(std::function<bool()> is_oscillator_continuous);
   void reconfigure(const NodeConfig& node_config);
@@ -70,7 +70,8 @@ class ServerWorker final : private TransportHandler {
   const SnapshotChannel& snapshots_;
   std::uint64_t snapshot_version_ = 0;
   std::function<bool()> is_oscillator_continuous_;
-  std::uint32_t oscillator_epoch_ = 0;  ///< Of the snapshot that `server_` has.
+  std::uint32_t oscillator_epoch_ = 0;               ///< Of the snapshot that `server_` has.
+  MonotonicTime retry_time_ = MonotonicTime::min();  ///< Of a timeout whose check failed.
   PacketBuffers buffers_;
   Oscillator oscillator_;
   Transport transport_;

@@ -12,6 +12,7 @@ import pytest
 from harness import EVENT_PORT, SYNCTREED, allocate_address, run_command, wait_until
 from mock_kernel import MockKernel
 from ptp_messages import (
+    ANNOUNCE,
     DELAY_REQ,
     DELAY_RESP,
     TIMESTAMP_SECONDS,
@@ -193,6 +194,33 @@ def test_workers_send_no_timestamp_of_a_reset_phc(network, kernel, relay):
     relay.wait_for_events("oscillator_reset")
     for radio in radios:
         radio.wait_for_exchanges(1)
+
+
+def test_workers_send_no_grant_or_announce_after_a_phc_reset(network, kernel, relay):
+    start_workers_alone(network, kernel, relay)
+    with contextlib.ExitStack() as stack:
+        clients = [stack.enter_context(socket.socket(type=socket.SOCK_DGRAM)) for _ in range(16)]
+
+        def request_announces(new_clients):
+            for client in new_clients:
+                client.bind((address := allocate_address(), EVENT_PORT + 1))
+                request = encode_grant_request(address, ANNOUNCE, 300)
+                client.sendto(request, (relay.address, EVENT_PORT + 1))
+
+        def receive_message_types():
+            ready = select.select(clients, [], [], 0.5)[0]
+            return [get_message_type(client.recv(2048)) for client in ready]
+
+        try:
+            request_announces(clients[:8])
+            wait_until(lambda: ANNOUNCE in receive_message_types(), "a worker announces")
+            kernel.driver.phc_offset_ns = 10**8
+            wait_until(lambda: not receive_message_types(), "the workers stop announcing")
+            request_announces(clients[8:])
+            assert receive_message_types() == []
+        finally:
+            kernel.driver.blocks_main_thread = False
+        wait_until(lambda: ANNOUNCE in receive_message_types(), "the relay announces again")
 
 
 @pytest.fixture
