@@ -35,6 +35,13 @@ class Candidate {
   [[nodiscard]] Duration get_usable_duration(MonotonicTime now) const {
     return condition_ == SourceCondition::kUsable ? now - usable_start_ : Duration{};
   }
+  /// Records that a relay has left this source because of its draining flag.
+  void record_drain(MonotonicTime now) { drain_time_ = now; }
+  /// A standby does not get the flag of a forwarded drain. So the drain lasts for a hold-down,
+  /// unless the source's service is interrupted, as by its restart.
+  [[nodiscard]] bool has_recent_drain(MonotonicTime now) const {
+    return drain_time_ >= usable_start_ && now < drain_time_ + kHoldDown;
+  }
 
  private:
   [[nodiscard]] SourceCondition compute_condition(MonotonicTime now,
@@ -50,6 +57,7 @@ class Candidate {
   bool is_within_budget_ = false;
   double bound_ns_ = 0;
   MonotonicTime usable_start_;  ///< It has been usable, and never silent, since this time.
+  MonotonicTime drain_time_ = MonotonicTime::min();
   MonotonicTime rate_agreement_start_;
   MonotonicTime chain_expiry_ = MonotonicTime::min();  ///< The latest of all replies.
 };

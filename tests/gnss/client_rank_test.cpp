@@ -22,5 +22,20 @@ event = [{ at_s = 60, duration_s = 40, action = "reference_loss", nodes = ["site
   }
 }
 
+TEST(ClientRankTest, ReferenceOverTheBudgetDoesNotReplaceAUsableParent) {
+  const ObservedRun run{R"(
+duration_s = 150
+node = [
+  { name = "gm", role = "grandmaster", oscillator = "rubidium" },
+  { name = "site", role = "relay", oscillator = "tcxo", link = "fibre", parents = ["gm"], gnss_error_ns = 20000 },
+]
+event = [{ at_s = 60, duration_s = 40, action = "crash", nodes = ["gm"] }])"};
+  run.expect_no_violation();
+  for (const int time_s : {55, 140}) {
+    EXPECT_EQ(run.get_status("site", time_s).clock.state, ClockState::kLocked) << time_s;
+    EXPECT_EQ(run.get_status("gm", time_s).server.active_client_count, 1) << time_s;
+  }
+}
+
 }  // namespace
 }  // namespace synctree::lab

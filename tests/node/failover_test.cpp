@@ -162,6 +162,43 @@ TEST_F(FailoverTest, DrainDuringABurstKeepsAClientWhoseAlternateIsOverTheBudget)
   EXPECT_FALSE(network.run_until([&] { return !radio.get_status().parents[0].active; }, 60s));
 }
 
+/// The parameter is the index of the grandmaster at the far end of a ring of six relays.
+class RingDrainTest : public testing::TestWithParam<std::size_t> {};
+
+TEST_P(RingDrainTest, DrainReversesTheRingWithoutLossOfLockOrLoop) {
+  TestNetwork network;
+  network.add_host(Role::kGrandmaster);
+  network.add_host(Role::kGrandmaster);
+  std::vector<TestNetwork::Host*> relays{&network.add_host(Role::kRelay, {0, 3})};
+  for (std::size_t index = 3; index < 7; ++index)
+    relays.push_back(&network.add_host(Role::kRelay, {index - 1, index + 1}));
+  network.run_for(60s);
+  relays.push_back(&network.add_host(Role::kRelay, {GetParam(), 6}));
+  const TestNetwork::Host& radio = network.add_host(Role::kRadio, {3, 7});
+  network.run_for(150s);
+  ASSERT_EQ(relays[4]->read_page().parent, relays[3]->config.port.identity);
+  const auto radio_change_count = radio.get_status().parent_change_count;
+  const auto has_fault = [&] {
+    return !std::ranges::all_of(relays, &TestNetwork::Host::is_locked) ||
+           std::ranges::adjacent_find(relays, [](const auto* first, const auto* second) {
+             return first->read_page().parent == second->config.port.identity &&
+                    second->read_page().parent == first->config.port.identity;
+           }) != relays.end();
+  };
+
+  relays[0]->node->set_draining(true);
+  EXPECT_FALSE(network.run_until(has_fault, 30s));
+  EXPECT_FALSE(network.run_until(
+      [&] { return has_fault() || relays[0]->get_status().server.active_client_count > 0; }, 60s));
+  EXPECT_EQ(radio.get_status().parent_change_count, radio_change_count);
+
+  relays[0]->node->set_draining(false);
+  EXPECT_FALSE(network.run_until(has_fault, 60s));
+  EXPECT_EQ(relays[1]->read_page().parent, relays[0]->config.port.identity);
+}
+
+INSTANTIATE_TEST_SUITE_P(Grandmasters, RingDrainTest, testing::Values(0, 1));
+
 TEST_F(FailoverTest, RemovingTheActiveParentKeepsTheLock) {
   radio.config.parents.erase(radio.config.parents.begin());
   radio.node->reconfigure(radio.read_clocks(), radio.config);

@@ -14,6 +14,8 @@ struct ServiceSnapshot {
   /// While false, the server sends no timestamp, status or Announce, and denies every request.
   /// It keeps the grants that it holds.
   bool serving = false;
+  /// Sets the draining flag for active relays, so that the node can follow one of them.
+  bool forwards_drain = false;
   ClockRecord clock;  ///< Converts raw timestamps for the standard fields.
   SourceStatus status;
   std::vector<std::uint8_t> path_trace;  ///< Ends with this node's identity.

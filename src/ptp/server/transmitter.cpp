@@ -13,6 +13,10 @@ TimestampToken make_token(const Grantee& grantee, std::uint16_t sequence_id) {
   return SyncToken{grantee.slot_index, grantee.generation, sequence_id}.pack();
 }
 
+bool is_active_relay(const Grantee& grantee) {
+  return grantee.session && grantee.session->is_relay && !grantee.session->is_standby;
+}
+
 /// Makes `grandmaster` lose to every traceable server, under the default and the alternate BMCA.
 /// The default BMCA compares no quality between servers that name the same grandmaster.
 void degrade_quality(GrandmasterData& grandmaster, ClockIdentity own_identity,
@@ -82,7 +86,8 @@ void Transmitter::send_delay_resp(const Grantee& grantee, const Message& request
   if (grantee.session) {
     message.raw_timestamp = to_remote_time(receive_time);
     message.status = snapshot_.status;
-    message.status->draining |= should_drain;
+    message.status->draining |=
+        should_drain || (snapshot_.forwards_drain && is_active_relay(grantee));
   }
   port_.send_message(grantee.endpoint, message);
 }
@@ -97,7 +102,8 @@ void Transmitter::send_short_reply(Grantee& grantee, const PendingReply& reply, 
       ReplyTlv{to_remote_time(reply.receive_time - reply.correction), grantee.take_transmit_time(),
                grantee.reply_sequence_id, abs(reply.correction), grantee.generation};
   message.status = snapshot_.status;
-  message.status->draining |= should_drain;
+  message.status->draining |=
+      should_drain || (snapshot_.forwards_drain && is_active_relay(grantee));
   port_.send_message(grantee.endpoint, message, is_stamped ? reply.token.pack() : 0,
                      grantee.event_port);
 }
