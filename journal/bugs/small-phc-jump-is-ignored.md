@@ -14,6 +14,11 @@
 - **Failed attempts.** Only widening a relay's phase hid the change of rate that came with the jump: 8 `frequency` violations in
   `faults/small-oscillator-faults`. A new oscillator epoch on a grandmaster erased the broken link by which its clients refuse a
   wrong reference.
-- **Limit.** In one world the PHC jumps by 4 µs during a pause of 15 s. In the other the host's crystal changes by 0.27 ppm.
-  All later readings of both clocks differ by the same amount (`known-failures/small-own-ramp-ends-during-pause`). Likewise, a jump
+- **Under a stopped daemon.** The sweep found two resets that summed to 3.9 µs, which the host's crystal could also explain. After a stop
+  of 1 s, every deviation beyond the measurement's error now joins the bound (`regressions/resets-nearly-cancel`). The rate may have
+  changed with it, so a new set that is narrower than the checkpoint is not limited by the checkpoint's rate. Without that,
+  `known-failures/small-own-ramp-ends-during-pause` had 52 false bounds. The cost is that a host clock that drifts by 1 µs during a stop widens
+  the bound by several, and the links are measured again.
+- **Limit.** In one world two resets under a stopped daemon sum to 0.5 µs. In the other the host clock is that far apart on two
+  processors. The readings are equal (`known-failures/resets-cancel-within-a-read`). Likewise, a jump
   shorter than a read looks like another instant within that read.

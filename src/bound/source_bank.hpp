@@ -104,6 +104,9 @@ class SourceBank {
   TimeSet compute_own_set(Instant now, const TimeSet& base, const SourceBound* active);
   [[nodiscard]] TimeSet intersect_truechimers(MonotonicTime now, TimeSet set,
                                               const SourceBound* active);
+  /// True from a jump until a source has a new set, for at most a second.
+  [[nodiscard]] bool awaits_set_after_jump() const;
+  [[nodiscard]] TimeSet cover_rate_change(TimeSet checkpoint) const;
   /// Widens a set that is narrower than any source's margin.
   [[nodiscard]] TimeSet restore_width(const TimeSet& set);
   [[nodiscard]] std::optional<TimeSet> find_cover(OscillatorTime now, SourceBound& origin) const;
@@ -123,6 +126,7 @@ class SourceBank {
   BankState state_;
   MonotonicTime assessment_time_;
   MonotonicTime withdrawal_time_ = MonotonicTime::min();
+  MonotonicTime jump_time_ = MonotonicTime::min();  ///< The first assessment after a jump.
   std::optional<CheckpointHistory> history_;
   std::optional<TimeSet> agreed_set_;  ///< Suspects of two grandmasters, before their adoption.
   MonotonicTime agreement_start_ = MonotonicTime::max();

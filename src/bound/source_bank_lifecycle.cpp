@@ -180,12 +180,18 @@ void SourceBank::end_revoked_refusals(MonotonicTime now) {
 
 void SourceBank::handle_oscillator_jump(double max_jump_ns) {
   widen_checkpoint(max_jump_ns);
+  jump_time_ = MonotonicTime::max();
   for (SourceBound* source : sources_) {
     if (source->link_) source->link_->reset_phase();
     source->has_recent_pulse_ = false;
     source->step_tracker_.reset();
     for (std::optional<TimeSet>* set : source->state_.list_sets()) {
       if (*set) *set = (*set)->cover_jump(max_jump_ns);
+    }
+    if (source->is_truechimer()) {
+      // The rate may have changed too.
+      source->restart_set();
+      source->state_.set = source->get_set().value().cover_error(0);
     }
     if (source->polygon_) source->polygon_.emplace(source->get_set().value());
   }

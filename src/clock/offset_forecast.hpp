@@ -99,9 +99,10 @@ struct OffsetForecast {
     const double age_s = std::abs(to_seconds(measured.host_time - host_time));
     const double deviation_ns = compute_deviation_ns(measured);
     const double error_ns = measured.get_radius_ns() + compute_error_ns(age_s);
-    if (deviation_ns - error_ns <=
-        std::min(thresholds.jump_us * 1e3,
-                 get_noise_ns() + compute_drift_ns(age_s, record, clearable_ppb))) {
+    // Under a stopped daemon, the drift that is possible would hide a jump of any size.
+    const double drift_ns =
+        age_s <= kMaxCheckIntervalS ? compute_drift_ns(age_s, record, clearable_ppb) : 0;
+    if (deviation_ns - error_ns <= std::min(thresholds.jump_us * 1e3, get_noise_ns() + drift_ns)) {
       if (!is_slow(measured)) return {};
       return {.max_jump_ns = deviation_ns + error_ns, .is_inconclusive = true};
     }

@@ -154,7 +154,7 @@ def test_page_explains_the_violation_of_a_relay(browser, open_report):
     assert get_texts(browser, ".metric strong")[0].endswith(" µs")
     assert get_texts(browser, ".metric small")[0] == "relay-0-b"
     finding, _, chain, *faults = get_texts(browser, "#node-context dd")
-    assert finding.startswith("relay-0-b: bound violation at 228.7 s")
+    assert finding.startswith("relay-0-b: frequency violation at 228.7 s")
     assert re.fullmatch(r"relay-0-b \(holdover, has lost its parent\) → gm-. \(locked\)", chain)
     assert faults == [
         "1: frequency_ramp relay-0-b, from 158.7 s to 218.7 s (recently undone)",
