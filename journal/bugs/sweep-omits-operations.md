@@ -54,3 +54,6 @@ Five sweeps of 10,000, seeds 260001 to 260005, had 44 to 64 unsafe schedules eac
 - The reducer turned a corrected limit into a permanently false one, because both have the same key. It now compares causes too.
 - The checker missed a lock that a PHC reset ended before the next sample, and reported `early_service`. The simulator now adds a
   checked read just before each reset (`regressions/reset-ends-first-lock`).
+- After a covered PHC jump, the checker's own reader rejects reads for a while. The checker took that for a relay without a parent or
+  a lock, and reported `traceability` and `early_service`. It now takes both from the page, as a new reader does. The node still
+  counts as unavailable (`regressions/relay-serves-while-reader-waits`).

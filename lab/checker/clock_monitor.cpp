@@ -67,7 +67,12 @@ void ClockMonitor::observe_sample(const ClockObservation& sample) {
     power_cycle_count_ = sample.power_cycle_count;
     apply_power_cycle();
   }
-  const PublishedStatus status = sample.reading ? to_status(*sample.reading) : PublishedStatus{};
+  PublishedStatus status = sample.reading ? to_status(*sample.reading) : PublishedStatus{};
+  if (sample.rejected_reading) {
+    status = to_status(*sample.rejected_reading);
+    status.is_locked_for_new_readers = status.is_locked();
+    status.state.reset();
+  }
   if (status != status_log_.get_current()) {
     if (record_ && sample.reading) log_expiries(*record_, interval, sample.oscillator_time);
     log_status(sample.time, status);

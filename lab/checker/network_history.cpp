@@ -127,14 +127,18 @@ void NetworkHistory::apply_lifecycle_record(const LifecycleRecord& record) {
 }
 
 void NetworkHistory::compute_locks(NodeHistory& history) const {
+  SpanSet rejected_locks;
   history.status_log->visit_segments({-kNever, end_time_},
                                      [&](const StatusSegment& segment, TimeSpan span) {
                                        if (segment.status.is_locked()) {
                                          history.locked += Span(span.start, span.end);
+                                       } else if (segment.status.is_locked_for_new_readers) {
+                                         rejected_locks += Span(span.start, span.end);
                                        }
                                      });
   for (ProcessRun& run : history.runs) {
-    if (run.span.start < run.span.end) run.first_lock = find_first_lock(history.locked, run.span);
+    if (run.span.start < run.span.end)
+      run.first_lock = find_first_lock(history.locked + rejected_locks, run.span);
   }
 }
 

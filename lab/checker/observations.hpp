@@ -18,6 +18,9 @@ struct ClockObservation {
   std::uint32_t power_cycle_count = 0;
   /// The true rate of a steered PHC against the oscillator.
   std::optional<double> phc_adjustment_ppb;
+  /// What a new reader gets, if the read failed only because its time would step from this reader's
+  /// last one.
+  std::optional<ClockReading> rejected_reading;
 };
 
 enum class LifecycleEvent : std::uint8_t {

@@ -15,7 +15,8 @@ struct PublishedStatus {
   std::optional<ClockState> state;  ///< Absent while reads fail.
   NodeIndex parent = kNoNode;
   NodeIndex grandmaster = kNoNode;
-  ParentMask weighted_standbys = 0;  ///< Indexes the node's parents in the scenario.
+  ParentMask weighted_standbys = 0;        ///< Indexes the node's parents in the scenario.
+  bool is_locked_for_new_readers = false;  ///< Although `state` is absent.
 
   [[nodiscard]] bool is_locked() const { return state == ClockState::kLocked; }
   [[nodiscard]] bool has_weighted_standby(std::size_t parent_index) const {

@@ -296,6 +296,7 @@ void Host::schedule_wake_up() {
 void Host::send_packet(const OutgoingPacket& packet) {
   if (role_ == Role::kRelay && !has_served_ && is_service_packet(packet.payload)) {
     has_served_ = true;
+    if (page_.is_rejecting_reads()) page_.take_sample(time_, oscillator_);
     record_lifecycle_event(LifecycleEvent::kFirstService, "first_service");
   }
   prefetcher_.load_portion();

@@ -111,10 +111,7 @@ std::optional<PageSample> SimulatedPage::read_sample(ScenarioTime time, Oscillat
   const HostOffset offset = compute_host_offset(time, now);
   const OscillatorCheck check = check_reading(page_->reset_detector, forecast, offset, sample);
   sample.jump_error_ns = check.max_jump_ns;
-  if (check.is_reset ||
-      page_->guard.check_read(forecast, offset, sample.record) == JumpGuard::Verdict::kReject) {
-    return std::nullopt;
-  }
+  if (check.is_reset) return std::nullopt;
   return sample;
 }
 
@@ -130,12 +127,19 @@ void SimulatedPage::take_samples(ScenarioTime end_time, Oscillator& oscillator) 
 
 void SimulatedPage::take_sample(ScenarioTime time, Oscillator& oscillator) {
   const OscillatorTime now = oscillator.read_time(time);
-  std::optional<ClockReading> reading;
+  ClockObservation observation{time, now, std::nullopt, boot_count_ + replacement_count_};
   if (const auto sample = read_sample(time, now)) {
-    report_records(sample->generation);
-    reading = sample->compute_reading();
+    const PageContents& page = page_.value();
+    if (page.guard.check_read(page.monitor.get_forecast(), compute_host_offset(time, now),
+                              sample->record) == JumpGuard::Verdict::kReject) {
+      observation.rejected_reading = sample->compute_reading();
+    } else {
+      report_records(sample->generation);
+      observation.reading = sample->compute_reading();
+    }
   }
-  checker_.observe_sample(node_, {time, now, reading, boot_count_ + replacement_count_});
+  is_rejecting_reads_ = observation.rejected_reading.has_value();
+  checker_.observe_sample(node_, observation);
 }
 
 void SimulatedPage::describe_working_set(WorkingSet& working_set) const {

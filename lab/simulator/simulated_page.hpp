@@ -69,6 +69,8 @@ class SimulatedPage {
   /// Passes the checker every read that is due before `end_time`.
   void take_samples(ScenarioTime end_time, Oscillator& oscillator);
   [[nodiscard]] ScenarioTime get_sample_time() const { return sample_time_; }
+  /// True while the checker's reader waits out a step, and so sees no updates between its samples.
+  [[nodiscard]] bool is_rejecting_reads() const { return is_rejecting_reads_; }
   /// The checkpoint file lasts until the end of the boot.
   void store_checkpoint(std::optional<CheckpointRecord> record) { checkpoint_ = std::move(record); }
   [[nodiscard]] const std::optional<CheckpointRecord>& get_checkpoint() const {
@@ -88,6 +90,7 @@ class SimulatedPage {
   std::uint32_t boot_count_ = 0;
   std::uint32_t replacement_count_ = 0;
   double unreported_jump_ns_ = 0;
+  bool is_rejecting_reads_ = false;
   RandomStream random_;
   ScenarioTime period_end_{};
   ScenarioTime sample_time_{};
