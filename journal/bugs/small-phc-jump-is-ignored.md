@@ -15,7 +15,7 @@
   `faults/small-oscillator-faults`. A new oscillator epoch on a grandmaster erased the broken link by which its clients refuse a
   wrong reference.
 - **Under a stopped daemon.** The sweep found two resets that summed to 3.9 µs, which the host's crystal could also explain. After a stop
-  of 1 s, every deviation beyond the measurement's error now joins the bound (`regressions/resets-nearly-cancel`). The rate may have
+  of 0.25 s, every deviation beyond the measurement's error now joins the bound (`regressions/resets-nearly-cancel`). The rate may have
   changed with it, so a new set that is narrower than the checkpoint is not limited by the checkpoint's rate. Without that,
   `known-failures/small-own-ramp-ends-during-pause` had 52 false bounds. The cost is that a host clock that drifts by 1 µs during a stop widens
   the bound by several, and the links are measured again.

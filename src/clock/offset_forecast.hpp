@@ -44,6 +44,7 @@ struct OffsetForecast {
   /// How two uncompensated crystals of one host can diverge from their measured rate.
   static constexpr OscillatorLimits kRateLimits{.max_drift_ppb_per_s = 40, .max_wander_ppb = 1000};
   static constexpr double kMaxCheckIntervalS = 1;  ///< Of a running daemon.
+  static constexpr double kMaxUsualCheckIntervalS = 0.25;
 
   Duration host_time{};  ///< Of the measurement of `offset`. Zero if there is no forecast.
   Duration offset{};
@@ -101,7 +102,7 @@ struct OffsetForecast {
     const double error_ns = measured.get_radius_ns() + compute_error_ns(age_s);
     // Under a stopped daemon, the drift that is possible would hide a jump of any size.
     const double drift_ns =
-        age_s <= kMaxCheckIntervalS ? compute_drift_ns(age_s, record, clearable_ppb) : 0;
+        age_s <= kMaxUsualCheckIntervalS ? compute_drift_ns(age_s, record, clearable_ppb) : 0;
     if (deviation_ns - error_ns <= std::min(thresholds.jump_us * 1e3, get_noise_ns() + drift_ns)) {
       if (!is_slow(measured)) return {};
       return {.max_jump_ns = deviation_ns + error_ns, .is_inconclusive = true};
