@@ -42,6 +42,7 @@ bool AnnounceFilter::accept_announce(MonotonicTime now, const Message& announce,
   }
   if (!is_qualified && needs_qualification(arrival, context)) return false;
   accepted_ = arrival;
+  has_offered_time_ |= arrival.offers_time();
   qualifying_count_ = 0;
   return true;
 }
@@ -63,10 +64,8 @@ bool AnnounceFilter::update_qualification(const Arrival& arrival, Duration perio
 }
 
 bool AnnounceFilter::needs_qualification(const Arrival& arrival, const Context& context) const {
-  if (context.is_synctree || arrival.is_uncertain ||
-      arrival.clock_class > kClassGrandmasterHoldover)
-    return false;
-  if (!accepted_) return context.has_time;
+  if (context.is_synctree || !arrival.offers_time()) return false;
+  if (!accepted_ || !has_offered_time_) return context.has_time;
   if (arrival.is_better_than(*accepted_)) return true;
   if (arrival.time < context.lease_expiry) return false;
   // After lost messages, the counter has advanced by about the elapsed time. That of a copy has

@@ -32,6 +32,9 @@ class AnnounceFilter {
     std::uint8_t clock_class = 0;
     bool is_uncertain = false;
 
+    [[nodiscard]] bool offers_time() const {
+      return !is_uncertain && clock_class <= kClassGrandmasterHoldover;
+    }
     [[nodiscard]] bool is_better_than(const Arrival& other) const {
       return clock_class < other.clock_class || (other.is_uncertain && !is_uncertain);
     }
@@ -44,8 +47,9 @@ class AnnounceFilter {
   std::optional<Arrival> accepted_;
   std::optional<Arrival> previous_;  ///< Accepted or not.
   MonotonicTime qualification_start_;
-  int qualifying_count_ = 0;    ///< Announce messages of one quality that each followed a reply.
-  bool has_new_reply_ = false;  ///< Since `previous_`.
+  int qualifying_count_ = 0;       ///< Announce messages of one quality that each followed a reply.
+  bool has_offered_time_ = false;  ///< In any accepted Announce.
+  bool has_new_reply_ = false;     ///< Since `previous_`.
 };
 
 }  // namespace synctree
