@@ -65,6 +65,11 @@ class SourceBank {
   void extend_revocation(const std::optional<TimeSet>& set);
   /// Call it when a newer checkpoint has replaced a revoked one.
   void end_revoked_refusals(MonotonicTime now);
+  /// Ends a refusal that a revocation explains, while no truechimer replaces the checkpoint.
+  void review_revoked_refusal(MonotonicTime now, SourceBound& source);
+  [[nodiscard]] bool has_only_revoked_opponents(const SourceBound& source) const;
+  /// Returns whether `set` misses the checkpoint only because of a revoked `max_offset_ppb`.
+  [[nodiscard]] bool exceeds_revoked_offset(const TimeSet& set) const;
   /// Notes that `source` does not miss a revocation at `now`, unless it has missed an earlier one.
   void exempt_from_revocation(MonotonicTime now, SourceRecord& source) const;
   void erase_opponent(std::uint64_t source_key, bool is_removed);
@@ -109,6 +114,7 @@ class SourceBank {
   [[nodiscard]] TimeSet cover_rate_change(TimeSet checkpoint) const;
   /// Widens a set that is narrower than any source's margin.
   [[nodiscard]] TimeSet restore_width(const TimeSet& set);
+  [[nodiscard]] TimeSet cover_compressions(OscillatorTime now, TimeSet set) const;
   [[nodiscard]] std::optional<TimeSet> find_cover(OscillatorTime now, SourceBound& origin) const;
   void update_contradicted_set(SourceBound& origin, const TimeSet& own_set,
                                const std::optional<TimeSet>& cover) const;
@@ -121,6 +127,8 @@ class SourceBank {
   bool had_checkpoint_ = false;   ///< At the last `take_record_change`.
   std::uint32_t adoption_count_ = 0;
   double min_width_ns_ = 0;  ///< Rule 10.
+  /// The node's `max_offset_ppb` that a revoked checkpoint rests on, if that limit was raised.
+  double revoked_offset_ppb_ = HUGE_VAL;
   std::vector<SourceBound*> sources_;
   std::vector<SourceRecord> removed_sources_;  ///< The oldest first.
   BankState state_;

@@ -63,11 +63,13 @@ void SourceBank::revoke_checkpoint(MonotonicTime now, SourceRecord& source, Revo
   if (!is_checkpoint_revoked()) {
     if (!was_used) return;
     state_.revoked_error_ns = 0;
+    revoked_offset_ppb_ = HUGE_VAL;
   }
   if (was_used) state_.count_revocation(now);
   if (!history_) return;
   for (SourceBound* other : sources_) other->disagreement_ns_.reset();
   state_.revoked_error_ns += revocation.error_ns;
+  revoked_offset_ppb_ = std::min(revoked_offset_ppb_, revocation.max_offset_ppb);
   const auto [set, time] = history_->get_checkpoint();
   // A checkpoint that a start has just made from the page is revoked too.
   history_.emplace(Checkpoint{set.cover_jump(revocation.shift_ns), std::min(time, now - 1ns)});
@@ -165,17 +167,51 @@ void SourceBank::process_revocations(MonotonicTime now) {
 }
 
 // A source that was never seen to jump may have been right, and the revoked checkpoint wrong.
+bool SourceBank::has_only_revoked_opponents(const SourceBound& source) const {
+  const std::optional<Refusal>& refusal = source.state_.evidence.refusal;
+  return refusal && source.state_.is_first_set && source.is_current() && source.opponent_keys_ &&
+         source.opponent_keys_->empty() &&
+         std::abs(refusal->get_gap_ns()) <= state_.revoked_error_ns &&
+         source.get_set().value().overlaps(history_.value().get_checkpoint().set);
+}
+
 void SourceBank::end_revoked_refusals(MonotonicTime now) {
   for (SourceBound* source : sources_) {
-    const std::optional<Refusal>& refusal = source->state_.evidence.refusal;
-    if (refusal && source->state_.is_first_set && source->is_current() && source->opponent_keys_ &&
-        source->opponent_keys_->empty() &&
-        std::abs(refusal->get_gap_ns()) <= state_.revoked_error_ns &&
-        source->get_set().value().overlaps(history_.value().get_checkpoint().set)) {
-      source->end_refusal();
-      source->set_start_ = now;
-    }
+    if (!has_only_revoked_opponents(*source)) continue;
+    source->end_refusal();
+    source->set_start_ = now;
   }
+}
+
+// The limit cuts a set's rates, so such a checkpoint reaches it on the side of the true rate.
+bool SourceBank::exceeds_revoked_offset(const TimeSet& set) const {
+  const TimeSet& checkpoint = history_.value().get_checkpoint().set;
+  const Interval rate_ppb = set.get_rate_ppb();
+  const double sign = rate_ppb.low > 0 ? 1 : -1;
+  const double edge_ppb = checkpoint.get_rate_ppb().scale(sign).high;
+  return edge_ppb >= revoked_offset_ppb_ && rate_ppb.scale(sign).low > edge_ppb &&
+         rate_ppb.get_magnitude() <= set.get_limits().max_offset_ppb &&
+         checkpoint.compute_offset_ns(set).widen(state_.revoked_error_ns).contains(0);
+}
+
+void SourceBank::review_revoked_refusal(MonotonicTime now, SourceBound& source) {
+  const std::optional<Refusal>& refusal = source.state_.evidence.refusal;
+  if (!refusal || !source.is_current() || count_current(false) > 0) return;
+  const TimeSet& set = source.get_set().value();
+  const auto refutes_refusal = [&](const SourceBound* other) {
+    return other->is_current() && !other->state_.evidence.refusal &&
+           refusal->is_refuted_by(set, other->get_set().value());
+  };
+  if (exceeds_revoked_offset(set)) {
+    const auto [checkpoint, time] = history_.value().get_checkpoint();
+    history_.emplace(Checkpoint{checkpoint.compute_hull(set), time});
+    revoked_offset_ppb_ = HUGE_VAL;
+  } else if (!has_only_revoked_opponents(source) ||
+             std::ranges::none_of(sources_, refutes_refusal)) {
+    return;
+  }
+  source.end_refusal();
+  source.set_start_ = now;
 }
 
 void SourceBank::handle_oscillator_jump(double max_jump_ns) {
@@ -185,6 +221,7 @@ void SourceBank::handle_oscillator_jump(double max_jump_ns) {
     if (source->link_) source->link_->reset_phase();
     source->has_recent_pulse_ = false;
     source->step_tracker_.reset();
+    source->end_compression();
     for (std::optional<TimeSet>* set : source->state_.list_sets()) {
       if (*set) *set = (*set)->cover_jump(max_jump_ns);
     }

@@ -30,8 +30,10 @@ class SourceBound {
   /// Discards the calibrations that depend on `source_key`, or all without it. Returns true, and
   /// withdraws the set, if that rested on one.
   bool discard_calibrations(std::optional<std::uint64_t> source_key = std::nullopt);
-  /// Rule 8: revokes what the parent served before `served`.
-  void revoke_parent_time(const ServedTime& served, bool is_presumed);
+  /// Rule 8: revokes what the parent served so far. `radius_ns` is that of its present set.
+  void revoke_parent_time(double radius_ns, bool is_presumed);
+  /// Revokes if the parent's `count` has changed. `update_set` calls it too.
+  void process_revocation_count(std::uint8_t count, double radius_ns);
   /// Returns the count of the parent's last reply.
   [[nodiscard]] std::optional<std::uint8_t> get_revocation_count() const {
     return state_.evidence.revocation_count;
@@ -81,6 +83,10 @@ class SourceBound {
   friend class SourceBank;
 
   using UrgentFields = std::tuple<FalsetickerReason, bool, bool, bool, bool, bool, bool>;
+  struct Compression {
+    TimeSet checkpoint;  ///< When the set had lost half of its width.
+    double max_deficit_ns = 0;
+  };
 
   [[nodiscard]] bool can_vote(bool has_truechimer) const {
     return is_current() && is_suspect() && !has_refuted_floor_ &&
@@ -124,6 +130,10 @@ class SourceBound {
   void discard_step();
   /// Returns the set, widened to the time that the source would give without its step.
   [[nodiscard]] TimeSet cover_step() const;
+  void track_compression(const TimeSet& checkpoint);
+  void end_compression();
+  /// Returns the checkpoint from before a compression, narrowed by the packets since its peak.
+  [[nodiscard]] std::optional<TimeSet> cover_compression(OscillatorTime now) const;
   /// Returns what the node must cover of a truechimer that disagrees with `own_set`, or did so.
   [[nodiscard]] std::optional<TimeSet> update_disagreement(const TimeSet& own_set);
   [[nodiscard]] bool is_surveying() const;
@@ -170,8 +180,10 @@ class SourceBound {
   /// The rates of a lost checkpoint and of the refused set, if they were disjoint.
   std::optional<std::pair<Interval, Interval>> disputed_rates_ppb_;
   /// The least width that an unqueued exchange or a pulse has had since the polygon started.
+  /// On a link without a floor, the set's own width stands for that.
   double min_width_ns_ = HUGE_VAL;
-  double width_deficit_ns_ = 0;  ///< How much narrower than such an exchange the link's set is.
+  double width_deficit_ns_ = 0;  ///< How much narrower than the link's part of that a set is.
+  std::unique_ptr<Compression> compression_;
   std::unique_ptr<StepTracker> step_tracker_;
   /// Its time minus the node's, when the two last were disjoint.
   std::optional<Interval> disagreement_ns_;

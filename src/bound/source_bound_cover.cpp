@@ -55,6 +55,38 @@ TimeSet SourceBound::cover_step() const {
   return set.compute_hull(set.shift_time(round_to_duration(-state_.step_ns)));
 }
 
+// Rule 10. A fault that ends before the set empties leaves it a false rate, with which it drifts
+// away from true time while it regains its width.
+void SourceBound::track_compression(const TimeSet& checkpoint) {
+  if (!link_ || (width_deficit_ns_ == 0 && !compression_)) return;
+  const bool is_compressed =
+      2 * width_deficit_ns_ > link_->compute_margin_ns() + estimate_round_trip_ns();
+  if (is_compressed && !compression_)
+    compression_ = std::make_unique<Compression>(Compression{checkpoint});
+  if (!compression_) return;
+  if (width_deficit_ns_ > compression_->max_deficit_ns) {
+    compression_->max_deficit_ns = width_deficit_ns_;
+    link_->restart_recovery_set(true);
+  }
+  const OscillatorTime time = link_->get_exchange_time();
+  const std::optional<LinkSet> set = link_->compute_set(time);
+  const std::optional<LinkSet> recovery_set = link_->compute_recovery_set(time);
+  if (!is_compressed && set && recovery_set && set->covers_times(*recovery_set)) end_compression();
+}
+
+void SourceBound::end_compression() {
+  compression_.reset();
+  if (link_) link_->restart_recovery_set(false);
+}
+
+std::optional<TimeSet> SourceBound::cover_compression(OscillatorTime now) const {
+  if (!compression_) return std::nullopt;
+  const TimeSet checkpoint = compression_->checkpoint.extrapolate(now);
+  const std::optional<LinkSet> link_set = link_.value().compute_recovery_set(now);
+  const TimeSet set = link_set ? compose_link(*link_set) : checkpoint;
+  return checkpoint.intersect(set).value_or(set);
+}
+
 // Rule 4. A queue widens a set until it overlaps, which is no evidence of agreement.
 std::optional<TimeSet> SourceBound::update_disagreement(const TimeSet& own_set) {
   if (!is_truechimer() || !is_answering_) disagreement_ns_.reset();

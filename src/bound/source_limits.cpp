@@ -51,7 +51,10 @@ std::optional<Revocation> find_revocation(const SourceLimits& declared, const So
           compute_added_growth_ns(declared.oscillator, earlier.oscillator, duration) +
           compute_added_growth_ns(declared.remote_clock, earlier.remote_clock, duration),
       .shift_ns = compute_asymmetry_change_ns(declared, earlier) +
-                  compute_offset_change_ns(declared.tai_offset_s, earlier.tai_offset_s)};
+                  compute_offset_change_ns(declared.tai_offset_s, earlier.tai_offset_s),
+      .max_offset_ppb = declared.oscillator.max_offset_ppb > earlier.oscillator.max_offset_ppb
+                            ? earlier.oscillator.max_offset_ppb
+                            : HUGE_VAL};
   if (implies_path && (declared.allows_holdover || !earlier.allows_holdover) &&
       revocation.error_ns == 0 && revocation.shift_ns == 0) {
     return std::nullopt;

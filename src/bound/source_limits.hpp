@@ -34,7 +34,8 @@ struct SourceLimits {
 struct Revocation {
   double error_ns = 0;  ///< How far true time may have been outside them, apart from `shift_ns`.
   double shift_ns = 0;  ///< How far a corrected offset moves the source's time.
-  bool is_presumed = false;  ///< No change is known, so calibrations stay.
+  bool is_presumed = false;          ///< No change is known, so calibrations stay.
+  double max_offset_ppb = HUGE_VAL;  ///< The node's earlier limit, if it was raised.
 };
 
 /// Empty if `declared` implies `earlier`. `floor_ns` is the round trip that the sets rested on.

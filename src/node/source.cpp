@@ -110,22 +110,26 @@ void Source::update_time(Instant now) {
   const bool is_answering = candidate_.update_service(now.monotonic);
   bound_.set_answering(is_answering);
   bound_.set_usable(candidate_.get_condition() == SourceCondition::kUsable);
-  if (!std::exchange(has_new_reply_, false) || !is_answering) return;
-  fault_state_ = get_fault_state();
+  // A parent that gives no time now can still revoke the time that it gave.
+  if (const auto& revocation = session_.get_grant_client().get_revocation())
+    bound_.process_revocation_count(revocation->count, revocation->radius_ns);
+  if (!std::exchange(has_new_reply_, false) || !session_.get_reply()) return;
   const ParentReply& reply = candidate_.get_reply();
+  const ServedTime& served = reply.status.served;
   if (has_uncounted_revocation(reply.status,
                                std::exchange(limit_summary_, reply.status.limit_summary),
                                bound_.get_revocation_count()))
-    bound_.revoke_parent_time(reply.status.served, false);
-  bound_.update_set(now, reply.status.served, reply.status.grandmaster,
-                    reply.chain_expiry > reply.request_time);
+    bound_.revoke_parent_time(served.time.get_radius_ns(), false);
+  if (!is_answering)
+    return bound_.process_revocation_count(served.revocation_count, served.time.get_radius_ns());
+  fault_state_ = get_fault_state();
+  bound_.update_set(now, served, reply.status.grandmaster, reply.chain_expiry > reply.request_time);
 
   estimate_.reset();
   const std::optional<LinkSet> link_set = bound_.get_link().value().compute_set(now.oscillator);
   const std::optional<TimeSet>& set = bound_.get_set();
   if (!link_set || !set) return;
   // The local oscillator may hold time better than a grandmaster without its reference.
-  const ServedTime& served = reply.status.served;
   if (served.max_steering_ppb > 0 && served.time.get_radius_ns() > set->get_radius_ns()) return;
   const TimeEstimate estimate =
       estimator_.value().compute_estimate(*link_set, estimate_asymmetry(), reply.status.estimate,

@@ -409,6 +409,21 @@ TEST_F(SourceBankTest, DisagreementEndsOnEvidenceAndNotOnAQueue) {
   EXPECT_FALSE(bank.has_alarm());
 }
 
+TEST_F(SourceBankTest, SetsThatWereDisjointAreNotIntersected) {
+  Parent& wrong = add_relay();
+  add_relay();
+  run_for(60s);
+  while (wrong.bound.get_set().value().overlaps(parents[1].bound.get_set().value())) {
+    wrong.step_clock(1ns);
+    run_for(1s);
+  }
+  for (int index = 0; index < 30; ++index) {
+    wrong.step_clock(-1ns);
+    run_for(1s);
+    ASSERT_TRUE(bank.has_alarm() && covers_both(wrong.error)) << index;
+  }
+}
+
 TEST_F(SourceBankTest, AdoptionByTheOperatorRevokes) {
   Parent& parent = add_grandmaster();
   run_for(60s);

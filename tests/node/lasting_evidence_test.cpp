@@ -234,12 +234,19 @@ TEST_F(LastingEvidenceTest, CoverOfAStepOutlivesABriefFault) {
   EXPECT_TRUE(relay.is_locked());
 }
 
-// Expected failure: the cover should end with the repair, which no packet contradicts.
+// A lasting step and a drift of 1 ppb in the relay's oscillator give the same packets.
 TEST_F(LastingEvidenceTest, CoverOfAStepOutlastsASlowRepair) {
   for (grandmaster.phase = 600ns; grandmaster.phase > 0ns; grandmaster.phase -= 1ns)
     network.run_for(1s);
-  EXPECT_GT(relay.read_page().bound_ns, 400) << "the known failure is fixed";
+  EXPECT_GT(relay.read_page().bound_ns, 400);
   EXPECT_LT(relay.read_page().bound_ns, 1000);
+}
+
+TEST_F(LastingEvidenceTest, CoverOfAStepOutlastsADriftThatResemblesARepair) {
+  grandmaster.phase = 600ns;
+  for (int index = 0; index < 600; ++index, relay.phase += 1ns) network.run_for(1s);
+  EXPECT_GT(relay.get_error_ns(), 400);
+  EXPECT_TRUE(is_within_bound(relay));
 }
 
 TEST_F(LastingEvidenceTest, QueueAfterABreakIsNoStep) {

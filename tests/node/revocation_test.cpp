@@ -215,6 +215,48 @@ TEST_F(RevocationTest, RemovedParentNoLongerNarrowsTheBound) {
   EXPECT_TRUE(stays_within_bound(radio, 30s));
 }
 
+TEST_F(RevocationTest, RestartedParentRevokesBeforeItLocks) {
+  parent.path.max_asymmetry_ns = 20'000;
+  relay.start_node();
+  network.run_for(3s);
+  EXPECT_TRUE(stays_within_bound(radio, 30s));
+  EXPECT_FALSE(relay.get_status().serving);
+  EXPECT_EQ(get_revocation_count(radio), 1);
+}
+
+TEST_F(RevocationTest, ParentWithARejectedClockClassRevokes) {
+  radio.config.parents[0].rejected_clock_classes.set().reset(6);
+  reload_config(radio);
+  network.run_for(60s);
+  parent.path.max_asymmetry_ns = 20'000;
+  reload_config(relay);
+  network.run_for(1s);
+  EXPECT_TRUE(stays_within_bound(radio, 30s));
+  EXPECT_EQ(radio.get_status().parents[0].condition, SourceCondition::kClockClassRejected);
+}
+
+using RemovalTest = LifecycleTest;
+
+TEST_F(RemovalTest, RemovedParentWasWrongByMoreThanItsPathAllows) {
+  Host& wrong = network.add_host(Role::kGrandmaster);
+  Host& wide = network.add_host(Role::kGrandmaster);
+  wrong.phase = 1ms;
+  wide.config.phase_budget_ns = 5e6;
+  wide.config.max_reference_error_ns = 2e6;
+  reload_config(wide);
+  Host& radio = network.add_host(Role::kRadio, {wrong.index, wide.index});
+  network.run_for(60s);
+  ASSERT_FALSE(is_within_bound(radio));
+  wide.node.reset();
+  network.run_for(20s);
+  radio.config.parents.erase(radio.config.parents.begin());
+  reload_config(radio);
+  network.run_for(200ms);
+  EXPECT_TRUE(stays_within_bound(radio, 30s));
+  wide.start_node();
+  EXPECT_TRUE(stays_within_bound(radio, 60s));
+}
+
 TEST_F(RevocationTest, RelayThatMissedTheRevocationNarrowsNothing) {
   Host& standby = network.add_host(Role::kRelay, {0});
   const Host& client = network.add_host(Role::kRadio, {1, standby.index});
@@ -331,8 +373,6 @@ class RefutedSecondTest : public LifecycleTest {
 
 TEST_F(RefutedSecondTest, GrandmasterRevokesItsTree) {
   Host& grandmaster = network.add_host(Role::kGrandmaster);
-  grandmaster.config.holdover_budget_ns = 1000;
-  grandmaster.start_node();
   network.add_host(Role::kRelay, {0});
   const Host& radio = network.add_host(Role::kRadio, {1});
   network.run_for(60s);

@@ -9,7 +9,6 @@ from harness import SOURCE_DIRECTORY, SYNCTREE_LAB, format_toml, run_command
 from lab_commands import SCENARIO_DIRECTORY, read_trace, simulate_scenario
 
 CHAIN_SCENARIO = SCENARIO_DIRECTORY / "chain-9.toml"
-SEEDS_WITH_A_FALSE_BOUND = {20017}
 on_both_link_kinds = pytest.mark.parametrize(
     "commissioned", [True, False], ids=["commissioned", "surveyed"]
 )
@@ -87,29 +86,23 @@ def test_chain_relocks_after_a_relay_steps(seed, event, commissioned, tmp_path):
     ],
 )
 def test_bound_covers_a_step_that_bursts_hide(seed, event, tmp_path):
-    # The assertions are the ceiling of an expected failure: any false bound beyond the excuse.
     scenario_path = write_chain(tmp_path, event | {"duration_s": 100})
     options = ["--seed", seed, "--trace", "r*"]
     report = simulate_scenario(scenario_path, tmp_path, *options, expected_status=None)
     violated_promises = {key for key, count in report["violations"].items() if count}
-    assert violated_promises <= {"relock", "traceability", "bound", "frequency"}
-    hidden_s = 46 if seed == 20017 else 25  # That seed's burst ends 45 s after the step.
+    assert violated_promises <= {"relock", "traceability"}
     for row in read_trace(tmp_path):
         if row.bound_ns is not None and abs(row.error_ns) > row.bound_ns:
             elapsed_s = row.time_s - event["at_s"]
             is_faulted = row.node in event["nodes"] and elapsed_s < 100
-            assert is_faulted or 0 <= elapsed_s < hidden_s or 100 <= elapsed_s < 125, row
+            assert is_faulted or 0 <= elapsed_s < 25 or 100 <= elapsed_s < 125, row
     late_verdicts = [
         entry
         for entry in report["detectability_by_node"]
         if entry["verdict"] != "undetectable"
         and entry["last_violation_s"] > (entry["infeasible_s"] or 0) + 10
     ]
-    assert late_verdicts == [] or seed == 20017
-    if not violated_promises <= {"relock", "traceability"}:
-        assert seed in SEEDS_WITH_A_FALSE_BOUND
-        pytest.xfail("a burst hides the step for longer than the excuse of 10 s")
-    assert seed not in SEEDS_WITH_A_FALSE_BOUND and late_verdicts == []
+    assert late_verdicts == []
 
 
 # A measured round trip includes the kernel's least delay of 240 ns each way.

@@ -15,6 +15,7 @@ FAULT_SCENARIOS = sorted(
     for path in (SCENARIO_DIRECTORY / directory).glob("*.toml")
 )
 KNOWN_FAILURES = sorted((SCENARIO_DIRECTORY / "known-failures").glob("*.toml"))
+BROKEN_LIMIT_SCENARIOS = sorted((SCENARIO_DIRECTORY / "broken-limits").glob("*.toml"))
 CASE_NAMES = sorted(path.stem for path in (SCENARIO_DIRECTORY / "cases").glob("*.toml"))
 CASES_WITH_A_BROKEN_LIMIT = {"boot-in-queue-false-window", "one-way-route-then-restart"}
 CASE_SEED_COUNT = int(os.environ.get("SYNCTREE_CASE_SEED_COUNT", 3))
@@ -37,6 +38,13 @@ def test_case_has_no_violation_and_ends_locked(name, seed, tmp_path):
     promises = ["recovery"] if report["broken_limits"] else report["violations"]
     assert [entry for entry in report["first_violations"] if entry["promise"] in promises] == []
     assert report["final_unlocked_count"] == 0
+
+
+@pytest.mark.parametrize("path", BROKEN_LIMIT_SCENARIOS, ids=lambda path: path.stem)
+def test_scenario_with_a_broken_limit_keeps_the_promises_that_it_names(path, tmp_path):
+    (promises,) = re.findall(r"^# Keeps: (.*)", path.read_text(), re.MULTILINE)
+    violations = simulate_scenario(path, tmp_path, expected_status=None)["violations"]
+    assert {name: violations[name] for name in promises.split(", ") if violations[name]} == {}
 
 
 @pytest.mark.parametrize("path", KNOWN_FAILURES, ids=lambda path: path.stem)

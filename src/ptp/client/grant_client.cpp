@@ -206,6 +206,7 @@ void GrantClient::handle_answer(MonotonicTime now, const Message& message,
     }
     grant.revoke();
     grant.is_denied = true;
+    if (message.sequence_id == sequence_id_) revocation_ = message.revocation;
     return;
   }
   accept_grant(now, tlv, grant);
@@ -220,6 +221,7 @@ void GrantClient::accept_grant(MonotonicTime now, const NegotiationTlv& tlv, Gra
   const MonotonicTime previous_renewal_time =
       std::exchange(grant.renewal_time, now + draw_fraction(duration, 0.5, 0.75));
   grant.is_denied = false;
+  revocation_.reset();
   if (!grant.search.add_grant(tlv.log_interval) && is_third_party_) grant.renewal_time = now;
   // The requests of a starved client must not postpone its next attempt at the preferred rate.
   if (is_third_party_ && !grant.search.has_preferred_rate() && now < previous_renewal_time)

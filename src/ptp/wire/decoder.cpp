@@ -63,6 +63,12 @@ std::uint8_t read_grandmaster(ByteReader& reader, GrandmasterData& grandmaster) 
   return reserved;
 }
 
+void read_revocation(ByteReader& data, RevocationTlv& revocation) {
+  revocation.count = data.read<std::uint8_t>();
+  data.read_bytes(1);
+  revocation.radius_ns = read_in_range(data, 0.0, kMaxErrorNs);
+}
+
 void read_session(ByteReader& data, SessionTlv& session) {
   layout::unpack_flags(data.read<std::uint8_t>(), session.is_relay, session.is_standby,
                        session.short_exchange, session.has_fixed_event_size,
@@ -144,6 +150,9 @@ void read_extension(ByteReader& value, Message& message) {
   switch (subtype) {
     case Extension::kSession:
       read_session(value, message.session.emplace());
+      break;
+    case Extension::kRevocation:
+      read_revocation(value, message.revocation.emplace());
       break;
     case Extension::kReply:
       read_reply(value, message.reply.emplace());

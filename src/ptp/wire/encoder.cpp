@@ -157,6 +157,13 @@ void write_session(ByteWriter& writer, const SessionTlv& session) {
   data.write<std::uint8_t>(0);
 }
 
+void write_revocation(ByteWriter& writer, const RevocationTlv& revocation) {
+  ByteWriter data = append_extension(writer, Extension::kRevocation, layout::kRevocationSize);
+  data.write(revocation.count);
+  data.write<std::uint8_t>(0);
+  data.write(std::fmin(revocation.radius_ns, kMaxErrorNs));
+}
+
 void write_reply(ByteWriter& writer, const ReplyTlv& reply) {
   ByteWriter data = append_extension(writer, Extension::kReply, layout::kReplySize);
   data.write(pack_flags(reply.previous_transmit_time.has_value()));
@@ -244,6 +251,7 @@ void write_body(ByteWriter& writer, const Message& message) {
       layout::write_port_identity(writer, message.target_port);
       for (const auto& negotiation : message.negotiations) write_negotiation(writer, negotiation);
       if (message.session) write_session(writer, *message.session);
+      if (message.revocation) write_revocation(writer, *message.revocation);
       break;
     case MessageType::kManagement:
       layout::write_port_identity(writer, message.target_port);

@@ -49,11 +49,13 @@ enum class Extension : std::uint16_t {
   kStatus = 4,
   kFreshness = 5,
   kGeneration = 6,
+  kRevocation = 7,
 };
 
 inline constexpr std::size_t kSessionSize = 2;
 inline constexpr std::size_t kReplySize = 20;
 inline constexpr std::size_t kGenerationSize = 4;
+inline constexpr std::size_t kRevocationSize = 10;
 inline constexpr std::size_t kRawTimestampSize = 8;
 inline constexpr std::size_t kStatusSize = 182;
 /// The status item has no free octet, so the chain's pause replaces the last one of its expiry.
