@@ -126,9 +126,11 @@ std::optional<CheckpointRecord> CheckpointFile::load_record() const {
 }
 
 void CheckpointFile::store_record(const CheckpointRecord& record) const {
-  FileVersion3 content{.page_epoch = record.page_epoch,
-                       .oscillator_epoch = record.oscillator_epoch,
-                       .bank = {record.bank.checkpoint, record.bank.state, record.store_time}};
+  // Reused, because a new one initializes all `kMaxRecordCount` sources.
+  thread_local FileVersion3 content;
+  content.page_epoch = record.page_epoch;
+  content.oscillator_epoch = record.oscillator_epoch;
+  content.bank = {record.bank.checkpoint, record.bank.state, record.store_time};
   content.source_count = std::min(record.bank.sources.size(), content.sources.size());
   std::copy_n(record.bank.sources.begin(), content.source_count, content.sources.begin());
   content.checksum = content.compute_checksum();

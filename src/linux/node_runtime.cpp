@@ -232,6 +232,9 @@ class NodeRuntime::Implementation final : public NodeOutput, public TransportHan
   void handle_timeout(Instant now) override { node_.handle_timeout(now); }
   void handle_load(const ServerLoad& load) override { node_.set_server_load(load); }
   [[nodiscard]] MonotonicTime get_next_timeout() const override { return node_.get_next_timeout(); }
+  [[nodiscard]] MonotonicTime get_next_schedule_time() const override {
+    return node_.get_next_schedule_time();
+  }
 
   void start_phc_output(EventLoop& loop, const NodeConfig& config) {
     const auto report_result = [this](const SteeringResult& result) {

@@ -66,6 +66,9 @@ class ServerWorker final : private TransportHandler {
   void handle_timeout(Instant now) override;
   void handle_load(const ServerLoad& load) override { server_.set_load(load); }
   [[nodiscard]] MonotonicTime get_next_timeout() const override;
+  [[nodiscard]] MonotonicTime get_next_schedule_time() const override {
+    return server_.get_next_schedule_time();
+  }
 
   const SnapshotChannel& snapshots_;
   std::uint64_t snapshot_version_ = 0;

@@ -115,8 +115,8 @@ MonotonicTime Transport::get_next_poll_time() const {
   if (has_backlog_) return poll_time_;
   if (const auto interval = sender_.get_paced_poll_interval()) return poll_time_ + *interval;
   if (!is_server_) return handler_.get_next_timeout();
-  // A server's timeouts wait for a short time, which keeps its sends in batches.
-  return std::min(std::max(handler_.get_next_timeout(), poll_time_ + kDefaultPollInterval),
+  // A server's schedule waits for a short time, which keeps its sends in batches.
+  return std::min(std::max(handler_.get_next_schedule_time(), poll_time_ + kDefaultPollInterval),
                   poll_time_ + poll_interval_);
 }
 

@@ -23,6 +23,8 @@ class TransportHandler {
   /// Called on a server before its first packet, and then every `LoadMeter::kSampleInterval`.
   virtual void handle_load(const ServerLoad& /*load*/) {}
   [[nodiscard]] virtual MonotonicTime get_next_timeout() const = 0;
+  /// Like `get_next_timeout`, without the timeouts that may wait for a server's next poll.
+  [[nodiscard]] virtual MonotonicTime get_next_schedule_time() const = 0;
 };
 
 /// Timestamps are taken at the port, so no packet needs a wake-up of its own: the owner calls

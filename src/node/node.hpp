@@ -57,6 +57,8 @@ class Node {
   void handle_timeout(Instant now);
   /// Any other call may move the timeout.
   [[nodiscard]] MonotonicTime get_next_timeout() const;
+  /// Like `get_next_timeout`, without a relay's work on received packets, which limits no rate.
+  [[nodiscard]] MonotonicTime get_next_schedule_time() const;
 
   /// A node with a local reference takes only a `lease` of zero duration, which reports a loss.
   void set_reference_lease(Instant now, const ReferenceLease& lease);

@@ -51,6 +51,7 @@ class RecordingPort final : private TransportHandler {
   std::function<void()> packet_callback = [] {};
   std::function<void()> timestamp_callback = [] {};
   MonotonicTime next_timeout = MonotonicTime::max();
+  MonotonicTime next_schedule_time = MonotonicTime::max();
   std::vector<Packet> packets;
   std::map<TimestampToken, OscillatorTime> transmit_times;
 
@@ -68,6 +69,7 @@ class RecordingPort final : private TransportHandler {
   }
   void handle_timeout(Instant /*now*/) override {}
   [[nodiscard]] MonotonicTime get_next_timeout() const override { return next_timeout; }
+  [[nodiscard]] MonotonicTime get_next_schedule_time() const override { return next_schedule_time; }
 };
 
 /// The kernel enables receive timestamps asynchronously.

@@ -383,7 +383,16 @@ TEST_F(TransportTest, WakesForATimeoutWithinALongPollInterval) {
   RecordingPort port({.bind_endpoint = make_loopback_endpoint(4), .poll_interval = 50ms});
   port.transport.poll_sockets();
   port.next_timeout = port.transport.get_next_poll_time() - 50ms + to_period(kMinTimingLogInterval);
+  port.next_schedule_time = port.next_timeout;
   EXPECT_EQ(port.transport.get_next_poll_time(), port.next_timeout);
+}
+
+TEST_F(TransportTest, KeepsALongPollIntervalWithAPendingReply) {
+  RecordingPort port({.bind_endpoint = make_loopback_endpoint(4), .poll_interval = 50ms});
+  port.transport.poll_sockets();
+  const MonotonicTime expected_time = port.transport.get_next_poll_time();
+  port.next_timeout = expected_time - 49ms;
+  EXPECT_EQ(port.transport.get_next_poll_time(), expected_time);
 }
 
 }  // namespace

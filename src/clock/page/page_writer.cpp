@@ -248,7 +248,8 @@ OscillatorCheck PageWriter::update_offset(bool is_reset) {
     page->reset_detector.update_offset(offset, record, check.is_reset);
     page->forecasts.store_forecast(monitor_.get_forecast());
     page->lost_clock = monitor_.get_lost_clock();
-    page->realtime_offset = realtime_offset;
+    // The store is a full barrier, which would wait for the cache misses of the stores above.
+    if (page->realtime_offset.load() != realtime_offset) page->realtime_offset = realtime_offset;
   }
   return check;
 }

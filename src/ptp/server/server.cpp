@@ -232,9 +232,13 @@ void Server::send_due_messages(Instant now, Grantee& grantee) {
   }
 }
 
+MonotonicTime Server::get_next_schedule_time() const {
+  const MonotonicTime deadline = table_.get_next_deadline();
+  return deadline == MonotonicTime::max() ? deadline : deadline + schedule_lag_;
+}
+
 MonotonicTime Server::get_next_timeout() const {
-  MonotonicTime deadline = table_.get_next_deadline();
-  if (deadline != MonotonicTime::max()) deadline += schedule_lag_;
+  const MonotonicTime deadline = get_next_schedule_time();
   return pending_replies_.empty() ? deadline : std::min(deadline, pending_replies_.top().due_time);
 }
 

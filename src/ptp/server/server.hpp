@@ -73,6 +73,8 @@ class Server {
   void handle_timestamp(TimestampToken token, OscillatorTime transmit_time);
   void handle_timeout(Instant now);
   [[nodiscard]] MonotonicTime get_next_timeout() const;
+  /// Like `get_next_timeout`, without the dithered replies.
+  [[nodiscard]] MonotonicTime get_next_schedule_time() const;
 
   [[nodiscard]] ServerCounters get_counters() const;
   [[nodiscard]] std::vector<ClientStatus> list_clients(Instant now) const;
