@@ -66,7 +66,7 @@ scenarios/known-failures/, and the expected failures of tests/system/test_chain_
 | The page is lost in a standing queue. The oracle forgets nothing | 1506, 3150, 3928 | `lost-page-in-queue` |
 | A client, or a standby without a lease, has the narrower set | 356, 909, 2681, 3098 | `standby-has-better-holdover` |
 | A refusal outlasts a corrected declaration | 882, 2048 | `corrected-asymmetry-stays-disputed` |
-| A late grant of 16 Hz replaces that of a survey's 64 Hz, and postpones the renewal | 2075, 2161 | `LateGrantOfAnEarlierRateDoesNotPostponeTheNewRate` |
+| A late grant of 16 Hz replaces that of a survey's 64 Hz, and postpones the renewal | 2075, 2161 | Fixed: `LateGrantOfAnEarlierRateDoesNotPostponeTheNewRate` |
 | A first lock's frequency check takes 50 s at the budget, and the wait for a majority starts only after it | 487, 1495 | `slow-frequency-check` |
 
 In the first two, the node has the same inputs if the earlier limit was false.
@@ -78,8 +78,8 @@ and gave 26 others a miss. Unsafe schedules are of `sweep --broken-limits --seed
 |---|---|---|---|
 | None | 106 | 196 | |
 | A first lock's fill time of 10 s, not 25 s | 111 | 195 | Rejected: no gain |
-| The frequency check and the wait for a majority both end after a horizon within the budget | 102 | 197 | Not merged: relay-7 of chain-9 without its state file takes 75 s, against a ceiling of 74 s |
-| That, and a new request after a late grant of another rate | 97 | 194 | Not merged: `suspected-links-outvote` has 8 misses, against a ceiling of 6. Other seeds have 6 to 8 without it |
+| The frequency check and the wait for a majority both end after a horizon within the budget | 102 | 197 | Not merged: a timeout would stand for the frequency check of promise 5. Also, relay-7 of chain-9 without its state file takes 75 s, against a ceiling of 74 s |
+| That, and a new request after a late grant of another rate | 97 | 194 | Only the new request is taken, as below |
 | A survey's tail counts as thin only if ranks 17, 68 and 270 of all its packets also thin out | Not run | Not run | Rejected: `surveys-behind-loaded-switches` still never locks |
 
 **An error of the oracle.** It took 0 for the least measured delay, although `delay_asymmetry_ns`
@@ -88,3 +88,10 @@ The test is `NetworkOracleTest.DeclaredAsymmetryMayBeATimestampLatency`.
 
 **A wander limit of 100 ppm is a limit.** 0.6.0 has the same locked ratio, 0.004, on `wander-limit-of-100-ppm`. Two oscillators give the same
 packets until a slew starts. Then one moves by 100 ppm in the direction of the slew, which breaks promise 1, and the other does not.
+
+**A late grant (fixed).** A client that receives a late grant of another rate now requests its rate again at once. That redraws the
+delays of two known failures:
+
+- `suspected-links-outvote` has 8 misses on its own seed, where it had 6, and its ceiling follows. Seeds 1 to 12 have 65 in all, where they had 78.
+- Both rerouted radios of `longer-route-during-outage` still miss, but the oracle finds only about one such miss in 40 avoidable. The
+  scenario now has 40 of them, with the same ceiling. It gives equal counts with and without the fix, on six seeds.

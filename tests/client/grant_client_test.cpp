@@ -1,6 +1,5 @@
 #include "ptp/client/grant_client.hpp"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "tests/wire/sample_messages.hpp"
@@ -50,8 +49,9 @@ TEST_F(GrantClientTest, LateGrantOfAnEarlierRateDoesNotPostponeTheNewRate) {
 
   sink.payload = {};
   client.maintain_grants(now += 1s, {64, 60s, {.is_relay = true, .is_standby = true}}, false);
-  // Expected failure: journal/bugs/late-locks.md.
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(sink.payload.empty()), "payload");
+  ASSERT_FALSE(sink.payload.empty());
+  negotiate_rate(64, SessionTlv{});
+  EXPECT_EQ(client.limit_rate(64), 64);
 }
 
 TEST_F(GrantClientTest, LateGrantOfAResumeRequestKeepsTheAnnouncePeriod) {

@@ -210,6 +210,9 @@ void GrantClient::handle_answer(MonotonicTime now, const Message& message,
     return;
   }
   accept_grant(now, tlv, grant);
+  // A late grant of an earlier request is not the server's answer to the present rate.
+  if (message.session && message.sequence_id != sequence_id_ && !grant.search.has_preferred_rate())
+    grant.renewal_time = now;
   if (tlv.message_type == MessageType::kDelayResp)
     event_format_ = select_event_format(message.session);
 }
