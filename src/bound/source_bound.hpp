@@ -45,8 +45,8 @@ class SourceBound {
   /// Takes the set of one pulse, if this source is the local reference of the node `identity`.
   void add_pulse(Instant now, const TimeSet& pulse, ClockIdentity identity);
   /// Takes outside evidence that all sets so far may be off by `error_ns`, which is whole seconds.
-  /// No calibration or rate can have absorbed that, so both stay.
-  void revoke_second(double error_ns) { revoke_set({.error_ns = error_ns, .is_presumed = true}); }
+  /// A presumed revocation would not reach the clients of a relay that has not locked.
+  void revoke_second(double error_ns) { revoke_set({.shift_ns = error_ns}); }
   void set_answering(bool is_answering) { is_answering_ = is_answering; }
   /// A truechimer that cannot lock the node does not stop the adoption timeout.
   void set_usable(bool is_usable) { is_usable_ = is_usable; }

@@ -41,7 +41,7 @@ UtcState load_utc_state(UtcOffsetStore& store, ReferenceSource source) {
   const UtcState state = store.load_state();
   // A clock that is declared to be true time has no reference that could confirm the offset.
   const bool never_expires = source == ReferenceSource::kSystemClock;
-  return never_expires ? UtcState{state.offset_s} : state;
+  return never_expires && !store.is_file_unusable() ? UtcState{state.offset_s} : state;
 }
 
 std::optional<UtcReport> read_kernel_status(double max_error_ns) {
@@ -271,7 +271,8 @@ void ReferenceMonitor::forward_pulse(const PulseReport& report) {
 
 void ReferenceMonitor::update_system_offset(Duration tai_time, const TimeProperties& properties) {
   const Duration raw_offset = tai_time - read_clock(CLOCK_MONOTONIC_RAW);
-  if (abs(raw_offset - std::exchange(raw_tai_offset_, raw_offset)) >= kPulsePeriod / 2)
+  if (abs(raw_offset - std::exchange(raw_tai_offset_, raw_offset)) >= kPulsePeriod / 2 &&
+      system_offset_ == 0s)
     system_offset_.reset();
   const auto stored = second_verdict_file_.take_verdict(raw_offset, properties.current_utc_offset);
   if (steers_system_clock_ || !properties.current_utc_offset_valid) return;
@@ -299,12 +300,34 @@ void ReferenceMonitor::check_node_second(Duration pulse_offset) {
   const ClockReading clock = runtime_.get_status().clock;
   const auto offset = std::chrono::round<std::chrono::seconds>(
       clock.time.time_since_epoch() - (start + raw_tai_offset_ - pulse_offset));
-  if (clock.state != ClockState::kFreeRunning && offset != 0s)
+  if (clock.state != ClockState::kFreeRunning) update_node_offset(offset);
+}
+
+void ReferenceMonitor::check_holdover_second() {
+  if (!second_verdict_file_.has_unconfirmed_pulses() || node_offset_ == 0s ||
+      steers_system_clock_ || read_monotonic_time() < second_check_time_ + kPolledLeaseDuration ||
+      !read_kernel_status(to_nanoseconds(kMaxKernelError)))
+    return;
+  const Duration start = read_clock(CLOCK_REALTIME);
+  const NodeStatus status = runtime_.get_status();
+  const bool was_paused = abs(read_clock(CLOCK_REALTIME) - start) > kPollInterval;
+  const TimeProperties& properties = status.grandmaster.time_properties;
+  const Duration utc_time =
+      status.clock.time.time_since_epoch() - properties.current_utc_offset * 1s;
+  if (was_paused || status.clock.state != ClockState::kHoldover ||
+      !properties.current_utc_offset_valid || is_near_leap_time(utc_time, kMaxUtcReportAge))
+    return;
+  if (const auto offset = verify_system_offset(utc_time - start)) update_node_offset(*offset);
+}
+
+void ReferenceMonitor::update_node_offset(std::chrono::seconds offset) {
+  if (std::exchange(node_offset_, offset) != offset && offset != 0s)
     revoke_lease({.measured_offset = offset, .is_time_refuted = true});
 }
 
 void ReferenceMonitor::check_second(Duration tai_time, const TimeProperties& properties,
                                     bool is_doubtful) {
+  second_check_time_ = read_monotonic_time();
   const auto previous_offset = system_offset_;
   update_system_offset(tai_time, properties);
   second_verdict_file_.store_verdict(system_offset_, raw_tai_offset_,
@@ -317,7 +340,7 @@ void ReferenceMonitor::check_second(Duration tai_time, const TimeProperties& pro
         "correct the delay of RMC, --utc-offset-s or the system clock",
         offset.count()));
   }
-  if (!is_doubtful || system_offset_) return;
+  if (!is_doubtful || system_offset_) return node_offset_.reset();
   revoke_lease();
   throw ControlError(
       "the receiver's time has changed by whole seconds, and no synchronized system clock confirms "
@@ -333,7 +356,7 @@ void ReferenceMonitor::poll_reference() try {
                            : std::nullopt);
   if (node_config_.has_local_reference && !has_phc_) converter_.add_sample(read_cross_timestamp());
   if (!config_.is_polled() && !node_config_.has_local_reference) check_missed_pulses();
-  if (!config_.is_polled()) return;
+  if (!config_.is_polled()) return check_holdover_second();
   const MonotonicTime now = read_monotonic_time();
   const std::optional<UtcReport> report =
       config_.source == ReferenceSource::kKernel

@@ -53,6 +53,10 @@ class ReferenceMonitor {
   /// Revokes the node's time if it is whole seconds from the system clock. `pulse_offset` is the
   /// last pulse minus that clock.
   void check_node_second(Duration pulse_offset);
+  /// The same for a holdover on unconfirmed pulses, while no pulse reaches `check_second`.
+  void check_holdover_second();
+  /// Sets `node_offset_`, and revokes the node's time if `offset` is new and not zero.
+  void update_node_offset(std::chrono::seconds offset);
   void update_system_offset(Duration tai_time, const TimeProperties& properties);
   /// Whether the node serves no time, and a synchronized system clock confirms `pulse`.
   [[nodiscard]] bool can_step_clock(const PulseReport& pulse, Duration age) const;
@@ -71,9 +75,12 @@ class ReferenceMonitor {
   bool has_phc_;                   ///< A PHC keeps TAI, and the system clock UTC.
   bool steers_system_clock_;
   Duration raw_tai_offset_{};  ///< TAI minus CLOCK_MONOTONIC_RAW, by the last pulse.
-  /// The pulses' UTC minus a synchronized system clock, since `raw_tai_offset_` last stepped. Zero
-  /// is final, so that one wrong NTP server cannot end the lock of every grandmaster.
+  /// The pulses' UTC minus a synchronized system clock. Zero lasts until `raw_tai_offset_`
+  /// steps, so that one wrong NTP server cannot end the lock of every grandmaster.
   std::optional<std::chrono::seconds> system_offset_;
+  /// The node's UTC minus a synchronized system clock, since the last accepted pulse.
+  std::optional<std::chrono::seconds> node_offset_;
+  MonotonicTime second_check_time_ = MonotonicTime::min();  ///< Of the last `check_second`.
   UtcOffsetStore utc_offset_store_;
   UtcOffsetTracker utc_offset_tracker_;
   MonotonicTime report_expiry_ = MonotonicTime::min();  ///< The reference was healthy until then.

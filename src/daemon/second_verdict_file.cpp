@@ -30,6 +30,7 @@ SecondVerdictFile::SecondVerdictFile(const std::string& socket_path)
     if (std::istringstream(read_input_file(path_, kMaxFileSize)) >> time_ns >> offset_ns >>
         loaded_utc_offset_s_ >> verdict_s)
       loaded_verdict_ = stored_verdict_ = verdict_s * 1s;
+    has_unconfirmed_pulses_ = loaded_verdict_ != 0s;
     loaded_offset_ = Duration{offset_ns};
     loaded_time_ = Duration{time_ns};
   } catch (const std::runtime_error&) {
@@ -49,8 +50,10 @@ SecondVerdictFile::Verdict SecondVerdictFile::take_verdict(Duration raw_tai_offs
 
 void SecondVerdictFile::store_verdict(Verdict verdict, Duration raw_tai_offset, int utc_offset_s) {
   const Duration now = read_clock(CLOCK_MONOTONIC_RAW);
-  if (!is_writable_ || (verdict == stored_verdict_ && (verdict != 0s || now < next_store_time_)))
-    return;
+  // The first unconfirmed pulse creates an empty file.
+  const bool was_unconfirmed = std::exchange(has_unconfirmed_pulses_, verdict != 0s);
+  const bool is_current = verdict == 0s ? now < next_store_time_ : was_unconfirmed;
+  if (!is_writable_ || (verdict == stored_verdict_ && is_current)) return;
   next_store_time_ = now + kStoreInterval;
   std::ofstream file(path_);
   if (verdict) {

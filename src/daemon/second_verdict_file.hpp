@@ -20,10 +20,13 @@ class SecondVerdictFile {
   /// `raw_tai_offset` is TAI minus CLOCK_MONOTONIC_RAW, so none of an earlier boot matches.
   [[nodiscard]] Verdict take_verdict(Duration raw_tai_offset, int utc_offset_s);
   void store_verdict(Verdict verdict, Duration raw_tai_offset, int utc_offset_s);
+  /// Returns whether this or a previous process had pulses, and the last one was not confirmed.
+  [[nodiscard]] bool has_unconfirmed_pulses() const { return has_unconfirmed_pulses_; }
 
  private:
   std::string path_;
   bool is_writable_ = true;
+  bool has_unconfirmed_pulses_ = false;
   Verdict loaded_verdict_;
   Duration loaded_offset_{};
   int loaded_utc_offset_s_ = 0;

@@ -40,8 +40,8 @@ class GrandmasterRecord {
     if (now < state_.revocation_time + kHorizon) served.followed_time = served.time;
   }
 
-  /// Makes the clients widen their sets to the next served one, and keep their calibrations.
-  void presume_revocation(MonotonicTime now) { state_.count_revocation(now, true); }
+  /// Makes the clients widen their sets to the next served one.
+  void revoke_time(MonotonicTime now) { state_.count_revocation(now); }
 
   [[nodiscard]] BankRecord export_record() const {
     return {.state = state_,

@@ -359,12 +359,12 @@ class RefutedSecondTest : public LifecycleTest {
  protected:
   /// The reference of `server` has been right, so the bounds must also cover a time that is 2 s
   /// off.
-  void expect_cover_after_refutation(Host& server, const Host& client) {
+  void expect_cover_after_refutation(Host& server, const Host& client, Duration delay = 300ms) {
     ASSERT_TRUE(client.is_locked());
     server.has_reference = false;
     server.node->set_reference_lease(server.read_clocks(),
                                      {.measured_offset = 2s, .is_time_refuted = true});
-    network.run_for(300ms);
+    network.run_for(delay);
     EXPECT_FALSE(network.run_until(
         [&] { return std::min(server.read_page().bound_ns, client.read_page().bound_ns) < 2e9; },
         40s));
@@ -377,6 +377,17 @@ TEST_F(RefutedSecondTest, GrandmasterRevokesItsTree) {
   const Host& radio = network.add_host(Role::kRadio, {1});
   network.run_for(60s);
   expect_cover_after_refutation(grandmaster, radio);
+  grandmaster.has_reference = true;
+  EXPECT_TRUE(wait_for_lock(radio));
+}
+
+TEST_F(RefutedSecondTest, RestartedRelayForwardsTheRevocationBeforeItLocks) {
+  Host& grandmaster = network.add_host(Role::kGrandmaster);
+  Host& relay = network.add_host(Role::kRelay, {0});
+  const Host& radio = network.add_host(Role::kRadio, {1});
+  network.run_for(60s);
+  relay.start_node();
+  expect_cover_after_refutation(grandmaster, radio, 5s);
   grandmaster.has_reference = true;
   EXPECT_TRUE(wait_for_lock(radio));
 }
@@ -398,6 +409,11 @@ TEST_F(RefutedSecondTest, RelayRevokesItsLocalReference) {
   feed_pulses(60);
   expect_cover_after_refutation(relay, radio);
   feed_pulses(30);
+  EXPECT_TRUE(radio.is_locked());
+
+  relay.start_node();
+  expect_cover_after_refutation(relay, radio, 5s);
+  feed_pulses(60);
   EXPECT_TRUE(radio.is_locked());
 }
 

@@ -210,6 +210,35 @@ def test_holdover_covers_a_system_clock_that_refutes_the_locked_second(
     wait_until(lambda: 2e9 < daemon.get_status()["bound_ns"] < 3e9, "the bound covers both times")
 
 
+@pytest.mark.parametrize("error_s", [0, 2])
+def test_holdover_without_pulses_is_compared_with_the_system_clock(
+    network, daemon, receiver, namespace_prefix, error_s
+):
+    start_with_ntp(network, daemon, receiver, namespace_prefix, error_s, max_error_us=16_000_000)
+    start_logged_ts2phc(network, daemon, receiver, namespace_prefix)
+    daemon.wait_for_status(state="locked")
+    receiver.has_fix = False
+    daemon.wait_for_status(state="holdover")
+    daemon.stop()
+    start_with_ntp(network, daemon, receiver, namespace_prefix, error_s)
+    wait_until(lambda: daemon.get_status()["bound_ns"] > error_s * 1e9, "the bound covers error_s")
+    time.sleep(1)  # Further comparisons must not widen the bound again.
+    assert daemon.get_status()["bound_ns"] < (error_s + 1) * 1e9
+
+
+@pytest.mark.parametrize("daemon", ["radio"], indirect=True)
+def test_refusal_outlasts_a_change_to_another_wrong_second(
+    network, daemon, receiver, namespace_prefix
+):
+    # A maxerror of 1.5 s refutes an offset of 2 s, but not one of 1 s.
+    kernel = start_with_ntp(network, daemon, receiver, namespace_prefix, 2, max_error_us=1_500_000)
+    log_path = start_logged_ts2phc(network, daemon, receiver, namespace_prefix)
+    wait_until(lambda: "+2 s from the" in log_path.read_text(), "the feeder logs the refusal")
+    receiver.phc_offset_s -= 1
+    kernel.driver.phc_offset_ns -= 10**9
+    assert daemon.run_ctl("wait-locked", "--timeout-s", 25, expected_status=None).returncode != 0
+
+
 def test_refused_second_outlasts_a_restart_without_ntp(network, daemon, receiver, namespace_prefix):
     start_with_ntp(network, daemon, receiver, namespace_prefix, 2)
     log_path = start_logged_ts2phc(network, daemon, receiver, namespace_prefix)

@@ -5,7 +5,7 @@ from pathlib import Path
 
 import pytest
 
-from harness import UTC_OFFSET_S
+from harness import SYNCTREED, UTC_OFFSET_S, wait_until
 from page_reader import read_checked_page
 
 
@@ -56,6 +56,33 @@ def test_unknown_offset_raises_an_alarm_until_it_is_reported(grandmaster):
     assert grandmaster.get_status()["state"] == "free-running"
     renew_reference(grandmaster, "--utc-offset-s", UTC_OFFSET_S)
     grandmaster.wait_for_status(state="locked", alarms={})
+
+
+def test_system_clock_source_takes_no_offset_from_an_emptied_file(grandmaster):
+    grandmaster.stop()
+    grandmaster.config["reference"] = {"source": "system_clock"}
+    path = grandmaster.directory / "state.json.utc"
+    path.write_text("")
+    grandmaster.start().wait_for_alarm("utc_offset_unknown")
+    assert grandmaster.get_status()["state"] == "free-running"
+    grandmaster.stop()
+    path.unlink()
+    grandmaster.start().wait_for_status(state="locked", alarms={})
+
+
+def test_outdated_file_raises_an_alarm_until_it_is_written(grandmaster):
+    path = grandmaster.directory / "state.json.utc"
+    renew_reference(grandmaster, "--utc-offset-s", UTC_OFFSET_S + 1)
+    wait_until(path.exists, "the offset is stored")
+    grandmaster.stop()
+    temporary_path = Path(f"{path}.new")
+    temporary_path.mkdir()
+    path.chmod(0o400)
+    grandmaster.start(["unshare", "--user", SYNCTREED])  # Drops CAP_DAC_OVERRIDE.
+    renew_reference(grandmaster, "--utc-offset-s", UTC_OFFSET_S)
+    grandmaster.wait_for_alarm("utc_file_outdated")
+    temporary_path.rmdir()
+    grandmaster.wait_for_status(alarms={})
 
 
 @pytest.mark.parametrize("name, expected_offset_s", [("plain", 37), ("changed", 38)])
