@@ -117,15 +117,13 @@ bool StateSaver::finish_save() {
 bool StateSaver::replace_file(const SavedState& state, bool is_file_outdated) {
   if (save_or_log_failure(state)) return true;
   if (!is_file_outdated || !lock_.is_open()) return false;
-  if (state.evidence && state.evidence->outdates(std::nullopt)) {  // A deletion would lose it.
-    if (overwritten_state_ && !overwritten_state_->is_outdated_by(state)) return false;
-    if (overwrite_state_file(path_, state)) {
-      overwritten_state_ = state;
-      return false;  // A backup has the same file_id until a save succeeds.
-    }
+  if (overwritten_state_ && !overwritten_state_->is_outdated_by(state)) return false;
+  if (overwrite_state_file(path_, state)) {
+    overwritten_state_ = state;
+    return false;  // A backup has the same file_id until a save succeeds.
   }
   overwritten_state_.reset();
-  // A full disk still allows a deletion, which also makes room.
+  // The deletion comes last: if it frees no usable block, a later refusal cannot be stored.
   std::error_code error;
   return std::filesystem::remove(path_, error) && save_or_log_failure(state);
 }

@@ -83,13 +83,29 @@ def test_restored_backup_without_its_file_id_keeps_both(measured_radio):
     assert list_stored_kinds(measured_radio) == ["surveys", "calibrations"]
 
 
-def test_outdated_file_that_cannot_be_written_is_deleted(measured_radio):
+def test_outdated_file_without_evidence_keeps_its_block_for_a_later_refusal(measured_radio):
+    inode = get_state_path(measured_radio).stat().st_ino
     (measured_radio.directory / "clock.state.new").mkdir()
     measured_radio.start().run_ctl("reset-clock")
-    assert not get_state_path(measured_radio).exists()
+    assert list_stored_kinds(measured_radio) == ["surveys"]
+    assert get_state_path(measured_radio).stat().st_ino == inode
 
 
-def test_deleted_file_raises_an_alarm_until_it_is_saved_again(measured_radio):
+def test_outdated_file_that_cannot_be_written_is_deleted(measured_radio):
+    blocked_path = measured_radio.directory / "clock.state.new"
+    blocked_path.mkdir()
+    state_path = get_state_path(measured_radio.start())
+    # The overwrite follows no symbolic link. A file mode would not stop root.
+    state_path.symlink_to(state_path.rename(measured_radio.directory / "moved.state"))
+    measured_radio.run_ctl("reset-clock")
+    assert not state_path.exists()
+    assert "state_file_outdated" in measured_radio.get_status()["alarms"]
+    blocked_path.rmdir()
+    wait_until(lambda: "state_file_outdated" not in measured_radio.get_status()["alarms"], "a save")
+    assert list_stored_kinds(measured_radio) == ["surveys"]
+
+
+def test_overwritten_file_raises_an_alarm_until_it_is_saved_again(measured_radio):
     blocked_path = measured_radio.directory / "clock.state.new"
     blocked_path.mkdir()
     measured_radio.start().run_ctl("reset-clock")
