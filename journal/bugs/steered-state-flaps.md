@@ -5,5 +5,5 @@
 - **Cause.** Readers add the error of a cleared adjustment, a sawtooth of 62.5 ms, but the decision to lock omitted it.
 - **Fix.** That decision includes its peak, for an update that is up to 7.5 ms late.
 - **Test.** `LockNeedsRoomForThePeakOfTheOutputError`.
-- **Cost.** A node whose peak exceeds its budget stays in holdover with `bound_over_budget`, and such a relay does not start to serve.
-  So the script now ends at its wait for a lock. A later update can still interrupt a lock near the budget.
+- **Cost.** A node whose peak exceeds its budget stays in holdover with `bound_over_budget` after [its first lock](steered-node-never-locks.md).
+  A later update can still interrupt a lock near the budget.

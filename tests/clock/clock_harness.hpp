@@ -36,7 +36,8 @@ struct ClockHarness : ClockPublisher {
             .lock_expiry = now + 1500ms,
             .parent = 7,
             .parent_expiry = now + 1s,
-            .grandmaster = 9};
+            .grandmaster = 9,
+            .has_shown_lock = clock.has_locked()};
   }
 
   /// Updates the clock, then advances `now` by one period.

@@ -142,11 +142,18 @@ TEST_F(PublishedClockTest, SteadyBoundNearTheBudgetLocks) {
 
 TEST_F(PublishedClockTest, LockNeedsRoomForThePeakOfTheOutputError) {
   output_error_ns = 3000;
+  EXPECT_EQ(run_until_locked(60s, 2500), kUpdatePeriod) << "the first lock is exempt";
   EXPECT_EQ(run_until_locked(60s, 2500), 60s);
   EXPECT_EQ(read_clock().state, ClockState::kHoldover);
   EXPECT_NEAR(to_seconds(run_until_locked(60s, 1990)), 10, 1);
   apply_target(make_target(2010));
   EXPECT_EQ(read_clock().state, ClockState::kHoldover);
+}
+
+TEST_F(PublishedClockTest, OutputErrorDoesNotKeepABoundNearTheBudgetFreeRunning) {
+  output_error_ns = 1000;
+  std::ignore = run_until_locked(11s, 4900);
+  EXPECT_NE(read_clock().state, ClockState::kFreeRunning);
 }
 
 TEST_F(PublishedClockTest, RestartContinuesTheSlewInHoldover) {

@@ -20,6 +20,24 @@ TEST(SteeredOutputTest, RestartedRelayServesOnlyOnceItsPhcIsLocked) {
   EXPECT_TRUE(network.run_until([&] { return relay.get_status().serving; }, 1s));
 }
 
+TEST(SteeredOutputTest, RelayWhoseOutputPeaksOverTheBudgetServesWithoutFlapping) {
+  TestNetwork network;
+  network.add_host(Role::kGrandmaster);
+  TestNetwork::Host& relay = network.add_host(Role::kRelay, {0});
+  const TestNetwork::Host& radio = network.add_host(Role::kRadio, {1});
+  relay.output_error_ns = 7000;
+  for (const bool is_restart : {false, true}) {
+    SCOPED_TRACE(is_restart);
+    relay.events.clear();
+    if (is_restart) relay.start_node();
+    network.run_for(60s);
+    EXPECT_TRUE(relay.get_status().serving);
+    EXPECT_EQ(radio.read_page().state, ClockState::kLocked);
+    EXPECT_EQ(relay.read_page().state, ClockState::kHoldover);
+    EXPECT_EQ(std::ranges::count(relay.events, ClockState::kLocked, &NodeEvent::state), 1);
+  }
+}
+
 TEST(SteeredOutputTest, StepOfThePhcDoesNotRepeatTheWaitForAMajority) {
   TestNetwork network;
   network.add_host(Role::kGrandmaster);

@@ -48,6 +48,9 @@ class TestNetwork {
                                         OscillatorTime /*now*/) const override {
       return is_phc_within_budget;
     }
+    [[nodiscard]] double compute_output_error_ns(double /*rate_ppb*/) const override {
+      return output_error_ns;
+    }
     void report_event(const NodeEvent& event) override { events.push_back(event); }
 
     [[nodiscard]] Instant read_clocks(Duration time) const {
@@ -79,6 +82,7 @@ class TestNetwork {
     Duration phase{};
     double frequency_ppb = 0;
     bool has_reference = false;
+    double output_error_ns = 0;
     bool is_phc_within_budget = true;
     std::unique_ptr<Node> node;
     std::optional<ClockRecord> record;
