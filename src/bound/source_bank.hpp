@@ -49,6 +49,7 @@ class SourceBank {
   /// Returns whether the last decision left a contradiction open.
   [[nodiscard]] bool has_alarm() const { return has_alarm_; }
   [[nodiscard]] std::uint32_t get_adoption_count() const { return adoption_count_; }
+  [[nodiscard]] std::uint8_t get_revocation_count() const { return state_.revocation_count; }
   void describe_working_set(WorkingSet& working_set) const {
     working_set.add_elements(sources_);
     if (history_) history_->describe_working_set(working_set);

@@ -10,8 +10,6 @@ namespace {
 constexpr std::uint32_t kMaxUnpublishedJumpCount = 255;
 /// A node stores its record every second, and before it publishes. An older one is a restored copy.
 constexpr Duration kMaxRecordAge = 2s;
-/// No false declaration moves the time by more than the largest `tai_offset_s`.
-constexpr double kMaxDeclarationErrorNs = 256e9;
 
 /// Gives the sets of `bank` the limits of `published`, the page's set.
 BankRecord convert_sets(BankRecord bank, const TimeSet& published, OscillatorTime now) {

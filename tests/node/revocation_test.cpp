@@ -224,6 +224,93 @@ TEST_F(RevocationTest, RestartedParentRevokesBeforeItLocks) {
   EXPECT_EQ(get_revocation_count(radio), 1);
 }
 
+TEST_F(RevocationTest, RebootedRelayRevokesWithoutASource) {
+  grandmaster.node.reset();
+  parent.path.max_asymmetry_ns = 2100;
+  cycle_power(relay);
+  network.run_for(3s);
+  EXPECT_TRUE(stays_within_bound(radio, 30s));
+  EXPECT_EQ(get_revocation_count(radio), 1);
+  grandmaster.start_node();
+  ASSERT_TRUE(wait_for_lock(relay));
+  expect_true_bounds_after(0s);
+}
+
+TEST_F(RevocationTest, RebootedGrandmasterRevokesWithoutItsReference) {
+  grandmaster.has_reference = false;
+  grandmaster.config.max_reference_error_ns = 2e6;
+  cycle_power(grandmaster);
+  network.run_for(3s);
+  EXPECT_GT(radio.read_page().bound_ns, 2e6);
+}
+
+TEST_F(RevocationTest, RebootedRelayRevokesACorrectedOffset) {
+  parent.delay_asymmetry_ns = 4e6;
+  cycle_power(relay);
+  restart_without_files(radio);
+  network.run_for(60s);
+  ASSERT_TRUE(radio.is_locked());
+  ASSERT_GT(std::abs(radio.get_error_ns()), 3e6);
+  parent.delay_asymmetry_ns = 2000;
+  // A budget below any bound delays the lock, as a survey does.
+  const double phase_budget_ns = std::exchange(relay.config.phase_budget_ns, 10);
+  cycle_power(relay);
+  network.run_for(3s);
+  EXPECT_TRUE(stays_within_bound(radio, 30s));
+  relay.config.phase_budget_ns = phase_budget_ns;
+  reload_config(relay);
+  EXPECT_TRUE(stays_within_bound(radio, 30s));
+  ASSERT_TRUE(radio.node->adopt_suspect(radio.read_clocks()));  // Its only source has stepped.
+  expect_true_bounds_after(90s);
+}
+
+TEST_F(RevocationTest, StandbyRestoresTheLockAfterARebootedParentRevokes) {
+  shift_delays(grandmaster, 0us, 0us);
+  Host& primary = network.add_host(Role::kRelay, {grandmaster.index});
+  const Host& standby = network.add_host(Role::kRelay, {grandmaster.index});
+  const Host& client = network.add_host(Role::kRadio, {primary.index, standby.index});
+  network.run_for(60s);
+  record_initial_counts({&client});
+  primary.config.parents[0].endpoint = make_endpoint(9);
+  cycle_power(primary);
+  ASSERT_TRUE(network.run_until([&] { return get_revocation_count(client) == 1; }, 5s));
+  EXPECT_TRUE(stays_within_bound(client, 2s));
+  EXPECT_FALSE(network.run_until([&] { return !client.is_locked(); }, 30s));
+}
+
+TEST_F(RevocationTest, RebootWithoutAnEditKeepsTheHoldoverOfClients) {
+  parent.path.max_asymmetry_ns = 2100;
+  reload_config(relay);
+  network.run_for(60s);
+  grandmaster.node.reset();
+  cycle_power(relay);
+  EXPECT_TRUE(stays_within_bound(radio, 10s));
+  EXPECT_EQ(get_revocation_count(radio), 1);
+  EXPECT_LT(radio.read_page().bound_ns, 20'000);
+}
+
+TEST_F(RevocationTest, KnownFailureParentWithoutFilesRevokesOnlyAtItsLock) {
+  grandmaster.node.reset();
+  parent.path.max_asymmetry_ns = 2100;
+  restart_without_files(relay);
+  network.run_for(3s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_within_bound(radio)), "is_within_bound");
+  EXPECT_LT(std::abs(radio.get_error_ns()), 2200);
+  grandmaster.start_node();
+  ASSERT_TRUE(wait_for_lock(relay));
+  expect_true_bounds_after(3s);
+}
+
+TEST_F(RevocationTest, KnownFailureEditDuringAnUpgradeRevokesNothing) {
+  // Releases up to 0.6.0 stored no limits.
+  relay.checkpoint.value().bank.sources.at(0).evidence.limits.reset();
+  parent.path.max_asymmetry_ns = 2100;
+  relay.start_node();
+  network.run_for(3s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_within_bound(relay)), "is_within_bound");
+  EXPECT_LT(std::abs(relay.get_error_ns()), 2200);
+}
+
 TEST_F(RevocationTest, ParentWithARejectedClockClassRevokes) {
   radio.config.parents[0].rejected_clock_classes.set().reset(6);
   reload_config(radio);
@@ -255,6 +342,23 @@ TEST_F(RemovalTest, RemovedParentWasWrongByMoreThanItsPathAllows) {
   EXPECT_TRUE(stays_within_bound(radio, 30s));
   wide.start_node();
   EXPECT_TRUE(stays_within_bound(radio, 60s));
+}
+
+TEST_F(RemovalTest, KnownFailureRemovedParentStaysInTheBoundUntilAnotherAnswers) {
+  Host& wrong = network.add_host(Role::kGrandmaster);
+  Host& replacement = network.add_host(Role::kGrandmaster);
+  wrong.phase = 1ms;
+  replacement.node.reset();
+  Host& radio = network.add_host(Role::kRadio, {wrong.index});
+  network.run_for(60s);
+  radio.config.parents[0].endpoint = make_endpoint(replacement.index);
+  reload_config(radio);
+  network.run_for(1s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_within_bound(radio)), "is_within_bound");
+  EXPECT_FALSE(radio.is_locked());
+  replacement.start_node();
+  network.run_for(5s);
+  EXPECT_TRUE(stays_within_bound(radio, 30s));
 }
 
 TEST_F(RevocationTest, RelayThatMissedTheRevocationNarrowsNothing) {

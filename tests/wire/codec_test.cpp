@@ -238,6 +238,31 @@ TEST(Codec, RejectsMalformedTlvs) {
   EXPECT_FALSE(is_decodable(encode_sample("announce", "0008 0008 0000000000000001")));
 }
 
+TEST(Codec, CarriesARevocation) {
+  Message message = make_messages().at("grant");
+  message.revocation = {.count = 5, .radius_ns = 1.5};
+  const Bytes bytes = encode_sample("grant", "8000 0010 025354 010007 05 00 3FF8000000000000");
+  EXPECT_EQ(encode_bytes(message), bytes);
+  Message decoded;
+  ASSERT_TRUE(decode_message(bytes, decoded));
+  EXPECT_EQ(decoded.revocation, message.revocation);
+
+  message.revocation = {.count = 5, .radius_ns = HUGE_VAL};
+  Message clamped;
+  ASSERT_TRUE(decode_message(encode_bytes(message), clamped));
+  EXPECT_EQ(clamped.revocation.value().radius_ns, layout::kMaxErrorNs);
+}
+
+TEST(Codec, RejectsARevocationWithAnInvalidRadius) {
+  // -1, infinity, NaN and 2^64.
+  for (const std::string radius :
+       {"BFF0000000000000", "7FF0000000000000", "7FF8000000000000", "43F0000000000000"}) {
+    EXPECT_FALSE(is_decodable(encode_sample("grant", "8000 0010 025354 010007 05 00" + radius)))
+        << radius;
+  }
+  EXPECT_FALSE(is_decodable(encode_sample("grant", "8000 000C 025354 010007 05 00 3FF80000")));
+}
+
 TEST(Codec, LimitsTheNegotiationCount) {
   std::string tlvs;
   for (auto count = kGrantedTypes.size(); count < kMaxNegotiationCount; ++count)
