@@ -35,6 +35,22 @@ double compute_asymmetry_change_ns(const SourceLimits& declared, const SourceLim
              : change_ns;
 }
 
+/// Returns how much larger the error of a source in holdover can be under `declared`.
+double compute_added_holdover_error_ns(const SourceLimits& declared, const SourceLimits& earlier,
+                                       Duration duration) {
+  if (earlier.allows_holdover && !declared.allows_holdover)
+    return declared.max_steering_ppb * to_seconds(duration);
+  return std::fdim(declared.holdover_budget_ns.value_or(0),
+                   earlier.holdover_budget_ns.value_or(HUGE_VAL));
+}
+
+/// Returns whether `declared` lacks a declaration without which the source may be unusable.
+bool has_removed_declaration(const SourceLimits& declared, const SourceLimits& earlier) {
+  return (earlier.allows_holdover && !declared.allows_holdover) ||
+         (earlier.no_synctree_ancestor && !declared.no_synctree_ancestor) ||
+         (earlier.max_error_ns > 0 && declared.max_error_ns == 0);
+}
+
 }  // namespace
 
 std::optional<Revocation> find_revocation(const SourceLimits& declared, const SourceLimits& earlier,
@@ -48,6 +64,7 @@ std::optional<Revocation> find_revocation(const SourceLimits& declared, const So
           2 * std::fdim(declared.max_timestamp_error_ns, earlier.max_timestamp_error_ns) +
           std::fdim(declared.max_error_ns, earlier.max_error_ns) +
           std::fdim(declared.max_steering_ppb, earlier.max_steering_ppb) * to_seconds(duration) +
+          compute_added_holdover_error_ns(declared, earlier, duration) +
           compute_added_growth_ns(declared.oscillator, earlier.oscillator, duration) +
           compute_added_growth_ns(declared.remote_clock, earlier.remote_clock, duration),
       .shift_ns = compute_asymmetry_change_ns(declared, earlier) +
@@ -55,8 +72,8 @@ std::optional<Revocation> find_revocation(const SourceLimits& declared, const So
       .max_offset_ppb = declared.oscillator.max_offset_ppb > earlier.oscillator.max_offset_ppb
                             ? earlier.oscillator.max_offset_ppb
                             : HUGE_VAL};
-  if (implies_path && (declared.allows_holdover || !earlier.allows_holdover) &&
-      revocation.error_ns == 0 && revocation.shift_ns == 0) {
+  if (implies_path && !has_removed_declaration(declared, earlier) && revocation.error_ns == 0 &&
+      revocation.shift_ns == 0) {
     return std::nullopt;
   }
   return revocation;

@@ -20,6 +20,9 @@ struct SourceLimits {
   // Of a third-party parent.
   std::optional<std::int16_t> tai_offset_s;
   OscillatorLimits remote_clock;
+  /// Also empty in a record that stored only `allows_holdover`.
+  std::optional<double> holdover_budget_ns;
+  bool no_synctree_ancestor = false;
 
   /// Returns how wrong a false limit of the path can make a set that rests on the round trip
   /// `floor_ns`.

@@ -33,9 +33,11 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ParentDeclarations, source_key, interface_nam
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Declarations, port, oscillator, max_timestamp_error_ns,
                                    max_reference_error_ns, parents)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Interval, low, high)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SourceLimits, oscillator, max_timestamp_error_ns, path,
-                                   delay_asymmetry_ns, max_error_ns, max_steering_ppb,
-                                   allows_holdover, tai_offset_s, remote_clock)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(SourceLimits, oscillator, max_timestamp_error_ns,
+                                                path, delay_asymmetry_ns, max_error_ns,
+                                                max_steering_ppb, allows_holdover, tai_offset_s,
+                                                remote_clock, holdover_budget_ns,
+                                                no_synctree_ancestor)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Refusal, offset_ns, margin_ns, has_new_margin)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LoweredFloor, min_round_trip_ns, max_round_trip_ns)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SourceEvidence, key, limits, revocation_count, refusal,

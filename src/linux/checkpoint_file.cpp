@@ -73,13 +73,18 @@ struct BankVersion3 {
 /// Of releases 0.5.0 and 0.6.0.
 using FileVersion1 = FileLayout<1, BankVersion1, SourceVersion1, 16>;
 constexpr std::size_t kMaxRecordCount = 1 + kMaxParentCount + kMaxRemovedSourceCount;
+/// Before version 4, the limits of a source end before `holdover_budget_ns`.
+constexpr std::size_t kOldLimitsSize = offsetof(SourceLimits, holdover_budget_ns);
+constexpr std::size_t kAddedLimitsSize = sizeof(SourceLimits) - kOldLimitsSize;
 /// A source of version 2 ends before `step_ns`.
-using SourceVersion2 = std::array<std::byte, offsetof(SourceRecord, step_ns)>;
+using SourceVersion2 = std::array<std::byte, offsetof(SourceRecord, step_ns) - kAddedLimitsSize>;
+using SourceVersion3 = std::array<std::byte, sizeof(SourceRecord) - kAddedLimitsSize>;
 using FileVersion2 = FileLayout<2, BankVersion2, SourceVersion2, kMaxRecordCount>;
-using FileVersion3 = FileLayout<3, BankVersion3, SourceRecord, kMaxRecordCount>;
+using FileVersion3 = FileLayout<3, BankVersion3, SourceVersion3, kMaxRecordCount>;
+using FileVersion4 = FileLayout<4, BankVersion3, SourceRecord, kMaxRecordCount>;
 
 static_assert(sizeof(FileVersion1) == 1928 && sizeof(FileVersion2) == 28672 &&
-                  sizeof(FileVersion3) == 29216,
+                  sizeof(FileVersion3) == 29216 && sizeof(FileVersion4) == 30008,
               "a layout change needs a new version");
 
 CheckpointRecord migrate_record(const FileVersion1& content) {
@@ -104,11 +109,29 @@ CheckpointRecord migrate_record(const FileVersion1& content) {
   return {content.page_epoch, content.oscillator_epoch, std::move(bank)};
 }
 
+SourceRecord migrate_source(const SourceRecord& source) { return source; }
+
+/// `bytes` is a source of version 2 or 3.
+SourceRecord migrate_source(std::span<const std::byte> bytes) {
+  constexpr std::size_t kPrefixSize =
+      offsetof(SourceRecord, evidence) + offsetof(SourceEvidence, limits) + kOldLimitsSize;
+  SourceRecord source;
+  const auto output = std::as_writable_bytes(std::span{&source, 1});
+  std::memcpy(output.data(), bytes.data(), kPrefixSize);
+  std::memcpy(&output[kPrefixSize + kAddedLimitsSize], &bytes[kPrefixSize],
+              bytes.size() - kPrefixSize);
+  // The storage of an empty optional is uninitialized.
+  const SourceLimits defaults;
+  std::memcpy(&output[kPrefixSize], &std::as_bytes(std::span{&defaults, 1})[kOldLimitsSize],
+              kAddedLimitsSize);
+  return source;
+}
+
 std::optional<CheckpointRecord> read_record(auto content, const FileDescriptor& file) {
   if (!content.read_file(file)) return std::nullopt;
   BankRecord bank{content.bank.checkpoint, content.bank.state};
   for (const auto& source : std::span{content.sources}.first(content.source_count))
-    std::memcpy(static_cast<void*>(&bank.sources.emplace_back()), &source, sizeof source);
+    bank.sources.push_back(migrate_source(source));
   CheckpointRecord record{content.page_epoch, content.oscillator_epoch, std::move(bank)};
   if constexpr (requires { content.bank.store_time; }) record.store_time = content.bank.store_time;
   return record;
@@ -122,12 +145,13 @@ std::optional<CheckpointRecord> CheckpointFile::load_record() const {
   const FileDescriptor file = open_file(path_, kOpenFlags, kFileMode);
   if (FileVersion1 content; content.read_file(file)) return migrate_record(content);
   if (auto record = read_record(FileVersion2{}, file)) return record;
-  return read_record(FileVersion3{}, file);
+  if (auto record = read_record(FileVersion3{}, file)) return record;
+  return read_record(FileVersion4{}, file);
 }
 
 void CheckpointFile::store_record(const CheckpointRecord& record) const {
   // Reused, because a new one initializes all `kMaxRecordCount` sources.
-  thread_local FileVersion3 content;
+  thread_local FileVersion4 content;
   content.page_epoch = record.page_epoch;
   content.oscillator_epoch = record.oscillator_epoch;
   content.bank = {record.bank.checkpoint, record.bank.state, record.store_time};

@@ -32,6 +32,8 @@ namespace synctree {
   limits.max_error_ns = parent.third_party.max_error_ns.value_or(0);
   limits.max_steering_ppb = parent.third_party.max_steering_ppb;
   limits.allows_holdover = parent.third_party.holdover_budget_ns.has_value();
+  limits.holdover_budget_ns = parent.third_party.holdover_budget_ns;
+  limits.no_synctree_ancestor = parent.third_party.no_synctree_ancestor;
   limits.tai_offset_s = parent.third_party.tai_offset_s;
   limits.remote_clock = parent.third_party.clock;
   return limits;

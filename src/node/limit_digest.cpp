@@ -22,7 +22,8 @@ std::uint64_t compute_checksum(const SourceLimits& limits) {
       compute_checksum(limits.oscillator), limits.max_timestamp_error_ns,
       compute_checksum(limits.path), limits.delay_asymmetry_ns, limits.max_error_ns,
       limits.max_steering_ppb, limits.allows_holdover, limits.tai_offset_s.has_value(),
-      limits.tai_offset_s.value_or(0), compute_checksum(limits.remote_clock));
+      limits.tai_offset_s.value_or(0), compute_checksum(limits.remote_clock),
+      limits.holdover_budget_ns.value_or(-1), limits.no_synctree_ancestor);
 }
 
 }  // namespace

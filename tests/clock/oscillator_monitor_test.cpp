@@ -67,6 +67,19 @@ TEST_F(OscillatorMonitorTest, DriftOfTwoCrystalsIsNoJump) {
   }
 }
 
+TEST_F(OscillatorMonitorTest, KnownFailureWideFirstReadAfterAStopHidesAJumpThatReadersCovered) {
+  for (int check_count = 0; check_count < 1000; ++check_count) run_check(100ns);
+  offset_ns += 2000;
+  ASSERT_GE(monitor.get_forecast().check_offset(measure_offset(15s, 100ns), record).max_jump_ns,
+            2000);
+  HostOffset offset = measure_offset(1ms, 100ns);
+  offset.low -= 2us;
+  offset.high += 2us;
+  const OscillatorCheck check = monitor.update_offset(offset, record, false);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(check.is_inconclusive || check.max_jump_ns >= 2000),
+                          "max_jump_ns");
+}
+
 TEST_F(OscillatorMonitorTest, JumpUnderAStoppedDaemonFailsReadsOrIsCoveredAtEveryAge) {
   offset_ns -= 1e6;
   EXPECT_TRUE(check_as_reader(60s).is_reset);

@@ -30,6 +30,19 @@ TEST(StateFile, KeepsTheEvidenceAgainstSources) {
   EXPECT_EQ(parse_state_file(format_state_file(state), kMaxOffsetPpb), state);
 }
 
+TEST(StateFile, HoldoverBudgetAndAncestorDeclarationAreOptional) {
+  const SourceLimits limits{
+      .allows_holdover = true, .holdover_budget_ns = 1500, .no_synctree_ancestor = true};
+  SavedState state{.evidence = BankEvidence{.sources = {{.limits = limits}}}};
+  std::string text = format_state_file(state);
+  EXPECT_EQ(parse_state_file(text, kMaxOffsetPpb), state);
+  for (const std::string_view entry :
+       {R"("holdover_budget_ns":1500.0,)", R"("no_synctree_ancestor":true,)"})
+    text.erase(text.find(entry), entry.size());
+  state.evidence.value().sources[0].limits = SourceLimits{.allows_holdover = true};
+  EXPECT_EQ(parse_state_file(text, kMaxOffsetPpb), state);
+}
+
 TEST(StateFile, ReadsAFileWithOnlyAFrequency) {
   EXPECT_EQ(parse_state_file(R"({"version": 1, "frequency_ppb": 7})", kMaxOffsetPpb),
             SavedState{7});

@@ -195,6 +195,77 @@ TEST_F(ThirdPartyTime, RepeatedAnnounceDoesNotRenewTheLease) {
   EXPECT_TRUE(network.wait_for_lock(client, server, kRelockTimeout));
 }
 
+// ptp4l 3.1.1 has one counter for all clients, which can have different rates.
+TEST_F(ThirdPartyTime, SharedAnnounceCounterKeepsTheLockAndDelaysNoReferenceLoss) {
+  const auto& client = network.add_host(Role::kRadio, {0});
+  std::uint16_t sequence_id = 0;
+  for (const std::vector<int>& increments :
+       {std::vector{71}, {2, 102}, {70, 300, 70, 2000}, {5000}}) {
+    SCOPED_TRACE(increments.back());
+    std::size_t announce_count = 0;
+    edit_announces([&](Message& announce) {
+      sequence_id += increments[announce_count++ % increments.size()];
+      announce.sequence_id = sequence_id;
+    });
+    network.run_for(kRelockTimeout);
+    EXPECT_FALSE(network.run_until([&] { return !client.is_locked(); }, 10s));
+    edit_announces([&](Message& announce) {
+      announce.sequence_id = sequence_id += 20'000;
+      announce.grandmaster.quality.clock_class = kClassGrandmasterOutOfSpecification;
+    });
+    EXPECT_TRUE(network.run_until([&] { return !client.is_locked(); }, 500ms));
+  }
+}
+
+TEST_F(ThirdPartyTime, WidenedHoldoverBudgetRevokesTheBound) {
+  auto& client = network.add_host(Role::kRadio, {0});
+  ThirdPartyLimits& limits = client.config.parents.at(0).third_party;
+  limits.holdover_budget_ns = 1500;
+  limits.clock = {5000, 20, 100};
+  client.config.oscillator = {};
+  client.start_node();
+  network.run_for(kRelockTimeout);
+  const MonotonicTime loss_time = client.read_clocks().monotonic;
+  edit_response = [&](const InFlightPacket&, Message& message) {
+    const double age_s = to_seconds(client.read_clocks().monotonic - loss_time);
+    message.timestamp += round_to_duration(15 * age_s * age_s / 2);  // A drift of 15 ppb/s.
+    message.grandmaster.quality.clock_class = kClassGrandmasterHoldover;
+    return true;
+  };
+  network.run_for(75s);
+  ASSERT_GT(std::abs(client.get_error_ns()), client.read_page().bound_ns);
+  limits.holdover_budget_ns = 500'000;
+  client.start_node();
+  network.run_for(5s);
+  EXPECT_LE(std::abs(client.get_error_ns()), client.read_page().bound_ns);
+}
+
+TEST_F(ThirdPartyTime, OnlyAWeakerDeclarationCountsAsARevocation) {
+  auto& client = network.add_host(Role::kRelay, {0});
+  const auto count_revocations = [&](const ThirdPartyLimits& limits) {
+    client.config.parents.at(0).third_party = limits;
+    client.start_node();
+    network.run_for(kRelockTimeout);
+    EXPECT_TRUE(client.is_locked());
+    return client.checkpoint.value().bank.state.revocation_count;
+  };
+  const ThirdPartyLimits strict{
+      .max_error_ns = 100, .no_synctree_ancestor = true, .holdover_budget_ns = 1500};
+  std::array weaker{strict, strict, strict, strict};
+  weaker[0].holdover_budget_ns = 1501;
+  weaker[1].holdover_budget_ns.reset();
+  weaker[2].no_synctree_ancestor = false;
+  weaker[3].max_error_ns.reset();
+  auto count = count_revocations(strict);
+  for (const ThirdPartyLimits& limits : weaker) {
+    const auto previous_count = std::exchange(count, count_revocations(limits));
+    EXPECT_NE(count, previous_count);
+    // A new `max_error_ns` widens the announced clockAccuracy.
+    if (!limits.max_error_ns) break;
+    EXPECT_EQ(count_revocations(strict), count);
+  }
+}
+
 TEST_F(ThirdPartyTime, RelocksIfOnlyTheCounterOfSignedAnnouncesRestarts) {
   auto& client = network.add_host(Role::kRadio, {0});
   client.config.port.authentication = samples::make_authentication();

@@ -43,6 +43,20 @@ TEST_F(CheckpointFileTest, LoadsVersion2) {
   EXPECT_TRUE(file.load_record() == expected);
 }
 
+// The code of version 3 wrote this file from `expected`.
+TEST_F(CheckpointFileTest, LoadsVersion3) {
+  CheckpointRecord expected = file.load_record().value();
+  expected.store_time = OscillatorTime{5s};
+  for (SourceRecord& source : expected.bank.sources) {
+    source.evidence.limits = SourceLimits{.allows_holdover = true, .remote_clock = {1, 2, 3}};
+    source.evidence.revocation_count = 9;
+    source.step_ns = 7;
+  }
+  std::filesystem::copy_file(FIXTURE_DIRECTORY "/version-3.checkpoint", path,
+                             std::filesystem::copy_options::overwrite_existing);
+  EXPECT_TRUE(file.load_record() == expected);
+}
+
 TEST_F(CheckpointFileTest, CreatesADeletedFileAgain) {
   CheckpointRecord record = file.load_record().value();
   record.bank.sources.resize(1 + kMaxParentCount + kMaxRemovedSourceCount, record.bank.sources[0]);

@@ -210,6 +210,18 @@ TEST_F(GrandmasterLease, CorrectedOffsetLimitCoversTheWholeHoldover) {
   EXPECT_LT(grandmaster.read_page().bound_ns, 100e3);
 }
 
+TEST_F(GrandmasterLease, RemovedHoldoverBudgetCoversTheWholeHoldover) {
+  enable_holdover();
+  report_offset(37, 300s);
+  start_drift(1000);
+  network.run_for(60s);
+  grandmaster.config.holdover_budget_ns.reset();
+  grandmaster.start_node();
+  network.run_for(5s);
+  EXPECT_LE(std::abs(grandmaster.get_error_ns()), grandmaster.read_page().bound_ns);
+  EXPECT_LT(grandmaster.read_page().bound_ns, 200e3);
+}
+
 TEST_F(GrandmasterLease, LeaseFromBeforeAnOscillatorResetIsVoid) {
   report_offset(37, 5s);
   const MonotonicTime issue_time = grandmaster.read_clocks().monotonic;

@@ -123,6 +123,44 @@ TEST_F(RevocationTest, RestoredPageAndCheckpointRepeatNoCount) {
   expect_true_bounds_after(20s);
 }
 
+class RestoredFilesTest : public RevocationTest {
+ protected:
+  /// Restores the page, both files and the configuration from before a false limit was declared.
+  void restore_all_files(bool is_copy) {
+    const auto false_limit_ns = std::exchange(parent.path.max_asymmetry_ns, 2100);
+    reload_config(relay);
+    network.run_for(60s);
+    // The seed gives a new `process_id`.
+    NodeStartup startup{relay.read_clocks(), 0x7700, relay.record,
+                        relay.node->export_state(relay.read_clocks()).state, relay.checkpoint};
+    parent.path.max_asymmetry_ns = false_limit_ns;
+    reload_config(relay);
+    network.run_for(60s);
+    ASSERT_GT(compute_excess_ns(), 0);
+    parent.path.max_asymmetry_ns = 2100;
+    startup.now = relay.read_clocks();
+    startup.saved_state.is_copy = is_copy;
+    relay.record = startup.previous_record;
+    relay.previous_record = {};
+    relay.node = std::make_unique<Node>(relay.config, startup, relay);
+    network.run_for(5s);
+  }
+  [[nodiscard]] double compute_excess_ns() const {
+    return std::abs(radio.get_error_ns()) - radio.read_page().bound_ns;
+  }
+};
+
+TEST_F(RestoredFilesTest, NewFilesRevokeALaterLimit) {
+  restore_all_files(true);
+  EXPECT_LE(compute_excess_ns(), 0);
+}
+
+TEST_F(RestoredFilesTest, KnownFailureFilesOverwrittenInPlaceHideALaterLimit) {
+  restore_all_files(false);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(compute_excess_ns(), 0), "compute_excess_ns");
+  EXPECT_LE(compute_excess_ns(), 2000);
+}
+
 TEST_F(RevocationTest, ReloadWithACorrectedAsymmetry) {
   parent.delay_asymmetry_ns = 2000;
   reload_config(relay);

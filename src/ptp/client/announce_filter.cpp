@@ -25,7 +25,8 @@ bool AnnounceFilter::accept_announce(MonotonicTime now, const Message& announce,
                         announce.synchronization_uncertain};
   const bool is_qualified = update_qualification(arrival, context.period);
   const Arrival previous = std::exchange(previous_, arrival).value_or(arrival);
-  const bool is_successor = compute_increment(previous.sequence_id, arrival.sequence_id) == 1;
+  const bool is_successor =
+      update_increment(compute_increment(previous.sequence_id, arrival.sequence_id));
   // If a copy has advanced the counter, the parent's own messages look delayed.
   if (accepted_ && !(is_successor && accepted_->is_better_than(previous) &&
                      accepted_->is_better_than(arrival))) {
@@ -34,10 +35,10 @@ bool AnnounceFilter::accept_announce(MonotonicTime now, const Message& announce,
         (has_lease ? kReorderWindowSize : 0))
       return false;
     // Beyond that window, only its successor tells a restart of the counter from a copy. At a low
-    // rate, the lease would not last until then.
+    // rate, the lease would not last until then. A worse quality is safe to accept at once.
     if (has_lease && 2 * context.period < kLeaseDuration &&
         compute_increment(accepted_->sequence_id, arrival.sequence_id) > kReorderWindowSize &&
-        !is_successor)
+        !is_successor && !accepted_->is_better_than(arrival))
       return false;
   }
   if (!is_qualified && needs_qualification(arrival, context)) return false;
@@ -45,6 +46,14 @@ bool AnnounceFilter::accept_announce(MonotonicTime now, const Message& announce,
   has_offered_time_ |= arrival.offers_time();
   qualifying_count_ = 0;
   return true;
+}
+
+// ptp4l 3.1.1 has one counter for all clients, so the increment depends on their number and rates.
+bool AnnounceFilter::update_increment(std::uint16_t increment) {
+  if (increment == 0) return false;
+  const bool is_forward = increment <= INT16_MAX;
+  const int previous_increment = std::exchange(increment_, is_forward ? increment : 1);
+  return is_forward && increment < 2 * previous_increment;
 }
 
 bool AnnounceFilter::update_qualification(const Arrival& arrival, Duration period) {

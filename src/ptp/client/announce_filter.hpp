@@ -40,12 +40,15 @@ class AnnounceFilter {
     }
   };
 
+  /// Returns whether a sequenceId that is `increment` ahead of `previous_` continues its counter.
+  bool update_increment(std::uint16_t increment);
   /// Returns whether the parent has replied for some time without announcing another quality.
   bool update_qualification(const Arrival& arrival, Duration period);
   [[nodiscard]] bool needs_qualification(const Arrival& arrival, const Context& context) const;
 
   std::optional<Arrival> accepted_;
   std::optional<Arrival> previous_;  ///< Accepted or not.
+  int increment_ = 1;                ///< From the Announce before `previous_`, or 1 if backward.
   MonotonicTime qualification_start_;
   int qualifying_count_ = 0;       ///< Announce messages of one quality that each followed a reply.
   bool has_offered_time_ = false;  ///< In any accepted Announce.
