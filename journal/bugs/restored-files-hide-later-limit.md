@@ -5,5 +5,5 @@
 - **Cause.** The relay's record matches its configuration, so it repeats its count. Its client takes the new digest for a tightened limit.
 - **Fix.** A start from a copy of the state file reports `lacks_record`.
 - **Test.** `NewFilesRevokeALaterLimit`.
-- **Open.** If the state file is overwritten in place, the relay may not see a copy: `KnownFailureFilesOverwrittenInPlaceHideALaterLimit`.
+- **Open.** A file system snapshot keeps the inode, so the relay sees no copy: `KnownFailureSnapshotOfAllFilesHidesALaterLimit`.
   Revoking at every new digest of a new process would discard the calibrations below each restart that tightens a limit. That was not tried.

@@ -155,7 +155,7 @@ TEST_F(RestoredFilesTest, NewFilesRevokeALaterLimit) {
   EXPECT_LE(compute_excess_ns(), 0);
 }
 
-TEST_F(RestoredFilesTest, KnownFailureFilesOverwrittenInPlaceHideALaterLimit) {
+TEST_F(RestoredFilesTest, KnownFailureSnapshotOfAllFilesHidesALaterLimit) {
   restore_all_files(false);
   EXPECT_NONFATAL_FAILURE(EXPECT_LE(compute_excess_ns(), 0), "compute_excess_ns");
   EXPECT_LE(compute_excess_ns(), 2000);
