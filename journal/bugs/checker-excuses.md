@@ -23,7 +23,7 @@ packets that fit a history within the limits throughout.
 |---|---|
 | A faulted grandmaster, for its whole fault | It has no input but its reference, which reports the same in both worlds |
 | 10 s after a step or its undo | The page is read between packets, so some delay is unavoidable. A one-way burst hides a step of its sign for as long as it lasts, and the carrier's bursts last seconds. The figure is a convention: a large step on an idle link shows within two exchanges |
-| The ramping node, for its whole ramp | Its drift limit is false at every instant, so no finite bound follows from what it was told. It could stop publishing once packets show the ramp; that is open with the other late detections |
+| The ramping node, until packets show its ramp | Its packets fit a history within the limits until then |
 | A descendant's `frequency`, `traceability` and `relock` for all of a ramp; its `bound` in `run`, or after an earlier detectable fault | A ramp within the sum of the drift limits gives the packets of a healthy parent and a drifting child. For a faster ramp this is only a limit of the lab: the program judges neither rates nor a second fault, and `run` records no delays. `accuracy` is never excused |
 | A faulted node's lock below one grandmaster; holdover for an hour in `recovery` | The node stepped by s, or the grandmaster by −s: the packets are equal. A lock is right in one world, and breaks `accuracy` in the other if s is over the budget. For a smaller s, a lock with a bound that covers both would do better; that is open, as `fault-before-first-lock` |
 | No timeout before a first lock while half of the parents are wrong | Exchanging the right and the wrong half gives the same packets, and a first lock cannot be undone without a step |
@@ -35,19 +35,32 @@ packets that fit a history within the limits throughout.
 ## What an independent review found
 
 The review added one irrelevant event to failing scenarios. Three such events no longer excuse anything: a false edit of a parent that
-sent the client no reply, an edit of `local_priority` on a surveyed link, and a route change after the timeout. These excuses are still
-wider than their arguments:
+sent the client no reply, an edit of `local_priority` on a surveyed link, and a route change after the timeout. It also listed six excuses that were
+wider than their arguments, and five without one.
 
-| Excuse | Excess |
-|---|---|
-| A false edit | It excuses an error of any size, even beside a second grandmaster, and for ever if the parent falls silent before its correction |
-| The ramping node | It also covers `accuracy`, and a ramp within the declared drift |
-| A faulted grandmaster, or a node below one | The host's clock or a receiver could show a large step. The hour of `recovery` applies to unrelated nodes too |
-| 10 s after a step | A convention, not an argument |
-| Descendants of a ramp | `relock` is suspended beside a healthy grandmaster too. An undecided program leaves the excuse |
-| The oracle | It takes the widest limits of a run's edits for the whole run, so it can know less than the node |
+| Excuse | Narrowed | Argument for the rest | Still wider than that |
+|---|---|---|---|
+| A false edit | `bound` and `accuracy` only until 10 s after packets contradict a false path limit, whether its parent is silent or not | Without a contradiction, a correct network at another time gives the same packets. No size or end follows from the edit: a false phase limit also cuts true rates from the set, so the error grows in holdover | The program judges no other limit, no surveyed or mutual link, no second edit and no timeout |
+| The ramping node | None for a ramp within the limits, and none for `monotonic`. `bound` and `accuracy` only until 10 s after packets show the ramp | As in the table above. `slew` is measured against true time, which the node cannot know | `frequency`, `traceability` and the timeouts, for all of the ramp |
+| A faulted grandmaster, or a node below one | The hour of `recovery` applies only at and below the fault | The host's clock shows that the reference stepped, but not whether it left true time or returned to it | A bound that covers both times would do better. A receiver does not count as a second grandmaster |
+| 10 s after a step | No | Only for some delay | The figure is a tolerance of the promise. Ending it at the first contradiction would fail every read until a node's next tick |
+| Descendants of a ramp | `relock` applies if parents without a ramp are locked to two grandmasters | One against one, a slow ramp of either source gives the same packets. An undecided program proves no better node | One against one, the node's own oscillator could identify a fast ramp |
+| The oracle | It ignores edits after the miss | A node cannot tell a widened true limit from a corrected false one, so it must drop what rested on the old one | It ignores narrower limits, and the undo of a wider one |
+| A replaced page is a power cycle | No | Two runs that differ only in the records since the last write of the other files leave the same files. The last time is known to within the last bound, which is the step allowed | A node that wrote each record to a second file could do better while that file survives |
+| `lock_required = false` in a sweep | Only if two or more radios list a server with room for one | `max_clients` obliges the server to deny all but one, and any may be that one | No check that one of them locks, or that the others use another parent |
+| An event makes a short lock stable | Not an edit of a priority, or a lost state or checkpoint file | Any other event can remove packets, add a contradicting source or change a limit, and no node can foresee it | The event may have been too small to end that lock |
+| A gap restarts a timeout | A gap under 1 s only suspends it | A longer one can expire a lease, and a restart or survey in it loses measurements | A node keeps its measurements across a partition of a few seconds |
+| An endless fault disables `recovery` | Only at and below the fault | While a limit stays false, no bound follows from it | It covers a whole class, and nodes whose other parents outvote the fault |
 
-These have no argument yet: a replaced page counts as a power cycle; `lock_required = false` holds for all radios of a limited server in a sweep;
-any event on a chain makes a short lock stable; a gap in the working path restarts a timeout; and one endless fault disables `recovery` for all nodes.
+**What they hid.** In eight shipped scenarios, a node whose own frequency ramps has a false bound 12 to 200 s after packets show the ramp. Six moved from
+`regressions/` to `known-failures/`, with a ceiling of 0 for every other promise: `own-ramp-ends-during-pause`, `sweep-1-161`, `sweep-2-6`, `sweep-3-26`,
+`sweep-3-1261` and `sweep-3-2221`. `restart-below-endless-ramp` and `retractions-in-a-ring` got a ceiling for `bound`.
 
-**Tests.** The `Excuses` and `Relock` tests of tests/checker, and `RampExcusesADescendantOnlyUntilPacketsShowIt`.
+**A failed attempt.** The first program for false edits kept the unedited limits of a mutual link. In `--seed 290001 --count 2000`, it reported
+index 352, where a relay has the same false asymmetry for both parents and so sees no contradiction. Such a link is now left out. No other schedule was unsafe.
+
+**Where the checker was too strict.** A standby that locked 54 ms after its grandmaster's crash broke a radio's `traceability` (`--seed 260027` index 8634),
+although no packet could show the crash yet. It now has the rest of the 2 s, as an active parent has. The 10 s after a contradiction no longer run while the node is paused or down.
+
+**Tests.** The `Excuses`, `Relock`, `Recovery` and `WeightedStandby` tests of tests/checker, `RequiresTheLockOfTheOnlyRadioOfALimitedServer`,
+and tests/oracle/detectability_test.cpp.

@@ -20,4 +20,4 @@
 
 **Cost.** The last six spare bytes of a signed Sync. No file stores the digest, so a client that restarts while its parent loses its files revokes in full.
 
-**Still open.** Equal counts (1 in 128) together with such a restart of the client, and a parent of 0.6.0, which sends no count.
+**Still open.** Equal counts (1 in 128) together with such a restart of the client, and a parent of 0.6.0, which sends no count. The expected failures are `KnownFailureRestartedClientMissesAnEditWithAnEqualCount` and, for the cost, `CalibratedClientTest.KnownFailure*`.

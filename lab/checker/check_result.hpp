@@ -205,6 +205,7 @@ struct CheckResult {
   std::vector<LivenessMiss> liveness_misses;  ///< All that are not excused.
   std::vector<Failure> wrong_reads;           ///< All violations of `bound` and `accuracy`.
   std::vector<Failure> reads_below_ramps;
+  std::vector<Failure> reads_after_false_edits;
   std::vector<DetectabilityVerdict> detectability_verdicts;
   /// Active with a working path, and not locked, when the run ends.
   std::vector<NodeIndex> final_unlocked_nodes;

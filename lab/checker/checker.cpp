@@ -132,14 +132,14 @@ class Checker::Implementation {
   /// Adds every node's failures to `result`, and returns the radios' re-lock times.
   std::vector<Recovery> check_nodes(const NetworkHistory& history, CheckResult& result) {
     std::vector<Recovery> recoveries;
-    const std::optional<RecoveryStart> recovery_start = find_recovery_start(scenario_);
+    const std::vector<RecoveryStart> recovery_starts = list_recovery_starts(scenario_);
     for (NodeIndex node = 0; node < monitors_.size(); ++node) {
       const HistoryChecks checks(history, node);
       const FailureLog& failure_log = monitors_[node].clock.get_failure_log();
       for (const Failure& failure : checks.list_failures(failure_log.get_failures())) {
         add_failure(failure, result);
       }
-      const LivenessChecks liveness(history, node, recovery_start);
+      const LivenessChecks liveness(history, node, recovery_starts[node]);
       for (const LivenessMiss& miss : liveness.get_misses()) {
         add_failure(miss.failure, result);
         if (!miss.failure.excused) result.liveness_misses.push_back(miss);

@@ -60,6 +60,16 @@ SpanSet list_inherited_spans(const NetworkHistory& network, NodeIndex node, Node
   return inherited & span;
 }
 
+/// Returns the part of `spans` that is more than 2 s after both `traced`, the times at which `node`
+/// traced to `grandmaster`, and those of a chain that it has joined.
+SpanSet list_expired_spans(const NetworkHistory& network, NodeIndex node, NodeIndex grandmaster,
+                           const SpanSet& spans, const SpanSet& traced) {
+  SpanSet expired;
+  for (const Span& untraced : spans - extend_by_traceability_window(traced))
+    expired += SpanSet(untraced) - list_inherited_spans(network, node, grandmaster, untraced);
+  return expired;
+}
+
 /// Returns the times at which the parent with `parent_index` is a weighted standby of the locked
 /// `node`, although it has not traced to the grandmaster of `node` within the last 2 s.
 SpanSet list_untraceable_standby_spans(const NetworkHistory& network, NodeIndex node,
@@ -74,8 +84,8 @@ SpanSet list_untraceable_standby_spans(const NetworkHistory& network, NodeIndex 
   SpanSet untraceable;
   for (const auto& [grandmaster, weighted] : weighted_by_grandmaster) {
     const TimeSpan window{lower(weighted) - kTraceabilityWindow, upper(weighted)};
-    untraceable += weighted - extend_by_traceability_window(
-                                  list_traced_spans(network, standby, grandmaster, window));
+    untraceable += list_expired_spans(network, standby, grandmaster, weighted,
+                                      list_traced_spans(network, standby, grandmaster, window));
   }
   return untraceable;
 }
@@ -127,10 +137,7 @@ SpanSet HistoryChecks::list_untraceable_spans(SpansByGrandmaster traced) const {
         traced[grandmaster] & Span(span.lower() - kTraceabilityWindow, span.upper());
     consistent += recent & span;
     if (!segment.status.is_locked()) return;
-    for (const Span& untraced : SpanSet(span) - extend_by_traceability_window(recent)) {
-      untraceable +=
-          SpanSet(untraced) - list_inherited_spans(network_, node_, grandmaster, untraced);
-    }
+    untraceable += list_expired_spans(network_, node_, grandmaster, SpanSet(span), recent);
   };
   history_.status_log->visit_segments({0s, network_.get_end_time()}, visit_segment);
   // A new lock may be on a chain that has just broken. The check above limits its first 2 s.
@@ -145,8 +152,8 @@ std::vector<Failure> HistoryChecks::list_failures(std::vector<Failure> read_fail
   std::vector<Failure> failures = std::move(read_failures);
   for (Failure& failure : failures) {
     failure.excused = contains(excuses_.get_excused_spans(failure.promise), failure.time);
-    failure.is_below_ramp =
-        failure.promise == Promise::kBound && excuses_.is_only_below_ramp(failure.time);
+    failure.is_below_ramp = excuses_.is_excused_only_by_ramp(failure.promise, failure.time);
+    failure.follows_false_edit = excuses_.is_excused_only_by_edit(failure.promise, failure.time);
   }
   failures.insert(failures.end(), loops_.begin(), loops_.end());
   check_traceability(failures);

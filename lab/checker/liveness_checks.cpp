@@ -14,6 +14,17 @@
 namespace synctree::lab {
 namespace {
 
+/// A shorter gap in a working path expires no lease or grant, so it is only a loss of packets.
+constexpr Duration kMinPathGap = 1s;
+
+SpanSet fill_short_gaps(SpanSet path) {
+  if (path.empty()) return path;
+  for (const Span& gap : SpanSet(Span(lower(path), upper(path))) - path) {
+    if (get_length(gap) < kMinPathGap) path += gap;
+  }
+  return path;
+}
+
 /// An event without an undo ends once its change is complete. A silent fault without an undo never
 /// ends, except for a phase step of an oscillator whose phase is arbitrary.
 ScenarioTime find_event_end(const Scenario& scenario, const ScenarioEvent& event) {
@@ -30,12 +41,54 @@ ScenarioTime find_event_end(const Scenario& scenario, const ScenarioEvent& event
                                                             : event.span.start + event.ramp;
 }
 
+/// Returns whether `limit` is declared for `node`, its oscillator class or a class of its links.
+bool is_limit_of_node(const Scenario& scenario, NodeIndex node, const BrokenLimit& limit) {
+  const ScenarioNode& entry = scenario.nodes[node];
+  const auto has_scope = [&](std::string_view table, std::string_view name) {
+    return limit.key.starts_with(fmt::format("{}.{}.", table, name));
+  };
+  return has_scope("node", entry.name) ||
+         has_scope("oscillator", scenario.oscillator_classes[entry.oscillator_class].name) ||
+         std::ranges::any_of(entry.parents, [&](const ParentLink& parent) {
+           return has_scope("link",
+                            scenario.link_classes[scenario.links[parent.link].link_class].name);
+         });
+}
+
+/// Returns whether `start` changed.
+bool merge_recovery_start(const RecoveryStart& other, RecoveryStart& start) {
+  const RecoveryStart merged{std::max(start.time, other.time),
+                             start.follows_broken_limit || other.follows_broken_limit};
+  return std::exchange(start, merged) != merged;
+}
+
+/// A running daemon reads neither its state file nor its checkpoint file, and a priority changes no
+/// limit.
+bool can_end_lock(const ScenarioEvent& event) {
+  if (event.action == EventAction::kReconfigure) return changes_limits(event.edit);
+  return event.files.empty() || std::ranges::count(event.files, NodeFile::kPage) > 0;
+}
+
+/// Returns whether a node of the chain that starts at `node` has a `frequency_ramp` at `time`.
+bool has_ramp_on_chain(const NetworkHistory& network, NodeIndex node, ScenarioTime time) {
+  const Scenario& scenario = network.get_scenario();
+  bool found = false;
+  network.visit_chains(node, {time, time + 1ns}, [&](auto chain, Span /*span*/) {
+    for (const NodeIndex member : chain) {
+      for (const ScenarioEvent& event : scenario.list_events(scenario.nodes[member]))
+        found |= event.action == EventAction::kFrequencyRamp && event.span.contains(time);
+    }
+  });
+  return found;
+}
+
 bool has_event_on_chain(const NetworkHistory& network, NodeIndex node, Span lock) {
   const Scenario& scenario = network.get_scenario();
   bool found = false;
   network.visit_chains(node, {lock.lower(), lock.upper()}, [&](auto chain, Span /*span*/) {
     for (const NodeIndex member : chain) {
       for (const ScenarioEvent& event : scenario.list_events(scenario.nodes[member])) {
+        if (!can_end_lock(event)) continue;
         for (const ScenarioTime edge : {event.span.start, event.span.end}) {
           found = found || (lock.lower() < edge && edge <= lock.upper());
         }
@@ -47,18 +100,30 @@ bool has_event_on_chain(const NetworkHistory& network, NodeIndex node, Span lock
 
 }  // namespace
 
-std::optional<RecoveryStart> find_recovery_start(const Scenario& scenario) {
-  RecoveryStart start{-kNever};
+std::vector<RecoveryStart> list_recovery_starts(const Scenario& scenario) {
+  std::vector<RecoveryStart> starts(scenario.nodes.size());
+  RecoveryStart last_event;
   for (const ScenarioEvent& event : scenario.events) {
     if (event.span.start >= scenario.duration) break;
-    start = {std::max(start.time, find_event_end(scenario, event)),
-             start.follows_broken_limit || is_silent_fault(event.action)};
+    const ScenarioTime end = find_event_end(scenario, event);
+    merge_recovery_start({end == kNever ? event.span.start : end}, last_event);
+    if (!is_silent_fault(event.action)) continue;
+    for (const NodeIndex node : event.nodes) merge_recovery_start({end, true}, starts[node]);
   }
   for (const BrokenLimit& limit : find_broken_limits(scenario)) {
-    start = {std::max(start.time, limit.end_time), true};
+    for (NodeIndex node = 0; node < starts.size(); ++node) {
+      if (is_limit_of_node(scenario, node, limit))
+        merge_recovery_start({limit.end_time, true}, starts[node]);
+    }
   }
-  if (start.time < 0s || start.time >= scenario.duration) return std::nullopt;
-  return start;
+  for (bool has_changed = true; std::exchange(has_changed, false);) {
+    for (NodeIndex node = 0; node < starts.size(); ++node) {
+      for (const ParentLink& parent : scenario.nodes[node].parents)
+        has_changed |= merge_recovery_start(starts[parent.node], starts[node]);
+    }
+  }
+  for (RecoveryStart& start : starts) merge_recovery_start(last_event, start);
+  return starts;
 }
 
 SpanSet select_stable_locks(const NetworkHistory& network, NodeIndex node, const SpanSet& locks) {
@@ -73,19 +138,20 @@ SpanSet select_stable_locks(const NetworkHistory& network, NodeIndex node, const
 }
 
 LivenessChecks::LivenessChecks(const NetworkHistory& network, NodeIndex node,
-                               const std::optional<RecoveryStart>& recovery_start)
+                               const RecoveryStart& recovery_start)
     : network_(network),
       scenario_(network.get_scenario()),
       node_(node),
       history_(network.get_node(node)),
       excuses_(network, node) {
   if (scenario_.nodes[node].lock_required) {
-    outages_ = (history_.active & history_.surveyed_path) -
+    outages_ = (history_.active & fill_short_gaps(history_.surveyed_path)) -
                select_stable_locks(network, node, history_.locked) - list_undecidable_spans();
   }
   check_availability();
   check_relock();
-  if (recovery_start) check_recovery(*recovery_start);
+  if (0s <= recovery_start.time && recovery_start.time < scenario_.duration)
+    check_recovery(recovery_start);
 }
 
 void LivenessChecks::check_availability() {
@@ -145,11 +211,19 @@ void LivenessChecks::check_recovery(const RecoveryStart& start) {
 
 void LivenessChecks::check_timeout(Promise promise, Span wait, Duration timeout,
                                    const std::vector<LockedSource>& independent_sources) {
+  for (const Span& gap : SpanSet(wait) - history_.surveyed_path) timeout += get_length(gap);
   if (get_length(wait) <= timeout) return;
-  SpanSet excuses = excuses_.get_excused_spans(promise);
+  const ScenarioTime expiry = wait.lower() + timeout;
+  const std::vector<LockedSource> sources = list_locked_sources(expiry);
+  std::vector<LockedSource> unfaulted_sources = sources;
+  std::erase_if(unfaulted_sources, [&](const LockedSource& source) {
+    return has_ramp_on_chain(network_, source.parent.node, expiry);
+  });
+  SpanSet excuses = promise == Promise::kRelock && spans_two_grandmasters(unfaulted_sources)
+                        ? excuses_.list_outvoted_relock_spans()
+                        : excuses_.get_excused_spans(promise);
   // Only a second grandmaster tells a fault of the node's oscillator from one of the first.
-  if (promise != Promise::kRecovery &&
-      !spans_two_grandmasters(list_locked_sources(wait.lower() + timeout))) {
+  if (promise != Promise::kRecovery && !spans_two_grandmasters(sources)) {
     excuses += excuses_.get_whole_own_faults();
   }
   SpanSet counted(wait);

@@ -1,7 +1,6 @@
 // The promises with a timeout: availability, relock and recovery.
 #pragma once
 
-#include <optional>
 #include <vector>
 
 #include "lab/checker/check_result.hpp"
@@ -10,14 +9,18 @@
 
 namespace synctree::lab {
 
-/// The time at which the last event and the last broken limit have ended.
+/// The time at which the last event and the last broken limit have ended. It is outside the run if
+/// there is nothing to recover from, or if a limit stays broken.
 struct RecoveryStart {
-  ScenarioTime time{};
+  ScenarioTime time = -kNever;
   bool follows_broken_limit = false;  ///< A silent fault counts as one.
+
+  friend bool operator==(const RecoveryStart&, const RecoveryStart&) = default;
 };
 
-/// Empty if `scenario` has nothing to recover from, or if a limit stays broken.
-[[nodiscard]] std::optional<RecoveryStart> find_recovery_start(const Scenario& scenario);
+/// Returns one entry for each node. A broken limit counts only for its node and for those that can
+/// reach it through configured parents.
+[[nodiscard]] std::vector<RecoveryStart> list_recovery_starts(const Scenario& scenario);
 
 /// Returns the `locks` of `node` that last 10 s, until an event on a node of its chain, or until
 /// the end of the run.
@@ -28,7 +31,7 @@ struct RecoveryStart {
 class LivenessChecks {
  public:
   LivenessChecks(const NetworkHistory& network, NodeIndex node,
-                 const std::optional<RecoveryStart>& recovery_start);
+                 const RecoveryStart& recovery_start);
 
   /// Includes the excused ones.
   [[nodiscard]] const std::vector<LivenessMiss>& get_misses() const { return misses_; }

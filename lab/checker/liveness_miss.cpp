@@ -10,6 +10,7 @@ void add_failure(const Failure& failure, CheckResult& result) {
   if (failure.excused) {
     promise.excused_count += failure.count;
     if (failure.is_below_ramp) result.reads_below_ramps.push_back(failure);
+    if (failure.follows_false_edit) result.reads_after_false_edits.push_back(failure);
     return;
   }
   promise.violation_count += failure.count;

@@ -63,8 +63,9 @@ struct Failure {
   std::string detail;   ///< The values of the first failed check.
   std::uint64_t count = 1;
   bool excused = false;
-  ScenarioTime last_time = time;  ///< Of the last failed check.
-  bool is_below_ramp = false;     ///< Excused only until packets show an ancestor's frequency ramp.
+  ScenarioTime last_time = time;    ///< Of the last failed check.
+  bool is_below_ramp = false;       ///< Excused only until packets show a frequency ramp.
+  bool follows_false_edit = false;  ///< Excused only until packets contradict the edit.
 };
 
 /// Returns the name of `node`, or an empty string for `kNoNode`.

@@ -22,4 +22,11 @@ inline constexpr double kSurveyRateHz = 64;
 [[nodiscard]] SpanSet list_survey_spans(const Scenario& scenario, NodeIndex node, ParentLink parent,
                                         const SpanSet& service);
 
+/// Returns whether applying or undoing `edit` changes a limit on which a survey rests.
+[[nodiscard]] bool changes_survey_limits(const ConfigEdit& edit);
+
+[[nodiscard]] inline bool changes_limits(const ConfigEdit& edit) {
+  return changes_survey_limits(edit) || edit.max_error_ns != 0;
+}
+
 }  // namespace synctree::lab

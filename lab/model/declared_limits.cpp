@@ -206,6 +206,26 @@ std::vector<TimeSpan> list_false_edit_spans(const Scenario& scenario, NodeIndex 
   return spans;
 }
 
+bool are_ramps_within_limits(const Scenario& scenario, NodeIndex node) {
+  const ScenarioNode& entry = scenario.nodes[node];
+  const OscillatorLimits& declared = scenario.oscillator_classes[entry.oscillator_class].declared;
+  OscillatorLimits required = compute_required_limits(
+      describe_oscillator(scenario, node).parameters, declared.max_wander_ppb,
+      to_seconds(scenario.duration), find_temperature_extremes(scenario, entry));
+  for (const ScenarioEvent& event : scenario.list_events(entry)) {
+    if (event.edit.oscillator_scale != ConfigEdit{}.oscillator_scale) return false;
+    if (event.action != EventAction::kFrequencyRamp) continue;
+    // A ramp of a reference breaks the limit of its time error.
+    if (event.spoofs_gnss || entry.role == Role::kGrandmaster) return false;
+    const Duration duration =
+        std::min(event.span.end, scenario.duration) - std::min(event.span.start, scenario.duration);
+    required.max_drift_ppb_per_s += std::abs(event.ppb_per_s);
+    required.max_offset_ppb += std::abs(event.ppb_per_s) * to_seconds(duration);
+  }
+  return required.max_offset_ppb <= declared.max_offset_ppb &&
+         required.max_drift_ppb_per_s <= declared.max_drift_ppb_per_s;
+}
+
 std::vector<BrokenLimit> find_broken_limits(const Scenario& scenario) {
   LimitLog log;
   for (NodeIndex node = 0; node < scenario.nodes.size(); ++node) {

@@ -22,4 +22,8 @@ struct BrokenLimit {
 /// Returns the ascending spans in which a `reconfigure` event makes a limit of `node` false.
 [[nodiscard]] std::vector<TimeSpan> list_false_edit_spans(const Scenario& scenario, NodeIndex node);
 
+/// Returns whether the oscillator of `node` keeps its frequency limits with all of its
+/// `frequency_ramp` events added. Their undos remain steps. False if an edit scales those limits.
+[[nodiscard]] bool are_ramps_within_limits(const Scenario& scenario, NodeIndex node);
+
 }  // namespace synctree::lab

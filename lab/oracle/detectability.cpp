@@ -8,10 +8,6 @@
 namespace synctree::lab {
 namespace {
 
-/// Limits on the time and memory for one run. Violations beyond them stay undecided.
-constexpr std::size_t kMaxProgramCount = 32;
-constexpr std::int64_t kMaxClockSeconds = 200'000;
-
 bool breaks_limits(const Scenario& scenario) {
   return std::ranges::any_of(scenario.events, is_silent_fault, &ScenarioEvent::action) ||
          !find_broken_limits(scenario).empty();
@@ -65,8 +61,8 @@ void decide_verdict(DetectabilityVerdict& verdict, FeasibilityBracket bracket) {
   }
 }
 
-/// Fills `record`, and returns the packets that it covers and all pulses, in the order of their
-/// arrival.
+}  // namespace
+
 std::vector<MeasuredDelay> record_packets(const Scenario& scenario,
                                           const SimulationOptions& options, DelayRecord& record) {
   std::vector<std::vector<MeasuredDelay>> packets_by_receiver(scenario.nodes.size());
@@ -86,8 +82,6 @@ std::vector<MeasuredDelay> record_packets(const Scenario& scenario,
   std::ranges::stable_sort(packets, {}, &MeasuredDelay::arrival_time);
   return packets;
 }
-
-}  // namespace
 
 std::vector<DetectabilityVerdict> judge_detectability(const Scenario& scenario,
                                                       const SimulationOptions& options,

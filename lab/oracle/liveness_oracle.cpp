@@ -2,6 +2,7 @@
 
 #include "lab/checker/liveness_miss.hpp"
 #include "lab/oracle/detectability.hpp"
+#include "lab/oracle/false_edit_excuses.hpp"
 #include "lab/oracle/network_oracle.hpp"
 #include "lab/oracle/ramp_excuses.hpp"
 
@@ -52,22 +53,41 @@ bool lacks_confirmation(const Scenario& scenario, const DelayRecord& record,
   return removed_count > 0 && !spans_two_grandmasters(sources);
 }
 
+/// Returns `scenario` without the edits of the events from `first_index` on.
+Scenario remove_edits(Scenario scenario, std::size_t first_index) {
+  for (ScenarioEvent& event : std::span(scenario.events).subspan(first_index)) event.edit = {};
+  return scenario;
+}
+
 void judge_misses(const Scenario& scenario, const DelayRecord& record, CheckResult& result) {
+  // A limit that widens after a miss cannot explain it.
+  std::map<std::size_t, Scenario> scenarios_by_next_edit;
+  const auto get_scenario = [&](const LivenessMiss& miss) -> const Scenario& {
+    const auto next_edit = std::ranges::find_if(scenario.events, [&](const ScenarioEvent& event) {
+      return event.action == EventAction::kReconfigure && event.span.start >= miss.wait.end;
+    });
+    if (next_edit == scenario.events.end()) return scenario;
+    const auto index = static_cast<std::size_t>(next_edit - scenario.events.begin());
+    const auto [entry, is_new] = scenarios_by_next_edit.try_emplace(index);
+    if (is_new) entry->second = remove_edits(scenario, index);
+    return entry->second;
+  };
   for (LivenessMiss& miss : result.liveness_misses) {
-    if (lacks_confirmation(scenario, record, miss)) miss.timeout += kAdoptionTimeout;
+    if (lacks_confirmation(get_scenario(miss), record, miss)) miss.timeout += kAdoptionTimeout;
   }
-  std::map<NodeIndex, NetworkOracle> oracles;
-  const auto get_oracle = [&](NodeIndex node) -> NetworkOracle& {
+  std::map<std::pair<const Scenario*, NodeIndex>, NetworkOracle> oracles;
+  const auto get_oracle = [&](const LivenessMiss& miss) -> NetworkOracle& {
     if (oracles.size() > kMaxCachedOracleCount) oracles.clear();
-    return oracles.try_emplace(node, scenario, record, node).first->second;
+    const std::pair key{&get_scenario(miss), miss.failure.node};
+    return oracles.try_emplace(key, *key.first, record, key.second).first->second;
   };
   judge_liveness_misses(result, [&](const LivenessMiss& miss) {
-    return split_wait(get_oracle(miss.failure.node), miss, SteeredTo::kTrueTime);
+    return split_wait(get_oracle(miss), miss, SteeredTo::kTrueTime);
   });
   for (LivenessMiss& miss : result.liveness_misses) {
     miss.is_avoidable_by_centering =
         !miss.is_avoidable && miss.wait.start + miss.timeout < miss.wait.end &&
-        split_wait(get_oracle(miss.failure.node), miss, SteeredTo::kMidpoint).empty();
+        split_wait(get_oracle(miss), miss, SteeredTo::kMidpoint).empty();
   }
 }
 
@@ -97,6 +117,8 @@ CheckResult simulate_with_oracle(const Scenario& scenario, const SimulationOptio
   CheckResult result = simulate_and_judge_misses(scenario, options);
   judge_ramp_excuses(scenario, options, result);
   result.detectability_verdicts = judge_detectability(scenario, options, result);
+  // The program of those verdicts has the unedited limits, so it cannot judge these violations.
+  judge_false_edit_excuses(scenario, options, result);
   return result;
 }
 

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "lab/checker/excuses.hpp"
 #include "lab/checker/liveness_miss.hpp"
 #include "lab/oracle/detectability.hpp"
 
@@ -16,11 +17,12 @@ void judge_ramp_excuses(const Scenario& scenario, const SimulationOptions& optio
                          [&](const Failure& read) { return event.span.contains(read.time); });
     for (const DetectabilityVerdict& verdict : judge_detectability(scenario, options, excused)) {
       if (verdict.contradiction_time < event.span.start ||
-          verdict.contradiction_time >= verdict.last_time - kExcuseDuration) {
+          find_excuse_end(scenario, verdict.node, verdict.contradiction_time) >=
+              verdict.last_time) {
         continue;
       }
-      add_failure({Promise::kBound, verdict.node, verdict.last_time,
-                   fmt::format("outside its bound below a ramp that packets showed at {:.3f} s",
+      add_failure({verdict.promise, verdict.node, verdict.last_time,
+                   fmt::format("wrong during a ramp that packets showed at {:.3f} s",
                                to_seconds(verdict.contradiction_time))},
                   result);
     }

@@ -85,13 +85,17 @@ void add_radios(RandomChoices& random, Schedule& schedule) {
 /// Leaves room for the relays that list `server`, and for one radio. It may deny the others.
 void limit_clients(Schedule& schedule, std::size_t server) {
   std::size_t relay_count = 0;
+  std::vector<ScheduleNode*> radios;
   for (ScheduleNode& client : schedule.nodes) {
     if (std::ranges::count(client.parents, server) == 0) continue;
     if (client.role == Role::kRelay) {
       ++relay_count;
     } else {
-      client.keys += ", lock_required = false";
+      radios.push_back(&client);
     }
+  }
+  if (radios.size() > 1) {
+    for (ScheduleNode* radio : radios) radio->keys += ", lock_required = false";
   }
   schedule.nodes[server].keys += fmt::format(", max_clients = {}", relay_count + 1);
 }

@@ -148,6 +148,13 @@ TEST(Relock, CountsFromTheReturnOfAWorkingPath) {
   }
 }
 
+TEST(Relock, OnlySuspendsItsTimeoutDuringAShortGapInThePath) {
+  const std::string gap =
+      R"({ at_s = 70, action = "partition", nodes = ["radio"], duration_s = 0.5 })";
+  EXPECT_EQ(check_script(gap, set_radio_holdover(80500ms)), Counts{});
+  EXPECT_EQ(check_script(gap, set_radio_holdover(81s)), (Counts{{"relock", 1}}));
+}
+
 TEST(Relock, CountsAPathThroughAnUnusedCandidate) {
   EXPECT_EQ(check_script(format_event("crash", "relay-a", 150), set_radio_holdover(kNever)),
             (Counts{{"relock", 1}, {"recovery", 1}}));
@@ -175,6 +182,12 @@ TEST(Relock, IgnoresAShortLockUnlessAnEventOnItsChainEndsIt) {
   EXPECT_EQ(check_script("", short_lock), (Counts{{"relock", 1}}));
   EXPECT_EQ(check_script(format_event("pause", "relay-a", 1), short_lock), Counts{});
   EXPECT_EQ(check_script(format_event("pause", "relay-b", 1), short_lock), (Counts{{"relock", 1}}));
+  for (const char* keys :
+       {R"("reconfigure", add.local_priority = 1)", R"("delete_files", files = ["state"])"}) {
+    const std::string event =
+        fmt::format(R"({{ at_s = 50, nodes = ["relay-a"], action = {} }})", keys);
+    EXPECT_EQ(check_script(event, short_lock), (Counts{{"relock", 1}})) << keys;
+  }
 }
 
 Counts check_service_after_restart(ScenarioTime service_time) {
@@ -216,14 +229,43 @@ TEST(Excuses, CoverTheFaultedNodeAndItsDescendantsForTheirOwnWindows) {
   EXPECT_EQ(count_excused_seconds(format_event("pause", "relay-a", 40), kRelayA), 0);
 }
 
-TEST(Excuses, LeaveTheMiddleOfAnAncestorsRampToTheOracle) {
+TEST(Excuses, LeaveTheMiddleOfARampToTheOracle) {
   const std::string ramp = format_event("frequency_ramp", "relay-a", 40, ", ppb_per_s = 9");
   const CheckResult result = run_script(make_test_scenario(ramp), [](ScriptedRead& read) {
-    if (read.matches(kRadio, 50s, 100s) || read.matches(kRelayA, 50s, 100s)) read.error = 2us;
+    if (read.matches(kRadio, 50s, 100s) || read.matches(kRelayA, 50s, 100s)) read.error = 5001ns;
   });
-  ASSERT_EQ(result.reads_below_ramps.size(), 1);
-  EXPECT_EQ(result.reads_below_ramps[0].node, kRadio);
-  EXPECT_EQ(result.reads_below_ramps[0].count, 30s / kScriptPeriod);
+  std::map<std::pair<NodeIndex, Promise>, std::uint64_t> counts;
+  for (const Failure& read : result.reads_below_ramps)
+    counts[{read.node, read.promise}] += read.count;
+  constexpr std::uint64_t kExpectedCount = 30s / kScriptPeriod;
+  EXPECT_EQ(counts, (decltype(counts){{{kRelayA, Promise::kBound}, kExpectedCount},
+                                      {{kRelayA, Promise::kAccuracy}, kExpectedCount},
+                                      {{kRadio, Promise::kBound}, kExpectedCount}}));
+}
+
+TEST(Excuses, CoverOnlyTheEdgesOfARampWithinTheDeclaredLimits) {
+  const std::string ramp = format_event("frequency_ramp", "relay-a", 40, ", ppb_per_s = 0.09");
+  EXPECT_EQ(count_excused_seconds(ramp, kRelayA), 20);
+  EXPECT_EQ(count_excused_seconds(ramp, kRadio), 20);
+  EXPECT_EQ(count_excused_seconds(ramp + "," + ramp, kRadio), 50);
+}
+
+TEST(Excuses, CoverNoBackwardStepInTheMiddleOfARamp) {
+  const Script step_back = [](ScriptedRead& read) {
+    if (read.matches(kRadio, 70s, 71s)) read.error = -1s;
+  };
+  EXPECT_TRUE(
+      check_script(format_event("frequency_ramp", "radio", 40, ", ppb_per_s = 9"), step_back)
+          .contains("monotonic"));
+}
+
+TEST(Excuses, DoNotSuspendTheRelockTimeoutBelowAnOutvotedRamp) {
+  Scenario scenario =
+      make_test_scenario(format_event("frequency_ramp", "relay-a", 100, ", ppb_per_s = 9"));
+  EXPECT_EQ(count_violations(run_script(scenario, set_radio_holdover(90s))), Counts{});
+  scenario.nodes[kRadio].parents.push_back(scenario.nodes[kRelayA].parents.front());
+  EXPECT_EQ(count_violations(run_script(scenario, set_radio_holdover(90s))),
+            (Counts{{"relock", 1}}));
 }
 
 TEST(Excuses, NeverCoverADescendantsAccuracyOrALoop) {

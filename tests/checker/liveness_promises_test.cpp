@@ -69,6 +69,18 @@ TEST(Recovery, DoesNotApplyWhileALimitStaysBroken) {
   EXPECT_FALSE(check_holdover(scenario, 50s, kNever).contains("recovery"));
 }
 
+TEST(Recovery, IgnoresAFaultThatCannotReachTheNode) {
+  const Script hold_over = [](ScriptedRead& read) {
+    if (read.node >= kRelayA && read.time >= 50s) read.state = ClockState::kHoldover;
+  };
+  for (const char* duration : {"", ", duration_s = 1"}) {
+    const Scenario scenario = make_test_scenario(fmt::format(
+        R"({{ at_s = 50, action = "frequency_step", nodes = ["radio"], step_ppb = 900{} }})",
+        duration));
+    EXPECT_EQ(count_violations(run_script(scenario, hold_over))["recovery"], 2) << duration;
+  }
+}
+
 TEST(Surveys, AddTheLongerOfTheWindowAnd1600ExchangesToTheFirstLock) {
   for (const auto& [window_s, timeout] : {std::pair{10, 115s}, std::pair{60, 150s}}) {
     const Scenario scenario = make_surveyed_scenario("", window_s);

@@ -44,6 +44,18 @@ TEST(Sweep, CoversEveryActionAndModelWithinTheDeclaredLimits) {
   }
 }
 
+TEST(Sweep, RequiresTheLockOfTheOnlyRadioOfALimitedServer) {
+  std::set<std::ptrdiff_t> exempt_counts;
+  for (std::uint64_t index = 0; index < 200; ++index) {
+    const std::string text = generate_scenario(1, index).text;
+    if (text.find("max_clients") == std::string::npos) continue;
+    exempt_counts.insert(
+        std::ranges::count(parse_scenario(text).nodes, false, &ScenarioNode::lock_required));
+  }
+  EXPECT_TRUE(exempt_counts.contains(0));
+  EXPECT_FALSE(exempt_counts.contains(1));
+}
+
 TEST(Sweep, CoversEveryOperationAndBreaksALimitOnlyByAnEdit) {
   std::string texts;
   int false_edit_count = 0;

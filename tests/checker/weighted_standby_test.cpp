@@ -45,5 +45,23 @@ TEST(WeightedStandby, NeedsExchangesOnTheWire) {
   EXPECT_TRUE(counts.contains("traceability"));
 }
 
+TEST(WeightedStandby, HasTheRestOfTheWindowOfAChainThatItJoinedLate) {
+  Scenario scenario = make_test_scenario(R"({ at_s = 50, action = "crash", nodes = ["relay-a"] })");
+  scenario.nodes[kRadio].parents.push_back(scenario.nodes[kRelayA].parents.front());
+  const auto check_weight_until = [&](ScenarioTime end) {
+    return count_violations(run_script(scenario, [&](ScriptedRead& read) {
+      if (read.node == kRadio) read.parent = kGrandmasterA;
+      if (read.matches(kRelayB, 50050ms, 53s)) {
+        read.parent = kRelayA;
+        read.grandmaster = kGrandmasterA;
+      }
+      if (read.matches(kRelayB, 52s, 53s)) read.state = ClockState::kHoldover;
+      if (read.matches(kRadio, 50100ms, end)) read.weighted_standbys = 0b10;
+    }));
+  };
+  EXPECT_EQ(check_weight_until(52s), Counts{});
+  EXPECT_EQ(check_weight_until(52050ms), (Counts{{"traceability", 1}}));
+}
+
 }  // namespace
 }  // namespace synctree::lab

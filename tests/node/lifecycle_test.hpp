@@ -41,6 +41,16 @@ class LifecycleTest : public testing::Test {
   bool wait_for_lock(const Host& host, Duration timeout = 30s) {
     return network.run_until([&] { return host.is_locked(); }, timeout);
   }
+  /// Gives `host` one exact pulse in each second.
+  void feed_pulses(Host& host, int pulse_count) {
+    for (int index = 0; index < pulse_count; ++index) {
+      const Instant now = host.read_clocks();
+      host.node->add_reference_pulse(
+          now, {.local_time = now.oscillator,
+                .time = host.read_page().time - round_to_duration(host.get_error_ns())});
+      network.run_for(1s);
+    }
+  }
   /// Changes the delays from and to `parent`, and ends any earlier change.
   void shift_delays(const Host& parent, Duration downstream, Duration upstream) {
     network.packet_filter = [=, endpoint = make_endpoint(parent.index)](InFlightPacket& packet) {

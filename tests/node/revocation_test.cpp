@@ -109,6 +109,23 @@ TEST_F(RevocationTest, LossOfAllFilesWithAnEditAndAnEqualCount) {
   expect_true_bounds_after(3s);
 }
 
+TEST_F(RevocationTest, KnownFailureRestartedClientMissesAnEditWithAnEqualCount) {
+  const std::uint8_t count = get_served_count(relay);
+  parent.path.max_asymmetry_ns = 2100;
+  relay.record.reset();
+  relay.previous_record = {};
+  relay.node = std::make_unique<Node>(
+      relay.config, NodeStartup{.now = relay.read_clocks(), .random_seed = count - 1U}, relay);
+  radio.start_node();
+  ASSERT_TRUE(wait_for_lock(relay));
+  ASSERT_EQ(get_served_count(relay), count);
+  network.run_for(3s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_within_bound(radio)), "is_within_bound");
+  EXPECT_LT(std::abs(radio.get_error_ns()), 2100);
+  network.run_for(40s);
+  expect_true_bounds_after(0s);
+}
+
 TEST_F(RevocationTest, RestoredPageAndCheckpointRepeatNoCount) {
   const auto backup = std::pair{relay.record, relay.checkpoint};
   parent.path.max_asymmetry_ns.value() += 1;
@@ -360,6 +377,56 @@ TEST_F(RevocationTest, ParentWithARejectedClockClassRevokes) {
   EXPECT_EQ(radio.get_status().parents[0].condition, SourceCondition::kClockClassRejected);
 }
 
+/// The radio has calibrated a link without an asymmetry limit, and has then lost its receiver.
+class CalibratedClientTest : public LifecycleTest {
+ protected:
+  void SetUp() override {
+    radio.config.has_local_reference = true;
+    radio.config.parents[0].path.max_asymmetry_ns.reset();
+    radio.config.parents[0].path.max_asymmetry_change_ns = 100;
+    restart_without_files(radio);
+    feed_pulses(radio, 120);
+    network.run_for(10s);
+    ASSERT_TRUE(is_calibrated());
+  }
+
+  void restart_radio() {
+    const SavedState state = radio.node->export_state(radio.read_clocks()).state;
+    radio.node = std::make_unique<Node>(
+        radio.config, NodeStartup{radio.read_clocks(), 7, radio.record, state, radio.checkpoint},
+        radio);
+  }
+  [[nodiscard]] bool is_calibrated() const {
+    return radio.get_status().parents.at(0).asymmetry_ns.has_value();
+  }
+
+  Host& grandmaster = network.add_host(Role::kGrandmaster);
+  Host& relay = network.add_host(Role::kRelay, {0});
+  Host& radio = network.add_host(Role::kRadio, {1});
+};
+
+TEST_F(CalibratedClientTest, CalibrationOutlivesARestartAndALaterLossOfTheParentsFiles) {
+  restart_radio();
+  network.run_for(30s);
+  restart_without_files(relay);
+  network.run_for(300s);
+  EXPECT_TRUE(is_calibrated());
+  EXPECT_TRUE(radio.is_locked());
+}
+
+TEST_F(CalibratedClientTest,
+       KnownFailureRestartDuringALossOfTheParentsFilesDiscardsTheCalibration) {
+  restart_radio();
+  restart_without_files(relay);
+  EXPECT_TRUE(stays_within_bound(radio, 300s));
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_calibrated()), "is_calibrated");
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(radio.is_locked()), "is_locked");
+  feed_pulses(radio, 30);
+  EXPECT_TRUE(radio.is_locked());
+  feed_pulses(radio, 90);
+  EXPECT_TRUE(is_calibrated());
+}
+
 using RemovalTest = LifecycleTest;
 
 TEST_F(RemovalTest, RemovedParentWasWrongByMoreThanItsPathAllows) {
@@ -539,18 +606,9 @@ TEST_F(RefutedSecondTest, RelayRevokesItsLocalReference) {
   relay.config.has_local_reference = true;
   relay.start_node();
   const Host& radio = network.add_host(Role::kRadio, {0});
-  const auto feed_pulses = [&](int pulse_count) {
-    for (int index = 0; index < pulse_count; ++index) {
-      const Instant now = relay.read_clocks();
-      relay.node->add_reference_pulse(
-          now, {.local_time = now.oscillator,
-                .time = relay.read_page().time - round_to_duration(relay.get_error_ns())});
-      network.run_for(1s);
-    }
-  };
-  feed_pulses(60);
+  feed_pulses(relay, 60);
   expect_cover_after_refutation(relay, radio);
-  feed_pulses(30);
+  feed_pulses(relay, 30);
   EXPECT_TRUE(radio.is_locked());
 
   relay.start_node();

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "lab/oracle/false_edit_excuses.hpp"
 #include "lab/oracle/liveness_oracle.hpp"
 #include "lab/oracle/ramp_excuses.hpp"
 #include "lab/sweep/generator.hpp"
@@ -58,6 +59,69 @@ TEST(DetectabilityTest, RampExcusesADescendantOnlyUntilPacketsShowIt) {
   };
   EXPECT_EQ(count_violations(8s), 0);
   EXPECT_EQ(count_violations(12s), 1);
+}
+
+TEST(DetectabilityTest, FalseEditIsExcusedOnlyUntilPacketsContradictIt) {
+  Scenario scenario = make_chain(
+      R"({ at_s = 50, action = "reconfigure", nodes = ["relay"], add.delay_asymmetry_ns = 9000 },
+         { at_s = 230, action = "pause", nodes = ["radio*"] })");
+  const auto count_violations = [&](ScenarioTime time) {
+    CheckResult result{.reads_after_false_edits = {{Promise::kAccuracy, kRadio, time}}};
+    judge_false_edit_excuses(scenario, {}, result);
+    return result.get_promise(Promise::kAccuracy).violation_count;
+  };
+  EXPECT_EQ(count_violations(200s), 0);
+  scenario.nodes[kRadio].gnss_error_ns = 100;
+  EXPECT_EQ(count_violations(60s), 0);
+  EXPECT_EQ(count_violations(63s), 1);
+  scenario.events.back().span = {49s, 60s};
+  EXPECT_EQ(count_violations(69s), 0);
+}
+
+TEST(DetectabilityTest, FalseEditOfASilentParentIsContradictedByALaterSource) {
+  Scenario scenario = make_chain(R"(
+{ at_s = 0, duration_s = 60, action = "reconfigure", nodes = ["relay"], add.delay_asymmetry_ns = 9000 },
+{ at_s = 0, duration_s = 70, action = "pause", nodes = ["radio*"] },
+{ at_s = 50, action = "partition", nodes = ["radio*"] })");
+  scenario.nodes[kRadio].gnss_error_ns = 100;
+  scenario.events[1].action = EventAction::kReferenceLoss;  // The parser needs a receiver for it.
+  for (const auto& [time, expected_count] : {std::pair{79s, 0}, {85s, 1}}) {
+    CheckResult result{.reads_after_false_edits = {{Promise::kBound, kRadio, time}}};
+    judge_false_edit_excuses(scenario, {}, result);
+    EXPECT_EQ(result.get_promise(Promise::kBound).violation_count, expected_count);
+  }
+}
+
+TEST(DetectabilityTest, PeersDeclarationOfAMutualLinkContradictsNoEdit) {
+  // The same false asymmetry for a grandmaster and for a relay of a ring.
+  const CheckResult result = simulate_with_oracle(parse_scenario(R"(
+duration_s = 60
+node = [
+  { name = "gm", role = "grandmaster", oscillator = "exact" },
+  { name = "a", role = "relay", oscillator = "exact", link = "fibre", parents = ["gm", "b"] },
+  { name = "b", role = "relay", oscillator = "exact", link = "fibre", parents = ["gm", "a"] },
+  { name = "radio", role = "radio", oscillator = "exact", link = "fibre", parents = ["a"] },
+]
+event = [{ at_s = 0, action = "reconfigure", nodes = ["a"], add.delay_asymmetry_ns = 9000 }]
+oscillator.exact.declared = { max_offset_ppb = 10, max_drift_ppb_per_s = 0, max_wander_ppb = 1, max_error_ns = 40 }
+link.fibre = { floor_ns = 50000, declared = { max_asymmetry_ns = 200, min_round_trip_ns = 100000 } }
+)"),
+                                                  {});
+  EXPECT_GT(result.get_promise(Promise::kAccuracy).excused_count, 0);
+  EXPECT_EQ(result.get_promise(Promise::kAccuracy).violation_count, 0);
+}
+
+TEST(LivenessOracleTest, LimitThatWidensAfterAMissDoesNotExcuseIt) {
+  const Scenario scenario = make_chain(R"(
+{ at_s = 150, action = "crash", nodes = ["radio*"] },
+{ at_s = 200, action = "reconfigure", nodes = ["relay"], add.max_asymmetry_ns = 9000 })");
+  const auto create_process = [](NodeIndex node, NodeConfig config, const NodeStartup& startup,
+                                 NodeOutput& output) {
+    if (node == kRadio) config.phase_budget_ns = 100;
+    return std::make_unique<NodeProcess>(config, startup, output);
+  };
+  const CheckResult result = simulate_with_oracle(scenario, {.process_factory = create_process});
+  EXPECT_EQ(result.get_promise(Promise::kAvailability).violation_count, 1);
 }
 
 TEST(DetectabilityTest, FalseAsymmetryNeedsASecondSource) {
