@@ -129,14 +129,14 @@ class Rollout:
         return bool(running and running.is_locked and not running.precedes_reload)
 
     def list_unlocked_alternates(self, name: str) -> list[str]:
-        """Returns the parents in earlier waves of clients whose only locked parent is `name`."""
+        """Returns the other parents of the clients whose only locked parent is `name`."""
         parent_lists = {tuple(client.parents) for client in self.formatter.clients.get(name, ())}
         alternates = {
             alternate
             for parents in parent_lists
             if list(filter(self.has_confirmed_lock, parents)) == [name]
             for alternate in parents
-            if self.wave_indices[alternate] < self.wave_indices[name]
+            if alternate != name
         }
         return sorted(alternates)
 
@@ -147,7 +147,10 @@ class Rollout:
         if not (names := self.list_unlocked_alternates(name)):
             return step
         # A later wave could restart the clients' last usable links before such a server returns.
-        for failure in (f"{item} has not locked" for item in names if item in self.fleet):
+        # An alternate whose wave has not ended is no failure: it may need its own step to lock.
+        wave_index = self.wave_indices[name]
+        earlier_names = [item for item in names if self.wave_indices[item] < wave_index]
+        for failure in (f"{item} has not locked" for item in earlier_names if item in self.fleet):
             if failure not in self.failures:
                 self.failures.append(failure)
         deferral = (

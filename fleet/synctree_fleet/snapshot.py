@@ -30,7 +30,8 @@ QUERIES = {
     "scrapes": SCRAPE_TIME_QUERY,
     "bounds": "max by (node, instance) (synctree_bound_seconds)",
     "drains": f"synctree_draining{{{SERVER_MATCHER}}} == 1",
-    "references": "synctree_local_reference_active == 0",
+    "references": "synctree_local_reference_active == 0 "
+    "unless synctree_local_reference_usable == 1",
     "reference_disputes": "synctree_local_reference_disputed == 1",
     "recoveries": f"min_over_time(up{{{SERVER_MATCHER}}}[1m]) == 0 "
     f"or changes(synctree_state{{{SERVER_MATCHER}}}[1m]) > 0",

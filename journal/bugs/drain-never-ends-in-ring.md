@@ -9,3 +9,5 @@
 - **Cost.** After `undrain`, a relay returns no sooner than 20 s after it left. A descendant is still listed as `usable`: labels do not tell it from any
   deeper relay. The request stops at a relay without an alternate of its own, and at one of release 0.6.0.
 - **Rejected.** Setting the flag for every client: the blocked parent would see its own request on its alternate, and standard clients would get class 165.
+- **Open.** `drain_stops_at_single_parent_relay`, with the expected failure `KnownFailureDrainStopsAtARelayWithOneParent`. Not attempted: a relay cannot tell a forwarded
+  flag from its parent's own, so forwarding without an alternate would move the subtree of every single-parent relay at each drain. A fix needs another flag in the status.

@@ -5,8 +5,8 @@
   and their radio held over.
 - **Cause:** A run waited only for the servers that it had restarted itself.
 - **Fix:** A change that can cost a server its lock is deferred while it is the only locked parent of a client with
-  another parent in an earlier wave. Later waves do not count, so two servers cannot wait for each other. If the
-  unlocked parent has a scrape, the roll-out ends, because a later wave would restart the clients' last usable links.
+  another parent (see fleet-rollout-restarts-first-parent.md). If the unlocked parent is in an earlier wave and
+  has a scrape, the roll-out ends, because a later wave would restart the clients' last usable links.
 - **Test:** In tests/system/test_fleet_commission.py,
   `test_resumed_rollout_restarts_a_second_parent_after_the_first_has_locked`.
 - **Cost:** While one server of a pair is out of service, the operator must install such a change of the other. Until

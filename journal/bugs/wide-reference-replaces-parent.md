@@ -5,5 +5,6 @@
 - **Cause.** The node followed every healthy reference.
 - **Fix.** It follows such a reference only without a usable parent.
 - **Test.** `ReferenceOverTheBudgetDoesNotReplaceAUsableParent`.
-- **Cost.** None. A reference just within the budget is still preferred.
+- **Open.** A reference just within the budget is still preferred, and its growth between pulses costs the lock (`reference_near_budget_replaces_parent`).
+  A fix needs a stable limit on that growth, and was not attempted. Expected failure: `KnownFailureReferenceJustWithinTheBudgetReplacesAUsableParent`.
 - **Rejected.** Comparing the reference's present bound: it grows between pulses, so the root would change every second.

@@ -23,7 +23,7 @@ groups:
         labels: { severity: critical }
         annotations: { summary: "A grandmaster has lost its reference" }
       - alert: SynctreeReferenceLost
-        expr: synctree_local_reference_active == 0
+        expr: synctree_local_reference_active == 0 unless synctree_local_reference_usable == 1
         for: 1m
         labels: { severity: warning }
         annotations: { summary: "A relay or radio cannot use its local reference" }

@@ -163,6 +163,9 @@ void add_node_families(std::vector<MetricFamily>& families, const Json& status) 
     add_json_sample(add_family(families, definition.name, definition.help), definition, status);
   }
   if (const Json& reference = status.at("local_reference"); !reference.empty()) {
+    add_sample(add_family(families, "local_reference_usable",
+                          "1 while the local reference is usable, even if a parent is followed."),
+               reference.at("condition") == "usable" ? 1 : 0);
     add_sample(add_family(families, "local_reference_disputed",
                           "1 while the local reference is a falseticker that delivers pulses."),
                reference.at("condition") == "disputed" ? 1 : 0);

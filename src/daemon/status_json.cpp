@@ -1,5 +1,6 @@
 #include "daemon/status_json.hpp"
 
+#include <algorithm>
 #include <cmath>
 #include <nlohmann/json.hpp>
 
@@ -41,9 +42,11 @@ Json encode_flags(const TimeProperties& properties) {
           {"frequency_traceable", properties.frequency_traceable}};
 }
 
-Json encode_reference(const std::optional<ReferenceStatus>& reference) {
+Json encode_reference(const NodeStatus& status) {
+  const std::optional<ReferenceStatus>& reference = status.local_reference;
   if (!reference) return Json::object();
-  return {{"active", reference->condition == SourceCondition::kUsable},
+  const bool follows_parent = std::ranges::any_of(status.parents, &ParentStatus::active);
+  return {{"active", reference->condition == SourceCondition::kUsable && !follows_parent},
           {"condition", to_string(reference->condition)},
           {"falseticker_reason", encode_falseticker_reason(reference->falseticker_reason)},
           {"offset_ns", encode_number(reference->offset_ns)}};
@@ -148,7 +151,7 @@ Json encode_status(const NodeStatus& status, const RuntimeCounters& counters) {
           {"granted_capacity_ratio", status.server.granted_capacity_ratio},
           {"radio_timestamp_ratio", status.server.radio_timestamp_ratio},
           {"counters", encode_counters(status, counters)},
-          {"local_reference", encode_reference(status.local_reference)},
+          {"local_reference", encode_reference(status)},
           {"sources", std::move(sources)}};
 }
 

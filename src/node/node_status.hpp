@@ -44,7 +44,7 @@ struct ParentStatus {
 };
 
 struct ReferenceStatus {
-  SourceCondition condition = SourceCondition::kReferenceLost;  ///< The node follows it if usable.
+  SourceCondition condition = SourceCondition::kReferenceLost;
   FalsetickerReason falseticker_reason = FalsetickerReason::kNone;
   std::optional<double> offset_ns;  ///< Its time minus the published time.
 };

@@ -1,4 +1,6 @@
 // How a parent counts a client that has a local reference. `drain` waits only for active clients.
+#include <gtest/gtest-spi.h>
+
 #include "tests/gnss/observed_run.hpp"
 
 namespace synctree::lab {
@@ -35,6 +37,18 @@ event = [{ at_s = 60, duration_s = 40, action = "crash", nodes = ["gm"] }])"};
     EXPECT_EQ(run.get_status("site", time_s).clock.state, ClockState::kLocked) << time_s;
     EXPECT_EQ(run.get_status("gm", time_s).server.active_client_count, 1) << time_s;
   }
+}
+
+TEST(ClientRankTest, KnownFailureReferenceJustWithinTheBudgetReplacesAUsableParent) {
+  const ObservedRun run{R"(
+duration_s = 70
+phase_budget_ns = 10000
+node = [
+  { name = "gm", role = "grandmaster", oscillator = "rubidium" },
+  { name = "site", role = "relay", oscillator = "tcxo", link = "fibre", parents = ["gm"], gnss_error_ns = 9999 },
+])"};
+  run.expect_no_violation();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(run.get_status("site", 60).parents.at(0).active), "active");
 }
 
 }  // namespace

@@ -1,4 +1,5 @@
 // Locking, failover and the loop rule on whole nodes.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "tests/node/test_network.hpp"
@@ -198,6 +199,45 @@ TEST_P(RingDrainTest, DrainReversesTheRingWithoutLossOfLockOrLoop) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Grandmasters, RingDrainTest, testing::Values(0, 1));
+
+TEST(BlockedDrainTest, BranchRelayChangesItsParentOnceAndReturnsAfterTheDrain) {
+  TestNetwork network;
+  network.add_host(Role::kGrandmaster);
+  const TestNetwork::Host& draining_relay = network.add_host(Role::kRelay, {0});
+  network.add_host(Role::kRelay, {1, 3});
+  network.add_host(Role::kRelay, {2});
+  const TestNetwork::Host& branch = network.add_host(Role::kRelay, {2, 5});
+  network.run_for(60s);
+  network.add_host(Role::kRelay, {6});
+  network.add_host(Role::kRelay, {0});
+  network.run_for(150s);
+  ASSERT_TRUE(branch.get_status().parents[0].active);
+  const auto change_count = branch.get_status().parent_change_count;
+
+  draining_relay.node->set_draining(true);
+  EXPECT_FALSE(network.run_until([&] { return !branch.is_locked(); }, 400s));
+  EXPECT_EQ(branch.get_status().parent_change_count, change_count + 1);
+
+  draining_relay.node->set_draining(false);
+  EXPECT_TRUE(network.run_until([&] { return branch.get_status().parents[0].active; }, 30s));
+}
+
+TEST(BlockedDrainTest, KnownFailureDrainStopsAtARelayWithOneParent) {
+  TestNetwork network;
+  network.add_host(Role::kGrandmaster);
+  const TestNetwork::Host& draining_relay = network.add_host(Role::kRelay, {0});
+  const TestNetwork::Host& client = network.add_host(Role::kRelay, {1, 4});
+  network.add_host(Role::kRelay, {2});
+  network.add_host(Role::kRelay, {3, 5});
+  network.run_for(60s);
+  network.add_host(Role::kRelay, {0});
+  network.run_for(150s);
+
+  draining_relay.node->set_draining(true);
+  EXPECT_FALSE(network.run_until([&] { return !client.is_locked(); }, 60s));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(draining_relay.get_status().server.active_client_count, 0),
+                          "active_client_count");
+}
 
 TEST_F(FailoverTest, RemovingTheActiveParentKeepsTheLock) {
   radio.config.parents.erase(radio.config.parents.begin());

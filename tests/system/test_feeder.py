@@ -579,6 +579,21 @@ def test_metrics_show_a_disputed_receiver(grandmaster, radio):
     wait_until(is_disputed_after_pulse, "the receiver is disputed")
 
 
+def test_receiver_over_the_budget_is_usable_but_not_active(grandmaster, radio):
+    max_error_ns = 2 * radio.config["phase_budget_ns"]
+    radio.config["reference"] = {"source": "pulses", "max_error_ns": max_error_ns}
+    enable_metrics(radio)
+    grandmaster.start()
+    radio.start().wait_for_status(state="locked")
+
+    def is_standby_after_pulse():
+        feed_gpsd_reports(radio, GPSD_FIX, make_gpsd_pulse())
+        lines = set(fetch_http(radio.address, METRICS_PORT, "/metrics").splitlines())
+        return {"synctree_local_reference_usable 1", "synctree_local_reference_active 0"} <= lines
+
+    wait_until(is_standby_after_pulse, "the receiver is usable and not active")
+
+
 def test_feeder_refuses_a_default_leap_count_after_a_negative_leap_second(daemon):
     reports = GPSD_FIX | {"leapseconds": 18}, make_gpsd_pulse()
     log = feed_gpsd_reports(daemon.start(), *reports, utc_offset_s=36)

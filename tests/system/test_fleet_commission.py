@@ -459,17 +459,19 @@ def test_server_keeps_its_interface_while_a_client_may_declare_its_survey(fleet,
     assert fleet.configs["gm-a"]["network"]["interface"] == "eth2"
 
 
-@pytest.mark.parametrize("is_scraped", [True, False])
-def test_resumed_rollout_restarts_a_second_parent_after_the_first_has_locked(network, is_scraped):
-    inventory = f"""{HEADER}
+RELAY_PAIR_INVENTORY = f"""{HEADER}
 gm,grandmaster,192.0.2.1,,gnss,
 first,relay,192.0.2.2,gm,ocxo,fibre
 second,relay,192.0.2.3,gm,ocxo,fibre
 radio,radio,192.0.2.4,first second,tcxo,access
 """
-    fleet = RecordedFleet(network, inventory, CLASSES)
+
+
+@pytest.mark.parametrize("is_scraped", [True, False])
+def test_resumed_rollout_restarts_a_second_parent_after_the_first_has_locked(network, is_scraped):
+    fleet = RecordedFleet(network, RELAY_PAIR_INVENTORY, CLASSES)
     fleet.roll_out()
-    fleet.run_plan(inventory, CLASSES, "--cooling-kelvin", 60)
+    fleet.run_plan(RELAY_PAIR_INVENTORY, CLASSES, "--cooling-kelvin", 60)
     fleet.roll_out(condition="[ $SYNCTREE_NODE = first ]", expected_status=1)
     fleet.reasons["first"], fleet.down_nodes = "bound_over_budget", [] if is_scraped else ["first"]
     output = fleet.roll_out(expected_status=1)
@@ -478,6 +480,37 @@ radio,radio,192.0.2.4,first second,tcxo,access
     fleet.reasons, fleet.down_nodes = {}, []
     fleet.roll_out(expected_status=None)
     assert "second" in fleet.applied_names
+
+
+@pytest.mark.parametrize("is_scraped", [True, False])
+def test_rollout_restarts_a_first_parent_after_the_second_has_locked(network, is_scraped):
+    fleet = RecordedFleet(network, RELAY_PAIR_INVENTORY, CLASSES)
+    fleet.roll_out()
+    fleet.run_plan(RELAY_PAIR_INVENTORY, CLASSES, "--cooling-kelvin", 60)
+    fleet.reasons["second"] = "bound_over_budget"
+    fleet.down_nodes = [] if is_scraped else ["second"]
+    output = fleet.roll_out(expected_status=1)
+    assert "first" not in fleet.applied_names
+    assert ("second" in fleet.applied_names) == is_scraped
+    assert "first: its clients need it until second has locked" in output
+    fleet.reasons, fleet.down_nodes = {}, []
+    fleet.roll_out(expected_status=None)
+    assert "first" in fleet.applied_names
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="0.6.0 exports no interface")
+def test_released_server_keeps_its_interface_while_a_client_declares_its_survey(rebound_ring):
+    rebound_ring.released_nodes = ["east"]
+    rebound_ring.roll_out(condition="[ $SYNCTREE_NODE != radio ]", expected_status=None)
+    assert rebound_ring.configs["east"]["network"]["interface"] == "eth1"
+
+
+@pytest.mark.parametrize("is_usable", [True, False])
+def test_inactive_receiver_is_an_incident_unless_it_is_usable(fleet, is_usable):
+    fleet.referenced_nodes = []
+    fleet.further_series["assisted"] = [("synctree_local_reference_usable", "", int(is_usable))]
+    fleet.start_prometheus()
+    fleet.run_fleet("status", expected_status=0 if is_usable else 1)
 
 
 def test_interface_of_the_inventory_is_not_reported_as_adopted(fleet):

@@ -29,8 +29,8 @@ def test_alert_fires_and_resolves_on_a_running_tree(network, grandmaster, radio)
     assert query_series("synctree_source_active == 1")[0]["name"] == parent_name
 
     metric_names = set(re.findall(r"synctree_\w+", RULES_PATH.read_text()))
-    # Only a node with a local reference exports these; test_alerts.py has such a node.
-    metric_names -= {"synctree_local_reference_active", "synctree_local_reference_disputed"}
+    # Only a node with a local reference exports these; test_feeder.py checks them.
+    metric_names -= {f"synctree_local_reference_{key}" for key in ("active", "usable", "disputed")}
     for metric_name in metric_names:
         assert query_series(metric_name), f"the rules use {metric_name}, which is not exported"
     text = fetch_http(radio.address, METRICS_PORT, "/metrics")
@@ -99,6 +99,10 @@ def test_each_rule_fires_on_its_condition_alone(tmp_path):
     cases = [make_case(healthy | fault, [name]) for name, fault in faults.items()]
     cases.append(make_case(healthy | {"synctree_granted_capacity_ratio": "1+0x70"}, ["NearlyFull"]))
     cases.append(make_case(healthy | {"synctree_local_reference_disputed": "1+0x70"}, ["Disputed"]))
+    inactive = healthy | {"synctree_local_reference_active": "0+0x70"}
+    cases.append(make_case(inactive, ["ReferenceLost"]))
+    for values, names in ("0+0x70", ["ReferenceLost"]), ("1+0x70", []):
+        cases.append(make_case(inactive | {"synctree_local_reference_usable": values}, names))
     radio = healthy | {"synctree_steps_removed": "2+0x70"}
     cases.append(make_case(radio | faults["UtcOffsetUnknown"], ["UtcOffsetUnknown"]))
     suite = {"rule_files": [str(RULES_PATH)], "tests": [make_case(healthy, []), *cases]}

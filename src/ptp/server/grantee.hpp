@@ -87,6 +87,7 @@ struct Grantee {
   RequestRateMeter request_rate;  ///< Since the client last negotiated Sync or Delay_Resp.
   /// Bit n is set while a CANCEL of message type n waits for `compute_cancel_time`.
   std::uint16_t deferred_cancel_mask = 0;
+  bool has_forwarded_drain = false;  ///< The last reply had `ServiceSnapshot::forwards_drain`.
   std::uint32_t key_id = 0;  ///< `Message::key_id` of the last message while the port had keys.
 
   /// Call this for each Delay_Req. It contradicts only a CANCEL that includes Delay_Resp.

@@ -13,8 +13,12 @@ TimestampToken make_token(const Grantee& grantee, std::uint16_t sequence_id) {
   return SyncToken{grantee.slot_index, grantee.generation, sequence_id}.pack();
 }
 
-bool is_active_relay(const Grantee& grantee) {
-  return grantee.session && grantee.session->is_relay && !grantee.session->is_standby;
+/// Returns whether `grantee` gets the flag of a forwarded drain. A relay that has left keeps it,
+/// or it would return. Other standbys include this node's ancestors, which need it as a parent.
+bool update_forwarded_drain(Grantee& grantee, bool forwards_drain) {
+  grantee.has_forwarded_drain = forwards_drain && grantee.session && grantee.session->is_relay &&
+                                (!grantee.session->is_standby || grantee.has_forwarded_drain);
+  return grantee.has_forwarded_drain;
 }
 
 /// Makes `grandmaster` lose to every traceable server, under the default and the alternate BMCA.
@@ -75,7 +79,7 @@ void Transmitter::send_follow_up(const Grantee& grantee, std::uint16_t sequence_
   port_.send_message(grantee.endpoint, message);
 }
 
-void Transmitter::send_delay_resp(const Grantee& grantee, const Message& request,
+void Transmitter::send_delay_resp(Grantee& grantee, const Message& request,
                                   OscillatorTime receive_time, bool should_drain) {
   Message message;
   message.type = MessageType::kDelayResp;
@@ -87,7 +91,7 @@ void Transmitter::send_delay_resp(const Grantee& grantee, const Message& request
     message.raw_timestamp = to_remote_time(receive_time);
     message.status = snapshot_.status;
     message.status->draining |=
-        should_drain || (snapshot_.forwards_drain && is_active_relay(grantee));
+        update_forwarded_drain(grantee, snapshot_.forwards_drain) || should_drain;
   }
   port_.send_message(grantee.endpoint, message);
 }
@@ -103,7 +107,7 @@ void Transmitter::send_short_reply(Grantee& grantee, const PendingReply& reply, 
                grantee.reply_sequence_id, abs(reply.correction), grantee.generation};
   message.status = snapshot_.status;
   message.status->draining |=
-      should_drain || (snapshot_.forwards_drain && is_active_relay(grantee));
+      update_forwarded_drain(grantee, snapshot_.forwards_drain) || should_drain;
   port_.send_message(grantee.endpoint, message, is_stamped ? reply.token.pack() : 0,
                      grantee.event_port);
 }

@@ -21,7 +21,7 @@ class Transmitter {
   void send_follow_up(const Grantee& grantee, std::uint16_t sequence_id,
                       OscillatorTime transmit_time);
   /// `should_drain` sets the draining flag in this reply alone.
-  void send_delay_resp(const Grantee& grantee, const Message& request, OscillatorTime receive_time,
+  void send_delay_resp(Grantee& grantee, const Message& request, OscillatorTime receive_time,
                        bool should_drain);
   /// Requests a transmit timestamp if `is_stamped`.
   void send_short_reply(Grantee& grantee, const PendingReply& reply, bool should_drain,
