@@ -31,3 +31,6 @@
 
 - **Not attempted:** merging the check at the start of a poll with that of the first timestamps. It would save an
   estimated 2 to 3% of a radio's time, but move the repair of a PHC's adjustment after `prepare_conversion`.
+- **Result:** the same three alternate runs on b722eca gave medians of 7.8 `radio_cores` and 5.7 `server_cores`, against 6.3 and 4.8.
+  So 22% remain, and the radios' two changes gained nothing measurable. On the host of the first symptom, 0.6.0's full-size runs
+  were void too, with locked ratios of 0.89 to 0.99 against 0.69 to 0.79. No full-size run has followed the fix.

@@ -1,3 +1,4 @@
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "clock/slew_policy.hpp"
@@ -147,6 +148,14 @@ TEST_F(PublishedClockTest, LockNeedsRoomForThePeakOfTheOutputError) {
   EXPECT_EQ(read_clock().state, ClockState::kHoldover);
   EXPECT_NEAR(to_seconds(run_until_locked(60s, 1990)), 10, 1);
   apply_target(make_target(2010));
+  EXPECT_EQ(read_clock().state, ClockState::kHoldover);
+}
+
+// See the README's known issues: 72 ppm of a steered oscillator take the whole default budget.
+TEST_F(PublishedClockTest, KnownFailureOutputErrorKeepsANarrowBoundInHoldover) {
+  output_error_ns = 72 * 70;
+  EXPECT_EQ(run_until_locked(60s, 500), kUpdatePeriod);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(run_until_locked(60s, 500), 30s), "run_until_locked");
   EXPECT_EQ(read_clock().state, ClockState::kHoldover);
 }
 

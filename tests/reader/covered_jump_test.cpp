@@ -1,4 +1,6 @@
 // Jumps of the oscillator that widen the bound and keep the epoch.
+#include <gtest/gtest-spi.h>
+
 #include <thread>
 
 #include "clock/page/page_reader.hpp"
@@ -153,6 +155,15 @@ TEST(JumpGuardTest, ResetThatUndoesADriftNeverDecreasesTimeBetweenTwoReaders) {
     EXPECT_TRUE(earlier_time || drift > 250ms) << drift.count();
     EXPECT_GE(read_time(24h + 1us, 0s).value(), earlier_time) << drift.count();
   }
+}
+
+TEST(JumpGuardTest, KnownFailureReadsFailAfterALongDriftUnderAStoppedDaemon) {
+  const auto is_accepted = [](Duration drift) {
+    return JumpGuard{}.check_read({.host_time = 1s}, {drift, drift, 10'000s},
+                                  {.has_locked = true}) == JumpGuard::Verdict::kAccept;
+  };
+  EXPECT_TRUE(is_accepted(249ms));
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_accepted(251ms)), "is_accepted");
 }
 
 TEST(JumpGuardTest, ReadsResumeOnceTheSlewLimitCoversAStepOrInANewEpoch) {

@@ -40,23 +40,26 @@ def test_case_has_no_violation_and_ends_locked(name, seed, tmp_path):
     assert report["final_unlocked_count"] == 0
 
 
+def select_violations_over_ceilings(path, violations):
+    """A promise without a ceiling in the scenario at `path` allows no violation."""
+    ceilings = "".join(re.findall(r"^# At most: (.*)", path.read_text(), re.MULTILINE))
+    max_counts = {name: int(count) for name, count in re.findall(r"(\w+) (\d+)", ceilings)}
+    return {name: count for name, count in violations.items() if count > max_counts.get(name, 0)}
+
+
 @pytest.mark.parametrize("path", BROKEN_LIMIT_SCENARIOS, ids=lambda path: path.stem)
-def test_scenario_with_a_broken_limit_keeps_the_promises_that_it_names(path, tmp_path):
-    (promises,) = re.findall(r"^# Keeps: (.*)", path.read_text(), re.MULTILINE)
+def test_scenario_with_a_broken_limit_keeps_its_bound(path, tmp_path):
     violations = simulate_scenario(path, tmp_path, expected_status=None)["violations"]
-    assert {name: violations[name] for name in promises.split(", ") if violations[name]} == {}
+    assert violations["bound"] == 0
+    assert select_violations_over_ceilings(path, violations) == {}
 
 
 @pytest.mark.parametrize("path", KNOWN_FAILURES, ids=lambda path: path.stem)
 def test_known_failure_violates_the_promise_that_it_names(path, tmp_path):
     (promise,) = re.findall(r"^# Violates (\w+):", path.read_text())
-    (ceilings,) = re.findall(r"^# At most: (.*)", path.read_text(), re.MULTILINE)
-    max_counts = {name: int(count) for name, count in map(str.split, ceilings.split(","))}
     violations = simulate_scenario(path, tmp_path, expected_status=1)["violations"]
     assert violations[promise] > 0
-    assert {
-        name: count for name, count in violations.items() if count > max_counts.get(name, 0)
-    } == {}
+    assert select_violations_over_ceilings(path, violations) == {}
 
 
 @pytest.mark.parametrize("short_exchange", ["true", "false"])
