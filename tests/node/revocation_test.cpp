@@ -613,7 +613,7 @@ TEST_F(RefutedSecondTest, RelayRevokesItsLocalReference) {
 
   relay.start_node();
   expect_cover_after_refutation(relay, radio, 5s);
-  feed_pulses(60);
+  feed_pulses(relay, 60);
   EXPECT_TRUE(radio.is_locked());
 }
 
