@@ -64,3 +64,10 @@ although no packet could show the crash yet. It now has the rest of the 2 s, as 
 
 **Tests.** The `Excuses`, `Relock`, `Recovery` and `WeightedStandby` tests of tests/checker, `RequiresTheLockOfTheOnlyRadioOfALimitedServer`,
 and tests/oracle/detectability_test.cpp.
+
+## Gaps that a second review found
+
+- A ramp or an earlier phase step together with a slightly false edit escapes both checks (`simulate`). By reading, so does a false edit before an ancestor's crash.
+- The first 10 s of a ramp within the limits, and some of its timeouts, are still excused.
+- The argument for `slew` holds only until the ramp is detectable, and an undecided program is no argument.
+- A reading that the checker's reader rejects counts as a first lock, but is not checked against its bound.
