@@ -18,13 +18,23 @@ KNOWN_FAILURES = sorted((SCENARIO_DIRECTORY / "known-failures").glob("*.toml"))
 BROKEN_LIMIT_SCENARIOS = sorted((SCENARIO_DIRECTORY / "broken-limits").glob("*.toml"))
 CASE_NAMES = sorted(path.stem for path in (SCENARIO_DIRECTORY / "cases").glob("*.toml"))
 CASES_WITH_A_BROKEN_LIMIT = {"boot-in-queue-false-window", "one-way-route-then-restart"}
+BROKEN_LIMITS_BY_KNOWN_FAILURE = {
+    "contradicted-false-edit": {"max_asymmetry_ns"},
+    "excess-drift": {"max_drift_ppb_per_s"},
+    "recent-calibration-matches-longer-route": {"max_asymmetry_change_ns"},
+    "route-within-scatter": {"max_asymmetry_change_ns"},
+}
 CASE_SEED_COUNT = int(os.environ.get("SYNCTREE_CASE_SEED_COUNT", 3))
+
+
+def collect_broken_limit_keys(report):
+    return {limit["key"].rpartition(".")[2] for limit in report["broken_limits"]}
 
 
 @pytest.mark.parametrize("name", FAULT_SCENARIOS)
 def test_fault_scenario_keeps_every_promise(name, tmp_path):
     report = simulate_scenario(name, tmp_path)
-    broken_limits = {limit["key"].rpartition(".")[2] for limit in report["broken_limits"]}
+    broken_limits = collect_broken_limit_keys(report)
     shortens_routes = name.startswith("faults/route-changes")
     assert broken_limits == ({"route_shortening_ns"} if shortens_routes else set())
     assert not any(report["violations"].values())
@@ -57,9 +67,10 @@ def test_scenario_with_a_broken_limit_keeps_its_bound(path, tmp_path):
 @pytest.mark.parametrize("path", KNOWN_FAILURES, ids=lambda path: path.stem)
 def test_known_failure_violates_the_promise_that_it_names(path, tmp_path):
     (promise,) = re.findall(r"^# Violates (\w+):", path.read_text())
-    violations = simulate_scenario(path, tmp_path, expected_status=1)["violations"]
-    assert violations[promise] > 0
-    assert select_violations_over_ceilings(path, violations) == {}
+    report = simulate_scenario(path, tmp_path, expected_status=1)
+    assert collect_broken_limit_keys(report) == BROKEN_LIMITS_BY_KNOWN_FAILURE.get(path.stem, set())
+    assert report["violations"][promise] > 0
+    assert select_violations_over_ceilings(path, report["violations"]) == {}
 
 
 @pytest.mark.parametrize("short_exchange", ["true", "false"])
