@@ -65,9 +65,9 @@ class Commissioner:
             if link.supports_round_trip(declared_ns):
                 del self.state.suspended_links[key]
 
-    def find_lengthening_ns(self, node: Node, parent: Node, measurement: Measurement) -> float:
+    def find_lengthening_ns(self, node: Node, parent: Node, link: RunningLink) -> float:
         """Returns a lower estimate of the rise of the round trip, or 0 within the tolerance."""
-        key = make_link_key(node, parent)
+        key, measurement = make_link_key(node, parent), link.measurement
         recorded_ns = self.state.surveyed_round_trips_ns[key]
         # The true round trip was between the survey and this value.
         lowest_ns = self.state.lowest_round_trips_ns.get(key, recorded_ns)
@@ -75,11 +75,12 @@ class Commissioner:
         if "window_s" not in measurement:
             if parent.name not in self.fleet:
                 return 0
-            limits = self.declarations.get_path_limits(node, parent)
+            # The bound rests on the running limits, which can lack a recorded calibration.
+            limits = link.get_limits(self.declarations.get_path_limits(node, parent))
             budget = self.model.get_link_budget(node, parent)
             slack_ns = budget.round_trip_slack_ns
             if key in self.state.lowest_round_trips_ns:
-                slack_ns = (lowest_ns - limits["min_round_trip_ns"]) / 2
+                slack_ns = (lowest_ns - limits.get("min_round_trip_ns", 0)) / 2
             budget = budget._replace(
                 asymmetry_ns=limits.get("max_asymmetry_ns", recorded_ns / 2),
                 round_trip_slack_ns=slack_ns,
@@ -103,7 +104,7 @@ class Commissioner:
             and measurement.get("surveyed_ns", math.inf) + 1 <= declared_ns
         ):
             return False
-        if rise_ns := self.find_lengthening_ns(node, parent, measurement):
+        if rise_ns := self.find_lengthening_ns(node, parent, link):
             self.route_changes.append(f"{description}: longer by about {rise_ns:,.0f} ns")
         return not rise_ns or not self.accepts_longer_routes
 

@@ -9,10 +9,7 @@ from .classes import Table
 from .commissioning_state import make_address_key, make_link_key
 from .declarations import DEFAULT_PATH_LIMITS, Declarations, disable_calibration
 from .inventory import Node
-from .running_fleet import RunningLink, RunningNode
-
-# A link that had one of these at the last scrape can be what locks its node now.
-MEASURING_CONDITIONS = ("usable", "bound_over_budget", "checking_frequency")
+from .running_fleet import MEASURING_CONDITIONS, RunningLink, RunningNode
 
 
 @dataclass
@@ -25,6 +22,7 @@ class ReloadStep:
     retained_clients: list[Node] = field(default_factory=list)  # To allow beyond the plan.
     network_limits: Table | None = None  # The running ones, to keep instead of the planned ones.
     may_lose_lock: bool = False
+    corrects_limit: bool = False  # Until this step, the node's bound can be false.
 
 
 def compute_digest(declarations: Declarations, node: Node, path_limits: dict[str, Table]) -> str:
@@ -165,11 +163,7 @@ class StepSelector:
             return None
         if any(map(self.can_give_lock, others)):
             return None
-        if len(restarts) > 1 or any(
-            link.condition == "checking_frequency"
-            or (link.is_surveying and link.condition in MEASURING_CONDITIONS)
-            for link in others
-        ):
+        if len(restarts) > 1 or any(link.is_acquiring for link in others):
             return min(
                 usable_names,
                 key=lambda name: (
@@ -178,6 +172,18 @@ class StepSelector:
                 ),
             )
         return None
+
+    def corrects_path_limit(self, name: str) -> bool:
+        link = self.links[name]
+        keys = set(link.list_withdrawn_keys(self.path_limits[name]))
+        running_ns = link.get_limits(self.path_limits[name]).get("min_round_trip_ns", 0)
+        surveyed_ns = self.declarations.state.surveyed_round_trips_ns.get(
+            make_link_key(self.node, self.parents[name]), 0
+        )
+        # The daemon does not use a refuted minimum. Below a survey, only the allowance changes.
+        if link.measurement.get("floor_lowered") or running_ns < surveyed_ns:
+            keys.discard("min_round_trip_ns")
+        return bool(keys)
 
     def select_step(self) -> ReloadStep | None:
         """Returns None if the node runs with its planned declarations."""
@@ -222,4 +228,7 @@ class StepSelector:
             self.links[name].condition in MEASURING_CONDITIONS for name in self.list_restarts()
         )
         step.may_lose_lock = revokes_time or bool(restart_keys) or restarts_measuring_link
+        step.corrects_limit = any(key.startswith("max_") for key in withdrawn_keys) or any(
+            map(self.corrects_path_limit, self.links)
+        )
         return step

@@ -12,7 +12,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from .classes import Table
-from .commissioning_state import make_address_key
+from .commissioning_state import make_address_key, make_link_key
 from .inventory import Node
 from .node_config import SA_FILE_NAME, ConfigFormatter
 from .plan import Plan
@@ -84,7 +84,14 @@ class Rollout:
         clients = itertools.chain(
             self.formatter.clients.get(node.name, ()), self.dependent_clients.get(node.address, ())
         )
-        return [client.name for client in clients if self.may_declare_survey(client, node)]
+        # Nothing shows that a recorded survey was made on the planned interface of such a node.
+        includes_records = self.fleet[node.name].limits is None
+        return [
+            client.name
+            for client in clients
+            if self.may_declare_survey(client, node)
+            or (includes_records and self.plan.state.get_round_trip_ns(make_link_key(client, node)))
+        ]
 
     def defer_interface(self, node: Node, step: ReloadStep, client_names: list[str]) -> ReloadStep:
         """Keeps of `step` only the withdrawals for which a later server of the roll-out waits.
@@ -92,12 +99,15 @@ class Rollout:
         Every ring has such a link, so its servers do not deadlock.
         """
         deferral = f"a survey of its interface may be declared by {format_names(client_names)}"
+        running = self.fleet[node.name]
+        if running.limits is None:
+            deferral = f"it does not export its interface, and {deferral}; upgrade its synctreed"
+            return ReloadStep(None, deferral, step.is_withdrawal)
         if names := [name for name in client_names if name not in self.fleet]:
             deferral += (
                 f"; restore the metrics of {format_names(names)}, or install those configurations "
                 "yourself, and then its own"
             )
-        running = self.fleet[node.name]
         links = {
             name: link
             for name in node.parents
@@ -110,7 +120,7 @@ class Rollout:
             and self.changes_interface(self.plan.inventory[name])
             and self.may_declare_survey(node, self.plan.inventory[name])
         ]
-        if not waiting_names or step.path_limits is None or running.limits is None:
+        if not waiting_names or step.path_limits is None:
             return ReloadStep(None, deferral, step.is_withdrawal)
         for name in links.keys() - waiting_names:
             step.path_limits[name] = links[name].get_limits(step.path_limits[name])
@@ -128,6 +138,11 @@ class Rollout:
         running = self.fleet.get(name)
         return bool(running and running.is_locked and not running.precedes_reload)
 
+    def is_acquiring_lock(self, name: str) -> bool:
+        if not (running := self.fleet.get(name)):
+            return False
+        return running.precedes_reload or any(link.is_acquiring for link in running.links.values())
+
     def list_unlocked_alternates(self, name: str) -> list[str]:
         """Returns the other parents of the clients whose only locked parent is `name`."""
         parent_lists = {tuple(client.parents) for client in self.formatter.clients.get(name, ())}
@@ -144,7 +159,11 @@ class Rollout:
         """Returns `step`, unless it can leave a client without a locked parent."""
         if step.path_limits is None or not step.may_lose_lock:
             return step
-        if not (names := self.list_unlocked_alternates(name)):
+        names = self.list_unlocked_alternates(name)
+        if step.corrects_limit:
+            # The clients must rather hold over than keep a false bound for an unlimited time.
+            names = list(filter(self.is_acquiring_lock, names))
+        if not names:
             return step
         # A later wave could restart the clients' last usable links before such a server returns.
         # An alternate whose wave has not ended is no failure: it may need its own step to lock.
@@ -164,7 +183,7 @@ class Rollout:
             return ReloadStep(None, "no metrics, so its declarations are unknown")
         node = self.plan.inventory[name]
         step = StepSelector(self.declarations, node, self.fleet[name]).select_step()
-        if step and "interface" in step.restart_keys:
+        if step and ("interface" in step.restart_keys or self.fleet[name].limits is None):
             if client_names := self.list_surveyed_clients(node):
                 step = self.defer_interface(node, step, client_names)
         clients = self.dependent_clients.get(node.address)

@@ -43,7 +43,12 @@ LINK_METRICS = {
 # A link without a window shows a longer route only as a bound that stays wide for this long.
 BOUND_RANGE = "5m"
 RANGE_QUERIES = {
-    "min_bound_ns": f"min_over_time(synctree_source_bound_seconds[{BOUND_RANGE}])",
+    # Omits a link whose limits have changed in the range, because its earlier bounds had others.
+    "min_bound_ns": (
+        f"min_over_time(synctree_source_bound_seconds[{BOUND_RANGE}]) "
+        "unless on (node, instance, name) count by (node, instance, name) "
+        f"(count_over_time(synctree_source_limits_info[{BOUND_RANGE}])) > 1"
+    ),
     "max_bound_ns": f"max_over_time(synctree_bound_seconds[{BOUND_RANGE}])",
 }
 NUMERIC_LIMIT_KEYS = (
@@ -52,6 +57,8 @@ NUMERIC_LIMIT_KEYS = (
     *("max_offset_ppb", "max_drift_ppb_per_s", "max_wander_ppb"),
     *("max_timestamp_error_ns", "max_error_ns", "max_steering_ppb"),
 )
+# A link that had one of these at the last scrape can be what locks its node now.
+MEASURING_CONDITIONS = ("usable", "bound_over_budget", "checking_frequency")
 # With these, a link's round trips can be of any age.
 SILENT_CONDITIONS = ("no_response", "denied")
 
@@ -74,6 +81,13 @@ class RunningLink:
     @property
     def is_surveying(self) -> bool:
         return "window_s" in self.measurement and "surveyed_ns" not in self.measurement
+
+    @property
+    def is_acquiring(self) -> bool:
+        """Whether a running survey or frequency check can make the link usable."""
+        return self.condition == "checking_frequency" or (
+            self.is_surveying and self.condition in MEASURING_CONDITIONS
+        )
 
     @property
     def has_calibration(self) -> bool:
@@ -111,10 +125,14 @@ class RunningLink:
     def list_withdrawn_keys(self, planned_limits: Table) -> list[str]:
         """Returns the running path limits that `planned_limits` no longer supports."""
         limits = self.get_limits(planned_limits)
-        # Commissioning removes the window, and calibration moves the centre within the old limit.
-        defaults = DEFAULT_PATH_LIMITS | {"floor_window_s": 0}
-        centre = {"delay_asymmetry_ns": limits["delay_asymmetry_ns"]}
-        return list_withdrawn_keys(limits, defaults | planned_limits | centre)
+        # Commissioning removes the window.
+        planned = DEFAULT_PATH_LIMITS | {"floor_window_s": 0} | planned_limits
+        # A calibration narrows the limit, and moves the centre within the old one.
+        old_ns, new_ns = (table.get("max_asymmetry_ns", math.inf) for table in (limits, planned))
+        shift_ns = abs(planned["delay_asymmetry_ns"] - limits["delay_asymmetry_ns"])
+        if new_ns < old_ns and shift_ns <= old_ns:
+            planned["delay_asymmetry_ns"] = limits["delay_asymmetry_ns"]
+        return list_withdrawn_keys(limits, planned)
 
 
 @dataclass(slots=True)

@@ -7,3 +7,4 @@
   and only for an unlocked one. An alternate of a later wave does not end the roll-out, so it gets its own step.
 - **Test:** In tests/system/test_fleet_commission.py, `test_rollout_restarts_a_first_parent_after_the_second_has_locked`.
 - **Cost:** If the alternate cannot lock without the deferred change, the operator must install that change.
+  The correction of a limit is exempt: see fleet-rollout-defers-correction.md.

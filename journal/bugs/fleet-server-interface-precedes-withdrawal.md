@@ -16,5 +16,4 @@
   `test_server_keeps_its_interface_while_a_client_may_declare_its_survey`.
 - **Cost:** One more run of `commission` for each level that changes its interface, and one for a ring. The server's
   other changes wait too. One client without a scrape defers it until the operator installs both configurations.
-- **Open:** A 0.6.0 server exports no interface, so its change is not deferred. The expected failure is
-  `test_released_server_keeps_its_interface_while_a_client_declares_its_survey`.
+- **See also:** fleet-released-server-changes-interface.md.

@@ -498,11 +498,66 @@ def test_rollout_restarts_a_first_parent_after_the_second_has_locked(network, is
     assert "first" in fleet.applied_names
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="0.6.0 exports no interface")
+@pytest.mark.parametrize(
+    "old, new",
+    [
+        ("max_asymmetry_ns = 30", "max_asymmetry_ns = 300"),
+        ("max_asymmetry_ns = 30", "max_asymmetry_ns = 30, delay_asymmetry_ns = 20"),
+        ("max_wander_ppb = 0.13", "max_wander_ppb = 1.3"),
+        ("min_round_trip_ns = 50000", "min_round_trip_ns = 40000"),
+    ],
+)
+@pytest.mark.parametrize("alternate_state", ["down", "disconnected", "surveying"])
+def test_correction_of_a_limit_waits_only_for_an_alternate_that_is_acquiring_a_lock(
+    network, old, new, alternate_state
+):
+    classes = CLASSES.replace("= 30, floor_window_s = 60", "= 30, min_round_trip_ns = 50000")
+    fleet = RecordedFleet(network, RELAY_PAIR_INVENTORY, classes)
+    fleet.run_plan(RELAY_PAIR_INVENTORY, classes.replace(old, new))
+    fleet.reasons["second"] = "bound_over_budget"
+    if alternate_state == "down":
+        fleet.down_nodes = ["second"]
+    elif alternate_state == "disconnected":
+        fleet.conditions["second", "gm"] = "no_response"
+    else:
+        fleet.configs["second"]["parent"][0]["floor_window_s"] = 60
+        fleet.sources["second", "gm"] = {"floor_window_seconds": 60}
+    fleet.roll_out(condition="[ $SYNCTREE_NODE = first ]", expected_status=1)
+    assert ("first" in fleet.applied_names) == (alternate_state != "surveying")
+
+
+def test_pending_correction_of_delay_asymmetry_needs_attention(network):
+    classes = CLASSES.replace("floor_window_s = 60", "min_round_trip_ns = 40000")
+    fleet = RecordedFleet(network, RELAY_PAIR_INVENTORY, classes)
+    classes = classes.replace("= 30, min", "= 30, delay_asymmetry_ns = 20, min")
+    fleet.run_plan(RELAY_PAIR_INVENTORY, classes)
+    fleet.start_prometheus()
+    assert "2 pending" in fleet.run_fleet("commission", expected_status=1)
+
+
 def test_released_server_keeps_its_interface_while_a_client_declares_its_survey(rebound_ring):
     rebound_ring.released_nodes = ["east"]
     rebound_ring.roll_out(condition="[ $SYNCTREE_NODE != radio ]", expected_status=None)
     assert rebound_ring.configs["east"]["network"]["interface"] == "eth1"
+
+
+def test_released_server_with_a_surveyed_client_is_deferred_until_its_upgrade(network):
+    fleet = RecordedFleet(network, RELAY_PAIR_INVENTORY, CLASSES)
+    fleet.roll_out(condition="false", expected_status=1)
+    fleet.configs["first"]["network"]["interface"], fleet.released_nodes = "eth3", ["first"]
+    assert "first: it does not export its interface" in fleet.roll_out(expected_status=1)
+    assert fleet.applied_names == {"second", "radio"}
+    fleet.configs["first"]["network"]["interface"], fleet.released_nodes = "eth0", []
+    fleet.roll_out()
+    assert fleet.applied_names == {"first"}
+
+
+def test_released_server_is_applied_after_its_clients_withdraw_their_surveys(rebound_ring):
+    rebound_ring.released_nodes = ["east"]
+    for name in ("west", "radio"):
+        rebound_ring.configs[name] = read_config(rebound_ring.directory, name)
+    rebound_ring.roll_out(expected_status=1)
+    assert rebound_ring.configs["east"]["network"]["interface"] == "eth2"
 
 
 @pytest.mark.parametrize("is_usable", [True, False])
@@ -568,6 +623,23 @@ def test_longer_route_of_a_calibrated_link_is_listed(network):
     output = fleet.roll_out("--accept-longer-routes", expected_status=1)
     assert "assisted to gm-a: longer" in output
     assert list_limits(fleet.configs["assisted"]) == [SURVEYING]
+
+
+@pytest.mark.parametrize("is_applied", [True, False])
+def test_bound_from_before_a_calibration_is_no_longer_route(network, is_applied):
+    fleet = RecordedFleet(network, INVENTORY, CLASSES.replace("max_asymmetry_ns = 100, ", ""))
+    fleet.referenced_nodes = ["assisted"]
+    fleet.roll_out()
+    fleet.sources["assisted", "gm-a"] = CALIBRATED_SOURCE | {"bound_seconds": 250_000e-9}
+    fleet.start_prometheus()
+    output = fleet.run_fleet("commission", expected_status=None)
+    assert "1 new calibration" in output
+    if is_applied:
+        fleet.record_scrapes(range(-60, -10, 5))
+        fleet.configs["assisted"] = read_config(fleet.directory, "assisted")
+        fleet.sources["assisted", "gm-a"] = {"floor_lowered": 0}  # No exchange since the reload.
+    assert "Changed route" not in fleet.roll_out("--accept-longer-routes", expected_status=None)
+    assert get_asymmetry_limit_ns(fleet.configs["assisted"]) == 21
 
 
 def test_rollout_skips_a_node_that_its_configuration_would_disconnect(fleet):
