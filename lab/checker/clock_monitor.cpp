@@ -77,10 +77,12 @@ void ClockMonitor::observe_sample(const ClockObservation& sample) {
     if (record_ && sample.reading) log_expiries(*record_, interval, sample.oscillator_time);
     log_status(sample.time, status);
   }
-  if (sample.reading) {
-    check_reading(sample.time, *sample.reading);
-    check_frequency(sample.time, sample.phc_adjustment_ppb.value_or(sample.reading->frequency_ppb),
-                    sample.reading->frequency_bound_ppb);
+  if (sample.reading) check_reading(sample.time, *sample.reading);
+  // A new reader has no earlier read, so only `monotonic` and `slew` do not apply to its reading.
+  if (sample.rejected_reading) check_error(sample.time, *sample.rejected_reading);
+  if (const auto& reading = sample.reading ? sample.reading : sample.rejected_reading) {
+    check_frequency(sample.time, sample.phc_adjustment_ppb.value_or(reading->frequency_ppb),
+                    reading->frequency_bound_ppb);
   }
   previous_ = interval.end;
   ++sample_count_;
@@ -199,7 +201,7 @@ void ClockMonitor::log_status(ScenarioTime time, const PublishedStatus& status) 
   if (status != status_log_.get_current()) status_log_.append(time, status);
 }
 
-void ClockMonitor::check_reading(ScenarioTime time, const ClockReading& reading) {
+void ClockMonitor::check_error(ScenarioTime time, const ClockReading& reading) {
   const bool is_free_running = reading.state == ClockState::kFreeRunning;
   const double error_ns = compute_error_ns(reading, time);
   const double abs_error_ns = std::abs(error_ns);
@@ -211,11 +213,20 @@ void ClockMonitor::check_reading(ScenarioTime time, const ClockReading& reading)
   if (const double slack_ns = reading.bound_ns - abs_error_ns; slack_ns < min_slack_ns_.value) {
     min_slack_ns_ = {slack_ns, min_slack_ns_.node, time};
   }
-  if (is_free_running) {
+  if (reading.state == ClockState::kLocked && abs_error_ns > scenario_->phase_budget_ns) {
+    failure_log_.record_failure(Promise::kAccuracy, time, "locked with error {:.0f} ns", error_ns);
+  }
+}
+
+void ClockMonitor::check_reading(ScenarioTime time, const ClockReading& reading) {
+  check_error(time, reading);
+  if (reading.state == ClockState::kFreeRunning) {
     if (has_locked_) failure_log_.record_failure(Promise::kSlew, time, "free-running after a lock");
     return;
   }
   const bool locked = reading.state == ClockState::kLocked;
+  const double error_ns = compute_error_ns(reading, time);
+  const double abs_error_ns = std::abs(error_ns);
   status_log_.record_error(abs_error_ns);
   error_history_.record_read(time, error_ns, reading.bound_ns);
   if (abs_error_ns > max_error_ns_.value &&
@@ -223,9 +234,6 @@ void ClockMonitor::check_reading(ScenarioTime time, const ClockReading& reading)
     max_error_ns_ = {abs_error_ns, max_error_ns_.node, time};
   }
   last_bound_ns_ = reading.bound_ns;
-  if (locked && abs_error_ns > scenario_->phase_budget_ns) {
-    failure_log_.record_failure(Promise::kAccuracy, time, "locked with error {:.0f} ns", error_ns);
-  }
   if (latest_published_time_ || locked) check_monotonic(time, reading.time);
   if (has_locked_) {
     check_slew(time, error_ns);

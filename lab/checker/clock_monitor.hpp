@@ -80,6 +80,8 @@ class ClockMonitor {
   void log_expiries(const ClockRecord& record, const SampleInterval& interval, OscillatorTime end);
   void log_status(ScenarioTime time, const PublishedStatus& status);
   void apply_power_cycle();
+  /// Checks `bound` and `accuracy`, which do not depend on earlier reads.
+  void check_error(ScenarioTime time, const ClockReading& reading);
   void check_reading(ScenarioTime time, const ClockReading& reading);
   void check_monotonic(ScenarioTime time, ReferenceTime published_time);
   /// `rate_ppb` is the clock's rate against the oscillator.

@@ -13,11 +13,15 @@ Span extend_fault_span(const ScenarioEvent& fault) {
   return {fault.span.start, fault.span.end + kExcuseDuration};
 }
 
-SpanSet list_edge_spans(const ScenarioEvent& fault) {
-  SpanSet spans;
-  for (const ScenarioTime time : {fault.span.start, fault.span.end}) {
-    spans += Span(time, time + kExcuseDuration);
-  }
+/// A ramp within the declared limits breaks them only at its undo, which is a step.
+bool breaks_limits_at_start(const Scenario& scenario, NodeIndex node, const ScenarioEvent& fault) {
+  return fault.action != EventAction::kFrequencyRamp || !are_ramps_within_limits(scenario, node);
+}
+
+SpanSet list_edge_spans(const Scenario& scenario, NodeIndex node, const ScenarioEvent& fault) {
+  SpanSet spans(Span(fault.span.end, fault.span.end + kExcuseDuration));
+  if (breaks_limits_at_start(scenario, node, fault))
+    spans += Span(fault.span.start, fault.span.start + kExcuseDuration);
   return spans;
 }
 
@@ -60,7 +64,7 @@ SpanSet list_own_fault_spans(const Scenario& scenario, NodeIndex node) {
     if (!is_silent_fault(event.action)) continue;
     // A grandmaster has no other time to compare with.
     if (scenario.nodes[node].role == Role::kGrandmaster) spans += extend_fault_span(event);
-    spans += list_edge_spans(event);
+    spans += list_edge_spans(scenario, node, event);
   }
   return spans;
 }
@@ -79,11 +83,12 @@ Excuses::Excuses(const NetworkHistory& history, NodeIndex node)
   for (const ScenarioEvent& event : scenario.events) {
     if (!is_silent_fault(event.action)) continue;
     if (std::ranges::binary_search(event.nodes, node)) {
-      whole_own_faults_ += extend_fault_span(event);
+      if (breaks_limits_at_start(scenario, node, event))
+        whole_own_faults_ += extend_fault_span(event);
       if (is_excess_ramp(scenario, node, event)) own_ramps_ += extend_fault_span(event);
     }
     for (const NodeIndex ancestor : list_faulted_ancestors(history, node, event)) {
-      ancestor_faults_ += list_edge_spans(event);
+      ancestor_faults_ += list_edge_spans(scenario, ancestor, event);
       if (is_excess_ramp(scenario, ancestor, event)) ancestor_ramps_ += extend_fault_span(event);
     }
   }
@@ -97,9 +102,9 @@ bool Excuses::is_excused_only_by_ramp(Promise promise, ScenarioTime time) const 
 }
 
 bool Excuses::is_excused_only_by_edit(Promise promise, ScenarioTime time) const {
-  if (!contains(false_limits_, time) || contains(own_faults_ + own_ramps_, time)) return false;
+  if (!contains(false_limits_, time) || contains(own_faults_, time)) return false;
   return promise == Promise::kAccuracy ||
-         (promise == Promise::kBound && !contains(ancestor_faults_ + ancestor_ramps_, time));
+         (promise == Promise::kBound && !contains(ancestor_faults_, time));
 }
 
 SpanSet Excuses::list_outvoted_relock_spans() const {

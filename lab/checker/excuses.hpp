@@ -24,13 +24,14 @@ class Excuses {
   Excuses(const NetworkHistory& history, NodeIndex node);
 
   [[nodiscard]] SpanSet get_excused_spans(Promise promise) const;
-  /// Returns the silent faults of the node itself, each with the 10 s after it.
+  /// Returns the node's own silent faults that start beyond its limits, each with the 10 s after
+  /// it.
   [[nodiscard]] const SpanSet& get_whole_own_faults() const { return whole_own_faults_; }
   /// Returns the excuses of `relock` for a node whose other sources outvote a ramping ancestor.
   [[nodiscard]] SpanSet list_outvoted_relock_spans() const;
   /// Returns whether `promise` is `bound` or `accuracy`, and only a ramp excuses it at `time`.
   [[nodiscard]] bool is_excused_only_by_ramp(Promise promise, ScenarioTime time) const;
-  /// The same for a false edit.
+  /// The same for a false edit, with or without a ramp.
   [[nodiscard]] bool is_excused_only_by_edit(Promise promise, ScenarioTime time) const;
 
  private:

@@ -48,6 +48,20 @@ TEST(Bound, HoldsWhileFreeRunningIfItIsFinite) {
   EXPECT_EQ(check_bound(1000), (Counts{{"bound", 20}}));
 }
 
+TEST(Bound, HoldsForARejectedReadingAlthoughItsTimeMayStep) {
+  const auto check_error = [](Duration error, double bound_ns, ClockState state) {
+    return check_radio_from(200s, [&](ScriptedRead& read) {
+      read.is_rejected = true;
+      read.error = error;
+      read.bound_ns = bound_ns;
+      read.state = state;
+    });
+  };
+  EXPECT_EQ(check_error(-1s, 1e9, ClockState::kHoldover), Counts{});
+  EXPECT_EQ(check_error(1001ns, 1000, ClockState::kLocked), (Counts{{"bound", 1}}));
+  EXPECT_EQ(check_error(5001ns, 6000, ClockState::kLocked), (Counts{{"accuracy", 1}}));
+}
+
 TEST(Accuracy, AppliesAboveFiveMicrosecondsWhileLocked) {
   const auto check_error = [](Duration error, ClockState state) {
     return check_radio_from(200s, [&](ScriptedRead& read) {
@@ -200,6 +214,16 @@ TEST_F(ClockUpdateTest, AcceptsAnEdgeThatReversesAsTheOldOneExpires) {
   publish_brief_edge(kRelayA, 100s + 10ms, 100s + 20ms);
   publish_brief_edge(kRelayB, 100s + 20ms, 100s + 30ms);
   EXPECT_EQ(finish_run(), Counts{});
+}
+
+TEST_F(ClockUpdateTest, FindsAFalseFrequencyBoundInARejectedReading) {
+  ClockRecord record = make_record(1s, kRelayA, kGrandmasterA);
+  record.slow_rate_ppb = {};
+  ClockMonitor monitor(scenario, kRadio);
+  monitor.observe_sample({.time = 1s,
+                          .oscillator_time = record.activation_time,
+                          .rejected_reading = record.compute_reading(record.activation_time)});
+  EXPECT_EQ(monitor.get_failure_log().get_failures().at(0).promise, Promise::kFrequency);
 }
 
 TEST_F(ClockUpdateTest, FindsAFalseFrequencyBoundBetweenTwoSamples) {

@@ -243,11 +243,31 @@ TEST(Excuses, LeaveTheMiddleOfARampToTheOracle) {
                                       {{kRadio, Promise::kBound}, kExpectedCount}}));
 }
 
-TEST(Excuses, CoverOnlyTheEdgesOfARampWithinTheDeclaredLimits) {
+TEST(Excuses, CoverOnlyTheUndoOfARampWithinTheDeclaredLimits) {
   const std::string ramp = format_event("frequency_ramp", "relay-a", 40, ", ppb_per_s = 0.09");
-  EXPECT_EQ(count_excused_seconds(ramp, kRelayA), 20);
-  EXPECT_EQ(count_excused_seconds(ramp, kRadio), 20);
+  EXPECT_EQ(count_excused_seconds(ramp, kRelayA), 10);
+  EXPECT_EQ(count_excused_seconds(ramp, kRadio), 10);
   EXPECT_EQ(count_excused_seconds(ramp + "," + ramp, kRadio), 50);
+}
+
+TEST(Excuses, DoNotSuspendTheRelockTimeoutDuringARampWithinTheDeclaredLimits) {
+  Scenario scenario =
+      make_test_scenario(format_event("frequency_ramp", "radio", 100, ", ppb_per_s = 0.05"));
+  scenario.nodes[kRadio].parents.pop_back();
+  EXPECT_EQ(count_violations(run_script(scenario, set_radio_holdover(81s))),
+            (Counts{{"relock", 1}}));
+}
+
+TEST(Excuses, LeaveARampDuringAFalseEditToTheOracle) {
+  const Scenario scenario = make_test_scenario(
+      format_event("frequency_ramp", "relay-a", 40, ", ppb_per_s = 9") + "," +
+      format_event("reconfigure", "relay-a", 40, ", add.delay_asymmetry_ns = 100"));
+  const CheckResult result = run_script(scenario, [](ScriptedRead& read) {
+    if (read.matches(kRadio, 70s, 71s) || read.matches(kRelayA, 70s, 71s)) read.error = 5001ns;
+  });
+  std::uint64_t read_count = 0;
+  for (const Failure& read : result.reads_after_false_edits) read_count += read.count;
+  EXPECT_EQ(read_count, 4s / kScriptPeriod);
 }
 
 TEST(Excuses, CoverNoBackwardStepInTheMiddleOfARamp) {

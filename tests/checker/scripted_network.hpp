@@ -85,6 +85,7 @@ struct ScriptedRead {
   std::uint32_t power_cycle_count = 0;
   ParentMask weighted_standbys = 0;
   std::uint32_t standby_exchange_count = 1;
+  bool is_rejected = false;  ///< Only a new reader gets the reading.
 
   [[nodiscard]] bool matches(NodeIndex expected_node, ScenarioTime start,
                              ScenarioTime end = kNever) const {
@@ -135,6 +136,7 @@ inline void feed_node(const Scenario& scenario, NodeIndex node, const Script& sc
                         .grandmaster = to_clock_identity(read.grandmaster),
                         .weighted_standbys = read.weighted_standbys};
     }
+    if (read.is_rejected) std::swap(sample.reading, sample.rejected_reading);
     const std::vector<ParentLink>& parents = scenario.nodes[node].parents;
     for (std::size_t index = 0; index < parents.size(); ++index) {
       if ((read.weighted_standbys & (1U << index)) != 0)
