@@ -40,7 +40,7 @@ typedef enum synctree_result {
   SYNCTREE_ERROR_OSCILLATOR_ACCESS = 5, /**< The page's clock cannot be read; see errno. */
   SYNCTREE_ERROR_STALE_PAGE = 6,        /**< Close the reader and open it again. */
   SYNCTREE_ERROR_UNAVAILABLE = 7,       /**< Ends when the daemon resumes or restarts. */
-  SYNCTREE_ERROR_OSCILLATOR_RESET = 8,  /**< Ends when the daemon locks in a new epoch. */
+  SYNCTREE_ERROR_OSCILLATOR_RESET = 8,  /**< The oscillator was reset or jumped. Retry. */
   SYNCTREE_ERROR_TIME_NAMESPACE = 9,    /**< The caller's clock offsets differ from the daemon's. */
   SYNCTREE_ERROR_OUT_OF_RANGE = 10      /**< The time to convert is outside the known history. */
 } synctree_result;
