@@ -250,7 +250,10 @@ TEST(FloorSurveyTest, SetIsNarrowIfOneDirectionIsRarelyUnqueued) {
   path.draw_jitter_ns = [&](Direction direction) {
     return direction == kUpstream || ++reply_count % 64 == 32 ? 0 : kQueueNs;
   };
-  path.run_exchanges(1100);  // A survey needs 270 unqueued packets.
+  // The floor is true from the first survey, but needs 270 unqueued packets to be tight.
+  path.run_exchanges(140);
+  EXPECT_TRUE(has_floor(path, kRoundTripNs, 5e4));
+  path.run_exchanges(950);
   EXPECT_TRUE(has_floor(path, kRoundTripNs));
   EXPECT_LT(path.compute_covered_set().value().get_radius_ns(), 500);
 }
@@ -277,7 +280,7 @@ TEST(FloorSurveyTest, LongerRouteNeedsMoreUnqueuedPacketsThanAFirstSurvey) {
   };
   path.run_exchanges(200, 2000, 2000);
   EXPECT_TRUE(has_floor(path, kRoundTripNs));
-  path.run_exchanges(1000, 2000, 2000);
+  path.run_exchanges(910, 2000, 2000);
   EXPECT_TRUE(has_floor(path, kRoundTripNs + 4000));
 }
 

@@ -45,21 +45,27 @@ class GnssReceiver:
             tai_s = round(time.time() + self.phc_offset_s)
             utc_offset_s = UTC_OFFSET_S + (tai_s > self.leap_tai_s)
             utc = time.gmtime(tai_s - utc_offset_s + self.sentence_error_s)
-            status = "A" if self.has_fix else "V"
-            body = f"GPRMC,%H%M%S.00,{status},4807.038,N,01131.000,E,0.0,0.0,%d%m%y,,"
             # struct ptp_extts_event
             os.write(self.fifo, struct.pack("qI20x", tai_s, self.phc_error_ns))
             time.sleep(self.delay_s)  # A receiver names each second after its pulse.
-            os.write(self.controller, format_sentence(time.strftime(body, utc)))
-            # ts2phc 3.1.1 discards the sentence that follows an RMC.
-            os.write(self.controller, format_sentence("GPVTG,0.0,T,,M,0.0,N,0.0,K"))
-            if self.sends_fix_details:
-                body = "GPGGA,%H%M%S.00,4807.038,N,01131.000,E,1,05,1.0,50.0,M,2.0,M,,"
-                for text in (time.strftime(body, utc), "GPGSA,A,3,1,2,3,4,5,,,,,,,,2.0,1.0,1.7"):
-                    os.write(self.controller, format_sentence(text))
+            self.send_sentences(utc)
 
-    def close(self) -> None:
+    def send_sentences(self, utc: time.struct_time) -> None:
+        status = "A" if self.has_fix else "V"
+        body = f"GPRMC,%H%M%S.00,{status},4807.038,N,01131.000,E,0.0,0.0,%d%m%y,,"
+        os.write(self.controller, format_sentence(time.strftime(body, utc)))
+        # ts2phc 3.1.1 discards the sentence that follows an RMC.
+        os.write(self.controller, format_sentence("GPVTG,0.0,T,,M,0.0,N,0.0,K"))
+        if self.sends_fix_details:
+            body = "GPGGA,%H%M%S.00,4807.038,N,01131.000,E,1,05,1.0,50.0,M,2.0,M,,"
+            for text in (time.strftime(body, utc), "GPGSA,A,3,1,2,3,4,5,,,,,,,,2.0,1.0,1.7"):
+                os.write(self.controller, format_sentence(text))
+
+    def stop_reports(self) -> None:
         self.stop_event.set()
         self.thread.join()
+
+    def close(self) -> None:
+        self.stop_reports()
         for descriptor in (self.fifo, self.controller, self.terminal):
             os.close(descriptor)

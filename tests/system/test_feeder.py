@@ -1,5 +1,6 @@
 """`synctreectl reference feed` behind the real ts2phc and gpsd, with the packaged command lines."""
 
+import calendar
 import json
 import re
 import signal
@@ -379,15 +380,51 @@ def start_gpsd(network, receiver, namespace_prefix):
     wait_until(lambda: "2947" in run_command(*namespace_prefix, "ss", "-ltn").stdout, "gpsd starts")
 
 
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="gpsd 3.22 waits for the future date"
-)
-def test_gpsd_times_seconds_again_after_a_future_date(network, receiver, namespace_prefix):
+def start_logged_gpsd(network, receiver, namespace_prefix):
+    """Returns the path of the file that receives gpsd's reports."""
     receiver.sends_fix_details = True
     start_gpsd(network, receiver, namespace_prefix)
     log_path = network.directory / "reports.json"
     with log_path.open("w") as log:
         network.start_process(*namespace_prefix, *read_packaged_command("gpsd"), stdout=log)
+    return log_path
+
+
+OMISSION_MARK = pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="gpsd 3.22 takes 23:59:60 for 00:00:00"
+)
+
+
+@pytest.mark.parametrize("has_leap_second", [pytest.param(True, marks=OMISSION_MARK), False])
+def test_gpsd_times_every_second_at_midnight(network, receiver, namespace_prefix, has_leap_second):
+    """After a second without a TOFF, gpsd omits a pulse, and a grandmaster's lease can expire."""
+    log_path = start_logged_gpsd(network, receiver, namespace_prefix)
+
+    def list_timed_seconds():
+        pattern = r'"class":"TOFF".*?"real_sec":(\d+),'
+        return [int(text) for text in re.findall(pattern, log_path.read_text())]
+
+    wait_until(list_timed_seconds, "gpsd reports TOFF")
+    receiver.stop_reports()
+    midnight_s = calendar.timegm((time.gmtime().tm_year + 1, 7, 1, 0, 0, 0))
+    seconds = [time.gmtime(midnight_s + offset_s) for offset_s in range(-5, 5)]
+    if has_leap_second:
+        seconds.insert(5, time.struct_time((*seconds[4][:5], 60, *seconds[4][6:])))
+    for utc in seconds:
+        receiver.send_sentences(utc)
+        time.sleep(0.2)
+    wait_until(lambda: midnight_s + 4 in list_timed_seconds(), "gpsd times the last second")
+    omitted_count = len(seconds) - sum(time_s >= midnight_s - 5 for time_s in list_timed_seconds())
+    assert 0 <= omitted_count <= 1
+    if omitted_count > 0:
+        pytest.fail("gpsd reports no TOFF for one second")
+
+
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="gpsd 3.22 waits for the future date"
+)
+def test_gpsd_times_seconds_again_after_a_future_date(network, receiver, namespace_prefix):
+    log_path = start_logged_gpsd(network, receiver, namespace_prefix)
 
     def count_reports(name):
         return log_path.read_text().count(f'"class":"{name}"')

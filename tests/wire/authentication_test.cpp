@@ -375,6 +375,15 @@ TEST(ReplayProtection, KnownFailureRecordedAnnouncePassesAfterHalfAWrapOfItsCoun
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_accepted(0)), "is_accepted");
 }
 
+TEST(ReplayProtection, KnownFailureRecordedRequestOfAThirdPartyPassesAgain) {
+  Host server(1);
+  Bytes request = sign_as_third_party(make_signaling(NegotiationAction::kRequest));
+  ASSERT_TRUE(server.receive_packet(request));
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(server.receive_packet(request)), "receive_packet");
+  request.back() ^= 1U;
+  EXPECT_FALSE(server.receive_packet(request));
+}
+
 RC_GTEST_PROP(ReplayProtection, AcceptsNoPacketTwiceAcrossRestartsAndRecovers, ()) {
   std::array<Host, 2> hosts{Host(1), Host(2)};
   hosts[0].peer = hosts[1].endpoint;
