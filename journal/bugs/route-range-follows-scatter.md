@@ -8,11 +8,11 @@ stays because it lowered the false bounds of 310 reroutes from 72 to 8.
 **Cause.** A block verifies the route if its gap is below the top of the range, which moves by hundreds of nanoseconds with the scatter.
 A gap also includes an allowance for the oscillators, which grows when a survey ends and the exchange rate falls.
 
-**A partial fix, not merged.** In [the patch](route-range-follows-scatter.patch), a route stores its lowest verified gap, and a block must reach it.
-A prototype lowered the false bounds of 453 reroutes from 14 to 8. Of 16 seeds, scenario 306 fell from 4 to none, and 391 from 8 to 6.
-With it, no test kills the mutant `block_bend`, so it first needs such a test.
+**A partial fix.** A route stores its lowest verified gap (`tracked_gap_ns`), and a block must reach it.
+Of 400 random reroutes under load, 78 gave a false bound before, and 48 do now.
 
 **Failed attempts.** Each improved the lock, but gave new false bounds: scaling the usual width with the exchange period (14 or more),
 and forgetting it at a change of period together with accepting a block during which the set was wide (2; the latter alone 1).
 
-**Tests.** `route-within-scatter`, `recent-calibration-matches-longer-route` and `steady-load-interrupts-calibration` in scenarios/known-failures/.
+**Tests.** `LoadedRouteTest`; `route-within-scatter` and `recent-calibration-matches-longer-route` in scenarios/broken-limits/;
+`steady-load-interrupts-calibration` in scenarios/known-failures/. `RoundTripTest` kills the mutant `block_bend`.

@@ -33,7 +33,7 @@ void erase_dependent_routes(RouteCalibrations& routes, std::optional<std::uint64
 }
 
 bool Calibration::add_exchange(OscillatorTime time, const ExchangeBlocks::RoundTrips& round_trips,
-                               const LinkFloor& floor) {
+                               const LinkFloor& floor, bool is_route_verified) {
   floor_ = floor;
   const double elapsed_s = to_seconds(time - std::exchange(exchange_time_, time));
   for (GapHistory* gaps : {&gaps_, &pending_.back().gaps})
@@ -49,7 +49,22 @@ bool Calibration::add_exchange(OscillatorTime time, const ExchangeBlocks::RoundT
   }
   update_gap_range(routes_.front(), gaps_);
   track_rise(elapsed_s);
+  if (is_route_verified) track_gap(round_trips, elapsed_s);
   return true;
+}
+
+void Calibration::track_gap(const ExchangeBlocks::RoundTrips& round_trips, double elapsed_s) {
+  RouteCalibration& route = routes_.front();
+  const Interval range_ns = get_gap_range_ns(route);
+  double gap_ns = route.tracked_gap_ns.value_or(range_ns.high) + kMaxThermalDriftNsPerS * elapsed_s;
+  // A gap that two of the largest blocks in a row do not reach is too rare to verify the route.
+  if (round_trips.size() == kBlockSizes.size()) {
+    const double fitted_ns = round_trips.back().gap_ns - round_trips.back().bend_ns;
+    gap_ns = std::max(gap_ns, std::min(fitted_ns, previous_fitted_gap_ns_));
+    previous_fitted_gap_ns_ = fitted_ns;
+  }
+  for (const RoundTrip& round_trip : round_trips) gap_ns = std::min(gap_ns, round_trip.gap_ns);
+  route.tracked_gap_ns = std::min(std::max(gap_ns, range_ns.low), range_ns.high);
 }
 
 void Calibration::track_rise(double elapsed_s) {
@@ -170,6 +185,12 @@ void Calibration::suspend_route() {
 std::optional<double> Calibration::find_max_gap_ns() const {
   if (!is_on_first_route_) return std::nullopt;
   return get_gap_range_ns(routes_.front()).high + floor_.tolerance_ns;
+}
+
+GapLimits Calibration::compute_gap_limits() const {
+  const RouteCalibration& route = routes_.front();
+  const double gap_ns = route.tracked_gap_ns.value_or(get_gap_range_ns(route).high);
+  return {find_max_gap_ns().value(), gap_ns + floor_.tolerance_ns};
 }
 
 double Calibration::compute_rise_ns(double next_gap_ns) const {

@@ -7,6 +7,7 @@
 
 #include "bound/clock_set.hpp"
 #include "bound/gap_history.hpp"
+#include "bound/route_evidence.hpp"
 #include "core/sample.hpp"
 
 namespace synctree {
@@ -23,6 +24,8 @@ struct RouteCalibration {
   bool is_current = false;  ///< The link was on this route, and no other has been noticed since.
   /// The lowest gaps that identify the route. Empty until it has enough exchanges.
   std::optional<Interval> gap_range_ns;
+  /// The lowest gap while the route was verified, which follows a drift but not the scatter.
+  std::optional<double> tracked_gap_ns;
 
   /// Returns the range of half of (downstream - upstream delay), if the round trip is the floor.
   [[nodiscard]] Interval compute_asymmetry_ns() const {
@@ -34,7 +37,8 @@ struct RouteCalibration {
             {min_delay_ns[kDownstream] + asymmetry_ns, min_delay_ns[kUpstream] - asymmetry_ns},
             source_keys,
             is_current,
-            gap_range_ns};
+            gap_range_ns,
+            tracked_gap_ns};
   }
 
   friend bool operator==(const RouteCalibration&, const RouteCalibration&) = default;
@@ -65,8 +69,9 @@ class Calibration {
   }
   /// Takes the result of `ExchangeBlocks::add_exchange`, and selects the route that the gaps since
   /// the last suspension match. Returns false, and suspends the route, if a gap is too low for it.
+  /// `tracked_gap_ns` follows the gaps only if `is_route_verified`.
   bool add_exchange(OscillatorTime time, const ExchangeBlocks::RoundTrips& round_trips,
-                    const LinkFloor& floor);
+                    const LinkFloor& floor, bool is_route_verified = false);
   /// Deselects the route until new gaps match it, because the link may have taken another one.
   void suspend_route();
   /// Returns whether the newest gaps are too high for the selected route, as under a queue.
@@ -92,8 +97,8 @@ class Calibration {
 
   /// Returns the calibration of the present route, at the present floor.
   [[nodiscard]] std::optional<RouteCalibration> find_current() const;
-  /// Returns the highest gap that matches the selected route; empty without one.
-  [[nodiscard]] std::optional<double> find_max_gap_ns() const;
+  /// Returns the limits for a block that verifies the route. Requires a selected route.
+  [[nodiscard]] GapLimits compute_gap_limits() const;
   [[nodiscard]] const RouteCalibrations& get_routes() const { return routes_; }
 
  private:
@@ -113,6 +118,9 @@ class Calibration {
   void update_gap_range(RouteCalibration& route, const GapHistory& gaps) const;
   [[nodiscard]] bool is_near_floor(const RouteCalibration& route) const;
   [[nodiscard]] bool may_supersede_current(const RouteCalibration& route) const;
+  /// Returns the highest gap that matches the selected route; empty without one.
+  [[nodiscard]] std::optional<double> find_max_gap_ns() const;
+  void track_gap(const ExchangeBlocks::RoundTrips& round_trips, double elapsed_s);
   void track_rise(double elapsed_s);
   void restore_baseline();
   void recognize_route();
@@ -128,6 +136,7 @@ class Calibration {
   LinkFloor floor_;
   std::optional<Baseline> baseline_;
   double rise_duration_s_ = 0;
+  double previous_fitted_gap_ns_ = 0;  ///< Of the last largest block that `track_gap` took.
   OscillatorTime exchange_time_;
   OscillatorTime promotion_time_;
   /// The limits from the previous horizon and from the present one.

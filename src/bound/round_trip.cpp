@@ -80,7 +80,8 @@ RoundTrip fit_round_trip(std::span<const Exchange> block, const OscillatorLimits
   return {.gap_ns = std::min(rising.evaluate_at(rate_ppb), falling.evaluate_at(rate_ppb)) + bend_ns,
           .bias_ns = 2 * (bend_ns + rate_error_ns +
                           std::max(rising.correction_error_ns, falling.correction_error_ns)),
-          .rate_ppb = rate_ppb};
+          .rate_ppb = rate_ppb,
+          .bend_ns = bend_ns};
 }
 
 }  // namespace synctree

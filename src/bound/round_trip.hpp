@@ -30,6 +30,7 @@ struct RoundTrip {
   /// Limit on the part of (`gap_ns` - floor) that is neither queueing nor a timestamp error.
   double bias_ns = 0;
   double rate_ppb = 0;  ///< The slope of the lines.
+  double bend_ns = 0;   ///< The part of `gap_ns` that allows for the oscillators' drift and wander.
 };
 
 /// Returns the limit on the error of the residence time of `sample`.

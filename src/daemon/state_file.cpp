@@ -82,7 +82,8 @@ RouteCalibrations parse_calibrations(const nlohmann::json& json) {
                        read_number<double>(route, "min_upstream_delay_ns", range_ns)},
                       route.value("source_keys", SourceKeys{}),
                       route.value("is_current", routes.empty()),
-                      route.value("gap_range_ns", std::optional<Interval>{})});
+                      route.value("gap_range_ns", std::optional<Interval>{}),
+                      route.value("tracked_gap_ns", std::optional<double>{})});
     if (routes.back().compute_asymmetry_ns().get_width() < -1)
       throw InputError("the delays of a calibration must add up to at most its floor_ns");
   }
@@ -116,6 +117,7 @@ std::string format_state_file(const SavedState& state, const std::string& file_i
       entry["source_keys"] = route.source_keys;
       entry["is_current"] = route.is_current;
       entry["gap_range_ns"] = route.gap_range_ns;
+      entry["tracked_gap_ns"] = route.tracked_gap_ns;
     }
   }
   json["declarations"] = state.declarations;

@@ -5,6 +5,23 @@
 #include "node/local_reference.hpp"
 
 namespace synctree {
+namespace {
+
+/// Jitter also moves `tracked_gap_ns`, so a change is not saved at once.
+constexpr Duration kTrackedGapSaveDelay = 5min;
+
+bool has_tracked_gap_changed(const SavedState& stored, const SavedState& state) {
+  const double tolerance_ns = state.declarations ? state.declarations->max_timestamp_error_ns : 0;
+  return std::ranges::any_of(state.calibrations, [&](const auto& entry) {
+    const auto routes = stored.calibrations.find(entry.first);
+    return routes != stored.calibrations.end() && !routes->second.empty() &&
+           !entry.second.empty() &&
+           std::abs(entry.second.front().tracked_gap_ns.value_or(0) -
+                    routes->second.front().tracked_gap_ns.value_or(0)) > tolerance_ns;
+  });
+}
+
+}  // namespace
 
 bool SavedState::is_outdated_by(const SavedState& state) const {
   const auto is_survey_discarded = [&](const auto& entry) {
@@ -78,6 +95,8 @@ std::optional<SavedState> SaveSchedule::select_state(MonotonicTime now, Exported
     is_file_outdated_ |= is_pending_outdated_;
     return std::nullopt;
   }
+  if (has_tracked_gap_changed(stored_state_, exported.state))
+    save_time_ = std::min(save_time_, now + kTrackedGapSaveDelay);
   if (exported.is_frequency_measured && now >= save_time_) {
     save_time_ = now + save_interval_;
     save_interval_ = std::min(2 * save_interval_, kMaxSaveInterval);

@@ -91,6 +91,7 @@ TEST(StateFile, RejectsOtherVersionsAndImpossibleFrequencies) {
 TEST(StateFileTest, KeepsTheCalibrationOfEachRoute) {
   SavedState state{
       .calibrations = {{"192.0.2.1", {{{1000, 1020}, {700.5, 200}}, {{5000, 5000}, {0, 4000}}}}}};
+  state.calibrations.begin()->second[0].tracked_gap_ns = 1030;
   EXPECT_EQ(parse_state_file(format_state_file(state), 1), state);
   state.calibrations.begin()->second[0].min_delay_ns[kUpstream] = 400;
   EXPECT_ANY_THROW(std::ignore = parse_state_file(format_state_file(state), 1));

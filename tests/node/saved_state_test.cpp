@@ -103,6 +103,19 @@ TEST(SaveScheduleTest, NewOrDriftedCalibrationIsSavedAtOnce) {
   }
 }
 
+TEST(SaveScheduleTest, ChangedTrackedGapIsSavedAfterFiveMinutes) {
+  SaveSchedule schedule;
+  ExportedState exported{{.calibrations = {{"parent", {{.tracked_gap_ns = 1000}}}}}, true};
+  MonotonicTime now;
+  for (int save_count = 0; save_count < 20; ++save_count) {
+    ASSERT_TRUE(schedule.select_state(now += 1h, exported));
+    schedule.record_result(true);
+  }
+  exported.state.calibrations.at("parent").front().tracked_gap_ns = 1100;
+  EXPECT_FALSE(schedule.select_state(now, exported));
+  EXPECT_TRUE(schedule.select_state(now + 5min, exported));
+}
+
 TEST(SaveScheduleTest, DiscardDuringASaveCausesAnother) {
   SaveSchedule schedule;
   ASSERT_TRUE(schedule.select_state({}, {{.surveys_ns = {{"parent", {1, 2}}}}, true}));

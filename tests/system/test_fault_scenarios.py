@@ -21,8 +21,6 @@ CASES_WITH_A_BROKEN_LIMIT = {"boot-in-queue-false-window", "one-way-route-then-r
 BROKEN_LIMITS_BY_KNOWN_FAILURE = {
     "contradicted-false-edit": {"max_asymmetry_ns"},
     "excess-drift": {"max_drift_ppb_per_s"},
-    "recent-calibration-matches-longer-route": {"max_asymmetry_change_ns"},
-    "route-within-scatter": {"max_asymmetry_change_ns"},
 }
 CASE_SEED_COUNT = int(os.environ.get("SYNCTREE_CASE_SEED_COUNT", 3))
 
