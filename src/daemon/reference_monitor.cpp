@@ -41,7 +41,7 @@ UtcState load_utc_state(UtcOffsetStore& store, ReferenceSource source) {
   const UtcState state = store.load_state();
   // A clock that is declared to be true time has no reference that could confirm the offset.
   const bool never_expires = source == ReferenceSource::kSystemClock;
-  return never_expires && !store.is_file_unusable() ? UtcState{state.offset_s} : state;
+  return never_expires && state.is_known ? UtcState{state.offset_s} : state;
 }
 
 std::optional<UtcReport> read_kernel_status(double max_error_ns) {

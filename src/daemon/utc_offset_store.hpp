@@ -60,7 +60,6 @@ class UtcOffsetStore {
   void flush_state();
   /// Returns whether a start would take an offset that has since been corrected.
   [[nodiscard]] bool is_file_outdated() const { return is_file_outdated_; }
-  [[nodiscard]] bool is_file_unusable() const { return is_file_unusable_; }
 
  private:
   [[nodiscard]] bool contradicts_file(const std::string& contents) const;

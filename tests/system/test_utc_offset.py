@@ -1,5 +1,6 @@
 """A grandmaster on the system clock takes its TAI from the UTC offset."""
 
+import re
 import shutil
 from pathlib import Path
 
@@ -66,6 +67,24 @@ def test_system_clock_source_takes_no_offset_from_an_emptied_file(grandmaster):
     grandmaster.start().wait_for_alarm("utc_offset_unknown")
     assert grandmaster.get_status()["state"] == "free-running"
     grandmaster.stop()
+    path.unlink()
+    grandmaster.start().wait_for_status(state="locked", alarms={})
+
+
+def test_system_clock_source_takes_no_offset_that_is_marked_unknown(grandmaster):
+    path = grandmaster.directory / "state.json.utc"
+    renew_reference(grandmaster, "--utc-offset-s", UTC_OFFSET_S)
+    wait_until(path.exists, "the offset is stored")
+    grandmaster.stop()
+    # The last number of this line is `is_known`.
+    text, line_count = re.subn(r"(?m)^(#state .*) 1$", r"\1 0", path.read_text())
+    assert line_count == 1
+    path.write_text(text)
+    grandmaster.config["reference"] = {"source": "system_clock"}
+    for _ in range(2):
+        assert "utc_offset_unknown" in grandmaster.start().get_status()["alarms"]
+        assert grandmaster.get_status()["state"] != "locked"
+        grandmaster.stop()
     path.unlink()
     grandmaster.start().wait_for_status(state="locked", alarms={})
 
