@@ -37,7 +37,8 @@ class Candidate {
   }
   /// Records that a relay has left this source because of its draining flag.
   void record_drain(MonotonicTime now) { drain_time_ = now; }
-  /// A standby does not get the flag of a forwarded drain. So the drain lasts for a hold-down,
+  /// A server sends the flag of a forwarded drain to a standby only if that has had it as an active
+  /// client, so the flag can end before the drain does. The drain therefore lasts for a hold-down,
   /// unless the source's service is interrupted, as by its restart.
   [[nodiscard]] bool has_recent_drain(MonotonicTime now) const {
     return drain_time_ >= usable_start_ && now < drain_time_ + kHoldDown;
