@@ -18,6 +18,6 @@
 
 **A presumed revocation disabled the next one.** It marked the source as unused, so a correction before the next use widened nothing: 49 µs off in a sweep. It now has its own flag (`controls/correction-follows-presumed-revocation`).
 
-**Cost.** The last six spare bytes of a signed Sync. No file stores the digest, so a client that restarts while its parent loses its files revokes in full.
+**Cost.** The last six spare bytes of a signed Sync.
 
-**Still open.** Equal counts (1 in 128) together with such a restart of the client, and a parent of 0.6.0, which sends no count. The expected failures are `KnownFailureRestartedClientMissesAnEditWithAnEqualCount` and, for the cost, `CalibratedClientTest.KnownFailure*`.
+**Still open.** A parent of 0.6.0 sends no count. See also restarted-client-forgets-parent-digest.md.

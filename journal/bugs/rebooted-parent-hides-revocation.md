@@ -21,7 +21,7 @@ a second reboot would lose it, and a second edit before the lock changes no coun
 **Cost.** After a reboot with a widened limit, or a relay's `reset-clock`, clients have a bound of 256 s until a truechimer gives a new set.
 With a standby, the test network's client is locked 2 s later. A reboot without an edit costs nothing.
 
-**Open.** Each has a `KnownFailure` test in the same file, except the last:
+**Open.** Each has a `KnownFailure` test in the same file. That of the last removes item 7 from the packets of a present client:
 - A parent that has lost its files revokes only at its lock.
 - 0.6.0 stored no limits, so an edit in the upgrading restart revokes nothing (`--upgrade`).
 - A removed source stays in the bound until another answers.

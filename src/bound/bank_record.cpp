@@ -17,6 +17,7 @@ bool BankEvidence::outdates(const std::optional<BankEvidence>& stored) const {
                       source.has_answered,
                       source.limits,
                       source.revocation_count.value_or(0),
+                      source.limit_summary.value_or(LimitSummary{}).digest,
                       source.refusal.has_value(),
                       source.lowered_floor.has_value()};
   };

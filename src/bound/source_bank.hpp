@@ -50,6 +50,12 @@ class SourceBank {
   [[nodiscard]] bool has_alarm() const { return has_alarm_; }
   [[nodiscard]] std::uint32_t get_adoption_count() const { return adoption_count_; }
   [[nodiscard]] std::uint8_t get_revocation_count() const { return state_.revocation_count; }
+  [[nodiscard]] double get_revoked_error_ns() const { return state_.revoked_error_ns; }
+  /// Returns how far corrected offsets have moved the node's time at its last revocation, if it
+  /// had no checkpoint then. Otherwise its clients can rely on the age of its lock.
+  [[nodiscard]] double get_revoked_shift_ns() const {
+    return shift_time_ == state_.revocation_time ? revoked_shift_ns_ : 0;
+  }
   void describe_working_set(WorkingSet& working_set) const {
     working_set.add_elements(sources_);
     if (history_) history_->describe_working_set(working_set);
@@ -71,6 +77,8 @@ class SourceBank {
   [[nodiscard]] bool has_only_revoked_opponents(const SourceBound& source) const;
   /// Returns whether `set` misses the checkpoint only because of a revoked `max_offset_ppb`.
   [[nodiscard]] bool exceeds_revoked_offset(const TimeSet& set) const;
+  /// Returns whether the set of `source` misses a revoked checkpoint by at most its parent's shift.
+  [[nodiscard]] bool is_explained_by_shift(const SourceBound& source) const;
   /// Notes that `source` does not miss a revocation at `now`, unless it has missed an earlier one.
   void exempt_from_revocation(MonotonicTime now, SourceRecord& source) const;
   void erase_opponent(std::uint64_t source_key, bool is_removed);
@@ -130,6 +138,8 @@ class SourceBank {
   double min_width_ns_ = 0;  ///< Rule 10.
   /// The node's `max_offset_ppb` that a revoked checkpoint rests on, if that limit was raised.
   double revoked_offset_ppb_ = HUGE_VAL;
+  double revoked_shift_ns_ = 0;  ///< Of the revocations at `shift_time_`.
+  MonotonicTime shift_time_ = MonotonicTime::min();
   std::vector<SourceBound*> sources_;
   std::vector<SourceRecord> removed_sources_;  ///< The oldest first.
   BankState state_;

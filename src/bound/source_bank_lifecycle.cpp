@@ -66,7 +66,11 @@ void SourceBank::revoke_checkpoint(MonotonicTime now, SourceRecord& source, Revo
     revoked_offset_ppb_ = HUGE_VAL;
   }
   if (was_used) state_.count_revocation(now);
-  if (!history_) return;
+  if (!history_) {
+    if (std::exchange(shift_time_, now) != now) revoked_shift_ns_ = 0;
+    revoked_shift_ns_ = std::max(revoked_shift_ns_, revocation.shift_ns);
+    return;
+  }
   for (SourceBound* other : sources_) other->disagreement_ns_.reset();
   state_.revoked_error_ns += revocation.error_ns;
   revoked_offset_ppb_ = std::min(revoked_offset_ppb_, revocation.max_offset_ppb);
@@ -192,6 +196,14 @@ bool SourceBank::exceeds_revoked_offset(const TimeSet& set) const {
   return edge_ppb >= revoked_offset_ppb_ && rate_ppb.scale(sign).low > edge_ppb &&
          rate_ppb.get_magnitude() <= set.get_limits().max_offset_ppb &&
          checkpoint.compute_offset_ns(set).widen(state_.revoked_error_ns).contains(0);
+}
+
+bool SourceBank::is_explained_by_shift(const SourceBound& source) const {
+  const std::optional<TimeSet>& set = source.get_set();
+  return source.parent_shift_ns_ > 0 && set && is_checkpoint_revoked() &&
+         set->compute_offset_ns(history_.value().get_checkpoint().set)
+             .widen(source.parent_shift_ns_)
+             .contains(0);
 }
 
 void SourceBank::review_revoked_refusal(MonotonicTime now, SourceBound& source) {

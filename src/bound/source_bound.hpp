@@ -34,9 +34,15 @@ class SourceBound {
   void revoke_parent_time(double radius_ns, bool is_presumed);
   /// Revokes if the parent's `count` has changed. `update_set` calls it too.
   void process_revocation_count(std::uint8_t count, double radius_ns);
+  /// Rule 5: the parent's last revocation has moved its time by at most `shift_ns`.
+  void set_parent_shift(double shift_ns) { parent_shift_ns_ = shift_ns; }
   /// Returns the count of the parent's last reply.
   [[nodiscard]] std::optional<std::uint8_t> get_revocation_count() const {
     return state_.evidence.revocation_count;
+  }
+  /// Stores the summary of the parent's newest reply, and returns the previous one.
+  std::optional<LimitSummary> exchange_limit_summary(const LimitSummary& summary) {
+    return std::exchange(state_.evidence.limit_summary, summary);
   }
 
   /// Takes the parent's newest reply. `has_lease` is false if its lease had expired.
@@ -163,6 +169,7 @@ class SourceBound {
   bool has_presumed_revocation_ = false;  ///< Since it last narrowed the node's set.
   bool extends_revocation_ = false;       ///< Its next set shows how wrong the checkpoint may be.
   std::optional<Revocation> revocation_;
+  double parent_shift_ns_ = 0;
   UrgentFields stored_fields_;
   bool is_cover_dismissed_ = false;  ///< It is silent, and truechimers have been measured since.
   std::uint32_t break_count_ = 0;

@@ -26,6 +26,16 @@ double compute_added_growth_ns(const OscillatorLimits& declared, const Oscillato
       to_seconds(duration));
 }
 
+/// Returns how much farther a steered PHC can move from its requested frequency in `duration`.
+double compute_added_driver_error_ns(const SourceLimits& declared, const SourceLimits& earlier,
+                                     Duration duration) {
+  if (!declared.driver || !earlier.driver) return 0;
+  const bool may_clear = earlier.driver->keeps_adjustment && !declared.driver->keeps_adjustment;
+  return (std::fdim(declared.driver->resolution_ppb, earlier.driver->resolution_ppb) +
+          (may_clear ? declared.oscillator.max_offset_ppb : 0)) *
+         to_seconds(duration);
+}
+
 /// Declaring a measured asymmetry only narrows the range that was declared before.
 double compute_asymmetry_change_ns(const SourceLimits& declared, const SourceLimits& earlier) {
   const double change_ns = std::abs(declared.delay_asymmetry_ns - earlier.delay_asymmetry_ns);
@@ -65,6 +75,7 @@ std::optional<Revocation> find_revocation(const SourceLimits& declared, const So
           std::fdim(declared.max_error_ns, earlier.max_error_ns) +
           std::fdim(declared.max_steering_ppb, earlier.max_steering_ppb) * to_seconds(duration) +
           compute_added_holdover_error_ns(declared, earlier, duration) +
+          compute_added_driver_error_ns(declared, earlier, duration) +
           compute_added_growth_ns(declared.oscillator, earlier.oscillator, duration) +
           compute_added_growth_ns(declared.remote_clock, earlier.remote_clock, duration),
       .shift_ns = compute_asymmetry_change_ns(declared, earlier) +

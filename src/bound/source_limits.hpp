@@ -8,6 +8,14 @@
 
 namespace synctree {
 
+/// What is declared about the driver of a steered PHC.
+struct DriverLimits {
+  double resolution_ppb = 0;
+  bool keeps_adjustment = false;
+
+  friend bool operator==(const DriverLimits&, const DriverLimits&) = default;
+};
+
 struct SourceLimits {
   OscillatorLimits oscillator;
   double max_timestamp_error_ns = 0;
@@ -23,6 +31,8 @@ struct SourceLimits {
   /// Also empty in a record that stored only `allows_holdover`.
   std::optional<double> holdover_budget_ns;
   bool no_synctree_ancestor = false;
+  /// Empty unless the node steers its PHC, and in a record that did not store it.
+  std::optional<DriverLimits> driver;
 
   /// Returns how wrong a false limit of the path can make a set that rests on the round trip
   /// `floor_ns`.

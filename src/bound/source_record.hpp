@@ -2,6 +2,7 @@
 #pragma once
 
 #include "bound/refusal.hpp"
+#include "bound/served_time.hpp"
 #include "bound/source_limits.hpp"
 #include "core/data_sets.hpp"
 
@@ -36,6 +37,8 @@ struct SourceEvidence {
   std::optional<Refusal> refusal;
   std::optional<LoweredFloor> lowered_floor;
   bool has_answered = false;
+  /// Of the parent's last reply. The alignment keeps it out of the padding of older files.
+  alignas(8) std::optional<LimitSummary> limit_summary;
 
   friend bool operator==(const SourceEvidence&, const SourceEvidence&) = default;
 };

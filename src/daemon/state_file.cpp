@@ -33,15 +33,17 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ParentDeclarations, source_key, interface_nam
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Declarations, port, oscillator, max_timestamp_error_ns,
                                    max_reference_error_ns, parents)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Interval, low, high)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(DriverLimits, resolution_ppb, keeps_adjustment)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(SourceLimits, oscillator, max_timestamp_error_ns,
                                                 path, delay_asymmetry_ns, max_error_ns,
                                                 max_steering_ppb, allows_holdover, tai_offset_s,
                                                 remote_clock, holdover_budget_ns,
-                                                no_synctree_ancestor)
+                                                no_synctree_ancestor, driver)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Refusal, offset_ns, margin_ns, has_new_margin)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LoweredFloor, min_round_trip_ns, max_round_trip_ns)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SourceEvidence, key, limits, revocation_count, refusal,
-                                   lowered_floor, has_answered)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LimitSummary, digest, process_id, lacks_record)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(SourceEvidence, key, limits, revocation_count,
+                                                refusal, lowered_floor, has_answered, limit_summary)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(BankEvidence, withdrawal_count, revocation_count, sources)
 
 namespace {

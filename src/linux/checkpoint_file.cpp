@@ -73,18 +73,28 @@ struct BankVersion3 {
 /// Of releases 0.5.0 and 0.6.0.
 using FileVersion1 = FileLayout<1, BankVersion1, SourceVersion1, 16>;
 constexpr std::size_t kMaxRecordCount = 1 + kMaxParentCount + kMaxRemovedSourceCount;
-/// Before version 4, the limits of a source end before `holdover_budget_ns`.
-constexpr std::size_t kOldLimitsSize = offsetof(SourceLimits, holdover_budget_ns);
-constexpr std::size_t kAddedLimitsSize = sizeof(SourceLimits) - kOldLimitsSize;
-/// A source of version 2 ends before `step_ns`.
-using SourceVersion2 = std::array<std::byte, offsetof(SourceRecord, step_ns) - kAddedLimitsSize>;
-using SourceVersion3 = std::array<std::byte, sizeof(SourceRecord) - kAddedLimitsSize>;
+
+/// A `SourceRecord` before version 5. It ends at the offset `kEnd`, its limits have `kLimitsSize`
+/// bytes, and its evidence ends before `limit_summary`.
+template <std::size_t kLimitsSize, std::size_t kEnd>
+struct OldSource {
+  std::array<std::byte, kEnd - (sizeof(SourceLimits) - kLimitsSize) -
+                            (sizeof(SourceEvidence) - offsetof(SourceEvidence, limit_summary))>
+      bytes;
+};
+
+using SourceVersion2 =
+    OldSource<offsetof(SourceLimits, holdover_budget_ns), offsetof(SourceRecord, step_ns)>;
+using SourceVersion3 = OldSource<offsetof(SourceLimits, holdover_budget_ns), sizeof(SourceRecord)>;
+using SourceVersion4 = OldSource<offsetof(SourceLimits, driver), sizeof(SourceRecord)>;
 using FileVersion2 = FileLayout<2, BankVersion2, SourceVersion2, kMaxRecordCount>;
 using FileVersion3 = FileLayout<3, BankVersion3, SourceVersion3, kMaxRecordCount>;
-using FileVersion4 = FileLayout<4, BankVersion3, SourceRecord, kMaxRecordCount>;
+using FileVersion4 = FileLayout<4, BankVersion3, SourceVersion4, kMaxRecordCount>;
+using FileVersion5 = FileLayout<5, BankVersion3, SourceRecord, kMaxRecordCount>;
 
 static_assert(sizeof(FileVersion1) == 1928 && sizeof(FileVersion2) == 28672 &&
-                  sizeof(FileVersion3) == 29216 && sizeof(FileVersion4) == 30008,
+                  sizeof(FileVersion3) == 29216 && sizeof(FileVersion4) == 30008 &&
+                  sizeof(FileVersion5) == 31328,
               "a layout change needs a new version");
 
 CheckpointRecord migrate_record(const FileVersion1& content) {
@@ -111,19 +121,21 @@ CheckpointRecord migrate_record(const FileVersion1& content) {
 
 SourceRecord migrate_source(const SourceRecord& source) { return source; }
 
-/// `bytes` is a source of version 2 or 3.
-SourceRecord migrate_source(std::span<const std::byte> bytes) {
-  constexpr std::size_t kPrefixSize =
-      offsetof(SourceRecord, evidence) + offsetof(SourceEvidence, limits) + kOldLimitsSize;
-  SourceRecord source;
+template <std::size_t kLimitsSize, std::size_t kEnd>
+SourceRecord migrate_source(const OldSource<kLimitsSize, kEnd>& old_source) {
+  static_assert(offsetof(SourceRecord, evidence) == 0);
+  constexpr std::size_t kLimitsOffset = offsetof(SourceEvidence, limits);
+  // The storage of an empty optional would be uninitialized.
+  SourceRecord source{.evidence = {.limits = SourceLimits{}}};
   const auto output = std::as_writable_bytes(std::span{&source, 1});
-  std::memcpy(output.data(), bytes.data(), kPrefixSize);
-  std::memcpy(&output[kPrefixSize + kAddedLimitsSize], &bytes[kPrefixSize],
-              bytes.size() - kPrefixSize);
-  // The storage of an empty optional is uninitialized.
-  const SourceLimits defaults;
-  std::memcpy(&output[kPrefixSize], &std::as_bytes(std::span{&defaults, 1})[kOldLimitsSize],
-              kAddedLimitsSize);
+  std::span<const std::byte> input = old_source.bytes;
+  const auto copy_range = [&](std::size_t start, std::size_t end) {
+    std::memcpy(&output[start], input.data(), end - start);
+    input = input.subspan(end - start);
+  };
+  copy_range(0, kLimitsOffset + kLimitsSize);
+  copy_range(kLimitsOffset + sizeof(SourceLimits), offsetof(SourceEvidence, limit_summary));
+  copy_range(sizeof(SourceEvidence), kEnd);
   return source;
 }
 
@@ -146,12 +158,13 @@ std::optional<CheckpointRecord> CheckpointFile::load_record() const {
   if (FileVersion1 content; content.read_file(file)) return migrate_record(content);
   if (auto record = read_record(FileVersion2{}, file)) return record;
   if (auto record = read_record(FileVersion3{}, file)) return record;
-  return read_record(FileVersion4{}, file);
+  if (auto record = read_record(FileVersion4{}, file)) return record;
+  return read_record(FileVersion5{}, file);
 }
 
 void CheckpointFile::store_record(const CheckpointRecord& record) const {
   // Reused, because a new one initializes all `kMaxRecordCount` sources.
-  thread_local FileVersion4 content;
+  thread_local FileVersion5 content;
   content.page_epoch = record.page_epoch;
   content.oscillator_epoch = record.oscillator_epoch;
   content.bank = {record.bank.checkpoint, record.bank.state, record.store_time};

@@ -80,6 +80,7 @@ NodeConfig add_steering_errors(NodeConfig config, const PhcLimits& limits) {
   const double burst_ns = PhcSteering::compute_error_burst_ns(limits);
   config.oscillator.max_wander_ppb += limits.resolution_ppb + burst_ns / PhcSteering::kErrorRefillS;
   config.max_timestamp_error_ns += burst_ns;
+  config.driver = {limits.resolution_ppb, limits.lifetime == AdjustmentLifetime::kLasting};
   return config;
 }
 

@@ -12,6 +12,7 @@ namespace synctree {
                           config.max_timestamp_error_ns)};
   limits.oscillator.max_wander_ppb =
       config.declared_wander_ppb.value_or(config.oscillator.max_wander_ppb);
+  limits.driver = config.driver;
   return limits;
 }
 

@@ -18,12 +18,14 @@ std::uint64_t compute_checksum(const PathLimits& path) {
 }
 
 std::uint64_t compute_checksum(const SourceLimits& limits) {
+  const DriverLimits driver = limits.driver.value_or(DriverLimits{.resolution_ppb = -1});
   return compute_field_checksum(
       compute_checksum(limits.oscillator), limits.max_timestamp_error_ns,
       compute_checksum(limits.path), limits.delay_asymmetry_ns, limits.max_error_ns,
       limits.max_steering_ppb, limits.allows_holdover, limits.tai_offset_s.has_value(),
       limits.tai_offset_s.value_or(0), compute_checksum(limits.remote_clock),
-      limits.holdover_budget_ns.value_or(-1), limits.no_synctree_ancestor);
+      limits.holdover_budget_ns.value_or(-1), limits.no_synctree_ancestor, driver.resolution_ppb,
+      driver.keeps_adjustment);
 }
 
 }  // namespace

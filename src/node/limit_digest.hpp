@@ -10,8 +10,8 @@ namespace synctree {
 [[nodiscard]] std::uint32_t compute_limit_digest(const BankRecord& bank);
 
 /// Returns whether the parent that sent `status` may have withdrawn a limit, although its count
-/// does not say so. `previous` and `previous_count` are those of the last reply that was used. Only
-/// the count outlives a restart.
+/// does not say so. `previous` and `previous_count` are those of the last reply that was used.
+/// `previous` is empty after a start from a file that stored only the count.
 [[nodiscard]] bool has_uncounted_revocation(const SourceStatus& status,
                                             const std::optional<LimitSummary>& previous,
                                             std::optional<std::uint8_t> previous_count);

@@ -4,6 +4,7 @@
 #include <cstddef>
 #include <vector>
 
+#include "bound/source_limits.hpp"
 #include "ptp/client/parent_config.hpp"
 #include "ptp/server/server.hpp"
 #include "ptp/wire/message_port.hpp"
@@ -21,6 +22,7 @@ struct NodeConfig {
   /// start measures these errors anew, which revokes nothing.
   std::optional<double> declared_wander_ppb;
   std::optional<double> declared_timestamp_error_ns;
+  std::optional<DriverLimits> driver;  ///< Of a steered PHC.
   double phase_budget_ns = 5000;
   /// Exchanges per second with the active parent, from 1 to 128. All standbys together add at
   /// most 25% for a radio and 100% for a relay.

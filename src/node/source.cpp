@@ -6,6 +6,7 @@
 #include "core/endpoint_hash.hpp"
 #include "core/limit_implication.hpp"
 #include "core/text_format.hpp"
+#include "node/checkpoint_record.hpp"
 #include "node/limit_digest.hpp"
 
 namespace synctree {
@@ -117,12 +118,18 @@ void Source::update_time(Instant now) {
   const ParentReply& reply = candidate_.get_reply();
   const ServedTime& served = reply.status.served;
   if (has_uncounted_revocation(reply.status,
-                               std::exchange(limit_summary_, reply.status.limit_summary),
+                               bound_.exchange_limit_summary(reply.status.limit_summary),
                                bound_.get_revocation_count()))
-    bound_.revoke_parent_time(served.time.get_radius_ns(), false);
-  if (!is_answering)
-    return bound_.process_revocation_count(served.revocation_count, served.time.get_radius_ns());
+    bound_.revoke_parent_time(compute_revoked_error_ns(now.oscillator, served), false);
+  if (!is_answering) {
+    const bool is_presumed = served.revocation_count >= kFirstPresumedCount;
+    return bound_.process_revocation_count(
+        served.revocation_count, is_presumed ? served.time.get_radius_ns()
+                                             : compute_revoked_error_ns(now.oscillator, served));
+  }
   fault_state_ = get_fault_state();
+  bound_.set_parent_shift(
+      session_.get_grant_client().find_revoked_shift_ns(served.revocation_count));
   bound_.update_set(now, served, reply.status.grandmaster, reply.chain_expiry > reply.request_time);
 
   estimate_.reset();
@@ -138,6 +145,20 @@ void Source::update_time(Instant now) {
       link_key_.value().limits.path.max_asymmetry_ns.value_or(link_set->get_radius_ns());
   estimate_ = {estimate, *set, estimator_.value().compute_deviations(),
                compute_bias_variance(max_asymmetry_ns, reply.status.served.time.get_radius_ns())};
+}
+
+// A corrected offset moves the parent's set without widening it. A reply that gives no time yields
+// no next set that would show the distance.
+double Source::compute_revoked_error_ns(OscillatorTime now, const ServedTime& served) const {
+  const double radius_ns = served.time.get_radius_ns();
+  const std::optional<TimeSet>& set = bound_.get_set();
+  // A grandmaster widens its own set by the revoked error.
+  if (candidate_.is_answering() || candidate_.get_reply().is_grandmaster() || !set)
+    return radius_ns;
+  const std::optional<LinkSet> link_set = bound_.get_link().value().compute_set(now);
+  if (!link_set) return radius_ns + kMaxDeclarationErrorNs;
+  const TimeSet composed = compose_sets(*link_set, served.time, local_limits_);
+  return std::max(radius_ns, composed.compute_offset_ns(*set).get_magnitude());
 }
 
 Duration Source::estimate_asymmetry() const {

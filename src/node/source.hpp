@@ -61,6 +61,8 @@ class Source {
   using FaultState = std::tuple<std::uint32_t, std::uint32_t, std::uint8_t, bool, bool>;
 
   [[nodiscard]] FaultState get_fault_state() const;
+  /// Returns how wrong the parent's earlier time may be, if `served` has revoked it.
+  [[nodiscard]] double compute_revoked_error_ns(OscillatorTime now, const ServedTime& served) const;
   /// Returns the middle of the asymmetries that the calibration and the declared limit allow.
   [[nodiscard]] Duration estimate_asymmetry() const;
   void prepare_link(const ParentReply& reply);
@@ -69,8 +71,7 @@ class Source {
   Candidate candidate_{session_, bound_};
   bool has_new_reply_ = false;
   std::uint32_t oscillator_epoch_ = 0;
-  FaultState fault_state_;                     ///< At the last `update_time` with a new reply.
-  std::optional<LimitSummary> limit_summary_;  ///< Likewise.
+  FaultState fault_state_;  ///< At the last `update_time` with a new reply.
   OscillatorLimits local_limits_;
   double max_timestamp_error_ns_;
   std::optional<SourceEstimate> estimate_;

@@ -43,6 +43,20 @@ TEST(StateFile, HoldoverBudgetAndAncestorDeclarationAreOptional) {
   EXPECT_EQ(parse_state_file(text, kMaxOffsetPpb), state);
 }
 
+TEST(StateFile, DriverLimitsAndLimitSummaryAreOptional) {
+  const SourceEvidence source{.limits = SourceLimits{.driver = DriverLimits{1, true}},
+                              .limit_summary = LimitSummary{7, 8, true}};
+  SavedState state{.evidence = BankEvidence{.sources = {source}}};
+  std::string text = format_state_file(state);
+  EXPECT_EQ(parse_state_file(text, kMaxOffsetPpb), state);
+  for (const std::string_view entry :
+       {R"("driver":{"keeps_adjustment":true,"resolution_ppb":1.0},)",
+        R"("limit_summary":{"digest":7,"lacks_record":true,"process_id":8},)"})
+    text.erase(text.find(entry), entry.size());
+  state.evidence.value().sources[0] = {.limits = SourceLimits{}};
+  EXPECT_EQ(parse_state_file(text, kMaxOffsetPpb), state);
+}
+
 TEST(StateFile, ReadsAFileWithOnlyAFrequency) {
   EXPECT_EQ(parse_state_file(R"({"version": 1, "frequency_ppb": 7})", kMaxOffsetPpb),
             SavedState{7});

@@ -57,6 +57,20 @@ TEST_F(CheckpointFileTest, LoadsVersion3) {
   EXPECT_TRUE(file.load_record() == expected);
 }
 
+// The code of version 4 wrote this file from `expected`.
+TEST_F(CheckpointFileTest, LoadsVersion4) {
+  CheckpointRecord expected = file.load_record().value();
+  expected.store_time = OscillatorTime{5s};
+  for (SourceRecord& source : expected.bank.sources) {
+    source.evidence.limits = SourceLimits{.holdover_budget_ns = 4, .no_synctree_ancestor = true};
+    source.evidence.lowered_floor = LoweredFloor{100, 90};
+    source.step_ns = 7;
+  }
+  std::filesystem::copy_file(FIXTURE_DIRECTORY "/version-4.checkpoint", path,
+                             std::filesystem::copy_options::overwrite_existing);
+  EXPECT_TRUE(file.load_record() == expected);
+}
+
 TEST_F(CheckpointFileTest, CreatesADeletedFileAgain) {
   CheckpointRecord record = file.load_record().value();
   record.bank.sources.resize(1 + kMaxParentCount + kMaxRemovedSourceCount, record.bank.sources[0]);

@@ -1,6 +1,7 @@
 // A bound rests only on limits that are declared now, along the whole chain.
 #include <gtest/gtest-spi.h>
 
+#include "ptp/wire/codec.hpp"
 #include "tests/node/lifecycle_test.hpp"
 
 namespace synctree::test {
@@ -109,7 +110,7 @@ TEST_F(RevocationTest, LossOfAllFilesWithAnEditAndAnEqualCount) {
   expect_true_bounds_after(3s);
 }
 
-TEST_F(RevocationTest, KnownFailureRestartedClientMissesAnEditWithAnEqualCount) {
+TEST_F(RevocationTest, RestartedClientNoticesAnEditWithAnEqualCount) {
   const std::uint8_t count = get_served_count(relay);
   parent.path.max_asymmetry_ns = 2100;
   relay.record.reset();
@@ -117,6 +118,20 @@ TEST_F(RevocationTest, KnownFailureRestartedClientMissesAnEditWithAnEqualCount) 
   relay.node = std::make_unique<Node>(
       relay.config, NodeStartup{.now = relay.read_clocks(), .random_seed = count - 1U}, relay);
   radio.start_node();
+  ASSERT_TRUE(wait_for_lock(relay));
+  ASSERT_EQ(get_served_count(relay), count);
+  expect_true_bounds_after(3s);
+}
+
+TEST_F(RevocationTest, KnownFailureSecondStartHidesAnEditWithAnEqualCount) {
+  const std::uint8_t count = get_served_count(relay);
+  parent.path.max_asymmetry_ns = 2100;
+  relay.record.reset();
+  relay.previous_record = {};
+  relay.node = std::make_unique<Node>(
+      relay.config, NodeStartup{.now = relay.read_clocks(), .random_seed = count - 1U}, relay);
+  network.run_for(100ms);
+  relay.start_node();
   ASSERT_TRUE(wait_for_lock(relay));
   ASSERT_EQ(get_served_count(relay), count);
   network.run_for(3s);
@@ -315,8 +330,128 @@ TEST_F(RevocationTest, RebootedRelayRevokesACorrectedOffset) {
   relay.config.phase_budget_ns = phase_budget_ns;
   reload_config(relay);
   EXPECT_TRUE(stays_within_bound(radio, 30s));
-  ASSERT_TRUE(radio.node->adopt_suspect(radio.read_clocks()));  // Its only source has stepped.
   expect_true_bounds_after(90s);
+}
+
+/// The relay and its only client have locked with a `delay_asymmetry_ns` that is 1 ms false.
+class CorrectedOffsetTest : public LifecycleTest {
+ protected:
+  void SetUp() override {
+    relay.config.parents[0].delay_asymmetry_ns = 1e6;
+    restart_without_files(relay);
+    network.run_for(60s);
+    ASSERT_TRUE(radio.is_locked());
+    ASSERT_GT(std::abs(radio.get_error_ns()), 9e5);
+    relay.config.parents[0].delay_asymmetry_ns = 0;
+  }
+
+  void expect_lock_on_true_time(const Host& host) {
+    network.run_for(3s);
+    EXPECT_TRUE(stays_within_bound(host, 45s));
+    EXPECT_TRUE(host.is_locked());
+    EXPECT_LT(std::abs(host.get_error_ns()), 1000);
+  }
+
+  Host& grandmaster = network.add_host(Role::kGrandmaster);
+  Host& relay = network.add_host(Role::kRelay, {0});
+  Host& radio = network.add_host(Role::kRadio, {1});
+};
+
+TEST_F(CorrectedOffsetTest, ClientFollowsARestartedRelay) {
+  relay.start_node();
+  expect_lock_on_true_time(radio);
+}
+
+TEST_F(CorrectedOffsetTest, ClientThatRejectsHoldoverCoversAReload) {
+  radio.config.parents[0].rejected_clock_classes.set().reset(6);
+  reload_config(radio);
+  network.run_for(60s);
+  radio.node.reset();
+  reload_config(relay);
+  network.run_for(1s);
+  radio.start_node();
+  expect_lock_on_true_time(radio);
+}
+
+TEST_F(CorrectedOffsetTest, ClientThatRejectsHoldoverCoversAReloadAfterAPartition) {
+  radio.config.parents[0].rejected_clock_classes.set().reset(6);
+  reload_config(radio);
+  network.run_for(60s);
+  network.packet_filter = [&](InFlightPacket& packet) {
+    return packet.destination != make_endpoint(radio.index);
+  };
+  reload_config(relay);
+  network.run_for(1s);
+  shift_delays(relay, 0us, 0us);
+  network.run_for(1s);
+  EXPECT_LT(radio.read_page().bound_ns, 3e6);
+  expect_lock_on_true_time(radio);
+}
+
+TEST_F(CorrectedOffsetTest, ClientFollowsARebootedRelay) {
+  cycle_power(relay);
+  expect_lock_on_true_time(radio);
+}
+
+TEST_F(CorrectedOffsetTest, ClientThatMissedEveryDenialFollowsARebootedRelay) {
+  radio.node.reset();
+  cycle_power(relay);
+  network.run_for(20s);
+  radio.start_node();
+  expect_lock_on_true_time(radio);
+}
+
+TEST_F(CorrectedOffsetTest, KnownFailureSecondStartLosesTheShift) {
+  cycle_power(relay);
+  network.run_for(5s);
+  relay.start_node();
+  EXPECT_TRUE(stays_within_bound(radio, 60s));
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(radio.is_locked()), "is_locked");
+  ASSERT_TRUE(radio.node->adopt_suspect(radio.read_clocks()));
+  expect_lock_on_true_time(radio);
+}
+
+TEST_F(CorrectedOffsetTest, SubtreeFollowsARebootedRelay) {
+  const Host& lower_relay = network.add_host(Role::kRelay, {relay.index});
+  const Host& client = network.add_host(Role::kRadio, {lower_relay.index});
+  network.run_for(60s);
+  cycle_power(relay);
+  network.run_for(20s);
+  expect_lock_on_true_time(client);
+}
+
+TEST_F(CorrectedOffsetTest, ClientRefusesAStepThatTheCorrectionDoesNotExplain) {
+  grandmaster.phase = -500us;
+  grandmaster.start_node();
+  cycle_power(relay);
+  network.run_for(90s);
+  ASSERT_TRUE(relay.is_locked());
+  EXPECT_TRUE(is_suspect(radio));
+}
+
+TEST_F(CorrectedOffsetTest, ClientRefusesAStepAfterALaterReset) {
+  cycle_power(relay);
+  expect_lock_on_true_time(radio);
+  network.run_for(60s);
+  grandmaster.phase = 500us;
+  network.run_for(5s);
+  relay.node->clear_evidence();
+  relay.node->reset_clock(relay.read_clocks());
+  network.run_for(90s);
+  ASSERT_TRUE(relay.is_locked());
+  EXPECT_TRUE(is_suspect(radio));
+}
+
+TEST_F(CorrectedOffsetTest, ClientWithAStandbyRefusesAFalseEdit) {
+  cycle_power(relay);
+  const Host& standby = network.add_host(Role::kRelay, {grandmaster.index});
+  const Host& client = network.add_host(Role::kRadio, {relay.index, standby.index});
+  network.run_for(60s);
+  relay.config.parents[0].delay_asymmetry_ns = 1e6;
+  cycle_power(relay);
+  EXPECT_TRUE(stays_within_bound(client, 90s));
+  EXPECT_TRUE(is_suspect(client));
+  EXPECT_TRUE(client.is_locked());
 }
 
 TEST_F(RevocationTest, StandbyRestoresTheLockAfterARebootedParentRevokes) {
@@ -349,6 +484,32 @@ TEST_F(RevocationTest, KnownFailureParentWithoutFilesRevokesOnlyAtItsLock) {
   parent.path.max_asymmetry_ns = 2100;
   restart_without_files(relay);
   network.run_for(3s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_within_bound(radio)), "is_within_bound");
+  EXPECT_LT(std::abs(radio.get_error_ns()), 2200);
+  grandmaster.start_node();
+  ASSERT_TRUE(wait_for_lock(relay));
+  expect_true_bounds_after(3s);
+}
+
+// The filter removes the item that release 0.6.0 ignores. All else that this client does during
+// the parent's denials is as in that release.
+TEST_F(RevocationTest, KnownFailureClientOfRelease060IgnoresARevocationUntilItsParentServes) {
+  int removed_count = 0;
+  network.packet_filter = [&, shift_delay = network.packet_filter](InFlightPacket& packet) {
+    if (Message message; decode_message(packet.payload, message) && message.revocation) {
+      message.revocation.reset();
+      std::vector<std::uint8_t> payload(packet.payload.size());
+      payload.resize(encode_message(message, payload).size());
+      packet.payload = payload;
+      ++removed_count;
+    }
+    return shift_delay(packet);
+  };
+  grandmaster.node.reset();
+  parent.path.max_asymmetry_ns = 2100;
+  cycle_power(relay);
+  network.run_for(3s);
+  ASSERT_GT(removed_count, 0);
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_within_bound(radio)), "is_within_bound");
   EXPECT_LT(std::abs(radio.get_error_ns()), 2200);
   grandmaster.start_node();
@@ -414,17 +575,26 @@ TEST_F(CalibratedClientTest, CalibrationOutlivesARestartAndALaterLossOfTheParent
   EXPECT_TRUE(radio.is_locked());
 }
 
-TEST_F(CalibratedClientTest,
-       KnownFailureRestartDuringALossOfTheParentsFilesDiscardsTheCalibration) {
+TEST_F(CalibratedClientTest, CalibrationOutlivesARestartDuringALossOfTheParentsFiles) {
   restart_radio();
   restart_without_files(relay);
   EXPECT_TRUE(stays_within_bound(radio, 300s));
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_calibrated()), "is_calibrated");
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(radio.is_locked()), "is_locked");
-  feed_pulses(radio, 30);
-  EXPECT_TRUE(radio.is_locked());
-  feed_pulses(radio, 90);
   EXPECT_TRUE(is_calibrated());
+  EXPECT_TRUE(radio.is_locked());
+}
+
+TEST_F(CalibratedClientTest, RebootDuringAnEditWithAnEqualCountDiscardsTheCalibration) {
+  const std::uint8_t count = relay.checkpoint.value().bank.state.revocation_count;
+  cycle_power(radio);
+  relay.config.parents[0].path.max_asymmetry_ns = 2100;
+  relay.record.reset();
+  relay.previous_record = {};
+  relay.node = std::make_unique<Node>(
+      relay.config, NodeStartup{.now = relay.read_clocks(), .random_seed = count - 1U}, relay);
+  ASSERT_TRUE(wait_for_lock(relay));
+  ASSERT_EQ(relay.checkpoint.value().bank.state.revocation_count, count);
+  network.run_for(3s);
+  EXPECT_TRUE(radio.node->export_state(radio.read_clocks()).state.calibrations.empty());
 }
 
 using RemovalTest = LifecycleTest;

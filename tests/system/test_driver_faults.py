@@ -1,6 +1,7 @@
 """A driver changes the PHC, or its timestamping, without telling the daemon."""
 
 import contextlib
+import json
 import select
 import signal
 import socket
@@ -128,6 +129,32 @@ def test_steered_restart_with_a_finer_resolution_keeps_its_bound(kernel, grandma
     start_on_phc(kernel, relay, steer_phc=True, phc_resolution_ppb=1)
     time.sleep(1)
     assert relay.wait_for_status(state="holdover")["bound_ns"] < 1e8
+
+
+@pytest.mark.parametrize(
+    "correction", [{"phc_resolution_ppb": 500}, {"phc_keeps_adjustment": False}], ids=str
+)
+def test_corrected_driver_declaration_revokes(kernel, grandmaster, relay, correction):
+    kernel.driver.phc_offset_ns = -time.time_ns()
+    settings = {"steer_phc": True, "phc_keeps_adjustment": True, "phc_resolution_ppb": 1}
+    start_on_phc(kernel, relay, **settings).wait_for_status(state="locked")
+    relay.wait_for_exchanges(48)
+    relay.stop()
+    grandmaster.stop()
+
+    def read_revocation_count():
+        state = json.loads((relay.directory / "clock.state").read_text())
+        return state["evidence"]["revocation_count"]
+
+    initial_count = read_revocation_count()
+    start_on_phc(kernel, relay, **settings).wait_for_status(state="holdover")
+    relay.stop()
+    assert read_revocation_count() == initial_count
+    start_on_phc(kernel, relay, **settings | correction).wait_for_status(state="holdover")
+    relay.stop()
+    assert read_revocation_count() == 1 + initial_count % 127
+    grandmaster.start()
+    start_on_phc(kernel, relay, **settings | correction).wait_for_status(state="locked")
 
 
 def start_workers_alone(network, kernel, relay, **output):

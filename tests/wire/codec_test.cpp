@@ -253,6 +253,22 @@ TEST(Codec, CarriesARevocation) {
   EXPECT_EQ(clamped.revocation.value().radius_ns, layout::kMaxErrorNs);
 }
 
+TEST(Codec, RoundsTheShiftOfARevocationUp) {
+  Message message = make_messages().at("grant");
+  message.revocation = {.count = 5, .radius_ns = 1.5, .shift_ns = 1024};
+  EXPECT_EQ(encode_bytes(message),
+            encode_sample("grant", "8000 0010 025354 010007 05 24 3FF8000000000000"));
+  for (const double shift_ns : {1.0, 999.0, 4e6, 320e9}) {
+    message.revocation = {.count = 5, .shift_ns = shift_ns};
+    const Bytes bytes = encode_bytes(message);
+    Message decoded;
+    ASSERT_TRUE(decode_message(bytes, decoded));
+    EXPECT_GE(decoded.revocation.value().shift_ns, shift_ns);
+    EXPECT_LT(decoded.revocation.value().shift_ns, 1.25 * shift_ns);
+    EXPECT_EQ(encode_bytes(decoded), bytes);
+  }
+}
+
 TEST(Codec, RejectsARevocationWithAnInvalidRadius) {
   // -1, infinity, NaN and 2^64.
   for (const std::string radius :

@@ -161,6 +161,8 @@ void GrantClient::handle_signaling(MonotonicTime now, const Message& message) {
     auto* const grant = std::ranges::find(grants_, tlv.message_type, &Grant::message_type);
     if (grant == grants_.end()) continue;
     if (tlv.action == NegotiationAction::kGrant) {
+      if (message.sequence_id == sequence_id_)
+        answered_revocation_ = message.revocation.value_or(RevocationTlv{});
       if (!is_resume_grant(now, tlv)) handle_answer(now, message, tlv, *grant);
     } else if (tlv.action == NegotiationAction::kCancel && !is_from_client) {
       grant->revoke();

@@ -168,9 +168,11 @@ void Negotiator::handle_signaling(MonotonicTime now, const Endpoint& source,
   response.session = accept_session(message.session, admission_.get_config());
   // A presumed revocation waits for the lock, where its radius costs the clients no holdover.
   const ServedTime& served = snapshot_.status.served;
-  if (response.session && !snapshot_.serving && served.revocation_count != 0 &&
-      served.revocation_count < kFirstPresumedCount)
-    response.revocation = {served.revocation_count, served.time.get_radius_ns()};
+  // No reply has room for a shift, so a grant carries it too.
+  if (response.session && (!snapshot_.serving || snapshot_.revoked_shift_ns > 0) &&
+      served.revocation_count != 0 && served.revocation_count < kFirstPresumedCount)
+    response.revocation = {served.revocation_count, served.time.get_radius_ns(),
+                           snapshot_.revoked_shift_ns};
   if (grantee == nullptr) {
     handle_new_client(now,
                       {.endpoint = client,

@@ -65,7 +65,7 @@ std::uint8_t read_grandmaster(ByteReader& reader, GrandmasterData& grandmaster) 
 
 void read_revocation(ByteReader& data, RevocationTlv& revocation) {
   revocation.count = data.read<std::uint8_t>();
-  data.read_bytes(1);
+  revocation.shift_ns = to_nanoseconds(layout::unpack_duration(data.read<std::uint8_t>()));
   revocation.radius_ns = read_in_range(data, 0.0, kMaxErrorNs);
 }
 

@@ -160,7 +160,7 @@ void write_session(ByteWriter& writer, const SessionTlv& session) {
 void write_revocation(ByteWriter& writer, const RevocationTlv& revocation) {
   ByteWriter data = append_extension(writer, Extension::kRevocation, layout::kRevocationSize);
   data.write(revocation.count);
-  data.write<std::uint8_t>(0);
+  data.write(layout::pack_duration(round_to_duration(revocation.shift_ns)));
   data.write(std::fmin(revocation.radius_ns, kMaxErrorNs));
 }
 

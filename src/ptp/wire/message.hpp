@@ -124,6 +124,8 @@ struct ManagementBody {
 struct RevocationTlv {
   std::uint8_t count = 0;
   double radius_ns = 0;
+  /// How far a corrected offset has moved the server's time. The encoding rounds it up.
+  double shift_ns = 0;
 
   friend bool operator==(const RevocationTlv&, const RevocationTlv&) = default;
 };

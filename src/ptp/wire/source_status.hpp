@@ -28,17 +28,6 @@ struct Label {
   friend bool operator==(const Label&, const Label&) = default;
 };
 
-/// Lets a client compare a server's limits across a loss of that server's files.
-struct LimitSummary {
-  static constexpr unsigned kProcessIdCount = 1U << 15U;
-
-  std::uint32_t digest = 0;      ///< Of the server's present limits. Releases up to 0.6.0 have 0.
-  std::uint16_t process_id = 0;  ///< Random at each start.
-  bool lacks_record = false;     ///< That start had no reliable record of the earlier limits.
-
-  friend bool operator==(const LimitSummary&, const LimitSummary&) = default;
-};
-
 /// Every `OscillatorTime` in this structure is on the server's raw oscillator.
 struct SourceStatus {
   Label label;
