@@ -18,7 +18,7 @@ only a limit of the **lab**. A row with several parts has several results. One p
 | N10 | The 5 µs are configurable; false declarations | Lab; impossible | The default is 5 µs. The rest is N5 |
 | N11 | A node may leave `locked` | Impossible; open | A one-way queue and a clock that drifts at its limit give the same packets. Staying locked is wrong in the second world. A loss that the oracle avoids is N21 |
 | N12 | Overload | Impossible | A core and a NIC's timestamp unit have finite rates. The server refuses what it cannot serve |
-| N13 | The wobble gain is measured on three hops | Lab; not fixed | Hops compose raw oscillators, so no servo is cascaded. chain-9 checks the error of nine. A young link or a TCXO [can still have a gain above 0.05 dB](wobble-gain.md), such as 0.81 dB on a first hop. That has no expected failure |
+| N13 | The wobble gain is measured on three hops | Lab; not fixed | Hops compose raw oscillators, so no servo is cascaded. chain-9 checks the error of nine. A young link or a TCXO [can still have a gain above 0.05 dB](wobble-gain.md), such as 0.81 dB on a young microwave link. That has no expected failure |
 | N14 | Loops through a third party | Impossible | A relay that forwards no label or path gives the same messages whatever its own source is |
 | N15 | Traceable within the last 2 s | Impossible | A failed parent and a lost or delayed packet look alike for a while. 2 s is the price of surviving a few losses at 1 Hz |
 | N16 | A local reference is its own grandmaster; spoofing | Impossible | A pull within the drift limit gives the pulses of a true reference and a drifting oscillator |
