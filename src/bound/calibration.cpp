@@ -32,12 +32,22 @@ void erase_dependent_routes(RouteCalibrations& routes, std::optional<std::uint64
   });
 }
 
+Calibration::Calibration(double max_asymmetry_change_ns, RouteCalibrations routes)
+    : max_asymmetry_change_ns_(max_asymmetry_change_ns), routes_(std::move(routes)) {
+  // Releases up to 0.6.0 stored only the lowest gap.
+  for (RouteCalibration& route : routes_) {
+    if (route.source_keys.empty() && !route.gap_range_ns && !route.tracked_gap_ns)
+      route.tracked_gap_ns = route.round_trip_ns.high;
+  }
+}
+
 bool Calibration::add_exchange(OscillatorTime time, const ExchangeBlocks::RoundTrips& round_trips,
-                               const LinkFloor& floor, bool is_route_verified) {
+                               const LinkFloor& floor, bool is_route_confirmed) {
   floor_ = floor;
   const double elapsed_s = to_seconds(time - std::exchange(exchange_time_, time));
   for (GapHistory* gaps : {&gaps_, &pending_.back().gaps})
     gaps->add_exchange(round_trips, floor.tolerance_ns);
+  fitted_gaps_.add_exchange(round_trips);
   if (!is_on_first_route_) {
     if (floor.floor_ns > 0) recognize_route();
     return true;
@@ -49,22 +59,16 @@ bool Calibration::add_exchange(OscillatorTime time, const ExchangeBlocks::RoundT
   }
   update_gap_range(routes_.front(), gaps_);
   track_rise(elapsed_s);
-  if (is_route_verified) track_gap(round_trips, elapsed_s);
+  if (is_route_confirmed) track_gap();
   return true;
 }
 
-void Calibration::track_gap(const ExchangeBlocks::RoundTrips& round_trips, double elapsed_s) {
+void Calibration::track_gap() {
   RouteCalibration& route = routes_.front();
-  const Interval range_ns = get_gap_range_ns(route);
-  double gap_ns = route.tracked_gap_ns.value_or(range_ns.high) + kMaxThermalDriftNsPerS * elapsed_s;
-  // A gap that two of the largest blocks in a row do not reach is too rare to verify the route.
-  if (round_trips.size() == kBlockSizes.size()) {
-    const double fitted_ns = round_trips.back().gap_ns - round_trips.back().bend_ns;
-    gap_ns = std::max(gap_ns, std::min(fitted_ns, previous_fitted_gap_ns_));
-    previous_fitted_gap_ns_ = fitted_ns;
-  }
-  for (const RoundTrip& round_trip : round_trips) gap_ns = std::min(gap_ns, round_trip.gap_ns);
-  route.tracked_gap_ns = std::min(std::max(gap_ns, range_ns.low), range_ns.high);
+  const std::optional<double> gap_ns = fitted_gaps_.find_recurring_gap_ns(floor_.tolerance_ns);
+  // A gap above the range is of a standing queue or another route.
+  if (gap_ns && *gap_ns <= get_gap_range_ns(route).high + floor_.tolerance_ns)
+    route.tracked_gap_ns = gap_ns;
 }
 
 void Calibration::track_rise(double elapsed_s) {
@@ -73,7 +77,7 @@ void Calibration::track_rise(double elapsed_s) {
   if (!range_ns || gaps_.compute_unreachable_gap_ns() == 0) return;
   if (!baseline_ || range_ns->high - baseline_->range_ns.high <=
                         kMaxThermalDriftNsPerS * to_seconds(exchange_time_ - baseline_->time))
-    baseline_ = Baseline{*range_ns, exchange_time_};
+    baseline_ = Baseline{*range_ns, routes_.front().tracked_gap_ns, exchange_time_};
 
   const double high_ns = range_ns->high + floor_.tolerance_ns;
   if (gaps_.compute_recent_lowest_ns() <= high_ns) {
@@ -91,8 +95,10 @@ void Calibration::restore_baseline() {
   if (!baseline_ || routes_.empty() || !routes_.front().is_current || !gaps_.is_settled()) return;
   const double lowest_ns = gaps_.get_lowest_ns();
   if (lowest_ns + floor_.tolerance_ns < get_gap_range_ns(routes_.front()).low &&
-      baseline_->range_ns.widen(floor_.tolerance_ns).contains(lowest_ns))
+      baseline_->range_ns.widen(floor_.tolerance_ns).contains(lowest_ns)) {
     routes_.front().gap_range_ns = baseline_->range_ns;
+    routes_.front().tracked_gap_ns = baseline_->tracked_gap_ns;
+  }
 }
 
 bool Calibration::matches_route(const RouteCalibration& route, const GapHistory& gaps) const {
@@ -173,12 +179,14 @@ void Calibration::store_new_route() {
   routes_.insert(routes_.begin(), new_route_.value());
   if (routes_.size() > kMaxCalibratedRouteCount) routes_.pop_back();
   select_first_route(true);
+  track_gap();
 }
 
 void Calibration::suspend_route() {
   is_on_first_route_ = false;
   rise_duration_s_ = 0;
   gaps_ = {};
+  fitted_gaps_ = {};
   roll_back();
 }
 
@@ -188,9 +196,7 @@ std::optional<double> Calibration::find_max_gap_ns() const {
 }
 
 GapLimits Calibration::compute_gap_limits() const {
-  const RouteCalibration& route = routes_.front();
-  const double gap_ns = route.tracked_gap_ns.value_or(get_gap_range_ns(route).high);
-  return {find_max_gap_ns().value(), gap_ns + floor_.tolerance_ns};
+  return {find_max_gap_ns().value(), routes_.front().tracked_gap_ns, floor_.tolerance_ns};
 }
 
 double Calibration::compute_rise_ns(double next_gap_ns) const {

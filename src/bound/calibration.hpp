@@ -24,7 +24,7 @@ struct RouteCalibration {
   bool is_current = false;  ///< The link was on this route, and no other has been noticed since.
   /// The lowest gaps that identify the route. Empty until it has enough exchanges.
   std::optional<Interval> gap_range_ns;
-  /// The lowest gap while the route was verified, which follows a drift but not the scatter.
+  /// The fitted gap that last recurred while the route was confirmed. Empty until one has.
   std::optional<double> tracked_gap_ns;
 
   /// Returns the range of half of (downstream - upstream delay), if the round trip is the floor.
@@ -60,8 +60,7 @@ struct LinkFloor {
 
 class Calibration {
  public:
-  Calibration(double max_asymmetry_change_ns, RouteCalibrations routes)
-      : max_asymmetry_change_ns_(max_asymmetry_change_ns), routes_(std::move(routes)) {}
+  Calibration(double max_asymmetry_change_ns, RouteCalibrations routes);
 
   /// A lower limit applies to later measurements.
   void declare_change_limit(double max_asymmetry_change_ns) {
@@ -69,9 +68,9 @@ class Calibration {
   }
   /// Takes the result of `ExchangeBlocks::add_exchange`, and selects the route that the gaps since
   /// the last suspension match. Returns false, and suspends the route, if a gap is too low for it.
-  /// `tracked_gap_ns` follows the gaps only if `is_route_verified`.
+  /// `tracked_gap_ns` follows the gaps only if `is_route_confirmed`.
   bool add_exchange(OscillatorTime time, const ExchangeBlocks::RoundTrips& round_trips,
-                    const LinkFloor& floor, bool is_route_verified = false);
+                    const LinkFloor& floor, bool is_route_confirmed = false);
   /// Deselects the route until new gaps match it, because the link may have taken another one.
   void suspend_route();
   /// Returns whether the newest gaps are too high for the selected route, as under a queue.
@@ -110,6 +109,7 @@ class Calibration {
   /// The range of the current route before a rise that is too fast for thermal drift.
   struct Baseline {
     Interval range_ns;
+    std::optional<double> tracked_gap_ns;
     OscillatorTime time;
   };
 
@@ -120,7 +120,7 @@ class Calibration {
   [[nodiscard]] bool may_supersede_current(const RouteCalibration& route) const;
   /// Returns the highest gap that matches the selected route; empty without one.
   [[nodiscard]] std::optional<double> find_max_gap_ns() const;
-  void track_gap(const ExchangeBlocks::RoundTrips& round_trips, double elapsed_s);
+  void track_gap();
   void track_rise(double elapsed_s);
   void restore_baseline();
   void recognize_route();
@@ -132,11 +132,11 @@ class Calibration {
   /// A first measurement, until an exchange shows that the link is still on its route.
   std::optional<RouteCalibration> new_route_;
   bool is_on_first_route_ = false;
-  GapHistory gaps_;  ///< Since the last suspension, or since `new_route_` was measured.
+  GapHistory gaps_;         ///< Since the last suspension, or since `new_route_` was measured.
+  FittedGaps fitted_gaps_;  ///< Since the last suspension.
   LinkFloor floor_;
   std::optional<Baseline> baseline_;
   double rise_duration_s_ = 0;
-  double previous_fitted_gap_ns_ = 0;  ///< Of the last largest block that `track_gap` took.
   OscillatorTime exchange_time_;
   OscillatorTime promotion_time_;
   /// The limits from the previous horizon and from the present one.

@@ -3,18 +3,21 @@
 
 #include <optional>
 
-#include "bound/exchange_blocks.hpp"
+#include "bound/clock_set.hpp"
+#include "bound/fitted_gaps.hpp"
 
 namespace synctree {
 
-/// The highest values with which a block matches a route.
+/// What a route's blocks are compared with.
 struct GapLimits {
-  double max_gap_ns = 0;
-  double max_fitted_gap_ns = 0;  ///< For `gap_ns` - `bend_ns`, which no exchange rate biases.
+  double max_gap_ns = 0;                 ///< The top of the route's range.
+  std::optional<double> tracked_gap_ns;  ///< Without it, only another source verifies the route.
+  double tolerance_ns = 0;               ///< The timestamp errors of a round trip.
 };
 
 /// A reroute contradicts a narrow set, but a wide set can absorb it. So a wide set leaves the route
-/// unverified, until a block matches it during which the set was narrow.
+/// unverified, until the fitted gaps show the route's floor again: neither a higher nor a lower
+/// one.
 class RouteEvidence {
  public:
   /// Precedes each exchange. `excess_width_ns` is the set's width less that of an unqueued
@@ -29,20 +32,27 @@ class RouteEvidence {
   /// Takes the present rise. The end of an accepted one can hide a reroute too.
   void check_rise(double rise_ns);
 
-  [[nodiscard]] bool is_verified() const { return is_verified_; }
+  [[nodiscard]] bool is_verified() const { return state_ != State::kUnverified; }
+  /// Returns whether the route is verified, and no later gap can undo that while the set is narrow.
+  [[nodiscard]] bool is_confirmed() const { return state_ == State::kConfirmed; }
 
  private:
+  enum class State : std::uint8_t { kUnverified, kProvisional, kConfirmed };
   struct WidthSum {
     double integral_ns_s = 0;
     double duration_s = 0;
   };
 
-  [[nodiscard]] double compute_usual_width_ns() const;
-  [[nodiscard]] bool matches_route(const RoundTrip& round_trip) const;
-  void add_match(std::size_t exchange_count);
+  /// Returns the fitted gaps with which one block matches the route; empty without a tracked gap.
+  [[nodiscard]] std::optional<Interval> find_matching_gaps_ns() const;
+  [[nodiscard]] State evaluate_gaps(const Interval& matching_gaps_ns) const;
+  void end_verification();
+  void update_usual_width();
 
-  bool is_verified_ = false;
-  /// From when the route was last verified, because its range can follow a load or a reroute.
+  State state_ = State::kUnverified;
+  bool has_matching_block_ = false;  ///< One during which and since which the set was narrow.
+  FittedGaps fitted_gaps_;           ///< Since the set was last far too wide.
+  /// From when the route was last confirmed, because its range can follow a load or a reroute.
   std::optional<GapLimits> gap_limits_;
   double accepted_rise_ns_ = 0;
   std::size_t narrow_count_ = 0;     ///< Exchanges since the set was last wide.

@@ -71,14 +71,16 @@ TEST(LoadedRouteTest, KnownFailureSteadyLoadInterruptsTheLockOfACrystal) {
   EXPECT_NONFATAL_FAILURE(EXPECT_GT(result.min_locked_ratio, 0.9), "min_locked_ratio");
 }
 
-TEST(LoadedRouteTest, KnownFailureRecentCalibrationMatchesALongerRoute) {
-  const LoadedRouteScenario scenario{
-      .floor = "min_round_trip_ns = 99700", .rate_hz = 4, .events = R"(
-{ at_s = 215, duration_s = 145, action = "set_link", link = "saturated", nodes = ["radio"] },
-{ at_s = 305, action = "shift_delay", down_ns = -15000, up_ns = 15300, nodes = ["radio"] })"};
-  const int false_bound_count = scenario.simulate_seeds().false_bound_count;
-  EXPECT_LE(false_bound_count, 5);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(false_bound_count, 0), "false_bound_count");
+TEST(LoadedRouteTest, RecentCalibrationMatchesNeitherALongerNorAShorterRoute) {
+  for (const int up_ns : {15'300, 14'700}) {
+    const LoadedRouteScenario scenario{.floor = "min_round_trip_ns = 99700",
+                                       .rate_hz = 4,
+                                       .events = fmt::format(R"(
+{{ at_s = 215, duration_s = 145, action = "set_link", link = "saturated", nodes = ["radio"] }},
+{{ at_s = 305, action = "shift_delay", down_ns = -15000, up_ns = {}, nodes = ["radio"] }})",
+                                                             up_ns)};
+    EXPECT_EQ(scenario.simulate_seeds().false_bound_count, 0) << up_ns;
+  }
 }
 
 }  // namespace
