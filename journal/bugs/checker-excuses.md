@@ -54,7 +54,8 @@ wider than their arguments, and five without one.
 
 **What they hid.** In eight shipped scenarios, a node whose own frequency ramps has a false bound 12 to 200 s after packets show the ramp. Six moved from
 `regressions/` to `known-failures/`, with a ceiling of 0 for every other promise: `own-ramp-ends-during-pause`, `sweep-1-161`, `sweep-2-6`, `sweep-3-26`,
-`sweep-3-1261` and `sweep-3-2221`. `restart-below-endless-ramp` and `retractions-in-a-ring` got a ceiling for `bound`.
+`sweep-3-1261` and `sweep-3-2221`. `restart-below-endless-ramp` and `retractions-in-a-ring` got a ceiling for `bound`. All eight keep their bound
+again, and the six are back in `regressions/` (bound-lags-behind-ramp.md).
 
 **A failed attempt.** The first program for false edits kept the unedited limits of a mutual link. In `--seed 290001 --count 2000`, it reported
 index 352, where a relay has the same false asymmetry for both parents and so sees no contradiction. Such a link is now left out. No other schedule was unsafe.
@@ -85,3 +86,6 @@ No other shipped scenario exceeds its ceiling, and `sweep --seed 7710001 --count
 - The argument for `slew` holds only until the ramp is detectable, and an undecided program is no argument.
 
 The known failure `sweep-1-161` was added with the ceiling "bound 9", but had 12 `bound` violations on the merged code. Its ceiling was raised to that.
+The cause is b722eca, which requests the rate again after a late grant: without its three lines, the merged code has 9. The radios' link delays a quarter of
+its signaling, so the request timing changed. The count was the number of the 15 radios that had one false read in the ramp, and seeds 1 to 6 gave 4 to 14.
+Each is 0 since the fix of bound-lags-behind-ramp.md.

@@ -8,6 +8,6 @@
 
 **Fix.** It also looks at the sets from before the restart.
 
-**Test.** scenarios/known-failures/sweep-3-26.toml.
+**Test.** scenarios/regressions/sweep-3-26.toml.
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** A rate outside that range is allowed for as well.
 
-**Test.** scenarios/known-failures/sweep-3-1261.toml.
+**Test.** scenarios/regressions/sweep-3-1261.toml.
 
 **Cost.** Such a slew is up to 30 ppm slower. Using only the measured rate failed `AnyTargetChangesTheErrorByAtMost100Ppm`, because the source may be the faulty one.

@@ -5,6 +5,7 @@
 #include <tuple>
 
 #include "bound/link_bound.hpp"
+#include "bound/ramp_tracker.hpp"
 #include "bound/served_time.hpp"
 #include "bound/source_record.hpp"
 #include "bound/step_tracker.hpp"
@@ -136,6 +137,10 @@ class SourceBound {
   void discard_step();
   /// Returns the set, widened to the time that the source would give without its step.
   [[nodiscard]] TimeSet cover_step() const;
+  /// Call it before `measure_step`, which clears `has_link_fault_`.
+  void track_ramp(MonotonicTime now);
+  /// Returns `set`, extended by as much as this source's set may lag behind a ramp at `now`.
+  [[nodiscard]] TimeSet cover_ramp(MonotonicTime now, const TimeSet& set) const;
   void track_compression(const TimeSet& checkpoint);
   void end_compression();
   /// Returns the checkpoint from before a compression, narrowed by the packets since its peak.
@@ -192,6 +197,7 @@ class SourceBound {
   double width_deficit_ns_ = 0;  ///< How much narrower than the link's part of that a set is.
   std::unique_ptr<Compression> compression_;
   std::unique_ptr<StepTracker> step_tracker_;
+  std::unique_ptr<RampTracker> ramp_tracker_;
   /// Its time minus the node's, when the two last were disjoint.
   std::optional<Interval> disagreement_ns_;
   ServedTime served_;

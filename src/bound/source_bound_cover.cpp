@@ -55,6 +55,46 @@ TimeSet SourceBound::cover_step() const {
   return set.compute_hull(set.shift_time(round_to_duration(-state_.step_ns)));
 }
 
+// Rule 11. A source with a link rests on that link's packets until the link breaks, even if its own
+// polygon restarts earlier.
+void SourceBound::track_ramp(MonotonicTime now) {
+  if (!emptied_set_) return ramp_tracker_.reset();
+  const MonotonicTime restart_time =
+      link_ ? break_time_ : (has_link_fault_ ? now : MonotonicTime::min());
+  if (!ramp_tracker_) {
+    if (restart_time != MonotonicTime::min())
+      ramp_tracker_ = std::make_unique<RampTracker>(restart_time, *emptied_set_);
+  } else if (restart_time > ramp_tracker_->get_restart_time()) {
+    ramp_tracker_->add_restart(restart_time, *emptied_set_);
+  } else if (!link_ || link_->is_confirmed(state_.set.value().get_anchor())) {
+    ramp_tracker_->expire_drift(now);
+  }
+}
+
+// Each edge of a set is a line through two of its constraints. If they are at most T old, a drift D
+// takes the true rate at most D * T beyond that line, and the true time at most D * T * T / 2.
+TimeSet SourceBound::cover_ramp(MonotonicTime now, const TimeSet& set) const {
+  if (!ramp_tracker_ || !state_.set) return set;
+  const double lag_ppb = ramp_tracker_->compute_rate_lag_ppb(now, *state_.set, is_suspect());
+  if (lag_ppb == 0) return set;
+  double lag_ns = std::abs(lag_ppb) * to_seconds(now - ramp_tracker_->get_restart_time()) / 2;
+  if (link_) {
+    lag_ns = std::min(lag_ns, link_->compute_max_lag_ns(lag_ppb > 0 ? kUpstream : kDownstream,
+                                                        set.get_anchor(), std::abs(lag_ppb)));
+  }
+  // With wider rates, the page would take the undo of a step during a pause for a jump, and not for
+  // the reset that ends the refusal. So one change of rate extends only the time.
+  const double ramp_lag_ppb = ramp_tracker_->compute_rate_lag_ppb(now, *state_.set, false);
+  const Interval side = lag_ppb > 0 ? Interval{0, 1} : Interval{-1, 0};
+  const ReferenceTime origin = set.compute_midpoint().time;
+  return {set.get_anchor(),
+          origin,
+          set.compute_error_ns(origin) + side.scale(lag_ns),
+          set.get_rate_ppb() + side.scale(std::abs(ramp_lag_ppb)),
+          set.get_limits(),
+          set.get_assurance()};
+}
+
 // Rule 10. A fault that ends before the set empties leaves it a false rate, with which it drifts
 // away from true time while it regains its width.
 void SourceBound::track_compression(const TimeSet& checkpoint) {

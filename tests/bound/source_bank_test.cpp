@@ -1,4 +1,4 @@
-// The seven rules for a broken limit, without the protocol.
+// The rules for a broken limit, without the protocol.
 #include "bound/source_bank.hpp"
 
 #include <gtest/gtest.h>
@@ -376,6 +376,64 @@ TEST_F(SourceBankTest, CoverOfASuspectHoldsBetweenTheBreaksOfARamp) {
     ASSERT_TRUE(get_error_ns().contains(0)) << to_seconds(elapsed);
   }
   EXPECT_TRUE(parent.bound.is_suspect());
+}
+
+TEST_F(SourceBankTest, CoverOfASuspectHoldsWhileAQueueHidesARamp) {
+  for (const double drift_ppb_per_s : {200, -200}) {
+    parents.clear();
+    bank = SourceBank{true};
+    true_time = 1000s;
+    local_phase = {};
+    Parent& parent = add_grandmaster();
+    run_for(60s);
+    for (Duration elapsed{}; elapsed < 60s; elapsed += kPeriod) {
+      local_phase = round_to_duration(drift_ppb_per_s / 2 * std::pow(to_seconds(elapsed), 2));
+      const bool is_queued = elapsed > 20s && elapsed % 20s < 10s;
+      parent.delays[drift_ppb_per_s > 0 ? kUpstream : kDownstream] =
+          is_queued ? kDelay + 1ms : kDelay;
+      parent.delays[drift_ppb_per_s > 0 ? kDownstream : kUpstream] =
+          elapsed > 20s && elapsed % 20s > 15s ? kDelay + 1ms : kDelay;
+      run_for(kPeriod);
+      if (elapsed < 10s) continue;
+      ASSERT_TRUE(get_error_ns().contains(0)) << drift_ppb_per_s << " " << to_seconds(elapsed);
+    }
+  }
+}
+
+TEST_F(SourceBankTest, CoverOfARampOutlastsAnAdoptionAndEndsAfterTheRamp) {
+  constexpr double kDriftPpbPerS = 2;
+  constexpr Duration kRampDuration = 300s;
+  Parent& parent = add_grandmaster();
+  add_grandmaster();
+  run_for(60s);
+  int truechimer_count = 0;
+  for (Duration elapsed{}; elapsed < kRampDuration + 150s; elapsed += kPeriod) {
+    const double rate_ppb = kDriftPpbPerS * to_seconds(std::min(elapsed, kRampDuration));
+    local_phase = round_to_duration(
+        rate_ppb * (to_seconds(elapsed) - to_seconds(std::min(elapsed, kRampDuration)) / 2));
+    run_for(kPeriod);
+    if (parent.bound.get_link()->get_break_count() < 2) continue;
+    truechimer_count += parent.bound.is_truechimer() && elapsed < kRampDuration ? 1 : 0;
+    ASSERT_TRUE(get_error_ns().contains(0)) << to_seconds(elapsed);
+    ASSERT_TRUE(verdict->served.time.get_rate_ppb().widen(2).contains(-rate_ppb))
+        << to_seconds(elapsed);
+  }
+  EXPECT_GT(truechimer_count, 0);
+  EXPECT_TRUE(is_narrow_and_true());
+  EXPECT_EQ(verdict->served.time, verdict->own_set);
+}
+
+TEST_F(SourceBankTest, UndoneFrequencyStepIsNoRamp) {
+  Parent& parent = add_grandmaster();
+  run_for(60s);
+  for (Duration elapsed{}; elapsed < 40s; elapsed += kPeriod) {
+    parent.step_clock(50ns);
+    run_for(kPeriod);
+  }
+  parent.step_clock(-parent.phase);
+  run_for(20s);
+  EXPECT_TRUE(parent.bound.is_truechimer());
+  EXPECT_EQ(verdict->served.time, verdict->own_set);
 }
 
 TEST_F(SourceBankTest, FirstSetOfARelayInHoldoverStaysCovered) {
