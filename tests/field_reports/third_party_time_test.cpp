@@ -82,6 +82,7 @@ TEST_F(ThirdPartyTime, DeclaredUtcOffsetThatAnnounceContradictsIsRefusedUntilItI
            {36,
             {.current_utc_offset = 36, .current_utc_offset_valid = true, .ptp_timescale = false}},
            {38, {.current_utc_offset = 38, .ptp_timescale = false}},
+           {36, {.current_utc_offset = 36, .ptp_timescale = false}},
            {38, {.leap61 = true, .ptp_timescale = false}},
            {0, {.current_utc_offset_valid = true}}}) {
     edit_response = make_shifted_parent(tai_offset_s * -1s, properties);
@@ -141,6 +142,62 @@ TEST_F(ThirdPartyTime, ParentOnUtcIsRefusedWhileItKeepsTheFlagOfAPastLeapSecond)
   edit_response = make_shifted_parent(-38s, properties);
   network.run_for(kRelockTimeout);
   EXPECT_TRUE(network.holds_lock(client, server));
+}
+
+/// The parent's clock repeats the last second of June 2027.
+class ThirdPartyLeapSecond : public ThirdPartyTest {
+ protected:
+  ThirdPartyLeapSecond() {
+    edit_response = [this](const InFlightPacket&, Message& message) {
+      constexpr std::chrono::sys_days kMidnight{2027y / 7 / 1};
+      if (message.timestamp.time_since_epoch() >= leap_time) message.timestamp -= 1s;
+      message.timestamp += kMidnight.time_since_epoch() - leap_time;
+      message.grandmaster.time_properties = properties;
+      return true;
+    };
+  }
+
+  void run_until_leap_time(Duration offset) {
+    network.run_for(leap_time + offset - server.read_clocks().oscillator.time_since_epoch());
+  }
+
+  void clear_leap_flag() {
+    properties.leap61 = false;
+    properties.current_utc_offset = 38;
+  }
+
+  const Duration leap_time = server.read_clocks().oscillator.time_since_epoch() + 100s;
+  TimeProperties properties{
+      .leap61 = true, .current_utc_offset_valid = true, .ptp_timescale = false};
+};
+
+TEST_F(ThirdPartyLeapSecond, NoFirstLockInTheRepeatedSecond) {
+  std::vector<const TestNetwork::Host*> clients;
+  for (Duration offset = -2s; offset < 1s; offset += 100ms) {
+    run_until_leap_time(offset);
+    clients.push_back(&network.add_host(Role::kRadio, {0}));
+  }
+  network.run_for(5s);
+  for (const auto* client : clients)
+    EXPECT_EQ(client->read_page().state, ClockState::kFreeRunning) << client->index;
+  clear_leap_flag();
+  network.run_for(kRelockTimeout);
+  for (const auto* client : clients) EXPECT_TRUE(client->is_locked()) << client->index;
+}
+
+TEST_F(ThirdPartyLeapSecond, RepeatedSecondKeepsTheBoundAndTheEditedDeclarationRelocks) {
+  properties.current_utc_offset_valid = false;
+  auto& client = network.add_host(Role::kRadio, {0});
+  client.config.parents.at(0).third_party.tai_offset_s = 37;
+  client.start_node();
+  run_until_leap_time(-3s);
+  ASSERT_TRUE(client.is_locked());
+  EXPECT_FALSE(network.run_until([&] { return client.read_page().bound_ns > 1e6; }, 33s));
+  clear_leap_flag();
+  client.config.parents.at(0).third_party.tai_offset_s = 38;
+  client.start_node();
+  network.run_for(kRelockTimeout);
+  EXPECT_TRUE(client.is_locked());
 }
 
 TEST_F(ThirdPartyTime, OneStepSyncIsNotConfirmedByAnAnnounceThatWasQueuedBeforeIt) {

@@ -16,6 +16,8 @@ constexpr std::uint8_t kUnboundedClockAccuracy = 0x31;
 constexpr double kUnboundedErrorNs = 1e16;
 /// A smaller offset from TAI declares a timescale without leap seconds, as of GPS or BeiDou.
 constexpr int kMinUtcOffsetS = 34;
+/// UTC timestamps repeat or skip the last second of the day. The rest covers the parent's error.
+constexpr Duration kLeapSecondMargin = 2s;
 
 std::optional<double> find_announced_error_ns(std::uint8_t clock_accuracy) {
   if (clock_accuracy > kCoarsestClockAccuracy && clock_accuracy <= kUnboundedClockAccuracy)
@@ -91,6 +93,9 @@ TimeWarning AnnounceRecord::check_reply(MonotonicTime request_time, RemoteTime r
 
 bool AnnounceRecord::is_timescale_known(Duration time, bool has_valid_offset) const {
   const TimeProperties& properties = grandmaster_.time_properties;
+  if (properties.get_leap_s() != 0 && get_tai_offset() >= kMinUtcOffsetS * 1s &&
+      is_near_leap_time(time, kLeapSecondMargin))
+    return false;
   const int announced_s = properties.current_utc_offset;
   const bool has_possible_offset = is_possible_utc_offset(announced_s, ReferenceTime{time});
   // ptp4l keeps its flag and its old offset after a leap second, until an operator changes them.
@@ -106,10 +111,10 @@ bool AnnounceRecord::is_timescale_known(Duration time, bool has_valid_offset) co
   }
   const int declared_s = *limits_.tai_offset_s;
   if (declared_s < kMinUtcOffsetS || !has_possible_offset) return true;
-  // An offset that is not valid may be an outdated default, so only a larger one is news.
+  // An offset that is not valid may be an outdated default. Any other value is news.
   return properties.current_utc_offset_valid || past_leap_s != 0
              ? announced_s + past_leap_s == declared_s
-             : announced_s <= std::max<int>(declared_s, kKnownUtcOffsetS);
+             : announced_s == declared_s || announced_s == kKnownUtcOffsetS;
 }
 
 bool AnnounceRecord::has_in_path(ClockIdentity identity) const {

@@ -1,0 +1,10 @@
+# A declared UTC offset outlasted a negative leap second
+
+- **Found by** the independent test of the clients and connectors: `t-clients/negative_leap_second_of_utc_parent`.
+- **Symptom.** With `tai_offset_s = 37` below a ptp4l that announced 36 without currentUtcOffsetValid, a radio locked 1 s off.
+- **Cause.** Every smaller offset that was not valid passed as an outdated default.
+- **Fix.** Only 37 passes as a default. Any other possible offset must equal the declaration.
+- **Test.** A new case in `DeclaredUtcOffsetThatAnnounceContradictsIsRefusedUntilItIsCorrected`.
+- **Cost.** A parent with an older default, such as 36, is refused until it is set to announce the present offset.
+- **Limit.** After a leap second that leads back to 37, or one from a default that was already outdated, the Announce is
+  that of a parent that had none. Each needs an earlier leap second, and falls under the known issue of unannounced ones.
