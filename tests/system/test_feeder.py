@@ -532,6 +532,31 @@ def test_feeder_reads_each_log_format_of_ts2phc(feed_ts2phc_log):
         assert "receives pulses" in feed_ts2phc_log(messages), messages
 
 
+@pytest.mark.parametrize("system_phase_s", [0.0, 0.3, 0.6, 0.9])
+def test_feeder_measures_the_rmc_delay_of_ts2phc_4_without_cap_sys_time(
+    network, radio, namespace_prefix, system_phase_s
+):
+    """ts2phc then logs the negated time of the sentence as its delay."""
+    radio.config["reference"] = {"source": "pulses", "max_error_ns": 10_000}
+    start_on_mock_phc(network, radio, namespace_prefix)
+    pulse_time_s = time.monotonic() - time.time() % 1 + system_phase_s
+    for sentence, fraction_ms, age_s, expected_text in (
+        ("GPRMC,174602.00,A", 0, 0.9, "receives pulses"),
+        ("GNRMC,174602,A", 0, 0.51, "receives pulses"),
+        ("GNRMC,174602.800,A", 800, 0.1, "receives pulses"),
+        ("GPRMC,174602.00,A", 0, 0.49, "within 495 ms"),
+        ("GNRMC,174602.200,A", 200, 0.1, "within 495 ms"),
+        ("GPRMC,174603.00,A", 0, 0.9, "does not show when"),
+        ("GPGGA,174602.00,4807.038", 0, 0.9, "does not show when"),
+    ):
+        rmc_time_ms = (1_899_999_999 - UTC_OFFSET_S) * 1000 + fraction_ms
+        lines = [f"ts2phc[{pulse_time_s - age_s:.3f}]: nmea sentence: {sentence}\n"]
+        lines += [f"ts2phc[{pulse_time_s:.3f}]: {m}\n" for m in make_version_4_log(-rmc_time_ms)]
+        text = "".join(lines)
+        result = radio.run_ctl("reference", "feed", "ts2phc", input=text, expected_status=1)
+        assert expected_text in result.stderr, text
+
+
 def test_feeder_refuses_a_doubtful_pulse_of_ts2phc(feed_ts2phc_log):
     skipped_edge = "/dev/ptp0 SKIP extts index 0 at 1899999999.900000000 src 0.0"
     for messages, expected_text in (

@@ -24,6 +24,8 @@ constexpr int kMaxFixesPerPulse = 50;
 constexpr const char* kNoFixReason = "the receiver has no fix";
 /// ts2phc before 4.4 takes the nearest second. The rest covers the resolution of the log's times.
 constexpr Duration kMaxNmeaDelay = 495ms;
+/// The two-digit year of an RMC sentence counts from 2000. This is 1999, in UTC since 1970.
+constexpr Duration kMinRmcTime = std::chrono::years{29};
 /// With a wider pulse, the order of the edges does not show which one starts the second.
 constexpr Duration kMaxPulseWidth = 450ms;
 
@@ -59,6 +61,9 @@ FeederEvent Ts2phcParser::parse_line(const std::string& line) {
   static const std::regex kSkippedEdge(R"( SKIP extts index \d+ at (\d+)\.(\d{9}) )");
   static const std::regex kLogTime(R"(\[(\d{1,9})\.(\d{3})\]: )");
   static const std::regex kNmeaDelay(R"(nmea delay: (-?\d+) ns)");
+  // ts2phc takes the digits of the fraction as a count of milliseconds.
+  static const std::regex kRmcSentence(
+      R"(\[(\d{1,9})\.(\d{3})\]: .*nmea sentence: G.RMC,\d{4}(\d\d)(?:\.(\d{1,9}))?,)");
   static const std::regex kAmbiguousTime("nmea: utc time stamp is ambiguous");
   static const std::regex kVersion3Offset(" master offset ");
   static const std::regex kSteering(" s[1-9] freq ");
@@ -76,7 +81,11 @@ FeederEvent Ts2phcParser::parse_line(const std::string& line) {
   const auto get_time = [&](Duration fraction_unit) {
     return parse_duration(match[1], 1s) + parse_duration(match[2], fraction_unit);
   };
-  if (line.size() > kMaxLineLength || matches(kRoutine)) return {};
+  if (line.size() > kMaxLineLength) return {};
+  if (matches(kRmcSentence)) {
+    rmc_sentence_ = {get_time(1ms), parse_duration(match[3], 1s) + parse_duration(match[4], 1ms)};
+  }
+  if (matches(kRoutine)) return {};
   if (matches(kLogTime)) log_time_ = get_time(1ms);
   if (matches(kVersion3Offset)) return release_mislabelled_pulse(matches(kSteering));
   if (matches(kAmbiguousTime)) return handle_ambiguous_time();
@@ -97,8 +106,7 @@ FeederEvent Ts2phcParser::parse_line(const std::string& line) {
   } else if (matches(kSkippedEdge)) {
     skipped_edge_time_ = get_time(1ns);
   } else if (matches(kNmeaDelay)) {
-    nmea_phase_ = compute_fraction(compute_fraction(to_system_time(log_time_)) -
-                                   parse_duration(match[1], 1ns));
+    nmea_phase_ = find_nmea_phase(parse_duration(match[1], 1ns));
   } else if (matches(kVersion4Time)) {
     clock_time_ = get_time(1ns);
     loss_reason_.clear();
@@ -118,6 +126,20 @@ FeederEvent Ts2phcParser::parse_line(const std::string& line) {
   return {};
 }
 
+// `logged_delay` is the system time of the sentence's arrival minus the UTC in the sentence.
+// Without CAP_SYS_TIME, ts2phc fails to read the former and uses 0.
+std::optional<Duration> Ts2phcParser::find_nmea_phase(Duration logged_delay) const {
+  const bool has_arrival_time = logged_delay > -kMinRmcTime || logged_delay % 1ms != 0s;
+  if (has_arrival_time)
+    return compute_fraction(compute_fraction(to_system_time(log_time_)) - logged_delay);
+  const Duration rmc_time = -logged_delay;
+  // ts2phc also logs sentences that it does not use, such as those with a wrong checksum.
+  if (!rmc_sentence_ || (rmc_time - rmc_sentence_->time_in_minute) % 1min != 0s ||
+      rmc_sentence_->log_time > log_time_)
+    return std::nullopt;
+  return compute_fraction(rmc_time + (log_time_ - rmc_sentence_->log_time));
+}
+
 FeederEvent Ts2phcParser::handle_ambiguous_time() {
   is_ambiguous_ = true;
   loss_reason_ = "ts2phc has no time of day during a leap second";
@@ -128,6 +150,7 @@ FeederEvent Ts2phcParser::handle_ambiguous_time() {
 
 FeederEvent Ts2phcParser::make_event(const std::string& clock_name, Duration clock_time,
                                      Duration true_time) {
+  const bool has_nmea_phase = nmea_phase_.has_value();
   const Duration nmea_delay = 1s - std::exchange(nmea_phase_, {}).value_or(0s);
   const std::optional<PulseReport> counted = counter_.count_pulse(clock_time, log_time_);
   const bool is_ambiguous = std::exchange(is_ambiguous_, false);
@@ -165,7 +188,10 @@ FeederEvent Ts2phcParser::make_event(const std::string& clock_name, Duration clo
     return {};
   }
   if (counted && (is_ambiguous || nmea_delay > kMaxNmeaDelay)) return {counted};
-  return check_second(pulse, nmea_delay);
+  FeederEvent event = check_second(pulse, nmea_delay);
+  if (!has_nmea_phase)
+    event.loss_reason = "ts2phc may be 1 s off: its log does not show when the RMC sentence came";
+  return event;
 }
 
 FeederEvent Ts2phcParser::release_mislabelled_pulse(bool has_steered) {

@@ -31,6 +31,13 @@ class Ts2phcParser {
   [[nodiscard]] FeederEvent release_mislabelled_pulse(bool has_steered);
   [[nodiscard]] FeederEvent handle_ambiguous_time();
   [[nodiscard]] std::optional<int> find_phc_index() const;
+  /// Returns `nmea_phase_` for version 4's "nmea delay" message; empty if the log does not give it.
+  [[nodiscard]] std::optional<Duration> find_nmea_phase(Duration logged_delay) const;
+
+  struct RmcSentence {
+    Duration log_time;
+    Duration time_in_minute;
+  };
 
   struct MislabelledPulse {
     PulseReport pulse;
@@ -47,6 +54,7 @@ class Ts2phcParser {
   std::optional<Duration> clock_time_;      ///< Version 4 logs it before the offset.
   /// The fraction of a second in the NMEA time at the next pulse: 1 s less the sentence's delay.
   std::optional<Duration> nmea_phase_;
+  std::optional<RmcSentence> rmc_sentence_;  ///< The last one in the log.
   std::optional<Duration> skipped_edge_time_;
   std::string loss_reason_;  ///< Why the next pulse has no valid time of day.
 };
