@@ -92,8 +92,10 @@ RouteCalibrations parse_calibrations(const nlohmann::json& json) {
   return routes;
 }
 
-/// Each save creates an inode, and no copy keeps both its number and its creation time. The device
-/// number is left out, because it can change at a boot.
+}  // namespace
+
+// Each save creates an inode, and no copy keeps both its number and its creation time. The device
+// number is left out, because it can change at a boot.
 std::string read_file_id(const std::string& path) {
   struct statx status {};
   check_system_call(statx(AT_FDCWD, path.c_str(), 0, STATX_INO | STATX_BTIME, &status),
@@ -101,8 +103,6 @@ std::string read_file_id(const std::string& path) {
   return fmt::format("{}:{}.{:09}", status.stx_ino, status.stx_btime.tv_sec,
                      status.stx_btime.tv_nsec);
 }
-
-}  // namespace
 
 std::string format_state_file(const SavedState& state, const std::string& file_id) {
   nlohmann::json surveys = nlohmann::json::object();
@@ -144,7 +144,9 @@ SavedState parse_state_file(std::string_view text, double max_offset_ppb,
     state.calibrations[routes.key()] = parse_calibrations(routes.value());
   json["declarations"].get_to(state.declarations);
   json["evidence"].get_to(state.evidence);
-  state.is_copy = json.value("file_id", file_id) != file_id;
+  // Every release that writes `evidence` also writes `file_id`.
+  state.has_current_measurements = state.evidence && !json.contains("file_id");
+  state.is_copy = state.has_current_measurements || json.value("file_id", file_id) != file_id;
   return state;
 } catch (const nlohmann::json::exception& error) {
   throw InputError(error.what());

@@ -9,6 +9,9 @@
 
 namespace synctree {
 
+/// Returns an identifier that no copy of the file has. Throws `std::system_error` on failure.
+[[nodiscard]] std::string read_file_id(const std::string& path);
+
 /// `file_id` identifies the file that holds the text.
 [[nodiscard]] std::string format_state_file(const SavedState& state,
                                             const std::string& file_id = {});

@@ -25,7 +25,7 @@ SavedState load_saved_state(const DaemonConfig& config) {
         load_state_file(config.state_file_path, kMaxFrequencyPpb);
     SavedState state = restrict_frequency(stored.value_or(SavedState{}), config.node.oscillator);
     state.is_legacy_file = stored && !stored->evidence;
-    if (state.is_copy) {
+    if (state.is_copy && !state.has_current_measurements) {
       log_event(LogLevel::kWarning, "state_file_copied",
                 {{"path", config.state_file_path},
                  {"message",

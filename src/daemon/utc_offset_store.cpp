@@ -8,6 +8,7 @@
 
 #include "daemon/control/reference_client.hpp"
 #include "daemon/event_log.hpp"
+#include "daemon/state_file.hpp"
 #include "util/file_writer.hpp"
 #include "util/input_file.hpp"
 
@@ -20,6 +21,7 @@ constexpr std::int64_t kFirstEntryNtpS = 3'692'217'600;
 constexpr std::string_view kExpiryPrefix = "#@";
 constexpr std::string_view kStatePrefix = "#state";
 constexpr std::string_view kStepPrefix = "#step";
+constexpr std::string_view kFileIdPrefix = "#file_id";
 constexpr std::size_t kMaxFileSize = 4096;
 
 std::int64_t to_ntp_seconds(Duration utc_time) { return utc_time / 1s + kUnixEpochNtpS; }
@@ -69,11 +71,22 @@ UtcState parse_state(const std::string& text, std::int16_t configured_offset_s) 
   return state;
 }
 
+std::string format_file_id_line(const std::filesystem::path& path) {
+  return fmt::format("{} {}\n", kFileIdPrefix, read_file_id(path));
+}
+
 /// Throws `std::runtime_error` if the file is unreadable or damaged.
 UtcState read_state(const std::filesystem::path& path, std::int16_t configured_offset_s) {
   if (!std::filesystem::exists(path)) return {configured_offset_s};
   reject_special_file(path);
-  return parse_state(read_input_file(path, kMaxFileSize), configured_offset_s);
+  const std::string text = read_input_file(path, kMaxFileSize);
+  UtcState state = parse_state(text, configured_offset_s);
+  const bool is_copy = text.find(kFileIdPrefix) != std::string::npos &&
+                       text.find(format_file_id_line(path)) == std::string::npos;
+  // A copy may predate the correction of its offset, or the retraction of its leap second.
+  if (is_copy && (state.offset_s != configured_offset_s || state.announced_leap_s != 0))
+    state.is_known = false;
+  return state;
 }
 
 }  // namespace
@@ -129,7 +142,9 @@ bool UtcOffsetStore::contradicts_file(const std::string& contents) const try {
 }
 
 void UtcOffsetStore::replace_file(const std::string& contents) try {
-  replace_file_durably(path_, contents);
+  generate_file_durably(path_, [&](const std::filesystem::path& new_path) {
+    return contents + format_file_id_line(new_path);
+  });
   is_file_outdated_ = false;
 } catch (const std::system_error&) {
   // A full disk still allows a truncation, and an empty file gives an unknown offset.

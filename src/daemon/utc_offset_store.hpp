@@ -52,7 +52,8 @@ class UtcOffsetStore {
   ~UtcOffsetStore();
 
   /// Returns the configured offset if there is no file, or the configuration has changed. A file
-  /// that is unreadable or damaged is logged, and gives an unknown offset.
+  /// that is unreadable or damaged is logged, and gives an unknown offset. The offset of a copy is
+  /// unknown too, unless it is the configured one and no leap second is announced.
   [[nodiscard]] UtcState load_state();
   void store_state(const UtcState& state);
   /// Starts to write a changed state on another thread, and repeats a failed write. Call it

@@ -34,7 +34,8 @@ bool SavedState::is_outdated_by(const SavedState& state) const {
            !std::ranges::equal(entry.second, routes->second, {}, &RouteCalibration::is_current,
                                &RouteCalibration::is_current);
   };
-  return std::ranges::any_of(surveys_ns, is_survey_discarded) ||
+  // A legacy file matches any configuration, including one that is corrected later.
+  return is_legacy_file || std::ranges::any_of(surveys_ns, is_survey_discarded) ||
          std::ranges::any_of(calibrations, is_route_discarded) ||
          (state.evidence && state.evidence->outdates(evidence));
 }
@@ -54,7 +55,7 @@ bool SavedState::lacks_route_of(const SavedState& state) const {
 }
 
 SavedState SavedState::restrict_to(const Declarations& declared) const {
-  if (is_copy)
+  if (is_copy && !has_current_measurements)
     return {.frequency_ppb = frequency_ppb,
             .declarations = declarations,
             .evidence = evidence,

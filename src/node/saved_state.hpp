@@ -27,6 +27,8 @@ struct SavedState {
   std::optional<BankEvidence> evidence;  ///< Empty in such a file too.
   /// The file is not the one that the daemon wrote, so it may predate a discard.
   bool is_copy = false;
+  /// The operator has deleted the copy's `file_id`, to declare that its measurements are current.
+  bool has_current_measurements = false;
   /// A grandmaster's file of release 0.6.0 or earlier has only default values, but is not lost.
   bool is_legacy_file = false;
 
@@ -34,7 +36,8 @@ struct SavedState {
   [[nodiscard]] bool is_outdated_by(const SavedState& state) const;
   /// Returns whether a start from this state could fail to recognize a link's route in `state`.
   [[nodiscard]] bool lacks_route_of(const SavedState& state) const;
-  /// Returns the part whose premises follow from `declared`. A copy keeps no measurement.
+  /// Returns the part whose premises follow from `declared`. A copy keeps no measurement, unless
+  /// `has_current_measurements` is set.
   [[nodiscard]] SavedState restrict_to(const Declarations& declared) const;
   /// Returns the state for a node that has lost its time, and so cannot notice another route.
   [[nodiscard]] SavedState forget_current_routes() const;

@@ -57,6 +57,22 @@ TEST(StateFile, DriverLimitsAndLimitSummaryAreOptional) {
   EXPECT_EQ(parse_state_file(text, kMaxOffsetPpb), state);
 }
 
+TEST(StateFile, CopyWithoutItsFileIdIsACopyThatKeepsItsMeasurements) {
+  std::string text =
+      format_state_file({.surveys_ns = {{"parent", {1, 2}}}, .evidence = BankEvidence{}}, "1");
+  const auto restore_state = [&] {
+    return parse_state_file(text, kMaxOffsetPpb, "2").restrict_to({});
+  };
+  EXPECT_TRUE(restore_state().is_copy);
+  EXPECT_TRUE(restore_state().surveys_ns.empty());
+  const std::string entry = R"("file_id":"1",)";
+  text.erase(text.find(entry), entry.size());
+  EXPECT_TRUE(restore_state().is_copy);
+  EXPECT_EQ(restore_state().surveys_ns.size(), 1);
+  EXPECT_FALSE(
+      parse_state_file(R"({"version": 1, "frequency_ppb": 7})", kMaxOffsetPpb, "2").is_copy);
+}
+
 TEST(StateFile, ReadsAFileWithOnlyAFrequency) {
   EXPECT_EQ(parse_state_file(R"({"version": 1, "frequency_ppb": 7})", kMaxOffsetPpb),
             SavedState{7});

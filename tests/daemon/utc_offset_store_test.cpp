@@ -367,5 +367,25 @@ TEST_P(UtcOffset, CorrectedOffsetReplacesTheFileWithoutRoomForACopy) {
   EXPECT_EQ(UtcOffsetStore(path, 37).load_state().offset_s, 37 + leap_s);
 }
 
+TEST_P(UtcOffset, CopiedFileGivesOnlyTheConfiguredOffset) {
+  const auto restore_backup = [&](const UtcState& state) {
+    UtcOffsetStore(path, 37).store_state(state);
+    std::filesystem::copy_file(path, directory / "backup");
+    std::filesystem::rename(directory / "backup", path);
+    load_state();
+  };
+  restore_backup({.offset_s = 37, .expiry = kMidnight});
+  EXPECT_EQ(add_sample(-1h), 37);
+  restore_backup({.offset_s = 37, .expiry = kMidnight, .announced_leap_s = leap_s});
+  EXPECT_EQ(add_sample(1h), kUnknown);
+  restore_backup({.offset_s = static_cast<std::int16_t>(37 + leap_s), .expiry = kMidnight});
+  EXPECT_EQ(add_sample(-2h), kUnknown);
+  reboot_host();
+  EXPECT_EQ(add_sample(-1h), kUnknown);
+  EXPECT_EQ(add_sample(-59min, make_report(37)), 37);
+  reboot_host();
+  EXPECT_EQ(add_sample(-58min), 37);
+}
+
 }  // namespace
 }  // namespace synctree

@@ -116,6 +116,18 @@ TEST(SaveScheduleTest, ChangedTrackedGapIsSavedAfterFiveMinutes) {
   EXPECT_TRUE(schedule.select_state(now + 5min, exported));
 }
 
+TEST(SaveScheduleTest, LegacyFileGetsItsDeclarationsWithoutALock) {
+  SaveSchedule schedule{
+      {.frequency_ppb = 7, .surveys_ns = {{"parent", {1, 2}}}, .is_legacy_file = true}};
+  const SavedState state{.frequency_ppb = 7,
+                         .surveys_ns = {{"parent", {1, 2}}},
+                         .declarations = Declarations{},
+                         .evidence = BankEvidence{}};
+  ASSERT_EQ(schedule.select_state({}, {state}), state);
+  schedule.record_result(true);
+  EXPECT_FALSE(schedule.select_state({}, {state}));
+}
+
 TEST(SaveScheduleTest, DiscardDuringASaveCausesAnother) {
   SaveSchedule schedule;
   ASSERT_TRUE(schedule.select_state({}, {{.surveys_ns = {{"parent", {1, 2}}}}, true}));

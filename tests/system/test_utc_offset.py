@@ -89,6 +89,24 @@ def test_system_clock_source_takes_no_offset_that_is_marked_unknown(grandmaster)
     grandmaster.start().wait_for_status(state="locked", alarms={})
 
 
+@pytest.mark.parametrize("source", ["lease", "system_clock"])
+def test_restored_file_does_not_return_a_corrected_offset(grandmaster, source):
+    path = grandmaster.directory / "state.json.utc"
+    renew_reference(grandmaster, "--utc-offset-s", UTC_OFFSET_S + 1)
+    wait_until(path.exists, "the offset is stored")
+    backup_path = shutil.copy(path, grandmaster.directory / "backup")
+    renew_reference(grandmaster, "--utc-offset-s", UTC_OFFSET_S)
+    grandmaster.stop()
+    grandmaster.page_path.unlink()
+    backup_path.rename(path)
+    grandmaster.config["reference"] = {"source": source}
+    grandmaster.start()
+    if source == "lease":
+        grandmaster.run_ctl("reference", "renew", expected_status=1)
+    assert "utc_offset_unknown" in grandmaster.get_status()["alarms"]
+    assert grandmaster.get_status()["state"] != "locked"
+
+
 def test_outdated_file_raises_an_alarm_until_it_is_written(grandmaster):
     path = grandmaster.directory / "state.json.utc"
     renew_reference(grandmaster, "--utc-offset-s", UTC_OFFSET_S + 1)
