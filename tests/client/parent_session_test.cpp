@@ -27,5 +27,31 @@ TEST(ParentSession, UsesNoTransmitTimeOfARequestWithTwoDifferentReplies) {
   }
 }
 
+TEST(ParentSession, IgnoresALateReplyToAnEarlierSession) {
+  constexpr MonotonicTime kStartTime{10s};
+  LastPacketSink sink;
+  MessagePort port({.identity = kClientPort.clock_identity}, sink);
+  ParentSession session({.endpoint = make_endpoint(1)}, port, 1, 0);
+  std::uint16_t sequence_id = 0;
+  const auto is_reply_used = [&](Duration elapsed, Duration receive_time) {
+    const MonotonicTime now = kStartTime + elapsed;
+    std::ignore =
+        session.handle_message(now, make_signaling(NegotiationAction::kGrant, SessionTlv{}), {});
+    session.send_requests(now, 1s, {.rate_hz = 16});
+    const Message message{.sequence_id = sequence_id++,
+                          .reply = ReplyTlv{RemoteTime{receive_time}},
+                          .status = make_status()};
+    return session.handle_message(now, message, OscillatorTime{10s + elapsed}).is_newest_reply;
+  };
+  EXPECT_TRUE(is_reply_used(0s, 500s));
+  EXPECT_FALSE(is_reply_used(1s, 499s));
+  EXPECT_TRUE(is_reply_used(2s, 502s));
+  EXPECT_FALSE(is_reply_used(29s, 499s));
+  // After a backward step without a new epoch, replies are accepted if it or the session's age
+  // exceeds the lifetime of a packet.
+  EXPECT_TRUE(is_reply_used(30s, 400s));
+  EXPECT_TRUE(is_reply_used(61s, 399s));
+}
+
 }  // namespace
 }  // namespace synctree::samples

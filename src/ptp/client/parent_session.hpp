@@ -104,6 +104,9 @@ class ParentSession {
                    std::optional<OscillatorTime> receive_time);
   MessageResult handle_reply(MonotonicTime now, const Message& message,
                              std::optional<OscillatorTime> receive_time);
+  /// Returns whether a synctree parent's reply is too old for the request of `request_time`.
+  [[nodiscard]] bool answers_earlier_session(const Message& message,
+                                             MonotonicTime request_time) const;
   [[nodiscard]] ParentReply read_reply(MonotonicTime now, const Message& message,
                                        MonotonicTime request_time);
   void advance_slow_request(MonotonicTime now, Duration tick_period);
@@ -148,6 +151,8 @@ class ParentSession {
   RemoteTime epoch_start_time_;    ///< Of the earliest reply with the oscillator epoch of `reply_`.
   RemoteTime reply_receive_time_;  ///< Of `reply_`.
   RemoteTime confirmed_time_;      ///< The same, at the last Announce.
+  /// When the first reply with the oscillator epoch of `reply_` arrived.
+  MonotonicTime epoch_arrival_time_;
   std::optional<MonotonicTime> counter_restart_time_;  ///< Set while only Announce is missing.
 };
 
