@@ -84,6 +84,9 @@ class IncidentFinder:
             return bool(parents) and all(snapshot[parent].state == "down" for parent in parents)
         if node.state == "locked":
             return node.parent in impairments
+        # An impaired standby does not explain a wide bound below a healthy active parent.
+        if node.reason == "bound_over_budget" and node.parent and node.parent not in impairments:
+            return False
         # An impaired parent does not explain why the node cannot use a healthy one.
         return any(parent in impairments for parent in parents) and all(
             parent in impairments or condition in UPSTREAM_CONDITIONS

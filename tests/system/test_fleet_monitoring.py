@@ -129,6 +129,14 @@ def test_dead_standby_does_not_explain_the_loss_of_a_healthy_parent(fleet):
     assert fleet.fetch_incidents() == [("hill", "no_response", HILL_RADIOS), ("core-b", "down", [])]
 
 
+@pytest.mark.parametrize("down_name", ["core-a", "core-b"], ids=["active", "standby"])
+def test_dead_standby_does_not_explain_a_wide_bound_below_a_usable_parent(fleet, down_name):
+    fleet.down_nodes, fleet.reasons["town-a"] = [down_name], "bound_over_budget"
+    fleet.reject_parent(down_name, "no_response")
+    incidents = fleet.fetch_incidents()
+    assert (("town-a", "bound_over_budget", []) in incidents) == (down_name == "core-b")
+
+
 def test_disputed_receiver_is_a_critical_incident(fleet):
     fleet.referenced_nodes = ["town-a"]
     fleet.further_series["hill"] = [("synctree_local_reference_disputed", "", 1)]
