@@ -8,7 +8,7 @@ from .budget import FIBRE_DELAY_PPM_PER_KELVIN, MAX_COOLING_KELVIN
 from .commissioning_state import make_address_key, make_link_key
 from .declarations import Declarations
 from .files import InputError
-from .inventory import Node, can_route_change, collect_descendants, iterate_links
+from .inventory import Node, collect_descendants, iterate_links
 from .plan import Plan
 from .plan_history import adopt_interfaces, prune_removed_links
 from .plan_output import write_plan
@@ -23,7 +23,7 @@ from .premises import (
 )
 from .prometheus_api import PrometheusClient
 from .rollout import Rollout
-from .running_fleet import Measurement, RunningFleet, RunningLink, fetch_running_fleet
+from .running_fleet import RunningFleet, RunningLink, fetch_running_fleet
 from .text_format import format_count, format_names, truncate_lines
 
 # Two surveys of one route differ by less than this, plus the change of temperature.
@@ -42,6 +42,7 @@ class Commissioner:
             for name, running in fleet.items()
         }
         self.route_changes: list[str] = []
+        self.longer_link_keys: set[str] = set()
         self.missing_surveys: list[str] = []
         self.calibration_count = 0
         self.unverified_calibration_names: set[str] = set()
@@ -65,12 +66,19 @@ class Commissioner:
             if link.supports_round_trip(declared_ns):
                 del self.state.suspended_links[key]
 
+    def get_lowest_round_trip_ns(self, key: str) -> float:
+        """Returns the upper end of the recorded route's round trip; its survey is the lower."""
+        return self.state.lowest_round_trips_ns.get(key, self.state.surveyed_round_trips_ns[key])
+
+    def compute_tolerance_ns(self, key: str) -> float:
+        recorded_ns = self.state.surveyed_round_trips_ns[key]
+        return ROUTE_TOLERANCE_NS + 2 * self.model.cooling_ratio * recorded_ns
+
     def find_lengthening_ns(self, node: Node, parent: Node, link: RunningLink) -> float:
         """Returns a lower estimate of the rise of the round trip, or 0 within the tolerance."""
         key, measurement = make_link_key(node, parent), link.measurement
         recorded_ns = self.state.surveyed_round_trips_ns[key]
-        # The true round trip was between the survey and this value.
-        lowest_ns = self.state.lowest_round_trips_ns.get(key, recorded_ns)
+        lowest_ns = self.get_lowest_round_trip_ns(key)
         rise_ns = measurement.get("surveyed_ns", 0) - lowest_ns
         if "window_s" not in measurement:
             if parent.name not in self.fleet:
@@ -87,8 +95,7 @@ class Commissioner:
             )
             parent_bound_ns = self.fleet[parent.name].measurement.get("max_bound_ns", math.inf)
             rise_ns = 2 * (measurement.get("min_bound_ns", 0) - parent_bound_ns - sum(budget))
-        tolerance_ns = ROUTE_TOLERANCE_NS + 2 * self.model.cooling_ratio * recorded_ns
-        return rise_ns if rise_ns > tolerance_ns else 0
+        return rise_ns if rise_ns > self.compute_tolerance_ns(key) else 0
 
     def verify_record(self, node: Node, parent: Node, link: RunningLink) -> bool:
         """Returns whether the link keeps its survey, and lists a change of route."""
@@ -104,9 +111,19 @@ class Commissioner:
             and measurement.get("surveyed_ns", math.inf) + 1 <= declared_ns
         ):
             return False
-        if rise_ns := self.find_lengthening_ns(node, parent, link):
-            self.route_changes.append(f"{description}: longer by about {rise_ns:,.0f} ns")
-        return not rise_ns or not self.accepts_longer_routes
+        key = make_link_key(node, parent)
+        is_surveyed = measurement.keys() >= {"window_s", "surveyed_ns"}
+        if not (rise_ns := self.find_lengthening_ns(node, parent, link)):
+            if is_surveyed:
+                self.state.lengthened_links.pop(key, None)
+            return True
+        self.route_changes.append(f"{description}: longer by about {rise_ns:,.0f} ns")
+        if self.accepts_longer_routes:
+            return False
+        self.longer_link_keys.add(key)
+        if is_surveyed:
+            self.state.lengthened_links[key] = True
+        return True
 
     def find_survey_defect(self, node: Node, parent: Node, link: RunningLink) -> str | None:
         """Returns the reason why the link's present survey must not be declared, if any."""
@@ -176,21 +193,34 @@ class Commissioner:
             self.missing_surveys.append(f"{node.name} to {parent.name}: {defect}")
 
     def update_calibration(
-        self, node: Node, parent: Node, measurement: Measurement, is_verified: bool
+        self, node: Node, parent: Node, link: RunningLink, is_verified: bool
     ) -> None:
         """Records the first calibration of a commissioned fixed route that narrows its class."""
-        state, key = self.state, make_link_key(node, parent)
+        state, key, measurement = self.state, make_link_key(node, parent), link.measurement
         if state.get_round_trip_ns(key) is None or key in state.calibrations:
             return
         limits = self.declarations.get_surveyed_limits(node, parent)
         if measurement["max_asymmetry_ns"] >= limits.get("max_asymmetry_ns", math.inf):
             return
-        # The calibration holds for any min_round_trip_ns up to the round trip that it assumes.
+        # The calibration must be of the route of the recorded survey.
+        if "floor_window_s" in limits or link.is_surveying or key in self.longer_link_keys:
+            return
+        # On that route, it holds for any min_round_trip_ns up to the round trip that it assumes.
         assumed_ns = round(measurement.get("assumed_ns", 0))
-        if can_route_change(node, parent) or assumed_ns < limits["min_round_trip_ns"]:
+        if assumed_ns < limits["min_round_trip_ns"]:
             return
         if not is_verified:
             self.unverified_calibration_names.add(node.name)
+            return
+        # After the removal of its window, a link keeps a longer route's calibration at the declared
+        # `assumed_ns`. A queue also raises `lowest_ns`, so only a survey can decide.
+        rise_ns = measurement.get("lowest_ns", math.inf) - self.get_lowest_round_trip_ns(key)
+        if "window_s" not in measurement and rise_ns > self.compute_tolerance_ns(key):
+            state.lengthened_links[key] = True
+            self.route_changes.append(
+                f"{node.name} to {parent.name}: possibly longer; it gets floor_window_s back, and "
+                "its calibration waits for that survey"
+            )
             return
         limit_ns = round(measurement["max_asymmetry_ns"]) + 1  # Covers the rounding of both.
         state.calibrations[key] = [round(measurement["asymmetry_ns"]), limit_ns]
@@ -231,7 +261,7 @@ class Commissioner:
                 if key in self.state.outdated_calibrations:
                     self.calibration_resets[node.name].append(parent.name)
                 else:
-                    self.update_calibration(node, parent, link.measurement, is_verified)
+                    self.update_calibration(node, parent, link, is_verified)
 
     def format_summary(self) -> str:
         total = format_count(sum(self.link_counts.values()), "surveyed link")

@@ -36,6 +36,8 @@ class CommissioningState:
     survey_premises: dict[str, list[Table]] = field(default_factory=dict)
     # Since version 3. Each link that a calibration can rest on, with its survey less cooling, or 0.
     upstream_round_trips_ns: dict[str, float] = field(default_factory=dict)
+    # Each link that may be on a longer route. It has `floor_window_s` until a survey excludes it.
+    lengthened_links: dict[str, bool] = field(default_factory=dict)
     # The addresses of each link on which the daemon may hold a calibration from a withdrawn limit.
     outdated_calibrations: dict[str, bool] = field(default_factory=dict)
 
@@ -63,6 +65,7 @@ class CommissioningState:
         self.lowest_round_trips_ns.pop(key, None)
         self.suspended_links.pop(key, None)
         self.survey_premises.pop(key, None)
+        self.lengthened_links.pop(key, None)
 
     def get_round_trip_ns(self, key: str) -> int | None:
         """Returns the survey to declare, if any."""

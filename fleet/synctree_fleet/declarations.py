@@ -93,7 +93,9 @@ class Declarations:
         # A node's survey is below its declared minimum only if round trips have refuted that.
         if math.floor(class_minimum_ns) <= surveyed_ns:
             limits["min_round_trip_ns"] = max(limits["min_round_trip_ns"], class_minimum_ns)
-        if not can_route_change(node, parent):
+        # Only a survey shows whether a calibration is of the recorded route or of a longer one.
+        is_lengthened = make_link_key(node, parent) in self.state.lengthened_links
+        if not can_route_change(node, parent) and not is_lengthened:
             del limits["floor_window_s"]
         return limits
 

@@ -65,6 +65,13 @@ class StepSelector:
         return digest == compute_digest(self.declarations, self.node, self.path_limits)
 
     def needs_reload(self) -> bool:
+        # If the node does not export its limits, only an --apply can confirm them.
+        return self.has_outdated_limits() or (
+            self.running.limits is None and not self.was_applied()
+        )
+
+    def has_outdated_limits(self) -> bool:
+        """Returns whether the metrics or the records show declarations other than the planned."""
         if len(self.links) < len(self.parents) or self.removes_parent:
             return True
         if self.running.list_withdrawn_keys(self.node, self.declarations):
@@ -74,7 +81,7 @@ class StepSelector:
                 return True
         if self.running.limits is not None:
             return False
-        # This node exports only some of its limits, so only an --apply can confirm the rest.
+        # The node can run with a survey that an earlier `commission` has declared.
         state = self.declarations.state
         keys = {make_link_key(self.node, parent) for parent in self.parents.values()}
         is_recorded = any(key in state.surveyed_round_trips_ns for key in keys)

@@ -65,7 +65,11 @@ class Rollout:
 
     @property
     def has_withdrawals(self) -> bool:
-        return any(step.is_withdrawal for step in self.pending.values())
+        """Whether a pending node runs with a withdrawn limit, or does not export its limits."""
+        return any(
+            step.is_withdrawal or (name in self.fleet and self.fleet[name].limits is None)
+            for name, step in self.pending.items()
+        )
 
     def may_declare_survey(self, client: Node, server: Node) -> bool:
         """Returns false if a scrape shows no withdrawn min_round_trip_ns of the link."""
@@ -75,7 +79,7 @@ class Rollout:
         if not (link := running.links.get(server.address)):
             return False
         if link.limits is None:
-            return StepSelector(self.declarations, client, running).needs_reload()
+            return StepSelector(self.declarations, client, running).has_outdated_limits()
         limits = self.declarations.get_path_limits(client, server)
         return "min_round_trip_ns" in link.list_withdrawn_keys(limits)
 
@@ -101,7 +105,11 @@ class Rollout:
         deferral = f"a survey of its interface may be declared by {format_names(client_names)}"
         running = self.fleet[node.name]
         if running.limits is None:
-            deferral = f"it does not export its interface, and {deferral}; upgrade its synctreed"
+            deferral = (
+                f"it does not export its interface, and {deferral}, so --apply installs nothing, "
+                "not even a corrected limit; upgrade its synctreed, or install its configuration "
+                "yourself if that keeps its interface"
+            )
             return ReloadStep(None, deferral, step.is_withdrawal)
         if names := [name for name in client_names if name not in self.fleet]:
             deferral += (

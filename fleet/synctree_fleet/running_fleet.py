@@ -127,10 +127,10 @@ class RunningLink:
         limits = self.get_limits(planned_limits)
         # Commissioning removes the window.
         planned = DEFAULT_PATH_LIMITS | {"floor_window_s": 0} | planned_limits
-        # A calibration narrows the limit, and moves the centre within the old one.
+        # The running interval holds if it contains the planned one, as after a calibration.
         old_ns, new_ns = (table.get("max_asymmetry_ns", math.inf) for table in (limits, planned))
         shift_ns = abs(planned["delay_asymmetry_ns"] - limits["delay_asymmetry_ns"])
-        if new_ns < old_ns and shift_ns <= old_ns:
+        if new_ns < old_ns and shift_ns + new_ns <= old_ns:
             planned["delay_asymmetry_ns"] = limits["delay_asymmetry_ns"]
         return list_withdrawn_keys(limits, planned)
 

@@ -642,6 +642,85 @@ def test_bound_from_before_a_calibration_is_no_longer_route(network, is_applied)
     assert get_asymmetry_limit_ns(fleet.configs["assisted"]) == 21
 
 
+LONGER_CALIBRATED_SOURCE = CALIBRATED_SOURCE | {
+    "round_trip_to_declare_seconds": 600_000e-9,
+    "round_trip_floor_seconds": 600_100e-9,
+    "assumed_round_trip_seconds": 600_000e-9,
+    "asymmetry_to_declare_seconds": 70e-9,
+}
+
+
+def get_asymmetry_declaration_ns(config):
+    return config["parent"][0].get("delay_asymmetry_ns", 0), get_asymmetry_limit_ns(config)
+
+
+@pytest.mark.parametrize("is_accepted", [False, True])
+def test_survey_is_not_declared_with_the_calibration_of_a_longer_route(fleet, is_accepted):
+    fleet.sources["assisted", "gm-a"] = SURVEYED_SOURCE
+    fleet.roll_out(condition="false", expected_status=1)
+    fleet.sources["assisted", "gm-a"] = LONGER_CALIBRATED_SOURCE
+    # Without its window, the link would report that calibration with the declared round trip.
+    for _ in range(2):
+        assert "assisted to gm-a: longer" in fleet.roll_out(expected_status=1)
+        assert get_asymmetry_declaration_ns(fleet.configs["assisted"]) == (0, 100)
+        assert list_limits(fleet.configs["assisted"]) == [(499_920, 60)]
+    fleet.run_plan(INVENTORY, CLASSES)
+    assert fleet.read_limits("assisted") == [(499_920, 60)]
+    if is_accepted:
+        fleet.roll_out("--accept-longer-routes", expected_status=1)
+    else:
+        fleet.sources["assisted", "gm-a"] = CALIBRATED_SOURCE
+        fleet.roll_out()
+    config = fleet.configs["assisted"]
+    assert get_asymmetry_declaration_ns(config) == (70 if is_accepted else -7, 21)
+    assert list_limits(config) == [(599_904, None) if is_accepted else DECLARED]
+
+
+@pytest.mark.parametrize("has_window", [True, False])
+def test_calibration_of_an_unconfirmed_route_is_not_recorded(fleet, has_window):
+    fleet.sources["assisted", "gm-a"] = SURVEYED_SOURCE
+    fleet.roll_out(condition="false" if has_window else "true", expected_status=None)
+    source = fleet.sources["assisted", "gm-a"] = LONGER_CALIBRATED_SOURCE.copy()
+    del source["round_trip_to_declare_seconds"]
+    if not has_window:
+        source |= {"assumed_round_trip_seconds": 499_920e-9, "bound_seconds": 50_000e-9}
+    fleet.roll_out(expected_status=None)
+    assert get_asymmetry_declaration_ns(read_config(fleet.directory, "assisted")) == (0, 100)
+
+
+@pytest.mark.parametrize("is_longer", [True, False])
+def test_survey_verifies_a_calibration_with_higher_round_trips(fleet, is_longer):
+    fleet.sources["assisted", "gm-a"] = SURVEYED_SOURCE
+    fleet.roll_out()
+    source = LONGER_CALIBRATED_SOURCE if is_longer else CALIBRATED_SOURCE
+    fleet.sources["assisted", "gm-a"] = source | {
+        "assumed_round_trip_seconds": 499_920e-9,
+        "round_trip_floor_seconds": 600_100e-9,
+    }
+    assert "assisted to gm-a: possibly longer" in fleet.roll_out(expected_status=1)
+    assert get_asymmetry_declaration_ns(fleet.configs["assisted"]) == (0, 100)
+    assert list_limits(fleet.configs["assisted"]) == [(499_920, 60)]
+    fleet.sources["assisted", "gm-a"] = source
+    fleet.roll_out(expected_status=int(is_longer))
+    config = fleet.configs["assisted"]
+    assert get_asymmetry_declaration_ns(config) == ((0, 100) if is_longer else (-7, 21))
+    assert list_limits(config) == [(499_920, 60) if is_longer else DECLARED]
+
+
+@pytest.mark.parametrize("limit_ns, is_withdrawn", [(30, True), (11, True), (10, False)])
+def test_calibration_below_a_withdrawn_delay_asymmetry_is_not_recorded(
+    network, limit_ns, is_withdrawn
+):
+    classes = CLASSES.replace("= 30, floor_window_s = 60", "= 30, min_round_trip_ns = 50000")
+    limits = f"= {limit_ns}, delay_asymmetry_ns = 20, min"
+    fleet = RecordedFleet(network, CHAIN_INVENTORY, classes.replace("= 30, min", limits))
+    fleet.configs["core"]["parent"][0] |= {"max_asymmetry_ns": 30, "delay_asymmetry_ns": 0}
+    fleet.sources["assisted", "relay"], fleet.referenced_nodes = CALIBRATED_SOURCE, ["assisted"]
+    fleet.start_prometheus()
+    fleet.run_fleet("commission", expected_status=int(is_withdrawn))
+    assert list_calibrated_nodes(fleet) == ([] if is_withdrawn else ["assisted"])
+
+
 def test_rollout_skips_a_node_that_its_configuration_would_disconnect(fleet):
     fleet.configs["dual"]["authentication"]["active_key_id"] = 2
     fleet.configs["changing"]["parent"].append({"name": "other", "address": "192.0.2.99"})
@@ -740,6 +819,34 @@ def test_released_plan_directory_opens_whole_and_its_records_are_verified(fleet,
     assert fleet.read_limits("new") == [SURVEYING]
 
 
+def test_released_daemon_without_a_record_is_pending_until_it_is_applied(network):
+    classes = CLASSES.replace("floor_window_s = 60", "min_round_trip_ns = 40000")
+    fleet = RecordedFleet(network, RELAY_PAIR_INVENTORY, classes, exports_limits=False)
+    fleet.sources = dict.fromkeys(fleet.sources, {"floor_lowered": 0, "bound_seconds": 700e-9})
+    classes = classes.replace("max_asymmetry_ns = 100", "max_asymmetry_ns = 200")
+    fleet.run_plan(RELAY_PAIR_INVENTORY, classes.replace("max_error_ns = 40", "max_error_ns = 50"))
+    fleet.start_prometheus()
+    assert "4 pending" in fleet.run_fleet("commission", expected_status=1)
+    fleet.roll_out()
+    assert get_asymmetry_limit_ns(fleet.configs["radio"]) == 200
+    assert fleet.configs["gm"]["reference"]["max_error_ns"] == 50
+    assert "Applied 0 configurations; 0 pending" in fleet.roll_out()
+
+
+def test_deferred_correction_of_a_released_grandmaster_is_reported(fleet):
+    fleet.sources["assisted", "gm-a"] = SURVEYED_SOURCE
+    fleet.roll_out()
+    fleet.released_nodes = ["gm-b"]
+    fleet.run_plan(INVENTORY, CLASSES.replace("max_error_ns = 40", "max_error_ns = 50"))
+    fleet.configs["gm-a"] = read_config(fleet.directory, "gm-a")
+    fleet.start_prometheus()
+    for output in (fleet.run_fleet("commission"), fleet.roll_out(expected_status=1)):
+        assert "Deferred: gm-b: " in output and "not even a corrected limit" in output
+    fleet.released_nodes = []
+    fleet.roll_out(expected_status=None)
+    assert fleet.configs["gm-b"]["reference"]["max_error_ns"] == 50
+
+
 def refute_links_of_released_daemon(fleet):
     fleet.exports_limits = False
     for name in ("gm-a", "gm-b"):
@@ -757,7 +864,8 @@ def test_released_daemon_with_unknown_refuted_declarations_is_deferred(fleet):
 def test_refuted_links_of_a_released_daemon_survey_again_in_turn(fleet):
     fleet.roll_out(condition="false", expected_status=1)
     fleet.exports_limits = False
-    fleet.roll_out()
+    assert "2 pending" in fleet.roll_out(expected_status=1)  # The grandmasters need their upgrade.
+    assert fleet.applied_names == {"dual", "assisted", "changing"}
     refute_links_of_released_daemon(fleet)
     assert list_limits(fleet.configs["dual"]) == [DECLARED, SURVEYING]
     fleet.sources["dual", "gm-b"] = SHORTER_SOURCE
