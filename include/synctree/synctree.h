@@ -42,7 +42,8 @@ typedef enum synctree_result {
   SYNCTREE_ERROR_UNAVAILABLE = 7,       /**< Ends when the daemon resumes or restarts. */
   SYNCTREE_ERROR_OSCILLATOR_RESET = 8,  /**< The oscillator was reset or jumped. Retry. */
   SYNCTREE_ERROR_TIME_NAMESPACE = 9,    /**< The caller's clock offsets differ from the daemon's. */
-  SYNCTREE_ERROR_OUT_OF_RANGE = 10      /**< The time to convert is outside the known history. */
+  SYNCTREE_ERROR_OUT_OF_RANGE = 10,     /**< The time to convert is outside the known history. */
+  SYNCTREE_ERROR_SHARED_MONITOR = 11    /**< Another process reads this inherited monitor. */
 } synctree_result;
 
 /** Why the clock is not locked. Later versions may add values. */
@@ -181,7 +182,10 @@ SYNCTREE_API synctree_result synctree_read_system_clock(const synctree_reader* r
 /** Frees `reader`, which may be NULL. */
 SYNCTREE_API void synctree_close(synctree_reader* reader);
 
-/** As synctree_open, for a monitor of the clock's status. One thread at a time may use it. */
+/**
+ * As synctree_open, for a monitor of the clock's status. One thread at a time may use it, and after
+ * a fork only one process: the other must open its own.
+ */
 SYNCTREE_API synctree_result synctree_open_monitor(const char* page_path,
                                                    synctree_monitor** monitor);
 

@@ -2,10 +2,12 @@
 // changes through inotify. A timer covers those that the page makes by itself as it ages.
 #include <sys/epoll.h>
 #include <sys/inotify.h>
+#include <sys/mman.h>
 #include <sys/timerfd.h>
 #include <unistd.h>
 
 #include <tuple>
+#include <utility>
 
 #include "reader/reader.hpp"
 
@@ -15,6 +17,10 @@ struct synctree_monitor {  // NOLINT(readability-identifier-naming): the C API n
   int watch_descriptor = -1;
   int timer_descriptor = -1;
   std::optional<synctree_status> status;
+  pid_t opener_pid = getpid();
+  /// Counts the reads of all processes that share the descriptors after a fork.
+  std::atomic<std::uint64_t>* shared_read_count = nullptr;
+  std::uint64_t read_count = 0;  ///< `shared_read_count` after this process's last call.
 };
 
 namespace synctree {
@@ -46,6 +52,24 @@ bool open_descriptors(const char* page_path, synctree_monitor& monitor) {
          set_timer(monitor, {});
 }
 
+bool map_read_count(synctree_monitor& monitor) {
+  void* const memory = mmap(nullptr, sizeof *monitor.shared_read_count, PROT_READ | PROT_WRITE,
+                            MAP_SHARED | MAP_ANONYMOUS, -1, 0);
+  if (memory == MAP_FAILED) return false;
+  monitor.shared_read_count = new (memory) std::atomic<std::uint64_t>{};
+  return true;
+}
+
+/// Returns false if this process inherited `monitor`, and another has read it since the fork or
+/// this process's last call. That read consumed the events of both.
+bool try_count_read(synctree_monitor& monitor) {
+  const std::uint64_t count = monitor.shared_read_count->load();
+  if (std::exchange(monitor.read_count, count) != count && getpid() != monitor.opener_pid)
+    return false;
+  monitor.read_count = ++*monitor.shared_read_count;
+  return true;
+}
+
 /// Returns the time until the status can change without a notification.
 Duration compute_timeout(const ClockPage& page, const PageSample& sample, ClockState state) {
   const ClockRecord& record = sample.record;
@@ -75,7 +99,8 @@ synctree_result synctree_open_monitor(const char* page_path, synctree_monitor** 
   if (*monitor == nullptr) return SYNCTREE_ERROR_SYSTEM;
   std::construct_at(*monitor);
   synctree_result result = synctree_open(page_path, &(*monitor)->reader);
-  if (result == SYNCTREE_OK && !synctree::open_descriptors(page_path, **monitor)) {
+  if (result == SYNCTREE_OK &&
+      !(synctree::map_read_count(**monitor) && synctree::open_descriptors(page_path, **monitor))) {
     result = SYNCTREE_ERROR_SYSTEM;
   }
   if (result != SYNCTREE_OK) {
@@ -93,6 +118,7 @@ int synctree_get_monitor_descriptor(const synctree_monitor* monitor) {
 
 synctree_result synctree_read_monitor(synctree_monitor* monitor, synctree_status* status) {
   if (monitor == nullptr || status == nullptr) return SYNCTREE_ERROR_INVALID_ARGUMENT;
+  if (!synctree::try_count_read(*monitor)) return SYNCTREE_ERROR_SHARED_MONITOR;
   // Notifications are drained before the page is read, so that none is lost.
   std::array<char, 16 * sizeof(inotify_event)> events{};
   while (read(monitor->watch_descriptor, events.data(), events.size()) > 0) {
@@ -124,6 +150,8 @@ void synctree_close_monitor(synctree_monitor* monitor) {
        {monitor->poll_descriptor, monitor->watch_descriptor, monitor->timer_descriptor}) {
     if (descriptor >= 0) close(descriptor);
   }
+  if (monitor->shared_read_count != nullptr)
+    munmap(monitor->shared_read_count, sizeof *monitor->shared_read_count);
   synctree_close(monitor->reader);
   std::free(monitor);
 }

@@ -88,7 +88,8 @@ synctree_result synctree_open(const char* page_path, synctree_reader** reader) {
     return SYNCTREE_ERROR_SYSTEM;
   }
   const synctree::ClockPage& contents = *page;
-  *reader = new (memory) synctree_reader{{contents, clock_id}, std::move(page), descriptor};
+  *reader = new (memory) synctree_reader{
+      {contents, clock_id, synctree::read_time_namespace_id()}, std::move(page), descriptor};
   return SYNCTREE_OK;
 }
 
@@ -166,6 +167,8 @@ const char* synctree_describe_result(synctree_result result) {
       return "the time namespace of this process has other clock offsets than the daemon's";
     case SYNCTREE_ERROR_OUT_OF_RANGE:
       return "the time is too far from the present, or precedes a discontinuity of its clock";
+    case SYNCTREE_ERROR_SHARED_MONITOR:
+      return "the monitor was inherited across fork, and another process consumes its events";
   }
   return "unknown result";
 }

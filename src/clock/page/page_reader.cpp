@@ -1,6 +1,26 @@
 #include "clock/page/page_reader.hpp"
 
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <cerrno>
+
 namespace synctree {
+
+TimeNamespaceId read_time_namespace_id() {
+  const int error = errno;
+  struct stat status {};
+  const bool has_inode = stat("/proc/self/ns/time", &status) == 0;
+  errno = error;
+  return has_inode ? static_cast<TimeNamespaceId>(status.st_ino) : -TimeNamespaceId{getpid()};
+}
+
+bool PageReader::has_other_namespace_offset() const {
+  // A page of release 0.4.0 has no `realtime_offset`.
+  return namespace_id_ && page_.reset_detector.has_offset() &&
+         read_exact_realtime_offset() != page_.realtime_offset.load() &&
+         read_time_namespace_id() != *namespace_id_;
+}
 
 synctree_result PageReader::rewind_sample(Duration device_time, PageSample& sample) const {
   const bool has_checksums = page_.has_checksums() && is_intact(sample);

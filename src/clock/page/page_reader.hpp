@@ -10,11 +10,20 @@
 
 namespace synctree {
 
+/// The inode of a time namespace or, without /proc, the negated id of a process in it.
+using TimeNamespaceId = std::int64_t;
+
+/// Returns the caller's. Async-signal-safe, and keeps errno.
+[[nodiscard]] TimeNamespaceId read_time_namespace_id();
+
 /// Thread-safe and async-signal-safe.
 class PageReader {
  public:
-  /// `clock_id` is the oscillator that `page` names.
-  PageReader(const ClockPage& page, clockid_t clock_id) : page_(page), clock_id_(clock_id) {}
+  /// `clock_id` is the oscillator that `page` names. `namespace_id` is that of a time namespace with
+  /// the writer's offsets; it is empty for the writer's own process.
+  PageReader(const ClockPage& page, clockid_t clock_id,
+             std::optional<TimeNamespaceId> namespace_id = std::nullopt)
+      : page_(page), clock_id_(clock_id), namespace_id_(namespace_id) {}
 
   [[nodiscard]] const ClockPage& get_page() const { return page_; }
   [[nodiscard]] clockid_t get_clock_id() const { return clock_id_; }
@@ -30,7 +39,7 @@ class PageReader {
     const std::optional<OffsetForecast> forecast =
         has_checksums ? page_.forecasts.load_forecast() : OffsetForecast{};
     if (!forecast) return SYNCTREE_ERROR_STALE_PAGE;
-    const ReadStatus status = read_checked_sample(*forecast, sample, [&] {
+    const std::optional<ReadStatus> status = read_checked_sample(*forecast, sample, [&] {
       if (page_.oscillator.kind != OscillatorKind::kSteeredPhc) {
         return page_.records.read_sample([&] { return OscillatorTime{read_device()}; }, sample);
       }
@@ -38,6 +47,7 @@ class PageReader {
                                        sample.phc.emplace());
     });
     if (is_erased() || status == ReadStatus::kRetired) return SYNCTREE_ERROR_STALE_PAGE;
+    if (!status) return SYNCTREE_ERROR_TIME_NAMESPACE;
     if (has_checksums && status != ReadStatus::kUndecidedUpdate && !is_intact(sample) &&
         page_.has_checksums()) {
       return SYNCTREE_ERROR_STALE_PAGE;
@@ -73,12 +83,15 @@ class PageReader {
     return realtime_offset == unsuspended_offset_.load();
   }
   void measure_suspended_time(Duration realtime_offset) const;
+  /// Returns whether the caller has left `namespace_id_`, by fork or setns, and its CLOCK_MONOTONIC
+  /// is not known to equal the writer's.
+  [[nodiscard]] bool has_other_namespace_offset() const;
 
   /// Calls `read_unchecked`, which fills `sample`, and checks that the oscillator was not reset.
   /// The first two branches accept most reads at a fraction of the cost of the full measurement.
-  [[gnu::always_inline]] ReadStatus read_checked_sample(const OffsetForecast& forecast,
-                                                        PageSample& sample,
-                                                        auto&& read_unchecked) const {
+  /// Empty if the caller's time namespace shifts the oscillator.
+  [[gnu::always_inline]] std::optional<ReadStatus> read_checked_sample(
+      const OffsetForecast& forecast, PageSample& sample, auto&& read_unchecked) const {
     const ResetDetector& detector = page_.reset_detector;
     std::optional<Duration> first_host_time;
     const auto check_offset = [&](const HostOffset& offset) {
@@ -98,6 +111,7 @@ class PageReader {
           detector.accepts_record(sample.record)) {
         return status;
       }
+      if (status != ReadStatus::kRetired && has_other_namespace_offset()) return std::nullopt;
     } else if (detector.has_offset()) {
       const Duration before = read_posix_clock(CLOCK_MONOTONIC_RAW);
       status = read_unchecked();
@@ -136,6 +150,7 @@ class PageReader {
 
   const ClockPage& page_;
   clockid_t clock_id_;
+  std::optional<TimeNamespaceId> namespace_id_;
   mutable JumpGuard guard_;
   // Values of `read_coarse_realtime_offset`, which every suspend changes: the last at which the
   // suspended time was measured, and the last at which it was zero.
