@@ -23,6 +23,9 @@ struct ServedTime {
   std::uint32_t lock_age_s = 0;  ///< The time since the node's first lock, rounded down.
   /// Above 0 only for a grandmaster in holdover: the limit on the steering that may resume.
   std::uint32_t max_steering_ppb = 0;
+  /// Above 0 only for a grandmaster with a lease. Where the aged `time` has a larger radius, the
+  /// grandmaster's clock may have left the limits of `time` by the difference.
+  double confirmed_radius_ns = 0;
 
   friend bool operator==(const ServedTime&, const ServedTime&) = default;
 };

@@ -35,6 +35,8 @@ struct Sample {
   // Only a third party's Sync has the following, because its phase may be fixed.
   Duration response_time = Duration::max();   ///< From a recent Delay_Req to its Delay_Resp.
   std::optional<float> transmit_jitter_ns{};  ///< Positive if the Sync left late.
+  /// Limit on how far an unreported loss of its reference has moved a grandmaster's `remote_time`.
+  float steering_error_ns = 0;
 };
 
 }  // namespace synctree

@@ -1,6 +1,8 @@
 #include "node/reference_follower.hpp"
 
 #include <algorithm>
+#include <limits>
+#include <tuple>
 #include <utility>
 
 #include "bound/compose.hpp"
@@ -92,7 +94,8 @@ TimeState ReferenceFollower::decide_state(Instant now, const NodeConfig& config,
   state.status.served.withdrawal_count = withdrawal_count_;
 
   if (now.monotonic < expiry_) {
-    last_healthy_time_ = compute_healthy_time(now, config, tick_time);
+    std::tie(last_healthy_time_, state.status.served.confirmed_radius_ns) =
+        compute_healthy_time(now, config, tick_time);
     grandmaster.quality = make_locked_quality(config.max_reference_error_ns);
     state.condition = SourceCondition::kUsable;
     state.target.lock_expiry =
@@ -156,14 +159,15 @@ bool ReferenceFollower::is_confirmed(MonotonicTime now) const {
   return now + kDecisionLifetime <= confirmed_expiry_;
 }
 
-TimeSet ReferenceFollower::compute_healthy_time(Instant now, const NodeConfig& config,
-                                                MonotonicTime tick_time) const {
+std::pair<TimeSet, double> ReferenceFollower::compute_healthy_time(Instant now,
+                                                                   const NodeConfig& config,
+                                                                   MonotonicTime tick_time) const {
   DisciplinedClock clock{config.oscillator, unconfirmed_jump_ns_ + config.max_reference_error_ns,
                          lease_.tai_offset};
   if (remaining_prompt_renewal_count_ > 0) clock.limits.max_wander_ppb += config.max_steering_ppb;
   const TimeSet set = clock.compute_set(now.oscillator, now.monotonic - healthy_start_);
   const double growth_ppb = compute_growth_ppb(config);
-  MonotonicTime drift_start = std::min(now.monotonic, confirmed_expiry_);
+  MonotonicTime drift_start = confirmed_expiry_;
   double max_rate_ppb = 0;
   if (growth_ppb <= kMaxGrowthBetweenPulsesPpb && lease_.measurement_time < confirmed_expiry_) {
     drift_start = std::min(drift_start, lease_.measurement_time);
@@ -177,9 +181,15 @@ TimeSet ReferenceFollower::compute_healthy_time(Instant now, const NodeConfig& c
   const bool has_unread_reports = now.monotonic < report_deadline_;
   if (has_unread_reports) drift_start = std::min(drift_start, pause_start_);
   if (has_unread_reports || !is_confirmed(now.monotonic)) max_rate_ppb = config.max_steering_ppb;
-  const double error_ns =
-      compute_rate_limits_ppb(growth_ppb).high * to_seconds(now.monotonic - drift_start);
-  return widen_set(set, error_ns, compute_rate_limits_ppb(max_rate_ppb));
+  const double error_ns = compute_rate_limits_ppb(growth_ppb).high *
+                          std::max(to_seconds(now.monotonic - drift_start), 0.0);
+  const TimeSet time = widen_set(set, error_ns, compute_rate_limits_ppb(max_rate_ppb));
+  // With `holdover_budget_ns`, the oscillator's limits also hold for a loss between two pulses.
+  const Duration remaining =
+      (config.holdover_budget_ns ? confirmed_expiry_ : drift_start) - now.monotonic;
+  const TimeSet confirmed = remaining > 0s ? time.extrapolate(now.oscillator + remaining) : set;
+  // A radius of 0 would mean that the clock never leaves its limits.
+  return {time, std::max(confirmed.get_radius_ns(), std::numeric_limits<double>::min())};
 }
 
 TimeSet ReferenceFollower::cover_unread_reports(MonotonicTime now, const TimeSet& set,

@@ -59,8 +59,10 @@ class ReferenceFollower {
   /// Returns whether the served limits have held since the last renewal, and stay the same.
   [[nodiscard]] bool record_renewal(MonotonicTime now);
   [[nodiscard]] bool is_confirmed(MonotonicTime now) const;
-  [[nodiscard]] TimeSet compute_healthy_time(Instant now, const NodeConfig& config,
-                                             MonotonicTime tick_time) const;
+  /// Returns the set, and its `ServedTime::confirmed_radius_ns`.
+  [[nodiscard]] std::pair<TimeSet, double> compute_healthy_time(Instant now,
+                                                                const NodeConfig& config,
+                                                                MonotonicTime tick_time) const;
   [[nodiscard]] TimeSet compute_holdover_time(Instant now, const NodeConfig& config) const;
   /// Widens `set` by the steering of a pause, until the reports of that pause have been read.
   [[nodiscard]] TimeSet cover_unread_reports(MonotonicTime now, const TimeSet& set,

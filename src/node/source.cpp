@@ -10,6 +10,37 @@
 #include "node/limit_digest.hpp"
 
 namespace synctree {
+namespace {
+
+/// A grandmaster's set allows for a loss of its reference until this long after its anchor.
+constexpr Duration kServedSetLifetime = 100ms;
+
+double compute_excess_radius_ns(const ServedTime& served, OscillatorTime time) {
+  if (served.confirmed_radius_ns <= 0) return 0;
+  return std::fdim(served.time.extrapolate(time).get_radius_ns(), served.confirmed_radius_ns);
+}
+
+/// Returns whether `served` allows for steering from its anchor on.
+bool is_unconfirmed(const ServedTime& served) {
+  constexpr double kToleranceNs = 1e-3;
+  return served.confirmed_radius_ns > 0 &&
+         served.confirmed_radius_ns <= served.time.get_radius_ns() + kToleranceNs;
+}
+
+/// Returns `served` at `link_set`, without the growth that the link's samples already include.
+ServedTime remove_excess_radius(ServedTime served, const LinkSet& link_set) {
+  const TimeSet time =
+      served.time.extrapolate(OscillatorTime{link_set.compute_midpoint().time.time_since_epoch()});
+  served.time = {time.get_anchor(),
+                 time.compute_midpoint().time,
+                 Interval{}.widen(served.confirmed_radius_ns),
+                 time.get_rate_ppb(),
+                 time.get_limits(),
+                 time.get_assurance()};
+  return served;
+}
+
+}  // namespace
 
 std::uint64_t compute_source_key(const Endpoint& endpoint) { return EndpointHash{}(endpoint); }
 
@@ -41,6 +72,11 @@ bool Source::handle_message(MonotonicTime now, const Message& message,
   const auto [is_newest_reply, samples] = session_.handle_message(now, message, receive_time);
   if (is_newest_reply) prepare_link(session_.get_reply().value());
   add_samples(samples);
+  if (is_newest_reply) {
+    const ServedTime& served = session_.get_reply().value().status.served;
+    previous_served_.reset();
+    if (served.confirmed_radius_ns > 0) previous_served_ = served;
+  }
   has_new_reply_ |= is_newest_reply;
   return is_newest_reply;
 }
@@ -75,10 +111,25 @@ void Source::prepare_link(const ParentReply& reply) {
       bound_.start_link(limits);
     }
     estimator_.emplace(key.limits);
+    has_only_unconfirmed_replies_ = true;
   } else if (has_jumped) {
     bound_.get_link().value().reset_phase();
     estimator_.value().reset_phase();
+    has_only_unconfirmed_replies_ = true;
   }
+  has_only_unconfirmed_replies_ &= is_unconfirmed(status.served);
+}
+
+// The transmit time of a reply or Sync arrives with the next reply, which can follow a renewal.
+double Source::compute_steering_error_ns(RemoteTime remote_time) const {
+  const OscillatorTime time{remote_time.time_since_epoch()};
+  const ServedTime& served = session_.get_reply().value().status.served;
+  const double error_ns = compute_excess_radius_ns(served, time);
+  if (!previous_served_ || time >= served.time.get_anchor()) return error_ns;
+  const double previous_error_ns = compute_excess_radius_ns(*previous_served_, time);
+  return time < previous_served_->time.get_anchor() + kServedSetLifetime
+             ? previous_error_ns
+             : std::max(previous_error_ns, error_ns);
 }
 
 void Source::add_samples(const SampleList& samples) {
@@ -87,7 +138,8 @@ void Source::add_samples(const SampleList& samples) {
   SourceEstimator& estimator = estimator_.value();
   if (session_.get_rate_hz() > 0)
     link.set_exchange_period(from_seconds(1 / session_.get_rate_hz()));
-  for (const Sample& sample : samples) {
+  for (Sample sample : samples) {
+    sample.steering_error_ns = static_cast<float>(compute_steering_error_ns(sample.remote_time));
     const std::uint32_t break_count = link.get_break_count();
     const LinkBound::AcceptedSamples accepted_samples = link.add_sample(sample);
     if (link.get_break_count() != break_count) estimator.reset_phase();
@@ -130,10 +182,14 @@ void Source::update_time(Instant now) {
   fault_state_ = get_fault_state();
   bound_.set_parent_shift(
       session_.get_grant_client().find_revoked_shift_ns(served.revocation_count));
-  bound_.update_set(now, served, reply.status.grandmaster, reply.chain_expiry > reply.request_time);
+  const std::optional<LinkSet> link_set = bound_.get_link().value().compute_set(now.oscillator);
+  // After a confirmed reply, the growth can also cover earlier samples, which were not widened.
+  bound_.update_set(
+      now,
+      has_only_unconfirmed_replies_ && link_set ? remove_excess_radius(served, *link_set) : served,
+      reply.status.grandmaster, reply.chain_expiry > reply.request_time);
 
   estimate_.reset();
-  const std::optional<LinkSet> link_set = bound_.get_link().value().compute_set(now.oscillator);
   const std::optional<TimeSet>& set = bound_.get_set();
   if (!link_set || !set) return;
   // The local oscillator may hold time better than a grandmaster without its reference.

@@ -65,11 +65,14 @@ class Source {
   [[nodiscard]] double compute_revoked_error_ns(OscillatorTime now, const ServedTime& served) const;
   /// Returns the middle of the asymmetries that the calibration and the declared limit allow.
   [[nodiscard]] Duration estimate_asymmetry() const;
+  /// Returns the `Sample::steering_error_ns` of the parent's timestamp `remote_time`.
+  [[nodiscard]] double compute_steering_error_ns(RemoteTime remote_time) const;
   void prepare_link(const ParentReply& reply);
   void add_samples(const SampleList& samples);
 
   Candidate candidate_{session_, bound_};
   bool has_new_reply_ = false;
+  bool has_only_unconfirmed_replies_ = false;  ///< Since the link's phase was last discarded.
   std::uint32_t oscillator_epoch_ = 0;
   FaultState fault_state_;  ///< At the last `update_time` with a new reply.
   OscillatorLimits local_limits_;
@@ -80,6 +83,8 @@ class Source {
   ParentSession session_;
   SourceBound bound_;
   std::optional<SourceEstimator> estimator_;
+  /// Of the last reply whose samples were added, if it has a `confirmed_radius_ns`.
+  std::optional<ServedTime> previous_served_;
 };
 
 /// Returns the key of the parent at `endpoint` in a `SourceRecord`.

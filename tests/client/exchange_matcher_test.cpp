@@ -15,7 +15,7 @@ auto match_sample(Direction direction, Duration local_time, Duration remote_time
                   Duration residence_time) {
   return testing::ElementsAre(testing::FieldsAre(direction, OscillatorTime{local_time},
                                                  RemoteTime{remote_time}, residence_time,
-                                                 testing::_, testing::_));
+                                                 testing::_, testing::_, 0));
 }
 
 Message make_message(MessageType type, Duration timestamp, Duration correction) {

@@ -1,4 +1,5 @@
 // A grandmaster's lease, and the receiver of a relay or radio.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "node/reset_recovery.hpp"
@@ -29,7 +30,7 @@ class GrandmasterLease : public testing::Test {
   void start_drift(double drift_ppb) {
     const OscillatorTime start_time = grandmaster.read_clocks().oscillator;
     grandmaster.frequency_ppb = drift_ppb;
-    grandmaster.phase = start_time - grandmaster.read_clocks().oscillator;
+    grandmaster.phase += start_time - grandmaster.read_clocks().oscillator;
   }
   [[nodiscard]] bool has_false_bound() const {
     return std::ranges::any_of(std::array{&grandmaster, &radio}, [](const auto* host) {
@@ -55,6 +56,60 @@ TEST_F(GrandmasterLease, BoundCoversDriftSinceTheLastConfirmation) {
     EXPECT_LT(radio.read_page().bound_ns, 600);
     start_drift(drift_ppb);
     EXPECT_FALSE(network.run_until([&] { return has_false_bound(); }, 30s));
+    grandmaster.frequency_ppb = 0;
+    grandmaster.phase = 0s;
+  }
+}
+
+TEST_F(GrandmasterLease, LossAndReturnBetweenRenewalsLeaveTrueBoundsInAQueue) {
+  grandmaster.config.oscillator = {10, 0, 2.5};
+  grandmaster.start_node();
+  std::vector<const TestNetwork::Host*> radios{&radio};
+  while (radios.size() < 16) radios.push_back(&network.add_host(Role::kRadio, {0}));
+  const auto has_failed = [&] {
+    return std::ranges::any_of(radios, [](const TestNetwork::Host* host) {
+      return std::abs(host->get_error_ns()) > host->read_page().bound_ns;
+    });
+  };
+  const auto renew_lease = [&] { set_lease({.duration = 2s, .confirmed_duration = 0s}); };
+  for (std::size_t second = 0; second < 110; ++second) {
+    // From second 30 on, the standing queue reaches one more uplink every two seconds.
+    network.packet_filter = [&, second](InFlightPacket& packet) {
+      for (const TestNetwork::Host* host : radios) {
+        if (packet.source == make_endpoint(host->index) && second >= 28 + 2 * host->index)
+          packet.delay += 2ms;
+      }
+      return true;
+    };
+    renew_lease();
+    if (second == 70) {
+      for (const double drift_ppb : {990, -990}) {
+        start_drift(drift_ppb);
+        ASSERT_FALSE(network.run_until(has_failed, 850ms));
+      }
+      start_drift(0);
+      renew_lease();
+    }
+    ASSERT_FALSE(network.run_until(has_failed, 1s)) << "second " << second;
+  }
+  for (const TestNetwork::Host* host : radios)
+    EXPECT_EQ(host->get_status().parents.at(0).oscillator_fault_count, 0);
+}
+
+TEST_F(GrandmasterLease, UnreportedLossWithinTheSteeringLimitBreaksNoLink) {
+  const auto send_pulses = [&](int pulse_count, Duration confirmed_duration) {
+    for (int index = 0; index < pulse_count; ++index) {
+      network.run_for(1s);
+      set_lease({.duration = 2s, .confirmed_duration = confirmed_duration});
+    }
+  };
+  for (const Duration confirmed_duration : {0s, 1s}) {
+    send_pulses(40, confirmed_duration);
+    network.run_for(confirmed_duration);
+    ASSERT_TRUE(radio.is_locked());
+    start_drift(1900);
+    EXPECT_FALSE(network.run_until([&] { return has_false_bound(); }, 5s));
+    EXPECT_EQ(radio.get_status().parents.at(0).oscillator_fault_count, 0);
     grandmaster.frequency_ppb = 0;
     grandmaster.phase = 0s;
   }
@@ -100,6 +155,23 @@ TEST_F(GrandmasterLease, BoundCoversADriftThatBeginsBetweenPulses) {
   ASSERT_TRUE(radio.is_locked());
   start_drift(-900);
   EXPECT_FALSE(network.run_until([&] { return has_false_bound(); }, 5s));
+}
+
+TEST_F(GrandmasterLease, KnownFailureDriftBetweenPulsesBreaksTheLinkDespiteAHoldoverBudget) {
+  enable_holdover();
+  grandmaster.config.oscillator.max_offset_ppb = 900;
+  grandmaster.start_node();
+  for (int pulse_count = 0; pulse_count < 60; ++pulse_count) {
+    network.run_for(1s);
+    set_lease({.duration = 2s,
+               .confirmed_duration = 1s,
+               .measurement_time = grandmaster.read_clocks().monotonic});
+  }
+  start_drift(-900);
+  EXPECT_FALSE(network.run_until([&] { return has_false_bound(); }, 5s));
+  const auto fault_count = radio.get_status().parents.at(0).oscillator_fault_count;
+  EXPECT_LE(fault_count, 1);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(fault_count, 0), "fault_count");
 }
 
 TEST_F(GrandmasterLease, HoldoverCoversPulsesThatAStoppedDaemonMissed) {

@@ -19,8 +19,8 @@ using TimeNamespaceId = std::int64_t;
 /// Thread-safe and async-signal-safe.
 class PageReader {
  public:
-  /// `clock_id` is the oscillator that `page` names. `namespace_id` is that of a time namespace with
-  /// the writer's offsets; it is empty for the writer's own process.
+  /// `clock_id` is the oscillator that `page` names. `namespace_id` is that of a time namespace
+  /// with the writer's offsets; it is empty for the writer's own process.
   PageReader(const ClockPage& page, clockid_t clock_id,
              std::optional<TimeNamespaceId> namespace_id = std::nullopt)
       : page_(page), clock_id_(clock_id), namespace_id_(namespace_id) {}

@@ -211,7 +211,9 @@ void write_status(ByteWriter& writer, const SourceStatus& status) {
   data.write(time.get_limits().max_offset_ppb);
   data.write(status.max_timestamp_error_ns);
   const std::optional<TimeSet>& followed = served.followed_time;
-  write_interval(data, followed ? followed->compute_error_ns(origin) : Interval{}, kMaxErrorNs);
+  write_interval(
+      data, followed ? followed->compute_error_ns(origin) : Interval{0, served.confirmed_radius_ns},
+      kMaxErrorNs);
   data.write(served.max_steering_ppb);
   write_interval(data, followed ? followed->get_rate_ppb() : Interval{}, kMaxRatePpb);
   data.write(served.lock_age_s);
