@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <cmath>
 #include <filesystem>
 #include <nlohmann/json.hpp>
@@ -71,6 +72,39 @@ nlohmann::json format_survey(Interval range_ns) {
   return {{"floor_ns", range_ns.low}, {"lowest_round_trip_ns", range_ns.high}};
 }
 
+nlohmann::json format_route(const RouteCalibration& route) {
+  nlohmann::json entry = format_survey(route.round_trip_ns);
+  entry["min_downstream_delay_ns"] = route.min_delay_ns[kDownstream];
+  entry["min_upstream_delay_ns"] = route.min_delay_ns[kUpstream];
+  entry["source_keys"] = route.source_keys;
+  entry["is_current"] = route.is_current;
+  entry["gap_range_ns"] = route.gap_range_ns;
+  entry["tracked_gap_ns"] = route.tracked_gap_ns;
+  return entry;
+}
+
+/// Throws unless `object` has each key of `expected`. An earlier version omits `optional_keys`, and
+/// a later one may add keys. Only a damaged name gives both a missing key and an unknown one.
+void check_keys(const nlohmann::json& object, const nlohmann::json& expected,
+                std::initializer_list<std::string_view> optional_keys) {
+  bool has_unknown_key = false;
+  for (const auto& item : object.items()) has_unknown_key |= !expected.contains(item.key());
+  for (const auto& item : expected.items()) {
+    if (!object.contains(item.key()) &&
+        (has_unknown_key || std::ranges::count(optional_keys, item.key()) == 0))
+      throw InputError(fmt::format("key {} is missing", item.key()));
+  }
+}
+
+void check_evidence_keys(const nlohmann::json& evidence) {
+  if (evidence.is_null()) return;
+  for (const nlohmann::json& source : evidence.at("sources")) {
+    check_keys(source, SourceEvidence{}, {"limit_summary"});
+    if (const nlohmann::json& limits = source.at("limits"); !limits.is_null())
+      check_keys(limits, SourceLimits{}, {"holdover_budget_ns", "no_synctree_ancestor", "driver"});
+  }
+}
+
 RouteCalibrations parse_calibrations(const nlohmann::json& json) {
   if (!json.is_array() || json.size() > kMaxCalibratedRouteCount) {
     throw InputError(
@@ -78,6 +112,8 @@ RouteCalibrations parse_calibrations(const nlohmann::json& json) {
   }
   RouteCalibrations routes;
   for (const nlohmann::json& route : json) {
+    check_keys(route, format_route({}),
+               {"source_keys", "is_current", "gap_range_ns", "tracked_gap_ns"});
     const Interval range_ns{-kMaxDelayNs, kMaxDelayNs};
     routes.push_back({parse_survey(route),
                       {read_number<double>(route, "min_downstream_delay_ns", range_ns),
@@ -111,16 +147,8 @@ std::string format_state_file(const SavedState& state, const std::string& file_i
   nlohmann::json json{
       {"version", kStateFileVersion}, {"frequency_ppb", state.frequency_ppb}, {"surveys", surveys}};
   for (const auto& [endpoint, routes] : state.calibrations) {
-    for (const RouteCalibration& route : routes) {
-      nlohmann::json& entry =
-          json["calibrations"][endpoint].emplace_back(format_survey(route.round_trip_ns));
-      entry["min_downstream_delay_ns"] = route.min_delay_ns[kDownstream];
-      entry["min_upstream_delay_ns"] = route.min_delay_ns[kUpstream];
-      entry["source_keys"] = route.source_keys;
-      entry["is_current"] = route.is_current;
-      entry["gap_range_ns"] = route.gap_range_ns;
-      entry["tracked_gap_ns"] = route.tracked_gap_ns;
-    }
+    for (const RouteCalibration& route : routes)
+      json["calibrations"][endpoint].push_back(format_route(route));
   }
   json["declarations"] = state.declarations;
   json["evidence"] = state.evidence;
@@ -143,6 +171,7 @@ SavedState parse_state_file(std::string_view text, double max_offset_ppb,
   for (const auto& routes : json["calibrations"].items())
     state.calibrations[routes.key()] = parse_calibrations(routes.value());
   json["declarations"].get_to(state.declarations);
+  check_evidence_keys(json["evidence"]);
   json["evidence"].get_to(state.evidence);
   // Every release that writes `evidence` also writes `file_id`.
   state.has_current_measurements = state.evidence && !json.contains("file_id");

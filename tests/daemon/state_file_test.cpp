@@ -73,6 +73,39 @@ TEST(StateFile, CopyWithoutItsFileIdIsACopyThatKeepsItsMeasurements) {
       parse_state_file(R"({"version": 1, "frequency_ppb": 7})", kMaxOffsetPpb, "2").is_copy);
 }
 
+TEST(StateFile, RejectsEveryDamagedKeyOfASourceOrRoute) {
+  const SourceEvidence source{.limits = SourceLimits{.driver = DriverLimits{}},
+                              .refusal = Refusal{},
+                              .lowered_floor = LoweredFloor{},
+                              .limit_summary = LimitSummary{}};
+  const std::string text =
+      format_state_file({.calibrations = {{"192.0.2.1", {{{1000, 1020}, {700, 200}}}}},
+                         .evidence = BankEvidence{.sources = {source}}});
+  ASSERT_NO_THROW(std::ignore = parse_state_file(text, kMaxOffsetPpb));
+  for (const auto& [start, end] : {std::pair{text.find("floor_ns"), text.find("declarations")},
+                                   std::pair{text.find("sources"), text.find("file_id")}}) {
+    ASSERT_LT(start, end);
+    for (std::size_t index = text.find("\":", start); index < end;
+         index = text.find("\":", index + 1)) {
+      std::string damaged = text;
+      damaged[index - 1] ^= 1;
+      EXPECT_THROW(std::ignore = parse_state_file(damaged, kMaxOffsetPpb), InputError)
+          << text.substr(index - 16, 16);
+    }
+  }
+}
+
+TEST(StateFile, AcceptsAnAddedKeyOfASourceButNoMissingOne) {
+  const SavedState state{.evidence = BankEvidence{.sources = {{}}}};
+  const std::string text = format_state_file(state);
+  const std::string_view entry = R"("limits":null,)";
+  EXPECT_EQ(parse_state_file(std::string{text}.insert(text.find(entry), R"("added":1,)"), 1),
+            state);
+  EXPECT_THROW(
+      std::ignore = parse_state_file(std::string{text}.erase(text.find(entry), entry.size()), 1),
+      InputError);
+}
+
 TEST(StateFile, ReadsAFileWithOnlyAFrequency) {
   EXPECT_EQ(parse_state_file(R"({"version": 1, "frequency_ppb": 7})", kMaxOffsetPpb),
             SavedState{7});
