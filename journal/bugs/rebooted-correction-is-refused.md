@@ -10,4 +10,11 @@
   also after `reset-clock`. Widened by the shift alone, it would let a false edit unlock a client that has a healthy standby.
 - **Tests.** `CorrectedOffsetTest.*` in tests/node/revocation_test.cpp. `RebootedRelayRevokesACorrectedOffset` no longer calls `adopt_suspect`.
 - **Cost.** The shift is rounded up by at most 25%. A client without a standby follows a false edit at a reboot, as it does at a restart.
-- **Open.** No file stores the shift: `KnownFailureSecondStartLosesTheShift`.
+- **Open.** No file stores the shift: `KnownFailureSecondStartLosesTheShift`. An independent test of the daemon
+  (`shift_is_lost_in_unlisted_cases`) found more cases, each with a true bound and none a regression. No fix was attempted:
+  - A relay in between reboots too. It forwards the count without the shift.
+  - The relay revokes again before the client adopts, for its own limit, its grandmaster's, lost files or `reset-clock`. The shift belongs to one count.
+  - The reboot follows a correction by reload or restart within seconds, or loses the state file. The relay then knows no shift.
+  - The client runs 0.6.0, which ignores item 7.
+
+  `LostShiftTest.KnownFailure*` shows all but the last.

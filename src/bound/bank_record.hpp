@@ -12,6 +12,9 @@ namespace synctree {
 /// A bank remembers the refusals of this many parents that are no longer configured.
 inline constexpr std::size_t kMaxRemovedSourceCount = 16;
 
+/// No false declaration moves the time by more than the largest `tai_offset_s`.
+inline constexpr double kMaxDeclarationErrorNs = 256e9;
+
 struct BankState {
   MonotonicTime first_lock_time;
   ClockIdentity grandmaster = 0;    ///< Of the truechimer that the node followed last.

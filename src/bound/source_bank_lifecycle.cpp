@@ -67,6 +67,8 @@ void SourceBank::revoke_checkpoint(MonotonicTime now, SourceRecord& source, Revo
   }
   if (was_used) state_.count_revocation(now);
   if (!history_) {
+    // Nothing limits the earlier error, also for the denials of a later start.
+    state_.revoked_error_ns = kMaxDeclarationErrorNs;
     if (std::exchange(shift_time_, now) != now) revoked_shift_ns_ = 0;
     revoked_shift_ns_ = std::max(revoked_shift_ns_, revocation.shift_ns);
     return;
@@ -198,12 +200,15 @@ bool SourceBank::exceeds_revoked_offset(const TimeSet& set) const {
          checkpoint.compute_offset_ns(set).widen(state_.revoked_error_ns).contains(0);
 }
 
+// An edit of `tai_offset_s` has a shift of seconds even if it moves no time, as at a leap second.
+// A smaller offset therefore has another cause.
 bool SourceBank::is_explained_by_shift(const SourceBound& source) const {
+  constexpr double kMaxRoundingFactor = 1.25;  // Of a shift on the wire.
   const std::optional<TimeSet>& set = source.get_set();
-  return source.parent_shift_ns_ > 0 && set && is_checkpoint_revoked() &&
-         set->compute_offset_ns(history_.value().get_checkpoint().set)
-             .widen(source.parent_shift_ns_)
-             .contains(0);
+  if (source.parent_shift_ns_ == 0 || !set || !is_checkpoint_revoked()) return false;
+  const Interval offset_ns = set->compute_offset_ns(history_.value().get_checkpoint().set);
+  return offset_ns.widen(source.parent_shift_ns_).contains(0) &&
+         offset_ns.get_magnitude() * kMaxRoundingFactor >= source.parent_shift_ns_;
 }
 
 void SourceBank::review_revoked_refusal(MonotonicTime now, SourceBound& source) {
@@ -257,7 +262,10 @@ void SourceBank::reset_time() {
 
 void SourceBank::clear_evidence() {
   // As at an adoption, the time served so far may have been wrong for longer than a horizon.
-  if (is_relay_) state_.count_revocation(assessment_time_);
+  if (is_relay_) {
+    state_.count_revocation(assessment_time_);
+    state_.revoked_error_ns = kMaxDeclarationErrorNs;
+  }
   removed_sources_.clear();
   for (SourceBound* source : sources_) {
     if (is_relay_) source->state_.is_used = false;  // Its use is revoked once.

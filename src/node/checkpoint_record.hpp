@@ -8,9 +8,6 @@
 
 namespace synctree {
 
-/// No false declaration moves the time by more than the largest `tai_offset_s`.
-inline constexpr double kMaxDeclarationErrorNs = 256e9;
-
 struct CheckpointRecord {
   std::uint32_t page_epoch = 0;
   std::uint32_t oscillator_epoch = 0;

@@ -1,4 +1,6 @@
 // Parents and references whose own messages show that their time or their UTC data is wrong.
+#include <gtest/gtest-spi.h>
+
 #include "tests/field_reports/third_party_network.hpp"
 
 namespace synctree::test {
@@ -96,6 +98,95 @@ TEST_F(ThirdPartyTime, DeclaredUtcOffsetThatAnnounceContradictsIsRefusedUntilItI
     network.run_for(kRelockTimeout);
     EXPECT_TRUE(network.holds_lock(client, server));
   }
+}
+
+TEST_F(ThirdPartyTime, KnownFailureLeapSecondBackToTheDefaultOffsetIsNotSeen) {
+  // The parent stamps UTC and announces 37, after a leap second from `declared_s`.
+  edit_response = make_shifted_parent(-37s, {.current_utc_offset = 37, .ptp_timescale = false});
+  for (const int declared_s : {36, 38}) {
+    auto& client = network.add_host(Role::kRadio, {0});
+    client.config.parents.at(0).third_party.tai_offset_s = declared_s;
+    client.start_node();
+    network.run_for(kRelockTimeout);
+    EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(client.is_locked()), "is_locked");
+    EXPECT_NEAR(client.get_error_ns(), (declared_s - 37) * 1e9, 1000);
+  }
+}
+
+/// A relay with one client has locked to a parent that stamps UTC.
+class EditedTaiOffset : public ThirdPartyTest {
+ protected:
+  void lock_relay(std::optional<std::int16_t> tai_offset_s, bool is_offset_valid) {
+    properties.current_utc_offset_valid = is_offset_valid;
+    step_parent(0s);
+    relay.config.parents.at(0).third_party.tai_offset_s = tai_offset_s;
+    relay.start_node();
+    network.run_for(90s);
+    ASSERT_TRUE(client.is_locked());
+  }
+
+  void step_parent(Duration step) { edit_response = make_shifted_parent(step - 37s, properties); }
+
+  void reboot_relay(std::int16_t tai_offset_s) {
+    relay.config.parents.at(0).third_party.tai_offset_s = tai_offset_s;
+    const SavedState state = relay.node->export_state(relay.read_clocks()).state;
+    relay.record.reset();
+    relay.previous_record = {};
+    relay.checkpoint.reset();
+    relay.node = std::make_unique<Node>(
+        relay.config,
+        NodeStartup{.now = relay.read_clocks(), .random_seed = 7, .saved_state = state}, relay);
+  }
+
+  /// Returns whether the bound of `client` is true for 90 s.
+  bool stays_within_bound() {
+    return !network.run_until(
+        [&] { return std::abs(client.get_error_ns()) > client.read_page().bound_ns; }, 90s);
+  }
+
+  TimeProperties properties{.ptp_timescale = false};
+  TestNetwork::Host& relay = network.add_host(Role::kRelay, {0});
+  TestNetwork::Host& client = network.add_host(Role::kRadio, {1});
+};
+
+TEST_F(EditedTaiOffset, FirstDeclarationAtARebootExcusesNoStep) {
+  lock_relay(std::nullopt, true);
+  step_parent(2ms);
+  reboot_relay(37);
+  EXPECT_TRUE(stays_within_bound());
+  EXPECT_TRUE(relay.is_locked());
+  step_parent(0s);
+  reboot_relay(37);
+  network.run_for(90s);
+  EXPECT_TRUE(client.is_locked());
+  EXPECT_LT(std::abs(client.get_error_ns()), 1000);
+}
+
+TEST_F(EditedTaiOffset, EditForALeapSecondAtARebootExcusesNoStep) {
+  lock_relay(37, false);
+  properties.current_utc_offset = 38;
+  step_parent(2ms - 1s);
+  reboot_relay(38);
+  EXPECT_TRUE(stays_within_bound());
+  EXPECT_TRUE(relay.is_locked());
+}
+
+TEST_F(EditedTaiOffset, ClientFollowsACorrectionAtAReboot) {
+  lock_relay(38, false);
+  reboot_relay(37);
+  network.run_for(90s);
+  EXPECT_EQ(client.get_status().parents.at(0).falseticker_reason, FalsetickerReason::kNone);
+  EXPECT_TRUE(stays_within_bound());
+}
+
+TEST_F(EditedTaiOffset, KnownFailureFirstDeclarationAtARestartExcusesAStep) {
+  lock_relay(std::nullopt, true);
+  step_parent(2ms);
+  relay.config.parents.at(0).third_party.tai_offset_s = 37;
+  relay.start_node();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(stays_within_bound()), "stays_within_bound");
+  network.run_for(90s);
+  EXPECT_LT(std::abs(client.get_error_ns()), 2.01e6);
 }
 
 TEST_F(ThirdPartyTime, AnnounceThatContradictsADeclarationConfirmsNoSample) {

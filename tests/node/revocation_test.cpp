@@ -411,6 +411,102 @@ TEST_F(CorrectedOffsetTest, KnownFailureSecondStartLosesTheShift) {
   expect_lock_on_true_time(radio);
 }
 
+/// The relay's shift does not reach the client, which refuses the corrected time.
+class LostShiftTest : public CorrectedOffsetTest {
+ protected:
+  void expect_lock_only_after_adoption(Host& client) {
+    network.run_for(15s);
+    EXPECT_TRUE(stays_within_bound(client, 60s));
+    EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(client.is_locked()), "is_locked");
+    ASSERT_TRUE(client.node->adopt_suspect(client.read_clocks()));
+    expect_lock_on_true_time(client);
+  }
+};
+
+TEST_F(LostShiftTest, KnownFailureLowerRelayRebootsToo) {
+  Host& lower_relay = network.add_host(Role::kRelay, {relay.index});
+  Host& client = network.add_host(Role::kRadio, {lower_relay.index});
+  network.run_for(60s);
+  cycle_power(relay);
+  cycle_power(lower_relay);
+  expect_lock_only_after_adoption(client);
+}
+
+TEST_F(LostShiftTest, KnownFailureRelayRevokesAgain) {
+  cycle_power(relay);
+  network.run_for(8s);
+  relay.config.max_timestamp_error_ns += 1;
+  reload_config(relay);
+  expect_lock_only_after_adoption(radio);
+}
+
+TEST_F(LostShiftTest, KnownFailureRebootFollowsTheReload) {
+  reload_config(relay);
+  network.run_for(3s);
+  cycle_power(relay);
+  expect_lock_only_after_adoption(radio);
+}
+
+TEST_F(LostShiftTest, KnownFailureRebootLosesTheStateFile) {
+  restart_without_files(relay);
+  expect_lock_only_after_adoption(radio);
+}
+
+/// The client is down while the relay revokes, and the first denial reaches it after a restart.
+class MissedRevocationTest : public CorrectedOffsetTest {
+ protected:
+  void SetUp() override {
+    CorrectedOffsetTest::SetUp();
+    radio.node.reset();
+  }
+
+  void restart_relay_without_parent() {
+    ASSERT_TRUE(wait_for_lock(relay));
+    network.run_for(10s);
+    grandmaster.node.reset();
+    relay.start_node();
+    radio.start_node();
+    network.run_for(2s);
+  }
+
+  void expect_true_bound_and_recovery() {
+    EXPECT_TRUE(stays_within_bound(radio, 10s));
+    grandmaster.start_node();
+    EXPECT_TRUE(stays_within_bound(radio, 30s));
+    std::ignore = radio.node->adopt_suspect(radio.read_clocks());
+    expect_lock_on_true_time(radio);
+  }
+};
+
+TEST_F(MissedRevocationTest, DenialCoversAnEditAtAnEarlierReboot) {
+  cycle_power(relay);
+  restart_relay_without_parent();
+  expect_true_bound_and_recovery();
+}
+
+TEST_F(MissedRevocationTest, DenialCoversAnEarlierReset) {
+  reload_config(relay);
+  relay.node->clear_evidence();
+  relay.node->reset_clock(relay.read_clocks());
+  network.run_for(1s);
+  restart_relay_without_parent();
+  expect_true_bound_and_recovery();
+}
+
+TEST_F(MissedRevocationTest, KnownFailureDenialCoversOnlyTheLastRevocation) {
+  cycle_power(relay);
+  network.run_for(10s);
+  relay.config.max_timestamp_error_ns += 1;
+  reload_config(relay);
+  restart_relay_without_parent();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_within_bound(radio)), "is_within_bound");
+  EXPECT_LT(std::abs(radio.get_error_ns()), 1.01e6);
+  grandmaster.start_node();
+  ASSERT_TRUE(wait_for_lock(relay));
+  network.run_for(3s);
+  EXPECT_TRUE(stays_within_bound(radio, 30s));
+}
+
 TEST_F(CorrectedOffsetTest, SubtreeFollowsARebootedRelay) {
   const Host& lower_relay = network.add_host(Role::kRelay, {relay.index});
   const Host& client = network.add_host(Role::kRadio, {lower_relay.index});
@@ -595,6 +691,19 @@ TEST_F(CalibratedClientTest, RebootDuringAnEditWithAnEqualCountDiscardsTheCalibr
   ASSERT_EQ(relay.checkpoint.value().bank.state.revocation_count, count);
   network.run_for(3s);
   EXPECT_TRUE(radio.node->export_state(radio.read_clocks()).state.calibrations.empty());
+}
+
+TEST_F(CalibratedClientTest, ReceiverReplacesACalibrationThatALossOfTheParentsFilesDiscarded) {
+  relay.config.parents[0].path.max_asymmetry_ns = 2100;
+  restart_radio();
+  restart_without_files(relay);
+  EXPECT_TRUE(stays_within_bound(radio, 300s));
+  EXPECT_FALSE(is_calibrated());
+  EXPECT_FALSE(radio.is_locked());
+  feed_pulses(radio, 30);
+  EXPECT_TRUE(radio.is_locked());
+  feed_pulses(radio, 90);
+  EXPECT_TRUE(is_calibrated());
 }
 
 using RemovalTest = LifecycleTest;
