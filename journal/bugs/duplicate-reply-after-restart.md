@@ -10,4 +10,5 @@
 - **Tests.** `ParentSession.IgnoresALateReplyToAnEarlierSession` and `regressions/duplicate-reply-after-restart.toml`.
 - **Cost.** In a session's first minute, such a step delays the replies by as much as it exceeds the session's age.
 - **Not covered.** A copy that arrives before any true reply, one of another epoch, and a third party's Delay_Resp.
+  `KnownFailureUsesALateReplyThatPrecedesEveryTrueOne` shows the first.
 - **Rejected.** Storing the last sequenceId needs a new checkpoint format, and fails after a reboot.

@@ -8,4 +8,5 @@
   configured one and no announced leap second: then it claims no more than a start without a file does.
 - **Tests.** `UtcOffset.CopiedFileGivesOnlyTheConfiguredOffset` and `test_restored_file_does_not_return_a_corrected_offset`.
 - **Cost.** After the restore of a true offset other than the configured one, it must be reported or configured once.
-- **Not covered.** A snapshot, a file of 0.6.0, and one that was written in place on a full disk, which has no such comment.
+- **Not covered.** A snapshot, a file of 0.6.0, and one that was written in place on a full disk, which has no such comment:
+  `KnownFailureSnapshotOrCopyWithoutAFileIdReturnsACorrectedOffset`.

@@ -1,5 +1,6 @@
 #include "ptp/client/parent_session.hpp"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "tests/wire/sample_messages.hpp"
@@ -51,6 +52,23 @@ TEST(ParentSession, IgnoresALateReplyToAnEarlierSession) {
   // exceeds the lifetime of a packet.
   EXPECT_TRUE(is_reply_used(30s, 400s));
   EXPECT_TRUE(is_reply_used(61s, 399s));
+}
+
+TEST(ParentSession, KnownFailureUsesALateReplyThatPrecedesEveryTrueOne) {
+  LastPacketSink sink;
+  MessagePort port({.identity = kClientPort.clock_identity}, sink);
+  const Message reply{.reply = ReplyTlv{RemoteTime{500s}}, .status = make_status()};
+  const auto is_reply_used = [&](Duration start_time) {
+    const MonotonicTime now{start_time};
+    ParentSession session({.endpoint = make_endpoint(1)}, port, 1, 0);
+    std::ignore =
+        session.handle_message(now, make_signaling(NegotiationAction::kGrant, SessionTlv{}), {});
+    session.send_requests(now, 1s, {.rate_hz = 16});
+    return session.handle_message(now, reply, OscillatorTime{start_time}).is_newest_reply;
+  };
+  ASSERT_TRUE(is_reply_used(10s));
+  // The next process starts with the same sequenceId, and receives a copy of that reply.
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_reply_used(20s)), "is_reply_used");
 }
 
 }  // namespace

@@ -1,4 +1,5 @@
 // The UTC offset of a node's own reference, across leap seconds and reboots.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 #include <unistd.h>
 
@@ -385,6 +386,27 @@ TEST_P(UtcOffset, CopiedFileGivesOnlyTheConfiguredOffset) {
   EXPECT_EQ(add_sample(-59min, make_report(37)), 37);
   reboot_host();
   EXPECT_EQ(add_sample(-58min), 37);
+}
+
+// A file of release 0.6.0 has no identity. A snapshot restores the identity with the contents.
+TEST_P(UtcOffset, KnownFailureSnapshotOrCopyWithoutAFileIdReturnsACorrectedOffset) {
+  for (const bool is_snapshot : {false, true}) {
+    UtcOffsetStore(path, 37).store_state(
+        {.offset_s = static_cast<std::int16_t>(37 + leap_s), .expiry = kMidnight});
+    const std::filesystem::path backup_path = directory / "backup";
+    const std::string text = read_input_file(path, 4096);
+    if (is_snapshot) {
+      std::filesystem::create_hard_link(path, backup_path);
+    } else {
+      write_file(backup_path, text.substr(0, text.find("#file_id")));
+    }
+    UtcOffsetStore(path, 37).store_state({.offset_s = 37, .expiry = kMidnight});
+    std::filesystem::rename(backup_path, path);
+    load_state();
+    const int offset_s = add_sample(-1h);
+    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(offset_s, kUnknown), "kUnknown");
+    EXPECT_EQ(offset_s, 37 + leap_s);
+  }
 }
 
 }  // namespace
