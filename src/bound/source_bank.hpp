@@ -115,6 +115,7 @@ class SourceBank {
   void calibrate_links(const SourceBound* active);
   [[nodiscard]] bool is_upstream(const SourceBound& source) const;
   [[nodiscard]] bool may_narrow(const SourceBound& source) const;
+  void transfer_disagreement(const SourceBound* active);
   TimeSet compute_own_set(Instant now, const TimeSet& base, const SourceBound* active);
   [[nodiscard]] TimeSet intersect_truechimers(MonotonicTime now, TimeSet set,
                                               const SourceBound* active);

@@ -40,6 +40,7 @@ struct Parent {
   PerDirection<Duration> delays{kDelay, kDelay};
   bool is_answering = true;
   bool has_lease = true;
+  bool is_preferred = false;
 };
 
 class SourceBankTest : public testing::Test {
@@ -90,7 +91,7 @@ class SourceBankTest : public testing::Test {
     parent.bound.update_set(now, served, parent.grandmaster, parent.has_lease);
   }
 
-  /// Follows the first current truechimer, or else the first parent.
+  /// Follows a preferred or the first current truechimer, or else the first parent.
   void run_for(Duration duration, bool may_lock = true) {
     for (const Duration end = true_time + duration; true_time < end;) {
       true_time += kPeriod;
@@ -100,7 +101,8 @@ class SourceBankTest : public testing::Test {
       }
       bank.assess_sources(read_clocks());
       const auto active = std::ranges::max_element(parents, {}, [](const Parent& parent) {
-        return parent.bound.is_current() && parent.bound.is_truechimer();
+        return std::pair{parent.bound.is_current() && parent.bound.is_truechimer(),
+                         parent.is_preferred};
       });
       verdict = bank.decide_time(read_clocks(), &active->bound, may_lock && true_time > 1005s);
     }
@@ -465,6 +467,31 @@ TEST_F(SourceBankTest, DisagreementEndsOnEvidenceAndNotOnAQueue) {
   other.delays[kDownstream] = kDelay;
   move_clock(-1ns);
   EXPECT_FALSE(bank.has_alarm());
+}
+
+TEST_F(SourceBankTest, DisagreementEndsOnEvidenceAndNotOnAFailover) {
+  const Parent& correct = add_grandmaster();
+  Parent& wrong = add_grandmaster();
+  run_for(60s);
+  const auto move_clock = [&](Duration step) {
+    wrong.step_clock(step);
+    run_for(1s);
+  };
+  const auto has_overlap = [&] {
+    return wrong.bound.get_set().value().overlaps(correct.bound.get_set().value());
+  };
+  while (has_overlap()) move_clock(1ns);
+  for (int index = 0; index < 20; ++index) move_clock(-1ns);
+  ASSERT_TRUE(has_overlap() && bank.has_alarm());
+  for (const bool is_preferred : {true, false, true}) {
+    wrong.is_preferred = is_preferred;
+    run_for(60s);
+    EXPECT_TRUE(bank.has_alarm());
+    EXPECT_TRUE(covers_both(wrong.error));
+  }
+  while (wrong.error > 0ns) move_clock(-1ns);
+  EXPECT_FALSE(bank.has_alarm());
+  EXPECT_TRUE(is_narrow_and_true());
 }
 
 TEST_F(SourceBankTest, SetsThatWereDisjointAreNotIntersected) {

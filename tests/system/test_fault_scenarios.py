@@ -21,7 +21,6 @@ CASES_WITH_A_BROKEN_LIMIT = {"boot-in-queue-false-window", "one-way-route-then-r
 BROKEN_LIMITS_BY_KNOWN_FAILURE = {
     "contradicted-false-edit": {"max_asymmetry_ns"},
     "excess-drift": {"max_drift_ppb_per_s"},
-    "failover-ends-small-disagreement": {"max_asymmetry_ns"},
     "false-edit-outvotes-receiver": {"max_asymmetry_ns"},
     "first-lock-below-false-edit": {"max_asymmetry_ns"},
     "route-within-tolerance": {"max_asymmetry_change_ns"},
