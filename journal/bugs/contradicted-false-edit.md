@@ -18,12 +18,25 @@ No rule of the node can fix it. If the links really had that asymmetry since boo
 unknown phase, and the edit would be right. Covering the earlier time would leave every corrected node out of lock. A fix needs a message from a client that says
 that it refuses its parent, and a rule for which side is right. That is a change of the protocol, and was not attempted. The checker is unchanged.
 
-## Three more schedules
+## More schedules
 
-The sweeps found them. Each is a known failure, has another mechanism, and was traced in the node's log. No fix was attempted.
+The sweeps found them. Each is a known failure, has another mechanism, and was traced in the node's log. A [failover that ended a disagreement](failover-ends-disagreement.md) is fixed.
 
 | Schedule | Known failure | Trace | Why it stays open |
 |---|---|---|---|
-| Seed 270001, index 3720 | `failover-ends-small-disagreement` | With a false `max_asymmetry_ns`, two grandmasters differ by 230 ns, and their sets barely overlap. A dispute starts at 20.3 s. The relay fails over to the wrong one 1 s later, which ends the dispute. From 37 s to 60 s its bound is up to 78 ns too small | A disagreement is measured against the node's own set, which moves with the failover. Keeping it for the pair would keep the alarm, and so probably the lock would not return |
 | Seed 270002, index 1800 | `first-lock-below-false-edit` | A restarted radio takes its first lock from a relay that is 1.6 µs off. The set of its other parent is 2 to 6 µs in radius, and overlaps | The oracle intersects every packet of the cycle, and a node only two sets. Rule 7 takes an overlap for a majority |
 | Seed 270004, index 3908 | `false-edit-outvotes-receiver` | Both links of a radio are 679 ns false. Its receiver returns at 216.9 s, and the dispute ends after 36 ms. By reading, the links' recent sets end the cover, as rule 3 says | A spoofed receiver gives the same inputs, and must not unlock a node that has two agreeing parents |
+| Seed 281177, index 1096 | `relays-outvote-own-grandmaster` | relay-3 is 36.2 µs off from its start, and relay-5 and relay-2 inherit that. At 15.8 s they outvote gm-0 at relay-1, which locks to them at 38.7 s. relay-4 and relay-0 follow. Five relays have a false bound until about 42 s | Rule 7 counts parents, and a reply does not say which links its time has crossed. A false edit of the direct link gives the node the same packets |
+
+## Failed attempts
+
+Each was rejected on the result below, so none was swept.
+
+| Known failure | Change | Result |
+|---|---|---|
+| `false-edit-outvotes-receiver` | `find_cover` keeps a local reference's first set, even if it is outnumbered | Still bound 1 |
+| | `find_cover` keeps the set of any suspect local reference that answers | The scenario passes, but `AssistanceTest.SpoofedReferenceIsAFalseticker` fails: it breaks the promise that a node continues on a parent after a spoofed step |
+| `first-lock-below-false-edit` | Until a horizon after the first lock, cover each current truechimer whose midpoint is outside the node's set | Still bound 1, and `locked_ratio` falls from 0.273 to 0.230. Ten GNSS unit tests fail |
+| | Before the first lock, ask every parent for an active client's grant | Still bound 1. That does not raise the standby's rate |
+| | Poll every standby at the full rate | The scenario passes with its own seed. Of seeds 1 to 20, two are unsafe, against none without the change, so that pass is no evidence of a fix |
+| `relays-outvote-own-grandmaster` | `apply_majority` finds no majority against a grandmaster that all voters name | The checker passes, and three relays no longer lock to the false time. But relay-5 and relay-2 still do, and excused false bounds rise from 4,378 to 10,954. By reading, a node whose direct link is the false one would never lock, despite two correct relays |

@@ -23,6 +23,7 @@ BROKEN_LIMITS_BY_KNOWN_FAILURE = {
     "excess-drift": {"max_drift_ppb_per_s"},
     "false-edit-outvotes-receiver": {"max_asymmetry_ns"},
     "first-lock-below-false-edit": {"max_asymmetry_ns"},
+    "relays-outvote-own-grandmaster": {"max_asymmetry_ns"},
     "route-within-tolerance": {"max_asymmetry_change_ns"},
     "shorter-route-matches-briefly": {"max_asymmetry_change_ns", "min_round_trip_ns"},
 }
