@@ -77,7 +77,7 @@ class SourceBank {
   [[nodiscard]] bool has_only_revoked_opponents(const SourceBound& source) const;
   /// Returns whether `set` misses the checkpoint only because of a revoked `max_offset_ppb`.
   [[nodiscard]] bool exceeds_revoked_offset(const TimeSet& set) const;
-  /// Returns whether the set of `source` misses a revoked checkpoint by at most its parent's shift.
+  /// Returns whether the set of `source` misses a revoked checkpoint by its parent's shift.
   [[nodiscard]] bool is_explained_by_shift(const SourceBound& source) const;
   /// Notes that `source` does not miss a revocation at `now`, unless it has missed an earlier one.
   void exempt_from_revocation(MonotonicTime now, SourceRecord& source) const;
