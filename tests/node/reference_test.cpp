@@ -61,39 +61,68 @@ TEST_F(GrandmasterLease, BoundCoversDriftSinceTheLastConfirmation) {
   }
 }
 
-TEST_F(GrandmasterLease, LossAndReturnBetweenRenewalsLeaveTrueBoundsInAQueue) {
-  grandmaster.config.oscillator = {10, 0, 2.5};
-  grandmaster.start_node();
-  std::vector<const TestNetwork::Host*> radios{&radio};
-  while (radios.size() < 16) radios.push_back(&network.add_host(Role::kRadio, {0}));
-  const auto has_failed = [&] {
-    return std::ranges::any_of(radios, [](const TestNetwork::Host* host) {
-      return std::abs(host->get_error_ns()) > host->read_page().bound_ns;
-    });
-  };
-  const auto renew_lease = [&] { set_lease({.duration = 2s, .confirmed_duration = 0s}); };
-  for (std::size_t second = 0; second < 110; ++second) {
-    // From second 30 on, the standing queue reaches one more uplink every two seconds.
-    network.packet_filter = [&, second](InFlightPacket& packet) {
+/// The reference is lost and returns between two renewals, in second 70.
+class ReferenceGlitch : public GrandmasterLease {
+ protected:
+  /// Returns the largest excess of a radio's error over its bound, or 0. In `revocation_second`,
+  /// the grandmaster restarts with a wider limit.
+  double measure_bound_excess_ns(std::optional<std::size_t> revocation_second = std::nullopt) {
+    grandmaster.config.oscillator = {10, 0, 2.5};
+    grandmaster.start_node();
+    while (radios.size() < 16) radios.push_back(&network.add_host(Role::kRadio, {0}));
+    double excess_ns = 0;
+    const auto record_excess = [&] {
       for (const TestNetwork::Host* host : radios) {
-        if (packet.source == make_endpoint(host->index) && second >= 28 + 2 * host->index)
-          packet.delay += 2ms;
+        excess_ns =
+            std::max(excess_ns, std::abs(host->get_error_ns()) - host->read_page().bound_ns);
       }
-      return true;
+      return false;
     };
-    renew_lease();
-    if (second == 70) {
-      for (const double drift_ppb : {990, -990}) {
-        start_drift(drift_ppb);
-        ASSERT_FALSE(network.run_until(has_failed, 850ms));
+    const auto renew_lease = [&] { set_lease({.duration = 2s, .confirmed_duration = 0s}); };
+    for (std::size_t second = 0; second < 110; ++second) {
+      // From second 30 on, the standing queue reaches one more uplink every two seconds.
+      network.packet_filter = [this, second](InFlightPacket& packet) {
+        for (const TestNetwork::Host* host : radios) {
+          if (packet.source == make_endpoint(host->index) && second >= 28 + 2 * host->index)
+            packet.delay += 2ms;
+        }
+        return true;
+      };
+      if (second == revocation_second) {
+        grandmaster.config.max_reference_error_ns += 1;
+        grandmaster.start_node();
       }
-      start_drift(0);
       renew_lease();
+      if (second == 70) {
+        for (const double drift_ppb : {990, -990}) {
+          start_drift(drift_ppb);
+          std::ignore = network.run_until(record_excess, 850ms);
+        }
+        start_drift(0);
+        renew_lease();
+      }
+      std::ignore = network.run_until(record_excess, 1s);
     }
-    ASSERT_FALSE(network.run_until(has_failed, 1s)) << "second " << second;
+    return excess_ns;
   }
+
+  std::vector<const TestNetwork::Host*> radios{&radio};
+};
+
+TEST_F(ReferenceGlitch, LossAndReturnBetweenRenewalsLeaveTrueBoundsInAQueue) {
+  EXPECT_EQ(measure_bound_excess_ns(), 0);
   for (const TestNetwork::Host* host : radios)
     EXPECT_EQ(host->get_status().parents.at(0).oscillator_fault_count, 0);
+}
+
+TEST_F(ReferenceGlitch, LossAndReturn20SecondsAfterARevocationLeaveTrueBounds) {
+  EXPECT_EQ(measure_bound_excess_ns(50), 0);
+}
+
+TEST_F(ReferenceGlitch, KnownFailureLossAndReturn12SecondsAfterARevocationLeaveAFalseBound) {
+  const double excess_ns = measure_bound_excess_ns(58);
+  EXPECT_LE(excess_ns, 1900);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(excess_ns, 0), "excess_ns");
 }
 
 TEST_F(GrandmasterLease, UnreportedLossWithinTheSteeringLimitBreaksNoLink) {
