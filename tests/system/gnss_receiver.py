@@ -26,6 +26,7 @@ class GnssReceiver:
         self.has_fix = True
         self.sends_fix_details = False
         self.delay_s = 0.2
+        self.event_delay_s = 0.0  # If positive, the pulse event follows the sentences by this time.
         self.sentence_error_s = 0
         self.phc_error_ns = 7
         self.phc_offset_s = PHC_OFFSET_S
@@ -45,10 +46,15 @@ class GnssReceiver:
             tai_s = round(time.time() + self.phc_offset_s)
             utc_offset_s = UTC_OFFSET_S + (tai_s > self.leap_tai_s)
             utc = time.gmtime(tai_s - utc_offset_s + self.sentence_error_s)
-            # struct ptp_extts_event
-            os.write(self.fifo, struct.pack("qI20x", tai_s, self.phc_error_ns))
+            event = struct.pack("qI20x", tai_s, self.phc_error_ns)  # struct ptp_extts_event
+            event_delay_s = self.event_delay_s
+            if not event_delay_s:
+                os.write(self.fifo, event)
             time.sleep(self.delay_s)  # A receiver names each second after its pulse.
             self.send_sentences(utc)
+            if event_delay_s:
+                time.sleep(event_delay_s)
+                os.write(self.fifo, event)
 
     def send_sentences(self, utc: time.struct_time) -> None:
         status = "A" if self.has_fix else "V"
