@@ -6,6 +6,7 @@
 - **Fix.** Only 37 passes as a default. Any other possible offset must equal the declaration.
 - **Test.** A new case in `DeclaredUtcOffsetThatAnnounceContradictsIsRefusedUntilItIsCorrected`.
 - **Cost.** A parent with an older default, such as 36, is refused until it is set to announce the present offset.
+  The upgrade steps omitted that until the independent test of this fix (`v-utc/outdated_default_offset_refused`).
 - **Limit.** After a leap second that leads back to 37, or one from a default that was already outdated, the Announce is
   that of a parent that had none. Each needs an earlier leap second. The first is open:
   `KnownFailureLeapSecondBackToTheDefaultOffsetIsNotSeen`. Refusing 37 would refuse every ptp4l with its default once the offset is not 37.

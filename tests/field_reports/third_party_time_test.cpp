@@ -235,6 +235,25 @@ TEST_F(ThirdPartyTime, ParentOnUtcIsRefusedWhileItKeepsTheFlagOfAPastLeapSecond)
   EXPECT_TRUE(network.holds_lock(client, server));
 }
 
+TEST_F(ThirdPartyTime, StaleLeapFlagWithAnImpossibleOffsetIsRefusedUntilItIsCleared) {
+  for (const std::int16_t tai_offset_s : std::array<std::int16_t, 2>{38, 36}) {
+    TimeProperties properties{.current_utc_offset = 0, .ptp_timescale = false};
+    (tai_offset_s > 37 ? properties.leap61 : properties.leap59) = true;
+    edit_response = make_shifted_parent(tai_offset_s * -1s, properties);
+    auto& client = network.add_host(Role::kRadio, {0});
+    client.config.parents.at(0).third_party.tai_offset_s = 37;
+    client.start_node();
+    expect_refusal(client, "ambiguous_timescale");
+
+    client.config.parents.at(0).third_party.tai_offset_s = tai_offset_s;
+    client.start_node();
+    properties.leap61 = properties.leap59 = false;
+    edit_response = make_shifted_parent(tai_offset_s * -1s, properties);
+    network.run_for(kRelockTimeout);
+    EXPECT_TRUE(network.holds_lock(client, server));
+  }
+}
+
 /// The parent's clock repeats the last second of June 2027.
 class ThirdPartyLeapSecond : public ThirdPartyTest {
  protected:

@@ -110,7 +110,9 @@ bool AnnounceRecord::is_timescale_known(Duration time, bool has_valid_offset) co
            properties.current_utc_offset_valid && past_leap_s == 0;
   }
   const int declared_s = *limits_.tai_offset_s;
-  if (declared_s < kMinUtcOffsetS || !has_possible_offset) return true;
+  if (declared_s < kMinUtcOffsetS) return true;
+  // An impossible offset cannot show whether the declaration includes a past leap second.
+  if (!has_possible_offset) return past_leap_s == 0;
   // An offset that is not valid may be an outdated default. Any other value is news.
   return properties.current_utc_offset_valid || past_leap_s != 0
              ? announced_s + past_leap_s == declared_s
