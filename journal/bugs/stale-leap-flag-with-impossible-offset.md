@@ -8,3 +8,4 @@
 - **Cost.** Such a parent stays refused after the edit of `tai_offset_s`, until its flag is cleared.
 - **Rejected.** Taking 37 for the impossible offset, which would accept an outdated declaration at the second leap second.
 - **Limit.** ptp4l 4.2 and ptpd clear the flag and announce 1. A node that starts later still locks 1 s off, as the README states.
+  Its expected failure is `KnownFailureLeapSecondWithAClearedFlagAndAnImpossibleOffsetIsNotSeen`.

@@ -113,6 +113,17 @@ TEST_F(ThirdPartyTime, KnownFailureLeapSecondBackToTheDefaultOffsetIsNotSeen) {
   }
 }
 
+TEST_F(ThirdPartyTime, KnownFailureLeapSecondWithAClearedFlagAndAnImpossibleOffsetIsNotSeen) {
+  // The parent has added the leap second to an offset of 0.
+  edit_response = make_shifted_parent(-38s, {.current_utc_offset = 1, .ptp_timescale = false});
+  auto& client = network.add_host(Role::kRadio, {0});
+  client.config.parents.at(0).third_party.tai_offset_s = 37;
+  client.start_node();
+  network.run_for(kRelockTimeout);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(client.is_locked()), "is_locked");
+  EXPECT_NEAR(client.get_error_ns(), -1e9, 1000);
+}
+
 /// A relay with one client has locked to a parent that stamps UTC.
 class EditedTaiOffset : public ThirdPartyTest {
  protected:
