@@ -7,4 +7,4 @@
 - **Fix.** A legacy file is outdated from the start, so the first poll replaces it. That includes one without measurements,
   which records no limits either.
 - **Test.** `SaveScheduleTest.LegacyFileGetsItsDeclarationsWithoutALock`.
-- **Cost.** If that save fails, the file is treated like any outdated one: it is overwritten or deleted, and `state_file_outdated` is raised.
+- **Cost.** If that save fails, `state_file_outdated` is raised; see [upgrade-on-full-disk-deletes-state-file.md](upgrade-on-full-disk-deletes-state-file.md).

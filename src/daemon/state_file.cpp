@@ -194,6 +194,17 @@ void save_state_file(const std::string& path, const SavedState& state) {
   });
 }
 
+bool extend_state_file(const std::string& path, const SavedState& state) try {
+  unlink((path + ".new").c_str());  // The remains of a failed save can hold the last free blocks.
+  const std::size_t size = format_state_file(state, read_file_id(path)).size();
+  const std::string padding(size - std::min<std::size_t>(size, std::filesystem::file_size(path)),
+                            ' ');
+  const FileDescriptor file = open_file(path, O_WRONLY | O_APPEND | O_NONBLOCK | O_NOFOLLOW);
+  return write(file.get(), padding.data(), padding.size()) == std::ssize(padding);
+} catch (const std::system_error&) {
+  return false;
+}
+
 bool overwrite_state_file(const std::string& path, const SavedState& state) try {
   overwrite_file_durably(path, format_state_file(state, read_file_id(path)));
   return true;

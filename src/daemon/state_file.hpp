@@ -24,6 +24,9 @@ namespace synctree {
                                                         double max_offset_ppb);
 /// Replaces the file atomically and waits for the disk. Throws std::system_error on failure.
 void save_state_file(const std::string& path, const SavedState& state);
+/// Appends spaces to the existing file until it is as long as the text of `state`. Returns false on
+/// failure, which leaves its contents valid.
+[[nodiscard]] bool extend_state_file(const std::string& path, const SavedState& state);
 /// Rewrites the existing file in place. Returns false on failure, which can leave it damaged.
 [[nodiscard]] bool overwrite_state_file(const std::string& path, const SavedState& state);
 

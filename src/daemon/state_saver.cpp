@@ -17,6 +17,12 @@ constexpr std::string_view kDescription = "state file";
 constexpr double kMaxFrequencyPpb = 1e7;
 constexpr Duration kCompletionPollInterval = 10ms;
 
+SavedState extract_measurements(const SavedState& state) {
+  return {.frequency_ppb = state.frequency_ppb,
+          .surveys_ns = state.surveys_ns,
+          .calibrations = state.calibrations};
+}
+
 }  // namespace
 
 SavedState load_saved_state(const DaemonConfig& config) {
@@ -54,6 +60,9 @@ StateSaver::StateSaver(EventLoop& loop, NodeRuntime& runtime, const DaemonConfig
       config_(config),
       alarms_(alarms),
       path_(resolve_path(config.state_file_path)),
+      legacy_measurements_(stored_state.is_legacy_file
+                               ? std::optional{extract_measurements(stored_state)}
+                               : std::nullopt),
       schedule_(std::move(stored_state)),
       timer_(loop, [this] { poll_state(); }) {
   try {
@@ -118,6 +127,8 @@ bool StateSaver::replace_file(const SavedState& state, bool is_file_outdated) {
   if (save_or_log_failure(state)) return true;
   if (!is_file_outdated || !lock_.is_open()) return false;
   if (overwritten_state_ && !overwritten_state_->is_outdated_by(state)) return false;
+  if (preserve_legacy_file(state)) return false;
+  legacy_measurements_.reset();
   if (overwrite_state_file(path_, state)) {
     overwritten_state_ = state;
     return false;  // A backup has the same file_id until a save succeeds.
@@ -128,11 +139,23 @@ bool StateSaver::replace_file(const SavedState& state, bool is_file_outdated) {
   return std::filesystem::remove(path_, error) && save_or_log_failure(state);
 }
 
+bool StateSaver::preserve_legacy_file(const SavedState& state) {
+  if (!legacy_measurements_ ||
+      legacy_measurements_->forget_current_routes().is_outdated_by(state.forget_current_routes()) ||
+      extend_state_file(path_, state))
+    return false;
+  if (!legacy_measurements_->is_outdated_by(state)) return true;
+  // Only `is_current` differs. Without the declarations and evidence, the text hardly grows.
+  legacy_measurements_ = extract_measurements(state);
+  return overwrite_state_file(path_, *legacy_measurements_);
+}
+
 bool StateSaver::save_or_log_failure(const SavedState& state) {
   try {
     renew_path_lock(lock_, path_, kDescription);
     save_state_file(path_, state);
     overwritten_state_.reset();
+    legacy_measurements_.reset();
     last_error_.clear();
     return true;
   } catch (const std::runtime_error& error) {

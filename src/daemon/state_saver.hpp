@@ -41,6 +41,9 @@ class StateSaver {
   bool finish_save();
   /// Runs on the save's thread. Returns false if the save must be repeated.
   bool replace_file(const SavedState& state, bool is_file_outdated);
+  /// Returns whether the legacy file stays, because it has no room for `state` and holds nothing
+  /// that `state` has discarded.
+  bool preserve_legacy_file(const SavedState& state);
   bool save_or_log_failure(const SavedState& state);
 
   NodeRuntime& runtime_;
@@ -50,6 +53,8 @@ class StateSaver {
   FileDescriptor lock_;
   std::string last_error_;
   std::optional<SavedState> overwritten_state_;  ///< The file, if it was last written in place.
+  /// The measurements of a legacy file, until it is replaced.
+  std::optional<SavedState> legacy_measurements_;
   SaveSchedule schedule_;
   BankEvidence evidence_;  ///< Of the newest checkpoint record.
   std::vector<std::function<void()>> callbacks_;

@@ -107,6 +107,24 @@ def test_restored_file_does_not_return_a_corrected_offset(grandmaster, source):
     assert grandmaster.get_status()["state"] != "locked"
 
 
+@pytest.mark.parametrize("has_started", [False, True])
+def test_restored_offset_locks_once_it_is_configured(grandmaster, has_started):
+    path = grandmaster.directory / "state.json.utc"
+    renew_reference(grandmaster, "--utc-offset-s", UTC_OFFSET_S + 1)
+    wait_until(path.exists, "the offset is stored")
+    grandmaster.stop()
+    grandmaster.page_path.unlink()
+    shutil.copy(path, grandmaster.directory / "backup").rename(path)
+    if has_started:
+        grandmaster.start().run_ctl("reference", "renew", expected_status=1)
+        grandmaster.wait_for_alarm("utc_offset_unknown")
+        grandmaster.stop()
+        path.unlink()
+    grandmaster.config["reference"]["utc_offset_s"] = UTC_OFFSET_S + 1
+    renew_reference(grandmaster.start())
+    grandmaster.wait_for_status(state="locked", alarms={}, utc_offset_s=UTC_OFFSET_S + 1)
+
+
 def test_outdated_file_raises_an_alarm_until_it_is_written(grandmaster):
     path = grandmaster.directory / "state.json.utc"
     renew_reference(grandmaster, "--utc-offset-s", UTC_OFFSET_S + 1)
