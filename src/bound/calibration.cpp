@@ -33,13 +33,7 @@ void erase_dependent_routes(RouteCalibrations& routes, std::optional<std::uint64
 }
 
 Calibration::Calibration(double max_asymmetry_change_ns, RouteCalibrations routes)
-    : max_asymmetry_change_ns_(max_asymmetry_change_ns), routes_(std::move(routes)) {
-  // Releases up to 0.6.0 stored only the lowest gap.
-  for (RouteCalibration& route : routes_) {
-    if (route.source_keys.empty() && !route.gap_range_ns && !route.tracked_gap_ns)
-      route.tracked_gap_ns = route.round_trip_ns.high;
-  }
-}
+    : max_asymmetry_change_ns_(max_asymmetry_change_ns), routes_(std::move(routes)) {}
 
 bool Calibration::add_exchange(OscillatorTime time, const ExchangeBlocks::RoundTrips& round_trips,
                                const LinkFloor& floor, bool is_route_confirmed) {

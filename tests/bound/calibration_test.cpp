@@ -45,6 +45,50 @@ TEST(CalibrationTest, SetReachesTheTruthWithEveryErrorAtItsLimit) {
   }
 }
 
+/// Adds 60 s of exchanges from `start_time`, and returns the range of the parent's phase error.
+Interval measure_error_ns(LinkBound& link, Duration start_time, PerDirection<Duration> delays,
+                          bool has_reference = false) {
+  const Duration end_time = start_time + 60s;
+  for (Duration time = start_time; time < end_time; time += 100ms) {
+    link.add_sample({kUpstream, OscillatorTime{time}, RemoteTime{time + delays[kUpstream]}});
+    link.add_sample({kDownstream, OscillatorTime{time}, RemoteTime{time - delays[kDownstream]}});
+    const TimeSet set = make_pulse_set(OscillatorTime{time}, ReferenceTime{time}, 100, kOscillator);
+    if (has_reference) link.calibrate(set, set);
+  }
+  return link.compute_set(OscillatorTime{end_time}).value().compute_error_ns(RemoteTime{end_time});
+}
+
+constexpr LinkLimits kCalibratedLinkLimits{
+    .path = {.min_round_trip_ns = 100'000, .max_asymmetry_change_ns = 20},
+    .local_oscillator = kOscillator,
+    .remote_oscillator = kOscillator,
+    .max_sample_error_ns = 30};
+
+/// A route of 58 and 42 µs as 0.6.0 stored it: its lowest gap is 600 ns above the floor.
+RouteCalibrations make_legacy_calibrations() {
+  return {
+      {.round_trip_ns = {100'000, 100'600}, .min_delay_ns = {57'700, 41'700}, .is_current = true}};
+}
+
+TEST(CalibrationTest, LegacyLowestGapDoesNotVerifyALongerRoute) {
+  LinkBound link(kCalibratedLinkLimits, make_legacy_calibrations());
+  EXPECT_TRUE(measure_error_ns(link, 100s, {50us, 50'600ns}).contains(0));
+}
+
+TEST(CalibrationTest, LegacyCalibrationAppliesAgainAfterAReferenceHasVerifiedIt) {
+  constexpr PerDirection<Duration> kDelays{58us, 42us};
+  LinkBound link(kCalibratedLinkLimits, make_legacy_calibrations());
+  EXPECT_GT(measure_error_ns(link, 100s, kDelays).get_width(), 90'000);
+  EXPECT_TRUE(link.find_route_calibration());
+  measure_error_ns(link, 160s, kDelays, true);
+  LinkBound restarted_link(kCalibratedLinkLimits, link.get_calibration()->get_routes());
+  for (LinkBound* outage_link : {&link, &restarted_link}) {
+    const Interval error_ns = measure_error_ns(*outage_link, 220s, kDelays);
+    EXPECT_TRUE(error_ns.contains(0));
+    EXPECT_LT(error_ns.get_width(), 1000);
+  }
+}
+
 TEST(CalibrationTest, LinkWithoutAWindowCalibratesALongerRouteAfterASilence) {
   LinkBound link({.path = {.min_round_trip_ns = 100'000, .max_asymmetry_change_ns = 20},
                   .local_oscillator = kOscillator,
