@@ -36,6 +36,7 @@ If x is less than the width of the set, nothing need hide it, and a longer round
   Counting larger blocks for the usual width gained under 0.05. A higher exchange rate while the route is unverified has not been tried.
 
 **Open.** In scenarios/known-failures/: `shorter-route-matches-briefly`, `route-within-tolerance` and `steady-load-interrupts-calibration`.
+The fix also [reopened the late lock after a restart](restart-does-not-recognize-calibrated-route.md#open-again) on a link with gamma jitter, where a route that is 300 ns longer can still pass.
 
 **Tests.** `RouteEvidenceTest` and `LoadedRouteTest`; `route-within-scatter` and `recent-calibration-matches-longer-route` in scenarios/broken-limits/.
 `RoundTripTest` kills the mutant `block_bend`.

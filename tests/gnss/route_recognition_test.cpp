@@ -287,5 +287,32 @@ TEST(RouteRecognitionTest, KnownFailureLoadedSurveyedHopHasNoLockInAnOutage) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(unlocked_count, 0), "unlocked_count");
 }
 
+TEST(RouteRecognitionTest, KnownFailureGammaJitterHidesALongerRouteAtARestart) {
+  int false_bound_count = 0;
+  for (int seed = 1; seed <= 20; ++seed) {
+    const ObservedRun run{fmt::format(R"(
+duration_s = 200
+warmup_s = 75
+seed = {0}
+node = [
+  {{ name = "gm", role = "grandmaster", oscillator = "reference" }},
+  {{ name = "radio", role = "radio", oscillator = "crystal", link = "leased", parents = ["gm"], gnss_error_ns = 100 }},
+]
+event = [
+  {{ at_s = 79, action = "reference_loss", nodes = ["radio"] }},
+  {{ at_s = 83, duration_s = 0.5, action = "crash", nodes = ["radio"] }},
+  {{ at_s = 83.2, action = "shift_delay", down_ns = -8000, up_ns = 8300, nodes = ["radio"] }},
+]
+oscillator.reference.declared = {{ max_offset_ppb = 10, max_drift_ppb_per_s = 0, max_wander_ppb = 2.5, max_error_ns = 40 }}
+oscillator.crystal = {{ offset_ppb = 20000, random_walk_ppb = 0.1 }}
+link.leased = {{ floor_ns = 500000, asymmetry_ns = 8000, jitter_down = {1}, jitter_up = {1}, declared = {{ min_round_trip_ns = 999950, max_asymmetry_change_ns = 20 }} }}
+)",
+                                      seed, R"({ model = "gamma", shape = 2, scale_ns = 1500 })")};
+    false_bound_count += get_min_slack_ns(run) < 0 ? 1 : 0;
+  }
+  EXPECT_LE(false_bound_count, 3);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(false_bound_count, 0), "false_bound_count");
+}
+
 }  // namespace
 }  // namespace synctree::lab
