@@ -216,6 +216,12 @@ class BudgetModel:
             return 0
         return sum(self.compute_path_terms_ns(link, get_lower_end(link.get("floor_ns", 0))))
 
+    def compute_survey_slack_ns(self, round_trip_ns: float) -> float:
+        """Returns the planned difference between a round trip and its declared survey."""
+        slack_ns: float = self.classes.document.get("round_trip_slack_ns", SURVEY_SLACK_NS)
+        slack_ratio: float = self.classes.document.get("round_trip_slack_ppm", 0) * 1e-6
+        return slack_ns + max(self.cooling_ratio, slack_ratio) * round_trip_ns
+
     def compute_path_terms_ns(self, link: Table, floor_ns: float) -> tuple[float, float]:
         """Returns the asymmetry and half the slack of a link of the class."""
         declared = link.get("declared", {})
@@ -223,9 +229,7 @@ class BudgetModel:
         if "max_asymmetry_ns" not in declared:
             return max(round_trip_ns, declared.get("min_round_trip_ns", 0)) / 2, 0
         if "floor_window_s" in declared:
-            slack_ns = self.classes.document.get("round_trip_slack_ns", SURVEY_SLACK_NS)
-            slack_ratio = self.classes.document.get("round_trip_slack_ppm", 0) * 1e-6
-            slack_ns += max(self.cooling_ratio, slack_ratio) * round_trip_ns
+            slack_ns = self.compute_survey_slack_ns(round_trip_ns)
         else:
             slack_ns = max(0, round_trip_ns - declared["min_round_trip_ns"])
         return declared["max_asymmetry_ns"], slack_ns / 2

@@ -68,7 +68,11 @@ class Commissioner:
 
     def get_lowest_round_trip_ns(self, key: str) -> float:
         """Returns the upper end of the recorded route's round trip; its survey is the lower."""
-        return self.state.lowest_round_trips_ns.get(key, self.state.surveyed_round_trips_ns[key])
+        if key in self.state.lowest_round_trips_ns:
+            return self.state.lowest_round_trips_ns[key]
+        # Releases up to 0.6.0 recorded only the survey.
+        recorded_ns = self.state.surveyed_round_trips_ns[key]
+        return recorded_ns + self.model.compute_survey_slack_ns(recorded_ns)
 
     def compute_tolerance_ns(self, key: str) -> float:
         recorded_ns = self.state.surveyed_round_trips_ns[key]
@@ -181,16 +185,22 @@ class Commissioner:
                     f"class {node.link}; correct the class"
                 )
             return
+        key = make_link_key(node, parent)
         if link:
             defect = self.update_survey(node, parent, link)
         elif node.name not in self.fleet or not self.fleet[node.name].precedes_reload:
             defect = "no metrics"
         else:
-            is_recorded = self.state.get_round_trip_ns(make_link_key(node, parent)) is not None
+            is_recorded = self.state.get_round_trip_ns(key) is not None
             defect = None if is_recorded else "no scrape since its reload"
         self.link_counts[defect is None] += 1
         if defect:
             self.missing_surveys.append(f"{node.name} to {parent.name}: {defect}")
+        elif key in self.state.lengthened_links and key not in self.longer_link_keys:
+            self.route_changes.append(
+                f"{node.name} to {parent.name}: possibly longer; repeat the command when its "
+                "survey is complete"
+            )
 
     def update_calibration(
         self, node: Node, parent: Node, link: RunningLink, is_verified: bool
@@ -223,6 +233,13 @@ class Commissioner:
             )
             return
         limit_ns = round(measurement["max_asymmetry_ns"]) + 1  # Covers the rounding of both.
+        if key not in state.lowest_round_trips_ns:
+            # The estimated slack can hide a longer route, so the limit must cover both routes.
+            round_trip_ns = measurement["surveyed_ns" if "window_s" in measurement else "lowest_ns"]
+            rise_ns = round_trip_ns - state.surveyed_round_trips_ns[key]
+            limit_ns += math.ceil(max(0, rise_ns - self.compute_tolerance_ns(key)) / 2)
+            if limit_ns > limits.get("max_asymmetry_ns", math.inf):
+                return
         state.calibrations[key] = [round(measurement["asymmetry_ns"]), limit_ns]
         state.calibrated_round_trips_ns[key] = assumed_ns
         self.calibration_count += 1

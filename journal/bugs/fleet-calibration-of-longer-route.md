@@ -18,4 +18,5 @@
   commissioning.json.
 - **Limit:** By reading, a reroute after the removal of the window does not raise the lowest round trip, so its calibration can
   be recorded unless the bound lists it. That calibration rests on the declared round trip, and covers the first route too unless
-  the new one is shorter in one direction. Such a link needs `route_can_change`.
+  the new one is shorter in one direction. Such a link needs `route_can_change`. It is a known issue in the README, and
+  `test_calibration_after_a_reroute_without_a_window_covers_the_surveyed_route` is its expected failure. No fix was tried.

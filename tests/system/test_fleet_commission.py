@@ -707,6 +707,69 @@ def test_survey_verifies_a_calibration_with_higher_round_trips(fleet, is_longer)
     assert list_limits(config) == [(499_920, 60) if is_longer else DECLARED]
 
 
+@pytest.mark.parametrize("precedes_reload", [False, True])
+def test_possibly_longer_link_is_listed_until_its_survey_is_complete(fleet, precedes_reload):
+    fleet.sources["assisted", "gm-a"] = SURVEYED_SOURCE
+    fleet.roll_out()
+    source = CALIBRATED_SOURCE | {"round_trip_floor_seconds": 600_100e-9}
+    del source["round_trip_to_declare_seconds"]
+    fleet.sources["assisted", "gm-a"] = source
+    fleet.start_prometheus(range(0, 400, 20))  # The first scrape precedes the reload.
+    fleet.run_fleet("commission", "--apply", "true")
+    fleet.configs["assisted"] = read_config(fleet.directory, "assisted")
+    if not precedes_reload:
+        fleet.start_prometheus()
+    assert "assisted to gm-a: possibly longer" in fleet.run_fleet("commission")
+    fleet.sources["assisted", "gm-a"] = CALIBRATED_SOURCE
+    fleet.roll_out()
+    assert list_limits(fleet.configs["assisted"]) == [DECLARED]
+    assert get_asymmetry_declaration_ns(fleet.configs["assisted"]) == (-7, 21)
+
+
+@pytest.mark.parametrize("has_window", [True, False])
+@pytest.mark.parametrize(
+    "rise_ns, class_limit_ns, expected_limit_ns",
+    [(4_000, 9_000, 1_441), (4_000, 1_000, 1_000), (8_000, 9_000, 9_000)],
+    ids=["within_slack", "wider_than_class", "beyond_slack"],
+)
+def test_survey_of_a_released_plan_has_the_planned_slack(
+    network, has_window, rise_ns, class_limit_ns, expected_limit_ns
+):
+    classes = CLASSES.replace("max_asymmetry_ns = 100,", f"max_asymmetry_ns = {class_limit_ns},")
+    fleet = RecordedFleet(network, INVENTORY, "round_trip_slack_ns = 5000\n" + classes)
+    fleet.roll_out(condition="false" if has_window else "true", expected_status=None)
+    path = fleet.directory / "plan/commissioning.json"
+    path.write_text(json.dumps(json.loads(path.read_text()) | {"lowest_round_trips_ns": {}}))
+    round_trip_s = (500_000 + rise_ns) * 1e-9
+    fleet.referenced_nodes = ["assisted"]
+    fleet.sources["assisted", "gm-a"] = CALIBRATED_SOURCE | {
+        "round_trip_to_declare_seconds": round_trip_s,
+        "round_trip_floor_seconds": round_trip_s,
+    }
+    is_longer = rise_ns > 5000
+    assert ("longer" in fleet.roll_out(expected_status=int(is_longer))) == is_longer
+    assert list_limits(fleet.configs["assisted"]) == [(499_920, 60) if is_longer else DECLARED]
+    # A calibration includes half of the rise beyond the tolerance of 1,160 ns.
+    assert get_asymmetry_limit_ns(fleet.configs["assisted"]) == expected_limit_ns
+
+
+def test_calibration_after_a_reroute_without_a_window_covers_the_surveyed_route(network):
+    fleet = RecordedFleet(network, INVENTORY, CLASSES.replace("max_asymmetry_ns = 100, ", ""))
+    fleet.roll_out()
+    # The delays change from 250 us each to 450 us and 150 us. The lowest round trip remains.
+    fleet.referenced_nodes = ["assisted"]
+    fleet.sources["assisted", "gm-a"] = CALIBRATED_SOURCE | {
+        "assumed_round_trip_seconds": 499_920e-9,
+        "asymmetry_to_declare_seconds": 150_000e-9,
+        "max_asymmetry_to_declare_seconds": 50_060e-9,
+        "bound_seconds": 51_000e-9,
+    }
+    fleet.roll_out(expected_status=None)
+    asymmetry_ns, limit_ns = get_asymmetry_declaration_ns(fleet.configs["assisted"])
+    assert 0 < asymmetry_ns - limit_ns <= 99_939, "if it is fixed, remove the expected failure"
+    pytest.xfail("the declared calibration excludes the surveyed route's asymmetry of 0")
+
+
 @pytest.mark.parametrize("limit_ns, is_withdrawn", [(30, True), (11, True), (10, False)])
 def test_calibration_below_a_withdrawn_delay_asymmetry_is_not_recorded(
     network, limit_ns, is_withdrawn
@@ -847,6 +910,27 @@ def test_deferred_correction_of_a_released_grandmaster_is_reported(fleet):
     assert fleet.configs["gm-b"]["reference"]["max_error_ns"] == 50
 
 
+def test_released_relays_of_a_ring_get_a_corrected_limit(network):
+    inventory = f"""{HEADER}
+gm,grandmaster,192.0.2.1,,gnss,
+east,relay,192.0.2.2,gm west,ocxo,fibre
+west,relay,192.0.2.3,gm east,ocxo,fibre
+"""
+    classes = CLASSES.replace("= 30, floor_window_s = 60", "= 30, min_round_trip_ns = 50000")
+    fleet = RecordedFleet(network, inventory, classes, exports_limits=False)
+    fleet.sources = dict.fromkeys(fleet.sources, {"floor_lowered": 0, "bound_seconds": 700e-9})
+    fleet.roll_out()
+    fleet.run_plan(inventory, classes.replace("= 30, min", "= 40, min"))
+    for _ in range(2):
+        output = fleet.roll_out(expected_status=1)
+        assert "Deferred: east: " in output and "Deferred: west: " in output
+    fleet.released_nodes, fleet.exports_limits = ["gm", "west"], True
+    for _ in range(2):
+        fleet.roll_out(expected_status=None)
+    assert [get_asymmetry_limit_ns(fleet.configs[name]) for name in ("east", "west")] == [40, 40]
+    pytest.xfail("two 0.6.0 relays defer each other's correction until one is upgraded")
+
+
 def refute_links_of_released_daemon(fleet):
     fleet.exports_limits = False
     for name in ("gm-a", "gm-b"):
@@ -864,7 +948,9 @@ def test_released_daemon_with_unknown_refuted_declarations_is_deferred(fleet):
 def test_refuted_links_of_a_released_daemon_survey_again_in_turn(fleet):
     fleet.roll_out(condition="false", expected_status=1)
     fleet.exports_limits = False
-    assert "2 pending" in fleet.roll_out(expected_status=1)  # The grandmasters need their upgrade.
+    output = fleet.roll_out(expected_status=1)
+    assert "2 pending" in output  # The grandmasters need their upgrade.
+    assert "Changed route" not in output and "Not commissioned" not in output
     assert fleet.applied_names == {"dual", "assisted", "changing"}
     refute_links_of_released_daemon(fleet)
     assert list_limits(fleet.configs["dual"]) == [DECLARED, SURVEYING]
