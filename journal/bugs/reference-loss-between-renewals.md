@@ -8,6 +8,8 @@
   set's excess over it. If every reply of the link was unconfirmed, as with `reference renew`, the composition omits that excess.
 - **Tests.** `ReferenceGlitch.LossAndReturnBetweenRenewalsLeaveTrueBoundsInAQueue`, `GrandmasterLease.UnreportedLossWithinTheSteeringLimitBreaksNoLink`.
 - **Cost.** With `reference renew`, only the exchanges just after a call narrow a link. Confirmed pulses cost nothing.
+  An independent test of the fix measured a relay's bound of 186 to 206 ns instead of 159 to 169, with a renewal each second. A client that starts 40 s
+  into one long lease at 30 ppb locks after 12 s instead of 1 (`long_lease_delays_late_client`, `KnownFailureClientThatStartsDuringALongLeaseLocksLate`).
 - **Failed attempts.** Widening both the samples and the composition counted the growth twice, and
   `BoundCoversDriftSinceTheLastConfirmation` failed. Widening from each pulse on with `holdover_budget_ns` left up to 4 ns more slack than
   `ChainLimitsTest` allows, and failed at least three fault scenario tests.

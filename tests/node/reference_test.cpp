@@ -144,6 +144,19 @@ TEST_F(GrandmasterLease, UnreportedLossWithinTheSteeringLimitBreaksNoLink) {
   }
 }
 
+TEST_F(GrandmasterLease, KnownFailureClientThatStartsDuringALongLeaseLocksLate) {
+  radio.node.reset();
+  grandmaster.config.max_steering_ppb = 30;
+  grandmaster.start_node();
+  set_lease({.duration = 1h, .confirmed_duration = 0s});
+  network.run_for(40s);
+  radio.start_node();
+  const auto is_locked = [&] { return radio.is_locked(); };
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(network.run_until(is_locked, 5s)), "is_locked");
+  EXPECT_TRUE(network.run_until(is_locked, 10s));
+  EXPECT_FALSE(has_false_bound());
+}
+
 TEST_F(GrandmasterLease, PulsesKeepATightBudget) {
   grandmaster.config.phase_budget_ns = 500;
   grandmaster.start_node();

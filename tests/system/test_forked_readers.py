@@ -9,6 +9,7 @@ from harness import run_command
 
 TIME_NAMESPACE_RESULT = 9
 SHARED_MONITOR_RESULT = 11
+REALTIME_OFFSET_OFFSET = 168
 
 PRELUDE = """
 import ctypes, os, select, sys, page_reader
@@ -59,6 +60,17 @@ run_in_child(lambda: reader.read_clock()[0])
 print(reader.read_clock()[0])
 """
     assert run_script(statements) == [expected, 0]
+
+
+def test_reader_without_proc_accepts_a_realtime_step(run_script):
+    statements = f"""
+with open(path, "r+b") as page:  # As if CLOCK_REALTIME had stepped since the last update.
+    page.seek({REALTIME_OFFSET_OFFSET})
+    page.write(bytes(8))
+os.chroot(os.path.dirname(path))
+print(reader.read_clock()[0])
+"""
+    assert run_script(statements) == [0]
 
 
 def test_monitor_passes_to_a_child_and_back(run_script):

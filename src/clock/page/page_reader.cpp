@@ -12,14 +12,19 @@ TimeNamespaceId read_time_namespace_id() {
   struct stat status {};
   const bool has_inode = stat("/proc/self/ns/time", &status) == 0;
   errno = error;
-  return has_inode ? static_cast<TimeNamespaceId>(status.st_ino) : -TimeNamespaceId{getpid()};
+  return {has_inode ? status.st_ino : 0, getpid()};
 }
 
 bool PageReader::has_other_namespace_offset() const {
   // A page of release 0.4.0 has no `realtime_offset`.
-  return namespace_id_ && page_.reset_detector.has_offset() &&
-         read_exact_realtime_offset() != page_.realtime_offset.load() &&
-         read_time_namespace_id() != *namespace_id_;
+  if (!namespace_id_ || !page_.reset_detector.has_offset() ||
+      read_exact_realtime_offset() == page_.realtime_offset.load()) {
+    return false;
+  }
+  const TimeNamespaceId current = read_time_namespace_id();
+  return current.inode != 0 && namespace_id_->inode != 0
+             ? current.inode != namespace_id_->inode
+             : current.process_id != namespace_id_->process_id;
 }
 
 synctree_result PageReader::rewind_sample(Duration device_time, PageSample& sample) const {

@@ -10,8 +10,10 @@
 
 namespace synctree {
 
-/// The inode of a time namespace or, without /proc, the negated id of a process in it.
-using TimeNamespaceId = std::int64_t;
+struct TimeNamespaceId {
+  std::uint64_t inode = 0;  ///< 0 without /proc.
+  pid_t process_id = 0;     ///< Of a process in the namespace. Compared if either `inode` is 0.
+};
 
 /// Returns the caller's. Async-signal-safe, and keeps errno.
 [[nodiscard]] TimeNamespaceId read_time_namespace_id();
