@@ -11,3 +11,7 @@
 - **Cost.** Such a client has a bound of 256 s until it accepts a source, as has one that hears the first denials.
 - **Open.** The next revocation replaces the error, so a client that missed both covers only the last:
   `KnownFailureDenialCoversOnlyTheLastRevocation`. Keeping it would give every client 256 s at each later edit by restart.
+
+**A second test** of that fix (`denial_omits_error_after_another_boot`) found that a further reboot, or a restart before the first lock, lost the error again:
+a client was 19.9 ms off with a bound of 4 ms. The state file has the revocation's count but not its error, so `recover_bank` now takes the largest.
+A client that missed the revocation has a bound of 256 s until it accepts a source. The test is `MissedRevocationTest.DenialCoversAnEditBeforeAnEarlierReboot`.

@@ -18,3 +18,6 @@
   - The client runs 0.6.0, which ignores item 7.
 
   `LostShiftTest.KnownFailure*` shows all but the last.
+
+An independent test found two more refusals, both with a true bound and without a test of their own: a larger correction for the relay's second parent
+(`larger_shift_of_standby_blocks_adoption`), and `reset-clock` on the relay after a reload (`reset_after_correction_is_refused`). Relaxing the check of the shift would excuse steps again.

@@ -87,7 +87,13 @@ BankRecord recover_bank(Instant now, const ClockRecord& page,
       stored && (!page.has_locked || stored->compute_age(page) <= kMaxRecordAge);
   BankRecord bank =
       BankRecord::from_evidence(has_record ? stored->bank.export_evidence() : evidence);
-  if (!page.has_locked) return bank;
+  if (!page.has_locked) {
+    // The evidence has the count of the last revocation, but not its error.
+    const std::uint8_t count = bank.state.revocation_count;
+    if (config.role == Role::kRelay && count != 0 && count < kFirstPresumedCount)
+      bank.state.revoked_error_ns = kMaxDeclarationErrorNs;
+    return bank;
+  }
   if (config.role == Role::kGrandmaster) {
     // A grandmaster of a release up to 0.6.0 stored no record, and has a count of 0.
     if (stored ? abs(stored->compute_age(page)) > kMaxRecordAge

@@ -484,6 +484,14 @@ TEST_F(MissedRevocationTest, DenialCoversAnEditAtAnEarlierReboot) {
   expect_true_bound_and_recovery();
 }
 
+TEST_F(MissedRevocationTest, DenialCoversAnEditBeforeAnEarlierReboot) {
+  reload_config(relay);
+  network.run_for(10s);
+  cycle_power(relay);
+  restart_relay_without_parent();
+  expect_true_bound_and_recovery();
+}
+
 TEST_F(MissedRevocationTest, DenialCoversAnEarlierReset) {
   reload_config(relay);
   relay.node->clear_evidence();
