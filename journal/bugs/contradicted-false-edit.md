@@ -40,3 +40,6 @@ Each was rejected on the result below, so none was swept.
 | | Before the first lock, ask every parent for an active client's grant | Still bound 1. That does not raise the standby's rate |
 | | Poll every standby at the full rate | The scenario passes with its own seed. Of seeds 1 to 20, two are unsafe, against none without the change, so that pass is no evidence of a fix |
 | `relays-outvote-own-grandmaster` | `apply_majority` finds no majority against a grandmaster that all voters name | The checker passes, and three relays no longer lock to the false time. But relay-5 and relay-2 still do, and excused false bounds rise from 4,378 to 10,954. By reading, a node whose direct link is the false one would never lock, despite two correct relays |
+
+**On the release's code** (d90c4bb), seeds 280001 to 280006 gave five such schedules in 60,000, and no other unsafe one: 280001-3208, 280001-6896, 280002-1754,
+280003-3984 and 280005-7904. They were not traced, so they may have other causes than those above.

@@ -34,3 +34,11 @@
 - **Result:** the same three alternate runs on b722eca gave medians of 7.8 `radio_cores` and 5.7 `server_cores`, against 6.3 and 4.8.
   So 22% remain, and the radios' two changes gained nothing measurable. On the host of the first symptom, 0.6.0's full-size runs
   were void too, with locked ratios of 0.89 to 0.99 against 0.69 to 0.79. No full-size run has followed the fix.
+- **Full size, on 273240e** and a quiet host, three alternate runs each against 0.6.0, none void and none with a violation:
+
+  | Run | Cores, 0.6.0 | Cores, 273240e | CPU time | `max_relock_s`, 0.6.0 | `max_relock_s`, 273240e |
+  |---|---|---|---|---|---|
+  | carrier, 90 s | 21.2 to 21.5 | 24.9 to 25.5 | +16% | | |
+  | carrier-failover | 21.3 to 22.7 | 25.3 to 27.1 | +18% | 0.34, 0.35, 2.59 | 0.34, 1.90, 2.69 |
+
+  On d90c4bb and a contended host, two of three runs of carrier were void, and none of 0.6.0's.

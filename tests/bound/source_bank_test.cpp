@@ -1,6 +1,7 @@
 // The rules for a broken limit, without the protocol.
 #include "bound/source_bank.hpp"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <deque>
@@ -492,6 +493,24 @@ TEST_F(SourceBankTest, DisagreementEndsOnEvidenceAndNotOnAFailover) {
   while (wrong.error > 0ns) move_clock(-1ns);
   EXPECT_FALSE(bank.has_alarm());
   EXPECT_TRUE(is_narrow_and_true());
+}
+
+TEST_F(SourceBankTest, KnownFailureDisagreementOutlastsARepairBesideAnAsymmetricLink) {
+  Parent& active = add_grandmaster();
+  Parent& standby = add_wide_grandmaster();
+  standby.delays = {kDelay - 990ns, kDelay + 990ns};
+  run_for(60s);
+  const auto move_clock = [&](Duration step) {
+    active.step_clock(step);
+    run_for(1s);
+  };
+  while (!bank.has_alarm() && active.error > -5us) move_clock(-1ns);
+  ASSERT_TRUE(bank.has_alarm());
+  while (active.error < 0ns) move_clock(1ns);
+  run_for(60s);
+  EXPECT_TRUE(get_error_ns().contains(0));
+  EXPECT_LT(get_error_ns().get_magnitude(), 2500);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(bank.has_alarm()), "has_alarm");
 }
 
 TEST_F(SourceBankTest, SetsThatWereDisjointAreNotIntersected) {
