@@ -128,7 +128,7 @@ void read_status(ByteReader& data, SourceStatus& status) {
       const auto digest = data.read<std::uint32_t>();
       const auto process = data.read<std::uint16_t>();
       status.limit_summary = {digest, static_cast<std::uint16_t>(process / 2), process % 2 != 0};
-      if (!has_followed_time) served.confirmed_radius_ns = second_error_ns.high;
+      if (!has_followed_time) served.confirmed_radius_ns = std::max(0.0, second_error_ns.high);
     }
   }
   if (!data.is_valid()) return;
