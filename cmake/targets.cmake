@@ -1,7 +1,13 @@
 # Adds the static library synctree_<name> from the .cpp files of the current directory, except
-# main.cpp. The remaining arguments are its public dependencies.
+# main.cpp, and of each subdirectory that has no CMakeLists.txt. The remaining arguments are its
+# public dependencies.
 function(synctree_add_library name)
-  file(GLOB sources CONFIGURE_DEPENDS *.cpp *.hpp)
+  file(GLOB sources CONFIGURE_DEPENDS *.cpp *.hpp */*.cpp */*.hpp)
+  file(GLOB nested_lists RELATIVE ${CMAKE_CURRENT_SOURCE_DIR} */CMakeLists.txt)
+  foreach(nested_list IN LISTS nested_lists)
+    cmake_path(GET nested_list PARENT_PATH nested_directory)
+    list(FILTER sources EXCLUDE REGEX "/${nested_directory}/[^/]*$")
+  endforeach()
   list(FILTER sources EXCLUDE REGEX "/main[.]cpp$")
   add_library(synctree_${name} STATIC ${sources})
   set_target_properties(synctree_${name} PROPERTIES LINKER_LANGUAGE CXX)

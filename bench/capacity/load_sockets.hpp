@@ -3,9 +3,9 @@
 
 #include <functional>
 
-#include "linux/packet_buffers.hpp"
-#include "linux/port_sockets.hpp"
-#include "linux/socket_option.hpp"
+#include "linux/udp/packet_buffers.hpp"
+#include "linux/udp/port_sockets.hpp"
+#include "linux/udp/socket_option.hpp"
 #include "load_config.hpp"
 
 namespace synctree::bench {

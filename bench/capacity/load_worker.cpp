@@ -5,8 +5,8 @@
 #include <random>
 #include <thread>
 
+#include "linux/phc/realtime_converter.hpp"
 #include "linux/posix_clock.hpp"
-#include "linux/realtime_converter.hpp"
 #include "load_sockets.hpp"
 #include "ntp_client.hpp"
 #include "ptp_client.hpp"

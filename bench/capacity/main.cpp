@@ -7,7 +7,7 @@
 #include "core/text_format.hpp"
 #include "daemon/config/command_line.hpp"
 #include "daemon/config/sa_file.hpp"
-#include "linux/socket_address.hpp"
+#include "linux/udp/socket_address.hpp"
 #include "load_worker.hpp"
 #include "util/quantile.hpp"
 #include "util/toml/toml_reader.hpp"

@@ -4,9 +4,9 @@
 
 #include "core/text_format.hpp"
 #include "daemon/config/command_line.hpp"
-#include "linux/event_loop.hpp"
-#include "linux/packet_buffers.hpp"
-#include "linux/port_sockets.hpp"
+#include "linux/loop/event_loop.hpp"
+#include "linux/udp/packet_buffers.hpp"
+#include "linux/udp/port_sockets.hpp"
 
 namespace synctree::bench {
 namespace {

@@ -4,7 +4,7 @@
 
 #include <random>
 
-#include "ptp/server/server.hpp"
+#include "ptp/responder/server.hpp"
 #include "tests/wire/sample_messages.hpp"
 
 namespace synctree::samples {

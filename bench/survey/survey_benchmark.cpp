@@ -6,8 +6,8 @@
 #include <CLI/CLI.hpp>
 #include <functional>
 
-#include "bound/link_bound.hpp"
 #include "lab/model/jitter.hpp"
+#include "path/link_bound.hpp"
 
 namespace synctree::lab {
 namespace {

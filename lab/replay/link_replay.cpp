@@ -2,8 +2,8 @@
 
 #include <utility>
 
-#include "bound/link_bound.hpp"
 #include "estimation/link_estimator.hpp"
+#include "path/link_bound.hpp"
 #include "util/quantile.hpp"
 
 namespace synctree::lab {

@@ -3,9 +3,9 @@
 #include <cmath>
 #include <tuple>
 
-#include "bound/clock_set.hpp"
-#include "bound/floor_survey.hpp"
 #include "lab/model/jitter_tail.hpp"
+#include "path/floor_survey.hpp"
+#include "proof/clock_set.hpp"
 #include "util/quantile.hpp"
 
 namespace synctree::lab {

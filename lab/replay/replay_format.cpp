@@ -3,8 +3,8 @@
 
 #include <nlohmann/json.hpp>
 
-#include "bound/floor_survey.hpp"
 #include "lab/replay/replay.hpp"
+#include "path/floor_survey.hpp"
 #include "util/json.hpp"
 
 namespace synctree::lab {

@@ -1,1 +1,1 @@
-synctree_add_library(clock synctree_bound)
+synctree_add_library(clock synctree_integrity)

@@ -5,7 +5,7 @@
 #include <future>
 
 #include "daemon/config/daemon_config.hpp"
-#include "linux/event_loop.hpp"
+#include "linux/loop/event_loop.hpp"
 
 namespace synctree {
 

@@ -11,11 +11,11 @@
 #include "daemon/config/lock_feasibility.hpp"
 #include "daemon/control/reference_client.hpp"
 #include "daemon/event_log.hpp"
-#include "daemon/limits_json.hpp"
+#include "daemon/metrics/limits_json.hpp"
+#include "daemon/metrics/status_json.hpp"
+#include "daemon/metrics/steered_status.hpp"
+#include "daemon/output/system_clock_status.hpp"
 #include "daemon/service_manager.hpp"
-#include "daemon/status_json.hpp"
-#include "daemon/steered_status.hpp"
-#include "daemon/system_clock_status.hpp"
 #include "linux/posix_clock.hpp"
 
 namespace synctree {

@@ -5,16 +5,16 @@
 #include <optional>
 #include <string>
 
-#include "daemon/chrony_output.hpp"
 #include "daemon/config/daemon_config.hpp"
 #include "daemon/config_reloader.hpp"
 #include "daemon/control_server.hpp"
 #include "daemon/health_monitor.hpp"
 #include "daemon/interface_monitor.hpp"
 #include "daemon/lost_grant_canceller.hpp"
-#include "daemon/management_socket.hpp"
-#include "daemon/metrics_exporter.hpp"
-#include "daemon/reference_monitor.hpp"
+#include "daemon/metrics/metrics_exporter.hpp"
+#include "daemon/output/chrony_output.hpp"
+#include "daemon/output/management_socket.hpp"
+#include "daemon/reference/reference_monitor.hpp"
 #include "daemon/signal_watcher.hpp"
 #include "daemon/state_saver.hpp"
 #include "linux/node_runtime.hpp"

@@ -6,7 +6,7 @@
 #include <nlohmann/json.hpp>
 
 #include "daemon/log_writer.hpp"
-#include "daemon/status_json.hpp"
+#include "daemon/metrics/status_json.hpp"
 #include "linux/posix_clock.hpp"
 
 namespace synctree {

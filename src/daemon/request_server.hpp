@@ -8,7 +8,7 @@
 #include <string>
 #include <string_view>
 
-#include "linux/event_loop.hpp"
+#include "linux/loop/event_loop.hpp"
 #include "util/file_descriptor.hpp"
 
 namespace synctree {

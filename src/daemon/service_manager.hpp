@@ -4,7 +4,7 @@
 
 #include <string>
 
-#include "linux/event_loop.hpp"
+#include "linux/loop/event_loop.hpp"
 #include "util/file_descriptor.hpp"
 
 namespace synctree {

@@ -3,7 +3,7 @@
 
 #include <functional>
 
-#include "linux/event_loop.hpp"
+#include "linux/loop/event_loop.hpp"
 #include "util/file_descriptor.hpp"
 
 namespace synctree {

@@ -6,7 +6,7 @@
 
 #include "core/text_format.hpp"
 #include "daemon/event_log.hpp"
-#include "daemon/state_file.hpp"
+#include "store/state_file.hpp"
 #include "util/path_lock.hpp"
 
 namespace synctree {

@@ -1,1 +1,1 @@
-synctree_add_library(estimation synctree_bound)
+synctree_add_library(estimation synctree_integrity)

@@ -3,7 +3,7 @@
 #include <cmath>
 #include <utility>
 
-#include "bound/clock_set.hpp"
+#include "proof/clock_set.hpp"
 
 namespace synctree::estimation {
 namespace {

@@ -3,9 +3,9 @@
 
 #include <optional>
 
-#include "bound/clock_set.hpp"
 #include "estimation/envelope_tracker.hpp"
 #include "estimation/steering.hpp"
+#include "proof/clock_set.hpp"
 
 namespace synctree {
 

@@ -1,9 +1,9 @@
 // Estimates true time through one parent. The result only steers the clock.
 #pragma once
 
-#include "bound/clock_set.hpp"
 #include "estimation/link_estimator.hpp"
 #include "estimation/wobble_damper.hpp"
+#include "proof/clock_set.hpp"
 
 namespace synctree {
 

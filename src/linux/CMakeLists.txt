@@ -1,2 +1,2 @@
 find_package(Threads REQUIRED)
-synctree_add_library(linux synctree_node synctree_page Threads::Threads)
+synctree_add_library(linux synctree_store synctree_page Threads::Threads)

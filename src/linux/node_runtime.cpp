@@ -7,12 +7,12 @@
 
 #include "clock/page/page_reader.hpp"
 #include "clock/page/page_writer.hpp"
-#include "linux/checkpoint_file.hpp"
-#include "linux/phc_output.hpp"
+#include "linux/phc/phc_output.hpp"
 #include "linux/server_worker.hpp"
-#include "linux/steering_program.hpp"
-#include "linux/transport.hpp"
+#include "linux/udp/steering_program.hpp"
+#include "linux/udp/transport.hpp"
 #include "node/reset_recovery.hpp"
+#include "store/checkpoint_file.hpp"
 
 namespace synctree {
 namespace {

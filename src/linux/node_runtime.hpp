@@ -7,10 +7,10 @@
 #include <vector>
 
 #include "clock/record_ring.hpp"
-#include "linux/client_contact.hpp"
-#include "linux/event_loop.hpp"
-#include "linux/nic_monitor.hpp"
+#include "linux/loop/event_loop.hpp"
+#include "linux/phc/nic_monitor.hpp"
 #include "linux/runtime_config.hpp"
+#include "linux/udp/client_contact.hpp"
 #include "node/node.hpp"
 
 namespace synctree {

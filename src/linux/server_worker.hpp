@@ -7,8 +7,8 @@
 #include <mutex>
 #include <thread>
 
-#include "linux/client_contact.hpp"
-#include "linux/transport.hpp"
+#include "linux/udp/client_contact.hpp"
+#include "linux/udp/transport.hpp"
 #include "node/node_config.hpp"
 #include "node/node_status.hpp"
 

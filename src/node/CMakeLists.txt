@@ -1,1 +1,1 @@
-synctree_add_library(node synctree_server synctree_selection synctree_estimation)
+synctree_add_library(node synctree_responder synctree_source)

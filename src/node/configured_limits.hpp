@@ -1,8 +1,8 @@
 // The limits that a configuration declares for each kind of source.
 #pragma once
 
-#include "bound/source_limits.hpp"
 #include "node/node_config.hpp"
+#include "proof/source_limits.hpp"
 
 namespace synctree {
 

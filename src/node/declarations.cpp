@@ -2,8 +2,8 @@
 
 #include "core/limit_implication.hpp"
 #include "core/text_format.hpp"
-#include "node/local_reference.hpp"
-#include "node/source.hpp"
+#include "source/local_reference.hpp"
+#include "source/source.hpp"
 
 namespace synctree {
 

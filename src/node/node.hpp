@@ -6,11 +6,11 @@
 
 #include "core/working_set.hpp"
 #include "node/checkpoint_record.hpp"
-#include "node/local_reference.hpp"
 #include "node/node_config.hpp"
 #include "node/node_status.hpp"
-#include "node/reference_follower.hpp"
 #include "node/saved_state.hpp"
+#include "source/local_reference.hpp"
+#include "source/reference_follower.hpp"
 
 namespace synctree {
 

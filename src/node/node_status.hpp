@@ -8,9 +8,9 @@
 #include <string_view>
 #include <vector>
 
-#include "bound/source_bound.hpp"
 #include "clock/clock_record.hpp"
-#include "ptp/server/server.hpp"
+#include "integrity/source_bound.hpp"
+#include "ptp/responder/server.hpp"
 #include "selection/source_condition.hpp"
 
 namespace synctree {

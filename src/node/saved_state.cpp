@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "node/local_reference.hpp"
+#include "source/local_reference.hpp"
 
 namespace synctree {
 namespace {

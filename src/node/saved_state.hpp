@@ -6,12 +6,12 @@
 #include <string>
 #include <utility>
 
-#include "bound/bank_record.hpp"
-#include "bound/calibration.hpp"
 #include "core/interval.hpp"
 #include "core/limits.hpp"
 #include "core/time.hpp"
+#include "integrity/bank_record.hpp"
 #include "node/declarations.hpp"
+#include "path/calibration.hpp"
 
 namespace synctree {
 

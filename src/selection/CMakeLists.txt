@@ -1,1 +1,1 @@
-synctree_add_library(selection synctree_client)
+synctree_add_library(selection synctree_unicast)

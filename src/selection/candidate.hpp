@@ -1,8 +1,8 @@
 // Whether the node may lock to one candidate parent. It reads the bound and never changes it.
 #pragma once
 
-#include "bound/source_bound.hpp"
-#include "ptp/client/parent_session.hpp"
+#include "integrity/source_bound.hpp"
+#include "ptp/unicast/parent_session.hpp"
 #include "selection/source_condition.hpp"
 
 namespace synctree {

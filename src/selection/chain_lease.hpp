@@ -4,7 +4,7 @@
 #include <algorithm>
 #include <cstdint>
 
-#include "ptp/client/parent_session.hpp"
+#include "ptp/unicast/parent_session.hpp"
 
 namespace synctree {
 

@@ -1,11 +1,11 @@
 // A link is calibrated with every error at one limit, and then used with each at the other.
-#include "bound/calibration.hpp"
+#include "path/calibration.hpp"
 
 #include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
-#include "bound/compose.hpp"
-#include "bound/link_bound.hpp"
+#include "path/link_bound.hpp"
+#include "proof/compose.hpp"
 
 namespace synctree {
 namespace {

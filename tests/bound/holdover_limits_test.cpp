@@ -1,8 +1,8 @@
 // A grandmaster's clock at its limits, while it has no reference.
 #include <gtest/gtest.h>
 
-#include "bound/compose.hpp"
-#include "bound/link_bound.hpp"
+#include "path/link_bound.hpp"
+#include "proof/compose.hpp"
 
 namespace synctree {
 namespace {

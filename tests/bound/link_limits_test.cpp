@@ -1,6 +1,6 @@
 // Each test holds some errors at their limits, so that the truth is at one end of the set.
-#include "bound/compose.hpp"
-#include "bound/link_bound.hpp"
+#include "path/link_bound.hpp"
+#include "proof/compose.hpp"
 #include "tests/bound/link_world.hpp"
 
 namespace synctree {

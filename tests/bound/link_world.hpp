@@ -7,8 +7,8 @@
 #include <cmath>
 #include <vector>
 
-#include "bound/clock_set.hpp"
 #include "core/sample.hpp"
+#include "proof/clock_set.hpp"
 
 namespace synctree {
 

@@ -1,4 +1,4 @@
-#include "bound/phase_set.hpp"
+#include "proof/phase_set.hpp"
 
 #include <gtest/gtest.h>
 #include <rapidcheck/gtest.h>

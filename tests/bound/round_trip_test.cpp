@@ -1,5 +1,5 @@
 // The gap of a block whose phase bends as far as the oscillator's limits allow.
-#include "bound/round_trip.hpp"
+#include "path/round_trip.hpp"
 
 #include <gtest/gtest.h>
 

@@ -1,5 +1,5 @@
 // Which fitted gaps verify a route whose tracked gap is 10,000 ns.
-#include "bound/route_evidence.hpp"
+#include "path/route_evidence.hpp"
 
 #include <gtest/gtest.h>
 

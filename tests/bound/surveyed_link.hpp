@@ -3,8 +3,8 @@
 
 #include <functional>
 
-#include "bound/link_bound.hpp"
 #include "lab/model/random_stream.hpp"
+#include "path/link_bound.hpp"
 #include "tests/bound/link_world.hpp"
 
 namespace synctree {

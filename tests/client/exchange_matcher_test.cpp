@@ -1,4 +1,4 @@
-#include "ptp/client/exchange_matcher.hpp"
+#include "ptp/unicast/exchange_matcher.hpp"
 
 #include <gmock/gmock.h>
 

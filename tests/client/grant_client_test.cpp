@@ -1,4 +1,4 @@
-#include "ptp/client/grant_client.hpp"
+#include "ptp/unicast/grant_client.hpp"
 
 #include <gtest/gtest.h>
 

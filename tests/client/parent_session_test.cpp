@@ -1,4 +1,4 @@
-#include "ptp/client/parent_session.hpp"
+#include "ptp/unicast/parent_session.hpp"
 
 #include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>

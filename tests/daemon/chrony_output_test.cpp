@@ -1,4 +1,4 @@
-#include "daemon/chrony_output.hpp"
+#include "daemon/output/chrony_output.hpp"
 
 #include <gtest/gtest.h>
 

@@ -1,6 +1,6 @@
 #include <gtest/gtest.h>
 
-#include "daemon/reference_monitor.hpp"
+#include "daemon/reference/reference_monitor.hpp"
 
 namespace synctree {
 namespace {

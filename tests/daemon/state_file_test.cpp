@@ -1,4 +1,4 @@
-#include "daemon/state_file.hpp"
+#include "store/state_file.hpp"
 
 #include <gtest/gtest.h>
 

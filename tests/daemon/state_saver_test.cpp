@@ -8,8 +8,8 @@
 #include <filesystem>
 
 #include "core/text_format.hpp"
-#include "daemon/state_file.hpp"
 #include "linux/posix_clock.hpp"
+#include "store/state_file.hpp"
 #include "tests/linux/loopback.hpp"
 #include "util/file_writer.hpp"
 

@@ -1,4 +1,4 @@
-#include "daemon/steered_status.hpp"
+#include "daemon/metrics/steered_status.hpp"
 
 #include <gtest/gtest.h>
 

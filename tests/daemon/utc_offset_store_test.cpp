@@ -5,7 +5,7 @@
 
 #include <thread>
 
-#include "daemon/utc_offset_tracker.hpp"
+#include "daemon/reference/utc_offset_tracker.hpp"
 #include "util/file_writer.hpp"
 #include "util/input_file.hpp"
 

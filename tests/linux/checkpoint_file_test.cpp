@@ -1,4 +1,4 @@
-#include "linux/checkpoint_file.hpp"
+#include "store/checkpoint_file.hpp"
 
 #include <gtest/gtest.h>
 #include <unistd.h>

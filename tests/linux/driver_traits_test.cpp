@@ -1,4 +1,4 @@
-#include "linux/driver_traits.hpp"
+#include "linux/phc/driver_traits.hpp"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "linux/event_loop.hpp"
+#include "linux/loop/event_loop.hpp"
 
 #include <gtest/gtest.h>
 #include <rapidcheck/gtest.h>

@@ -1,4 +1,4 @@
-#include "linux/frame_sender.hpp"
+#include "linux/udp/frame_sender.hpp"
 
 #include <gmock/gmock.h>
 

@@ -1,4 +1,4 @@
-#include "linux/load_meter.hpp"
+#include "linux/loop/load_meter.hpp"
 
 #include <gtest/gtest.h>
 

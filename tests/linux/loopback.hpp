@@ -7,8 +7,8 @@
 #include <unistd.h>
 
 #include "core/packet.hpp"
-#include "linux/event_loop.hpp"
-#include "linux/socket_address.hpp"
+#include "linux/loop/event_loop.hpp"
+#include "linux/udp/socket_address.hpp"
 #include "util/file_descriptor.hpp"
 
 namespace synctree {

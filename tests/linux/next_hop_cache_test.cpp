@@ -1,4 +1,4 @@
-#include "linux/next_hop_cache.hpp"
+#include "linux/udp/next_hop_cache.hpp"
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>

@@ -1,4 +1,4 @@
-#include "linux/realtime_converter.hpp"
+#include "linux/phc/realtime_converter.hpp"
 
 #include <gtest/gtest.h>
 #include <rapidcheck/gtest.h>

@@ -5,7 +5,7 @@
 
 #include <map>
 
-#include "linux/transport.hpp"
+#include "linux/udp/transport.hpp"
 #include "loopback.hpp"
 #include "ptp/wire/message.hpp"
 

@@ -1,11 +1,11 @@
-#include "linux/request_ring.hpp"
+#include "linux/udp/request_ring.hpp"
 
 #include <gmock/gmock.h>
 
 #include <boost/algorithm/hex.hpp>
 #include <deque>
 
-#include "linux/steering_program.hpp"
+#include "linux/udp/steering_program.hpp"
 #include "namespace_test.hpp"
 #include "recording_port.hpp"
 

@@ -1,4 +1,4 @@
-#include "linux/steering_program.hpp"
+#include "linux/udp/steering_program.hpp"
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
@@ -6,8 +6,8 @@
 #include <map>
 
 #include "core/text_format.hpp"
-#include "linux/packet_buffers.hpp"
-#include "linux/port_sockets.hpp"
+#include "linux/udp/packet_buffers.hpp"
+#include "linux/udp/port_sockets.hpp"
 #include "loopback.hpp"
 
 namespace synctree {

@@ -1,4 +1,4 @@
-#include "linux/transmit_pacer.hpp"
+#include "linux/udp/transmit_pacer.hpp"
 
 #include <gtest/gtest.h>
 

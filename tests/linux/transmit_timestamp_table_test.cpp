@@ -1,4 +1,4 @@
-#include "linux/transmit_timestamp_table.hpp"
+#include "linux/udp/transmit_timestamp_table.hpp"
 
 #include <gtest/gtest.h>
 #include <rapidcheck/gtest.h>

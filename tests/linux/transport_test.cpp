@@ -1,4 +1,4 @@
-#include "linux/transport.hpp"
+#include "linux/udp/transport.hpp"
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
@@ -7,7 +7,7 @@
 
 #include "core/text_format.hpp"
 #include "linux/network_interface.hpp"
-#include "linux/socket_option.hpp"
+#include "linux/udp/socket_option.hpp"
 #include "namespace_test.hpp"
 #include "ptp/wire/message.hpp"
 #include "recording_port.hpp"

@@ -1,1 +1,1 @@
-synctree_add_test(oracle synctree_bound synctree_lab_oracle synctree_lab_sweep)
+synctree_add_test(oracle synctree_integrity synctree_lab_oracle synctree_lab_sweep)

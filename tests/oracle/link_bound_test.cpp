@@ -1,5 +1,5 @@
 // Compares the node's set with the oracle's on random proven links.
-#include "bound/link_bound.hpp"
+#include "path/link_bound.hpp"
 
 #include <fmt/core.h>
 #include <tbb/parallel_for.h>

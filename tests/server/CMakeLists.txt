@@ -1,1 +1,1 @@
-synctree_add_test(server synctree_server synctree_client)
+synctree_add_test(server synctree_responder synctree_unicast)

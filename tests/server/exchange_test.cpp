@@ -1,4 +1,4 @@
-#include "ptp/client/exchange_matcher.hpp"
+#include "ptp/unicast/exchange_matcher.hpp"
 #include "tests/server/server_harness.hpp"
 
 namespace synctree::samples {

@@ -5,7 +5,7 @@
 
 #include <deque>
 
-#include "ptp/server/server.hpp"
+#include "ptp/responder/server.hpp"
 #include "tests/wire/sample_messages.hpp"
 
 namespace synctree::samples {

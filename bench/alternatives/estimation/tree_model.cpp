@@ -1,8 +1,8 @@
 #include "bench/alternatives/estimation/tree_model.hpp"
 
 #include "bench/alternatives/estimation/estimators.hpp"
-#include "bound/link_bound.hpp"
 #include "estimation/link_estimator.hpp"
+#include "path/link_bound.hpp"
 #include "util/quantile.hpp"
 
 namespace synctree::bench {

@@ -8,8 +8,8 @@
 #include <atomic>
 
 #include "frames.hpp"
-#include "linux/frame_header.hpp"
-#include "linux/socket_option.hpp"
+#include "linux/udp/frame_header.hpp"
+#include "linux/udp/socket_option.hpp"
 #include "udp_path.hpp"
 
 namespace synctree::bench {

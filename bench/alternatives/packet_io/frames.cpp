@@ -2,8 +2,8 @@
 
 #include <sys/mman.h>
 
-#include "linux/frame_header.hpp"
-#include "linux/socket_address.hpp"
+#include "linux/udp/frame_header.hpp"
+#include "linux/udp/socket_address.hpp"
 #include "util/file_descriptor.hpp"
 
 namespace synctree::bench {

@@ -8,7 +8,7 @@
 
 #include "daemon/config/command_line.hpp"
 #include "daemon/config/daemon_config.hpp"
-#include "linux/event_loop.hpp"
+#include "linux/loop/event_loop.hpp"
 #include "udp_path.hpp"
 
 namespace synctree::bench {

@@ -3,7 +3,7 @@
 #include <linux/errqueue.h>
 #include <linux/if_packet.h>
 
-#include "linux/event_loop.hpp"
+#include "linux/loop/event_loop.hpp"
 
 namespace synctree::bench {
 

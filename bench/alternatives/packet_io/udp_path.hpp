@@ -3,10 +3,10 @@
 
 #include <memory>
 
-#include "linux/oscillator.hpp"
-#include "linux/packet_buffers.hpp"
-#include "linux/port_sockets.hpp"
-#include "linux/transmit_timestamp_table.hpp"
+#include "linux/phc/oscillator.hpp"
+#include "linux/udp/packet_buffers.hpp"
+#include "linux/udp/port_sockets.hpp"
+#include "linux/udp/transmit_timestamp_table.hpp"
 #include "node/node.hpp"
 
 namespace synctree::bench {

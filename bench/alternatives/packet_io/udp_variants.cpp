@@ -4,7 +4,7 @@
 #include <boost/container_hash/hash.hpp>
 #include <unordered_map>
 
-#include "linux/socket_option.hpp"
+#include "linux/udp/socket_option.hpp"
 #include "ptp/wire/codec.hpp"
 #include "udp_path.hpp"
 

@@ -10,7 +10,7 @@
 #include "daemon/config/default_identity.hpp"
 #include "daemon/config/sa_file.hpp"
 #include "daemon/control/unix_socket.hpp"
-#include "linux/socket_address.hpp"
+#include "linux/udp/socket_address.hpp"
 #include "synctree/synctree.h"
 #include "util/path_lock.hpp"
 #include "util/toml/toml_reader.hpp"

@@ -1,1 +1,0 @@
-synctree_add_library(bound synctree_core)

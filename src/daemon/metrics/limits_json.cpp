@@ -1,0 +1,42 @@
+#include "daemon/metrics/limits_json.hpp"
+
+#include <nlohmann/json.hpp>
+
+namespace synctree {
+namespace {
+
+Json encode_parent_limits(const ParentConfig& parent) {
+  const PathLimits& path = parent.path;
+  Json limits{{"name", parent.name},
+              {"delay_asymmetry_ns", parent.delay_asymmetry_ns},
+              {"max_correction_error_ppm", path.max_correction_error_ppm}};
+  for (const auto& [key, value] : {std::pair{"max_asymmetry_ns", path.max_asymmetry_ns},
+                                   {"min_round_trip_ns", path.min_round_trip_ns},
+                                   {"floor_window_s", path.floor_window_s},
+                                   {"max_asymmetry_change_ns", path.max_asymmetry_change_ns}}) {
+    if (value) limits[key] = *value;
+  }
+  return limits;
+}
+
+}  // namespace
+
+Json encode_limits(const DaemonConfig& config) {
+  const NodeConfig& node = config.node;
+  const bool is_software = config.runtime.timestamp_mode == TimestampMode::kSoftware;
+  Json limits{{"timestamping", is_software ? "software" : "hardware"},
+              {"interface", config.runtime.interface_name},
+              {"max_timestamp_error_ns", node.max_timestamp_error_ns},
+              {"max_offset_ppb", node.oscillator.max_offset_ppb},
+              {"max_drift_ppb_per_s", node.oscillator.max_drift_ppb_per_s},
+              {"max_wander_ppb", node.oscillator.max_wander_ppb}};
+  if (node.role == Role::kGrandmaster || node.has_local_reference) {
+    limits["max_error_ns"] = node.max_reference_error_ns;
+  }
+  if (node.role == Role::kGrandmaster) limits["max_steering_ppb"] = node.max_steering_ppb;
+  Json parents = Json::array();
+  for (const ParentConfig& parent : node.parents) parents.push_back(encode_parent_limits(parent));
+  return {{"node", std::move(limits)}, {"parents", std::move(parents)}};
+}
+
+}  // namespace synctree

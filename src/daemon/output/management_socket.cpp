@@ -1,0 +1,189 @@
+#include "daemon/output/management_socket.hpp"
+
+#include <linux/sockios.h>
+#include <sys/ioctl.h>
+
+#include <nlohmann/json.hpp>
+#include <thread>
+
+#include "daemon/control/unix_socket.hpp"
+#include "daemon/event_log.hpp"
+#include "linux/posix_clock.hpp"
+#include "ptp/wire/codec.hpp"
+
+namespace synctree {
+namespace {
+
+/// The port state is also polled: the deviation of a steered PHC changes it without an event.
+constexpr Duration kPortStatePollInterval = 100ms;
+
+/// `address` holds the bytes of a `sockaddr_un`.
+bool has_bound_socket(const std::string& address) {
+  const FileDescriptor probe(socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+  const auto* const target = reinterpret_cast<const sockaddr*>(address.data());
+  return connect(probe.get(), target, address.size()) == 0 ||
+         (errno != ENOENT && errno != ECONNREFUSED);
+}
+
+bool is_send_buffer_full(const FileDescriptor& sender) {
+  int used_size = 0;
+  int capacity = 0;
+  socklen_t option_size = sizeof capacity;
+  return ioctl(sender.get(), SIOCOUTQ, &used_size) == 0 &&
+         getsockopt(sender.get(), SOL_SOCKET, SO_SNDBUF, &capacity, &option_size) == 0 &&
+         used_size >= capacity;
+}
+
+void log_failure(const std::exception& error) {
+  log_event(LogLevel::kWarning, "management_socket_failed", {{"cause", error.what()}});
+}
+
+}  // namespace
+
+ManagementSocket::ManagementSocket(EventLoop& loop, const std::string& path, NodeReader read_node)
+    : loop_(loop),
+      subscriber_file_path_(path + ".subscribers"),
+      file_(loop, SOCK_DGRAM, path, "management socket",
+            [this] {
+              bind_socket();
+              save_subscribers();
+            }),
+      read_node_(std::move(read_node)),
+      node_config_(read_node_().config),
+      subscribers_(load_subscribers(subscriber_file_path_)),
+      notification_timer_(loop, [this] { poll_port_state(); }) {
+  // The watchdog of a process that has just died may still hold the socket.
+  const UnixAddress address(path);
+  const std::string address_bytes(reinterpret_cast<const char*>(address.get()), UnixAddress::kSize);
+  const MonotonicTime deadline = read_monotonic_time() + kLeaseDuration;
+  while (!subscribers_.empty() && has_bound_socket(address_bytes) &&
+         read_monotonic_time() < deadline)
+    std::this_thread::sleep_for(10ms);
+  bind_socket();
+  notification_timer_.set_period(kPortStatePollInterval);
+}
+
+ManagementSocket::~ManagementSocket() {
+  notify_subscribers({node_config_});  // A node without a status has no parent and does not serve.
+  loop_.unwatch_descriptor(socket_.get());
+}
+
+FileDescriptor ManagementSocket::bind_socket() {
+  FileDescriptor previous = std::exchange(socket_, file_.bind_socket());
+  watchdog_.reset();
+  if (previous.is_open()) loop_.unwatch_descriptor(previous.get());
+  loop_.watch_descriptor(socket_.get(), [this] {
+    answer_request(socket_);
+    replace_full_socket();
+  });
+  return previous;
+}
+
+// The kernel charges each unread datagram to its sender, so a client that does not read can block
+// the sends to all others. A second socket cannot send instead: a connected client rejects it.
+void ManagementSocket::replace_full_socket() {
+  if (!is_send_buffer_full(socket_)) return;
+  try {
+    const FileDescriptor previous = bind_socket();
+    constexpr int kMaxQueuedRequestCount = 512;  // A connected client can add more without end.
+    for (int count = 0; count < kMaxQueuedRequestCount && answer_request(previous); ++count) {
+    }
+  } catch (const std::system_error& error) {
+    log_failure(error);
+  }
+}
+
+bool ManagementSocket::answer_request(const FileDescriptor& receiver) {
+  MessageBuffer request;
+  sockaddr_un source{};
+  socklen_t source_size = sizeof source;
+  const ssize_t size = recvfrom(receiver.get(), request.data(), request.size(), 0,
+                                reinterpret_cast<sockaddr*>(&source), &source_size);
+  if (size < 0) return false;
+  const std::string address(reinterpret_cast<const char*>(&source),
+                            std::min<std::size_t>(source_size, sizeof source));
+  // phc2sys stores the state of a response without acting on it, and then ignores its notification.
+  update_watchdog();
+  const ManagedNode node = read_node_();
+  notify_subscribers(node);
+  const std::vector<std::uint8_t> response = answer_management_request(
+      std::span(request).first(size), node, [&](const PortSubscription& subscription) {
+        return update_subscription(address, subscription);
+      });
+  if (!response.empty()) send_datagram(address, response);
+  return true;
+}
+
+bool ManagementSocket::update_subscription(const std::string& address,
+                                           const PortSubscription& subscription) {
+  if (subscription.duration == 0s) {
+    subscribers_.erase(address);
+  } else {
+    if (subscribers_.size() >= kMaxSubscriberCount && !subscribers_.contains(address)) {
+      std::erase_if(subscribers_, [](const auto& entry) { return !has_bound_socket(entry.first); });
+      if (subscribers_.size() >= kMaxSubscriberCount) return false;
+    }
+    if (subscribers_.empty()) notification_timer_.set_period(kPortStatePollInterval);
+    // A new subscriber is notified once, because it may hold the state of an earlier process.
+    Subscriber& subscriber = subscribers_[address];
+    subscriber.identity = subscription.identity;
+    subscriber.expiry = read_monotonic_time() + subscription.duration;
+  }
+  save_subscribers();
+  return true;
+}
+
+void ManagementSocket::save_subscribers() const {
+  try {
+    store_subscribers(subscriber_file_path_, subscribers_);
+  } catch (const std::system_error& error) {
+    log_failure(error);
+  }
+}
+
+void ManagementSocket::poll_port_state() {
+  update_watchdog();
+  notify_subscribers(read_node_());
+  replace_full_socket();
+  if (!subscribers_.empty()) return;
+  notification_timer_.cancel();
+  watchdog_.reset();
+}
+
+void ManagementSocket::update_watchdog() {
+  if (subscribers_.empty()) return;
+  std::vector<SubscriberWatchdog::Notification> notifications;
+  for (const auto& [address, subscriber] : subscribers_) {
+    notifications.emplace_back(address,
+                               encode_port_notification({node_config_}, subscriber.identity));
+  }
+  if (watchdog_ && watchdog_->set_notifications(notifications)) return;
+  // The previous watchdog may have notified another state.
+  for (auto& [address, subscriber] : subscribers_) subscriber.notified_state = {};
+  try {
+    std::ignore = watchdog_.emplace(socket_).set_notifications(notifications);
+  } catch (const std::system_error& error) {
+    log_failure(error);
+  }
+}
+
+void ManagementSocket::notify_subscribers(const ManagedNode& node) {
+  const MonotonicTime now = read_monotonic_time();
+  std::erase_if(subscribers_, [now](const auto& entry) { return entry.second.expiry <= now; });
+  const PortState state = node.get_port_state();
+  for (auto& [address, subscriber] : subscribers_) {
+    if (subscriber.notified_state != state &&
+        send_datagram(address, encode_port_notification(node, subscriber.identity))) {
+      subscriber.notified_state = state;
+    }
+  }
+}
+
+// The socket does not block, so a client that has exited, or does not read, loses the datagram.
+bool ManagementSocket::send_datagram(const std::string& address,
+                                     std::span<const std::uint8_t> payload) {
+  return sendto(socket_.get(), payload.data(), payload.size(), MSG_NOSIGNAL,
+                reinterpret_cast<const sockaddr*>(address.data()), address.size()) >= 0;
+}
+
+}  // namespace synctree

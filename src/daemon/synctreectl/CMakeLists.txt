@@ -1,6 +1,0 @@
-find_package(CLI11 REQUIRED)
-
-add_executable(synctreectl commands.cpp feeder.cpp main.cpp pulse_counter.cpp pulse_parsers.cpp
-  text_output.cpp)
-target_compile_definitions(synctreectl PRIVATE SYNCTREE_VERSION="${PROJECT_VERSION}")
-target_link_libraries(synctreectl PRIVATE synctree_config synctree_control CLI11::CLI11)

@@ -1,0 +1,1 @@
+synctree_add_library(feeder synctree_control)

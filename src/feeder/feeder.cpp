@@ -1,0 +1,86 @@
+#include "feeder/feeder.hpp"
+
+#include <fmt/format.h>
+
+#include <iostream>
+#include <set>
+
+#include "core/leap_second.hpp"
+#include "daemon/control/missed_pulses.hpp"
+
+namespace synctree {
+namespace {
+
+/// A receiver derives UTC from its own offset, which is its firmware's default after a cold start.
+/// That is at most `kKnownUtcOffsetS`, so a higher offset may be one leap second ahead of the
+/// option.
+bool is_consistent_offset(int receiver_offset_s, const LeaseRequest& utc_data) {
+  const int difference_s = receiver_offset_s - utc_data.utc_offset_s.value_or(receiver_offset_s);
+  return difference_s == 0 || difference_s == utc_data.leap_s ||
+         (difference_s == 1 && utc_data.leap_s == 0 && receiver_offset_s > kKnownUtcOffsetS);
+}
+
+/// Returns the description of a failure, as a suffix, or an empty string.
+std::string store_missed_pulse(const ControlClient& client, const PulseReport& pulse) try {
+  MissedPulseFile(client.get_socket_path()).add_offset(pulse.clock_time - pulse.true_time);
+  return {};
+} catch (const std::runtime_error& error) {
+  return fmt::format("; a grandmaster's holdover will not cover this pulse: {}", error.what());
+}
+
+/// Returns a description of the outcome.
+std::string send_event(const ControlClient& client, const LeaseRequest& utc_data,
+                       FeederEvent event) try {
+  std::optional<PulseReport>& pulse = event.pulse;
+  if (pulse && pulse->utc_offset_s && !is_consistent_offset(*pulse->utc_offset_s, utc_data)) {
+    event.loss_reason = fmt::format(
+        "the receiver's UTC offset is {} s, but --utc-offset-s is {}; wait for its almanac, or "
+        "correct the option",
+        *pulse->utc_offset_s, utc_data.utc_offset_s.value());
+  }
+  if (!pulse || !event.loss_reason.empty()) {
+    revoke_reference_lease(client, pulse);
+    return event.loss_reason;
+  }
+  if (!pulse->utc_offset_s) pulse->utc_offset_s = utc_data.utc_offset_s;
+  pulse->leap_s = utc_data.leap_s;
+  send_reference_pulse(client, *pulse);
+  return "the daemon receives pulses";
+} catch (const ControlError& error) {
+  return error.what();
+} catch (const std::runtime_error& error) {
+  return error.what() + (event.pulse ? store_missed_pulse(client, *event.pulse) : "");
+}
+
+/// Prints `text` unless `printed_texts` has it already, with any numbers.
+void print_new_text(const std::string& text, std::set<std::string>& printed_texts) {
+  constexpr std::size_t kMaxTextCount = 1000;
+  std::string key = text;
+  std::erase_if(key, [](unsigned char character) { return std::isalpha(character) == 0; });
+  if (printed_texts.size() < kMaxTextCount && printed_texts.insert(key).second)
+    fmt::print(stderr, "{}\n", text);
+}
+
+}  // namespace
+
+void feed_pulses(const ControlClient& client, const LeaseRequest& utc_data,
+                 const std::function<FeederEvent(const std::string&)>& parse_line) {
+  std::string previous_outcome;
+  std::set<std::string> printed_texts;
+  bool has_clock_agreed = false;
+  for (std::string line; std::getline(std::cin, line);) {
+    const FeederEvent event = parse_line(line);
+    if (!event.unknown_text.empty()) print_new_text(event.unknown_text, printed_texts);
+    if (!event.pulse && event.loss_reason.empty()) continue;
+    const std::string outcome = send_event(client, utc_data, event);
+    // ts2phc steps only at its start. If that step is pending or disabled, a restart cannot help.
+    if (has_clock_agreed && outcome == kStepRequiredMessage) throw std::runtime_error(outcome);
+    has_clock_agreed |=
+        event.pulse && abs(event.pulse->clock_time - event.pulse->true_time) < kMinStepOffset;
+    if (outcome != previous_outcome) fmt::print(stderr, "synctreectl: {}\n", outcome);
+    previous_outcome = outcome;
+  }
+  throw std::runtime_error("standard input has ended, so the reference will expire");
+}
+
+}  // namespace synctree

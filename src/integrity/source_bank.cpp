@@ -1,0 +1,670 @@
+#include "integrity/source_bank.hpp"
+
+#include <utility>
+
+namespace synctree {
+namespace {
+
+/// A node assesses its sources many times a second, so a longer gap is a pause of its process.
+constexpr Duration kMaxAssessmentInterval = 1s;
+/// While a source narrows the node's set, the checkpoint is at most this much older than a horizon.
+constexpr Duration kMaxCheckpointDelay = 3s;
+/// Queueing hides most of a set's compression. journal/bugs/late-detection-of-silent-faults.md has
+/// the measurements.
+constexpr double kDeficitGain = 4;
+
+/// Returns the hull of the times that more than half of `intervals` contain.
+std::optional<Interval> find_majority(const std::vector<Interval>& intervals) {
+  std::optional<Interval> majority;
+  for (const Interval interval : intervals) {
+    for (const double end : {interval.low, interval.high}) {
+      const auto vote_count =
+          std::ranges::count_if(intervals, [&](Interval other) { return other.contains(end); });
+      const Interval point{end, end};
+      if (2 * vote_count > std::ssize(intervals))
+        majority = point.compute_hull(majority.value_or(point));
+    }
+  }
+  return majority;
+}
+
+/// Keeps in `start` the time since which `is_running` has been true, and else the latest time.
+void update_timer(MonotonicTime& start, MonotonicTime now, bool is_running) {
+  start = is_running ? std::min(start, now) : MonotonicTime::max();
+}
+
+}  // namespace
+
+void SourceBank::assess_sources(Instant now) {
+  const Duration elapsed = skip_unobserved_time(now.monotonic);
+  jump_time_ = std::min(jump_time_, now.monotonic);
+  process_revocations(now.monotonic);
+  if (!history_) apply_majority(now);
+  for (SourceBound* source : sources_) {
+    source->is_updated_ &= source->polygon_.has_value();
+    if (!source->is_updated_ || !history_) continue;
+    if (is_checkpoint_revoked()) review_revoked_refusal(now.monotonic, *source);
+    compare_with_checkpoint(now.monotonic, *source);
+  }
+  for (SourceBound* source : sources_) {
+    if (std::exchange(source->is_updated_, false)) compare_with_truechimers(now.monotonic, *source);
+  }
+  if (history_ && has_disagreement_) assess_disagreement(now.monotonic);
+  process_source_events();
+  if (has_suspect_) corroborate_refusals(now.oscillator);
+  if (history_ && std::ranges::any_of(sources_, [&](const SourceBound* source) {
+        return source->is_answering_ && may_narrow(*source);
+      })) {
+    const bool was_revoked = is_checkpoint_revoked();
+    history_->promote_pending(elapsed);
+    if (was_revoked && !is_checkpoint_revoked()) end_revoked_refusals(now.monotonic);
+  }
+  update_adoption(now);
+}
+
+// A horizon counts only time in which a contradiction could have shown.
+Duration SourceBank::skip_unobserved_time(MonotonicTime now) {
+  const Duration elapsed = now - std::exchange(assessment_time_, now);
+  const bool was_paused = elapsed > kMaxAssessmentInterval;
+  const auto delay_timer = [&](MonotonicTime& start) {
+    if (start < now) start = std::min(start + elapsed, now);
+  };
+  for (SourceBound* source : sources_) {
+    if (source->is_answering_ && !was_paused) continue;
+    delay_timer(source->set_start_);
+    delay_timer(source->agreement_start_);
+  }
+  if (!was_paused) return elapsed;
+  delay_timer(agreement_start_);
+  delay_timer(timeout_start_);
+  return {};
+}
+
+// Rule 2.
+void SourceBank::process_source_events() {
+  bool has_new_suspect = false;
+  bool has_wrong_set = false;
+  const bool had_suspect = std::exchange(has_suspect_, false);
+  for (SourceBound* source : sources_) {
+    const bool is_newly_suspect = std::exchange(source->is_newly_suspect_, false);
+    const bool was_wrong = std::exchange(source->is_withdrawn_, false) || is_newly_suspect;
+    has_wrong_set |= was_wrong;
+    if (was_wrong && history_ &&
+        std::exchange(source->use_time_, MonotonicTime::min()) >= history_->get_checkpoint().time) {
+      history_->roll_back();
+      // The fault may have been this node's own, which a wide set absorbs without emptying.
+      for (SourceBound* other : sources_) other->state_.is_first_set &= !other->is_truechimer();
+      ++state_.withdrawal_count;
+      withdrawal_time_ = assessment_time_;
+    }
+    has_new_suspect |= is_newly_suspect;
+    has_suspect_ |= source->is_suspect() || (had_suspect && source->state_.contradicted_set);
+  }
+  for (SourceBound* source : sources_) {
+    if (has_wrong_set && source->link_) source->link_->roll_back_calibration();
+  }
+  if (!has_new_suspect && has_suspect_ == had_suspect) return;
+  for (SourceBound* source : sources_) {
+    source->has_recent_pulse_ = false;
+    // The new suspect may be the truechimer that corroborated a refusal.
+    if (has_new_suspect && source->state_.evidence.refusal)
+      source->state_.evidence.refusal->is_corroborated = false;
+    if (source->link_) source->link_->restart_recent_set(has_suspect_);
+  }
+}
+
+// Rule 3.
+void SourceBank::compare_with_checkpoint(MonotonicTime now, SourceBound& source) const {
+  const Checkpoint& checkpoint = history_.value().get_checkpoint();
+  SourceRecord& record = source.state_;
+  source.checkpoint_rate_ppb_ = checkpoint.set.get_rate_ppb().get_midpoint();
+  if (record.floor_change_time < checkpoint.time) record.earlier_floors_ns.reset();
+  const TimeSet& set = record.set.value();
+  // The offset of a refusal may be outdated, so a checkpoint that is narrower judges the repair.
+  if (source.reverted_refusal_ && record.expected_set &&
+      checkpoint.set.extrapolate(set.get_anchor()).get_radius_ns() <
+          record.expected_set->extrapolate(set.get_anchor()).get_radius_ns())
+    record.expected_set.reset();
+  if (!set.overlaps(checkpoint.set)) {
+    source.refuse_set(now, FalsetickerReason::kMissedCheckpoint, checkpoint.set);
+  } else if (!record.evidence.refusal && record.expected_set &&
+             !set.overlaps(*record.expected_set) &&
+             checkpoint.set.get_anchor() + kMaxCheckpointDelay <
+                 record.expected_set->get_anchor()) {
+    // After an outage or a dispute, the checkpoint stays too wide to show a step for a horizon.
+    source.refuse_set(now, FalsetickerReason::kMissedCheckpoint, record.expected_set);
+  } else if (record.evidence.refusal &&
+             record.evidence.refusal->is_refuted_by(set, checkpoint.set)) {
+    source.end_refusal();
+    source.set_start_ = now;
+  } else if (record.falseticker_reason == FalsetickerReason::kBrokenLimits &&
+             now >= source.set_start_ + kHorizon) {
+    source.clear_suspicion();
+    source.clear_time_ = now;
+  }
+  source.track_ramp(now);
+  source.measure_step(now, checkpoint.set);
+  source.track_compression(checkpoint.set);
+  if (std::optional<Refusal>& refusal = record.evidence.refusal) {
+    refusal->is_adoptable = !refusal->is_corroborated && record.steps_removed > 0 &&
+                            is_witness(now, source) && !source.has_refuted_floor_ &&
+                            !may_be_rerouted(source);
+  }
+}
+
+// Rule 3. Unlike the checkpoint, a current truechimer's set has not grown since the refusal.
+void SourceBank::compare_with_truechimers(MonotonicTime now, SourceBound& source) const {
+  std::optional<Refusal>& refusal = source.state_.evidence.refusal;
+  if (!refusal) return;
+  const TimeSet& set = source.get_set().value();
+  bool is_refuted = false;
+  bool is_contradicted = false;
+  for (const SourceBound* other : sources_) {
+    if (!other->is_truechimer()) continue;
+    const TimeSet& trusted = other->get_set().value();
+    const bool is_opponent = !set.overlaps(trusted);
+    if (is_opponent) source.add_opponent(other->state_.get_key());
+    if (!other->is_current()) continue;
+    refusal->record_offset(set, source.compute_margin_ns(), trusted);
+    is_refuted |= refusal->is_refuted_by(set, trusted) || refusal->is_outweighed_by(set, trusted);
+    is_contradicted |= is_opponent;
+  }
+  update_timer(source.agreement_start_, now, is_refuted && !is_contradicted);
+  if (source.agreement_start_ <= now - kHorizon) source.clear_suspicion();
+}
+
+// Rule 5. A truechimer in holdover has no lease, but its set is as true as any.
+void SourceBank::corroborate_refusals(OscillatorTime now) {
+  for (const SourceBound* other : sources_) {
+    if (!other->is_answering_ || !other->is_truechimer()) continue;
+    const std::optional<TimeSet> recent_set = other->compute_recent_set(now);
+    for (SourceBound* source : sources_) {
+      SourceRecord& record = source->state_;
+      if (recent_set && record.evidence.refusal && record.set)
+        record.evidence.refusal->is_corroborated |= !recent_set->overlaps(*record.set);
+    }
+  }
+}
+
+// Rule 4. Two grandmasters outvote a truechimer. If one side of a disagreement falls silent, its
+// set would grow until it agrees, so both sides are refused.
+void SourceBank::assess_disagreement(MonotonicTime now) {
+  has_disagreement_ = false;
+  const auto get_time = [](const SourceBound* source) {
+    return source->state_.followed_set.value_or(source->get_set().value());
+  };
+  std::vector<std::pair<SourceBound*, const SourceBound*>> refusals;
+  for (SourceBound* source : sources_) {
+    if (!source->is_truechimer()) continue;
+    const SourceBound* opponent = nullptr;
+    for (const SourceBound* other : sources_) {
+      if (!other->is_truechimer() || get_time(source).overlaps(get_time(other))) continue;
+      const bool are_current = source->is_current() && other->is_current();
+      if (!are_current && !(source->state_.is_disagreeing && other->state_.is_disagreeing))
+        continue;
+      if (!are_current ||
+          (opponent != nullptr && opponent->state_.grandmaster != other->state_.grandmaster))
+        refusals.emplace_back(source, other);
+      opponent = other;
+    }
+    source->state_.is_disagreeing = opponent != nullptr;
+    has_disagreement_ |= opponent != nullptr;
+  }
+  for (const auto& [source, opponent] : refusals) {
+    source->refuse_set(now, FalsetickerReason::kMissedCheckpoint, get_time(opponent));
+    source->add_opponent(opponent->state_.get_key());
+  }
+}
+
+// Rule 7.
+void SourceBank::apply_majority(Instant now) {
+  std::vector<SourceBound*> voters;
+  std::vector<Interval> intervals_ns;
+  ReferenceTime origin;
+  for (SourceBound* source : sources_) {
+    source->has_link_fault_ = false;
+    source->state_.is_first_set = source->break_time_ <= now.monotonic - kHorizon;
+    if (!source->is_answering_ || !source->polygon_) {
+      source->discard_set();
+      continue;
+    }
+    if (!source->state_.is_first_set) continue;
+    const TimeSet set = source->polygon_->compute_box(now.oscillator);
+    if (voters.empty()) origin = set.compute_midpoint().time;
+    voters.push_back(source);
+    intervals_ns.push_back(set.compute_error_ns(origin));
+  }
+  const std::optional<Interval> majority_ns = find_majority(intervals_ns);
+  has_majority_ = majority_ns || voters.empty();
+  for (std::size_t index = 0; index < voters.size(); ++index) {
+    SourceBound& voter = *voters[index];
+
+    if (majority_ns && majority_ns->overlaps(intervals_ns[index])) {
+      // A lone source is its own majority, which is no evidence against its refusal.
+      // An opponent that was reloaded or restarted has a horizon to vote again.
+      const bool awaits_opponent = voters.size() == 1 && voter.state_.evidence.refusal &&
+                                   voter.suspicion_time_ > now.monotonic - kHorizon;
+      if (!voter.has_missed_checkpoint() && !awaits_opponent) voter.clear_suspicion();
+    } else {
+      voter.refuse_set(now.monotonic, FalsetickerReason::kOutvoted, std::nullopt);
+    }
+  }
+}
+
+int SourceBank::count_current(bool is_suspect) const {
+  return static_cast<int>(std::ranges::count_if(sources_, [&](const SourceBound* source) {
+    return source->is_current() && source->is_suspect() == is_suspect;
+  }));
+}
+
+// A change of route can move all links alike, but only as far as it changes their floors.
+bool SourceBank::may_be_rerouted(const SourceBound& suspect) const {
+  if (!suspect.state_.earlier_floors_ns || !history_) return false;
+  const double change_ns =
+      suspect.state_.earlier_floors_ns->shift(-suspect.state_.floor_ns).get_magnitude();
+  return suspect.get_set()
+      .value()
+      .compute_offset_ns(history_->get_checkpoint().set)
+      .widen(change_ns)
+      .contains(0);
+}
+
+// A relay that first locked after the checkpoint only repeats its grandmaster, unless its own
+// corrected offset explains the difference.
+bool SourceBank::is_witness(MonotonicTime now, const SourceBound& source) const {
+  // Only a majority of first sets outweighs a truechimer that contradicted them.
+  const std::optional<Refusal>& refusal = source.state_.evidence.refusal;
+  if (refusal && refusal->is_corroborated && !source.state_.is_first_set) return false;
+  if (is_explained_by_shift(source)) return true;
+  return history_ && now - std::chrono::seconds{source.served_.lock_age_s + 1LL} <
+                         history_->get_checkpoint().time;
+}
+
+const SourceBound* SourceBank::find_adoptable_suspect() const {
+  const auto suspect = std::ranges::find_if(sources_, [&](const SourceBound* source) {
+    return source->is_current() && may_adopt(*source);
+  });
+  if (suspect == sources_.end()) return nullptr;
+  // Without a checkpoint, nothing speaks for a refused source against one that was not refused.
+  const bool has_opponent =
+      !history_ && std::ranges::any_of(sources_, [&](const SourceBound* source) {
+        return source->is_current() && !source->has_missed_checkpoint() &&
+               !source->get_set().value().overlaps((*suspect)->get_set().value());
+      });
+  return has_opponent ? nullptr : *suspect;
+}
+
+// A truechimer may be too wide either to lock the node or to clear anyone.
+bool SourceBank::is_adoption_timeout_running() const {
+  const SourceBound* const suspect = find_adoptable_suspect();
+  if (suspect == nullptr) return false;
+  return !history_ || std::ranges::none_of(sources_, [&](const SourceBound* source) {
+    return source->is_current() && !source->is_suspect() &&
+           (source->is_usable_ || !source->get_set().value().overlaps(suspect->get_set().value()));
+  });
+}
+
+// Rule 5. Sets that restarted at a fault can miss a checkpoint from before it only after they were
+// cleared. Their agreement counts from their start.
+bool SourceBank::has_agreed_for_horizon(MonotonicTime now) const {
+  if (agreement_start_ <= now - kHorizon) return true;
+  const auto was_cleared = [](const SourceBound* source) {
+    return source->clear_time_ > source->set_start_;
+  };
+  return agreed_set_ && history_ && std::ranges::any_of(sources_, was_cleared) &&
+         std::ranges::all_of(sources_, [&](const SourceBound* source) {
+           return !source->is_current() || (source->set_start_ <= now - kHorizon &&
+                                            source->break_time_ > history_->get_checkpoint().time);
+         });
+}
+
+// Rule 5, and the majority of first sets of rule 7.
+void SourceBank::update_adoption(Instant now) {
+  const int truechimer_count = count_current(false);
+  const int suspect_count = count_current(true);
+  std::optional<TimeSet> common;
+  std::optional<TimeSet> hull;
+  ClockIdentity grandmaster = 0;
+  int voter_count = 0;
+  bool spans_grandmasters = false;
+  bool are_all_relays = true;
+  bool excludes_rerouting = false;
+  int witness_count = 0;
+  bool is_confirmed = false;
+  for (const SourceBound* source : sources_) {
+    const SourceRecord& voter = source->state_;
+    if (!source->can_vote(truechimer_count > 0) || !may_adopt(*source)) continue;
+    const TimeSet set = voter.set.value().extrapolate(now.oscillator);
+    if (voter_count++ == 0) {
+      common = set;
+      grandmaster = voter.grandmaster;
+    }
+    if (common) common = common->intersect(set);
+    hull = hull.value_or(set).compute_hull(set);
+    spans_grandmasters |= voter.grandmaster != grandmaster;
+    are_all_relays &= voter.steps_removed > 0;
+    agreement_start_ = std::max(agreement_start_, source->set_start_);
+    if (may_be_rerouted(*source)) continue;
+    excludes_rerouting = true;
+    const bool is_corroborated = voter.evidence.refusal.value_or(Refusal{}).is_corroborated;
+    if (is_witness(now.monotonic, *source)) {
+      ++witness_count;
+      is_confirmed |= source->served_.is_confirmed && !is_corroborated;
+    }
+  }
+  const bool is_agreed =
+      common && excludes_rerouting &&
+      (spans_grandmasters || (are_all_relays && witness_count > 0)) &&
+      (truechimer_count == 0 || 2 * voter_count > truechimer_count + suspect_count);
+  const bool was_published = agreed_set_.has_value();
+  agreed_set_ = is_agreed && spans_grandmasters && truechimer_count == 0 ? hull : std::nullopt;
+  if (was_published && !agreed_set_) ++state_.withdrawal_count;
+  update_timer(agreement_start_, now.monotonic, is_agreed);
+  update_timer(timeout_start_, now.monotonic, is_adoption_timeout_running());
+  if (has_agreed_for_horizon(now.monotonic) &&
+      (spans_grandmasters || is_confirmed || witness_count > 1)) {
+    adopt_set(now.monotonic, hull.value(), truechimer_count > 0);
+  } else if (timeout_start_ <= now.monotonic - kAdoptionTimeout) {
+    adopt_suspect(now);
+  }
+}
+
+bool SourceBank::adopt_suspect(Instant now) {
+  const SourceBound* const suspect = find_adoptable_suspect();
+  if (suspect == nullptr) return false;
+  adopt_set(now.monotonic, suspect->get_set().value().extrapolate(now.oscillator), true);
+  return true;
+}
+
+void SourceBank::adopt_set(MonotonicTime now, const TimeSet& set, bool is_revocation) {
+  if (!history_) state_.first_lock_time = now;
+  if (is_revocation) {
+    state_.count_revocation(now);
+  } else if (history_ && withdrawal_time_ < history_->get_checkpoint().time) {
+    // A second withdrawal would only restart the clients' horizons.
+    ++state_.withdrawal_count;
+  }
+  history_.emplace(Checkpoint{set, now});
+  agreed_set_.reset();
+  ++adoption_count_;
+  for (SourceBound* source : sources_) {
+    source->state_.is_first_set = false;
+    source->state_.contradicted_set.reset();
+    source->disagreement_ns_.reset();
+    source->discard_step();
+    if (!source->is_answering_ || !source->polygon_) {
+      // Its set is as old as the checkpoint that has just proved wrong.
+      source->discard_set();
+      source->discard_calibrations();
+      if (source->is_suspect()) source->end_refusal();
+    } else if (set.overlaps(source->get_set().value())) {
+      source->clear_suspicion();
+      source->state_.is_used = true;
+    } else {
+      source->state_.evidence.refusal.reset();
+      source->refuse_set(now, FalsetickerReason::kMissedCheckpoint, set);
+      source->discard_calibrations();
+    }
+  }
+}
+
+// Between relays, sets flow only away from the grandmaster, so none returns to its origin.
+bool SourceBank::is_upstream(const SourceBound& source) const {
+  return source.state_.grandmaster == state_.grandmaster &&
+         (!is_relay_ || source.state_.steps_removed <= state_.steps_removed);
+}
+
+// Rule 8. A relay that is cut off from its grandmaster may still rest on a revoked limit.
+bool SourceBank::may_narrow(const SourceBound& source) const {
+  return source.is_truechimer() && is_upstream(source) &&
+         (source.state_.steps_removed == 0 || (source.is_answering_ && source.has_chain_) ||
+          source.state_.chain_time >= state_.revocation_time);
+}
+
+// Rule 4.
+TimeSet SourceBank::intersect_truechimers(MonotonicTime now, TimeSet set,
+                                          const SourceBound* active) {
+  for (const bool is_active : {true, false}) {
+    for (SourceBound* source : sources_) {
+      if ((source == active) != is_active || !may_narrow(*source)) continue;
+      // One of two sets that were disjoint is false, and so is their intersection.
+      if (!is_active && source->disagreement_ns_) continue;
+      const TimeSet common = set.intersect(source->cover_step()).value_or(set);
+      if (is_active || common != set) {
+        source->use_time_ = now;
+        source->has_presumed_revocation_ = false;
+        source->state_.is_used = true;
+      }
+      set = common;
+    }
+  }
+  return set;
+}
+
+// Rule 4. A disagreement is an offset from the node's set, which moves to a new active source. The
+// sources that gave the previous set then have the opposite offset.
+void SourceBank::transfer_disagreement(const SourceBound* active) {
+  if (active == nullptr || !active->disagreement_ns_ || !history_ || !may_narrow(*active)) return;
+  for (SourceBound* source : sources_) {
+    if (!source->disagreement_ns_ && source->use_time_ >= history_->get_checkpoint().time)
+      source->disagreement_ns_ = active->disagreement_ns_->scale(-1);
+  }
+}
+
+// Each checkpoint passes its assurance on to the next, so sources with a higher one replace it.
+TimeSet SourceBank::compute_own_set(Instant now, const TimeSet& base, const SourceBound* active) {
+  const TimeSet set = intersect_truechimers(now.monotonic, base, active);
+  if (active == nullptr || !may_narrow(*active)) return set;
+  const TimeSet& active_set = active->get_set().value();
+  if (active_set.get_assurance() <= set.get_assurance()) return set;
+  const TimeSet replacement =
+      intersect_truechimers(now.monotonic, active_set.extrapolate(now.oscillator), active);
+  return replacement.supersedes(set) ? replacement : set;
+}
+
+// Rule 10. Two sources with opposite asymmetries also compress the node's set, but no link's.
+TimeSet SourceBank::restore_width(const TimeSet& set) {
+  const double width_ns = 2 * set.get_radius_ns();
+  // A wide source says nothing about a checkpoint that a narrower one gave.
+  min_width_ns_ = std::max(min_width_ns_, width_ns);
+  double link_deficit_ns = 0;
+  for (const SourceBound* source : sources_) {
+    if (!may_narrow(*source)) continue;
+    min_width_ns_ = std::min(min_width_ns_, source->min_width_ns_);
+    link_deficit_ns = std::max(link_deficit_ns, source->width_deficit_ns_);
+  }
+  const double deficit_ns = min_width_ns_ - width_ns;
+  if (deficit_ns <= 0) return set;
+  return set.cover_jump(deficit_ns / 2 + kDeficitGain * std::min(deficit_ns, link_deficit_ns));
+}
+
+// Rules 10 and 11. A slow ramp outlasts a suspicion, and compresses the next set too.
+TimeSet SourceBank::cover_compressions(OscillatorTime now, TimeSet set) const {
+  const TimeSet uncovered_set = set;
+  for (const SourceBound* source : sources_) {
+    const std::optional<TimeSet> cover = source->cover_compression(now);
+    if (cover && may_narrow(*source)) set = set.compute_hull(*cover);
+    if (source->is_answering_ && may_narrow(*source))
+      set = set.compute_hull(source->cover_ramp(assessment_time_, uncovered_set));
+  }
+  return set;
+}
+
+// Rule 3, and the first sets of rule 7.
+std::optional<TimeSet> SourceBank::find_cover(OscillatorTime now, SourceBound& origin) const {
+  std::optional<TimeSet> cover;
+  if (origin.is_suspect()) {
+    cover = origin.get_set();
+    // Rule 10: a ramp compresses each of its sets in turn.
+    if (cover) cover = cover->cover_jump(kDeficitGain * origin.width_deficit_ns_);
+  } else if (is_upstream(origin)) {
+    cover = origin.state_.inherited_cover;
+  }
+  if (!cover && origin.state_.contradicted_set) cover = origin.get_set();
+  if (!cover || origin.is_cover_dismissed_) return std::nullopt;
+  cover = cover->extrapolate(now);
+  if (origin.is_suspect()) cover = origin.cover_ramp(assessment_time_, *cover);
+  if (origin.is_suspect() && origin.state_.is_first_set && origin.is_answering_ &&
+      count_current(true) + (origin.is_current() ? 0 : 1) >= count_current(false)) {
+    return cover;
+  }
+  for (const SourceBound* source : sources_) {
+    if (source == &origin || !source->is_current() || source->is_suspect() || !cover) continue;
+    if (const std::optional<TimeSet> recent_set = source->compute_recent_set(now)) {
+      cover = recent_set->intersect(*cover);
+      if (cover) cover = cover->extrapolate(now);
+      // A truechimer that allows both times decides nothing.
+      origin.is_cover_dismissed_ =
+          !origin.is_answering_ &&
+          (!cover || (history_ && history_->get_checkpoint().set.covers_times(*cover)));
+    }
+  }
+  return cover;
+}
+
+// Agreement does not show which side of a contradiction was wrong. If it was the node, its earlier
+// sets are false, and can narrow later ones for minutes without emptying them. So the cover
+// outlasts its cause, until those sets have grown too wide to matter.
+void SourceBank::update_contradicted_set(SourceBound& origin, const TimeSet& own_set,
+                                         const std::optional<TimeSet>& cover) const {
+  std::optional<TimeSet>& set = origin.state_.contradicted_set;
+  if (cover && (origin.is_suspect() || origin.served_.followed_time)) {
+    set = own_set;
+    for (const SourceBound* source : sources_) {
+      if (source->is_truechimer()) set = set->intersect(source->get_set().value()).value_or(*set);
+    }
+  } else if (set && (!cover || set->covers_times(*cover))) {
+    set.reset();
+  }
+}
+
+// A link's set can absorb a reroute that another source's set shows.
+void SourceBank::dispute_calibrations() {
+  for (SourceBound* source : sources_) {
+    if (!source->link_ || !source->is_current()) continue;
+    for (const SourceBound* other : sources_) {
+      if (other->is_current() && other->is_truechimer() &&
+          !other->get_set().value().overlaps(source->get_set().value()))
+        source->link_->dispute_calibration();
+    }
+  }
+}
+
+// A link never calibrates itself, not even through a parent whose time came back over that link.
+void SourceBank::calibrate_links(const SourceBound* active) {
+  if (active == nullptr || !active->is_current() || !history_ || has_alarm_) return;
+  for (SourceBound* source : sources_) {
+    if (!source->link_ || source->link_->get_calibration() == nullptr) continue;
+    const bool may_be_descendant =
+        active->link_ ? is_relay_ && source->state_.steps_removed > active->state_.steps_removed + 1
+                      : source->state_.grandmaster == active->state_.grandmaster;
+    if (source != active && !may_be_descendant && source->is_answering_ && source->is_truechimer())
+      source->link_->calibrate(source->served_.time, active->get_set().value(),
+                               active->list_source_keys());
+  }
+}
+
+// Until a source has answered, a revoked checkpoint detects more than its widened form would.
+void SourceBank::add_pending(const Checkpoint& pending, const SourceBound* active) {
+  if (awaits_set_after_jump()) return;
+  if (!is_checkpoint_revoked() || (active != nullptr && may_narrow(*active) && active->polygon_))
+    history_.value().add_pending(pending);
+}
+
+std::optional<TimeVerdict> SourceBank::decide_time(Instant now, const SourceBound* active,
+                                                   bool has_locked) {
+  std::optional<TimeSet> base = agreed_set_ ? agreed_set_ : compute_checkpoint(now.oscillator);
+  if (active != nullptr && active->is_truechimer()) {
+    state_.grandmaster = active->state_.grandmaster;
+    state_.steps_removed = active->state_.steps_removed;
+    if (!base) base = active->get_set().value().extrapolate(now.oscillator);
+  }
+  has_alarm_ = (!history_ && !has_majority_) ||
+               (active != nullptr && (active->is_suspect() || !active->owns_lease()));
+  if (!base) return std::nullopt;
+
+  transfer_disagreement(active);
+  const TimeSet common_set = agreed_set_ ? *base : compute_own_set(now, *base, active);
+  const TimeSet own_set = agreed_set_ ? common_set : restore_width(common_set);
+  ServedTime served{.time = own_set,
+                    .withdrawal_count = state_.withdrawal_count,
+                    .revocation_count = state_.revocation_count};
+  for (SourceBound* source : sources_) {
+    const std::optional<TimeSet> set = source->update_disagreement(common_set);
+    if (!set) continue;
+    served.time = served.time.compute_hull(*set);
+    has_alarm_ = has_disagreement_ = true;
+  }
+  if (history_ && !agreed_set_) {
+    add_pending({served.time, now.monotonic}, active);
+  } else if (!history_ && has_locked) {
+    history_.emplace(Checkpoint{served.time, now.monotonic});
+    state_.first_lock_time = now.monotonic;
+  }
+
+  served.time = cover_compressions(now.oscillator, served.time);
+  for (SourceBound* source : sources_) {
+    const std::optional<TimeSet> cover = find_cover(now.oscillator, *source);
+    update_contradicted_set(*source, own_set, cover);
+    if (!cover) continue;
+    served.time = served.time.compute_hull(*cover);
+    has_alarm_ |= !own_set.overlaps(*cover) || count_current(false) == 0;
+  }
+  if (has_alarm_ || has_suspect_) dispute_calibrations();
+  calibrate_links(active);
+  describe_active_source(now, active, own_set, served);
+  return TimeVerdict{own_set, served};
+}
+
+void SourceBank::describe_active_source(Instant now, const SourceBound* active,
+                                        const TimeSet& own_set, ServedTime& served) const {
+  served.is_confirmed =
+      active != nullptr && (!active->link_ || active->link_->is_confirmed(now.oscillator));
+  const bool has_revoked =
+      is_checkpoint_revoked() || (state_.revocation_time != MonotonicTime::min() &&
+                                  now.monotonic < state_.first_lock_time + kHorizon);
+  // Rule 6.
+  if (active != nullptr && active->is_suspect()) {
+    served.followed_time = active->get_set().value_or(served.time).extrapolate(now.oscillator);
+    served.follows_suspect = true;
+  } else if (served.time != own_set || has_revoked) {
+    // Clients of releases up to 0.6.0 know no revocation, but then cover all of `served.time`.
+    served.followed_time = own_set;
+  }
+  if (history_)
+    served.lock_age_s = static_cast<std::uint32_t>((now.monotonic - state_.first_lock_time) / 1s);
+}
+
+bool SourceBank::awaits_set_after_jump() const {
+  return assessment_time_ - kMaxAssessmentInterval < jump_time_ &&
+         std::ranges::none_of(sources_, [&](const SourceBound* source) {
+           return source->polygon_ && may_narrow(*source);
+         });
+}
+
+// The rate may have changed with a jump, so the node relies on it only if no source does better.
+TimeSet SourceBank::cover_rate_change(TimeSet checkpoint) const {
+  if (history_.value().get_checkpoint().time >= jump_time_) return checkpoint;
+  if (awaits_set_after_jump()) return checkpoint.cover_error(0);
+  for (const SourceBound* source : sources_) {
+    if (source->is_answering_ && source->polygon_ && may_narrow(*source) &&
+        source->get_set().value().get_radius_ns() < checkpoint.get_radius_ns())
+      checkpoint = checkpoint.compute_hull(source->get_set().value());
+  }
+  return checkpoint;
+}
+
+std::optional<TimeSet> SourceBank::compute_checkpoint(OscillatorTime time) const {
+  if (!history_) return std::nullopt;
+  const TimeSet& set = history_->get_checkpoint().set;
+  if (!is_checkpoint_revoked()) return cover_rate_change(set.extrapolate(time));
+  TimeSet widened = set.cover_error(state_.revoked_error_ns).extrapolate(time);
+  // `revoked_error_ns` is too low if the revoked time has returned to the parent through a ring,
+  // or came from a removed source, whose error has no limit.
+  for (const SourceBound* source : sources_) {
+    if (source->is_truechimer()) widened = widened.compute_hull(source->get_set().value());
+  }
+  return widened;
+}
+
+}  // namespace synctree

@@ -1,0 +1,165 @@
+#include "linux/udp/frame_sender.hpp"
+
+#include <netinet/udp.h>
+
+namespace synctree {
+namespace {
+
+constexpr std::uint8_t kChecksumOffloadFlag = 1;  // VIRTIO_NET_HDR_F_NEEDS_CSUM
+constexpr std::uint8_t kUdpSegmentation = 5;      // VIRTIO_NET_HDR_GSO_UDP_L4, since Linux 6.2
+// Fits any path MTU. A longer message may need the fragmentation of the UDP socket.
+constexpr std::size_t kMaxSegmentSize = 512;
+constexpr Duration kRetryInterval = 1s;
+constexpr unsigned kSlotSize = 1024;
+// A slot is in use until the NIC has sent its frame. While none is free, messages go by UDP.
+constexpr unsigned kSlotCount = 256;
+
+/// The kernel's virtio_net_hdr, whose header file is not valid C++.
+struct OffloadHeader {
+  std::uint8_t flags;
+  std::uint8_t segmentation_type;
+  std::uint16_t copied_size;  ///< The kernel sends the rest of the frame from the ring's pages.
+  std::uint16_t segment_size;
+  std::uint16_t checksum_start;
+  std::uint16_t checksum_offset;
+};
+
+constexpr std::size_t kDataOffset = TPACKET2_HDRLEN - sizeof(sockaddr_ll);
+constexpr std::size_t kMaxPayloadSize =
+    kSlotSize - kDataOffset - sizeof(OffloadHeader) - FrameHeader::kMaxSize;
+
+/// Returns the size of the data in `slot`, or 0 if `segments` are too long.
+std::size_t write_frame(std::span<std::uint8_t> slot, const FrameHeader& header,
+                        std::span<const iovec> segments) {
+  std::size_t payload_size = 0;
+  for (const iovec& segment : segments) payload_size += segment.iov_len;
+  if (segments[0].iov_len > kMaxSegmentSize || payload_size > kMaxPayloadSize) return 0;
+  ByteWriter writer(slot.subspan(kDataOffset + sizeof(OffloadHeader)));
+  write_frame_header(writer, header, payload_size);
+  const std::size_t header_size = writer.get_written_bytes().size();
+  for (const iovec& segment : segments) {
+    writer.write_bytes({static_cast<const std::uint8_t*>(segment.iov_base), segment.iov_len});
+  }
+  OffloadHeader offload{.flags = kChecksumOffloadFlag,
+                        .copied_size = static_cast<std::uint16_t>(header_size + payload_size),
+                        .checksum_start = static_cast<std::uint16_t>(header_size - sizeof(udphdr)),
+                        .checksum_offset = offsetof(udphdr, check)};
+  if (segments.size() > 1) {
+    offload.segmentation_type = kUdpSegmentation;
+    offload.segment_size = static_cast<std::uint16_t>(segments[0].iov_len);
+  }
+  std::memcpy(&slot[kDataOffset], &offload, sizeof(offload));
+  return sizeof(offload) + offload.copied_size;
+}
+
+FileDescriptor create_transmit_socket() {
+  FileDescriptor descriptor = create_packet_socket();
+  set_socket_option(descriptor.get(), SOL_PACKET, PACKET_VNET_HDR, 1, "PACKET_VNET_HDR");
+  set_server_buffer_sizes(descriptor.get());
+  return descriptor;
+}
+
+}  // namespace
+
+FrameSender::PacketSocket::PacketSocket(const RuntimeConfig& config, Channel channel)
+    : descriptor(create_transmit_socket()),
+      ring(descriptor.get(), PACKET_TX_RING, kSlotSize, kSlotCount),
+      header{.dscp = channel == Channel::kEvent ? config.event_dscp : config.general_dscp,
+             .source_address = config.bind_endpoint.address,
+             .source_port = get_port(config.bind_endpoint, channel)} {
+  const sockaddr_ll link = bind_packet_socket(descriptor.get(), config.interface_name, 0);
+  std::memcpy(header.source_mac.data(), &link.sll_addr, header.source_mac.size());
+}
+
+std::size_t FrameSender::PacketSocket::send_frames(std::size_t count, bool is_stamped) {
+  for (std::size_t index = 0; index < count; ++index)
+    ring.store_status(index, TP_STATUS_SEND_REQUEST);
+  alignas(cmsghdr) std::array<std::uint8_t, CMSG_SPACE(sizeof(std::uint32_t))> control{};
+  msghdr message{.msg_control = control.data()};
+  if (!is_stamped) suppress_transmit_timestamp(message);
+  ::sendmsg(descriptor.get(), &message, MSG_DONTWAIT);
+  // The kernel stops at the first failure, and resumes at that slot.
+  std::size_t sent_count = 0;
+  while (sent_count < count &&
+         (ring.load_status(sent_count) & (TP_STATUS_SEND_REQUEST | TP_STATUS_WRONG_FORMAT)) == 0) {
+    ++sent_count;
+  }
+  for (std::size_t index = sent_count; index < count; ++index)
+    ring.store_status(index, TP_STATUS_AVAILABLE);
+  ring.advance(sent_count);
+  return sent_count;
+}
+
+FrameSender::FrameSender(const RuntimeConfig& config)
+    : event_socket_(config, Channel::kEvent),
+      general_socket_(config, Channel::kGeneral),
+      timestamping_flags_(compute_timestamping_flags(config.timestamp_mode, false)) {
+  set_timestamping_flags(get_event_descriptor(), timestamping_flags_);
+}
+
+void FrameSender::learn_next_hop(std::span<const std::uint8_t> frame, MonotonicTime now) {
+  const FrameHeader& expected = event_socket_.header;
+  const auto header = parse_frame_header(frame);
+  if (header && header->source_mac == expected.source_mac &&
+      header->source_address == expected.source_address &&
+      header->source_port == expected.source_port) {
+    next_hops_.store_next_hop(header->destination_address, header->destination_mac, now);
+  }
+}
+
+MessageSet FrameSender::send_messages(const SendBatch& batch, Channel channel, MonotonicTime now) {
+  const bool is_event = channel == Channel::kEvent;
+  PacketSocket& socket = is_event ? event_socket_ : general_socket_;
+  if (now < socket.retry_time) return {};
+  const auto is_stamped = [&](std::size_t index) {
+    return is_event && batch.get_token(index) != 0;
+  };
+  const IndexList indexes = write_frames(socket, batch, now);
+  MessageSet sent_messages;
+  // One call stamps all of its frames or none.
+  for (auto first = indexes.begin(); first != indexes.end();) {
+    const bool is_run_stamped = is_stamped(*first);
+    const auto last = std::ranges::find(first, indexes.end(), !is_run_stamped, is_stamped);
+    for (std::size_t count = socket.send_frames(last - first, is_run_stamped); count > 0;
+         --count, ++first) {
+      sent_messages.set(*first);
+      if (is_run_stamped)
+        timestamp_table_.record_send(batch.get_token(*first), now, batch.get_payload(*first));
+    }
+    if (first == last) continue;
+    socket.retry_time = now + kRetryInterval;
+    if (is_run_stamped) {  // The failed frame may have consumed a timestamp identifier.
+      restart_timestamp_counter(
+          get_event_descriptor(),
+          select_report_flags(timestamping_flags_, timestamp_table_.needs_frames()));
+      timestamp_table_.restart_counter();
+    }
+    break;
+  }
+  return sent_messages;
+}
+
+FrameSender::IndexList FrameSender::write_frames(const PacketSocket& socket, const SendBatch& batch,
+                                                 MonotonicTime now) const {
+  for (std::size_t index = 0; index < batch.size(); ++index) {
+    next_hops_.prefetch_entry(batch.get_destination(index).get_ip_address());
+  }
+  FrameHeader header = socket.header;
+  IndexList indexes;
+  for (std::size_t index = 0; index < batch.size(); ++index) {
+    if ((socket.ring.load_status(indexes.size()) & TP_STATUS_SENDING) != 0) break;
+    header.destination_address = batch.get_destination(index).get_ip_address();
+    header.destination_port = batch.get_destination(index).get_port();
+    const MacAddress* const next_hop = next_hops_.find_next_hop(header.destination_address, now);
+    if (next_hop == nullptr) continue;
+    header.destination_mac = *next_hop;
+    const std::size_t size =
+        write_frame(socket.ring.get_slot(indexes.size()), header, batch.get_segments(index));
+    if (size == 0) continue;
+    socket.ring.get_header(indexes.size()).tp_len = size;
+    indexes.push_back(index);
+  }
+  return indexes;
+}
+
+}  // namespace synctree

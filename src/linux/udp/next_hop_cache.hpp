@@ -1,0 +1,57 @@
+// The MAC address to which the kernel last sent each client's packet.
+#pragma once
+
+#include <random>
+#include <vector>
+
+#include "core/endpoint_hash.hpp"
+#include "linux/udp/frame_header.hpp"
+
+namespace synctree {
+
+/// An open-addressed table, because the cache misses of std::unordered_map cannot be prefetched.
+class NextHopCache {
+ public:
+  /// A change of the routes or the firewall applies to every client within this time. The lifetime
+  /// of an entry is random, so that the entries of clients that came together expire apart.
+  static constexpr Duration kMaxLifetime = 2s;
+  static constexpr Duration kMinLifetime = kMaxLifetime / 2;
+
+  explicit NextHopCache(std::uint32_t random_seed) : hash_{random_seed}, random_(random_seed) {}
+
+  /// If the next hop of `address` has changed, also removes every entry with the previous one, so
+  /// that the first client to be rerouted moves all the others.
+  void store_next_hop(const IpAddress& address, const MacAddress& next_hop, MonotonicTime now);
+  /// Returns null if `address` has no entry, or an expired one.
+  [[nodiscard]] const MacAddress* find_next_hop(const IpAddress& address, MonotonicTime now) const;
+  void prefetch_entry(const IpAddress& address) const {
+    __builtin_prefetch(&entries_[compute_first_index(address)]);
+  }
+  [[nodiscard]] std::size_t get_capacity() const { return entries_.size(); }
+
+ private:
+  static constexpr std::size_t kMinCapacity = 64;
+
+  struct alignas(32) Entry {
+    IpAddress address{};
+    MacAddress next_hop{};
+    bool is_used = false;
+    MonotonicTime expiry = MonotonicTime::min();
+  };
+
+  [[nodiscard]] std::size_t compute_first_index(const IpAddress& address) const {
+    return hash_({address}) % entries_.size();
+  }
+  /// Returns the index of the entry for `address`, or of the unused entry where it belongs.
+  [[nodiscard]] std::size_t find_index(const IpAddress& address) const;
+  /// Keeps the unexpired entries without `stale_next_hop`, in a table that they fill to a half.
+  void rebuild_table(MonotonicTime now, const std::optional<MacAddress>& stale_next_hop);
+
+  EndpointHash hash_;
+  std::vector<Entry> entries_{kMinCapacity};
+  std::size_t used_count_ = 0;
+  std::minstd_rand random_;
+  MonotonicTime purge_time_ = MonotonicTime::min();
+};
+
+}  // namespace synctree

@@ -1,0 +1,220 @@
+// The set that contains a parent's clock, from one link's packets and its declared limits.
+#pragma once
+
+#include <memory>
+
+#include "core/working_set.hpp"
+#include "integrity/source_record.hpp"
+#include "path/calibration.hpp"
+#include "path/floor_survey.hpp"
+#include "path/route_evidence.hpp"
+#include "path/slot_wait_detector.hpp"
+#include "path/surveyed_set.hpp"
+
+namespace synctree {
+
+/// A confirmation is shorter than a horizon, so one that is valid at an adoption followed the
+/// fault.
+inline constexpr Duration kConfirmationDuration = kHorizon * 2 / 3;
+
+class LinkBound {
+ public:
+  using AcceptedSamples = boost::container::static_vector<Sample, 3>;
+
+  /// `calibrations` are those of an earlier link on the same path.
+  explicit LinkBound(const LinkLimits& limits, RouteCalibrations calibrations = {});
+
+  /// An upstream sample waits for the downstream sample of its exchange, or for two later ones.
+  /// Returns the samples that entered the set in this call.
+  AcceptedSamples add_sample(const Sample& sample);
+  /// Discards the phase and the rate, because an oscillator is known to have jumped.
+  void reset_phase();
+  /// Takes other limits of the oscillators. It keeps the floor, and discards phase and rate.
+  void set_limits(const LinkLimits& limits);
+  /// Returns whether every constraint that the sets took from the declared limits follows from
+  /// `path` too, so that `declare_path` may keep them.
+  [[nodiscard]] bool can_declare_path(const PathLimits& path) const;
+  /// If `path` has no window, the surveyed set stays until the proven set is as narrow.
+  /// `calibrations` apply if the link had no `max_asymmetry_change_ns` before.
+  void declare_path(const PathLimits& path, RouteCalibrations calibrations = {});
+  /// Sets the time between requests.
+  void set_exchange_period(Duration period) { exchange_period_ = period; }
+  /// Takes the result of `FloorSurvey::export_range_ns` on the same path.
+  void restore_survey(std::optional<Interval> range_ns);
+  /// Takes the refutations of an earlier link on the same path, before the first sample. It ignores
+  /// a `lowered_floor` of another `min_round_trip_ns`.
+  void restore_refutation(const std::optional<LoweredFloor>& lowered_floor, bool is_open);
+  /// Trusts `min_round_trip_ns` again, and discards phase and rate.
+  void clear_refutation();
+  /// Discards the recent set. If `is_enabled`, a new one holds the exchanges from now on.
+  void restart_recent_set(bool is_enabled);
+  /// The recovery set is a second such set, for the exchanges since the peak of a compression.
+  void restart_recovery_set(bool is_enabled);
+  [[nodiscard]] std::optional<LinkSet> compute_recovery_set(OscillatorTime time) const;
+
+  /// Measures the newest packets against `parent`, the set that the parent serves, and against
+  /// `independent`, which the sources with `source_keys` gave. It needs `max_asymmetry_change_ns`.
+  void calibrate(const TimeSet& parent, const TimeSet& independent,
+                 const SourceKeys& source_keys = {});
+  /// See `erase_dependent_routes`. Returns whether the set rested on a discarded calibration.
+  bool discard_calibrations(std::optional<std::uint64_t> source_key);
+  /// Another source contradicts this link. Suspends the calibration if a longer route explains
+  /// that.
+  void dispute_calibration();
+  void roll_back_calibration() {
+    if (calibration_) calibration_->roll_back();
+  }
+  /// Null without `max_asymmetry_change_ns`.
+  [[nodiscard]] const Calibration* get_calibration() const { return calibration_.get(); }
+  [[nodiscard]] std::optional<RouteCalibration> find_route_calibration() const {
+    return calibration_ ? calibration_->find_current() : std::nullopt;
+  }
+
+  /// Empty until each direction has a sample.
+  [[nodiscard]] std::optional<LinkSet> compute_set(OscillatorTime time) const;
+  /// Returns the recent set or, if that is disabled, the whole one.
+  [[nodiscard]] std::optional<LinkSet> compute_recent_set(OscillatorTime time) const;
+  /// From the refutation of a floor until the next survey ends, earlier sets may have been wrong.
+  /// Returns the hull of the set of one window before and the set on the lower floor.
+  [[nodiscard]] std::optional<LinkSet> compute_cover(OscillatorTime time) const;
+
+  /// Counts the times that the samples contradicted the declared limits, and the set restarted.
+  [[nodiscard]] std::uint32_t get_break_count() const { return break_count_; }
+  /// Counts the refutations, and the longer routes that a survey has followed.
+  [[nodiscard]] std::uint32_t get_floor_change_count() const { return floor_change_count_; }
+  /// Counts the times that round trips refuted the declared or the surveyed floor.
+  [[nodiscard]] std::uint32_t get_refutation_count() const { return refutation_count_; }
+  /// Returns the local time of the exchange that entered the set last.
+  [[nodiscard]] OscillatorTime get_exchange_time() const { return exchange_time_; }
+  /// Returns the round trip that the set rests on.
+  [[nodiscard]] double get_floor_ns() const;
+  /// Returns the lowest round trip of one exchange; empty without one.
+  [[nodiscard]] std::optional<double> get_lowest_round_trip_ns() const {
+    return lowest_round_trip_ns_;
+  }
+  /// Returns whether round trips have refuted `min_round_trip_ns`.
+  [[nodiscard]] bool is_floor_lowered() const {
+    return declared_floor_ns_ < path_.min_round_trip_ns.value_or(0);
+  }
+  [[nodiscard]] const std::optional<LoweredFloor>& get_lowered_floor() const {
+    return lowered_floor_;
+  }
+  /// Returns whether a floor was refuted, and the next survey has not ended.
+  [[nodiscard]] bool has_open_refutation() const { return has_open_refutation_; }
+  /// Returns the width of one exchange's set, less its round trip.
+  [[nodiscard]] double compute_margin_ns() const;
+  /// Returns whether each direction recently had a packet near the set's edge. If not, a queue
+  /// could hide a phase step.
+  [[nodiscard]] bool is_confirmed(OscillatorTime now) const;
+  /// Returns how far the true phase can be beyond the edge that `direction` limits, if its rate is
+  /// up to `rate_lag_ppb` beyond the set's, by the newest packet near that edge.
+  [[nodiscard]] double compute_max_lag_ns(Direction direction, OscillatorTime now,
+                                          double rate_lag_ppb) const {
+    const EdgeContact& contact = edge_contacts_[direction];
+    if (contact.time == OscillatorTime::min()) return HUGE_VAL;
+    return contact.max_queueing_ns + rate_lag_ppb * std::abs(to_seconds(now - contact.time));
+  }
+  /// Null without `floor_window_s`, until the declared floor is refuted.
+  [[nodiscard]] const FloorSurvey* get_survey() const { return survey_.get(); }
+  void describe_working_set(WorkingSet& working_set) const {
+    working_set.add_range(&survey_, &calibration_ + 1);
+  }
+
+ private:
+  struct EdgeContact {
+    OscillatorTime time = OscillatorTime::min();
+    double max_queueing_ns = 0;
+  };
+  struct LowExchange {
+    PerDirection<Sample> samples;
+    double round_trip_ns;
+  };
+  struct RefutedFloor {
+    LinkSet earlier_set;
+    LinkSet lower_set;  ///< From the exchange with the lowest round trip, taken as the floor.
+    double lowest_round_trip_ns;
+  };
+
+  void process_exchange(std::span<const Sample> samples, AcceptedSamples& accepted);
+  [[nodiscard]] bool drop_first_contradiction(OscillatorTime time);
+  [[nodiscard]] bool has_unrefuted_drop(OscillatorTime time) const;
+  /// Returns whether the exchange is dropped.
+  bool handle_low_round_trip(const LowExchange& exchange);
+  [[nodiscard]] double fit_pair_gap_ns(const PerDirection<Sample>& first,
+                                       const PerDirection<Sample>& second) const;
+  void review_breaking_exchange(const PerDirection<Sample>& samples);
+  void lower_or_refute_floor(OscillatorTime time, double max_round_trip_ns);
+  void refute_floor(OscillatorTime time, double max_round_trip_ns);
+  void restart_survey(double max_round_trip_ns);
+  void identify_route(const PerDirection<Sample>& samples);
+  [[nodiscard]] bool commit_exchange();
+  void suspend_silent_route();
+  void review_route_width(OscillatorTime time, double round_trip_ns);
+  void review_unverified_route(const TimeSet& parent, const TimeSet& independent);
+  void suspend_calibration();
+  void break_link();
+  void change_floor();
+  void start_surveyed_set();
+  void restart_surveyed_sets();
+  [[nodiscard]] bool apply_sample(const Sample& sample);
+  void update_recent_set(const PerDirection<Sample>& samples,
+                         std::unique_ptr<PhaseSet<RemoteTime>>& set) const;
+  [[nodiscard]] bool detect_slot_wait(const Sample& sample);
+  void survey_exchange(const PerDirection<Sample>& samples, double round_trip_ns);
+
+  [[nodiscard]] PathLimits widen_correction_limit(PathLimits path) const;
+  [[nodiscard]] double compute_max_round_trip_ns(double gap_ns) const;
+  [[nodiscard]] bool check_sample(const Sample& sample);
+  [[nodiscard]] LinkConstraint make_constraint(const Sample& sample, double min_delay_ns) const;
+  [[nodiscard]] LinkConstraint make_surveyed_constraint(const Sample& sample) const;
+  [[nodiscard]] LinkConstraint make_uncalibrated_constraint(const Sample& sample) const;
+  /// Returns the set that the link reports, or null if that is the proven set.
+  [[nodiscard]] const SurveyedSet* find_reported_set() const {
+    return fallback_set_ ? fallback_set_.get() : surveyed_set_.get();
+  }
+  [[nodiscard]] double compute_min_delay_ns(Direction direction, double floor_ns) const;
+
+  PathLimits path_;
+  OscillatorLimits declared_limits_;  ///< Of the link's rate.
+  OscillatorLimits limits_;           ///< The same, but without the offset limit after a break.
+  double sample_error_ns_ = 0;
+  /// Converts a duration between true time and the parent's clock, either way, to a lower limit.
+  double duration_scale_ = 1;
+  double declared_floor_ns_ = 0;
+  /// A delay that is corrected by `delay_asymmetry_ns` can be negative.
+  PerDirection<double> lowest_delay_ns_{};
+  double max_floor_ns_ = std::numeric_limits<double>::infinity();
+  PerDirection<EdgeContact> edge_contacts_;  ///< The newest packets near the edges.
+  OscillatorTime exchange_time_;
+  /// Of the newest round trip that was near the lowest one, while the floor is lowered.
+  OscillatorTime short_exchange_time_;
+  Duration exchange_period_ = Duration{1s} / 16;
+  std::uint32_t break_count_ = 0;
+  std::uint32_t refutation_count_ = 0;
+  std::uint32_t floor_change_count_ = 0;
+  bool is_recent_set_enabled_ = false;
+  bool is_recovery_set_enabled_ = false;
+  bool has_open_refutation_ = false;
+  std::optional<LoweredFloor> lowered_floor_;
+  std::optional<double> lowest_round_trip_ns_;
+  std::optional<OscillatorTime> drop_time_;
+  std::optional<Direction> dropped_direction_;  ///< Until it has a packet near the edge again.
+  std::unique_ptr<LowExchange> low_exchange_;
+  std::vector<PerDirection<Sample>> breaking_exchanges_;
+  boost::container::static_vector<Sample, 2> unpaired_samples_;  ///< Upstream; the oldest first.
+  std::unique_ptr<FloorSurvey> survey_;
+  std::unique_ptr<Calibration> calibration_;
+  std::unique_ptr<ExchangeBlocks> route_blocks_;
+  std::vector<Sample> uncalibrated_samples_;   ///< The newest exchange, until `calibrate` takes it.
+  std::unique_ptr<SurveyedSet> surveyed_set_;  ///< Once a survey or a calibration applies.
+  /// While the route is unverified: `surveyed_set_` without the calibration since that began.
+  std::unique_ptr<SurveyedSet> fallback_set_;
+  std::unique_ptr<RefutedFloor> refuted_floor_;
+  std::unique_ptr<PhaseSet<RemoteTime>> recent_set_;
+  std::unique_ptr<PhaseSet<RemoteTime>> recovery_set_;
+  std::optional<PhaseSet<RemoteTime>> proven_set_;
+  SlotWaitDetector slot_waits_;
+  RouteEvidence route_evidence_;  ///< For `surveyed_set_`.
+};
+
+}  // namespace synctree

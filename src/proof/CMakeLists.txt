@@ -1,0 +1,1 @@
+synctree_add_library(proof synctree_core)

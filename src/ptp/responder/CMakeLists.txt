@@ -1,0 +1,1 @@
+synctree_add_library(responder synctree_wire synctree_clock)

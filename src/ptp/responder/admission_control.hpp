@@ -1,0 +1,73 @@
+// Decides which clients a server holds: access, capacity, preemption and cancellation.
+#pragma once
+
+#include <cstdint>
+#include <map>
+
+#include "ptp/responder/grant_table.hpp"
+#include "ptp/responder/request_streak.hpp"
+#include "ptp/responder/server_config.hpp"
+#include "ptp/responder/server_load.hpp"
+#include "ptp/wire/message_port.hpp"
+
+namespace synctree {
+
+class AdmissionControl {
+ public:
+  /// `port` and `table` must outlive this object.
+  AdmissionControl(ServerConfig config, MessagePort& port, GrantTable& table);
+
+  /// Cancels the grantees that `config` excludes or may move to another worker, and ranks the rest.
+  void reconfigure(MonotonicTime now, const ServerConfig& config);
+  /// In overload, lowers surplus rates and then cancels the lowest grantees, until the thread can
+  /// serve the rest.
+  void set_load(MonotonicTime now, const ServerLoad& load);
+  void cancel_grants();
+
+  /// Returns whether `candidate` may be added, after any preemption. May lower its rates.
+  [[nodiscard]] bool admit_client(MonotonicTime now, Grantee& candidate);
+  /// Reindexes `grantee` after a change of its grants, and may lower its rates. Returns whether
+  /// the grants fit, after any preemption.
+  [[nodiscard]] bool admit_change(MonotonicTime now, Grantee& grantee);
+
+  [[nodiscard]] bool is_allowed(const IpAddress& address) const;
+  /// A denied radio may have no other parent, while a grantee has a usable standby. So a server
+  /// that keeps denying active radios sets the draining flag for a growing share of its radios.
+  /// Those that move become standbys, which it can preempt. The others keep their service.
+  [[nodiscard]] bool should_drain(MonotonicTime now, const Grantee& grantee) const;
+  [[nodiscard]] const ServerLoad& get_load() const { return load_; }
+  [[nodiscard]] const ServerConfig& get_config() const { return config_; }
+  [[nodiscard]] std::uint64_t get_preemption_count() const { return preemption_count_; }
+
+ private:
+  [[nodiscard]] bool has_free_slot() const;
+  [[nodiscard]] std::uint64_t compute_free_work_rate(std::uint64_t granted_total) const;
+  /// Records a request that needs preemption. Returns whether its client has waited long enough.
+  [[nodiscard]] bool record_excess_request(MonotonicTime now, const Grantee& candidate);
+  /// Call on a promotion, which more may follow. Radios that were waiting before it have used their
+  /// delay, so they wait once more.
+  void suspend_preemption(MonotonicTime now);
+  /// Lowers rates towards their base until `deficit` is freed. Returns the remaining deficit.
+  std::uint64_t reclaim_surplus(MonotonicTime now, std::uint64_t deficit);
+  /// Frees `deficit` by cancelling grantees below `rank`. Returns false if they hold less.
+  [[nodiscard]] bool preempt_work(AdmissionRank rank, std::uint64_t deficit);
+  /// Returns whether a slot is free for a client of `rank`, after any preemption.
+  [[nodiscard]] bool reserve_slot(AdmissionRank rank);
+  void preempt_lowest_grantee();
+  void cancel_grantee(Grantee& grantee);
+
+  ServerConfig config_;
+  ServerLoad load_;
+  MessagePort& port_;
+  GrantTable& table_;
+  /// For each active radio that does not fit without preemption.
+  std::map<std::pair<IpAddress, ClockIdentity>, RequestStreak> excess_requests_;
+  RateLimiter purge_limiter_;
+  RequestStreak preempting_requests_;  ///< Of active radios that have waited long enough.
+  MonotonicTime suspension_time_ = MonotonicTime::min();
+  RequestStreak denied_requests_;  ///< Of active radios that do not fit with preemption either.
+  std::uint64_t preemption_count_ = 0;
+  std::uint16_t cancel_sequence_id_ = 0;
+};
+
+}  // namespace synctree

@@ -1,0 +1,156 @@
+#include "ptp/responder/grant_table.hpp"
+
+#include <algorithm>
+#include <numeric>
+
+#include "core/prefetch.hpp"
+
+namespace synctree {
+namespace {
+
+constexpr std::size_t kInitialBucketCount = 16;
+
+}  // namespace
+
+GrantTable::GrantTable(std::uint64_t hash_seed)
+    : buckets_(kInitialBucketCount),
+      by_endpoint_({buckets_.data(), buckets_.size()}, AddressHash{{hash_seed}}) {}
+
+Grantee* GrantTable::find_grantee(const Endpoint& endpoint, ClockIdentity identity) {
+  const std::size_t bucket_index = by_endpoint_.bucket(endpoint);
+  const auto end = by_endpoint_.end(bucket_index);
+  const auto match = std::find_if(by_endpoint_.begin(bucket_index), end, [&](const Slot& slot) {
+    return slot.grantee.identity.clock_identity == identity &&
+           slot.grantee.endpoint.local_address_index == endpoint.local_address_index &&
+           AddressEqual{}(slot.grantee.endpoint, endpoint);
+  });
+  return match == end ? nullptr : &match->grantee;
+}
+
+void GrantTable::prefetch_grantee(const Endpoint& endpoint) const {
+  const std::size_t bucket_index = by_endpoint_.bucket(endpoint);
+  const auto slot = by_endpoint_.begin(bucket_index);
+  if (slot != by_endpoint_.end(bucket_index)) prefetch_object(*slot);
+}
+
+Grantee* GrantTable::find_slot(std::uint32_t slot_index) {
+  if (slot_index >= slots_.size()) return nullptr;
+  Slot& slot = slots_[slot_index];
+  return slot.grantee.in_table ? &slot.grantee : nullptr;
+}
+
+Grantee* GrantTable::find_due_grantee(MonotonicTime now) {
+  return next_deadline_ <= now ? &by_deadline_.begin()->grantee : nullptr;
+}
+
+Grantee& GrantTable::get_lowest_grantee() {
+  return std::ranges::find_if_not(by_rank_, &SlotList::empty)->back().grantee;
+}
+
+Grantee& GrantTable::select_surplus_grantee() {
+  while (true) {
+    Grantee& grantee = slots_[++surplus_search_index_ % slots_.size()].grantee;
+    if (grantee.in_table && grantee.surplus_work_rate > 0) return grantee;
+  }
+}
+
+Grantee& GrantTable::add_grantee(const Grantee& grantee, MonotonicTime now) {
+  Slot& slot = allocate_slot();
+  const std::uint32_t slot_index = slot.grantee.slot_index;
+  slot.grantee = grantee;
+  slot.grantee.slot_index = slot_index;
+  slot.grantee.in_table = true;
+  slot.grantee.rank = grantee.compute_rank(now);
+  add_work(slot.grantee, now);
+  slot.deadline = grantee.compute_deadline(now);
+  by_endpoint_.insert(slot);
+  by_deadline_.insert(slot);
+  get_rank_list(slot.grantee.rank).push_back(slot);
+  cache_next_deadline();
+  return slot.grantee;
+}
+
+void GrantTable::reindex_grantee(Grantee& grantee, MonotonicTime now) {
+  if (grantee.compute_removal_time() <= now) {
+    remove_grantee(grantee);
+    return;
+  }
+  Slot& slot = slots_[grantee.slot_index];
+  subtract_work(grantee);
+  if (const AdmissionRank rank = grantee.compute_rank(now); rank != slot.grantee.rank) {
+    get_rank_list(slot.grantee.rank).erase(SlotList::s_iterator_to(slot));
+    slot.grantee.rank = rank;
+    get_rank_list(rank).push_back(slot);
+  }
+  add_work(grantee, now);
+  by_deadline_.erase(by_deadline_.iterator_to(slot));
+  slot.deadline = grantee.compute_deadline(now);
+  by_deadline_.insert(by_deadline_.end(), slot);
+  cache_next_deadline();
+}
+
+void GrantTable::remove_grantee(Grantee& grantee) {
+  Slot& slot = slots_[grantee.slot_index];
+  by_endpoint_.erase(by_endpoint_.iterator_to(slot));
+  by_deadline_.erase(by_deadline_.iterator_to(slot));
+  get_rank_list(slot.grantee.rank).erase(SlotList::s_iterator_to(slot));
+  subtract_work(grantee);
+  slot.grantee.in_table = false;
+  free_slots_.push_back(slot);
+  cache_next_deadline();
+}
+
+std::size_t GrantTable::get_count(AdmissionRank rank) const {
+  return by_rank_.at(static_cast<std::size_t>(rank)).size();
+}
+
+std::uint64_t GrantTable::get_work_rate() const {
+  return std::reduce(work_rate_by_rank_.begin(), work_rate_by_rank_.end());
+}
+
+std::uint64_t GrantTable::get_preemptible_work_rate(AdmissionRank rank) const {
+  return std::reduce(work_rate_by_rank_.begin(),
+                     work_rate_by_rank_.begin() + static_cast<int>(rank));
+}
+
+GrantTable::Slot& GrantTable::allocate_slot() {
+  if (!free_slots_.empty()) {
+    Slot& slot = free_slots_.front();
+    free_slots_.pop_front();
+    return slot;
+  }
+  if (slots_.size() == buckets_.size()) {
+    std::vector<EndpointIndex::bucket_type> buckets(2 * buckets_.size());
+    by_endpoint_.rehash({buckets.data(), buckets.size()});
+    buckets_.swap(buckets);
+  }
+  Slot& slot = slots_.emplace_back();
+  slot.grantee.slot_index = static_cast<std::uint32_t>(slots_.size() - 1);
+  return slot;
+}
+
+GrantTable::SlotList& GrantTable::get_rank_list(AdmissionRank rank) {
+  return by_rank_.at(static_cast<std::size_t>(rank));
+}
+
+std::uint64_t& GrantTable::get_rank_work_rate(AdmissionRank rank) {
+  return work_rate_by_rank_.at(static_cast<std::size_t>(rank));
+}
+
+void GrantTable::add_work(Grantee& grantee, MonotonicTime now) {
+  grantee.work_rate = grantee.compute_work_rate(now);
+  grantee.surplus_work_rate = grantee.compute_surplus_work_rate(now);
+  get_rank_work_rate(grantee.rank) += grantee.work_rate;
+  surplus_work_rate_ += grantee.surplus_work_rate;
+}
+
+void GrantTable::subtract_work(const Grantee& grantee) {
+  get_rank_work_rate(grantee.rank) -= grantee.work_rate;
+  surplus_work_rate_ -= grantee.surplus_work_rate;
+}
+
+void GrantTable::cache_next_deadline() {
+  next_deadline_ = by_deadline_.empty() ? MonotonicTime::max() : by_deadline_.begin()->deadline;
+}
+
+}  // namespace synctree

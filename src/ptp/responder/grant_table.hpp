@@ -1,0 +1,136 @@
+// The grantees of one server, indexed by address, slot, deadline and rank.
+#pragma once
+
+#include <array>
+#include <boost/container/deque.hpp>
+#include <boost/intrusive/list.hpp>
+#include <boost/intrusive/set.hpp>
+#include <boost/intrusive/unordered_set.hpp>
+#include <cstdint>
+#include <vector>
+
+#include "core/endpoint_hash.hpp"
+#include "ptp/responder/grantee.hpp"
+
+namespace synctree {
+
+/// Slots are allocated in blocks and reused, and the indexes are intrusive, so only growth
+/// allocates. References to a grantee stay valid until it is removed.
+class GrantTable {
+ public:
+  explicit GrantTable(std::uint64_t hash_seed);
+
+  /// A client is an address and a clock identity. Its UDP ports may be ephemeral or translated.
+  /// It has separate grants at each address of the server, which it may list as separate parents.
+  [[nodiscard]] Grantee* find_grantee(const Endpoint& endpoint, ClockIdentity identity);
+  [[nodiscard]] std::size_t count_at_address(const Endpoint& endpoint) const {
+    return by_endpoint_.count(endpoint);
+  }
+  /// Starts to load what `find_grantee` will read, so that the cache misses of a batch overlap.
+  void prefetch_grantee(const Endpoint& endpoint) const;
+  /// Returns null if the slot is unused.
+  [[nodiscard]] Grantee* find_slot(std::uint32_t slot_index);
+  /// Returns the grantee with the earliest deadline, if that is not after `now`.
+  [[nodiscard]] Grantee* find_due_grantee(MonotonicTime now);
+  /// Returns the newest grantee of the lowest rank. The table must not be empty.
+  [[nodiscard]] Grantee& get_lowest_grantee();
+  /// Returns a grantee with a surplus work rate, in round-robin order. There must be one.
+  [[nodiscard]] Grantee& select_surplus_grantee();
+
+  /// Copies `grantee` into a slot. It must not be in the table.
+  Grantee& add_grantee(const Grantee& grantee, MonotonicTime now);
+  /// Recomputes the rank, work rate and deadline of `grantee`, or removes it if that is due.
+  void reindex_grantee(Grantee& grantee, MonotonicTime now);
+  void remove_grantee(Grantee& grantee);
+
+  template <typename Visitor>
+  void visit_grantees(Visitor visitor) {
+    for (Slot& slot : by_deadline_) visitor(slot.grantee);
+  }
+  template <typename Visitor>
+  void visit_grantees(Visitor visitor) const {
+    for (const Slot& slot : by_deadline_) visitor(slot.grantee);
+  }
+
+  [[nodiscard]] MonotonicTime get_next_deadline() const { return next_deadline_; }
+  [[nodiscard]] std::size_t get_size() const { return by_endpoint_.size(); }
+  [[nodiscard]] std::size_t get_count(AdmissionRank rank) const;
+  /// Returns the sum of `Grantee::work_rate`.
+  [[nodiscard]] std::uint64_t get_work_rate() const;
+  /// Returns the part of that sum that a client of `rank` may preempt.
+  [[nodiscard]] std::uint64_t get_preemptible_work_rate(AdmissionRank rank) const;
+  [[nodiscard]] std::uint64_t get_surplus_work_rate() const { return surplus_work_rate_; }
+
+ private:
+  // The indexes never outlive the slots, so the hooks need not check for that.
+  using LinkMode = boost::intrusive::link_mode<boost::intrusive::normal_link>;
+  using EndpointHook = boost::intrusive::unordered_set_member_hook<LinkMode>;
+  using DeadlineHook =
+      boost::intrusive::set_member_hook<LinkMode, boost::intrusive::optimize_size<true>>;
+  using RankHook = boost::intrusive::list_member_hook<LinkMode>;
+
+  struct Slot {
+    EndpointHook endpoint_hook;
+    Grantee grantee;
+    MonotonicTime deadline;
+    DeadlineHook deadline_hook;
+    RankHook rank_hook;  ///< Links an unused slot into `free_slots_`.
+  };
+
+  // NOLINTBEGIN(readability-identifier-naming): Boost.Intrusive names the member `type`.
+  struct EndpointKey {
+    using type = Endpoint;
+    const Endpoint& operator()(const Slot& slot) const { return slot.grantee.endpoint; }
+  };
+  struct DeadlineKey {
+    using type = MonotonicTime;
+    const MonotonicTime& operator()(const Slot& slot) const { return slot.deadline; }
+  };
+  // NOLINTEND(readability-identifier-naming)
+
+  static Endpoint get_host(const Endpoint& endpoint) {
+    return {
+        .address = endpoint.address, .event_port = 0, .interface_index = endpoint.get_scope_id()};
+  }
+  struct AddressHash {
+    EndpointHash hash;
+    std::uint64_t operator()(const Endpoint& endpoint) const { return hash(get_host(endpoint)); }
+  };
+  struct AddressEqual {
+    bool operator()(const Endpoint& left, const Endpoint& right) const {
+      return get_host(left) == get_host(right);
+    }
+  };
+
+  using EndpointIndex = boost::intrusive::unordered_multiset<
+      Slot, boost::intrusive::member_hook<Slot, EndpointHook, &Slot::endpoint_hook>,
+      boost::intrusive::key_of_value<EndpointKey>, boost::intrusive::hash<AddressHash>,
+      boost::intrusive::equal<AddressEqual>, boost::intrusive::power_2_buckets<true>>;
+  using DeadlineIndex = boost::intrusive::multiset<
+      Slot, boost::intrusive::member_hook<Slot, DeadlineHook, &Slot::deadline_hook>,
+      boost::intrusive::key_of_value<DeadlineKey>>;
+  using SlotList =
+      boost::intrusive::list<Slot, boost::intrusive::member_hook<Slot, RankHook, &Slot::rank_hook>>;
+  using BlockOptions = boost::container::deque_options_t<boost::container::block_size<64>>;
+
+  Slot& allocate_slot();
+  SlotList& get_rank_list(AdmissionRank rank);
+  std::uint64_t& get_rank_work_rate(AdmissionRank rank);
+  void add_work(Grantee& grantee, MonotonicTime now);
+  void subtract_work(const Grantee& grantee);
+  void cache_next_deadline();
+
+  boost::container::deque<Slot, void, BlockOptions> slots_;
+  std::vector<EndpointIndex::bucket_type> buckets_;
+  EndpointIndex by_endpoint_;
+  DeadlineIndex by_deadline_;
+  /// Read after every packet, so it is kept here instead of in a distant slot.
+  MonotonicTime next_deadline_ = MonotonicTime::max();
+  std::array<SlotList, kAdmissionRankCount> by_rank_;
+  std::array<std::uint64_t, kAdmissionRankCount> work_rate_by_rank_{};
+  std::uint64_t surplus_work_rate_ = 0;
+  std::size_t surplus_search_index_ = 0;
+  SlotList free_slots_;
+};
+
+}  // namespace synctree

@@ -1,0 +1,274 @@
+#include "ptp/responder/server.hpp"
+
+#include <algorithm>
+#include <utility>
+
+#include "core/phase_walk.hpp"
+#include "ptp/responder/sync_token.hpp"
+
+namespace synctree {
+namespace {
+
+/// Bounds one `handle_timeout`, so that requests and timestamps are read between batches.
+constexpr int kMaxBatchSize = 128;
+/// Above a third of its capacity, a server sends Sync when the client's Delay_Req arrives. The
+/// Follow_Up and the Delay_Resp then share one pass through the kernel. See journal/packet-io.md.
+constexpr std::uint64_t kAlignmentLoadDivisor = 3;
+/// Seven of these requests should have passed the input firewall, so that blocks the client.
+constexpr std::uint8_t kMaxUnfilteredRequestCount = 7 * kFilteredRequestPeriod;
+
+/// Returns whether `next_time` is due, and if so advances it past `now`. After a stall, the
+/// missed messages are skipped and the phase is kept.
+bool advance_schedule(MonotonicTime& next_time, MonotonicTime now, Duration period) {
+  if (next_time > now) return false;
+  next_time += period * ((now - next_time) / period + 1);
+  return true;
+}
+
+}  // namespace
+
+Server::Server(const ServerConfig& config, MessagePort& port, std::uint64_t random_seed)
+    : port_(port),
+      table_(random_seed),
+      transmitter_(port, snapshot_),
+      random_(~random_seed),
+      admission_(config, port, table_),
+      negotiator_(admission_, port, table_, snapshot_, random_seed) {}
+
+void Server::reconfigure(const ServerConfig& config) {
+  admission_.reconfigure(last_message_time_, config);
+}
+
+void Server::set_snapshot(const ServiceSnapshot& snapshot) {
+  if (snapshot.status.oscillator_epoch != snapshot_.status.oscillator_epoch) {
+    table_.visit_grantees([&](Grantee& grantee) { start_generation(grantee); });
+  }
+  snapshot_ = snapshot;
+}
+
+void Server::start_generation(Grantee& grantee) {
+  grantee.reply_transmit_time = Grantee::kNoTransmitTime;
+  grantee.generation = negotiator_.allocate_generation();
+}
+
+void Server::set_load(ServerLoad load) {
+  schedule_lag_ = {};
+  timestamp_budget_.limit_load(load);
+  admission_.set_load(last_message_time_, load);
+}
+
+void Server::cancel_grants() { admission_.cancel_grants(); }
+
+void Server::handle_message(Instant now, const IncomingPacket& packet, const Message& message) {
+  last_message_time_ = now.monotonic;
+  if (message.type == MessageType::kDelayReq) {
+    send_due_replies(now);  // Otherwise they would wait behind all requests of this poll.
+    handle_delay_req(now, packet, message);
+  } else if (message.type == MessageType::kSignaling) {
+    negotiator_.handle_signaling(now.monotonic, packet.source, message);
+    Grantee* grantee = table_.find_grantee(packet.source, message.source_port.clock_identity);
+    if (grantee != nullptr) grantee->key_id = message.key_id;
+  }
+}
+
+void Server::handle_delay_req(Instant instant, const IncomingPacket& packet,
+                              const Message& request) {
+  const MonotonicTime now = instant.monotonic;
+  Grantee* grantee = table_.find_grantee(packet.source, request.source_port.clock_identity);
+  if (grantee == nullptr) return;
+  // The client has missed the grant, or a standard client has replaced it and needs it to time out.
+  if (is_undersized(select_event_format(grantee->session), packet.payload.size())) return;
+  if (!packet.bypassed_firewall) {
+    grantee->unfiltered_request_count = 0;
+  } else if (grantee->unfiltered_request_count == kMaxUnfilteredRequestCount) {
+    return;
+  } else {
+    ++grantee->unfiltered_request_count;
+  }
+  grantee->receive_time = now;
+  // `key_id` is outside the cache lines that an exchange uses.
+  if (port_.has_keys()) grantee->key_id = request.key_id;
+  if (grantee->session || grantee->endpoint.event_port != admission_.get_config().event_port) {
+    grantee->event_port = packet.source.event_port;
+  }
+  if (!grantee->session) {
+    // A synctree client whose probe alone has arrived must not get unpadded Sync implicitly.
+    const bool is_padded = !is_undersized(EventFormat::kFixedSize, packet.payload.size());
+    if (!is_padded) grantee->request_rate.add_request(now, grantee->request_time);
+    const bool was_idle = grantee->is_idle(now);
+    grantee->has_sent_request = true;
+    grantee->discard_contradicted_cancel();
+    grantee->request_time = now;
+    if (was_idle) {
+      grantee->next_sync_time = now;
+      table_.reindex_grantee(*grantee, now);
+    }
+  }
+  if (!packet.receive_time || !snapshot_.can_serve(*packet.receive_time)) return;
+  const Duration request_age = instant.oscillator - *packet.receive_time;
+  if (request_age > kMaxRoundTrip || !grantee->try_acquire_reply(now)) return;
+  const RequestOrder order =
+      grantee->uses_short_exchange()
+          ? grantee->request_window.add_request(now, request.sequence_id, grantee->request_time)
+          : RequestOrder::kNewest;
+  if (order == RequestOrder::kDuplicate) return;
+  if (order == RequestOrder::kFirst) start_generation(*grantee);
+  if (order != RequestOrder::kEarlier) {
+    grantee->request_time = now;
+    grantee->endpoint.interface_index = packet.source.interface_index;
+  }
+  ++reply_count_;
+  if (!grantee->uses_short_exchange()) {
+    transmitter_.send_delay_resp(*grantee, request, *packet.receive_time,
+                                 admission_.should_drain(now, *grantee));
+    send_aligned_sync(now, *grantee, request_age);
+    return;
+  }
+  grantee->is_acquiring = request.synchronization_uncertain;
+  // Requests arrive at the start of a slotted link's upstream slot, so prompt replies would all
+  // miss its downstream slot.
+  const PendingReply reply{
+      now - request_age + draw_dither(admission_.get_config().max_reply_dither),
+      *packet.receive_time,
+      request.get_correction(),
+      {grantee->slot_index, grantee->generation, request.sequence_id},
+      order != RequestOrder::kEarlier};
+  if (reply.due_time <= now) {
+    send_short_reply(instant, reply);
+  } else {
+    pending_replies_.push(reply);
+  }
+}
+
+void Server::send_short_reply(Instant now, const PendingReply& reply) {
+  Grantee* grantee = table_.find_slot(reply.token.slot_index);
+  if (!snapshot_.serving || grantee == nullptr || grantee->generation != reply.token.generation ||
+      !grantee->uses_short_exchange() || now.oscillator - reply.receive_time > kMaxRoundTrip) {
+    return;
+  }
+  grantee->needs_follow_up |= reply.token.sequence_id % kShortFollowUpPeriod == 0;
+  const bool is_stamped =
+      reply.may_be_stamped && timestamp_budget_.try_acquire(now.monotonic, *grantee);
+  transmitter_.send_short_reply(*grantee, reply, admission_.should_drain(now.monotonic, *grantee),
+                                is_stamped);
+}
+
+Duration Server::draw_dither(Duration max_dither) {
+  return max_dither * static_cast<std::int64_t>(random_()) / std::int64_t{std::minstd_rand::max()};
+}
+
+void Server::send_sync(Grantee& grantee) {
+  timestamp_budget_.record_required_timestamp();
+  transmitter_.send_sync(grantee);
+}
+
+void Server::send_aligned_sync(MonotonicTime now, Grantee& grantee, Duration request_age) {
+  if (table_.get_work_rate() <= admission_.get_load().max_work_rate / kAlignmentLoadDivisor) return;
+  schedule_lag_ = std::clamp(request_age, 0ns, kMaxBacklogAge);
+  if (grantee.align_sync(now - schedule_lag_)) send_sync(grantee);
+  table_.reindex_grantee(grantee, now);
+}
+
+void Server::handle_timestamp(TimestampToken token, OscillatorTime transmit_time) {
+  const SyncToken sync = SyncToken::unpack(token);
+  Grantee* grantee = table_.find_slot(sync.slot_index);
+  if (!snapshot_.can_serve(transmit_time) || grantee == nullptr ||
+      grantee->generation != sync.generation)
+    return;
+  if (!grantee->uses_short_exchange() || std::exchange(grantee->needs_follow_up, false)) {
+    transmitter_.send_follow_up(*grantee, sync.sequence_id, transmit_time);
+  }
+  if (!grantee->uses_short_exchange()) return;
+  if (grantee->reply_transmit_time == Grantee::kNoTransmitTime ||
+      static_cast<std::int16_t>(sync.sequence_id - grantee->reply_sequence_id) > 0) {
+    grantee->reply_transmit_time = RemoteTime{transmit_time.time_since_epoch()};
+    grantee->reply_sequence_id = sync.sequence_id;
+  }
+}
+
+void Server::send_due_replies(Instant now) {
+  for (int batch_size = 0; batch_size < kMaxBatchSize && !pending_replies_.empty() &&
+                           pending_replies_.top().due_time <= now.monotonic;
+       ++batch_size) {
+    send_short_reply(now, pending_replies_.top());
+    pending_replies_.pop();
+  }
+}
+
+void Server::handle_timeout(Instant now) {
+  send_due_replies(now);
+  now.monotonic -= schedule_lag_;
+  for (int batch_size = 0; batch_size < kMaxBatchSize; ++batch_size) {
+    Grantee* grantee = table_.find_due_grantee(now.monotonic);
+    if (grantee == nullptr) return;
+    send_due_messages(now, *grantee);
+    table_.reindex_grantee(*grantee, now.monotonic);
+  }
+}
+
+// The schedule also runs while the server is not serving, so no grant can outlive its timer.
+void Server::send_due_messages(Instant now, Grantee& grantee) {
+  if (now.monotonic >= grantee.compute_cancel_time())
+    negotiator_.apply_deferred_cancel(now.monotonic, grantee);
+  if (grantee.receives_sync(now.monotonic) &&
+      advance_schedule(grantee.next_sync_time, now.monotonic - abs(grantee.sync_dither),
+                       grantee.compute_sync_period(now.monotonic))) {
+    const Duration period = grantee.sync.get_period();
+    const auto draw = [this](Duration max) { return draw_dither(max); };
+    if (grantee.session) {
+      grantee.sync_dither = advance_dither(grantee.sync_dither, period, draw);
+      grantee.next_sync_time += draw_phase_step(period, draw);
+    } else {
+      // IEEE 1588 keeps 90% of the intervals within 30% of the period.
+      grantee.sync_dither = draw(std::min(kDitherRange, period / 4));
+    }
+    if (snapshot_.can_serve(now.oscillator)) send_sync(grantee);
+  }
+  if (grantee.receives_announce(now.monotonic) &&
+      advance_schedule(grantee.next_announce_time, now.monotonic, grantee.announce.get_period()) &&
+      snapshot_.serving) {
+    transmitter_.send_announce(now.oscillator, grantee);
+    negotiator_.renew_implicit_grants(now.monotonic, grantee);
+  }
+}
+
+MonotonicTime Server::get_next_schedule_time() const {
+  const MonotonicTime deadline = table_.get_next_deadline();
+  return deadline == MonotonicTime::max() ? deadline : deadline + schedule_lag_;
+}
+
+MonotonicTime Server::get_next_timeout() const {
+  const MonotonicTime deadline = get_next_schedule_time();
+  return pending_replies_.empty() ? deadline : std::min(deadline, pending_replies_.top().due_time);
+}
+
+ServerCounters Server::get_counters() const {
+  const std::size_t active_count =
+      table_.get_count(AdmissionRank::kActiveRadio) + table_.get_count(AdmissionRank::kActiveRelay);
+  return {.active_client_count = static_cast<std::uint32_t>(active_count),
+          .standby_client_count = static_cast<std::uint32_t>(table_.get_size() - active_count),
+          .grant_count = negotiator_.get_grant_count(),
+          .denial_count = negotiator_.get_denial_count(),
+          .preemption_count = admission_.get_preemption_count(),
+          .reply_count = reply_count_,
+          .granted_capacity_ratio = static_cast<double>(table_.get_work_rate()) /
+                                    static_cast<double>(admission_.get_load().max_work_rate),
+          .radio_timestamp_ratio = timestamp_budget_.get_radio_share()};
+}
+
+std::vector<ClientStatus> Server::list_clients(Instant now) const {
+  std::vector<ClientStatus> clients;
+  clients.reserve(table_.get_size());
+  table_.visit_grantees([&](const Grantee& grantee) {
+    const Grant& grant =
+        grantee.delay_resp.is_valid(now.monotonic) ? grantee.delay_resp : grantee.sync;
+    clients.push_back({grantee.endpoint, grantee.identity, grantee.session,
+                       grant.get_rate_hz(now.monotonic),
+                       std::max(grantee.get_last_expiry(), now.monotonic) - now.monotonic,
+                       grantee.is_standby(now.monotonic), port_.has_keys() ? grantee.key_id : 0});
+  });
+  std::ranges::sort(clients, {}, &ClientStatus::endpoint);
+  return clients;
+}
+
+}  // namespace synctree

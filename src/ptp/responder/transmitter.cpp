@@ -1,0 +1,115 @@
+#include "ptp/responder/transmitter.hpp"
+
+#include <algorithm>
+
+#include "ptp/responder/sync_token.hpp"
+
+namespace synctree {
+namespace {
+
+RemoteTime to_remote_time(OscillatorTime time) { return RemoteTime{time.time_since_epoch()}; }
+
+TimestampToken make_token(const Grantee& grantee, std::uint16_t sequence_id) {
+  return SyncToken{grantee.slot_index, grantee.generation, sequence_id}.pack();
+}
+
+/// Returns whether `grantee` gets the flag of a forwarded drain. A relay that has left keeps it,
+/// or it would return. Other standbys include this node's ancestors, which need it as a parent.
+bool update_forwarded_drain(Grantee& grantee, bool forwards_drain) {
+  grantee.has_forwarded_drain = forwards_drain && grantee.session && grantee.session->is_relay &&
+                                (!grantee.session->is_standby || grantee.has_forwarded_drain);
+  return grantee.has_forwarded_drain;
+}
+
+/// Makes `grandmaster` lose to every traceable server, under the default and the alternate BMCA.
+/// The default BMCA compares no quality between servers that name the same grandmaster.
+void degrade_quality(GrandmasterData& grandmaster, ClockIdentity own_identity,
+                     std::uint8_t min_clock_class) {
+  grandmaster.identity = own_identity;
+  grandmaster.priority1 = std::max(grandmaster.priority1, GrandmasterData{}.priority1);
+  grandmaster.quality = {std::max(grandmaster.quality.clock_class, min_clock_class)};
+  grandmaster.steps_removed = 0;
+  grandmaster.time_properties.time_traceable = false;
+  grandmaster.time_properties.frequency_traceable = false;
+}
+
+}  // namespace
+
+void Transmitter::send_announce(OscillatorTime now, Grantee& grantee) {
+  const SourceStatus& status = snapshot_.status;
+  Message message;
+  message.type = MessageType::kAnnounce;
+  message.sequence_id = grantee.announce.next_sequence_id++;
+  message.log_interval = grantee.announce.log_interval;
+  message.grandmaster = status.grandmaster;
+  message.path_trace = snapshot_.path_trace;
+  message.propagated_tlvs = snapshot_.propagated_tlvs;
+  // A standard client cannot read the status, so only Announce can make it leave.
+  const std::uint8_t clock_class = status.grandmaster.quality.clock_class;
+  const bool is_locked = clock_class == kClassLockedGrandmaster;
+  const bool is_unusable = status.draining || (is_locked && now > status.chain_expiry);
+  if (!grantee.session && (is_unusable || !is_locked)) {
+    degrade_quality(message.grandmaster, port_.get_identity().clock_identity,
+                    is_unusable ? kClassRelayOutOfSpecification : clock_class);
+  }
+  message.synchronization_uncertain =
+      message.grandmaster.quality.clock_class > kClassGrandmasterHoldover;
+  port_.send_message(grantee.endpoint, message);
+}
+
+void Transmitter::send_sync(Grantee& grantee) {
+  Message message;
+  message.type = MessageType::kSync;
+  message.two_step = true;
+  message.event_format = select_event_format(grantee.session);
+  // ptp4l 3.1 rejects a Sync that has a TLV.
+  message.prefers_no_signature = !grantee.session && grantee.key_id == 0;
+  message.sequence_id = grantee.sync.next_sequence_id++;
+  port_.send_message(grantee.endpoint, message, make_token(grantee, message.sequence_id),
+                     grantee.event_port);
+}
+
+void Transmitter::send_follow_up(const Grantee& grantee, std::uint16_t sequence_id,
+                                 OscillatorTime transmit_time) {
+  Message message;
+  message.type = MessageType::kFollowUp;
+  message.sequence_id = sequence_id;
+  message.timestamp = snapshot_.clock.compute_time(transmit_time);
+  if (grantee.session) message.raw_timestamp = to_remote_time(transmit_time);
+  port_.send_message(grantee.endpoint, message);
+}
+
+void Transmitter::send_delay_resp(Grantee& grantee, const Message& request,
+                                  OscillatorTime receive_time, bool should_drain) {
+  Message message;
+  message.type = MessageType::kDelayResp;
+  message.sequence_id = request.sequence_id;
+  message.correction_scaled_ns = request.correction_scaled_ns;
+  message.target_port = request.source_port;
+  message.timestamp = snapshot_.clock.compute_time(receive_time);
+  if (grantee.session) {
+    message.raw_timestamp = to_remote_time(receive_time);
+    message.status = snapshot_.status;
+    message.status->draining |=
+        update_forwarded_drain(grantee, snapshot_.forwards_drain) || should_drain;
+  }
+  port_.send_message(grantee.endpoint, message);
+}
+
+void Transmitter::send_short_reply(Grantee& grantee, const PendingReply& reply, bool should_drain,
+                                   bool is_stamped) {
+  Message message;
+  message.type = MessageType::kSync;
+  // twoStepFlag stays clear: no Follow_Up follows, so a transparent clock must correct the Sync.
+  message.sequence_id = reply.token.sequence_id;
+  message.reply =
+      ReplyTlv{to_remote_time(reply.receive_time - reply.correction), grantee.take_transmit_time(),
+               grantee.reply_sequence_id, abs(reply.correction), grantee.generation};
+  message.status = snapshot_.status;
+  message.status->draining |=
+      update_forwarded_drain(grantee, snapshot_.forwards_drain) || should_drain;
+  port_.send_message(grantee.endpoint, message, is_stamped ? reply.token.pack() : 0,
+                     grantee.event_port);
+}
+
+}  // namespace synctree

@@ -1,0 +1,35 @@
+// Builds and sends the messages that a grant entitles a client to.
+#pragma once
+
+#include <cstdint>
+
+#include "ptp/responder/grantee.hpp"
+#include "ptp/responder/reply_queue.hpp"
+#include "ptp/responder/service_snapshot.hpp"
+#include "ptp/wire/message_port.hpp"
+
+namespace synctree {
+
+class Transmitter {
+ public:
+  /// Both arguments must outlive the transmitter.
+  Transmitter(MessagePort& port, const ServiceSnapshot& snapshot)
+      : port_(port), snapshot_(snapshot) {}
+
+  void send_announce(OscillatorTime now, Grantee& grantee);
+  void send_sync(Grantee& grantee);
+  void send_follow_up(const Grantee& grantee, std::uint16_t sequence_id,
+                      OscillatorTime transmit_time);
+  /// `should_drain` sets the draining flag in this reply alone.
+  void send_delay_resp(Grantee& grantee, const Message& request, OscillatorTime receive_time,
+                       bool should_drain);
+  /// Requests a transmit timestamp if `is_stamped`.
+  void send_short_reply(Grantee& grantee, const PendingReply& reply, bool should_drain,
+                        bool is_stamped);
+
+ private:
+  MessagePort& port_;
+  const ServiceSnapshot& snapshot_;
+};
+
+}  // namespace synctree

@@ -1,1 +1,0 @@
-synctree_add_library(server synctree_wire synctree_clock)

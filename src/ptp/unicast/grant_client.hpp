@@ -1,0 +1,117 @@
+// The client side of unicast negotiation with one parent.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <random>
+
+#include "ptp/unicast/rate_search.hpp"
+#include "ptp/wire/message_port.hpp"
+
+namespace synctree {
+
+/// The service that a client needs from a parent.
+struct ServiceDemand {
+  double rate_hz = 1;
+  Duration grant_duration{};
+  SessionTlv session;
+
+  friend bool operator==(const ServiceDemand&, const ServiceDemand&) = default;
+};
+
+/// Keeps Announce, Sync and Delay_Resp grants that match the demand. It has no transitions to
+/// miss: each call compares the grants held with the grants needed.
+///
+/// Every attempt ends with the combined request, which has all three TLVs and the session item, so
+/// a synctree server is always recognized. A third party that rejects the item, or reads only the
+/// first TLV, also gets single requests, which have one TLV. See journal/third-parties.md.
+class GrantClient {
+ public:
+  GrantClient(const Endpoint& server, MessagePort& port, std::uint32_t random_seed);
+
+  /// Sends a request if one is due. `is_starved` reports that granted packets do not arrive.
+  void maintain_grants(MonotonicTime now, const ServiceDemand& demand, bool is_starved);
+  void handle_signaling(MonotonicTime now, const Message& message);
+  void record_announce() { stall_start_ = MonotonicTime::max(); }
+  void cancel_grants();
+  void set_interface_index(std::uint32_t index) { server_.interface_index = index; }
+
+  /// Returns whether `message` is the server's, although its UDP source port may be ephemeral.
+  [[nodiscard]] bool is_from_server(const Endpoint& source, const Message& message) const;
+  /// Returns whether the server has granted Delay_Resp.
+  [[nodiscard]] bool is_granted(MonotonicTime now) const { return now < grants_.back().expiry; }
+  /// Returns for how long Delay_Resp has been granted without interruption.
+  [[nodiscard]] Duration get_grant_age(MonotonicTime now) const {
+    return is_granted(now) ? now - admission_time_ : Duration{};
+  }
+  /// Returns whether the server has denied a message type and not granted it since.
+  [[nodiscard]] bool is_denied() const;
+  /// Returns the item of the newest denial, until the next grant.
+  [[nodiscard]] const std::optional<RevocationTlv>& get_revocation() const { return revocation_; }
+  /// Returns the shift that the newest grant or denial gave for the revocation `count`, or 0.
+  [[nodiscard]] double find_revoked_shift_ns(std::uint8_t count) const {
+    return answered_revocation_.count == count ? answered_revocation_.shift_ns : 0;
+  }
+  [[nodiscard]] bool is_synctree_server() const { return server_identity_ && !is_third_party_; }
+  [[nodiscard]] Duration get_announce_period() const {
+    return to_period(grants_.front().search.get_granted().value_or(0));
+  }
+  [[nodiscard]] Duration get_sync_period() const {
+    return to_period(grants_[1].search.get_granted().value_or(0));
+  }
+  /// Returns the format of Delay_Req that has the size of the Sync of this server.
+  [[nodiscard]] EventFormat get_event_format() const { return event_format_; }
+  /// Returns whether a slow client may send a Delay_Req at each tick while its lease is ending.
+  [[nodiscard]] bool allows_retries() const;
+  /// Returns `rate_hz`, limited to the rate that a third-party server has granted.
+  [[nodiscard]] double limit_rate(double rate_hz) const;
+
+ private:
+  struct Grant {
+    MessageType message_type{};
+    bool is_pending = false;  ///< The last request has no answer yet.
+    bool is_denied = false;
+    RateSearch search;
+    MonotonicTime expiry = MonotonicTime::min();
+    MonotonicTime renewal_time = MonotonicTime::min();
+
+    void revoke() { expiry = renewal_time = MonotonicTime::min(); }
+  };
+
+  void update_preferred_rates();
+  void send_requests(MonotonicTime now, bool is_starved);
+  void resume_stalled_service(MonotonicTime now);
+  [[nodiscard]] bool is_resume_grant(MonotonicTime now, const NegotiationTlv& tlv) const;
+  void send_signaling(Message message);
+  void handle_answer(MonotonicTime now, const Message& message, const NegotiationTlv& tlv,
+                     Grant& grant);
+  void accept_grant(MonotonicTime now, const NegotiationTlv& tlv, Grant& grant);
+  void classify_server(const Message& answer, const Grant& grant);
+  [[nodiscard]] bool needs_single_requests() const;
+  [[nodiscard]] bool should_probe() const;
+  [[nodiscard]] Duration draw_fraction(Duration duration, double low, double high);
+
+  Endpoint server_;
+  MessagePort* port_;
+  std::minstd_rand random_engine_;
+  std::array<Grant, 3> grants_{
+      {{MessageType::kAnnounce}, {MessageType::kSync}, {MessageType::kDelayResp}}};
+  ServiceDemand demand_;
+  MonotonicTime next_request_time_ = MonotonicTime::min();
+  MonotonicTime admission_time_;
+  /// The first starved attempt since the last Announce, or the last resume request.
+  MonotonicTime stall_start_ = MonotonicTime::max();
+  MonotonicTime resume_request_time_ = MonotonicTime::min();
+  int resume_index_ = 0;  ///< Selects the interval of the next resume request.
+  std::optional<PortIdentity> server_identity_;  ///< Of the last answer.
+  std::optional<RevocationTlv> revocation_;
+  RevocationTlv answered_revocation_;  ///< Of the newest grant or denial.
+  int retry_count_ = 0;
+  std::uint32_t unanswered_count_ = 0;  ///< Attempts since the last answer.
+  int announce_only_count_ = 0;  ///< Attempts that a third party answered for Announce alone.
+  std::uint16_t sequence_id_;
+  EventFormat event_format_ = EventFormat::kFixedSize;
+  bool is_third_party_ = false;
+};
+
+}  // namespace synctree

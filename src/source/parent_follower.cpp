@@ -1,0 +1,348 @@
+#include "source/parent_follower.hpp"
+
+#include <algorithm>
+#include <numeric>
+#include <utility>
+
+#include "estimation/fusion.hpp"
+#include "node/configured_limits.hpp"
+#include "selection/utc_vote.hpp"
+
+namespace synctree {
+namespace {
+
+static_assert(kMaxParentCount <= std::numeric_limits<ParentMask>::digits);
+
+OscillatorTime to_oscillator_time(Instant now, MonotonicTime time) {
+  return now.oscillator + (time - now.monotonic);
+}
+
+SourceTrust get_source_trust(const Candidate& active, const TimeState& state, bool has_locked) {
+  if (active.get_bound().is_suspect() || !active.get_bound().owns_lease())
+    return SourceTrust::kDisputed;
+  return active.get_condition() == SourceCondition::kUsable && !state.is_disputed && has_locked
+             ? SourceTrust::kAccepted
+             : SourceTrust::kUnchecked;
+}
+
+}  // namespace
+
+ParentFollower::ParentFollower(MonotonicTime now, const NodeConfig& config, MessagePort& port,
+
+                               std::uint32_t random_seed)
+    : config_(config),
+      port_(port),
+      selector_(now, config.role == Role::kRelay),
+      random_engine_(random_seed),
+      bank_(config.role == Role::kRelay) {
+  if (config.has_local_reference) reference_ = std::make_unique<LocalReference>(config);
+  apply_parent_list();
+}
+
+void ParentFollower::apply_parent_list() {
+  parent_indices_.resize(config_.parents.size());
+  std::iota(parent_indices_.begin(), parent_indices_.end(), std::uint8_t{0});
+  std::ranges::stable_sort(parent_indices_, {}, [&](std::size_t index) {
+    return config_.parents[index].local_priority;
+  });
+  auto previous = std::exchange(sources_, {});
+  for (const std::size_t index : parent_indices_) {
+    const ParentConfig& parent = config_.parents[index];
+    const auto unchanged = std::ranges::find_if(
+        previous, [&](const auto& source) { return source->try_reconfigure(parent); });
+    if (unchanged != previous.end()) {
+      sources_.push_back(std::move(*unchanged));
+      previous.erase(unchanged);
+    } else {
+      sources_.push_back(
+          std::make_unique<Source>(ParentSession{parent, port_, ++session_count_,
+                                                 static_cast<std::uint32_t>(random_engine_())},
+                                   config_));
+    }
+  }
+  for (const auto& removed : previous) {
+    removed->get_session().cancel_grants();
+    selector_.remove_source(removed->get_candidate());
+  }
+  candidates_.clear();
+  std::vector<SourceBound*> bounds;
+  if (reference_) bounds.push_back(&reference_->get_bound());
+  for (const auto& source : sources_) {
+    candidates_.push_back(&source->get_candidate());
+    bounds.push_back(&source->get_bound());
+  }
+  bank_.set_sources(std::move(bounds));
+  declare_limits();
+}
+
+void ParentFollower::declare_limits() {
+  if (reference_) reference_->get_bound().declare_limits(make_reference_limits(config_));
+  for (const auto& source : sources_)
+    source->get_bound().declare_limits(
+        make_parent_limits(config_, source->get_session().get_config()));
+}
+
+void ParentFollower::restore_bank(MonotonicTime now, const BankRecord& bank) {
+  bank_.restore_record(now, bank);
+  declare_limits();
+}
+
+void ParentFollower::restore_surveys(const SavedState& state) {
+  for (const auto& source : sources_) source->restore_measurements(state);
+}
+
+void ParentFollower::export_surveys(SavedState& state) const {
+  for (const auto& source : sources_) source->export_measurements(state);
+}
+
+bool ParentFollower::handle_message(MonotonicTime now, const IncomingPacket& packet,
+                                    const Message& message) {
+  auto source = std::ranges::find(sources_, packet.source, [](const auto& candidate) {
+    return candidate->get_session().get_config().endpoint;
+  });
+  if (source == sources_.end()) {
+    source = std::ranges::find_if(sources_, [&](const auto& candidate) {
+      return candidate->get_session().get_grant_client().is_from_server(packet.source, message);
+    });
+  }
+  if (source == sources_.end()) return false;
+  // After a late probe, a server of 0.5.0 serves this node as a standard client. Its shorter Sync
+  // passes store-and-forward switches in less than the link's minimum delay.
+  if (message.type == MessageType::kSync &&
+      is_undersized((*source)->get_session().get_grant_client().get_event_format(),
+                    packet.payload.size())) {
+    return false;
+  }
+  const bool is_active_reply = (*source)->handle_message(now, message, packet.receive_time) &&
+                               &(*source)->get_candidate() == selector_.get_active();
+  if (is_active_reply) ++active_exchange_count_;
+  return is_active_reply;
+}
+
+void ParentFollower::handle_timestamp(TimestampToken token, OscillatorTime transmit_time) {
+  for (const auto& source : sources_) source->handle_timestamp(token, transmit_time);
+}
+
+void ParentFollower::send_requests(MonotonicTime now, Duration tick_period) {
+  const Candidate* const primary = selector_.get_primary();
+  if (primary == nullptr) return;
+  // Before the first lock no link is learned, so no other candidate would lock the node sooner.
+  const bool has_working_parent = last_parent_ == 0
+                                      ? primary->get_condition() > SourceCondition::kDisputed
+                                      : primary->is_within_budget();
+  scheduler_.send_requests(now, tick_period, *primary, has_working_parent, follows_reference_);
+}
+
+void ParentFollower::select_parent(Instant now) {
+  for (const auto& source : sources_) source->update_time(now);
+  if (reference_) reference_->update_health(now.monotonic);
+  bank_.assess_sources(now);
+  const std::optional<TimeSet> checkpoint = bank_.compute_checkpoint(now.oscillator);
+  for (const auto& source : sources_) {
+    const std::optional<SourceEstimate>& estimate = source->get_estimate();
+    source->get_candidate().update_condition(
+        now.monotonic, checkpoint,
+        estimate ? std::optional{estimate->clamp_estimate()} : std::nullopt,
+        config_.phase_budget_ns);
+  }
+  selector_.select_parent(now.monotonic, candidates_, config_.phase_budget_ns);
+  selector_.select_weighted_standbys(now.monotonic, candidates_, lease_.get_grandmaster(),
+                                     config_.phase_budget_ns);
+}
+
+TimeState ParentFollower::decide_state(Instant now, const ClockRecord& record, bool has_locked) {
+  select_parent(now);
+  const Candidate* const active = selector_.get_active();
+  // A reference whose declared error exceeds the budget only limits a holdover.
+  const bool needs_parent = config_.max_reference_error_ns >= config_.phase_budget_ns &&
+                            active != nullptr &&
+                            active->get_condition() == SourceCondition::kUsable;
+  follows_reference_ = reference_ && !needs_parent && reference_->is_usable(now.monotonic);
+  if (follows_reference_) return follow_reference(now, record, has_locked);
+  const std::optional<TimeVerdict> verdict =
+      bank_.decide_time(now, active != nullptr ? &active->get_bound() : nullptr, has_locked);
+
+  TimeState state{.adoption_count = bank_.get_adoption_count(),
+                  .is_disputed = bank_.has_alarm(),
+                  .is_quiet = selector_.is_quiet(now.monotonic)};
+  if (verdict) describe_time(*verdict, fuse_sources(now, state.target), state);
+  // A node without time still revokes what it served earlier.
+  state.status.served.revocation_count = bank_.get_revocation_count();
+  if (!has_locked && !first_lock_gate_.update_readiness(now.monotonic, candidates_)) {
+    state.target.time.reset();
+  }
+  if (active != nullptr) {
+    lease_.check_publication(record.parent, record.grandmaster);
+    describe_route(now, *active, has_locked, state);
+  } else if (const Candidate* primary = selector_.get_primary()) {
+    state.condition = std::min(primary->get_condition(), SourceCondition::kCheckingFrequency);
+    if (primary->is_available() && config_.role == Role::kRelay) {
+      // The loop rule is not the cause while the candidate has no chain either.
+      state.condition = state.condition > SourceCondition::kStaleChain
+                            ? SourceCondition::kLoopRule
+                            : SourceCondition::kNoResponse;
+    }
+  }
+  if (state.target.time && record.parent == state.target.parent &&
+      (record.weighted_standbys & ~state.target.weighted_standbys) == 0 &&
+      now.oscillator >= record.activation_time) {
+    selector_.advance_label(now.monotonic,
+                            state.target.time->set.clamp(ReferenceTime::max(), 0).time);
+  }
+  state.status.label = selector_.get_label();
+  state.status.grandmaster = grandmaster_;
+  return state;
+}
+
+std::optional<SourceEstimate> ParentFollower::fuse_sources(Instant now, ClockTarget& target) {
+  const SourceEstimate* active = nullptr;
+  boost::container::static_vector<const SourceEstimate*, kMaxParentCount> standbys;
+  ParentMask mask = 0;
+  MonotonicTime expiry = now.monotonic + kLeaseDuration;
+  for (std::size_t index = 0; index < sources_.size(); ++index) {
+    const Candidate* const candidate = candidates_[index];
+    const std::optional<SourceEstimate>& estimate = sources_[index]->get_estimate();
+    if (!estimate || !candidate->get_bound().is_truechimer()) continue;
+    if (candidate == selector_.get_active()) {
+      active = &*estimate;
+      if (candidate->get_condition() <= SourceCondition::kGrandmasterHoldover)
+        return sources_[index]->get_fusion_offset().correct_estimate(*estimate);
+    } else if (std::ranges::count(selector_.get_weighted_standbys(), candidate) > 0) {
+      standbys.push_back(&*estimate);
+      mask |= static_cast<ParentMask>(1U << parent_indices_[index]);
+      expiry = std::min(expiry, candidate->get_reply().chain_expiry);
+    }
+  }
+  if (active == nullptr) return std::nullopt;
+  if (!standbys.empty()) {
+    target.weighted_standbys = mask;
+    target.standby_expiry = to_oscillator_time(now, expiry);
+  }
+  const SourceEstimate fused = fuse_estimates(*active, {standbys.data(), standbys.size()});
+  for (const auto& source : sources_) {
+    if (const auto& estimate = source->get_estimate();
+        estimate && source->get_candidate().get_condition() == SourceCondition::kUsable)
+      source->get_fusion_offset().update_mean(*estimate, fused);
+  }
+  return fused;
+}
+
+// The selector's choice has no edge meanwhile. It is only measured at the full rate.
+TimeState ParentFollower::follow_reference(Instant now, const ClockRecord& record,
+                                           bool has_locked) {
+  const TimeVerdict verdict = bank_.decide_time(now, &reference_->get_bound(), has_locked).value();
+  TimeState state{.adoption_count = bank_.get_adoption_count(),
+                  .is_disputed = bank_.has_alarm(),
+                  .is_quiet = selector_.is_quiet(now.monotonic)};
+  describe_time(verdict, reference_->compute_estimate(now.oscillator), state);
+  // The parents have a horizon to outvote a spoofed receiver.
+  if (!has_locked && !first_lock_gate_.update_readiness(now.monotonic, candidates_) &&
+      reference_->get_healthy_duration(now.monotonic) < kHorizon) {
+    state.target.time.reset();
+  }
+  lease_ = {};
+  reference_->describe_route(now, record, grandmaster_, state);
+  if (has_locked && record.parent == 0 && now.oscillator >= record.activation_time)
+    selector_.advance_root_label(now.monotonic, state.status.estimate.time);
+  state.status.label = selector_.get_label();
+  state.status.grandmaster = grandmaster_;
+  return state;
+}
+
+void ParentFollower::describe_time(const TimeVerdict& verdict,
+                                   const std::optional<SourceEstimate>& source, TimeState& state) {
+  const TimeEstimate estimate = steering_.update_estimate(verdict.own_set, source);
+  state.status.served = verdict.served;
+  state.status.estimate = verdict.own_set.clamp(estimate.time, estimate.rate_ppb);
+  state.target.time = {verdict.served.time, state.status.estimate};
+}
+
+void ParentFollower::describe_route(Instant now, const Candidate& active, bool has_locked,
+                                    TimeState& state) {
+  const ParentReply& reply = active.get_reply();
+  state.status.lease_age_ms = static_cast<std::uint16_t>(
+      std::min(now.monotonic - reply.request_time, kLeaseDuration) / 1ms);
+  const ClockIdentity parent = reply.identity.clock_identity;
+  if (last_parent_ != 0 && last_parent_ != parent) ++parent_change_count_;
+  if (state.target.time) last_parent_ = parent;
+  grandmaster_ = reply.status.grandmaster;
+  grandmaster_.time_properties = vote_on_time_properties(reply, candidates_, config_.role);
+  grandmaster_.steps_removed = std::max(grandmaster_.steps_removed,
+                                        static_cast<std::uint16_t>(grandmaster_.steps_removed + 1));
+
+  lease_.renew(now.monotonic + kActivationDelay, reply,
+               get_source_trust(active, state, has_locked));
+  grandmaster_.identity = lease_.get_grandmaster();
+  const OscillatorTime lease_expiry = to_oscillator_time(now, lease_.get_expiry(now.monotonic));
+  state.condition = active.get_condition();
+  if (lease_expiry <= now.oscillator && state.condition != SourceCondition::kGrandmasterHoldover)
+    state.condition = SourceCondition::kStaleChain;
+  const bool has_fresh_chain = state.condition > SourceCondition::kGrandmasterHoldover;
+  // Clients would lock on this node's checkpoint to a grandmaster that it has not checked yet.
+  const bool is_unchecked =
+      reply.is_grandmaster() && state.condition == SourceCondition::kCheckingFrequency;
+  if (has_fresh_chain && (!is_unchecked || served_lease_expiry_ > now.oscillator)) {
+    state.status.chain_expiry = served_lease_expiry_ = lease_expiry;
+    state.status.chain_pause = lease_.get_pause();
+  }
+  if (state.condition == SourceCondition::kUsable) state.target.lock_expiry = lease_expiry;
+  state.target.parent = parent;
+  state.target.parent_expiry = to_oscillator_time(now, reply.get_edge_expiry());
+  state.parent_name = active.get_session().get_config().name;
+}
+
+void ParentFollower::reset_time(MonotonicTime now) {
+  for (const auto& source : sources_) source->discard_measurements();
+  if (reference_) reference_->report_loss();
+  bank_.reset_time();
+  steering_ = Steering{};
+  selector_.reset_label(now);
+}
+
+void ParentFollower::handle_oscillator_jump(double max_jump_ns) {
+  for (const auto& source : sources_) source->discard_measurements();
+  if (reference_) reference_->handle_oscillator_jump();
+  bank_.handle_oscillator_jump(max_jump_ns);
+}
+
+void ParentFollower::cancel_grants() {
+  for (const auto& source : sources_) source->get_session().cancel_grants();
+}
+
+const AnnounceRecord* ParentFollower::find_active_announce() const {
+  const Candidate* const active = selector_.get_active();
+  return active != nullptr && !follows_reference_ ? &active->get_session().get_announce() : nullptr;
+}
+
+void ParentFollower::describe_working_set(bool decides, WorkingSet& working_set) const {
+  working_set.add_range(this, &bank_);
+  working_set.add_elements(sources_);
+  working_set.add_elements(candidates_);
+  for (const auto& source : sources_) source->describe_working_set(decides, working_set);
+  if (!decides) return;
+  working_set.add_range(&bank_, this + 1);
+  bank_.describe_working_set(working_set);
+}
+
+std::uint32_t ParentFollower::find_awaited_sources() const {
+  std::uint32_t mask = 0;
+  for (const Candidate* candidate : candidates_)
+    mask = 2 * mask + (candidate->get_session().get_unanswered_count() > 0 ? 1 : 0);
+  return mask;
+}
+
+void ParentFollower::describe_parents(Instant now, NodeStatus& status) const {
+  status.active_exchange_count = active_exchange_count_;
+  status.parent_change_count = parent_change_count_;
+  if (reference_) status.local_reference = reference_->get_status(now, status.clock);
+  for (const auto& source : sources_) {
+    const Candidate& candidate = source->get_candidate();
+    ParentStatus& parent = status.parents.emplace_back(source->get_status(now, status.clock));
+    parent.active = !follows_reference_ && &candidate == selector_.get_active();
+    // A standby that needs the checkpoint could not keep the lock after a failover.
+    if (!parent.active && !candidate.is_within_budget())
+      parent.condition = std::min(parent.condition, SourceCondition::kBoundOverBudget);
+  }
+}
+
+}  // namespace synctree

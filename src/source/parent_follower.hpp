@@ -1,0 +1,117 @@
+// The time source of a relay or radio: its candidate parents, joined with their selection.
+#pragma once
+
+#include <boost/container/static_vector.hpp>
+#include <cstdint>
+#include <random>
+#include <vector>
+
+#include "integrity/source_bank.hpp"
+#include "node/node_config.hpp"
+#include "node/node_status.hpp"
+#include "node/saved_state.hpp"
+#include "selection/chain_lease.hpp"
+#include "selection/first_lock.hpp"
+#include "selection/parent_selector.hpp"
+#include "source/local_reference.hpp"
+#include "source/request_scheduler.hpp"
+#include "source/source.hpp"
+#include "source/time_state.hpp"
+
+namespace synctree {
+
+class ParentFollower {
+ public:
+  /// `config` must outlive the follower; call `apply_parent_list` after changing it.
+  ParentFollower(MonotonicTime now, const NodeConfig& config, MessagePort& port,
+                 std::uint32_t random_seed);
+
+  void apply_parent_list();
+  /// Call these before the first request.
+  void restore_bank(MonotonicTime now, const BankRecord& bank);
+  void restore_estimate(const TimeEstimate& estimate) { steering_ = Steering{estimate}; }
+  void restore_surveys(const SavedState& state);
+  void export_surveys(SavedState& state) const;
+  void discard_calibrations() {
+    for (const auto& source : sources_) source->get_bound().discard_calibrations();
+  }
+  [[nodiscard]] bool is_drain_blocked() const {
+    return !follows_reference_ && selector_.is_drain_blocked();
+  }
+  [[nodiscard]] BankRecord export_bank() const { return bank_.export_record(); }
+  [[nodiscard]] bool take_bank_change() { return bank_.take_record_change(); }
+  [[nodiscard]] double get_revoked_error_ns() const { return bank_.get_revoked_error_ns(); }
+  [[nodiscard]] double get_revoked_shift_ns() const { return bank_.get_revoked_shift_ns(); }
+  void clear_evidence() { bank_.clear_evidence(); }
+  /// Sets the properties that hold until a parent reports its own.
+  void restore_time_properties(const TimeProperties& properties) {
+    grandmaster_.time_properties = properties;
+  }
+  /// Returns true if `message` is a new reply of the active parent.
+  bool handle_message(MonotonicTime now, const IncomingPacket& packet, const Message& message);
+  void handle_timestamp(TimestampToken token, OscillatorTime transmit_time);
+  /// Sends the requests that are due. Called once per `tick_period`.
+  void send_requests(MonotonicTime now, Duration tick_period);
+  /// Sends the requests that replace lost exchanges. Call it at `get_replacement_time()`.
+  void send_replacements(MonotonicTime now) { scheduler_.send_replacements(now); }
+  /// `record` is the newest committed record of the clock page.
+  [[nodiscard]] TimeState decide_state(Instant now, const ClockRecord& record, bool has_locked);
+  /// Returns whether a source has missed a reply or reported a fault since `decide_state`.
+  [[nodiscard]] bool has_urgent_input() const {
+    return std::ranges::any_of(sources_, &Source::has_urgent_input);
+  }
+  bool adopt_suspect(Instant now) { return bank_.adopt_suspect(now); }
+  void reset_time(MonotonicTime now);
+  void reset_first_lock_gate() { first_lock_gate_ = {}; }
+  void handle_oscillator_jump(double max_jump_ns);
+  void cancel_grants();
+
+  [[nodiscard]] MonotonicTime get_replacement_time() const {
+    return scheduler_.get_replacement_time();
+  }
+  /// Null without `has_local_reference`.
+  [[nodiscard]] LocalReference* get_reference() { return reference_.get(); }
+  [[nodiscard]] double get_max_rate_hz() const { return scheduler_.get_max_rate_hz(); }
+  /// Returns the active parent's Announce, or null.
+  [[nodiscard]] const AnnounceRecord* find_active_announce() const;
+  /// Sets the members of `status` that describe the parents; `status.clock` must be set.
+  void describe_parents(Instant now, NodeStatus& status) const;
+  /// `decides` is true for a tick that calls `decide_state`.
+  void describe_working_set(bool decides, WorkingSet& working_set) const;
+  /// Returns one bit for each source with an unanswered request.
+  [[nodiscard]] std::uint32_t find_awaited_sources() const;
+
+ private:
+  void declare_limits();
+  void select_parent(Instant now);
+  /// Returns the weighted mean of the parents that steer, and names its standbys in `target`.
+  [[nodiscard]] std::optional<SourceEstimate> fuse_sources(Instant now, ClockTarget& target);
+  [[nodiscard]] TimeState follow_reference(Instant now, const ClockRecord& record, bool has_locked);
+  void describe_time(const TimeVerdict& verdict, const std::optional<SourceEstimate>& source,
+                     TimeState& state);
+  void describe_route(Instant now, const Candidate& active, bool has_locked, TimeState& state);
+
+  const NodeConfig& config_;
+  MessagePort& port_;
+  std::vector<std::unique_ptr<Source>> sources_;
+  CandidateList candidates_;  ///< Those of `sources_`.
+  /// The index in `config_.parents` of each of `sources_`.
+  boost::container::static_vector<std::uint8_t, kMaxParentCount> parent_indices_;
+  RequestScheduler scheduler_{config_, candidates_};
+  ParentSelector selector_;
+  ChainLease lease_;
+  GrandmasterData grandmaster_;
+  OscillatorTime served_lease_expiry_ = OscillatorTime::min();
+  ClockIdentity last_parent_ = 0;
+  std::uint64_t parent_change_count_ = 0;
+  std::uint64_t active_exchange_count_ = 0;
+  std::uint32_t session_count_ = 0;
+  std::minstd_rand random_engine_;
+  FirstLockGate first_lock_gate_;
+  std::unique_ptr<LocalReference> reference_;
+  bool follows_reference_ = false;
+  SourceBank bank_;
+  Steering steering_;
+};
+
+}  // namespace synctree

@@ -1,0 +1,102 @@
+#include "source/request_scheduler.hpp"
+
+#include <algorithm>
+
+namespace synctree {
+namespace {
+
+// Shares of the active rate for all standbys together. With the probes, they stay within 25% for
+// a radio and 100% for a relay.
+constexpr double kRadioStandbyShare = 0.1875;
+constexpr double kRelayStandbyShare = 0.9;
+/// Time for two exchanges at a standby's rate, which show whether a known link is still usable.
+constexpr Duration kTrialDuration = 1s;
+constexpr int kProbedStandbyCount = 2;
+constexpr double kExchangesBetweenProbes = 56;
+constexpr double kMaxSurveyRateHz = 64;
+
+/// Returns a rate that a grant can state, or 0 if the link needs no survey. A source that is not
+/// needed now gets that rate only for its first survey.
+double compute_survey_rate(const Candidate& source, bool is_needed) {
+  if (!source.is_answering()) return 0;
+  const FloorSurvey* const survey = source.get_bound().get_link().value().get_survey();
+  if (survey == nullptr || (!is_needed && survey->compute_progress() == 1)) return 0;
+  const double rate_hz = survey->compute_useful_rate_hz();
+  return rate_hz > 0 ? std::min(std::exp2(std::ceil(std::log2(rate_hz))), kMaxSurveyRateHz) : 0;
+}
+
+bool has_survey(const Candidate& source) {
+  const auto& link = source.get_bound().get_link();
+  return link ? link->get_survey() != nullptr
+              : source.get_session().get_config().path.floor_window_s.has_value();
+}
+
+}  // namespace
+
+void RequestScheduler::send_requests(MonotonicTime now, Duration tick_period,
+                                     const Candidate& primary, bool has_working_parent,
+                                     bool follows_reference) {
+  if (primary.get_session().get_unanswered_count() >= 2) probe_standbys(now, primary);
+
+  max_rate_hz_ = 0;
+  // A two-step transparent clock without the key would invalidate each short reply by setting its
+  // twoStepFlag, so no authentic message could reveal it.
+  const auto& authentication = config_.port.authentication;
+  const bool has_keyless_clocks = authentication && authentication->association.allow_mutable;
+  const bool is_relay = config_.role == Role::kRelay;
+  for (const auto& source : sources_) {
+    ParentSession& session = source->get_session();
+    const bool is_primary = source == &primary;
+    // A full server admits an active client in place of a standby. So a node without a working
+    // parent asks as an active client wherever it has no grant, and stays one for a trial.
+    const bool is_standby =
+        follows_reference ||
+        (!is_primary &&
+         (has_working_parent || session.get_grant_client().get_grant_age(now) > kTrialDuration));
+    double rate_hz = is_primary ? config_.rate_hz : compute_standby_rate(*source, primary);
+    rate_hz =
+        std::max(rate_hz, compute_survey_rate(*source, is_primary || !primary.is_within_budget()));
+    max_rate_hz_ = std::max(max_rate_hz_, rate_hz);
+    session.set_acquiring(is_primary && source->get_condition() != SourceCondition::kUsable);
+    session.send_requests(
+        now, tick_period,
+        {.rate_hz = rate_hz,
+         .grant_duration = config_.grant_duration,
+         .session = {.is_relay = is_relay,
+                     .is_standby = is_standby,
+                     .short_exchange = !has_keyless_clocks && session.can_use_short_exchange(),
+                     .accepts_sparse_timestamps = !has_survey(*source)}});
+    replacement_time_ = std::min(replacement_time_, session.get_replacement_time());
+  }
+}
+
+void RequestScheduler::send_replacements(MonotonicTime now) {
+  replacement_time_ = MonotonicTime::max();
+  for (const auto& source : sources_) {
+    source->get_session().send_replacement(now);
+    replacement_time_ = std::min(replacement_time_, source->get_session().get_replacement_time());
+  }
+}
+
+double RequestScheduler::compute_standby_rate(const Candidate& standby,
+                                              const Candidate& primary) const {
+  // A candidate without a grant gets no requests, so the others divide its share.
+  const auto standby_count = std::ranges::count_if(sources_, [&](const auto& source) {
+    return source == &standby || (source != &primary && source->get_session().get_rate_hz() > 0);
+  });
+  const double share = config_.role == Role::kRelay ? kRelayStandbyShare : kRadioStandbyShare;
+  return config_.rate_hz * share / static_cast<double>(standby_count);
+}
+
+void RequestScheduler::probe_standbys(MonotonicTime now, const Candidate& primary) {
+  if (now < next_probe_time_) return;
+  next_probe_time_ = now + round_to_duration(1e9 * kExchangesBetweenProbes / config_.rate_hz);
+  int probe_count = 0;
+  for (const auto& source : sources_) {
+    if (source != &primary && source->is_available() && probe_count++ < kProbedStandbyCount) {
+      source->get_session().request_probe();
+    }
+  }
+}
+
+}  // namespace synctree

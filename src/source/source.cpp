@@ -1,0 +1,320 @@
+#include "source/source.hpp"
+
+#include <utility>
+
+#include "core/endpoint_hash.hpp"
+#include "core/limit_implication.hpp"
+#include "core/text_format.hpp"
+#include "node/checkpoint_record.hpp"
+#include "node/limit_digest.hpp"
+#include "proof/compose.hpp"
+
+namespace synctree {
+namespace {
+
+/// A grandmaster's set allows for a loss of its reference until this long after its anchor.
+constexpr Duration kServedSetLifetime = 100ms;
+
+double compute_excess_radius_ns(const ServedTime& served, OscillatorTime time) {
+  if (served.confirmed_radius_ns <= 0) return 0;
+  return std::fdim(served.time.extrapolate(time).get_radius_ns(), served.confirmed_radius_ns);
+}
+
+/// Returns whether `served` allows for steering from its anchor on.
+bool is_unconfirmed(const ServedTime& served) {
+  constexpr double kToleranceNs = 1e-3;
+  return served.confirmed_radius_ns > 0 &&
+         served.confirmed_radius_ns <= served.time.get_radius_ns() + kToleranceNs;
+}
+
+/// Returns `served` at `link_set`, without the growth that the link's samples already include.
+ServedTime remove_excess_radius(ServedTime served, const LinkSet& link_set) {
+  const TimeSet time =
+      served.time.extrapolate(OscillatorTime{link_set.compute_midpoint().time.time_since_epoch()});
+  served.time = {time.get_anchor(),
+                 time.compute_midpoint().time,
+                 Interval{}.widen(served.confirmed_radius_ns),
+                 time.get_rate_ppb(),
+                 time.get_limits(),
+                 time.get_assurance()};
+  return served;
+}
+
+}  // namespace
+
+std::uint64_t compute_source_key(const Endpoint& endpoint) { return EndpointHash{}(endpoint); }
+
+Source::Source(ParentSession session, const NodeConfig& config)
+    : local_limits_(config.oscillator),
+      max_timestamp_error_ns_(config.max_timestamp_error_ns),
+      session_(std::move(session)),
+      bound_(compute_source_key(session_.get_config().endpoint), config.oscillator) {}
+
+bool Source::try_reconfigure(const ParentConfig& config) {
+  std::optional<LinkBound>& link = bound_.get_link();
+  const PathLimits earlier = session_.get_config().path;
+  if (config.path == earlier) return session_.try_reconfigure(config);
+  // Without a link, the source may still hold the measurements of the state file.
+  if (!(link ? link->can_declare_path(config.path) : implies_limits(config.path, earlier)) ||
+      !session_.try_reconfigure(config))
+    return false;
+  if (!config.path.floor_window_s) bound_.restore_survey(std::nullopt);
+  if (!link) return true;
+  link->declare_path(config.path);
+  estimator_.value().set_path(config.path);
+  link_key_.value().limits.path = config.path;
+  return true;
+}
+
+bool Source::handle_message(MonotonicTime now, const Message& message,
+                            std::optional<OscillatorTime> receive_time) {
+  if (message.type == MessageType::kAnnounce) session_.set_has_time(bound_.get_set().has_value());
+  const auto [is_newest_reply, samples] = session_.handle_message(now, message, receive_time);
+  if (is_newest_reply) prepare_link(session_.get_reply().value());
+  add_samples(samples);
+  if (is_newest_reply) {
+    const ServedTime& served = session_.get_reply().value().status.served;
+    previous_served_.reset();
+    if (served.confirmed_radius_ns > 0) previous_served_ = served;
+  }
+  has_new_reply_ |= is_newest_reply;
+  return is_newest_reply;
+}
+
+void Source::handle_timestamp(TimestampToken token, OscillatorTime transmit_time) {
+  add_samples(session_.handle_timestamp(token, transmit_time));
+}
+
+void Source::prepare_link(const ParentReply& reply) {
+  const SourceStatus& status = reply.status;
+  // A third party's timestamps are taken to have the same limit as this node's.
+  const double remote_error_ns =
+      reply.is_third_party ? max_timestamp_error_ns_ : status.max_timestamp_error_ns;
+  const LinkKey key{reply.identity,
+                    {.path = session_.get_config().path,
+                     .local_oscillator = local_limits_,
+                     .remote_oscillator = status.served.time.get_limits(),
+                     .max_sample_error_ns = max_timestamp_error_ns_ + remote_error_ns,
+                     .delay_asymmetry_ns = session_.get_config().delay_asymmetry_ns},
+                    status.served.max_steering_ppb};
+  const bool has_jumped =
+      std::exchange(oscillator_epoch_, status.oscillator_epoch) != status.oscillator_epoch;
+  if (const std::optional<LinkKey> previous = std::exchange(link_key_, key); previous != key) {
+    LinkLimits limits = key.limits;
+    if (key.max_steering_ppb > 0)
+      limits.remote_oscillator = add_steering(limits.remote_oscillator, key.max_steering_ppb);
+    if (previous && previous->identity == key.identity &&
+        previous->limits.max_sample_error_ns == limits.max_sample_error_ns &&
+        previous->max_steering_ppb != key.max_steering_ppb) {
+      bound_.get_link().value().set_limits(limits);
+    } else {
+      bound_.start_link(limits);
+    }
+    estimator_.emplace(key.limits);
+    has_only_unconfirmed_replies_ = true;
+  } else if (has_jumped) {
+    bound_.get_link().value().reset_phase();
+    estimator_.value().reset_phase();
+    has_only_unconfirmed_replies_ = true;
+  }
+  has_only_unconfirmed_replies_ &= is_unconfirmed(status.served);
+}
+
+// The transmit time of a reply or Sync arrives with the next reply, which can follow a renewal.
+double Source::compute_steering_error_ns(RemoteTime remote_time) const {
+  const OscillatorTime time{remote_time.time_since_epoch()};
+  const ServedTime& served = session_.get_reply().value().status.served;
+  const double error_ns = compute_excess_radius_ns(served, time);
+  if (!previous_served_ || time >= served.time.get_anchor()) return error_ns;
+  const double previous_error_ns = compute_excess_radius_ns(*previous_served_, time);
+  return time < previous_served_->time.get_anchor() + kServedSetLifetime
+             ? previous_error_ns
+             : std::max(previous_error_ns, error_ns);
+}
+
+void Source::add_samples(const SampleList& samples) {
+  if (samples.empty()) return;
+  LinkBound& link = bound_.get_link().value();
+  SourceEstimator& estimator = estimator_.value();
+  if (session_.get_rate_hz() > 0)
+    link.set_exchange_period(from_seconds(1 / session_.get_rate_hz()));
+  for (Sample sample : samples) {
+    sample.steering_error_ns = static_cast<float>(compute_steering_error_ns(sample.remote_time));
+    const std::uint32_t break_count = link.get_break_count();
+    const LinkBound::AcceptedSamples accepted_samples = link.add_sample(sample);
+    if (link.get_break_count() != break_count) estimator.reset_phase();
+    for (const Sample& accepted : accepted_samples) estimator.add_sample(accepted);
+  }
+}
+
+Source::FaultState Source::get_fault_state() const {
+  const LinkBound& link = bound_.get_link().value();
+  const SourceStatus& status = session_.get_reply().value().status;
+  return {link.get_break_count(), link.get_refutation_count(), status.served.withdrawal_count,
+          status.served.followed_time.has_value(), status.draining};
+}
+
+bool Source::has_urgent_input() const {
+  return session_.get_unanswered_count() > 0 ||
+         (has_new_reply_ && get_fault_state() != fault_state_);
+}
+
+void Source::update_time(Instant now) {
+  const bool is_answering = candidate_.update_service(now.monotonic);
+  bound_.set_answering(is_answering);
+  bound_.set_usable(candidate_.get_condition() == SourceCondition::kUsable);
+  // A parent that gives no time now can still revoke the time that it gave.
+  if (const auto& revocation = session_.get_grant_client().get_revocation())
+    bound_.process_revocation_count(revocation->count, revocation->radius_ns);
+  if (!std::exchange(has_new_reply_, false) || !session_.get_reply()) return;
+  const ParentReply& reply = candidate_.get_reply();
+  const ServedTime& served = reply.status.served;
+  if (has_uncounted_revocation(reply.status,
+                               bound_.exchange_limit_summary(reply.status.limit_summary),
+                               bound_.get_revocation_count()))
+    bound_.revoke_parent_time(compute_revoked_error_ns(now.oscillator, served), false);
+  if (!is_answering) {
+    const bool is_presumed = served.revocation_count >= kFirstPresumedCount;
+    return bound_.process_revocation_count(
+        served.revocation_count, is_presumed ? served.time.get_radius_ns()
+                                             : compute_revoked_error_ns(now.oscillator, served));
+  }
+  fault_state_ = get_fault_state();
+  bound_.set_parent_shift(
+      session_.get_grant_client().find_revoked_shift_ns(served.revocation_count));
+  const std::optional<LinkSet> link_set = bound_.get_link().value().compute_set(now.oscillator);
+  // After a confirmed reply, the growth can also cover earlier samples, which were not widened.
+  bound_.update_set(
+      now,
+      has_only_unconfirmed_replies_ && link_set ? remove_excess_radius(served, *link_set) : served,
+      reply.status.grandmaster, reply.chain_expiry > reply.request_time);
+
+  estimate_.reset();
+  const std::optional<TimeSet>& set = bound_.get_set();
+  if (!link_set || !set) return;
+  // The local oscillator may hold time better than a grandmaster without its reference.
+  if (served.max_steering_ppb > 0 && served.time.get_radius_ns() > set->get_radius_ns()) return;
+  const TimeEstimate estimate =
+      estimator_.value().compute_estimate(*link_set, estimate_asymmetry(), reply.status.estimate,
+                                          reply.is_grandmaster() || reply.is_third_party);
+  const double max_asymmetry_ns =
+      link_key_.value().limits.path.max_asymmetry_ns.value_or(link_set->get_radius_ns());
+  estimate_ = {estimate, *set, estimator_.value().compute_deviations(),
+               compute_bias_variance(max_asymmetry_ns, reply.status.served.time.get_radius_ns())};
+}
+
+// A corrected offset moves the parent's set without widening it. A reply that gives no time yields
+// no next set that would show the distance.
+double Source::compute_revoked_error_ns(OscillatorTime now, const ServedTime& served) const {
+  const double radius_ns = served.time.get_radius_ns();
+  const std::optional<TimeSet>& set = bound_.get_set();
+  // A grandmaster widens its own set by the revoked error.
+  if (candidate_.is_answering() || candidate_.get_reply().is_grandmaster() || !set)
+    return radius_ns;
+  const std::optional<LinkSet> link_set = bound_.get_link().value().compute_set(now);
+  if (!link_set) return radius_ns + kMaxDeclarationErrorNs;
+  const TimeSet composed = compose_sets(*link_set, served.time, local_limits_);
+  return std::max(radius_ns, composed.compute_offset_ns(*set).get_magnitude());
+}
+
+Duration Source::estimate_asymmetry() const {
+  const std::optional<RouteCalibration> route = bound_.get_link().value().find_route_calibration();
+  if (!route) return {};
+  const Interval declared_ns =
+      Interval{}.widen(session_.get_config().path.max_asymmetry_ns.value_or(HUGE_VAL));
+  return round_to_duration(declared_ns.clamp(route->compute_asymmetry_ns()).get_midpoint());
+}
+
+void Source::restore_measurements(const SavedState& state) {
+  const ParentConfig& config = session_.get_config();
+  const auto survey = state.surveys_ns.find(format_endpoint(config.endpoint));
+  if (survey != state.surveys_ns.end() && config.path.floor_window_s)
+    bound_.restore_survey(survey->second);
+  const auto saved = state.calibrations.find(format_endpoint(config.endpoint));
+  if (saved == state.calibrations.end() || !config.path.max_asymmetry_change_ns) return;
+  RouteCalibrations routes = saved->second;
+  for (RouteCalibration& route : routes) route = route.add_asymmetry(-config.delay_asymmetry_ns);
+  bound_.restore_calibrations(std::move(routes));
+}
+
+void Source::export_measurements(SavedState& state) const {
+  const ParentConfig& config = session_.get_config();
+  // The survey that follows a refuted `min_round_trip_ns` has no declared window.
+  if (const std::optional<Interval> range_ns = bound_.export_survey_ns();
+      range_ns && config.path.floor_window_s)
+    state.surveys_ns[format_endpoint(config.endpoint)] = *range_ns;
+  for (const RouteCalibration& route : bound_.export_calibrations()) {
+    state.calibrations[format_endpoint(config.endpoint)].push_back(
+        route.add_asymmetry(config.delay_asymmetry_ns));
+  }
+}
+
+void Source::discard_measurements() {
+  session_.discard_exchanges();
+  fusion_offset_ = {};
+  estimate_.reset();
+  if (estimator_) estimator_->reset_phase();
+}
+
+void Source::describe_working_set(bool decides, WorkingSet& working_set) const {
+  const bool expects_reply = session_.get_unanswered_count() > 0;
+  working_set.add_object(candidate_);
+  session_.describe_working_set(working_set);
+  if (decides || expects_reply) {
+    working_set.add_range(&has_new_reply_, &session_);
+    working_set.add_object(session_.get_reply());
+    working_set.add_object(session_.get_config().rejected_clock_classes);
+  }
+  if (decides) bound_.describe_working_set(expects_reply, working_set);
+  const std::optional<LinkBound>& link = bound_.get_link();
+  working_set.add_last_line(link);
+  if (!link) return;
+  if (!expects_reply) return link->describe_working_set(working_set);
+  working_set.add_object(*link);
+  working_set.add_last_line(estimator_);
+  if (estimator_) estimator_->describe_working_set(working_set);
+}
+
+ParentStatus Source::get_status(Instant now, const ClockReading& clock) const {
+  ParentStatus status{.name = session_.get_config().name,
+                      .endpoint = session_.get_config().endpoint,
+                      .condition = candidate_.get_condition(),
+                      .falseticker_reason = bound_.get_falseticker_reason(),
+                      .rate_hz = session_.get_rate_hz(),
+                      .exchange_count = session_.get_exchange_count()};
+  status.key_id = session_.get_key_id();
+  status.local_priority = session_.get_config().local_priority;
+  status.floor_window_s = session_.get_config().path.floor_window_s;
+  if (const auto& reply = session_.get_reply()) {
+    status.identity = reply->identity;
+    status.third_party = reply->is_third_party;
+    status.grandmaster = reply->status.grandmaster;
+  }
+  if (const auto& link = bound_.get_link()) {
+    status.round_trip_floor_ns = link->get_lowest_round_trip_ns();
+    status.assumed_round_trip_ns = link->get_floor_ns();
+    if (const std::optional<RouteCalibration> route = link->find_route_calibration())
+      status.asymmetry_ns =
+          route->compute_asymmetry_ns().shift(session_.get_config().delay_asymmetry_ns);
+    status.floor_lowered = link->is_floor_lowered();
+    status.oscillator_fault_count = link->get_break_count();
+    status.route_change_count = link->get_floor_change_count();
+    if (const FloorSurvey* survey = link->get_survey()) {
+      status.survey_progress = survey->compute_progress();
+
+      if (survey->get_floor_ns() > 0)
+        status.round_trip_floor_ns = survey->export_range_ns().value().high;
+    }
+  }
+  if (candidate_.is_available() && estimate_) {
+    const TimeEstimate estimate = estimate_->clamp_estimate().extrapolate(now.oscillator);
+    status.offset_ns = to_nanoseconds(estimate.time - clock.time);
+    status.bound_ns =
+        estimate_->set.extrapolate(now.oscillator).compute_error_ns(estimate.time).get_magnitude();
+    status.frequency_ppb = estimate.rate_ppb;
+    status.assurance = estimate_->set.get_assurance();
+  }
+  return status;
+}
+
+}  // namespace synctree

@@ -1,0 +1,1 @@
+synctree_add_library(store synctree_node synctree_util)

@@ -1,0 +1,164 @@
+#include "synctreectl/commands.hpp"
+
+#include <fmt/format.h>
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include <functional>
+#include <nlohmann/json.hpp>
+#include <thread>
+
+#include "clock/published_clock.hpp"
+#include "daemon/config/lock_feasibility.hpp"
+#include "feeder/feeder.hpp"
+#include "synctreectl/text_output.hpp"
+
+namespace synctree {
+namespace {
+
+// A short --timeout-s also limits the wait for a paused daemon.
+constexpr Duration kMinReplyTimeout = 1s;
+constexpr Duration kMaxReplyTimeout = 5s;
+constexpr Duration kPollInterval = 100ms;
+
+ControlClient create_client(const CommandOptions& options) {
+  return {
+      options.config_path ? load_control_socket_path(*options.config_path) : options.socket_path,
+      std::clamp(from_seconds(options.timeout_s), kMinReplyTimeout, kMaxReplyTimeout)};
+}
+
+void print_result(const CommandOptions& options, const Json& result,
+                  std::string (*format_text)(const Json&)) {
+  fmt::print("{}", options.json ? result.dump(2) + '\n' : format_text(result));
+}
+
+void print_confirmation(const CommandOptions& options, const std::string& text) {
+  fmt::print("{}\n", options.json ? R"({"ok": true})" : text);
+}
+
+/// Polls `find_failure` until it returns nothing. Throws its last result after `timeout_s`.
+void poll_until_success(
+    double timeout_s, const std::function<std::optional<std::string>()>& find_failure,
+    const std::function<std::string()>& format_details = [] { return ""; }) {
+  const auto deadline = std::chrono::steady_clock::now() + from_seconds(timeout_s);
+  while (const auto failure = find_failure()) {
+    if (std::chrono::steady_clock::now() >= deadline) {
+      throw std::runtime_error(
+          fmt::format("timed out after {} s: {}{}", timeout_s, *failure, format_details()));
+    }
+    std::this_thread::sleep_for(kPollInterval);
+  }
+}
+
+std::string format_active_clients(const Json& clients) {
+  constexpr std::size_t kMaxListedCount = 10;
+  std::vector<std::string> addresses;
+  for (const Json& client : clients) {
+    if (client.at("standby") == false) addresses.push_back(client.at("address"));
+  }
+  if (addresses.size() > kMaxListedCount) {
+    addresses.resize(kMaxListedCount);
+    addresses.emplace_back("...");
+  }
+  return fmt::to_string(fmt::join(addresses, ", "));
+}
+
+}  // namespace
+
+void print_status(const CommandOptions& options) {
+  print_result(options, create_client(options).send_request("status"), format_status);
+}
+
+void print_sources(const CommandOptions& options) {
+  print_result(options, create_client(options).send_request("status").at("sources"),
+               format_sources);
+}
+
+void print_clients(const CommandOptions& options) {
+  print_result(options, create_client(options).send_request("clients"), format_clients);
+}
+
+void wait_until_locked(const CommandOptions& options) {
+  const ControlClient client = create_client(options);
+  poll_until_success(options.timeout_s, [&]() -> std::optional<std::string> {
+    try {
+      const Json status = client.send_request("status");
+      return status.at("state") == "locked" ? std::nullopt : std::optional(format_state(status));
+    } catch (const std::system_error& error) {
+      if (error.code() == std::errc::permission_denied) throw;
+      return error.what();
+    }
+  });
+  // Readers of the clock page see the lock once its record has activated.
+  std::this_thread::sleep_for(kActivationDelay);
+  print_confirmation(options, "Locked.");
+}
+
+void drain_clients(const CommandOptions& options) {
+  const ControlClient client = create_client(options);
+  client.send_request("drain");
+  const auto find_failure = [&]() -> std::optional<std::string> {
+    const Json status = client.send_request("status");
+    if (status.at("draining") == false) {
+      throw std::runtime_error("the drain was ended by `synctreectl undrain` or a restart");
+    }
+    const std::uint32_t client_count = status.at("active_client_count");
+    if (client_count == 0) return std::nullopt;
+    return fmt::format(
+        "{} active client(s) have not moved to another parent. They are still served, and the "
+        "drain continues until `synctreectl undrain`",
+        client_count);
+  };
+  poll_until_success(options.timeout_s, find_failure, [&] {
+    return ". Active: " + format_active_clients(client.send_request("clients"));
+  });
+  print_confirmation(options, "Drained: no client is active.");
+}
+
+void check_config(const CommandOptions& options) {
+  const std::string path = options.config_path.value_or(kDefaultConfigPath);
+  const DaemonConfig config = load_config(path);
+  const LockFeasibility feasibility = check_lock_feasibility(config);
+  if (feasibility.error) throw InputError(path + ": " + *feasibility.error);
+  for (const std::string& warning : feasibility.warnings) {
+    fmt::print(stderr, "{}: warning: {}\n", path, warning);
+  }
+  const Role role = config.node.role;
+  print_confirmation(options, fmt::format("{}: valid {} configuration", path, to_string(role)));
+}
+
+void print_calibrations(const CommandOptions& options) {
+  print_result(options, create_client(options).send_request("status").at("sources"),
+               format_calibrations);
+}
+
+void feed_reference(const CommandOptions& options, const std::string& program,
+                    const LeaseRequest& utc_data) {
+  Ts2phcParser ts2phc;
+  GpsdParser gpsd;
+  // While the daemon is paused, later pulses must not wait in the pipe.
+  const ControlClient client(create_client(options).get_socket_path(), kMinReplyTimeout);
+  feed_pulses(client, utc_data, [&](const std::string& line) {
+    return program == "gpsd" ? gpsd.parse_line(line) : ts2phc.parse_line(line);
+  });
+}
+
+void renew_reference(const CommandOptions& options, const LeaseRequest& request) {
+  renew_reference_lease(create_client(options), request);
+  print_confirmation(options, "Reference lease renewed.");
+}
+
+void send_command(const CommandOptions& options, const std::string& command,
+                  const std::string& confirmation) {
+  try {
+    create_client(options).send_request(command);
+  } catch (const std::system_error& error) {
+    if (error.code() != std::errc::timed_out) throw;
+    // The daemon applies a command before the save that its reply awaits, or after a pause.
+    throw std::runtime_error(fmt::format(
+        "{}; {} may have taken effect, or may later, so check the status", error.what(), command));
+  }
+  print_confirmation(options, confirmation);
+}
+
+}  // namespace synctree

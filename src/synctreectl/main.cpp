@@ -1,0 +1,103 @@
+#include <fmt/format.h>
+
+#include <CLI/CLI.hpp>
+
+#include "daemon/config/command_line.hpp"
+#include "synctreectl/commands.hpp"
+
+namespace synctree {
+namespace {
+
+constexpr double kMaxTimeoutS = 86400;
+
+void add_timeout_option(CLI::App& command, CommandOptions& options) {
+  command.add_option("--timeout-s", options.timeout_s, "Fail after this many seconds")
+      ->transform(make_range_validator(0.0, kMaxTimeoutS))
+      ->capture_default_str();
+}
+
+void add_query_commands(CLI::App& app, CommandOptions& options) {
+  app.add_subcommand("status", "Show the state, bound and source, and why it is not locked")
+      ->callback([&] { print_status(options); });
+  app.add_subcommand("sources", "List the candidate parents")->callback([&] {
+    print_sources(options);
+  });
+  app.add_subcommand("calibration", "Show each parent's measured asymmetry as keys to declare")
+      ->callback([&] { print_calibrations(options); });
+  app.add_subcommand("clients", "List the clients that hold grants")->callback([&] {
+    print_clients(options);
+  });
+  auto* wait = app.add_subcommand("wait-locked", "Wait until the clock is locked");
+  add_timeout_option(*wait->callback([&] { wait_until_locked(options); }), options);
+  app.add_subcommand("check-config", "Check a configuration file without a daemon")
+      ->callback([&] { check_config(options); })
+      ->add_option("file", options.config_path, "The file")
+      ->default_str(kDefaultConfigPath);
+}
+
+void add_control_commands(CLI::App& app, CommandOptions& options) {
+  app.add_subcommand("reload", "Apply the daemon's edited configuration file")->callback([&] {
+    send_command(options, "reload", "Configuration reloaded.");
+  });
+  app.add_subcommand("adopt", "Accept the time of the first falseticker that answers; it slews")
+      ->callback([&] { send_command(options, "adopt", "Time adopted."); });
+  app.add_subcommand("reset-clock", "Start a new, free-running epoch; the time may then step")
+      ->callback([&] { send_command(options, "reset-clock", "Clock reset."); });
+  auto* drain = app.add_subcommand("drain", "Move the clients to other parents, and wait for them");
+  add_timeout_option(*drain->callback([&] { drain_clients(options); }), options);
+  app.add_subcommand("undrain", "End a drain, so that clients may choose this node again")
+      ->callback([&] { send_command(options, "undrain", "Accepting clients."); });
+}
+
+void add_reference_commands(CLI::App& app, CommandOptions& options, LeaseRequest& request) {
+  auto* reference = app.add_subcommand("reference", "Report the health of the reference");
+  require_command(*reference);
+  auto* renew =
+      reference->add_subcommand("renew", "Declare the reference healthy now, and renew its lease");
+  renew->callback([&] { renew_reference(options, request); });
+  renew
+      ->add_option_function<double>(
+          "--duration-s", [&](double duration_s) { request.duration = from_seconds(duration_s); },
+          "Duration of the lease")
+      ->transform(make_range_validator(0.1, to_seconds(kMaxLeaseDuration)))
+      ->default_str(fmt::to_string(to_seconds(request.duration)));
+  auto* feed = reference->add_subcommand("feed", "Pass on the pulses that standard input reports");
+  auto* program = feed->add_option("program", "The program that writes them")
+                      ->required()
+                      ->check(CLI::IsMember({"ts2phc", "gpsd"}));
+  feed->callback([&, program] { feed_reference(options, program->as<std::string>(), request); });
+  for (CLI::App* command : {renew, feed}) {
+    command
+        ->add_option("--utc-offset-s", request.utc_offset_s,
+                     "TAI - UTC; without it, the offset is announced as not valid")
+        ->transform(make_range_validator(0, kMaxUtcOffsetS));
+    command
+        ->add_option("--leap-s", request.leap_s,
+                     "Leap second at the end of this UTC day: -1, 0 or 1")
+        ->transform(make_range_validator(-1, 1));
+  }
+  reference->add_subcommand("revoke", "Declare the reference lost")->callback([&] {
+    send_command(options, "revoke-reference", "Reference lease revoked.");
+  });
+}
+
+}  // namespace
+}  // namespace synctree
+
+int main(int argument_count, char** arguments) {
+  synctree::CommandOptions options;
+  synctree::LeaseRequest lease_request;
+  CLI::App app("Inspects and controls a running synctreed.", "synctreectl");
+  app.fallthrough();
+  app.set_version_flag("--version", "synctreectl " SYNCTREE_VERSION);
+  auto* socket_option =
+      app.add_option("-s,--socket", options.socket_path, "The daemon's control socket");
+  app.add_option("-c,--config", options.config_path, "Use this configuration's control socket")
+      ->excludes(socket_option->capture_default_str());
+  app.add_flag("--json", options.json, "Print JSON");
+  synctree::add_query_commands(app, options);
+  synctree::add_control_commands(app, options);
+  synctree::add_reference_commands(app, options, lease_request);
+  synctree::require_command(app);
+  return synctree::run_command_line(app, argument_count, arguments);
+}
