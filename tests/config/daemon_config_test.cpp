@@ -157,6 +157,8 @@ TEST(DaemonConfig, NamesTheChangeThatNeedsARestart) {
     return prepare_reload(parse_text(kRadio), parse_text(kRadio + line), "a.toml");
   };
   EXPECT_EQ(reload_with("phase_budget_ns = 1500").node.phase_budget_ns, 1500);
+  EXPECT_EQ(reload_with("limits_edit_time_ms = 1799586000123").node.limits_edit_time_ms,
+            1'799'586'000'123);
   for (const std::string key : {"domain", "network.port", "oscillator.max_wander_ppb"}) {
     EXPECT_THAT(
         [&] { reload_with(key + " = 1"); },

@@ -22,6 +22,7 @@ constexpr std::size_t kMaxFileSize = std::size_t{1} << 20;
 constexpr NumberRange kNanosecondRange{0, 1e9};
 constexpr NumberRange kPpbRange{0, 1e6};
 constexpr NumberRange kDscpRange{0, 63};
+constexpr NumberRange kUnixTimeMsRange{0, 1e13};
 constexpr double kDefaultRelayRateHz = 32;
 // The resolution and PHY latency variation of common NICs.
 constexpr double kHardwareTimestampErrorNs = 50;
@@ -225,6 +226,8 @@ void read_top_level(const TomlTable& root, NodeConfig& node) {
   if (const auto duration = root.find_value("grant_duration_s")) {
     node.grant_duration = std::chrono::seconds(duration->to_integer({10, 1000}));
   }
+  node.limits_edit_time_ms =
+      root.get_integer("limits_edit_time_ms", node.limits_edit_time_ms, kUnixTimeMsRange);
   node.port.domain = root.get_integer("domain", node.port.domain, {0, 127});
   node.port.minor_version = root.get_integer("minor_version", node.port.minor_version, {0, 1});
 }
