@@ -91,7 +91,8 @@ void FaultInjector::apply_transition(const Transition& transition, ScenarioTime 
     case TransitionType::kPowerCycle:
       processes_.reap_node(node);
       context_.state.get_clock_steering(node).reset_clock(now);
-      return sampler_.remove_page(node);
+      sampler_.remove_page(node);
+      return disks_.remove_volatile_files(node);
     case TransitionType::kReferenceLost:
       lease_renewers_.at(node).set_reference(false);
       return record_event(LifecycleEvent::kReferenceLost);

@@ -23,10 +23,22 @@ void NodeDisks::save_snapshots() {
   });
 }
 
+void NodeDisks::remove_volatile_files(NodeIndex node) const {
+  for (const auto& entry :
+       std::filesystem::directory_iterator(directory_.get_node_directory(node))) {
+    const std::filesystem::path name = entry.path().filename();
+    if (name != kConfigFileName && name != kPeerConfigFileName && name != kDiskDirectoryName &&
+        name != kSnapshotName) {
+      remove_all(entry.path());
+    }
+  }
+}
+
 void NodeDisks::prepare_disk(NodeIndex node, DiskState disk) const {
   if (disk == DiskState::kKept) return;
   const std::filesystem::path path = directory_.get_node_directory(node);
-  remove(path / kStateFileName);
+  remove_all(path / kDiskDirectoryName);
+  create_directory(path / kDiskDirectoryName);
   if (disk == DiskState::kCorrupt) write_file(path / kStateFileName, "{\"version\": \xFF\xFE");
   if (disk == DiskState::kStale && exists(path / kSnapshotName)) {
     copy_file(path / kSnapshotName, path / kStateFileName);

@@ -1,4 +1,4 @@
-// Applies the `disk` key of a crash to a node's state file.
+// Applies the `disk` and `power_cycle` keys of a crash to a node's files.
 #pragma once
 
 #include <set>
@@ -15,6 +15,8 @@ class NodeDisks {
 
   /// Copies the first state file of each node that will need a stale one. Call it periodically.
   void save_snapshots();
+  /// Removes every file of `node` that a reboot removes. Call it while `node` has no process.
+  void remove_volatile_files(NodeIndex node) const;
   /// Call before `node` starts.
   void prepare_disk(NodeIndex node, DiskState disk) const;
 

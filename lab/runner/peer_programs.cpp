@@ -116,7 +116,7 @@ void configure_peer_program(const Scenario& scenario, const Peer& peer,
   const NodeIndex node = program.process.nodes.front();
   const NodeConfig config = make_node_config(scenario, node, addresses);
   const std::string node_directory = directory.get_node_directory(node);
-  const std::string config_path = node_directory + "/peer.conf";
+  const std::string config_path = directory.get_node_directory(node) / kPeerConfigFileName;
   if (peer.program == PeerProgram::kPtp4l) {
     write_file(config_path,
                format_ptp4l_config(config, peer, node, scenario.nodes[node], node_directory));

@@ -77,8 +77,8 @@ TEST(ChildProcess, ReportsMissingExecutable) {
 TEST(NodeDisks, AppliesEachDiskState) {
   const Scenario scenario = TestScenario{}.parse_text();
   const RunDirectory directory(scenario);
-  std::filesystem::create_directory(directory.get_node_directory(kRadioNode));
   const std::filesystem::path path = directory.get_node_directory(kRadioNode) / kStateFileName;
+  std::filesystem::create_directories(path.parent_path());
   NodeDisks disks(directory, std::array{Transition{.node = kRadioNode, .disk = DiskState::kStale}});
   disks.save_snapshots();
   for (const char* content : {"old", "new"}) {

@@ -184,6 +184,19 @@ def test_late_power_cycle_is_no_violation(network, tmp_path):
     assert run.read_report()["all_locked_s"] < 20
 
 
+def test_power_cycle_keeps_only_the_configuration_and_the_disk(network, tmp_path):
+    run = LiveRun(network, tmp_path, event=[make_event(4, "crash", "gm-a", power_cycle=True)])
+    directory = run.run_directory / "gm-a"
+    wait_until(lambda: list(directory.glob("clock.*")), "the daemon has files beside its page")
+    for name in ("unknown", "disk/unknown"):
+        (directory / name).touch()
+    wait_until(
+        lambda: {path.name for path in directory.iterdir()} == {"synctreed.toml", "disk"},
+        "the power cycle removes the other files",
+    )
+    assert (directory / "disk/unknown").exists()
+
+
 def test_unscheduled_exit_of_a_node_is_reported(network, tmp_path):
     run = LiveRun(network, tmp_path)
     for pid in run.list_pids():
