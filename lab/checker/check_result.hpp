@@ -186,6 +186,9 @@ struct Metrics {
   std::optional<Extremum> max_parent_changes;
   std::optional<Extremum> max_radio_parent_changes;
   std::optional<Extremum> all_locked_s;
+  std::optional<Extremum> all_stably_locked_s;
+  std::optional<Extremum> all_transmitting_s;
+  std::optional<Extremum> max_bound_ns;
   std::optional<Extremum> min_rate_share;
   std::optional<Extremum> max_radio_rate_share;
   std::optional<Extremum> max_relay_rate_share;
@@ -193,6 +196,7 @@ struct Metrics {
   std::optional<double> usable_ratio;
   std::optional<double> transmit_ratio;
   std::optional<double> exchange_ratio;
+  std::optional<double> packets_per_s;
   std::optional<double> rms_error_ns;
   std::optional<double> bound_p50_ns;
   std::optional<double> bound_p99_ns;

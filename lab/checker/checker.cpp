@@ -60,7 +60,10 @@ class Checker::Implementation {
                                         compute_error_ns(*sample.reading, sample.time));
       }
     }
-    if (monitor.is_radio) statistics_.local().observe_sample(sample);
+    if (monitor.is_radio) {
+      statistics_.local().observe_sample(sample);
+      monitor.transmissions.observe_sample(sample);
+    }
     if (monitor.is_traced && sample.reading) {
       trace_writer_->add_row(
           {sample.time, sample.reading->time, sample.reading->bound_ns, node, status});
@@ -195,6 +198,10 @@ void Checker::observe_record(NodeIndex node, const ClockRecord& record, bool fol
 
 void Checker::observe_exchanges(NodeIndex node, NodeIndex server, std::uint32_t count) {
   implementation_->get_monitor(node).exchanges.observe_exchanges(server, count);
+}
+
+void Checker::observe_sent_packets(NodeIndex node, std::uint64_t count) {
+  implementation_->get_monitor(node).sent_packet_count += count;
 }
 
 void Checker::describe_working_set(NodeIndex node, WorkingSet& working_set) const {

@@ -52,6 +52,9 @@ class Checker {
   /// first sample whose read may depend on them.
   void observe_exchanges(NodeIndex node, NodeIndex server, std::uint32_t count = 1);
 
+  /// Reports that `node` has sent `count` more messages after the warm-up.
+  void observe_sent_packets(NodeIndex node, std::uint64_t count);
+
   /// Adds the memory that the `observe_` methods read for `node`.
   void describe_working_set(NodeIndex node, WorkingSet& working_set) const;
 

@@ -10,7 +10,16 @@ namespace {
 /// About 68 minutes, which bounds the memory of a long run.
 constexpr std::size_t kMaxSeriesLength = std::size_t{1} << 16;
 
+bool is_usable(const ClockReading& reading, ScenarioTime time) {
+  return reading.state != ClockState::kFreeRunning && reading.bound_ns <= kUsableBoundNs &&
+         std::abs(compute_error_ns(reading, time)) <= reading.bound_ns;
+}
+
 }  // namespace
+
+bool can_transmit(const ClockReading& reading, ScenarioTime time) {
+  return reading.frequency_bound_ppb <= kTransmitFrequencyBoundPpb && is_usable(reading, time);
+}
 
 void ErrorMonitor::observe_sample(const ClockObservation& sample, Duration elapsed) {
   totals_.observed_time += elapsed;
@@ -34,10 +43,9 @@ void ErrorMonitor::observe_sample(const ClockObservation& sample, Duration elaps
     totals_.locked_bound_sum_ns += reading.bound_ns;
     totals_.max_locked_bound_ns = std::max(totals_.max_locked_bound_ns, reading.bound_ns);
   }
-  if (std::abs(error_ns) <= reading.bound_ns && reading.bound_ns <= kUsableBoundNs) {
-    totals_.usable_time += elapsed;
-    if (reading.frequency_bound_ppb <= kTransmitFrequencyBoundPpb) totals_.transmit_time += elapsed;
-  }
+  if (is_usable(reading, sample.time)) totals_.usable_time += elapsed;
+  if (can_transmit(reading, sample.time)) totals_.transmit_time += elapsed;
+  update_maximum(totals_.max_bound_ns, Extremum{reading.bound_ns, node_, sample.time});
   ++totals_.bounded_sample_count;
   totals_.squared_error_sum += error_ns * error_ns;
   update_maximum(totals_.max_abs_error_ns, Extremum{std::abs(error_ns), node_, sample.time});

@@ -11,6 +11,9 @@
 
 namespace synctree::lab {
 
+/// Returns whether `reading`, taken at `time`, is within the limits of `transmit_ratio`.
+[[nodiscard]] bool can_transmit(const ClockReading& reading, ScenarioTime time);
+
 struct ErrorTotals {
   Duration observed_time{};
   Duration locked_time{};
@@ -21,6 +24,7 @@ struct ErrorTotals {
   std::uint64_t locked_sample_count = 0;
   double locked_bound_sum_ns = 0;
   double max_locked_bound_ns = 0;
+  std::optional<Extremum> max_bound_ns;
   std::optional<Extremum> max_abs_error_ns;
   std::optional<Extremum> max_frequency_error_ppb;
 };

@@ -5,6 +5,7 @@
 #include "lab/checker/error_monitor.hpp"
 #include "lab/checker/exchange_monitor.hpp"
 #include "lab/checker/failover_monitor.hpp"
+#include "lab/checker/startup_metrics.hpp"
 
 namespace synctree::lab {
 
@@ -20,6 +21,8 @@ struct alignas(64) NodeMonitor {
   bool is_radio;
   bool is_traced = false;
   std::uint64_t active_exchange_count = 0;  ///< After the warm-up.
+  std::uint64_t sent_packet_count = 0;      ///< After the warm-up.
+  TransmitMonitor transmissions;
   ClockMonitor clock;
   ExchangeMonitor exchanges;
   ErrorMonitor errors;

@@ -144,8 +144,10 @@ Metrics compute_metrics(const NetworkHistory& history, const std::vector<NodeMon
                         const std::vector<Recovery>& recoveries) {
   const Scenario& scenario = history.get_scenario();
   Metrics metrics;
+  std::uint64_t sent_packet_count = 0;
   for (NodeIndex node = 0; node < monitors.size(); ++node) {
     const NodeMonitor& monitor = monitors[node];
+    sent_packet_count += monitor.sent_packet_count;
     const Extremum parent_changes = count_parent_changes(history, node);
     update_maximum(metrics.max_parent_changes, parent_changes);
     if (scenario.nodes[node].role == Role::kRelay) {
@@ -160,6 +162,7 @@ Metrics compute_metrics(const NetworkHistory& history, const std::vector<NodeMon
     update_maximum(metrics.max_failover_shift_ns,
                    monitor.failovers.find_max_shift_ns(monitor.clock.get_status_log()));
     update_maximum(metrics.max_abs_error_ns, totals.max_abs_error_ns);
+    update_maximum(metrics.max_bound_ns, totals.max_bound_ns);
     update_maximum(metrics.max_filtered_error_ns,
                    monitor.errors.get_wander().get_max_abs_error_ns());
     update_maximum(metrics.max_frequency_error_ppb, totals.max_frequency_error_ppb);
@@ -170,6 +173,12 @@ Metrics compute_metrics(const NetworkHistory& history, const std::vector<NodeMon
   compute_means(scenario, monitors, metrics);
   metrics.max_restart_lock_s = find_slowest_restart(history);
   metrics.all_locked_s = find_last_first_lock(history);
+  metrics.all_stably_locked_s = find_slowest_start(
+      history, [&](NodeIndex radio) { return list_stable_lock_times(history.get_node(radio)); });
+  metrics.all_transmitting_s = find_slowest_start(
+      history, [&](NodeIndex radio) { return monitors[radio].transmissions.get_start_times(); });
+  if (const Duration duration = history.get_end_time() - scenario.warmup; duration > 0s)
+    metrics.packets_per_s = static_cast<double>(sent_packet_count) / to_seconds(duration);
   if (!scenario.events.empty() && scenario.events.front().span.start <= history.get_end_time()) {
     metrics.max_relock_s = Extremum{.node = kNoNode};
     for (const auto& [radio, span] : recoveries) {

@@ -88,6 +88,7 @@ TimestampOutcome NodePort::request_transmit_timestamp(ScenarioTime egress_time,
 }
 
 void NodePort::record_sent_packet(std::span<const std::uint8_t> payload) {
+  ++counters_.sent_count;
   if (completes_exchange(payload)) ++counters_.reply_count;
   ScenarioTime unset = kNever;
   if (counters_.first_service_time.load() == unset && is_service_packet(payload)) {

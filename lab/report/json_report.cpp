@@ -100,10 +100,14 @@ void add_metrics(const Scenario& scenario, const Metrics& metrics, Json& report)
   report["transmit_ratio"] = to_number(metrics.transmit_ratio);
   report["bound_p50_ns"] = to_number(metrics.bound_p50_ns);
   report["bound_p99_ns"] = to_number(metrics.bound_p99_ns);
+  add_extremum("max_bound_ns", metrics.max_bound_ns);
   add_extremum("max_frequency_error_ppb", metrics.max_frequency_error_ppb);
   add_extremum("max_relock_s", metrics.max_relock_s);
   add_extremum("max_restart_lock_s", metrics.max_restart_lock_s);
   add_extremum("all_locked_s", metrics.all_locked_s);
+  add_extremum("all_stably_locked_s", metrics.all_stably_locked_s);
+  add_extremum("all_transmitting_s", metrics.all_transmitting_s);
+  report["packets_per_s"] = to_number(metrics.packets_per_s);
   report["exchange_ratio"] = to_number(metrics.exchange_ratio);
   add_extremum("max_parent_changes", metrics.max_parent_changes);
   add_extremum("max_radio_parent_changes", metrics.max_radio_parent_changes);

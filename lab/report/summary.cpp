@@ -28,6 +28,7 @@ std::string format_metrics(const Scenario& scenario, const Metrics& metrics) {
       {"max_any_node_error_ns", format_extremum(scenario, metrics.max_any_node_error_ns, 0)},
       {"bound_p50_ns", format_value(metrics.bound_p50_ns, 0)},
       {"bound_p99_ns", format_value(metrics.bound_p99_ns, 0)},
+      {"max_bound_ns", format_extremum(scenario, metrics.max_bound_ns, 0)},
       {"min_bound_slack_ns", format_extremum(scenario, metrics.min_bound_slack_ns, 0)},
       {"locked_ratio", format_value(metrics.locked_ratio, 6)},
       {"usable_ratio", format_value(metrics.usable_ratio, 6)},
@@ -35,6 +36,8 @@ std::string format_metrics(const Scenario& scenario, const Metrics& metrics) {
       {"exchange_ratio", format_value(metrics.exchange_ratio, 4)},
       {"max_frequency_error_ppb", format_extremum(scenario, metrics.max_frequency_error_ppb, 1)},
       {"all_locked_s", format_extremum(scenario, metrics.all_locked_s, 1)},
+      {"all_stably_locked_s", format_extremum(scenario, metrics.all_stably_locked_s, 1)},
+      {"all_transmitting_s", format_extremum(scenario, metrics.all_transmitting_s, 1)},
       {"max_relock_s", format_extremum(scenario, metrics.max_relock_s, 2)},
       {"max_restart_lock_s", format_extremum(scenario, metrics.max_restart_lock_s, 2)},
       {"max_parent_changes", format_extremum(scenario, metrics.max_parent_changes, 0)}};

@@ -79,6 +79,7 @@ ScenarioTime PageObserver::sample_peer_clock(SamplingStatistics& statistics) {
   const ClockReading reading{.time = clock_time,
                              .bound_ns = std::numeric_limits<double>::infinity(),
                              .parent = time < peer_parent_expiry_ ? peer_parent_ : 0};
+  report_sent_packets(time);
   context_.checker.observe_sample(node_, {time, oscillator_time, reading, power_cycle_count_});
   ++statistics.sample_count;
   return time;
@@ -91,6 +92,7 @@ void PageObserver::prefetch_inputs() {
     page_->records.prefetch_record(reported_generation_);
     page_->records.prefetch_record(reported_generation_ + 1);
   }
+  prefetch_object(sent_count_);
   if (!parents_.empty()) prefetch_object(*parents_.front().exchange_count);
   WorkingSet working_set;
   context_.checker.describe_working_set(node_, working_set);
@@ -144,6 +146,7 @@ void PageObserver::take_final_sample(SamplingStatistics& statistics) {
 
 void PageObserver::report_sample(const ClockObservation& sample, SamplingStatistics& statistics) {
   report_exchanges();
+  report_sent_packets(sample.time);
   context_.checker.observe_sample(node_, sample);
   last_sample_time_ = sample.time;
   ++statistics.sample_count;
@@ -159,6 +162,12 @@ std::optional<NodeIndex> PageObserver::report_exchanges() {
     active_parent = counter.parent;
   }
   return active_parent;
+}
+
+void PageObserver::report_sent_packets(ScenarioTime time) {
+  const std::uint64_t previous_count = std::exchange(last_sent_count_, sent_count_.load());
+  if (time > context_.scenario.warmup)
+    context_.checker.observe_sent_packets(node_, last_sent_count_ - previous_count);
 }
 
 OscillatorCheck PageObserver::check_oscillator(ScenarioTime time, const ClockSample& sample) const {

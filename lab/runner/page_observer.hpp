@@ -49,6 +49,7 @@ class PageObserver {
   void report_sample(const ClockObservation& sample, SamplingStatistics& statistics);
   /// Returns a parent that completed an exchange since the last call.
   std::optional<NodeIndex> report_exchanges();
+  void report_sent_packets(ScenarioTime time);
   [[nodiscard]] OscillatorCheck check_oscillator(ScenarioTime time,
                                                  const ClockSample& sample) const;
   /// Reports the records up to that of `sample`. Returns false, and skips them, if a read at `time`
@@ -61,6 +62,9 @@ class PageObserver {
   std::mutex mutex_;
   std::uint32_t power_cycle_count_ = 0;
   ScenarioTime last_sample_time_{};
+  const std::atomic<std::uint64_t>& sent_count_ =
+      context_.state.get_wire_counters(node_).sent_count;
+  std::uint64_t last_sent_count_ = 0;  ///< At the last sample.
   PageMapping page_;
   OffsetForecast forecast_;   ///< Of the page, before the last sample.
   double clearable_ppb_ = 0;  ///< Of the last sample.

@@ -58,6 +58,7 @@ inline constexpr Duration kMaxHostDelay = 50us;
 struct WireCounters {
   /// When the node first sent a service packet. The runner resets it to `kNever` at each start.
   std::atomic<ScenarioTime> first_service_time{kNever};
+  std::atomic<std::uint64_t> sent_count{0};
   std::atomic<std::uint64_t> received_count{0};
   /// Packets that reached the socket later than the link model's arrival time.
   std::atomic<std::uint64_t> host_delayed_count{0};

@@ -83,6 +83,7 @@ ScenarioTime Host::run_window(TimeSpan window) {
 
 void Host::finish_run(ScenarioTime end_time) {
   page_.take_samples(end_time, oscillator_);
+  context_.checker.observe_sent_packets(node_, sent_packet_count_);
   process_.reset();
 }
 
@@ -299,6 +300,7 @@ void Host::send_packet(const OutgoingPacket& packet) {
     if (page_.is_rejecting_reads()) page_.take_sample(time_, oscillator_);
     record_lifecycle_event(LifecycleEvent::kFirstService, "first_service");
   }
+  if (time_ >= context_.scenario.warmup) ++sent_packet_count_;
   prefetcher_.load_portion();
   port_.send_packet(time_, packet);
 }

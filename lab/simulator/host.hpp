@@ -84,7 +84,8 @@ class Host final : public NodeOutput {
   bool has_all_parents_ = true;
   std::span<const LineRange> working_set_;
   ScenarioTime time_{};
-  Instant now_;  ///< The clocks at `time_`.
+  Instant now_;                          ///< The clocks at `time_`.
+  std::uint64_t sent_packet_count_ = 0;  ///< After the warm-up.
   ScenarioTime wake_time_{};
   ScenarioTime transition_time_ = kNever;
   ScenarioTime lease_renewal_time_{};

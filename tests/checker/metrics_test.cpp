@@ -47,14 +47,32 @@ TEST(Metrics, CountFailedReadsAsNeitherLockedNorUsable) {
   EXPECT_NEAR(report["usable_ratio"], 0.7, 0.001);
   EXPECT_EQ(report["bound_p50_ns"], 1000);
   EXPECT_NEAR(report["bound_p99_ns"], 4002, 2);
+  EXPECT_EQ(report["max_bound_ns"], 4000);
 }
 
 TEST(Metrics, AreNullIfNoRadioLocks) {
   Json report = measure_script([](ScriptedRead& read) { read.state = ClockState::kFreeRunning; });
-  for (const char* key : {"all_locked_s", "max_abs_error_ns", "bound_p99_ns"}) {
+  for (const char* key : {"all_locked_s", "all_stably_locked_s", "all_transmitting_s",
+                          "max_abs_error_ns", "bound_p99_ns", "max_bound_ns"}) {
     EXPECT_TRUE(report.at(key).is_null()) << key;
   }
   EXPECT_EQ(report["locked_ratio"], 0);
+}
+
+TEST(Metrics, TimeTheFirstStableLockAndTransmissionAfterTheLastPowerOn) {
+  Json report = measure_script(
+      [](ScriptedRead& read) {
+        if (read.matches(kRadio, 50s)) read.power_cycle_count = 1;
+        if (read.matches(kRadio, 50s, 62s)) read.state = ClockState::kFreeRunning;
+        if (read.matches(kRadio, 71s, 72s)) read.state = ClockState::kHoldover;
+        if (read.matches(kRadio, 70s, 75s)) read.bound_ns = 1501;
+        read.frequency_bound_ppb = read.matches(kRadio, 84s, 90s) ? 101 : 100;
+      },
+      R"({ at_s = 50, action = "crash", nodes = ["radio"], duration_s = 10, power_cycle = true },
+         { at_s = 150, action = "crash", nodes = ["radio"], duration_s = 1 })");
+  EXPECT_EQ(report["all_locked_s"], 0);
+  EXPECT_EQ(report["all_stably_locked_s"], 12);
+  EXPECT_NEAR(report["all_transmitting_s"], 30, 1e-9);
 }
 
 TEST(Metrics, MeasureExchangeRatesFromTheWire) {

@@ -81,6 +81,7 @@ struct ScriptedRead {
   std::optional<ClockState> state = ClockState::kLocked;
   Duration error{};
   double bound_ns = 1000;
+  double frequency_bound_ppb = ClockReading{}.frequency_bound_ppb;
   std::uint32_t exchange_count = 1;
   std::uint32_t power_cycle_count = 0;
   ParentMask weighted_standbys = 0;
@@ -136,6 +137,7 @@ inline void feed_node(const Scenario& scenario, NodeIndex node, const Script& sc
                         .grandmaster = to_clock_identity(read.grandmaster),
                         .weighted_standbys = read.weighted_standbys};
     }
+    if (read.state) sample.reading->frequency_bound_ppb = read.frequency_bound_ppb;
     if (read.is_rejected) std::swap(sample.reading, sample.rejected_reading);
     const std::vector<ParentLink>& parents = scenario.nodes[node].parents;
     for (std::size_t index = 0; index < parents.size(); ++index) {

@@ -152,6 +152,7 @@ def test_concurrent_runs_are_independent(network, tmp_path):
         run.wait_for_exit(1 if is_control else 0)
         report = run.read_report()
         assert report["all_locked_s"] is not None, name
+        assert report["packets_per_s"] > 2 * 16 * report["radio_count"], name
         assert (report["violations"]["bound"] > 0) == is_control, name
 
 
