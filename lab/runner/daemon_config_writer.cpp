@@ -27,6 +27,8 @@ toml::array build_parent_tables(const std::vector<ParentConfig>& parents) {
     if (const auto limit = parent.path.floor_window_s) table.insert("floor_window_s", *limit);
     if (const auto limit = parent.path.max_asymmetry_change_ns)
       table.insert("max_asymmetry_change_ns", *limit);
+    if (const auto limit = parent.path.max_round_trip_change_ns)
+      table.insert("max_round_trip_change_ns", *limit);
     if (parent.delay_asymmetry_ns != 0)
       table.insert("delay_asymmetry_ns", parent.delay_asymmetry_ns);
     tables.push_back(std::move(table));

@@ -125,6 +125,7 @@ PathLimits read_path_limits(const TomlTable& table, bool is_commissioned) {
   limits.max_correction_error_ppm =
       table.get_number("max_correction_error_ppm", limits.max_correction_error_ppm, {0, 1e6});
   limits.max_asymmetry_change_ns = table.find_number("max_asymmetry_change_ns", {0, 1e9});
+  limits.max_round_trip_change_ns = table.find_number("max_round_trip_change_ns", {0, 1e9});
   if (limits.min_round_trip_ns || limits.floor_window_s || is_commissioned) return limits;
   for (const char* key : {"max_asymmetry_ns", "max_asymmetry_change_ns"}) {
     if (table.find_value(key))

@@ -22,6 +22,7 @@ namespace synctree {
   };
   return is_at_most(declared.max_asymmetry_ns, earlier.max_asymmetry_ns) &&
          is_at_most(declared.max_asymmetry_change_ns, earlier.max_asymmetry_change_ns) &&
+         is_at_most(declared.max_round_trip_change_ns, earlier.max_round_trip_change_ns) &&
          declared.max_correction_error_ppm <= earlier.max_correction_error_ppm &&
          declared.min_round_trip_ns.value_or(0) >= earlier.min_round_trip_ns.value_or(0) &&
          (!declared.floor_window_s || !earlier.floor_window_s ||

@@ -28,6 +28,9 @@ struct PathLimits {
   double max_correction_error_ppm = 200;
   /// Limit on the change of the asymmetry on one route. It enables calibration.
   std::optional<double> max_asymmetry_change_ns;
+  /// Declares that the link keeps its route, and that the round trip of its floors differs by at
+  /// most this between any two times. A calibration then always applies.
+  std::optional<double> max_round_trip_change_ns;
 
   friend bool operator==(const PathLimits&, const PathLimits&) = default;
 };

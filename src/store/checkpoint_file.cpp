@@ -74,12 +74,16 @@ struct BankVersion3 {
 using FileVersion1 = FileLayout<1, BankVersion1, SourceVersion1, 16>;
 constexpr std::size_t kMaxRecordCount = 1 + kMaxParentCount + kMaxRemovedSourceCount;
 
-/// A `SourceRecord` before version 5. It ends at the offset `kEnd`, its limits have `kLimitsSize`
-/// bytes, and its evidence ends before `limit_summary`.
-template <std::size_t kLimitsSize, std::size_t kEnd>
+constexpr std::size_t kOldPathSize = offsetof(PathLimits, max_round_trip_change_ns);
+
+/// A `SourceRecord` before version 6. It, its limits and its evidence end at the offsets `kEnd`,
+/// `kLimitsSize` and `kEvidenceSize`, and its path has `kOldPathSize` bytes.
+template <std::size_t kLimitsSize, std::size_t kEnd,
+          std::size_t kEvidenceSize = offsetof(SourceEvidence, limit_summary)>
 struct OldSource {
   std::array<std::byte, kEnd - (sizeof(SourceLimits) - kLimitsSize) -
-                            (sizeof(SourceEvidence) - offsetof(SourceEvidence, limit_summary))>
+                            (sizeof(PathLimits) - kOldPathSize) -
+                            (sizeof(SourceEvidence) - kEvidenceSize)>
       bytes;
 };
 
@@ -87,14 +91,17 @@ using SourceVersion2 =
     OldSource<offsetof(SourceLimits, holdover_budget_ns), offsetof(SourceRecord, step_ns)>;
 using SourceVersion3 = OldSource<offsetof(SourceLimits, holdover_budget_ns), sizeof(SourceRecord)>;
 using SourceVersion4 = OldSource<offsetof(SourceLimits, driver), sizeof(SourceRecord)>;
+using SourceVersion5 =
+    OldSource<sizeof(SourceLimits), sizeof(SourceRecord), sizeof(SourceEvidence)>;
 using FileVersion2 = FileLayout<2, BankVersion2, SourceVersion2, kMaxRecordCount>;
 using FileVersion3 = FileLayout<3, BankVersion3, SourceVersion3, kMaxRecordCount>;
 using FileVersion4 = FileLayout<4, BankVersion3, SourceVersion4, kMaxRecordCount>;
-using FileVersion5 = FileLayout<5, BankVersion3, SourceRecord, kMaxRecordCount>;
+using FileVersion5 = FileLayout<5, BankVersion3, SourceVersion5, kMaxRecordCount>;
+using FileVersion6 = FileLayout<6, BankVersion3, SourceRecord, kMaxRecordCount>;
 
 static_assert(sizeof(FileVersion1) == 1928 && sizeof(FileVersion2) == 28672 &&
                   sizeof(FileVersion3) == 29216 && sizeof(FileVersion4) == 30008 &&
-                  sizeof(FileVersion5) == 31328,
+                  sizeof(FileVersion5) == 31328 && sizeof(FileVersion6) == 31856,
               "a layout change needs a new version");
 
 CheckpointRecord migrate_record(const FileVersion1& content) {
@@ -121,8 +128,8 @@ CheckpointRecord migrate_record(const FileVersion1& content) {
 
 SourceRecord migrate_source(const SourceRecord& source) { return source; }
 
-template <std::size_t kLimitsSize, std::size_t kEnd>
-SourceRecord migrate_source(const OldSource<kLimitsSize, kEnd>& old_source) {
+template <std::size_t kLimitsSize, std::size_t kEnd, std::size_t kEvidenceSize>
+SourceRecord migrate_source(const OldSource<kLimitsSize, kEnd, kEvidenceSize>& old_source) {
   static_assert(offsetof(SourceRecord, evidence) == 0);
   constexpr std::size_t kLimitsOffset = offsetof(SourceEvidence, limits);
   // The storage of an empty optional would be uninitialized.
@@ -133,8 +140,10 @@ SourceRecord migrate_source(const OldSource<kLimitsSize, kEnd>& old_source) {
     std::memcpy(&output[start], input.data(), end - start);
     input = input.subspan(end - start);
   };
-  copy_range(0, kLimitsOffset + kLimitsSize);
-  copy_range(kLimitsOffset + sizeof(SourceLimits), offsetof(SourceEvidence, limit_summary));
+  constexpr std::size_t kPathOffset = kLimitsOffset + offsetof(SourceLimits, path);
+  copy_range(0, kPathOffset + kOldPathSize);
+  copy_range(kPathOffset + sizeof(PathLimits), kLimitsOffset + kLimitsSize);
+  copy_range(kLimitsOffset + sizeof(SourceLimits), kEvidenceSize);
   copy_range(sizeof(SourceEvidence), kEnd);
   return source;
 }
@@ -159,12 +168,13 @@ std::optional<CheckpointRecord> CheckpointFile::load_record() const {
   if (auto record = read_record(FileVersion2{}, file)) return record;
   if (auto record = read_record(FileVersion3{}, file)) return record;
   if (auto record = read_record(FileVersion4{}, file)) return record;
-  return read_record(FileVersion5{}, file);
+  if (auto record = read_record(FileVersion5{}, file)) return record;
+  return read_record(FileVersion6{}, file);
 }
 
 void CheckpointFile::store_record(const CheckpointRecord& record) const {
   // Reused, because a new one initializes all `kMaxRecordCount` sources.
-  thread_local FileVersion5 content;
+  thread_local FileVersion6 content;
   content.page_epoch = record.page_epoch;
   content.oscillator_epoch = record.oscillator_epoch;
   content.bank = {record.bank.checkpoint, record.bank.state, record.store_time};

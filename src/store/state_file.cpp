@@ -25,8 +25,9 @@ namespace synctree {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(OscillatorLimits, max_offset_ppb, max_drift_ppb_per_s,
                                    max_wander_ppb)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PathLimits, max_asymmetry_ns, min_round_trip_ns, floor_window_s,
-                                   max_correction_error_ppm, max_asymmetry_change_ns)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(PathLimits, max_asymmetry_ns, min_round_trip_ns,
+                                                floor_window_s, max_correction_error_ppm,
+                                                max_asymmetry_change_ns, max_round_trip_change_ns)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ThirdPartyLimits, max_error_ns, no_synctree_ancestor,
                                    tai_offset_s, clock, holdover_budget_ns, max_steering_ppb)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ParentDeclarations, source_key, interface_name, path,
@@ -96,12 +97,18 @@ void check_keys(const nlohmann::json& object, const nlohmann::json& expected,
   }
 }
 
+void check_path_keys(const nlohmann::json& owner) {
+  check_keys(owner.at("path"), PathLimits{}, {"max_round_trip_change_ns"});
+}
+
 void check_evidence_keys(const nlohmann::json& evidence) {
   if (evidence.is_null()) return;
   for (const nlohmann::json& source : evidence.at("sources")) {
     check_keys(source, SourceEvidence{}, {"limit_summary"});
-    if (const nlohmann::json& limits = source.at("limits"); !limits.is_null())
+    if (const nlohmann::json& limits = source.at("limits"); !limits.is_null()) {
       check_keys(limits, SourceLimits{}, {"holdover_budget_ns", "no_synctree_ancestor", "driver"});
+      check_path_keys(limits);
+    }
   }
 }
 
@@ -171,6 +178,7 @@ SavedState parse_state_file(std::string_view text, double max_offset_ppb,
   for (const auto& routes : json["calibrations"].items())
     state.calibrations[routes.key()] = parse_calibrations(routes.value());
   json["declarations"].get_to(state.declarations);
+  if (state.declarations) std::ranges::for_each(json["declarations"]["parents"], check_path_keys);
   check_evidence_keys(json["evidence"]);
   json["evidence"].get_to(state.evidence);
   // Every release that writes `evidence` also writes `file_id`.

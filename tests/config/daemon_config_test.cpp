@@ -38,6 +38,7 @@ TEST(DaemonConfig, ReadsARelay) {
     max_asymmetry_ns = 40
     min_round_trip_ns = 9000
     floor_window_s = 600
+    max_round_trip_change_ns = 450
     max_correction_error_ppm = 4.6
     delay_asymmetry_ns = -7
     third_party = { max_error_ns = 300, max_wander_ppb = 9 })");
@@ -54,7 +55,7 @@ TEST(DaemonConfig, ReadsARelay) {
                                    IpNetwork{*parse_address("::ffff:192.0.2.9"), 128}));
   const ParentConfig& parent = config.node.parents.at(0);
   EXPECT_EQ(parent.name, "[2001:db8::1]:319");
-  EXPECT_EQ(parent.path, (PathLimits{40, 9000, 600, 4.6}));
+  EXPECT_EQ(parent.path, (PathLimits{40, 9000, 600, 4.6, std::nullopt, 450}));
   EXPECT_EQ(parent.delay_asymmetry_ns, -7);
   EXPECT_EQ(parent.third_party.max_error_ns, 300);
   EXPECT_EQ(parent.third_party.clock.max_wander_ppb, 9);
