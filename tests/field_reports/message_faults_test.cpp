@@ -2,6 +2,7 @@
 #include <set>
 
 #include "ptp/wire/layout.hpp"
+#include "ptp/wire/version_1_adapter.hpp"
 #include "tests/field_reports/message_network.hpp"
 
 namespace synctree::test {
@@ -149,19 +150,16 @@ std::size_t get_first_tlv_offset(const Message& message) {
   return samples::encode_bytes({.type = message.type}).size();
 }
 
-/// Returns whether a TLV of `type` is still well-formed when shortened to `value_size` bytes.
-bool allows_shorter_value(std::uint16_t type, std::size_t value_size) {
-  // The status item of version 0.1 is longer than every other item, and that of 0.4 has 4 bytes
-  // more.
-  constexpr std::size_t kMinStatusValueSize = layout::kExtensionHeaderSize + 148;
-  constexpr std::size_t kRelease060StatusValueSize = layout::kExtensionHeaderSize + 176;
+/// Returns whether a TLV of `type` is still well-formed when shortened from `full_size` to
+/// `value_size` bytes.
+bool allows_shorter_value(std::uint16_t type, std::size_t full_size, std::size_t value_size) {
   if (type == layout::kPathTraceTlv) return value_size % sizeof(ClockIdentity) == 0;
-  return value_size % 2 == 0 &&
-         (type == layout::kFirstPropagatedTlv ||
-          (type == layout::kExtensionTlv && value_size >= kMinStatusValueSize &&
-           value_size <= kMinStatusValueSize + 4) ||
-          (type == layout::kExtensionTlv && value_size == kRelease060StatusValueSize) ||
-          (type == layout::kManagementTlv && value_size >= 2));
+  if (type == layout::kExtensionTlv) {  // Only the reply item, which version 1 ends earlier.
+    return full_size == layout::kExtensionHeaderSize + layout::kReplySize &&
+           value_size == layout::kExtensionHeaderSize + layout::version_1::kReplySize;
+  }
+  return value_size % 2 == 0 && (type == layout::kFirstPropagatedTlv ||
+                                 (type == layout::kManagementTlv && value_size >= 2));
 }
 
 TEST(TruncationFaults, EveryTlvIsCheckedAtEveryConsistentLength) {
@@ -176,7 +174,8 @@ TEST(TruncationFaults, EveryTlvIsCheckedAtEveryConsistentLength) {
         ByteWriter{std::span{truncated}.last(size + 2)}.write(static_cast<std::uint16_t>(size));
         layout::set_message_length(truncated);
         Message decoded;
-        EXPECT_EQ(decode_message(truncated, decoded), allows_shorter_value(type, size))
+        EXPECT_EQ(decode_message(truncated, decoded),
+                  allows_shorter_value(type, value.size(), size))
             << name << ", TLV type " << type << ", size " << size;
       }
     }

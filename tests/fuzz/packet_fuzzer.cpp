@@ -12,8 +12,8 @@ namespace {
 void check_round_trip(std::span<const std::uint8_t> payload) {
   Message first;
   if (!decode_message(payload, first)) return;
-  // The status item of an earlier release is shorter than the one that the encoder writes.
-  Bytes first_buffer(payload.size() + (first.status ? layout::kStatusSize : 0));
+  // A reply item can lack the generation, which the encoder always writes.
+  Bytes first_buffer(payload.size() + (first.reply ? layout::kReplySize : 0));
   const auto first_bytes = encode_message(first, first_buffer);
   Message second;
   Bytes second_buffer(first_bytes.size());

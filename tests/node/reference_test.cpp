@@ -119,10 +119,8 @@ TEST_F(ReferenceGlitch, LossAndReturn20SecondsAfterARevocationLeaveTrueBounds) {
   EXPECT_EQ(measure_bound_excess_ns(50), 0);
 }
 
-TEST_F(ReferenceGlitch, KnownFailureLossAndReturn12SecondsAfterARevocationLeaveAFalseBound) {
-  const double excess_ns = measure_bound_excess_ns(58);
-  EXPECT_LE(excess_ns, 1900);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(excess_ns, 0), "excess_ns");
+TEST_F(ReferenceGlitch, LossAndReturn12SecondsAfterARevocationLeaveTrueBounds) {
+  EXPECT_EQ(measure_bound_excess_ns(58), 0);
 }
 
 TEST_F(GrandmasterLease, UnreportedLossWithinTheSteeringLimitBreaksNoLink) {

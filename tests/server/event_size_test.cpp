@@ -5,8 +5,6 @@
 namespace synctree::samples {
 namespace {
 
-constexpr SessionTlv kLegacyRadio{.short_exchange = true, .has_fixed_event_size = false};
-
 /// The parameter is the active key of `make_authentication`, or 0 for no authentication.
 class EventSize : public ServerHarness, public testing::TestWithParam<std::uint32_t> {
  protected:
@@ -38,7 +36,6 @@ class EventSize : public ServerHarness, public testing::TestWithParam<std::uint3
 
   PortConfig port_config{.identity = kServerPort.clock_identity};
   std::size_t signature_size = std::array{0U, 26U, 42U, 26U, 26U}.at(GetParam());
-  std::size_t freshness_size = GetParam() == 0 ? 0 : 42;
 };
 
 INSTANTIATE_TEST_SUITE_P(KeyId, EventSize, testing::Values(0, 1, 2, 3, 4));
@@ -49,17 +46,13 @@ TEST_P(EventSize, IsFixedInTheStandardExchange) { expect_event_sizes(SessionTlv{
 
 TEST_P(EventSize, MatchesAThirdParty) { expect_event_sizes(kStandardClient, 44 + signature_size); }
 
-TEST_P(EventSize, MatchesALegacyClient) {
-  expect_event_sizes(kLegacyRadio, 44 + freshness_size + signature_size);
-}
-
-TEST_P(EventSize, MatchesALegacyServer) {
-  EXPECT_EQ(get_request_size(kLegacyRadio), 236 + freshness_size + signature_size);
+TEST_P(EventSize, IsFixedWithVersion1Items) {
+  expect_event_sizes(SessionTlv{.short_exchange = true, .has_version_2 = false}, 368);
 }
 
 TEST_P(EventSize, ShorterRequestThanNegotiatedIsNotAnswered) {
   ASSERT_GT(request_grants(1, kActiveRadio), 0);
-  request_payload.resize(get_request_size(kLegacyRadio));
+  request_payload.resize(get_request_size(kStandardClient));
   EXPECT_EQ(send_delay_req(1, 1), nullptr);
 }
 

@@ -1,8 +1,6 @@
 #include <gmock/gmock.h>
 #include <rapidcheck/gtest.h>
 
-#include <limits>
-
 #include "ptp/wire/layout.hpp"
 #include "tests/wire/sample_messages.hpp"
 
@@ -39,7 +37,7 @@ TEST(Codec, EncodesTheStandardLayout) {
             parse_hex("0C 02 005C 2C 00 0400 0000000000000000 00000000 001122FFFE334455 0001 1234"
                       "05 7F FFFFFFFFFFFFFFFF FFFF 0005 0008 B0 00 0000003C 00 01"
                       "0005 0008 00 FC 0000003C 00 01 0005 0008 90 FC 0000003C 00 01"
-                      "8000 0008 025354 010001 0D 00"));
+                      "8000 0008 025354 010001 2D 00"));
 }
 
 TEST(Codec, RoundTripsEverySample) {
@@ -60,87 +58,36 @@ TEST(Codec, CarriesTheFlagsForTheTimestampShare) {
   ASSERT_TRUE(decode_message(
       encode_bytes({.type = MessageType::kDelayReq, .synchronization_uncertain = true}), decoded));
   EXPECT_TRUE(decoded.synchronization_uncertain);
-  const SessionTlv session{.accepts_sparse_timestamps = true};
+  const SessionTlv session{.accepts_sparse_timestamps = true, .accepts_link_only = true};
   ASSERT_TRUE(
       decode_message(encode_bytes({.type = MessageType::kSignaling, .session = session}), decoded));
   EXPECT_EQ(decoded.session, session);
 }
 
-/// Returns a message that ends with the status item.
-Bytes encode_status() {
-  return encode_bytes({.type = MessageType::kDelayResp, .status = make_status()});
+TEST(Codec, IgnoresTheSessionOfAPeerThatDoesNotPad) {
+  Message message;
+  ASSERT_TRUE(decode_message(encode_sample("cancel", "8000 0008 025354 010001 0500"), message));
+  EXPECT_FALSE(message.session);
 }
 
-/// Overwrites the real at `offset` of the status item that ends `bytes`.
-Bytes set_status_real(Bytes bytes, std::size_t offset, double value) {
-  ByteWriter(std::span(bytes).last(layout::kStatusSize - offset)).write(value);
-  return bytes;
-}
-
-SourceStatus decode_shortened_status(Bytes bytes, std::size_t status_size) {
-  constexpr std::size_t kOrganizationHeaderSize = 6;
-  bytes.at(bytes.size() - layout::kStatusSize - kOrganizationHeaderSize - 1) =
-      kOrganizationHeaderSize + status_size;
-  bytes.resize(bytes.size() - layout::kStatusSize + status_size);
-  layout::set_message_length(bytes);
-  Message decoded;
-  EXPECT_TRUE(decode_message(bytes, decoded));
-  return decoded.status.value();
-}
-
-TEST(Codec, ReadsTheShorterStatusOfEarlierReleases) {
-  for (const std::size_t status_size : {148, 152}) {
-    const SourceStatus status = decode_shortened_status(encode_status(), status_size);
-    EXPECT_EQ(status.estimate, make_status().estimate);
-    EXPECT_EQ(status.served.time.compute_error_ns(kTimestamp), (Interval{-300.1, 280.7}));
-    EXPECT_EQ(status.served.time.get_assurance(), Assurance::kUnknown);
-    EXPECT_EQ(status.served.lock_age_s, 0);
-  }
-}
-
-TEST(Codec, ReadsAStatusWithoutALimitSummary) {
-  SourceStatus expected = make_status();
-  expected.limit_summary = {};
-  EXPECT_EQ(decode_shortened_status(encode_status(), 176), expected);
-}
-
-TEST(Codec, CoversBothSidesOfTheDisputeOfAnEarlierRelease) {
-  Bytes bytes = set_status_real(set_status_real(encode_status(), 132, 7000), 140, 7500);
-  bytes.at(bytes.size() - layout::kStatusSize) = layout::pack_flags(false, true);
-  const ServedTime served = decode_shortened_status(bytes, 152).served;
-  EXPECT_EQ(served.time.compute_error_ns(kTimestamp), (Interval{-300.1, 7500}));
-  EXPECT_EQ(served.followed_time.value().compute_error_ns(kTimestamp), (Interval{-300.1, 280.7}));
-}
-
-RC_GTEST_PROP(Codec, PreservesTimesAndIntervalsExactly, (bool draining, bool has_optional_fields)) {
+RC_GTEST_PROP(Codec, PreservesTimesExactly, (bool has_version_2, bool has_optional_fields)) {
   const auto draw_time = [] {
     return Duration{draw_integer(kMinWireTime.count(), kMaxWireTime.count())};
   };
-  const auto draw_interval = [] {
-    const double low = static_cast<double>(draw_integer(-1'000'000'000, 1'000'000'000)) / 777;
-    return Interval{low, low + static_cast<double>(draw_integer(0, 1'000'000'000)) / 333};
-  };
   SourceStatus status = make_status();
-  status.draining = draining;
   status.estimate.anchor = OscillatorTime{draw_time()};
-  const auto draw_set = [&] {
-    return TimeSet{
-        status.estimate.anchor, status.estimate.time, draw_interval(), draw_interval(), {}};
-  };
-  status.served.time = draw_set();
+  status.estimate.time = ReferenceTime{draw_time()};
+  status.served.time = {status.estimate.anchor, status.estimate.time, {-1, 2}, {3, 4}, {}};
   ReplyTlv reply{RemoteTime{draw_time()}, {}, *rc::gen::arbitrary<std::uint16_t>()};
   reply.generation = *rc::gen::arbitrary<std::uint32_t>();
-  if (has_optional_fields) {
-    status.served.followed_time = draw_set();
-    status.served.follows_suspect = true;
-    reply.previous_transmit_time = RemoteTime{draw_time()};
-  }
+  if (has_optional_fields) reply.previous_transmit_time = RemoteTime{draw_time()};
   const Message message{
       .correction_scaled_ns = draw_integer(-(1LL << 50), 1LL << 50),
       .timestamp = ReferenceTime{Duration{draw_integer(0, (kMaxWireTime - 1s).count())}},
       .reply = reply,
       .raw_timestamp = RemoteTime{draw_time()},
-      .status = status};
+      .status = status,
+      .has_version_2 = has_version_2};
   Message decoded;
   RC_ASSERT(decode_message(encode_bytes(message), decoded));
   RC_ASSERT(decoded.correction_scaled_ns == message.correction_scaled_ns);
@@ -148,47 +95,6 @@ RC_GTEST_PROP(Codec, PreservesTimesAndIntervalsExactly, (bool draining, bool has
   RC_ASSERT(decoded.reply == message.reply);
   RC_ASSERT(decoded.raw_timestamp == message.raw_timestamp);
   RC_ASSERT(decoded.status == message.status);
-}
-
-TEST(Codec, AcceptsEverySetThatItSends) {
-  const auto decode_set = [](const TimeSet& time) {
-    SourceStatus status = make_status();
-    status.served.followed_time = status.served.time = time;
-    Message decoded;
-    EXPECT_TRUE(decode_message(encode_bytes({.status = status}), decoded));
-    return decoded.status.value().served.time;
-  };
-  for (const double magnitude : {1.2e7, 1.8e18, 1e300, std::numeric_limits<double>::infinity()}) {
-    const TimeSet time = decode_set({{}, kTimestamp, {-magnitude, 5}, {-magnitude, 7}, {}});
-    EXPECT_EQ(time.compute_error_ns(kTimestamp), (Interval{-std::min(magnitude, 4.1e18), 5}));
-    EXPECT_EQ(time.get_rate_ppb(), (Interval{-1e7, 7}));
-  }
-  EXPECT_EQ(decode_set({{}, kTimestamp, {}, {2e7, 3e7}, {}}).get_rate_ppb(), (Interval{-1e7, 1e7}));
-}
-
-TEST(Codec, AcceptsEveryEstimateThatItSends) {
-  for (const ReferenceTime time : {ReferenceTime::min(), ReferenceTime::max()}) {
-    SourceStatus status = make_status();
-    status.label.origin_time = status.estimate.time = time;
-    status.estimate.rate_ppb = std::numeric_limits<double>::quiet_NaN();
-    EXPECT_TRUE(is_decodable(encode_bytes({.status = status})));
-  }
-}
-
-TEST(Codec, RejectsNonFiniteAndAbsurdNumbers) {
-  using Limits = std::numeric_limits<double>;
-  ASSERT_TRUE(is_decodable(encode_status()));
-  for (const std::size_t offset : {60, 68, 76, 84, 92, 100, 108, 116, 124, 132, 140, 152, 160}) {
-    for (const double value : {Limits::quiet_NaN(), Limits::infinity(), 1e19, -1e19}) {
-      EXPECT_FALSE(is_decodable(set_status_real(encode_status(), offset, value)))
-          << offset << ": " << value;
-    }
-  }
-}
-
-TEST(Codec, RejectsInvertedIntervalsAndNegativeLimits) {
-  EXPECT_FALSE(is_decodable(set_status_real(encode_status(), 68, 281)));
-  EXPECT_FALSE(is_decodable(set_status_real(encode_status(), 108, -1)));
 }
 
 TEST(Codec, RejectsTimesThatCouldOverflow) {

@@ -143,7 +143,7 @@ std::uint32_t Grantee::compute_surplus_work_rate(MonotonicTime now) const {
 }
 
 void Grantee::limit_work_rate(MonotonicTime now, std::uint64_t max_work_rate) {
-  if (!session || !session->has_fixed_event_size) return;
+  if (!session) return;
   for (bool is_reduced = true; is_reduced && compute_work_rate(now) > max_work_rate;) {
     is_reduced = false;
     for (Grant* grant : {&sync, &delay_resp}) {

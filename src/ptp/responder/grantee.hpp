@@ -133,7 +133,7 @@ struct Grantee {
   /// Returns the part of that rate that `limit_work_rate` can remove.
   [[nodiscard]] std::uint32_t compute_surplus_work_rate(MonotonicTime now) const;
   /// Halves the granted rates until they fit `max_work_rate`, but not below `get_base_rate_hz`.
-  /// Standard clients and version 0.4 keep their rates, because they do not follow such a grant.
+  /// Standard clients keep their rates, because they do not follow such a grant.
   void limit_work_rate(MonotonicTime now, std::uint64_t max_work_rate);
   /// Returns when the absence of a Delay_Req confirms the deferred CANCEL; never if there is none.
   [[nodiscard]] MonotonicTime compute_cancel_time() const;

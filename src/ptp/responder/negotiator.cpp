@@ -85,11 +85,9 @@ bool has_request(const Message& message, MessageType type) {
   });
 }
 
-/// Version 0.4 does not pad its Delay_Req, and only the standard exchange has a Sync as short.
 std::optional<SessionTlv> accept_session(std::optional<SessionTlv> session,
                                          const ServerConfig& config) {
-  if (session)
-    session->short_exchange &= session->has_fixed_event_size && config.allows_short_exchange;
+  if (session) session->short_exchange &= config.allows_short_exchange;
   return session;
 }
 

@@ -89,6 +89,7 @@ void Transmitter::send_delay_resp(Grantee& grantee, const Message& request,
   message.timestamp = snapshot_.clock.compute_time(receive_time);
   if (grantee.session) {
     message.raw_timestamp = to_remote_time(receive_time);
+    message.has_version_2 = grantee.session->has_version_2;
     message.status = snapshot_.status;
     message.status->draining |=
         update_forwarded_drain(grantee, snapshot_.forwards_drain) || should_drain;
@@ -105,6 +106,7 @@ void Transmitter::send_short_reply(Grantee& grantee, const PendingReply& reply, 
   message.reply =
       ReplyTlv{to_remote_time(reply.receive_time - reply.correction), grantee.take_transmit_time(),
                grantee.reply_sequence_id, abs(reply.correction), grantee.generation};
+  message.has_version_2 = grantee.session.value().has_version_2;
   message.status = snapshot_.status;
   message.status->draining |=
       update_forwarded_drain(grantee, snapshot_.forwards_drain) || should_drain;

@@ -13,10 +13,8 @@ inline constexpr std::size_t kEventMessageSize = 368;
 
 /// Selects the encoding whose size equals that of the peer's event messages.
 enum class EventFormat : std::uint8_t {
-  kFixedSize,            ///< Padded to `kEventMessageSize`.
-  kLegacyShortExchange,  ///< Padded to the size of the short-exchange Sync of version 0.4.
-  kLegacyStandard,       ///< Not padded, as in the standard exchange of version 0.4.
-  kThirdParty,           ///< Not padded, and has no freshness item unless the peer sends one.
+  kFixedSize,   ///< Padded to `kEventMessageSize`.
+  kThirdParty,  ///< Not padded, and has no freshness item unless the peer sends one.
 };
 
 [[nodiscard]] constexpr bool is_undersized(EventFormat format, std::size_t message_size) {

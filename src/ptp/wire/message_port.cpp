@@ -7,6 +7,7 @@
 #include "ptp/wire/message_signer.hpp"
 #include "ptp/wire/network_match.hpp"
 #include "ptp/wire/replay_guard.hpp"
+#include "ptp/wire/version_1_adapter.hpp"
 
 namespace synctree {
 namespace {
@@ -17,20 +18,19 @@ constexpr std::size_t kMaxAuthenticationOverhead = kFreshnessTlvSize + MessageSi
 /// More than twice the longest interval between the grant requests of a synctree client.
 constexpr Duration kDuplicateTimeout = 10s;
 constexpr std::size_t kStandardEventSize = 44;
-constexpr std::size_t kLegacyShortReplySize = 236;  // Unsigned.
-static_assert(kStandardEventSize + 3 * kItemOverhead + layout::kReplySize +
-                  layout::kGenerationSize + layout::kStatusSize + layout::kTlvHeaderSize +
-                  kMaxAuthenticationOverhead <=
-              kEventMessageSize);
+/// The space for items in a signed and padded Sync.
+constexpr std::size_t kMaxItemsSize =
+    kEventMessageSize - kStandardEventSize - layout::kTlvHeaderSize - kMaxAuthenticationOverhead;
+static_assert(2 * kItemOverhead + layout::kReplySize + layout::kStatusSize <= kMaxItemsSize);
+static_assert(3 * kItemOverhead + layout::version_1::kReplySize +
+                  layout::version_1::kGenerationSize + layout::version_1::kStatusSize <=
+              kMaxItemsSize);
 
 /// Appends a PAD TLV to the event message in `writer`, if `format` needs one. `signature_size` is
 /// the size of the AUTHENTICATION TLV that will follow, or zero.
 void pad_event_message(ByteWriter& writer, EventFormat format, std::size_t signature_size) {
-  if (format == EventFormat::kLegacyStandard || format == EventFormat::kThirdParty) return;
-  const std::size_t padded_size =
-      format == EventFormat::kFixedSize
-          ? kEventMessageSize - signature_size
-          : kLegacyShortReplySize + (signature_size > 0 ? kFreshnessTlvSize : 0);
+  if (format == EventFormat::kThirdParty) return;
+  const std::size_t padded_size = kEventMessageSize - signature_size;
   const std::size_t value_size =
       padded_size - writer.get_written_bytes().size() - layout::kTlvHeaderSize;
   ByteWriter value = layout::append_tlv(writer, layout::kPadTlv, value_size);

@@ -1,0 +1,113 @@
+#include "ptp/wire/status_item.hpp"
+
+#include "ptp/wire/field_codec.hpp"
+
+namespace synctree::layout {
+namespace {
+
+constexpr std::size_t kBranchSize = 4;
+constexpr std::size_t kReservedPremiseSize = 8;
+
+void write_reserved(ByteWriter& data, std::size_t size) {
+  std::ranges::fill(data.reserve_bytes(size), 0);
+}
+
+void write_link(ByteWriter& data, const LinkStatus& link) {
+  data.write(link.oscillator_epoch);
+  write_oscillator_limits(data, link.oscillator_limits);
+  data.write(link.max_timestamp_error_ns);
+  data.write<std::uint32_t>(link.limit_summary.process_id);
+  data.write(link.limit_summary.digest);
+  data.write(link.revocation_count);
+  data.write(pack_flags(link.limit_summary.lacks_record));
+  write_reserved(data, kReservedPremiseSize);
+}
+
+void write_set(ByteWriter& data, const TimeSet& set, ReferenceTime origin) {
+  write_interval<float>(data, set.compute_error_ns(origin), kMaxErrorNs);
+  write_interval<float>(data, set.get_rate_ppb(), kMaxRatePpb);
+}
+
+}  // namespace
+
+[[gnu::flatten]] void append_link_item(ByteWriter& writer, const LinkStatus& link) {
+  ByteWriter data = append_extension(writer, Extension::kLink, kLinkSize);
+  write_link(data, link);
+}
+
+[[gnu::flatten]] LinkStatus read_link_item(ByteReader& data) {
+  LinkStatus link;
+  link.oscillator_epoch = data.read<std::uint32_t>();
+  link.oscillator_limits = read_oscillator_limits(data);
+  link.max_timestamp_error_ns = read_in_range(data, 0.0, kMaxTimestampErrorNs);
+  link.limit_summary.process_id = static_cast<std::uint16_t>(
+      read_in_range<std::uint32_t>(data, 0, LimitSummary::kProcessIdCount - 1));
+  link.limit_summary.digest = data.read<std::uint32_t>();
+  link.revocation_count = data.read<std::uint8_t>();
+  unpack_flags(data.read<std::uint8_t>(), link.limit_summary.lacks_record);
+  data.read_bytes(kReservedPremiseSize);
+  return link;
+}
+
+[[gnu::flatten]] void append_status_item(ByteWriter& writer, const SourceStatus& status) {
+  ByteWriter data = append_extension(writer, Extension::kStatus, kStatusSize);
+  const ServedTime& served = status.served;
+  data.write(pack_flags(status.draining, served.followed_time.has_value(), served.follows_suspect,
+                        served.is_confirmed, status.has_healthy_holdover));
+  data.write(served.withdrawal_count);
+  write_chain(data, status);
+  write_reserved(data, kBranchSize);
+  // The extreme values of the type stand for "always" and "never".
+  write_time(data, clamp_time(status.chain_expiry));
+  data.write(pack_chain_pause(status.chain_pause));
+  data.write(served.time.get_assurance());
+  data.write(status.lease_age_ms);
+  data.write(served.lock_age_s);
+  const ReferenceTime origin = clamp_time(status.estimate.time);
+  write_time(data, served.time.get_anchor());
+  write_time(data, origin);
+  data.write(static_cast<float>(clamp_rate_ppb(status.estimate.rate_ppb)));
+  write_set(data, served.time, origin);
+  write_set(data, served.followed_time.value_or(served.time), origin);
+  data.write(round_up<float>(std::fmin(served.confirmed_radius_ns, kMaxErrorNs)));
+  data.write(served.max_steering_ppb);
+  write_link(data, status.get_link_status());
+}
+
+[[gnu::flatten]] void read_status_item(ByteReader& data, SourceStatus& status) {
+  ServedTime& served = status.served;
+  bool has_followed_time = false;
+  unpack_flags(data.read<std::uint8_t>(), status.draining, has_followed_time,
+               served.follows_suspect, served.is_confirmed, status.has_healthy_holdover);
+  served.follows_suspect &= has_followed_time;
+  served.withdrawal_count = data.read<std::uint8_t>();
+  read_chain(data, status);
+  data.read_bytes(kBranchSize);
+  status.chain_expiry = read_time<OscillatorTime>(data);
+  status.chain_pause = data.read<std::uint8_t>() * kChainPauseUnit;
+  const auto assurance = read_in_range(data, Assurance::kUnknown, Assurance::kProven);
+  status.lease_age_ms = data.read<std::uint16_t>();
+  served.lock_age_s = data.read<std::uint32_t>();
+  const auto anchor = read_time<OscillatorTime>(data);
+  const auto origin = read_time<ReferenceTime>(data);
+  status.estimate = {anchor, origin, read_in_range<float>(data, -kMaxRatePpb, kMaxRatePpb)};
+  const Interval error_ns = read_interval<float>(data, kMaxErrorNs);
+  const Interval rate_ppb = read_interval<float>(data, kMaxRatePpb);
+  const Interval followed_error_ns = read_interval<float>(data, kMaxErrorNs);
+  const Interval followed_rate_ppb = read_interval<float>(data, kMaxRatePpb);
+  served.confirmed_radius_ns = read_in_range(data, 0.0F, round_up<float>(kMaxErrorNs));
+  served.max_steering_ppb = read_in_range(data, 0U, static_cast<std::uint32_t>(kMaxRatePpb));
+  const LinkStatus link = read_link_item(data);
+  if (!data.is_valid()) return;
+  status.oscillator_epoch = link.oscillator_epoch;
+  status.max_timestamp_error_ns = link.max_timestamp_error_ns;
+  status.limit_summary = link.limit_summary;
+  served.revocation_count = link.revocation_count;
+  const OscillatorLimits& limits = link.oscillator_limits;
+  served.time = {anchor, origin, error_ns, rate_ppb, limits, assurance};
+  if (has_followed_time)
+    served.followed_time = {anchor, origin,   followed_error_ns, followed_rate_ppb,
+                            limits, assurance};
+}
+
+}  // namespace synctree::layout

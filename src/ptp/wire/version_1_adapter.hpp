@@ -1,0 +1,23 @@
+// The items that release 0.7.0 sends and reads, so that a tree can be upgraded node by node.
+#pragma once
+
+#include "ptp/wire/byte_stream.hpp"
+#include "ptp/wire/message.hpp"
+
+namespace synctree::layout::version_1 {
+
+inline constexpr std::size_t kReplySize = 20;  ///< It ends before the generation.
+inline constexpr std::size_t kGenerationSize = 4;
+inline constexpr std::size_t kRevocationSize = 10;
+inline constexpr std::size_t kStatusSize = 182;
+
+/// Each `append_` function writes a whole TLV. Each `read_` function takes a TLV's data.
+void append_generation_item(ByteWriter& writer, std::uint32_t generation);
+
+void append_revocation_item(ByteWriter& writer, const RevocationTlv& revocation);
+[[nodiscard]] RevocationTlv read_revocation_item(ByteReader& data);
+
+void append_status_item(ByteWriter& writer, const SourceStatus& status);
+void read_status_item(ByteReader& data, SourceStatus& status);
+
+}  // namespace synctree::layout::version_1
