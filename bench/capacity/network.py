@@ -5,6 +5,7 @@ import subprocess
 import sys
 from collections.abc import Iterator
 from contextlib import contextmanager
+from pathlib import Path
 
 from processes import start_process
 
@@ -15,15 +16,27 @@ FIRST_CLIENT_ADDRESS = "10.128.0.1"
 NAMESPACE_VARIABLE = "SYNCTREE_CAPACITY_NAMESPACE"
 
 
+def is_host_root() -> bool:
+    """Return whether this process is root outside any user namespace, as BPF requires."""
+    return os.geteuid() == 0 and Path("/proc/self/uid_map").read_text().split()[2] == "4294967295"
+
+
 def enter_namespace() -> None:
-    """Restart this program in new user and network namespaces.
+    """Restart this program in a new network namespace, and a user namespace unless it is root.
 
     No process in them has CAP_SYS_TIME over the host's clock, or a route to another host.
     """
-    if NAMESPACE_VARIABLE not in os.environ:
-        os.environ[NAMESPACE_VARIABLE] = "1"
-        command = ["unshare", "--map-root-user", "--net", sys.executable, *sys.argv]
-        os.execvp(command[0], command)
+    if NAMESPACE_VARIABLE in os.environ:
+        return
+    os.environ[NAMESPACE_VARIABLE] = "1"
+    if is_host_root():
+        command = ["setpriv", "--bounding-set=-sys_time", "--inh-caps=-sys_time", "unshare"]
+    else:
+        print(
+            "Without root, the relay uses UDP and the split topology is skipped.", file=sys.stderr
+        )
+        command = ["unshare", "--map-root-user"]
+    os.execvp(command[0], [*command, "--net", sys.executable, *sys.argv])
 
 
 @contextmanager

@@ -28,16 +28,17 @@ def pin_command(cpus: Sequence[int], *command: object) -> list[str]:
     return ["taskset", "--cpu-list", ",".join(map(str, cpus)), *map(str, command)]
 
 
-def read_cpu_time_s(process: Process) -> float:
-    paths = Path(f"/proc/{process.pid}/task").glob("*/schedstat")
+def read_cpu_time_s(*process_ids: int) -> float:
+    paths = (path for pid in process_ids for path in Path(f"/proc/{pid}/task").glob("*/schedstat"))
     return sum(int(path.read_text().split()[0]) for path in paths) * 1e-9
 
 
-def measure_cpu_use(process: Process, duration_s: float) -> float:
-    """Return the mean number of cores that `process` uses in the next `duration_s`."""
-    start_cpu_s, start_s = read_cpu_time_s(process), time.monotonic()
+def measure_cpu_use(process: Process, duration_s: float, *kernel_thread_ids: int) -> float:
+    """Return the mean number of cores that `process` and the threads use in `duration_s`."""
+    process_ids = (process.pid, *kernel_thread_ids)
+    start_cpu_s, start_s = read_cpu_time_s(*process_ids), time.monotonic()
     time.sleep(duration_s)
-    return (read_cpu_time_s(process) - start_cpu_s) / (time.monotonic() - start_s)
+    return (read_cpu_time_s(*process_ids) - start_cpu_s) / (time.monotonic() - start_s)
 
 
 def read_private_memory_bytes(process: Process) -> int:

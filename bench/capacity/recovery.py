@@ -6,7 +6,7 @@ import time
 from contextlib import AbstractContextManager
 
 from processes import Process, pin_command, start_process
-from testbed import CLIENT_RATE_HZ, Result, Testbed
+from testbed import CLIENT_RATE_HZ, SHORT_EXCHANGE, Result, Testbed
 
 SAMPLE_INTERVAL_S = 3
 OUTAGE_S = 15
@@ -15,7 +15,7 @@ STARVED_NICE_VALUE = 10
 
 
 def start_load(testbed: Testbed, client_count: int) -> AbstractContextManager[Process]:
-    command = testbed.make_load_command(client_count, 300, "--short-exchange")
+    command = testbed.make_load_command(client_count, 300, SHORT_EXCHANGE)
     return start_process(command, stdout=subprocess.DEVNULL)
 
 

@@ -1,19 +1,15 @@
 """The capacity criterion, and the search for the most clients that meet it."""
 
 import sys
-from collections.abc import Callable, Sequence
-from contextlib import AbstractContextManager
+from collections.abc import Sequence
 from dataclasses import dataclass
 
-from processes import Process
-from testbed import Result, Testbed
+from testbed import Result, ServerFactory, Testbed
 
 MAX_LATENCY_MS = 10.0
 SEARCH_RESOLUTION = 0.03
 # A generator that falls more than one exchange period behind has not offered the load.
 MAX_SCHEDULE_LAG_S = 1 / 16
-
-ServerFactory = Callable[[], AbstractContextManager[Process]]
 
 
 def meets_criterion(result: Result, max_latency_ms: float) -> bool:

@@ -7,14 +7,15 @@ import subprocess
 import sys
 import tempfile
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import AbstractContextManager, contextmanager
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
 
 from network import FIRST_CLIENT_ADDRESS, GENERATOR_ADDRESS, SERVER_ADDRESS, create_network
 from processes import Process, measure_cpu_use, pin_command, start_process
+from split_topology import split_receive_work
 
 BUILD_DIRECTORY = Path(
     os.environ.get("SYNCTREE_BUILD_DIRECTORY", Path(__file__).parents[2] / "build")
@@ -26,11 +27,13 @@ ENDPOINTS = {
     "radio": (GENERATOR_ADDRESS, 2319),
 }
 SERVER_TABLE = '[server]\nallowed_networks = ["10.0.0.0/8"]\n'
+SHORT_EXCHANGE = "--protocol=short"
 WARMUP_S = 5
 CLIENT_RATE_HZ = 16
 MAX_CLIENTS = 1_000_000
 
 Result = dict[str, Any]
+ServerFactory = Callable[[], AbstractContextManager[Process]]
 
 
 @contextmanager
@@ -82,6 +85,8 @@ class Testbed:
     server_cpus: list[int]
     generator_cpus: list[int]
     sa_file: Path | None
+    # In the split topology: the kernel thread that receives for the server.
+    receive_thread_ids: list[int] = field(default_factory=list)
 
     def write_config(self, role: str, tables: str) -> Path:
         address, port = ENDPOINTS[role]
@@ -123,6 +128,18 @@ class Testbed:
         return start_daemon(self.get_server_prefix(), self.write_relay_config(**server_settings))
 
     @contextmanager
+    def start_in_split_topology(self, start_server: ServerFactory) -> Iterator[Process]:
+        """Charge the server's core for its own receive work, and not for that of its clients."""
+        cpus = self.generator_cpus
+        with split_receive_work(self.server_namespace, self.server_cpus[0], cpus) as thread_id:
+            self.receive_thread_ids, self.generator_cpus = [thread_id], cpus[1:] or cpus
+            try:
+                with start_server() as server:
+                    yield server
+            finally:
+                self.receive_thread_ids, self.generator_cpus = [], cpus
+
+    @contextmanager
     def start_alternative_relay(self, packet_path: str) -> Iterator[Process]:
         command = [
             *self.get_server_prefix(),
@@ -160,7 +177,7 @@ class Testbed:
             f"--server={SERVER_ADDRESS}",
             f"--first-address={FIRST_CLIENT_ADDRESS}",
             f"--clients={client_count}",
-            f"--threads={min(len(self.generator_cpus), 3 * len(self.server_cpus))}",
+            f"--threads={min(len(self.generator_cpus), 6 * len(self.server_cpus))}",
             f"--warmup-s={WARMUP_S}",
             f"--duration-s={duration_s}",
             f"--random-intervals={self.settings.random_intervals}",
@@ -176,7 +193,7 @@ class Testbed:
         command = self.make_load_command(client_count, self.settings.duration_s, *options)
         with start_process(command, stdout=subprocess.PIPE) as generator:
             time.sleep(WARMUP_S)
-            cores = measure_cpu_use(server, self.settings.duration_s)
+            cores = measure_cpu_use(server, self.settings.duration_s, *self.receive_thread_ids)
             result: Result = json.loads(generator.communicate()[0])
         exchange_rate_hz = CLIENT_RATE_HZ * result["granted_count"] * result["exchange_ratio"]
         return {
