@@ -64,3 +64,26 @@ Two of three seeds then reported `early_service`: the checker learned of a relay
 next sample, after the first reply. The records now give the times of state changes, and samples
 alone give the PHC's error. So a step of the PHC under 6 us that is within the bound is not visible
 to the `slew` check; the unit tests count the steps instead.
+
+## The first step keeps the links
+
+Links are measured before any relay locks, so a step that discards them makes the hops serial again.
+A driver that steps by read-modify-write (igb's I210) loses the duration of that call, so raw time has
+an unknown jump of some microseconds. Its rate has none.
+
+| Option | Result |
+|---|---|
+| Discard both ends' links, as 0.7.0 did | Each hop repeats its frequency check |
+| Take the step as exact | Unsound: a loss of 150 ns contradicts no packet, and falsifies the rate |
+| Measure the loss against the host clock, and send its limit | Not built. A PHC read takes about 1 µs, five times the width of a clean link's set, so it gains nothing on hardware, and it needs a field |
+| Step at the start, to the system clock, and slew the rest | Not built. One second takes 20 s at a `max_adj` of 5%, and a host without an RTC is years off |
+| Widen the phase by 1 ms at both ends, and keep the rate (chosen) | A link is cut twice, by its parent's step and its own. Its longest piece has half of the time, so its rate is at most twice as wide as without steering |
+
+The oscillator epoch grows by 2^24 for such a jump. A 0.7.0 client sees only another epoch, and discards
+the link. Timestamps in flight are dropped as at any change of epoch. The check against the host clock
+runs at once after the step: it would otherwise report the loss as a jump, which discards the rate, and
+it proves the limit of 1 ms.
+
+Keeping only the link's rate was not enough. The source's set had intersected the rates of many replies,
+and restarting it widened the rate from 53 to 66 ppb in the unit test. That can undo a frequency check
+that has just passed.

@@ -77,6 +77,7 @@ int NodeClocks::adjust_clock(ClockKind clock, ScenarioTime time, timex& request)
     if ((request.modes & ADJ_SETOFFSET) != 0) {
       const Duration unit = (request.modes & ADJ_NANO) != 0 ? 1ns : 1us;
       step = std::chrono::seconds{request.time.tv_sec} + request.time.tv_usec * unit;
+      if (clock == ClockKind::kHardware) step -= nic_.step_loss;
     }
     if ((request.modes & ADJ_FREQUENCY) != 0) frequency_ppb = request.freq / kScaledPpmPerPpb;
     if ((request.modes & ADJ_TICK) != 0) tick_ = request.tick;

@@ -28,6 +28,7 @@ struct NicProfile {
   double adjustment_step_ppb = 0;  ///< An adjustment is truncated to a multiple of this.
   Duration adjustment_latency{};
   double adjustment_failure_probability = 0;  ///< Of EIO, which leaves the frequency unchanged.
+  Duration step_loss{};  ///< What a step by read-modify-write takes from the PHC.
 
   bool link_flap_resets_phc = false;
   bool link_change_clears_adjustment = false;
@@ -41,6 +42,7 @@ inline constexpr std::array kNicProfiles{NicProfile{.numbers_hardware_timestamps
                                                     .timestamp_delay_ns = {20e3, 100e3},
                                                     .max_adjustment_ppb = 62'499'999,
                                                     .adjustment_step_ppb = 1e9 / 0x1p35,
+                                                    .step_loss = 4us,
                                                     .link_flap_resets_phc = true},
                                          NicProfile{.name = "i40e",
                                                     .driver_name = "i40e",

@@ -10,10 +10,10 @@ namespace synctree {
 namespace {
 
 constexpr double kUpdateIntervalS = to_seconds(PhcSteering::kUpdateInterval);
-// Slewing this far takes about 3 s, which is less than measuring again after a step.
+// Above the error of a driver's step, so that one step is enough. The slew takes up to 3 s.
 constexpr double kStepThresholdNs = 200'000;
-// The node reads its sockets at least once in this many updates.
-constexpr int kSettlingUpdateCount = 4;
+// A NIC delivers a timestamp from before a step within this many updates.
+constexpr int kSettlingUpdateCount = 2;
 // At the first lock, the PHC must stay aligned for this long even if the next update is late.
 constexpr double kAlignmentHorizonS = 0.25;
 // Removes a small deviation without disturbing a radio's carrier.
@@ -78,11 +78,10 @@ SteeringResult PhcSteering::update(const ClockRecord& published) {
   }
   const ClockRecord& target = first_lock_ ? *first_lock_ : published;
 
-  bool needs_clock_reset = false;
   double adjustment_ppb = target.rate_ppb;
   Duration step{};
   if (settling_update_count_ > 0) {
-    needs_clock_reset = --settling_update_count_ == 0;
+    --settling_update_count_;
   } else if (target.has_locked) {
     const PhcSample sample = read_sample();
     const double deviation_ns = compute_deviation_ns(target, sample);
@@ -93,7 +92,6 @@ SteeringResult PhcSteering::update(const ClockRecord& published) {
     }
   }
   SteeringResult result = apply_adjustment(published, adjustment_ppb, step);
-  result.needs_clock_reset = needs_clock_reset;
   if (std::abs(target.rate_ppb) > max_adjustment_ppb_) {
     result.error = std::make_error_code(std::errc::result_out_of_range);
   }
@@ -160,6 +158,7 @@ SteeringResult PhcSteering::apply_adjustment(const ClockRecord& published, doubl
   }
   PhcSegment segment = build_segment(published, adjustment_ppb, earliest, device_.read_time());
   if (step != Duration{} && try_change([&] { device_.step_time(step); })) {
+    result.has_stepped = true;
     settling_update_count_ = kSettlingUpdateCount;
     segment.start += step;
     segment.rejects_timestamps = true;

@@ -33,9 +33,9 @@ struct PhcLimits {
 
 /// What the node must be told after an update.
 struct SteeringResult {
-  bool needs_clock_reset = false;  ///< The PHC was stepped, so the node must measure again.
-  double max_jump_ns = 0;          ///< If positive, raw time may have jumped by up to this much.
-  std::error_code error;           ///< Why the PHC does not have the frequency that it needs.
+  bool has_stepped = false;  ///< Raw time has the driver's error of that step.
+  double max_jump_ns = 0;    ///< If positive, raw time may have jumped by up to this much.
+  std::error_code error;     ///< Why the PHC does not have the frequency that it needs.
 };
 
 class PhcSteering {

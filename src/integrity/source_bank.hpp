@@ -33,7 +33,7 @@ class SourceBank {
   /// Before the first lock, only a suspect that missed an earlier checkpoint counts.
   bool adopt_suspect(Instant now);
   /// Widens all knowledge of time, because the oscillator may have jumped by `max_jump_ns`.
-  void handle_oscillator_jump(double max_jump_ns);
+  void handle_oscillator_jump(double max_jump_ns, JumpKind kind = JumpKind::kPhaseAndRate);
   /// Discards all knowledge of time, but not the evidence against sources.
   void reset_time();
   /// Ends every suspicion and refutation, and revokes every calibration. Call `reset_time` next.

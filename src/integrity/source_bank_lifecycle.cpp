@@ -231,19 +231,18 @@ void SourceBank::review_revoked_refusal(MonotonicTime now, SourceBound& source) 
   source.set_start_ = now;
 }
 
-void SourceBank::handle_oscillator_jump(double max_jump_ns) {
+void SourceBank::handle_oscillator_jump(double max_jump_ns, JumpKind kind) {
   widen_checkpoint(max_jump_ns);
   jump_time_ = MonotonicTime::max();
   for (SourceBound* source : sources_) {
-    if (source->link_) source->link_->reset_phase();
+    if (source->link_) source->link_->handle_jump(kind);
     source->has_recent_pulse_ = false;
     source->step_tracker_.reset();
     source->end_compression();
     for (std::optional<TimeSet>* set : source->state_.list_sets()) {
       if (*set) *set = (*set)->cover_jump(max_jump_ns);
     }
-    if (source->is_truechimer()) {
-      // The rate may have changed too.
+    if (source->is_truechimer() && kind == JumpKind::kPhaseAndRate) {
       source->restart_set();
       source->state_.set = source->get_set().value().cover_error(0);
     }

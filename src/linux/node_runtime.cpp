@@ -238,10 +238,11 @@ class NodeRuntime::Implementation final : public NodeOutput, public TransportHan
 
   void start_phc_output(EventLoop& loop, const NodeConfig& config) {
     const auto report_result = [this](const SteeringResult& result) {
-      if (result.max_jump_ns > 0) {
+      if (result.has_stepped) {
+        cover_phc_step(result.max_jump_ns);
+      } else if (result.max_jump_ns > 0) {
         node_.handle_oscillator_jump(oscillator_.read_instant(), result.max_jump_ns);
       }
-      if (result.needs_clock_reset) node_.handle_phc_step(oscillator_.read_instant());
     };
     phc_output_ = std::make_unique<PhcOutput>(
         loop, page_writer_,
@@ -256,8 +257,24 @@ class NodeRuntime::Implementation final : public NodeOutput, public TransportHan
         {.max_jump_ns = log.get_newest_segment().get_jump_error_ns(page_writer_.get_record())});
   }
 
+  /// `max_jump_ns` is the error of the frequency adjustment that came with the step.
+  void cover_phc_step(double max_jump_ns) {
+    // The host clock shows the driver's error of the step, which is no fault of the oscillator.
+    OscillatorCheck check = page_writer_.check_oscillator();
+    check.max_jump_ns += max_jump_ns;
+    if (check.is_reset || check.max_jump_ns > kMaxPhaseStepNs) return handle_check(check);
+    transport_.discard_queued_timestamps();
+    node_.handle_oscillator_jump(oscillator_.read_instant(), kMaxPhaseStepNs, JumpKind::kPhase);
+    complete_call();
+  }
+
   void check_oscillator() {
-    const OscillatorCheck check = page_writer_.check_oscillator();
+    handle_check(page_writer_.check_oscillator());
+    if (phc_output_ && phc_output_->may_have_lost_adjustment()) phc_output_->update_steering();
+    accepts_timestamps_ = reset_recovery_.accepts_timestamps(read_monotonic_time());
+  }
+
+  void handle_check(const OscillatorCheck& check) {
     is_check_conclusive_ = !check.is_inconclusive;
     if (check.is_reset || check.max_jump_ns > 0) transport_.discard_queued_timestamps();
     if (check.is_reset) {
@@ -278,8 +295,6 @@ class NodeRuntime::Implementation final : public NodeOutput, public TransportHan
       reset_recovery_.cover_jump(node_, oscillator_.read_instant(), check.max_jump_ns);
       complete_call();
     }
-    if (phc_output_ && phc_output_->may_have_lost_adjustment()) phc_output_->update_steering();
-    accepts_timestamps_ = reset_recovery_.accepts_timestamps(read_monotonic_time());
   }
 
   /// Returns false if the oscillator may have changed since the node's last snapshot. Thread-safe.

@@ -4,6 +4,7 @@
 #include <memory>
 #include <optional>
 
+#include "core/oscillator_jump.hpp"
 #include "core/working_set.hpp"
 #include "node/checkpoint_record.hpp"
 #include "node/node_config.hpp"
@@ -77,11 +78,10 @@ class Node {
   void clear_evidence();
   /// Discards every calibration, because the time that they were measured against was wrong.
   void discard_calibrations();
-  /// As `reset_clock`, after the step that aligns a steered PHC for the first lock. The wait for a
-  /// majority does not start again.
-  void handle_phc_step(Instant now);
   /// Reports that the oscillator may have jumped by up to `max_jump_ns` in either direction.
-  void handle_oscillator_jump(Instant now, double max_jump_ns);
+  /// `JumpKind::kPhase` is only for a node that has not locked in this epoch.
+  void handle_oscillator_jump(Instant now, double max_jump_ns,
+                              JumpKind kind = JumpKind::kPhaseAndRate);
   /// Cancels the grants that this node holds and gives, before an orderly exit.
   void cancel_grants();
 

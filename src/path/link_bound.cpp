@@ -468,6 +468,17 @@ void LinkBound::reset_phase() {
   if (calibration_) calibration_->suspend_route();
 }
 
+void LinkBound::handle_jump(JumpKind kind) {
+  if (kind != JumpKind::kPhase || !compute_set(exchange_time_)) return reset_phase();
+  const LinkSet proven_set = proven_set_.value().compute_box(exchange_time_);
+  std::unique_ptr<SurveyedSet> surveyed_set =
+      std::move(fallback_set_ ? fallback_set_ : surveyed_set_);
+  reset_phase();
+  proven_set_.emplace(proven_set.cover_jump(kMaxPhaseStepNs));
+  surveyed_set_ = std::move(surveyed_set);
+  if (surveyed_set_) surveyed_set_->cover_jump(exchange_time_, kMaxPhaseStepNs);
+}
+
 bool LinkBound::apply_sample(const Sample& sample) {
   const LinkConstraint proven =
       make_constraint(sample, compute_min_delay_ns(sample.direction, declared_floor_ns_));

@@ -3,6 +3,7 @@
 
 #include <memory>
 
+#include "core/oscillator_jump.hpp"
 #include "core/working_set.hpp"
 #include "integrity/source_record.hpp"
 #include "path/calibration.hpp"
@@ -27,8 +28,10 @@ class LinkBound {
   /// An upstream sample waits for the downstream sample of its exchange, or for two later ones.
   /// Returns the samples that entered the set in this call.
   AcceptedSamples add_sample(const Sample& sample);
-  /// Discards the phase and the rate, because an oscillator is known to have jumped.
+  /// Discards the phase and the rate.
   void reset_phase();
+  /// Discards what a jump of either oscillator has invalidated.
+  void handle_jump(JumpKind kind);
   /// Takes other limits of the oscillators. It keeps the floor, and discards phase and rate.
   void set_limits(const LinkLimits& limits);
   /// Returns whether every constraint that the sets took from the declared limits follows from

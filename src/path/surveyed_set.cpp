@@ -35,4 +35,10 @@ bool SurveyedSet::commit_exchange() {
   return is_consistent;
 }
 
+void SurveyedSet::cover_jump(OscillatorTime time, double max_jump_ns) {
+  set_ = PhaseSet{set_.compute_box(time).cover_jump(max_jump_ns)};
+  pending_ = {};
+  for (LinkSet& snapshot : snapshots_) snapshot = snapshot.cover_jump(max_jump_ns);
+}
+
 }  // namespace synctree

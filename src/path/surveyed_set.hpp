@@ -23,6 +23,8 @@ class SurveyedSet {
   [[nodiscard]] bool add_constraints(const LinkConstraint& proven, const LinkConstraint& surveyed);
   /// Commits what the packets since the last call confirm. Returns false on a contradiction.
   [[nodiscard]] bool commit_exchange();
+  /// Widens the phase by `max_jump_ns`, and keeps the rate. `time` is that of the last exchange.
+  void cover_jump(OscillatorTime time, double max_jump_ns);
 
   [[nodiscard]] const PhaseSet<RemoteTime>& get_set() const { return set_; }
   /// Returns the set of one window ago, before any change of route that a queue could have hidden.

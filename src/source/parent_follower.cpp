@@ -295,14 +295,15 @@ void ParentFollower::reset_time(MonotonicTime now) {
   for (const auto& source : sources_) source->discard_measurements();
   if (reference_) reference_->report_loss();
   bank_.reset_time();
+  first_lock_gate_ = {};
   steering_ = Steering{};
   selector_.reset_label(now);
 }
 
-void ParentFollower::handle_oscillator_jump(double max_jump_ns) {
+void ParentFollower::handle_oscillator_jump(double max_jump_ns, JumpKind kind) {
   for (const auto& source : sources_) source->discard_measurements();
   if (reference_) reference_->handle_oscillator_jump();
-  bank_.handle_oscillator_jump(max_jump_ns);
+  bank_.handle_oscillator_jump(max_jump_ns, kind);
 }
 
 void ParentFollower::cancel_grants() {

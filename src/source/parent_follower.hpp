@@ -62,8 +62,7 @@ class ParentFollower {
   }
   bool adopt_suspect(Instant now) { return bank_.adopt_suspect(now); }
   void reset_time(MonotonicTime now);
-  void reset_first_lock_gate() { first_lock_gate_ = {}; }
-  void handle_oscillator_jump(double max_jump_ns);
+  void handle_oscillator_jump(double max_jump_ns, JumpKind kind);
   void cancel_grants();
 
   [[nodiscard]] MonotonicTime get_replacement_time() const {

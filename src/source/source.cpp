@@ -97,8 +97,7 @@ void Source::prepare_link(const ParentReply& reply) {
                      .max_sample_error_ns = max_timestamp_error_ns_ + remote_error_ns,
                      .delay_asymmetry_ns = session_.get_config().delay_asymmetry_ns},
                     status.served.max_steering_ppb};
-  const bool has_jumped =
-      std::exchange(oscillator_epoch_, status.oscillator_epoch) != status.oscillator_epoch;
+  const std::uint32_t previous_epoch = std::exchange(oscillator_epoch_, status.oscillator_epoch);
   if (const std::optional<LinkKey> previous = std::exchange(link_key_, key); previous != key) {
     LinkLimits limits = key.limits;
     if (key.max_steering_ppb > 0)
@@ -112,8 +111,8 @@ void Source::prepare_link(const ParentReply& reply) {
     }
     estimator_.emplace(key.limits);
     has_only_unconfirmed_replies_ = true;
-  } else if (has_jumped) {
-    bound_.get_link().value().reset_phase();
+  } else if (previous_epoch != oscillator_epoch_) {
+    bound_.get_link().value().handle_jump(classify_jump(previous_epoch, oscillator_epoch_));
     estimator_.value().reset_phase();
     has_only_unconfirmed_replies_ = true;
   }

@@ -363,5 +363,26 @@ TEST(FloorSurveyTest, ResponseTimeRevealsASyncThatAlwaysWaitsEquallyLong) {
   }
 }
 
+TEST(PhaseJumpTest, SurveyedLinkKeepsItsRateAndContainsTheTruth) {
+  for (const double jump_ns : {-900'000, -300, 300, 900'000}) {
+    SCOPED_TRACE(jump_ns);
+    SurveyedLink run(60);
+    run.run_exchanges(100);
+    const LinkSet earlier = run.compute_covered_set().value();
+    run.skip_exchanges(0.01);
+    run.world.remote.change_frequency(run.time_ns, 0, jump_ns * 100);
+    run.skip_exchanges(0.01);
+    run.world.remote.change_frequency(run.time_ns, 0, 0);
+    run.link.handle_jump(JumpKind::kPhase);
+    run.run_exchanges(0.5);
+    const LinkSet later = run.compute_covered_set().value();
+    EXPECT_LT(later.get_rate_ppb().get_width(), earlier.get_rate_ppb().get_width() + 1);
+    EXPECT_LT(later.get_radius_ns(), earlier.get_radius_ns() + 100);
+    run.run_exchanges(100);
+    EXPECT_EQ(run.miss_count, 0);
+    EXPECT_EQ(run.link.get_break_count() + run.link.get_refutation_count(), 0);
+  }
+}
+
 }  // namespace
 }  // namespace synctree

@@ -58,7 +58,7 @@ class PhcSteeringTest : public testing::Test, public PhcDevice {
     for (int index = 0; index < update_count; ++index) {
       advance_time(PhcSteering::kUpdateInterval);
       const SteeringResult result = steering->update(published);
-      total.needs_clock_reset |= result.needs_clock_reset;
+      total.has_stepped |= result.has_stepped;
       total.max_jump_ns += result.max_jump_ns;
     }
     return total;
@@ -66,7 +66,7 @@ class PhcSteeringTest : public testing::Test, public PhcDevice {
 
   void reach_first_lock() {
     ASSERT_FALSE(steering->accept_record(published, make_exact_record()));
-    ASSERT_TRUE(run_updates(8).needs_clock_reset);
+    ASSERT_TRUE(run_updates(8).has_stepped);
     ASSERT_TRUE(steering->accept_record(published, make_exact_record()));
     published = make_exact_record();
   }

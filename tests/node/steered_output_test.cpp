@@ -38,6 +38,15 @@ TEST(SteeredOutputTest, RelayWhoseOutputPeaksOverTheBudgetServesWithoutFlapping)
   }
 }
 
+/// Runs `host` until it offers its first lock, and then steps its oscillator by `error`.
+void step_before_first_lock(TestNetwork& network, TestNetwork::Host& host, Duration error) {
+  host.is_phc_aligned = false;
+  ASSERT_TRUE(network.run_until([&] { return host.refused_lock.has_value(); }, 30s));
+  host.phase += error;
+  host.node->handle_oscillator_jump(host.read_clocks(), kMaxPhaseStepNs, JumpKind::kPhase);
+  host.is_phc_aligned = true;
+}
+
 TEST(SteeredOutputTest, StepOfThePhcDoesNotRepeatTheWaitForAMajority) {
   TestNetwork network;
   network.add_host(Role::kGrandmaster);
@@ -49,13 +58,33 @@ TEST(SteeredOutputTest, StepOfThePhcDoesNotRepeatTheWaitForAMajority) {
   network.run_for(300s);
   TestNetwork::Host& radio = network.add_host(Role::kRadio, {2, 3});
   const auto is_locked = [&] { return radio.get_status().clock.state == ClockState::kLocked; };
-  ASSERT_FALSE(network.run_until(is_locked, 14s));
-  ASSERT_TRUE(network.run_until(is_locked, 6s));
-  radio.node->handle_phc_step(radio.read_clocks());
+  radio.is_phc_aligned = false;
+  ASSERT_FALSE(network.run_until([&] { return radio.refused_lock.has_value(); }, 14s));
+  step_before_first_lock(network, radio, -4us);
   ASSERT_FALSE(is_locked());
   EXPECT_TRUE(network.run_until(is_locked, 6s));
   radio.node->reset_clock(radio.read_clocks());
   EXPECT_FALSE(network.run_until(is_locked, 14s));
+}
+
+TEST(SteeredOutputTest, StepOfThePhcKeepsTheRateOfTheLinkAndATrueBound) {
+  for (const Duration error : {-900'000ns, -4000ns, -150ns, 0ns, 150ns, 900'000ns}) {
+    SCOPED_TRACE(error.count());
+    TestNetwork network;
+    network.add_host(Role::kGrandmaster);
+    TestNetwork::Host& radio = network.add_host(Role::kRadio, {0});
+    radio.is_phc_aligned = false;
+    network.run_for(20s);
+    step_before_first_lock(network, radio, error);
+    ASSERT_TRUE(network.run_until([&] { return radio.is_locked(); }, 1s));
+    EXPECT_LT(radio.record.value().slow_rate_ppb.get_width(),
+              1.1 * radio.refused_lock.value().slow_rate_ppb.get_width());
+    const auto has_false_bound = [&] {
+      return std::abs(radio.get_error_ns()) > radio.read_page().bound_ns || !radio.is_locked();
+    };
+    EXPECT_FALSE(network.run_until(has_false_bound, 20s));
+    EXPECT_EQ(radio.get_status().parents.at(0).oscillator_fault_count, 0);
+  }
 }
 
 }  // namespace

@@ -39,6 +39,10 @@ class TestNetwork {
 
     void send_packet(const OutgoingPacket& packet) override { network.transmit(*this, packet); }
     bool publish_record(const ClockRecord& new_record) override {
+      if (new_record.has_locked && !is_phc_aligned) {
+        refused_lock = new_record;
+        return false;
+      }
       previous_record = record.value_or(ClockRecord{});
       record = new_record;
       return true;
@@ -84,6 +88,8 @@ class TestNetwork {
     bool has_reference = false;
     double output_error_ns = 0;
     bool is_phc_within_budget = true;
+    bool is_phc_aligned = true;  ///< If false, the output refuses a first lock.
+    std::optional<ClockRecord> refused_lock;
     std::unique_ptr<Node> node;
     std::optional<ClockRecord> record;
     ClockRecord previous_record;  ///< In force until `record` activates.
