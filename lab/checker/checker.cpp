@@ -8,6 +8,7 @@
 #include "lab/checker/history_checks.hpp"
 #include "lab/checker/liveness_checks.hpp"
 #include "lab/checker/liveness_miss.hpp"
+#include "lab/checker/record_transfer.hpp"
 #include "lab/checker/sample_statistics.hpp"
 #include "lab/checker/summaries.hpp"
 #include "lab/checker/trace_writer.hpp"
@@ -27,22 +28,41 @@ class Checker::Implementation {
     const std::uint32_t stride =
         (scenario.count_nodes(Role::kRadio) + kMaxStabilityRadios - 1) / kMaxStabilityRadios;
     std::uint32_t radio_count = 0;
-    monitors_.reserve(scenario.nodes.size());
+    monitors_.reserve(options.nodes ? options.nodes->size() : scenario.nodes.size());
     for (NodeIndex node = 0; node < scenario.nodes.size(); ++node) {
-      NodeMonitor& monitor = monitors_.emplace_back(scenario, node);
-      if (monitor.is_radio && ++radio_count % stride == 0) monitor.errors.enable_series();
+      const bool has_series =
+          scenario.nodes[node].role == Role::kRadio && ++radio_count % stride == 0;
+      if (options.nodes) {
+        monitor_indices_.push_back(monitors_.size());
+        if (!std::ranges::binary_search(*options.nodes, node)) continue;
+      }
+      monitors_.emplace_back(scenario, node);
+      if (has_series) monitors_.back().errors.enable_series();
     }
     if (options.trace_patterns.empty()) return;
     trace_writer_ = std::make_unique<TraceWriter>(scenario, options.trace_path);
-    for (const NodeIndex node : scenario.match_nodes(options.trace_patterns)) {
-      monitors_[node].is_traced = true;
+    const std::vector<NodeIndex> traced_nodes = scenario.match_nodes(options.trace_patterns);
+    for (NodeMonitor& monitor : monitors_) {
+      monitor.is_traced = std::ranges::binary_search(traced_nodes, monitor.node);
     }
   }
 
-  [[nodiscard]] NodeMonitor& get_monitor(NodeIndex node) { return monitors_[node]; }
+  [[nodiscard]] NodeMonitor& get_monitor(NodeIndex node) {
+    return monitors_[monitor_indices_.empty() ? node : monitor_indices_[node]];
+  }
+
+  [[nodiscard]] CheckerRecords get_records(SampleStatistics& statistics) {
+    return {monitors_, statistics, lifecycle_, trace_writer_.get()};
+  }
+  [[nodiscard]] SampleStatistics& get_thread_statistics() { return statistics_.local(); }
+  [[nodiscard]] SampleStatistics sum_statistics() const {
+    SampleStatistics total(scenario_);
+    for (const SampleStatistics& statistics : statistics_) total.merge(statistics);
+    return total;
+  }
 
   void observe_sample(NodeIndex node, const ClockObservation& sample) {
-    NodeMonitor& monitor = monitors_[node];
+    NodeMonitor& monitor = get_monitor(node);
     FailureLog& failure_log = monitor.clock.get_failure_log();
     const std::uint64_t previous_failure_count = failure_log.get_failure_count();
     const bool was_locked = monitor.clock.get_status_log().get_current().is_locked();
@@ -117,7 +137,7 @@ class Checker::Implementation {
  private:
   /// Writes to the shared counters only when a value changes, which is rare.
   void update_progress(NodeIndex node, bool was_locked, std::uint64_t new_failure_count) {
-    const NodeMonitor& monitor = monitors_[node];
+    const NodeMonitor& monitor = get_monitor(node);
     if (new_failure_count > 0) failure_count_ += new_failure_count;
     const bool locked = monitor.clock.get_status_log().get_current().is_locked();
     if (locked != was_locked && scenario_.nodes[node].role != Role::kGrandmaster) {
@@ -161,8 +181,7 @@ class Checker::Implementation {
   }
 
   void merge_statistics(CheckResult& result) const {
-    SampleStatistics total(scenario_);
-    for (const SampleStatistics& statistics : statistics_) total.merge(statistics);
+    const SampleStatistics total = sum_statistics();
     result.metrics.bound_p50_ns = total.compute_bound_quantile_ns(0.5);
     result.metrics.bound_p99_ns = total.compute_bound_quantile_ns(0.99);
     result.bucket_duration = total.get_bucket_duration();
@@ -171,6 +190,7 @@ class Checker::Implementation {
 
   const Scenario& scenario_;
   std::vector<NodeMonitor> monitors_;
+  std::vector<NodeIndex> monitor_indices_;  ///< By node index. Empty if every node has a monitor.
   tbb::enumerable_thread_specific<SampleStatistics> statistics_;
   std::unique_ptr<TraceWriter> trace_writer_;
   std::mutex lifecycle_mutex_;
@@ -215,6 +235,15 @@ void Checker::record_lifecycle_event(NodeIndex node, ScenarioTime time, Lifecycl
 }
 
 CheckProgress Checker::get_progress() const { return implementation_->get_progress(); }
+
+void Checker::export_records(const RecordSink& sink) {
+  SampleStatistics statistics = implementation_->sum_statistics();
+  export_chunks(implementation_->get_records(statistics), sink);
+}
+
+void Checker::import_records(std::span<const std::uint8_t> chunk) {
+  import_chunk(chunk, implementation_->get_records(implementation_->get_thread_statistics()));
+}
 
 CheckResult Checker::finish_checks(ScenarioTime end_time) {
   return implementation_->finish_checks(end_time);

@@ -3,7 +3,10 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <functional>
 #include <memory>
+#include <optional>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -16,6 +19,9 @@ namespace synctree::lab {
 struct CheckerOptions {
   std::vector<std::string> trace_patterns;  ///< fnmatch patterns of the nodes to trace.
   std::filesystem::path trace_path;         ///< Written by `finish_checks` if there are patterns.
+  /// The ascending indices of the nodes to observe; absent means all. A checker with a subset can
+  /// only export its records.
+  std::optional<std::vector<NodeIndex>> nodes;
 };
 
 struct CheckProgress {
@@ -63,6 +69,12 @@ class Checker {
 
   /// Thread-safe.
   [[nodiscard]] CheckProgress get_progress() const;
+
+  /// Passes all that was observed to `sink`, in chunks. Call after the last observation.
+  void export_records(const std::function<void(std::span<const std::uint8_t>)>& sink);
+  /// Takes one such chunk from a checker of other nodes, with the same scenario and trace patterns.
+  /// Throws `std::runtime_error` if `chunk` is malformed.
+  void import_records(std::span<const std::uint8_t> chunk);
 
   /// Judges the promises that span several nodes, up to `end_time`, and writes the trace.
   /// Call once, after all other calls have returned.

@@ -44,6 +44,11 @@ class ClockMonitor {
   }
   [[nodiscard]] NodeRecord make_record(ScenarioTime end_time) const;
 
+  void transfer_members(auto& archive) {
+    archive.transfer_values(previous_, min_slack_ns_, max_error_ns_, error_history_, sample_count_,
+                            update_count_, status_log_, failure_log_);
+  }
+
  private:
   struct PendingUpdate {
     ClockRecord record;

@@ -50,6 +50,8 @@ class ErrorHistory {
     return points;
   }
 
+  void transfer_members(auto& archive) { archive.transfer_values(period_end_, current_, earlier_); }
+
  private:
   Duration period_;
   ScenarioTime period_end_ = -kNever;

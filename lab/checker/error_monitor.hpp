@@ -43,6 +43,8 @@ class ErrorMonitor {
   [[nodiscard]] const std::vector<double>& get_series() const { return series_ns_; }
   [[nodiscard]] const WanderMonitor& get_wander() const { return wander_; }
 
+  void transfer_members(auto& archive) { archive.transfer_values(totals_, series_ns_, wander_); }
+
  private:
   void observe_grid_point(ScenarioTime time, double error_ns, bool locked);
 

@@ -33,6 +33,10 @@ class ExchangeMonitor {
   /// Empty in a scenario without a `reconfigure` event.
   [[nodiscard]] const ExchangeSeconds& get_exchange_seconds() const { return exchange_seconds_; }
 
+  void transfer_members(auto& archive) {
+    archive.transfer_values(min_share_, max_share_, peaks_, exchange_seconds_);
+  }
+
  private:
   static constexpr std::chrono::seconds kMinRateWindow{5};
   static constexpr std::chrono::seconds kMaxRateWindow{10};

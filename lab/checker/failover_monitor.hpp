@@ -18,6 +18,8 @@ class FailoverMonitor {
   /// Covers the crashes of the parent that `status_log` names at that time.
   [[nodiscard]] std::optional<Extremum> find_max_shift_ns(const StatusLog& status_log) const;
 
+  void transfer_members(auto& archive) { archive.transfer_values(crashes_); }
+
  private:
   struct ErrorSum {
     double sum_ns = 0;

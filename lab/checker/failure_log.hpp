@@ -23,6 +23,8 @@ class FailureLog {
   [[nodiscard]] const std::vector<Failure>& get_failures() const { return failures_; }
   [[nodiscard]] std::uint64_t get_failure_count() const { return failure_count_; }
 
+  void transfer_members(auto& archive) { archive.transfer_values(failure_count_, failures_); }
+
  private:
   void merge_failure(Promise promise, ScenarioTime time, fmt::string_view format,
                      fmt::format_args arguments);

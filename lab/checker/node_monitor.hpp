@@ -11,13 +11,22 @@ namespace synctree::lab {
 
 /// Aligned to a cache line, because neighbouring nodes may belong to different threads.
 struct alignas(64) NodeMonitor {
-  NodeMonitor(const Scenario& scenario, NodeIndex node)
-      : is_radio(scenario.nodes[node].role == Role::kRadio),
+  NodeMonitor(const Scenario& scenario, NodeIndex index)
+      : node(index),
+        is_radio(scenario.nodes[node].role == Role::kRadio),
         clock(scenario, node),
         exchanges(scenario, node),
         errors(node),
         failovers(scenario, node) {}
 
+  /// Here and in each monitor, this lists every member that `Checker::finish_checks` reads. The
+  /// other members do not reach the first host of a run on several hosts.
+  void transfer_members(auto& archive) {
+    archive.transfer_values(active_exchange_count, sent_packet_count, transmissions, clock,
+                            exchanges, errors, failovers);
+  }
+
+  NodeIndex node;
   bool is_radio;
   bool is_traced = false;
   std::uint64_t active_exchange_count = 0;  ///< After the warm-up.

@@ -66,6 +66,11 @@ struct Failure {
   ScenarioTime last_time = time;    ///< Of the last failed check.
   bool is_below_ramp = false;       ///< Excused only until packets show a frequency ramp.
   bool follows_false_edit = false;  ///< Excused only until packets contradict the edit.
+
+  void transfer_members(auto& archive) {
+    archive.transfer_values(promise, node, time, detail, count, excused, last_time, is_below_ramp,
+                            follows_false_edit);
+  }
 };
 
 /// Returns the name of `node`, or an empty string for `kNoNode`.

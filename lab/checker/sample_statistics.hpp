@@ -21,6 +21,8 @@ class SampleStatistics {
   [[nodiscard]] Duration get_bucket_duration() const { return bucket_duration_; }
   [[nodiscard]] const std::vector<TimeBucket>& get_buckets() const { return buckets_; }
 
+  void transfer_members(auto& archive) { archive.transfer_values(buckets_, bound_histogram_); }
+
  private:
   Duration warmup_;
   Duration bucket_duration_;

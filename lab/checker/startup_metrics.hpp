@@ -20,6 +20,8 @@ class TransmitMonitor {
   /// Returns the start of each span of at least `kStableStartDuration`, in time order.
   [[nodiscard]] const std::vector<ScenarioTime>& get_start_times() const { return start_times_; }
 
+  void transfer_members(auto& archive) { archive.transfer_values(start_times_); }
+
  private:
   ScenarioTime span_start_ = kNever;  ///< `kNever` outside the limits, and once it is logged.
   bool is_transmitting_ = false;

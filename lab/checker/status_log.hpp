@@ -79,6 +79,10 @@ class StatusLog {
     return spans;
   }
 
+  void transfer_members(auto& archive) {
+    archive.transfer_values(current_, earlier_, outside_bound_);
+  }
+
  private:
   [[nodiscard]] const StatusSegment& get_segment(std::size_t index) const {
     return index < earlier_.size() ? earlier_[index] : current_;

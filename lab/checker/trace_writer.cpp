@@ -67,6 +67,16 @@ void TraceWriter::read_block(SortedRun& run) {
   std::ranges::reverse(run.block);
 }
 
+void TraceWriter::visit_rows(const std::function<void(const std::vector<TraceRow>&)>& visit) {
+  for (std::vector<TraceRow>& rows : buffers_) spill_rows(rows);
+  for (SortedRun run : runs_) {
+    while (run.unread_row_count > 0) {
+      read_block(run);
+      visit(run.block);
+    }
+  }
+}
+
 void TraceWriter::write_file() {
   for (std::vector<TraceRow>& rows : buffers_) spill_rows(rows);
   const auto is_later = [](const SortedRun* left, const SortedRun* right) {

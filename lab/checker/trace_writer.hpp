@@ -5,6 +5,7 @@
 
 #include <filesystem>
 #include <fstream>
+#include <functional>
 #include <mutex>
 #include <vector>
 
@@ -30,6 +31,8 @@ class TraceWriter {
   void add_row(const TraceRow& row);
   /// Throws `std::system_error` if this or any earlier write failed.
   void write_file();
+  /// Passes a copy of every row to `visit`, in blocks. Throws as `write_file` does.
+  void visit_rows(const std::function<void(const std::vector<TraceRow>&)>& visit);
 
  private:
   /// A sorted sequence of rows in the spill file.

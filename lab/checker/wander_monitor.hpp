@@ -27,6 +27,10 @@ class WanderMonitor {
   /// Returns MTIE and TDEV of one sample a second, for intervals of up to 1,024 s.
   [[nodiscard]] std::vector<StabilityPoint> compute_wander() const;
 
+  void transfer_members(auto& archive) {
+    archive.transfer_values(max_abs_error_ns_, series_ns_, earlier_wander_);
+  }
+
  private:
   NodeIndex node_;
   std::optional<double> filtered_error_ns_;

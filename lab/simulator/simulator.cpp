@@ -66,6 +66,7 @@ CheckResult simulate_scenario(const Scenario& scenario, const SimulationOptions&
     shards[index].reset();
   });
   log.flush_lines();
+  if (options.inspect_checker) options.inspect_checker(checker);
   return checker.finish_checks(scenario.duration);
 }
 

@@ -23,6 +23,7 @@ struct SimulationOptions {
   DelayObserver observe_delay;     ///< Optional.
   /// Optional. Called about once for each simulated second.
   std::function<void(ScenarioTime, const CheckProgress&)> report_progress;
+  std::function<void(Checker&)> inspect_checker;  ///< Optional. Called before the final checks.
 };
 
 /// Reentrant. Throws `std::system_error` if the trace or the node log cannot be written.
