@@ -79,6 +79,9 @@ PulseReport read_pulse(const Json& request) {
   pulse.is_receiver_offset = request.value("is_receiver_offset", false);
   pulse.has_changed_second = request.value("has_changed_second", false);
   pulse.has_late_sentence = request.value("has_late_sentence", false);
+  pulse.has_system_clock_moved = request.value("has_system_clock_moved", false);
+  pulse.is_steered = request.value("is_steered", false);
+  pulse.has_unknown_servo = request.value("has_unknown_servo", false);
   return pulse;
 }
 

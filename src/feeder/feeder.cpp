@@ -7,6 +7,7 @@
 
 #include "core/leap_second.hpp"
 #include "daemon/control/missed_pulses.hpp"
+#include "linux/posix_clock.hpp"
 
 namespace synctree {
 namespace {
@@ -20,9 +21,19 @@ bool is_consistent_offset(int receiver_offset_s, const LeaseRequest& utc_data) {
          (difference_s == 1 && utc_data.leap_s == 0 && receiver_offset_s > kKnownUtcOffsetS);
 }
 
+/// Returns the offset by which `event` may have steered the clock.
+std::optional<Duration> find_steering_offset(const FeederEvent& event) {
+  // The daemon covers no higher rate than 1,000 ppm.
+  constexpr Duration kUnknownOffset = 1ms;
+  if (event.is_steering_unknown) return kUnknownOffset;
+  if (!event.pulse) return std::nullopt;
+  return event.pulse->clock_time - event.pulse->true_time;
+}
+
 /// Returns the description of a failure, as a suffix, or an empty string.
-std::string store_missed_pulse(const ControlClient& client, const PulseReport& pulse) try {
-  MissedPulseFile(client.get_socket_path()).add_offset(pulse.clock_time - pulse.true_time);
+std::string store_missed_steering(const ControlClient& client, const FeederEvent& event) try {
+  if (const std::optional<Duration> offset = find_steering_offset(event))
+    MissedPulseFile(client.get_socket_path()).add_offset(*offset);
   return {};
 } catch (const std::runtime_error& error) {
   return fmt::format("; a grandmaster's holdover will not cover this pulse: {}", error.what());
@@ -39,7 +50,8 @@ std::string send_event(const ControlClient& client, const LeaseRequest& utc_data
         *pulse->utc_offset_s, utc_data.utc_offset_s.value());
   }
   if (!pulse || !event.loss_reason.empty()) {
-    revoke_reference_lease(client, pulse);
+    revoke_reference_lease(client, find_steering_offset(event),
+                           pulse ? std::optional{pulse->clock_time} : std::nullopt);
     return event.loss_reason;
   }
   if (!pulse->utc_offset_s) pulse->utc_offset_s = utc_data.utc_offset_s;
@@ -49,7 +61,7 @@ std::string send_event(const ControlClient& client, const LeaseRequest& utc_data
 } catch (const ControlError& error) {
   return error.what();
 } catch (const std::runtime_error& error) {
-  return error.what() + (event.pulse ? store_missed_pulse(client, *event.pulse) : "");
+  return error.what() + store_missed_steering(client, event);
 }
 
 /// Prints `text` unless `printed_texts` has it already, with any numbers.
@@ -64,17 +76,20 @@ void print_new_text(const std::string& text, std::set<std::string>& printed_text
 }  // namespace
 
 void feed_pulses(const ControlClient& client, const LeaseRequest& utc_data,
-                 const std::function<FeederEvent(const std::string&)>& parse_line) {
+                 const LineParser& parse_line) {
   std::string previous_outcome;
   std::set<std::string> printed_texts;
   bool has_clock_agreed = false;
   for (std::string line; std::getline(std::cin, line);) {
-    const FeederEvent event = parse_line(line);
-    if (!event.unknown_text.empty()) print_new_text(event.unknown_text, printed_texts);
+    const FeederEvent event = parse_line(
+        line,
+        {read_clock(CLOCK_MONOTONIC_RAW), read_clock(CLOCK_MONOTONIC), read_clock(CLOCK_REALTIME)});
+    if (!event.notice.empty()) print_new_text(event.notice, printed_texts);
     if (!event.pulse && event.loss_reason.empty()) continue;
     const std::string outcome = send_event(client, utc_data, event);
     // ts2phc steps only at its start. If that step is pending or disabled, a restart cannot help.
-    if (has_clock_agreed && outcome == kStepRequiredMessage) throw std::runtime_error(outcome);
+    if ((has_clock_agreed && outcome == kStepRequiredMessage) || outcome == kRestartRequiredMessage)
+      throw std::runtime_error(outcome);
     has_clock_agreed |=
         event.pulse && abs(event.pulse->clock_time - event.pulse->true_time) < kMinStepOffset;
     if (outcome != previous_outcome) fmt::print(stderr, "synctreectl: {}\n", outcome);

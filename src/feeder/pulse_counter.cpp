@@ -10,7 +10,7 @@ namespace {
 constexpr Duration kMaxCountedDuration = 2s;
 /// A longer delay of ts2phc cannot be told from a step of the PHC by 1 s.
 constexpr Duration kMaxHandlingDelay = 750ms;
-/// Linux corrects the frequency of CLOCK_MONOTONIC by up to 500 ppm.
+/// Linux supports a host crystal that is up to 500 ppm off.
 constexpr int kLogDriftDivisor = 2000;
 /// A shorter run of pulses gives no lease, so nothing has relied on its second.
 constexpr Duration kFirstAdoptionDelay = 2500ms;
@@ -39,19 +39,23 @@ Duration PulseCounter::measure_shift(const PulseReport& pulse, Duration log_time
   return shift;
 }
 
-PulseReport PulseCounter::add_prompt_pulse(PulseReport pulse, Duration log_time) {
+PulseReport PulseCounter::add_prompt_pulse(PulseReport pulse, Duration log_time,
+                                           const HostClocks& clocks) {
   const Duration shift = measure_shift(pulse, log_time);
   if (!prompt_pulse_ || shift != 0s) shift_time_ = log_time;
   shift_ += shift;
   const bool has_fallen_behind = std::exchange(has_late_pulse_, false) && shift < 0s;
   pulse.has_late_sentence =
-      shift_ < 0s && (has_fallen_behind || prompt_pulse_.value().has_late_sentence);
+      shift_ < 0s && (has_fallen_behind || (prompt_pulse_ && prompt_pulse_->has_late_sentence));
   if (!pulse.has_late_sentence &&
       log_time >= shift_time_ + (has_adopted_count_ ? kAdoptionDelay : kFirstAdoptionDelay)) {
     has_adopted_count_ = true;
     shift_ = 0s;
   }
   pulse.has_changed_second = has_adopted_count_ && shift_ != 0s;
+  const Duration system_offset = clocks.realtime - clocks.raw;
+  if (shift_ == 0s) system_offset_ = system_offset;
+  pulse.has_system_clock_moved = abs(system_offset - system_offset_) >= kMinStepOffset;
   prompt_pulse_ = pulse;
   log_offset_ = pulse.true_time - log_time;
   is_counting_ = true;

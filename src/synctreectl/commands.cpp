@@ -11,6 +11,8 @@
 #include "clock/published_clock.hpp"
 #include "daemon/config/lock_feasibility.hpp"
 #include "feeder/feeder.hpp"
+#include "feeder/gpsd_parser.hpp"
+#include "feeder/ts2phc_parser.hpp"
 #include "synctreectl/text_output.hpp"
 
 namespace synctree {
@@ -138,8 +140,8 @@ void feed_reference(const CommandOptions& options, const std::string& program,
   GpsdParser gpsd;
   // While the daemon is paused, later pulses must not wait in the pipe.
   const ControlClient client(create_client(options).get_socket_path(), kMinReplyTimeout);
-  feed_pulses(client, utc_data, [&](const std::string& line) {
-    return program == "gpsd" ? gpsd.parse_line(line) : ts2phc.parse_line(line);
+  feed_pulses(client, utc_data, [&](const std::string& line, const HostClocks& clocks) {
+    return program == "gpsd" ? gpsd.parse_line(line, clocks) : ts2phc.parse_line(line, clocks);
   });
 }
 

@@ -4,6 +4,7 @@ import calendar
 import json
 import re
 import signal
+import socket
 import subprocess
 import sys
 import time
@@ -368,6 +369,26 @@ def test_changed_second_is_refused_until_it_returns(
     daemon.wait_for_status(state="locked")
 
 
+@pytest.mark.parametrize("has_moved", [False, True])
+@pytest.mark.parametrize("daemon", ["grandmaster"], indirect=True)
+def test_system_clock_that_moved_confirms_no_changed_second(
+    network, daemon, receiver, namespace_prefix, has_moved
+):
+    start_with_ntp(network, daemon, receiver, namespace_prefix, 0)
+    request = dict(version=1, command="reference-pulse", is_phc=True, leap_s=0)
+    request |= dict(has_changed_second=True, has_system_clock_moved=has_moved)
+    for _ in range(4):
+        time.sleep(0.6)
+        time_ns = time.time_ns() + UTC_OFFSET_S * 10**9 - 10**6
+        request |= dict(clock_time_ns=time_ns, true_time_ns=time_ns, utc_offset_s=UTC_OFFSET_S)
+        with socket.socket(socket.AF_UNIX) as connection:
+            connection.connect(str(daemon.socket_path))
+            connection.sendall(json.dumps(request).encode() + b"\n")
+            reply = connection.recv(4096).decode()
+    assert ("changed by whole seconds" in reply) == has_moved
+    daemon.wait_for_status(state="free-running" if has_moved else "locked")
+
+
 MISLABEL_MARK = pytest.mark.xfail(
     strict=True, raises=pytest.fail.Exception, reason="ts2phc 3.1.1 steers by a mislabelled pulse"
 )
@@ -538,6 +559,12 @@ def make_version_4_log(delay_ms=250, suffix=""):
     ]
 
 
+STEERING_OPTIONS = [
+    "config item (null).free_running is 0",
+    "config item (null).ts2phc.nmea_serialport is '/dev/ttyS0'",
+]
+
+
 def test_feeder_reads_each_log_format_of_ts2phc(feed_ts2phc_log):
     for messages in (
         make_version_3_log(clock="[ts2phc.0.config] /dev/ptp0"),
@@ -582,7 +609,9 @@ def test_feeder_refuses_a_doubtful_pulse_of_ts2phc(feed_ts2phc_log):
         (make_version_3_log(delay_ms=600), "RMC"),
         (make_version_3_log(delay_ms=910), "RMC"),
         (make_version_4_log(delay_ms=750), "RMC"),
-        (make_version_4_log(suffix=" holdover"), "standard input has ended"),
+        (make_version_4_log(suffix=" holdover"), "no time of day"),
+        (make_version_4_log(suffix=" coasting"), "does not know"),
+        ([*STEERING_OPTIONS, *make_version_4_log()], "set free_running 1"),
         ([skipped_edge, *make_version_3_log()], "wrong edge"),
         (["failed to open nmea source /dev/gnss0"] * 2, "failed to open"),
     ):

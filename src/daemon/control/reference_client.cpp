@@ -26,18 +26,20 @@ void send_reference_pulse(const ControlClient& client, const PulseReport& pulse)
                  {"is_receiver_offset", pulse.is_receiver_offset},
                  {"has_changed_second", pulse.has_changed_second},
                  {"has_late_sentence", pulse.has_late_sentence},
+                 {"has_system_clock_moved", pulse.has_system_clock_moved},
+                 {"is_steered", pulse.is_steered},
+                 {"has_unknown_servo", pulse.has_unknown_servo},
                  {"leap_s", pulse.leap_s}};
   if (pulse.utc_offset_s) arguments["utc_offset_s"] = *pulse.utc_offset_s;
   if (pulse.phc_index) arguments["phc_index"] = *pulse.phc_index;
   client.send_request("reference-pulse", std::move(arguments));
 }
 
-void revoke_reference_lease(const ControlClient& client, const std::optional<PulseReport>& pulse) {
+void revoke_reference_lease(const ControlClient& client, std::optional<Duration> offset,
+                            std::optional<Duration> clock_time) {
   Json arguments = Json::object();
-  if (pulse) {
-    arguments = {{"offset_ns", (pulse->clock_time - pulse->true_time).count()},
-                 {"clock_time_ns", pulse->clock_time.count()}};
-  }
+  if (offset) arguments["offset_ns"] = offset->count();
+  if (clock_time) arguments["clock_time_ns"] = clock_time->count();
   client.send_request("revoke-reference", std::move(arguments));
 }
 

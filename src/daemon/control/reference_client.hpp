@@ -36,6 +36,11 @@ struct PulseReport {
   bool is_receiver_offset = false;  ///< The receiver derived `true_time` with `utc_offset_s`.
   bool has_changed_second = false;  ///< `true_time` is whole seconds from that of earlier pulses.
   bool has_late_sentence = false;   ///< It fell behind them at a late RMC.
+  /// The system clock has moved since that change, so it may follow the same receiver.
+  bool has_system_clock_moved = false;
+  bool is_steered = false;  ///< The program is known to steer the clock by the pulse.
+  /// Its servo is not a PI servo whose gains add up to at most 1.
+  bool has_unknown_servo = false;
 };
 
 /// A PHC with this offset from a pulse is in another second, and takes days to slew back.
@@ -44,12 +49,16 @@ inline constexpr Duration kMinStepOffset = 500ms;
 inline constexpr const char* kStepRequiredMessage =
     "the system clock confirms the receiver's second, but the PHC is in another; ts2phc must "
     "restart to step the PHC";
+/// The error for a changed second if the node has served no time yet. Feeders compare this too.
+inline constexpr const char* kRestartRequiredMessage =
+    "the receiver's time has changed by whole seconds before the first lock; the feeder must "
+    "restart to accept the new time";
 
 void send_reference_pulse(const ControlClient& client, const PulseReport& pulse);
 /// A restarted daemon holds no lease, so renew periodically, not only on a change.
 void renew_reference_lease(const ControlClient& client, const LeaseRequest& request);
-/// `pulse` cannot be trusted, but may steer the clock.
-void revoke_reference_lease(const ControlClient& client,
-                            const std::optional<PulseReport>& pulse = {});
+/// A pulse that was stamped at `clock_time` cannot be trusted, but may steer the clock by `offset`.
+void revoke_reference_lease(const ControlClient& client, std::optional<Duration> offset = {},
+                            std::optional<Duration> clock_time = {});
 
 }  // namespace synctree

@@ -28,6 +28,9 @@ constexpr Duration kPulsePeriod = 1s;
 constexpr Duration kMaxSystemClockError = 250ms;
 /// Below the 16 s that the kernel reports for a clock that is not synchronized.
 constexpr Duration kMaxKernelError = 8s;
+constexpr const char* kChangedSecondMessage =
+    "the receiver's time has changed by whole seconds, and no independent system clock confirms "
+    "it; wait for its almanac, correct a late RMC, or restart the feeder to accept the new time";
 constexpr const char* kUnknownOffsetMessage =
     "TAI - UTC is unknown, because a leap second may have been missed; pass the present offset, "
     "without --leap-s, in FEED_OPTIONS or else as `synctreectl reference renew --utc-offset-s N`, "
@@ -201,6 +204,11 @@ void ReferenceMonitor::add_pulse(const PulseReport& pulse) {
         "the pulses are from /dev/ptp{}, but /dev/ptp{} stamps the packets; correct ts2phc.conf",
         *pulse.phc_index, *index));
   }
+  if (pulse.is_steered && node_config_.has_local_reference) {
+    revoke_lease();
+    throw ControlError(
+        "ts2phc steers the PHC of a relay or radio; set free_running 1 in ts2phc.conf");
+  }
   // A refusal depends on the UTC offset, so it ends if the operator withdraws that.
   if (!pulse.utc_offset_s && system_offset_ != 0s && has_phc_) system_offset_.reset();
   node_config_.has_local_reference ? forward_pulse(pulse) : check_steered_clock(pulse);
@@ -227,6 +235,12 @@ void ReferenceMonitor::check_steered_clock(const PulseReport& pulse) {
     }
     throw ControlError("the clock's offset from the pulse is above half of reference.max_error_ns");
   }
+  if (pulse.has_unknown_servo && node_config_.holdover_budget_ns) {
+    refuse_pulse(offset, pulse.clock_time);
+    throw ControlError(
+        "reference.holdover_budget_ns needs ts2phc's PI servo, with gains that add up to at most "
+        "1");
+  }
   if (age < 0s || age >= kPolledLeaseDuration)
     throw ControlError("the pulse is not from the last 2 s of the daemon's clock");
   const MonotonicTime time = now - age;
@@ -238,7 +252,12 @@ void ReferenceMonitor::check_steered_clock(const PulseReport& pulse) {
   if (has_phc_) {
     const Duration tai_time = pulse.true_time + age;
     check_second(tai_time, resolve_utc(tai_time, std::nullopt, get_utc_report(pulse), now),
-                 pulse.has_changed_second || pulse.has_late_sentence);
+                 pulse.has_changed_second || pulse.has_late_sentence, pulse.has_system_clock_moved);
+  } else if (pulse.has_changed_second && pulse.has_system_clock_moved) {
+    revoke_lease();
+    throw ControlError(runtime_.get_status().clock.state == ClockState::kFreeRunning
+                           ? kRestartRequiredMessage
+                           : kChangedSecondMessage);
   }
   // A jump of the clock since the pulse would falsify `age`, so the issue time assumes its limit.
   renew_lease({now - kPolledLeaseDuration, time + kPulsePeriod, time + kPolledLeaseDuration, time},
@@ -265,7 +284,7 @@ void ReferenceMonitor::forward_pulse(const PulseReport& report) {
   const Duration age = read_clock(runtime_.get_clock_id()) - pulse.local_time.time_since_epoch();
   if (age >= 0s)
     check_second(pulse.time.time_since_epoch() + age, pulse.time_properties,
-                 report.has_late_sentence);
+                 report.has_late_sentence, report.has_system_clock_moved);
   runtime_.call_node([&](Node& node, Instant now) { node.add_reference_pulse(now, pulse); });
 }
 
@@ -326,10 +345,11 @@ void ReferenceMonitor::update_node_offset(std::chrono::seconds offset) {
 }
 
 void ReferenceMonitor::check_second(Duration tai_time, const TimeProperties& properties,
-                                    bool is_doubtful) {
+                                    bool is_doubtful, bool has_system_clock_moved) {
   second_check_time_ = read_monotonic_time();
   const auto previous_offset = system_offset_;
   update_system_offset(tai_time, properties);
+  if (has_system_clock_moved && system_offset_ == 0s) system_offset_.reset();
   second_verdict_file_.store_verdict(system_offset_, raw_tai_offset_,
                                      properties.current_utc_offset);
   if (const auto offset = system_offset_.value_or(0s); offset != 0s) {
@@ -342,10 +362,7 @@ void ReferenceMonitor::check_second(Duration tai_time, const TimeProperties& pro
   }
   if (!is_doubtful || system_offset_) return node_offset_.reset();
   revoke_lease();
-  throw ControlError(
-      "the receiver's time has changed by whole seconds, and no synchronized system clock confirms "
-      "it; "
-      "wait for its almanac, correct a late RMC, or restart the feeder to accept the new time");
+  throw ControlError(kChangedSecondMessage);
 }
 
 void ReferenceMonitor::poll_reference() try {

@@ -49,7 +49,8 @@ class ReferenceMonitor {
   void check_steered_clock(const PulseReport& pulse);
   /// Throws `ControlError`, and revokes the lease, if the system clock refutes the second of the
   /// present `tai_time`, or if that `is_doubtful` and unconfirmed.
-  void check_second(Duration tai_time, const TimeProperties& properties, bool is_doubtful);
+  void check_second(Duration tai_time, const TimeProperties& properties, bool is_doubtful,
+                    bool has_system_clock_moved);
   /// Revokes the node's time if it is whole seconds from the system clock. `pulse_offset` is the
   /// last pulse minus that clock.
   void check_node_second(Duration pulse_offset);

@@ -1,0 +1,26 @@
+// Reads pulses from the JSON reports of a gpsd that handles one receiver.
+#pragma once
+
+#include "feeder/feeder_event.hpp"
+#include "feeder/pulse_counter.hpp"
+
+namespace synctree {
+
+class GpsdParser {
+ public:
+  /// Throws `InputError` if `line` is no report of gpsd.
+  [[nodiscard]] FeederEvent parse_line(const std::string& line, const HostClocks& clocks);
+
+ private:
+  /// Sets `counted_pulse_`, whose flags compare `pulse` with the count of the earlier pulses.
+  void count_pulse(PulseReport pulse, const HostClocks& clocks);
+
+  PulseCounter counter_;
+  std::optional<PulseReport> previous_pulse_;
+  PulseReport counted_pulse_;      ///< On CLOCK_MONOTONIC_RAW.
+  int remaining_pulse_count_ = 0;  ///< That the last fix vouches for.
+  int fix_count_ = 0;              ///< Consecutive ones since the last pulse.
+  std::optional<std::int16_t> utc_offset_s_;
+};
+
+}  // namespace synctree
