@@ -138,11 +138,18 @@ LinkIndex connect_parent(Scenario& scenario, NodeIndex node, NodeIndex parent,
 void connect_group(const NodeGroup& group, Scenario& scenario, const NodeIndexByName& indices) {
   const std::vector<NodeIndex> parents = read_parents(group, scenario, indices);
   if (parents.empty() && !group.table.find_value("link")) return;
-  const ClassIndex link_class =
-      read_class_index(group.table.get_value("link"), scenario.link_classes, "link");
+  const TomlValue link_value = group.table.get_value("link");
+  if (link_value.is_array() && link_value.to_array().size() != parents.size())
+    link_value.throw_error(
+        fmt::format("must have one class for each of the {} parents", parents.size()));
+  std::vector<ClassIndex> link_classes;
+  for (const TomlValue& value :
+       link_value.is_array() ? link_value.to_array() : std::vector{link_value})
+    link_classes.push_back(read_class_index(value, scenario.link_classes, "link"));
   for (NodeIndex node = group.first_node; node < group.end_node; ++node) {
-    for (const NodeIndex parent : parents) {
-      const LinkIndex link = connect_parent(scenario, node, parent, link_class);
+    for (std::size_t index = 0; const NodeIndex parent : parents) {
+      const LinkIndex link =
+          connect_parent(scenario, node, parent, link_classes[index++ % link_classes.size()]);
       scenario.nodes[node].parents.push_back({parent, link});
     }
   }

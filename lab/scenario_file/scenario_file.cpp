@@ -110,7 +110,8 @@ Scenario parse_scenario(std::string_view text, const std::filesystem::path& path
     document.apply_overrides(parse_override(assignment), kClassMergeDepth);
   }
   const TomlTable root = document.get_root();
-  std::ignore = root.find_value("extends");  // Marks the key as known.
+  // Marks the keys as known. synctree-fleet reads the second from a classes file.
+  for (const char* key : {"extends", "settings"}) std::ignore = root.find_value(key);
   Scenario scenario{.name = path.stem()};
   read_settings(root, scenario);
   read_classes(root, scenario);

@@ -224,6 +224,7 @@ Json Daemon::get_status() {
   status["active_key_id"] = keys ? Json(keys->active_key_id) : Json();
   status["system_clock"] = encode_system_clocks(measure_system_clock(runtime_));
   status["limits"] = encode_limits(config_);
+  status["config"] = encode_config_digest(config_.digest);
   status["alarms"] = alarms_.get_messages();
   status["counters"]["dropped_log_line_count"] = get_dropped_log_line_count();
   status["version"] = SYNCTREE_VERSION;

@@ -9,6 +9,7 @@
 #include <thread>
 
 #include "clock/published_clock.hpp"
+#include "daemon/config/config_reload.hpp"
 #include "daemon/config/lock_feasibility.hpp"
 #include "feeder/feeder.hpp"
 #include "feeder/gpsd_parser.hpp"
@@ -127,6 +128,13 @@ void check_config(const CommandOptions& options) {
   }
   const Role role = config.node.role;
   print_confirmation(options, fmt::format("{}: valid {} configuration", path, to_string(role)));
+}
+
+void print_config_digest(const CommandOptions& options) {
+  Json result =
+      encode_config_digest(load_config(options.config_path.value_or(kDefaultConfigPath)).digest);
+  result["restart_keys"] = list_restart_keys();
+  fmt::print("{}\n", serialize_json(result));
 }
 
 void print_calibrations(const CommandOptions& options) {

@@ -24,6 +24,7 @@ void wait_until_locked(const CommandOptions& options);
 /// Starts a drain and waits until no client is active.
 void drain_clients(const CommandOptions& options);
 void check_config(const CommandOptions& options);
+void print_config_digest(const CommandOptions& options);
 void print_calibrations(const CommandOptions& options);
 /// `program` is "ts2phc" or "gpsd".
 void feed_reference(const CommandOptions& options, const std::string& program,

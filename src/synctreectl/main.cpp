@@ -33,6 +33,10 @@ void add_query_commands(CLI::App& app, CommandOptions& options) {
       ->callback([&] { check_config(options); })
       ->add_option("file", options.config_path, "The file")
       ->default_str(kDefaultConfigPath);
+  app.add_subcommand("config-digest", "Print a configuration file's digests as JSON")
+      ->callback([&] { print_config_digest(options); })
+      ->add_option("file", options.config_path, "The file")
+      ->default_str(kDefaultConfigPath);
 }
 
 void add_control_commands(CLI::App& app, CommandOptions& options) {

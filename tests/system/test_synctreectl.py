@@ -271,3 +271,24 @@ def test_check_config_counts_the_growth_between_updates(
     daemon.write_config()
     result = daemon.run_ctl("check-config", daemon.config_path, expected_status=expected_status)
     assert "oscillator.max_wander_ppb" in result.stderr
+
+
+def test_digest_follows_the_values_of_the_running_configuration(network):
+    daemon = network.add_daemon("gm", "grandmaster").start()
+
+    def list_changed_digests():
+        result = json.loads(run_command(SYNCTREECTL, "config-digest", daemon.config_path).stdout)
+        return {key for key, value in daemon.get_status()["config"].items() if result[key] != value}
+
+    daemon.config = dict(reversed(daemon.config.items())) | {"phase_budget_ns": 1e6}
+    daemon.write_config()
+    assert list_changed_digests() == set()
+    daemon.config["server"]["allowed_networks"].append("192.0.2.1")
+    daemon.write_config()
+    assert list_changed_digests() == {"digest", "clients_digest"}
+    daemon.run_ctl("reload")
+    daemon.config["network"]["event_dscp"] = 1
+    daemon.config["paths"]["management_socket"] = "management.sock"
+    daemon.write_config()
+    daemon.run_ctl("reload", expected_status=2)
+    assert list_changed_digests() == {"digest", "restart_digest", "paths_digest"}

@@ -16,6 +16,7 @@ struct Setting {
   friend bool operator==(const Setting&, const Setting&) = default;
 };
 
+/// Each name must be a key or a table of the file, because `synctree-fleet apply` matches them.
 std::vector<Setting> list_restart_only_settings(const DaemonConfig& config) {
   const NodeConfig& node = config.node;
   const RuntimeConfig& runtime = config.runtime;
@@ -57,6 +58,15 @@ std::vector<Setting> list_restart_only_settings(const DaemonConfig& config) {
 }
 
 }  // namespace
+
+std::vector<std::string> list_restart_keys() {
+  std::vector<std::string> keys;
+  for (const Setting& setting : list_restart_only_settings({})) {
+    std::erase_if(keys.emplace_back(setting.key),
+                  [](char character) { return character == '[' || character == ']'; });
+  }
+  return keys;
+}
 
 DaemonConfig prepare_reload(const DaemonConfig& current, DaemonConfig next,
                             const std::string& path) {

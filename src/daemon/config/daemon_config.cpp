@@ -482,6 +482,7 @@ DaemonConfig parse_config(std::string_view text, const std::string& path) {
   read_output(root.get_table("output"), path, config);
   config.metrics_endpoint = read_metrics(root);
   document.reject_unknown_keys();
+  config.digest = compute_config_digest(root, config.node);
   return config;
 }
 

@@ -5,6 +5,7 @@
 #include <string>
 #include <string_view>
 
+#include "daemon/config/config_digest.hpp"
 #include "linux/runtime_config.hpp"
 #include "node/node_config.hpp"
 #include "util/input_file.hpp"
@@ -41,6 +42,7 @@ struct DaemonConfig {
   std::string chrony_socket_path;  ///< Empty for none.
   std::optional<Endpoint> metrics_endpoint;
   bool has_derived_identity = false;
+  ConfigDigest digest;
 };
 
 /// Throws `InputError` with the file, line and key.

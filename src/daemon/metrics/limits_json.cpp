@@ -17,6 +17,9 @@ Json encode_parent_limits(const ParentConfig& parent) {
                                    {"max_round_trip_change_ns", path.max_round_trip_change_ns}}) {
     if (value) limits[key] = *value;
   }
+  // A change of these restarts the link, as that of a limit does.
+  if (!parent.interface_name.empty()) limits["interface"] = parent.interface_name;
+  if (!parent.short_exchange) limits["short_exchange"] = false;
   return limits;
 }
 

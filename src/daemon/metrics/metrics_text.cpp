@@ -191,20 +191,20 @@ void add_source_families(std::vector<MetricFamily>& families, const Json& source
   }
 }
 
-// One series has all limits as labels, which keeps their exact values and a fleet's series few.
-void add_limits_sample(MetricFamily& family, const Json& limits) {
+// One series has all members as labels, which keeps their exact values and a fleet's series few.
+void add_labels_sample(MetricFamily& family, const Json& object) {
   Labels labels;
-  for (const auto& [key, value] : limits.items()) {
+  for (const auto& [key, value] : object.items()) {
     labels.push_back({key, value.is_string() ? value.get<std::string>() : value.dump()});
   }
   add_sample(family, 1, std::move(labels));
 }
 
 void add_limits_families(std::vector<MetricFamily>& families, const Json& limits) {
-  add_limits_sample(add_family(families, "limits_info", "The node's declared limits."),
+  add_labels_sample(add_family(families, "limits_info", "The node's declared limits."),
                     limits.at("node"));
   auto& family = add_family(families, "source_limits_info", "Each parent's declared path limits.");
-  for (const Json& parent : limits.at("parents")) add_limits_sample(family, parent);
+  for (const Json& parent : limits.at("parents")) add_labels_sample(family, parent);
 }
 
 }  // namespace
@@ -216,6 +216,8 @@ std::string format_metrics(const Json& status) {
     add_system_clock_families(families, status.at("system_clock"));
     add_source_families(families, status.at("sources"));
     add_limits_families(families, status.at("limits"));
+    add_labels_sample(add_family(families, "config_info", "Digests of the running configuration."),
+                      status.at("config"));
   }
   add_sample(add_family(families, "up", "1 if the event loop answers."), status.is_null() ? 0 : 1);
   std::erase_if(families, [](const MetricFamily& family) { return family.metric.empty(); });

@@ -33,6 +33,7 @@ class TomlValue {
   [[nodiscard]] bool is_array() const;
   [[nodiscard]] bool is_table() const;
   [[nodiscard]] bool is_string() const;
+  [[nodiscard]] bool is_boolean() const;
 
   /// Accepts an integer or a finite float.
   [[nodiscard]] double to_number(NumberRange range = {}) const;

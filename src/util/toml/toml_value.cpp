@@ -47,6 +47,8 @@ bool TomlValue::is_array() const { return reference_->node->is_array(); }
 bool TomlValue::is_table() const { return reference_->node->is_table(); }
 bool TomlValue::is_string() const { return reference_->node->is_string(); }
 
+bool TomlValue::is_boolean() const { return reference_->node->is_boolean(); }
+
 double TomlValue::to_number(NumberRange range) const {
   if (reference_->node->is_integer()) return static_cast<double>(to_int64(range));
   const auto* number = reference_->node->as_floating_point();

@@ -1,0 +1,109 @@
+#include "daemon/config/config_digest.hpp"
+
+#include <fmt/format.h>
+#include <openssl/sha.h>
+
+#include <algorithm>
+#include <array>
+#include <map>
+#include <nlohmann/json.hpp>
+
+#include "daemon/config/config_reload.hpp"
+#include "util/toml/toml_reader.hpp"
+
+namespace synctree {
+namespace {
+
+constexpr std::size_t kDigestSize = 8;
+constexpr std::size_t kFingerprintSize = 4;
+
+/// The text of each scalar, by its dotted path. An array index is a component of the path.
+using Entries = std::map<std::string, std::string>;
+
+std::string format_hash(const std::string& text, std::size_t size) {
+  const std::vector<unsigned char> bytes(text.begin(), text.end());
+  std::array<unsigned char, SHA256_DIGEST_LENGTH> hash{};
+  SHA256(bytes.data(), bytes.size(), hash.data());
+  return fmt::format("{:02x}", fmt::join(hash.begin(), hash.begin() + size, ""));
+}
+
+Entries flatten_table(const TomlTable& root) {
+  Entries entries;
+  for (auto stack = root.list_entries(); !stack.empty();) {
+    const auto [path, value] = std::move(stack.back());
+    stack.pop_back();
+    if (value.is_table()) {
+      for (const auto& [key, member] : value.to_table().list_entries())
+        stack.emplace_back(fmt::format("{}.{}", path, key), member);
+    } else if (value.is_array()) {
+      for (std::size_t index = 0; const TomlValue& element : value.to_array())
+        stack.emplace_back(fmt::format("{}.{}", path, index++), element);
+    } else if (value.is_string()) {
+      entries[path] = '"' + value.to_string() + '"';
+    } else {
+      entries[path] = value.is_boolean() ? fmt::to_string(value.to_boolean())
+                                         : fmt::format("{:.17g}", value.to_number());
+    }
+  }
+  return entries;
+}
+
+bool is_within(std::string_view path, std::string_view key) {
+  return path.starts_with(key) && (path.size() == key.size() || path[key.size()] == '.');
+}
+
+std::string hash_entries(const Entries& entries, const auto& includes_path) {
+  std::string text;
+  for (const auto& [path, value] : entries) {
+    if (includes_path(path)) text += fmt::format("{}={}\n", path, value);
+  }
+  return format_hash(text, kDigestSize);
+}
+
+std::string format_key_fingerprints(std::vector<SecurityKey> keys) {
+  std::ranges::sort(keys, {}, &SecurityKey::key_id);
+  std::vector<std::string> items;
+  items.reserve(keys.size());
+  for (const SecurityKey& key : keys) {
+    const std::string text = fmt::format("synctree key fingerprint {} {:02x}",
+                                         fmt::underlying(key.algorithm), fmt::join(key.secret, ""));
+    items.push_back(fmt::format("{}:{}", key.key_id, format_hash(text, kFingerprintSize)));
+  }
+  return fmt::to_string(fmt::join(items, " "));
+}
+
+}  // namespace
+
+ConfigDigest compute_config_digest(const TomlTable& root, const NodeConfig& node) {
+  Entries entries = flatten_table(root);
+  const auto is_file_path = [](std::string_view path) { return is_within(path, "paths"); };
+  ConfigDigest result{.paths_digest = hash_entries(entries, is_file_path),
+                      .limits_edit_time_ms = node.limits_edit_time_ms};
+  std::erase_if(entries, [&](const auto& entry) { return is_file_path(entry.first); });
+  entries.erase("limits_edit_time_ms");
+  if (const auto& authentication = node.port.authentication) {
+    result.keys = format_key_fingerprints(authentication->association.keys);
+    entries["authentication.keys"] = '"' + result.keys + '"';
+    entries["authentication.allow_mutable"] =
+        fmt::to_string(authentication->association.allow_mutable);
+  }
+  static const std::vector<std::string> restart_keys = list_restart_keys();
+  result.digest = hash_entries(entries, [](std::string_view /*path*/) { return true; });
+  result.restart_digest = hash_entries(entries, [](std::string_view path) {
+    return std::ranges::any_of(restart_keys, [&](const auto& key) { return is_within(path, key); });
+  });
+  result.clients_digest = hash_entries(
+      entries, [](std::string_view path) { return is_within(path, "server.allowed_networks"); });
+  return result;
+}
+
+Json encode_config_digest(const ConfigDigest& digest) {
+  return {{"digest", digest.digest},
+          {"restart_digest", digest.restart_digest},
+          {"clients_digest", digest.clients_digest},
+          {"paths_digest", digest.paths_digest},
+          {"keys", digest.keys},
+          {"limits_edit_time_ms", digest.limits_edit_time_ms}};
+}
+
+}  // namespace synctree
