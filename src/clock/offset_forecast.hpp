@@ -13,6 +13,8 @@ struct OscillatorCheck {
   double max_jump_ns = 0;  ///< If positive, the bound must grow by this much.
   /// The measurement was so slow that it could hide a jump, and should be repeated.
   bool is_inconclusive = false;
+  /// `max_jump_ns` arose under a stopped daemon, and the drift of the two clocks can explain it.
+  bool may_be_drift = false;
 };
 
 /// The locked clock that a reset ended, until the next lock.
@@ -70,10 +72,17 @@ struct OffsetForecast {
     offset_error_ns = static_cast<float>(measured.get_radius_ns());
   }
 
-  /// Returns whether `measured` took much longer than the measurements behind this forecast.
+  /// Returns whether the daemon has missed its checks between this forecast and `measured`.
+  [[nodiscard]] bool is_outdated(const HostOffset& measured) const {
+    return to_seconds(abs(measured.host_time - host_time)) > kMaxUsualCheckIntervalS;
+  }
+
+  /// Returns whether `measured` took much longer than the measurements behind this forecast. The
+  /// limit is lower if no later check of a running daemon reveals what `measured` hides.
   [[nodiscard]] bool is_slow(const HostOffset& measured) const {
+    const double margin_ns = is_outdated(measured) ? get_noise_ns() : thresholds.jump_us * 1e3;
     return host_time != Duration{} &&
-           measured.get_radius_ns() > 2 * offset_error_ns + thresholds.jump_us * 1e3 / 2;
+           measured.get_radius_ns() > 2 * offset_error_ns + margin_ns / 2;
   }
 
   /// Returns the largest deviation at `time` that an exact measurement would not call a reset.
@@ -101,11 +110,14 @@ struct OffsetForecast {
     const double deviation_ns = compute_deviation_ns(measured);
     const double error_ns = measured.get_radius_ns() + compute_error_ns(age_s);
     // Under a stopped daemon, the drift that is possible would hide a jump of any size.
-    const double drift_ns =
-        age_s <= kMaxUsualCheckIntervalS ? compute_drift_ns(age_s, record, clearable_ppb) : 0;
-    if (deviation_ns - error_ns <= std::min(thresholds.jump_us * 1e3, get_noise_ns() + drift_ns)) {
+    const bool was_stopped = is_outdated(measured);
+    const double drift_ns = compute_drift_ns(age_s, record, clearable_ppb);
+    const double tolerance_ns = get_noise_ns() + (was_stopped ? 0 : drift_ns);
+    if (deviation_ns - error_ns <= std::min(thresholds.jump_us * 1e3, tolerance_ns)) {
       if (!is_slow(measured)) return {};
-      return {.max_jump_ns = deviation_ns + error_ns, .is_inconclusive = true};
+      return {.max_jump_ns = deviation_ns + error_ns,
+              .is_inconclusive = !was_stopped,
+              .may_be_drift = was_stopped};
     }
     if (deviation_ns - measured.get_radius_ns() >
         compute_max_deviation_ns(measured.host_time, record, clearable_ppb)) {
@@ -113,7 +125,8 @@ struct OffsetForecast {
     }
     // The oscillator's drift, and its wander within the measured rate, can hide a part of the jump.
     return {.max_jump_ns = deviation_ns + error_ns + rate_error_ppb * age_s +
-                           2 * compute_growth_ns(record.get_limits(), age_s)};
+                           2 * compute_growth_ns(record.get_limits(), age_s),
+            .may_be_drift = was_stopped && deviation_ns - error_ns <= get_noise_ns() + drift_ns};
   }
 
   [[nodiscard]] double compute_error_ns(double age_s) const {

@@ -1,5 +1,7 @@
 #include "clock/oscillator_monitor.hpp"
 
+#include <utility>
+
 #include "clock/jump_guard.hpp"
 
 namespace synctree {
@@ -7,7 +9,9 @@ namespace {
 
 constexpr Duration kMinRateWindow = 20ms;
 // With reads of 1 us, the errors of a rate from the reads and from drift are equal here.
-constexpr Duration kMaxRateWindow = 8s;
+constexpr Duration kRateWindow = 4s;
+// A window starts at the narrowest measurement of this long.
+constexpr Duration kWindowStartRange = 1s;
 // After this many slow checks in a row, the reads themselves have become slower.
 constexpr int kMaxSlowCheckCount = 3;
 constexpr double kMaxSlewPpb = 100'000;
@@ -53,7 +57,7 @@ OscillatorCheck OscillatorMonitor::update_offset(const HostOffset& offset,
     return {.is_inconclusive = check.is_inconclusive};
   }
   forecast_ = {.thresholds = forecast_.thresholds};  // The rate may have changed too.
-  window_start_ = offset;
+  window_start_ = next_window_start_ = offset;
   return check;
 }
 
@@ -69,9 +73,22 @@ void OscillatorMonitor::retain_forecast(const HostOffset& offset, const ClockRec
   check_time_ = offset.host_time;
 }
 
+// The error of the rate is a deviation after a stop, so no window is short or has a wide start.
+void OscillatorMonitor::advance_window(const HostOffset& offset) {
+  const Duration age = offset.host_time - next_window_start_.host_time;
+  if (window_start_.host_time == Duration{}) {
+    window_start_ = next_window_start_ = offset;
+  } else if (age >= kRateWindow) {
+    window_start_ = std::exchange(next_window_start_, offset);
+  } else if (age < kWindowStartRange &&
+             offset.get_radius_ns() < next_window_start_.get_radius_ns()) {
+    next_window_start_ = offset;
+  }
+}
+
 void OscillatorMonitor::update_forecast(const HostOffset& offset, double clearable_ppb) {
   constexpr OscillatorLimits kLimits = OffsetForecast::kRateLimits;
-  if (window_start_.host_time == Duration{}) window_start_ = offset;
+  advance_window(offset);
   const double radius_ns = offset.get_radius_ns();
   double rate_error_ppb = std::numeric_limits<double>::infinity();
   if (forecast_.host_time != Duration{}) {
@@ -101,7 +118,6 @@ void OscillatorMonitor::update_forecast(const HostOffset& offset, double clearab
           to_nanoseconds(offset.get_midpoint() - window_start_.get_midpoint()) / window_s);
     }
   }
-  if (window >= kMaxRateWindow) window_start_ = offset;
   if (std::isinf(rate_error_ppb)) {
     // A grandmaster can lock before any rate is measured. A monotonic clock has no host time.
     if (forecast_before_jump_.host_time != Duration{} || offset.host_time == 1ns) return;

@@ -54,12 +54,14 @@ class OscillatorMonitor {
   void record_lost_clock(Duration host_time, const LostTime& lost);
   /// After a stop, readers keep the old forecast for as long as it makes them wait.
   void retain_forecast(const HostOffset& offset, const ClockRecord& newest, double clearable_ppb);
+  void advance_window(const HostOffset& offset);
   void update_forecast(const HostOffset& offset, double clearable_ppb);
 
   OffsetForecast forecast_;
   Duration check_time_;  ///< The host time of the last `update_offset`.
   Duration retention_end_{};
   HostOffset window_start_;  ///< The rate is measured from here.
+  HostOffset next_window_start_;
   int awaited_publication_count_ = 0;
   int slow_check_count_ = 0;
   OffsetForecast forecast_before_jump_;  ///< Or one without a rate, until that is measured.

@@ -1,5 +1,7 @@
 #include "estimation/steering.hpp"
 
+#include <utility>
+
 #include "estimation/delay_sample.hpp"
 
 namespace synctree {
@@ -45,7 +47,11 @@ TimeEstimate Steering::update_estimate(const TimeSet& set,
   const TimeEstimate held = previous.extrapolate(set.get_anchor());
   const TimeEstimate target = source ? source->estimate : held;
   const Deviations deviations = source ? source->deviations : Deviations{};
-  deviations_.time_ns += kTimeGrowthFraction * set.get_rate_ppb().get_width() * elapsed_s;
+  // A range that has only now been widened says nothing about the held rate during a pause.
+  const double rate_width_ppb = set.get_rate_ppb().get_width();
+  const double aged_width_ppb = std::exchange(rate_width_ppb_, rate_width_ppb) +
+                                2 * set.get_limits().max_drift_ppb_per_s * elapsed_s;
+  deviations_.time_ns += kTimeGrowthFraction * std::min(rate_width_ppb, aged_width_ppb) * elapsed_s;
   deviations_.rate_ppb += kRateGrowthFraction * set.get_limits().max_drift_ppb_per_s * elapsed_s;
 
   const Interval range_ns = set.compute_error_ns(held.time);

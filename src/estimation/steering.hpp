@@ -41,6 +41,7 @@ class Steering {
   std::optional<TimeEstimate> estimate_;
   Deviations deviations_;
   double holdover_rate_ppb_;
+  double rate_width_ppb_ = std::numeric_limits<double>::infinity();  ///< Of the last set.
   double outlier_duration_s_ = 0;
   double held_share_ = 0;  ///< Falls from 1 to 0 during a handover.
 };

@@ -286,7 +286,13 @@ class NodeRuntime::Implementation final : public NodeOutput, public TransportHan
       reset_recovery_.reset_node(node_, oscillator_.read_instant());
       complete_call();
     } else if (check.max_jump_ns > 0) {
-      if (accepts_timestamps_) {
+      if (check.may_be_drift) {
+        warning_callback_("oscillator_unverified",
+                          fmt::format("while the daemon was stopped, the oscillator and the host "
+                                      "clock moved apart by up to {:.0f} ns; drift can explain "
+                                      "that, but the bound covers a jump until a source answers",
+                                      check.max_jump_ns));
+      } else if (accepts_timestamps_) {
         warning_callback_(
             "oscillator_jump",
             fmt::format("the oscillator moved by up to {:.0f} ns against the host clock",

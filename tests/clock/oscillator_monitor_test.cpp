@@ -67,7 +67,7 @@ TEST_F(OscillatorMonitorTest, DriftOfTwoCrystalsIsNoJump) {
   }
 }
 
-TEST_F(OscillatorMonitorTest, KnownFailureWideFirstReadAfterAStopHidesAJumpThatReadersCovered) {
+TEST_F(OscillatorMonitorTest, WideReadAfterAStopCoversAJumpThatNarrowReadsShow) {
   for (int check_count = 0; check_count < 1000; ++check_count) run_check(100ns);
   offset_ns += 2000;
   ASSERT_GE(monitor.get_forecast().check_offset(measure_offset(15s, 100ns), record).max_jump_ns,
@@ -75,9 +75,32 @@ TEST_F(OscillatorMonitorTest, KnownFailureWideFirstReadAfterAStopHidesAJumpThatR
   HostOffset offset = measure_offset(1ms, 100ns);
   offset.low -= 2us;
   offset.high += 2us;
-  const OscillatorCheck check = monitor.update_offset(offset, record, false);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(check.is_inconclusive || check.max_jump_ns >= 2000),
-                          "max_jump_ns");
+  EXPECT_TRUE(monitor.get_forecast().is_slow(offset));
+  EXPECT_GE(monitor.get_forecast().check_offset(offset, record).max_jump_ns, 2000);
+  EXPECT_GE(monitor.update_offset(offset, record, false).max_jump_ns, 2000);
+}
+
+TEST_F(OscillatorMonitorTest, PauseOnABusyHostIsNoJump) {
+  for (int trial = 0; trial < 500; ++trial) {
+    for (int index = 0; index < 160 + trial % 128; ++index)
+      ASSERT_EQ(run_check(random_engine() % 4 == 0 ? 4us : 100ns).max_jump_ns, 0) << trial;
+    ASSERT_EQ(monitor.update_offset(measure_offset(25s, 100ns), record, false).max_jump_ns, 0)
+        << trial;
+  }
+}
+
+TEST_F(OscillatorMonitorTest, DriftOfTheHostClockDuringAPauseIsCoveredButNotCalledAJump) {
+  offset_ns += 8000;
+  const OscillatorCheck check = monitor.update_offset(measure_offset(25s), record, false);
+  EXPECT_GE(check.max_jump_ns, 8000);
+  EXPECT_TRUE(check.may_be_drift);
+
+  monitor = {select_jump_thresholds(Role::kRadio, true), {}};
+  expect_no_jump(20s);
+  offset_ns += 200'000;
+  const OscillatorCheck jump = monitor.update_offset(measure_offset(25s), record, false);
+  EXPECT_GE(jump.max_jump_ns, 200'000);
+  EXPECT_FALSE(jump.may_be_drift);
 }
 
 TEST_F(OscillatorMonitorTest, JumpUnderAStoppedDaemonFailsReadsOrIsCoveredAtEveryAge) {

@@ -43,6 +43,38 @@ TEST(PauseTest, SimultaneousShortPauseOfAChainKeepsTheLock) {
   EXPECT_FALSE(has_unlocked);
 }
 
+// The host clock drifts during a long pause, so the daemon covers a jump that did not happen.
+TEST(PauseTest, CoverForAnUnverifiedJumpDoesNotMoveTheClock) {
+  for (const Duration max_queueing : {0us, 10us, 200us, 2000us}) {
+    SCOPED_TRACE(max_queueing.count());
+    TestNetwork network;
+    add_chain(network, 1);
+    TestNetwork::Host& radio = network.add_host(Role::kRadio, {1});
+    network.run_for(60s);
+    std::unique_ptr<Node> paused_node = std::move(radio.node);
+    network.run_for(25s);
+    radio.node = std::move(paused_node);
+    radio.node->handle_oscillator_jump(radio.read_clocks(), 10'000);
+
+    std::minstd_rand random_engine;  // NOLINT(cert-msc32-c,cert-msc51-cpp): tests are repeatable.
+    network.packet_filter = [&](InFlightPacket& packet) {
+      if (packet.destination == make_endpoint(radio.index))
+        packet.delay += Duration{random_engine()} % (max_queueing + 1ns);
+      return true;
+    };
+    double max_error_ns = 0;
+    const auto measure_error = [&] {
+      max_error_ns = std::max(max_error_ns, std::abs(radio.get_error_ns()));
+      return false;
+    };
+    network.run_until(measure_error, 3s);
+    network.packet_filter = [](InFlightPacket& /*packet*/) { return true; };
+    network.run_until(measure_error, 2s);
+    EXPECT_LT(max_error_ns, 1000);
+    EXPECT_TRUE(radio.is_locked());
+  }
+}
+
 void expect_lease_ends_after_pauses(std::initializer_list<std::size_t> relay_indices) {
   constexpr std::size_t kRelayCount = 6;
   TestNetwork network;

@@ -115,7 +115,7 @@ PageWriter::PageWriter(const fs::path& path, OscillatorKind kind, std::string_vi
   if (is_legacy_reset || check.is_reset || !backup_->reset_detector.accepts_record(get_record())) {
     start_next_epoch();
   } else {
-    unreported_jump_ns_ = check.max_jump_ns;
+    unreported_check_ = check;
   }
 }
 
@@ -198,7 +198,11 @@ void PageWriter::start_next_epoch() {
 
 OscillatorCheck PageWriter::check_oscillator() {
   OscillatorCheck check = update_offset(false);
-  check.max_jump_ns += std::exchange(unreported_jump_ns_, 0);
+  if (const OscillatorCheck earlier = std::exchange(unreported_check_, {});
+      earlier.max_jump_ns > 0) {
+    check.may_be_drift = earlier.may_be_drift && check.max_jump_ns == 0;
+    check.max_jump_ns += earlier.max_jump_ns;
+  }
   if (check.is_reset && backup_->oscillator.kind == OscillatorKind::kSteeredPhc) {
     // Raw time follows a reset but not the step that undoes it, so it would leave its range.
     const AdjustmentWriter log = get_adjustment_writer();

@@ -71,7 +71,7 @@ class PageWriter final : public ClockPublisher {
   std::function<OscillatorTime()> read_clock_;
   std::filesystem::path lost_time_path_;
   OscillatorMonitor monitor_;
-  double unreported_jump_ns_ = 0;  ///< What the constructor found.
+  OscillatorCheck unreported_check_;  ///< What the constructor found.
   bool has_refused_lock_ = false;
   bool continues_legacy_page_ = false;
   PageFile file_;
