@@ -9,6 +9,7 @@
 #include "daemon/config/command_line.hpp"
 #include "lab/cli/replay_command.hpp"
 #include "lab/cli/scenario_commands.hpp"
+#include "lab/hosts/host_list.hpp"
 #include "lab/report/report.hpp"
 
 namespace synctree::lab {
@@ -33,6 +34,33 @@ void add_scenario_options(CLI::App& command, ScenarioArguments& arguments) {
       ->type_name("GLOB")
       ->allow_extra_args(false);
   command.add_flag("--quiet", arguments.quiet, "Print no progress");
+}
+
+void add_run_options(CLI::App& command, RunArguments& arguments) {
+  command
+      .add_option("--peers", arguments.peer_file_path,
+                  "File that assigns ptp4l or chronyd to nodes")
+      ->type_name("FILE");
+  CLI::Option* const hosts =
+      command.add_option("--hosts", arguments.hosts, "Spread the nodes over these hosts")
+          ->type_name("ADDRESS:PORT,...");
+  hosts->needs(
+      command.add_option("--host-index", arguments.host_index, "This host's entry, from 0")
+          ->type_name("N")
+          ->transform(make_range_validator<int>(0, kMaxHostCount - 1))
+          ->needs(hosts));
+  command
+      .add_option("--host-timeout-s", arguments.host_timeout_s,
+                  "Time for the other hosts to connect (default: 60)")
+      ->type_name("N")
+      ->transform(make_range_validator(0.1, 86'400.0))
+      ->needs(hosts);
+  command
+      .add_option("--clock-skew-ms", arguments.clock_skew_ms,
+                  "Put this host's true time ahead, to test the lab (default: 0)")
+      ->type_name("N")
+      ->transform(make_range_validator(0.0, 1000.0))
+      ->needs(hosts);
 }
 
 void add_threads_option(CLI::App& command, unsigned& thread_count) {
@@ -120,10 +148,9 @@ int execute_command(int argument_count, char** argument_values) {
   ScenarioArguments scenario_arguments;
   CLI::App& run = *app.add_subcommand("run", "Run a scenario with real processes and sockets");
   add_scenario_options(run, scenario_arguments);
-  std::optional<std::string> peer_file_path;
-  run.add_option("--peers", peer_file_path, "File that assigns ptp4l or chronyd to nodes")
-      ->type_name("FILE");
-  run.callback([&] { exit_status = execute_run(scenario_arguments, peer_file_path); });
+  RunArguments run_arguments;
+  add_run_options(run, run_arguments);
+  run.callback([&] { exit_status = execute_run(scenario_arguments, run_arguments); });
 
   SimulateArguments simulate_arguments;
   CLI::App& simulate = *app.add_subcommand("simulate", "Run a scenario in virtual time");

@@ -76,20 +76,30 @@ int report_result(const Scenario& scenario, const RunDescription& run, const Che
 
 }  // namespace
 
-int execute_run(const ScenarioArguments& arguments,
-                const std::optional<std::string>& peer_file_path) {
+int execute_run(const ScenarioArguments& arguments, const RunArguments& run_arguments) {
+  LiveRunOptions options{.output_directory = arguments.output_directory,
+                         .trace_patterns = arguments.trace_patterns,
+                         .show_progress = !arguments.quiet,
+                         .host_index = run_arguments.host_index,
+                         .host_timeout = from_seconds(run_arguments.host_timeout_s),
+                         .clock_skew = from_seconds(run_arguments.clock_skew_ms / 1e3)};
+  if (run_arguments.hosts) options.hosts = parse_host_list(*run_arguments.hosts);
+  if (options.host_index >= options.count_hosts()) {
+    throw InputError(fmt::format("--host-index must be below the {} entries of --hosts, got {}",
+                                 options.count_hosts(), options.host_index));
+  }
   Scenario scenario = load_requested_scenario(arguments);
-  const PeerPlan peers = peer_file_path ? load_peer_plan(*peer_file_path, scenario) : PeerPlan{};
-  for (const auto& [node, peer] : peers) scenario.nodes[node].lock_required = false;
-  check_live_limits(scenario);
-  prepare_output_directory(arguments.output_directory);
-  const LiveRunResult result =
-      run_live_scenario(scenario, {.output_directory = arguments.output_directory,
-                                   .trace_patterns = arguments.trace_patterns,
-                                   .show_progress = !arguments.quiet,
-                                   .peers = peers});
-  return report_result(scenario, result.description, result.check_result,
-                       arguments.output_directory);
+  if (const auto& path = run_arguments.peer_file_path)
+    options.peers = load_peer_plan(*path, scenario);
+  for (const auto& [node, peer] : options.peers) scenario.nodes[node].lock_required = false;
+  check_live_limits(scenario, options.count_hosts());
+  // Hosts may share the directory, and a late one must not remove the first host's report.
+  (options.host_index == 0 ? prepare_output_directory
+                           : create_writable_directory)(arguments.output_directory);
+  return run_live_scenario(
+      scenario, options, [&](const RunDescription& run, const CheckResult& result) {
+        return report_result(scenario, run, result, arguments.output_directory);
+      });
 }
 
 int execute_simulate(const ScenarioArguments& arguments,

@@ -21,6 +21,14 @@ struct ScenarioArguments {
   bool quiet = false;
 };
 
+struct RunArguments {
+  std::optional<std::string> peer_file_path;
+  std::optional<std::string> hosts;
+  std::uint32_t host_index = 0;
+  double host_timeout_s = 60;
+  double clock_skew_ms = 0;
+};
+
 struct SimulateArguments {
   unsigned thread_count = 0;
   std::vector<std::string> log_patterns;
@@ -29,7 +37,7 @@ struct SimulateArguments {
 
 // Each returns the exit status, and throws `InputError` for bad input.
 [[nodiscard]] int execute_run(const ScenarioArguments& arguments,
-                              const std::optional<std::string>& peer_file_path);
+                              const RunArguments& run_arguments);
 [[nodiscard]] int execute_simulate(const ScenarioArguments& arguments,
                                    const SimulateArguments& simulate_arguments);
 [[nodiscard]] int execute_sweep(SweepOptions options);

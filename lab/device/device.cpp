@@ -46,7 +46,8 @@ Device::Device(const char* state_path, std::optional<NodeIndex> primary_node)
   if (primary_node) {
     primary_node_ = find_node(*primary_node);
     if (primary_node_ == nullptr) {
-      throw std::runtime_error(std::string(kPrimaryNodeVariable) + " must be an integer below " +
+      throw std::runtime_error(std::string(kPrimaryNodeVariable) +
+                               " must be a node of this host, below " +
                                std::to_string(state_.get_node_count()));
     }
   }
@@ -59,7 +60,7 @@ ScenarioTime Device::read_true_time() const {
 }
 
 SimulatedNode* Device::find_node(NodeIndex node) {
-  if (node >= state_.get_node_count()) return nullptr;
+  if (node >= state_.get_node_count() || !state_.is_local(node)) return nullptr;
   if (primary_index_ && state_.get_node_settings(node).primary_node !=
                             state_.get_node_settings(*primary_index_).primary_node) {
     return nullptr;

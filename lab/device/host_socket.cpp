@@ -72,19 +72,10 @@ void send_with_kernel_timestamp(int descriptor, Datagram& datagram) {
   datagram.egress_time = stamped ? find_kernel_timestamp(report).value_or(kNever) : kNever;
 }
 
-void remove_trailer(Datagram& datagram, ScenarioTime now) {
-  if (datagram.size < kTrailerSize) return;
-  datagram.size -= kTrailerSize;
-  Duration::rep egress_ns = 0;
-  std::memcpy(&egress_ns, &datagram.bytes[datagram.size], kTrailerSize);
-  // The limits matter only for a datagram that a program without the device has sent.
-  datagram.egress_time = std::clamp(Duration{egress_ns}, Duration{}, now);
-}
-
 }  // namespace
 
 std::span<Datagram, kMaxBatchSize> get_datagram_buffers() {
-  thread_local std::array<Datagram, kMaxBatchSize> buffers;
+  static std::array<Datagram, kMaxBatchSize> buffers;
   return buffers;
 }
 
@@ -124,10 +115,20 @@ std::span<Datagram> receive_datagrams(int descriptor, std::span<Datagram> datagr
     // of the host's CLOCK_REALTIME, a timestamp is early or late by that step.
     datagram.host_receive_time =
         std::min(find_kernel_timestamp(messages[index].msg_hdr).value_or(now), now);
-    datagram.egress_time = datagram.host_receive_time;
-    if (is_hardware_mode()) remove_trailer(datagram, now);
   }
   return datagrams.first(count);
+}
+
+void read_egress_time(Datagram& datagram) {
+  datagram.egress_time = datagram.host_receive_time;
+  if (!is_hardware_mode() || datagram.size < kTrailerSize) return;
+  datagram.size -= kTrailerSize;
+  Duration::rep egress_ns = 0;
+  std::memcpy(&egress_ns, &datagram.bytes[datagram.size], kTrailerSize);
+  datagram.egress_time = Duration{egress_ns};
+  if (datagram.egress_time >= 0ns && datagram.egress_time <= datagram.host_receive_time) return;
+  // A program without the device has sent the datagram, or CLOCK_REALTIME was stepped.
+  datagram.egress_time = std::clamp(datagram.egress_time, 0ns, get_device().read_true_time());
 }
 
 }  // namespace synctree::lab

@@ -7,12 +7,10 @@
 #include <optional>
 #include <span>
 
-#include "lab/model/scenario_time.hpp"
+#include "lab/shared_state/bundle.hpp"
 
 namespace synctree::lab {
 
-/// The UDP payload of a 1,500-byte IPv4 packet.
-inline constexpr std::size_t kMaxPayloadSize = 1472;
 inline constexpr std::size_t kMaxBatchSize = 32;
 
 struct Datagram {
@@ -23,13 +21,13 @@ struct Datagram {
   ScenarioTime egress_time;
   ScenarioTime host_receive_time;
   unsigned timestamping_flags;  ///< The sender's SO_TIMESTAMPING flags for this datagram.
-  /// The payload, then in `hardware` mode a trailer with `egress_time`.
-  std::array<std::uint8_t, kMaxPayloadSize + sizeof(ScenarioTime)> bytes;
+  /// A bundle, or a payload and then in `hardware` mode a trailer with `egress_time`.
+  std::array<std::uint8_t, kMaxBundleSize> bytes;
 
   [[nodiscard]] std::span<const std::uint8_t> get_payload() const { return {bytes.data(), size}; }
 };
 
-/// Returns the calling thread's scratch datagrams.
+/// Returns the process's scratch datagrams, which need the mutex of the sockets.
 [[nodiscard]] std::span<Datagram, kMaxBatchSize> get_datagram_buffers();
 
 /// Makes the kernel stamp the datagrams of `descriptor`. Returns as setsockopt(2) does.
@@ -40,5 +38,7 @@ void send_datagrams(int descriptor, std::span<Datagram> datagrams);
 
 /// Fills a prefix of `datagrams` without blocking, and returns it.
 [[nodiscard]] std::span<Datagram> receive_datagrams(int descriptor, std::span<Datagram> datagrams);
+/// Sets `egress_time` of a received `datagram` that is no bundle, and leaves only its payload.
+void read_egress_time(Datagram& datagram);
 
 }  // namespace synctree::lab

@@ -58,7 +58,7 @@ int wait_and_receive(int descriptor, SimulatedSocket& socket, std::span<mmsghdr>
   if ((::fcntl(descriptor, F_GETFL) & O_NONBLOCK) != 0) return fail_with_errno(EAGAIN);
   const ScenarioTime deadline = compute_receive_deadline(descriptor);
   while (count < 0 && get_device().read_true_time() < deadline) {
-    pollfd host_socket{descriptor, POLLIN};
+    pollfd host_socket{socket.get_host_descriptor(), POLLIN};
     const ScenarioTime wake_time = std::min(deadline, socket.get_next_arrival_time());
     if (poll_host({&host_socket, 1}, wake_time, nullptr) < 0) return -1;
     count = socket.receive_messages(messages, flags);

@@ -19,11 +19,21 @@ std::vector<TimeSpan> list_link_down_spans(const OscillatorDescription& descript
   return spans;
 }
 
+std::vector<ScenarioTime> list_event_times(const OscillatorDescription& description) {
+  std::vector<ScenarioTime> times;
+  for (const PhaseTerm& term : description.event_terms) {
+    times.insert(times.end(), {term.span.start, term.span.end});
+  }
+  std::ranges::sort(times);
+  return times;
+}
+
 }  // namespace
 
 NodeClocks::NodeClocks(const SharedState& state, NodeIndex node, OscillatorDescription description)
     : nic_(get_nic_profile(state.get_run_settings().nic)),
       link_down_spans_(list_link_down_spans(description)),
+      event_times_(list_event_times(description)),
       failure_random_(derive_seed(description.parameters.noise_seed, "adjustment failures")),
       oscillator_(std::move(description)),
       steerable_clock_(state.get_node_settings(node).steerable_clock),
@@ -105,6 +115,11 @@ int NodeClocks::set_clock(ClockKind clock, ScenarioTime time, Duration value) {
 bool NodeClocks::has_carrier(ScenarioTime time) const {
   return std::ranges::none_of(link_down_spans_,
                               [time](TimeSpan span) { return span.contains(time); });
+}
+
+ScenarioTime NodeClocks::find_last_event(ScenarioTime time) const {
+  const auto next = std::ranges::upper_bound(event_times_, time);
+  return next == event_times_.begin() ? ScenarioTime{} : *std::prev(next);
 }
 
 int NodeClocks::check_driver_request(double frequency_ppb) {

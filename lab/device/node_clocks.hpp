@@ -25,6 +25,8 @@ class NodeClocks {
   /// Returns the true duration of a `timeout` that starts at `time`.
   [[nodiscard]] Duration to_true_duration(ScenarioTime time, Duration timeout);
   [[nodiscard]] bool has_carrier(ScenarioTime time) const;
+  /// Returns the last start or end of an event of the oscillator up to `time`, or 0.
+  [[nodiscard]] ScenarioTime find_last_event(ScenarioTime time) const;
 
   /// Emulates clock_adjtime(2), errno included. Only a steerable clock accepts changes.
   int adjust_clock(ClockKind clock, ScenarioTime time, timex& request);
@@ -49,6 +51,7 @@ class NodeClocks {
   std::mutex mutex_;
   const NicProfile& nic_;
   std::vector<TimeSpan> link_down_spans_;
+  std::vector<ScenarioTime> event_times_;  ///< Ascending.
   RandomStream failure_random_;
   Oscillator oscillator_;
   SteerableClock steerable_clock_;

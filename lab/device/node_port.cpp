@@ -49,9 +49,24 @@ void NodePort::prefetch_counters() const {
 }
 
 void NodePort::prefetch_links(std::span<const Datagram> datagrams) const {
+  boost::container::static_vector<NodeIndex, kMaxBatchSize> peers;
+  for (const Datagram& datagram : datagrams) peers.push_back(to_node_index(datagram.address));
+  prefetch_paths({peers.data(), peers.size()});
+}
+
+void NodePort::prefetch_links(std::span<const std::uint8_t> bundle) const {
+  boost::container::static_vector<NodeIndex, kMaxBatchSize> peers;
+  for (auto packet = take_packet(bundle); packet && peers.size() < kMaxBatchSize;
+       packet = take_packet(bundle)) {
+    peers.push_back(packet->header.source_node);
+  }
+  prefetch_paths({peers.data(), peers.size()});
+}
+
+void NodePort::prefetch_paths(std::span<const NodeIndex> peers) const {
   boost::container::static_vector<const Path*, kMaxBatchSize> paths;
-  for (const Datagram& datagram : datagrams) {
-    if (const auto link_index = find_link(to_node_index(datagram.address))) {
+  for (const NodeIndex peer : peers) {
+    if (const auto link_index = find_link(peer)) {
       prefetch_object(*paths.emplace_back(&paths_[*link_index]));
     }
   }

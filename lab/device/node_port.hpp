@@ -24,6 +24,7 @@ class NodePort {
   void prefetch_counters() const;
   /// Loads the models of the links on which `datagrams` arrived, with overlapping cache misses.
   void prefetch_links(std::span<const Datagram> datagrams) const;
+  void prefetch_links(std::span<const std::uint8_t> bundle) const;
   /// Returns the link's incoming delay floor, without route changes.
   [[nodiscard]] Duration get_floor(std::uint32_t link_index) const;
   [[nodiscard]] Transit draw_transit(std::uint32_t link_index, ScenarioTime egress_time,
@@ -38,6 +39,8 @@ class NodePort {
   void record_delivered_packet(std::uint32_t link_index, std::span<const std::uint8_t> payload);
 
  private:
+  void prefetch_paths(std::span<const NodeIndex> peers) const;
+
   /// Consecutive peers. A relay's radios form a few of these, so a search reads few cache lines.
   struct PeerRange {
     NodeIndex first_peer;

@@ -13,6 +13,7 @@ constexpr std::size_t kInlineDescriptorCount = 16;
 
 /// Sets `revents` of the simulated sockets. Returns when the first of them is or becomes ready.
 ScenarioTime poll_simulated_sockets(std::span<pollfd> descriptors) {
+  SimulatedSocket::receive_bundles();
   ScenarioTime ready_time = kNever;
   for (pollfd& descriptor : descriptors) {
     SimulatedSocket* socket = find_bound_socket(descriptor.fd);
@@ -39,6 +40,7 @@ ScenarioTime compute_deadline(int timeout_ms) {
 }
 
 int poll_host(std::span<pollfd> descriptors, ScenarioTime deadline, const sigset_t* signal_mask) {
+  SimulatedSocket::send_bundles();
   const timespec timeout =
       to_timespec(std::max(deadline - get_device().read_true_time(), Duration{}));
   return SYNCTREE_HOST(ppoll)(descriptors.data(), descriptors.size(),
@@ -53,6 +55,11 @@ int wait_for_events(std::span<pollfd> descriptors, ScenarioTime deadline,
   // Input on a host socket ends the wait, so that the next iteration computes its arrival time.
   boost::container::small_vector<pollfd, kInlineDescriptorCount> host_descriptors(
       descriptors.begin(), descriptors.end());
+  for (pollfd& descriptor : host_descriptors) {
+    if (const SimulatedSocket* socket = find_bound_socket(descriptor.fd)) {
+      descriptor.fd = socket->get_host_descriptor();
+    }
+  }
   while (true) {
     const bool is_expired = get_device().read_true_time() >= deadline;
     const ScenarioTime wake_time = std::min(poll_simulated_sockets(descriptors), deadline);

@@ -9,6 +9,24 @@
 
 namespace synctree::lab {
 
+SimulatedSocket::~SimulatedSocket() {
+  if (!uses_bundle_socket_) return;
+  const std::scoped_lock lock(mutex_);
+  bundle_socket_.load()->remove_inbox(inbox_);
+}
+
+void SimulatedSocket::send_bundles() {
+  if (bundle_socket_ == nullptr) return;
+  const std::scoped_lock lock(mutex_);
+  bundle_socket_.load()->send_packets();
+}
+
+void SimulatedSocket::receive_bundles() {
+  if (bundle_socket_ == nullptr) return;
+  const std::scoped_lock lock(mutex_);
+  bundle_socket_.load()->receive_packets(get_device().read_true_time());
+}
+
 bool SimulatedSocket::set_option(int level, int name, int value) {
   const std::scoped_lock lock(mutex_);
   if (level == IPPROTO_IP) {
@@ -45,8 +63,28 @@ int SimulatedSocket::bind_to_node(SimulatedNode& node, in_port_t port) {
     return -1;
   }
   local_address_ = to_program_address(address);
+  bind_time_ = get_device().read_true_time();
+  if (requires_bundles(get_device().get_state(), node.index, port) &&
+      join_bundle_socket(node.index) < 0) {
+    return -1;
+  }
   node_ = &node;
   return link_peer_ ? bind_to_link(*link_peer_) : 0;
+}
+
+int SimulatedSocket::join_bundle_socket(NodeIndex node) {
+  const std::scoped_lock lock(mutex_);
+  if (bundle_socket_ == nullptr) {
+    auto socket = std::make_unique<BundleSocket>();
+    const NodeIndex primary_node = get_device().get_state().get_node_settings(node).primary_node;
+    if (socket->open_socket(primary_node) < 0) return -1;
+    bundle_socket_ = socket.release();
+  }
+  // Allocated now, the inbox is in the radio's own arena. It holds three replies.
+  inbox_.reserve(1280);
+  bundle_socket_.load()->add_inbox(node, local_address_.sin_port, inbox_);
+  uses_bundle_socket_ = true;
+  return 0;
 }
 
 int SimulatedSocket::bind_to_link(NodeIndex peer) {
@@ -71,7 +109,7 @@ ScenarioTime SimulatedSocket::get_next_arrival_time() {
 SocketReadiness SimulatedSocket::poll_events(std::int16_t requested_events) {
   const std::scoped_lock lock(mutex_);
   const bool selects_input = (requested_events & POLLIN) != 0;
-  if (selects_input) drain_host_socket();
+  if (selects_input) uses_bundle_socket_ ? drain_inbox() : drain_host_socket();
   const ScenarioTime now = get_device().read_true_time();
   const ScenarioTime packet_time = selects_input ? packets_.get_ready_time() : kNever;
   int events = POLLOUT;

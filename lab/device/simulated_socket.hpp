@@ -5,6 +5,7 @@
 
 #include <mutex>
 
+#include "lab/device/bundle_socket.hpp"
 #include "lab/device/delay_queue.hpp"
 #include "lab/device/device.hpp"
 #include "lab/device/host_socket.hpp"
@@ -21,6 +22,14 @@ struct SocketReadiness {
 class SimulatedSocket {
  public:
   explicit SimulatedSocket(int descriptor) : descriptor_(descriptor) {}
+  SimulatedSocket(const SimulatedSocket&) = delete;
+  SimulatedSocket& operator=(const SimulatedSocket&) = delete;
+  ~SimulatedSocket();
+
+  /// In a radio host, sends the queued packets of all sockets. Call it before the process blocks.
+  static void send_bundles();
+  /// In a radio host, receives the packets of all sockets. Call it before `poll_events`.
+  static void receive_bundles();
 
   /// Returns false if the option is not simulated, and the kernel should apply it.
   [[nodiscard]] bool set_option(int level, int name, int value);
@@ -33,6 +42,10 @@ class SimulatedSocket {
 
   // The remaining methods require a bound socket.
   [[nodiscard]] sockaddr_in get_local_address() const { return local_address_; }
+  /// Returns the descriptor that becomes readable when the kernel has a packet for this socket.
+  [[nodiscard]] int get_host_descriptor() const {
+    return uses_bundle_socket_ ? bundle_socket_.load()->get_descriptor() : descriptor_;
+  }
   /// Without `address`, disconnects the socket.
   void connect_to_peer(const std::optional<sockaddr_in>& address);
 
@@ -60,12 +73,20 @@ class SimulatedSocket {
     std::vector<std::uint8_t> frame;  ///< Empty with SOF_TIMESTAMPING_OPT_TSONLY.
   };
 
+  [[nodiscard]] int join_bundle_socket(NodeIndex node);
+
   [[nodiscard]] std::optional<sockaddr_in> find_destination(const msghdr& message) const;
   void send_batch(std::span<Datagram> datagrams);
+  void bundle_packet(Datagram& datagram, const sockaddr_in& destination);
   void queue_transmit_timestamp(const Datagram& datagram);
 
   void drain_host_socket();
-  void hold_datagram(const Datagram& datagram);
+  void drain_inbox();
+  void hold_datagram(Datagram& datagram);
+  void hold_bundled_packet(const BundledPacket& packet, ScenarioTime receive_time);
+  /// The packet arrives when its link model says, but not before `earliest_time`.
+  void hold_packet(const sockaddr_in& source, ScenarioTime egress_time, ScenarioTime earliest_time,
+                   std::span<const std::uint8_t> payload);
   void deliver_packet(mmsghdr& message, int flags);
   void deliver_timestamp(mmsghdr& message);
   void write_packet_info(MessageWriter& writer) const;
@@ -77,7 +98,12 @@ class SimulatedSocket {
 
   /// Also guards the ports, which several sockets share.
   static inline std::mutex mutex_;
+  /// Never destroyed, because exit handlers close sockets. Null except in a radio host.
+  static inline std::atomic<BundleSocket*> bundle_socket_ = nullptr;
   int descriptor_;
+  bool uses_bundle_socket_ = false;
+  PacketInbox inbox_;
+  ScenarioTime bind_time_{};
   unsigned timestamping_flags_ = 0;
   SimulatedNode* node_ = nullptr;
   DelayQueue<HeldPacket> packets_;

@@ -10,11 +10,23 @@
 #include "lab/model/transparent_clock.hpp"
 
 namespace synctree::lab {
+namespace {
+
+/// A bundled packet that takes longer through the lab arrives late by the excess. This is within
+/// the history of `ClockSteering`, from which its timestamp is computed.
+constexpr Duration kMaxHiddenLatency = 100ms;
+
+}  // namespace
 
 int SimulatedSocket::receive_messages(std::span<mmsghdr> messages, int flags) {
   const std::scoped_lock lock(mutex_);
   const bool reads_timestamps = (flags & MSG_ERRQUEUE) != 0;
-  if (!reads_timestamps) drain_host_socket();
+  if (!reads_timestamps && uses_bundle_socket_) {
+    bundle_socket_.load()->poll_packets(get_device().read_true_time());
+    drain_inbox();
+  } else if (!reads_timestamps) {
+    drain_host_socket();
+  }
   const auto get_ready_time = [&] {
     return reads_timestamps ? timestamps_.get_ready_time() : packets_.get_ready_time();
   };
@@ -40,26 +52,63 @@ void SimulatedSocket::drain_host_socket() {
   for (std::size_t batch_size = kFirstBatchSize; !packets_.is_full(); batch_size = kMaxBatchSize) {
     const std::span<Datagram> datagrams = receive_datagrams(descriptor_, buffers.first(batch_size));
     if (datagrams.size() > 2) node_->port.prefetch_links(datagrams);
-    for (const Datagram& datagram : datagrams) hold_datagram(datagram);
+    for (Datagram& datagram : datagrams) hold_datagram(datagram);
     if (datagrams.size() < batch_size) return;
   }
 }
 
-void SimulatedSocket::hold_datagram(const Datagram& datagram) {
-  if (datagram.size == 0) return;
-  const sockaddr_in source = to_program_address(datagram.address);
+void SimulatedSocket::drain_inbox() {
+  if (inbox_.empty()) return;
+  node_->port.prefetch_counters();
+  for (std::span<const std::uint8_t> bytes = inbox_; !bytes.empty();) {
+    Duration::rep receive_time_ns = 0;
+    std::memcpy(&receive_time_ns, bytes.data(), sizeof receive_time_ns);
+    bytes = bytes.subspan(sizeof receive_time_ns);
+    if (const auto packet = take_packet(bytes)) {
+      hold_bundled_packet(*packet, Duration{receive_time_ns});
+    }
+  }
+  inbox_.clear();
+}
+
+void SimulatedSocket::hold_datagram(Datagram& datagram) {
+  if (datagram.address.sin_port == htons(kBundlePort)) {
+    std::span<const std::uint8_t> bundle = datagram.get_payload();
+    node_->port.prefetch_links(bundle);
+    while (const auto packet = take_packet(bundle)) {
+      hold_bundled_packet(*packet, datagram.host_receive_time);
+    }
+    return;
+  }
+  read_egress_time(datagram);
+  hold_packet(to_program_address(datagram.address), datagram.egress_time,
+              datagram.host_receive_time, datagram.get_payload());
+}
+
+void SimulatedSocket::hold_bundled_packet(const BundledPacket& packet, ScenarioTime receive_time) {
+  // The wait for a bundle is like the latency between a NIC and its host, which no timestamp sees.
+  // It must not put a timestamp before a restart or a step of the clock.
+  const ScenarioTime earliest_time = std::max(
+      {receive_time - kMaxHiddenLatency, bind_time_, node_->clocks.find_last_event(receive_time)});
+  hold_packet(make_node_address(packet.header.source_node, packet.header.source_port),
+              packet.header.egress_time, earliest_time, packet.get_payload());
+}
+
+void SimulatedSocket::hold_packet(const sockaddr_in& source, ScenarioTime egress_time,
+                                  ScenarioTime earliest_time,
+                                  std::span<const std::uint8_t> payload) {
+  if (payload.empty() || packets_.is_full()) return;
   const std::optional<std::uint32_t> link_index = node_->port.find_link(to_node_index(source));
   if (!link_index) return;
   if (connected_peer_ && (connected_peer_->sin_addr.s_addr != source.sin_addr.s_addr ||
                           connected_peer_->sin_port != source.sin_port)) {
     return;
   }
-  const std::span<const std::uint8_t> payload = datagram.get_payload();
-  const Transit transit = node_->port.draw_transit(*link_index, datagram.egress_time, payload);
+  const Transit transit = node_->port.draw_transit(*link_index, egress_time, payload);
   for (std::uint32_t copy_index = 0; copy_index < transit.copy_count; ++copy_index) {
-    const ScenarioTime modelled_time = datagram.egress_time + transit.delays[copy_index];
-    node_->port.record_received_packet(datagram.host_receive_time - modelled_time);
-    HeldPacket packet{.ready_time = std::max(modelled_time, datagram.host_receive_time),
+    const ScenarioTime modelled_time = egress_time + transit.delays[copy_index];
+    node_->port.record_received_packet(earliest_time - modelled_time);
+    HeldPacket packet{.ready_time = std::max(modelled_time, earliest_time),
                       .source = source,
                       .link_index = *link_index,
                       .is_duplicate = copy_index > 0};

@@ -70,9 +70,14 @@ std::vector<std::uint8_t> build_frame(const sockaddr_in& source, const sockaddr_
 
 int SimulatedSocket::send_messages(std::span<mmsghdr> messages) {
   const std::scoped_lock lock(mutex_);
+  // The process has one writer, and this socket must not send the bundles of another.
+  if (!uses_bundle_socket_ && bundle_socket_ != nullptr) bundle_socket_.load()->send_packets();
   const std::span<Datagram> buffers = get_datagram_buffers();
   std::size_t batch_size = 0;
   const auto flush_batch = [&] { send_batch(buffers.first(std::exchange(batch_size, 0))); };
+  const auto get_floor = [&](std::optional<std::uint32_t> link_index) {
+    return link_index ? node_->port.get_floor(*link_index) : Duration{};
+  };
   int sent_count = 0;
   int error_number = 0;
   for (mmsghdr& message : messages) {
@@ -87,9 +92,13 @@ int SimulatedSocket::send_messages(std::span<mmsghdr> messages) {
     }
     const NodeIndex peer = to_node_index(*destination);
     const std::optional<std::uint32_t> link_index = node_->port.find_link(peer);
-    const Duration floor = link_index ? node_->port.get_floor(*link_index) : Duration{};
-    if (batch_size == kMaxBatchSize ||
-        std::cmp_greater_equal(batch_size, floor / kKernelTimePerDatagram)) {
+    const bool is_bundled =
+        link_index && (uses_bundle_socket_ ||
+                       requires_bundles(get_device().get_state(), peer, destination->sin_port));
+    // Transmit timestamps are numbered in the order of the messages.
+    if (batch_size > 0 &&
+        (is_bundled || batch_size == kMaxBatchSize ||
+         std::cmp_greater_equal(batch_size, get_floor(link_index) / kKernelTimePerDatagram))) {
       flush_batch();
     }
 
@@ -104,7 +113,9 @@ int SimulatedSocket::send_messages(std::span<mmsghdr> messages) {
             .value_or(timestamping_flags_);
     message.msg_len = datagram.size;
     ++sent_count;
-    if (link_index) {
+    if (is_bundled) {
+      bundle_packet(datagram, *destination);
+    } else if (link_index) {
       ++batch_size;
     } else {
       datagram.egress_time = get_device().read_true_time();
@@ -112,6 +123,7 @@ int SimulatedSocket::send_messages(std::span<mmsghdr> messages) {
     }
   }
   flush_batch();
+  if (!uses_bundle_socket_) get_bundle_writer().send_bundles(descriptor_);
   return sent_count == 0 && error_number != 0 ? fail_with_errno(error_number) : sent_count;
 }
 
@@ -126,6 +138,20 @@ void SimulatedSocket::send_batch(std::span<Datagram> datagrams) {
   for (const Datagram& datagram : datagrams) node_->port.record_sent_packet(datagram.get_payload());
   send_datagrams(descriptor_, datagrams);
   for (const Datagram& datagram : datagrams) queue_transmit_timestamp(datagram);
+}
+
+void SimulatedSocket::bundle_packet(Datagram& datagram, const sockaddr_in& destination) {
+  node_->port.record_sent_packet(datagram.get_payload());
+  datagram.egress_time = get_device().read_true_time();
+  const PacketHeader header{datagram.egress_time,       node_->index,
+                            to_node_index(destination), local_address_.sin_port,
+                            destination.sin_port,       static_cast<std::uint32_t>(datagram.size)};
+  if (uses_bundle_socket_) {
+    bundle_socket_.load()->queue_packet(header, datagram.get_payload());
+  } else {
+    get_bundle_writer().add_packet(descriptor_, header, datagram.get_payload());
+  }
+  queue_transmit_timestamp(datagram);
 }
 
 void SimulatedSocket::queue_transmit_timestamp(const Datagram& datagram) {

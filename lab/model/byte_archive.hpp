@@ -11,7 +11,8 @@
 namespace synctree::lab {
 
 /// Transfers `value` in the direction of `archive`. A type that is not trivially copyable must be a
-/// vector or string, or list its members in `transfer_members`, as a method or a free function.
+/// vector, string or optional, or list its members in `transfer_members`, as a method or a free
+/// function.
 template <typename Value>
 void transfer_value(auto& archive, Value& value) {
   if constexpr (requires { value.transfer_members(archive); }) {
@@ -21,6 +22,10 @@ void transfer_value(auto& archive, Value& value) {
   } else if constexpr (requires { value.resize(0); }) {
     archive.transfer_size(value);
     for (auto& element : value) transfer_value(archive, element);
+  } else if constexpr (requires { value.has_value(); }) {
+    bool has_value = value.has_value();
+    transfer_value(archive, has_value);
+    if (has_value) transfer_value(archive, value ? *value : value.emplace());
   } else {
     transfer_members(archive, value);
   }

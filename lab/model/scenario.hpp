@@ -281,7 +281,8 @@ struct ScenarioEvent {
 
 /// Holds no draws, so `seed` may be changed after loading.
 struct Scenario {
-  std::string name;  ///< The file name without directory and extension.
+  std::string name;    ///< The file name without directory and extension.
+  std::string source;  ///< The keys after `extends` and `--set`, in a canonical form.
   Duration duration{};
   Duration warmup{};
   std::uint64_t seed = 1;

@@ -5,6 +5,7 @@
 
 #include "lab/model/declared_limits.hpp"
 #include "lab/report/conformance.hpp"
+#include "lab/report/host_details.hpp"
 #include "lab/report/node_details.hpp"
 
 namespace synctree::lab {
@@ -257,6 +258,7 @@ Json build_report(const Scenario& scenario, const RunDescription& run, const Che
   add_verdict(scenario, result, report);
   add_metrics(scenario, result.metrics, report);
   report["lab"] = run.lab_metrics;
+  if (!run.hosts.empty()) report["hosts"] = describe_hosts(scenario, run, result);
   report["events"] = list_events(scenario, result);
   report["unexplained_outages"] = summarize_outages(scenario, result.unexplained_outages);
   report["never_locked"] = list_never_locked_radios(scenario, result);

@@ -16,6 +16,31 @@ inline constexpr int kExitPass = 0;
 inline constexpr int kExitViolation = 1;
 inline constexpr int kExitVoid = 3;
 
+/// Summed over all cores of a machine.
+struct CpuTimes {
+  double user_s = 0;
+  double system_s = 0;
+  double interrupt_s = 0;  ///< Mostly the network stack.
+  double io_wait_s = 0;
+  double steal_s = 0;
+  double idle_s = 0;
+};
+
+struct HostPhase {
+  std::string name;
+  TimeSpan span;
+  CpuTimes cpu_times;
+
+  void transfer_members(auto& archive) { archive.transfer_values(name, span, cpu_times); }
+};
+
+struct HostDescription {
+  std::string address;  ///< Empty without `--hosts`.
+  std::optional<std::string> void_reason;
+  std::map<std::string, double> lab_metrics;
+  std::vector<HostPhase> phases;
+};
+
 /// What ran.
 struct RunDescription {
   std::string mode;  ///< "run" or "simulate".
@@ -23,6 +48,8 @@ struct RunDescription {
   std::optional<std::string> void_reason;  ///< Set if the lab itself was overloaded.
   /// Written under `lab` in report.json. For `simulate` they must depend on the seed alone.
   std::map<std::string, double> lab_metrics;
+  std::vector<HostDescription> hosts;     ///< Of a live run that reached its end.
+  std::vector<std::uint32_t> node_hosts;  ///< For each node, an index into `hosts`.
 };
 
 /// Writes report.json and report.html. Throws `std::system_error` if a file cannot be written.

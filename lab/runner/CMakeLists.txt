@@ -2,6 +2,6 @@ find_package(PkgConfig REQUIRED)
 pkg_check_modules(tomlplusplus REQUIRED IMPORTED_TARGET tomlplusplus)
 
 synctree_add_library(lab_runner
-  synctree_lab_shared_state synctree_lab_report synctree_control synctree_page)
+  synctree_lab_hosts synctree_control synctree_page)
 target_link_libraries(synctree_lab_runner PRIVATE PkgConfig::tomlplusplus)
 add_dependencies(synctree_lab_runner synctreed synctree_lab_device synctree-radio-host)

@@ -6,17 +6,17 @@
 
 namespace synctree::lab {
 
-/// One of the networks 127.16.0.0/16 to 127.127.0.0/16. The reservation is a bound socket, so the
-/// kernel releases it when the run ends in any way.
+/// Consecutive networks from 127.16.0.0/16 to 127.127.0.0/16. Each reservation is a bound socket,
+/// so the kernel releases it when the run ends in any way.
 class AddressBlock {
  public:
   /// Throws `std::system_error` if no block is free.
-  AddressBlock();
+  explicit AddressBlock(std::size_t node_count);
 
   [[nodiscard]] const AddressPlan& get_plan() const { return plan_; }
 
  private:
-  FileDescriptor socket_;
+  std::vector<FileDescriptor> sockets_;
   AddressPlan plan_;
 };
 

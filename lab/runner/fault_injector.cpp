@@ -4,14 +4,18 @@
 
 #include "lab/model/gnss_receiver.hpp"
 #include "lab/model/oscillator.hpp"
-#include "lab/runner/true_time.hpp"
+#include "lab/shared_state/true_time.hpp"
 
 namespace synctree::lab {
 namespace {
 
 /// At one time, all nodes crash before any is waited for or restarted.
-std::vector<Transition> list_transitions_by_type(const Scenario& scenario) {
-  std::vector<Transition> transitions = list_transitions(scenario);
+std::vector<Transition> list_transitions_by_type(const RunContext& context) {
+  const Scenario& scenario = context.scenario;
+  std::vector<Transition> transitions;
+  for (const NodeIndex node : context.nodes) {
+    std::ranges::copy(list_transitions(scenario, node), std::back_inserter(transitions));
+  }
   std::erase_if(transitions,
                 [&](const Transition& item) { return item.time >= scenario.duration; });
   std::ranges::stable_sort(transitions, {}, [](const Transition& item) {
@@ -38,9 +42,9 @@ FaultInjector::FaultInjector(const RunContext& context, ProcessTable& processes,
     : context_(context),
       processes_(processes),
       sampler_(sampler),
-      transitions_(list_transitions_by_type(context.scenario)),
+      transitions_(list_transitions_by_type(context)),
       disks_(context.directory, transitions_) {
-  for (NodeIndex node = 0; node < context.scenario.nodes.size(); ++node) {
+  for (const NodeIndex node : context.nodes) {
     const ScenarioNode& entry = context.scenario.nodes[node];
     if (entry.role != Role::kGrandmaster && !entry.gnss_error_ns) continue;
     const auto read_pulse_delay = [context] {
@@ -74,9 +78,7 @@ ScenarioTime FaultInjector::get_next_transition_time() const {
 }
 
 void FaultInjector::report_first_services() {
-  for (NodeIndex node = 0; node < context_.scenario.nodes.size(); ++node) {
-    report_first_service(node);
-  }
+  for (const NodeIndex node : context_.nodes) report_first_service(node);
 }
 
 void FaultInjector::apply_transition(const Transition& transition, ScenarioTime now) {

@@ -33,31 +33,74 @@ std::optional<std::string> find_void_reason(const Scenario& scenario, const LabH
   if (health.has_realtime_stepped && scenario.timestamping == Timestamping::kKernel) {
     return "the host's CLOCK_REALTIME, which kernel timestamps use, was stepped";
   }
-  return health.load.overload;
+  if (health.load.overload || !health.crossing) return health.load.overload;
+  return health.crossing->find_void_reason();
+}
+
+void add_health(const LabHealth& health, LabHealth& total) {
+  total.node_count += health.node_count;
+  total.process_count += health.process_count;
+  total.sampling.merge(health.sampling);
+  total.load.server_cpu_time += health.load.server_cpu_time;
+  total.load.radio_cpu_time += health.load.radio_cpu_time;
+  total.load.wait_time += health.load.wait_time;
+  total.max_transition_lag = std::max(total.max_transition_lag, health.max_transition_lag);
+  total.runner_cpu_time += health.runner_cpu_time;
+  total.received_packet_count += health.received_packet_count;
+  total.host_delayed_packet_count += health.host_delayed_packet_count;
+  if (!health.crossing) return;
+  (total.crossing ? *total.crossing : total.crossing.emplace()).merge(*health.crossing);
+}
+
+std::map<std::string, double> compute_lab_metrics(const Scenario& scenario,
+                                                  const LabHealth& health) {
+  const double duration_s = to_seconds(scenario.duration);
+  const double packet_count = health.received_packet_count;
+  std::map<std::string, double> metrics{
+      {"sample_rate_hz",
+       health.sampling.sample_count / duration_s / std::max<double>(health.node_count, 1)},
+      {"max_sampling_lag_s", to_seconds(health.sampling.max_lag)},
+      {"stall_s", compute_stall_s(scenario, health.sampling)},
+      {"missed_update_count", health.sampling.missed_record_count},
+      {"max_event_lag_s", to_seconds(health.max_transition_lag)},
+      {"packets_per_s", packet_count / duration_s},
+      {"host_delayed_ratio", health.host_delayed_packet_count / std::max(packet_count, 1.0)},
+      {"server_cores", to_seconds(health.load.server_cpu_time) / duration_s},
+      {"radio_cores", to_seconds(health.load.radio_cpu_time) / duration_s},
+      {"runner_cores", to_seconds(health.runner_cpu_time) / duration_s},
+      {"waiting_process_count", to_seconds(health.load.wait_time) / duration_s}};
+  if (!health.crossing) return metrics;
+  const CrossingStatistics& crossing = *health.crossing;
+  metrics.insert({{"gateway_cores", to_seconds(crossing.cpu_time) / duration_s},
+                  {"crossing_packets_per_s", crossing.sent_packet_count / duration_s},
+                  {"crossing_bytes_per_s", crossing.sent_byte_count / duration_s},
+                  {"dropped_bundle_count", crossing.dropped_bundle_count},
+                  {"crossing_latency_p50_s", to_seconds(crossing.latencies.compute_quantile(0.5))},
+                  {"crossing_latency_p99_s", to_seconds(crossing.latencies.compute_quantile(0.99))},
+                  {"max_crossing_latency_s", to_seconds(crossing.latencies.get_maximum())},
+                  {"max_clock_skew_s", to_seconds(crossing.max_clock_skew)}});
+  return metrics;
 }
 
 }  // namespace
 
-RunDescription describe_live_run(const Scenario& scenario, std::size_t process_count,
-                                 const LabHealth& health) {
-  const double duration_s = to_seconds(scenario.duration);
-  const double packet_count = health.received_packet_count;
-  return {
-      .mode = "run",
-      .process_count = process_count,
-      .void_reason = find_void_reason(scenario, health),
-      .lab_metrics = {
-          {"sample_rate_hz", health.sampling.sample_count / duration_s / scenario.nodes.size()},
-          {"max_sampling_lag_s", to_seconds(health.sampling.max_lag)},
-          {"stall_s", compute_stall_s(scenario, health.sampling)},
-          {"missed_update_count", health.sampling.missed_record_count},
-          {"max_event_lag_s", to_seconds(health.max_transition_lag)},
-          {"packets_per_s", packet_count / duration_s},
-          {"host_delayed_ratio", health.host_delayed_packet_count / std::max(packet_count, 1.0)},
-          {"server_cores", to_seconds(health.load.server_cpu_time) / duration_s},
-          {"radio_cores", to_seconds(health.load.radio_cpu_time) / duration_s},
-          {"runner_cores", to_seconds(health.runner_cpu_time) / duration_s},
-      }};
+RunDescription describe_live_run(const Scenario& scenario, std::span<const HostSummary> summaries,
+                                 const std::vector<HostAddress>& hosts) {
+  RunDescription run{.mode = "run"};
+  LabHealth total;
+  for (HostIndex index = 0; index < summaries.size(); ++index) {
+    const auto& [health, phases] = summaries[index];
+    add_health(health, total);
+    const std::optional<std::string> reason = find_void_reason(scenario, health);
+    run.hosts.push_back({hosts.empty() ? "" : hosts[index].text, reason,
+                         compute_lab_metrics(scenario, health), phases});
+    if (!reason || run.void_reason) continue;
+    run.void_reason =
+        hosts.size() < 2 ? *reason : fmt::format("{}: {}", describe_host(hosts, index), *reason);
+  }
+  run.process_count = total.process_count;
+  run.lab_metrics = compute_lab_metrics(scenario, total);
+  return run;
 }
 
 }  // namespace synctree::lab

@@ -1,125 +1,143 @@
 #include "lab/runner/live_run.hpp"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
-#include "lab/report/progress_display.hpp"
-#include "lab/runner/address_block.hpp"
-#include "lab/runner/fault_injector.hpp"
-#include "lab/runner/lab_health.hpp"
-#include "lab/runner/signal_guard.hpp"
-#include "lab/runner/true_time.hpp"
+#include "lab/hosts/handshake.hpp"
+#include "lab/model/byte_archive.hpp"
+#include "lab/runner/host_plan.hpp"
+#include "lab/runner/host_run.hpp"
+#include "lab/runner/node_programs.hpp"
 #include "util/input_file.hpp"
 
 namespace synctree::lab {
 namespace {
 
-/// Each node takes an address of a /16 network and one of the default 65,530 memory mappings.
-constexpr std::size_t kMaxLiveNodeCount = 60'000;
-constexpr Duration kSupervisionInterval = 100ms;
-constexpr Duration kStartupTimeout = 120s;
+/// Each node takes one of the runner's 65,530 memory mappings, which is the kernel's default.
+constexpr std::size_t kMaxHostNodeCount = 60'000;
+constexpr int kExitBadInput = 2;
 
-/// The phases of one run, on the main thread.
-class Supervisor {
- public:
-  Supervisor(const RunContext& context, ProcessTable& processes, SignalGuard& signals)
-      : context_(context),
-        processes_(processes),
-        signals_(signals),
-        sampler_(context),
-        injector_(context, processes, sampler_) {}
-
-  /// Returns once every initial process is blocked in the device, so that all boot together.
-  void spawn_initial_nodes() {
-    injector_.spawn_initial_nodes();
-    const Duration deadline = read_clock(CLOCK_MONOTONIC) + kStartupTimeout;
-    while (context_.state.get_attached_count() < processes_.get_spawn_count()) {
-      if (read_clock(CLOCK_MONOTONIC) > deadline) {
-        throw std::runtime_error(fmt::format("only {} of {} processes loaded the device in {} s",
-                                             context_.state.get_attached_count(),
-                                             processes_.get_spawn_count(), kStartupTimeout / 1s));
-      }
-      wait_and_check_processes(5ms);
-    }
+RunIdentity identify_run(const Scenario& scenario, const LiveRunOptions& options) {
+  std::string programs;
+  for (const std::filesystem::path& path : list_lab_programs()) {
+    programs += read_input_file(path, std::size_t{1} << 31);
   }
+  std::string settings = fmt::format("{}", options.trace_patterns);
+  for (const HostAddress& host : options.hosts) settings += fmt::format("{:?}", host.text);
+  for (const auto& [node, peer] : options.peers) {
+    settings += fmt::format("{} {} {:?} {:?}", node, fmt::underlying(peer.program), peer.settings,
+                            peer.server_options);
+  }
+  return {compute_digest(programs),
+          compute_digest(fmt::format("{}{}", scenario.source, scenario.trace_delays_ns)),
+          compute_digest(settings)};
+}
 
-  LabHealth run_scenario(bool show_progress) {
-    const Scenario& scenario = context_.scenario;
-    SharedState& state = context_.state;
-    LoadMonitor load_monitor(context_, processes_);
-    ProgressDisplay progress(scenario);
-    const Duration start_cpu_time = read_clock(CLOCK_PROCESS_CPUTIME_ID);
-    const Duration start_realtime_offset = read_realtime_offset();
-    state.set_realtime_offset(start_realtime_offset);
-    state.start_scenario(read_clock(CLOCK_MONOTONIC));
-    sampler_.start_sampling();
+/// One host's part in a run, from the first connection to the exit status.
+class LiveRun {
+ public:
+  LiveRun(const Scenario& scenario, const LiveRunOptions& options, const ResultHandler& report)
+      : scenario_(scenario),
+        options_(options),
+        report_result_(report),
+        node_hosts_(assign_hosts(scenario, options.count_hosts())) {}
 
-    for (ScenarioTime now{}; now < scenario.duration; now = read_true_time(state)) {
-      injector_.apply_due_transitions();
-      state.set_realtime_offset(read_realtime_offset());
-      load_monitor.poll_processes(now);
-      if (show_progress) progress.show_live_progress(now, context_.checker.get_progress());
-      const ScenarioTime wake_time = std::min(
-          {now + kSupervisionInterval, injector_.get_next_transition_time(), scenario.duration});
-      wait_and_check_processes(wake_time - read_true_time(state));
+  int run_scenario() {
+    if (options_.count_hosts() == 1) {
+      mesh_ = std::make_unique<HostMesh>(options_.hosts, 0, std::vector<Connection>(1));
+      return run_nodes();
     }
-
-    LabHealth health{.sampling = sampler_.finish_sampling(),
-                     .load = load_monitor.finish_monitoring(),
-                     .max_transition_lag = injector_.get_max_lag(),
-                     .runner_cpu_time = read_clock(CLOCK_PROCESS_CPUTIME_ID) - start_cpu_time,
-                     .has_realtime_stepped = read_realtime_offset() != start_realtime_offset};
-    processes_.check_processes();
-    injector_.report_first_services();
-    for (NodeIndex node = 0; node < scenario.nodes.size(); ++node) {
-      health.received_packet_count += state.get_wire_counters(node).received_count;
-      health.host_delayed_packet_count += state.get_wire_counters(node).host_delayed_count;
-    }
-    return health;
+    const RunExit exit = run_with_other_hosts();
+    if (mesh_) mesh_->close_connections(exit);
+    if (exit.reason.empty()) return exit.status;
+    fmt::print(stderr, "synctree-lab: {}\n", exit.reason);
+    if (options_.host_index != 0 || exit.status != kExitVoid) return exit.status;
+    return report_result_({.mode = "run", .void_reason = exit.reason},
+                          Checker(scenario_, {}).finish_checks(0s));
   }
 
  private:
-  void wait_and_check_processes(Duration timeout) {
-    if (signals_.wait_for_child_event(timeout)) processes_.check_processes();
+  RunExit run_with_other_hosts() {
+    const std::string name = describe_host(options_.hosts, options_.host_index);
+    try {
+      mesh_ = std::make_unique<HostMesh>(
+          options_.hosts, options_.host_index,
+          connect_hosts(options_.hosts, options_.host_index, identify_run(scenario_, options_),
+                        options_.host_timeout));
+      phases_.end_phase("connect");
+      return {run_nodes()};
+    } catch (const RunEnded& error) {
+      return error.get_exit();
+    } catch (const InputError& error) {
+      return {kExitBadInput, mesh_ ? fmt::format("{}: {}", name, error.what()) : error.what()};
+    } catch (const std::exception& error) {
+      return {kExitVoid, mesh_ ? fmt::format("{}: {}", name, error.what()) : error.what()};
+    }
   }
 
-  const RunContext& context_;
-  ProcessTable& processes_;
-  SignalGuard& signals_;
-  PageSampler sampler_;
-  FaultInjector injector_;
+  int run_nodes() {
+    CheckerOptions checker_options{options_.trace_patterns,
+                                   options_.output_directory / "trace.csv"};
+    if (options_.host_index != 0) {
+      checker_options.nodes = list_host_nodes(node_hosts_, options_.host_index);
+      // Hosts may share the directory, and this name is that of a temporary file.
+      checker_options.trace_path += std::to_string(options_.host_index);
+    }
+    Checker checker(scenario_, checker_options);
+    HostSummary summary{
+        run_host_nodes({scenario_, options_, node_hosts_, checker, *mesh_, phases_})};
+    phases_.end_phase("stop");
+    if (options_.host_index == 0) return judge_run(checker, std::move(summary));
+
+    checker.export_records(
+        [this](auto chunk) { mesh_->send_message(0, FrameType::kRecords, chunk); });
+    phases_.end_phase("merge");
+    summary.phases = phases_.list_phases();
+    mesh_->send_message(0, FrameType::kSummary, serialize_values(summary));
+    std::ignore = mesh_->wait_for_message(0);  // Throws `RunEnded` with the first host's status.
+    throw std::runtime_error("the first host sent a message instead of its exit status");
+  }
+
+  int judge_run(Checker& checker, HostSummary own_summary) {
+    std::vector<HostSummary> summaries{std::move(own_summary)};
+    while (summaries.size() < options_.count_hosts()) {
+      const HostMessage message = mesh_->wait_for_message(summaries.size());
+      if (message.type == FrameType::kRecords) {
+        checker.import_records(message.payload);
+      } else {
+        summaries.push_back(deserialize_value<HostSummary>(message.payload));
+      }
+    }
+    phases_.end_phase("merge");
+    const CheckResult result = checker.finish_checks(scenario_.duration);
+    phases_.end_phase("check");
+    summaries.front().phases = phases_.list_phases();
+    RunDescription description = describe_live_run(scenario_, summaries, options_.hosts);
+    description.node_hosts = node_hosts_;
+    return report_result_(description, result);
+  }
+
+  const Scenario& scenario_;
+  const LiveRunOptions& options_;
+  const ResultHandler& report_result_;
+  PhaseLog phases_;
+  std::vector<HostIndex> node_hosts_;
+  std::unique_ptr<HostMesh> mesh_;
 };
-
-/// Leaves no process or temporary file behind, whether it returns or throws.
-RunDescription run_processes(const Scenario& scenario, const LiveRunOptions& options,
-                             Checker& checker) {
-  SignalGuard signals;
-  const AddressBlock addresses;
-  const RunDirectory directory(scenario);
-  std::vector<NodeProgram> programs =
-      prepare_node_programs(scenario, plan_processes(scenario, count_usable_cores()),
-                            addresses.get_plan(), directory, options.peers);
-  const std::size_t process_count = programs.size();
-  SharedState state(directory.get_shared_state_path(), scenario, addresses.get_plan(),
-                    list_node_settings(scenario, programs));
-  if (options.show_progress) {
-    fmt::print(stderr, "Starting {} nodes in {} processes. Run directory: {}\n",
-               scenario.nodes.size(), process_count, directory.get_path().string());
-  }
-  ProcessTable processes(scenario, directory, std::move(programs),
-                         options.output_directory / "logs");
-  const RunContext context{scenario, directory, state, checker, options.peers};
-  Supervisor supervisor(context, processes, signals);
-  supervisor.spawn_initial_nodes();
-  return describe_live_run(scenario, process_count, supervisor.run_scenario(options.show_progress));
-}
 
 }  // namespace
 
-void check_live_limits(const Scenario& scenario) {
-  if (scenario.nodes.size() > kMaxLiveNodeCount) {
-    throw InputError(
-        fmt::format("a live run has at most {} nodes, but {} has {}; lower radio_scale or simulate",
-                    kMaxLiveNodeCount, scenario.name, scenario.nodes.size()));
+void check_live_limits(const Scenario& scenario, std::size_t host_count) {
+  std::vector<std::size_t> node_counts(host_count);
+  for (const HostIndex host : assign_hosts(scenario, host_count)) ++node_counts[host];
+  if (const std::size_t count = std::ranges::max(node_counts); count > kMaxHostNodeCount) {
+    throw InputError(fmt::format(
+        "a live run has at most {} nodes on a host, but {} has {}; lower radio_scale, add --hosts "
+        "or simulate",
+        kMaxHostNodeCount, scenario.name, count));
+  }
+  if (host_count > 1 && scenario.timestamping == Timestamping::kKernel) {
+    throw InputError("timestamping = \"kernel\" requires one host, whose kernel sees both ends");
   }
   for (const ScenarioEvent& event : scenario.events) {
     if (event.action != EventAction::kReconfigure && event.files.empty() && !event.is_orderly)
@@ -130,10 +148,9 @@ void check_live_limits(const Scenario& scenario) {
   }
 }
 
-LiveRunResult run_live_scenario(const Scenario& scenario, const LiveRunOptions& options) {
-  Checker checker(scenario, {options.trace_patterns, options.output_directory / "trace.csv"});
-  RunDescription description = run_processes(scenario, options, checker);
-  return {std::move(description), checker.finish_checks(scenario.duration)};
+int run_live_scenario(const Scenario& scenario, const LiveRunOptions& options,
+                      const ResultHandler& report_result) {
+  return LiveRun(scenario, options, report_result).run_scenario();
 }
 
 }  // namespace synctree::lab

@@ -4,7 +4,7 @@
 
 #include <fstream>
 
-#include "lab/runner/true_time.hpp"
+#include "lab/shared_state/true_time.hpp"
 
 namespace synctree::lab {
 namespace {
@@ -105,6 +105,7 @@ void LoadMonitor::read_process(std::size_t index) {
 
   const bool is_radio = scenario_.nodes[process.nodes.front()].role == Role::kRadio;
   (is_radio ? statistics_.radio_cpu_time : statistics_.server_cpu_time) += usage.run_time;
+  statistics_.wait_time += usage.wait_time;
   const Duration interval = now - previous.time;
   if (statistics_.overload || interval < kReadInterval / 2) return;
   const auto record_overload = [&](const std::string& description) {

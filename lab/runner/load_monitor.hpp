@@ -36,7 +36,12 @@ struct PacketCounts {
 struct LoadStatistics {
   Duration server_cpu_time{};  ///< Of grandmasters and relays.
   Duration radio_cpu_time{};
+  Duration wait_time{};                 ///< Of all node processes, for a core.
   std::optional<std::string> overload;  ///< Describes the first one.
+
+  void transfer_members(auto& archive) {
+    archive.transfer_values(server_cpu_time, radio_cpu_time, wait_time, overload);
+  }
 };
 
 class LoadMonitor {

@@ -37,6 +37,11 @@ void reject_simulation_keys(const Scenario& scenario) {
 
 }  // namespace
 
+std::vector<std::filesystem::path> list_lab_programs() {
+  const std::filesystem::path prefix = find_installation_prefix();
+  return {"/proc/self/exe", prefix / kDaemonPath, prefix / kRadioHostPath, prefix / kDevicePath};
+}
+
 std::vector<std::string> build_environment(const RunDirectory& directory, NodeIndex node) {
   std::vector<std::string> environment{
       "LD_PRELOAD=" + directory.get_device_path().string(),
@@ -53,8 +58,8 @@ std::vector<std::string> build_environment(const RunDirectory& directory, NodeIn
 std::vector<NodeProgram> prepare_node_programs(const Scenario& scenario,
                                                std::vector<PlannedProcess> processes,
                                                const AddressPlan& addresses,
-                                               const RunDirectory& directory,
-                                               const PeerPlan& peers) {
+                                               const RunDirectory& directory, const PeerPlan& peers,
+                                               Duration poll_interval) {
   reject_simulation_keys(scenario);
   if (scenario.authentication) {
     const std::filesystem::path sa_path = directory.get_path() / kSaFileName;
@@ -65,7 +70,6 @@ std::vector<NodeProgram> prepare_node_programs(const Scenario& scenario,
   std::filesystem::create_symlink(std::filesystem::canonical(prefix / kDevicePath),
                                   directory.get_device_path());
 
-  const Duration poll_interval = plan_poll_interval(scenario, count_usable_cores());
   std::vector<NodeProgram> programs;
   for (PlannedProcess& process : processes) {
     std::filesystem::path config_path;
@@ -93,11 +97,19 @@ std::vector<NodeProgram> prepare_node_programs(const Scenario& scenario,
 }
 
 std::vector<NodeSettings> list_node_settings(const Scenario& scenario,
-                                             std::span<const NodeProgram> programs) {
-  std::vector<NodeSettings> settings(scenario.nodes.size());
+                                             std::span<const NodeProgram> programs,
+                                             const PeerPlan& peers) {
+  std::vector<NodeSettings> settings(scenario.nodes.size(), {.placement = Placement::kOtherHost});
   for (const NodeProgram& program : programs) {
-    for (const NodeIndex node : program.process.nodes) {
-      settings[node] = {program.process.nodes.front(), program.steerable_clock};
+    const PlannedProcess& process = program.process;
+    Placement placement = Placement::kOwnSockets;
+    if (peers.contains(process.nodes.front())) placement = Placement::kPeerProcess;
+    // Kernel timestamps need a datagram for each packet.
+    if (process.is_radio_host && scenario.timestamping == Timestamping::kHardware) {
+      placement = Placement::kBundlingRadioHost;
+    }
+    for (const NodeIndex node : process.nodes) {
+      settings[node] = {process.nodes.front(), program.steerable_clock, placement};
     }
   }
   return settings;

@@ -2,7 +2,7 @@
 
 #include "lab/model/host_clock.hpp"
 #include "lab/model/timeline.hpp"
-#include "lab/runner/true_time.hpp"
+#include "lab/shared_state/true_time.hpp"
 
 namespace synctree::lab {
 

@@ -16,6 +16,14 @@ struct SamplingStatistics {
   std::uint64_t missed_record_count = 0;  ///< Overwritten in the page before they were read.
   std::uint64_t late_sample_count = 0;    ///< Behind their schedule by over a sample period.
   Duration max_lag{};                     ///< Of a sample behind its schedule.
+
+  void merge(const SamplingStatistics& other) {
+    sample_count += other.sample_count;
+    record_count += other.record_count;
+    missed_record_count += other.missed_record_count;
+    late_sample_count += other.late_sample_count;
+    max_lag = std::max(max_lag, other.max_lag);
+  }
 };
 
 /// Thread-safe.

@@ -3,7 +3,7 @@
 #include <thread>
 
 #include "core/prefetch.hpp"
-#include "lab/runner/true_time.hpp"
+#include "lab/shared_state/true_time.hpp"
 
 namespace synctree::lab {
 namespace {
@@ -15,42 +15,36 @@ constexpr Interval kPassDurationS{0.8 / kMinSampleRateHz, 0.96 / kMinSampleRateH
 constexpr Duration kMinSleep = 2ms;
 /// In nodes. Two samples take longer than a cache miss.
 constexpr NodeIndex kPrefetchDistance = 2;
-/// Lag does not count while all nodes boot at once, which saturates the machine before any locks.
-constexpr Duration kBootDuration = 3s;
 
 }  // namespace
 
 PageSampler::PageSampler(const RunContext& context) : context_(context) {
-  for (NodeIndex node = 0; node < context.scenario.nodes.size(); ++node) {
-    observers_.emplace_back(context, node);
-  }
+  for (const NodeIndex node : context.nodes) observers_.emplace_back(context, node);
+}
+
+void PageSampler::remove_page(NodeIndex node) {
+  const auto position = std::ranges::lower_bound(context_.nodes, node);
+  observers_[position - context_.nodes.begin()].remove_page(removal_statistics_);
 }
 
 void PageSampler::start_sampling() {
   const auto node_count = static_cast<NodeIndex>(observers_.size());
-  for (NodeIndex first_node = 0; first_node < node_count; first_node += kNodesPerThread) {
-    threads_.push_back(std::async(std::launch::async, &PageSampler::sample_nodes, this, first_node,
-                                  std::min(kNodesPerThread, node_count - first_node)));
+  for (NodeIndex first_index = 0; first_index < node_count; first_index += kNodesPerThread) {
+    threads_.push_back(std::async(std::launch::async, &PageSampler::sample_nodes, this, first_index,
+                                  std::min(kNodesPerThread, node_count - first_index)));
   }
 }
 
 SamplingStatistics PageSampler::finish_sampling() {
   SamplingStatistics total = removal_statistics_;
-  for (std::future<SamplingStatistics>& thread : threads_) {
-    const SamplingStatistics statistics = thread.get();
-    total.sample_count += statistics.sample_count;
-    total.record_count += statistics.record_count;
-    total.missed_record_count += statistics.missed_record_count;
-    total.late_sample_count += statistics.late_sample_count;
-    total.max_lag = std::max(total.max_lag, statistics.max_lag);
-  }
+  for (std::future<SamplingStatistics>& thread : threads_) total.merge(thread.get());
   return total;
 }
 
-SamplingStatistics PageSampler::sample_nodes(NodeIndex first_node, NodeIndex node_count) {
+SamplingStatistics PageSampler::sample_nodes(NodeIndex first_index, NodeIndex node_count) {
   const ScenarioTime end_time = context_.scenario.duration;
   SamplingStatistics statistics;
-  RandomStream random(derive_seed(derive_seed(context_.scenario.seed, "sampler"), first_node));
+  RandomStream random(derive_seed(derive_seed(context_.scenario.seed, "sampler"), first_index));
   ScenarioTime now = read_true_time(context_.state);
   // A late pass is not skipped, so the mean rate stays above `kMinSampleRateHz`.
   for (ScenarioTime pass_start{}; !stop_requested_;) {
@@ -66,10 +60,10 @@ SamplingStatistics PageSampler::sample_nodes(NodeIndex first_node, NodeIndex nod
       if (to_seconds(lag) * kMinSampleRateHz > 1) ++statistics.late_sample_count;
       if (now >= end_time) return statistics;
       if (index + 2 * kPrefetchDistance < node_count) {
-        prefetch_object(observers_[first_node + index + 2 * kPrefetchDistance]);
-        observers_[first_node + index + kPrefetchDistance].prefetch_inputs();
+        prefetch_object(observers_[first_index + index + 2 * kPrefetchDistance]);
+        observers_[first_index + index + kPrefetchDistance].prefetch_inputs();
       }
-      now = observers_[first_node + index].sample_page(statistics);
+      now = observers_[first_index + index].sample_page(statistics);
     }
     pass_start += pass_duration;
   }

@@ -1,4 +1,4 @@
-// Threads that sample every node's clock page at 16 Hz or more, at random phase.
+// Threads that sample the clock page of each node of this host at 16 Hz or more, at random phase.
 #pragma once
 
 #include <deque>
@@ -23,13 +23,13 @@ class PageSampler {
   [[nodiscard]] SamplingStatistics finish_sampling();
 
   /// See `PageObserver::remove_page`. Call it on the thread that calls `finish_sampling`.
-  void remove_page(NodeIndex node) { observers_[node].remove_page(removal_statistics_); }
+  void remove_page(NodeIndex node);
 
  private:
-  [[nodiscard]] SamplingStatistics sample_nodes(NodeIndex first_node, NodeIndex node_count);
+  [[nodiscard]] SamplingStatistics sample_nodes(NodeIndex first_index, NodeIndex node_count);
 
   const RunContext& context_;
-  std::deque<PageObserver> observers_;
+  std::deque<PageObserver> observers_;  ///< In the order of `RunContext::nodes`.
   SamplingStatistics removal_statistics_;
   std::atomic<bool> stop_requested_{false};
   std::vector<std::future<SamplingStatistics>> threads_;  ///< Last, so that it is joined first.

@@ -1,6 +1,7 @@
 #include "lab/runner/process_plan.hpp"
 
 #include <sched.h>
+#include <sys/resource.h>
 
 #include <map>
 
@@ -27,11 +28,23 @@ constexpr double kTargetLoadShare = 0.6;
 /// The lower limit is for radios with faults. The upper one limits memory and the start-up time.
 constexpr Interval kRadioProcessesPerCore{32, 128};
 
-std::size_t compute_radio_process_limit(const Scenario& scenario, std::uint32_t core_count) {
-  const double hosted_load =
-      scenario.count_nodes(Role::kRelay) * scenario.relay_rate_hz * to_seconds(kRelayExchangeCost) +
-      scenario.count_nodes(Role::kRadio) * scenario.radio_rate_hz *
-          to_seconds(kHostedRadioExchangeCost);
+std::size_t count_radios(const Scenario& scenario, std::span<const NodeIndex> nodes) {
+  return std::ranges::count(nodes, Role::kRadio,
+                            [&](NodeIndex node) { return scenario.nodes[node].role; });
+}
+
+std::size_t compute_radio_host_size(const Scenario& scenario, const HostResources& resources) {
+  // With margin: a radio opens 6 files, or 12 with the operator interfaces.
+  const double files_per_radio = scenario.metrics_port ? 16 : 8;
+  const double size = std::min(kMaxHostExchangesPerSecond / scenario.radio_rate_hz,
+                               resources.max_open_file_count / files_per_radio);
+  return static_cast<std::size_t>(std::clamp<double>(size, 1, kMaxRadiosPerHost));
+}
+
+std::size_t compute_radio_process_limit(const Scenario& scenario, std::span<const NodeIndex> nodes,
+                                        std::uint32_t core_count) {
+  double hosted_load = 0;
+  for (const NodeIndex node : nodes) hosted_load += to_seconds(estimate_node_load(scenario, node));
   const double process_load = scenario.radio_rate_hz * to_seconds(kOwnProcessExchangeCost);
   const double spare_share = kTargetLoadShare - hosted_load / core_count;
   return static_cast<std::size_t>(core_count *
@@ -55,16 +68,26 @@ FaultSchedule build_fault_schedule(const Scenario& scenario, NodeIndex node) {
 
 }  // namespace
 
-std::uint32_t count_usable_cores() {
+HostResources read_host_resources() {
   cpu_set_t cores;
   check_system_call(::sched_getaffinity(0, sizeof cores, &cores), "sched_getaffinity");
-  return CPU_COUNT(&cores);
+  rlimit file_limit{};
+  check_system_call(::getrlimit(RLIMIT_NOFILE, &file_limit), "getrlimit");
+  return {static_cast<std::uint32_t>(CPU_COUNT(&cores)), file_limit.rlim_max};
 }
 
-std::vector<PlannedProcess> plan_processes(const Scenario& scenario, std::uint32_t core_count) {
+Duration estimate_node_load(const Scenario& scenario, NodeIndex node) {
+  const bool is_radio = scenario.nodes[node].role == Role::kRadio;
+  const Duration exchange_cost = is_radio ? kHostedRadioExchangeCost : kRelayExchangeCost;
+  return round_to_duration(to_nanoseconds(exchange_cost) * scenario.get_rate_hz(node));
+}
+
+std::vector<PlannedProcess> plan_processes(const Scenario& scenario,
+                                           std::span<const NodeIndex> nodes,
+                                           const HostResources& resources) {
   std::vector<PlannedProcess> processes;
   std::map<FaultSchedule, std::vector<NodeIndex>> radio_groups;
-  for (NodeIndex node = 0; node < scenario.nodes.size(); ++node) {
+  for (const NodeIndex node : nodes) {
     if (scenario.nodes[node].role == Role::kRadio) {
       radio_groups[build_fault_schedule(scenario, node)].push_back(node);
     } else {
@@ -72,12 +95,11 @@ std::vector<PlannedProcess> plan_processes(const Scenario& scenario, std::uint32
     }
   }
 
-  const std::size_t limit =
-      scenario.max_radio_processes.value_or(compute_radio_process_limit(scenario, core_count));
-  const std::size_t radio_count = scenario.count_nodes(Role::kRadio);
+  const std::size_t limit = scenario.max_radio_processes.value_or(
+      compute_radio_process_limit(scenario, nodes, resources.core_count));
+  const std::size_t radio_count = count_radios(scenario, nodes);
   const std::size_t faulted_count = radio_count - radio_groups[{}].size();
-  const auto host_size = static_cast<std::size_t>(std::clamp<double>(
-      kMaxHostExchangesPerSecond / scenario.radio_rate_hz, 1, kMaxRadiosPerHost));
+  const std::size_t host_size = compute_radio_host_size(scenario, resources);
   for (const auto& [schedule, radios] : radio_groups) {
     const bool shares_hosts =
         !scenario.steer_phc && (schedule.empty() ? radio_count : faulted_count) > limit;
@@ -89,8 +111,9 @@ std::vector<PlannedProcess> plan_processes(const Scenario& scenario, std::uint32
   return processes;
 }
 
-Duration plan_poll_interval(const Scenario& scenario, std::uint32_t core_count) {
-  const double server_count = scenario.nodes.size() - scenario.count_nodes(Role::kRadio);
+Duration plan_poll_interval(const Scenario& scenario, std::span<const NodeIndex> nodes,
+                            std::uint32_t core_count) {
+  const double server_count = nodes.size() - count_radios(scenario, nodes);
   // A radio must get its reply well before its next request, and a relay must keep its own rate.
   const double max_interval_s =
       std::min(0.25 / scenario.radio_rate_hz, 0.5 / scenario.relay_rate_hz);

@@ -14,17 +14,28 @@ struct PlannedProcess {
   bool is_radio_host = false;
 };
 
-[[nodiscard]] std::uint32_t count_usable_cores();
+struct HostResources {
+  std::uint32_t core_count = 0;
+  std::size_t max_open_file_count = SIZE_MAX;  ///< The hard limit of each process.
+};
 
-/// Every node has its own process while the radios are within `max_radio_processes`, whose default
-/// is what `core_count` cores can run with slack. Past that, radios share hosts, except those that
-/// a crash or pause names. If those exceed the limit too, they share hosts with radios that have
-/// the same transitions.
+[[nodiscard]] HostResources read_host_resources();
+
+/// Returns the CPU time that `node` takes in each second, if radios share radio hosts.
+[[nodiscard]] Duration estimate_node_load(const Scenario& scenario, NodeIndex node);
+
+/// Each of `nodes` has its own process while the radios are within `max_radio_processes`, whose
+/// default is what the host can run with slack. Past that, radios share hosts, except those that a
+/// crash or pause names. If those exceed the limit too, they share hosts with radios that have the
+/// same transitions.
 [[nodiscard]] std::vector<PlannedProcess> plan_processes(const Scenario& scenario,
-                                                         std::uint32_t core_count);
+                                                         std::span<const NodeIndex> nodes,
+                                                         const HostResources& resources);
 
 /// Returns the servers' `poll_interval`: the daemon's default, unless many servers share each core.
-[[nodiscard]] Duration plan_poll_interval(const Scenario& scenario, std::uint32_t core_count);
+[[nodiscard]] Duration plan_poll_interval(const Scenario& scenario,
+                                          std::span<const NodeIndex> nodes,
+                                          std::uint32_t core_count);
 
 /// Returns a name for messages, such as "relay-1" or "the radio host of radio-7".
 [[nodiscard]] std::string describe_process(const Scenario& scenario, const PlannedProcess& process);

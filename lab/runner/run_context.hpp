@@ -14,6 +14,7 @@ struct RunContext {
   SharedState& state;
   Checker& checker;
   const PeerPlan& peers;
+  std::span<const NodeIndex> nodes;  ///< Those of this host, ascending.
 };
 
 }  // namespace synctree::lab

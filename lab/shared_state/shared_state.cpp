@@ -12,13 +12,13 @@
 namespace synctree::lab {
 namespace {
 
-constexpr std::uint64_t kFormatVersion = 0x53544C4142000001;  // "STLAB", version 1.
+constexpr std::uint64_t kFormatVersion = 0x53544C4142000002;  // "STLAB", version 2.
 constexpr std::size_t kCacheLineSize = 64;
 
 }  // namespace
 
-// The file holds a `Header`, a `NodeEntry` for each node, the blocks that the entries locate, and
-// `Scenario::trace_delays_ns`.
+// The file holds a `Header`, a `NodeSlot` for each node, a block for each node of this host, and
+// `Scenario::trace_delays_ns`. A block has a `NodeEntry`, the exchange counts and the description.
 struct alignas(kCacheLineSize) SharedState::Header {
   std::uint64_t format_version = kFormatVersion;
   std::uint32_t node_count = 0;
@@ -30,15 +30,24 @@ struct alignas(kCacheLineSize) SharedState::Header {
   std::atomic<std::uint32_t> attached_count;
 };
 
-struct alignas(kCacheLineSize) SharedState::NodeEntry {
+struct SharedState::NodeSlot {
   NodeSettings settings;
+  std::size_t entry_offset = 0;
+};
+
+struct alignas(kCacheLineSize) SharedState::NodeEntry {
+  WireCounters counters;
   std::uint32_t link_count = 0;
   std::uint32_t description_size = 0;
-  std::size_t exchange_counts_offset = 0;
-  std::size_t steering_offset = 0;
-  std::size_t description_offset = 0;
-  WireCounters counters;
+  ClockSteering steering;
   ClockSteering system_steering;
+
+  [[nodiscard]] std::atomic<std::uint32_t>* get_exchange_counts() {
+    return reinterpret_cast<std::atomic<std::uint32_t>*>(this + 1);
+  }
+  [[nodiscard]] std::uint8_t* get_description() {
+    return reinterpret_cast<std::uint8_t*>(get_exchange_counts() + link_count);
+  }
 };
 
 SharedState::SharedState(const std::filesystem::path& path, const Scenario& scenario,
@@ -46,13 +55,16 @@ SharedState::SharedState(const std::filesystem::path& path, const Scenario& scen
     : file_(open_file(path, O_RDWR | O_CREAT | O_EXCL, 0600)) {
   check_system_call(::flock(file_.get(), LOCK_EX), "cannot lock " + path.string());
   const auto node_count = static_cast<std::uint32_t>(scenario.nodes.size());
-  const std::size_t blocks_offset = sizeof(Header) + node_count * sizeof(NodeEntry);
-  std::vector<std::vector<std::uint8_t>> descriptions;
-  std::vector<std::size_t> block_offsets{blocks_offset};
+  std::vector<std::vector<std::uint8_t>> descriptions(node_count);
+  std::vector<std::size_t> block_offsets{
+      boost::alignment::align_up(sizeof(Header) + node_count * sizeof(NodeSlot), kCacheLineSize)};
   for (NodeIndex node = 0; node < node_count; ++node) {
-    descriptions.push_back(serialize_node(describe_node(scenario, node)));
-    const std::size_t block_size = sizeof(ClockSteering) + descriptions.back().size() +
-                                   scenario.nodes[node].links.size() * sizeof(std::uint32_t);
+    std::size_t block_size = 0;
+    if (node_settings[node].placement != Placement::kOtherHost) {
+      descriptions[node] = serialize_node(describe_node(scenario, node));
+      block_size = sizeof(NodeEntry) + descriptions[node].size() +
+                   scenario.nodes[node].links.size() * sizeof(std::uint32_t);
+    }
     block_offsets.push_back(block_offsets.back() +
                             boost::alignment::align_up(block_size, kCacheLineSize));
   }
@@ -74,14 +86,12 @@ SharedState::SharedState(const std::filesystem::path& path, const Scenario& scen
                            scenario.transmit_timestamp_delay_ns},
                           scenario.nic}};
   for (NodeIndex node = 0; node < node_count; ++node) {
-    NodeEntry& entry = *new (&get_entry(node)) NodeEntry{.settings = node_settings[node]};
+    new (&get_slot(node)) NodeSlot{node_settings[node], block_offsets[node]};
+    if (!is_local(node)) continue;
+    NodeEntry& entry = *new (&get_entry(node)) NodeEntry;
     entry.link_count = static_cast<std::uint32_t>(scenario.nodes[node].links.size());
     entry.description_size = static_cast<std::uint32_t>(descriptions[node].size());
-    entry.steering_offset = block_offsets[node];
-    entry.exchange_counts_offset = entry.steering_offset + sizeof(ClockSteering);
-    entry.description_offset =
-        entry.exchange_counts_offset + entry.link_count * sizeof(std::uint32_t);
-    std::ranges::copy(descriptions[node], &memory_[entry.description_offset]);
+    std::ranges::copy(descriptions[node], entry.get_description());
   }
 }
 
@@ -99,6 +109,10 @@ void SharedState::start_scenario(Duration host_time) {
   get_header().start_host_time = host_time;
   check_system_call(::flock(file_.get(), LOCK_UN), "cannot unlock the lab state file");
   file_ = {};
+}
+
+void SharedState::advance_time(Duration step) {
+  get_header().start_host_time = get_header().start_host_time.load() - step;
 }
 
 void SharedState::wait_for_start() {
@@ -129,14 +143,14 @@ std::uint32_t SharedState::get_node_count() const { return get_header().node_cou
 const RunSettings& SharedState::get_run_settings() const { return get_header().settings; }
 
 const NodeSettings& SharedState::get_node_settings(NodeIndex node) const {
-  return get_entry(node).settings;
+  return get_slot(node).settings;
 }
 
 NodeDescription SharedState::load_description(NodeIndex node) const {
-  const NodeEntry& entry = get_entry(node);
+  NodeEntry& entry = get_entry(node);
   const Header& header = get_header();
   const auto* traces = reinterpret_cast<const double*>(memory_.data() + header.trace_offset);
-  return deserialize_node(memory_.subspan(entry.description_offset, entry.description_size),
+  return deserialize_node({entry.get_description(), entry.description_size},
                           {traces, header.trace_line_count})
       .value();
 }
@@ -146,13 +160,11 @@ WireCounters& SharedState::get_wire_counters(NodeIndex node) const {
 }
 
 std::span<std::atomic<std::uint32_t>> SharedState::get_exchange_counts(NodeIndex node) const {
-  const NodeEntry& entry = get_entry(node);
-  return {reinterpret_cast<std::atomic<std::uint32_t>*>(&memory_[entry.exchange_counts_offset]),
-          entry.link_count};
+  return {get_entry(node).get_exchange_counts(), get_entry(node).link_count};
 }
 
 ClockSteering& SharedState::get_clock_steering(NodeIndex node) const {
-  return *reinterpret_cast<ClockSteering*>(&memory_[get_entry(node).steering_offset]);
+  return get_entry(node).steering;
 }
 
 ClockSteering& SharedState::get_system_steering(NodeIndex node) const {
@@ -169,8 +181,12 @@ SharedState::Header& SharedState::get_header() const {
   return *reinterpret_cast<Header*>(memory_.data());
 }
 
+SharedState::NodeSlot& SharedState::get_slot(NodeIndex node) const {
+  return reinterpret_cast<NodeSlot*>(&memory_[sizeof(Header)])[node];
+}
+
 SharedState::NodeEntry& SharedState::get_entry(NodeIndex node) const {
-  return reinterpret_cast<NodeEntry*>(&memory_[sizeof(Header)])[node];
+  return *reinterpret_cast<NodeEntry*>(&memory_[get_slot(node).entry_offset]);
 }
 
 }  // namespace synctree::lab

@@ -33,9 +33,18 @@ enum class SteerableClock : std::uint8_t {
   kSystemClock,  ///< CLOCK_REALTIME, which is then the same clock as the PHC.
 };
 
+enum class Placement : std::uint8_t {
+  kOwnSockets,
+  /// A ptp4l, whose socket for each link relies on the source address of a datagram.
+  kPeerProcess,
+  kBundlingRadioHost,
+  kOtherHost,
+};
+
 struct NodeSettings {
   NodeIndex primary_node = 0;  ///< The first node of the process that runs this one.
   SteerableClock steerable_clock = SteerableClock::kNone;
+  Placement placement = Placement::kOwnSockets;
 };
 
 struct TransmitTimestampModel {
@@ -81,6 +90,8 @@ class SharedState {
 
   /// Defines scenario time 0 as `host_time`, a reading of the host's CLOCK_MONOTONIC.
   void start_scenario(Duration host_time);
+  /// Moves true time forward by `step`. To every node this is a stall of the host.
+  void advance_time(Duration step);
   void wait_for_start();
   /// Returns the number of calls of `wait_for_start` by all processes.
   [[nodiscard]] std::uint32_t get_attached_count() const;
@@ -95,6 +106,11 @@ class SharedState {
   [[nodiscard]] std::uint32_t get_node_count() const;
   [[nodiscard]] const RunSettings& get_run_settings() const;
   [[nodiscard]] const NodeSettings& get_node_settings(NodeIndex node) const;
+  [[nodiscard]] bool is_local(NodeIndex node) const {
+    return get_node_settings(node).placement != Placement::kOtherHost;
+  }
+
+  // The remaining methods require a local node.
   [[nodiscard]] NodeDescription load_description(NodeIndex node) const;
   [[nodiscard]] WireCounters& get_wire_counters(NodeIndex node) const;
   /// Returns the completed exchanges of `node`, in the order of `ScenarioNode::links`.
@@ -105,10 +121,12 @@ class SharedState {
 
  private:
   struct Header;
+  struct NodeSlot;
   struct NodeEntry;
 
   void map_file(std::size_t size);
   [[nodiscard]] Header& get_header() const;
+  [[nodiscard]] NodeSlot& get_slot(NodeIndex node) const;
   [[nodiscard]] NodeEntry& get_entry(NodeIndex node) const;
 
   FileDescriptor file_;  ///< Holds the start lock, and is closed at the start.

@@ -9,7 +9,7 @@
 
 #include "lab/runner/address_block.hpp"
 #include "lab/runner/node_programs.hpp"
-#include "lab/runner/true_time.hpp"
+#include "lab/shared_state/true_time.hpp"
 
 namespace synctree::lab {
 namespace {
@@ -35,7 +35,7 @@ bool enter_device_process(const TestScenario& test_scenario, SteerableClock stee
     return true;
   }
   const Scenario scenario = test_scenario.parse_text();
-  const AddressBlock addresses;
+  const AddressBlock addresses(scenario.nodes.size());
   const RunDirectory directory(scenario);
   const std::vector<NodeSettings> settings{
       {kGrandmasterNode}, {kFirstRelayNode, steerable_clock}, {kFirstRelayNode}, {kRadioNode}};

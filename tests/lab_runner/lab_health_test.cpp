@@ -14,7 +14,7 @@ std::optional<std::string> find_void_reason(const LabHealth& health,
                                             const std::string& settings = "") {
   Scenario scenario = TestScenario{.settings = settings}.parse_text();
   scenario.duration = 100s;
-  return describe_live_run(scenario, 4, health).void_reason;
+  return describe_live_run(scenario, std::array{HostSummary{health}}).void_reason;
 }
 
 TEST(LabHealth, BusyDaemonIsNotAnOverloadButBusyRadioHostIs) {

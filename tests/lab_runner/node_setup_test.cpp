@@ -56,9 +56,9 @@ TEST(DaemonConfig, CommissionsALinkToAPeerWithoutPadding) {
 }
 
 TEST(AddressBlock, ConcurrentReservationsDiffer) {
-  const AddressBlock first;
-  const AddressBlock second;
-  EXPECT_NE(first.get_plan().first_address >> 16, second.get_plan().first_address >> 16);
+  const AddressBlock first(300'000);
+  const AddressBlock second(1);
+  EXPECT_GE(second.get_plan().first_address - first.get_plan().first_address, 300'000);
 }
 
 TEST(ChildProcess, LacksTheCapabilityToSetClocks) {

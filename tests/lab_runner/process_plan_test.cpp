@@ -16,9 +16,14 @@ struct PlanSummary {
   std::vector<std::size_t> host_sizes;
 };
 
-PlanSummary summarize_plan(const TestScenario& scenario, std::uint32_t core_count) {
+std::vector<NodeIndex> list_nodes(const Scenario& scenario) { return scenario.match_nodes({"*"}); }
+
+PlanSummary summarize_plan(const TestScenario& test_scenario, std::uint32_t core_count,
+                           std::size_t max_open_file_count = SIZE_MAX) {
+  const Scenario scenario = test_scenario.parse_text();
   PlanSummary summary;
-  for (const PlannedProcess& process : plan_processes(scenario.parse_text(), core_count)) {
+  for (const PlannedProcess& process :
+       plan_processes(scenario, list_nodes(scenario), {core_count, max_open_file_count})) {
     if (process.is_radio_host) {
       summary.host_sizes.push_back(process.nodes.size());
     } else {
@@ -39,7 +44,9 @@ TEST(ProcessPlan, RadiosShareHostsOnlyPastTheLimitOfTheMachine) {
 
 TEST(ProcessPlan, OtherLoadLowersTheProcessLimit) {
   Scenario scenario = TestScenario{.settings = "radio_scale = 1000"}.parse_text();
-  const auto has_hosts = [&] { return plan_processes(scenario, 8).back().is_radio_host; };
+  const auto has_hosts = [&] {
+    return plan_processes(scenario, list_nodes(scenario), {8}).back().is_radio_host;
+  };
   EXPECT_FALSE(has_hosts());
   scenario.radio_rate_hz = 64;
   EXPECT_TRUE(has_hosts());
@@ -53,14 +60,19 @@ TEST(ProcessPlan, HostsShrinkAtHigherRates) {
   EXPECT_THAT(summarize_plan(scenario, 2).host_sizes, ElementsAre(250, 50));
 }
 
+TEST(ProcessPlan, HostsShrinkToTheLimitOnOpenFiles) {
+  const TestScenario scenario{.settings = "radio_scale = 300"};
+  EXPECT_THAT(summarize_plan(scenario, 2, 1024).host_sizes, ElementsAre(128, 128, 44));
+}
+
 TEST(ProcessPlan, PollIntervalGrowsWithServersPerCoreWithinTheExchangePeriods) {
   Scenario scenario = TestScenario{}.parse_text();
-  EXPECT_EQ(plan_poll_interval(scenario, 2), 4ms);
+  EXPECT_EQ(plan_poll_interval(scenario, list_nodes(scenario), 2), 4ms);
   scenario.nodes.resize(401, {.role = Role::kRelay});
-  EXPECT_EQ(plan_poll_interval(scenario, 50), 10ms);
-  EXPECT_EQ(plan_poll_interval(scenario, 2), 15'625us);
+  EXPECT_EQ(plan_poll_interval(scenario, list_nodes(scenario), 50), 10ms);
+  EXPECT_EQ(plan_poll_interval(scenario, list_nodes(scenario), 2), 15'625us);
   scenario.radio_rate_hz = 128;
-  EXPECT_EQ(plan_poll_interval(scenario, 2), 4ms);
+  EXPECT_EQ(plan_poll_interval(scenario, list_nodes(scenario), 2), 4ms);
 }
 
 TEST(ProcessPlan, FaultedRadiosNeverShareAHostWithOthers) {

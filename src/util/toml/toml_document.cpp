@@ -1,5 +1,7 @@
 #include <fmt/format.h>
 
+#include <sstream>
+
 #include "util/toml/value_reference.hpp"
 
 namespace synctree {
@@ -82,6 +84,12 @@ void TomlDocument::apply_overrides(TomlDocument overrides, int merge_depth) {
 
 TomlTable TomlDocument::get_root() const {
   return TomlValue({&contents_->root, &contents_->root, "", &contents_->known_nodes}).to_table();
+}
+
+std::string TomlDocument::format_text() const {
+  std::ostringstream text;
+  text << contents_->root;
+  return text.str();
 }
 
 void TomlDocument::reject_unknown_keys() const {

@@ -142,6 +142,8 @@ class TomlDocument {
   void apply_overrides(TomlDocument overrides, int merge_depth);
 
   [[nodiscard]] TomlTable get_root() const;
+  /// Returns the keys and values as TOML, whatever the order, comments and spacing of the source.
+  [[nodiscard]] std::string format_text() const;
   /// Throws `InputError` for a key, at any depth, that no lookup has asked for. Call it last.
   void reject_unknown_keys() const;
 

@@ -1,0 +1,19 @@
+// Assigns the nodes of a scenario to hosts.
+#pragma once
+
+#include <vector>
+
+#include "lab/hosts/host_list.hpp"
+#include "lab/model/scenario.hpp"
+
+namespace synctree::lab {
+
+/// Returns the host of each node. Hosts get equal loads, and consecutive parts of the tree of
+/// preferred parents, so that few packets cross. A host may get no node.
+[[nodiscard]] std::vector<HostIndex> assign_hosts(const Scenario& scenario, std::size_t host_count);
+
+/// Returns the ascending indices of the nodes that `node_hosts` assigns to `host`.
+[[nodiscard]] std::vector<NodeIndex> list_host_nodes(std::span<const HostIndex> node_hosts,
+                                                     HostIndex host);
+
+}  // namespace synctree::lab

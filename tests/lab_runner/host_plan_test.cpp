@@ -1,0 +1,58 @@
+#include "lab/runner/host_plan.hpp"
+
+#include <gmock/gmock.h>
+
+#include <set>
+
+#include "lab/hosts/crossing_statistics.hpp"
+#include "tests/lab_model/test_scenario.hpp"
+
+namespace synctree::lab {
+namespace {
+
+using testing::HasSubstr;
+using testing::Optional;
+
+TEST(HostPlan, BalancesTheLoadAndKeepsRadiosWithTheirPreferredRelay) {
+  Scenario scenario = TestScenario{.settings = "radio_scale = 1000"}.parse_text();
+  for (NodeIndex node = kRadioNode; node < scenario.nodes.size(); node += 2) {
+    std::ranges::reverse(scenario.nodes[node].parents);
+  }
+  const std::vector<HostIndex> hosts = assign_hosts(scenario, 2);
+  EXPECT_NEAR(list_host_nodes(hosts, 0).size(), 500, 10);
+  std::size_t separated_count = 0;
+  for (NodeIndex node = kRadioNode; node < scenario.nodes.size(); ++node) {
+    if (hosts[node] != hosts[scenario.nodes[node].parents.front().node]) ++separated_count;
+  }
+  EXPECT_LT(separated_count, 10);
+}
+
+TEST(HostPlan, AssignsRelaysThatPreferEachOther) {
+  Scenario scenario = TestScenario{}.parse_text();
+  for (const NodeIndex node : {kFirstRelayNode, kSecondRelayNode}) {
+    std::ranges::reverse(scenario.nodes[node].parents);
+  }
+  const std::vector<HostIndex> hosts = assign_hosts(scenario, 200);
+  EXPECT_EQ(std::set(hosts.begin(), hosts.end()).size(), 4);
+  EXPECT_LT(std::ranges::max(hosts), 200);
+}
+
+TEST(CrossingStatistics, VoidsARunOnlyPastALimit) {
+  CrossingStatistics statistics{.max_median_latency = 19ms, .max_clock_skew = 19ms};
+  for (int index = 0; index < 1000; ++index)
+    statistics.latencies.add_latency(index < 19 ? 900ms : 2ms);
+  EXPECT_EQ(statistics.find_void_reason(), std::nullopt);
+  EXPECT_EQ(statistics.latencies.compute_quantile(0.5), 2100us);
+
+  statistics.dropped_bundle_count = 1;
+  EXPECT_THAT(statistics.find_void_reason(), Optional(HasSubstr("dropped 1 bundles")));
+  for (int index = 0; index < 5; ++index) statistics.latencies.add_latency(70ms);
+  EXPECT_THAT(statistics.find_void_reason(), Optional(HasSubstr("over 2% of the packets")));
+  statistics.max_median_latency = 21ms;
+  EXPECT_THAT(statistics.find_void_reason(), Optional(HasSubstr("took 21.0 ms or more")));
+  statistics.latencies.add_latency(1100ms);
+  EXPECT_THAT(statistics.find_void_reason(), Optional(HasSubstr("took 1.1 s")));
+}
+
+}  // namespace
+}  // namespace synctree::lab
