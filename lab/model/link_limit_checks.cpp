@@ -46,7 +46,7 @@ class LinkChecker {
       const bool is_last = index + 1 == vertices.size();
       check_floors(vertex, make_scope(cause, is_last ? kNever : vertices[index + 1].time));
       for (const FloorVertex& earlier : std::span(vertices).first(index))
-        check_asymmetry_change(earlier, vertex, make_scope(cause));
+        check_route_change(earlier, vertex, make_scope(cause));
       if (is_surveyed && index > 0) {
         log_.check_maximum(make_scope(cause, vertex.time), "survey.route_shortening_ns", 0,
                            vertices[index - 1].get_round_trip_ns() - vertex.get_round_trip_ns());
@@ -106,13 +106,18 @@ class LinkChecker {
                        std::abs(floors.down_ns - floors.up_ns) / 2);
   }
 
-  // A calibration is a lower limit on each delay. Only a direction that shortens can break it, and
-  // only if the other one hides that from the round trip.
-  void check_asymmetry_change(const FloorVertex& before, const FloorVertex& after,
-                              const LimitLog::Scope& scope) {
+  // Without a stable route, a calibration is only a lower limit on each delay. A direction that
+  // shortens breaks it only if the other one hides that from the round trip.
+  void check_route_change(const FloorVertex& before, const FloorVertex& after,
+                          const LimitLog::Scope& scope) {
     const double down_ns = after.down_ns - before.down_ns;
     const double up_ns = after.up_ns - before.up_ns;
-    if (!limits_.max_asymmetry_change_ns || down_ns * up_ns >= 0) return;
+    const std::optional<double> max_change_ns = limits_.max_round_trip_change_ns;
+    if (max_change_ns) {
+      log_.check_maximum(scope, "declared.max_round_trip_change_ns", *max_change_ns,
+                         std::abs(down_ns + up_ns));
+    }
+    if (!limits_.max_asymmetry_change_ns || (!max_change_ns && down_ns * up_ns >= 0)) return;
     log_.check_maximum(scope, "declared.max_asymmetry_change_ns", *limits_.max_asymmetry_change_ns,
                        std::abs(down_ns - up_ns) / 2);
   }

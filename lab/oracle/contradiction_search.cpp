@@ -67,9 +67,9 @@ class ExcessProgram {
       }
       inequality.max_sum_ns += error.tolerance_ns - sign * error.constant_ns;
     }
-    if (packet.route_floor_ns) {
+    if (packet.route_key) {
       inequality.terms.push_back(
-          program_.get_asymmetry_term(packet.sender, packet.receiver, *packet.route_floor_ns));
+          program_.get_asymmetry_term(packet.sender, packet.receiver, *packet.route_key));
     }
     inequalities_.push_back(inequality);
   }

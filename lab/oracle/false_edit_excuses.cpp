@@ -101,7 +101,7 @@ void apply_path_edit(const PathEdit& edit, ScenarioTime start, std::vector<Packe
   });
   for (PacketLimit& limit : limits) {
     const auto change = edit.min_delay_changes_ns.find({limit.sender, limit.receiver});
-    if (change != edit.min_delay_changes_ns.end() && !limit.route_floor_ns)
+    if (change != edit.min_delay_changes_ns.end() && !limit.route_key)
       limit.slack_ns -= change->second;
   }
 }

@@ -5,7 +5,9 @@
 
 #include "lab/model/config_edits.hpp"
 #include "lab/model/path.hpp"
+#include "lab/oracle/declared_clock.hpp"
 #include "lab/oracle/ideal_survey.hpp"
+#include "path/floor_survey.hpp"
 
 namespace synctree::lab {
 namespace {
@@ -19,6 +21,30 @@ double sum_asymmetry_edits_ns(const Scenario& scenario, NodeIndex child, NodeInd
       sum_ns += event.edit.delay_asymmetry_ns;
   }
   return sum_ns;
+}
+
+/// Returns an index that changes wherever a link without a stable route can hide a reroute: at a
+/// new floor, at a reset of the child's clock, and after a horizon without a packet near the floor.
+std::vector<int> list_route_indices(const LinkSlacks& slacks, const std::vector<double>& floors_ns,
+                                    const std::set<ScenarioTime>& reset_times) {
+  std::vector<int> indices(floors_ns.size());
+  PerDirection<double> lowest_slacks_ns{HUGE_VAL, HUGE_VAL};
+  PerDirection<Duration> gaps{};
+  for (std::size_t time_s = 1; time_s < indices.size(); ++time_s) {
+    const ScenarioTime time = std::chrono::seconds(time_s);
+    bool is_new_route = floors_ns[time_s] != floors_ns[time_s - 1] ||
+                        reset_times.upper_bound(time - 1s) != reset_times.upper_bound(time);
+    if (is_new_route) lowest_slacks_ns = {HUGE_VAL, HUGE_VAL};
+    for (const Direction direction : kDirections) {
+      const double slack_ns = slacks.values_ns[direction][time_s];
+      lowest_slacks_ns[direction] = std::min(lowest_slacks_ns[direction], slack_ns);
+      gaps[direction] =
+          slack_ns < lowest_slacks_ns[direction] + kNearFloorNs ? 0s : gaps[direction] + 1s;
+      is_new_route |= gaps[direction] == kHorizon;
+    }
+    indices[time_s] = indices[time_s - 1] + (is_new_route ? 1 : 0);
+  }
+  return indices;
 }
 
 }  // namespace
@@ -71,7 +97,10 @@ std::vector<LinkSlacks> list_slacks(const Scenario& scenario, const DelayRecord&
                 (direction == kDownstream ? difference_ns : -difference_ns)) /
                2;
       }));
-  slacks.back().route_floors_ns = std::move(floors_ns);
+  slacks.back().route_indices =
+      limits.max_round_trip_change_ns
+          ? std::vector<int>(floors_ns.size())
+          : list_route_indices(slacks.back(), floors_ns, list_reset_times(scenario, child));
   return slacks;
 }
 

@@ -11,8 +11,8 @@ namespace synctree::lab {
 struct LinkSlacks {
   PerDirection<std::vector<double>> values_ns;
   /// Empty unless the limit is `max_asymmetry_change_ns`. The values are then those for a known
-  /// asymmetry, and seconds with equal floors share one asymmetry.
-  std::vector<double> route_floors_ns;
+  /// asymmetry, and seconds with equal indices share one asymmetry.
+  std::vector<int> route_indices;
 };
 
 /// Returns one element, and a second one for a link that can be calibrated. A surveyed link has its

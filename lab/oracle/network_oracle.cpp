@@ -137,7 +137,7 @@ std::optional<int> NetworkOracle::find_over_budget_time(int first_s, int last_s,
 
 ValueRange NetworkOracle::compute_static_error_ns(int start_s, int end_s) const {
   return sum_link_errors_ns(start_s, end_s, [&](const Link& link) -> ValueRange {
-    if (start_s == end_s && !link.slacks.route_floors_ns.empty()) return {};
+    if (start_s == end_s && !link.slacks.route_indices.empty()) return {};
     const auto& [down_ns, up_ns] = link.slacks.values_ns;
     return {-find_lowest(up_ns, start_s, end_s), find_lowest(down_ns, start_s, end_s)};
   });
@@ -245,8 +245,8 @@ Knot NetworkOracle::build_program(int start_s, int end_s, PhaseProgram& program)
       const double true_ns = get_phase_ns(child, time_s) - get_phase_ns(parent, time_s);
       std::vector<Term> terms{{knots[child].back().phase_column, 1},
                               {knots[parent].back().phase_column, -1}};
-      if (!slacks.route_floors_ns.empty()) {
-        terms.push_back(program.get_asymmetry_term(parent, child, slacks.route_floors_ns[time_s]));
+      if (!slacks.route_indices.empty()) {
+        terms.push_back(program.get_asymmetry_term(parent, child, slacks.route_indices[time_s]));
       }
       program.add_row(terms, {true_ns - find_lowest(up_ns, first_s, time_s),
                               true_ns + find_lowest(down_ns, first_s, time_s)});

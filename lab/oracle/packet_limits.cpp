@@ -63,7 +63,7 @@ struct DeclaredLink {
         compute_min_delay_ns(limits, floor_ns + 2 * asymmetry_ns);
     if (!limits.max_asymmetry_change_ns || floor_ns == 0) return;
     output.emplace_back(limit).slack_ns -= (floor_ns - *limits.max_asymmetry_change_ns) / 2;
-    output.back().route_floor_ns = floor_ns;
+    output.back().route_key = limits.max_round_trip_change_ns ? 0 : floor_ns;
   }
 };
 

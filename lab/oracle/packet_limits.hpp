@@ -16,8 +16,8 @@ struct PacketLimit {
   double slack_ns = 0;  ///< Negative if the packet broke a limit of its link.
   /// The earliest time at which packets from parent to child can bring it to the judged node.
   ScenarioTime report_time{};
-  /// If present, `slack_ns` lacks the unknown asymmetry of the route with this round trip.
-  std::optional<double> route_floor_ns;
+  /// If present, `slack_ns` lacks the unknown asymmetry of the route with this key.
+  std::optional<double> route_key;
 };
 
 /// Returns one packet from `kTrueTimeNode` for each second in which `node` has a local reference.

@@ -49,10 +49,9 @@ void PhaseProgram::limit_phase(const Knot& knot, ValueRange phase_ns) {
   set_column_range(knot.phase_column, phase_ns);
 }
 
-Term PhaseProgram::get_asymmetry_term(std::size_t sender, std::size_t receiver,
-                                      double round_trip_ns) {
+Term PhaseProgram::get_asymmetry_term(std::size_t sender, std::size_t receiver, double route_key) {
   const auto [entry, is_new] =
-      asymmetry_columns_.try_emplace({std::minmax(sender, receiver), round_trip_ns});
+      asymmetry_columns_.try_emplace({std::minmax(sender, receiver), route_key});
   if (is_new) entry->second = add_column();
   return {entry->second, sender < receiver ? 1.0 : -1.0};
 }

@@ -31,9 +31,8 @@ class PhaseProgram : public LinearProgram {
   /// Limits only the mean rate between `earlier` and `later`.
   void limit_advance(const Knot& earlier, const Knot& later, const OscillatorLimits& limits);
   void limit_phase(const Knot& knot, ValueRange phase_ns);
-  /// Returns the unknown asymmetry from `sender` to `receiver` on the route with `round_trip_ns`.
-  [[nodiscard]] Term get_asymmetry_term(std::size_t sender, std::size_t receiver,
-                                        double round_trip_ns);
+  /// Returns the unknown asymmetry from `sender` to `receiver` on the route with `route_key`.
+  [[nodiscard]] Term get_asymmetry_term(std::size_t sender, std::size_t receiver, double route_key);
 
  private:
   std::map<std::pair<std::pair<std::size_t, std::size_t>, double>, int> asymmetry_columns_;

@@ -14,6 +14,9 @@ void enable_calibration(RandomChoices& random, bool has_receiver, std::string& l
   if (!std::regex_search(link, kDeclaredLimit)) return;
   std::string declared =
       fmt::format("max_asymmetry_change_ns = {}", random.draw_element({0, 0, 20, 200}));
+  if (random.draw_bernoulli(0.5))
+    declared +=
+        fmt::format(", max_round_trip_change_ns = {}", random.draw_element({0, 100, 500, 5000}));
   if (random.draw_bernoulli(has_receiver ? 0.7 : 0)) {
     link = std::regex_replace(link, kAsymmetry,
                               fmt::format(", asymmetry_ns = [-{0}, {0}]", kMinFloorNs / 2));

@@ -140,14 +140,8 @@ bool StateSaver::replace_file(const SavedState& state, bool is_file_outdated) {
 }
 
 bool StateSaver::preserve_legacy_file(const SavedState& state) {
-  if (!legacy_measurements_ ||
-      legacy_measurements_->forget_current_routes().is_outdated_by(state.forget_current_routes()) ||
-      extend_state_file(path_, state))
-    return false;
-  if (!legacy_measurements_->is_outdated_by(state)) return true;
-  // Only `is_current` differs. Without the declarations and evidence, the text hardly grows.
-  legacy_measurements_ = extract_measurements(state);
-  return overwrite_state_file(path_, *legacy_measurements_);
+  return legacy_measurements_ && !legacy_measurements_->is_outdated_by(state) &&
+         !extend_state_file(path_, state);
 }
 
 bool StateSaver::save_or_log_failure(const SavedState& state) {

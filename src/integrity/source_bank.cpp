@@ -538,20 +538,8 @@ void SourceBank::update_contradicted_set(SourceBound& origin, const TimeSet& own
   }
 }
 
-// A link's set can absorb a reroute that another source's set shows.
-void SourceBank::dispute_calibrations() {
-  for (SourceBound* source : sources_) {
-    if (!source->link_ || !source->is_current()) continue;
-    for (const SourceBound* other : sources_) {
-      if (other->is_current() && other->is_truechimer() &&
-          !other->get_set().value().overlaps(source->get_set().value()))
-        source->link_->dispute_calibration();
-    }
-  }
-}
-
 // A link never calibrates itself, not even through a parent whose time came back over that link.
-void SourceBank::calibrate_links(const SourceBound* active) {
+void SourceBank::calibrate_links(const SourceBound* active, const TimeSet& served_set) {
   if (active == nullptr || !active->is_current() || !history_ || has_alarm_) return;
   for (SourceBound* source : sources_) {
     if (!source->link_ || source->link_->get_calibration() == nullptr) continue;
@@ -561,6 +549,12 @@ void SourceBank::calibrate_links(const SourceBound* active) {
     if (source != active && !may_be_descendant && source->is_answering_ && source->is_truechimer())
       source->link_->calibrate(source->served_.time, active->get_set().value(),
                                active->list_source_keys());
+    // After a restart or a gap, the node's own set is the only evidence of the route.
+    if (source == active && source->is_truechimer() && !source->link_->find_route_calibration()) {
+      SourceKeys keys;
+      for (const SourceBound* other : sources_) keys.merge(other->list_source_keys());
+      source->link_->verify_route(source->served_.time, served_set, keys);
+    }
   }
 }
 
@@ -610,8 +604,7 @@ std::optional<TimeVerdict> SourceBank::decide_time(Instant now, const SourceBoun
     served.time = served.time.compute_hull(*cover);
     has_alarm_ |= !own_set.overlaps(*cover) || count_current(false) == 0;
   }
-  if (has_alarm_ || has_suspect_) dispute_calibrations();
-  calibrate_links(active);
+  calibrate_links(active, served.time);
   describe_active_source(now, active, own_set, served);
   return TimeVerdict{own_set, served};
 }

@@ -111,8 +111,7 @@ class SourceBank {
   void describe_active_source(Instant now, const SourceBound* active, const TimeSet& own_set,
                               ServedTime& served) const;
   void add_pending(const Checkpoint& pending, const SourceBound* active);
-  void dispute_calibrations();
-  void calibrate_links(const SourceBound* active);
+  void calibrate_links(const SourceBound* active, const TimeSet& served_set);
   [[nodiscard]] bool is_upstream(const SourceBound& source) const;
   [[nodiscard]] bool may_narrow(const SourceBound& source) const;
   void transfer_disagreement(const SourceBound* active);

@@ -55,9 +55,7 @@ bool SourceBound::discard_calibrations(std::optional<std::uint64_t> source_key) 
 }
 
 SourceKeys SourceBound::list_source_keys() const {
-  SourceKeys keys;
-  if (link_ && link_->find_route_calibration())
-    keys = link_->get_calibration()->get_routes().front().source_keys;
+  SourceKeys keys = link_ ? link_->list_source_keys() : SourceKeys{};
   keys.insert(state_.evidence.key);
   return keys;
 }

@@ -5,23 +5,6 @@
 #include "source/local_reference.hpp"
 
 namespace synctree {
-namespace {
-
-/// Jitter also moves `tracked_gap_ns`, so a change is not saved at once.
-constexpr Duration kTrackedGapSaveDelay = 5min;
-
-bool has_tracked_gap_changed(const SavedState& stored, const SavedState& state) {
-  const double tolerance_ns = state.declarations ? state.declarations->max_timestamp_error_ns : 0;
-  return std::ranges::any_of(state.calibrations, [&](const auto& entry) {
-    const auto routes = stored.calibrations.find(entry.first);
-    return routes != stored.calibrations.end() && !routes->second.empty() &&
-           !entry.second.empty() &&
-           std::abs(entry.second.front().tracked_gap_ns.value_or(0) -
-                    routes->second.front().tracked_gap_ns.value_or(0)) > tolerance_ns;
-  });
-}
-
-}  // namespace
 
 bool SavedState::is_outdated_by(const SavedState& state) const {
   const auto is_survey_discarded = [&](const auto& entry) {
@@ -30,9 +13,8 @@ bool SavedState::is_outdated_by(const SavedState& state) const {
   };
   const auto is_route_discarded = [&](const auto& entry) {
     const auto routes = state.calibrations.find(entry.first);
-    return routes == state.calibrations.end() ||
-           !std::ranges::equal(entry.second, routes->second, {}, &RouteCalibration::is_current,
-                               &RouteCalibration::is_current);
+    return !entry.second.empty() && (routes == state.calibrations.end() || routes->second.empty() ||
+                                     !entry.second.front().overlaps(routes->second.front()));
   };
   // A legacy file matches any configuration, including one that is corrected later.
   return is_legacy_file || std::ranges::any_of(surveys_ns, is_survey_discarded) ||
@@ -41,16 +23,11 @@ bool SavedState::is_outdated_by(const SavedState& state) const {
 }
 
 bool SavedState::lacks_route_of(const SavedState& state) const {
-  const double tolerance_ns = state.declarations ? state.declarations->max_timestamp_error_ns : 0;
   return std::ranges::any_of(state.calibrations, [&](const auto& entry) {
     const auto stored = calibrations.find(entry.first);
-    if (stored == calibrations.end() || stored->second.empty()) return true;
-    const std::optional<Interval>& range_ns = entry.second.front().gap_range_ns;
-    const std::optional<Interval>& stored_range_ns = stored->second.front().gap_range_ns;
-    return range_ns &&
-           !(stored_range_ns &&
-             stored_range_ns->widen(tolerance_ns + range_ns->get_width()).covers(*range_ns) &&
-             range_ns->widen(tolerance_ns + range_ns->get_width()).covers(*stored_range_ns));
+    return stored == calibrations.end() || stored->second.empty() ||
+           stored->second.front().compute_asymmetry_ns().get_width() >
+               2 * entry.second.front().compute_asymmetry_ns().get_width();
   });
 }
 
@@ -81,14 +58,6 @@ SavedState SavedState::restrict_to(const Declarations& declared) const {
   return state;
 }
 
-SavedState SavedState::forget_current_routes() const {
-  SavedState state = *this;
-  for (auto& entry : state.calibrations) {
-    for (RouteCalibration& route : entry.second) route.is_current = false;
-  }
-  return state;
-}
-
 std::optional<SavedState> SaveSchedule::select_state(MonotonicTime now, ExportedState exported) {
   is_file_outdated_ |= stored_state_.is_outdated_by(exported.state);
   if (pending_state_) {
@@ -96,8 +65,6 @@ std::optional<SavedState> SaveSchedule::select_state(MonotonicTime now, Exported
     is_file_outdated_ |= is_pending_outdated_;
     return std::nullopt;
   }
-  if (has_tracked_gap_changed(stored_state_, exported.state))
-    save_time_ = std::min(save_time_, now + kTrackedGapSaveDelay);
   if (exported.is_frequency_measured && now >= save_time_) {
     save_time_ = now + save_interval_;
     save_interval_ = std::min(2 * save_interval_, kMaxSaveInterval);

@@ -34,13 +34,11 @@ struct SavedState {
 
   /// Returns whether a start from this state would restore something that `state` has discarded.
   [[nodiscard]] bool is_outdated_by(const SavedState& state) const;
-  /// Returns whether a start from this state could fail to recognize a link's route in `state`.
+  /// Returns whether `state` has a new calibration, or a much narrower one.
   [[nodiscard]] bool lacks_route_of(const SavedState& state) const;
   /// Returns the part whose premises follow from `declared`. A copy keeps no measurement, unless
   /// `has_current_measurements` is set.
   [[nodiscard]] SavedState restrict_to(const Declarations& declared) const;
-  /// Returns the state for a node that has lost its time, and so cannot notice another route.
-  [[nodiscard]] SavedState forget_current_routes() const;
 
   friend bool operator==(const SavedState&, const SavedState&) = default;
 };

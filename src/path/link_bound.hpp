@@ -8,7 +8,7 @@
 #include "integrity/source_record.hpp"
 #include "path/calibration.hpp"
 #include "path/floor_survey.hpp"
-#include "path/route_evidence.hpp"
+#include "path/route_tracker.hpp"
 #include "path/slot_wait_detector.hpp"
 #include "path/surveyed_set.hpp"
 
@@ -17,6 +17,20 @@ namespace synctree {
 /// A confirmation is shorter than a horizon, so one that is valid at an adoption followed the
 /// fault.
 inline constexpr Duration kConfirmationDuration = kHorizon * 2 / 3;
+
+/// Stands for the end of a set that no packet has limited yet: about 30 years.
+inline constexpr double kUnlimitedNs = 1e18;
+
+/// Returns the limits of a link that has broken `limits`.
+[[nodiscard]] inline OscillatorLimits drop_offset_limit(OscillatorLimits limits) {
+  constexpr double kFaultyOffsetPpb = 1e6;
+  limits.max_offset_ppb = std::max(limits.max_offset_ppb, kFaultyOffsetPpb);
+  return limits;
+}
+
+[[nodiscard]] inline bool is_within_horizon(OscillatorTime first, OscillatorTime second) {
+  return std::chrono::abs(first - second) < kHorizon;
+}
 
 class LinkBound {
  public:
@@ -59,19 +73,23 @@ class LinkBound {
   /// `independent`, which the sources with `source_keys` gave. It needs `max_asymmetry_change_ns`.
   void calibrate(const TimeSet& parent, const TimeSet& independent,
                  const SourceKeys& source_keys = {});
+  /// Takes `local`, a set of true time that may rest on this link, as evidence of the route.
+  void verify_route(const TimeSet& parent, const TimeSet& local,
+                    const SourceKeys& source_keys = {}) {
+    prove_delays(parent, local, source_keys, {HUGE_VAL, HUGE_VAL});
+  }
   /// See `erase_dependent_routes`. Returns whether the set rested on a discarded calibration.
   bool discard_calibrations(std::optional<std::uint64_t> source_key);
-  /// Another source contradicts this link. Suspends the calibration if a longer route explains
-  /// that.
-  void dispute_calibration();
-  void roll_back_calibration() {
-    if (calibration_) calibration_->roll_back();
-  }
+  /// Discards what other sources have shown within a horizon, because one of them was wrong.
+  void roll_back_calibration();
   /// Null without `max_asymmetry_change_ns`.
   [[nodiscard]] const Calibration* get_calibration() const { return calibration_.get(); }
-  [[nodiscard]] std::optional<RouteCalibration> find_route_calibration() const {
-    return calibration_ ? calibration_->find_current() : std::nullopt;
-  }
+  /// Returns the calibration if the route is declared stable, or is verified.
+  [[nodiscard]] std::optional<RouteCalibration> find_route_calibration() const;
+  /// Returns the keys of the other sources that the set rests on.
+  [[nodiscard]] SourceKeys list_source_keys() const;
+  /// Returns the most likely half of (downstream - upstream delay). No bound may rest on it.
+  [[nodiscard]] double estimate_asymmetry_ns() const;
 
   /// Empty until each direction has a sample.
   [[nodiscard]] std::optional<LinkSet> compute_set(OscillatorTime time) const;
@@ -97,7 +115,7 @@ class LinkBound {
   }
   /// Returns whether round trips have refuted `min_round_trip_ns`.
   [[nodiscard]] bool is_floor_lowered() const {
-    return declared_floor_ns_ < path_.min_round_trip_ns.value_or(0);
+    return declared_floor_ns_ < delays_.get_path().min_round_trip_ns.value_or(0);
   }
   [[nodiscard]] const std::optional<LoweredFloor>& get_lowered_floor() const {
     return lowered_floor_;
@@ -132,6 +150,12 @@ class LinkBound {
     PerDirection<Sample> samples;
     double round_trip_ns;
   };
+  /// Exists while the set rests on a route that is not declared stable.
+  struct TrackedRoute {
+    RouteTracker tracker;
+    SourceKeys source_keys;                             ///< Of the sets that gave proofs.
+    OscillatorTime raise_time = OscillatorTime::min();  ///< When such a set last raised a limit.
+  };
   struct RefutedFloor {
     LinkSet earlier_set;
     LinkSet lower_set;  ///< From the exchange with the lowest round trip, taken as the floor.
@@ -139,53 +163,60 @@ class LinkBound {
   };
 
   void process_exchange(std::span<const Sample> samples, AcceptedSamples& accepted);
+  [[nodiscard]] bool check_sample(const Sample& sample);
+  [[nodiscard]] bool apply_sample(const Sample& sample);
   [[nodiscard]] bool drop_first_contradiction(OscillatorTime time);
   [[nodiscard]] bool has_unrefuted_drop(OscillatorTime time) const;
+  void break_link();
+  void start_surveyed_set();
+  void restart_surveyed_sets();
+  void widen_surveyed_set(double max_jump_ns);
+  void update_recent_set(const PerDirection<Sample>& samples,
+                         std::unique_ptr<PhaseSet<RemoteTime>>& set) const;
+  /// With `is_tracked`, it also takes the limit of the tracked route, which has no proof yet.
+  [[nodiscard]] LinkConstraint make_surveyed_constraint(const Sample& sample,
+                                                        bool is_tracked = true) const;
+  /// Requires a sample since the last `reset_phase`.
+  [[nodiscard]] const PhaseSet<RemoteTime>& get_phase_set() const {
+    return surveyed_set_ ? surveyed_set_->get_set() : proven_set_.value();
+  }
+
+  // In link_bound_floor.cpp.
   /// Returns whether the exchange is dropped.
   bool handle_low_round_trip(const LowExchange& exchange);
   [[nodiscard]] double fit_pair_gap_ns(const PerDirection<Sample>& first,
                                        const PerDirection<Sample>& second) const;
   void review_breaking_exchange(const PerDirection<Sample>& samples);
   void lower_or_refute_floor(OscillatorTime time, double max_round_trip_ns);
+  void lower_floor();
   void refute_floor(OscillatorTime time, double max_round_trip_ns);
   void restart_survey(double max_round_trip_ns);
-  void identify_route(const PerDirection<Sample>& samples);
-  [[nodiscard]] bool commit_exchange();
-  void suspend_silent_route();
-  void review_route_width(OscillatorTime time, double round_trip_ns);
-  void review_unverified_route(const TimeSet& parent, const TimeSet& independent);
-  void suspend_calibration();
-  void break_link();
   void change_floor();
-  void start_surveyed_set();
-  void restart_surveyed_sets();
-  [[nodiscard]] bool apply_sample(const Sample& sample);
-  void update_recent_set(const PerDirection<Sample>& samples,
-                         std::unique_ptr<PhaseSet<RemoteTime>>& set) const;
   [[nodiscard]] bool detect_slot_wait(const Sample& sample);
   void survey_exchange(const PerDirection<Sample>& samples, double round_trip_ns);
 
-  [[nodiscard]] PathLimits widen_correction_limit(PathLimits path) const;
-  [[nodiscard]] double compute_max_round_trip_ns(double gap_ns) const;
-  [[nodiscard]] bool check_sample(const Sample& sample);
-  [[nodiscard]] LinkConstraint make_constraint(const Sample& sample, double min_delay_ns) const;
-  [[nodiscard]] LinkConstraint make_surveyed_constraint(const Sample& sample) const;
-  [[nodiscard]] LinkConstraint make_uncalibrated_constraint(const Sample& sample) const;
-  /// Returns the set that the link reports, or null if that is the proven set.
-  [[nodiscard]] const SurveyedSet* find_reported_set() const {
-    return fallback_set_ ? fallback_set_.get() : surveyed_set_.get();
-  }
-  [[nodiscard]] double compute_min_delay_ns(Direction direction, double floor_ns) const;
+  // In link_bound_calibration.cpp.
+  [[nodiscard]] std::optional<RouteCalibration> find_stable_route() const;
+  /// Returns the floor, or the higher limit that follows from a stable route.
+  [[nodiscard]] double get_min_round_trip_ns() const;
+  void measure_route(const PerDirection<Sample>& samples);
+  void check_calibrated_round_trip(double max_round_trip_ns);
+  void withdraw_calibration();
+  /// `local` contains true time at the local oscillator, and `parent` at the parent's.
+  [[nodiscard]] double compute_max_delay_ns(const Sample& sample, const TimeSet& parent,
+                                            const TimeSet& local) const;
+  void prove_delays(const TimeSet& parent, const TimeSet& local, const SourceKeys& source_keys,
+                    PerDirection<double> max_limits_ns);
+  /// These return false on a contradiction. The second takes an upper limit on the true delay of
+  /// `sample`, and proves at most `max_limit_ns` for the opposite direction.
+  [[nodiscard]] bool track_route(std::span<const Sample> samples);
+  [[nodiscard]] bool prove_delay(const Sample& sample, double max_delay_ns,
+                                 double max_limit_ns = HUGE_VAL);
+  [[nodiscard]] double compute_route_tolerance_ns() const;
 
-  PathLimits path_;
-  OscillatorLimits declared_limits_;  ///< Of the link's rate.
-  OscillatorLimits limits_;           ///< The same, but without the offset limit after a break.
-  double sample_error_ns_ = 0;
-  /// Converts a duration between true time and the parent's clock, either way, to a lower limit.
-  double duration_scale_ = 1;
+  DelayLimits delays_;
+  OscillatorLimits limits_;  ///< Of the link's rate, but without the offset limit after a break.
   double declared_floor_ns_ = 0;
-  /// A delay that is corrected by `delay_asymmetry_ns` can be negative.
-  PerDirection<double> lowest_delay_ns_{};
   double max_floor_ns_ = std::numeric_limits<double>::infinity();
   PerDirection<EdgeContact> edge_contacts_;  ///< The newest packets near the edges.
   OscillatorTime exchange_time_;
@@ -208,16 +239,14 @@ class LinkBound {
   std::unique_ptr<FloorSurvey> survey_;
   std::unique_ptr<Calibration> calibration_;
   std::unique_ptr<ExchangeBlocks> route_blocks_;
-  std::vector<Sample> uncalibrated_samples_;   ///< The newest exchange, until `calibrate` takes it.
+  std::unique_ptr<TrackedRoute> route_;
+  std::vector<Sample> newest_samples_;  ///< Of a calibrated link, until another set takes them.
   std::unique_ptr<SurveyedSet> surveyed_set_;  ///< Once a survey or a calibration applies.
-  /// While the route is unverified: `surveyed_set_` without the calibration since that began.
-  std::unique_ptr<SurveyedSet> fallback_set_;
   std::unique_ptr<RefutedFloor> refuted_floor_;
   std::unique_ptr<PhaseSet<RemoteTime>> recent_set_;
   std::unique_ptr<PhaseSet<RemoteTime>> recovery_set_;
   std::optional<PhaseSet<RemoteTime>> proven_set_;
   SlotWaitDetector slot_waits_;
-  RouteEvidence route_evidence_;  ///< For `surveyed_set_`.
 };
 
 }  // namespace synctree

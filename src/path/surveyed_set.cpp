@@ -29,7 +29,7 @@ bool SurveyedSet::commit_exchange() {
   for (const Direction direction : {kUpstream, kDownstream}) {
     if (!std::exchange(is_confirmed_[direction], false)) continue;
     for (const LinkConstraint& constraint : pending_[direction])
-      is_consistent &= set_.apply_constraint(constraint, Assurance::kSurveyed);
+      is_consistent &= apply_constraint(constraint);
     pending_[direction].clear();
   }
   return is_consistent;

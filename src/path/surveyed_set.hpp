@@ -4,11 +4,9 @@
 #include <boost/circular_buffer.hpp>
 #include <vector>
 
-#include "proof/phase_set.hpp"
+#include "path/delay_limits.hpp"
 
 namespace synctree {
-
-using LinkConstraint = PhaseSet<RemoteTime>::Constraint;
 
 /// A shorter route that a queue in one direction hides would move the set. So a constraint is
 /// committed only once a packet of the other direction, in the same exchange or a later one, has
@@ -23,6 +21,10 @@ class SurveyedSet {
   [[nodiscard]] bool add_constraints(const LinkConstraint& proven, const LinkConstraint& surveyed);
   /// Commits what the packets since the last call confirm. Returns false on a contradiction.
   [[nodiscard]] bool commit_exchange();
+  /// Applies what is confirmed already. Returns false on a contradiction.
+  [[nodiscard]] bool apply_constraint(const LinkConstraint& constraint) {
+    return set_.apply_constraint(constraint, Assurance::kSurveyed);
+  }
   /// Widens the phase by `max_jump_ns`, and keeps the rate. `time` is that of the last exchange.
   void cover_jump(OscillatorTime time, double max_jump_ns);
 

@@ -193,9 +193,9 @@ void Source::update_time(Instant now) {
   if (!link_set || !set) return;
   // The local oscillator may hold time better than a grandmaster without its reference.
   if (served.max_steering_ppb > 0 && served.time.get_radius_ns() > set->get_radius_ns()) return;
-  const TimeEstimate estimate =
-      estimator_.value().compute_estimate(*link_set, estimate_asymmetry(), reply.status.estimate,
-                                          reply.is_grandmaster() || reply.is_third_party);
+  const TimeEstimate estimate = estimator_.value().compute_estimate(
+      *link_set, round_to_duration(bound_.get_link().value().estimate_asymmetry_ns()),
+      reply.status.estimate, reply.is_grandmaster() || reply.is_third_party);
   const double max_asymmetry_ns =
       link_key_.value().limits.path.max_asymmetry_ns.value_or(link_set->get_radius_ns());
   estimate_ = {estimate, *set, estimator_.value().compute_deviations(),
@@ -214,14 +214,6 @@ double Source::compute_revoked_error_ns(OscillatorTime now, const ServedTime& se
   if (!link_set) return radius_ns + kMaxDeclarationErrorNs;
   const TimeSet composed = compose_sets(*link_set, served.time, local_limits_);
   return std::max(radius_ns, composed.compute_offset_ns(*set).get_magnitude());
-}
-
-Duration Source::estimate_asymmetry() const {
-  const std::optional<RouteCalibration> route = bound_.get_link().value().find_route_calibration();
-  if (!route) return {};
-  const Interval declared_ns =
-      Interval{}.widen(session_.get_config().path.max_asymmetry_ns.value_or(HUGE_VAL));
-  return round_to_duration(declared_ns.clamp(route->compute_asymmetry_ns()).get_midpoint());
 }
 
 void Source::restore_measurements(const SavedState& state) {

@@ -63,8 +63,6 @@ class Source {
   [[nodiscard]] FaultState get_fault_state() const;
   /// Returns how wrong the parent's earlier time may be, if `served` has revoked it.
   [[nodiscard]] double compute_revoked_error_ns(OscillatorTime now, const ServedTime& served) const;
-  /// Returns the middle of the asymmetries that the calibration and the declared limit allow.
-  [[nodiscard]] Duration estimate_asymmetry() const;
   /// Returns the `Sample::steering_error_ns` of the parent's timestamp `remote_time`.
   [[nodiscard]] double compute_steering_error_ns(RemoteTime remote_time) const;
   void prepare_link(const ParentReply& reply);

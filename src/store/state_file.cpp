@@ -78,9 +78,7 @@ nlohmann::json format_route(const RouteCalibration& route) {
   entry["min_downstream_delay_ns"] = route.min_delay_ns[kDownstream];
   entry["min_upstream_delay_ns"] = route.min_delay_ns[kUpstream];
   entry["source_keys"] = route.source_keys;
-  entry["is_current"] = route.is_current;
-  entry["gap_range_ns"] = route.gap_range_ns;
-  entry["tracked_gap_ns"] = route.tracked_gap_ns;
+  entry["queueing_ns"] = route.queueing_ns;
   return entry;
 }
 
@@ -113,22 +111,18 @@ void check_evidence_keys(const nlohmann::json& evidence) {
 }
 
 RouteCalibrations parse_calibrations(const nlohmann::json& json) {
-  if (!json.is_array() || json.size() > kMaxCalibratedRouteCount) {
-    throw InputError(
-        fmt::format("calibrations must be arrays of at most {} routes", kMaxCalibratedRouteCount));
-  }
+  if (!json.is_array()) throw InputError("calibrations must be arrays");
   RouteCalibrations routes;
   for (const nlohmann::json& route : json) {
-    check_keys(route, format_route({}),
-               {"source_keys", "is_current", "gap_range_ns", "tracked_gap_ns"});
+    nlohmann::json known_route = route;
+    for (const char* key : {"is_current", "gap_range_ns", "tracked_gap_ns"}) known_route.erase(key);
+    check_keys(known_route, format_route({}), {"source_keys", "queueing_ns"});
     const Interval range_ns{-kMaxDelayNs, kMaxDelayNs};
     routes.push_back({parse_survey(route),
                       {read_number<double>(route, "min_downstream_delay_ns", range_ns),
                        read_number<double>(route, "min_upstream_delay_ns", range_ns)},
                       route.value("source_keys", SourceKeys{}),
-                      route.value("is_current", routes.empty()),
-                      route.value("gap_range_ns", std::optional<Interval>{}),
-                      route.value("tracked_gap_ns", std::optional<double>{})});
+                      route.value("queueing_ns", 0.0)});
     if (routes.back().compute_asymmetry_ns().get_width() < -1)
       throw InputError("the delays of a calibration must add up to at most its floor_ns");
   }

@@ -1,7 +1,6 @@
 // A link is calibrated with every error at one limit, and then used with each at the other.
 #include "path/calibration.hpp"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "path/link_bound.hpp"
@@ -21,7 +20,9 @@ void add_exchange(LinkBound& link, Duration time, Duration bias) {
 
 TEST(CalibrationTest, SetReachesTheTruthWithEveryErrorAtItsLimit) {
   for (const int sign : {-1, 1}) {
-    LinkBound link({.path = {.min_round_trip_ns = 100'000, .max_asymmetry_change_ns = 70},
+    LinkBound link({.path = {.min_round_trip_ns = 100'000,
+                             .max_asymmetry_change_ns = 70,
+                             .max_round_trip_change_ns = 0},
                     .local_oscillator = kOscillator,
                     .remote_oscillator = kOscillator,
                     .max_sample_error_ns = 30});
@@ -45,224 +46,157 @@ TEST(CalibrationTest, SetReachesTheTruthWithEveryErrorAtItsLimit) {
   }
 }
 
-/// Adds 60 s of exchanges from `start_time`, and returns the range of the parent's phase error.
-Interval measure_error_ns(LinkBound& link, Duration start_time, PerDirection<Duration> delays,
-                          bool has_reference = false) {
-  const Duration end_time = start_time + 60s;
-  for (Duration time = start_time; time < end_time; time += 100ms) {
-    link.add_sample({kUpstream, OscillatorTime{time}, RemoteTime{time + delays[kUpstream]}});
-    link.add_sample({kDownstream, OscillatorTime{time}, RemoteTime{time - delays[kDownstream]}});
-    const TimeSet set = make_pulse_set(OscillatorTime{time}, ReferenceTime{time}, 100, kOscillator);
-    if (has_reference) link.calibrate(set, set);
-  }
-  return link.compute_set(OscillatorTime{end_time}).value().compute_error_ns(RemoteTime{end_time});
-}
-
-constexpr LinkLimits kCalibratedLinkLimits{
-    .path = {.min_round_trip_ns = 100'000, .max_asymmetry_change_ns = 20},
-    .local_oscillator = kOscillator,
-    .remote_oscillator = kOscillator,
-    .max_sample_error_ns = 30};
-
-/// A route of 58 and 42 µs as 0.6.0 stored it: its lowest gap is 600 ns above the floor.
-RouteCalibrations make_legacy_calibrations() {
-  return {
-      {.round_trip_ns = {100'000, 100'600}, .min_delay_ns = {57'700, 41'700}, .is_current = true}};
-}
-
-TEST(CalibrationTest, LegacyLowestGapDoesNotVerifyALongerRoute) {
-  LinkBound link(kCalibratedLinkLimits, make_legacy_calibrations());
-  EXPECT_TRUE(measure_error_ns(link, 100s, {50us, 50'600ns}).contains(0));
-}
-
-TEST(CalibrationTest, LegacyCalibrationAppliesAgainAfterAReferenceHasVerifiedIt) {
-  constexpr PerDirection<Duration> kDelays{58us, 42us};
-  LinkBound link(kCalibratedLinkLimits, make_legacy_calibrations());
-  EXPECT_GT(measure_error_ns(link, 100s, kDelays).get_width(), 90'000);
-  EXPECT_TRUE(link.find_route_calibration());
-  measure_error_ns(link, 160s, kDelays, true);
-  LinkBound restarted_link(kCalibratedLinkLimits, link.get_calibration()->get_routes());
-  for (LinkBound* outage_link : {&link, &restarted_link}) {
-    const Interval error_ns = measure_error_ns(*outage_link, 220s, kDelays);
-    EXPECT_TRUE(error_ns.contains(0));
-    EXPECT_LT(error_ns.get_width(), 1000);
-  }
-}
-
-TEST(CalibrationTest, LinkWithoutAWindowCalibratesALongerRouteAfterASilence) {
-  LinkBound link({.path = {.min_round_trip_ns = 100'000, .max_asymmetry_change_ns = 20},
-                  .local_oscillator = kOscillator,
-                  .remote_oscillator = kOscillator});
-  for (const auto& [start, delay] : {std::pair{100s, 50us}, {200s, 52us}}) {
-    for (Duration time = start; time < start + 60s; time += 100ms) {
-      link.add_sample({kUpstream, OscillatorTime{time}, RemoteTime{time + delay}});
-      link.add_sample({kDownstream, OscillatorTime{time}, RemoteTime{time - delay}});
-      const TimeSet set =
-          make_pulse_set(OscillatorTime{time}, ReferenceTime{time}, 100, kOscillator);
-      link.calibrate(set, set);
-    }
-    EXPECT_NEAR(link.find_route_calibration().value().round_trip_ns.high, to_nanoseconds(2 * delay),
-                1);
-  }
-}
-
-class RouteTest : public testing::Test {
+/// Both clocks show true time, and the link is calibrated on a route of 58 and 42 µs.
+class CalibratedLinkTest : public testing::Test {
  protected:
-  void measure_route(double downstream_ns, double upstream_ns, int horizon_count = 2) {
-    const double round_trip_ns = downstream_ns + upstream_ns;
-    floor_.floor_ns = floor_.declared_floor_ns = round_trip_ns - slack_ns_;
-    for (int index = 0; index < horizon_count; ++index) {
-      add_gaps(round_trip_ns);
-      calibration_.add_delay(kDownstream, downstream_ns + 100);
-      calibration_.add_delay(kUpstream, upstream_ns + 100);
-      calibration_.promote_pending(now_ += kHorizon, 0);
-    }
-    add_gaps(round_trip_ns);
+  static constexpr PerDirection<Duration> kDelays{58us, 42us};
+
+  static LinkBound make_link(PathLimits path, RouteCalibrations routes = {}) {
+    path.max_asymmetry_change_ns = 20;
+    return LinkBound({path, kOscillator, kOscillator, 30}, std::move(routes));
   }
-  /// Each 16 gaps rise from `lowest_ns` in steps of `step_ns`.
-  void add_gaps(double lowest_ns, double step_ns = 0, int count = 256) {
-    for (int index = 0; index < count; ++index) {
-      ExchangeBlocks::RoundTrips round_trips{RoundTrip{lowest_ns + index % 16 * step_ns}};
-      if (index % 4 == 3) round_trips.push_back({round_trips[0].gap_ns - 3 * step_ns});
-      calibration_.add_exchange(exchange_time_ += Duration{1s} / 16, round_trips, floor_);
+  void calibrate_link(const PathLimits& path = {.min_round_trip_ns = 100'000}) {
+    link_ = make_link(path);
+    exchange_packets(240s, kDelays, true);
+    ASSERT_TRUE(link_.find_route_calibration());
+  }
+  /// Expects the set to contain the truth after each exchange, and returns its last width.
+  double exchange_packets(Duration duration, PerDirection<Duration> delays,
+                          bool has_reference = false) {
+    for (const Duration end_time = now_ + duration; now_ < end_time; now_ += 100ms) {
+      link_.add_sample({kUpstream, OscillatorTime{now_}, RemoteTime{now_ + delays[kUpstream]}});
+      link_.add_sample({kDownstream, OscillatorTime{now_}, RemoteTime{now_ - delays[kDownstream]}});
+      const TimeSet set =
+          make_pulse_set(OscillatorTime{now_}, ReferenceTime{now_}, 100, kOscillator);
+      if (has_reference) link_.calibrate(set, set);
+      if (!compute_error_ns().contains(0)) {
+        ADD_FAILURE() << "the set misses the truth at " << to_seconds(now_) << " s";
+        break;
+      }
+    }
+    return compute_error_ns().get_width();
+  }
+  [[nodiscard]] Interval compute_error_ns() const {
+    const std::optional<LinkSet> set = link_.compute_set(OscillatorTime{now_});
+    return set ? set->compute_error_ns(RemoteTime{now_}) : Interval{}.widen(HUGE_VAL);
+  }
+
+  LinkBound link_ = make_link({});
+  Duration now_ = 100s;
+};
+
+TEST_F(CalibratedLinkTest, ChangeableRouteStaysNarrowWithoutItsReference) {
+  calibrate_link();
+  EXPECT_LT(exchange_packets(600s, kDelays), 700);
+  now_ += 10s;
+  EXPECT_LT(exchange_packets(1s, kDelays), 700);
+  EXPECT_TRUE(link_.find_route_calibration());
+}
+
+TEST_F(CalibratedLinkTest, ChangeableRouteKeepsTheWidthThatItHadAfterASilence) {
+  for (const Duration shortening : {0ns, 900ns, -900ns}) {
+    calibrate_link();
+    now_ += 50s;
+    const double width_ns = compute_error_ns().get_width();
+    EXPECT_GT(width_ns, 2000);
+    EXPECT_NEAR(exchange_packets(600s, {58us - shortening, 42us + shortening}), width_ns, 900);
+    EXPECT_FALSE(link_.find_route_calibration());
+  }
+}
+
+TEST_F(CalibratedLinkTest, DrainingQueueDoesNotHideAReroute) {
+  calibrate_link();
+  for (Duration queue = 8us; queue >= 0us; queue -= 10ns)
+    exchange_packets(1s, {50us + queue, 50us});
+}
+
+TEST_F(CalibratedLinkTest, ReturnOfTheRouteDoesNotVerifyThePacketsOfAnother) {
+  calibrate_link();
+  now_ += 10s;
+  exchange_packets(20s, {57'700ns, 44us});
+  exchange_packets(20s, kDelays);
+}
+
+TEST_F(CalibratedLinkTest, StoredCalibrationNeedsAStableRouteOrAnotherSet) {
+  calibrate_link();
+  const RouteCalibrations routes = link_.get_calibration()->get_routes();
+  link_ = make_link({.min_round_trip_ns = 100'000}, routes);
+  EXPECT_GT(exchange_packets(60s, {50us, 50us}), 90'000);
+  exchange_packets(1s, kDelays, true);
+  EXPECT_LT(exchange_packets(60s, kDelays), 700);
+  link_ = make_link({.floor_window_s = 600, .max_round_trip_change_ns = 400}, routes);
+  EXPECT_LT(exchange_packets(1s, kDelays), 1100);
+}
+
+TEST_F(CalibratedLinkTest, StableRouteCoversItsDeclaredShortening) {
+  calibrate_link();
+  link_ = make_link({.floor_window_s = 600, .max_round_trip_change_ns = 3000},
+                    link_.get_calibration()->get_routes());
+  EXPECT_LT(exchange_packets(10s, {56'500ns, 40'500ns}), 700);
+  EXPECT_EQ(link_.get_refutation_count(), 0);
+}
+
+TEST_F(CalibratedLinkTest, StableRouteStaysNarrowOnAHigherFloor) {
+  calibrate_link();
+  link_ = make_link({.min_round_trip_ns = 103'000, .max_round_trip_change_ns = 3000},
+                    link_.get_calibration()->get_routes());
+  EXPECT_LT(exchange_packets(10s, {59'500ns, 43'500ns}), 700);
+}
+
+TEST_F(CalibratedLinkTest, ShorterRoundTripDiscardsTheCalibrationOfAStableRoute) {
+  calibrate_link();
+  link_ = make_link({.floor_window_s = 600, .max_round_trip_change_ns = 400},
+                    link_.get_calibration()->get_routes());
+  EXPECT_GT(exchange_packets(10s, {55us, 42us}), 90'000);
+  EXPECT_TRUE(link_.get_calibration()->get_routes().empty());
+}
+
+TEST_F(CalibratedLinkTest, LongerRoundTripSuspendsTheCalibrationOfAStableRoute) {
+  calibrate_link({.floor_window_s = 10, .max_round_trip_change_ns = 400});
+  exchange_packets(600s, {58us, 45us});
+  EXPECT_FALSE(link_.find_route_calibration());
+  EXPECT_EQ(link_.get_refutation_count(), 1);
+}
+
+class MeasurementTest : public testing::Test {
+ protected:
+  void measure_route(double downstream_ns, double upstream_ns, int horizon_count = 2,
+                     bool is_verified = true) {
+    for (int index = 0; index < horizon_count; ++index) {
+      ASSERT_TRUE(calibration_.add_round_trip(kFloorNs));
+      calibration_.add_delay(kDownstream, downstream_ns + 100, kFloorNs);
+      calibration_.add_delay(kUpstream, upstream_ns + 100, kFloorNs);
+      calibration_.promote_pending(now_ += kHorizon, kFloorNs, 0, is_verified);
     }
   }
   [[nodiscard]] Interval get_asymmetry_ns() const {
-    return calibration_.find_current().value().compute_asymmetry_ns();
+    return calibration_.find_route(kFloorNs).value().compute_asymmetry_ns();
   }
 
-  Calibration calibration_{0, {}};
-  LinkFloor floor_{10'000, 10'000, std::nullopt, 10};
-  double slack_ns_ = 0;
-  OscillatorTime exchange_time_;
+  static constexpr double kFloorNs = 10'000;
+  Calibration calibration_{{.max_asymmetry_change_ns = 0}, {}};
   OscillatorTime now_;
 };
 
-TEST_F(RouteTest, EachRouteKeepsItsOwnCalibration) {
+TEST_F(MeasurementTest, LowerFloorLowersBothDelays) {
   measure_route(7000, 3000);
-  calibration_.leave_route();
-  measure_route(9000, 15'000, 0);
-  EXPECT_FALSE(calibration_.find_current());
-  measure_route(9000, 15'000);
-  EXPECT_EQ(get_asymmetry_ns(), (Interval{-3100, -2900}));
-  calibration_.leave_route();
-  measure_route(7000, 3000, 0);
-  EXPECT_EQ(get_asymmetry_ns(), (Interval{1900, 2100}));
+  EXPECT_EQ(calibration_.find_route(9000).value().min_delay_ns, (PerDirection<double>{6400, 2400}));
 }
 
-TEST_F(RouteTest, LowerFloorLowersBothDelays) {
-  measure_route(7000, 3000);
-  floor_.floor_ns = 9000;
-  add_gaps(10'000);
-  EXPECT_EQ(calibration_.find_current().value().min_delay_ns, (PerDirection<double>{6400, 2400}));
-}
-
-TEST_F(RouteTest, QueuedExchangeDoesNotSelectALongerRoute) {
-  measure_route(17'000, 5000);
-  calibration_.leave_route();
-  floor_.floor_ns = floor_.declared_floor_ns = 10'000;
-  add_gaps(22'000);
-  EXPECT_FALSE(calibration_.find_current());
-  floor_ = {21'900, 10'000, 22'000, 10};
-  add_gaps(22'000);
-  EXPECT_TRUE(calibration_.find_current());
-}
-
-TEST_F(RouteTest, ShorterRouteAboveTheDeclaredFloorIsAnotherRoute) {
-  for (const bool is_current : {false, true}) {
-    calibration_ = {0, {{{10'000, 15'000}, {2000, 3000}, {}, is_current}}};
-    for (const double lowest_ns : {15'000.0, 10'000.0}) {
-      add_gaps(lowest_ns);
-      EXPECT_EQ(calibration_.find_current().has_value(), is_current && lowest_ns == 15'000);
-    }
-  }
-}
-
-TEST_F(RouteTest, LongerRouteWithinTheJitterIsAnotherRoute) {
-  measure_route(7000, 3000);
-  add_gaps(10'000, 100);
-  calibration_.suspend_route();
-  add_gaps(10'100, 100);
-  EXPECT_FALSE(calibration_.find_current());
-  add_gaps(10'000, 100);
-  EXPECT_TRUE(calibration_.find_current());
-}
-
-TEST_F(RouteTest, ShorterRouteWithinTheSlackIsAnotherRoute) {
-  slack_ns_ = 1000;
-  measure_route(7000, 3000);
-  add_gaps(9500);
-  EXPECT_FALSE(calibration_.find_current());
-  calibration_.suspend_route();
-  for (const double gap_ns : {10'000, 9500}) {
-    add_gaps(gap_ns, 100, 4);
-    EXPECT_FALSE(calibration_.find_current());
-  }
-}
-
-TEST_F(RouteTest, RoutesWithEqualRoundTripsAreBothCovered) {
-  measure_route(7000, 3000);
-  RouteCalibrations routes = calibration_.get_routes();
-  routes.push_back({{10'000, 10'000}, {3900, 5900}});
-  calibration_ = {0, routes};
-  add_gaps(10'000);
-  EXPECT_EQ(get_asymmetry_ns(), (Interval{-1100, 2100}));
-}
-
-TEST_F(RouteTest, RouteIsRecognizedAfterItsRoundTripHasDrifted) {
-  for (const int sign : {-1, 1}) {
-    calibration_ = {0, {}};
-    slack_ns_ = 500;
-    measure_route(7000, 3000);
-    for (int change_ns = 0; change_ns <= 300; ++change_ns) add_gaps(10'000 + sign * change_ns);
-    calibration_.suspend_route();
-    add_gaps(10'000 + sign * 300);
-    EXPECT_TRUE(calibration_.find_current());
-  }
-}
-
-TEST_F(RouteTest, NeitherWarmingNorAQueueWidensTheRangeOfARoute) {
-  slack_ns_ = 500;
-  measure_route(7000, 3000);
-  for (int change_ns = 0; change_ns <= 300; ++change_ns) add_gaps(10'000 + change_ns);
-  add_gaps(11'100, 0, 10'000);
-  for (const double gap_ns : {10'000, 10'700, 10'300}) {
-    calibration_.suspend_route();
-    add_gaps(gap_ns);
-    EXPECT_EQ(calibration_.find_current().has_value(), gap_ns == 10'300) << gap_ns;
-  }
-}
-
-TEST_F(RouteTest, OnlyTheOriginalRoundTripMatchesAfterAGradualQueue) {
-  slack_ns_ = 500;
-  measure_route(7000, 3000);
-  for (int queue_ns = 0; queue_ns <= 400; queue_ns += 4) add_gaps(10'000 + queue_ns, 0, 16);
-  for (const double gap_ns : {10'400, 10'200, 10'000}) {
-    add_gaps(gap_ns);
-    EXPECT_EQ(calibration_.find_current().has_value(), gap_ns != 10'200) << gap_ns;
-  }
-}
-
-TEST_F(RouteTest, KnownFailureEndOfAStandingQueueLeavesTheRoute) {
-  calibration_ = {0, {{{10'000, 12'500}, {6900, 400}, {}, true}}};
-  add_gaps(12'500);
-  ASSERT_TRUE(calibration_.find_current());
-  add_gaps(10'000);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(calibration_.find_current()), "");
-}
-
-TEST_F(RouteTest, RollbackDiscardsTheLastHorizon) {
+TEST_F(MeasurementTest, RollbackDiscardsTheLastHorizon) {
   measure_route(8000, 2000, 1);
-  EXPECT_FALSE(calibration_.find_current());
+  EXPECT_FALSE(calibration_.find_route(kFloorNs));
   calibration_.roll_back();
   measure_route(7000, 3000);
   EXPECT_EQ(get_asymmetry_ns(), (Interval{1900, 2100}));
 }
 
-TEST_F(RouteTest, ContradictingMeasurementIsIgnored) {
+TEST_F(MeasurementTest, ContradictingMeasurementReplacesOnlyAnUnverifiedCalibration) {
   measure_route(7000, 3000);
   measure_route(8000, 2000, 5);
   EXPECT_EQ(get_asymmetry_ns(), (Interval{1900, 2100}));
+  measure_route(8000, 2000, 1, false);
+  EXPECT_EQ(get_asymmetry_ns(), (Interval{2900, 3100}));
 }
 
 }  // namespace

@@ -111,14 +111,14 @@ TEST(StateFile, ReadsAFileWithOnlyAFrequency) {
             SavedState{7});
 }
 
-TEST(StateFile, FirstRouteOfAnEarlierReleaseIsTheCurrentOne) {
+TEST(StateFile, ReadsTheRoutesOfEarlierReleases) {
   const std::string route = R"({"floor_ns": 100, "lowest_round_trip_ns": 3100,
-                                "min_downstream_delay_ns": 10, "min_upstream_delay_ns": 20})";
+                                "min_downstream_delay_ns": 10, "min_upstream_delay_ns": 20)";
   const std::string text =
-      R"({"version": 1, "frequency_ppb": 7, "calibrations": {"a": [)" + route + "," + route + "]}}";
-  const RouteCalibrations routes = parse_state_file(text, kMaxOffsetPpb).calibrations.at("a");
-  EXPECT_TRUE(routes.at(0).is_current);
-  EXPECT_FALSE(routes.at(1).is_current);
+      R"({"version": 1, "frequency_ppb": 7, "calibrations": {"a": [)" + route + "}," + route +
+      R"(, "source_keys": [5], "is_current": false, "gap_range_ns": null, "tracked_gap_ns": 9}]}})";
+  EXPECT_EQ(parse_state_file(text, kMaxOffsetPpb).calibrations.at("a"),
+            (RouteCalibrations{{{100, 3100}, {10, 20}}, {{100, 3100}, {10, 20}, {5}}}));
 }
 
 TEST(StateFile, IgnoresTheEpochOfAnEarlierRelease) {
@@ -154,7 +154,7 @@ TEST(StateFile, RejectsOtherVersionsAndImpossibleFrequencies) {
 TEST(StateFileTest, KeepsTheCalibrationOfEachRoute) {
   SavedState state{
       .calibrations = {{"192.0.2.1", {{{1000, 1020}, {700.5, 200}}, {{5000, 5000}, {0, 4000}}}}}};
-  state.calibrations.begin()->second[0].tracked_gap_ns = 1030;
+  state.calibrations.begin()->second[0].queueing_ns = 130;
   EXPECT_EQ(parse_state_file(format_state_file(state), 1), state);
   state.calibrations.begin()->second[0].min_delay_ns[kUpstream] = 400;
   EXPECT_ANY_THROW(std::ignore = parse_state_file(format_state_file(state), 1));

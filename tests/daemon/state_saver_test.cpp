@@ -100,13 +100,12 @@ class LegacyStateFileTest : public testing::Test {
   const std::string endpoint = format_endpoint(config.node.parents[0].endpoint);
 };
 
-TEST_F(LegacyStateFileTest, FullDiskKeepsTheCalibrationButNotItsCurrentRoute) {
+TEST_F(LegacyStateFileTest, FullDiskKeepsTheCalibration) {
   // The second start cannot write a single byte, and has nothing to discard.
   for (const rlim_t max_file_size : {kBlockSize, rlim_t{0}}) {
     const SavedState state = run_saver(max_file_size);
     EXPECT_EQ(state.frequency_ppb, 7);
     ASSERT_EQ(state.calibrations.size(), 1);
-    EXPECT_FALSE(state.calibrations.at(endpoint).at(0).is_current);
     EXPECT_FALSE(state.is_copy);
   }
   const SavedState state = run_saver(1 << 20);
@@ -124,10 +123,6 @@ TEST_F(LegacyStateFileTest, KnownFailureFullDiskKeepsTheCalibrationOfACorrectedL
   const SavedState state = run_saver(kBlockSize);
   config.node.parents[0].path.max_asymmetry_change_ns = 900;
   EXPECT_EQ(state.restrict_to(make_declarations(config)).calibrations.size(), 1);
-}
-
-TEST_F(LegacyStateFileTest, UnwritableFileKeepsNoCurrentRoute) {
-  EXPECT_TRUE(run_saver(0).calibrations.empty());
 }
 
 }  // namespace

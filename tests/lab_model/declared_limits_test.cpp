@@ -133,6 +133,20 @@ TEST(DeclaredLimits, ASurveyedRouteMayOnlyLengthenSymmetrically) {
               match_only_limit("link.wire.survey.route_shortening_ns", 800, "shift_delay at 7 s"));
 }
 
+TEST(DeclaredLimits, AStableRouteLimitsTheChangesOfItsRoundTripAndAsymmetry) {
+  constexpr const char* kLimits =
+      "min_round_trip_ns = 9000, max_asymmetry_change_ns = 20, max_round_trip_change_ns = 500";
+  EXPECT_THAT(find_shift_limits(kLimits, "down_ns = 270, up_ns = 230, duration_s = 9"), IsEmpty());
+  for (const char* shift : {"down_ns = 300, up_ns = 300", "down_ns = -300, up_ns = -300"}) {
+    EXPECT_THAT(
+        find_shift_limits(kLimits, shift),
+        match_only_limit("link.wire.declared.max_round_trip_change_ns", 600, "shift_delay at 7 s"));
+  }
+  EXPECT_THAT(
+      find_shift_limits(kLimits, "down_ns = 100"),
+      match_only_limit("link.wire.declared.max_asymmetry_change_ns", 50, "shift_delay at 7 s"));
+}
+
 std::vector<BrokenLimit> find_queue_limits(std::string_view limits, std::string_view event) {
   return find_limits({.events = fmt::format(R"({{ at_s = 10, nodes = ["first"], {} }})", event),
                       .link = format_link(limits),

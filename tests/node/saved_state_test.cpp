@@ -90,30 +90,17 @@ TEST_F(SavedStateTest, DiscardIsSavedWithoutALockAndUntilItSucceeds) {
   EXPECT_FALSE(select_state());
 }
 
-TEST(SaveScheduleTest, NewOrDriftedCalibrationIsSavedAtOnce) {
+TEST(SaveScheduleTest, NewNarrowerOrReplacedCalibrationIsSavedAtOnce) {
   SaveSchedule schedule;
-  const auto make_state = [](Interval range_ns) {
-    return ExportedState{{.calibrations = {{"parent", {{.gap_range_ns = range_ns}}}}}, true};
+  const auto make_state = [](PerDirection<double> min_delay_ns) {
+    return ExportedState{{.calibrations = {{"parent", {{{1000, 1010}, min_delay_ns}}}}}, true};
   };
-  for (const ExportedState& exported :
-       {ExportedState{{}, true}, make_state({1000, 1010}), make_state({1100, 1110})}) {
+  for (const ExportedState& exported : {ExportedState{{}, true}, make_state({100, 100}),
+                                        make_state({800, 100}), make_state({100, 800})}) {
     ASSERT_TRUE(schedule.select_state({}, exported));
     schedule.record_result(true);
     EXPECT_FALSE(schedule.select_state({}, exported));
   }
-}
-
-TEST(SaveScheduleTest, ChangedTrackedGapIsSavedAfterFiveMinutes) {
-  SaveSchedule schedule;
-  ExportedState exported{{.calibrations = {{"parent", {{.tracked_gap_ns = 1000}}}}}, true};
-  MonotonicTime now;
-  for (int save_count = 0; save_count < 20; ++save_count) {
-    ASSERT_TRUE(schedule.select_state(now += 1h, exported));
-    schedule.record_result(true);
-  }
-  exported.state.calibrations.at("parent").front().tracked_gap_ns = 1100;
-  EXPECT_FALSE(schedule.select_state(now, exported));
-  EXPECT_TRUE(schedule.select_state(now + 5min, exported));
 }
 
 TEST(SaveScheduleTest, LegacyFileGetsItsDeclarationsWithoutALock) {

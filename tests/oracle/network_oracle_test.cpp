@@ -118,6 +118,20 @@ TEST(NetworkOracleTest, LocalReferenceNarrowsTheBoundAndCalibratesALink) {
   EXPECT_THAT(make_oracle(scenario, kRelay).compute_error_ns(200), has_radius(100 + 2 * 40));
 }
 
+TEST(NetworkOracleTest, OnlyAStableRouteKeepsItsCalibrationAcrossAPartition) {
+  Scenario scenario = make_chain("");
+  scenario.events = {{.action = EventAction::kReferenceLoss, .span = {100001ms}, .nodes = {kRelay}},
+                     {.action = EventAction::kPartition, .span = {110s, 170s}, .nodes = {kRelay}}};
+  scenario.nodes[kRelay].events = {0, 1};
+  scenario.nodes[kRelay].gnss_error_ns = 0;
+  PathLimits& declared = scenario.link_classes.front().declared;
+  declared.max_asymmetry_ns.reset();
+  declared.max_asymmetry_change_ns = 100;
+  EXPECT_GT(make_oracle(scenario, kRelay).compute_error_ns(200).high, 500);
+  declared.max_round_trip_change_ns = 0;
+  EXPECT_THAT(make_oracle(scenario, kRelay).compute_error_ns(200), has_radius(100 + 2 * 40));
+}
+
 TEST(LivenessOracleTest, MissInAStandingQueueIsUnavoidable) {
   // The larger scenario takes the replay.
   for (const int radio_count : {1, 200}) {

@@ -24,8 +24,6 @@ BROKEN_LIMITS_BY_KNOWN_FAILURE = {
     "false-edit-outvotes-receiver": {"max_asymmetry_ns"},
     "first-lock-below-false-edit": {"max_asymmetry_ns"},
     "relays-outvote-own-grandmaster": {"max_asymmetry_ns"},
-    "route-within-tolerance": {"max_asymmetry_change_ns"},
-    "shorter-route-matches-briefly": {"max_asymmetry_change_ns", "min_round_trip_ns"},
 }
 CASE_SEED_COUNT = int(os.environ.get("SYNCTREE_CASE_SEED_COUNT", 3))
 

@@ -28,10 +28,8 @@ def test_radio_stays_usable_for_four_hours_below_rubidium_grandmasters(tmp_path)
 
 
 def test_synctreectl_shows_a_stored_calibration_as_keys_to_declare(grandmaster, radio):
-    # The timestamp errors cover any round trip of the loopback interface, so the route matches.
-    radio.config["network"]["max_timestamp_error_ns"] = 400_000
     radio.config["parent"][0].update(
-        min_round_trip_ns=100, max_asymmetry_change_ns=1, delay_asymmetry_ns=5
+        min_round_trip_ns=100, max_asymmetry_change_ns=1, max_round_trip_change_ns=0, delay_asymmetry_ns=5
     )
     grandmaster.start()
     radio.start().wait_for_exchanges()
