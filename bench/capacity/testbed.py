@@ -70,8 +70,7 @@ class Settings:
     duration_s: int = 6
     timestamp_slot_count: int = 0
     key_algorithm: str | None = None
-    raw_frames: bool = False
-    raw_requests: bool = False
+    uses_udp: bool = False
     random_intervals: bool = False
 
 
@@ -104,8 +103,7 @@ class Testbed:
         table = {
             "max_clients": MAX_CLIENTS,
             "worker_count": self.settings.core_count,
-            "raw_frames": self.settings.raw_frames,
-            "raw_requests": self.settings.raw_requests,
+            **({"fast_path": False} if self.settings.uses_udp else {}),
             **server_settings,
         }
         lines = "".join(f"{key} = {json.dumps(value)}\n" for key, value in table.items())

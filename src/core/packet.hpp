@@ -62,16 +62,11 @@ using TimestampToken = std::uint64_t;
 /// Set in the tokens of a node's client side, clear in those of its server.
 inline constexpr TimestampToken kClientTokenFlag = TimestampToken{1} << 63;
 
-/// Of this many consecutive Delay_Req of a client, at least one passes the input firewall. It is a
-/// prime, so that this holds for any stride of sequenceId but its multiples.
-inline constexpr std::uint8_t kFilteredRequestPeriod = 17;
-
 struct IncomingPacket {
   Endpoint source;
   Channel channel = Channel::kEvent;
   std::span<const std::uint8_t> payload;
   std::optional<OscillatorTime> receive_time;  ///< Absent if the packet was not stamped.
-  bool bypassed_firewall = false;
 };
 
 struct OutgoingPacket {

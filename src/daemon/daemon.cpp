@@ -102,6 +102,7 @@ Daemon::Daemon(EventLoop& loop, std::string config_path)
       config_(load_config(config_path_)),
       loop_(loop),
       signal_watcher_(loop_, [this](int signal_number) { handle_signal(signal_number); }),
+      fast_path_manager_(loop_, config_),
       stored_state_(load_saved_state(config_)),
       port_state_timer_(loop_,
                         [this] {
@@ -117,12 +118,14 @@ Daemon::Daemon(EventLoop& loop, std::string config_path)
           [this](std::string_view event_name, std::string_view cause) {
             log_warning(event_name, cause);
             port_state_timer_.set_deadline({});
-          }),
+          },
+          fast_path_manager_.get_fast_path()),
       config_reloader_(loop_, config_path_),
       health_monitor_(loop_, runtime_, alarms_),
       state_saver_(loop_, runtime_, config_, alarms_, stored_state_),
       control_server_(loop_, config_.control_socket_path,
                       [this](std::string_view line) { return handle_request(line); }) {
+  fast_path_manager_.take_over_filter();
   for (const std::string& name : config_.runtime.list_interface_names()) {
     interface_monitors_.emplace_back(loop_, runtime_, name);
   }
@@ -227,6 +230,7 @@ Json Daemon::get_status() {
   status["config"] = encode_config_digest(config_.digest);
   status["alarms"] = alarms_.get_messages();
   status["counters"]["dropped_log_line_count"] = get_dropped_log_line_count();
+  status["fast_path"] = fast_path_manager_.get_fast_path() != nullptr;
   status["version"] = SYNCTREE_VERSION;
   return status;
 }

@@ -8,6 +8,7 @@
 #include "daemon/config/daemon_config.hpp"
 #include "daemon/config_reloader.hpp"
 #include "daemon/control_server.hpp"
+#include "daemon/fast_path_manager.hpp"
 #include "daemon/health_monitor.hpp"
 #include "daemon/interface_monitor.hpp"
 #include "daemon/lost_grant_canceller.hpp"
@@ -55,6 +56,7 @@ class Daemon {
   EventLoop& loop_;
   /// Precedes all that logs or starts a thread, because each thread must inherit its signal mask.
   SignalWatcher signal_watcher_;
+  FastPathManager fast_path_manager_;
   SavedState stored_state_;  ///< The state file at the start.
   Timer port_state_timer_;   ///< Expires after each event of `runtime_`, even of its constructor.
   NodeRuntime runtime_;

@@ -78,6 +78,12 @@ std::uint32_t find_interface_index(const std::string& interface_name) {
   return index;
 }
 
+int find_link_type(const std::string& interface_name) {
+  ifreq request{};
+  if (send_request(interface_name, SIOCGIFHWADDR, request) < 0) return -1;
+  return request.ifr_hwaddr.sa_family;
+}
+
 bool has_carrier(const std::string& interface_name) {
   ifreq request{};
   return send_request(interface_name, SIOCGIFFLAGS, request) == 0 &&

@@ -10,6 +10,8 @@ namespace synctree {
 /// Throws std::system_error if the interface does not exist.
 [[nodiscard]] std::uint32_t find_interface_index(const std::string& interface_name);
 [[nodiscard]] bool has_carrier(const std::string& interface_name);
+/// Returns an ARPHRD_ constant, or a negative value if the interface does not exist.
+[[nodiscard]] int find_link_type(const std::string& interface_name);
 /// Returns a negative value if the interface has no PHC at present.
 [[nodiscard]] int find_phc_index(const std::string& interface_name);
 

@@ -49,7 +49,7 @@ class NodeRuntime::Implementation final : public NodeOutput, public TransportHan
   Implementation(EventLoop& loop, const RuntimeConfig& runtime_config,
                  const NodeConfig& node_config, EventCallback event_callback,
                  const SavedState& saved_state, WarningCallback warning_callback,
-                 const CheckpointCallback& checkpoint_callback)
+                 const CheckpointCallback& checkpoint_callback, FastPath* fast_path)
       : worker_count_(validate_worker_count(runtime_config, node_config.role)),
         runtime_config_(runtime_config),
         event_callback_(std::move(event_callback)),
@@ -66,7 +66,7 @@ class NodeRuntime::Implementation final : public NodeOutput, public TransportHan
         phc_limits_(runtime_config.steer_phc ? measure_phc_limits(oscillator_, runtime_config)
                                              : PhcLimits{}),
         transport_(runtime_config, node_config.role, 0, oscillator_, loop.get_packet_buffers(),
-                   *this),
+                   *this, fast_path),
         snapshots_(worker_count_ > 1 ? std::make_unique<SnapshotChannel>() : nullptr),
         node_(make_worker_config(node_config, 0),
               {{page_writer_.read_oscillator(), read_monotonic_time()},
@@ -77,9 +77,9 @@ class NodeRuntime::Implementation final : public NodeOutput, public TransportHan
               *this),
         timer_(loop, [this] { poll_sockets(); }) {
     for (std::uint32_t index = 1; index < worker_count_; ++index) {
-      workers_.push_back(std::make_unique<ServerWorker>(runtime_config,
-                                                        make_worker_config(node_config, index),
-                                                        index, draw_random_seed(), *snapshots_));
+      workers_.push_back(
+          std::make_unique<ServerWorker>(runtime_config, make_worker_config(node_config, index),
+                                         index, draw_random_seed(), *snapshots_, fast_path));
     }
     update_steering_program(node_config);
     if (runtime_config.steer_phc) {
@@ -381,14 +381,16 @@ class NodeRuntime::Implementation final : public NodeOutput, public TransportHan
 
 NodeRuntime::NodeRuntime(EventLoop& loop, const RuntimeConfig& runtime_config,
                          NodeConfig node_config, EventCallback event_callback,
-                         SavedState saved_state, WarningCallback warning_callback)
+                         SavedState saved_state, WarningCallback warning_callback,
+                         FastPath* fast_path)
     : node_config_(std::move(node_config)),
       saved_state_(std::move(saved_state)),
       create_implementation_([this, &loop, runtime_config,
-                              event_callback = std::move(event_callback), warning_callback] {
+                              event_callback = std::move(event_callback), warning_callback,
+                              fast_path] {
         return std::make_unique<Implementation>(loop, runtime_config, node_config_, event_callback,
                                                 saved_state_, warning_callback,
-                                                checkpoint_callback_);
+                                                checkpoint_callback_, fast_path);
       }),
       implementation_(create_implementation_()) {
   if (runtime_config.timestamp_mode != TimestampMode::kHardware) return;

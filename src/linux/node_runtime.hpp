@@ -15,6 +15,7 @@
 
 namespace synctree {
 
+class FastPath;
 class PageWriter;
 
 /// Any number of runtimes may share a loop. Use each only on its loop's thread.
@@ -29,11 +30,12 @@ class NodeRuntime {
 
   /// Starts the node, which runs while `loop` does. Throws an exception that names the cause if a
   /// socket, the oscillator or the page cannot be opened, or if another process writes the page.
-  /// Worker threads inherit the caller's signal mask.
+  /// Worker threads inherit the caller's signal mask. Any `fast_path` must outlive the runtime.
   NodeRuntime(
       EventLoop& loop, const RuntimeConfig& runtime_config, NodeConfig node_config,
       EventCallback event_callback = {}, SavedState saved_state = {},
-      WarningCallback warning_callback = [](std::string_view, std::string_view) {});
+      WarningCallback warning_callback = [](std::string_view, std::string_view) {},
+      FastPath* fast_path = nullptr);
   NodeRuntime(const NodeRuntime&) = delete;
   NodeRuntime& operator=(const NodeRuntime&) = delete;
   /// Leaves the page in place and sends nothing; see `cancel_grants`.

@@ -20,6 +20,12 @@ enum class TimestampMode : std::uint8_t {
   kHardware,
 };
 
+enum class FastPathMode : std::uint8_t {
+  kOff,
+  kAutomatic,  ///< On an Ethernet interface, if the kernel permits it.
+  kRequired,   ///< Also on loopback. The start fails without it.
+};
+
 inline constexpr std::uint32_t kMaxWorkerCount = 64;
 /// Below the shortest Sync period. With a longer interval, a server also wakes for its schedule.
 inline constexpr Duration kDefaultPollInterval = 4ms;
@@ -42,16 +48,7 @@ struct RuntimeConfig {
   /// A serving thread denies grants that would raise its CPU time above this share of one core. The
   /// rest absorbs grant requests and variation in the cost of a packet. See journal/admission.md.
   std::uint32_t max_cpu_percent = 80;
-  /// Sends to clients through AF_PACKET, which serves about 1.2 times as many on a core. It is off
-  /// by default because it needs CAP_NET_RAW and most packets then skip the output firewall. Turn
-  /// it on where a server is short of cores. It requires `interface_name` and a specific address in
-  /// `bind_endpoint`. See journal/raw-frames.md.
-  bool raw_frames = false;
-  /// Reads Delay_Req from an AF_PACKET ring, which serves about 1.2 times as many clients on a
-  /// core. It is off by default because it needs CAP_NET_RAW, and those requests then skip the
-  /// input firewall and cannot use IPsec or destination NAT. Turn it on where a server is short of
-  /// cores. It has the requirements of `raw_frames`. See journal/packet-rings.md.
-  bool raw_requests = false;
+  FastPathMode fast_path = FastPathMode::kAutomatic;
   /// A server reads its sockets at least this often, which limits the latency of its replies.
   /// Timestamps are taken at the port, so that latency does not affect accuracy.
   Duration poll_interval = kDefaultPollInterval;
@@ -83,7 +80,7 @@ struct RuntimeCounters {
   std::uint64_t send_failure_count = 0;
   std::uint64_t shed_request_count = 0;  ///< Delay_Req messages dropped in overload.
   std::uint64_t raw_frame_count = 0;     ///< Sends through AF_PACKET.
-  std::uint64_t raw_request_count = 0;   ///< Delay_Req messages read through AF_PACKET.
+  std::uint64_t raw_request_count = 0;   ///< Delay_Req messages that the request filter took.
   std::uint64_t receive_timestamp_count = 0;
   std::uint64_t missing_receive_timestamp_count = 0;
   std::uint64_t requested_transmit_timestamp_count = 0;

@@ -23,10 +23,11 @@ void SnapshotChannel::update_server(Server& server, std::uint64_t& version,
 
 ServerWorker::ServerWorker(const RuntimeConfig& runtime_config, const NodeConfig& node_config,
                            std::uint32_t worker_index, std::uint64_t random_seed,
-                           const SnapshotChannel& snapshots)
+                           const SnapshotChannel& snapshots, FastPath* fast_path)
     : snapshots_(snapshots),
       oscillator_(runtime_config, node_config.role),
-      transport_(runtime_config, node_config.role, worker_index, oscillator_, buffers_, *this),
+      transport_(runtime_config, node_config.role, worker_index, oscillator_, buffers_, *this,
+                 fast_path),
       port_(node_config.port, transport_, random_seed),
       server_(node_config.server, port_, random_seed) {}
 

@@ -33,7 +33,7 @@ class ServerWorker final : private TransportHandler {
  public:
   ServerWorker(const RuntimeConfig& runtime_config, const NodeConfig& node_config,
                std::uint32_t worker_index, std::uint64_t random_seed,
-               const SnapshotChannel& snapshots);
+               const SnapshotChannel& snapshots, FastPath* fast_path);
 
   /// Call before `start_thread`.
   void set_adjustment_log(const AdjustmentLog& log) { oscillator_.set_adjustment_log(log); }

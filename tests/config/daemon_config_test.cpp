@@ -103,10 +103,8 @@ TEST(DaemonConfig, ErrorsNameTheLineAndKey) {
       {kRadio + "paths.control_socket = '" + std::string(200, 'x') + "'",
        "3: paths.control_socket must be at most 107 bytes"},
       {kRelay, "1: server.allowed_networks is required"},
-      {kRelay + "server = {allowed_networks = [], raw_frames = true}",
-       "3: server.raw_frames requires network.interface"},
-      {kRelay + "server = {allowed_networks = [], raw_requests = true}",
-       "3: server.raw_requests requires network.interface"},
+      {kRelay + "server = {allowed_networks = [], fast_path = true}",
+       "3: server.fast_path requires network.interface"},
       {kRelay + "server.allowed_networks = ['10.0.0.0/33']", "3: server.allowed_networks[0] must"},
       {kRelay + "server.allowed_networks = ['100.64.0.0/2']",
        R"(3: server.allowed_networks[0] must have no host bits set, got "100.64.0.0/2", a prefix )"

@@ -8,9 +8,7 @@
 namespace synctree {
 namespace {
 
-RuntimeConfig make_raw_config(const Endpoint& endpoint) {
-  return {.bind_endpoint = endpoint, .interface_name = "lo", .raw_frames = true};
-}
+using FrameSenderDeathTest = BpfTest;
 
 /// Sends `count` event packets, checks their timestamps, and returns how many were raw frames.
 std::uint64_t send_event_packets(RecordingPort& sender, RecordingPort& receiver,
@@ -31,10 +29,11 @@ void wait_for_raw_batch(RecordingPort& sender, RecordingPort& receiver) {
       wait_until(sender.loop, [&] { return send_event_packets(sender, receiver, 100) == 100; }));
 }
 
-TEST(FrameSenderDeathTest, SendsStampedFramesAfterOneUdpPacket) {
+TEST_F(FrameSenderDeathTest, SendsStampedFramesAfterOneUdpPacket) {
   for (const Endpoint& endpoint : {make_loopback_endpoint(1), Endpoint{kIpv6Loopback, 2000}}) {
-    expect_success_in_namespace([&] {
-      RecordingPort sender(make_raw_config(endpoint));
+    expect_success_with_bpf([&] {
+      FastPort server(make_fast_config(endpoint));
+      RecordingPort& sender = server.port;
       RecordingPort receiver({.bind_endpoint = {endpoint.address, 1500}});
       wait_for_receive_timestamps();
       EXPECT_EQ(send_event_packets(sender, receiver, 1), 0);
@@ -47,9 +46,10 @@ TEST(FrameSenderDeathTest, SendsStampedFramesAfterOneUdpPacket) {
   }
 }
 
-TEST(FrameSenderDeathTest, MatchesTimestampsOfBatchThatUsesBothSockets) {
-  expect_success_in_namespace([] {
-    RecordingPort sender(make_raw_config(make_loopback_endpoint(1)));
+TEST_F(FrameSenderDeathTest, MatchesTimestampsOfBatchThatUsesBothSockets) {
+  expect_success_with_bpf([] {
+    FastPort server(make_fast_config(make_loopback_endpoint(1)));
+    RecordingPort& sender = server.port;
     RecordingPort known_client({make_loopback_endpoint(2)});
     RecordingPort new_client({make_loopback_endpoint(4)});
     wait_for_receive_timestamps();
@@ -65,9 +65,10 @@ TEST(FrameSenderDeathTest, MatchesTimestampsOfBatchThatUsesBothSockets) {
   });
 }
 
-TEST(FrameSenderDeathTest, DeliversJoinedMessagesAsSeparateDatagrams) {
-  expect_success_in_namespace([] {
-    RecordingPort sender(make_raw_config(make_loopback_endpoint(1)));
+TEST_F(FrameSenderDeathTest, DeliversJoinedMessagesAsSeparateDatagrams) {
+  expect_success_with_bpf([] {
+    FastPort server(make_fast_config(make_loopback_endpoint(1)));
+    RecordingPort& sender = server.port;
     RecordingPort receiver({make_loopback_endpoint(2)});
     wait_for_receive_timestamps();
     wait_for_raw_batch(sender, receiver);
@@ -75,11 +76,12 @@ TEST(FrameSenderDeathTest, DeliversJoinedMessagesAsSeparateDatagrams) {
   });
 }
 
-TEST(FrameSenderDeathTest, UsesUdpAfterFailedFrameAndThenResumes) {
-  expect_success_in_namespace([] {
+TEST_F(FrameSenderDeathTest, UsesUdpAfterFailedFrameAndThenResumes) {
+  expect_success_with_bpf([] {
     // The queueing discipline drops frames above `burst`, after the kernel has numbered them.
     ASSERT_EQ(std::system("/sbin/tc qdisc add dev lo root tbf rate 100mbit burst 300 limit 1m"), 0);
-    RecordingPort sender(make_raw_config(make_loopback_endpoint(1)));
+    FastPort server(make_fast_config(make_loopback_endpoint(1)));
+    RecordingPort& sender = server.port;
     RecordingPort receiver({make_loopback_endpoint(2)});
     wait_for_receive_timestamps();
     wait_for_raw_batch(sender, receiver);
@@ -97,9 +99,41 @@ TEST(FrameSenderDeathTest, UsesUdpAfterFailedFrameAndThenResumes) {
   });
 }
 
-TEST(FrameSenderDeathTest, SendsToParentsByUdp) {
-  expect_success_in_namespace([] {
-    RecordingPort sender(make_raw_config(make_loopback_endpoint(1)));
+TEST_F(FrameSenderDeathTest, MatchesNoWrongTimestampWhileFramesKeepFailing) {
+  expect_success_with_bpf([] {
+    ASSERT_EQ(std::system("/sbin/tc qdisc add dev lo root tbf rate 100mbit burst 300 limit 1m"), 0);
+    FastPort server(make_fast_config(make_loopback_endpoint(1)));
+    RecordingPort& sender = server.port;
+    RecordingPort receiver({make_loopback_endpoint(2)});
+    wait_for_receive_timestamps();
+    wait_for_raw_batch(sender, receiver);
+    for (TimestampToken token = 1; token <= 200; ++token) {
+      // Longer than the uncertainty of a software timestamp, and than the fallback to UDP.
+      sender.loop.run_for(5ms);
+      sender.transport.poll_sockets();
+      sender.send_packet(receiver.endpoint, token);
+      if (token % 7 == 0) {
+        sender.transport.send_packet(
+            {receiver.endpoint, Channel::kEvent, std::vector<std::uint8_t>(400, 1), 1000 + token});
+      }
+      ASSERT_TRUE(wait_until(sender.loop, [&] {
+        sender.transport.poll_sockets();
+        receiver.transport.poll_sockets();
+        return receiver.packets.size() == token;
+      }));
+    }
+    EXPECT_GT(sender.transmit_times.size(), 100);
+    for (const auto& [token, transmit_time] : sender.transmit_times) {
+      EXPECT_LE(transmit_time, receiver.packets.at(token - 1).receive_time);
+      EXPECT_TRUE(token == 1 || transmit_time > receiver.packets.at(token - 2).receive_time);
+    }
+  });
+}
+
+TEST_F(FrameSenderDeathTest, SendsToParentsByUdp) {
+  expect_success_with_bpf([] {
+    FastPort server(make_fast_config(make_loopback_endpoint(1)));
+    RecordingPort& sender = server.port;
     for (TimestampToken token = 1; token <= 3; ++token) {
       sender.send_packet(make_loopback_endpoint(2), token | kClientTokenFlag);
       ASSERT_TRUE(sender.poll_until([&] { return sender.transmit_times.size() == token; }));
@@ -108,10 +142,10 @@ TEST(FrameSenderDeathTest, SendsToParentsByUdp) {
   });
 }
 
-TEST(FrameSenderDeathTest, NamesTheMissingCapability) {
+TEST(PacketSocketDeathTest, NamesTheMissingCapability) {
   const auto create_unprivileged_sender = [] {
     check_system_call(::unshare(CLONE_NEWUSER), "unshare");
-    EXPECT_THAT([] { return FrameSender(make_raw_config(make_loopback_endpoint(1))); },
+    EXPECT_THAT([] { return FrameSender(make_fast_config(make_loopback_endpoint(1))); },
                 testing::ThrowsMessage<std::system_error>(testing::HasSubstr("CAP_NET_RAW")));
   };
   EXPECT_EXIT(run_and_exit(create_unprivileged_sender), testing::ExitedWithCode(0), "");
@@ -120,7 +154,8 @@ TEST(FrameSenderDeathTest, NamesTheMissingCapability) {
 /// Returns the frame in which the kernel sends `payload` from `endpoint` to itself.
 std::vector<std::uint8_t> capture_kernel_frame(const Endpoint& endpoint,
                                                std::span<const std::uint8_t> payload) {
-  const PortSockets sockets(make_raw_config(endpoint), Role::kRadio);
+  PortSockets sockets({endpoint}, Role::kRadio);
+  sockets.set_frame_reports(true, read_monotonic_time());
   const int socket = sockets.get_descriptor(Channel::kEvent);
   const sa_family_t family = get_address_family(endpoint.address);
   constexpr int kAutoFlowLabelOption = 70;  // The C library does not define IPV6_AUTOFLOWLABEL.

@@ -28,8 +28,8 @@ inline Endpoint make_loopback_endpoint(std::uint8_t host_index) {
 }
 
 /// Moves the process to a network namespace whose loopback interface has `mtu`.
-inline void enter_network_namespace(int mtu) {
-  check_system_call(::unshare(CLONE_NEWUSER | CLONE_NEWNET), "unshare");
+inline void enter_network_namespace(int mtu, int other_namespaces = CLONE_NEWUSER) {
+  check_system_call(::unshare(other_namespaces | CLONE_NEWNET), "unshare");
   const FileDescriptor socket(::socket(AF_INET, SOCK_DGRAM, 0));
   ifreq request{{"lo"}};
   request.ifr_mtu = mtu;

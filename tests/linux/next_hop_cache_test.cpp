@@ -10,6 +10,7 @@ using testing::Pointee;
 
 constexpr MacAddress kFirstRouter{2, 0, 0, 0, 0, 1};
 constexpr MacAddress kSecondRouter{2, 0, 0, 0, 0, 2};
+constexpr IpAddress kLocalAddress{1};
 constexpr MonotonicTime kStartTime{100s};
 constexpr unsigned kClientCount = 1000;
 
@@ -23,14 +24,14 @@ class NextHopCacheTest : public testing::Test {
  protected:
   NextHopCacheTest() {
     for (unsigned index = 0; index < kClientCount; ++index) {
-      cache.store_next_hop(make_address(index), kFirstRouter, kStartTime);
+      cache.store_next_hop(make_address(index), kLocalAddress, kFirstRouter, kStartTime);
     }
   }
 
   [[nodiscard]] unsigned count_valid_entries(MonotonicTime now) const {
     unsigned count = 0;
     for (unsigned index = 0; index < kClientCount; ++index) {
-      if (cache.find_next_hop(make_address(index), now) != nullptr) ++count;
+      if (cache.find_next_hop(make_address(index), kLocalAddress, now) != nullptr) ++count;
     }
     return count;
   }
@@ -39,28 +40,32 @@ class NextHopCacheTest : public testing::Test {
 };
 
 TEST_F(NextHopCacheTest, FindsOnlyStoredAddresses) {
-  EXPECT_THAT(cache.find_next_hop(make_address(7), kStartTime), Pointee(kFirstRouter));
-  EXPECT_EQ(cache.find_next_hop(make_address(kClientCount), kStartTime), nullptr);
+  EXPECT_THAT(cache.find_next_hop(make_address(7), kLocalAddress, kStartTime),
+              Pointee(kFirstRouter));
+  EXPECT_EQ(cache.find_next_hop(make_address(kClientCount), kLocalAddress, kStartTime), nullptr);
+  EXPECT_EQ(cache.find_next_hop(make_address(7), IpAddress{2}, kStartTime), nullptr);
 }
 
 TEST_F(NextHopCacheTest, SpreadsTheExpiriesOfEntriesStoredTogether) {
-  EXPECT_EQ(count_valid_entries(kStartTime + 999ms), kClientCount);
-  EXPECT_NEAR(count_valid_entries(kStartTime + 1500ms), 500, 100);
-  EXPECT_EQ(count_valid_entries(kStartTime + 2s), 0);
+  EXPECT_EQ(count_valid_entries(kStartTime + 1499ms), kClientCount);
+  EXPECT_NEAR(count_valid_entries(kStartTime + 1675ms), 500, 100);
+  EXPECT_EQ(count_valid_entries(kStartTime + 1850ms), 0);
 }
 
 TEST_F(NextHopCacheTest, OneReroutedClientRemovesAllEntriesWithItsPreviousNextHop) {
   const IpAddress other_client = make_address(kClientCount);
-  cache.store_next_hop(other_client, kSecondRouter, kStartTime);
-  cache.store_next_hop(make_address(7), kSecondRouter, kStartTime);
+  cache.store_next_hop(other_client, kLocalAddress, kSecondRouter, kStartTime);
+  cache.store_next_hop(make_address(7), kLocalAddress, kSecondRouter, kStartTime);
   EXPECT_EQ(count_valid_entries(kStartTime), 1);
-  EXPECT_THAT(cache.find_next_hop(make_address(7), kStartTime), Pointee(kSecondRouter));
-  EXPECT_THAT(cache.find_next_hop(other_client, kStartTime), Pointee(kSecondRouter));
+  EXPECT_THAT(cache.find_next_hop(make_address(7), kLocalAddress, kStartTime),
+              Pointee(kSecondRouter));
+  EXPECT_THAT(cache.find_next_hop(other_client, kLocalAddress, kStartTime), Pointee(kSecondRouter));
 }
 
 TEST_F(NextHopCacheTest, DoesNotGrowWithClientsThatHaveLeft) {
   for (unsigned index = 0; index < 100 * kClientCount; ++index) {
-    cache.store_next_hop(make_address(index), kFirstRouter, kStartTime + index * 10ms);
+    cache.store_next_hop(make_address(index), kLocalAddress, kFirstRouter,
+                         kStartTime + index * 10ms);
   }
   EXPECT_LT(cache.get_capacity(), kClientCount);
 }

@@ -21,11 +21,12 @@ class RecordingPort final : private TransportHandler {
     OscillatorTime receive_time;
   };
 
-  explicit RecordingPort(const RuntimeConfig& config, std::uint32_t worker_index = 0)
+  explicit RecordingPort(const RuntimeConfig& config, std::uint32_t worker_index = 0,
+                         FastPath* fast_path = nullptr)
       : endpoint(config.bind_endpoint),
         oscillator(config, Role::kRelay),
-        transport(config, Role::kRelay, worker_index, oscillator, loop.get_packet_buffers(),
-                  *this) {}
+        transport(config, Role::kRelay, worker_index, oscillator, loop.get_packet_buffers(), *this,
+                  fast_path) {}
 
   /// The payload is the low byte of `token`.
   void send_packet(const Endpoint& destination, TimestampToken token,
@@ -70,6 +71,19 @@ class RecordingPort final : private TransportHandler {
   void handle_timeout(Instant /*now*/) override {}
   [[nodiscard]] MonotonicTime get_next_timeout() const override { return next_timeout; }
   [[nodiscard]] MonotonicTime get_next_schedule_time() const override { return next_schedule_time; }
+};
+
+inline RuntimeConfig make_fast_config(const Endpoint& endpoint) {
+  return {.bind_endpoint = endpoint, .interface_name = "lo", .fast_path = FastPathMode::kRequired};
+}
+
+/// Use it only in `expect_success_with_bpf`.
+struct FastPort {
+  explicit FastPort(const RuntimeConfig& config)
+      : fast_path(config, 1), port(config, 0, &fast_path) {}
+
+  FastPath fast_path;
+  RecordingPort port;
 };
 
 /// The kernel enables receive timestamps asynchronously.

@@ -241,16 +241,5 @@ TEST_F(ShortExchange, LateTimestampDoesNotReachTheNextUserOfASlot) {
   EXPECT_FALSE(send_delay_req(2, 2)->message.reply->previous_transmit_time);
 }
 
-TEST_F(ShortExchange, AnswersRawRequestsOnlyWhileOthersPassTheFirewall) {
-  request_grants(1, kActiveRadio);
-  bypasses_firewall = true;
-  for (std::uint16_t index = 0; index < 200; ++index, run_for(60ms)) send_delay_req(1, index);
-  EXPECT_NEAR(count_sent(MessageType::kSync), 120, 8);
-  bypasses_firewall = false;
-  EXPECT_NE(send_delay_req(1, 200), nullptr);
-  bypasses_firewall = true;
-  EXPECT_NE(send_delay_req(1, 201), nullptr);
-}
-
 }  // namespace
 }  // namespace synctree::samples

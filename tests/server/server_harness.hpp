@@ -56,10 +56,10 @@ class ServerHarness : public PacketSink {
   }
 
   void deliver_message(const Endpoint& source, const Message& message) {
-    server.handle_message(get_instant(),
-                          {source, get_channel(message.type), request_payload,
-                           OscillatorTime{now - queueing_time}, bypasses_firewall},
-                          message);
+    server.handle_message(
+        get_instant(),
+        {source, get_channel(message.type), request_payload, OscillatorTime{now - queueing_time}},
+        message);
   }
 
   /// Requests all three message types. Returns the granted duration, or zero.
@@ -117,7 +117,6 @@ class ServerHarness : public PacketSink {
   Duration queueing_time{};  ///< From the receive timestamp of a message to its delivery.
   Bytes request_payload = Bytes(kEventMessageSize);  ///< The server reads only its size.
   bool is_acquiring = false;
-  bool bypasses_firewall = false;
   std::deque<SentMessage> sent;
   std::vector<TimestampToken> pending_tokens;
   std::uint16_t signaling_sequence_id = 0;

@@ -20,10 +20,16 @@ def source_directory():
 
 
 @pytest.fixture
-def network():
+def packet_path():
+    """A module overrides this with the fixtures of packet_paths.py."""
+    return "udp"
+
+
+@pytest.fixture
+def network(packet_path):
     # A socket path has at most 107 bytes, which `tmp_path` can exceed.
     with tempfile.TemporaryDirectory(prefix="synctree-") as directory:
-        test_network = Network(Path(directory))
+        test_network = Network(Path(directory), uses_fast_path=packet_path == "fast")
         yield test_network
         test_network.close()
 

@@ -187,13 +187,18 @@ class Daemon:
 class Network:
     """Owns the daemons of one test, and the other processes that it starts."""
 
-    def __init__(self, directory: Path) -> None:
+    def __init__(self, directory: Path, uses_fast_path: bool = False) -> None:
+        """With `uses_fast_path`, the caller must be in a network namespace of its own."""
         self.directory = directory
+        self.uses_fast_path = uses_fast_path
         self.daemons: list[Daemon] = []
         self.processes: list[subprocess.Popen[str]] = []
 
     def add_daemon(self, name: str, role: str, parents: Sequence[Daemon] = ()) -> Daemon:
         self.daemons.append(Daemon(self.directory / name, role, parents))
+        if self.uses_fast_path and role != "radio":
+            self.daemons[-1].config["network"]["interface"] = "lo"
+            self.daemons[-1].config["server"]["fast_path"] = True
         return self.daemons[-1]
 
     def start_process(self, *arguments: object, **options: Any) -> "subprocess.Popen[str]":

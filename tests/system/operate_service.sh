@@ -173,16 +173,8 @@ check_installation_reports_an_outdated_configuration() {
   mv "$config.valid" "$config"
 }
 
-check_radio_locks_through_raw_frames() {
-  install -Dm644 /dev/stdin /etc/systemd/system/synctreed.service.d/override.conf <<'END'
-[Service]
-AmbientCapabilities=CAP_NET_RAW
-CapabilityBoundingSet=CAP_NET_RAW
-RestrictAddressFamilies=AF_PACKET
-END
-  sed -i -e 's/worker_count/raw_frames = true, raw_requests = true, &/' \
-    -e '1i network.address = "192.0.2.2"' "$config"
-  systemctl daemon-reload
+check_radio_locks_through_the_fast_path() {
+  sed -i 's/worker_count/raw_frames = true, raw_requests = true, &/' "$config" # Keys of 0.7.0.
   systemctl restart synctreed
   start_remote_node radio <<'END'
 network.port = 10319
@@ -191,6 +183,10 @@ END
   wait_until_locked --config /etc/synctree/radio.toml
   synctreectl status --json | grep '"raw_frame_count": [1-9]'
   synctreectl status --json | grep '"raw_request_count": [1-9]'
+  # CAP_NET_BIND_SERVICE and CAP_NET_ADMIN remain.
+  [[ $(grep -h CapPrm /proc/"$(get_daemon_pid)"/task/*/status | sort -u) == *0000000000001400 ]]
+  # The daemons that were killed have left no filter.
+  [[ $(tc filter show dev eth0 ingress | grep -c synctree_filter) == 1 ]]
 }
 
 check_purge_keeps_only_the_configuration() {
@@ -221,7 +217,7 @@ run_upgrade_boot() {
   check_restart_continues_the_clock systemctl kill --signal=STOP synctreed
   check_installation_reports_an_outdated_configuration
   check_bad_configuration_fails_the_start
-  check_radio_locks_through_raw_frames
+  check_radio_locks_through_the_fast_path
   check_purge_keeps_only_the_configuration
 }
 

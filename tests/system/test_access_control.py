@@ -6,6 +6,7 @@ import pytest
 
 from harness import EVENT_PORT, GENERAL_PORT, allocate_address, run_command
 from monitoring import send_grant_request
+from packet_paths import use_both_packet_paths  # noqa: F401
 from path_device import PathDevice
 from ptp_messages import DELAY_RESP, SYNC, get_message_type
 

@@ -7,6 +7,7 @@ import pytest
 from harness import SYNCTREECTL, run_command, wait_until
 from keys import configure_keys
 from monitoring import enable_metrics, fetch_metrics
+from packet_paths import use_both_packet_paths  # noqa: F401
 from page_reader import read_checked_page
 from path_device import PathDevice
 
@@ -75,7 +76,7 @@ def test_permissive_node_shows_a_wrong_key_and_rejects_it_once_enforced(grandmas
     radio.wait_for_status(state="holdover")
 
 
-def test_key_rotation_keeps_the_lock(tree):
+def test_key_rotation_keeps_the_lock(tree, packet_path):
     radio = tree[-1]
     for key_ids, active_key_id in [([1, 2], 1), ([1, 2], 2), ([2], 2)]:
         for daemon in tree:
@@ -85,6 +86,7 @@ def test_key_rotation_keeps_the_lock(tree):
     for daemon in tree:
         assert daemon.read_state_changes() == ["locked"]
         assert daemon.get_counter("authentication_failure_count") == 0
+    assert (tree[1].get_counter("raw_request_count") > 0) == (packet_path == "fast")
 
 
 def test_lock_returns_after_a_relay_crash(tree):

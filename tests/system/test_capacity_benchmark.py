@@ -6,11 +6,7 @@ import subprocess
 import pytest
 
 
-@pytest.mark.parametrize(
-    "path_options",
-    [[], ["--raw-frames"], ["--raw-frames", "--raw-requests"]],
-    ids=["udp", "raw_frames", "raw_frames_and_requests"],
-)
+@pytest.mark.parametrize("path_options", [[], ["--udp"]], ids=["default", "udp"])
 def test_full_relay_denies_excess_clients_and_serves_its_grantees(source_directory, path_options):
     command = [source_directory / "bench/capacity/run", "overload", *path_options]
     options = ["--clients=50", "--duration-s=2", "--flood-rate-hz=2000"]

@@ -1,6 +1,5 @@
 """Bonds, several interfaces and several addresses, on the kernel's own network stack."""
 
-import os
 import subprocess
 
 import pytest
@@ -141,31 +140,6 @@ def test_daemon_continues_when_the_interface_of_a_standby_is_recreated(site, gra
     run_command(*create_link)
     with pytest.raises(subprocess.TimeoutExpired):
         radio.process.wait(timeout=30)
-
-
-def test_raw_requests_resume_when_their_interface_returns(site, network, grandmaster, radio):
-    site.start_neighbour(radio, "access0", "192.0.2.")
-    grandmaster.config["network"].update(address="192.0.2.1", interface="access0")
-    grandmaster.config["server"]["raw_requests"] = True
-    allow_all_clients(grandmaster)
-    grandmaster.start([*site.prefix, SYNCTREED])
-    pid, prefix = network.create_namespace(*site.prefix, "unshare")
-    run_command(*site.prefix, *"ip link set dev access0 netns".split(), pid)
-    run_command(*prefix, *"ip link set dev access0 netns".split(), site.pid)
-    request_count = grandmaster.get_counter("raw_request_count")
-    VethHost(site.pid, site.prefix, "access0", "192.0.2.1", "UDPv4").configure_interface()
-    grandmaster.wait_for_counter("raw_request_count", request_count + 32)
-
-
-@pytest.mark.skipif(not os.access("/dev/net/tun", os.W_OK), reason="needs /dev/net/tun")
-def test_raw_requests_are_refused_on_a_tunnel(site, grandmaster):
-    run_command(*site.prefix, *"ip tuntap add name tunnel0 mode tun".split())
-    VethHost(site.pid, site.prefix, "tunnel0", "192.0.2.1", "UDPv4").configure_interface()
-    grandmaster.config["network"].update(address="192.0.2.1", interface="tunnel0")
-    grandmaster.config["server"]["raw_requests"] = True
-    grandmaster.write_config()
-    command = [*site.prefix, SYNCTREED, "--config", grandmaster.config_path]
-    assert "requires an Ethernet interface" in run_command(*command, expected_status=1).stderr
 
 
 @pytest.mark.parametrize("address, short_exchange", [("::", False), ("0.0.0.0", True)])

@@ -268,15 +268,16 @@ void read_network(const TomlTable& table, DaemonConfig& config) {
       table.get_integer("transmit_timestamp_slot_count", 0U, {0, 1024});
 }
 
-bool read_raw_option(const TomlTable& table, std::string_view key, const RuntimeConfig& runtime) {
-  if (!table.get_boolean(key, false)) return false;
-  if (!runtime.extra_interface_names.empty()) {
-    table.throw_error(key, "cannot be combined with network.extra_interfaces");
-  }
-  if (runtime.interface_name.empty() || is_unspecified(runtime.bind_endpoint.address)) {
-    table.throw_error(key, "requires network.interface and a specific network.address");
-  }
-  return true;
+FastPathMode read_fast_path_mode(const TomlTable& table, const RuntimeConfig& runtime) {
+  // Files of 0.7.0 may have these keys, whose function is now the default.
+  for (const char* key : {"raw_frames", "raw_requests"})
+    std::ignore = table.get_boolean(key, false);
+  const auto value = table.find_value("fast_path");
+  if (!value) return FastPathMode::kAutomatic;
+  if (!value->to_boolean()) return FastPathMode::kOff;
+  if (runtime.interface_name.empty() || !runtime.extra_interface_names.empty())
+    table.throw_error("fast_path", "requires network.interface and no network.extra_interfaces");
+  return FastPathMode::kRequired;
 }
 
 void read_server(const TomlTable& table, DaemonConfig& config) {
@@ -299,8 +300,7 @@ void read_server(const TomlTable& table, DaemonConfig& config) {
     table.throw_error("worker_count", "must be 1 if network.transmit_timestamp_slot_count is set");
   }
   runtime.max_cpu_percent = table.get_integer("max_cpu_percent", runtime.max_cpu_percent, {1, 100});
-  runtime.raw_frames = read_raw_option(table, "raw_frames", runtime);
-  runtime.raw_requests = read_raw_option(table, "raw_requests", runtime);
+  runtime.fast_path = read_fast_path_mode(table, runtime);
   if (const auto interval_ms = table.find_number("poll_interval_ms", {0.1, 50})) {
     runtime.poll_interval = round_to_duration(*interval_ms * 1e6);
   }

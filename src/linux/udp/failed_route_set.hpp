@@ -32,7 +32,8 @@ class FailedRouteSet {
 
   static Route make_route(const SendBatch& batch, std::size_t index) {
     const SocketAddress& destination = batch.get_destination(index);
-    return {destination.get_ip_address(), destination.get_port(), batch.get_origin(index)};
+    return {destination.get_ip_address(), destination.get_port(),
+            batch.find_origin(index).value_or(LocalAddress{})};
   }
 
   std::map<Route, int> failure_counts_;

@@ -24,9 +24,8 @@ std::span<const std::uint8_t> get_wire_bytes(const IpAddress& address) {
 
 std::uint32_t sum_words(std::span<const std::uint8_t> bytes) {
   std::uint32_t sum = 0;
-  for (ByteReader reader(bytes); reader.get_remaining_size() > 1;) {
-    sum += reader.read<std::uint16_t>();
-  }
+  for (std::size_t index = 0; index + 1 < bytes.size(); index += 2)
+    sum += boost::endian::load_big_u16(&bytes[index]);
   return bytes.size() % 2 == 0 ? sum : sum + (bytes.back() << 8U);
 }
 
@@ -141,10 +140,12 @@ std::span<const std::uint8_t> extract_udp_payload(std::span<const std::uint8_t> 
                     get_address_family(header.source_address) == AF_INET6;
   if (!has_valid_ip_header || size < sizeof(udphdr) || size > datagram.size()) return {};
   const auto addresses = ip_header.last(2 * (is_ipv4 ? sizeof(in_addr) : sizeof(in6_addr)));
-  const bool has_checksum = !is_ipv4 || load_big_u16(&datagram[offsetof(udphdr, check)]) != 0;
+  const std::uint16_t checksum = load_big_u16(&datagram[offsetof(udphdr, check)]);
+  const std::uint32_t pseudo_header_sum = sum_words(addresses) + IPPROTO_UDP + size;
+  // A packet from this host, as over veth, has only the sum that checksum offload would complete.
+  const bool has_checksum = (!is_ipv4 || checksum != 0) && checksum != fold_sum(pseudo_header_sum);
   if (has_checksum && !is_udp_checksum_verified &&
-      fold_sum(sum_words(addresses) + IPPROTO_UDP + size + sum_words(datagram.first(size))) !=
-          kValidSum) {
+      fold_sum(pseudo_header_sum + sum_words(datagram.first(size))) != kValidSum) {
     return {};
   }
   return datagram.first(size).subspan(sizeof(udphdr));

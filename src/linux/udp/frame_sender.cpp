@@ -2,6 +2,8 @@
 
 #include <netinet/udp.h>
 
+#include "linux/network_interface.hpp"
+
 namespace synctree {
 namespace {
 
@@ -10,6 +12,8 @@ constexpr std::uint8_t kUdpSegmentation = 5;      // VIRTIO_NET_HDR_GSO_UDP_L4, 
 // Fits any path MTU. A longer message may need the fragmentation of the UDP socket.
 constexpr std::size_t kMaxSegmentSize = 512;
 constexpr Duration kRetryInterval = 1s;
+// A full queue is not a property of the path, and a loaded server cannot afford 1 s on UDP.
+constexpr Duration kFullQueueRetryInterval = 4ms;
 constexpr unsigned kSlotSize = 1024;
 // A slot is in use until the NIC has sent its frame. While none is free, messages go by UDP.
 constexpr unsigned kSlotCount = 256;
@@ -63,21 +67,33 @@ FileDescriptor create_transmit_socket() {
 
 FrameSender::PacketSocket::PacketSocket(const RuntimeConfig& config, Channel channel)
     : descriptor(create_transmit_socket()),
-      ring(descriptor.get(), PACKET_TX_RING, kSlotSize, kSlotCount),
+      ring(descriptor.get(), kSlotSize, kSlotCount),
+      interface_index(static_cast<int>(find_interface_index(config.interface_name))),
       header{.dscp = channel == Channel::kEvent ? config.event_dscp : config.general_dscp,
-             .source_address = config.bind_endpoint.address,
              .source_port = get_port(config.bind_endpoint, channel)} {
-  const sockaddr_ll link = bind_packet_socket(descriptor.get(), config.interface_name, 0);
-  std::memcpy(header.source_mac.data(), &link.sll_addr, header.source_mac.size());
+  bind_interface();
 }
 
-std::size_t FrameSender::PacketSocket::send_frames(std::size_t count, bool is_stamped) {
+void FrameSender::PacketSocket::bind_interface() {
+  sockaddr_ll link{.sll_family = AF_PACKET, .sll_ifindex = interface_index};
+  auto* const address = reinterpret_cast<sockaddr*>(&link);
+  socklen_t address_size = sizeof(link);
+  // This has no effect while the socket is bound, and fails while the interface is absent.
+  if (::bind(descriptor.get(), address, address_size) == 0 &&
+      ::getsockname(descriptor.get(), address, &address_size) == 0) {
+    std::memcpy(header.source_mac.data(), &link.sll_addr, header.source_mac.size());
+  }
+}
+
+std::size_t FrameSender::PacketSocket::send_frames(std::size_t count, bool is_stamped,
+                                                   MonotonicTime now) {
   for (std::size_t index = 0; index < count; ++index)
     ring.store_status(index, TP_STATUS_SEND_REQUEST);
   alignas(cmsghdr) std::array<std::uint8_t, CMSG_SPACE(sizeof(std::uint32_t))> control{};
   msghdr message{.msg_control = control.data()};
   if (!is_stamped) suppress_transmit_timestamp(message);
-  ::sendmsg(descriptor.get(), &message, MSG_DONTWAIT);
+  const bool is_queue_full =
+      ::sendmsg(descriptor.get(), &message, MSG_DONTWAIT) < 0 && errno == ENOBUFS;
   // The kernel stops at the first failure, and resumes at that slot.
   std::size_t sent_count = 0;
   while (sent_count < count &&
@@ -87,23 +103,31 @@ std::size_t FrameSender::PacketSocket::send_frames(std::size_t count, bool is_st
   for (std::size_t index = sent_count; index < count; ++index)
     ring.store_status(index, TP_STATUS_AVAILABLE);
   ring.advance(sent_count);
+  if (sent_count < count)
+    retry_time = now + (is_queue_full ? kFullQueueRetryInterval : kRetryInterval);
   return sent_count;
 }
 
 FrameSender::FrameSender(const RuntimeConfig& config)
     : event_socket_(config, Channel::kEvent),
       general_socket_(config, Channel::kGeneral),
-      timestamping_flags_(compute_timestamping_flags(config.timestamp_mode, false)) {
+      bound_address_(config.bind_endpoint.address),
+      timestamping_flags_(compute_timestamping_flags(config.timestamp_mode)) {
   set_timestamping_flags(get_event_descriptor(), timestamping_flags_);
+}
+
+void FrameSender::restore_binding() {
+  event_socket_.bind_interface();
+  general_socket_.bind_interface();
 }
 
 void FrameSender::learn_next_hop(std::span<const std::uint8_t> frame, MonotonicTime now) {
   const FrameHeader& expected = event_socket_.header;
   const auto header = parse_frame_header(frame);
   if (header && header->source_mac == expected.source_mac &&
-      header->source_address == expected.source_address &&
       header->source_port == expected.source_port) {
-    next_hops_.store_next_hop(header->destination_address, header->destination_mac, now);
+    next_hops_.store_next_hop(header->destination_address, header->source_address,
+                              header->destination_mac, now);
   }
 }
 
@@ -120,18 +144,16 @@ MessageSet FrameSender::send_messages(const SendBatch& batch, Channel channel, M
   for (auto first = indexes.begin(); first != indexes.end();) {
     const bool is_run_stamped = is_stamped(*first);
     const auto last = std::ranges::find(first, indexes.end(), !is_run_stamped, is_stamped);
-    for (std::size_t count = socket.send_frames(last - first, is_run_stamped); count > 0;
+    for (std::size_t count = socket.send_frames(last - first, is_run_stamped, now); count > 0;
          --count, ++first) {
       sent_messages.set(*first);
-      if (is_run_stamped)
-        timestamp_table_.record_send(batch.get_token(*first), now, batch.get_payload(*first));
+      if (is_run_stamped) timestamp_table_.record_send(batch.get_token(*first), now);
     }
     if (first == last) continue;
-    socket.retry_time = now + kRetryInterval;
-    if (is_run_stamped) {  // The failed frame may have consumed a timestamp identifier.
-      restart_timestamp_counter(
-          get_event_descriptor(),
-          select_report_flags(timestamping_flags_, timestamp_table_.needs_frames()));
+    if (is_run_stamped) {
+      // The failed frame may have consumed a timestamp identifier, and may even be stamped.
+      timestamp_table_.record_send(0, now);
+      restart_timestamp_counter(get_event_descriptor(), timestamping_flags_);
       timestamp_table_.restart_counter();
     }
     break;
@@ -150,7 +172,10 @@ FrameSender::IndexList FrameSender::write_frames(const PacketSocket& socket, con
     if ((socket.ring.load_status(indexes.size()) & TP_STATUS_SENDING) != 0) break;
     header.destination_address = batch.get_destination(index).get_ip_address();
     header.destination_port = batch.get_destination(index).get_port();
-    const MacAddress* const next_hop = next_hops_.find_next_hop(header.destination_address, now);
+    const auto& origin = batch.find_origin(index);
+    header.source_address = origin ? origin->address : bound_address_;
+    const MacAddress* const next_hop =
+        next_hops_.find_next_hop(header.destination_address, header.source_address, now);
     if (next_hop == nullptr) continue;
     header.destination_mac = *next_hop;
     const std::size_t size =

@@ -17,8 +17,17 @@ class FrameSender {
   /// Throws std::system_error without CAP_NET_RAW. The sockets receive no packets.
   explicit FrameSender(const RuntimeConfig& config);
 
+  /// Call periodically. The kernel unbinds a socket when its interface leaves the namespace, and
+  /// the interface's MAC address can change.
+  void restore_binding();
+  /// Returns whether the UDP socket has recently sent a plain frame to `client` from
+  /// `local_address`.
+  [[nodiscard]] bool has_next_hop(const IpAddress& client, const IpAddress& local_address,
+                                  MonotonicTime now) const {
+    return next_hops_.find_next_hop(client, local_address, now) != nullptr;
+  }
   /// `frame` is an event packet of the UDP socket, as its transmit timestamp returns it. A frame
-  /// that was encrypted, encapsulated or sent from another address is ignored.
+  /// that was encrypted, encapsulated or sent from another port or interface is ignored.
   void learn_next_hop(std::span<const std::uint8_t> frame, MonotonicTime now);
   /// Sends the messages of `batch` whose next hop is known. Returns those that were sent.
   [[nodiscard]] MessageSet send_messages(const SendBatch& batch, Channel channel,
@@ -31,12 +40,15 @@ class FrameSender {
   struct PacketSocket {
     PacketSocket(const RuntimeConfig& config, Channel channel);
 
-    /// Sends the first `count` frames of `ring`. Returns how many were sent.
-    std::size_t send_frames(std::size_t count, bool is_stamped);
+    void bind_interface();
+    /// Sends the first `count` frames of `ring`. Returns how many were sent, and sets `retry_time`
+    /// if that is fewer.
+    std::size_t send_frames(std::size_t count, bool is_stamped, MonotonicTime now);
 
     FileDescriptor descriptor;
     PacketRing ring;
-    FrameHeader header;        ///< Without the destination.
+    int interface_index;
+    FrameHeader header;        ///< Without the IP addresses and the destination.
     MonotonicTime retry_time;  ///< After a failure, the socket is unused until this time.
   };
   using IndexList = boost::container::static_vector<std::size_t, kBatchCapacity>;
@@ -47,6 +59,7 @@ class FrameSender {
 
   PacketSocket event_socket_;
   PacketSocket general_socket_;
+  IpAddress bound_address_;
   int timestamping_flags_;
   TransmitTimestampTable timestamp_table_{TransmitTimestampTable::kServerCapacity};
   NextHopCache next_hops_{std::random_device{}()};

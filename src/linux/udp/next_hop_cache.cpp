@@ -1,5 +1,7 @@
 #include "linux/udp/next_hop_cache.hpp"
 
+#include <algorithm>
+#include <cstring>
 #include <utility>
 
 namespace synctree {
@@ -7,15 +9,31 @@ namespace {
 
 // A purge visits every entry, so next hops that change often must not cause one each time.
 constexpr Duration kMinPurgeInterval = 20ms;
+// Replies from any further address of this host take the UDP socket.
+constexpr std::size_t kMaxLocalAddressCount = 256;
+
+/// GCC expands this inline, but calls the library for the comparison of arrays.
+bool is_same_address(const IpAddress& left, const IpAddress& right) {
+  return std::memcmp(left.data(), right.data(), left.size()) == 0;
+}
 
 }  // namespace
 
-void NextHopCache::store_next_hop(const IpAddress& address, const MacAddress& next_hop,
-                                  MonotonicTime now) {
-  std::uniform_int_distribution lifetime_ns(kMinLifetime.count(), kMaxLifetime.count());
-  Entry& entry = entries_[find_index(address)];
+Duration draw_route_lifetime(std::minstd_rand& random) {
+  return Duration{
+      std::uniform_int_distribution(Duration{1500ms}.count(), Duration{1850ms}.count())(random)};
+}
+
+void NextHopCache::store_next_hop(const IpAddress& address, const IpAddress& local_address,
+                                  const MacAddress& next_hop, MonotonicTime now) {
+  const auto local_index = static_cast<std::size_t>(
+      std::ranges::find(local_addresses_, local_address) - local_addresses_.begin());
+  if (local_index == kMaxLocalAddressCount) return;
+  if (local_index == local_addresses_.size()) local_addresses_.push_back(local_address);
   const Entry previous =
-      std::exchange(entry, {address, next_hop, true, now + Duration{lifetime_ns(random_)}});
+      std::exchange(entries_[find_index(address)],
+                    {address, next_hop, true, static_cast<std::uint8_t>(local_index),
+                     now + draw_route_lifetime(random_)});
   if (!previous.is_used) {
     if (++used_count_ > entries_.size() * 3 / 4) rebuild_table(now, std::nullopt);
   } else if (previous.next_hop != next_hop && now >= purge_time_ + kMinPurgeInterval) {
@@ -24,14 +42,18 @@ void NextHopCache::store_next_hop(const IpAddress& address, const MacAddress& ne
   }
 }
 
-const MacAddress* NextHopCache::find_next_hop(const IpAddress& address, MonotonicTime now) const {
+const MacAddress* NextHopCache::find_next_hop(const IpAddress& address,
+                                              const IpAddress& local_address,
+                                              MonotonicTime now) const {
   const Entry& entry = entries_[find_index(address)];
-  return now < entry.expiry ? &entry.next_hop : nullptr;
+  const bool is_valid = now < entry.expiry &&
+                        is_same_address(local_addresses_[entry.local_address_index], local_address);
+  return is_valid ? &entry.next_hop : nullptr;
 }
 
 std::size_t NextHopCache::find_index(const IpAddress& address) const {
   std::size_t index = compute_first_index(address);
-  while (entries_[index].is_used && entries_[index].address != address) {
+  while (entries_[index].is_used && !is_same_address(entries_[index].address, address)) {
     if (++index == entries_.size()) index = 0;
   }
   return index;

@@ -9,21 +9,24 @@
 
 namespace synctree {
 
+/// Returns for how long the kernel's routing and firewall verdict on one packet is repeated. With
+/// the time that a request may wait, a change applies to every client within 2 s. It is random, so
+/// that the verdicts of clients that came together expire apart.
+[[nodiscard]] Duration draw_route_lifetime(std::minstd_rand& random);
+
 /// An open-addressed table, because the cache misses of std::unordered_map cannot be prefetched.
 class NextHopCache {
  public:
-  /// A change of the routes or the firewall applies to every client within this time. The lifetime
-  /// of an entry is random, so that the entries of clients that came together expire apart.
-  static constexpr Duration kMaxLifetime = 2s;
-  static constexpr Duration kMinLifetime = kMaxLifetime / 2;
-
   explicit NextHopCache(std::uint32_t random_seed) : hash_{random_seed}, random_(random_seed) {}
 
   /// If the next hop of `address` has changed, also removes every entry with the previous one, so
   /// that the first client to be rerouted moves all the others.
-  void store_next_hop(const IpAddress& address, const MacAddress& next_hop, MonotonicTime now);
-  /// Returns null if `address` has no entry, or an expired one.
-  [[nodiscard]] const MacAddress* find_next_hop(const IpAddress& address, MonotonicTime now) const;
+  void store_next_hop(const IpAddress& address, const IpAddress& local_address,
+                      const MacAddress& next_hop, MonotonicTime now);
+  /// Returns null unless `address` has an unexpired entry, of a packet from `local_address`.
+  [[nodiscard]] const MacAddress* find_next_hop(const IpAddress& address,
+                                                const IpAddress& local_address,
+                                                MonotonicTime now) const;
   void prefetch_entry(const IpAddress& address) const {
     __builtin_prefetch(&entries_[compute_first_index(address)]);
   }
@@ -36,11 +39,12 @@ class NextHopCache {
     IpAddress address{};
     MacAddress next_hop{};
     bool is_used = false;
+    std::uint8_t local_address_index = 0;
     MonotonicTime expiry = MonotonicTime::min();
   };
 
   [[nodiscard]] std::size_t compute_first_index(const IpAddress& address) const {
-    return hash_({address}) % entries_.size();
+    return (hash_({address}) & UINT32_MAX) * entries_.size() >> 32U;
   }
   /// Returns the index of the entry for `address`, or of the unused entry where it belongs.
   [[nodiscard]] std::size_t find_index(const IpAddress& address) const;
@@ -49,6 +53,7 @@ class NextHopCache {
 
   EndpointHash hash_;
   std::vector<Entry> entries_{kMinCapacity};
+  std::vector<IpAddress> local_addresses_;
   std::size_t used_count_ = 0;
   std::minstd_rand random_;
   MonotonicTime purge_time_ = MonotonicTime::min();

@@ -131,8 +131,8 @@ class SendBatch {
   [[nodiscard]] const SocketAddress& get_destination(std::size_t index) const {
     return *static_cast<const SocketAddress*>(headers_[index].msg_hdr.msg_name);
   }
-  [[nodiscard]] LocalAddress get_origin(std::size_t index) const {
-    return origins_[index].value_or(LocalAddress{});
+  [[nodiscard]] const std::optional<LocalAddress>& find_origin(std::size_t index) const {
+    return origins_[index];
   }
   [[nodiscard]] std::span<const iovec> get_segments(std::size_t index) const {
     return {headers_[index].msg_hdr.msg_iov, headers_[index].msg_hdr.msg_iovlen};

@@ -24,7 +24,7 @@ Endpoint select_probe_endpoint(Endpoint endpoint) {
 
 PacketSender::PacketSender(const RuntimeConfig& config, Role role, PortSockets& sockets,
                            const LocalAddressTable& local_addresses, PacketBuffers& buffers,
-                           RuntimeCounters& counters)
+                           RuntimeCounters& counters, FrameSender* frame_sender)
     : sockets_(sockets),
       local_addresses_(local_addresses),
       buffers_(buffers),
@@ -34,11 +34,11 @@ PacketSender::PacketSender(const RuntimeConfig& config, Role role, PortSockets& 
       timestamp_mode_(config.timestamp_mode),
       timestamp_table_(role == Role::kRadio ? TransmitTimestampTable::kRadioCapacity
                                             : TransmitTimestampTable::kServerCapacity),
-      has_configured_slot_count_(config.transmit_timestamp_slot_count > 0) {
+      has_configured_slot_count_(config.transmit_timestamp_slot_count > 0),
+      frame_sender_(frame_sender) {
   if (has_configured_slot_count_) {
     pacer_ = std::make_unique<TransmitPacer>(config.transmit_timestamp_slot_count);
   }
-  if (config.raw_frames) frame_sender_ = std::make_unique<FrameSender>(config);
 }
 
 bool PacketSender::enqueue_packet(const OutgoingPacket& packet, MonotonicTime now) {
@@ -92,7 +92,8 @@ void PacketSender::flush_packets(Channel channel, MonotonicTime now) {
   if (frame_sender_) send_raw_frames(channel, now);
   const int descriptor = sockets_.get_descriptor(channel);
   for (std::size_t index = 0; index < batch.size(); ++index) {
-    if (is_event) sockets_.set_frame_reports(timestamp_table_.needs_frames(), now);
+    if (is_event)
+      sockets_.set_frame_reports(frame_sender_ != nullptr || timestamp_table_.needs_frames(), now);
     const auto sent_count =
         static_cast<std::size_t>(std::max(batch.send_messages(descriptor, index), 0));
     if (is_event) record_sends(index, sent_count);

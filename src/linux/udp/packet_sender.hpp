@@ -16,10 +16,11 @@ namespace synctree {
 
 class PacketSender {
  public:
-  /// `sockets`, `local_addresses`, `buffers` and `counters` must outlive the sender.
+  /// `sockets`, `local_addresses`, `buffers`, `counters` and any `frame_sender` must outlive the
+  /// sender.
   PacketSender(const RuntimeConfig& config, Role role, PortSockets& sockets,
                const LocalAddressTable& local_addresses, PacketBuffers& buffers,
-               RuntimeCounters& counters);
+               RuntimeCounters& counters, FrameSender* frame_sender);
 
   /// Copies `packet` for the next flush of its channel. Returns false if it was dropped.
   [[nodiscard]] bool enqueue_packet(const OutgoingPacket& packet, MonotonicTime now);
@@ -85,7 +86,7 @@ class PacketSender {
   /// False once the driver has stamped a packet that the kernel had reported without a timestamp.
   bool reports_refusals_ = true;
   std::unique_ptr<TransmitPacer> pacer_;  ///< Null while no shortage of slots is known.
-  std::unique_ptr<FrameSender> frame_sender_;
+  FrameSender* frame_sender_;             ///< Null without the fast path.
 };
 
 }  // namespace synctree

@@ -67,7 +67,7 @@ void bind_socket(const FileDescriptor& socket, const RuntimeConfig& config, Chan
 PortSockets::PortSockets(const RuntimeConfig& config, Role role, std::uint32_t worker_index)
     : event_socket_(create_socket(config, role, config.event_dscp)),
       general_socket_(create_socket(config, role, config.general_dscp)),
-      timestamping_flags_(compute_timestamping_flags(config.timestamp_mode, config.raw_frames)) {
+      timestamping_flags_(compute_timestamping_flags(config.timestamp_mode)) {
   set_timestamping_flags(event_socket_.get(), timestamping_flags_);
   // For packets that it may not fragment, the kernel skips its shared IP ID counters.
   set_socket_option(event_socket_.get(), SOL_IP, IP_MTU_DISCOVER, IP_PMTUDISC_PROBE,

@@ -1,90 +1,110 @@
 #include "linux/udp/request_ring.hpp"
 
-#include <fmt/format.h>
-#include <linux/if_ether.h>
-#include <linux/net_tstamp.h>
-#include <net/if_arp.h>
+#include <bpf/bpf.h>
 
+#include <atomic>
+
+#include "clock/page/oscillator_check.hpp"
 #include "core/prefetch.hpp"
 #include "linux/network_interface.hpp"
 #include "linux/udp/frame_header.hpp"
-#include "linux/udp/steering_program.hpp"
+#include "linux/udp/next_hop_cache.hpp"
 
 namespace synctree {
 namespace {
 
-constexpr unsigned kSlotSize = 512;
-// The requests that a full core receives in about `kMaxBacklogAge`.
-constexpr unsigned kSlotCount = 16'384;
-// The kernel aligns the IP header to 16 bytes.
-static_assert(TPACKET2_HDRLEN + 16 + FrameHeader::kMaxSize + kMaxRawRequestSize <= kSlotSize);
+constexpr std::size_t kRecordStride = BPF_RINGBUF_HDR_SZ + sizeof(RequestRecord);
+static_assert(kRecordStride % 8 == 0, "the kernel pads each record to 8 bytes");
+
+/// Returns CLOCK_MONOTONIC of this process minus that of the BPF program.
+Duration read_namespace_offset() {
+  OscillatorIdentity identity{};
+  check_system_call(read_namespace_offsets(identity) ? 0 : -1, "cannot read timens_offsets");
+  return std::bit_cast<std::array<Duration, 2>>(identity.namespace_offsets)[0];
+}
 
 }  // namespace
 
-RequestRing::RequestRing(const RuntimeConfig& config, std::uint32_t worker_index, int event_socket)
-    : endpoint_(config.bind_endpoint),
+RequestRing::RequestRing(const RuntimeConfig& config, const RequestFilter& filter,
+                         std::uint32_t worker_index)
+    : event_port_(config.bind_endpoint.event_port),
       interface_index_(find_interface_index(config.interface_name)),
       worker_index_(worker_index),
-      socket_(create_packet_socket()),
-      ring_(socket_.get(), PACKET_RX_RING, kSlotSize, kSlotCount) {
-  if (config.timestamp_mode == TimestampMode::kHardware) {
-    set_socket_option(socket_.get(), SOL_PACKET, PACKET_TIMESTAMP,
-                      int{SOF_TIMESTAMPING_RAW_HARDWARE}, "PACKET_TIMESTAMP");
-  }
-  attach_steering_program(build_steering_program(config.worker_count, {}));
-  attach_socket_filter(event_socket, SO_ATTACH_FILTER, build_udp_filter(endpoint_));
-  link_ =
-      bind_packet_socket(socket_.get(), config.interface_name,
-                         get_address_family(endpoint_.address) == AF_INET ? ETH_P_IP : ETH_P_IPV6);
-  if (link_.sll_hatype != ARPHRD_ETHER && link_.sll_hatype != ARPHRD_LOOPBACK) {
-    throw std::runtime_error(
-        fmt::format("server.raw_requests requires an Ethernet interface, but {:?} has link type {}",
-                    config.interface_name, link_.sll_hatype));
-  }
+      reports_local_address_(needs_packet_info(config)),
+      namespace_offset_(read_namespace_offset()),
+      permit_map_(filter.get_permit_map()),
+      leases_(filter.get_lease_map(), config.worker_count * sizeof(WorkerLease)),
+      lease_(leases_.get_value<WorkerLease>(worker_index * sizeof(WorkerLease))),
+      page_size_(static_cast<std::size_t>(::getpagesize())),
+      consumer_page_(filter.get_ring_map(worker_index), page_size_),
+      producer_pages_(filter.get_ring_map(worker_index), page_size_ + 2 * RequestFilter::kRingSize,
+                      page_size_, PROT_READ) {
+  lease_.uses_hardware_timestamps = config.timestamp_mode == TimestampMode::kHardware ? 1 : 0;
 }
 
-void RequestRing::restore_binding() {
-  // This has no effect while the socket is bound, and fails while the interface is absent.
-  std::ignore = ::bind(socket_.get(), reinterpret_cast<const sockaddr*>(&link_), sizeof(link_));
+std::uint64_t RequestRing::to_kernel_time_ns(MonotonicTime time) const {
+  return static_cast<std::uint64_t>((time.time_since_epoch() - namespace_offset_).count());
 }
 
-void RequestRing::attach_steering_program(std::span<const sock_filter> program) {
-  attach_socket_filter(socket_.get(), SO_ATTACH_FILTER,
-                       build_ring_filter(endpoint_, interface_index_, program, worker_index_));
+void RequestRing::renew_lease(MonotonicTime now) {
+  std::atomic_ref(lease_.expiry_ns)
+      .store(to_kernel_time_ns(now + kLeaseDuration), std::memory_order_relaxed);
+  if (queued_keys_.empty()) return;
+  // A client whose permit is not stored stays on UDP.
+  auto count = static_cast<std::uint32_t>(queued_keys_.size());
+  bpf_map_update_batch(permit_map_, queued_keys_.data(), queued_permits_.data(), &count, nullptr);
+  queued_keys_.clear();
+  queued_permits_.clear();
+}
+
+void RequestRing::permit_client(const Endpoint& source, const IpAddress& local_address,
+                                MonotonicTime pass_time) {
+  PermitKey& key = queued_keys_.emplace_back();
+  std::ranges::copy(source.address, key.source_address);
+  std::ranges::copy(local_address, key.destination_address);
+  key.source_port = htons(source.event_port);
+  key.destination_port = htons(event_port_);
+  queued_permits_.push_back({to_kernel_time_ns(pass_time + draw_route_lifetime(random_)),
+                             worker_index_, lease_.generation});
+}
+
+void RequestRing::revoke_permits() {
+  std::atomic_ref(lease_.generation).fetch_add(1, std::memory_order_relaxed);
 }
 
 std::size_t RequestRing::receive_requests() {
-  for (std::size_t index = 0; index < size_; ++index) ring_.store_status(index, TP_STATUS_KERNEL);
-  ring_.advance(size_);
-  for (size_ = 0; size_ < kBatchCapacity && (ring_.load_status(size_) & TP_STATUS_USER) != 0;) {
-    prefetch_bytes(std::as_bytes(ring_.get_slot(size_++).first(3 * kCacheLineSize)));
+  std::atomic_ref(consumer_page_.get_value<std::uint64_t>())
+      .store(read_position_, std::memory_order_release);
+  const std::uint64_t end_position =
+      std::atomic_ref(producer_pages_.get_value<std::uint64_t>()).load(std::memory_order_acquire);
+  const auto records = producer_pages_.get_bytes().subspan(
+      page_size_ + read_position_ % RequestFilter::kRingSize,
+      std::min<std::size_t>(end_position - read_position_, kBatchCapacity * kRecordStride));
+  if (!records.empty()) prefetch_bytes(std::as_bytes(records));
+  std::size_t count = 0;
+  for (std::size_t offset = 0; offset < records.size(); offset += kRecordStride) {
+    const std::uint32_t flags = std::atomic_ref(*reinterpret_cast<std::uint32_t*>(&records[offset]))
+                                    .load(std::memory_order_acquire);
+    if ((flags & BPF_RINGBUF_BUSY_BIT) != 0) break;
+    read_position_ += kRecordStride;
+    if ((flags & BPF_RINGBUF_DISCARD_BIT) != 0) continue;
+    parse_record(*reinterpret_cast<const RequestRecord*>(&records[offset + BPF_RINGBUF_HDR_SZ]),
+                 requests_[count++]);
   }
-  for (std::size_t index = 0; index < size_; ++index) packets_[index] = parse_slot(index);
-  return size_;
+  return count;
 }
 
-IncomingPacket RequestRing::parse_slot(std::size_t index) const {
-  const tpacket2_hdr& slot = ring_.get_header(index);
-  const auto frame = ring_.get_slot(index).subspan(slot.tp_mac, slot.tp_snaplen);
-  const auto header = parse_frame_header(frame);
-  if (!header) return {};
-  // A packet from this host has no checksum yet.
-  const bool is_verified = (slot.tp_status & (TP_STATUS_CSUM_VALID | TP_STATUS_CSUMNOTREADY)) != 0;
-  return {{.address = header->source_address,
-           .event_port = header->source_port,
-           .interface_index = is_link_local(header->source_address) ? interface_index_ : 0},
-          Channel::kEvent,
-          extract_udp_payload(frame, *header, is_verified),
-          std::nullopt,
-          true};
-}
-
-std::optional<Duration> RequestRing::find_timestamp(std::size_t index, TimestampMode mode) const {
-  const tpacket2_hdr& slot = ring_.get_header(index);
-  const std::uint32_t flag =
-      mode == TimestampMode::kHardware ? TP_STATUS_TS_RAW_HARDWARE : TP_STATUS_TS_SOFTWARE;
-  if ((slot.tp_status & flag) == 0) return std::nullopt;
-  return slot.tp_sec * 1s + slot.tp_nsec * 1ns;
+void RequestRing::parse_record(const RequestRecord& record, Request& request) const {
+  const std::span frame(record.frame, record.frame_size);
+  const FrameHeader header = parse_frame_header(frame).value_or(FrameHeader{});
+  request.packet = {
+      {.address = header.source_address,
+       .event_port = header.source_port,
+       .interface_index = is_link_local(header.source_address) ? interface_index_ : 0}};
+  if (header.destination_port != 0)
+    request.packet.payload = extract_udp_payload(frame, header, record.is_checksum_verified != 0);
+  request.local_address = header.destination_address;
+  request.timestamp = Duration{record.timestamp_ns};
 }
 
 }  // namespace synctree

@@ -1,48 +1,74 @@
-// Receives a server's Delay_Req from an AF_PACKET ring, with no system call.
+// One worker's end of the request filter: it permits clients, and reads their Delay_Req.
 #pragma once
 
-#include <linux/filter.h>
+#include <random>
 
 #include "linux/udp/packet_buffers.hpp"
-#include "linux/udp/packet_ring.hpp"
+#include "linux/udp/request_filter.hpp"
+#include "linux/udp/request_filter_layout.h"
+#include "linux/udp/shared_mapping.hpp"
 
 namespace synctree {
 
-/// Takes each Delay_Req for the event port that fits a slot and has no IP option or extension
-/// header, before the input firewall, except one in `kFilteredRequestPeriod`. It has the accessors
-/// of `ReceiveBatch`.
+/// Reading needs no system call. It has the accessors of `ReceiveBatch`.
 class RequestRing {
  public:
-  /// Makes the UDP socket `event_socket` drop its copies of those requests.
-  RequestRing(const RuntimeConfig& config, std::uint32_t worker_index, int event_socket);
+  /// The filter passes every packet this long after the last `renew_lease`. Its clock can be a
+  /// timer tick late, so this is below 1 s.
+  static constexpr Duration kLeaseDuration = 900ms;
 
-  /// Takes only the requests for which `program` returns this worker's index.
-  void attach_steering_program(std::span<const sock_filter> program);
-  /// Call periodically. The kernel unbinds the socket when its interface leaves the namespace.
-  void restore_binding();
+  RequestRing(const RuntimeConfig& config, const RequestFilter& filter, std::uint32_t worker_index);
+
+  /// Call at every poll. Also gives the kernel the queued permits.
+  void renew_lease(MonotonicTime now);
+  /// Queues a permit for the requests from `source` to `local_address`, one of which passed the
+  /// input firewall at `pass_time`.
+  void permit_client(const Endpoint& source, const IpAddress& local_address,
+                     MonotonicTime pass_time);
+  /// Sends every client through its UDP socket again, which may belong to another worker.
+  void revoke_permits();
+
   /// Releases the previous batch, and returns the size of the next.
   std::size_t receive_requests();
-
   /// The payload is empty if a length or a checksum is wrong.
-  [[nodiscard]] IncomingPacket get_packet(std::size_t index, Channel /*channel*/) const {
-    return packets_[index];
+  [[nodiscard]] const IncomingPacket& get_packet(std::size_t index, Channel /*channel*/) const {
+    return requests_[index].packet;
   }
-  [[nodiscard]] std::optional<Duration> find_timestamp(std::size_t index, TimestampMode mode) const;
-  [[nodiscard]] static std::optional<LocalAddress> find_local_address(std::size_t /*index*/) {
-    return std::nullopt;
+  [[nodiscard]] std::optional<Duration> find_timestamp(std::size_t index,
+                                                       TimestampMode /*mode*/) const {
+    return requests_[index].timestamp;
+  }
+  [[nodiscard]] std::optional<LocalAddress> find_local_address(std::size_t index) const {
+    if (!reports_local_address_) return std::nullopt;
+    return LocalAddress{requests_[index].local_address, interface_index_};
   }
 
  private:
-  [[nodiscard]] IncomingPacket parse_slot(std::size_t index) const;
+  struct Request {
+    IncomingPacket packet;
+    IpAddress local_address{};
+    Duration timestamp{};
+  };
 
-  Endpoint endpoint_;
+  [[nodiscard]] std::uint64_t to_kernel_time_ns(MonotonicTime time) const;
+  void parse_record(const RequestRecord& record, Request& request) const;
+
+  std::uint16_t event_port_;
   std::uint32_t interface_index_;
   std::uint32_t worker_index_;
-  FileDescriptor socket_;
-  PacketRing ring_;
-  sockaddr_ll link_{};
-  std::size_t size_ = 0;
-  std::array<IncomingPacket, kBatchCapacity> packets_;
+  bool reports_local_address_;
+  Duration namespace_offset_;
+  int permit_map_;
+  SharedMapping leases_;
+  WorkerLease& lease_;
+  std::size_t page_size_;
+  SharedMapping consumer_page_;
+  SharedMapping producer_pages_;  ///< The producer's position, then the ring twice.
+  std::uint64_t read_position_ = 0;
+  std::vector<PermitKey> queued_keys_;
+  std::vector<Permit> queued_permits_;
+  std::minstd_rand random_{std::random_device{}()};
+  std::array<Request, kBatchCapacity> requests_;
 };
 
 }  // namespace synctree

@@ -36,7 +36,7 @@ bool needs_packet_info(const RuntimeConfig& config) {
          !config.extra_interface_names.empty();
 }
 
-int compute_timestamping_flags(TimestampMode mode, bool returns_frame) {
+int compute_timestamping_flags(TimestampMode mode) {
   // Before Linux 6.1.72, only a packet with TX_SOFTWARE gets an OPT_ID. The flag also reports each
   // packet for which the driver has no timestamp slot.
   constexpr int kHardwareFlags = SOF_TIMESTAMPING_TX_SOFTWARE | SOF_TIMESTAMPING_TX_HARDWARE |
@@ -44,7 +44,7 @@ int compute_timestamping_flags(TimestampMode mode, bool returns_frame) {
   constexpr int kSoftwareFlags =
       SOF_TIMESTAMPING_TX_SOFTWARE | SOF_TIMESTAMPING_RX_SOFTWARE | SOF_TIMESTAMPING_SOFTWARE;
   return (mode == TimestampMode::kHardware ? kHardwareFlags : kSoftwareFlags) |
-         SOF_TIMESTAMPING_OPT_ID | (returns_frame ? 0 : SOF_TIMESTAMPING_OPT_TSONLY);
+         SOF_TIMESTAMPING_OPT_ID | SOF_TIMESTAMPING_OPT_TSONLY;
 }
 
 int select_report_flags(int flags, bool needs_frame) {

@@ -27,8 +27,8 @@ void set_server_buffer_sizes(int socket);
 /// Returns whether the sockets have more than one local address or interface.
 [[nodiscard]] bool needs_packet_info(const RuntimeConfig& config);
 
-/// Returns SO_TIMESTAMPING flags. With `returns_frame`, a transmit timestamp comes with its packet.
-[[nodiscard]] int compute_timestamping_flags(TimestampMode mode, bool returns_frame);
+/// Returns SO_TIMESTAMPING flags.
+[[nodiscard]] int compute_timestamping_flags(TimestampMode mode);
 /// Returns `flags`, changed to return each stamped frame if `needs_frame`.
 [[nodiscard]] int select_report_flags(int flags, bool needs_frame);
 void set_timestamping_flags(int socket, int flags);

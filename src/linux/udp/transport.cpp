@@ -27,7 +27,8 @@ bool is_stale_request(const IncomingPacket& packet, OscillatorTime now) {
 }  // namespace
 
 Transport::Transport(const RuntimeConfig& config, Role role, std::uint32_t worker_index,
-                     Oscillator& oscillator, PacketBuffers& buffers, TransportHandler& handler)
+                     Oscillator& oscillator, PacketBuffers& buffers, TransportHandler& handler,
+                     FastPath* fast_path)
     : oscillator_(oscillator),
       buffers_(buffers),
       handler_(handler),
@@ -36,17 +37,19 @@ Transport::Transport(const RuntimeConfig& config, Role role, std::uint32_t worke
       timestamp_mode_(config.timestamp_mode),
       is_server_(role != Role::kRadio),
       poll_interval_(config.poll_interval),
-      sender_(config, role, sockets_, local_addresses_, buffers, counters_),
-      load_meter_(config.max_cpu_percent / 100.0) {
-  if (config.raw_requests) {
-    request_ring_ = std::make_unique<RequestRing>(config, worker_index,
-                                                  sockets_.get_descriptor(Channel::kEvent));
-  }
-}
+      fast_path_(fast_path != nullptr ? &fast_path->get_worker(worker_index) : nullptr),
+      bound_address_(config.bind_endpoint.address),
+      sender_(config, role, sockets_, local_addresses_, buffers, counters_,
+              fast_path_ != nullptr ? &fast_path_->frame_sender : nullptr),
+      load_meter_(config.max_cpu_percent / 100.0) {}
 
 void Transport::attach_steering_program(const std::vector<sock_filter>& program) {
   sockets_.attach_steering_program(program);
-  if (request_ring_) request_ring_->attach_steering_program(program);
+  const auto previous_program = std::exchange(steering_program_, program);
+  if (fast_path_ != nullptr && !std::ranges::equal(std::as_bytes(std::span(previous_program)),
+                                                   std::as_bytes(std::span(program)))) {
+    fast_path_->request_ring.revoke_permits();
+  }
 }
 
 void Transport::poll_sockets() {
@@ -55,10 +58,11 @@ void Transport::poll_sockets() {
     ServerLoad load = load_meter_.sample_load(poll_time_, read_clock(CLOCK_THREAD_CPUTIME_ID));
     load.max_timestamp_rate = sender_.sample_timestamp_rate(load.interval);
     handler_.handle_load(load);
-    if (request_ring_) request_ring_->restore_binding();
+    if (fast_path_ != nullptr) fast_path_->frame_sender.restore_binding();
   }
   receive_timestamps();
   const bool has_event_packets = receive_event_packets();
+  if (fast_path_ != nullptr) fast_path_->request_ring.renew_lease(poll_time_);
   has_backlog_ = has_event_backlog_;
   if (is_discarding() && !has_event_backlog_) --discarded_poll_count_;
   if (is_general_poll_due(has_event_packets)) {
@@ -72,20 +76,23 @@ void Transport::poll_sockets() {
 
 bool Transport::receive_event_packets() {
   std::size_t cost = 0;
-  std::size_t count = 0;
-  do {
-    if (count > 0) complete_batch();
-    const std::uint64_t previous_shed_count = counters_.shed_request_count;
-    count = receive_packets(Channel::kEvent);
-    if (request_ring_) {
-      const std::size_t request_count = request_ring_->receive_requests();
-      counters_.raw_request_count += request_count;
-      count += handle_packets(*request_ring_, request_count, Channel::kEvent);
-    }
+  std::size_t packet_count = 0;
+  const std::uint64_t previous_shed_count = counters_.shed_request_count;
+  const auto is_full_batch = [&](std::size_t count) {
+    packet_count += count;
     const std::size_t shed_count = counters_.shed_request_count - previous_shed_count;
-    cost += shed_count + (count - shed_count) * kHandledPacketCost;
-  } while (count >= kBatchCapacity && cost < kMaxEventPacketCount * kHandledPacketCost);
-  has_event_backlog_ = count >= kBatchCapacity;
+    cost = shed_count + (packet_count - shed_count) * kHandledPacketCost;
+    return count == kBatchCapacity;
+  };
+  bool has_socket_backlog = true;
+  bool has_ring_backlog = fast_path_ != nullptr;
+  do {
+    if (packet_count > 0) complete_batch();
+    has_socket_backlog = has_socket_backlog && is_full_batch(receive_packets(Channel::kEvent));
+    has_ring_backlog = has_ring_backlog && is_full_batch(receive_raw_requests());
+  } while ((has_socket_backlog || has_ring_backlog) &&
+           cost < kMaxEventPacketCount * kHandledPacketCost);
+  has_event_backlog_ = has_socket_backlog || has_ring_backlog;
   return cost > 0;
 }
 
@@ -136,6 +143,12 @@ std::size_t Transport::receive_packets(Channel channel) {
   return handle_packets(batch, batch.receive_messages(sockets_.get_descriptor(channel)), channel);
 }
 
+std::size_t Transport::receive_raw_requests() {
+  const std::size_t count = fast_path_->request_ring.receive_requests();
+  counters_.raw_request_count += count;
+  return handle_packets(fast_path_->request_ring, count, Channel::kEvent);
+}
+
 std::size_t Transport::handle_packets(auto& batch, std::size_t count, Channel channel) {
   if (count == 0) return 0;
   load_meter_.record_work(count * kReceiveWork);
@@ -159,6 +172,8 @@ std::size_t Transport::handle_packets(auto& batch, std::size_t count, Channel ch
           convert_receive_time(batch.find_timestamp(index, timestamp_mode_), now.oscillator);
       if (!is_valid || is_discarding()) continue;
     }
+    if constexpr (std::is_same_v<decltype(batch), ReceiveBatch&>)
+      permit_client(packet, local_address.value_or(LocalAddress{bound_address_}).address, now);
     if (has_event_backlog_ && is_stale_request(packet, now.oscillator)) {
       ++counters_.shed_request_count;
       load_meter_.record_shed_request();
@@ -167,6 +182,18 @@ std::size_t Transport::handle_packets(auto& batch, std::size_t count, Channel ch
     }
   }
   return count;
+}
+
+void Transport::permit_client(const IncomingPacket& packet, const IpAddress& local_address,
+                              Instant now) {
+  // A plain reply shows that the client has a grant, and needs no IPsec, NAT or tunnel.
+  if (fast_path_ == nullptr || !packet.receive_time ||
+      !has_message_type(packet.payload, MessageType::kDelayReq) ||
+      !fast_path_->frame_sender.has_next_hop(packet.source.address, local_address, now.monotonic)) {
+    return;
+  }
+  fast_path_->request_ring.permit_client(packet.source, local_address,
+                                         now.monotonic - (now.oscillator - *packet.receive_time));
 }
 
 std::optional<OscillatorTime> Transport::convert_receive_time(std::optional<Duration> timestamp,

@@ -3,8 +3,8 @@
 
 #include "linux/loop/load_meter.hpp"
 #include "linux/phc/oscillator.hpp"
+#include "linux/udp/fast_path.hpp"
 #include "linux/udp/packet_sender.hpp"
-#include "linux/udp/request_ring.hpp"
 
 namespace synctree {
 
@@ -31,8 +31,10 @@ class TransportHandler {
 /// `poll_sockets` from a timer.
 class Transport final : public PacketSink {
  public:
+  /// Without `fast_path`, it uses only its UDP sockets.
   Transport(const RuntimeConfig& config, Role role, std::uint32_t worker_index,
-            Oscillator& oscillator, PacketBuffers& buffers, TransportHandler& handler);
+            Oscillator& oscillator, PacketBuffers& buffers, TransportHandler& handler,
+            FastPath* fast_path = nullptr);
 
   /// Queues `packet` in the shared buffers. Unless the handler calls this, call `flush_packets`
   /// before returning to the loop.
@@ -60,8 +62,12 @@ class Transport final : public PacketSink {
   bool receive_event_packets();
   /// Reads one batch and returns its size.
   std::size_t receive_packets(Channel channel);
+  /// The same for the ring of the fast path.
+  std::size_t receive_raw_requests();
   /// `batch` is a `ReceiveBatch` or a `RequestRing` with `count` packets. Returns `count`.
   std::size_t handle_packets(auto& batch, std::size_t count, Channel channel);
+  /// `packet` has come through the event socket, and so through the input firewall.
+  void permit_client(const IncomingPacket& packet, const IpAddress& local_address, Instant now);
   [[nodiscard]] bool is_general_poll_due(bool has_event_packets) const;
   void receive_timestamps();
   [[nodiscard]] bool is_discarding() const { return discarded_poll_count_ > 0; }
@@ -86,9 +92,11 @@ class Transport final : public PacketSink {
   MonotonicTime general_poll_time_;
   MonotonicTime general_packet_time_;  ///< Of the last general packet, sent or received.
   RuntimeCounters counters_;
+  FastPathWorker* fast_path_;
+  IpAddress bound_address_;
+  std::vector<sock_filter> steering_program_;
   PacketSender sender_;
   LoadMeter load_meter_;
-  std::unique_ptr<RequestRing> request_ring_;
 };
 
 }  // namespace synctree

@@ -50,8 +50,6 @@ struct Grantee {
   bool needs_follow_up = false;        ///< For the next stamped short-exchange reply.
   bool is_acquiring = false;  ///< `Message::synchronization_uncertain` of the last Delay_Req.
   bool has_sent_request = false;
-  /// Consecutive requests with `IncomingPacket::bypassed_firewall`.
-  std::uint8_t unfiltered_request_count = 0;
   [[no_unique_address]] PortIdentity identity;
   std::uint16_t reply_sequence_id = 0;
   /// Part of each timestamp token and `ReplyTlv`. Changing it invalidates the timestamps that are

@@ -185,7 +185,6 @@ void Negotiator::handle_signaling(MonotonicTime now, const Endpoint& source,
     }
     grantee->identity = message.source_port;
     grantee->signaling_port = source.event_port;
-    grantee->unfiltered_request_count = 0;
     handle_grantee(now, message, *grantee, response);
   }
   send_response(now, client, message, response, grantee != nullptr);

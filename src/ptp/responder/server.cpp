@@ -14,8 +14,6 @@ constexpr int kMaxBatchSize = 128;
 /// Above a third of its capacity, a server sends Sync when the client's Delay_Req arrives. The
 /// Follow_Up and the Delay_Resp then share one pass through the kernel. See journal/packet-io.md.
 constexpr std::uint64_t kAlignmentLoadDivisor = 3;
-/// Seven of these requests should have passed the input firewall, so that blocks the client.
-constexpr std::uint8_t kMaxUnfilteredRequestCount = 7 * kFilteredRequestPeriod;
 
 /// Returns whether `next_time` is due, and if so advances it past `now`. After a stall, the
 /// missed messages are skipped and the phase is kept.
@@ -78,13 +76,6 @@ void Server::handle_delay_req(Instant instant, const IncomingPacket& packet,
   if (grantee == nullptr) return;
   // The client has missed the grant, or a standard client has replaced it and needs it to time out.
   if (is_undersized(select_event_format(grantee->session), packet.payload.size())) return;
-  if (!packet.bypassed_firewall) {
-    grantee->unfiltered_request_count = 0;
-  } else if (grantee->unfiltered_request_count == kMaxUnfilteredRequestCount) {
-    return;
-  } else {
-    ++grantee->unfiltered_request_count;
-  }
   grantee->receive_time = now;
   // `key_id` is outside the cache lines that an exchange uses.
   if (port_.has_keys()) grantee->key_id = request.key_id;
