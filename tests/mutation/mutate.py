@@ -6,7 +6,9 @@ import re
 import subprocess
 import sys
 import tomllib
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
+from functools import partial
 from pathlib import Path
 
 SOURCE_DIRECTORY = Path(__file__).parents[2] / "src"
@@ -78,16 +80,19 @@ def find_failed_test(executable: Path, mutant_name: str) -> str | None:
 def check_mutants(executable: Path) -> None:
     if failed_test := find_failed_test(executable, ""):
         sys.exit(f"{failed_test} fails without a mutant")
-    errors = []
-    for mutant in load_mutants():
-        if not mutant.find_term():
-            errors.append(f"{mutant.name}: {mutant.code!r} must occur once in {mutant.path}")
-        elif mutant.is_untrusted:
-            continue
-        elif failed_test := find_failed_test(executable, mutant.name):
-            print(f"{mutant.name}: killed by {failed_test}")
-        else:
-            errors.append(f"{mutant.name}: no test fails")
+    mutants = load_mutants()
+    errors = [
+        f"{mutant.name}: {mutant.code!r} must occur once in {mutant.path}"
+        for mutant in mutants
+        if not mutant.find_term()
+    ]
+    names = [mutant.name for mutant in mutants if mutant.find_term() and not mutant.is_untrusted]
+    with ThreadPoolExecutor(len(os.sched_getaffinity(0))) as pool:
+        for name, failed_test in zip(names, pool.map(partial(find_failed_test, executable), names)):
+            if failed_test:
+                print(f"{name}: killed by {failed_test}")
+            else:
+                errors.append(f"{name}: no test fails")
     if errors:
         sys.exit("\n".join(errors))
 
