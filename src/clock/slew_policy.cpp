@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "core/transmit_limits.hpp"
+
 namespace synctree {
 namespace {
 
@@ -30,8 +32,6 @@ constexpr double kFastSlewThresholdNs = 250;
 // for a longer one. See journal/independent-check.md.
 constexpr double kShortSlewDurationS = 1;
 
-constexpr double kMaxTransmitBoundNs = 1500;
-constexpr double kMaxTransmitFrequencyPpb = 100;
 // Covers the fine correction of a steered PHC, and the growth of the bound until the next update.
 constexpr double kTransmitMarginPpb = 8;
 

@@ -3,12 +3,10 @@
 
 #include "integrity/source_bound.hpp"
 #include "ptp/unicast/parent_session.hpp"
+#include "selection/hold_down.hpp"
 #include "selection/source_condition.hpp"
 
 namespace synctree {
-
-/// A source must be usable for this long before it replaces a working one.
-inline constexpr Duration kHoldDown = 20s;
 
 class Candidate {
  public:
@@ -23,6 +21,7 @@ class Candidate {
 
   [[nodiscard]] ParentSession& get_session() const { return session_; }
   [[nodiscard]] const SourceBound& get_bound() const { return bound_; }
+  [[nodiscard]] HoldDown& get_hold_down() { return hold_down_; }
   [[nodiscard]] SourceCondition get_condition() const { return condition_; }
   [[nodiscard]] bool is_answering() const { return !service_failure_; }
   /// The members below that read the reply or the set need this.
@@ -58,6 +57,7 @@ class Candidate {
   bool is_within_budget_ = false;
   double bound_ns_ = 0;
   MonotonicTime usable_start_;  ///< It has been usable, and never silent, since this time.
+  HoldDown hold_down_;
   MonotonicTime drain_time_ = MonotonicTime::min();
   MonotonicTime rate_agreement_start_;
   MonotonicTime chain_expiry_ = MonotonicTime::min();  ///< The latest of all replies.
