@@ -41,6 +41,13 @@ class FailoverTest : public testing::Test {
   TestNetwork::Host& radio = network.add_host(Role::kRadio, {2, 3});
 };
 
+TEST_F(FailoverTest, RelayThatStopsIsLeftAsFastAsOneThatCrashes) {
+  first_relay.node->cancel_grants();
+  first_relay.node.reset();
+  EXPECT_TRUE(keeps_radio_locked(500ms));
+  EXPECT_EQ(radio.read_page().parent, second_relay.config.port.identity);
+}
+
 TEST_F(FailoverTest, GrandmasterCrashMovesOnlyItsChildren) {
   const auto change_count = radio.get_status().parent_change_count;
   first_grandmaster.node.reset();

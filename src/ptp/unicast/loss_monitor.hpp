@@ -12,6 +12,9 @@ class LossMonitor {
  public:
   void add_request() { unanswered_count_ = std::min(unanswered_count_ + 1, kMaxUnansweredCount); }
 
+  /// A server that has cancelled the grant gets no requests, so none would show its silence.
+  void add_cancellation() { unanswered_count_ = kMaxUnansweredCount; }
+
   void add_reply(MonotonicTime now) {
     // For independent losses, the share of replies that follow a loss equals the loss ratio.
     loss_ratio_ += kFilterGain * ((unanswered_count_ > 1 ? 1 : 0) - loss_ratio_);

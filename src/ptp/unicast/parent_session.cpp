@@ -149,7 +149,10 @@ MessageResult ParentSession::handle_message(MonotonicTime now, const Message& me
       return {false, handle_announce(now, message)};
     case MessageType::kSignaling:
       if (message.is_addressed_to(port_->get_identity())) {
+        const bool was_granted = grant_client_.is_granted(now);
         grant_client_.handle_signaling(now, message);
+        if (was_granted && !grant_client_.is_granted(now) && grant_client_.is_synctree_server())
+          losses_.add_cancellation();
       }
       return {};
     default:
