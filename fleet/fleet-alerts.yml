@@ -25,6 +25,11 @@ groups:
         for: 2m
         labels: { severity: warning }
         annotations: { summary: "{{ $value }} planned nodes have no recent scrape" }
+      - alert: SynctreeFleetOutdated
+        expr: synctree_fleet_snapshot_age_seconds > 60
+        for: 1m
+        labels: { severity: critical }
+        annotations: { summary: "The incidents are {{ $value }} s old; the fleet page names the cause" }
       - alert: SynctreeFleetDown
         expr: absent(synctree_fleet_nodes)
         for: 1m

@@ -7,6 +7,7 @@ lock is lost and the lab finds no violation. Run it through `./run bench fleet c
 import argparse
 import json
 import shlex
+import shutil
 import statistics
 import subprocess
 import sys
@@ -15,8 +16,10 @@ import tomllib
 from pathlib import Path
 
 from synctree_fleet.installation import PREFIX, SYNCTREE_LAB
+from synctree_fleet.inventory import parse_inventory
 from synctree_fleet.lab_fleet import LabFleet, run_lab_fleet
 from synctree_fleet.plan import Plan, create_plan
+from synctree_fleet.plan_output import write_plan
 
 from survey_slack import read_assumed_round_trips
 
@@ -42,6 +45,22 @@ def format_inventory(relay_count: int, radio_count: int) -> str:
         rows.append(f"radio-{index},radio,{parents},tcxo,access")
     lines = [f"{row},127.200.{index // 250}.{index % 250 + 1}\n" for index, row in enumerate(rows)]
     return "name,role,parents,oscillator,link,address\n" + "".join(lines)
+
+
+def adopt_lab_settings(plan: Plan, run_directory: Path) -> None:
+    """Plans the lab's key, and the identity, paths and outputs that it has given each node."""
+    tables = {}
+    for name in plan.inventory:
+        config = tomllib.loads((run_directory / name / "synctreed.toml").read_text())
+        keys = config.keys() & {"clock_identity", "paths", "output", "reference"}
+        tables[name] = {key: config[key] for key in keys}
+        if "server" in config:
+            tables[name]["server"] = {"poll_interval_ms": config["server"]["poll_interval_ms"]}
+    plan.classes.document["settings"] = {"node": tables}
+    plan.inventory = parse_inventory(plan.inventory_text, Path("inventory"), plan.classes)
+    key_path = run_directory / name / config["authentication"]["sa_file"]
+    shutil.copyfile(key_path, plan.directory / "configs/sa.cfg")
+    write_plan(plan)
 
 
 def count_series(fleet: LabFleet, expression: str) -> int:
@@ -105,6 +124,7 @@ def main() -> int:
     lab_options.append(f"--set=max_radio_processes={arguments.max_radio_processes}")
     with run_lab_fleet(plan, lab_options, None, arguments.scrape_interval_s) as fleet:
         start_s = time.monotonic()
+        adopt_lab_settings(plan, fleet.run_directory)
         wait_for_count(fleet, "synctree_source_round_trip_to_declare_seconds", link_count)
         wait_for_count(fleet, "synctree_state == 1", node_count)
         result["surveyed_s"] = round(time.monotonic() - start_s)

@@ -13,6 +13,7 @@ import statistics
 import tempfile
 import threading
 import time
+import urllib.error
 import urllib.request
 from pathlib import Path
 
@@ -32,8 +33,16 @@ FAILED_RELAY = "relay-1-0"
 
 
 def fetch_text(url: str) -> str:
-    with urllib.request.urlopen(url, timeout=60) as response:
-        return response.read().decode()
+    """Repeats the request while the server still queries Prometheus, as the page does."""
+    deadline_s = time.monotonic() + 60
+    while True:
+        try:
+            with urllib.request.urlopen(url, timeout=60) as response:
+                return response.read().decode()
+        except urllib.error.HTTPError as error:
+            if error.code != 503 or time.monotonic() > deadline_s:
+                raise
+            time.sleep(0.1)
 
 
 def record_series(directory: Path) -> list[str]:

@@ -7,6 +7,7 @@ const REPLY_TIMEOUT_MS = 8000;
 const REQUEST_TIMEOUT_MS = 100000;
 const LIMIT_FACTOR = 10;
 const MAX_LIMIT = 1000000;
+const BANNER_NAME_COUNT = 3;
 const INPUT_DELAY_MS = 150;
 const HISTORY_DURATION_S = 3600;
 const STATE_COLORS = { down: "stopped", unmonitored: "free-running" };
@@ -18,6 +19,7 @@ let replyTimer;
 let requestController;
 let historyRequest;
 let shownSeconds;
+let radioRowNames = [];
 let presentSeconds = Date.now() / 1000; // The server's, from its first reply on.
 
 function getView() {
@@ -102,14 +104,18 @@ function renderSummary(status) {
   const warnings = [...status.notices, ...status.draining.map((name) => `${name} is draining.`)];
   if (status.unmonitored_count > 0) {
     const nodes = formatNounCount(status.unmonitored_count, "node");
-    warnings.push(`Prometheus has no data for ${nodes} at this time.`);
+    const names = status.unmonitored.slice(0, BANNER_NAME_COUNT).join(", ");
+    const suffix = status.unmonitored_count > BANNER_NAME_COUNT ? ", …" : ".";
+    warnings.push(`Prometheus has no data for ${nodes} at this time: ${names}${suffix}`);
   }
-  if (status.incident_count > 0) {
+  if (status.outdated_cause) {
+    showVerdict("void", "No data", [`The page is out of date: ${status.outdated_cause}.`, ...warnings]);
+  } else if (status.incident_count > 0) {
     showVerdict("fail", formatNounCount(status.incident_count, "incident"), warnings);
   } else {
     showVerdict(...(status.unmonitored_count > 0 ? ["void", "No data"] : ["pass", "Healthy"]), warnings);
   }
-  const mode = getView().has("time") ? "Past" : "Live";
+  const mode = getView().has("time") ? "Past" : status.outdated_cause ? "Last data" : "Live";
   setContent("snapshot-time", `${mode}: ${formatUtc(status.time_s)}`);
   const roles = ["radio", "relay", "grandmaster"].filter((role) => status.state_counts[role]);
   const tiles = roles.map((role) => {
@@ -128,20 +134,31 @@ function renderSummary(status) {
   updateContent("metrics", ...tiles);
 }
 
-function createRadioList(incident, kind, description) {
-  const [names, count] = [incident[`${kind}_radios`], incident[`${kind}_radio_count`]];
-  if (count === 0) return "";
-  const text = `${formatNounCount(count, "radio")} ${description}`;
+function createNameList(key, summary, names, count) {
   return createElement(
     "details",
-    { "data-key": `${kind} ${incident.node}` },
-    createElement("summary", { "data-key": "summary" }, text),
+    { "data-key": key },
+    createElement("summary", { "data-key": "summary" }, summary),
     ...names.map((name) => createNodeLink(name)),
     createLimitLink(count, names.length),
   );
 }
 
-function renderIncidents({ incidents, incident_count: incidentCount }) {
+function createRadioList(incident, kind, description) {
+  const [names, count] = [incident[`${kind}_radios`], incident[`${kind}_radio_count`]];
+  if (count === 0) return "";
+  const summary = `${formatNounCount(count, "radio")} ${description}`;
+  return createNameList(`${kind} ${incident.node}`, summary, names, count);
+}
+
+function createUnmonitoredList({ unmonitored: names, unmonitored_count: count }) {
+  if (count === 0) return "";
+  const details = createNameList("unmonitored", `${formatNounCount(count, "node")} without data`, names, count);
+  return createElement("div", { class: "incident void" }, details);
+}
+
+function renderIncidents(status) {
+  const { incidents, incident_count: incidentCount } = status;
   const items = incidents.map((incident) =>
     createElement(
       "div",
@@ -152,7 +169,7 @@ function renderIncidents({ incidents, incident_count: incidentCount }) {
     ),
   );
   const note = incidentCount === 0 ? "None." : createLimitLink(incidentCount, items.length);
-  updateContent("incidents", ...items, note);
+  updateContent("incidents", ...items, note, createUnmonitoredList(status));
 }
 
 function createNodeRow(node) {
@@ -204,9 +221,20 @@ function renderTree({ branch, matches }) {
   updateContent("tree", createNodeLink("", "All grandmasters"), ...content);
 }
 
-function renderRadios({ radios, phase_budget_ns: phaseBudget }) {
-  setContent("margin-definition", `the budget of ${formatNanoseconds(phaseBudget)} less the bound`);
-  const rows = radios.nodes.map((node) => [
+/** A radio keeps its row while it is listed, and a new one takes the row of one that has left. */
+function orderRadios(nodes) {
+  const nodesByName = new Map(nodes.map((node) => [node.name, node]));
+  const added = nodes.filter((node) => !radioRowNames.includes(node.name));
+  const rows = radioRowNames.map((name) => nodesByName.get(name) ?? added.shift());
+  const rankState = ({ state }) => ({ locked: 1, unmonitored: 2 })[state] ?? 0;
+  const ordered = [...rows.filter(Boolean), ...added].sort((a, b) => rankState(a) - rankState(b));
+  radioRowNames = ordered.map((node) => node.name);
+  return ordered;
+}
+
+function renderRadios({ radios }) {
+  if (getView().has("time")) radioRowNames = [];
+  const rows = orderRadios(radios.nodes).map((node) => [
     createNodeLink(node.name),
     formatMargin(node.margin_ns),
     createStateLabel(node),
@@ -284,7 +312,7 @@ async function refreshPage() {
     slider.value = view.has("time") ? view.get("time") - presentSeconds : 0;
     slider.setAttribute("aria-valuetext", formatUtc(status.time_s));
     for (const render of [renderSummary, renderIncidents, renderTree, renderRadios]) render(status);
-    document.querySelector("main").className = "";
+    document.querySelector("main").className = status.outdated_cause ? "outdated" : "";
     refreshHistory();
   } catch (error) {
     if (signal.aborted) return;

@@ -36,7 +36,7 @@ def group_radios(inventory: Inventory, router: Router) -> list[RadioGroup]:
     members = defaultdict(list)
     for node in inventory.values():
         if node.role == "radio":
-            members[node.parents, node.class_key].append(node)
+            members[node.parents, node.links, node.class_key].append(node)
     return [
         RadioGroup(radios, router.select_route(radios[0], router.routes))
         for radios in members.values()
@@ -75,7 +75,7 @@ class Analysis:
     def add_to_cohort(self, group: RadioGroup) -> None:
         radio = group.radios[0]
         parents = radio.parents[:1] if self.uses_first_parent(radio, group.route) else radio.parents
-        key = parents, radio.class_key
+        key = parents, radio.links[: len(parents)], radio.class_key
         if key not in self.cohorts:
             self.cohorts[key] = Cohort([], group.route)
             for name in parents:
@@ -150,7 +150,7 @@ class Analysis:
         return {"path": route.path, "bound_ns": bound_ns, "margin_ns": margin_ns, "budget": terms}
 
     def describe_path(self, radio: Node, parent_name: str) -> Table:
-        key = parent_name, radio.class_key
+        key = parent_name, radio.get_link(self.router.servers[parent_name]), radio.class_key
         if key not in self.path_descriptions:
             path, _, bound_ns, _ = self.router.extend_route(radio, parent_name, self.router.routes)
             self.path_descriptions[key] = {"path": path, "bound_ns": math.ceil(bound_ns)}
@@ -220,8 +220,7 @@ class Analysis:
     def add_renewal_growth(self, report: Table) -> None:
         """Adds what the prediction omits for a grandmaster without a feeder."""
         for name, entry in report["grandmasters"].items():
-            class_name = self.router.servers[name].oscillator
-            steering_ppb = self.router.model.classes.get_max_steering_ppb(class_name)
+            steering_ppb = self.router.model.classes.get_max_steering_ppb(self.router.servers[name])
             entry["renewal_growth_ns"] = math.ceil(
                 steering_ppb * (RENEWAL_INTERVAL_S + MAX_RECORD_AGE_S)
             )

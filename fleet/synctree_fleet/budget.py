@@ -196,22 +196,30 @@ class BudgetModel:
     def subtract_cooling(self, round_trip_ns: float) -> int:
         return math.floor(round_trip_ns * (1 - self.cooling_ratio))
 
-    def calibrate_link(self, node: Node, link: Budget, parent_bound_ns: float) -> Budget:
+    def calibrate_link(
+        self, node: Node, parent: Node, link: Budget, parent_bound_ns: float
+    ) -> Budget:
         """Returns `link` once calibrated against GNSS. The parent's bound counts again."""
-        change_ns = self.classes.get_path_limits(node.link).get("max_asymmetry_change_ns", math.inf)
+        limits = self.classes.get_path_limits(node.get_link(parent))
+        change_ns = limits.get("max_asymmetry_change_ns", math.inf)
         limit_ns = (node.gnss_error_ns or math.inf) + change_ns + parent_bound_ns
         limit_ns += link.timestamp_ns + link.round_trip_slack_ns
         return link._replace(asymmetry_ns=min(link.asymmetry_ns, limit_ns))
 
     def get_link_budget(self, node: Node, parent: Node) -> Budget:
-        key = (node.class_key, parent.oscillator, list_burst_names(node, parent))
+        key = (
+            node.class_key,
+            node.get_link(parent),
+            parent.class_key,
+            list_burst_names(node, parent),
+        )
         if key not in self.link_budgets:
             self.link_budgets[key] = self.compute_link_budget(node, parent)
         return self.link_budgets[key]
 
-    def get_min_link_bound_ns(self, node: Node) -> float:
+    def get_min_link_bound_ns(self, node: Node, parent: Node) -> float:
         """Returns a lower estimate of what the shortest link of the class adds, without queues."""
-        link = self.classes.document["link"][node.link]
+        link = self.classes.document["link"][node.get_link(parent)]
         if node.gnss_error_ns and "max_asymmetry_change_ns" in link.get("declared", {}):
             return 0
         return sum(self.compute_path_terms_ns(link, get_lower_end(link.get("floor_ns", 0))))
@@ -236,16 +244,16 @@ class BudgetModel:
 
     def compute_link_budget(self, node: Node, parent: Node) -> Budget:
         classes = self.classes
-        link = classes.document["link"][node.link]
+        link = classes.document["link"][node.get_link(parent)]
         floor_ns = get_upper_end(link.get("floor_ns", 0))
-        if classes.document["timestamping"] == "kernel":
+        if "software" in map(classes.get_timestamping, (node, parent)):
             floor_ns += MAX_KERNEL_LATENCY_NS
         asymmetry_ns, slack_ns = self.compute_path_terms_ns(link, floor_ns)
-        timestamp_ns = 2 * classes.max_timestamp_error_ns
-        oscillators = [classes.get_oscillator_limits(end.oscillator) for end in (node, parent)]
+        timestamp_ns = sum(map(classes.get_timestamp_error_ns, (node, parent)))
+        oscillators = [classes.get_oscillator_limits(end) for end in (node, parent)]
         drift_ppb_per_s = sum(limits["max_drift_ppb_per_s"] for limits in oscillators)
         wander_ppb = sum(limits["max_wander_ppb"] for limits in oscillators)
-        rate_hz = classes.get_rate_hz(node.role)
+        rate_hz = classes.get_rate_hz(node)
         # The published rate can be at either end of its limits, so a record's age counts twice.
         latency_s = EXCHANGE_LATENCY_COUNT / rate_hz + 2 * MAX_RECORD_AGE_S
 

@@ -1,17 +1,22 @@
 """The classes file: a scenario's oscillator, link and burst tables, and its top-level settings."""
 
 import functools
+import math
 import subprocess
 import tempfile
 import tomllib
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
-from typing import Any
+from typing import TYPE_CHECKING, Any
 
 import tomli_w
 
 from .files import InputError, read_text_file
 from .installation import SYNCTREE_LAB
+from .settings import check_settings, merge_tables
+
+if TYPE_CHECKING:
+    from .inventory import Node
 
 Table = dict[str, Any]
 
@@ -28,6 +33,12 @@ DEFAULT_SETTINGS = {
 # Gives synctreed's default for software timestamps, 500.
 DEFAULT_KERNEL_TIMESTAMP_NOISE_NS = 123.75
 DEFAULT_MAX_STEERING_PPB = 2000
+DEFAULT_TIMESTAMP_ERRORS_NS = {"hardware": 50, "software": 500}
+DEFAULT_OSCILLATOR_LIMITS = {
+    "max_offset_ppb": 100_000,
+    "max_drift_ppb_per_s": 20,
+    "max_wander_ppb": 100,
+}
 CLASS_TABLE_NAMES = ("oscillator", "link", "burst")
 # These describe the network and the run of a scenario that serves as a classes file.
 IGNORED_KEYS = ("node", "event", "radio_scale", "duration_s", "warmup_s")
@@ -36,6 +47,7 @@ IGNORED_KEYS = ("node", "event", "radio_scale", "duration_s", "warmup_s")
 @dataclass
 class Classes:
     document: Table
+    oscillator_limits: dict[object, Table] = field(default_factory=dict, compare=False)  # A cache.
 
     @property
     def phase_budget_ns(self) -> float:
@@ -52,20 +64,48 @@ class Classes:
         error_ns = document["timestamp_quantum_ns"] / 2 + 4 * document["timestamp_noise_ns"] + 1
         return max(biases_ns, default=0) + error_ns
 
-    def get_rate_hz(self, role: str) -> float:
-        return self.document["radio_rate_hz" if role == "radio" else "relay_rate_hz"]
+    @functools.cached_property
+    def timestamping(self) -> str:
+        """By the daemon's name."""
+        return "hardware" if self.document["timestamping"] == "hardware" else "software"
 
-    def get_oscillator_limits(self, class_name: str) -> Table:
-        defaults = {"max_offset_ppb": 100_000, "max_drift_ppb_per_s": 20, "max_wander_ppb": 100}
-        declared = self.document["oscillator"][class_name].get("declared", {})
-        return {key: declared.get(key, value) for key, value in defaults.items()}
+    def get_timestamping(self, node: "Node") -> str:
+        return node.settings.get_value("network", "timestamping", self.timestamping)
 
-    def get_reference_error_ns(self, class_name: str) -> float:
-        return self.document["oscillator"][class_name].get("declared", {}).get("max_error_ns", 100)
+    def get_timestamp_error_ns(self, node: "Node") -> int:
+        error_ns, timestamping = self.max_timestamp_error_ns, self.get_timestamping(node)
+        if timestamping != self.timestamping:
+            error_ns = DEFAULT_TIMESTAMP_ERRORS_NS.get(timestamping, 0)
+        return math.ceil(node.settings.get_value("network", "max_timestamp_error_ns", error_ns))
 
-    def get_max_steering_ppb(self, class_name: str) -> float:
-        declared = self.document["oscillator"][class_name].get("declared", {})
-        return declared.get("max_steering_ppb", DEFAULT_MAX_STEERING_PPB)
+    def get_phase_budget_ns(self, node: "Node") -> float:
+        return node.settings.table.get("phase_budget_ns", self.phase_budget_ns)
+
+    def get_rate_hz(self, node: "Node") -> float:
+        rate_hz = self.document["radio_rate_hz" if node.role == "radio" else "relay_rate_hz"]
+        return node.settings.table.get("rate_hz", rate_hz)
+
+    def get_declared_limit(self, node: "Node", table_name: str, key: str, default: float) -> float:
+        declared = self.document["oscillator"][node.oscillator].get("declared", {})
+        return node.settings.get_value(table_name, key, declared.get(key, default))
+
+    def get_oscillator_limits(self, node: "Node") -> Table:
+        """The caller must not change the result."""
+        key = node.oscillator, node.settings
+        if key not in self.oscillator_limits:
+            self.oscillator_limits[key] = {
+                name: self.get_declared_limit(node, "oscillator", name, default)
+                for name, default in DEFAULT_OSCILLATOR_LIMITS.items()
+            }
+        return self.oscillator_limits[key]
+
+    def get_reference_error_ns(self, node: "Node") -> float:
+        return self.get_declared_limit(node, "reference", "max_error_ns", 100)
+
+    def get_max_steering_ppb(self, node: "Node") -> float:
+        return self.get_declared_limit(
+            node, "reference", "max_steering_ppb", DEFAULT_MAX_STEERING_PPB
+        )
 
     def get_path_limits(self, class_name: str) -> Table:
         return self.document["link"][class_name].get("declared", {})
@@ -79,6 +119,7 @@ def validate_with_lab(path: Path) -> None:
         "commissioned": False,
         "node": [{"name": "validation", "role": "grandmaster", "oscillator": " validation"}],
         "event": [],
+        "settings": False,
         "oscillator": {" validation": {}},
     }
     with tempfile.TemporaryDirectory() as directory:
@@ -109,6 +150,9 @@ def read_document(path: Path) -> Table:
         jitter["file"] = str(path.absolute().parent / jitter["file"])
     base = read_document(path.parent / document.pop("extends")) if "extends" in document else {}
     tables = {name: base.get(name, {}) | document.get(name, {}) for name in CLASS_TABLE_NAMES}
+    check_settings(document | tables, path)
+    if settings := merge_tables(base.get("settings", {}), document.get("settings", {})):
+        tables["settings"] = settings
     return base | document | tables
 
 

@@ -10,16 +10,20 @@ from collections.abc import Callable
 from pathlib import Path
 
 from .budget import MAX_COOLING_KELVIN
-from .commission import commission_fleet
+from .commission import commission_fleet, report_pending_nodes
 from .commissioning_state import load_state
 from .files import InputError
 from .incidents import IncidentFinder
-from .plan import create_plan, load_plan
+from .plan import Plan, create_plan, load_plan
 from .plan_history import record_plan_change
-from .plan_output import format_plan_summary, write_plan
+from .plan_output import write_plan
 from .premises import migrate_records, reconcile_records
 from .prometheus_api import PrometheusClient
 from .prometheus_config import DEFAULT_LISTEN_ADDRESS
+from .prometheus_reader import PrometheusReader
+from .rollout import Rollout, RolloutOptions
+from .running_fleet import NodeReader
+from .scrape_reader import ScrapeReader
 from .snapshot import fetch_snapshot
 from .status import FleetStatus
 from .transaction import lock_directory
@@ -27,6 +31,10 @@ from .transaction import lock_directory
 EXIT_BAD_INPUT = 2
 # The default limit of Prometheus. These queries select several series of every link.
 COMMISSION_QUERY_TIMEOUT_S = 120
+COMMAND_HELP = (
+    "shell command that installs $SYNCTREE_CONFIG and $SYNCTREE_KEY_FILE on $SYNCTREE_NODE, which "
+    "is at $SYNCTREE_ADDRESS, and then does $SYNCTREE_ACTION, reload or restart"
+)
 
 
 def execute_plan(arguments: argparse.Namespace) -> int:
@@ -39,18 +47,44 @@ def execute_plan(arguments: argparse.Namespace) -> int:
         if arguments.cooling_kelvin is not None:
             plan.state.cooling_kelvin = arguments.cooling_kelvin
         notices = reconcile_records(plan)
-        plan.requested_key_id = arguments.active_key_id
-        report = write_plan(plan)
-    print(*notices, format_plan_summary(report), sep="\n")
-    return 1 if report["findings"] else 0
+        plan.requested_key_id, plan.rotates_key = arguments.active_key_id, arguments.rotate_key
+        summary = write_plan(plan)
+    print(*notices, summary.text, sep="\n")
+    return 1 if summary.finding_count else 0
+
+
+def run_rollout(plan: Plan, reader: NodeReader, arguments: argparse.Namespace) -> Rollout:
+    options = RolloutOptions(arguments.command, arguments.jobs, arguments.timeout_s)
+    rollout = Rollout(plan, reader, options)
+    rollout.apply_plan()
+    print(rollout.format_summary())
+    return rollout
+
+
+def create_prometheus_reader(plan: Plan, url: str) -> PrometheusReader:
+    return PrometheusReader(plan, PrometheusClient(url, COMMISSION_QUERY_TIMEOUT_S))
+
+
+def execute_apply(arguments: argparse.Namespace) -> int:
+    with lock_directory(arguments.directory):
+        plan, url = load_plan(arguments.directory), arguments.prometheus
+        migrate_records(plan)
+        reader: NodeReader = ScrapeReader(plan)
+        if url:
+            reader = create_prometheus_reader(plan, url)
+        rollout = run_rollout(plan, reader, arguments)
+    return 1 if rollout.pending or rollout.list_unverified_names() else 0
 
 
 def execute_commission(arguments: argparse.Namespace) -> int:
-    client = PrometheusClient(arguments.prometheus, COMMISSION_QUERY_TIMEOUT_S)
     with lock_directory(arguments.directory):
-        is_complete = commission_fleet(
-            load_plan(arguments.directory), client, arguments.apply, arguments.accept_longer_routes
-        )
+        plan = load_plan(arguments.directory)
+        reader = create_prometheus_reader(plan, arguments.prometheus)
+        is_complete, view = commission_fleet(plan, reader, arguments.accept_longer_routes)
+        if arguments.command is None:
+            is_complete &= report_pending_nodes(view)
+        else:
+            is_complete &= not run_rollout(plan, reader, arguments).pending
     return 0 if is_complete else 1
 
 
@@ -91,7 +125,7 @@ def make_integer_parser(minimum: int, maximum: int) -> Callable[[str], int]:
 
 def create_parser() -> argparse.ArgumentParser:
     parser = argparse.ArgumentParser(
-        "synctree-fleet", description="Plans, commissions and monitors a synctree network."
+        "synctree-fleet", description="Plans, configures and monitors a synctree network."
     )
     subparsers = parser.add_subparsers(required=True, metavar="COMMAND")
 
@@ -114,19 +148,39 @@ def create_parser() -> argparse.ArgumentParser:
         metavar="N",
         help="how far a fibre can cool after its survey (default: 20, or the last plan's)",
     )
-    plan.add_argument(
+    key_options = plan.add_mutually_exclusive_group()
+    key_options.add_argument(
+        "--rotate-key", action="store_true", help="replace the keys of sa.cfg with a new one"
+    )
+    key_options.add_argument(
         "--active-key-id",
         type=make_integer_parser(1, 2**32 - 1),
         metavar="ID",
         help="the key of sa.cfg that signs (default: the only key, or the last plan's)",
     )
-    commission = add_command("commission", execute_commission, "Declare the surveyed round trips")
-    commission.add_argument(
-        "--apply",
-        metavar="COMMAND",
-        help="shell command that installs $SYNCTREE_CONFIG on $SYNCTREE_NODE, which is at "
-        "$SYNCTREE_ADDRESS, and reloads it",
+    apply = add_command("apply", execute_apply, "Bring every node to its planned configuration")
+    apply.add_argument("--command", required=True, help=COMMAND_HELP)
+    apply.add_argument(
+        "--prometheus", metavar="URL", help="read the nodes' state there, instead of from each node"
     )
+    commission = add_command("commission", execute_commission, "Declare the surveyed round trips")
+    commission.add_argument("--apply", dest="command", metavar="COMMAND", help=COMMAND_HELP)
+    # `commission` is repeated after a survey, which `apply` waits for.
+    for command, timeout_s in ((apply, 1800), (commission, 60)):
+        command.add_argument(
+            "--jobs",
+            type=make_integer_parser(1, 256),
+            default=16,
+            metavar="N",
+            help="commands that run at a time (default: %(default)s)",
+        )
+        command.add_argument(
+            "--timeout-s",
+            type=make_integer_parser(0, 86_400),
+            default=timeout_s,
+            metavar="N",
+            help="longest wait for a survey or a lock (default: %(default)s)",
+        )
     commission.add_argument(
         "--accept-longer-routes",
         action="store_true",
@@ -146,8 +200,9 @@ def create_parser() -> argparse.ArgumentParser:
         metavar="N",
         help="default: %(default)s",
     )
-    for command in (commission, status, serve):
+    for command in (apply, commission, status, serve):
         command.add_argument("directory", type=Path, metavar="DIR", help="the output of plan")
+    for command in (commission, status, serve):
         command.add_argument(
             "--prometheus",
             default="http://127.0.0.1:9090",

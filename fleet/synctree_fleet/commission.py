@@ -9,8 +9,9 @@ from .commissioning_state import make_address_key, make_link_key
 from .declarations import Declarations
 from .files import InputError
 from .inventory import Node, collect_descendants, iterate_links
+from .network_view import NetworkView
 from .plan import Plan
-from .plan_history import adopt_interfaces, prune_removed_links
+from .plan_history import adopt_interfaces
 from .plan_output import write_plan
 from .premises import (
     CALIBRATION_KEYS,
@@ -21,9 +22,9 @@ from .premises import (
     reconcile_calibrations,
     reconcile_records,
 )
-from .prometheus_api import PrometheusClient
-from .rollout import Rollout
-from .running_fleet import RunningFleet, RunningLink, fetch_running_fleet
+from .prometheus_reader import PrometheusReader
+from .running_fleet import RunningFleet, RunningLink
+from .step import StepSelector
 from .text_format import format_count, format_names, truncate_lines
 
 # Two surveys of one route differ by less than this, plus the change of temperature.
@@ -46,7 +47,7 @@ class Commissioner:
         self.missing_surveys: list[str] = []
         self.calibration_count = 0
         self.unverified_calibration_names: set[str] = set()
-        self.calibration_resets: dict[str, list[str]] = defaultdict(list)
+        self.outdated_calibration_names: set[str] = set()
         self.margins_ns: list[float] = []
         self.link_counts: dict[bool, int] = defaultdict(int)  # By whether it is commissioned.
 
@@ -60,7 +61,7 @@ class Commissioner:
         surveyed_ns = self.state.surveyed_round_trips_ns[key]
         if list_survey_changes(self.state.suspended_links[key], premises, surveyed_ns) - {"name"}:
             return
-        declared_ns = link.get_limits({}).get("min_round_trip_ns", 0)
+        declared_ns = link.limits.get("min_round_trip_ns", 0)
         max_allowance_ns = 1 + surveyed_ns * MAX_COOLING_KELVIN * FIBRE_DELAY_PPM_PER_KELVIN * 1e-6
         if 0 <= surveyed_ns - declared_ns <= max_allowance_ns:
             if link.supports_round_trip(declared_ns):
@@ -88,7 +89,7 @@ class Commissioner:
             if parent.name not in self.fleet:
                 return 0
             # The bound rests on the running limits, which can lack a recorded calibration.
-            limits = link.get_limits(self.declarations.get_path_limits(node, parent))
+            limits = link.limits
             budget = self.model.get_link_budget(node, parent)
             slack_ns = budget.round_trip_slack_ns
             if key in self.state.lowest_round_trips_ns:
@@ -105,7 +106,9 @@ class Commissioner:
         """Returns whether the link keeps its survey, and lists a change of route."""
         description, measurement = f"{node.name} to {parent.name}", link.measurement
         declared_ns = self.declarations.get_path_limits(node, parent)["min_round_trip_ns"]
-        error_ns = TIMESTAMPS_PER_ROUND_TRIP * self.declarations.max_timestamp_error_ns
+        error_ns = TIMESTAMPS_PER_ROUND_TRIP * max(
+            map(self.plan.classes.get_timestamp_error_ns, (node, parent))
+        )
         # A node cannot refute a declaration that it does not have yet.
         if measurement.get("lowest_ns", math.inf) + error_ns < declared_ns:
             self.route_changes.append(f"{description}: shorter; min_round_trip_ns was false")
@@ -139,14 +142,11 @@ class Commissioner:
             return f"its condition is {link.condition}"
         if parent.name not in self.fleet:
             return f"{parent.name} has no metrics, so its limits are unknown"
-        for name in (node.name, parent.name):
-            if self.fleet[name].limits is None:
-                return f"{name} does not export its limits; upgrade its synctreed"
         class_limits = self.declarations.get_class_limits(node, parent)
         keys = self.withdrawn_keys[node.name] | self.withdrawn_keys.get(parent.name, set())
         keys |= set(link.list_withdrawn_keys(class_limits))
         # The value to declare is the higher of the survey and the running declaration.
-        running_ns = link.get_limits(class_limits).get("min_round_trip_ns", 0)
+        running_ns = link.limits.get("min_round_trip_ns", 0)
         if "min_round_trip_ns" in keys and abs(measurement["surveyed_ns"] - running_ns) < 1:
             return "its survey rests on a withdrawn min_round_trip_ns"
         if keys := keys - CALIBRATION_KEYS:
@@ -178,11 +178,11 @@ class Commissioner:
 
     def update_link(self, node: Node, parent: Node) -> None:
         link = self.find_link(node, parent)
-        if "floor_window_s" not in self.plan.classes.get_path_limits(node.link):
+        if "floor_window_s" not in self.plan.classes.get_path_limits(node.get_link(parent)):
             if link and link.measurement.get("floor_lowered"):
                 self.route_changes.append(
                     f"{node.name} to {parent.name}: shorter than the min_round_trip_ns of the "
-                    f"class {node.link}; correct the class"
+                    f"class {node.get_link(parent)}; correct the class"
                 )
             return
         key = make_link_key(node, parent)
@@ -247,9 +247,7 @@ class Commissioner:
     def has_verified_limits(self, node: Node) -> bool:
         """Returns whether the plan supports every limit and parent that the node runs with."""
         running = self.fleet.get(node.name)
-        if not running or running.limits is None:
-            return False
-        if running.precedes_reload or running.has_refuted_link:
+        if not running or running.precedes_reload or running.has_refuted_link:
             return False
         parents = {
             parent.address: parent for parent in map(self.plan.inventory.__getitem__, node.parents)
@@ -271,14 +269,18 @@ class Commissioner:
             if not (link := self.find_link(node, parent)):
                 continue
             key, is_verified = make_address_key(node, parent), node.name not in unverified_names
-            if not link.has_calibration:
-                if is_verified and "max_asymmetry_change_ns" not in (link.limits or {}):
-                    self.state.outdated_calibrations.pop(key, None)
-            elif self.fleet[node.name].follows_reference:
-                if key in self.state.outdated_calibrations:
-                    self.calibration_resets[node.name].append(parent.name)
-                else:
+            if key not in self.state.outdated_calibrations:
+                if link.has_calibration and self.fleet[node.name].follows_reference:
                     self.update_calibration(node, parent, link, is_verified)
+            elif link.has_calibration or (
+                key in self.state.disabled_calibrations and not is_verified
+            ):
+                self.outdated_calibration_names.add(node.name)
+                if self.fleet[node.name].follows_reference:
+                    self.state.disabled_calibrations[key] = True
+            elif is_verified and "max_asymmetry_change_ns" not in link.limits:
+                del self.state.outdated_calibrations[key]
+                self.state.disabled_calibrations.pop(key, None)
 
     def format_summary(self) -> str:
         total = format_count(sum(self.link_counts.values()), "surveyed link")
@@ -296,23 +298,40 @@ class Commissioner:
                 f"Not recorded: the calibrations of {format_names(names)}. At or above each, a "
                 "node has unknown limits, a withdrawn limit or a parent outside the plan."
             )
+        if names := sorted(self.outdated_calibration_names):
+            lines.append(
+                f"The calibrations of {format_names(names)} may rest on a withdrawn limit. A later "
+                "commission must find each link reloaded without max_asymmetry_change_ns, which "
+                "needs its receiver."
+            )
         lines += [f"Changed route: {line}" for line in self.route_changes]
         lines += truncate_lines([f"Not commissioned: {line}" for line in self.missing_surveys])
         return "\n".join(lines)
 
 
+def report_pending_nodes(view: NetworkView) -> bool:
+    """Returns false if a node runs with a withdrawn limit."""
+    selector = StepSelector(view)
+    names = [name for name in view.inventory if not selector.runs_plan(name)]
+    print(f"{len(names):,} pending for apply.")
+    names = [name for name in names if name in view.nodes and not view.nodes[name].precedes_reload]
+    return not any(map(selector.has_withdrawn_limit, names))
+
+
 def commission_fleet(
-    plan: Plan, client: PrometheusClient, apply_command: str | None, accepts_longer_routes: bool
-) -> bool:
-    """Returns true if every link is commissioned, no route has changed and no node is behind."""
-    fleet = fetch_running_fleet(plan, client)
+    plan: Plan, reader: PrometheusReader, accepts_longer_routes: bool
+) -> tuple[bool, NetworkView]:
+    """Returns whether every link is commissioned and no route has changed, and the nodes' state."""
+    fleet = reader.fetch_fleet()
     if not any(node.links for node in fleet.values()):
         raise InputError(
-            f"Prometheus at {client.url} has no link of this plan in a recent scrape; "
-            f"it must scrape {plan.directory}/prometheus/targets.json"
+            f"Prometheus at {reader.client.url} has no link of this plan in a recent scrape of "
+            f"release 0.7.0 or later; it must scrape {plan.directory}/prometheus/targets.json"
         )
+    view = NetworkView(plan)
+    view.update_nodes((), fleet, set())
+    view.prune_history()
     migrate_records(plan)
-    prune_removed_links(plan, fleet)
     notices = adopt_interfaces(plan, fleet)
     notices += reconcile_records(plan)
     plan.state.premises = plan.state.premises or compute_premises(plan)
@@ -322,16 +341,12 @@ def commission_fleet(
     refuted_names = {name for name, node in fleet.items() if node.has_refuted_link}
     notices += reconcile_calibrations(plan, refuted_names)
     commissioner.update_calibrations()
-    waves = write_plan(plan, commissioner.calibration_resets)["rollout"]
+    write_plan(plan)
     print(*notices, commissioner.format_summary(), sep="\n", flush=True)
-    rollout = Rollout(plan, client, fleet, waves)
-    if apply_command is not None:
-        rollout.apply_waves(apply_command)
-    print(rollout.format_summary())
-    needs_attention = rollout.has_withdrawals if apply_command is None else bool(rollout.pending)
-    return not (
-        needs_attention
-        or commissioner.route_changes
+    needs_attention = (
+        commissioner.route_changes
         or commissioner.missing_surveys
         or commissioner.unverified_calibration_names
+        or commissioner.outdated_calibration_names
     )
+    return not needs_attention, view

@@ -4,14 +4,15 @@ import json
 import os
 from dataclasses import dataclass, field
 from pathlib import Path
+from typing import Any
 
 from .classes import Table
 from .files import InputError
-from .inventory import Node
+from .inventory import Node, parse_address
 from .transaction import Transaction, get_committed_path
 
 STATE_NAME = "commissioning.json"
-STATE_VERSION = 3
+STATE_VERSION = 4
 TEXT_PREMISE_KEYS = ("name", "timestamping", "interface")
 
 
@@ -40,13 +41,15 @@ class CommissioningState:
     lengthened_links: dict[str, bool] = field(default_factory=dict)
     # The addresses of each link on which the daemon may hold a calibration from a withdrawn limit.
     outdated_calibrations: dict[str, bool] = field(default_factory=dict)
+    # Since version 4. Those of them that lack max_asymmetry_change_ns, which discards it.
+    disabled_calibrations: dict[str, bool] = field(default_factory=dict)
 
     # By address. The premises under which every other record holds.
     premises: dict[str, Table] = field(default_factory=dict)
-    # The time of the last successful --apply, and the digest of the limits that it installed.
-    applied_configs: dict[str, tuple[float, str]] = field(default_factory=dict)
-    # By `make_address_key`. The min_round_trip_ns that it installed, if the node exports no limits.
-    applied_round_trips_ns: dict[str, float] = field(default_factory=dict)
+    # When `apply` last changed the node. A scrape from before then is outdated.
+    install_times_s: dict[str, float] = field(default_factory=dict)
+    # The `ConfigDigest` that `apply` installed on a daemon of 0.7.0, which exports none.
+    installed_digests: dict[str, list[Any]] = field(default_factory=dict)
 
     # Each address for which an inventory has named an interface.
     bound_addresses: dict[str, bool] = field(default_factory=dict)
@@ -54,6 +57,13 @@ class CommissioningState:
     adopted_interfaces: dict[str, str] = field(default_factory=dict)
     # By `make_address_key`. The name of each node that may still use a link of an earlier plan.
     removed_links: dict[str, str] = field(default_factory=dict)
+
+    # Since version 4, and by name. The `limits_edit_time_ms` that `apply` has installed.
+    edit_times_ms: dict[str, int] = field(default_factory=dict)
+    # The time of an edit that awaits `apply`, and whether it has a limit that no daemon exports.
+    planned_edits: dict[str, tuple[int, bool]] = field(default_factory=dict)
+    # The address, management address and metrics port with which a node may still run.
+    former_endpoints: dict[str, tuple[str, str, int]] = field(default_factory=dict)
 
     def remove_calibration(self, key: str) -> None:
         self.calibrations.pop(key, None)
@@ -88,14 +98,14 @@ def make_address_key(node: Node, parent: Node) -> str:
 
 
 def make_link_key(node: Node, parent: Node) -> str:
-    return f"{make_address_key(node, parent)} {node.link}"
+    return f"{make_address_key(node, parent)} {node.get_link(parent)}"
 
 
 def validate_state(state: CommissioningState) -> None:
     """Raises ValueError, TypeError or AttributeError for a member of the wrong type or range."""
     numbers = [state.cooling_kelvin, *state.calibrated_round_trips_ns.values()]
     numbers += [*state.surveyed_round_trips_ns.values(), *state.lowest_round_trips_ns.values()]
-    numbers += [*state.upstream_round_trips_ns.values(), *state.applied_round_trips_ns.values()]
+    numbers += [*state.upstream_round_trips_ns.values()]
     for asymmetry_ns, limit_ns in state.calibrations.values():
         numbers += [abs(asymmetry_ns), limit_ns]
     tables = list(state.premises.values())
@@ -111,8 +121,15 @@ def validate_state(state: CommissioningState) -> None:
     names = [*state.adopted_interfaces.values(), *state.removed_links.values()]
     if not all(isinstance(name, str) for name in (*names, *state.bound_addresses.keys())):
         raise ValueError("a name is not a string")
-    if not all(time_s >= 0 for time_s, _ in state.applied_configs.values()):
+    times = [*state.install_times_s.values(), *state.edit_times_ms.values()]
+    if not all(time >= 0 for time in times + [time for time, _ in state.planned_edits.values()]):
         raise ValueError("a time is negative")
+    if any(len(digests) != 6 for digests in state.installed_digests.values()):
+        raise ValueError("an installed digest is incomplete")
+    for _, management_address, port in state.former_endpoints.values():
+        parse_address(management_address)
+        if not 0 < port < 1 << 16:
+            raise ValueError("a port is outside 1 to 65535")
 
 
 def load_state(directory: Path) -> CommissioningState:
@@ -124,10 +141,15 @@ def load_state(directory: Path) -> CommissioningState:
         if document["version"] > STATE_VERSION:
             raise InputError(f"{path}: version {document['version']} needs a later synctree-fleet")
         document.pop("pending_nodes", None)  # Version 1. The running nodes show what is pending.
+        document.pop("applied_round_trips_ns", None)  # Version 3, for daemons before 0.7.0.
+        if records := document.pop("applied_configs", None):
+            document["install_times_s"] = {
+                address: record[0] for address, record in records.items()
+            }
         state = CommissioningState(**document)
         validate_state(state)
         return state
-    except (ValueError, TypeError, AttributeError) as error:
+    except (ValueError, TypeError, AttributeError, LookupError) as error:
         raise InputError(
             f"{path}: the file is damaged ({error}); restore it, or delete it to survey every "
             "link again"

@@ -3,13 +3,18 @@
 import math
 
 from .classes import Table
-from .commissioning_state import make_link_key
+from .commissioning_state import make_address_key, make_link_key
 from .inventory import Node, can_route_change
 from .plan import Plan
 
 DEFAULT_INTERFACE = "eth0"
 # The values of synctreed for a `[[parent]]` without these keys.
 DEFAULT_PATH_LIMITS = {"max_correction_error_ppm": 200, "delay_asymmetry_ns": 0}
+PATH_LIMIT_KEYS = (
+    *DEFAULT_PATH_LIMITS,
+    *("max_asymmetry_ns", "max_asymmetry_change_ns", "min_round_trip_ns", "floor_window_s"),
+    "max_round_trip_change_ns",
+)
 
 
 def get_default_interface(timestamping: str) -> str:
@@ -29,26 +34,16 @@ def list_withdrawn_keys(old_limits: Table, new_limits: Table) -> list[str]:
     return [] if old_limits == new_limits else list(filter(is_withdrawn, old_limits))
 
 
-def disable_calibration(path_limits: Table) -> Table:
-    """Returns limits with which a reload discards the calibration that the link has made."""
-    return {key: value for key, value in path_limits.items() if key != "max_asymmetry_change_ns"}
-
-
 class Declarations:
     """Follows changes of the plan's commissioning records."""
 
     def __init__(self, plan: Plan) -> None:
         self.inventory, self.classes, self.state = plan.inventory, plan.classes, plan.state
         self.model = plan.create_budget_model()
-        is_hardware = plan.classes.document["timestamping"] == "hardware"
-        self.timestamping = "hardware" if is_hardware else "software"
-        self.default_interface = get_default_interface(self.timestamping)
-        self.max_timestamp_error_ns = math.ceil(plan.classes.max_timestamp_error_ns)
 
     def get_interface(self, node: Node) -> str:
-        return node.interface or self.state.adopted_interfaces.get(
-            node.address, self.default_interface
-        )
+        default_interface = get_default_interface(self.classes.get_timestamping(node))
+        return node.interface or self.state.adopted_interfaces.get(node.address, default_interface)
 
     def has_changed_interface(self, node: Node, parent: Node) -> bool:
         """Returns whether the link's suspended survey had another interface at either end."""
@@ -60,23 +55,27 @@ class Declarations:
 
     def get_network_limits(self, node: Node) -> Table:
         return {
-            "timestamping": self.timestamping,
             "interface": self.get_interface(node),
-            "max_timestamp_error_ns": self.max_timestamp_error_ns,
+            "timestamping": self.classes.get_timestamping(node),
+            "max_timestamp_error_ns": self.classes.get_timestamp_error_ns(node),
         }
 
     def get_node_limits(self, node: Node) -> Table:
-        limits = self.classes.get_oscillator_limits(node.oscillator) | self.get_network_limits(node)
+        limits = self.classes.get_oscillator_limits(node) | self.get_network_limits(node)
         if node.role == "grandmaster":
-            limits["max_error_ns"] = self.classes.get_reference_error_ns(node.oscillator)
-            limits["max_steering_ppb"] = self.classes.get_max_steering_ppb(node.oscillator)
+            limits["max_error_ns"] = self.classes.get_reference_error_ns(node)
+            limits["max_steering_ppb"] = self.classes.get_max_steering_ppb(node)
         elif node.gnss_error_ns:
             limits["max_error_ns"] = node.gnss_error_ns
         return limits
 
     def get_class_limits(self, node: Node, parent: Node) -> Table:
         """Returns the path limits of a link that is not commissioned."""
-        limits = self.classes.get_path_limits(node.link).copy()
+        limits = self.classes.get_path_limits(node.get_link(parent)).copy()
+        if can_route_change(node, parent):
+            limits.pop("max_round_trip_change_ns", None)
+        elif node.max_round_trip_change_ns:
+            limits["max_round_trip_change_ns"] = node.max_round_trip_change_ns
         window_s = self.classes.document.get("peer_floor_window_s")
         if window_s and "floor_window_s" in limits and node.name in parent.parents:
             limits["floor_window_s"] = window_s
@@ -85,8 +84,10 @@ class Declarations:
     def get_surveyed_limits(self, node: Node, parent: Node) -> Table:
         """Returns the path limits with the link's survey, but without its calibration."""
         limits = self.get_class_limits(node, parent)
-        surveyed_ns = self.state.get_round_trip_ns(make_link_key(node, parent))
-        if surveyed_ns is None or "floor_window_s" not in limits:
+        if "floor_window_s" not in limits:
+            return limits
+        key = make_link_key(node, parent)
+        if (surveyed_ns := self.state.get_round_trip_ns(key)) is None:
             return limits
         class_minimum_ns = limits.get("min_round_trip_ns", 0)
         limits["min_round_trip_ns"] = self.model.subtract_cooling(surveyed_ns)
@@ -94,13 +95,17 @@ class Declarations:
         if math.floor(class_minimum_ns) <= surveyed_ns:
             limits["min_round_trip_ns"] = max(limits["min_round_trip_ns"], class_minimum_ns)
         # Only a survey shows whether a calibration is of the recorded route or of a longer one.
-        is_lengthened = make_link_key(node, parent) in self.state.lengthened_links
-        if not can_route_change(node, parent) and not is_lengthened:
+        if not can_route_change(node, parent) and key not in self.state.lengthened_links:
             del limits["floor_window_s"]
         return limits
 
     def get_path_limits(self, node: Node, parent: Node) -> Table:
-        limits, key = self.get_surveyed_limits(node, parent), make_link_key(node, parent)
+        limits = self.get_surveyed_limits(node, parent)
+        if not self.state.calibrations and not self.state.disabled_calibrations:
+            return limits
+        if make_address_key(node, parent) in self.state.disabled_calibrations:
+            limits.pop("max_asymmetry_change_ns", None)
+        key = make_link_key(node, parent)
         calibration = self.state.calibrations.get(key)
         if calibration and self.state.get_round_trip_ns(key) and "floor_window_s" not in limits:
             limits["delay_asymmetry_ns"], limits["max_asymmetry_ns"] = calibration
@@ -108,6 +113,3 @@ class Declarations:
                 limits["min_round_trip_ns"], self.state.calibrated_round_trips_ns.get(key, 0)
             )
         return limits
-
-    def get_parent_limits(self, node: Node) -> dict[str, Table]:
-        return {name: self.get_path_limits(node, self.inventory[name]) for name in node.parents}

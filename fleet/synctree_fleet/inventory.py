@@ -4,14 +4,17 @@ import csv
 import difflib
 import io
 import itertools
+import operator
 import re
 import socket
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 from pathlib import Path
+from typing import Any
 
 from .classes import Classes
 from .files import InputError
+from .settings import ROLES, NodeSettings, resolve_settings
 
 REQUIRED_COLUMNS = ("name", "role", "address", "parents", "oscillator", "link")
 OPTIONAL_COLUMNS = (
@@ -21,14 +24,18 @@ OPTIONAL_COLUMNS = (
     "gnss_error_ns",
     "burst_down",
     "burst_up",
+    "management_address",
+    "max_round_trip_change_ns",
 )
 COLUMNS = REQUIRED_COLUMNS + OPTIONAL_COLUMNS
-ROLES = ("grandmaster", "relay", "radio")
+OWN_COLUMNS = ("name", "address", "management_address", "parents")
+SHARED_COLUMNS = tuple(column for column in COLUMNS if column not in OWN_COLUMNS)
 ADDRESS_PATTERN = re.compile(r"(\d+\.){3}\d+|[0-9a-f]{4}:[0-9a-f:]+")
 # The lab's rule. It also makes a name safe as a file name, and in TOML without escapes.
 NAME_PATTERN = re.compile(r"[A-Za-z0-9][A-Za-z0-9_.-]{0,63}")
 INTERFACE_PATTERN = re.compile(r"[A-Za-z0-9_][A-Za-z0-9_.@-]{0,14}")
 MAX_NODE_COUNT = 1_000_000
+DEFAULT_MAX_CLIENTS = 4096
 MAX_INTEGER = 1_000_000
 MAX_PARENT_COUNT = 16
 MAX_HEADER_ROW = 20
@@ -39,22 +46,25 @@ MAX_REPORTED_ERROR_COUNT = 50
 class Node:
     line_number: int
     name: str
-    role: str
     address: str
+    management_address: str
     parents: tuple[str, ...]
+    role: str
     oscillator: str
-    link: str
+    links: tuple[str, ...]  # The class of the link to each parent.
     interface: str
     max_clients: int
     route_can_change: bool
-    gnss_error_ns: int | None
+    gnss_error_ns: float | None
     burst_down: str
     burst_up: str
+    max_round_trip_change_ns: int | None
+    settings: NodeSettings
+    # Equal for nodes to whose bound a link of one class to one parent adds the same.
+    class_key: object
 
-    @property
-    def class_key(self) -> object:
-        """Equal for nodes to whose bound one parent's link adds the same."""
-        return self.role, self.oscillator, self.link, self.gnss_error_ns
+    def get_link(self, parent: "Node") -> str:
+        return self.links[self.parents.index(parent.name)]
 
 
 Inventory = dict[str, Node]
@@ -76,7 +86,7 @@ def iterate_rows(text: str, delimiter: str, path: Path) -> Iterator[tuple[int, l
         for row in reader:
             if reader.line_num > line_number and any(contains_row(cell, delimiter) for cell in row):
                 raise csv.Error(f"a cell contains the rows up to line {reader.line_num}")
-            cells = [cell.strip() for cell in row]
+            cells = list(map(str.strip, row))
             if any(cells):
                 yield line_number, cells
             line_number = reader.line_num + 1
@@ -114,19 +124,19 @@ def check_header(header: list[str], location: str) -> None:
             raise InputError(f"{location}: unknown column {column!r}; did you mean {matches[0]}?")
 
 
-def parse_address(text: str) -> str:
+def parse_address(text: str, column: str = "address") -> str:
     """Returns the canonical form of a unicast address."""
     family = socket.AF_INET6 if ":" in text else socket.AF_INET
     try:
         packed = socket.inet_pton(family, text)
     except (OSError, ValueError):
-        raise ValueError(f"address must be an IPv4 or IPv6 address, got {text!r}") from None
+        raise ValueError(f"{column} must be an IPv4 or IPv6 address, got {text!r}") from None
     if packed.startswith(bytes(10) + b"\xff\xff"):
         family, packed = socket.AF_INET, packed[12:]
     if not any(packed) or packed[0] >= (224 if family == socket.AF_INET else 255):
-        raise ValueError(f"address must be a unicast address, got {text!r}")
+        raise ValueError(f"{column} must be a unicast address, got {text!r}")
     if family == socket.AF_INET6 and b"\xfe\x80" <= packed < b"\xfe\xc0":
-        raise ValueError(f"address must not be link-local, got {text!r}")
+        raise ValueError(f"{column} must not be link-local, got {text!r}")
     return socket.inet_ntop(family, packed)
 
 
@@ -138,8 +148,8 @@ def check_class_name(column: str, table_name: str, name: str, classes: Classes) 
         )
 
 
-def parse_integer(row: dict[str, str], column: str) -> int | None:
-    if not (text := row.get(column)):
+def parse_integer(text: str, column: str) -> int | None:
+    if not text:
         return None
     # Three zeros after the point could be a group of thousands.
     match = re.fullmatch(r"([1-9][0-9]{0,6})(\.00?)?", text)
@@ -154,48 +164,105 @@ def parse_route_can_change(text: str) -> bool:
     return text.lower() in ("yes", "true", "1")
 
 
-def parse_row(line_number: int, row: dict[str, str], classes: Classes) -> Node:
-    name, role = row["name"], row["role"].lower()
-    if not NAME_PATTERN.fullmatch(name):
+def parse_links(text: str, parent_count: int, classes: Classes) -> tuple[str, ...]:
+    names = [text] if text in classes.document["link"] else text.split() or [text]
+    for name in names:
+        check_class_name("link", "link", name, classes)
+    if len(names) not in (1, parent_count):
         raise ValueError(
-            "name must be 1 to 64 ASCII letters, digits, '-', '_' or '.' and start with a letter "
-            f"or digit, got {name!r}"
+            f"link must be one class, or one for each of the {parent_count} parents, got {text!r}"
         )
+    return tuple(names * (parent_count // len(names)))
+
+
+def parse_shared_cells(
+    row: dict[str, str], parent_count: int, settings_name: str | None, classes: Classes
+) -> tuple[Any, ...]:
+    """Returns the members of `Node` from `role` on. `row` has the SHARED_COLUMNS."""
+    role, oscillator, interface = row["role"].lower(), row["oscillator"], row["interface"]
     if role not in ROLES:
         raise ValueError(f"role must be grandmaster, relay or radio, got {row['role']!r}")
-    node = Node(
-        line_number,
-        name,
-        role,
-        parse_address(row["address"]),
-        tuple(row["parents"].split()),
-        row["oscillator"],
-        row["link"] if role != "grandmaster" else "",
-        row.get("interface", ""),
-        parse_integer(row, "max_clients") or 4096,
-        parse_route_can_change(row["route_can_change"]) if row.get("route_can_change") else False,
-        parse_integer(row, "gnss_error_ns"),
-        row.get("burst_down", ""),
-        row.get("burst_up", ""),
+    max_clients, gnss_error_ns, change_ns = (
+        parse_integer(row[column], column)
+        for column in ("max_clients", "gnss_error_ns", "max_round_trip_change_ns")
     )
-    check_class_name("oscillator", "oscillator", node.oscillator, classes)
+    route_can_change = parse_route_can_change(row["route_can_change"] or "no")
+    if route_can_change and change_ns:
+        raise ValueError(
+            "max_round_trip_change_ns declares a stable route, but route_can_change is yes"
+        )
+    check_class_name("oscillator", "oscillator", oscillator, classes)
     if role == "grandmaster":
-        if node.gnss_error_ns:
+        if gnss_error_ns:
             raise ValueError("gnss_error_ns must be empty for a grandmaster; use max_error_ns")
-        if node.parents:
-            raise ValueError(f"parents must be empty for a grandmaster, got {row['parents']!r}")
-    elif not 1 <= len(node.parents) <= MAX_PARENT_COUNT:
-        raise ValueError(f"parents must have 1 to {MAX_PARENT_COUNT} names, got {row['parents']!r}")
-    elif node.gnss_error_ns and len(node.parents) == MAX_PARENT_COUNT:
+        if parent_count:
+            raise ValueError(f"parents must be empty for a grandmaster, got {parent_count} names")
+    elif not 1 <= parent_count <= MAX_PARENT_COUNT:
+        raise ValueError(f"parents must have 1 to {MAX_PARENT_COUNT} names, got {parent_count}")
+    elif gnss_error_ns and parent_count == MAX_PARENT_COUNT:
         raise ValueError(f"parents must have 1 to {MAX_PARENT_COUNT - 1} names with gnss_error_ns")
-    else:
-        check_class_name("link", "link", node.link, classes)
+    links = parse_links(row["link"], parent_count, classes) if parent_count else ()
     for column in ("burst_down", "burst_up"):
-        if row.get(column):
+        if row[column]:
             check_class_name(column, "burst", row[column], classes)
-    if node.interface and not INTERFACE_PATTERN.fullmatch(node.interface):
-        raise ValueError(f"interface must be a Linux interface name, got {node.interface!r}")
-    return node
+    if interface and not INTERFACE_PATTERN.fullmatch(interface):
+        raise ValueError(f"interface must be a Linux interface name, got {interface!r}")
+    tables = classes.document.get("settings", {})
+    settings = resolve_settings(tables, role, oscillator, links, settings_name)
+    if parent_count:
+        gnss_error_ns = gnss_error_ns or settings.get_value("reference", "max_error_ns")
+    return (
+        role,
+        oscillator,
+        links,
+        interface or settings.get_value("network", "interface", ""),
+        max_clients or settings.get_value("server", "max_clients", DEFAULT_MAX_CLIENTS),
+        route_can_change,
+        gnss_error_ns,
+        row["burst_down"],
+        row["burst_up"],
+        change_ns,
+        settings,
+        repr((role, oscillator, gnss_error_ns, settings.budget_key)),
+    )
+
+
+class RowParser:
+    """Parses each combination of the SHARED_COLUMNS once, because most rows repeat one."""
+
+    def __init__(self, header: list[str], classes: Classes) -> None:
+        self.column_count, self.classes = len(header), classes
+        self.node_settings = classes.document.get("settings", {}).get("node", {})
+        # Index -1 is the empty cell that `parse_row` appends.
+        self.get_own_cells, self.get_shared_cells = (
+            operator.itemgetter(*(header.index(name) if name in header else -1 for name in names))
+            for names in (OWN_COLUMNS, SHARED_COLUMNS)
+        )
+        self.shared_members: dict[object, tuple[Any, ...]] = {}
+
+    def parse_row(self, line_number: int, cells: list[str]) -> Node:
+        """Pads `cells` to more than the header's length."""
+        cell_count = len(cells)
+        cells += [""] * max(1, self.column_count + 1 - cell_count)
+        if cell_count > self.column_count and any(cells[self.column_count :]):
+            raise ValueError(f"the row has {cell_count} cells, and the header {self.column_count}")
+        name, address, management_address, parents_text = self.get_own_cells(cells)
+        if not NAME_PATTERN.fullmatch(name):
+            raise ValueError(
+                "name must be 1 to 64 ASCII letters, digits, '-', '_' or '.' and start with a "
+                f"letter or digit, got {name!r}"
+            )
+        parents, shared_cells = tuple(parents_text.split()), self.get_shared_cells(cells)
+        settings_name = name if name in self.node_settings else None
+        key = shared_cells, len(parents), settings_name
+        if not (members := self.shared_members.get(key)):
+            row = dict(zip(SHARED_COLUMNS, shared_cells))
+            members = parse_shared_cells(row, len(parents), settings_name, self.classes)
+            self.shared_members[key] = members
+        address = parse_address(address)
+        if management_address:
+            management_address = parse_address(management_address, "management_address")
+        return Node(line_number, name, address, management_address or address, parents, *members)
 
 
 def check_parents(node: Node, inventory: Inventory, rejected_names: set[str]) -> None:
@@ -212,6 +279,8 @@ def check_parents(node: Node, inventory: Inventory, rejected_names: set[str]) ->
             raise ValueError(f"parents names a node twice: {name!r}")
         elif (":" in parent.address) != (":" in node.address):
             raise ValueError(f"address {node.address} has another IP version than parent {name!r}")
+        elif node.settings.table.get("domain", 44) != parent.settings.table.get("domain", 44):
+            raise ValueError(f"the settings give parent {name!r} another domain than this node")
 
 
 def parse_inventory(text: str, path: Path, classes: Classes) -> Inventory:
@@ -221,18 +290,17 @@ def parse_inventory(text: str, path: Path, classes: Classes) -> Inventory:
     nodes_by_address: Inventory = {}
     rejected_names = set()
     errors = []
+    parser = RowParser(header, classes)
     for line_number, cells in rows:
-        row = dict(zip(header, cells + [""] * (len(header) - len(cells))))
         try:
-            if any(cells[len(header) :]):
-                raise ValueError(f"the row has {len(cells)} cells, and the header {len(header)}")
-            node = parse_row(line_number, row, classes)
+            node = parser.parse_row(line_number, cells)
             if (other := inventory.setdefault(node.name, node)) is not node:
                 raise ValueError(f"name {node.name!r} duplicates line {other.line_number}")
-            if (other := nodes_by_address.setdefault(node.address, node)) is not node:
-                raise ValueError(f"address {node.address} duplicates line {other.line_number}")
+            for address in (node.address, node.management_address):
+                if (other := nodes_by_address.setdefault(address, node)) is not node:
+                    raise ValueError(f"address {address} duplicates line {other.line_number}")
         except ValueError as error:
-            rejected_names.add(row["name"])
+            rejected_names.add(cells[header.index("name")])
             errors.append((line_number, str(error)))
     for node in inventory.values():
         try:
@@ -246,6 +314,12 @@ def parse_inventory(text: str, path: Path, classes: Classes) -> Inventory:
         raise InputError("\n".join(lines))
     if not 1 <= len(inventory) <= MAX_NODE_COUNT:
         raise InputError(f"{path}: expected 1 to {MAX_NODE_COUNT} nodes, got {len(inventory)}")
+    for name in parser.node_settings:
+        if name not in inventory:
+            raise InputError(f"{path} has no node {name!r}, which settings.node names")
+        for parent_name in inventory[name].settings.named_parent_tables:
+            if parent_name not in inventory[name].parents:
+                raise InputError(f"settings.node.{name}.parents names no parent: {parent_name!r}")
     return inventory
 
 

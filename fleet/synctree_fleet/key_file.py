@@ -1,30 +1,49 @@
-"""Generates and checks sa.cfg, the key that all nodes share."""
+"""sa.cfg, the keys that all nodes share, and the earlier keys that running nodes may still use."""
 
+import json
+import os
 import secrets
-import subprocess
-import tempfile
+from dataclasses import dataclass
 from pathlib import Path
 
 from .classes import Table
+from .config_digest import MINIMAL_CONFIG, load_with_daemon
 from .files import InputError
-from .installation import SYNCTREECTL
 from .node_config import SA_FILE_NAME
 from .plan import Plan
+from .transaction import Transaction
 
 SA_FILE_PATH = f"configs/{SA_FILE_NAME}"
+KNOWN_KEYS_NAME = "plan-keys.json"
+
+# "ID:FINGERPRINT", as a daemon exports each key that it accepts.
+Key = str
+
+
+def get_key_id(key: Key) -> int:
+    return int(key.partition(":")[0])
+
+
+def format_keys(keys: frozenset[Key]) -> str:
+    return " ".join(sorted(keys, key=get_key_id))
 
 
 def list_transparent_clock_users(plan: Plan) -> list[str]:
     links = plan.classes.document["link"]
-    nodes = plan.inventory.values()
-    return [node.name for node in nodes if "transparent_clock" in links.get(node.link, ())]
+    names = {name for name, link in links.items() if "transparent_clock" in link}
+    nodes = plan.inventory.values() if names else ()
+    return [node.name for node in nodes if names.intersection(node.links)]
+
+
+def generate_key_line(key_id: int) -> str:
+    return f"{key_id} SHA256-128 HEX:{secrets.token_hex(32)}"
 
 
 def generate_key_file(plan: Plan) -> str:
     return (
         "[security_association]\nspp 0\nseqid_window 0\n"
         f"allow_mutable {bool(list_transparent_clock_users(plan)):d}\n"
-        f"{plan.requested_key_id or 1} SHA256-128 HEX:{secrets.token_hex(32)}\n"
+        f"{generate_key_line(plan.requested_key_id or 1)}\n"
     )
 
 
@@ -38,57 +57,100 @@ def read_key_file(path: Path) -> str:
         ) from None
 
 
-def parse_association(text: str) -> tuple[list[int], bool]:
-    """Returns the key IDs and allow_mutable of spp 0."""
-    key_ids, allows_mutable, is_selected = [], False, False
-    for words in map(str.split, text.split("\n")):
-        match words:
+def parse_association(lines: list[str]) -> tuple[dict[int, int], bool]:
+    """Returns the line index of each key ID of spp 0, and its allow_mutable."""
+    line_indices, allows_mutable, is_selected = {}, False, False
+    for index, line in enumerate(lines):
+        match line.split():
             case ["spp", number]:
                 is_selected = not number.strip("0")
             case ["allow_mutable", number] if is_selected:
                 allows_mutable = bool(number.strip("0"))
             case [number, *_] if is_selected and number.isdecimal():
-                key_ids.append(int(number))
-    return key_ids, allows_mutable
+                line_indices[int(number)] = index
+    return line_indices, allows_mutable
 
 
-def validate_with_daemon(path: Path, text: str, key_id: int) -> None:
-    """Has synctreectl, which defines the format, load a copy of the key that has no file name."""
-    with tempfile.TemporaryFile() as key_file, tempfile.NamedTemporaryFile("w") as config_file:
-        key_file.write(text.encode(errors="surrogateescape"))
-        key_file.flush()
-        copy_path = f"/dev/fd/{key_file.fileno()}"
-        config_file.write(
-            'role = "radio"\nparent = [{ address = "192.0.2.1" }]\n'
-            f'authentication = {{ sa_file = "{copy_path}", spp = 0, active_key_id = {key_id} }}\n'
-        )
-        config_file.flush()
-        result = subprocess.run(
-            [SYNCTREECTL, "check-config", config_file.name],
-            capture_output=True,
-            text=True,
-            pass_fds=[key_file.fileno()],
-        )
-    if result.returncode != 0:
-        cause = result.stderr.strip().removeprefix("synctreectl: ")
-        cause = cause.removeprefix(f"{config_file.name}:3: ").replace(copy_path, SA_FILE_NAME)
-        raise InputError(f"{path} is not a valid key file ({cause}); copy it from any node")
+@dataclass
+class KeyRing:
+    text: str  # The content of sa.cfg.
+    planned_keys: frozenset[Key]
+    allows_mutable: bool
+    key_lines: dict[Key, str]  # Also has the keys that sa.cfg had since the last complete `apply`.
+
+    def find_key(self, key_id: int) -> Key | None:
+        """Prefers the key of sa.cfg to an earlier one with the same ID."""
+        keys = (*self.planned_keys, *self.key_lines)
+        return next((key for key in keys if get_key_id(key) == key_id), None)
+
+    def replace_key_lines(self, key_lines: list[str]) -> str:
+        """Returns sa.cfg with `key_lines` as the keys of spp 0."""
+        lines = self.text.split("\n")
+        first_index, *later_indices = parse_association(lines)[0].values()
+        lines[first_index] = "\n".join(key_lines)
+        return "\n".join(line for index, line in enumerate(lines) if index not in later_indices)
+
+    def format_key_file(self, keys: frozenset[Key]) -> str:
+        if keys == self.planned_keys:
+            return self.text
+        return self.replace_key_lines([self.key_lines[key] for key in format_keys(keys).split()])
+
+    def write_known_keys(self, transaction: Transaction) -> None:
+        transaction.write_file(KNOWN_KEYS_NAME, json.dumps(self.key_lines) + "\n", mode=0o600)
 
 
-def check_key_file(plan: Plan, text: str, report: Table) -> None:
-    """Selects the key of `text` that signs, and adds to the findings and notices of `report`."""
-    path = plan.directory / SA_FILE_PATH
-    key_ids, allows_mutable = parse_association(text)
-    validate_with_daemon(path, text, next(iter(key_ids), 1))
+def read_known_keys(directory: Path) -> dict[Key, str]:
+    path = directory / KNOWN_KEYS_NAME
+    try:
+        key_lines = json.loads(path.read_bytes()) if os.path.lexists(path) else {}
+        if not all(get_key_id(key) and line.strip() for key, line in key_lines.items()):
+            raise ValueError("a key is empty")
+        return key_lines
+    except (ValueError, AttributeError):
+        raise InputError(f"{path}: the file is damaged; restore it, or delete it") from None
+
+
+def parse_key_file(directory: Path, text: str, earlier_lines: dict[Key, str]) -> KeyRing:
+    """Has synctreectl, which defines the format, check `text` and compute the fingerprints."""
+    lines = text.split("\n")
+    line_indices, allows_mutable = parse_association(lines)
+    table = {"spp": 0, "active_key_id": next(iter(line_indices), 1)}
+    try:
+        keys = load_with_daemon(MINIMAL_CONFIG | {"authentication": table}, text)["keys"].split()
+    except ValueError as error:
+        raise InputError(
+            f"{directory / SA_FILE_PATH} is not a valid key file ({error}); copy it from any node"
+        ) from None
+    key_lines = {key: lines[line_indices[get_key_id(key)]].strip() for key in keys}
+    return KeyRing(text, frozenset(keys), allows_mutable, earlier_lines | key_lines)
+
+
+def load_key_ring(directory: Path) -> KeyRing:
+    text = read_key_file(directory / SA_FILE_PATH)
+    return parse_key_file(directory, text, read_known_keys(directory))
+
+
+def rotate_key(directory: Path, ring: KeyRing) -> KeyRing:
+    """Returns `ring` with one new key instead of the keys of sa.cfg."""
+    line = generate_key_line(max(map(get_key_id, ring.key_lines)) + 1)
+    return parse_key_file(directory, ring.replace_key_lines([line]), ring.key_lines)
+
+
+def select_active_key(plan: Plan, ring: KeyRing) -> None:
+    key_ids = sorted(map(get_key_id, ring.planned_keys))
     default_key_id = key_ids[0] if len(key_ids) == 1 else plan.state.active_key_id
     plan.state.active_key_id = plan.requested_key_id or default_key_id
     if plan.state.active_key_id not in key_ids:
         raise InputError(
-            f"{path} lacks key {plan.state.active_key_id}; select one of {key_ids} with "
-            "plan --active-key-id"
+            f"{plan.directory / SA_FILE_PATH} lacks key {plan.state.active_key_id}; select one of "
+            f"{key_ids} with plan --active-key-id"
         )
+
+
+def report_transparent_clocks(plan: Plan, ring: KeyRing, report: Table) -> None:
+    """Adds to the findings and notices of `report`."""
     names = list_transparent_clock_users(plan)
-    if allows_mutable:
+    if ring.allows_mutable:
         need = "as transparent clocks need" if names else "although no link has a transparent clock"
         report["notices"].append(
             f"{SA_FILE_NAME} has allow_mutable 1, {need}: correctionField is not signed."

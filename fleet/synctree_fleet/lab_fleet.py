@@ -61,8 +61,10 @@ def adopt_lab_addresses(plan: Plan, run_directory: Path) -> None:
     for name, node in plan.inventory.items():
         config = tomllib.loads((run_directory / name / "synctreed.toml").read_text())
         node.address, node.interface = config["network"]["address"], config["network"]["interface"]
-        row = {column: getattr(node, column) for column in COLUMNS}
-        writer.writerow(row | {"parents": " ".join(node.parents)})
+        node.management_address = node.address
+        links = node.links if len(set(node.links)) > 1 else node.links[:1]
+        row = {"parents": " ".join(node.parents), "link": " ".join(links)}
+        writer.writerow({column: row.get(column, getattr(node, column, "")) for column in COLUMNS})
     plan.inventory_text = text.getvalue()
     write_plan(plan)
 

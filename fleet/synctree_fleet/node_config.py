@@ -1,100 +1,132 @@
-"""Formats synctreed configurations. The inventory admits no text that TOML would have to escape."""
+"""Builds synctreed configurations from the plan and its settings."""
 
 import ipaddress
 from collections.abc import Sequence
+from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
-import tomli_w
-
 from .classes import DEFAULT_MAX_STEERING_PPB, Table
+from .config_digest import EDIT_TIME_KEY, load_with_daemon
+from .config_text import format_config
 from .declarations import Declarations
 from .files import InputError
 from .inventory import Node, index_clients
 from .plan import Plan
+from .settings import merge_tables
 
 SA_FILE_NAME = "sa.cfg"
-CONFIG_HEADER = "# Written by synctree-fleet, which replaces any edit.\n"
 MAX_CONFIG_SIZE = 1 << 20  # The limit of synctreed.
 # More addresses are merged into prefixes, to stay within MAX_CONFIG_SIZE.
 MAX_LISTED_ADDRESS_COUNT = 20_000
 
 
-def format_numbers(table: Table) -> str:
-    return "".join([f"{key} = {value!r}\n" for key, value in table.items()])
-
-
-def format_addresses(nodes: list[Node]) -> str:
-    networks = list(dict.fromkeys(node.address for node in nodes))
+def list_networks(addresses: list[str]) -> list[str]:
+    networks = list(dict.fromkeys(addresses))
     if len(networks) > MAX_LISTED_ADDRESS_COUNT:
         hosts: list[Any] = list(map(ipaddress.ip_address, networks))
         networks = list(map(str, ipaddress.collapse_addresses(hosts)))
-    return "[" + "".join([f'\n  "{network}",' for network in networks]) + "\n]"
+    return networks
 
 
-class ConfigFormatter:
+def set_edit_time(config: Table, edit_time_ms: int) -> Table:
+    return config | {EDIT_TIME_KEY: edit_time_ms} if edit_time_ms else config
+
+
+class ConfigBuilder:
     def __init__(self, plan: Plan) -> None:
         self.plan = plan
         self.clients = index_clients(plan.inventory)
         self.declarations = Declarations(plan)
-        classes = plan.classes
-        self.oscillator_texts = {
-            name: format_numbers(classes.get_oscillator_limits(name))
-            for name in classes.document["oscillator"]
-        }
 
-    def format_server_table(self, node: Node, clients: list[Node]) -> str:
+    def build_parent_table(self, node: Node, parent: Node, path_limits: Table) -> Table:
+        table: Table = {"name": parent.name, "address": parent.address, **path_limits}
+        if port := parent.settings.get_value("network", "port"):
+            table["port"] = port
+        if not node.settings.is_empty:
+            table |= node.settings.get_parent_table(node.get_link(parent), parent.name)
+        return table
+
+    def build_server_table(self, node: Node, extra_clients: dict[str, str]) -> Table:
+        """`extra_clients` has the role of each further address to allow."""
+        roles = {client.address: client.role for client in self.clients[node.name]} | extra_clients
+        settings = node.settings.table.get("server", {})
         # The list must not be empty, so a server without clients allows only its own address.
-        text = f"\n[server]\nmax_clients = {node.max_clients}\n"
-        text += f"allowed_networks = {format_addresses(clients or [node])}\n"
-        if relays := [client for client in clients if client.role == "relay"]:
-            text += f"relay_networks = {format_addresses(relays)}\n"
-        return text
+        networks = list_networks(list(roles)) + settings.get("allowed_networks", [])
+        table = settings | {"max_clients": node.max_clients}
+        table["allowed_networks"] = networks or [node.address]
+        networks = list_networks([address for address, role in roles.items() if role == "relay"])
+        if networks := networks + settings.get("relay_networks", []):
+            table["relay_networks"] = networks
+        return table
 
-    def format_config(
+    def build_config(
         self,
         node: Node,
-        path_limits: dict[str, Table],
-        extra_clients: Sequence[Node] = (),
-        network_limits: Table | None = None,
-    ) -> str:
-        """`path_limits` has the table of each parent, by name.
-
-        `network_limits` replaces the planned interface, timestamping and max_timestamp_error_ns.
-        """
-        classes = self.plan.classes
-        network = network_limits or self.declarations.get_network_limits(node)
-        text = f'{CONFIG_HEADER}role = "{node.role}"\nphase_budget_ns = {classes.phase_budget_ns}\n'
+        parent_tables: Sequence[Table] | None = None,
+        extra_clients: dict[str, str] | None = None,
+    ) -> Table:
+        """Returns the planned configuration, without its edit time, unless an argument differs."""
+        classes, declarations = self.plan.classes, self.declarations
+        if parent_tables is None:
+            parent_tables = [
+                self.build_parent_table(node, parent, declarations.get_path_limits(node, parent))
+                for parent in map(self.plan.inventory.__getitem__, node.parents)
+            ]
+        config: Table = {"role": node.role, "phase_budget_ns": classes.phase_budget_ns}
         if node.parents:
-            text += f"rate_hz = {classes.get_rate_hz(node.role)}\n"
-        text += f'\n[network]\naddress = "{node.address}"\n'
-        if interface := network["interface"]:
-            # An adopted interface is a label of the metrics, so it can have any character.
-            text += tomli_w.dumps({"interface": interface})
-        text += f'timestamping = "{network["timestamping"]}"\n'
-        text += f"max_timestamp_error_ns = {network['max_timestamp_error_ns']}\n"
-        text += f"\n[oscillator]\n{self.oscillator_texts[node.oscillator]}"
-        for name in node.parents:
-            parent = self.plan.inventory[name]
-            text += f'\n[[parent]]\nname = "{name}"\naddress = "{parent.address}"\n'
-            text += format_numbers(path_limits[name])
+            config["rate_hz"] = classes.get_rate_hz(node)
+        config["network"] = {"address": node.address, **declarations.get_network_limits(node)}
+        config["oscillator"] = classes.get_oscillator_limits(node)
+        if node.parents:
+            config["parent"] = list(parent_tables)
         if node.role == "grandmaster":
-            error_ns = classes.get_reference_error_ns(node.oscillator)
-            text += f'\n[reference]\nsource = "lease"\nmax_error_ns = {error_ns}\n'
-            steering_ppb = classes.get_max_steering_ppb(node.oscillator)
-            if steering_ppb != DEFAULT_MAX_STEERING_PPB:
-                text += format_numbers({"max_steering_ppb": steering_ppb})
+            error_ns = classes.get_reference_error_ns(node)
+            config["reference"] = {"source": "lease", "max_error_ns": error_ns}
+            if (steering_ppb := classes.get_max_steering_ppb(node)) != DEFAULT_MAX_STEERING_PPB:
+                config["reference"]["max_steering_ppb"] = steering_ppb
         elif node.gnss_error_ns:
-            text += f'\n[reference]\nsource = "pulses"\nmax_error_ns = {node.gnss_error_ns}\n'
+            config["reference"] = {"source": "pulses", "max_error_ns": node.gnss_error_ns}
         if node.role != "radio":
-            text += self.format_server_table(node, [*self.clients[node.name], *extra_clients])
+            config["server"] = self.build_server_table(node, extra_clients or {})
         if classes.document["authentication"]:
-            text += f'\n[authentication]\nsa_file = "{SA_FILE_NAME}"\nspp = 0\n'
-            text += f"active_key_id = {self.plan.state.active_key_id}\n"
-        text += f'\n[metrics]\naddress = "{node.address}"\nport = {self.plan.metrics_port}\n'
-        if len(text) > MAX_CONFIG_SIZE:
+            key_id = self.plan.state.active_key_id
+            config["authentication"] = {"sa_file": SA_FILE_NAME, "spp": 0, "active_key_id": key_id}
+        config["metrics"] = {"address": node.management_address, "port": self.plan.metrics_port}
+        if node.settings.table:
+            # `config` already has the settings that a column overrides or that the plan extends.
+            kept = {key: config[key] for key in ("network", "server") if key in config}
+            if node.gnss_error_ns:
+                kept["reference"] = {"max_error_ns": node.gnss_error_ns}
+            config = merge_tables(merge_tables(config, node.settings.table), kept)
+        if not config["network"]["interface"]:
+            del config["network"]["interface"]
+        return config
+
+    def format_node_config(self, node: Node, config: Table) -> str:
+        if len(text := format_config(config)) > MAX_CONFIG_SIZE:
             raise InputError(
-                f"the addresses of the {len(self.clients[node.name]):,} clients of {node.name} "
-                f"(line {node.line_number}) make its configuration {len(text):,} bytes long, and "
-                f"synctreed reads at most {MAX_CONFIG_SIZE:,}; give some of them other parents"
+                f"the addresses of the {len(self.clients.get(node.name, ())):,} clients of "
+                f"{node.name} (line {node.line_number}) make its configuration {len(text):,} bytes "
+                f"long, and synctreed reads at most {MAX_CONFIG_SIZE:,}; give some of them other "
+                "parents"
             )
         return text
+
+    def validate_settings(self, key_text: str) -> None:
+        """Has synctreed's parser load one configuration for each combination of settings."""
+
+        def validate_node(node: Node) -> None:
+            try:
+                load_with_daemon(self.build_config(node), key_text)
+            except ValueError as error:
+                raise InputError(
+                    f"the settings of {node.name} (line {node.line_number}) are invalid: {error}"
+                ) from None
+
+        nodes = {
+            (node.settings, node.interface, bool(node.gnss_error_ns), ":" in node.address): node
+            for node in reversed(self.plan.inventory.values())
+            if not node.settings.is_empty
+        }
+        with ThreadPoolExecutor() as executor:
+            list(executor.map(validate_node, reversed(nodes.values())))

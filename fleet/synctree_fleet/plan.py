@@ -8,7 +8,7 @@ from .budget import BudgetModel
 from .classes import Classes, load_classes
 from .commissioning_state import CommissioningState, load_state
 from .files import InputError, read_text_file
-from .inventory import Inventory, parse_inventory
+from .inventory import Inventory, Node, parse_inventory
 from .transaction import get_committed_path
 
 INVENTORY_NAME = "plan-inventory.csv"
@@ -24,10 +24,15 @@ class Plan:
     classes: Classes
     state: CommissioningState = field(default_factory=CommissioningState)
     requested_key_id: int | None = None  # --active-key-id
+    rotates_key: bool = False  # --rotate-key
 
     @property
     def metrics_port(self) -> int:
         return self.classes.document.get("metrics_port", DEFAULT_METRICS_PORT)
+
+    def get_metrics_endpoint(self, node: Node) -> tuple[str, int]:
+        port = node.settings.get_value("metrics", "port", self.metrics_port)
+        return node.management_address, port
 
     def create_budget_model(self) -> BudgetModel:
         return BudgetModel(self.classes, self.state.cooling_kelvin)

@@ -1,4 +1,4 @@
-"""Tracks the interfaces and links that nodes can still run with, although the plan lacks them."""
+"""Tracks the interfaces, links and addresses of earlier plans, which nodes may still run with."""
 
 from .classes import read_classes
 from .commissioning_state import make_address_key
@@ -10,46 +10,73 @@ from .running_fleet import RunningFleet
 from .text_format import format_names
 
 
-def load_stored_plan(plan: Plan) -> Plan | None:
-    """Returns the plan that `plan` replaces, with the same state, if it is readable."""
+def load_stored_plan(plan: Plan, skips_subset: bool = False) -> Plan | None:
+    """Returns the plan that `plan` replaces, with the same state, if it is readable.
+
+    With `skips_subset`, it returns None if `plan` only adds rows.
+    """
     path = plan.directory / INVENTORY_NAME
     try:
-        classes = read_classes(plan.directory / CLASSES_NAME)
-        inventory = parse_inventory(read_text_file(path), path, classes)
+        classes, text = read_classes(plan.directory / CLASSES_NAME), read_text_file(path)
+        if skips_subset and classes == plan.classes:
+            if set(plan.inventory_text.splitlines()).issuperset(text.splitlines()):
+                return None
+        return Plan(plan.directory, "", parse_inventory(text, path, classes), classes, plan.state)
     except (InputError, FileNotFoundError):
         return None
-    return Plan(plan.directory, "", inventory, classes, plan.state)
+
+
+def record_removed_links(plan: Plan, stored_plan: Plan | None) -> None:
+    inventory, links = plan.inventory, plan.state.removed_links.copy()
+    for old_node, old_parent in iterate_links(stored_plan.inventory if stored_plan else {}):
+        node, parent = inventory.get(old_node.name), inventory.get(old_parent.name)
+        if not (
+            node
+            and parent
+            and parent.name in node.parents
+            and (node.address, parent.address) == (old_node.address, old_parent.address)
+        ):
+            links[make_address_key(old_node, old_parent)] = old_node.name
+    names = {node.address: name for name, node in inventory.items()} if links else {}
+    plan.state.removed_links = {}
+    for key, old_name in links.items():
+        address, _, parent_address = key.partition(" ")
+        if (
+            address not in names
+            or names.get(parent_address) not in inventory[names[address]].parents
+        ):
+            plan.state.removed_links[key] = (
+                old_name if old_name in inventory else names.get(address, "")
+            )
+
+
+def record_former_endpoints(plan: Plan, stored_plan: Plan) -> None:
+    endpoints = {
+        name: (node.address, *stored_plan.get_metrics_endpoint(node))
+        for name, node in stored_plan.inventory.items()
+    } | plan.state.former_endpoints
+    planned_endpoints = set(map(plan.get_metrics_endpoint, plan.inventory.values()))
+    plan.state.former_endpoints = {
+        name: (address, host, port)
+        for name, (address, host, port) in endpoints.items()
+        if name in plan.inventory and (host, port) not in planned_endpoints
+    }
 
 
 def record_plan_change(plan: Plan) -> None:
     """Call it before `plan` replaces the stored plan."""
-    state, stored_inventory = plan.state, (load_stored_plan(plan) or plan).inventory
-    for node in (*stored_inventory.values(), *plan.inventory.values()):
-        if node.interface:
-            state.bound_addresses[node.address] = True
-            state.adopted_interfaces.pop(node.address, None)
-    old_links, links = (
-        {make_address_key(node, parent): node.name for node, parent in iterate_links(inventory)}
-        for inventory in (stored_inventory, plan.inventory)
-    )
-    names = {node.address: name for name, node in plan.inventory.items()}
-    removed_links = {}
-    for key, old_name in (state.removed_links | old_links).items():
-        address, _, parent_address = key.partition(" ")
-        name = old_name if old_name in plan.inventory else names.get(address)
-        if name and key not in links and parent_address in names:
-            removed_links[key] = name
-    state.removed_links = removed_links
-
-
-def prune_removed_links(plan: Plan, fleet: RunningFleet) -> None:
-    """Keeps the removed links whose node has no scrape, or still has that link."""
-    for key, name in list(plan.state.removed_links.items()):
-        address, _, parent_address = key.partition(" ")
-        if name in fleet and (
-            address != plan.inventory[name].address or parent_address not in fleet[name].links
-        ):
-            del plan.state.removed_links[key]
+    state, stored_plan = plan.state, load_stored_plan(plan, skips_subset=True)
+    for inventory in ((stored_plan or plan).inventory, plan.inventory):
+        for node in inventory.values():
+            if node.interface:
+                state.bound_addresses[node.address] = True
+                state.adopted_interfaces.pop(node.address, None)
+    record_removed_links(plan, stored_plan)
+    if stored_plan:
+        record_former_endpoints(plan, stored_plan)
+    for name in (state.edit_times_ms.keys() | state.planned_edits.keys()) - plan.inventory.keys():
+        state.edit_times_ms.pop(name, None)
+        state.planned_edits.pop(name, None)
 
 
 def adopt_interfaces(plan: Plan, fleet: RunningFleet) -> list[str]:
@@ -60,7 +87,7 @@ def adopt_interfaces(plan: Plan, fleet: RunningFleet) -> list[str]:
     state, declarations, names = plan.state, Declarations(plan), []
     for name, running in fleet.items():
         address = plan.inventory[name].address
-        if not running.limits or running.precedes_reload or address in state.bound_addresses:
+        if running.precedes_reload or address in state.bound_addresses:
             continue
         if plan.inventory[name].interface:
             continue  # A state of release 0.6.0 has no `bound_addresses`.

@@ -1,49 +1,68 @@
 """Writes a plan's directory, and summarizes it for the terminal."""
 
 import copy
+import functools
 import hashlib
 import json
 import os
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Callable
 from pathlib import Path
+from typing import Any, NamedTuple
 
 import tomli_w
 
 from .analysis import Analysis
 from .classes import Table, list_trace_tables
-from .declarations import disable_calibration
-from .files import read_text_file
-from .key_file import SA_FILE_PATH, check_key_file, generate_key_file, read_key_file
-from .node_config import CONFIG_HEADER, ConfigFormatter
+from .commissioning_state import make_link_key
+from .config_files import iterate_configs, write_configs
+from .declarations import Declarations
+from .files import InputError, read_text_file
+from .key_file import (
+    SA_FILE_PATH,
+    KeyRing,
+    generate_key_file,
+    load_key_ring,
+    parse_key_file,
+    report_transparent_clocks,
+    rotate_key,
+    select_active_key,
+)
+from .node_config import ConfigBuilder
 from .plan import CLASSES_NAME, INVENTORY_NAME, Plan
+from .processes import run_forked
 from .prometheus_config import write_prometheus_files
+from .routing import Router
 from .scenario import format_scenario
 from .text_format import format_count, format_names, truncate_lines
 from .transaction import Transaction
 
 TRACE_NAME_PREFIX = "plan-trace-"
+# Below this, a further process saves less than it costs.
+MIN_NODES_PER_PROCESS = 10_000
+MAX_CONFIG_PROCESS_COUNT = 8
 
 
-def iterate_configs(directory: Path, excluded_names: set[str]) -> Iterator[tuple[str, bytes]]:
-    """Yields the path and content of each configuration that an earlier plan wrote."""
-    for entry in list(os.scandir(directory / "configs")):
-        name, _, suffix = entry.name.rpartition(".")
-        if suffix == "toml" and name not in excluded_names and entry.is_file():
-            if (content := Path(entry).read_bytes()).startswith(CONFIG_HEADER.encode()):
-                yield entry.path, content
+class PlanSummary(NamedTuple):
+    text: str
+    finding_count: int
 
 
-def prepare_key_file(plan: Plan, transaction: Transaction, report: Table) -> None:
-    """Generates a key only if no configuration has used one."""
+def prepare_key_file(plan: Plan, transaction: Transaction) -> KeyRing:
+    """Generates a first key only if no configuration has used one."""
     if os.path.lexists(plan.directory / SA_FILE_PATH) or any(
-        b"\n[authentication]\n" in content for _, content in iterate_configs(plan.directory, set())
+        b"\n[authentication]\n" in content for _, content in iterate_configs(plan.directory, ())
     ):
-        text = read_key_file(plan.directory / SA_FILE_PATH)
+        ring = load_key_ring(plan.directory)
+        if plan.rotates_key:
+            ring = rotate_key(plan.directory, ring)
+            transaction.write_file(SA_FILE_PATH, ring.text, mode=0o600)
     else:
-        text = generate_key_file(plan)
-        transaction.write_file(SA_FILE_PATH, text, mode=0o600)
-    check_key_file(plan, text, report)
+        ring = parse_key_file(plan.directory, generate_key_file(plan), {})
+        transaction.write_file(SA_FILE_PATH, ring.text, mode=0o600)
+    select_active_key(plan, ring)
+    ring.write_known_keys(transaction)
+    return ring
 
 
 def copy_traces(plan: Plan) -> Table:
@@ -60,7 +79,7 @@ def copy_traces(plan: Plan) -> Table:
 
 
 def remove_obsolete_files(plan: Plan, document: Table) -> None:
-    for path, _ in iterate_configs(plan.directory, set(plan.inventory)):
+    for path, _ in iterate_configs(plan.directory, plan.inventory):
         os.remove(path)
     trace_names = {jitter["file"] for jitter in list_trace_tables(document)}
     for trace_path in plan.directory.glob(f"{TRACE_NAME_PREFIX}{'[0-9a-f]' * 16}.txt"):
@@ -68,32 +87,84 @@ def remove_obsolete_files(plan: Plan, document: Table) -> None:
             trace_path.unlink()
 
 
-def write_plan(plan: Plan, calibration_resets: dict[str, list[str]] | None = None) -> Table:
-    """Returns the content of plan.json.
+def report_unstable_calibrations(plan: Plan, report: Table) -> None:
+    """Lists the links that calibrate without a declared stable route."""
+    declarations, inventory = Declarations(plan), plan.inventory
+    links = report["calibrated_links_without_stable_route"] = [
+        {"node": node.name, "parent": parent.name}
+        for node in inventory.values()
+        if node.gnss_error_ns
+        for parent in map(inventory.__getitem__, node.parents)
+        for limits in [declarations.get_class_limits(node, parent)]
+        if "max_asymmetry_change_ns" in limits
+        or make_link_key(node, parent) in plan.state.calibrations
+        if "max_round_trip_change_ns" not in limits
+    ]
+    if links:
+        names = format_names([f"{link['node']} to {link['parent']}" for link in links])
+        report["notices"].append(
+            f"Without max_round_trip_change_ns: {format_count(len(links), 'calibrated link')}, "
+            f"{names}. Declare it for each link that keeps its route; plan.json lists them all."
+        )
 
-    `calibration_resets` has, by node name, the parents whose links must discard their calibration.
-    """
+
+def write_report(plan: Plan, ring: KeyRing | None, transaction: Transaction) -> PlanSummary:
     report = Analysis(plan.inventory, plan.create_budget_model()).build_report()
-    entries = [*report["relays"].values(), *report["radios"].values()]
-    depth = max((len(entry["path"] or ()) for entry in entries), default=0)
-    document, formatter = copy_traces(plan), ConfigFormatter(plan)
+    if ring:
+        report_transparent_clocks(plan, ring, report)
+    report_unstable_calibrations(plan, report)
+    transaction.write_file("plan.json", json.dumps(report, check_circular=False) + "\n")
+    return PlanSummary(format_plan_summary(report), len(report["findings"]))
+
+
+def write_scenario(plan: Plan, document: Table, transaction: Transaction) -> None:
+    routes = Router(plan.inventory, plan.create_budget_model()).routes
+    depth = 1 + max((len(route.path) for route in routes.values()), default=0)
+    transaction.write_file("scenario.toml", format_scenario(plan, document, depth))
+
+
+def run_writers(
+    writers: list[Callable[[Transaction], Any]], transaction: Transaction, is_parallel: bool
+) -> list[Any]:
+    if not is_parallel:
+        return [write(transaction) for write in writers]
+
+    def run_writer(write: Callable[[Transaction], Any]) -> tuple[Any, list[str]]:
+        transaction.staged_paths = []
+        return write(transaction), transaction.staged_paths
+
+    replies = run_forked([functools.partial(run_writer, write) for write in writers])
+    transaction.staged_paths += [path for _, paths in replies for path in paths]
+    return [result for result, _ in replies]
+
+
+def write_plan(plan: Plan) -> PlanSummary:
+    document, builder = copy_traces(plan), ConfigBuilder(plan)
+    if plan.rotates_key and not document["authentication"]:
+        raise InputError("--rotate-key requires authentication = true")
+    nodes = list(plan.inventory.values())
+    share_count = min(max(1, len(nodes) // MIN_NODES_PER_PROCESS), MAX_CONFIG_PROCESS_COUNT)
+    share_size = -(-len(nodes) // share_count)
     with Transaction(plan.directory) as transaction:
-        if document["authentication"]:
-            prepare_key_file(plan, transaction, report)
-        for name, node in plan.inventory.items():
-            path_limits = formatter.declarations.get_parent_limits(node)
-            for parent_name in (calibration_resets or {}).get(name, ()):
-                path_limits[parent_name] = disable_calibration(path_limits[parent_name])
-            text = formatter.format_config(node, path_limits)
-            transaction.write_file(f"configs/{name}.toml", text)
+        ring = prepare_key_file(plan, transaction) if document["authentication"] else None
+        builder.validate_settings(ring.text if ring else "")
+        writers: list[Callable[[Transaction], Any]] = [
+            functools.partial(write_report, plan, ring),
+            functools.partial(write_scenario, plan, document),
+            functools.partial(write_prometheus_files, plan),
+        ]
+        writers += [
+            functools.partial(write_configs, builder, nodes[index : index + share_size])
+            for index in range(0, len(nodes), share_size)
+        ]
+        summary, _, _, *edit_tables = run_writers(writers, transaction, share_count > 1)
+        for edits in edit_tables:
+            plan.state.planned_edits |= edits
         plan.state.write_file(transaction)
         transaction.write_file(INVENTORY_NAME, plan.inventory_text)
         transaction.write_file(CLASSES_NAME, tomli_w.dumps(document))
-        transaction.write_file("scenario.toml", format_scenario(plan, document, depth))
-        write_prometheus_files(plan, transaction)
-        transaction.write_file("plan.json", json.dumps(report, check_circular=False) + "\n")
     remove_obsolete_files(plan, document)
-    return report
+    return summary
 
 
 def format_plan_summary(report: Table) -> str:

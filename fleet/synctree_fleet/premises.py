@@ -18,28 +18,43 @@ CALIBRATION_KEYS = {
     "max_asymmetry_ns",
     "max_asymmetry_change_ns",
     "min_round_trip_ns",
+    "max_round_trip_change_ns",
 }
 # These describe only the links to a node's parents.
 PATH_KEYS = {"floor_window_s", "peer_floor_window_s", "max_correction_error_ppm"}
 
 
 def compute_premises(plan: Plan) -> dict[str, Table]:
-    """Returns the name, the limits and the link class's limits of each node, by address."""
-    declarations, premises = Declarations(plan), {}
-    for name, node in plan.inventory.items():
-        premises[node.address] = {"name": name} | declarations.get_node_limits(node)
-        if node.parents:
-            premises[node.address] |= DEFAULT_PATH_LIMITS | plan.classes.get_path_limits(node.link)
-    for node, parent in iterate_links(plan.inventory):
-        if node.name in parent.parents and "floor_window_s" in premises[node.address]:
-            window_s = declarations.get_class_limits(node, parent)["floor_window_s"]
-            premises[node.address]["peer_floor_window_s"] = window_s
+    """Returns the name, the limits and the first link class's limits of each node, by address.
+
+    A node with several link classes also has the key "ADDRESS CLASS" for each further one.
+    """
+    declarations, inventory, premises = Declarations(plan), plan.inventory, {}
+    peer_window_s = plan.classes.document.get("peer_floor_window_s")
+    for name, node in inventory.items():
+        node_premises = premises[node.address] = {"name": name} | declarations.get_node_limits(node)
+        has_peer = node.role == "relay" and any(
+            name in inventory[parent_name].parents for parent_name in node.parents
+        )
+        for index, link in enumerate(dict.fromkeys(node.links)):
+            table = node_premises | DEFAULT_PATH_LIMITS | plan.classes.get_path_limits(link)
+            if node.route_can_change:
+                table.pop("max_round_trip_change_ns", None)
+            elif node.max_round_trip_change_ns:
+                table["max_round_trip_change_ns"] = node.max_round_trip_change_ns
+            if has_peer and "floor_window_s" in table:
+                table["peer_floor_window_s"] = peer_window_s or table["floor_window_s"]
+            premises[f"{node.address} {link}" if index else node.address] = table
     return premises
 
 
 def get_link_premises(premises: dict[str, Table], key: str) -> list[Table]:
     """Returns the premises of the node and the parent of the link `key`. No node has no name."""
-    return [premises.get(address, {"name": ""}) for address in key.split(" ")[:2]]
+    address, parent_address, link = key.split(" ", 2)
+    return [
+        premises.get(f"{address} {link}", premises.get(address, {"name": ""})),
+        premises.get(parent_address, {"name": ""}),
+    ]
 
 
 def list_survey_changes(
@@ -62,7 +77,7 @@ def list_calibrated_links(plan: Plan) -> list[tuple[Node, Node]]:
         for node, parent in iterate_links(plan.inventory)
         if node.gnss_error_ns
         and not can_route_change(node, parent)
-        and plan.classes.get_path_limits(node.link).keys()
+        and plan.classes.get_path_limits(node.get_link(parent)).keys()
         >= {"floor_window_s", "max_asymmetry_change_ns"}
     ]
 
@@ -95,7 +110,8 @@ def migrate_calibrations(plan: Plan) -> None:
 def migrate_records(plan: Plan) -> None:
     """Gives earlier versions' records the premises of the stored plan, which has declared them."""
     state = plan.state
-    if state.version == STATE_VERSION:
+    if state.version >= 3:
+        state.version = STATE_VERSION
         return
     if not (stored_plan := load_stored_plan(plan)):
         # A survey without premises is suspended until its node confirms it.
@@ -114,11 +130,16 @@ def migrate_records(plan: Plan) -> None:
 
 def find_loosened_nodes(old_premises: dict[str, Table], premises: dict[str, Table]) -> set[str]:
     """Returns the nodes that had a limit which `premises` withdraws."""
-    old_premises_by_name = {table.get("name"): table for table in old_premises.values()}
+    old_premises_by_name = {
+        (table.get("name"), key.partition(" ")[2]): table for key, table in old_premises.items()
+    }
     return {
         table["name"]
-        for address, table in premises.items()
-        for old_table in (old_premises.get(address), old_premises_by_name.get(table["name"]))
+        for key, table in premises.items()
+        for old_table in (
+            old_premises.get(key),
+            old_premises_by_name.get((table["name"], key.partition(" ")[2])),
+        )
         if set(list_withdrawn_keys(old_table or {}, table)) - {"name"}
     }
 
@@ -144,6 +165,9 @@ def reconcile_calibrations(plan: Plan, loosened_names: set[str]) -> list[str]:
         for node, parent in links
         if node.name in names or make_address_key(node, parent) in state.outdated_calibrations
     }
+    state.disabled_calibrations = dict.fromkeys(
+        filter(state.outdated_calibrations.get, state.disabled_calibrations), True
+    )
     names_by_key = {make_link_key(node, parent): node.name for node, parent in links}
     discarded_names = []
     for key in list(state.calibrations):
@@ -171,7 +195,7 @@ def reconcile_records(plan: Plan) -> list[str]:
     nodes = {
         make_link_key(node, parent): node
         for node, parent in iterate_links(plan.inventory)
-        if "floor_window_s" in plan.classes.get_path_limits(node.link)
+        if "floor_window_s" in plan.classes.get_path_limits(node.get_link(parent))
     }
     suspended_names = defaultdict(list)
     for key, surveyed_ns in state.surveyed_round_trips_ns.items():

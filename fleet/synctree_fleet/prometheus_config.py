@@ -5,8 +5,8 @@ import os
 
 import yaml
 
+from .config_text import CONFIG_HEADER
 from .installation import DATA_DIRECTORY
-from .node_config import CONFIG_HEADER
 from .plan import Plan
 from .transaction import Transaction
 
@@ -72,7 +72,7 @@ def format_prometheus_config(
 def write_prometheus_files(plan: Plan, transaction: Transaction) -> None:
     targets = [
         {
-            "targets": [format_endpoint(node.address, plan.metrics_port)],
+            "targets": [format_endpoint(*plan.get_metrics_endpoint(node))],
             "labels": {"node": name, "planned_role": node.role},
         }
         for name, node in plan.inventory.items()

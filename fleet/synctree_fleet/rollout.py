@@ -1,304 +1,308 @@
-"""Runs --apply, wave by wave, for the nodes that lack their planned declarations."""
+"""Installs steps until every node runs the plan, or no further step is safe.
 
-import contextlib
-import dataclasses
+Each step follows from the nodes' present state, so a run that was killed needs no recovery.
+"""
+
 import itertools
-import os
-import subprocess
-import tempfile
 import time
-from collections import defaultdict
+from collections.abc import Collection, Iterable
 from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
+from typing import NamedTuple
 
-from .classes import Table
-from .commissioning_state import make_address_key, make_link_key
-from .inventory import Node
-from .node_config import SA_FILE_NAME, ConfigFormatter
+from .config_files import write_configs
+from .installer import Installer
+from .inventory import Inventory, index_clients
+from .network_view import NetworkView
 from .plan import Plan
-from .prometheus_api import PrometheusClient
-from .reload_step import ReloadStep, StepSelector, compute_digest
-from .running_fleet import RunningFleet, fetch_running_fleet
-from .scrapes import fetch_max_age_s
+from .running_fleet import NodeReader
+from .step import Step, StepSelector
 from .text_format import format_count, format_names, truncate_lines
 from .transaction import Transaction
 
-APPLY_JOB_COUNT = 16
-# Between two batches of a wave, metrics above this age are fetched again.
-BATCH_SIZE = 16 * APPLY_JOB_COUNT
-MAX_METRICS_AGE_S = 60
-LOCK_POLL_INTERVAL_S = 1
+# The batches of a level double up to this many commands for each job, so that a harmful
+# configuration reaches few nodes, and no command rests on an old state.
+MAX_BATCH_SIZE_PER_JOB = 16
+POLL_INTERVAL_S = 0.5
+MAX_STATE_AGE_S = 10
+SAVE_INTERVAL_S = 30
+# Without a survey, a link to a locked parent is usable within 30 s.
+RELOCK_TIMEOUT_S = 45
+# A daemon reads its file within 4 s of a SIGHUP.
+RELOAD_TIMEOUT_S = 10
+# A scrape from before an installation is outdated long before this.
+INSTALL_TIME_RETENTION_S = 3600
 
 
-def index_dependent_clients(plan: Plan, fleet: RunningFleet) -> dict[str, list[Node]]:
-    """Returns the nodes that show no usable planned parent, by each unplanned parent's address."""
-    inventory, clients = plan.inventory, defaultdict(list)
-    for key, name in plan.state.removed_links.items():
-        if name in inventory and name not in fleet:
-            address, _, parent_address = key.partition(" ")
-            clients[parent_address].append(dataclasses.replace(inventory[name], address=address))
-    for name, running in fleet.items():
-        addresses = {inventory[parent_name].address for parent_name in inventory[name].parents}
-        links = running.links
-        if all(links[address].condition != "usable" for address in links.keys() & addresses):
-            for address in links.keys() - addresses:
-                clients[address].append(inventory[name])
-    return clients
+class RolloutOptions(NamedTuple):
+    command: str
+    job_count: int
+    timeout_s: float
+
+
+def group_by_depth(inventory: Inventory) -> list[list[str]]:
+    """Returns the grandmasters, each level of relays, the relays without a path, and the radios."""
+    clients = index_clients(inventory)
+    levels = [[name for name in clients if inventory[name].role == "grandmaster"]]
+    remaining_names = dict.fromkeys(name for name in clients if inventory[name].role == "relay")
+    while levels[-1]:
+        names = dict.fromkeys(client.name for name in levels[-1] for client in clients[name])
+        levels.append([name for name in names if remaining_names.pop(name, True) is None])
+    return [*levels, list(remaining_names), [name for name in inventory if name not in clients]]
 
 
 class Rollout:
-    def __init__(
-        self, plan: Plan, client: PrometheusClient, fleet: RunningFleet, waves: list[list[str]]
-    ) -> None:
-        self.plan, self.client, self.waves = plan, client, waves
-        self.wave_indices = {name: index for index, wave in enumerate(waves) for name in wave}
-        self.set_fleet(fleet)
-        self.formatter = ConfigFormatter(plan)
-        self.declarations = self.formatter.declarations
-        self.pending = {name: step for name in plan.inventory if (step := self.select_step(name))}
+    def __init__(self, plan: Plan, reader: NodeReader, options: RolloutOptions) -> None:
+        self.plan, self.state, self.reader, self.options = plan, plan.state, reader, options
+        self.view = NetworkView(plan)
+        self.selector = StepSelector(self.view)
+        self.installer = Installer(plan.directory, options.command)
+        self.pending: dict[str, Step] = {}
+        self.failures: dict[str, str] = {}  # This run leaves these nodes alone.
+        self.installed_steps: set[tuple[str, str]] = set()
         self.applied_count = 0
-        self.failures: list[str] = []
+        self.is_halted = False
+        self.edited_names: set[str] = set()  # Their files in `configs` have an outdated edit time.
+        # A state from before this time may not show the effects of the last command.
+        self.change_time_s = self.save_time_s = time.time()
+        self.read_times_s: dict[str, float] = {}
 
-    def set_fleet(self, fleet: RunningFleet) -> None:
-        self.fleet, self.fetch_time_s = fleet, time.monotonic()
-        self.dependent_clients = index_dependent_clients(self.plan, fleet)
+    def read_nodes(self, names: Collection[str], min_time_s: float) -> None:
+        if names:
+            self.view.update_nodes(names, *self.reader.read_nodes(names, min_time_s))
+            self.read_times_s |= dict.fromkeys(names, time.time())
 
-    @property
-    def has_withdrawals(self) -> bool:
-        """Whether a pending node runs with a withdrawn limit, or does not export its limits."""
-        return any(
-            step.is_withdrawal or (name in self.fleet and self.fleet[name].limits is None)
-            for name, step in self.pending.items()
+    def refresh_neighbors(self, names: Iterable[str]) -> None:
+        oldest_s = max(self.change_time_s, time.time() - MAX_STATE_AGE_S)
+        neighbors = self.view.collect_neighbors(names)
+        self.read_nodes(
+            {name for name in neighbors if self.read_times_s[name] < oldest_s}, oldest_s
         )
 
-    def may_declare_survey(self, client: Node, server: Node) -> bool:
-        """Returns false if a scrape shows no withdrawn min_round_trip_ns of the link."""
-        running = self.fleet.get(client.name)
-        if not running or running.precedes_reload:
-            return True
-        if not (link := running.links.get(server.address)):
-            return False
-        if link.limits is None:
-            return StepSelector(self.declarations, client, running).has_outdated_limits()
-        limits = self.declarations.get_path_limits(client, server)
-        return "min_round_trip_ns" in link.list_withdrawn_keys(limits)
+    def record_edit_time(self, name: str, time_ms: int) -> None:
+        if time_ms > self.state.edit_times_ms.get(name, 0):
+            self.state.edit_times_ms[name] = time_ms
+            self.edited_names.add(name)
 
-    def list_surveyed_clients(self, node: Node) -> list[str]:
-        """Returns the planned and the retained clients that may declare a survey of `node`."""
-        clients = itertools.chain(
-            self.formatter.clients.get(node.name, ()), self.dependent_clients.get(node.address, ())
-        )
-        # Nothing shows that a recorded survey was made on the planned interface of such a node.
-        includes_records = self.fleet[node.name].limits is None
-        return [
-            client.name
-            for client in clients
-            if self.may_declare_survey(client, node)
-            or (includes_records and self.plan.state.get_round_trip_ns(make_link_key(client, node)))
-        ]
+    def finish_node(self, name: str) -> None:
+        """Call it once the node runs the plan."""
+        self.pending.pop(name, None)
+        self.failures.pop(name, None)
+        self.state.former_endpoints.pop(name, None)
+        running, edit = self.view.nodes[name], self.state.planned_edits.pop(name, None)
+        if running.digest:
+            self.state.installed_digests.pop(running.address, None)
+            self.record_edit_time(name, running.digest.limits_edit_time_ms)
+        if edit:
+            self.edited_names.add(name)
 
-    def defer_interface(self, node: Node, step: ReloadStep, client_names: list[str]) -> ReloadStep:
-        """Keeps of `step` only the withdrawals for which a later server of the roll-out waits.
+    def save_state(self) -> None:
+        self.save_time_s = time.time()
+        nodes = [self.plan.inventory[name] for name in self.edited_names]
+        with Transaction(self.plan.directory) as transaction:
+            self.state.planned_edits |= write_configs(self.selector.builder, nodes, transaction)
+            self.state.write_file(transaction)
+        self.edited_names.clear()
 
-        Every ring has such a link, so its servers do not deadlock.
-        """
-        deferral = f"a survey of its interface may be declared by {format_names(client_names)}"
-        running = self.fleet[node.name]
-        if running.limits is None:
-            deferral = (
-                f"it does not export its interface, and {deferral}, so --apply installs nothing, "
-                "not even a corrected limit; upgrade its synctreed, or install its configuration "
-                "yourself if that keeps its interface"
-            )
-            return ReloadStep(None, deferral, step.is_withdrawal)
-        if names := [name for name in client_names if name not in self.fleet]:
-            deferral += (
-                f"; restore the metrics of {format_names(names)}, or install those configurations "
-                "yourself, and then its own"
-            )
-        links = {
-            name: link
-            for name in node.parents
-            if (link := running.links.get(self.plan.inventory[name].address))
-        }
-        waiting_names = [
-            name
-            for name in links
-            if self.wave_indices[name] >= self.wave_indices[node.name]
-            and self.changes_interface(self.plan.inventory[name])
-            and self.may_declare_survey(node, self.plan.inventory[name])
-        ]
-        if not waiting_names or step.path_limits is None:
-            return ReloadStep(None, deferral, step.is_withdrawal)
-        for name in links.keys() - waiting_names:
-            step.path_limits[name] = links[name].get_limits(step.path_limits[name])
-        keys = self.declarations.get_network_limits(node).keys()
-        step.network_limits = {key: running.limits[key] for key in keys}
-        step.restart_keys = [key for key in step.restart_keys if key not in keys]
-        step.deferral = deferral
-        return step
+    def report_progress(self, suffix: str = "") -> None:
+        self.save_state()
+        print(self.format_progress() + suffix, flush=True)
 
-    def changes_interface(self, node: Node) -> bool:
-        running = self.fleet.get(node.name)
-        return bool(running and "interface" in running.list_restart_keys(node, self.declarations))
-
-    def has_confirmed_lock(self, name: str) -> bool:
-        running = self.fleet.get(name)
-        return bool(running and running.is_locked and not running.precedes_reload)
-
-    def is_acquiring_lock(self, name: str) -> bool:
-        if not (running := self.fleet.get(name)):
-            return False
-        return running.precedes_reload or any(link.is_acquiring for link in running.links.values())
-
-    def list_unlocked_alternates(self, name: str) -> list[str]:
-        """Returns the other parents of the clients whose only locked parent is `name`."""
-        parent_lists = {tuple(client.parents) for client in self.formatter.clients.get(name, ())}
-        alternates = {
-            alternate
-            for parents in parent_lists
-            if list(filter(self.has_confirmed_lock, parents)) == [name]
-            for alternate in parents
-            if alternate != name
-        }
-        return sorted(alternates)
-
-    def defer_for_alternates(self, name: str, step: ReloadStep) -> ReloadStep:
-        """Returns `step`, unless it can leave a client without a locked parent."""
-        if step.path_limits is None or not step.may_lose_lock:
-            return step
-        names = self.list_unlocked_alternates(name)
-        if step.corrects_limit:
-            # The clients must rather hold over than keep a false bound for an unlimited time.
-            names = list(filter(self.is_acquiring_lock, names))
-        if not names:
-            return step
-        # A later wave could restart the clients' last usable links before such a server returns.
-        # An alternate whose wave has not ended is no failure: it may need its own step to lock.
-        wave_index = self.wave_indices[name]
-        earlier_names = [item for item in names if self.wave_indices[item] < wave_index]
-        for failure in (f"{item} has not locked" for item in earlier_names if item in self.fleet):
-            if failure not in self.failures:
-                self.failures.append(failure)
-        deferral = (
-            f"its clients need it until {format_names(names)} has locked; repeat the command then, "
-            "or install its configuration yourself"
-        )
-        return ReloadStep(None, deferral, step.is_withdrawal)
-
-    def select_step(self, name: str) -> ReloadStep | None:
-        if name not in self.fleet:
-            return ReloadStep(None, "no metrics, so its declarations are unknown")
+    def run_command(self, name: str, step: Step) -> int:
+        assert step.config is not None
         node = self.plan.inventory[name]
-        step = StepSelector(self.declarations, node, self.fleet[name]).select_step()
-        if step and ("interface" in step.restart_keys or self.fleet[name].limits is None):
-            if client_names := self.list_surveyed_clients(node):
-                step = self.defer_interface(node, step, client_names)
-        clients = self.dependent_clients.get(node.address)
-        if step and step.path_limits is not None and clients:
-            names = format_names([client.name for client in clients])
-            deferral = (
-                f"it also allows {names}, which can use no planned parent yet; install those "
-                "configurations yourself, and then its own"
-            )
-            step.deferral = "; ".join(filter(None, [step.deferral, deferral]))
-            step.retained_clients = clients
-        return step
-
-    def refresh_metrics(self) -> None:
-        self.set_fleet(fetch_running_fleet(self.plan, self.client))
-
-    def record_application(self, node: Node, path_limits: dict[str, Table]) -> None:
-        state, digest = self.plan.state, compute_digest(self.declarations, node, path_limits)
-        state.applied_configs[node.address] = time.time(), digest
-        for name, limits in path_limits.items():
-            key = make_address_key(node, self.plan.inventory[name])
-            state.applied_round_trips_ns.pop(key, None)
-            if self.fleet[node.name].limits is None and "min_round_trip_ns" in limits:
-                state.applied_round_trips_ns[key] = limits["min_round_trip_ns"]
-
-    def run_command(self, name: str, step: ReloadStep, command: str) -> int:
-        """Returns the exit status of `command`. A partial step gets a temporary configuration."""
-        assert step.path_limits is not None
-        node, path = self.plan.inventory[name], Path(self.plan.get_config_path(name)).absolute()
-        with contextlib.ExitStack() as stack:
-            if step.deferral:
-                directory = Path(stack.enter_context(tempfile.TemporaryDirectory()))
-                (directory / SA_FILE_NAME).symlink_to(path.with_name(SA_FILE_NAME))
-                path = directory / path.name
-                text = self.formatter.format_config(
-                    node, step.path_limits, step.retained_clients, step.network_limits
-                )
-                path.write_text(text)
-            environment = os.environ | {
-                "SYNCTREE_NODE": name,
-                "SYNCTREE_ADDRESS": node.address,
-                "SYNCTREE_CONFIG": os.fspath(path),
-                "SYNCTREE_ACTION": "restart" if step.restart_keys else "reload",
-            }
-            status = subprocess.call(command, shell=True, env=environment, stdin=subprocess.DEVNULL)
-        if status == 0:
-            self.record_application(node, step.path_limits)
+        text = self.selector.builder.format_node_config(node, step.config)
+        status = self.installer.install_config(node, step.action, text, step.key_text)
+        self.state.install_times_s[node.address] = time.time()
         return status
 
-    def apply_batch(self, names: list[str], command: str) -> list[str]:
-        """Returns the locked nodes on which it has restarted a link."""
-        if time.monotonic() - self.fetch_time_s > MAX_METRICS_AGE_S:
-            self.refresh_metrics()
+    def shows_step(self, name: str, step: Step) -> bool:
+        assert step.config is not None and step.digest is not None
+        running = self.view.nodes.get(name)
+        return bool(running and self.selector.shows_config(running, step.config, step.digest))
+
+    def record_step(self, name: str, step: Step) -> None:
+        assert step.digest is not None
+        self.applied_count += 1
+        self.installed_steps.add((name, step.digest.digest))
+        self.selector.extra_clients[name] = step.extra_clients
+        self.record_edit_time(name, step.edit_time_ms)
+        if not (running := self.view.nodes[name]).digest:
+            self.state.installed_digests[running.address] = list(step.digest)
+
+    def confirm_steps(self, steps: dict[str, Step], locked_names: set[str]) -> None:
+        """Waits until each node shows its step, and each of `locked_names` is locked again."""
+        unconfirmed_names = steps.keys() - self.failures.keys()
+        names, start_s, nodes = set(steps), time.time(), self.view.nodes
+        while names:
+            self.read_nodes(names, read_time_s := time.time())
+            for name in sorted(names):
+                step, running = steps[name], nodes.get(name)
+                if name in unconfirmed_names and self.shows_step(name, step):
+                    unconfirmed_names.remove(name)
+                    self.record_step(name, step)
+                is_unlocked = name in locked_names and not (running and running.is_locked)
+                timeout_s: float = (
+                    RELOCK_TIMEOUT_S if is_unlocked or not running else RELOAD_TIMEOUT_S
+                )
+                if is_unlocked and running and running.is_acquiring:
+                    timeout_s = self.options.timeout_s
+                is_late = read_time_s - start_s >= min(timeout_s, self.options.timeout_s)
+                if (is_unlocked or name in unconfirmed_names) and not is_late:
+                    continue
+                names.remove(name)
+                if name in unconfirmed_names:
+                    self.failures[name] = (
+                        "it runs another configuration or key file than the command was to install"
+                        if running
+                        else "it has no metrics since the command"
+                    )
+                if is_unlocked:
+                    causes = [self.failures.get(name), f"it has not locked since its {step.action}"]
+                    self.failures[name], self.is_halted = "; ".join(filter(None, causes)), True
+            if names:
+                time.sleep(POLL_INTERVAL_S)
+
+    def select_steps(self, names: Iterable[str]) -> dict[str, Step]:
+        """Returns the steps that can run together."""
         steps = {}
         for name in names:
-            del self.pending[name]
-            if step := self.select_step(name):
-                self.pending[name] = step = self.defer_for_alternates(name, step)
-                if step.path_limits is not None:
-                    steps[name] = step
-        with ThreadPoolExecutor(APPLY_JOB_COUNT) as executor:
-            statuses = list(
-                executor.map(lambda name: self.run_command(name, steps[name], command), steps)
-            )
-        for (name, step), status in zip(steps.items(), statuses):
-            self.applied_count += status == 0
-            if status != 0:
-                failure = f"--apply exited with status {status} for {name}"
-                if step.restart_keys:
-                    failure += f", which needs a restart to change {', '.join(step.restart_keys)}"
-                self.failures.append(failure)
-            elif not step.deferral:
-                del self.pending[name]
-        return [name for name in steps if steps[name].restarts_link and self.fleet[name].is_locked]
-
-    def wait_for_locks(self, names: list[str]) -> None:
-        """Waits for scrapes that show the servers `names` locked. The next wave needs them."""
-        deadline_s = time.monotonic() + fetch_max_age_s(self.client, time.time())
-        is_last_poll = False
-        while names and not is_last_poll:
-            time.sleep(LOCK_POLL_INTERVAL_S)
-            is_last_poll = time.monotonic() >= deadline_s
-            self.refresh_metrics()
-            names = [name for name in names if not self.has_confirmed_lock(name)]
-        self.failures += [f"{name} has not locked since its reload" for name in names]
-
-    def apply_waves(self, command: str) -> None:
-        """Ends after the first wave with a failure."""
-        for wave_index, wave in enumerate(self.waves):
-            names, restarted_names = [name for name in wave if name in self.pending], []
-            if not names:
+            if not (step := self.selector.select_step(name)):
+                self.finish_node(name)
                 continue
-            try:
-                for index in range(0, len(names), BATCH_SIZE):
-                    restarted_names += self.apply_batch(names[index : index + BATCH_SIZE], command)
-            finally:
-                with Transaction(self.plan.directory) as transaction:
-                    self.plan.state.write_file(transaction)
-            later_names = itertools.chain(*self.waves[wave_index + 1 :])
-            if restarted_names and not self.failures and self.pending.keys() & later_names:
-                self.wait_for_locks(restarted_names)
-            if self.failures:
+            self.pending[name] = step
+            if step.digest and (name, step.digest.digest) in self.installed_steps:
+                self.failures[name] = "it has left the configuration that the command had installed"
+            elif step.config:
+                steps[name] = step
+                if step.is_disruptive:
+                    self.view.disrupted_names.add(name)
+        self.view.disrupted_names.clear()
+        return steps
+
+    def apply_batch(self, names: list[str]) -> int:
+        """Returns the number of commands."""
+        self.refresh_neighbors(names)
+        if not (steps := self.select_steps(names)):
+            return 0
+        locked_names = set(filter(self.view.is_serving, steps))
+        executor = ThreadPoolExecutor(self.options.job_count)
+        try:
+            statuses = list(executor.map(self.run_command, steps, steps.values()))
+        finally:
+            executor.shutdown(cancel_futures=True)
+        for (name, step), status in zip(steps.items(), statuses):
+            if status != 0:
+                self.failures[
+                    name
+                ] = f"the command exited with status {status} for its {step.action}"
+        self.change_time_s = time.time()
+        self.confirm_steps(steps, locked_names)
+        for name in steps:
+            if name not in self.failures and self.selector.runs_plan(name):
+                self.finish_node(name)
+        if time.time() - self.save_time_s > SAVE_INTERVAL_S:
+            self.report_progress()
+        return len(steps)
+
+    def apply_round(self, levels: list[list[str]]) -> int:
+        """Offers each pending node one step. Returns the number of commands."""
+        command_count, job_count = 0, self.options.job_count
+        for level in levels:
+            level[:] = [
+                name for name in level if name in self.pending and name not in self.failures
+            ]
+            queue, batch_size = iter(level), job_count
+            while not self.is_halted and (names := list(itertools.islice(queue, batch_size))):
+                command_count += (count := self.apply_batch(names))
+                batch_size = min(batch_size + count, MAX_BATCH_SIZE_PER_JOB * job_count)
+        return command_count
+
+    def list_waiting_names(self) -> list[str]:
+        steps = self.pending.items()
+        return [name for name, step in steps if step.awaits_link and name not in self.failures]
+
+    def is_acquiring(self, names: list[str]) -> bool:
+        """Returns whether a link of `names` or their neighbors is about to become usable."""
+        neighbors = map(self.view.nodes.get, self.view.collect_neighbors(names))
+        return any(running and running.is_acquiring for running in neighbors)
+
+    def apply_steps(self) -> None:
+        self.read_nodes(self.plan.inventory, self.change_time_s)
+        for name in self.plan.inventory:
+            if self.selector.runs_plan(name):
+                self.finish_node(name)
+            else:
+                self.pending[name] = Step()
+        levels, progress_time_s = group_by_depth(self.plan.inventory), time.time()
+        relock_timeout_s, acquiring_time_s = min(RELOCK_TIMEOUT_S, self.options.timeout_s), 0.0
+        while self.pending.keys() - self.failures.keys() and not self.is_halted:
+            pending_count, round_time_s = len(self.pending), time.time()
+            if self.apply_round(levels) or len(self.pending) < pending_count:
+                progress_time_s, self.selector.forces_corrections = time.time(), False
+                continue
+            if self.selector.forces_corrections or not (names := self.list_waiting_names()):
                 return
+            if self.is_acquiring(names):
+                acquiring_time_s = round_time_s
+                if round_time_s - progress_time_s >= self.options.timeout_s:
+                    return
+            elif round_time_s - max(progress_time_s, acquiring_time_s) >= relock_timeout_s:
+                self.selector.forces_corrections = True
+                continue
+            if time.time() - self.save_time_s > SAVE_INTERVAL_S:
+                self.report_progress(f" {names[0]}: {'; '.join(self.pending[names[0]].deferrals)}")
+            time.sleep(max(POLL_INTERVAL_S, time.time() - round_time_s))
+            self.change_time_s = time.time()
+
+    def apply_plan(self) -> None:
+        with self.installer:
+            self.change_time_s = time.time()
+            try:
+                self.apply_steps()
+                self.view.prune_history()
+            finally:
+                oldest_s, times_s = (
+                    time.time() - INSTALL_TIME_RETENTION_S,
+                    self.state.install_times_s,
+                )
+                self.state.install_times_s = {
+                    key: times_s[key] for key in times_s if times_s[key] > oldest_s
+                }
+                self.save_state()
+        if not self.pending and (ring := self.selector.ring).planned_keys:
+            ring.key_lines = {
+                key: ring.key_lines[key] for key in ring.key_lines if key in ring.planned_keys
+            }
+            with Transaction(self.plan.directory) as transaction:
+                ring.write_known_keys(transaction)
+
+    def list_unverified_names(self) -> list[str]:
+        """Returns the daemons of 0.7.0 on which the plan has been installed."""
+        nodes = self.view.nodes.items()
+        return sorted(name for name, node in nodes if not node.digest and name not in self.pending)
+
+    def format_progress(self) -> str:
+        applied = format_count(self.applied_count, "configuration")
+        return f"Applied {applied}; {len(self.pending):,} pending."
 
     def format_summary(self) -> str:
-        steps = self.pending.items()
-        deferrals = [f"Deferred: {name}: {step.deferral}" for name, step in steps if step.deferral]
-        applied = format_count(self.applied_count, "configuration")
-        total = f"Applied {applied}; {len(self.pending):,} pending for --apply."
-        return "\n".join([*truncate_lines(self.failures), *truncate_lines(deferrals), total])
+        lines = truncate_lines(
+            [f"Failed: {name}: {cause}" for name, cause in self.failures.items()]
+        )
+        if self.is_halted:
+            lines.append("Stopped, because a node has lost its lock.")
+        # The nodes without metrics come first, because others wait for them.
+        steps = sorted(self.pending.items(), key=lambda item: item[0] in self.view.nodes)
+        lines += truncate_lines(
+            [
+                f"Deferred: {name}: {'; '.join(step.deferrals)}"
+                for name, step in steps
+                if step.deferrals and name not in self.failures
+            ]
+        )
+        if names := self.list_unverified_names():
+            lines.append(
+                f"Installed but not verified: {format_names(names)}. Release 0.7.0 exports no "
+                "digest; upgrade synctreed there."
+            )
+        return "\n".join([*lines, self.format_progress()])

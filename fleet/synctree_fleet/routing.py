@@ -45,7 +45,7 @@ class Router:
             for parent_name in node.parents:
                 self.client_relays[parent_name].append(name)
             if node.role == "grandmaster":
-                error_ns = model.classes.get_reference_error_ns(node.oscillator)
+                error_ns = model.classes.get_reference_error_ns(node)
                 self.routes[name] = Route((), Budget(error_ns), error_ns, error_ns)
                 self.accuracy_ranks[name] = bisect.bisect_left(ACCURACY_LIMITS_NS, error_ns)
         self.best_accuracy_rank = min(self.accuracy_ranks.values(), default=0)
@@ -58,12 +58,12 @@ class Router:
                 self.descendants[ancestor_name].append(name)
 
     def extend_route(self, node: Node, parent_name: str, routes: Routes) -> Route:
-        route = routes[parent_name]
-        link = self.model.get_link_budget(node, self.servers[parent_name])
+        route, parent = routes[parent_name], self.servers[parent_name]
+        link = self.model.get_link_budget(node, parent)
         if node.gnss_error_ns:
-            link = self.model.calibrate_link(node, link, route.bound_ns)
+            link = self.model.calibrate_link(node, parent, link, route.bound_ns)
         budget = route.budget.add_link(link)
-        min_bound_ns = route.min_bound_ns + self.model.get_min_link_bound_ns(node)
+        min_bound_ns = route.min_bound_ns + self.model.get_min_link_bound_ns(node, parent)
         return Route((parent_name, *route.path), budget, sum(budget), min_bound_ns)
 
     def is_preferred(self, route: Route) -> bool:

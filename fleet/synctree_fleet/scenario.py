@@ -16,27 +16,37 @@ MEASURED_DURATION_S = 120
 CHANGING_ROUTE_SUFFIX = " (route can change)"
 
 
-def get_link_class_name(node: Node) -> str:
-    return node.link + CHANGING_ROUTE_SUFFIX if node.link and node.route_can_change else node.link
+def get_link_class_name(node: Node, link: str) -> str:
+    if node.max_round_trip_change_ns:
+        return f"{link} (stable within {node.max_round_trip_change_ns} ns)"
+    return link + CHANGING_ROUTE_SUFFIX if node.route_can_change else link
 
 
 def build_link_classes(plan: Plan, links: Table) -> Table:
     """Has the lab commission the links that `commission` does, and keep the same windows."""
     classes = {}
-    changing_names = {node.link for node in plan.inventory.values() if node.route_can_change}
     for name, link in links.items():
         is_surveyed = "floor_window_s" in plan.classes.get_path_limits(name)
         classes[name] = link | {"commissioning": "fixed_route" if is_surveyed else "none"}
-        if name in changing_names:
-            commissioning = "changing_route" if is_surveyed else "none"
-            classes[name + CHANGING_ROUTE_SUFFIX] = link | {"commissioning": commissioning}
+    for node in plan.inventory.values():
+        for name in node.links if node.route_can_change or node.max_round_trip_change_ns else ():
+            link, declared = classes[name].copy(), plan.classes.get_path_limits(name).copy()
+            declared.pop("max_round_trip_change_ns", None)
+            if node.max_round_trip_change_ns:
+                declared["max_round_trip_change_ns"] = node.max_round_trip_change_ns
+            elif link["commissioning"] != "none":
+                link["commissioning"] = "changing_route"
+            classes[get_link_class_name(node, name)] = link | {"declared": declared}
     return classes
 
 
 def format_node(node: Node, quoted_class_names: dict[str, str]) -> str:
     text = f'  {{ name = "{node.name}", role = "{node.role}"'
-    for key in ("oscillator", "link", "burst_down", "burst_up"):
-        if class_name := get_link_class_name(node) if key == "link" else getattr(node, key):
+    text += f", oscillator = {quoted_class_names[node.oscillator]}"
+    if names := [quoted_class_names[get_link_class_name(node, link)] for link in node.links]:
+        text += f", link = {names[0]}" if len(set(names)) == 1 else f", link = [{', '.join(names)}]"
+    for key, class_name in (("burst_down", node.burst_down), ("burst_up", node.burst_up)):
+        if class_name:
             text += f", {key} = {quoted_class_names[class_name]}"
     if node.parents:
         text += ', parents = ["' + '", "'.join(node.parents) + '"]'
@@ -49,13 +59,15 @@ def format_node(node: Node, quoted_class_names: dict[str, str]) -> str:
 
 def format_scenario(plan: Plan, document: Table, depth: int) -> str:
     """`document` is the plan's classes, with paths that are relative to its directory."""
-    link_names = {node.link for node in plan.inventory.values() if node.link}
+    link_names = {link for node in plan.inventory.values() for link in node.links}
     windows_s = [plan.classes.get_path_limits(name).get("floor_window_s", 0) for name in link_names]
     settings = {
         "commissioned": any(windows_s),
         "round_trip_slack_ns": SURVEY_SLACK_NS,
         "round_trip_slack_ppm": plan.state.cooling_kelvin * FIBRE_DELAY_PPM_PER_KELVIN,
-    } | {key: value for key, value in document.items() if key not in CLASS_TABLE_NAMES}
+    } | {
+        key: value for key, value in document.items() if key not in (*CLASS_TABLE_NAMES, "settings")
+    }
     hop_s = WARMUP_PER_HOP_S
     if any(windows_s) and not settings["commissioned"]:
         hop_s += max(MIN_SURVEY_DURATION_S, *windows_s)

@@ -15,6 +15,8 @@ from .prometheus_config import SCRAPE_INTERVAL_S
 SCRAPE_TIME_QUERY = 'max by (node, instance) (timestamp(up{job="synctree"}))'
 # A sample has the start time of its scrape, and the next scrape can take a whole interval.
 MAX_AGE_INTERVAL_COUNT = 3
+# Beyond this count, matching the names saves little over selecting every node.
+MAX_MATCHED_NAME_COUNT = 10_000
 
 
 def fetch_max_age_s(client: PrometheusClient, time_s: float) -> float:
@@ -29,6 +31,14 @@ def fetch_max_age_s(client: PrometheusClient, time_s: float) -> float:
     return MAX_AGE_INTERVAL_COUNT * max(SCRAPE_INTERVAL_S, interval_s)
 
 
+def format_node_matcher(names: list[str]) -> str:
+    """Returns a PromQL label matcher for at least the nodes `names`."""
+    if len(names) > MAX_MATCHED_NAME_COUNT:
+        return 'node!=""'
+    # Prometheus looks up an alternation of literals in its index.
+    return "node=~`" + "|".join(names).replace(".", r"\.") + "`"
+
+
 def get_endpoint_address(endpoint: str) -> str:
     return endpoint.rpartition(":")[0].strip("[]")
 
@@ -37,7 +47,9 @@ def is_other_target(node: Node, instance: str) -> bool:
     """A relabelled `instance`, which has no IP address, does not contradict the label `node`."""
     address = get_endpoint_address(instance)
     try:
-        return address != node.address and parse_address(address) != node.address
+        return (
+            address != node.management_address and parse_address(address) != node.management_address
+        )
     except ValueError:
         return False
 

@@ -8,6 +8,7 @@ from .prometheus_api import Labels, PrometheusClient, Vector
 from .scrapes import (
     SCRAPE_TIME_QUERY,
     fetch_max_age_s,
+    format_node_matcher,
     get_endpoint_address,
     select_planned_series,
 )
@@ -36,8 +37,6 @@ QUERIES = {
     "recoveries": f"min_over_time(up{{{SERVER_MATCHER}}}[1m]) == 0 "
     f"or changes(synctree_state{{{SERVER_MATCHER}}}[1m]) > 0",
 }
-# Beyond this count, matching the names saves little over selecting every node.
-MAX_MATCHED_NAME_COUNT = 10_000
 
 
 @dataclass(slots=True)
@@ -62,14 +61,6 @@ class NodeState:
 
 
 Snapshot = dict[str, NodeState]
-
-
-def format_node_matcher(names: list[str]) -> str:
-    """Returns a PromQL label matcher for at least the nodes `names`."""
-    if len(names) > MAX_MATCHED_NAME_COUNT:
-        return 'node!=""'
-    # Prometheus looks up an alternation of literals in its index.
-    return "node=~`" + "|".join(names).replace(".", r"\.") + "`"
 
 
 class SnapshotReader:

@@ -1,6 +1,7 @@
 """The views of one snapshot: the summary, the tree, search results, metrics and terminal text."""
 
 import contextlib
+import functools
 import heapq
 import math
 from collections import Counter, defaultdict
@@ -21,7 +22,7 @@ STATES = ("locked", "holdover", "free-running", "down", "unmonitored")
 class FleetStatus:
     def __init__(self, plan: Plan, finder: IncidentFinder, snapshot: Snapshot, time_s: float):
         self.inventory = plan.inventory
-        self.phase_budget_ns = plan.classes.phase_budget_ns
+        self.classes = plan.classes
         self.planned_paths = finder.planned_paths
         self.snapshot = snapshot
         self.time_s = time_s
@@ -33,12 +34,26 @@ class FleetStatus:
             self.state_counts[node.role][snapshot[name].state] += 1
             self.children[self.get_tree_parent(name)].append(name)
 
+    @functools.cached_property
+    def unmonitored_names(self) -> list[str]:
+        """The servers come first."""
+        names = [name for name, node in self.snapshot.items() if node.state == "unmonitored"]
+        return sorted(names, key=lambda name: self.inventory[name].role == "radio")
+
     @property
     def unmonitored_count(self) -> int:
-        return sum(counts["unmonitored"] for counts in self.state_counts.values())
+        return len(self.unmonitored_names)
 
-    def list_draining_names(self) -> list[str]:
+    @functools.cached_property
+    def draining_names(self) -> list[str]:
         return [name for name, node in self.snapshot.items() if node.is_draining]
+
+    @functools.cached_property
+    def worst_radio_names(self) -> list[str]:
+        return self.rank_radios(RANKED_RADIO_COUNT)
+
+    def get_budget_ns(self, name: str) -> float:
+        return self.classes.get_phase_budget_ns(self.inventory[name])
 
     def get_tree_parent(self, name: str) -> str | None:
         """Returns the active parent. A node without any source is listed below its planned one."""
@@ -47,10 +62,20 @@ class FleetStatus:
             return node.parent if node.parent in self.inventory else None
         return next(iter(self.planned_paths.get(name, ())), None)
 
-    def rank_node(self, name: str) -> tuple[bool, float]:
-        """Orders nodes that are not locked first, then by ascending margin."""
-        node = self.snapshot[name]
-        return node.state == "locked", -(math.inf if node.bound_ns is None else node.bound_ns)
+    def rank_state(self, name: str) -> int:
+        """A node without data comes last, because many of them would hide the impaired ones."""
+        return {"locked": 1, "unmonitored": 2}.get(self.snapshot[name].state, 0)
+
+    def rank_radios(self, count: int) -> list[str]:
+        """Orders them by state, then by ascending margin."""
+
+        def rank_radio(name: str) -> tuple[int, float]:
+            bound_ns = self.snapshot[name].bound_ns
+            margin_ns = -math.inf if bound_ns is None else self.get_budget_ns(name) - bound_ns
+            return self.rank_state(name), margin_ns
+
+        names = [name for name, node in self.inventory.items() if node.role == "radio"]
+        return heapq.nsmallest(count, names, key=rank_radio)
 
     def describe_node(self, name: str) -> Table:
         node = self.snapshot[name]
@@ -61,7 +86,9 @@ class FleetStatus:
             "reason": node.reason,
             "parent": node.parent,
             "bound_ns": node.bound_ns,
-            "margin_ns": None if node.bound_ns is None else self.phase_budget_ns - node.bound_ns,
+            "margin_ns": None
+            if node.bound_ns is None
+            else self.get_budget_ns(name) - node.bound_ns,
             "child_count": self.client_counts[name],
             "alarms": node.alarms,
             "draining": node.is_draining,
@@ -69,16 +96,19 @@ class FleetStatus:
         }
 
     def describe_nodes(
-        self, names: list[str], limit: int | None, exact_names: Container[str] = ()
+        self, names: list[str], limit: int, exact_names: Container[str] = ()
     ) -> Table:
-        """Returns the count of `names`, and the first `limit`: `exact_names`, servers, by rank."""
+        """Returns the count of `names`, and the first `limit`: `exact_names`, servers, by state.
+
+        Nodes of one state keep the order of the inventory, whatever their bounds.
+        """
         first_names = heapq.nsmallest(
-            len(names) if limit is None else limit,
+            limit,
             names,
             key=lambda name: (
                 name not in exact_names,
                 self.inventory[name].role == "radio",
-                self.rank_node(name),
+                self.rank_state(name),
             ),
         )
         return {"count": len(names), "nodes": list(map(self.describe_node, first_names))}
@@ -117,13 +147,15 @@ class FleetStatus:
 
     def describe_fleet(self, limit: int | None = None) -> Table:
         """`limit` applies to the incidents and to the radios of each, and shortens the ranking."""
-        radio_names = [name for name, node in self.inventory.items() if node.role == "radio"]
+        radio_count = self.state_counts.get("radio", Counter()).total()
+        radio_names = self.worst_radio_names if limit else self.rank_radios(radio_count)
         return {
             "time_s": self.time_s,
-            "phase_budget_ns": self.phase_budget_ns,
+            "phase_budget_ns": self.classes.phase_budget_ns,
             "state_counts": self.state_counts,
             "unmonitored_count": self.unmonitored_count,
-            "draining": self.list_draining_names(),
+            "unmonitored": self.unmonitored_names[:limit],
+            "draining": self.draining_names,
             "incident_count": len(self.incidents),
             "incidents": [
                 vars(incident)
@@ -135,10 +167,10 @@ class FleetStatus:
                 }
                 for incident in self.incidents[:limit]
             ],
-            "radios": self.describe_nodes(radio_names, limit and RANKED_RADIO_COUNT),
+            "radios": {"count": radio_count, "nodes": list(map(self.describe_node, radio_names))},
         }
 
-    def format_metrics(self) -> str:
+    def format_metrics(self, present_s: float) -> str:
         radio_counts = self.state_counts.get("radio", Counter())
         families = {
             "incident_radios": (
@@ -149,6 +181,10 @@ class FleetStatus:
                     )
                     for item in self.incidents
                 },
+            ),
+            "snapshot_age_seconds": (
+                "Age of the data of these metrics.",
+                {"": round(present_s - self.time_s)},
             ),
             "incidents": ("Incidents of any severity.", {"": len(self.incidents)}),
             "unlocked_radios": (
@@ -176,8 +212,10 @@ class FleetStatus:
         for role, counts in self.state_counts.items():
             texts = [f"{counts[state]:,} {state}" for state in STATES if counts[state]]
             lines.append(f"{role.capitalize()}s: {', '.join(texts)}")
-        if names := self.list_draining_names():
+        if names := self.draining_names:
             lines.append(f"Draining: {format_names(names)}")
+        if names := self.unmonitored_names:
+            lines.append(f"Unmonitored: {format_names(names)}")
         lines += ["", format_count(len(self.incidents), "incident")]
         descriptions = []
         for incident in self.incidents:

@@ -61,7 +61,7 @@ def lock_directory(directory: Path) -> Iterator[None]:
             fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
         except BlockingIOError:
             raise InputError(
-                f"another plan or commission is using {directory}; repeat the command after it"
+                f"another plan, commission or apply is using {directory}; try again after it"
             ) from None
         if (directory / COMMIT_MARKER_NAME).exists():
             finish_transaction(directory)
@@ -90,12 +90,21 @@ class Transaction:
         finish_transaction(self.directory)
         return self
 
+    def read_file(self, name: str) -> bytes | None:
+        try:
+            with open(f"{self.directory}/{name}", "rb", buffering=0) as file:
+                return file.readall()
+        except FileNotFoundError:
+            return None
+
     def write_file(self, name: str, text: str, mode: int = 0o666) -> None:
-        """Replaces a symbolic link instead of its target. Skips a file that already has `text`."""
-        path, content = f"{self.directory}/{name}", text.encode()
-        with contextlib.suppress(FileNotFoundError), open(path, "rb") as existing_file:
-            if existing_file.read() == content:
-                return
+        """Skips a file that already has `text`."""
+        if self.read_file(name) != text.encode(errors="surrogateescape"):
+            self.stage_file(name, text, mode)
+
+    def stage_file(self, name: str, text: str, mode: int = 0o666) -> None:
+        """Replaces a symbolic link instead of its target."""
+        path, content = f"{self.directory}/{name}", text.encode(errors="surrogateescape")
         descriptor = os.open(path + STAGED_SUFFIX, os.O_WRONLY | os.O_CREAT | os.O_EXCL, mode)
         try:
             with open(descriptor, "wb") as file:

@@ -1,14 +1,20 @@
 """A planned fleet without daemons, on a real Prometheus that holds prepared series."""
 
+import contextlib
 import json
 import subprocess
+import sys
 import tempfile
 import time
 import tomllib
 
 from fleet_commands import SAMPLE_TEXT, SYNCTREE_FLEET, read_config, read_plan, run_plan
-from harness import allocate_address, run_command, wait_until
+from harness import BUILD_DIRECTORY, allocate_address, run_command, wait_until
 from monitoring import fetch_http
+
+sys.path.insert(0, str(BUILD_DIRECTORY / "lib/synctree"))
+from synctree_fleet import config_digest, key_file, plan, rollout, scrape_reader  # noqa: E402
+from synctree_fleet.running_fleet import parse_node  # noqa: E402
 
 PROMETHEUS_PORT, PAGE_PORT = 19090, 19320
 # The scrapes continue into the future, so they stay recent however long a test takes.
@@ -29,19 +35,24 @@ HILL_RADIOS = ["hill-radio-1", "hill-radio-2", "hill-radio-3"]
 
 
 def format_labels(table):
-    return "".join(f',{key}="{value}"' for key, value in table.items())
+    return "".join(
+        f',{key}="{json.dumps(value) if value is False else value}"' for key, value in table.items()
+    )
 
 
 class RecordedFleet:
     """Healthy and surveyed until a test edits the members. `configs` is what the nodes run."""
 
-    def __init__(self, network, inventory=SAMPLE_TEXT, classes="", exports_limits=True):
+    def __init__(self, network, inventory=SAMPLE_TEXT, classes=""):
         self.network, self.directory = network, network.directory
-        self.exports_limits = exports_limits  # False gives the metrics of release 0.6.0.
-        self.released_nodes = []  # The same for single nodes.
+        self.released_nodes = []  # These have the metrics of release 0.7.0.
+        self.stopped_nodes = []  # `apply` starts these.
         self.run_plan(inventory, classes)
         names = [name for wave in read_plan(self.directory)["rollout"] for name in wave]
         self.configs = {name: read_config(self.directory, name) for name in names}
+        self.keys = dict.fromkeys(names, self.read_keys(self.directory / "plan/configs/sa.cfg"))
+        self.steps = []  # The name, action and configuration of each command of the last `apply`.
+        self.handle_steps = lambda: None  # Called before `apply` reads the nodes.
         self.sources = {
             (name, parent["name"]): SURVEYED_SOURCE
             for name, config in self.configs.items()
@@ -49,6 +60,7 @@ class RecordedFleet:
         }
         self.down_nodes, self.returned_nodes, self.reasons, self.conditions = [], [], {}, {}
         self.referenced_nodes = ["hill", "town-a"]
+        self.bounds_s = {"town-radio-7": 900e-9}
         self.further_series = {}  # As `iterate_series` yields them, by node name.
         self.lines = []
 
@@ -56,6 +68,11 @@ class RecordedFleet:
         result = run_plan(self.directory, inventory, classes, None, options)
         assert result.returncode in (0, 1), result.stderr
         return result.stdout
+
+    def read_keys(self, path):
+        text = path.read_text() if path.exists() else ""
+        ring = text and key_file.parse_key_file(self.directory, text, {})
+        return key_file.format_keys(ring.planned_keys) if ring else ""
 
     def reject_parent(self, name, condition):
         self.conditions |= {link: condition for link in self.sources if link[1] == name}
@@ -66,12 +83,11 @@ class RecordedFleet:
         labels += f',condition="{self.conditions.get(link, "usable")}"'
         yield "synctree_source_info", labels, 1
         values = self.sources.get(link, SURVEYED_SOURCE).copy()
-        if self.exports_limits and name not in self.released_nodes:
-            defaults = {"delay_asymmetry_ns": 0, "max_correction_error_ppm": 200}
-            yield "synctree_source_limits_info", format_labels(defaults | parent), 1
-            if "floor_window_s" not in parent:
-                values.pop("floor_window_seconds", None)
-                values.pop("round_trip_to_declare_seconds", None)
+        defaults = {"delay_asymmetry_ns": 0, "max_correction_error_ppm": 200}
+        yield "synctree_source_limits_info", format_labels(defaults | parent), 1
+        if "floor_window_s" not in parent:
+            values.pop("floor_window_seconds", None)
+            values.pop("round_trip_to_declare_seconds", None)
         for suffix, value in values.items():
             yield f"synctree_source_{suffix}", label, value
 
@@ -81,20 +97,26 @@ class RecordedFleet:
         if name in self.down_nodes:
             return
         config = self.configs[name]
-        parents, reason = config.get("parent", []), self.reasons.get(name, "")
+        parents = [{"name": table["address"]} | table for table in config.get("parent", [])]
+        reason = self.reasons.get(name, "")
         active = parents[0]["name"] if parents else ""
         yield "synctree_info", f',role="{config["role"]}",parent="{active}",reason="{reason}"', 1
         yield "synctree_local_reference_active", "", int(name in self.referenced_nodes)
         yield "synctree_state", "", 2 if reason else 1
-        yield "synctree_bound_seconds", "", 900e-9 if name == "town-radio-7" else 500e-9
+        yield "synctree_bound_seconds", "", self.bounds_s.get(name, 500e-9)
         mode = "off"
         if authentication := config.get("authentication"):
             yield "synctree_active_key_id", "", authentication["active_key_id"]
             mode = "enforced" if authentication.get("enforce", True) else "permissive"
         yield "synctree_authentication_info", f',authentication="{mode}"', 1
-        if self.exports_limits and name not in self.released_nodes:
-            limits = config["network"] | config["oscillator"] | config.get("reference", {})
-            yield "synctree_limits_info", format_labels(limits), 1
+        limits = config["network"] | config["oscillator"] | config.get("reference", {})
+        if not parents:
+            limits.setdefault("max_steering_ppb", 2000)
+        yield "synctree_limits_info", format_labels(limits), 1
+        if name not in self.released_nodes:
+            keys = self.keys.get(name, next(iter(self.keys.values())))
+            digest = config_digest.compute_config_digest(config, keys, False)
+            yield "synctree_config_info", format_labels(digest._asdict()), 1
         for parent in parents:
             yield from self.iterate_source_series(name, parent)
         yield from self.further_series.get(name, [])
@@ -105,7 +127,7 @@ class RecordedFleet:
         times = [f"{time_s + offset_s:.3f}" for offset_s in offsets_s]
         for name, config in self.configs.items():
             target = f'job="synctree",node="{name}",planned_role="{config["role"]}"'
-            target += f',instance="{config["network"]["address"]}:9319"'
+            target += f',instance="{config["metrics"]["address"]}:9319"'
             if name in self.returned_nodes:
                 self.lines.append(f"up{{{target}}} 0 {int(time_s) - 15}\n")
             for metric, labels, value in self.iterate_series(name):
@@ -155,19 +177,52 @@ class RecordedFleet:
         assert "Traceback" not in result.stderr
         return result.stdout + result.stderr
 
-    def roll_out(self, *options, condition="true", expected_status=0):
-        """Runs commission on new scrapes. --apply updates `configs` if `condition` succeeds."""
-        self.start_prometheus()
-        command = f'{condition} && cp "$SYNCTREE_CONFIG" $SYNCTREE_NODE.applied'
-        options += ("--apply", command)
-        output = self.run_fleet("commission", *options, expected_status=expected_status)
-        self.prometheus.terminate()
-        self.applied_names = set()
-        for path in self.directory.glob("*.applied"):
-            self.configs[path.stem] = tomllib.loads(path.read_text())
-            self.applied_names.add(path.stem)
+    def read_nodes(self, names, min_time_s):
+        """The `NodeReader` of `apply`. A node runs at once what the command has copied."""
+        for path in sorted(
+            self.directory.glob("*.applied"), key=lambda path: path.stat().st_mtime_ns
+        ):
+            name, action, _ = path.name.rsplit(".", 2)
+            self.configs[name] = tomllib.loads(path.read_text())
+            self.keys[name] = self.read_keys(self.directory / f"{name}.keys")
+            self.stopped_nodes = [item for item in self.stopped_nodes if item != name]
+            self.steps.append((name, action, self.configs[name]))
             path.unlink()
-        return output
+        self.handle_steps()
+        nodes = {}
+        for name in (self.configs.keys() & names) - {*self.down_nodes, *self.stopped_nodes}:
+            series = self.iterate_series(name)
+            text = "".join(f"\n{metric}{{{labels}}} {value}" for metric, labels, value in series)
+            address = self.configs[name]["network"]["address"]
+            nodes[name] = parse_node(address, time.time(), scrape_reader.parse_samples(text))
+        return nodes, set(self.stopped_nodes).intersection(names)
+
+    def apply_plan(self, condition="true"):
+        """Returns the pending count and the summary. A command fails unless `condition` holds."""
+        self.steps = []
+        command = f'{condition} && cp "$SYNCTREE_KEY_FILE" $SYNCTREE_NODE.keys && '
+        command += 'cp "$SYNCTREE_CONFIG" $SYNCTREE_NODE.$SYNCTREE_ACTION.applied'
+        options = rollout.RolloutOptions(command, job_count=16, timeout_s=0)
+        run = rollout.Rollout(plan.load_plan(self.directory / "plan"), self, options)
+        with contextlib.chdir(self.directory):
+            run.apply_plan()
+        self.applied_names = {name for name, _, _ in self.steps}
+        return len(run.pending), run.format_summary()
+
+    def roll_out(self, *options, condition="true", expected_status=0):
+        """Runs `commission` on new scrapes and then `apply`, as `commission --apply` does."""
+        self.start_prometheus()
+        output = self.run_fleet("commission", *options, expected_status=None)
+        self.prometheus.terminate()
+        assert not output.startswith("synctree-fleet:"), output
+        pending_count, summary = self.apply_plan(condition)
+        notices = ("Changed route", "Not commissioned", "Not recorded", "The calibrations of")
+        status = int(bool(pending_count) or any(text in output for text in notices))
+        assert expected_status in (None, status), output + summary
+        return output + summary
+
+    def list_installed_configs(self, name):
+        return [config for step_name, _, config in self.steps if step_name == name]
 
     def fetch_incidents(self):
         self.start_prometheus()

@@ -2,13 +2,12 @@
 
 import json
 import shutil
-import subprocess
 import tomllib
 
 import pytest
 
-from fleet_commands import HEADER, SAMPLE_CLASSES, SYNCTREE_FLEET, read_config
-from harness import SOURCE_DIRECTORY, wait_until
+from fleet_commands import HEADER, SAMPLE_CLASSES, read_config
+from harness import SOURCE_DIRECTORY
 from recorded_fleet import CALIBRATED_SOURCE, SURVEYED_SOURCE, RecordedFleet, list_limits
 
 INVENTORY = f"""{HEADER},gnss_error_ns,route_can_change,interface
@@ -112,7 +111,8 @@ def test_node_that_lacks_a_planned_parent_is_pending(fleet):
     fleet.roll_out()
     del fleet.configs["dual"]["parent"][1]
     fleet.roll_out(expected_status=1)
-    assert list_limits(fleet.configs["dual"]) == [DECLARED, SURVEYING]
+    expected = [[DECLARED, SURVEYING], [DECLARED, DECLARED]]
+    assert list(map(list_limits, fleet.list_installed_configs("dual"))) == expected
 
 
 def test_link_calibrates_from_the_start_after_a_limit_above_it_is_withdrawn(fleet):
@@ -235,7 +235,7 @@ def test_link_calibrates_again_after_a_survey_above_it_is_refuted(calibrated_cha
     assert list_calibrated_nodes(fleet) == ["assisted", "other"]
 
 
-@pytest.mark.parametrize("cause", ["unplanned_parent", "down", "released_daemon"])
+@pytest.mark.parametrize("cause", ["unplanned_parent", "down"])
 def test_calibration_below_unknown_limits_is_not_recorded(calibrated_chain, cause):
     fleet = calibrated_chain
     path = fleet.directory / "plan/commissioning.json"
@@ -244,13 +244,11 @@ def test_calibration_below_unknown_limits_is_not_recorded(calibrated_chain, caus
         fleet.configs[name]["parent"][0] |= {"max_asymmetry_ns": 100, "delay_asymmetry_ns": 0}
     if cause == "down":
         fleet.down_nodes = ["core"]
-    elif cause == "released_daemon":
-        fleet.released_nodes = ["core"]
     else:
         fleet.configs["core"]["parent"].append({"name": "old", "address": "192.0.2.99"})
     assert "Not recorded: the calibrations of assisted" in fleet.roll_out(expected_status=1)
     assert list_calibrated_nodes(fleet) == ["other"]
-    fleet.down_nodes, fleet.released_nodes = [], []
+    fleet.down_nodes = []
     fleet.roll_out()
     assert list_calibrated_nodes(fleet) == ["assisted", "other"]
 
@@ -280,11 +278,10 @@ def test_more_cooling_is_applied_to_one_link_of_a_node_at_a_time(fleet):
     fleet.run_plan(INVENTORY, CLASSES, "--cooling-kelvin", 60)
     fleet.start_prometheus()
     assert "3 pending" in fleet.run_fleet("commission")
-    assert "1 pending" in fleet.roll_out(expected_status=1)
-    assert list_limits(fleet.configs["changing"]) == [(499_760, 60)]
-    assert list_limits(fleet.configs["dual"]) == [DECLARED, (499_760, None)]
     fleet.roll_out()
-    assert list_limits(fleet.configs["dual"]) == [(499_760, None)] * 2
+    assert list_limits(fleet.configs["changing"]) == [(499_760, 60)]
+    expected = [[DECLARED, (499_760, None)], [(499_760, None)] * 2]
+    assert list(map(list_limits, fleet.list_installed_configs("dual"))) == expected
 
 
 @pytest.mark.parametrize("keeps_records", [True, False])
@@ -295,40 +292,18 @@ def test_refuted_links_of_one_node_survey_again_in_turn(fleet, keeps_records):
     for name in ("gm-a", "gm-b"):
         fleet.sources["dual", name] = SHORTER_SOURCE | {"floor_lowered": 1}
     fleet.reasons["dual"] = "bound_over_budget"  # It can have locked since that scrape.
+
+    def start_survey():
+        if list_limits(fleet.configs["dual"])[1] == SURVEYING:
+            fleet.sources["dual", "gm-b"] = {"floor_window_seconds": 60, "bound_seconds": 1e-4}
+
+    fleet.handle_steps = start_survey
     for _ in range(2):
-        assert "its link to gm-a keeps the lock" in fleet.roll_out(expected_status=1)
+        assert "it keeps its link to gm-a" in fleet.roll_out(expected_status=1)
         assert list_limits(fleet.configs["dual"]) == [DECLARED, SURVEYING]
-        fleet.sources["dual", "gm-b"] = {"floor_window_seconds": 60, "bound_seconds": 1e-4}
-    fleet.sources["dual", "gm-b"] = SHORTER_SOURCE
+    fleet.handle_steps, fleet.sources["dual", "gm-b"] = lambda: None, SHORTER_SOURCE
     fleet.roll_out(expected_status=1)
     assert list_limits(fleet.configs["dual"]) == [SURVEYING, (399_936, None)]
-
-
-@pytest.mark.parametrize("stays_locked", [False, True])
-def test_rollout_ends_if_a_restarted_server_does_not_lock(network, stays_locked):
-    inventory = (
-        INVENTORY + "relay,relay,192.0.2.6,gm-a,ocxo,fibre\nleaf,radio,192.0.2.7,relay,tcxo,access"
-    )
-    fleet = RecordedFleet(network, inventory, CLASSES)
-    fleet.roll_out()
-    fleet.run_plan(inventory, CLASSES, "--cooling-kelvin", 60)
-    fleet.start_prometheus()
-    command = "touch $SYNCTREE_NODE; until [ -e released ]; do sleep 0.1; done"
-    arguments = ["commission", "plan", "--prometheus", fleet.url, "--apply", command]
-    process = network.start_process(
-        SYNCTREE_FLEET, *arguments, cwd=fleet.directory, stdout=subprocess.PIPE
-    )
-    try:
-        wait_until((fleet.directory / "relay").exists, "--apply runs for the relay")
-        fleet.prometheus.terminate()
-        fleet.prometheus.wait()
-        fleet.reasons["relay"] = "" if stays_locked else "bound_over_budget"
-        fleet.start_prometheus(address=fleet.address)
-    finally:
-        (fleet.directory / "released").touch()
-    output = process.stdout.read()
-    assert ("relay has not locked since its reload" in output) != stays_locked
-    assert (fleet.directory / "leaf").exists() == stays_locked
 
 
 def test_declaration_is_not_below_the_minimum_of_the_class_until_that_is_refuted(network):
@@ -423,26 +398,25 @@ radio,radio,192.0.2.4,east,tcxo,access
     return fleet
 
 
-def test_ring_peer_withdraws_its_survey_before_the_interface_changes(rebound_ring):
-    rebound_ring.roll_out(expected_status=1)
-    round_trip_ns, _ = list_limits(rebound_ring.configs["east"])[1]
-    assert round_trip_ns is None or rebound_ring.configs["west"]["network"]["interface"] == "eth1"
-
-
 def test_ring_changes_its_interfaces_without_a_survey_of_an_old_one(rebound_ring):
     fleet = rebound_ring
-    fleet.roll_out(condition='printf "$SYNCTREE_ACTION" >$SYNCTREE_NODE', expected_status=1)
-    assert (fleet.directory / "east").read_text() == "reload"
-    assert fleet.configs["east"]["network"]["interface"] == "eth1"
-    assert list_limits(fleet.configs["east"]) == [DECLARED, SURVEYING]
+
+    def check_surveys():
+        for config in fleet.configs.values():
+            for parent in config.get("parent", ()):
+                if fleet.configs[parent["name"]]["network"]["interface"] == "eth2":
+                    assert "min_round_trip_ns" not in parent
+
+    fleet.handle_steps = check_surveys
     fleet.roll_out(expected_status=1)
     for name in ("west", "east"):
         assert fleet.configs[name]["network"]["interface"] == "eth2"
         assert list_limits(fleet.configs[name]) == [SURVEYING] * 2
+    fleet.handle_steps = lambda: None
     fleet.roll_out()
 
 
-@pytest.mark.parametrize("cause", ["unscraped", "moved", "released_daemon"])
+@pytest.mark.parametrize("cause", ["unscraped", "moved"])
 def test_server_keeps_its_interface_while_a_client_may_declare_its_survey(fleet, cause):
     fleet.roll_out()
     inventory = INVENTORY.replace("2.1,,gnss,", "2.1,,gnss,,,,eth2")
@@ -451,9 +425,9 @@ def test_server_keeps_its_interface_while_a_client_may_declare_its_survey(fleet,
     fleet.run_plan(inventory, CLASSES)
     fleet.configs |= {name: read_config(fleet.directory, name) for name in ("dual", "assisted")}
     fleet.down_nodes = ["changing"] if cause == "unscraped" else []
-    fleet.released_nodes = ["changing"] if cause == "released_daemon" else []
-    output = fleet.roll_out(expected_status=1)
-    assert "gm-a" not in fleet.applied_names and "declared by changing" in output
+    output = fleet.roll_out(condition="[ $SYNCTREE_NODE != changing ]", expected_status=1)
+    assert fleet.configs["gm-a"]["network"]["interface"] == "eth0"
+    assert "declared by changing" in output
     fleet.down_nodes, fleet.configs["changing"] = [], read_config(fleet.directory, "changing")
     fleet.roll_out(expected_status=1)
     assert fleet.configs["gm-a"]["network"]["interface"] == "eth2"
@@ -475,8 +449,9 @@ def test_resumed_rollout_restarts_a_second_parent_after_the_first_has_locked(net
     fleet.roll_out(condition="[ $SYNCTREE_NODE = first ]", expected_status=1)
     fleet.reasons["first"], fleet.down_nodes = "bound_over_budget", [] if is_scraped else ["first"]
     output = fleet.roll_out(expected_status=1)
-    assert fleet.applied_names == (set() if is_scraped else {"radio"})
-    assert "second: its clients need it until first has locked" in output
+    assert list_limits(fleet.configs["second"]) == [DECLARED]
+    assert list_limits(fleet.configs["radio"])[1] == DECLARED
+    assert "second: no other parent is usable for radio" in output
     fleet.reasons, fleet.down_nodes = {}, []
     fleet.roll_out(expected_status=None)
     assert "second" in fleet.applied_names
@@ -492,7 +467,7 @@ def test_rollout_restarts_a_first_parent_after_the_second_has_locked(network, is
     output = fleet.roll_out(expected_status=1)
     assert "first" not in fleet.applied_names
     assert ("second" in fleet.applied_names) == is_scraped
-    assert "first: its clients need it until second has locked" in output
+    assert "first: no other parent is usable for radio" in output
     fleet.reasons, fleet.down_nodes = {}, []
     fleet.roll_out(expected_status=None)
     assert "first" in fleet.applied_names
@@ -535,31 +510,6 @@ def test_pending_correction_of_delay_asymmetry_needs_attention(network):
     assert "2 pending" in fleet.run_fleet("commission", expected_status=1)
 
 
-def test_released_server_keeps_its_interface_while_a_client_declares_its_survey(rebound_ring):
-    rebound_ring.released_nodes = ["east"]
-    rebound_ring.roll_out(condition="[ $SYNCTREE_NODE != radio ]", expected_status=None)
-    assert rebound_ring.configs["east"]["network"]["interface"] == "eth1"
-
-
-def test_released_server_with_a_surveyed_client_is_deferred_until_its_upgrade(network):
-    fleet = RecordedFleet(network, RELAY_PAIR_INVENTORY, CLASSES)
-    fleet.roll_out(condition="false", expected_status=1)
-    fleet.configs["first"]["network"]["interface"], fleet.released_nodes = "eth3", ["first"]
-    assert "first: it does not export its interface" in fleet.roll_out(expected_status=1)
-    assert fleet.applied_names == {"second", "radio"}
-    fleet.configs["first"]["network"]["interface"], fleet.released_nodes = "eth0", []
-    fleet.roll_out()
-    assert fleet.applied_names == {"first"}
-
-
-def test_released_server_is_applied_after_its_clients_withdraw_their_surveys(rebound_ring):
-    rebound_ring.released_nodes = ["east"]
-    for name in ("west", "radio"):
-        rebound_ring.configs[name] = read_config(rebound_ring.directory, name)
-    rebound_ring.roll_out(expected_status=1)
-    assert rebound_ring.configs["east"]["network"]["interface"] == "eth2"
-
-
 @pytest.mark.parametrize("is_usable", [True, False])
 def test_inactive_receiver_is_an_incident_unless_it_is_usable(fleet, is_usable):
     fleet.referenced_nodes = []
@@ -579,8 +529,7 @@ def test_server_changes_its_interface_after_its_clients_withdraw_their_surveys(r
     output = fleet.roll_out(condition="[ $SYNCTREE_NODE != radio ]", expected_status=1)
     assert fleet.configs["east"]["network"]["interface"] == "eth1"
     assert "east: a survey of its interface" in output
-    for _ in range(2):
-        fleet.roll_out(expected_status=1)
+    fleet.roll_out(expected_status=1)
     fleet.roll_out()
     assert {fleet.configs[name]["network"]["interface"] for name in ("east", "west")} == {"eth2"}
 
@@ -715,8 +664,8 @@ def test_possibly_longer_link_is_listed_until_its_survey_is_complete(fleet, prec
     del source["round_trip_to_declare_seconds"]
     fleet.sources["assisted", "gm-a"] = source
     fleet.start_prometheus(range(0, 400, 20))  # The first scrape precedes the reload.
-    fleet.run_fleet("commission", "--apply", "true")
-    fleet.configs["assisted"] = read_config(fleet.directory, "assisted")
+    fleet.run_fleet("commission")
+    fleet.apply_plan()
     if not precedes_reload:
         fleet.start_prometheus()
     assert "assisted to gm-a: possibly longer" in fleet.run_fleet("commission")
@@ -784,55 +733,6 @@ def test_calibration_below_a_withdrawn_delay_asymmetry_is_not_recorded(
     assert list_calibrated_nodes(fleet) == ([] if is_withdrawn else ["assisted"])
 
 
-def test_rollout_skips_a_node_that_its_configuration_would_disconnect(fleet):
-    fleet.configs["dual"]["authentication"]["active_key_id"] = 2
-    fleet.configs["changing"]["parent"].append({"name": "other", "address": "192.0.2.99"})
-    fleet.conditions["changing", "gm-a"] = "denied"
-    output = fleet.roll_out(expected_status=1)
-    assert "dual: it signs with key 2" in output and "only parents outside the plan" in output
-    assert fleet.applied_names == {"assisted"}
-
-
-@pytest.mark.parametrize("running_mode", ["off", "permissive", "enforced"])
-def test_rollout_does_not_change_the_authentication_mode(fleet, running_mode):
-    for config in fleet.configs.values():
-        config["authentication"]["enforce"] = running_mode == "enforced"
-        if running_mode == "off":
-            del config["authentication"]
-    if running_mode == "enforced":
-        fleet.run_plan(INVENTORY, "authentication = false\n" + CLASSES)
-    assert f"its authentication is {running_mode}" in fleet.roll_out(expected_status=1)
-    assert not fleet.applied_names
-    fleet.configs = {name: read_config(fleet.directory, name) for name in fleet.configs}
-    fleet.roll_out()
-
-
-def test_server_keeps_a_running_client_that_has_no_planned_parent_yet(network):
-    inventory = CHAIN_INVENTORY + "spare,radio,192.0.2.6,relay gm,tcxo,access"
-    fleet = RecordedFleet(network, inventory, CLASSES)
-    fleet.run_plan(inventory.replace("4,relay", "4,core").replace("relay gm", "gm"), CLASSES)
-    assert "relay: it also allows assisted" in fleet.roll_out(expected_status=1)
-    assert fleet.configs["relay"]["server"]["allowed_networks"] == ["192.0.2.4"]
-    assert list_limits(fleet.configs["relay"]) == list_limits(fleet.configs["spare"]) == [DECLARED]
-
-
-@pytest.mark.parametrize("new", ["9,relay", "4,core"], ids=["readdressed", "moved"])
-def test_server_keeps_a_former_client_until_that_is_scraped(network, new):
-    fleet = RecordedFleet(network, CHAIN_INVENTORY, CLASSES)
-    relay_config, fleet.down_nodes = fleet.configs["relay"], ["assisted"]
-    for _ in range(2):
-        fleet.run_plan(CHAIN_INVENTORY.replace("4,relay", new), CLASSES)
-    fleet.roll_out(expected_status=1)
-    assert "192.0.2.4" in fleet.configs["relay"]["server"]["allowed_networks"]
-    assert list_limits(fleet.configs["relay"]) == [DECLARED]
-    fleet.configs |= {"relay": relay_config, "assisted": read_config(fleet.directory, "assisted")}
-    fleet.down_nodes = []
-    fleet.roll_out(condition="false", expected_status=1)
-    fleet.down_nodes = ["assisted"]
-    fleet.roll_out(expected_status=1)
-    assert "192.0.2.4" not in fleet.configs["relay"]["server"]["allowed_networks"]
-
-
 @pytest.mark.parametrize(
     "old, new, expected_action",
     [
@@ -849,12 +749,11 @@ def test_apply_is_told_if_the_change_needs_a_restart(fleet, old, new, expected_a
     assert (fleet.directory / "assisted").read_text() == expected_action
 
 
-@pytest.mark.parametrize("exports_limits", [True, False])
-def test_released_plan_directory_opens_whole_and_its_records_are_verified(fleet, exports_limits):
+def test_released_plan_directory_opens_whole_and_its_records_are_verified(fleet):
     directory = fleet.directory / "plan"
     shutil.rmtree(directory)
     shutil.copytree(RELEASED_PLAN, directory)
-    fleet.exports_limits = exports_limits
+    fleet.keys = dict.fromkeys(fleet.keys, fleet.read_keys(directory / "configs/sa.cfg"))
     fleet.start_prometheus()
     fleet.run_fleet("status", expected_status=0)
     fleet.run_plan(INVENTORY, CLASSES)
@@ -869,10 +768,6 @@ def test_released_plan_directory_opens_whole_and_its_records_are_verified(fleet,
     fleet.sources["dual", "gm-a"], fleet.down_nodes = SHORTER_SOURCE, ["changing"]
     fleet.roll_out(expected_status=1)
     assert fleet.applied_names == {"dual", "assisted"}
-    if not exports_limits:
-        assert list_limits(fleet.configs["dual"]) == [SURVEYING, (499_880, None)]
-        fleet.exports_limits = True
-        fleet.roll_out(expected_status=1)
     assert list_limits(fleet.configs["dual"]) == [(399_904, None), (499_880, None)]
     released_text = (RELEASED_PLAN / "configs/assisted.toml").read_text()
     assert fleet.configs["assisted"] == tomllib.loads(released_text)
@@ -880,92 +775,3 @@ def test_released_plan_directory_opens_whole_and_its_records_are_verified(fleet,
     assert "192.0.2.6 192.0.2.1 access" in old["surveyed_round_trips_ns"]
     fleet.run_plan(INVENTORY + "new,radio,192.0.2.6,gm-a,tcxo,access", CLASSES)
     assert fleet.read_limits("new") == [SURVEYING]
-
-
-def test_released_daemon_without_a_record_is_pending_until_it_is_applied(network):
-    classes = CLASSES.replace("floor_window_s = 60", "min_round_trip_ns = 40000")
-    fleet = RecordedFleet(network, RELAY_PAIR_INVENTORY, classes, exports_limits=False)
-    fleet.sources = dict.fromkeys(fleet.sources, {"floor_lowered": 0, "bound_seconds": 700e-9})
-    classes = classes.replace("max_asymmetry_ns = 100", "max_asymmetry_ns = 200")
-    fleet.run_plan(RELAY_PAIR_INVENTORY, classes.replace("max_error_ns = 40", "max_error_ns = 50"))
-    fleet.start_prometheus()
-    assert "4 pending" in fleet.run_fleet("commission", expected_status=1)
-    fleet.roll_out()
-    assert get_asymmetry_limit_ns(fleet.configs["radio"]) == 200
-    assert fleet.configs["gm"]["reference"]["max_error_ns"] == 50
-    assert "Applied 0 configurations; 0 pending" in fleet.roll_out()
-
-
-def test_deferred_correction_of_a_released_grandmaster_is_reported(fleet):
-    fleet.sources["assisted", "gm-a"] = SURVEYED_SOURCE
-    fleet.roll_out()
-    fleet.released_nodes = ["gm-b"]
-    fleet.run_plan(INVENTORY, CLASSES.replace("max_error_ns = 40", "max_error_ns = 50"))
-    fleet.configs["gm-a"] = read_config(fleet.directory, "gm-a")
-    fleet.start_prometheus()
-    for output in (fleet.run_fleet("commission"), fleet.roll_out(expected_status=1)):
-        assert "Deferred: gm-b: " in output and "not even a corrected limit" in output
-    fleet.released_nodes = []
-    fleet.roll_out(expected_status=None)
-    assert fleet.configs["gm-b"]["reference"]["max_error_ns"] == 50
-
-
-def test_released_relays_of_a_ring_get_a_corrected_limit(network):
-    inventory = f"""{HEADER}
-gm,grandmaster,192.0.2.1,,gnss,
-east,relay,192.0.2.2,gm west,ocxo,fibre
-west,relay,192.0.2.3,gm east,ocxo,fibre
-"""
-    classes = CLASSES.replace("= 30, floor_window_s = 60", "= 30, min_round_trip_ns = 50000")
-    fleet = RecordedFleet(network, inventory, classes, exports_limits=False)
-    fleet.sources = dict.fromkeys(fleet.sources, {"floor_lowered": 0, "bound_seconds": 700e-9})
-    fleet.roll_out()
-    fleet.run_plan(inventory, classes.replace("= 30, min", "= 40, min"))
-    for _ in range(2):
-        output = fleet.roll_out(expected_status=1)
-        assert "Deferred: east: " in output and "Deferred: west: " in output
-    fleet.released_nodes, fleet.exports_limits = ["gm", "west"], True
-    for _ in range(2):
-        fleet.roll_out(expected_status=None)
-    assert [get_asymmetry_limit_ns(fleet.configs[name]) for name in ("east", "west")] == [40, 40]
-    pytest.xfail("two 0.6.0 relays defer each other's correction until one is upgraded")
-
-
-def refute_links_of_released_daemon(fleet):
-    fleet.exports_limits = False
-    for name in ("gm-a", "gm-b"):
-        fleet.sources["dual", name] = {"floor_lowered": 1, "bound_seconds": 700e-9}
-    return fleet.roll_out(expected_status=1)
-
-
-def test_released_daemon_with_unknown_refuted_declarations_is_deferred(fleet):
-    fleet.roll_out()
-    assert "dual: it does not export the refuted" in refute_links_of_released_daemon(fleet)
-    assert list_limits(fleet.configs["dual"]) == [DECLARED] * 2
-    assert fleet.read_limits("dual") == [SURVEYING] * 2
-
-
-def test_refuted_links_of_a_released_daemon_survey_again_in_turn(fleet):
-    fleet.roll_out(condition="false", expected_status=1)
-    fleet.exports_limits = False
-    output = fleet.roll_out(expected_status=1)
-    assert "2 pending" in output  # The grandmasters need their upgrade.
-    assert "Changed route" not in output and "Not commissioned" not in output
-    assert fleet.applied_names == {"dual", "assisted", "changing"}
-    refute_links_of_released_daemon(fleet)
-    assert list_limits(fleet.configs["dual"]) == [DECLARED, SURVEYING]
-    fleet.sources["dual", "gm-b"] = SHORTER_SOURCE
-    fleet.roll_out(expected_status=1)
-    assert list_limits(fleet.configs["dual"]) == [SURVEYING] * 2
-
-
-@pytest.mark.parametrize("name", ["gm-a", "assisted"])
-def test_measurement_with_a_released_daemon_is_recorded_only_after_its_upgrade(fleet, name):
-    fleet.released_nodes = [name]
-    output = fleet.roll_out(expected_status=1)
-    assert f"assisted to gm-a: {name} does not export its limits; upgrade" in output
-    assert fleet.read_limits("assisted") == [SURVEYING]
-    assert fleet.read_limits("dual")[1] == DECLARED
-    fleet.released_nodes = []
-    fleet.roll_out()
-    assert list_limits(fleet.configs["assisted"]) == [DECLARED]

@@ -86,12 +86,13 @@ def test_full_disk_during_the_first_plan_leaves_no_partial_key(tmp_path):
 
 def test_plan_is_refused_during_a_rollout_but_status_is_not(network):
     fleet = RecordedFleet(network, INVENTORY)
-    fleet.start_prometheus()
+    fleet.start_prometheus(range(-5, 120))
     plan = shlex.join([str(SYNCTREE_FLEET), *PLAN_ARGUMENTS, "--cooling-kelvin=60"])
     status = shlex.join([str(SYNCTREE_FLEET), "status", "plan", "--prometheus", fleet.url])
     command = f"{plan}; [ $? = 2 ] && {status}"
-    output = fleet.run_fleet("commission", "--apply", command, expected_status=0)
-    assert "another plan or commission is using plan" in output
+    output = fleet.run_fleet("commission", "--apply", command, "--timeout-s=0")
+    assert "another plan, commission or apply is using plan" in output
+    assert "radio: it runs another configuration" in output
     fleet.run_plan(INVENTORY)
 
 

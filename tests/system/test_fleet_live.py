@@ -50,6 +50,13 @@ def test_commissioning_a_live_tree_ends_proven_without_a_loss_of_lock(tmp_path):
     assert json.loads(output.splitlines()[-1])["max_slack_ns"] < 1000
 
 
+def test_killed_apply_resumes_each_kind_of_change_without_a_loss_of_lock(tmp_path):
+    command = [SOURCE_DIRECTORY / "bench/fleet/run", "operate", f"--output={tmp_path}/tree"]
+    output = run_command(*command, "--relays=2", "--radios=4", timeout_s=400).stdout
+    results = json.loads(output.splitlines()[-1])
+    assert len(results) == 7 and all(result["command_count"] for result in results.values())
+
+
 @pytest.fixture
 def browser():
     with start_chromium() as driver:

@@ -15,7 +15,7 @@ COMMISSIONED_SOURCE = {"floor_lowered": 0, "bound_seconds": 700e-9}
 
 @pytest.fixture
 def fleet(network):
-    return RecordedFleet(network, exports_limits=False)
+    return RecordedFleet(network)
 
 
 def test_status_ranks_radios_and_never_calls_missing_data_healthy(fleet):
@@ -112,8 +112,7 @@ def test_scrape_is_outdated_after_three_intervals(fleet):
 
 
 def test_series_of_another_address_do_not_describe_a_node(fleet):
-    fleet.exports_limits = True
-    fleet.configs["hill-radio-1"]["network"]["address"] = "203.0.113.99"
+    fleet.configs["hill-radio-1"]["metrics"]["address"] = "203.0.113.99"
     fleet.start_prometheus()
     assert "Radios: 11 locked, 1 unmonitored" in fleet.run_fleet("status")
     assert "hill-radio-1 to hill: no metrics" in fleet.run_fleet("commission")
@@ -176,21 +175,13 @@ def test_missing_standby_is_an_incident(fleet):
 
 
 def test_commission_allows_for_cooling_once_and_resumes_a_failed_rollout(fleet):
-    fleet.exports_limits = True
     fleet.sources["town-a", "core-b"] = {"floor_window_seconds": 60}
-    fleet.start_prometheus()
-    log_command = "echo $SYNCTREE_NODE >> applied"
-    output = fleet.run_fleet(
-        "commission", "--apply", f"[ $SYNCTREE_NODE = core-a ] && {log_command}"
-    )
+    output = fleet.roll_out(condition="[ $SYNCTREE_NODE != core-b ]", expected_status=1)
     assert "town-a to core-b: no complete survey" in output
-    assert "--apply exited with status 1 for core-b" in output
-    fleet.configs["core-a"] = read_config(fleet.directory, "core-a")
-    fleet.sources |= {("core-a", name): COMMISSIONED_SOURCE for name in ("gm-a", "gm-b")}
-    fleet.start_prometheus()
-    fleet.run_fleet("commission", "--apply", log_command)
-    applied = (fleet.directory / "applied").read_text().split()
-    assert sorted(applied) == sorted(fleet.configs.keys() - {"gm-a", "gm-b"})
+    assert "core-b: the command exited with status 1" in output
+    assert fleet.applied_names == fleet.configs.keys() - {"gm-a", "gm-b", "core-b"}
+    fleet.roll_out(expected_status=1)
+    assert fleet.applied_names == {"core-b"}
 
     run_plan(fleet.directory, SAMPLE_INVENTORY.read_text().replace("2.22,", "2.99,"), "", 1)
     assert fleet.read_limits("hill") == [(499_920, 60)] * 2
@@ -199,7 +190,6 @@ def test_commission_allows_for_cooling_once_and_resumes_a_failed_rollout(fleet):
 
 
 def test_commission_declares_narrower_calibrations_of_fixed_routes_on_gnss(fleet):
-    fleet.exports_limits = True
     fleet.sources = dict.fromkeys(fleet.sources, CALIBRATED_SOURCE)
     fleet.sources["town-a", "core-b"] = CALIBRATED_SOURCE | {
         "max_asymmetry_to_declare_seconds": 900e-9
@@ -211,7 +201,6 @@ def test_commission_declares_narrower_calibrations_of_fixed_routes_on_gnss(fleet
 
 
 def test_commission_lists_changed_routes(fleet):
-    fleet.exports_limits = True
     fleet.start_prometheus()
     fleet.run_fleet("commission", expected_status=0)
     fleet.configs = {name: read_config(fleet.directory, name) for name in fleet.configs}

@@ -3,6 +3,8 @@
 import shutil
 import signal
 import time
+import urllib.parse
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from selenium.webdriver import ActionChains, Keys
@@ -11,6 +13,7 @@ from selenium.webdriver.common.by import By
 from chromium import get_text, start_chromium, wait_for_text
 from fleet_commands import HEADER
 from harness import wait_until
+from monitoring import fetch_http
 from recorded_fleet import PAGE_PORT, RecordedFleet
 
 
@@ -40,12 +43,91 @@ def test_page_is_not_healthy_while_its_data_source_hangs(browser, fleet, process
     process = getattr(fleet, process_name)
     process.send_signal(signal.SIGSTOP)
     try:
-        wait_for_text(browser, "#warnings", "the server does not answer", 60)
+        causes = {
+            "server": "the server does not answer",
+            "prometheus": f"Prometheus at {fleet.url}",
+        }
+        wait_for_text(browser, "#warnings", causes[process_name], 60)
         assert get_text(browser, "#verdict") == "No data"
         assert get_text(browser, "#snapshot-time").startswith("Last data")
     finally:
         process.send_signal(signal.SIGCONT)
     wait_for_text(browser, "#verdict", "Healthy")
+
+
+def test_hung_prometheus_blocks_no_request_of_many_viewers(browser, fleet):
+    url = open_page(browser, fleet, "Healthy")
+    address, time_s = urllib.parse.urlsplit(url).hostname, int(time.time())
+
+    def fetch_error(path):
+        with pytest.raises(ConnectionError, match="status 503"):
+            fetch_http(address, PAGE_PORT, path)
+
+    fleet.prometheus.send_signal(signal.SIGSTOP)
+    try:
+        wait_for_text(browser, "#warnings", "has not answered a query", 60)
+        paths = [
+            "/api/history",
+            *(f"/api/status?time={time_s - 100 - age_s}" for age_s in range(3)),
+        ]
+        with ThreadPoolExecutor(80) as executor:
+            errors = executor.map(fetch_error, paths * 20)
+            metrics = fetch_http(address, PAGE_PORT, "/metrics")
+            list(errors)
+        assert 'synctree_fleet_nodes{role="radio",state="locked"} 12' in metrics
+        assert int(metrics.partition("\nsynctree_fleet_snapshot_age_seconds ")[2].split()[0]) >= 8
+        browser.refresh()
+        wait_for_text(browser, "#metrics", "12 of 12")
+        assert get_text(browser, "#verdict") == "No data"
+    finally:
+        fleet.prometheus.send_signal(signal.SIGCONT)
+
+
+def test_unmonitored_nodes_are_named_after_the_impaired_and_long_names_fit(browser, network):
+    server_name, names = "g" * 64, [f"{index:02}".ljust(64, "r") for index in range(30)]
+    rows = [HEADER, f"{server_name},grandmaster,192.0.2.1,,gnss,"]
+    rows += [
+        f"{name},radio,10.0.0.{index},{server_name},tcxo,access" for index, name in enumerate(names)
+    ]
+    fleet = RecordedFleet(network, "\n".join(rows))
+    fleet.configs = {name: fleet.configs[name] for name in (server_name, *names[-2:])}
+    fleet.reasons[names[-1]] = "bound_over_budget"
+    open_page(browser, fleet, "1 incident", f"#node={names[-1]}")
+    assert f"no data for 28 nodes at this time: {names[0]}" in get_text(browser, "#warnings")
+    assert list_radio_rows(browser)[:3] == [names[-1], names[-2], names[0]]
+    browser.execute_script(
+        "for (const item of document.querySelectorAll('details')) item.open = true"
+    )
+    assert all(name in get_text(browser, "#incidents") for name in names[:-2])
+    script = """return [...document.querySelectorAll("html, section, #radios, #tree, .scrollable")]
+        .filter((item) => item.scrollWidth > item.clientWidth).map((item) => item.outerHTML)"""
+    try:
+        for width in (390, 1280):
+            metrics = {"width": width, "height": 800, "deviceScaleFactor": 1, "mobile": False}
+            browser.execute_cdp_cmd("Emulation.setDeviceMetricsOverride", metrics)
+            wait_until(
+                lambda: browser.execute_script(script) == [], f"the page fits {width} px", 20
+            )
+    finally:
+        browser.execute_cdp_cmd("Emulation.clearDeviceMetricsOverride", {})
+
+
+def list_radio_rows(browser):
+    script = "return [...document.querySelectorAll('#radios td a')].map((item) => item.textContent)"
+    return browser.execute_script(script)
+
+
+def test_rows_keep_their_order_when_the_bounds_change(browser, fleet):
+    open_page(browser, fleet, "Healthy", "#node=town-b")
+    script = "return [...document.querySelectorAll('#tree a')].map((item) => item.textContent)"
+    expected = list_radio_rows(browser), browser.execute_script(script)
+    assert expected[0][0] == "town-radio-7"
+    fleet.prometheus.terminate()
+    fleet.prometheus.wait()
+    fleet.bounds_s = {"town-radio-8": 2e-6}
+    fleet.start_prometheus(address=fleet.address)
+    wait_for_text(browser, "#tree", "bound 2")
+    assert (list_radio_rows(browser), browser.execute_script(script)) == expected
 
 
 def test_page_shows_alarms_and_drains(browser, fleet):

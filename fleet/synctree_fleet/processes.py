@@ -1,0 +1,43 @@
+"""Runs functions in forked processes, which share a large inventory without copying it."""
+
+import multiprocessing
+import multiprocessing.connection
+from collections.abc import Callable, Sequence
+from typing import Any
+
+from .files import InputError
+
+
+def send_result(function: Callable[[], Any], pipe: multiprocessing.connection.Connection) -> None:
+    try:
+        pipe.send((function(), None))
+    except (Exception, KeyboardInterrupt) as error:
+        pipe.send((None, error))
+
+
+def run_forked(functions: Sequence[Callable[[], Any]]) -> list[Any]:
+    """Returns their results, or raises the first exception, once every process has ended."""
+    context, children = multiprocessing.get_context("fork"), []
+    try:
+        for function in functions:
+            reader, writer = context.Pipe(duplex=False)
+
+            def run_child() -> None:
+                reader.close()  # If the parent is killed, a write must fail instead of blocking.
+                send_result(function, writer)
+
+            process = context.Process(target=run_child)
+            process.start()
+            writer.close()
+            children.append((process, reader))
+        replies = [reader.recv() for _, reader in children]
+    except EOFError:
+        raise InputError("a worker process was killed; the host may lack memory") from None
+    finally:
+        for process, _ in children:
+            process.kill()
+            process.join()
+    for _, error in replies:
+        if error:
+            raise error
+    return [result for result, _ in replies]

@@ -1,0 +1,160 @@
+"""The settings, management addresses, link classes and stable routes of synctree-fleet plan."""
+
+import json
+
+import pytest
+
+from fleet_commands import HEADER, read_config, read_plan, run_plan
+from harness import SYNCTREE_LAB, SYNCTREECTL, run_command
+from recorded_fleet import RecordedFleet, list_limits
+
+INVENTORY = f"""{HEADER},management_address,max_clients
+gm-a,grandmaster,192.0.2.1,,gnss,,2001:DB8::1,10
+gm-b,grandmaster,192.0.2.2,,gnss,
+mixed,radio,192.0.2.3,gm-a gm-b,tcxo,fibre access
+other.1,radio,192.0.2.4,gm-a gm-b,ocxo,access,198.51.100.4
+"""
+SETTINGS = """[settings.grandmaster]
+network.port = 1319
+server = { max_clients = 20, allowed_networks = ["203.0.113.0/24"] }
+[settings.radio]
+output.steer_phc = true
+network.event_dscp = 1
+parent.local_priority = 1
+accepted_clock_classes = [6, 7]
+[settings.oscillator.tcxo]
+network.event_dscp = 2
+[settings.link.fibre]
+parent.local_priority = 2
+[settings.node."other.1"]
+network.event_dscp = 3
+metrics.port = 9000
+parents.gm-b.short_exchange = false
+paths.management_socket = "a \\"b\\" \\\\ é"
+"""
+
+
+def test_each_scope_overrides_the_wider_ones(tmp_path):
+    run_plan(tmp_path, INVENTORY, SETTINGS)
+    names = ("gm-a", "gm-b", "mixed", "other.1")
+    first, second, mixed, other = (read_config(tmp_path, name) for name in names)
+    for name in names:
+        run_command(SYNCTREECTL, "check-config", tmp_path / f"plan/configs/{name}.toml")
+    assert [config["server"]["max_clients"] for config in (first, second)] == [10, 20]
+    assert first["server"]["allowed_networks"] == ["192.0.2.3", "192.0.2.4", "203.0.113.0/24"]
+    assert mixed["output"] == {"steer_phc": True} and mixed["accepted_clock_classes"] == [6, 7]
+    assert [config["network"]["event_dscp"] for config in (mixed, other)] == [2, 3]
+    keys = ("port", "local_priority", "max_asymmetry_ns")
+    assert [[parent[key] for key in keys] for parent in mixed["parent"]] == [
+        [1319, 2, 30],
+        [1319, 1, 100],
+    ]
+    assert [parent.get("short_exchange") for parent in other["parent"]] == [None, False]
+    assert other["paths"]["management_socket"] == 'a "b" \\ é'
+    assert other["metrics"] == {"address": "198.51.100.4", "port": 9000}
+    targets = json.loads((tmp_path / "plan/prometheus/targets.json").read_text())
+    assert [targets[index]["targets"][0] for index in (0, 3)] == [
+        "[2001:db8::1]:9319",
+        "198.51.100.4:9000",
+    ]
+    run_command(
+        SYNCTREE_LAB,
+        "simulate",
+        tmp_path / "plan/scenario.toml",
+        "--output",
+        tmp_path,
+        "--threads=1",
+    )
+
+
+def test_prediction_follows_the_link_class_of_each_parent_and_the_settings(tmp_path):
+    def list_bounds_ns(classes):
+        run_plan(tmp_path, INVENTORY, classes)
+        return [path["bound_ns"] for path in read_plan(tmp_path)["radios"]["mixed"]["paths"]]
+
+    fibre_ns, access_ns = list_bounds_ns("")
+    assert fibre_ns < access_ns
+    assert (
+        list_bounds_ns("[settings.radio]\nnetwork.max_timestamp_error_ns = 550")[0]
+        >= fibre_ns + 500
+    )
+
+
+@pytest.mark.parametrize(
+    "settings, message",
+    [
+        ("radios.rate_hz = 1", "settings.radios is unknown"),
+        ("radio = 1", "settings.radio must be a table"),
+        ("radio.output.steer_phk = true", "output.steer_phk"),
+        (
+            "radio.network.event_dscp = 64",
+            "settings of mixed (line 4) are invalid: network.event_dscp",
+        ),
+        ("radio.rate_hz = 0", "rate_hz must be"),
+        ("radio.rate_hz = nan", "settings.radio.rate_hz must be a number"),
+        ('radio.rate_hz = "fast"', "settings.radio.rate_hz must be a number"),
+        ("radio.server.worker_count = 2", 'is not allowed with role = "radio"'),
+        ("grandmaster.parent.local_priority = 1", "a grandmaster has no parents"),
+        ("radio.domain = 45", "another domain"),
+        ("radio.parent.max_asymmetry_ns = 1", "`declared` of the link class"),
+        ('node.mixed.network.address = "192.0.2.9"', "the column address"),
+        ("node.absent.rate_hz = 1", "no node 'absent'"),
+        ("node.mixed.parents.absent.local_priority = 1", "names no parent"),
+        ("oscillator.absent.rate_hz = 1", "names no oscillator class"),
+    ],
+)
+def test_bad_setting_is_named_and_changes_nothing(tmp_path, settings, message):
+    run_plan(tmp_path, INVENTORY)
+    expected = read_config(tmp_path, "mixed")
+    assert message in run_plan(tmp_path, INVENTORY, f"[settings]\n{settings}", 2).stderr
+    assert read_config(tmp_path, "mixed") == expected
+
+
+@pytest.mark.parametrize(
+    "old, new, message",
+    [
+        ("fibre access", "fibre access fibre", "one for each of the 2 parents"),
+        ("fibre access", "fibre acess", "got 'acess'"),
+        ("198.51.100.4", "192.0.2.2", "address 192.0.2.2 duplicates line 3"),
+        ("198.51.100.4", "host", "management_address must be"),
+    ],
+)
+def test_bad_cell_is_named(tmp_path, old, new, message):
+    assert message in run_plan(tmp_path, INVENTORY.replace(old, new), "", 2).stderr
+
+
+def test_survey_rests_on_the_class_of_its_own_link(network):
+    fleet = RecordedFleet(network, INVENTORY)
+    fleet.roll_out()
+    assert list_limits(fleet.configs["mixed"]) == [(499_920, None)] * 2
+    fleet.run_plan(
+        INVENTORY, "[link.access]\ndeclared = { max_asymmetry_ns = 100, floor_window_s = 90 }"
+    )
+    assert fleet.read_limits("mixed") == [(499_920, None), (None, 90)]
+
+
+def test_stable_route_is_declared_only_where_the_operator_says_so(tmp_path):
+    inventory = f"""{HEADER},gnss_error_ns,route_can_change,max_round_trip_change_ns
+gm,grandmaster,192.0.2.1,,gnss,
+omitted,radio,192.0.2.2,gm,tcxo,plain,10
+fixed,radio,192.0.2.3,gm,tcxo,plain,10,no
+row,radio,192.0.2.4,gm,tcxo,plain,10,,700
+class,radio,192.0.2.5,gm,tcxo,stable,10
+changing,radio,192.0.2.6,gm,tcxo,stable,10,yes
+"""
+    limits = "floor_window_s = 60, max_asymmetry_change_ns = 5"
+    classes = f"[link.plain]\ndeclared = {{ {limits} }}\n"
+    classes += f"[link.stable]\ndeclared = {{ {limits}, max_round_trip_change_ns = 500 }}"
+    assert "3 calibrated links" in run_plan(tmp_path, inventory, classes, 1).stdout
+    expected = {"omitted": None, "fixed": None, "row": 700, "class": 500, "changing": None}
+    for name, change_ns in expected.items():
+        assert read_config(tmp_path, name)["parent"][0].get("max_round_trip_change_ns") == change_ns
+    links = read_plan(tmp_path)["calibrated_links_without_stable_route"]
+    assert [link["node"] for link in links] == ["omitted", "fixed", "changing"]
+    options = ["--output", tmp_path, "--duration-s=1", "--set=warmup_s=0"]
+    result = run_command(
+        SYNCTREE_LAB, "simulate", tmp_path / "plan/scenario.toml", *options, expected_status=None
+    )
+    assert result.returncode != 2, result.stderr
+    result = run_plan(tmp_path, inventory.replace("10,,700", "10,yes,700"), classes, 2)
+    assert "but route_can_change is yes" in result.stderr
