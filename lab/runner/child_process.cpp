@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 #include <linux/capability.h>
+#include <poll.h>
 #include <sched.h>
 #include <sys/prctl.h>
 #include <sys/syscall.h>
@@ -47,15 +48,17 @@ bool drop_clock_capability() {
 /// Runs in the child, which shares the parent's memory until execve(2).
 [[gnu::no_sanitize_address]] int execute_request(void* argument) {
   SpawnRequest& request = *static_cast<SpawnRequest*>(argument);
-  sigset_t no_signals;
-  ::sigemptyset(&no_signals);
+  // A reload can be due before the daemon watches the signal, which would end it.
+  sigset_t blocked_signals;
+  ::sigemptyset(&blocked_signals);
+  ::sigaddset(&blocked_signals, SIGHUP);
   // The parent may have died before the prctl call.
   if (::prctl(PR_SET_PDEATHSIG, SIGKILL) == 0 && ::getppid() == request.parent_pid &&
       ::setpgid(0, 0) == 0 && drop_clock_capability() &&
       ::dup2(request.input_descriptor, STDIN_FILENO) >= 0 &&
       ::dup2(request.log_descriptor, STDOUT_FILENO) >= 0 &&
       ::dup2(request.log_descriptor, STDERR_FILENO) >= 0 &&
-      ::sigprocmask(SIG_SETMASK, &no_signals, nullptr) == 0) {
+      ::sigprocmask(SIG_SETMASK, &blocked_signals, nullptr) == 0) {
     ::execve(request.arguments[0], request.arguments.data(), request.environment.data());
   }
   request.error_number = errno;
@@ -95,6 +98,13 @@ ChildProcess::~ChildProcess() {
 }
 
 void ChildProcess::send_signal(int signal_number) const { ::kill(pid_, signal_number); }
+
+void ChildProcess::wait_for_exit(Duration timeout) const {
+  const FileDescriptor process(
+      static_cast<int>(check_system_call(::syscall(SYS_pidfd_open, pid_, 0), "pidfd_open")));
+  pollfd exit{process.get(), POLLIN};
+  ::poll(&exit, 1, static_cast<int>(timeout / 1ms));
+}
 
 std::string ChildProcess::describe_exit() const {
   // WNOWAIT keeps the zombie, so that `pid_` cannot be reused before the destructor.

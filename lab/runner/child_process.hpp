@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "core/time.hpp"
 #include "util/file_descriptor.hpp"
 
 namespace synctree::lab {
@@ -35,6 +36,8 @@ class ChildProcess {
 
   [[nodiscard]] pid_t get_pid() const { return pid_; }
   void send_signal(int signal_number) const;
+  /// Returns once the process has ended, or after `timeout`.
+  void wait_for_exit(Duration timeout) const;
   /// Returns how the process ended, such as "exited with status 2"; empty if it has not.
   [[nodiscard]] std::string describe_exit() const;
 

@@ -7,7 +7,7 @@
 #include <sstream>
 
 #include "core/text_format.hpp"
-#include "lab/model/node_configuration.hpp"
+#include "lab/model/config_edits.hpp"
 #include "lab/runner/run_directory.hpp"
 #include "lab/shared_state/shared_state.hpp"
 #include "ptp/wire/event_format.hpp"
@@ -15,13 +15,21 @@
 namespace synctree::lab {
 namespace {
 
-toml::array build_parent_tables(const std::vector<ParentConfig>& parents) {
+/// `parent` has an address of the default `AddressPlan`, as in `make_edited_config`.
+NodeIndex get_parent_node(const ParentConfig& parent) {
+  return AddressPlan{}.to_node_index(parent.endpoint.address);
+}
+
+toml::array build_parent_tables(const std::vector<ParentConfig>& parents,
+                                const AddressPlan& addresses) {
   toml::array tables;
   for (const ParentConfig& parent : parents) {
-    toml::table table{{"name", parent.name},
-                      {"address", format_address(parent.endpoint.address)},
-                      {"short_exchange", parent.short_exchange},
-                      {"max_correction_error_ppm", parent.path.max_correction_error_ppm}};
+    toml::table table{
+        {"name", parent.name},
+        {"address", format_address(addresses.make_endpoint(get_parent_node(parent)).address)},
+        {"local_priority", parent.local_priority},
+        {"short_exchange", parent.short_exchange},
+        {"max_correction_error_ppm", parent.path.max_correction_error_ppm}};
     if (const auto limit = parent.path.max_asymmetry_ns) table.insert("max_asymmetry_ns", *limit);
     if (const auto limit = parent.path.min_round_trip_ns) table.insert("min_round_trip_ns", *limit);
     if (const auto limit = parent.path.floor_window_s) table.insert("floor_window_s", *limit);
@@ -37,10 +45,10 @@ toml::array build_parent_tables(const std::vector<ParentConfig>& parents) {
 }
 
 /// A peer relay's error limit is the declared `max_error_ns` of its oscillator class.
-void declare_third_parties(const Scenario& scenario, NodeIndex node, const PeerPlan& peers,
-                           toml::array& tables) {
+void declare_third_parties(const Scenario& scenario, const std::vector<ParentConfig>& parents,
+                           const PeerPlan& peers, toml::array& tables) {
   for (std::size_t index = 0; index < tables.size(); ++index) {
-    const NodeIndex parent = scenario.nodes[node].parents[index].node;
+    const NodeIndex parent = get_parent_node(parents[index]);
     const ScenarioNode& entry = scenario.nodes[parent];
     const auto limit = scenario.oscillator_classes[entry.oscillator_class].declared_max_error_ns;
     if (!peers.contains(parent)) continue;
@@ -56,12 +64,11 @@ void declare_third_parties(const Scenario& scenario, NodeIndex node, const PeerP
 /// Commissioning measures a link at the size of its event messages, and a peer's are not padded.
 void commission_peer_links(const Scenario& scenario, NodeIndex node, const PeerPlan& peers,
                            std::vector<ParentConfig>& parents) {
-  for (std::size_t index = 0; index < parents.size(); ++index) {
-    const ParentLink parent = scenario.nodes[node].parents[index];
-    PathLimits& path = parents[index].path;
-    if (!peers.contains(parent.node) || !path.max_asymmetry_ns) continue;
-    const double ns_per_byte =
-        scenario.link_classes[scenario.links[parent.link].link_class].ns_per_byte;
+  for (ParentConfig& parent : parents) {
+    const std::optional<LinkIndex> link = scenario.find_link(node, get_parent_node(parent));
+    PathLimits& path = parent.path;
+    if (!link || !peers.contains(get_parent_node(parent)) || !path.max_asymmetry_ns) continue;
+    const double ns_per_byte = scenario.link_classes[scenario.links[*link].link_class].ns_per_byte;
     const double padding_ns = 2 * ns_per_byte * (kEventMessageSize - kBareEventMessageSize);
     path.min_round_trip_ns = std::max(path.min_round_trip_ns.value_or(0) - padding_ns, 0.0);
   }
@@ -79,8 +86,9 @@ std::string format_sa_file(const Scenario& scenario) {
 
 std::string format_daemon_config(const Scenario& scenario, NodeIndex node,
                                  const AddressPlan& addresses, const PeerPlan& peers,
-                                 Duration poll_interval) {
-  NodeConfig config = make_node_config(scenario, node, addresses);
+                                 Duration poll_interval, ScenarioTime start_time,
+                                 ScenarioTime time) {
+  NodeConfig config = make_edited_config(scenario, node, start_time, time);
   if (scenario.commissioned) commission_peer_links(scenario, node, peers, config.parents);
   toml::table document{
       {"role", to_string(config.role)},
@@ -105,8 +113,8 @@ std::string format_daemon_config(const Scenario& scenario, NodeIndex node,
                                 {"max_steering_ppb", config.max_steering_ppb},
                                 {"holdover_budget_ns", config.holdover_budget_ns.value()}});
   } else {
-    toml::array parents = build_parent_tables(config.parents);
-    declare_third_parties(scenario, node, peers, parents);
+    toml::array parents = build_parent_tables(config.parents, addresses);
+    declare_third_parties(scenario, config.parents, peers, parents);
     document.insert("parent", std::move(parents));
     if (config.has_local_reference) {
       document.insert("reference", toml::table{{"source", "pulses"},

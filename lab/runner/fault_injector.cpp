@@ -4,7 +4,9 @@
 
 #include "lab/model/gnss_receiver.hpp"
 #include "lab/model/oscillator.hpp"
+#include "lab/runner/daemon_config_writer.hpp"
 #include "lab/shared_state/true_time.hpp"
+#include "util/file_writer.hpp"
 
 namespace synctree::lab {
 namespace {
@@ -88,7 +90,7 @@ void FaultInjector::apply_transition(const Transition& transition, ScenarioTime 
   };
   switch (transition.type) {
     case TransitionType::kCrash:
-      processes_.signal_node(node, SIGKILL);
+      processes_.signal_node(node, transition.is_orderly ? SIGTERM : SIGKILL);
       return record_event(LifecycleEvent::kCrashed);
     case TransitionType::kPowerCycle:
       processes_.reap_node(node);
@@ -111,9 +113,13 @@ void FaultInjector::apply_transition(const Transition& transition, ScenarioTime 
       processes_.signal_node(node, SIGSTOP);
       return record_event(LifecycleEvent::kPaused);
     case TransitionType::kBackUpFiles:
+      return disks_.back_up_files(node, context_.scenario.events[transition.event_index],
+                                  transition.event_index);
     case TransitionType::kReplaceFiles:
+      return replace_files(transition);
     case TransitionType::kReload:
-      throw std::logic_error("check_live_limits must reject the event of this transition");
+      write_edited_config(transition);
+      return processes_.signal_node(node, SIGHUP);
   }
 }
 
@@ -122,8 +128,38 @@ void FaultInjector::start_node(const Transition& transition) {
   processes_.reap_node(node);
   report_first_service(node);
   disks_.prepare_disk(node, transition.disk);
+  write_edited_config(transition);
+  sampler_.follow_file_replacement(node);
   processes_.start_node(node);
   if (lease_renewers_.contains(node)) lease_renewers_.at(node).resend_state();
+}
+
+void FaultInjector::write_edited_config(const Transition& transition) {
+  const Scenario& scenario = context_.scenario;
+  const NodeIndex node = transition.node;
+  if (std::ranges::none_of(scenario.nodes[node].events, [&](std::uint32_t index) {
+        return scenario.events[index].action == EventAction::kReconfigure;
+      })) {
+    return;
+  }
+  if (transition.type == TransitionType::kStart) start_times_[node] = transition.time;
+  // The daemon may still be reading the file for an earlier signal.
+  const std::filesystem::path path = context_.directory.get_node_directory(node) / kConfigFileName;
+  const std::filesystem::path new_path = path.string() + ".new";
+  write_file(new_path,
+             format_daemon_config(scenario, node, context_.state.get_run_settings().addresses,
+                                  context_.peers, context_.poll_interval, start_times_[node],
+                                  transition.time));
+  rename(new_path, path);
+}
+
+void FaultInjector::replace_files(const Transition& transition) {
+  const ScenarioEvent& event = context_.scenario.events[transition.event_index];
+  processes_.reap_node(transition.node);
+  if (std::ranges::count(event.files, NodeFile::kPage) > 0) {
+    sampler_.record_file_replacement(transition.node);
+  }
+  disks_.replace_files(transition.node, event, transition.event_index);
 }
 
 void FaultInjector::report_first_service(NodeIndex node) {

@@ -1,5 +1,5 @@
-// Applies boots, crashes, pauses, power cycles and reference losses at their times. The device's
-// models contain every other event.
+// Applies the events that concern a node's process or files at their times. The device's models
+// contain every other event.
 #pragma once
 
 #include <map>
@@ -30,6 +30,8 @@ class FaultInjector {
  private:
   void apply_transition(const Transition& transition, ScenarioTime now);
   void start_node(const Transition& transition);
+  void write_edited_config(const Transition& transition);
+  void replace_files(const Transition& transition);
   void report_first_service(NodeIndex node);
 
   const RunContext& context_;
@@ -39,6 +41,7 @@ class FaultInjector {
   std::size_t next_index_ = 0;
   NodeDisks disks_;
   std::map<NodeIndex, LeaseRenewer> lease_renewers_;
+  std::map<NodeIndex, ScenarioTime> start_times_;  ///< Of the nodes whose configuration is edited.
   Duration max_lag_{};
 };
 

@@ -139,9 +139,10 @@ LabHealth run_host_nodes(const HostRun& run) {
   run.mesh.start_thread();
   const std::vector<NodeIndex> nodes = list_host_nodes(run.node_hosts, options.host_index);
   const HostResources resources = read_host_resources();
-  std::vector<NodeProgram> programs = prepare_node_programs(
-      scenario, plan_processes(scenario, nodes, resources), addresses.get_plan(), directory,
-      options.peers, plan_poll_interval(scenario, nodes, resources.core_count));
+  const Duration poll_interval = plan_poll_interval(scenario, nodes, resources.core_count);
+  std::vector<NodeProgram> programs =
+      prepare_node_programs(scenario, plan_processes(scenario, nodes, resources),
+                            addresses.get_plan(), directory, options.peers, poll_interval);
   SharedState state(directory.get_shared_state_path(), scenario, addresses.get_plan(),
                     list_node_settings(scenario, programs, options.peers));
   if (options.show_progress) {
@@ -150,7 +151,8 @@ LabHealth run_host_nodes(const HostRun& run) {
   }
   ProcessTable processes(scenario, directory, std::move(programs),
                          options.output_directory / "logs");
-  const RunContext context{scenario, directory, state, run.checker, options.peers, nodes};
+  const RunContext context{scenario,      directory, state,        run.checker,
+                           options.peers, nodes,     poll_interval};
   Supervisor supervisor(run, context, processes, signals);
   supervisor.spawn_initial_nodes();
   run.phases.end_phase("prepare");

@@ -139,13 +139,6 @@ void check_live_limits(const Scenario& scenario, std::size_t host_count) {
   if (host_count > 1 && scenario.timestamping == Timestamping::kKernel) {
     throw InputError("timestamping = \"kernel\" requires one host, whose kernel sees both ends");
   }
-  for (const ScenarioEvent& event : scenario.events) {
-    if (event.action != EventAction::kReconfigure && event.files.empty() && !event.is_orderly)
-      continue;
-    throw InputError(fmt::format("the {}{} event at {:g} s requires `simulate`",
-                                 event.is_orderly ? "orderly " : "", to_string(event.action),
-                                 to_seconds(event.span.start)));
-  }
 }
 
 int run_live_scenario(const Scenario& scenario, const LiveRunOptions& options,

@@ -1,11 +1,20 @@
 #include "lab/runner/node_disks.hpp"
 
+#include <fmt/format.h>
+
 #include "util/file_writer.hpp"
 
 namespace synctree::lab {
 namespace {
 
-constexpr const char* kSnapshotName = "stale-state";
+/// A directory with the lab's own copies.
+constexpr const char* kBackupDirectoryName = "backups";
+constexpr const char* kSnapshotName = "backups/stale-state";
+
+std::string get_file_name(NodeFile file) {
+  if (file == NodeFile::kState) return kStateFileName;
+  return std::string(kClockPageName) + (file == NodeFile::kCheckpoint ? ".checkpoint" : "");
+}
 
 }  // namespace
 
@@ -13,6 +22,9 @@ NodeDisks::NodeDisks(const RunDirectory& directory, std::span<const Transition> 
     : directory_(directory) {
   for (const Transition& transition : transitions) {
     if (transition.disk == DiskState::kStale) nodes_without_snapshot_.insert(transition.node);
+    if (transition.disk == DiskState::kStale || transition.type == TransitionType::kBackUpFiles) {
+      create_directories(directory.get_node_directory(transition.node) / kBackupDirectoryName);
+    }
   }
 }
 
@@ -28,9 +40,15 @@ void NodeDisks::remove_volatile_files(NodeIndex node) const {
        std::filesystem::directory_iterator(directory_.get_node_directory(node))) {
     const std::filesystem::path name = entry.path().filename();
     if (name != kConfigFileName && name != kPeerConfigFileName && name != kDiskDirectoryName &&
-        name != kSnapshotName) {
+        name != kBackupDirectoryName) {
       remove_all(entry.path());
     }
+  }
+  // A daemon rejects a page of an earlier boot, but the lab's machine has not rebooted.
+  std::error_code error;
+  for (const auto& entry : std::filesystem::directory_iterator(
+           directory_.get_node_directory(node) / kBackupDirectoryName, error)) {
+    if (entry.path().stem() == to_string(NodeFile::kPage)) remove(entry.path());
   }
 }
 
@@ -43,6 +61,38 @@ void NodeDisks::prepare_disk(NodeIndex node, DiskState disk) const {
   if (disk == DiskState::kStale && exists(path / kSnapshotName)) {
     copy_file(path / kSnapshotName, path / kStateFileName);
   }
+}
+
+void NodeDisks::back_up_files(NodeIndex node, const ScenarioEvent& event,
+                              std::uint32_t event_index) const {
+  for (const NodeFile file : event.files) {
+    const std::filesystem::path path = directory_.get_node_directory(node) / get_file_name(file);
+    if (!exists(path)) continue;
+    // The daemon saves its state to a new inode, and recognizes a copy by its different one.
+    if (file == NodeFile::kState && event.is_snapshot) {
+      create_hard_link(path, get_backup_path(node, file, event_index));
+    } else {
+      copy_file(path, get_backup_path(node, file, event_index));
+    }
+  }
+}
+
+void NodeDisks::replace_files(NodeIndex node, const ScenarioEvent& event,
+                              std::uint32_t event_index) const {
+  for (const NodeFile file : event.files) {
+    const std::filesystem::path path = directory_.get_node_directory(node) / get_file_name(file);
+    if (const auto backup_path = get_backup_path(node, file, event_index); exists(backup_path)) {
+      rename(backup_path, path);
+    } else {
+      remove(path);
+    }
+  }
+}
+
+std::filesystem::path NodeDisks::get_backup_path(NodeIndex node, NodeFile file,
+                                                 std::uint32_t event_index) const {
+  return directory_.get_node_directory(node) / kBackupDirectoryName /
+         fmt::format("{}.{}", to_string(file), event_index);
 }
 
 }  // namespace synctree::lab

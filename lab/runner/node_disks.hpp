@@ -1,4 +1,4 @@
-// Applies the `disk` and `power_cycle` keys of a crash to a node's files.
+// Applies crashes, `delete_files` and `restore_files` to a node's files.
 #pragma once
 
 #include <set>
@@ -20,7 +20,15 @@ class NodeDisks {
   /// Call before `node` starts.
   void prepare_disk(NodeIndex node, DiskState disk) const;
 
+  /// Copies the files that `event`, whose index is `event_index`, will restore.
+  void back_up_files(NodeIndex node, const ScenarioEvent& event, std::uint32_t event_index) const;
+  /// Replaces the files of `event` by those copies, or by nothing.
+  void replace_files(NodeIndex node, const ScenarioEvent& event, std::uint32_t event_index) const;
+
  private:
+  [[nodiscard]] std::filesystem::path get_backup_path(NodeIndex node, NodeFile file,
+                                                      std::uint32_t event_index) const;
+
   const RunDirectory& directory_;
   std::set<NodeIndex> nodes_without_snapshot_;
 };

@@ -78,6 +78,12 @@ std::vector<NodeProgram> prepare_node_programs(const Scenario& scenario,
         throw InputError(fmt::format("peer {} needs its own process; raise max_radio_processes",
                                      scenario.nodes[node].name));
       }
+      if (peers.contains(node) && requires_daemon(scenario, node)) {
+        throw InputError(fmt::format(
+            "peer {} is no synctreed, so no reconfigure, delete_files, restore_files or orderly "
+            "crash may name it",
+            scenario.nodes[node].name));
+      }
       config_path = directory.get_node_directory(node) / kConfigFileName;
       std::filesystem::create_directories(config_path.parent_path() / kDiskDirectoryName);
       write_file(config_path,

@@ -9,6 +9,7 @@ namespace synctree::lab {
 PageObserver::PageObserver(const RunContext& context, NodeIndex node)
     : context_(context),
       node_(node),
+      numbering_(context.scenario, node),
       oscillator_(describe_oscillator(context.scenario, node)),
       power_cycle_times_(build_node_timeline(context.scenario, node).power_cycles),
       page_path_(context.directory.get_node_directory(node) / kClockPageName) {
@@ -22,7 +23,7 @@ PageObserver::PageObserver(const RunContext& context, NodeIndex node)
 ScenarioTime PageObserver::sample_page(SamplingStatistics& statistics) {
   const std::scoped_lock lock(mutex_);
   if (context_.peers.contains(node_)) return sample_peer_clock(statistics);
-  ClockObservation sample{.power_cycle_count = power_cycle_count_};
+  ClockObservation sample{.power_cycle_count = power_cycle_count_ + replacement_count_};
   if (!page_) map_page();
   if (page_) forecast_ = page_->forecasts.load_forecast().value_or(OffsetForecast{});
   const auto read_oscillator = [&] {
@@ -47,7 +48,10 @@ ScenarioTime PageObserver::sample_page(SamplingStatistics& statistics) {
     read_oscillator();
   }
   clearable_ppb_ = phc.segment.get_clearable_ppb();
-  if (status == ReadStatus::kRetired) page_.reset();
+  if (status == ReadStatus::kRetired && page_) {
+    page_.reset();
+    is_file_replaced_ = false;
+  }
 
   // The oscillator follows the schedule, even if the runner is late in removing the page.
   if (sample.time >= get_power_cycle_time()) {
@@ -106,13 +110,37 @@ void PageObserver::remove_page(SamplingStatistics& statistics) {
   std::filesystem::remove(page_path_);
   page_.reset();
   ++power_cycle_count_;
+  is_file_replaced_ = false;
+  reported_generation_ = 0;
+}
+
+void PageObserver::record_file_replacement() {
+  const std::scoped_lock lock(mutex_);
+  is_file_replaced_ = true;
+}
+
+void PageObserver::follow_file_replacement(SamplingStatistics& statistics) {
+  if (const std::scoped_lock lock(mutex_); !is_file_replaced_) return;
+  sample_page(statistics);  // Reports the last records, and drops the page if it is retired.
+  const std::scoped_lock lock(mutex_);
+  if (!std::exchange(is_file_replaced_, false)) return;
+  map_page();
+  ++replacement_count_;
+  // The earlier records of a restored copy were checked when they were new.
+  reported_generation_ =
+      page_ ? std::max<std::uint64_t>(page_->records.get_generation(), 1) - 1 : 0;
+  has_record_gap_ = reported_generation_ > 0;
 }
 
 void PageObserver::map_page() {
   PageMapping page = map_clock_page(page_path_.c_str());
   if (!page && errno != ENOENT) check_system_call(-1, "cannot map " + page_path_);
   page_ = std::move(page);
-  reported_generation_ = 0;
+  // A daemon that restores a deleted page continues its records in the new file.
+  const auto record = page_ && reported_generation_ > 0
+                          ? page_->records.read_record(reported_generation_)
+                          : std::nullopt;
+  if (!record || record->activation_time != reported_activation_time_) reported_generation_ = 0;
 }
 
 ScenarioTime PageObserver::get_power_cycle_time() const {
@@ -123,7 +151,8 @@ ScenarioTime PageObserver::get_power_cycle_time() const {
 void PageObserver::take_final_sample(SamplingStatistics& statistics) {
   const ScenarioTime time = get_power_cycle_time() - 1ns;
   if (!page_ || time <= last_sample_time_) return;
-  ClockObservation sample{time, oscillator_.read_time(time), std::nullopt, power_cycle_count_};
+  ClockObservation sample{time, oscillator_.read_time(time), std::nullopt,
+                          power_cycle_count_ + replacement_count_};
   // The process can commit further records between `time` and its SIGKILL.
   for (auto generation = page_->records.get_generation();
        generation > 0 && generation >= reported_generation_; --generation) {
@@ -144,7 +173,10 @@ void PageObserver::take_final_sample(SamplingStatistics& statistics) {
   report_sample(sample, statistics);
 }
 
-void PageObserver::report_sample(const ClockObservation& sample, SamplingStatistics& statistics) {
+void PageObserver::report_sample(ClockObservation& sample, SamplingStatistics& statistics) {
+  if (auto& reading = sample.reading) {
+    reading->weighted_standbys = numbering_.convert_mask(reading->weighted_standbys, sample.time);
+  }
   report_exchanges();
   report_sent_packets(sample.time);
   context_.checker.observe_sample(node_, sample);
@@ -180,15 +212,21 @@ bool PageObserver::report_records(ScenarioTime time, const ClockSample& sample,
   if (check_oscillator(time, sample).is_reset) {
     // No reader sees the records between a reset and the next lock.
     reported_generation_ = sample.generation;
+    reported_activation_time_ = sample.record.activation_time;
     has_record_gap_ = true;
     return false;
   }
   for (auto generation = reported_generation_ + 1; generation <= sample.generation; ++generation) {
-    const std::optional<ClockRecord> record =
+    std::optional<ClockRecord> record =
         generation == sample.generation ? sample.record : page_->records.read_record(generation);
     ++statistics.record_count;
     reported_generation_ = generation;
-    if (!record) ++statistics.missed_record_count;
+    if (record) {
+      reported_activation_time_ = record->activation_time;
+      record->weighted_standbys = numbering_.convert_mask(record->weighted_standbys, time);
+    } else {
+      ++statistics.missed_record_count;
+    }
     const bool is_visible =
         record && (record->has_locked || !has_record_gap_ || generation == sample.generation);
     if (is_visible) context_.checker.observe_record(node_, *record, !has_record_gap_);

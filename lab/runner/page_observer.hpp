@@ -6,6 +6,7 @@
 #include <mutex>
 
 #include "clock/page/page_mapping.hpp"
+#include "lab/runner/parent_numbering.hpp"
 #include "lab/runner/run_context.hpp"
 
 namespace synctree::lab {
@@ -39,6 +40,10 @@ class PageObserver {
   /// Applies the next scheduled power cycle to the crashed node: reports the page's last records,
   /// and removes it.
   void remove_page(SamplingStatistics& statistics);
+  /// Notes that the page's file was deleted or replaced. Readers keep the page that they mapped.
+  void record_file_replacement();
+  /// Call before the node starts. Moves to a replaced file, unless a daemon has restored the page.
+  void follow_file_replacement(SamplingStatistics& statistics);
 
  private:
   struct ParentCounter {
@@ -54,7 +59,7 @@ class PageObserver {
   [[nodiscard]] ScenarioTime get_power_cycle_time() const;
   /// Reports the page as it was just before that time, unless a later sample has been reported.
   void take_final_sample(SamplingStatistics& statistics);
-  void report_sample(const ClockObservation& sample, SamplingStatistics& statistics);
+  void report_sample(ClockObservation& sample, SamplingStatistics& statistics);
   /// Returns a parent that completed an exchange since the last call.
   std::optional<NodeIndex> report_exchanges();
   void report_sent_packets(ScenarioTime time);
@@ -69,6 +74,8 @@ class PageObserver {
   NodeIndex node_;
   std::mutex mutex_;
   std::uint32_t power_cycle_count_ = 0;
+  std::uint32_t replacement_count_ = 0;
+  bool is_file_replaced_ = false;
   ScenarioTime last_sample_time_{};
   const std::atomic<std::uint64_t>& sent_count_ =
       context_.state.get_wire_counters(node_).sent_count;
@@ -77,8 +84,10 @@ class PageObserver {
   OffsetForecast forecast_;   ///< Of the page, before the last sample.
   double clearable_ppb_ = 0;  ///< Of the last sample.
   std::uint64_t reported_generation_ = 0;
-  bool has_record_gap_ = false;  ///< The checker was not given `reported_generation_`.
+  OscillatorTime reported_activation_time_;  ///< Of that record.
+  bool has_record_gap_ = false;              ///< The checker was not given `reported_generation_`.
   boost::container::small_vector<ParentCounter, 3> parents_;
+  ParentNumbering numbering_;
   Oscillator oscillator_;
   std::vector<ScenarioTime> power_cycle_times_;  ///< As scheduled.
   std::string page_path_;

@@ -22,9 +22,8 @@ PageSampler::PageSampler(const RunContext& context) : context_(context) {
   for (const NodeIndex node : context.nodes) observers_.emplace_back(context, node);
 }
 
-void PageSampler::remove_page(NodeIndex node) {
-  const auto position = std::ranges::lower_bound(context_.nodes, node);
-  observers_[position - context_.nodes.begin()].remove_page(removal_statistics_);
+PageObserver& PageSampler::find_observer(NodeIndex node) {
+  return observers_[std::ranges::lower_bound(context_.nodes, node) - context_.nodes.begin()];
 }
 
 void PageSampler::start_sampling() {

@@ -22,10 +22,15 @@ class PageSampler {
   /// Waits for the end of the scenario, and rethrows the error of a failed thread.
   [[nodiscard]] SamplingStatistics finish_sampling();
 
-  /// See `PageObserver::remove_page`. Call it on the thread that calls `finish_sampling`.
-  void remove_page(NodeIndex node);
+  // See `PageObserver`. Call these on the thread that calls `finish_sampling`.
+  void remove_page(NodeIndex node) { find_observer(node).remove_page(removal_statistics_); }
+  void record_file_replacement(NodeIndex node) { find_observer(node).record_file_replacement(); }
+  void follow_file_replacement(NodeIndex node) {
+    find_observer(node).follow_file_replacement(removal_statistics_);
+  }
 
  private:
+  [[nodiscard]] PageObserver& find_observer(NodeIndex node);
   [[nodiscard]] SamplingStatistics sample_nodes(NodeIndex first_index, NodeIndex node_count);
 
   const RunContext& context_;

@@ -68,6 +68,13 @@ FaultSchedule build_fault_schedule(const Scenario& scenario, NodeIndex node) {
 
 }  // namespace
 
+bool requires_daemon(const Scenario& scenario, NodeIndex node) {
+  return std::ranges::any_of(scenario.nodes[node].events, [&](std::uint32_t index) {
+    const ScenarioEvent& event = scenario.events[index];
+    return event.action == EventAction::kReconfigure || !event.files.empty() || event.is_orderly;
+  });
+}
+
 HostResources read_host_resources() {
   cpu_set_t cores;
   check_system_call(::sched_getaffinity(0, sizeof cores, &cores), "sched_getaffinity");
@@ -88,7 +95,7 @@ std::vector<PlannedProcess> plan_processes(const Scenario& scenario,
   std::vector<PlannedProcess> processes;
   std::map<FaultSchedule, std::vector<NodeIndex>> radio_groups;
   for (const NodeIndex node : nodes) {
-    if (scenario.nodes[node].role == Role::kRadio) {
+    if (scenario.nodes[node].role == Role::kRadio && !requires_daemon(scenario, node)) {
       radio_groups[build_fault_schedule(scenario, node)].push_back(node);
     } else {
       processes.push_back({{node}});

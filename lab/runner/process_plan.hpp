@@ -21,6 +21,9 @@ struct HostResources {
 
 [[nodiscard]] HostResources read_host_resources();
 
+/// Returns whether an event needs the signals or files of `node`, which a hosted radio lacks.
+[[nodiscard]] bool requires_daemon(const Scenario& scenario, NodeIndex node);
+
 /// Returns the CPU time that `node` takes in each second, if radios share radio hosts.
 [[nodiscard]] Duration estimate_node_load(const Scenario& scenario, NodeIndex node);
 
@@ -28,6 +31,7 @@ struct HostResources {
 /// default is what the host can run with slack. Past that, radios share hosts, except those that a
 /// crash or pause names. If those exceed the limit too, they share hosts with radios that have the
 /// same transitions.
+/// A radio for which `requires_daemon` holds never shares a host.
 [[nodiscard]] std::vector<PlannedProcess> plan_processes(const Scenario& scenario,
                                                          std::span<const NodeIndex> nodes,
                                                          const HostResources& resources);

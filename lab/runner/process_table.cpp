@@ -54,12 +54,15 @@ void ProcessTable::signal_node(NodeIndex node, int signal_number) {
   Entry& entry = entries_[entry_indices_[node]];
   if (!entry.child) return;
   entry.child->send_signal(signal_number);
-  entry.is_killed |= signal_number == SIGKILL;
+  entry.is_killed |= signal_number == SIGKILL || signal_number == SIGTERM;
 }
 
 void ProcessTable::reap_node(NodeIndex node) {
   Entry& entry = entries_[entry_indices_[node]];
-  if (std::exchange(entry.is_killed, false)) entry.child.reset();
+  if (!std::exchange(entry.is_killed, false)) return;
+  constexpr Duration kOrderlyExitTimeout = 1s;
+  entry.child->wait_for_exit(kOrderlyExitTimeout);
+  entry.child.reset();
 }
 
 void ProcessTable::check_processes() const {

@@ -28,7 +28,7 @@ class ProcessTable {
 
   void start_node(NodeIndex node);
   void signal_node(NodeIndex node, int signal_number);
-  /// Waits until the node's process has exited, if it was sent SIGKILL.
+  /// Waits until the node's process has exited, if it was sent SIGKILL or SIGTERM.
   void reap_node(NodeIndex node);
 
   /// Throws `std::runtime_error` if a process has ended that the lab did not kill.

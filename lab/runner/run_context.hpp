@@ -15,6 +15,7 @@ struct RunContext {
   Checker& checker;
   const PeerPlan& peers;
   std::span<const NodeIndex> nodes;  ///< Those of this host, ascending.
+  Duration poll_interval{};          ///< Of the servers.
 };
 
 }  // namespace synctree::lab

@@ -185,19 +185,31 @@ def test_observer_compares_a_page_with_true_time(network, tmp_path):
     assert 0 < time_ns / 1e9 - SCENARIO_EPOCH_S < 600
 
 
-@pytest.mark.parametrize(
-    "action, keys",
-    [
-        ("reconfigure", {}),
-        ("delete_files", {"files": ["page"]}),
-        ("restore_files", {"files": ["state"], "backup_s": 1}),
-        ("crash", {"orderly": True}),
-    ],
-)
-def test_event_that_only_the_simulator_applies_is_bad_input(tmp_path, action, keys):
-    scenario = write_scenario(tmp_path, event=[make_event(5, action, "radio-1", **keys)])
-    result = run_lab("run", scenario, tmp_path, expected_status=2)
-    assert f"{action} event at 5 s requires `simulate`" in result.stderr
+def test_operations_take_effect_and_every_promise_holds(network, tmp_path):
+    events = [
+        make_event(14, "reconfigure", "radio-0", peers=["relay-0"], remove=True),
+        make_event(14, "delete_files", "radio-1", files=["page", "checkpoint", "state"]),
+        make_event(14, "crash", "radio-2", duration_s=2),
+        make_event(15, "delete_files", "radio-2", files=["page"]),
+        make_event(14, "crash", "radio-3", duration_s=2),
+        make_event(15, "restore_files", "radio-3", files=["page", "state"], backup_s=12),
+        make_event(14, "crash", "radio-4", duration_s=0, orderly=True),
+        make_event(0, "reconfigure", "relay-1", peers=["gm-a"], remove=True, duration_s=14),
+    ]
+    run = LiveRun(network, tmp_path, "--trace", "r*", duration_s=25, event=events, max_radio_processes=0)
+    run.wait_for_exit(0)
+    trace = read_trace(tmp_path)
+    assert list_changes(trace, "radio-0", "parent")[-1] == "relay-1"
+    assert list_changes(trace, "relay-1", "parent")[0] == "gm-b"
+    assert list_changes(trace, "radio-1", "state") == ["locked"]
+    assert "free-running" in list_changes(trace, "radio-2", "state")
+    for node, event in [
+        ("relay-1", "reloaded"),
+        ("radio-1", "clock_page_restored"),
+        ("radio-3", "state_file_copied"),
+        ("radio-4", "stopped"),
+    ]:
+        assert event in (tmp_path / f"logs/{node}.log").read_text(), node
 
 
 def test_too_many_nodes_is_bad_input(tmp_path):
