@@ -26,6 +26,7 @@ struct Hello {
   std::array<char, 12> magic{"synctreelab"};
   HostIndex host_index = 0;
   RunIdentity identity{};
+  std::uint32_t capacity = 0;
 };
 
 /// Returns a closed descriptor, and sets errno, if `address` is not available.
@@ -44,18 +45,20 @@ FileDescriptor bind_socket(const HostAddress& address) {
 /// Each host connects to those with a lower index.
 class Handshake {
  public:
-  Handshake(const std::vector<HostAddress>& hosts, HostIndex own_index, const RunIdentity& identity)
+  Handshake(const std::vector<HostAddress>& hosts, HostIndex own_index, const RunIdentity& identity,
+            std::uint32_t capacity)
       : hosts_(hosts),
-        hello_{.host_index = own_index, .identity = identity},
+        hello_{.host_index = own_index, .identity = identity, .capacity = capacity},
         listener_(bind_socket(hosts[own_index])),
-        connections_(hosts.size()) {
+        connections_(hosts.size()),
+        capacities_(hosts.size(), capacity) {
     if (!listener_.is_open() || ::listen(listener_.get(), kMaxHostCount) < 0) {
       throw InputError(fmt::format("--host-index {}: cannot listen on {}: {}", own_index,
                                    hosts[own_index].text, std::strerror(errno)));
     }
   }
 
-  std::vector<Connection> connect_hosts(Duration timeout) {
+  ConnectedHosts connect_hosts(Duration timeout) {
     const MonotonicTime deadline = read_monotonic_time() + timeout;
     // A refusal waits for the other hosts too, so that each of them sees the difference.
     while (!list_missing_hosts().empty() && read_monotonic_time() < deadline) {
@@ -68,7 +71,7 @@ class Handshake {
       throw std::runtime_error(fmt::format("{} did not connect within {:g} s",
                                            fmt::join(missing, ", "), to_seconds(timeout)));
     }
-    return std::move(connections_);
+    return {std::move(connections_), std::move(capacities_)};
   }
 
  private:
@@ -152,13 +155,16 @@ class Handshake {
     refuse_if(hello.identity.build != hello_.identity.build,
               "has a different build of the lab or of synctreed than this host");
     // A host that was restarted meanwhile replaces its connection.
-    if (index != hello_.host_index) connections_[index] = std::move(connection);
+    if (index == hello_.host_index) return;
+    connections_[index] = std::move(connection);
+    capacities_[index] = std::max(hello.capacity, 1U);
   }
 
   const std::vector<HostAddress>& hosts_;
   Hello hello_;
   FileDescriptor listener_;
   std::vector<Connection> connections_;
+  std::vector<std::uint32_t> capacities_;
   std::list<Attempt> pending_;
   std::string refusal_;
 };
@@ -171,9 +177,10 @@ Digest compute_digest(std::string_view bytes) {
   return digest;
 }
 
-std::vector<Connection> connect_hosts(const std::vector<HostAddress>& hosts, HostIndex own_index,
-                                      const RunIdentity& identity, Duration timeout) {
-  return Handshake(hosts, own_index, identity).connect_hosts(timeout);
+ConnectedHosts connect_hosts(const std::vector<HostAddress>& hosts, HostIndex own_index,
+                             const RunIdentity& identity, std::uint32_t capacity,
+                             Duration timeout) {
+  return Handshake(hosts, own_index, identity, capacity).connect_hosts(timeout);
 }
 
 }  // namespace synctree::lab

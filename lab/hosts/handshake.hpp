@@ -22,11 +22,17 @@ struct RunIdentity {
   Digest options;
 };
 
-/// Listens on `hosts[own_index]` until it returns the connections, by host index. Its own is
-/// closed. Throws `InputError` if it cannot listen or a host's identity differs, and
-/// `std::runtime_error` if a host is still missing after `timeout`.
-[[nodiscard]] std::vector<Connection> connect_hosts(const std::vector<HostAddress>& hosts,
-                                                    HostIndex own_index,
-                                                    const RunIdentity& identity, Duration timeout);
+/// Each vector is by host index.
+struct ConnectedHosts {
+  std::vector<Connection> connections;  ///< This host's own is closed.
+  std::vector<std::uint32_t> capacities;
+};
+
+/// Listens on `hosts[own_index]` until it returns, and tells the others its `capacity`. Throws
+/// `InputError` if it cannot listen or a host's identity differs, and `std::runtime_error` if a
+/// host is still missing after `timeout`.
+[[nodiscard]] ConnectedHosts connect_hosts(const std::vector<HostAddress>& hosts,
+                                           HostIndex own_index, const RunIdentity& identity,
+                                           std::uint32_t capacity, Duration timeout);
 
 }  // namespace synctree::lab

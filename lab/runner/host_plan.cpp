@@ -1,5 +1,7 @@
 #include "lab/runner/host_plan.hpp"
 
+#include <numeric>
+
 #include "lab/runner/process_plan.hpp"
 
 namespace synctree::lab {
@@ -34,7 +36,8 @@ std::vector<NodeIndex> sort_by_preferred_parent(const Scenario& scenario) {
 
 }  // namespace
 
-std::vector<HostIndex> assign_hosts(const Scenario& scenario, std::size_t host_count) {
+std::vector<HostIndex> assign_hosts(const Scenario& scenario,
+                                    std::span<const std::uint32_t> capacities) {
   const std::vector<NodeIndex> order = sort_by_preferred_parent(scenario);
   // Integers, so that every host computes the same result.
   const auto get_load = [&](NodeIndex node) -> std::uint64_t {
@@ -43,9 +46,16 @@ std::vector<HostIndex> assign_hosts(const Scenario& scenario, std::size_t host_c
   std::uint64_t total_load = 0;
   for (const NodeIndex node : order) total_load += get_load(node);
   std::vector<HostIndex> node_hosts(order.size());
+  const auto total_capacity = std::accumulate(capacities.begin(), capacities.end(), __uint128_t{});
   std::uint64_t earlier_load = 0;
+  HostIndex host = 0;
+  __uint128_t cumulative_capacity = capacities.front();
   for (const NodeIndex node : order) {
-    node_hosts[node] = (earlier_load + get_load(node) / 2) * host_count / total_load;
+    while ((earlier_load + get_load(node) / 2) * total_capacity >=
+           cumulative_capacity * total_load) {
+      cumulative_capacity += capacities[++host];
+    }
+    node_hosts[node] = host;
     earlier_load += get_load(node);
   }
   return node_hosts;

@@ -8,9 +8,11 @@
 
 namespace synctree::lab {
 
-/// Returns the host of each node. Hosts get equal loads, and consecutive parts of the tree of
-/// preferred parents, so that few packets cross. A host may get no node.
-[[nodiscard]] std::vector<HostIndex> assign_hosts(const Scenario& scenario, std::size_t host_count);
+/// Returns the host of each node. Hosts get loads in proportion to their positive `capacities`, and
+/// consecutive parts of the tree of preferred parents, so that few packets cross. A host may get no
+/// node.
+[[nodiscard]] std::vector<HostIndex> assign_hosts(const Scenario& scenario,
+                                                  std::span<const std::uint32_t> capacities);
 
 /// Returns the ascending indices of the nodes that `node_hosts` assigns to `host`.
 [[nodiscard]] std::vector<NodeIndex> list_host_nodes(std::span<const HostIndex> node_hosts,

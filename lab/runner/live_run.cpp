@@ -5,6 +5,7 @@
 
 #include "lab/hosts/handshake.hpp"
 #include "lab/model/byte_archive.hpp"
+#include "lab/runner/host_capacity.hpp"
 #include "lab/runner/host_plan.hpp"
 #include "lab/runner/host_run.hpp"
 #include "lab/runner/node_programs.hpp"
@@ -33,6 +34,21 @@ RunIdentity identify_run(const Scenario& scenario, const LiveRunOptions& options
           compute_digest(settings)};
 }
 
+/// Like `assign_hosts`, but throws `InputError` if a host gets too many nodes.
+std::vector<HostIndex> plan_hosts(const Scenario& scenario,
+                                  std::span<const std::uint32_t> capacities) {
+  std::vector<HostIndex> node_hosts = assign_hosts(scenario, capacities);
+  std::vector<std::size_t> node_counts(capacities.size());
+  for (const HostIndex host : node_hosts) ++node_counts[host];
+  if (const std::size_t count = std::ranges::max(node_counts); count > kMaxHostNodeCount) {
+    throw InputError(fmt::format(
+        "a live run has at most {} nodes on a host, but {} has {}; lower radio_scale, add --hosts "
+        "or simulate",
+        kMaxHostNodeCount, scenario.name, count));
+  }
+  return node_hosts;
+}
+
 /// One host's part in a run, from the first connection to the exit status.
 class LiveRun {
  public:
@@ -40,7 +56,7 @@ class LiveRun {
       : scenario_(scenario),
         options_(options),
         report_result_(report),
-        node_hosts_(assign_hosts(scenario, options.count_hosts())) {}
+        node_hosts_(scenario.nodes.size()) {}
 
   int run_scenario() {
     if (options_.count_hosts() == 1) {
@@ -60,10 +76,12 @@ class LiveRun {
   RunExit run_with_other_hosts() {
     const std::string name = describe_host(options_.hosts, options_.host_index);
     try {
-      mesh_ = std::make_unique<HostMesh>(
-          options_.hosts, options_.host_index,
-          connect_hosts(options_.hosts, options_.host_index, identify_run(scenario_, options_),
-                        options_.host_timeout));
+      ConnectedHosts hosts = connect_hosts(
+          options_.hosts, options_.host_index, identify_run(scenario_, options_),
+          measure_host_capacity(scenario_, options_.count_hosts()), options_.host_timeout);
+      node_hosts_ = plan_hosts(scenario_, hosts.capacities);
+      mesh_ = std::make_unique<HostMesh>(options_.hosts, options_.host_index,
+                                         std::move(hosts.connections));
       phases_.end_phase("connect");
       return {run_nodes()};
     } catch (const RunEnded& error) {
@@ -128,14 +146,7 @@ class LiveRun {
 }  // namespace
 
 void check_live_limits(const Scenario& scenario, std::size_t host_count) {
-  std::vector<std::size_t> node_counts(host_count);
-  for (const HostIndex host : assign_hosts(scenario, host_count)) ++node_counts[host];
-  if (const std::size_t count = std::ranges::max(node_counts); count > kMaxHostNodeCount) {
-    throw InputError(fmt::format(
-        "a live run has at most {} nodes on a host, but {} has {}; lower radio_scale, add --hosts "
-        "or simulate",
-        kMaxHostNodeCount, scenario.name, count));
-  }
+  plan_hosts(scenario, std::vector<std::uint32_t>(host_count, 1));
   if (host_count > 1 && scenario.timestamping == Timestamping::kKernel) {
     throw InputError("timestamping = \"kernel\" requires one host, whose kernel sees both ends");
   }

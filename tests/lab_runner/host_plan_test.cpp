@@ -18,7 +18,7 @@ TEST(HostPlan, BalancesTheLoadAndKeepsRadiosWithTheirPreferredRelay) {
   for (NodeIndex node = kRadioNode; node < scenario.nodes.size(); node += 2) {
     std::ranges::reverse(scenario.nodes[node].parents);
   }
-  const std::vector<HostIndex> hosts = assign_hosts(scenario, 2);
+  const std::vector<HostIndex> hosts = assign_hosts(scenario, std::array{1U, 1U});
   EXPECT_NEAR(list_host_nodes(hosts, 0).size(), 500, 10);
   std::size_t separated_count = 0;
   for (NodeIndex node = kRadioNode; node < scenario.nodes.size(); ++node) {
@@ -27,12 +27,18 @@ TEST(HostPlan, BalancesTheLoadAndKeepsRadiosWithTheirPreferredRelay) {
   EXPECT_LT(separated_count, 10);
 }
 
+TEST(HostPlan, GivesASlowHostLess) {
+  const Scenario scenario = TestScenario{.settings = "radio_scale = 1000"}.parse_text();
+  const std::vector<HostIndex> hosts = assign_hosts(scenario, std::array{400U, 100U, 500U});
+  EXPECT_NEAR(list_host_nodes(hosts, 1).size(), 100, 5);
+}
+
 TEST(HostPlan, AssignsRelaysThatPreferEachOther) {
   Scenario scenario = TestScenario{}.parse_text();
   for (const NodeIndex node : {kFirstRelayNode, kSecondRelayNode}) {
     std::ranges::reverse(scenario.nodes[node].parents);
   }
-  const std::vector<HostIndex> hosts = assign_hosts(scenario, 200);
+  const std::vector<HostIndex> hosts = assign_hosts(scenario, std::vector(200, 1U));
   EXPECT_EQ(std::set(hosts.begin(), hosts.end()).size(), 4);
   EXPECT_LT(std::ranges::max(hosts), 200);
 }
