@@ -196,7 +196,9 @@ def test_operations_take_effect_and_every_promise_holds(network, tmp_path):
         make_event(14, "crash", "radio-4", duration_s=0, orderly=True),
         make_event(0, "reconfigure", "relay-1", peers=["gm-a"], remove=True, duration_s=14),
     ]
-    run = LiveRun(network, tmp_path, "--trace", "r*", duration_s=25, event=events, max_radio_processes=0)
+    run = LiveRun(
+        network, tmp_path, "--trace", "r*", duration_s=25, event=events, max_radio_processes=0
+    )
     run.wait_for_exit(0)
     trace = read_trace(tmp_path)
     assert list_changes(trace, "radio-0", "parent")[-1] == "relay-1"
