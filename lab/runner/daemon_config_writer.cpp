@@ -52,7 +52,7 @@ void declare_third_parties(const Scenario& scenario, const std::vector<ParentCon
     const ScenarioNode& entry = scenario.nodes[parent];
     const auto limit = scenario.oscillator_classes[entry.oscillator_class].declared_max_error_ns;
     if (!peers.contains(parent)) continue;
-    toml::table limits{{"tai_offset_s", 0}};  // ptp4l does not set currentUtcOffsetValid.
+    toml::table limits{{"timescale", "tai"}};  // ptp4l does not set currentUtcOffsetValid.
     if (entry.role == Role::kRelay && limit) {
       limits.insert("max_error_ns", *limit);
       limits.insert("no_synctree_ancestor", true);

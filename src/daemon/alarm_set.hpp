@@ -15,15 +15,16 @@ enum class Alarm : std::uint8_t {
   kClockPageLost,
   kDuplicateIdentity,
   kFloorLowered,
+  kLeapTableOutdated,
   kLockDelayed,
   kStateFileOutdated,
-  kUtcFileOutdated,
+  kUtcOffsetConflict,
   kUtcOffsetUnknown
 };
 inline constexpr std::array kAlarmNames{
-    "cannot_lock",         "clients_preempted", "clock_page_lost",
-    "duplicate_identity",  "floor_lowered",     "lock_delayed",
-    "state_file_outdated", "utc_file_outdated", "utc_offset_unknown"};
+    "cannot_lock",         "clients_preempted",   "clock_page_lost", "duplicate_identity",
+    "floor_lowered",       "leap_table_outdated", "lock_delayed",    "state_file_outdated",
+    "utc_offset_conflict", "utc_offset_unknown"};
 
 class AlarmSet {
  public:

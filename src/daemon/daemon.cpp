@@ -62,7 +62,8 @@ std::int64_t get_integer(const Json& request, const char* key, std::int64_t min,
 }
 
 UtcReport read_utc_report(const Json& request) {
-  UtcReport report{.leap_s = static_cast<int>(get_integer(request, "leap_s", -1, 1))};
+  UtcReport report{.leap_s = static_cast<int>(get_integer(request, "leap_s", -1, 1)),
+                   .origin = UtcOrigin::kCaller};
   if (request.contains("utc_offset_s")) {
     report.utc_offset_s = get_integer(request, "utc_offset_s", 0, kMaxUtcOffsetS);
   }
@@ -152,7 +153,7 @@ Daemon::Daemon(EventLoop& loop, std::string config_path)
              {"state", to_string(runtime_.get_status().clock.state)}});
   alarms_.update_alarm(Alarm::kCannotLock, check_lock_feasibility(config_).error);
   if (config_.node.role == Role::kGrandmaster || config_.node.has_local_reference)
-    reference_monitor_.emplace(loop_, runtime_, config_, alarms_);
+    reference_monitor_.emplace(loop_, runtime_, config_, alarms_, leap_table_monitor_);
 }
 
 void Daemon::run() {
@@ -259,8 +260,10 @@ void Daemon::confirm_after_save(const std::shared_ptr<ReplyGenerator>& reply) {
 
 void Daemon::apply_config(DaemonConfig loaded) {
   DaemonConfig next = prepare_reload(config_, std::move(loaded), config_path_);
+  next.node.leap_table = config_.node.leap_table;
   runtime_.reconfigure(next.node);
   config_ = std::move(next);
+  leap_table_monitor_.request_update();
   monitor_parent_interfaces();
   log_event(LogLevel::kInfo, "reloaded", {{"path", config_path_}});
   alarms_.update_alarm(Alarm::kCannotLock, check_lock_feasibility(config_).error);

@@ -62,6 +62,7 @@ class Daemon {
   NodeRuntime runtime_;
   ConfigReloader config_reloader_;
   AlarmSet alarms_;
+  LeapTableMonitor leap_table_monitor_{loop_, runtime_, config_, alarms_};
   HealthMonitor health_monitor_;
   StateSaver state_saver_;
   std::list<InterfaceMonitor> interface_monitors_;

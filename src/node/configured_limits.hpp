@@ -19,6 +19,7 @@ namespace synctree {
 /// For a grandmaster's reference and a local one.
 [[nodiscard]] inline SourceLimits make_reference_limits(const NodeConfig& config) {
   SourceLimits limits = make_node_limits(config);
+  limits.tai_offset_s = config.reference_timescale;
   limits.max_error_ns = config.max_reference_error_ns;
   limits.max_steering_ppb = config.max_steering_ppb;
   limits.allows_holdover = config.holdover_budget_ns.has_value();

@@ -9,11 +9,12 @@ namespace {
 /// Without `tai_offset_s`, the offset is 0 or the UTC offset, which is below this value.
 constexpr double kMaxImpliedOffsetS = 64;
 
-double compute_offset_change_ns(std::optional<std::int16_t> first_s,
-                                std::optional<std::int16_t> second_s) {
-  if (first_s == second_s) return 0;
-  return 1e9 * (std::abs(first_s.value_or(0) - second_s.value_or(0)) +
-                (first_s && second_s ? 0 : kMaxImpliedOffsetS));
+/// A first declaration corrects none, so a step that comes with it is the source's.
+double compute_offset_change_ns(std::optional<std::int16_t> declared_s,
+                                std::optional<std::int16_t> earlier_s) {
+  if (!earlier_s) return 0;
+  return 1e9 *
+         (std::abs(declared_s.value_or(0) - *earlier_s) + (declared_s ? 0 : kMaxImpliedOffsetS));
 }
 
 /// Returns how much farther a phase can move in `duration` under `declared`.

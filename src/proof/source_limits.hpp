@@ -25,8 +25,8 @@ struct SourceLimits {
   double max_error_ns = 0;
   double max_steering_ppb = 0;
   bool allows_holdover = false;
+  std::optional<std::int16_t> tai_offset_s;  ///< A `Timescale`.
   // Of a third-party parent.
-  std::optional<std::int16_t> tai_offset_s;
   OscillatorLimits remote_clock;
   /// Also empty in a record that stored only `allows_holdover`.
   std::optional<double> holdover_budget_ns;

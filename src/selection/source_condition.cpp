@@ -20,7 +20,7 @@ constexpr std::array<ConditionText, static_cast<std::size_t>(SourceCondition::kU
      "the third-party parent needs max_error_ns and, if it is a relay, no_synctree_ancestor"},
     {"ambiguous_timescale",
      "the parent announces neither TAI nor UTC with a valid offset, or contradicts "
-     "third_party.tai_offset_s; correct the parent or that key"},
+     "third_party.timescale or the leap table; correct the parent, that key or tzdata"},
     {"impossible_date", "the source's date precedes this version, or its UTC offset is impossible"},
     {"synchronization_uncertain", "the parent sets synchronizationUncertain"},
     {"reference_lost", "the grandmaster is not on its reference"},

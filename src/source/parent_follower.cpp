@@ -54,10 +54,10 @@ void ParentFollower::apply_parent_list() {
       sources_.push_back(std::move(*unchanged));
       previous.erase(unchanged);
     } else {
-      sources_.push_back(
-          std::make_unique<Source>(ParentSession{parent, port_, ++session_count_,
-                                                 static_cast<std::uint32_t>(random_engine_())},
-                                   config_));
+      sources_.push_back(std::make_unique<Source>(
+          ParentSession{parent, port_, ++session_count_,
+                        static_cast<std::uint32_t>(random_engine_()), config_.leap_table},
+          config_));
     }
   }
   for (const auto& removed : previous) {

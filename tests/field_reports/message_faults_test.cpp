@@ -53,7 +53,7 @@ using TimescaleFlags = testing::TestWithParam<std::tuple<bool, bool>>;
 INSTANTIATE_TEST_SUITE_P(, TimescaleFlags, testing::Combine(testing::Bool(), testing::Bool()));
 
 TEST_P(TimescaleFlags, RadioHasTaiAndTheUtcOffsetAcrossFailover) {
-  const TimeProperties announced{.current_utc_offset = 38,
+  const TimeProperties announced{.current_utc_offset = 37,
                                  .current_utc_offset_valid = std::get<0>(GetParam()),
                                  .ptp_timescale = std::get<1>(GetParam())};
   MessageNetwork network(ExchangeMode::kShort);
@@ -61,7 +61,8 @@ TEST_P(TimescaleFlags, RadioHasTaiAndTheUtcOffsetAcrossFailover) {
   const auto& alternate = network.add_host(Role::kGrandmaster);
   auto& relay = network.add_host(Role::kRelay, {0, 1});
   if (!announced.current_utc_offset_valid) {
-    relay.config.parents.at(0).third_party.tai_offset_s = announced.ptp_timescale ? 0 : 38;
+    relay.config.parents.at(0).third_party.tai_offset_s =
+        announced.ptp_timescale ? kTaiTimescale : kUtcTimescale;
     relay.start_node();
   }
   auto& radio = network.add_host(Role::kRadio, {2});
@@ -69,7 +70,7 @@ TEST_P(TimescaleFlags, RadioHasTaiAndTheUtcOffsetAcrossFailover) {
     if (packet.destination == make_endpoint(0)) message.session.reset();
     if (packet.source != make_endpoint(0)) return true;
     message.grandmaster.time_properties = announced;
-    if (!announced.ptp_timescale) message.timestamp -= 38s;
+    if (!announced.ptp_timescale) message.timestamp -= 37s;
     return true;
   };
   network.run_for(kFirstLockTimeout);

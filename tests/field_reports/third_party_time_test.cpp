@@ -1,6 +1,4 @@
 // Parents and references whose own messages show that their time or their UTC data is wrong.
-#include <gtest/gtest-spi.h>
-
 #include "tests/field_reports/third_party_network.hpp"
 
 namespace synctree::test {
@@ -30,12 +28,13 @@ TEST_F(ThirdPartyTime, AmbiguousTimescaleNeedsADeclaration) {
     auto& client = network.add_host(Role::kRadio, {0});
     expect_refusal(client, "ambiguous_timescale");
 
-    client.config.parents.at(0).third_party.tai_offset_s = 37;
+    client.config.parents.at(0).third_party.tai_offset_s = kUtcTimescale;
     client.start_node();
     network.run_for(kRelockTimeout);
     EXPECT_TRUE(network.holds_lock(client, server));
     EXPECT_EQ(client.record.value().time_properties,
-              TimeProperties{.time_traceable = properties.time_traceable});
+              (TimeProperties{.current_utc_offset_valid = properties.current_utc_offset_valid,
+                              .time_traceable = properties.time_traceable}));
   }
 }
 
@@ -75,57 +74,75 @@ TEST_F(ThirdPartyTime, ValidFlagBeforeTheFirstReplyDoesNotProveTai) {
   expect_refusal(client, "ambiguous_timescale");
 }
 
-TEST_F(ThirdPartyTime, DeclaredUtcOffsetThatAnnounceContradictsIsRefusedUntilItIsCorrected) {
-  // After a leap second: a new offset, valid or not, and a leftover flag. Then ptpd with UTC data.
-  for (const auto& [tai_offset_s, properties] :
-       std::vector<std::pair<std::int16_t, TimeProperties>>{
-           {38,
-            {.current_utc_offset = 38, .current_utc_offset_valid = true, .ptp_timescale = false}},
-           {36,
-            {.current_utc_offset = 36, .current_utc_offset_valid = true, .ptp_timescale = false}},
-           {38, {.current_utc_offset = 38, .ptp_timescale = false}},
-           {36, {.current_utc_offset = 36, .ptp_timescale = false}},
-           {38, {.leap61 = true, .ptp_timescale = false}},
-           {0, {.current_utc_offset_valid = true}}}) {
-    edit_response = make_shifted_parent(tai_offset_s * -1s, properties);
-    auto& client = network.add_host(Role::kRadio, {0});
-    client.config.parents.at(0).third_party.tai_offset_s = 37;
-    client.start_node();
-    expect_refusal(client, "ambiguous_timescale");
+/// A new client declares that its parent stamps UTC.
+class ThirdPartyOnUtc : public ThirdPartyTest {
+ protected:
+  static constexpr Duration kJuly2027 = std::chrono::sys_days{2027y / 7 / 1}.time_since_epoch();
+  static constexpr Duration kHalfYear = 184 * 24h;
 
-    client.config.parents.at(0).third_party.tai_offset_s = tai_offset_s;
+  /// Returns the client's error at a TAI - UTC of `offset_s`; empty if it does not lock.
+  std::optional<double> measure_error_ns(int offset_s, const TimeProperties& properties,
+                                         const LeapTable& table) {
+    edit_response = make_shifted_parent(date_shift - offset_s * 1s, properties);
+    auto& client = network.add_host(Role::kRadio, {0});
+    client.config.parents.at(0).third_party.tai_offset_s = kUtcTimescale;
+    client.config.leap_table = table;
     client.start_node();
     network.run_for(kRelockTimeout);
-    EXPECT_TRUE(network.holds_lock(client, server));
+    if (!client.is_locked()) {
+      EXPECT_STREQ(to_string(client.get_status().reason), "ambiguous_timescale");
+      return std::nullopt;
+    }
+    EXPECT_EQ(client.record.value().time_properties.current_utc_offset, offset_s);
+    return to_nanoseconds(client.read_page().time.time_since_epoch() - date_shift -
+                          server.read_clocks().oscillator.time_since_epoch());
+  }
+
+  static TimeProperties make_properties(int offset_s, bool is_valid, int leap_s = 0) {
+    return {static_cast<std::int16_t>(offset_s), leap_s > 0, leap_s < 0, is_valid, false};
+  }
+
+  Duration date_shift = kHalfYear;  ///< From January 2027.
+};
+
+TEST_F(ThirdPartyOnUtc, TableGivesALeapSecondThatTheParentDoesNotAnnounce) {
+  const LeapTable table{{{kJuly2027, 38}}, kJuly2027 + kHalfYear};
+  // ptpd has added the leap second to an offset of 0. ptp4l keeps its old offset, or its flag too.
+  for (const TimeProperties& properties :
+       {make_properties(1, false), make_properties(0, false, 1), make_properties(37, false),
+        make_properties(37, true), make_properties(37, true, 1), make_properties(38, true)})
+    EXPECT_LT(std::abs(measure_error_ns(38, properties, table).value_or(HUGE_VAL)), 1000);
+}
+
+TEST_F(ThirdPartyOnUtc, LeapSecondBackToTheDefaultOffsetIsSeen) {
+  date_shift = 2 * kHalfYear;
+  for (const std::int16_t previous_s : std::array<std::int16_t, 2>{36, 38}) {
+    const LeapTable table{{{kJuly2027, previous_s}, {kJuly2027 + kHalfYear, 37}},
+                          kJuly2027 + 366 * 24h};
+    EXPECT_LT(std::abs(measure_error_ns(37, make_properties(37, false), table).value_or(HUGE_VAL)),
+              1000);
   }
 }
 
-TEST_F(ThirdPartyTime, KnownFailureLeapSecondBackToTheDefaultOffsetIsNotSeen) {
-  // The parent stamps UTC and announces 37, after a leap second from `declared_s`.
-  edit_response = make_shifted_parent(-37s, {.current_utc_offset = 37, .ptp_timescale = false});
-  for (const int declared_s : {36, 38}) {
-    auto& client = network.add_host(Role::kRadio, {0});
-    client.config.parents.at(0).third_party.tai_offset_s = declared_s;
-    client.start_node();
-    network.run_for(kRelockTimeout);
-    EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(client.is_locked()), "is_locked");
-    EXPECT_NEAR(client.get_error_ns(), (declared_s - 37) * 1e9, 1000);
-  }
+TEST_F(ThirdPartyOnUtc, AfterTheEndOfTheTableOnlyAPresentOffsetGivesALock) {
+  for (const TimeProperties& properties :
+       {make_properties(1, false), make_properties(37, false), make_properties(37, true, 1)})
+    EXPECT_EQ(measure_error_ns(38, properties, {}), std::nullopt);
+  for (const bool is_valid : {false, true})
+    EXPECT_LT(std::abs(measure_error_ns(38, make_properties(38, is_valid), {}).value_or(HUGE_VAL)),
+              1000);
 }
 
-TEST_F(ThirdPartyTime, KnownFailureLeapSecondWithAClearedFlagAndAnImpossibleOffsetIsNotSeen) {
-  // The parent has added the leap second to an offset of 0.
-  edit_response = make_shifted_parent(-38s, {.current_utc_offset = 1, .ptp_timescale = false});
-  auto& client = network.add_host(Role::kRadio, {0});
-  client.config.parents.at(0).third_party.tai_offset_s = 37;
-  client.start_node();
-  network.run_for(kRelockTimeout);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(client.is_locked()), "is_locked");
-  EXPECT_NEAR(client.get_error_ns(), -1e9, 1000);
+TEST_F(ThirdPartyOnUtc, AnnounceThatContradictsTheTableOrTheDeclarationIsRefused) {
+  date_shift = {};
+  for (const TimeProperties& properties :
+       {make_properties(38, true), make_properties(36, false), make_properties(37, false, 1),
+        make_properties(0, false, -1), TimeProperties{.current_utc_offset_valid = true}})
+    EXPECT_EQ(measure_error_ns(38, properties, {}), std::nullopt);
 }
 
 /// A relay with one client has locked to a parent that stamps UTC.
-class EditedTaiOffset : public ThirdPartyTest {
+class EditedTimescale : public ThirdPartyTest {
  protected:
   void lock_relay(std::optional<std::int16_t> tai_offset_s, bool is_offset_valid) {
     properties.current_utc_offset_valid = is_offset_valid;
@@ -160,49 +177,38 @@ class EditedTaiOffset : public ThirdPartyTest {
   TestNetwork::Host& client = network.add_host(Role::kRadio, {1});
 };
 
-TEST_F(EditedTaiOffset, FirstDeclarationAtARebootExcusesNoStep) {
+TEST_F(EditedTimescale, FirstDeclarationAtARebootExcusesNoStep) {
   lock_relay(std::nullopt, true);
   step_parent(2ms);
-  reboot_relay(37);
+  reboot_relay(kUtcTimescale);
   EXPECT_TRUE(stays_within_bound());
   EXPECT_TRUE(relay.is_locked());
   step_parent(0s);
-  reboot_relay(37);
+  reboot_relay(kUtcTimescale);
   network.run_for(90s);
   EXPECT_TRUE(client.is_locked());
   EXPECT_LT(std::abs(client.get_error_ns()), 1000);
 }
 
-TEST_F(EditedTaiOffset, EditForALeapSecondAtARebootExcusesNoStep) {
-  lock_relay(37, false);
-  properties.current_utc_offset = 38;
-  step_parent(2ms - 1s);
-  reboot_relay(38);
-  EXPECT_TRUE(stays_within_bound());
-  EXPECT_TRUE(relay.is_locked());
-}
-
-TEST_F(EditedTaiOffset, ClientFollowsACorrectionAtAReboot) {
-  lock_relay(38, false);
-  reboot_relay(37);
+TEST_F(EditedTimescale, ClientFollowsACorrectionAtAReboot) {
+  lock_relay(kGpsTimescale, false);
+  reboot_relay(kUtcTimescale);
   network.run_for(90s);
   EXPECT_EQ(client.get_status().parents.at(0).falseticker_reason, FalsetickerReason::kNone);
   EXPECT_TRUE(stays_within_bound());
 }
 
-TEST_F(EditedTaiOffset, KnownFailureFirstDeclarationAtARestartExcusesAStep) {
+TEST_F(EditedTimescale, FirstDeclarationAtARestartExcusesNoStep) {
   lock_relay(std::nullopt, true);
   step_parent(2ms);
-  relay.config.parents.at(0).third_party.tai_offset_s = 37;
+  relay.config.parents.at(0).third_party.tai_offset_s = kUtcTimescale;
   relay.start_node();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(stays_within_bound()), "stays_within_bound");
-  network.run_for(90s);
-  EXPECT_LT(std::abs(client.get_error_ns()), 2.01e6);
+  EXPECT_TRUE(stays_within_bound());
 }
 
 TEST_F(ThirdPartyTime, AnnounceThatContradictsADeclarationConfirmsNoSample) {
   auto& client = network.add_host(Role::kRadio, {0});
-  client.config.parents.at(0).third_party.tai_offset_s = 37;
+  client.config.parents.at(0).third_party.tai_offset_s = kUtcTimescale;
   client.start_node();
   for (const auto& [shift, properties] : std::vector<std::pair<Duration, TimeProperties>>{
            {0s, {.current_utc_offset_valid = true}}, {-38s, {.current_utc_offset = 38}}}) {
@@ -220,49 +226,26 @@ TEST_F(ThirdPartyTime, AnnounceThatContradictsADeclarationConfirmsNoSample) {
   }
 }
 
-TEST_F(ThirdPartyTime, DeclaredOffsetOverridesADefaultOffsetAndAllowsGpsTime) {
-  for (const std::int16_t tai_offset_s : std::array<std::int16_t, 2>{38, 19}) {
-    edit_response = make_shifted_parent(
-        tai_offset_s * -1s,
-        {.current_utc_offset_valid = tai_offset_s == 19, .ptp_timescale = false});
-    auto& client = network.add_host(Role::kRadio, {0});
-    client.config.parents.at(0).third_party.tai_offset_s = tai_offset_s;
-    client.start_node();
-    network.run_for(kRelockTimeout);
-    EXPECT_TRUE(network.holds_lock(client, server));
-  }
+TEST_F(ThirdPartyTime, DeclaredGpsTimeOverridesAnAnnounceOfUtc) {
+  edit_response =
+      make_shifted_parent(-19s, {.current_utc_offset_valid = true, .ptp_timescale = false});
+  auto& client = network.add_host(Role::kRadio, {0});
+  client.config.parents.at(0).third_party.tai_offset_s = kGpsTimescale;
+  client.start_node();
+  network.run_for(kRelockTimeout);
+  EXPECT_TRUE(network.holds_lock(client, server));
 }
 
-TEST_F(ThirdPartyTime, ParentOnUtcIsRefusedWhileItKeepsTheFlagOfAPastLeapSecond) {
+TEST_F(ThirdPartyTime, ParentOnUtcIsRefusedWhileItKeepsTheFlagOfAnUnlistedLeapSecond) {
   TimeProperties properties{
       .leap61 = true, .current_utc_offset_valid = true, .ptp_timescale = false};
   edit_response = make_shifted_parent(-38s, properties);
   const auto& client = network.add_host(Role::kRadio, {0});
   expect_refusal(client, "ambiguous_timescale");
   properties.leap61 = false;
-  properties.current_utc_offset = 38;
-  edit_response = make_shifted_parent(-38s, properties);
+  edit_response = make_shifted_parent(-37s, properties);
   network.run_for(kRelockTimeout);
   EXPECT_TRUE(network.holds_lock(client, server));
-}
-
-TEST_F(ThirdPartyTime, StaleLeapFlagWithAnImpossibleOffsetIsRefusedUntilItIsCleared) {
-  for (const std::int16_t tai_offset_s : std::array<std::int16_t, 2>{38, 36}) {
-    TimeProperties properties{.current_utc_offset = 0, .ptp_timescale = false};
-    (tai_offset_s > 37 ? properties.leap61 : properties.leap59) = true;
-    edit_response = make_shifted_parent(tai_offset_s * -1s, properties);
-    auto& client = network.add_host(Role::kRadio, {0});
-    client.config.parents.at(0).third_party.tai_offset_s = 37;
-    client.start_node();
-    expect_refusal(client, "ambiguous_timescale");
-
-    client.config.parents.at(0).third_party.tai_offset_s = tai_offset_s;
-    client.start_node();
-    properties.leap61 = properties.leap59 = false;
-    edit_response = make_shifted_parent(tai_offset_s * -1s, properties);
-    network.run_for(kRelockTimeout);
-    EXPECT_TRUE(network.holds_lock(client, server));
-  }
 }
 
 /// The parent's clock repeats the last second of June 2027.
@@ -306,19 +289,33 @@ TEST_F(ThirdPartyLeapSecond, NoFirstLockInTheRepeatedSecond) {
   for (const auto* client : clients) EXPECT_TRUE(client->is_locked()) << client->index;
 }
 
-TEST_F(ThirdPartyLeapSecond, RepeatedSecondKeepsTheBoundAndTheEditedDeclarationRelocks) {
+TEST_F(ThirdPartyLeapSecond, RepeatedSecondKeepsTheBoundAndANewOffsetRelocks) {
   properties.current_utc_offset_valid = false;
   auto& client = network.add_host(Role::kRadio, {0});
-  client.config.parents.at(0).third_party.tai_offset_s = 37;
+  client.config.parents.at(0).third_party.tai_offset_s = kUtcTimescale;
   client.start_node();
   run_until_leap_time(-3s);
   ASSERT_TRUE(client.is_locked());
   EXPECT_FALSE(network.run_until([&] { return client.read_page().bound_ns > 1e6; }, 33s));
   clear_leap_flag();
-  client.config.parents.at(0).third_party.tai_offset_s = 38;
-  client.start_node();
   network.run_for(kRelockTimeout);
   EXPECT_TRUE(client.is_locked());
+}
+
+TEST_F(ThirdPartyLeapSecond, TableCarriesAClientAcrossAnUnannouncedOne) {
+  properties = {.current_utc_offset = 0, .ptp_timescale = false};
+  const Duration midnight = kBuiltInLeapTable.end_time;
+  auto& client = network.add_host(Role::kRadio, {0});
+  client.config.parents.at(0).third_party.tai_offset_s = kUtcTimescale;
+  client.config.leap_table = {{{midnight, 38}}, find_next_leap_time(midnight)};
+  client.start_node();
+  run_until_leap_time(-3s);
+  ASSERT_TRUE(client.is_locked());
+  const double error_ns = client.get_error_ns();
+  EXPECT_FALSE(network.run_until([&] { return client.read_page().bound_ns > 1e6; }, 15s));
+  EXPECT_TRUE(client.is_locked());
+  EXPECT_NEAR(client.get_error_ns(), error_ns, 1000);
+  EXPECT_EQ(client.record.value().time_properties.current_utc_offset, 38);
 }
 
 TEST_F(ThirdPartyTime, OneStepSyncIsNotConfirmedByAnAnnounceThatWasQueuedBeforeIt) {
@@ -475,7 +472,7 @@ TEST_F(ThirdPartyTime, StepOfASingleRelayNeedsTheAdoptCommand) {
   ThirdPartyLimits& limits = client.config.parents.at(0).third_party;
   limits.max_error_ns = 100;
   limits.no_synctree_ancestor = true;
-  limits.tai_offset_s = 0;
+  limits.tai_offset_s = kTaiTimescale;
   client.start_node();
   Duration shift{};
   edit_response = [&](const InFlightPacket&, Message& message) {

@@ -1,4 +1,4 @@
-foreach(target mock_kernel mock_pulse_input)
+foreach(target mock_date mock_kernel mock_pulse_input)
   add_library(${target} MODULE ${target}.cpp)
   target_include_directories(${target} PRIVATE ${PROJECT_SOURCE_DIR} ${PROJECT_SOURCE_DIR}/src)
   # Fortified headers define inline versions of the functions that this library replaces.

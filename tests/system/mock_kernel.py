@@ -18,6 +18,12 @@ def make_adjtimex_prefix(max_error_us: int = 1000, status: int = 0, result: int 
     return ["strace", "--daemonize", "--output=/dev/null", injection]
 
 
+def make_date_prefix(shift_s: int) -> list[str]:
+    """Returns a command prefix that adds `shift_s` to the system clock."""
+    library_path = BUILD_DIRECTORY / "test-bin/libmock_date.so"
+    return ["env", f"LD_PRELOAD={library_path}", f"MOCK_DATE_SHIFT_S={shift_s}"]
+
+
 class DriverState(ctypes.Structure):
     _fields_ = [
         ("phc_offset_ns", ctypes.c_int64),

@@ -71,7 +71,7 @@ def test_radio_has_tai_and_the_utc_offset_across_failover(
     relay.config["parent"].append(alternate.make_parent_table())
     shift_s = 0 if timescale_flag else -UTC_OFFSET_S
     if not valid_flag:
-        relay.config["parent"][0]["third_party"] = {"tai_offset_s": -shift_s}
+        relay.config["parent"][0]["third_party"] = {"timescale": "tai" if timescale_flag else "utc"}
     message_filter = make_third_party_filter(timescale_flag | valid_flag, shift_s)
     with PathDevice(grandmaster, relay, message_filter=message_filter):
         radio = network.add_daemon("radio", "radio", [relay.start()])

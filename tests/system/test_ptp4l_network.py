@@ -8,7 +8,7 @@ from dataclasses import replace
 
 import pytest
 
-from harness import PHASE_BUDGET_NS, SYNCTREED, UTC_OFFSET_S, run_command, wait_until
+from harness import PHASE_BUDGET_NS, SYNCTREED, run_command, wait_until
 from keys import configure_keys
 from manual import find_example
 from page_reader import read_checked_page
@@ -101,7 +101,7 @@ def test_synctreed_locks_to_tai_from_a_ptp4l_grandmaster_on_utc(network, hosts, 
     start_ptp4l(
         network, server, f"{settings}[{server.interface}]\nunicast_listen 1\nmasterOnly 1\n"
     )
-    parent = {"address": server.address, "third_party": {"tai_offset_s": UTC_OFFSET_S}}
+    parent = {"address": server.address, "third_party": {"timescale": "utc"}}
     radio.config |= {"network": {}, "parent": [parent]}
     radio.start([*client.command_prefix, SYNCTREED]).run_ctl("wait-locked")
     assert read_checked_page(radio).bound_ns <= PHASE_BUDGET_NS
@@ -116,7 +116,7 @@ def test_ptp4l_configuration_in_the_manual_works(network, hosts, grandmaster):
 
 
 @pytest.mark.parametrize("hosts", ["UDPv4"], indirect=True)
-def test_ptp4l_relay_on_software_timestamps_needs_tai_offset_s(network, hosts, grandmaster, radio):
+def test_ptp4l_relay_on_software_timestamps_needs_a_timescale(network, hosts, grandmaster, radio):
     server, upstream = hosts
     downstream = replace(upstream, interface="server1", address="198.51.100.1")
     pid, prefix = network.create_namespace(*upstream.command_prefix, "unshare")
@@ -128,11 +128,11 @@ def test_ptp4l_relay_on_software_timestamps_needs_tai_offset_s(network, hosts, g
         f"[{downstream.interface}]\nunicast_listen 1\nmasterOnly 1\n"
     )
     wait_for_small_offset(start_ptp4l(network, upstream, settings))
-    limits = {"max_error_ns": 10_000, "no_synctree_ancestor": True}
+    limits: dict[str, object] = {"max_error_ns": 10_000, "no_synctree_ancestor": True}
     radio.config["network"] = {}
     radio.config["parent"] = [{"address": downstream.address, "third_party": limits}]
     radio.start([*prefix, SYNCTREED]).wait_for_status(reason="ambiguous_timescale")
-    limits["tai_offset_s"] = UTC_OFFSET_S
+    limits["timescale"] = "utc"
     radio.reload_config()
     radio.run_ctl("wait-locked")
     assert read_checked_page(radio).bound_ns <= PHASE_BUDGET_NS

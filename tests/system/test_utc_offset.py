@@ -1,13 +1,18 @@
-"""A grandmaster on the system clock takes its TAI from the UTC offset."""
+"""A grandmaster converts its clock to TAI by its timescale, the leap table and its reports."""
 
-import re
 import shutil
+import time
 from pathlib import Path
 
 import pytest
 
 from harness import SYNCTREED, UTC_OFFSET_S, wait_until
+from mock_kernel import make_date_prefix
 from page_reader import read_checked_page
+
+JULY_2027_S = 1_814_400_000
+# It expires at the end of 2027.
+TABLE_WITH_LEAP_SECOND = "#@ 4038940800\n3692217600 37\n4023388800 38\n"
 
 
 def renew_reference(grandmaster, *options):
@@ -18,17 +23,8 @@ def renew_reference(grandmaster, *options):
 def grandmaster(grandmaster):
     grandmaster.config["reference"] = {"source": "lease"}
     grandmaster.config["paths"]["state_file"] = "state.json"
+    grandmaster.config["paths"]["leap_table"] = "leap-seconds.list"
     return grandmaster.start()
-
-
-def test_offset_after_a_leap_second_survives_a_reboot(grandmaster, radio):
-    renew_reference(grandmaster, "--utc-offset-s", UTC_OFFSET_S + 1)
-    grandmaster.wait_for_status(state="locked")
-    grandmaster.stop()
-    grandmaster.page_path.unlink()
-    renew_reference(grandmaster.start())
-    radio.start().run_ctl("wait-locked")
-    assert read_checked_page(radio, shift_s=1).utc_offset_s == UTC_OFFSET_S + 1
 
 
 def test_tree_locks_once_the_reference_has_corrected_its_offset(grandmaster, radio):
@@ -48,104 +44,77 @@ def test_impossible_offset_does_not_outlast_its_report(grandmaster):
     grandmaster.wait_for_status(state="locked", utc_offset_s=UTC_OFFSET_S)
 
 
-def test_unknown_offset_raises_an_alarm_until_it_is_reported(grandmaster):
+def restart_at(grandmaster, utc_s):
     grandmaster.stop()
-    (grandmaster.directory / "state.json.utc").write_text("damaged")
-    result = grandmaster.start().run_ctl("reference", "renew", expected_status=1)
-    assert grandmaster.wait_for_alarm("utc_offset_unknown") in result.stderr
-    assert "state.json.utc" in grandmaster.wait_for_events("state_file_ignored")[0]["path"]
-    assert grandmaster.get_status()["state"] == "free-running"
-    renew_reference(grandmaster, "--utc-offset-s", UTC_OFFSET_S)
+    grandmaster.page_path.unlink(missing_ok=True)
+    return grandmaster.start([*make_date_prefix(utc_s - int(time.time())), SYNCTREED])
+
+
+def test_table_that_ends_raises_an_alarm_and_an_update_gives_the_lock(grandmaster):
+    renew_reference(restart_at(grandmaster, JULY_2027_S - 61 * 86_400))
     grandmaster.wait_for_status(state="locked", alarms={})
+    renew_reference(restart_at(grandmaster, JULY_2027_S - 59 * 86_400))
+    assert "2027-07-01" in grandmaster.wait_for_alarm("leap_table_outdated")
+    grandmaster.wait_for_status(state="locked")
 
-
-def test_system_clock_source_takes_no_offset_from_an_emptied_file(grandmaster):
-    grandmaster.stop()
-    grandmaster.config["reference"] = {"source": "system_clock"}
-    path = grandmaster.directory / "state.json.utc"
-    path.write_text("")
-    grandmaster.start().wait_for_alarm("utc_offset_unknown")
+    restart_at(grandmaster, JULY_2027_S + 3600)
+    result = grandmaster.run_ctl("reference", "renew", expected_status=1)
+    assert grandmaster.wait_for_alarm("utc_offset_unknown") in result.stderr
     assert grandmaster.get_status()["state"] == "free-running"
-    grandmaster.stop()
-    path.unlink()
-    grandmaster.start().wait_for_status(state="locked", alarms={})
-
-
-def test_system_clock_source_takes_no_offset_that_is_marked_unknown(grandmaster):
-    path = grandmaster.directory / "state.json.utc"
+    (grandmaster.directory / "leap-seconds.list").write_text(TABLE_WITH_LEAP_SECOND)
+    grandmaster.reload_config()
+    wait_until(
+        lambda: "leap_table_outdated" not in grandmaster.get_status()["alarms"], "it is read"
+    )
     renew_reference(grandmaster, "--utc-offset-s", UTC_OFFSET_S)
-    wait_until(path.exists, "the offset is stored")
-    grandmaster.stop()
-    # The last number of this line is `is_known`.
-    text, line_count = re.subn(r"(?m)^(#state .*) 1$", r"\1 0", path.read_text())
-    assert line_count == 1
-    path.write_text(text)
-    grandmaster.config["reference"] = {"source": "system_clock"}
-    for _ in range(2):
-        assert "utc_offset_unknown" in grandmaster.start().get_status()["alarms"]
-        assert grandmaster.get_status()["state"] != "locked"
-        grandmaster.stop()
-    path.unlink()
-    grandmaster.start().wait_for_status(state="locked", alarms={})
+    grandmaster.wait_for_status(state="locked", utc_offset_s=UTC_OFFSET_S + 1, alarms={})
+
+
+def test_reported_offset_needs_no_table(grandmaster):
+    renew_reference(restart_at(grandmaster, JULY_2027_S + 3600), "--utc-offset-s", UTC_OFFSET_S)
+    grandmaster.wait_for_status(state="locked", utc_offset_valid=True, alarms={})
+    assert "leap-seconds.list" in grandmaster.wait_for_events("leap_table_ignored")[0]["error"]
+
+
+def test_offset_that_contradicts_the_table_raises_an_alarm(grandmaster):
+    restart_at(grandmaster, JULY_2027_S - 100 * 86_400)
+    renew_reference(grandmaster, "--utc-offset-s", UTC_OFFSET_S + 1)
+    assert "has 37 s" in grandmaster.wait_for_alarm("utc_offset_conflict")
+    renew_reference(grandmaster, "--utc-offset-s", UTC_OFFSET_S)
+    grandmaster.wait_for_status(alarms={})
+
+
+@pytest.mark.parametrize("timescale, tai_offset_s", [("tai", 0), ("gps", 19)])
+def test_clock_without_leap_seconds_needs_no_offset(grandmaster, timescale, tai_offset_s):
+    grandmaster.config["reference"]["timescale"] = timescale
+    renew_reference(restart_at(grandmaster, JULY_2027_S + 3600))
+    status = grandmaster.wait_for_status(state="locked", utc_offset_valid=False, alarms={})
+    assert 0 <= status["time_ns"] / 1e9 - (JULY_2027_S + 3600 + tai_offset_s) < 15
+
+
+def install_released_file(grandmaster, name):
+    path = Path(__file__).parent / f"fixtures/0.6.0-utc/{name}.utc"
+    return shutil.copy(path, grandmaster.directory / "state.json.utc")
+
+
+def test_released_file_that_the_table_confirms_is_deleted(grandmaster):
+    path = install_released_file(grandmaster, "plain")
+    renew_reference(restart_at(grandmaster, JULY_2027_S - 100 * 86_400))
+    grandmaster.wait_for_status(state="locked", utc_offset_s=UTC_OFFSET_S)
+    assert not path.exists()
 
 
 @pytest.mark.parametrize("source", ["lease", "system_clock"])
 def test_restored_file_does_not_return_a_corrected_offset(grandmaster, source):
-    path = grandmaster.directory / "state.json.utc"
-    renew_reference(grandmaster, "--utc-offset-s", UTC_OFFSET_S + 1)
-    wait_until(path.exists, "the offset is stored")
-    backup_path = shutil.copy(path, grandmaster.directory / "backup")
-    renew_reference(grandmaster, "--utc-offset-s", UTC_OFFSET_S)
-    grandmaster.stop()
-    grandmaster.page_path.unlink()
-    backup_path.rename(path)
+    path = install_released_file(grandmaster, "changed")
     grandmaster.config["reference"] = {"source": source}
-    grandmaster.start()
+    restart_at(grandmaster, JULY_2027_S - 100 * 86_400)
     if source == "lease":
         grandmaster.run_ctl("reference", "renew", expected_status=1)
-    assert "utc_offset_unknown" in grandmaster.get_status()["alarms"]
-    assert grandmaster.get_status()["state"] != "locked"
+    assert str(path) in grandmaster.wait_for_alarm("utc_offset_unknown")
+    assert grandmaster.get_status()["state"] == "free-running"
 
-
-@pytest.mark.parametrize("has_started", [False, True])
-def test_restored_offset_locks_once_it_is_configured(grandmaster, has_started):
-    path = grandmaster.directory / "state.json.utc"
-    renew_reference(grandmaster, "--utc-offset-s", UTC_OFFSET_S + 1)
-    wait_until(path.exists, "the offset is stored")
-    grandmaster.stop()
-    grandmaster.page_path.unlink()
-    shutil.copy(path, grandmaster.directory / "backup").rename(path)
-    if has_started:
-        grandmaster.start().run_ctl("reference", "renew", expected_status=1)
-        grandmaster.wait_for_alarm("utc_offset_unknown")
-        grandmaster.stop()
-        path.unlink()
-    grandmaster.config["reference"]["utc_offset_s"] = UTC_OFFSET_S + 1
-    renew_reference(grandmaster.start())
-    grandmaster.wait_for_status(state="locked", alarms={}, utc_offset_s=UTC_OFFSET_S + 1)
-
-
-def test_outdated_file_raises_an_alarm_until_it_is_written(grandmaster):
-    path = grandmaster.directory / "state.json.utc"
-    renew_reference(grandmaster, "--utc-offset-s", UTC_OFFSET_S + 1)
-    wait_until(path.exists, "the offset is stored")
-    grandmaster.stop()
-    temporary_path = Path(f"{path}.new")
-    temporary_path.mkdir()
-    path.chmod(0o400)
-    grandmaster.start(["unshare", "--user", SYNCTREED])  # Drops CAP_DAC_OVERRIDE.
-    renew_reference(grandmaster, "--utc-offset-s", UTC_OFFSET_S)
-    grandmaster.wait_for_alarm("utc_file_outdated")
-    temporary_path.rmdir()
-    grandmaster.wait_for_status(alarms={})
-
-
-@pytest.mark.parametrize("name, expected_offset_s", [("plain", 37), ("changed", 38)])
-def test_file_of_release_060_gives_its_offset(grandmaster, name, expected_offset_s):
-    """A file with a leap second needs a fixed date, so a unit test has it."""
-    grandmaster.stop()
-    path = Path(__file__).parent / f"fixtures/0.6.0-utc/{name}.utc"
-    shutil.copy(path, grandmaster.directory / "state.json.utc")
-    renew_reference(grandmaster.start())
-    grandmaster.wait_for_status(state="locked", utc_offset_s=expected_offset_s)
-    assert grandmaster.read_events("state_file_ignored") == []
+    grandmaster.config["reference"] = {"source": "system_clock", "utc_offset_s": UTC_OFFSET_S + 1}
+    restart_at(grandmaster, JULY_2027_S + 3600)
+    grandmaster.wait_for_status(state="locked", utc_offset_s=UTC_OFFSET_S + 1, alarms={})
+    assert not path.exists()

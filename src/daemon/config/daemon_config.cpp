@@ -121,6 +121,23 @@ ClockClassSet read_rejected_clock_classes(const TomlTable& root) {
   return ~accepted;
 }
 
+std::optional<Timescale> read_timescale(const TomlTable& table) {
+  const auto value = table.find_value("timescale");
+  if (!value) return std::nullopt;
+  return value->to_choice<Timescale>(
+      {{"tai", kTaiTimescale}, {"utc", kUtcTimescale}, {"gps", kGpsTimescale}});
+}
+
+std::optional<Timescale> read_parent_timescale(const TomlTable& table) {
+  // A smaller offset from TAI is that of a timescale without leap seconds.
+  constexpr Timescale kMinUtcOffsetS = 34;
+  if (!table.find_value("tai_offset_s")) return read_timescale(table);
+  if (table.find_value("timescale"))
+    table.throw_error("tai_offset_s", "cannot be combined with timescale");
+  const Timescale offset_s = table.get_integer("tai_offset_s", kTaiTimescale, {0, kMaxUtcOffsetS});
+  return offset_s < kMinUtcOffsetS ? offset_s : kUtcTimescale;
+}
+
 ParentConfig read_parent(const TomlTable& table) {
   ParentConfig parent;
   parent.endpoint = {to_address(table.get_value("address")), read_event_port(table)};
@@ -135,10 +152,7 @@ ParentConfig read_parent(const TomlTable& table) {
   const TomlTable third_party = table.get_table("third_party");
   parent.third_party.max_error_ns = third_party.find_number("max_error_ns", kNanosecondRange);
   parent.third_party.no_synctree_ancestor = third_party.get_boolean("no_synctree_ancestor", false);
-  if (third_party.find_value("tai_offset_s")) {
-    parent.third_party.tai_offset_s =
-        third_party.get_integer("tai_offset_s", std::int16_t{}, {0, kMaxUtcOffsetS});
-  }
+  parent.third_party.tai_offset_s = read_parent_timescale(third_party);
   parent.third_party.clock = read_oscillator(third_party, parent.third_party.clock);
   parent.third_party.holdover_budget_ns =
       third_party.find_number("holdover_budget_ns", kNanosecondRange);
@@ -308,6 +322,18 @@ void read_server(const TomlTable& table, DaemonConfig& config) {
   server.max_reply_dither = kDitherRange - std::min(runtime.poll_interval, kDefaultPollInterval);
 }
 
+void read_reference_timescale(const TomlTable& table, DaemonConfig& config) {
+  const bool has_phc = config.runtime.timestamp_mode == TimestampMode::kHardware;
+  const Timescale timescale =
+      read_timescale(table).value_or(has_phc ? kTaiTimescale : kUtcTimescale);
+  const bool is_grandmaster = config.node.role == Role::kGrandmaster;
+  if (has_phc && timescale != kTaiTimescale && !(is_grandmaster && timescale == kGpsTimescale)) {
+    table.throw_error("timescale",
+                      R"(must be "tai" with hardware timestamps, or "gps" on a grandmaster)");
+  }
+  config.node.reference_timescale = timescale;
+}
+
 void read_reference(const TomlTable& table, DaemonConfig& config) {
   ReferenceConfig& reference = config.reference;
   reference.source = table.get_value("source").to_choice<ReferenceSource>(
@@ -321,8 +347,10 @@ void read_reference(const TomlTable& table, DaemonConfig& config) {
   if (reference.source == ReferenceSource::kKernel && !table.find_value("max_error_ns")) {
     table.throw_error("max_error_ns", R"(is required with source = "kernel")");
   }
-  reference.utc_offset_s =
-      table.get_integer("utc_offset_s", reference.utc_offset_s, {0, kMaxUtcOffsetS});
+  read_reference_timescale(table, config);
+  if (table.find_value("utc_offset_s"))
+    reference.utc_offset_s =
+        table.get_integer("utc_offset_s", kKnownUtcOffsetS, {0, kMaxUtcOffsetS});
   NodeConfig& node = config.node;
   node.max_reference_error_ns =
       table.get_number("max_error_ns", node.max_reference_error_ns, kNanosecondRange);
@@ -335,6 +363,7 @@ void read_local_reference(const TomlTable& root, DaemonConfig& config) {
   const TomlTable table = root.get_table("reference");
   config.reference.source =
       table.get_value("source").to_choice<ReferenceSource>({{"pulses", ReferenceSource::kPulses}});
+  read_reference_timescale(table, config);
   NodeConfig& node = config.node;
   node.has_local_reference = true;
   node.max_reference_error_ns = table.get_value("max_error_ns").to_number(kNanosecondRange);
@@ -367,6 +396,7 @@ void read_paths(const TomlTable& root, const std::filesystem::path& config_path,
   config.state_file_path = read_distinct_path("state_file", page_path == SYNCTREE_DEFAULT_PAGE_PATH
                                                                 ? kDefaultStateFilePath
                                                                 : page_path + ".state");
+  config.leap_table_path = read_distinct_path("leap_table", kDefaultLeapTablePath);
   check_length(table, "management_socket", config.management_socket_path,
                UnixAddress::kMaxPathLength);
   check_length(table, "control_socket", config.control_socket_path, UnixAddress::kMaxPathLength);

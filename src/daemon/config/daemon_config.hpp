@@ -15,6 +15,7 @@ namespace synctree {
 inline constexpr const char* kDefaultConfigPath = "/etc/synctree/synctreed.toml";
 inline constexpr const char* kDefaultControlSocketPath = "/run/synctree/control.sock";
 inline constexpr const char* kDefaultStateFilePath = "/var/lib/synctree/state.json";
+inline constexpr const char* kDefaultLeapTablePath = "/usr/share/zoneinfo/leap-seconds.list";
 inline constexpr int kMaxUtcOffsetS = 255;
 /// The kernel adds this to `maxerror` at the end of each second, so its value lags by up to one
 /// step.
@@ -25,7 +26,7 @@ enum class ReferenceSource : std::uint8_t { kLease, kKernel, kSystemClock, kPuls
 
 struct ReferenceConfig {
   ReferenceSource source = ReferenceSource::kLease;
-  std::int16_t utc_offset_s = 37;
+  std::optional<std::int16_t> utc_offset_s;
 
   [[nodiscard]] bool is_polled() const {
     return source == ReferenceSource::kKernel || source == ReferenceSource::kSystemClock;
@@ -39,6 +40,7 @@ struct DaemonConfig {
   std::string control_socket_path;
   std::string management_socket_path;  ///< Empty for none.
   std::string state_file_path;
+  std::string leap_table_path;
   std::string chrony_socket_path;  ///< Empty for none.
   std::optional<Endpoint> metrics_endpoint;
   bool has_derived_identity = false;

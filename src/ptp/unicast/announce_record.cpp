@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <boost/endian/conversion.hpp>
 #include <tuple>
+#include <utility>
 
 #include "core/clock_accuracy.hpp"
 #include "core/leap_second.hpp"
@@ -14,8 +15,8 @@ namespace {
 /// The clockAccuracy for an error of more than 10 s, and the limit that stands for it.
 constexpr std::uint8_t kUnboundedClockAccuracy = 0x31;
 constexpr double kUnboundedErrorNs = 1e16;
-/// A smaller offset from TAI declares a timescale without leap seconds, as of GPS or BeiDou.
-constexpr int kMinUtcOffsetS = 34;
+/// Half of the step between TAI and UTC.
+constexpr Duration kMinTimescaleStep = 17s;
 /// UTC timestamps repeat or skip the last second of the day. The rest covers the parent's error.
 constexpr Duration kLeapSecondMargin = 2s;
 
@@ -30,16 +31,16 @@ std::optional<double> find_announced_error_ns(std::uint8_t clock_accuracy) {
 void AnnounceRecord::store_announce(MonotonicTime now, const Message& announce, Duration period) {
   // A clock may step when it changes any of these.
   const auto get_clock_state = [this] {
-    return std::tuple{grandmaster_.quality.clock_class, is_uncertain_, get_tai_offset()};
+    return std::tuple{grandmaster_.quality.clock_class, is_uncertain_, get_timescale()};
   };
   const auto previous_state = get_clock_state();
   const std::optional<double> previous_error_ns = find_max_error_ns();
-  const auto get_timescale = [this](const TimeProperties& properties) {
+  const auto get_utc_fields = [this](const TimeProperties& properties) {
     return std::tuple{properties.current_utc_offset_valid, properties.ptp_timescale,
-                      limits_.tai_offset_s >= kMinUtcOffsetS ? properties.current_utc_offset : 0};
+                      get_timescale() == kUtcTimescale ? properties.current_utc_offset : 0};
   };
-  has_changed_timescale_ = get_timescale(grandmaster_.time_properties) !=
-                           get_timescale(announce.grandmaster.time_properties);
+  has_changed_timescale_ = get_utc_fields(grandmaster_.time_properties) !=
+                           get_utc_fields(announce.grandmaster.time_properties);
   grandmaster_ = announce.grandmaster;
   is_uncertain_ = announce.synchronization_uncertain;
   const bool is_new_epoch = epoch_ == 0 || get_clock_state() != previous_state;
@@ -70,10 +71,9 @@ void AnnounceRecord::store_announce(MonotonicTime now, const Message& announce, 
 }
 
 /// A parent that does not announce the PTP timescale stamps with UTC.
-Duration AnnounceRecord::get_tai_offset() const {
-  const TimeProperties& properties = grandmaster_.time_properties;
-  return std::chrono::seconds{
-      limits_.tai_offset_s.value_or(properties.ptp_timescale ? 0 : properties.current_utc_offset)};
+Timescale AnnounceRecord::get_timescale() const {
+  return limits_.tai_offset_s.value_or(grandmaster_.time_properties.ptp_timescale ? kTaiTimescale
+                                                                                  : kUtcTimescale);
 }
 
 TimeWarning AnnounceRecord::check_reply(MonotonicTime request_time, RemoteTime receive_time) {
@@ -82,41 +82,58 @@ TimeWarning AnnounceRecord::check_reply(MonotonicTime request_time, RemoteTime r
   // Only the absence of a step shows that a parent has kept TAI since it cleared that flag.
   const bool has_valid_offset =
       grandmaster_.time_properties.current_utc_offset_valid ||
-      (confirmed_clock_offset_ &&
-       abs(clock_offset - *confirmed_clock_offset_) < kMinUtcOffsetS * 1s / 2);
+      (confirmed_clock_offset_ && abs(clock_offset - *confirmed_clock_offset_) < kMinTimescaleStep);
   reply_clock_offset_ = has_valid_offset ? std::optional{clock_offset} : std::nullopt;
   if (is_uncertain_) return TimeWarning::kSynchronizationUncertain;
-  return is_timescale_known(receive_time.time_since_epoch(), has_valid_offset)
-             ? TimeWarning::kNone
-             : TimeWarning::kAmbiguousTimescale;
+  const Duration time = receive_time.time_since_epoch();
+  const std::optional<std::int16_t> offset_s =
+      get_timescale() == kUtcTimescale ? find_utc_offset_s(time) : get_timescale();
+  if (!offset_s || !is_timescale_known(time, has_valid_offset))
+    return TimeWarning::kAmbiguousTimescale;
+  // The clock of a parent on UTC steps at a leap second.
+  if (std::exchange(tai_offset_s_, offset_s).value_or(*offset_s) != offset_s) {
+    ++epoch_;
+    locked_set_.reset();
+    disciplined_start_ = std::max(disciplined_start_, request_time);
+  }
+  return TimeWarning::kNone;
 }
 
 bool AnnounceRecord::is_timescale_known(Duration time, bool has_valid_offset) const {
   const TimeProperties& properties = grandmaster_.time_properties;
-  if (properties.get_leap_s() != 0 && get_tai_offset() >= kMinUtcOffsetS * 1s &&
-      is_near_leap_time(time, kLeapSecondMargin))
-    return false;
   const int announced_s = properties.current_utc_offset;
   const bool has_possible_offset = is_possible_utc_offset(announced_s, ReferenceTime{time});
-  // ptp4l keeps its flag and its old offset after a leap second, until an operator changes them.
-  const int past_leap_s = is_leap_flag_stale(time) ? properties.get_leap_s() : 0;
   // A relay repeats its grandmaster's flags, although ptp4l on software timestamps stamps UTC.
   if (properties.ptp_timescale && grandmaster_.steps_removed == 0 && has_valid_offset &&
       (has_possible_offset || (properties.time_traceable && announced_s != 0))) {
-    return limits_.tai_offset_s.value_or(0) < kMinUtcOffsetS;
+    return get_timescale() != kUtcTimescale;
   }
-  if (!limits_.tai_offset_s) {
-    return !properties.ptp_timescale && has_possible_offset &&
-           properties.current_utc_offset_valid && past_leap_s == 0;
-  }
-  const int declared_s = *limits_.tai_offset_s;
-  if (declared_s < kMinUtcOffsetS) return true;
-  // An impossible offset cannot show whether the declaration includes a past leap second.
-  if (!has_possible_offset) return past_leap_s == 0;
-  // An offset that is not valid may be an outdated default. Any other value is news.
-  return properties.current_utc_offset_valid || past_leap_s != 0
-             ? announced_s + past_leap_s == declared_s
-             : announced_s == declared_s || announced_s == kKnownUtcOffsetS;
+  return limits_.tai_offset_s ||
+         (!properties.ptp_timescale && has_possible_offset && properties.current_utc_offset_valid);
+}
+
+std::optional<std::int16_t> AnnounceRecord::find_utc_offset_s(Duration utc_time) const {
+  const TimeProperties& properties = grandmaster_.time_properties;
+  const int flag_s = properties.get_leap_s();
+  if (is_near_leap_time(utc_time, kLeapSecondMargin) &&
+      (flag_s != 0 ||
+       leap_table_->find_leap_s(find_next_leap_time(utc_time - kLeapSecondMargin)).value_or(0) !=
+           0))
+    return std::nullopt;
+  // ptp4l keeps its flag and its old offset after a leap second, until an operator changes them.
+  if (flag_s != 0 && is_leap_flag_stale(utc_time) &&
+      flag_s != leap_table_->get_last_leap_s(utc_time))
+    return std::nullopt;
+  const std::int16_t announced_s = properties.current_utc_offset;
+  const bool is_outdated = leap_table_->is_outdated(announced_s, utc_time);
+  const bool is_plausible =
+      is_possible_utc_offset(announced_s, ReferenceTime{utc_time}) && !is_outdated;
+  const std::optional<std::int16_t> listed_s = leap_table_->find_offset_s(utc_time);
+  if (listed_s) return is_plausible && announced_s != listed_s ? std::nullopt : listed_s;
+  // An offset that is not valid may be an old default, unless no old one can have its value.
+  const bool is_current = properties.current_utc_offset_valid ||
+                          leap_table_->includes_every_leap(announced_s, utc_time);
+  return is_plausible && is_current ? std::optional{announced_s} : std::nullopt;
 }
 
 bool AnnounceRecord::has_in_path(ClockIdentity identity) const {
@@ -149,7 +166,7 @@ SourceStatus AnnounceRecord::derive_status(MonotonicTime now, RemoteTime receive
                                            RemoteTime confirmed_time) const {
   const DisciplinedClock clock{.limits = limits_.clock,
                                .max_error_ns = find_max_error_ns().value_or(0),
-                               .tai_offset = get_tai_offset()};
+                               .tai_offset = tai_offset_s_.value_or(get_timescale()) * 1s};
   const OscillatorTime parent_time{receive_time.time_since_epoch()};
   SourceStatus status;
   status.served.time =
@@ -166,7 +183,11 @@ SourceStatus AnnounceRecord::derive_status(MonotonicTime now, RemoteTime receive
   status.estimate = status.served.time.compute_midpoint();
   status.label = {status.estimate.time, grandmaster_.steps_removed};
   status.grandmaster = grandmaster_;
-  status.grandmaster.time_properties.ptp_timescale = true;
+  TimeProperties& properties = status.grandmaster.time_properties;
+  properties.ptp_timescale = true;
+  if (get_timescale() == kUtcTimescale && tai_offset_s_ &&
+      std::exchange(properties.current_utc_offset, *tai_offset_s_) != tai_offset_s_)
+    properties.leap61 = properties.leap59 = false;
   if (!is_in_holdover()) status.chain_expiry = parent_time + (expiry_ - now);
   status.oscillator_epoch = epoch_;
   return status;

@@ -20,7 +20,9 @@ enum class TimeWarning : std::uint8_t {
 
 class AnnounceRecord {
  public:
-  explicit AnnounceRecord(const ThirdPartyLimits& limits) : limits_(limits) {}
+  /// `leap_table` may change.
+  AnnounceRecord(const ThirdPartyLimits& limits, const LeapTable& leap_table)
+      : limits_(limits), leap_table_(&leap_table) {}
 
   /// `period` is the granted interval between Announce messages.
   void store_announce(MonotonicTime now, const Message& announce, Duration period);
@@ -35,7 +37,8 @@ class AnnounceRecord {
   [[nodiscard]] bool has_in_path(ClockIdentity identity) const;
   /// Returns the limit on a third-party parent's time error; empty if it lacks a declaration.
   [[nodiscard]] std::optional<double> find_max_error_ns() const;
-  /// Call for each reply of a third party, whose request it received at `receive_time`.
+  /// Call for each reply of a third party, whose request it received at `receive_time`, before
+  /// `derive_status`.
   [[nodiscard]] TimeWarning check_reply(MonotonicTime request_time, RemoteTime receive_time);
   /// Returns whether the stored Announce describes the timescale differently. Timestamps
   /// since the previous one may then be on another timescale.
@@ -51,13 +54,16 @@ class AnnounceRecord {
   }
 
  private:
-  [[nodiscard]] Duration get_tai_offset() const;
+  [[nodiscard]] Timescale get_timescale() const;
   /// Returns whether Announce or the declaration gives the timescale at `time`, without conflict.
   [[nodiscard]] bool is_timescale_known(Duration time, bool has_valid_offset) const;
+  /// Returns TAI minus the timestamp `utc_time`; empty if that is in doubt.
+  [[nodiscard]] std::optional<std::int16_t> find_utc_offset_s(Duration utc_time) const;
   /// Returns whether the parent announces class 7, and has declared limits for it.
   [[nodiscard]] bool is_in_holdover() const;
 
   ThirdPartyLimits limits_;
+  const LeapTable* leap_table_;
   GrandmasterData grandmaster_;
   std::vector<std::uint8_t> path_trace_;
   std::vector<std::uint8_t> propagated_tlvs_;
@@ -70,6 +76,8 @@ class AnnounceRecord {
   std::optional<Duration> reply_clock_offset_;
   std::optional<Duration> confirmed_clock_offset_;
   std::uint32_t epoch_ = 0;
+  std::optional<std::int16_t>
+      tai_offset_s_;  ///< TAI minus the last timestamp that was not in doubt.
   std::uint16_t sequence_id_ = 0;
   bool is_uncertain_ = false;
   bool has_changed_timescale_ = false;

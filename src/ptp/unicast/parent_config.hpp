@@ -8,6 +8,7 @@
 
 #include "core/limits.hpp"
 #include "core/packet.hpp"
+#include "core/timescale.hpp"
 
 namespace synctree {
 
@@ -22,8 +23,8 @@ struct ThirdPartyLimits {
   std::optional<double> max_error_ns;
   /// A relay is unusable unless this is true, because the loop rule cannot cover it otherwise.
   bool no_synctree_ancestor = false;
-  /// TAI minus the parent's timestamps. It replaces what the flags of Announce imply.
-  std::optional<std::int16_t> tai_offset_s;
+  /// The timescale of the parent's timestamps. It replaces what the flags of Announce imply.
+  std::optional<Timescale> tai_offset_s;
   /// Frequency limits of the parent's steered clock.
   OscillatorLimits clock{.max_offset_ppb = 1000, .max_drift_ppb_per_s = 0, .max_wander_ppb = 100};
   /// Limit on the parent's time error while it announces class 7, during which `clock` must hold

@@ -29,12 +29,13 @@ constexpr Duration kMaxPacketLifetime = 60s;
 }  // namespace
 
 ParentSession::ParentSession(ParentConfig config, MessagePort& port, std::uint32_t session_id,
-                             std::uint32_t random_seed)
+                             std::uint32_t random_seed, const LeapTable& leap_table)
     : port_(&port),
       token_prefix_(kClientTokenFlag | (TimestampToken{session_id} << kSequenceBitCount)),
       sequence_id_(static_cast<std::uint16_t>(random_seed * kShortFollowUpPeriod - 1)),
       grant_client_(config.endpoint, port, random_seed),
-      config_(std::move(config)) {}
+      config_(std::move(config)),
+      announce_(config_.third_party, leap_table) {}
 
 void ParentSession::send_requests(MonotonicTime now, Duration tick_period,
                                   const ServiceDemand& demand) {
@@ -274,10 +275,10 @@ ParentReply ParentSession::read_reply(MonotonicTime now, const Message& message,
   if (message.status) {
     reply.status = *message.status;
   } else {
+    reply.warning = announce_.check_reply(request_time, receive_time);
     const bool is_same_epoch = reply_ && reply_->status.oscillator_epoch == announce_.get_epoch();
     reply.status = announce_.derive_status(
         now, receive_time, is_same_epoch ? std::min(confirmed_time_, receive_time) : receive_time);
-    reply.warning = announce_.check_reply(request_time, receive_time);
     reply.is_third_party = true;
     reply.is_undeclared = !announce_.find_max_error_ns();
     reply.is_descendant = announce_.has_in_path(port_->get_identity().clock_identity);

@@ -52,7 +52,7 @@ class ParentSession {
  public:
   /// `session_id` distinguishes this session's timestamp tokens.
   ParentSession(ParentConfig config, MessagePort& port, std::uint32_t session_id,
-                std::uint32_t random_seed);
+                std::uint32_t random_seed, const LeapTable& leap_table = kBuiltInLeapTable);
 
   /// Sends the grant request and the Delay_Req that are due. Called once per `tick_period`.
   void send_requests(MonotonicTime now, Duration tick_period, const ServiceDemand& demand);
@@ -144,7 +144,7 @@ class ParentSession {
   ExchangeMatcher matcher_;
   ParentConfig config_;
   AnnounceFilter announce_filter_;
-  AnnounceRecord announce_{config_.third_party};
+  AnnounceRecord announce_;
   /// Samples wait here until a later message shows that the parent was still on its reference: a
   /// third party's for an Announce, and a synctree parent's Sync for a reply.
   SampleList unconfirmed_samples_;

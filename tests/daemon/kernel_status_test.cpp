@@ -1,6 +1,6 @@
 #include <gtest/gtest.h>
 
-#include "daemon/reference/reference_monitor.hpp"
+#include "daemon/reference/kernel_status.hpp"
 
 namespace synctree {
 namespace {
