@@ -9,6 +9,11 @@ from harness import BUILD_DIRECTORY, SOURCE_DIRECTORY, Network
 from veth_host import VethHost
 
 
+def pytest_collection_modifyitems(items):
+    """A group runs serially on one worker, so it starts first."""
+    items.sort(key=lambda item: item.get_closest_marker("xdist_group") is None)
+
+
 @pytest.fixture(scope="session")
 def build_directory():
     return BUILD_DIRECTORY

@@ -156,6 +156,8 @@ def test_each_source_change_logs_one_event_including_the_loss_of_all(network):
     radio.wait_for_status(state="locked", parent="b", grandmaster=identities[1])
     alternate.stop(signal.SIGKILL)
     radio.wait_for_status(state="holdover", parent=None, reason="no_response")
+    # The log is written by another thread, so it can lag behind the status.
+    wait_until(lambda: radio.read_events("source_changed")[-1]["parent"] is None, "the log ends")
     sources = [
         (event["parent"], event["grandmaster"]) for event in radio.read_events("source_changed")
     ]
