@@ -22,13 +22,15 @@ extern "C" {
 #define SYNCTREE_FLAG_LEAP59 0x4u /**< The last minute of this UTC day has 59 seconds. */
 /** The bound follows from the declared limits alone. */
 #define SYNCTREE_FLAG_PROVEN 0x8u
-/** The bound also rests on a floor survey. Neither flag is set below a relay of release 0.4.0. */
+/** The bound also rests on a floor survey. */
 #define SYNCTREE_FLAG_SURVEYED 0x10u
+/** Locked to a grandmaster that has lost its reference, and is within its healthy_holdover_ns. */
+#define SYNCTREE_FLAG_HEALTHY_HOLDOVER 0x20u
 
 typedef enum synctree_state {
-  SYNCTREE_FREE_RUNNING = 0, /**< Not yet locked in this epoch. The time is arbitrary. */
+  SYNCTREE_FREE_RUNNING = 0, /**< No bounded time yet in this epoch. The time is arbitrary. */
   SYNCTREE_LOCKED = 1,       /**< Traceable to a grandmaster, with a bound within the budget. */
-  SYNCTREE_HOLDOVER = 2      /**< Locked earlier. The bound still holds. */
+  SYNCTREE_HOLDOVER = 2      /**< Locked earlier, or started on a holdover. The bound holds. */
 } synctree_state;
 
 typedef enum synctree_result {
@@ -48,7 +50,7 @@ typedef enum synctree_result {
 
 /** Why the clock is not locked. Later versions may add values. */
 typedef enum synctree_reason {
-  SYNCTREE_REASON_UNKNOWN = 0,            /**< The daemon is starting, or is release 0.4.0. */
+  SYNCTREE_REASON_UNKNOWN = 0,            /**< The daemon is starting. */
   SYNCTREE_REASON_NONE = 1,               /**< The clock is locked. */
   SYNCTREE_REASON_NO_SOURCE = 2,          /**< No parent answers or grants service. */
   SYNCTREE_REASON_SOURCE_REJECTED = 3,    /**< A parent's flags, date or position rule it out. */
@@ -68,7 +70,7 @@ typedef struct synctree_reading {
   double frequency_ppb;  /**< Rate of `time_ns` against `oscillator_ns`; positive is faster. */
   uint64_t grandmaster;  /**< clockIdentity, first octet most significant; 0 for none. */
   uint64_t parent;       /**< clockIdentity of the node that steers this clock; 0 for none. */
-  uint32_t epoch;        /**< From the first lock, time is monotonic until this changes. */
+  uint32_t epoch;        /**< Once bounded, time is monotonic until this changes. */
   synctree_state state;
   int32_t utc_offset_s; /**< TAI minus UTC. */
   uint32_t flags;

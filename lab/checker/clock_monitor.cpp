@@ -224,7 +224,6 @@ void ClockMonitor::check_reading(ScenarioTime time, const ClockReading& reading)
     if (has_locked_) failure_log_.record_failure(Promise::kSlew, time, "free-running after a lock");
     return;
   }
-  const bool locked = reading.state == ClockState::kLocked;
   const double error_ns = compute_error_ns(reading, time);
   const double abs_error_ns = std::abs(error_ns);
   status_log_.record_error(abs_error_ns);
@@ -234,10 +233,10 @@ void ClockMonitor::check_reading(ScenarioTime time, const ClockReading& reading)
     max_error_ns_ = {abs_error_ns, max_error_ns_.node, time};
   }
   last_bound_ns_ = reading.bound_ns;
-  if (latest_published_time_ || locked) check_monotonic(time, reading.time);
+  check_monotonic(time, reading.time);
   if (has_locked_) {
     check_slew(time, error_ns);
-  } else if (locked) {
+  } else {
     has_locked_ = true;
     slew_envelope_ns_ = {error_ns, error_ns};
     slew_time_ = time;

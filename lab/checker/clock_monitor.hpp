@@ -97,7 +97,7 @@ class ClockMonitor {
   bool has_steered_phc_;
   TimePair previous_;
   std::uint32_t power_cycle_count_ = 0;
-  bool has_locked_ = false;  ///< Since the last power cycle.
+  bool has_locked_ = false;  ///< Or has been in holdover, since the last power cycle.
   std::optional<ReferenceTime> latest_published_time_;
   ReferenceTime latest_unexcused_time_ = ReferenceTime::min();
   double last_bound_ns_ = 0;  ///< Of the last read as locked or holdover since a power cycle.

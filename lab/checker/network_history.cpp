@@ -6,6 +6,7 @@
 
 #include "lab/checker/false_edits.hpp"
 #include "lab/checker/surveys.hpp"
+#include "lab/model/healthy_holdover.hpp"
 #include "lab/model/path.hpp"
 #include "lab/model/timeline.hpp"
 
@@ -144,10 +145,13 @@ void NetworkHistory::compute_locks(NodeHistory& history) const {
 
 void NetworkHistory::compute_service(NodeIndex node) {
   NodeHistory& history = nodes_[node];
+  const SpanSet holdovers = to_span_set(list_healthy_holdovers(scenario_, node)) - history.healthy;
+  history.healthy += holdovers;
   if (!history.healthy.empty()) {
     history.healthy &= history.active;
     history.healthy -= to_span_set(build_node_timeline(scenario_, node).silent_faults);
-    history.surveyed_path = history.working_path = history.healthy;
+    // A pause or restart widens a holdover, which can thus end before its declared limits require.
+    history.surveyed_path = history.working_path = history.healthy - (holdovers - history.locked);
   }
   if (scenario_.nodes[node].role == Role::kGrandmaster) {
     history.serving = history.active;

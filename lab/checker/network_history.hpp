@@ -33,7 +33,7 @@ struct NodeHistory {
   SpanSet outside_bound;
   /// For each parent in the scenario, the times at which it is active or a weighted standby.
   std::vector<SpanSet> steering_spans;
-  SpanSet healthy;      ///< Active, on its own reference and without a silent fault.
+  SpanSet healthy;      ///< Active, on its reference or in a healthy holdover, and not faulted.
   SpanSet false_limit;  ///< See `list_false_limit_spans`.
 };
 

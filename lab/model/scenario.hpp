@@ -49,6 +49,7 @@ struct OscillatorClass {
   OscillatorLimits declared;
   std::optional<double> declared_max_error_ns;
   std::optional<double> declared_max_steering_ppb;
+  double declared_healthy_holdover_ns = 0;
 
   /// A grandmaster's page must allow for this frequency error between two updates, so a larger
   /// one would leave no lock.

@@ -7,6 +7,7 @@
 
 #include "lab/model/config_edits.hpp"
 #include "lab/model/gnss_receiver.hpp"
+#include "lab/model/healthy_holdover.hpp"
 #include "lab/model/oscillator.hpp"
 #include "lab/model/timeline.hpp"
 #include "lab/oracle/declared_clock.hpp"
@@ -88,6 +89,7 @@ NetworkOracle::Clock NetworkOracle::describe_clock(const Scenario& scenario, Nod
     unlimited_spans.push_back({time, time});
   }
 
+  const std::vector<TimeSpan> holdovers = list_healthy_holdovers(scenario, node);
   Oscillator oscillator(describe_oscillator(scenario, node));
   Clock clock{.limits = config.oscillator};
   int segment_number = 0;
@@ -97,7 +99,9 @@ NetworkOracle::Clock NetworkOracle::describe_clock(const Scenario& scenario, Nod
     });
     const bool has_pulse = config.has_local_reference && timeline.reads_reference(time);
     const bool has_reference = is_grandmaster ? !is_unlimited : has_pulse;
-    const double max_error_ns = has_reference ? config.max_reference_error_ns : HUGE_VAL;
+    double max_error_ns = has_reference ? config.max_reference_error_ns : HUGE_VAL;
+    if (is_within_any(holdovers, time) && !is_within_any(timeline.silent_faults, time))
+      max_error_ns = config.healthy_holdover_ns;
     const double phase_ns = oscillator.compute_phase_ns(time);
     const double error_ns = std::clamp(
         has_pulse ? to_nanoseconds(read_gnss_time(scenario, node, time) - to_reference_time(time))

@@ -111,6 +111,7 @@ std::string format_daemon_config(const Scenario& scenario, NodeIndex node,
                     toml::table{{"source", "lease"},
                                 {"max_error_ns", config.max_reference_error_ns},
                                 {"max_steering_ppb", config.max_steering_ppb},
+                                {"healthy_holdover_ns", config.healthy_holdover_ns},
                                 {"holdover_budget_ns", config.holdover_budget_ns.value()}});
   } else {
     toml::array parents = build_parent_tables(config.parents, addresses);

@@ -11,6 +11,7 @@
 #include "lab/sweep/random_events.hpp"
 #include "lab/sweep/random_faults.hpp"
 #include "lab/sweep/random_operations.hpp"
+#include "lab/sweep/random_outage.hpp"
 #include "lab/sweep/random_topology.hpp"
 
 namespace synctree::lab {
@@ -161,6 +162,10 @@ GeneratedScenario generate_scenario(std::uint64_t seed, std::uint64_t index,
     redraw_until(true, schedule,
                  [&](Schedule& candidate) { add_assistance(gnss_random, candidate); });
   }
+  RandomChoices outage_random(derive_seed(derive_seed(seed, index), 7));
+  if (!options.uses_basic_keys && !options.omits_operations && outage_random.draw_bernoulli(0.1))
+    redraw_until(true, schedule,
+                 [&](Schedule& candidate) { add_outage(outage_random, candidate); });
   if (options.breaks_limits) {
     redraw_until(false, schedule, [&](Schedule& candidate) {
       result.fault_kind = add_fault(random, candidate);

@@ -20,6 +20,8 @@ groups:
         expr: >-
           max by (job, instance) (synctree_info{role="grandmaster",
           reason=~"reference_lost|grandmaster_holdover|impossible_date"})
+          or max by (job, instance) (synctree_healthy_holdover == 1
+          and on (job, instance) synctree_info{role="grandmaster"})
         labels: { severity: critical }
         annotations: { summary: "A grandmaster has lost its reference" }
       - alert: SynctreeReferenceLost

@@ -17,7 +17,6 @@ using PhcTime = std::chrono::time_point<PhcTimescale, Duration>;
 /// Readers convert timestamps up to this age.
 inline constexpr Duration kMaxTimestampAge = 1500ms;
 
-/// `kClearable` is arbitrary, because release 0.4.0 leaves these bytes undefined.
 enum class AdjustmentLifetime : std::uint16_t {
   kLasting = 0,
   kClearable = 0xC1EA,  ///< The driver may return to the raw rate at any instant.
@@ -39,7 +38,7 @@ struct PhcSegment {
   std::uint8_t spread_exponent = 0;
   AdjustmentLifetime lifetime = AdjustmentLifetime::kLasting;
   /// In a planned segment, the log's sequence number during that adjustment. Otherwise even, and
-  /// the segment's checksum on a page that `has_checksums`.
+  /// the segment's checksum.
   std::uint32_t plan_sequence = 0;
 
   [[nodiscard]] std::uint32_t compute_checksum() const {
@@ -100,6 +99,8 @@ struct PhcSample {
 /// A sequence lock with one writer. Its readers give up instead of waiting for a stopped writer.
 class AdjustmentLog {
  public:
+  AdjustmentLog() { segments_[0].plan_sequence = segments_[0].compute_checksum(); }
+
   /// Call before the PHC is adjusted. It also takes over an adjustment of a dead writer.
   void begin_adjustment() { sequence_.fetch_or(1); }
   /// As `begin_adjustment`, for a change of frequency alone that takes effect after `earliest`.
@@ -120,11 +121,6 @@ class AdjustmentLog {
 
   [[nodiscard]] PhcSegment get_newest_segment() const {
     return segments_[sequence_.load(std::memory_order_acquire) / 2 % kSlotCount];
-  }
-
-  /// Returns a nonzero number that changes with each committed adjustment.
-  [[nodiscard]] std::uint16_t get_tag() const {
-    return static_cast<std::uint16_t>(sequence_.load() | 1U);
   }
 
   /// Returns false if the writer stopped inside an adjustment. `read_phc` returns a `PhcTime`.
@@ -175,16 +171,6 @@ class AdjustmentLog {
     return false;
   }
 
-  /// Release 0.4.0 leaves `spread_exponent` undefined.
-  void clear_spreads() {
-    for (PhcSegment& segment : segments_) segment.spread_exponent = 0;
-  }
-
-  /// For the segments of a writer that set no checksums.
-  void add_checksums() {
-    for (PhcSegment& segment : segments_) segment.plan_sequence = segment.compute_checksum();
-  }
-
  private:
   static constexpr std::uint64_t kSlotCount = 8;
   /// Below the duration of a PHC read, so the end of an adjustment cannot make time go back.
@@ -213,12 +199,8 @@ class AdjustmentLog {
 /// damage.
 class AdjustmentWriter {
  public:
-  /// Each is null, or receives `AdjustmentLog::get_tag` after a commit.
-  using Tags = std::array<std::atomic<std::uint16_t>*, 2>;
-
   // NOLINTNEXTLINE(google-explicit-constructor): a log without a copy is its own writer.
-  AdjustmentWriter(AdjustmentLog& log, AdjustmentLog* copy = nullptr, Tags tags = {})
-      : log_(&log), copy_(copy), tags_(tags) {}
+  AdjustmentWriter(AdjustmentLog& log, AdjustmentLog* copy = nullptr) : log_(&log), copy_(copy) {}
 
   [[nodiscard]] PhcSegment get_newest_segment() const { return log_->get_newest_segment(); }
   void begin_adjustment() const { apply_change(&AdjustmentLog::begin_adjustment); }
@@ -227,9 +209,6 @@ class AdjustmentWriter {
   }
   void commit_adjustment(const PhcSegment& segment) const {
     apply_change(&AdjustmentLog::commit_adjustment, segment);
-    for (auto* const tag : tags_) {
-      if (tag != nullptr) *tag = log_->get_tag();
-    }
   }
 
  private:
@@ -241,7 +220,6 @@ class AdjustmentWriter {
 
   AdjustmentLog* log_;
   AdjustmentLog* copy_;
-  Tags tags_;
 };
 
 }  // namespace synctree

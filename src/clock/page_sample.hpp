@@ -68,7 +68,6 @@ struct PageSample : ClockSample {
     if (oscillator_time - record.activation_time > kUpdateTimeout) {
       return UnlockReason::kDaemonStopped;
     }
-    if (record.has_legacy_dispute()) return UnlockReason::kDisputed;
     if (record.unlock_reason != UnlockReason::kNone) return record.unlock_reason;
     const bool has_expired =
         record.lock_expiry != OscillatorTime::min() && record.lock_expiry <= oscillator_time;

@@ -69,16 +69,10 @@ class RecordRing {
     return pending_activation_.load() != OscillatorTime{} && get_generation() < kMaxGeneration;
   }
 
-  /// Sets the epoch of generation 0. Call it before the ring is visible.
-  void set_initial_epoch(std::uint32_t epoch) { slots_[0].epoch = epoch; }
-
-  /// For the records of a writer that set no checksums.
-  void add_checksums() {
-    for (std::uint64_t age = 0; age < kSlotCount; ++age) {
-      const std::uint64_t generation = get_generation() - age;
-      ClockRecord& record = slots_[generation % kSlotCount];
-      record.checksum = record.compute_checksum(generation);
-    }
+  /// Sets the epoch and the checksum of generation 0. Call it before the ring is visible.
+  void set_initial_epoch(std::uint32_t epoch) {
+    slots_[0].epoch = epoch;
+    slots_[0].checksum = slots_[0].compute_checksum(0);
   }
 
   /// Makes every later read return `kRetired`.

@@ -30,9 +30,6 @@ class ResetDetector {
   /// The oscillator and the host clock are each within 100 ppm of the true rate.
   static constexpr double kMaxDivergenceRatio = 200e-6;
 
-  /// False until the first `update_offset`, and so on a page that release 0.4.0 wrote.
-  [[nodiscard]] bool has_offset() const { return host_time_.load() != Duration{}; }
-
   /// Returns whether `sample.record` applies to the reading from which `offset` was measured.
   /// After a reset, none does until the next lock, so a reader that has seen bounded time is never
   /// given arbitrary time.
@@ -76,7 +73,7 @@ class ResetDetector {
   }
 
   [[nodiscard]] bool is_jump(const HostOffset& offset) const {
-    if (!has_offset()) return false;
+    if (host_time_.load() == Duration{}) return false;  // Before the first `update_offset`.
     // `host_time_` is stored last and loaded first, so a concurrent update only adds tolerance.
     const Duration age = abs(offset.host_time - host_time_.load());
     const Duration tolerance =

@@ -73,7 +73,7 @@ class NodeRuntime::Implementation final : public NodeOutput, public TransportHan
                draw_random_seed(),
                page_writer_.get_record(),
                saved_state,
-               load_checkpoint(node_config.role)},
+               checkpoint_file_.load_record()},
               *this),
         timer_(loop, [this] { poll_sockets(); }) {
     for (std::uint32_t index = 1; index < worker_count_; ++index) {
@@ -198,14 +198,6 @@ class NodeRuntime::Implementation final : public NodeOutput, public TransportHan
   [[nodiscard]] bool is_output_locked(const ClockRecord& record,
                                       OscillatorTime now) const override {
     return !phc_output_ || phc_output_->is_locked(record, now);
-  }
-  [[nodiscard]] std::optional<CheckpointRecord> load_checkpoint(Role role) const {
-    std::optional<CheckpointRecord> record = checkpoint_file_.load_record();
-    // A grandmaster of a release up to 0.6.0 stores no record, so an older one is no restored copy.
-    if (record && role == Role::kGrandmaster && page_writer_.continues_legacy_page() &&
-        record->compute_age(page_writer_.get_record()) > 0s)
-      record->store_time.reset();
-    return record;
   }
   void store_checkpoint(const CheckpointRecord& record) override {
     checkpoint_file_.store_record(record);

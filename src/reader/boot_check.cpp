@@ -41,8 +41,6 @@ bool is_page_of_this_boot(const char* path, const ClockPage& page) {
 
 synctree_result check_page_origin(const char* path, const ClockPage& page) {
   if (!is_page_of_this_boot(path, page)) return SYNCTREE_ERROR_STALE_PAGE;
-  // A page of release 0.4.0 records neither of the offsets below.
-  if (!page.reset_detector.has_offset()) return SYNCTREE_OK;
   OscillatorIdentity current;
   if (!read_namespace_offsets(current)) return SYNCTREE_ERROR_SYSTEM;
   // No time namespace changes CLOCK_REALTIME, so it shows the offset where /proc is not mounted.

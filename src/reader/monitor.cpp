@@ -132,7 +132,7 @@ synctree_result synctree_read_monitor(synctree_monitor* monitor, synctree_status
     status->grandmaster = reading.grandmaster;
     status->epoch = sample.record.epoch;
     status->state = static_cast<synctree_state>(reading.state);
-    status->reason = synctree::compute_reason(*monitor->reader, sample, reading);
+    status->reason = static_cast<synctree_reason>(sample.compute_reason(reading));
     timeout = synctree::compute_timeout(*monitor->reader->page, sample, reading.state);
   } else if (status->read_result == SYNCTREE_ERROR_UNAVAILABLE) {
     timeout = synctree::kUnavailableRetryInterval;

@@ -61,13 +61,6 @@ synctree_result open_oscillator(const OscillatorIdentity& identity, clockid_t& c
 
 }  // namespace
 
-synctree_reason compute_reason(const synctree_reader& reader, PageSample sample,
-                               const ClockReading& reading) {
-  // Release 0.4.0 stores other data in that byte.
-  if (!reader.page->reset_detector.has_offset()) sample.record.unlock_reason = {};
-  return static_cast<synctree_reason>(sample.compute_reason(reading));
-}
-
 }  // namespace synctree
 
 synctree_result synctree_open(const char* page_path, synctree_reader** reader) {
@@ -116,7 +109,7 @@ synctree_result synctree_read_with_reason(const synctree_reader* reader, synctre
   if (result != SYNCTREE_OK) return result;
   const synctree::ClockReading clock = sample.compute_reading();
   *reading = convert_sample(sample, clock);
-  *reason = compute_reason(*reader, sample, clock);
+  *reason = static_cast<synctree_reason>(sample.compute_reason(clock));
   return SYNCTREE_OK;
 }
 

@@ -42,11 +42,8 @@ namespace synctree {
                    (properties.leap61 ? SYNCTREE_FLAG_LEAP61 : 0) |
                    (properties.leap59 ? SYNCTREE_FLAG_LEAP59 : 0) |
                    (reading.assurance == Assurance::kProven ? SYNCTREE_FLAG_PROVEN : 0) |
-                   (reading.assurance == Assurance::kSurveyed ? SYNCTREE_FLAG_SURVEYED : 0)};
+                   (reading.assurance == Assurance::kSurveyed ? SYNCTREE_FLAG_SURVEYED : 0) |
+                   (reading.has_healthy_holdover ? SYNCTREE_FLAG_HEALTHY_HOLDOVER : 0)};
 }
-
-/// `reading` is that of `sample`, which `reader` has read.
-[[nodiscard]] synctree_reason compute_reason(const synctree_reader& reader, PageSample sample,
-                                             const ClockReading& reading);
 
 }  // namespace synctree

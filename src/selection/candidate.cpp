@@ -64,6 +64,12 @@ void Candidate::update_condition(MonotonicTime now, const std::optional<TimeSet>
   }
   condition_ = compute_condition(now, checkpoint, phase_budget_ns);
   is_within_budget_ = condition_ == SourceCondition::kUsable && get_bound_ns() <= phase_budget_ns;
+  const bool offers_holdover = !checkpoint && is_available() && get_reply().is_in_holdover() &&
+                               !bound_.is_suspect() && bound_.owns_lease();
+  holdover_condition_ = offers_holdover ? check_set(now, holdover_condition_, {}, phase_budget_ns)
+                                        : SourceCondition::kNoResponse;
+  can_start_holdover_ =
+      holdover_condition_ == SourceCondition::kUsable && get_bound_ns() <= phase_budget_ns;
 }
 
 SourceCondition Candidate::compute_condition(MonotonicTime now,
@@ -77,9 +83,15 @@ SourceCondition Candidate::compute_condition(MonotonicTime now,
   if (chain_expiry_ <= get_reply().request_time || !bound_.owns_lease())
     return SourceCondition::kStaleChain;
   if (bound_.is_suspect()) return SourceCondition::kDisputed;
+  return check_set(now, condition_, checkpoint, phase_budget_ns);
+}
+
+SourceCondition Candidate::check_set(MonotonicTime now, SourceCondition previous,
+                                     const std::optional<TimeSet>& checkpoint,
+                                     double phase_budget_ns) const {
   const std::optional<TimeSet>& set = bound_.get_set();
   // A checked frequency stays checked while congestion widens the interval; the bound decides.
-  if (!set || (condition_ <= SourceCondition::kCheckingFrequency &&
+  if (!set || (previous <= SourceCondition::kCheckingFrequency &&
                now < rate_agreement_start_ + kRateAgreementDuration &&
                set->get_rate_ppb().get_width() / 2 >
                    compute_rate_tolerance_ppb(checkpoint.has_value(), phase_budget_ns))) {
@@ -89,8 +101,8 @@ SourceCondition Candidate::compute_condition(MonotonicTime now,
       set->get_radius_ns() <= phase_budget_ns ||
       (checkpoint && checkpoint->intersect(*set).value_or(*set).get_radius_ns() <= phase_budget_ns);
   // A fault can squeeze a wide set through the budget.
-  const bool needs_confirmation = checkpoint ? condition_ == SourceCondition::kBoundOverBudget
-                                             : condition_ != SourceCondition::kUsable;
+  const bool needs_confirmation = checkpoint ? previous == SourceCondition::kBoundOverBudget
+                                             : previous != SourceCondition::kUsable;
   if (needs_confirmation && !bound_.get_link().value().is_confirmed(set->get_anchor()))
     return SourceCondition::kBoundOverBudget;
   return is_usable ? SourceCondition::kUsable : SourceCondition::kBoundOverBudget;

@@ -31,6 +31,8 @@ class Candidate {
   [[nodiscard]] double get_bound_ns() const { return bound_ns_; }
   /// Returns whether the source is usable without the node's checkpoint.
   [[nodiscard]] bool is_within_budget() const { return is_within_budget_; }
+  /// Returns whether the parent is in holdover, and passes every other check of a first lock.
+  [[nodiscard]] bool can_start_holdover() const { return can_start_holdover_; }
   [[nodiscard]] Duration get_usable_duration(MonotonicTime now) const {
     return condition_ == SourceCondition::kUsable ? now - usable_start_ : Duration{};
   }
@@ -47,6 +49,10 @@ class Candidate {
   [[nodiscard]] SourceCondition compute_condition(MonotonicTime now,
                                                   const std::optional<TimeSet>& checkpoint,
                                                   double phase_budget_ns) const;
+  /// Checks the frequency and the bound. `previous` is the result of the last such check.
+  [[nodiscard]] SourceCondition check_set(MonotonicTime now, SourceCondition previous,
+                                          const std::optional<TimeSet>& checkpoint,
+                                          double phase_budget_ns) const;
   [[nodiscard]] double compute_rate_tolerance_ppb(bool has_checkpoint,
                                                   double phase_budget_ns) const;
 
@@ -54,7 +60,10 @@ class Candidate {
   const SourceBound& bound_;
   SourceCondition condition_ = SourceCondition::kNoResponse;
   std::optional<SourceCondition> service_failure_ = SourceCondition::kNoResponse;
+  /// The condition that a parent in holdover would have with a lease, before the first lock.
+  SourceCondition holdover_condition_ = SourceCondition::kNoResponse;
   bool is_within_budget_ = false;
+  bool can_start_holdover_ = false;
   double bound_ns_ = 0;
   MonotonicTime usable_start_;  ///< It has been usable, and never silent, since this time.
   HoldDown hold_down_;

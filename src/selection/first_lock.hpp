@@ -11,8 +11,10 @@ class FirstLockGate {
  public:
   /// Returns whether a majority is within the budget, or one source has been for a horizon.
   /// A wide set agrees with everyone, and a parent that has not locked yet denies its grant.
-  [[nodiscard]] bool update_readiness(MonotonicTime now, const CandidateList& candidates) {
-    const auto narrow_count = std::ranges::count_if(candidates, &Candidate::is_within_budget);
+  [[nodiscard]] bool update_readiness(MonotonicTime now, const CandidateList& candidates,
+                                      bool (Candidate::*is_narrow)()
+                                          const = &Candidate::is_within_budget) {
+    const auto narrow_count = std::ranges::count_if(candidates, is_narrow);
     const auto answering_count = std::ranges::count_if(candidates, [](const Candidate* candidate) {
       return candidate->is_answering() &&
              candidate->get_bound().get_falseticker_reason() != FalsetickerReason::kBrokenLimits;

@@ -169,7 +169,12 @@ TimeState ParentFollower::decide_state(Instant now, const ClockRecord& record, b
   // A node without time still revokes what it served earlier.
   state.status.served.revocation_count = bank_.get_revocation_count();
   if (!has_locked && !first_lock_gate_.update_readiness(now.monotonic, candidates_)) {
-    state.target.time.reset();
+    // A relay must lock before it serves, so a start in holdover would only cost it its step.
+    state.target.may_start_in_holdover =
+        config_.role == Role::kRadio && active != nullptr && !state.is_disputed &&
+        active->get_condition() <= SourceCondition::kGrandmasterHoldover &&
+        holdover_gate_.update_readiness(now.monotonic, candidates_, &Candidate::can_start_holdover);
+    if (!state.target.may_start_in_holdover) state.target.time.reset();
   }
   if (active != nullptr) {
     lease_.check_publication(record.parent, record.grandmaster);
@@ -286,6 +291,7 @@ void ParentFollower::describe_route(Instant now, const Candidate& active, bool h
     state.status.chain_pause = lease_.get_pause();
   }
   if (state.condition == SourceCondition::kUsable) state.target.lock_expiry = lease_expiry;
+  state.status.has_healthy_holdover = reply.status.has_healthy_holdover;
   state.target.parent = parent;
   state.target.parent_expiry = to_oscillator_time(now, reply.get_edge_expiry());
   state.parent_name = active.get_session().get_config().name;
@@ -295,7 +301,7 @@ void ParentFollower::reset_time(MonotonicTime now) {
   for (const auto& source : sources_) source->discard_measurements();
   if (reference_) reference_->report_loss();
   bank_.reset_time();
-  first_lock_gate_ = {};
+  first_lock_gate_ = holdover_gate_ = {};
   steering_ = Steering{};
   selector_.reset_label(now);
 }

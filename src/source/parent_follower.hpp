@@ -107,6 +107,7 @@ class ParentFollower {
   std::uint32_t session_count_ = 0;
   std::minstd_rand random_engine_;
   FirstLockGate first_lock_gate_;
+  FirstLockGate holdover_gate_;  ///< The same wait, for a radio's start in holdover.
   std::unique_ptr<LocalReference> reference_;
   bool follows_reference_ = false;
   SourceBank bank_;

@@ -97,12 +97,7 @@ TimeState ReferenceFollower::decide_state(Instant now, const NodeConfig& config,
     std::tie(last_healthy_time_, state.status.served.confirmed_radius_ns) =
         compute_healthy_time(now, config, tick_time);
     grandmaster.quality = make_locked_quality(config.max_reference_error_ns);
-    state.condition = SourceCondition::kUsable;
-    state.target.lock_expiry =
-        now.oscillator + kLeaseDuration -
-        (now.monotonic < report_deadline_ ? now.monotonic - pause_start_ : 0s);
-    state.status.chain_expiry =
-        now.oscillator + lease_issuer_.issue_lease(now.monotonic, healthy_start_);
+    describe_health(now, state);
   } else if (config.holdover_budget_ns && last_healthy_time_ && !may_have_stepped_) {
     state.condition = SourceCondition::kGrandmasterHoldover;
   } else {
@@ -111,7 +106,26 @@ TimeState ReferenceFollower::decide_state(Instant now, const NodeConfig& config,
   }
   cover_measured_offset(now, config);
   if (last_healthy_time_) describe_time(now, config, state);
+  if (state.condition != SourceCondition::kGrandmasterHoldover) return state;
+  // The limit must hold until the last lease ends.
+  state.status.has_healthy_holdover =
+      config.healthy_holdover_ns > 0 &&
+      state.status.served.time.extrapolate(now.oscillator + kLeaseDuration).get_radius_ns() <=
+          config.healthy_holdover_ns;
+  if (state.status.has_healthy_holdover) {
+    describe_health(now, state);
+  } else {
+    healthy_start_ = now.monotonic;
+  }
   return state;
+}
+
+void ReferenceFollower::describe_health(Instant now, TimeState& state) {
+  state.condition = SourceCondition::kUsable;
+  state.target.lock_expiry = now.oscillator + kLeaseDuration -
+                             (now.monotonic < report_deadline_ ? now.monotonic - pause_start_ : 0s);
+  state.status.chain_expiry =
+      now.oscillator + lease_issuer_.issue_lease(now.monotonic, healthy_start_);
 }
 
 bool ReferenceFollower::was_paused(MonotonicTime now) const {

@@ -68,6 +68,8 @@ class ReferenceFollower {
   [[nodiscard]] TimeSet cover_unread_reports(MonotonicTime now, const TimeSet& set,
                                              const NodeConfig& config) const;
   void cover_measured_offset(Instant now, const NodeConfig& config);
+  /// Locks the clock, and issues a lease.
+  void describe_health(Instant now, TimeState& state);
   void describe_time(Instant now, const NodeConfig& config, TimeState& state) const;
 
   ReferenceLease lease_;

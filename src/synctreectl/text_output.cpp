@@ -106,6 +106,8 @@ std::string format_status(const Json& status) {
   }
   if (const Json reference = status.value("local_reference", Json()); !reference.empty())
     rows.push_back({"Local reference", format_member(reference, "condition")});
+  if (status.value("healthy_holdover", false))
+    rows.push_back({"Reference", "lost; the grandmaster is within its healthy_holdover_ns"});
   if (status.at("disputed") == true) {
     rows.push_back({"Alarm",
                     "sources or the checkpoint contradict each other; if a falseticker is right, "

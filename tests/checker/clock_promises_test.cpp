@@ -28,6 +28,16 @@ TEST(Bound, AllowsEqualityAndCountsEachExcess) {
             (Counts{{"bound", 21}}));
 }
 
+TEST(Slew, AppliesFromAStartInHoldover) {
+  const Counts counts = count_violations(run_script(make_test_scenario(), [](ScriptedRead& read) {
+    if (!read.matches(kRadio, 0s, 2s)) return;
+    read.state = ClockState::kHoldover;
+    read.bound_ns = 1e9;
+    read.error = 60ms;
+  }));
+  EXPECT_EQ(counts, (Counts{{"monotonic", 1}, {"slew", 1}}));
+}
+
 TEST(Bound, MustBeFiniteUnlessFreeRunning) {
   for (const double bound_ns : {INFINITY, NAN}) {
     EXPECT_EQ(check_radio_from(200s, [&](auto& read) { read.bound_ns = bound_ns; }),

@@ -29,6 +29,24 @@ TEST(Traceability, AllowsTwoSecondsAfterTheGrandmasterFails) {
   }
 }
 
+TEST(Traceability, EndsAHealthyHoldoverAtItsDeclaredLimitOrAPowerCycle) {
+  // The bound grows from 40 ns by 12.5 ns a second, for 20 s from the loss at 50 s.
+  const auto count_failures = [](const std::string& events, ScenarioTime lock_end) {
+    Scenario scenario = make_test_scenario(format_event("reference_loss", "gm-a", 140) + events);
+    scenario.oscillator_classes[scenario.nodes[kGrandmasterA].oscillator_class]
+        .declared_healthy_holdover_ns = 290;
+    return count_violations(run_script(scenario, [&](ScriptedRead& read) {
+      if (read.grandmaster != kGrandmasterA || !read.matches(read.node, 50s, 190s)) return;
+      read.state = read.time < lock_end ? ClockState::kLocked : ClockState::kHoldover;
+    }))["traceability"];
+  };
+  EXPECT_EQ(count_failures("", 72s), 0);
+  EXPECT_EQ(count_failures("", 72100ms), 3);
+  const std::string power_cycle =
+      R"(, { at_s = 55, action = "crash", nodes = ["gm-a"], duration_s = 1, power_cycle = true })";
+  EXPECT_EQ(count_failures(power_cycle, 60s), 3);
+}
+
 TEST(Traceability, CountsTheTwoSecondsOfAJoinedChainFromItsBreak) {
   const auto check_lock_until = [](ScenarioTime end) {
     return check_script(format_event("crash", "gm-b", 10), [&](ScriptedRead& read) {

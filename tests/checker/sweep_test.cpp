@@ -79,7 +79,8 @@ TEST(Sweep, CoversEveryOperationAndBreaksALimitOnlyByAnEdit) {
   EXPECT_EQ(reset_states.size(), 3) << "running, paused and down";
   std::istringstream words(
       "remove orderly delete_files restore_files checkpoint page local_priority scale "
-      "max_timestamp_error_ns delay_asymmetry_ns shared_asymmetry_ns duplicate_delay_s snapshot");
+      "max_timestamp_error_ns delay_asymmetry_ns shared_asymmetry_ns duplicate_delay_s snapshot "
+      "healthy_holdover_ns");
   for (std::string word; words >> word;) EXPECT_NE(texts.find(word), std::string::npos) << word;
 }
 

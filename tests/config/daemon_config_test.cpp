@@ -25,6 +25,16 @@ TEST(DaemonConfig, DefaultsOpenNoListenerAndDeclareNoPathLimit) {
             "127.0.0.1:9319");
 }
 
+TEST(DaemonConfig, HealthyHoldoverIsTheDefaultAndAtMostTheHoldoverBudget) {
+  const std::string text =
+      kGrandmaster + "[reference]\nsource = 'lease'\nhealthy_holdover_ns = 900\n";
+  EXPECT_EQ(parse_text(text).node.holdover_budget_ns, 900);
+  EXPECT_EQ(parse_text(text + "holdover_budget_ns = 1500").node.holdover_budget_ns, 1500);
+  EXPECT_THAT([&] { parse_text(text + "holdover_budget_ns = 400"); },
+              testing::ThrowsMessage<std::exception>(
+                  testing::HasSubstr("must be at most holdover_budget_ns = 400, got 900")));
+}
+
 TEST(DaemonConfig, ReadsARelay) {
   const DaemonConfig config = parse_text(R"(
     role = "relay"

@@ -13,10 +13,11 @@ TEST(CoveredJumpTest, TimestampFromBeforeTheCoveringRecordHasItsBound) {
   const auto page = std::make_unique<ClockPage>();
   OscillatorTime now{100s};
   for (const double bound_ns : {40'000, 100'000, 70'000, 71'000}) {
-    const ClockRecord record{.activation_time = now + 100ms,
-                             .base_time = ReferenceTime{now.time_since_epoch()},
-                             .error_ns = {-bound_ns, bound_ns},
-                             .has_locked = true};
+    ClockRecord record{.activation_time = now + 100ms,
+                       .base_time = ReferenceTime{now.time_since_epoch()},
+                       .error_ns = {-bound_ns, bound_ns},
+                       .has_locked = true};
+    record.checksum = record.compute_checksum(page->records.get_generation() + 1);
     ASSERT_TRUE(page->records.publish_record(record, [&] { return now; }));
     now += 200ms;
   }
@@ -61,7 +62,6 @@ class StoppedDaemonTest : public testing::Test {
     record.checksum = record.compute_checksum(1);
     ASSERT_TRUE(page.records.publish_record(record, [] { return OscillatorTime{}; }));
     page.oscillator.kind = OscillatorKind::kPhc;
-    page.checksum_generation_end = 2;
     page.reset_detector.update_offset({.host_time = stop_time}, record, false);
     page.forecasts.store_forecast(
         {.host_time = stop_time, .offset_error_ns = 200, .rate_error_ppb = 50'000});
@@ -112,12 +112,12 @@ class StoppedPhcTest : public testing::Test {
  protected:
   static constexpr OscillatorTime kStopTime{100s};
 
-  synctree_result publish_and_read(const ClockRecord& record) {
+  synctree_result publish_and_read(ClockRecord record) {
+    record.checksum = record.compute_checksum(page.records.get_generation() + 1);
     EXPECT_TRUE(page.records.publish_record(record, [] { return OscillatorTime{}; }));
-    page.records.add_checksums();
+    page.records.set_initial_epoch(0);
     page.forecasts.store_forecast({});
     page.oscillator.kind = OscillatorKind::kPhc;
-    page.checksum_generation_end = 2;
     const Duration host_time = read_posix_clock(CLOCK_MONOTONIC_RAW) - 1s;
     const Duration offset = kStopTime.time_since_epoch() - host_time;
     page.reset_detector.update_offset({offset, offset, host_time}, record, false);

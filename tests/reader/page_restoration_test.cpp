@@ -50,7 +50,7 @@ TEST_F(PageRestoration, SuccessorOfALostPageHasAnUnusedEpoch) {
   }
 }
 
-TEST_F(PageRestoration, OnlyAnAdjustmentOfAnEarlierReleaseMayLackItsChecksum) {
+TEST_F(PageRestoration, AdjustmentWithoutItsChecksumFailsReads) {
   oscillator_kind = OscillatorKind::kSteeredPhc;
   const OscillatorTime now = read_oscillator();
   const PhcSegment segment{.start = PhcTime{now.time_since_epoch()}, .raw_start = now};
@@ -60,18 +60,13 @@ TEST_F(PageRestoration, OnlyAnAdjustmentOfAnEarlierReleaseMayLackItsChecksum) {
     writer.get_adjustment_writer().commit_adjustment(segment);
   }
   const WritablePageMapping page = map_writable_clock_page(page_path.c_str());
-  const auto read_without_checksum = [&] {
-    const std::span words{reinterpret_cast<std::uint32_t*>(&page->adjustments),
-                          sizeof(AdjustmentLog) / sizeof(std::uint32_t)};
-    std::ranges::replace(words, segment.compute_checksum(), 0U);
-    PageSample sample;
-    return PageReader{*page, CLOCK_MONOTONIC_RAW}.read_sample(sample);
-  };
-  EXPECT_EQ(read_without_checksum(), SYNCTREE_ERROR_STALE_PAGE);
-  page->adjustments.begin_adjustment();
-  page->adjustments.commit_adjustment(segment);
-  EXPECT_EQ(read_without_checksum(), SYNCTREE_OK);
-  EXPECT_EQ(open_writer().get_record().epoch, 0);
+  const PageReader page_reader{*page, CLOCK_MONOTONIC_RAW};
+  PageSample sample;
+  ASSERT_EQ(page_reader.read_sample(sample), SYNCTREE_OK);
+  const std::span words{reinterpret_cast<std::uint32_t*>(&page->adjustments),
+                        sizeof(AdjustmentLog) / sizeof(std::uint32_t)};
+  std::ranges::replace(words, segment.compute_checksum(), 0U);
+  EXPECT_EQ(page_reader.read_sample(sample), SYNCTREE_ERROR_STALE_PAGE);
 }
 
 TEST_F(PageRestoration, DamagedAdjustmentLogDoesNotReachTheWriter) {

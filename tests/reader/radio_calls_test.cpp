@@ -131,7 +131,7 @@ TEST(StepDetector, ExcludesEveryTimestampThatMayPrecedeAStep) {
 }
 
 TEST(StepDetector, ExcludesTheValuesThatAStepBeforeItsConstructionRepeats) {
-  ClockPage page{.realtime_offset = Duration{5s}, .checksum_generation_end = 1};
+  ClockPage page{.realtime_offset = Duration{5s}};
   const StepDetector::Reading now{4s, 100s};
   EXPECT_EQ(StepDetector(now, page).check_clock(now), 101s);
   page.realtime_offset = now.offset;

@@ -3,6 +3,7 @@
 #include <fstream>
 #include <thread>
 
+#include "clock/page/page_reader.hpp"
 #include "clock/published_clock.hpp"
 #include "tests/reader/page_fixture.hpp"
 
@@ -83,7 +84,7 @@ TEST_F(ReaderTest, MissingPageSetsErrno) {
 
 TEST_F(ReaderTest, TruncatedPageIsRejectedAndReplaced) {
   create_locked_page();
-  for (const std::size_t size : {std::size_t{0}, std::size_t{10}, kMinClockPageSize - 1}) {
+  for (const std::size_t size : {std::size_t{0}, std::size_t{10}, sizeof(ClockPage) - 1}) {
     std::filesystem::resize_file(page_path, size);
     EXPECT_EQ(open_reader(), SYNCTREE_ERROR_INVALID_PAGE) << size;
     EXPECT_FALSE(open_writer().get_record().has_locked);
@@ -187,21 +188,6 @@ TEST_P(OscillatorResetTest, FailsReadsOfAFreeRunningNodesParentUntilTheNextEpoch
 INSTANTIATE_TEST_SUITE_P(Jumps, OscillatorResetTest,
                          testing::Values(37s, 400ms, -400ms, 1ms, -1ms));
 
-TEST_F(ReaderTest, PageWithoutAHostOffsetIsReadAndContinued) {
-  oscillator_kind = OscillatorKind::kRealtime;
-  for (const Duration jump : {0s, 37s}) {
-    std::filesystem::remove(page_path);
-    writer_clock_offset = -jump;
-    create_locked_page();
-    writer_clock_offset = 0s;
-    // Release 0.4.0 leaves these bytes zero.
-    std::construct_at(&map_writable_clock_page(page_path.c_str())->reset_detector);
-    ASSERT_EQ(open_reader(), SYNCTREE_OK);
-    EXPECT_EQ(read_page(), jump == 0s ? SYNCTREE_OK : SYNCTREE_ERROR_OSCILLATOR_RESET);
-    EXPECT_EQ(open_writer().get_record().has_locked, jump == 0s);
-  }
-}
-
 TEST_F(ReaderTest, WriterPausedBeforeAnUpdateDetectsNoReset) {
   PageWriter writer = open_writer();
   lock_page(writer);
@@ -248,7 +234,7 @@ TEST_F(ReaderTest, FrequencyBoundIncludesTheSlew) {
 TEST_F(ReaderTest, PartialTruncationGivesNoOtherReading) {
   create_locked_page();
   ASSERT_EQ(open_reader(), SYNCTREE_OK);
-  for (std::size_t size = kMinClockPageSize; size > 0; --size) {
+  for (std::size_t size = offsetof(ClockPage, forecasts); size > 0; --size) {
     std::filesystem::resize_file(page_path, size);
     ASSERT_EQ(read_page(), SYNCTREE_ERROR_STALE_PAGE) << size;
   }
@@ -263,15 +249,33 @@ TEST_F(ReaderTest, DamagedRecordFailsReadsAndIsNotContinued) {
   EXPECT_FALSE(open_writer().get_record().has_locked);
 }
 
-TEST_F(ReaderTest, PageThatAnEarlierReleaseContinuedIsRead) {
+TEST_F(ReaderTest, DamagedGrandmasterHealthFailsReads) {
   create_locked_page();
-  const WritablePageMapping page = map_writable_clock_page(page_path.c_str());
-  ASSERT_TRUE(page->records.publish_record(make_locked_record(), [] { return OscillatorTime{}; }));
-  std::this_thread::sleep_for(2 * kActivationDelay);
   ASSERT_EQ(open_reader(), SYNCTREE_OK);
-  EXPECT_EQ(read_page(), SYNCTREE_OK);
-  EXPECT_TRUE(open_writer().get_record().has_locked);
-  EXPECT_EQ(read_page(), SYNCTREE_OK);
+  const WritablePageMapping page = map_writable_clock_page(page_path.c_str());
+  const_cast<ClockRecord&>(page->records.get_newest_record()).grandmaster_health =
+      GrandmasterHealth{1};
+  EXPECT_EQ(read_page(), SYNCTREE_ERROR_STALE_PAGE);
+}
+
+// The fixture is the unedited page of a locked radio with software timestamps.
+TEST_F(ReaderTest, PageOfRelease070IsReadAndContinued) {
+  std::filesystem::copy_file(FIXTURE_DIRECTORY "/0.7.0.clock", page_path);
+  const WritablePageMapping page = map_writable_clock_page(page_path.c_str());
+  ASSERT_TRUE(page && read_boot_id(page->oscillator) && read_namespace_offsets(page->oscillator));
+  const ClockRecord record = page->records.get_newest_record();
+  const OscillatorTime now = record.activation_time + 100ms;
+  const auto check_reading = [&] {
+    PageSample sample;
+    const PageReader page_reader{*page, CLOCK_MONOTONIC_RAW};
+    ASSERT_EQ(page_reader.read_sample([&] { return now.time_since_epoch(); }, sample), SYNCTREE_OK);
+    EXPECT_EQ(sample.compute_reading().state, ClockState::kLocked);
+    EXPECT_EQ(sample.compute_reading().time, record.compute_time(now));
+  };
+  check_reading();
+  const PageWriter writer{page_path, OscillatorKind::kMonotonicRaw, "", [&] { return now; }};
+  EXPECT_EQ(writer.get_record().checksum, record.checksum);
+  check_reading();
 }
 
 }  // namespace

@@ -56,6 +56,17 @@ def test_grandmaster_loses_its_reference(monitor_daemon, grandmaster, reference_
     wait_for_alerts("Down")
 
 
+def test_grandmaster_in_a_healthy_holdover(monitor_daemon, grandmaster):
+    grandmaster.config["reference"] = {"source": "lease", "healthy_holdover_ns": 500_000}
+    grandmaster.config["oscillator"] = {"max_offset_ppb": 1, "max_wander_ppb": 1}
+    wait_for_alerts = monitor_daemon(grandmaster)
+    renew_reference(grandmaster, "--utc-offset-s", UTC_OFFSET_S)
+    wait_for_alerts("ReferenceLost", "NotLocked", is_firing=False)
+    grandmaster.run_ctl("reference", "revoke")
+    wait_for_alerts("ReferenceLost")
+    assert grandmaster.get_status()["state"] == "locked"
+
+
 def test_grandmaster_has_no_utc_offset(monitor_daemon, grandmaster):
     grandmaster.config["reference"] = {"source": "lease"}
     wait_for_alerts = monitor_daemon(grandmaster)

@@ -93,14 +93,4 @@ inline constexpr Duration kMaxRepeatDuration = 4ms;
   }
 }
 
-/// Returns whether the oscillator has jumped, for a page whose `reset_detector` has no offset.
-/// `now` is a recent oscillator reading. Such a page records only CLOCK_MONOTONIC, which the host
-/// steers, so the tolerance is wide.
-[[nodiscard]] inline bool detect_legacy_reset(const ClockPage& page, const ClockRecord& record,
-                                              OscillatorTime now) {
-  const OscillatorTime expected{read_posix_clock(CLOCK_MONOTONIC) + page.monotonic_offset.load()};
-  return record.has_locked &&
-         abs(now - expected) > 2s + abs(expected - record.activation_time) / 1000;
-}
-
 }  // namespace synctree

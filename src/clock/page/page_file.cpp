@@ -75,10 +75,6 @@ bool PageFile::is_published() const {
   return is_same_file(file_, path_) && fs::file_size(path_, error) >= sizeof(ClockPage);
 }
 
-void PageFile::extend_file() const {
-  if (ftruncate(file_.get(), sizeof(ClockPage)) != 0) throw_page_error("extend", path_);
-}
-
 void PageFile::confirm_boot() const {
   struct flock lock {};
   lock.l_type = F_UNLCK;
@@ -99,7 +95,7 @@ void PageFile::publish_contents(const ClockPage& contents) {
   FileDescriptor file = open_locked_file(temporary_path);
   // A crash after the rename must not leave readers on a page that nobody will update.
   if (is_same_file(file_, path_)) page_->records.retire();
-  if (std::error_code error; !page_ && fs::file_size(path_, error) < kMinClockPageSize) {
+  if (std::error_code error; !page_ && fs::file_size(path_, error) < sizeof(ClockPage)) {
     // Readers may still map a truncated page whose newest record is intact.
     const decltype(kClockPageMagic) erased_magic{};
     std::fstream{path_}.write(erased_magic.data(), erased_magic.size());

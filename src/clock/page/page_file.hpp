@@ -22,8 +22,6 @@ class PageFile {
   /// Returns whether the path leads to the mapped page, at its full size.
   [[nodiscard]] bool is_published() const;
 
-  /// Gives the mapped file of an earlier release the size of `ClockPage`.
-  void extend_file() const;
   /// Limits the file's lock to the page's bytes. That tells a reader without the kernel's boot id
   /// that a running daemon has found the page to be of this boot.
   void confirm_boot() const;

@@ -21,8 +21,7 @@ int validate_page_file(int descriptor) {
     return EBADMSG;
   }
   if (page.version != kClockPageVersion) return EPROTONOSUPPORT;
-  return size >= ssize_t{kMinClockPageSize} && page.oscillator.device_path.back() == '\0' ? 0
-                                                                                          : EBADMSG;
+  return size == ssize_t{sizeof page} && page.oscillator.device_path.back() == '\0' ? 0 : EBADMSG;
 }
 
 ClockPage* map_page_file(const char* path, int access_mode, int protection) {

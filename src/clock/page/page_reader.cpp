@@ -16,11 +16,7 @@ TimeNamespaceId read_time_namespace_id() {
 }
 
 bool PageReader::has_other_namespace_offset() const {
-  // A page of release 0.4.0 has no `realtime_offset`.
-  if (!namespace_id_ || !page_.reset_detector.has_offset() ||
-      read_exact_realtime_offset() == page_.realtime_offset.load()) {
-    return false;
-  }
+  if (!namespace_id_ || read_exact_realtime_offset() == page_.realtime_offset.load()) return false;
   const TimeNamespaceId current = read_time_namespace_id();
   return current.inode != 0 && namespace_id_->inode != 0
              ? current.inode != namespace_id_->inode
@@ -28,24 +24,19 @@ bool PageReader::has_other_namespace_offset() const {
 }
 
 synctree_result PageReader::rewind_sample(Duration device_time, PageSample& sample) const {
-  const bool has_checksums = page_.has_checksums() && is_intact(sample);
   const Duration now = sample.get_device_time();
   if (device_time > now || device_time < now - kMaxTimestampAge) return SYNCTREE_ERROR_OUT_OF_RANGE;
   sample.oscillator_time = OscillatorTime{device_time};
   if (sample.phc) {
-    const bool has_spreads = page_.reset_detector.has_offset();  // Not under release 0.4.0.
-    if (!page_.adjustments.rewind_sample(PhcTime{device_time}, *sample.phc) ||
-        (!has_spreads && sample.phc->time < sample.phc->segment.start)) {
+    if (!page_.adjustments.rewind_sample(PhcTime{device_time}, *sample.phc))
       return SYNCTREE_ERROR_OUT_OF_RANGE;
-    }
     sample.oscillator_time = sample.phc->compute_raw_time();
   }
   double min_bound_ns = 0;
   while (sample.oscillator_time < sample.record.activation_time && sample.generation > 0) {
     const std::optional<ClockRecord> previous = page_.records.read_record(sample.generation - 1);
     if (!previous) {
-      if (has_checksums && sample.record.has_locked &&
-          sample.oscillator_time < page_.first_lock_time.load()) {
+      if (sample.record.has_locked && sample.oscillator_time < page_.first_lock_time.load()) {
         return SYNCTREE_ERROR_OUT_OF_RANGE;
       }
       break;  // The bound of the oldest record also grows backward.
@@ -67,8 +58,7 @@ synctree_result PageReader::rewind_sample(Duration device_time, PageSample& samp
   }
   sample.jump_error_ns +=
       std::max(0.0, min_bound_ns - sample.record.compute_bound_ns(sample.oscillator_time));
-  return is_erased() || (has_checksums && !is_intact(sample)) ? SYNCTREE_ERROR_STALE_PAGE
-                                                              : SYNCTREE_OK;
+  return is_erased() || !is_intact(sample) ? SYNCTREE_ERROR_STALE_PAGE : SYNCTREE_OK;
 }
 
 void PageReader::measure_suspended_time(Duration realtime_offset) const {

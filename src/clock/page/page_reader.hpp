@@ -37,9 +37,7 @@ class PageReader {
   /// `read_device` returns a fresh reading of the oscillator, or zero. `sample` uses the last one.
   [[gnu::always_inline]] [[nodiscard]] synctree_result read_sample(auto&& read_device,
                                                                    PageSample& sample) const {
-    const bool has_checksums = page_.has_checksums();
-    const std::optional<OffsetForecast> forecast =
-        has_checksums ? page_.forecasts.load_forecast() : OffsetForecast{};
+    const std::optional<OffsetForecast> forecast = page_.forecasts.load_forecast();
     if (!forecast) return SYNCTREE_ERROR_STALE_PAGE;
     const std::optional<ReadStatus> status = read_checked_sample(*forecast, sample, [&] {
       if (page_.oscillator.kind != OscillatorKind::kSteeredPhc) {
@@ -50,10 +48,8 @@ class PageReader {
     });
     if (is_erased() || status == ReadStatus::kRetired) return SYNCTREE_ERROR_STALE_PAGE;
     if (!status) return SYNCTREE_ERROR_TIME_NAMESPACE;
-    if (has_checksums && status != ReadStatus::kUndecidedUpdate && !is_intact(sample) &&
-        page_.has_checksums()) {
+    if (status != ReadStatus::kUndecidedUpdate && !is_intact(sample))
       return SYNCTREE_ERROR_STALE_PAGE;
-    }
     if (sample.get_device_time() == Duration{}) return SYNCTREE_ERROR_OSCILLATOR_ACCESS;
     if (status == ReadStatus::kOk) return SYNCTREE_OK;
     return status == ReadStatus::kOscillatorReset ? SYNCTREE_ERROR_OSCILLATOR_RESET
@@ -74,8 +70,8 @@ class PageReader {
   }
 
   [[nodiscard]] bool is_intact(const PageSample& sample) const {
-    return sample.record.checksum == sample.record.compute_checksum(sample.generation) &&
-           (!sample.phc || page_.is_intact(sample.phc->segment));
+    return sample.record.is_intact(sample.generation) &&
+           (!sample.phc || sample.phc->segment.is_intact());
   }
 
   /// Returns true only if the host has not been suspended since it booted.
@@ -114,7 +110,7 @@ class PageReader {
         return status;
       }
       if (status != ReadStatus::kRetired && has_other_namespace_offset()) return std::nullopt;
-    } else if (detector.has_offset()) {
+    } else {
       const Duration before = read_posix_clock(CLOCK_MONOTONIC_RAW);
       status = read_unchecked();
       const Duration after = read_posix_clock(CLOCK_MONOTONIC_RAW);
@@ -141,10 +137,6 @@ class PageReader {
       const HostOffset offset =
           measure_host_offset(page_.oscillator.kind, read_oscillator, forecast);
       if (status != ReadStatus::kOk) return status;
-      if (!page_.reset_detector.has_offset()) {
-        const bool is_reset = detect_legacy_reset(page_, sample.record, sample.oscillator_time);
-        return is_reset ? ReadStatus::kOscillatorReset : status;
-      }
       if (const Verdict verdict = check_offset(offset); verdict != Verdict::kRepeat)
         return verdict == Verdict::kReject ? ReadStatus::kOscillatorReset : status;
     }

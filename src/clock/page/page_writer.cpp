@@ -45,32 +45,20 @@ void copy_bytes(const Object& source, Object& target) {
   std::memcpy(static_cast<void*>(&target), &source, sizeof source);
 }
 
-/// For a new page, or one that a release up to 0.6.0 wrote last.
-void add_checksums(ClockPage& page) {
-  if (!page.reset_detector.has_offset()) page.adjustments.clear_spreads();
-  page.records.add_checksums();
-  page.adjustments.add_checksums();
-  page.forecasts.store_forecast({});
-  page.lost_clock = {};
-  page.first_lock_time = OscillatorTime::min();
-  page.checksum_generation_end = page.records.get_generation() + 1;
-}
-
 /// Returns whether the page's newest record is certain to be the last one that was committed.
 bool has_verified_record(const ClockPage& page) {
   const ClockRecord& record = page.records.get_newest_record();
   const std::uint64_t generation = page.records.get_generation();
-  return page.has_checksums() && record.checksum == record.compute_checksum(generation) &&
-         page.checksum_generation_end - static_cast<std::uint32_t>(generation) <= 2;
+  return record.is_intact(generation) &&
+         page.generation_end - static_cast<std::uint32_t>(generation) - 1 < 2;
 }
 
 bool is_intact(const ClockPage& page) {
   return page.records.has_possible_header() &&
          page.reset_detector.is_possible(page.records.get_newest_record(),
                                          read_posix_clock(CLOCK_MONOTONIC_RAW)) &&
-         (!page.has_checksums() ||
-          (has_verified_record(page) && page.is_intact(page.adjustments.get_newest_segment()) &&
-           page.forecasts.load_forecast()));
+         has_verified_record(page) && page.adjustments.get_newest_segment().is_intact() &&
+         page.forecasts.load_forecast();
 }
 
 /// Returns an epoch that no lost page of this boot has reached: it counts the time since the boot
@@ -100,7 +88,7 @@ PageWriter::PageWriter(const fs::path& path, OscillatorKind kind, std::string_vi
     backup_ = std::make_unique<ClockPage>();
     backup_->records.set_initial_epoch(epoch);
     backup_->oscillator = identity;
-    add_checksums(*backup_);
+    backup_->forecasts.store_forecast({});
     backup_->reset_detector.update_offset(measure_host_offset(kind, read_clock), {}, false);
     backup_->realtime_offset = read_exact_realtime_offset();
     file_.publish_contents(*backup_);
@@ -109,10 +97,8 @@ PageWriter::PageWriter(const fs::path& path, OscillatorKind kind, std::string_vi
   monitor_ = {thresholds, backup_->forecasts.load_forecast().value_or(OffsetForecast{}),
               backup_->lost_clock, load_lost_time(lost_time_path_, backup_->lost_clock)};
   if (get_record().has_locked && backup_->reset_detector.accepts_record(get_record())) allow_step();
-  const bool is_legacy_reset = !backup_->reset_detector.has_offset() &&
-                               detect_legacy_reset(*backup_, get_record(), read_oscillator());
   const OscillatorCheck check = check_oscillator();
-  if (is_legacy_reset || check.is_reset || !backup_->reset_detector.accepts_record(get_record())) {
+  if (check.is_reset || !backup_->reset_detector.accepts_record(get_record())) {
     start_next_epoch();
   } else {
     unreported_check_ = check;
@@ -124,13 +110,9 @@ bool PageWriter::continue_page(const OscillatorIdentity& identity) {
   if (backup_->oscillator != identity || backup_->records.is_retired() || !is_intact(*backup_)) {
     return false;
   }
-  file_.extend_file();
-  continues_legacy_page_ = !backup_->has_checksums();
-  const bool has_checksums =
-      backup_->has_checksums() && backup_->adjustments.get_newest_segment().is_intact();
   for (ClockPage* page : {page_, backup_.get()}) {
     page->records.clear_pending_update();
-    if (!has_checksums) add_checksums(*page);
+    page->reserved = {};
   }
   file_.confirm_boot();
   return true;
@@ -140,20 +122,14 @@ bool PageWriter::publish_record(const ClockRecord& record) {
   repair_memory();
   has_refused_lock_ = !monitor_.accepts_record(record);
   if (has_refused_lock_) return false;
-  // Accurate to the activation delay if the commit succeeds, and it costs no oscillator read.
-  const Duration monotonic_offset =
-      record.activation_time.time_since_epoch() - read_posix_clock(CLOCK_MONOTONIC_COARSE);
   const ClockRecord previous = get_record();
   for (ClockPage* page : {page_, backup_.get()}) page->reset_detector.confirm_record(previous);
-  if (!previous.has_locked && record.has_locked) {
-    // Readers need both from the commit of the first lock on.
-    page_->monotonic_offset = backup_->monotonic_offset = monotonic_offset;
+  // Readers need it from the commit of the first lock on.
+  if (!previous.has_locked && record.has_locked)
     page_->first_lock_time = backup_->first_lock_time = record.activation_time;
-  }
   if (!commit_record(record)) return false;
   monitor_.count_publication(record);
   page_->lost_clock = backup_->lost_clock = monitor_.get_lost_clock();
-  if (record.has_locked) page_->monotonic_offset = backup_->monotonic_offset = monotonic_offset;
   if (needs_notification(previous, record)) file_.notify_monitors();
   return true;
 }
@@ -170,7 +146,7 @@ OscillatorTime PageWriter::read_oscillator() const {
 bool PageWriter::commit_record(ClockRecord record) {
   const std::uint64_t generation = backup_->records.get_generation() + 1;
   record.checksum = record.compute_checksum(generation);
-  page_->checksum_generation_end = backup_->checksum_generation_end = generation + 1;
+  page_->generation_end = backup_->generation_end = generation + 1;
   OscillatorTime commit_time;
   std::ignore =
       page_->records.publish_record(record, [&] { return commit_time = read_oscillator(); });

@@ -31,8 +31,6 @@ class PageWriter final : public ClockPublisher {
 
   /// Returns the newest committed record, which is free-running on a new page.
   [[nodiscard]] ClockRecord get_record() const;
-  /// Returns whether the constructor continued a page that a release up to 0.6.0 wrote last.
-  [[nodiscard]] bool continues_legacy_page() const { return continues_legacy_page_; }
 
   /// Reads the clock, and removes its adjustments.
   [[nodiscard]] OscillatorTime read_oscillator() const;
@@ -47,9 +45,7 @@ class PageWriter final : public ClockPublisher {
   void allow_step();
 
   [[nodiscard]] AdjustmentWriter get_adjustment_writer() {
-    return {backup_->adjustments,
-            &page_->adjustments,
-            {&page_->checksum_adjustment_tag, &backup_->checksum_adjustment_tag}};
+    return {backup_->adjustments, &page_->adjustments};
   }
   /// Returns the private copy of the page.
   [[nodiscard]] const ClockPage& get_page() const { return *backup_; }
@@ -73,7 +69,6 @@ class PageWriter final : public ClockPublisher {
   OscillatorMonitor monitor_;
   OscillatorCheck unreported_check_;  ///< What the constructor found.
   bool has_refused_lock_ = false;
-  bool continues_legacy_page_ = false;
   PageFile file_;
   ClockPage* page_;
   /// What the page must contain. No other process can change it.

@@ -21,8 +21,8 @@ class StepDetector {
   /// Also takes over the steps that the writer of `page` has seen, or has yet to see.
   StepDetector(const Reading& now, const ClockPage& page)
       : StepDetector({page.realtime_offset, now.realtime}) {
-    const Duration stored = page.has_checksums() ? page.realtime_continuous_since.load() : 0ns;
-    continuous_since_ = std::clamp(stored, check_clock(now), now.realtime + kMaxRepeatedRange);
+    continuous_since_ = std::clamp(page.realtime_continuous_since.load(), check_clock(now),
+                                   now.realtime + kMaxRepeatedRange);
   }
 
   /// Returns a time such that every later timestamp was taken after

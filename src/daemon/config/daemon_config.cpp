@@ -334,6 +334,16 @@ void read_reference_timescale(const TomlTable& table, DaemonConfig& config) {
   config.node.reference_timescale = timescale;
 }
 
+/// `healthy_holdover_ns` is the default of `holdover_budget_ns`.
+void apply_healthy_holdover(const TomlTable& table, NodeConfig& node) {
+  node.holdover_budget_ns = node.holdover_budget_ns.value_or(node.healthy_holdover_ns);
+  if (node.healthy_holdover_ns > node.holdover_budget_ns) {
+    table.throw_error("healthy_holdover_ns",
+                      fmt::format("must be at most holdover_budget_ns = {}, got {}",
+                                  *node.holdover_budget_ns, node.healthy_holdover_ns));
+  }
+}
+
 void read_reference(const TomlTable& table, DaemonConfig& config) {
   ReferenceConfig& reference = config.reference;
   reference.source = table.get_value("source").to_choice<ReferenceSource>(
@@ -356,6 +366,8 @@ void read_reference(const TomlTable& table, DaemonConfig& config) {
       table.get_number("max_error_ns", node.max_reference_error_ns, kNanosecondRange);
   node.max_steering_ppb = table.get_number("max_steering_ppb", node.max_steering_ppb, kPpbRange);
   node.holdover_budget_ns = table.find_number("holdover_budget_ns", kNanosecondRange);
+  node.healthy_holdover_ns = table.get_number("healthy_holdover_ns", 0, kNanosecondRange);
+  if (node.healthy_holdover_ns > 0) apply_healthy_holdover(table, node);
   node.priority2 = table.get_integer("priority2", node.priority2);
 }
 

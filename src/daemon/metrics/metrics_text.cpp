@@ -35,6 +35,8 @@ constexpr auto kNodeMetrics = std::to_array<MetricDefinition>({
     {"utc_offset_seconds", "/utc_offset_s", "TAI minus UTC."},
     {"utc_offset_valid", "/utc_offset_valid", "1 if the grandmaster knows the UTC offset."},
     {"leap_seconds", "/leap_s", "Leap second at the end of this UTC day."},
+    {"healthy_holdover", "/healthy_holdover",
+     "1 if locked to a grandmaster without its reference."},
     {"disputed", "/disputed", "1 if sources or the checkpoint contradict each other."},
     {"serving", "/serving", "1 if the node serves time."},
     {"draining", "/draining", "1 if the node is moving its clients away."},

@@ -143,6 +143,7 @@ Json encode_status(const NodeStatus& status, const RuntimeCounters& counters) {
           {"utc_offset_s", properties.current_utc_offset},
           {"utc_offset_valid", properties.current_utc_offset_valid},
           {"leap_s", properties.get_leap_s()},
+          {"healthy_holdover", status.clock.has_healthy_holdover},
           {"disputed", status.disputed},
           {"serving", status.serving},
           {"draining", status.draining},

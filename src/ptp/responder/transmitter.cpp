@@ -46,7 +46,8 @@ void Transmitter::send_announce(OscillatorTime now, Grantee& grantee) {
   message.propagated_tlvs = snapshot_.propagated_tlvs;
   // A standard client cannot read the status, so only Announce can make it leave.
   const std::uint8_t clock_class = status.grandmaster.quality.clock_class;
-  const bool is_locked = clock_class == kClassLockedGrandmaster;
+  const bool is_locked = clock_class == kClassLockedGrandmaster ||
+                         (clock_class == kClassGrandmasterHoldover && status.has_healthy_holdover);
   const bool is_unusable = status.draining || (is_locked && now > status.chain_expiry);
   if (!grantee.session && (is_unusable || !is_locked)) {
     degrade_quality(message.grandmaster, port_.get_identity().clock_identity,

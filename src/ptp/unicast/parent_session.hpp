@@ -29,11 +29,18 @@ struct ParentReply {
 
   [[nodiscard]] MonotonicTime get_edge_expiry() const { return request_time + kLeaseDuration; }
   [[nodiscard]] bool is_grandmaster() const { return status.grandmaster.steps_removed == 0; }
-  /// Returns whether the parent is, or follows, a grandmaster that has lost its reference.
+  /// Returns whether the parent is, or follows, a grandmaster that has lost its reference, and
+  /// does not count as healthy.
   [[nodiscard]] bool has_grandmaster_in_holdover() const {
     const std::uint8_t clock_class = status.grandmaster.quality.clock_class;
-    return clock_class == kClassGrandmasterHoldover ||
+    return (clock_class == kClassGrandmasterHoldover && !status.has_healthy_holdover) ||
            clock_class == kClassGrandmasterOutOfSpecification;
+  }
+  /// Returns whether the parent is in holdover, its own or its grandmaster's.
+  [[nodiscard]] bool is_in_holdover() const {
+    const std::uint8_t clock_class = status.grandmaster.quality.clock_class;
+    return has_grandmaster_in_holdover() || clock_class == kClassRelayHoldover ||
+           clock_class == kClassRelayOutOfSpecification;
   }
   /// Off its reference, a grandmaster or third party obeys limits only if they are declared for
   /// holdover.
