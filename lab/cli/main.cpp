@@ -100,6 +100,19 @@ void add_sweep_options(CLI::App& command, SweepOptions& options) {
       ->excludes(links);
   command.add_flag("--no-operations", options.generator.omits_operations,
                    "Draw the schedules of release 0.6.0: no reloads, lost files or PHC resets");
+  const std::map<std::string, LifecycleEdits> lifecycles{{"dated", LifecycleEdits::kDated},
+                                                         {"undated", LifecycleEdits::kUndated},
+                                                         {"none", LifecycleEdits::kNone}};
+  command
+      .add_option_function<std::string>(
+          "--lifecycle",
+          [=, &options](const std::string& name) {
+            options.generator.lifecycle = lifecycles.at(name);
+          },
+          "Draw only restarts, lost files, snapshots, partitions and such edits of limits")
+      ->type_name("EDITS")
+      ->check(CLI::IsMember(lifecycles))
+      ->excludes(links, "--broken-limits", "--basic-keys", "--no-operations");
   command.add_flag("--save-all", options.save_all, "Also save the scenarios that pass");
   command
       .add_option("--output", options.output_directory,

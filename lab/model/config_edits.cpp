@@ -4,6 +4,7 @@
 
 #include "lab/model/path_limits.hpp"
 #include "lab/model/timeline.hpp"
+#include "proof/premises.hpp"
 
 namespace synctree::lab {
 namespace {
@@ -52,6 +53,18 @@ void commission_parents(const Scenario& scenario, NodeIndex node, ScenarioTime t
   }
 }
 
+/// Returns the time of the last change that `event` has made to the running configuration, or 0.
+EditTime find_edit_time(const ScenarioEvent& event, ScenarioTime start_time, ScenarioTime time) {
+  if (event.action != EventAction::kReconfigure) return 0;
+  NodeConfig config;
+  apply_restart_keys(event.edit, config);
+  const bool needs_restart = config.oscillator != NodeConfig{}.oscillator ||
+                             config.max_timestamp_error_ns != NodeConfig{}.max_timestamp_error_ns;
+  const ScenarioTime read_time = needs_restart ? start_time : time;
+  const ScenarioTime edge = event.span.end <= read_time ? event.span.end : event.span.start;
+  return edge > 0s && edge <= read_time ? to_edit_time(to_reference_time(edge)) : 0;
+}
+
 void remove_narrowing(ConfigEdit& edit) {
   for (double* change : {&edit.max_asymmetry_ns, &edit.max_asymmetry_change_ns,
                          &edit.floor_window_s, &edit.max_error_ns, &edit.max_timestamp_error_ns}) {
@@ -70,6 +83,10 @@ NodeConfig make_edited_config(const Scenario& scenario, NodeIndex node, Scenario
   NodeConfig config = make_node_config(scenario, node, {});
   commission_parents(scenario, node, time, config);
   for (const ScenarioEvent& event : scenario.list_events(scenario.nodes[node])) {
+    if (scenario.edit_times) {
+      config.limits_edit_time_ms =
+          std::max(config.limits_edit_time_ms, find_edit_time(event, start_time, time));
+    }
     if (event.span.contains(start_time)) apply_restart_keys(event.edit, config);
     if (!event.span.contains(time)) continue;
     apply_reload_keys(event, event.edit, config);

@@ -296,6 +296,7 @@ struct Scenario {
   double timestamp_quantum_ns = 8;
   double timestamp_noise_ns = 4;
   Interval initial_offset_ns{-5e8, 5e8};
+  bool edit_times = true;      ///< Each `reconfigure` event also sets `limits_edit_time_ms`.
   bool short_exchange = true;  ///< False makes every node use the standard exchange.
   NicModel nic = NicModel::kIdeal;
   /// Transmit timestamps that a node's NIC can have pending at once; 0 is unlimited.

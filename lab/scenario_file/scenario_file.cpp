@@ -85,6 +85,7 @@ void read_settings(const TomlTable& root, Scenario& scenario) {
   scenario.phase_budget_ns = root.get_number("phase_budget_ns", scenario.phase_budget_ns, {1, 1e9});
   scenario.initial_offset_ns =
       get_interval(root, "initial_offset_ns", scenario.initial_offset_ns, kPhaseRange);
+  scenario.edit_times = root.get_boolean("edit_times", scenario.edit_times);
   scenario.short_exchange = root.get_boolean("short_exchange", scenario.short_exchange);
   if (const auto count = root.find_value("max_radio_processes")) {
     scenario.max_radio_processes = count->to_integer<std::uint32_t>();

@@ -215,9 +215,9 @@ void Host::replace_files(std::uint32_t event_index) {
   for (const NodeFile file : event.files) {
     if (file == NodeFile::kState) {
       disk_.replace_file(backup.state, event.is_snapshot);
-    } else if (file == NodeFile::kCheckpoint) {
+    } else if (file == NodeFile::kPage) {
+      // The page's file holds the checkpoint, so `kCheckpoint` names no file.
       page_.store_checkpoint(backup.checkpoint);
-    } else {
       page_.replace_file(backup.page);
       page_check_time_ = time_ + kPageCheckInterval - (time_ - start_time_) % kPageCheckInterval;
     }

@@ -6,6 +6,7 @@
 #include "lab/checker/surveys.hpp"
 #include "lab/model/declared_limits.hpp"
 #include "lab/scenario_file/scenario_file.hpp"
+#include "lab/sweep/lifecycle_generator.hpp"
 #include "lab/sweep/random_assistance.hpp"
 #include "lab/sweep/random_classes.hpp"
 #include "lab/sweep/random_events.hpp"
@@ -136,6 +137,7 @@ Schedule draw_correction(RandomChoices& random, const Schedule& schedule) {
 
 GeneratedScenario generate_scenario(std::uint64_t seed, std::uint64_t index,
                                     const GeneratorOptions& options) {
+  if (options.lifecycle) return generate_lifecycle(seed, index, options);
   RandomChoices random(derive_seed(seed, index));
   GeneratedScenario result;
   result.is_surveyed =

@@ -2,17 +2,23 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 
 namespace synctree::lab {
 
 enum class LinkSelection : std::uint8_t { kAlternating, kProven, kSurveyed };
 
+/// `kUndated` edits leave `limits_edit_time_ms` unset, as in a configuration written by hand.
+enum class LifecycleEdits : std::uint8_t { kDated, kUndated, kNone };
+
 struct GeneratorOptions {
   bool breaks_limits = false;
   LinkSelection links = LinkSelection::kAlternating;
   bool uses_basic_keys = false;   ///< Only the keys of release 0.4.0, and thus proven links.
   bool omits_operations = false;  ///< The schedules of release 0.6.0. `uses_basic_keys` implies it.
+  std::optional<LifecycleEdits>
+      lifecycle;  ///< Selects `generate_lifecycle`, which has no other option.
 };
 
 struct GeneratedScenario {

@@ -4,6 +4,7 @@
 #include <tbb/parallel_for.h>
 #include <tbb/task_arena.h>
 
+#include <atomic>
 #include <mutex>
 
 #include "lab/oracle/liveness_oracle.hpp"
@@ -17,6 +18,29 @@ namespace {
 
 constexpr std::uint64_t kProgressInterval = 500;
 
+bool has_void_bound(const CheckResult& result) {
+  return std::ranges::any_of(result.buckets, [](const TimeBucket& bucket) {
+    return bucket.max_bound_ns > std::uint64_t{1'000'000'000};
+  });
+}
+
+/// Notes whether its node has revoked anything. A revocation count never returns to 0.
+class RevocationObserver : public NodeProcess {
+ public:
+  RevocationObserver(const NodeConfig& config, const NodeStartup& startup, NodeOutput& output,
+                     std::atomic<bool>& has_revoked)
+      : NodeProcess(config, startup, output), start_(startup.now), has_revoked_(has_revoked) {}
+  RevocationObserver(const RevocationObserver&) = delete;
+  RevocationObserver& operator=(const RevocationObserver&) = delete;
+  ~RevocationObserver() override {
+    if (get_node().get_status(start_).premises.revocation_count != 0) has_revoked_ = true;
+  }
+
+ private:
+  Instant start_;
+  std::atomic<bool>& has_revoked_;
+};
+
 class Sweep {
  public:
   explicit Sweep(const SweepOptions& options) : options_(options) {}
@@ -25,12 +49,24 @@ class Sweep {
   void run_schedule(std::uint64_t index) {
     const GeneratedScenario generated = generate_scenario(options_.seed, index, options_.generator);
     const Scenario scenario = parse_scenario(generated.text);
-    const CheckResult result =
-        simulate_with_oracle(scenario, {.process_factory = options_.process_factory});
+    std::atomic<bool> has_revoked = false;
+    ProcessFactory factory = options_.process_factory;
+    if (options_.generator.lifecycle == LifecycleEdits::kNone && !factory) {
+      factory = [&](NodeIndex /*node*/, const NodeConfig& config, const NodeStartup& startup,
+                    NodeOutput& output) {
+        return std::make_unique<RevocationObserver>(config, startup, output, has_revoked);
+      };
+    }
+    const CheckResult result = simulate_with_oracle(scenario, {.process_factory = factory});
+    const LifecycleFailures lifecycle{
+        .has_late_lock = options_.generator.lifecycle && !result.final_unlocked_nodes.empty(),
+        .has_needless_revocation =
+            has_revoked ||
+            (options_.generator.lifecycle == LifecycleEdits::kNone && has_void_bound(result))};
     const std::scoped_lock lock(mutex_);
-    summary_.add_result(generated, result);
-    if (result.has_violations() || options_.save_all) {
-      save_scenario(index, generated.text, scenario, result);
+    summary_.add_result(generated, result, lifecycle);
+    if (result.has_violations() || lifecycle.has_failure() || options_.save_all) {
+      save_scenario(index, generated.text, scenario, result, lifecycle);
     }
     const ScheduleCounts& counts = summary_.get_totals();
     if (counts.total % kProgressInterval == 0 && counts.total < options_.count) {
@@ -59,7 +95,7 @@ class Sweep {
   }
 
   void save_scenario(std::uint64_t index, const std::string& text, const Scenario& scenario,
-                     const CheckResult& result) const {
+                     const CheckResult& result, LifecycleFailures lifecycle) const {
     const std::filesystem::path path =
         options_.output_directory / fmt::format("sweep-{}-{}.toml", options_.seed, index);
     std::string comments;
@@ -75,6 +111,11 @@ class Sweep {
         add_comment(*verdict);
       }
     }
+    if (lifecycle.has_late_lock) {
+      add_comment(fmt::format("late lock: {} is not locked at the end",
+                              get_node_name(scenario, result.final_unlocked_nodes.front())));
+    }
+    if (lifecycle.has_needless_revocation) add_comment("a node revoked its time without an edit");
     write_file(path, comments + text);
   }
 

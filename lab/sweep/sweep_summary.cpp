@@ -23,6 +23,8 @@ Json describe_counts(const ScheduleCounts& counts) {
     }
   }
   json["avoidable_by_centering"] = counts.avoidable_by_centering;
+  json["late_locks"] = counts.late_locks;
+  json["needless_revocations"] = counts.needless_revocations;
   return json;
 }
 
@@ -50,15 +52,20 @@ std::string format_counts(const std::string& name, const ScheduleCounts& counts)
   if (counts.avoidable_by_centering > 0) {
     liveness += fmt::format("; {} avoidable only by centering", counts.avoidable_by_centering);
   }
+  if (counts.late_locks > 0) liveness += fmt::format("; {} late locks", counts.late_locks);
+  if (counts.needless_revocations > 0)
+    liveness += fmt::format("; {} revocations without an edit", counts.needless_revocations);
   return fmt::format("{}: {} schedules, {} unsafe{}{}", name, counts.total, counts.unsafe, safety,
                      liveness);
 }
 
 }  // namespace
 
-void ScheduleCounts::add_result(const CheckResult& result) {
+void ScheduleCounts::add_result(const CheckResult& result, LifecycleFailures lifecycle) {
   ++total;
-  if (result.has_violations()) ++failed;
+  if (result.has_violations() || lifecycle.has_failure()) ++failed;
+  if (lifecycle.has_late_lock) ++late_locks;
+  if (lifecycle.has_needless_revocation) ++needless_revocations;
   bool is_unsafe = false;
   for (std::size_t index = 0; index < kPromiseCount; ++index) {
     const auto promise = static_cast<Promise>(index);
@@ -77,12 +84,13 @@ void ScheduleCounts::add_result(const CheckResult& result) {
   }
 }
 
-void SweepSummary::add_result(const GeneratedScenario& scenario, const CheckResult& result) {
+void SweepSummary::add_result(const GeneratedScenario& scenario, const CheckResult& result,
+                              LifecycleFailures lifecycle) {
   const std::string links = scenario.is_surveyed ? "surveyed" : "proven";
-  totals_.add_result(result);
-  counts_by_links_[links].add_result(result);
+  totals_.add_result(result, lifecycle);
+  counts_by_links_[links].add_result(result, lifecycle);
   if (scenario.fault_kind.empty()) return;
-  counts_by_fault_[fmt::format("{}/{}", links, scenario.fault_kind)].add_result(result);
+  counts_by_fault_[fmt::format("{}/{}", links, scenario.fault_kind)].add_result(result, lifecycle);
 }
 
 std::vector<std::string> SweepSummary::format_lines() const {

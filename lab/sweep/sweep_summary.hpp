@@ -11,6 +11,14 @@
 
 namespace synctree::lab {
 
+/// What only a lifecycle sweep checks.
+struct LifecycleFailures {
+  bool has_late_lock = false;  ///< A node with a working path is not locked at the end.
+  bool has_needless_revocation = false;
+
+  [[nodiscard]] bool has_failure() const { return has_late_lock || has_needless_revocation; }
+};
+
 /// Each member is a number of schedules.
 struct ScheduleCounts {
   std::uint64_t total = 0;
@@ -19,14 +27,17 @@ struct ScheduleCounts {
   std::array<std::uint64_t, kPromiseCount> violations{};
   std::array<std::uint64_t, kPromiseCount> misses{};  ///< Avoidable or not.
   std::uint64_t avoidable_by_centering = 0;
+  std::uint64_t late_locks = 0;
+  std::uint64_t needless_revocations = 0;
   std::array<std::map<Detectability, std::uint64_t>, kPromiseCount> verdicts;
 
-  void add_result(const CheckResult& result);
+  void add_result(const CheckResult& result, LifecycleFailures lifecycle = {});
 };
 
 class SweepSummary {
  public:
-  void add_result(const GeneratedScenario& scenario, const CheckResult& result);
+  void add_result(const GeneratedScenario& scenario, const CheckResult& result,
+                  LifecycleFailures lifecycle = {});
 
   [[nodiscard]] const ScheduleCounts& get_totals() const { return totals_; }
   [[nodiscard]] std::vector<std::string> format_lines() const;

@@ -73,8 +73,10 @@ StateSaver::StateSaver(EventLoop& loop, NodeRuntime& runtime, const DaemonConfig
   // The configuration may have withdrawn the premises of a stored measurement.
   timer_.set_period(kCompletionPollInterval);
   runtime_.set_checkpoint_callback([this](const CheckpointRecord& record) {
-    const BankEvidence evidence = record.bank.export_evidence();
-    if (evidence.outdates(std::exchange(evidence_, evidence))) timer_.set_deadline({});
+    const CombinerEvidence evidence = record.combiner.export_evidence();
+    const bool has_new_edit = std::exchange(edits_, record.edits) != record.edits;
+    if (evidence.outdates(std::exchange(evidence_, evidence)) || has_new_edit)
+      timer_.set_deadline({});
   });
 }
 

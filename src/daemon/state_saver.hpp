@@ -56,7 +56,8 @@ class StateSaver {
   /// The measurements of a legacy file, until it is replaced.
   std::optional<SavedState> legacy_measurements_;
   SaveSchedule schedule_;
-  BankEvidence evidence_;  ///< Of the newest checkpoint record.
+  CombinerEvidence evidence_;        ///< Of the newest checkpoint record.
+  std::optional<EditRecord> edits_;  ///< Likewise.
   std::vector<std::function<void()>> callbacks_;
   std::future<bool> save_;  ///< Valid until `finish_save`. Its destructor waits for the thread.
   Timer timer_;

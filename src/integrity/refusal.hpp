@@ -2,6 +2,8 @@
 // ends the refusal; sets that have merely grown until they overlap do not.
 #pragma once
 
+#include <set>
+
 #include "proof/clock_set.hpp"
 
 namespace synctree {
@@ -12,9 +14,13 @@ struct Refusal {
   double margin_ns = 0;  ///< The width that limits and floors added to the source's set then.
   bool has_new_margin = false;  ///< A limit was revoked or a floor has changed.
   bool is_adoptable = false;    ///< Rule 5 would adopt this source alone.
-  bool is_inherited = false;    ///< The node has lost the time that the source contradicted.
   /// A truechimer's later packets contradicted the source too, so the node did not jump itself.
   bool is_corroborated = false;
+  bool has_jumped =
+      false;  ///< The source contradicted itself, so no other source's edit clears it.
+  /// The truechimers that contradicted it, unless an edit of theirs explains that.
+  std::set<std::uint64_t> conflicting_keys;
+  double explained_ns = 0;  ///< How far edits can have moved either side since.
 
   /// Notes how `set`, whose margin is `set_margin_ns`, differs from `trusted`.
   void record_offset(const TimeSet& set, double set_margin_ns, const TimeSet& trusted) {

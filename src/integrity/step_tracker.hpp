@@ -6,6 +6,14 @@
 
 namespace synctree {
 
+/// How far a source's time probably moved at `time`, if that was too little for a refusal.
+struct MeasuredStep {
+  double size_ns = 0;
+  MonotonicTime time = MonotonicTime::min();
+
+  friend bool operator==(const MeasuredStep&, const MeasuredStep&) = default;
+};
+
 /// The earlier time grows faster than a new floor is surveyed. So each set is compared with it at
 /// once, without the link's margin, and the margin that applies later is added to the result.
 class StepTracker {

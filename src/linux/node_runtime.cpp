@@ -12,7 +12,8 @@
 #include "linux/udp/steering_program.hpp"
 #include "linux/udp/transport.hpp"
 #include "node/reset_recovery.hpp"
-#include "store/checkpoint_file.hpp"
+#include "store/checkpoint_codec.hpp"
+#include "store/released_checkpoint.hpp"
 
 namespace synctree {
 namespace {
@@ -62,7 +63,7 @@ class NodeRuntime::Implementation final : public NodeOutput, public TransportHan
             oscillator_.get_device_path(), [this] { return oscillator_.read_device_time(); },
             select_jump_thresholds(node_config.role, runtime_config.steer_phc),
             saved_state.evidence.has_value()),
-        checkpoint_file_(runtime_config.page_path),
+        released_checkpoint_path_(runtime_config.page_path + ".checkpoint"),
         phc_limits_(runtime_config.steer_phc ? measure_phc_limits(oscillator_, runtime_config)
                                              : PhcLimits{}),
         transport_(runtime_config, node_config.role, 0, oscillator_, loop.get_packet_buffers(),
@@ -73,7 +74,7 @@ class NodeRuntime::Implementation final : public NodeOutput, public TransportHan
                draw_random_seed(),
                page_writer_.get_record(),
                saved_state,
-               checkpoint_file_.load_record()},
+               load_checkpoint()},
               *this),
         timer_(loop, [this] { poll_sockets(); }) {
     for (std::uint32_t index = 1; index < worker_count_; ++index) {
@@ -199,8 +200,15 @@ class NodeRuntime::Implementation final : public NodeOutput, public TransportHan
                                       OscillatorTime now) const override {
     return !phc_output_ || phc_output_->is_locked(record, now);
   }
+  [[nodiscard]] std::optional<CheckpointRecord> load_checkpoint() const {
+    const std::string& data = page_writer_.get_appendix();
+    return data.empty() ? load_released_checkpoint(released_checkpoint_path_)
+                        : decode_checkpoint(data);
+  }
   void store_checkpoint(const CheckpointRecord& record) override {
-    checkpoint_file_.store_record(record);
+    const bool is_first_record = page_writer_.get_appendix().empty();
+    page_writer_.store_appendix(encode_checkpoint(record));
+    if (is_first_record) unlink(released_checkpoint_path_.c_str());
     if (checkpoint_callback_) checkpoint_callback_(record);
   }
   void report_event(const NodeEvent& event) override {
@@ -358,7 +366,7 @@ class NodeRuntime::Implementation final : public NodeOutput, public TransportHan
   const CheckpointCallback& checkpoint_callback_;
   Oscillator oscillator_;
   PageWriter page_writer_;
-  CheckpointFile checkpoint_file_;
+  std::string released_checkpoint_path_;
   PhcLimits phc_limits_;
   ResetRecovery reset_recovery_;
   bool accepts_timestamps_ = true;

@@ -64,6 +64,7 @@ struct NodeStatus {
   ServerCounters server;
   std::vector<ParentStatus> parents;
   std::optional<ReferenceStatus> local_reference;
+  Premises premises;
 
   [[nodiscard]] const ParentStatus* find_active_parent() const {
     const auto parent = std::ranges::find_if(parents, &ParentStatus::active);

@@ -5,6 +5,13 @@
 #include "source/local_reference.hpp"
 
 namespace synctree {
+namespace {
+
+bool has_new_edit(const std::optional<EditRecord>& stored, const std::optional<EditRecord>& edits) {
+  return edits && (stored ? edits != stored : edits->edit_time_ms != 0);
+}
+
+}  // namespace
 
 bool SavedState::is_outdated_by(const SavedState& state) const {
   const auto is_survey_discarded = [&](const auto& entry) {
@@ -19,7 +26,7 @@ bool SavedState::is_outdated_by(const SavedState& state) const {
   // A legacy file matches any configuration, including one that is corrected later.
   return is_legacy_file || std::ranges::any_of(surveys_ns, is_survey_discarded) ||
          std::ranges::any_of(calibrations, is_route_discarded) ||
-         (state.evidence && state.evidence->outdates(evidence));
+         (state.evidence && state.evidence->outdates(evidence)) || has_new_edit(edits, state.edits);
 }
 
 bool SavedState::lacks_route_of(const SavedState& state) const {
@@ -36,6 +43,7 @@ SavedState SavedState::restrict_to(const Declarations& declared) const {
     return {.frequency_ppb = frequency_ppb,
             .declarations = declarations,
             .evidence = evidence,
+            .edits = edits,
             .is_copy = true};
   if (!declarations) return *this;
   const Declarations& earlier = *declarations;

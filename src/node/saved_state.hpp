@@ -9,9 +9,10 @@
 #include "core/interval.hpp"
 #include "core/limits.hpp"
 #include "core/time.hpp"
-#include "integrity/bank_record.hpp"
+#include "integrity/combiner_record.hpp"
 #include "node/declarations.hpp"
 #include "path/calibration.hpp"
+#include "proof/edit_log.hpp"
 
 namespace synctree {
 
@@ -24,7 +25,8 @@ struct SavedState {
   std::map<std::string, RouteCalibrations> calibrations;
   /// Empty in a file of release 0.6.0 or earlier, which is taken to match the configuration.
   std::optional<Declarations> declarations;
-  std::optional<BankEvidence> evidence;  ///< Empty in such a file too.
+  std::optional<CombinerEvidence> evidence;  ///< Empty in such a file too.
+  std::optional<EditRecord> edits;           ///< Likewise.
   /// The file is not the one that the daemon wrote, so it may predate a discard.
   bool is_copy = false;
   /// The operator has deleted the copy's `file_id`, to declare that its measurements are current.

@@ -5,9 +5,9 @@
 
 #include "core/oscillator_jump.hpp"
 #include "core/working_set.hpp"
-#include "integrity/source_record.hpp"
 #include "path/calibration.hpp"
 #include "path/floor_survey.hpp"
+#include "path/lowered_floor.hpp"
 #include "path/route_tracker.hpp"
 #include "path/slot_wait_detector.hpp"
 #include "path/surveyed_set.hpp"

@@ -62,6 +62,7 @@ class ClockSet {
   }
 
   [[nodiscard]] OscillatorTime get_anchor() const { return anchor_; }
+  [[nodiscard]] TargetTime get_origin() const { return origin_; }
   [[nodiscard]] double get_radius_ns() const { return error_ns_.get_width() / 2; }
   [[nodiscard]] Interval get_rate_ppb() const { return rate_ppb_; }
   [[nodiscard]] const OscillatorLimits& get_limits() const { return limits_; }

@@ -46,6 +46,22 @@ double compute_asymmetry_change_ns(const SourceLimits& declared, const SourceLim
              : change_ns;
 }
 
+/// Returns how wrong the path limits of `earlier` can have made a set that rested on `floor_ns`.
+double compute_added_path_error_ns(const SourceLimits& declared, const SourceLimits& earlier,
+                                   double floor_ns) {
+  if (implies_limits(declared.path, earlier.path)) return 0;
+  const double max_error_ns = floor_ns + std::abs(earlier.delay_asymmetry_ns);
+  PathLimits other_limits = declared.path;
+  other_limits.max_asymmetry_ns = earlier.path.max_asymmetry_ns;
+  other_limits.min_round_trip_ns = earlier.path.min_round_trip_ns;
+  if (!implies_limits(other_limits, earlier.path)) return max_error_ns;
+  return std::min(max_error_ns, std::fdim(declared.path.max_asymmetry_ns.value_or(HUGE_VAL),
+                                          earlier.path.max_asymmetry_ns.value_or(HUGE_VAL)) +
+                                    std::fdim(earlier.path.min_round_trip_ns.value_or(0),
+                                              declared.path.min_round_trip_ns.value_or(0)) /
+                                        2);
+}
+
 /// Returns how much larger the error of a source in holdover can be under `declared`.
 double compute_added_holdover_error_ns(const SourceLimits& declared, const SourceLimits& earlier,
                                        Duration duration) {
@@ -67,28 +83,22 @@ bool has_removed_declaration(const SourceLimits& declared, const SourceLimits& e
 std::optional<Revocation> find_revocation(const SourceLimits& declared, const SourceLimits& earlier,
                                           double floor_ns, Duration holdover_duration) {
   const Duration duration = kHorizon + holdover_duration;
-  const bool implies_path = implies_limits(declared.path, earlier.path);
   // The node's timestamp limit also stands for that of a third party.
-  const Revocation revocation{
-      .error_ns =
-          (implies_path ? 0 : earlier.compute_max_path_error_ns(floor_ns)) +
-          2 * std::fdim(declared.max_timestamp_error_ns, earlier.max_timestamp_error_ns) +
-          std::fdim(declared.max_error_ns, earlier.max_error_ns) +
-          std::fdim(declared.max_steering_ppb, earlier.max_steering_ppb) * to_seconds(duration) +
-          compute_added_holdover_error_ns(declared, earlier, duration) +
-          compute_added_driver_error_ns(declared, earlier, duration) +
-          compute_added_growth_ns(declared.oscillator, earlier.oscillator, duration) +
-          compute_added_growth_ns(declared.remote_clock, earlier.remote_clock, duration),
-      .shift_ns = compute_asymmetry_change_ns(declared, earlier) +
-                  compute_offset_change_ns(declared.tai_offset_s, earlier.tai_offset_s),
-      .max_offset_ppb = declared.oscillator.max_offset_ppb > earlier.oscillator.max_offset_ppb
-                            ? earlier.oscillator.max_offset_ppb
-                            : HUGE_VAL};
-  if (implies_path && !has_removed_declaration(declared, earlier) && revocation.error_ns == 0 &&
-      revocation.shift_ns == 0) {
+  const double shift_ns =
+      compute_added_path_error_ns(declared, earlier, floor_ns) +
+      2 * std::fdim(declared.max_timestamp_error_ns, earlier.max_timestamp_error_ns) +
+      std::fdim(declared.max_error_ns, earlier.max_error_ns) +
+      std::fdim(declared.max_steering_ppb, earlier.max_steering_ppb) * to_seconds(duration) +
+      compute_added_holdover_error_ns(declared, earlier, duration) +
+      compute_added_driver_error_ns(declared, earlier, duration) +
+      compute_added_growth_ns(declared.oscillator, earlier.oscillator, duration) +
+      compute_added_growth_ns(declared.remote_clock, earlier.remote_clock, duration) +
+      compute_asymmetry_change_ns(declared, earlier) +
+      compute_offset_change_ns(declared.tai_offset_s, earlier.tai_offset_s);
+  if (shift_ns == 0 && implies_limits(declared.path, earlier.path) &&
+      !has_removed_declaration(declared, earlier))
     return std::nullopt;
-  }
-  return revocation;
+  return Revocation{shift_ns};
 }
 
 }  // namespace synctree

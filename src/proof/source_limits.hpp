@@ -8,6 +8,9 @@
 
 namespace synctree {
 
+/// No false declaration moves the time by more than the largest offset between time scales.
+inline constexpr double kMaxDeclarationErrorNs = 256e9;
+
 /// What is declared about the driver of a steered PHC.
 struct DriverLimits {
   double resolution_ppb = 0;
@@ -34,21 +37,20 @@ struct SourceLimits {
   /// Empty unless the node steers its PHC, and in a record that did not store it.
   std::optional<DriverLimits> driver;
 
-  /// Returns how wrong a false limit of the path can make a set that rests on the round trip
-  /// `floor_ns`.
-  [[nodiscard]] double compute_max_path_error_ns(double floor_ns) const {
-    return floor_ns + std::abs(delay_asymmetry_ns);
-  }
-
   friend bool operator==(const SourceLimits&, const SourceLimits&) = default;
 };
 
-/// States that earlier sets do not follow from the present limits. Their rates count as unknown.
+/// Who has found that a source's earlier sets do not follow from the present limits.
+enum class RevocationOrigin : std::uint8_t {
+  kEditTime,  ///< A node upstream. The edit's time reaches this node's clients unchanged.
+  kParent,    ///< The parent has counted it.
+  kLocal,     ///< This node, and possibly no other.
+};
+
+/// States that a source's earlier sets prove nothing.
 struct Revocation {
-  double error_ns = 0;  ///< How far true time may have been outside them, apart from `shift_ns`.
-  double shift_ns = 0;  ///< How far a corrected offset moves the source's time.
-  bool is_presumed = false;          ///< No change is known, so calibrations stay.
-  double max_offset_ppb = HUGE_VAL;  ///< The node's earlier limit, if it was raised.
+  double shift_ns = kMaxDeclarationErrorNs;  ///< How far the edit can move the source's time.
+  RevocationOrigin origin = RevocationOrigin::kLocal;
 };
 
 /// Empty if `declared` implies `earlier`. `floor_ns` is the round trip that the sets rested on.

@@ -4,6 +4,7 @@
 #include <numeric>
 #include <utility>
 
+#include "clock/checksum.hpp"
 #include "estimation/fusion.hpp"
 #include "node/configured_limits.hpp"
 #include "selection/utc_vote.hpp"
@@ -28,13 +29,12 @@ SourceTrust get_source_trust(const Candidate& active, const TimeState& state, bo
 }  // namespace
 
 ParentFollower::ParentFollower(MonotonicTime now, const NodeConfig& config, MessagePort& port,
-
-                               std::uint32_t random_seed)
+                               EditLog& edits, std::uint32_t random_seed)
     : config_(config),
       port_(port),
       selector_(now, config.role == Role::kRelay),
       random_engine_(random_seed),
-      bank_(config.role == Role::kRelay) {
+      combiner_(config.role == Role::kRelay, edits) {
   if (config.has_local_reference) reference_ = std::make_unique<LocalReference>(config);
   apply_parent_list();
 }
@@ -71,19 +71,20 @@ void ParentFollower::apply_parent_list() {
     candidates_.push_back(&source->get_candidate());
     bounds.push_back(&source->get_bound());
   }
-  bank_.set_sources(std::move(bounds));
+  combiner_.set_sources(std::move(bounds));
   declare_limits();
 }
 
 void ParentFollower::declare_limits() {
-  if (reference_) reference_->get_bound().declare_limits(make_reference_limits(config_));
+  const Duration age = combiner_.get_checkpoint_age();
+  if (reference_) reference_->get_bound().declare_limits(make_reference_limits(config_), age);
   for (const auto& source : sources_)
     source->get_bound().declare_limits(
-        make_parent_limits(config_, source->get_session().get_config()));
+        make_parent_limits(config_, source->get_session().get_config()), age);
 }
 
-void ParentFollower::restore_bank(MonotonicTime now, const BankRecord& bank) {
-  bank_.restore_record(now, bank);
+void ParentFollower::restore_combiner(MonotonicTime now, const CombinerRecord& combiner) {
+  combiner_.restore_record(now, combiner);
   declare_limits();
 }
 
@@ -136,8 +137,8 @@ void ParentFollower::send_requests(MonotonicTime now, Duration tick_period) {
 void ParentFollower::select_parent(Instant now) {
   for (const auto& source : sources_) source->update_time(now);
   if (reference_) reference_->update_health(now.monotonic);
-  bank_.assess_sources(now);
-  const std::optional<TimeSet> checkpoint = bank_.compute_checkpoint(now.oscillator);
+  combiner_.assess_sources(now);
+  const std::optional<TimeSet> checkpoint = combiner_.compute_checkpoint(now.oscillator);
   for (const auto& source : sources_) {
     const std::optional<SourceEstimate>& estimate = source->get_estimate();
     source->get_candidate().update_condition(
@@ -159,15 +160,13 @@ TimeState ParentFollower::decide_state(Instant now, const ClockRecord& record, b
                             active->get_condition() == SourceCondition::kUsable;
   follows_reference_ = reference_ && !needs_parent && reference_->is_usable(now.monotonic);
   if (follows_reference_) return follow_reference(now, record, has_locked);
-  const std::optional<TimeVerdict> verdict =
-      bank_.decide_time(now, active != nullptr ? &active->get_bound() : nullptr, has_locked);
+  const std::optional<TimeResult> result =
+      combiner_.decide_time(now, active != nullptr ? &active->get_bound() : nullptr, has_locked);
 
-  TimeState state{.adoption_count = bank_.get_adoption_count(),
-                  .is_disputed = bank_.has_alarm(),
+  TimeState state{.adoption_count = combiner_.get_adoption_count(),
+                  .is_disputed = combiner_.has_alarm(),
                   .is_quiet = selector_.is_quiet(now.monotonic)};
-  if (verdict) describe_time(*verdict, fuse_sources(now, state.target), state);
-  // A node without time still revokes what it served earlier.
-  state.status.served.revocation_count = bank_.get_revocation_count();
+  if (result) describe_time(*result, fuse_sources(now, state.target), state);
   if (!has_locked && !first_lock_gate_.update_readiness(now.monotonic, candidates_)) {
     // A relay must lock before it serves, so a start in holdover would only cost it its step.
     state.target.may_start_in_holdover =
@@ -235,11 +234,12 @@ std::optional<SourceEstimate> ParentFollower::fuse_sources(Instant now, ClockTar
 // The selector's choice has no edge meanwhile. It is only measured at the full rate.
 TimeState ParentFollower::follow_reference(Instant now, const ClockRecord& record,
                                            bool has_locked) {
-  const TimeVerdict verdict = bank_.decide_time(now, &reference_->get_bound(), has_locked).value();
-  TimeState state{.adoption_count = bank_.get_adoption_count(),
-                  .is_disputed = bank_.has_alarm(),
+  const TimeResult result =
+      combiner_.decide_time(now, &reference_->get_bound(), has_locked).value();
+  TimeState state{.adoption_count = combiner_.get_adoption_count(),
+                  .is_disputed = combiner_.has_alarm(),
                   .is_quiet = selector_.is_quiet(now.monotonic)};
-  describe_time(verdict, reference_->compute_estimate(now.oscillator), state);
+  describe_time(result, reference_->compute_estimate(now.oscillator), state);
   // The parents have a horizon to outvote a spoofed receiver.
   if (!has_locked && !first_lock_gate_.update_readiness(now.monotonic, candidates_) &&
       reference_->get_healthy_duration(now.monotonic) < kHorizon) {
@@ -254,12 +254,12 @@ TimeState ParentFollower::follow_reference(Instant now, const ClockRecord& recor
   return state;
 }
 
-void ParentFollower::describe_time(const TimeVerdict& verdict,
+void ParentFollower::describe_time(const TimeResult& result,
                                    const std::optional<SourceEstimate>& source, TimeState& state) {
-  const TimeEstimate estimate = steering_.update_estimate(verdict.own_set, source);
-  state.status.served = verdict.served;
-  state.status.estimate = verdict.own_set.clamp(estimate.time, estimate.rate_ppb);
-  state.target.time = {verdict.served.time, state.status.estimate};
+  const TimeEstimate estimate = steering_.update_estimate(result.own_set, source);
+  state.status.served = result.served;
+  state.status.estimate = result.own_set.clamp(estimate.time, estimate.rate_ppb);
+  state.target.time = {result.served.time, state.status.estimate};
 }
 
 void ParentFollower::describe_route(Instant now, const Candidate& active, bool has_locked,
@@ -267,6 +267,10 @@ void ParentFollower::describe_route(Instant now, const Candidate& active, bool h
   const ParentReply& reply = active.get_reply();
   state.status.lease_age_ms = static_cast<std::uint16_t>(
       std::min(now.monotonic - reply.request_time, kLeaseDuration) / 1ms);
+  const std::uint32_t branch = reply.status.served.branch;
+  state.status.served.branch =
+      branch != 0 ? branch
+                  : static_cast<std::uint32_t>(compute_field_checksum(config_.port.identity));
   const ClockIdentity parent = reply.identity.clock_identity;
   if (last_parent_ != 0 && last_parent_ != parent) ++parent_change_count_;
   if (state.target.time) last_parent_ = parent;
@@ -300,7 +304,7 @@ void ParentFollower::describe_route(Instant now, const Candidate& active, bool h
 void ParentFollower::reset_time(MonotonicTime now) {
   for (const auto& source : sources_) source->discard_measurements();
   if (reference_) reference_->report_loss();
-  bank_.reset_time();
+  combiner_.reset_time();
   first_lock_gate_ = holdover_gate_ = {};
   steering_ = Steering{};
   selector_.reset_label(now);
@@ -309,7 +313,7 @@ void ParentFollower::reset_time(MonotonicTime now) {
 void ParentFollower::handle_oscillator_jump(double max_jump_ns, JumpKind kind) {
   for (const auto& source : sources_) source->discard_measurements();
   if (reference_) reference_->handle_oscillator_jump();
-  bank_.handle_oscillator_jump(max_jump_ns, kind);
+  combiner_.handle_oscillator_jump(max_jump_ns, kind);
 }
 
 void ParentFollower::cancel_grants() {
@@ -322,13 +326,13 @@ const AnnounceRecord* ParentFollower::find_active_announce() const {
 }
 
 void ParentFollower::describe_working_set(bool decides, WorkingSet& working_set) const {
-  working_set.add_range(this, &bank_);
+  working_set.add_range(this, &combiner_);
   working_set.add_elements(sources_);
   working_set.add_elements(candidates_);
   for (const auto& source : sources_) source->describe_working_set(decides, working_set);
   if (!decides) return;
-  working_set.add_range(&bank_, this + 1);
-  bank_.describe_working_set(working_set);
+  working_set.add_range(&combiner_, this + 1);
+  combiner_.describe_working_set(working_set);
 }
 
 std::uint32_t ParentFollower::find_awaited_sources() const {

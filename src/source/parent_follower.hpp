@@ -6,7 +6,7 @@
 #include <random>
 #include <vector>
 
-#include "integrity/source_bank.hpp"
+#include "integrity/source_combiner.hpp"
 #include "node/node_config.hpp"
 #include "node/node_status.hpp"
 #include "node/saved_state.hpp"
@@ -22,13 +22,13 @@ namespace synctree {
 
 class ParentFollower {
  public:
-  /// `config` must outlive the follower; call `apply_parent_list` after changing it.
-  ParentFollower(MonotonicTime now, const NodeConfig& config, MessagePort& port,
+  /// The references must outlive the follower. Call `apply_parent_list` after changing `config`.
+  ParentFollower(MonotonicTime now, const NodeConfig& config, MessagePort& port, EditLog& edits,
                  std::uint32_t random_seed);
 
   void apply_parent_list();
   /// Call these before the first request.
-  void restore_bank(MonotonicTime now, const BankRecord& bank);
+  void restore_combiner(MonotonicTime now, const CombinerRecord& combiner);
   void restore_estimate(const TimeEstimate& estimate) { steering_ = Steering{estimate}; }
   void restore_surveys(const SavedState& state);
   void export_surveys(SavedState& state) const;
@@ -38,11 +38,9 @@ class ParentFollower {
   [[nodiscard]] bool is_drain_blocked() const {
     return !follows_reference_ && selector_.is_drain_blocked();
   }
-  [[nodiscard]] BankRecord export_bank() const { return bank_.export_record(); }
-  [[nodiscard]] bool take_bank_change() { return bank_.take_record_change(); }
-  [[nodiscard]] double get_revoked_error_ns() const { return bank_.get_revoked_error_ns(); }
-  [[nodiscard]] double get_revoked_shift_ns() const { return bank_.get_revoked_shift_ns(); }
-  void clear_evidence() { bank_.clear_evidence(); }
+  [[nodiscard]] CombinerRecord export_combiner() const { return combiner_.export_record(); }
+  [[nodiscard]] bool take_combiner_change() { return combiner_.take_record_change(); }
+  void clear_evidence() { combiner_.clear_evidence(); }
   /// Sets the properties that hold until a parent reports its own.
   void restore_time_properties(const TimeProperties& properties) {
     grandmaster_.time_properties = properties;
@@ -60,7 +58,7 @@ class ParentFollower {
   [[nodiscard]] bool has_urgent_input() const {
     return std::ranges::any_of(sources_, &Source::has_urgent_input);
   }
-  bool adopt_suspect(Instant now) { return bank_.adopt_suspect(now); }
+  bool adopt_suspect(Instant now) { return combiner_.adopt_suspect(now); }
   void reset_time(MonotonicTime now);
   void handle_oscillator_jump(double max_jump_ns, JumpKind kind);
   void cancel_grants();
@@ -86,7 +84,7 @@ class ParentFollower {
   /// Returns the weighted mean of the parents that steer, and names its standbys in `target`.
   [[nodiscard]] std::optional<SourceEstimate> fuse_sources(Instant now, ClockTarget& target);
   [[nodiscard]] TimeState follow_reference(Instant now, const ClockRecord& record, bool has_locked);
-  void describe_time(const TimeVerdict& verdict, const std::optional<SourceEstimate>& source,
+  void describe_time(const TimeResult& result, const std::optional<SourceEstimate>& source,
                      TimeState& state);
   void describe_route(Instant now, const Candidate& active, bool has_locked, TimeState& state);
 
@@ -110,7 +108,7 @@ class ParentFollower {
   FirstLockGate holdover_gate_;  ///< The same wait, for a radio's start in holdover.
   std::unique_ptr<LocalReference> reference_;
   bool follows_reference_ = false;
-  SourceBank bank_;
+  SourceCombiner combiner_;
   Steering steering_;
 };
 

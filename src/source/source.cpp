@@ -5,9 +5,8 @@
 #include "core/endpoint_hash.hpp"
 #include "core/limit_implication.hpp"
 #include "core/text_format.hpp"
-#include "node/checkpoint_record.hpp"
-#include "node/limit_digest.hpp"
 #include "proof/compose.hpp"
+#include "ptp/wire/version_1_adapter.hpp"
 
 namespace synctree {
 namespace {
@@ -70,6 +69,8 @@ bool Source::handle_message(MonotonicTime now, const Message& message,
                             std::optional<OscillatorTime> receive_time) {
   if (message.type == MessageType::kAnnounce) session_.set_has_time(bound_.get_set().has_value());
   const auto [is_newest_reply, samples] = session_.handle_message(now, message, receive_time);
+  // An answer that precedes this reply is superseded by it.
+  if (is_newest_reply) std::ignore = session_.take_signaled_premises();
   if (is_newest_reply) prepare_link(session_.get_reply().value());
   add_samples(samples);
   if (is_newest_reply) {
@@ -149,8 +150,13 @@ void Source::add_samples(const SampleList& samples) {
 Source::FaultState Source::get_fault_state() const {
   const LinkBound& link = bound_.get_link().value();
   const SourceStatus& status = session_.get_reply().value().status;
-  return {link.get_break_count(), link.get_refutation_count(), status.served.withdrawal_count,
-          status.served.followed_time.has_value(), status.draining};
+  return {link.get_break_count(),
+          link.get_refutation_count(),
+          status.served.withdrawal_count,
+          status.served.followed_time.has_value(),
+          status.draining,
+          status.premises.revocation_count,
+          status.premises.revocation_time_ms};
 }
 
 bool Source::has_urgent_input() const {
@@ -162,25 +168,19 @@ void Source::update_time(Instant now) {
   const bool is_answering = candidate_.update_service(now.monotonic);
   bound_.set_answering(is_answering);
   bound_.set_usable(candidate_.get_condition() == SourceCondition::kUsable);
-  // A parent that gives no time now can still revoke the time that it gave.
-  if (const auto& revocation = session_.get_grant_client().get_revocation())
-    bound_.process_revocation_count(revocation->count, revocation->radius_ns);
-  if (!std::exchange(has_new_reply_, false) || !session_.get_reply()) return;
+  const bool has_reply = std::exchange(has_new_reply_, false) && session_.get_reply();
+  if (has_reply && !candidate_.get_reply().is_third_party) {
+    const SourceStatus& status = candidate_.get_reply().status;
+    process_premises(status.premises, status.served.time.get_radius_ns());
+  }
+  // A parent that gives no time now can still revoke the time that it gave, and that of the reply.
+  if (const std::optional<Premises> premises = session_.take_signaled_premises();
+      premises && process_premises(*premises))
+    return;
+  if (!has_reply || !is_answering) return;
   const ParentReply& reply = candidate_.get_reply();
   const ServedTime& served = reply.status.served;
-  if (has_uncounted_revocation(reply.status,
-                               bound_.exchange_limit_summary(reply.status.limit_summary),
-                               bound_.get_revocation_count()))
-    bound_.revoke_parent_time(compute_revoked_error_ns(now.oscillator, served), false);
-  if (!is_answering) {
-    const bool is_presumed = served.revocation_count >= kFirstPresumedCount;
-    return bound_.process_revocation_count(
-        served.revocation_count, is_presumed ? served.time.get_radius_ns()
-                                             : compute_revoked_error_ns(now.oscillator, served));
-  }
   fault_state_ = get_fault_state();
-  bound_.set_parent_shift(
-      session_.get_grant_client().find_revoked_shift_ns(served.revocation_count));
   const std::optional<LinkSet> link_set = bound_.get_link().value().compute_set(now.oscillator);
   // After a confirmed reply, the growth can also cover earlier samples, which were not widened.
   bound_.update_set(
@@ -202,18 +202,18 @@ void Source::update_time(Instant now) {
                compute_bias_variance(max_asymmetry_ns, reply.status.served.time.get_radius_ns())};
 }
 
-// A corrected offset moves the parent's set without widening it. A reply that gives no time yields
-// no next set that would show the distance.
-double Source::compute_revoked_error_ns(OscillatorTime now, const ServedTime& served) const {
-  const double radius_ns = served.time.get_radius_ns();
-  const std::optional<TimeSet>& set = bound_.get_set();
-  // A grandmaster widens its own set by the revoked error.
-  if (candidate_.is_answering() || candidate_.get_reply().is_grandmaster() || !set)
-    return radius_ns;
-  const std::optional<LinkSet> link_set = bound_.get_link().value().compute_set(now);
-  if (!link_set) return radius_ns + kMaxDeclarationErrorNs;
-  const TimeSet composed = compose_sets(*link_set, served.time, local_limits_);
-  return std::max(radius_ns, composed.compute_offset_ns(*set).get_magnitude());
+bool Source::process_premises(const Premises& premises, double radius_ns) {
+  std::optional<ParentPremises>& stored = bound_.get_premises();
+  if (!stored) stored = ParentPremises::from_first(premises);
+  std::optional<Revocation> revocation = premises.is_version_1 || stored->last.is_version_1
+                                             ? layout::version_1::update_premises(*stored, premises)
+                                             : stored->update_premises(premises);
+  if (!revocation) return false;
+  // A refuted second can be farther off than any declaration.
+  if (radius_ns > kMaxDeclarationErrorNs) revocation->shift_ns = radius_ns;
+  bound_.revoke_parent_time(*revocation);
+  estimate_.reset();
+  return true;
 }
 
 void Source::restore_measurements(const SavedState& state) {

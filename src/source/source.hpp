@@ -57,12 +57,14 @@ class Source {
     friend bool operator==(const LinkKey&, const LinkKey&) = default;
   };
 
-  /// The link's breaks and refutations, and the parent's withdrawals, wider set and draining.
-  using FaultState = std::tuple<std::uint32_t, std::uint32_t, std::uint8_t, bool, bool>;
+  /// The link's breaks and refutations, and the parent's withdrawals, wider set, draining and
+  /// revocations.
+  using FaultState =
+      std::tuple<std::uint32_t, std::uint32_t, std::uint8_t, bool, bool, std::uint8_t, EditTime>;
 
   [[nodiscard]] FaultState get_fault_state() const;
-  /// Returns how wrong the parent's earlier time may be, if `served` has revoked it.
-  [[nodiscard]] double compute_revoked_error_ns(OscillatorTime now, const ServedTime& served) const;
+  /// Returns whether `premises` revoke the source. `radius_ns` is that of the set served with them.
+  bool process_premises(const Premises& premises, double radius_ns = 0);
   /// Returns the `Sample::steering_error_ns` of the parent's timestamp `remote_time`.
   [[nodiscard]] double compute_steering_error_ns(RemoteTime remote_time) const;
   void prepare_link(const ParentReply& reply);

@@ -5,49 +5,15 @@
 #include <algorithm>
 #include <cmath>
 #include <filesystem>
-#include <nlohmann/json.hpp>
 
+#include "ptp/wire/version_1_adapter.hpp"
+#include "store/record_json.hpp"
+#include "store/released_checkpoint.hpp"
 #include "util/file_descriptor.hpp"
 #include "util/file_writer.hpp"
 #include "util/input_file.hpp"
 
-template <typename Value>
-struct nlohmann::adl_serializer<std::optional<Value>> {
-  static void to_json(json& output, const std::optional<Value>& value) {
-    output = value ? json(*value) : json();
-  }
-  static void from_json(const json& input, std::optional<Value>& value) {
-    value = input.is_null() ? std::nullopt : std::optional{input.get<Value>()};
-  }
-};
-
 namespace synctree {
-
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(OscillatorLimits, max_offset_ppb, max_drift_ppb_per_s,
-                                   max_wander_ppb)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(PathLimits, max_asymmetry_ns, min_round_trip_ns,
-                                                floor_window_s, max_correction_error_ppm,
-                                                max_asymmetry_change_ns, max_round_trip_change_ns)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ThirdPartyLimits, max_error_ns, no_synctree_ancestor,
-                                   tai_offset_s, clock, holdover_budget_ns, max_steering_ppb)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ParentDeclarations, source_key, interface_name, path,
-                                   delay_asymmetry_ns, third_party)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Declarations, port, oscillator, max_timestamp_error_ns,
-                                   max_reference_error_ns, parents)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Interval, low, high)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(DriverLimits, resolution_ppb, keeps_adjustment)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(SourceLimits, oscillator, max_timestamp_error_ns,
-                                                path, delay_asymmetry_ns, max_error_ns,
-                                                max_steering_ppb, allows_holdover, tai_offset_s,
-                                                remote_clock, holdover_budget_ns,
-                                                no_synctree_ancestor, driver)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Refusal, offset_ns, margin_ns, has_new_margin)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LoweredFloor, min_round_trip_ns, max_round_trip_ns)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LimitSummary, digest, process_id, lacks_record)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(SourceEvidence, key, limits, revocation_count,
-                                                refusal, lowered_floor, has_answered, limit_summary)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(BankEvidence, withdrawal_count, revocation_count, sources)
-
 namespace {
 
 constexpr int kStateFileVersion = 1;
@@ -82,32 +48,52 @@ nlohmann::json format_route(const RouteCalibration& route) {
   return entry;
 }
 
-/// Throws unless `object` has each key of `expected`. An earlier version omits `optional_keys`, and
-/// a later one may add keys. Only a damaged name gives both a missing key and an unknown one.
-void check_keys(const nlohmann::json& object, const nlohmann::json& expected,
-                std::initializer_list<std::string_view> optional_keys) {
-  bool has_unknown_key = false;
-  for (const auto& item : object.items()) has_unknown_key |= !expected.contains(item.key());
-  for (const auto& item : expected.items()) {
-    if (!object.contains(item.key()) &&
-        (has_unknown_key || std::ranges::count(optional_keys, item.key()) == 0))
-      throw InputError(fmt::format("key {} is missing", item.key()));
+/// The keys that an earlier release may omit.
+constexpr auto kAddedKeys = std::to_array<std::string_view>(
+    {"source_keys", "queueing_ns", "holdover_budget_ns", "no_synctree_ancestor", "driver",
+     "max_round_trip_change_ns", "premises", "is_adoptable", "is_corroborated", "has_jumped",
+     "conflicting_keys", "explained_ns"});
+
+/// Throws unless `value` has each key of `expected`, at any depth. A later release may add keys,
+/// and only a damaged name gives both a missing key and an unknown one.
+void check_keys(const nlohmann::json& value, const nlohmann::json& expected) {
+  if (expected.is_array()) {
+    for (std::size_t index = 0; index < expected.size(); ++index)
+      check_keys(value.at(index), expected[index]);
   }
-}
-
-void check_path_keys(const nlohmann::json& owner) {
-  check_keys(owner.at("path"), PathLimits{}, {"max_round_trip_change_ns"});
-}
-
-void check_evidence_keys(const nlohmann::json& evidence) {
-  if (evidence.is_null()) return;
-  for (const nlohmann::json& source : evidence.at("sources")) {
-    check_keys(source, SourceEvidence{}, {"limit_summary"});
-    if (const nlohmann::json& limits = source.at("limits"); !limits.is_null()) {
-      check_keys(limits, SourceLimits{}, {"holdover_budget_ns", "no_synctree_ancestor", "driver"});
-      check_path_keys(limits);
+  if (!expected.is_object()) return;
+  bool has_unknown_key = false;
+  for (const auto& item : value.items()) has_unknown_key |= !expected.contains(item.key());
+  for (const auto& item : expected.items()) {
+    if (value.contains(item.key())) {
+      check_keys(value[item.key()], item.value());
+    } else if (has_unknown_key || std::ranges::count(kAddedKeys, item.key()) == 0) {
+      throw InputError(fmt::format("key {} is missing", item.key()));
     }
   }
+}
+
+template <typename Section>
+void read_section(const nlohmann::json& json, std::optional<Section>& section) {
+  json.get_to(section);
+  check_keys(json, section);
+}
+
+/// Converts the section `evidence` of release 0.7.0 to the sections `integrity` and `edits`.
+void migrate_evidence(nlohmann::json& json) {
+  nlohmann::json& evidence = json["integrity"] = json["evidence"];
+  evidence.erase("revocation_count");
+  for (nlohmann::json& source : evidence.at("sources")) {
+    const nlohmann::json count = source.at("revocation_count");
+    nlohmann::json summary = source["limit_summary"];
+    if (summary.is_null()) summary = {{"digest", 0}, {"process_id", 0}, {"lacks_record", false}};
+    source.erase("revocation_count");
+    source.erase("limit_summary");
+    if (count.is_null()) continue;
+    source["premises"] = ParentPremises::from_first(layout::version_1::make_premises(
+        count, summary.at("digest"), summary.at("process_id"), summary.at("lacks_record") != true));
+  }
+  json["edits"] = kReleasedEditRecord;
 }
 
 RouteCalibrations parse_calibrations(const nlohmann::json& json) {
@@ -116,7 +102,7 @@ RouteCalibrations parse_calibrations(const nlohmann::json& json) {
   for (const nlohmann::json& route : json) {
     nlohmann::json known_route = route;
     for (const char* key : {"is_current", "gap_range_ns", "tracked_gap_ns"}) known_route.erase(key);
-    check_keys(known_route, format_route({}), {"source_keys", "queueing_ns"});
+    check_keys(known_route, format_route({}));
     const Interval range_ns{-kMaxDelayNs, kMaxDelayNs};
     routes.push_back({parse_survey(route),
                       {read_number<double>(route, "min_downstream_delay_ns", range_ns),
@@ -152,7 +138,8 @@ std::string format_state_file(const SavedState& state, const std::string& file_i
       json["calibrations"][endpoint].push_back(format_route(route));
   }
   json["declarations"] = state.declarations;
-  json["evidence"] = state.evidence;
+  json["integrity"] = state.evidence;
+  json["edits"] = state.edits;
   json["file_id"] = file_id;
   return json.dump() + '\n';
 }
@@ -171,11 +158,11 @@ SavedState parse_state_file(std::string_view text, double max_offset_ppb,
     state.surveys_ns[survey.key()] = parse_survey(survey.value());
   for (const auto& routes : json["calibrations"].items())
     state.calibrations[routes.key()] = parse_calibrations(routes.value());
-  json["declarations"].get_to(state.declarations);
-  if (state.declarations) std::ranges::for_each(json["declarations"]["parents"], check_path_keys);
-  check_evidence_keys(json["evidence"]);
-  json["evidence"].get_to(state.evidence);
-  // Every release that writes `evidence` also writes `file_id`.
+  if (!json["evidence"].is_null()) migrate_evidence(json);
+  read_section(json["declarations"], state.declarations);
+  read_section(json["integrity"], state.evidence);
+  read_section(json["edits"], state.edits);
+  // Every release that writes evidence also writes `file_id`.
   state.has_current_measurements = state.evidence && !json.contains("file_id");
   state.is_copy = state.has_current_measurements || json.value("file_id", file_id) != file_id;
   return state;

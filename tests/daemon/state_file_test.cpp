@@ -23,17 +23,38 @@ TEST(StateFile, KeepsSurveys) {
   EXPECT_EQ(parse_state_file(format_state_file(state), kMaxOffsetPpb), state);
 }
 
-TEST(StateFile, KeepsTheEvidenceAgainstSources) {
-  const SourceEvidence source{UINT64_MAX, SourceLimits{.delay_asymmetry_ns = 5, .tai_offset_s = 37},
-                              3, Refusal{Interval{2000, 4000}, -7, true}, LoweredFloor{100, 90}};
-  const SavedState state{.evidence = BankEvidence{1, 255, {source, {}}}};
+TEST(StateFile, KeepsTheEvidenceAgainstSourcesAndTheEdits) {
+  const SourceEvidence source{
+      UINT64_MAX, SourceLimits{.delay_asymmetry_ns = 5},
+      ParentPremises{{1, 2, 3, 4, 5, 6, 7}, 8, 9},
+      Refusal{.offset_ns = Interval{2000, 4000}, .margin_ns = -7, .conflicting_keys = {3}},
+      LoweredFloor{100, 90}};
+  const SavedState state{.evidence = CombinerEvidence{1, {source, {}}},
+                         .edits = EditRecord{1, 2, 3, 4, 5, true}};
   EXPECT_EQ(parse_state_file(format_state_file(state), kMaxOffsetPpb), state);
+}
+
+TEST(StateFile, MigratesTheEvidenceOfRelease070) {
+  const std::string text = R"({"version": 1, "frequency_ppb": 7, "file_id": "", "evidence": {
+    "withdrawal_count": 4, "revocation_count": 200, "sources": [{
+      "key": 3, "has_answered": true, "limits": null, "lowered_floor": null, "revocation_count": 2,
+      "limit_summary": {"digest": 7, "process_id": 8, "lacks_record": true},
+      "refusal": {"offset_ns": {"low": 1, "high": 2}, "margin_ns": 5, "has_new_margin": true}}]}})";
+  const SavedState state = parse_state_file(text, kMaxOffsetPpb);
+  const Premises premises{
+      .process_id = 8, .revocation_count = 2, .limit_digest = 7, .is_version_1 = true};
+  const SourceEvidence source{.key = 3,
+                              .premises = ParentPremises{premises},
+                              .refusal = Refusal{Interval{1, 2}, 5, true},
+                              .has_answered = true};
+  EXPECT_EQ(state.evidence, (CombinerEvidence{4, {source}}));
+  EXPECT_TRUE(state.edits);
 }
 
 TEST(StateFile, HoldoverBudgetAndAncestorDeclarationAreOptional) {
   const SourceLimits limits{
       .allows_holdover = true, .holdover_budget_ns = 1500, .no_synctree_ancestor = true};
-  SavedState state{.evidence = BankEvidence{.sources = {{.limits = limits}}}};
+  SavedState state{.evidence = CombinerEvidence{.sources = {{.limits = limits}}}};
   std::string text = format_state_file(state);
   EXPECT_EQ(parse_state_file(text, kMaxOffsetPpb), state);
   for (const std::string_view entry :
@@ -43,23 +64,20 @@ TEST(StateFile, HoldoverBudgetAndAncestorDeclarationAreOptional) {
   EXPECT_EQ(parse_state_file(text, kMaxOffsetPpb), state);
 }
 
-TEST(StateFile, DriverLimitsAndLimitSummaryAreOptional) {
-  const SourceEvidence source{.limits = SourceLimits{.driver = DriverLimits{1, true}},
-                              .limit_summary = LimitSummary{7, 8, true}};
-  SavedState state{.evidence = BankEvidence{.sources = {source}}};
+TEST(StateFile, DriverLimitsAreOptional) {
+  const SourceEvidence source{.limits = SourceLimits{.driver = DriverLimits{1, true}}};
+  SavedState state{.evidence = CombinerEvidence{.sources = {source}}};
   std::string text = format_state_file(state);
   EXPECT_EQ(parse_state_file(text, kMaxOffsetPpb), state);
-  for (const std::string_view entry :
-       {R"("driver":{"keeps_adjustment":true,"resolution_ppb":1.0},)",
-        R"("limit_summary":{"digest":7,"lacks_record":true,"process_id":8},)"})
-    text.erase(text.find(entry), entry.size());
+  const std::string_view entry = R"("driver":{"keeps_adjustment":true,"resolution_ppb":1.0},)";
+  text.erase(text.find(entry), entry.size());
   state.evidence.value().sources[0] = {.limits = SourceLimits{}};
   EXPECT_EQ(parse_state_file(text, kMaxOffsetPpb), state);
 }
 
 TEST(StateFile, CopyWithoutItsFileIdIsACopyThatKeepsItsMeasurements) {
   std::string text =
-      format_state_file({.surveys_ns = {{"parent", {1, 2}}}, .evidence = BankEvidence{}}, "1");
+      format_state_file({.surveys_ns = {{"parent", {1, 2}}}, .evidence = CombinerEvidence{}}, "1");
   const auto restore_state = [&] {
     return parse_state_file(text, kMaxOffsetPpb, "2").restrict_to({});
   };
@@ -75,15 +93,15 @@ TEST(StateFile, CopyWithoutItsFileIdIsACopyThatKeepsItsMeasurements) {
 
 TEST(StateFile, RejectsEveryDamagedKeyOfASourceOrRoute) {
   const SourceEvidence source{.limits = SourceLimits{.driver = DriverLimits{}},
+                              .premises = ParentPremises{},
                               .refusal = Refusal{},
-                              .lowered_floor = LoweredFloor{},
-                              .limit_summary = LimitSummary{}};
+                              .lowered_floor = LoweredFloor{}};
   const std::string text =
       format_state_file({.calibrations = {{"192.0.2.1", {{{1000, 1020}, {700, 200}}}}},
-                         .evidence = BankEvidence{.sources = {source}}});
+                         .evidence = CombinerEvidence{.sources = {source}}});
   ASSERT_NO_THROW(std::ignore = parse_state_file(text, kMaxOffsetPpb));
   for (const auto& [start, end] : {std::pair{text.find("floor_ns"), text.find("declarations")},
-                                   std::pair{text.find("sources"), text.find("file_id")}}) {
+                                   std::pair{text.find("sources"), text.find("surveys")}}) {
     ASSERT_LT(start, end);
     for (std::size_t index = text.find("\":", start); index < end;
          index = text.find("\":", index + 1)) {
@@ -96,7 +114,7 @@ TEST(StateFile, RejectsEveryDamagedKeyOfASourceOrRoute) {
 }
 
 TEST(StateFile, AcceptsAnAddedKeyOfASourceButNoMissingOne) {
-  const SavedState state{.evidence = BankEvidence{.sources = {{}}}};
+  const SavedState state{.evidence = CombinerEvidence{.sources = {{}}}};
   const std::string text = format_state_file(state);
   const std::string_view entry = R"("limits":null,)";
   EXPECT_EQ(parse_state_file(std::string{text}.insert(text.find(entry), R"("added":1,)"), 1),

@@ -28,7 +28,7 @@ TEST(StateSaverTest, NewEvidenceDoesNotWaitForTheNextPoll) {
   NodeRuntime runtime(loop, config.runtime, config.node);
   {
     AlarmSet alarms;
-    StateSaver saver(loop, runtime, config, alarms, {.evidence = BankEvidence{}});
+    StateSaver saver(loop, runtime, config, alarms, {.evidence = CombinerEvidence{}});
     saver.flush_state();
     // Timers expire in the order of their deadlines, so no poll lies between these two.
     Timer stop_timer(loop, [&] { loop.stop(); });
@@ -49,7 +49,7 @@ TEST(StateSaverTest, TighterOscillatorLimitDiscardsOnlyTheFrequency) {
   const DaemonConfig config{.node = {.oscillator = {.max_offset_ppb = 100, .max_wander_ppb = 1}},
                             .state_file_path = std::filesystem::temp_directory_path() /
                                                ("state-limit-" + std::to_string(::getpid()))};
-  const BankEvidence evidence{1, 2, {{.key = 3, .refusal = Refusal{}}}};
+  const CombinerEvidence evidence{1, {{.key = 3, .refusal = Refusal{}}}};
   save_state_file(config.state_file_path, {.frequency_ppb = 5000, .evidence = evidence});
   EXPECT_EQ(load_saved_state(config), SavedState{.evidence = evidence});
   std::filesystem::remove(config.state_file_path);

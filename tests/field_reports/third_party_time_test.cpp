@@ -422,7 +422,7 @@ TEST_F(ThirdPartyTime, OnlyAWeakerDeclarationCountsAsARevocation) {
     client.start_node();
     network.run_for(kRelockTimeout);
     EXPECT_TRUE(client.is_locked());
-    return client.checkpoint.value().bank.state.revocation_count;
+    return client.get_status().premises.revocation_time_ms;
   };
   const ThirdPartyLimits strict{
       .max_error_ns = 100, .no_synctree_ancestor = true, .holdover_budget_ns = 1500};

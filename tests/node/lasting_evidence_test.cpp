@@ -68,7 +68,7 @@ TEST_F(RefusedGrandmasterTest, RefusalOutlivesAnOscillatorReset) {
 
 TEST_F(RefusedGrandmasterTest, CheckpointOutlivesACrashAfterAJump) {
   const auto get_checkpoint_time = [&] {
-    return relay.checkpoint.value().bank.checkpoint.value().time;
+    return relay.checkpoint.value().combiner.checkpoint.value().time;
   };
   const MonotonicTime checkpoint_time = get_checkpoint_time();
   for (const Duration delay : {0ms, 100ms}) {
@@ -99,7 +99,7 @@ TEST_F(RefusedGrandmasterTest, RefusalOutlivesTheRemovalOfTheParent) {
 }
 
 TEST_F(RefusedGrandmasterTest, RefusalOutlivesANewEpochAndAWithdrawalOfTheParent) {
-  ++grandmaster.checkpoint.value().bank.state.withdrawal_count;
+  ++grandmaster.checkpoint.value().combiner.state.withdrawal_count;
   grandmaster.record.reset();
   grandmaster.start_node();
   expect_refusal_until_repair();
@@ -349,14 +349,14 @@ TEST_F(RefutedFloorTest, LoweredFloorOutlivesAPowerCycleButNotResetClock) {
 
 TEST_F(LastingEvidenceTest, WithdrawalCountsOutliveARestartAndAPowerCycle) {
   for (Host* host : {&relay, &grandmaster}) {
-    const std::uint8_t count = ++host->checkpoint.value().bank.state.withdrawal_count;
+    const std::uint8_t count = ++host->checkpoint.value().combiner.state.withdrawal_count;
     const Host& client = host == &relay ? radio : relay;
     host->start_node();
     network.run_for(10s);
-    EXPECT_EQ(client.checkpoint.value().bank.sources[0].withdrawal_count, count);
+    EXPECT_EQ(client.checkpoint.value().combiner.sources[0].withdrawal_count, count);
     cycle_power(*host);
     network.run_for(10s);
-    EXPECT_EQ(client.checkpoint.value().bank.sources[0].withdrawal_count, count);
+    EXPECT_EQ(client.checkpoint.value().combiner.sources[0].withdrawal_count, count);
   }
 }
 

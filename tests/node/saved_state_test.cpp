@@ -109,7 +109,7 @@ TEST(SaveScheduleTest, LegacyFileGetsItsDeclarationsWithoutALock) {
   const SavedState state{.frequency_ppb = 7,
                          .surveys_ns = {{"parent", {1, 2}}},
                          .declarations = Declarations{},
-                         .evidence = BankEvidence{}};
+                         .evidence = CombinerEvidence{}};
   ASSERT_EQ(schedule.select_state({}, {state}), state);
   schedule.record_result(true);
   EXPECT_FALSE(schedule.select_state({}, {state}));

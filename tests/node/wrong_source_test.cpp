@@ -1,7 +1,7 @@
 // Sources that are alive but wrong.
 #include <gtest/gtest.h>
 
-#include "integrity/source_bank.hpp"
+#include "integrity/source_combiner.hpp"
 #include "tests/node/test_network.hpp"
 
 namespace synctree::test {

@@ -3,6 +3,7 @@
 import contextlib
 import json
 import select
+import re
 import signal
 import socket
 import struct
@@ -99,8 +100,9 @@ def test_reset_clock_ends_a_long_wait_after_a_reset(kernel, grandmaster, relay):
     relay.wait_for_events("oscillator_reset")
     relay.stop()
     (relay.directory / "clock.reset").unlink()
-    # The page ends with the bound of the lost clock.
-    relay.page_path.write_bytes(relay.page_path.read_bytes()[:-8] + struct.pack("d", 1e9))
+    with relay.page_path.open("r+b") as file:
+        file.seek(4096 - 8)  # The page ends with the bound of the lost clock.
+        file.write(struct.pack("d", 1e9))
     grandmaster.start()
     start_on_phc(kernel, relay)
     time.sleep(28)
@@ -142,17 +144,16 @@ def test_corrected_driver_declaration_revokes(kernel, grandmaster, relay, correc
     relay.stop()
     grandmaster.stop()
 
-    def read_revocation_count():
+    def read_revocation_time_ms():
         state = json.loads((relay.directory / "clock.state").read_text())
-        return state["evidence"]["revocation_count"]
+        return state["edits"]["revocation_time_ms"]
 
-    initial_count = read_revocation_count()
     start_on_phc(kernel, relay, **settings).wait_for_status(state="holdover")
     relay.stop()
-    assert read_revocation_count() == initial_count
+    assert read_revocation_time_ms() == 0
     start_on_phc(kernel, relay, **settings | correction).wait_for_status(state="holdover")
     relay.stop()
-    assert read_revocation_count() == 1 + initial_count % 127
+    assert read_revocation_time_ms() > 0
     grandmaster.start()
     start_on_phc(kernel, relay, **settings | correction).wait_for_status(state="locked")
 
@@ -193,7 +194,9 @@ def test_link_change_that_the_interface_flags_omit_counts_as_a_jump(network, ker
     start_on_phc(kernel, relay, steer_phc=True).wait_for_status(state="locked")
 
     def read_oscillator_epoch():
-        return struct.unpack_from("I", (relay.directory / "clock.checkpoint").read_bytes(), 12)[0]
+        # Each of the two checkpoints after the page has it as a 64-bit CBOR integer.
+        words = re.findall(rb"oscillator_epoch\x1b(.{8})", relay.page_path.read_bytes(), re.DOTALL)
+        return max(struct.unpack(">Q", word)[0] for word in words)
 
     def change_link_and_count_jumps():
         counter_path.write_text(str(int(counter_path.read_text()) + 1))

@@ -23,7 +23,6 @@ BROKEN_LIMITS_BY_KNOWN_FAILURE = {
     "excess-drift": {"max_drift_ppb_per_s"},
     "false-edit-outvotes-receiver": {"max_asymmetry_ns"},
     "first-lock-below-false-edit": {"max_asymmetry_ns"},
-    "relays-outvote-own-grandmaster": {"max_asymmetry_ns"},
 }
 CASE_SEED_COUNT = int(os.environ.get("SYNCTREE_CASE_SEED_COUNT", 3))
 
@@ -89,6 +88,7 @@ def test_every_radio_locks_when_the_frame_equals_the_request_period(short_exchan
         "lost-file-hides-unheard-revocation",
         "restored-checkpoint-repeats-count",
         "correction-follows-presumed-revocation",
+        "relays-outvote-own-grandmaster",
     ],
 )
 def test_every_promise_holds_after_a_false_limit_is_corrected(name, tmp_path):
@@ -167,3 +167,7 @@ def test_metrics_agree_with_the_trace(tmp_path):
     assert report["locked_ratio"] == pytest.approx(locked_ratio, abs=0.001)
     bounds_ns = sorted(row.bound_ns for row in rows if row.bound_ns is not None)
     assert report["bound_p50_ns"] == pytest.approx(bounds_ns[len(rows) // 2], rel=0.005)
+
+
+def test_lost_disks_widen_no_bound(tmp_path):
+    assert simulate_scenario("faults/lost-disks.toml", tmp_path)["transmit_ratio"] == 1

@@ -118,7 +118,7 @@ def test_overwritten_file_raises_an_alarm_until_it_is_saved_again(measured_radio
 def test_outdated_file_with_evidence_is_overwritten_if_no_file_can_be_created(grandmaster, radio):
     def has_lowered_floor():
         path = get_state_path(radio)
-        sources = json.loads(path.read_text())["evidence"]["sources"] if path.exists() else []
+        sources = json.loads(path.read_text())["integrity"]["sources"] if path.exists() else []
         return any(source["lowered_floor"] for source in sources)
 
     grandmaster.start()

@@ -103,3 +103,10 @@ link.direct = {}
         "node": [{"name": "gm", "role": "grandmaster", "oscillator": "wrong"}],
         "oscillator": {"wrong": {"phase_offset_ns": 900}},
     }
+
+
+@pytest.mark.parametrize("edits", ["dated", "none"])
+def test_short_lifecycle_sweep_has_no_failure(edits, tmp_path):
+    run_sweep(tmp_path, "--count=40", "--lifecycle", edits)
+    totals = json.loads((tmp_path / "summary-1-0.json").read_text())["total"]
+    assert (totals["schedules"], totals["failed"]) == (40, 0)

@@ -2,6 +2,7 @@
 #include <rapidcheck/gtest.h>
 
 #include "ptp/wire/layout.hpp"
+#include "ptp/wire/version_1_adapter.hpp"
 #include "tests/wire/sample_messages.hpp"
 
 namespace synctree::samples {
@@ -75,6 +76,7 @@ RC_GTEST_PROP(Codec, PreservesTimesExactly, (bool has_version_2, bool has_option
     return Duration{draw_integer(kMinWireTime.count(), kMaxWireTime.count())};
   };
   SourceStatus status = make_status();
+  if (!has_version_2) status.premises = layout::version_1::make_premises(2, 3, 4, true);
   status.estimate.anchor = OscillatorTime{draw_time()};
   status.estimate.time = ReferenceTime{draw_time()};
   status.served.time = {status.estimate.anchor, status.estimate.time, {-1, 2}, {3, 4}, {}};
@@ -144,45 +146,17 @@ TEST(Codec, RejectsMalformedTlvs) {
   EXPECT_FALSE(is_decodable(encode_sample("announce", "0008 0008 0000000000000001")));
 }
 
-TEST(Codec, CarriesARevocation) {
+TEST(Codec, CarriesPremisesInSignaling) {
   Message message = make_messages().at("grant");
-  message.revocation = {.count = 5, .radius_ns = 1.5};
-  const Bytes bytes = encode_sample("grant", "8000 0010 025354 010007 05 00 3FF8000000000000");
+  message.premises = {1, 2, 3, 4, 0x050000000006, kMaxEditTime, 7};
+  const Bytes bytes = encode_sample("grant",
+                                    "8000 0024 025354 01000A 00000001 02 00 00000003 00000004 "
+                                    "050000000006 FFFFFFFFFFFF 00000007");
   EXPECT_EQ(encode_bytes(message), bytes);
   Message decoded;
   ASSERT_TRUE(decode_message(bytes, decoded));
-  EXPECT_EQ(decoded.revocation, message.revocation);
-
-  message.revocation = {.count = 5, .radius_ns = HUGE_VAL};
-  Message clamped;
-  ASSERT_TRUE(decode_message(encode_bytes(message), clamped));
-  EXPECT_EQ(clamped.revocation.value().radius_ns, layout::kMaxErrorNs);
-}
-
-TEST(Codec, RoundsTheShiftOfARevocationUp) {
-  Message message = make_messages().at("grant");
-  message.revocation = {.count = 5, .radius_ns = 1.5, .shift_ns = 1024};
-  EXPECT_EQ(encode_bytes(message),
-            encode_sample("grant", "8000 0010 025354 010007 05 24 3FF8000000000000"));
-  for (const double shift_ns : {1.0, 999.0, 4e6, 320e9}) {
-    message.revocation = {.count = 5, .shift_ns = shift_ns};
-    const Bytes bytes = encode_bytes(message);
-    Message decoded;
-    ASSERT_TRUE(decode_message(bytes, decoded));
-    EXPECT_GE(decoded.revocation.value().shift_ns, shift_ns);
-    EXPECT_LT(decoded.revocation.value().shift_ns, 1.25 * shift_ns);
-    EXPECT_EQ(encode_bytes(decoded), bytes);
-  }
-}
-
-TEST(Codec, RejectsARevocationWithAnInvalidRadius) {
-  // -1, infinity, NaN and 2^64.
-  for (const std::string radius :
-       {"BFF0000000000000", "7FF0000000000000", "7FF8000000000000", "43F0000000000000"}) {
-    EXPECT_FALSE(is_decodable(encode_sample("grant", "8000 0010 025354 010007 05 00" + radius)))
-        << radius;
-  }
-  EXPECT_FALSE(is_decodable(encode_sample("grant", "8000 000C 025354 010007 05 00 3FF80000")));
+  EXPECT_EQ(decoded.premises, message.premises);
+  EXPECT_FALSE(is_decodable(encode_sample("grant", "8000 000C 025354 01000A 00000001 02 00")));
 }
 
 TEST(Codec, LimitsTheNegotiationCount) {

@@ -72,6 +72,7 @@ RC_GTEST_PROP(StatusItem, RoundsSetsOutwardAndKeepsLimitsExact, (bool has_versio
                            sent_set.compute_error_ns(kTimestamp), relative_error);
     assert_rounded_outward(received_set.get_rate_ppb(), sent_set.get_rate_ppb(), relative_error);
   }
+  if (!has_version_2) sent.premises = received.premises;
   RC_ASSERT(received.get_link_status() == sent.get_link_status());
 }
 
@@ -86,6 +87,7 @@ RC_GTEST_PROP(StatusItem, CarriesEveryFlag,
   status.served.is_confirmed = is_confirmed;
   status.served.confirmed_radius_ns = 40.5;
   status.served.max_steering_ppb = 9;
+  status.served.branch = 0x01020304;
   RC_ASSERT(transmit_status(status, true) == status);
 }
 

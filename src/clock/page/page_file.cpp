@@ -17,10 +17,17 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr std::string_view kDescription = "clock page";
+static_assert(sizeof(ClockPage) <= PageAppendix::kOffset);
 
 [[noreturn]] void throw_page_error(std::string_view action, const fs::path& path) {
   const int error = errno;
   throw fmt::system_error(error, "cannot {} clock page {}", action, path.string());
+}
+
+bool has_appendix(const fs::path& path) {
+  PageAppendix appendix;
+  appendix.load_data(open_file(path, O_RDONLY));
+  return !appendix.get_data().empty();
 }
 
 /// Returns whether `path` is absent, or a page that is possibly truncated or zeroed.
@@ -30,7 +37,8 @@ bool is_replaceable(const fs::path& path) {
   std::remove_const_t<decltype(kClockPageMagic)> magic{};
   std::ifstream{path, std::ios::binary}.read(magic.data(), magic.size());
   return magic == kClockPageMagic ||
-         (magic == decltype(magic){} && fs::file_size(path) <= sizeof(ClockPage));
+         (magic == decltype(magic){} && fs::file_size(path) <= sizeof(ClockPage)) ||
+         has_appendix(path);
 }
 
 /// The lock on the file itself also excludes a writer that uses a hard link or a bind mount. Any
@@ -65,6 +73,7 @@ PageFile::PageFile(const fs::path& path)
       page_(map_writable_clock_page(path_.c_str())) {
   if (page_) {
     file_ = open_locked_file(path_);
+    appendix_.load_data(file_);
   } else if (errno != ENOENT && errno != EBADMSG && errno != EPROTONOSUPPORT) {
     throw_page_error("open", path_);
   }
@@ -93,6 +102,7 @@ void PageFile::publish_contents(const ClockPage& contents) {
   fs::permissions(temporary_path, fs::perms::owner_read | fs::perms::owner_write |
                                       fs::perms::group_read | fs::perms::others_read);
   FileDescriptor file = open_locked_file(temporary_path);
+  appendix_.copy_data(file);
   // A crash after the rename must not leave readers on a page that nobody will update.
   if (is_same_file(file_, path_)) page_->records.retire();
   if (std::error_code error; !page_ && fs::file_size(path_, error) < sizeof(ClockPage)) {

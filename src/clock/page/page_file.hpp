@@ -3,6 +3,7 @@
 
 #include <filesystem>
 
+#include "clock/page/page_appendix.hpp"
 #include "clock/page/page_mapping.hpp"
 #include "util/file_descriptor.hpp"
 
@@ -30,6 +31,9 @@ class PageFile {
   void publish_contents(const ClockPage& contents);
   /// Maps private memory with `contents` in place of a damaged file, and retires that file.
   void detach_file(const ClockPage& contents);
+  /// The data of `store_appendix`, which each new file receives too. Neither function throws.
+  [[nodiscard]] const std::string& get_appendix() const { return appendix_.get_data(); }
+  void store_appendix(std::string data) { appendix_.store_data(file_, std::move(data)); }
   /// Updates the file's timestamps, which readers watch with inotify. It does not throw.
   void notify_monitors() const;
 
@@ -41,6 +45,7 @@ class PageFile {
   FileDescriptor path_lock_;
   FileDescriptor file_;  ///< The file behind `page_`, if any.
   WritablePageMapping page_;
+  PageAppendix appendix_;
 };
 
 }  // namespace synctree

@@ -50,6 +50,10 @@ class PageWriter final : public ClockPublisher {
   /// Returns the private copy of the page.
   [[nodiscard]] const ClockPage& get_page() const { return *backup_; }
 
+  /// See `PageAppendix`.
+  [[nodiscard]] const std::string& get_appendix() const { return file_.get_appendix(); }
+  void store_appendix(std::string data) { file_.store_appendix(std::move(data)); }
+
   /// If the file is deleted, replaced or damaged, publishes the page in a new one and returns true.
   /// The clock continues without a step. Throws `std::runtime_error` on failure.
   bool restore_file();

@@ -164,13 +164,9 @@ void Negotiator::handle_signaling(MonotonicTime now, const Endpoint& source,
   response.sequence_id = message.sequence_id;
   response.target_port = message.source_port;
   response.session = accept_session(message.session, admission_.get_config());
-  // A presumed revocation waits for the lock, where its radius costs the clients no holdover.
-  const ServedTime& served = snapshot_.status.served;
-  // No reply has room for a shift, so a grant carries it too.
-  if (response.session && (!snapshot_.serving || snapshot_.revoked_shift_ns > 0) &&
-      served.revocation_count != 0 && served.revocation_count < kFirstPresumedCount)
-    response.revocation = {served.revocation_count, served.time.get_radius_ns(),
-                           snapshot_.revoked_shift_ns};
+  // A server without time can still revoke the time that it gave.
+  if (response.session && !snapshot_.serving && snapshot_.status.premises.limit_digest != 0)
+    response.premises = snapshot_.status.premises;
   if (grantee == nullptr) {
     handle_new_client(now,
                       {.endpoint = client,

@@ -18,7 +18,6 @@ struct ServiceSnapshot {
   bool forwards_drain = false;
   ClockRecord clock;  ///< Converts raw timestamps for the standard fields.
   SourceStatus status;
-  double revoked_shift_ns = 0;           ///< As in `RevocationTlv`, for the count of `status`.
   std::vector<std::uint8_t> path_trace;  ///< Ends with this node's identity.
   std::vector<std::uint8_t> propagated_tlvs;
   /// A grandmaster's `status` describes only the timestamps between these two.

@@ -161,8 +161,9 @@ void GrantClient::handle_signaling(MonotonicTime now, const Message& message) {
     auto* const grant = std::ranges::find(grants_, tlv.message_type, &Grant::message_type);
     if (grant == grants_.end()) continue;
     if (tlv.action == NegotiationAction::kGrant) {
-      if (message.sequence_id == sequence_id_)
-        answered_revocation_ = message.revocation.value_or(RevocationTlv{});
+      // A duplicate of the answer may be older than a reply.
+      if (message.premises && message.sequence_id == sequence_id_ && grant->is_pending)
+        premises_ = message.premises;
       if (!is_resume_grant(now, tlv)) handle_answer(now, message, tlv, *grant);
     } else if (tlv.action == NegotiationAction::kCancel && !is_from_client) {
       grant->revoke();
@@ -208,7 +209,6 @@ void GrantClient::handle_answer(MonotonicTime now, const Message& message,
     }
     grant.revoke();
     grant.is_denied = true;
-    if (message.sequence_id == sequence_id_) revocation_ = message.revocation;
     return;
   }
   accept_grant(now, tlv, grant);
@@ -226,7 +226,6 @@ void GrantClient::accept_grant(MonotonicTime now, const NegotiationTlv& tlv, Gra
   const MonotonicTime previous_renewal_time =
       std::exchange(grant.renewal_time, now + draw_fraction(duration, 0.5, 0.75));
   grant.is_denied = false;
-  revocation_.reset();
   if (!grant.search.add_grant(tlv.log_interval) && is_third_party_) grant.renewal_time = now;
   // The requests of a starved client must not postpone its next attempt at the preferred rate.
   if (is_third_party_ && !grant.search.has_preferred_rate() && now < previous_renewal_time)

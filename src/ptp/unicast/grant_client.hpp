@@ -4,6 +4,7 @@
 #include <array>
 #include <cstdint>
 #include <random>
+#include <utility>
 
 #include "ptp/unicast/rate_search.hpp"
 #include "ptp/wire/message_port.hpp"
@@ -46,12 +47,8 @@ class GrantClient {
   }
   /// Returns whether the server has denied a message type and not granted it since.
   [[nodiscard]] bool is_denied() const;
-  /// Returns the item of the newest denial, until the next grant.
-  [[nodiscard]] const std::optional<RevocationTlv>& get_revocation() const { return revocation_; }
-  /// Returns the shift that the newest grant or denial gave for the revocation `count`, or 0.
-  [[nodiscard]] double find_revoked_shift_ns(std::uint8_t count) const {
-    return answered_revocation_.count == count ? answered_revocation_.shift_ns : 0;
-  }
+  /// Returns the premises of the newest answer, once.
+  [[nodiscard]] std::optional<Premises> take_premises() { return std::exchange(premises_, {}); }
   [[nodiscard]] bool is_synctree_server() const { return server_identity_ && !is_third_party_; }
   [[nodiscard]] Duration get_announce_period() const {
     return to_period(grants_.front().search.get_granted().value_or(0));
@@ -104,8 +101,7 @@ class GrantClient {
   MonotonicTime resume_request_time_ = MonotonicTime::min();
   int resume_index_ = 0;  ///< Selects the interval of the next resume request.
   std::optional<PortIdentity> server_identity_;  ///< Of the last answer.
-  std::optional<RevocationTlv> revocation_;
-  RevocationTlv answered_revocation_;  ///< Of the newest grant or denial.
+  std::optional<Premises> premises_;
   int retry_count_ = 0;
   std::uint32_t unanswered_count_ = 0;  ///< Attempts since the last answer.
   int announce_only_count_ = 0;  ///< Attempts that a third party answered for Announce alone.

@@ -90,6 +90,9 @@ class ParentSession {
     return config_.short_exchange && !has_two_step_clock_;
   }
   [[nodiscard]] const GrantClient& get_grant_client() const { return grant_client_; }
+  [[nodiscard]] std::optional<Premises> take_signaled_premises() {
+    return grant_client_.take_premises();
+  }
   [[nodiscard]] const AnnounceRecord& get_announce() const { return announce_; }
   [[nodiscard]] const std::optional<ParentReply>& get_reply() const { return reply_; }
   [[nodiscard]] std::uint64_t get_exchange_count() const { return exchange_count_; }

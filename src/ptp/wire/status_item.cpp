@@ -5,22 +5,32 @@
 namespace synctree::layout {
 namespace {
 
-constexpr std::size_t kBranchSize = 4;
-constexpr std::size_t kReservedPremiseSize = 8;
+void write_edit_time(ByteWriter& data, EditTime time_ms) {
+  data.write(static_cast<std::uint16_t>(time_ms >> 32));
+  data.write(static_cast<std::uint32_t>(time_ms));
+}
 
-void write_reserved(ByteWriter& data, std::size_t size) {
-  std::ranges::fill(data.reserve_bytes(size), 0);
+EditTime read_edit_time(ByteReader& data) {
+  const EditTime high_bits = data.read<std::uint16_t>();
+  return high_bits << 32 | data.read<std::uint32_t>();
+}
+
+void write_premises(ByteWriter& data, const Premises& premises) {
+  data.write(premises.process_id);
+  data.write(premises.revocation_count);
+  data.write<std::uint8_t>(0);
+  data.write(premises.limit_digest);
+  data.write(premises.implied_digest);
+  write_edit_time(data, premises.revocation_time_ms);
+  write_edit_time(data, premises.edit_time_ms);
+  data.write(premises.shift_sum);
 }
 
 void write_link(ByteWriter& data, const LinkStatus& link) {
   data.write(link.oscillator_epoch);
   write_oscillator_limits(data, link.oscillator_limits);
   data.write(link.max_timestamp_error_ns);
-  data.write<std::uint32_t>(link.limit_summary.process_id);
-  data.write(link.limit_summary.digest);
-  data.write(link.revocation_count);
-  data.write(pack_flags(link.limit_summary.lacks_record));
-  write_reserved(data, kReservedPremiseSize);
+  write_premises(data, link.premises);
 }
 
 void write_set(ByteWriter& data, const TimeSet& set, ReferenceTime origin) {
@@ -29,6 +39,24 @@ void write_set(ByteWriter& data, const TimeSet& set, ReferenceTime origin) {
 }
 
 }  // namespace
+
+void append_premises_item(ByteWriter& writer, const Premises& premises) {
+  ByteWriter data = append_extension(writer, Extension::kPremises, kPremisesSize);
+  write_premises(data, premises);
+}
+
+Premises read_premises_item(ByteReader& data) {
+  Premises premises;
+  premises.process_id = data.read<std::uint32_t>();
+  premises.revocation_count = data.read<std::uint8_t>();
+  data.read_bytes(1);
+  premises.limit_digest = data.read<std::uint32_t>();
+  premises.implied_digest = data.read<std::uint32_t>();
+  premises.revocation_time_ms = read_edit_time(data);
+  premises.edit_time_ms = read_edit_time(data);
+  premises.shift_sum = data.read<std::uint32_t>();
+  return premises;
+}
 
 [[gnu::flatten]] void append_link_item(ByteWriter& writer, const LinkStatus& link) {
   ByteWriter data = append_extension(writer, Extension::kLink, kLinkSize);
@@ -40,12 +68,7 @@ void write_set(ByteWriter& data, const TimeSet& set, ReferenceTime origin) {
   link.oscillator_epoch = data.read<std::uint32_t>();
   link.oscillator_limits = read_oscillator_limits(data);
   link.max_timestamp_error_ns = read_in_range(data, 0.0, kMaxTimestampErrorNs);
-  link.limit_summary.process_id = static_cast<std::uint16_t>(
-      read_in_range<std::uint32_t>(data, 0, LimitSummary::kProcessIdCount - 1));
-  link.limit_summary.digest = data.read<std::uint32_t>();
-  link.revocation_count = data.read<std::uint8_t>();
-  unpack_flags(data.read<std::uint8_t>(), link.limit_summary.lacks_record);
-  data.read_bytes(kReservedPremiseSize);
+  link.premises = read_premises_item(data);
   return link;
 }
 
@@ -56,7 +79,7 @@ void write_set(ByteWriter& data, const TimeSet& set, ReferenceTime origin) {
                         served.is_confirmed, status.has_healthy_holdover));
   data.write(served.withdrawal_count);
   write_chain(data, status);
-  write_reserved(data, kBranchSize);
+  data.write(served.branch);
   // The extreme values of the type stand for "always" and "never".
   write_time(data, clamp_time(status.chain_expiry));
   data.write(pack_chain_pause(status.chain_pause));
@@ -82,7 +105,7 @@ void write_set(ByteWriter& data, const TimeSet& set, ReferenceTime origin) {
   served.follows_suspect &= has_followed_time;
   served.withdrawal_count = data.read<std::uint8_t>();
   read_chain(data, status);
-  data.read_bytes(kBranchSize);
+  served.branch = data.read<std::uint32_t>();
   status.chain_expiry = read_time<OscillatorTime>(data);
   status.chain_pause = data.read<std::uint8_t>() * kChainPauseUnit;
   const auto assurance = read_in_range(data, Assurance::kUnknown, Assurance::kProven);
@@ -101,8 +124,7 @@ void write_set(ByteWriter& data, const TimeSet& set, ReferenceTime origin) {
   if (!data.is_valid()) return;
   status.oscillator_epoch = link.oscillator_epoch;
   status.max_timestamp_error_ns = link.max_timestamp_error_ns;
-  status.limit_summary = link.limit_summary;
-  served.revocation_count = link.revocation_count;
+  status.premises = link.premises;
   const OscillatorLimits& limits = link.oscillator_limits;
   served.time = {anchor, origin, error_ns, rate_ppb, limits, assurance};
   if (has_followed_time)

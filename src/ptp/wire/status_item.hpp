@@ -1,4 +1,5 @@
-// Version 2 of the status item, and the link item that forms its last part. See docs/protocol.md.
+// Version 2 of the status item, which ends with the link item, which ends with the premises item.
+// See docs/protocol.md.
 #pragma once
 
 #include "ptp/wire/byte_stream.hpp"
@@ -7,6 +8,9 @@
 namespace synctree::layout {
 
 /// Each `append_` function writes a whole TLV. Each `read_` function takes a TLV's data.
+void append_premises_item(ByteWriter& writer, const Premises& premises);
+[[nodiscard]] Premises read_premises_item(ByteReader& data);
+
 void append_link_item(ByteWriter& writer, const LinkStatus& link);
 [[nodiscard]] LinkStatus read_link_item(ByteReader& data);
 

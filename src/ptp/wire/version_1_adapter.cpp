@@ -3,24 +3,84 @@
 #include "ptp/wire/field_codec.hpp"
 
 namespace synctree::layout::version_1 {
+namespace {
+
+/// The counts from this one on say only that a node upstream has lost its files.
+constexpr int kFirstPresumedCount = 128;
+constexpr unsigned kProcessIdCount = 1U << 15U;
+
+/// A client of 0.7.0 revokes at a new count from 1 to 127, and at a new digest of a new process
+/// without a record. So each process claims none, unless it has judged a new digest itself, as
+/// after the upgrade.
+Premises convert_premises(const Premises& premises) {
+  if (premises.is_version_1) return premises;
+  const auto process_id = static_cast<std::uint16_t>(premises.process_id % kProcessIdCount);
+  const int count = premises.revocation_count == 0
+                        ? 0
+                        : 1 + (process_id + premises.revocation_count) % (kFirstPresumedCount - 1);
+  const auto digest =
+      static_cast<std::uint32_t>(premises.limit_digest + premises.revocation_time_ms);
+  return make_premises(static_cast<std::uint8_t>(count), std::max(1U, digest), process_id,
+                       premises.implied_digest != 0);
+}
+
+/// A digest of 0 is that of a revocation item.
+bool has_revoked(const Premises& earlier, const Premises& premises) {
+  const int count = premises.revocation_count;
+  const bool has_new_count = count != earlier.revocation_count && count != 0;
+  if (has_new_count && count < kFirstPresumedCount) return true;
+  if (earlier.limit_digest == 0 || premises.limit_digest == 0 ||
+      earlier.limit_digest == premises.limit_digest)
+    return false;
+  if (earlier.process_id != premises.process_id)
+    return has_new_count || premises.implied_digest == 0;
+  // A running parent has counted each change, but a later presumed count hides a known one.
+  return has_new_count &&
+         count != kFirstPresumedCount + (earlier.revocation_count + 1) % kFirstPresumedCount;
+}
+
+}  // namespace
+
+Premises make_premises(std::uint8_t revocation_count, std::uint32_t digest,
+                       std::uint16_t process_id, bool has_record) {
+  return {.process_id = process_id,
+          .revocation_count = revocation_count,
+          .limit_digest = digest,
+          .implied_digest = has_record ? 1U : 0U,
+          .is_version_1 = true};
+}
+
+std::optional<Revocation> update_premises(ParentPremises& stored, const Premises& premises) {
+  const Premises earlier = convert_premises(stored.last);
+  const bool is_revoked = has_revoked(earlier, convert_premises(premises));
+  if (premises.limit_digest == 0) {
+    stored.last = earlier;
+    stored.last.revocation_count = premises.revocation_count;
+  } else {
+    stored = {premises, std::max(stored.known_time_ms, premises.edit_time_ms), premises.shift_sum};
+  }
+  if (!is_revoked) return std::nullopt;
+  // Such a relay also revokes for an edit that came back through a ring.
+  return Revocation{.origin = RevocationOrigin::kParent};
+}
 
 void append_generation_item(ByteWriter& writer, std::uint32_t generation) {
   append_extension(writer, Extension::kVersion1Generation, kGenerationSize).write(generation);
 }
 
-void append_revocation_item(ByteWriter& writer, const RevocationTlv& revocation) {
+void append_revocation_item(ByteWriter& writer, const Premises& premises) {
+  const std::uint8_t count = convert_premises(premises).revocation_count;
+  if (count == 0) return;
   ByteWriter data = append_extension(writer, Extension::kVersion1Revocation, kRevocationSize);
-  data.write(revocation.count);
-  data.write(pack_duration(round_to_duration(revocation.shift_ns)));
-  data.write(std::fmin(revocation.radius_ns, kMaxErrorNs));
+  data.write(count);
+  data.write<std::uint8_t>(0);  // The shift.
+  data.write(kMaxDeclarationErrorNs);
 }
 
-RevocationTlv read_revocation_item(ByteReader& data) {
-  RevocationTlv revocation;
-  revocation.count = data.read<std::uint8_t>();
-  revocation.shift_ns = to_nanoseconds(unpack_duration(data.read<std::uint8_t>()));
-  revocation.radius_ns = read_in_range(data, 0.0, kMaxErrorNs);
-  return revocation;
+Premises read_revocation_item(ByteReader& data) {
+  const auto count = data.read<std::uint8_t>();
+  data.read_bytes(kRevocationSize - 1);
+  return make_premises(count, 0, 0, false);
 }
 
 void append_status_item(ByteWriter& writer, const SourceStatus& status) {
@@ -56,10 +116,11 @@ void append_status_item(ByteWriter& writer, const SourceStatus& status) {
   data.write(served.lock_age_s);
   data.write(status.lease_age_ms);
   data.write(time.get_assurance());
-  data.write(served.revocation_count);
-  data.write(status.limit_summary.digest);
-  data.write(static_cast<std::uint16_t>(2 * status.limit_summary.process_id +
-                                        (status.limit_summary.lacks_record ? 1 : 0)));
+  const Premises premises = convert_premises(status.premises);
+  data.write(premises.revocation_count);
+  data.write(premises.limit_digest);
+  data.write(
+      static_cast<std::uint16_t>(2 * premises.process_id + (premises.implied_digest == 0 ? 1 : 0)));
 }
 
 void read_status_item(ByteReader& data, SourceStatus& status) {
@@ -90,10 +151,10 @@ void read_status_item(ByteReader& data, SourceStatus& status) {
   served.lock_age_s = data.read<std::uint32_t>();
   status.lease_age_ms = data.read<std::uint16_t>();
   const auto assurance = read_in_range(data, Assurance::kUnknown, Assurance::kProven);
-  served.revocation_count = data.read<std::uint8_t>();
+  const auto revocation_count = data.read<std::uint8_t>();
   const auto digest = data.read<std::uint32_t>();
   const auto process = data.read<std::uint16_t>();
-  status.limit_summary = {digest, static_cast<std::uint16_t>(process / 2), process % 2 != 0};
+  status.premises = make_premises(revocation_count, digest, process / 2, process % 2 == 0);
   if (!data.is_valid()) return;
   served.time = {anchor, origin, error_ns, rate_ppb, limits, assurance};
   if (has_followed_time) {

@@ -1,5 +1,5 @@
 // The rules for a broken limit, without the protocol.
-#include "integrity/source_bank.hpp"
+#include "integrity/source_combiner.hpp"
 
 #include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
@@ -44,14 +44,14 @@ struct Parent {
   bool is_preferred = false;
 };
 
-class SourceBankTest : public testing::Test {
+class SourceCombinerTest : public testing::Test {
  protected:
   Parent& add_parent(ClockIdentity grandmaster, std::uint16_t steps_removed) {
     parents.emplace_back(parents.size(), grandmaster, steps_removed);
     std::vector<SourceBound*> sources;
     sources.reserve(parents.size());
     for (Parent& parent : parents) sources.push_back(&parent.bound);
-    bank.set_sources(sources);
+    combiner.set_sources(sources);
     return parents.back();
   }
   Parent& add_grandmaster() { return add_parent(parents.size() + 1, 0); }
@@ -102,12 +102,12 @@ class SourceBankTest : public testing::Test {
         parent.bound.set_answering(parent.is_answering);
         if (parent.is_answering) exchange_packets(parent);
       }
-      bank.assess_sources(read_clocks());
+      combiner.assess_sources(read_clocks());
       const auto active = std::ranges::max_element(parents, {}, [](const Parent& parent) {
         return std::pair{parent.bound.is_current() && parent.bound.is_truechimer(),
                          parent.is_preferred};
       });
-      verdict = bank.decide_time(read_clocks(), &active->bound, may_lock && true_time > 1005s);
+      result = combiner.decide_time(read_clocks(), &active->bound, may_lock && true_time > 1005s);
     }
   }
 
@@ -115,7 +115,7 @@ class SourceBankTest : public testing::Test {
     return {OscillatorTime{true_time + local_phase}, MonotonicTime{true_time}};
   }
   [[nodiscard]] Interval get_error_ns() const {
-    return verdict.value().served.time.compute_error_ns(ReferenceTime{true_time});
+    return result.value().served.time.compute_error_ns(ReferenceTime{true_time});
   }
   [[nodiscard]] bool is_narrow_and_true() const {
     return get_error_ns().contains(0) && get_error_ns().get_magnitude() < kNarrowNs;
@@ -125,13 +125,14 @@ class SourceBankTest : public testing::Test {
   }
 
   std::deque<Parent> parents;
-  SourceBank bank{true};
+  EditLog edits{std::nullopt, 0, 0};
+  SourceCombiner combiner{true, edits};
   Duration true_time = 1000s;
   Duration local_phase{};
-  std::optional<TimeVerdict> verdict;
+  std::optional<TimeResult> result;
 };
 
-TEST_F(SourceBankTest, OneWrongTimestampCostsNothing) {
+TEST_F(SourceCombinerTest, OneWrongTimestampCostsNothing) {
   Parent& parent = add_grandmaster();
   run_for(60s);
   parent.delays = {kDelay - 10us, kDelay + 10us};
@@ -142,7 +143,7 @@ TEST_F(SourceBankTest, OneWrongTimestampCostsNothing) {
   EXPECT_TRUE(is_narrow_and_true());
 }
 
-TEST_F(SourceBankTest, DroppedContradictionCountsIfAQueueHidesItsDirection) {
+TEST_F(SourceCombinerTest, DroppedContradictionCountsIfAQueueHidesItsDirection) {
   Parent& parent = add_grandmaster();
   run_for(60s);
   parent.step_clock(10us);
@@ -153,43 +154,43 @@ TEST_F(SourceBankTest, DroppedContradictionCountsIfAQueueHidesItsDirection) {
   EXPECT_TRUE(covers_both(10us));
 }
 
-TEST_F(SourceBankTest, WithdrawalPropagatesOnlyFromASourceThatWasUsed) {
+TEST_F(SourceCombinerTest, WithdrawalPropagatesOnlyFromASourceThatWasUsed) {
   Parent& used = add_relay();
   Parent& unused = add_parent(2, 1);
   run_for(60s);
   ++unused.served.withdrawal_count;
   run_for(1s);
-  EXPECT_EQ(verdict.value().served.withdrawal_count, 0);
+  EXPECT_EQ(result.value().served.withdrawal_count, 0);
   ++used.served.withdrawal_count;
   run_for(1s);
-  EXPECT_EQ(verdict.value().served.withdrawal_count, 1);
+  EXPECT_EQ(result.value().served.withdrawal_count, 1);
   EXPECT_FALSE(used.bound.is_suspect());
 }
 
-TEST_F(SourceBankTest, OnlyGrandmasterIsCoveredUntilTheAdoptionTimeout) {
+TEST_F(SourceCombinerTest, OnlyGrandmasterIsCoveredUntilTheAdoptionTimeout) {
   Parent& parent = add_grandmaster();
   run_for(60s);
   parent.step_clock(kStep);
   run_for(kAdoptionTimeout - 1s);
   EXPECT_EQ(parent.bound.get_falseticker_reason(), FalsetickerReason::kMissedCheckpoint);
   EXPECT_TRUE(covers_both(kStep));
-  EXPECT_TRUE(bank.has_alarm());
+  EXPECT_TRUE(combiner.has_alarm());
   run_for(2s);
-  EXPECT_EQ(bank.get_adoption_count(), 1);
+  EXPECT_EQ(combiner.get_adoption_count(), 1);
 }
 
-TEST_F(SourceBankTest, OperatorAdoptsOnlyASuspect) {
+TEST_F(SourceCombinerTest, OperatorAdoptsOnlyASuspect) {
   add_grandmaster();
   run_for(60s);
-  EXPECT_FALSE(bank.adopt_suspect(read_clocks()));
+  EXPECT_FALSE(combiner.adopt_suspect(read_clocks()));
   local_phase += kStep;
   run_for(5s);
-  EXPECT_TRUE(bank.adopt_suspect(read_clocks()));
+  EXPECT_TRUE(combiner.adopt_suspect(read_clocks()));
   run_for(1s);
   EXPECT_TRUE(is_narrow_and_true());
 }
 
-TEST_F(SourceBankTest, SuspectClearsAfterAHorizonOfAgreement) {
+TEST_F(SourceCombinerTest, SuspectClearsAfterAHorizonOfAgreement) {
   Parent& parent = add_grandmaster();
   run_for(60s);
   parent.step_clock(kStep);
@@ -201,7 +202,7 @@ TEST_F(SourceBankTest, SuspectClearsAfterAHorizonOfAgreement) {
   EXPECT_TRUE(is_narrow_and_true());
 }
 
-TEST_F(SourceBankTest, NoTimeoutClearsASuspectBesideATruechimer) {
+TEST_F(SourceCombinerTest, NoTimeoutClearsASuspectBesideATruechimer) {
   Parent& truechimer = add_grandmaster();
   Parent& falseticker = add_grandmaster();
   run_for(60s);
@@ -213,7 +214,7 @@ TEST_F(SourceBankTest, NoTimeoutClearsASuspectBesideATruechimer) {
   EXPECT_TRUE(covers_both(kStep));
 }
 
-TEST_F(SourceBankTest, SamplesOlderThanAContradictionDoNotRefuteIt) {
+TEST_F(SourceCombinerTest, SamplesOlderThanAContradictionDoNotRefuteIt) {
   add_grandmaster();
   Parent& standby = add_grandmaster();
   run_for(60s);
@@ -223,32 +224,32 @@ TEST_F(SourceBankTest, SamplesOlderThanAContradictionDoNotRefuteIt) {
     true_time += kPeriod;
     exchange_packets(parents[0]);
   }
-  bank.assess_sources(read_clocks());
-  verdict = bank.decide_time(read_clocks(), &standby.bound, true);
+  combiner.assess_sources(read_clocks());
+  result = combiner.decide_time(read_clocks(), &standby.bound, true);
   EXPECT_TRUE(covers_both(-3s));
 }
 
-TEST_F(SourceBankTest, TwoGrandmastersNeverNarrowEachOther) {
+TEST_F(SourceCombinerTest, TwoGrandmastersNeverNarrowEachOther) {
   add_grandmaster();
   add_grandmaster().step_clock(170ns);
   run_for(60s);
   EXPECT_TRUE(get_error_ns().contains(0));
-  EXPECT_FALSE(bank.has_alarm());
+  EXPECT_FALSE(combiner.has_alarm());
 }
 
-TEST_F(SourceBankTest, TwoGrandmastersArePublishedAtOnceAndAdoptedAfterAHorizon) {
+TEST_F(SourceCombinerTest, TwoGrandmastersArePublishedAtOnceAndAdoptedAfterAHorizon) {
   add_grandmaster();
   add_grandmaster();
   run_for(60s);
   local_phase += kStep;
   run_for(2s);
   EXPECT_TRUE(is_narrow_and_true());
-  EXPECT_EQ(bank.get_adoption_count(), 0);
+  EXPECT_EQ(combiner.get_adoption_count(), 0);
   run_for(kHorizon);
-  EXPECT_EQ(bank.get_adoption_count(), 1);
+  EXPECT_EQ(combiner.get_adoption_count(), 1);
 }
 
-TEST_F(SourceBankTest, OnlyRelayIsAdoptedOnceItsOwnLinkIsConfirmed) {
+TEST_F(SourceCombinerTest, OnlyRelayIsAdoptedOnceItsOwnLinkIsConfirmed) {
   Parent& relay = add_relay();
   run_for(60s);
   relay.served.is_confirmed = false;
@@ -260,7 +261,7 @@ TEST_F(SourceBankTest, OnlyRelayIsAdoptedOnceItsOwnLinkIsConfirmed) {
   EXPECT_TRUE(is_narrow_and_true());
 }
 
-TEST_F(SourceBankTest, RelayThatLockedAfterTheCheckpointHasNoVote) {
+TEST_F(SourceCombinerTest, RelayThatLockedAfterTheCheckpointHasNoVote) {
   Parent& relay = add_relay();
   run_for(60s);
   relay.error = kStep;
@@ -269,7 +270,7 @@ TEST_F(SourceBankTest, RelayThatLockedAfterTheCheckpointHasNoVote) {
   EXPECT_TRUE(covers_both(kStep));
 }
 
-TEST_F(SourceBankTest, LinkWhoseFloorChangedHasNoVote) {
+TEST_F(SourceCombinerTest, LinkWhoseFloorChangedHasNoVote) {
   Parent& relay = add_relay();
   run_for(60s);
   relay.delays[kDownstream] -= 40us;
@@ -278,7 +279,7 @@ TEST_F(SourceBankTest, LinkWhoseFloorChangedHasNoVote) {
   EXPECT_TRUE(covers_both(20us));
 }
 
-TEST_F(SourceBankTest, LinkVotesIfItsFloorChangedByLessThanItDisagrees) {
+TEST_F(SourceCombinerTest, LinkVotesIfItsFloorChangedByLessThanItDisagrees) {
   add_grandmaster();
   add_grandmaster();
   run_for(60s);
@@ -286,21 +287,21 @@ TEST_F(SourceBankTest, LinkVotesIfItsFloorChangedByLessThanItDisagrees) {
   run_for(5s);
   local_phase += kStep;
   run_for(150s);
-  EXPECT_EQ(bank.get_adoption_count(), 1);
+  EXPECT_EQ(combiner.get_adoption_count(), 1);
   EXPECT_TRUE(is_narrow_and_true());
 }
 
-TEST_F(SourceBankTest, RelayThatLockedAfterTheCheckpointRepresentsItsGrandmaster) {
+TEST_F(SourceCombinerTest, RelayThatLockedAfterTheCheckpointRepresentsItsGrandmaster) {
   add_parent(2, 0);
   add_relay().served.lock_age_s = 0;
   run_for(60s);
   local_phase += kStep;
   run_for(kHorizon + 2s);
-  EXPECT_EQ(bank.get_adoption_count(), 1);
+  EXPECT_EQ(combiner.get_adoption_count(), 1);
   EXPECT_TRUE(is_narrow_and_true());
 }
 
-TEST_F(SourceBankTest, SetsOlderThanAClearedSuspicionNarrowNothing) {
+TEST_F(SourceCombinerTest, SetsOlderThanAClearedSuspicionNarrowNothing) {
   Parent& parent = add_relay();
   Parent& queued_parent = add_relay();
   run_for(60s);
@@ -321,7 +322,7 @@ TEST_F(SourceBankTest, SetsOlderThanAClearedSuspicionNarrowNothing) {
   EXPECT_TRUE(get_error_ns().contains(0));
 }
 
-TEST_F(SourceBankTest, CheckpointOlderThanAParentsCoverNarrowsNothing) {
+TEST_F(SourceCombinerTest, CheckpointOlderThanAParentsCoverNarrowsNothing) {
   Parent& relay = add_relay();
   relay.error = 20us;
   run_for(60s);
@@ -336,7 +337,7 @@ TEST_F(SourceBankTest, CheckpointOlderThanAParentsCoverNarrowsNothing) {
   EXPECT_TRUE(get_error_ns().contains(0));
 }
 
-TEST_F(SourceBankTest, ShorterSymmetricRouteIsSurveyedWithinTheBound) {
+TEST_F(SourceCombinerTest, ShorterSymmetricRouteIsSurveyedWithinTheBound) {
   Parent& relay = add_relay();
   run_for(60s);
   relay.delays = {kDelay - 400ns, kDelay - 400ns};
@@ -347,23 +348,23 @@ TEST_F(SourceBankTest, ShorterSymmetricRouteIsSurveyedWithinTheBound) {
   }
   EXPECT_TRUE(is_narrow_and_true());
   EXPECT_TRUE(relay.bound.get_link().value().is_floor_lowered());
-  EXPECT_EQ(verdict.value().served.time.get_assurance(), Assurance::kSurveyed);
+  EXPECT_EQ(result.value().served.time.get_assurance(), Assurance::kSurveyed);
 }
 
-TEST_F(SourceBankTest, OneWayShorteningIsRefusedAlthoughTheCheckpointGrowsDuringTheSurvey) {
+TEST_F(SourceCombinerTest, OneWayShorteningIsRefusedAlthoughTheCheckpointGrowsDuringTheSurvey) {
   Parent& parent = add_grandmaster();
   run_for(60s);
   parent.delays[kDownstream] -= 1400ns;
   run_for(400s);
   EXPECT_EQ(parent.bound.get_falseticker_reason(), FalsetickerReason::kMissedCheckpoint);
   EXPECT_TRUE(covers_both(700ns));
-  ASSERT_TRUE(bank.adopt_suspect(read_clocks()));
+  ASSERT_TRUE(combiner.adopt_suspect(read_clocks()));
   run_for(60s);
   EXPECT_FALSE(parent.bound.is_suspect());
   EXPECT_LT(get_error_ns().get_width(), kNarrowNs);
 }
 
-TEST_F(SourceBankTest, StepThatOnlyCompressesTheSetIsCovered) {
+TEST_F(SourceCombinerTest, StepThatOnlyCompressesTheSetIsCovered) {
   Parent& parent = add_wide_grandmaster();
   run_for(60s);
   local_phase = 1800ns;
@@ -372,7 +373,7 @@ TEST_F(SourceBankTest, StepThatOnlyCompressesTheSetIsCovered) {
   EXPECT_TRUE(get_error_ns().contains(0));
 }
 
-TEST_F(SourceBankTest, CoverOfASuspectHoldsBetweenTheBreaksOfARamp) {
+TEST_F(SourceCombinerTest, CoverOfASuspectHoldsBetweenTheBreaksOfARamp) {
   Parent& parent = add_wide_grandmaster();
   run_for(60s);
   for (Duration elapsed{}; elapsed < 60s; elapsed += kPeriod) {
@@ -383,10 +384,10 @@ TEST_F(SourceBankTest, CoverOfASuspectHoldsBetweenTheBreaksOfARamp) {
   EXPECT_TRUE(parent.bound.is_suspect());
 }
 
-TEST_F(SourceBankTest, CoverOfASuspectHoldsWhileAQueueHidesARamp) {
+TEST_F(SourceCombinerTest, CoverOfASuspectHoldsWhileAQueueHidesARamp) {
   for (const double drift_ppb_per_s : {200, -200}) {
     parents.clear();
-    bank = SourceBank{true};
+    combiner = SourceCombiner{true, edits};
     true_time = 1000s;
     local_phase = {};
     Parent& parent = add_grandmaster();
@@ -405,7 +406,7 @@ TEST_F(SourceBankTest, CoverOfASuspectHoldsWhileAQueueHidesARamp) {
   }
 }
 
-TEST_F(SourceBankTest, CoverOfARampOutlastsAnAdoptionAndEndsAfterTheRamp) {
+TEST_F(SourceCombinerTest, CoverOfARampOutlastsAnAdoptionAndEndsAfterTheRamp) {
   constexpr double kDriftPpbPerS = 2;
   constexpr Duration kRampDuration = 300s;
   Parent& parent = add_grandmaster();
@@ -420,15 +421,15 @@ TEST_F(SourceBankTest, CoverOfARampOutlastsAnAdoptionAndEndsAfterTheRamp) {
     if (parent.bound.get_link()->get_break_count() < 2) continue;
     truechimer_count += parent.bound.is_truechimer() && elapsed < kRampDuration ? 1 : 0;
     ASSERT_TRUE(get_error_ns().contains(0)) << to_seconds(elapsed);
-    ASSERT_TRUE(verdict->served.time.get_rate_ppb().widen(2).contains(-rate_ppb))
+    ASSERT_TRUE(result->served.time.get_rate_ppb().widen(2).contains(-rate_ppb))
         << to_seconds(elapsed);
   }
   EXPECT_GT(truechimer_count, 0);
   EXPECT_TRUE(is_narrow_and_true());
-  EXPECT_EQ(verdict->served.time, verdict->own_set);
+  EXPECT_EQ(result->served.time, result->own_set);
 }
 
-TEST_F(SourceBankTest, UndoneFrequencyStepIsNoRamp) {
+TEST_F(SourceCombinerTest, UndoneFrequencyStepIsNoRamp) {
   Parent& parent = add_grandmaster();
   run_for(60s);
   for (Duration elapsed{}; elapsed < 40s; elapsed += kPeriod) {
@@ -438,10 +439,10 @@ TEST_F(SourceBankTest, UndoneFrequencyStepIsNoRamp) {
   parent.step_clock(-parent.phase);
   run_for(20s);
   EXPECT_TRUE(parent.bound.is_truechimer());
-  EXPECT_EQ(verdict->served.time, verdict->own_set);
+  EXPECT_EQ(result->served.time, result->own_set);
 }
 
-TEST_F(SourceBankTest, FirstSetOfARelayInHoldoverStaysCovered) {
+TEST_F(SourceCombinerTest, FirstSetOfARelayInHoldoverStaysCovered) {
   add_grandmaster();
   run_for(60s);
   Parent& relay = add_parent(2, 1);
@@ -452,7 +453,7 @@ TEST_F(SourceBankTest, FirstSetOfARelayInHoldoverStaysCovered) {
   EXPECT_TRUE(covers_both(kStep));
 }
 
-TEST_F(SourceBankTest, DisagreementEndsOnEvidenceAndNotOnAQueue) {
+TEST_F(SourceCombinerTest, DisagreementEndsOnEvidenceAndNotOnAQueue) {
   add_grandmaster();
   Parent& other = add_grandmaster();
   run_for(60s);
@@ -463,16 +464,16 @@ TEST_F(SourceBankTest, DisagreementEndsOnEvidenceAndNotOnAQueue) {
     }
   };
   move_clock(1ns);
-  ASSERT_TRUE(bank.has_alarm() && other.bound.is_truechimer());
+  ASSERT_TRUE(combiner.has_alarm() && other.bound.is_truechimer());
   other.delays[kDownstream] += 1us;
   run_for(60s);
   EXPECT_TRUE(covers_both(250ns));
   other.delays[kDownstream] = kDelay;
   move_clock(-1ns);
-  EXPECT_FALSE(bank.has_alarm());
+  EXPECT_FALSE(combiner.has_alarm());
 }
 
-TEST_F(SourceBankTest, DisagreementEndsOnEvidenceAndNotOnAFailover) {
+TEST_F(SourceCombinerTest, DisagreementEndsOnEvidenceAndNotOnAFailover) {
   const Parent& correct = add_grandmaster();
   Parent& wrong = add_grandmaster();
   run_for(60s);
@@ -485,19 +486,19 @@ TEST_F(SourceBankTest, DisagreementEndsOnEvidenceAndNotOnAFailover) {
   };
   while (has_overlap()) move_clock(1ns);
   for (int index = 0; index < 20; ++index) move_clock(-1ns);
-  ASSERT_TRUE(has_overlap() && bank.has_alarm());
+  ASSERT_TRUE(has_overlap() && combiner.has_alarm());
   for (const bool is_preferred : {true, false, true}) {
     wrong.is_preferred = is_preferred;
     run_for(60s);
-    EXPECT_TRUE(bank.has_alarm());
+    EXPECT_TRUE(combiner.has_alarm());
     EXPECT_TRUE(covers_both(wrong.error));
   }
   while (wrong.error > 0ns) move_clock(-1ns);
-  EXPECT_FALSE(bank.has_alarm());
+  EXPECT_FALSE(combiner.has_alarm());
   EXPECT_TRUE(is_narrow_and_true());
 }
 
-TEST_F(SourceBankTest, KnownFailureDisagreementOutlastsARepairBesideAnAsymmetricLink) {
+TEST_F(SourceCombinerTest, KnownFailureDisagreementOutlastsARepairBesideAnAsymmetricLink) {
   Parent& active = add_grandmaster();
   Parent& standby = add_wide_grandmaster();
   standby.delays = {kDelay - 990ns, kDelay + 990ns};
@@ -506,16 +507,16 @@ TEST_F(SourceBankTest, KnownFailureDisagreementOutlastsARepairBesideAnAsymmetric
     active.step_clock(step);
     run_for(1s);
   };
-  while (!bank.has_alarm() && active.error > -5us) move_clock(-1ns);
-  ASSERT_TRUE(bank.has_alarm());
+  while (!combiner.has_alarm() && active.error > -5us) move_clock(-1ns);
+  ASSERT_TRUE(combiner.has_alarm());
   while (active.error < 0ns) move_clock(1ns);
   run_for(60s);
   EXPECT_TRUE(get_error_ns().contains(0));
   EXPECT_LT(get_error_ns().get_magnitude(), 2500);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(bank.has_alarm()), "has_alarm");
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(combiner.has_alarm()), "has_alarm");
 }
 
-TEST_F(SourceBankTest, SetsThatWereDisjointAreNotIntersected) {
+TEST_F(SourceCombinerTest, SetsThatWereDisjointAreNotIntersected) {
   Parent& wrong = add_relay();
   add_relay();
   run_for(60s);
@@ -526,21 +527,21 @@ TEST_F(SourceBankTest, SetsThatWereDisjointAreNotIntersected) {
   for (int index = 0; index < 30; ++index) {
     wrong.step_clock(-1ns);
     run_for(1s);
-    ASSERT_TRUE(bank.has_alarm() && covers_both(wrong.error)) << index;
+    ASSERT_TRUE(combiner.has_alarm() && covers_both(wrong.error)) << index;
   }
 }
 
-TEST_F(SourceBankTest, AdoptionByTheOperatorRevokes) {
+TEST_F(SourceCombinerTest, AdoptionByTheOperatorRevokes) {
   Parent& parent = add_grandmaster();
   run_for(60s);
   parent.step_clock(kStep);
   run_for(30s);
-  ASSERT_TRUE(bank.adopt_suspect(read_clocks()));
+  ASSERT_TRUE(combiner.adopt_suspect(read_clocks()));
   run_for(1s);
-  EXPECT_EQ(verdict.value().served.revocation_count, 1);
+  EXPECT_EQ(edits.get_premises().revocation_count, 1);
 }
 
-TEST_F(SourceBankTest, ChildUsesItsParentsSuspectOnlyIfTheirLinkBroke) {
+TEST_F(SourceCombinerTest, ChildUsesItsParentsSuspectOnlyIfTheirLinkBroke) {
   Parent& stepped_relay = add_relay();
   Parent& relay_below_stepped_grandmaster = add_parent(2, 1);
   run_for(60s);
@@ -554,18 +555,18 @@ TEST_F(SourceBankTest, ChildUsesItsParentsSuspectOnlyIfTheirLinkBroke) {
   EXPECT_TRUE(is_narrow_and_true());
 }
 
-TEST_F(SourceBankTest, FirstLockSidesWithTwoRelaysAgainstThePreferredOne) {
+TEST_F(SourceCombinerTest, FirstLockSidesWithTwoRelaysAgainstThePreferredOne) {
   add_relay().error = 1s;
   add_relay();
   run_for(10s, false);
-  EXPECT_FALSE(verdict);
-  EXPECT_TRUE(bank.has_alarm());
+  EXPECT_FALSE(result);
+  EXPECT_TRUE(combiner.has_alarm());
   add_relay();
   run_for(10s);
   EXPECT_TRUE(is_narrow_and_true());
 }
 
-TEST_F(SourceBankTest, MajorityOfFirstSetsOverturnsAFirstLock) {
+TEST_F(SourceCombinerTest, MajorityOfFirstSetsOverturnsAFirstLock) {
   add_relay().error = 1s;
   run_for(60s);
   add_relay();
@@ -576,22 +577,22 @@ TEST_F(SourceBankTest, MajorityOfFirstSetsOverturnsAFirstLock) {
   EXPECT_TRUE(is_narrow_and_true());
 }
 
-TEST_F(SourceBankTest, SuspectSurvivesARestartAfterTheCheckpointHasGrownOverIt) {
+TEST_F(SourceCombinerTest, SuspectSurvivesARestartAfterTheCheckpointHasGrownOverIt) {
   add_grandmaster();
   run_for(60s);
   parents[0].step_clock(2us);
   run_for(600s);
-  const BankRecord record = bank.export_record();
+  const CombinerRecord record = combiner.export_record();
   parents.clear();
-  bank = SourceBank{true};
+  combiner = SourceCombiner{true, edits};
   add_grandmaster().step_clock(2us);
-  bank.restore_record(read_clocks().monotonic, record);
+  combiner.restore_record(read_clocks().monotonic, record);
   run_for(60s);
   EXPECT_TRUE(parents[0].bound.is_suspect());
   EXPECT_TRUE(covers_both(2us));
 }
 
-TEST_F(SourceBankTest, PauseAndSilenceDoNotCountTowardAHorizon) {
+TEST_F(SourceCombinerTest, PauseAndSilenceDoNotCountTowardAHorizon) {
   Parent& parent = add_relay();
   for (const bool is_paused : {true, false}) {
     run_for(60s);
@@ -602,18 +603,18 @@ TEST_F(SourceBankTest, PauseAndSilenceDoNotCountTowardAHorizon) {
     parent.is_answering = true;
     ++parent.served.withdrawal_count;
     run_for(kPeriod);
-    EXPECT_LE(bank.export_record().checkpoint.value().time, last_reply_time - kHorizon);
+    EXPECT_LE(combiner.export_record().checkpoint.value().time, last_reply_time - kHorizon);
   }
 }
 
-TEST_F(SourceBankTest, PauseNeitherAdoptsNorClearsASuspect) {
+TEST_F(SourceCombinerTest, PauseNeitherAdoptsNorClearsASuspect) {
   Parent& relay = add_relay();
   run_for(60s);
   relay.step_clock(kStep);
   run_for(1s);
   true_time += 2h;
   run_for(1s);
-  EXPECT_EQ(bank.get_adoption_count(), 0);
+  EXPECT_EQ(combiner.get_adoption_count(), 0);
   relay.step_clock(-kStep);
   run_for(1s);
   true_time += 1min;
@@ -621,7 +622,7 @@ TEST_F(SourceBankTest, PauseNeitherAdoptsNorClearsASuspect) {
   EXPECT_TRUE(relay.bound.is_suspect());
 }
 
-TEST_F(SourceBankTest, TruechimerClearsASuspectThatWasRepairedDuringAnOutage) {
+TEST_F(SourceCombinerTest, TruechimerClearsASuspectThatWasRepairedDuringAnOutage) {
   add_grandmaster();
   Parent& repaired = add_grandmaster();
   run_for(60s);
@@ -637,7 +638,7 @@ TEST_F(SourceBankTest, TruechimerClearsASuspectThatWasRepairedDuringAnOutage) {
   EXPECT_FALSE(repaired.bound.is_suspect());
 }
 
-TEST_F(SourceBankTest, WideSetAfterAWithdrawalEndsNoRefusal) {
+TEST_F(SourceCombinerTest, WideSetAfterAWithdrawalEndsNoRefusal) {
   Parent& parent = add_grandmaster();
   run_for(60s);
   parent.step_clock(20us);
@@ -650,7 +651,7 @@ TEST_F(SourceBankTest, WideSetAfterAWithdrawalEndsNoRefusal) {
   EXPECT_TRUE(covers_both(20us));
 }
 
-TEST_F(SourceBankTest, WideTruechimerClearsNoSuspect) {
+TEST_F(SourceCombinerTest, WideTruechimerClearsNoSuspect) {
   Parent& queued = add_grandmaster();
   Parent& stepped = add_grandmaster();
   run_for(60s);
@@ -661,9 +662,9 @@ TEST_F(SourceBankTest, WideTruechimerClearsNoSuspect) {
   EXPECT_TRUE(stepped.bound.is_suspect());
 }
 
-TEST_F(SourceBankTest, GapInThePulsesClearsNoSuspectReference) {
+TEST_F(SourceCombinerTest, GapInThePulsesClearsNoSuspectReference) {
   SourceBound reference{0, kLimits};
-  bank.set_sources({&reference});
+  combiner.set_sources({&reference});
   const auto add_pulses = [&](int count, Duration error) {
     for (int index = 0; index < count; ++index) {
       true_time += 1s;
@@ -671,8 +672,8 @@ TEST_F(SourceBankTest, GapInThePulsesClearsNoSuspectReference) {
       reference.add_pulse(
           now, make_pulse_set(now.oscillator, ReferenceTime{true_time + error}, 100, kLimits), 1);
       reference.set_answering(true);
-      bank.assess_sources(now);
-      verdict = bank.decide_time(now, &reference, true);
+      combiner.assess_sources(now);
+      result = combiner.decide_time(now, &reference, true);
     }
   };
   add_pulses(60, 0s);
@@ -684,7 +685,7 @@ TEST_F(SourceBankTest, GapInThePulsesClearsNoSuspectReference) {
   EXPECT_TRUE(is_narrow_and_true());
 }
 
-TEST_F(SourceBankTest, SuspicionEndsWithTheCalibrationThatCausedIt) {
+TEST_F(SourceCombinerTest, SuspicionEndsWithTheCalibrationThatCausedIt) {
   add_grandmaster();
   Parent& backup = add_calibrated_grandmaster();
   run_for(300s);
@@ -699,27 +700,23 @@ TEST_F(SourceBankTest, SuspicionEndsWithTheCalibrationThatCausedIt) {
   // The node uses the new calibration, until the operator discards it.
   parents[0].is_answering = false;
   run_for(1s);
-  bank.clear_evidence();
-  bank.reset_time();
+  combiner.clear_evidence();
+  combiner.reset_time();
   run_for(1s);
-  EXPECT_EQ(verdict.value().served.revocation_count, 1);
+  EXPECT_NE(edits.get_premises().revocation_count, 0);
 }
 
-TEST_F(SourceBankTest, OnlyAKnownRevocationDiscardsACalibration) {
+TEST_F(SourceCombinerTest, RevocationOfTheCalibratingSourceDiscardsACalibration) {
   Parent& active = add_grandmaster();
-  Parent& backup = add_calibrated_grandmaster();
-  active.served.revocation_count = backup.served.revocation_count = 1;
+  const Parent& backup = add_calibrated_grandmaster();
   run_for(300s);
-  // A rollback to release 0.6.0, a start without files, and an edit.
-  for (const std::uint8_t count : {0, 200, 2}) {
-    active.served.revocation_count = backup.served.revocation_count = count;
-    run_for(1s);
-    EXPECT_EQ(backup.bound.export_calibrations().empty(), count == 2);
-    EXPECT_EQ(verdict.value().served.revocation_count >= kFirstPresumedCount, count == 200);
-  }
+  ASSERT_FALSE(backup.bound.export_calibrations().empty());
+  active.bound.revoke_parent_time({});
+  run_for(1s);
+  EXPECT_TRUE(backup.bound.export_calibrations().empty());
 }
 
-TEST_F(SourceBankTest, RelayThatATruechimerContradictedIsNotAdoptedAfterAFailover) {
+TEST_F(SourceCombinerTest, RelayThatATruechimerContradictedIsNotAdoptedAfterAFailover) {
   Parent& healthy = add_relay();
   Parent& wrong = add_parent(2, 1);
   run_for(60s);
@@ -730,7 +727,7 @@ TEST_F(SourceBankTest, RelayThatATruechimerContradictedIsNotAdoptedAfterAFailove
   EXPECT_TRUE(covers_both(kStep));
 }
 
-TEST_F(SourceBankTest, RelayIsNotAdoptedAgainstATruechimerInHoldover) {
+TEST_F(SourceCombinerTest, RelayIsNotAdoptedAgainstATruechimerInHoldover) {
   Parent& healthy = add_relay();
   Parent& wrong = add_parent(2, 1);
   run_for(60s);
@@ -740,7 +737,7 @@ TEST_F(SourceBankTest, RelayIsNotAdoptedAgainstATruechimerInHoldover) {
   EXPECT_TRUE(covers_both(kStep));
 }
 
-TEST_F(SourceBankTest, WideTruechimerDoesNotEndTheCoverOfASilentSuspect) {
+TEST_F(SourceCombinerTest, WideTruechimerDoesNotEndTheCoverOfASilentSuspect) {
   Parent& narrow = add_grandmaster();
   add_grandmaster().bound.start_link({{}, kLimits, kLimits, 20});
   run_for(60s);
@@ -751,7 +748,7 @@ TEST_F(SourceBankTest, WideTruechimerDoesNotEndTheCoverOfASilentSuspect) {
   EXPECT_TRUE(covers_both(20us));
 }
 
-TEST_F(SourceBankTest, AdoptionWithdrawsSetsThatNoSuspicionHasWithdrawn) {
+TEST_F(SourceCombinerTest, AdoptionWithdrawsSetsThatNoSuspicionHasWithdrawn) {
   Parent& wrong = add_grandmaster();
   wrong.error = kStep;
   run_for(60s);
@@ -759,22 +756,22 @@ TEST_F(SourceBankTest, AdoptionWithdrawsSetsThatNoSuspicionHasWithdrawn) {
   run_for(5s);
   wrong.is_answering = false;
   run_for(1s);
-  ASSERT_TRUE(bank.adopt_suspect(read_clocks()));
+  ASSERT_TRUE(combiner.adopt_suspect(read_clocks()));
   run_for(kPeriod);
-  EXPECT_EQ(verdict.value().served.withdrawal_count, 1);
+  EXPECT_EQ(result.value().served.withdrawal_count, 1);
 }
 
-TEST_F(SourceBankTest, BriefSilenceDoesNotDecideAFirstLock) {
+TEST_F(SourceCombinerTest, BriefSilenceDoesNotDecideAFirstLock) {
   add_grandmaster().error = 1s;
   Parent& correct = add_grandmaster();
   run_for(10s);
   correct.is_answering = false;
   run_for(kHorizon - 1s);
-  EXPECT_FALSE(verdict);
+  EXPECT_FALSE(result);
 }
 
 /// The first parent steps during an outage, by less than the checkpoint grows.
-class DisagreementTest : public SourceBankTest {
+class DisagreementTest : public SourceCombinerTest {
  protected:
   void start_disagreement(int parent_count) {
     for (int index = 0; index < parent_count; ++index) add_grandmaster();

@@ -4,19 +4,21 @@
 
 #include <vector>
 
-#include "integrity/bank_record.hpp"
+#include "integrity/combiner_record.hpp"
 #include "integrity/source_bound.hpp"
+#include "proof/edit_log.hpp"
 
 namespace synctree {
 
-struct TimeVerdict {
+struct TimeResult {
   TimeSet own_set;    ///< Without the cover for other sources. The node steers within it.
   ServedTime served;  ///< Its `time` is what the node publishes.
 };
 
-class SourceBank {
+class SourceCombiner {
  public:
-  explicit SourceBank(bool is_relay) : is_relay_(is_relay) {}
+  /// `edits` must outlive the combiner, which adds to it what the node's clients must learn.
+  SourceCombiner(bool is_relay, EditLog& edits) : is_relay_(is_relay), edits_(&edits) {}
 
   /// The sources, the most preferred first, must outlive their use, and the previous ones this
   /// call. A new source takes over the record of an earlier one with its key.
@@ -26,8 +28,8 @@ class SourceBank {
   void assess_sources(Instant now);
   /// `active` is any source, or null. `has_locked` makes the first checkpoint.
   /// Empty before the first lock, unless `active` agrees with a majority.
-  [[nodiscard]] std::optional<TimeVerdict> decide_time(Instant now, const SourceBound* active,
-                                                       bool has_locked);
+  [[nodiscard]] std::optional<TimeResult> decide_time(Instant now, const SourceBound* active,
+                                                      bool has_locked);
 
   /// Replaces the checkpoint with the first current suspect. Returns false if there is none.
   /// Before the first lock, only a suspect that missed an earlier checkpoint counts.
@@ -39,8 +41,8 @@ class SourceBank {
   /// Ends every suspicion and refutation, and revokes every calibration. Call `reset_time` next.
   void clear_evidence();
 
-  [[nodiscard]] BankRecord export_record() const;
-  void restore_record(MonotonicTime now, const BankRecord& record);
+  [[nodiscard]] CombinerRecord export_record() const;
+  void restore_record(MonotonicTime now, const CombinerRecord& record);
   /// Returns whether the record has a change since the last call that must be stored at once.
   [[nodiscard]] bool take_record_change();
 
@@ -49,12 +51,9 @@ class SourceBank {
   /// Returns whether the last decision left a contradiction open.
   [[nodiscard]] bool has_alarm() const { return has_alarm_; }
   [[nodiscard]] std::uint32_t get_adoption_count() const { return adoption_count_; }
-  [[nodiscard]] std::uint8_t get_revocation_count() const { return state_.revocation_count; }
-  [[nodiscard]] double get_revoked_error_ns() const { return state_.revoked_error_ns; }
-  /// Returns how far corrected offsets have moved the node's time at its last revocation, if it
-  /// had no checkpoint then. Otherwise its clients can rely on the age of its lock.
-  [[nodiscard]] double get_revoked_shift_ns() const {
-    return shift_time_ == state_.revocation_time ? revoked_shift_ns_ : 0;
+  /// Returns the time since the sources gave the checkpoint, at the last assessment.
+  [[nodiscard]] Duration get_checkpoint_age() const {
+    return history_ ? assessment_time_ - history_->get_checkpoint().time : Duration{};
   }
   void describe_working_set(WorkingSet& working_set) const {
     working_set.add_elements(sources_);
@@ -65,23 +64,12 @@ class SourceBank {
   void restore_source(SourceBound& source);
   void process_revocations(MonotonicTime now);
   void process_removals(MonotonicTime now);
-  void revoke_checkpoint(MonotonicTime now, SourceRecord& source, Revocation revocation);
-  void presume_revocation(SourceBound& source, double error_ns);
+  void revoke_checkpoint(MonotonicTime now, double shift_ns, bool was_used);
+  /// Narrows a revoked checkpoint to the sets of the sources other than `revoked_sources`.
+  void narrow_revoked_checkpoint(const std::vector<SourceBound*>& revoked_sources);
   void widen_checkpoint(double error_ns);
-  /// Widens a revoked checkpoint until it contains the times of `set`.
-  void extend_revocation(const std::optional<TimeSet>& set);
-  /// Call it when a newer checkpoint has replaced a revoked one.
-  void end_revoked_refusals(MonotonicTime now);
-  /// Ends a refusal that a revocation explains, while no truechimer replaces the checkpoint.
-  void review_revoked_refusal(MonotonicTime now, SourceBound& source);
-  [[nodiscard]] bool has_only_revoked_opponents(const SourceBound& source) const;
-  /// Returns whether `set` misses the checkpoint only because of a revoked `max_offset_ppb`.
-  [[nodiscard]] bool exceeds_revoked_offset(const TimeSet& set) const;
-  /// Returns whether the set of `source` misses a revoked checkpoint by its parent's shift.
-  [[nodiscard]] bool is_explained_by_shift(const SourceBound& source) const;
   /// Notes that `source` does not miss a revocation at `now`, unless it has missed an earlier one.
   void exempt_from_revocation(MonotonicTime now, SourceRecord& source) const;
-  void erase_opponent(std::uint64_t source_key, bool is_removed);
   void revoke_calibrations(std::uint64_t source_key);
   [[nodiscard]] bool is_checkpoint_revoked() const {
     return history_ && history_->get_checkpoint().time < state_.revocation_time;
@@ -95,7 +83,7 @@ class SourceBank {
   void compare_with_truechimers(MonotonicTime now, SourceBound& source) const;
   void corroborate_refusals(OscillatorTime now);
   void assess_disagreement(MonotonicTime now);
-  [[nodiscard]] bool is_witness(MonotonicTime now, const SourceBound& source) const;
+  [[nodiscard]] bool is_independent_source(MonotonicTime now, const SourceBound& source) const;
   [[nodiscard]] bool may_adopt(const SourceBound& source) const {
     return history_ ? source.is_suspect() : source.has_missed_checkpoint();
   }
@@ -123,26 +111,23 @@ class SourceBank {
   [[nodiscard]] TimeSet cover_rate_change(TimeSet checkpoint) const;
   /// Widens a set that is narrower than any source's margin.
   [[nodiscard]] TimeSet restore_width(const TimeSet& set);
-  [[nodiscard]] TimeSet cover_compressions(OscillatorTime now, TimeSet set) const;
-  [[nodiscard]] std::optional<TimeSet> find_cover(OscillatorTime now, SourceBound& origin) const;
+  [[nodiscard]] TimeSet widen_for_compressions(OscillatorTime now, TimeSet set) const;
+  [[nodiscard]] std::optional<TimeSet> find_hull(OscillatorTime now, SourceBound& origin) const;
   void update_contradicted_set(SourceBound& origin, const TimeSet& own_set,
-                               const std::optional<TimeSet>& cover) const;
+                               const std::optional<TimeSet>& hull) const;
 
   bool is_relay_;
+  EditLog* edits_;
   bool has_majority_ = false;
   bool has_alarm_ = false;
   bool has_suspect_ = false;
   bool has_disagreement_ = true;  ///< Truechimers may disagree.
   bool had_checkpoint_ = false;   ///< At the last `take_record_change`.
   std::uint32_t adoption_count_ = 0;
-  double min_width_ns_ = 0;  ///< Rule 10.
-  /// The node's `max_offset_ppb` that a revoked checkpoint rests on, if that limit was raised.
-  double revoked_offset_ppb_ = HUGE_VAL;
-  double revoked_shift_ns_ = 0;  ///< Of the revocations at `shift_time_`.
-  MonotonicTime shift_time_ = MonotonicTime::min();
+  WidthRestorer width_restorer_;
   std::vector<SourceBound*> sources_;
   std::vector<SourceRecord> removed_sources_;  ///< The oldest first.
-  BankState state_;
+  CombinerState state_;
   MonotonicTime assessment_time_;
   MonotonicTime withdrawal_time_ = MonotonicTime::min();
   MonotonicTime jump_time_ = MonotonicTime::min();  ///< The first assessment after a jump.

@@ -1,0 +1,56 @@
+# Premises in place of revocation events
+
+## Problem
+
+0.7.0 sent a revocation as a durable count with a magnitude. A node that lost its disk could not tell
+whether a limit had changed, so it presumed a revocation. Three relays that rebooted without disks gave a radio
+a bound of 256 s, and 128 gave it 83,200 s, with a `transmit_ratio` of 0.81. In the other direction, a snapshot
+or a second start lost a real revocation. Five of the README's wrong times had that cause.
+
+## Options
+
+The first three were prototypes, on a test network with a chain, a diamond and a ring (`simulate`, 2,000 schedules).
+
+| Rule | False bounds; late locks | 128 lost disks: `transmit_ratio`; peak bound | |
+|---|---|---|---|
+| 0.7.0 | 61; 38 | 0.812; 83,201 s | |
+| A set is void unless a digest of the chain confirms it | 5; 2 | 0.897; 1,280 s | 321 voids in 2,000 schedules without an edit |
+| A digest of all parents, or else "unknown" | 3; 2 | 0.995; 2.5 µs | It stays unknown in a ring |
+| The time of the newest edit | 0; 4 | 0.998; 2.5 µs | A future time hid later edits, and refusals outlived their premises. A step during an edit was followed |
+| **Two times, a shift, and refusals with premises** | See below | 0.998; 2.5 µs | Chosen |
+
+## What each part adds
+
+- **Two times.** With one, a tool may date only the edits that weaken a limit, or else each commissioning discards every
+  calibration below it. It would need the daemon's rules of implication. With two, the daemon judges a reload, and a harmless edit
+  only raises the time that clients have seen. A start cannot judge: its record may be a snapshot from before a false edit and its undo.
+- **A future time** is dropped by every node that has time, and replaced by a revocation now. A client does not keep one either.
+  A tolerance of 256 s, for false time scales, was the first idea. It is needless once a future time is safe, so the tolerance is 1 s.
+- **Only a count or a digest is dated anew.** Dating each revocation loops in a ring: B dates its edit, A forwards the time,
+  and B takes that for a new edit at A. This was found on paper.
+- **The shift** keeps the five tests of a step during an edit. It is an odometer modulo 2^32 with a random start, so a client that
+  missed several edits gets their sum, and a lost disk or a snapshot gives a huge difference, which means "follow".
+  0.7.0 sent the last edit's shift, and five of its expected failures were clients that refused a corrected time.
+  The sum of the declared offsets needs no state, but a failover changes it, and can make it too small.
+- **The detector** is the old checkpoint, widened by the shift and narrowed by the other sources. The prototype replaced the checkpoint
+  with the other sources' sets. Keeping it needs no new state.
+- **A refusal** stores the sources that contradicted it, and ends when edits can explain its offset. For that the shift of a wider
+  `max_asymmetry_ns` is the difference of the limits. 0.7.0 used the whole round trip, which would have ended true refusals.
+- **Removal of a parent** has no shift, so the node follows whatever remains. It still ends no refusal.
+
+Wrong guess: a source that a parent has revoked can keep the benefit of its first set. A client with a correct standby then covered a
+false edit of its other parent, and lost its lock.
+
+## Cost
+
+- While no source answers after an edit, the bound is 256 s. It was the size of the edit, growing at `max_offset_ppb`.
+- An edit at a parent that a relay never used still revokes the relay's clients. The relay cannot know what it used before a lost disk.
+- A radio now keeps its lock through a correction of 2 µs, and so removes it at the tracking rate of 38 ppb, in about 50 s.
+
+## Results
+
+| `simulate` | 0.7.0 | Now |
+|---|---|---|
+| Three lost disks in a chain: peak bound | 256 s | 984 ns |
+| 128 lost disks: `transmit_ratio`; peak bound | 0.812; 83,201 s | 0.998; 2.5 µs |
+| `sweep --count 600 --seed 90501`: failed; unsafe | 20; 0 | 21; 0 |

@@ -1,0 +1,98 @@
+#include <gtest/gtest.h>
+#include <unistd.h>
+
+#include <filesystem>
+
+#include "clock/page/page_file.hpp"
+#include "store/checkpoint_codec.hpp"
+#include "store/released_checkpoint.hpp"
+
+namespace synctree {
+namespace {
+
+// The file is the unedited one of a radio of release 0.6.0, whose first parent had stepped by 1 s.
+TEST(ReleasedCheckpoint, LoadsVersion1) {
+  const CheckpointRecord record =
+      load_released_checkpoint(FIXTURE_DIRECTORY "/0.6.0.checkpoint").value();
+  EXPECT_EQ(record.oscillator_epoch, 0x3E7918C6U);
+  EXPECT_EQ(record.combiner.state.withdrawal_count, 1);
+  ASSERT_EQ(record.combiner.sources.size(), 2U);
+  const SourceRecord& stepped = record.combiner.sources[0];
+  const SourceRecord& healthy = record.combiner.sources[1];
+  EXPECT_TRUE(stepped.export_evidence().refusal);
+  EXPECT_FALSE(stepped.is_first_set);
+  const TimeSet& checkpoint = record.combiner.checkpoint.value().set;
+  EXPECT_TRUE(stepped.set.value().compute_offset_ns(checkpoint).contains(1e9));
+  EXPECT_EQ(to_falseticker_reason(healthy.state), FalsetickerReason::kNone);
+  EXPECT_EQ(healthy.grandmaster, record.combiner.state.grandmaster);
+  EXPECT_TRUE(healthy.set.value().overlaps(checkpoint));
+}
+
+// Likewise of release 0.7.0.
+CheckpointRecord load_version_5() {
+  return load_released_checkpoint(FIXTURE_DIRECTORY "/0.7.0.checkpoint").value();
+}
+
+TEST(ReleasedCheckpoint, LoadsVersion5) {
+  const CheckpointRecord record = load_version_5();
+  EXPECT_TRUE(record.store_time);
+  ASSERT_EQ(record.combiner.sources.size(), 2U);
+  const SourceRecord& stepped = record.combiner.sources[0];
+  const SourceRecord& healthy = record.combiner.sources[1];
+  EXPECT_TRUE(stepped.export_evidence().refusal.value().offset_ns.value().contains(1e9));
+  EXPECT_TRUE(healthy.set.value().overlaps(record.combiner.checkpoint.value().set));
+  EXPECT_TRUE(healthy.is_used);
+  EXPECT_TRUE(healthy.premises.value().last.is_version_1);
+  EXPECT_NE(healthy.premises.value().last.limit_digest, 0U);
+  EXPECT_EQ(healthy.limits.value().path.max_correction_error_ppm, 200);
+  EXPECT_EQ(healthy.limits.value().oscillator.max_offset_ppb, 100'000);
+}
+
+TEST(CheckpointCodec, RoundTripIsExact) {
+  CheckpointRecord record = load_version_5();
+  record.combiner.sources[0].find_refusal()->conflicting_keys = {1, UINT64_MAX};
+  record.combiner.sources[0].step.size_ns = -HUGE_VAL;
+  record.combiner.sources.resize(1 + kMaxParentCount + kMaxRemovedSourceCount,
+                                 record.combiner.sources[0]);
+  const std::string data = encode_checkpoint(record);
+  EXPECT_TRUE(decode_checkpoint(data) == record);
+  EXPECT_LT(data.size(), PageAppendix::kSlotSize / 2);
+  EXPECT_FALSE(decode_checkpoint(data.substr(0, data.size() / 2)));
+}
+
+class PageAppendixTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    std::filesystem::create_directory(directory);
+    file.emplace(path).publish_contents(ClockPage{});
+    file->store_appendix("older");
+    file->store_appendix("newer");
+  }
+  void TearDown() override { std::filesystem::remove_all(directory); }
+
+  std::string reopen_file() { return file.emplace(path).get_appendix(); }
+
+  std::filesystem::path directory = testing::TempDir() + "appendix-" + std::to_string(::getpid());
+  std::filesystem::path path = directory / "clock";
+  std::optional<PageFile> file;
+};
+
+TEST_F(PageAppendixTest, ReplacementOfADeletedPageHasTheData) {
+  std::filesystem::remove(path);
+  file.value().publish_contents(ClockPage{});
+  EXPECT_EQ(reopen_file(), "newer");
+}
+
+TEST_F(PageAppendixTest, UnfinishedWriteLeavesThePreviousData) {
+  file.value().store_appendix("unfinished");
+  std::filesystem::resize_file(path, std::filesystem::file_size(path) - 1);
+  EXPECT_EQ(reopen_file(), "newer");
+}
+
+TEST_F(PageAppendixTest, FailedWriteLeavesNoOutdatedData) {
+  file.value().store_appendix(std::string(PageAppendix::kSlotSize, 'x'));
+  EXPECT_EQ(reopen_file(), "");
+}
+
+}  // namespace
+}  // namespace synctree
