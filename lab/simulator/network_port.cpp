@@ -97,9 +97,10 @@ void NetworkPort::prefetch_peer(std::size_t index) const {
 
 void NetworkPort::prefetch_clients(std::size_t first_index, const Node& node) const {
   const std::size_t end_index = std::min(first_index + kClientPrefetchCount, datagrams_.size());
-  for (std::size_t index = first_index; index < end_index; ++index) {
-    node.prefetch_client(kSimulatedAddresses.make_endpoint(datagrams_[index]->sender));
-  }
+  std::array<Endpoint, kClientPrefetchCount> sources;
+  for (std::size_t index = first_index; index < end_index; ++index)
+    sources[index - first_index] = kSimulatedAddresses.make_endpoint(datagrams_[index]->sender);
+  node.prefetch_clients(std::span(sources).first(end_index - first_index));
 }
 
 void NetworkPort::send_packet(ScenarioTime time, const OutgoingPacket& packet) {

@@ -40,7 +40,7 @@ FastPathManager::FastPathManager(EventLoop& loop, const DaemonConfig& config)
   }
   try {
     if (supports_filter_ && config_.fast_path != FastPathMode::kOff)
-      fast_path_ = std::make_unique<FastPath>(config_, config.node.server.max_clients);
+      fast_path_ = std::make_unique<FastPath>(config_);
   } catch (const std::system_error& error) {
     if (is_required) throw;
     refusal = error.what();

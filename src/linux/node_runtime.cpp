@@ -218,7 +218,9 @@ class NodeRuntime::Implementation final : public NodeOutput, public TransportHan
     if (snapshots_) snapshots_->store_snapshot(snapshot);
   }
 
-  void prefetch_source(const Endpoint& source) const override { node_.prefetch_client(source); }
+  void prefetch_sources(std::span<const Endpoint> sources) const override {
+    node_.prefetch_clients(sources);
+  }
   void handle_packet(Instant now, const IncomingPacket& packet) override {
     node_.handle_packet(now, packet);
   }

@@ -47,7 +47,7 @@ struct RuntimeConfig {
   std::uint32_t worker_count = 1;
   /// A serving thread denies grants that would raise its CPU time above this share of one core. The
   /// rest absorbs grant requests and variation in the cost of a packet. See journal/admission.md.
-  std::uint32_t max_cpu_percent = 80;
+  std::uint32_t max_cpu_percent = 90;
   FastPathMode fast_path = FastPathMode::kAutomatic;
   /// A server reads its sockets at least this often, which limits the latency of its replies.
   /// Timestamps are taken at the port, so that latency does not affect accuracy.

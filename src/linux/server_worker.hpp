@@ -59,7 +59,9 @@ class ServerWorker final : private TransportHandler {
   /// Returns false if the oscillator epoch has changed, which outdates the queued timestamps.
   bool update_snapshot();
 
-  void prefetch_source(const Endpoint& source) const override { server_.prefetch_client(source); }
+  void prefetch_sources(std::span<const Endpoint> sources) const override {
+    server_.prefetch_clients(sources);
+  }
   bool check_timestamps() override;
   void handle_packet(Instant now, const IncomingPacket& packet) override;
   void handle_timestamp(TimestampToken token, OscillatorTime transmit_time) override;

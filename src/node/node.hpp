@@ -47,7 +47,7 @@ class Node {
   /// `now` is read after the packet was received, and shortly before the call.
   void handle_packet(Instant now, const IncomingPacket& packet);
   /// Optional. Starts to load the state that `handle_packet` needs for the client at `source`.
-  void prefetch_client(const Endpoint& source) const;
+  void prefetch_clients(std::span<const Endpoint> sources) const;
   /// Optional. Adds the memory that the calls until `end_time` are likely to read.
   void describe_working_set(MonotonicTime end_time, WorkingSet& working_set) const;
   /// Returns a number that changes with that working set, unless memory is reallocated.

@@ -2,6 +2,10 @@
 
 #include <gtest/gtest.h>
 
+#include <sstream>
+
+#include "linux/loop/kernel_time_meter.hpp"
+
 namespace synctree {
 namespace {
 
@@ -15,7 +19,8 @@ class LoadMeterTest : public testing::Test {
       now += interval;
       cpu_time += round_to_duration(cpu_share * to_nanoseconds(interval));
       ASSERT_TRUE(meter.is_sample_due(now));
-      load = meter.sample_load(now, cpu_time);
+      load = meter.sample_load(now, cpu_time,
+                               round_to_duration(other_kernel_share * to_nanoseconds(interval)));
     }
   }
 
@@ -23,6 +28,7 @@ class LoadMeterTest : public testing::Test {
 
   MonotonicTime now{1000s};
   Duration cpu_time = 5s;
+  double other_kernel_share = 0;
   LoadMeter meter{0.8};
   ServerLoad load = meter.sample_load(now, cpu_time);
 };
@@ -41,6 +47,30 @@ TEST_F(LoadMeterTest, FollowsARiseOfTheCost) {
   run_intervals(40, 400'000, 0.4);
   run_intervals(40, 400'000, 1);
   EXPECT_NEAR(get_max_work_rate(), 320'000, 5000);
+}
+
+TEST_F(LoadMeterTest, CountsReceiveWorkOutsideTheThread) {
+  other_kernel_share = 0.1;
+  run_intervals(80, 400'000, 0.4);
+  EXPECT_TRUE(meter.needs_kernel_time());
+  EXPECT_NEAR(get_max_work_rate(), 640'000, 10'000);
+}
+
+TEST_F(LoadMeterTest, KernelTimeOfOtherProgramsTakesAThirdOfTheCapacityAtMost) {
+  other_kernel_share = 0.8;
+  run_intervals(80, 60'000, 0.2);
+  EXPECT_GT(get_max_work_rate(), 160'000);
+}
+
+TEST(KernelTimeMeterTest, ParsesTheLineOfItsCore) {
+  const auto parse = [](int cpu_index) {
+    std::istringstream text(
+        "cpu  9 9 9 9 9 9 9 9 0 0\ncpu10 9 9 9 9 9 9 9 9 0 0\ncpu1 1 2 4 8 16 32 64 128 0 0\nintr "
+        "5\n");
+    return parse_non_kernel_time(text, cpu_index);
+  };
+  EXPECT_EQ(parse(1), (1 + 2 + 8 + 16 + 128) * 10ms);
+  EXPECT_EQ(parse(2), std::nullopt);
 }
 
 TEST_F(LoadMeterTest, FullThreadAdmitsMoreOnlyAfterALastingFallOfTheCost) {

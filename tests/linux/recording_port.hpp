@@ -79,8 +79,7 @@ inline RuntimeConfig make_fast_config(const Endpoint& endpoint) {
 
 /// Use it only in `expect_success_with_bpf`.
 struct FastPort {
-  explicit FastPort(const RuntimeConfig& config)
-      : fast_path(config, 1), port(config, 0, &fast_path) {}
+  explicit FastPort(const RuntimeConfig& config) : fast_path(config), port(config, 0, &fast_path) {}
 
   FastPath fast_path;
   RecordingPort port;

@@ -141,9 +141,9 @@ TEST_F(RequestRingDeathTest, FilterPassesEveryPacketOneSecondAfterTheLastPoll) {
 TEST_F(RequestRingDeathTest, SecondFilterReplacesTheFirstOnlyOnRequest) {
   expect_success_with_bpf([] {
     Link link;
-    { const FastPath unbound_path(make_fast_config(link.server.endpoint), 1); }
+    { const FastPath unbound_path(make_fast_config(link.server.endpoint)); }
     wait_for_permit(link.client, link.server);
-    FastPath(make_fast_config(link.server.endpoint), 1).restore_attachment();
+    FastPath(make_fast_config(link.server.endpoint)).restore_attachment();
     EXPECT_EQ(deliver_packets(link.client, link.server), 0);
     link.fast_port.fast_path.restore_attachment();
     wait_for_permit(link.client, link.server);
@@ -154,7 +154,7 @@ TEST_F(RequestRingDeathTest, RequestReachesTheWorkerOfItsGeneralPackets) {
   expect_success_with_bpf([] {
     RuntimeConfig config = make_fast_config(make_loopback_endpoint(1));
     config.worker_count = 3;
-    FastPath fast_path(config, 1);
+    FastPath fast_path(config);
     std::deque<RecordingPort> workers;
     for (std::uint32_t index = 0; index < config.worker_count; ++index)
       workers.emplace_back(config, index, &fast_path);
@@ -192,7 +192,7 @@ TEST_F(RequestRingDeathTest, TakesNoSoftwareTimeAsAHardwareTimestamp) {
     for (const TimestampMode mode : {TimestampMode::kSoftware, TimestampMode::kHardware}) {
       RuntimeConfig config = make_fast_config(port.endpoint);
       config.timestamp_mode = mode;
-      FastPath fast_path(config, 1);
+      FastPath fast_path(config);
       RequestRing& ring = fast_path.get_worker(0).request_ring;
       const MonotonicTime late_time = read_monotonic_time() + 1min;
       ring.permit_client(port.endpoint, port.endpoint.address, late_time);

@@ -31,17 +31,27 @@ constexpr int kOverloadBacklogIntervalCount = 8;
 constexpr Duration kOverloadProbeTime = 10s;
 // Without another overload by this time, its cause has ended, and the limit doubles each second.
 constexpr Duration kOverloadEndTime = 15s;
+// A request costs less to receive than to answer, so further kernel time is that of other programs.
+constexpr double kMaxReceiveCostRatio = 0.5;
+constexpr double kMinMeasuredShareRatio = 0.1;
 
 }  // namespace
 
-ServerLoad LoadMeter::sample_load(MonotonicTime now, Duration cpu_time) {
+bool LoadMeter::needs_kernel_time() const {
+  return thread_share_ > kMinMeasuredShareRatio * max_cpu_share_;
+}
+
+ServerLoad LoadMeter::sample_load(MonotonicTime now, Duration cpu_time,
+                                  Duration other_kernel_time) {
   ServerLoad load;
   if (interval_.start_time) {
     load.interval = now - *interval_.start_time;
     const double elapsed_s = to_seconds(load.interval);
     load.cpu_share = to_seconds(cpu_time - interval_.start_cpu_time) / elapsed_s;
     load.work_rate = static_cast<double>(interval_.work) / elapsed_s;
-    cpu_share_ = std::lerp(cpu_share_, load.cpu_share, kSmoothingFactor);
+    thread_share_ = std::lerp(thread_share_, load.cpu_share, kSmoothingFactor);
+    other_kernel_share_ =
+        std::lerp(other_kernel_share_, to_seconds(other_kernel_time) / elapsed_s, kSmoothingFactor);
     work_rate_ = std::lerp(work_rate_, load.work_rate, kSmoothingFactor);
     const bool has_served_all = interval_.has_cleared_backlog && !interval_.has_shed_request;
     backlog_interval_count_ = has_served_all ? 0 : backlog_interval_count_ + 1;
@@ -73,15 +83,17 @@ double LoadMeter::compute_overload_limit(MonotonicTime now) const {
 }
 
 double LoadMeter::update_cpu_limit(MonotonicTime now) {
+  const double cpu_share =
+      thread_share_ + std::clamp(other_kernel_share_, 0.0, kMaxReceiveCostRatio * thread_share_);
   // The mean cost includes the fixed cost of polling, so it overestimates that of further work.
-  const double work_rate_per_core = (work_rate_ + kPriorWorkRate) / (cpu_share_ + kPriorCpuShare);
+  const double work_rate_per_core = (work_rate_ + kPriorWorkRate) / (cpu_share + kPriorCpuShare);
   const double estimate =
-      std::max(work_rate_ + (max_cpu_share_ - cpu_share_) * work_rate_per_core, kMinWorkRate);
+      std::max(work_rate_ + (max_cpu_share_ - cpu_share) * work_rate_per_core, kMinWorkRate);
   slow_rise_limit_ *= kSlowRiseFactor;
-  if (cpu_share_ >= kNearLimitRatio * max_cpu_share_) {
+  if (cpu_share >= kNearLimitRatio * max_cpu_share_) {
     slow_rise_end_ = now + kSlowRiseDuration;
     slow_rise_limit_ = std::min(slow_rise_limit_, estimate);
-  } else if (now >= slow_rise_end_ || cpu_share_ < kUnloadedRatio * max_cpu_share_) {
+  } else if (now >= slow_rise_end_ || cpu_share < kUnloadedRatio * max_cpu_share_) {
     slow_rise_limit_ = std::numeric_limits<double>::infinity();
   }
   return std::min(estimate, slow_rise_limit_);

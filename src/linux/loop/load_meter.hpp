@@ -10,8 +10,9 @@
 
 namespace synctree {
 
-/// Divides the completed work by the thread's own CPU time, so time that the thread spends waiting
-/// for a busy host lowers the estimate only once it causes overload.
+/// Divides the completed work by the thread's own CPU time and the receive work on its core. Time
+/// that the thread spends waiting for other programs lowers the estimate only once it causes
+/// overload.
 class LoadMeter {
  public:
   static constexpr Duration kSampleInterval = 250ms;
@@ -28,7 +29,11 @@ class LoadMeter {
     return !interval_.start_time || now >= *interval_.start_time + kSampleInterval;
   }
   /// Ends the current interval. `cpu_time` is the total of the thread that does the work.
-  [[nodiscard]] ServerLoad sample_load(MonotonicTime now, Duration cpu_time);
+  /// `other_kernel_time` is a sample of `KernelTimeMeter`.
+  [[nodiscard]] ServerLoad sample_load(MonotonicTime now, Duration cpu_time,
+                                       Duration other_kernel_time = {});
+  /// Returns false while the thread is too far from its limit for that sample to matter.
+  [[nodiscard]] bool needs_kernel_time() const;
 
  private:
   struct Interval {
@@ -45,7 +50,8 @@ class LoadMeter {
   double max_cpu_share_;
   Interval interval_;
   double work_rate_ = 0;
-  double cpu_share_ = 0;
+  double thread_share_ = 0;
+  double other_kernel_share_ = 0;
   double previous_work_rate_ = 0;  ///< Of the last interval alone.
   double overload_work_rate_ = 0;  ///< Completed at `overload_time_`.
   std::optional<MonotonicTime> overload_time_;

@@ -8,10 +8,6 @@
 namespace synctree {
 namespace {
 
-// A reload can raise `max_clients`. A permit takes about 120 bytes of kernel memory.
-constexpr std::uint32_t kMinPermitCapacity = 16'384;
-constexpr std::uint32_t kMaxPermitCapacityPerWorker = 65'536;
-
 bool is_loopback_address(const IpAddress& address) {
   return get_address_family(address) == AF_INET
              ? address[kIpv4MappedPrefix.size()] == IN_LOOPBACKNET
@@ -20,9 +16,7 @@ bool is_loopback_address(const IpAddress& address) {
 
 }  // namespace
 
-FastPath::FastPath(const RuntimeConfig& config, std::uint32_t max_client_count)
-    : filter_(config, std::clamp(2 * max_client_count, kMinPermitCapacity,
-                                 config.worker_count * kMaxPermitCapacityPerWorker)) {
+FastPath::FastPath(const RuntimeConfig& config) : filter_(config) {
   for (std::uint32_t index = 0; index < config.worker_count; ++index)
     workers_.emplace_back(config, filter_, index);
 }

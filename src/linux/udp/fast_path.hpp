@@ -21,7 +21,7 @@ struct FastPathWorker {
 class FastPath {
  public:
   /// Throws std::system_error if the kernel refuses a part of it.
-  FastPath(const RuntimeConfig& config, std::uint32_t max_client_count);
+  explicit FastPath(const RuntimeConfig& config);
 
   /// See `RequestFilter::restore_attachment`.
   void restore_attachment() { filter_.restore_attachment(); }

@@ -2,6 +2,7 @@
 
 #include <netinet/udp.h>
 
+#include "core/prefetch.hpp"
 #include "linux/network_interface.hpp"
 
 namespace synctree {
@@ -9,12 +10,11 @@ namespace {
 
 constexpr std::uint8_t kChecksumOffloadFlag = 1;  // VIRTIO_NET_HDR_F_NEEDS_CSUM
 constexpr std::uint8_t kUdpSegmentation = 5;      // VIRTIO_NET_HDR_GSO_UDP_L4, since Linux 6.2
-// Fits any path MTU. A longer message may need the fragmentation of the UDP socket.
-constexpr std::size_t kMaxSegmentSize = 512;
 constexpr Duration kRetryInterval = 1s;
 // A full queue is not a property of the path, and a loaded server cannot afford 1 s on UDP.
 constexpr Duration kFullQueueRetryInterval = 4ms;
-constexpr unsigned kSlotSize = 1024;
+// Holds an event message, and fits any path MTU. A longer message takes the UDP socket.
+constexpr unsigned kSlotSize = 512;
 // A slot is in use until the NIC has sent its frame. While none is free, messages go by UDP.
 constexpr unsigned kSlotCount = 256;
 
@@ -29,15 +29,14 @@ struct OffloadHeader {
 };
 
 constexpr std::size_t kDataOffset = TPACKET2_HDRLEN - sizeof(sockaddr_ll);
-constexpr std::size_t kMaxPayloadSize =
-    kSlotSize - kDataOffset - sizeof(OffloadHeader) - FrameHeader::kMaxSize;
+constexpr std::size_t kSlotOverhead = kDataOffset + sizeof(OffloadHeader) + FrameHeader::kMaxSize;
 
 /// Returns the size of the data in `slot`, or 0 if `segments` are too long.
 std::size_t write_frame(std::span<std::uint8_t> slot, const FrameHeader& header,
                         std::span<const iovec> segments) {
   std::size_t payload_size = 0;
   for (const iovec& segment : segments) payload_size += segment.iov_len;
-  if (segments[0].iov_len > kMaxSegmentSize || payload_size > kMaxPayloadSize) return 0;
+  if (kSlotOverhead + payload_size > slot.size()) return 0;
   ByteWriter writer(slot.subspan(kDataOffset + sizeof(OffloadHeader)));
   write_frame_header(writer, header, payload_size);
   const std::size_t header_size = writer.get_written_bytes().size();
@@ -131,6 +130,14 @@ void FrameSender::learn_next_hop(std::span<const std::uint8_t> frame, MonotonicT
   }
 }
 
+void FrameSender::prefetch_message(Channel channel, std::size_t index, const IpAddress& destination,
+                                   std::size_t payload_size) const {
+  next_hops_.prefetch_entry(destination);
+  const auto slot =
+      (channel == Channel::kEvent ? event_socket_ : general_socket_).ring.get_slot(index);
+  prefetch_bytes(std::as_bytes(slot.first(std::min(kSlotOverhead + payload_size, slot.size()))));
+}
+
 MessageSet FrameSender::send_messages(const SendBatch& batch, Channel channel, MonotonicTime now) {
   const bool is_event = channel == Channel::kEvent;
   PacketSocket& socket = is_event ? event_socket_ : general_socket_;
@@ -163,9 +170,6 @@ MessageSet FrameSender::send_messages(const SendBatch& batch, Channel channel, M
 
 FrameSender::IndexList FrameSender::write_frames(const PacketSocket& socket, const SendBatch& batch,
                                                  MonotonicTime now) const {
-  for (std::size_t index = 0; index < batch.size(); ++index) {
-    next_hops_.prefetch_entry(batch.get_destination(index).get_ip_address());
-  }
   FrameHeader header = socket.header;
   IndexList indexes;
   for (std::size_t index = 0; index < batch.size(); ++index) {

@@ -29,6 +29,9 @@ class FrameSender {
   /// `frame` is an event packet of the UDP socket, as its transmit timestamp returns it. A frame
   /// that was encrypted, encapsulated or sent from another port or interface is ignored.
   void learn_next_hop(std::span<const std::uint8_t> frame, MonotonicTime now);
+  /// Starts to load what `send_messages` needs for message `index` of a batch.
+  void prefetch_message(Channel channel, std::size_t index, const IpAddress& destination,
+                        std::size_t payload_size) const;
   /// Sends the messages of `batch` whose next hop is known. Returns those that were sent.
   [[nodiscard]] MessageSet send_messages(const SendBatch& batch, Channel channel,
                                          MonotonicTime now);

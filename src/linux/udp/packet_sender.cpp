@@ -68,6 +68,10 @@ void PacketSender::append_packet(const OutgoingPacket& packet) {
   const bool is_padded = packet.channel == Channel::kEvent &&
                          get_address_family(packet.destination.address) == AF_INET6;
   SendBatch& batch = get_batch(packet.channel);
+  if (frame_sender_ != nullptr) {
+    frame_sender_->prefetch_message(packet.channel, batch.size(), packet.destination.address,
+                                    packet.payload.size());
+  }
   batch.append_message(SocketAddress::create(family_, packet.destination, packet.channel),
                        packet.payload, packet.token, is_padded ? kIpv6PaddingSize : 0,
                        local_addresses_.select_packet_info(packet.destination));

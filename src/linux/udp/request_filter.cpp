@@ -3,6 +3,7 @@
 #include <bpf/bpf.h>
 #include <bpf/libbpf.h>
 #include <net/if.h>
+#include <sys/random.h>
 
 #include <cstring>
 
@@ -21,6 +22,9 @@ namespace {
 
 /// After the filters that an operator gives a priority, and before those that tc numbers itself.
 constexpr std::uint32_t kFilterPriority = 31'900;
+/// With 30,000 clients, 3% of them find their bucket full. Those use UDP more often.
+constexpr std::uint32_t kBucketsPerWorker = 16'384;
+static_assert(kMaxWorkerCount <= kWorkerIndexMask);
 
 bpf_tc_hook make_hook(const RuntimeConfig& config) {
   // libbpf would write lines that are not JSON to the log. Its results name the errors too.
@@ -40,33 +44,35 @@ bpf_tc_opts make_filter_options(const RuntimeConfig& config) {
   return options;
 }
 
-bpf_object* open_object() {
-  libbpf_set_print(nullptr);
-  bpf_object* const object = bpf_object__open_mem(
-      request_filter_start, static_cast<std::size_t>(request_filter_end - request_filter_start),
-      nullptr);
-  check_system_call(object == nullptr ? -1 : 0, "cannot open the BPF program");
-  return object;
+FilterSettings make_settings(const RuntimeConfig& config) {
+  FilterSettings settings{
+      .bucket_count = config.worker_count * kBucketsPerWorker,
+      .uses_hardware_timestamps = config.timestamp_mode == TimestampMode::kHardware ? 1U : 0U};
+  check_system_call(::getrandom(settings.hash_key, sizeof(settings.hash_key), 0), "getrandom");
+  return settings;
+}
+
+std::vector<FileDescriptor> create_rings(std::uint32_t count) {
+  std::vector<FileDescriptor> rings(count);
+  for (FileDescriptor& ring : rings) {
+    ring = FileDescriptor(
+        check_system_call(bpf_map_create(BPF_MAP_TYPE_RINGBUF, "synctree_ring", 0, 0,
+                                         RequestFilter::kRingSize, nullptr),
+                          "cannot create a BPF map (needs CAP_BPF, outside any user namespace)"));
+  }
+  return rings;
 }
 
 }  // namespace
 
-RequestFilter::RequestFilter(const RuntimeConfig& config, std::uint32_t permit_capacity)
-    : config_(config), object_(open_object(), bpf_object__close) {
-  for (std::uint32_t index = 0; index < config.worker_count; ++index) {
-    rings_.emplace_back(check_system_call(
-        bpf_map_create(BPF_MAP_TYPE_RINGBUF, "synctree_ring", 0, 0, kRingSize, nullptr),
-        "cannot create a BPF map (needs CAP_BPF, outside any user namespace)"));
-  }
-  const auto get_map = [&](const char* name) {
-    return bpf_object__find_map_by_name(object_.get(), name);
-  };
-  bpf_map__set_max_entries(get_map("permits"), permit_capacity);
-  bpf_map__set_max_entries(get_map("leases"), config.worker_count);
-  bpf_map__set_max_entries(get_map("rings"), config.worker_count);
-  bpf_map__set_inner_map_fd(get_map("rings"), rings_.front().get());
-  check_system_call(bpf_object__load(object_.get()),
-                    "cannot load the BPF program (needs CAP_BPF and CAP_NET_ADMIN)");
+RequestFilter::RequestFilter(const RuntimeConfig& config)
+    : config_(config),
+      settings_(make_settings(config)),
+      rings_(create_rings(config.worker_count)),
+      object_(load_program()),
+      permits_(find_map("permits"), settings_.bucket_count * sizeof(PermitBucket)),
+      leases_(find_map("leases"), config.worker_count * sizeof(WorkerLease)) {
+  SharedMapping(find_map("settings"), sizeof(settings_)).get_value<FilterSettings>() = settings_;
   for (std::uint32_t index = 0; index < config.worker_count; ++index) {
     const int ring = get_ring_map(index);
     check_system_call(bpf_map_update_elem(find_map("rings"), &index, &ring, BPF_ANY),
@@ -83,6 +89,24 @@ RequestFilter::~RequestFilter() {
 void RequestFilter::restore_attachment() {
   // This fails while the interface is absent.
   if (!is_attached()) attach_program(BPF_TC_F_REPLACE);
+}
+
+RequestFilter::BpfObject RequestFilter::load_program() const {
+  libbpf_set_print(nullptr);
+  const auto size = static_cast<std::size_t>(request_filter_end - request_filter_start);
+  BpfObject object(bpf_object__open_mem(request_filter_start, size, nullptr), bpf_object__close);
+  check_system_call(object ? 0 : -1, "cannot open the BPF program");
+  const auto get_map = [&](const char* name) {
+    return bpf_object__find_map_by_name(object.get(), name);
+  };
+  bpf_map__set_max_entries(get_map("settings"), 1);
+  bpf_map__set_max_entries(get_map("permits"), settings_.bucket_count);
+  bpf_map__set_max_entries(get_map("leases"), config_.worker_count);
+  bpf_map__set_max_entries(get_map("rings"), config_.worker_count);
+  bpf_map__set_inner_map_fd(get_map("rings"), rings_.front().get());
+  check_system_call(bpf_object__load(object.get()),
+                    "cannot load the BPF program (needs CAP_BPF and CAP_NET_ADMIN)");
+  return object;
 }
 
 int RequestFilter::find_map(const char* name) const {

@@ -5,7 +5,8 @@
 #include <vector>
 
 #include "linux/runtime_config.hpp"
-#include "util/file_descriptor.hpp"
+#include "linux/udp/request_filter_layout.h"
+#include "linux/udp/shared_mapping.hpp"
 
 struct bpf_object;
 
@@ -22,7 +23,7 @@ class RequestFilter {
 
   /// Needs CAP_BPF and CAP_NET_ADMIN, and throws std::system_error if the kernel refuses. Leaves an
   /// existing filter for the same endpoint in place, because its process may still own the ports.
-  RequestFilter(const RuntimeConfig& config, std::uint32_t permit_capacity);
+  explicit RequestFilter(const RuntimeConfig& config);
   RequestFilter(const RequestFilter&) = delete;
   RequestFilter& operator=(const RequestFilter&) = delete;
   ~RequestFilter();
@@ -31,21 +32,32 @@ class RequestFilter {
   /// discipline. Call once the ports are bound, and then periodically.
   void restore_attachment();
 
-  [[nodiscard]] int get_permit_map() const { return find_map("permits"); }
-  [[nodiscard]] int get_lease_map() const { return find_map("leases"); }
+  [[nodiscard]] const FilterSettings& get_settings() const { return settings_; }
+  [[nodiscard]] std::span<PermitBucket> get_buckets() const {
+    return {&permits_.get_value<PermitBucket>(), settings_.bucket_count};
+  }
+  [[nodiscard]] WorkerLease& get_lease(std::uint32_t worker_index) const {
+    return leases_.get_value<WorkerLease>(worker_index * sizeof(WorkerLease));
+  }
   [[nodiscard]] int get_ring_map(std::uint32_t worker_index) const {
     return rings_.at(worker_index).get();
   }
 
  private:
+  using BpfObject = std::unique_ptr<bpf_object, void (*)(bpf_object*)>;
+
+  [[nodiscard]] BpfObject load_program() const;
   [[nodiscard]] int find_map(const char* name) const;
   [[nodiscard]] bool is_attached() const;
   /// Returns 0 or a negative error number.
   int attach_program(std::uint32_t flags);
 
   RuntimeConfig config_;
-  std::unique_ptr<bpf_object, void (*)(bpf_object*)> object_;
+  FilterSettings settings_;
   std::vector<FileDescriptor> rings_;
+  BpfObject object_;
+  SharedMapping permits_;
+  SharedMapping leases_;
   std::uint32_t attached_program_id_ = 0;
 };
 

@@ -9,29 +9,45 @@ enum {
   kMaxRawRequestSize = 376,
   /// With the Ethernet, IPv6 and UDP headers.
   kMaxRawFrameSize = 14 + 40 + 8 + kMaxRawRequestSize,
+  kFlowWordCount = 9,
+  kPermitsPerBucket = 4,
+  /// The bits of `Permit::value` that hold the worker's index.
+  kWorkerIndexMask = 0xFF,
 };
 
 /// The fields of a packet, in network byte order. An IPv4 address is IPv4-mapped.
-struct PermitKey {
-  __u8 source_address[16];
-  __u8 destination_address[16];
-  __u16 source_port;
-  __u16 destination_port;
+union Flow {
+  struct {
+    __u8 source_address[16];
+    __u8 destination_address[16];
+    __u16 source_port;
+    __u16 destination_port;
+  } fields;
+  __u32 words[kFlowWordCount];
 };
 
-/// Lets a client's requests skip the IP stack, after one of them has passed it.
+struct FilterSettings {
+  __u64 hash_key[kFlowWordCount];  ///< Random and secret.
+  __u32 bucket_count;
+  __u32 uses_hardware_timestamps;
+};
+
+/// Lets the requests of a flow skip the IP stack, after one of them has passed it. It needs no
+/// lock: the words of two different writes match no flow.
 struct Permit {
-  __u64 expiry_ns;
-  __u32 worker_index;
-  __u32 generation;  ///< The permit is void unless this equals `WorkerLease::generation`.
+  __u64 check;  ///< The flow's hash, XOR `value`.
+  __u64 value;  ///< The expiry in nanoseconds, rounded down to make space for the worker's index.
+};
+
+/// One cache line.
+struct PermitBucket {
+  struct Permit permits[kPermitsPerBucket];
 };
 
 /// One cache line for each worker, which renews it at every poll.
 struct WorkerLease {
   __u64 expiry_ns;
-  __u32 generation;
-  __u32 uses_hardware_timestamps;
-  __u8 padding[48];
+  __u8 padding[56];
 };
 
 struct RequestRecord {
@@ -40,3 +56,19 @@ struct RequestRecord {
   __u32 is_checksum_verified;
   __u8 frame[kMaxRawFrameSize];
 };
+
+/// A multilinear hash. For a random key, two given flows collide with a probability below 2^-32.
+static inline __attribute__((always_inline)) __u64 hash_flow(const struct FilterSettings* settings,
+                                                             const union Flow* flow) {
+  __u64 hash = 0;
+  for (int index = 0; index < kFlowWordCount; ++index)
+    hash += settings->hash_key[index] * flow->words[index];
+  return hash;
+}
+
+/// The hash is mixed first, because a linear function of consecutive addresses can cluster.
+static inline __attribute__((always_inline)) __u32 select_bucket(
+    const struct FilterSettings* settings, __u64 hash) {
+  const __u64 mixed_hash = (hash ^ hash >> 32U) * 0x9E3779B97F4A7C15ULL;
+  return (__u32)((mixed_hash >> 32U) * settings->bucket_count >> 32U);
+}

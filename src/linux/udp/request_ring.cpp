@@ -1,6 +1,6 @@
 #include "linux/udp/request_ring.hpp"
 
-#include <bpf/bpf.h>
+#include <linux/bpf.h>
 
 #include <atomic>
 
@@ -15,6 +15,13 @@ namespace {
 
 constexpr std::size_t kRecordStride = BPF_RINGBUF_HDR_SZ + sizeof(RequestRecord);
 static_assert(kRecordStride % 8 == 0, "the kernel pads each record to 8 bytes");
+
+std::uint64_t load_word(__u64& word) {
+  return std::atomic_ref(word).load(std::memory_order_relaxed);
+}
+void store_word(__u64& word, std::uint64_t value) {
+  std::atomic_ref(word).store(value, std::memory_order_relaxed);
+}
 
 /// Returns CLOCK_MONOTONIC of this process minus that of the BPF program.
 Duration read_namespace_offset() {
@@ -32,44 +39,49 @@ RequestRing::RequestRing(const RuntimeConfig& config, const RequestFilter& filte
       worker_index_(worker_index),
       reports_local_address_(needs_packet_info(config)),
       namespace_offset_(read_namespace_offset()),
-      permit_map_(filter.get_permit_map()),
-      leases_(filter.get_lease_map(), config.worker_count * sizeof(WorkerLease)),
-      lease_(leases_.get_value<WorkerLease>(worker_index * sizeof(WorkerLease))),
+      settings_(filter.get_settings()),
+      buckets_(filter.get_buckets()),
+      lease_(filter.get_lease(worker_index)),
       page_size_(static_cast<std::size_t>(::getpagesize())),
       consumer_page_(filter.get_ring_map(worker_index), page_size_),
       producer_pages_(filter.get_ring_map(worker_index), page_size_ + 2 * RequestFilter::kRingSize,
-                      page_size_, PROT_READ) {
-  lease_.uses_hardware_timestamps = config.timestamp_mode == TimestampMode::kHardware ? 1 : 0;
-}
+                      page_size_, PROT_READ) {}
 
 std::uint64_t RequestRing::to_kernel_time_ns(MonotonicTime time) const {
   return static_cast<std::uint64_t>((time.time_since_epoch() - namespace_offset_).count());
 }
 
 void RequestRing::renew_lease(MonotonicTime now) {
-  std::atomic_ref(lease_.expiry_ns)
-      .store(to_kernel_time_ns(now + kLeaseDuration), std::memory_order_relaxed);
-  if (queued_keys_.empty()) return;
-  // A client whose permit is not stored stays on UDP.
-  auto count = static_cast<std::uint32_t>(queued_keys_.size());
-  bpf_map_update_batch(permit_map_, queued_keys_.data(), queued_permits_.data(), &count, nullptr);
-  queued_keys_.clear();
-  queued_permits_.clear();
+  store_word(lease_.expiry_ns, to_kernel_time_ns(now + kLeaseDuration));
 }
 
 void RequestRing::permit_client(const Endpoint& source, const IpAddress& local_address,
                                 MonotonicTime pass_time) {
-  PermitKey& key = queued_keys_.emplace_back();
-  std::ranges::copy(source.address, key.source_address);
-  std::ranges::copy(local_address, key.destination_address);
-  key.source_port = htons(source.event_port);
-  key.destination_port = htons(event_port_);
-  queued_permits_.push_back({to_kernel_time_ns(pass_time + draw_route_lifetime(random_)),
-                             worker_index_, lease_.generation});
+  Flow flow{};
+  std::ranges::copy(source.address, flow.fields.source_address);
+  std::ranges::copy(local_address, flow.fields.destination_address);
+  flow.fields.source_port = htons(source.event_port);
+  flow.fields.destination_port = htons(event_port_);
+  const std::uint64_t hash = hash_flow(&settings_, &flow);
+  // The flow's previous permit, or else the first to expire.
+  Permit& permit = *std::ranges::min_element(
+      buckets_[select_bucket(&settings_, hash)].permits, {}, [&](Permit& candidate) {
+        const std::uint64_t value = load_word(candidate.value);
+        return std::pair{(load_word(candidate.check) ^ value) != hash, value};
+      });
+  const std::uint64_t expiry_ns = to_kernel_time_ns(pass_time + draw_route_lifetime(random_));
+  const std::uint64_t value = (expiry_ns & ~std::uint64_t{kWorkerIndexMask}) | worker_index_;
+  store_word(permit.value, value);
+  store_word(permit.check, hash ^ value);
 }
 
 void RequestRing::revoke_permits() {
-  std::atomic_ref(lease_.generation).fetch_add(1, std::memory_order_relaxed);
+  for (PermitBucket& bucket : buckets_) {
+    for (Permit& permit : bucket.permits) {
+      if ((load_word(permit.value) & kWorkerIndexMask) == worker_index_)
+        store_word(permit.value, 0);
+    }
+  }
 }
 
 std::size_t RequestRing::receive_requests() {

@@ -5,8 +5,6 @@
 
 #include "linux/udp/packet_buffers.hpp"
 #include "linux/udp/request_filter.hpp"
-#include "linux/udp/request_filter_layout.h"
-#include "linux/udp/shared_mapping.hpp"
 
 namespace synctree {
 
@@ -19,13 +17,13 @@ class RequestRing {
 
   RequestRing(const RuntimeConfig& config, const RequestFilter& filter, std::uint32_t worker_index);
 
-  /// Call at every poll. Also gives the kernel the queued permits.
+  /// Call at every poll.
   void renew_lease(MonotonicTime now);
-  /// Queues a permit for the requests from `source` to `local_address`, one of which passed the
+  /// Permits the requests from `source` to `local_address`, one of which passed the
   /// input firewall at `pass_time`.
   void permit_client(const Endpoint& source, const IpAddress& local_address,
                      MonotonicTime pass_time);
-  /// Sends every client through its UDP socket again, which may belong to another worker.
+  /// Sends this worker's clients through UDP again, which may take them to another worker.
   void revoke_permits();
 
   /// Releases the previous batch, and returns the size of the next.
@@ -58,15 +56,13 @@ class RequestRing {
   std::uint32_t worker_index_;
   bool reports_local_address_;
   Duration namespace_offset_;
-  int permit_map_;
-  SharedMapping leases_;
+  FilterSettings settings_;
+  std::span<PermitBucket> buckets_;  ///< Shared with the other workers.
   WorkerLease& lease_;
   std::size_t page_size_;
   SharedMapping consumer_page_;
   SharedMapping producer_pages_;  ///< The producer's position, then the ring twice.
   std::uint64_t read_position_ = 0;
-  std::vector<PermitKey> queued_keys_;
-  std::vector<Permit> queued_permits_;
   std::minstd_rand random_{std::random_device{}()};
   std::array<Request, kBatchCapacity> requests_;
 };

@@ -54,12 +54,7 @@ void Transport::attach_steering_program(const std::vector<sock_filter>& program)
 
 void Transport::poll_sockets() {
   poll_time_ = read_monotonic_time();
-  if (is_server_ && load_meter_.is_sample_due(poll_time_)) {
-    ServerLoad load = load_meter_.sample_load(poll_time_, read_clock(CLOCK_THREAD_CPUTIME_ID));
-    load.max_timestamp_rate = sender_.sample_timestamp_rate(load.interval);
-    handler_.handle_load(load);
-    if (fast_path_ != nullptr) fast_path_->frame_sender.restore_binding();
-  }
+  if (is_server_ && load_meter_.is_sample_due(poll_time_)) sample_load();
   receive_timestamps();
   const bool has_event_packets = receive_event_packets();
   if (fast_path_ != nullptr) fast_path_->request_ring.renew_lease(poll_time_);
@@ -72,6 +67,20 @@ void Transport::poll_sockets() {
   const bool has_timeout_backlog = run_timeouts();
   has_backlog_ |= has_timeout_backlog;
   load_meter_.record_poll(has_event_backlog_ || has_timeout_backlog);
+}
+
+void Transport::sample_load() {
+  Duration other_kernel_time{};
+  if (load_meter_.needs_kernel_time()) {
+    other_kernel_time = kernel_time_meter_.sample_other_kernel_time();
+  } else {
+    kernel_time_meter_.reset();
+  }
+  ServerLoad load =
+      load_meter_.sample_load(poll_time_, read_clock(CLOCK_THREAD_CPUTIME_ID), other_kernel_time);
+  load.max_timestamp_rate = sender_.sample_timestamp_rate(load.interval);
+  handler_.handle_load(load);
+  if (fast_path_ != nullptr) fast_path_->frame_sender.restore_binding();
 }
 
 bool Transport::receive_event_packets() {
@@ -149,12 +158,18 @@ std::size_t Transport::receive_raw_requests() {
   return handle_packets(fast_path_->request_ring, count, Channel::kEvent);
 }
 
+void Transport::prefetch_sources(const auto& batch, std::size_t count, Channel channel) const {
+  if (!is_server_) return;
+  boost::container::static_vector<Endpoint, kBatchCapacity> sources;
+  for (std::size_t index = 0; index < count; ++index)
+    sources.push_back(batch.get_packet(index, channel).source);
+  handler_.prefetch_sources({sources.data(), sources.size()});
+}
+
 std::size_t Transport::handle_packets(auto& batch, std::size_t count, Channel channel) {
   if (count == 0) return 0;
   load_meter_.record_work(count * kReceiveWork);
-  for (std::size_t index = 0; index < count; ++index) {
-    handler_.prefetch_source(batch.get_packet(index, channel).source);
-  }
+  prefetch_sources(batch, count, channel);
   if (channel == Channel::kEvent) {
     oscillator_.prepare_conversion();
   } else {

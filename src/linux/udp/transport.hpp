@@ -1,6 +1,7 @@
 // Batched, non-blocking packet and timestamp I/O for one PTP port.
 #pragma once
 
+#include "linux/loop/kernel_time_meter.hpp"
 #include "linux/loop/load_meter.hpp"
 #include "linux/phc/oscillator.hpp"
 #include "linux/udp/fast_path.hpp"
@@ -12,8 +13,8 @@ namespace synctree {
 class TransportHandler {
  public:
   virtual ~TransportHandler() = default;
-  /// Called for every packet of a batch before the first of them is handled.
-  virtual void prefetch_source(const Endpoint& /*source*/) const {}
+  /// Called before the first packet of a batch is handled.
+  virtual void prefetch_sources(std::span<const Endpoint> /*sources*/) const {}
   /// Called after each batch of timestamps or event packets has been read, so that it covers all of
   /// them. If the oscillator may have jumped, it returns false, and the batch is dropped.
   virtual bool check_timestamps() { return true; }
@@ -58,12 +59,14 @@ class Transport final : public PacketSink {
   [[nodiscard]] const RuntimeCounters& get_counters() const { return counters_; }
 
  private:
+  void sample_load();
   /// Returns true if there were any.
   bool receive_event_packets();
   /// Reads one batch and returns its size.
   std::size_t receive_packets(Channel channel);
   /// The same for the ring of the fast path.
   std::size_t receive_raw_requests();
+  void prefetch_sources(const auto& batch, std::size_t count, Channel channel) const;
   /// `batch` is a `ReceiveBatch` or a `RequestRing` with `count` packets. Returns `count`.
   std::size_t handle_packets(auto& batch, std::size_t count, Channel channel);
   /// `packet` has come through the event socket, and so through the input firewall.
@@ -97,6 +100,7 @@ class Transport final : public PacketSink {
   std::vector<sock_filter> steering_program_;
   PacketSender sender_;
   LoadMeter load_meter_;
+  KernelTimeMeter kernel_time_meter_;
 };
 
 }  // namespace synctree

@@ -3,12 +3,12 @@
 #include <algorithm>
 #include <numeric>
 
-#include "core/prefetch.hpp"
-
 namespace synctree {
 namespace {
 
 constexpr std::size_t kInitialBucketCount = 16;
+/// The start of a slot, up to `Grantee::key_id`.
+constexpr std::size_t kShortExchangeSize = 2 * kCacheLineSize;
 
 }  // namespace
 
@@ -27,10 +27,33 @@ Grantee* GrantTable::find_grantee(const Endpoint& endpoint, ClockIdentity identi
   return match == end ? nullptr : &match->grantee;
 }
 
-void GrantTable::prefetch_grantee(const Endpoint& endpoint) const {
-  const std::size_t bucket_index = by_endpoint_.bucket(endpoint);
-  const auto slot = by_endpoint_.begin(bucket_index);
-  if (slot != by_endpoint_.end(bucket_index)) prefetch_object(*slot);
+// Each pass reads only what the previous one has started to load.
+void GrantTable::prefetch_grantees(std::span<const Endpoint> endpoints) const {
+  constexpr std::size_t kGroupSize = 32;
+  const auto prefetch_start = [](const Slot& slot) {
+    prefetch_bytes(std::as_bytes(std::span(&slot, 1)).first(kShortExchangeSize));
+  };
+  for (std::size_t count = 0; !endpoints.empty(); endpoints = endpoints.subspan(count)) {
+    count = std::min(endpoints.size(), kGroupSize);
+    std::array<std::size_t, kGroupSize> bucket_indexes;
+    for (std::size_t index = 0; index < count; ++index) {
+      bucket_indexes[index] = by_endpoint_.bucket(endpoints[index]);
+      prefetch_object(buckets_[bucket_indexes[index]]);
+    }
+    for (const std::size_t bucket_index : std::span(bucket_indexes).first(count)) {
+      if (const auto slot = by_endpoint_.begin(bucket_index);
+          slot != by_endpoint_.end(bucket_index))
+        prefetch_start(*slot);
+    }
+    for (std::size_t index = 0; index < count; ++index) {
+      auto slot = by_endpoint_.begin(bucket_indexes[index]);
+      const auto end = by_endpoint_.end(bucket_indexes[index]);
+      if (slot == end) continue;
+      const bool needs_whole_slot = !slot->grantee.uses_short_exchange();
+      if (!AddressEqual{}(slot->grantee.endpoint, endpoints[index]) && ++slot == end) continue;
+      needs_whole_slot ? prefetch_object(*slot) : prefetch_start(*slot);
+    }
+  }
 }
 
 Grantee* GrantTable::find_slot(std::uint32_t slot_index) {
@@ -119,7 +142,7 @@ GrantTable::Slot& GrantTable::allocate_slot() {
     free_slots_.pop_front();
     return slot;
   }
-  if (slots_.size() == buckets_.size()) {
+  if (2 * slots_.size() == buckets_.size()) {
     std::vector<EndpointIndex::bucket_type> buckets(2 * buckets_.size());
     by_endpoint_.rehash({buckets.data(), buckets.size()});
     buckets_.swap(buckets);

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "core/endpoint_hash.hpp"
+#include "core/prefetch.hpp"
 #include "ptp/responder/grantee.hpp"
 
 namespace synctree {
@@ -27,7 +28,7 @@ class GrantTable {
     return by_endpoint_.count(endpoint);
   }
   /// Starts to load what `find_grantee` will read, so that the cache misses of a batch overlap.
-  void prefetch_grantee(const Endpoint& endpoint) const;
+  void prefetch_grantees(std::span<const Endpoint> endpoints) const;
   /// Returns null if the slot is unused.
   [[nodiscard]] Grantee* find_slot(std::uint32_t slot_index);
   /// Returns the grantee with the earliest deadline, if that is not after `now`.
@@ -69,7 +70,7 @@ class GrantTable {
       boost::intrusive::set_member_hook<LinkMode, boost::intrusive::optimize_size<true>>;
   using RankHook = boost::intrusive::list_member_hook<LinkMode>;
 
-  struct Slot {
+  struct alignas(kCacheLineSize) Slot {
     EndpointHook endpoint_hook;
     Grantee grantee;
     MonotonicTime deadline;
@@ -120,7 +121,7 @@ class GrantTable {
   void subtract_work(const Grantee& grantee);
   void cache_next_deadline();
 
-  boost::container::deque<Slot, void, BlockOptions> slots_;
+  boost::container::deque<Slot, std::allocator<Slot>, BlockOptions> slots_;
   std::vector<EndpointIndex::bucket_type> buckets_;
   EndpointIndex by_endpoint_;
   DeadlineIndex by_deadline_;

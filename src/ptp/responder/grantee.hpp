@@ -37,7 +37,7 @@ struct Grant {
   void cancel() { expiry = MonotonicTime::min(); }
 };
 
-/// The members that each Delay_Req uses come first, to share cache lines with the hash key.
+/// The members that each Delay_Req uses come first, in two cache lines with the hash key.
 /// `no_unique_address` lets the members that follow use a member's tail padding.
 struct Grantee {
   static constexpr RemoteTime kNoTransmitTime = RemoteTime::min();
@@ -50,6 +50,7 @@ struct Grantee {
   bool needs_follow_up = false;        ///< For the next stamped short-exchange reply.
   bool is_acquiring = false;  ///< `Message::synchronization_uncertain` of the last Delay_Req.
   bool has_sent_request = false;
+  bool has_forwarded_drain = false;  ///< The last reply had `ServiceSnapshot::forwards_drain`.
   [[no_unique_address]] PortIdentity identity;
   std::uint16_t reply_sequence_id = 0;
   /// Part of each timestamp token and `ReplyTlv`. Changing it invalidates the timestamps that are
@@ -64,10 +65,11 @@ struct Grantee {
   RemoteTime reply_transmit_time = kNoTransmitTime;
   [[no_unique_address]] Grant delay_resp;
   AdmissionRank rank = AdmissionRank::kStandbyRadio;  ///< Maintained by `GrantTable`.
-  std::uint32_t work_rate = 0;                        ///< Maintained by `GrantTable`.
+  std::uint32_t slot_index = 0;                       ///< Maintained by `GrantTable`.
+  bool in_table = false;                              ///< Maintained by `GrantTable`.
+  std::uint32_t key_id = 0;  ///< `Message::key_id` of the last message while the port had keys.
 
   [[no_unique_address]] Grant announce;
-  bool in_table = false;             ///< Maintained by `GrantTable`.
   bool has_implicit_grants = false;  ///< See `Negotiator::renew_implicit_grants`.
   std::uint16_t signaling_sequence_id = 0;
   std::uint16_t signaling_port = 0;  ///< `Endpoint::event_port` of the last Signaling's source.
@@ -75,8 +77,8 @@ struct Grantee {
   std::int8_t sync_shift_count = 0;  ///< Net steps by which `align_sync` has moved the schedule.
   bool is_in_relay_network = false;
   std::chrono::duration<std::int32_t, std::nano> sync_dither{};  ///< Its magnitude delays Sync.
+  std::uint32_t work_rate = 0;                                   ///< Maintained by `GrantTable`.
   std::uint32_t surplus_work_rate = 0;                           ///< Maintained by `GrantTable`.
-  std::uint32_t slot_index = 0;                                  ///< Maintained by `GrantTable`.
   MonotonicTime next_announce_time;
   MonotonicTime next_sync_time;
   MonotonicTime admission_time;
@@ -85,8 +87,6 @@ struct Grantee {
   RequestRateMeter request_rate;  ///< Since the client last negotiated Sync or Delay_Resp.
   /// Bit n is set while a CANCEL of message type n waits for `compute_cancel_time`.
   std::uint16_t deferred_cancel_mask = 0;
-  bool has_forwarded_drain = false;  ///< The last reply had `ServiceSnapshot::forwards_drain`.
-  std::uint32_t key_id = 0;  ///< `Message::key_id` of the last message while the port had keys.
 
   /// Call this for each Delay_Req. It contradicts only a CANCEL that includes Delay_Resp.
   void discard_contradicted_cancel() {

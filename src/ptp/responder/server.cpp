@@ -77,8 +77,7 @@ void Server::handle_delay_req(Instant instant, const IncomingPacket& packet,
   // The client has missed the grant, or a standard client has replaced it and needs it to time out.
   if (is_undersized(select_event_format(grantee->session), packet.payload.size())) return;
   grantee->receive_time = now;
-  // `key_id` is outside the cache lines that an exchange uses.
-  if (port_.has_keys()) grantee->key_id = request.key_id;
+  grantee->key_id = request.key_id;
   if (grantee->session || grantee->endpoint.event_port != admission_.get_config().event_port) {
     grantee->event_port = packet.source.event_port;
   }

@@ -67,7 +67,10 @@ class Server {
   /// Sends CANCEL to every grantee and removes it, before an orderly exit.
   void cancel_grants();
 
-  void prefetch_client(const Endpoint& source) const { table_.prefetch_grantee(source); }
+  void prefetch_clients(std::span<const Endpoint> sources) const {
+    table_.prefetch_grantees(sources);
+    port_.prefetch_peers(sources);
+  }
   /// Handles a Delay_Req, or the request and cancel TLVs of a Signaling message.
   void handle_message(Instant now, const IncomingPacket& packet, const Message& message);
   void handle_timestamp(TimestampToken token, OscillatorTime transmit_time);

@@ -36,6 +36,12 @@ inline constexpr Duration kMaxWireTime{4'000'000'000'000'000'000};
 /// cannot happen with a `MessageBuffer`.
 std::span<std::uint8_t> encode_message(const Message& message, std::span<std::uint8_t> buffer);
 
+/// Overwrites the sequenceId and the reply item of the short-exchange Sync `encoded`.
+void set_reply(std::span<std::uint8_t> encoded, std::uint16_t sequence_id, const ReplyTlv& reply,
+               bool has_version_2);
+/// Overwrites the freshness item that starts `encoded_item`.
+void set_freshness(std::span<std::uint8_t> encoded_item, const FreshnessTlv& freshness);
+
 /// Overwrites the sender's fields in the header of the message `encoded`.
 void set_sender(std::span<std::uint8_t> encoded, PortIdentity source_port, std::uint8_t domain,
                 std::uint8_t minor_version);

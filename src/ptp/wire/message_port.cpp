@@ -54,6 +54,7 @@ void MessagePort::reconfigure(const PortConfig& config) {
     peer_networks_ = config.authentication->peer_networks;
     enforces_authentication_ = config.authentication->enforce;
   }
+  ++config_version_;
   identity_ = config.identity;
   domain_ = config.domain;
   minor_version_ = config.minor_version;
@@ -85,6 +86,41 @@ void MessagePort::send_message(const Endpoint& destination, const Message& messa
   Message numbered_message = message;
   numbered_message.freshness = replay_guard_->make_tlv(destination);
   transmit_message(receiver, numbered_message, token);
+}
+
+ReplyTemplate MessagePort::encode_template(Message message) const {
+  ReplyTemplate result{.config_version = config_version_, .has_version_2 = message.has_version_2};
+  message.reply.emplace();
+  if (signer_) message.freshness.emplace();
+  const auto encoded = encode_message(message, result.bytes);
+  set_sender(encoded, get_identity(), domain_, minor_version_);
+  if (signer_) result.freshness_offset = encoded.size() - kFreshnessTlvSize;  // It is the last.
+  ByteWriter writer(result.bytes);
+  writer.reserve_bytes(encoded.size());
+  pad_event_message(writer, EventFormat::kFixedSize, signer_ ? signer_->get_tlv_size() : 0);
+  result.size = writer.get_written_bytes().size();
+  return result;
+}
+
+void MessagePort::send_reply(const Endpoint& destination, ReplyTemplate& encoded,
+                             std::uint16_t sequence_id, const ReplyTlv& reply, TimestampToken token,
+                             std::uint16_t event_port) {
+  const std::span bytes(encoded.bytes);
+  set_reply(bytes, sequence_id, reply, encoded.has_version_2);
+  if (signer_) {
+    set_freshness(bytes.subspan(encoded.freshness_offset), replay_guard_->make_tlv(destination));
+    ByteWriter writer(bytes);
+    writer.reserve_bytes(encoded.size);
+    signer_->sign_message(writer);
+  }
+  OutgoingPacket packet{destination, Channel::kEvent, bytes, token};
+  if (event_port != 0) packet.destination.event_port = event_port;
+  ++counters_.sent_count;
+  sink_.send_packet(packet);
+}
+
+void MessagePort::prefetch_peers(std::span<const Endpoint> sources) const {
+  if (signer_) replay_guard_->prefetch_peers(sources);
 }
 
 void MessagePort::expire_peers(MonotonicTime now) {

@@ -7,6 +7,7 @@
 
 #include "core/packet.hpp"
 #include "ptp/wire/message.hpp"
+#include "ptp/wire/reply_template.hpp"
 #include "ptp/wire/security_association.hpp"
 
 namespace synctree {
@@ -66,6 +67,17 @@ class MessagePort {
   void send_message(const Endpoint& destination, const Message& message, TimestampToken token = 0,
                     std::uint16_t event_port = 0);
 
+  /// Encodes the short-exchange Sync `message` once, for many calls of `send_reply`.
+  [[nodiscard]] ReplyTemplate encode_template(Message message) const;
+  [[nodiscard]] bool is_current(const ReplyTemplate& encoded) const {
+    return encoded.config_version == config_version_;
+  }
+  /// Sends what `send_message` would for the message of `encoded` with `sequence_id` and `reply`.
+  void send_reply(const Endpoint& destination, ReplyTemplate& encoded, std::uint16_t sequence_id,
+                  const ReplyTlv& reply, TimestampToken token, std::uint16_t event_port);
+
+  /// Starts to load what `receive_message` will read for packets from `sources`.
+  void prefetch_peers(std::span<const Endpoint> sources) const;
   /// Discards the replay state of silent peers. Call at least once a second.
   void expire_peers(MonotonicTime now);
 
@@ -77,6 +89,7 @@ class MessagePort {
   bool authenticate_message(const IncomingPacket& packet, Message& message);
   void transmit_message(const Endpoint& destination, const Message& message, TimestampToken token);
 
+  std::uint64_t config_version_ = 0;
   ClockIdentity identity_ = 0;
   std::uint8_t domain_ = 0;
   std::uint8_t minor_version_ = 0;

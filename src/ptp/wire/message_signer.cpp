@@ -82,21 +82,22 @@ std::optional<std::uint32_t> MessageSigner::verify_message(
 }
 
 MessageSigner::Key MessageSigner::load_key(const SecurityKey& key) {
-  const bool is_hmac = key.algorithm == MacAlgorithm::kHmacSha256Truncated ||
-                       key.algorithm == MacAlgorithm::kHmacSha256;
-  std::string primitive =
-      key.algorithm == MacAlgorithm::kCmacAes128 ? "AES-128-CBC" : "AES-256-CBC";
-  if (is_hmac) primitive = "SHA256";
-  const std::array parameters{
-      OSSL_PARAM_construct_utf8_string(is_hmac ? OSSL_MAC_PARAM_DIGEST : OSSL_MAC_PARAM_CIPHER,
-                                       primitive.data(), 0),
-      OSSL_PARAM_construct_end()};
-  const std::unique_ptr<EVP_MAC, void (*)(EVP_MAC*)> algorithm(
-      EVP_MAC_fetch(nullptr, is_hmac ? "HMAC" : "CMAC", nullptr), EVP_MAC_free);
-  check_openssl_call(algorithm != nullptr, key.key_id);
   Key loaded{key.key_id,
              key.algorithm == MacAlgorithm::kHmacSha256 ? kLongIcvSize : kShortIcvSize,
-             {EVP_MAC_CTX_new(algorithm.get()), EVP_MAC_CTX_free}};
+             {nullptr, EVP_MAC_CTX_free}};
+  if (key.algorithm == MacAlgorithm::kHmacSha256Truncated ||
+      key.algorithm == MacAlgorithm::kHmacSha256) {
+    loaded.hmac.emplace(key.secret);
+    return loaded;
+  }
+  std::string cipher = key.algorithm == MacAlgorithm::kCmacAes128 ? "AES-128-CBC" : "AES-256-CBC";
+  const std::array parameters{
+      OSSL_PARAM_construct_utf8_string(OSSL_MAC_PARAM_CIPHER, cipher.data(), 0),
+      OSSL_PARAM_construct_end()};
+  const std::unique_ptr<EVP_MAC, void (*)(EVP_MAC*)> algorithm(
+      EVP_MAC_fetch(nullptr, "CMAC", nullptr), EVP_MAC_free);
+  check_openssl_call(algorithm != nullptr, key.key_id);
+  loaded.context.reset(EVP_MAC_CTX_new(algorithm.get()));
   check_openssl_call(loaded.context && EVP_MAC_init(loaded.context.get(), key.secret.data(),
                                                     key.secret.size(), parameters.data()) == 1,
                      key.key_id);
@@ -110,21 +111,22 @@ MessageSigner::Key* MessageSigner::find_key(std::uint32_t key_id) {
 
 MessageSigner::Mac MessageSigner::compute_mac(Key& key,
                                               std::span<const std::uint8_t> covered_bytes) const {
+  constexpr std::array<std::uint8_t, sizeof(std::int64_t)> kZeroCorrection{};
+  const std::array<std::span<const std::uint8_t>, 3> mutable_parts{
+      covered_bytes.first(layout::kCorrectionOffset), kZeroCorrection,
+      covered_bytes.subspan(layout::kCorrectionOffset + kZeroCorrection.size())};
+  const std::span parts(allow_mutable_ ? mutable_parts.data() : &covered_bytes,
+                        allow_mutable_ ? mutable_parts.size() : 1);
+  Mac mac{};
+  if (key.hmac) {
+    key.hmac->compute_mac(parts, mac);
+    return mac;
+  }
   EVP_MAC_CTX* context = key.context.get();
-  const auto add_bytes = [&](std::span<const std::uint8_t> bytes) {
-    check_openssl_call(EVP_MAC_update(context, bytes.data(), bytes.size()) == 1, key.key_id);
-  };
   // A null key restarts the computation and keeps the key schedule.
   check_openssl_call(EVP_MAC_init(context, nullptr, 0, nullptr) == 1, key.key_id);
-  if (allow_mutable_) {
-    constexpr std::array<std::uint8_t, sizeof(std::int64_t)> kZeroCorrection{};
-    add_bytes(covered_bytes.first(layout::kCorrectionOffset));
-    add_bytes(kZeroCorrection);
-    add_bytes(covered_bytes.subspan(layout::kCorrectionOffset + kZeroCorrection.size()));
-  } else {
-    add_bytes(covered_bytes);
-  }
-  Mac mac{};
+  for (const auto part : parts)
+    check_openssl_call(EVP_MAC_update(context, part.data(), part.size()) == 1, key.key_id);
   std::size_t mac_size = 0;
   check_openssl_call(EVP_MAC_final(context, mac.data(), &mac_size, mac.size()) == 1, key.key_id);
   return mac;

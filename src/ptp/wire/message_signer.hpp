@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "ptp/wire/byte_stream.hpp"
+#include "ptp/wire/hmac_sha256.hpp"
 #include "ptp/wire/security_association.hpp"
 
 namespace synctree {
@@ -42,7 +43,8 @@ class MessageSigner {
   struct Key {
     std::uint32_t key_id = 0;
     std::size_t icv_size = 0;
-    std::unique_ptr<EVP_MAC_CTX, void (*)(EVP_MAC_CTX*)> context;
+    std::unique_ptr<EVP_MAC_CTX, void (*)(EVP_MAC_CTX*)> context;  ///< For CMAC.
+    std::optional<HmacSha256> hmac;
   };
 
   [[nodiscard]] static Key load_key(const SecurityKey& key);

@@ -3,6 +3,8 @@
 #include <boost/container_hash/hash.hpp>
 #include <tuple>
 
+#include "core/prefetch.hpp"
+
 namespace synctree {
 namespace {
 
@@ -25,6 +27,14 @@ std::uint64_t ReplayGuard::compute_nonce(const Endpoint& endpoint) const {
 bool ReplayGuard::has_own_nonce(const Endpoint& source, const Message& message) const {
   return message.freshness && (message.freshness->nonce == compute_nonce(source) ||
                                peers_.contains(message.freshness->nonce));
+}
+
+void ReplayGuard::prefetch_peers(std::span<const Endpoint> sources) const {
+  for (const Endpoint& source : sources) {
+    const std::size_t bucket = peers_.bucket(compute_nonce(source));
+    if (const auto entry = peers_.begin(bucket); entry != peers_.end(bucket))
+      prefetch_object(*entry);
+  }
 }
 
 FreshnessTlv ReplayGuard::make_tlv(const Endpoint& destination) {

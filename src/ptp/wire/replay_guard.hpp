@@ -49,6 +49,8 @@ class ReplayGuard {
   }
   /// Returns whether `message` has this side's nonce for `source` or for a current peer.
   [[nodiscard]] bool has_own_nonce(const Endpoint& source, const Message& message) const;
+  /// Loads the entries of `sources` in one loop, so that their cache misses overlap.
+  void prefetch_peers(std::span<const Endpoint> sources) const;
   void evict_idle_entries(MonotonicTime now);
 
  private:
