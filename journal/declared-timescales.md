@@ -33,6 +33,9 @@ A source declares its timescale. UTC is converted by tzdata's table, or by an of
 
 - An unannounced step at an unlisted midnight first only suspended the offset. A caller that still reported the old offset then moved
   TAI by 1 s, so the step counts as a leap second, as it did in 0.7.0.
+- A grandmaster on TAI kept its offset valid across an unlisted midnight, because its reference was healthy. A live run with an
+  unannounced leap second showed 37 as valid. TAI shows no leap second, so only a caller's report now carries the offset across.
+- A wrong option that was removed stayed in force, and became valid. The table now replaces it.
 - Near midnight, an outdated report's flag was taken as new, and announced a second leap second.
 
 ## Cost

@@ -194,6 +194,7 @@ ReplyGenerator Daemon::handle_request(std::string_view request_line) {
 Json Daemon::execute_command(const std::string& command, const Json& request) {
   if (command == "status") return get_status();
   if (command == "monotonic-time") return read_monotonic_time().time_since_epoch().count();
+  if (command == "clock-offset") return get_leased_reference().measure_clock_offset().count();
   if (command == "drain" || command == "undrain") {
     set_draining(command == "drain");
   } else if (command == "renew-reference") {

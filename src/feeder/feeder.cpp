@@ -39,7 +39,7 @@ std::string store_missed_steering(const ControlClient& client, const FeederEvent
   return fmt::format("; a grandmaster's holdover will not cover this pulse: {}", error.what());
 }
 
-/// Returns a description of the outcome.
+/// Returns a description of the outcome. Throws `std::runtime_error` if the daemon does not answer.
 std::string send_event(const ControlClient& client, const LeaseRequest& utc_data,
                        FeederEvent event) try {
   std::optional<PulseReport>& pulse = event.pulse;
@@ -60,8 +60,15 @@ std::string send_event(const ControlClient& client, const LeaseRequest& utc_data
   return "the daemon receives pulses";
 } catch (const ControlError& error) {
   return error.what();
-} catch (const std::runtime_error& error) {
-  return error.what() + store_missed_steering(client, event);
+}
+
+/// Returns the daemon's clock minus CLOCK_MONOTONIC_RAW. Empty below a daemon of 0.7.0, which runs
+/// on after an upgrade of the package.
+std::optional<Duration> find_clock_offset(const ControlClient& client) try {
+  const Duration offset = read_clock_offset(client);
+  return offset + read_clock(CLOCK_REALTIME) - read_clock(CLOCK_MONOTONIC_RAW);
+} catch (const std::runtime_error&) {
+  return std::nullopt;
 }
 
 /// Prints `text` unless `printed_texts` has it already, with any numbers.
@@ -80,13 +87,20 @@ void feed_pulses(const ControlClient& client, const LeaseRequest& utc_data,
   std::string previous_outcome;
   std::set<std::string> printed_texts;
   bool has_clock_agreed = false;
+  std::optional<Duration> phc_offset;
   for (std::string line; std::getline(std::cin, line);) {
-    const FeederEvent event = parse_line(
-        line,
-        {read_clock(CLOCK_MONOTONIC_RAW), read_clock(CLOCK_MONOTONIC), read_clock(CLOCK_REALTIME)});
+    const FeederEvent event =
+        parse_line(line, {read_clock(CLOCK_MONOTONIC_RAW), read_clock(CLOCK_MONOTONIC),
+                          read_clock(CLOCK_REALTIME), phc_offset});
     if (!event.notice.empty()) print_new_text(event.notice, printed_texts);
     if (!event.pulse && event.loss_reason.empty()) continue;
-    const std::string outcome = send_event(client, utc_data, event);
+    std::string outcome;
+    try {
+      outcome = send_event(client, utc_data, event);
+      if (!event.pulse || event.pulse->is_phc) phc_offset = find_clock_offset(client);
+    } catch (const std::runtime_error& error) {
+      outcome = error.what() + store_missed_steering(client, event);
+    }
     // ts2phc steps only at its start. If that step is pending or disabled, a restart cannot help.
     if ((has_clock_agreed && outcome == kStepRequiredMessage) || outcome == kRestartRequiredMessage)
       throw std::runtime_error(outcome);

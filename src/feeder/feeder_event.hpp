@@ -15,6 +15,8 @@ struct HostClocks {
   Duration raw{};
   Duration monotonic{};
   Duration realtime{};
+  /// The PHC minus `raw`, as the daemon last measured it.
+  std::optional<Duration> phc_offset;
 };
 
 /// What one line says. Most lines say nothing.

@@ -14,8 +14,9 @@ namespace {
 constexpr std::size_t kMaxLineLength = 1024;
 /// Covers the resolution of the log's times.
 constexpr Duration kPhaseMargin = 5ms;
-/// With a longer apparent delay, ts2phc may have handled the pulse after its sentence.
+/// A sentence with a longer delay may precede its pulse instead.
 constexpr Duration kMaxNmeaDelay = 500ms - kPhaseMargin;
+constexpr Duration kMaxHandlingDelay = 2500ms;
 /// The two-digit year of an RMC sentence counts from 2000. This is 1999, in UTC since 1970.
 constexpr Duration kMinRmcTime = std::chrono::years{29};
 /// With a wider pulse, the order of the edges does not show which one starts the second.
@@ -196,7 +197,8 @@ void Ts2phcParser::add_edge(Duration clock_time) {
 
 FeederEvent Ts2phcParser::make_event(const std::string& clock_name, Duration clock_time,
                                      Duration true_time) {
-  const std::string doubt = find_doubt(std::exchange(nmea_phase_, {}));
+  const std::optional<Doubt> doubt =
+      find_doubt(std::exchange(nmea_phase_, {}), measure_handling_delay(clock_time));
   const std::optional<PulseReport> counted = counter_.count_pulse(clock_time, log_time_);
   const bool is_ambiguous = std::exchange(is_ambiguous_, false);
   const std::string loss_reason = std::exchange(loss_reason_, {});
@@ -222,7 +224,7 @@ FeederEvent Ts2phcParser::make_event(const std::string& clock_name, Duration clo
     mislabelled_pulse_ = {pulse, doubt, *counted};
     return {};
   }
-  if (counted && (is_ambiguous || !doubt.empty())) return {counted};
+  if (counted && (is_ambiguous || doubt)) return {counted};
   return count_second(pulse, doubt);
 }
 
@@ -253,32 +255,55 @@ std::optional<FeederEvent> Ts2phcParser::check_edge(const PulseReport& pulse) co
                   kMaxPulseWidth / 1ms)};
 }
 
+// A driver that polls for events delivers them late.
+Duration Ts2phcParser::measure_handling_delay(Duration clock_time) const {
+  if (!clocks_.phc_offset || clock_time < 0s || clock_time > kMaxPulseTime) return 0s;
+  const Duration delay = log_time_ - clock_time + *clocks_.phc_offset;
+  // Any other value stems from a step of a clock, or from a pulse that is too old for the daemon.
+  return delay > 0s && delay < kMaxHandlingDelay ? delay : 0s;
+}
+
 // All times are relative to the whole second of ts2phc's NMEA time.
-std::string Ts2phcParser::find_doubt(std::optional<Duration> nmea_phase) const {
-  if (!nmea_phase) return "ts2phc may be 1 s off: its log does not show when the RMC sentence came";
+std::optional<Ts2phcParser::Doubt> Ts2phcParser::find_doubt(std::optional<Duration> nmea_phase,
+                                                            Duration handling_delay) const {
+  if (!nmea_phase)
+    return Doubt{"ts2phc may be 1 s off: its log does not show when the RMC sentence came"};
   const Duration fraction_error = rmc_sentence_ ? rmc_sentence_->fraction_error : 0s;
-  const Duration nmea_time = *nmea_phase + fraction_error;
+  const Duration nmea_time = *nmea_phase + fraction_error - handling_delay;
   const Duration pulse_time = std::chrono::floor<std::chrono::seconds>(nmea_time) + 1s;
   if (pulse_time - nmea_time > kMaxNmeaDelay) {
-    return fmt::format(
+    return Doubt{fmt::format(
         "ts2phc may be 1 s off: the RMC sentence must arrive within {} ms after its pulse; "
         "raise the baud rate or disable other sentences",
-        kMaxNmeaDelay / 1ms);
+        kMaxNmeaDelay / 1ms)};
   }
   // ts2phc takes the start of the second that contains this time.
   const Duration shifted_time =
       *nmea_phase + (options_.nmea_delay ? *options_.nmea_delay + 1s : 500ms);
   if (shifted_time >= pulse_time + kPhaseMargin && shifted_time < pulse_time + 1s - kPhaseMargin)
-    return {};
-  if (options_.nmea_delay.value_or(0s) != 0s) {
-    return fmt::format(
-        "ts2phc may be 1 s off: ts2phc.nmea_delay is {} ms, but RMC seems to follow its pulse by "
-        "less; set it to 0",
-        *options_.nmea_delay / 1ms);
+    return std::nullopt;
+  const bool is_ahead = shifted_time > pulse_time + 500ms;
+  const bool is_shifted_by_option =
+      is_ahead ? options_.nmea_delay > 0s : options_.nmea_delay && *options_.nmea_delay < 0s;
+  if (is_shifted_by_option) {
+    return Doubt{
+        fmt::format(
+            "ts2phc may be 1 s off: ts2phc.nmea_delay is {} ms, which changes the second of this "
+            "pulse; move it toward 0",
+            options_.nmea_delay.value() / 1ms),
+        false};
   }
-  if (fraction_error == 0s) return "ts2phc may be 1 s off: it got the pulse together with its RMC";
-  return "ts2phc may be 1 s off: it misreads the fraction of the RMC time; set the receiver to one "
-         "RMC sentence per second";
+  if (is_ahead || fraction_error == 0s) {
+    return Doubt{
+        "ts2phc may be 1 s off: the driver delivers the pulse after its RMC sentence; delay "
+        "RMC, "
+        "or set a negative ts2phc.nmea_delay",
+        false};
+  }
+  return Doubt{
+      "ts2phc may be 1 s off: it misreads the fraction of the RMC time; set the receiver to one "
+      "RMC sentence per second",
+      false};
 }
 
 FeederEvent Ts2phcParser::release_mislabelled_pulse(bool has_steered) {
@@ -287,14 +312,15 @@ FeederEvent Ts2phcParser::release_mislabelled_pulse(bool has_steered) {
   // The servo has restarted, and would estimate its frequency from a further wrong pulse.
   counter_.stop_counting();
   if (has_steered) return count_second(held->pulse, held->doubt);
-  if (!held->doubt.empty()) counter_.add_late_pulse(held->pulse, log_time_);
+  if (held->doubt && held->doubt->may_be_late) counter_.add_late_pulse(held->pulse, log_time_);
   return {held->counted_pulse};
 }
 
-FeederEvent Ts2phcParser::count_second(const PulseReport& pulse, const std::string& doubt) {
-  if (doubt.empty()) return {counter_.add_prompt_pulse(pulse, log_time_, clocks_)};
-  counter_.add_late_pulse(pulse, log_time_);
-  return {pulse, doubt};
+FeederEvent Ts2phcParser::count_second(const PulseReport& pulse,
+                                       const std::optional<Doubt>& doubt) {
+  if (!doubt) return {counter_.add_prompt_pulse(pulse, log_time_, clocks_)};
+  if (doubt->may_be_late) counter_.add_late_pulse(pulse, log_time_);
+  return {pulse, doubt->reason};
 }
 
 std::optional<int> Ts2phcParser::find_phc_index() const {

@@ -22,9 +22,15 @@ class Ts2phcParser {
     Duration fraction_error;  ///< The time in the sentence minus `time_in_minute`.
   };
 
+  /// Why ts2phc may take the wrong second.
+  struct Doubt {
+    std::string reason;
+    bool may_be_late = true;  ///< A late RMC may be the cause, which can grow beyond 1 s unnoticed.
+  };
+
   struct MislabelledPulse {
     PulseReport pulse;
-    std::string doubt;
+    std::optional<Doubt> doubt;
     PulseReport counted_pulse;
   };
 
@@ -38,10 +44,13 @@ class Ts2phcParser {
                                        Duration true_time);
   /// Returns the event of a `pulse` that the options, the clock or the edge rule out.
   [[nodiscard]] std::optional<FeederEvent> check_edge(const PulseReport& pulse) const;
-  /// Returns why ts2phc may take the wrong second at `nmea_phase`, or an empty string.
-  [[nodiscard]] std::string find_doubt(std::optional<Duration> nmea_phase) const;
+  [[nodiscard]] std::optional<Doubt> find_doubt(std::optional<Duration> nmea_phase,
+                                                Duration handling_delay) const;
+  /// Returns the time from the edge at `clock_time` to its log line, or 0 if that is unknown.
+  [[nodiscard]] Duration measure_handling_delay(Duration clock_time) const;
   /// Counts `pulse`, and refuses it if there is a `doubt`.
-  [[nodiscard]] FeederEvent count_second(const PulseReport& pulse, const std::string& doubt);
+  [[nodiscard]] FeederEvent count_second(const PulseReport& pulse,
+                                         const std::optional<Doubt>& doubt);
   /// Returns the event of `mislabelled_pulse_`, if any, once the log shows whether it
   /// `has_steered`.
   [[nodiscard]] FeederEvent release_mislabelled_pulse(bool has_steered);

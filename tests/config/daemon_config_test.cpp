@@ -71,6 +71,18 @@ TEST(DaemonConfig, ReadsARelay) {
   EXPECT_EQ(parent.third_party.clock.max_wander_ppb, 9);
 }
 
+TEST(DaemonConfig, ConvertsATaiOffsetToATimescale) {
+  for (const auto& [text, expected] : {std::pair{"timescale = 'gps'", kGpsTimescale},
+                                       {"timescale = 'utc'", kUtcTimescale},
+                                       {"tai_offset_s = 0", kTaiTimescale},
+                                       {"tai_offset_s = 33", 33},
+                                       {"tai_offset_s = 38", kUtcTimescale}}) {
+    const DaemonConfig config =
+        parse_text(std::string("role = 'radio'\n[[parent]]\naddress = '::1'\nthird_party.") + text);
+    EXPECT_EQ(config.node.parents.at(0).third_party.tai_offset_s, expected) << text;
+  }
+}
+
 TEST(DaemonConfig, DefaultIdentityIsStableAndDependsOnThePort) {
   const ClockIdentity identity = parse_text(kRadio).node.port.identity;
   EXPECT_EQ(parse_text(kRadio + "rate_hz = 8").node.port.identity, identity);
@@ -80,6 +92,12 @@ TEST(DaemonConfig, DefaultIdentityIsStableAndDependsOnThePort) {
 TEST(DaemonConfig, ErrorsNameTheLineAndKey) {
   const std::vector<std::pair<std::string, std::string>> cases{
       {"", "1: role is required"},
+      {"role = 'radio'\n[[parent]]\naddress = '::1'\nthird_party = {timescale = 'tai', "
+       "tai_offset_s = 0}",
+       "4: parent[0].third_party.tai_offset_s cannot be combined"},
+      {kGrandmaster + "network = {interface = 'eth0', timestamping = 'hardware'}\n"
+                      "reference = {source = 'lease', timescale = 'utc'}",
+       "4: reference.timescale must be"},
       {"role = 'radio'", "1: parent must have 1 to 16"},
       {"role = 'radio'\n[[parent]]\naddress = 'abcd'", "3: parent[0].address must be a numeric"},
       {"role = 'radio'\nparent = [{address = '::1'},\n{address = '0::1'}]",

@@ -156,6 +156,16 @@ TEST_P(UtcOffset, StaysKnownWhileTheClockIsObserved) {
   EXPECT_EQ(add_sample(49h), new_offset_s);
 }
 
+TEST_P(UtcOffset, ClockOnTaiKeepsOnlyAReportedOffsetAcrossAnUnlistedMidnight) {
+  has_phc = true;
+  for (const UtcReport& report : {UtcReport{}, make_setting(37), make_report(37)}) {
+    restart_daemon();
+    EXPECT_EQ(add_sample(-20s, report), 37);
+    for (const Duration time : {1s, 20s})
+      EXPECT_EQ(add_sample(time, report), report.origin == UtcOrigin::kCaller ? 37 : kUnknown);
+  }
+}
+
 TEST_P(UtcOffset, OutageOnTheDayAfterAnUnlistedMidnightMayHideASlew) {
   add_sample(-20s);
   EXPECT_EQ(add_sample(20s), 37);
@@ -222,10 +232,12 @@ TEST_P(UtcOffset, OptionsThatNobodyChangesCountOnce) {
       EXPECT_EQ(add_sample(-1h, report), 37);
       EXPECT_EQ(properties.get_leap_s(), leap_s);
       step = leap_s * 1s;
-      for (const Duration time : {Duration{30s}, Duration{48h}, kHalfYear - 1h, kHalfYear + 1h}) {
+      for (const Duration time : {Duration{30s}, Duration{48h}, kHalfYear - 1h}) {
         EXPECT_EQ(add_sample(time, report), new_offset_s);
         EXPECT_EQ(properties.get_leap_s(), 0);
       }
+      const bool is_observable = !is_phc || report.origin == UtcOrigin::kCaller;
+      EXPECT_EQ(add_sample(kHalfYear + 1h, report), is_observable ? new_offset_s : kUnknown);
     }
   }
 }

@@ -20,7 +20,8 @@ class Ts2phcLog : public testing::Test {
     const Duration log_time = kUptime + elapsed;
     return parser.parse_line(
         fmt::format("ts2phc[{}.{:03}]: {}", log_time / 1s, log_time % 1s / 1ms, message),
-        {log_time, log_time, kStartTime + elapsed + system_clock_error});
+        {log_time, log_time, kStartTime + elapsed + system_clock_error,
+         kStartTime + kUtcOffset - kUptime});
   }
 
   void set_option(const std::string& name, const std::string& value) {
@@ -112,6 +113,24 @@ TEST_F(Ts2phcLog, CorrectNmeaDelayWithALatePulseEventIsRefused) {
   const FeederEvent event = send_edge(1s, 120ms);
   EXPECT_EQ(get_offset(event), -1s);
   EXPECT_THAT(event.loss_reason, HasSubstr("ts2phc.nmea_delay"));
+}
+
+TEST_F(Ts2phcLog, LatePulseEventIsUsedExactlyIfItsSecondIsRight) {
+  for (const std::optional<Duration> option : {std::optional<Duration>{}, {0ms}, {-400ms}}) {
+    for (Duration handling_delay = 20ms; handling_delay < 2s; handling_delay += 50ms) {
+      parser = {};
+      nmea_delay.reset();
+      if (option) start_version_4_4(*option);
+      send_rmc(std::chrono::floor<std::chrono::seconds>(5s + handling_delay - 100ms), 100ms);
+      const FeederEvent event = send_edge(5s, handling_delay);
+      EXPECT_EQ(is_accepted(event), get_offset(event) == 0s) << handling_delay / 1ms;
+    }
+  }
+}
+
+TEST_F(Ts2phcLog, LateRmcIsRefusedBehindALatePulseEvent) {
+  send_rmc(4s, 700ms);
+  EXPECT_THAT(send_edge(5s, 600ms).loss_reason, HasSubstr("within 495 ms"));
 }
 
 TEST_F(Ts2phcLog, FiveRmcSentencesPerSecondNeedVersion44) {

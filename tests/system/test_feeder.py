@@ -141,21 +141,15 @@ def test_ts2phc(network, daemon, receiver, namespace_prefix, start_pipeline):
         assert status["bound_ns"] > 300_000
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="RMC is measured as late")
-@pytest.mark.parametrize("daemon", ["radio"], indirect=True)
 def test_pulse_event_after_a_prompt_rmc_gives_a_lock(network, daemon, receiver, namespace_prefix):
+    if not run_command("ts2phc", "-v").stdout.startswith("3."):
+        pytest.skip("ts2phc 4.4 needs a negative ts2phc.nmea_delay")
     receiver.delay_s = 0.1
     receiver.event_delay_s = 0.2
     start_on_mock_phc(network, daemon, namespace_prefix)
-    log_path = start_logged_ts2phc(network, daemon, receiver, namespace_prefix)
-    if daemon.run_ctl("wait-locked", "--timeout-s", 20, expected_status=None).returncode == 0:
-        return
-    # The ceiling: the node claims no time, and locks once the event precedes RMC.
-    assert "within 495 ms" in log_path.read_text()
-    assert daemon.get_status()["state"] == "free-running"
-    receiver.event_delay_s = 0
-    daemon.wait_for_status(state="locked")
-    pytest.fail("no lock while each pulse event follows its RMC sentence")
+    start_logged_ts2phc(network, daemon, receiver, namespace_prefix)
+    time_ns = daemon.wait_for_status(state="locked")["time_ns"]
+    assert time_ns / 1e9 == pytest.approx(time.time() + PHC_OFFSET_S, abs=0.9)
 
 
 def start_with_ntp(network, daemon, receiver, namespace_prefix, error_s, max_error_us=500_000):

@@ -93,12 +93,13 @@ def test_clock_without_leap_seconds_needs_no_offset(grandmaster, timescale, tai_
 
 
 def install_released_file(grandmaster, name):
-    path = Path(__file__).parent / f"fixtures/0.6.0-utc/{name}.utc"
+    path = Path(__file__).parent / f"fixtures/{name}.utc"
     return shutil.copy(path, grandmaster.directory / "state.json.utc")
 
 
-def test_released_file_that_the_table_confirms_is_deleted(grandmaster):
-    path = install_released_file(grandmaster, "plain")
+@pytest.mark.parametrize("version", ["0.6.0", "0.7.0"])
+def test_released_file_that_the_table_confirms_is_deleted(grandmaster, version):
+    path = install_released_file(grandmaster, f"{version}-utc/plain")
     renew_reference(restart_at(grandmaster, JULY_2027_S - 100 * 86_400))
     grandmaster.wait_for_status(state="locked", utc_offset_s=UTC_OFFSET_S)
     assert not path.exists()
@@ -106,7 +107,7 @@ def test_released_file_that_the_table_confirms_is_deleted(grandmaster):
 
 @pytest.mark.parametrize("source", ["lease", "system_clock"])
 def test_restored_file_does_not_return_a_corrected_offset(grandmaster, source):
-    path = install_released_file(grandmaster, "changed")
+    path = install_released_file(grandmaster, "0.6.0-utc/changed")
     grandmaster.config["reference"] = {"source": source}
     restart_at(grandmaster, JULY_2027_S - 100 * 86_400)
     if source == "lease":

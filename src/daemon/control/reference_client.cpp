@@ -1,5 +1,6 @@
 #include "daemon/control/reference_client.hpp"
 
+#include <algorithm>
 #include <nlohmann/json.hpp>
 
 namespace synctree {
@@ -17,6 +18,11 @@ void renew_reference_lease(const ControlClient& client, const LeaseRequest& requ
                  {"leap_s", request.leap_s}};
   if (request.utc_offset_s) arguments["utc_offset_s"] = *request.utc_offset_s;
   client.send_request("renew-reference", std::move(arguments));
+}
+
+Duration read_clock_offset(const ControlClient& client) {
+  return std::clamp(Duration{client.send_request("clock-offset").get<std::int64_t>()},
+                    -kMaxPulseTime, kMaxPulseTime);
 }
 
 void send_reference_pulse(const ControlClient& client, const PulseReport& pulse) {

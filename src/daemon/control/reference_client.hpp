@@ -54,6 +54,8 @@ inline constexpr const char* kRestartRequiredMessage =
     "the receiver's time has changed by whole seconds before the first lock; the feeder must "
     "restart to accept the new time";
 
+/// Returns the clock that stamps the daemon's packets minus CLOCK_REALTIME.
+[[nodiscard]] Duration read_clock_offset(const ControlClient& client);
 void send_reference_pulse(const ControlClient& client, const PulseReport& pulse);
 /// A restarted daemon holds no lease, so renew periodically, not only on a change.
 void renew_reference_lease(const ControlClient& client, const LeaseRequest& request);

@@ -6,6 +6,7 @@
 #include "daemon/control/missed_pulses.hpp"
 #include "daemon/reference/second_checker.hpp"
 #include "linux/phc/realtime_converter.hpp"
+#include "linux/posix_clock.hpp"
 
 namespace synctree {
 
@@ -20,6 +21,10 @@ class ReferenceMonitor {
   void refuse_pulse(std::optional<Duration> offset, std::optional<Duration> clock_time);
   /// On a grandmaster, pulses that agree with its clock renew the lease. Throws `ControlError`.
   void add_pulse(const PulseReport& pulse);
+  /// As `read_clock_offset`.
+  [[nodiscard]] Duration measure_clock_offset() const {
+    return measure_age(read_clock(CLOCK_REALTIME));
+  }
 
  private:
   void poll_reference();

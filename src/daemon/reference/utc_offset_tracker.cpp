@@ -79,7 +79,9 @@ bool UtcOffsetTracker::try_cross_expiry(const UtcSample& sample, int step_s) {
   if (keeps_utc && offset.is_observed)
     return age < kMaxUtcReportAge || try_cross_without_step(sample);
   if (age < (keeps_utc ? kLeapStepMargin : 0s)) return true;
-  if (is_undecided && !offset.is_observed) return false;
+  // Only a report shows a leap second on another timescale, and a setting does not follow it.
+  if (is_undecided && (!offset.is_observed || sample.report.origin == UtcOrigin::kSetting))
+    return false;
   pass_expiry(offset.next_leap_s);
   return true;
 }
