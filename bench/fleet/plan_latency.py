@@ -6,6 +6,7 @@ The last line is JSON. Run it through `./run bench fleet plan`.
 import argparse
 import ipaddress
 import json
+import os
 import random
 import subprocess
 import sys
@@ -69,11 +70,12 @@ def main() -> int:
         )
         command = [f"{PREFIX}/bin/synctree-fleet", "plan", "inventory.csv", "--output=plan"]
         command.append(f"--classes={DATA_DIRECTORY}/samples/classes.toml")
-        start_s = time.monotonic()
+        start_s, start_cpu_s = time.monotonic(), sum(os.times()[2:4])
         if subprocess.call(command, cwd=directory, stdout=subprocess.DEVNULL) not in (0, 1):
             sys.exit(f"plan failed at the step {name}")
         durations_s[f"{name}_s"] = round(time.monotonic() - start_s, 2)
-        print(name, durations_s[f"{name}_s"], flush=True)
+        durations_s[f"{name}_cpu_s"] = round(sum(os.times()[2:4]) - start_cpu_s, 2)
+        print(json.dumps(durations_s), flush=True)
 
     time_plan("first")
     for index, prefix in enumerate(("", "commissioned_")):
@@ -83,7 +85,6 @@ def main() -> int:
         time_plan(f"{prefix}new_row")
         rows[-1] = rows[-1].replace("relay-1", "relay-2")
         time_plan(f"{prefix}moved_radio")
-    print(json.dumps(durations_s))
     return 0
 
 

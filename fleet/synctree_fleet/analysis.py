@@ -231,8 +231,12 @@ class Analysis:
             "The prediction assumes a feeder. With `synctreectl reference renew` every second, "
             f"bounds are up to {growth_ns:,} ns wider"
         )
-        margins_ns = [radio["margin_ns"] for radio in report["radios"].values() if radio["path"]]
-        if radio_count := sum(0 <= margin_ns < growth_ns for margin_ns in margins_ns):
+        if radio_count := sum(
+            len(group.radios)
+            for group in self.groups
+            if group.route
+            and 0 <= self.phase_budget_ns - math.ceil(group.route.bound_ns) < growth_ns
+        ):
             notice += f", which puts {format_count(radio_count, 'radio')} over budget"
         report["notices"].append(notice + ".")
 

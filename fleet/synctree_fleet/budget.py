@@ -192,6 +192,7 @@ class BudgetModel:
         self.classes = classes
         self.cooling_ratio = cooling_kelvin * FIBRE_DELAY_PPM_PER_KELVIN * 1e-6
         self.link_budgets: dict[object, Budget] = {}
+        self.min_link_bounds_ns: dict[str, float] = {}
 
     def subtract_cooling(self, round_trip_ns: float) -> int:
         return math.floor(round_trip_ns * (1 - self.cooling_ratio))
@@ -219,10 +220,13 @@ class BudgetModel:
 
     def get_min_link_bound_ns(self, node: Node, parent: Node) -> float:
         """Returns a lower estimate of what the shortest link of the class adds, without queues."""
-        link = self.classes.document["link"][node.get_link(parent)]
+        link = self.classes.document["link"][name := node.get_link(parent)]
         if node.gnss_error_ns and "max_asymmetry_change_ns" in link.get("declared", {}):
             return 0
-        return sum(self.compute_path_terms_ns(link, get_lower_end(link.get("floor_ns", 0))))
+        if name not in self.min_link_bounds_ns:
+            terms_ns = self.compute_path_terms_ns(link, get_lower_end(link.get("floor_ns", 0)))
+            self.min_link_bounds_ns[name] = sum(terms_ns)
+        return self.min_link_bounds_ns[name]
 
     def compute_survey_slack_ns(self, round_trip_ns: float) -> float:
         """Returns the planned difference between a round trip and its declared survey."""

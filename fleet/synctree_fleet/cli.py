@@ -38,14 +38,15 @@ COMMAND_HELP = (
 
 
 def execute_plan(arguments: argparse.Namespace) -> int:
+    gc.disable()  # A plan frees little before the process ends.
     plan = create_plan(arguments.inventory, arguments.classes, arguments.output)
     plan.directory.mkdir(parents=True, exist_ok=True)
     with lock_directory(plan.directory):
         plan.state = load_state(plan.directory)
         migrate_records(plan)
-        record_plan_change(plan)
         if arguments.cooling_kelvin is not None:
             plan.state.cooling_kelvin = arguments.cooling_kelvin
+        record_plan_change(plan)
         notices = reconcile_records(plan)
         plan.requested_key_id, plan.rotates_key = arguments.active_key_id, arguments.rotate_key
         summary = write_plan(plan)

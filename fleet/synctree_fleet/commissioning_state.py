@@ -1,6 +1,7 @@
 """commissioning.json: the measurements and options that a later `plan` keeps."""
 
 import json
+import math
 import os
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -50,6 +51,8 @@ class CommissioningState:
     install_times_s: dict[str, float] = field(default_factory=dict)
     # The `ConfigDigest` that `apply` installed on a daemon of 0.7.0, which exports none.
     installed_digests: dict[str, list[Any]] = field(default_factory=dict)
+    # The checksum of the command that installed them. Only its exit status confirmed them.
+    installing_command: str = ""
 
     # Each address for which an inventory has named an interface.
     bound_addresses: dict[str, bool] = field(default_factory=dict)
@@ -82,15 +85,32 @@ class CommissioningState:
         return None if key in self.suspended_links else self.surveyed_round_trips_ns.get(key)
 
     def write_file(self, transaction: Transaction) -> None:
-        # One line for each record. `indent` would select the encoder that is many times slower.
-        members = []
-        for name, value in vars(self).items():
-            if value and isinstance(value, dict):
-                lines = [json.dumps({key: record})[1:-1] for key, record in value.items()]
-                members.append(f' "{name}": {{\n  ' + ",\n  ".join(lines) + "\n }")
-            else:
-                members.append(f' "{name}": {json.dumps(value)}')
+        document = vars(self) | pack_premises(self.premises)
+        # One line for each number. `indent` would select the encoder that is many times slower.
+        encoder = json.JSONEncoder(separators=(",\n  ", ": "), check_circular=False)
+        members = [f' "{name}": {encoder.encode(value)}' for name, value in document.items()]
         transaction.write_file(STATE_NAME, "{\n" + ",\n".join(members) + "\n}\n")
+
+
+def pack_premises(premises: dict[str, Table]) -> Table:
+    """Since version 4, the file has each distinct table once, and "INDEX NAME" for each node."""
+    indices: dict[Any, int] = {}
+    packed = {}
+    for key, table in premises.items():
+        items = tuple((table | {"name": ""}).items())
+        packed[key] = f"{indices.setdefault(items, len(indices))} {table.get('name', '')}"
+    return {"premises": packed, "premise_tables": list(map(dict, indices))}
+
+
+def unpack_premises(document: Table) -> list[Table]:
+    """Reverses `pack_premises` in `document`, and returns the distinct tables."""
+    premises = document.get("premises", {})
+    if (tables := document.pop("premise_tables", None)) is None:
+        return list(premises.values())
+    for key, text in premises.items():
+        index, _, name = text.partition(" ")
+        premises[key] = tables[int(index)] | {"name": name}
+    return tables
 
 
 def make_address_key(node: Node, parent: Node) -> str:
@@ -101,20 +121,22 @@ def make_link_key(node: Node, parent: Node) -> str:
     return f"{make_address_key(node, parent)} {node.get_link(parent)}"
 
 
-def validate_state(state: CommissioningState) -> None:
-    """Raises ValueError, TypeError or AttributeError for a member of the wrong type or range."""
+def validate_state(state: CommissioningState, tables: list[Table]) -> None:
+    """Raises ValueError, TypeError or AttributeError for a member of the wrong type or range.
+
+    `tables` has the distinct values of `state.premises`.
+    """
     numbers = [state.cooling_kelvin, *state.calibrated_round_trips_ns.values()]
     numbers += [*state.surveyed_round_trips_ns.values(), *state.lowest_round_trips_ns.values()]
     numbers += [*state.upstream_round_trips_ns.values()]
     for asymmetry_ns, limit_ns in state.calibrations.values():
         numbers += [abs(asymmetry_ns), limit_ns]
-    tables = list(state.premises.values())
     for node_premises, parent_premises in (state.suspended_links | state.survey_premises).values():
         tables += [node_premises, parent_premises]
     for table in tables:
         if not all(key in TEXT_PREMISE_KEYS or value >= 0 for key, value in table.items()):
             raise ValueError("a limit is negative")
-    if not all(0 <= number <= 1e9 for number in numbers):
+    if not (min(numbers) >= 0 and max(numbers) <= 1e9 and math.isfinite(sum(numbers))):
         raise ValueError("a number is outside 0 to 1e9")
     if not all(key.count(" ") >= 2 for key in state.surveyed_round_trips_ns):
         raise ValueError("a link lacks an address or its class")
@@ -146,8 +168,9 @@ def load_state(directory: Path) -> CommissioningState:
             document["install_times_s"] = {
                 address: record[0] for address, record in records.items()
             }
+        tables = unpack_premises(document)
         state = CommissioningState(**document)
-        validate_state(state)
+        validate_state(state, tables)
         return state
     except (ValueError, TypeError, AttributeError, LookupError) as error:
         raise InputError(

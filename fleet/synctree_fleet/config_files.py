@@ -41,6 +41,28 @@ def find_edit(old_content: bytes, config: Table) -> tuple[bool, bool]:
         return False, False  # No daemon accepts the old file, so no time has rested on it.
 
 
+def has_changed_since(path: str, time_ns: int) -> bool:
+    try:
+        return os.stat(path).st_ctime_ns > time_ns
+    except FileNotFoundError:
+        return True
+
+
+def write_outdated_configs(
+    builder: ConfigBuilder, nodes: list[Node], stamp_time_ns: int | None, transaction: Transaction
+) -> dict[str, tuple[int, bool]]:
+    """Skips an unaffected node whose file has not changed since `stamp_time_ns`."""
+    plan = builder.plan
+    if plan.affected_names is not None and stamp_time_ns is not None:
+        nodes = [
+            node
+            for node in nodes
+            if node.name in plan.affected_names
+            or has_changed_since(plan.get_config_path(node.name), stamp_time_ns)
+        ]
+    return write_configs(builder, nodes, transaction)
+
+
 def write_configs(
     builder: ConfigBuilder, nodes: Iterable[Node], transaction: Transaction
 ) -> dict[str, tuple[int, bool]]:
@@ -57,5 +79,5 @@ def write_configs(
             edit_time_ms = max(time.time_ns() // 10**6, edit_time_ms + 1)
             edits[node.name] = edit_time_ms, is_unexported or edit[1]
             text = builder.format_node_config(node, set_edit_time(config, edit_time_ms))
-        transaction.stage_file(file_name, text)
+        transaction.stage_file(file_name, text.encode())
     return edits

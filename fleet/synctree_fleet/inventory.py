@@ -131,6 +131,8 @@ def parse_address(text: str, column: str = "address") -> str:
         packed = socket.inet_pton(family, text)
     except (OSError, ValueError):
         raise ValueError(f"{column} must be an IPv4 or IPv6 address, got {text!r}") from None
+    if family == socket.AF_INET and 0 < packed[0] < 224:
+        return text  # inet_pton accepts only the canonical form.
     if packed.startswith(bytes(10) + b"\xff\xff"):
         family, packed = socket.AF_INET, packed[12:]
     if not any(packed) or packed[0] >= (224 if family == socket.AF_INET else 255):
@@ -302,9 +304,14 @@ def parse_inventory(text: str, path: Path, classes: Classes) -> Inventory:
         except ValueError as error:
             rejected_names.add(cells[header.index("name")])
             errors.append((line_number, str(error)))
+    valid_keys = set()
     for node in inventory.values():
+        # The result is the same for radios with the same parents, settings and IP version.
+        key = node.parents, node.settings, ":" in node.address
         try:
-            check_parents(node, inventory, rejected_names)
+            if key not in valid_keys or node.role != "radio":
+                check_parents(node, inventory, rejected_names)
+                valid_keys.add(key)
         except ValueError as error:
             errors.append((node.line_number, str(error)))
     if errors:
@@ -323,6 +330,51 @@ def parse_inventory(text: str, path: Path, classes: Classes) -> Inventory:
     return inventory
 
 
+def count_equal_lines(old_lines: list[str], lines: list[str]) -> int:
+    """Returns the length of the common prefix."""
+    indices = itertools.compress(itertools.count(), map(operator.ne, old_lines, lines))
+    return next(indices, min(len(old_lines), len(lines)))
+
+
+def find_changed_rows(
+    old_text: str, text: str, inventory: Inventory, classes: Classes
+) -> tuple[list[Node], list[Node]] | None:
+    """Returns the nodes of the lines that only `old_text` has, and of those that only `text` has.
+
+    `inventory` is that of `text`. Returns None if the texts differ in any other way.
+    """
+    old_lines, lines = (
+        item.replace("\r\n", "\n").replace("\r", "\n").split("\n") for item in (old_text, text)
+    )
+    header_lines = lines[: next(iter(inventory.values())).line_number - 1]
+    # Most edits are local, so the sets below need to hold only a few lines.
+    start_index = count_equal_lines(old_lines, lines)
+    suffix_count = count_equal_lines(old_lines[start_index:][::-1], lines[start_index:][::-1])
+    old_lines, lines = (item[start_index : len(item) - suffix_count] for item in (old_lines, lines))
+    common_lines = set(old_lines).intersection(lines) - {""}
+    if list(filter(common_lines.__contains__, old_lines)) != list(
+        filter(common_lines.__contains__, lines)
+    ):
+        return None
+    removed_lines = [line for line in old_lines if line and line not in common_lines]
+    added_lines = {
+        number: line
+        for number, line in enumerate(lines, start_index + 1)
+        if line and line not in common_lines
+    }
+    added_nodes = [node for node in inventory.values() if node.line_number in added_lines]
+    if len(added_nodes) != len(added_lines) or any(
+        line.count('"') % 2 for line in (*removed_lines, *added_lines.values())
+    ):
+        return None
+    try:
+        header, rows = find_header("\n".join(header_lines + removed_lines), Path())
+        parser = RowParser(header, classes)
+        return [parser.parse_row(*row) for row in rows], added_nodes
+    except (InputError, ValueError):
+        return None
+
+
 def index_clients(inventory: Inventory) -> dict[str, list[Node]]:
     """Returns, for each grandmaster and relay, the nodes that list it as a parent."""
     clients: dict[str, list[Node]] = {
@@ -336,7 +388,8 @@ def index_clients(inventory: Inventory) -> dict[str, list[Node]]:
 
 def collect_descendants(inventory: Inventory, root_names: Iterable[str]) -> set[str]:
     """Returns `root_names`, and every node that can take time through one of them."""
-    clients, names = index_clients(inventory), set(root_names)
+    names = set(root_names)
+    clients = index_clients(inventory) if names else {}
     stack = list(names)
     while stack:
         for client in clients.get(stack.pop(), ()):
@@ -346,9 +399,12 @@ def collect_descendants(inventory: Inventory, root_names: Iterable[str]) -> set[
     return names
 
 
-def iterate_links(inventory: Inventory) -> Iterator[tuple[Node, Node]]:
-    """Yields each node with each of its parents."""
-    return ((node, inventory[name]) for node in inventory.values() for name in node.parents)
+def iterate_links(
+    inventory: Inventory, nodes: Iterable[Node] | None = None
+) -> Iterator[tuple[Node, Node]]:
+    """Yields each node, or each of `nodes`, with each of its parents."""
+    nodes = inventory.values() if nodes is None else nodes
+    return ((node, inventory[name]) for node in nodes for name in node.parents)
 
 
 def can_route_change(node: Node, parent: Node) -> bool:

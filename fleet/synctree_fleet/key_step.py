@@ -52,7 +52,7 @@ def select_key_state(
     used_keys = {active_key}.union(
         *({peer.active_key} if peer else running.keys for peer in peers.values())
     )
-    retained_keys = running.keys.intersection(used_keys) - planned.keys
+    retained_keys = running.keys.union(ring.key_lines).intersection(used_keys) - planned.keys
     keys = planned.keys | retained_keys
     for key in retained_keys:
         if key not in ring.key_lines or any(

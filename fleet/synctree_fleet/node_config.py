@@ -1,5 +1,6 @@
 """Builds synctreed configurations from the plan and its settings."""
 
+import functools
 import ipaddress
 from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
@@ -35,8 +36,11 @@ def set_edit_time(config: Table, edit_time_ms: int) -> Table:
 class ConfigBuilder:
     def __init__(self, plan: Plan) -> None:
         self.plan = plan
-        self.clients = index_clients(plan.inventory)
         self.declarations = Declarations(plan)
+
+    @functools.cached_property
+    def clients(self) -> dict[str, list[Node]]:
+        return index_clients(self.plan.inventory)
 
     def build_parent_table(self, node: Node, parent: Node, path_limits: Table) -> Table:
         table: Table = {"name": parent.name, "address": parent.address, **path_limits}

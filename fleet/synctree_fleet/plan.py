@@ -25,10 +25,19 @@ class Plan:
     state: CommissioningState = field(default_factory=CommissioningState)
     requested_key_id: int | None = None  # --active-key-id
     rotates_key: bool = False  # --rotate-key
+    # If only some rows differ from the stored plan: the nodes whose configuration or premises can
+    # differ, and the addresses that they have or had.
+    affected_names: set[str] | None = None
+    affected_addresses: set[str] = field(default_factory=set)
 
     @property
     def metrics_port(self) -> int:
         return self.classes.document.get("metrics_port", DEFAULT_METRICS_PORT)
+
+    def list_affected_nodes(self) -> list[Node]:
+        if self.affected_names is None:
+            return list(self.inventory.values())
+        return [node for name, node in self.inventory.items() if name in self.affected_names]
 
     def get_metrics_endpoint(self, node: Node) -> tuple[str, int]:
         port = node.settings.get_value("metrics", "port", self.metrics_port)

@@ -1,34 +1,64 @@
 """Tracks the interfaces, links and addresses of earlier plans, which nodes may still run with."""
 
-from .classes import read_classes
+from .classes import Classes, read_classes
 from .commissioning_state import make_address_key
 from .declarations import Declarations, get_default_interface
 from .files import InputError, read_text_file
-from .inventory import iterate_links, parse_inventory
+from .inventory import find_changed_rows, iterate_links, parse_inventory
 from .plan import CLASSES_NAME, INVENTORY_NAME, Plan
+from .plan_stamp import find_stamp_time_ns
 from .running_fleet import RunningFleet
 from .text_format import format_names
 
 
-def load_stored_plan(plan: Plan, skips_subset: bool = False) -> Plan | None:
-    """Returns the plan that `plan` replaces, with the same state, if it is readable.
+def read_stored_inputs(plan: Plan) -> tuple[Classes, str]:
+    return read_classes(plan.directory / CLASSES_NAME), read_text_file(
+        plan.directory / INVENTORY_NAME
+    )
 
-    With `skips_subset`, it returns None if `plan` only adds rows.
-    """
-    path = plan.directory / INVENTORY_NAME
+
+def load_stored_plan(plan: Plan) -> Plan | None:
+    """Returns the plan that `plan` replaces, with the same state, if it is readable."""
     try:
-        classes, text = read_classes(plan.directory / CLASSES_NAME), read_text_file(path)
-        if skips_subset and classes == plan.classes:
-            if set(plan.inventory_text.splitlines()).issuperset(text.splitlines()):
-                return None
-        return Plan(plan.directory, "", parse_inventory(text, path, classes), classes, plan.state)
+        classes, text = read_stored_inputs(plan)
+        inventory = parse_inventory(text, plan.directory / INVENTORY_NAME, classes)
     except (InputError, FileNotFoundError):
         return None
+    return Plan(plan.directory, "", inventory, classes, plan.state)
 
 
-def record_removed_links(plan: Plan, stored_plan: Plan | None) -> None:
+def compare_rows(plan: Plan) -> Plan | None:
+    """Returns the stored plan if only some rows differ, and sets the affected nodes of both."""
+    if find_stamp_time_ns(plan) is None:
+        return None
+    classes, text = read_stored_inputs(plan)
+    if classes != plan.classes:
+        return None
+    if not (rows := find_changed_rows(text, plan.inventory_text, plan.inventory, classes)):
+        return None
+    old_nodes, new_nodes = rows
+    inventory = plan.inventory.copy()
+    for node in new_nodes:
+        del inventory[node.name]
+    inventory |= {node.name: node for node in old_nodes}
+    nodes = old_nodes + new_nodes
+    names = {name for node in nodes for name in (node.name, *node.parents)}
+    if server_names := {node.name for node in nodes if node.role != "radio"}:
+        names.update(
+            name for name, node in inventory.items() if not server_names.isdisjoint(node.parents)
+        )
+    plan.affected_names = names
+    plan.affected_addresses = {
+        item[name].address for item in (inventory, plan.inventory) for name in names if name in item
+    }
+    return Plan(plan.directory, "", inventory, classes, plan.state, affected_names=names)
+
+
+def record_removed_links(plan: Plan, stored_plan: Plan) -> None:
     inventory, links = plan.inventory, plan.state.removed_links.copy()
-    for old_node, old_parent in iterate_links(stored_plan.inventory if stored_plan else {}):
+    for old_node, old_parent in iterate_links(
+        stored_plan.inventory, stored_plan.list_affected_nodes()
+    ):
         node, parent = inventory.get(old_node.name), inventory.get(old_parent.name)
         if not (
             node
@@ -52,10 +82,10 @@ def record_removed_links(plan: Plan, stored_plan: Plan | None) -> None:
 
 def record_former_endpoints(plan: Plan, stored_plan: Plan) -> None:
     endpoints = {
-        name: (node.address, *stored_plan.get_metrics_endpoint(node))
-        for name, node in stored_plan.inventory.items()
+        node.name: (node.address, *stored_plan.get_metrics_endpoint(node))
+        for node in stored_plan.list_affected_nodes()
     } | plan.state.former_endpoints
-    planned_endpoints = set(map(plan.get_metrics_endpoint, plan.inventory.values()))
+    planned_endpoints = set(map(plan.get_metrics_endpoint, plan.list_affected_nodes()))
     plan.state.former_endpoints = {
         name: (address, host, port)
         for name, (address, host, port) in endpoints.items()
@@ -65,18 +95,18 @@ def record_former_endpoints(plan: Plan, stored_plan: Plan) -> None:
 
 def record_plan_change(plan: Plan) -> None:
     """Call it before `plan` replaces the stored plan."""
-    state, stored_plan = plan.state, load_stored_plan(plan, skips_subset=True)
-    for inventory in ((stored_plan or plan).inventory, plan.inventory):
-        for node in inventory.values():
+    state, stored_plan = plan.state, compare_rows(plan) or load_stored_plan(plan) or plan
+    for item in (stored_plan, plan):
+        for node in item.list_affected_nodes():
             if node.interface:
                 state.bound_addresses[node.address] = True
                 state.adopted_interfaces.pop(node.address, None)
     record_removed_links(plan, stored_plan)
-    if stored_plan:
-        record_former_endpoints(plan, stored_plan)
-    for name in (state.edit_times_ms.keys() | state.planned_edits.keys()) - plan.inventory.keys():
-        state.edit_times_ms.pop(name, None)
-        state.planned_edits.pop(name, None)
+    record_former_endpoints(plan, stored_plan)
+    for name in [*state.edit_times_ms, *state.planned_edits]:
+        if name not in plan.inventory:
+            state.edit_times_ms.pop(name, None)
+            state.planned_edits.pop(name, None)
 
 
 def adopt_interfaces(plan: Plan, fleet: RunningFleet) -> list[str]:

@@ -6,7 +6,7 @@ import hashlib
 import json
 import os
 from collections import defaultdict
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -15,7 +15,7 @@ import tomli_w
 from .analysis import Analysis
 from .classes import Table, list_trace_tables
 from .commissioning_state import make_link_key
-from .config_files import iterate_configs, write_configs
+from .config_files import iterate_configs, write_outdated_configs
 from .declarations import Declarations
 from .files import InputError, read_text_file
 from .key_file import (
@@ -30,6 +30,7 @@ from .key_file import (
 )
 from .node_config import ConfigBuilder
 from .plan import CLASSES_NAME, INVENTORY_NAME, Plan
+from .plan_stamp import find_stamp_time_ns, write_stamp
 from .processes import run_forked
 from .prometheus_config import write_prometheus_files
 from .routing import Router
@@ -72,14 +73,15 @@ def copy_traces(plan: Plan) -> Table:
         text = read_text_file(Path(jitter["file"]))
         jitter["file"] = f"{TRACE_NAME_PREFIX}{hashlib.sha256(text.encode()).hexdigest()[:16]}.txt"
         texts[jitter["file"]] = text
-    with Transaction(plan.directory) as transaction:
-        for name, text in texts.items():
-            transaction.write_file(name, text)
+    if texts:
+        with Transaction(plan.directory) as transaction:
+            for name, text in texts.items():
+                transaction.write_file(name, text)
     return document
 
 
-def remove_obsolete_files(plan: Plan, document: Table) -> None:
-    for path, _ in iterate_configs(plan.directory, plan.inventory):
+def remove_obsolete_files(plan: Plan, document: Table, config_paths: list[str]) -> None:
+    for path in config_paths:
         os.remove(path)
     trace_names = {jitter["file"] for jitter in list_trace_tables(document)}
     for trace_path in plan.directory.glob(f"{TRACE_NAME_PREFIX}{'[0-9a-f]' * 16}.txt"):
@@ -108,12 +110,25 @@ def report_unstable_calibrations(plan: Plan, report: Table) -> None:
         )
 
 
+def format_report(report: Table) -> bytes:
+    """Encodes once each description that radios share."""
+    encoder, texts = json.JSONEncoder(check_circular=False), {}
+    others = encoder.encode({key: value for key, value in report.items() if key != "radios"})
+    parts, separator = [others[:-1].encode(), b', "radios": {'], ""
+    for name, description in report["radios"].items():
+        if (key := id(description)) not in texts:
+            texts[key] = encoder.encode(description).encode()
+        parts += f'{separator}"{name}": '.encode(), texts[key]
+        separator = ", "
+    return b"".join([*parts, b"}}\n"])
+
+
 def write_report(plan: Plan, ring: KeyRing | None, transaction: Transaction) -> PlanSummary:
     report = Analysis(plan.inventory, plan.create_budget_model()).build_report()
     if ring:
         report_transparent_clocks(plan, ring, report)
     report_unstable_calibrations(plan, report)
-    transaction.write_file("plan.json", json.dumps(report, check_circular=False) + "\n")
+    transaction.stage_file("plan.json", format_report(report))
     return PlanSummary(format_plan_summary(report), len(report["findings"]))
 
 
@@ -124,7 +139,7 @@ def write_scenario(plan: Plan, document: Table, transaction: Transaction) -> Non
 
 
 def run_writers(
-    writers: list[Callable[[Transaction], Any]], transaction: Transaction, is_parallel: bool
+    writers: Sequence[Callable[[Transaction], Any]], transaction: Transaction, is_parallel: bool
 ) -> list[Any]:
     if not is_parallel:
         return [write(transaction) for write in writers]
@@ -138,32 +153,53 @@ def run_writers(
     return [result for result, _ in replies]
 
 
+def write_configs_and_state(
+    builder: ConfigBuilder, process_count: int, transaction: Transaction
+) -> dict[str, tuple[int, bool]]:
+    """Returns `planned_edits`, which the state of a parent process lacks."""
+    plan, nodes = builder.plan, list(builder.plan.inventory.values())
+    share_size, time_ns = -(-len(nodes) // process_count), find_stamp_time_ns(plan)
+    writers = [
+        functools.partial(
+            write_outdated_configs, builder, nodes[index : index + share_size], time_ns
+        )
+        for index in range(0, len(nodes), share_size)
+    ]
+    for edits in run_writers(writers, transaction, process_count > 1):
+        plan.state.planned_edits |= edits
+    plan.state.write_file(transaction)
+    return plan.state.planned_edits
+
+
+def write_inputs(plan: Plan, document: Table, transaction: Transaction) -> list[str]:
+    """Returns the paths of the configurations that the plan no longer has."""
+    transaction.write_file(INVENTORY_NAME, plan.inventory_text)
+    transaction.write_file(CLASSES_NAME, tomli_w.dumps(document))
+    return [path for path, _ in iterate_configs(plan.directory, plan.inventory)]
+
+
 def write_plan(plan: Plan) -> PlanSummary:
     document, builder = copy_traces(plan), ConfigBuilder(plan)
     if plan.rotates_key and not document["authentication"]:
         raise InputError("--rotate-key requires authentication = true")
-    nodes = list(plan.inventory.values())
-    share_count = min(max(1, len(nodes) // MIN_NODES_PER_PROCESS), MAX_CONFIG_PROCESS_COUNT)
-    share_size = -(-len(nodes) // share_count)
+    process_count = min(
+        max(1, len(plan.inventory) // MIN_NODES_PER_PROCESS), MAX_CONFIG_PROCESS_COUNT
+    )
     with Transaction(plan.directory) as transaction:
         ring = prepare_key_file(plan, transaction) if document["authentication"] else None
         builder.validate_settings(ring.text if ring else "")
-        writers: list[Callable[[Transaction], Any]] = [
+        writers = [
             functools.partial(write_report, plan, ring),
+            functools.partial(write_configs_and_state, builder, process_count),
+            functools.partial(write_inputs, plan, document),
             functools.partial(write_scenario, plan, document),
             functools.partial(write_prometheus_files, plan),
         ]
-        writers += [
-            functools.partial(write_configs, builder, nodes[index : index + share_size])
-            for index in range(0, len(nodes), share_size)
-        ]
-        summary, _, _, *edit_tables = run_writers(writers, transaction, share_count > 1)
-        for edits in edit_tables:
-            plan.state.planned_edits |= edits
-        plan.state.write_file(transaction)
-        transaction.write_file(INVENTORY_NAME, plan.inventory_text)
-        transaction.write_file(CLASSES_NAME, tomli_w.dumps(document))
-    remove_obsolete_files(plan, document)
+        summary, plan.state.planned_edits, obsolete_paths, *_ = run_writers(
+            writers, transaction, process_count > 1
+        )
+    remove_obsolete_files(plan, document, obsolete_paths)
+    write_stamp(plan)
     return summary
 
 

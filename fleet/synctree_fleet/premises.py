@@ -25,13 +25,14 @@ PATH_KEYS = {"floor_window_s", "peer_floor_window_s", "max_correction_error_ppm"
 
 
 def compute_premises(plan: Plan) -> dict[str, Table]:
-    """Returns the name, the limits and the first link class's limits of each node, by address.
+    """Returns the name, the limits and the first link class's limits of each affected node.
 
-    A node with several link classes also has the key "ADDRESS CLASS" for each further one.
+    The key is its address, or "ADDRESS CLASS" for each further link class.
     """
     declarations, inventory, premises = Declarations(plan), plan.inventory, {}
     peer_window_s = plan.classes.document.get("peer_floor_window_s")
-    for name, node in inventory.items():
+    for node in plan.list_affected_nodes():
+        name = node.name
         node_premises = premises[node.address] = {"name": name} | declarations.get_node_limits(node)
         has_peer = node.role == "relay" and any(
             name in inventory[parent_name].parents for parent_name in node.parents
@@ -72,11 +73,11 @@ def list_survey_changes(
 
 def list_calibrated_links(plan: Plan) -> list[tuple[Node, Node]]:
     """Returns the links for which `commission` can record a calibration."""
+    nodes = [node for node in plan.inventory.values() if node.gnss_error_ns]
     return [
         (node, parent)
-        for node, parent in iterate_links(plan.inventory)
-        if node.gnss_error_ns
-        and not can_route_change(node, parent)
+        for node, parent in iterate_links(plan.inventory, nodes)
+        if not can_route_change(node, parent)
         and plan.classes.get_path_limits(node.get_link(parent)).keys()
         >= {"floor_window_s", "max_asymmetry_change_ns"}
     ]
@@ -85,11 +86,12 @@ def list_calibrated_links(plan: Plan) -> list[tuple[Node, Node]]:
 def compute_upstream_round_trips_ns(plan: Plan) -> dict[str, float]:
     """Covers each link whose time can enter the calibration of another link."""
     model, surveys_ns = plan.create_budget_model(), plan.state.surveyed_round_trips_ns
-    keys = [
-        make_link_key(node, parent)
-        for node, parent in iterate_links(plan.inventory)
+    nodes = [
+        node
+        for node in plan.inventory.values()
         if node.role == "relay" or (node.gnss_error_ns and len(node.parents) > 1)
     ]
+    keys = [make_link_key(*link) for link in iterate_links(plan.inventory, nodes)]
     return {key: model.subtract_cooling(surveys_ns.get(key, 0)) for key in keys}
 
 
@@ -174,11 +176,17 @@ def reconcile_calibrations(plan: Plan, loosened_names: set[str]) -> list[str]:
         if key not in names_by_key or names_by_key[key] in names:
             state.remove_calibration(key)
             discarded_names.append(get_link_premises(state.premises, key)[0]["name"] or key)
+    if plan.affected_names is not None:
+        plan.affected_names.update(discarded_names)
     if not discarded_names:
         return []
     count = format_count(len(discarded_names), "calibration")
     text = format_names(list(dict.fromkeys(discarded_names)))
     return [f"Discarded with a withdrawn limit or parent: {count}, of {text}."]
+
+
+def select_records(records: Table, addresses: set[str]) -> Table:
+    return {key: value for key, value in records.items() if key.partition(" ")[0] in addresses}
 
 
 def reconcile_records(plan: Plan) -> list[str]:
@@ -190,15 +198,24 @@ def reconcile_records(plan: Plan) -> list[str]:
     if not state.surveyed_round_trips_ns and not list_calibrated_links(plan):
         state.premises = {}
         return []
-    premises = compute_premises(plan)
-    loosened_names = find_loosened_nodes(state.premises, premises)
+    old_tables, surveys_ns = state.premises, state.surveyed_round_trips_ns
+    if not state.premises:
+        plan.affected_names = None
+    elif plan.affected_names is not None:
+        old_tables = select_records(old_tables, plan.affected_addresses)
+        surveys_ns = select_records(surveys_ns, plan.affected_addresses)
+    premises, new_tables = state.premises.copy(), compute_premises(plan)
+    for key in old_tables.keys() - new_tables.keys():
+        del premises[key]
+    premises |= new_tables
+    loosened_names = find_loosened_nodes(old_tables, new_tables)
     nodes = {
         make_link_key(node, parent): node
-        for node, parent in iterate_links(plan.inventory)
+        for node, parent in iterate_links(plan.inventory, plan.list_affected_nodes())
         if "floor_window_s" in plan.classes.get_path_limits(node.get_link(parent))
     }
     suspended_names = defaultdict(list)
-    for key, surveyed_ns in state.surveyed_round_trips_ns.items():
+    for key, surveyed_ns in surveys_ns.items():
         node, new_premises = nodes.get(key), get_link_premises(premises, key)
         old_premises = state.survey_premises.pop(key, None) or get_link_premises(
             state.premises, key

@@ -1,6 +1,5 @@
 """Writes the Prometheus configuration, scrape targets and alert rules of a fleet."""
 
-import json
 import os
 
 import yaml
@@ -70,14 +69,13 @@ def format_prometheus_config(
 
 
 def write_prometheus_files(plan: Plan, transaction: Transaction) -> None:
+    # The inventory admits no text that JSON would have to escape.
     targets = [
-        {
-            "targets": [format_endpoint(*plan.get_metrics_endpoint(node))],
-            "labels": {"node": name, "planned_role": node.role},
-        }
+        f'{{"targets": ["{format_endpoint(*plan.get_metrics_endpoint(node))}"], '
+        f'"labels": {{"node": "{name}", "planned_role": "{node.role}"}}}}'
         for name, node in plan.inventory.items()
     ]
-    transaction.write_file("prometheus/targets.json", json.dumps(targets))
+    transaction.write_file("prometheus/targets.json", f"[{', '.join(targets)}]")
     transaction.write_file("prometheus/alerts.yml", format_rules())
     # This file does not depend on the plan, and an operator adds `alerting` to it.
     config_path = plan.directory / PROMETHEUS_CONFIG_PATH

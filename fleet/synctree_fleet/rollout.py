@@ -3,6 +3,7 @@
 Each step follows from the nodes' present state, so a run that was killed needs no recovery.
 """
 
+import hashlib
 import itertools
 import time
 from collections.abc import Collection, Iterable
@@ -14,6 +15,7 @@ from .installer import Installer
 from .inventory import Inventory, index_clients
 from .network_view import NetworkView
 from .plan import Plan
+from .plan_stamp import find_stamp_time_ns, renew_stamp
 from .running_fleet import NodeReader
 from .step import Step, StepSelector
 from .text_format import format_count, format_names, truncate_lines
@@ -98,10 +100,13 @@ class Rollout:
     def save_state(self) -> None:
         self.save_time_s = time.time()
         nodes = [self.plan.inventory[name] for name in self.edited_names]
+        stamp_time_ns = find_stamp_time_ns(self.plan)
         with Transaction(self.plan.directory) as transaction:
             self.state.planned_edits |= write_configs(self.selector.builder, nodes, transaction)
             self.state.write_file(transaction)
         self.edited_names.clear()
+        if stamp_time_ns is not None:
+            renew_stamp(self.plan, stamp_time_ns)
 
     def report_progress(self, suffix: str = "") -> None:
         self.save_state()
@@ -255,6 +260,9 @@ class Rollout:
             self.change_time_s = time.time()
 
     def apply_plan(self) -> None:
+        checksum = hashlib.sha256(self.options.command.encode(errors="surrogateescape")).hexdigest()
+        if checksum != self.state.installing_command:
+            self.state.installed_digests, self.state.installing_command = {}, checksum
         with self.installer:
             self.change_time_s = time.time()
             try:

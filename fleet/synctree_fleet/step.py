@@ -111,8 +111,14 @@ class StepSelector:
             running, config, digest
         )
 
-    def finish_config(self, running: RunningNode | None, config: Table, edit_time_ms: int) -> Table:
-        if not running or running.digest:
+    def is_released_daemon(self, name: str) -> bool:
+        """Returns whether the node runs 0.7.0, or did when it stopped."""
+        if running := self.view.nodes.get(name):
+            return not running.digest
+        return self.view.inventory[name].address in self.state.installed_digests
+
+    def finish_config(self, name: str, config: Table, edit_time_ms: int) -> Table:
+        if not self.is_released_daemon(name):
             return set_edit_time(config, edit_time_ms)
         for table in config.get("parent", ()):
             table.pop(STABLE_ROUTE_KEY, None)
@@ -123,7 +129,7 @@ class StepSelector:
         if not running:
             return False
         config = self.builder.build_config(node)
-        config = self.finish_config(running, config, self.state.edit_times_ms.get(name, 0))
+        config = self.finish_config(name, config, self.state.edit_times_ms.get(name, 0))
         return self.runs_config(running, config, self.compute_digest(config, self.planned_keys))
 
     def has_withdrawn_limit(self, name: str) -> bool:
@@ -316,7 +322,7 @@ class StepSelector:
             running and withdraws_exported_limit(running.limits, old_limits, config)
         )
         step.edit_time_ms = self.select_edit_time_ms(name, is_withdrawal)
-        config = self.finish_config(running, config, step.edit_time_ms)
+        config = self.finish_config(name, config, step.edit_time_ms)
         digest = self.compute_digest(config, keys)
         if running and self.runs_config(running, config, digest):
             return step

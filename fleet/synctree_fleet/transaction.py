@@ -99,12 +99,12 @@ class Transaction:
 
     def write_file(self, name: str, text: str, mode: int = 0o666) -> None:
         """Skips a file that already has `text`."""
-        if self.read_file(name) != text.encode(errors="surrogateescape"):
-            self.stage_file(name, text, mode)
+        if self.read_file(name) != (content := text.encode(errors="surrogateescape")):
+            self.stage_file(name, content, mode)
 
-    def stage_file(self, name: str, text: str, mode: int = 0o666) -> None:
+    def stage_file(self, name: str, content: bytes, mode: int = 0o666) -> None:
         """Replaces a symbolic link instead of its target."""
-        path, content = f"{self.directory}/{name}", text.encode(errors="surrogateescape")
+        path = f"{self.directory}/{name}"
         descriptor = os.open(path + STAGED_SUFFIX, os.O_WRONLY | os.O_CREAT | os.O_EXCL, mode)
         try:
             with open(descriptor, "wb") as file:

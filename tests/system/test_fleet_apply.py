@@ -220,6 +220,8 @@ def test_released_daemon_gets_the_new_keys_after_its_upgrade(fleet):
         assert "limits_edit_time_ms" not in config and "max_round_trip_change_ns" not in str(config)
     fleet.apply_plan()
     assert fleet.steps == []
+    fleet.apply_plan(condition=": another command")
+    assert list_actions(fleet) == [("radio", "reload")]
     fleet.released_nodes = []
     assert_plan_is_applied(fleet)
     assert list_actions(fleet) == [("radio", "reload")]

@@ -1,6 +1,8 @@
 """The plan directory: its key, its lock, and failed writes."""
 
 import itertools
+import random
+import re
 import shlex
 import shutil
 
@@ -8,7 +10,8 @@ import pytest
 
 from fleet_commands import HEADER, PLAN_ARGUMENTS, SYNCTREE_FLEET, read_config, run_plan
 from harness import SYNCTREE_LAB, SYNCTREECTL, run_command
-from recorded_fleet import RecordedFleet
+from recorded_fleet import CALIBRATED_SOURCE, RecordedFleet
+from synctree_fleet.commissioning_state import load_state
 
 INVENTORY = f"""{HEADER}
 gm-a,grandmaster,192.0.2.1,,gnss,
@@ -160,3 +163,53 @@ def test_directory_has_its_own_copy_of_a_delay_trace(network):
     for command in ("commission", "status"):
         fleet.run_fleet(command, expected_status=0)
     run_command(SYNCTREE_LAB, "simulate", "plan/scenario.toml", "--output=lab", cwd=fleet.directory)
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_plan_of_changed_rows_equals_a_complete_one(network, seed):
+    generator = random.Random(seed)
+    limits = "declared = { floor_window_s = 60, max_asymmetry_change_ns = 5 }"
+    classes = f"[link.access]\n{limits}\n[link.fibre]\n{limits}"
+    rows = {
+        name: [name, "grandmaster", f"10.0.0.{index}", "", "gnss", "", ""]
+        for index, name in enumerate(("g0", "g1"))
+    }
+    addresses = (f"10.0.1.{index}" for index in itertools.count())
+
+    def draw_row(name):
+        servers = [item for item in rows if item[0] != "u" and item != name]
+        role, error_ns = "radio" if name[0] == "u" else "relay", generator.choice(["10", "20"])
+        address = rows[name][2] if name in rows and generator.random() < 0.7 else next(addresses)
+        parents, links = generator.sample(servers, 2), generator.choices(["access", "fibre"], k=2)
+        rows[name] = [name, role, address, " ".join(parents), "ocxo", " ".join(links), error_ns]
+
+    def format_inventory():
+        return "\n".join([f"{HEADER},gnss_error_ns", *map(",".join, rows.values())])
+
+    def read_comparable_files(directory):
+        files = {
+            name: re.sub(r"\d{13}", "0", text)
+            for name, text in read_files(directory / "plan").items()
+        }
+        return files | {
+            "commissioning.json": vars(load_state(directory / "plan")) | {"planned_edits": 0}
+        }
+
+    for name in ("r0", "r1", "r2", *(f"u{index}" for index in range(6))):
+        draw_row(name)
+    fleet, copy = RecordedFleet(network, format_inventory(), classes), network.directory / "copy"
+    fleet.sources, fleet.referenced_nodes = dict.fromkeys(fleet.sources, CALIBRATED_SOURCE), list(
+        rows
+    )
+    fleet.roll_out()
+    shutil.copytree(fleet.directory / "plan", copy / "plan")
+    for _ in range(5):
+        name = generator.choice([*list(rows)[2:], "u6", "r3"])
+        draw_row(name)
+        if name[0] == "u" and generator.random() < 0.3:
+            del rows[name]
+        (fleet.directory / "plan/configs/g1.toml").write_text("An edit by hand")
+        (copy / "plan/plan-stamp").unlink()
+        for directory in (fleet.directory, copy):
+            run_plan(directory, format_inventory(), classes, None)
+        assert read_comparable_files(fleet.directory) == read_comparable_files(copy)
