@@ -48,6 +48,8 @@ class Tree:
         self.directory, self.hosts, self.programs = directory, directory / "hosts", programs
         self.hosts.mkdir(parents=True)
         (self.hosts / "commands.log").touch()
+        if programs != PREFIX / "bin":
+            (self.hosts / "has-released-daemons").touch()
         self.command = shlex.join([str(APPLY_SCRIPT), str(self.hosts)])
         self.classes, self.host_indices = CLASSES, dict[str, int]()
         self.parents: dict[str, list[str]] = {"gm-0": [], "gm-1": []}
@@ -132,7 +134,8 @@ class Tree:
         self.run_plan(*plan_options)
         first_count, loss_count = len(self.list_commands()), self.count_lock_losses()
         # A command that installs nothing must not give a success.
-        false_count = int(self.start_apply("true", "--timeout-s=0").wait() != 1)
+        has_digests = self.programs == PREFIX / "bin"
+        false_count = int(has_digests and self.start_apply("true", "--timeout-s=0").wait() != 1)
         process, start_s = self.start_apply(self.command), time.monotonic()
         wait_until(
             lambda: len(self.list_commands()) >= first_count + kill_after_count,
@@ -142,7 +145,6 @@ class Tree:
         was_killed = process.wait() == -signal.SIGKILL
         status = self.start_apply(self.command).wait()
         duration_s = time.monotonic() - start_s
-        has_digests = all("config" in self.query_node(name, "status") for name in self.parents)
         false_count += status != int(not has_digests) or not all(map(self.runs_plan, self.parents))
         self.wait_for_redundancy()
         return {
@@ -217,6 +219,9 @@ def main() -> int:
     record_result("set_radios", tree.apply_change(arguments.radios // 2))
     tree.classes += "[settings.relay]\nnetwork.event_dscp = 44\n"
     record_result("restart_relays", tree.apply_change(1 + arguments.relays // 2))
+    declared = "declared = { max_correction_error_ppm = 300 }"
+    tree.classes = tree.classes.replace("[link.loopback]", f"[link.loopback]\n{declared}")
+    record_result("loosen_limits", tree.apply_change(len(tree.parents)))
     if arguments.released_programs:
         record_result("upgrade", tree.upgrade_nodes())
     print(json.dumps(results))

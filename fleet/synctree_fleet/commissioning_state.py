@@ -51,7 +51,9 @@ class CommissioningState:
     install_times_s: dict[str, float] = field(default_factory=dict)
     # The `ConfigDigest` that `apply` installed on a daemon of 0.7.0, which exports none.
     installed_digests: dict[str, list[Any]] = field(default_factory=dict)
-    # The checksum of the command that installed them. Only its exit status confirmed them.
+    # The keys of its links that it does not export either, by the parent's address.
+    installed_link_options: dict[str, dict[str, Table]] = field(default_factory=dict)
+    # The checksum of the command that installed the digests, which only its exit status confirms.
     installing_command: str = ""
 
     # Each address for which an inventory has named an interface.

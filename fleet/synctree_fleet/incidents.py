@@ -141,6 +141,9 @@ class IncidentFinder:
                 yield Incident(name, "disputed", "disputes its receiver")
             elif node.is_reference_unusable:
                 yield Incident(name, "reference_unusable", "cannot use its receiver", "warning")
+            if node.has_healthy_holdover:
+                summary = "has lost its reference, and is healthy only within healthy_holdover_ns"
+                yield Incident(name, "reference_lost", summary)
             if node.role and node.role != planned.role:
                 summary = f"runs as a {node.role}, which is not in the plan"
                 yield Incident(name, "unplanned", summary, "warning")

@@ -64,8 +64,9 @@ def extract_unexported_limits(config: Table) -> dict[str, Table]:
             "min_kept_adjustment": {False: 0, None: 1, True: 2}[output.get("phc_keeps_adjustment")],
             "max_resolution_ppb": output.get("phc_resolution_ppb", 0),
         }
-    # The key declares that `[oscillator]` holds without the reference.
-    tables["reference"] = {"has_holdover": True} if "holdover_budget_ns" in reference else {}
+    # Either key declares that `[oscillator]` holds without the reference.
+    has_holdover = "holdover_budget_ns" in reference or reference.get("healthy_holdover_ns")
+    tables["reference"] = {"has_holdover": True} if has_holdover else {}
     for name in config.keys() - {*NODE_LIMIT_KEYS, "parent", "output", "server"}:
         if isinstance(config[name], dict):
             entries = flatten_members(config[name].items(), "", {})

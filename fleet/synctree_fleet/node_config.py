@@ -88,6 +88,10 @@ class ConfigBuilder:
             config["reference"] = {"source": "lease", "max_error_ns": error_ns}
             if (steering_ppb := classes.get_max_steering_ppb(node)) != DEFAULT_MAX_STEERING_PPB:
                 config["reference"]["max_steering_ppb"] = steering_ppb
+            if holdover_ns := classes.get_declared_limit(
+                node, "reference", "healthy_holdover_ns", 0
+            ):
+                config["reference"]["healthy_holdover_ns"] = holdover_ns
         elif node.gnss_error_ns:
             config["reference"] = {"source": "pulses", "max_error_ns": node.gnss_error_ns}
         if node.role != "radio":

@@ -188,7 +188,7 @@ def write_plan(plan: Plan) -> PlanSummary:
     with Transaction(plan.directory) as transaction:
         ring = prepare_key_file(plan, transaction) if document["authentication"] else None
         builder.validate_settings(ring.text if ring else "")
-        writers = [
+        writers: list[Callable[[Transaction], Any]] = [
             functools.partial(write_report, plan, ring),
             functools.partial(write_configs_and_state, builder, process_count),
             functools.partial(write_inputs, plan, document),

@@ -42,5 +42,5 @@ def find_stamp_time_ns(plan: Plan) -> int | None:
 
 
 def renew_stamp(plan: Plan, time_ns: int) -> None:
-    """`time_ns` is the result of `find_stamp_time_ns` before a change that kept the configurations."""
+    """`time_ns` is the result of `find_stamp_time_ns` before the change of the state."""
     os.utime(plan.directory / STAMP_NAME, ns=(time_ns, time_ns))

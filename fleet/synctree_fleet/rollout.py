@@ -16,7 +16,7 @@ from .inventory import Inventory, index_clients
 from .network_view import NetworkView
 from .plan import Plan
 from .plan_stamp import find_stamp_time_ns, renew_stamp
-from .running_fleet import NodeReader
+from .running_fleet import NodeReader, RunningNode, extract_link_options
 from .step import Step, StepSelector
 from .text_format import format_count, format_names, truncate_lines
 from .transaction import Transaction
@@ -72,6 +72,16 @@ class Rollout:
         if names:
             self.view.update_nodes(names, *self.reader.read_nodes(names, min_time_s))
             self.read_times_s |= dict.fromkeys(names, time.time())
+        for running in filter(None, map(self.view.nodes.get, names)):
+            self.restore_link_options(running)
+
+    def restore_link_options(self, running: RunningNode) -> None:
+        if not running.digest:
+            for address, options in self.state.installed_link_options.get(
+                running.address, {}
+            ).items():
+                if address in running.links:
+                    running.links[address].options = options
 
     def refresh_neighbors(self, names: Iterable[str]) -> None:
         oldest_s = max(self.change_time_s, time.time() - MAX_STATE_AGE_S)
@@ -93,6 +103,7 @@ class Rollout:
         running, edit = self.view.nodes[name], self.state.planned_edits.pop(name, None)
         if running.digest:
             self.state.installed_digests.pop(running.address, None)
+            self.state.installed_link_options.pop(running.address, None)
             self.record_edit_time(name, running.digest.limits_edit_time_ms)
         if edit:
             self.edited_names.add(name)
@@ -126,13 +137,18 @@ class Rollout:
         return bool(running and self.selector.shows_config(running, step.config, step.digest))
 
     def record_step(self, name: str, step: Step) -> None:
-        assert step.digest is not None
+        assert step.config is not None and step.digest is not None
         self.applied_count += 1
         self.installed_steps.add((name, step.digest.digest))
         self.selector.extra_clients[name] = step.extra_clients
         self.record_edit_time(name, step.edit_time_ms)
         if not (running := self.view.nodes[name]).digest:
             self.state.installed_digests[running.address] = list(step.digest)
+            self.state.installed_link_options[running.address] = {
+                table["address"]: extract_link_options(table)
+                for table in step.config.get("parent", ())
+            }
+            self.restore_link_options(running)
 
     def confirm_steps(self, steps: dict[str, Step], locked_names: set[str]) -> None:
         """Waits until each node shows its step, and each of `locked_names` is locked again."""
@@ -233,6 +249,8 @@ class Rollout:
 
     def apply_steps(self) -> None:
         self.read_nodes(self.plan.inventory, self.change_time_s)
+        # One lost reply among many must not leave a node pending.
+        self.read_nodes(self.plan.inventory.keys() - self.view.nodes.keys(), self.change_time_s)
         for name in self.plan.inventory:
             if self.selector.runs_plan(name):
                 self.finish_node(name)
@@ -262,7 +280,8 @@ class Rollout:
     def apply_plan(self) -> None:
         checksum = hashlib.sha256(self.options.command.encode(errors="surrogateescape")).hexdigest()
         if checksum != self.state.installing_command:
-            self.state.installed_digests, self.state.installing_command = {}, checksum
+            self.state.installed_digests, self.state.installed_link_options = {}, {}
+            self.state.installing_command = checksum
         with self.installer:
             self.change_time_s = time.time()
             try:

@@ -31,6 +31,7 @@ QUERIES = {
     "scrapes": SCRAPE_TIME_QUERY,
     "bounds": "max by (node, instance) (synctree_bound_seconds)",
     "drains": f"synctree_draining{{{SERVER_MATCHER}}} == 1",
+    "holdovers": 'synctree_healthy_holdover{planned_role="grandmaster"} == 1',
     "references": "synctree_local_reference_active == 0 "
     "unless synctree_local_reference_usable == 1",
     "reference_disputes": "synctree_local_reference_disputed == 1",
@@ -53,6 +54,7 @@ class NodeState:
     is_draining: bool = False
     is_reference_unusable: bool = False
     is_reference_disputed: bool = False
+    has_healthy_holdover: bool = False  # Grandmasters only.
     missing_parents: tuple[str, ...] | None = None  # Planned but not configured, if that is known.
 
     @property
@@ -112,6 +114,8 @@ class SnapshotReader:
             )
         elif key == "drains":
             node.is_draining = True
+        elif key == "holdovers":
+            node.has_healthy_holdover = True
         elif key == "references":
             node.is_reference_unusable = self.inventory[name].gnss_error_ns is not None
         elif key == "reference_disputes":

@@ -16,7 +16,7 @@ from .node_config import ConfigBuilder, set_edit_time
 from .running_fleet import MEASURING_CONDITIONS, RunningNode
 from .text_format import format_names
 
-# Release 0.7.0 rejects this key, and limits_edit_time_ms.
+# Release 0.7.0 rejects this key, limits_edit_time_ms and reference.healthy_holdover_ns.
 STABLE_ROUTE_KEY = "max_round_trip_change_ns"
 
 
@@ -122,6 +122,9 @@ class StepSelector:
             return set_edit_time(config, edit_time_ms)
         for table in config.get("parent", ()):
             table.pop(STABLE_ROUTE_KEY, None)
+        if "healthy_holdover_ns" in config.get("reference", ()):
+            config["reference"] = config["reference"].copy()
+            del config["reference"]["healthy_holdover_ns"]
         return config
 
     def runs_plan(self, name: str) -> bool:

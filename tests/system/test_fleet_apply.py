@@ -1,11 +1,14 @@
 """The steps by which synctree-fleet apply brings a recorded fleet to its plan."""
 
+import os
 import shutil
 import time
 
 import pytest
 
 from fleet_commands import HEADER, read_config, read_plan
+from harness import SYNCTREECTL, run_command
+from manual import find_example
 from recorded_fleet import RecordedFleet
 
 INVENTORY = f"""{HEADER},max_round_trip_change_ns
@@ -227,3 +230,31 @@ def test_released_daemon_gets_the_new_keys_after_its_upgrade(fleet):
     assert list_actions(fleet) == [("radio", "reload")]
     assert fleet.configs["radio"]["parent"][0]["max_round_trip_change_ns"] == 500
     assert "limits_edit_time_ms" in fleet.configs["radio"]
+
+
+def test_command_of_the_manual_installs_both_files(fleet):
+    """`ssh` runs its command here, with /etc/synctree in the test's directory."""
+    programs, host = fleet.directory / "bin", fleet.directory / "host"
+    programs.mkdir()
+    scripts = {
+        "synctree-fleet": 'exec sh -c "$4"',
+        "ssh": f'exec sh -c "$(echo "$2" | sed s,/etc/synctree,{host},g)"',
+        "chgrp": "true",
+        "systemctl": 'echo "$@"',
+    }
+    for name, script in scripts.items():
+        (programs / name).write_text(f"#!/bin/sh\n{script}\n")
+        (programs / name).chmod(0o755)
+    configs = fleet.directory / "plan/configs"
+    environment = {
+        "PATH": f"{programs}:{SYNCTREECTL.parent}:{os.environ['PATH']}",
+        "SYNCTREE_NODE": "radio",
+        "SYNCTREE_CONFIG": f"{configs}/radio.toml",
+        "SYNCTREE_ACTION": "reload",
+    }
+    output = run_command(
+        "sh", "-c", find_example("fleet.md", "sh", "--command"), env=environment
+    ).stdout
+    assert output.endswith("reload synctreed\n")
+    assert (host / "synctreed.toml").read_text() == (configs / "radio.toml").read_text()
+    assert (host / "sa.cfg").read_text() == (configs / "sa.cfg").read_text()

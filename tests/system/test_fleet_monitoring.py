@@ -58,6 +58,13 @@ def test_lost_references_are_the_causes_of_a_whole_tree_in_holdover(fleet):
     assert fleet.fetch_incidents() == expected
 
 
+def test_grandmaster_in_a_healthy_holdover_is_an_incident(fleet):
+    fleet.further_series = {
+        name: [("synctree_healthy_holdover", "", 1)] for name in ("gm-a", "hill")
+    }
+    assert fleet.fetch_incidents() == [("gm-a", "reference_lost", [])]
+
+
 def test_partitioned_relay_is_the_cause_although_it_reports_lock(fleet):
     fleet.reject_parent("hill", "no_response")
     fleet.reasons = dict.fromkeys(HILL_RADIOS, "no_response")

@@ -1,0 +1,64 @@
+# One `apply`
+
+## Problem
+
+`commission --apply` compared parents and path limits only. On 212 real daemons it reported "0 pending" while a new
+radio got no answer, moved 50 radios to a relay that its parents did not admit, and exited with 0 after a key rotation
+that no node had made. Each known gap had become a deferral: nine rows in the manual, most ending in "install it yourself".
+
+## What a node runs
+
+| Option | Result |
+|---|---|
+| Hash of the file's bytes | Rejected. Installers append `[paths]`, so no such node would ever match |
+| One digest, and an archive of every installed file | Rejected. A node installed or edited by hand has no entry, and that is when the difference matters |
+| Reload, and restart if that fails | Rejected. A failed ssh would restart a relay, and SIGHUP reports nothing |
+| **Digests of the parsed values:** all, restart-only, allow list and `[paths]`, with key fingerprints | Chosen. Each step follows from the present state, so a kill needs no journal. It is one series of a node |
+
+The list of restart-only keys exists once, in the daemon; the tool reads it from `synctreectl config-digest`.
+The digest itself exists in C++ and Python, because one process for each of 300,000 nodes would take half an hour.
+The live test fails if they differ.
+
+`apply` scrapes the nodes itself. Through Prometheus, each of the three steps of a rotation waits for a scrape at each
+level. `NodeReader` has both, and is where the relays' client tables will go.
+
+## Order
+
+Fixed waves came from the plan, but the danger is in the running network: the alternate that a client really has.
+Now a batch takes every step whose condition holds, and counts a node that it disrupts as unlocked for the others.
+Key rotation is a condition between two peers, not three passes over the fleet, so a dead radio holds back only its two relays
+and their peers. A move adds the new parent before it removes the old one. That costs a second reload, and needs no
+prediction of whether the new parent will lock.
+
+A failed command used to end the roll-out after its wave. Among 300,000 nodes one always fails, so now only a node
+that does not lock again ends it, and batches double from 16 so that few nodes get a harmful file.
+
+## Wrong guesses
+
+- **A graceful stop is at least as good as a crash.** The first live run lost 7 locks on 5 radios while relays restarted in turn.
+  The stopping relay cancelled its grants, the client then sent no requests, and so no missing reply marked the parent as silent.
+  It left after 1.27 s, at the end of the lease, too late for the radios below. A cancellation now counts as silence. That alone gave 0 losses.
+- **An exit status can stand for the digest of a 0.7.0 daemon.** A run with the command `true` was recorded as installed, and the corrected
+  command then skipped those nodes. The records now belong to one command, and `apply` never exits with 0 for such a node.
+- **The edit time can be the plan's.** A client ignores an edit from before its own start, and `apply` can run days later.
+  The plan's time is only for an installation by hand.
+
+## Figures
+
+`./run bench fleet operate` (`run`): 200 daemons on a host with a load average of 110 on 32 cores. Each first `apply` is killed about halfway.
+
+| Change | Commands | Both runs, s | Locks lost | False exit statuses |
+|---|---|---|---|---|
+| Start all | 200 | 9.2 | 0 | 0 |
+| Add a radio | 3 | 2.3 | 0 | 0 |
+| Replace a relay with 48 radios | 103 | 7.5 | 0 | 0 |
+| Replace a core relay | 21 | 5.7 | 0 | 0 |
+| Rotate the key | 406 | 8.3 | 0 | 0 |
+| A setting that restarts both links of every radio | 378 | 10.4 | 0 | 0 |
+| A setting that restarts every relay | 10 | 12.3 | 0 | 0 |
+
+## The page
+
+A request waited for the running query once its snapshot was 8 s old, and the history queried Prometheus on the request's
+thread. Three viewers took all four threads. More threads would only move that limit. Now every query runs in the background, one of
+each kind at a time, and requests wait only during its first 1.5 s, however many they are.
