@@ -12,6 +12,11 @@ constexpr Duration kMaxAssessmentInterval = 1s;
 /// While a source narrows the node's set, the checkpoint is at most this much older than a horizon.
 constexpr Duration kMaxCheckpointDelay = 3s;
 
+bool is_corroborated(const SourceRecord& source) {
+  const Refusal* const refusal = source.find_refusal();
+  return refusal != nullptr && refusal->is_corroborated;
+}
+
 /// Keeps in `start` the time since which `is_running` has been true, and else the latest time.
 void update_timer(MonotonicTime& start, MonotonicTime now, bool is_running) {
   start = is_running ? std::min(start, now) : MonotonicTime::max();
@@ -250,8 +255,7 @@ bool SourceCombiner::may_be_rerouted(const SourceBound& suspect) const {
 // A relay that first locked after the checkpoint only repeats its grandmaster.
 bool SourceCombiner::is_independent_source(MonotonicTime now, const SourceBound& source) const {
   // Only a majority of first sets outweighs a truechimer that contradicted them.
-  const Refusal* const refusal = source.record_.find_refusal();
-  if (refusal != nullptr && refusal->is_corroborated && !source.record_.is_first_set) return false;
+  if (is_corroborated(source.record_) && !source.record_.is_first_set) return false;
   return history_ && now - std::chrono::seconds{source.served_.lock_age_s + 1LL} <
                          history_->get_checkpoint().time;
 }
@@ -322,11 +326,9 @@ void SourceCombiner::update_adoption(Instant now) {
     agreement_start_ = std::max(agreement_start_, source->set_start_);
     if (may_be_rerouted(*source)) continue;
     excludes_rerouting = true;
-    const bool is_corroborated =
-        voter.find_refusal() != nullptr && voter.find_refusal()->is_corroborated;
     if (is_independent_source(now.monotonic, *source)) {
       ++independent_count;
-      is_confirmed |= source->served_.is_confirmed && !is_corroborated;
+      is_confirmed |= source->served_.is_confirmed && !is_corroborated(voter);
     }
   }
   const bool is_agreed =

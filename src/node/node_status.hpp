@@ -78,11 +78,12 @@ enum class NodeEventType : std::uint8_t {
   kDisputeStarted,
   kDisputeEnded,
   kTimeAdopted,  ///< The checkpoint was replaced with the time of suspects.
+  kTimeRevoked,  ///< An edit at this node or above it has made earlier sets invalid.
 };
 
 [[nodiscard]] constexpr const char* to_string(NodeEventType type) {
-  constexpr std::array kNames{"state_changed", "source_changed", "dispute_started", "dispute_ended",
-                              "time_adopted"};
+  constexpr std::array kNames{"state_changed", "source_changed", "dispute_started",
+                              "dispute_ended", "time_adopted",   "time_revoked"};
   return kNames.at(static_cast<std::size_t>(type));
 }
 

@@ -12,6 +12,9 @@ EditLog::EditLog(const std::optional<EditRecord>& record, EditTime configured_ti
           record.value_or(EditRecord{.shift_sum = static_cast<std::uint32_t>(random_seed >> 32U)})),
       process_id_(static_cast<std::uint32_t>(random_seed)),
       issued_time_ms_(record_.edit_time_ms) {
+  // A stored record may be damaged.
+  for (EditTime* time_ms : {&record_.revocation_time_ms, &record_.edit_time_ms})
+    *time_ms = std::clamp<EditTime>(*time_ms, 0, kMaxEditTime);
   if (std::exchange(record_.configured_time_ms, configured_time_ms) != configured_time_ms)
     raise_times(configured_time_ms);
 }
