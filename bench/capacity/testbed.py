@@ -129,11 +129,14 @@ class Testbed:
     def start_in_split_topology(self, start_server: ServerFactory) -> Iterator[Process]:
         """Charge the server's core for its own receive work, and not for that of its clients."""
         cpus = self.generator_cpus
-        with split_receive_work(self.server_namespace, self.server_cpus[0], cpus) as thread_id:
+        # The relay starts first, because it takes 15 s longer to lock behind the receive threads.
+        with (
+            start_server() as server,
+            split_receive_work(self.server_namespace, self.server_cpus[0], cpus) as thread_id,
+        ):
             self.receive_thread_ids, self.generator_cpus = [thread_id], cpus[1:] or cpus
             try:
-                with start_server() as server:
-                    yield server
+                yield server
             finally:
                 self.receive_thread_ids, self.generator_cpus = [], cpus
 

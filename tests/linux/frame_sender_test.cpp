@@ -108,7 +108,7 @@ TEST_F(FrameSenderDeathTest, MatchesNoWrongTimestampWhileFramesKeepFailing) {
     wait_for_receive_timestamps();
     wait_for_raw_batch(sender, receiver);
     for (TimestampToken token = 1; token <= 200; ++token) {
-      // Longer than the uncertainty of a software timestamp, and than the fallback to UDP.
+      // Longer than the uncertainty of a software timestamp.
       sender.loop.run_for(5ms);
       sender.transport.poll_sockets();
       sender.send_packet(receiver.endpoint, token);

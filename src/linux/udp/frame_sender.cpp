@@ -11,8 +11,6 @@ namespace {
 constexpr std::uint8_t kChecksumOffloadFlag = 1;  // VIRTIO_NET_HDR_F_NEEDS_CSUM
 constexpr std::uint8_t kUdpSegmentation = 5;      // VIRTIO_NET_HDR_GSO_UDP_L4, since Linux 6.2
 constexpr Duration kRetryInterval = 1s;
-// A full queue is not a property of the path, and a loaded server cannot afford 1 s on UDP.
-constexpr Duration kFullQueueRetryInterval = 4ms;
 // Holds an event message, and fits any path MTU. A longer message takes the UDP socket.
 constexpr unsigned kSlotSize = 512;
 // A slot is in use until the NIC has sent its frame. While none is free, messages go by UDP.
@@ -102,8 +100,8 @@ std::size_t FrameSender::PacketSocket::send_frames(std::size_t count, bool is_st
   for (std::size_t index = sent_count; index < count; ++index)
     ring.store_status(index, TP_STATUS_AVAILABLE);
   ring.advance(sent_count);
-  if (sent_count < count)
-    retry_time = now + (is_queue_full ? kFullQueueRetryInterval : kRetryInterval);
+  // A full queue would drop UDP packets too, and a loaded server cannot afford their cost.
+  if (sent_count < count && !is_queue_full) retry_time = now + kRetryInterval;
   return sent_count;
 }
 

@@ -44,8 +44,8 @@ class FrameSender {
     PacketSocket(const RuntimeConfig& config, Channel channel);
 
     void bind_interface();
-    /// Sends the first `count` frames of `ring`. Returns how many were sent, and sets `retry_time`
-    /// if that is fewer.
+    /// Sends the first `count` frames of `ring`. Returns how many were sent, and may set
+    /// `retry_time` if that is fewer.
     std::size_t send_frames(std::size_t count, bool is_stamped, MonotonicTime now);
 
     FileDescriptor descriptor;
