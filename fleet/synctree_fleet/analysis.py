@@ -8,7 +8,7 @@ from dataclasses import dataclass, field
 
 from .budget import MAX_RECORD_AGE_S, BudgetModel
 from .classes import Table
-from .inventory import Inventory, Node, index_clients
+from .inventory import Inventory, Node
 from .routing import Route, Router, Routes
 from .text_format import format_count
 
@@ -46,7 +46,6 @@ def group_radios(inventory: Inventory, router: Router) -> list[RadioGroup]:
 class Analysis:
     def __init__(self, inventory: Inventory, model: BudgetModel) -> None:
         self.phase_budget_ns = model.classes.phase_budget_ns
-        self.clients = index_clients(inventory)
         self.router = Router(inventory, model)
         self.groups = group_radios(inventory, self.router)
         self.cohorts: dict[object, Cohort] = {}
@@ -54,7 +53,11 @@ class Analysis:
         self.active_counts = Counter(
             route.path[0] for route in self.router.routes.values() if route.path
         )
+        self.client_counts = Counter(
+            {name: len(names) for name, names in self.router.client_relays.items()}
+        )
         for group in self.groups:
+            self.client_counts.update(dict.fromkeys(group.radios[0].parents, len(group.radios)))
             self.add_to_cohort(group)
             if group.route:
                 self.active_counts[group.route.path[0]] += len(group.radios)
@@ -174,7 +177,7 @@ class Analysis:
 
     def describe_server(self, node: Node) -> Table:
         description = self.describe_route([node], self.router.routes.get(node.name))
-        client_count, cost = len(self.clients[node.name]), self.loss_costs[node.name]
+        client_count, cost = self.client_counts[node.name], self.loss_costs[node.name]
         gain, peak_failure = self.peak_gains[node.name]
         peak_count = self.active_counts[node.name] + gain
         if client_count > node.max_clients:
@@ -247,7 +250,7 @@ class Analysis:
             report[node.role + "s"][name] = self.describe_server(node)
         for cohort in self.cohorts.values():
             for group in cohort.groups:
-                names = (radio.name for radio in group.radios)
+                names = [radio.name for radio in group.radios]
                 report["radios"].update(dict.fromkeys(names, self.describe_group(group, cohort)))
         self.add_renewal_growth(report)
         return report

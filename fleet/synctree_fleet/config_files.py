@@ -79,5 +79,5 @@ def write_configs(
             edit_time_ms = max(time.time_ns() // 10**6, edit_time_ms + 1)
             edits[node.name] = edit_time_ms, is_unexported or edit[1]
             text = builder.format_node_config(node, set_edit_time(config, edit_time_ms))
-        transaction.stage_file(file_name, text.encode())
+        transaction.stage_file(file_name, [text.encode()])
     return edits

@@ -241,6 +241,19 @@ class RowParser:
             for names in (OWN_COLUMNS, SHARED_COLUMNS)
         )
         self.shared_members: dict[object, tuple[Any, ...]] = {}
+        self.row_members: dict[object, tuple[Any, ...]] = {}  # The same, with the parents first.
+
+    def parse_members(
+        self, shared_cells: tuple[str, ...], parents_text: str, settings_name: str | None
+    ) -> tuple[Any, ...]:
+        parents = tuple(parents_text.split())
+        key = shared_cells, len(parents), settings_name
+        if key not in self.shared_members:
+            row = dict(zip(SHARED_COLUMNS, shared_cells))
+            self.shared_members[key] = parse_shared_cells(
+                row, len(parents), settings_name, self.classes
+            )
+        return parents, *self.shared_members[key]
 
     def parse_row(self, line_number: int, cells: list[str]) -> Node:
         """Pads `cells` to more than the header's length."""
@@ -254,17 +267,17 @@ class RowParser:
                 "name must be 1 to 64 ASCII letters, digits, '-', '_' or '.' and start with a "
                 f"letter or digit, got {name!r}"
             )
-        parents, shared_cells = tuple(parents_text.split()), self.get_shared_cells(cells)
-        settings_name = name if name in self.node_settings else None
-        key = shared_cells, len(parents), settings_name
-        if not (members := self.shared_members.get(key)):
-            row = dict(zip(SHARED_COLUMNS, shared_cells))
-            members = parse_shared_cells(row, len(parents), settings_name, self.classes)
-            self.shared_members[key] = members
+        key = (
+            self.get_shared_cells(cells),
+            parents_text,
+            name if name in self.node_settings else None,
+        )
+        if not (members := self.row_members.get(key)):
+            members = self.row_members[key] = self.parse_members(*key)
         address = parse_address(address)
         if management_address:
             management_address = parse_address(management_address, "management_address")
-        return Node(line_number, name, address, management_address or address, parents, *members)
+        return Node(line_number, name, address, management_address or address, *members)
 
 
 def check_parents(node: Node, inventory: Inventory, rejected_names: set[str]) -> None:
@@ -298,7 +311,7 @@ def parse_inventory(text: str, path: Path, classes: Classes) -> Inventory:
             node = parser.parse_row(line_number, cells)
             if (other := inventory.setdefault(node.name, node)) is not node:
                 raise ValueError(f"name {node.name!r} duplicates line {other.line_number}")
-            for address in (node.address, node.management_address):
+            for address in {node.address, node.management_address}:
                 if (other := nodes_by_address.setdefault(address, node)) is not node:
                     raise ValueError(f"address {address} duplicates line {other.line_number}")
         except ValueError as error:

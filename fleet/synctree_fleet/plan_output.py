@@ -3,10 +3,11 @@
 import copy
 import functools
 import hashlib
+import itertools
 import json
 import os
 from collections import defaultdict
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -14,7 +15,6 @@ import tomli_w
 
 from .analysis import Analysis
 from .classes import Table, list_trace_tables
-from .commissioning_state import make_link_key
 from .config_files import iterate_configs, write_outdated_configs
 from .declarations import Declarations
 from .files import InputError, read_text_file
@@ -99,7 +99,6 @@ def report_unstable_calibrations(plan: Plan, report: Table) -> None:
         for parent in map(inventory.__getitem__, node.parents)
         for limits in [declarations.get_class_limits(node, parent)]
         if "max_asymmetry_change_ns" in limits
-        or make_link_key(node, parent) in plan.state.calibrations
         if "max_round_trip_change_ns" not in limits
     ]
     if links:
@@ -110,17 +109,17 @@ def report_unstable_calibrations(plan: Plan, report: Table) -> None:
         )
 
 
-def format_report(report: Table) -> bytes:
-    """Encodes once each description that radios share."""
-    encoder, texts = json.JSONEncoder(check_circular=False), {}
+def format_report(report: Table) -> Iterator[bytes]:
+    """Encodes a description once for the consecutive radios that share it."""
+    encoder, separator = json.JSONEncoder(check_circular=False), ""
     others = encoder.encode({key: value for key, value in report.items() if key != "radios"})
-    parts, separator = [others[:-1].encode(), b', "radios": {'], ""
-    for name, description in report["radios"].items():
-        if (key := id(description)) not in texts:
-            texts[key] = encoder.encode(description).encode()
-        parts += f'{separator}"{name}": '.encode(), texts[key]
+    yield f'{others[:-1]}, "radios": {{'.encode()
+    for _, group in itertools.groupby(report["radios"].items(), lambda item: id(item[1])):
+        items = list(group)
+        text = encoder.encode(items[0][1])
+        yield (separator + ", ".join([f'"{name}": {text}' for name, _ in items])).encode()
         separator = ", "
-    return b"".join([*parts, b"}}\n"])
+    yield b"}}\n"
 
 
 def write_report(plan: Plan, ring: KeyRing | None, transaction: Transaction) -> PlanSummary:
@@ -158,6 +157,8 @@ def write_configs_and_state(
 ) -> dict[str, tuple[int, bool]]:
     """Returns `planned_edits`, which the state of a parent process lacks."""
     plan, nodes = builder.plan, list(builder.plan.inventory.values())
+    if plan.affected_names is not None and len(plan.affected_names) < MIN_NODES_PER_PROCESS:
+        process_count = min(process_count, 2)
     share_size, time_ns = -(-len(nodes) // process_count), find_stamp_time_ns(plan)
     writers = [
         functools.partial(
@@ -208,10 +209,10 @@ def format_plan_summary(report: Table) -> str:
     counts = ", ".join(format_count(len(report[role + "s"]), role) for role in roles)
     lines = [f"Planned {counts} in {format_count(len(report['rollout']), 'roll-out wave')}."]
     lines += report["notices"]
-    radios = report["radios"]
-    if names := [name for name, radio in radios.items() if radio["path"]]:
-        name = max(names, key=lambda name: radios[name]["bound_ns"])
-        lines.append(f"Widest predicted bound: {radios[name]['bound_ns']:,} ns, on {name}.")
+    radios = report["radios"].items()
+    if widest := max(radios, key=lambda item: item[1]["bound_ns"] or 0, default=None):
+        if bound_ns := widest[1]["bound_ns"]:
+            lines.append(f"Widest predicted bound: {bound_ns:,} ns, on {widest[0]}.")
     groups: dict[str, dict[str, list[str]]] = defaultdict(lambda: defaultdict(list))
     for finding in report["findings"]:
         groups[finding["kind"]][finding["detail"]].append(finding["node"])

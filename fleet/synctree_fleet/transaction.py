@@ -8,7 +8,7 @@ an interrupted transaction.
 import contextlib
 import fcntl
 import os
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -19,6 +19,7 @@ COMMIT_MARKER_NAME = "plan-commit~"
 SUBDIRECTORY_NAMES = ("configs", "prometheus", ".")
 # Concurrent calls of fsync share one commit of the file system's journal.
 SYNC_THREAD_COUNT = 16
+WRITE_BUFFER_SIZE = 1 << 16
 
 
 def sync_paths(paths: list[str]) -> None:
@@ -100,15 +101,15 @@ class Transaction:
     def write_file(self, name: str, text: str, mode: int = 0o666) -> None:
         """Skips a file that already has `text`."""
         if self.read_file(name) != (content := text.encode(errors="surrogateescape")):
-            self.stage_file(name, content, mode)
+            self.stage_file(name, [content], mode)
 
-    def stage_file(self, name: str, content: bytes, mode: int = 0o666) -> None:
+    def stage_file(self, name: str, chunks: Iterable[bytes], mode: int = 0o666) -> None:
         """Replaces a symbolic link instead of its target."""
         path = f"{self.directory}/{name}"
         descriptor = os.open(path + STAGED_SUFFIX, os.O_WRONLY | os.O_CREAT | os.O_EXCL, mode)
         try:
-            with open(descriptor, "wb") as file:
-                file.write(content)
+            with open(descriptor, "wb", WRITE_BUFFER_SIZE) as file:
+                file.writelines(chunks)
         except OSError as error:
             raise InputError(f"cannot write {path}: {error.strerror}") from None
         self.staged_paths.append(path + STAGED_SUFFIX)
