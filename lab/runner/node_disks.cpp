@@ -11,9 +11,15 @@ namespace {
 constexpr const char* kBackupDirectoryName = "backups";
 constexpr const char* kSnapshotName = "backups/stale-state";
 
-std::string get_file_name(NodeFile file) {
-  if (file == NodeFile::kState) return kStateFileName;
-  return std::string(kClockPageName) + (file == NodeFile::kCheckpoint ? ".checkpoint" : "");
+/// The page holds the checkpoint, so `kCheckpoint` names no file.
+auto list_files(const ScenarioEvent& event) {
+  std::vector<NodeFile> files = event.files;
+  std::erase(files, NodeFile::kCheckpoint);
+  return files;
+}
+
+const char* get_file_name(NodeFile file) {
+  return file == NodeFile::kState ? kStateFileName : kClockPageName;
 }
 
 }  // namespace
@@ -65,7 +71,7 @@ void NodeDisks::prepare_disk(NodeIndex node, DiskState disk) const {
 
 void NodeDisks::back_up_files(NodeIndex node, const ScenarioEvent& event,
                               std::uint32_t event_index) const {
-  for (const NodeFile file : event.files) {
+  for (const NodeFile file : list_files(event)) {
     const std::filesystem::path path = directory_.get_node_directory(node) / get_file_name(file);
     if (!exists(path)) continue;
     // The daemon saves its state to a new inode, and recognizes a copy by its different one.
@@ -79,7 +85,7 @@ void NodeDisks::back_up_files(NodeIndex node, const ScenarioEvent& event,
 
 void NodeDisks::replace_files(NodeIndex node, const ScenarioEvent& event,
                               std::uint32_t event_index) const {
-  for (const NodeFile file : event.files) {
+  for (const NodeFile file : list_files(event)) {
     const std::filesystem::path path = directory_.get_node_directory(node) / get_file_name(file);
     if (const auto backup_path = get_backup_path(node, file, event_index); exists(backup_path)) {
       rename(backup_path, path);
