@@ -16,7 +16,7 @@ time only add latency between a simulated NIC and its host.
 | Who sends to another host? | A gateway thread in the runner | A socket in each node process listens outside `--hosts`, and cannot batch |
 | From a node to the gateway | Loopback UDP | A shared ring must survive a writer that is killed or stopped at any instruction |
 | What reaches host 0? | Each node's monitors after the run, about 7 KB | The samples are 5 million a second at 300,000 radios |
-| Placement | Equal loads along a depth-first order of the preferred parents | A graph partitioner would cut fewer standby links, but the gateway is not the limit |
+| Placement | Loads in proportion to measured speed, along a depth-first order of the preferred parents | A graph partitioner would cut fewer standby links, but the gateway is not the limit |
 
 The hidden latency has three limits, each of which only adds delay to the packet: 100 ms, the bind of the socket, and the last event of the
 receiver's oscillator. Without the last two, a packet could be stamped with the phase from before a power cycle or a PHC reset, and be read after it.
@@ -25,3 +25,56 @@ receiver's oscillator. Without the last two, a packet could be stamped with the 
 
 **Question, written before the test.** Does carrier, with 30,000 radios, run live on six machines of 8 cores? With what skew, delivery latency
 and load, and where does its time go? One machine cannot show clocks that drift apart, a real network's latency under load, or unequal machines.
+
+**Answer: it runs with no violation, but each of three runs was void.** All are `run` of carrier.toml for 420 s, on shared virtual machines
+that user-space tunnels join. Their hypervisors took up to half of a machine's cores for many seconds.
+
+| Run | Machines | Shares | Violations | Worst error | `locked_ratio` | All locked | Void because |
+|---|---|---|---|---|---|---|---|
+| 1 | Zen 4 | Equal | 10,909 `relock` | 134 ns | 0.943 | 56.6 s | Host 2 stalled for 131 s in total |
+| 2 | Zen 5 | By speed | 0 | 125 ns | 0.9993 | 55.8 s | For 5 s, the median crossing into hosts 2 and 5 took 26 ms; the limit is 20 |
+| 3 | Those, with host 1 replaced | By speed | 0 | 124 ns | 0.9996 | 50.6 s | The same, 22 ms |
+
+After run 1, eight parallel simulations took 7.4 and 8.5 s on host 2, and 2.6 to 3.8 s on the others. So hosts now measure their speed.
+Runs 1 and 2 had different machines, so the gain of that change by itself is not known. It cannot follow a speed that changes during the run.
+
+In run 2, host 1 lost 2 to 3 cores to its hypervisor, and the guess was that it caused the late packets. Run 3 refuted that. In all three runs the late hosts
+were 2 and 5. Not yet tested: whether that is the steal on host 2, or their one TCP connection. The worst latencies, 180 to 270 ms, are near TCP's least retransmission timeout.
+The limit stays at 20 ms, because about 1,500 radios were out of lock at one moment of run 2.
+
+### Where the time goes (run 3)
+
+Times are from scenario time 0. The shares are of all 48 cores.
+
+| Phase | Half done, s | 90% | All | Last host | User | Kernel | Interrupts | Disk | Stolen | Idle |
+|---|---|---|---|---|---|---|---|---|---|---|
+| connect | -0.74 | -0.72 | -0.72 | 1 | 78.1% | 0.5% | 0.1% | 0.0% | 0.2% | 21.1% |
+| prepare | -0.29 | -0.01 | -0.01 | 1 | 8.7% | 9.8% | 0.0% | 0.0% | 0.2% | 81.3% |
+| wait | 0.00 | 0.00 | 0.00 | 5 | 0.3% | 0.1% | 0.0% | 0.0% | 0.0% | 99.7% |
+| warmup | 180.01 | 180.10 | 180.10 | 1 | 25.1% | 12.4% | 2.4% | 0.0% | 9.3% | 50.9% |
+| measure | 419.99 | 420.00 | 420.00 | 2 | 26.2% | 12.5% | 2.4% | 0.0% | 9.6% | 49.3% |
+| stop | 420.38 | 420.59 | 420.59 | 2 | 4.3% | 15.5% | 0.6% | 0.0% | 4.2% | 75.4% |
+| merge | 420.79 | 421.07 | 421.07 | 0 | 1.2% | 3.1% | 0.7% | 0.0% | 1.0% | 94.0% |
+| check | 422.17 | 422.17 | 422.17 | 0 | 11.9% | 0.9% | 0.1% | 0.0% | 0.0% | 87.1% |
+| Every radio locked | 48.61 | 50.60 | 50.60 | 1 |  |  |  |  |  |  |
+
+| Host | Servers | Radios | Server cores | Radio cores | Runner cores | Of those, gateway | Waiting processes | 1,000 packets/s | Of those, to other hosts | Latency p50, ms | p99 | Worst | Skew, ms |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| 0 | 67 | 4993 | 1.11 | 1.47 | 0.24 | 0.14 | 0.34 | 193.31 | 26.99 | 2.80 | 11.50 | 222.64 | 1.52 |
+| 1 | 59 | 4497 | 1.06 | 1.31 | 0.23 | 0.13 | 1.31 | 175.53 | 30.40 | 3.50 | 34.70 | 181.05 | 1.52 |
+| 2 | 67 | 4514 | 1.25 | 1.57 | 0.26 | 0.15 | 3.24 | 178.35 | 28.26 | 5.10 | 77.10 | 269.08 | 2.28 |
+| 3 | 68 | 5187 | 0.96 | 1.41 | 0.22 | 0.13 | 0.84 | 197.88 | 28.63 | 2.60 | 16.10 | 223.59 | 1.74 |
+| 4 | 54 | 4942 | 1.03 | 1.41 | 0.23 | 0.13 | 0.54 | 185.19 | 25.32 | 3.00 | 21.80 | 186.89 | 1.55 |
+| 5 | 87 | 5867 | 1.26 | 1.77 | 0.26 | 0.15 | 2.66 | 232.01 | 31.12 | 3.30 | 73.50 | 266.38 | 2.28 |
+
+- **Limit.** A live run cannot take less than its 420 s. From the last connection to the verdict it took 422.9 s. The tail from 90% to the last host is 0, since 90% of six is all.
+- **Busy or waiting.** The lab used 16.4 cores, and the machines were half idle. Processes waited for a core mostly where the hypervisor took cores. No time went to disks.
+- **The last ones.** The cold start ends 2 s after the median host's. It follows the tree, at about 6 s a level, and not the machines.
+- **Traffic.** 15% of the packets cross, and the gateway takes 0.14 of a core on each host.
+
+Run 1's check took 14 s, against 1.1 s without outages. It runs on one core, so expect 11 s at 300,000 radios, and minutes after a bad run.
+
+## Size
+
+On one saturated machine of 32 cores, 60 hosts ran demo.toml for 10 s and passed. Six hosts with 300,000 radios that never boot took 12 s to prepare,
+0.3 s to merge and 6.4 s to check. No run has had 300,000 running radios.
