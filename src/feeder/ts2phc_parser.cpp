@@ -65,7 +65,9 @@ FeederEvent Ts2phcParser::parse_line(const std::string& line, const HostClocks& 
       R"(SKIP extts index |: connecting to server )");
   static const std::regex kNotice(
       "nmea source|checksum mismatch |cannot open |: (getaddrinfo|socket|connect) failed|"
-      "PTP_EXTTS_REQUEST2? failed");
+      "PTP_\\w+( request)? failed|ioctl \\w+ failed|failed to "
+      "(open|create|add|initialize|read|parse) |"
+      "unknown (clock|option) |does not have a PHC|(bad|malformed|out of range) value");
   if (line.size() > kMaxLineLength) return handle_unknown_line(line);
   std::smatch match;
   const auto matches = [&](const std::regex& pattern) {

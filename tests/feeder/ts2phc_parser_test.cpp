@@ -205,11 +205,13 @@ TEST_F(Ts2phcLog, UnknownLineIsALossWithUnknownSteering) {
   }
 }
 
-TEST_F(Ts2phcLog, OutageOfTheReceiverLeavesTheSteeringKnown) {
+TEST_F(Ts2phcLog, OutageOrFailedStartLeavesTheSteeringKnown) {
   for (const char* message :
        {"nmea source timed out", "failed to read from nmea source", "poll returns zero, no events",
         "cannot open /dev/ttyS0 : No such file", "checksum mismatch 0x11 != 0x12 on GPRMC",
-        "nmea: rmc time stamp stale", "/dev/ptp0 lost holdover lock (offset     200000)",
+        "nmea: rmc time stamp stale", "failed to add PPS sink",
+        "ioctl SIOCETHTOOL failed: No such device", "unknown option x at line 2 in global section",
+        "/dev/ptp0 lost holdover lock (offset     200000)",
         "/dev/ptp0 timestamp not valid, skipping", "sock_open: connect failed: refused"}) {
     EXPECT_FALSE(parse_message(message).is_steering_unknown) << message;
   }

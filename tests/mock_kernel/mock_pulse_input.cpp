@@ -17,6 +17,14 @@ SYNCTREE_INTERPOSE int open(const char* path, int flags, ...) {
   return SYNCTREE_HOST(open)(is_phc ? std::getenv("MOCK_PULSE_FIFO") : path, flags, 0);
 }
 
+SYNCTREE_INTERPOSE char* realpath(const char* path, char* result) noexcept {
+  const std::string_view name = path;
+  if (!name.starts_with("/dev/ptp") || result == nullptr)
+    return SYNCTREE_HOST(realpath)(path, result);
+  result[name.copy(result, name.size())] = '\0';
+  return result;
+}
+
 SYNCTREE_INTERPOSE int ioctl(int descriptor, unsigned long command, ...) noexcept {
   if (_IOC_TYPE(command) == PTP_CLK_MAGIC && command != PTP_CLOCK_GETCAPS) return 0;
   va_list arguments;
