@@ -221,7 +221,7 @@ def test_holdover_covers_a_system_clock_that_refutes_the_locked_second(
     wait_until(lambda: 2e9 < daemon.get_status()["bound_ns"] < 257e9, "the bound covers both times")
 
 
-@pytest.mark.parametrize("error_s", [0, 2])
+@pytest.mark.parametrize("error_s", [0, 2, 1000])
 def test_holdover_without_pulses_is_compared_with_the_system_clock(
     network, daemon, receiver, namespace_prefix, error_s
 ):
@@ -234,7 +234,9 @@ def test_holdover_without_pulses_is_compared_with_the_system_clock(
     start_with_ntp(network, daemon, receiver, namespace_prefix, error_s)
     wait_until(lambda: daemon.get_status()["bound_ns"] > error_s * 1e9, "the bound covers error_s")
     time.sleep(1)  # Further comparisons must not widen the bound again.
-    assert daemon.get_status()["bound_ns"] < (error_s + 1) * 1e9
+    # A radio also voids the set of its receiver, which adds at most 256 s.
+    void_error_s = 256 if error_s and daemon.name == "radio" else 0
+    assert daemon.get_status()["bound_ns"] < (error_s + void_error_s + 1) * 1e9
 
 
 @pytest.mark.parametrize("daemon", ["radio"], indirect=True)
