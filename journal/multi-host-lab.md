@@ -68,7 +68,7 @@ Times are from scenario time 0. The shares are of all 48 cores.
 | 5 | 87 | 5867 | 1.26 | 1.77 | 0.26 | 0.15 | 2.66 | 232.01 | 31.12 | 3.30 | 73.50 | 266.38 | 2.28 |
 
 - **Limit.** A live run cannot take less than its 420 s. From the last connection to the verdict it took 422.9 s. The tail from 90% to the last host is 0, since 90% of six is all.
-- **Busy or waiting.** The lab used 16.4 cores, and the machines were half idle. Processes waited for a core mostly where the hypervisor took cores. No time went to disks.
+- **Busy or waiting.** The lab used 17.1 cores, and the machines were half idle. Processes waited for a core mostly where the hypervisor took cores. No time went to disks.
 - **The last ones.** The cold start ends 2 s after the median host's. It follows the tree, at about 6 s a level, and not the machines.
 - **Traffic.** 15% of the packets cross, and the gateway takes 0.14 of a core on each host.
 
