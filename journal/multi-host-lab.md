@@ -39,7 +39,7 @@ After run 1, eight parallel simulations took 7.4 and 8.5 s on host 2, and 2.6 to
 Runs 1 and 2 had different machines, so the gain of that change by itself is not known. It cannot follow a speed that changes during the run.
 
 In run 2, host 1 lost 2 to 3 cores to its hypervisor, and the guess was that it caused the late packets. Run 3 refuted that. In all three runs the late hosts
-were 2 and 5. Not yet tested: whether that is the steal on host 2, or their one TCP connection. The worst latencies, 180 to 270 ms, are near TCP's least retransmission timeout.
+were 2 and 5. Not yet tested: whether that is the steal on host 2, or their one TCP connection. The worst latencies, 180 to 270 ms, are near TCP's least retransmission timeout, so the report now counts retransmissions.
 The limit stays at 20 ms, because about 1,500 radios were out of lock at one moment of run 2.
 
 ### Where the time goes (run 3)

@@ -27,6 +27,13 @@ Connection::Connection(FileDescriptor socket) : socket_(std::move(socket)) {
       "TCP_NODELAY");
 }
 
+std::uint32_t Connection::count_retransmissions() const {
+  tcp_info info{};
+  socklen_t size = sizeof info;
+  ::getsockopt(socket_.get(), IPPROTO_TCP, TCP_INFO, &info, &size);
+  return info.tcpi_total_retrans;
+}
+
 void Connection::queue_frame(FrameType type, std::span<const std::uint8_t> payload) {
   if (!is_open()) return;
   const FrameHeader header{type, static_cast<std::uint32_t>(payload.size())};

@@ -38,6 +38,8 @@ class Connection {
   [[nodiscard]] bool is_open() const { return socket_.is_open(); }
   [[nodiscard]] int get_descriptor() const { return socket_.get(); }
   [[nodiscard]] std::size_t get_unsent_size() const { return output_.size() - sent_size_; }
+  /// Returns the segments that TCP has sent again; 0 if the connection is closed.
+  [[nodiscard]] std::uint32_t count_retransmissions() const;
 
   void queue_frame(FrameType type, std::span<const std::uint8_t> payload = {});
   /// Returns whether any bytes were queued. An error discards them, and shows in `receive_bytes`.

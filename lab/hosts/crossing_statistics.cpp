@@ -50,6 +50,7 @@ void CrossingStatistics::merge(const CrossingStatistics& other) {
   sent_packet_count += other.sent_packet_count;
   sent_byte_count += other.sent_byte_count;
   dropped_bundle_count += other.dropped_bundle_count;
+  retransmission_count += other.retransmission_count;
   cpu_time += other.cpu_time;
 }
 

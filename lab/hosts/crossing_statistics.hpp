@@ -36,6 +36,7 @@ struct CrossingStatistics {
   std::uint64_t sent_packet_count = 0;
   std::uint64_t sent_byte_count = 0;
   std::uint64_t dropped_bundle_count = 0;  ///< By this host's kernel, before the gateway read them.
+  std::uint64_t retransmission_count = 0;
   Duration cpu_time{};
 
   void merge(const CrossingStatistics& other);

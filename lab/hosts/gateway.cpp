@@ -56,6 +56,10 @@ void Gateway::collect_frames(std::span<Connection> connections) {
     statistics_.max_median_latency =
         std::max(statistics_.max_median_latency, window_latencies_.compute_quantile(0.5));
     statistics_.latencies.merge(std::exchange(window_latencies_, {}));
+    statistics_.retransmission_count = 0;
+    for (const Connection& connection : connections) {
+      statistics_.retransmission_count += connection.count_retransmissions();
+    }
   }
   if (now >= status_time_) queue_statuses(now, connections);
 }
