@@ -118,6 +118,16 @@ std::optional<int> NetworkOracle::find_over_budget_time(int first_s, int last_s,
   const auto is_over = [&](ValueRange error_ns) {
     return compute_bound_ns(error_ns, target) > budget_ns_;
   };
+  // A node's misses overlap, and each is judged for both targets, so earlier programs often answer.
+  for (auto entry = known_errors_ns_.lower_bound(last_s);
+       entry != known_errors_ns_.end() && entry->first >= first_s; ++entry) {
+    if (is_over(entry->second)) return entry->first;
+  }
+  const auto solve_second = [&](int time_s) {
+    const auto [entry, is_new] = known_errors_ns_.try_emplace(time_s);
+    if (is_new) entry->second = compute_error_ns(time_s);
+    return entry->second;
+  };
   // Only the seconds whose outer limit is over the budget need a program. The highest come first,
   // and of similar ones the latest.
   std::set<std::pair<double, int>, std::greater<>> candidates;
@@ -125,7 +135,7 @@ std::optional<int> NetworkOracle::find_over_budget_time(int first_s, int last_s,
     if (!is_over(compute_static_error_ns(time_s, time_s))) continue;
     if (is_over(compute_static_error_ns(0, time_s))) return time_s;
     const double ratio = compute_bound_ns(compute_composed_error_ns(time_s), target) / budget_ns_;
-    if (ratio > kMaxRelevantSlack && candidates.empty() && is_over(compute_error_ns(time_s))) {
+    if (ratio > kMaxRelevantSlack && candidates.empty() && is_over(solve_second(time_s))) {
       return time_s;
     }
     if (ratio > 1) candidates.emplace(std::round(ratio / kSlackResolution), time_s);
@@ -134,7 +144,7 @@ std::optional<int> NetworkOracle::find_over_budget_time(int first_s, int last_s,
   for (const auto& [rank, time_s] : candidates) {
     if (total_work_ > max_total_work) break;
     if (time_s > 2 * kShortHistoryS && !is_over(compute_error_ns(time_s, kShortHistoryS))) continue;
-    if (is_over(compute_error_ns(time_s))) return time_s;
+    if (is_over(solve_second(time_s))) return time_s;
   }
   return std::nullopt;
 }

@@ -3,6 +3,7 @@
 
 #include <climits>
 #include <functional>
+#include <map>
 #include <optional>
 #include <vector>
 
@@ -75,6 +76,7 @@ class NetworkOracle {
   std::size_t node_index_;  ///< Into `clocks_`.
   std::vector<Clock> clocks_;
   std::vector<Link> links_;
+  std::map<int, ValueRange, std::greater<>> known_errors_ns_;  ///< By second, with all history.
   mutable double total_work_ = 0;
 };
 
