@@ -467,6 +467,69 @@ TEST_F(ThirdPartyTime, RelocksIfOnlyTheCounterOfSignedAnnouncesRestarts) {
   EXPECT_TRUE(network.holds_lock(client, server));
 }
 
+TEST_F(ThirdPartyTime, SignedParentAtALowRateIsUsableAgainAfterItsRestart) {
+  std::map<MessageType, std::uint16_t> sequence_ids;
+  int cancel_count = 0;
+  edit_request = [&](const Message& request) {
+    if (!request.has_action(NegotiationAction::kCancel)) return true;
+    sequence_ids.clear();
+    ++cancel_count;
+    return true;
+  };
+  network.packet_filter = [&, filter = network.packet_filter](InFlightPacket& packet) {
+    Message message;
+    if (!filter(packet) || !decode_message(packet.payload, message)) return false;
+    if (packet.source != make_endpoint(0)) return true;
+    if (message.type != MessageType::kDelayResp && message.type != MessageType::kSignaling)
+      message.sequence_id = sequence_ids[message.type]++;
+    packet.payload = samples::sign_as_third_party(message);
+    return true;
+  };
+  auto& client = network.add_host(Role::kRadio, {0});
+  client.config.port.authentication = samples::make_authentication();
+  client.config.rate_hz = 1;
+  client.start_node();
+  ASSERT_TRUE(network.wait_for_lock(client, server, kFirstLockTimeout));
+  for (int restart_count = 0; restart_count < 8; ++restart_count) {
+    server.node.reset();
+    network.run_for(8s + restart_count * 130ms);
+    sequence_ids.clear();
+    cancel_count = 0;
+    server.start_node();
+    ASSERT_TRUE(network.wait_for_lock(client, server, kRelockTimeout)) << restart_count;
+    EXPECT_LE(cancel_count, 3) << "one CANCEL for each message type";
+    network.run_for(10s);
+  }
+}
+
+// As ptp4l does, the parent also lists the relay, and applies a CANCEL without a flag to both.
+TEST_F(ThirdPartyTime, RelayThatRefusesItsParentAsAClientKeepsThatParentsService) {
+  auto& relay = network.add_host(Role::kRelay, {0});
+  int cancel_count = 0;
+  edit_request = [&](const Message& message) {
+    for (const NegotiationTlv& tlv : message.negotiations) {
+      if (tlv.action != NegotiationAction::kCancel) continue;
+      ++cancel_count;
+      EXPECT_EQ(tlv.scope, CancelScope::kSendersService);
+    }
+    return true;
+  };
+  const auto send_as_client = [&](const NegotiationTlv& tlv) {
+    network.inject_message(server, relay,
+                           {.type = MessageType::kSignaling,
+                            .target_port = kWildcardPort,
+                            .negotiations = {tlv}});
+  };
+  for (int index = 0; index < 80 && !relay.is_locked(); ++index) {
+    send_as_client({NegotiationAction::kRequest, MessageType::kAnnounce, 0, 60});
+    network.run_for(125ms);
+  }
+  EXPECT_GT(cancel_count, 0);
+  ASSERT_TRUE(relay.is_locked());
+  send_as_client(NegotiationTlv::make_cancel(MessageType::kSync, CancelScope::kReceiversService));
+  EXPECT_TRUE(network.holds_lock(relay, server));
+}
+
 TEST_F(ThirdPartyTime, StepOfASingleRelayNeedsTheAdoptCommand) {
   auto& client = network.add_host(Role::kRadio, {0});
   ThirdPartyLimits& limits = client.config.parents.at(0).third_party;

@@ -16,7 +16,7 @@ class Responder : public testing::Test {
     request.management = {.action = action, .management_id = management_id, .data = data};
     subscription.reset();
     answer = answer_management_request(encode_bytes(request), node,
-                                       [this](const PortSubscription& requested) {
+                                       [this](const Subscription& requested) {
                                          subscription = requested;
                                          return true;
                                        });
@@ -32,7 +32,7 @@ class Responder : public testing::Test {
   NodeStatus& status = node.status;
   Message request{.type = MessageType::kManagement, .source_port = kClientPort, .sequence_id = 9};
   Bytes answer;
-  std::optional<PortSubscription> subscription;
+  std::optional<Subscription> subscription;
 };
 
 TEST_F(Responder, DataSetsHaveTheirStandardSizes) {
@@ -66,7 +66,7 @@ TEST_F(Responder, LockedPortWithAPhcIsAClientOnlyIfThePhcIsSteered) {
   EXPECT_EQ(node.get_port_state(), PortState::kClient);
 }
 
-TEST_F(Responder, SubscribesOnlyToThePortStateAndOnlyWithTheRightSize) {
+TEST_F(Responder, SubscribesOnlyToSupportedEventsAndOnlyWithTheRightSize) {
   Bytes data(66);
   data[1] = 30;
   EXPECT_EQ(send_request(ManagementAction::kSet, 0xC003, data).value().error_id, 0);
@@ -74,6 +74,15 @@ TEST_F(Responder, SubscribesOnlyToThePortStateAndOnlyWithTheRightSize) {
   data[2] = 1;
   EXPECT_EQ(send_request(ManagementAction::kSet, 0xC003, data).value().data.size(), data.size());
   EXPECT_EQ(subscription.value().duration, 30s);
+  data[2] = 5;
+  EXPECT_EQ(send_request(ManagementAction::kSet, 0xC003, data).value().error_id, 0);
+  EXPECT_EQ(subscription.value().events, 5);
+  for (const std::size_t index : {2, 3, 65}) {
+    Bytes unsupported = data;
+    unsupported[index] |= 8U;
+    EXPECT_EQ(send_request(ManagementAction::kSet, 0xC003, unsupported).value().error_id, 6);
+    EXPECT_FALSE(subscription);
+  }
   data.resize(1000);
   EXPECT_EQ(send_request(ManagementAction::kSet, 0xC003, data).value().error_id, 6);
   EXPECT_FALSE(subscription);

@@ -94,9 +94,9 @@ def bind_client(network):
         yield bind_socket
 
 
-def send_subscription(client, daemon):
-    """Subscribes to the port state for an hour. Returns the type of the response's TLV."""
-    request = encode_management(SET, SUBSCRIBE_EVENTS, struct.pack("!HB63x", 3600, 1))
+def send_subscription(client, daemon, event_flags=1):
+    """Subscribes for an hour, by default to the port state. Returns the type of the response's TLV."""
+    request = encode_management(SET, SUBSCRIBE_EVENTS, struct.pack("!HB63x", 3600, event_flags))
     client.sendto(request, str(daemon.directory / "management.sock"))
     return struct.unpack_from("!H", client.recv(2048), TLV_OFFSET)[0]
 
@@ -104,6 +104,30 @@ def send_subscription(client, daemon):
 def wait_for_port_state(client, expected_state):
     while client.recv(2048)[PORT_STATE_OFFSET] != expected_state:
         pass
+
+
+def test_subscriber_is_notified_of_each_clock_class(network, grandmaster, bind_client):
+    notify_parent_data_set, clock_class_offset = 4, 73
+    radio = start_daemon(network, "radio", "radio", [grandmaster])
+    client = bind_client("subscriber")
+    assert send_subscription(client, radio, notify_parent_data_set) == MANAGEMENT_TLV
+
+    def wait_for_class(expected_class):
+        while True:
+            message = client.recv(2048)
+            assert struct.unpack_from("!H", message, MANAGEMENT_ID_OFFSET)[0] == PARENT_DATA_SET
+            if message[clock_class_offset] == expected_class:
+                return
+
+    wait_for_class(248)
+    grandmaster.start()
+    wait_for_class(6)
+    radio.stop(signal.SIGKILL)
+    wait_for_class(248)
+    radio.start()
+    wait_for_class(6)
+    grandmaster.stop()
+    wait_for_class(135)
 
 
 def test_subscriber_is_notified_of_a_state_before_a_response_has_it(

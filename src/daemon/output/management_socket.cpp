@@ -107,7 +107,7 @@ bool ManagementSocket::answer_request(const FileDescriptor& receiver) {
   const ManagedNode node = read_node_();
   notify_subscribers(node);
   const std::vector<std::uint8_t> response = answer_management_request(
-      std::span(request).first(size), node, [&](const PortSubscription& subscription) {
+      std::span(request).first(size), node, [&](const Subscription& subscription) {
         return update_subscription(address, subscription);
       });
   if (!response.empty()) send_datagram(address, response);
@@ -115,7 +115,7 @@ bool ManagementSocket::answer_request(const FileDescriptor& receiver) {
 }
 
 bool ManagementSocket::update_subscription(const std::string& address,
-                                           const PortSubscription& subscription) {
+                                           const Subscription& subscription) {
   if (subscription.duration == 0s) {
     subscribers_.erase(address);
   } else {
@@ -127,6 +127,7 @@ bool ManagementSocket::update_subscription(const std::string& address,
     // A new subscriber is notified once, because it may hold the state of an earlier process.
     Subscriber& subscriber = subscribers_[address];
     subscriber.identity = subscription.identity;
+    subscriber.events = subscription.events;
     subscriber.expiry = read_monotonic_time() + subscription.duration;
   }
   save_subscribers();
@@ -154,12 +155,15 @@ void ManagementSocket::update_watchdog() {
   if (subscribers_.empty()) return;
   std::vector<SubscriberWatchdog::Notification> notifications;
   for (const auto& [address, subscriber] : subscribers_) {
-    notifications.emplace_back(address,
-                               encode_port_notification({node_config_}, subscriber.identity));
+    for (std::size_t index = 0; index < kEventDataSets.size(); ++index) {
+      if (!subscriber.events[index]) continue;
+      notifications.emplace_back(
+          address, encode_notification({node_config_}, kEventDataSets.at(index), subscriber.identity));
+    }
   }
   if (watchdog_ && watchdog_->set_notifications(notifications)) return;
   // The previous watchdog may have notified another state.
-  for (auto& [address, subscriber] : subscribers_) subscriber.notified_state = {};
+  for (auto& [address, subscriber] : subscribers_) subscriber.notifications = {};
   try {
     std::ignore = watchdog_.emplace(socket_).set_notifications(notifications);
   } catch (const std::system_error& error) {
@@ -170,11 +174,12 @@ void ManagementSocket::update_watchdog() {
 void ManagementSocket::notify_subscribers(const ManagedNode& node) {
   const MonotonicTime now = read_monotonic_time();
   std::erase_if(subscribers_, [now](const auto& entry) { return entry.second.expiry <= now; });
-  const PortState state = node.get_port_state();
   for (auto& [address, subscriber] : subscribers_) {
-    if (subscriber.notified_state != state &&
-        send_datagram(address, encode_port_notification(node, subscriber.identity))) {
-      subscriber.notified_state = state;
+    for (std::size_t index = 0; index < kEventDataSets.size(); ++index) {
+      if (!subscriber.events[index]) continue;
+      auto payload = encode_notification(node, kEventDataSets.at(index), subscriber.identity);
+      if (payload != subscriber.notifications.at(index) && send_datagram(address, payload))
+        subscriber.notifications.at(index) = std::move(payload);
     }
   }
 }

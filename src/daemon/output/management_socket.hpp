@@ -34,7 +34,7 @@ class ManagementSocket {
   /// Returns false if `receiver` has no request.
   bool answer_request(const FileDescriptor& receiver);
   [[nodiscard]] bool update_subscription(const std::string& address,
-                                         const PortSubscription& subscription);
+                                         const Subscription& subscription);
   void save_subscribers() const;
   void update_watchdog();
   void notify_subscribers(const ManagedNode& node);

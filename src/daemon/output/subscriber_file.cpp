@@ -18,7 +18,8 @@ SubscriberTable load_subscribers(const std::string& path) {
       const std::vector<std::uint8_t> address = entry.at("address");
       subscribers[{address.begin(), address.end()}] = {
           {entry.at("clock_identity"), entry.at("port_number")},
-          MonotonicTime{Duration{entry.at("expiry_ns").get<std::int64_t>()}}};
+          MonotonicTime{Duration{entry.at("expiry_ns").get<std::int64_t>()}},
+ entry.value("events", 1U)};  // Release 0.7.0 notifies only the port state.
     }
     return subscribers;
   } catch (const std::exception&) {
@@ -32,6 +33,7 @@ void store_subscribers(const std::string& path, const SubscriberTable& subscribe
     entries.push_back({{"address", std::vector<std::uint8_t>(address.begin(), address.end())},
                        {"clock_identity", subscriber.identity.clock_identity},
                        {"port_number", subscriber.identity.port_number},
+                       {"events", subscriber.events.to_ulong()},
                        {"expiry_ns", subscriber.expiry.time_since_epoch().count()}});
   }
   // No subscriber outlives the boot, so the event loop does not wait for a flush.

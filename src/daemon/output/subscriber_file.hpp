@@ -5,7 +5,7 @@
 #include <map>
 #include <string>
 
-#include "ptp/management/data_set_writer.hpp"
+#include "ptp/management/responder.hpp"
 
 namespace synctree {
 
@@ -14,7 +14,9 @@ inline constexpr std::size_t kMaxSubscriberCount = 64;
 struct Subscriber {
   PortIdentity identity;
   MonotonicTime expiry;
-  PortState notified_state{};  ///< Not stored, so that each process notifies at least once.
+  EventFlags events;
+  /// The last notification of each event. Not stored, so that each process notifies at least once.
+  std::array<std::vector<std::uint8_t>, kEventDataSets.size()> notifications;
 };
 
 /// The key holds the bytes of a `sockaddr_un`.

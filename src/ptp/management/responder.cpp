@@ -9,7 +9,6 @@ namespace synctree {
 namespace {
 
 constexpr std::size_t kSubscriptionSize = 66;  // A duration and 512 event flags.
-constexpr std::uint8_t kPortStateEventFlag = 0x01;
 constexpr std::uint16_t kNotSettableError = 0x0005;
 constexpr std::uint16_t kNotSupportedError = 0x0006;
 constexpr std::uint16_t kGeneralError = 0xFFFE;
@@ -19,9 +18,16 @@ bool is_request(ManagementAction action) {
          action == ManagementAction::kCommand;
 }
 
-PortSubscription read_subscription(PortIdentity identity, ByteReader data) {
-  const std::chrono::seconds duration{data.read<std::uint16_t>()};
-  return {identity, (data.read<std::uint8_t>() & kPortStateEventFlag) != 0 ? duration : 0s};
+/// Empty if `data` has the wrong size, or selects an event outside `kEventDataSets`.
+std::optional<Subscription> read_subscription(PortIdentity identity,
+                                              std::span<const std::uint8_t> data) {
+  if (data.size() != kSubscriptionSize) return std::nullopt;
+  ByteReader reader(data);
+  const std::chrono::seconds duration{reader.read<std::uint16_t>()};
+  const auto flags = reader.read<std::uint8_t>();
+  const EventFlags events{flags};
+  if (events.to_ulong() != flags || std::ranges::max(data.subspan(3)) != 0) return std::nullopt;
+  return Subscription{identity, events.any() ? duration : 0s, events};
 }
 
 std::vector<std::uint8_t> encode_response(const PortConfig& port, PortIdentity target,
@@ -63,9 +69,11 @@ std::vector<std::uint8_t> answer_management_request(
     answer.action = ManagementAction::kAcknowledge;
     answer.error_id = kNotSupportedError;
   } else if (query.action == ManagementAction::kSet &&
-             management_id == ManagementId::kSubscribeEvents &&
-             query.data.size() == kSubscriptionSize) {
-    if (handle_subscription(read_subscription(request.source_port, ByteReader(query.data)))) {
+             management_id == ManagementId::kSubscribeEvents) {
+    const std::optional<Subscription> subscription = read_subscription(request.source_port, query.data);
+    if (!subscription) {
+      answer.error_id = kNotSupportedError;
+    } else if (handle_subscription(*subscription)) {
       data.write_bytes(query.data);
     } else {
       answer.error_id = kGeneralError;
@@ -79,14 +87,14 @@ std::vector<std::uint8_t> answer_management_request(
   return encode_response(config.port, request.source_port, request.sequence_id, answer);
 }
 
-std::vector<std::uint8_t> encode_port_notification(const ManagedNode& node,
+std::vector<std::uint8_t> encode_notification(const ManagedNode& node, ManagementId management_id,
                                                    PortIdentity subscriber) {
   MessageBuffer data_buffer;
   ByteWriter data(data_buffer);
-  std::ignore = write_data_set(data, ManagementId::kPortDataSet, node);
+  std::ignore = write_data_set(data, management_id, node);
   return encode_response(node.config.port, subscriber, 0,
                          {.action = ManagementAction::kResponse,
-                          .management_id = static_cast<std::uint16_t>(ManagementId::kPortDataSet),
+                          .management_id = static_cast<std::uint16_t>(management_id),
                           .data = data.get_written_bytes()});
 }
 

@@ -38,7 +38,7 @@ constexpr std::uint16_t kFirstEphemeralPort = 32'768;
 
 bool is_for_server(const NegotiationTlv& negotiation) {
   return negotiation.action == NegotiationAction::kRequest ||
-         negotiation.action == NegotiationAction::kCancel;
+         (negotiation.action == NegotiationAction::kCancel && negotiation.scope != CancelScope::kSendersService);
 }
 
 bool is_supported_rate(const NegotiationTlv& request) {
@@ -119,7 +119,7 @@ void limit_one_way_sync(MonotonicTime now, Grantee& grantee, Message& response) 
 void replace_denials_with_cancels(Message& response) {
   for (NegotiationTlv& answer : response.negotiations) {
     if (answer.action == NegotiationAction::kGrant)
-      answer = {NegotiationAction::kCancel, answer.message_type};
+      answer = NegotiationTlv::make_cancel(answer.message_type, CancelScope::kSendersService);
   }
 }
 
@@ -264,7 +264,7 @@ void Negotiator::cancel_previous_identity(const Endpoint& client, const Message&
                      {.type = MessageType::kSignaling,
                       .sequence_id = message.sequence_id,
                       .target_port = message.source_port,
-                      .negotiations = {{NegotiationAction::kCancel, MessageType::kAnnounce}}});
+                      .negotiations = {NegotiationTlv::make_cancel(MessageType::kAnnounce, CancelScope::kSendersService)}});
 }
 
 void Negotiator::handle_new_client(MonotonicTime now, Grantee candidate, const Message& message,
@@ -311,6 +311,7 @@ void Negotiator::negotiate(MonotonicTime now, const Message& message, Grantee& g
     grantee.signaling_sequence_id = message.sequence_id;
   }
   for (NegotiationTlv negotiation : message.negotiations) {
+    if (!is_for_server(negotiation)) continue;
     if (negotiation.action == NegotiationAction::kCancel && may_be_replayed(message)) {
       grantee.deferred_cancel_mask |= to_cancel_bit(negotiation.message_type);
       response.negotiations.push_back(

@@ -162,6 +162,8 @@ MessageResult ParentSession::handle_message(MonotonicTime now, const Message& me
 }
 
 SampleList ParentSession::handle_announce(MonotonicTime now, const Message& message) {
+  // It has passed replay protection, and another restart would only repeat its qualification.
+  counter_restart_time_.reset();
   const Duration period = grant_client_.get_announce_period();
   if (!announce_filter_.accept_announce(
           now, message,
