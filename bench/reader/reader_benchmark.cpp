@@ -13,31 +13,45 @@
 namespace synctree {
 namespace {
 
-struct Handles {
-  synctree_reader* reader = nullptr;
-  synctree_monitor* monitor = nullptr;
-};
-
-Handles open_locked_page(OscillatorKind kind, clockid_t clock_id) {
-  const auto directory =
-      std::filesystem::temp_directory_path() / fmt::format("reader_benchmark.{}", getpid());
-  std::filesystem::create_directory(directory);
-  const auto read_oscillator = [clock_id] { return OscillatorTime{read_posix_clock(clock_id)}; };
-  PageWriter writer{directory / "clock", kind, "", read_oscillator};
-  PublishedClock clock{5000, {}, writer.get_record(), writer};
-  const TimeSet time{read_oscillator(), {}, {-100, 100}, {1200, 1300}, {0, 0, 0}};
-  const ClockTarget target{.time = SteeredTime{time, time.compute_midpoint()},
-                           .lock_expiry = OscillatorTime::max()};
-  while (!clock.update(read_oscillator(), target)) {
+/// A locked page, with a thread that updates it as a daemon does.
+class LivePage {
+ public:
+  LivePage(OscillatorKind kind, clockid_t clock_id, bool shares_mirror)
+      : clock_id_(clock_id),
+        writer_(
+            path_, kind, "", [this] { return read_oscillator(); }, {}, false, shares_mirror),
+        thread_([this](const std::stop_token& stop_token) { publish_records(stop_token); }) {
+    // Until the activation, a read takes the shorter path of a free-running clock.
+    std::this_thread::sleep_for(kPublicationInterval);
   }
-  // Until the activation, a read takes the shorter path of a free-running clock.
-  std::this_thread::sleep_for(clock.get_record().activation_time - read_oscillator());
-  Handles handles;
-  synctree_open((directory / "clock").c_str(), &handles.reader);
-  synctree_open_monitor((directory / "clock").c_str(), &handles.monitor);
-  std::filesystem::remove_all(directory);
-  return handles;
-}
+  ~LivePage() {
+    for (const char* suffix : {"", ".lock"}) std::filesystem::remove(path_.string() + suffix);
+  }
+
+  [[nodiscard]] const char* get_path() const { return path_.c_str(); }
+
+ private:
+  [[nodiscard]] OscillatorTime read_oscillator() const {
+    return OscillatorTime{read_posix_clock(clock_id_)};
+  }
+
+  void publish_records(const std::stop_token& stop_token) {
+    PublishedClock clock{5000, {}, writer_.get_record(), writer_};
+    const TimeSet time{read_oscillator(), {}, {-100, 100}, {1200, 1300}, {0, 0, 0}};
+    const ClockTarget target{.time = SteeredTime{time, time.compute_midpoint()},
+                             .lock_expiry = OscillatorTime::max()};
+    for (; !stop_token.stop_requested(); std::this_thread::sleep_for(kPublicationInterval)) {
+      std::ignore = writer_.check_oscillator();
+      clock.update(read_oscillator(), target);
+    }
+  }
+
+  std::filesystem::path path_ =
+      std::filesystem::temp_directory_path() / fmt::format("reader_benchmark.{}", getpid());
+  clockid_t clock_id_;
+  PageWriter writer_;
+  std::jthread thread_;
+};
 
 void measure_clock_read(benchmark::State& state, clockid_t clock_id) {
   for ([[maybe_unused]] auto iteration : state) {
@@ -55,7 +69,9 @@ void measure_linear_map(benchmark::State& state, clockid_t clock_id) {
 }
 
 /// The arguments and results of the calls.
-struct Context : Handles {
+struct Context {
+  synctree_reader* reader = nullptr;
+  synctree_monitor* monitor = nullptr;
   synctree_reading recent{};
   std::int64_t recent_realtime_ns = 0;
   synctree_reading reading{};
@@ -68,18 +84,23 @@ struct Context : Handles {
   double frequency_bound_ppb = 0;
 };
 
-/// With argument 1, the oscillator is CLOCK_REALTIME, which gets the same reset check as a PHC.
+/// With `phc_check`, the oscillator is CLOCK_REALTIME, which gets the same reset check as a PHC.
+/// Without `mirror`, the reader uses the file, as it does in another IPC namespace.
 void measure_call(benchmark::State& state, synctree_result (*call)(Context&)) {
   constexpr int kBatchSize = 10'000;
-  Context context{state.range() == 1
-                      ? open_locked_page(OscillatorKind::kRealtime, CLOCK_REALTIME)
-                      : open_locked_page(OscillatorKind::kMonotonicRaw, CLOCK_MONOTONIC_RAW)};
+  const bool has_phc_check = state.range(0) == 1;
+  const LivePage page{has_phc_check ? OscillatorKind::kRealtime : OscillatorKind::kMonotonicRaw,
+                      has_phc_check ? CLOCK_REALTIME : CLOCK_MONOTONIC_RAW, state.range(1) == 1};
+  Context context;
+  synctree_open(page.get_path(), &context.reader);
+  synctree_open_monitor(page.get_path(), &context.monitor);
   synctree_result result = SYNCTREE_OK;
   while (result == SYNCTREE_OK && state.KeepRunningBatch(kBatchSize)) {
     result = synctree_read(context.reader, &context.recent);
     context.recent_realtime_ns = read_posix_clock(CLOCK_REALTIME).count();
     for (int index = 0; index < kBatchSize && result == SYNCTREE_OK; ++index)
       result = call(context);
+    if (result == SYNCTREE_ERROR_UNAVAILABLE) result = SYNCTREE_OK;  // The writer was preempted.
   }
   if (result != SYNCTREE_OK) state.SkipWithError(synctree_describe_result(result));
   synctree_close(context.reader);
@@ -89,8 +110,8 @@ void measure_call(benchmark::State& state, synctree_result (*call)(Context&)) {
 #define SYNCTREE_BENCHMARK(name, ...)                                              \
   BENCHMARK_CAPTURE(measure_call, name,                                            \
                     [](Context& context) { return synctree_##name(__VA_ARGS__); }) \
-      ->ArgName("phc_check")                                                       \
-      ->DenseRange(0, 1)
+      ->ArgNames({"phc_check", "mirror"})                                          \
+      ->ArgsProduct({{0, 1}, {1, 0}})
 
 BENCHMARK_CAPTURE(measure_clock_read, monotonic_raw, CLOCK_MONOTONIC_RAW);
 BENCHMARK_CAPTURE(measure_linear_map, monotonic_raw, CLOCK_MONOTONIC_RAW);

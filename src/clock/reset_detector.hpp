@@ -30,6 +30,8 @@ class ResetDetector {
   /// The oscillator and the host clock are each within 100 ppm of the true rate.
   static constexpr double kMaxDivergenceRatio = 200e-6;
 
+  [[nodiscard]] Duration get_host_time() const { return host_time_.load(); }
+
   /// Returns whether `sample.record` applies to the reading from which `offset` was measured.
   /// After a reset, none does until the next lock, so a reader that has seen bounded time is never
   /// given arbitrary time.

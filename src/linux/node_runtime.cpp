@@ -62,7 +62,7 @@ class NodeRuntime::Implementation final : public NodeOutput, public TransportHan
             get_oscillator_kind(runtime_config, oscillator_.get_clock_id()),
             oscillator_.get_device_path(), [this] { return oscillator_.read_device_time(); },
             select_jump_thresholds(node_config.role, runtime_config.steer_phc),
-            saved_state.evidence.has_value()),
+            saved_state.evidence.has_value(), runtime_config.shares_page_mirror),
         released_checkpoint_path_(runtime_config.page_path + ".checkpoint"),
         phc_limits_(runtime_config.steer_phc ? measure_phc_limits(oscillator_, runtime_config)
                                              : PhcLimits{}),

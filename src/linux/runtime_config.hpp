@@ -41,6 +41,9 @@ struct RuntimeConfig {
   std::uint8_t event_dscp = 46;  ///< 0 to 63; 46 is expedited forwarding.
   std::uint8_t general_dscp = 46;
   std::string page_path;  ///< The clock page. Its directory must exist.
+  /// Lets readers avoid a system call. It is off for the lab's hosts of many nodes, which would use
+  /// up the kernel's shared memory segments. See journal/page-mirror.md.
+  bool shares_page_mirror = false;
 
   /// Threads that serve clients, the node's own included: 1 to `kMaxWorkerCount`. Clients are
   /// assigned by address, and each thread admits an equal share of `max_clients`.

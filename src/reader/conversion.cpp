@@ -24,11 +24,15 @@ using synctree::PageSample;
 synctree_result synctree_convert_timestamp(const synctree_reader* reader, int64_t oscillator_ns,
                                            synctree_timestamp* timestamp) {
   if (reader == nullptr || timestamp == nullptr) return SYNCTREE_ERROR_INVALID_ARGUMENT;
-  const synctree::BusErrorScope scope;
+  const Duration device_time{oscillator_ns};
   PageSample sample;
-  synctree_result result = reader->clock.read_sample(sample);
-  if (result == SYNCTREE_OK) result = reader->clock.rewind_sample(Duration{oscillator_ns}, sample);
-  if (result != SYNCTREE_OK) return result;
+  if (!try_read_mirror(*reader, sample) ||
+      reader->mirror_clock.rewind_sample(device_time, sample) != SYNCTREE_OK) {
+    const synctree::BusErrorScope scope;
+    synctree_result result = read_file_sample(*reader, sample);
+    if (result == SYNCTREE_OK) result = reader->clock.rewind_sample(device_time, sample);
+    if (result != SYNCTREE_OK) return result;
+  }
   *timestamp = synctree::make_timestamp(sample, sample.compute_reading());
   return SYNCTREE_OK;
 }
@@ -61,11 +65,10 @@ synctree_result synctree_convert_system_timestamp(const synctree_reader* reader,
 synctree_result synctree_compute_deadline(const synctree_reader* reader, int64_t time_ns,
                                           synctree_deadline* deadline) {
   if (reader == nullptr || deadline == nullptr) return SYNCTREE_ERROR_INVALID_ARGUMENT;
-  const synctree::BusErrorScope scope;
   // In this order, a preemption makes the deadline early, which a second call corrects.
   const Duration monotonic_time = synctree::read_posix_clock(CLOCK_MONOTONIC);
   PageSample sample;
-  const synctree_result result = reader->clock.read_sample(sample);
+  const synctree_result result = read_sample(*reader, sample);
   if (result != SYNCTREE_OK) return result;
   ClockReading reading = sample.compute_reading();
   const synctree::ReferenceTime target{Duration{time_ns}};
@@ -92,9 +95,8 @@ synctree_result synctree_compute_time_to_budget(const synctree_reader* reader, i
   if (reader == nullptr || remaining_ns == nullptr || budget_ns < 0) {
     return SYNCTREE_ERROR_INVALID_ARGUMENT;
   }
-  const synctree::BusErrorScope scope;
   PageSample sample;
-  const synctree_result result = reader->clock.read_sample(sample);
+  const synctree_result result = read_sample(*reader, sample);
   if (result != SYNCTREE_OK) return result;
   // `round_bound_ns` turns a bound that equals the budget into a larger one.
   const double limit_ns = static_cast<double>(budget_ns) * (1 - 1e-15);

@@ -2,6 +2,7 @@
 #include "reader/reader.hpp"
 
 #include <fcntl.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include "reader/boot_check.hpp"
@@ -49,9 +50,8 @@ synctree_result open_oscillator(const OscillatorIdentity& identity, clockid_t& c
                                                                    synctree_reading* reading,
                                                                    double& frequency_bound_ppb) {
   if (reader == nullptr || reading == nullptr) return SYNCTREE_ERROR_INVALID_ARGUMENT;
-  const BusErrorScope scope;
   PageSample sample;
-  const synctree_result result = reader->clock.read_sample(sample);
+  const synctree_result result = read_sample(*reader, sample);
   if (result != SYNCTREE_OK) return result;
   const ClockReading clock = sample.compute_reading();
   *reading = convert_sample(sample, clock);
@@ -60,6 +60,13 @@ synctree_result open_oscillator(const OscillatorIdentity& identity, clockid_t& c
 }
 
 }  // namespace
+
+synctree_result read_file_sample(const synctree_reader& reader, PageSample& sample) {
+  const BusErrorScope scope;
+  const synctree_result result = reader.clock.read_sample(sample);
+  if (result == SYNCTREE_OK) reader.mirror.follow_sample(sample);
+  return result;
+}
 
 }  // namespace synctree
 
@@ -70,9 +77,11 @@ synctree_result synctree_open(const char* page_path, synctree_reader** reader) {
   synctree::PageMapping page;
   clockid_t clock_id{};
   int descriptor = -1;
-  synctree_result result =
-      synctree::open_page(page_path != nullptr ? page_path : SYNCTREE_DEFAULT_PAGE_PATH, page);
+  if (page_path == nullptr) page_path = SYNCTREE_DEFAULT_PAGE_PATH;
+  synctree_result result = synctree::open_page(page_path, page);
   if (result != SYNCTREE_OK) return result;
+  struct stat file_status {};
+  if (stat(page_path, &file_status) != 0) return SYNCTREE_ERROR_SYSTEM;
   result = synctree::open_oscillator(page->oscillator, clock_id, descriptor);
   if (result != SYNCTREE_OK) return result;
   void* const memory = std::malloc(sizeof(synctree_reader));
@@ -81,8 +90,10 @@ synctree_result synctree_open(const char* page_path, synctree_reader** reader) {
     return SYNCTREE_ERROR_SYSTEM;
   }
   const synctree::ClockPage& contents = *page;
-  *reader = new (memory) synctree_reader{
-      {contents, clock_id, synctree::read_time_namespace_id()}, std::move(page), descriptor};
+  *reader = new (memory) synctree_reader{{contents, clock_id, synctree::read_time_namespace_id()},
+                                         std::move(page),
+                                         descriptor,
+                                         synctree::MirrorMapping{file_status.st_uid}};
   return SYNCTREE_OK;
 }
 
@@ -103,9 +114,8 @@ synctree_result synctree_read_with_reason(const synctree_reader* reader, synctre
   if (reader == nullptr || reading == nullptr || reason == nullptr) {
     return SYNCTREE_ERROR_INVALID_ARGUMENT;
   }
-  const synctree::BusErrorScope scope;
   synctree::PageSample sample;
-  const synctree_result result = reader->clock.read_sample(sample);
+  const synctree_result result = read_sample(*reader, sample);
   if (result != SYNCTREE_OK) return result;
   const synctree::ClockReading clock = sample.compute_reading();
   *reading = convert_sample(sample, clock);

@@ -5,6 +5,7 @@
 #include <cstdlib>
 #include <memory>
 
+#include "clock/page/mirror_mapping.hpp"
 #include "clock/page/page_mapping.hpp"
 #include "clock/page/step_detector.hpp"
 #include "clock/page/system_clock.hpp"
@@ -15,10 +16,28 @@ struct synctree_reader {  // NOLINT(readability-identifier-naming): the C API na
   synctree::PageReader clock;
   synctree::PageMapping page;
   int device_descriptor = -1;
+  synctree::MirrorMapping mirror;
+  /// Only for use while `mirror.is_attached()`.
+  synctree::PageReader mirror_clock{mirror.get_page() != nullptr ? *mirror.get_page() : *page,
+                                    clock};
   synctree::StepDetector step_detector{synctree::StepDetector::Reading{}, *page};
 };
 
 namespace synctree {
+
+/// Reads the page's file, which takes a system call, and follows it to the writer's mirror.
+[[nodiscard]] synctree_result read_file_sample(const synctree_reader& reader, PageSample& sample);
+
+[[gnu::always_inline]] [[nodiscard]] inline bool try_read_mirror(const synctree_reader& reader,
+                                                                 PageSample& sample) {
+  return reader.mirror.is_attached() && reader.mirror_clock.try_read_mirror(sample) &&
+         reader.mirror.is_current(sample);
+}
+
+[[gnu::always_inline]] [[nodiscard]] inline synctree_result read_sample(
+    const synctree_reader& reader, PageSample& sample) {
+  return try_read_mirror(reader, sample) ? SYNCTREE_OK : read_file_sample(reader, sample);
+}
 
 [[gnu::always_inline]] inline synctree_reading convert_sample(const PageSample& sample,
                                                               const ClockReading& reading) {

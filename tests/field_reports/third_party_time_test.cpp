@@ -467,38 +467,44 @@ TEST_F(ThirdPartyTime, RelocksIfOnlyTheCounterOfSignedAnnouncesRestarts) {
   EXPECT_TRUE(network.holds_lock(client, server));
 }
 
-TEST_F(ThirdPartyTime, SignedParentAtALowRateIsUsableAgainAfterItsRestart) {
-  std::map<MessageType, std::uint16_t> sequence_ids;
+TEST_F(ThirdPartyTime, SignedStandbyIsUsableAgainAfterItsRestart) {
+  network.add_host(Role::kGrandmaster);
+  // As in ptp4l, a counter starts at 0 with its grant. The key is the server's host number.
+  std::map<int, std::map<MessageType, std::uint16_t>> sequence_ids;
   int cancel_count = 0;
-  edit_request = [&](const Message& request) {
-    if (!request.has_action(NegotiationAction::kCancel)) return true;
-    sequence_ids.clear();
+  network.message_filter = [&](const InFlightPacket& packet, Message& message) {
+    message.session.reset();
+    if (!message.has_action(NegotiationAction::kCancel)) return true;
+    sequence_ids.erase(packet.destination.address.back());
     ++cancel_count;
     return true;
   };
   network.packet_filter = [&, filter = network.packet_filter](InFlightPacket& packet) {
     Message message;
     if (!filter(packet) || !decode_message(packet.payload, message)) return false;
-    if (packet.source != make_endpoint(0)) return true;
+    if (packet.source == make_endpoint(2)) return true;
     if (message.type != MessageType::kDelayResp && message.type != MessageType::kSignaling)
-      message.sequence_id = sequence_ids[message.type]++;
+      message.sequence_id = sequence_ids[packet.source.address.back()][message.type]++;
     packet.payload = samples::sign_as_third_party(message);
     return true;
   };
-  auto& client = network.add_host(Role::kRadio, {0});
+  auto& client = network.add_host(Role::kRadio, {1, 0});
   client.config.port.authentication = samples::make_authentication();
-  client.config.rate_hz = 1;
+  client.config.rate_hz = 8;
   client.start_node();
-  ASSERT_TRUE(network.wait_for_lock(client, server, kFirstLockTimeout));
-  for (int restart_count = 0; restart_count < 8; ++restart_count) {
+  const auto is_standby_usable = [&] {
+    return client.get_status().parents.at(1).condition == SourceCondition::kUsable;
+  };
+  ASSERT_TRUE(network.run_until(is_standby_usable, kFirstLockTimeout));
+  for (int restart_count = 0; restart_count < 30; ++restart_count) {
+    network.run_for(10s);
     server.node.reset();
-    network.run_for(8s + restart_count * 130ms);
-    sequence_ids.clear();
+    network.run_for(8s + restart_count * 70ms);
+    sequence_ids.erase(1);
     cancel_count = 0;
     server.start_node();
-    ASSERT_TRUE(network.wait_for_lock(client, server, kRelockTimeout)) << restart_count;
-    EXPECT_LE(cancel_count, 3) << "one CANCEL for each message type";
-    network.run_for(10s);
+    ASSERT_TRUE(network.run_until(is_standby_usable, kRelockTimeout)) << restart_count;
+    ASSERT_LE(cancel_count, 3) << "one CANCEL for each message type; restart " << restart_count;
   }
 }
 
@@ -515,10 +521,9 @@ TEST_F(ThirdPartyTime, RelayThatRefusesItsParentAsAClientKeepsThatParentsService
     return true;
   };
   const auto send_as_client = [&](const NegotiationTlv& tlv) {
-    network.inject_message(server, relay,
-                           {.type = MessageType::kSignaling,
-                            .target_port = kWildcardPort,
-                            .negotiations = {tlv}});
+    network.inject_message(
+        server, relay,
+        {.type = MessageType::kSignaling, .target_port = kWildcardPort, .negotiations = {tlv}});
   };
   for (int index = 0; index < 80 && !relay.is_locked(); ++index) {
     send_as_client({NegotiationAction::kRequest, MessageType::kAnnounce, 0, 60});

@@ -208,8 +208,7 @@ TEST_F(ClientIdentity, SignedCancelEndsTheGrantsOfASilentClientAndNotifiesIt) {
   EXPECT_TRUE(sent.back().message.has_action(NegotiationAction::kAcknowledgeCancel));
   run_for(2s);
   EXPECT_EQ(get_client_count(), 0);
-  EXPECT_EQ(sent.back().message.negotiations,
-            make_signaling(NegotiationAction::kCancel).negotiations);
+  EXPECT_EQ(sent.back().message.negotiations, make_server_cancellations());
 }
 
 class PartialCancel : public ClientIdentity {

@@ -108,8 +108,7 @@ TEST_F(Negotiation, NoRequestForDelayRespProlongsSyncAtTheFullRate) {
 TEST_F(Negotiation, StandardClientGetsNoDenialOfItsRateFromAServerThatIsNotServing) {
   set_serving(false);
   request_grants(1, kStandardClient);
-  EXPECT_EQ(sent.at(0).message.negotiations,
-            make_signaling(NegotiationAction::kCancel).negotiations);
+  EXPECT_EQ(sent.at(0).message.negotiations, make_server_cancellations());
   request_grants(2, kActiveRadio);
   EXPECT_EQ(sent.at(1).message.negotiations,
             make_signaling(NegotiationAction::kGrant, {}, -4, 0).negotiations);

@@ -73,6 +73,12 @@ class ServerHarness : public PacketSink {
     return sent.size() == sent_count ? 0 : sent.back().message.negotiations.at(2).duration_s;
   }
 
+  static auto make_server_cancellations() {
+    auto cancellations = make_signaling(NegotiationAction::kCancel).negotiations;
+    for (NegotiationTlv& tlv : cancellations) tlv.scope = CancelScope::kSendersService;
+    return cancellations;
+  }
+
   /// Returns the reply, or null if there is none.
   const SentMessage* send_delay_req(std::uint32_t client, std::uint16_t sequence_id,
                                     Duration correction = {}) {

@@ -95,7 +95,7 @@ def bind_client(network):
 
 
 def send_subscription(client, daemon, event_flags=1):
-    """Subscribes for an hour, by default to the port state. Returns the type of the response's TLV."""
+    """Subscribes for an hour. Flag 1 is the port state. Returns the response's TLV type."""
     request = encode_management(SET, SUBSCRIBE_EVENTS, struct.pack("!HB63x", 3600, event_flags))
     client.sendto(request, str(daemon.directory / "management.sock"))
     return struct.unpack_from("!H", client.recv(2048), TLV_OFFSET)[0]

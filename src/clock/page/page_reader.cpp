@@ -5,6 +5,8 @@
 
 #include <cerrno>
 
+#include "clock/page/mirror_mapping.hpp"
+
 namespace synctree {
 
 TimeNamespaceId read_time_namespace_id() {
@@ -21,6 +23,14 @@ bool PageReader::has_other_namespace_offset() const {
   return current.inode != 0 && namespace_id_->inode != 0
              ? current.inode != namespace_id_->inode
              : current.process_id != namespace_id_->process_id;
+}
+
+// Another writer may have steered the PHC since an old mirror, which `guard_` would take for a
+// jump.
+bool PageReader::try_read_phc_mirror(PageSample& sample) const {
+  return read_posix_clock(CLOCK_MONOTONIC_RAW) - page_.reset_detector.get_host_time() <
+             kMaxMirrorAge &&
+         read_sample(sample) == SYNCTREE_OK;
 }
 
 synctree_result PageReader::rewind_sample(Duration device_time, PageSample& sample) const {

@@ -26,6 +26,12 @@ class PageReader {
   PageReader(const ClockPage& page, clockid_t clock_id,
              std::optional<TimeNamespaceId> namespace_id = std::nullopt)
       : page_(page), clock_id_(clock_id), namespace_id_(namespace_id) {}
+  /// Reads the `PageMirror` of the page of `origin`, and shares its memory of earlier reads.
+  PageReader(const ClockPage& mirror, const PageReader& origin)
+      : page_(mirror),
+        clock_id_(origin.clock_id_),
+        namespace_id_(origin.namespace_id_),
+        guard_(origin.guard_) {}
 
   [[nodiscard]] const ClockPage& get_page() const { return page_; }
   [[nodiscard]] clockid_t get_clock_id() const { return clock_id_; }
@@ -56,11 +62,29 @@ class PageReader {
                                                   : SYNCTREE_ERROR_UNAVAILABLE;
   }
 
+  /// As `read_sample`, on a mirror. Returns false if the file must decide.
+  [[gnu::always_inline]] [[nodiscard]] bool try_read_mirror(PageSample& sample) const {
+    if (!is_monotonic(page_.oscillator.kind)) return try_read_phc_mirror(sample);
+    // Only its writer can change a mirror, so no checksum is verified.
+    const auto read_oscillator = [this] { return OscillatorTime{read_posix_clock(clock_id_)}; };
+    return page_.records.read_sample(read_oscillator, sample) == ReadStatus::kOk &&
+           is_software_clock_continuous(sample);
+  }
+
   /// Turns `sample`, a result of `read_sample`, into that of the earlier `device_time`.
   [[nodiscard]] synctree_result rewind_sample(Duration device_time, PageSample& sample) const;
 
  private:
   using Verdict = JumpGuard::Verdict;
+
+  [[nodiscard]] bool try_read_phc_mirror(PageSample& sample) const;
+
+  /// Returns true only if no suspend or time namespace has moved the clock since the last check.
+  [[gnu::always_inline]] [[nodiscard]] bool is_software_clock_continuous(
+      const PageSample& sample) const {
+    return read_coarse_realtime_offset() == page_.realtime_offset.load() &&
+           page_.reset_detector.accepts_record(sample.record);
+  }
 
   /// Call it after a read: the file may be zeroed or truncated at any instant.
   [[nodiscard]] bool is_erased() const {
@@ -105,10 +129,7 @@ class PageReader {
     ReadStatus status{};
     if (is_monotonic(page_.oscillator.kind)) {
       status = read_unchecked();
-      if (read_coarse_realtime_offset() == page_.realtime_offset.load() &&
-          detector.accepts_record(sample.record)) {
-        return status;
-      }
+      if (is_software_clock_continuous(sample)) return status;
       if (status != ReadStatus::kRetired && has_other_namespace_offset()) return std::nullopt;
     } else {
       const Duration before = read_posix_clock(CLOCK_MONOTONIC_RAW);
@@ -145,7 +166,8 @@ class PageReader {
   const ClockPage& page_;
   clockid_t clock_id_;
   std::optional<TimeNamespaceId> namespace_id_;
-  mutable JumpGuard guard_;
+  mutable JumpGuard own_guard_;
+  JumpGuard& guard_ = own_guard_;
   // Values of `read_coarse_realtime_offset`, which every suspend changes: the last at which the
   // suspended time was measured, and the last at which it was zero.
   mutable std::atomic<Duration> measured_offset_{Duration::min()};

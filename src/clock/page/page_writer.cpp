@@ -4,6 +4,7 @@
 
 #include <cerrno>
 #include <cstring>
+#include <memory>
 #include <stdexcept>
 #include <system_error>
 #include <utility>
@@ -73,19 +74,21 @@ std::uint32_t compute_unused_epoch() {
 
 PageWriter::PageWriter(const fs::path& path, OscillatorKind kind, std::string_view device_path,
                        const std::function<OscillatorTime()>& read_clock, JumpThresholds thresholds,
-                       bool has_run_before)
+                       bool has_run_before, bool shares_mirror)
     : read_clock_(read_clock),
       lost_time_path_(path.string() + ".reset"),
       monitor_(thresholds, {}),
       file_(path),
-      page_(file_.get_page()) {
+      page_(file_.get_page()),
+      backup_(shares_mirror) {
+  if (page_ != nullptr) PageMirror::retire_mirror(page_->records.get_newest_record().mirror_key);
   const OscillatorIdentity identity = make_identity(kind, device_path);
   if (page_ == nullptr || !continue_page(identity)) {
     // An application that reopens the page must not take the new time for that of the old epoch.
     std::uint32_t epoch = has_run_before || file_.had_writer() ? compute_unused_epoch() : 0;
     if (backup_->oscillator.boot_id == identity.boot_id && has_verified_record(*backup_))
       epoch = get_record().epoch + 1;
-    backup_ = std::make_unique<ClockPage>();
+    std::construct_at(backup_.get());
     backup_->records.set_initial_epoch(epoch);
     backup_->oscillator = identity;
     backup_->forecasts.store_forecast({});
@@ -147,20 +150,27 @@ bool PageWriter::commit_record(ClockRecord record) {
   const std::uint64_t generation = backup_->records.get_generation() + 1;
   record.checksum = record.compute_checksum(generation);
   page_->generation_end = backup_->generation_end = generation + 1;
+  record.mirror_key = backup_.get_key();
+  // Both copies have the pending mark before the oscillator is read.
   OscillatorTime commit_time;
-  std::ignore =
-      page_->records.publish_record(record, [&] { return commit_time = read_oscillator(); });
-  return backup_->records.publish_record(record, [&] { return commit_time; });
+  return backup_->records.publish_record(record, [&] {
+    std::ignore =
+        page_->records.publish_record(record, [&] { return commit_time = read_oscillator(); });
+    return commit_time;
+  });
 }
 
 void PageWriter::repair_memory() {
-  if (!has_equal_bytes(*page_, *backup_)) file_.detach_file(*backup_);
+  if (has_equal_bytes(*page_, *backup_)) return;
+  file_.detach_file(*backup_);
+  backup_.renew_key();
 }
 
 bool PageWriter::restore_file() {
   repair_memory();
   if (file_.is_published()) return false;
   file_.publish_contents(*backup_);
+  backup_.renew_key();
   return true;
 }
 

@@ -3,11 +3,11 @@
 
 #include <filesystem>
 #include <functional>
-#include <memory>
 #include <string_view>
 
 #include "clock/oscillator_monitor.hpp"
 #include "clock/page/page_file.hpp"
+#include "clock/page/page_mirror.hpp"
 
 namespace synctree {
 
@@ -18,10 +18,11 @@ class PageWriter final : public ClockPublisher {
   /// it atomically. Excludes every other writer of the page. `device_path` is empty unless the
   /// clock is a PHC. `read_clock` reads the clock itself, with any adjustments. Throws
   /// `std::runtime_error` on failure. The file outlives the writer. `has_run_before` says that
-  /// there may have been a page, even if its directory shows no trace of one.
+  /// there may have been a page, even if its directory shows no trace of one. `shares_mirror`
+  /// offers readers a `PageMirror`, which takes one of the host's few thousand segments.
   PageWriter(const std::filesystem::path& path, OscillatorKind kind, std::string_view device_path,
              const std::function<OscillatorTime()>& read_clock, JumpThresholds thresholds = {},
-             bool has_run_before = false);
+             bool has_run_before = false, bool shares_mirror = false);
 
   [[nodiscard]] bool publish_record(const ClockRecord& record) override;
   [[nodiscard]] ReferenceTime select_first_time(OscillatorTime activation_time,
@@ -47,7 +48,7 @@ class PageWriter final : public ClockPublisher {
   [[nodiscard]] AdjustmentWriter get_adjustment_writer() {
     return {backup_->adjustments, &page_->adjustments};
   }
-  /// Returns the private copy of the page.
+  /// Returns the writer's own copy of the page.
   [[nodiscard]] const ClockPage& get_page() const { return *backup_; }
 
   /// See `PageAppendix`.
@@ -76,7 +77,7 @@ class PageWriter final : public ClockPublisher {
   PageFile file_;
   ClockPage* page_;
   /// What the page must contain. No other process can change it.
-  std::unique_ptr<ClockPage> backup_ = std::make_unique<ClockPage>();
+  PageMirror backup_;
 };
 
 }  // namespace synctree

@@ -402,6 +402,7 @@ void read_paths(const TomlTable& root, const std::filesystem::path& config_path,
     return path;
   };
   config.runtime.page_path = read_distinct_path("clock_page", SYNCTREE_DEFAULT_PAGE_PATH);
+  config.runtime.shares_page_mirror = true;
   config.control_socket_path = read_distinct_path("control_socket", kDefaultControlSocketPath);
   config.management_socket_path = read_distinct_path("management_socket", "");
   const std::string& page_path = config.runtime.page_path;

@@ -107,9 +107,8 @@ bool ManagementSocket::answer_request(const FileDescriptor& receiver) {
   const ManagedNode node = read_node_();
   notify_subscribers(node);
   const std::vector<std::uint8_t> response = answer_management_request(
-      std::span(request).first(size), node, [&](const Subscription& subscription) {
-        return update_subscription(address, subscription);
-      });
+      std::span(request).first(size), node,
+      [&](const Subscription& subscription) { return update_subscription(address, subscription); });
   if (!response.empty()) send_datagram(address, response);
   return true;
 }
@@ -158,7 +157,8 @@ void ManagementSocket::update_watchdog() {
     for (std::size_t index = 0; index < kEventDataSets.size(); ++index) {
       if (!subscriber.events[index]) continue;
       notifications.emplace_back(
-          address, encode_notification({node_config_}, kEventDataSets.at(index), subscriber.identity));
+          address,
+          encode_notification({node_config_}, kEventDataSets.at(index), subscriber.identity));
     }
   }
   if (watchdog_ && watchdog_->set_notifications(notifications)) return;

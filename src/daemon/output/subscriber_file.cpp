@@ -19,7 +19,7 @@ SubscriberTable load_subscribers(const std::string& path) {
       subscribers[{address.begin(), address.end()}] = {
           {entry.at("clock_identity"), entry.at("port_number")},
           MonotonicTime{Duration{entry.at("expiry_ns").get<std::int64_t>()}},
- entry.value("events", 1U)};  // Release 0.7.0 notifies only the port state.
+          entry.value("events", 1U)};  // Release 0.7.0 notifies only the port state.
     }
     return subscribers;
   } catch (const std::exception&) {

@@ -24,7 +24,8 @@ namespace {
   close_range(low + 1, high - 1, 0);
   close_range(high + 1, ~0U, 0);
 
-  std::array<SubscriberWatchdog::Notification, kMaxSubscriberCount * kEventDataSets.size()> notifications;
+  std::array<SubscriberWatchdog::Notification, kMaxSubscriberCount * kEventDataSets.size()>
+      notifications;
   std::size_t count = 0;
   pollfd request{.fd = channel, .events = POLLIN};
   while (poll(&request, 1, kLeaseDuration / 1ms) > 0) {

@@ -70,7 +70,8 @@ std::vector<std::uint8_t> answer_management_request(
     answer.error_id = kNotSupportedError;
   } else if (query.action == ManagementAction::kSet &&
              management_id == ManagementId::kSubscribeEvents) {
-    const std::optional<Subscription> subscription = read_subscription(request.source_port, query.data);
+    const std::optional<Subscription> subscription =
+        read_subscription(request.source_port, query.data);
     if (!subscription) {
       answer.error_id = kNotSupportedError;
     } else if (handle_subscription(*subscription)) {
@@ -88,7 +89,7 @@ std::vector<std::uint8_t> answer_management_request(
 }
 
 std::vector<std::uint8_t> encode_notification(const ManagedNode& node, ManagementId management_id,
-                                                   PortIdentity subscriber) {
+                                              PortIdentity subscriber) {
   MessageBuffer data_buffer;
   ByteWriter data(data_buffer);
   std::ignore = write_data_set(data, management_id, node);

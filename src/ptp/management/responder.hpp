@@ -33,7 +33,8 @@ using SubscriptionHandler = std::function<bool(const Subscription&)>;
 [[nodiscard]] std::vector<std::uint8_t> answer_management_request(
     std::span<const std::uint8_t> payload, const ManagedNode& node,
     const SubscriptionHandler& handle_subscription);
-[[nodiscard]] std::vector<std::uint8_t> encode_notification(const ManagedNode& node, ManagementId management_id,
-                                                                 PortIdentity subscriber);
+[[nodiscard]] std::vector<std::uint8_t> encode_notification(const ManagedNode& node,
+                                                            ManagementId management_id,
+                                                            PortIdentity subscriber);
 
 }  // namespace synctree

@@ -38,7 +38,8 @@ constexpr std::uint16_t kFirstEphemeralPort = 32'768;
 
 bool is_for_server(const NegotiationTlv& negotiation) {
   return negotiation.action == NegotiationAction::kRequest ||
-         (negotiation.action == NegotiationAction::kCancel && negotiation.scope != CancelScope::kSendersService);
+         (negotiation.action == NegotiationAction::kCancel &&
+          negotiation.scope != CancelScope::kSendersService);
 }
 
 bool is_supported_rate(const NegotiationTlv& request) {
@@ -260,11 +261,11 @@ void Negotiator::cancel_previous_identity(const Endpoint& client, const Message&
       !has_request(message, MessageType::kAnnounce)) {
     return;
   }
-  port_.send_message(client,
-                     {.type = MessageType::kSignaling,
-                      .sequence_id = message.sequence_id,
-                      .target_port = message.source_port,
-                      .negotiations = {NegotiationTlv::make_cancel(MessageType::kAnnounce, CancelScope::kSendersService)}});
+  port_.send_message(client, {.type = MessageType::kSignaling,
+                              .sequence_id = message.sequence_id,
+                              .target_port = message.source_port,
+                              .negotiations = {NegotiationTlv::make_cancel(
+                                  MessageType::kAnnounce, CancelScope::kSendersService)}});
 }
 
 void Negotiator::handle_new_client(MonotonicTime now, Grantee candidate, const Message& message,

@@ -165,7 +165,8 @@ void GrantClient::handle_signaling(MonotonicTime now, const Message& message) {
       if (message.premises && message.sequence_id == sequence_id_ && grant->is_pending)
         premises_ = message.premises;
       if (!is_resume_grant(now, tlv)) handle_answer(now, message, tlv, *grant);
-    } else if (tlv.action == NegotiationAction::kCancel && !is_from_client && tlv.scope != CancelScope::kReceiversService) {
+    } else if (tlv.action == NegotiationAction::kCancel && !is_from_client &&
+               tlv.scope != CancelScope::kReceiversService) {
       grant->revoke();
       acknowledgement.negotiations.push_back(
           {NegotiationAction::kAcknowledgeCancel, tlv.message_type});
@@ -236,7 +237,8 @@ void GrantClient::cancel_grants() {
   Message cancellation;
   for (Grant& grant : grants_) {
     if (grant.expiry == MonotonicTime::min()) continue;
-    cancellation.negotiations.push_back(NegotiationTlv::make_cancel(grant.message_type, CancelScope::kReceiversService));
+    cancellation.negotiations.push_back(
+        NegotiationTlv::make_cancel(grant.message_type, CancelScope::kReceiversService));
     grant.revoke();
     if (needs_single_requests()) send_signaling(std::exchange(cancellation, {}));
   }
