@@ -11,6 +11,7 @@ namespace {
 
 constexpr double kMaxRadioRateShare = 1.25;
 constexpr double kMaxRelayRateShare = 2;
+constexpr double kRelaySurveyRateHz = 128;
 
 template <typename Value, std::size_t Size>
 void push_front(std::array<Value, Size>& values, Value value) {
@@ -71,6 +72,7 @@ std::uint32_t ExchangeMonitor::observe_sample(ScenarioTime time, const Published
         get_node_name(*scenario_, status.parent));
   }
   if (status.parent != parent_ || !status.is_locked()) locked_on_parent_since_ = time;
+  if (!status.is_locked()) unlocked_time_ = time;
   parent_ = status.parent;
   active_counts_.front() += active_count;
   if (time >= second_end_) close_second(time);
@@ -91,6 +93,7 @@ void ExchangeMonitor::record_total_share(const Extremum& share) {
 
 std::optional<Extremum> ExchangeMonitor::find_max_rate_share(const NetworkHistory& history) const {
   std::optional<Extremum> maximum = max_share_;
+  const bool is_radio = scenario_->nodes[node_].role == Role::kRadio;
   for (auto [span, share] : peaks_) {
     SpanSet surveys;
     double survey_rate_hz = 0;
@@ -102,7 +105,8 @@ std::optional<Extremum> ExchangeMonitor::find_max_rate_share(const NetworkHistor
       for (const Span& survey : list_survey_spans(*scenario_, node_, parent, service)) {
         link_surveys += Span(survey.lower(), survey.upper() + lag);
       }
-      if (intersects(link_surveys, span)) survey_rate_hz += kSurveyRateHz;
+      if (intersects(link_surveys, span))
+        survey_rate_hz += is_radio ? kSurveyRateHz : kRelaySurveyRateHz;
       surveys += link_surveys;
     }
     if (contains(surveys, span)) share.value -= survey_rate_hz / scenario_->get_rate_hz(node_);
@@ -118,7 +122,9 @@ void ExchangeMonitor::close_second(ScenarioTime time) {
     const double expected_count = rate_hz * to_seconds(time - close_times_[counts.size()]);
     return Extremum{std::reduce(counts.begin(), counts.end()) / expected_count, node_, time};
   };
-  if (close_times_.back() > scenario_->warmup) record_total_share(compute_share(total_counts_));
+  // The second after a lock is left out: the standbys' grants are still being lowered.
+  if (close_times_.back() > std::max(scenario_->warmup, unlocked_time_ + 1s))
+    record_total_share(compute_share(total_counts_));
   // The first second with a parent is left out: the grant is still being raised to the full rate.
   const Span window(close_times_[active_counts_.size()], time);
   if (parent_ != kNoNode &&

@@ -27,8 +27,8 @@ class ExchangeMonitor {
 
   /// The lowest rate with an unchanged, reachable parent in any 5 s, over the configured rate.
   [[nodiscard]] const std::optional<Extremum>& get_min_rate_share() const { return min_share_; }
-  /// The highest rate with all candidates together in any 10 s, over the configured rate.
-  /// Up to `kSurveyRateHz` for each link that needs a survey is left out.
+  /// The highest rate with all candidates together in any 10 s of lock, over the configured rate.
+  /// Up to the highest survey rate for each link that needs a survey is left out.
   [[nodiscard]] std::optional<Extremum> find_max_rate_share(const NetworkHistory& history) const;
   /// Empty in a scenario without a `reconfigure` event.
   [[nodiscard]] const ExchangeSeconds& get_exchange_seconds() const { return exchange_seconds_; }
@@ -60,6 +60,7 @@ class ExchangeMonitor {
   NodeIndex node_;
   NodeIndex parent_ = kNoNode;
   ScenarioTime locked_on_parent_since_{};
+  ScenarioTime unlocked_time_{};  ///< Of the last sample without a lock.
   ScenarioTime second_end_ = 1s;
   boost::container::small_vector<Candidate, 3> candidates_;
   /// Exchanges in each of the last seconds, newest first.

@@ -30,7 +30,8 @@ enum class LifecycleEvent : std::uint8_t {
   kResumed,
   kReferenceLost,
   kReferenceRestored,  ///< The grandmaster is told that its reference is back.
-  /// The relay sent its first packet since `kStarted` for which `is_service_packet` holds.
+  /// The relay sent its first packet since `kStarted` for which `ServiceDetector::is_service`
+  /// holds.
   kFirstService,
 };
 

@@ -1,6 +1,8 @@
 // Classifies PTP datagrams for the checker. Header-only, and independent of the product's codec.
 #pragma once
 
+#include <algorithm>
+#include <array>
 #include <cstddef>
 #include <cstdint>
 #include <span>
@@ -24,6 +26,23 @@ inline constexpr std::size_t kFirstTlvOffset = 44;  ///< In Sync and in Signalin
 inline constexpr std::size_t kTlvHeaderSize = 4;
 inline constexpr std::size_t kGrantDurationOffset = 6;
 inline constexpr std::size_t kGrantTlvSize = 12;
+inline constexpr std::size_t kPortIdentitySize = 10;
+inline constexpr unsigned kExtensionTlv = 0x8000;
+inline constexpr unsigned kTruncatedTlv = 0x10000;  ///< No type on the wire.
+inline constexpr std::array<std::uint8_t, 4> kItemPrefix{0x02, 0x53, 0x54, 0x01};
+inline constexpr std::size_t kItemHeaderSize = 6;
+
+/// One of synctree's extension TLVs.
+struct Item {
+  unsigned number = 0;
+  std::size_t size = 0;
+};
+inline constexpr Item kSessionItem{1, 2};
+inline constexpr Item kReplyItem{2, 24};
+inline constexpr Item kRawTimestampItem{3, 8};
+inline constexpr Item kFreshnessItem{5, 32};
+inline constexpr Item kLinkItem{8, 66};
+inline constexpr Item kPremisesItem{10, 30};
 
 [[nodiscard]] inline unsigned read_uint16(std::span<const std::uint8_t> bytes, std::size_t offset) {
   return static_cast<unsigned>(bytes[offset]) << 8U | bytes[offset + 1];
@@ -33,15 +52,37 @@ inline constexpr std::size_t kGrantTlvSize = 12;
   return payload[0] & 0x0FU;
 }
 
-[[nodiscard]] inline bool contains_grant(std::span<const std::uint8_t> payload) {
-  for (std::size_t offset = kFirstTlvOffset; offset + kGrantTlvSize <= payload.size();
-       offset += kTlvHeaderSize + read_uint16(payload, offset + 2)) {
-    const std::size_t duration_offset = offset + kGrantDurationOffset;
-    const bool is_denial = read_uint16(payload, duration_offset) == 0 &&
-                           read_uint16(payload, duration_offset + 2) == 0;
-    if (read_uint16(payload, offset) == kGrantTlv && !is_denial) return true;
+struct Tlv {
+  unsigned type = 0;
+  std::span<const std::uint8_t> value;
+
+  [[nodiscard]] bool is_item(Item item) const {
+    return type == kExtensionTlv && value.size() == kItemHeaderSize + item.size &&
+           read_uint16(value, kItemPrefix.size()) == item.number &&
+           std::ranges::equal(value.first(kItemPrefix.size()), kItemPrefix);
+  }
+};
+
+/// Returns whether `predicate` holds for a TLV of `payload`, which is no Announce. Bytes that form
+/// no whole TLV count as one of type `kTruncatedTlv`.
+[[nodiscard]] bool has_tlv(std::span<const std::uint8_t> payload, auto predicate) {
+  const std::size_t offset =
+      kFirstTlvOffset + (read_message_type(payload) == kDelayResp ? kPortIdentitySize : 0);
+  for (auto rest = payload.subspan(std::min(offset, payload.size())); !rest.empty();) {
+    if (rest.size() < kTlvHeaderSize || rest.size() < kTlvHeaderSize + read_uint16(rest, 2))
+      return predicate(Tlv{kTruncatedTlv, rest});
+    const Tlv tlv{read_uint16(rest, 0), rest.subspan(kTlvHeaderSize, read_uint16(rest, 2))};
+    if (predicate(tlv)) return true;
+    rest = rest.subspan(kTlvHeaderSize + tlv.value.size());
   }
   return false;
+}
+
+/// A denial has a duration of zero.
+[[nodiscard]] inline bool is_grant(const Tlv& tlv) {
+  constexpr std::size_t kOffset = kGrantDurationOffset - kTlvHeaderSize;
+  return tlv.type == kGrantTlv && kTlvHeaderSize + tlv.value.size() >= kGrantTlvSize &&
+         (read_uint16(tlv.value, kOffset) != 0 || read_uint16(tlv.value, kOffset + 2) != 0);
 }
 
 }  // namespace ptp_layout
@@ -50,7 +91,7 @@ inline constexpr std::size_t kGrantTlvSize = 12;
 [[nodiscard]] inline bool is_service_packet(std::span<const std::uint8_t> payload) {
   if (payload.size() < ptp_layout::kFirstTlvOffset) return false;
   const unsigned type = ptp_layout::read_message_type(payload);
-  if (type == ptp_layout::kSignaling) return ptp_layout::contains_grant(payload);
+  if (type == ptp_layout::kSignaling) return ptp_layout::has_tlv(payload, ptp_layout::is_grant);
   return type == ptp_layout::kSync || type == ptp_layout::kFollowUp ||
          type == ptp_layout::kDelayResp || type == ptp_layout::kAnnounce;
 }
@@ -62,13 +103,20 @@ inline constexpr std::size_t kGrantTlvSize = 12;
 
 /// Returns true if `payload` answers a Delay_Req: a Delay_Resp, or the Sync of a short exchange,
 /// which is the only Sync with a TLV other than AUTHENTICATION and with twoStepFlag clear.
-[[nodiscard]] inline bool completes_exchange(std::span<const std::uint8_t> payload) {
+[[nodiscard]] inline bool is_reply(std::span<const std::uint8_t> payload) {
   if (payload.size() < ptp_layout::kFirstTlvOffset + ptp_layout::kTlvHeaderSize) return false;
   const unsigned type = ptp_layout::read_message_type(payload);
   if (type != ptp_layout::kSync) return type == ptp_layout::kDelayResp;
   if ((payload[ptp_layout::kFlagFieldOffset] & ptp_layout::kTwoStepFlag) != 0) return false;
   return ptp_layout::read_uint16(payload, ptp_layout::kFirstTlvOffset) !=
          ptp_layout::kAuthenticationTlv;
+}
+
+/// Returns true for a reply that is not link-only. Only such a reply lets a node follow its sender.
+[[nodiscard]] inline bool completes_exchange(std::span<const std::uint8_t> payload) {
+  return is_reply(payload) && !ptp_layout::has_tlv(payload, [](const ptp_layout::Tlv& tlv) {
+           return tlv.is_item(ptp_layout::kLinkItem);
+         });
 }
 
 }  // namespace synctree::lab

@@ -102,11 +102,13 @@ TimestampOutcome NodePort::request_transmit_timestamp(ScenarioTime egress_time,
   return {.has_slot = true, .ready_time = ready_time};
 }
 
-void NodePort::record_sent_packet(std::span<const std::uint8_t> payload) {
+void NodePort::record_sent_packet(const Datagram& datagram) {
+  const std::span<const std::uint8_t> payload = datagram.get_payload();
   ++counters_.sent_count;
-  if (completes_exchange(payload)) ++counters_.reply_count;
+  if (is_reply(payload)) ++counters_.reply_count;
   ScenarioTime unset = kNever;
-  if (counters_.first_service_time.load() == unset && is_service_packet(payload)) {
+  if (counters_.first_service_time.load() == unset && is_service_packet(payload) &&
+      service_detector_.is_service(find_link(to_node_index(datagram.address)).value(), payload)) {
     counters_.first_service_time.compare_exchange_strong(unset, get_device().read_true_time());
   }
 }
@@ -119,6 +121,7 @@ void NodePort::record_received_packet(Duration host_delay) {
 
 void NodePort::record_delivered_packet(std::uint32_t link_index,
                                        std::span<const std::uint8_t> payload) {
+  service_detector_.observe_received_packet(link_index, payload);
   if (is_delay_request(payload)) ++counters_.request_count;
   if (completes_exchange(payload)) ++exchange_counts_[link_index];
 }

@@ -4,6 +4,7 @@
 #include <optional>
 #include <vector>
 
+#include "lab/checker/service_detector.hpp"
 #include "lab/device/host_socket.hpp"
 #include "lab/shared_state/shared_state.hpp"
 
@@ -33,7 +34,7 @@ class NodePort {
   [[nodiscard]] TimestampOutcome request_transmit_timestamp(ScenarioTime egress_time,
                                                             std::span<const std::uint8_t> payload);
 
-  void record_sent_packet(std::span<const std::uint8_t> payload);
+  void record_sent_packet(const Datagram& datagram);
   /// `host_delay` is the receive time in the host's kernel minus the modelled arrival time.
   void record_received_packet(Duration host_delay);
   void record_delivered_packet(std::uint32_t link_index, std::span<const std::uint8_t> payload);
@@ -58,6 +59,7 @@ class NodePort {
   RandomStream timestamp_random_;
   std::vector<ScenarioTime> slot_release_times_;
   std::uint64_t packet_count_ = 0;
+  ServiceDetector service_detector_;  ///< By link index.
 };
 
 }  // namespace synctree::lab

@@ -135,13 +135,13 @@ std::optional<sockaddr_in> SimulatedSocket::find_destination(const msghdr& messa
 void SimulatedSocket::send_batch(std::span<Datagram> datagrams) {
   if (datagrams.empty()) return;
   // Recorded first, because a crash may end the process at any instruction.
-  for (const Datagram& datagram : datagrams) node_->port.record_sent_packet(datagram.get_payload());
+  for (const Datagram& datagram : datagrams) node_->port.record_sent_packet(datagram);
   send_datagrams(descriptor_, datagrams);
   for (const Datagram& datagram : datagrams) queue_transmit_timestamp(datagram);
 }
 
 void SimulatedSocket::bundle_packet(Datagram& datagram, const sockaddr_in& destination) {
-  node_->port.record_sent_packet(datagram.get_payload());
+  node_->port.record_sent_packet(datagram);
   datagram.egress_time = get_device().read_true_time();
   const PacketHeader header{datagram.egress_time,       node_->index,
                             to_node_index(destination), local_address_.sin_port,

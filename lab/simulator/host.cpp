@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "lab/checker/wire_observation.hpp"
 #include "lab/model/config_edits.hpp"
 #include "lab/model/gnss_receiver.hpp"
 
@@ -162,6 +161,7 @@ void Host::record_lifecycle_event(LifecycleEvent event, const char* description)
 void Host::start_process() {
   port_.discard_input(time_);
   has_served_ = false;
+  port_.get_service_detector() = {};
   start_time_ = time_;
   save_time_ = time_ + kFirstSaveDelay;
   page_check_time_ = kNever;
@@ -295,7 +295,9 @@ void Host::schedule_wake_up() {
 }
 
 void Host::send_packet(const OutgoingPacket& packet) {
-  if (role_ == Role::kRelay && !has_served_ && is_service_packet(packet.payload)) {
+  if (role_ == Role::kRelay && !has_served_ &&
+      port_.get_service_detector().is_service(
+          kSimulatedAddresses.to_node_index(packet.destination.address), packet.payload)) {
     has_served_ = true;
     if (page_.is_rejecting_reads()) page_.take_sample(time_, oscillator_);
     record_lifecycle_event(LifecycleEvent::kFirstService, "first_service");

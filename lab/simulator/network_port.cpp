@@ -198,6 +198,7 @@ void NetworkPort::deliver_datagram(Instant now, Datagram& datagram, NodeProcess&
            datagram.correction_ns});
     }
   }
+  if (is_server_) service_detector_.observe_received_packet(datagram.sender, packet.payload);
   if (!datagram.is_duplicate && completes_exchange(packet.payload)) {
     context_.checker.observe_exchanges(node_, datagram.sender);
   }

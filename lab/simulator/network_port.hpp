@@ -4,6 +4,7 @@
 #include <boost/container/small_vector.hpp>
 #include <vector>
 
+#include "lab/checker/service_detector.hpp"
 #include "lab/model/oscillator.hpp"
 #include "lab/model/path.hpp"
 #include "lab/model/transparent_clock.hpp"
@@ -28,6 +29,8 @@ class NetworkPort {
   void drop_overflow(ScenarioTime time) { drop_arrived(time, socket_capacity_); }
   /// Drops all transmit timestamps, and the packets that are ready at `time`.
   void discard_input(ScenarioTime time);
+
+  [[nodiscard]] ServiceDetector& get_service_detector() { return service_detector_; }
 
   // Each returns `kNever` if its queue is empty.
   [[nodiscard]] ScenarioTime find_next_arrival_time() const;
@@ -86,6 +89,7 @@ class NetworkPort {
   boost::container::small_vector<DatagramPointer, 4> datagrams_;
   boost::container::small_vector<PendingTimestamp, 3> timestamps_;
   boost::container::small_vector<NodeIndex, 4> peers_;  ///< Ascending.
+  ServiceDetector service_detector_;
 };
 
 }  // namespace synctree::lab

@@ -26,9 +26,13 @@ bool Candidate::update_service(MonotonicTime now) {
   const bool is_between_exchanges =
       session_.get_unanswered_count() < 2 && grant_client.is_granted(now);
   service_failure_.reset();
-  if (!reply || (now >= reply->get_edge_expiry() && !is_between_exchanges)) {
+  const std::optional<LinkReply>& link_reply = session_.get_link_reply();
+  is_measured_ = link_reply && (now < link_reply->get_expiry() || is_between_exchanges);
+  if (!is_measured_) {
     service_failure_ =
         grant_client.is_denied() ? SourceCondition::kDenied : SourceCondition::kNoResponse;
+  } else if (!reply || session_.is_link_only()) {
+    service_failure_ = SourceCondition::kDenied;
   } else if (reply->has_lost_reference()) {
     service_failure_ = SourceCondition::kReferenceLost;
   } else if (session_.get_config()

@@ -24,6 +24,8 @@ class Candidate {
   [[nodiscard]] HoldDown& get_hold_down() { return hold_down_; }
   [[nodiscard]] SourceCondition get_condition() const { return condition_; }
   [[nodiscard]] bool is_answering() const { return !service_failure_; }
+  /// Returns whether the parent answers with raw timestamps, but without time.
+  [[nodiscard]] bool is_link_only() const { return is_measured_ && session_.is_link_only(); }
   /// The members below that read the reply or the set need this.
   [[nodiscard]] bool is_available() const { return is_answering() && bound_.get_set(); }
   [[nodiscard]] const ParentReply& get_reply() const { return session_.get_reply().value(); }
@@ -62,6 +64,7 @@ class Candidate {
   std::optional<SourceCondition> service_failure_ = SourceCondition::kNoResponse;
   /// The condition that a parent in holdover would have with a lease, before the first lock.
   SourceCondition holdover_condition_ = SourceCondition::kNoResponse;
+  bool is_measured_ = false;  ///< Replies of either kind arrive.
   bool is_within_budget_ = false;
   bool can_start_holdover_ = false;
   double bound_ns_ = 0;

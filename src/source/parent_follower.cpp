@@ -152,6 +152,7 @@ void ParentFollower::select_parent(Instant now) {
 }
 
 TimeState ParentFollower::decide_state(Instant now, const ClockRecord& record, bool has_locked) {
+  scheduler_.record_lock_state(now.monotonic, now.oscillator < record.lock_expiry);
   select_parent(now);
   const Candidate* const active = selector_.get_active();
   // A reference whose declared error exceeds the budget only limits a holdover.

@@ -13,16 +13,21 @@ constexpr double kRelayStandbyShare = 0.9;
 constexpr Duration kTrialDuration = 1s;
 constexpr int kProbedStandbyCount = 2;
 constexpr double kExchangesBetweenProbes = 56;
-constexpr double kMaxSurveyRateHz = 64;
+/// A relay's margin adds to the bound of its whole subtree, and relays are few.
+constexpr double kMaxRelaySurveyRateHz = 128;
+constexpr double kMaxRadioSurveyRateHz = 64;
+/// After this time at the full rate, a link's rate interval is limited by the oscillators' drift.
+constexpr Duration kAcquisitionDuration = 60s;
 
 /// Returns a rate that a grant can state, or 0 if the link needs no survey. A source that is not
 /// needed now gets that rate only for its first survey.
-double compute_survey_rate(const Candidate& source, bool is_needed) {
-  if (!source.is_answering()) return 0;
+double compute_survey_rate(const Candidate& source, bool is_needed, bool is_relay) {
+  if (!source.is_answering() && !source.is_link_only()) return 0;
   const FloorSurvey* const survey = source.get_bound().get_link().value().get_survey();
   if (survey == nullptr || (!is_needed && survey->compute_progress() == 1)) return 0;
   const double rate_hz = survey->compute_useful_rate_hz();
-  return rate_hz > 0 ? std::min(std::exp2(std::ceil(std::log2(rate_hz))), kMaxSurveyRateHz) : 0;
+  const double max_rate_hz = is_relay ? kMaxRelaySurveyRateHz : kMaxRadioSurveyRateHz;
+  return rate_hz > 0 ? std::min(std::exp2(std::ceil(std::log2(rate_hz))), max_rate_hz) : 0;
 }
 
 bool has_survey(const Candidate& source) {
@@ -54,8 +59,13 @@ void RequestScheduler::send_requests(MonotonicTime now, Duration tick_period,
         (!is_primary &&
          (has_working_parent || session.get_grant_client().get_grant_age(now) > kTrialDuration));
     double rate_hz = is_primary ? config_.rate_hz : compute_standby_rate(*source, primary);
-    rate_hz =
-        std::max(rate_hz, compute_survey_rate(*source, is_primary || !primary.is_within_budget()));
+    // The server has reserved the base rate for a standby.
+    if (is_acquiring(now, *source)) {
+      rate_hz =
+          std::max(rate_hz, std::min(config_.rate_hz, get_base_rate_hz({.is_relay = is_relay})));
+    }
+    rate_hz = std::max(
+        rate_hz, compute_survey_rate(*source, is_primary || !primary.is_within_budget(), is_relay));
     max_rate_hz_ = std::max(max_rate_hz_, rate_hz);
     session.set_acquiring(is_primary && source->get_condition() != SourceCondition::kUsable);
     session.send_requests(
@@ -65,7 +75,8 @@ void RequestScheduler::send_requests(MonotonicTime now, Duration tick_period,
          .session = {.is_relay = is_relay,
                      .is_standby = is_standby,
                      .short_exchange = !has_keyless_clocks && session.can_use_short_exchange(),
-                     .accepts_sparse_timestamps = !has_survey(*source)}});
+                     .accepts_sparse_timestamps = !has_survey(*source),
+                     .accepts_link_only = true}});
     replacement_time_ = std::min(replacement_time_, session.get_replacement_time());
   }
 }
@@ -76,6 +87,18 @@ void RequestScheduler::send_replacements(MonotonicTime now) {
     source->get_session().send_replacement(now);
     replacement_time_ = std::min(replacement_time_, source->get_session().get_replacement_time());
   }
+}
+
+void RequestScheduler::record_lock_state(MonotonicTime now, bool is_locked) {
+  is_locked_ = is_locked;
+  if (is_locked) lock_time_ = now;
+}
+
+// Any candidate may be the first to lock the node, and a first lock needs a majority of them.
+bool RequestScheduler::is_acquiring(MonotonicTime now, const Candidate& source) const {
+  const GrantClient& grant_client = source.get_session().get_grant_client();
+  return !is_locked_ && (now < lock_time_ + kAcquisitionDuration ||
+                         grant_client.get_grant_age(now) < kAcquisitionDuration);
 }
 
 double RequestScheduler::compute_standby_rate(const Candidate& standby,

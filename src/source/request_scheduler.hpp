@@ -17,6 +17,8 @@ class RequestScheduler {
   void send_requests(MonotonicTime now, Duration tick_period, const Candidate& primary,
                      bool has_working_parent, bool follows_reference);
   void send_replacements(MonotonicTime now);
+  /// Call at each decision.
+  void record_lock_state(MonotonicTime now, bool is_locked);
 
   [[nodiscard]] MonotonicTime get_replacement_time() const { return replacement_time_; }
   /// Returns the highest rate of the last `send_requests`.
@@ -25,11 +27,14 @@ class RequestScheduler {
  private:
   [[nodiscard]] double compute_standby_rate(const Candidate& standby,
                                             const Candidate& primary) const;
+  [[nodiscard]] bool is_acquiring(MonotonicTime now, const Candidate& source) const;
   void probe_standbys(MonotonicTime now, const Candidate& primary);
 
   const NodeConfig& config_;
   const CandidateList& sources_;
   double max_rate_hz_ = 0;
+  bool is_locked_ = false;
+  MonotonicTime lock_time_ = MonotonicTime::min();  ///< Of the last decision with a lock.
   MonotonicTime next_probe_time_ = MonotonicTime::min();
   MonotonicTime replacement_time_ = MonotonicTime::max();  ///< The earliest of all sessions.
 };

@@ -39,6 +39,11 @@ ServedTime remove_excess_radius(ServedTime served, const LinkSet& link_set) {
   return served;
 }
 
+/// Returns the newest reply of `session`, or null if that is link-only.
+const ParentReply* find_time_reply(const ParentSession& session) {
+  return session.is_link_only() ? nullptr : &session.get_reply().value();
+}
+
 }  // namespace
 
 std::uint64_t compute_source_key(const Endpoint& endpoint) { return EndpointHash{}(endpoint); }
@@ -71,14 +76,15 @@ bool Source::handle_message(MonotonicTime now, const Message& message,
   const auto [is_newest_reply, samples] = session_.handle_message(now, message, receive_time);
   // An answer that precedes this reply is superseded by it.
   if (is_newest_reply) std::ignore = session_.take_signaled_premises();
-  if (is_newest_reply) prepare_link(session_.get_reply().value());
+  if (is_newest_reply) prepare_link();
   add_samples(samples);
   if (is_newest_reply) {
-    const ServedTime& served = session_.get_reply().value().status.served;
+    has_new_reply_ = true;
     previous_served_.reset();
-    if (served.confirmed_radius_ns > 0) previous_served_ = served;
+    if (const ParentReply* reply = find_time_reply(session_);
+        reply != nullptr && reply->status.served.confirmed_radius_ns > 0)
+      previous_served_ = reply->status.served;
   }
-  has_new_reply_ |= is_newest_reply;
   return is_newest_reply;
 }
 
@@ -86,18 +92,21 @@ void Source::handle_timestamp(TimestampToken token, OscillatorTime transmit_time
   add_samples(session_.handle_timestamp(token, transmit_time));
 }
 
-void Source::prepare_link(const ParentReply& reply) {
-  const SourceStatus& status = reply.status;
+void Source::prepare_link() {
+  const LinkReply& link_reply = session_.get_link_reply().value();
+  const LinkStatus& status = link_reply.status;
+  const ParentReply* const reply = find_time_reply(session_);
   // A third party's timestamps are taken to have the same limit as this node's.
-  const double remote_error_ns =
-      reply.is_third_party ? max_timestamp_error_ns_ : status.max_timestamp_error_ns;
-  const LinkKey key{reply.identity,
+  const double remote_error_ns = reply != nullptr && reply->is_third_party
+                                     ? max_timestamp_error_ns_
+                                     : status.max_timestamp_error_ns;
+  const LinkKey key{link_reply.identity,
                     {.path = session_.get_config().path,
                      .local_oscillator = local_limits_,
-                     .remote_oscillator = status.served.time.get_limits(),
+                     .remote_oscillator = status.oscillator_limits,
                      .max_sample_error_ns = max_timestamp_error_ns_ + remote_error_ns,
                      .delay_asymmetry_ns = session_.get_config().delay_asymmetry_ns},
-                    status.served.max_steering_ppb};
+                    reply != nullptr ? reply->status.served.max_steering_ppb : 0};
   const std::uint32_t previous_epoch = std::exchange(oscillator_epoch_, status.oscillator_epoch);
   if (const std::optional<LinkKey> previous = std::exchange(link_key_, key); previous != key) {
     LinkLimits limits = key.limits;
@@ -117,13 +126,15 @@ void Source::prepare_link(const ParentReply& reply) {
     estimator_.value().reset_phase();
     has_only_unconfirmed_replies_ = true;
   }
-  has_only_unconfirmed_replies_ &= is_unconfirmed(status.served);
+  has_only_unconfirmed_replies_ &= reply != nullptr && is_unconfirmed(reply->status.served);
 }
 
 // The transmit time of a reply or Sync arrives with the next reply, which can follow a renewal.
 double Source::compute_steering_error_ns(RemoteTime remote_time) const {
   const OscillatorTime time{remote_time.time_since_epoch()};
-  const ServedTime& served = session_.get_reply().value().status.served;
+  const ParentReply* const reply = find_time_reply(session_);
+  if (reply == nullptr) return 0;  // Only a relay is link-only, and nothing steers its oscillator.
+  const ServedTime& served = reply->status.served;
   const double error_ns = compute_excess_radius_ns(served, time);
   if (!previous_served_ || time >= served.time.get_anchor()) return error_ns;
   const double previous_error_ns = compute_excess_radius_ns(*previous_served_, time);
@@ -160,16 +171,19 @@ Source::FaultState Source::get_fault_state() const {
 }
 
 bool Source::has_urgent_input() const {
-  return session_.get_unanswered_count() > 0 ||
-         (has_new_reply_ && get_fault_state() != fault_state_);
+  if (session_.get_unanswered_count() > 0) return true;
+  if (session_.is_link_only()) return candidate_.is_answering();
+  return has_new_reply_ && get_fault_state() != fault_state_;
 }
 
 void Source::update_time(Instant now) {
   const bool is_answering = candidate_.update_service(now.monotonic);
   bound_.set_answering(is_answering);
   bound_.set_usable(candidate_.get_condition() == SourceCondition::kUsable);
-  const bool has_reply = std::exchange(has_new_reply_, false) && session_.get_reply();
-  if (has_reply && !candidate_.get_reply().is_third_party) {
+  const bool has_reply = std::exchange(has_new_reply_, false);
+  if (has_reply && session_.is_link_only()) {
+    process_premises(session_.get_link_reply().value().status.premises);
+  } else if (has_reply && !candidate_.get_reply().is_third_party) {
     const SourceStatus& status = candidate_.get_reply().status;
     process_premises(status.premises, status.served.time.get_radius_ns());
   }
@@ -276,8 +290,8 @@ ParentStatus Source::get_status(Instant now, const ClockReading& clock) const {
   status.key_id = session_.get_key_id();
   status.local_priority = session_.get_config().local_priority;
   status.floor_window_s = session_.get_config().path.floor_window_s;
+  if (const auto& reply = session_.get_link_reply()) status.identity = reply->identity;
   if (const auto& reply = session_.get_reply()) {
-    status.identity = reply->identity;
     status.third_party = reply->is_third_party;
     status.grandmaster = reply->status.grandmaster;
   }

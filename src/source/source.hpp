@@ -67,7 +67,7 @@ class Source {
   bool process_premises(const Premises& premises, double radius_ns = 0);
   /// Returns the `Sample::steering_error_ns` of the parent's timestamp `remote_time`.
   [[nodiscard]] double compute_steering_error_ns(RemoteTime remote_time) const;
-  void prepare_link(const ParentReply& reply);
+  void prepare_link();
   void add_samples(const SampleList& samples);
 
   Candidate candidate_{session_, bound_};

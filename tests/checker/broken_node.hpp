@@ -13,6 +13,7 @@ struct Defect {
   std::function<bool(Instant, const IncomingPacket&)> filter_packet;
   std::function<void(const OutgoingPacket&)> observe_sent_packet;
   std::function<void(TimestampToken, OscillatorTime)> observe_timestamp;
+  std::function<void(std::vector<std::uint8_t>&)> corrupt_payload;
 };
 
 class DefectiveOutput : public NodeOutput {
@@ -22,7 +23,11 @@ class DefectiveOutput : public NodeOutput {
 
   void send_packet(const OutgoingPacket& packet) override {
     if (defect_.observe_sent_packet) defect_.observe_sent_packet(packet);
-    output_.send_packet(packet);
+    std::vector<std::uint8_t> payload(packet.payload.begin(), packet.payload.end());
+    if (defect_.corrupt_payload) defect_.corrupt_payload(payload);
+    OutgoingPacket corrupted = packet;
+    corrupted.payload = payload;
+    output_.send_packet(corrupted);
   }
   bool publish_record(const ClockRecord& record) override {
     ClockRecord corrupted = record;

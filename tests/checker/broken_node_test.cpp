@@ -109,6 +109,46 @@ TEST(BrokenNode, GrantingAtEachStartViolatesEarlyService) {
   EXPECT_EQ(simulate_defect(kRelayB, defect, restart), (Counts{{"early_service", 2}}));
 }
 
+using Payload = std::vector<std::uint8_t>;
+
+/// Applies `leak` to the first link-only reply of a relay, and returns the violations.
+Counts simulate_leak(const std::function<void(Payload&)>& leak) {
+  bool has_leaked = false;
+  return simulate_defect(
+      kRelayB, {.corrupt_payload = [&](Payload& payload) {
+        Message message;
+        if (decode_message(payload, message) && message.link && !std::exchange(has_leaked, true))
+          leak(payload);
+      }});
+}
+
+std::function<void(Payload&)> edit_message(const std::function<void(Message&)>& edit) {
+  return [edit](Payload& payload) {
+    Message message;
+    ASSERT_TRUE(decode_message(payload, message));
+    edit(message);
+    MessageBuffer buffer;
+    const std::span<std::uint8_t> encoded = encode_message(message, buffer);
+    payload.assign(encoded.begin(), encoded.end());
+  };
+}
+
+TEST(BrokenNode, LeakingTimeThroughOneLinkOnlyReplyViolatesEarlyService) {
+  EXPECT_EQ(simulate_leak(edit_message([](Message& /*message*/) {})), Counts{});
+  const std::map<std::string, std::function<void(Payload&)>> leaks{
+      {"standard timestamp",
+       edit_message([](Message& message) { message.timestamp = to_reference_time(1s); })},
+      {"status item", edit_message([](Message& message) {
+         message.link.reset();
+         message.status.emplace();
+       })},
+      {"Announce",
+       edit_message([](Message& message) { message = {.type = MessageType::kAnnounce}; })},
+      {"padding", [](Payload& payload) { payload.back() = 1; }}};
+  for (const auto& [name, leak] : leaks)
+    EXPECT_EQ(simulate_leak(leak), (Counts{{"early_service", 1}})) << name;
+}
+
 /// The textbook servo: it takes the path delay as the mean of both directions, and low-pass filters
 /// the offsets. It uses the real node's timestamps and frequency, and replaces only its phase.
 class AveragingServo {

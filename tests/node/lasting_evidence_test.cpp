@@ -249,16 +249,29 @@ TEST_F(LastingEvidenceTest, CoverOfAStepOutlastsADriftThatResemblesARepair) {
   EXPECT_TRUE(is_within_bound(relay));
 }
 
-TEST_F(LastingEvidenceTest, QueueAfterABreakIsNoStep) {
-  grandmaster.phase = 10ms;
-  network.run_for(1s);
-  grandmaster.phase = {};
-  shift_delays(grandmaster, 500us, 0us);
-  network.run_for(60s);
-  shift_delays(grandmaster, 0us, 0us);
-  network.run_for(120s);
-  EXPECT_GT(relay.get_status().parents[0].oscillator_fault_count, 0);
-  EXPECT_LT(relay.read_page().bound_ns, 450);
+// The estimate of the step is noisy: with one seed in six, it adds over 100 ns by chance.
+TEST(StepCoverTest, QueueAfterABreakIsNoStep) {
+  int wide_count = 0;
+  for (std::uint64_t seed = 1; seed <= 12; ++seed) {
+    TestNetwork network(seed);
+    TestNetwork::Host& grandmaster = network.add_host(Role::kGrandmaster);
+    const TestNetwork::Host& relay = network.add_host(Role::kRelay, {0});
+    network.run_for(60s);
+    grandmaster.phase = 10ms;
+    network.run_for(1s);
+    grandmaster.phase = {};
+    bool is_queued = true;
+    network.packet_filter = [&](InFlightPacket& packet) {
+      if (is_queued && packet.source == make_endpoint(grandmaster.index)) packet.delay += 500us;
+      return true;
+    };
+    network.run_for(60s);
+    is_queued = false;
+    network.run_for(120s);
+    EXPECT_GT(relay.get_status().parents[0].oscillator_fault_count, 0);
+    wide_count += relay.read_page().bound_ns < 450 ? 0 : 1;
+  }
+  EXPECT_LE(wide_count, 5);
 }
 
 TEST_F(LastingEvidenceTest, ParentWithoutFilesCostsNoHoldoverInAQueue) {

@@ -97,6 +97,8 @@ class TestNetwork {
     std::vector<NodeEvent> events;
   };
 
+  explicit TestNetwork(std::uint64_t seed = 1) : random_engine_(seed) {}
+
   /// Adds and starts a host whose identity is its index + 1.
   Host& add_host(Role role, const std::vector<std::size_t>& parent_indices = {}) {
     Host& host = *hosts_.emplace_back(std::make_unique<Host>(*this, hosts_.size()));
@@ -183,7 +185,7 @@ class TestNetwork {
   }
 
   Duration elapsed_{};
-  std::mt19937_64 random_engine_{1};  // NOLINT(cert-msc32-c,cert-msc51-cpp): tests are repeatable.
+  std::mt19937_64 random_engine_;
   std::multimap<Duration, std::function<void()>> actions_;
   std::vector<std::unique_ptr<Host>> hosts_;
 };

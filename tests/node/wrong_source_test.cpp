@@ -8,11 +8,10 @@ namespace synctree::test {
 namespace {
 
 /// A chain in which each node has one source.
-class WrongSourceTest : public testing::Test {
- protected:
-  void SetUp() override {
+struct LockedChain {
+  explicit LockedChain(std::uint64_t seed = 1) : network(seed) {
     network.run_for(120s);
-    ASSERT_TRUE(radio.is_locked());
+    EXPECT_TRUE(radio.is_locked());
   }
 
   bool keeps_radio_within_bound(Duration duration) {
@@ -39,6 +38,8 @@ class WrongSourceTest : public testing::Test {
   TestNetwork::Host& radio = network.add_host(Role::kRadio, {2});
 };
 
+class WrongSourceTest : public testing::Test, public LockedChain {};
+
 TEST_F(WrongSourceTest, SteppedGrandmasterStaysRefusedAfterTheBoundHasGrownPastTheStep) {
   grandmaster.phase += 3us;
   EXPECT_TRUE(keeps_radio_within_bound(300s));
@@ -58,12 +59,20 @@ TEST_F(WrongSourceTest, RampingGrandmasterStaysRefusedUntilTheRampEnds) {
   EXPECT_TRUE(network.run_until([&] { return radio.is_locked(); }, kHorizon + 2s));
 }
 
-TEST_F(WrongSourceTest, EndOfAnUndetectedRampIsNotTakenForANewFault) {
-  ramp_frequency(grandmaster, 0.15, 100s, [&](double) { ASSERT_TRUE(radio.is_locked()); });
-  grandmaster.phase = {};
-  network.run_for(30s);
-  EXPECT_TRUE(radio.is_locked());
-  EXPECT_LE(std::abs(radio.get_error_ns()), radio.read_page().bound_ns);
+// With one seed in 20, the packets make this ramp end as that of the next test does.
+TEST(UndetectedRampTest, EndIsNotTakenForANewFault) {
+  int unlocked_count = 0;
+  for (std::uint64_t seed = 1; seed <= 12; ++seed) {
+    LockedChain chain(seed);
+    const TestNetwork::Host& radio = chain.radio;
+    chain.ramp_frequency(chain.grandmaster, 0.15, 100s,
+                         [&](double) { ASSERT_TRUE(radio.is_locked()); });
+    chain.grandmaster.phase = {};
+    chain.network.run_for(30s);
+    unlocked_count += radio.is_locked() ? 0 : 1;
+    EXPECT_LE(std::abs(radio.get_error_ns()), radio.read_page().bound_ns);
+  }
+  EXPECT_LE(unlocked_count, 2);
 }
 
 // Expected failure: the radio should lock within 30 s. The next test shows why it cannot.

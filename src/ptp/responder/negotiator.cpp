@@ -325,7 +325,11 @@ void Negotiator::negotiate(MonotonicTime now, const Message& message, Grantee& g
     }
     if (negotiation.action == NegotiationAction::kRequest) {
       grantee.deferred_cancel_mask &= ~to_cancel_bit(negotiation.message_type);
-      if (snapshot_.serving) grantee.set_session(response.session);
+      if (snapshot_.can_grant(response.session)) {
+        grantee.set_session(response.session);
+      } else if (grantee.session) {
+        grantee.session->accepts_link_only = false;  // Its earlier grants outlast this denial.
+      }
       negotiation.duration_s = std::min<std::uint32_t>(
           negotiation.duration_s, compute_max_duration(now, grantee, kFirstGrantDuration).count());
       const auto duration = handle_request(now, negotiation, grantee);
@@ -345,7 +349,8 @@ std::chrono::seconds Negotiator::handle_request(MonotonicTime now, const Negotia
                                                 Grantee& grantee) {
   Grant* grant = grantee.find_grant(request.message_type);
   if (grant == nullptr) return 0s;
-  if (!snapshot_.serving || !is_supported_rate(request) || request.duration_s == 0) {
+  if (!snapshot_.can_grant(grantee.session) || !is_supported_rate(request) ||
+      request.duration_s == 0) {
     // After a denial, ptp4l requests Sync again only if it first loses this server's Announce.
     if (!grantee.session && grant != &grantee.announce) grantee.pause_announce(now);
     return 0s;

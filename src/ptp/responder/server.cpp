@@ -94,7 +94,7 @@ void Server::handle_delay_req(Instant instant, const IncomingPacket& packet,
       table_.reindex_grantee(*grantee, now);
     }
   }
-  if (!packet.receive_time || !snapshot_.can_serve(*packet.receive_time)) return;
+  if (!packet.receive_time || !snapshot_.can_answer(grantee->session, *packet.receive_time)) return;
   const Duration request_age = instant.oscillator - *packet.receive_time;
   if (request_age > kMaxRoundTrip || !grantee->try_acquire_reply(now)) return;
   const RequestOrder order =
@@ -132,8 +132,9 @@ void Server::handle_delay_req(Instant instant, const IncomingPacket& packet,
 
 void Server::send_short_reply(Instant now, const PendingReply& reply) {
   Grantee* grantee = table_.find_slot(reply.token.slot_index);
-  if (!snapshot_.serving || grantee == nullptr || grantee->generation != reply.token.generation ||
-      !grantee->uses_short_exchange() || now.oscillator - reply.receive_time > kMaxRoundTrip) {
+  if (grantee == nullptr || !snapshot_.can_grant(grantee->session) ||
+      grantee->generation != reply.token.generation || !grantee->uses_short_exchange() ||
+      now.oscillator - reply.receive_time > kMaxRoundTrip) {
     return;
   }
   grantee->needs_follow_up |= reply.token.sequence_id % kShortFollowUpPeriod == 0;
@@ -162,7 +163,7 @@ void Server::send_aligned_sync(MonotonicTime now, Grantee& grantee, Duration req
 void Server::handle_timestamp(TimestampToken token, OscillatorTime transmit_time) {
   const SyncToken sync = SyncToken::unpack(token);
   Grantee* grantee = table_.find_slot(sync.slot_index);
-  if (!snapshot_.can_serve(transmit_time) || grantee == nullptr ||
+  if (grantee == nullptr || !snapshot_.can_answer(grantee->session, transmit_time) ||
       grantee->generation != sync.generation)
     return;
   if (!grantee->uses_short_exchange() || std::exchange(grantee->needs_follow_up, false)) {
@@ -212,7 +213,7 @@ void Server::send_due_messages(Instant now, Grantee& grantee) {
       // IEEE 1588 keeps 90% of the intervals within 30% of the period.
       grantee.sync_dither = draw(std::min(kDitherRange, period / 4));
     }
-    if (snapshot_.can_serve(now.oscillator)) send_sync(grantee);
+    if (snapshot_.can_answer(grantee.session, now.oscillator)) send_sync(grantee);
   }
   if (grantee.receives_announce(now.monotonic) &&
       advance_schedule(grantee.next_announce_time, now.monotonic, grantee.announce.get_period()) &&

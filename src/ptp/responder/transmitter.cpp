@@ -21,6 +21,19 @@ bool update_forwarded_drain(Grantee& grantee, bool forwards_drain) {
   return grantee.has_forwarded_drain;
 }
 
+/// Adds the status item to a reply, or only the link item while the node is not serving.
+void add_status(const ServiceSnapshot& snapshot, Grantee& grantee, bool should_drain,
+                Message& reply) {
+  reply.has_version_2 = grantee.session.value().has_version_2;
+  if (!snapshot.serving) {
+    reply.link = snapshot.link.value();
+    return;
+  }
+  reply.status = snapshot.status;
+  reply.status->draining |=
+      update_forwarded_drain(grantee, snapshot.forwards_drain) || should_drain;
+}
+
 /// Makes `grandmaster` lose to every traceable server, under the default and the alternate BMCA.
 /// The default BMCA compares no quality between servers that name the same grandmaster.
 void degrade_quality(GrandmasterData& grandmaster, ClockIdentity own_identity,
@@ -75,7 +88,7 @@ void Transmitter::send_follow_up(const Grantee& grantee, std::uint16_t sequence_
   Message message;
   message.type = MessageType::kFollowUp;
   message.sequence_id = sequence_id;
-  message.timestamp = snapshot_.clock.compute_time(transmit_time);
+  if (snapshot_.serving) message.timestamp = snapshot_.clock.compute_time(transmit_time);
   if (grantee.session) message.raw_timestamp = to_remote_time(transmit_time);
   port_.send_message(grantee.endpoint, message);
 }
@@ -87,13 +100,10 @@ void Transmitter::send_delay_resp(Grantee& grantee, const Message& request,
   message.sequence_id = request.sequence_id;
   message.correction_scaled_ns = request.correction_scaled_ns;
   message.target_port = request.source_port;
-  message.timestamp = snapshot_.clock.compute_time(receive_time);
+  if (snapshot_.serving) message.timestamp = snapshot_.clock.compute_time(receive_time);
   if (grantee.session) {
     message.raw_timestamp = to_remote_time(receive_time);
-    message.has_version_2 = grantee.session->has_version_2;
-    message.status = snapshot_.status;
-    message.status->draining |=
-        update_forwarded_drain(grantee, snapshot_.forwards_drain) || should_drain;
+    add_status(snapshot_, grantee, should_drain, message);
   }
   port_.send_message(grantee.endpoint, message);
 }
@@ -107,10 +117,7 @@ void Transmitter::send_short_reply(Grantee& grantee, const PendingReply& reply, 
   message.reply =
       ReplyTlv{to_remote_time(reply.receive_time - reply.correction), grantee.take_transmit_time(),
                grantee.reply_sequence_id, abs(reply.correction), grantee.generation};
-  message.has_version_2 = grantee.session.value().has_version_2;
-  message.status = snapshot_.status;
-  message.status->draining |=
-      update_forwarded_drain(grantee, snapshot_.forwards_drain) || should_drain;
+  add_status(snapshot_, grantee, should_drain, message);
   port_.send_message(grantee.endpoint, message, is_stamped ? reply.token.pack() : 0,
                      grantee.event_port);
 }

@@ -26,6 +26,9 @@ constexpr double kMaxTimerRatio = 1.0005;
 /// oscillator steps back without a new epoch.
 constexpr Duration kMaxPacketLifetime = 60s;
 
+/// Returns whether `reply` is from a synctree server.
+bool has_link_status(const Message& reply) { return reply.status || reply.link; }
+
 }  // namespace
 
 ParentSession::ParentSession(ParentConfig config, MessagePort& port, std::uint32_t session_id,
@@ -40,8 +43,7 @@ ParentSession::ParentSession(ParentConfig config, MessagePort& port, std::uint32
 void ParentSession::send_requests(MonotonicTime now, Duration tick_period,
                                   const ServiceDemand& demand) {
   // When ptpd misses a timer signal, it sends the Announce only after it receives a message.
-  const bool is_announce_overdue = reply_ && reply_->is_third_party &&
-                                   now < announce_.get_expiry() &&
+  const bool is_announce_overdue = is_third_party() && now < announce_.get_expiry() &&
                                    now + kOverdueAnnounceMargin >= announce_.get_expiry();
   grant_client_.maintain_grants(now, demand, losses_.is_starved(now) || is_announce_overdue);
   if (!grant_client_.is_granted(now)) {
@@ -56,7 +58,7 @@ void ParentSession::send_requests(MonotonicTime now, Duration tick_period,
     request_credit_ = std::min(request_credit_ - 1, std::nextafter(1.0, 0.0));
     send_request(now);
     // A third party may police its granted rate, and a standby's rate is no promise.
-    if (reply_ && !reply_->is_third_party && !demand.session.is_standby) {
+    if (link_reply_ && !is_third_party() && !demand.session.is_standby) {
       replacements_.add_request(now, round_to_duration(1e9 / rate_hz_));
     }
   }
@@ -140,7 +142,8 @@ MessageResult ParentSession::handle_message(MonotonicTime now, const Message& me
       return handle_reply(now, message, receive_time);
     case MessageType::kSync:
       if (message.reply)
-        return message.status ? handle_reply(now, message, receive_time) : MessageResult{};
+        return has_link_status(message) ? handle_reply(now, message, receive_time)
+                                        : MessageResult{};
       [[fallthrough]];
     case MessageType::kFollowUp:
       handle_sync(now, message, receive_time);
@@ -192,9 +195,10 @@ void ParentSession::handle_sync(MonotonicTime now, const Message& message,
   if (samples.empty()) return;
   sync_expiry_ = now + kSyncTimeout;
   // Only a current reply shows which oscillator epoch the timestamp belongs to.
-  if (!reply_ || now >= reply_->get_edge_expiry() || message.source_port != reply_->identity)
+  if (!link_reply_ || now >= link_reply_->get_expiry() ||
+      message.source_port != link_reply_->identity)
     return;
-  if (reply_->is_third_party) {
+  if (is_third_party()) {
     samples[0].response_time = response_time_;
     samples[0].transmit_jitter_ns =
         sync_phase_.add_transmit_time(samples[0].remote_time, grant_client_.get_sync_period());
@@ -213,19 +217,25 @@ MessageResult ParentSession::handle_reply(MonotonicTime now, const Message& mess
   announce_filter_.record_reply();
   // G.8275.2 signal fail: a parent that omits one of its message streams counts as silent.
   if (!message.reply && now >= sync_expiry_) return {};
-  if (!message.status && now >= announce_.get_expiry()) {
-    if (!message.authentication.empty()) restart_message_counters(now);
-    return {};
+  if (!has_link_status(message)) {
+    if (now >= announce_.get_expiry()) {
+      if (!message.authentication.empty()) restart_message_counters(now);
+      return {};
+    }
+    counter_restart_time_.reset();
   }
-  if (!message.status) counter_restart_time_.reset();
 
-  const bool is_newest = !reply_ || *request_time >= reply_->request_time;
-  if (reply_) {
+  const bool is_newest = !link_reply_ || *request_time >= link_reply_->request_time;
+  if (link_reply_) {
     replacements_.add_reply(static_cast<std::int16_t>(message.sequence_id - reply_sequence_id_));
   }
-  const ParentReply reply = read_reply(now, message, *request_time);
-  if (!reply_ || reply.identity != reply_->identity ||
-      reply.status.oscillator_epoch != reply_->status.oscillator_epoch) {
+  std::optional<ParentReply> reply;
+  if (!message.link) reply = read_reply(now, message, *request_time);
+  const LinkReply link_reply{message.source_port,
+                             reply ? reply->status.get_link_status() : message.link.value(),
+                             *request_time, !reply};
+  if (!link_reply_ || link_reply.identity != link_reply_->identity ||
+      link_reply.status.oscillator_epoch != link_reply_->status.oscillator_epoch) {
     if (!is_newest) return {};
     matcher_.discard_remote_times();
     unconfirmed_samples_.clear();
@@ -233,13 +243,8 @@ MessageResult ParentSession::handle_reply(MonotonicTime now, const Message& mess
     epoch_arrival_time_ = now;
   }
   if (is_newest) {
-    reply_sequence_id_ = message.sequence_id;
-    reply_ = reply;
-    if (reply.is_third_party && confirmed_time_ > epoch_start_time_)
-      announce_.store_status(reply.status);
-    reply_receive_time_ = get_request_receive_time(message);
-    epoch_start_time_ = std::min(epoch_start_time_, reply_receive_time_);
-    lease_age_ = std::chrono::milliseconds{reply.status.lease_age_ms};
+    link_reply_ = link_reply;
+    store_reply(message, reply);
   }
   response_time_ = round_to_duration(to_nanoseconds(now - *request_time) * kMaxTimerRatio);
   losses_.add_reply(now);
@@ -247,15 +252,31 @@ MessageResult ParentSession::handle_reply(MonotonicTime now, const Message& mess
   return {is_newest, admit_samples(matcher_.add_reply(message, receive_time))};
 }
 
+void ParentSession::store_reply(const Message& message, const std::optional<ParentReply>& reply) {
+  reply_sequence_id_ = message.sequence_id;
+  reply_receive_time_ = get_request_receive_time(message);
+  if (reply) {
+    reply_ = reply;
+    if (reply->is_third_party && confirmed_time_ > epoch_start_time_)
+      announce_.store_status(reply->status);
+    lease_age_ = std::chrono::milliseconds{reply->status.lease_age_ms};
+  } else if (is_third_party()) {
+    reply_.reset();  // A synctree relay has replaced it.
+  }
+  epoch_start_time_ = std::min(epoch_start_time_, reply_receive_time_);
+}
+
 // A new session can reuse a sequenceId of the previous one. But the server cannot have received a
 // request before one whose reply had arrived when that request was sent.
 bool ParentSession::answers_earlier_session(const Message& message,
                                             MonotonicTime request_time) const {
   if (request_time >= epoch_arrival_time_ + kMaxPacketLifetime ||
-      request_time <= epoch_arrival_time_ || !reply_ || !message.status ||
-      message.source_port != reply_->identity ||
-      message.status->oscillator_epoch != reply_->status.oscillator_epoch)
+      request_time <= epoch_arrival_time_ || !link_reply_ || !has_link_status(message) ||
+      message.source_port != link_reply_->identity)
     return false;
+  const std::uint32_t epoch =
+      message.link ? message.link->oscillator_epoch : message.status.value().oscillator_epoch;
+  if (epoch != link_reply_->status.oscillator_epoch) return false;
   const RemoteTime receive_time = get_request_receive_time(message);
   return receive_time < epoch_start_time_ && receive_time + kMaxPacketLifetime > epoch_start_time_;
 }
@@ -300,7 +321,7 @@ SampleList ParentSession::admit_samples(SampleList samples) {
     unconfirmed_samples_.clear();
     return {};
   }
-  if (reply_->is_third_party) {
+  if (is_third_party()) {
     hold_samples(samples);
     return {};
   }

@@ -16,7 +16,17 @@
 
 namespace synctree {
 
-/// What the newest reply said, with its lifetimes on the local timer clock.
+/// What the newest reply of either kind said about the parent's oscillator.
+struct LinkReply {
+  PortIdentity identity;
+  LinkStatus status;
+  MonotonicTime request_time;
+  bool is_link_only = false;
+
+  [[nodiscard]] MonotonicTime get_expiry() const { return request_time + kLeaseDuration; }
+};
+
+/// What the newest reply with time said, with its lifetimes on the local timer clock.
 struct ParentReply {
   PortIdentity identity;
   SourceStatus status;
@@ -95,6 +105,9 @@ class ParentSession {
   }
   [[nodiscard]] const AnnounceRecord& get_announce() const { return announce_; }
   [[nodiscard]] const std::optional<ParentReply>& get_reply() const { return reply_; }
+  [[nodiscard]] const std::optional<LinkReply>& get_link_reply() const { return link_reply_; }
+  /// Returns whether the newest reply had no time. `get_reply` is then empty or outdated.
+  [[nodiscard]] bool is_link_only() const { return link_reply_ && link_reply_->is_link_only; }
   [[nodiscard]] std::uint64_t get_exchange_count() const { return exchange_count_; }
   /// Returns the key that authenticated the parent's last message, or 0.
   [[nodiscard]] std::uint32_t get_key_id() const { return key_id_; }
@@ -117,14 +130,17 @@ class ParentSession {
   /// Returns whether a synctree parent's reply is too old for the request of `request_time`.
   [[nodiscard]] bool answers_earlier_session(const Message& message,
                                              MonotonicTime request_time) const;
+  void store_reply(const Message& message, const std::optional<ParentReply>& reply);
   [[nodiscard]] ParentReply read_reply(MonotonicTime now, const Message& message,
                                        MonotonicTime request_time);
   void advance_slow_request(MonotonicTime now, Duration tick_period);
   /// Corrects `samples` for the known asymmetry, and returns those that are usable now.
   [[nodiscard]] SampleList admit_samples(SampleList samples);
   [[nodiscard]] bool has_usable_reply() const {
-    return reply_ && !reply_->has_lost_reference() && reply_->warning == TimeWarning::kNone;
+    return is_link_only() ||
+           (reply_ && !reply_->has_lost_reference() && reply_->warning == TimeWarning::kNone);
   }
+  [[nodiscard]] bool is_third_party() const { return reply_ && reply_->is_third_party; }
   void hold_samples(const SampleList& samples);
   /// Returns the held samples that the parent stamped until `end_time`.
   [[nodiscard]] SampleList release_samples(RemoteTime end_time);
@@ -138,7 +154,7 @@ class ParentSession {
   Duration response_time_{};  ///< Of the last reply; an upper limit on the round trip.
   LossMonitor losses_;
   std::uint16_t sequence_id_;
-  std::uint16_t reply_sequence_id_ = 0;  ///< Of `reply_`.
+  std::uint16_t reply_sequence_id_ = 0;  ///< Of `link_reply_`.
   /// A transparent clock on the path corrects Follow_Up and Delay_Resp, which the short exchange
   /// lacks.
   bool has_two_step_clock_ = false;
@@ -150,6 +166,7 @@ class ParentSession {
   SyncPhase sync_phase_;
   ReplacementSchedule replacements_;
   GrantClient grant_client_;
+  std::optional<LinkReply> link_reply_;
   std::optional<ParentReply> reply_;
   ExchangeMatcher matcher_;
   ParentConfig config_;
@@ -158,10 +175,11 @@ class ParentSession {
   /// Samples wait here until a later message shows that the parent was still on its reference: a
   /// third party's for an Announce, and a synctree parent's Sync for a reply.
   SampleList unconfirmed_samples_;
-  RemoteTime epoch_start_time_;    ///< Of the earliest reply with the oscillator epoch of `reply_`.
-  RemoteTime reply_receive_time_;  ///< Of `reply_`.
+  RemoteTime
+      epoch_start_time_;  ///< Of the earliest reply with the oscillator epoch of `link_reply_`.
+  RemoteTime reply_receive_time_;  ///< Of `link_reply_`.
   RemoteTime confirmed_time_;      ///< The same, at the last Announce.
-  /// When the first reply with the oscillator epoch of `reply_` arrived.
+  /// When the first reply with the oscillator epoch of `link_reply_` arrived.
   MonotonicTime epoch_arrival_time_;
   std::optional<MonotonicTime> counter_restart_time_;  ///< Set while only Announce is missing.
 };
