@@ -64,8 +64,7 @@ def test_restarted_relay_locks_within_30_s_in_congestion(tmp_path):
     event = dict(at_s=1800.425, action="crash", nodes=["relay-8"], duration_s=40.157)
     scenario_path = write_chain(tmp_path, event | {"power_cycle": True})
     report = simulate_scenario(scenario_path, tmp_path, "--seed", 27223)
-    assert 30 < report["max_restart_lock_s"] <= 41
-    pytest.xfail("a relay below seven congested hops locks late after a power cycle")
+    assert report["max_restart_lock_s"] <= 30
 
 
 @pytest.mark.parametrize(

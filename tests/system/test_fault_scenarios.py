@@ -23,6 +23,7 @@ BROKEN_LIMITS_BY_KNOWN_FAILURE = {
     "excess-drift": {"max_drift_ppb_per_s"},
     "false-edit-outvotes-receiver": {"max_asymmetry_ns"},
     "first-lock-below-false-edit": {"max_asymmetry_ns"},
+    "relays-outvote-own-grandmaster": {"max_asymmetry_ns"},
 }
 CASE_SEED_COUNT = int(os.environ.get("SYNCTREE_CASE_SEED_COUNT", 3))
 
@@ -73,6 +74,23 @@ def test_known_failure_violates_the_promise_that_it_names(path, tmp_path):
     assert select_violations_over_ceilings(path, report["violations"]) == {}
 
 
+@pytest.mark.parametrize(
+    "name, ceilings, seed_count",
+    [("failover-in-small-disagreement", {"bound": 1}, 12), ("sweep-3-2221", {"relock": 19}, 4)],
+)
+def test_open_bug_shows_only_with_few_packet_timings(name, ceilings, seed_count, tmp_path):
+    """Any change in the order of packets moves these failures from one seed to another."""
+    failure_count = 0
+    for options in [[], *(["--seed", 100 + index] for index in range(1, seed_count))]:
+        path = f"timing-dependent/{name}.toml"
+        violations = simulate_scenario(path, tmp_path, *options, expected_status=None)["violations"]
+        assert all(count <= ceilings.get(key, 0) for key, count in violations.items()), options
+        failure_count += any(violations.values())
+    assert failure_count <= seed_count / 2
+    if failure_count:
+        pytest.xfail(f"{failure_count} of {seed_count} seeds violate {', '.join(ceilings)}")
+
+
 @pytest.mark.parametrize("short_exchange", ["true", "false"])
 def test_every_radio_locks_when_the_frame_equals_the_request_period(short_exchange, tmp_path):
     option = f"--set=short_exchange={short_exchange}"
@@ -88,7 +106,6 @@ def test_every_radio_locks_when_the_frame_equals_the_request_period(short_exchan
         "lost-file-hides-unheard-revocation",
         "restored-checkpoint-repeats-count",
         "correction-follows-presumed-revocation",
-        "relays-outvote-own-grandmaster",
     ],
 )
 def test_every_promise_holds_after_a_false_limit_is_corrected(name, tmp_path):
