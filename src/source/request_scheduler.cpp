@@ -13,9 +13,9 @@ constexpr double kRelayStandbyShare = 0.9;
 constexpr Duration kTrialDuration = 1s;
 constexpr int kProbedStandbyCount = 2;
 constexpr double kExchangesBetweenProbes = 56;
+constexpr double kMaxSurveyRateHz = 64;
 /// A relay's margin adds to the bound of its whole subtree, and relays are few.
 constexpr double kMaxRelaySurveyRateHz = 128;
-constexpr double kMaxRadioSurveyRateHz = 64;
 /// After this time at the full rate, a link's rate interval is limited by the oscillators' drift.
 constexpr Duration kAcquisitionDuration = 60s;
 
@@ -26,7 +26,10 @@ double compute_survey_rate(const Candidate& source, bool is_needed, bool is_rela
   const FloorSurvey* const survey = source.get_bound().get_link().value().get_survey();
   if (survey == nullptr || (!is_needed && survey->compute_progress() == 1)) return 0;
   const double rate_hz = survey->compute_useful_rate_hz();
-  const double max_rate_hz = is_relay ? kMaxRelaySurveyRateHz : kMaxRadioSurveyRateHz;
+  // The higher rate must not shorten a survey, which would then fit into a shorter queue.
+  const bool fills_window =
+      to_seconds(survey->get_window()) * kMaxSurveyRateHz >= kSurveyExchangeCount;
+  const double max_rate_hz = is_relay && fills_window ? kMaxRelaySurveyRateHz : kMaxSurveyRateHz;
   return rate_hz > 0 ? std::min(std::exp2(std::ceil(std::log2(rate_hz))), max_rate_hz) : 0;
 }
 
