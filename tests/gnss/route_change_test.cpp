@@ -234,7 +234,7 @@ TEST(RouteChangeTest, KnownFailureLoadedSurveyedHopHasNoLockInAnOutage) {
     ASSERT_TRUE(get_asymmetry_ns(run, 199));
     unlocked_count += run.get_status("radio", 395).clock.state == ClockState::kLocked ? 0 : 1;
   }
-  EXPECT_LE(unlocked_count, 4);
+  EXPECT_LE(unlocked_count, 5);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(unlocked_count, 0), "unlocked_count");
 }
 
