@@ -39,6 +39,8 @@ class NetworkView:
         self.nodes |= nodes
         self.stopped_names |= stopped_names
         for name, node in nodes.items():
+            if node.role != "radio":
+                self.server_names.setdefault(node.address, name)
             for address in node.links:
                 self.client_names[address].add(name)
 

@@ -75,6 +75,11 @@ class PrometheusReader:
         time_s, install_times_s = time.time(), self.plan.state.install_times_s
         scrape_times_s = self.fetch_scrape_times(self.plan.inventory, time_s)
         fleet = self.fetch_nodes(scrape_times_s, time_s, RANGE_QUERIES)
+        # The measurements of another address are not those of the planned links.
+        inventory = self.plan.inventory
+        fleet = {
+            name: node for name, node in fleet.items() if node.address == inventory[name].address
+        }
         for node in fleet.values():
             node.precedes_reload = node.time_s < install_times_s.get(node.address, 0) <= time_s
         return fleet

@@ -166,6 +166,9 @@ def add_node_sample(node: RunningNode, key: str, labels: Labels) -> None:
         texts = [labels.get(name, "") for name in ConfigDigest._fields]
         node.digest = ConfigDigest._make([*texts[:-1], int(texts[-1] or 0)])
     else:
+        # A node can keep its management address while it moves to another one for PTP.
+        if labels.get("address", "::") not in ("::", "0.0.0.0"):
+            node.address = labels["address"]
         node.limits = parse_numbers(labels, NUMERIC_NODE_LIMIT_KEYS)
         node.limits |= {name: labels.get(name, "") for name in ("timestamping", "interface")}
         node.limits["max_timestamp_error_ns"] = math.ceil(node.limits["max_timestamp_error_ns"])

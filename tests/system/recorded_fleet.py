@@ -193,7 +193,7 @@ class RecordedFleet:
         for name in (self.configs.keys() & names) - {*self.down_nodes, *self.stopped_nodes}:
             series = self.iterate_series(name)
             text = "".join(f"\n{metric}{{{labels}}} {value}" for metric, labels, value in series)
-            address = self.configs[name]["network"]["address"]
+            address = self.configs[name]["metrics"]["address"]
             nodes[name] = parse_node(address, time.time(), scrape_reader.parse_samples(text))
         return nodes, set(self.stopped_nodes).intersection(names)
 

@@ -87,7 +87,8 @@ def test_removed_radio_is_dropped_at_once(fleet):
     assert_plan_is_applied(fleet)
 
 
-def test_both_parents_of_a_radio_change_their_addresses_in_turn(fleet):
+@pytest.mark.parametrize("management_addresses", [("", ""), ("192.0.2.3", "192.0.2.4")])
+def test_both_parents_of_a_radio_change_their_addresses_in_turn(fleet, management_addresses):
     def check_state():
         addresses = {fleet.configs[name]["network"]["address"] for name in ("east", "west")}
         for parent in fleet.configs["radio"]["parent"]:
@@ -95,7 +96,9 @@ def test_both_parents_of_a_radio_change_their_addresses_in_turn(fleet):
             fleet.conditions["radio", parent.get("name", parent["address"])] = condition
         assert addresses & {parent["address"] for parent in fleet.configs["radio"]["parent"]}
 
-    fleet.run_plan(INVENTORY.replace("2.3,", "2.13,").replace("2.4,", "2.14,"))
+    inventory = INVENTORY.replace("2.3,", "2.13,").replace("2.4,", "2.14,")
+    inventory = inventory.replace("_ns\n", "_ns,management_address\n").replace("fibre", "fibre,,{}")
+    fleet.run_plan(inventory.format(*management_addresses))
     fleet.handle_steps = check_state
     assert_plan_is_applied(fleet)
 

@@ -9,6 +9,7 @@ import pytest
 from fleet_commands import HEADER, SAMPLE_CLASSES, read_config
 from harness import SOURCE_DIRECTORY
 from recorded_fleet import CALIBRATED_SOURCE, SURVEYED_SOURCE, RecordedFleet, list_limits
+from synctree_fleet.commissioning_state import load_state
 
 INVENTORY = f"""{HEADER},gnss_error_ns,route_can_change,interface
 gm-a,grandmaster,192.0.2.1,,gnss,
@@ -775,3 +776,21 @@ def test_released_plan_directory_opens_whole_and_its_records_are_verified(fleet)
     assert "192.0.2.6 192.0.2.1 access" in old["surveyed_round_trips_ns"]
     fleet.run_plan(INVENTORY + "new,radio,192.0.2.6,gm-a,tcxo,access", CLASSES)
     assert fleet.read_limits("new") == [SURVEYING]
+
+
+def test_plan_directory_of_0_7_0_opens_whole_and_needs_no_installation(fleet):
+    directory, released = fleet.directory / "plan", RELEASED_PLAN.with_name("0.7.0-plan")
+    shutil.rmtree(directory)
+    shutil.copytree(released, directory)
+    fleet.configs = {name: read_config(fleet.directory, name) for name in fleet.configs}
+    fleet.keys = dict.fromkeys(fleet.keys, fleet.read_keys(directory / "configs/sa.cfg"))
+    assert fleet.apply_plan()[0] == 0 and fleet.steps == []
+    assert "1 calibrated link, assisted to gm-a" in fleet.run_plan(INVENTORY, CLASSES)
+    for path in released.glob("configs/*"):
+        assert (directory / "configs" / path.name).read_text() == path.read_text()
+    old, new = json.loads((released / "commissioning.json").read_text()), vars(
+        load_state(directory)
+    )
+    assert old["calibrations"] and old["premises"] and old["applied_configs"]
+    for key in old.keys() - {"version", "applied_configs", "applied_round_trips_ns"}:
+        assert new[key] == old[key]

@@ -126,6 +126,13 @@ def test_series_of_another_address_do_not_describe_a_node(fleet):
     assert fleet.read_limits("hill-radio-1") == [(None, 60)]
 
 
+def test_survey_of_another_address_is_not_declared_for_the_same_management_address(fleet):
+    fleet.configs["hill-radio-1"]["network"]["address"] = "203.0.113.99"
+    fleet.start_prometheus()
+    assert "hill-radio-1 to hill: no metrics" in fleet.run_fleet("commission")
+    assert fleet.read_limits("hill-radio-1") == [(None, 60)]
+
+
 def test_dead_standby_does_not_explain_the_loss_of_a_healthy_parent(fleet):
     fleet.down_nodes = ["core-b"]
     fleet.reject_parent("core-b", "no_response")

@@ -2,6 +2,8 @@
 
 #include <nlohmann/json.hpp>
 
+#include "core/text_format.hpp"
+
 namespace synctree {
 namespace {
 
@@ -29,6 +31,7 @@ Json encode_limits(const DaemonConfig& config) {
   const NodeConfig& node = config.node;
   const bool is_software = config.runtime.timestamp_mode == TimestampMode::kSoftware;
   Json limits{{"timestamping", is_software ? "software" : "hardware"},
+              {"address", format_address(config.runtime.bind_endpoint.address)},
               {"interface", config.runtime.interface_name},
               {"max_timestamp_error_ns", node.max_timestamp_error_ns},
               {"max_offset_ppb", node.oscillator.max_offset_ppb},
