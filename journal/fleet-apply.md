@@ -56,6 +56,12 @@ that does not lock again ends it, and batches double from 16 so that few nodes g
 | Rotate the key | 406 | 8.3 | 0 | 0 |
 | A setting that restarts both links of every radio | 378 | 10.4 | 0 | 0 |
 | A setting that restarts every relay | 10 | 12.3 | 0 | 0 |
+| A looser limit on every link (a second run, in which the rest also had no loss) | 398 | 9.7 | 0 | 0 |
+
+With `--released-programs`, 12 daemons of 0.7.0 take the same changes and are then upgraded one by one. Their clients lack the rule for a
+cancellation, so a restart without a drain cost 7 locks; with one, none.
+
+With a stub for the nodes and the command, a rotation of 30,404 nodes takes 60,908 commands and 51 s of CPU, and a run with nothing to do 3.7 s.
 
 ## The page
 
