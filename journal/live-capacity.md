@@ -121,3 +121,19 @@ each second, four times round, from 30 s on. Each figure is the mean number of c
 The servers took 9 to 10 cores in all of them. Radios now replace lost exchanges, which was the objection to
 the longer interval. Comparing variants between the hosts of one run failed: their costs differ by a factor of two
 during start-up.
+
+## Bundles
+
+The kernel's 14 cores were called the floor for real sockets. They were the floor for one datagram for each packet. A radio host now has one socket,
+and sends each server one [bundle](multi-host-lab.md) for each wake-up. A server sends each radio host one for each batch. Daemons on one host still
+exchange a datagram for each packet. Hosted radios so no longer exercise the kernel's receive path, and their arrival times come from the link model alone.
+
+| `run` of carrier, full size | Servers | Radios | Runner | Total cores |
+|---|---|---|---|---|
+| Six Zen 5 machines of 8 cores, 420 s, with 0.8 cores of gateways | 6.7 | 8.9 | 1.4 | 17.1 |
+
+0.7.0 took 24.6 to 27.0 on one machine. The two were not alternated on one quiet machine, so the gain of bundles by themselves is not known.
+
+A profile of one Zen 4 host of that scenario, as shares of its busy time: the radios' node and runtime code 32%, the kernel for node processes 19%, the device 15%,
+the servers' own code 8% and the runner 8%. No function exceeds 3.5%, and the first is the prefetch of a radio's arena. Shared memory instead of
+the remaining sockets could save only part of the kernel's 19%, which includes the wake-ups.

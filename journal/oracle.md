@@ -69,6 +69,17 @@ of the avoidable re-locks. Its test had oscillators without an offset. Only the 
 Two other errors were lenient too: a GNSS receiver's error was taken from the oscillator's phase, and a calibrated link
 counted as undeclared.
 
+### A node that is over its budget for hours
+
+Schedule 1629 of seed 90501, as 0.7.0 draws it, took over 430 s of CPU time. The guess was the small programs for single links, which have no limit on work.
+In fact one radio is at 13 µs for 5,600 s, and each timeout of 30 or 90 s needs a program over all history, at 1 s each.
+
+| Option | Result (`simulate`) |
+|---|---|
+| Dual simplex; perturbation | No gain: 29 and 28 programs in the time of 29 |
+| Keep each second's result for the node's other misses and the other target | Chosen: 204 s, of which 22 s simulate |
+| One program up to the end of the wait, with a knot in each timeout | Not built. A solution that is over the budget at those knots would prove them all at once |
+
 ## Audit of avoidable misses
 
 Model-labelled, by rules over the node's log: one miss from each of 374 schedules of seeds 51 and 53.

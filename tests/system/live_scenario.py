@@ -1,4 +1,6 @@
-"""A small scenario for live runs."""
+"""A small scenario, and addresses of hosts, for live runs."""
+
+import socket
 
 from harness import format_toml
 
@@ -45,3 +47,11 @@ def write_scenario(directory, asymmetry_ns=0, **keys):
     path = directory / "scenario.toml"
     path.write_text(format_toml(scenario))
     return path
+
+
+def reserve_endpoints(count):
+    endpoints = []
+    for index in range(count):
+        with socket.create_server((f"127.0.42.{index + 1}", 0)) as server:
+            endpoints.append(server.getsockname())
+    return endpoints

@@ -11,15 +11,7 @@ import pytest
 
 from harness import BUILD_DIRECTORY, SYNCTREE_LAB, run_command, wait_until
 from lab_commands import read_report, read_trace, run_lab
-from live_scenario import make_event, write_scenario
-
-
-def reserve_endpoints(count):
-    endpoints = []
-    for index in range(count):
-        with socket.create_server((f"127.0.42.{index + 1}", 0)) as server:
-            endpoints.append(server.getsockname())
-    return endpoints
+from live_scenario import make_event, reserve_endpoints, write_scenario
 
 
 class MultiHostRun:

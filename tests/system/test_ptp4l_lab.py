@@ -9,6 +9,7 @@ import pytest
 
 from harness import SOURCE_DIRECTORY, SYNCTREE_LAB, SYNCTREECTL, format_toml, run_command
 from lab_commands import read_trace
+from live_scenario import reserve_endpoints
 
 MAX_ERROR_NS = 1000
 JITTER = {"model": "exponential", "mean_ns": 20}
@@ -232,3 +233,20 @@ def test_accuracy_benchmark_stops_at_once_without_a_peer_file(tmp_path):
     options = ["--seeds=1", "--peers", tmp_path, "--output", tmp_path]
     result = run_command(SOURCE_DIRECTORY / "bench/accuracy/run", *options, expected_status=1)
     assert "cannot read the file" in result.stderr
+
+
+def test_ptp4l_relay_exchanges_bundles_with_another_host(network, tmp_path):
+    nodes = [
+        make_node("gm", "grandmaster"),
+        make_node("ptp4l-relay", "relay", "gm"),
+        make_node("radio", "radio", "ptp4l-relay", count=2, start_s=[40, 40]),
+    ]
+    command = prepare_lab_command(tmp_path, nodes, PTP4L_PEER, duration_s=60, max_radio_processes=0)
+    hosts = ",".join(f"{address}:{port}" for address, port in reserve_endpoints(2))
+    processes = [
+        network.start_process(*command, "--hosts", hosts, "--host-index", index) for index in (0, 1)
+    ]
+    assert [process.wait(timeout=120) for process in processes] == [0, 0]
+    reads = read_trace_by_node(tmp_path)
+    assert_follows(reads["ptp4l-relay"], "gm", 40)
+    assert_follows(reads["radio-1"], "ptp4l-relay", 55)
