@@ -66,7 +66,12 @@ void SourceCombiner::revoke_checkpoint(MonotonicTime now, double shift_ns, bool 
 void SourceCombiner::narrow_revoked_checkpoint(const std::vector<SourceBound*>& revoked_sources) {
   auto [set, time] = history_.value().get_checkpoint();
   for (SourceBound* source : sources_) {
-    if (!may_narrow(*source) || std::ranges::count(revoked_sources, source) > 0) continue;
+    // This set only finds suspects, so a source of another grandmaster counts too.
+    const bool is_independent =
+        source->is_truechimer() && source->is_current() &&
+        (!is_relay_ || source->record_.steps_removed <= state_.steps_removed);
+    if (!(may_narrow(*source) || is_independent) || std::ranges::count(revoked_sources, source) > 0)
+      continue;
     set = source->detector_.widen_for_step(source->get_set().value()).intersect(set).value_or(set);
   }
   history_.emplace(Checkpoint{set, time});
