@@ -567,9 +567,9 @@ std::optional<TimeResult> SourceCombiner::decide_time(Instant now, const SourceB
   }
   if (history_ && !agreed_set_) {
     add_pending({served.time, now.monotonic}, active);
-  } else if (!history_ && has_locked) {
-    history_.emplace(Checkpoint{served.time, now.monotonic});
-    state_.first_lock_time = now.monotonic;
+  } else if (!history_) {
+    first_checkpoint_ = {served.time, now.monotonic};
+    if (has_locked) record_first_lock();
   }
 
   served.time = widen_for_compressions(now.oscillator, served.time);
@@ -583,6 +583,12 @@ std::optional<TimeResult> SourceCombiner::decide_time(Instant now, const SourceB
   calibrate_links(active, served.time);
   describe_active_source(now, active, own_set, served);
   return TimeResult{own_set, served};
+}
+
+void SourceCombiner::record_first_lock() {
+  if (history_ || !first_checkpoint_) return;
+  history_.emplace(*first_checkpoint_);
+  state_.first_lock_time = first_checkpoint_->time;
 }
 
 void SourceCombiner::describe_active_source(Instant now, const SourceBound* active,

@@ -31,6 +31,9 @@ class SourceCombiner {
   [[nodiscard]] std::optional<TimeResult> decide_time(Instant now, const SourceBound* active,
                                                       bool has_locked);
 
+  /// Makes the last result the first checkpoint. The sources may be silent by the next decision.
+  void record_first_lock();
+
   /// Replaces the checkpoint with the first current suspect. Returns false if there is none.
   /// Before the first lock, only a suspect that missed an earlier checkpoint counts.
   bool adopt_suspect(Instant now);
@@ -132,6 +135,7 @@ class SourceCombiner {
   MonotonicTime withdrawal_time_ = MonotonicTime::min();
   MonotonicTime jump_time_ = MonotonicTime::min();  ///< The first assessment after a jump.
   std::optional<CheckpointHistory> history_;
+  std::optional<Checkpoint> first_checkpoint_;  ///< The last result without a `history_`.
   std::optional<TimeSet> agreed_set_;  ///< Suspects of two grandmasters, before their adoption.
   MonotonicTime agreement_start_ = MonotonicTime::max();
   MonotonicTime timeout_start_ = MonotonicTime::max();

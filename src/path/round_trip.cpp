@@ -32,7 +32,7 @@ DelaySum find_lowest_sum(std::span<const Exchange> block, double rate_ppb) {
 }
 
 /// Returns how far the phase can leave a straight line between the two ends of `block`.
-double compute_bend_ns(std::span<const Exchange> block, const OscillatorLimits& limits) {
+double compute_max_curvature_ns(std::span<const Exchange> block, const OscillatorLimits& limits) {
   const auto [start_s, end_s] =
       std::minmax({block.front()[kDownstream].time_s, block.front()[kUpstream].time_s,
                    block.back()[kDownstream].time_s, block.back()[kUpstream].time_s});
@@ -74,14 +74,15 @@ RoundTrip fit_round_trip(std::span<const Exchange> block, const OscillatorLimits
     if (lowest.evaluate_at(rate_ppb) > rising.evaluate_at(rate_ppb) - kToleranceNs) break;
     (lowest.slope_s > 0 ? rising : falling) = lowest;
   }
-  const double bend_ns = compute_bend_ns(block, limits);
+  const double max_curvature_ns = compute_max_curvature_ns(block, limits);
   // One exchange cannot show the rate.
   const double rate_error_ns = block.size() == 1 ? max_rate_ppb * std::abs(rising.slope_s) : 0;
-  return {.gap_ns = std::min(rising.evaluate_at(rate_ppb), falling.evaluate_at(rate_ppb)) + bend_ns,
-          .bias_ns = 2 * (bend_ns + rate_error_ns +
+  return {.gap_ns = std::min(rising.evaluate_at(rate_ppb), falling.evaluate_at(rate_ppb)) +
+                    max_curvature_ns,
+          .bias_ns = 2 * (max_curvature_ns + rate_error_ns +
                           std::max(rising.correction_error_ns, falling.correction_error_ns)),
           .rate_ppb = rate_ppb,
-          .bend_ns = bend_ns};
+          .max_curvature_ns = max_curvature_ns};
 }
 
 }  // namespace synctree

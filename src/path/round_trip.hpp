@@ -30,10 +30,11 @@ struct RoundTrip {
   /// Limit on the part of (`gap_ns` - floor) that is neither queueing nor a timestamp error.
   double bias_ns = 0;
   double rate_ppb = 0;  ///< The slope of the lines.
-  double bend_ns = 0;   ///< The part of `gap_ns` that allows for the oscillators' drift and wander.
+  double max_curvature_ns =
+      0;  ///< The part of `gap_ns` that allows for the oscillators' drift and wander.
 
-  /// Returns the gap without `bend_ns`, which no exchange rate biases.
-  [[nodiscard]] double get_fitted_gap_ns() const { return gap_ns - bend_ns; }
+  /// Returns the gap without `max_curvature_ns`, which no exchange rate biases.
+  [[nodiscard]] double get_fitted_gap_ns() const { return gap_ns - max_curvature_ns; }
 };
 
 /// Returns the limit on the error of the residence time of `sample`.

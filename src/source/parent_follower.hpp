@@ -59,6 +59,7 @@ class ParentFollower {
     return std::ranges::any_of(sources_, &Source::has_urgent_input);
   }
   bool adopt_suspect(Instant now) { return combiner_.adopt_suspect(now); }
+  void record_first_lock() { combiner_.record_first_lock(); }
   void reset_time(MonotonicTime now);
   void handle_oscillator_jump(double max_jump_ns, JumpKind kind);
   void cancel_grants();

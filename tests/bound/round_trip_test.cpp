@@ -25,7 +25,7 @@ TEST(RoundTripTest, GapEqualsTheFloorWithDriftAndWanderAtTheirLimits) {
     }
     const RoundTrip round_trip = fit_round_trip(block, kLimits);
     EXPECT_NEAR(round_trip.gap_ns, 2 * kDelayNs, 0.1);
-    EXPECT_NEAR(round_trip.bend_ns, 20 * 8 * 8 / 2.0 + 100 * 8, 0.1);
+    EXPECT_NEAR(round_trip.max_curvature_ns, 20 * 8 * 8 / 2.0 + 100 * 8, 0.1);
   }
 }
 

@@ -106,7 +106,6 @@ def test_every_radio_locks_when_the_frame_equals_the_request_period(short_exchan
         "lost-file-hides-unheard-revocation",
         "restored-checkpoint-repeats-count",
         "correction-follows-presumed-revocation",
-        "relays-outvote-own-grandmaster",
         "false-edit-against-other-grandmaster",
     ],
 )

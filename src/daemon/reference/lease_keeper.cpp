@@ -53,7 +53,7 @@ void LeaseKeeper::renew_lease(const LeaseTimes& times, const UtcReport& report) 
   });
 }
 
-void LeaseKeeper::revoke_lease(const ReferenceLease& loss) {
+void LeaseKeeper::end_lease(const ReferenceLease& loss) {
   handle_loss_();
   report_expiry_ = std::min(report_expiry_, read_monotonic_time());
   runtime_.call_node([&](Node& node, Instant now) { node.set_reference_lease(now, loss); });
@@ -86,7 +86,7 @@ TimeProperties LeaseKeeper::resolve_utc(Duration time, Duration realtime_offset,
   }
   update_alarms(utc_time, report, properties);
   if (!properties && keeps_utc()) {
-    revoke_lease();
+    end_lease();
     throw ControlError(describe_unknown_offset());
   }
   return properties.value_or(TimeProperties{.current_utc_offset = guessed_s});

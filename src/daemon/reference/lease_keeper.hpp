@@ -24,7 +24,7 @@ class LeaseKeeper {
 
   /// Throws `ControlError`, and revokes the lease, if TAI is unknown.
   void renew_lease(const LeaseTimes& times, const UtcReport& report);
-  void revoke_lease(const ReferenceLease& loss = {});
+  void end_lease(const ReferenceLease& loss = {});
   /// Returns the UTC fields at the reference's `time`. `realtime_offset` is that time minus a clock
   /// that never steps. The reference is healthy until `expiry`. Throws like `renew_lease`.
   [[nodiscard]] TimeProperties resolve_utc(Duration time, Duration realtime_offset,

@@ -55,7 +55,7 @@ void ReferenceMonitor::refuse_pulse(std::optional<Duration> offset,
                                     std::optional<Duration> clock_time) {
   const MonotonicTime now = read_monotonic_time();
   const Duration age = clock_time ? std::min(measure_age(*clock_time), now.time_since_epoch()) : 0s;
-  lease_keeper_.revoke_lease({.measured_offset = offset, .measurement_time = now - age});
+  lease_keeper_.end_lease({.measured_offset = offset, .measurement_time = now - age});
 }
 
 Duration ReferenceMonitor::measure_age(Duration clock_time) const {
@@ -77,7 +77,7 @@ void ReferenceMonitor::check_missed_pulses() {
   }
   if (std::exchange(missed_pulses_, pulses) != pulses && pulses &&
       is_excessive_offset(pulses->max_offset))
-    lease_keeper_.revoke_lease(
+    lease_keeper_.end_lease(
         {.missed_offset = std::max(pulses->max_offset, pulses->max_offset_sum)});
 }
 
@@ -93,7 +93,7 @@ void ReferenceMonitor::add_pulse(const PulseReport& pulse) {
         *pulse.phc_index, *index));
   }
   if (pulse.is_steered && node_config_.has_local_reference) {
-    lease_keeper_.revoke_lease();
+    lease_keeper_.end_lease();
     throw ControlError(
         "ts2phc steers the PHC of a relay or radio; set free_running 1 in ts2phc.conf");
   }
@@ -144,7 +144,7 @@ void ReferenceMonitor::check_steered_clock(const PulseReport& pulse) {
         tai_time, lease_keeper_.resolve_utc(tai_time, 0s, get_utc_report(pulse), now),
         pulse.has_changed_second || pulse.has_late_sentence, pulse.has_system_clock_moved);
   } else if (pulse.has_changed_second && pulse.has_system_clock_moved) {
-    lease_keeper_.revoke_lease();
+    lease_keeper_.end_lease();
     throw ControlError(runtime_.get_status().clock.state == ClockState::kFreeRunning
                            ? kRestartRequiredMessage
                            : kChangedSecondMessage);
@@ -183,7 +183,7 @@ void ReferenceMonitor::poll_reference() try {
   const bool is_true_time = config_.source == ReferenceSource::kSystemClock;
   const std::optional<UtcReport> status =
       read_kernel_status(is_true_time ? HUGE_VAL : node_config_.max_reference_error_ns);
-  if (!status && !is_true_time) return lease_keeper_.revoke_lease();
+  if (!status && !is_true_time) return lease_keeper_.end_lease();
   UtcReport report = lease_keeper_.keeps_utc() ? status.value_or(UtcReport{}) : UtcReport{};
   if (is_true_time) report.utc_offset_s.reset();
   renew_lease({now, now + kPulsePeriod, now + kPolledLeaseDuration, now + kPulsePeriod}, report);

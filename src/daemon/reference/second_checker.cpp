@@ -88,7 +88,7 @@ void SecondChecker::check_holdover_second() {
 
 void SecondChecker::update_node_offset(std::chrono::seconds offset) {
   if (std::exchange(node_offset_, offset) != offset && offset != 0s)
-    lease_keeper_.revoke_lease({.measured_offset = offset, .is_time_refuted = true});
+    lease_keeper_.end_lease({.measured_offset = offset, .is_time_refuted = true});
 }
 
 void SecondChecker::check_second(Duration tai_time, const TimeProperties& properties,
@@ -100,14 +100,14 @@ void SecondChecker::check_second(Duration tai_time, const TimeProperties& proper
   verdict_file_.store_verdict(system_offset_, raw_tai_offset_, properties.current_utc_offset);
   if (const auto offset = system_offset_.value_or(0s); offset != 0s) {
     if (system_offset_ != previous_offset) check_node_second(offset);
-    lease_keeper_.revoke_lease({.measured_offset = offset});
+    lease_keeper_.end_lease({.measured_offset = offset});
     throw ControlError(fmt::format(
         "the receiver's UTC is {:+} s from the synchronized system clock; wait for its almanac, or "
         "correct the delay of RMC, --utc-offset-s or the system clock",
         offset.count()));
   }
   if (!is_doubtful || system_offset_) return node_offset_.reset();
-  lease_keeper_.revoke_lease();
+  lease_keeper_.end_lease();
   throw ControlError(kChangedSecondMessage);
 }
 
