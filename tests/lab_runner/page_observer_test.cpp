@@ -10,6 +10,9 @@
 namespace synctree::lab {
 namespace {
 
+constexpr double kTrueBoundNs = 100;
+constexpr double kFalseBoundNs = 10;
+
 /// The radio has an ideal oscillator, a sample at 10 s and a power cycle at 100 s.
 class PowerCycleTest : public testing::Test {
  protected:
@@ -19,15 +22,15 @@ class PowerCycleTest : public testing::Test {
     const ClockPage contents;
     write_file(path, {reinterpret_cast<const char*>(&contents), sizeof contents});
     page_ = map_writable_clock_page(path.c_str());
-    publish_record(1s, 0ns);
+    publish_record(1s, kTrueBoundNs);
     sample_page(10s);
   }
 
-  /// The record's bound is 100 ns.
-  void publish_record(ScenarioTime activation_time, Duration error) {
+  /// Every record's error is 50 ns, so that no update is a step.
+  void publish_record(ScenarioTime activation_time, double bound_ns) {
     const ClockRecord record{.activation_time = oscillator_.read_time(activation_time),
-                             .base_time = to_reference_time(activation_time) + error,
-                             .error_ns = {-98, 98},
+                             .base_time = to_reference_time(activation_time) + 50ns,
+                             .error_ns = {-bound_ns, bound_ns},
                              .has_locked = true};
     ASSERT_TRUE(page_->records.publish_record(record, [] { return OscillatorTime{}; }));
   }
@@ -80,8 +83,8 @@ class PowerCycleTest : public testing::Test {
 };
 
 TEST_F(PowerCycleTest, ChecksTheRecordsAfterTheLastSample) {
-  publish_record(99'980ms, 1us);
-  publish_record(99'990ms, 0ns);
+  publish_record(99'980ms, kFalseBoundNs);
+  publish_record(99'990ms, kTrueBoundNs);
   remove_page();
   sample_page(101s);
   EXPECT_EQ(get_failure_count(), 2);  // The start and the end of the wrong record.
@@ -89,7 +92,7 @@ TEST_F(PowerCycleTest, ChecksTheRecordsAfterTheLastSample) {
 }
 
 TEST_F(PowerCycleTest, ChecksTheLastRecordsOnceIfTheRemovalIsLate) {
-  publish_record(99'990ms, 1us);
+  publish_record(99'990ms, kFalseBoundNs);
   sample_page(101s);
   EXPECT_EQ(get_failure_count(), 2);
   remove_page();
@@ -98,7 +101,7 @@ TEST_F(PowerCycleTest, ChecksTheLastRecordsOnceIfTheRemovalIsLate) {
 }
 
 TEST_F(PowerCycleTest, IgnoresRecordsThatActivateAfterThePowerCycle) {
-  publish_record(100'010ms, 1us);
+  publish_record(100'010ms, kFalseBoundNs);
   remove_page();
   sample_page(101s);
   EXPECT_EQ(get_failure_count(), 0);
@@ -106,14 +109,14 @@ TEST_F(PowerCycleTest, IgnoresRecordsThatActivateAfterThePowerCycle) {
 
 TEST_F(PowerCycleTest, KeepsCheckingAPageWhoseAdjustmentWasCleared) {
   log_cleared_adjustment(10s, 95'000);
-  publish_record(11s, 0ns);
+  publish_record(11s, kTrueBoundNs);
   sample_page(60s);
   EXPECT_EQ(get_record_count(), 2);
 }
 
 TEST_F(PowerCycleTest, CountsOverwrittenRecordsAsMissed) {
   for (std::size_t index = 0; index < kClockPageSlotCount; ++index) {
-    publish_record(99'990ms + index * 20ms, 0ns);
+    publish_record(99'990ms + index * 20ms, kTrueBoundNs);
   }
   remove_page();
   EXPECT_EQ(get_missed_record_count(), 1);
