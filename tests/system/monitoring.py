@@ -9,6 +9,7 @@ from harness import GENERAL_PORT, Daemon, allocate_address
 from ptp_messages import (
     ANNOUNCE,
     CANCEL_TLV,
+    MAINTAIN_REQUEST_FLAG,
     GRANT_TLV,
     LEAP61_FLAG,
     UTC_OFFSET_VALID_FLAG,
@@ -62,7 +63,7 @@ def send_grant_request(server: Daemon, address: str, message_type: int) -> socke
 
 def request_announce(server: Daemon) -> Announce | None:
     """Negotiates as a new standard client. Returns None if the server is not serving."""
-    cancel_tlv = encode_tlv(CANCEL_TLV, bytes([ANNOUNCE << 4, 0]))
+    cancel_tlv = encode_tlv(CANCEL_TLV, bytes([ANNOUNCE << 4 | MAINTAIN_REQUEST_FLAG, 0]))
     with send_grant_request(server, allocate_address(), ANNOUNCE) as client:
         while get_message_type(message := client.recv(1500)) != ANNOUNCE:
             if message[44:] == cancel_tlv:
