@@ -81,7 +81,8 @@ def test_known_failure_violates_the_promise_that_it_names(path, tmp_path):
 def test_open_bug_shows_only_with_few_packet_timings(name, ceilings, seed_count, tmp_path):
     """Any change in the order of packets moves these failures from one seed to another."""
     failure_count = 0
-    for options in [[], *(["--seed", 100 + index] for index in range(1, seed_count))]:
+    for index in range(seed_count):
+        options = [f"--seed={100 + index}"] if index else []
         path = f"timing-dependent/{name}.toml"
         violations = simulate_scenario(path, tmp_path, *options, expected_status=None)["violations"]
         assert all(count <= ceilings.get(key, 0) for key, count in violations.items()), options
