@@ -28,6 +28,8 @@ constexpr std::size_t kCandidatesPerSurvey = 4;
 /// A link tests candidates all day, so a longer route needs this many times the evidence.
 constexpr std::size_t kRiseConfirmationFactor = 4;
 constexpr std::size_t kExchangesPerFloorUpdate = 16;
+/// After this share of a window without a round trip near the floor, the route may have lengthened.
+constexpr double kRiseWindowShare = 0.03;
 
 // With x(k) the k-th lowest queueing delay, (x(1) / x(k))^exponent is Beta(1, k - 1) at any scale.
 // So P(x(1) > factor * (x(k) - x(1))) = (1 - (factor / (1 + factor))^exponent)^(k - 1).
@@ -152,7 +154,13 @@ SurveyEvent FloorSurvey::add_exchange(const PerDirection<Sample>& samples, Durat
     lowest_gap_ns_ = std::min(lowest_gap_ns_, round_trip.gap_ns);
     visit_surveys([&](Survey& survey) { survey.add_round_trip(index, round_trip); });
     const std::optional<Interval> range_ns = export_range_ns();
-    if (range_ns && round_trip.gap_ns < range_ns->high + kNearFloorNs) queued_duration_s_ = 0;
+    // A larger block can have its gap from before the last round trip near the floor.
+    if (range_ns && round_trip.gap_ns < range_ns->high + kNearFloorNs &&
+        kBlockSizes[index] <= queued_exchange_count_) {
+      queued_exchange_count_ = 0;
+      queued_duration_s_ = 0;
+      std::erase_if(candidates_, [](const Survey& candidate) { return candidate.needs_rise; });
+    }
   }
   if (round_trips.size() == kBlockSizes.size()) update_tails();
   if (is_lowered) return SurveyEvent::kLoweredFloor;
@@ -210,20 +218,30 @@ void FloorSurvey::count_exchange(OscillatorTime time, Duration period) {
     run_max_silence_s_ = 0;
     run_min_period_ = period;
   }
-  if (candidates_.empty() ||
-      (candidates_.back().exchange_count >= kSurveyExchangeCount / kCandidatesPerSurvey &&
-       candidates_.back().duration_s >= window_s_ / kCandidatesPerSurvey)) {
-    // Candidates accumulate while outages keep every run short.
-    if (candidates_.size() == 2 * kCandidatesPerSurvey) candidates_.pop_back();
-    candidates_.emplace_back();
-  }
+  start_candidate(elapsed_s);
   queued_duration_s_ += elapsed_s;
+  ++queued_exchange_count_;
   for (Fall& fall : recent_falls_) fall.age_s += continues_run ? elapsed_s : 0;
   std::erase_if(recent_falls_, [&](const Fall& fall) {
     return fall.age_s >= std::max(window_s_, kMinFallDurationS);
   });
   visit_surveys(
       [&](Survey& survey) { survey.count_exchange(elapsed_s, continues_run, window_s_); });
+}
+
+void FloorSurvey::start_candidate(double elapsed_s) {
+  const double rise_delay_s = kRiseWindowShare * window_s_;
+  const bool has_left_floor = path_.floor_window_s && floor_ns_ > 0 &&
+                              queued_duration_s_ < rise_delay_s &&
+                              queued_duration_s_ + elapsed_s >= rise_delay_s;
+  const bool is_due =
+      candidates_.empty() ||
+      (candidates_.back().exchange_count >= kSurveyExchangeCount / kCandidatesPerSurvey &&
+       candidates_.back().duration_s >= window_s_ / kCandidatesPerSurvey);
+  if (!is_due && !has_left_floor) return;
+  // Candidates accumulate while outages keep every run short.
+  if (candidates_.size() == 2 * kCandidatesPerSurvey) candidates_.pop_back();
+  candidates_.emplace_back().needs_rise = !is_due;
 }
 
 SurveyEvent FloorSurvey::update_floor() {
@@ -255,7 +273,10 @@ SurveyEvent FloorSurvey::update_floor() {
     if (current_ || (stored_range_ns_ && successor->compute_floor_ns(resolution_ns) >
                                              stored_range_ns_->high + 2 * sample_error_ns_))
       event = SurveyEvent::kLongerRoute;
-    if (event == SurveyEvent::kLongerRoute) recent_falls_.clear();
+    if (event == SurveyEvent::kLongerRoute) {
+      recent_falls_.clear();
+      shorter_range_ns_ = export_range_ns();
+    }
     current_ = std::move(*successor);
     candidates_.erase(candidates_.begin(), successor + 1);
   }
@@ -301,9 +322,15 @@ double FloorSurvey::compute_useful_rate_hz() const {
   if (current_ && current_->lowest_gap_ns - floor_ns_ > min_margin_ns &&
       current_->exchange_count < kConvergedExchangeCount)
     return kInfinity;
-  if (compute_progress() == 1 &&
-      (!path_.floor_window_s || queued_duration_s_ <= window_s_ / kCandidatesPerSurvey))
-    return 0;
+  if (compute_progress() == 1) {
+    if (!path_.floor_window_s || queued_duration_s_ <= kRiseWindowShare * window_s_) return 0;
+    if (queued_duration_s_ <= window_s_ / kCandidatesPerSurvey) {
+      // Jitter alone also keeps the round trips from the floor for so short a time.
+      const bool has_risen = std::ranges::any_of(
+          candidates_, [](const Survey& candidate) { return candidate.rise_count > 0; });
+      return has_risen ? kSurveyExchangeCount / window_s_ : 0;
+    }
+  }
   return candidate_margin_ns_ > min_margin_ns ? kInfinity : kSurveyExchangeCount / window_s_;
 }
 

@@ -65,6 +65,8 @@ class FloorSurvey {
   [[nodiscard]] std::optional<Interval> export_range_ns() const;
   /// Takes an exported range. Its floor applies while the lowest new gap is near the range.
   void restore_range(std::optional<Interval> range_ns) { stored_range_ns_ = range_ns; }
+  /// Returns the range from before the last longer route, to which the link may return.
+  [[nodiscard]] std::optional<Interval> get_shorter_range_ns() const { return shorter_range_ns_; }
 
  private:
   static constexpr double kInfinity = std::numeric_limits<double>::infinity();
@@ -80,6 +82,8 @@ class FloorSurvey {
     double duration_s = 0;
     std::size_t exchange_count = 0;
     std::size_t rise_count = 0;  ///< `exchange_count` when it rose above the current survey, or 0.
+    bool needs_rise =
+        false;  ///< It began as the round trips left the floor, and ends at their return.
     double counted_exchange_count = 0;  ///< Those in runs of at least one window.
     double run_duration_s = 0;
     double uncounted_exchange_count = 0;  ///< Of the current run.
@@ -100,6 +104,7 @@ class FloorSurvey {
 
   void visit_surveys(auto visit);
   void count_exchange(OscillatorTime time, Duration period);
+  void start_candidate(double elapsed_s);
   void limit_lowest_gaps(double gap_ns);
   /// Returns the round trip that no gap may be below.
   [[nodiscard]] double get_gap_limit_ns() const;
@@ -115,9 +120,11 @@ class FloorSurvey {
   std::vector<Fall> recent_falls_;  ///< The oldest first.
   /// Of the oldest candidate, once it has a quarter of its exchanges.
   double candidate_margin_ns_ = 0;
-  double lowest_gap_ns_ = kInfinity;  ///< Of all exchanges.
-  double queued_duration_s_ = 0;      ///< Since the last round trip near the floor.
+  double lowest_gap_ns_ = kInfinity;       ///< Of all exchanges.
+  double queued_duration_s_ = 0;           ///< Since the last round trip near the floor.
+  std::size_t queued_exchange_count_ = 0;  ///< Likewise.
   std::optional<Interval> stored_range_ns_;
+  std::optional<Interval> shorter_range_ns_;
   std::optional<Survey> current_;
   std::vector<Survey> candidates_;  ///< Incomplete, and the oldest first.
   std::optional<OscillatorTime> previous_time_;

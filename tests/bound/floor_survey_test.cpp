@@ -182,6 +182,31 @@ TEST(FloorSurveyTest, LongerRouteAppliesOnlyToSamplesAfterItsSurvey) {
   EXPECT_EQ(path.link.get_break_count(), 0);
 }
 
+TEST(FloorSurveyTest, LongerRouteIsFollowedAfterOneWindowAtAnyPhaseAndAfterBursts) {
+  for (const int start_s : {110, 117, 126, 133}) {
+    SurveyedLink path(100);
+    path.run_exchanges(start_s);
+    for (int burst_index = 0; burst_index < 20; ++burst_index) {
+      path.run_exchanges(4, kQueueNs, kQueueNs);
+      path.run_exchanges(1);
+    }
+    path.run_exchanges(105, kQueueNs, kQueueNs);
+    EXPECT_TRUE(has_floor(path, kRoundTripNs + 2 * kQueueNs)) << start_s;
+    EXPECT_EQ(path.miss_count, 0);
+  }
+}
+
+TEST(FloorSurveyTest, OnlyTheEarlierRouteRegainsItsFloorAtOnce) {
+  for (const double added_ns : {0.0, -kQueueNs / 2, kQueueNs / 2}) {
+    SurveyedLink path(100);
+    path.run_exchanges(110);
+    path.run_exchanges(110, kQueueNs, kQueueNs);
+    path.run_exchanges(2, added_ns, added_ns);
+    EXPECT_TRUE(has_floor(path, added_ns == 0 ? kRoundTripNs : 0)) << added_ns;
+    EXPECT_EQ(path.miss_count, 0);
+  }
+}
+
 TEST(FloorSurveyTest, TwoLowerRoundTripsVoidTheSurveyUntilANewOneEnds) {
   SurveyedLink path(100);
   path.run_exchanges(110);
