@@ -28,8 +28,9 @@ void PulseFilter::add_pulse(const TimeSet& pulse) {
 
   const double noise_variance = square(kNoiseShare * pulse.get_radius_ns());
   const double residual_variance = time_variance_ + noise_variance;
-  const double residual_ns = pulse.compute_error_ns(estimate_.time).get_midpoint();
-  estimate_.time += round_to_duration(residual_ns * time_variance_ / residual_variance);
+  const double residual_ns =
+      pulse.compute_error_ns(estimate_.time).get_midpoint() - estimate_.fraction_ns;
+  estimate_ = estimate_.shift_time(residual_ns * time_variance_ / residual_variance);
   estimate_.rate_ppb += residual_ns * covariance_ / residual_variance;
   rate_variance_ = std::max(rate_variance_ - square(covariance_) / residual_variance, 0.0);
   covariance_ *= noise_variance / residual_variance;

@@ -64,7 +64,8 @@ bool LocalReference::is_usable(MonotonicTime now) const {
 SourceEstimate LocalReference::compute_estimate(OscillatorTime now) const {
   return {.estimate = filter_.value().get_estimate().extrapolate(now),
           .set = bound_.get_set().value().extrapolate(now),
-          .deviations = filter_.value().compute_deviations()};
+          .deviations = filter_.value().compute_deviations(),
+          .radius_ns = bound_.get_set().value().get_radius_ns()};
 }
 
 void LocalReference::describe_route(Instant now, const ClockRecord& record,

@@ -257,7 +257,8 @@ TimeState ParentFollower::follow_reference(Instant now, const ClockRecord& recor
 
 void ParentFollower::describe_time(const TimeResult& result,
                                    const std::optional<SourceEstimate>& source, TimeState& state) {
-  const TimeEstimate estimate = steering_.update_estimate(result.own_set, source);
+  const TimeEstimate estimate =
+      steering_.update_estimate(result.own_set, source, config_.phase_budget_ns);
   state.status.served = result.served;
   state.status.estimate = result.own_set.clamp(estimate.time, estimate.rate_ppb);
   state.target.time = {result.served.time, state.status.estimate};

@@ -29,7 +29,9 @@ class ParentFollower {
   void apply_parent_list();
   /// Call these before the first request.
   void restore_combiner(MonotonicTime now, const CombinerRecord& combiner);
-  void restore_estimate(const TimeEstimate& estimate) { steering_ = Steering{estimate}; }
+  void restore_estimate(const ClockRecord& record) {
+    steering_ = {record.get_estimate(), record.get_time_set().get_radius_ns()};
+  }
   void restore_surveys(const SavedState& state);
   void export_surveys(SavedState& state) const;
   void discard_calibrations() {

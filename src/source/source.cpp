@@ -210,10 +210,15 @@ void Source::update_time(Instant now) {
   const TimeEstimate estimate = estimator_.value().compute_estimate(
       *link_set, round_to_duration(bound_.get_link().value().estimate_asymmetry_ns()),
       reply.status.estimate, reply.is_grandmaster() || reply.is_third_party);
-  const double max_asymmetry_ns =
-      link_key_.value().limits.path.max_asymmetry_ns.value_or(link_set->get_radius_ns());
-  estimate_ = {estimate, *set, estimator_.value().compute_deviations(),
-               compute_bias_variance(max_asymmetry_ns, reply.status.served.time.get_radius_ns())};
+  const PathLimits& path = link_key_.value().limits.path;
+  const double parent_radius_ns = served.followed_time.value_or(served.time).get_radius_ns();
+  estimate_ = {estimate,
+               *set,
+               estimator_.value().compute_deviations(),
+               compute_bias_variance(path.max_asymmetry_ns.value_or(link_set->get_radius_ns()),
+                                     served.time.get_radius_ns()),
+               link_set->get_radius_ns() + parent_radius_ns,
+               path.max_asymmetry_ns || path.max_asymmetry_change_ns};
 }
 
 bool Source::process_premises(const Premises& premises, double radius_ns) {

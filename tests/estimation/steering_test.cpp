@@ -22,7 +22,7 @@ class SteeringTest : public testing::Test {
   }
 
   Duration now = 100s;
-  Steering steering{TimeEstimate{OscillatorTime{now}, ReferenceTime{now}}};
+  Steering steering{TimeEstimate{OscillatorTime{now}, ReferenceTime{now}}, 1200};
 };
 
 TEST_F(SteeringTest, FollowsAPreciseSourceAtOnceAndAnOutlierOnceItPersists) {
@@ -54,6 +54,43 @@ TEST_F(SteeringTest, HoldoverUsesTheMeanOfANoisyRate) {
     for (const double rate_ppb : {19, 21}) ASSERT_EQ(offer_rate(rate_ppb), rate_ppb);
   }
   EXPECT_NEAR(offer_rate(std::nullopt), 20, 0.1);
+}
+
+TEST_F(SteeringTest, HoldoverAccumulatesNoRoundingError) {
+  for (const double rate_ppb : {3.0, 10.0, -1000.3}) {
+    const TimeEstimate truth{OscillatorTime{now}, ReferenceTime{now}, rate_ppb};
+    steering = {truth, 100};
+    TimeEstimate estimate;
+    for (int index = 0; index < 10'000; ++index) {
+      const OscillatorTime time{now += 31'250us};
+      const TimeSet set{time, truth.extrapolate(time).time, {-1e5, 1e5}, {-2000, 2000}, {0, 0, 0}};
+      estimate = steering.update_estimate(set, std::nullopt);
+    }
+    EXPECT_LE(abs(estimate.time - truth.extrapolate(estimate.anchor).time), 1ns) << rate_ppb;
+  }
+}
+
+TEST_F(SteeringTest, HoldsItsTimeAgainstAQueuedSourceInAVoidSet) {
+  for (int index = 0; index < 800; ++index) {
+    const OscillatorTime time{now += 125ms};
+    const TimeSet set{time, ReferenceTime{now}, {-1e11, 1e11}, {-4000, 6000}, {5000, 0.3, 2}};
+    const SourceEstimate source{{time, ReferenceTime{now + 20us}, 300}, set, {10, 1}, 0, 20'500};
+    const TimeEstimate estimate = steering.update_estimate(set, source);
+    ASSERT_LT(abs(estimate.time - ReferenceTime{now}), 100ns) << index;
+  }
+}
+
+TEST_F(SteeringTest, YoungFilterGivesItsRateOnlyAsFarAsThePhaseAcrossTheGapAllows) {
+  const auto offer_rate = [&](Duration offset, double rate_ppb, double sigma_ppb) {
+    const TimeSet set{
+        OscillatorTime{now}, ReferenceTime{now}, {-2e4, 2e4}, {-300, 300}, {5000, 1, 1}};
+    const SourceEstimate source{
+        {OscillatorTime{now}, ReferenceTime{now + offset}, rate_ppb}, set, {100, sigma_ppb}};
+    return Steering{steering}.update_estimate(set, source).rate_ppb;
+  };
+  now += 170s;
+  EXPECT_NEAR(offer_rate(200ns, 100, 50), 0, 5);
+  EXPECT_GT(offer_rate(10us, 100, 50), 75);
 }
 
 TEST_F(SteeringTest, FollowsASetThatJumps) {
