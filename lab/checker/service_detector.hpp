@@ -47,19 +47,21 @@ inline constexpr std::size_t kTimestampSize = 10;
                             : is_zero(payload.subspan(kTimestampOffset, kTimestampSize));
 }
 
+/// A grant or a CANCEL with the session item can come from the same peer in its role as a server.
+[[nodiscard]] inline bool is_session_request(std::span<const std::uint8_t> payload) {
+  return payload.size() >= kFirstTlvOffset && read_message_type(payload) == kSignaling &&
+         has_tlv(payload, [](const Tlv& tlv) { return tlv.type == kRequestTlv; }) &&
+         has_tlv(payload, [](const Tlv& tlv) { return tlv.is_item(kSessionItem); });
+}
+
 }  // namespace ptp_layout
 
 /// Observes one process of a relay. A `peer` is any index that identifies the other end of a link.
 class ServiceDetector {
  public:
   void observe_received_packet(std::uint32_t peer, std::span<const std::uint8_t> payload) {
-    using namespace ptp_layout;
-    if (payload.size() < kFirstTlvOffset || read_message_type(payload) != kSignaling) return;
-    // A grant or a CANCEL can come from the same peer in its role as a server.
-    if (!has_tlv(payload, [](const Tlv& tlv) { return tlv.type == kRequestTlv; }) ||
-        !has_tlv(payload, [](const Tlv& tlv) { return tlv.is_item(kSessionItem); }))
-      return;
-    if (has_tlv(payload, has_link_only_flag)) {
+    if (!ptp_layout::is_session_request(payload)) return;
+    if (ptp_layout::has_tlv(payload, ptp_layout::has_link_only_flag)) {
       link_only_peers_.insert(peer);
     } else {
       link_only_peers_.erase(peer);
