@@ -193,4 +193,4 @@ those warm-ups; we did not find the cause. The default `max_clients` of 4,096 st
 We also tried 95%. In interleaved searches on five machines it served 0.85, 1.03, 1.08, 1.14 and 1.19 times chronyd's
 clients, against 0.83, 1.00, 1.06, 1.06 and 1.14 at 90%. But a full relay then completed under 93% of its exchanges in 6 of
 15 overload trials, and cancelled 1,060 clients in one, so the default stayed at 90%. It has since
-[returned to 80%](bugs/slow-readmission-after-shared-core.md).
+[returned to 80%](bugs/slow-readmission-after-shared-core.md), and [to 90%](fast-path.md#the-cpu-limit).

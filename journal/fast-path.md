@@ -20,7 +20,74 @@ A relay core served about as many clients as chronyd, and 87% of an exchange was
   failed. So a start replaces a filter only once it holds the ports.
 - BPF reads the host's monotonic clock. In a time namespace that is ahead, permits would have lasted for its offset.
 - A frame that a full queue dropped used to turn the ring off for 1 s, which doubles the cost of a server that may be at
-  90%. It is now 4 ms. veth stamps such a frame, so its identifier is recorded as used before the counter restarts.
+  90%. 4 ms still sent 42% of the frames through UDP in a split run with many drops, so only the rest of its batch does now. veth stamps such a frame, so its identifier is recorded as used before the counter restarts.
 
 Wrong guesses: the verifier rejected `hardware ? skb->hwtstamp : skb->tstamp`, which clang turns into a computed offset. It
 accepted a read of padding on the stack as root, and rejected it with only `CAP_BPF` and `CAP_NET_ADMIN`.
+Debian 12's Linux 6.1 then rejected two more versions that 7.3 loads, for stores of less than 8 bytes to the stack. The
+program now hashes the headers in registers.
+
+## Where the time goes
+
+µs of the server's core for one short exchange, at 3,000 to 7,000 clients, on a host that other builds were saturating.
+The limit is a prototype with the same kernel path, but no clock, admission, firewall check or checksum.
+
+| | Plain veth | Split |
+|---|---|---|
+| chronyd | 12.3 | 13.8 |
+| 0.7.0 | 10.0 | 12.3 |
+| Filter and ring, with an LRU hash of permits | 7.1 | About 8.5 |
+| Limit | 4.3 | 6.3 |
+
+On a quieter EPYC machine, the version with the changes below took 5.5 to 7.3 µs on plain veth and 6.0 to 6.3 split, beside
+chronyd's 11.6 to 12.5 and 14.2 to 15.3. That is within twice the limit. The core computes and never waits: about 80% is the
+kernel and 20% the daemon, where no function has more than 1.2%. The slowest 1% of replies take 5 ms, which is the poll
+interval and the dither. The last ones wait for the host, or for a backlog once the cost rises by more than the headroom.
+
+Timing was too noisy to give each change's gain, so these are shares of the core in `perf`:
+
+| Change | Before | After |
+|---|---|---|
+| Permits in a mapped array, one line for a flow, instead of an LRU hash | About 3% for lookups and 2% for updates | 2.2% for the whole program, 0.3% for updates |
+| Grantees prefetched in three passes, with an exchange in two aligned lines | 3.8 to 4.5% | 2.4% |
+| Ring slots of 512 bytes, prefetched with the next hop when a message is queued | 3.9% | 2.0% |
+| Reply template | 2.1% | 0.6% |
+| HMAC with stored digest states, and a prefetch of the replay state | 17% in libcrypto, 5.7% in the replay table | Not profiled; a signed exchange takes about 1 µs more than a plain one |
+
+One line for a client was not built: an exchange needs 116 bytes, and the second line is prefetched with the first.
+
+What stands in the way: the copy of each 410-byte request into a 4 MiB ring misses the cache (7% of the core, split), and one
+exchange in 27 takes the cold UDP path. Leaving out a request's zero padding would shrink the first.
+
+## Capacity
+
+Two benchmarks of three runs each, with `--duration-s 3`, on 32-vCPU EPYC machines. The searches ran side by side on separate
+cores, not in turn. In the second, the vCPUs waited 136 to 296 s a run for their host, against 1 s in the first.
+
+| Clients on a core, at the defaults | First | Second |
+|---|---|---|
+| Native, plain veth | 7,875; 9,500; 7,750 | 7,375; 7,625; 2,937 |
+| chronyd | 4,781; 5,062; 5,156 | 3,843; 4,687; 4,125 |
+| Native, split | 7,000 passed and 8,000 failed, in each; the searches timed out | 3,937; 6,375; 3,937 |
+| chronyd, split | 4,312; 3,656; 3,281 | 3,468; 3,468; 3,187 |
+| Standard | 3,562; 3,937; 2,937 | |
+| ptp4l, at any latency | 1,875; 2,125; 1,875 | |
+| Signed (SHA256-128) | 6,375; 7,750; 6,875 | |
+| Signed, 0.7.0 | 3,937; 4,750; 4,375 | |
+| Four workers | | 22,000; 6,875; 15,000 |
+
+One failed trial decides a search, and the relay has a latency limit that chronyd lacks. The first trial of every search
+also ran while all the others did, at up to 30% more cost. Neither benchmark has the reply template.
+
+Four workers failed five trials by invalid replies, three of them at 60 to 70% of their cores. An idle worker took no cross
+timestamps, so its first transmit times were widened by 500 ppm of its idle time: 1.27 ms early, which is sound, but beyond
+the generator's tolerance. Each load sample now takes one.
+
+## The CPU limit
+
+In the second benchmark, `overload --clients 12000` at 90% cancelled no grant and kept the lock in all 15 trials. Four
+completed less than 99.9% of their exchanges (99.85, 93, 92 and 66%), while the host withheld more than the headroom. Unlike
+in 0.6.0, receive work now counts, and the limit recovers within 25 s.
+
+Software interrupts in `/proc/stat` were no use: on plain veth they are inside the thread's own time, and a NAPI thread counts
+as system time. So the meter takes the core's kernel time less the thread's, and at most half of the thread's time.

@@ -7,7 +7,7 @@ synctree_add_library(linux synctree_store synctree_page Threads::Threads PkgConf
 # request_filter.cpp embeds this object. The debug information describes its maps.
 set(filter_object ${CMAKE_CURRENT_BINARY_DIR}/request_filter.bpf.o)
 add_custom_command(OUTPUT ${filter_object}
-  COMMAND ${SYNCTREE_BPF_COMPILER} -target bpfel -O2 -funroll-loops -g -Wall -Werror -fdebug-compilation-dir=.
+  COMMAND ${SYNCTREE_BPF_COMPILER} -target bpfel -O2 -g -Wall -Werror -fdebug-compilation-dir=.
     -idirafter /usr/include/${CMAKE_LIBRARY_ARCHITECTURE} -c udp/request_filter.bpf.c
     -o ${filter_object}
   DEPENDS udp/request_filter.bpf.c udp/request_filter_layout.h

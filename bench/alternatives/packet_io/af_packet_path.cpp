@@ -34,7 +34,7 @@ class AfPacketPath : public UdpPath {
         event_socket_(open_packet_socket(config)),
         general_socket_(open_packet_socket(config)) {
     set_timestamping_flags(event_socket_.get(),
-                           compute_timestamping_flags(TimestampMode::kSoftware, false));
+                           compute_timestamping_flags(TimestampMode::kSoftware));
   }
 
   void send_packet(const OutgoingPacket& packet) override {

@@ -7,7 +7,6 @@
 #include <linux/ip.h>
 #include <linux/ipv6.h>
 #include <linux/pkt_cls.h>
-#include <linux/udp.h>
 // libbpf's headers need the kernel's types.
 #include <bpf/bpf_endian.h>
 #include <bpf/bpf_helpers.h>
@@ -36,56 +35,55 @@ struct {
 } rings SEC(".maps");
 
 struct DatagramStart {
-  struct udphdr udp;
+  __u32 ports;
+  __u16 length;
+  __u16 checksum;
   __u8 message_type;
   __u8 version;
 };
 
-/// Returns whether the datagram starts as a Delay_Req, and if so sets the ports of `flow`.
-static __always_inline int read_ports(const struct DatagramStart* start, union Flow* flow) {
-  flow->fields.source_port = start->udp.source;
-  flow->fields.destination_port = start->udp.dest;
+static __always_inline int is_delay_req(const struct DatagramStart* start) {
   return (start->message_type & 0x0F) == kDelayReqType && (start->version & 0x0F) == kPtpVersion;
 }
 
-static __always_inline int read_ipv4_flow(struct __sk_buff* packet, union Flow* flow) {
+// These return the `hash_flow` of a Delay_Req, and 0 for any other packet. They store no fields,
+// because without CAP_PERFMON, Linux 6.1 rejects many stores of less than 8 bytes to the stack.
+static __always_inline __u64 hash_ipv4_request(struct __sk_buff* packet,
+                                               const struct FilterSettings* config) {
   struct {
     struct iphdr ip;
     struct DatagramStart start;
   } headers = {};
   if (bpf_skb_load_bytes(packet, ETH_HLEN, &headers, sizeof(headers)) != 0 ||
       headers.ip.protocol != IPPROTO_UDP || headers.ip.ihl != sizeof(headers.ip) / 4 ||
-      (headers.ip.frag_off & bpf_htons(kFragmentMask)) != 0) {
+      (headers.ip.frag_off & bpf_htons(kFragmentMask)) != 0 || !is_delay_req(&headers.start)) {
     return 0;
   }
   const __u32 source[] = {0, 0, bpf_htonl(0xFFFF), headers.ip.saddr};
   const __u32 destination[] = {0, 0, bpf_htonl(0xFFFF), headers.ip.daddr};
-  __builtin_memcpy(flow->fields.source_address, source, sizeof(source));
-  __builtin_memcpy(flow->fields.destination_address, destination, sizeof(destination));
-  return read_ports(&headers.start, flow);
+  return hash_flow(config, source, destination, headers.start.ports);
 }
 
-static __always_inline int read_ipv6_flow(struct __sk_buff* packet, union Flow* flow) {
+static __always_inline __u64 hash_ipv6_request(struct __sk_buff* packet,
+                                               const struct FilterSettings* config) {
   struct {
     struct ipv6hdr ip;
     struct DatagramStart start;
   } headers = {};
   if (bpf_skb_load_bytes(packet, ETH_HLEN, &headers, sizeof(headers)) != 0 ||
-      headers.ip.nexthdr != IPPROTO_UDP) {
+      headers.ip.nexthdr != IPPROTO_UDP || !is_delay_req(&headers.start)) {
     return 0;
   }
-  __builtin_memcpy(flow->fields.source_address, &headers.ip.saddr,
-                   sizeof(flow->fields.source_address));
-  __builtin_memcpy(flow->fields.destination_address, &headers.ip.daddr,
-                   sizeof(flow->fields.destination_address));
-  return read_ports(&headers.start, flow);
+  return hash_flow(config, headers.ip.saddr.in6_u.u6_addr32, headers.ip.daddr.in6_u.u6_addr32,
+                   headers.start.ports);
 }
 
-static __always_inline int read_flow(struct __sk_buff* packet, union Flow* flow) {
+static __always_inline __u64 hash_request(struct __sk_buff* packet,
+                                          const struct FilterSettings* config) {
   // The hook also sees the frames of the interface's VLANs, and those for other hosts.
   if (packet->vlan_present || packet->pkt_type != PACKET_HOST) return 0;
-  if (packet->protocol == bpf_htons(ETH_P_IP)) return read_ipv4_flow(packet, flow);
-  return packet->protocol == bpf_htons(ETH_P_IPV6) && read_ipv6_flow(packet, flow);
+  if (packet->protocol == bpf_htons(ETH_P_IP)) return hash_ipv4_request(packet, config);
+  return packet->protocol == bpf_htons(ETH_P_IPV6) ? hash_ipv6_request(packet, config) : 0;
 }
 
 /// Without `volatile`, clang selects between the fields' addresses, which the verifier rejects.
@@ -96,10 +94,8 @@ static __always_inline __s64 read_timestamp(const volatile struct __sk_buff* pac
   return is_hardware ? hardware_ns : software_ns;
 }
 
-/// Returns `Permit::value` of `flow`, or 0.
-static __always_inline __u64 find_permit(const struct FilterSettings* config,
-                                         const union Flow* flow) {
-  const __u64 hash = hash_flow(config, flow);
+/// Returns `Permit::value` of the flow with `hash`, or 0.
+static __always_inline __u64 find_permit(const struct FilterSettings* config, __u64 hash) {
   const __u32 bucket_index = select_bucket(config, hash);
   const volatile struct PermitBucket* bucket = bpf_map_lookup_elem(&permits, &bucket_index);
   if (!bucket) return 0;
@@ -114,13 +110,13 @@ static __always_inline __u64 find_permit(const struct FilterSettings* config,
 SEC("tc")
 int synctree_filter(struct __sk_buff* packet) {
   const __u64 frame_size = packet->len;
-  union Flow flow __attribute__((aligned(8)));
-  if (frame_size < ETH_HLEN || frame_size > kMaxRawFrameSize || !read_flow(packet, &flow))
-    return TC_ACT_UNSPEC;
+  if (frame_size < ETH_HLEN || frame_size > kMaxRawFrameSize) return TC_ACT_UNSPEC;
   const __u32 settings_index = 0;
   const struct FilterSettings* config = bpf_map_lookup_elem(&settings, &settings_index);
   if (!config) return TC_ACT_UNSPEC;
-  const __u64 permit = find_permit(config, &flow);
+  const __u64 hash = hash_request(packet, config);
+  if (hash == 0) return TC_ACT_UNSPEC;
+  const __u64 permit = find_permit(config, hash);
   const __u32 worker_index = permit & kWorkerIndexMask;
   const struct WorkerLease* lease = bpf_map_lookup_elem(&leases, &worker_index);
   const __u64 now_ns = bpf_ktime_get_coarse_ns();

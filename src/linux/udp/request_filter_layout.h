@@ -15,17 +15,6 @@ enum {
   kWorkerIndexMask = 0xFF,
 };
 
-/// The fields of a packet, in network byte order. An IPv4 address is IPv4-mapped.
-union Flow {
-  struct {
-    __u8 source_address[16];
-    __u8 destination_address[16];
-    __u16 source_port;
-    __u16 destination_port;
-  } fields;
-  __u32 words[kFlowWordCount];
-};
-
 struct FilterSettings {
   __u64 hash_key[kFlowWordCount];  ///< Random and secret.
   __u32 bucket_count;
@@ -57,13 +46,17 @@ struct RequestRecord {
   __u8 frame[kMaxRawFrameSize];
 };
 
-/// A multilinear hash. For a random key, two given flows collide with a probability below 2^-32.
+/// A multilinear hash of a packet's addresses, with four words each, and of the word of its two
+/// ports. All are in network byte order, and an IPv4 address is IPv4-mapped. For a random key, two
+/// given flows collide with a probability below 2^-32.
 static inline __attribute__((always_inline)) __u64 hash_flow(const struct FilterSettings* settings,
-                                                             const union Flow* flow) {
-  __u64 hash = 0;
-  for (int index = 0; index < kFlowWordCount; ++index)
-    hash += settings->hash_key[index] * flow->words[index];
-  return hash;
+                                                             const __u32* source,
+                                                             const __u32* destination,
+                                                             __u32 ports) {
+  const __u64* key = settings->hash_key;
+  return key[0] * source[0] + key[1] * source[1] + key[2] * source[2] + key[3] * source[3] +
+         key[4] * destination[0] + key[5] * destination[1] + key[6] * destination[2] +
+         key[7] * destination[3] + key[8] * ports;
 }
 
 /// The hash is mixed first, because a linear function of consecutive addresses can cluster.

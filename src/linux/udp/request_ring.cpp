@@ -57,12 +57,12 @@ void RequestRing::renew_lease(MonotonicTime now) {
 
 void RequestRing::permit_client(const Endpoint& source, const IpAddress& local_address,
                                 MonotonicTime pass_time) {
-  Flow flow{};
-  std::ranges::copy(source.address, flow.fields.source_address);
-  std::ranges::copy(local_address, flow.fields.destination_address);
-  flow.fields.source_port = htons(source.event_port);
-  flow.fields.destination_port = htons(event_port_);
-  const std::uint64_t hash = hash_flow(&settings_, &flow);
+  using AddressWords = std::array<__u32, 4>;
+  const std::uint64_t hash =
+      hash_flow(&settings_, std::bit_cast<AddressWords>(source.address).data(),
+                std::bit_cast<AddressWords>(local_address).data(),
+                std::bit_cast<__u32>(
+                    std::array<std::uint16_t, 2>{htons(source.event_port), htons(event_port_)}));
   // The flow's previous permit, or else the first to expire.
   Permit& permit = *std::ranges::min_element(
       buckets_[select_bucket(&settings_, hash)].permits, {}, [&](Permit& candidate) {

@@ -70,6 +70,8 @@ void Transport::poll_sockets() {
 }
 
 void Transport::sample_load() {
+  // Without a trend, the first software timestamps of an idle worker would be milliseconds wide.
+  oscillator_.prepare_conversion();
   Duration other_kernel_time{};
   if (load_meter_.needs_kernel_time()) {
     other_kernel_time = kernel_time_meter_.sample_other_kernel_time();

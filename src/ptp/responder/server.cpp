@@ -42,6 +42,7 @@ void Server::set_snapshot(const ServiceSnapshot& snapshot) {
     table_.visit_grantees([&](Grantee& grantee) { start_generation(grantee); });
   }
   snapshot_ = snapshot;
+  transmitter_.discard_templates();
 }
 
 void Server::start_generation(Grantee& grantee) {

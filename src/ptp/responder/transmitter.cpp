@@ -21,17 +21,22 @@ bool update_forwarded_drain(Grantee& grantee, bool forwards_drain) {
   return grantee.has_forwarded_drain;
 }
 
+/// Returns whether the next reply to `grantee` has the draining flag.
+bool update_drain(const ServiceSnapshot& snapshot, Grantee& grantee, bool should_drain) {
+  return snapshot.serving &&
+         (update_forwarded_drain(grantee, snapshot.forwards_drain) || should_drain);
+}
+
 /// Adds the status item to a reply, or only the link item while the node is not serving.
-void add_status(const ServiceSnapshot& snapshot, Grantee& grantee, bool should_drain,
+void add_status(const ServiceSnapshot& snapshot, const SessionTlv& session, bool is_draining,
                 Message& reply) {
-  reply.has_version_2 = grantee.session.value().has_version_2;
+  reply.has_version_2 = session.has_version_2;
   if (!snapshot.serving) {
     reply.link = snapshot.link.value();
     return;
   }
   reply.status = snapshot.status;
-  reply.status->draining |=
-      update_forwarded_drain(grantee, snapshot.forwards_drain) || should_drain;
+  reply.status->draining |= is_draining;
 }
 
 /// Makes `grandmaster` lose to every traceable server, under the default and the alternate BMCA.
@@ -103,23 +108,33 @@ void Transmitter::send_delay_resp(Grantee& grantee, const Message& request,
   if (snapshot_.serving) message.timestamp = snapshot_.clock.compute_time(receive_time);
   if (grantee.session) {
     message.raw_timestamp = to_remote_time(receive_time);
-    add_status(snapshot_, grantee, should_drain, message);
+    add_status(snapshot_, *grantee.session, update_drain(snapshot_, grantee, should_drain),
+               message);
   }
   port_.send_message(grantee.endpoint, message);
 }
 
 void Transmitter::send_short_reply(Grantee& grantee, const PendingReply& reply, bool should_drain,
                                    bool is_stamped) {
-  Message message;
-  message.type = MessageType::kSync;
-  // twoStepFlag stays clear: no Follow_Up follows, so a transparent clock must correct the Sync.
-  message.sequence_id = reply.token.sequence_id;
-  message.reply =
-      ReplyTlv{to_remote_time(reply.receive_time - reply.correction), grantee.take_transmit_time(),
-               grantee.reply_sequence_id, abs(reply.correction), grantee.generation};
-  add_status(snapshot_, grantee, should_drain, message);
-  port_.send_message(grantee.endpoint, message, is_stamped ? reply.token.pack() : 0,
-                     grantee.event_port);
+  port_.send_reply(
+      grantee.endpoint,
+      select_template(grantee.session.value(), update_drain(snapshot_, grantee, should_drain)),
+      reply.token.sequence_id,
+      {to_remote_time(reply.receive_time - reply.correction), grantee.take_transmit_time(),
+       grantee.reply_sequence_id, abs(reply.correction), grantee.generation},
+      is_stamped ? reply.token.pack() : 0, grantee.event_port);
+}
+
+ReplyTemplate& Transmitter::select_template(const SessionTlv& session, bool is_draining) {
+  const std::size_t index = (session.has_version_2 ? 2 : 0) + (is_draining ? 1 : 0);
+  if (!has_template_[index] || !port_.is_current(templates_[index])) {
+    // twoStepFlag stays clear: no Follow_Up follows, so a transparent clock must correct the Sync.
+    Message message{.type = MessageType::kSync};
+    add_status(snapshot_, session, is_draining, message);
+    templates_[index] = port_.encode_template(message);
+    has_template_.set(index);
+  }
+  return templates_[index];
 }
 
 }  // namespace synctree

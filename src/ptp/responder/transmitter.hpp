@@ -1,7 +1,9 @@
 // Builds and sends the messages that a grant entitles a client to.
 #pragma once
 
+#include <bitset>
 #include <cstdint>
+#include <vector>
 
 #include "ptp/responder/grantee.hpp"
 #include "ptp/responder/reply_queue.hpp"
@@ -16,6 +18,9 @@ class Transmitter {
   Transmitter(MessagePort& port, const ServiceSnapshot& snapshot)
       : port_(port), snapshot_(snapshot) {}
 
+  /// Call when the snapshot changes.
+  void discard_templates() { has_template_.reset(); }
+
   void send_announce(OscillatorTime now, Grantee& grantee);
   void send_sync(Grantee& grantee);
   void send_follow_up(const Grantee& grantee, std::uint16_t sequence_id,
@@ -28,8 +33,16 @@ class Transmitter {
                         bool is_stamped);
 
  private:
+  /// For each wire version, with and without the draining flag. They are link-only while the
+  /// snapshot is.
+  static constexpr std::size_t kTemplateCount = 4;
+
+  [[nodiscard]] ReplyTemplate& select_template(const SessionTlv& session, bool is_draining);
+
   MessagePort& port_;
   const ServiceSnapshot& snapshot_;
+  std::bitset<kTemplateCount> has_template_;
+  std::vector<ReplyTemplate> templates_{kTemplateCount};
 };
 
 }  // namespace synctree
