@@ -14,3 +14,5 @@ The second version sent 24% more packets on links behind five loaded switches, w
 - The extra candidate ends at the next round trip near the floor. So bursts cannot fill the list, and it completes only after a whole window without one, as a periodic candidate would.
 - A block of 256 exchanges can have its gap from before the reroute. That reset the timer up to 16 s late, so such a block no longer counts.
 - The earlier floor applies under the condition of a stored one: the lowest new gap is within its range.
+
+`survey-benchmark --count 10 --duration-s 86400` had no miss of the floor or the set for any of its 11 tails. That is 10 link-days for each, a tenth of the earlier measurement.

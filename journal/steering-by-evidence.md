@@ -22,3 +22,4 @@ remainders. The pulse filter did not, and now does.
 - A slew limit that falls with the rate's uncertainty was not needed for 50 ppb.
 
 chain-9 and cold-front give the same reports as before, on two seeds each.
+With the later changes to acquisition, the queue gives 340 ns, or 997 ns with a voided set. carrier at 1% of its radios gives 96 and 104 ns.
