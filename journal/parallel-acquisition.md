@@ -38,6 +38,7 @@ and one unlocked sibling has no majority, and waits for the burst's end with its
 | Rejected: 128 Hz from relays only to such a parent | | 10.0 to 13.2 | |
 
 More packets do not end the wait for a burst. With 441 radios, one power cycle took 13.7 s. All radios transmit after 27 to 29 s.
+carrier-surveyed with 441 radios locks in 82 to 89 s, of which 60 s are the survey's window.
 Live (`run`), an 8-deep ladder locks in 7.6 s with authentication, and in 14.7 s with `steer_phc` on the igb profile.
 
 ## Decisions
