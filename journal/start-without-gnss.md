@@ -35,4 +35,8 @@ reference, because a revoked oscillator limit must cover the whole holdover.
 | The key without `holdover_budget_ns` | It sets that too | An error: both declare the same thing about the oscillator |
 | The checker's healthy time | From the declared limits, for `traceability`. A working path also needs the grandmaster's own lock | The declared limits for both: a restart adds 30 ns, which is 7 minutes at 0.07 ppb |
 
+**What failed.** The first version locked again after a reset of the PHC, on the set from before it: up to 37 s off, in 7 of 1,000
+schedules of seed 66002, and in none of the 500 that I had swept first. In 0.7.0 that stale set was harmless, because a holdover gave no lock.
+A healthy holdover now only continues the lock of its epoch (`ResetOfTheOscillatorEndsAHealthyHoldover`).
+
 A relay with a local reference has no healthy holdover yet. It would have to stay a root without pulses, and yield to a parent.

@@ -84,7 +84,7 @@ LeaseChange ReferenceFollower::set_lease(Instant now, const ReferenceLease& leas
 }
 
 TimeState ReferenceFollower::decide_state(Instant now, const NodeConfig& config,
-                                          MonotonicTime tick_time) {
+                                          MonotonicTime tick_time, bool has_locked) {
   advance_time(now);
   TimeState state;
   GrandmasterData& grandmaster = state.status.grandmaster;
@@ -107,9 +107,10 @@ TimeState ReferenceFollower::decide_state(Instant now, const NodeConfig& config,
   cover_measured_offset(now, config);
   if (last_healthy_time_) describe_time(now, config, state);
   if (state.condition != SourceCondition::kGrandmasterHoldover) return state;
+  // A holdover only continues a lock: after a reset, the set is that of the oscillator before it.
   // The limit must hold until the last lease ends.
   state.status.has_healthy_holdover =
-      config.healthy_holdover_ns > 0 &&
+      has_locked && config.healthy_holdover_ns > 0 &&
       state.status.served.time.extrapolate(now.oscillator + kLeaseDuration).get_radius_ns() <=
           config.healthy_holdover_ns;
   if (state.status.has_healthy_holdover) {

@@ -43,9 +43,10 @@ class ReferenceFollower {
   void handle_oscillator_jump(MonotonicTime now, double max_jump_ns);
   /// The lease vouched for the oscillator before a jump, so its time includes that until a renewal.
   void widen_lease(double max_jump_ns) { unconfirmed_jump_ns_ += max_jump_ns; }
-  /// `tick_time` is when the next tick is or was due.
+  /// `tick_time` is when the next tick is or was due. `has_locked` is of the clock's epoch.
   [[nodiscard]] TimeState decide_state(Instant now, const NodeConfig& config,
-                                       MonotonicTime tick_time = MonotonicTime::max());
+                                       MonotonicTime tick_time = MonotonicTime::max(),
+                                       bool has_locked = false);
   /// Returns whether a pause has outdated the last decision.
   [[nodiscard]] bool was_paused(MonotonicTime now) const;
   /// Returns when the server may send again after a pause. Announce cannot carry a wider set.

@@ -1,6 +1,7 @@
 // Nodes that start while every grandmaster is without its reference.
 #include <gtest/gtest.h>
 
+#include "node/reset_recovery.hpp"
 #include "tests/node/test_network.hpp"
 
 namespace synctree::test {
@@ -120,6 +121,20 @@ TEST_F(GnssOutageTest, GrandmasterOnItsReferenceWinsOverAHealthyHoldover) {
   EXPECT_TRUE(keeps_state(relay, ClockState::kLocked, 2s));
   EXPECT_EQ(relay.read_page().grandmaster, alternate.config.port.identity);
   EXPECT_FALSE(relay.read_page().has_healthy_holdover);
+}
+
+TEST_F(GnssOutageTest, ResetOfTheOscillatorEndsAHealthyHoldover) {
+  for (const Duration outage_duration : {0s, 5s}) {
+    Host& grandmaster = add_grandmaster(1000);
+    network.run_for(5s);
+    grandmaster.has_reference = false;
+    network.run_for(outage_duration);
+    grandmaster.phase = 150ms;
+    ResetRecovery{}.reset_node(*grandmaster.node, grandmaster.read_clocks());
+    network.run_for(200ms);
+    EXPECT_TRUE(keeps_state(grandmaster, ClockState::kFreeRunning, 10s));
+    EXPECT_FALSE(grandmaster.get_status().serving);
+  }
 }
 
 TEST_F(GnssOutageTest, HealthyHoldoverSurvivesARestartButNotAReboot) {
