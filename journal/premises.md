@@ -54,3 +54,26 @@ false edit of its other parent, and lost its lock.
 | Three lost disks in a chain: peak bound | 256 s | 984 ns |
 | 128 lost disks: `transmit_ratio`; peak bound | 0.812; 83,201 s | 0.998; 2.5 µs |
 | `sweep --count 600 --seed 90501`: failed; unsafe | 20; 0 | 21; 0 |
+| `sweep --broken-limits --no-operations --count 400 --seed 90777`: `bound` violations; detectable ones | 45; 13 | 46; 14 |
+| The prototypes' sweep, 10,000 new schedules: false bounds; late locks | 61; 38 in 2,000 | 0; 0 |
+| `sweep --lifecycle dated --count 10000 --seed 4242`: unsafe; late locks | 0; 4 in the first 300 | 0; 0, and one re-lock of 38 s |
+| `sweep --lifecycle undated --count 1500 --seed 78`: failed | | 0 |
+| `sweep --lifecycle none --count 3000 --seed 5`: revocations | | 0 |
+
+In `run`, the chain's peak bound is 982 ns. `tests/upgrade/run` from 0.7.0 keeps every radio locked in both orders.
+
+The lab's sweep finds fewer false bounds than the prototypes' did. Its checker excuses a client until a parent's reply
+has reached it, whereas theirs allowed 6 s, and so also tested the revocation in a denial.
+
+The one new violation with broken limits, index 391, is a frequency step in a queue, 1.3 s after the grandmaster lost its disk.
+It was not traced. 0.7.0 restarted its clients' sets at such a loss, which probably hid it.
+
+## What the sweep found
+
+| Schedule | Cause | Fix |
+|---|---|---|
+| Seed 77, index 9854 | Only sources of the node's own grandmaster narrowed the detector. A false offset was then a tie with a standby of the other, and was adopted when that fell silent | Any current truechimer narrows it |
+| Seed 5 without edits | The first checkpoint was made one tick after the first lock. A source that fell silent in between left none, and a restart gave 256 s | It is stored with the lock |
+| Seed 77, index 2355 | A false `max_asymmetry_ns` is still declared, and the other parent's bound overlaps. 0.7.0 does the same | None: a known issue |
+| Seed 9001, index 3318 | One read, 0.5 s after a relay with a false limit first served. The limit is still declared, and the checker's excuse, which counts whole seconds, starts 16 ms later | None |
+| Seed 9001, index 8132 | The radio keeps a bound of 29 µs after an edit has explained a step of that size, probably by rule 9 | Open |

@@ -14,6 +14,8 @@ gave a bound of 256 s without any edit. The file was a copy of structs with `std
 | Format | JSON text; CBOR through a JSON value; CBOR written directly | The last, read back by the JSON library. Text has no infinity. A JSON value allocates for each of about 300 fields, each second on every radio; that was not built |
 | Field names | One macro for each format; one table | One table for both stores. A structured binding in it fails to compile if a struct gains a member that the table lacks |
 
+A store of 2 sources has 3.2 KB and takes 6.5 µs of CPU; that of 16 takes 36 µs. The earlier CRC, `open` and `pwrite` took 7.0 and 41 µs.
+
 The state file keeps version 1. Its evidence moved to the section `integrity`, so 0.7.0 still reads the surveys and calibrations after a rollback.
 
 The files `.reset`, `.clients`, the subscribers and the check of the pulses' second are still separate. Their loss only delays a lock or a notification.
