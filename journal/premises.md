@@ -57,6 +57,7 @@ false edit of its other parent, and lost its lock.
 | `sweep --broken-limits --no-operations --count 400 --seed 90777`: `bound` violations; detectable ones | 45; 13 | 46; 14 |
 | The prototypes' sweep, 10,000 new schedules: false bounds; late locks | 61; 38 in 2,000 | 0; 0 |
 | `sweep --lifecycle dated --count 10000 --seed 4242`: unsafe; late locks | 0; 4 in the first 300 | 0; 0, and one re-lock of 38 s |
+| The same with seed 9001, after the last fix below | | 1; 2 |
 | `sweep --lifecycle undated --count 1500 --seed 78`: failed | | 0 |
 | `sweep --lifecycle none --count 3000 --seed 5`: revocations | | 0 |
 
