@@ -130,9 +130,12 @@ exchange a datagram for each packet. Hosted radios so no longer exercise the ker
 
 | `run` of carrier, full size | Servers | Radios | Runner | Total cores |
 |---|---|---|---|---|
+| One quiet Zen 3 machine of 32 cores, first 60 s, 0.7.0 | 7.9 to 8.1 | 15.8 to 16.3 | 0.7 | 24.4, 25.1, 24.6 |
+| The same, af30181, alternated with it | 5.5 to 5.9 | 11.2 to 12.4 | 0.7 to 0.8 | 19.1, 19.0, 17.4 |
 | Six Zen 5 machines of 8 cores, 420 s, with 0.8 cores of gateways | 6.7 | 8.9 | 1.4 | 17.1 |
 
-0.7.0 took 24.6 to 27.0 on one machine. The two were not alternated on one quiet machine, so the gain of bundles by themselves is not known.
+All six runs on one machine passed. The later commit locks sooner and carried 1.38 million packets a second against 0.94, so the gain of bundles by themselves is not known.
+In the last 5 s its machine had 15.2 to 17.0 busy cores, four fifths of them in user space.
 
 A profile of one Zen 4 host of that scenario, as shares of its busy time: the radios' node and runtime code 32%, the kernel for node processes 19%, the device 15%,
 the servers' own code 8% and the runner 8%. No function exceeds 3.5%, and the first is the prefetch of a radio's arena. Shared memory instead of
