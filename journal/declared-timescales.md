@@ -43,3 +43,15 @@ A source declares its timescale. UTC is converted by tzdata's table, or by an of
 A node on UTC that learned an unlisted leap second forgets it at a restart, and has no lock until tzdata or a report supplies it.
 A false offset that is reported once no longer outlasts a restart. `source = "system_clock"` never expires, so that test networks keep
 running; after a missed leap second it is 1 s off. A step during a change or removal of `timescale` is still a step during an edit.
+
+## Independent test
+
+| Tried | Result |
+|---|---|
+| A table that differs from the built-in one, as current tzdata does | Each restart of a grandmaster logged a holdover, because the table was applied by a reload before the first lease. It is now read before the node exists |
+| The date of the system tests | They used the host's tzdata, so those with a feeder, the kernel or a parent on UTC would have failed from July 2027. The harness now supplies a table |
+| The kernel reports 36 s | It was followed, 1 s off. Nobody declares that value, so the table now overrides it |
+| `system_clock` after the table's end | It had no alarm, and now has one. It still keeps its lock: this source checks nothing about the clock, and a test network must start on any date |
+| `reference.timescale` edited on a running tree | Held. Each bound covers the new time, and `reset-clock` gives the lock |
+| An option that contradicts the table | Still followed, as a false declaration with an alarm. Overriding it would remove the only remedy for a wrong table |
+| Storing a reported offset again | Rejected. After the table's end, a reboot without a report gives no lock and an alarm, so no second is lost silently. Before it, the table is right. A lock on a stored offset is the fault of the restored file |

@@ -286,6 +286,7 @@ void Daemon::reset_clock() {
     node.reset_clock(now);
   });
   runtime_.get_page_writer().allow_step();
+  if (reference_monitor_) reference_monitor_->reset_second_count();
 }
 
 void Daemon::adopt_suspect() {

@@ -59,10 +59,10 @@ class Daemon {
   FastPathManager fast_path_manager_;
   SavedState stored_state_;  ///< The state file at the start.
   Timer port_state_timer_;   ///< Expires after each event of `runtime_`, even of its constructor.
-  NodeRuntime runtime_;
-  ConfigReloader config_reloader_;
   AlarmSet alarms_;
   LeapTableMonitor leap_table_monitor_{loop_, runtime_, config_, alarms_};
+  NodeRuntime runtime_;
+  ConfigReloader config_reloader_;
   HealthMonitor health_monitor_;
   StateSaver state_saver_;
   std::list<InterfaceMonitor> interface_monitors_;

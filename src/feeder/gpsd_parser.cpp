@@ -3,9 +3,7 @@
 #include <fmt/format.h>
 
 #include <nlohmann/json.hpp>
-#include <utility>
 
-#include "core/leap_second.hpp"
 #include "util/input_file.hpp"
 
 namespace synctree {
@@ -20,7 +18,6 @@ constexpr int kSimulatedStatus = 8;
 constexpr int kPulsesPerFix = 2;
 /// Two seconds at 25 Hz.
 constexpr int kMaxFixesPerPulse = 50;
-constexpr Duration kMaxReportDelay = 2s;
 
 Duration read_time(const Json& report, const std::string& prefix) {
   return report.at(prefix + "_sec").get<std::uint32_t>() * 1s +
@@ -56,30 +53,11 @@ FeederEvent GpsdParser::parse_line(const std::string& line, const HostClocks& cl
                     .true_time = read_time(report, "real"),
                     .utc_offset_s = utc_offset_s_,
                     .is_receiver_offset = utc_offset_s_.has_value()};
-  count_pulse(pulse, clocks);
-  pulse.has_changed_second = counted_pulse_.has_changed_second;
-  pulse.has_system_clock_moved = counted_pulse_.has_system_clock_moved;
+  counter_.add_pulse(pulse, clocks.realtime - pulse.clock_time, clocks);
+  counter_.mark_changed_second(pulse);
   return {pulse};
 } catch (const Json::exception& error) {
   throw InputError(fmt::format("the input must be gpsd's JSON reports: {}", error.what()));
-}
-
-void GpsdParser::count_pulse(PulseReport pulse, const HostClocks& clocks) {
-  const Duration age = clocks.realtime - pulse.clock_time;
-  // The daemon refuses such a pulse.
-  if (age < 0s || age > kMaxReportDelay) return;
-  const Duration raw_time = clocks.raw - age;
-  if (const std::optional<PulseReport> previous = std::exchange(previous_pulse_, pulse)) {
-    const Duration expected_time = previous->true_time + (raw_time - counted_pulse_.clock_time);
-    if (previous->is_receiver_offset != pulse.is_receiver_offset ||
-        find_next_leap_time(previous->true_time - kMaxUtcReportAge) <=
-            expected_time + kMaxUtcReportAge)
-      counter_.restart_count();
-  }
-  // A new leap second count moves the receiver's UTC, but not its TAI.
-  pulse.true_time += pulse.utc_offset_s.value_or(0) * 1s;
-  pulse.clock_time = raw_time;
-  counted_pulse_ = counter_.add_prompt_pulse(pulse, raw_time, clocks);
 }
 
 }  // namespace synctree

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "feeder/feeder_event.hpp"
-#include "feeder/pulse_counter.hpp"
+#include "feeder/second_counter.hpp"
 
 namespace synctree {
 
@@ -12,12 +12,7 @@ class GpsdParser {
   [[nodiscard]] FeederEvent parse_line(const std::string& line, const HostClocks& clocks);
 
  private:
-  /// Sets `counted_pulse_`, whose flags compare `pulse` with the count of the earlier pulses.
-  void count_pulse(PulseReport pulse, const HostClocks& clocks);
-
-  PulseCounter counter_;
-  std::optional<PulseReport> previous_pulse_;
-  PulseReport counted_pulse_;      ///< On CLOCK_MONOTONIC_RAW.
+  SecondCounter counter_;
   int remaining_pulse_count_ = 0;  ///< That the last fix vouches for.
   int fix_count_ = 0;              ///< Consecutive ones since the last pulse.
   std::optional<std::int16_t> utc_offset_s_;

@@ -30,11 +30,20 @@ class Ts2phcLog : public testing::Test {
     EXPECT_EQ(event.loss_reason, "");
   }
 
-  void start_version_4_4(Duration delay_option = {}, bool is_free_running = true) {
-    nmea_delay = delay_option;
+  void SetUp() override { start_ts2phc(); }
+
+  /// Starts a new parser on the log of a version before 4.4.
+  void start_ts2phc(bool is_free_running = true) {
+    parser = {};
+    nmea_delay.reset();
     set_option("free_running", is_free_running ? "1" : "0");
-    set_option("ts2phc.nmea_delay", std::to_string(delay_option.count()));
     set_option("ts2phc.nmea_serialport", "'/dev/ttyS0'");
+  }
+
+  void start_version_4_4(Duration delay_option = {}, bool is_free_running = true) {
+    start_ts2phc(is_free_running);
+    nmea_delay = delay_option;
+    set_option("ts2phc.nmea_delay", std::to_string(delay_option.count()));
   }
 
   /// Logs the RMC of `epoch`, with two decimals, after `delay`.
@@ -93,7 +102,6 @@ TEST_F(Ts2phcLog, NoNmeaDelayGivesAWrongSecond) {
   for (Duration option = -1500ms; option <= 2s; option += 50ms) {
     for (const Duration rmc_delay : {30ms, 160ms, 480ms}) {
       for (const Duration handling_delay : {0ms, 20ms}) {
-        parser = {};
         start_version_4_4(option);
         send_rmc(0s, rmc_delay);
         const FeederEvent event = send_edge(1s, handling_delay);
@@ -118,8 +126,7 @@ TEST_F(Ts2phcLog, CorrectNmeaDelayWithALatePulseEventIsRefused) {
 TEST_F(Ts2phcLog, LatePulseEventIsUsedExactlyIfItsSecondIsRight) {
   for (const std::optional<Duration> option : {std::optional<Duration>{}, {0ms}, {-400ms}}) {
     for (Duration handling_delay = 20ms; handling_delay < 2s; handling_delay += 50ms) {
-      parser = {};
-      nmea_delay.reset();
+      start_ts2phc();
       if (option) start_version_4_4(*option);
       send_rmc(std::chrono::floor<std::chrono::seconds>(5s + handling_delay - 100ms), 100ms);
       const FeederEvent event = send_edge(5s, handling_delay);
@@ -139,7 +146,6 @@ TEST_F(Ts2phcLog, FiveRmcSentencesPerSecondNeedVersion44) {
   EXPECT_EQ(get_offset(old_event), 1s);
   EXPECT_THAT(old_event.loss_reason, HasSubstr("one RMC sentence per second"));
 
-  parser = {};
   start_version_4_4();
   send_rmc(800ms, 50ms);
   const FeederEvent event = send_edge(1s);
@@ -163,7 +169,6 @@ TEST_F(Ts2phcLog, FreeRunningClockUsesOnlyTheFirstOfTwoEdges) {
 
 TEST_F(Ts2phcLog, SecondEdgeThatSteersOrFollowsAWidePulseIsALoss) {
   for (const auto& [is_free_running, width] : {std::pair{false, 100ms}, {true, 480ms}}) {
-    parser = {};
     start_version_4_4(0s, is_free_running);
     set_option("ts2phc.extts_polarity", "6");
     send_rmc(0s, 490ms);
@@ -228,7 +233,16 @@ TEST_F(Ts2phcLog, UnknownOptionMustBeOff) {
   }
 }
 
+TEST_F(Ts2phcLog, LogWithoutOptionsGivesNoPulse) {
+  start_version_4_4(300ms);
+  parser = {};
+  const FeederEvent event = send_pulses(1, 1);
+  EXPECT_EQ(get_offset(event), -1s);
+  EXPECT_THAT(event.loss_reason, HasSubstr("does not show the options"));
+}
+
 TEST_F(Ts2phcLog, SourceMustBeNmea) {
+  parser = {};
   set_option("free_running", "1");
   EXPECT_THAT(send_pulses(1, 1).loss_reason, HasSubstr("-s nmea"));
 }
@@ -238,7 +252,7 @@ TEST_F(Ts2phcLog, OnlyAPiServoWithSmallGainsIsKnown) {
        {std::pair{"PI servo: sync interval 1.000 kp 0.700 ki 0.300000", false},
         {"PI servo: sync interval 1.000 kp 0.900 ki 0.300000", true},
         {"config item (null).clock_servo is 1", true}}) {
-    parser = {};
+    start_ts2phc();
     std::ignore = parse_message(message);
     EXPECT_EQ(send_pulses(1, 1).pulse.value().has_unknown_servo, is_unknown) << message;
   }

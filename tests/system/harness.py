@@ -18,6 +18,8 @@ SYNCTREE_LAB = BUILD_DIRECTORY / "bin/synctree-lab"
 
 EVENT_PORT, GENERAL_PORT = 10319, 10320
 UTC_OFFSET_S = 37
+# It keeps that offset until 2099, so that no test depends on the date or on tzdata.
+LEAP_TABLE_PATH = Path(__file__).resolve().parent / "fixtures/leap-seconds.list"
 # Software timestamps on a loaded host cannot prove the default budget of 5 us.
 PHASE_BUDGET_NS = 1_000_000
 
@@ -80,7 +82,11 @@ class Daemon:
             "role": role,
             "phase_budget_ns": parents[0].config["phase_budget_ns"] if parents else PHASE_BUDGET_NS,
             "network": {"address": self.address, "port": EVENT_PORT},
-            "paths": {"clock_page": "clock", "control_socket": "control.sock"},
+            "paths": {
+                "clock_page": "clock",
+                "control_socket": "control.sock",
+                "leap_table": str(LEAP_TABLE_PATH),
+            },
         }
         if role == "grandmaster":
             self.config["reference"] = {"source": "system_clock"}

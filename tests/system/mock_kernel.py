@@ -10,10 +10,12 @@ from harness import BUILD_DIRECTORY
 HOST_STATE_FORMAT = "qi4x"
 
 
-def make_adjtimex_prefix(max_error_us: int = 1000, status: int = 0, result: int = 0) -> list[str]:
+def make_adjtimex_prefix(
+    max_error_us: int = 1000, status: int = 0, result: int = 0, tai_offset_s: int = 0
+) -> list[str]:
     """Returns a command prefix that supplies the kernel's status of the system clock."""
-    # modes, offset, freq, maxerror, esterror, status.
-    timex = struct.pack("Illlli", 0, 0, 0, max_error_us, 0, status).hex()
+    # modes, offset, freq, maxerror, esterror, status, and after 116 bytes, tai.
+    timex = struct.pack("Illlli116xi", 0, 0, 0, max_error_us, 0, status, tai_offset_s).hex()
     injection = f"--inject=clock_adjtime:retval={result}:poke_exit=@arg2={timex}"
     return ["strace", "--daemonize", "--output=/dev/null", injection]
 

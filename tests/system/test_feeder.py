@@ -118,14 +118,24 @@ def make_ts2phc_command(daemon, receiver, table_expiry_ntp_s=5_990_000_000, entr
     return ["sh", "-c", " ".join(words)]
 
 
-def start_logged_ts2phc(network, daemon, receiver, namespace_prefix, **options):
+def start_logged_ts2phc(
+    network, daemon, receiver, namespace_prefix, utc_offset_s=UTC_OFFSET_S, **options
+):
     """Returns the path of the feeder's log. `options` go to `make_ts2phc_command`."""
     command = make_ts2phc_command(daemon, receiver, **options)
     ts2phc = network.start_process(*namespace_prefix, *command, stdout=subprocess.PIPE)
     log_path = network.directory / "feeder.log"
     with log_path.open("w") as log, ts2phc.stdout:
-        network.start_process(*make_feed_command(daemon, "ts2phc"), stdin=ts2phc.stdout, stderr=log)
+        command = make_feed_command(daemon, "ts2phc", utc_offset_s)
+        network.start_process(*command, stdin=ts2phc.stdout, stderr=log)
     return log_path
+
+
+def kill_ts2phc(network):
+    """Ends the two processes of the last `start_logged_ts2phc`."""
+    ts2phc, feeder = network.processes[-2:]
+    ts2phc.kill()
+    feeder.wait()
 
 
 def test_ts2phc(network, daemon, receiver, namespace_prefix, start_pipeline):
@@ -155,7 +165,8 @@ def test_pulse_event_after_a_prompt_rmc_gives_a_lock(network, daemon, receiver, 
 def start_with_ntp(network, daemon, receiver, namespace_prefix, error_s, max_error_us=500_000):
     """The receiver and the PHC are `error_s` ahead of the system clock. Returns the mock kernel."""
     kernel = MockKernel(network.directory)
-    daemon.config["network"].update(interface="eth0", timestamping="hardware")
+    daemon.config["network"].setdefault("interface", "eth0")
+    daemon.config["network"]["timestamping"] = "hardware"
     receiver.phc_offset_s = UTC_OFFSET_S + error_s
     kernel.driver.phc_offset_ns = round((receiver.phc_offset_s - PHC_OFFSET_S) * 1e9)
     daemon.start(
@@ -185,13 +196,9 @@ def test_only_a_confirmed_second_outlasts_a_restart(
     network, daemon, receiver, namespace_prefix, is_same_second
 ):
     start_with_ntp(network, daemon, receiver, namespace_prefix, 0)
-    command = make_ts2phc_command(daemon, receiver)
-    ts2phc = network.start_process(*namespace_prefix, *command, stdout=subprocess.PIPE)
-    with ts2phc.stdout:
-        feeder = network.start_process(*make_feed_command(daemon, "ts2phc"), stdin=ts2phc.stdout)
+    start_logged_ts2phc(network, daemon, receiver, namespace_prefix)
     daemon.wait_for_status(state="locked")
-    ts2phc.kill()
-    feeder.wait()
+    kill_ts2phc(network)
     daemon.stop()
     if is_same_second:
         # The system clock cannot move back, so the receiver, the PHC and the stored offset advance.
@@ -234,9 +241,9 @@ def test_holdover_without_pulses_is_compared_with_the_system_clock(
     start_with_ntp(network, daemon, receiver, namespace_prefix, error_s)
     wait_until(lambda: daemon.get_status()["bound_ns"] > error_s * 1e9, "the bound covers error_s")
     time.sleep(1)  # Further comparisons must not widen the bound again.
-    # A radio also voids the set of its receiver, which adds at most 256 s.
-    void_error_s = 256 if error_s and daemon.name == "radio" else 0
-    assert daemon.get_status()["bound_ns"] < (error_s + void_error_s + 1) * 1e9
+    # A radio revokes the set of its only source, which leaves a bound of at least 256 s.
+    expected_s = max(error_s, 256) if error_s and daemon.name == "radio" else error_s
+    assert daemon.get_status()["bound_ns"] < (expected_s + 1) * 1e9
 
 
 @pytest.mark.parametrize("daemon", ["radio"], indirect=True)
@@ -273,17 +280,10 @@ def test_refusal_by_the_system_clock_ends_with_its_cause(
 ):
     # A maxerror of 1.5 s refutes an offset of 2 s, but cannot confirm one of 0 s.
     start_with_ntp(network, daemon, receiver, namespace_prefix, 0, max_error_us=1_500_000)
-    command = make_ts2phc_command(daemon, receiver)
-    ts2phc = network.start_process(*namespace_prefix, *command, stdout=subprocess.PIPE)
-    log_path = network.directory / "feeder.log"
-    with log_path.open("w") as log, ts2phc.stdout:
-        command = make_feed_command(daemon, "ts2phc", UTC_OFFSET_S + 2)
-        feeder = network.start_process(*command, stdin=ts2phc.stdout, stderr=log)
-        wait_until(lambda: "-2 s from the" in log_path.read_text(), "the feeder logs the refusal")
-        feeder.kill()
-        feeder.wait()
-        command = make_feed_command(daemon, "ts2phc", utc_offset_s)
-        network.start_process(*command, stdin=ts2phc.stdout)
+    log_path = start_logged_ts2phc(network, daemon, receiver, namespace_prefix, UTC_OFFSET_S + 2)
+    wait_until(lambda: "-2 s from the" in log_path.read_text(), "the feeder logs the refusal")
+    kill_ts2phc(network)
+    start_logged_ts2phc(network, daemon, receiver, namespace_prefix, utc_offset_s)
     daemon.wait_for_status(state="locked")
 
 
@@ -320,6 +320,7 @@ def test_feeder_exits_only_for_a_safe_step(
             time_s=phc_time_s + index + error_s - 2, offset_ns=(2 - error_s) * 10**9
         )
     )
+    text = make_option_lines(is_free_running=False) + text
     log = run_command(*make_feed_command(daemon, "ts2phc"), input=text, expected_status=1).stderr
     assert "restart" in log
     assert expected_text in log.splitlines()[-1]
@@ -361,6 +362,54 @@ def test_changed_second_is_refused_until_it_returns(
     receiver.phc_offset_s -= error_s
     kernel.driver.phc_offset_ns -= error_s * 10**9
     daemon.wait_for_status(state="locked")
+
+
+@pytest.mark.parametrize("daemon", ["grandmaster"], indirect=True)
+def test_changed_second_is_refused_after_a_feeder_restart_until_a_reset(
+    network, daemon, receiver, namespace_prefix
+):
+    kernel = MockKernel(network.directory)
+    start_on_mock_phc(network, daemon, namespace_prefix)
+    start_logged_ts2phc(network, daemon, receiver, namespace_prefix)
+    daemon.wait_for_status(state="locked")
+    time.sleep(5)
+    kill_ts2phc(network)
+    receiver.phc_offset_s += 2
+    kernel.driver.phc_offset_ns += 2 * 10**9
+    log_path = start_logged_ts2phc(network, daemon, receiver, namespace_prefix)
+    wait_until(lambda: "changed by whole seconds" in log_path.read_text(), "the pulses are refused")
+    assert daemon.get_status()["state"] != "locked"
+    daemon.run_ctl("reset-clock")
+    daemon.wait_for_status(state="locked")
+
+
+DENIAL_MARK = pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="a denial cannot state more than 256 s"
+)
+
+
+@pytest.mark.parametrize("has_holdover_budget", [pytest.param(False, marks=DENIAL_MARK), True])
+@pytest.mark.parametrize("daemon", ["grandmaster"], indirect=True)
+def test_clients_cover_a_refutation_beyond_any_declaration(
+    network, daemon, receiver, namespace_prefix, has_holdover_budget
+):
+    error_s = 1000
+    daemon.config["network"]["interface"] = "lo"
+    if has_holdover_budget:
+        daemon.config["reference"]["holdover_budget_ns"] = 100_000
+    relay = network.add_daemon("relay", "relay", [daemon])
+    radio = network.add_daemon("radio", "radio", [relay])
+    start_with_ntp(network, daemon, receiver, namespace_prefix, error_s, max_error_us=16_000_000)
+    start_logged_ts2phc(network, daemon, receiver, namespace_prefix)
+    for client in (relay, radio):
+        client.start([*namespace_prefix, SYNCTREED]).wait_for_status(state="locked")
+    daemon.stop()
+    start_with_ntp(network, daemon, receiver, namespace_prefix, error_s)
+    wait_until(lambda: radio.get_status()["bound_ns"] >= 256e9, "the radio revokes its time")
+    time.sleep(2)
+    assert daemon.get_status()["bound_ns"] > error_s * 1e9
+    if any(client.get_status()["bound_ns"] < error_s * 1e9 for client in (relay, radio)):
+        pytest.fail("a client's bound does not cover the refutation")
 
 
 @pytest.mark.parametrize("has_moved", [False, True])
@@ -535,6 +584,7 @@ def feed_ts2phc_log(network, radio, namespace_prefix):
             for index, messages in enumerate(messages_by_second)
             for message in messages
         )
+        text = make_option_lines() + text
         return radio.run_ctl("reference", "feed", "ts2phc", input=text, expected_status=1).stderr
 
     return feed_messages
@@ -553,10 +603,11 @@ def make_version_4_log(delay_ms=250, suffix=""):
     ]
 
 
-STEERING_OPTIONS = [
-    "config item (null).free_running is 0",
-    "config item (null).ts2phc.nmea_serialport is '/dev/ttyS0'",
-]
+def make_option_lines(is_free_running=True):
+    return (
+        f"ts2phc[1.000]: config item (null).free_running is {int(is_free_running)}\n"
+        "ts2phc[1.000]: config item (null).ts2phc.nmea_serialport is '/dev/ttyS0'\n"
+    )
 
 
 def test_feeder_reads_each_log_format_of_ts2phc(feed_ts2phc_log):
@@ -590,7 +641,7 @@ def test_feeder_measures_the_rmc_delay_of_ts2phc_4_without_cap_sys_time(
         rmc_time_ms = (1_899_999_999 - UTC_OFFSET_S) * 1000 + fraction_ms
         lines = [f"ts2phc[{pulse_time_s - age_s:.3f}]: nmea sentence: {sentence}\n"]
         lines += [f"ts2phc[{pulse_time_s:.3f}]: {m}\n" for m in make_version_4_log(-rmc_time_ms)]
-        text = "".join(lines)
+        text = make_option_lines() + "".join(lines)
         result = radio.run_ctl("reference", "feed", "ts2phc", input=text, expected_status=1)
         assert expected_text in result.stderr, text
 
@@ -605,7 +656,7 @@ def test_feeder_refuses_a_doubtful_pulse_of_ts2phc(feed_ts2phc_log):
         (make_version_4_log(delay_ms=750), "RMC"),
         (make_version_4_log(suffix=" holdover"), "no time of day"),
         (make_version_4_log(suffix=" coasting"), "does not know"),
-        ([*STEERING_OPTIONS, *make_version_4_log()], "set free_running 1"),
+        (["config item (null).free_running is 0", *make_version_4_log()], "set free_running 1"),
         ([skipped_edge, *make_version_3_log()], "wrong edge"),
         (["failed to open nmea source /dev/gnss0"] * 2, "failed to open"),
     ):

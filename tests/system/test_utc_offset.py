@@ -7,7 +7,7 @@ from pathlib import Path
 import pytest
 
 from harness import SYNCTREED, UTC_OFFSET_S, wait_until
-from mock_kernel import make_date_prefix
+from mock_kernel import make_adjtimex_prefix, make_date_prefix
 from page_reader import read_checked_page
 
 JULY_2027_S = 1_814_400_000
@@ -23,7 +23,6 @@ def renew_reference(grandmaster, *options):
 def grandmaster(grandmaster):
     grandmaster.config["reference"] = {"source": "lease"}
     grandmaster.config["paths"]["state_file"] = "state.json"
-    grandmaster.config["paths"]["leap_table"] = "leap-seconds.list"
     return grandmaster.start()
 
 
@@ -45,7 +44,9 @@ def test_impossible_offset_does_not_outlast_its_report(grandmaster):
 
 
 def restart_at(grandmaster, utc_s):
+    """The daemon has the built-in table, until the test writes leap-seconds.list."""
     grandmaster.stop()
+    grandmaster.config["paths"]["leap_table"] = "leap-seconds.list"
     grandmaster.page_path.unlink(missing_ok=True)
     return grandmaster.start([*make_date_prefix(utc_s - int(time.time())), SYNCTREED])
 
@@ -92,6 +93,38 @@ def test_clock_without_leap_seconds_needs_no_offset(grandmaster, timescale, tai_
     assert 0 <= status["time_ns"] / 1e9 - (JULY_2027_S + 3600 + tai_offset_s) < 15
 
 
+def test_table_overrides_the_offset_of_the_kernel(grandmaster):
+    grandmaster.stop()
+    grandmaster.config["reference"] = {"source": "kernel", "max_error_ns": 900_000}
+    grandmaster.start([*make_adjtimex_prefix(1, tai_offset_s=UTC_OFFSET_S - 1), SYNCTREED])
+    assert grandmaster.wait_for_status(state="locked")["utc_offset_s"] == UTC_OFFSET_S
+
+
+@pytest.mark.parametrize("timescale, shift_s", [("tai", -37), ("gps", -18)])
+def test_edit_of_the_timescale_moves_the_tree(network, timescale, shift_s):
+    grandmaster = network.add_daemon("edited", "grandmaster").start()
+    relay = network.add_daemon("relay", "relay", [grandmaster]).start()
+    radio = network.add_daemon("radio", "radio", [relay]).start()
+    radio.wait_for_status(state="locked")
+    grandmaster.config["reference"]["timescale"] = timescale
+    grandmaster.stop()
+    grandmaster.start()
+
+    def is_covered(node):
+        earliest_ns = time.time_ns()
+        status = node.get_status()
+        utc_ns = status["time_ns"] - (UTC_OFFSET_S + shift_s) * 10**9
+        bound_ns = status["bound_ns"] or 0
+        return earliest_ns - bound_ns <= utc_ns <= time.time_ns() + bound_ns
+
+    for node in (grandmaster, relay, radio):
+        wait_until(lambda: is_covered(node), f"the bound of {node.name} covers the new time")
+    for node in (grandmaster, relay, radio):
+        node.run_ctl("reset-clock")
+        node.wait_for_status(state="locked")
+        assert is_covered(node)
+
+
 def install_released_file(grandmaster, name):
     path = Path(__file__).parent / f"fixtures/{name}.utc"
     return shutil.copy(path, grandmaster.directory / "state.json.utc")
@@ -117,5 +150,6 @@ def test_restored_file_does_not_return_a_corrected_offset(grandmaster, source):
 
     grandmaster.config["reference"] = {"source": "system_clock", "utc_offset_s": UTC_OFFSET_S + 1}
     restart_at(grandmaster, JULY_2027_S + 3600)
-    grandmaster.wait_for_status(state="locked", utc_offset_s=UTC_OFFSET_S + 1, alarms={})
+    status = grandmaster.wait_for_status(state="locked", utc_offset_s=UTC_OFFSET_S + 1)
+    assert list(status["alarms"]) == ["leap_table_outdated"]
     assert not path.exists()

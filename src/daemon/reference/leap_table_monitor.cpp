@@ -27,12 +27,13 @@ LeapTableMonitor::LeapTableMonitor(EventLoop& loop, NodeRuntime& runtime, Daemon
       alarms_(alarms),
       pending_table_(std::async(std::launch::deferred, read_leap_table, config.leap_table_path)),
       timer_(loop, [this] { poll_file(); }) {
-  apply_table();
+  take_table();
+  timer_.set_period(kReadPollInterval);  // The next update sets the alarm, which needs `runtime`.
 }
 
 void LeapTableMonitor::request_update() {
   if (pending_table_.valid()) return;
-  // Without a free thread, `apply_table` reads the file itself.
+  // Without a free thread, `take_table` reads the file itself.
   pending_table_ = std::async(std::launch::async | std::launch::deferred, read_leap_table,
                               config_.leap_table_path);
   timer_.set_period(kReadPollInterval);
@@ -44,10 +45,13 @@ void LeapTableMonitor::set_needed_by_reference(bool is_needed) {
 
 void LeapTableMonitor::poll_file() {
   if (!pending_table_.valid()) return request_update();
-  if (pending_table_.wait_for(0s) != std::future_status::timeout) apply_table();
+  if (pending_table_.wait_for(0s) == std::future_status::timeout) return;
+  if (take_table()) runtime_.reconfigure(config_.node);
+  timer_.set_period(kUpdateInterval);
+  update_alarm();
 }
 
-void LeapTableMonitor::apply_table() {
+bool LeapTableMonitor::take_table() {
   LeapTable table = config_.node.leap_table;
   try {
     table = pending_table_.get();
@@ -56,9 +60,7 @@ void LeapTableMonitor::apply_table() {
     if (std::exchange(error_, error.what()) != error.what())
       log_event(LogLevel::kWarning, "leap_table_ignored", {{"error", error_}});
   }
-  if (std::exchange(config_.node.leap_table, table) != table) runtime_.reconfigure(config_.node);
-  timer_.set_period(kUpdateInterval);
-  update_alarm();
+  return std::exchange(config_.node.leap_table, table) != table;
 }
 
 void LeapTableMonitor::update_alarm() {
@@ -74,10 +76,13 @@ void LeapTableMonitor::update_alarm() {
   };
   std::optional<std::string> message;
   if (is_needed && read_date() >= end_time - kWarningDuration) {
-    message = fmt::format(
-        "the leap table gives no UTC offset from {:%F} on, so a source on UTC then gives no lock; "
-        "update tzdata, or {}",
-        fmt::gmtime(end_time / 1s), error_.empty() ? config_.leap_table_path : "repair " + error_);
+    message =
+        fmt::format("the leap table gives no UTC offset from {:%F} on, so {}; update tzdata, or {}",
+                    fmt::gmtime(end_time / 1s),
+                    config_.reference.source == ReferenceSource::kSystemClock
+                        ? "the time can then be off by each leap second that it lacks"
+                        : "a source on UTC then gives no lock",
+                    error_.empty() ? config_.leap_table_path : "repair " + error_);
   }
   alarms_.update_alarm(Alarm::kLeapTableOutdated, message);
 }

@@ -11,7 +11,8 @@ namespace synctree {
 
 class LeapTableMonitor {
  public:
-  /// Changes `config.node.leap_table`, first during this call.
+  /// Changes `config.node.leap_table`, first during this call, which precedes the construction of
+  /// `runtime`.
   LeapTableMonitor(EventLoop& loop, NodeRuntime& runtime, DaemonConfig& config, AlarmSet& alarms);
 
   /// Reads the file on another thread. Otherwise that happens every minute.
@@ -21,7 +22,8 @@ class LeapTableMonitor {
 
  private:
   void poll_file();
-  void apply_table();
+  /// Moves `pending_table_` to the configuration. Returns whether that has changed.
+  bool take_table();
   void update_alarm();
 
   NodeRuntime& runtime_;

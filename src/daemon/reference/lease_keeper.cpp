@@ -99,9 +99,8 @@ Duration LeaseKeeper::get_tai_offset(const TimeProperties& properties) const {
 void LeaseKeeper::update_alarms(Duration utc_time, const UtcReport& report,
                                 const std::optional<TimeProperties>& properties) {
   const bool needs_offset = keeps_utc() || report.utc_offset_s;
-  leap_table_monitor_.set_needed_by_reference(
-      config_.reference.source != ReferenceSource::kSystemClock &&
-      (report.origin == UtcOrigin::kSetting || (keeps_utc() && !report.utc_offset_s)));
+  leap_table_monitor_.set_needed_by_reference(report.origin == UtcOrigin::kSetting ||
+                                              (keeps_utc() && !report.utc_offset_s));
   alarms_.update_alarm(Alarm::kUtcOffsetUnknown, !properties && needs_offset
                                                      ? std::optional{describe_unknown_offset()}
                                                      : std::nullopt);

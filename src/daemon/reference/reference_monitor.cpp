@@ -102,7 +102,22 @@ void ReferenceMonitor::add_pulse(const PulseReport& pulse) {
   node_config_.has_local_reference ? forward_pulse(pulse) : check_steered_clock(pulse);
 }
 
-void ReferenceMonitor::check_steered_clock(const PulseReport& pulse) {
+void ReferenceMonitor::count_second(PulseReport& pulse) {
+  if (!second_counter_) return;
+  const HostClocks clocks{.raw = read_clock(CLOCK_MONOTONIC_RAW),
+                          .realtime = read_clock(CLOCK_REALTIME)};
+  const Duration age = measure_age(pulse.clock_time);
+  const bool was_paused = read_clock(CLOCK_MONOTONIC_RAW) - clocks.raw > kPollInterval;
+  if (!was_paused) second_counter_->add_pulse(pulse, age, clocks);
+  if (!second_counter_->has_changed_second()) return;
+  // The step of a restarted ts2phc makes the node free-running too, so a PHC keeps its count.
+  if (!has_phc_ && runtime_.get_status().clock.state == ClockState::kFreeRunning)
+    return reset_second_count();
+  second_counter_->mark_changed_second(pulse);
+}
+
+void ReferenceMonitor::check_steered_clock(PulseReport pulse) {
+  count_second(pulse);
   const MonotonicTime now = read_monotonic_time();
   Duration age = measure_age(pulse.clock_time);
   Duration offset = pulse.clock_time - pulse.true_time;
@@ -152,6 +167,7 @@ void ReferenceMonitor::check_steered_clock(const PulseReport& pulse) {
   // A jump of the clock since the pulse would falsify `age`, so the issue time assumes its limit.
   renew_lease({now - kPolledLeaseDuration, time + kPulsePeriod, time + kPolledLeaseDuration, time},
               get_utc_report(pulse));
+  if (!second_counter_) second_counter_.emplace();
 }
 
 void ReferenceMonitor::forward_pulse(const PulseReport& report) {
@@ -185,7 +201,9 @@ void ReferenceMonitor::poll_reference() try {
       read_kernel_status(is_true_time ? HUGE_VAL : node_config_.max_reference_error_ns);
   if (!status && !is_true_time) return lease_keeper_.end_lease();
   UtcReport report = lease_keeper_.keeps_utc() ? status.value_or(UtcReport{}) : UtcReport{};
-  if (is_true_time) report.utc_offset_s.reset();
+  // Nobody declares the kernel's offset, so the table overrides it.
+  const auto listed_s = node_config_.leap_table.find_offset_s(read_clock(CLOCK_REALTIME));
+  if (is_true_time || (listed_s && report.utc_offset_s != listed_s)) report.utc_offset_s.reset();
   renew_lease({now, now + kPulsePeriod, now + kPolledLeaseDuration, now + kPulsePeriod}, report);
 } catch (const ControlError&) {
   return;  // The lease is revoked, and an alarm has the cause.

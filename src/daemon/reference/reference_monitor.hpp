@@ -5,6 +5,7 @@
 
 #include "daemon/control/missed_pulses.hpp"
 #include "daemon/reference/second_checker.hpp"
+#include "feeder/second_counter.hpp"
 #include "linux/phc/realtime_converter.hpp"
 #include "linux/posix_clock.hpp"
 
@@ -21,6 +22,8 @@ class ReferenceMonitor {
   void refuse_pulse(std::optional<Duration> offset, std::optional<Duration> clock_time);
   /// On a grandmaster, pulses that agree with its clock renew the lease. Throws `ControlError`.
   void add_pulse(const PulseReport& pulse);
+  /// The next pulse may have any second.
+  void reset_second_count() { second_counter_.reset(); }
   /// As `read_clock_offset`.
   [[nodiscard]] Duration measure_clock_offset() const {
     return measure_age(read_clock(CLOCK_REALTIME));
@@ -31,7 +34,9 @@ class ReferenceMonitor {
   /// Revokes the lease if a pulse that the feeder could not deliver had an excessive offset.
   void check_missed_pulses();
   [[nodiscard]] bool is_excessive_offset(Duration offset) const;
-  void check_steered_clock(const PulseReport& pulse);
+  /// Marks a `pulse` that is whole seconds from the count, which a restarted feeder has lost.
+  void count_second(PulseReport& pulse);
+  void check_steered_clock(PulseReport pulse);
   [[nodiscard]] Duration measure_age(Duration clock_time) const;
   void forward_pulse(const PulseReport& report);
 
@@ -41,6 +46,7 @@ class ReferenceMonitor {
   bool has_phc_;
   LeaseKeeper lease_keeper_;
   SecondChecker second_checker_;
+  std::optional<SecondCounter> second_counter_;  ///< Since the first pulse that gave a lease.
   RealtimeConverter converter_;
   MissedPulseFile missed_pulse_file_;
   std::optional<MissedPulses> missed_pulses_;  ///< As last read.

@@ -9,7 +9,8 @@ namespace synctree {
 
 inline constexpr const char* kChangedSecondMessage =
     "the receiver's time has changed by whole seconds, and no independent system clock confirms "
-    "it; wait for its almanac, correct a late RMC, or restart the feeder to accept the new time";
+    "it; wait for its almanac, correct a late RMC, or accept the new time: restart the feeder, "
+    "and on a grandmaster also run `synctreectl reset-clock`";
 
 class SecondChecker {
  public:
