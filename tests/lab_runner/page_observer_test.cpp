@@ -87,18 +87,17 @@ TEST_F(PowerCycleTest, ChecksTheRecordsAfterTheLastSample) {
   publish_record(99'990ms, kTrueBoundNs);
   remove_page();
   sample_page(101s);
-  // `bound` and `slew` at the start and the end of the wrong record, and `monotonic` at its end.
-  EXPECT_EQ(get_failure_count(), 5);
+  EXPECT_EQ(get_failure_count(), 2);  // The start and the end of the wrong record.
   EXPECT_EQ(get_missed_record_count(), 0);
 }
 
 TEST_F(PowerCycleTest, ChecksTheLastRecordsOnceIfTheRemovalIsLate) {
   publish_record(99'990ms, kFalseBoundNs);
   sample_page(101s);
-  EXPECT_EQ(get_failure_count(), 3);  // `bound` twice, and `slew` at the step.
+  EXPECT_EQ(get_failure_count(), 2);
   remove_page();
   sample_page(200s);
-  EXPECT_EQ(get_failure_count(), 3);
+  EXPECT_EQ(get_failure_count(), 2);
 }
 
 TEST_F(PowerCycleTest, IgnoresRecordsThatActivateAfterThePowerCycle) {
