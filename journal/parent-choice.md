@@ -52,3 +52,25 @@ after the warm-up; not traced beyond that.
 
 The first versions of `marginal-parent` and `narrower-path` passed on the old code too: the narrow path locked first, and the old tolerance on the bound then kept the
 node there for minutes. The scenarios now start the narrow path late, or make the two paths close.
+
+## Independent test
+
+300 random rings and meshes of 3 to 6 relays below two grandmasters, 400 s each in `simulate`: half without a fault, a quarter with bursts, and a quarter with
+flapping links. Budgets were 1.5, 2 and 5 µs, and the links' limits lay on both sides of each threshold. Rings held. Two faults showed:
+
+| Fault | Cause | Fix | Before | After |
+|---|---|---|---|---|
+| A relay with three parents changed parent for ever, with no failure | A return to a preferred source was checked only against the active one, so a third, narrower one displaced it again. And a parent counted with its own bound, although a standby of its grandmaster narrowed the set | The check covers every source, and each bound includes the sources that would narrow it | 8 to 13 changes in 6 networks (0.7.0: 1 or 2) | 1 or 2 |
+| The back-off cost locks | It grew to 64 s, beyond the time for which the narrow path worked. With a cut every 25 s and a budget of 1.6 µs, a re-lock took 31 s (0.7.0: 4.5 s) | The short delay ends at 4 s | `transmit_ratio` 0.53 in `flapping-path`, with 15 changes | 1, with 40 |
+
+A limit of 10 s was tried first: with a cut every 12 s, the re-lock still took 30.05 s. The relay's checkpoint bridges a cut and 4 s, so the radios keep transmitting.
+The long delay still backs off, which `flapping-preference` checks. A preferred source whose gain hovered at 20% also kept resetting the short timer, so it now needs only the margin for staying.
+That change was not measured by itself.
+
+| Mean of the 300 | 0.7.0 | Before | After |
+|---|---|---|---|
+| Most parent changes | 8.7 | 2.6 | 2.9 |
+| `transmit_ratio` | 0.919 | 0.948 | 0.950 |
+| Networks with a violation, all late locks with a budget of 1.5 or 2 µs | 18 | 16 | 13 |
+
+Open: a radio whose two parents both hover at the budget changes between them at once, 46 times in one network, because that rule has no delay.

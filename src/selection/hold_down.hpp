@@ -39,11 +39,14 @@ class HoldDown {
     const double backoff = std::exp2(std::max(compute_departure_count(now) - 1, 0.0));
     return to_seconds(now - preferred_start_) >= backoff * to_seconds(kHoldDown) ||
            (advantage_ == Advantage::kNarrower &&
-            to_seconds(now - narrower_start_) >= backoff * to_seconds(kNarrowerHoldDown));
+            to_seconds(now - narrower_start_) >= std::min(backoff * to_seconds(kNarrowerHoldDown),
+                                                          to_seconds(kMaxNarrowerHoldDown)));
   }
 
  private:
   static constexpr Duration kNarrowerHoldDown = 500ms;
+  /// Descendants may have no lock meanwhile, and a path that fails sooner is never taken.
+  static constexpr Duration kMaxNarrowerHoldDown = 4s;
   static constexpr Duration kDepartureHalfLife = 5min;
   static constexpr double kMaxDepartureCount = 8;
 

@@ -50,7 +50,7 @@ TEST_F(HoldDownTest, RepeatedDeparturesDoubleTheDelayUntilTheyAge) {
 
 TEST_F(HoldDownTest, DelayIsLimitedAfterAnyNumberOfDepartures) {
   for (int index = 0; index < 1000; ++index) hold_down.record_departure(now);
-  EXPECT_LT(measure_delay(Advantage::kNarrower), 1min);
+  EXPECT_EQ(measure_delay(Advantage::kNarrower), 4s);
   EXPECT_LT(measure_delay(Advantage::kPreferred), 6min);
 }
 

@@ -19,7 +19,19 @@ def test_relay_keeps_a_wider_preferred_path_that_costs_nothing(tmp_path):
     assert report["transmit_ratio"] == 1
 
 
-def test_relay_backs_off_from_a_flapping_path(tmp_path):
+def test_back_off_costs_no_transmission(tmp_path):
     report = simulate_scenario("selection/flapping-path.toml", tmp_path)
-    assert report["max_parent_changes"] <= 20  # Following all 20 cuts takes 40.
+    assert report["transmit_ratio"] > 0.99
     assert report["locked_ratio"] == 1
+
+
+def test_relay_backs_off_from_a_flapping_preferred_path(tmp_path):
+    report = simulate_scenario("selection/flapping-preference.toml", tmp_path)
+    assert 2 <= report["max_parent_changes"] <= 8  # Following all 8 cuts takes 16.
+    assert report["transmit_ratio"] == 1
+
+
+def test_relays_with_three_parents_do_not_oscillate(tmp_path):
+    report = simulate_scenario("selection/three-parents.toml", tmp_path)
+    assert report["max_parent_changes"] <= 2
+    assert report["transmit_ratio"] == 1
