@@ -91,3 +91,29 @@ in 0.6.0, receive work now counts, and the limit recovers within 25 s.
 
 Software interrupts in `/proc/stat` were no use: on plain veth they are inside the thread's own time, and a NAPI thread counts
 as system time. So the meter takes the core's kernel time less the thread's, and at most half of the thread's time.
+
+## Independent test
+
+Real daemons on veth, with software timestamps. Two defects, both fixed:
+
+| Defect | Cause | Before | After |
+|---|---|---|---|
+| An output rule for one of two clients behind an address never applied | Next hops were keyed by address, so the other client renewed the entry | 65 replies in 4 s | None. The key has the event port |
+| A queue that keeps dropping took away nearly all transmit timestamps | Each drop restarts the identifiers and leaves one pending. Each reuse extends its timeout, and the ring's reports had no frame to tell the packets apart | With 8% dropped by `tbf`: 45, 19 and 11% of replies stamped in successive 8 s, against 92% on UDP | 94, 92 and 92%. After a drop, reports have their frames, as on UDP |
+
+The payload digest that this needs takes 85 ns for 376 bytes in a microbenchmark, or 1.4% of an exchange. Capacity was not measured again.
+Not restarting the counter after `ENOBUFS` would be cheaper. But a failed allocation gives the same error without consuming an
+identifier, and every later timestamp would then be another packet's.
+
+Three tests were weaker than their names. The firewall test waited up to 60 s for holdover after its 2 s, the test of repeated
+failures accepted the loss of half of the timestamps, and the size limit of a record was no longer tested at its boundary.
+
+What held: 0.7.0 and ptp4l clients over IPv4 and IPv6; signed clients at a poll interval of 50 ms; a bridge and a macvlan, with a
+new MAC address and a link that goes down; two daemons on an interface; other ingress filters; a deleted queueing discipline, also
+with only the unit's user and capabilities; a deleted and recreated interface, at which the daemon exits for a restart; reloads
+that move clients between four workers, or remove them; 1,000 wrong checksums, all counted as malformed; and 20,000 truncated,
+fragmented or altered frames. The test kernel has no VLAN or bonding driver, and no device with hardware timestamps.
+
+One difference from UDP remains. A poll reads the socket before the ring, so 1,200 unsigned copies a second of a client's request,
+too long for the ring, use up its rate limit before its own requests are read, and it enters holdover. On UDP, or with copies
+that fit the ring, it kept about 40% of its replies.

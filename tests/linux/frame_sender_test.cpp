@@ -99,7 +99,7 @@ TEST_F(FrameSenderDeathTest, UsesUdpAfterFailedFrameAndThenResumes) {
   });
 }
 
-TEST_F(FrameSenderDeathTest, MatchesNoWrongTimestampWhileFramesKeepFailing) {
+TEST_F(FrameSenderDeathTest, MatchesEveryTimestampWhileFramesKeepFailing) {
   expect_success_with_bpf([] {
     ASSERT_EQ(std::system("/sbin/tc qdisc add dev lo root tbf rate 100mbit burst 300 limit 1m"), 0);
     FastPort server(make_fast_config(make_loopback_endpoint(1)));
@@ -112,7 +112,8 @@ TEST_F(FrameSenderDeathTest, MatchesNoWrongTimestampWhileFramesKeepFailing) {
       sender.loop.run_for(5ms);
       sender.transport.poll_sockets();
       sender.send_packet(receiver.endpoint, token);
-      if (token % 7 == 0) {
+      // Failures at uneven intervals lose the timestamps of different identifiers.
+      if (token % 7 == 0 || token % 5 == 0) {
         sender.transport.send_packet(
             {receiver.endpoint, Channel::kEvent, std::vector<std::uint8_t>(400, 1), 1000 + token});
       }
@@ -122,7 +123,8 @@ TEST_F(FrameSenderDeathTest, MatchesNoWrongTimestampWhileFramesKeepFailing) {
         return receiver.packets.size() == token;
       }));
     }
-    EXPECT_GT(sender.transmit_times.size(), 100);
+    EXPECT_TRUE(sender.poll_until([&] { return sender.transmit_times.size() == 200; }))
+        << sender.transmit_times.size();
     for (const auto& [token, transmit_time] : sender.transmit_times) {
       EXPECT_LE(transmit_time, receiver.packets.at(token - 1).receive_time);
       EXPECT_TRUE(token == 1 || transmit_time > receiver.packets.at(token - 2).receive_time);

@@ -14,24 +14,25 @@ constexpr IpAddress kLocalAddress{1};
 constexpr MonotonicTime kStartTime{100s};
 constexpr unsigned kClientCount = 1000;
 
-IpAddress make_address(unsigned index) {
-  IpAddress address{};
-  boost::endian::store_big_u32(address.data(), index);
-  return address;
+/// Eight clients share an address.
+Endpoint make_client(unsigned index) {
+  Endpoint client{.event_port = static_cast<std::uint16_t>(1000 + 2 * (index % 8))};
+  boost::endian::store_big_u32(client.address.data(), index / 8);
+  return client;
 }
 
 class NextHopCacheTest : public testing::Test {
  protected:
   NextHopCacheTest() {
     for (unsigned index = 0; index < kClientCount; ++index) {
-      cache.store_next_hop(make_address(index), kLocalAddress, kFirstRouter, kStartTime);
+      cache.store_next_hop(make_client(index), kLocalAddress, kFirstRouter, kStartTime);
     }
   }
 
   [[nodiscard]] unsigned count_valid_entries(MonotonicTime now) const {
     unsigned count = 0;
     for (unsigned index = 0; index < kClientCount; ++index) {
-      if (cache.find_next_hop(make_address(index), kLocalAddress, now) != nullptr) ++count;
+      if (cache.find_next_hop(make_client(index), kLocalAddress, now) != nullptr) ++count;
     }
     return count;
   }
@@ -39,11 +40,12 @@ class NextHopCacheTest : public testing::Test {
   NextHopCache cache{1};
 };
 
-TEST_F(NextHopCacheTest, FindsOnlyStoredAddresses) {
-  EXPECT_THAT(cache.find_next_hop(make_address(7), kLocalAddress, kStartTime),
+TEST_F(NextHopCacheTest, FindsOnlyStoredClients) {
+  EXPECT_THAT(cache.find_next_hop(make_client(7), kLocalAddress, kStartTime),
               Pointee(kFirstRouter));
-  EXPECT_EQ(cache.find_next_hop(make_address(kClientCount), kLocalAddress, kStartTime), nullptr);
-  EXPECT_EQ(cache.find_next_hop(make_address(7), IpAddress{2}, kStartTime), nullptr);
+  EXPECT_EQ(cache.find_next_hop(make_client(kClientCount), kLocalAddress, kStartTime), nullptr);
+  EXPECT_EQ(cache.find_next_hop(make_client(7), IpAddress{2}, kStartTime), nullptr);
+  EXPECT_EQ(cache.find_next_hop({make_client(7).address, 319}, kLocalAddress, kStartTime), nullptr);
 }
 
 TEST_F(NextHopCacheTest, SpreadsTheExpiriesOfEntriesStoredTogether) {
@@ -53,18 +55,18 @@ TEST_F(NextHopCacheTest, SpreadsTheExpiriesOfEntriesStoredTogether) {
 }
 
 TEST_F(NextHopCacheTest, OneReroutedClientRemovesAllEntriesWithItsPreviousNextHop) {
-  const IpAddress other_client = make_address(kClientCount);
+  const Endpoint other_client = make_client(kClientCount);
   cache.store_next_hop(other_client, kLocalAddress, kSecondRouter, kStartTime);
-  cache.store_next_hop(make_address(7), kLocalAddress, kSecondRouter, kStartTime);
+  cache.store_next_hop(make_client(7), kLocalAddress, kSecondRouter, kStartTime);
   EXPECT_EQ(count_valid_entries(kStartTime), 1);
-  EXPECT_THAT(cache.find_next_hop(make_address(7), kLocalAddress, kStartTime),
+  EXPECT_THAT(cache.find_next_hop(make_client(7), kLocalAddress, kStartTime),
               Pointee(kSecondRouter));
   EXPECT_THAT(cache.find_next_hop(other_client, kLocalAddress, kStartTime), Pointee(kSecondRouter));
 }
 
 TEST_F(NextHopCacheTest, DoesNotGrowWithClientsThatHaveLeft) {
   for (unsigned index = 0; index < 100 * kClientCount; ++index) {
-    cache.store_next_hop(make_address(index), kLocalAddress, kFirstRouter,
+    cache.store_next_hop(make_client(index), kLocalAddress, kFirstRouter,
                          kStartTime + index * 10ms);
   }
   EXPECT_LT(cache.get_capacity(), kClientCount);

@@ -82,11 +82,12 @@ TEST_F(RequestRingDeathTest, TakesOnlyTheRequestsThatFitARecord) {
   for (const Endpoint& endpoint : {make_loopback_endpoint(1), Endpoint{kIpv6Loopback, 2000}}) {
     expect_success_with_bpf([&] {
       Link link(endpoint);
-      const Bytes request = make_request(kMaxRawRequestSize);
+      const bool has_short_header = get_address_family(endpoint.address) == AF_INET;
+      const Bytes request = make_request(kMaxRawRequestSize + (has_short_header ? 20 : 0));
       wait_for_permit(link.client, link.server, request);
       RecordingPort other_port({.bind_endpoint = {endpoint.address, 1600}});
       EXPECT_EQ(deliver_packets(link.client, other_port, request), 0);
-      EXPECT_EQ(deliver_packets(link.client, link.server, make_request(kMaxRawFrameSize)), 0);
+      EXPECT_EQ(deliver_packets(link.client, link.server, make_request(request.size() + 1)), 0);
       EXPECT_EQ(deliver_packets(link.client, link.server, Bytes(request.size())), 0);
       for (int round = 0; round < 20; ++round)  // More than the ring holds.
         wait_for_permit(link.client, link.server, request, 500);

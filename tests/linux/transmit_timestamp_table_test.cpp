@@ -48,6 +48,18 @@ TEST(TransmitTimestampTable, IdOfLostTimestampStaysUsableWhileRestartsContinue) 
   EXPECT_FALSE(table.needs_frames());
 }
 
+TEST(TransmitTimestampTable, TimestampOfFailedSendMatchesNoLaterPacket) {
+  for (const Bytes& later_payload : {Bytes{1}, Bytes{2}}) {
+    TransmitTimestampTable table(4);
+    table.record_send(0, kNow, Bytes{1});
+    EXPECT_TRUE(table.needs_frames());
+    table.restart_counter();
+    table.record_send(7, kNow, later_payload);
+    EXPECT_EQ(table.take_token(0, Bytes{1}), 0);
+    EXPECT_EQ(table.take_token(0, later_payload), later_payload == Bytes{1} ? 0 : 7);
+  }
+}
+
 RC_GTEST_PROP(TransmitTimestampTable, NeverReturnsTokenOfAnotherPacket, ()) {
   TransmitTimestampTable table(4);
   std::vector<std::pair<std::uint32_t, TimestampToken>> in_flight;

@@ -101,9 +101,27 @@ def test_firewalled_client_gets_nothing_after_two_seconds(link, hook, match, ser
     chain = f"chain rules {{ type filter hook {hook} priority 0; ip {match} 192.0.2.2 drop; }}"
     run_command("nft", f"table ip test {{ {chain}; }}")
     time.sleep(2)
+    link.server.get_status()  # A stalled server first answers the earlier requests.
+    frame_count = link.server.get_counter("raw_frame_count")
     link.radio.wait_for_status(state="holdover")  # It has read the earlier replies.
     assert count_received_packets(link.radio) == 0
+    assert link.server.get_counter("raw_frame_count") == frame_count
     run_command(*"nft delete table ip test".split())
+    link.wait_for_fast_path()
+
+
+def test_firewall_blocks_one_of_two_clients_behind_an_address(network, link):
+    blocked_radio = network.add_daemon("blocked", "radio", [link.server])
+    blocked_radio.config["network"].update(address=link.client_host.address, port=EVENT_PORT + 2)
+    blocked_radio.config["parent"] = link.radio.config["parent"]
+    link.start().wait_for_fast_path()
+    blocked_radio.start([*link.client_host.command_prefix, SYNCTREED])
+    blocked_radio.wait_for_status(state="locked")
+    rule = f"type filter hook output priority 0; udp dport {EVENT_PORT + 2}-{EVENT_PORT + 3} drop;"
+    run_command("nft", f"table ip test {{ chain rules {{ {rule} }}; }}")
+    time.sleep(2)
+    blocked_radio.wait_for_status(state="holdover")
+    assert count_received_packets(blocked_radio, 2) == 0
     link.wait_for_fast_path()
 
 

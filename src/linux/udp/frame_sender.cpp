@@ -1,5 +1,6 @@
 #include "linux/udp/frame_sender.hpp"
 
+#include <linux/net_tstamp.h>
 #include <netinet/udp.h>
 
 #include "core/prefetch.hpp"
@@ -66,6 +67,7 @@ FrameSender::PacketSocket::PacketSocket(const RuntimeConfig& config, Channel cha
     : descriptor(create_transmit_socket()),
       ring(descriptor.get(), kSlotSize, kSlotCount),
       interface_index(static_cast<int>(find_interface_index(config.interface_name))),
+      port_offset(get_port({.event_port = 0}, channel)),
       header{.dscp = channel == Channel::kEvent ? config.event_dscp : config.general_dscp,
              .source_port = get_port(config.bind_endpoint, channel)} {
   bind_interface();
@@ -123,12 +125,12 @@ void FrameSender::learn_next_hop(std::span<const std::uint8_t> frame, MonotonicT
   const auto header = parse_frame_header(frame);
   if (header && header->source_mac == expected.source_mac &&
       header->source_port == expected.source_port) {
-    next_hops_.store_next_hop(header->destination_address, header->source_address,
-                              header->destination_mac, now);
+    next_hops_.store_next_hop({header->destination_address, header->destination_port},
+                              header->source_address, header->destination_mac, now);
   }
 }
 
-void FrameSender::prefetch_message(Channel channel, std::size_t index, const IpAddress& destination,
+void FrameSender::prefetch_message(Channel channel, std::size_t index, const Endpoint& destination,
                                    std::size_t payload_size) const {
   next_hops_.prefetch_entry(destination);
   const auto slot =
@@ -144,6 +146,7 @@ MessageSet FrameSender::send_messages(const SendBatch& batch, Channel channel, M
     return is_event && batch.get_token(index) != 0;
   };
   const IndexList indexes = write_frames(socket, batch, now);
+  if (is_event) update_frame_reports();
   MessageSet sent_messages;
   // One call stamps all of its frames or none.
   for (auto first = indexes.begin(); first != indexes.end();) {
@@ -152,18 +155,26 @@ MessageSet FrameSender::send_messages(const SendBatch& batch, Channel channel, M
     for (std::size_t count = socket.send_frames(last - first, is_run_stamped, now); count > 0;
          --count, ++first) {
       sent_messages.set(*first);
-      if (is_run_stamped) timestamp_table_.record_send(batch.get_token(*first), now);
+      if (is_run_stamped)
+        timestamp_table_.record_send(batch.get_token(*first), now, batch.get_payload(*first));
     }
     if (first == last) continue;
     if (is_run_stamped) {
       // The failed frame may have consumed a timestamp identifier, and may even be stamped.
-      timestamp_table_.record_send(0, now);
+      timestamp_table_.record_send(0, now, batch.get_payload(*first));
       restart_timestamp_counter(get_event_descriptor(), timestamping_flags_);
       timestamp_table_.restart_counter();
     }
     break;
   }
   return sent_messages;
+}
+
+void FrameSender::update_frame_reports() {
+  const int flags = select_report_flags(timestamping_flags_ | SOF_TIMESTAMPING_OPT_TSONLY,
+                                        timestamp_table_.needs_frames());
+  if (std::exchange(timestamping_flags_, flags) != flags)
+    set_timestamping_flags(get_event_descriptor(), flags);
 }
 
 FrameSender::IndexList FrameSender::write_frames(const PacketSocket& socket, const SendBatch& batch,
@@ -176,8 +187,9 @@ FrameSender::IndexList FrameSender::write_frames(const PacketSocket& socket, con
     header.destination_port = batch.get_destination(index).get_port();
     const auto& origin = batch.find_origin(index);
     header.source_address = origin ? origin->address : bound_address_;
-    const MacAddress* const next_hop =
-        next_hops_.find_next_hop(header.destination_address, header.source_address, now);
+    const Endpoint client{header.destination_address,
+                          static_cast<std::uint16_t>(header.destination_port - socket.port_offset)};
+    const MacAddress* const next_hop = next_hops_.find_next_hop(client, header.source_address, now);
     if (next_hop == nullptr) continue;
     header.destination_mac = *next_hop;
     const std::size_t size =

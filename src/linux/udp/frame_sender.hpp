@@ -22,7 +22,7 @@ class FrameSender {
   void restore_binding();
   /// Returns whether the UDP socket has recently sent a plain frame to `client` from
   /// `local_address`.
-  [[nodiscard]] bool has_next_hop(const IpAddress& client, const IpAddress& local_address,
+  [[nodiscard]] bool has_next_hop(const Endpoint& client, const IpAddress& local_address,
                                   MonotonicTime now) const {
     return next_hops_.find_next_hop(client, local_address, now) != nullptr;
   }
@@ -30,7 +30,7 @@ class FrameSender {
   /// that was encrypted, encapsulated or sent from another port or interface is ignored.
   void learn_next_hop(std::span<const std::uint8_t> frame, MonotonicTime now);
   /// Starts to load what `send_messages` needs for message `index` of a batch.
-  void prefetch_message(Channel channel, std::size_t index, const IpAddress& destination,
+  void prefetch_message(Channel channel, std::size_t index, const Endpoint& destination,
                         std::size_t payload_size) const;
   /// Sends the messages of `batch` whose next hop is known. Returns those that were sent.
   [[nodiscard]] MessageSet send_messages(const SendBatch& batch, Channel channel,
@@ -51,6 +51,7 @@ class FrameSender {
     FileDescriptor descriptor;
     PacketRing ring;
     int interface_index;
+    int port_offset;           ///< This channel's port minus the event port.
     FrameHeader header;        ///< Without the IP addresses and the destination.
     MonotonicTime retry_time;  ///< After a failure, the socket is unused until this time.
   };
@@ -59,6 +60,9 @@ class FrameSender {
   /// Writes a frame for each message that needs no UDP socket. Returns their indexes in `batch`.
   [[nodiscard]] IndexList write_frames(const PacketSocket& socket, const SendBatch& batch,
                                        MonotonicTime now) const;
+
+  /// Makes each timestamp come with its frame, while the table needs that.
+  void update_frame_reports();
 
   PacketSocket event_socket_;
   PacketSocket general_socket_;

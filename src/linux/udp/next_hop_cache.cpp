@@ -24,16 +24,16 @@ Duration draw_route_lifetime(std::minstd_rand& random) {
       std::uniform_int_distribution(Duration{1500ms}.count(), Duration{1850ms}.count())(random)};
 }
 
-void NextHopCache::store_next_hop(const IpAddress& address, const IpAddress& local_address,
+void NextHopCache::store_next_hop(const Endpoint& client, const IpAddress& local_address,
                                   const MacAddress& next_hop, MonotonicTime now) {
   const auto local_index = static_cast<std::size_t>(
       std::ranges::find(local_addresses_, local_address) - local_addresses_.begin());
   if (local_index == kMaxLocalAddressCount) return;
   if (local_index == local_addresses_.size()) local_addresses_.push_back(local_address);
-  const Entry previous =
-      std::exchange(entries_[find_index(address)],
-                    {address, next_hop, true, static_cast<std::uint8_t>(local_index),
-                     now + draw_route_lifetime(random_)});
+  const Entry previous = std::exchange(
+      entries_[find_index(client)],
+      {client.address, next_hop, client.event_port, true, static_cast<std::uint8_t>(local_index),
+       (now + draw_route_lifetime(random_)).time_since_epoch() / 1us});
   if (!previous.is_used) {
     if (++used_count_ > entries_.size() * 3 / 4) rebuild_table(now, std::nullopt);
   } else if (previous.next_hop != next_hop && now >= purge_time_ + kMinPurgeInterval) {
@@ -42,18 +42,19 @@ void NextHopCache::store_next_hop(const IpAddress& address, const IpAddress& loc
   }
 }
 
-const MacAddress* NextHopCache::find_next_hop(const IpAddress& address,
+const MacAddress* NextHopCache::find_next_hop(const Endpoint& client,
                                               const IpAddress& local_address,
                                               MonotonicTime now) const {
-  const Entry& entry = entries_[find_index(address)];
-  const bool is_valid = now < entry.expiry &&
+  const Entry& entry = entries_[find_index(client)];
+  const bool is_valid = now < entry.get_expiry() &&
                         is_same_address(local_addresses_[entry.local_address_index], local_address);
   return is_valid ? &entry.next_hop : nullptr;
 }
 
-std::size_t NextHopCache::find_index(const IpAddress& address) const {
-  std::size_t index = compute_first_index(address);
-  while (entries_[index].is_used && !is_same_address(entries_[index].address, address)) {
+std::size_t NextHopCache::find_index(const Endpoint& client) const {
+  std::size_t index = compute_first_index(client);
+  while (entries_[index].is_used && (entries_[index].event_port != client.event_port ||
+                                     !is_same_address(entries_[index].address, client.address))) {
     if (++index == entries_.size()) index = 0;
   }
   return index;
@@ -63,11 +64,12 @@ void NextHopCache::rebuild_table(MonotonicTime now,
                                  const std::optional<MacAddress>& stale_next_hop) {
   std::vector<Entry> kept_entries = std::move(entries_);
   std::erase_if(kept_entries, [&](const Entry& entry) {
-    return entry.expiry <= now || entry.next_hop == stale_next_hop;
+    return entry.get_expiry() <= now || entry.next_hop == stale_next_hop;
   });
   used_count_ = kept_entries.size();
   entries_.assign(std::max(2 * used_count_, kMinCapacity), {});
-  for (const Entry& entry : kept_entries) entries_[find_index(entry.address)] = entry;
+  for (const Entry& entry : kept_entries)
+    entries_[find_index({entry.address, entry.event_port})] = entry;
 }
 
 }  // namespace synctree

@@ -15,20 +15,21 @@ namespace synctree {
 [[nodiscard]] Duration draw_route_lifetime(std::minstd_rand& random);
 
 /// An open-addressed table, because the cache misses of std::unordered_map cannot be prefetched.
+/// The key is a client's address and event port, because rules can differ between ports.
 class NextHopCache {
  public:
   explicit NextHopCache(std::uint32_t random_seed) : hash_{random_seed}, random_(random_seed) {}
 
-  /// If the next hop of `address` has changed, also removes every entry with the previous one, so
+  /// If the next hop of `client` has changed, also removes every entry with the previous one, so
   /// that the first client to be rerouted moves all the others.
-  void store_next_hop(const IpAddress& address, const IpAddress& local_address,
+  void store_next_hop(const Endpoint& client, const IpAddress& local_address,
                       const MacAddress& next_hop, MonotonicTime now);
-  /// Returns null unless `address` has an unexpired entry, of a packet from `local_address`.
-  [[nodiscard]] const MacAddress* find_next_hop(const IpAddress& address,
+  /// Returns null unless `client` has an unexpired entry, of a packet from `local_address`.
+  [[nodiscard]] const MacAddress* find_next_hop(const Endpoint& client,
                                                 const IpAddress& local_address,
                                                 MonotonicTime now) const;
-  void prefetch_entry(const IpAddress& address) const {
-    __builtin_prefetch(&entries_[compute_first_index(address)]);
+  void prefetch_entry(const Endpoint& client) const {
+    __builtin_prefetch(&entries_[compute_first_index(client)]);
   }
   [[nodiscard]] std::size_t get_capacity() const { return entries_.size(); }
 
@@ -38,16 +39,20 @@ class NextHopCache {
   struct alignas(32) Entry {
     IpAddress address{};
     MacAddress next_hop{};
-    bool is_used = false;
-    std::uint8_t local_address_index = 0;
-    MonotonicTime expiry = MonotonicTime::min();
-  };
+    std::uint16_t event_port = 0;
+    bool is_used : 1 = false;
+    std::uint64_t local_address_index : 8 = 0;
+    std::int64_t expiry_us : 55 = 0;
 
-  [[nodiscard]] std::size_t compute_first_index(const IpAddress& address) const {
-    return (hash_({address}) & UINT32_MAX) * entries_.size() >> 32U;
+    [[nodiscard]] MonotonicTime get_expiry() const { return MonotonicTime{expiry_us * 1us}; }
+  };
+  static_assert(sizeof(Entry) == 32, "two entries must share a cache line");
+
+  [[nodiscard]] std::size_t compute_first_index(const Endpoint& client) const {
+    return (hash_(client) & UINT32_MAX) * entries_.size() >> 32U;
   }
-  /// Returns the index of the entry for `address`, or of the unused entry where it belongs.
-  [[nodiscard]] std::size_t find_index(const IpAddress& address) const;
+  /// Returns the index of the entry for `client`, or of the unused entry where it belongs.
+  [[nodiscard]] std::size_t find_index(const Endpoint& client) const;
   /// Keeps the unexpired entries without `stale_next_hop`, in a table that they fill to a half.
   void rebuild_table(MonotonicTime now, const std::optional<MacAddress>& stale_next_hop);
 

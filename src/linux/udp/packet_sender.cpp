@@ -69,7 +69,7 @@ void PacketSender::append_packet(const OutgoingPacket& packet) {
                          get_address_family(packet.destination.address) == AF_INET6;
   SendBatch& batch = get_batch(packet.channel);
   if (frame_sender_ != nullptr) {
-    frame_sender_->prefetch_message(packet.channel, batch.size(), packet.destination.address,
+    frame_sender_->prefetch_message(packet.channel, batch.size(), packet.destination,
                                     packet.payload.size());
   }
   batch.append_message(SocketAddress::create(family_, packet.destination, packet.channel),

@@ -34,6 +34,8 @@ void TransmitTimestampTable::record_send(TimestampToken token, MonotonicTime now
            .token = token,
            .expiry = now + kTimestampTimeout,
            .digest = digest};
+  // Otherwise its timestamp could match a later packet with the same identifier and payload.
+  if (token == 0) reused_ids_.add_packet(id, digest, token, entry.expiry);
 }
 
 TimestampToken TransmitTimestampTable::take_token(std::uint32_t id,

@@ -22,6 +22,7 @@ class TransmitTimestampTable {
   /// `capacity` must be a power of two.
   explicit TransmitTimestampTable(std::size_t capacity) : entries_(capacity) {}
 
+  /// `token` is zero for a failed send, whose timestamp must match no packet.
   void record_send(TimestampToken token, MonotonicTime now,
                    std::span<const std::uint8_t> payload = {});
   void set_next_id(std::uint32_t id) { next_id_ = id; }

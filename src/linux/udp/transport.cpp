@@ -206,7 +206,7 @@ void Transport::permit_client(const IncomingPacket& packet, const IpAddress& loc
   // A plain reply shows that the client has a grant, and needs no IPsec, NAT or tunnel.
   if (fast_path_ == nullptr || !packet.receive_time ||
       !has_message_type(packet.payload, MessageType::kDelayReq) ||
-      !fast_path_->frame_sender.has_next_hop(packet.source.address, local_address, now.monotonic)) {
+      !fast_path_->frame_sender.has_next_hop(packet.source, local_address, now.monotonic)) {
     return;
   }
   fast_path_->request_ring.permit_client(packet.source, local_address,
